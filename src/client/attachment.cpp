@@ -110,13 +110,34 @@ void Attachment::require_own_process() const {
   }
 }
 
+// The sole use of the socket. ThreadSanitizer follows a timed_mutex only on the wall clock.
+class Attachment::Turn {
+ public:
+  explicit Turn(Attachment& owner) : owner_(owner) {
+    std::unique_lock lock(owner.turn_mutex_);
+    const std::chrono::nanoseconds patience(owner.call_timeout_ns_);
+    if (!owner.turn_ended_.wait_for(lock, patience, [&] { return !owner.is_calling_; })) {
+      owner.fail_silent();
+    }
+    owner.is_calling_ = true;
+  }
+  ~Turn() {
+    const std::lock_guard lock(owner_.turn_mutex_);
+    owner_.is_calling_ = false;
+    owner_.turn_ended_.notify_one();
+  }
+  Turn(const Turn&) = delete;
+  Turn& operator=(const Turn&) = delete;
+
+ private:
+  Attachment& owner_;
+};
+
 JobReply Attachment::call(const JobCall& request) {
   require_own_process();
   check_length(request.name, "region's name");
   const Nanos deadline = clock_now() + call_timeout_ns_;
-  const std::unique_lock lock(
-      calling_, std::chrono::system_clock::now() + std::chrono::nanoseconds(call_timeout_ns_));
-  if (!lock) fail_silent();
+  const Turn turn(*this);
   const bool opens = request.verb == JobVerb::kOpen || request.verb == JobVerb::kCreate;
   return accepted(exchange(pack(request), opens, deadline));
 }

@@ -1,6 +1,7 @@
 // A job's connection to its agent, and the memory that they share.
 #pragma once
 
+#include <condition_variable>
 #include <deque>
 #include <mutex>
 
@@ -38,6 +39,8 @@ class Attachment {
   [[nodiscard]] bool may_spin() const { return may_spin_; }
 
  private:
+  class Turn;
+
   std::vector<FileDescriptor> greet();
   // Throws if no reply comes by the deadline. `opens` says that it will hold a region's handle.
   LocalSocket::Packet exchange(const std::string& request, bool opens, Nanos deadline);
@@ -50,7 +53,9 @@ class Attachment {
   LocalSocket socket_;
   AttachCall attach_;
   Nanos call_timeout_ns_;
-  std::timed_mutex calling_;
+  std::mutex turn_mutex_;
+  std::condition_variable turn_ended_;
+  bool is_calling_ = false;
   std::deque<bool> owed_;  // For each reply still to come, whether it opens a region.
   bool may_spin_ = false;
   std::vector<FileDescriptor> files_;
