@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "base/scratch_directory.h"
 #include "client/cluster_fixture.h"
+#include "runtime/control/etcd_client.h"
 #include "runtime/control/operator_client.h"
 #include "runtime/control/wait_until.h"
 
@@ -213,6 +214,45 @@ TEST_F(ControlTest, OpenRegionsOutliveTheControlPlaneAndAWipedEtcdIsRefused) {
   fs::rename(directory / "kept", directory / "etcd");
   for (const Role role : {Role::kEtcd, Role::kController}) restart(role, 0);
   expect_stored("a", 100);
+}
+
+// A late controller has found etcd empty, and hears of the first map before etcd answers again.
+TEST_F(ControlTest, AClusterThatAnotherControllerHasJustFoundedIsNotTakenForWiped) {
+  up(3);
+  const auto for_each = [&](Role role, const auto& act) {
+    for (std::size_t id = 0; id < process_count(cluster->config(), role); ++id) act(role, id);
+  };
+  const auto start = [&](Role role, std::size_t id) { cluster->start(role, id); };
+  const auto problems = [&] {
+    try {
+      return cluster->call(Role::kController, 2, "/status", Json::object())["problems"].dump();
+    } catch (const Error& error) {
+      return std::string(error.what());
+    }
+  };
+  for (const Role role : {Role::kAgent, Role::kController, Role::kServer})
+    for_each(role, [&](Role, std::size_t id) { cluster->kill(role, id); });
+  const Json every_key{{"key", "AA=="}, {"range_end", "AA=="}};
+  EtcdClient(cluster->config()).call("kv/deleterange", every_key);
+  for (const int id : {0, 1, 2}) fs::remove(directory / fmt::format("controller-{}.mark", id));
+  for_each(Role::kController, start);
+  ASSERT_TRUE(wait_until(
+      kPatience, [&] { return problems().find("waiting for server") != std::string::npos; }));
+
+  cluster->signal(Role::kController, 2, SIGSTOP);
+  for_each(Role::kServer, start);
+  for_each(Role::kServer, [&](Role role, std::size_t id) { cluster->wait_ready(role, id); });
+  for_each(Role::kEtcd, [&](Role role, std::size_t id) { cluster->signal(role, id, SIGSTOP); });
+  cluster->signal(Role::kController, 2, SIGCONT);
+  const std::jthread later([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    for_each(Role::kEtcd, [&](Role role, std::size_t id) { cluster->signal(role, id, SIGCONT); });
+  });
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    const std::string now = problems();
+    EXPECT_THAT(now, testing::Not(testing::HasSubstr("etcd has lost")));
+    return now == "[]";
+  }));
 }
 
 TEST_F(ControlTest, AnEtcdThatWentBackInTimeIsRefusedByARunningController) {
