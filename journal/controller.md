@@ -49,3 +49,23 @@ makes the map nearly four times as large, and every process gets every map.
 Real processes on 20 cores. That meets the 100 ms target, so maps are still sent whole, and a process that missed some
 needs no other path. Sending differences is the next step if the cluster grows. Creating a region changes no map, and
 deletions within 25 ms share one.
+
+## A server that only the controllers can reach
+
+Heartbeats prove one path. A server cut from its peers or from the agents kept its shards, and their calls timed out until
+the cut healed. The options were weighed by reasoning.
+
+| option | verdict |
+|---|---|
+| Every process pings every server | It doubles the lease traffic, and wakes idle servers 2,400 times a second each at full size. |
+| The server stops its heartbeats when it sees no peer | It can't tell a silent agent from an idle one, and both ends of one cut would resign. |
+| Place copies around each broken pair | It keeps the most capacity, but the map would have to carry the pairs, and it does nothing for agents. |
+| **Whoever waits a lease for an answer complains, and the controller marks one server down** | Chosen. It sends nothing while all is well, and needs no new rule for shards: a wrong suspicion was already safe. |
+
+One complaint doesn't say which end is at fault. So a process with an overdue answer first asks every server, and the
+controller counts broken paths. It waits 300 ms before that, so that an ordinary death doesn't make 119 servers call each
+other. Writes resume after 537 ms for a cut between servers and 637 ms for a cut from agents (simulated).
+
+Complaints go on after the server is marked down, or it would be taken back at its next heartbeat and cost a rebuild each
+time. One agent's word is enough, since otherwise that node's jobs stall for good. Keeping out one server at most bounds
+what a bad card can cost. The price: a rack that is cut off, but reaches the controllers, still waits for the cut to heal.

@@ -13,6 +13,14 @@ constexpr Nanos kUsageOverdue = 40 * kMillisecond;
 
 }  // namespace
 
+ServerLinks::ServerLinks(Network& network, MapFollower& maps, LeaseTable& leases,
+                         const Timing& timing)
+    : network_(network),
+      maps_(maps),
+      leases_(leases),
+      timing_(timing),
+      watch_(maps, timing, kNoServer, [this](ServerId server, Nanos now) { renew(server, now); }) {}
+
 LinkId ServerLinks::link(ServerId server, Nanos now) {
   Server& state = servers_[server];
   if (state.link == kNoLink && now >= state.reconnect_at) {
@@ -51,12 +59,15 @@ void ServerLinks::set_needs(bool links, bool leases, Nanos now) {
 
 // The request's id is the time at which it was sent, which is when the lease starts.
 void ServerLinks::renew(ServerId server, Nanos now) {
+  // Readers of sealed regions have the other copy, and need nobody replaced.
+  if (wants_leases_) watch_.asked(server, now);
   const LinkId to = link(server, now);
   if (to == kNoLink) return;
   network_.send(to, Lane::kDemand, Renew{static_cast<std::uint64_t>(now), maps_.epoch()});
 }
 
 bool ServerLinks::on_grant(ServerId server, const Grant& grant, Nanos now) {
+  if (grant.id != 0) watch_.answered(server);
   if (grant.lease_ns == 0 || grant.incarnation != maps_.map().servers[server].incarnation) {
     return false;
   }
@@ -104,6 +115,7 @@ void ServerLinks::report_usage(Server& server, Nanos now) {
 }
 
 void ServerLinks::advance(Nanos now) {
+  watch_.advance(now);
   if (now >= next_round_) {
     const std::size_t count = std::min(kServersPerStep, servers_.size());
     visit(count, now);

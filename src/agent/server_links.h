@@ -8,7 +8,7 @@
 
 #include "cache/cache_layout.h"
 #include "link/intake.h"
-#include "protocol/map_follower.h"
+#include "protocol/peer_watch.h"
 
 namespace ff {
 
@@ -27,8 +27,7 @@ class ServerLinks {
     IdlePath bulk_path;
   };
 
-  ServerLinks(Network& network, const MapFollower& maps, LeaseTable& leases, const Timing& timing)
-      : network_(network), maps_(maps), leases_(leases), timing_(timing) {}
+  ServerLinks(Network& network, MapFollower& maps, LeaseTable& leases, const Timing& timing);
 
   Server& operator[](ServerId server) { return servers_[server]; }
   // Connects if need be. kNoLink while it waits to try again.
@@ -54,7 +53,9 @@ class ServerLinks {
   void report_usage_if_stale(ServerId server, Nanos now);
 
   void advance(Nanos now);
-  [[nodiscard]] Nanos next_due() const { return std::min(next_round_, next_report_); }
+  [[nodiscard]] Nanos next_due() const {
+    return std::min({next_round_, next_report_, watch_.next_due()});
+  }
 
  private:
   void visit(std::size_t count, Nanos now);
@@ -64,6 +65,7 @@ class ServerLinks {
   const MapFollower& maps_;
   LeaseTable& leases_;
   Timing timing_;
+  PeerWatch watch_;
   std::vector<Server> servers_;
   absl::flat_hash_map<LinkId, ServerId> ids_;
   bool wants_links_ = false;

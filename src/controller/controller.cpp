@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "controller/complaints.h"
 #include "controller/failure_detector.h"
 #include "controller/transitions.h"
 
@@ -12,7 +13,11 @@ namespace {
 class ControllerMachine final : public Controller {
  public:
   ControllerMachine(const ControllerOptions& options, Network& network, MapStore& store)
-      : options_(options), network_(network), store_(store), detector_(options.timing) {}
+      : options_(options),
+        network_(network),
+        store_(store),
+        detector_(options.timing),
+        complaints_(options.timing) {}
 
   void on_message(LinkId link, Lane /*lane*/, const Message& message, Nanos now) override {
     detector_.tick(now);
@@ -25,11 +30,14 @@ class ControllerMachine final : public Controller {
       peer.node = query->node;
       peer.confirmed = query->map_epoch;
       update(link, peer, query->map_epoch);
+    } else if (const auto* complaint = std::get_if<Complaint>(&message)) {
+      complaints_.add(link, *complaint, now);
     }
   }
 
   void on_closed(LinkId link, Nanos now) override {
     detector_.tick(now);
+    complaints_.on_closed(link);
     const auto peer = peers_.find(link);
     if (peer == peers_.end()) return;
     const ServerId id = peer->second.server;
@@ -160,7 +168,10 @@ class ControllerMachine final : public Controller {
     for (std::size_t id = 0; id < next.servers.size(); ++id) {
       if (map_ && id < map_->servers.size() && map_->servers[id] == next.servers[id]) continue;
       servers_[id].settled = next.epoch;
-      if (next.servers[id].up) detector_.vouched_for(static_cast<ServerId>(id));
+      if (next.servers[id].up) {
+        detector_.vouched_for(static_cast<ServerId>(id));
+        if (map_) complaints_.vouched_for(static_cast<ServerId>(id), now);
+      }
       // Servers that come and go in quick succession are not worth moving data for.
       balance_at_ = now + 2 * options_.timing.suspect_ns;
     }
@@ -177,18 +188,27 @@ class ControllerMachine final : public Controller {
         first_map(options_.cluster_id, std::move(entries), options_.shards));
   }
 
-  [[nodiscard]] News gather_news() {
+  // Whether the server is heard, and is up or has seen the map that marks it down.
+  [[nodiscard]] bool may_be_up(ServerId id) const {
+    const Server& server = servers_[id];
+    return detector_.is_heard(id) && is_named(server.last) &&
+           (map_->servers[id].up || server.last.map_epoch >= server.settled);
+  }
+
+  [[nodiscard]] News gather_news(Nanos now) {
     News news;
+    const ServerId culprit = complaints_.culprit(
+        *map_, [this](ServerId id) { return may_be_up(id); }, now);
     for (const ServerId id : detector_.suspects(map_->servers)) news.up[id] = false;
     for (ServerId id = 0; id < kMaxServers; ++id) {
       if (!detector_.is_heard(id)) continue;
       const Heartbeat& last = servers_[id].last;
-      const bool current = last.map_epoch >= servers_[id].settled;
       if (!is_named(last)) {
-        if (current) news.joins[id] = {last.entry, last.resumes};
+        if (last.map_epoch >= servers_[id].settled) news.joins[id] = {last.entry, last.resumes};
         continue;
       }
-      if (current && !map_->servers[id].up) news.up[id] = true;
+      const bool up = id != culprit;
+      if (may_be_up(id) && up != map_->servers[id].up) news.up[id] = up;
       for (const ShardEpoch& fill : last.filled) {
         if (is_pending(fill, id)) news.filled[fill.shard] = fill.epoch;
       }
@@ -204,7 +224,7 @@ class ControllerMachine final : public Controller {
 
   // Null if the map needs no change. Remembers that, so that an idle cluster costs nothing.
   MapPtr next_map(Nanos now) {
-    const News news = gather_news();
+    const News news = gather_news(now);
     if (!repaired_ || !news.joins.empty() || !news.up.empty() || !news.filled.empty()) {
       auto next = std::make_shared<ClusterMap>(repair(*map_, news));
       if (next->epoch != epoch()) return next;
@@ -222,6 +242,7 @@ class ControllerMachine final : public Controller {
   Network& network_;
   MapStore& store_;
   FailureDetector detector_;
+  Complaints complaints_;
   std::map<LinkId, Peer> peers_;
   std::vector<Server> servers_{kMaxServers};
   MapPtr map_;

@@ -219,9 +219,25 @@ struct Heartbeat {
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled)
 };
 
+// ---- Broken paths ----
+
+// From a server to a peer that owes it an answer, and back.
+struct Ping {
+  bool is_answer = false;
+};
+
+// To every controller: the servers that don't answer the sender. It is repeated every lease, and an
+// empty one withdraws it.
+struct Complaint {
+  ServerId from = kNoServer;  // kNoServer: an agent.
+  std::vector<ServerId> unreachable;
+
+  FF_FIELDS(from, unreachable)
+};
+
 // A message's index here is its type on the wire: only append.
 using Message = std::variant<Read, Write, Renew, Invalidated, Usage, Data, ReadRefused, Written,
                              WriteRefused, Grant, Invalidate, Replicate, Replicated, Pull, Fill,
-                             Pulled, MapQuery, MapUpdate, Heartbeat>;
+                             Pulled, MapQuery, MapUpdate, Heartbeat, Ping, Complaint>;
 
 }  // namespace ff

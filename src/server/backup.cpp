@@ -44,7 +44,7 @@ void Backup::on_pulled(LinkId link, const Pulled& reply, Nanos now) {
     return retry_later(*filling, now);
   }
   filling->cursor = reply.cursor;
-  if (reply.outcome == PullOutcome::kMore) return pull(reply.shard, *filling);
+  if (reply.outcome == PullOutcome::kMore) return pull(reply.shard, *filling, now);
 
   for (const WriteRecord& record : reply.records) replica_.log.add(reply.shard, record);
   filling->source_map_epoch = std::max(filling->source_map_epoch, reply.map_epoch);
@@ -55,8 +55,8 @@ void Backup::on_pulled(LinkId link, const Pulled& reply, Nanos now) {
   if (replica_.map().shards[reply.shard].merging) ++replica_.counters.merges;
 }
 
-void Backup::pull(ShardId shard, Filling& filling) {
-  filling.asked_on = replica_.peer(filling.sources.back());
+void Backup::pull(ShardId shard, Filling& filling, Nanos now) {
+  filling.asked_on = replica_.peer(filling.sources.back(), now);
   filling.missed_block = false;
   replica_.network.send(filling.asked_on, Lane::kBulk, Pull{filling.cursor, filling.epoch, shard});
 }
@@ -102,7 +102,7 @@ void Backup::advance(Nanos now) {
     if (filling.not_before > now) {
       next_pull_ = std::min(next_pull_, filling.not_before);
     } else if (in_flight[filling.sources.back()]++ < kPullsPerSource) {
-      pull(shard, filling);
+      pull(shard, filling, now);
     }
   }
 }

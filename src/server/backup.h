@@ -34,7 +34,7 @@ class Backup {
   };
 
   Filling* find(LinkId link, ShardId shard, Epoch epoch);
-  void pull(ShardId shard, Filling& filling);
+  void pull(ShardId shard, Filling& filling, Nanos now);
   void retry_later(Filling& filling, Nanos now);
 
   Replica& replica_;

@@ -52,7 +52,7 @@ class Primary {
   void serve_write(const Transfer& transfer, Nanos now);
   [[nodiscard]] bool can_commit(ShardId shard, Epoch epoch, Nanos now) const;
   void begin_commit(BlockKey key, Commit commit, Nanos now);
-  void replicate(BlockKey key, Commit& commit);
+  void replicate(BlockKey key, Commit& commit, Nanos now);
   void resend_later(Commit& commit, Nanos now);
   void finish_if_done(Commits::iterator found, Nanos now);
 

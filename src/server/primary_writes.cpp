@@ -69,16 +69,16 @@ void Primary::serve_write(const Transfer& transfer, Nanos now) {
 void Primary::begin_commit(BlockKey key, Commit commit, Nanos now) {
   commit.serial = next_serial_++;
   commit.replicated = replica_.map().shards[commit.shard].backup == kNoServer;
-  if (!commit.replicated) replicate(key, commit);
+  if (!commit.replicated) replicate(key, commit, now);
   const Sharers sharers = std::exchange(replica_.store.at(commit.shard, key).sharers, {});
   commit.sharers_left = replica_.sessions.invalidate(sharers, {key, commit.serial}, now);
   finish_if_done(commits_.emplace(key, std::move(commit)).first, now);
 }
 
-void Primary::replicate(BlockKey key, Commit& commit) {
+void Primary::replicate(BlockKey key, Commit& commit, Nanos now) {
   BlockCopy copy = replica_.store.copy_of(key, replica_.store.at(commit.shard, key));
   copy.doubtful = false;  // Once the backup has it, two copies do.
-  commit.sent_on = replica_.peer(replica_.map().shards[commit.shard].backup);
+  commit.sent_on = replica_.peer(replica_.map().shards[commit.shard].backup, now);
   replica_.network.lend(commit.sent_on, Lane::kDemand, Replicate{commit.epoch, commit.shard, copy});
 }
 
@@ -135,7 +135,7 @@ void Primary::advance(Nanos now) {
   if (now < resend_at_) return;
   resend_at_ = kNever;
   for (auto& [key, commit] : commits_) {
-    if (!commit.replicated && commit.sent_on == kNoLink) replicate(key, commit);
+    if (!commit.replicated && commit.sent_on == kNoLink) replicate(key, commit, now);
   }
 }
 

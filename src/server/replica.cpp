@@ -17,6 +17,10 @@ Replica::Replica(ServerOptions server_options, Network& server_network)
     : options(std::move(server_options)),
       network(server_network),
       maps(network, options.controllers, options.timing.retry_ns),
+      watch(maps, options.timing, options.id,
+            [this](ServerId server, Nanos now) {
+              network.send(peer(server, now), Lane::kDemand, Ping{});
+            }),
       store(frames_for(options.entry.capacity_blocks), options.block_bytes,
             [this] { network.recall(); }),
       sessions(network),
@@ -59,9 +63,15 @@ bool Replica::receive(ShardId shard, const BlockCopy& copy) {
   return true;
 }
 
-LinkId Replica::peer(ServerId server) {
+LinkId Replica::peer(ServerId server, Nanos now) {
+  watch.asked(server, now);
   if (peers[server] == kNoLink) peers[server] = network.connect(map().servers[server].address);
   return peers[server];
+}
+
+void Replica::note_answer(LinkId link) {
+  const auto found = std::ranges::find(peers, link);
+  if (found != peers.end()) watch.answered(static_cast<ServerId>(found - peers.begin()));
 }
 
 void Replica::forget_peer(LinkId link) { std::ranges::replace(peers, link, kNoLink); }

@@ -4,7 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "link/link_scheduler.h"
-#include "protocol/map_follower.h"
+#include "protocol/peer_watch.h"
 #include "server/block_store.h"
 #include "server/sessions.h"
 #include "server/write_log.h"
@@ -65,12 +65,14 @@ class Replica {
   bool receive(ShardId shard, const BlockCopy& copy);
 
   // The link on which this server asks things of a peer. Connects if there is none.
-  LinkId peer(ServerId server);
+  LinkId peer(ServerId server, Nanos now);
+  void note_answer(LinkId link);
   void forget_peer(LinkId link);
 
   ServerOptions options;
   Network& network;
   MapFollower maps;
+  PeerWatch watch;
   BlockStore store;
   WriteLog log;
   Sessions sessions;

@@ -17,14 +17,20 @@ void Server::on_message(LinkId link, Lane /*lane*/, const Message& message, Nano
                  },
                  [&](const Replicate& replicate) { backup_.on_replicate(link, replicate, now); },
                  [&](const Replicated& reply) {
+                   replica_.note_answer(link);
                    replica_.maps.notice(link, reply.map_epoch, now);
                    primary_.on_replicated(reply, now);
                  },
                  [&](const Pull& pull) { fill_source_.on_pull(link, pull, now); },
                  [&](const Fill& fill) { backup_.on_fill(link, fill); },
                  [&](const Pulled& reply) {
+                   replica_.note_answer(link);
                    replica_.maps.notice(link, reply.map_epoch, now);
                    backup_.on_pulled(link, reply, now);
+                 },
+                 [&](const Ping& ping) {
+                   if (ping.is_answer) return replica_.note_answer(link);
+                   replica_.network.send(link, Lane::kDemand, Ping{.is_answer = true});
                  },
                  [&](const MapQuery& query) { replica_.maps.answer(link, query); },
                  [&](const MapUpdate& update) { on_map(update.map, now); },
@@ -64,7 +70,7 @@ Nanos Server::next_due(Lane lane) const {
   if (lane == Lane::kBulk)
     return std::min(link_due, replica_.store.is_sweeping() ? next_sweep_ : kNever);
   return std::min({link_due, next_heartbeat_, replica_.sessions.next_due(), primary_.next_due(),
-                   backup_.next_due()});
+                   backup_.next_due(), replica_.watch.next_due()});
 }
 
 void Server::sweep(Nanos now) {
@@ -83,6 +89,7 @@ void Server::run_timers(Nanos now) {
   }
   primary_.advance(now);
   backup_.advance(now);
+  replica_.watch.advance(now);
   if (now >= next_heartbeat_) send_heartbeat(now);
 }
 

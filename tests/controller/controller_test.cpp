@@ -130,6 +130,28 @@ TEST_F(ControllerTest, ItDoesNotFightAControllerThatHearsMore) {
   EXPECT_TRUE(stored->servers[1].up);
 }
 
+TEST_F(ControllerTest, ItYieldsEverLongerToAControllerThatHearsNoComplaint) {
+  int flips = 0;
+  for (int second = 0; second < 60; ++second) {
+    controller->on_message(9, Lane::kDemand, Complaint{.unreachable = {1}}, now);
+    run(kSecond);
+    if (stored->servers[1].up) continue;
+    ++flips;
+    stored = std::make_shared<ClusterMap>(repair(*stored, {.up = {{1, true}}}));
+    controller->on_stored(stored, now);
+  }
+  EXPECT_GE(flips, 2);
+  EXPECT_LE(flips, 6);
+}
+
+TEST_F(ControllerTest, AComplaintThatIsNotRepeatedLapses) {
+  controller->on_message(9, Lane::kDemand, Complaint{.unreachable = {1, 999, kNoServer}}, now);
+  run(kSecond);
+  EXPECT_FALSE(stored->servers[1].up);
+  run(kSecond);
+  EXPECT_TRUE(stored->servers[1].up);
+}
+
 TEST_F(ControllerTest, ALaterRankWaitsItsTurnHoweverOftenRegionsAreDeleted) {
   boot(2);
   silent = {1};

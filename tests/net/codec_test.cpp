@@ -34,6 +34,8 @@ std::vector<Message> samples() {
           Fill{.shard = 8, .block = copy},
           Pulled{.cursor = {1, 2}, .records = {{{1, 2, 3}, {4, 5}}}},
           Heartbeat{.server = 2, .filled = {{1, 2}}},
+          Ping{.is_answer = true},
+          Complaint{.from = 1, .unreachable = {2, 3}},
           map_with_primary(0)};
 }
 

@@ -23,9 +23,9 @@ class Delays : public testing::Test, public JobPort {
     wait(10 * kMillisecond);
   }
 
-  void complete(std::uint64_t node, ff_status status, Bytes /*data*/) override {
+  void complete(std::uint64_t token, ff_status status, Bytes /*data*/) override {
     EXPECT_EQ(status, FF_OK);
-    answered_ = cluster_->nodes[node].host().now();
+    answered_ = node(token).now();
   }
 
   void wait(Nanos duration_ns) { cluster_->world.run_until(cluster_->world.now() + duration_ns); }
@@ -47,6 +47,27 @@ class Delays : public testing::Test, public JobPort {
     return ns;
   }
   Host& server(ServerId id) { return cluster_->servers[id].host(); }
+  // In both directions. `change` is Host::stall or Host::release.
+  static void set_path(Host& one, Host& other, void (Host::*change)(HostId, Lane) = &Host::stall) {
+    for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
+      (one.*change)(other.id(), lane);
+      (other.*change)(one.id(), lane);
+    }
+  }
+  Host& node(std::size_t id) { return cluster_->nodes[id].host(); }
+  // Waits for the copies to be restored, and expects the map to stay as it is then.
+  std::vector<ServerId> settled_absentees() {
+    wait(3 * kSecond);
+    EXPECT_TRUE(cluster_->is_whole());
+    const Epoch epoch = cluster_->map().epoch;
+    wait(10 * kSecond);
+    EXPECT_EQ(cluster_->map().epoch, epoch);
+    std::vector<ServerId> down;
+    for (std::size_t id = 0; id < cluster_->map().servers.size(); ++id) {
+      if (!cluster_->map().servers[id].up) down.push_back(static_cast<ServerId>(id));
+    }
+    return down;
+  }
   ServerId sealed_backup() {
     return cluster_->map().shards[regions_[1].shard_of(0, cluster_->map().shards.size())].backup;
   }
@@ -71,6 +92,60 @@ TEST_F(Delays, ASilentPrimaryIsReplacedWithinHalfASecond) {
   EXPECT_LT(shown(write(0)), 500 * kMillisecond);
 }
 
+TEST_F(Delays, AServerCutFromItsPeersIsKeptOutUntilTheCutHeals) {
+  start(2);
+  for (const ServerId peer : {1, 2, 3}) set_path(server(0), server(peer));
+  EXPECT_LT(shown(write(0)), kSecond);
+  EXPECT_EQ(settled_absentees(), std::vector<ServerId>{0});
+  for (const ServerId peer : {1, 2, 3}) set_path(server(0), server(peer), &Host::release);
+  EXPECT_TRUE(settled_absentees().empty());
+}
+
+TEST_F(Delays, OfTwoServersCutFromEachOtherOneIsKeptOut) {
+  start(2);
+  const ClusterMap& map = cluster_->map();
+  set_path(server(0), server(map.shards[regions_[0].shard_of(0, map.shards.size())].backup));
+  EXPECT_LT(shown(write(0)), kSecond);
+  EXPECT_EQ(settled_absentees().size(), 1);
+}
+
+TEST_F(Delays, AServerCutFromTheAgentsIsKeptOutUntilTheCutHeals) {
+  start(2);
+  for (const std::size_t id : {0, 1}) set_path(server(0), node(id));
+  EXPECT_LT(shown(write(0)), kSecond);
+  EXPECT_EQ(settled_absentees(), std::vector<ServerId>{0});
+  set_path(server(0), node(0), &Host::release);
+  EXPECT_EQ(settled_absentees(), std::vector<ServerId>{0});
+  set_path(server(0), node(1), &Host::release);
+  EXPECT_TRUE(settled_absentees().empty());
+}
+
+TEST_F(Delays, AnAgentCutFromHalfOfTheServersOrMoreHasNoneReplaced) {
+  start(3);
+  for (const ServerId id : {0, 1}) set_path(server(id), node(0));
+  for (const ServerId id : {0, 1, 2, 3}) set_path(server(id), node(1));
+  const Epoch epoch = cluster_->map().epoch;
+  wait(10 * kSecond);
+  EXPECT_EQ(cluster_->map().epoch, epoch);
+}
+
+TEST_F(Delays, TheServerThatMostCannotReachIsTheOneKeptOut) {
+  start(3, 6);
+  set_path(server(1), node(0));
+  EXPECT_EQ(settled_absentees(), std::vector<ServerId>{1});
+  for (const std::size_t id : {1, 2}) set_path(server(0), node(id));
+  EXPECT_EQ(settled_absentees(), std::vector<ServerId>{0});
+  EXPECT_LT(write(1), kMillisecond);
+}
+
+TEST_F(Delays, TheLastTwoServersAreKept) {
+  start(1, 2);
+  set_path(server(0), server(1));
+  jobs_[0].write(0, kShared, {}, kTimeoutNs);
+  wait(3 * kSecond);
+  EXPECT_TRUE(cluster_->map().servers[0].up && cluster_->map().servers[1].up);
+}
+
 TEST_F(Delays, ASealedReadLeavesASilentServerWithin20Ms) {
   start(1);
   server(0).set_paused(true);
@@ -79,8 +154,7 @@ TEST_F(Delays, ASealedReadLeavesASilentServerWithin20Ms) {
 
 TEST_F(Delays, ASealedReadComesBackFromAnotherSilentServer) {
   start(1);
-  Host& node = cluster_->nodes[0].host();
-  server(sealed_backup()).stall(node.id(), Lane::kDemand);
+  server(sealed_backup()).stall(node(0).id(), Lane::kDemand);
   server(0).set_paused(true);
   const Nanos took_ns = time([&] {
     jobs_[0].read(0, kSealed, kTimeoutNs);

@@ -1,0 +1,75 @@
+#include "protocol/peer_watch.h"
+
+namespace ff {
+namespace {
+
+constexpr std::uint8_t kRoundsPerLease = 5;
+// By now a server that has simply died is down in the map.
+constexpr std::uint8_t kOverdue = 4;
+constexpr std::uint8_t kUnreachable = kRoundsPerLease + 1;
+// What a server that was asked because another was overdue has reached, when that one is given up.
+constexpr std::uint8_t kUnreachableToo = kUnreachable - kOverdue + 1;
+
+}  // namespace
+
+PeerWatch::PeerWatch(MapFollower& maps, const Timing& timing, ServerId self,
+                     std::function<void(ServerId, Nanos)> probe)
+    : maps_(maps),
+      round_ns_(timing.lease_ns / kRoundsPerLease),
+      probe_(std::move(probe)),
+      told_{.from = self} {}
+
+void PeerWatch::asked(ServerId server, Nanos now) {
+  if (rounds_[server] != 0) return;
+  rounds_[server] = 1;
+  next_round_ = std::min(next_round_, now + round_ns_);
+}
+
+void PeerWatch::advance(Nanos now) {
+  if (now < next_round_) return;
+  next_round_ = kNever;
+  const bool repeats = ++round_ % kRoundsPerLease == 0;
+  const std::vector<ServerEntry>& servers = maps_.map().servers;
+  bool is_overdue = false;
+  for (std::size_t id = 0; id < servers.size(); ++id) {
+    if (rounds_[id] == 0) continue;
+    next_round_ = now + round_ns_;
+    if (rounds_[id] < kUnreachable) ++rounds_[id];
+    is_overdue |= rounds_[id] == kOverdue && servers[id].up;
+    // The first round may come a moment after the request.
+    if (rounds_[id] > 2 && (servers[id].up || repeats)) probe_(static_cast<ServerId>(id), now);
+  }
+  if (is_overdue) ask_all(now);
+
+  std::vector<ServerId> found = unreachable();
+  if (found == told_.unreachable && (found.empty() || !repeats)) return;
+  told_.unreachable = std::move(found);
+  maps_.tell_controllers(told_);
+}
+
+// The controllers can tell which end is at fault only if they know whom else this one can't reach.
+void PeerWatch::ask_all(Nanos now) {
+  const std::vector<ServerEntry>& servers = maps_.map().servers;
+  for (std::size_t id = 0; id < servers.size(); ++id) {
+    if (!servers[id].up || id == told_.from || rounds_[id] != 0) continue;
+    asked(static_cast<ServerId>(id), now);
+    probe_(static_cast<ServerId>(id), now);
+  }
+}
+
+std::vector<ServerId> PeerWatch::unreachable() const {
+  const std::vector<ServerEntry>& servers = maps_.map().servers;
+  bool is_sure = false;
+  for (std::size_t id = 0; id < servers.size(); ++id) {
+    is_sure |= servers[id].up && rounds_[id] == kUnreachable;
+  }
+  std::vector<ServerId> found;
+  for (std::size_t id = 0; id < servers.size(); ++id) {
+    if (rounds_[id] >= (is_sure ? kUnreachableToo : kUnreachable)) {
+      found.push_back(static_cast<ServerId>(id));
+    }
+  }
+  return found;
+}
+
+}  // namespace ff
