@@ -6,7 +6,8 @@ namespace ff {
 Job& Agent::attach(TenantId tenant, BlockCache cache, JobPort& port) {
   const JobId id = ++last_job_;
   node_.admission->add_job(id, tenant);
-  return node_.jobs.try_emplace(id, id, tenant, port, std::move(cache)).first->second;
+  return node_.jobs.try_emplace(id, id, tenant, node_.loads[tenant], port, std::move(cache))
+      .first->second;
 }
 
 void Agent::detach(Job& job, Nanos now) {

@@ -41,6 +41,7 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
   if (fetch.readers.size() > 1) return;
   fetch.awaited_at = static_cast<std::uint32_t>(awaited_.size());
   awaited_.push_back(index);
+  fetch.lane = ++job.load.awaited > node_.options.single_reads ? Lane::kBulk : Lane::kDemand;
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
   if (fetch.state == State::kPrefetch) {
     hurry(fetch, now);
@@ -52,7 +53,8 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
 // A prefetch that is older than a miss takes is stuck somewhere. Unless that is in its server's
 // queue, only a second copy on the demand lane bounds the reader's wait.
 void Fetches::hurry(Fetch& fetch, Nanos now) {
-  fetch.insisted = now >= fetch.job->queueing_until && now - fetch.since > miss_ns_;
+  fetch.insisted = fetch.lane == Lane::kDemand && now >= fetch.job->queueing_until &&
+                   now - fetch.since > miss_ns_;
   if (fetch.insisted) ++fetch.job->stats.fetched_blocks;
   send(fetch, fetch.insisted ? ReadKind::kInsist : ReadKind::kPromote, now);
 }
@@ -66,7 +68,7 @@ void Fetches::note_reply(const Fetch& fetch, Lane lane, const Data& data, Nanos 
   const bool is_only_copy = lane == Lane::kDemand && !data.repeat;
   if (!fetch.insisted || !is_only_copy) ++job.stats.fetched_blocks;
   if (fetch.state != State::kPrefetch) {
-    miss_ns_ += (std::min(age, 2 * miss_ns_) - miss_ns_) / kSmoothing;
+    if (lane == Lane::kDemand) miss_ns_ += (std::min(age, 2 * miss_ns_) - miss_ns_) / kSmoothing;
     return;
   }
   ++job.stats.prefetched_blocks;
@@ -130,6 +132,7 @@ void Fetches::answer(FetchIndex index, ff_status status, Bytes data) {
 }
 
 void Fetches::stop_awaiting(const Fetch& fetch) {
+  --fetch.job->load.awaited;
   table_[awaited_.back()].awaited_at = fetch.awaited_at;
   awaited_[fetch.awaited_at] = awaited_.back();
   awaited_.pop_back();
@@ -189,7 +192,7 @@ void Fetches::send(const Fetch& fetch, ReadKind kind, Nanos now) {
   if (kind == ReadKind::kPrefetch) {
     node_.batcher.add(fetch.server, read, fetch.job->prefetches_in_flight++, now);
   } else {
-    node_.network.send(node_.servers[fetch.server].link, Lane::kDemand, read);
+    node_.network.send(node_.servers[fetch.server].link, fetch.lane, read);
   }
 }
 
@@ -213,6 +216,7 @@ void Fetches::restart(FetchIndex index, Nanos now) {
   if (fetch.readers.empty()) return discard(index, now);
   land(fetch, true, now);
   caches_.pass_hint(*fetch.job, fetch.job->slots[fetch.entry], now);
+  fetch.lane = Lane::kDemand;  // On the other, a stream of writes could void it for ever.
   demand(index, now);
 }
 
@@ -263,7 +267,7 @@ void Fetches::on_refused(const ReadRefused& refusal, Nanos now) {
   if (fetch.state == State::kPrefetch) {
     ++fetch.job->stats.dropped_prefetches;
     ++node_.counters.skips[fetch.job->tenant].dropped_by_server;
-  } else if (!fetch.readers.empty()) {
+  } else if (!fetch.readers.empty() && fetch.lane == Lane::kDemand) {
     return land(fetch, true, now);  // The next check asks again.
   }
   restart(*index, now);

@@ -26,6 +26,7 @@ class Fetches {
     bool sealed = false;
     bool insisted = false;      // A second copy has been asked for, and counted.
     bool voided = false;        // An invalidation came while it was in flight.
+    Lane lane = Lane::kDemand;  // For what its readers ask.
     std::uint8_t reroutes = 0;  // Moves between the copies. Each doubles its patience.
     ServerId server = kNoServer;
     ShardId shard = 0;

@@ -57,9 +57,19 @@ struct Slot {
   Nanos arrived = 0;
 };
 
+// What a tenant's jobs on one node have in common.
+struct TenantLoad {
+  std::size_t awaited = 0;  // Fetches that have readers.
+};
+
 struct Job {
-  Job(JobId job_id, TenantId tenant_id, JobPort& job_port, BlockCache job_cache)
-      : id(job_id), tenant(tenant_id), port(job_port), cache(std::move(job_cache)) {
+  Job(JobId job_id, TenantId tenant_id, TenantLoad& tenant_load, JobPort& job_port,
+      BlockCache job_cache)
+      : id(job_id),
+        tenant(tenant_id),
+        load(tenant_load),
+        port(job_port),
+        cache(std::move(job_cache)) {
     slots.reserve(cache.layout().entries());
   }
 
@@ -84,6 +94,7 @@ struct Job {
 
   JobId id;
   TenantId tenant;
+  TenantLoad& load;
   JobPort& port;
   BlockCache cache;
   std::vector<Slot> slots;  // By EntryId.

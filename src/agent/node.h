@@ -18,6 +18,9 @@ struct AgentOptions {
   Timing timing;
   LinkOptions link;
   std::uint64_t seed = 0;
+  // A tenant that waits for more blocks than this at once is after throughput, and gets the bulk
+  // lane. On the other, its system calls would hold up other tenants' reads at both ends.
+  std::size_t single_reads = 8;
 };
 
 struct TenantUse {
@@ -60,6 +63,7 @@ struct Node {
   ServerLinks servers;
   RequestBatcher batcher{network, servers};
   std::unique_ptr<Admission> admission;
+  std::map<TenantId, TenantLoad> loads;
   std::map<JobId, Job> jobs;
   absl::flat_hash_map<RegionId, absl::InlinedVector<Job*, 2>> readers;  // Who has each open.
   AgentCounters counters;

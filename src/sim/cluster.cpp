@@ -39,7 +39,8 @@ Cluster::Cluster(const ClusterOptions& cluster_options)
                      .controllers = control.addresses(),
                      .timing = options.timing,
                      .link = options.link,
-                     .seed = random()});
+                     .seed = random(),
+                     .single_reads = options.single_reads});
     nodes.back().start();
   }
 

@@ -21,6 +21,7 @@ ClusterOptions draw_cluster(Random& random) {
                    .jitter_ns = delay_ns * one_of<Nanos>(random, {0, 1, 4}),
                    .straggler_odds = one_of<std::uint32_t>(random, {0, 20, 200}),
                    .straggle_ns = one_of<Nanos>(random, {5, 50}) * kMillisecond};
+  options.single_reads = options.world.seed % 4;  // So that these few threads use both lanes.
   options.servers = one_of<std::size_t>(random, {1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5});
   options.spare_servers = random.below(2);
   if (one_in(random, 8)) options.capacity_blocks = kScantBlocks;
