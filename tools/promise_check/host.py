@@ -11,6 +11,7 @@ from dataclasses import asdict
 from pathlib import Path
 
 import faults
+import phases
 from machine import LOADS, ROLES, Layout, Machine, wait_until
 
 
@@ -36,6 +37,11 @@ def parse() -> argparse.Namespace:
     play.add_argument("groups", nargs="+", choices=faults.FAULTS)
     play.add_argument("--seed", type=int, default=1)
     play.add_argument("--rounds", type=int, default=1)
+    add("load", help="add this host's tenants, and load their regions for the phases")
+    timed = add("phases", help="run this host's part of each phase, from a Unix time")
+    timed.add_argument("start_s", type=int)
+    timed.add_argument("names", nargs="+", choices=phases.PHASES)
+    timed.add_argument("--prefix", default="", help="tells a repeated phase from the first")
     add("pack", help="compress the evidence").add_argument("folder", type=Path)
     return parser.parse_args()
 
@@ -90,6 +96,10 @@ def act(machine: Machine, args: argparse.Namespace) -> int:
         machine.note(" ".join(["FAULT", *args.words]))
     elif args.command == "play":
         faults.play(machine, args.groups, args.seed, args.rounds)
+    elif args.command == "load":
+        phases.load(machine)
+    elif args.command == "phases":
+        phases.play(machine, args.start_s, args.names, args.prefix)
     else:
         pack(machine.record, args.folder)
     return 0

@@ -5,6 +5,6 @@ build=$1 kit=$2
 programs=("$build/bin/fairfetch" "$build/bin/promise_client" "$(command -v etcd)" "$(command -v etcdctl)")
 mkdir -p "$kit/bin" "$kit/lib"
 strip -o "$kit/bin/fairfetch" "${programs[0]}"
-cp "${programs[@]:1}" "$(dirname "$0")"/{clock,faults,host,machine}.py "$kit/bin"
+cp "${programs[@]:1}" "$(dirname "$0")"/{clock,faults,host,machine,phases}.py "$kit/bin"
 ldd "${programs[@]}" | awk '$2 == "=>" && $1 !~ /^lib(c|m)\.so/ {print $3}' | sort -u |
   xargs cp -t "$kit/lib"

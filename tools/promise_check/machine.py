@@ -17,7 +17,8 @@ ROLES = ["clock", "etcd", "controller", "server", "agent", "client"]
 # The client's threads: a step of workers.cpp, and a pause in microseconds.
 LOADS = {"mixed": ["mix:300", "mix:300", "peek:200", "scan:500", "sealed:1000", "probe:5000",
                    "private:3000", "names:0"],
-         "stream": ["stream:0", "stream:0", "stream:0", "mix:100000", "probe:200000"]}
+         "stream": ["stream:0", "stream:0", "stream:0", "mix:100000", "probe:200000"],
+         "light": ["mix:200000"]}
 
 
 def wait_until(seconds: float, condition: Callable[[], bool]) -> bool:
@@ -131,11 +132,11 @@ class Machine:
         period_s = max(0.05, len(self.layout.nodes) / 200)
         return command + ["ask", self.layout.clock, str(self.record / "clock.bin"), str(period_s)]
 
-    def client_command(self, number: int) -> list[str]:
-        sealed = f"sealed-{number}" if self.layout.load == "stream" else "sealed"
-        return ["promise_client", str(self.record / f"{number}-{uuid.uuid4().hex[:8]}.calls"),
-                f"--node={number}", f"--timeout-ms={2000 * self.layout.slowdown}",
-                f"--sealed={sealed}"]
+    def client_command(self, number: int, label: str = "", sealed: str = "") -> list[str]:
+        sealed = sealed or (f"sealed-{number}" if self.layout.load == "stream" else "sealed")
+        record = self.record / f"{number}-{label or uuid.uuid4().hex[:8]}.calls"
+        return ["promise_client", str(record), f"--node={number}",
+                f"--timeout-ms={2000 * self.layout.slowdown}", f"--sealed={sealed}"]
 
     def etcd_command(self, number: int, state: str) -> list[str]:
         members = [f"m{i}=https://{host}:7480" for i, host in enumerate(self.layout.controllers)]

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <iostream>
+#include <optional>
 #include <thread>
 
 #include "workers.h"
@@ -16,7 +17,12 @@ struct Options {
   std::string record;
   ff_job_options job{.cache_blocks = 2048, .timeout_ms = 2000};
   bool no_prefetch = false;
+  std::string shared = "shared";
   std::string sealed = "sealed";
+  std::optional<std::uint32_t> pin;
+  bool unsealed = false;
+  double accuracy = 1;
+  std::int64_t from_s = 0;
   std::uint64_t create_shared = 0;
   std::uint64_t create_sealed = 0;
   bool audit = false;
@@ -46,7 +52,7 @@ class Attached : public Session {
   Attached& operator=(const Attached&) = delete;
 
   void open_regions(const Options& options) {
-    shared = open_region("shared", kShared);
+    if (!options.shared.empty()) shared = open_region(options.shared, kShared);
     sealed = open_region(options.sealed, kSealed);
   }
 
@@ -65,11 +71,13 @@ void create_or_audit(Record& record, const Options& options) {
   Worker worker(session);
   if (options.create_shared != 0) {
     const ff_region_options shared{options.create_shared * FF_BLOCK_SIZE};
-    require(ff_create(session.job, "shared", &shared, &session.shared.handle));
+    require(ff_create(session.job, options.shared.c_str(), &shared, &session.shared.handle));
   }
   if (options.create_sealed != 0) {
-    require(
-        worker.publish(options.sealed, {nullptr, kSealed, options.create_sealed}, kSealedValue));
+    require(worker.publish(options.sealed, {nullptr, kSealed, options.create_sealed}, kSealedValue,
+                           {.kind = options.unsealed ? FF_REGION_SHARED : FF_REGION_SEALED,
+                            .pinned = options.pin.has_value(),
+                            .server = options.pin.value_or(0)}));
   }
   if (!options.audit) return;
   session.open_regions(options);
@@ -93,6 +101,8 @@ void record_stats(Session& session) {
 void run_session(Record& record, const Options& options) {
   Attached session(record, options);
   session.open_regions(options);
+  session.accuracy = options.accuracy;
+  std::this_thread::sleep_until(std::chrono::sys_seconds(std::chrono::seconds(options.from_s)));
   std::vector<std::jthread> threads;
   threads.reserve(options.threads.size());
   for (const std::string& thread : options.threads) {
@@ -106,6 +116,7 @@ void run_session(Record& record, const Options& options) {
     });
   }
   record_stats(session);
+  session.over = true;
 }
 
 // Lets the checker tell a call that hung from a process that was paused.
@@ -141,6 +152,11 @@ int parse_and_run(int argc, char** argv) {
   app.add_option("--cache-blocks", options.job.cache_blocks);
   app.add_flag("--no-prefetch", options.no_prefetch);
   app.add_option("--sealed", options.sealed, "The name of the sealed region");
+  app.add_option("--shared", options.shared, "The name of the shared region. Empty: none");
+  app.add_option("--pin", options.pin, "Load the sealed region with its primary on this server");
+  app.add_flag("--unsealed", options.unsealed, "Publish it writable, so that one link serves it");
+  app.add_option("--accuracy", options.accuracy, "The part of its hints that a flood reads");
+  app.add_option("--from", options.from_s, "Start the threads at this Unix time");
   app.add_option("--create-shared", options.create_shared, "Create it with so many blocks");
   app.add_option("--create-sealed", options.create_sealed, "Load it with so many blocks");
   app.add_flag("--audit", options.audit, "Read every block of both regions once");

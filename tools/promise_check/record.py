@@ -71,13 +71,17 @@ def unpacked(path: Path) -> bytes:
     return lzma.decompress(path.read_bytes()) if path.exists() else b""
 
 
+def entries_of(path: Path) -> Array:
+    data = unpacked(path)
+    entries = np.frombuffer(data, STORED, len(data) // np.dtype(STORED).itemsize)
+    return np.asarray(entries[entries["kind"] != 0])
+
+
 def load_host(folder: Path, number: int) -> Host:
     settings = json.loads(unpacked(folder / "host.json.xz"))
     processes = []
     for path in sorted(folder.glob("*.calls.xz")):
-        data = unpacked(path)
-        entries = np.frombuffer(data, STORED, len(data) // np.dtype(STORED).itemsize)
-        processes.append(entries[entries["kind"] != 0])
+        processes.append(entries_of(path))
         processes[-1]["host"] = number
     lines = [line.split(" ", 1) for line in unpacked(folder / "notes.txt.xz").decode().splitlines()]
     probes = np.frombuffer(unpacked(folder / "clock.bin.xz"), "i8").reshape(-1, 3)

@@ -10,6 +10,7 @@ namespace {
 constexpr std::uint32_t kNameCount = 3;
 constexpr std::uint64_t kNamedBlocks = 96;
 constexpr std::uint64_t kRunBlocks = 256;
+constexpr std::size_t kFloodHints = 512;
 
 std::string name_text(std::uint32_t name) { return "name-" + std::to_string(name); }
 
@@ -17,6 +18,15 @@ std::vector<std::uint64_t> run_of(std::uint64_t first, std::uint64_t limit) {
   std::vector<std::uint64_t> blocks(std::min(kRunBlocks, limit - first));
   std::iota(blocks.begin(), blocks.end(), first);
   return blocks;
+}
+
+// Right reads of the sealed region are folded into one entry, to keep a large cluster's record
+// small.
+Entry no_right_reads() { return {now_ns(), 0, kSealedValue, kSealed, 0, 0, Kind::kRead, FF_OK}; }
+
+void add_right_reads(Record& record, Entry right) {
+  right.end_ns = now_ns();
+  if (right.count > 0) record.add(right);
 }
 
 }  // namespace
@@ -28,6 +38,8 @@ const std::map<std::string, Worker::Step>& Worker::steps() {
                                                   {"sealed", &Worker::scan_sealed},
                                                   {"probe", &Worker::probe_sealed},
                                                   {"stream", &Worker::stream_sealed},
+                                                  {"incast", &Worker::stream_from_start},
+                                                  {"flood", &Worker::flood},
                                                   {"private", &Worker::use_private},
                                                   {"names", &Worker::use_names}};
   return kSteps;
@@ -159,27 +171,47 @@ void Worker::scan_sealed() { read(session_.sealed, (position_ += 3) % session_.s
 
 void Worker::probe_sealed() { read(session_.sealed, below(session_.sealed.blocks)); }
 
-// A scan at full speed. Right reads are folded into one entry, to keep a large cluster's record
-// small.
-void Worker::stream_sealed() {
-  const Region& region = session_.sealed;
-  Entry right{now_ns(), 0, kSealedValue, kSealed, 0, 0, Kind::kRead, FF_OK};
-  while (right.count < kRunBlocks && !session_.over) {
-    const auto block = static_cast<std::uint32_t>(++position_ % region.blocks);
-    Block data{kGarbage};
-    const std::int64_t start_ns = now_ns();
-    const ff_status status = ff_read(region.handle, block, &data);
-    const std::uint64_t value = value_of(kSealed, block, data);
-    if (status == FF_OK && value == kSealedValue) {
-      ++right.count;
-      continue;
-    }
-    session_.record.add({start_ns, now_ns(), value, kSealed, block, 1, Kind::kRead,
-                         static_cast<std::uint8_t>(status)});
-    if (status == FF_UNAVAILABLE) session_.over = true;
+void Worker::read_checked(std::uint64_t block, Entry& right) {
+  Block data{kGarbage};
+  const std::int64_t start_ns = now_ns();
+  const ff_status status = ff_read(session_.sealed.handle, block, &data);
+  const std::uint64_t value = value_of(kSealed, block, data);
+  if (status == FF_OK && value == kSealedValue) {
+    ++right.count;
+    return;
   }
-  right.end_ns = now_ns();
-  if (right.count > 0) session_.record.add(right);
+  session_.record.add({start_ns, now_ns(), value, kSealed, static_cast<std::uint32_t>(block), 1,
+                       Kind::kRead, static_cast<std::uint8_t>(status)});
+  if (status == FF_UNAVAILABLE) session_.over = true;
+}
+
+// A scan at full speed.
+void Worker::stream(std::uint64_t& position) {
+  Entry right = no_right_reads();
+  while (right.count < kRunBlocks && !session_.over) {
+    read_checked(position++ % session_.sealed.blocks, right);
+  }
+  add_right_reads(session_.record, right);
+}
+
+void Worker::stream_sealed() { stream(position_); }
+
+void Worker::stream_from_start() { stream(streamed_); }
+
+// Always has more hints out than it is given, and reads a set part of those that arrive.
+void Worker::flood() {
+  const Region& region = session_.sealed;
+  Entry right = no_right_reads();
+  std::erase_if(hinted_, [&](std::uint64_t block) {
+    if (ff_peek(region.handle, block, nullptr) != FF_OK) return false;
+    for (reads_owed_ += session_.accuracy; reads_owed_ >= 1; --reads_owed_) {
+      read_checked(block, right);
+    }
+    return true;
+  });
+  add_right_reads(session_.record, right);
+  while (hinted_.size() < kFloodHints) hinted_.push_back(position_++ % region.blocks);
+  ff_hint(region.handle, hinted_.data(), hinted_.size());
 }
 
 void Worker::use_private() {
@@ -243,14 +275,17 @@ ff_status Worker::load(const Region& region, std::uint64_t value) {
   return FF_OK;
 }
 
-ff_status Worker::publish(const std::string& name, Region region, std::uint64_t value) {
-  const ff_region_options options{region.blocks * FF_BLOCK_SIZE, FF_REGION_SEALED, 1};
+ff_status Worker::publish(const std::string& name, Region region, std::uint64_t value,
+                          ff_region_options options) {
+  options.size_bytes = region.blocks * FF_BLOCK_SIZE;
+  options.replace = 1;
   ff_status status = session_.call(
       [&] { return ff_create(session_.job, name.c_str(), &options, &region.handle); });
   if (status != FF_OK) return status;
   read({region.handle, kFresh, region.blocks}, below(region.blocks));
   status = load(region, value);
-  if (status == FF_OK) status = session_.call([&] { return ff_seal(region.handle); });
+  const auto finish_loading = options.kind == FF_REGION_SEALED ? ff_seal : ff_publish;
+  if (status == FF_OK) status = session_.call([&] { return finish_loading(region.handle); });
   ff_close(region.handle);
   return status;
 }

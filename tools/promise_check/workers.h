@@ -23,6 +23,7 @@ struct Session {
   Region shared;
   Region sealed;
   Region own;
+  double accuracy = 1;  // The part of its hints that a flooder reads.
   std::atomic<bool> over = false;
   std::atomic<std::uint64_t> scan_position = 0;
 
@@ -43,8 +44,9 @@ class Worker {
 
   explicit Worker(Session& session) : session_(session) {}
 
-  // Creates and seals a region, in place of any of that name.
-  ff_status publish(const std::string& name, Region region, std::uint64_t value);
+  // Creates, loads and publishes a region, in place of any of that name.
+  ff_status publish(const std::string& name, Region region, std::uint64_t value,
+                    ff_region_options options = {.kind = FF_REGION_SEALED});
   void audit(const Region& region);
 
  private:
@@ -56,9 +58,13 @@ class Worker {
   void scan_sealed();
   void probe_sealed();
   void stream_sealed();
+  void stream_from_start();
+  void flood();
   void use_private();
   void use_names();
 
+  void stream(std::uint64_t& position);
+  void read_checked(std::uint64_t block, Entry& right);
   void read_name(std::uint32_t name);
   ff_status load(const Region& region, std::uint64_t value);
   void read(const Region& region, Blocks blocks, Kind kind = Kind::kRead);
@@ -76,6 +82,9 @@ class Worker {
   std::mt19937_64 random_{(std::uint64_t{std::random_device{}()} << 32) | std::random_device{}()};
   std::uint64_t last_value_ = (random_() >> 25 | 1) << 24;
   std::uint64_t position_ = random_() >> 32;
+  std::uint64_t streamed_ = 0;
+  std::vector<std::uint64_t> hinted_;  // And not yet seen in the cache.
+  double reads_owed_ = 0;
 };
 
 }  // namespace promise

@@ -1,0 +1,119 @@
+#!/usr/bin/python3
+"""phase_report.py FOLDER: throughput, latency and shares in each phase, from packed evidence."""
+import json
+import sys
+from collections import defaultdict
+from pathlib import Path
+
+import numpy as np
+
+from phases import HOT_SERVER, PHASES, RIVALS, SETTLE_S
+from record import OK, READ, SECOND, STATS, Array, entries_of, unpacked
+
+Sample = dict[str, float]
+
+
+class Evidence:
+    def __init__(self, folder: Path) -> None:
+        # By phase and label, then by node.
+        self.clients: dict[tuple[str, str], dict[int, Array]] = defaultdict(dict)
+        for path in folder.rglob("*-*.*.calls.xz"):
+            node, name = path.name.split("-", 1)
+            phase, label = name.split(".")[:2]
+            self.clients[phase, label][int(node)] = entries_of(path)
+        # By phase and role, then by id: the first sample and the last.
+        self.daemons: dict[str, dict[str, dict[int, tuple[Sample, Sample]]]] = {}
+        for path in folder.rglob("samples.txt.xz"):
+            for phase, role, number, first, last in map(json.loads, unpacked(path).splitlines()):
+                roles = self.daemons.setdefault(phase, defaultdict(dict))
+                if first and last:
+                    roles[role][number] = first, last
+
+    def rates(self, phase: str, role: str, key: str) -> dict[int, float]:
+        return {number: (last[key] - first[key]) / (last["s"] - first["s"])
+                for number, (first, last) in self.daemons[phase][role].items()}
+
+    def latencies_ms(self, phase: str, label: str) -> Array:
+        """From the phase's first moment. A read that failed took for ever."""
+        reads = [entries[entries["kind"] == READ]
+                 for entries in self.clients[phase, label].values()]
+        return np.concatenate([np.where(r["status"] == OK, r["end"] - r["start"], np.inf) / 1e6
+                               for r in reads])
+
+
+def kind_of(phase: str) -> str:
+    return max((name for name in PHASES if phase.endswith(name)), key=len)
+
+
+def latency(evidence: Evidence, phase: str, label: str) -> str:
+    if not evidence.clients[phase, label]:
+        return " " * 22
+    p50, p99 = np.percentile(evidence.latencies_ms(phase, label), (50, 99), method="higher")
+    kind = kind_of(phase)
+    baseline = phase.removesuffix(kind) + PHASES[kind].baseline
+    if not evidence.clients[baseline, label]:
+        return f"{p50:7.1f}{p99:8.1f}{'':7}"
+    off = np.percentile(evidence.latencies_ms(baseline, label), 99, method="higher")
+    return f"{p50:7.1f}{p99:8.1f}{p99 / off:7.2f}"
+
+
+def settled_counts(entries: Array, field: str) -> Array:
+    """A running count of blocks at each tenth of a second, once the phase has settled."""
+    stats = entries[entries["kind"] == STATS]
+    seconds = (stats["end"] - stats["start"][0]) / SECOND
+    return np.interp(np.arange(SETTLE_S, seconds[-1] - 1, 0.1), seconds, np.cumsum(stats[field]))
+
+
+def received(evidence: Evidence, phase: str, label: str) -> list[float]:
+    counts = [settled_counts(e, "value") for e in evidence.clients[phase, label].values()]
+    return [10 * (count[-1] - count[0]) / (len(count) - 1) for count in counts]
+
+
+def describe_shares(evidence: Evidence, phase: str) -> str:
+    rivals = evidence.clients[phase, "rival"]
+    counts = [settled_counts(rivals[node], "count") for node in range(len(RIVALS))]
+    table = np.array([count[:min(map(len, counts))] for count in counts])
+    due = np.prod(RIVALS, axis=1)[:, None] / np.prod(RIVALS, axis=1).sum()
+
+    def errors(steps: int) -> str:
+        got = table[:, steps:] - table[:, :-steps]
+        worst = np.abs(got / (due * got.sum(axis=0)) - 1).max(axis=1)
+        return " ".join(f"{100 * error:.1f}" for error in worst)
+    return (f"{phase}: each rival's share error in %: over the phase {errors(table.shape[1] - 1)}; "
+            f"in its worst second {errors(10)}")
+
+
+def describe_daemons(evidence: Evidence, phase: str, role: str) -> str:
+    last = [samples[1] for samples in evidence.daemons[phase][role].values()]
+    most = {key: max(sample[key] for sample in last) for key in last[0]}
+    cores = list(evidence.rates(phase, role, "cpu_s").values())
+    sent = (f", {max(evidence.rates(phase, role, 'bytes').values()):.0f} bytes/s"
+            if role == "server" else "")
+    return (f"{phase}, {role}: {100 * np.median(cores):.1f}% of a core at the median; at most "
+            f"{100 * max(cores):.1f}%, {most['threads']} threads, {most['files']} files, "
+            f"{most['resident_mib']:.0f} MiB{sent}")
+
+
+def main() -> None:
+    evidence = Evidence(Path(sys.argv[1]))
+    print(f"{'':16}{'blocks/s from a server':>32}{'blocks/s to a':>24}"
+          f"{'probe of all, ms':>22}{'of the hot server':>22}")
+    print(f"{'':16}{'mean':>8}{'least':>8}{'most':>8}{'hot':>8}{'scan':>8}{'slowest':>8}"
+          f"{'flooder':>8}" + f"{'p50':>7}{'p99':>8}{'ratio':>7}" * 2)
+    for phase in evidence.daemons:
+        sent = evidence.rates(phase, "server", "blocks")
+        scans = received(evidence, phase, "scan") or [0]
+        figures = [np.mean(list(sent.values())), min(sent.values()), max(sent.values()),
+                   sent[HOT_SERVER], np.mean(scans), min(scans),
+                   sum(received(evidence, phase, "flooder"))]
+        print(f"{phase:16}" + "".join(f"{figure:8.0f}" for figure in figures)
+              + latency(evidence, phase, "probe") + latency(evidence, phase, "bystander"))
+    for phase, roles in evidence.daemons.items():
+        if evidence.clients[phase, "rival"]:
+            print(describe_shares(evidence, phase))
+        if phase in ("idle", "scans"):
+            print(*(describe_daemons(evidence, phase, role) for role in sorted(roles)), sep="\n")
+
+
+if __name__ == "__main__":
+    main()

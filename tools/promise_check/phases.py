@@ -1,0 +1,160 @@
+"""Timed phases of load, for a cluster of any size. Each host runs its part by the wall clock."""
+import json
+import os
+import signal
+import subprocess
+import time
+import urllib.request
+from dataclasses import dataclass
+from pathlib import Path
+
+from machine import Machine
+
+REGION_BLOCKS = 8192
+ATTACH_S = 4
+SETTLE_S = 2  # Figures leave out this much of a phase's start.
+PROBING_NODES = 10
+HOT_SERVER, KILLED_SERVER = 0, 1
+# Weight and accuracy. Rival i runs on node i.
+RIVALS = [(1, 0.15), (1, 1.0), (2, 0.5), (4, 0.15), (4, 1.0), (16, 0.3)]
+
+
+@dataclass
+class Phase:
+    baseline: str = ""  # The same phase without prefetching.
+    scans: bool = False  # Each node's tenant scans a region of its own with three threads.
+    incast: bool = False  # Three nodes in four scan the hot server's region instead, together.
+    flooder: bool = False
+    rivals: bool = False
+    probes: bool = True
+    kill: bool = False
+    seconds: int = 10
+
+
+PHASES = {"idle": Phase(probes=False),
+          "quiet": Phase(),
+          "rivals": Phase("quiet", rivals=True),
+          "off": Phase(scans=True),
+          "scans": Phase("off", scans=True),
+          "flood": Phase("off", scans=True, flooder=True),
+          "incast-off": Phase(scans=True, incast=True),
+          "incast": Phase("incast-off", scans=True, incast=True),
+          "kill": Phase("off", scans=True, flooder=True, kill=True, seconds=20)}
+
+
+@dataclass
+class Client:
+    label: str
+    tenant: str
+    region: str
+    words: list[str]
+
+
+def start(machine: Machine, node: int, client: Client) -> subprocess.Popen[bytes]:
+    credential = (machine.data / f"credential-{client.tenant}" if client.tenant
+                  else machine.data / "credential").read_text().strip()
+    command = machine.client_command(node, client.label, client.region)
+    return subprocess.Popen([*command, "--shared", "", *client.words],
+                            env=machine.environment() | {"FAIRFETCH_CREDENTIAL": credential})
+
+
+def add_tenant(machine: Machine, name: str, weight: int = 1) -> None:
+    added = machine.run("fairfetch", "tenant", "add", name, f"--weight={weight}")
+    granted = machine.run("fairfetch", "region", "grant", "check/*", name)
+    if added.returncode or granted.returncode:
+        raise SystemExit(added.stderr + granted.stderr)
+    (machine.data / f"credential-{name}").write_text(added.stdout)
+
+
+def load(machine: Machine) -> None:
+    create, pin = f"--create-sealed={REGION_BLOCKS}", f"--pin={HOT_SERVER}"
+    for node in machine.ids("client"):
+        add_tenant(machine, f"node-{node}")
+        loads = [Client("load-own", f"node-{node}", "own", [create])]
+        if node < len(RIVALS):
+            add_tenant(machine, f"rival-{node}", RIVALS[node][0])
+        if node == 0:
+            add_tenant(machine, "flooder")
+            loads += [Client("load-hot", "", "hot", [create, pin]),
+                      Client("load-link", "", "link", [create, pin, "--unsealed"])]
+        if any(start(machine, node, client).wait() for client in loads):
+            raise SystemExit("a region could not be loaded")
+
+
+def clients(phase: Phase, node: int) -> list[Client]:
+    found = []
+    policy = [] if phase.baseline else ["--no-prefetch"]
+    if phase.incast and node % 4 != 0:
+        found.append(Client("scan", f"node-{node}", "check/hot", [*policy, "--thread=incast:0"]))
+    elif phase.scans:
+        found.append(Client("scan", f"node-{node}", "own", policy + ["--thread=stream:0"] * 3))
+    flood = ["--no-prefetch", "--cache-blocks=4096", "--thread=flood:10000"]
+    if phase.flooder and node == 0:
+        found.append(Client("flooder", "flooder", "check/sealed", [*flood, "--accuracy=0.15"]))
+    if phase.rivals and node < len(RIVALS):
+        found.append(Client("rival", f"rival-{node}", "check/link",
+                            [*flood, f"--accuracy={RIVALS[node][1]}"]))
+    probe = ["--no-prefetch", "--cache-blocks=16"]
+    if phase.probes and node < PROBING_NODES:
+        found += [Client("probe", "", "sealed", [*probe, "--thread=probe:20000"]),
+                  Client("bystander", "", "link", [*probe, "--thread=probe:40000"])]
+    return found
+
+
+def sample(machine: Machine, role: str, number: int) -> dict[str, float]:
+    """One daemon's counters. Empty if it is not running."""
+    pid = machine.pid(role, number)
+    if pid is None:
+        return {}
+    stat = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    found = {"s": time.monotonic(), "threads": int(stat[17]),
+             "cpu_s": (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK"),
+             "files": len(os.listdir(f"/proc/{pid}/fd")),
+             "resident_mib": int(stat[21]) * os.sysconf("SC_PAGESIZE") / 2**20}
+    if role == "server":
+        with urllib.request.urlopen(f"http://{machine.name}:7411/metrics", timeout=10) as reply:
+            series = [line.split() for line in reply.read().decode().splitlines()]
+        for key, names in (("blocks", ("_demand_blocks_total", "_prefetch_blocks_total")),
+                           ("bytes", ("_wire_bytes_total",))):
+            found[key] = sum(float(words[-1]) for words in series
+                             if words and words[0].split("{")[0].endswith(names))
+    return found
+
+
+def sleep_until(unix_s: float) -> None:
+    time.sleep(max(0, unix_s - time.time()))
+
+
+def run_phase(machine: Machine, name: str, phase: Phase, from_s: int) -> None:
+    sleep_until(from_s - ATTACH_S)
+    children = [start(machine, node, Client(f"{name}.{client.label}", client.tenant, client.region,
+                                            [*client.words, f"--from={from_s}"]))
+                for node in machine.ids("client") for client in clients(phase, node)]
+    sleep_until(from_s)
+    if machine.name == machine.layout.clock:
+        machine.note(f"FAULT {name}")
+    sleep_until(from_s + SETTLE_S)
+    daemons = [(role, number) for role in ("controller", "server", "agent")
+               for number in machine.ids(role)]
+    before = [sample(machine, *daemon) for daemon in daemons]
+    is_killed = phase.kill and KILLED_SERVER in machine.ids("server")
+    if is_killed:
+        machine.stop("server", KILLED_SERVER, signal.SIGKILL)
+    sleep_until(from_s + phase.seconds)
+    with open(machine.record / "samples.txt", "a") as file:
+        for daemon, first in zip(daemons, before):
+            print(json.dumps([name, *daemon, first, sample(machine, *daemon)]), file=file)
+    for child in children:
+        child.terminate()
+    if any([child.wait() for child in children]):
+        machine.note(f"PROBLEM a client failed in {name}")
+    if is_killed:
+        machine.start("server", KILLED_SERVER)
+
+
+def play(machine: Machine, start_s: int, names: list[str], prefix: str) -> None:
+    if time.time() > start_s:
+        machine.note(f"PROBLEM {machine.name} began the phases late")
+    for name in names:
+        run_phase(machine, prefix + name, PHASES[name], start_s + ATTACH_S)
+        start_s += ATTACH_S + PHASES[name].seconds
