@@ -53,10 +53,17 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
 // A prefetch that is older than a miss takes is stuck somewhere. Unless that is in its server's
 // queue, only a second copy on the demand lane bounds the reader's wait.
 void Fetches::hurry(Fetch& fetch, Nanos now) {
-  fetch.insisted = fetch.lane == Lane::kDemand && now >= fetch.job->queueing_until &&
-                   now - fetch.since > miss_ns_;
-  if (fetch.insisted) ++fetch.job->stats.fetched_blocks;
-  send(fetch, fetch.insisted ? ReadKind::kInsist : ReadKind::kPromote, now);
+  if (fetch.lane == Lane::kDemand && now >= fetch.job->queueing_until &&
+      now - fetch.since > miss_ns_) {
+    return insist(fetch, now);
+  }
+  send(fetch, ReadKind::kPromote, now);
+}
+
+void Fetches::insist(Fetch& fetch, Nanos now) {
+  fetch.insisted = true;
+  ++fetch.job->stats.fetched_blocks;
+  send(fetch, ReadKind::kInsist, now);
 }
 
 void Fetches::note_reply(const Fetch& fetch, Lane lane, const Data& data, Nanos now) {
@@ -154,8 +161,10 @@ std::optional<ServerId> Fetches::choose_server(const Fetch& fetch, Nanos now) {
   const ServerLinks::Server& backup = node_.servers[config.backup];
   if (primary.silent != backup.silent) return primary.silent ? config.backup : config.primary;
   // A crowd of nodes can fill a link while each has little in flight, so the servers' word counts.
+  // If both are busy, half the nodes take an extent from each, which keeps their runs whole.
+  const bool tosses_backup = mix(fetch.key.block / kExtentBlocks + mix(node_.options.id)) % 2 != 0;
   const bool prefer_backup = primary.queueing_until > now
-                                 ? backup.queueing_until <= now || fetch.key.block % 2 != 0
+                                 ? backup.queueing_until <= now || tosses_backup
                                  : primary.fetches > backup.fetches + kSpillMargin;
   return prefer_backup ? config.backup : config.primary;
 }
@@ -332,6 +341,11 @@ void Fetches::check(FetchIndex index, Nanos now) {
   if (fetch.readers.empty()) {
     stop_awaiting(fetch);
     return discard(index, now);
+  }
+  // A crowded server ignores promotions, and its demand may leave nothing for prefetches.
+  if (fetch.state == State::kPrefetch && fetch.lane == Lane::kDemand && !fetch.insisted &&
+      now - fetch.since >= node_.options.timing.retry_ns) {
+    insist(fetch, now);
   }
   if (fetch.id == 0 || !fetch.sealed) return;
   ServerLinks::Server& server = node_.servers[fetch.server];

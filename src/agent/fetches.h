@@ -74,6 +74,7 @@ class Fetches {
   [[nodiscard]] std::optional<ServerId> choose_server(const Fetch& fetch, Nanos now);
   void send(const Fetch& fetch, ReadKind kind, Nanos now);
   void hurry(Fetch& fetch, Nanos now);
+  void insist(Fetch& fetch, Nanos now);
   void demand(FetchIndex index, Nanos now);
   void land(Fetch& fetch, bool dropped, Nanos now);
   void restart(FetchIndex index, Nanos now);

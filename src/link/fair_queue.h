@@ -21,6 +21,7 @@ class FairQueue {
   // The new weight counts from now, not from the flow's next turn, which may be far off.
   void reweigh(Flow flow, double weight);
 
+  [[nodiscard]] std::size_t size() const { return heap_.size(); }
   [[nodiscard]] bool empty() const { return heap_.empty(); }
   [[nodiscard]] Flow front() const { return heap_.front().flow; }
   // The front flow's part of the weight of all waiting flows.

@@ -17,6 +17,7 @@ constexpr std::size_t kRebuildQueueLimit = 65536;
 constexpr double kDemandCreditBlocks = 64;
 constexpr std::size_t kLightQueueBlocks = 4;
 constexpr std::uint32_t kDemandBatchBlocks = 8;
+constexpr std::size_t kCrowdTenants = 8;
 // Parts of the link. Rebuild gets its floor whatever else waits, and passes its cap only when no
 // prefetch waits.
 constexpr double kRebuildFloor = 0.05;
@@ -67,6 +68,8 @@ class FairScheduler final : public LinkScheduler {
     queue.erase(found);
     return true;
   }
+
+  [[nodiscard]] bool is_crowded() const override { return demand_.order.size() >= kCrowdTenants; }
 
   void pick(Lane lane, Nanos now, WireLoad wire, std::vector<Transfer>& send,
             std::vector<Transfer>& dropped) override {

@@ -43,6 +43,9 @@ class LinkScheduler {
   virtual bool push(TrafficClass traffic, const Transfer& transfer, Nanos now) = 0;
   // Takes a waiting prefetch out of its queue. False if it is not there.
   virtual bool withdraw(TenantId tenant, LinkId link, std::uint64_t id) = 0;
+  // So many tenants have demand waiting that the link is full of it. Promoting prefetches then
+  // gains their readers nothing, and turns every turn of many blocks into a wait for each.
+  [[nodiscard]] virtual bool is_crowded() const { return false; }
   // Appends what the lane should send now: demand on one, rebuild and prefetch on the other. The
   // caller sends it all before it calls again. Prefetches past their deadline go to `dropped`.
   virtual void pick(Lane lane, Nanos now, WireLoad wire, std::vector<Transfer>& send,

@@ -16,6 +16,7 @@ void Primary::on_read(LinkId link, const Read& read, Nanos now) {
     return refuse(Lane::kBulk, transfer, Reason::kDropped);
   }
 
+  if (read.kind == ReadKind::kPromote && scheduler.is_crowded()) return;
   if (read.kind != ReadKind::kDemand) {
     const bool unanswered = replica_.sessions.note_promotion(link, read.id, now) ||
                             scheduler.withdraw(read.tenant, link, read.id);

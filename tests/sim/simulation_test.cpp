@@ -92,6 +92,18 @@ TEST(Simulation, ACrowdReadsAHotSealedRegionFromItsBackupsToo) {
   EXPECT_LT(2 * elapsed_ns(true), elapsed_ns(false));
 }
 
+TEST(Simulation, AnIncastWaitsForRunsAndNotForEachBlock) {
+  const Outcomes run = simulate(scenario_of(R"(
+    cluster = {servers = 16, nodes = 200, link_gbps = 25, delay_us = 10}
+    region = [{name = "hot", blocks = 256, sealed = true, server = 0}]
+    job = [{name = "j", generator = "noise", count = 200, node = 0, blocks = 256, accesses = 1, cache_blocks = 1024, incast = "hot"}])"),
+                                {});
+  Histogram waits;
+  for (const JobResult& job : run.results.jobs) waits.merge(job.demand_ns);
+  // An idle link answers within 47 us, and 100 blocks take 130 us on it.
+  EXPECT_LT(waits.quantile_us(0.75), 70);
+}
+
 TEST(Simulation, TheAuditCatchesAWriteThatNoCopyHas) {
   const Scenario scenario{.regions = {{"data", 100}}};
   Cluster cluster({});
