@@ -91,9 +91,7 @@ void Prefetcher::use(std::uint32_t block, Nanos now) {
 }
 
 void Prefetcher::offer(Nanos now) {
-  // Silence may mean that all were dropped. More hints would overtake them, and show it.
-  const bool is_silent = now - arrival_at_ > kSweepNs;
-  const std::size_t limit = std::max(depth_, kLeastWaiting) + (is_silent ? depth_ : 0);
+  const std::size_t limit = std::max(depth_, kLeastWaiting);
   const double elapsed = static_cast<double>(now - stepped_at_ + 1) / kSecond;
   hints_owed_ = rate_ == 0 ? 0 : std::min<double>(hints_owed_ + rate_ * elapsed, 8 * kHintBatch);
   for (; hints_owed_ >= kHintBatch && waiting_.size() + kHintBatch <= limit;

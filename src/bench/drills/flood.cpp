@@ -93,25 +93,16 @@ class Flood {
 
   void add_flooder(const FloodPlan& plan) {
     flooder_ = stage_.add_tenant("flooder");
-    const std::size_t nodes = stage_.nodes() - 1;
-    // Attaching blocks a thread, so jobs that reconnect have their own, and others fill the link.
-    const std::size_t steady_threads = kFlooderThreads - (plan.reconnect_ns == kNever ? 0 : 1);
-    const auto add_prefetcher = [&](std::size_t node, std::size_t thread) {
-      prefetchers_.push_back(
-          &stage_.add<Prefetcher>(flooder_, {node, kFlooderThread + thread, 4096}));
-      prefetchers_.back()->set_accuracy(kFlooderAccuracy);
-      return prefetchers_.back();
-    };
-    for (std::size_t job = 0; job < plan.jobs_a_node * nodes; ++job) {
-      const std::size_t thread = job % steady_threads;
+    for (std::size_t job = 0; job < plan.jobs_a_node * (stage_.nodes() - 1); ++job) {
+      Seat place{job % (stage_.nodes() - 1), kFlooderThread + job % kFlooderThreads, 64};
       if (plan.as_demand) {
-        demanders_.push_back(
-            &stage_.add<Probe>(flooder_, {job % nodes, kFlooderThread + thread, 64}));
+        demanders_.push_back(&stage_.add<Probe>(flooder_, place));
         continue;
       }
-      add_prefetcher(job % nodes, thread);
-      if (plan.reconnect_ns != kNever)
-        add_prefetcher(job % nodes, steady_threads)->reconnect_every(plan.reconnect_ns);
+      place.cache_blocks = 4096;
+      prefetchers_.push_back(&stage_.add<Prefetcher>(flooder_, place));
+      prefetchers_.back()->set_accuracy(kFlooderAccuracy);
+      prefetchers_.back()->reconnect_every(plan.reconnect_ns);
     }
   }
 

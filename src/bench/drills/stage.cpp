@@ -77,7 +77,7 @@ LocalOptions cluster_options(const DrillOptions& options, const StagePlan& plan,
 
 std::size_t nodes_for_machine() {
   constexpr std::size_t kOtherCores = 10;
-  return (std::clamp<std::size_t>(usable_cores(), 16, 20) - kOtherCores) / 2;
+  return (std::clamp<std::size_t>(usable_cores(), 16, 24) - kOtherCores) / 2;
 }
 
 Stage::Stage(const DrillOptions& options, const StagePlan& plan)
