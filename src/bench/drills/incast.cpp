@@ -100,10 +100,11 @@ class Incast {
                   static_cast<double>(jobs));
     // Alone, a job would take the time that the link needs for them all.
     const auto think_ns = static_cast<Nanos>(link_seconds(jobs) * kSecond / PhasedJob::kPhaseReads);
+    Cast cast;
     for (const Guest& tenant : stage_.add_tenants("job", std::vector<double>(jobs, 1))) {
-      const Seat place{jobs_.size() % plan.nodes, 1 + jobs_.size() % kThreads, kCacheBlocks};
-      jobs_.push_back(&stage_.add<PhasedJob>(tenant, place, think_ns));
+      cast.push_back({tenant, {cast.size() % plan.nodes, 1 + cast.size() % kThreads, kCacheBlocks}});
     }
+    jobs_ = stage_.add_all<PhasedJob>(cast, think_ns);
   }
 
   CaseResult run() {

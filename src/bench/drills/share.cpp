@@ -46,16 +46,18 @@ class Share {
     const std::size_t jobs_each = tenants < kManyTenants ? stage_.nodes() : 1;
     const auto cache_blocks = std::clamp<std::uint64_t>(
         262144 / std::max<std::size_t>(tenants * jobs_each * stage_.slowdown(), 1), 512, 32768);
-    std::size_t placed = 0;
+    Cast cast;
     for (const Guest& tenant : stage_.add_tenants("tenant", weights)) {
       claims_.push_back({tenant.id, tenant.weight, kNever});
-      auto& jobs = jobs_.emplace_back();
-      for (; jobs.size() < jobs_each; ++placed) {
+      for (std::size_t job = 0; job < jobs_each; ++job) {
         // Parts repeat every few tenants, so the places are shifted to mix them.
-        const std::size_t at = jobs_each > 1 ? placed : placed + placed / (16 * kParts);
-        jobs.push_back(
-            &stage_.add<Prefetcher>(tenant, {at % stage_.nodes(), at % kThreads, cache_blocks}));
+        const std::size_t at = cast.size() + (jobs_each > 1 ? 0 : cast.size() / (16 * kParts));
+        cast.push_back({tenant, {at % stage_.nodes(), at % kThreads, cache_blocks}});
       }
+    }
+    jobs_.resize(tenants);
+    for (std::size_t i = 0; Prefetcher * job : stage_.add_all<Prefetcher>(cast)) {
+      jobs_[i++ / jobs_each].push_back(job);
     }
   }
 

@@ -14,7 +14,7 @@ namespace {
 constexpr double kProbeRate = 10'000;
 constexpr std::uint64_t kProbeCacheBlocks = 64;
 constexpr std::size_t kProbeLogBytes = 32 << 20;  // A minute of its reads.
-constexpr std::size_t kSetUpThreads = 8;
+constexpr std::size_t kSetUpThreads = 16;
 
 // With fewer cores than this, threads sleep and take tens of microseconds to wake, so the link is
 // slowed until that is small beside its delay.
@@ -122,7 +122,6 @@ Guest Stage::enrol(const std::string& name, double weight) {
 }
 
 ReaderSpec Stage::spec_for(const Guest& tenant, const Seat& place) {
-  throw_if_interrupted();
   const std::size_t earlier = jobs_of_[tenant.id]++;
   const std::uint64_t blocks = regions_.at(place.region).blocks;
   return {.name = earlier == 0 ? tenant.name : fmt::format("{}.{}", tenant.name, earlier),
@@ -134,6 +133,20 @@ ReaderSpec Stage::spec_for(const Guest& tenant, const Seat& place) {
           .blocks = static_cast<std::uint32_t>(blocks),
           .log_hits = !options_.record.empty(),
           .log_bytes = place.is_probe ? kProbeLogBytes : kBlockBytes};
+}
+
+void Stage::seat(const Cast& cast,
+                 const std::function<std::unique_ptr<Actor>(std::size_t, ReaderSpec)>& make) {
+  std::vector<ReaderSpec> specs;
+  for (const auto& [tenant, place] : cast) specs.push_back(spec_for(tenant, place));
+  Crew actors(cast.size());
+  parallel_for(cast.size(), kSetUpThreads, [&](std::size_t i) {
+    throw_if_interrupted();
+    actors[i] = make(i, std::move(specs[i]));
+  });
+  for (std::size_t i = 0; i < cast.size(); ++i) {
+    crews_.at(cast[i].second.thread).push_back(std::move(actors[i]));
+  }
 }
 
 Probe& Stage::add_probe(const std::string& name, std::size_t node, double weight) {

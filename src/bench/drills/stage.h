@@ -37,6 +37,8 @@ struct Seat {
   bool is_probe = false;
 };
 
+using Cast = std::vector<std::pair<Guest, Seat>>;
+
 class Stage {
  public:
   static constexpr std::size_t kProbeThread = 0;
@@ -59,9 +61,17 @@ class Stage {
 
   template <typename Kind, typename... Args>
   Kind& add(const Guest& tenant, const Seat& place, Args... args) {
-    auto actor = std::make_unique<Kind>(spec_for(tenant, place), args...);
-    Kind& added = *actor;
-    crews_.at(place.thread).push_back(std::move(actor));
+    return *add_all<Kind>({{tenant, place}}, args...).front();
+  }
+  // Attaching takes milliseconds, so many do it at once. Returns them in the cast's order.
+  template <typename Kind, typename... Args>
+  std::vector<Kind*> add_all(const Cast& cast, Args... args) {
+    std::vector<Kind*> added(cast.size());
+    seat(cast, [&](std::size_t i, ReaderSpec spec) {
+      auto actor = std::make_unique<Kind>(std::move(spec), args...);
+      added[i] = actor.get();
+      return actor;
+    });
     return added;
   }
   // A light tenant of its own, which runs from start to stop.
@@ -86,6 +96,8 @@ class Stage {
 
   Guest enrol(const std::string& name, double weight);
   ReaderSpec spec_for(const Guest& tenant, const Seat& place);
+  void seat(const Cast& cast,
+            const std::function<std::unique_ptr<Actor>(std::size_t, ReaderSpec)>& make);
   void work(const Crew& crew, const std::stop_token& stop) const;
   [[nodiscard]] std::vector<const Reader*> readers() const;
   void write_record() const;
