@@ -38,6 +38,7 @@ class Outbox {
   // Makes one system call at most, unless it also shuts the socket down.
   Flushed flush();
   void unblock();
+  [[nodiscard]] bool is_writing() const { return writing_.load(std::memory_order_relaxed); }
 
  private:
   class Batch;

@@ -133,6 +133,8 @@ void Worker::handle(std::span<const epoll_event> events) {
 }
 
 void Worker::receive(Connection& connection) {
+  // The kernel would put this thread to sleep until that write ends. The next poll comes back.
+  if (options_.spin && connection.outbox.is_writing() && !crowding_.is_crowded(clock_now())) return;
   Inbox& inbox = connection.inbox;
   std::size_t ready = 0;
   try {
