@@ -58,7 +58,8 @@ class FairAdmission final : public Admission {
       Job& job = *find(ready.front());
       if (job.may_ask()) {
         const std::uint32_t most = now < shared_until_ ? kSharedTurnBlocks : kLoneTurnBlocks;
-        return Turn{ready.front(), turn_blocks(order_, pacer_, std::min(most, job.window.room()))};
+        return Turn{ready.front(),
+                    turn_blocks(order_.share(job.flow), pacer_, std::min(most, job.window.room()))};
       }
       end_turn(job, 0, now);  // A drop came while it waited.
     }

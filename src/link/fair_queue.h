@@ -1,7 +1,9 @@
 // Start-time fair queueing. It only orders flows: it holds no requests and knows no rate.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 namespace ff {
@@ -16,7 +18,7 @@ class FairQueue {
   // The flow has work. Harmless if it is already waiting. A flow that was away may catch up on its
   // share of the last `credit_blocks` that the link carried, and on nothing earlier.
   void wake(Flow flow, double weight, double credit_blocks);
-  // Ends the turn that front() gave this flow. `more`: it is still waiting.
+  // Ends this flow's turn. `more`: it is still waiting.
   void served(Flow flow, std::uint32_t blocks, bool more);
   // The new weight counts from now, not from the flow's next turn, which may be far off.
   void reweigh(Flow flow, double weight);
@@ -24,10 +26,21 @@ class FairQueue {
   [[nodiscard]] std::size_t size() const { return heap_.size(); }
   [[nodiscard]] bool empty() const { return heap_.empty(); }
   [[nodiscard]] Flow front() const { return heap_.front().flow; }
-  // The front flow's part of the weight of all waiting flows.
-  [[nodiscard]] double front_share() const { return flows_[front()].weight / waiting_weight_; }
+  // The first flow that suits, of those whose turn is within `blocks` of the link. Else front().
+  template <typename Suits>
+  [[nodiscard]] Flow near_front(double blocks, const Suits& suits) const {
+    Entry best{heap_.front().tag + blocks / waiting_weight_, front()};
+    for (const Entry& entry : std::span(heap_).first(std::min(heap_.size(), kNearPlaces))) {
+      if (entry.tag < best.tag && suits(entry.flow)) best = entry;
+    }
+    return best.flow;
+  }
+  // A waiting flow's part of the weight of all waiting flows.
+  [[nodiscard]] double share(Flow flow) const { return flows_[flow].weight / waiting_weight_; }
 
  private:
+  static constexpr std::size_t kNearPlaces = 31;  // The heap's first five levels.
+
   struct Entry {
     double tag = 0;
     Flow flow = 0;

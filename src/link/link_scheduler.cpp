@@ -18,6 +18,10 @@ constexpr double kDemandCreditBlocks = 64;
 constexpr std::size_t kLightQueueBlocks = 4;
 constexpr std::uint32_t kDemandBatchBlocks = 8;
 constexpr std::size_t kCrowdTenants = 8;
+// Single reads that fill the link let a batch of kDemandBatchBlocks pass after this many.
+constexpr std::uint32_t kSinglesPerBatch = 32;
+// A send costs as much as five blocks, so a turn may come this early if it can share one.
+constexpr Nanos kEarlyTurnNs = 250 * kMicrosecond;
 // Parts of the link. Rebuild gets its floor whatever else waits, and passes its cap only when no
 // prefetch waits.
 constexpr double kRebuildFloor = 0.05;
@@ -43,18 +47,15 @@ class FairScheduler final : public LinkScheduler {
   bool push(TrafficClass traffic, const Transfer& transfer, Nanos now) override {
     if (traffic == TrafficClass::kRebuild) return push_rebuild(transfer, now);
     const Flow flow = shares_.flow_of(transfer.read.tenant);
-    const bool demand = traffic == TrafficClass::kDemand;
-    std::deque<Transfer>& queue = (demand ? demand_ : prefetch_).of(flow);
-    if (queue.size() >= (demand ? kDemandQueueLimit : kPrefetchQueueLimit)) return false;
+    if (traffic == TrafficClass::kPrefetch) return push_prefetch(flow, transfer);
+    TenantQueues& queues = traffic == TrafficClass::kDemand ? demand_ : batch_;
+    std::deque<Transfer>& queue = queues.of(flow);
+    if (queue.size() >= kDemandQueueLimit) return false;
     queue.push_back(transfer);
-    if (demand) ++all_demand_;
-    if (demand && queue.size() <= kLightQueueBlocks) ++light_demand_;
-    if (queue.size() > 1) return true;
-    if (demand) {
-      demand_.order.wake(flow, shares_.demand_weight(flow), kDemandCreditBlocks);
-    } else {
-      prefetch_.order.wake(flow, shares_.prefetch_weight(flow), pacer_.blocks_in(kCreditNs));
-    }
+    queues.order.wake(flow, shares_.demand_weight(flow), kDemandCreditBlocks);
+    if (traffic == TrafficClass::kBatch) return true;
+    ++all_demand_;
+    if (queue.size() <= kLightQueueBlocks) ++light_demand_;
     return true;
   }
 
@@ -85,14 +86,16 @@ class FairScheduler final : public LinkScheduler {
   [[nodiscard]] Nanos next_due(Lane lane) const override {
     if (lane == Lane::kDemand)
       return demand_.order.empty() ? kNever : pacer_.demand_due(demand_batch());
+    if (is_batch_overdue()) return 0;
     if (!rebuild_.empty()) return std::min(pacer_.bulk_due(), rebuild_floor_at_);
-    return prefetch_.order.empty() ? kNever : pacer_.bulk_due();
+    return batch_.order.empty() && prefetch_.order.empty() ? kNever : pacer_.bulk_due();
   }
 
   void set_weights(const std::vector<TenantWeight>& weights) override {
     shares_.set_weights(weights);
     for (Flow flow = 0; flow < shares_.flows(); ++flow) {
       demand_.order.reweigh(flow, shares_.demand_weight(flow));
+      batch_.order.reweigh(flow, shares_.demand_weight(flow));
       prefetch_.order.reweigh(flow, shares_.prefetch_weight(flow));
     }
   }
@@ -102,6 +105,17 @@ class FairScheduler final : public LinkScheduler {
   [[nodiscard]] double accuracy(TenantId tenant) const override { return shares_.accuracy(tenant); }
 
  private:
+  bool push_prefetch(Flow flow, const Transfer& transfer) {
+    std::deque<Transfer>& queue = prefetch_.of(flow);
+    if (queue.size() >= kPrefetchQueueLimit) return false;
+    queue.push_back(transfer);
+    if (queue.size() > 1) return true;
+    next_links_.resize(prefetch_.waiting.size());
+    next_links_[flow] = transfer.link;
+    prefetch_.order.wake(flow, shares_.prefetch_weight(flow), pacer_.blocks_in(kCreditNs));
+    return true;
+  }
+
   bool push_rebuild(const Transfer& transfer, Nanos now) {
     if (rebuild_.size() >= kRebuildQueueLimit) return false;
     if (rebuild_.empty()) rebuild_floor_at_ = std::max(rebuild_floor_at_, now);
@@ -124,6 +138,7 @@ class FairScheduler final : public LinkScheduler {
       std::deque<Transfer>& queue = demand_.waiting[flow];
       send_front(queue, send);
       --all_demand_;
+      if (!batch_.order.empty()) ++singles_since_batch_;
       demand_.order.served(flow, 1, !queue.empty());
     }
     if (demand_.order.empty()) light_demand_ = 0;
@@ -132,16 +147,33 @@ class FairScheduler final : public LinkScheduler {
   // Waiting demand keeps the pacer's level above the bulk limit, so it needs no check here.
   void pick_bulk(Nanos now, std::vector<Transfer>& send, std::vector<Transfer>& dropped) {
     const std::size_t drop_limit = dropped.size() + kDropsPerPick;
+    LinkId link = kNoLink;  // Of the last prefetch.
+    if (is_batch_overdue()) batch_turn(kDemandBatchBlocks, send);
     while (pacer_.bulk_room() > 0 && dropped.size() < drop_limit) {
-      if (!rebuild_.empty() && (now >= rebuild_cap_at_ || prefetch_.order.empty())) {
+      if (!batch_.order.empty()) {
+        batch_turn(pacer_.bulk_room(), send);
+      } else if (!rebuild_.empty() && (now >= rebuild_cap_at_ || prefetch_.order.empty())) {
         rebuild_turn(pacer_.bulk_room(), now, send);
       } else if (!prefetch_.order.empty()) {
-        prefetch_turn(now, send, dropped, drop_limit);
+        const Flow flow = next_prefetcher(link);
+        link = next_links_[flow];
+        prefetch_turn(flow, now, send, dropped, drop_limit);
       } else {
         return;
       }
     }
     if (!rebuild_.empty() && now >= rebuild_floor_at_) rebuild_turn(1, now, send);
+  }
+
+  [[nodiscard]] bool is_batch_overdue() const { return singles_since_batch_ >= kSinglesPerBatch; }
+
+  void batch_turn(std::uint32_t room, std::vector<Transfer>& send) {
+    const Flow flow = batch_.order.front();
+    std::deque<Transfer>& queue = batch_.waiting[flow];
+    const auto blocks = static_cast<std::uint32_t>(std::min<std::size_t>(room, queue.size()));
+    for (std::uint32_t i = 0; i < blocks; ++i) send_front(queue, send);
+    batch_.order.served(flow, blocks, !queue.empty());
+    singles_since_batch_ = 0;
   }
 
   void rebuild_turn(std::uint32_t room, Nanos now, std::vector<Transfer>& send) {
@@ -153,11 +185,16 @@ class FairScheduler final : public LinkScheduler {
     rebuild_cap_at_ = std::clamp(rebuild_cap_at_, now - gap, now) + gap;
   }
 
-  void prefetch_turn(Nanos now, std::vector<Transfer>& send, std::vector<Transfer>& dropped,
-                     std::size_t drop_limit) {
-    const Flow flow = prefetch_.order.front();
+  [[nodiscard]] Flow next_prefetcher(LinkId link) const {
+    if (link == kNoLink) return prefetch_.order.front();
+    return prefetch_.order.near_front(pacer_.blocks_in(kEarlyTurnNs),
+                                      [&](Flow flow) { return next_links_[flow] == link; });
+  }
+
+  void prefetch_turn(Flow flow, Nanos now, std::vector<Transfer>& send,
+                     std::vector<Transfer>& dropped, std::size_t drop_limit) {
     std::deque<Transfer>& queue = prefetch_.waiting[flow];
-    const std::uint32_t turn = turn_blocks(prefetch_.order, pacer_, pacer_.bulk_room());
+    const std::uint32_t turn = turn_blocks(prefetch_.order.share(flow), pacer_, pacer_.bulk_room());
     std::uint32_t sent = 0;
     while (sent < turn && !queue.empty() && dropped.size() < drop_limit) {
       if (queue.front().deadline < now) {
@@ -168,6 +205,7 @@ class FairScheduler final : public LinkScheduler {
         ++sent;
       }
     }
+    if (!queue.empty()) next_links_[flow] = queue.front().link;
     prefetch_.order.served(flow, sent, !queue.empty());
   }
 
@@ -183,7 +221,10 @@ class FairScheduler final : public LinkScheduler {
   TenantQueues demand_;
   std::uint32_t all_demand_ = 0;    // Waiting.
   std::uint32_t light_demand_ = 0;  // Those of them that found their tenant's queue short.
+  TenantQueues batch_;
+  std::uint32_t singles_since_batch_ = 0;  // Sent while a batch waited.
   TenantQueues prefetch_;
+  std::vector<LinkId> next_links_;  // By flow: where its oldest prefetch goes. Only a hint.
   std::deque<Transfer> rebuild_;
   Nanos rebuild_floor_at_ = 0;  // From then on, rebuild is below its floor.
   Nanos rebuild_cap_at_ = 0;    // Until then, it is at its cap.

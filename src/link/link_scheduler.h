@@ -18,7 +18,8 @@ struct LinkOptions {
 // A prefetched block that is not read this soon after it arrives settles as waste.
 inline constexpr Nanos kUseWindow = 200 * kMillisecond;
 
-enum class TrafficClass : std::uint8_t { kDemand, kRebuild, kPrefetch };
+// kBatch is demand that came on the bulk lane, from a tenant that waits for many blocks at once.
+enum class TrafficClass : std::uint8_t { kDemand, kBatch, kRebuild, kPrefetch };
 
 // A request that will put one block on the wire.
 struct Transfer {
@@ -46,7 +47,7 @@ class LinkScheduler {
   // So many tenants have demand waiting that the link is full of it. Promoting prefetches then
   // gains their readers nothing, and turns every turn of many blocks into a wait for each.
   [[nodiscard]] virtual bool is_crowded() const { return false; }
-  // Appends what the lane should send now: demand on one, rebuild and prefetch on the other. The
+  // Appends what the lane should send now: kDemand on one, and the rest on the other. The
   // caller sends it all before it calls again. Prefetches past their deadline go to `dropped`.
   virtual void pick(Lane lane, Nanos now, WireLoad wire, std::vector<Transfer>& send,
                     std::vector<Transfer>& dropped) = 0;

@@ -3,7 +3,6 @@
 
 #include <algorithm>
 
-#include "link/fair_queue.h"
 #include "link/pacer.h"
 
 namespace ff {
@@ -16,9 +15,9 @@ inline constexpr Nanos kCreditNs = 5 * kMillisecond;
 // off by up to one turn, so a turn is at most what its share comes to in this time.
 inline constexpr Nanos kTurnNs = 5 * kMillisecond;
 
-// How many blocks the front flow may have now.
-inline std::uint32_t turn_blocks(const FairQueue& queue, const Pacer& pacer, std::uint32_t most) {
-  const double blocks = queue.front_share() * pacer.blocks_in(kTurnNs);
+// How many blocks a flow with this share of the link may have now.
+inline std::uint32_t turn_blocks(double share, const Pacer& pacer, std::uint32_t most) {
+  const double blocks = share * pacer.blocks_in(kTurnNs);
   return static_cast<std::uint32_t>(std::clamp<double>(blocks, 1, most));
 }
 

@@ -11,7 +11,7 @@ class Primary {
  public:
   explicit Primary(Replica& replica) : replica_(replica) {}
 
-  void on_read(LinkId link, const Read& read, Nanos now);
+  void on_read(LinkId link, Lane lane, const Read& read, Nanos now);
   void on_write(LinkId link, const Write& write, Nanos now);
   // It is this read's or write's turn on the link.
   void serve(Lane lane, const Transfer& transfer, Nanos now);

@@ -2,7 +2,7 @@
 
 namespace ff {
 
-void Primary::on_read(LinkId link, const Read& read, Nanos now) {
+void Primary::on_read(LinkId link, Lane lane, const Read& read, Nanos now) {
   replica_.maps.notice(link, read.epoch, now);
   LinkScheduler& scheduler = *replica_.scheduler;
   Transfer transfer{.link = link, .read = read, .deadline = now + read.patience_us * kMicrosecond};
@@ -28,9 +28,8 @@ void Primary::on_read(LinkId link, const Read& read, Nanos now) {
     }
   }
   replica_.sessions.open(link, now);
-  if (!scheduler.push(TrafficClass::kDemand, transfer, now)) {
-    refuse(Lane::kDemand, transfer, Reason::kRetry);
-  }
+  const auto traffic = lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch;
+  if (!scheduler.push(traffic, transfer, now)) refuse(lane, transfer, Reason::kRetry);
 }
 
 void Primary::serve(Lane lane, const Transfer& transfer, Nanos now) {
@@ -73,7 +72,7 @@ void Primary::serve_read(Lane lane, const Transfer& transfer, Nanos now) {
   }
 
   if (lane == Lane::kBulk) {
-    ++replica_.counters.tenants[read.tenant].dropped_busy;
+    if (read.kind == ReadKind::kPrefetch) ++replica_.counters.tenants[read.tenant].dropped_busy;
     refuse(lane, transfer, Reason::kDropped);
   } else if (const auto commit = commits_.find(read.key); commit != commits_.end()) {
     commit->second.waiting.push_back(transfer);
@@ -97,7 +96,7 @@ void Primary::send_block(Lane lane, const Transfer& transfer, const Block& block
     replica_.network.lend(transfer.link, lane, data);
   }
   TenantTraffic& traffic = replica_.counters.tenants[transfer.read.tenant];
-  ++(lane == Lane::kDemand ? traffic.demand : traffic.prefetch);
+  ++(transfer.read.kind == ReadKind::kPrefetch ? traffic.prefetch : traffic.demand);
 }
 
 }  // namespace ff

@@ -4,9 +4,9 @@
 
 namespace ff {
 
-void Server::on_message(LinkId link, Lane /*lane*/, const Message& message, Nanos now) {
+void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos now) {
   std::visit(Overloaded{
-                 [&](const Read& read) { primary_.on_read(link, read, now); },
+                 [&](const Read& read) { primary_.on_read(link, lane, read, now); },
                  [&](const Write& write) { primary_.on_write(link, write, now); },
                  [&](const Renew& renew) { on_renew(link, renew, now); },
                  [&](const Usage& usage) { on_usage(usage, now); },

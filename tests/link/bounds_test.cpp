@@ -175,6 +175,29 @@ TEST(Flood, OfDemandReadsDelaysOthersByAFewBlocks) {
   EXPECT_GE(rig.utilization(50 * kMillisecond, 25), 0.95);
 }
 
+TEST(Flood, OfBatchedDemandOutranksPrefetchAndDelaysNoSingleRead) {
+  LinkRig rig = flooded({});
+  rig.keep_waiting(TrafficClass::kBatch, 2, 5000);
+  rig.run_for(60 * kMillisecond);
+  EXPECT_LE(rig.take_p99_ratio(), 1.05);
+  EXPECT_GE(rig.utilization(50 * kMillisecond, 25), 0.95);
+  EXPECT_EQ(rig.tally().tenants[1].prefetch, 0);
+}
+
+TEST(Flood, OfSingleReadsLeavesBatchesAFifthToShareByWeight) {
+  LinkRig rig({});
+  rig.set_weights({{1, 1}, {2, 3}});
+  rig.keep_waiting(TrafficClass::kDemand, 0, 5000);
+  for (const TenantId tenant : {1, 2}) rig.keep_waiting(TrafficClass::kBatch, tenant, 5000);
+  rig.run_for(50 * kMillisecond);
+  const auto part = [&](TenantId tenant) {
+    return static_cast<double>(rig.tally().tenants[tenant].demand) * kWireBlockBytes /
+           static_cast<double>(rig.tally().wire_bytes);
+  };
+  EXPECT_NEAR(part(1), 0.05, 0.01);
+  EXPECT_NEAR(part(2), 0.15, 0.02);
+}
+
 TEST(Shrink, IsFollowedDownAndUpWithoutSwinging) {
   LinkRig rig = flooded({});
   for (const double gbps : {25.0, 8.0, 20.0, 2.5, 25.0}) {

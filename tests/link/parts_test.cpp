@@ -121,6 +121,15 @@ TEST_F(SchedulerTest, WithdrawsOnlyTheNamedPrefetch) {
   EXPECT_EQ(pick(Lane::kBulk), (Ids{5, 3}));
 }
 
+TEST_F(SchedulerTest, SendsShortTurnsForOneLinkTogether) {
+  for (TenantId tenant = 0; tenant < 12; ++tenant) {
+    push(TrafficClass::kPrefetch, tenant, 1 + tenant % 2, tenant % 2);
+  }
+  Ids links = pick(Lane::kBulk);
+  ASSERT_GE(links.size(), 8);
+  EXPECT_EQ(std::unique(links.begin(), links.end()) - links.begin(), 2);
+}
+
 TEST_F(SchedulerTest, DropsPrefetchesPastTheirDeadline) {
   push(TrafficClass::kPrefetch, 7, 1, 1, kSecond - 1);
   push(TrafficClass::kPrefetch, 7, 1, 2, kSecond);
@@ -130,7 +139,8 @@ TEST_F(SchedulerTest, DropsPrefetchesPastTheirDeadline) {
 }
 
 TEST_F(SchedulerTest, OneTenantsFullQueueRefusesNobodyElse) {
-  for (const auto traffic : {TrafficClass::kPrefetch, TrafficClass::kDemand}) {
+  for (const auto traffic :
+       {TrafficClass::kPrefetch, TrafficClass::kBatch, TrafficClass::kDemand}) {
     std::uint64_t id = 0;
     while (push(traffic, 7, 1 + id % 50, id)) ASSERT_LT(++id, 100'000);
     EXPECT_TRUE(push(traffic, 8, 1, id));
