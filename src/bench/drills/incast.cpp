@@ -102,7 +102,8 @@ class Incast {
     const auto think_ns = static_cast<Nanos>(link_seconds(jobs) * kSecond / PhasedJob::kPhaseReads);
     Cast cast;
     for (const Guest& tenant : stage_.add_tenants("job", std::vector<double>(jobs, 1))) {
-      cast.push_back({tenant, {cast.size() % plan.nodes, 1 + cast.size() % kThreads, kCacheBlocks}});
+      cast.push_back(
+          {tenant, {cast.size() % plan.nodes, 1 + cast.size() % kThreads, kCacheBlocks}});
     }
     jobs_ = stage_.add_all<PhasedJob>(cast, think_ns);
   }
