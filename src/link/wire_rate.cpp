@@ -17,11 +17,12 @@ constexpr double kLeastPartOfCeiling = 1e-3;
 }  // namespace
 
 void WireRate::observe(Nanos now, WireLoad wire) {
+  if (wire.is_coarse) return;
   const std::uint64_t carried = wire.offered_bytes - wire.backlog_bytes;
   const std::uint64_t carried_before = seen_.offered_bytes - seen_.backlog_bytes;
   const bool busy_throughout = carried < seen_.offered_bytes;  // The same bytes still wait.
   if (now >= look_at_) look_at_ = kNever;
-  // A NIC reports what it has sent in lumps, so a sample runs until there is progress.
+  // A sample runs until there is progress.
   if (busy_throughout && carried <= carried_before) return;
   if (busy_throughout) {
     busy_ns_ += now - seen_at_;

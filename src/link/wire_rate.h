@@ -9,6 +9,9 @@ namespace ff {
 // no feedback loop to swing. A wire that has become faster shows no sign of it, so a measurement
 // expires, and the ceiling holds until the next backlog, which is a few blocks later if nothing
 // has changed.
+//
+// A real device's backlog is too coarse to time: samples of an 80 Mb/s wire range from 0.1 to 400.
+// There the ceiling stays, and the backlog alone holds the pacer back.
 class WireRate {
  public:
   explicit WireRate(double ceiling_gbps) : ceiling_(ceiling_gbps / 8), rate_(ceiling_) {}

@@ -19,6 +19,7 @@ inline constexpr LinkId kNoLink = 0;
 struct WireLoad {
   std::uint64_t offered_bytes = 0;  // Ever handed to it, headers included.
   std::uint64_t backlog_bytes = 0;  // Those of them that it has not carried yet.
+  bool is_coarse = false;  // A real device, whose backlog is off by up to a burst.
 };
 
 // No call here blocks, or calls back into the machine.

@@ -72,6 +72,13 @@ TEST(WireRate, TakesNoIdleTimeForSlowness) {
   EXPECT_EQ(rate.bytes_per_ns(), 25.0 / 8);
 }
 
+TEST(WireRate, TakesNoLumpOfARealDeviceForAStall) {
+  WireRate rate(0.25);
+  rate.observe(kMillisecond, {100'000, 9000, true});
+  rate.observe(4 * kMillisecond, {100'017, 9000, true});
+  EXPECT_EQ(rate.bytes_per_ns(), 0.25 / 8);
+}
+
 class SchedulerTest : public testing::Test {
  protected:
   bool push(TrafficClass traffic, TenantId tenant, LinkId link, std::uint64_t id,

@@ -37,7 +37,7 @@ WireLoad Wire::load(Nanos now) {
     // As on the emulated wire, one burst is not a backlog: a device reports its sends late.
     constexpr std::int64_t kBurstBytes = WireEmulator::kBurstBytes;
     const std::uint64_t backlog = std::max<std::int64_t>(real_backlog_bytes_ - kBurstBytes, 0);
-    return {real_offered_bytes_, backlog};
+    return {real_offered_bytes_, backlog, true};
   }
   const std::lock_guard lock(mutex_);
   return emulator_->load(now);
