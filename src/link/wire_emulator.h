@@ -12,16 +12,19 @@ class WireEmulator {
   explicit WireEmulator(double gbps) : ns_per_byte_(8 / gbps) {}
 
   // Hands the wire a frame, and returns when it will have been carried: `now` if tokens cover it.
-  Nanos carry(std::uint64_t bytes, Nanos now);
+  // A frame that was really there `late_ns` ago may use time for which the wire has since been
+  // idle.
+  Nanos carry(std::uint64_t bytes, Nanos now, Nanos late_ns = 0);
   // Changes the rate, for the bytes that are waiting too.
   void throttle(double gbps, Nanos now);
   [[nodiscard]] WireLoad load(Nanos now) const;
 
  private:
-  [[nodiscard]] double tokens_at(Nanos now) const;
+  [[nodiscard]] double uncapped_tokens_at(Nanos now) const;
 
   double ns_per_byte_;
   double tokens_ = kBurstBytes;  // Negative while frames wait.
+  double idle_bytes_ = 0;        // Tokens that overflowed the bucket.
   Nanos updated_ = 0;
   std::uint64_t offered_bytes_ = 0;
 };

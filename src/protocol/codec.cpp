@@ -145,20 +145,21 @@ Bytes encode(const Message& message, std::string& head) {
   return block;
 }
 
-void stamp_wait(std::string& head, Nanos wait_ns) {
+void stamp_times(std::string& head, Nanos sent_at, Nanos wait_ns) {
   const auto ticks = static_cast<std::uint32_t>(
       std::clamp<Nanos>(wait_ns / kWaitTickNs, 0, std::numeric_limits<std::uint32_t>::max()));
-  std::memcpy(head.data() + sizeof(std::uint32_t), &ticks, sizeof ticks);
+  const std::array words{ticks, static_cast<std::uint32_t>(sent_at / kMicrosecond)};
+  std::memcpy(head.data() + sizeof(std::uint32_t), words.data(), sizeof words);
 }
 
 void stamp_joined(char* head) { head[kTypeShift / 8] |= static_cast<char>(kJoinedBit); }
 
 FrameHeader read_header(Bytes bytes) {
-  std::array<std::uint32_t, 2> words{};
+  std::array<std::uint32_t, 3> words{};
   std::memcpy(words.data(), bytes.data(), kFrameHeaderBytes);
   const std::uint32_t type = words[0] >> kTypeShift;
   return {words[0] & kMaxFrameBytes, type & ~kJoinedBit, words[1] * kWaitTickNs,
-          (type & kJoinedBit) != 0};
+          (type & kJoinedBit) != 0, words[2]};
 }
 
 Message decode(Bytes frame, Bytes detached_block) {

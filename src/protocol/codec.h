@@ -8,9 +8,9 @@
 namespace ff {
 
 // Raise it whenever a message's layout changes. Peers with different versions refuse each other.
-inline constexpr std::uint16_t kWireVersion = 1;
+inline constexpr std::uint16_t kWireVersion = 2;
 
-inline constexpr std::size_t kFrameHeaderBytes = 8;
+inline constexpr std::size_t kFrameHeaderBytes = 12;
 // A run's heads and blocks then fit the 17 fragments of one kernel buffer, and its 64 KiB.
 inline constexpr std::size_t kMaxRunFrames = 15;
 inline constexpr std::size_t kMaxFrameBytes = (std::size_t{1} << 24) - 1;
@@ -22,12 +22,13 @@ struct FrameHeader {
   // It is in a run: the next frame's head follows its own, and the run's blocks follow the last
   // head.
   bool is_joined = false;
+  std::uint32_t sent_us = 0;  // When it was handed to that wire, on the sender's clock. It wraps.
 };
 
 // Replaces `head` with the frame up to its block, and returns the block, which may be empty.
 // Throws FF_LIMIT past kMaxFrameBytes.
 Bytes encode(const Message& message, std::string& head);
-void stamp_wait(std::string& head, Nanos wait_ns);
+void stamp_times(std::string& head, Nanos sent_at, Nanos wait_ns);
 // Marks the frame that starts here, which has a block, as joined to the next.
 void stamp_joined(char* head);
 

@@ -79,6 +79,21 @@ TEST(WireRate, TakesNoLumpOfARealDeviceForAStall) {
   EXPECT_EQ(rate.bytes_per_ns(), 0.25 / 8);
 }
 
+TEST(WireEmulator, LetsLateFramesUseOnlyTheTimeThatItWasIdle) {
+  const auto wait_behind = [](double part_of_rate, Nanos late_ns) {
+    WireEmulator wire(8);  // A byte a nanosecond.
+    Nanos carried = 0;
+    const auto bytes = static_cast<std::uint64_t>(part_of_rate * kMicrosecond);
+    for (Nanos sent = 0; sent < kMillisecond; sent += kMicrosecond) {
+      carried = wire.carry(bytes, kSecond, late_ns - late_ns * sent / kMillisecond);
+    }
+    return carried - kSecond;
+  };
+  EXPECT_GT(wait_behind(0.9, 0), 800 * kMicrosecond);
+  EXPECT_EQ(wait_behind(0.9, kMillisecond), 0);
+  EXPECT_GT(wait_behind(2, kMillisecond), 900 * kMicrosecond);
+}
+
 class SchedulerTest : public testing::Test {
  protected:
   bool push(TrafficClass traffic, TenantId tenant, LinkId link, std::uint64_t id,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/intake.h"
 #include "protocol/machine.h"
 #include "runtime/net/inbox.h"
 #include "runtime/net/outbox.h"
@@ -42,6 +43,8 @@ struct Connection : std::enable_shared_from_this<Connection> {
   bool has_ended = false;
   std::size_t held_frames = 0;
   Nanos last_arrival = 0;
+  std::optional<std::uint32_t> first_transit_us;
+  IdlePath idle_path;
 
   // For BacklogMeter.
   std::atomic<std::uint64_t> counted_bytes = 0;

@@ -5,10 +5,12 @@ namespace ff::net {
 bool DelayLine::hold(Connection& connection, const FrameHeader& header, Nanos now) {
   const Nanos arrival = std::max(connection.last_arrival, now + header.wait_ns + delay_ns_);
   connection.last_arrival = arrival;
+  Frame frame{arrival, next_order_++, &connection, header.frame_bytes,
+              lateness(connection, header, now)};
   if (arrival > now || connection.held_frames > 0) {
-    travelling_.push({arrival, next_order_++, &connection, header.frame_bytes});
-  } else if (const Nanos due = cross_own_wire(header.frame_bytes, now); due > now) {
-    arrived_.push_back({due, 0, &connection, header.frame_bytes});
+    travelling_.push(frame);
+  } else if (frame.due = cross_own_wire(frame); frame.due > now) {
+    arrived_.push_back(frame);
   } else {
     return false;
   }
@@ -16,10 +18,19 @@ bool DelayLine::hold(Connection& connection, const FrameHeader& header, Nanos no
   return true;
 }
 
+// Two clocks differ by an unknown amount, so only a transit's excess over the least one counts.
+Nanos DelayLine::lateness(Connection& connection, const FrameHeader& header, Nanos now) const {
+  if (!wire_.is_emulated() || !wire_.counts_receiving() || connection.lane != Lane::kBulk) return 0;
+  const std::uint32_t transit_us = static_cast<std::uint32_t>(now / kMicrosecond) - header.sent_us;
+  if (!connection.first_transit_us) connection.first_transit_us = transit_us;
+  const auto change_us = static_cast<std::int32_t>(transit_us - *connection.first_transit_us);
+  return connection.idle_path.lag_of(change_us * kMicrosecond, now);
+}
+
 DelayLine::Release DelayLine::release(Nanos now) {
   for (; !travelling_.empty() && travelling_.top().due <= now; travelling_.pop()) {
     Frame& frame = arrived_.emplace_back(travelling_.top());
-    frame.due = cross_own_wire(frame.bytes, frame.due);
+    frame.due = cross_own_wire(frame);
   }
   Release run;
   for (; !arrived_.empty() && arrived_.front().due <= now; arrived_.pop_front()) {

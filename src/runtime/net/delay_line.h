@@ -1,8 +1,11 @@
 // Holds one thread's received frames for as long as the emulated network would have taken.
 //
 // A frame *arrives* after the wait that its sender stamped on it and the one-way delay, both on top
-// of its real transit. It then queues for this host's own wire, if that is the contended end. Only
-// durations cross the network, so hosts need no common clock.
+// of its real transit. It then queues for this host's own wire, if that is the contended end. Hosts
+// need no common clock.
+//
+// A thread that is held up at either end turns a steady flow into a burst that no real wire would
+// have seen. So a bulk frame is charged to this host's wire as of when it should have come.
 #pragma once
 
 #include <deque>
@@ -33,15 +36,18 @@ class DelayLine {
     std::uint64_t order;
     Connection* connection;
     std::size_t bytes;
+    Nanos late_ns;
 
     bool operator>(const Frame& other) const {
       return std::tie(due, order) > std::tie(other.due, other.order);
     }
   };
 
-  Nanos cross_own_wire(std::size_t bytes, Nanos now) {
-    return wire_.counts_receiving() ? wire_.carry(bytes, now) : now;
+  Nanos cross_own_wire(const Frame& frame) {
+    return wire_.counts_receiving() ? wire_.carry(frame.bytes, frame.due, frame.late_ns)
+                                    : frame.due;
   }
+  [[nodiscard]] Nanos lateness(Connection& connection, const FrameHeader& header, Nanos now) const;
 
   Wire& wire_;
   const Nanos delay_ns_;

@@ -16,13 +16,13 @@ Wire::Wire(const HostOptions& options) : contended_(options.contended) {
   }
 }
 
-Nanos Wire::carry(std::size_t bytes, Nanos now) {
+Nanos Wire::carry(std::size_t bytes, Nanos now, Nanos late_ns) {
   if (!is_emulated()) {
     real_offered_bytes_.fetch_add(bytes, std::memory_order_relaxed);
     return now;
   }
   const std::lock_guard lock(mutex_);
-  return emulator_->carry(bytes, now);
+  return emulator_->carry(bytes, now, late_ns);
 }
 
 void Wire::throttle(double gbps, Nanos now) {

@@ -19,7 +19,7 @@ class alignas(64) Wire {
   [[nodiscard]] bool is_emulated() const { return emulator_.has_value(); }
 
   // Returns when the frame will have been carried: `now`, unless the wire is emulated and busy.
-  Nanos carry(std::size_t bytes, Nanos now);
+  Nanos carry(std::size_t bytes, Nanos now, Nanos late_ns = 0);
   // Throws unless the wire is emulated.
   void throttle(double gbps, Nanos now);
   WireLoad load(Nanos now);
