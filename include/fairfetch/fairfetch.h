@@ -155,9 +155,12 @@ FF_API ff_status ff_declare_index(ff_region* index, size_t id_bytes, ff_region* 
 
 /* For programs that keep blocks elsewhere too, as a pager does. ff_peek returns FF_OK and a copy
  * (unless `out` is NULL) if a read would hit, and FF_PENDING if not. It fetches nothing and counts
- * no access. ff_touch counts a read of a cached block, without copying it. */
+ * no access. ff_touch counts a read of a cached block, without copying it. Hints run only a
+ * little ahead of the last hinted block that was read: ff_pass moves that place to a cached block,
+ * and counts no read. */
 FF_API ff_status ff_peek(ff_region* region, uint64_t block, void* out);
 FF_API ff_status ff_touch(ff_region* region, uint64_t block);
+FF_API ff_status ff_pass(ff_region* region, uint64_t block);
 
 /* Labels this thread's next accesses as one cursor, which helps the predictors. */
 FF_API void ff_set_stream(uint32_t stream);

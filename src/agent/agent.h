@@ -43,6 +43,8 @@ class Agent final : public Machine {
   // Takes accesses marked kHit or kMiss, and completes their outcome and region_blocks, which stays
   // zero for one outside the job's regions. Then they are ready for the job's Planner.
   Conditions observe(Job& job, std::span<Access> accesses, Nanos now);
+  // The job no longer needs these blocks kept for it, so its hints may run on beyond them.
+  void pass(Job& job, std::span<const BlockKey> keys, Nanos now);
   // advance(Lane::kBulk) sends them.
   void prefetch(Job& job, std::span<const BlockKey> keys, PrefetchKind kind, Nanos now) {
     fetches_.queue(job, keys, kind, now);

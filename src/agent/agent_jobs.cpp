@@ -106,6 +106,14 @@ void Agent::write(Job& job, const Operation& operation, Bytes data, std::uint32_
   writes_.start(job, operation, data, crc, now);
 }
 
+void Agent::pass(Job& job, std::span<const BlockKey> keys, Nanos now) {
+  for (const BlockKey key : keys) {
+    const EntryId entry = job.cache.reader().find(key);
+    if (entry != kNoEntry && job.cache.is_filled(entry))
+      caches_.pass_hint(job, job.slots[entry], now);
+  }
+}
+
 Conditions Agent::observe(Job& job, std::span<Access> accesses, Nanos now) {
   for (const Access& access : accesses) job.cache.reader().expect(access.key);
   for (Access& access : accesses) {

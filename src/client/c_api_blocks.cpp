@@ -115,4 +115,11 @@ ff_status ff_touch(ff_region* region, uint64_t block) {
   });
 }
 
+ff_status ff_pass(ff_region* region, uint64_t block) {
+  return guarded([&] {
+    require(region);
+    cursor_of(region).pass(region->handle->key(block));
+  });
+}
+
 void ff_set_stream(uint32_t stream) { ff::set_thread_stream(stream); }

@@ -71,6 +71,11 @@ bool Cursor::peek(BlockKey key, std::span<std::byte> out) const {
   return look_up(key, 0, out).has_value();
 }
 
+void Cursor::pass(BlockKey key) {
+  push_event(EventKind::kPass, key, 0);
+  agent_.wake_planner();
+}
+
 void Cursor::touch(const RegionHandle& region, BlockKey key) {
   std::byte unused{};
   if (const auto now = look_up(key, 0, {&unused, 0})) note(EventKind::kHit, region, key, *now);

@@ -58,6 +58,7 @@ class Cursor {
   // Copies a cached block without counting an access.
   bool peek(BlockKey key, std::span<std::byte> out) const;
   void touch(const RegionHandle& region, BlockKey key);
+  void pass(BlockKey key);
   void hint(const RegionHandle& region, std::span<const std::uint64_t> blocks);
 
   [[nodiscard]] const Counts& counts() const { return counts_; }

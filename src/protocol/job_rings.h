@@ -26,7 +26,7 @@ struct alignas(32) RequestRecord {
   std::atomic<std::uint32_t> crc;
 };
 
-enum class EventKind : std::uint16_t { kHit, kMiss, kWrite, kHint };
+enum class EventKind : std::uint16_t { kHit, kMiss, kWrite, kHint, kPass };
 
 struct EventRecord {
   std::atomic<std::uint16_t> position;  // Its low bits.

@@ -65,6 +65,23 @@ TEST_F(ApiTest, HintedBlocksArriveWithoutDemandAndCountAsUsed) {
   EXPECT_EQ(stats.used_prefetches, 4);
 }
 
+TEST_F(ApiTest, PassingLetsHintsRunOnAndCountsNoUse) {
+  constexpr std::uint64_t kBlocks = 300;
+  load(create(attach(0), "data", kBlocks), 1);
+  const auto job = attach(1, {.cache_blocks = 64, .prefetch = FF_PREFETCH_OFF});
+  const auto region = job.open("data");
+  const std::vector<std::uint64_t> blocks = first_blocks(kBlocks);
+  for (const std::uint64_t block : blocks) {
+    while (ff_peek(region.get(), block, nullptr) != FF_OK) {
+      region.hint(std::span(blocks).subspan(block, std::min<std::size_t>(8, kBlocks - block)));
+      std::this_thread::yield();
+    }
+    ASSERT_EQ(ff_pass(region.get(), block), FF_OK);
+  }
+  EXPECT_EQ(job.stats().used_prefetches, 0);
+  EXPECT_EQ(ff_pass(region.get(), kBlocks), FF_OUT_OF_RANGE);
+}
+
 TEST_F(ApiTest, ADeclaredIndexThatIsReadInOrderBringsItsRows) {
   const auto owner = attach(0);
   load(create(owner, "rows", 300), 1000);

@@ -126,6 +126,7 @@ void PlannerSource::plan(AttachedJob& job) {
         ++job.meter.misses;
       }
     }
+    agent().pass(*job.state, events_.passed, guard.now());
     request(events_.hints, PrefetchKind::kHint, guard.now());
     links_ = job.index_links;
   }

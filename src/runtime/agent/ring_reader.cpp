@@ -68,13 +68,14 @@ bool RingReader::take_events(std::size_t limit, Nanos now, RingEvents& events) {
     if (next_event(event_channel_) == nullptr) continue;
     events.accesses.clear();
     events.hints.clear();
+    events.passed.clear();
     for (const EventRecord* record = nullptr;
          limit-- > 0 && (record = next_event(event_channel_)) != nullptr;
          ++events_taken_[event_channel_]) {
       const EventKind kind = record->kind.load(std::memory_order_relaxed);
       const auto key = BlockKey::from_bits(record->key.load(std::memory_order_relaxed));
-      if (kind == EventKind::kHint) {
-        events.hints.push_back(key);
+      if (kind == EventKind::kHint || kind == EventKind::kPass) {
+        (kind == EventKind::kHint ? events.hints : events.passed).push_back(key);
         continue;
       }
       const Nanos time = record->time.load(std::memory_order_relaxed);

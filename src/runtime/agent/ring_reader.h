@@ -20,6 +20,7 @@ struct RingRequest {
 struct RingEvents {
   std::vector<Access> accesses;
   std::vector<BlockKey> hints;
+  std::vector<BlockKey> passed;
 };
 
 // Requests, events and completions may each be handled on a different thread.
