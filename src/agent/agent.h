@@ -45,6 +45,8 @@ class Agent final : public Machine {
   Conditions observe(Job& job, std::span<Access> accesses, Nanos now);
   // The job no longer needs these blocks kept for it, so its hints may run on beyond them.
   void pass(Job& job, std::span<const BlockKey> keys, Nanos now);
+  // The recent round trip of a demand read.
+  [[nodiscard]] Nanos miss_ns() const { return fetches_.miss_ns(); }
   // advance(Lane::kBulk) sends them.
   void prefetch(Job& job, std::span<const BlockKey> keys, PrefetchKind kind, Nanos now) {
     fetches_.queue(job, keys, kind, now);

@@ -52,6 +52,7 @@ class Fetches {
   void cancel(Job& job, RegionId region, Nanos now);
   void retry_blocked(Nanos now);
   void advance(Nanos now);
+  [[nodiscard]] Nanos miss_ns() const { return miss_ns_; }
   [[nodiscard]] Nanos next_due() const { return next_check_; }
 
   void queue(Job& job, std::span<const BlockKey> keys, PrefetchKind kind, Nanos now);

@@ -17,6 +17,8 @@ constexpr std::size_t kKeysPerHold = 64;
 constexpr Nanos kShortestNap = 100 * kMicrosecond;
 constexpr Nanos kLongestNap = 50 * kMillisecond;
 constexpr Nanos kNapsPerQuiet = 4;
+// Guesses run several round trips ahead, so looking more often than this gains nothing.
+constexpr Nanos kNapsPerMiss = 2;
 
 }  // namespace
 
@@ -129,6 +131,7 @@ void PlannerSource::plan(AttachedJob& job) {
     agent().pass(*job.state, events_.passed, guard.now());
     request(events_.hints, PrefetchKind::kHint, guard.now());
     links_ = job.index_links;
+    miss_ns_ = agent().miss_ns();
   }
 
   const Nanos start = clock_now();
@@ -153,7 +156,8 @@ Nanos PlannerSource::before_sleep(Nanos now) {
   if (std::ranges::any_of(jobs(), [](const auto& job) { return job->rings.has_event(); })) {
     return now;
   }
-  return now + std::clamp((now - last_event_) / kNapsPerQuiet, kShortestNap, kLongestNap);
+  const Nanos nap_ns = std::max((now - last_event_) / kNapsPerQuiet, miss_ns_ / kNapsPerMiss);
+  return now + std::clamp(nap_ns, kShortestNap, kLongestNap);
 }
 
 }  // namespace ff

@@ -59,6 +59,7 @@ class PlannerSource final : public JobSource {
   std::vector<IndexLink> links_;
   std::size_t turn_ = 0;  // The job that was looked at last.
   Nanos last_event_ = 0;
+  Nanos miss_ns_ = 0;
 };
 
 // Starts the jobs' reads and writes, on the demand thread.
