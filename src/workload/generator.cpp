@@ -47,6 +47,22 @@ constexpr auto kGenerators = std::to_array<Generator>({
     {"merge_join", "columnar", programs::merge_join, 16384, 5},
     {"merge_runs", "columnar", programs::merge_runs, 16384, 5},
     {"matrix_tiles", "columnar", programs::matrix_tiles, 16384, 6},
+    {"triangles", "graph", programs::triangles, 16384, 8, kOptional},
+    {"push_rank", "graph", programs::push_rank, 16384, 8, kOptional},
+    {"mark", "graph", programs::mark, 8192, 20, kOptional},
+    {"descent", "embedding", programs::descent, 16384, 8},
+    {"coordinates", "embedding", programs::coordinates, 16384, 6},
+    {"factorize", "embedding", programs::factorize, 16384, 12},
+    {"attention", "embedding", programs::attention, 16384, 8},
+    {"postings", "index", programs::postings, 16384, 8},
+    {"levels", "index", programs::levels, 16384, 8},
+    {"orders", "index", programs::orders, 16384, 8},
+    {"viewports", "index", programs::viewports, 16384, 8},
+    {"dashboards", "columnar", programs::dashboards, 16384, 8},
+    {"star_join", "columnar", programs::star_join, 16384, 8},
+    {"partition", "columnar", programs::partition, 16384, 10},
+    {"stencil", "columnar", programs::stencil, 16384, 10},
+    {"sparse_solve", "columnar", programs::sparse_solve, 16384, 8},
 });
 
 }  // namespace

@@ -11,12 +11,12 @@
 namespace ff {
 
 struct Latencies {
-  Nanos hit_ns = 300;
-  Nanos miss_ns = 36 * kMicrosecond;
+  Nanos hit_ns = 600;
+  Nanos miss_ns = 42 * kMicrosecond;
   Nanos write_ns = 70 * kMicrosecond;
-  Nanos prefetch_ns = 42 * kMicrosecond;  // From proposal to arrival, on an idle link.
-  Nanos request_ns = 5 * kMicrosecond;    // The agent's time to send to one server.
-  Nanos block_ns = 1310;                  // On the link.
+  Nanos prefetch_ns = 48 * kMicrosecond;  // From proposal to arrival, on an idle link.
+  Nanos request_ns = 6 * kMicrosecond;    // The agent's time to send to one server.
+  Nanos block_ns = 2000;                  // On the link.
 };
 
 struct JobTotals {

@@ -1,6 +1,7 @@
 // Compares prefetch policies and eviction rules over a scenario's jobs, each alone and in virtual
 // time. A development tool: its figures are simulated, and `fairfetch bench` gives the real ones.
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <cmath>
@@ -11,6 +12,7 @@
 #include "job_model.h"
 #include "predict/ensemble.h"
 #include "rival_evictions.h"
+#include "wait_causes.h"
 #include "workload/scenario.h"
 
 namespace ff {
@@ -24,6 +26,7 @@ struct Result {
   JobTotals totals;
   double memory_share = 0;  // Of the cache's bytes.
   double cpu_ns = 0;        // For each access.
+  std::array<Nanos, WaitCauses::kCount> waits_ns{};
 };
 
 // "auto", then any of "-SOURCE" to leave one out and "-learning" for fixed rules.
@@ -46,12 +49,15 @@ std::unique_ptr<Predictor> predictor_named(std::string_view name, std::size_t ca
   return std::make_unique<Ensemble>(cache_blocks, options);
 }
 
-std::unique_ptr<Eviction> eviction_named(std::string_view name, std::size_t cache_blocks) {
+std::unique_ptr<Eviction> eviction_named(std::string_view name, const JobSpec& job,
+                                         const std::size_t& step) {
+  const std::size_t cache_blocks = job.cache_blocks;
   if (name.empty()) return make_eviction(cache_blocks, true);
   if (name == "lru") return make_eviction(cache_blocks, false);
   if (name == "s3fifo") return make_s3_fifo(cache_blocks);
   if (name == "arc") return make_arc(cache_blocks);
   if (name == "tinylfu") return make_tiny_lfu(cache_blocks);
+  if (name == "belady") return make_belady(cache_blocks, *job.trace, step);
   fail(FF_INVALID, "no eviction rule is called {}", name);
 }
 
@@ -81,23 +87,30 @@ class TimedPredictor final : public Predictor {
 };
 
 Result run(const Scenario& scenario, const JobSpec& job, const std::string& policy,
-           const Latencies& latencies) {
+           const Latencies& latencies, bool find_causes) {
   const std::pair<std::string, std::string> names = absl::StrSplit(policy, '/');
   const auto predictor = predictor_named(names.first, job.cache_blocks);
-  const auto eviction = eviction_named(names.second, job.cache_blocks);
+  std::size_t index = 0;
+  const auto eviction = eviction_named(names.second, job, index);
+  WaitCauses causes;
   TimedPredictor timed(predictor.get());
   JobModel model(job.cache_blocks, predictor ? &timed : nullptr, *eviction, latencies);
-  for (const Step& step : *job.trace) {
+  for (; index < job.trace->size(); ++index) {
+    const Step& step = (*job.trace)[index];
     model.think(step.think_ns);
     if (!step.is_access()) continue;
-    model.access({.key = step.key(),
-                  .region_blocks = static_cast<std::uint32_t>(scenario.regions[step.region].blocks),
-                  .stream = step.stream,
-                  .write = step.op == Op::kWrite});
+    const Nanos stall_ns = model.totals().stall_ns;
+    const Outcome outcome = model.access(
+        {.key = step.key(),
+         .region_blocks = static_cast<std::uint32_t>(scenario.regions[step.region].blocks),
+         .stream = step.stream,
+         .write = step.op == Op::kWrite});
+    if (find_causes) causes.note(step.key(), outcome, model.totals().stall_ns - stall_ns);
   }
-  if (!predictor) return {model.totals()};
+  if (!predictor) return {.totals = model.totals(), .waits_ns = causes.waits_ns()};
   const auto cache_bytes = static_cast<double>(job.cache_blocks * kBlockBytes);
-  return {model.totals(), static_cast<double>(timed.memory_bytes()) / cache_bytes, timed.mean_ns()};
+  return {model.totals(), static_cast<double>(timed.memory_bytes()) / cache_bytes, timed.mean_ns(),
+          causes.waits_ns()};
 }
 
 template <typename Count>
@@ -177,6 +190,22 @@ void print_against_first(const Scenario& scenario, const std::vector<std::string
   table.finish();
 }
 
+// The percent of each job's time, and the mean.
+void print_causes(const Scenario& scenario, const std::vector<Result>& results) {
+  fmt::print("{:18} {:>8}\n", "", fmt::join(WaitCauses::kNames, " "));
+  std::array<double, WaitCauses::kCount> means{};
+  for (std::size_t j = 0; j < results.size(); ++j) {
+    fmt::print("{:18}", scenario.jobs[j].name);
+    for (std::size_t i = 0; i < means.size(); ++i) {
+      const double percent = 100 * ratio(results[j].waits_ns[i], results[j].totals.time_ns);
+      means[i] += percent / static_cast<double>(results.size());
+      fmt::print(" {:8.1f}", percent);
+    }
+    fmt::print("\n");
+  }
+  fmt::print("{:18} {:8.1f}\n", "mean", fmt::join(means, " "));
+}
+
 int evaluate(int argc, char** argv) {
   CLI::App app("Compares prefetch policies and eviction rules in virtual time.");
   std::filesystem::path file;
@@ -184,28 +213,34 @@ int evaluate(int argc, char** argv) {
   ScenarioOverrides overrides;
   Latencies latencies;
   bool traffic = false;
+  bool causes = false;
   app.add_option("scenario", file)->required();
   app.add_option("policies", policies,
                  "PREFETCH[/EVICTION]. One is compared with the baselines, several with the first. "
                  "PREFETCH: off, leap, leap64, readahead, auto, auto-SOURCE, auto-learning. "
-                 "EVICTION: lru, s3fifo, arc, tinylfu.");
+                 "EVICTION: lru, s3fifo, arc, tinylfu, belady.");
   app.add_option("--local", overrides.local, "The part of each job's data that its cache holds");
   app.add_option("--seed", overrides.seed);
   app.add_option("--only", overrides.only, "The jobs to run")->delimiter(',');
   app.add_option("--prefetch-ns", latencies.prefetch_ns, "A prefetch's round trip");
+  app.add_option("--miss-ns", latencies.miss_ns, "A demand read's round trip");
   app.add_option("--block-ns", latencies.block_ns, "A prefetched block's time on the link");
   app.add_flag("--traffic", traffic, "With several policies, compare traffic and not time");
+  app.add_flag("--causes", causes, "Sort the first policy's waiting time by cause");
   CLI11_PARSE(app, argc, argv);
 
   const Scenario scenario = load_scenario(file, overrides);
-  const bool alone = policies.size() == 1;
+  if (causes) policies.resize(1);
+  const bool alone = policies.size() == 1 && !causes;
   if (alone) policies.insert(policies.begin(), kBaselines.begin(), kBaselines.end());
   std::vector<Result> results(scenario.jobs.size() * policies.size());
   parallel_for(results.size(), usable_cores(), [&](std::size_t i) {
     const JobSpec& job = scenario.jobs[i / policies.size()];
-    results[i] = run(scenario, job, policies[i % policies.size()], latencies);
+    results[i] = run(scenario, job, policies[i % policies.size()], latencies, causes);
   });
-  if (alone) {
+  if (causes) {
+    print_causes(scenario, results);
+  } else if (alone) {
     print_against_baselines(scenario, results);
   } else {
     print_against_first(scenario, policies, results, traffic);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <list>
+#include <set>
 #include <unordered_map>
 
 #include "base/index_queues.h"
@@ -162,8 +163,48 @@ class TinyLfu final : public Rival {
   std::size_t counted_ = 0;
 };
 
+class Belady final : public Eviction {
+ public:
+  Belady(std::size_t frames, const Trace& trace, const std::size_t& step)
+      : step_(step), keys_(frames), next_uses_(frames) {
+    for (std::size_t i = 0; i < trace.size(); ++i) {
+      if (trace[i].is_access()) uses_[trace[i].key()].push_back(i);
+    }
+  }
+
+  void admit(Frame frame, BlockKey key, Origin origin) override {
+    keys_[frame] = key;
+    file(frame, origin == Origin::kDemand ? step_ + 1 : step_);
+  }
+  void touch(Frame frame) override { file(frame, step_ + 1); }
+  void remove(Frame frame) override { order_.erase({next_uses_[frame], frame}); }
+  Frame evict(Origin /*incoming*/) override {
+    return order_.extract(std::prev(order_.end())).value().second;
+  }
+  [[nodiscard]] std::size_t probation_blocks() const override { return keys_.size(); }
+
+ private:
+  void file(Frame frame, std::size_t from) {
+    remove(frame);
+    const std::vector<std::size_t>& uses = uses_[keys_[frame]];
+    const auto next = std::ranges::lower_bound(uses, from);
+    next_uses_[frame] = next == uses.end() ? std::numeric_limits<std::size_t>::max() : *next;
+    order_.emplace(next_uses_[frame], frame);
+  }
+
+  const std::size_t& step_;
+  absl::flat_hash_map<BlockKey, std::vector<std::size_t>> uses_;
+  std::vector<BlockKey> keys_;
+  std::vector<std::size_t> next_uses_;
+  std::set<std::pair<std::size_t, Frame>> order_;
+};
+
 }  // namespace
 
+std::unique_ptr<Eviction> make_belady(std::size_t capacity, const Trace& trace,
+                                      const std::size_t& step) {
+  return std::make_unique<Belady>(capacity, trace, step);
+}
 std::unique_ptr<Eviction> make_s3_fifo(std::size_t capacity) {
   return std::make_unique<S3Fifo>(capacity);
 }

@@ -55,4 +55,26 @@ void merge_join(Tracer& tracer);
 void merge_runs(Tracer& tracer);
 void matrix_tiles(Tracer& tracer);
 
+// graph_mining.cpp
+void triangles(Tracer& tracer);
+void push_rank(Tracer& tracer);
+void mark(Tracer& tracer);
+
+// numeric.cpp
+void stencil(Tracer& tracer);
+void sparse_solve(Tracer& tracer);
+void descent(Tracer& tracer);
+void coordinates(Tracer& tracer);
+void factorize(Tracer& tracer);
+void attention(Tracer& tracer);
+
+// storage.cpp
+void postings(Tracer& tracer);
+void levels(Tracer& tracer);
+void orders(Tracer& tracer);
+void viewports(Tracer& tracer);
+void dashboards(Tracer& tracer);
+void star_join(Tracer& tracer);
+void partition(Tracer& tracer);
+
 }  // namespace ff::programs
