@@ -1,7 +1,7 @@
 #include "cache/eviction.h"
 
 #include "base/index_queues.h"
-#include "cache/eviction_frequency.h"
+#include "cache/eviction_learned.h"
 
 namespace ff {
 namespace {
@@ -24,7 +24,7 @@ class UnprotectedLru final : public Eviction {
 }  // namespace
 
 std::unique_ptr<Eviction> make_eviction(std::size_t capacity, bool protect) {
-  if (protect) return std::make_unique<FrequencyEviction>(capacity);
+  if (protect) return std::make_unique<LearnedEviction>(capacity);
   return std::make_unique<UnprotectedLru>(capacity);
 }
 

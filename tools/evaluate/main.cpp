@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "base/error.h"
 #include "base/parallel.h"
+#include "cache/eviction_frequency.h"
 #include "job_model.h"
 #include "predict/ensemble.h"
 #include "rival_evictions.h"
@@ -53,6 +54,7 @@ std::unique_ptr<Eviction> eviction_named(std::string_view name, const JobSpec& j
                                          const std::size_t& step) {
   const std::size_t cache_blocks = job.cache_blocks;
   if (name.empty()) return make_eviction(cache_blocks, true);
+  if (name == "frequency") return std::make_unique<FrequencyEviction>(cache_blocks);
   if (name == "lru") return make_eviction(cache_blocks, false);
   if (name == "s3fifo") return make_s3_fifo(cache_blocks);
   if (name == "arc") return make_arc(cache_blocks);
@@ -173,17 +175,21 @@ void print_against_baselines(const Scenario& scenario, const std::vector<Result>
   table.finish();
 }
 
-// Job time under each policy, and the last one's traffic, over those of the first.
+// Job time and traffic under each policy, over those of the first.
 void print_against_first(const Scenario& scenario, const std::vector<std::string>& policies,
-                         const std::vector<Result>& results, bool traffic) {
-  Table table({policies.begin() + 1, policies.end()});
+                         const std::vector<Result>& results) {
+  std::vector<std::string> columns;
+  for (const std::string& policy : std::span(policies).subspan(1)) {
+    columns.insert(columns.end(), {policy, "traffic"});
+  }
+  Table table(columns);
   for (std::size_t j = 0; j < scenario.jobs.size(); ++j) {
     const JobTotals& first = results[j * policies.size()].totals;
     std::vector<double> ratios;
     for (std::size_t p = 1; p < policies.size(); ++p) {
       const JobTotals& other = results[j * policies.size() + p].totals;
-      ratios.push_back(traffic ? ratio(other.fetched(), first.fetched())
-                               : ratio(other.time_ns, first.time_ns));
+      ratios.push_back(ratio(other.time_ns, first.time_ns));
+      ratios.push_back(ratio(other.fetched(), first.fetched()));
     }
     table.row(scenario.jobs[j].name, ratios);
   }
@@ -212,20 +218,18 @@ int evaluate(int argc, char** argv) {
   std::vector<std::string> policies = {"auto"};
   ScenarioOverrides overrides;
   Latencies latencies;
-  bool traffic = false;
   bool causes = false;
   app.add_option("scenario", file)->required();
   app.add_option("policies", policies,
                  "PREFETCH[/EVICTION]. One is compared with the baselines, several with the first. "
                  "PREFETCH: off, leap, leap64, readahead, auto, auto-SOURCE, auto-learning. "
-                 "EVICTION: lru, s3fifo, arc, tinylfu, belady.");
+                 "EVICTION: lru, s3fifo, arc, tinylfu, frequency, belady.");
   app.add_option("--local", overrides.local, "The part of each job's data that its cache holds");
   app.add_option("--seed", overrides.seed);
   app.add_option("--only", overrides.only, "The jobs to run")->delimiter(',');
   app.add_option("--prefetch-ns", latencies.prefetch_ns, "A prefetch's round trip");
   app.add_option("--miss-ns", latencies.miss_ns, "A demand read's round trip");
   app.add_option("--block-ns", latencies.block_ns, "A prefetched block's time on the link");
-  app.add_flag("--traffic", traffic, "With several policies, compare traffic and not time");
   app.add_flag("--causes", causes, "Sort the first policy's waiting time by cause");
   CLI11_PARSE(app, argc, argv);
 
@@ -243,7 +247,7 @@ int evaluate(int argc, char** argv) {
   } else if (alone) {
     print_against_baselines(scenario, results);
   } else {
-    print_against_first(scenario, policies, results, traffic);
+    print_against_first(scenario, policies, results);
   }
   return 0;
 }

@@ -11,6 +11,7 @@ void triangles(Tracer& tracer) {
   FarGraph graph(tracer, {.mean_degree = 24, .locality = 0.5, .edge_bytes = 64, .vertex_bytes = 8});
   while (!tracer.done()) {
     for (std::uint32_t vertex = 0; vertex < graph.size() && !tracer.done(); ++vertex) {
+      graph.read_payload(vertex, 0);
       for (const std::uint32_t other : graph.neighbours(vertex, 10)) {
         if (other > vertex) graph.neighbours(other, 10);
       }
