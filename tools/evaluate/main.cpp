@@ -9,7 +9,6 @@
 #include "base/clock.h"
 #include "base/error.h"
 #include "base/parallel.h"
-#include "cache/eviction_frequency.h"
 #include "job_model.h"
 #include "predict/ensemble.h"
 #include "rival_evictions.h"
@@ -54,7 +53,6 @@ std::unique_ptr<Eviction> eviction_named(std::string_view name, const JobSpec& j
                                          const std::size_t& step) {
   const std::size_t cache_blocks = job.cache_blocks;
   if (name.empty()) return make_eviction(cache_blocks, true);
-  if (name == "frequency") return std::make_unique<FrequencyEviction>(cache_blocks);
   if (name == "lru") return make_eviction(cache_blocks, false);
   if (name == "s3fifo") return make_s3_fifo(cache_blocks);
   if (name == "arc") return make_arc(cache_blocks);
@@ -223,7 +221,7 @@ int evaluate(int argc, char** argv) {
   app.add_option("policies", policies,
                  "PREFETCH[/EVICTION]. One is compared with the baselines, several with the first. "
                  "PREFETCH: off, leap, leap64, readahead, auto, auto-SOURCE, auto-learning. "
-                 "EVICTION: lru, s3fifo, arc, tinylfu, frequency, belady.");
+                 "EVICTION: lru, s3fifo, arc, tinylfu, belady.");
   app.add_option("--local", overrides.local, "The part of each job's data that its cache holds");
   app.add_option("--seed", overrides.seed);
   app.add_option("--only", overrides.only, "The jobs to run")->delimiter(',');
