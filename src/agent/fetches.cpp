@@ -103,7 +103,7 @@ FetchIndex Fetches::create(Job& job, BlockKey key, Nanos now) {
   free_.pop_back();
   Fetch& fetch = table_[index];
   fetch.state = State::kQueued;
-  fetch.reroutes = 0;
+  fetch.reroutes = fetch.requeues = 0;
   fetch.job = &job;
   fetch.key = key;
   fetch.since = now;
@@ -271,6 +271,10 @@ void Fetches::on_refused(const ReadRefused& refusal, Nanos now) {
   const auto index = in_flight(refusal.id);
   if (!index) return;
   Fetch& fetch = table_[*index];
+  if (refusal.reason == Reason::kRetry && requeue_hint(*index, now)) {
+    node_.servers[fetch.server].silent = true;  // It may have restarted: try the other copy.
+    return;
+  }
   if (refusal.reason == Reason::kDeleted) answer(*index, FF_NOT_FOUND, {});
   if (refusal.reason == Reason::kLost) answer(*index, FF_DATA_LOST, {});
   if (fetch.state == State::kPrefetch) {
@@ -298,7 +302,8 @@ void Fetches::invalidate(BlockKey key, Nanos now) {
 
 void Fetches::restart_if(const std::function<bool(const Fetch&)>& matches, Nanos now) {
   for (FetchIndex index = 0; index < table_.size(); ++index) {
-    if (table_[index].id != 0 && matches(table_[index])) restart(index, now);
+    if (table_[index].id == 0 || !matches(table_[index])) continue;
+    if (!requeue_hint(index, now)) restart(index, now);
   }
 }
 

@@ -28,6 +28,7 @@ class Fetches {
     bool voided = false;        // An invalidation came while it was in flight.
     Lane lane = Lane::kDemand;  // For what its readers ask.
     std::uint8_t reroutes = 0;  // Moves between the copies. Each doubles its patience.
+    std::uint8_t requeues = 0;
     ServerId server = kNoServer;
     ShardId shard = 0;
     EntryId entry = kNoEntry;
@@ -84,6 +85,8 @@ class Fetches {
   void drop_overtaken(std::deque<QueuedFetch>& queue);
   std::optional<FetchIndex> pop(std::deque<QueuedFetch>& queue);
   bool ask_next(Job& job, Nanos now);
+  // False, with nothing done, unless it is a hint in flight that no read waits for yet.
+  bool requeue_hint(FetchIndex index, Nanos now);
   void skip(FetchIndex index, std::uint64_t& reason, Nanos now);
 
   Node& node_;

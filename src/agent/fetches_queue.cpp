@@ -5,6 +5,7 @@ namespace ff {
 namespace {
 
 constexpr std::size_t kMaxQueuedGuesses = 512;
+constexpr std::uint8_t kMaxRequeues = 8;
 // Bounds one hold of the lock.
 constexpr std::uint32_t kDispatchBatch = 32;
 
@@ -52,6 +53,21 @@ void Fetches::skip(FetchIndex index, std::uint64_t& reason, Nanos now) {
   ++table_[index].job->stats.dropped_prefetches;
   ++reason;
   discard(index, now);
+}
+
+// Nothing tells a program that its hint was lost with a server, so the other copy is asked.
+bool Fetches::requeue_hint(FetchIndex index, Nanos now) {
+  Fetch& fetch = table_[index];
+  Job& job = *fetch.job;
+  Slot& slot = job.slots[fetch.entry];
+  if (slot.hint == 0 || !fetch.readers.empty() || fetch.requeues == kMaxRequeues) return false;
+  ++fetch.requeues;
+  land(fetch, true, now);
+  fetch.state = Fetch::State::kQueued;
+  job.hints.push_front({index, fetch.generation});
+  caches_.pass_hint(job, slot, now);
+  node_.admission->offer(job.id, now);
+  return true;
 }
 
 void Fetches::dispatch(Nanos now) {
