@@ -70,6 +70,14 @@ class FairScheduler final : public LinkScheduler {
     return true;
   }
 
+  void expire_if(const std::function<bool(const Transfer&)>& matches) override {
+    for (std::deque<Transfer>& queue : prefetch_.waiting) {
+      for (Transfer& transfer : queue) {
+        if (matches(transfer)) transfer.deadline = 0;
+      }
+    }
+  }
+
   [[nodiscard]] bool is_crowded() const override { return demand_.order.size() >= kCrowdTenants; }
 
   void pick(Lane lane, Nanos now, WireLoad wire, std::vector<Transfer>& send,

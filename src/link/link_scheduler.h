@@ -2,6 +2,7 @@
 // weight × accuracy. Requests wait here, so that the wire stays nearly empty.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -44,6 +45,8 @@ class LinkScheduler {
   virtual bool push(TrafficClass traffic, const Transfer& transfer, Nanos now) = 0;
   // Takes a waiting prefetch out of its queue. False if it is not there.
   virtual bool withdraw(TenantId tenant, LinkId link, std::uint64_t id) = 0;
+  // Ends the patience of the waiting prefetches that match. Their tenants pay nothing for them.
+  virtual void expire_if(const std::function<bool(const Transfer&)>& /*matches*/) {}
   // So many tenants have demand waiting that the link is full of it. Promoting prefetches then
   // gains their readers nothing, and turns every turn of many blocks into a wait for each.
   [[nodiscard]] virtual bool is_crowded() const { return false; }

@@ -11,6 +11,7 @@ void Primary::on_read(LinkId link, Lane lane, const Read& read, Nanos now) {
     TenantTraffic& traffic = replica_.counters.tenants[read.tenant];
     ++traffic.prefetches_offered;
     if (!replica_.sessions.note_prefetch(link, read.id, now)) return;
+    if (replica_.is_outdated(read)) return refuse(Lane::kBulk, transfer, Reason::kRetry);
     if (scheduler.push(TrafficClass::kPrefetch, transfer, now)) return;
     ++traffic.dropped_queue_full;
     return refuse(Lane::kBulk, transfer, Reason::kDropped);

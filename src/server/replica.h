@@ -53,6 +53,10 @@ class Replica {
   [[nodiscard]] bool is_member() const;
   // The shard's configuration, if this is a member and that is the shard's epoch.
   [[nodiscard]] const ShardConfig* config(ShardId shard, Epoch epoch) const;
+  // Whether the read names a configuration that has been replaced.
+  [[nodiscard]] bool is_outdated(const Read& read) const {
+    return read.shard < map().shards.size() && read.epoch < map().shards[read.shard].epoch;
+  }
   // Whether no agent can still use the shard's blocks under an earlier configuration.
   [[nodiscard]] bool is_fenced(ShardId shard, Nanos now) const;
   // Whether it may serve leased reads and writes of the shard.

@@ -43,6 +43,7 @@ void Server::on_closed(LinkId link, Nanos now) {
   replica_.maps.on_closed(link);
   replica_.sessions.on_closed(link);
   replica_.forget_peer(link);
+  replica_.scheduler->expire_if([&](const Transfer& transfer) { return transfer.link == link; });
   primary_.on_closed(link, now);
   backup_.on_closed(link, now);
 }
@@ -60,8 +61,9 @@ void Server::advance(Lane lane, Nanos now) {
     }
   }
   for (const Transfer& transfer : dropped_) {
-    ++replica_.counters.tenants[transfer.read.tenant].dropped_late;
-    primary_.refuse(Lane::kBulk, transfer, Reason::kDropped);
+    const bool is_outdated = replica_.is_outdated(transfer.read);
+    if (!is_outdated) ++replica_.counters.tenants[transfer.read.tenant].dropped_late;
+    primary_.refuse(Lane::kBulk, transfer, is_outdated ? Reason::kRetry : Reason::kDropped);
   }
 }
 
@@ -143,6 +145,10 @@ void Server::on_map(const MapPtr& map, Nanos now) {
   if (!replica_.is_member() || !map->servers[replica_.options.id].up) next_heartbeat_ = now;
   replica_.store.drop_deleted_regions(*map);
   if (take_roles(*old, now)) {
+    // Refused one by one in their turns, they would leave the link idle for as long as their
+    // blocks.
+    replica_.scheduler->expire_if(
+        [&](const Transfer& transfer) { return replica_.is_outdated(transfer.read); });
     replica_.sessions.tell_leaseholders(
         Grant{.incarnation = replica_.options.entry.incarnation, .map_epoch = map->epoch}, now);
   }

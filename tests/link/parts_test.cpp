@@ -160,6 +160,14 @@ TEST_F(SchedulerTest, DropsPrefetchesPastTheirDeadline) {
   EXPECT_EQ(dropped_[0].read.id, 1);
 }
 
+TEST_F(SchedulerTest, ExpiredPrefetchesTakeNoTimeOnTheLink) {
+  for (std::uint64_t id = 0; id < 50; ++id) push(TrafficClass::kPrefetch, 7, 1, id);
+  push(TrafficClass::kPrefetch, 7, 2, 50);
+  scheduler_->expire_if([](const Transfer& transfer) { return transfer.link == 1; });
+  EXPECT_EQ(pick(Lane::kBulk), Ids{50});
+  EXPECT_EQ(dropped_.size(), 50);
+}
+
 TEST_F(SchedulerTest, OneTenantsFullQueueRefusesNobodyElse) {
   for (const auto traffic :
        {TrafficClass::kPrefetch, TrafficClass::kBatch, TrafficClass::kDemand}) {
