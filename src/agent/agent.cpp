@@ -8,7 +8,7 @@ namespace ff {
 void Agent::on_message(LinkId link, Lane lane, const Message& message, Nanos now) {
   const auto server = node_.servers.heard(link, now);
   std::visit(Overloaded{
-                 [&](const Data& data) { fetches_.on_data(lane, data, now); },
+                 [&](const Data& data) { fetches_.on_data(lane, data, nullptr, now); },
                  [&](const ReadRefused& refusal) {
                    node_.maps.notice(link, refusal.map_epoch, now);
                    fetches_.on_refused(refusal, now);
@@ -31,6 +31,10 @@ void Agent::on_message(LinkId link, Lane lane, const Message& message, Nanos now
                  [](const auto& /*not for an agent*/) {},
              },
              message);
+}
+
+void Agent::on_landed(LinkId link, const Data& data, Page& spare, Nanos now) {
+  if (node_.servers.heard(link, now)) fetches_.on_data(Lane::kBulk, data, &spare, now);
 }
 
 void Agent::on_grant(ServerId server, LinkId link, const Grant& grant, Nanos now) {

@@ -18,6 +18,10 @@ class Agent final : public Machine {
   void advance(Lane lane, Nanos now) override;
   [[nodiscard]] Nanos next_due(Lane lane) const override;
 
+  // In place of on_message, for a block from the bulk lane that has been checked against its key
+  // and stored in a spare page of its job. The link may have closed since. See Content.
+  void on_landed(LinkId link, const Data& data, Page& spare, Nanos now);
+
   // The job lasts until detach, as must `port` and the cache's memory. Ids are never reused.
   Job& attach(TenantId tenant, BlockCache cache, JobPort& port);
   void detach(Job& job, Nanos now);

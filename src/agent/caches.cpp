@@ -9,11 +9,12 @@ constexpr int kExpiryBatch = 32;
 
 }  // namespace
 
-void Caches::fill(Job& job, EntryId entry, Bytes data, Lessors lessors, Origin origin, Nanos now) {
+void Caches::fill(Job& job, EntryId entry, Content content, Lessors lessors, Origin origin,
+                  Nanos now) {
   for (const EntryId victim : job.cache.make_room(origin)) {
     settle_waiting(job, job.slots[victim], false, now);
   }
-  job.cache.fill(entry, data, lessors, origin);
+  job.cache.fill(entry, content, lessors, origin);
   if (origin != Origin::kPrefetch) return;
 
   Slot& slot = job.slots[entry];

@@ -10,7 +10,7 @@ class Caches {
  public:
   explicit Caches(Node& node) : node_(node) {}
 
-  void fill(Job& job, EntryId entry, Bytes data, Lessors lessors, Origin origin, Nanos now);
+  void fill(Job& job, EntryId entry, Content content, Lessors lessors, Origin origin, Nanos now);
   // The entry must be filled.
   void drop(Job& job, EntryId entry, Nanos now);
   template <typename Predicate>

@@ -197,7 +197,8 @@ void Fetches::send(const Fetch& fetch, ReadKind kind, Nanos now) {
                   .patience_us = kUseWindow / kMicrosecond,
                   .shard = fetch.shard,
                   .kind = kind,
-                  .sealed = fetch.sealed};
+                  .sealed = fetch.sealed,
+                  .job = fetch.job->id};
   if (kind == ReadKind::kPrefetch) {
     node_.batcher.add(fetch.server, read, fetch.job->prefetches_in_flight++, now);
   } else {
@@ -229,7 +230,7 @@ void Fetches::restart(FetchIndex index, Nanos now) {
   demand(index, now);
 }
 
-void Fetches::on_data(Lane lane, const Data& data, Nanos now) {
+void Fetches::on_data(Lane lane, const Data& data, Page* spare, Nanos now) {
   const auto index = in_flight(data.id);
   if (!index) return;
   Fetch& fetch = table_[*index];
@@ -237,8 +238,9 @@ void Fetches::on_data(Lane lane, const Data& data, Nanos now) {
   Slot& slot = job.slots[fetch.entry];
   const bool is_prefetch = fetch.state == State::kPrefetch;
   const bool is_awaited = !fetch.readers.empty() || slot.wanted;
-  const bool is_intact = data.data.size() == job.cache.layout().block_bytes() &&
-                         checksum(fetch.key, data.data) == data.crc;
+  const bool is_intact = data.key == fetch.key && data.job == job.id &&
+                         data.data.size() == job.cache.layout().block_bytes() &&
+                         (spare != nullptr || checksum(fetch.key, data.data) == data.crc);
   // On the demand lane, a reply that follows an invalidation was read after the write.
   const bool is_void = fetch.voided && lane == Lane::kBulk;
   const auto lessors =
@@ -256,7 +258,7 @@ void Fetches::on_data(Lane lane, const Data& data, Nanos now) {
   if (is_good) {
     slot.shard = fetch.shard;
     const Origin origin = is_prefetch && !is_awaited ? Origin::kPrefetch : Origin::kDemand;
-    caches_.fill(job, fetch.entry, data.data, *lessors, origin, now);
+    caches_.fill(job, fetch.entry, {data.data, spare}, *lessors, origin, now);
     return retire(*index);
   }
   if (is_void) ++node_.counters.voided_prefetches;

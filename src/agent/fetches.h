@@ -43,7 +43,8 @@ class Fetches {
 
   // The key lies in one of the job's open regions.
   void read(Job& job, const Operation& operation, Nanos now);
-  void on_data(Lane lane, const Data& data, Nanos now);
+  // With `spare`, the block has been checked against its key, and lies in that page of its job.
+  void on_data(Lane lane, const Data& data, Page* spare, Nanos now);
   void on_refused(const ReadRefused& refusal, Nanos now);
   void invalidate(BlockKey key, Nanos now);
 

@@ -7,7 +7,7 @@ namespace {
 constexpr std::size_t kMaxQueuedGuesses = 512;
 constexpr std::uint8_t kMaxRequeues = 8;
 // Bounds one hold of the lock.
-constexpr std::uint32_t kDispatchBatch = 32;
+constexpr std::uint32_t kDispatchBatch = 16;
 
 }  // namespace
 

@@ -55,7 +55,7 @@ void Writes::on_written(LinkId link, const Written& answer, Nanos now) {
   const auto lessors = node_.servers.lessors(node_.map().shards[write.shard], now);
   if (is_current && lessors && job.cache.reader().find(key) == kNoEntry) {
     const EntryId entry = job.reserve(key, {.shard = write.shard});
-    caches_.fill(job, entry, write.data, *lessors, Origin::kDemand, now);
+    caches_.fill(job, entry, {write.data}, *lessors, Origin::kDemand, now);
   }
   finish(found, FF_OK);
 }

@@ -8,18 +8,23 @@ BlockCache::BlockCache(const CacheLayout& layout, std::byte* memory,
                        std::unique_ptr<Eviction> eviction)
     : layout_(layout),
       reader_(layout, memory),
-      frames_(memory),
+      memory_(memory),
       index_(reinterpret_cast<IndexCell*>(memory + layout.index_offset())),
       entries_(reinterpret_cast<CacheEntry*>(memory + layout.entries_offset())),
       eviction_(std::move(eviction)) {
   holders_.reserve(layout.capacity());
+  pages_.reserve(layout.capacity());
+  frames_.reserve(layout.entries());
 }
 
 EntryId BlockCache::reserve(BlockKey key) {
-  if (free_entries_.empty()) free_entries_.push_back(next_entry_++);
+  if (free_entries_.empty()) {
+    free_entries_.push_back(static_cast<EntryId>(frames_.size()));
+    frames_.emplace_back();
+  }
   const EntryId id = free_entries_.back();
   free_entries_.pop_back();
-  entries_[id].frame.store(kNoFrame, std::memory_order_relaxed);
+  entries_[id].page.store(kNoPage, std::memory_order_relaxed);
   entries_[id].key.store(key.bits(), std::memory_order_relaxed);
 
   const std::size_t mask = layout_.cells() - 1;
@@ -34,6 +39,7 @@ std::span<const EntryId> BlockCache::make_room(Origin incoming) {
   if (!free_frames_.empty()) return {};
   if (holders_.size() < layout_.capacity()) {
     free_frames_.push_back(static_cast<Frame>(holders_.size()));
+    pages_.push_back(free_frames_.back());
     holders_.push_back(kNoEntry);
     return {};
   }
@@ -49,29 +55,34 @@ std::span<const EntryId> BlockCache::make_room(Origin incoming) {
   return victims_;
 }
 
-void BlockCache::fill(EntryId id, Bytes data, Lessors lessors, Origin origin) {
+void BlockCache::fill(EntryId id, Content content, Lessors lessors, Origin origin) {
   const Frame frame = free_frames_.back();
   free_frames_.pop_back();
-  copy_for_other_core(frames_ + frame * layout_.block_bytes(), data);
+  if (content.spare != nullptr) {
+    std::swap(pages_[frame], *content.spare);
+  } else {
+    copy_for_other_core(memory_ + pages_[frame] * layout_.block_bytes(), content.data);
+  }
+  frames_[id] = frame;
   holders_[frame] = id;
   eviction_->admit(frame, key(id), origin);
   entries_[id].lessors.store(std::bit_cast<std::uint32_t>(lessors), std::memory_order_relaxed);
-  entries_[id].frame.store(frame, std::memory_order_release);
+  entries_[id].page.store(pages_[frame], std::memory_order_release);
 }
 
 void BlockCache::erase(EntryId id) {
-  if (is_filled(id)) eviction_->remove(frame(id));
+  if (is_filled(id)) eviction_->remove(frames_[id]);
   release(id);
 }
 
 void BlockCache::release(EntryId id) {
   CacheEntry& entry = entries_[id];
   if (is_filled(id)) {
-    holders_[frame(id)] = kNoEntry;
-    free_frames_.push_back(frame(id));
-    entry.frame.store(kNoFrame, std::memory_order_relaxed);
+    holders_[frames_[id]] = kNoEntry;
+    free_frames_.push_back(frames_[id]);
+    entry.page.store(kNoPage, std::memory_order_relaxed);
   }
-  // A reader that sees the new generation sees no frame. One that sees the frame or the entry used
+  // A reader that sees the new generation sees no page. One that sees the page or the entry used
   // again sees the new generation.
   entry.generation.store(entry.generation.load(std::memory_order_relaxed) + 1,
                          std::memory_order_release);

@@ -7,6 +7,13 @@
 
 namespace ff {
 
+// A block on its way into a cache.
+struct Content {
+  Bytes data;
+  // Set if `data` is that spare page. The cache then keeps the page, and leaves a free one here.
+  Page* spare = nullptr;
+};
+
 class BlockCache {
  public:
   // `memory` holds layout.bytes() zeros, and outlives the cache.
@@ -19,15 +26,15 @@ class BlockCache {
   // Adds an absent key, with no frame. The caller keeps within the layout's number of entries.
   EntryId reserve(BlockKey key);
   void expect(BlockKey key) const { eviction_->expect(key); }
-  void mark_due(EntryId id) { entries_[id].frame.store(kFrameDue, std::memory_order_relaxed); }
+  void mark_due(EntryId id) { entries_[id].page.store(kPageDue, std::memory_order_relaxed); }
   // Frees a frame if none is free. Returns the entries that were erased, until the next call.
   std::span<const EntryId> make_room(Origin incoming);
   // Needs a free frame.
-  void fill(EntryId id, Bytes data, Lessors lessors, Origin origin);
+  void fill(EntryId id, Content content, Lessors lessors, Origin origin);
   void erase(EntryId id);
-  void touch(EntryId id) { eviction_->touch(frame(id)); }
+  void touch(EntryId id) { eviction_->touch(frames_[id]); }
 
-  [[nodiscard]] bool is_filled(EntryId id) const { return frame(id) < kFrameDue; }
+  [[nodiscard]] bool is_filled(EntryId id) const { return page(id) < kPageDue; }
   [[nodiscard]] BlockKey key(EntryId id) const {
     return BlockKey::from_bits(entries_[id].key.load(std::memory_order_relaxed));
   }
@@ -35,29 +42,30 @@ class BlockCache {
     return std::bit_cast<Lessors>(entries_[id].lessors.load(std::memory_order_relaxed));
   }
   [[nodiscard]] Bytes data(EntryId id) const {
-    return {frames_ + frame(id) * layout_.block_bytes(), layout_.block_bytes()};
+    return {memory_ + page(id) * layout_.block_bytes(), layout_.block_bytes()};
   }
   // The filled entry that holds each frame used so far, or kNoEntry.
   [[nodiscard]] const std::vector<EntryId>& holders() const { return holders_; }
 
  private:
-  [[nodiscard]] Frame frame(EntryId id) const {
-    return entries_[id].frame.load(std::memory_order_relaxed);
+  [[nodiscard]] Page page(EntryId id) const {
+    return entries_[id].page.load(std::memory_order_relaxed);
   }
   void release(EntryId id);
   void unindex(EntryId id);
 
   CacheLayout layout_;
   CacheReader reader_;
-  std::byte* frames_;
+  std::byte* memory_;
   IndexCell* index_;
   CacheEntry* entries_;
   std::unique_ptr<Eviction> eviction_;
   std::vector<EntryId> holders_;
+  std::vector<Page> pages_;    // By frame.
+  std::vector<Frame> frames_;  // By entry, while it is filled.
   std::vector<Frame> free_frames_;
   std::vector<EntryId> free_entries_;
   std::vector<EntryId> victims_;
-  EntryId next_entry_ = 0;
 };
 
 }  // namespace ff

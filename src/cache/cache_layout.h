@@ -12,9 +12,12 @@ namespace ff {
 
 using EntryId = std::uint32_t;
 inline constexpr EntryId kNoEntry = 0xffffffff;
-inline constexpr Frame kNoFrame = 0xffffffff;
-// No frame yet, but the block has been asked for and no queue is known to hold it up.
-inline constexpr Frame kFrameDue = kNoFrame - 1;
+
+// Where a block's bytes lie, in blocks from the start of the memory.
+using Page = std::uint32_t;
+inline constexpr Page kNoPage = 0xffffffff;
+// No page yet, but the block has been asked for and no queue is known to hold it up.
+inline constexpr Page kPageDue = kNoPage - 1;
 
 inline constexpr std::size_t kMaxCacheBlocks = std::size_t{1} << 28;
 // Reads and writes that an agent works on at once for one job.
@@ -38,12 +41,12 @@ struct LeaseTable {
   }
 };
 
-// A block that is cached or, with no frame yet, on its way.
+// A block that is cached or, with no page yet, on its way.
 struct CacheEntry {
-  // Rises when the entry lets go of its frame, before the frame or the entry is used again.
+  // Rises when the entry lets go of its page, before the page or the entry is used again.
   std::atomic<std::uint64_t> generation;
   std::atomic<std::uint64_t> key;
-  std::atomic<Frame> frame;
+  std::atomic<Page> page;
   std::atomic<std::uint32_t> lessors;
 };
 
@@ -66,13 +69,21 @@ class CacheLayout {
   }
   [[nodiscard]] std::size_t cells() const { return cells_; }
 
-  // The frames come first, then the index, then the entries.
+  // Pages that blocks can be stored in on their way into the cache. They hold nothing readable.
+  [[nodiscard]] std::size_t spare_pages() const {
+    return std::clamp<std::size_t>(std::bit_floor(capacity_ / 8), 1, 128);
+  }
+
+  // A page for each frame comes first, then the index, the entries and the spare pages.
   [[nodiscard]] std::size_t index_offset() const { return capacity_ * block_bytes_; }
   [[nodiscard]] std::size_t entries_offset() const {
     return index_offset() + cells_ * sizeof(IndexCell);
   }
+  [[nodiscard]] std::size_t first_spare_page() const {
+    return (entries_offset() + entries() * sizeof(CacheEntry)) / block_bytes_ + 1;
+  }
   [[nodiscard]] std::size_t bytes() const {
-    return entries_offset() + entries() * sizeof(CacheEntry);
+    return (first_spare_page() + spare_pages()) * block_bytes_;
   }
 
  private:

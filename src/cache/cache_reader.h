@@ -19,7 +19,7 @@ class CacheReader {
   };
 
   CacheReader(const CacheLayout& layout, const std::byte* memory)
-      : frames_(memory),
+      : pages_(memory),
         index_(reinterpret_cast<const IndexCell*>(memory + layout.index_offset())),
         entries_(reinterpret_cast<const CacheEntry*>(memory + layout.entries_offset())),
         block_bytes_(layout.block_bytes()),
@@ -47,7 +47,7 @@ class CacheReader {
   // Whether waiting a moment is likely to be quicker than asking for the block.
   [[nodiscard]] bool is_due(BlockKey key) const {
     const EntryId id = find(key);
-    return id != kNoEntry && entries_[id].frame.load(std::memory_order_relaxed) == kFrameDue;
+    return id != kNoEntry && entries_[id].page.load(std::memory_order_relaxed) == kPageDue;
   }
 
   // Starts loading the part of the index that a lookup of this key will need.
@@ -60,12 +60,12 @@ class CacheReader {
     if (id == kNoEntry) return std::nullopt;
     const CacheEntry& entry = entries_[id];
     const std::uint64_t generation = entry.generation.load(std::memory_order_acquire);
-    const Frame frame = entry.frame.load(std::memory_order_acquire);
-    if (frame >= kFrameDue || entry.key.load(std::memory_order_relaxed) != key.bits()) {
+    const Page page = entry.page.load(std::memory_order_acquire);
+    if (page >= kPageDue || entry.key.load(std::memory_order_relaxed) != key.bits()) {
       return std::nullopt;
     }
     const auto lessors = std::bit_cast<Lessors>(entry.lessors.load(std::memory_order_relaxed));
-    std::memcpy(out.data(), frames_ + frame * block_bytes_ + offset, out.size());
+    std::memcpy(out.data(), pages_ + page * block_bytes_ + offset, out.size());
     std::atomic_thread_fence(std::memory_order_acquire);
     return Sighting{&entry, generation, lessors};
   }
@@ -78,7 +78,7 @@ class CacheReader {
   }
 
  private:
-  const std::byte* frames_;
+  const std::byte* pages_;
   const IndexCell* index_;
   const CacheEntry* entries_;
   std::size_t block_bytes_;

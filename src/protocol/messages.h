@@ -64,6 +64,7 @@ struct Read {
   ShardId shard = 0;
   ReadKind kind = ReadKind::kDemand;
   bool sealed = false;
+  JobId job = 0;
 };
 
 struct Write {
@@ -102,6 +103,9 @@ struct Data {
   Bytes data;
   std::uint32_t waited_us = 0;  // How long the read was in the server's scheduler.
   bool repeat = false;          // The same request has been answered on the bulk lane too.
+  // As in the Read, so that the agent can check and store the block before it looks the id up.
+  JobId job = 0;
+  BlockKey key;
 };
 
 enum class Reason : std::uint8_t {

@@ -33,7 +33,7 @@ struct NodeConfig {
 struct CpuOptions {
   // Threads besides the demand thread. With none, that thread does everything.
   int bulk_threads = 1;
-  int planner_threads = 0;  // Agents only. With none, a bulk thread runs the predictors.
+  int planner_threads = 0;  // Agents only. With none, the demand thread runs the predictors.
   // Busy threads poll instead of sleeping. Needs a core for each of them.
   bool spin = true;
 };

@@ -23,6 +23,9 @@ class WorkSource {
   // waiting.
   virtual Nanos before_sleep(Nanos now) = 0;
   virtual void after_sleep() = 0;
+  // Offered each block that the thread receives, without the lock. If it takes one, the machine
+  // doesn't get the message.
+  virtual bool take(LinkId /*link*/, const Data& /*data*/) { return false; }
 };
 
 struct HostOptions {
@@ -34,6 +37,9 @@ struct HostOptions {
   Contended contended = Contended::kNeither;
   double emulated_gbps = 0;  // 0: no limit.
   Nanos delay_ns = 0;        // Added to all that this host receives.
+  // Bulk threads then only read and write their sockets. The lane's due work goes to the first
+  // planner thread, or else the demand thread.
+  bool bulk_threads_only_carry = false;
 };
 
 class Host : public Network {
@@ -83,7 +89,8 @@ inline HostOptions data_host_options(const ClusterConfig& config, const CpuOptio
           .cpu = cpu,
           .contended = contended,
           .emulated_gbps = config.emulate ? config.link.gbps : 0,
-          .delay_ns = config.emulate ? config.delay_ns : 0};
+          .delay_ns = config.emulate ? config.delay_ns : 0,
+          .bulk_threads_only_carry = contended == HostOptions::Contended::kReceiving};
 }
 
 // Binds the listening address at once, and throws if it is in use.

@@ -88,8 +88,13 @@ void Primary::serve_read(Lane lane, const Transfer& transfer, Nanos now) {
 
 void Primary::send_block(Lane lane, const Transfer& transfer, const Block& block, Nanos now) {
   const BlockCopy copy = replica_.store.copy_of(transfer.read.key, block);
-  const Data data{transfer.read.id, copy.crc, copy.data, transfer.waited_us(now),
-                  transfer.read.kind == ReadKind::kInsist};
+  const Data data{transfer.read.id,
+                  copy.crc,
+                  copy.data,
+                  transfer.waited_us(now),
+                  transfer.read.kind == ReadKind::kInsist,
+                  transfer.read.job,
+                  transfer.read.key};
   // Freezing makes the next write of the frame dear, and a sealed block has none.
   if (transfer.read.sealed && replica_.store.frames().freeze(block.frame)) {
     replica_.network.lend_frozen(transfer.link, lane, data);

@@ -18,7 +18,7 @@ class BlockCacheTest : public testing::Test {
   bool put(BlockKey key, std::uint64_t value, Lessors lessors = {}) {
     const EntryId entry = cache.reserve(key);
     const bool evicted = !cache.make_room(Origin::kDemand).empty();
-    cache.fill(entry, std::as_bytes(std::span(&value, 1)), lessors, Origin::kDemand);
+    cache.fill(entry, {std::as_bytes(std::span(&value, 1))}, lessors, Origin::kDemand);
     return evicted;
   }
   std::optional<CacheReader::Sighting> copy(BlockKey key) {

@@ -53,7 +53,7 @@ TEST(Codec, LayoutHasNoPadding) {
   std::string frame = frame_of(Invalidate{.sequence = 1, .key = {2, 3}});
   stamp_times(frame, 5 * kMicrosecond, 64);
   EXPECT_EQ(frame, "\x1c\0\0\x0a\x04\0\0\0\x05\0\0\0\x01\0\0\0\0\0\0\0\x02\0\0\0\x03\0\0\0"s);
-  EXPECT_EQ(wire_bytes(Data{}), kFrameHeaderBytes + 17 + kBlockBytes);
+  EXPECT_EQ(wire_bytes(Data{}), kFrameHeaderBytes + 29 + kBlockBytes);
 }
 
 TEST(Codec, RefusesShortenedFrames) {

@@ -40,11 +40,14 @@ AgentRuntime::AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t
              *reinterpret_cast<LeaseTable*>(leases_.memory.data())),
       demand_(*host_, agent_, planners_) {
   const CpuOptions& cpu = config.agent_cpu;
-  // With no thread of their own, the predictors share the last one.
-  for (int planner = std::min(cpu.planner_threads, 1); planner <= cpu.planner_threads; ++planner) {
-    planners_.push_back(
-        std::make_unique<PlannerSource>(*host_, agent_, cpu.bulk_threads + planner));
+  for (int thread = 1; thread <= cpu.bulk_threads + cpu.planner_threads; ++thread) {
+    if (thread <= cpu.bulk_threads) {
+      landers_.push_back(std::make_unique<LandingSource>(*host_, thread, planners_));
+    } else {
+      planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
+    }
   }
+  if (planners_.empty()) planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, 0));
   host_->start(agent_);
 }
 
@@ -83,7 +86,9 @@ std::shared_ptr<AttachedJob> AgentRuntime::attach(const TenantInfo& tenant,
   locked([&](Agent& agent, Nanos /*now*/) {
     job->state = &agent.attach(tenant.id, std::move(cache), *job);
   });
+  job->id = job->state->id;
   demand_.add(job);
+  for (const auto& lander : landers_) lander->add(job);
   (*std::ranges::min_element(planners_, {}, [](auto& planner) {
     return planner->size();
   }))->add(job);
@@ -102,6 +107,7 @@ void AgentRuntime::detach(std::shared_ptr<AttachedJob> job) {
   locked([&](Agent& agent, Nanos now) { agent.detach(*std::exchange(job->state, nullptr), now); });
   release_cache(job->meter, job->layout.capacity());
   demand_.remove(job);
+  for (const auto& lander : landers_) lander->remove(job);
   for (const auto& planner : planners_) planner->remove(job);
   // Unmapping a cache takes milliseconds, which the data path's threads must not spend.
   while (job.use_count() > 1) std::this_thread::sleep_for(std::chrono::microseconds(200));

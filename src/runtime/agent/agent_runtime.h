@@ -49,7 +49,8 @@ class AgentRuntime {
   const SharedMemory leases_;
   const std::unique_ptr<Host> host_;
   Agent agent_;
-  std::vector<std::unique_ptr<PlannerSource>> planners_;
+  Planners planners_;
+  std::vector<std::unique_ptr<LandingSource>> landers_;
   DemandSource demand_;
   // The host's lock guards these.
   std::map<TenantId, TenantMeter> meters_;

@@ -26,6 +26,7 @@ AttachedJob::AttachedJob(const AttachCall& call, TenantMeter& tenant_meter)
       demand_bell(new_bell()),
       planner_bell(new_bell()),
       rings(*reinterpret_cast<JobRings*>(ring_memory.memory.data())),
+      landings(layout, cache_memory.memory.data()),
       meter(tenant_meter),
       planner(static_cast<ff_prefetch>(call.prefetch), layout, cache_memory.memory.data()),
       timeout_ns_(call.timeout_ms * kMillisecond) {

@@ -5,6 +5,7 @@
 #include "agent/planner.h"
 #include "base/histogram.h"
 #include "base/shared_memory.h"
+#include "runtime/agent/landing_ring.h"
 #include "runtime/agent/ring_reader.h"
 
 namespace ff {
@@ -41,19 +42,26 @@ class AttachedJob final : public JobPort {
     return outstanding_.load(std::memory_order_relaxed) < kMaxJobOperations;
   }
 
+  [[nodiscard]] bool has_planned() const { return !guesses.empty() || !indexed.empty(); }
+
   const CacheLayout layout;
   const SharedMemory cache_memory;
   const SharedMemory ring_memory;
   const FileDescriptor demand_bell;
   const FileDescriptor planner_bell;
   RingReader rings;
+  LandingRing landings;
   TenantMeter& meter;
+  JobId id = 0;  // Set before any thread serves it.
   // The host's lock guards these two.
   Job* state = nullptr;  // Null once detached.
   std::vector<IndexLink> index_links;
 
   // For its planner's thread.
   alignas(kCacheLine) Planner planner;
+  // Its latest results, as far as the agent has not been told of them.
+  std::span<const BlockKey> guesses;
+  std::span<const BlockKey> indexed;
   std::atomic<std::uint64_t> predictor_ns = 0;
   std::atomic<std::uint64_t> predictor_bytes = 0;
 

@@ -5,12 +5,13 @@
 namespace ff {
 namespace {
 
-// What one job gets in one turn of a thread, so that a busy job can't hold up the others.
+// What one job gets in one turn of a thread. Each is a few microseconds' work, which is how long a
+// demand read may have to wait for the thread or the lock.
 constexpr int kRequestsPerTurn = 16;
-constexpr std::size_t kEventsPerTurn = 128;
-// The same thread may serve the bulk lane, whose sockets can't wait for a hundred busy jobs.
-constexpr Nanos kLongestPlanning = 20 * kMicrosecond;
-constexpr std::size_t kKeysPerHold = 64;
+constexpr int kLandingsPerTurn = 8;
+constexpr std::size_t kEventsPerTurn = 8;
+constexpr std::size_t kKeysPerTurn = 16;
+constexpr std::size_t kJobsPerTurn = 32;  // Idle ones that are looked at.
 
 // A hit makes no system call, so the planner looks for them by itself: soon after the last one, and
 // less often as the quiet goes on.
@@ -22,34 +23,28 @@ constexpr Nanos kNapsPerMiss = 2;
 
 }  // namespace
 
-JobSource::JobSource(Host& host, Agent& agent, Host::Thread thread, Bell bell, Flag flag)
-    : host_(host), agent_(agent), thread_(thread), bell_(bell), flag_(flag) {
+JobSource::JobSource(Host& host, Host::Thread thread) : host_(host), thread_(thread) {
   host.add_source(thread, *this);
 }
 
 void JobSource::add(const std::shared_ptr<AttachedJob>& job) {
-  host_.watch(thread_, (*job.*bell_).get());
   const std::scoped_lock lock(mutex_);
-  members_.push_back(job);
+  members_.insert(std::ranges::upper_bound(members_, job->id, {}, &AttachedJob::id), job);
   has_changed_ = true;
   host_.wake(thread_);
 }
 
-void JobSource::remove(const std::shared_ptr<AttachedJob>& job) {
+bool JobSource::remove(const std::shared_ptr<AttachedJob>& job) {
   const std::scoped_lock lock(mutex_);
-  if (std::erase(members_, job) == 0) return;
-  host_.unwatch(thread_, (*job.*bell_).get());
+  if (std::erase(members_, job) == 0) return false;
   has_changed_ = true;
   host_.wake(thread_);
+  return true;
 }
 
 std::size_t JobSource::size() {
   const std::scoped_lock lock(mutex_);
   return members_.size();
-}
-
-void JobSource::wake_if_asleep() {
-  if (is_asleep_.load(std::memory_order_relaxed)) host_.wake(thread_);
 }
 
 const std::vector<std::shared_ptr<AttachedJob>>& JobSource::jobs() {
@@ -61,12 +56,43 @@ const std::vector<std::shared_ptr<AttachedJob>>& JobSource::jobs() {
   return served_;
 }
 
-void JobSource::mark_asleep(bool asleep) {
+void RingSource::add(const std::shared_ptr<AttachedJob>& job) {
+  host().watch(thread(), (*job.*bell_).get());
+  JobSource::add(job);
+}
+
+bool RingSource::remove(const std::shared_ptr<AttachedJob>& job) {
+  if (!JobSource::remove(job)) return false;
+  host().unwatch(thread(), (*job.*bell_).get());
+  return true;
+}
+
+void RingSource::wake_if_asleep() {
+  if (is_asleep_.load(std::memory_order_relaxed)) host().wake(thread());
+}
+
+void RingSource::mark_asleep(bool asleep) {
   is_asleep_.store(asleep, std::memory_order_relaxed);
   for (const auto& job : jobs()) {
     (job->rings.rings().*flag_).store(asleep ? 1 : 0, std::memory_order_relaxed);
   }
   std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+bool LandingSource::take(LinkId link, const Data& data) {
+  const auto& all = jobs();
+  const auto job = std::ranges::lower_bound(all, data.job, {}, &AttachedJob::id);
+  if (job == all.end() || (*job)->id != data.job || !(*job)->landings.push(link, data))
+    return false;
+  return has_taken_ = true;
+}
+
+bool LandingSource::poll(Nanos /*now*/) {
+  jobs();  // Lets go of those that were removed.
+  if (!std::exchange(has_taken_, false)) return false;
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  for (const auto& planner : planners_) planner->wake_if_asleep();
+  return true;
 }
 
 bool DemandSource::poll(Nanos /*now*/) {
@@ -96,31 +122,37 @@ Nanos DemandSource::before_sleep(Nanos now) {
 }
 
 bool PlannerSource::poll(Nanos now) {
-  bool found = false;
   const auto& all = jobs();
-  for (std::size_t left = all.size(); left > 0; --left) {
+  for (std::size_t left = std::min(all.size(), kJobsPerTurn); left > 0; --left) {
     if (++turn_ >= all.size()) turn_ = 0;
     AttachedJob& job = *all[turn_];
-    if (!job.rings.take_events(kEventsPerTurn, now, events_)) continue;
-    plan(job);
-    job.rings.release_events();
-    found = true;
-    last_event_ = now;
-    if (left > 1 && clock_now() - now >= kLongestPlanning) break;
+    const bool has_landed = take_landings(job);
+    if (request_planned(job) || plan(job, now) || has_landed) {
+      last_event_ = now;
+      return true;
+    }
   }
-  return found;
+  return false;
 }
 
-void PlannerSource::plan(AttachedJob& job) {
-  const auto request = [&](std::span<const BlockKey> keys, PrefetchKind kind, Nanos now) {
-    if (keys.empty()) return;
-    agent().prefetch(*job.state, keys, kind, now);
-    agent().advance(Lane::kBulk, now);
-  };
+bool PlannerSource::take_landings(AttachedJob& job) {
+  LandingRing::Cell* cell = job.landings.front();
+  if (cell == nullptr) return false;
+  const Host::Guard guard(host());
+  for (int left = kLandingsPerTurn; cell != nullptr && left > 0; --left) {
+    agent().on_landed(cell->link, job.landings.data(*cell), cell->page, guard.now());
+    job.landings.pop();
+    cell = job.landings.front();
+  }
+  return true;
+}
+
+bool PlannerSource::plan(AttachedJob& job, Nanos now) {
+  if (!job.rings.take_events(kEventsPerTurn, now, events_)) return false;
   Conditions conditions;
   {
     const Host::Guard guard(host());
-    if (job.state == nullptr) return;
+    if (job.state == nullptr) return false;
     conditions = agent().observe(*job.state, events_.accesses, guard.now());
     for (const Access& access : events_.accesses) {
       ++(access.write ? job.meter.writes : job.meter.reads);
@@ -129,32 +161,42 @@ void PlannerSource::plan(AttachedJob& job) {
       }
     }
     agent().pass(*job.state, events_.passed, guard.now());
-    request(events_.hints, PrefetchKind::kHint, guard.now());
+    if (!events_.hints.empty()) {
+      agent().prefetch(*job.state, events_.hints, PrefetchKind::kHint, guard.now());
+    }
     links_ = job.index_links;
     miss_ns_ = agent().miss_ns();
   }
 
   const Nanos start = clock_now();
-  const auto guesses = job.planner.plan(events_.accesses, conditions);
+  job.guesses = job.planner.plan(events_.accesses, conditions);
   job.predictor_ns.fetch_add(clock_now() - start, std::memory_order_relaxed);
   job.predictor_bytes.store(job.planner.memory_bytes(), std::memory_order_relaxed);
-  const auto request_in_parts = [&](std::span<const BlockKey> keys, PrefetchKind kind) {
-    while (!keys.empty()) {
-      const auto part = keys.first(std::min(keys.size(), kKeysPerHold));
-      keys = keys.subspan(part.size());
-      const Host::Guard guard(host());
-      if (job.state != nullptr) request(part, kind, guard.now());
-    }
-  };
-  request_in_parts(guesses, PrefetchKind::kGuess);
-  request_in_parts(job.planner.follow(links_, events_.accesses), PrefetchKind::kHint);
+  job.indexed = job.planner.follow(links_, events_.accesses);
+  if (!job.has_planned()) job.rings.release_events();
+  return true;
+}
+
+bool PlannerSource::request_planned(AttachedJob& job) {
+  if (!job.has_planned()) return false;
+  const bool guesses = !job.guesses.empty();
+  std::span<const BlockKey>& keys = guesses ? job.guesses : job.indexed;
+  const auto part = keys.first(std::min(keys.size(), kKeysPerTurn));
+  keys = keys.subspan(part.size());
+  if (const Host::Guard guard(host()); job.state != nullptr) {
+    agent().prefetch(*job.state, part, guesses ? PrefetchKind::kGuess : PrefetchKind::kHint,
+                     guard.now());
+  }
+  if (!job.has_planned()) job.rings.release_events();
+  return true;
 }
 
 Nanos PlannerSource::before_sleep(Nanos now) {
   mark_asleep(true);
   if (jobs().empty()) return kNever;
-  if (std::ranges::any_of(jobs(), [](const auto& job) { return job->rings.has_event(); })) {
-    return now;
+  for (const auto& job : jobs()) {
+    if (job->has_planned() || job->rings.has_event() || job->landings.front() != nullptr)
+      return now;
   }
   const Nanos nap_ns = std::max((now - last_event_) / kNapsPerQuiet, miss_ns_ / kNapsPerMiss);
   return now + std::clamp(nap_ns, kShortestNap, kLongestNap);

@@ -8,6 +8,8 @@
 
 namespace ff::net {
 
+class Worker;
+
 // One lane of a link. It exists before its socket does, so that a new link takes messages at once.
 //
 // Whoever wants it gone closes its outbox. That shuts the socket down, and the worker that reads
@@ -32,6 +34,7 @@ struct Connection : std::enable_shared_from_this<Connection> {
   FileDescriptor socket;
   Poller* poller = nullptr;
   std::atomic<bool> is_remote = false;
+  std::atomic<Worker*> reader = nullptr;
 
   // Under the machine's lock.
   bool is_open = true;

@@ -19,11 +19,25 @@ class TcpHost final : public Host {
                       board_.lose(link);
                     }}),
         board_(wire_, connector_) {
-    std::vector<Lane> first_lanes{Lane::kDemand};
-    if (bulk_threads_ == 0) first_lanes.push_back(Lane::kBulk);
-    add_workers(1, "ff-demand", first_lanes, options);
-    add_workers(options.cpu.bulk_threads, "ff-bulk", {Lane::kBulk}, options);
-    add_workers(options.cpu.planner_threads, "ff-planner", {}, options);
+    const Thread first_planner = 1 + bulk_threads_;
+    const Thread threads = first_planner + options.cpu.planner_threads;
+    const bool bulk_threads_work = bulk_threads_ > 0 && !options.bulk_threads_only_carry;
+    for (Thread thread = 0; thread < threads; ++thread) {
+      const bool is_bulk = thread > 0 && thread < first_planner;
+      Worker::Options own{.name = thread == 0 ? "ff-demand"
+                                  : is_bulk   ? "ff-bulk"
+                                              : "ff-planner",
+                          .is_urgent = thread == 0,
+                          .hands_over_bulk = !is_bulk && bulk_threads_ > 0,
+                          .spin = options.cpu.spin,
+                          .delay_ns = options.delay_ns};
+      if (thread == 0) own.lanes.push_back(Lane::kDemand);
+      if (bulk_threads_work ? is_bulk : thread == first_planner % threads) {
+        own.lanes.push_back(Lane::kBulk);
+      }
+      workers_.push_back(std::make_unique<Worker>(
+          std::move(own), board_, wire_, [this](Errands& errands) { wake_others(errands); }));
+    }
   }
   ~TcpHost() override { stop(); }
 
@@ -80,15 +94,6 @@ class TcpHost final : public Host {
     for (const ConnectionPtr& connection : errands.flushes) {
       while (connection->flush()) {
       }
-    }
-  }
-
-  void add_workers(int count, const std::string& name, const std::vector<Lane>& lanes,
-                   const HostOptions& options) {
-    for (int i = 0; i < count; ++i) {
-      workers_.push_back(std::make_unique<Worker>(
-          Worker::Options{name, lanes, workers_.empty(), options.cpu.spin, options.delay_ns},
-          board_, wire_, [this](Errands& errands) { wake_others(errands); }));
     }
   }
 

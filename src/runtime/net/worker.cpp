@@ -48,12 +48,34 @@ void Worker::adopt(ConnectionPtr connection, FileDescriptor socket) {
   connection->socket = std::move(socket);
   connection->poller = &poller_;
   connection->is_remote = remote;
+  connection->reader = this;
   {
     const std::lock_guard lock(adopted_mutex_);
     adopted_.push_back(std::move(connection));
     has_adopted_ = true;
   }
   wake();
+}
+
+void Worker::flush_soon(ConnectionPtr connection) {
+  {
+    const std::lock_guard lock(flushes_mutex_);
+    if (std::ranges::find(flushes_, connection) != flushes_.end()) return;
+    flushes_.push_back(std::move(connection));
+    has_flushes_.store(true, std::memory_order_relaxed);
+  }
+  wake();
+}
+
+void Worker::take_flushes() {
+  if (!has_flushes_.load(std::memory_order_relaxed)) return;
+  {
+    const std::lock_guard lock(flushes_mutex_);
+    has_flushes_.store(false, std::memory_order_relaxed);
+    std::ranges::move(flushes_, std::back_inserter(errands_.flushes));
+    flushes_.clear();
+  }
+  do_errands();
 }
 
 // A waker publishes its work and then reads asleep_until_. A sleeper does the opposite, so one of
@@ -79,6 +101,7 @@ void Worker::run() {
   prctl(PR_SET_TIMERSLACK, kMicrosecond);
   while (!stopping_) {
     if (has_adopted_) take_adopted();
+    take_flushes();
     Nanos now = clock_now();
     for (WorkSource* source : sources_) {
       if (source->poll(now)) window_.note_work(now = clock_now());
@@ -129,6 +152,7 @@ void Worker::handle(std::span<const epoll_event> events) {
       errands_.flushes.push_back(connection->shared_from_this());
     }
     if (event.events != EPOLLOUT) receive(*connection);
+    take_flushes();
   }
 }
 
@@ -166,11 +190,13 @@ void Worker::deliver(Connection& connection, std::size_t frames) {
     try {
       for (; frames > 0 && messages_.size() < kMessagesPerHold; --frames) {
         const Inbox::Frame frame = connection.inbox.take();
-        messages_.push_back(decode(frame.bytes, frame.detached_block));
+        Message message = decode(frame.bytes, frame.detached_block);
+        if (!is_taken(connection, message)) messages_.push_back(std::move(message));
       }
     } catch (const Error& error) {
       return end(connection, error);
     }
+    if (messages_.empty()) continue;
     enter();
     for (const Message& message : messages_) {
       board_.deliver(connection, message);
@@ -184,6 +210,13 @@ void Worker::deliver(Connection& connection, std::size_t frames) {
   connection.inbox.trim();
 }
 
+bool Worker::is_taken(const Connection& connection, const Message& message) {
+  const auto* data = std::get_if<Data>(&message);
+  return data != nullptr && std::ranges::any_of(sources_, [&](WorkSource* source) {
+           return source->take(connection.link, *data);
+         });
+}
+
 void Worker::advance_and_leave() {
   for (const Lane lane : options_.lanes) board_.advance_if_due(lane);
   leave();
@@ -192,6 +225,13 @@ void Worker::advance_and_leave() {
 // A connection that other threads keep filling gets one write a turn, so it can't trap this one.
 void Worker::do_errands() {
   auto& flushes = errands_.flushes;
+  if (options_.hands_over_bulk) {
+    std::erase_if(flushes, [](const ConnectionPtr& connection) {
+      Worker* reader = connection->lane == Lane::kBulk ? connection->reader.load() : nullptr;
+      if (reader != nullptr) reader->flush_soon(connection);
+      return reader != nullptr;
+    });
+  }
   std::partition(flushes.begin(), flushes.end(),
                  [](const auto& each) { return each->lane == Lane::kDemand; });
   if (std::exchange(errands_.moved_data, false)) window_.note_work(clock_now());

@@ -2,6 +2,8 @@
 // work.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/crowding.h"
 #include "runtime/net/delay_line.h"
 #include "runtime/net/poll_window.h"
@@ -13,8 +15,9 @@ class Worker {
  public:
   struct Options {
     std::string name;
-    std::vector<Lane> lanes;  // Whose due work it does.
-    bool is_urgent = false;   // Whether it gets the lock first.
+    std::vector<Lane> lanes;       // Whose due work it does.
+    bool is_urgent = false;        // Whether it gets the lock first.
+    bool hands_over_bulk = false;  // It leaves writing to a bulk connection to its reader.
     bool spin = false;
     Nanos delay_ns = 0;
   };
@@ -32,6 +35,7 @@ class Worker {
 
   // Thread-safe.
   void adopt(ConnectionPtr connection, FileDescriptor socket);
+  void flush_soon(ConnectionPtr connection);
   void wake();
   void wake_if_work_is_due_sooner();
   Poller& poller() { return poller_; }
@@ -44,10 +48,12 @@ class Worker {
   void run();
   void poll(Nanos now);
   void take_adopted();
+  void take_flushes();
   void handle(std::span<const epoll_event> events);
   void receive(Connection& connection);
   void release_held(Nanos now);
   void deliver(Connection& connection, std::size_t frames);
+  bool is_taken(const Connection& connection, const Message& message);
   void advance_and_leave();
   void do_errands();
   void end(Connection& connection);
@@ -81,6 +87,10 @@ class Worker {
   std::mutex adopted_mutex_;
   std::vector<ConnectionPtr> adopted_;
   std::thread thread_;
+
+  alignas(64) std::atomic<bool> has_flushes_ = false;
+  SpinMutex flushes_mutex_;
+  absl::InlinedVector<ConnectionPtr, 8> flushes_;  // Handed over by other threads.
 };
 
 }  // namespace ff::net

@@ -1,0 +1,48 @@
+// Carries a job's blocks from the threads that read the bulk lane to the one that runs the agent.
+//
+// Each cell owns a spare page of the job's cache memory. A bulk thread checks a block and stores it
+// there with no lock, and the cache then takes the page in exchange for a free one. So the blocks'
+// bytes never pass through the agent's thread, nor its state through a bulk thread.
+#pragma once
+
+#include "base/block_copy.h"
+#include "cache/cache_layout.h"
+#include "protocol/machine.h"
+
+namespace ff {
+
+class LandingRing {
+ public:
+  struct alignas(kCacheLine) Cell {
+    // Twice the next position that falls on this cell, plus one once a block is in it.
+    std::atomic<std::uint64_t> turn;
+    LinkId link = kNoLink;
+    std::uint64_t id = 0;
+    BlockKey key;
+    JobId job = 0;
+    std::uint32_t waited_us = 0;
+    Page page = 0;
+  };
+
+  LandingRing(const CacheLayout& layout, std::byte* cache_memory);
+
+  // Thread-safe. False if the ring is full, or the block is damaged.
+  bool push(LinkId link, const Data& data);
+
+  // For one thread. Null if nothing has landed.
+  [[nodiscard]] Cell* front();
+  // The cell's message. Its block stays in the cell's page.
+  [[nodiscard]] Data data(const Cell& cell) const;
+  void pop();
+
+ private:
+  [[nodiscard]] Cell& at(std::uint64_t position) { return cells_[position % cells_.size()]; }
+  [[nodiscard]] std::byte* bytes(Page page) const { return memory_ + page * kBlockBytes; }
+
+  std::byte* const memory_;
+  std::vector<Cell> cells_;
+  alignas(kCacheLine) std::atomic<std::uint64_t> pushed_ = 0;
+  alignas(kCacheLine) std::uint64_t popped_ = 0;
+};
+
+}  // namespace ff
