@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/parallel.h"
-#include "bench/access_log.h"
 #include "bench/fault_plan.h"
+#include "bench/instruments.h"
 #include "bench/interrupt.h"
 #include "bench/loader.h"
 
@@ -19,16 +19,40 @@ constexpr double kMaxTimeoutMs = 600'000;  // The library's limit.
 
 // Daemons that are short of threads slow the jobs more than sharing threads does, up to a few jobs
 // on each. So the daemons' cores come first, if they leave that many.
-std::size_t choose_threads(const ClusterSpec& cluster, std::size_t jobs) {
+std::size_t choose_threads(const ClusterSpec& cluster, std::size_t jobs,
+                           std::size_t other_threads) {
   constexpr std::size_t kJobsOnAThread = 3;
   const std::size_t cores = usable_cores();
   for (const std::size_t server_threads : {3, 2}) {
-    const std::size_t daemons = server_threads * cluster.servers + 2 * cluster.nodes;
+    const std::size_t daemons =
+        server_threads * cluster.servers + 2 * cluster.nodes + other_threads;
     if (cores > daemons && jobs <= kJobsOnAThread * (cores - daemons)) {
       return std::min(jobs, cores - daemons);
     }
   }
   return jobs <= cores / 2 ? jobs : std::max<std::size_t>(cores / 4, 1);
+}
+
+// A flooder checks blocks against what was loaded, and needs more of them than it can cache.
+const Scenario& with_usable_flooders(const Scenario& scenario) {
+  constexpr std::uint64_t kLeastBlocks = 1024;
+  for (const FlooderSpec& flooder : scenario.flooders) {
+    const auto writes_it = [&](const JobSpec& job) {
+      return std::ranges::any_of(*job.trace, [&](const Step& step) {
+        return step.op == Op::kWrite && step.region == flooder.region;
+      });
+    };
+    const RegionSpec& region = scenario.regions[flooder.region];
+    if (region.blocks < kLeastBlocks || std::ranges::any_of(scenario.jobs, writes_it)) {
+      fail(FF_INVALID, "region '{}' has a flooder, so it needs {} blocks or more, and no writer",
+           region.name, kLeastBlocks);
+    }
+  }
+  return scenario;
+}
+
+std::size_t count_instrument_threads(const Scenario& scenario, const BenchmarkOptions& options) {
+  return (scenario.flooders.empty() ? 0 : 1) + (options.probes.empty() ? 0 : 1);
 }
 
 LocalOptions cluster_options(const ClusterSpec& spec, const std::filesystem::path& program,
@@ -42,6 +66,11 @@ LocalOptions cluster_options(const ClusterSpec& spec, const std::filesystem::pat
                        .job_threads = job_threads};
   options.link.gbps = spec.link_gbps;
   return options;
+}
+
+std::uint32_t timeout_ms(const Scenario& scenario) {
+  return static_cast<std::uint32_t>(
+      std::min(kTimeoutMs * scenario.cluster.slowdown, kMaxTimeoutMs));
 }
 
 Epoch map_epoch(const LocalCluster& cluster) {
@@ -83,14 +112,16 @@ void drive(std::vector<JobReplay*> jobs, const std::atomic<bool>& stop) {
 }  // namespace
 
 Benchmark::Benchmark(const Scenario& scenario, const BenchmarkOptions& options)
-    : scenario_(scenario),
+    : scenario_(with_usable_flooders(scenario)),
       at_once_(options.at_once == 0 ? scenario.jobs.size()
                                     : std::min(options.at_once, scenario.jobs.size())),
-      threads_(options.threads == 0 ? choose_threads(scenario.cluster, at_once_)
+      threads_(options.threads == 0 ? choose_threads(scenario.cluster, at_once_,
+                                                     count_instrument_threads(scenario, options))
                                     : std::min(options.threads, at_once_)),
-
       stop_after_ns_(options.stop_after_ns),
-      cluster_(cluster_options(scenario.cluster, options.program, threads_)),
+      probes_(options.probes),
+      cluster_(cluster_options(scenario.cluster, options.program,
+                               threads_ + count_instrument_threads(scenario, options))),
       guests_(scenario.tenants.size()) {
   parallel_for(guests_.size(), kSetupThreads, [&](std::size_t i) {
     throw_if_interrupted();
@@ -105,23 +136,45 @@ Benchmark::Benchmark(const Scenario& scenario, const BenchmarkOptions& options)
 
 Results Benchmark::run(const PrefetchPolicy& policy,
                        const std::filesystem::path& record_directory) {
-  std::optional<AccessLog> log;
-  if (!record_directory.empty()) {
-    log.emplace(record_directory, scenario_);
-    start_link_record(cluster_);
+  if (record_directory.empty()) return replay_all(policy, nullptr).results;
+  AccessLog log(record_directory, scenario_);
+  start_link_record(cluster_);
+  Results results = replay_all(policy, &log).results;
+  heal();
+  write_link_record(end_link_record(cluster_), guests_, 0, record_directory);
+  return results;
+}
+
+Evidence Benchmark::examine(const PrefetchPolicy& policy) {
+  Evidence evidence = replay_all(policy, nullptr);
+  evidence.lost_writes = count_lost_writes();
+  return evidence;
+}
+
+// A server that a fault has killed stays dead for this, so the answers come from the other copies.
+std::uint64_t Benchmark::count_lost_writes() {
+  std::vector<BlockKey> written;
+  for (const JobSpec& job : scenario_.jobs) {
+    for (const Step& step : *job.trace) {
+      if (step.op == Op::kWrite) written.push_back(step.key());
+    }
   }
+  return audit_blocks(cluster_, written, *checker_, timeout_ms(scenario_));
+}
+
+Evidence Benchmark::replay_all(const PrefetchPolicy& policy, AccessLog* log) {
   const ReplaySetup common{.directory = cluster_.directory(),
                            .policy = policy,
-                           .timeout_ms = static_cast<std::uint32_t>(
-                               std::min(kTimeoutMs * scenario_.cluster.slowdown, kMaxTimeoutMs)),
+                           .timeout_ms = timeout_ms(scenario_),
                            .checker = &*checker_,
                            .own_thread = threads_ == at_once_,
-                           .record = log.has_value()};
+                           .record = log != nullptr};
   std::uint64_t steps = 0;
   for (const JobSpec& job : scenario_.jobs) steps += job.trace->size();
   Progress progress(fmt::format("prefetch {}", policy.name), steps);
 
   Results results{.scenario = scenario_.name, .policy = std::string(policy.name)};
+  std::optional<Instruments> instruments;
   std::uint64_t steps_done = 0;
   for (std::span<const JobSpec> waiting = scenario_.jobs; !waiting.empty();) {
     const auto jobs = waiting.first(std::min(at_once_, waiting.size()));
@@ -129,20 +182,23 @@ Results Benchmark::run(const PrefetchPolicy& policy,
     std::map<std::string, Barrier> barriers;
     const Replays replays = attach(jobs, common, barriers);
     const Epoch first_epoch = map_epoch(cluster_);
+    if (!instruments)
+      instruments.emplace(cluster_, scenario_, guests_, probes_, has_flooders(policy));
     results.elapsed_ns += replay(replays, progress, steps_done);
     results.map_changes += map_epoch(cluster_) - first_epoch;
     for (std::size_t i = 0; i < jobs.size(); ++i) {
       results.jobs.push_back(replays[i]->result());
       steps_done += jobs[i].trace->size();
       if (first_failure_.empty()) first_failure_ = replays[i]->first_failure();
-      if (log) log->add(jobs[i], replays[i]->record());
+      if (log != nullptr) log->add(jobs[i], replays[i]->record());
     }
   }
-  if (log) {
-    heal();
-    write_link_record(end_link_record(cluster_), guests_, 0, record_directory);
-  }
-  return results;
+  Evidence evidence{results};
+  if (instruments) instruments->finish(evidence);
+  if (evidence.wrong_reads != 0)
+    fail(FF_INTERNAL, "{} reads of flooders or probes were wrong", evidence.wrong_reads);
+  evidence.wrong_reads = results.total(&JobResult::wrong_reads);
+  return evidence;
 }
 
 void Benchmark::heal() {

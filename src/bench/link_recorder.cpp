@@ -16,20 +16,15 @@ std::size_t count_of(const LocalCluster& cluster, Role role) {
   return role == Role::kServer ? cluster.config().servers.size() : cluster.config().nodes.size();
 }
 
-void switch_recording(const LocalCluster& cluster, bool on) {
-  for (const Role role : {Role::kServer, Role::kAgent}) {
-    for (std::size_t id = 0; id < count_of(cluster, role); ++id) {
-      if (cluster.pid(role, id) != 0) cluster.call(role, id, "/record", {{"on", on}});
-    }
-  }
+std::vector<Timeline> end_records(const LocalCluster& cluster, Role role) {
+  std::vector<Timeline> timelines(count_of(cluster, role));
+  for (std::size_t id = 0; id < timelines.size(); ++id)
+    timelines[id] = end_record(cluster, role, id);
+  return timelines;
 }
 
-std::vector<Timeline> collect(const LocalCluster& cluster, Role role) {
-  std::vector<Timeline> timelines;
-  for (std::size_t id = 0; id < count_of(cluster, role); ++id) {
-    timelines.push_back(read_tallies(tally_file(cluster.config(), role, id)));
-  }
-  return timelines;
+void switch_recording(const LocalCluster& cluster, Role role, std::size_t id, bool on) {
+  if (cluster.pid(role, id) != 0) cluster.call(role, id, "/record", {{"on", on}});
 }
 
 }  // namespace
@@ -38,11 +33,23 @@ TenantId tenant_id(const LocalCluster& cluster, const std::string& credential) {
   return make_catalog_client(cluster.config())->authenticate(credential).id;
 }
 
-void start_link_record(const LocalCluster& cluster) { switch_recording(cluster, true); }
+void start_record(const LocalCluster& cluster, Role role, std::size_t id) {
+  switch_recording(cluster, role, id, true);
+}
+
+Timeline end_record(const LocalCluster& cluster, Role role, std::size_t id) {
+  switch_recording(cluster, role, id, false);
+  return read_tallies(tally_file(cluster.config(), role, id));
+}
+
+void start_link_record(const LocalCluster& cluster) {
+  for (const Role role : {Role::kServer, Role::kAgent}) {
+    for (std::size_t id = 0; id < count_of(cluster, role); ++id) start_record(cluster, role, id);
+  }
+}
 
 LinkRecord end_link_record(const LocalCluster& cluster) {
-  switch_recording(cluster, false);
-  return {collect(cluster, Role::kServer), collect(cluster, Role::kAgent)};
+  return {end_records(cluster, Role::kServer), end_records(cluster, Role::kAgent)};
 }
 
 void write_link_record(const LinkRecord& record, const std::vector<Guest>& guests, Nanos origin,

@@ -21,6 +21,9 @@ struct LinkRecord {
 };
 
 // A daemon that is restarted in between keeps the record of its first life.
+void start_record(const LocalCluster& cluster, Role role, std::size_t id);
+Timeline end_record(const LocalCluster& cluster, Role role, std::size_t id);
+// The same for every server and agent.
 void start_link_record(const LocalCluster& cluster);
 LinkRecord end_link_record(const LocalCluster& cluster);
 

@@ -1,7 +1,9 @@
 #include "bench/loader.h"
 
 #include <fstream>
+#include <map>
 #include <numeric>
+#include <set>
 
 #include "base/error.h"
 #include "base/parallel.h"
@@ -19,7 +21,8 @@ constexpr std::uint64_t kBatchBlocks = 256;
 // A scenario's own names may hold characters that the catalog refuses.
 std::string short_name(std::size_t index) { return fmt::format("region-{}", index); }
 
-std::vector<fairfetch::Job> attach_loaders(const LocalCluster& cluster, std::size_t most) {
+std::vector<fairfetch::Job> attach_loaders(const LocalCluster& cluster, std::size_t most,
+                                           std::uint32_t timeout_ms = 60'000) {
   // Named here, or $FAIRFETCH_CREDENTIAL, which is for another cluster, would be used.
   std::string credential;
   std::ifstream(cluster.directory() / "credential") >> credential;
@@ -31,7 +34,7 @@ std::vector<fairfetch::Job> attach_loaders(const LocalCluster& cluster, std::siz
                                         .name = "loader",
                                         .cache_blocks = kBatchBlocks,
                                         .prefetch = FF_PREFETCH_OFF,
-                                        .timeout_ms = 60'000});
+                                        .timeout_ms = timeout_ms});
   }
   return loaders;
 }
@@ -91,6 +94,31 @@ void load_regions(const LocalCluster& cluster, const std::vector<RegionSpec>& re
   parallel_for(regions.size(), threads, [&](std::size_t i) {
     if (regions[i].sealed) created[i]->seal();
   });
+}
+
+std::uint64_t audit_blocks(const LocalCluster& cluster, const std::vector<BlockKey>& keys,
+                           ReadChecker& checker, std::uint32_t timeout_ms) {
+  std::map<RegionId, std::set<std::uint64_t>> regions;
+  for (const BlockKey key : keys) regions[key.region].insert(key.block);
+  const fairfetch::Job auditor = attach_loaders(cluster, 1, timeout_ms).front();
+  std::vector<std::byte> data(kBatchBlocks * kBlockBytes);
+  std::uint64_t wrong = 0;
+  for (const auto& [id, blocks] : regions) {
+    const fairfetch::Region region = auditor.open(short_name(id - 1));
+    const std::vector<std::uint64_t> all(blocks.begin(), blocks.end());
+    for (std::size_t first = 0; first < all.size(); first += kBatchBlocks) {
+      throw_if_interrupted();
+      const auto batch = std::span(all).subspan(first, std::min(kBatchBlocks, all.size() - first));
+      region.read(batch, std::span(data).first(batch.size() * kBlockBytes));
+      for (std::size_t i = 0; i < batch.size(); ++i) {
+        const BlockKey key{id, static_cast<std::uint32_t>(batch[i])};
+        const Bytes block = std::span(data).subspan(i * kBlockBytes, kBlockBytes);
+        if (checker.end_read(key, checker.begin_read(key), block) != ReadChecker::Verdict::kRight)
+          ++wrong;
+      }
+    }
+  }
+  return wrong;
 }
 
 std::string loaded_region_name(std::size_t index) {

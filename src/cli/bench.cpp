@@ -13,6 +13,7 @@ struct BenchArguments : ScenarioArguments {
   std::vector<std::string> compare;
   std::size_t repeats = 1;
   std::filesystem::path record;
+  bool promises = false;
   BenchmarkOptions options;
 };
 
@@ -20,6 +21,7 @@ struct BenchArguments : ScenarioArguments {
 std::vector<PrefetchPolicy> plan_runs(const BenchArguments& arguments) {
   std::vector<PrefetchPolicy> plan;
   for (std::size_t i = 0; i < arguments.repeats; ++i) {
+    if (arguments.promises) plan.push_back(find_policy("off"));
     if (arguments.compare.empty()) plan.push_back(find_policy(arguments.prefetch));
     for (const std::string& name : arguments.compare) plan.push_back(find_policy(name));
   }
@@ -37,13 +39,32 @@ void report(const BenchArguments& arguments, const std::vector<Results>& runs) {
   if (!arguments.html.empty()) report_runs(runs).write(arguments.html);
 }
 
+// The plan is pairs of runs, each with prefetching off and then on.
+void judge_runs(const BenchArguments& arguments, const Scenario& scenario, Benchmark& benchmark,
+                const std::vector<PrefetchPolicy>& plan) {
+  std::vector<Results> runs;
+  std::vector<Promise> verdicts;
+  for (std::size_t i = 0; i < plan.size(); i += 2) {
+    const Evidence off = benchmark.examine(plan[i]);
+    Evidence on = benchmark.examine(plan[i + 1]);
+    on.wrong_reads += off.wrong_reads;
+    on.lost_writes += off.lost_writes;
+    const std::vector<LatencyRatio> ratios = latency_ratios(on, off);
+    const std::vector<Promise> promises = judge(on, ratios, !scenario.faults.empty());
+    fmt::print("{}\n{}\n\n{}\n{}\n", summarize(off.results), summarize(on.results),
+               format_table(ratios_table(ratios)), format_table(promises_table(promises)));
+    std::fflush(stdout);
+    runs.insert(runs.end(), {off.results, on.results});
+    verdicts.insert(verdicts.end(), promises.begin(), promises.end());
+  }
+  report(arguments, runs);
+  require_held(verdicts);
+}
+
 void run_bench(BenchArguments& arguments) {
   const std::vector<PrefetchPolicy> plan = plan_runs(arguments);
-  const Scenario scenario = arguments.load();
-  if (!scenario.flooders.empty()) {
-    fail(FF_INVALID, "{}: only 'sim' runs a [[flooder]]. On real processes, use 'drill flood'",
-         arguments.scenario.string());
-  }
+  Scenario scenario = arguments.load();
+  if (arguments.promises) arguments.options.probes = add_probes(scenario);
   if (!arguments.record.empty()) std::filesystem::create_directories(arguments.record);
 
   catch_interrupts();
@@ -52,6 +73,7 @@ void run_bench(BenchArguments& arguments) {
   Benchmark benchmark(scenario, arguments.options);
   fmt::print(stderr, "started and loaded the cluster in {:.1f} s\n",
              to_seconds(clock_now() - start_ns));
+  if (arguments.promises) return judge_runs(arguments, scenario, benchmark, plan);
   std::vector<Results> runs;
   bool failed = false;
   for (const PrefetchPolicy& policy : plan) {
@@ -80,10 +102,14 @@ void add_bench(CLI::App& app) {
                       ->excludes("--prefetch");
   auto* repeats = command.add_option("--repeats", arguments->repeats, "Runs of each policy")
                       ->check(CLI::Range(1, 1000));
+  auto* promises = command
+                       .add_flag("--promises", arguments->promises,
+                                 "Also run with prefetching off, and judge all five promises")
+                       ->excludes(compare);
   command
       .add_option("--record", arguments->record,
                   "Keep every operation, and the links' bytes, in this folder")
-      ->excludes(compare, repeats);
+      ->excludes(compare, repeats, promises);
   command.add_option("--at-once", arguments->options.at_once, "Run the jobs this many at a time")
       ->check(CLI::Range(1, 1 << 20));
   command

@@ -5,14 +5,13 @@
 #include "cli/scenario_options.h"
 #include "report/comparison.h"
 #include "report/output.h"
-#include "sim/replay/promises.h"
+#include "sim/replay/figures.h"
 
 namespace ff {
 namespace {
 
 // Fewer hosts than this give a thread too little to do between two waits for the others.
 constexpr std::size_t kHostsPerThread = 16;
-constexpr std::size_t kRatiosShown = 10;
 
 struct SimArguments {
   ScenarioArguments common;
@@ -57,14 +56,13 @@ void run_sim(SimArguments arguments) {
 
   const sim::Outcomes run = run_once(scenario, options, common.prefetch);
   std::vector<Table> tables{sim::cluster_table(run.cluster)};
-  std::vector<sim::LatencyRatio> ratios;
-  std::vector<sim::Promise> promises;
+  std::vector<LatencyRatio> ratios;
+  std::vector<Promise> promises;
   if (options.probes) {
-    ratios = sim::latency_ratios(run, run_once(scenario, options, "off"));
-    promises = sim::judge(run, ratios, !scenario.faults.empty());
-    tables.push_back(
-        sim::ratios_table(std::span(ratios).first(std::min(ratios.size(), kRatiosShown))));
-    tables.push_back(sim::promises_table(promises));
+    ratios = latency_ratios(run, run_once(scenario, options, "off"));
+    promises = judge(run, ratios, !scenario.faults.empty());
+    tables.push_back(ratios_table(ratios));
+    tables.push_back(promises_table(promises));
   }
   fmt::print("{}", format_results(run.results));
   for (const Table& table : tables) fmt::print("\n{}", format_table(table));
@@ -75,10 +73,7 @@ void run_sim(SimArguments arguments) {
     fail(FF_INTERNAL, "{} reads were wrong, and {} blocks were lost", run.wrong_reads,
          run.lost_writes);
   }
-  for (const sim::Promise& promise : promises) {
-    if (promise.held == false)
-      fail(FF_INTERNAL, "a promise was broken: {} ({})", promise.name, promise.evidence);
-  }
+  require_held(promises);
 }
 
 void add_sim(CLI::App& app) {

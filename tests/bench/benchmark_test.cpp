@@ -117,5 +117,38 @@ TEST_F(Bench, RunsHintsBatchesAndBarriersThroughAServersDeath) {
   EXPECT_EQ(results.total(&JobResult::wrong_reads), 0);
 }
 
+TEST_F(Bench, GathersEvidenceFromFloodersAndProbes) {
+  Scenario scenario = load_scenario(write("s.toml", R"(
+    cluster = {servers = 2, nodes = 2, link_gbps = 5, slowdown = 10}
+    region = [{name = "prize", blocks = 2048, server = 0}]
+    job = [{name = "late", generator = "noise", node = 0, blocks = 256, accesses = 1, cache_blocks = 64, start_ms = 160}]
+    flooder = [{tenant = "a", node = 0, region = "prize", accuracy = 0.5},
+               {tenant = "b", node = 1, region = "prize", accuracy = 1.0}])"));
+  const BenchmarkOptions options{.probes = add_probes(scenario)};
+  const Evidence evidence = Benchmark(scenario, options).examine(find_policy("auto"));
+  EXPECT_TRUE(evidence.shares);
+  ASSERT_EQ(evidence.probes.size(), 2);
+  for (const ProbeResult& probe : evidence.probes) EXPECT_GT(probe.latency_ns.count(), 0);
+  EXPECT_EQ(evidence.wrong_reads + evidence.lost_writes, 0);
+}
+
+TEST_F(Bench, RefusesAFlooderOfAWrittenRegion) {
+  Scenario scenario =
+      two_jobs("[[flooder]]\ntenant = 'f'\nnode = 0\nregion = 'ranks'\naccuracy = 1");
+  scenario.regions[1].blocks = 2048;
+  EXPECT_THROW(Benchmark(scenario, {}), Error);
+}
+
+TEST_F(Bench, TheAuditCatchesAWriteThatNoServerHas) {
+  const Scenario scenario = two_jobs();
+  Benchmark benchmark(scenario, {});
+  ReadChecker checker(scenario.regions, 1);
+  const std::vector<BlockKey> keys{{2, 3}, {2, 4}};
+  EXPECT_EQ(audit_blocks(benchmark.cluster(), keys, checker, 10'000), 0);
+  std::array<std::byte, kBlockBytes> block{};
+  checker.acknowledge_write(keys[0], checker.begin_write(keys[0], block));
+  EXPECT_EQ(audit_blocks(benchmark.cluster(), keys, checker, 10'000), 1);
+}
+
 }  // namespace
 }  // namespace ff

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "sim/replay/data.h"
-#include "sim/replay/promises.h"
+#include "sim/replay/figures.h"
 
 namespace ff::sim {
 namespace {

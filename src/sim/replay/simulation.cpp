@@ -1,7 +1,5 @@
 #include "sim/replay/simulation.h"
 
-#include <set>
-
 #include "sim/replay/costs.h"
 #include "sim/replay/data.h"
 #include "sim/replay/instruments.h"
@@ -14,10 +12,6 @@ namespace {
 // Faults begin, and barriers open, on a tick.
 constexpr Nanos kTickNs = kMillisecond;
 constexpr Nanos kShareSampleNs = 5 * kMillisecond;
-// Accuracy starts at 1 and takes this long to be measured.
-constexpr Nanos kShareWarmUpNs = 300 * kMillisecond;
-constexpr Nanos kProbePeriodNs = 200 * kMicrosecond;
-constexpr std::uint64_t kProbeBlocks = 32768;
 constexpr Nanos kTimeoutNs = 10 * kSecond;
 constexpr std::uint64_t kMaxSimulatedBlocks = std::uint64_t{1} << 28;
 
@@ -43,31 +37,6 @@ ClusterOptions cluster_options(const Scenario& scenario, const SimulationOptions
           .link = {.gbps = spec.link_gbps, .protect = options.protect}};
 }
 
-struct ProbeSpec {
-  std::size_t tenant;
-  std::size_t region;
-  NodeId node;
-};
-
-// The probe of all servers shares a flooder's node, if there is one.
-std::vector<ProbeSpec> add_probes(Scenario& scenario) {
-  std::set<ServerId> servers{kNoServer};
-  for (const RegionSpec& region : scenario.regions) servers.insert(region.server);
-  std::vector<ProbeSpec> probes;
-  for (const ServerId server : servers) {
-    const std::string name =
-        server == kNoServer ? "probe of all servers" : fmt::format("probe of server {}", server);
-    const std::size_t nodes = scenario.cluster.nodes;
-    const bool joins_flooder = server == kNoServer && !scenario.flooders.empty();
-    probes.push_back({scenario.tenants.size(), scenario.regions.size(),
-                      joins_flooder ? scenario.flooders.front().node
-                                    : static_cast<NodeId>(nodes - 1 - probes.size() % nodes)});
-    scenario.tenants.push_back({name});
-    scenario.regions.push_back({name, kProbeBlocks, true, server});
-  }
-  return probes;
-}
-
 class Simulation {
  public:
   Simulation(const Scenario& scenario, const std::vector<ProbeSpec>& probes,
@@ -89,10 +58,9 @@ class Simulation {
       TraceProgram& program = place(jobs_, job.node, job, options.policy);
       if (!job.barrier.empty()) barriers_[job.barrier].push_back(&program);
     }
-    if (options.policy.prefetch != FF_PREFETCH_OFF || options.policy.oracle) add_flooders();
+    if (has_flooders(options.policy)) add_flooders();
     for (const ProbeSpec& probe : probes) {
-      place(probes_, probe.node, probe.tenant, probe.region,
-            kProbePeriodNs * slowdown_of(scenario));
+      place(probes_, probe.node, probe.tenant, probe.region, probe.period_ns);
       probe_names_.push_back(scenario.tenants[probe.tenant].name);
     }
   }
@@ -133,18 +101,9 @@ class Simulation {
   }
 
   void add_flooders() {
-    std::map<ServerId, std::vector<Claim>> claims;
-    for (const FlooderSpec& flooder : scenario_.flooders) {
-      place(flooders_, flooder.node, flooder);
-      const RegionSpec& region = scenario_.regions[flooder.region];
-      // Backups serve a sealed region too, so it is not on one link.
-      if (region.server == kNoServer || region.sealed) continue;
-      std::vector<Claim>& rivals = claims[region.server];
-      if (std::ranges::count(rivals, tenant_id(flooder.tenant), &Claim::tenant) != 0) continue;
-      rivals.push_back({tenant_id(flooder.tenant), scenario_.tenants[flooder.tenant].weight});
-    }
-    for (auto& [server, rivals] : claims) {
-      if (rivals.size() > 1) shares_.emplace_back(cluster_, server, std::move(rivals));
+    for (const FlooderSpec& flooder : scenario_.flooders) place(flooders_, flooder.node, flooder);
+    for (auto& [server, claims] : rival_claims(scenario_, tenant_id)) {
+      shares_.emplace_back(cluster_, server, std::move(claims));
     }
   }
 
@@ -190,9 +149,9 @@ class Simulation {
   }
 
   Outcomes collect(ClusterFigures figures) {
-    Outcomes outcomes{.results = {scenario_.name, std::string(options_.policy.name), true},
-                      .lost_writes = count_lost_writes(cluster_, setting_),
-                      .cluster = std::move(figures)};
+    Outcomes outcomes{{.results = {scenario_.name, std::string(options_.policy.name), true},
+                       .lost_writes = count_lost_writes(cluster_, setting_)},
+                      std::move(figures)};
     Results& results = outcomes.results;
     for (const TraceProgram& job : jobs_) {
       const JobResult& result = results.jobs.emplace_back(job.result());
@@ -213,9 +172,7 @@ class Simulation {
       outcomes.wrong_reads += flooder.wrong_reads();
     }
     for (const ShareWatch& share : shares_) {
-      const ShareErrors errors = share.errors(started_ + kShareWarmUpNs);
-      if (errors.windows != 0 && (!outcomes.shares || errors.promised > outcomes.shares->promised))
-        outcomes.shares = errors;
+      outcomes.add_shares(share.errors(started_ + kShareWarmUpNs));
     }
     return outcomes;
   }

@@ -4,8 +4,7 @@
 #include <functional>
 #include <optional>
 
-#include "bench/checkers/share.h"
-#include "report/results.h"
+#include "bench/promises.h"
 #include "workload/policy.h"
 
 namespace ff::sim {
@@ -15,14 +14,8 @@ struct SimulationOptions {
   std::uint64_t seed = 0;
   std::size_t threads = 1;  // The outcome is the same for any number.
   bool protect = true;
-  // Adds open-loop probes: one on each server that a region is pinned to, and one over all servers.
-  bool probes = false;
+  bool probes = false;  // See add_probes.
   std::function<void(std::uint64_t steps_done)> progress;
-};
-
-struct ProbeResult {
-  std::string name;
-  Histogram latency_ns;
 };
 
 // How the cluster itself fared.
@@ -46,13 +39,7 @@ struct ClusterFigures {
   double bookkeeping_bytes_per_block = 0;
 };
 
-struct Outcomes {
-  Results results;
-  std::uint64_t wrong_reads = 0;  // Flooders' and probes' too.
-  std::uint64_t lost_writes = 0;  // Blocks that some full copy has stale, or lacks, at the end.
-  std::vector<ProbeResult> probes;
-  // Among flooders that share a pinned server. Empty if none do.
-  std::optional<ShareErrors> shares;
+struct Outcomes : Evidence {
   ClusterFigures cluster;
 };
 

@@ -1,9 +1,12 @@
-#include "sim/replay/promises.h"
+#include "bench/promises.h"
 
-#include <map>
+#include <cmath>
 #include <nlohmann/json.hpp>
+#include <set>
 
-namespace ff::sim {
+#include "base/error.h"
+
+namespace ff {
 namespace {
 
 constexpr double kMaxP99Ratio = 1.5;
@@ -11,42 +14,58 @@ constexpr double kMaxShareError = 0.1;
 // A tenant with fewer demand reads is pooled with others of its class.
 constexpr std::uint64_t kLeastTenantReads = 10'000;
 constexpr std::uint64_t kLeastPoolReads = 1'000;
-
-struct Figure {
-  const char* key;
-  const char* label;
-  double value;
-};
-
-std::vector<Figure> list_figures(const ClusterFigures& cluster) {
-  const auto& rates = cluster.blocks_per_second;
-  const double peak = rates.empty() ? 0 : std::ranges::max(rates);
-  const auto ms = [](Nanos ns) { return static_cast<double>(ns) / kMillisecond; };
-  return {
-      {"mean_blocks_per_second", "blocks/s fetched by jobs", cluster.mean_blocks_per_second},
-      {"peak_blocks_per_second", "  in the best 100 ms", peak},
-      {"flooder_blocks_per_second", "blocks/s fetched by the busiest flooder",
-       cluster.flooder_blocks_per_second},
-      {"mean_link_percent", "% use of servers' links", 100 * cluster.mean_link_use},
-      {"peak_link_percent", "  of the fullest, in its fullest 100 ms", 100 * cluster.peak_link_use},
-      {"upkeep_messages_per_second", "lease and heartbeat messages/s, busiest daemon",
-       cluster.upkeep_messages_per_second},
-      {"upkeep_link_percent", "  as % of its link", 100 * cluster.upkeep_link_use},
-      {"most_links", "links of the busiest daemon", static_cast<double>(cluster.most_links)},
-      {"maps", "new maps", static_cast<double>(cluster.maps)},
-      {"map_bytes", "bytes in a map", static_cast<double>(cluster.map_bytes)},
-      {"map_spread_ms", "ms for a map to reach everyone, slowest",
-       ms(cluster.slowest_map_spread_ns)},
-      {"degraded_ms", "ms with a copy missing, longest", ms(cluster.longest_degraded_ns)},
-      {"blocks_restored", "blocks restored", static_cast<double>(cluster.blocks_restored)},
-      {"bookkeeping_bytes_per_block", "bytes of bookkeeping a block",
-       cluster.bookkeeping_bytes_per_block},
-  };
-}
+constexpr std::size_t kRatiosShown = 10;
+constexpr Nanos kProbePeriodNs = 200 * kMicrosecond;
+constexpr std::uint64_t kProbeBlocks = 32768;
+// On a slowed cluster a probe takes a larger part of its link, to have enough reads for a p99.
+constexpr Nanos kLongestProbePeriodNs = 10 * kMillisecond;
+constexpr std::uint64_t kLeastProbeBlocks = 4096;
 
 }  // namespace
 
-std::vector<LatencyRatio> latency_ratios(const Outcomes& run, const Outcomes& off) {
+// The probe of all servers shares a flooder's node, if there is one.
+std::vector<ProbeSpec> add_probes(Scenario& scenario) {
+  std::set<ServerId> servers{kNoServer};
+  for (const RegionSpec& region : scenario.regions) servers.insert(region.server);
+  const Nanos slowdown = std::llround(scenario.cluster.slowdown);
+  const Nanos period_ns = std::min(kProbePeriodNs * slowdown, kLongestProbePeriodNs);
+  const std::uint64_t blocks = std::max<std::uint64_t>(kProbeBlocks / slowdown, kLeastProbeBlocks);
+  std::vector<ProbeSpec> probes;
+  for (const ServerId server : servers) {
+    const std::string name =
+        server == kNoServer ? "probe of all servers" : fmt::format("probe of server {}", server);
+    const std::size_t nodes = scenario.cluster.nodes;
+    const bool joins_flooder = server == kNoServer && !scenario.flooders.empty();
+    probes.push_back({scenario.tenants.size(), scenario.regions.size(),
+                      joins_flooder ? scenario.flooders.front().node
+                                    : static_cast<NodeId>(nodes - 1 - probes.size() % nodes),
+                      period_ns});
+    scenario.tenants.push_back({name});
+    scenario.regions.push_back({name, blocks, true, server});
+  }
+  return probes;
+}
+
+std::map<ServerId, std::vector<Claim>> rival_claims(
+    const Scenario& scenario, const std::function<TenantId(std::size_t tenant)>& id_of) {
+  std::map<ServerId, std::vector<Claim>> claims;
+  for (const FlooderSpec& flooder : scenario.flooders) {
+    const RegionSpec& region = scenario.regions[flooder.region];
+    // Backups serve a sealed region too, so it is not on one link.
+    if (region.server == kNoServer || region.sealed) continue;
+    std::vector<Claim>& rivals = claims[region.server];
+    if (std::ranges::count(rivals, id_of(flooder.tenant), &Claim::tenant) != 0) continue;
+    rivals.push_back({id_of(flooder.tenant), scenario.tenants[flooder.tenant].weight});
+  }
+  std::erase_if(claims, [](const auto& link) { return link.second.size() < 2; });
+  return claims;
+}
+
+void Evidence::add_shares(const ShareErrors& errors) {
+  if (errors.windows != 0 && (!shares || errors.promised > shares->promised)) shares = errors;
+}
+
+std::vector<LatencyRatio> latency_ratios(const Evidence& run, const Evidence& off) {
   std::map<std::string, std::uint64_t> tenant_reads;
   for (const JobResult& job : run.results.jobs) tenant_reads[job.tenant] += job.demand_ns.count();
   std::map<std::string, std::pair<Histogram, Histogram>> groups;  // Off, then on.
@@ -71,7 +90,7 @@ std::vector<LatencyRatio> latency_ratios(const Outcomes& run, const Outcomes& of
   return ratios;
 }
 
-std::vector<Promise> judge(const Outcomes& run, const std::vector<LatencyRatio>& ratios,
+std::vector<Promise> judge(const Evidence& run, const std::vector<LatencyRatio>& ratios,
                            bool had_faults) {
   const Results& results = run.results;
   const auto if_faults = [&](bool held) {
@@ -103,6 +122,14 @@ std::vector<Promise> judge(const Outcomes& run, const std::vector<LatencyRatio>&
            fmt::format("{} accesses refused", results.total(&JobResult::errors))}};
 }
 
+void require_held(const std::vector<Promise>& promises) {
+  for (const Promise& promise : promises) {
+    if (promise.held == false) {
+      fail(FF_INTERNAL, "a promise was broken: {} ({})", promise.name, promise.evidence);
+    }
+  }
+}
+
 Table promises_table(const std::vector<Promise>& promises) {
   Table table{.rows = {{"promise", "verdict", "evidence"}}};
   for (const Promise& promise : promises) {
@@ -114,23 +141,14 @@ Table promises_table(const std::vector<Promise>& promises) {
 
 Table ratios_table(std::span<const LatencyRatio> ratios) {
   Table table{.rows = {{"demand reads of", "p99 off (us)", "p99 on (us)", "ratio"}}};
-  for (const LatencyRatio& each : ratios) {
+  for (const LatencyRatio& each : ratios.first(std::min(ratios.size(), kRatiosShown))) {
     table.rows.push_back({each.name, fmt::format("{:.1f}", each.off_us),
                           fmt::format("{:.1f}", each.on_us), fmt::format("{:.2f}", each.ratio())});
   }
   return table;
 }
 
-Table cluster_table(const ClusterFigures& figures) {
-  Table table{.rows = {{"cluster (simulated)", "value"}}};
-  for (const Figure& figure : list_figures(figures)) {
-    const bool is_whole = figure.value >= 100 || figure.value == std::floor(figure.value);
-    table.rows.push_back({figure.label, fmt::format("{:.{}f}", figure.value, is_whole ? 0 : 3)});
-  }
-  return table;
-}
-
-nlohmann::ordered_json to_json(const Outcomes& run, const std::vector<LatencyRatio>& ratios) {
+nlohmann::ordered_json to_json(const Evidence& run, const std::vector<LatencyRatio>& ratios) {
   nlohmann::ordered_json json = to_json(run.results);
   json["wrong_reads"] = run.wrong_reads;
   json["lost_writes"] = run.lost_writes;
@@ -140,9 +158,7 @@ nlohmann::ordered_json to_json(const Outcomes& run, const std::vector<LatencyRat
     json["p99_ratios"].push_back(
         {{"name", each.name}, {"off_us", each.off_us}, {"on_us", each.on_us}});
   }
-  for (const Figure& figure : list_figures(run.cluster)) json["cluster"][figure.key] = figure.value;
-  json["cluster"]["blocks_per_second_by_100_ms"] = run.cluster.blocks_per_second;
   return json;
 }
 
-}  // namespace ff::sim
+}  // namespace ff

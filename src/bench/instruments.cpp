@@ -1,0 +1,99 @@
+#include "bench/instruments.h"
+
+#include "base/clock.h"
+#include "bench/drills/evidence.h"
+
+namespace ff {
+namespace {
+
+constexpr std::uint64_t kFlooderCacheBlocks = 4096;
+constexpr std::uint64_t kProbeCacheBlocks = 16;
+
+}  // namespace
+
+Instruments::Instruments(const LocalCluster& cluster, const Scenario& scenario,
+                         const std::vector<Guest>& guests, const std::vector<ProbeSpec>& probes,
+                         bool floods)
+    : cluster_(cluster), scenario_(scenario), guests_(guests) {
+  if (floods && !probes.empty()) {
+    rivals_ = rival_claims(scenario, [&](std::size_t tenant) { return guests[tenant].id; });
+  }
+  if (floods) add_flooders();
+  for (const ProbeSpec& spec : probes) {
+    auto probe =
+        std::make_unique<Probe>(spec_for(spec.tenant, spec.node, spec.region, kProbeCacheBlocks));
+    probe->set_rate(1 / to_seconds(spec.period_ns));
+    probes_.push_back(std::move(probe));
+  }
+  started_at_ = clock_now();
+  for (const Crew* crew : {&flooders_, &probes_}) {
+    if (!crew->empty())
+      threads_.push_back(std::async(std::launch::async, [this, crew] { work(*crew); }));
+  }
+}
+
+void Instruments::add_flooders() {
+  for (const FlooderSpec& spec : scenario_.flooders) {
+    const RegionSpec& region = scenario_.regions[spec.region];
+    auto flooder = std::make_unique<Prefetcher>(spec_for(
+        spec.tenant, spec.node, spec.region, std::min(kFlooderCacheBlocks, region.blocks / 2)));
+    flooder->set_rate(kFlatOut);
+    flooder->set_accuracy(spec.accuracy);
+    flooders_.push_back(std::move(flooder));
+    if (rivals_.contains(region.server)) recorded_nodes_.insert(spec.node);
+  }
+  for (const auto& link : rivals_) start_record(cluster_, Role::kServer, link.first);
+  for (const NodeId node : recorded_nodes_) start_record(cluster_, Role::kAgent, node);
+}
+
+ReaderSpec Instruments::spec_for(std::size_t tenant, NodeId node, std::size_t region,
+                                 std::uint64_t cache_blocks) const {
+  return {.name = guests_[tenant].name,
+          .directory = cluster_.directory(),
+          .credential = guests_[tenant].credential,
+          .node = node,
+          .cache_blocks = cache_blocks,
+          .region = static_cast<std::uint32_t>(region),
+          .blocks = static_cast<std::uint32_t>(scenario_.regions[region].blocks),
+          .log_bytes = kBlockBytes};
+}
+
+void Instruments::work(const Crew& crew) const {
+  const std::chrono::microseconds pause(std::llround(scenario_.cluster.slowdown) - 1);
+  while (!stop_) {
+    for (const auto& actor : crew) actor->step(clock_now());
+    std::this_thread::sleep_for(pause);
+  }
+  for (const auto& actor : crew) {
+    while (actor->reader().poll() > 0) std::this_thread::yield();
+  }
+}
+
+void Instruments::finish(Evidence& evidence) {
+  std::vector<Timeline> servers;
+  std::vector<Timeline> agents;
+  for (const auto& link : rivals_)
+    servers.push_back(end_record(cluster_, Role::kServer, link.first));
+  for (const NodeId node : recorded_nodes_)
+    agents.push_back(end_record(cluster_, Role::kAgent, node));
+  stop_ = true;
+  for (std::future<void>& thread : threads_) thread.get();
+
+  auto server = servers.begin();
+  for (const auto& link : rivals_) {
+    evidence.add_shares(
+        ShareLedger(*server++, agents, link.second).errors(started_at_ + kShareWarmUpNs));
+  }
+  for (const auto& probe : probes_) {
+    const Reader& reader = probe->reader();
+    evidence.probes.push_back({reader.spec().name, demand_waits({&reader}, {{0, kNever}})});
+  }
+  for (const Crew* crew : {&flooders_, &probes_}) {
+    for (const auto& actor : *crew) {
+      evidence.wrong_reads += std::ranges::count(actor->reader().log(), AccessOutcome::kWrong,
+                                                 &RecordedAccess::outcome);
+    }
+  }
+}
+
+}  // namespace ff
