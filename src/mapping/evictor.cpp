@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 
 #include "mapping/signal_block.h"
 
@@ -133,8 +134,21 @@ void Evictor::evict(Note& order) const {
   }
   for (std::size_t i = 0; i < order.count && options_.writable; ++i) {
     exchange().fingerprints[order.batch][i] = fingerprint(out[i], order.fingerprint_seed);
+    order.has_pointers[i] = has_pointers(out[i]);
   }
   order.kind = Note::Kind::kEvicted;
+}
+
+// Whether a sample of its words could be part of an array of pointers into the memory.
+bool Evictor::has_pointers(Bytes page) const {
+  constexpr std::size_t kWordsForEach = 8;
+  std::array<std::uintptr_t, 64> words;
+  std::memcpy(words.data(), &page[kBlockBytes / 2], sizeof words);
+  std::size_t pointers = 0;
+  for (const std::uintptr_t word : words) {
+    pointers += word - reinterpret_cast<std::uintptr_t>(memory_.data()) < memory_.size() ? 1 : 0;
+  }
+  return pointers * kWordsForEach >= words.size();
 }
 
 // Writers wait from now until the pages are mapped again. Unlike memcpy, this can't crash.

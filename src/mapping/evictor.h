@@ -40,6 +40,7 @@ class Evictor {
   void hide_descriptors() const;
   void evict(Note& order) const;
   [[nodiscard]] bool copy_out(PageIndex first, std::size_t count, std::byte* out) const;
+  [[nodiscard]] bool has_pointers(Bytes page) const;
   [[nodiscard]] bool drop(PageIndex first, std::size_t count) const;
 
   FileDescriptor link_;

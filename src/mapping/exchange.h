@@ -29,7 +29,7 @@ struct Note {
     kForked,
     kHello,    // Carries the userfaultfd and the Exchange, and gives `base` and `count` pages.
     kEvict,    // Copy the `count` `pages` into Exchange::batches[batch], and drop them.
-    kEvicted,  // Done, but for those that are `kept`.
+    kEvicted,  // Done, but for those that are `kept`. It marks those that are full of pointers.
     kFatal,    // Paging has ended, for the reason in `text`.
   };
 
@@ -41,6 +41,7 @@ struct Note {
   std::uint32_t count = 0;
   std::array<PageIndex, kBatchPages> pages{};
   std::bitset<kBatchPages> kept;
+  std::bitset<kBatchPages> has_pointers;
   std::array<char, 320> text{};
 };
 

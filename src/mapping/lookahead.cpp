@@ -5,13 +5,10 @@
 namespace ff::paging {
 namespace {
 
-constexpr RegionId kRegion = 1;
 constexpr std::size_t kMaxRunPages = 64;
 constexpr PageIndex kMaxStep = 4;  // Between neighbours in a run.
 constexpr std::size_t kMarkersInChain = 2;
 constexpr std::size_t kMaxChain = kMarkersInChain * kMaxRunPages;
-constexpr std::size_t kMinStreak = 4;
-constexpr std::size_t kMaxWindow = 256;
 // The predictor hears of reads late and in bursts, so it must run further ahead than the network
 // alone would ask.
 constexpr Conditions kConditions{.round_trip_ns = 200 * kMicrosecond};
@@ -34,25 +31,20 @@ class Lookahead::WithAccepted final : public Residency {
   const Lookahead& owner_;
 };
 
-Lookahead::Lookahead(std::unique_ptr<Predictor> predictor, bool extends_runs, PageIndex pages,
-                     std::size_t max_pages)
-    : predictor_(std::move(predictor)),
-      extends_runs_(extends_runs),
-      pages_(pages),
-      max_pages_(max_pages) {}
+Lookahead::Lookahead(std::unique_ptr<Predictor> predictor, PageIndex pages, std::size_t max_pages)
+    : predictor_(std::move(predictor)), pages_(pages), max_pages_(max_pages) {}
 
-const Lookahead::Plan& Lookahead::on_fault(const Fault& fault, bool fetched, Nanos now,
-                                           const Residency& residency) {
-  plan_ = {};
+Lookahead::Streak Lookahead::on_fault(const Fault& fault, bool fetched, Nanos now,
+                                      const Residency& residency, Plan& plan) {
+  accepted_.clear();
   first_accepted_ = first_serial_ + by_serial_.size();
   const auto entry = ahead_.extract(fault.page);
   const Ahead own = entry && fetched ? entry.mapped() : Ahead{};
-  if (own.marker_for > 0) plan_.used = own.marker_for - 1;
 
   std::vector<PageIndex> trail;
   if (own.direction >= 0) trail = trail_to(fault.page, 1, residency);
   if (own.direction <= 0 && trail.empty()) trail = trail_to(fault.page, -1, residency);
-  const Ahead stream = trail.empty() ? own : ahead_.at(trail.front());
+  const Streak streak{trail.size(), trail.empty() || trail.front() < fault.page ? 1 : -1};
 
   const WithAccepted known(residency, *this);
   const Nanos step_ns = (now - last_fault_) / (std::ssize(trail) + 1);
@@ -63,10 +55,10 @@ const Lookahead::Plan& Lookahead::on_fault(const Fault& fault, bool fetched, Nan
   const Outcome prefetched = own.marker_for > 0 ? Outcome::kPrefetchHit : Outcome::kPrefetchLate;
   observe(fault, fetched ? prefetched : Outcome::kMiss, last_fault_ = now, known);
 
-  if (extends_runs_) extend(fault.page, stream.direction, stream.streak + trail.size() + 1, known);
   form_runs(fault.page);
   while (by_serial_.size() > max_pages_) forget_oldest();
-  return plan_;
+  plan.insert(plan.end(), accepted_.begin(), accepted_.end());
+  return streak;
 }
 
 // The pages that a program must have read on its way to `page`, in order: those fetched for a run
@@ -81,7 +73,8 @@ std::vector<PageIndex> Lookahead::trail_to(PageIndex page, int direction,
     const auto found = ahead_.find(page);
     const bool fetched = found != ahead_.end();
     if (fetched && (found->second.direction != direction || found->second.marker_for > 0)) break;
-    if (fetched || (page < pages_ && residency.contains({kRegion, page}))) trail.push_back(page);
+    if (fetched || (page < pages_ && residency.contains({kPagesRegion, page})))
+      trail.push_back(page);
     if (fetched) {
       certain = trail.size();
       last = page;
@@ -95,35 +88,21 @@ std::vector<PageIndex> Lookahead::trail_to(PageIndex page, int direction,
 void Lookahead::observe(const Fault& fault, Outcome outcome, Nanos time,
                         const Residency& residency) {
   proposals_.clear();
-  predictor_->observe({{kRegion, fault.page}, pages_, fault.thread, time, outcome}, kConditions,
-                      residency, proposals_);
+  predictor_->observe({{kPagesRegion, fault.page}, pages_, fault.thread, time, outcome},
+                      kConditions, residency, proposals_);
   for (const BlockKey key : proposals_) accept(key.block, residency);
 }
 
 void Lookahead::accept(PageIndex page, const Residency& residency) {
-  if (page >= pages_ || plan_.fetch.size() == max_pages_ || residency.contains({kRegion, page}))
+  if (page >= pages_ || accepted_.size() == max_pages_ || residency.contains({kPagesRegion, page}))
     return;
   ahead_[page] = {.serial = first_serial_ + by_serial_.size()};
   by_serial_.push_back(page);
-  plan_.fetch.push_back({page, false});
-}
-
-// The program has come `streak` pages in this direction. The predictors weigh a wasted fetch
-// against a miss, and don't know that a short window costs faults as well.
-void Lookahead::extend(PageIndex page, int direction, std::size_t streak,
-                       const Residency& residency) {
-  if (direction == 0) return;
-  const std::size_t window =
-      streak < kMinStreak ? 0 : std::min({streak / 2, kMaxWindow, max_pages_ / 8});
-  for (std::size_t i = 0; i < std::max(window, kMaxRunPages); ++i) {
-    page += direction;
-    if (i < window) accept(page, residency);
-    if (const auto found = ahead_.find(page); found != ahead_.end()) found->second.streak = streak;
-  }
+  accepted_.push_back({page});
 }
 
 void Lookahead::form_runs(PageIndex fault) {
-  std::vector<PageIndex> sorted(by_serial_.end() - std::ssize(plan_.fetch), by_serial_.end());
+  std::vector<PageIndex> sorted(by_serial_.end() - std::ssize(accepted_), by_serial_.end());
   std::ranges::sort(sorted);
   for (auto first = sorted.begin(); first != sorted.end();) {
     auto end = std::adjacent_find(
@@ -136,7 +115,7 @@ void Lookahead::form_runs(PageIndex fault) {
       first += std::ssize(part);
     }
   }
-  for (Fetch& fetch : plan_.fetch) fetch.marker = ahead_[fetch.page].marker_for > 0;
+  for (Fetch& fetch : accepted_) fetch.stands_for = ahead_[fetch.page].marker_for;
 }
 
 // The fetched pages that lead up to `page` with no wide gap, the nearest first.
@@ -177,10 +156,7 @@ void Lookahead::form_run(std::span<const PageIndex> pages, PageIndex fault) {
 
 void Lookahead::forget_oldest() {
   const auto found = ahead_.find(by_serial_.front());
-  if (found != ahead_.end() && found->second.serial == first_serial_) {
-    if (found->second.marker_for > 0) plan_.forgotten.push_back(found->first);
-    ahead_.erase(found);
-  }
+  if (found != ahead_.end() && found->second.serial == first_serial_) ahead_.erase(found);
   by_serial_.pop_front();
   ++first_serial_;
 }

@@ -14,12 +14,13 @@
 
 struct ff_mapping {
  public:
-  ff_mapping(ff::paging::Paging paging, std::uint64_t size_bytes)
+  ff_mapping(ff::paging::Swap swap, const ff::paging::PagerOptions& options,
+             std::uint64_t size_bytes)
       : size_bytes_(size_bytes),
         memory_(ff::paging::round_up(size_bytes, ff::kBlockBytes) + ff::kBlockBytes,
-                paging.writable ? PROT_READ | PROT_WRITE : PROT_READ),
-        writable_(paging.writable),
-        pager_(std::move(paging)) {
+                options.writable ? PROT_READ | PROT_WRITE : PROT_READ),
+        writable_(options.writable),
+        pager_(std::move(swap), options) {
     std::array<int, 2> ends{};
     ff::check_system(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()),
                      "can't open a socket");
@@ -82,9 +83,9 @@ ff_status map_region(const ff_job_options* given, ff_mapping** mapping, Find fin
     fairfetch::Job job = attach_for_paging(options, budget);
     fairfetch::Region region = find(job);
     const ff_region_info info = region.info();
-    *mapping = new ff_mapping({Swap(std::move(job), std::move(region)), budget, options.prefetch,
-                               info.kind == FF_REGION_PRIVATE},
-                              info.size_bytes);
+    *mapping =
+        new ff_mapping(Swap(std::move(job), std::move(region)),
+                       {budget, options.prefetch, info.kind == FF_REGION_PRIVATE}, info.size_bytes);
   });
 }
 

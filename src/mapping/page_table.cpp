@@ -7,52 +7,89 @@ namespace {
 
 constexpr PageIndex kEnd = std::numeric_limits<PageIndex>::max();
 constexpr int kMaxHeat = 3;
-
-bool is_local(PageState state) {
-  return state == PageState::kReading || state == PageState::kMapped ||
-         state == PageState::kEvicting;
-}
+constexpr int kLivesForHeat = 4;
+constexpr std::size_t kPointerPages = 128;
+constexpr std::size_t kLeastQueue = 1024;  // Before stale entries are cleared out.
 
 }  // namespace
 
 PageTable::PageTable(bool stored)
     : pages_(stored ? Page{.plane = 1, .state = PageState::kFar} : Page{}) {}
 
+std::size_t PageTable::local_pages() const {
+  using enum PageState;
+  return pages_in(kParked) + pages_in(kFilling) + pages_in(kReading) + pages_in(kMapped) +
+         pages_in(kEvicting);
+}
+
 void PageTable::set_state(PageIndex index, PageState state) {
   Page& page = pages_.at(index);
-  local_pages_ += int{is_local(state)} - int{is_local(page.state)};
-  mapped_pages_ += int{state == PageState::kMapped} - int{page.state == PageState::kMapped};
+  --counts_[static_cast<std::size_t>(page.state)];
+  ++counts_[static_cast<std::size_t>(state)];
   page.state = state;
-  if (state == PageState::kMapped && page.queued == 0) {
-    page.queued = 1;
-    queue_.push_back(index);
+  if (state != PageState::kMapped) return;
+  enqueue(index);
+  if (page.has_pointers == 0) return;
+  pointer_pages_.push_front(index);
+  if (pointer_pages_.size() > kPointerPages) pointer_pages_.pop_back();
+}
+
+std::vector<PageIndex> PageTable::pointer_pages() const {
+  return {pointer_pages_.begin(), pointer_pages_.end()};
+}
+
+void PageTable::enqueue(PageIndex index) {
+  queue_.push_back({index, pages_.at(index).stamp = ++tickets_});
+  if (queue_.size() > 2 * mapped_pages() + kLeastQueue) {
+    std::erase_if(queue_, [&](const Queued& entry) { return !is_current(entry); });
   }
 }
 
-// Reads of mapped pages are invisible, so coming back soon is the only sign of a hot page.
-void PageTable::note_demand(PageIndex index) {
-  Page& page = pages_.at(index);
-  const bool soon = page.evicted_at != 0 && evictions_ - page.evicted_at < mapped_pages_ / 2;
-  page.heat = soon ? std::min(page.heat + 1, kMaxHeat) : 0;
-  page.lives = page.heat;
+bool PageTable::is_current(const Queued& entry) const {
+  const Page& page = get(entry.page);
+  return page.state == PageState::kMapped && page.stamp == entry.ticket;
 }
 
+// A page that must be waited for gains more from staying than one that can be prefetched. Reads of
+// mapped pages are invisible, so coming back soon is the only sign of a hot page.
+void PageTable::note_demand(PageIndex index) {
+  Page& page = pages_.at(index);
+  const bool soon = page.stamp != 0 && evictions_ - page.stamp < 2 * mapped_pages();
+  page.heat = soon ? std::min(page.heat + 1, kMaxHeat) : 0;
+  page.lives = kLivesForHeat * (page.heat + 1);
+}
+
+bool PageTable::may_go_early(PageIndex index) const {
+  const Page& page = get(index);
+  return page.state == PageState::kMapped && page.lives == 0 &&
+         tickets_ - page.stamp > mapped_pages() / 2;
+}
+
+// Each run of neighbours costs the evictor as much as ten pages, in interrupting the program's
+// cores. So a victim takes along those of its neighbours that would soon follow it.
 std::vector<PageIndex> PageTable::pick_victims(std::size_t count) {
   std::vector<PageIndex> victims;
-  while (victims.size() < count && !queue_.empty()) {
-    const PageIndex index = queue_.front();
-    queue_.pop_front();
-    Page& page = pages_.at(index);
-    if (page.state == PageState::kMapped && page.lives > 0) {
-      --page.lives;
-      queue_.push_back(index);
-      continue;
-    }
-    page.queued = 0;
-    if (page.state != PageState::kMapped) continue;
-    page.evicted_at = ++evictions_;
+  const auto evict = [&](PageIndex index) {
+    pages_.at(index).stamp = ++evictions_;
+    pages_.at(index).lives = 0;
     set_state(index, PageState::kEvicting);
     victims.push_back(index);
+  };
+  while (victims.size() < count && !queue_.empty()) {
+    const Queued oldest = queue_.front();
+    queue_.pop_front();
+    if (!is_current(oldest)) continue;
+    if (Page& page = pages_.at(oldest.page); page.lives > 0) {
+      --page.lives;
+      enqueue(oldest.page);
+      continue;
+    }
+    evict(oldest.page);
+    for (const int step : {1, -1}) {
+      for (PageIndex next = oldest.page + step; victims.size() < count && may_go_early(next);
+           next += step)
+        evict(next);
+    }
   }
   std::ranges::sort(victims);
   return victims;
@@ -61,8 +98,8 @@ std::vector<PageIndex> PageTable::pick_victims(std::size_t count) {
 bool PageTable::busy(PageIndex first, PageIndex end) {
   bool found = false;
   pages_.for_each(first, end, [&](PageIndex, const Page& page) {
-    found |= page.state == PageState::kReading || page.state == PageState::kEvicting ||
-             page.state == PageState::kWriting;
+    found |= page.state == PageState::kFilling || page.state == PageState::kReading ||
+             page.state == PageState::kEvicting || page.state == PageState::kWriting;
   });
   return found;
 }
@@ -71,7 +108,7 @@ void PageTable::forget(PageIndex first, PageIndex end, Swap& swap) {
   pages_.for_each(first, end, [&](PageIndex index, Page& page) {
     swap.release(index, page.plane);
     set_state(index, PageState::kZero);
-    page = {.queued = page.queued};
+    page = {};
   });
 }
 
@@ -81,8 +118,8 @@ PageTable PageTable::fork(Swap& swap) {
   PageTable child = *this;
   child.pages_.for_each(0, kEnd, [&](PageIndex index, const Page& page) {
     swap.share(index, page.plane);
-    if (page.state == PageState::kHinted || page.state == PageState::kReading) {
-      child.set_state(index, PageState::kFar);
+    if (page.state != PageState::kMapped && page.state != PageState::kPinned) {
+      child.set_state(index, page.plane == kNoPlane ? PageState::kZero : PageState::kFar);
     }
   });
   return child;

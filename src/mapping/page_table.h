@@ -12,7 +12,9 @@ enum class PageState : std::uint8_t {
   kZero,      // Missing, and reads as zeros.
   kFar,       // Missing, and stored in its plane.
   kHinted,    // The same, and being prefetched.
-  kReading,   // The same, and being read for a thread that waits.
+  kParked,    // The same, and the pager holds a copy: it is a marker.
+  kFilling,   // Missing, and being mapped ahead. It has a plane unless it is zeros.
+  kReading,   // Missing, and being read for a thread that waits.
   kMapped,    // Present.
   kPinned,    // Present for good, and not counted: the program has locked or hidden it.
   kEvicting,  // With the evictor.
@@ -21,12 +23,13 @@ enum class PageState : std::uint8_t {
 
 struct Page {
   Fingerprint stored{};  // Of the copy in `plane`.
-  std::uint32_t evicted_at = 0;
+  // If it is mapped, its ticket in the queue. If not, the count of evictions at its last, or 0.
+  std::uint32_t stamp = 0;
   Plane plane = kNoPlane;
   PageState state = PageState::kZero;
-  std::uint8_t heat : 2 = 0;    // How often running it came back soon after it was evicted.
-  std::uint8_t lives : 2 = 0;   // Turns in the queue that it has left.
-  std::uint8_t queued : 1 = 0;  // It may have left memory in another way since.
+  std::uint8_t heat : 2 = 0;          // How often running it came back soon after it was evicted.
+  std::uint8_t lives : 5 = 0;         // Turns in the queue that it has left.
+  std::uint8_t has_pointers : 1 = 0;  // When it was last evicted.
 };
 
 class PageTable {
@@ -37,16 +40,22 @@ class PageTable {
   [[nodiscard]] const Page& get(PageIndex index) const { return pages_.get(index); }
   Page& at(PageIndex index) { return pages_.at(index); }
   // The pages that take local memory, or have been promised it.
-  [[nodiscard]] std::size_t local_pages() const { return local_pages_; }
-  [[nodiscard]] std::size_t mapped_pages() const { return mapped_pages_; }
+  [[nodiscard]] std::size_t local_pages() const;
+  [[nodiscard]] std::size_t mapped_pages() const { return pages_in(PageState::kMapped); }
+  // Not for kZero or kFar, in which pages start.
+  [[nodiscard]] std::size_t pages_in(PageState state) const {
+    return counts_[static_cast<std::size_t>(state)];
+  }
 
   void set_state(PageIndex index, PageState state);
   // For a page that a thread waits for: one that was evicted a moment ago will stay longer.
   void note_demand(PageIndex index);
   // Marks up to `count` mapped pages as kEvicting, and returns them in order of address.
   std::vector<PageIndex> pick_victims(std::size_t count);
+  // The last few to be mapped that have pointers, the newest first. They may have left since.
+  [[nodiscard]] std::vector<PageIndex> pointer_pages() const;
 
-  // Whether any page of the range is being read, evicted or written.
+  // Whether any page of the range is being read, filled, evicted or written.
   bool busy(PageIndex first, PageIndex end);
   // Makes the range zeros. It must not be busy.
   void forget(PageIndex first, PageIndex end, Swap& swap);
@@ -54,10 +63,20 @@ class PageTable {
   PageTable fork(Swap& swap);
 
  private:
+  struct Queued {
+    PageIndex page;
+    std::uint32_t ticket;
+  };
+
+  void enqueue(PageIndex index);
+  [[nodiscard]] bool is_current(const Queued& entry) const;
+  [[nodiscard]] bool may_go_early(PageIndex index) const;
+
   SparseArray<Page> pages_;
-  std::deque<PageIndex> queue_;  // Each mapped page once, the oldest first.
-  std::size_t local_pages_ = 0;
-  std::size_t mapped_pages_ = 0;
+  std::deque<Queued> queue_;  // The oldest first.
+  std::uint32_t tickets_ = 0;
+  std::deque<PageIndex> pointer_pages_;
+  std::array<std::size_t, static_cast<std::size_t>(PageState::kWriting) + 1> counts_{};
   std::uint32_t evictions_ = 0;
 };
 

@@ -10,11 +10,12 @@ namespace {
 // Waking from sleep triples the cost of a fault, so the pager polls for this long after any work.
 constexpr Nanos kSpin = kMillisecond;
 constexpr Nanos kNap = 50 * kMicrosecond;  // Between polls, after that, while replies are due.
+constexpr std::size_t kHeadroomBatches = 3;
 
 }  // namespace
 
 Budget::Budget(std::uint64_t local_pages)
-    : cache_blocks(std::min<std::size_t>(local_pages / 8, 4096)),
+    : cache_blocks(std::min<std::size_t>({local_pages / 8, 512 + local_pages / 64, 4096})),
       batch_pages(std::min(local_pages / 64, kBatchPages)),
       mapped_pages(local_pages - cache_blocks - kBatches * batch_pages) {
   if (local_pages < FF_MIN_LOCAL_BYTES / kBlockBytes) {
@@ -160,19 +161,25 @@ bool Pager::advance(Nanos now) {
     if (link.space && paging_.writable) link.space->table().forget(0, kAll, paging_.swap);
     entry = links_.erase(entry);
   }
+  paging_.fills.flush();
+  paging_.writes.flush();
+  progress |= paging_.fills.collect([](const FillTask& fill) { fill.owner->on_filled(fill); });
+  progress |=
+      paging_.writes.collect([](const WriteTask& write) { write.owner->on_written(write); });
   return progress;
 }
 
 // Evicts from the largest process, early enough that faults rarely wait for room.
 void Pager::keep_to_budget() {
   std::size_t local = 0;
-  std::size_t mapped = 0;
+  std::size_t staying = 0;
   Link* largest = nullptr;
   for (auto& [id, link] : links_) {
     if (!link.space || link.socket.get() < 0) continue;
     Space& space = *link.space;
     local += space.table().local_pages();
-    mapped += space.table().mapped_pages();
+    staying += space.table().local_pages() - space.table().pages_in(PageState::kEvicting) +
+               space.awaited_pages();
     const std::size_t to_beat =
         largest != nullptr ? largest->space->table().mapped_pages() : Space::kFloorPages / 2;
     if (!space.frozen() && space.write_back().can_start() &&
@@ -182,11 +189,11 @@ void Pager::keep_to_budget() {
   }
 
   const Budget& budget = paging_.budget;
-  const std::size_t headroom = kBatches * budget.batch_pages;
+  const std::size_t headroom = kHeadroomBatches * budget.batch_pages;
   limit_pages_ = std::max(budget.mapped_pages, std::min(limit_pages_, local + headroom));
   paging_.room_pages = limit_pages_ - std::min(limit_pages_, local);
   paging_.stats.local_pages = local;
-  if (largest != nullptr && mapped + headroom > budget.mapped_pages) {
+  if (largest != nullptr && staying + headroom > budget.mapped_pages) {
     const std::size_t spare = largest->space->table().mapped_pages() - Space::kFloorPages / 2;
     send_note(largest->socket,
               largest->space->write_back().start(std::min(budget.batch_pages, spare)));
@@ -197,7 +204,14 @@ void Pager::give_up(const std::string& reason) {
   failure_.emplace();
   reason.copy(failure_->text.data(), failure_->text.size() - 1);
   for (const auto& [id, link] : links_) send_note(link.socket, *failure_);
+  halt_workers();
   links_.clear();
+}
+
+// Their tasks point into the links.
+void Pager::halt_workers() {
+  paging_.fills.halt();
+  paging_.writes.halt();
 }
 
 }  // namespace ff::paging

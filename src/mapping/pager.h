@@ -1,4 +1,4 @@
-// Pages the memory of one process or many, on one thread, under one cap on local memory.
+// Pages the memory of one process or many under one cap on local memory.
 #pragma once
 
 #include <poll.h>
@@ -16,7 +16,10 @@ fairfetch::Job attach_for_paging(ff_job_options options, const Budget& budget);
 
 class Pager {
  public:
-  explicit Pager(Paging paging) : paging_(std::move(paging)) {}
+  Pager(Swap swap, const PagerOptions& options) : paging_{options, std::move(swap)} {}
+  ~Pager() { halt_workers(); }
+  Pager(const Pager&) = delete;
+  Pager& operator=(const Pager&) = delete;
 
   // Takes a socket whose other end an Evictor has or will have.
   void add(FileDescriptor socket);
@@ -47,6 +50,7 @@ class Pager {
   void keep_to_budget();
   Nanos pause();
   void give_up(const std::string& reason);
+  void halt_workers();
   Space* find_space(Id id);
 
   Paging paging_;

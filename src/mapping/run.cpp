@@ -107,7 +107,7 @@ RunResult run_in_far_memory(const std::vector<std::string>& command,
   const std::string library = preload_library();
 
   Child child;
-  Pager pager({Swap(attach_for_paging(options, budget)), budget, options.prefetch});
+  Pager pager(Swap(attach_for_paging(options, budget)), {budget, options.prefetch});
   const std::string name = fmt::format("fairfetch-{}-{:x}", ::getpid(), std::random_device()());
   const FileDescriptor listener = pager_socket(name, ::bind);
   check_system(::listen(listener.get(), SOMAXCONN), "can't listen");

@@ -3,9 +3,10 @@
 namespace ff::paging {
 namespace {
 
-constexpr std::size_t kMaxZeroRun = 256;
-// A hint that has brought nothing in this time was dropped.
-constexpr Nanos kHintPatience = 20 * kMillisecond;
+constexpr std::size_t kMaxZeroRun = 512;
+constexpr std::size_t kZeroRunGrowth = 4;
+constexpr std::size_t kZerosAtOnce =
+    4;  // The thread has these to fill while the others are mapped.
 
 }  // namespace
 
@@ -16,19 +17,17 @@ Space::Space(Paging& paging, PageTable table, const Note& hello,
       userfault_(std::move(descriptors.at(0)), hello.base),
       exchange_(map_exchange(descriptors.at(1))),
       table_(std::move(table)),
-      write_back_(paging, table_) {}
+      write_back_(paging, table_),
+      arrivals_(paging, table_, blank_fill()),
+      view_(hello, exchange(), table_) {}
 
 Exchange& Space::exchange() const { return *reinterpret_cast<Exchange*>(exchange_.data()); }
 
 bool Space::contains(BlockKey key) const { return table_.get(key.block).state != PageState::kFar; }
 
-Location Space::locate(PageIndex index) const {
-  return paging_.swap.locate(index, table_.get(index).plane);
-}
-
 std::size_t Space::room() const {
   const std::size_t floor =
-      frozen() ? 1 : kFloorPages - std::min(kFloorPages, table_.local_pages());
+      frozen() ? 1 : kFloorPages - std::min(kFloorPages, table_.mapped_pages() + reads_.size());
   return std::max(paging_.room_pages, floor);
 }
 
@@ -40,43 +39,53 @@ void Space::set_state(PageIndex index, PageState state) {
 }
 
 bool Space::advance(Nanos now) {
-  bool progress = std::erase_if(faults_, [&](const Fault& fault) { return serve(fault, now); }) > 0;
+  bool progress =
+      std::erase_if(waiting_, [&](const Fault& fault) { return serve(fault, true, now); }) > 0;
+  for (const Fault& fault : faults_) {
+    if (!serve(fault, false, now)) waiting_.push_back(fault);
+    progress = true;
+  }
+  faults_.clear();
   progress |= finish_reads();
-  progress |= map_arrivals(now);
+  progress |= arrivals_.advance(now);
   progress |= write_back_.advance(exchange());
   return progress;
 }
 
 bool Space::idle() const {
-  return faults_.empty() && reads_.empty() && awaited_.empty() && write_back_.idle();
+  return waiting_.empty() && reads_.empty() && arrivals_.awaited() == 0 &&
+         table_.pages_in(PageState::kFilling) == 0 && write_back_.idle();
 }
 
 void Space::abandon() {
   faults_.clear();
-  awaited_.clear();
+  waiting_.clear();
+  arrivals_.abandon();
   write_back_.abandon();
 }
 
-// ---- Faults ----
-
-bool Space::serve(const Fault& fault, Nanos now) {
+bool Space::serve(const Fault& fault, bool has_waited, Nanos now) {
   if (fault.page >= pages_) return answer_doorbell();
   switch (table_.get(fault.page).state) {
     case PageState::kZero:
-      return fill_zeros(fault.page);
+      return fill_zeros(fault);
     case PageState::kFar:
     case PageState::kHinted:
-      return start_read(fault, now);
+    case PageState::kParked:
+      return fetch(fault, now);
     case PageState::kReading:
       return true;  // Mapping the page wakes every thread that waits for it.
     case PageState::kMapped:
     case PageState::kPinned:
-      refill(fault.page);
+      has_waited ? userfault_.wake(fault.page) : refill(fault.page);
       return true;
     case PageState::kEvicting:
       if (fault.thread != exchange().evictor_thread) return false;
       // The program dropped the page while it was mapped, and the evictor is trying to copy it.
       return userfault_.copy(fault.page, kZeroPage, /*protect=*/true).pages == 1;
+    case PageState::kFilling:
+      if (!has_waited && table_.get(fault.page).plane != kNoPlane) ++paging_.stats.faults;
+      return false;
     case PageState::kWriting:
       return false;
   }
@@ -96,57 +105,101 @@ bool Space::answer_doorbell() {
   return true;
 }
 
-// Fresh memory is mostly filled in order, up or down. So this also fills as many pages beyond the
-// fault as have been touched in a row before it.
-bool Space::fill_zeros(PageIndex index) {
-  if (room() == 0) return false;
-  const auto run = [&](int step, bool zero, std::size_t most) {
-    std::size_t length = 0;
-    for (PageIndex next = index + step; length < most && next < pages_; next += step, ++length) {
-      if ((table_.get(next).state == PageState::kZero) != zero) break;
-    }
-    return length;
-  };
-  const std::size_t most = std::min(kMaxZeroRun, room() - 1);
-  const auto fill = [&](PageIndex first, std::size_t count) {
-    const Filled filled = userfault_.zero(first, count);
-    for (PageIndex i = 0; i < filled.pages; ++i) set_state(first + i, PageState::kMapped);
-    return filled;
-  };
-  const std::size_t above = run(1, true, run(-1, false, most));
-  const std::size_t below = run(-1, true, run(1, false, most - above));
-  if (above + below > 0) fill(index - below, below + 1 + above);
-  if (table_.get(index).state == PageState::kMapped) return true;
-
-  // A page that is present but unknown is about to be discarded, and must not be taken for data.
-  if (fill(index, 1).pages == 0) userfault_.wake(index);
-  return true;
-}
-
 // Either the fault is stale, or the program has dropped the page behind the pager's back.
 void Space::refill(PageIndex index) {
   if (!paging_.writable) table_.set_state(index, PageState::kFar);
   if (!paging_.writable || userfault_.zero(index, 1).pages == 0) userfault_.wake(index);
 }
 
-bool Space::start_read(const Fault& fault, Nanos now) {
-  if (room() == 0 || paging_.free_reads == 0) return false;
-  ++paging_.stats.faults;
-  const bool hinted = table_.get(fault.page).state == PageState::kHinted;
-  if (!hinted) table_.note_demand(fault.page);
-  set_state(fault.page, PageState::kReading);
+// ---- Fresh pages ----
 
+// A page that is present but unknown is about to be discarded, and must not be taken for data.
+bool Space::fill_zeros(const Fault& fault) {
+  if (room() == 0) return false;
+  if (userfault_.copy(fault.page, kZeroPage).pages == 0) {
+    userfault_.wake(fault.page);
+    return true;
+  }
+  set_state(fault.page, PageState::kMapped);
+  for (const int direction : {1, -1}) fill_zeros_beyond(fault, direction);
+  return true;
+}
+
+// Fresh memory is mostly filled in order, up or down. So this fills the more pages beyond the
+// fault, the more have been touched in a row before it. They are pages of their own: a write to the
+// shared page of zeros would take a fault, and interrupt the evictor's core.
+void Space::fill_zeros_beyond(const Fault& fault, int direction) {
+  const auto run = [&](int step, bool zero, std::size_t most) {
+    std::size_t length = 0;
+    for (PageIndex next = fault.page + step; length < most && next < pages_;
+         next += step, ++length) {
+      if ((table_.get(next).state == PageState::kZero) != zero) break;
+    }
+    return length;
+  };
+  const std::size_t most = std::min(kMaxZeroRun, paging_.room_pages);
+  const std::size_t behind = run(-direction, false, kMaxZeroRun / kZeroRunGrowth);
+  const std::size_t ahead = run(direction, true, std::min(most, behind * kZeroRunGrowth));
+  for (std::size_t done = 0; done < ahead;) {
+    const std::size_t pages =
+        std::min(ahead - done, done == 0 ? kZerosAtOnce : FillTask::kMaxPages);
+    push_zeros(direction > 0 ? fault.page + 1 + done : fault.page - done - pages, pages);
+    done += pages;
+  }
+}
+
+void Space::push_zeros(PageIndex first, std::size_t pages) {
+  if (pages == 0 || pages > paging_.room_pages || paging_.fills.full()) return;
+  FillTask fill = blank_fill();
+  fill.first = first;
+  fill.pages = pages;
+  for (PageIndex i = 0; i < pages; ++i) set_state(first + i, PageState::kFilling);
+  paging_.fills.push(fill);
+}
+
+void Space::on_filled(const FillTask& fill) {
+  const bool is_zeros = fill.from.region == nullptr;
+  for (PageIndex i = 0; i < fill.pages; ++i) {
+    const bool mapped = fill.mapped.filled[i] || (fill.mapped.present[i] && !is_zeros);
+    table_.set_state(fill.first + i, mapped     ? PageState::kMapped
+                                     : is_zeros ? PageState::kZero
+                                                : PageState::kFar);
+  }
+  if (!is_zeros) paging_.stats.mapped_ahead += fill.mapped.filled.count();
+}
+
+// ---- Stored pages ----
+
+bool Space::fetch(const Fault& fault, Nanos now) {
+  const PageState state = table_.get(fault.page).state;
+  if (state != PageState::kParked && (room() == 0 || paging_.free_reads == 0)) return false;
+  ++paging_.stats.faults;
+  if (state == PageState::kFar) {
+    table_.note_demand(fault.page);
+    start_read(fault.page);
+  } else if (const auto content = arrivals_.claim(fault.page)) {
+    map(fault.page, *content);
+  } else {
+    start_read(fault.page);
+  }
+
+  if (paging_.prefetch == FF_PREFETCH_OFF) return true;
+  if (!prefetcher_) prefetcher_.emplace(paging_.prefetch, view_, paging_.budget.mapped_pages);
+  arrivals_.request(prefetcher_->on_fault(fault, state != PageState::kFar, now, *this), now);
+  return true;
+}
+
+void Space::start_read(PageIndex index) {
+  set_state(index, PageState::kReading);
   Read& read = reads_.emplace_back();
-  read.page = fault.page;
-  const Location from = locate(fault.page);
+  read.page = index;
+  const Location from = paging_.swap.locate(index, table_.get(index).plane);
   if (finished(ff_read_start(from.region, from.block, read.content.data(), &read.ticket))) {
     map(read.page, read.content);
     reads_.pop_back();
   } else {
     --paging_.free_reads;
   }
-  look_ahead(fault, hinted, now);
-  return true;
 }
 
 bool Space::finish_reads() {
@@ -159,84 +212,10 @@ bool Space::finish_reads() {
   return done > 0;
 }
 
-void Space::map(PageIndex first, Bytes content) {
-  while (!content.empty()) {
-    Filled filled = userfault_.copy(first, content);
-    if (filled.pages == 0) filled = userfault_.copy(first, content.first(kBlockBytes));
-    if (filled.pages == 0) userfault_.wake(first);
-    const bool mapped = filled.pages > 0 || filled.present;
-    for (std::size_t left = std::max<std::size_t>(filled.pages, 1); left > 0; --left) {
-      set_state(first++, mapped ? PageState::kMapped : PageState::kFar);
-      content = content.subspan(kBlockBytes);
-    }
-  }
-}
-
-// ---- Prefetching ----
-
-std::size_t Space::max_pages_ahead() const {
-  return std::min<std::size_t>(paging_.budget.mapped_pages / 2, 16384);
-}
-
-void Space::look_ahead(const Fault& fault, bool hinted, Nanos now) {
-  if (paging_.prefetch == FF_PREFETCH_OFF) return;
-  if (!lookahead_) {
-    lookahead_.emplace(make_predictor(paging_.prefetch, paging_.budget.mapped_pages),
-                       paging_.prefetch == FF_PREFETCH_AUTO, pages_, max_pages_ahead());
-  }
-  const Lookahead::Plan& plan = lookahead_->on_fault(fault, hinted, now, *this);
-
-  uses_owed_ = std::min(uses_owed_ + plan.used, max_pages_ahead());
-
-  std::vector<std::uint64_t> blocks;
-  for (std::size_t i = 0; i < plan.fetch.size(); ++i) {
-    const auto [index, marker] = plan.fetch[i];
-    table_.set_state(index, PageState::kHinted);
-    if (!marker) awaited_.push_back({index, now + kHintPatience});
-    const Location at = locate(index);
-    blocks.push_back(at.block);
-    if (i + 1 == plan.fetch.size() || locate(plan.fetch[i + 1].page).region != at.region) {
-      fairfetch::check(ff_hint(at.region, blocks.data(), blocks.size()));
-      blocks.clear();
-    }
-  }
-
-  for (const PageIndex index : plan.forgotten) {
-    if (table_.get(index).state == PageState::kHinted) table_.set_state(index, PageState::kFar);
-  }
-}
-
-bool Space::map_arrivals(Nanos now) {
-  std::array<std::array<std::byte, kBlockBytes>, Paging::kStepPages> run;
-  PageIndex run_first = 0;
-  std::size_t run_length = 0;
-  const std::size_t most = std::min(paging_.room_pages, run.size());
-  std::size_t taken = 0;
-  const auto flush = [&] {
-    map(run_first, std::as_bytes(std::span(run).first(std::exchange(run_length, 0))));
-  };
-
-  std::erase_if(awaited_, [&](const Awaited& awaited) {
-    if (table_.get(awaited.page).state != PageState::kHinted) return true;
-    if (now > awaited.deadline) {
-      table_.set_state(awaited.page, PageState::kFar);
-      return true;
-    }
-    if (taken == most) return false;
-    if (awaited.page != run_first + run_length) flush();
-    const Location at = locate(awaited.page);
-    if (ff_peek(at.region, at.block, run[run_length].data()) != FF_OK) return false;
-    if (uses_owed_ > 0) {
-      --uses_owed_;
-      ff_touch(at.region, at.block);
-    }
-    if (run_length++ == 0) run_first = awaited.page;
-    ++taken;
-    return true;
-  });
-  flush();
-  paging_.stats.mapped_ahead += taken;
-  return taken > 0;
+void Space::map(PageIndex index, const PageContent& content) {
+  const Filled filled = userfault_.copy(index, content);
+  if (filled.pages == 0) userfault_.wake(index);
+  set_state(index, filled.pages > 0 || filled.present ? PageState::kMapped : PageState::kFar);
 }
 
 }  // namespace ff::paging

@@ -4,7 +4,9 @@
 #include <list>
 
 #include "base/memory_map.h"
-#include "mapping/lookahead.h"
+#include "mapping/arrivals.h"
+#include "mapping/prefetcher.h"
+#include "mapping/process_view.h"
 #include "mapping/write_back.h"
 
 namespace ff::paging {
@@ -22,6 +24,8 @@ class Space final : private Residency {
   [[nodiscard]] int fault_descriptor() const { return userfault_.descriptor(); }
   PageTable& table() { return table_; }
   WriteBack& write_back() { return write_back_; }
+  // Prefetched pages that will need room soon.
+  [[nodiscard]] std::size_t awaited_pages() const { return arrivals_.awaited(); }
 
   // While frozen the process loses no page, and may map more than its share.
   void freeze() { ++freezes_; }
@@ -31,6 +35,8 @@ class Space final : private Residency {
   void read_faults() { userfault_.read_faults(faults_); }
   // Does what can be done without waiting, and returns whether that was anything.
   bool advance(Nanos now);
+  // Never between read_faults and advance: a fault on one of the pages would look like a new one.
+  void on_filled(const FillTask& fill);
   // Whether only a new fault can give it more to do.
   [[nodiscard]] bool idle() const;
   // The process has gone. Its pages may be forgotten once it is idle.
@@ -40,30 +46,26 @@ class Space final : private Residency {
   struct Read {
     PageIndex page = 0;
     ff_ticket ticket = 0;
-    std::array<std::byte, kBlockBytes> content;
-  };
-  struct Awaited {
-    PageIndex page;
-    Nanos deadline;
+    PageContent content;
   };
 
   [[nodiscard]] bool contains(BlockKey key) const override;
   [[nodiscard]] std::size_t room() const;
-  [[nodiscard]] Location locate(PageIndex index) const;
   void set_state(PageIndex index, PageState state);
+  [[nodiscard]] FillTask blank_fill() { return {.owner = this, .userfault = &userfault_}; }
 
   // These return false if the fault must wait.
-  bool serve(const Fault& fault, Nanos now);
+  bool serve(const Fault& fault, bool has_waited, Nanos now);
   bool answer_doorbell();
-  bool fill_zeros(PageIndex index);
-  bool start_read(const Fault& fault, Nanos now);
+  bool fill_zeros(const Fault& fault);
+  bool fetch(const Fault& fault, Nanos now);
   void refill(PageIndex index);
 
+  void fill_zeros_beyond(const Fault& fault, int direction);
+  void push_zeros(PageIndex first, std::size_t pages);
+  void start_read(PageIndex index);
   bool finish_reads();
-  [[nodiscard]] std::size_t max_pages_ahead() const;
-  void look_ahead(const Fault& fault, bool hinted, Nanos now);
-  bool map_arrivals(Nanos now);
-  void map(PageIndex first, Bytes content);
+  void map(PageIndex index, const PageContent& content);
 
   Paging& paging_;
   PageIndex pages_;
@@ -71,14 +73,14 @@ class Space final : private Residency {
   MemoryMap exchange_;
   PageTable table_;
   WriteBack write_back_;
-  std::optional<Lookahead> lookahead_;  // Made at the first read, which most processes never need.
+  Arrivals arrivals_;
+  ProcessView view_;
+  std::optional<Prefetcher>
+      prefetcher_;  // Made at the first read, which most processes never need.
   int freezes_ = 0;
-  std::vector<Fault> faults_;  // One a thread, at most.
+  std::vector<Fault> faults_;   // New ones.
+  std::vector<Fault> waiting_;  // With those, one a thread, but for signals.
   std::list<Read> reads_;
-  // A page has long left the job's cache when it turns out to be used, so the agent is told of a
-  // use of one that is arriving instead.
-  std::size_t uses_owed_ = 0;
-  std::vector<Awaited> awaited_;  // Prefetches to be mapped when they arrive.
 };
 
 }  // namespace ff::paging

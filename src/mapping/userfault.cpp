@@ -46,9 +46,10 @@ FileDescriptor Userfault::open(Scope scope) {
   if (created < 0) created = create(kFlags | UFFD_USER_MODE_ONLY);
   FileDescriptor descriptor(check_system(created, "can't open a userfaultfd", FF_DENIED));
   uffdio_api api{.api = UFFD_API,
-                 .features = UFFD_FEATURE_THREAD_ID | UFFD_FEATURE_PAGEFAULT_FLAG_WP};
+                 .features = UFFD_FEATURE_THREAD_ID | UFFD_FEATURE_PAGEFAULT_FLAG_WP |
+                             UFFD_FEATURE_EXACT_ADDRESS};
   check_system(::ioctl(descriptor.get(), UFFDIO_API, &api),
-               "this kernel's userfaultfd can't write-protect", FF_LIMIT);
+               "far memory needs the userfaultfd of Linux 5.18 or later", FF_LIMIT);
   return descriptor;
 }
 
@@ -66,8 +67,8 @@ void Userfault::read_faults(std::vector<Fault>& faults) const {
   if (bytes <= 0) return;
   for (const uffd_msg& message : std::span(messages).first(bytes / sizeof(uffd_msg))) {
     const auto& fault = message.arg.pagefault;
-    faults.push_back(
-        {static_cast<PageIndex>((fault.address - base_) / kBlockBytes), fault.feat.ptid});
+    faults.push_back({static_cast<PageIndex>((fault.address - base_) / kBlockBytes),
+                      fault.feat.ptid, static_cast<std::uint32_t>(fault.address % kBlockBytes)});
   }
 }
 
@@ -78,6 +79,18 @@ Filled Userfault::copy(PageIndex first, std::span<const std::byte> data, bool pr
                       .mode = protect ? UFFDIO_COPY_MODE_WP : 0};
   ::ioctl(descriptor(), UFFDIO_COPY, &request);
   return filled(request.copy);
+}
+
+Mapped Userfault::copy_all(PageIndex first, std::span<const std::byte> data) const {
+  Mapped mapped;
+  for (std::size_t done = 0; done * kBlockBytes < data.size();) {
+    const auto rest = data.subspan(done * kBlockBytes);
+    Filled some = copy(first + done, rest);
+    if (some.pages == 0 && !some.present) some = copy(first + done, rest.first(kBlockBytes));
+    if (some.pages == 0) mapped.present[done++] = some.present;
+    for (; some.pages > 0; --some.pages) mapped.filled[done++] = true;
+  }
+  return mapped;
 }
 
 Filled Userfault::zero(PageIndex first, std::size_t pages) const {

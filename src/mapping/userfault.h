@@ -1,6 +1,7 @@
 // One userfaultfd, over one range of one process's memory. Any process that holds it may use it.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -18,12 +19,21 @@ constexpr std::size_t round_up(std::size_t size, std::size_t unit) {
 struct Fault {
   PageIndex page = 0;
   std::uint32_t thread = 0;
+  std::uint32_t offset = 0;  // Of the byte that was touched, in its page.
 };
 
 // What a call that fills missing pages did. It stops at the first page that it can't fill.
 struct Filled {
   std::size_t pages = 0;
   bool present = false;  // It filled none, because the first was there already.
+};
+
+// What became of each page of a run.
+struct Mapped {
+  static constexpr std::size_t kMaxPages = 32;
+
+  std::bitset<kMaxPages> filled;
+  std::bitset<kMaxPages> present;  // It was there already.
 };
 
 class Userfault {
@@ -45,6 +55,8 @@ class Userfault {
 
   // These wake the threads that wait for the pages. They throw unless the process is gone.
   Filled copy(PageIndex first, std::span<const std::byte> data, bool protect = false) const;
+  // Goes on past the pages that it can't fill.
+  [[nodiscard]] Mapped copy_all(PageIndex first, std::span<const std::byte> data) const;
   Filled zero(PageIndex first, std::size_t pages) const;
   void wake(PageIndex page) const;
 

@@ -2,16 +2,12 @@
 
 namespace ff::paging {
 
-bool WriteBack::can_start() const { return started_ - finished_ < kBatches; }
-
-bool WriteBack::idle() const { return started_ == finished_ && writes_.empty(); }
-
 Note WriteBack::start(std::size_t pages) {
-  const auto number = static_cast<std::uint32_t>(started_++ % kBatches);
-  Batch& batch = batches_[number] = {.pages = table_.pick_victims(pages)};
+  Batch& batch = *std::ranges::find_if(batches_, &Batch::is_free);
+  batch = {.pages = table_.pick_victims(pages)};
   Note order{.kind = Note::Kind::kEvict,
              .fingerprint_seed = paging_.fingerprint_seed,
-             .batch = number,
+             .batch = static_cast<std::uint32_t>(&batch - batches_.data()),
              .count = static_cast<std::uint32_t>(batch.pages.size())};
   std::ranges::copy(batch.pages, order.pages.begin());
   return order;
@@ -23,31 +19,28 @@ void WriteBack::on_evicted(const Note& answer) {
   const PageState gone = paging_.writable ? PageState::kWriting : PageState::kFar;
   for (std::size_t i = 0; i < batch.pages.size(); ++i) {
     table_.set_state(batch.pages[i], answer.kept[i] ? PageState::kPinned : gone);
+    table_.at(batch.pages[i]).has_pointers = answer.has_pointers[i] ? 1 : 0;
   }
   paging_.stats.evicted_pages += batch.pages.size() - answer.kept.count();
   batch.kept = answer.kept;
+  if (!paging_.writable) batch.stored = batch.pages.size();
 }
 
 bool WriteBack::advance(const Exchange& exchange) {
-  bool progress = finish_writes();
-  const std::size_t number = finished_ % kBatches;
-  Batch& batch = batches_[number];
-  if (started_ == finished_ || !batch.evicted) return progress;
-
-  if (!paging_.writable) batch.stored = batch.pages.size();
-  // A few at a time, since a fault may be waiting.
-  const std::size_t end = std::min(batch.pages.size(), batch.stored + Paging::kStepPages);
-  for (; batch.stored < end && paging_.free_writes > 0; ++batch.stored, progress = true) {
-    if (batch.kept[batch.stored]) continue;
-    store(batch.pages[batch.stored], exchange.fingerprints[number][batch.stored],
-          exchange.batches[number][batch.stored]);
+  bool progress = false;
+  for (std::uint32_t number = 0; number < kBatches; ++number) {
+    Batch& batch = batches_[number];
+    for (; batch.evicted && batch.stored < batch.pages.size() && !paging_.writes.full();
+         ++batch.stored, progress = true) {
+      if (!batch.kept[batch.stored]) store(number, batch.stored, exchange);
+    }
   }
-  if (batch.stored < batch.pages.size()) return progress;
-  ++finished_;
-  return true;
+  return progress;
 }
 
-void WriteBack::store(PageIndex index, const Fingerprint& now, Bytes content) {
+void WriteBack::store(std::uint32_t number, std::size_t slot, const Exchange& exchange) {
+  const PageIndex index = batches_[number].pages[slot];
+  const Fingerprint now = exchange.fingerprints[number][slot];
   Page& page = table_.at(index);
   if (now == kAllZeros) {
     paging_.swap.release(index, std::exchange(page.plane, kNoPlane));
@@ -60,27 +53,23 @@ void WriteBack::store(PageIndex index, const Fingerprint& now, Bytes content) {
   }
   page.stored = now;
   page.plane = paging_.swap.claim(index, page.plane);
-  const Location to = paging_.swap.locate(index, page.plane);
-  ff_ticket ticket = 0;
-  if (finished(ff_write_start(to.region, to.block, content.data(), &ticket))) {
-    table_.set_state(index, PageState::kFar);
-  } else {
-    writes_.push_back({index, ticket});
-    --paging_.free_writes;
-  }
+  paging_.writes.push({.owner = this,
+                       .batch = number,
+                       .page = index,
+                       .job = paging_.swap.job().get(),
+                       .to = paging_.swap.locate(index, page.plane),
+                       .content = exchange.batches[number][slot].data()});
+  ++batches_[number].writes;
   ++paging_.stats.written_pages;
 }
 
-bool WriteBack::finish_writes() {
-  const std::size_t done = std::erase_if(writes_, [&](const Write& write) {
-    if (!finished(ff_poll(paging_.swap.job().get(), write.ticket))) return false;
-    table_.set_state(write.page, PageState::kFar);
-    return true;
-  });
-  paging_.free_writes += done;
-  return done > 0;
+void WriteBack::on_written(const WriteTask& write) {
+  table_.set_state(write.page, PageState::kFar);
+  --batches_[write.batch].writes;
 }
 
-void WriteBack::abandon() { finished_ = started_; }
+void WriteBack::abandon() {
+  for (Batch& batch : batches_) batch.stored = batch.pages.size();
+}
 
 }  // namespace ff::paging

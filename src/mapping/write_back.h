@@ -11,37 +11,33 @@ class WriteBack {
  public:
   WriteBack(Paging& paging, PageTable& table) : paging_(paging), table_(table) {}
 
-  [[nodiscard]] bool can_start() const;
-  [[nodiscard]] bool idle() const;
+  [[nodiscard]] bool can_start() const { return std::ranges::any_of(batches_, &Batch::is_free); }
+  [[nodiscard]] bool idle() const { return std::ranges::all_of(batches_, &Batch::is_free); }
   // Picks the victims, and returns the order for the evictor. Needs can_start().
   Note start(std::size_t pages);
   void on_evicted(const Note& answer);
-  // Starts and finishes writes. Returns whether any did.
+  // Has the evicted pages written. Returns whether there were any.
   bool advance(const Exchange& exchange);
+  void on_written(const WriteTask& write);
   // The process has gone. Writes that have begun must still end before their blocks are reused.
   void abandon();
 
  private:
   struct Batch {
+    [[nodiscard]] bool is_free() const { return stored == pages.size() && writes == 0; }
+
     std::vector<PageIndex> pages;
     std::bitset<kBatchPages> kept;
     std::size_t stored = 0;
+    std::size_t writes = 0;  // They read the batch's part of the Exchange until they end.
     bool evicted = false;
   };
-  struct Write {
-    PageIndex page;
-    ff_ticket ticket;
-  };
 
-  void store(PageIndex index, const Fingerprint& now, Bytes content);
-  bool finish_writes();
+  void store(std::uint32_t number, std::size_t slot, const Exchange& exchange);
 
   Paging& paging_;
   PageTable& table_;
   std::array<Batch, kBatches> batches_;
-  std::size_t started_ = 0;  // Batches are used in turn.
-  std::size_t finished_ = 0;
-  std::vector<Write> writes_;
 };
 
 }  // namespace ff::paging

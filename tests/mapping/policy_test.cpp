@@ -1,16 +1,22 @@
 // The parts of paging that need no cluster.
 #include <gmock/gmock.h>
 
+#include <map>
+#include <numeric>
 #include <set>
 
-#include "mapping/lookahead.h"
+#include "base/random.h"
+#include "mapping/backlog.h"
 #include "mapping/page_table.h"
+#include "mapping/prefetcher.h"
 #include "preload/extents.h"
 
 namespace ff::paging {
 namespace {
 
 using ::testing::ElementsAre;
+
+constexpr PageIndex kPages = 1 << 20;
 
 TEST(Extents, TakesTheLowestThatFitsAndMergesWhatComesBack) {
   Extents extents(100);
@@ -41,6 +47,16 @@ TEST(PageTable, EvictsTheOldestButSparesAPageThatCameBackSoon) {
   EXPECT_EQ(table.local_pages(), 7);
 }
 
+TEST(PageTable, AVictimTakesAlongItsOldNeighboursButNoYoungOnes) {
+  PageTable table(/*stored=*/true);
+  for (const PageIndex page : {10, 50, 9, 60, 70, 80, 90, 11})
+    table.set_state(page, PageState::kMapped);
+  EXPECT_THAT(table.pick_victims(2), ElementsAre(9, 10));
+
+  table.set_state(9, PageState::kMapped);
+  EXPECT_THAT(table.pick_victims(2), ElementsAre(50, 60));
+}
+
 // Proposes the 32 pages after each miss.
 class NextPages final : public Predictor {
  public:
@@ -56,42 +72,163 @@ class NextPages final : public Predictor {
 // A program whose pages arrive at once, and are never evicted.
 class Reader final : public Residency {
  public:
-  void read(PageIndex page) {
-    if (mapped_.contains(page)) return;
-    const bool marker = markers_.erase(page) != 0;
-    mapped_.insert(page);
+  using Policy = std::function<Plan(const Fault& fault, bool fetched, const Residency& residency)>;
+
+  explicit Reader(Policy policy) : policy_(std::move(policy)) {}
+
+  void read_byte(std::int64_t position) {
+    const auto page = static_cast<PageIndex>(position / kBlockBytes);
+    if (unread_.erase(page) != 0) ++used;
+    if (!mapped_.insert(page).second) return;
+    const auto marker = markers_.extract(page);
     ++faults;
-    const Lookahead::Plan& plan = lookahead_.on_fault({page}, marker, ++now_, *this);
-    counted_as_used += plan.used + (marker ? 1 : 0);
-    for (const auto& fetch : plan.fetch) (fetch.marker ? markers_ : mapped_).insert(fetch.page);
-    for (const PageIndex forgotten : plan.forgotten) markers_.erase(forgotten);
+    if (marker) counted_as_used += marker.mapped();
+    const Fault fault{.page = page, .offset = static_cast<std::uint32_t>(position % kBlockBytes)};
+    for (const auto& [ahead, stands_for] : policy_(fault, !marker.empty(), *this)) {
+      ++fetched;
+      unread_.insert(ahead);
+      if (stands_for == 0) mapped_.insert(ahead);
+      if (stands_for != 0) markers_[ahead] = stands_for;
+    }
   }
+  void read(PageIndex page) { read_byte(std::int64_t{page} * kBlockBytes); }
   [[nodiscard]] bool contains(BlockKey key) const override {
     return mapped_.contains(key.block) || markers_.contains(key.block);
   }
-  [[nodiscard]] std::size_t markers() const { return markers_.size(); }
 
   std::size_t faults = 0;
+  std::size_t fetched = 0;
+  std::size_t used = 0;
   std::size_t counted_as_used = 0;
 
  private:
-  Lookahead lookahead_{std::make_unique<NextPages>(), false, 1 << 20, 256};
+  Policy policy_;
   std::set<PageIndex> mapped_;
-  std::set<PageIndex> markers_;
-  Nanos now_ = 0;
+  std::set<PageIndex> unread_;
+  std::map<PageIndex, std::uint32_t> markers_;
 };
 
 TEST(Lookahead, MeasuresAccuracyWithoutAFaultForEachPage) {
   constexpr std::size_t kRuns = 2000;
   for (const PageIndex used : {0, 5, 16, 32}) {
-    Reader reader;
+    Lookahead lookahead(std::make_unique<NextPages>(), kPages, 256);
+    Nanos now = 0;
+    Reader reader([&](const Fault& fault, bool fetched, const Residency& residency) {
+      Plan plan;
+      lookahead.on_fault(fault, fetched, ++now, residency, plan);
+      return plan;
+    });
     for (PageIndex run = 0; run < kRuns; ++run) {
       for (PageIndex i = 0; i <= used; ++i) reader.read(run * 100 + i);
     }
     EXPECT_NEAR(reader.counted_as_used / (32.0 * kRuns), used / 32.0, 0.03);
     EXPECT_LE(reader.faults, 2 * kRuns);
-    EXPECT_LE(reader.markers(), 256 / 32);
   }
+}
+
+// The default policy, on a program whose first pages hold `array`.
+class AutoPolicy : public testing::Test, public ProgramView {
+ protected:
+  AutoPolicy() : ProgramView(kBase, kPages) {}
+
+  void read(std::span<const PageIndex> wanted, const Visitor& visit) const override {
+    for (const PageIndex page : wanted) {
+      if (page < array.size() && !visit(page, array[page])) return;
+    }
+  }
+  [[nodiscard]] std::vector<PageIndex> pointer_pages() const override {
+    std::vector<PageIndex> all(array.size());
+    std::iota(all.begin(), all.end(), 0);
+    return all;
+  }
+  [[nodiscard]] double part_fetched(std::size_t count) const {
+    return static_cast<double>(count) / static_cast<double>(reader.fetched);
+  }
+
+  static constexpr std::uintptr_t kBase = 1ULL << 44;
+  std::vector<PageWords> array;
+  Prefetcher prefetcher{FF_PREFETCH_AUTO, *this, 16384};
+  Nanos now = 0;
+  Reader reader{[this](const Fault& fault, bool fetched, const Residency& residency) {
+    return prefetcher.on_fault(fault, fetched, now += 50 * kMicrosecond, residency);
+  }};
+  Random random{1};
+};
+
+TEST_F(AutoPolicy, FollowsInterleavedScansUpAndDownWithFewFaults) {
+  constexpr PageIndex kLength = 8000;
+  for (PageIndex i = 0; i < kLength; ++i) {
+    for (PageIndex scan = 1; scan <= 8; ++scan)
+      reader.read(scan * 50'000 + (scan % 2 == 0 ? i : -i));
+  }
+  EXPECT_LT(reader.faults, 8 * kLength / 100);
+  EXPECT_GT(part_fetched(reader.used), 0.9);
+}
+
+TEST_F(AutoPolicy, FollowsAColumnWhoseRowsAreNoWholeNumberOfPages) {
+  constexpr std::int64_t kRows = 10'000;
+  for (std::int64_t row = 0; row < kRows; ++row) reader.read_byte(row * 40'008);
+  EXPECT_LT(reader.faults, kRows / 50);
+  EXPECT_GT(part_fetched(reader.used), 0.9);
+}
+
+TEST_F(AutoPolicy, MeasuresTheAccuracyOfScansThatEndEarly) {
+  for (PageIndex scan = 0; scan < 1000; ++scan) {
+    for (PageIndex i = 0, length = random.between(10, 200); i < length; ++i)
+      reader.read(scan * 1000 + i);
+  }
+  EXPECT_LT(part_fetched(reader.used), 0.8);
+  EXPECT_NEAR(part_fetched(reader.counted_as_used), part_fetched(reader.used), 0.05);
+}
+
+TEST_F(AutoPolicy, FetchesLittleForRandomReads) {
+  for (int i = 0; i < 10'000; ++i)
+    reader.read_byte(random.below(std::int64_t{100'000} * kBlockBytes));
+  EXPECT_LT(reader.fetched, reader.faults / 20);
+}
+
+TEST_F(AutoPolicy, FollowsAnArrayOfPointersEitherWay) {
+  constexpr std::int64_t kObjectBytes = 6000;
+  array.resize(8);
+  std::vector<std::int64_t> objects(array.size() * array[0].size());
+  for (std::size_t i = 0; i < objects.size(); ++i)
+    objects[i] = (100 + std::int64_t(i)) * kObjectBytes;
+  std::ranges::shuffle(objects, random);
+  for (std::size_t i = 0; i < objects.size(); ++i) array[i / 512][i % 512] = kBase + objects[i];
+
+  std::reverse(objects.begin() + std::ssize(objects) / 2, objects.end());
+  for (const std::int64_t object : objects) {
+    for (const std::int64_t offset : {0, 3000, 5999}) reader.read_byte(object + offset);
+  }
+  EXPECT_LT(reader.faults, objects.size() / 20);
+}
+
+struct Square {
+  static constexpr std::uint32_t kAtOnce = 3;
+
+  void start() const {
+    if (value < 0) throw std::runtime_error("negative");
+  }
+  void finish() { value *= value; }
+
+  int value = 0;
+};
+
+TEST(Backlog, ReturnsTasksInOrderAndThrowsWhatOneThrew) {
+  Backlog<Square> backlog("test", 8);
+  int pushed = 0;
+  for (int taken = 0; taken < 1000; std::this_thread::yield()) {
+    while (pushed < 1000 && !backlog.full()) backlog.push({pushed++});
+    backlog.flush();
+    backlog.collect([&](const Square& task) {
+      EXPECT_EQ(task.value, taken * taken);
+      ++taken;
+    });
+  }
+  backlog.push({-1});
+  backlog.flush();
+  EXPECT_THROW(while (!backlog.collect([](const Square&) {})) std::this_thread::yield(),
+               std::runtime_error);
 }
 
 }  // namespace

@@ -49,7 +49,9 @@ def test_a_child_may_outlive_the_program(tmp_path: Path) -> None:
     assert run_far(tmp_path, FAR_PROGRAM, "orphan") == "the orphan read its memory\n"
 
 
-@pytest.mark.parametrize("program, local", [("sort", "4M"), ("sqlite", "4M"), ("graph", "24M")])
+@pytest.mark.parametrize(
+    "program, local", [("sort", "4M"), ("sqlite", "4M"), ("shuffled", "4M"), ("graph", "24M")]
+)
 def test_real_programs_print_the_same(program: str, local: str, tmp_path: Path) -> None:
     command = ["sh", SOURCE / "tools" / "run_times" / "programs.sh", program, 1]
     assert run_far(tmp_path, *command, local=local) == output(*command, cwd=tmp_path) != ""

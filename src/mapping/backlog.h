@@ -1,0 +1,105 @@
+// Work that one thread, the owner, leaves to another and takes back in the same order.
+#pragma once
+
+#include <atomic>
+#include <thread>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/crowding.h"
+
+namespace ff::paging {
+
+// The worker calls Task::start on up to Task::kAtOnce tasks, and Task::finish on the oldest when it
+// can start no more. It begins with the first task, under the owner's signal mask.
+template <typename Task>
+class Backlog {
+ public:
+  // `name` is for the thread, and must outlive it.
+  Backlog(const char* name, std::size_t capacity) : name_(name), tasks_(capacity) {}
+  ~Backlog() { halt(); }
+  Backlog(const Backlog&) = delete;
+  Backlog& operator=(const Backlog&) = delete;
+
+  [[nodiscard]] std::size_t size() const { return pushed_ - collected_; }
+  [[nodiscard]] bool full() const { return size() == tasks_.size(); }
+
+  // Needs room. The worker sees the task after the next `flush`.
+  void push(const Task& task) { at(pushed_++) = task; }
+  void flush() {
+    if (published_.load(std::memory_order_relaxed) == pushed_) return;
+    if (!thread_.joinable()) thread_ = std::thread([this] { work(); });
+    published_ = pushed_;
+    published_.notify_one();
+  }
+
+  // Passes each finished task to `take`, and returns whether there was any. Throws what one threw.
+  template <typename Take>
+  bool collect(const Take& take) {
+    if (has_failed_) std::rethrow_exception(failure_);
+    const std::uint32_t first = collected_;
+    for (const std::uint32_t end = finished_; collected_ != end;) take(at(collected_++));
+    return collected_ != first;
+  }
+
+  // Waits for the call that the worker is in, and forgets every task. Nothing may be pushed later.
+  void halt() {
+    is_halting_ = true;
+    ++published_;
+    published_.notify_one();
+    if (thread_.joinable()) thread_.join();
+    has_failed_ = false;
+    finished_ = published_ = collected_ = pushed_;
+  }
+
+ private:
+  // Being woken takes a few tens of microseconds, and costs the owner some too.
+  static constexpr Nanos kSpin = 200 * kMicrosecond;
+
+  // The capacity is a power of two, so that the counts may wrap.
+  Task& at(std::uint32_t number) { return tasks_[number & (tasks_.size() - 1)]; }
+
+  void work() try {
+    ::pthread_setname_np(::pthread_self(), name_);
+    for (std::uint32_t started = 0, finished = 0;;) {
+      const std::uint32_t published = published_;
+      if (is_halting_) return;
+      if (started != published && started - finished < Task::kAtOnce) {
+        at(started++).start();
+      } else if (finished != started) {
+        at(finished).finish();
+        finished_.store(++finished, std::memory_order_release);
+      } else {
+        await_more_than(published);
+      }
+    }
+  } catch (const std::exception&) {
+    failure_ = std::current_exception();
+    has_failed_ = true;
+  }
+
+  void await_more_than(std::uint32_t published) {
+    Nanos now = clock_now();
+    for (const Nanos until = now + kSpin; now < until && !crowding_.is_crowded(now);) {
+      if (published_.load(std::memory_order_relaxed) != published) return;
+      std::this_thread::yield();
+      const Nanos before = std::exchange(now, clock_now());
+      crowding_.note_step(before, now);
+    }
+    published_.wait(published);
+  }
+
+  const char* name_;
+  std::vector<Task> tasks_;
+  std::uint32_t pushed_ = 0;
+  std::uint32_t collected_ = 0;
+  alignas(64) std::atomic<std::uint32_t> published_ = 0;
+  std::atomic<bool> is_halting_ = false;
+  alignas(64) std::atomic<std::uint32_t> finished_ = 0;
+  std::atomic<bool> has_failed_ = false;
+  std::exception_ptr failure_;
+  alignas(64) Crowding crowding_;
+  std::thread thread_;
+};
+
+}  // namespace ff::paging

@@ -1,0 +1,26 @@
+// Reads a paged process's memory from outside.
+#pragma once
+
+#include "mapping/exchange.h"
+#include "mapping/page_table.h"
+#include "mapping/pointers.h"
+
+namespace ff::paging {
+
+// Where Linux doesn't let the pager read the process, it shows no page.
+class ProcessView final : public ProgramView {
+ public:
+  ProcessView(const Note& hello, const Exchange& exchange, const PageTable& table)
+      : ProgramView(hello.base, hello.count), exchange_(exchange), table_(table) {}
+
+  void read(std::span<const PageIndex> pages, const Visitor& visit) const override;
+  [[nodiscard]] std::vector<PageIndex> pointer_pages() const override {
+    return table_.pointer_pages();
+  }
+
+ private:
+  const Exchange& exchange_;
+  const PageTable& table_;
+};
+
+}  // namespace ff::paging

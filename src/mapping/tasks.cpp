@@ -1,0 +1,30 @@
+#include "mapping/tasks.h"
+
+#include <array>
+
+namespace ff::paging {
+
+void FillTask::start() {
+  using Buffer = std::array<std::byte, kMaxPages * kBlockBytes>;
+  if (from.region == nullptr) {
+    static Buffer zeros;  // Not constant, which would put it in the program's file.
+    mapped = userfault->copy_all(first, std::span(zeros).first(pages * kBlockBytes));
+    return;
+  }
+  alignas(kBlockBytes) Buffer buffer;
+  std::size_t found = 0;
+  while (found < pages &&
+         ff_peek(from.region, from.block + found, &buffer[found * kBlockBytes]) == FF_OK) {
+    ++found;
+  }
+  for (std::size_t i = pages - uses; i < pages; ++i) ff_touch(from.region, from.block + i);
+  // Either end may have been hinted last.
+  for (const std::size_t i : {0U, pages - 1}) ff_pass(from.region, from.block + i);
+  mapped = userfault->copy_all(first, std::span(buffer).first(found * kBlockBytes));
+}
+
+void WriteTask::start() { finished(ff_write_start(to.region, to.block, content, &ticket)); }
+
+void WriteTask::finish() const { fairfetch::check(ff_wait(job, ticket)); }
+
+}  // namespace ff::paging

@@ -1,0 +1,52 @@
+// The copying that the pager leaves to other threads, so that a fault never waits behind it.
+#pragma once
+
+#include "base/types.h"
+#include "mapping/swap.h"
+
+namespace ff::paging {
+
+class Space;
+class WriteBack;
+
+// Maps neighbouring pages that no thread has asked for yet.
+struct FillTask {
+  static constexpr std::uint32_t kAtOnce = 1;
+  static constexpr std::size_t kMaxPages = Mapped::kMaxPages;
+
+  void start();
+  void finish() const {}
+
+  Space* owner = nullptr;
+  const Userfault* userfault = nullptr;
+  PageIndex first = 0;
+  std::uint32_t pages = 0;
+  Location from;           // Of the first page, in the job's cache. With no region, they are zeros.
+  std::uint32_t uses = 0;  // So many of the blocks are reported to the agent as used.
+  Mapped mapped;           // The outcome. A block may have left the cache meanwhile.
+};
+
+// Stores one evicted page.
+struct WriteTask {
+  static constexpr std::uint32_t kAtOnce = FF_MAX_PENDING;
+
+  void start();
+  void finish() const;
+
+  WriteBack* owner = nullptr;
+  std::uint32_t batch = 0;
+  PageIndex page = 0;
+  ff_job* job = nullptr;
+  Location to;
+  const std::byte* content = nullptr;
+  ff_ticket ticket = 0;
+};
+
+// Whether an asynchronous operation has succeeded. Throws if it has failed.
+inline bool finished(ff_status status) {
+  if (status == FF_PENDING) return false;
+  fairfetch::check(status);
+  return true;
+}
+
+}  // namespace ff::paging
