@@ -163,10 +163,18 @@ std::optional<ServerId> Fetches::choose_server(const Fetch& fetch, Nanos now) {
   // A crowd of nodes can fill a link while each has little in flight, so the servers' word counts.
   // If both are busy, half the nodes take an extent from each, which keeps their runs whole.
   const bool tosses_backup = mix(fetch.key.block / kExtentBlocks + mix(node_.options.id)) % 2 != 0;
-  const bool prefer_backup = primary.queueing_until > now
-                                 ? backup.queueing_until <= now || tosses_backup
-                                 : primary.fetches > backup.fetches + kSpillMargin;
-  return prefer_backup ? config.backup : config.primary;
+  if (primary.queueing_until > now) {
+    return backup.queueing_until <= now || tosses_backup ? config.backup : config.primary;
+  }
+  // A request that joins others saves a system call at each of four ends.
+  const auto has_company = [&](ServerId id) {
+    return node_.servers[id].demanded_at == now || node_.batcher.is_gathering(id);
+  };
+  const bool joins_backup = has_company(config.backup) && !has_company(config.primary) &&
+                            backup.queueing_until <= now &&
+                            backup.fetches < primary.fetches + kSpillMargin;
+  const bool spills = primary.fetches > backup.fetches + kSpillMargin;
+  return joins_backup || spills ? config.backup : config.primary;
 }
 
 bool Fetches::ask(FetchIndex index, ReadKind kind, Nanos now) {
@@ -202,6 +210,7 @@ void Fetches::send(const Fetch& fetch, ReadKind kind, Nanos now) {
   if (kind == ReadKind::kPrefetch) {
     node_.batcher.add(fetch.server, read, fetch.job->prefetches_in_flight++, now);
   } else {
+    node_.servers[fetch.server].demanded_at = now;
     node_.network.send(node_.servers[fetch.server].link, fetch.lane, read);
   }
 }

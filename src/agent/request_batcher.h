@@ -13,6 +13,9 @@ class RequestBatcher {
   // `ahead` is how many prefetches the job has in flight already. They keep it busy for a while, so
   // the more there are, the longer this one may wait for company. Requests keep their order.
   void add(ServerId server, const Read& read, std::size_t ahead, Nanos now);
+  [[nodiscard]] bool is_gathering(ServerId server) const {
+    return server < batches_.size() && !batches_[server].reads.empty();
+  }
   void advance(Nanos now);
   [[nodiscard]] Nanos next_due() const { return next_due_; }
 
