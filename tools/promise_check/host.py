@@ -26,6 +26,7 @@ def parse() -> argparse.Namespace:
     init.add_argument("--gbps", type=float, default=1)
     init.add_argument("--slowdown", type=int, default=1)
     init.add_argument("--load", choices=LOADS, default="mixed")
+    init.add_argument("--one-core", action="store_true", help="one sleeping thread a daemon")
     for name in ("start", "stop"):
         add(name, help=f"{name} this host's processes").add_argument("roles", nargs="*")
     add("alive", help="note any process that has ended by itself")
@@ -48,7 +49,7 @@ def parse() -> argparse.Namespace:
 
 def initialise(record: Path, args: argparse.Namespace) -> None:
     layout = Layout(args.clock, args.controllers, args.servers, args.nodes, args.gbps,
-                    args.slowdown, args.load)
+                    args.slowdown, args.load, args.one_core)
     data = Path(args.data)
     for folder in (record, data):
         folder.mkdir(parents=True)

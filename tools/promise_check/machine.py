@@ -40,6 +40,7 @@ class Layout:
     gbps: float
     slowdown: int
     load: str
+    one_core: bool = False
 
     def hosts(self, role: str) -> list[str]:
         return {"etcd": self.controllers, "controller": self.controllers, "server": self.servers,
@@ -48,6 +49,9 @@ class Layout:
     def cluster_file(self) -> str:
         lines = ['secret_file = "secret"', f"link = {{gbps = {self.gbps}}}",
                  'etcd_tls = {authority = "etcd.crt", certificate = "etcd.crt", key = "etcd.key"}']
+        if self.one_core:
+            lines += [f"{role}_cpu = {{bulk_threads = 0, spin = false}}"
+                      for role in ("server", "agent")]
         if self.slowdown != 1:
             lines.append("[timing]")
             defaults = {"lease": 500, "heartbeat": 50, "suspect": 300, "retry": 5}
