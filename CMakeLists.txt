@@ -37,6 +37,9 @@ foreach(folder base workload report protocol predict cache link server agent con
 endforeach()
 
 include(cmake/install.cmake)
+if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
+  add_subdirectory(python)
+endif()
 
 if(FAIRFETCH_TESTS)
   enable_testing()

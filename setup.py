@@ -35,7 +35,7 @@ class Compiled(Distribution):  # type: ignore[misc]
 
 class WheelForAnyPython(bdist_wheel):  # type: ignore[misc]
     def get_tag(self) -> tuple[str, str, str]:
-        return "py3", "none", super().get_tag()[2]
+        return "cp39", "abi3", super().get_tag()[2]
 
 
 setup(

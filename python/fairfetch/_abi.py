@@ -2,11 +2,13 @@
 
 import ctypes
 import enum
+import functools
+import importlib.util
 import operator
 import os
 from ctypes import c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
-from typing import Any, Callable, Literal, NamedTuple, Optional, Union, get_args
+from typing import Any, Callable, Literal, NamedTuple, Optional, TypedDict, Union, get_args
 
 BLOCK_SIZE = 4096
 
@@ -113,6 +115,17 @@ def _find_prefix() -> Path:
 PREFIX = _find_prefix()
 lib = ctypes.CDLL(str(PREFIX / _LIBRARY))
 
+
+def _load_rows() -> Any:
+    spec = importlib.util.spec_from_file_location("_rows", PREFIX / "lib/fairfetch/_rows.abi3.so")
+    assert spec and spec.loader
+    module = importlib.util.module_from_spec(spec)
+    spec.loader.exec_module(module)
+    return module
+
+
+take_rows = _load_rows().take
+
 _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_last_error": (c_char_p,),
     "ff_attach": (c_int, c_void_p, c_void_p),
@@ -161,14 +174,26 @@ def unsigned(what: str, value: int, bits: int, least: int = 0) -> int:
     return operator.index(value)
 
 
+class JobKeywords(TypedDict, total=False):
+    """What Job, map_sealed and map_private all take."""
+
+    local_bytes: int
+    prefetch: Prefetch
+    name: Optional[str]
+    node: int
+    directory: Directory
+    credential: Optional[str]
+    timeout_ms: int
+
+
 def job_options(
-    local_bytes: int,
-    prefetch: Prefetch,
-    name: Optional[str],
-    node: int,
-    directory: Directory,
-    credential: Optional[str],
-    timeout_ms: int,
+    local_bytes: int = 64 << 20,
+    prefetch: Prefetch = "auto",
+    name: Optional[str] = None,
+    node: int = 0,
+    directory: Directory = None,
+    credential: Optional[str] = None,
+    timeout_ms: int = 10_000,
 ) -> JobOptions:
     if prefetch not in get_args(Prefetch):
         raise ValueError(f"prefetch must be one of {', '.join(get_args(Prefetch))}")
@@ -196,6 +221,11 @@ class Handle:
     def out(self) -> Any:
         """Where a C call should put the handle."""
         return ctypes.byref(self._as_parameter_)
+
+    @functools.cached_property
+    def address(self) -> Optional[int]:
+        """Of the C handle, once there is one."""
+        return self._as_parameter_.value
 
     def __del__(self) -> None:
         if self._as_parameter_ and self._getpid() == self._pid:

@@ -3,16 +3,19 @@
 import ctypes
 import os
 import weakref
-from typing import Optional, Sequence, get_args
+from typing import TYPE_CHECKING, Optional, Sequence, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from . import _abi
-from ._abi import BLOCK_SIZE, Directory, Handle, JobStats, Prefetch, check, lib, text
+from ._abi import BLOCK_SIZE, Handle, JobKeywords, JobStats, check, lib, text
 from ._layout import bytes_of, npy_header
 from .region import Kind, Region
 from .table import Table
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
 
 _STORE_STEP_BYTES = 16 << 20  # Between steps, Ctrl-C can interrupt.
 
@@ -33,23 +36,12 @@ os.register_at_fork(after_in_child=_close_in_child)
 class Job:
     """An attachment to this host's agent. Thread-safe. In a forked child it is closed.
 
-    `directory` and `credential` default to $FAIRFETCH_DIR and $FAIRFETCH_CREDENTIAL.
+    The keywords are `local_bytes` (64 MiB), `prefetch` ("auto"), `name` (the program's), `node`
+    (0), `directory` ($FAIRFETCH_DIR), `credential` ($FAIRFETCH_CREDENTIAL) and `timeout_ms` (10 s).
     """
 
-    def __init__(
-        self,
-        *,
-        local_bytes: int = 64 << 20,
-        prefetch: Prefetch = "auto",
-        name: Optional[str] = None,
-        node: int = 0,
-        directory: Directory = None,
-        credential: Optional[str] = None,
-        timeout_ms: int = 10_000,
-    ) -> None:
-        options = _abi.job_options(
-            local_bytes, prefetch, name, node, directory, credential, timeout_ms
-        )
+    def __init__(self, **keywords: "Unpack[JobKeywords]") -> None:
+        options = _abi.job_options(**keywords)
         handle = Handle(lib.ff_detach)
         check(lib.ff_attach(ctypes.byref(options), handle.out()))
         self._open_handle: Optional[Handle] = handle

@@ -1,14 +1,17 @@
 """Far memory as an ordinary ndarray. mapping.h states what happens on failure and on fork."""
 
 import ctypes
-from typing import Any, Optional, Sequence, Union
+from typing import TYPE_CHECKING, Any, Optional, Sequence, Union
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from . import _abi
-from ._abi import Directory, Handle, JobStats, MappingStats, Prefetch, check, lib
+from ._abi import Handle, JobKeywords, JobStats, MappingStats, check, lib
 from ._layout import Layout, find_layout, plain
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
 
 
 class _Memory:
@@ -43,20 +46,13 @@ def map_sealed(
     region: str,
     dtype: Optional[DTypeLike] = None,
     row_shape: Sequence[int] = (),
-    *,
-    local_bytes: int = 64 << 20,
-    prefetch: Prefetch = "auto",
-    name: Optional[str] = None,
-    node: int = 0,
-    directory: Directory = None,
-    credential: Optional[str] = None,
-    timeout_ms: int = 10_000,
+    **keywords: "Unpack[JobKeywords]",
 ) -> Mapping:
     """Maps a sealed region read-only: a .npy file or, if `dtype` is given, bare rows.
 
     The other arguments are those of Job.
     """
-    options = _abi.job_options(local_bytes, prefetch, name, node, directory, credential, timeout_ms)
+    options = _abi.job_options(**keywords)
     handle = Handle(lib.ff_unmap)
     check(lib.ff_map_sealed(ctypes.byref(options), _abi.text(region), handle.out()))
     memory = np.asarray(_Memory(handle, writable=False))
@@ -67,20 +63,13 @@ def map_sealed(
 def map_private(
     shape: Union[int, Sequence[int]],
     dtype: DTypeLike = np.float64,
-    *,
-    local_bytes: int = 64 << 20,
-    prefetch: Prefetch = "auto",
-    name: Optional[str] = None,
-    node: int = 0,
-    directory: Directory = None,
-    credential: Optional[str] = None,
-    timeout_ms: int = 10_000,
+    **keywords: "Unpack[JobKeywords]",
 ) -> Mapping:
     """Like numpy.zeros, in a private region. The other arguments are those of Job."""
     sizes = shape if isinstance(shape, Sequence) else (shape,)
     layout = Layout(plain(dtype), tuple(_abi.unsigned("shape", size, 63) for size in sizes), 0)
     size_bytes = _abi.unsigned("the array's size", max(layout.size_bytes, 1), 63)
-    options = _abi.job_options(local_bytes, prefetch, name, node, directory, credential, timeout_ms)
+    options = _abi.job_options(**keywords)
     handle = Handle(lib.ff_unmap)
     check(lib.ff_map_private(ctypes.byref(options), size_bytes, handle.out()))
     return Mapping(handle, np.asarray(_Memory(handle, writable=True)), layout)

@@ -41,6 +41,10 @@ def table() -> Iterator[fairfetch.Table]:
         -1,
         [],
         [5, 5, -7, 29_999],
+        np.int64(-3),
+        np.array([7, -1], np.int32),
+        np.zeros((0, 2), np.int64),
+        np.frombuffer(bytes(17), np.int64, offset=1),
         slice(None, None, -997),
         slice(-500, 40_000),
         slice(9, 3),
@@ -54,13 +58,15 @@ def test_a_table_gives_what_numpy_gives(table: fairfetch.Table, ids: Any) -> Non
     assert_array_equal(table[ids], VECTORS[ids], strict=True)
 
 
-@pytest.mark.parametrize("ids", [30_000, [0, -30_001], [1 << 62], np.array([2**64 - 1], np.uint64)])
+@pytest.mark.parametrize(
+    "ids", [30_000, np.array([0, -30_001]), [1 << 62], np.array([2**64 - 1], np.uint64)]
+)
 def test_a_row_outside_the_table_is_refused(table: fairfetch.Table, ids: Any) -> None:
     with pytest.raises(IndexError):
         table[ids]
 
 
-@pytest.mark.parametrize("ids", [1.5, [True, False], "1", (1, 2), None])
+@pytest.mark.parametrize("ids", [1.5, [True, False], "1", b"1", True, (1, 2), None])
 def test_only_integers_are_ids(table: fairfetch.Table, ids: Any) -> None:
     with pytest.raises(TypeError):
         table[ids]

@@ -24,7 +24,9 @@ def seconds(work: Callable[[], object]) -> float:
 
 
 def spread(values: list[float]) -> str:
-    return f"{statistics.median(values):.1f} ({min(values):.1f}-{max(values):.1f})"
+    digits = 2 if max(values) < 10 else 0
+    middle, low, high = statistics.median(values), min(values), max(values)
+    return f"{middle:.{digits}f} ({low:.{digits}f}-{high:.{digits}f})"
 
 
 def compare_lookups(table: fairfetch.Table, rows: int, batch: int, lookups: int) -> None:
@@ -75,7 +77,7 @@ def main() -> None:
         for name, rows, lookups in ("Cached", 1 << 16, 200_000), ("25% local", len(table), 10_000):
             print(f"{name}, rows of {ROW_BYTES} bytes")
             table[:rows:16]
-            for batch in (1, 16, 64, 256, 4096):
+            for batch in (1, 4, 16, 256, 4096):
                 compare_lookups(table, rows, batch, lookups)
         job.delete("whole")
     print("Starting a program")
