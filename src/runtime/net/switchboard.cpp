@@ -3,6 +3,8 @@
 namespace ff::net {
 namespace {
 
+constexpr Nanos kBusyGapNs = 500 * kMicrosecond;
+
 template <typename... Types>
 bool is_any_of(const Message& message) {
   return (std::holds_alternative<Types>(message) || ...);
@@ -35,6 +37,10 @@ void Switchboard::unlock(Errands& errands) {
   std::ranges::move(errands_.flushes, std::back_inserter(errands.flushes));
   errands_.flushes.clear();
   errands.wake_connector |= std::exchange(errands_.wake_connector, false);
+  if (errands_.moved_data && now_ - said_busy_at_ > kBusyGapNs) {
+    said_busy_at_ = now_;
+    errands.still_busy = true;
+  }
   errands.moved_data |= std::exchange(errands_.moved_data, false);
   ++turn_;
   lock_.unlock();

@@ -14,6 +14,7 @@ struct Errands {
   bool wake_connector = false;
   bool wake_workers = false;  // Some work is due sooner than it was.
   bool moved_data = false;    // Something other than leases, heartbeats and maps.
+  bool still_busy = false;    // Set every half millisecond while any thread moves data.
 };
 
 // Makes no system call. Every call but lock() and due() needs the lock.
@@ -55,6 +56,7 @@ class Switchboard {
 
   Machine* machine_ = nullptr;
   Nanos now_ = 0;
+  Nanos said_busy_at_ = 0;
   std::uint64_t turn_ = 1;
   Errands errands_;
   std::string head_;

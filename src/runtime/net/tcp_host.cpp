@@ -99,6 +99,8 @@ class TcpHost final : public Host {
 
   void wake_others(Errands& errands) {
     if (std::exchange(errands.wake_connector, false)) connector_.wake();
+    // Good prefetching makes misses rare, and each would then find the demand thread asleep.
+    if (std::exchange(errands.still_busy, false)) workers_.front()->keep_spinning();
     if (!std::exchange(errands.wake_workers, false)) return;
     for (const auto& worker : workers_) worker->wake_if_work_is_due_sooner();
   }

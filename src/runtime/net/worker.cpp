@@ -85,6 +85,12 @@ void Worker::wake() {
   if (asleep_until_ != kAwake && asleep_until_.exchange(kAwake) != kAwake) poller_.interrupt();
 }
 
+void Worker::keep_spinning() {
+  if (!options_.spin) return;
+  expects_work_ = true;
+  wake();
+}
+
 void Worker::wake_if_work_is_due_sooner() {
   const Nanos until = asleep_until_;
   if (until != kAwake && machine_due() < until) wake();
@@ -103,6 +109,7 @@ void Worker::run() {
     if (has_adopted_) take_adopted();
     take_flushes();
     Nanos now = clock_now();
+    if (expects_work_ && expects_work_.exchange(false)) window_.note_work(now);
     for (WorkSource* source : sources_) {
       if (source->poll(now)) window_.note_work(now = clock_now());
     }

@@ -37,6 +37,8 @@ class Worker {
   void adopt(ConnectionPtr connection, FileDescriptor socket);
   void flush_soon(ConnectionPtr connection);
   void wake();
+  // If it has a core of its own, it acts as if it had just had work.
+  void keep_spinning();
   void wake_if_work_is_due_sooner();
   Poller& poller() { return poller_; }
 
@@ -82,6 +84,7 @@ class Worker {
   static constexpr Nanos kAwake = 0;
   alignas(64) std::atomic<Nanos> asleep_until_ = kAwake;
   std::atomic<bool> woken_ = false;
+  std::atomic<bool> expects_work_ = false;
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> has_adopted_ = false;
   std::mutex adopted_mutex_;
