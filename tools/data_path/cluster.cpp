@@ -45,6 +45,13 @@ class Rig {
     return {cluster_.config(), credential_, loaded_region_name(kSealed)};
   }
   [[nodiscard]] ff_job* last_job() const { return jobs_.back().get(); }
+  // Turns reads into blocks that crossed the link: a cache keeps part of a repeated scan.
+  [[nodiscard]] Throughput fetched(Throughput reads) const {
+    const ff_job_stats stats = jobs_.back().stats();
+    reads.per_second *=
+        static_cast<double>(stats.fetched_blocks) / static_cast<double>(stats.reads);
+    return reads;
+  }
   // Server 0 and agent 0.
   [[nodiscard]] std::vector<pid_t> daemons() const {
     return {cluster_.pid(Role::kServer, 0), cluster_.pid(Role::kAgent, 0)};
@@ -55,9 +62,7 @@ class Rig {
                               double gbps) {
     LocalOptions local{.servers = servers, .nodes = nodes, .link = {.gbps = gbps}};
     local.server_cpu = {.bulk_threads = settings.spin ? 2 : 0, .spin = settings.spin};
-    local.agent_cpu = {.bulk_threads = settings.spin ? 1 : 0,
-                       .planner_threads = settings.spin ? 1 : 0,
-                       .spin = settings.spin};
+    local.agent_cpu = settings.spin ? settings.agent_cpu : local.server_cpu;
     return local;
   }
 
@@ -164,8 +169,8 @@ void measure_writes(const Settings& settings) {
 void measure_scan(const Settings& settings) {
   Rig rig(settings, 2, 1);
   Reader reader{rig.open(kSealed, 0, kRegionBlocks / 4, FF_PREFETCH_AUTO)};
-  const Throughput got =
-      run_threads(settings, 1, rig.daemons(), [&](std::size_t /*i*/) { return reader.scan(); });
+  const Throughput got = rig.fetched(
+      run_threads(settings, 1, rig.daemons(), [&](std::size_t /*i*/) { return reader.scan(); }));
   report("one scanning job", got.per_second * kGigabitsPerBlock, "Gb/s");
 }
 
@@ -179,8 +184,8 @@ void measure_server(const Settings& settings) {
         {rig.open(kSealed, node, 4096, FF_PREFETCH_AUTO), node * kRegionBlocks / kNodes});
   }
   report_blocks("one server, scans",
-                run_threads(settings, kNodes, rig.daemons(),
-                            [&](std::size_t i) { return readers[i].scan(); }),
+                rig.fetched(run_threads(settings, kNodes, rig.daemons(),
+                                        [&](std::size_t i) { return readers[i].scan(); })),
                 kNodes);
 }
 

@@ -26,6 +26,10 @@ int run(int argc, char** argv) {
   app.add_option("parts", chosen, "What to measure. Default: all.")->check(CLI::IsMember(parts));
   app.add_option("--seconds", seconds, "Of each measurement.")->check(CLI::Range(0.01, 600.0));
   app.add_flag("!--no-spin", settings.spin, "Run the daemons as on a machine short of cores.");
+  app.add_option("--bulk-threads", settings.agent_cpu.bulk_threads, "Of each agent.")
+      ->check(CLI::Range(0, 8));
+  app.add_option("--planner-threads", settings.agent_cpu.planner_threads, "Of each agent.")
+      ->check(CLI::Range(0, 8));
   CLI11_PARSE(app, argc, argv);
   settings.duration_ns = static_cast<Nanos>(seconds * kSecond);
   if (chosen.empty()) {

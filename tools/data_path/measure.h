@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/types.h"
+#include "runtime/config.h"
 
 namespace ff::data_path {
 
@@ -17,6 +17,7 @@ inline constexpr std::size_t kRegionBlocks = 65536;
 struct Settings {
   Nanos duration_ns = kSecond;  // Of each measurement.
   bool spin = true;
+  CpuOptions agent_cpu;
 };
 
 void measure_bare_tcp(const Settings& settings);
