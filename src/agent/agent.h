@@ -55,6 +55,8 @@ class Agent final : public Machine {
   void prefetch(Job& job, std::span<const BlockKey> keys, PrefetchKind kind, Nanos now) {
     fetches_.queue(job, keys, kind, now);
   }
+  // Guesses the blocks that the eviction rule holds to be due.
+  void fetch_due(Job& job, Nanos now);
 
   [[nodiscard]] const MapPtr& map() const { return node_.maps.shared(); }
   [[nodiscard]] const AgentCounters& counters() const { return node_.counters; }

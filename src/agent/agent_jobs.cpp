@@ -114,6 +114,12 @@ void Agent::pass(Job& job, std::span<const BlockKey> keys, Nanos now) {
   }
 }
 
+void Agent::fetch_due(Job& job, Nanos now) {
+  std::vector<BlockKey> keys;
+  job.cache.take_due(keys);
+  if (!keys.empty()) prefetch(job, keys, PrefetchKind::kGuess, now);
+}
+
 Conditions Agent::observe(Job& job, std::span<Access> accesses, Nanos now) {
   for (const Access& access : accesses) job.cache.reader().expect(access.key);
   for (Access& access : accesses) {

@@ -21,6 +21,11 @@ class Planner final : private Residency {
     return proposals_;
   }
 
+  // Whether to call Agent::fetch_due after each batch of accesses.
+  [[nodiscard]] bool wants_due_blocks() const {
+    return predictor_ && predictor_->wants_due_blocks();
+  }
+
   // The rows that declared indexes lead to. The result lasts until the next call.
   std::span<const BlockKey> follow(std::span<const IndexLink> links,
                                    std::span<const Access> accesses) {

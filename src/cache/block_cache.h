@@ -32,6 +32,7 @@ class BlockCache {
   // Needs a free frame.
   void fill(EntryId id, Content content, Lessors lessors, Origin origin);
   void erase(EntryId id);
+  void take_due(std::vector<BlockKey>& keys) { eviction_->take_due(keys); }
   void touch(EntryId id) { eviction_->touch(frames_[id]); }
 
   [[nodiscard]] bool is_filled(EntryId id) const { return page(id) < kPageDue; }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "base/types.h"
 
@@ -25,6 +26,9 @@ class Eviction {
   virtual void remove(Frame frame) = 0;
   // Frees a frame of a full cache, for a block of this origin.
   virtual Frame evict(Origin incoming) = 0;
+  // Appends evicted blocks that are now worth much more than some that are cached. Each is named
+  // once. Whether to fetch them is the prefetch policy's choice.
+  virtual void take_due(std::vector<BlockKey>& /*keys*/) {}
   // How many prefetched blocks can wait for their first use without pushing each other out.
   [[nodiscard]] virtual std::size_t probation_blocks() const = 0;
 };

@@ -3,18 +3,24 @@
 namespace ff {
 namespace {
 
-constexpr std::uint32_t kFirstProbation = 256;
-// One is earned by each use. So a flood of wrong guesses can't outrun the model's learning.
-constexpr std::uint32_t kMaxReprieves = 64;
 constexpr std::uint32_t kBurst = 16;  // A scan reads a block once for each row in it.
 constexpr float kMemory = 128;        // For each frame: the time in which a count fades by half.
 constexpr std::uint32_t kGhostsPerFrame = 4;
+
+constexpr std::uint32_t kFirstProbation = 256;
+// One is earned by each use. So a flood of wrong guesses can't outrun the model's learning.
+constexpr std::uint32_t kMaxReprieves = 64;
+
 constexpr std::uint32_t kCreditForSecondUse = 16;
 constexpr std::uint32_t kCreditForReturn = 2;
-constexpr std::uint64_t kMaxBacklog = 32;  // Of a review.
+
+constexpr std::uint32_t kSampleFrames = 8;  // In a row, which makes them cheap to read.
+constexpr std::uint64_t kMaxBacklog = 32;   // Of a review.
 // A hot set that rests during a long scan still counts for more than the scan.
 constexpr float kLeastProvenScore = -3;
-constexpr float kNeverScore = 1000;  // Above any that the model gives.
+constexpr float kInUseScore = 1000;  // Above any that the model gives.
+// A spent frame is worth the due block that will fill it, less this.
+constexpr float kSpentDiscount = 0.5F;
 
 }  // namespace
 
@@ -23,8 +29,8 @@ LearnedEviction::LearnedEviction(std::size_t capacity)
       burst_(std::min(capacity_ / 8, kBurst)),
       histories_(capacity),
       arrivals_(capacity),
-      ghosts_(capacity * kGhostsPerFrame / kWays + 1),
       queues_(capacity),
+      ghosts_(capacity * kGhostsPerFrame),
       probation_least_(std::max({capacity_ / 64, std::min(capacity_ / 8, 64U), 1U})),
       probation_most_(std::max({capacity_ / 8, std::min(capacity_ / 3, 1024U), 1U})),
       probation_limit_(std::clamp(kFirstProbation, probation_least_, probation_most_)),
@@ -33,23 +39,21 @@ LearnedEviction::LearnedEviction(std::size_t capacity)
 
 void LearnedEviction::admit(Frame frame, BlockKey key, Origin origin) {
   file_ghost();
-  const std::uint32_t set = ghost_set_of(key);
-  UseHistory history{.last_use = now_, .tag = static_cast<std::uint32_t>(mix(key.bits()) & 4095)};
-  for (UseHistory& ghost : ghosts_[set].ghosts) {
-    if (ghost.tag == history.tag && ghost.uses != 0) history = std::exchange(ghost, {});
-  }
-  history.group = key.region % UseHistory::kGroups;
-  history.state = origin == Origin::kDemand ? kUnused : kProbation;
+  UseHistory history{.last_use = now_, .group = key.region % UseHistory::kGroups};
+  if (UseHistory* ghost = ghosts_.find(key)) history = std::exchange(*ghost, {});
+  const bool was_recalled = history.state == kRecalled;
+  if (was_recalled && on_the_way_ != 0) --on_the_way_;
+  const bool waits = origin == Origin::kPrefetch && !was_recalled;
+  history.state = waits ? kProbation : kUnused;
   histories_[frame] = history;
-  arrivals_[frame] = {set, now_};
-  if (origin == Origin::kPrefetch) return queues_.push(kWaiting, frame);
-  use(frame);
+  arrivals_[frame] = {key, now_};
+  if (waits) queues_.push(kWaiting, frame);
+  if (origin == Origin::kDemand) use(frame);
 }
 
 void LearnedEviction::touch(Frame frame) {
-  if (histories_[frame].state == kProbation) {
-    if (2 * queues_.size(kWaiting) > probation_limit_) adjust_probation(1);
-    queues_.erase(frame);
+  if (histories_[frame].state == kProbation && 2 * queues_.size(kWaiting) > probation_limit_) {
+    adjust_probation(1);
   }
   use(frame);
 }
@@ -57,27 +61,30 @@ void LearnedEviction::touch(Frame frame) {
 void LearnedEviction::use(Frame frame) {
   UseHistory& history = histories_[frame];
   const bool is_new = history.state != kUsed;
-  if (history.uses == 0 || now_ - history.last_use > burst_ || is_new) count_use(frame);
+  if (is_new || now_ - history.last_use > burst_) count_use(frame);
   history.last_use = now_;
   history.state = kUsed;
+  if (is_recalling() && is_spent(history)) queues_.push(kSpent, frame);
   if (!is_new) return;
   newcomer(newcomer_count_++) = frame;
   const Frame earlier = newcomer(newcomer_count_ - 1 - burst_);
-  if (histories_[earlier].state == kUsed && histories_[earlier].uses <= UseHistory::kOneUse) {
+  if (histories_[earlier].state == kUsed && histories_[earlier].uses <= UseHistory::kOneUse &&
+      queues_.queue_of(earlier) != kSpent) {
     queues_.push(kUsedOnce, earlier);
   }
 }
 
 void LearnedEviction::count_use(Frame frame) {
+  queues_.erase(frame);
   UseHistory& history = histories_[frame];
   const std::uint32_t age = now_ - history.last_use;
   if (age > burst_) model_.learn(history, now_, true);
-  learn_from_idle_blocks();
+  learn_from_idle_block();
+  follow_passes(history);
 
   if (history.uses == 0) {
     credit_ -= credit_ != 0 ? 1 : 0;
   } else if (history.uses <= UseHistory::kOneUse) {
-    queues_.erase(frame);
     credit_ += kCreditForSecondUse;
   } else if (history.state != kUsed) {
     credit_ += kCreditForReturn;
@@ -95,60 +102,44 @@ void LearnedEviction::count_use(Frame frame) {
 }
 
 // Every block that has a history is drawn at the same rate.
-void LearnedEviction::learn_from_idle_blocks() {
+void LearnedEviction::learn_from_idle_block() {
   UseHistory history;
-  if (random_.below(kGhostsPerFrame + 1) == 0) {
-    history = histories_[idle_frame_ = idle_frame_ + 1 < capacity_ ? idle_frame_ + 1 : 0];
+  if (now_ % (kGhostsPerFrame + 1) == 0) {
+    idle_frame_ = idle_frame_ + 1 < capacity_ ? idle_frame_ + 1 : 0;
+    history = histories_[idle_frame_];
   } else {
-    idle_ghost_ = idle_ghost_ + 1 < ghosts_.size() * kWays ? idle_ghost_ + 1 : 0;
-    history = ghosts_[idle_ghost_ / kWays].ghosts[idle_ghost_ % kWays];
+    history = ghosts_.next(idle_ghost_).history;
   }
   if (history.state != kFree && now_ - history.last_use > burst_) {
     model_.learn(history, now_, false);
   }
 }
 
-void LearnedEviction::remove(Frame frame) {
+void LearnedEviction::remove(Frame frame) { bury(frame, kNotDue); }
+
+void LearnedEviction::bury(Frame frame, State state) {
   queues_.erase(frame);
   file_ghost();
-  unfiled_ = histories_[frame];
-  unfiled_set_ = arrivals_[frame].ghost_set;
-  __builtin_prefetch(&ghosts_[unfiled_set_], 1);
-  histories_[frame].state = kFree;
+  unfiled_ = {arrivals_[frame].key, std::exchange(histories_[frame], {})};
+  unfiled_.history.state = state;
+  ghosts_.expect(unfiled_.key);
+}
+
+void LearnedEviction::file_ghost() {
+  if (unfiled_.history.uses == 0) return;
+  const float least_age = 2 * static_cast<float>(capacity_);
+  ghosts_.add(std::exchange(unfiled_, {}), [&](UseHistory other) {
+    const auto uses = static_cast<float>(other.uses);
+    if (has_spent_frames() && is_due(other)) return uses;
+    return uses / (static_cast<float>(now_ - other.last_use) + least_age);
+  });
 }
 
 Frame LearnedEviction::evict(Origin incoming) {
   const Frame victim = probation_gives_way(incoming) ? end_probation() : choose_victim();
-  remove(victim);
+  bury(victim, kEvicted);
   return victim;
 }
-
-// The oldest block on probation goes, unless the model has found such blocks worth the wait.
-Frame LearnedEviction::end_probation() {
-  adjust_probation(-1);
-  const Frame oldest = queues_.pop(kWaiting);
-  if (reprieves_ == 0 || is_scanning()) return oldest;
-  const Candidate other = weakest();
-  if (other.score >= model_.score(histories_[oldest], now_)) return oldest;
-  --reprieves_;
-
-  histories_[oldest].state = kUnused;
-  return other.frame;
-}
-
-Frame LearnedEviction::choose_victim() {
-  if (is_scanning() && queues_.size(kUsedOnce) != 0) return queues_.newest(kUsedOnce);
-  Candidate victim = weakest();
-  // A sample may hold only frames that are free or on probation.
-  while (victim.score == Candidate{}.score) {
-    if (queues_.size(kWaiting) != 0) return queues_.oldest(kWaiting);
-    victim = weakest();
-  }
-  return victim.frame;
-}
-
-// One second use is no proof, since a new block may share its tag with a ghost.
-bool LearnedEviction::is_scanning() const { return credit_ <= kCreditForSecondUse; }
 
 void LearnedEviction::adjust_probation(int change) {
   probation_limit_ = std::clamp(probation_limit_ + change, probation_least_, probation_most_);
@@ -158,6 +149,44 @@ bool LearnedEviction::probation_gives_way(Origin incoming) const {
   if (queues_.size(kWaiting) == 0) return false;
   return queues_.size(kWaiting) + (incoming == Origin::kPrefetch ? 1 : 0) > probation_limit_ ||
          now_ - arrivals_[queues_.oldest(kWaiting)].time > 3 * probation_most_;
+}
+
+// The oldest block on probation goes, unless the model has found such blocks worth the wait. Even
+// then, one that was never used takes no frame from one that was used twice.
+Frame LearnedEviction::end_probation() {
+  adjust_probation(-1);
+  const Frame oldest = queues_.pop(kWaiting);
+  if (reprieves_ == 0 || is_scanning()) return oldest;
+  const Candidate other = weakest();
+  if (other.score >= model_.score(histories_[oldest], now_)) return oldest;
+  if (histories_[oldest].uses == 0 && histories_[other.frame].uses > UseHistory::kOneUse)
+    return oldest;
+  --reprieves_;
+  histories_[oldest].state = kUnused;
+  return other.frame;
+}
+
+// One second use is no proof that the scan is over.
+bool LearnedEviction::is_scanning() const { return credit_ <= kCreditForSecondUse; }
+
+Frame LearnedEviction::choose_victim() {
+  // A new pass makes all of them due at once. They leave the queue over several calls.
+  for (std::uint32_t left = 2 * kSampleFrames; left > 0 && queues_.size(kSpent) != 0; --left) {
+    if (is_recalling() && is_spent(histories_[queues_.oldest(kSpent)])) break;
+    queues_.pop(kSpent);
+  }
+  if (has_spent_frames()) {
+    const Candidate other = weakest();
+    return other.score < due_score_ - kSpentDiscount ? other.frame : queues_.oldest(kSpent);
+  }
+  if (is_scanning() && queues_.size(kUsedOnce) != 0) return queues_.newest(kUsedOnce);
+  Candidate victim = weakest();
+  // A sample may hold only frames that are free or on probation.
+  while (victim.score == Candidate{}.score) {
+    if (queues_.size(kWaiting) != 0) return queues_.oldest(kWaiting);
+    victim = weakest();
+  }
+  return victim.frame;
 }
 
 LearnedEviction::Candidate LearnedEviction::weakest() {
@@ -172,12 +201,12 @@ LearnedEviction::Candidate LearnedEviction::weakest() {
   for (Review& review : reviews_) {
     if (const std::optional<Frame> frame = next_of(review)) consider(*frame);
   }
-  for (Frame& first_frame : samples_) {
-    const Frame end = std::min(first_frame + kWays, capacity_);
-    for (Frame frame = first_frame; frame < end; ++frame) consider(frame);
-    first_frame = static_cast<Frame>((random_() >> 32) * capacity_ >> 32) / kWays * kWays;
-    __builtin_prefetch(&histories_[first_frame]);
-    __builtin_prefetch(&histories_[std::min(first_frame + kWays, capacity_) - 1]);
+  for (Frame& start : samples_) {
+    const Frame end = std::min(start + kSampleFrames, capacity_);
+    for (Frame frame = start; frame < end; ++frame) consider(frame);
+    start = static_cast<Frame>((random_() >> 32) * capacity_ >> 32) / kSampleFrames * kSampleFrames;
+    __builtin_prefetch(&histories_[start]);
+    __builtin_prefetch(&histories_[std::min(start + kSampleFrames, capacity_) - 1]);
   }
   runner_up_ = second.frame;
   return first;
@@ -185,9 +214,8 @@ LearnedEviction::Candidate LearnedEviction::weakest() {
 
 std::optional<Frame> LearnedEviction::next_of(Review& review) {
   if (review.next + review.lag >= newcomer_count_) return std::nullopt;
-
   const std::uint64_t due = newcomer_count_ - review.lag;
-  review.next = std::max(review.next, due - std::min<std::uint64_t>(due, kMaxBacklog));
+  review.next = std::max(review.next, due - std::min(due, kMaxBacklog));
   return newcomer(review.next++);
 }
 
@@ -195,27 +223,10 @@ LearnedEviction::Candidate LearnedEviction::judge(Frame frame) const {
   const UseHistory history = histories_[frame];
   if (history.state < kUnused) return {frame};
   const std::uint32_t age = now_ - history.last_use;
-  if (age < burst_ && history.state == kUsed) return {frame, kNeverScore - static_cast<float>(age)};
+  if (age < burst_ && history.state == kUsed) return {frame, kInUseScore - static_cast<float>(age)};
+  if (has_spent_frames() && (is_due(history) || is_spent(history))) return {frame, kInUseScore};
   const float score = model_.score(history, now_);
   return {frame, history.uses > UseHistory::kOneUse ? std::max(score, kLeastProvenScore) : score};
-}
-
-void LearnedEviction::file_ghost() {
-  if (unfiled_.uses == 0) return;
-  UseHistory* dimmest = ghosts_[unfiled_set_].ghosts.data();
-  float least = std::numeric_limits<float>::infinity();
-  for (UseHistory& ghost : ghosts_[unfiled_set_].ghosts) {
-    const float promise =
-        static_cast<float>(ghost.uses) /
-        (static_cast<float>(now_ - ghost.last_use) + 2 * static_cast<float>(capacity_));
-    dimmest = promise < least ? &ghost : dimmest;
-    least = std::min(least, promise);
-  }
-  *dimmest = std::exchange(unfiled_, {});
-}
-
-std::uint32_t LearnedEviction::ghost_set_of(BlockKey key) const {
-  return static_cast<std::uint32_t>((mix(key.bits()) >> 32) * ghosts_.size() >> 32);
 }
 
 }  // namespace ff

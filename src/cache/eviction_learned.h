@@ -7,7 +7,8 @@
 
 #include "base/index_queues.h"
 #include "cache/eviction.h"
-#include "cache/eviction_model.h"
+#include "cache/eviction_ghosts.h"
+#include "cache/eviction_passes.h"
 
 namespace ff {
 
@@ -18,33 +19,38 @@ class LearnedEviction final : public Eviction {
  public:
   explicit LearnedEviction(std::size_t capacity);
 
-  void expect(BlockKey key) const override { __builtin_prefetch(&ghosts_[ghost_set_of(key)], 1); }
+  void expect(BlockKey key) const override { ghosts_.expect(key); }
   void admit(Frame frame, BlockKey key, Origin origin) override;
   void touch(Frame frame) override;
   void remove(Frame frame) override;
   Frame evict(Origin incoming) override;
+  void take_due(std::vector<BlockKey>& keys) override;
   [[nodiscard]] std::size_t probation_blocks() const override { return probation_limit_; }
 
  private:
-  static constexpr std::uint32_t kWays = 8;  // Histories in a cache line.
-
+  // For UseHistory::state.
   enum State : std::uint8_t {
     kFree,
     kProbation,
-    kUnused,  // It left probation unread, and was kept on its score.
+    kUnused,  // It was prefetched, and stays on its score.
     kUsed,
+    kEvicted,
+    kNotDue,    // A ghost that was invalidated, and so may well be again.
+    kRecalled,  // A ghost that `take_due` has named.
   };
-  enum Queue : std::uint8_t { kWaiting, kUsedOnce, kQueueCount };
-  struct alignas(64) GhostSet {
-    std::array<UseHistory, kWays> ghosts;
+  enum Queue : std::uint8_t {
+    kWaiting,  // On probation.
+    kUsedOnce,
+    kSpent,  // Read in this pass, so not needed before the next.
+    kQueueCount,
   };
   struct Arrival {
-    std::uint32_t ghost_set = 0;
+    BlockKey key;
     std::uint32_t time = 0;
   };
   struct Candidate {
     Frame frame = 0;
-    float score = std::numeric_limits<float>::infinity();
+    float score = std::numeric_limits<float>::infinity();  // As it is, it can't be evicted.
   };
   // Goes through `newcomers_`, at least `lag` behind the newest.
   struct Review {
@@ -54,18 +60,31 @@ class LearnedEviction final : public Eviction {
 
   void use(Frame frame);
   void count_use(Frame frame);
-  void learn_from_idle_blocks();
+  void learn_from_idle_block();
+  void bury(Frame frame, State state);
+  void file_ghost();
+
   void adjust_probation(int change);
   [[nodiscard]] bool probation_gives_way(Origin incoming) const;
-  [[nodiscard]] bool is_scanning() const;
   Frame end_probation();
+
+  [[nodiscard]] bool is_scanning() const;
   Frame choose_victim();
   Candidate weakest();
   std::optional<Frame> next_of(Review& review);
   Frame& newcomer(std::uint64_t number) { return newcomers_[number & (newcomers_.size() - 1)]; }
   [[nodiscard]] Candidate judge(Frame frame) const;
-  void file_ghost();
-  [[nodiscard]] std::uint32_t ghost_set_of(BlockKey key) const;
+
+  // eviction_due.cpp
+  void follow_passes(UseHistory history);
+  [[nodiscard]] bool is_recalling() const { return recall_uses_left_ != 0; }
+  [[nodiscard]] bool is_seldom_used(UseHistory history) const;
+  [[nodiscard]] bool is_spent(UseHistory history) const;
+  [[nodiscard]] bool is_due(UseHistory history) const {
+    return passes_[history.group].is_due(history.last_use);
+  }
+  [[nodiscard]] bool has_spent_frames() const { return queues_.size(kSpent) > burst_; }
+  void recall_run(GhostTable::Ghost& ghost, std::vector<BlockKey>& keys);
 
   std::uint32_t capacity_;
   std::uint32_t burst_;  // Uses that are no further apart than this count as one.
@@ -79,15 +98,13 @@ class LearnedEviction final : public Eviction {
 
   std::vector<UseHistory> histories_;  // By frame.
   std::vector<Arrival> arrivals_;      // By frame.
-  std::vector<GhostSet> ghosts_;
-  // The latest ghost waits here while its set is loaded from memory.
-  UseHistory unfiled_;
-  std::uint32_t unfiled_set_ = 0;
-  // The next frame and ghost to serve as examples of blocks that are not being used.
+  IndexQueues<kQueueCount> queues_;
+  GhostTable ghosts_;
+  GhostTable::Ghost unfiled_;  // The latest waits here while its set is loaded from memory.
+  // The last frame and ghost that served as examples of blocks that are not being used.
   Frame idle_frame_ = 0;
   std::size_t idle_ghost_ = 0;
 
-  IndexQueues<kQueueCount> queues_;
   std::uint32_t probation_least_;
   std::uint32_t probation_most_;
   std::uint32_t probation_limit_;
@@ -98,8 +115,15 @@ class LearnedEviction final : public Eviction {
   std::vector<Frame> newcomers_;  // A ring, whose size is a power of two.
   std::uint64_t newcomer_count_ = 0;
   std::array<Review, 3> reviews_;
-  std::array<Frame, 2> samples_{};  // Where the next samples begin. Each is kWays frames in a row.
+  std::array<Frame, 2> samples_{};  // Where the next samples begin.
   Frame runner_up_ = 0;
+
+  std::array<Passes, UseHistory::kGroups> passes_;
+  std::uint32_t recall_uses_left_ = 0;  // Runs out when nobody asks for due blocks any more.
+  std::size_t due_hand_ = 0;
+  std::size_t unsearched_ = 0;  // Ghosts to look at before giving up until the next pass.
+  std::size_t on_the_way_ = 0;  // About how many recalled blocks have yet to arrive.
+  float due_score_ = 0;         // Their recent mean.
 };
 
 }  // namespace ff

@@ -19,9 +19,7 @@ struct UseHistory {
   std::uint32_t uses : 8 = 0;   // A count that fades, in units of 1 / kOneUse.
   std::uint32_t gap : 6 = 0;    // The age bucket of the time between its last two uses.
   std::uint32_t group : 4 = 0;  // A hash of its region.
-  // The eviction rule's own.
-  std::uint32_t state : 2 = 0;
-  std::uint32_t tag : 12 = 0;
+  std::uint32_t state : 3 = 0;  // The eviction rule's own.
 };
 static_assert(sizeof(UseHistory) == 8);
 

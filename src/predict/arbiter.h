@@ -75,6 +75,9 @@ class Arbiter {
   [[nodiscard]] std::uint32_t depth(Nanos step_ns) const;
   // What a wasted fetch costs, in misses.
   [[nodiscard]] float price() const { return price_; }
+  // The part of recent fetches that were misses.
+  [[nodiscard]] float waiting() const { return waiting_; }
+  [[nodiscard]] float pressure() const { return pressure_; }
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
@@ -145,7 +148,7 @@ class Arbiter {
   PendingRing fresh_;    // Guesses that are not scored yet.
   PendingRing overdue_;  // Guesses that were scored as wasted, but may still be used.
   Stamp now_;
-  float waiting_ = 1;  // The part of recent fetches that the job waited for.
+  float waiting_ = 1;
   std::uint32_t draws_ = 0;
 
   float pressure_ = 0;

@@ -17,6 +17,10 @@ constexpr std::size_t kMaxBytes = 256 << 20;
 constexpr std::size_t kGrowthBytes = 5 << 10;
 constexpr std::size_t kSightingBytes = 2 << 10;
 
+constexpr float kWaitingToRecall = 0.2F;
+constexpr float kWaitingToStopRecall = 0.1F;
+constexpr float kMaxRecallPressure = 0.25F;
+
 Budget budget_for(std::size_t cache_blocks) {
   const std::size_t bytes =
       std::clamp(cache_blocks * kBlockBytes / 20, Ensemble::kMinBytes, kMaxBytes);
@@ -50,6 +54,7 @@ class Ensemble::Model {
   }
 
   AddressSpace& space() { return space_; }
+  [[nodiscard]] const Arbiter& arbiter() const { return arbiter_; }
 
   void observe(Event event, const Conditions& conditions, const Residency& residency,
                std::vector<BlockKey>& proposals) {
@@ -135,6 +140,7 @@ void Ensemble::observe(const Access& access, const Conditions& conditions,
                    .time = access.time,
                    .busy_ns = busy_ns_},
                   conditions, residency, proposals);
+  reconsider_due_blocks();
 }
 
 // Depth must suit the pace that the job will have once it stops waiting, not the one it has now.
@@ -159,6 +165,15 @@ void Ensemble::keep_time(const Access& access) {
 bool Ensemble::is_repeat(Address address, Outcome outcome) {
   const Sighting last = std::exchange(sightings_[hash_of(address)], {address, tick_});
   return outcome == Outcome::kHit && last.address == address && tick_ - last.tick < kRepeatTicks;
+}
+
+// A job whose reads are foreseen anyway gains nothing from due blocks. They wait long for their
+// use, which a busy link counts as waste.
+void Ensemble::reconsider_due_blocks() {
+  const Arbiter& arbiter = model_->arbiter();
+  const float least_waiting = wants_due_blocks_ ? kWaitingToStopRecall : kWaitingToRecall;
+  wants_due_blocks_ = options_.fetches_due_blocks && arbiter.waiting() > least_waiting &&
+                      arbiter.pressure() < kMaxRecallPressure;
 }
 
 std::size_t Ensemble::memory_bytes() const {

@@ -12,6 +12,7 @@ namespace ff {
 struct EnsembleOptions {
   std::bitset<kSourceCount> left_out;  // By SourceId.
   Gate gate = Gate::kLearned;
+  bool fetches_due_blocks = true;
 
   [[nodiscard]] bool leaves_out(SourceId id) const {
     return left_out[static_cast<std::size_t>(id)];
@@ -28,6 +29,7 @@ class Ensemble final : public Predictor {
 
   void observe(const Access& access, const Conditions& conditions, const Residency& residency,
                std::vector<BlockKey>& proposals) override;
+  [[nodiscard]] bool wants_due_blocks() const override { return wants_due_blocks_; }
   [[nodiscard]] std::size_t memory_bytes() const override;
 
  private:
@@ -38,6 +40,7 @@ class Ensemble final : public Predictor {
   };
 
   void keep_time(const Access& access);
+  void reconsider_due_blocks();
   bool is_repeat(Address address, Outcome outcome);
 
   std::size_t cache_blocks_;
@@ -45,6 +48,7 @@ class Ensemble final : public Predictor {
   std::unique_ptr<Model> model_;
   HashedTable<Sighting> sightings_;
   std::uint32_t tick_ = 0;
+  bool wants_due_blocks_ = false;
 
   Nanos busy_ns_ = 0;
   Nanos think_ns_ = kMicrosecond;  // The recent time between accesses that don't wait.

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <map>
+#include <numeric>
 
 #include "base/random.h"
 
@@ -128,6 +130,20 @@ TEST(EvictionTest, KeepsPartOfALoop) {
   Cache cache(kCapacity);
   cache.sweep(0, 4 * kCapacity);
   for (int pass = 0; pass < 5; ++pass) EXPECT_GT(cache.sweep(0, 4 * kCapacity), 0.22);
+}
+
+// Least recently used would hit 3% of these, and the best rule 25%.
+TEST(EvictionTest, LearnsToKeepWhatAnEpochHasYetToRead) {
+  Cache cache(kCapacity);
+  Random random(1);
+  std::vector<std::uint32_t> order(4 * kCapacity);
+  std::iota(order.begin(), order.end(), 0);
+  std::ptrdiff_t hits = 0;
+  for (int epoch = 0; epoch < 5; ++epoch) {
+    std::ranges::shuffle(order, random);
+    hits = std::ranges::count_if(order, [&](std::uint32_t block) { return cache.read(block); });
+  }
+  EXPECT_GT(hits, 0.22 * 4 * kCapacity);
 }
 
 TEST(EvictionTest, MovesToANewHotSet) {

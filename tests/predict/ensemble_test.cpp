@@ -161,6 +161,17 @@ TEST_F(EnsembleTest, FillsAZoneThatIsReadInAnyOrder) {
   expect_learned(reads, SourceId::kFootprint, {0.15, 1.25});  // The holes alone make 1.16.
 }
 
+TEST_F(EnsembleTest, FetchesWhatAReshuffledEpochHasYetToRead) {
+  std::vector<std::uint32_t> order;
+  const auto reads = reads_of([&](std::uint32_t i) {
+    if (i % kBlocks == 0) order = shuffled();
+    return BlockKey{1, order[i % kBlocks]};
+  });
+  EXPECT_GT(score(reads, {.fetches_due_blocks = false}).misses, 0.95);
+  EXPECT_LT(score(reads).misses, 0.65);
+  EXPECT_LT(score(reads).traffic, 1.05);
+}
+
 TEST_F(EnsembleTest, GoesSilentOnNoiseAfterAScan) {
   const auto reads = reads_of([&](std::uint32_t i) {
     return BlockKey{2, i < 2 * kBlocks ? i : below(2 * kBlocks)};

@@ -73,6 +73,7 @@ void JobModel::plan(const Access& access) {
   region_blocks_[access.key.region] = access.region_blocks;
   proposals_.clear();
   predictor_->observe(access, conditions_, *this, proposals_);
+  if (predictor_->wants_due_blocks()) eviction_->take_due(proposals_);
 
   // Proposals that are made while the agent is sending share its next round of calls.
   const bool shares_round =

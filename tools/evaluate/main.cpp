@@ -29,7 +29,8 @@ struct Result {
   std::array<Nanos, WaitCauses::kCount> waits_ns{};
 };
 
-// "auto", then any of "-SOURCE" to leave one out and "-learning" for fixed rules.
+// "auto", then any of "-SOURCE" to leave one out, "-due" to fetch no due blocks and "-learning" for
+// fixed rules.
 std::unique_ptr<Predictor> predictor_named(std::string_view name, std::size_t cache_blocks) {
   if (name == "off") return nullptr;
   if (name == "leap") return make_predictor(FF_PREFETCH_LEAP, cache_blocks);
@@ -42,6 +43,8 @@ std::unique_ptr<Predictor> predictor_named(std::string_view name, std::size_t ca
       options.left_out.set(source - kSourceNames.begin());
     } else if (part == "learning") {
       options.gate = Gate::kFixed;
+    } else if (part == "due") {
+      options.fetches_due_blocks = false;
     } else if (part != "auto") {
       fail(FF_INVALID, "no policy is called {}", name);
     }
@@ -77,6 +80,7 @@ class TimedPredictor final : public Predictor {
     ++timed_;
   }
   [[nodiscard]] std::size_t memory_bytes() const override { return inner_->memory_bytes(); }
+  [[nodiscard]] bool wants_due_blocks() const override { return inner_->wants_due_blocks(); }
   [[nodiscard]] double mean_ns() const { return static_cast<double>(total_ns_) / timed_; }
 
  private:
@@ -218,10 +222,11 @@ int evaluate(int argc, char** argv) {
   Latencies latencies;
   bool causes = false;
   app.add_option("scenario", file)->required();
-  app.add_option("policies", policies,
-                 "PREFETCH[/EVICTION]. One is compared with the baselines, several with the first. "
-                 "PREFETCH: off, leap, leap64, readahead, auto, auto-SOURCE, auto-learning. "
-                 "EVICTION: lru, s3fifo, arc, tinylfu, belady.");
+  app.add_option(
+      "policies", policies,
+      "PREFETCH[/EVICTION]. One is compared with the baselines, several with the first. "
+      "PREFETCH: off, leap, leap64, readahead, auto, auto-SOURCE, auto-due, auto-learning. "
+      "EVICTION: lru, s3fifo, arc, tinylfu, belady.");
   app.add_option("--local", overrides.local, "The part of each job's data that its cache holds");
   app.add_option("--seed", overrides.seed);
   app.add_option("--only", overrides.only, "The jobs to run")->delimiter(',');

@@ -164,6 +164,7 @@ bool PlannerSource::plan(AttachedJob& job, Nanos now) {
     if (!events_.hints.empty()) {
       agent().prefetch(*job.state, events_.hints, PrefetchKind::kHint, guard.now());
     }
+    if (job.planner.wants_due_blocks()) agent().fetch_due(*job.state, guard.now());
     links_ = job.index_links;
     miss_ns_ = agent().miss_ns();
   }
