@@ -11,7 +11,8 @@ constexpr int kRequestsPerTurn = 16;
 constexpr int kLandingsPerTurn = 8;
 constexpr std::size_t kEventsPerTurn = 8;
 constexpr std::size_t kKeysPerTurn = 16;
-constexpr std::size_t kJobsPerTurn = 32;  // Idle ones that are looked at.
+// Looking at every job's requests between turns takes time too, so many jobs get several turns.
+constexpr Nanos kPlanningPerJob = 150;
 
 // A hit makes no system call, so the planner looks for them by itself: soon after the last one, and
 // less often as the quiet goes on.
@@ -123,16 +124,18 @@ Nanos DemandSource::before_sleep(Nanos now) {
 
 bool PlannerSource::poll(Nanos now) {
   const auto& all = jobs();
-  for (std::size_t left = std::min(all.size(), kJobsPerTurn); left > 0; --left) {
+  const Nanos until = now + static_cast<Nanos>(all.size()) * kPlanningPerJob;
+  bool found = false;
+  for (std::size_t left = all.size(); left > 0; --left) {
     if (++turn_ >= all.size()) turn_ = 0;
     AttachedJob& job = *all[turn_];
     const bool has_landed = take_landings(job);
-    if (request_planned(job) || plan(job, now) || has_landed) {
-      last_event_ = now;
-      return true;
-    }
+    if (!request_planned(job) && !plan(job, now) && !has_landed) continue;
+    found = true;
+    last_event_ = now;
+    if (left > 1 && clock_now() >= until) break;
   }
-  return false;
+  return found;
 }
 
 bool PlannerSource::take_landings(AttachedJob& job) {
