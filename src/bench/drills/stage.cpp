@@ -1,6 +1,7 @@
 #include "bench/drills/stage.h"
 
 #include "base/clock.h"
+#include "base/own_core.h"
 #include "base/parallel.h"
 #include "bench/access_log.h"
 #include "bench/drills/evidence.h"
@@ -62,7 +63,8 @@ LocalOptions cluster_options(const DrillOptions& options, const StagePlan& plan,
                      .link = {plan.gbps / static_cast<double>(slowdown), !options.unprotected},
                      .emulate = true,
                      .delay_ns = static_cast<Nanos>(options.delay_us * kMicrosecond) * slowdown,
-                     .job_threads = plan.threads + 1};
+                     .job_threads = plan.threads + 1,
+                     .pin = true};
   if (slowdown >= kSleepingSlowdown) {
     local.server_cpu = local.agent_cpu = {.bulk_threads = 0, .spin = false};
   } else if (usable_cores() >= 20) {
@@ -179,6 +181,8 @@ void Stage::start() {
 
 void Stage::work(const Crew& crew, const std::stop_token& stop) const {
   pthread_setname_np(pthread_self(), "ff-actors");
+  OwnCore core;
+  core.want(!is_sleeping());
   while (!stop.stop_requested()) {
     for (const auto& actor : crew) actor->step(clock_now());
     if (is_sleeping()) std::this_thread::sleep_for(std::chrono::microseconds(slowdown_));

@@ -110,6 +110,7 @@ ClusterConfig plan_cluster(const LocalOptions& options, const std::filesystem::p
                        .delay_ns = options.emulate ? options.delay_ns : 0,
                        .server_cpu = cpus.server,
                        .agent_cpu = cpus.agent};
+  config.server_cpu.pin = config.agent_cpu.pin = options.pin;
   const std::uint64_t capacity = options.capacity_blocks != 0
                                      ? options.capacity_blocks
                                      : memory_blocks() / 4 * 3 / options.servers;

@@ -10,13 +10,17 @@
 
 namespace ff::net {
 
+inline constexpr Nanos kSharedCoreSpinNs = 20 * kMicrosecond;
+// Outlasts an interrupt on the holder's core. A sleeper would cost the next holder a wake-up.
+inline constexpr Nanos kOwnCoreSpinNs = 300 * kMicrosecond;
+inline thread_local Nanos spin_limit_ns = kSharedCoreSpinNs;
+
 // Whether `done` came true within the time that a running thread keeps a lock. If not, that thread
 // has probably lost its core, and the caller should give up its own.
 template <typename Done>
 bool spin_briefly(const Done& done) {
-  constexpr Nanos kLimitNs = 20 * kMicrosecond;
   if (done()) return true;
-  for (const Nanos start = clock_now(); clock_now() - start < kLimitNs; relax_cpu()) {
+  for (const Nanos start = clock_now(); clock_now() - start < spin_limit_ns; relax_cpu()) {
     if (done()) return true;
   }
   return false;

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "base/error.h"
+#include "base/own_core.h"
 #include "runtime/net/socket.h"
 
 namespace ff::net {
@@ -105,11 +106,14 @@ void Worker::run() {
   this_worker = this;
   pthread_setname_np(pthread_self(), options_.name.c_str());
   prctl(PR_SET_TIMERSLACK, kMicrosecond);
+  OwnCore core;
   while (!stopping_) {
     if (has_adopted_) take_adopted();
     take_flushes();
     Nanos now = clock_now();
     if (expects_work_ && expects_work_.exchange(false)) window_.note_work(now);
+    core.want(options_.pin && !crowding_.is_crowded(now));
+    spin_limit_ns = core.is_held() ? kOwnCoreSpinNs : kSharedCoreSpinNs;
     for (WorkSource* source : sources_) {
       if (source->poll(now)) window_.note_work(now = clock_now());
     }

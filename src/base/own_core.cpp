@@ -1,0 +1,38 @@
+#include "base/own_core.h"
+
+#include <fmt/core.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+namespace ff {
+namespace {
+
+// The name is abstract, and nothing listens on it.
+bool bind_name(const FileDescriptor& holder, int core) {
+  sockaddr_un name{.sun_family = AF_UNIX};
+  fmt::format_to(&name.sun_path[1], "fairfetch-core-{}", core);
+  return bind(holder.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
+}
+
+}  // namespace
+
+// The search starts where the kernel has put the thread, which is the likeliest core to be idle.
+void OwnCore::claim() {
+  FileDescriptor holder(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (sched_getaffinity(0, sizeof allowed_, &allowed_) != 0) return;
+  for (int step = 0, first = std::max(sched_getcpu(), 0); step < CPU_SETSIZE; ++step) {
+    const int core = (first + step) % CPU_SETSIZE;
+    if (!CPU_ISSET(core, &allowed_) || !bind_name(holder, core)) continue;
+    cpu_set_t only{};
+    CPU_SET(core, &only);
+    if (sched_setaffinity(0, sizeof only, &only) == 0) claim_ = std::move(holder);
+    return;
+  }
+}
+
+void OwnCore::release() {
+  if (is_held()) sched_setaffinity(0, sizeof allowed_, &allowed_);
+  claim_ = {};
+}
+
+}  // namespace ff

@@ -1,0 +1,36 @@
+// Keeps a polling thread on a core that no other of them uses, in any process on this host.
+//
+// Left alone, the kernel may wake one onto another's core and leave both there for tens of
+// milliseconds, while other cores idle. If the one that loses holds a lock, every read waits.
+#pragma once
+
+#include <sched.h>
+
+#include "base/file_descriptor.h"
+
+namespace ff {
+
+// For the thread that made it.
+class OwnCore {
+ public:
+  OwnCore() = default;
+  OwnCore(const OwnCore&) = delete;
+  OwnCore& operator=(const OwnCore&) = delete;
+  ~OwnCore() { want(false); }
+
+  // Claims a core or gives it up. Cheap if nothing changes. With none free, the thread still roams.
+  void want(bool wanted) {
+    if (std::exchange(is_wanted_, wanted) != wanted) wanted ? claim() : release();
+  }
+  [[nodiscard]] bool is_held() const { return claim_.get() >= 0; }
+
+ private:
+  void claim();
+  void release();
+
+  bool is_wanted_ = false;
+  FileDescriptor claim_;  // Bound to the core's name, which the kernel frees if the process dies.
+  cpu_set_t allowed_{};
+};
+
+}  // namespace ff
