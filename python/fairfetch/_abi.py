@@ -169,6 +169,8 @@ def text(value: str) -> bytes:
 
 def unsigned(what: str, value: int, bits: int, least: int = 0) -> int:
     """ctypes would wrap a number that doesn't fit."""
+    if not hasattr(value, "__index__"):
+        raise TypeError(f"{what} must be an integer, not {value!r}")
     if not least <= operator.index(value) < 1 << bits:
         raise ValueError(f"{what} must be from {least} to {(1 << bits) - 1}, not {value}")
     return operator.index(value)

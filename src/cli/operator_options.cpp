@@ -8,11 +8,11 @@
 
 namespace ff {
 
-std::filesystem::path local_cluster_file() {
+std::filesystem::path local_cluster_file(std::string_view otherwise) {
   std::filesystem::path file = default_directory() / "cluster.toml";
   if (!std::filesystem::exists(file)) {
-    fail(FF_NOT_FOUND, "there is no cluster in {}: `fairfetch cluster up` starts one",
-         file.parent_path().string());
+    fail(FF_NOT_FOUND, "there is no cluster in {}: `fairfetch cluster up` starts one{}",
+         file.parent_path().string(), otherwise);
   }
   return file;
 }
@@ -27,7 +27,9 @@ CLI::App* add_cluster_command(CLI::App& parent, const std::string& name,
       ->check(CLI::ExistingFile.description(""))
       ->type_name("FILE");
   command->callback([file, action = std::move(action)] {
-    action(load_config(file->empty() ? local_cluster_file() : std::filesystem::path(*file)));
+    constexpr std::string_view kOtherwise = ", or name a cluster file with --config";
+    action(
+        load_config(file->empty() ? local_cluster_file(kOtherwise) : std::filesystem::path(*file)));
   });
   return command;
 }

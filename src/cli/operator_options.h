@@ -11,7 +11,7 @@
 namespace ff {
 
 // DIRECTORY/cluster.toml, for the default directory. Throws if there is none.
-std::filesystem::path local_cluster_file();
+std::filesystem::path local_cluster_file(std::string_view otherwise = {});
 
 // Adds a subcommand that takes --config FILE, and runs `action` on that cluster.
 CLI::App* add_cluster_command(CLI::App& parent, const std::string& name,

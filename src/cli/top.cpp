@@ -121,9 +121,13 @@ void top(const ClusterConfig& config, const TopArguments& arguments) {
     before = std::move(after);
     if (arguments.json) {
       print_json(activity);
+    } else if (live) {
+      // Lines that wrapped on a narrow terminal would push the first table off the screen.
+      constexpr std::string_view kClearAndClip = "\x1b[H\x1b[2J\x1b[?7l";
+      constexpr std::string_view kWrap = "\x1b[?7h";
+      fmt::print("{}{}{}", kClearAndClip, screen(activity, rows_that_fit()), kWrap);
     } else {
-      constexpr std::string_view kClear = "\x1b[H\x1b[2J";
-      fmt::print("{}{}", live ? kClear : "", screen(activity, live ? rows_that_fit() : SIZE_MAX));
+      fmt::print("{}", screen(activity, SIZE_MAX));
     }
     std::fflush(stdout);
     if (!live) return;

@@ -25,7 +25,7 @@ fs::path find_program(const std::string& program) {
     fs::path path = fs::path(std::string(folder)) / program;
     if (::access(path.c_str(), X_OK) == 0 && fs::is_regular_file(path)) return path;
   }
-  fail(FF_NOT_FOUND, "can't run {}: no such program", program);
+  fail(FF_NOT_FOUND, "can't run {}: no such program, or it is not executable", program);
 }
 
 // True for a script too, and for a file that can't be read.
