@@ -47,7 +47,9 @@ AgentRuntime::AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t
       planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
     }
   }
-  if (planners_.empty()) planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, 0));
+  for (int thread = 0; cpu.planner_threads == 0 && thread <= cpu.bulk_threads; ++thread) {
+    planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
+  }
   host_->start(agent_);
 }
 
@@ -89,10 +91,22 @@ std::shared_ptr<AttachedJob> AgentRuntime::attach(const TenantInfo& tenant,
   job->id = job->state->id;
   demand_.add(job);
   for (const auto& lander : landers_) lander->add(job);
-  (*std::ranges::min_element(planners_, {}, [](auto& planner) {
-    return planner->size();
-  }))->add(job);
+  choose_planner().add(job);
   return job;
+}
+
+// A few jobs are planned fastest on the demand thread. A crowd would fill it, and their misses
+// would then keep out the very prefetches that prevent them, so the bulk threads take most of a
+// crowd.
+PlannerSource& AgentRuntime::choose_planner() {
+  constexpr std::size_t kFewJobs = 8;
+  constexpr std::size_t kDemandThreadCost = 3;
+  const bool first_serves_demand = config_.agent_cpu.planner_threads == 0;
+  return **std::ranges::min_element(planners_, {}, [&](const auto& planner) {
+    const std::size_t jobs = planner->size();
+    if (!first_serves_demand || planner != planners_.front()) return jobs;
+    return jobs < kFewJobs ? 0 : (jobs - kFewJobs + 1) * kDemandThreadCost;
+  });
 }
 
 void AgentRuntime::shed(Job& job, RegionId region) {

@@ -40,6 +40,7 @@ class AgentRuntime {
   Tally tally();
 
  private:
+  PlannerSource& choose_planner();
   TenantMeter& reserve_cache(const TenantInfo& tenant, std::uint64_t blocks);
   void release_cache(TenantMeter& meter, std::uint64_t blocks);
 
