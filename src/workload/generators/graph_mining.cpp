@@ -54,4 +54,42 @@ void mark(Tracer& tracer) {
   }
 }
 
+// Visitors follow a site's links, and mostly take a page's first.
+void navigate(Tracer& tracer) {
+  FarArray pages = tracer.allocate("pages", tracer.options().blocks, kBlockBytes);
+  const Popularity popularity(pages.count, 0.4, tracer.data_random());
+  std::vector<Ids> links(pages.count);
+  for (Ids& targets : links) targets = popularity.draw(8, tracer.data_random());
+  for (std::uint32_t page = 0; !tracer.done();) {
+    tracer.scan(pages, page, 1, 2000);
+    std::size_t choice = 0;
+    while (choice < links[page].size() && tracer.random().chance(0.3)) ++choice;
+    const bool leaves = choice == links[page].size() || tracer.random().chance(0.05);
+    page = leaves ? popularity.draw(tracer.random()) : links[page][choice];
+  }
+}
+
+// Shortest paths by relaxing every edge of a road network in turn. Edges go by much faster than
+// the offsets and distances beside them, and each round's distances are written out.
+void relax(Tracer& tracer) {
+  const std::uint64_t count = tracer.data_bytes() / (8 + 4 * 48 + 8 + 2);
+  const auto width = static_cast<std::uint64_t>(std::sqrt(count));
+  FarArray offsets = tracer.allocate("offsets", count, 8);
+  FarArray edges = tracer.allocate("edges", 4 * count, 48);
+  FarArray here = tracer.allocate("distances", count, 8);
+  FarArray north = tracer.cursor(here);
+  FarArray south = tracer.cursor(here);
+  FarArray next = tracer.allocate("next", count, 2, Tracer::Use::kWritable);
+  while (!tracer.done()) {
+    for (std::uint64_t vertex = 0; vertex < count; ++vertex) {
+      tracer.read(offsets, vertex);
+      tracer.scan(edges, 4 * vertex, 4, 15);
+      tracer.read(north, (vertex + count - width) % count);
+      tracer.read(here, vertex);
+      tracer.read(south, (vertex + width) % count);
+      tracer.write(next, vertex);
+    }
+  }
+}
+
 }  // namespace ff::programs

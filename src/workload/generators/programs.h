@@ -59,6 +59,8 @@ void matrix_tiles(Tracer& tracer);
 void triangles(Tracer& tracer);
 void push_rank(Tracer& tracer);
 void mark(Tracer& tracer);
+void navigate(Tracer& tracer);
+void relax(Tracer& tracer);
 
 // numeric.cpp
 void stencil(Tracer& tracer);
