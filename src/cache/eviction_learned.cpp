@@ -6,8 +6,10 @@ namespace {
 constexpr std::uint32_t kBurst = 16;  // A scan reads a block once for each row in it.
 constexpr float kMemory = 128;        // For each frame: the time in which a count fades by half.
 constexpr std::uint32_t kGhostsPerFrame = 4;
+constexpr std::uint32_t kUsesPerLesson = 2;
 
 constexpr std::uint32_t kFirstProbation = 256;
+constexpr int kProbationForLoss = 32;  // Added when a block is read just after it was pushed out.
 // One is earned by each use. So a flood of wrong guesses can't outrun the model's learning.
 constexpr std::uint32_t kMaxReprieves = 64;
 
@@ -16,8 +18,12 @@ constexpr std::uint32_t kCreditForReturn = 2;
 
 constexpr std::uint32_t kSampleFrames = 8;  // In a row, which makes them cheap to read.
 constexpr std::uint64_t kMaxBacklog = 32;   // Of a review.
+constexpr int kSecondLooks = 4;
+constexpr float kUsualScoreStep = 0.01F;
 // A hot set that rests during a long scan still counts for more than the scan.
 constexpr float kLeastProvenScore = -3;
+// For a block that comes back so soon that even LRU would keep it, and is not overdue.
+constexpr float kLeastHotScore = 3;
 constexpr float kInUseScore = 1000;  // Above any that the model gives.
 // A spent frame is worth the due block that will fill it, less this.
 constexpr float kSpentDiscount = 0.5F;
@@ -27,6 +33,7 @@ constexpr float kSpentDiscount = 0.5F;
 LearnedEviction::LearnedEviction(std::size_t capacity)
     : capacity_(static_cast<std::uint32_t>(capacity)),
       burst_(std::min(capacity_ / 8, kBurst)),
+      hot_gap_(ReuseModel::age_bucket(capacity_ * 3 / 4)),
       histories_(capacity),
       arrivals_(capacity),
       queues_(capacity),
@@ -34,6 +41,7 @@ LearnedEviction::LearnedEviction(std::size_t capacity)
       probation_least_(std::max({capacity_ / 64, std::min(capacity_ / 8, 64U), 1U})),
       probation_most_(std::max({capacity_ / 8, std::min(capacity_ / 3, 1024U), 1U})),
       probation_limit_(std::clamp(kFirstProbation, probation_least_, probation_most_)),
+      pushed_out_(std::max(probation_most_ / 8, 64U)),
       newcomers_(std::bit_ceil(capacity / 16 + kBurst + kMaxBacklog + 2)),
       reviews_{{{burst_}, {burst_ + capacity_ / 64}, {burst_ + capacity_ / 16}}} {}
 
@@ -48,7 +56,9 @@ void LearnedEviction::admit(Frame frame, BlockKey key, Origin origin) {
   histories_[frame] = history;
   arrivals_[frame] = {key, now_};
   if (waits) queues_.push(kWaiting, frame);
-  if (origin == Origin::kDemand) use(frame);
+  if (origin != Origin::kDemand) return;
+  if (exchange_pushed_out(key, false)) adjust_probation(kProbationForLoss);
+  use(frame);
 }
 
 void LearnedEviction::touch(Frame frame) {
@@ -78,8 +88,11 @@ void LearnedEviction::count_use(Frame frame) {
   queues_.erase(frame);
   UseHistory& history = histories_[frame];
   const std::uint32_t age = now_ - history.last_use;
-  if (age > burst_) model_.learn(history, now_, true);
-  learn_from_idle_block();
+  const std::uint64_t draw = random_();
+  if (draw % kUsesPerLesson == 0) {
+    if (age > burst_) model_.learn(history, now_, true);
+    learn_from_idle_block();
+  }
   follow_passes(history);
 
   if (history.uses == 0) {
@@ -97,14 +110,16 @@ void LearnedEviction::count_use(Frame frame) {
       static_cast<float>(history.uses) * memory / (memory + static_cast<float>(age));
   history.gap = history.uses == 0 ? 0 : std::max(ReuseModel::age_bucket(age), 1U);
   history.uses =
-      std::min(static_cast<std::uint32_t>(faded + random_.unit()) + UseHistory::kOneUse, 255U);
+      std::min(static_cast<std::uint32_t>(faded + static_cast<float>(draw >> 48) / (1 << 16)) +
+                   UseHistory::kOneUse,
+               255U);
   ++now_;
 }
 
 // Every block that has a history is drawn at the same rate.
 void LearnedEviction::learn_from_idle_block() {
   UseHistory history;
-  if (now_ % (kGhostsPerFrame + 1) == 0) {
+  if (++idle_count_ % (kGhostsPerFrame + 1) == 0) {
     idle_frame_ = idle_frame_ + 1 < capacity_ ? idle_frame_ + 1 : 0;
     history = histories_[idle_frame_];
   } else {
@@ -156,14 +171,26 @@ bool LearnedEviction::probation_gives_way(Origin incoming) const {
 Frame LearnedEviction::end_probation() {
   adjust_probation(-1);
   const Frame oldest = queues_.pop(kWaiting);
+  exchange_pushed_out(arrivals_[oldest].key, true);
   if (reprieves_ == 0 || is_scanning()) return oldest;
   const Candidate other = weakest();
-  if (other.score >= model_.score(histories_[oldest], now_)) return oldest;
+  if (other.score >= std::min(model_.score(histories_[oldest], now_), kLeastHotScore))
+    return oldest;
   if (histories_[oldest].uses == 0 && histories_[other.frame].uses > UseHistory::kOneUse)
     return oldest;
   --reprieves_;
   histories_[oldest].state = kUnused;
   return other.frame;
+}
+
+// Returns whether the block was on record as pushed out.
+bool LearnedEviction::exchange_pushed_out(BlockKey key, bool is_pushed_out) {
+  const std::uint64_t hash = mix(key.bits());
+  const auto tag = static_cast<std::uint32_t>(hash) | 1;
+  std::uint32_t& entry = pushed_out_[(hash >> 32) * pushed_out_.size() >> 32];
+  const bool was = entry == tag;
+  if (was || is_pushed_out) entry = is_pushed_out ? tag : 0;
+  return was;
 }
 
 // One second use is no proof that the scan is over.
@@ -181,6 +208,10 @@ Frame LearnedEviction::choose_victim() {
   }
   if (is_scanning() && queues_.size(kUsedOnce) != 0) return queues_.newest(kUsedOnce);
   Candidate victim = weakest();
+  // A hot set that was loaded in order can fill whole samples.
+  for (int left = kSecondLooks; left > 0 && victim.score >= kLeastHotScore; --left) {
+    victim = std::ranges::min(victim, weakest(), {}, &Candidate::score);
+  }
   // A sample may hold only frames that are free or on probation.
   while (victim.score == Candidate{}.score) {
     if (queues_.size(kWaiting) != 0) return queues_.oldest(kWaiting);
@@ -202,12 +233,14 @@ LearnedEviction::Candidate LearnedEviction::weakest() {
     if (const std::optional<Frame> frame = next_of(review)) consider(*frame);
   }
   for (Frame& start : samples_) {
+    if (first.score <= std::min(usual_score_, kLeastHotScore - 1)) break;
     const Frame end = std::min(start + kSampleFrames, capacity_);
     for (Frame frame = start; frame < end; ++frame) consider(frame);
     start = static_cast<Frame>((random_() >> 32) * capacity_ >> 32) / kSampleFrames * kSampleFrames;
     __builtin_prefetch(&histories_[start]);
     __builtin_prefetch(&histories_[std::min(start + kSampleFrames, capacity_) - 1]);
   }
+  usual_score_ += first.score > usual_score_ ? kUsualScoreStep : -kUsualScoreStep;
   runner_up_ = second.frame;
   return first;
 }
@@ -219,14 +252,17 @@ std::optional<Frame> LearnedEviction::next_of(Review& review) {
   return newcomer(review.next++);
 }
 
-LearnedEviction::Candidate LearnedEviction::judge(Frame frame) const {
+inline LearnedEviction::Candidate LearnedEviction::judge(Frame frame) const {
   const UseHistory history = histories_[frame];
   if (history.state < kUnused) return {frame};
   const std::uint32_t age = now_ - history.last_use;
   if (age < burst_ && history.state == kUsed) return {frame, kInUseScore - static_cast<float>(age)};
   if (has_spent_frames() && (is_due(history) || is_spent(history))) return {frame, kInUseScore};
   const float score = model_.score(history, now_);
-  return {frame, history.uses > UseHistory::kOneUse ? std::max(score, kLeastProvenScore) : score};
+  if (history.uses <= UseHistory::kOneUse) return {frame, score};
+  const bool is_hot = history.uses > 2 * UseHistory::kOneUse && history.gap <= hot_gap_ &&
+                      ReuseModel::age_bucket(age) <= history.gap + 1U;
+  return {frame, std::max(score, is_hot ? kLeastHotScore : kLeastProvenScore)};
 }
 
 }  // namespace ff

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/index_queues.h"
+#include "base/random.h"
 #include "cache/eviction.h"
 #include "cache/eviction_ghosts.h"
 #include "cache/eviction_passes.h"
@@ -67,6 +68,7 @@ class LearnedEviction final : public Eviction {
   void adjust_probation(int change);
   [[nodiscard]] bool probation_gives_way(Origin incoming) const;
   Frame end_probation();
+  bool exchange_pushed_out(BlockKey key, bool is_pushed_out);
 
   [[nodiscard]] bool is_scanning() const;
   Frame choose_victim();
@@ -87,7 +89,8 @@ class LearnedEviction final : public Eviction {
   void recall_run(GhostTable::Ghost& ghost, std::vector<BlockKey>& keys);
 
   std::uint32_t capacity_;
-  std::uint32_t burst_;  // Uses that are no further apart than this count as one.
+  std::uint32_t burst_;    // Uses that are no further apart than this count as one.
+  std::uint32_t hot_gap_;  // An age bucket.
   ReuseModel model_;
   std::uint32_t now_ = 0;
   Random random_{1};
@@ -102,12 +105,14 @@ class LearnedEviction final : public Eviction {
   GhostTable ghosts_;
   GhostTable::Ghost unfiled_;  // The latest waits here while its set is loaded from memory.
   // The last frame and ghost that served as examples of blocks that are not being used.
+  std::uint32_t idle_count_ = 0;
   Frame idle_frame_ = 0;
   std::size_t idle_ghost_ = 0;
 
   std::uint32_t probation_least_;
   std::uint32_t probation_most_;
   std::uint32_t probation_limit_;
+  std::vector<std::uint32_t> pushed_out_;  // Tags of the blocks that last left probation unread.
   std::uint32_t reprieves_ = 0;  // How many more blocks may stay beyond probation, unread.
 
   // Samples alone would leave a scan's blocks in the cache for long, so the blocks that have lately
@@ -117,6 +122,7 @@ class LearnedEviction final : public Eviction {
   std::array<Review, 3> reviews_;
   std::array<Frame, 2> samples_{};  // Where the next samples begin.
   Frame runner_up_ = 0;
+  float usual_score_ = 0;  // About the median of recent victims. A lower one ends the search.
 
   std::array<Passes, UseHistory::kGroups> passes_;
   std::uint32_t recall_uses_left_ = 0;  // Runs out when nobody asks for due blocks any more.

@@ -5,7 +5,7 @@
 namespace ff {
 namespace {
 
-constexpr float kFirstStep = 0.1F;
+constexpr float kFirstStep = 0.13F;
 constexpr float kMaxEvidence = 400;  // Weights keep moving, since jobs change.
 
 }  // namespace
@@ -19,8 +19,11 @@ ReuseModel::ReuseModel() {
 }
 
 void ReuseModel::learn(UseHistory history, std::uint32_t now, bool reused) {
-  const double age = (now - history.last_use) * std::sqrt(random_.unit());
-  const Features seen = features(history, static_cast<std::uint32_t>(age));
+  random_ = random_ * 1664525 + 1013904223;
+  const float age = static_cast<float>(now - history.last_use) *
+                    std::sqrt(static_cast<float>(random_ >> 8) / (1 << 24));
+  const Features seen =
+      features(history, static_cast<std::uint32_t>(static_cast<std::uint64_t>(age)));
   const float error = (reused ? 1.0F : 0.0F) - 1 / (1 + std::exp(-sum(seen)));
   for (const std::uint32_t feature : seen) {
     evidence_[feature] = std::min(evidence_[feature] + error * error, kMaxEvidence);

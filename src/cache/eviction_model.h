@@ -6,8 +6,6 @@
 #include <bit>
 #include <cstdint>
 
-#include "base/random.h"
-
 namespace ff {
 
 // What is known of a block's uses, as of the last. Time counts the job's uses of all blocks.
@@ -77,7 +75,7 @@ class ReuseModel {
 
   std::array<float, kWeights> weights_{};
   std::array<float, kWeights> evidence_{};  // Sums of squared errors, which slow each weight.
-  Random random_{1};
+  std::uint32_t random_ = 0;
 };
 
 }  // namespace ff

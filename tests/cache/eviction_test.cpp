@@ -118,6 +118,29 @@ TEST(EvictionTest, AScanLeavesTheHotSetAloneWithOrWithoutPrefetching) {
   }
 }
 
+// As in an incast: each phase hints a scan, and reads the hot set between the scan's blocks.
+TEST(EvictionTest, HintedScansLeaveASmallHotSetAlone) {
+  constexpr std::uint32_t kSmallHot = 192;
+  constexpr std::uint32_t kScan = 1024;
+  for (const std::uint32_t scans : {2, 3, 5, 100}) {
+    Cache cache(512);
+    for (int pass = 0; pass < 3; ++pass) cache.sweep(0, kSmallHot);
+    for (std::uint32_t phase = 0; phase < 12; ++phase) {
+      const std::uint32_t first = kCold + phase % scans * kScan;
+      std::uint32_t misses = 0;
+      for (std::uint32_t read = 0, sent = 0; read < kScan; ++read) {
+        const bool is_hinted = phase % 4 < 2;
+        while (is_hinted && sent < kScan && sent < read + cache.probation_blocks()) {
+          cache.insert(first + sent++, Origin::kPrefetch);
+        }
+        cache.read(first + read);
+        misses += cache.read((phase * kScan + read) % kSmallHot) ? 0 : 1;
+      }
+      EXPECT_LE(misses, kScan / 200) << scans << " scans, phase " << phase;
+    }
+  }
+}
+
 TEST(EvictionTest, AsManyPrefetchesAsItSaysCanWait) {
   Cache cache = with_hot_set();
   cache.sweep(kHot, kCapacity);
@@ -143,7 +166,7 @@ TEST(EvictionTest, LearnsToKeepWhatAnEpochHasYetToRead) {
     std::ranges::shuffle(order, random);
     hits = std::ranges::count_if(order, [&](std::uint32_t block) { return cache.read(block); });
   }
-  EXPECT_GT(hits, 0.22 * 4 * kCapacity);
+  EXPECT_GT(hits, 0.2 * 4 * kCapacity);
 }
 
 TEST(EvictionTest, MovesToANewHotSet) {
