@@ -17,6 +17,9 @@ constexpr std::uint16_t kGoodNoticeUs = 24;
 constexpr std::uint16_t kJustFetched = 64;
 constexpr std::uint32_t kLeastDue = 32;
 
+// In greatest depths. Several paths share the cache, so a block may be sent that long before its
+// use.
+constexpr float kLossDepths = 8;
 constexpr float kDepthCut = 0.93F;      // For each block lost.
 constexpr float kDepthGrowth = 0.005F;  // For each other fetch.
 
@@ -59,7 +62,7 @@ void Arbiter::begin(const Event& event, const Conditions& conditions, const Resi
   round_trip_ns_ = std::max(static_cast<Nanos>(unqueued), kLeastRoundTripNs);
   // The longer the round trip, the more it costs to wait and see.
   depth_price_ = std::clamp(
-      static_cast<float>(2 * kLeastRoundTripNs) / static_cast<float>(round_trip_ns_), 0.4F, 1.0F);
+      static_cast<float>(kLeastRoundTripNs) / static_cast<float>(round_trip_ns_), 0.2F, 0.5F);
   now_.micros = static_cast<std::uint16_t>(event.time / kMicrosecond);
   if (!event.needed_fetch()) return;
 
@@ -94,7 +97,8 @@ void Arbiter::limit_depth(const Event& event, const Fate& fate) {
   const auto since_us = static_cast<std::int16_t>(now_.micros - fate.stamp.micros);
   const bool lost = event.outcome == Outcome::kMiss && fate.address == event.address &&
                     fate.kind == Fate::Kind::kSent && fate.percent >= 70 &&
-                    age(fate.stamp) < horizon_ && since_us * kMicrosecond > 2 * round_trip_ns_;
+                    static_cast<float>(age(fate.stamp)) < kLossDepths * max_depth_ &&
+                    since_us * kMicrosecond > 2 * round_trip_ns_;
   depth_limit_ =
       std::clamp(lost ? depth_limit_ * kDepthCut : depth_limit_ + kDepthGrowth, 2.0F, max_depth_);
 }

@@ -1,9 +1,8 @@
 #include "predict/ensemble.h"
 
-#include "predict/delta.h"
+#include "predict/chain.h"
 #include "predict/doze.h"
 #include "predict/footprint.h"
-#include "predict/markov.h"
 #include "predict/offset.h"
 #include "predict/replay.h"
 #include "predict/stride.h"
@@ -41,10 +40,12 @@ class Ensemble::Model {
     auto strides = std::make_unique<StrideSource>(budget.share(7));
     StrideSource* runs = options.leaves_out(SourceId::kStride) ? nullptr : strides.get();
     members_.push_back({SourceId::kStride, std::move(strides)});
-    members_.push_back({SourceId::kDelta, std::make_unique<DeltaSource>(budget.share(3))});
+    members_.push_back(
+        {SourceId::kDelta, std::make_unique<ChainSource>(SourceId::kDelta, budget.share(3))});
     members_.push_back({SourceId::kSweep, std::make_unique<SweepSource>(budget.share(2))});
     members_.push_back({SourceId::kOffset, std::make_unique<OffsetSource>(budget.share(3))});
-    members_.push_back({SourceId::kMarkov, std::make_unique<MarkovSource>(budget.share(8))});
+    members_.push_back(
+        {SourceId::kMarkov, std::make_unique<ChainSource>(SourceId::kMarkov, budget.share(11))});
     members_.push_back({SourceId::kFootprint, std::make_unique<FootprintSource>(budget.share(2))});
     // Replay can use any amount. It gets all but what regions and offset rules may yet take.
     budget.bytes -= memory_bytes() + kSightingBytes + kGrowthBytes + budget.share(6).bytes;

@@ -34,6 +34,10 @@ class HashedTable {
 
   // Uses the high half of `hash`, which leaves the low half for a tag.
   Entry& operator[](std::uint64_t hash) { return entries_[(hash >> 32) * entries_.size() >> 32]; }
+  // Numbers that are less than `size()` apart never collide.
+  Entry& wrapped(std::uint32_t number) {
+    return entries_[number % static_cast<std::uint32_t>(entries_.size())];
+  }
   // Starts loading the entry, so that the waits for several tables overlap.
   void expect(std::uint64_t hash) {
     const auto* entry = reinterpret_cast<const char*>(&(*this)[hash]);

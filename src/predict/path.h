@@ -39,7 +39,11 @@ struct Path {
 
   // How far to fetch now. Waits until a quarter is used up, since requests are cheaper in chunks.
   [[nodiscard]] std::uint32_t refill_to(const Arbiter& arbiter) const {
-    return ahead > filled - filled / 4 ? 0 : arbiter.depth(step_ns);
+    if (ahead > filled - filled / 4) return 0;
+    const std::uint32_t depth = arbiter.depth(step_ns);
+    // A path that may soon end is fetched in batches. A window that slid would save hardly a round
+    // trip, and would always be full at the end.
+    return ahead > 0 && filled * kShallow < depth ? 0 : depth;
   }
 
   // Takes one more step ahead, if that is worth the risk.
@@ -54,6 +58,7 @@ struct Path {
   static float prior(std::uint32_t length) { return 1 - 0.9F / static_cast<float>(length + 1); }
 
  private:
+  static constexpr std::uint32_t kShallow = 12;
   static constexpr std::uint32_t kMaxLength = 1 << 20;
 };
 
