@@ -51,7 +51,8 @@ class LinkScheduler {
   // gains their readers nothing, and turns every turn of many blocks into a wait for each.
   [[nodiscard]] virtual bool is_crowded() const { return false; }
   // Appends what the lane should send now: kDemand on one, and the rest on the other. The
-  // caller sends it all before it calls again. Prefetches past their deadline go to `dropped`.
+  // caller sends it all before it asks for that lane again. Prefetches past their deadline go to
+  // `dropped`.
   virtual void pick(Lane lane, Nanos now, WireLoad wire, std::vector<Transfer>& send,
                     std::vector<Transfer>& dropped) = 0;
   [[nodiscard]] virtual Nanos next_due(Lane lane) const = 0;

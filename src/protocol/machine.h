@@ -19,7 +19,7 @@ inline constexpr LinkId kNoLink = 0;
 struct WireLoad {
   std::uint64_t offered_bytes = 0;  // Ever handed to it, headers included.
   std::uint64_t backlog_bytes = 0;  // Those of them that it has not carried yet.
-  bool is_coarse = false;  // A real device, whose backlog is off by up to a burst.
+  bool is_coarse = false;           // A real device, whose backlog is off by up to a burst.
 };
 
 // No call here blocks, or calls back into the machine.
@@ -42,6 +42,8 @@ class Network {
   }
   virtual void recall() {}
   virtual WireLoad wire(Nanos now) = 0;
+  // Whether demand is waiting for the machine. Bulk work should then stop, and leave the rest due.
+  [[nodiscard]] virtual bool is_demand_waiting() const { return false; }
 };
 
 // Does no I/O and reads no clock. Calls never overlap, and `now` never goes back.

@@ -25,7 +25,7 @@ class FramePool {
   // For Network::lend_frozen: the frame gets fresh pages before it is used again.
   // False, and nothing is done, unless frames are whole pages.
   bool freeze(Id frame) {
-    frozen_[frame] = is_paged_;
+    if (is_paged_ && !frozen_[frame]) frozen_[frame] = true;  // A write would move its cache line.
     return is_paged_;
   }
   [[nodiscard]] Bytes at(Id frame) const {

@@ -49,17 +49,30 @@ void Server::on_closed(LinkId link, Nanos now) {
 }
 
 void Server::advance(Lane lane, Nanos now) {
-  lane == Lane::kDemand ? run_timers(now) : sweep(now);
+  if (lane == Lane::kBulk) return advance_bulk(now);
+  run_timers(now);
   picked_.clear();
-  dropped_.clear();
   replica_.scheduler->pick(lane, now, replica_.network.wire(now), picked_, dropped_);
-  for (const Transfer& transfer : picked_) {
-    if (lane == Lane::kBulk && transfer.task != 0) {
-      fill_source_.serve(transfer, now);
-    } else {
-      primary_.serve(lane, transfer, now);
-    }
+  for (const Transfer& transfer : picked_) primary_.serve(lane, transfer, now);
+}
+
+// A batch takes several microseconds to look up, which a demand read does not wait for.
+void Server::advance_bulk(Nanos now) {
+  sweep(now);
+  if (served_ == batch_.size()) pick_batch(now);
+  while (served_ < batch_.size()) {
+    const Transfer& transfer = batch_[served_++];
+    transfer.task != 0 ? fill_source_.serve(transfer, now)
+                       : primary_.serve(Lane::kBulk, transfer, now);
+    if (replica_.network.is_demand_waiting()) return;
   }
+}
+
+void Server::pick_batch(Nanos now) {
+  served_ = 0;
+  batch_.clear();
+  dropped_.clear();
+  replica_.scheduler->pick(Lane::kBulk, now, replica_.network.wire(now), batch_, dropped_);
   for (const Transfer& transfer : dropped_) {
     const bool is_outdated = replica_.is_outdated(transfer.read);
     if (!is_outdated) ++replica_.counters.tenants[transfer.read.tenant].dropped_late;
@@ -68,6 +81,7 @@ void Server::advance(Lane lane, Nanos now) {
 }
 
 Nanos Server::next_due(Lane lane) const {
+  if (lane == Lane::kBulk && served_ < batch_.size()) return 0;
   const Nanos link_due = replica_.scheduler->next_due(lane);
   if (lane == Lane::kBulk)
     return std::min(link_due, replica_.store.is_sweeping() ? next_sweep_ : kNever);

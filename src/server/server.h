@@ -55,6 +55,8 @@ class Server final : public Machine {
   // True if this server has a part in a shard whose epoch changed.
   bool take_roles(const ClusterMap& old, Nanos now);
   void close_replaced_peers(const ClusterMap& old, Nanos now);
+  void advance_bulk(Nanos now);
+  void pick_batch(Nanos now);
   void sweep(Nanos now);
   void run_timers(Nanos now);
   void send_heartbeat(Nanos now);
@@ -70,6 +72,8 @@ class Server final : public Machine {
   bool has_joined_ = false;
   Nanos next_heartbeat_ = 0;
   Nanos next_sweep_ = 0;
+  std::vector<Transfer> batch_;  // The last pick for the bulk lane.
+  std::size_t served_ = 0;
   // Scratch space.
   std::vector<Transfer> picked_;
   std::vector<Transfer> dropped_;

@@ -80,6 +80,7 @@ class TcpHost final : public Host {
     board_.queue(link, lane, message, Custody::kFrozen);
   }
   void recall() override { board_.recall(); }
+  [[nodiscard]] bool is_demand_waiting() const override { return board_.is_wanted(); }
   WireLoad wire(Nanos now) override { return wire_.load(now); }
 
  private:

@@ -229,7 +229,15 @@ bool Worker::is_taken(const Connection& connection, const Message& message) {
 }
 
 void Worker::advance_and_leave() {
-  for (const Lane lane : options_.lanes) board_.advance_if_due(lane);
+  const auto advance = [&] {
+    for (const Lane lane : options_.lanes) board_.advance_if_due(lane);
+  };
+  advance();
+  if (board_.is_wanted()) {  // Work that stopped for the demand thread still shares one send.
+    board_.unlock(errands_);
+    enter();
+    advance();
+  }
   leave();
 }
 
