@@ -1,7 +1,7 @@
 #!/bin/sh
-# programs.sh sort|shuffled|sqlite|graph SCALE
+# programs.sh sort|shuffled|sqlite|graph|diff|kmeans|columns|blobs SCALE
 # Runs a program that knows nothing of fairfetch, and prints a digest of its results.
-# Each needs about 8 MiB for each unit of SCALE. The input of sort is kept in the current folder.
+# Each needs about 8 MiB for each unit of SCALE. Input files are kept in the current folder.
 set -eu
 scale=$2
 
@@ -35,5 +35,16 @@ case $1 in
     ;;
   graph)
     OPENBLAS_NUM_THREADS=1 /usr/bin/python3 "$(dirname "$0")/graph.py" "$scale"
+    ;;
+  diff) # Two versions of a file, with one line in a thousand changed.
+    for version in 1 2; do
+      [ -e "text-$scale-$version" ] || awk -v scale="$scale" -v version=$version 'BEGIN {
+        for (line = 0; line < scale * 8000; line++)
+          printf "%d %0450d\n", line % 1000 == 500 ? version : 0, line }' >"text-$scale-$version"
+    done
+    diff "text-$scale-1" "text-$scale-2" | md5sum
+    ;;
+  kmeans | columns | blobs)
+    OPENBLAS_NUM_THREADS=1 /usr/bin/python3 "$(dirname "$0")/arrays.py" "$1" "$scale"
     ;;
 esac

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 HERE = Path(__file__).resolve().parent
 FAIRFETCH = HERE.parents[1] / "build" / "release" / "bin" / "fairfetch"
+PROGRAMS = "sort shuffled sqlite graph diff kmeans columns blobs".split()
 
 
 class Run(NamedTuple):
@@ -66,7 +67,7 @@ def measure(program: str, options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("programs", nargs="+", choices=["sort", "shuffled", "sqlite", "graph"])
+    parser.add_argument("programs", nargs="+", choices=PROGRAMS)
     parser.add_argument("--scale", type=int, default=32)
     parser.add_argument("--local", type=int, nargs="+", default=[25, 50], metavar="PERCENT")
     parser.add_argument("--prefetch", nargs="+", default=["off", "readahead", "leap", "auto"])

@@ -1,0 +1,38 @@
+"""arrays.py kmeans|columns|blobs SCALE: three Python programs that no policy was tuned on."""
+
+import hashlib
+import random
+import sys
+import zlib
+
+import numpy as np
+from scipy.cluster import vq
+
+
+def kmeans(scale: int) -> bytes:
+    points = np.random.default_rng(1).random((scale * 32_000, 32))
+    centres, labels = vq.kmeans2(points, points[:8], iter=6, minit="matrix")
+    return bytes(centres.tobytes() + labels.tobytes())
+
+
+def columns(scale: int) -> bytes:
+    """Reads a matrix across its rows, which are longer than a page."""
+    matrix = np.random.default_rng(1).random((scale * 200, 5000))
+    medians = [np.median(matrix[:, column]) for column in range(0, 5000, 100)]
+    return bytes(np.array(medians).tobytes() + np.cumsum(matrix, axis=0)[-1].tobytes())
+
+
+def blobs(scale: int) -> bytes:
+    """Checksums a list of objects of 2 to 10 KB, in a new order each time."""
+    draw = random.Random(1)
+    objects = [draw.randbytes(draw.randrange(2000, 10_000)) for _ in range(scale * 1300)]
+    total = 0
+    for _ in range(3):
+        draw.shuffle(objects)
+        for blob in objects:
+            total = zlib.crc32(blob, total)
+    return total.to_bytes(4, "little")
+
+
+program = {"kmeans": kmeans, "columns": columns, "blobs": blobs}[sys.argv[1]]
+print(hashlib.md5(program(int(sys.argv[2]))).hexdigest())
