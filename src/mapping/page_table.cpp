@@ -8,7 +8,10 @@ namespace {
 constexpr PageIndex kEnd = std::numeric_limits<PageIndex>::max();
 constexpr int kMaxHeat = 3;
 constexpr int kLivesForHeat = 4;
-constexpr std::size_t kPointerPages = 128;
+constexpr int kSparedLives = 31;
+constexpr std::size_t kSparedEighths = 5;  // Of the mapped pages, at most.
+constexpr std::size_t kLongestLoop = 4;    // In evictions, over the number of mapped pages.
+constexpr std::size_t kPointerPages = 2048;
 constexpr std::size_t kLeastQueue = 1024;  // Before stale entries are cleared out.
 
 }  // namespace
@@ -26,8 +29,12 @@ void PageTable::set_state(PageIndex index, PageState state) {
   Page& page = pages_.at(index);
   --counts_[static_cast<std::size_t>(page.state)];
   ++counts_[static_cast<std::size_t>(state)];
+  const bool was_prefetched = page.state == PageState::kFilling && page.plane != kNoPlane;
   page.state = state;
+  spared_pages_ -= page.is_spared;
+  page.is_spared = 0;
   if (state != PageState::kMapped) return;
+  if (was_prefetched && page.stamp != 0) consider_sparing(page);
   enqueue(index);
   if (page.has_pointers == 0) return;
   pointer_pages_.push_front(index);
@@ -35,7 +42,25 @@ void PageTable::set_state(PageIndex index, PageState state) {
 }
 
 std::vector<PageIndex> PageTable::pointer_pages() const {
-  return {pointer_pages_.begin(), pointer_pages_.end()};
+  std::vector<PageIndex> mapped;
+  std::ranges::copy_if(pointer_pages_, std::back_inserter(mapped),
+                       [&](PageIndex index) { return get(index).state == PageState::kMapped; });
+  return mapped;
+}
+
+// In a loop over more than fits, the oldest page is the next one needed. So part of such a loop
+// stays for a few rounds. A page that would not have left but for those ends the stay of one.
+void PageTable::consider_sparing(Page& page) {
+  const std::size_t away = evictions_ - page.stamp;
+  page.heat = away < kLongestLoop * mapped_pages() ? std::min(page.heat + 1, kMaxHeat) : 0;
+  if (away < spared_pages_) {
+    spared_too_many_ = std::min(spared_too_many_ + 1, spared_pages_ - away);
+  } else if (spared_pages_ < mapped_pages() * kSparedEighths / 8 && page.heat == kMaxHeat &&
+             spared_too_many_ == 0) {
+    page.is_spared = 1;
+    page.lives = kSparedLives;
+    ++spared_pages_;
+  }
 }
 
 void PageTable::enqueue(PageIndex index) {
@@ -79,7 +104,11 @@ std::vector<PageIndex> PageTable::pick_victims(std::size_t count) {
     const Queued oldest = queue_.front();
     queue_.pop_front();
     if (!is_current(oldest)) continue;
-    if (Page& page = pages_.at(oldest.page); page.lives > 0) {
+    Page& page = pages_.at(oldest.page);
+    spared_too_many_ = std::min(spared_too_many_, spared_pages_);
+    if (page.is_spared != 0 && spared_too_many_ > 0) {
+      --spared_too_many_;
+    } else if (page.lives > 0) {
       --page.lives;
       enqueue(oldest.page);
       continue;
@@ -108,7 +137,7 @@ void PageTable::forget(PageIndex first, PageIndex end, Swap& swap) {
   pages_.for_each(first, end, [&](PageIndex index, Page& page) {
     swap.release(index, page.plane);
     set_state(index, PageState::kZero);
-    page = {};
+    page = Page();
   });
 }
 

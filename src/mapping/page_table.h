@@ -26,7 +26,8 @@ struct Page {
   // If it is mapped, its ticket in the queue. If not, the count of evictions at its last, or 0.
   std::uint32_t stamp = 0;
   Plane plane = kNoPlane;
-  PageState state = PageState::kZero;
+  PageState state : 4 = PageState::kZero;
+  std::uint8_t is_spared : 1 = 0;     // It is in the part of a loop that stays.
   std::uint8_t heat : 2 = 0;          // How often running it came back soon after it was evicted.
   std::uint8_t lives : 5 = 0;         // Turns in the queue that it has left.
   std::uint8_t has_pointers : 1 = 0;  // When it was last evicted.
@@ -52,7 +53,7 @@ class PageTable {
   void note_demand(PageIndex index);
   // Marks up to `count` mapped pages as kEvicting, and returns them in order of address.
   std::vector<PageIndex> pick_victims(std::size_t count);
-  // The last few to be mapped that have pointers, the newest first. They may have left since.
+  // Mapped pages that have pointers, the newest first. The oldest may be left out.
   [[nodiscard]] std::vector<PageIndex> pointer_pages() const;
 
   // Whether any page of the range is being read, filled, evicted or written.
@@ -68,6 +69,7 @@ class PageTable {
     std::uint32_t ticket;
   };
 
+  void consider_sparing(Page& page);
   void enqueue(PageIndex index);
   [[nodiscard]] bool is_current(const Queued& entry) const;
   [[nodiscard]] bool may_go_early(PageIndex index) const;
@@ -75,6 +77,8 @@ class PageTable {
   SparseArray<Page> pages_;
   std::deque<Queued> queue_;  // The oldest first.
   std::uint32_t tickets_ = 0;
+  std::size_t spared_pages_ = 0;
+  std::size_t spared_too_many_ = 0;
   std::deque<PageIndex> pointer_pages_;
   std::array<std::size_t, static_cast<std::size_t>(PageState::kWriting) + 1> counts_{};
   std::uint32_t evictions_ = 0;

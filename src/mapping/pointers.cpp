@@ -11,6 +11,8 @@ constexpr std::int64_t kNearBytes = 128;  // Between a pointer and the first byt
 constexpr std::int64_t kWitnessWords = 96;
 constexpr int kWitnesses = 3;
 constexpr std::size_t kMaxGap = 128;
+constexpr std::size_t kArraysRemembered = 4;
+constexpr std::size_t kPagesOfEachAge = 96;
 constexpr std::size_t kMostBlanks = 64;  // So many other words in a row end an array.
 constexpr std::int64_t kMaxObjectBytes = 16 * kPage;
 
@@ -47,6 +49,11 @@ class Walk final : public Course {
       last_page_ = (*target + object_bytes_ - 1) / kPage;
     }
     return next_page_++;
+  }
+
+  bool widen() override {
+    object_bytes_ = std::min(object_bytes_ + object_bytes_ / 4 + 1, kMaxObjectBytes);
+    return true;
   }
 
  private:
@@ -116,14 +123,30 @@ std::unique_ptr<Course> PointerSearch::on_stray(const std::deque<std::int64_t>& 
   return found;
 }
 
+// Where the last arrays were, the newest pages, and in turn some of the others.
+std::vector<PageIndex> PointerSearch::candidates() {
+  std::vector<PageIndex> pages;
+  for (const PageIndex page : found_in_) pages.insert(pages.end(), {page, page + 1, page - 1});
+  const std::vector<PageIndex> all = view_.pointer_pages();
+  const std::size_t newest = std::min(all.size(), kPagesOfEachAge);
+  std::copy_n(all.begin(), newest, std::back_inserter(pages));
+  const std::size_t older = all.size() - newest;
+  for (std::size_t left = std::min(older, kPagesOfEachAge); left > 0; --left) {
+    pages.push_back(all[newest + turn_++ % older]);
+  }
+  return pages;
+}
+
 std::unique_ptr<Course> PointerSearch::search(const std::deque<std::int64_t>& strays) {
   std::unique_ptr<Course> found;
-  view_.read(view_.pointer_pages(), [&](PageIndex page, const PageWords& words) {
+  view_.read(candidates(), [&](PageIndex page, const PageWords& words) {
     for (std::int64_t word = 0; word < kWords; ++word) {
       if (!is_near(view_.target_of(words[word]), strays.front())) continue;
       for (const int direction : {1, -1}) {
         if (!leads_up(view_, words, word, direction, strays)) continue;
         found = std::make_unique<Walk>(view_, page, words, word, direction);
+        found_in_.push_front(page);
+        if (found_in_.size() > kArraysRemembered) found_in_.pop_back();
         return false;
       }
     }

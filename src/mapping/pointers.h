@@ -22,7 +22,7 @@ class ProgramView {
 
   // Visits those of the pages that are mapped, until `visit` returns false.
   virtual void read(std::span<const PageIndex> pages, const Visitor& visit) const = 0;
-  // The pages lately mapped that were full of pointers when they were evicted, the newest first.
+  // Mapped pages that were full of pointers when they were evicted, the newest first.
   [[nodiscard]] virtual std::vector<PageIndex> pointer_pages() const = 0;
   // How far into the memory a word points, if it does.
   [[nodiscard]] std::optional<std::int64_t> target_of(std::uint64_t word) const {
@@ -47,11 +47,14 @@ class PointerSearch {
   std::unique_ptr<Course> on_stray(const std::deque<std::int64_t>& strays);
 
  private:
+  std::vector<PageIndex> candidates();
   std::unique_ptr<Course> search(const std::deque<std::int64_t>& strays);
 
   const ProgramView& view_;
   std::size_t gap_ = 1;  // In strays, between searches.
   std::size_t waited_ = 0;
+  std::size_t turn_ = 0;            // Among the older pages.
+  std::deque<PageIndex> found_in_;  // The last few arrays.
 };
 
 }  // namespace ff::paging

@@ -3,8 +3,9 @@
 namespace ff::paging {
 namespace {
 
-constexpr std::size_t kMaxZeroRun = 512;
 constexpr std::size_t kZeroRunGrowth = 4;
+constexpr std::size_t kBlanksPerStep = 8;  // So many pages cost as much as a fault.
+constexpr std::size_t kZeroRunRise = 32;   // A fault lengthens the run by this part, and a page.
 constexpr std::size_t kZerosAtOnce =
     4;  // The thread has these to fill while the others are mapped.
 
@@ -121,6 +122,10 @@ bool Space::fill_zeros(const Fault& fault) {
     return true;
   }
   set_state(fault.page, PageState::kMapped);
+  // The run settles where as much time goes on pages filled in vain as on faults.
+  const std::size_t shorter = write_back_.take_blank_count() / kBlanksPerStep;
+  zero_run_ = std::min(zero_run_ - std::min(zero_run_, shorter) + 1 + zero_run_ / kZeroRunRise,
+                       kMaxZeroRun);
   for (const int direction : {1, -1}) fill_zeros_beyond(fault, direction);
   return true;
 }
@@ -137,7 +142,7 @@ void Space::fill_zeros_beyond(const Fault& fault, int direction) {
     }
     return length;
   };
-  const std::size_t most = std::min(kMaxZeroRun, paging_.room_pages);
+  const std::size_t most = std::min(zero_run_, paging_.room_pages);
   const std::size_t behind = run(-direction, false, kMaxZeroRun / kZeroRunGrowth);
   const std::size_t ahead = run(direction, true, std::min(most, behind * kZeroRunGrowth));
   for (std::size_t done = 0; done < ahead;) {

@@ -43,6 +43,8 @@ class Space final : private Residency {
   void abandon();
 
  private:
+  static constexpr std::size_t kMaxZeroRun = 512;
+
   struct Read {
     PageIndex page = 0;
     ff_ticket ticket = 0;
@@ -78,8 +80,9 @@ class Space final : private Residency {
   std::optional<Prefetcher>
       prefetcher_;  // Made at the first read, which most processes never need.
   int freezes_ = 0;
-  std::vector<Fault> faults_;   // New ones.
-  std::vector<Fault> waiting_;  // With those, one a thread, but for signals.
+  std::size_t zero_run_ = kMaxZeroRun;  // The most fresh pages to fill ahead.
+  std::vector<Fault> faults_;           // New ones.
+  std::vector<Fault> waiting_;          // With those, one a thread, but for signals.
   std::list<Read> reads_;
 };
 

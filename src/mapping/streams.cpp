@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <numeric>
 
 namespace ff::paging {
 namespace {
@@ -14,8 +15,12 @@ constexpr std::int64_t kMaxGapPages = 3;  // Between faults that count as neighb
 constexpr std::size_t kLeastChunk = 2;
 constexpr std::size_t kFirstChunk = 32;  // If every stream lately has been proven.
 constexpr double kOutcomesRemembered = 16;
+constexpr std::size_t kCommonStepFaults = 3;
+constexpr std::int64_t kMostSteps = 64;  // From the first of those to the last.
+constexpr std::uint32_t kPageStartBytes = 256;
 constexpr std::size_t kMaxChunk = 256;
 constexpr std::size_t kSlack = 8;  // A fault so far beyond the front still belongs to the stream.
+constexpr std::size_t kSkipPerPage = 64;
 constexpr std::size_t kLongestSkip = 512;  // Over pages that need no fetch.
 // Random reads reach any marker sooner or later, so it counts only within so many faults, and so
 // many more for each page of its chunk.
@@ -66,7 +71,9 @@ bool Streams::on_fault(const Fault& fault, bool fetched, const Residency& reside
     return true;
   }
 
-  const std::optional<std::int64_t> step = find_step(fault);
+  if (widen_for(fault)) return true;
+  std::optional<std::int64_t> step = find_common_step(fault);
+  if (!step) step = find_step(fault);
   if (step) {
     follow(line(fault, *step), residency, plan);
   } else {
@@ -74,6 +81,28 @@ bool Streams::on_fault(const Fault& fault, bool fetched, const Residency& reside
     if (strays_.size() > kMaxStrays) strays_.pop_back();
   }
   return step.has_value();
+}
+
+bool Streams::widen_for(const Fault& fault) {
+  return fault.offset < kPageStartBytes && std::ranges::any_of(streams_, [&](Stream& stream) {
+           return std::ranges::count(stream.path, fault.page - 1) != 0 && stream.course->widen();
+         });
+}
+
+// A walk down a column faults only in the rows whose pages are missing.
+std::optional<std::int64_t> Streams::find_common_step(const Fault& fault) const {
+  if (strays_.size() < kCommonStepFaults) return std::nullopt;
+  std::int64_t later = position_of(fault);
+  const std::int64_t sign = later > strays_.front() ? 1 : -1;
+  std::int64_t step = 0;
+  for (std::size_t i = 0; i < kCommonStepFaults; later = strays_[i++]) {
+    const std::int64_t gap = (later - strays_[i]) * sign;
+    if (gap <= 0) return std::nullopt;
+    step = std::gcd(step, gap);
+  }
+  const std::int64_t whole = (position_of(fault) - later) * sign;
+  if (step <= kPage || whole / step > kMostSteps) return std::nullopt;
+  return step * sign;
 }
 
 // Three faults make a course: near neighbours in order, or any that are evenly spaced to the byte.
@@ -149,7 +178,7 @@ void Streams::fetch_chunk(Stream& stream, const Residency& residency, Plan& plan
   stream.chunk_pages = std::min(stream.chunk_pages, largest_chunk());
   std::vector<std::size_t> positions;
   absl::flat_hash_set<PageIndex> taken;
-  const std::size_t end = stream.front + std::min(8 * stream.chunk_pages, kLongestSkip);
+  const std::size_t end = stream.front + std::min(kSkipPerPage * stream.chunk_pages, kLongestSkip);
   for (; positions.size() < stream.chunk_pages && stream.front < end &&
          reach(stream, stream.front + 1);
        ++stream.front) {

@@ -20,6 +20,8 @@ class Course {
   virtual ~Course() = default;
   // Empty at the end.
   virtual std::optional<PageIndex> next() = 0;
+  // The program has run over the end of one of its pages. False if that says nothing about it.
+  virtual bool widen() { return false; }
 };
 
 class Streams {
@@ -55,6 +57,8 @@ class Streams {
   static bool reach(Stream& stream, std::size_t length);
   [[nodiscard]] std::size_t largest_chunk() const;
   [[nodiscard]] std::optional<std::int64_t> find_step(const Fault& fault) const;
+  [[nodiscard]] std::optional<std::int64_t> find_common_step(const Fault& fault) const;
+  bool widen_for(const Fault& fault);
 
   PageIndex pages_;
   std::size_t local_pages_;

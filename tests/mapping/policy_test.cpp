@@ -57,6 +57,31 @@ TEST(PageTable, AVictimTakesAlongItsOldNeighboursButNoYoungOnes) {
   EXPECT_THAT(table.pick_victims(2), ElementsAre(50, 60));
 }
 
+// Reads the pages in a loop, each one prefetched, and returns how many the last round fetched.
+std::size_t loop_over(PageTable& table, PageIndex first, PageIndex pages, int rounds) {
+  constexpr std::size_t kLocalPages = 1000;
+  std::size_t fetched = 0;
+  while (rounds-- > 0) {
+    fetched = 0;
+    for (PageIndex page = first; page < first + pages; ++page) {
+      if (table.get(page).state == PageState::kMapped) continue;
+      ++fetched;
+      table.set_state(page, PageState::kFilling);
+      table.set_state(page, PageState::kMapped);
+      if (table.mapped_pages() <= kLocalPages) continue;
+      for (const PageIndex victim : table.pick_victims(16))
+        table.set_state(victim, PageState::kFar);
+    }
+  }
+  return fetched;
+}
+
+TEST(PageTable, KeepsPartOfALongLoopButGivesWayToOneThatFits) {
+  PageTable table(/*stored=*/true);
+  EXPECT_LT(loop_over(table, 0, 2000, 6), 1500);
+  EXPECT_EQ(loop_over(table, 5000, 800, 6), 0);
+}
+
 // Proposes the 32 pages after each miss.
 class NextPages final : public Predictor {
  public:
@@ -91,6 +116,7 @@ class Reader final : public Residency {
       if (stands_for != 0) markers_[ahead] = stands_for;
     }
   }
+  void map(PageIndex page) { mapped_.insert(page); }
   void read(PageIndex page) { read_byte(std::int64_t{page} * kBlockBytes); }
   [[nodiscard]] bool contains(BlockKey key) const override {
     return mapped_.contains(key.block) || markers_.contains(key.block);
@@ -170,6 +196,16 @@ TEST_F(AutoPolicy, FollowsAColumnWhoseRowsAreNoWholeNumberOfPages) {
   for (std::int64_t row = 0; row < kRows; ++row) reader.read_byte(row * 40'008);
   EXPECT_LT(reader.faults, kRows / 50);
   EXPECT_GT(part_fetched(reader.used), 0.9);
+}
+
+TEST_F(AutoPolicy, FollowsAColumnOfWhichMostRowsAreLocal) {
+  constexpr std::int64_t kRows = 10'000;
+  constexpr std::int64_t kRowBytes = 40'008;
+  for (std::int64_t row = 0; row < kRows; ++row) {
+    if (random.below(4) != 0) reader.map(row * kRowBytes / kBlockBytes);
+  }
+  for (std::int64_t row = 0; row < kRows; ++row) reader.read_byte(row * kRowBytes);
+  EXPECT_LT(reader.faults, kRows / 100);
 }
 
 TEST_F(AutoPolicy, MeasuresTheAccuracyOfScansThatEndEarly) {

@@ -1,4 +1,4 @@
-"""arrays.py kmeans|columns|blobs SCALE: three Python programs that no policy was tuned on."""
+"""arrays.py PROGRAM SCALE: small Python programs, each with its own way through memory."""
 
 import hashlib
 import random
@@ -6,6 +6,7 @@ import sys
 import zlib
 
 import numpy as np
+from scipy import ndimage
 from scipy.cluster import vq
 
 
@@ -34,5 +35,18 @@ def blobs(scale: int) -> bytes:
     return total.to_bytes(4, "little")
 
 
-program = {"kmeans": kmeans, "columns": columns, "blobs": blobs}[sys.argv[1]]
+def volume(scale: int) -> bytes:
+    """Blurs a volume along each of its axes."""
+    voxels = np.random.default_rng(1).random((scale * 16, 256, 256), np.float32)
+    return bytes(ndimage.gaussian_filter(voxels, 1.5)[::8].tobytes())
+
+
+def merge(scale: int) -> bytes:
+    """Sorts two columns, and joins them."""
+    draw = np.random.default_rng(1)
+    left, right = (np.sort(draw.integers(0, 1 << 26, scale * 400_000)) for _ in range(2))
+    return bytes(np.cumsum(np.searchsorted(left, right))[::1000].tobytes())
+
+
+program = {each.__name__: each for each in (kmeans, columns, blobs, volume, merge)}[sys.argv[1]]
 print(hashlib.md5(program(int(sys.argv[2]))).hexdigest())

@@ -1,5 +1,5 @@
 #!/bin/sh
-# programs.sh sort|shuffled|sqlite|graph|diff|kmeans|columns|blobs SCALE
+# programs.sh PROGRAM SCALE
 # Runs a program that knows nothing of fairfetch, and prints a digest of its results.
 # Each needs about 8 MiB for each unit of SCALE. Input files are kept in the current folder.
 set -eu
@@ -44,7 +44,13 @@ case $1 in
     done
     diff "text-$scale-1" "text-$scale-2" | md5sum
     ;;
-  kmeans | columns | blobs)
+  perl) # Builds a hash of long strings, and reads it in the order of its keys.
+    # shellcheck disable=SC2016 # Perl expands it.
+    perl -MDigest::MD5 -e 'srand 1; my %rows; my $sum = Digest::MD5->new;
+      $rows{int rand 1e9} = $_ x (3000 / length) for 1 .. $ARGV[0] * 2500;
+      $sum->add($_) for @rows{sort keys %rows}; print $sum->hexdigest, "\n"' "$scale"
+    ;;
+  kmeans | columns | blobs | volume | merge)
     OPENBLAS_NUM_THREADS=1 /usr/bin/python3 "$(dirname "$0")/arrays.py" "$1" "$scale"
     ;;
 esac
