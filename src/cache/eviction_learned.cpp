@@ -229,11 +229,13 @@ LearnedEviction::Candidate LearnedEviction::weakest() {
     second = candidate;
     if (second.score < first.score) std::swap(first, second);
   };
+  const float good_enough = std::min(usual_score_, kLeastHotScore - 1);
   for (Review& review : reviews_) {
+    if (&review != reviews_.data() && first.score <= good_enough) break;
     if (const std::optional<Frame> frame = next_of(review)) consider(*frame);
   }
   for (Frame& start : samples_) {
-    if (first.score <= std::min(usual_score_, kLeastHotScore - 1)) break;
+    if (first.score <= good_enough) break;
     const Frame end = std::min(start + kSampleFrames, capacity_);
     for (Frame frame = start; frame < end; ++frame) consider(frame);
     start = static_cast<Frame>((random_() >> 32) * capacity_ >> 32) / kSampleFrames * kSampleFrames;

@@ -68,9 +68,8 @@ class ReuseModel {
             kByGroup + kind * (kAges / 2) + at / 2};
   }
   [[nodiscard]] float sum(const Features& features) const {
-    float total = 0;
-    for (const std::uint32_t feature : features) total += weights_[feature];
-    return total;
+    return (weights_[features[0]] + weights_[features[1]]) +
+           (weights_[features[2]] + weights_[features[3]]);
   }
 
   std::array<float, kWeights> weights_{};

@@ -5,15 +5,18 @@
 namespace ff {
 
 std::optional<Area> AddressSpace::place(RegionId region, std::uint32_t blocks) {
+  std::uint32_t& recent = recent_[region % recent_.size()];
+  if (recent < areas_.size() && areas_[recent].region == region && areas_[recent].blocks >= blocks)
+    return areas_[recent];
   const auto known = indexes_.find(region);
   if (known != indexes_.end() && areas_[known->second].blocks >= blocks) {
-    return areas_[known->second];
+    return areas_[recent = known->second];
   }
   const std::uint64_t end = (std::uint64_t{end_} + blocks + kAlignment) / kAlignment * kAlignment;
   if (areas_.size() == max_regions_ || end > std::numeric_limits<Address>::max()) {
     return std::nullopt;
   }
-  indexes_[region] = static_cast<std::uint32_t>(areas_.size());
+  recent = indexes_[region] = static_cast<std::uint32_t>(areas_.size());
   areas_.push_back({region, std::exchange(end_, static_cast<Address>(end)), blocks});
   return areas_.back();
 }

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -47,6 +48,7 @@ class AddressSpace {
   Address end_ = kAlignment;
   std::vector<Area> areas_;  // In address order.
   absl::flat_hash_map<RegionId, std::uint32_t> indexes_;
+  std::array<std::uint32_t, 32> recent_{};  // Some of them, by the low bits of the region.
 };
 
 }  // namespace ff

@@ -6,7 +6,7 @@ namespace {
 // The price of a wasted fetch, in misses. A job that waits for most of its fetches pays more, since
 // one miss fewer gains it a smaller part of its time.
 constexpr float kBasePrice = 0.15F;
-constexpr float kWaitingPrice = 0.4F;
+constexpr float kWaitingPrice = 0.33F;
 constexpr float kPressureFactor = 5;
 constexpr Nanos kLeastRoundTripNs = 30 * kMicrosecond;
 

@@ -77,6 +77,8 @@ class Arbiter {
   [[nodiscard]] float price() const { return price_; }
   // The part of recent fetches that were misses.
   [[nodiscard]] float waiting() const { return waiting_; }
+  // Grows with each block that is fetched for the present event.
+  [[nodiscard]] std::size_t sent() const { return proposals_->size(); }
   [[nodiscard]] float pressure() const { return pressure_; }
   [[nodiscard]] std::size_t memory_bytes() const;
 

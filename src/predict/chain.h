@@ -13,7 +13,7 @@ class ChainSource final : public Source {
  public:
   ChainSource(SourceId id, Budget budget);
 
-void expect(const Event& event) override;
+  void expect(const Event& event) override;
 
   void observe(Event& event, Arbiter& arbiter) override;
   [[nodiscard]] std::size_t memory_bytes() const override;
@@ -28,7 +28,6 @@ void expect(const Event& event) override;
     std::uint32_t earlier = 0;  // A hash of the two runs of deltas before, 16 bits each.
 
     void move(std::uint32_t by);
-    
   };
   struct Track {
     Trail head;
@@ -42,19 +41,20 @@ void expect(const Event& event) override;
     std::uint8_t tag : 6 = 0;
     std::uint8_t confidence : 2 = 0;
   };
-struct Slot {
-Successor& successor;
-std::uint8_t tag;
-};
+  struct Slot {
+    Successor& successor;
+    std::uint8_t tag;
+  };
 
-Slot slot_of(const Trail& trail);
-[[nodiscard]] Guess step_with(const Successor& next, std::uint32_t length, const Area& area) const;
-const Successor* successor(const Trail& trail);
+  Slot slot_of(const Trail& trail);
+  [[nodiscard]] Guess step_with(const Successor& next, std::uint32_t length,
+                                const Area& area) const;
+  const Successor* successor(const Trail& trail);
   bool learn(const Trail& trail, std::uint32_t delta);
   void run_ahead(Track& track, const Event& event, Arbiter& arbiter);
 
   SourceId id_;
-HashedTable<Track> tracks_;
+  HashedTable<Track> tracks_;
   HashedTable<Successor> successors_;
 };
 

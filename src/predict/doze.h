@@ -1,6 +1,7 @@
-// Lets a part that has lately been of no use skip most events.
+// Lets a part that has lately been of little use skip most events.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 namespace ff {
@@ -9,16 +10,24 @@ namespace ff {
 class Doze {
  public:
   [[nodiscard]] bool is_awake(std::uint32_t tick) const {
-    return tick - useful_tick_ < kAwakeTicks || tick % kPeriodTicks < kBurstTicks;
+    return ticks_left(tick) != 0 || tick % kPeriodTicks < kBurstTicks;
   }
-  void was_useful(std::uint32_t tick) { useful_tick_ = tick; }
+  // It must keep that up for a few events in a hundred to stay awake.
+  void was_useful(std::uint32_t tick) {
+    end_tick_ = tick + std::min(ticks_left(tick) + kTicksPerUse, kMaxAwakeTicks);
+  }
 
  private:
-  static constexpr std::uint32_t kAwakeTicks = 2048;
+  static constexpr std::uint32_t kMaxAwakeTicks = 2048;
+  static constexpr std::uint32_t kTicksPerUse = 64;
   static constexpr std::uint32_t kPeriodTicks = 256;
-  static constexpr std::uint32_t kBurstTicks = 64;
+  static constexpr std::uint32_t kBurstTicks = 32;
 
-  std::uint32_t useful_tick_ = 0;
+  [[nodiscard]] std::uint32_t ticks_left(std::uint32_t tick) const {
+    return end_tick_ - tick <= kMaxAwakeTicks ? end_tick_ - tick : 0;
+  }
+
+  std::uint32_t end_tick_ = kMaxAwakeTicks;
 };
 
 }  // namespace ff

@@ -139,7 +139,8 @@ void Ensemble::observe(const Access& access, const Conditions& conditions,
                    .outcome = access.outcome,
                    .tick = ++tick_,
                    .time = access.time,
-                   .busy_ns = busy_ns_},
+                   .busy_ns = busy_ns_,
+                   .follows_read = sightings_[hash_of(address - 1)].address == address - 1},
                   conditions, residency, proposals);
   reconsider_due_blocks();
 }

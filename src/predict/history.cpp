@@ -47,6 +47,22 @@ History::Position History::append(std::uint32_t lane, Entry entry, Address addre
   return index << kOffsetBits | chunk.count++;
 }
 
+std::uint32_t History::seek(Position& position, Address address, std::uint32_t window) const {
+  for (std::uint32_t steps = 0; steps < window && (position = after(position)) != 0;) {
+    const Chunk& chunk = chunks_[position >> kOffsetBits];
+    const std::uint32_t first = position & kOffsetMask;
+    const std::uint32_t count = std::min(chunk.count - first, window - steps);
+    for (std::uint32_t i = 0; i < count; ++i) {
+      if (chunk.word(first + i) >> 1 != address) continue;
+      position += i;
+      return steps + i + 1;
+    }
+    position += count - 1;
+    steps += count;
+  }
+  return 0;
+}
+
 void History::supersede(Position position, std::uint32_t entries) {
   const std::uint32_t index = position >> kOffsetBits;
   if (3 * entries > chunks_[index].count && queues_.queue_of(index) < kSuperseded)

@@ -30,10 +30,7 @@ class History {
     const Chunk& chunk = chunks_[position >> kOffsetBits];
     const std::uint32_t offset = position & kOffsetMask;
     if (offset >= chunk.count) return {};
-    const std::uint32_t bit = offset * chunk.entry_bits;
-    std::uint64_t word = 0;
-    std::memcpy(&word, &chunk.packed[bit / 8], sizeof word);
-    word = (word >> bit % 8) & ((std::uint64_t{1} << chunk.entry_bits) - 1);
+    const std::uint64_t word = chunk.word(offset);
     return {static_cast<Address>(word >> 1), (word & 1) != 0};
   }
 
@@ -43,6 +40,10 @@ class History {
     if ((position & kOffsetMask) + 1 < chunk.count) return position + 1;
     return chunks_[chunk.next].serial == chunk.next_serial ? chunk.next << kOffsetBits : 0;
   }
+
+  // Moves on to the next entry with this address, and returns how many steps that took. Zero if it
+  // is not within `window` steps.
+  std::uint32_t seek(Position& position, Address address, std::uint32_t window) const;
 
   [[nodiscard]] static bool same_chunk(Position a, Position b) { return (a ^ b) <= kOffsetMask; }
   // So many entries of the position's chunk were read again, and recorded anew. If that is a good
@@ -67,6 +68,13 @@ class History {
     std::uint8_t foreseen = 0;
     std::uint8_t entry_bits = 0;
     std::array<std::byte, 241> packed{};
+
+    [[nodiscard]] std::uint64_t word(std::uint32_t offset) const {
+      const std::uint32_t bit = offset * entry_bits;
+      std::uint64_t bytes = 0;
+      std::memcpy(&bytes, &packed[bit / 8], sizeof bytes);
+      return (bytes >> bit % 8) & ((std::uint64_t{1} << entry_bits) - 1);
+    }
   };
 
   void close(std::uint32_t index);

@@ -38,6 +38,7 @@ void ReplaySource::observe(Event& event, Arbiter& arbiter) {
   Cursor* leader = match(lane, event, arbiter);
   if (leader != nullptr) {
     event.explained = event.explained || std::popcount(leader->fit & 0xffff) >= 12;
+
     attempt_next(*leader, arbiter);
   }
   // Once space is short, it goes to the reads that needed a fetch.
@@ -47,7 +48,9 @@ void ReplaySource::observe(Event& event, Arbiter& arbiter) {
       if (leader == nullptr || found->step_chance > leader->step_chance) leader = found;
     }
   }
+  const std::size_t sent = arbiter.sent();
   if (leader != nullptr) run_ahead(*leader, arbiter);
+  if (arbiter.sent() != sent) singles_doze_.was_useful(event.tick);
 }
 
 // Moves the cursors that expected the event, and returns the one that has matched the longest.
@@ -76,11 +79,8 @@ ReplaySource::Cursor* ReplaySource::match(Lane& lane, const Event& event, Arbite
 bool ReplaySource::advance(Cursor& cursor, const Event& event, Arbiter& arbiter) {
   const std::uint32_t window = std::min<std::uint32_t>(4 + 2 * cursor.path.length, kMaxWindow);
   Position position = cursor.head;
-  std::uint32_t steps = 0;
-  do {
-    position = history_.after(position);
-    if (position == 0 || ++steps > window) return false;
-  } while (history_.at(position).address != event.address);
+  const std::uint32_t steps = history_.seek(position, event.address, window);
+  if (steps == 0) return false;
 
   if (!History::same_chunk(position, cursor.head)) {
     history_.supersede(cursor.head, cursor.chunk_hits);
@@ -118,7 +118,7 @@ ReplaySource::Cursor* ReplaySource::record_and_seek(Lane& lane, const Event& eve
   };
   Cursor found{.path = Path::start(event), .fit = 1, .clue = Clue::kPair};
   found.head = holds(paired) ? paired : holds(anchor) ? anchor : 0;
-  if (found.head == 0 && leader == nullptr && holds(single)) {
+  if (found.head == 0 && leader == nullptr && singles_doze_.is_awake(event.tick) && holds(single)) {
     found.head = single;
     found.clue = Clue::kSingle;
   }

@@ -67,6 +67,8 @@ class ReplaySource final : public Source {
   Index pairs_;
   Index anchors_;  // A sample of pairs, which lasts as long as the history does.
   std::vector<Lane> lanes_;
+  Doze
+      singles_doze_;  // For cursors that rest on one address alone, which random reads are full of.
 };
 
 }  // namespace ff

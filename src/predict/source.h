@@ -20,6 +20,7 @@ struct Event {
   // The cache is still filling, and has room for most of the job's data: a stray block displaces
   // nothing, and will probably be read in the end.
   bool roomy = false;
+  bool follows_read = false;  // The block before it was read a moment ago.
   // Set by a source that expected this event. Those after it are less exact, and leave it alone.
   bool explained = false;
   bool in_run = false;   // The stride source can find it again, given the start of its run.

@@ -45,14 +45,16 @@ void StrideSource::observe(Event& event, Arbiter& arbiter) {
     if (&run != arrived.data() && run.path.length >= kLongRun) break;
     if (run.stride == 1) {
       forward = true;
+      if (event.needed_fetch()) forward_runs_.was_useful(event.tick);
       set_mark(event.address, run.path.length, Mark::kContinued);
     }
-    if (run.stride != 1 && run.path.length == 3) wide_runs_.was_useful(event.tick);
+    if (run.stride != 1 && run.path.length >= 3) wide_runs_.was_useful(event.tick);
     run.path.advance(event, 1, run.step_chance);
     follow(run, event, arbiter);
   }
   if (!event.explained) {
-    if (!forward) follow({.path = Path::start(event), .stride = 1}, event, arbiter);
+    if (!forward && (event.follows_read || forward_runs_.is_awake(event.tick)))
+      follow({.path = Path::start(event), .stride = 1}, event, arbiter);
     if (event.needed_fetch() && wide_runs_.is_awake(event.tick)) start_runs(event, arbiter);
   }
   last_in_lane_[hash_of(event.lane, event.area.begin)] = event.address;

@@ -55,6 +55,7 @@ class StrideSource final : public Source {
   HashedTable<Address> last_in_lane_;  // By lane and region.
   std::array<Address, 32> strays_{};   // Recent events that belonged to no run.
   std::uint32_t stray_count_ = 0;
+  Doze forward_runs_;
   Doze wide_runs_;
 };
 
