@@ -30,6 +30,16 @@ void ChainSource::expect(const Event& event) {
   if (id_ == SourceId::kMarkov) __builtin_prefetch(&successors_.wrapped(event.address), 1);
 }
 
+// A Markov table is of no use until it has seen most blocks several times.
+void ChainSource::glance(const Event& event) {
+  if (id_ != SourceId::kMarkov || event.in_run) return;
+  Track& track = tracks_.wrapped(event.lane);
+  if (event.address == track.head.address) return;
+  learn(track.head, event.address - track.head.address);
+  track.head.address = event.address;
+  track.step = 0;
+}
+
 void ChainSource::observe(Event& event, Arbiter& arbiter) {
   if (id_ == SourceId::kMarkov && event.in_run) return;
   Track& track = id_ == SourceId::kMarkov ? tracks_.wrapped(event.lane)
@@ -79,7 +89,7 @@ const ChainSource::Successor* ChainSource::successor(const Trail& trail) {
 
 // Says whether the delta was the one on record.
 bool ChainSource::learn(const Trail& trail, std::uint32_t delta) {
-  if (trail.repeats > kMaxRepeats) return false;
+  if (id_ == SourceId::kDelta && trail.repeats > kMaxRepeats) return false;
   const auto [entry, tag] = slot_of(trail);
   if (entry.tag == tag && entry.delta == delta) {
     if (entry.confidence < kMaxConfidence) ++entry.confidence;

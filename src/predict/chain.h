@@ -15,6 +15,7 @@ class ChainSource final : public Source {
 
   void expect(const Event& event) override;
 
+  void glance(const Event& event) override;
   void observe(Event& event, Arbiter& arbiter) override;
   [[nodiscard]] std::size_t memory_bytes() const override;
 

@@ -68,7 +68,10 @@ class Ensemble::Model {
     }
     arbiter_.begin(event, conditions, residency, proposals);
     for (Member& member : members_) {
-      if (!member.is_awake(event.tick)) continue;
+      if (!member.is_awake(event.tick)) {
+        member.source->glance(event);
+        continue;
+      }
       const std::size_t before = proposals.size();
       member.source->observe(event, arbiter_);
       if (proposals.size() != before) member.doze.was_useful(event.tick);

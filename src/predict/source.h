@@ -53,6 +53,8 @@ class Source {
   virtual ~Source() = default;
   // Starts loading what `observe` will need.
   virtual void expect(const Event& /*event*/) {}
+  // Stands in for `observe` while the source dozes.
+  virtual void glance(const Event& /*event*/) {}
   // Learns from the event, and offers the arbiter the blocks that it expects next.
   virtual void observe(Event& event, Arbiter& arbiter) = 0;
   [[nodiscard]] virtual std::size_t memory_bytes() const = 0;
