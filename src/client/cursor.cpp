@@ -13,7 +13,7 @@ namespace {
 static_assert(kTickets == 64, "tickets are bits of a word");
 
 constexpr Nanos kSpinLimit = 500 * kMicrosecond;
-constexpr Nanos kWatchLimit = 22 * kMicrosecond;
+constexpr Nanos kWatchLimit = 12 * kMicrosecond;
 constexpr Nanos kAgentCheckPeriod = 50 * kMillisecond;
 // The agent enforces the deadline. This is for when it is paused.
 constexpr Nanos kDeadlineGrace = 250 * kMillisecond;
@@ -155,8 +155,8 @@ void Cursor::begin(ff_ticket ticket, Nanos now) {
   details.next_check = now + kAgentCheckPeriod;
 }
 
-// True once the block is there. Going through the agent would take its cache lines from the thread
-// that is receiving the prefetches, just when that thread is behind.
+// True once the block is there. Asking the agent would cost it a send, and often a second copy,
+// just when it is behind.
 bool Cursor::watch(ff_ticket ticket) {
   Ticket& details = tickets_[ticket];
   if (look_up(details.key, details.offset, details.out)) return true;
