@@ -167,11 +167,10 @@ class Loader {
 
   void read_cpu(std::string_view key, CpuOptions& cpu) const {
     if (!root_.has(key)) return;
-    const TomlTable table = root_.table(key, {"bulk_threads", "planner_threads", "spin", "pin"});
+    const TomlTable table = root_.table(key, {"bulk_threads", "planner_threads", "spin"});
     cpu.bulk_threads = table.number("bulk_threads", 0, kMaxThreads, cpu.bulk_threads);
     cpu.planner_threads = table.number("planner_threads", 0, kMaxThreads, cpu.planner_threads);
     if (table.has("spin")) cpu.spin = table.flag("spin");
-    if (table.has("pin")) cpu.pin = table.flag("pin");
   }
 
   fs::path folder_;
@@ -184,8 +183,7 @@ class Loader {
 toml::table cpu_table(const CpuOptions& cpu) {
   return toml::table{{"bulk_threads", cpu.bulk_threads},
                      {"planner_threads", cpu.planner_threads},
-                     {"spin", cpu.spin},
-                     {"pin", cpu.pin}};
+                     {"spin", cpu.spin}};
 }
 
 template <typename Daemon>

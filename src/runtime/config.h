@@ -34,10 +34,8 @@ struct CpuOptions {
   // Threads besides the demand thread. With none, that thread does everything.
   int bulk_threads = 1;
   int planner_threads = 0;  // Agents only. With none, the demand thread runs the predictors.
-  // Busy threads poll instead of sleeping. Needs a core for each of them.
+  // Busy threads poll instead of sleeping, each on a core that it claims.
   bool spin = true;
-  // With `spin`, each keeps to a core that no other polling thread on the host has.
-  bool pin = false;
 };
 
 // An etcd endpoint is "http://HOST:PORT", "https://HOST:PORT", or this and a socket's path.

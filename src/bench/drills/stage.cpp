@@ -63,8 +63,7 @@ LocalOptions cluster_options(const DrillOptions& options, const StagePlan& plan,
                      .link = {plan.gbps / static_cast<double>(slowdown), !options.unprotected},
                      .emulate = true,
                      .delay_ns = static_cast<Nanos>(options.delay_us * kMicrosecond) * slowdown,
-                     .job_threads = plan.threads + 1,
-                     .pin = true};
+                     .job_threads = plan.threads + 1};
   if (slowdown >= kSleepingSlowdown) {
     local.server_cpu = local.agent_cpu = {.bulk_threads = 0, .spin = false};
   } else if (usable_cores() >= 20) {

@@ -33,7 +33,6 @@ struct LocalOptions {
   std::uint64_t cache_limit_blocks = 0;
   // Cores to leave for the jobs when choosing the daemons' threads.
   std::size_t job_threads = 1;
-  bool pin = false;                      // As in CpuOptions, for every daemon.
   std::optional<CpuOptions> server_cpu;  // Default: what the cores allow.
   std::optional<CpuOptions> agent_cpu;
   // For drills that put a relay in front of each listener. It is given the address that a server or

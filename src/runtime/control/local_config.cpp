@@ -77,9 +77,10 @@ std::string PortReservations::reserve() {
 }
 
 CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options) {
-  // No plan has planner threads: they compete with demand reads for the agent's lock.
-  constexpr std::array<CpuPlan, 5> kSpinning{{
+  constexpr std::array<CpuPlan, 7> kSpinning{{
+      {{2, 0}, {1, 1}},
       {{2, 0}, {1, 0}},
+      {{1, 0}, {1, 1}},
       {{1, 0}, {1, 0}},
       {{2, 0}, {0, 0}},
       {{1, 0}, {0, 0}},
@@ -89,6 +90,8 @@ CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options) {
     return static_cast<std::size_t>(cpu.bulk_threads) + cpu.planner_threads + 1;
   };
   for (const CpuPlan& plan : kSpinning) {
+    // One bulk thread sends about what one node takes in.
+    if (plan.server.bulk_threads > 1 && options.nodes <= options.servers) continue;
     const CpuPlan chosen{options.server_cpu.value_or(plan.server),
                          options.agent_cpu.value_or(plan.agent)};
     const std::size_t needed = options.servers * threads(chosen.server) +
@@ -110,7 +113,6 @@ ClusterConfig plan_cluster(const LocalOptions& options, const std::filesystem::p
                        .delay_ns = options.emulate ? options.delay_ns : 0,
                        .server_cpu = cpus.server,
                        .agent_cpu = cpus.agent};
-  config.server_cpu.pin = config.agent_cpu.pin = options.pin;
   const std::uint64_t capacity = options.capacity_blocks != 0
                                      ? options.capacity_blocks
                                      : memory_blocks() / 4 * 3 / options.servers;

@@ -23,7 +23,13 @@ class PollWindow {
     return success_ > kLeastSuccess && now - worked_at_ < kSharedCoreNs;
   }
 
+  // It keeps its core through short lulls, since claiming one may mean moving to it.
+  [[nodiscard]] bool needs_core(Nanos now) const {
+    return has_own_core_ && now - worked_at_ < kLullNs;
+  }
+
  private:
+  static constexpr Nanos kLullNs = 100 * kMillisecond;
   static constexpr Nanos kOwnCoreNs = 2 * kMillisecond;
   static constexpr Nanos kSharedCoreNs = 300 * kMicrosecond;
   static constexpr double kNewestWeight = 1.0 / 16;

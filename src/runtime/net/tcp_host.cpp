@@ -30,7 +30,6 @@ class TcpHost final : public Host {
                           .is_urgent = thread == 0,
                           .hands_over_bulk = !is_bulk && bulk_threads_ > 0,
                           .spin = options.cpu.spin,
-                          .pin = options.cpu.spin && options.cpu.pin,
                           .delay_ns = options.delay_ns};
       if (thread == 0) own.lanes.push_back(Lane::kDemand);
       if (bulk_threads_work ? is_bulk : thread == first_planner % threads) {

@@ -112,7 +112,7 @@ void Worker::run() {
     take_flushes();
     Nanos now = clock_now();
     if (expects_work_ && expects_work_.exchange(false)) window_.note_work(now);
-    core.want(options_.pin && !crowding_.is_crowded(now));
+    core.want(window_.needs_core(now) && !crowding_.is_crowded(now));
     spin_limit_ns = core.is_held() ? kOwnCoreSpinNs : kSharedCoreSpinNs;
     for (WorkSource* source : sources_) {
       if (source->poll(now)) window_.note_work(now = clock_now());

@@ -19,7 +19,6 @@ class Worker {
     bool is_urgent = false;        // Whether it gets the lock first.
     bool hands_over_bulk = false;  // It leaves writing to a bulk connection to its reader.
     bool spin = false;
-    bool pin = false;
     Nanos delay_ns = 0;
   };
 
