@@ -13,7 +13,7 @@ std::filesystem::path default_directory() {
   const char* chosen = std::getenv("FAIRFETCH_DIR");  // NOLINT(concurrency-mt-unsafe)
   if (chosen != nullptr && *chosen != '\0') return std::filesystem::absolute(chosen);
 
-  const std::string path = fmt::format("/tmp/fairfetch-{}", geteuid());
+  std::string path = fmt::format("/tmp/fairfetch-{}", geteuid());
   if (mkdir(path.c_str(), S_IRWXU) < 0 && errno != EEXIST) check_system(-1, path);
   struct stat found {};
   check_system(lstat(path.c_str(), &found), path);

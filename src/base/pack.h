@@ -17,7 +17,7 @@ concept HasFields = requires(T value) {
 };
 }  // namespace ff
 
-namespace msgpack {
+namespace msgpack {  // NOLINT(modernize-concat-nested-namespaces): a macro opens the next.
 MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
   namespace adaptor {
 

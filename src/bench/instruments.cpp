@@ -72,8 +72,10 @@ void Instruments::work(const Crew& crew) const {
 void Instruments::finish(Evidence& evidence) {
   std::vector<Timeline> servers;
   std::vector<Timeline> agents;
+  servers.reserve(rivals_.size());
   for (const auto& link : rivals_)
     servers.push_back(end_record(cluster_, Role::kServer, link.first));
+  agents.reserve(recorded_nodes_.size());
   for (const NodeId node : recorded_nodes_)
     agents.push_back(end_record(cluster_, Role::kAgent, node));
   stop_ = true;

@@ -14,7 +14,7 @@ class Command {
   // Adds a subcommand, with a callback that runs it.
   using Adder = void (*)(CLI::App& app);
 
-  explicit Command(Adder adder) noexcept : adder_(adder), next_(first) { first = this; }
+  explicit Command(Adder adder) noexcept : adder_(adder) { first = this; }
 
   static void add_all(CLI::App& app) {
     for (const Command* command = first; command != nullptr; command = command->next_) {
@@ -25,7 +25,7 @@ class Command {
  private:
   static inline const Command* first = nullptr;
   Adder adder_;
-  const Command* next_;
+  const Command* next_ = first;
 };
 
 }  // namespace ff

@@ -180,8 +180,8 @@ class ControllerMachine final : public Controller {
   [[nodiscard]] MapPtr found_cluster() const {
     if (options_.founding_servers == 0 || store_is_wiped()) return nullptr;
     std::vector<ServerEntry> entries;
-    for (ServerId id = 0; id < options_.founding_servers; ++id) {
-      if (!detector_.is_heard(id)) return nullptr;
+    for (std::size_t id = 0; id < options_.founding_servers; ++id) {
+      if (!detector_.is_heard(static_cast<ServerId>(id))) return nullptr;
       entries.push_back(servers_[id].last.entry);
     }
     return std::make_shared<ClusterMap>(

@@ -98,6 +98,7 @@ std::vector<JobGroup> group_by_class(const Results& results) {
 std::vector<JobGroup> group_for_display(const Results& results) {
   if (results.jobs.size() > kMaxJobRows) return group_by_class(results);
   std::vector<JobGroup> groups;
+  groups.reserve(results.jobs.size());
   for (std::size_t i = 0; i < results.jobs.size(); ++i)
     groups.push_back({results.jobs[i].name, {i}});
   return groups;
@@ -121,6 +122,7 @@ Table results_table(const Results& results) {
         "reads", "writes", "demand", "fetched", "prefetched", "accuracy", "p50 us", "p99 us"}}};
   for (const JobGroup& group : group_for_display(results)) {
     std::vector<const JobResult*> jobs;
+    jobs.reserve(group.jobs.size());
     for (const std::size_t job : group.jobs) jobs.push_back(&results.jobs[job]);
     table.rows.push_back(row_of(group.name, jobs));
   }

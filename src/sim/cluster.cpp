@@ -31,11 +31,11 @@ Cluster::Cluster(const ClusterOptions& cluster_options)
             .block_bytes = kShortBlockBytes});
     if (id < options.servers) servers.back().start(nullptr);
   }
-  for (NodeId id = 0; id < options.nodes; ++id) {
+  for (std::size_t id = 0; id < options.nodes; ++id) {
     nodes.emplace_back(
         add_host({.address = fmt::format("node-{}", id), .receiving_gbps = options.link.gbps},
                  random),
-        AgentOptions{.id = id,
+        AgentOptions{.id = static_cast<NodeId>(id),
                      .controllers = control.addresses(),
                      .timing = options.timing,
                      .link = options.link,

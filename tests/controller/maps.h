@@ -13,6 +13,7 @@ inline ServerEntry entry_of(std::size_t server) {
 
 inline std::vector<ServerEntry> entries(std::size_t count) {
   std::vector<ServerEntry> all;
+  all.reserve(count);
   for (std::size_t id = 0; id < count; ++id) all.push_back(entry_of(id));
   return all;
 }

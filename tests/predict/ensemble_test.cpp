@@ -38,6 +38,7 @@ JobTotals replay(const std::vector<BlockKey>& reads, Predictor* predictor) {
 
 std::vector<BlockKey> reads_of(const Pattern& pattern, std::uint32_t count = 4 * kBlocks) {
   std::vector<BlockKey> reads;
+  reads.reserve(count);
   for (std::uint32_t i = 0; i < count; ++i) reads.push_back(pattern(i));
   return reads;
 }

@@ -35,6 +35,7 @@ std::pair<std::map<std::pair<BlockKey, bool>, int>, Nanos> work_of(const Trace& 
 
 std::vector<std::uint64_t> sizes_of(const Workload& workload) {
   std::vector<std::uint64_t> sizes;
+  sizes.reserve(workload.regions.size());
   for (const RegionSpec& region : workload.regions) sizes.push_back(region.blocks);
   return sizes;
 }

@@ -179,6 +179,7 @@ void measure_server(const Settings& settings) {
   constexpr std::uint32_t kNodes = 4;
   Rig rig(settings, 1, kNodes, 100);
   std::vector<Reader> readers;
+  readers.reserve(kNodes);
   for (std::uint32_t node = 0; node < kNodes; ++node) {
     readers.push_back(
         {rig.open(kSealed, node, 4096, FF_PREFETCH_AUTO), node * kRegionBlocks / kNodes});
@@ -200,6 +201,7 @@ void measure_demand(const Settings& settings) {
     std::array<std::optional<ff_ticket>, kDepth> tickets{};
   };
   std::vector<Pipeline> pipelines;
+  pipelines.reserve(kNodes);
   for (std::uint32_t node = 0; node < kNodes; ++node) {
     pipelines.push_back(
         {{rig.open(kSealed, node, 1024), node * kRegionBlocks / kNodes}, rig.last_job()});

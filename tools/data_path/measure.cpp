@@ -52,6 +52,7 @@ Throughput run_threads(const Settings& settings, std::size_t threads,
   enum class Phase : std::uint8_t { kWarming, kCounting, kDone };
   std::atomic<Phase> phase = Phase::kWarming;
   std::vector<std::future<std::size_t>> counts;
+  counts.reserve(threads);
   for (std::size_t thread = 0; thread < threads; ++thread) {
     counts.push_back(std::async(std::launch::async, [&, thread] {
       std::size_t count = 0;

@@ -67,6 +67,7 @@ void measure_memcached(const Settings& settings) {
   constexpr std::size_t kClients = 4;
   const Memcached server;
   std::vector<MemcachedClient> clients;
+  clients.reserve(kClients);
   for (std::size_t i = 0; i < kClients; ++i) clients.emplace_back(server, i);
   clients[0].load();
   report_latency("memcached: get", time_each(settings, [&] { clients[0].get(1); }));

@@ -146,6 +146,7 @@ class Table {
 
   void finish() {
     std::vector<double> means;
+    means.reserve(logs_.size());
     for (const double log : logs_) means.push_back(std::exp(log / rows_));
     row("geometric mean", means);
   }

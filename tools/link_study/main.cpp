@@ -33,6 +33,7 @@ void shares(TenantId tenants, double gbps) {
 void cost_and_wait(TenantId tenants) {
   const auto scheduler = make_link_scheduler({});
   std::vector<TenantWeight> weights;
+  weights.reserve(tenants);
   for (TenantId tenant = 0; tenant < tenants; ++tenant)
     weights.push_back({tenant, weight_of(tenant)});
   weights.push_back({tenants, 16});

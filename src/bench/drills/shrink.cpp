@@ -88,6 +88,7 @@ class Shrink {
     double backlogged = 1;
     for (const Period& period : busy) {
       std::vector<Claim> claims;
+      claims.reserve(tenants_.size());
       for (const Guest& tenant : tenants_) {
         claims.push_back({tenant.id, tenant.weight, period.from, period.until});
       }
