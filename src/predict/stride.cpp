@@ -5,6 +5,7 @@ namespace {
 
 enum ContextKind : std::uint8_t { kYoungGuess, kWideStep, kForwardStep };
 
+constexpr std::uint32_t kBackwardStride = ~0U;
 constexpr std::uint32_t kYoungRun = 4;
 constexpr std::uint32_t kLongRun = 16;
 constexpr std::uint32_t kRoutineRun = 64;
@@ -49,12 +50,17 @@ void StrideSource::observe(Event& event, Arbiter& arbiter) {
       set_mark(event.address, run.path.length, Mark::kContinued);
     }
     if (run.stride != 1 && run.path.length >= 3) wide_runs_.was_useful(event.tick);
+    if (run.stride == kBackwardStride && run.path.length >= 2)
+      backward_runs_.was_useful(event.tick);
     run.path.advance(event, 1, run.step_chance);
     follow(run, event, arbiter);
   }
   if (!event.explained) {
     if (!forward && (event.follows_read || forward_runs_.is_awake(event.tick)))
       follow({.path = Path::start(event), .stride = 1}, event, arbiter);
+    if (count == 0 && event.needed_fetch() && backward_runs_.is_awake(event.tick))
+      follow({.path = Path::start(event), .stride = kBackwardStride, .kind = Kind::kBackward},
+             event, arbiter);
     if (event.needed_fetch() && wide_runs_.is_awake(event.tick)) start_runs(event, arbiter);
   }
   last_in_lane_[hash_of(event.lane, event.area.begin)] = event.address;
@@ -137,7 +143,7 @@ void StrideSource::file(const Run& run, std::uint32_t tick) {
   (value(first) < value(second) ? first : second) = run;
 }
 
-// Rows have fixed lengths, and lists end where they did before.
+// Rows have fixed lengths, lists end where they did before, and chunks end at round numbers.
 Guess StrideSource::step_to(const Run& run, const Area& area, Address address,
                             std::uint32_t length) {
   float prior = Path::prior(length);
@@ -146,8 +152,9 @@ Guess StrideSource::step_to(const Run& run, const Area& area, Address address,
             prior};
   }
   const Mark mark = mark_of(address, length);
-  const std::uint32_t so_far = mark == Mark::kUnknown ? bucket<3>(length) : bucket<1>(length);
-  return {context_of(SourceId::kStride, kForwardStep, area.begin, mark, so_far), prior};
+  const std::uint32_t so_far = mark == Mark::kUnknown ? bucket<3>(length) : std::min(length, 2U);
+  const bool aligned = address % kZoneBlocks == 0;
+  return {context_of(SourceId::kStride, kForwardStep, area.begin, mark, so_far, aligned), prior};
 }
 
 std::uint32_t StrideSource::stride_from_nearest(Address address) const {

@@ -21,7 +21,7 @@ class StrideSource final : public Source {
 
  private:
   // Where a run's stride came from.
-  enum class Kind : std::uint8_t { kForward, kLastInLane, kNearest };
+  enum class Kind : std::uint8_t { kForward, kBackward, kLastInLane, kNearest };
   // Whether a forward run went on to a block, the last time that one reached the block before.
   enum class Mark : std::uint8_t { kUnknown, kStopped, kContinued };
 
@@ -56,6 +56,7 @@ class StrideSource final : public Source {
   std::array<Address, 32> strays_{};   // Recent events that belonged to no run.
   std::uint32_t stray_count_ = 0;
   Doze forward_runs_;
+  Doze backward_runs_;
   Doze wide_runs_;
 };
 

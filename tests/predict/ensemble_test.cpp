@@ -100,6 +100,15 @@ TEST_F(EnsembleTest, StopsAtTheEndOfFixedRows) {
   expect_learned(reads, SourceId::kStride, {0.28, 1.05});
 }
 
+TEST_F(EnsembleTest, StartsABackwardRunAtItsFirstBlock) {
+  std::uint32_t last = 0;
+  const auto reads = reads_of([&](std::uint32_t i) {
+    if (i % 8 == 0) last = 8 + below(15 * kBlocks);
+    return BlockKey{16, last - i % 8};
+  });
+  expect_learned(reads, SourceId::kStride, {0.15, 1.1});
+}
+
 TEST_F(EnsembleTest, RepeatsAPatternOfDeltas) {
   constexpr std::array<std::uint32_t, 7> kDeltas = {1, 1, 1, 40, 3, 90, 17};
   std::uint32_t block = 0;
