@@ -105,9 +105,12 @@ ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, Block
          region->kind == RegionKind::kSealed ? "sealed" : "granted for reading only");
   }
   const ff_ticket ticket = take_ticket();
-  std::ranges::copy(data, channel_.blocks[ticket].begin());
+  // Copied first, so that the checksum fits even if another thread is changing the data.
+  std::array<std::byte, kBlockBytes> block;
+  std::ranges::copy(data, block.begin());
+  copy_for_other_core(channel_.blocks[ticket].data(), block);
   tickets_[ticket] = {region, key, true};
-  submit(ticket, checksum(key, channel_.blocks[ticket]));
+  submit(ticket, checksum(key, block));
   begin(ticket, clock_now());
   return ticket;
 }
