@@ -135,7 +135,7 @@ void Worker::run() {
 }
 
 void Worker::poll(Nanos now) {
-  const auto events = poller_.wait(0);
+  const auto events = connections_.empty() ? std::span<const epoll_event>() : poller_.wait(0);
   if (events.empty()) window_.note_idle();
   if (events.empty() && !options_.spin) std::this_thread::yield();
   handle(events);
