@@ -23,15 +23,19 @@ void OwnCore::claim() {
   for (int step = 0, first = std::max(sched_getcpu(), 0); step < CPU_SETSIZE; ++step) {
     const int core = (first + step) % CPU_SETSIZE;
     if (!CPU_ISSET(core, &allowed_) || !bind_name(holder, core)) continue;
-    cpu_set_t only{};
-    CPU_SET(core, &only);
-    if (sched_setaffinity(0, sizeof only, &only) == 0) claim_ = std::move(holder);
+    only_ = {};
+    CPU_SET(core, &only_);
+    if (sched_setaffinity(0, sizeof only_, &only_) == 0) claim_ = std::move(holder);
     return;
   }
 }
 
 void OwnCore::release() {
-  if (is_held()) sched_setaffinity(0, sizeof allowed_, &allowed_);
+  // An operator's taskset in the meantime stands.
+  if (cpu_set_t now{};
+      is_held() && sched_getaffinity(0, sizeof now, &now) == 0 && CPU_EQUAL(&now, &only_)) {
+    sched_setaffinity(0, sizeof allowed_, &allowed_);
+  }
   claim_ = {};
 }
 

@@ -31,6 +31,7 @@ class OwnCore {
   bool is_wanted_ = false;
   FileDescriptor claim_;  // Bound to the core's name, which the kernel frees if the process dies.
   cpu_set_t allowed_{};
+  cpu_set_t only_{};
 };
 
 }  // namespace ff
