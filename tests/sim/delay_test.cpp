@@ -164,6 +164,18 @@ TEST_F(Delays, ASealedReadComesBackFromAnotherSilentServer) {
   EXPECT_LT(shown(took_ns), 100 * kMillisecond);
 }
 
+TEST_F(Delays, AHintThatIsLostWithItsServerComesFromTheOtherCopy) {
+  start(1);
+  server(0).set_paused(true);
+  jobs_[0].prefetch(std::array{kSealed}, PrefetchKind::kHint);
+  wait(kMillisecond);
+  ShortBlock block;
+  ASSERT_FALSE(jobs_[0].copy(kSealed, block));
+  cluster_->servers[0].stop(true);
+  wait(5 * kMillisecond);
+  EXPECT_TRUE(jobs_[0].copy(kSealed, block));
+}
+
 TEST_F(Delays, APausedAgentHoldsUpAWriterForOneLeaseAndOnlyOnce) {
   start(2);
   read(1, kShared);
