@@ -37,7 +37,7 @@ class ServerDaemon {
         admin_(std::make_unique<AdminServer>(
             AdminOptions{config.servers[id].admin, config.secret, "server"})),
         server_(load_server(server_options(config, id), *host_, file_)),
-        recorder_(tally_file(config, Role::kServer, id), [this] { return stats().tally(); }) {}
+        recorder_(tally_file(config, Role::kServer, id), [this] { return tally(); }) {}
   ~ServerDaemon() { stop(); }
   ServerDaemon(const ServerDaemon&) = delete;
   ServerDaemon& operator=(const ServerDaemon&) = delete;
@@ -83,7 +83,14 @@ class ServerDaemon {
   }
   ServerStats stats() {
     const Host::Guard guard(*host_);
-    return {*server_, host_->wire(guard.now()), guard.now()};
+    return {*server_, host_->wire(guard.now())};
+  }
+  Tally tally() {
+    std::optional<Host::Guard> guard(std::in_place, *host_);
+    Tally tally = take_tally(*server_, host_->wire(guard->now()), guard->now());
+    guard.reset();
+    std::ranges::sort(tally.tenants, {}, &TenantTally::tenant);
+    return tally;
   }
   void stop() {
     host_->stop();

@@ -4,9 +4,8 @@
 
 namespace ff {
 
-ServerStats::ServerStats(const Server& server, WireLoad wire, Nanos now)
-    : at_(now),
-      wire_(wire),
+ServerStats::ServerStats(const Server& server, WireLoad wire)
+    : wire_(wire),
       epoch_(server.map()->epoch),
       is_member_(server.is_member()),
       sessions_(server.sessions()),
@@ -52,14 +51,15 @@ nlohmann::json ServerStats::json() const {
           {"tenants", std::move(tenants)}};
 }
 
-Tally ServerStats::tally() const {
-  Tally tally{at_, wire_.offered_bytes - wire_.backlog_bytes, counters_.fills_sent};
-  for (const auto& [id, traffic] : counters_.tenants) {
+Tally take_tally(const Server& server, WireLoad wire, Nanos now) {
+  const ServerCounters& counters = server.counters();
+  Tally tally{now, wire.offered_bytes - wire.backlog_bytes, counters.fills_sent};
+  tally.tenants.reserve(counters.tenants.size());
+  for (const auto& [id, traffic] : counters.tenants) {
     const auto dropped = traffic.dropped_queue_full + traffic.dropped_late + traffic.dropped_busy;
     tally.tenants.push_back(
         {id, traffic.demand, traffic.prefetch, dropped, traffic.used, traffic.wasted});
   }
-  std::ranges::sort(tally.tenants, {}, &TenantTally::tenant);
   return tally;
 }
 

@@ -11,13 +11,11 @@ namespace ff {
 // Quick to copy under the machine's lock. The rendering is done outside it.
 class ServerStats {
  public:
-  ServerStats(const Server& server, WireLoad wire, Nanos now);
+  ServerStats(const Server& server, WireLoad wire);
 
   [[nodiscard]] nlohmann::json json() const;
-  [[nodiscard]] Tally tally() const;
 
  private:
-  Nanos at_;
   WireLoad wire_;
   Epoch epoch_;
   bool is_member_;
@@ -27,5 +25,8 @@ class ServerStats {
   ServerCounters counters_;
   std::vector<std::pair<TenantId, double>> accuracies_;
 };
+
+// Taken often, under the lock, so it copies no more than it must. Tenants are in no order.
+Tally take_tally(const Server& server, WireLoad wire, Nanos now);
 
 }  // namespace ff
