@@ -85,7 +85,7 @@ void Agent::on_map(const MapPtr& map, Nanos now) {
       if (map->is_deleted(region) && !old->is_deleted(region)) forget(job, region, now);
     }
   }
-  if (node_.servers.wants_leases()) confirm_map(*old, now);
+  if (node_.servers.may_hold_leases(now)) confirm_map(*old, now);
   fetches_.retry_blocked(now);
   writes_.retry_blocked(now);
 }

@@ -60,6 +60,7 @@ void ServerLinks::set_needs(bool links, bool leases, Nanos now) {
 // The request's id is the time at which it was sent, which is when the lease starts.
 void ServerLinks::renew(ServerId server, Nanos now) {
   // Readers of sealed regions have the other copy, and need nobody replaced.
+  leased_until_ = now + timing_.lease_ns;
   if (wants_leases_) watch_.asked(server, now);
   const LinkId to = link(server, now);
   if (to == kNoLink) return;

@@ -42,7 +42,10 @@ class ServerLinks {
   // Links are kept while any region is open, and leases while any of them is writable.
   void set_needs(bool links, bool leases, Nanos now);
   void renew(ServerId server, Nanos now);
-  [[nodiscard]] bool wants_leases() const { return wants_leases_; }
+  // Servers wait for this node until its last leases run out, even if it needs them no longer.
+  [[nodiscard]] bool may_hold_leases(Nanos now) const {
+    return wants_leases_ || now < leased_until_;
+  }
   // True if this revives a lease that had run out.
   bool on_grant(ServerId server, const Grant& grant, Nanos now);
   // Empty unless the shard is served and both leases are live.
@@ -71,6 +74,7 @@ class ServerLinks {
   absl::flat_hash_map<LinkId, ServerId> ids_;
   bool wants_links_ = false;
   bool wants_leases_ = false;
+  Nanos leased_until_ = 0;  // The end of the last lease that it asked for.
   std::size_t cursor_ = 0;
   Nanos next_round_ = kNever;
   Nanos next_report_ = kNever;

@@ -86,6 +86,13 @@ TEST_F(Delays, AKilledPrimaryIsReplacedWithinHalfASecond) {
   EXPECT_LT(shown(write(0)), 500 * kMillisecond);
 }
 
+TEST_F(Delays, ANodeThatHasJustClosedItsRegionsHoldsUpNoFailover) {
+  start(2);
+  jobs_[1].agent().close(jobs_[1].job(), kShared.region, node(1).clock());
+  cluster_->servers[0].stop(true);
+  EXPECT_LT(shown(write(0)), 150 * kMillisecond);
+}
+
 TEST_F(Delays, ASilentPrimaryIsReplacedWithinHalfASecond) {
   start(2);
   server(0).set_paused(true);
