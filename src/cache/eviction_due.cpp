@@ -10,19 +10,26 @@ constexpr std::uint32_t kRecallUses = 1024;
 constexpr std::size_t kSpentReserve = 16;  // Frames that are left for misses.
 constexpr std::size_t kChunk = 8;          // Requests are cheaper several at a time.
 constexpr std::size_t kGhostsPerCall = 64;
-constexpr std::uint32_t kUsesPerLostRecall = 64;
-constexpr int kMaxRun = 16;            // To either side.
+constexpr std::uint32_t kUsesOnTheWay = 32;
+constexpr std::uint32_t kMaxCaches = 12;  // The largest region for a first pass, in caches.
+constexpr int kMaxRun = 16;               // To either side.
 constexpr std::uint32_t kRunUses = 8;  // Neighbours that were read this close together are a run.
 
 }  // namespace
 
-void LearnedEviction::follow_passes(UseHistory history) {
-  if (is_seldom_used(history) && passes_[history.group].note_use(history, now_, capacity_)) {
-    unsearched_ = ghosts_.size();
+void LearnedEviction::follow_passes(BlockKey key, UseHistory history) {
+  Group& group = groups_[history.group];
+  if (history.state != kUsed)
+    group.foreseen += ((history.state == kProbation ? 1.0F : 0.0F) - group.foreseen) / 64;
+  if (is_seldom_used(history)) {
+    if (group.passes.note_use(history, now_, capacity_)) unsearched_ = ghosts_.size();
+    group.first_pass.note_use(key, history.uses != 0, std::size_t{capacity_} * kMaxCaches);
+    if (group.first_pass.holds() && group.is_hard_to_predict()) first_pass_group_ = history.group;
   }
   if (!is_recalling()) return;
   --recall_uses_left_;
-  if (now_ % kUsesPerLostRecall == 0 && on_the_way_ != 0) --on_the_way_;
+  // Some are never fetched, being cached already, or dropped.
+  if (now_ % kUsesOnTheWay == 0) on_the_way_ /= 2;
 }
 
 bool LearnedEviction::is_seldom_used(UseHistory history) const {
@@ -30,22 +37,50 @@ bool LearnedEviction::is_seldom_used(UseHistory history) const {
 }
 
 bool LearnedEviction::is_spent(UseHistory history) const {
-  const Passes& passes = passes_[history.group];
-  return passes.holds() && passes.is_in_this_pass(history.last_use) && is_seldom_used(history);
+  const Group& group = groups_[history.group];
+  if (history.state != kUsed || !group.is_hard_to_predict()) return false;
+  const bool in_pass = group.passes.holds() && group.passes.is_in_this_pass(history.last_use);
+  return (in_pass || group.first_pass.holds()) && is_seldom_used(history);
+}
+
+bool LearnedEviction::is_due(UseHistory history) const {
+  if (history.uses != 0) return groups_[history.group].passes.is_due(history.last_use);
+  return history.state == kUnused && groups_[history.group].first_pass.holds();
+}
+
+std::size_t LearnedEviction::room_for_due() const {
+  const std::size_t frames = capacity_ - filled_ + queues_.size(kSpent);
+  return frames - std::min(frames, on_the_way_ + burst_ + kSpentReserve);
 }
 
 void LearnedEviction::take_due(std::vector<BlockKey>& keys) {
   recall_uses_left_ = kRecallUses;
+  if (room_for_due() < kChunk) return;
+  if (Group& group = groups_[first_pass_group_]; group.is_hard_to_predict())
+    take_unread(group.first_pass, keys);
   for (std::size_t seen = 0; seen < kGhostsPerCall && unsearched_ != 0; ++seen, --unsearched_) {
-    if (queues_.size(kSpent) <= on_the_way_ + burst_ + kSpentReserve + (seen == 0 ? kChunk : 0))
-      return;
+    if (room_for_due() == 0) return;
     GhostTable::Ghost& ghost = ghosts_.next(due_hand_);
-    if (ghost.history.state != kEvicted || !is_due(ghost.history)) continue;
+    if (ghost.history.state != kEvicted || !is_due(ghost.history) ||
+        !groups_[ghost.history.group].is_hard_to_predict())
+      continue;
     due_score_ += (model_.score(ghost.history, now_) - due_score_) / 32;
     const std::size_t before = keys.size();
     recall_run(ghost, keys);
     on_the_way_ += keys.size() - before;
     unsearched_ = ghosts_.size();
+  }
+}
+
+void LearnedEviction::take_unread(FirstPass& pass, std::vector<BlockKey>& keys) {
+  // Beyond that it would take blocks whose ghosts are gone for unread.
+  if (pass.blocks_read() > ghosts_.size()) return;
+  for (std::size_t left = 2 * kChunk; left > 0 && room_for_due() != 0; --left) {
+    const std::optional<BlockKey> key = pass.next_block();
+    if (!key) return;
+    if (ghosts_.find(*key) != nullptr) continue;
+    keys.push_back(*key);
+    ++on_the_way_;
   }
 }
 

@@ -49,10 +49,12 @@ void LearnedEviction::admit(Frame frame, BlockKey key, Origin origin) {
   file_ghost();
   UseHistory history{.last_use = now_, .group = key.region % UseHistory::kGroups};
   if (UseHistory* ghost = ghosts_.find(key)) history = std::exchange(*ghost, {});
-  const bool was_recalled = history.state == kRecalled;
+  const bool was_recalled = history.state == kRecalled ||
+                            (history.uses == 0 && groups_[history.group].first_pass.has_named(key));
   if (was_recalled && on_the_way_ != 0) --on_the_way_;
   const bool waits = origin == Origin::kPrefetch && !was_recalled;
   history.state = waits ? kProbation : kUnused;
+  ++filled_;
   histories_[frame] = history;
   arrivals_[frame] = {key, now_};
   if (waits) queues_.push(kWaiting, frame);
@@ -93,7 +95,7 @@ void LearnedEviction::count_use(Frame frame) {
     if (age > burst_) model_.learn(history, now_, true);
     learn_from_idle_block();
   }
-  follow_passes(history);
+  follow_passes(arrivals_[frame].key, history);
 
   if (history.uses == 0) {
     credit_ -= credit_ != 0 ? 1 : 0;
@@ -137,6 +139,7 @@ void LearnedEviction::bury(Frame frame, State state) {
   file_ghost();
   unfiled_ = {arrivals_[frame].key, std::exchange(histories_[frame], {})};
   unfiled_.history.state = state;
+  --filled_;
   ghosts_.expect(unfiled_.key);
 }
 

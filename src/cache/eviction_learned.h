@@ -59,6 +59,15 @@ class LearnedEviction final : public Eviction {
     std::uint64_t next = 0;
   };
 
+  // What is known of the regions that share a hash.
+  struct Group {
+    Passes passes;
+    FirstPass first_pass;
+    float foreseen = 0;  // The part of recent fetches that the predictor brought in time.
+
+    [[nodiscard]] bool is_hard_to_predict() const { return foreseen < 0.85F; }
+  };
+
   void use(Frame frame);
   void count_use(Frame frame);
   void learn_from_idle_block();
@@ -78,14 +87,14 @@ class LearnedEviction final : public Eviction {
   [[nodiscard]] Candidate judge(Frame frame) const;
 
   // eviction_due.cpp
-  void follow_passes(UseHistory history);
+  void follow_passes(BlockKey key, UseHistory history);
   [[nodiscard]] bool is_recalling() const { return recall_uses_left_ != 0; }
   [[nodiscard]] bool is_seldom_used(UseHistory history) const;
   [[nodiscard]] bool is_spent(UseHistory history) const;
-  [[nodiscard]] bool is_due(UseHistory history) const {
-    return passes_[history.group].is_due(history.last_use);
-  }
+  [[nodiscard]] bool is_due(UseHistory history) const;
   [[nodiscard]] bool has_spent_frames() const { return queues_.size(kSpent) > burst_; }
+  [[nodiscard]] std::size_t room_for_due() const;
+  void take_unread(FirstPass& pass, std::vector<BlockKey>& keys);
   void recall_run(GhostTable::Ghost& ghost, std::vector<BlockKey>& keys);
 
   std::uint32_t capacity_;
@@ -99,6 +108,7 @@ class LearnedEviction final : public Eviction {
   // cache while the model catches up with it.
   std::uint32_t credit_ = 0;
 
+  std::uint32_t filled_ = 0;           // Frames.
   std::vector<UseHistory> histories_;  // By frame.
   std::vector<Arrival> arrivals_;      // By frame.
   IndexQueues<kQueueCount> queues_;
@@ -124,7 +134,8 @@ class LearnedEviction final : public Eviction {
   Frame runner_up_ = 0;
   float usual_score_ = 0;  // About the median of recent victims. A lower one ends the search.
 
-  std::array<Passes, UseHistory::kGroups> passes_;
+  std::array<Group, UseHistory::kGroups> groups_;
+  std::uint32_t first_pass_group_ = 0;  // The latest for which it held.
   std::uint32_t recall_uses_left_ = 0;  // Runs out when nobody asks for due blocks any more.
   std::size_t due_hand_ = 0;
   std::size_t unsearched_ = 0;  // Ghosts to look at before giving up until the next pass.

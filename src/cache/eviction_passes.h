@@ -3,8 +3,10 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <utility>
 
+#include "base/types.h"
 #include "cache/eviction_model.h"
 
 namespace ff {
@@ -63,6 +65,57 @@ class Passes {
   std::uint32_t surplus_start_ = 0;
   bool was_regular_ = false;  // Repeats were rare until then.
   bool holds_ = false;
+};
+
+// The first pass over a region has no earlier one to go by. It shows in that reads which jump about
+// repeat far less often than chance would have it.
+class FirstPass {
+ public:
+  // A region of over `most_blocks` is not worth following.
+  void note_use(BlockKey key, bool is_repeat, std::size_t most_blocks) {
+    if (key.region != last_.region) {
+      if (last_.region != 0 && !is_over_) return;
+      *this = {};
+    }
+    const std::uint32_t jump = key.block - std::exchange(last_, key).block;
+    end_ = std::max(end_, key.block + 1);
+    if (jump + kLeastJump > 2 * kLeastJump) {
+      expected_repeats_ += static_cast<float>(read_) / static_cast<float>(end_);
+      repeats_ += is_repeat ? 1 : 0;
+    }
+    read_ += is_repeat ? 0 : 1;
+    recent_repeats_ += ((is_repeat ? 1.0F : 0.0F) - recent_repeats_) / 64;
+    is_over_ = is_over_ || end_ > most_blocks || recent_repeats_ > kMaxRecentRepeats;
+  }
+
+  [[nodiscard]] bool holds() const {
+    return !is_over_ && expected_repeats_ > kLeastExpected + kRarity * repeats_;
+  }
+  // Goes once through the region, as far as it is known to reach.
+  std::optional<BlockKey> next_block() {
+    if (!holds() || hand_ == end_) return std::nullopt;
+    return BlockKey{last_.region, hand_++};
+  }
+  [[nodiscard]] bool has_named(BlockKey key) const {
+    return holds() && key.region == last_.region && key.block < hand_;
+  }
+  [[nodiscard]] std::uint32_t blocks_read() const { return read_; }
+
+ private:
+  static constexpr std::uint32_t kLeastJump = 64;
+  static constexpr float kLeastExpected = 16;
+  static constexpr float kRarity = 5;
+  static constexpr float kMaxRecentRepeats = 0.3F;
+
+  BlockKey last_;
+  std::uint32_t end_ = 0;
+  std::uint32_t read_ = 0;
+  std::uint32_t hand_ = 0;
+  // Among the jumps.
+  float expected_repeats_ = 0;
+  float repeats_ = 0;
+  float recent_repeats_ = 0;  // Their part of all uses.
+  bool is_over_ = false;
 };
 
 }  // namespace ff

@@ -182,6 +182,17 @@ TEST_F(EnsembleTest, FetchesWhatAReshuffledEpochHasYetToRead) {
   EXPECT_LT(score(reads).traffic, 1.05);
 }
 
+TEST_F(EnsembleTest, FetchesWhatTheFirstPassHasYetToRead) {
+  const auto order = shuffled();
+  const Score first = score(reads_of(
+      [&](std::uint32_t i) {
+        return BlockKey{1, order[i]};
+      },
+      kBlocks));
+  EXPECT_LT(first.misses, 0.3);
+  EXPECT_LT(first.traffic, 1.05);
+}
+
 TEST_F(EnsembleTest, GoesSilentOnNoiseAfterAScan) {
   const auto reads = reads_of([&](std::uint32_t i) {
     return BlockKey{2, i < 2 * kBlocks ? i : below(2 * kBlocks)};
