@@ -5,7 +5,6 @@
 
 #include <vector>
 
-#include "base/trial.h"
 #include "link/accuracy.h"
 #include "link/fair_queue.h"
 #include "protocol/messages.h"
@@ -31,7 +30,6 @@ class Shares {
   }
   // Tells the queue the tenant's new prefetch weight.
   void settle(const Usage& usage, Nanos now, FairQueue& prefetch) {
-    if (static const bool plain = is_trial("weights"); plain) return;
     const Flow flow = flow_of(usage.tenant);
     tenants_[flow].accuracy.settle(usage.used, usage.wasted, now);
     prefetch.reweigh(flow, prefetch_weight(flow));

@@ -168,15 +168,6 @@ class Flood {
     result.figures.push_back(utilization_figure(all.all / stage_.gbps()));
     result.figures.push_back({"flooder_link_part", (own.prefetch + own.demand) / stage_.gbps()});
     result.figures.push_back(share_taken());
-    const auto used_by = [&](Nanos at) {
-      double used = 0;
-      for (const TenantTally& each : blend_at(link, at).before->tenants)
-        used += static_cast<double>(each.used);
-      return used;
-    };
-    const Period contest{contested_.periods.front().from, contested_.periods.back().until};
-    result.figures.push_back({"useful_per_s", (used_by(contest.until) - used_by(contest.from)) *
-                                                  kSecond / static_cast<double>(contest.length())});
     result.figures.push_back({"job_time_ratio", job_time_ratio(), Better::kLower, {}, 1.1});
     return result;
   }

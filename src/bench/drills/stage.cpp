@@ -3,7 +3,6 @@
 #include "base/clock.h"
 #include "base/own_core.h"
 #include "base/parallel.h"
-#include "base/trial.h"
 #include "bench/access_log.h"
 #include "bench/drills/evidence.h"
 #include "bench/interrupt.h"
@@ -43,7 +42,6 @@ double trial(const StagePlan& plan, std::uint64_t cache_blocks) {
   sleep_ns(400 * kMillisecond);
   const Period period{from, clock_now()};
   stage.stop();
-  fmt::print(stderr, "trial {:.2f}\n", stage.gbps_of_all_servers({period}) / kFullGbps);
   return std::max(stage.gbps_of_all_servers({period}) / kFullGbps, 0.03);
 }
 
@@ -69,7 +67,7 @@ LocalOptions cluster_options(const DrillOptions& options, const StagePlan& plan,
   if (slowdown >= kSleepingSlowdown) {
     local.server_cpu = local.agent_cpu = {.bulk_threads = 0, .spin = false};
   } else if (usable_cores() >= 20) {
-    local.agent_cpu = {.bulk_threads = 1, .planner_threads = is_trial("planner") ? 1 : 0};
+    local.agent_cpu = {.bulk_threads = 1};
     // Two fill 80% of 25 Gb/s towards many nodes.
     if (usable_cores() >= 12 + 8 * plan.servers) local.server_cpu = {.bulk_threads = 3};
   }

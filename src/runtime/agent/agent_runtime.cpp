@@ -3,8 +3,6 @@
 #include <random>
 #include <thread>
 
-#include "base/trial.h"
-
 namespace ff {
 namespace {
 
@@ -13,9 +11,7 @@ AgentOptions agent_options(const ClusterConfig& config, NodeId id, std::uint32_t
           .incarnation = incarnation,
           .controllers = config.controller_addresses(),
           .timing = config.timing,
-          .link = {config.link.gbps /
-                       (is_trial("capped") ? static_cast<double>(config.nodes.size()) : 1),
-                   config.link.protect},
+          .link = config.link,
           .seed = std::random_device()()};
 }
 

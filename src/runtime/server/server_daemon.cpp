@@ -4,7 +4,6 @@
 
 #include "base/clock.h"
 #include "base/error.h"
-#include "base/trial.h"
 #include "runtime/control/admin_server.h"
 #include "runtime/control/crypto.h"
 #include "runtime/daemons.h"
@@ -20,12 +19,11 @@ namespace {
 
 ServerOptions server_options(const ClusterConfig& config, ServerId id) {
   const ServerConfig& own = config.servers[id];
-  return {
-      .id = id,
-      .entry = {random_id(), own.address, own.host, own.capacity_blocks},
-      .controllers = config.controller_addresses(),
-      .timing = config.timing,
-      .link = {config.link.gbps, config.link.protect && !is_trial("nodes") && !is_trial("capped")}};
+  return {.id = id,
+          .entry = {random_id(), own.address, own.host, own.capacity_blocks},
+          .controllers = config.controller_addresses(),
+          .timing = config.timing,
+          .link = config.link};
 }
 
 class ServerDaemon {
