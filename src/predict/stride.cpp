@@ -46,23 +46,14 @@ void StrideSource::observe(Event& event, Arbiter& arbiter) {
     if (&run != arrived.data() && run.path.length >= kLongRun) break;
     if (run.stride == 1) {
       forward = true;
-      if (event.needed_fetch()) forward_runs_.was_useful(event.tick);
+
       set_mark(event.address, run.path.length, Mark::kContinued);
     }
-    if (run.stride != 1 && run.path.length >= 3) wide_runs_.was_useful(event.tick);
-    if (run.stride == kBackwardStride && run.path.length >= 2)
-      backward_runs_.was_useful(event.tick);
+    stay_awake_for(run, event);
     run.path.advance(event, 1, run.step_chance);
     follow(run, event, arbiter);
   }
-  if (!event.explained) {
-    if (!forward && (event.follows_read || forward_runs_.is_awake(event.tick)))
-      follow({.path = Path::start(event), .stride = 1}, event, arbiter);
-    if (count == 0 && event.needed_fetch() && backward_runs_.is_awake(event.tick))
-      follow({.path = Path::start(event), .stride = kBackwardStride, .kind = Kind::kBackward},
-             event, arbiter);
-    if (event.needed_fetch() && wide_runs_.is_awake(event.tick)) start_runs(event, arbiter);
-  }
+  if (!event.explained) start_runs(event, forward, count != 0, arbiter);
   last_in_lane_[hash_of(event.lane, event.area.begin)] = event.address;
 }
 
@@ -79,7 +70,26 @@ void StrideSource::offer_run(Address start, const Area& area, Guess guess, Arbit
   }
 }
 
-void StrideSource::start_runs(const Event& event, Arbiter& arbiter) {
+void StrideSource::stay_awake_for(const Run& run, const Event& event) {
+  if (run.stride == 1 && event.needed_fetch()) forward_runs_.was_useful(event.tick);
+  if (run.stride == kBackwardStride && run.path.length >= 2) backward_runs_.was_useful(event.tick);
+  if (run.stride != 1 && run.path.length >= 3) wide_runs_.was_useful(event.tick);
+}
+
+void StrideSource::start_runs(const Event& event, bool in_forward_run, bool in_any_run,
+                              Arbiter& arbiter) {
+  if (!in_forward_run && (event.follows_read || forward_runs_.is_awake(event.tick))) {
+    follow({.path = Path::start(event), .stride = 1}, event, arbiter);
+  }
+  if (!event.needed_fetch()) return;
+  if (!in_any_run && backward_runs_.is_awake(event.tick)) {
+    follow({.path = Path::start(event), .stride = kBackwardStride, .kind = Kind::kBackward}, event,
+           arbiter);
+  }
+  if (wide_runs_.is_awake(event.tick)) start_wide_runs(event, arbiter);
+}
+
+void StrideSource::start_wide_runs(const Event& event, Arbiter& arbiter) {
   const auto start = [&](std::uint32_t stride, Kind kind) {
     if (stride > 1 && event.area.contains(event.address - stride)) {
       follow({.path = Path::start(event), .stride = stride, .kind = kind}, event, arbiter);

@@ -42,7 +42,9 @@ class StrideSource final : public Source {
   };
   static constexpr std::uint32_t kZoneBlocks = 32;
 
-  void start_runs(const Event& event, Arbiter& arbiter);
+  void stay_awake_for(const Run& run, const Event& event);
+  void start_runs(const Event& event, bool in_forward_run, bool in_any_run, Arbiter& arbiter);
+  void start_wide_runs(const Event& event, Arbiter& arbiter);
   void follow(Run run, const Event& event, Arbiter& arbiter);
   void file(const Run& run, std::uint32_t tick);
   Guess step_to(const Run& run, const Area& area, Address address, std::uint32_t length);
