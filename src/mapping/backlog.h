@@ -2,11 +2,10 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
+#include <exception>
 #include <thread>
 #include <vector>
-
-#include "base/clock.h"
-#include "base/crowding.h"
 
 namespace ff::paging {
 
@@ -53,9 +52,6 @@ class Backlog {
   }
 
  private:
-  // Being woken takes a few tens of microseconds, and costs the owner some too.
-  static constexpr Nanos kSpin = 200 * kMicrosecond;
-
   // The capacity is a power of two, so that the counts may wrap.
   Task& at(std::uint32_t number) { return tasks_[number & (tasks_.size() - 1)]; }
 
@@ -70,23 +66,12 @@ class Backlog {
         at(finished).finish();
         finished_.store(++finished, std::memory_order_release);
       } else {
-        await_more_than(published);
+        published_.wait(published);
       }
     }
   } catch (const std::exception&) {
     failure_ = std::current_exception();
     has_failed_ = true;
-  }
-
-  void await_more_than(std::uint32_t published) {
-    Nanos now = clock_now();
-    for (const Nanos until = now + kSpin; now < until && !crowding_.is_crowded(now);) {
-      if (published_.load(std::memory_order_relaxed) != published) return;
-      std::this_thread::yield();
-      const Nanos before = std::exchange(now, clock_now());
-      crowding_.note_step(before, now);
-    }
-    published_.wait(published);
   }
 
   const char* name_;
@@ -98,7 +83,6 @@ class Backlog {
   alignas(64) std::atomic<std::uint32_t> finished_ = 0;
   std::atomic<bool> has_failed_ = false;
   std::exception_ptr failure_;
-  alignas(64) Crowding crowding_;
   std::thread thread_;
 };
 
