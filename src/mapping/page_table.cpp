@@ -9,6 +9,7 @@ constexpr PageIndex kEnd = std::numeric_limits<PageIndex>::max();
 constexpr int kMaxHeat = 3;
 constexpr int kLivesForHeat = 4;
 constexpr int kSparedLives = 31;
+constexpr std::size_t kUnsparedByPrefetch = 4;
 constexpr std::size_t kSparedEighths = 5;  // Of the mapped pages, at most.
 constexpr std::size_t kLongestLoop = 4;    // In evictions, over the number of mapped pages.
 constexpr std::size_t kPointerPages = 2048;
@@ -49,18 +50,24 @@ std::vector<PageIndex> PageTable::pointer_pages() const {
 }
 
 // In a loop over more than fits, the oldest page is the next one needed. So part of such a loop
-// stays for a few rounds. A page that would not have left but for those ends the stay of one.
+// stays for a few rounds.
 void PageTable::consider_sparing(Page& page) {
-  const std::size_t away = evictions_ - page.stamp;
-  page.heat = away < kLongestLoop * mapped_pages() ? std::min(page.heat + 1, kMaxHeat) : 0;
-  if (away < spared_pages_) {
-    spared_too_many_ = std::min(spared_too_many_ + 1, spared_pages_ - away);
-  } else if (spared_pages_ < mapped_pages() * kSparedEighths / 8 && page.heat == kMaxHeat &&
-             spared_too_many_ == 0) {
+  const bool is_looping = evictions_ - page.stamp < kLongestLoop * mapped_pages();
+  page.heat = is_looping ? std::min(page.heat + 1, kMaxHeat) : 0;
+  spare_fewer_for(page, kUnsparedByPrefetch);
+  if (page.heat == kMaxHeat && spared_too_many_ == 0 &&
+      spared_pages_ < mapped_pages() * kSparedEighths / 8) {
     page.is_spared = 1;
     page.lives = kSparedLives;
     ++spared_pages_;
   }
+}
+
+// A page that would not have left but for the spared ones ends the stay of some.
+void PageTable::spare_fewer_for(const Page& returning, std::size_t count) {
+  const std::size_t away = evictions_ - returning.stamp;
+  if (returning.stamp == 0 || away >= spared_pages_) return;
+  spared_too_many_ = std::min(spared_too_many_ + count, spared_pages_ - away);
 }
 
 void PageTable::enqueue(PageIndex index) {
@@ -81,6 +88,7 @@ void PageTable::note_demand(PageIndex index) {
   Page& page = pages_.at(index);
   const bool soon = page.stamp != 0 && evictions_ - page.stamp < 2 * mapped_pages();
   page.heat = soon ? std::min(page.heat + 1, kMaxHeat) : 0;
+  spare_fewer_for(page, 2 * kUnsparedByPrefetch);
   page.lives = kLivesForHeat * (page.heat + 1);
 }
 

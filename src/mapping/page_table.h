@@ -28,7 +28,7 @@ struct Page {
   Plane plane = kNoPlane;
   PageState state : 4 = PageState::kZero;
   std::uint8_t is_spared : 1 = 0;     // It is in the part of a loop that stays.
-  std::uint8_t heat : 2 = 0;          // How often running it came back soon after it was evicted.
+  std::uint8_t heat : 2 = 0;          // How often running it came back soon.
   std::uint8_t lives : 5 = 0;         // Turns in the queue that it has left.
   std::uint8_t has_pointers : 1 = 0;  // When it was last evicted.
 };
@@ -70,6 +70,7 @@ class PageTable {
   };
 
   void consider_sparing(Page& page);
+  void spare_fewer_for(const Page& returning, std::size_t count);
   void enqueue(PageIndex index);
   [[nodiscard]] bool is_current(const Queued& entry) const;
   [[nodiscard]] bool may_go_early(PageIndex index) const;
