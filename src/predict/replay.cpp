@@ -22,15 +22,11 @@ ReplaySource::ReplaySource(Budget budget, const AddressSpace& space, StrideSourc
     : space_(&space),
       strides_(strides),
       history_(budget.share(72)),
-      singles_(budget.share(14).bytes, history_.end()),
-      pairs_(budget.share(8).bytes, history_.end()),
+      index_(budget.share(22).bytes, history_.end()),
       anchors_(budget.share(4).bytes, history_.end()),
       lanes_(budget.lanes) {}
 
-void ReplaySource::expect(const Event& event) {
-  singles_.expect(hash_of(event.address));
-  pairs_.expect(hash_of(lanes_[event.lane].last, event.address));
-}
+void ReplaySource::expect(const Event& event) { index_.expect(event.address); }
 
 void ReplaySource::observe(Event& event, Arbiter& arbiter) {
   if (event.in_run) return;
@@ -59,8 +55,7 @@ ReplaySource::Cursor* ReplaySource::match(Lane& lane, const Event& event, Arbite
   for (Cursor& cursor : lane.cursors) {
     if (cursor.head == 0) continue;
     if (!advance(cursor, event, arbiter)) {
-      const std::uint32_t patience =
-          std::min<std::uint32_t>(2 + 2 * cursor.path.length, kMaxStrays);
+      const std::uint32_t patience = std::min<std::uint32_t>(2 + cursor.path.length, kMaxStrays);
       if (event.needed_fetch() && ++cursor.strays > patience) cursor.head = 0;
       continue;
     }
@@ -104,23 +99,25 @@ ReplaySource::Cursor* ReplaySource::record_and_seek(Lane& lane, const Event& eve
                                                     const Cursor* leader) {
   const bool foreseen = leader != nullptr;
   const Position now = history_.append(event.lane, {event.address, foreseen}, space_->end());
-  const std::uint64_t pair = hash_of(std::exchange(lane.last, event.address), event.address);
+  const Address before = std::exchange(lane.last, event.address);
+  const std::uint64_t pair = hash_of(before, event.address);
   const bool sure = leader != nullptr && leader->path.length >= 4 && (leader->fit & 3) == 3;
   const Position anchor = (pair >> 28) % 16 == 0 ? anchors_.exchange(pair, now) : 0;
-  // The other indexes are kept for the places where a sequence is found, not those where it is
+  // The index is kept for the places where a sequence is found, not those where it is
   // followed.
   if (sure) return nullptr;
-  const Position single = singles_.exchange(hash_of(event.address), now);
-  const Position paired = pairs_.exchange(pair, now);
+  const HistoryIndex::Found seen = index_.exchange(before, event.address, now);
+  const Position paired = seen.is_pair ? seen.position : 0;
 
   const auto holds = [&](Position position) {
     return position != 0 && history_.at(position).address == event.address;
   };
   Cursor found{.path = Path::start(event), .fit = 1, .clue = Clue::kPair};
   found.head = holds(paired) ? paired : holds(anchor) ? anchor : 0;
-  if (found.head == 0 && leader == nullptr && singles_doze_.is_awake(event.tick) && holds(single)) {
-    found.head = single;
-    found.clue = Clue::kSingle;
+  if (found.head == 0 && leader == nullptr && singles_doze_.is_awake(event.tick) &&
+      holds(seen.position)) {
+    found.head = seen.position;
+    found.clue = seen.places == 1 ? Clue::kOnlyPlace : Clue::kSingle;
   }
   if (found.head == 0) return nullptr;
 
@@ -139,7 +136,8 @@ ReplaySource::Cursor* ReplaySource::record_and_seek(Lane& lane, const Event& eve
 }
 
 void ReplaySource::attempt_next(Cursor& cursor, Arbiter& arbiter) {
-  const Guess step = step_to(history_.at(history_.after(cursor.head)), cursor, cursor.path.length);
+  const Guess step = step_to(history_.at(cursor.head), history_.at(history_.after(cursor.head)),
+                             cursor, cursor.path.length);
   cursor.step = step.context;
   cursor.step_chance = arbiter.chance(step);
   arbiter.attempt(cursor.step);
@@ -155,7 +153,8 @@ void ReplaySource::run_ahead(Cursor& cursor, Arbiter& arbiter) {
     const Position position = history_.after(cursor.frontier);
     if (position == 0) return;
     const History::Entry entry = history_.at(position);
-    const Guess step = step_to(entry, cursor, path.length + path.ahead);
+    const Guess step =
+        step_to(history_.at(cursor.frontier), entry, cursor, path.length + path.ahead);
     if (!path.extend(arbiter, arbiter.chance(step))) return;
     cursor.frontier = position;
     const Area& area = space_->area_at(entry.address);
@@ -167,19 +166,21 @@ void ReplaySource::run_ahead(Cursor& cursor, Arbiter& arbiter) {
   }
 }
 
-// A replayed query ends where the next one began: at an entry that was not foreseen, and often in
-// the region where queries start.
-Guess ReplaySource::step_to(History::Entry entry, const Cursor& cursor, std::uint32_t length) {
+// A replayed query ends where the next one began: at an entry that was not foreseen after one that
+// was, and often in the region where queries start.
+Guess ReplaySource::step_to(History::Entry from, History::Entry entry, const Cursor& cursor,
+                            std::uint32_t length) {
   const Address region = space_->area_at(entry.address).begin;
   const Clue clue = length < 4 ? cursor.clue : Clue::kPair;
-  return {context_of(SourceId::kReplay, region, entry.foreseen, clue,
-                     bucket<1>(std::min(length, 1024U))),
+  const std::uint32_t so_far =
+      from.foreseen ? bucket<0>(std::min(length, 64U)) : bucket<1>(std::min(length, 1024U));
+  return {context_of(SourceId::kReplay, region, from.foreseen, entry.foreseen, clue, so_far),
           Path::prior(length)};
 }
 
 std::size_t ReplaySource::memory_bytes() const {
-  return sizeof *this + history_.memory_bytes() + singles_.memory_bytes() + pairs_.memory_bytes() +
-         anchors_.memory_bytes() + lanes_.size() * sizeof(Lane);
+  return sizeof *this + history_.memory_bytes() + index_.memory_bytes() + anchors_.memory_bytes() +
+         lanes_.size() * sizeof(Lane);
 }
 
 }  // namespace ff

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "predict/history.h"
+#include "predict/history_index.h"
 #include "predict/stride.h"
 
 namespace ff {
@@ -21,8 +21,9 @@ class ReplaySource final : public Source {
 
  private:
   using Position = History::Position;
-  // How a cursor was found: by the last address, or by the last two.
-  enum class Clue : std::uint8_t { kSingle, kPair };
+  // How a cursor was found: by the last address, which may have had just one place, or by the
+  // last two.
+  enum class Clue : std::uint8_t { kSingle, kOnlyPlace, kPair };
 
   struct Cursor {
     Path path;
@@ -58,13 +59,13 @@ class ReplaySource final : public Source {
   Cursor* record_and_seek(Lane& lane, const Event& event, const Cursor* leader);
   void attempt_next(Cursor& cursor, Arbiter& arbiter);
   void run_ahead(Cursor& cursor, Arbiter& arbiter);
-  Guess step_to(History::Entry entry, const Cursor& cursor, std::uint32_t length);
+  Guess step_to(History::Entry from, History::Entry entry, const Cursor& cursor,
+                std::uint32_t length);
 
   const AddressSpace* space_;
   StrideSource* strides_;
   History history_;
-  Index singles_;
-  Index pairs_;
+  HistoryIndex index_;
   Index anchors_;  // A sample of pairs, which lasts as long as the history does.
   std::vector<Lane> lanes_;
   Doze

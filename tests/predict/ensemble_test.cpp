@@ -136,6 +136,20 @@ TEST_F(EnsembleTest, ReplaysPartOfALoopThatIsLongerThanItsHistory) {
   EXPECT_LT(score_alone(reads, SourceId::kReplay).misses, 0.7);
 }
 
+TEST_F(EnsembleTest, RecognisesShortSamplesInANewOrder) {
+  const auto samples = reads_of(
+      [&](std::uint32_t) {
+        return BlockKey{2, below(2 * kBlocks)};
+      },
+      kBlocks);
+  std::uint32_t first = 0;
+  const auto reads = reads_of([&](std::uint32_t i) {
+    if (i % 8 == 0) first = 8 * below(kBlocks / 8);
+    return samples[first + i % 8];
+  });
+  expect_learned(reads, SourceId::kReplay, {0.35, 1.3});
+}
+
 TEST_F(EnsembleTest, SweepsOverSmallHoles) {
   std::uint32_t block = 0;
   const auto reads = reads_of([&](std::uint32_t) { return BlockKey{16, block += 1 + below(2)}; });
