@@ -57,8 +57,8 @@ std::size_t Prefetcher::take_arrivals(Nanos now) {
   }
   if (arrived > 0 || waiting_.empty()) swept_at_ = now;
   if (now - swept_at_ >= kSweepNs) arrived += sweep(now);
+  if (arrived == 0 && now - arrival_at_ > 2 * kUseWindow) waiting_.clear();  // All were dropped.
   if (arrived > 0 || waiting_.empty()) arrival_at_ = now;
-  if (now - arrival_at_ > 2 * kUseWindow) waiting_.clear();  // They have all been dropped.
   return arrived;
 }
 
