@@ -94,8 +94,8 @@ difference to job time. With 180 jobs on a node one step for each look at the ri
 
 ## The limit
 
-A miss is four system calls and little else, so only another transport would shorten it much. UDP might save 7 of 41 µs, and
-would need its own retries, authentication and fragments. I did not build it. A write is two such round trips. Having the backup
+A miss is four system calls and little else, so only another transport would shorten it much. A bare UDP round trip is 2 to 4 µs
+shorter than TCP's here, and would need its own retries, authentication and fragments. I did not build it. A write is two such round trips. Having the backup
 answer the agent would save one hop in four, under 1% of the mean job, for a new proof.
 
 ## Wrong guesses
