@@ -72,7 +72,7 @@ Bytes encode_body(const T& message, std::string& head) {
   if constexpr (Packed<T>) {
     head += packed_body(message);
   } else {
-    std::array<char, sizeof(T)> body;
+    std::array<char, sizeof(T) + 1> body;  // With one byte, g++ 12 warns falsely under ASan.
     std::size_t used = 0;
     visit_leaves(message, [&]<typename Leaf>(const Leaf& leaf) {
       if constexpr (std::same_as<Leaf, Bytes>) {
