@@ -4,8 +4,9 @@ namespace ff::paging {
 namespace {
 
 constexpr std::size_t kZeroRunGrowth = 4;
-constexpr std::size_t kBlanksPerStep = 8;  // So many pages cost as much as a fault.
-constexpr std::size_t kZeroRunRise = 32;   // A fault lengthens the run by this part, and a page.
+// A page filled in vain shortens the run by so many. It has also pushed out one that was in use.
+constexpr std::size_t kBlankPenalty = 4;
+constexpr std::size_t kZeroRunRise = 32;  // A fault lengthens the run by this part, and a page.
 constexpr std::size_t kZerosAtOnce =
     4;  // The thread has these to fill while the others are mapped.
 
@@ -122,8 +123,7 @@ bool Space::fill_zeros(const Fault& fault) {
     return true;
   }
   set_state(fault.page, PageState::kMapped);
-  // The run settles where as much time goes on pages filled in vain as on faults.
-  const std::size_t shorter = write_back_.take_blank_count() / kBlanksPerStep;
+  const std::size_t shorter = write_back_.take_blank_count() * kBlankPenalty;
   zero_run_ = std::min(zero_run_ - std::min(zero_run_, shorter) + 1 + zero_run_ / kZeroRunRise,
                        kMaxZeroRun);
   for (const int direction : {1, -1}) fill_zeros_beyond(fault, direction);

@@ -5,22 +5,41 @@
 set -eu
 scale=$2
 
-# sort_lines FILE AWK-PROGRAM
+# input NAME AWK-PROGRAM prints the name of a file that holds what the program prints.
+input() {
+  [ -e "$1-$scale" ] || awk -v scale="$scale" "BEGIN { srand(1); $2 }" >"$1-$scale"
+  echo "$1-$scale"
+}
+
+# Twenty hosts' logs, one after another, each in order of time.
+logs() {
+  input logs 'for (host = 0; host < 20; host++)
+    for (time = line = 0; line < scale * 2500; line++)
+      printf "%012d host%02d %090d\n", time += rand() * 1000, host, line'
+}
+
+# Records of 1 KB with random keys.
+records() {
+  input records 'for (line = 0; line < scale * 8000; line++)
+    printf "%09d %01000d\n", rand() * 1e9, line'
+}
+
+# A file, in whose versions one line in a thousand differs.
+version() {
+  input "version$1" "for (line = 0; line < scale * 8000; line++)
+    printf \"%d %0450d\\n\", line % 1000 == 500 ? $1 : 0, line"
+}
+
 sort_lines() {
-  [ -e "$1" ] || awk -v scale="$scale" "BEGIN { srand(1); $2 }" >"$1"
   LC_ALL=C sort --buffer-size=4G --parallel=1 "$1" | md5sum
 }
 
 case $1 in
-  sort) # Twenty hosts' logs, one after another, each in order of time.
-    sort_lines "logs-$scale.txt" 'for (host = 0; host < 20; host++)
-      for (time = line = 0; line < scale * 2500; line++)
-        printf "%012d host%02d %090d\n", time += rand() * 1000, host, line'
-    ;;
-  shuffled) # Records of 1 KB with random keys.
-    sort_lines "records-$scale.txt" 'for (line = 0; line < scale * 8000; line++)
-      printf "%09d %01000d\n", rand() * 1e9, line'
-    ;;
+  sort) sort_lines "$(logs)" ;;
+  shuffled) sort_lines "$(records)" ;;
+  diff) diff "$(version 1)" "$(version 2)" | md5sum ;;
+  zstd) zstd --single-thread --long=27 -c "$(records)" | md5sum ;;
+  awk) mawk '{ line[NR] = $0 } END { for (n = NR; n > 0; n--) print line[n] }' "$(records)" | md5sum ;;
   sqlite)
     sqlite3 :memory: "
       CREATE TABLE sales(id INTEGER PRIMARY KEY, customer, day, amount, note);
@@ -35,14 +54,6 @@ case $1 in
     ;;
   graph)
     OPENBLAS_NUM_THREADS=1 /usr/bin/python3 "$(dirname "$0")/graph.py" "$scale"
-    ;;
-  diff) # Two versions of a file, with one line in a thousand changed.
-    for version in 1 2; do
-      [ -e "text-$scale-$version" ] || awk -v scale="$scale" -v version=$version 'BEGIN {
-        for (line = 0; line < scale * 8000; line++)
-          printf "%d %0450d\n", line % 1000 == 500 ? version : 0, line }' >"text-$scale-$version"
-    done
-    diff "text-$scale-1" "text-$scale-2" | md5sum
     ;;
   perl) # Builds a hash of long strings, and reads it in the order of its keys.
     # shellcheck disable=SC2016 # Perl expands it.
