@@ -61,10 +61,11 @@ class Ensemble::Model {
                std::vector<BlockKey>& proposals) {
     event.lane %= lanes_;
     event.roomy = is_roomy();
+    const bool is_background = note_background(event);
     const std::size_t proposed = proposals.size();
     for (const Member& member : members_) {
       if (member.is_awake(event.tick)) member.source->expect(event);
-      if (was_routine_) break;
+      if (was_routine_ || is_background) break;
     }
     arbiter_.begin(event, conditions, residency, proposals);
     for (Member& member : members_) {
@@ -75,7 +76,7 @@ class Ensemble::Model {
       const std::size_t before = proposals.size();
       member.source->observe(event, arbiter_);
       if (proposals.size() != before) member.doze.was_useful(event.tick);
-      if (event.routine) break;
+      if (event.routine || is_background) break;
     }
     was_routine_ = event.routine;
     fetched_ += proposals.size() - proposed + (event.outcome == Outcome::kMiss ? 1 : 0);
@@ -99,6 +100,14 @@ class Ensemble::Model {
     }
   };
 
+  // A hit in a region that always hits, such as a small index, would only come between the reads
+  // that tell of each other. It is shown to the first source alone, whose runs must not break.
+  bool note_background(const Event& event) {
+    float& hits = hit_rates_[hash_of(event.area.begin) >> 58];
+    hits += ((event.needed_fetch() ? 0.0F : 1.0F) - hits) / 64;
+    return !event.needed_fetch() && hits > 0.97F;
+  }
+
   // Waits until the job has read enough of its regions to suggest that it will read most.
   [[nodiscard]] bool is_roomy() const {
     const std::size_t blocks = space_.end();
@@ -113,6 +122,7 @@ class Ensemble::Model {
   std::uint32_t lanes_;
   std::size_t fetched_ = 0;
   bool was_routine_ = false;
+  std::array<float, 64> hit_rates_{};  // By a hash of the region.
 };
 
 Ensemble::Ensemble(std::size_t cache_blocks, EnsembleOptions options)
