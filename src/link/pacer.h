@@ -6,7 +6,7 @@
 namespace ff {
 
 // A block and its headers.
-inline constexpr double kWireBlockBytes = kBlockBytes + 24;
+inline constexpr double kWireBlockBytes = kBlockBytes + 41;
 
 // Models the wire as a leaky bucket, whose level is the bytes that it took lately and has not yet
 // had time for. A wire absorbs a burst before anything waits. Bulk traffic may use only part of
