@@ -2,6 +2,7 @@
 #include <fstream>
 
 #include "base/clock.h"
+#include "base/parallel.h"
 #include "bench/drills/evidence.h"
 #include "bench/drills/stage.h"
 #include "report/results.h"
@@ -9,7 +10,6 @@
 namespace ff {
 namespace {
 
-constexpr std::size_t kThreads = 4;  // For the jobs.
 // A job that has caught up with its prefetches makes demand reads, and one read from each of many
 // jobs costs more than the same reads from a few.
 constexpr double kDemandLinks = 1.5;
@@ -17,6 +17,9 @@ constexpr double kBystanderWeight = 4;
 constexpr std::uint32_t kCacheBlocks = 512;
 constexpr std::uint32_t kHotBlocks = 192;
 constexpr std::uint32_t kScanBlocks = 1024;
+
+// Four threads can only just read a link's worth of blocks and the hot sets as well.
+std::size_t job_threads() { return usable_cores() >= 30 ? 8 : 4; }
 
 struct IncastPlan {
   std::size_t servers = 1;
@@ -89,7 +92,7 @@ class Incast {
   Incast(const DrillOptions& options, const IncastPlan& plan)
       : stage_(options, {.servers = plan.servers,
                          .nodes = plan.nodes,
-                         .threads = 1 + kThreads,
+                         .threads = 1 + job_threads(),
                          .demand_links = kDemandLinks}),
         rounds_(std::ceil(4 * options.length)) {
     const std::size_t jobs =
@@ -103,7 +106,7 @@ class Incast {
     Cast cast;
     for (const Guest& tenant : stage_.add_tenants("job", std::vector<double>(jobs, 1))) {
       cast.push_back(
-          {tenant, {cast.size() % plan.nodes, 1 + cast.size() % kThreads, kCacheBlocks}});
+          {tenant, {cast.size() % plan.nodes, 1 + cast.size() % job_threads(), kCacheBlocks}});
     }
     jobs_ = stage_.add_all<PhasedJob>(cast, think_ns);
   }

@@ -35,7 +35,7 @@ struct Part {
 class Share {
  public:
   Share(const DrillOptions& options, std::size_t tenants)
-      : stage_(options, {.threads = kThreads, .prefetch_links = tenants < kManyTenants ? 1 : 1.6}),
+      : stage_(options, {.threads = kThreads, .prefetch_links = tenants < kManyTenants ? 1 : 1.4}),
         act_ns_(std::max(kActNs, static_cast<Nanos>(kActNs * options.length))) {
     // On a very slow link, as many tenants as leave each the blocks that it would have had.
     if (stage_.is_sleeping())
