@@ -39,14 +39,24 @@ Prefetcher::Prefetcher(ReaderSpec spec)
     : Actor(std::move(spec)), depth_(reader().spec().cache_blocks / 8), cursor_(random_block()) {}
 
 void Prefetcher::step(Nanos now) {
-  if (reader().poll() == 0 && now - connected_at_ > reconnect_ns_ && rate_ > 0) {
-    reader().reconnect();
+  if (reader().is_away()) {
+    reader().come_back();
+    now = absences_.back().until = clock_now();
+  } else if (reader().poll() == 0 && is_due_to_leave(now)) {
+    reader().leave();
     waiting_.clear();
-    connected_at_ = now;
+    absences_.push_back({now, kNever});
+    return;
   }
   if (take_arrivals(now) >= depth_) dry_periods_.push_back({stepped_at_, now});
   offer(now);
   stepped_at_ = now;
+}
+
+bool Prefetcher::is_due_to_leave(Nanos now) const {
+  const Nanos period = reconnect_ns_;
+  const Nanos came_at = absences_.empty() ? 0 : absences_.back().until;
+  return rate_ > 0 && period != kNever && now / period != came_at / period;
 }
 
 std::size_t Prefetcher::take_arrivals(Nanos now) {

@@ -53,11 +53,14 @@ class Prefetcher final : public Actor {
 
   void set_rate(double hints_per_second) { rate_ = hints_per_second; }
   void set_accuracy(double accuracy) { accuracy_ = accuracy; }
+  // All that have the same period leave together, so that their tenant has no job anywhere.
   void reconnect_every(Nanos period) { reconnect_ns_ = period; }
   void step(Nanos now) override;
 
   // After each of these it found all its hints answered, so it may not have been backlogged.
   [[nodiscard]] const Periods& dry_periods() const { return dry_periods_; }
+  // From leaving until its next hints.
+  [[nodiscard]] const Periods& absences() const { return absences_; }
 
  private:
   struct Hinted {
@@ -65,6 +68,7 @@ class Prefetcher final : public Actor {
     Nanos at = 0;
   };
 
+  [[nodiscard]] bool is_due_to_leave(Nanos now) const;
   std::size_t take_arrivals(Nanos now);
   std::size_t sweep(Nanos now);
   void use(std::uint32_t block, Nanos now);
@@ -82,8 +86,8 @@ class Prefetcher final : public Actor {
   Nanos stepped_at_ = 0;
   Nanos arrival_at_ = 0;
   Nanos swept_at_ = 0;
-  Nanos connected_at_ = 0;
   Periods dry_periods_;
+  Periods absences_;
 };
 
 // A job that waits for each read, and computes in between.

@@ -2,6 +2,7 @@
 #include "base/clock.h"
 #include "bench/drills/evidence.h"
 #include "bench/drills/stage.h"
+#include "report/results.h"
 
 namespace ff {
 namespace {
@@ -131,10 +132,19 @@ class Flood {
     for (int i = 0; i < 4; ++i) slice(true, kFlatOut, contested_);
   }
 
+  // While it attaches, a flooder has no prefetches waiting: it neither fills the link nor is due
+  // any.
+  [[nodiscard]] Periods while_attached(Periods periods) const {
+    for (const Prefetcher* job : prefetchers_) periods = without(periods, job->absences());
+    if (periods.empty()) fail(FF_INVALID, "attaching took too long for the flooder ever to flood");
+    return periods;
+  }
+
   // The flooder's bytes over what it is due beside the rival.
   [[nodiscard]] Figure share_taken() const {
+    const Periods contest = while_attached(contested_.periods);
     const auto gbps = [&](const Guest& tenant) {
-      const Traffic traffic = traffic_in(stage_.record().servers[0], contested_.periods, tenant.id);
+      const Traffic traffic = traffic_in(stage_.record().servers[0], contest, tenant.id);
       return traffic.prefetch + traffic.demand;
     };
     const double due = kFlooderAccuracy / (1 + kFlooderAccuracy);
@@ -163,10 +173,14 @@ class Flood {
     for (const Victim* victim : victims_) comparison.add(victim->reader(), slices);
     comparison.report(1.2, result);
     const Timeline& link = stage_.record().servers[0];
-    const Traffic all = traffic_in(link, flooded_.periods);
-    const Traffic own = traffic_in(link, flooded_.periods, flooder_.id);
+    const Periods flood = while_attached(flooded_.periods);
+    const Traffic all = traffic_in(link, flood);
+    const Traffic own = traffic_in(link, flood, flooder_.id);
     result.figures.push_back(utilization_figure(all.all / stage_.gbps()));
     result.figures.push_back({"flooder_link_part", (own.prefetch + own.demand) / stage_.gbps()});
+    result.figures.push_back(
+        {"flooder_attached_part",
+         to_seconds(total_length(flood)) / to_seconds(total_length(flooded_.periods))});
     result.figures.push_back(share_taken());
     result.figures.push_back({"job_time_ratio", job_time_ratio(), Better::kLower, {}, 1.1});
     return result;

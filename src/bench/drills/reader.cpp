@@ -18,11 +18,6 @@ std::unique_ptr<Reader::Connection> Reader::connect() const {
   return std::make_unique<Connection>(Connection{job, job.open(loaded_region_name(spec_.region))});
 }
 
-void Reader::reconnect() {
-  connection_.reset();
-  connection_ = connect();
-}
-
 void Reader::start(std::uint32_t block, Nanos due) {
   if (pending_ == slots_.size()) slots_.emplace_back();
   Slot& slot = slots_[pending_];

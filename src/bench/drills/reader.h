@@ -29,8 +29,10 @@ class Reader {
  public:
   explicit Reader(ReaderSpec spec);
 
-  // Leaves, and comes back as a new job. No read may be pending.
-  void reconnect();
+  // No read may be pending. Until it is back, as a new job, nothing may be read or hinted.
+  void leave() { connection_.reset(); }
+  void come_back() { connection_ = connect(); }
+  [[nodiscard]] bool is_away() const { return connection_ == nullptr; }
   // The read is timed from `due`. At most FF_MAX_PENDING may be pending.
   void start(std::uint32_t block, Nanos due);
   // Finishes the reads that have been answered, and returns how many have not.
