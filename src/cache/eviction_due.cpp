@@ -17,13 +17,15 @@ constexpr std::uint32_t kRunUses = 8;  // Neighbours that were read this close t
 
 }  // namespace
 
-void LearnedEviction::follow_passes(BlockKey key, UseHistory history) {
+void LearnedEviction::follow_passes(Frame frame) {
+  const UseHistory history = histories_[frame];
   Group& group = groups_[history.group];
   if (history.state != kUsed)
     group.foreseen += ((history.state == kProbation ? 1.0F : 0.0F) - group.foreseen) / 64;
   if (is_seldom_used(history)) {
     if (group.passes.note_use(history, now_, capacity_)) unsearched_ = ghosts_.size();
-    group.first_pass.note_use(key, history.uses != 0, std::size_t{capacity_} * kMaxCaches);
+    group.first_pass.note_use(arrivals_[frame].key, history.uses != 0,
+                              std::size_t{capacity_} * kMaxCaches);
     if (group.first_pass.holds() && group.is_hard_to_predict()) first_pass_group_ = history.group;
   }
   if (!is_recalling()) return;

@@ -87,15 +87,16 @@ void LearnedEviction::use(Frame frame) {
 }
 
 void LearnedEviction::count_use(Frame frame) {
-  queues_.erase(frame);
   UseHistory& history = histories_[frame];
+  const bool is_proven = history.state == kUsed && history.uses > UseHistory::kOneUse;
+  if (!is_proven || queues_.size(kSpent) != 0) queues_.erase(frame);
   const std::uint32_t age = now_ - history.last_use;
   const std::uint64_t draw = random_();
   if (draw % kUsesPerLesson == 0) {
     if (age > burst_) model_.learn(history, now_, true);
     learn_from_idle_block();
   }
-  follow_passes(arrivals_[frame].key, history);
+  follow_passes(frame);
 
   if (history.uses == 0) {
     credit_ -= credit_ != 0 ? 1 : 0;

@@ -87,7 +87,7 @@ class LearnedEviction final : public Eviction {
   [[nodiscard]] Candidate judge(Frame frame) const;
 
   // eviction_due.cpp
-  void follow_passes(BlockKey key, UseHistory history);
+  void follow_passes(Frame frame);
   [[nodiscard]] bool is_recalling() const { return recall_uses_left_ != 0; }
   [[nodiscard]] bool is_seldom_used(UseHistory history) const;
   [[nodiscard]] bool is_spent(UseHistory history) const;

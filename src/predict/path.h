@@ -43,7 +43,7 @@ struct Path {
     const std::uint32_t depth = arbiter.depth(step_ns);
     // A path that may soon end is fetched in batches. A window that slid would save hardly a round
     // trip, and would always be full at the end.
-    return ahead > 0 && filled * kShallow < depth ? 0 : depth;
+    return ahead > 0 && filled * kShallow < depth ? 0 : std::min(depth, ahead + kMaxRefill);
   }
 
   // Takes one more step ahead, if that is worth the risk.
@@ -58,6 +58,7 @@ struct Path {
   static float prior(std::uint32_t length) { return 1 - 0.9F / static_cast<float>(length + 1); }
 
  private:
+  static constexpr std::uint32_t kMaxRefill = 40;  // A miss may be waiting behind this work.
   static constexpr std::uint32_t kShallow = 12;
   static constexpr std::uint32_t kMaxLength = 1 << 20;
 };
