@@ -78,6 +78,8 @@ difference to job time. With 180 jobs on a node one step for each look at the ri
   with a core claimed by each busy thread, 430 ms and 97 to 177 µs. With 4, 10 or 20 other busy programs on 20 cores, claiming
   was no worse than before. With 20 both were twenty times slower, and shorter time slices did not help.
 - **A tenant with many reads in flight** filled both demand threads with its system calls. Beyond eight, its reads use the bulk lane.
+  I feared that this would expose honest batches to a flooder. With the flood drill's probes reading 24 blocks at once, one run gave
+  p99s of 223 and 225 µs on the bulk lane, and 232 and 217 on the demand lane.
 
 ## Smaller things
 
@@ -90,6 +92,8 @@ difference to job time. With 180 jobs on a node one step for each look at the ri
 | Stop gathering while the reader is stalled | nothing, though late blocks had waited 40 µs there | no |
 | The reader warms its next block, by a chain that the agent keeps | 0 to 4%, for a new shared table. Under the first design, PageRank was 4 to 10% slower | no |
 | Batched writes on the bulk lane | 173k to 192k/s fall to 131k to 168k: the bytes cross cores once more | no |
+| A batch's blocks are left in the cache, not copied to the reader | batches 1 to 11% faster, for a new ticket state and a retry when the block has gone | no |
+| A whole batch on the bulk lane; gathering its requests for 16 µs | nothing | no |
 | Splicing single blocks; warming the block before the send; `send` for `sendmsg`; pausing in idle loops | each within 1 µs of a 40 µs miss, over nine runs | no |
 
 ## The limit
