@@ -48,9 +48,12 @@ class Victim final : public SerialJob {
 class Flood {
  public:
   Flood(const DrillOptions& options, const FloodPlan& plan)
-      : stage_(options, {.threads = kFlooderThread + kFlooderThreads,
-                         .loaded_nodes = nodes_for_machine() - 1,
-                         .demand_links = plan.as_demand ? 1.0 : 0.0}),
+      : stage_(options,
+               {.threads = kFlooderThread + kFlooderThreads,
+                .loaded_nodes = nodes_for_machine() - 1,
+                .demand_links = plan.as_demand ? 1.0 : 0.0,
+                // Attaching blocks a thread, which the victims must not share.
+                .sleeping_threads = kFlooderThread + (plan.reconnect_ns == kNever ? 0 : 1)}),
         rounds_(std::ceil(kRounds * options.length)) {
     stage_.add_probe("probe-beside", 0);
     stage_.add_probe("probe", stage_.nodes() - 1);

@@ -84,6 +84,7 @@ std::size_t nodes_for_machine() {
 Stage::Stage(const DrillOptions& options, const StagePlan& plan)
     : options_(options),
       slowdown_(options.slowdown != 0 ? options.slowdown : choose_slowdown(plan)),
+      sleeping_threads_(plan.sleeping_threads),
       cluster_(cluster_options(options, plan, slowdown_)),
       regions_(plan.regions),
       crews_(plan.threads),
@@ -163,7 +164,7 @@ void Stage::start() {
   start_link_record(cluster_);
   started_at_ = clock_now();
   const std::size_t threads =
-      is_sleeping() ? std::min<std::size_t>(crews_.size(), 2) : crews_.size();
+      is_sleeping() ? std::min(crews_.size(), sleeping_threads_) : crews_.size();
   for (std::size_t crew = threads; crew < crews_.size(); ++crew) {
     std::ranges::move(std::exchange(crews_[crew], {}), std::back_inserter(crews_[threads - 1]));
   }

@@ -26,6 +26,7 @@ struct StagePlan {
   double prefetch_links = 1;
   double demand_links = 0;
   double gbps = kFullGbps;
+  std::size_t sleeping_threads = 2;  // On few cores, the last of these takes the rest's actors.
 };
 
 // Where an actor runs.
@@ -104,6 +105,7 @@ class Stage {
 
   DrillOptions options_;
   Nanos slowdown_;
+  std::size_t sleeping_threads_;
   LocalCluster cluster_;
   std::vector<RegionSpec> regions_;
   std::vector<Guest> guests_;
