@@ -6,6 +6,9 @@ namespace ff {
 namespace {
 
 constexpr float kLeastBlocks = 16;
+// A job with a tiny share keeps fewer, or they would wait at the server until they were dropped.
+constexpr float kFewestBlocks = 2;
+constexpr Nanos kLongestQueueNs = 60 * kMillisecond;
 constexpr float kMostBlocks = 2048;
 constexpr std::uint32_t kBatchBlocks = 16;
 constexpr Nanos kQueueTargetNs = 2 * kMillisecond;
@@ -33,7 +36,7 @@ void JobWindow::arrived(Nanos round_trip_ns, Nanos now) {
   least_round_trip_ns_ = std::min(least_round_trip_ns_, round_trip_ns);
   const Nanos queued_ns = round_trip_ns - least_round_trip_ns_;
   if (queued_ns > std::max(kQueueTargetNs, least_round_trip_ns_)) {
-    limit_ = std::max(kLeastBlocks, limit_ - 0.25F);
+    limit_ = std::max(least_limit(queued_ns), limit_ - 0.25F);
   } else if (2 * static_cast<float>(in_flight_) >= limit_ || limit_ < JobWindow().limit_) {
     limit_ = std::min(kMostBlocks, limit_ + 1);
   }
@@ -47,9 +50,14 @@ Nanos JobWindow::dropped(Nanos round_trip_ns, Nanos now) {
   note_wait(kFullPressureNs, now);
   if (now - round_trip_ns < paused_at_) return 0;
   paused_at_ = now;
-  limit_ = std::max(kLeastBlocks, limit_ / 2);
+  limit_ = std::max(least_limit(round_trip_ns), limit_ / 2);
   pause_ns_ = std::clamp(2 * pause_ns_, kFirstPauseNs, kLongestPauseNs);
   return pause_ns_;
+}
+
+float JobWindow::least_limit(Nanos wait_ns) const {
+  const float fitting = limit_ * kLongestQueueNs / static_cast<float>(wait_ns + 1);
+  return std::clamp(fitting, kFewestBlocks, kLeastBlocks);
 }
 
 float JobWindow::pressure(Nanos now) const {

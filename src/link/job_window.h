@@ -20,6 +20,7 @@ class JobWindow {
   [[nodiscard]] float pressure(Nanos now) const;
 
  private:
+  [[nodiscard]] float least_limit(Nanos wait_ns) const;
   void note_wait(Nanos wait_ns, Nanos now);
 
   float limit_ = 128;

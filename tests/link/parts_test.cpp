@@ -6,6 +6,7 @@
 #include "link/accuracy.h"
 #include "link/admission.h"
 #include "link/fair_queue.h"
+#include "link/job_window.h"
 #include "link/wire_emulator.h"
 #include "link/wire_rate.h"
 
@@ -226,6 +227,20 @@ TEST_F(AdmissionTest, JobsThatAreDroppedTogetherReturnApart) {
   now_ += kSecond;
   ask_for(kMicrosecond);
   EXPECT_EQ(admission_->pressure(0), 0);
+}
+
+TEST(JobWindow, KeepsATinyShareFromWaitingUntilItIsDropped) {
+  constexpr Nanos kGapNs = 40 * kMillisecond;  // 25 blocks a second.
+  JobWindow window;
+  window.arrived(50 * kMicrosecond, 0);
+  Nanos waiting = 0;
+  for (Nanos now = 0; now < 30 * kSecond; now += kGapNs) {
+    const std::uint32_t room = window.room();
+    window.asked(room, 0);
+    waiting += room;
+    window.arrived(waiting-- * kGapNs, now);
+  }
+  EXPECT_LT(waiting * kGapNs, kUseWindow);
 }
 
 TEST_F(AdmissionTest, OneStallOfTheNodeDoesNotSlowItForLong) {
