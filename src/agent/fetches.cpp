@@ -9,16 +9,12 @@ using State = Fetches::Fetch::State;
 
 // A request's id is a rising count above its index in the table.
 constexpr int kIndexBits = 22;
-// A sealed read goes to the backup when the primary has this many more of the node's fetches.
-constexpr std::uint32_t kSpillMargin = 2 * kExtentBlocks;
 // A promotion that finds a prefetch this many misses old still at its server shows a queue there.
 constexpr Nanos kMissesToQueueing = 6;
 // A server that makes an answer wait 100 us, at the default timing, counts as busy.
 constexpr Nanos kBusyWaitsPerRetry = 50;
 constexpr Nanos kSmoothing = 16;
 constexpr Nanos kQueueingMemoryNs = 20 * kMillisecond;
-constexpr Nanos kRetriesBeforeReroute = 2;
-constexpr int kMaxDoublings = 8;
 
 }  // namespace
 
@@ -149,32 +145,6 @@ std::optional<FetchIndex> Fetches::in_flight(std::uint64_t id) const {
   const auto index = static_cast<FetchIndex>(id % (1U << kIndexBits));
   if (id == 0 || index >= table_.size() || table_[index].id != id) return std::nullopt;
   return index;
-}
-
-std::optional<ServerId> Fetches::choose_server(const Fetch& fetch, Nanos now) {
-  const ShardConfig& config = node_.map().shards[fetch.shard];
-  if (!fetch.sealed) {
-    return node_.servers.lessors(config, now) ? std::optional(config.primary) : std::nullopt;
-  }
-  if (config.backup == kNoServer || config.filling) return config.primary;
-  const ServerLinks::Server& primary = node_.servers[config.primary];
-  const ServerLinks::Server& backup = node_.servers[config.backup];
-  if (primary.silent != backup.silent) return primary.silent ? config.backup : config.primary;
-  // A crowd of nodes can fill a link while each has little in flight, so the servers' word counts.
-  // If both are busy, half the nodes take an extent from each, which keeps their runs whole.
-  const bool tosses_backup = mix(fetch.key.block / kExtentBlocks + mix(node_.options.id)) % 2 != 0;
-  if (primary.queueing_until > now) {
-    return backup.queueing_until <= now || tosses_backup ? config.backup : config.primary;
-  }
-  // A request that joins others saves a system call at each of four ends.
-  const auto has_company = [&](ServerId id) {
-    return node_.servers[id].demanded_at == now || node_.batcher.is_gathering(id);
-  };
-  const bool joins_backup = has_company(config.backup) && !has_company(config.primary) &&
-                            backup.queueing_until <= now &&
-                            backup.fetches < primary.fetches + kSpillMargin;
-  const bool spills = primary.fetches > backup.fetches + kSpillMargin;
-  return joins_backup || spills ? config.backup : config.primary;
 }
 
 bool Fetches::ask(FetchIndex index, ReadKind kind, Nanos now) {
@@ -343,7 +313,7 @@ void Fetches::advance(Nanos now) {
   next_check_ = awaited_.empty() ? kNever : now + node_.options.timing.retry_ns;
 }
 
-// Times readers out, and moves a sealed read away from a server that has gone quiet.
+// Times readers out, and looks for a quicker way for those that remain.
 void Fetches::check(FetchIndex index, Nanos now) {
   Fetch& fetch = table_[index];
   for (auto* reader = fetch.readers.begin(); reader != fetch.readers.end();) {
@@ -363,23 +333,7 @@ void Fetches::check(FetchIndex index, Nanos now) {
       now - fetch.since >= node_.options.timing.retry_ns) {
     insist(fetch, now);
   }
-  if (fetch.id == 0 || !fetch.sealed) return;
-  ServerLinks::Server& server = node_.servers[fetch.server];
-  const Nanos quiet_ns = now - std::max(fetch.since, server.last_heard);
-  const bool is_overdue = quiet_ns >= kRetriesBeforeReroute * node_.options.timing.retry_ns
-                                          << fetch.reroutes;
-  if (!is_overdue && (!server.silent || fetch.reroutes != 0)) return;
-  server.silent = true;
-  const ShardConfig& config = node_.map().shards[fetch.shard];
-  if (config.backup == kNoServer || config.filling) return;
-  // If both copies are silent, they take turns.
-  bool& other_is_silent =
-      node_.servers[fetch.server == config.primary ? config.backup : config.primary].silent;
-  if (other_is_silent && !is_overdue) return;
-  other_is_silent = false;
-  fetch.reroutes = std::min(fetch.reroutes + 1, kMaxDoublings);
-  ++node_.counters.rerouted_reads;
-  restart(index, now);
+  if (fetch.id != 0 && fetch.sealed) reroute_if_overdue(index, now);
 }
 
 }  // namespace ff

@@ -82,6 +82,7 @@ class Fetches {
   void land(Fetch& fetch, bool dropped, Nanos now);
   void restart(FetchIndex index, Nanos now);
   void check(FetchIndex index, Nanos now);
+  void reroute_if_overdue(FetchIndex index, Nanos now);
 
   void drop_overtaken(std::deque<QueuedFetch>& queue);
   std::optional<FetchIndex> pop(std::deque<QueuedFetch>& queue);

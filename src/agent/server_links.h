@@ -21,7 +21,7 @@ class ServerLinks {
     bool silent = false;       // It has failed to answer, and has said nothing since.
     bool has_granted = false;  // On this link.
     std::uint32_t fetches = 0;
-    Nanos demanded_at = 0;
+    Nanos demanded_at = 0;     // When it was last sent a read that has readers.
     Nanos queueing_until = 0;  // One of its answers lately waited long for its link.
     absl::btree_map<TenantId, Usage> usage;
     Nanos usage_sent = 0;

@@ -5,7 +5,8 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "link/tally.h"
-#include "runtime/agent/job_sources.h"
+#include "runtime/agent/demand_source.h"
+#include "runtime/agent/landing_source.h"
 #include "runtime/catalog_client.h"
 
 namespace ff {

@@ -1,4 +1,4 @@
-#include "runtime/agent/job_sources.h"
+#include "runtime/agent/planner_source.h"
 
 #include "base/clock.h"
 
@@ -7,7 +7,6 @@ namespace {
 
 // What one job gets in one turn of a thread. Each is a few microseconds' work, which is how long a
 // demand read may have to wait for the thread or the lock.
-constexpr int kRequestsPerTurn = 16;
 constexpr int kLandingsPerTurn = 8;
 constexpr std::size_t kEventsPerTurn = 8;
 constexpr std::size_t kKeysPerTurn = 16;
@@ -23,104 +22,6 @@ constexpr Nanos kNapsPerQuiet = 4;
 constexpr Nanos kNapsPerMiss = 2;
 
 }  // namespace
-
-JobSource::JobSource(Host& host, Host::Thread thread) : host_(host), thread_(thread) {
-  host.add_source(thread, *this);
-}
-
-void JobSource::add(const std::shared_ptr<AttachedJob>& job) {
-  const std::scoped_lock lock(mutex_);
-  members_.insert(std::ranges::upper_bound(members_, job->id, {}, &AttachedJob::id), job);
-  has_changed_ = true;
-  host_.wake(thread_);
-}
-
-bool JobSource::remove(const std::shared_ptr<AttachedJob>& job) {
-  const std::scoped_lock lock(mutex_);
-  if (std::erase(members_, job) == 0) return false;
-  has_changed_ = true;
-  host_.wake(thread_);
-  return true;
-}
-
-std::size_t JobSource::size() {
-  const std::scoped_lock lock(mutex_);
-  return members_.size();
-}
-
-const std::vector<std::shared_ptr<AttachedJob>>& JobSource::jobs() {
-  if (has_changed_.load(std::memory_order_relaxed)) {
-    const std::scoped_lock lock(mutex_);
-    has_changed_ = false;
-    served_ = members_;
-  }
-  return served_;
-}
-
-void RingSource::add(const std::shared_ptr<AttachedJob>& job) {
-  host().watch(thread(), (*job.*bell_).get());
-  JobSource::add(job);
-}
-
-bool RingSource::remove(const std::shared_ptr<AttachedJob>& job) {
-  if (!JobSource::remove(job)) return false;
-  host().unwatch(thread(), (*job.*bell_).get());
-  return true;
-}
-
-void RingSource::wake_if_asleep() {
-  if (is_asleep_.load(std::memory_order_relaxed)) host().wake(thread());
-}
-
-void RingSource::mark_asleep(bool asleep) {
-  is_asleep_.store(asleep, std::memory_order_relaxed);
-  for (const auto& job : jobs()) {
-    (job->rings.rings().*flag_).store(asleep ? 1 : 0, std::memory_order_relaxed);
-  }
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-}
-
-bool LandingSource::take(LinkId link, const Data& data) {
-  const auto& all = jobs();
-  const auto job = std::ranges::lower_bound(all, data.job, {}, &AttachedJob::id);
-  if (job == all.end() || (*job)->id != data.job || !(*job)->landings.push(link, data))
-    return false;
-  return has_taken_ = true;
-}
-
-bool LandingSource::poll(Nanos /*now*/) {
-  jobs();  // Lets go of those that were removed.
-  if (!std::exchange(has_taken_, false)) return false;
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  for (const auto& planner : planners_) planner->wake_if_asleep();
-  return true;
-}
-
-bool DemandSource::poll(Nanos /*now*/) {
-  std::optional<Host::Guard> guard;
-  for (const auto& job : jobs()) {
-    for (int turn = 0; turn < kRequestsPerTurn && job->can_start(); ++turn) {
-      const auto request = job->rings.take_request();
-      if (!request) break;
-      if (!guard) guard.emplace(host());
-      if (job->state != nullptr) job->start(agent(), *request, guard->now());
-    }
-  }
-  if (!guard) return false;
-  guard.reset();
-  for (const auto& planner : planners_) planner->wake_if_asleep();
-  return true;
-}
-
-Nanos DemandSource::before_sleep(Nanos now) {
-  mark_asleep(true);
-  Nanos until = kNever;
-  for (const auto& job : jobs()) {
-    if (job->rings.has_request())
-      until = std::min(until, job->can_start() ? now : now + kShortestNap);
-  }
-  return until;
-}
 
 bool PlannerSource::poll(Nanos now) {
   const auto& all = jobs();

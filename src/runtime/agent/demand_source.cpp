@@ -1,0 +1,39 @@
+#include "runtime/agent/demand_source.h"
+
+namespace ff {
+namespace {
+
+// For each job, so that a busy one can't hold up the others.
+constexpr int kRequestsPerTurn = 16;
+// Nothing says when a job at its limit of operations has room again.
+constexpr Nanos kFullJobNap = 100 * kMicrosecond;
+
+}  // namespace
+
+bool DemandSource::poll(Nanos /*now*/) {
+  std::optional<Host::Guard> guard;
+  for (const auto& job : jobs()) {
+    for (int turn = 0; turn < kRequestsPerTurn && job->can_start(); ++turn) {
+      const auto request = job->rings.take_request();
+      if (!request) break;
+      if (!guard) guard.emplace(host());
+      if (job->state != nullptr) job->start(agent(), *request, guard->now());
+    }
+  }
+  if (!guard) return false;
+  guard.reset();
+  for (const auto& planner : planners_) planner->wake_if_asleep();
+  return true;
+}
+
+Nanos DemandSource::before_sleep(Nanos now) {
+  mark_asleep(true);
+  Nanos until = kNever;
+  for (const auto& job : jobs()) {
+    if (job->rings.has_request())
+      until = std::min(until, job->can_start() ? now : now + kFullJobNap);
+  }
+  return until;
+}
+
+}  // namespace ff
