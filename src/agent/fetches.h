@@ -25,6 +25,7 @@ class Fetches {
     State state = State::kFree;
     bool sealed = false;
     bool insisted = false;      // A second copy has been asked for, and counted.
+    bool nudged = false;        // Its promotion may have been ignored.
     bool voided = false;        // An invalidation came while it was in flight.
     Lane lane = Lane::kDemand;  // For what its readers ask.
     std::uint8_t reroutes = 0;  // Moves between the copies. Each doubles its patience.

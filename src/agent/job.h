@@ -108,7 +108,8 @@ struct Job {
   std::uint64_t hints_passed = 0;  // The latest hint that has been read or given up on.
   EntryId oldest_unsettled = kNoEntry;
   EntryId newest_unsettled = kNoEntry;
-  Nanos queueing_until = 0;  // Its prefetches are taken to be waiting at a server.
+  std::uint64_t long_waits = 0;  // For prefetches that a crowded server did not promote.
+  Nanos queueing_until = 0;      // Its prefetches are taken to be waiting at a server.
   Nanos round_trip_ns = 60 * kMicrosecond;
 
   FetchStats stats;

@@ -17,14 +17,14 @@ void Primary::on_read(LinkId link, Lane lane, const Read& read, Nanos now) {
     return refuse(Lane::kBulk, transfer, Reason::kDropped);
   }
 
-  if (read.kind == ReadKind::kPromote && scheduler.is_crowded()) return;
+  if (read.kind == ReadKind::kNudge && scheduler.is_crowded()) return;
   if (read.kind != ReadKind::kDemand) {
     const bool unanswered = replica_.sessions.note_promotion(link, read.id, now) ||
                             scheduler.withdraw(read.tenant, link, read.id);
     if (unanswered) {
       transfer.read.kind = ReadKind::kPromote;
       ++replica_.counters.tenants[read.tenant].prefetches_promoted;
-    } else if (read.kind == ReadKind::kPromote) {
+    } else if (read.kind != ReadKind::kInsist) {
       return;
     }
   }

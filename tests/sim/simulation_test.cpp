@@ -92,16 +92,15 @@ TEST(Simulation, ACrowdReadsAHotSealedRegionFromItsBackupsToo) {
   EXPECT_LT(2 * elapsed_ns(true), elapsed_ns(false));
 }
 
-TEST(Simulation, AnIncastWaitsForRunsAndNotForEachBlock) {
-  const Outcomes run = simulate(scenario_of(R"(
+TEST(Simulation, JobsThatMakeAnIncastAndNothingElseKeepTheirP99) {
+  const Scenario scenario = scenario_of(R"(
     cluster = {servers = 16, nodes = 200, link_gbps = 25, delay_us = 10}
     region = [{name = "hot", blocks = 256, sealed = true, server = 0}]
-    job = [{name = "j", generator = "noise", count = 200, node = 0, blocks = 256, accesses = 1, cache_blocks = 1024, incast = "hot"}])"),
-                                {});
-  Histogram waits;
-  for (const JobResult& job : run.results.jobs) waits.merge(job.demand_ns);
-  // An idle link answers within 47 us, and 100 blocks take 130 us on it.
-  EXPECT_LT(waits.quantile_us(0.75), 70);
+    job = [{name = "j", generator = "noise", count = 200, node = 0, blocks = 256, accesses = 1, cache_blocks = 1024, incast = "hot"}])");
+  const auto ratios =
+      latency_ratios(simulate(scenario, {}), simulate(scenario, {.policy = find_policy("off")}));
+  ASSERT_EQ(ratios.size(), 1);
+  EXPECT_LT(ratios.front().ratio(), 1.5);
 }
 
 TEST(Simulation, TheAuditCatchesAWriteThatNoCopyHas) {
