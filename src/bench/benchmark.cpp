@@ -27,7 +27,10 @@ std::size_t choose_threads(const ClusterSpec& cluster, std::size_t jobs,
     const std::size_t daemons =
         server_threads * cluster.servers + 2 * cluster.nodes + other_threads;
     if (cores > daemons && jobs <= kJobsOnAThread * (cores - daemons)) {
-      return std::min(jobs, cores - daemons);
+      if (jobs <= cores - daemons) return jobs;
+      // They share threads anyway, and polling on every core leaves the kernel none.
+      const std::size_t fewest = (jobs + kJobsOnAThread - 1) / kJobsOnAThread;
+      return std::max(daemons + fewest, cores - cores / 8) - daemons;
     }
   }
   return jobs <= cores / 2 ? jobs : std::max<std::size_t>(cores / 4, 1);
