@@ -3,42 +3,96 @@
 **Problem.** Where nothing can be predicted, eviction is the only lever. One rule must serve skewed lookups, drifting
 popularity, loops and scans, under every prefetch policy, in O(1) under the agent's lock.
 
-Job time under each rule over that under ours, **simulated** by `evaluate` at 3191bfe with 25% local. The rivals are in
-`tools/evaluate/rival_evictions.cpp`, and have no probation. [predictors.md](predictors.md) describes the sets.
+Figures are **simulated** by `evaluate` with 25% local, as geometric means, unless marked real.
+[predictors.md](predictors.md) describes the sets.
 
-| prefetching | set | LRU | ARC | S3-FIFO | W-TinyLFU |
+## Where it stands
+
+Job time under each rule over that under ours, on tuning at 3ae4b41. The rivals are in `tools/evaluate/rival_evictions.cpp`. They have no
+probation and name no due blocks.
+
+| prefetching | LRU | ARC | S3-FIFO | W-TinyLFU | Belady, which knows the trace |
 |---|---|---|---|---|---|
-| off | tuning | 1.140 | 1.099 | 1.074 | 1.013 |
-| off | reporting | 1.113 | 1.073 | 1.082 | 1.031 |
-| off | wide | 1.128 | 1.080 | 1.054 | 1.074 |
-| leap | reporting | 1.101 | 1.068 | 1.036 | 1.093 |
-| auto | tuning | 1.019 | 1.049 | 1.007 | 1.331 |
-| auto | reporting | 1.034 | 1.012 | 0.995 | 1.438 |
+| off | 1.171 | 1.116 | 1.088 | 1.068 | 0.729 |
+| leap | 1.187 | 1.136 | 1.089 | 1.073 | 0.582 |
+| auto | 1.125 | 1.146 | 1.068 | 1.398 | 0.788 |
 
-W-TinyLFU is as good on steady popularity, but with its fixed window it takes 1.29 on drifting popularity and 1.64 on
-recency, where LRU beats ours by 4 to 5%. It also turns prefetched blocks away. LRU, ARC and S3-FIFO all take 1.37 on
-`merge_join`, a loop. I did not build LIRS.
+Belady's figure is no target: it gets 0.61 on pure noise. Our rule helps Leap more than it helps `auto`, so under plain LRU the ratio to
+Leap would look 5% better.
 
-Under `auto` the choice matters little, and S3-FIFO ties. Ours stays for its probation, and since it cuts traffic on loops. Note that
-it helps the baselines more than it helps `auto`: under plain LRU the ratio to Leap would look 6% better.
+## The first rule: a window, then admission by frequency
 
-## What it took
+It was W-TinyLFU with probation and a window sized by ghost hits (`eviction_frequency.cpp`, last at e1a70aa). It was at the limit on
+steady popularity. But under `auto` S3-FIFO tied with it, and some rival beat it by 7 to 15% on six jobs. On most of those a block that was just read is
+the *last* to be needed, or popularity depends on the region. No fixed mix of recency and frequency says that.
 
-- **Ties.** Counting a candidate's latest use makes a loop evict the block that is due next. Not counting it lost 2.6% to
-  W-TinyLFU on Zipf. It now counts only against a victim that has been idle for longer than the candidate's gap: 0.9%.
-- **The window's size** follows ghost hits at the two margins. Noise alone kept it too large, and a bias of a quarter towards shrinking fixed that.
-- **Prefetching washed scans into the main part.** Each burst made the main part give up frames, and then refilled them with no
-  test of frequency: `merge_join` fetched 1.15× as much with perfect guesses. The window now keeps probation's recent peak: 1.03×.
-- **Eight frames in a row are a poor sample** of a hot set that was loaded in order, and the first test lost 11% of one. Blocks that were used once now have a
-  queue, which goes first. A hand that stepped on in order could also run just ahead of a scan and evict every eighth block (1.3× the time). It now jumps.
-- **A prefetched use counts half**, so the cache keeps what can't be predicted (0.7% of time). For blocks that return within one
-  cache's worth of fetches that only raised traffic (1.7× against 1.3× in a test), so those count in full.
-- **How long a prefetched block may wait.** Halving it frees frames from wrong guesses, and changed no mean. But it aged out a slow stream's blocks beside a fast
-  one (`grid_rank`: 2,300 misses against 310), so it was restored.
-- **No gain:** shrinking probation faster on waste; sizing the window by prefetched returns too.
+What it taught still holds: eight frames in a row are a poor sample of a hot set that was loaded in order, a hand that only steps forward can run
+just ahead of a scan, and a slow stream's blocks must be allowed to wait long.
+
+## The second: a learned rate of reuse
+
+A logistic model tells blocks that were just reused from blocks drawn at random among the cached and the ghosts. Its odds are then
+proportional to the rate of reuse, and no example waits for a label. The present rate is not enough, since a block in a loop has none until
+it is due. So each example is moved back to its age times the root of a uniform draw, which credits young blocks with uses that they will grow into.
+
+Against the first rule, on wide:
+
+| | time, off | time, auto | traffic, auto |
+|---|---|---|---|
+| prototype: ten features, 32 samples | 0.970 | 0.949 | 0.945 |
+| kept: four features, 16 samples, the guards below (e1a70aa) | 0.967 | 0.947 | 0.940 |
+
+The best jobs were `wiki-pagerank` (0.77), `mark` (0.78) and `star_join` (0.82). Steady Zipf gained 1%, as it must. The worst was a plain loop with
+prefetching off (`merge_join`, 1.07). With 16 times the data or 12 times the reads, ten jobs took 0.95 and 0.93 under `auto`.
+
+Leaving out any one feature cost at most 0.3%, but for the region (1%). Learning rates from 0.04 to 0.15 were within 0.5%, and so were twice the ghosts.
+Learning from every other use and stopping at a usual victim cost 0.2%.
+
+**What failed: pricing a block by what its miss costs.** I expected the most from this, since a block that can be prefetched is cheap to lose. A penalty
+of 0.7 in log odds gave 0.3% of time for 0.6% of traffic, and one of 1.5 lost on both. A run costs a round trip unless all of it is cached, so keeping
+its first block gains nothing. A run's length would be the right price, and was not tried.
+
+## The model needs guards
+
+It was right on average and wrong at each change of phase. Each guard came from a failing test or drill.
+
+| failure | cause | guard |
+|---|---|---|
+| A scan flushed a whole hot set. | Young blocks had been promising a moment ago, and unlearning that takes a cache's worth of uses. | While new blocks don't come back, the newest that was used once goes. |
+| It still lost 2 to 8%. | 12-bit tags made one new block in 500 look like a return. | One return is no proof. A block that was used twice has a least score. Ghosts now keep whole keys. |
+| The incast drill lost 10 points of a hot set (real). | Its scans repeat, so they count as proven, and samples can hold only hot blocks. | A floor for blocks that LRU would keep, and more samples. It costs 0.4% of time. One real run then lost 0.5 points. |
+| Sweeps took 1.7 times as long. | Holes shrank probation until it pushed out the blocks due next. I had dropped the first rule's growth on such losses as useless. | It is back. I first blamed the arbiter's scoring, then the sweep's own test, and changed both in vain. |
+
+## Due blocks
+
+In a reshuffled epoch no eviction rule hits more than the cached part, c. But every block that the epoch has not read is sure to be read. A cache
+that is kept full of those hits c(1 + ln 1/c), or 60% at a quarter, and fetches no more. Job time and traffic over those without:
+
+| design | `descent` | `coordinates` | `mark` | traffic on wide |
+|---|---|---|---|---|
+| a second reuse model in the predictor, sending its best blocks | 0.77, 1.18 | 1.00, 1.01 | 0.83, 1.35 | 1.022 |
+| recall any ghost that outscores the victims | 0.79, 1.44 | 0.75, 1.46 | 0.87, 1.25 | 1.226 |
+| the same, only while the job waits, and backing off on losses | 0.81, 1.17 | 0.86, 1.30 | 0.87, 1.19 | 1.032 |
+| the same, with a queue of spent frames | 0.85, 1.03 | 0.98, 1.20 | 0.98, 1.01 | 1.008 |
+| find where passes start, and trade spent frames for due ghosts (kept, 764ceef) | 0.70, 1.03 | 0.84, 1.18 | 1.00, 1.00 | 1.008 |
+
+The first four were not committed. They were the general answer and I expected one to win, but a block's age doesn't say whether this pass has read it, and each
+wrong swap is a wasted fetch. The price of being exact is `mark`, which reads each block twice a pass. `coordinates` drops an eighth of its rows in each pass, hence its traffic.
+
+The first pass has no ghosts to recall, and is most of the time of a job that replay serves. It shows by the birthday bound: after some 700 jumps over
+16,384 blocks, chance would have repeated 16. Five laps of a pointer chase then took 0.59 of the time, and five epochs 0.82, for 1% more traffic (cfb2aeb).
+
+Ghosts are the limit. With 15% local `descent` gets 0.85, and with 10% nearly nothing, since most of a pass is forgotten before the next. Treating forgotten blocks as
+neutral made passes appear on random jobs, which lost up to 18% with 4% local.
 
 ## Cost
 
-The aim was 50 ns. In a throwaway loop over 4,096 frames on a loaded machine, a touch took 6 to 10 ns, and an eviction with its admission
-100 to 160. In the agent, the ghost table's two cache misses first cost 0.7 µs a block. Its sets are now one cache line each, and
-are loaded while the block is copied.
+The first rule was cheaper. In a throwaway loop on a loaded machine, in ns an access, first rule then second:
+
+| frames | all hits | skewed | a loop |
+|---|---|---|---|
+| 4,096 | 7, 55 | 39, 150 | 94, 196 |
+| 1,048,576 | 47, 171 | 215, 508 | 183, 371 |
+
+The profile is flat, with a quarter in scoring. Learning from one use in eight changed nothing that I could measure. Real scans did not get slower
+([predictors.md](predictors.md)), but this is the place to look if the planner's thread becomes their limit.

@@ -19,7 +19,8 @@ I opened the abstracts or first pages of the first group. The second is from mem
 | Best-offset, Triangel | Score guesses without sending them. |
 | SMS, Bingo | A zone's last footprint, as one feature of a guess. |
 | C-Miner | Nothing: mining in batches doesn't fit 0.5 µs an access. |
-| W-TinyLFU, ARC, LIRS | Admission by frequency behind a window; sizing by ghosts; comparing a reuse gap with a victim's idle time. |
+| W-TinyLFU, ARC, LIRS | The first eviction rule: admission by frequency behind a window, sized by ghosts. |
+| LHD, LRB | The second: rank sampled frames by hits for each unit of time cached, learned by age and past gaps. |
 
 Hardware papers assume bytes of state and nanoseconds of latency. Here a block is 4 KB, so 5% buys 200 bytes for each,
 and a miss is 36 µs. That favours replay, which turned out to be the most valuable source.

@@ -40,6 +40,10 @@ cousins. The reporting set was also run during development, and its class means 
 runs, shallow replay) were known while the predictors were tuned. It is held out, but not blind. Late on, one eviction constant was chosen with
 `grid_rank` in view, and the public traces were used for diagnosis and one of them for tuning, so no set is untouched.
 
+Eighteen tuning generators were added later (stencils, posting lists, reshuffled epochs, paged attention and others), written without reading
+the reporting ones. `descent`, `coordinates` and `navigate` were written knowing that a predictor might exploit them, so they flatter it. The public
+`github-bfs`, `wiki-pagerank`, `cloudphysics` and `workstation` were then tuned on too.
+
 The public data was the lesson: `auto` takes 0.61 of Leap's time on the reporting set and 0.86 there. Real access
 repeats less neatly than generated algorithms do.
 
