@@ -16,7 +16,11 @@ All times are CPU seconds for one typical file, `src/agent/caches.cpp`, once eac
 
 The wrong guess was that the analyzer would be the cost. It is the matchers: version 14 runs them over every system
 header, and throws the findings away. Leaving unused templates unparsed removes most of that, and reported the same
-finding. Debian 12 also has newer versions, not tried: the project's rules were already written against 14.
+finding.
+
+Version 22, which Debian 12 also has, skips the system headers. With the same checks three files took 2.3, 2.5 and 5.6 s,
+against 6.2, 5.5 and 15.2 s, and the whole tree takes 11 CPU minutes. It made 22 new findings under the old checks. Of its
+new checks, those that fired were left out, and the rest are on.
 
 A file that passes is remembered under a hash of the rules, itself and the project's headers that it includes.
 
@@ -37,12 +41,14 @@ program. A third clash, `ff::Budget`, was noticed by reading, and led to a searc
 
 Lower optimisation would save little and slow the tests. Parsing is the cost, so the sanitized builds use precompiled
 headers. The release build doesn't, so that a missing `#include` still fails somewhere. Unity builds were not tried:
-many files use the same names in their anonymous namespaces.
+many files use the same names in their anonymous namespaces. Raising g++'s threshold for collecting garbage saved about 8%
+on five files, and was not worth its memory.
 
 ## The total
 
 No cold run on an idle machine, or on 2 cores, was timed. With every core busy, the stages took these CPU minutes: lint
-42, ASan 29 to 42, TSan about 25, the scripts 7. With the release build that is some 135, or about 70 minutes on 2 cores.
+42, ASan 29 to 42, TSan about 25, the scripts 7. With the release build that was some 135, or about 70 minutes on 2 cores.
+The newer clang-tidy takes about 25 off that sum, so the estimate is now 55 minutes.
 
 Running them on a crowded machine found things that an idle one didn't: a pause that returned before the process had
 stopped, and a standby controller that took a cluster being founded for a wiped etcd.

@@ -40,16 +40,60 @@ alone. The baselines get options 2 and 3, and keep their own windows.
 | and 3 | 1.24 | 3,873 | 1.71 | 10,661 |
 | and 4, by the run's length up to 64 | 0.95 | 2,009 | 1.48 | 6,277 |
 | and 4, by its length up to 256 | 0.86 | 2,504 | 1.15 | 4,632 |
-| **and 4, by half its length up to 256** | 0.69 | 2,013 | 1.19 | 4,546 |
+| and 4, by half its length up to 256 | 0.69 | 2,013 | 1.19 | 4,546 |
 
 SQLite's step from 2 to 3 also includes the change to the free list in [paging.md](paging.md). The round trip that the
 predictor is told of mattered little (100 or 500 µs), and is 200.
+
+**5. Streams** (`a3c9138`) replaced option 4. Its markers still came a few pages apart, since the predictor's short runs
+and the extension cut each other up. A stream now has one marker in the first quarter of each chunk, chunks double up to 256
+pages, and the predictor hears only of the other faults. The kernel gives a fault's exact address, so a step can be any
+number of bytes, such as a matrix's row. Markers wait in the pager: in the job's cache, later arrivals pushed them out.
+
+The first version started at 8 pages and went on whenever a fault fell just past its front. Random sort then fetched 28,000
+pages instead of 14,000. Now a new stream must reach its marker first, and its first chunk shrinks while others fail to.
+The first chunk (16 to 64), the growth (2 or 4) and the largest chunk (256 or 512) made no difference beyond the noise.
+
+**6. Following pointers** (`a3c9138`). Random sort's faults look like noise, but their addresses lie in order in its array
+of lines.
+
+| where to find the array | verdict |
+|---|---|
+| In the page that faulted | No use: that page holds the records. |
+| Through the thread's stack | Not built. An iterator often holds an index, or lives in a register. |
+| **Search the mapped pages that were full of pointers when last evicted** | Chosen. It needs the present fault's address, with three earlier ones beside it in order. A failed search makes the next wait longer. |
+
+At 50% local it took random sort from 0.50 s and 5,300 faults to 0.19 s and 1,200. The pager reads `/proc/PID/mem`, which
+fails on a missing page: `process_vm_readv` would wait for the pager itself. It follows one level only, so Perl, whose
+arrays point to headers that point to the strings, gains nothing.
+
+**7. Fetching the rest of a group of 32 pages at its third fault**, for an interpreter that comes back to its heap. Built
+with a gate on its accuracy, and dropped: SciPy at 50% went from 2,300 faults to 2,100 and fetched 9% more, and five other
+programs were within the noise or worse.
+
+## Programs that it was not tuned on
+
+Each set was written after the tuning before it. This is the first look at each, at 25% local: the time that `auto` adds
+over the time that the better of `readahead` and `leap` adds, from single runs on a busy machine.
+
+| set | first look | what it then changed |
+|---|---|---|
+| diff, k-means, a matrix by columns, a shuffled list of blobs | diff 4 (0.47 s against 0.27, too short to trust), 0.7, 0.9, 0.7 | the rule for loops, steps common to uneven gaps, objects longer than a page, blank pages |
+| a Perl hash, a 3-D blur, sorting and joining two columns | 1.2, 1.0, 0.6 | blank pages again |
+| zstd, awk | in docs/programs.md | nothing |
+
+So the target, met on the programs that shaped the design, was met on none of these seven at first sight. Where most of the
+time goes on an interpreter's scattered heap, no policy here helps.
 
 ## Is accuracy still measured?
 
 Each page of a run is equally likely to be its marker, so counting the run when the marker faults gives the true number
 on average. A test reads 0, 5, 16 or 32 of every 32 prefetched pages, and the estimate is within 3 points each time.
-Option 3 errs low: the end of a stream may never get its marker.
+Option 3 errs low: the end of a run may never get its marker.
+
+A stream's marker must come early in its chunk, or the next chunk is late. So it stands only for the first quarter, and one
+chunk in four has a second marker in the rest, which counts four times over. On scans that end at random the estimate is
+within 5 points.
 
 At first each use was reported on its own block. By then the block had often left the job's small cache, and counted as
 waste. Now the pager keeps a count of uses owed, and reports them on blocks as they arrive.

@@ -45,12 +45,57 @@ for dirty pages the same cache misses just move to the write.
   60 MiB.
 - That a polling pager should yield. On crowded cores a yield gives away a whole time slice: reading 8 MiB three times took
   19 s. With the pager and the daemons sleeping once they are being preempted, it takes under 3 s on a busier machine.
+- That the one pager thread was the limit. It was idle for 40% of SQLite's run, and the evictor busy for two thirds of it.
+
+## What a page costs
+
+In µs a page on a 32-core EPYC virtual machine, from a loop of each call while another thread of the process runs:
+
+| pages in a call | `UFFDIO_COPY` | write-protect | copy out | `MADV_DONTNEED` | `UFFDIO_MOVE` | `pwrite` and `UFFDIO_CONTINUE` |
+|---|---|---|---|---|---|---|
+| 1 | 1.9 | 11.9 | 1.8 | 12.9 | 12.1 | 3.4 |
+| 8 | 1.2 | 1.7 | 0.9 | 2.0 | 1.7 | 2.0 |
+| 64 | 1.1 | 0.3 | 0.8 | 0.6 | 0.3 | 1.9 |
+
+Copying is cheap. Taking pages away costs 12 µs a call, however many, because it interrupts the program's core. A fault
+costs about 30 µs even if the page is at hand. So the work went into fewer faults and longer runs.
+
+| option | outcome |
+|---|---|
+| `UFFDIO_MOVE` to map | Not built. It is no faster than a copy below 16 pages a call, and needs Linux 6.8. To evict, it would save one of the two interrupts. |
+| A shared file and `UFFDIO_CONTINUE` | Not built. It is slower, and `fork` would share the pages. |
+| Mapping clean pages write-protected, to skip their copy and hash | Not built. It saves the evictor's time and costs the program's, and an unprivileged `read` into such a page fails. |
+| **Threads for mapping ahead and for writing** | Kept. A fault had waited behind up to 16 copies of each kind. Letting those threads poll gained nothing on 2, 4 or 20 cores. |
+| **A victim takes along its older neighbours** | Kept. Sort went from 0.57 and 0.58 s to 0.49 and 0.54. |
+| **Fresh pages are copied, not mapped to the page of zeros** | Kept. The first write to the shared page took a fault and interrupted the evictor: 0.11 s of SQLite's profile. |
+| Filling a group of 32 fresh pages at its second fault | Dropped. SciPy evicted 125,000 pages instead of 113,000, and took a third more faults. |
+| **Fresh pages that are evicted blank shorten the run** | Kept. With a fixed run of up to 512, a heap of forty sizes evicted 320,000 pages, and now 190,000. The first rule weighed a blank page only against a fault, and forgot what it pushes out: 98,000 evictions against 49,000 while importing SciPy. |
+
+Together with [the streams](paging-prefetch.md), SQLite at 25% local went from 0.79-1.73 s to 0.61-0.68 s. On 2 cores it
+gained nothing (1.4 s), and on 4, where the daemons poll, it lost: 1.2 s against one run of 0.98.
+
+The agent lets hints run only a little ahead of the last one that was read, and a pager learns of reads long after it has
+copied the blocks. Streams stalled, and showed as dozens of 50 µs faults in a row. Reporting a few uses in advance failed,
+since those were often spent on blocks that had not been prefetched. `ff_pass` now moves the hints on and counts nothing.
+
+## Which pages to evict
+
+Reads of mapped pages can't be seen, so the order is first in, first out, with two exceptions. A page that a thread waited
+for gets four more turns, and up to sixteen if it keeps coming back. And part of a loop stays, since there the oldest page
+is the next one needed. Pages fetched, from single runs:
+
+| loop rule | k-means 25% | k-means 50% | SQLite 50% | sort 25% |
+|---|---|---|---|---|
+| none | 463,000 | 423,000 | 70,000 | 68,000 |
+| spare a page when it first comes back | 377,000 | 235,000 | 56,000 | 84,000 |
+| at its third return | 389,000 | 221,000 | 58,000 | 77,000 |
+| **and spare fewer when others come back for want of room** | 396,000 | 218,000 | 62,000 | 71,000 |
+
+Sort passes over its data only a few times, so what it spares is mostly dead. Every policy gets these rules.
 
 ## The limit
 
-The pager is one thread, and spends about 6 µs on each page that it maps (256 MiB in 0.4 s) and more on each that it
-writes. SQLite at 25% fetches 83,000 pages and writes 25,000, which accounts for most of the second that it adds. In the
-profile, a third of the pager's time is `UFFDIO_COPY`, and a fifth is copying into the agent's ring. Better guesses can't
-help there. A second thread for write-back, and `UFFDIO_MOVE` on kernels that have it, were not tried.
+A scan moves at about 3 µs a page, with the agent, the filler and the evictor all more than half busy. Beyond that the
+time is in faults, and in the program's own cold cache: SciPy's thread ran for 0.69 s, against 0.43 s in a plain run.
 
 Only Linux 7.3 was at hand. The calls used all date from 6.1 or earlier.
