@@ -19,7 +19,8 @@ header, and throws the findings away. Leaving unused templates unparsed removes 
 finding.
 
 Version 22, which Debian 12 also has, skips the system headers. With the same checks three files took 2.3, 2.5 and 5.6 s,
-against 6.2, 5.5 and 15.2 s, and the whole tree takes 11 CPU minutes. It made 22 new findings under the old checks. Of its
+against 6.2, 5.5 and 15.2 s, and the whole tree takes 11 CPU minutes. It made 22 new findings under the old checks: 18 were
+fixed, and 4 were wrong. Of its
 new checks, those that fired were left out, and the rest are on.
 
 A file that passes is remembered under a hash of the rules, itself and the project's headers that it includes.

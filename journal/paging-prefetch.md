@@ -7,7 +7,7 @@ process can't read its own pages' accessed bits without root.
 The predictor runs in the pager and sends hints, because only the pager knows which pages are mapped or were never
 written. The agent's predictor would fetch those too.
 
-All figures are single runs on real processes, with 10 µs of delay, on a busy machine. `sort` merges 20 logs (62 MiB), and
+Figures are single runs on real processes, with 10 µs of delay, on a busy machine. `sort` merges 20 logs (62 MiB), and
 SQLite has 46 MiB. Both were tuned on. docs/programs.md has the repeated runs.
 
 ## Options
@@ -68,7 +68,7 @@ fails on a missing page: `process_vm_readv` would wait for the pager itself. It 
 arrays point to headers that point to the strings, gains nothing.
 
 **7. Fetching the rest of a group of 32 pages at its third fault**, for an interpreter that comes back to its heap. Built
-with a gate on its accuracy, and dropped: SciPy at 50% went from 2,300 faults to 2,100 and fetched 9% more, and five other
+with a gate on its accuracy, and dropped: SciPy at 50% went from 2,300 faults to 2,100 and fetched 9% more, and four other
 programs were within the noise or worse.
 
 ## Programs that it was not tuned on
@@ -78,11 +78,11 @@ over the time that the better of `readahead` and `leap` adds, from single runs o
 
 | set | first look | what it then changed |
 |---|---|---|
-| diff, k-means, a matrix by columns, a shuffled list of blobs | diff 4 (0.47 s against 0.27, too short to trust), 0.7, 0.9, 0.7 | the rule for loops, steps common to uneven gaps, objects longer than a page, blank pages |
+| diff, k-means, a matrix by columns, a shuffled list of blobs | diff worse (0.47 s against 0.27), 0.7, 0.9, 0.7 | the rule for loops, steps common to uneven gaps, objects longer than a page, blank pages |
 | a Perl hash, a 3-D blur, sorting and joining two columns | 1.2, 1.0, 0.6 | blank pages again |
-| zstd, awk | in docs/programs.md | nothing |
+| zstd (at 50%), awk | 0.96, 0.41, from three runs | nothing |
 
-So the target, met on the programs that shaped the design, was met on none of these seven at first sight. Where most of the
+So the target, met on the programs that shaped the design, was met on one of these nine at first sight. Where most of the
 time goes on an interpreter's scattered heap, no policy here helps.
 
 ## Is accuracy still measured?

@@ -71,12 +71,12 @@ costs about 30 µs even if the page is at hand. So the work went into fewer faul
 | Filling a group of 32 fresh pages at its second fault | Dropped. SciPy evicted 125,000 pages instead of 113,000, and took a third more faults. |
 | **Fresh pages that are evicted blank shorten the run** | Kept. With a fixed run of up to 512, a heap of forty sizes evicted 320,000 pages, and now 190,000. The first rule weighed a blank page only against a fault, and forgot what it pushes out: 98,000 evictions against 49,000 while importing SciPy. |
 
-Together with [the streams](paging-prefetch.md), SQLite at 25% local went from 0.79-1.73 s to 0.61-0.68 s. On 2 cores it
+Together with [the streams](paging-prefetch.md), SQLite at 25% local went from 0.79-1.73 s to 0.67-0.75 s. On 2 cores it
 gained nothing (1.4 s), and on 4, where the daemons poll, it lost: 1.2 s against one run of 0.98.
 
 The agent lets hints run only a little ahead of the last one that was read, and a pager learns of reads long after it has
 copied the blocks. Streams stalled, and showed as dozens of 50 µs faults in a row. Reporting a few uses in advance failed,
-since those were often spent on blocks that had not been prefetched. `ff_pass` now moves the hints on and counts nothing.
+probably because those were spent on blocks that had not been prefetched. `ff_pass` now moves the hints on and counts nothing.
 
 ## Which pages to evict
 
@@ -95,7 +95,7 @@ Sort passes over its data only a few times, so what it spares is mostly dead. Ev
 
 ## The limit
 
-A scan moves at about 3 µs a page, with the agent, the filler and the evictor all more than half busy. Beyond that the
+A scan moves at about 3 µs a page, with the evictor busy for 70% of it. Beyond that the
 time is in faults, and in the program's own cold cache: SciPy's thread ran for 0.69 s, against 0.43 s in a plain run.
 
 Only Linux 7.3 was at hand. The calls used all date from 6.1 or earlier.

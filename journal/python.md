@@ -10,7 +10,7 @@ package uses ctypes over the C ABI, which needs neither and releases the GIL by 
 | `table[ids]` through | added to a call | 1 cached id | 16 cached ids |
 |---|---|---|---|
 | ctypes and five small NumPy operations (`5d51435`) | 7 µs | 17× C++ | 2.4× |
-| **A compiled module on the stable ABI, with the buffer protocol** | 0.5 µs | 2.5× | 1.17× |
+| **A compiled module on the stable ABI, with the buffer protocol** | 0.5 to 0.8 µs | 2.5 to 3.3× | 1.18× |
 | The same with NumPy's C API | not built | | |
 
 What is left is `numpy.empty`, two buffer requests and a Python method. NumPy's C API might halve it, which would still
@@ -36,4 +36,4 @@ Timing each call on 4 KiB and 256 MiB found one far out of line: `table[:]` took
 same data in 0.45 s. Each 8-byte row was a range of its own, and 512 of them waited for the same block. A slice is now one
 range: 0.33 s (0.32-1.10). An array of many ids in the same missing block still takes a request for each.
 
-Storing 256 MiB takes 0.4 s at best and three to five times as long in other runs. The cause was not found.
+Storing 256 MiB takes 0.33 s at best, and up to seven times as long in some runs. The cause was not found.
