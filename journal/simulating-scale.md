@@ -36,7 +36,7 @@ prefetches reported their wait.
 | The incast's jobs, p99 | 592 µs | 372 µs |
 | Tenants, pools and probes over 1.5× | 5 | 1 |
 
-The one that is left stays a miss. More copies of hot sealed extents would shorten it, and were not built.
+[incast.md](incast.md) has the one that was left.
 
 **A full server.** Its store was one hash table, freed in one go under the server's lock. At 134 million blocks, growing
 the table took 174 ms, dropping a shard 180 ms, and deleting a region 9.2 s, against 300 ms for being taken for dead. A
