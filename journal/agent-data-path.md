@@ -94,6 +94,7 @@ difference to job time. With 180 jobs on a node one step for each look at the ri
 | Batched writes on the bulk lane | 173k to 192k/s fall to 131k to 168k: the bytes cross cores once more | no |
 | A batch's blocks are left in the cache, not copied to the reader | batches 1 to 11% faster, for a new ticket state and a retry when the block has gone | no |
 | A whole batch on the bulk lane; gathering its requests for 16 µs | nothing | no |
+| Smaller first batches at the server; smaller reads at the agent; gathering only beyond 32 in flight | each within 3% on four jobs of short runs, over seven runs | no |
 | Splicing single blocks; warming the block before the send; `send` for `sendmsg`; pausing in idle loops | each within 1 µs of a 40 µs miss, over nine runs | no |
 
 ## The limit
