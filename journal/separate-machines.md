@@ -30,13 +30,29 @@ for calls that need a controller, and a controller suspected four healthy server
 Two aims were missed: 500 ms for a failover with a deaf server or on old data (the latter also passed 1 s), and 20 ms for
 sealed reads, which these machines barely meet with no fault. Neither miss was looked into.
 
-## Throughput at 13, 52 and 520 machines: not measured
+## Load
 
-No machines could be had: one request for 52 and two for 13 were refused, so 520 was never asked for. So was the
-request for 11 on which to repeat the faults with the final code. Whether throughput for
-each server holds between those sizes, and how a path slower than its configured rate behaves, are unknown on real networks.
+The aim was 13, 52 and 520 machines. Requests for 13 and 52 were refused six times over two attempts, and one gave 10: three
+servers and six nodes of one core each, and a controller. So whether throughput for each server holds as a real cluster
+grows is unknown. [scale.md](../docs/scale.md#separate-machines) has the figures at that one size, from commit 6bbc345.
 
-The load for it is ready (`--load stream`), and was tried only between namespaces on one busy machine. There 12 agents took
-5,000 to 5,700 blocks/s from each of four servers, on links that carry 7,600. A scan waits on one server for a whole extent,
-so a few scans for each server may leave links idle by chance, and more so in a larger cluster. Keep that apart from a real
-loss when comparing sizes.
+**A slow wire on the server's own host stalled the link.** Rehearsing in network namespaces, with a token bucket of 80 Mb/s
+under a configured 250, six flooders got half the wire and a probe's p99 was 270 to 540 ms. The pacer timed the backlog as it
+does on the emulator, but a real device frees its bytes in lumps: the samples ran from 0.1 to 430 Mb/s, and a low one stood
+for 200 ms. Every earlier test had used the emulator. With no estimate at all, the backlog alone holds the pacer back
+(475ea25): 96% of the wire, shares within 5.4%, and a p99 of 15 ms. That is the 64 KiB that a device may hold unreported.
+
+**A queue beyond the host is invisible.** On the machines, the same cap lay inside the tunnel. The server saw no backlog,
+sent at its configured rate, and the queue held whatever the jobs' windows allowed: a p99 of 190 to 460 ms, and shares that
+ignored the weights. With `link.gbps` set under the cap, both promises held in three runs. I sketched two remedies and built
+neither. Counting unacknowledged bytes lets one dead or slow peer stop the link, and delayed acknowledgements hide a batch
+for each connection. Having agents report their lag, and slowing the link when all of them do, should work. But it is a
+congestion controller, and one that mistook a busy agent for a slow path would cost every real deployment throughput.
+
+**Scans broke p99 with no cap at all**, at 5 to 11 times, while six flooders on a fuller link did not. I blamed the nodes'
+single cores. But a node that ran only probes saw the same 25 to 30 ms, and so did bare datagrams from it to the server
+(22 ms, against 3 to the controller). So the queue is on the server's side of the tunnel, after our sockets. Scans come in
+bursts to one node at a time, where flooders are steady. At 70 Mb/s it was gone. I did not find out more.
+
+In the second and third rounds the rivals started 16 s after a killed server had rejoined, and shards were still moving.
+Their worst second was then 88% and 46% off, against 7% in the first round, and 4.8% at most over the phase.

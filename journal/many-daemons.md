@@ -1,0 +1,38 @@
+# Real processes: the slice and the full count
+
+## The full count lost 40% of its throughput
+
+520 daemons carried 120,000 blocks/s where they had carried 270,000, with 860,000 context switches a second. Polling with
+`yield` was the suspect, since it had done the same once before. A profile showed `epoll_pwait2` and the planner's
+`mark_asleep` instead. A hit makes no system call, so a sleeping agent looks for hits on a timer: after 100 µs, and then less
+and less often. That is some twenty wake-ups for each access of a job that is slowed 200 times.
+
+Guesses run 2.5 round trips ahead, so a nap of half a miss's round trip costs them little (3896a1f). On 20 cores, one run
+each, that took 101,000 blocks/s to 167,000. Scaling the nap with the timeouts would have fixed this scenario too, but not a
+real cluster with a long round trip.
+
+## A failover took a whole lease
+
+With a server killed soon after loading, jobs stood still for 85 s, which is 425 ms at full rate. The loaders' agents had
+closed their regions, so they no longer confirmed new maps, and the servers waited out their leases. Any job that had just
+ended would have done the same. An agent now confirms while a lease of its may be live (365590d): 12 ms in the simulator.
+The fault tests had missed it because their agents never close their last writable region.
+
+## The slice
+
+It had missed its rate with all 32 cores polling, and I expected to need more threads. With fewer it did better: on 20 cores,
+where each agent gets one thread and 15 jobs share five, it passed at once. Blocks/s in thousands, on 32 cores:
+
+| threads for jobs, and for each agent | polling | host took 2% of the time, four runs | host took 11%, three runs |
+|---|---|---|---|
+| 11 and 2 | 32 | 462 to 633 | 225 to 285 |
+| 15 and 1 | 29 | 508 to 548 | 371 to 406 |
+| 8 and 2 | 29 | 587 to 625 | 323 to 498 |
+
+`bench` now leaves an eighth of the cores idle when jobs must share threads anyway (b6d077d). None of these runs kept the
+p99 promise: a polling thread that loses its core for milliseconds holds up every read behind it.
+
+With two rivals, an incast and a death added, the rivals got nothing after the death. I blamed hints that a program
+abandons, which do drain at only 64 for each 200 ms, and wrote a rule to drop them. It changed nothing, and was not kept.
+The fault was in the flooder, which forgot its hints at every step once it had heard nothing for 400 ms (161dccc).
+Their shares still miss. Each one-thread agent takes in about 6 Gb/s, so the link is 85% full and the nodes set the shares.
