@@ -172,11 +172,18 @@ class Flood {
     CaseResult result = stage_.result();
     P99Comparison comparison;
     const Slices slices{baseline_.periods, flooded_.periods, control_.periods};
-    for (const Reader* probe : stage_.probes()) comparison.add(*probe, slices);
-    for (const Victim* victim : victims_) comparison.add(victim->reader(), slices);
+    const Periods flood = while_attached(flooded_.periods);
+    std::vector<const Reader*> others = stage_.probes();
+    for (const Victim* victim : victims_) others.push_back(&victim->reader());
+    for (const Reader* reader : others) {
+      comparison.add(*reader, slices);
+      // Attaching may do harm of its own, but it must not dilute that of the flood either.
+      if (total_length(flood) == total_length(slices.loaded)) continue;
+      comparison.add(reader->spec().name + ", flooder attached", {reader},
+                     {slices.baseline, flood, slices.control});
+    }
     comparison.report(1.2, result);
     const Timeline& link = stage_.record().servers[0];
-    const Periods flood = while_attached(flooded_.periods);
     const Traffic all = traffic_in(link, flood);
     const Traffic own = traffic_in(link, flood, flooder_.id);
     result.figures.push_back(utilization_figure(all.all / stage_.gbps()));
