@@ -12,16 +12,19 @@ constexpr Nanos kFullJobNap = 100 * kMicrosecond;
 
 bool DemandSource::poll(Nanos /*now*/) {
   std::optional<Host::Guard> guard;
+  bool planner_sleeps = false;  // Waking one costs a miss several microseconds.
   for (const auto& job : jobs()) {
     for (int turn = 0; turn < kRequestsPerTurn && job->can_start(); ++turn) {
       const auto request = job->rings.take_request();
       if (!request) break;
       if (!guard) guard.emplace(host());
+      planner_sleeps |= job->rings.rings().planner_asleep.load(std::memory_order_relaxed) != 0;
       if (job->state != nullptr) job->start(agent(), *request, guard->now());
     }
   }
   if (!guard) return false;
   guard.reset();
+  if (!planner_sleeps) return true;
   for (const auto& planner : planners_) planner->wake_if_asleep();
   return true;
 }
