@@ -76,6 +76,7 @@ void Worker::take_flushes() {
     std::ranges::move(flushes_, std::back_inserter(errands_.flushes));
     flushes_.clear();
   }
+  window_.note_work(clock_now());  // Else the demand thread would pay to wake it for each.
   do_errands();
 }
 
