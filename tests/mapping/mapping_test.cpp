@@ -8,6 +8,8 @@
 #include <random>
 #include <thread>
 
+#include "base/clock.h"
+#include "mapping/pager.h"
 #include "runtime/control/local_cluster.h"
 
 namespace ff {
@@ -95,6 +97,32 @@ TEST_F(MappingTest, NoWriteIsLostWhileAServerDies) {
   }
   adders.clear();
   EXPECT_EQ(std::reduce(words.begin(), words.end()), kThreads * kAdditions);
+}
+
+TEST_F(MappingTest, MarkersThatNobodyReadsAreDroppedOldestFirst) {
+  using namespace paging;
+  constexpr PageIndex kMarkers = 200;
+  create("words", FF_REGION_SEALED);
+  const Budget budget(kLocalPages);
+  fairfetch::Job job = attach_for_paging(options_, budget);
+  fairfetch::Region region = job.open("words");
+  Paging shared{{budget}, Swap(std::move(job), std::move(region)), kLocalPages};
+  PageTable table(/*stored=*/true);
+  Arrivals arrivals(shared, table, {});
+
+  for (PageIndex page = 0; page < kMarkers; ++page) {
+    while (table.get(page).state != PageState::kParked) {
+      arrivals.request({{.page = page, .stands_for = 1}}, clock_now());
+      arrivals.advance(clock_now());
+      std::this_thread::yield();
+    }
+    ASSERT_LE(table.local_pages(), 32);
+  }
+  EXPECT_EQ(table.get(0).state, PageState::kFar);
+  EXPECT_EQ(arrivals.claim(0), nullptr);
+  const auto newest = arrivals.claim(kMarkers - 1);
+  ASSERT_NE(newest, nullptr);
+  EXPECT_EQ(std::to_integer<std::size_t>((*newest)[2]), (kMarkers - 1) * kWordsInPage >> 16);
 }
 
 TEST_F(MappingTest, RefusesASharedRegionAndTooSmallACap) {
