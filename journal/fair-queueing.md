@@ -38,6 +38,8 @@ window keeps at the server, and it forfeits the rest.
   that knows each flow's place met the limit of 2.
 - **Turns of several blocks.** A send costs as much as five blocks. A turn is at most 5 ms of the tenant's share, so it
   costs 0.5% of a second's count, and small tenants still go block by block.
+- **Turns that share a send.** With 900 tenants a turn is about 4 blocks, so a batch went to several nodes. A turn may
+  now come 250 µs early if it is for the node that is being sent to. That went in with other changes, and was not measured alone.
 - **A little credit.** Pure SFQ takes away for good what a tenant misses while one of its threads is held up. A
   returning flow may catch up on 5 ms. At first the flow that woke first took its credit against nobody, and the second
   waited milliseconds behind it. Letting newcomers start level with that flow was far worse (43,900%), since all 900
@@ -48,8 +50,7 @@ window keeps at the server, and it forfeits the rest.
 ## At the server, or at the client alone
 
 Eight nodes, one server, 25 Gb/s, virtual time. One tenant is 15% accurate and floods, and one is accurate. "Nodes alone"
-is Canvas's placement rebuilt here: fair queueing and pacing in each agent, and a first-come server. It was not run on
-real processes.
+is Canvas's placement rebuilt here: fair queueing and pacing in each agent, and a first-come server.
 
 | scheduling | flooder's nodes | p99 ratio | link | share error | useful blocks/s |
 |---|---|---|---|---|---|
@@ -65,9 +66,25 @@ node can't see the other nodes, so it either overfills the server's link or leav
 share by spreading out. The server alone is not enough either. From seven nodes, requests bounced off its full queue so
 fast that the run did not end, and it can't protect a node's own link.
 
+On real processes (`drill flood --length 0.25` with the switches of 2c1f25e; seven nodes, 32 cores, 25 Gb/s, three runs).
+The last two columns are beside an accurate, backlogged rival. All rows have the slow baseline that
+[own-cores.md](own-cores.md) ends with, so their ratios are a little low.
+
+| scheduling | p99 ratio | link | others' job time | flooder over its share | useful blocks/s |
+|---|---|---|---|---|---|
+| server and nodes | 1.07 to 1.28 | 96% | 1.09 to 1.12 | 1.00 | 628k to 632k |
+| the same, plain weights | 1.07 to 1.16 | 96% | 1.05 to 1.07 | 3.83 | 469k to 475k |
+| nodes alone | 4.1 to 4.9 | 100% | 3.4 to 3.6 | 0.89 to 0.91 | 660k to 661k |
+| nodes alone, each capped at a seventh | 1.45 to 1.52 | 93 to 94% | 1.17 to 1.21 | 0.92 | 647k to 648k |
+
+I expected nodes alone to get the shares badly wrong here too. They did not, because this drill puts both tenants on
+nearly every node, which is the one layout in which local shares add up to global ones, and in which a fixed cap wastes
+nothing. Even so they lose the p99.
+
 ## What accuracy buys
 
-On the same link, plain weights deliver 419k useful blocks a second, and weight × accuracy 647k: 54% more. The accurate
+On the same link, plain weights deliver 419k useful blocks a second, and weight × accuracy 647k: 54% more (33% on
+real processes, where honest jobs have a third of the link either way). The accurate
 tenant goes from half of the link to 87%. Demand's p99 is the same either way, since priority protects it, not shares.
 
 Outcomes fade exponentially, because a checker can then reproduce the value at any moment. With buckets, being one

@@ -31,10 +31,45 @@ The stall was the planner serving 100 jobs' hints before it looked at a socket. 
 
 ## In the demand thread
 
-A tenant that sends its guesses as demand reads is queued fairly, and in virtual time costs the others under 1.3×. On real
-processes it cost them 4.5×, because its blocks left one or two a send, and the server's demand thread had no time for
-anyone else. A long queue of demand now waits for room for 8 blocks, while short queues go at once. That gave 2.8×, still
-a miss. What remains is probably the same thread's time in those sends, and would need a second demand thread.
+See [demand-floods.md](demand-floods.md) and [own-cores.md](own-cores.md).
+
+## In the emulator
+
+A node's wire was charged when the agent read its socket. A thread that was late, at either end, turned a paced flow
+into a burst, and demand reads waited behind it: 24 to 34 µs at p99 beside a flooder's batches, on a wire as fast as the
+only link that fed it. Frames now carry their sender's clock. A bulk frame that is later than the least transit may use
+time for which the wire has been idle since, and never more. The same wait became 0.
+
+This makes the emulator kinder, and only to the loaded side, so ratios from before 33c2fc7 can't be compared with later
+ones. Kernel receive timestamps were rejected on paper, since they miss a late *sender*.
+
+## After a server's death
+
+The link took 75 to 120 ms to settle, and one tenant got nothing for up to 80 ms.
+
+The first guess was that its hints had died with the server. They had, and an agent now asks the other copy, but the hole
+stayed (115 ms). A log of each job's state every 4 ms showed the tenant with 64 requests at a server whose link was
+*idle*. Each new map had voided its queued requests, and the agent had asked again. The server kept the old ones, and
+charged a block's time for refusing each. They now expire at once and cost nothing: 30 ms.
+
+## A window too large for a small share
+
+A job kept at least 16 prefetches at the server. At 25 blocks a second they outwait their 200 ms, and one run of 900
+tenants dropped 27,000. The least window now follows the wait, down to 2. Shares did not change. I had hoped that it would
+mend the slow recovery on 2 cores, and it did not.
+
+## A crowd of jobs on one thread
+
+When the agent's demand thread took over the planning, an incast of 100 jobs on one node collapsed: their misses filled
+the thread, so their hints were not read in time, so they missed. Link use when slowed 5 times, one run each:
+
+| | link | bystander's ratio |
+|---|---|---|
+| all on the demand thread | 68% | 1.34 |
+| planning gets as long as demand just took | 77% | 1.66 |
+| no limit from the node's intake (I suspected it), with and without that | 68%, 85% | 1.1 |
+| a planner thread | 96% | 0.94 |
+| beyond 8 jobs, three in four planned on the bulk thread (kept: it needs no core) | 97% | 0.91 |
 
 ## Incast turns into demand
 
@@ -50,8 +85,11 @@ its bystander reads at half its share.
 - A link that the machine can't fill proves nothing, so each drill first tries the machine, and slows the link if it must.
 - A reconnecting flooder gave the probes a ratio of 17 to 22, even on a node that it never touched. It shared their
   process, and its `mmap` calls held up the page faults of their logs. The logs are now touched first.
-- After a kill, share errors were 25 to 51%. Probably all of a job's hints had gone to the dead server, and it waited
-  400 ms before it offered more. Offering more after 5 ms of silence, on five nodes and not seven, gave 6 to 9%.
-- More cores were worse. Seven nodes with planner threads, 31 polling threads on 32 cores, filled 69% of the flood's
-  link at a ratio of up to 2.3, and 100 jobs' hints gave a bystander 7 to 13 ms. The drills now use five nodes and no
-  planner threads. Which of the two mattered was not separated.
+- Three drills were once made easier after failing: five nodes for seven, extra hints after a silence, 900 tenants at
+  half the rate, and steady jobs beside the reconnecting ones. Each had hidden something real, described above and in
+  [own-cores.md](own-cores.md). 68b226f restores them.
+- Restored, `reconnect` filled 86 to 88% on 32 cores. Attaching takes 10 to 50 ms, with nothing waiting, and that was
+  counted as an idle link. It also cut the flooder's measured share to 0.7, which would have hidden a gain of 40%. Now all
+  its jobs leave together, and link and share are judged while it is attached. The p99 is judged both ways.
+- The kill drill at 25 Gb/s keeps its p99 and shares on 32 cores, but fills 78 to 93%: rebuilt and demanded blocks are
+  copied, not spliced. It is slowed two times.
