@@ -144,7 +144,8 @@ FF_API ff_status ff_write_batch(ff_region* region, const uint64_t* blocks, size_
 FF_API ff_status ff_gather(ff_region* region, const uint64_t* offsets, size_t count, size_t length,
                            void* out);
 
-/* Says that these blocks will be read soon, in this order. Hints may be dropped. */
+/* Says that these blocks will be read soon, in this order. Hints may be dropped. Those that wait
+ * are dropped once the job reads later ones, or hints more after 200 ms of reading none. */
 FF_API ff_status ff_hint(ff_region* region, const uint64_t* blocks, size_t count);
 
 /* Says once that `index` is an array of little-endian row numbers, of 4 or 8 bytes each, into

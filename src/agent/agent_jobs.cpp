@@ -109,8 +109,9 @@ void Agent::write(Job& job, const Operation& operation, Bytes data, std::uint32_
 void Agent::pass(Job& job, std::span<const BlockKey> keys, Nanos now) {
   for (const BlockKey key : keys) {
     const EntryId entry = job.cache.reader().find(key);
-    if (entry != kNoEntry && job.cache.is_filled(entry))
-      caches_.pass_hint(job, job.slots[entry], now);
+    if (entry == kNoEntry || !job.cache.is_filled(entry)) continue;
+    job.hint_window.note_heeded(now);
+    caches_.pass_hint(job, job.slots[entry], now);
   }
 }
 

@@ -7,6 +7,12 @@ namespace {
 constexpr Nanos kExpiryStep = 2 * kMillisecond;
 constexpr int kExpiryBatch = 32;
 
+void unlist(Job& job, Slot& slot) {
+  slot.unsettled = false;
+  (slot.older == kNoEntry ? job.oldest_unsettled : job.slots[slot.older].newer) = slot.newer;
+  (slot.newer == kNoEntry ? job.newest_unsettled : job.slots[slot.newer].older) = slot.older;
+}
+
 }  // namespace
 
 void Caches::fill(Job& job, EntryId entry, Content content, Lessors lessors, Origin origin,
@@ -38,6 +44,7 @@ Outcome Caches::note_access(Job& job, const Access& access, Nanos now) {
 
   Slot& slot = job.slots[entry];
   slot.wanted = true;
+  if (slot.hint != 0 && slot.unobserved) job.hint_window.note_heeded(now);
   // A miss was counted as a use when its block was admitted, unless a prefetch just beat it.
   if (job.cache.is_filled(entry) && (hit || slot.unused)) job.cache.touch(entry);
   if (std::exchange(slot.unused, false)) {
@@ -50,25 +57,28 @@ Outcome Caches::note_access(Job& job, const Access& access, Nanos now) {
 }
 
 void Caches::settle_waiting(Job& job, Slot& slot, bool used, Nanos now) {
-  if (!std::exchange(slot.unsettled, false)) return;
-  (slot.older == kNoEntry ? job.oldest_unsettled : job.slots[slot.older].newer) = slot.newer;
-  (slot.newer == kNoEntry ? job.newest_unsettled : job.slots[slot.newer].older) = slot.older;
-  settle(job, slot, used, now);
+  if (slot.unsettled) {
+    unlist(job, slot);
+    report(job, slot, used, now);
+  }
+  pass_hint(job, slot, now);
 }
 
 void Caches::settle(Job& job, Slot& slot, bool used, Nanos now) {
+  report(job, slot, used, now);
+  pass_hint(job, slot, now);
+}
+
+void Caches::report(const Job& job, const Slot& slot, bool used, Nanos now) {
   const Usage usage{job.tenant, used ? 1U : 0U, used ? 0U : 1U};
   node_.admission->settle(usage, now);
   node_.servers.note_usage(slot.server, usage, now);
   TenantUse& use = node_.counters.use[{job.tenant, slot.server}];
   ++(used ? use.used : use.wasted);
-  pass_hint(job, slot, now);
 }
 
 void Caches::pass_hint(Job& job, Slot& slot, Nanos now) const {
-  if (slot.hint <= job.hints_passed) return;
-  job.hints_passed = slot.hint;
-  if (!job.hints.empty()) node_.admission->offer(job.id, now);
+  if (job.hint_window.pass(slot.hint) && !job.hints.empty()) node_.admission->offer(job.id, now);
 }
 
 void Caches::advance(Nanos now) {
@@ -87,7 +97,10 @@ void Caches::advance(Nanos now) {
         next_expiry_ = now;
         return;
       }
-      settle_waiting(job, slot, false, now);
+      unlist(job, slot);
+      report(job, slot, false, now);
+      // A slow reader will get to it, unless later hints push it out.
+      if (!job.hint_window.is_heeded(now)) pass_hint(job, slot, now);
     }
   }
 }

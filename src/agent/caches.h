@@ -31,6 +31,7 @@ class Caches {
   [[nodiscard]] Nanos next_due() const { return next_expiry_; }
 
  private:
+  void report(const Job& job, const Slot& slot, bool used, Nanos now);
   void settle_waiting(Job& job, Slot& slot, bool used, Nanos now);
 
   Node& node_;

@@ -50,6 +50,7 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
   if (fetch.state == State::kPrefetch) {
     hurry(fetch, now);
   } else {
+    if (fetch.state == State::kQueued && fetch.hint != 0) note_overtaken(fetch, now);
     demand(index, now);
   }
 }
@@ -110,6 +111,7 @@ FetchIndex Fetches::create(Job& job, BlockKey key, Nanos now) {
   Fetch& fetch = table_[index];
   fetch.state = State::kQueued;
   fetch.reroutes = fetch.requeues = 0;
+  fetch.hint = 0;
   fetch.job = &job;
   fetch.key = key;
   fetch.since = now;

@@ -36,6 +36,7 @@ class Fetches {
     std::uint32_t generation = 0;
     std::uint32_t awaited_at = 0;  // Its place in awaited_, while it has readers.
     std::uint64_t id = 0;          // Of the request in flight, or 0.
+    std::uint64_t hint = 0;        // Its number among the hints that were queued, or 0.
     Job* job = nullptr;
     BlockKey key;
     Nanos since = 0;
@@ -87,6 +88,11 @@ class Fetches {
 
   void drop_overtaken(std::deque<QueuedFetch>& queue);
   std::optional<FetchIndex> pop(std::deque<QueuedFetch>& queue);
+  [[nodiscard]] bool is_hint_window_full(const Job& job) const;
+  void note_overtaken(const Fetch& hint, Nanos now);
+  // Skips a few from the front of the queue. True if more remain.
+  bool skip_abandoned_hints(Job& job, Nanos now);
+  [[nodiscard]] bool is_present(Job& job, BlockKey key, Nanos now);
   bool ask_next(Job& job, Nanos now);
   // False, with nothing done, unless it is a hint in flight that no read waits for yet.
   bool requeue_hint(FetchIndex index, Nanos now);

@@ -6,7 +6,8 @@ namespace {
 
 constexpr std::size_t kMaxQueuedGuesses = 512;
 constexpr std::uint8_t kMaxRequeues = 8;
-// Bounds one hold of the lock.
+// These bound one hold of the lock.
+constexpr int kSkipBatch = 8;
 constexpr std::uint32_t kDispatchBatch = 16;
 
 }  // namespace
@@ -14,8 +15,14 @@ constexpr std::uint32_t kDispatchBatch = 16;
 void Fetches::queue(Job& job, std::span<const BlockKey> keys, PrefetchKind kind, Nanos now) {
   std::deque<QueuedFetch>& queue = kind == PrefetchKind::kHint ? job.hints : job.guesses;
   for (const BlockKey key : keys) job.cache.reader().expect(key);
+  if (kind == PrefetchKind::kHint) {
+    job.hint_window.note_more(is_hint_window_full(job) && job.prefetches_in_flight == 0, now);
+    drop_overtaken(queue);
+    if (queue.empty()) job.hint_window.note_heeded(now);
+  }
   for (const BlockKey key : keys) {
-    if (job.cache.reader().find(key) != kNoEntry || job.region_of(key) == nullptr) continue;
+    if (is_present(job, key, now) || job.region_of(key) == nullptr) continue;
+    if (!has_room(job, 0)) skip_abandoned_hints(job, now);
     // A guess that has waited this long and not been read is the likeliest to be wrong.
     if (job.guesses.size() >= kMaxQueuedGuesses) {
       if (const auto oldest = pop(job.guesses))
@@ -28,9 +35,45 @@ void Fetches::queue(Job& job, std::span<const BlockKey> keys, PrefetchKind kind,
       continue;
     }
     const FetchIndex index = create(job, key, now);
+    if (kind == PrefetchKind::kHint) table_[index].hint = job.hint_window.note_queued();
     queue.push_back({index, table_[index].generation});
   }
   if (!queue.empty()) node_.admission->offer(job.id, now);
+}
+
+// A block whose hint was abandoned is wanted again, so it makes way for a new fetch.
+bool Fetches::is_present(Job& job, BlockKey key, Nanos now) {
+  const EntryId entry = job.cache.reader().find(key);
+  if (entry == kNoEntry || job.cache.is_filled(entry)) return entry != kNoEntry;
+  const FetchIndex index = job.slots[entry].fetch;
+  const Fetch& fetch = table_[index];
+  if (fetch.state != Fetch::State::kQueued || !job.hint_window.is_abandoned(fetch.hint))
+    return true;
+  discard(index, now);
+  return false;
+}
+
+// Hints run only so far ahead of the reader that they can't push each other out.
+bool Fetches::is_hint_window_full(const Job& job) const {
+  return node_.options.link.protect &&
+         job.hint_window.is_full(std::max<std::uint64_t>(job.cache.probation_blocks(), 1));
+}
+
+void Fetches::note_overtaken(const Fetch& hint, Nanos now) {
+  if (!is_hint_window_full(*hint.job)) return;
+  hint.job->hint_window.note_overtaken(hint.hint, now);
+  node_.admission->offer(hint.job->id, now);
+}
+
+bool Fetches::skip_abandoned_hints(Job& job, Nanos now) {
+  for (int left = kSkipBatch;; --left) {
+    drop_overtaken(job.hints);
+    if (job.hints.empty() || !job.hint_window.is_abandoned(table_[job.hints.front().fetch].hint)) {
+      return false;
+    }
+    if (left == 0) return true;
+    skip(*pop(job.hints), node_.counters.skips[job.tenant].stale, now);
+  }
 }
 
 // Removes the fetches at the front that a read or a closed region has taken over.
@@ -76,19 +119,17 @@ void Fetches::dispatch(Nanos now) {
     if (!turn) return;
     Job& job = node_.jobs.at(turn->job);
     std::uint32_t asked = 0;
-    while (asked < turn->blocks && ask_next(job, now)) ++asked;
+    const bool is_skipping = skip_abandoned_hints(job, now);
+    while (!is_skipping && asked < turn->blocks && ask_next(job, now)) ++asked;
     node_.admission->asked(*turn, asked, now);
+    if (is_skipping) node_.admission->offer(job.id, now);
     total += std::max(asked, 1U);
   }
 }
 
-// Hints come first, but only so far ahead of the reader that they can't push each other out.
 bool Fetches::ask_next(Job& job, Nanos now) {
-  const std::uint64_t hint_room = node_.options.link.protect
-                                      ? std::max<std::uint64_t>(job.cache.probation_blocks(), 1)
-                                      : std::numeric_limits<std::uint64_t>::max();
   while (true) {
-    auto index = job.hints_asked - job.hints_passed < hint_room ? pop(job.hints) : std::nullopt;
+    auto index = is_hint_window_full(job) ? std::nullopt : pop(job.hints);
     const bool is_hint = index.has_value();
     if (!is_hint) index = pop(job.guesses);
     if (!index) return false;
@@ -103,7 +144,7 @@ bool Fetches::ask_next(Job& job, Nanos now) {
       slot.server = fetch.server;
       slot.unobserved = true;
       if (now >= job.queueing_until) job.cache.mark_due(fetch.entry);
-      if (is_hint) slot.hint = ++job.hints_asked;
+      if (is_hint) slot.hint = job.hint_window.note_asked();
       return true;
     }
   }

@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "agent/hint_window.h"
 #include "cache/block_cache.h"
 #include "protocol/job_control.h"
 
@@ -104,8 +105,7 @@ struct Job {
   std::size_t prefetches_in_flight = 0;
   std::deque<QueuedFetch> guesses;
   std::deque<QueuedFetch> hints;
-  std::uint64_t hints_asked = 0;
-  std::uint64_t hints_passed = 0;  // The latest hint that has been read or given up on.
+  HintWindow hint_window;
   EntryId oldest_unsettled = kNoEntry;
   EntryId newest_unsettled = kNoEntry;
   std::uint64_t long_waits = 0;  // For prefetches that a crowded server did not promote.
