@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """check.py FOLDER: checks the hosts' packed evidence. Exits 0 only if every promise held."""
 import sys
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -25,6 +26,9 @@ def summarise(history: History) -> None:
               f"entries: {counted(chosen['status'])}")
     stats = calls[calls["kind"] == STATS]
     print(f"{stats['value'].sum()} blocks fetched, {stats['count'].sum()} of them as prefetches")
+    runs = [run for host in history.hosts for run in host.paging]
+    print(f"{sum(run.pages for run in runs)} pages checked; runs by memory and exit status:",
+          dict(sorted(Counter((run.memory, run.status) for run in runs).items())))
     done = calls["end"] != 0
     doubt = (history.latest - history.earliest - (calls["end"] - calls["start"]))[done] / 1e6
     print(f"order between hosts is in doubt for {np.median(doubt):.2f} ms at the median, "

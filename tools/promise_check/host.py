@@ -54,6 +54,9 @@ def initialise(record: Path, args: argparse.Namespace) -> None:
     for folder in (record, data):
         folder.mkdir(parents=True)
     (data / "cluster.toml").write_text(layout.cluster_file())
+    for number, name in enumerate(layout.nodes):
+        if name == args.name:
+            (data / f"agent-{number}.toml").write_text(layout.cluster_file(number))
     for path in Path(args.keys).iterdir():
         Path(shutil.copy(path, data)).chmod(0o600)
     settings = {"layout": asdict(layout), "name": args.name, "data": args.data}

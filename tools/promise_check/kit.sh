@@ -2,9 +2,10 @@
 # kit.sh BUILD KIT: gathers all that a bare Debian host needs for the check into the folder KIT.
 set -euo pipefail
 build=$1 kit=$2
-programs=("$build/bin/fairfetch" "$build/bin/promise_client" "$(command -v etcd)" "$(command -v etcdctl)")
-mkdir -p "$kit/bin" "$kit/lib"
+programs=("$build/bin/fairfetch" "$build"/bin/promise_{client,pages} "$(command -v etcd)" "$(command -v etcdctl)")
+mkdir -p "$kit/bin" "$kit/lib/fairfetch"
+cp "$build/lib/fairfetch/libfairfetch_preload.so" "$kit/lib/fairfetch"
 strip -o "$kit/bin/fairfetch" "${programs[0]}"
-cp "${programs[@]:1}" "$(dirname "$0")"/{clock,faults,host,machine,phases}.py "$kit/bin"
+cp "${programs[@]:1}" "$(dirname "$0")"/{clock,faults,host,machine,paging,phases}.py "$kit/bin"
 ldd "${programs[@]}" | awk '$2 == "=>" && $1 !~ /^lib(c|m)\.so/ {print $3}' | sort -u |
   xargs cp -t "$kit/lib"

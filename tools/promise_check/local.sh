@@ -15,15 +15,16 @@ everywhere start clock etcd controller server agent
 host "${hosts[0]}" fault none
 everywhere credential "$(on "${hosts[0]}" fairfetch tenant add check)"
 host "${hosts[9]}" client -- --create-shared 16384 --create-sealed 16384
-everywhere start client
+everywhere start client pager
 for play in "${@:3}"; do
   read -ra words <<<"$play"
   everywhere play "${words[@]}" &
 done
 wait
 host "${hosts[0]}" fault none
+sleep 5
 everywhere alive
-everywhere stop client
+everywhere stop client pager
 everywhere client -- --audit
 everywhere pack "$folder/packed/HOST"
 "$here/check.py" "$folder/packed"

@@ -13,12 +13,17 @@ from pathlib import Path
 
 from clock import now_ns
 
-ROLES = ["clock", "etcd", "controller", "server", "agent", "client"]
-# The client's threads: a step of workers.cpp, and a pause in microseconds.
+ROLES = ["clock", "etcd", "controller", "server", "agent", "client", "pager"]
+# The client's threads: a step of workers.cpp, and a pause in microseconds. Beyond eight jobs, an
+# agent plans for them on other threads.
 LOADS = {"mixed": ["mix:300", "mix:300", "peek:200", "scan:500", "sealed:1000", "probe:5000",
-                   "private:3000", "names:0"],
+                   "private:3000", "names:0", "wide:30000", "--small-job", "pass:100000",
+                   "epochs:1000", "wide:60000", "scan:2000", "peek:5000", "mix:2000",
+                   "sealed:4000", "private:8000", "mix:4000"],
          "stream": ["stream:0", "stream:0", "stream:0", "mix:100000", "probe:200000"],
          "light": ["mix:200000"]}
+# Bulk and planner threads, which the agents take in turn.
+AGENT_THREADS = [(1, 0), (2, 1), (2, 0), (1, 1)]
 
 
 def wait_until(seconds: float, condition: Callable[[], bool]) -> bool:
@@ -44,14 +49,18 @@ class Layout:
 
     def hosts(self, role: str) -> list[str]:
         return {"etcd": self.controllers, "controller": self.controllers, "server": self.servers,
-                "agent": self.nodes, "client": self.nodes}[role]
+                "agent": self.nodes, "client": self.nodes,
+                "pager": self.nodes if self.load == "mixed" else []}[role]
 
-    def cluster_file(self) -> str:
+    def cluster_file(self, agent: int = 0) -> str:
         lines = ['secret_file = "secret"', f"link = {{gbps = {self.gbps}}}",
                  'etcd_tls = {authority = "etcd.crt", certificate = "etcd.crt", key = "etcd.key"}']
         if self.one_core:
             lines += [f"{role}_cpu = {{bulk_threads = 0, spin = false}}"
                       for role in ("server", "agent")]
+        elif self.load == "mixed":
+            bulk, planners = AGENT_THREADS[agent % len(AGENT_THREADS)]
+            lines.append(f"agent_cpu = {{bulk_threads = {bulk}, planner_threads = {planners}}}")
         if self.slowdown != 1:
             lines.append("[timing]")
             defaults = {"lease": 500, "heartbeat": 50, "suspect": 300, "retry": 5}
@@ -125,8 +134,12 @@ class Machine:
             command = self.clock_command()
         elif role == "client":
             command = self.client_command(number) + ["--thread", *LOADS[self.layout.load]]
+        elif role == "pager":
+            command = [sys.executable, str(Path(__file__).with_name("paging.py")), str(number),
+                       str(self.record / f"{number}.paging")]
         else:
-            command = ["fairfetch", role, f"--config={self.data}/cluster.toml", f"--id={number}"]
+            file = f"agent-{number}.toml" if role == "agent" else "cluster.toml"
+            command = ["fairfetch", role, f"--config={self.data}/{file}", f"--id={number}"]
         self.spawn(role, number, command)
 
     def clock_command(self) -> list[str]:

@@ -13,6 +13,8 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
+constexpr std::uint64_t kSmallCacheBlocks = 256;
+
 struct Options {
   std::string record;
   ff_job_options job{.cache_blocks = 2048, .timeout_ms = 2000};
@@ -27,6 +29,7 @@ struct Options {
   std::uint64_t create_sealed = 0;
   bool audit = false;
   std::vector<std::string> threads;
+  std::vector<std::string> small_jobs;
 };
 
 std::atomic<bool> stopping = false;  // NOLINT: a signal handler sets it.
@@ -128,11 +131,7 @@ void record_ticks(const std::stop_token& stop, Record& record) {
   }
 }
 
-void run(const Options& options) {
-  Record record(options.record);
-  const std::jthread ticker(record_ticks, std::ref(record));
-  if (options.threads.empty()) return create_or_audit(record, options);
-  std::ignore = std::signal(SIGTERM, [](int) { stopping = true; });
+void keep_attached(Record& record, const Options& options) {
   while (!stopping) {
     try {
       run_session(record, options);
@@ -141,6 +140,22 @@ void run(const Options& options) {
       std::this_thread::sleep_for(milliseconds(100));
     }
   }
+}
+
+void run(const Options& options) {
+  Record record(options.record);
+  const std::jthread ticker(record_ticks, std::ref(record));
+  if (options.threads.empty()) return create_or_audit(record, options);
+  std::ignore = std::signal(SIGTERM, [](int) { stopping = true; });
+  std::vector<std::jthread> small_jobs;
+  small_jobs.reserve(options.small_jobs.size());
+  for (const std::string& thread : options.small_jobs) {
+    Options small = options;
+    small.job.cache_blocks = kSmallCacheBlocks;
+    small.threads = {thread};
+    small_jobs.emplace_back(keep_attached, std::ref(record), small);
+  }
+  keep_attached(record, options);
 }
 
 int parse_and_run(int argc, char** argv) {
@@ -161,6 +176,8 @@ int parse_and_run(int argc, char** argv) {
   app.add_option("--create-sealed", options.create_sealed, "Load it with so many blocks");
   app.add_flag("--audit", options.audit, "Read every block of both regions once");
   app.add_option("--thread", options.threads, "STEP:PAUSE_US, repeated until SIGTERM");
+  app.add_option("--small-job", options.small_jobs,
+                 "The same, in a job of its own with a small cache");
   CLI11_PARSE(app, argc, argv);
   run(options);
   return 0;

@@ -1,15 +1,19 @@
 """One function for each promise. Each returns its violations, in words."""
+import re
 from collections.abc import Callable
+from signal import SIGBUS
 
 import numpy as np
 
-from record import (AUDIT, CALL, CONTROL, CORRUPT, FRESH, INTERNAL, LOST, NAMES, NOT_FOUND, OK,
-                    PENDING, READ, SEALED, SEALED_VALUE, SECOND, SHARED, TICK, UNKNOWN, WRITE,
+from record import (AUDIT, CALL, CONTROL, CORRUPT, FRESH, HINTED, INTERNAL, LOST, NAMES, NOT_FOUND,
+                    OK, PENDING, READ, SEALED, SEALED_VALUE, SECOND, SHARED, TICK, UNKNOWN, WRITE,
                     Array, History)
 
 SHOWN = 10
 # What a call may take beyond its deadline, on a busy host.
 GRACE_NS = SECOND
+# A fault lasts this long at most, but for an outage.
+FAULT_NS, OUTAGE_NS = 4 * SECOND, 36 * SECOND
 
 
 def shown(history: History, wrong: Array) -> list[str]:
@@ -134,5 +138,60 @@ def recovery(history: History) -> list[str]:
             + [text for _, text in history.notes if text.startswith("PROBLEM")])
 
 
+def fault_periods(history: History) -> tuple[list[tuple[float, float]], ...]:
+    """Those in which one server alone has a fault, and the others."""
+    faults = [(time, time + (OUTAGE_NS if "long_pause" in text else FAULT_NS), text)
+              for time, text in history.notes if re.match(r"FAULT (?!none)", text)]
+    lone, others = list[tuple[float, float]](), list[tuple[float, float]]()
+    for start, end, text in faults:
+        overlapping = sum(other[0] < end and start < other[1] for other in faults)
+        is_lone = overlapping == 1 and re.fullmatch(r"FAULT \S+ server on \S+", text)
+        (lone if is_lone else others).append((start, end))
+    return lone, others
+
+
+def failover(history: History) -> list[str]:
+    """One server that fails, or that peers or agents can't reach, delays calls and fails none."""
+    calls = history.calls
+    failed = np.flatnonzero(np.isin(calls["kind"], (READ, WRITE)) & (calls["space"] != NAMES)
+                            & ~np.isin(calls["status"], (OK, PENDING)))
+    began = history.earliest[failed]
+    during = np.zeros(len(failed), bool)
+    for start, end in fault_periods(history)[0]:
+        during |= (start - SECOND / 20 < began) & (began < end - history.deadline_ns)
+    return shown(history, failed[during])
+
+
+def hints(history: History) -> list[str]:
+    """Hints may be dropped, but once faults end they arrive again, in every job that has lasted."""
+    ended = max((time for time, text in history.notes if text == "FAULT none"), default=0)
+    stuck = []
+    for host in (host for host in history.hosts if host.paging):
+        for process in host.processes:
+            late = process[host.earliest(process["start"]) > ended]
+            if np.any(late["kind"] == WRITE) and not np.any(late["kind"] == HINTED):
+                stuck.append(f"no run of hints has arrived on {host.name} since the last fault")
+    return stuck
+
+
+def paging(history: History) -> list[str]:
+    """A program that pages gets the right bytes. Or it is refused, or gets SIGBUS, with a message.
+
+    That takes more than one server's fault, within the 10 s for which `fairfetch run` waits.
+    """
+    excuses = fault_periods(history)[1]
+    found = []
+    for host in history.hosts:
+        for run in host.paging:
+            end = host.latest(np.array([run.end_ns]))[0]
+            said_why = {1: "", 128 + SIGBUS: "far memory is out of reach"}.get(run.status)
+            excused = (said_why is not None and run.message and said_why in run.message
+                       and any(first < end < last + 11 * SECOND for first, last in excuses))
+            if (run.status != 0 or run.pages == 0) and not excused:
+                found.append(f"{run.memory} on {host.name} ended with {run.status} at "
+                             f"{(end - history.origin) / SECOND:.1f}: {run.message}")
+    return found
+
+
 PROMISES: list[Callable[[History], list[str]]] = [
-    linearizable, fixed_content, nothing_lost, deadlines, recovery]
+    linearizable, fixed_content, nothing_lost, deadlines, recovery, failover, hints, paging]

@@ -49,6 +49,7 @@ enum class Kind : std::uint8_t {
   kTick = 5,   // The process ran at `start` and at `end`, and perhaps not between them.
   kStats = 6,  // The job has fetched `value` blocks since the last, `count` of them as prefetches.
   kControl = 7,  // A call that needs a controller.
+  kHinted = 8,   // A run of hinted blocks has arrived with no read.
 };
 
 struct Entry {

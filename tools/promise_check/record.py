@@ -1,7 +1,7 @@
 """Reads the hosts' evidence, and bounds the time of each call on the reference clock."""
 import json
 import lzma
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +13,7 @@ Array = NDArray[Any]
 # These mirror record.h and fairfetch.h.
 STORED = [("start", "i8"), ("end", "i8"), ("value", "u8"), ("space", "u4"), ("block", "u4"),
           ("count", "u4"), ("kind", "u1"), ("status", "u1"), ("host", "u2")]
-READ, WRITE, AUDIT, CALL, TICK, STATS, CONTROL = range(1, 8)
+READ, WRITE, AUDIT, CALL, TICK, STATS, CONTROL, HINTED = range(1, 9)
 SHARED, SEALED, NAMES, FRESH = range(4)
 SEALED_VALUE = 1
 STATUSES = ["OK", "PENDING", "INVALID", "NOT_FOUND", "EXISTS", "DENIED", "OUT_OF_RANGE",
@@ -54,11 +54,23 @@ class Clock:
 
 
 @dataclass
+class PagingRun:
+    """One run of promise_pages, as paging.py noted it."""
+    memory: str
+    start_ns: int
+    end_ns: int
+    status: int
+    pages: int
+    message: str
+
+
+@dataclass
 class Host:
     name: str
     clock: Clock | None  # None for the reference itself.
     processes: list[Array]  # Each client's entries, on this host's clock.
     notes: list[tuple[int, str]]
+    paging: list[PagingRun] = field(default_factory=list)
 
     def earliest(self, times: Array) -> Array:
         return times + (self.clock.least(times) if self.clock else 0.0)
@@ -85,9 +97,11 @@ def load_host(folder: Path, number: int) -> Host:
         processes[-1]["host"] = number
     lines = [line.split(" ", 1) for line in unpacked(folder / "notes.txt.xz").decode().splitlines()]
     probes = np.frombuffer(unpacked(folder / "clock.bin.xz"), "i8").reshape(-1, 3)
+    paging = [PagingRun(**json.loads(line)) for path in sorted(folder.glob("*.paging.xz"))
+              for line in unpacked(path).splitlines()]
     is_reference = settings["name"] == settings["layout"]["clock"]
     return Host(settings["name"], None if is_reference else Clock(probes), processes,
-                [(int(time), text) for time, text in lines])
+                [(int(time), text) for time, text in lines], paging)
 
 
 @dataclass

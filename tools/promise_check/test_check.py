@@ -6,8 +6,8 @@ import unittest
 import numpy as np
 
 import promises
-from record import (AUDIT, CONTROL, FRESH, LOST, OK, PENDING, READ, SEALED, SHARED, STORED, TICK,
-                    TIMEOUT, UNKNOWN, WRITE, Clock, History, Host)
+from record import (AUDIT, CONTROL, FRESH, HINTED, LOST, OK, PENDING, READ, SEALED, SHARED, STORED,
+                    TICK, TIMEOUT, UNKNOWN, WRITE, Clock, History, Host, PagingRun)
 
 MS = 10**6
 SKEWS_MS = [1000, 1070]  # Each host's clock, when the reference reads 0. Probes take 2 ms.
@@ -20,12 +20,16 @@ def call(kind: int, value: int, start_ms: float, end_ms: float, status: int = OK
     return (start, 0 if status == PENDING else end, value, space, 0, 1, kind, status, host)
 
 
-def history(*calls: Call) -> History:
+def history(*calls: Call, faults: tuple[str, ...] = (), ending: tuple[int, str] = (0, ""),
+            pages: int = 1) -> History:
+    """The faults begin at 0. Host 0 has one run that pages, which ends at 100 ms."""
     hosts = []
     for number, skew in enumerate(SKEWS_MS):
         probes = np.array([(t + skew - 1, t, t + skew + 1) for t in range(0, 200, 50)]) * MS
         own = np.array([c for c in calls if c[-1] == number], STORED)
         hosts.append(Host(str(number), Clock(probes), [own], []))
+    hosts[0].notes = [(SKEWS_MS[0] * MS, f"FAULT {fault}") for fault in faults]
+    hosts[0].paging = [PagingRun("heap", 0, (SKEWS_MS[0] + 100) * MS, ending[0], pages, ending[1])]
     return History(hosts, 2000 * MS)
 
 
@@ -108,6 +112,25 @@ class CheckerTest(unittest.TestCase):
         running = [call(TICK, 0, ms, ms + 250) for ms in range(0, 5000, 250)]
         self.assertFalse(promises.deadlines(history(call(CONTROL, 0, 0, 2900), *running)))
         self.assertTrue(promises.deadlines(history(call(CONTROL, 0, 0, 3500), *running)))
+
+    def test_one_servers_fault_fails_no_call(self) -> None:
+        refused = call(READ, 0, 100, 2100, TIMEOUT)
+        self.assertTrue(promises.failover(history(refused, faults=("cut server on a",))))
+        for faults in (("cut agent on a",), ("cut server on a", "kill server on b")):
+            self.assertFalse(promises.failover(history(refused, faults=faults)))
+
+    def test_hints_must_arrive_after_the_last_fault(self) -> None:
+        self.assertTrue(promises.hints(history(TWO, faults=("none",))))
+        self.assertFalse(promises.hints(history(TWO, call(HINTED, 0, 20, 30), faults=("none",))))
+
+    def test_paging_may_end_only_with_a_cause_and_a_message(self) -> None:
+        lost, agent = (135, "fairfetch: far memory is out of reach"), ("kill agent on a",)
+        self.assertFalse(promises.paging(history(ONE)))
+        self.assertFalse(promises.paging(history(ONE, faults=agent, ending=lost)))
+        self.assertTrue(promises.paging(history(ONE, pages=0)))
+        self.assertTrue(promises.paging(history(ONE, faults=("kill server on a",), ending=lost)))
+        for ending in ((135, ""), (1, ""), (3, "page 7 is wrong"), (137, "it hung")):
+            self.assertTrue(promises.paging(history(ONE, faults=agent, ending=ending)))
 
     def test_a_drifting_clock_is_refused(self) -> None:
         with self.assertRaises(ValueError):

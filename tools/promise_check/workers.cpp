@@ -11,6 +11,9 @@ constexpr std::uint32_t kNameCount = 3;
 constexpr std::uint64_t kNamedBlocks = 96;
 constexpr std::uint64_t kRunBlocks = 256;
 constexpr std::size_t kFloodHints = 512;
+constexpr std::size_t kWideBlocks = 96;
+constexpr std::uint64_t kEpochBlocks = 1024;
+constexpr std::int64_t kHintPatienceNs = 500'000'000;
 
 std::string name_text(std::uint32_t name) { return "name-" + std::to_string(name); }
 
@@ -33,13 +36,16 @@ void add_right_reads(Record& record, Entry right) {
 
 const std::map<std::string, Worker::Step>& Worker::steps() {
   static const std::map<std::string, Step> kSteps{{"mix", &Worker::mix},
-                                                  {"peek", &Worker::peek},
+                                                  {"peek", &Worker::peek_shared},
                                                   {"scan", &Worker::scan_shared},
                                                   {"sealed", &Worker::scan_sealed},
                                                   {"probe", &Worker::probe_sealed},
                                                   {"stream", &Worker::stream_sealed},
                                                   {"incast", &Worker::stream_from_start},
                                                   {"flood", &Worker::flood},
+                                                  {"wide", &Worker::read_widely},
+                                                  {"pass", &Worker::pass_hints},
+                                                  {"epochs", &Worker::read_epochs},
                                                   {"private", &Worker::use_private},
                                                   {"names", &Worker::use_names}};
   return kSteps;
@@ -68,18 +74,32 @@ void Worker::finish(Record::Open call, ff_status status, const Block& data, std:
   if (status == FF_UNAVAILABLE) session_.over = true;
 }
 
-void Worker::read(const Region& region, Blocks blocks, Kind kind) {
+template <typename Fetch>
+void Worker::read_with(const Region& region, Blocks blocks, Kind kind, const Fetch& fetch) {
   // A call that claims success and leaves the buffer alone must not pass for a read of zeros.
   std::vector<Block> data(blocks.size(), Block{kGarbage});
   std::vector<Record::Open> calls;
   for (const std::uint64_t block : blocks) {
     calls.push_back(session_.record.begin(kind, region.space, block));
   }
-  const ff_status status =
-      blocks.size() == 1 ? ff_read(region.handle, blocks[0], data.data())
-                         : ff_read_batch(region.handle, blocks.data(), blocks.size(), data.data());
+  const ff_status status = fetch(data.data());
   const std::int64_t end_ns = now_ns();
   for (std::size_t i = 0; i < calls.size(); ++i) finish(calls[i], status, data[i], end_ns);
+}
+
+void Worker::read(const Region& region, Blocks blocks, Kind kind) {
+  read_with(region, blocks, kind, [&](Block* out) {
+    return blocks.size() == 1 ? ff_read(region.handle, blocks[0], out)
+                              : ff_read_batch(region.handle, blocks.data(), blocks.size(), out);
+  });
+}
+
+void Worker::gather(const Region& region, Blocks blocks) {
+  std::vector<std::uint64_t> offsets(blocks.begin(), blocks.end());
+  for (std::uint64_t& offset : offsets) offset *= FF_BLOCK_SIZE;
+  read_with(region, blocks, Kind::kRead, [&](Block* out) {
+    return ff_gather(region.handle, offsets.data(), offsets.size(), FF_BLOCK_SIZE, out);
+  });
 }
 
 void Worker::write(const Region& region, Blocks blocks) {
@@ -146,17 +166,60 @@ void Worker::mix() {
   }
 }
 
-// Never waits, so it goes on looking at cached and prefetched copies while the node is cut off.
-void Worker::peek() {
-  const Region& region = session_.shared;
-  const auto block = static_cast<std::uint32_t>(
-      below(4) == 0 ? (session_.scan_position + below(64)) % region.blocks : skewed(region));
+bool Worker::peek(const Region& region, std::uint64_t block) {
   Block data{kGarbage};
   const std::int64_t start_ns = now_ns();
-  if (ff_peek(region.handle, block, &data) != FF_OK) return;
+  if (ff_peek(region.handle, block, &data) != FF_OK) return false;
   const std::int64_t end_ns = now_ns();
-  session_.record.add({start_ns, end_ns, value_of(region.space, block, data), region.space, block,
-                       1, Kind::kRead, FF_OK});
+  session_.record.add({start_ns, end_ns, value_of(region.space, block, data), region.space,
+                       static_cast<std::uint32_t>(block), 1, Kind::kRead, FF_OK});
+  return true;
+}
+
+// Never waits, so it goes on looking at cached and prefetched copies while the node is cut off.
+void Worker::peek_shared() {
+  const Region& region = session_.shared;
+  peek(region,
+       below(4) == 0 ? (session_.scan_position + below(64)) % region.blocks : skewed(region));
+}
+
+// More reads at once than may use the demand lane, of blocks that others are writing too.
+void Worker::read_widely() {
+  const Region& region = below(3) == 0 ? session_.sealed : session_.shared;
+  std::vector<std::uint64_t> blocks(9 + below(kWideBlocks));
+  for (std::uint64_t& block : blocks) block = below(2) == 0 ? skewed(region) : below(region.blocks);
+  const std::uint64_t choice = below(8);
+  if (choice == 0) return use_async(session_.shared, distinct(session_.shared, FF_MAX_PENDING / 3));
+  if (choice < 3) return gather(region, blocks);
+  read(region, blocks);
+}
+
+// As a pager does: hints a run, and copies each block when it has come, with no read.
+void Worker::pass_hints() {
+  const Region& region = below(2) == 0 ? session_.sealed : session_.shared;
+  const std::vector<std::uint64_t> blocks = run_of(below(region.blocks), region.blocks);
+  const std::int64_t start_ns = now_ns();
+  const auto move_on = below(4) == 0 ? ff_touch : ff_pass;
+  if (ff_hint(region.handle, blocks.data(), blocks.size()) == FF_UNAVAILABLE) session_.over = true;
+  for (const std::uint64_t block : blocks) {
+    for (const std::int64_t since_ns = now_ns(); !peek(region, block);) {
+      if (now_ns() - since_ns > kHintPatienceNs) return;
+      std::this_thread::sleep_for(std::chrono::microseconds(500));
+    }
+    move_on(region.handle, block);
+  }
+  session_.record.add({start_ns, now_ns(), 0, 0, 0, 1, Kind::kHinted, FF_OK});
+}
+
+// Epochs in a new order each, for which the cache keeps and refetches the blocks that are due.
+void Worker::read_epochs() {
+  if (epoch_.empty()) {
+    epoch_.resize(kEpochBlocks);
+    std::iota(epoch_.begin(), epoch_.end(), 0);
+    std::ranges::shuffle(epoch_, random_);
+  }
+  read(session_.shared, epoch_.back());
+  epoch_.pop_back();
 }
 
 // Now and then it writes a block that has probably just been prefetched, here or elsewhere.

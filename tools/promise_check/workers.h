@@ -53,22 +53,29 @@ class Worker {
   using Blocks = std::span<const std::uint64_t>;
 
   void mix();
-  void peek();
+  void peek_shared();
   void scan_shared();
   void scan_sealed();
   void probe_sealed();
   void stream_sealed();
   void stream_from_start();
   void flood();
+  void read_widely();
+  void pass_hints();
+  void read_epochs();
   void use_private();
   void use_names();
 
   void stream(std::uint64_t& position);
+  bool peek(const Region& region, std::uint64_t block);
+  void gather(const Region& region, Blocks blocks);
   void read_checked(std::uint64_t block, Entry& right);
   void read_name(std::uint32_t name);
   ff_status load(const Region& region, std::uint64_t value);
   void read(const Region& region, Blocks blocks, Kind kind = Kind::kRead);
   void read(const Region& region, std::uint64_t block) { read(region, Blocks(&block, 1)); }
+  template <typename Fetch>
+  void read_with(const Region& region, Blocks blocks, Kind kind, const Fetch& fetch);
   void write(const Region& region, Blocks blocks);
   void use_async(const Region& region, Blocks blocks);
   void finish(Record::Open call, ff_status status, const Block& data, std::int64_t end_ns);
@@ -84,6 +91,7 @@ class Worker {
   std::uint64_t position_ = random_() >> 32;
   std::uint64_t streamed_ = 0;
   std::vector<std::uint64_t> hinted_;  // And not yet seen in the cache.
+  std::vector<std::uint64_t> epoch_;   // The blocks that it has yet to read.
   double reads_owed_ = 0;
 };
 
