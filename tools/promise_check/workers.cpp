@@ -126,19 +126,22 @@ void Worker::use_async(const Region& region, Blocks blocks) {
   };
   std::vector<Started> started;
   started.reserve(3 * blocks.size());
-  for (const std::uint64_t block : blocks) {
-    for (const Kind kind : {Kind::kRead, Kind::kWrite, Kind::kRead}) {
-      const bool writes = kind == Kind::kWrite;
-      const std::uint64_t value = writes ? new_value() : 0;
-      started.push_back({session_.record.begin(kind, region.space, block, value), 0,
-                         writes ? content(region.space, block, value) : Block{kGarbage}});
-      auto& [call, ticket, data] = started.back();
-      const ff_status status = writes ? ff_write_start(region.handle, block, &data, &ticket)
-                                      : ff_read_start(region.handle, block, &data, &ticket);
-      if (status == FF_PENDING) continue;
-      finish(call, status, data, now_ns());
-      started.pop_back();
-    }
+  for (std::size_t i = 0; i < 3 * blocks.size(); ++i) {
+    const std::uint64_t block = blocks[i / 3];
+    const bool writes = i % 3 == 1;
+    const std::uint64_t value = writes ? new_value() : 0;
+    started.push_back(
+        {session_.record.begin(writes ? Kind::kWrite : Kind::kRead, region.space, block, value), 0,
+         writes ? content(region.space, block, value) : Block{kGarbage}});
+    auto& [call, ticket, data] = started.back();
+    const ff_status status = writes ? ff_write_start(region.handle, block, &data, &ticket)
+                                    : ff_read_start(region.handle, block, &data, &ticket);
+    if (status == FF_PENDING) continue;
+    finish(call, status, data, now_ns());
+    started.pop_back();
+    // Each further start might wait out a deadline of its own, which the others would be blamed
+    // for.
+    if (status == FF_TIMEOUT) break;
   }
   for (const auto& [call, ticket, data] : started) {
     const ff_status status = ff_wait(session_.job, ticket);
