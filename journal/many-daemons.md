@@ -18,6 +18,14 @@ closed their regions, so they no longer confirmed new maps, and the servers wait
 ended would have done the same. An agent now confirms while a lease of its may be live (365590d): 12 ms in the simulator.
 The fault tests had missed it because their agents never close their last writable region.
 
+## The promises at the full count
+
+Four runs, all on a machine whose host withheld 9 to 34% of its time. Shares held twice at 400 times slower (9.2%, 6.9%), and
+broke twice at 200, where the processors were full (47%, 90%). p99 broke in all four. In the first two it was the incast's
+own jobs: see [incast.md](incast.md). After that fix they were at 1.18, but the other classes went from about 1.05 to between 1.6
+and 4.9. They send 0.8% of their reads to the hot server, which is again full of demand, so their p99 may sit on that edge.
+I did not separate this from the host's noise. The run at 200 moved 182,000 blocks/s once, and 61,000 on the worse host.
+
 ## The slice
 
 It had missed its rate with all 32 cores polling, and I expected to need more threads. With fewer it did better: on 20 cores,

@@ -49,3 +49,8 @@ blocks take 59 µs on a link. Without it, three times the jobs keep every promis
 **Three times the size.** Throughput and lease traffic grew in proportion. The 120 jobs that write one table ran four times
 as long as the rest, with a p99 of 1.8 ms. That table had also been shrunk twelvefold, so it may be plain contention, or
 the sharer word, which names 19 sessions for each bit at that size. I did not separate the two.
+
+**After the incast's fix.** Twice the jobs at full size, 74 million blocks/s on links 83% full, keep every promise (06a45fd).
+The mean does not reach 80 million, which needs links 90% full. Three times the size, at 15% of the length, breaks p99 (ebf91b0):
+23 times for the incast's 900 jobs, which have fetched too little to sit out a crowd, and up to 1.7 for the writers. A run at
+that size and full length was stopped unfinished after 40 minutes on a busy machine.
