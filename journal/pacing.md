@@ -52,6 +52,10 @@ stayed (115 ms). A log of each job's state every 4 ms showed the tenant with 64 
 *idle*. Each new map had voided its queued requests, and the agent had asked again. The server kept the old ones, and
 charged a block's time for refusing each. They now expire at once and cost nothing: 30 ms.
 
+Share errors in the second after a death are still 3 to 9%, against under 0.1% after a throttle. I guessed that the
+checker counts waste from the dead server, which the survivor never hears of. Judged by the survivor's own record, one run
+fell from 5.4% to 0, but another rose from 9.2% to 14%, so that is not the whole cause.
+
 ## A window too large for a small share
 
 A job kept at least 16 prefetches at the server. At 25 blocks a second they outwait their 200 ms, and one run of 900
