@@ -203,10 +203,13 @@ void Worker::pass_hints() {
   const std::vector<std::uint64_t> blocks = run_of(below(region.blocks), region.blocks);
   const std::int64_t start_ns = now_ns();
   const auto move_on = below(4) == 0 ? ff_touch : ff_pass;
-  if (ff_hint(region.handle, blocks.data(), blocks.size()) == FF_UNAVAILABLE) session_.over = true;
+  ff_hint(region.handle, blocks.data(), blocks.size());
   for (const std::uint64_t block : blocks) {
     for (const std::int64_t since_ns = now_ns(); !peek(region, block);) {
-      if (now_ns() - since_ns > kHintPatienceNs) return;
+      // Only a read finds out that the agent has gone. One far away does nothing for these hints.
+      if (now_ns() - since_ns > kHintPatienceNs) {
+        return read(region, (block + region.blocks / 2) % region.blocks);
+      }
       std::this_thread::sleep_for(std::chrono::microseconds(500));
     }
     move_on(region.handle, block);
