@@ -134,8 +134,8 @@ FF_API ff_status ff_read(ff_region* region, uint64_t block, void* out);
 FF_API ff_status ff_write(ff_region* region, uint64_t block, const void* data);
 
 /* The buffer holds `count` blocks. They travel together, but are not one atomic operation. A block
- * that is written twice in a batch keeps the later value. After an error, any of a batch's blocks
- * may have been written. */
+ * that is written twice in a batch keeps the later value. After FF_TIMEOUT or FF_UNAVAILABLE none
+ * was written. After another error any may have been, and after FF_WRITE_UNKNOWN any may yet be. */
 FF_API ff_status ff_read_batch(ff_region* region, const uint64_t* blocks, size_t count, void* out);
 FF_API ff_status ff_write_batch(ff_region* region, const uint64_t* blocks, size_t count,
                                 const void* data);

@@ -26,6 +26,19 @@ class Window {
     }
   }
   void finish() { wait_until(next_); }
+  // After a failure, waits for the rest. True if one of them may still take effect.
+  bool drain() {
+    bool has_unknown = false;
+    while (oldest_ != next_) {
+      try {
+        finish();
+      } catch (const Error& error) {
+        has_unknown = has_unknown || error.status() == FF_WRITE_UNKNOWN;
+      }
+    }
+    return has_unknown;
+  }
+  [[nodiscard]] bool has_succeeded() const { return has_succeeded_; }
 
  private:
   struct Pending {
@@ -34,13 +47,17 @@ class Window {
   };
 
   void wait_until(std::size_t end) {
-    while (oldest_ < end) cursor_.wait(pending_[oldest_++ % kTickets].ticket);
+    while (oldest_ < end) {
+      cursor_.wait(pending_[oldest_++ % kTickets].ticket);
+      has_succeeded_ = true;
+    }
   }
 
   Cursor& cursor_;
   std::array<Pending, kTickets> pending_{};
   std::size_t oldest_ = 0;
   std::size_t next_ = 0;
+  bool has_succeeded_ = false;
 };
 
 }  // namespace
@@ -62,14 +79,22 @@ void write_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Nu
                  const std::byte* data) {
   region->check(blocks);
   Window window(cursor);
-  for (const std::uint64_t block : blocks) {
-    const BlockKey key = region->key(block);
-    window.wait_for(key);  // Writes in flight together have no order.
-    window.make_room();
-    window.add(cursor.start_write(region, key, {data, kBlockBytes}), key);
-    data += kBlockBytes;
+  try {
+    for (const std::uint64_t block : blocks) {
+      const BlockKey key = region->key(block);
+      window.wait_for(key);  // Writes in flight together have no order.
+      window.make_room();
+      window.add(cursor.start_write(region, key, {data, kBlockBytes}), key);
+      data += kBlockBytes;
+    }
+    window.finish();
+  } catch (const Error& error) {
+    const bool has_unknown = window.drain();
+    const bool says_none_was_written =
+        error.status() == FF_TIMEOUT || error.status() == FF_UNAVAILABLE;
+    if (!has_unknown && !(says_none_was_written && window.has_succeeded())) throw;
+    fail(FF_WRITE_UNKNOWN, "{}. Other blocks of the batch may be written", error.what());
   }
-  window.finish();
 }
 
 void gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,

@@ -83,6 +83,26 @@ TEST_F(CoherenceTest, ACallThatTimesOutLeavesNoHandleBehind) {
   EXPECT_EQ(cluster.status().at("regions"), 1);
 }
 
+TEST_F(CoherenceTest, ABatchThatIsPartlyWrittenDoesNotReportATimeout) {
+  constexpr std::uint64_t kBlocks = 64 * kExtentBlocks;
+  const auto region = create(attach(0, {.timeout_ms = 1000}), "data", kBlocks);
+  load(region, 0);
+  cluster.kill(Role::kController, 0);
+  cluster.kill(Role::kServer, 0);
+  std::optional<std::uint64_t> good;
+  std::optional<std::uint64_t> stuck;
+  for (std::uint64_t block = 0; block < kBlocks && !(good && stuck); block += kExtentBlocks) {
+    const ff_status status = ff_write(region.get(), block, Stamped(1).bytes().data());
+    if (status == FF_OK) good = block;
+    if (status == FF_TIMEOUT) stuck = block;
+  }
+  const std::vector<std::uint64_t> blocks{stuck.value(), good.value()};
+  const std::vector<Stamped> data(2, Stamped(2));
+  EXPECT_THAT([&] { region.write(blocks, std::as_bytes(std::span(data))); },
+              Fails(FF_WRITE_UNKNOWN, "Other blocks"));
+  EXPECT_EQ(read(region, blocks[1]), 2);
+}
+
 TEST_F(CoherenceTest, ADeadAgentsProgramsGetAnErrorAndCanAttachAgain) {
   const auto region = create(attach(0), "data", 4);
   write(region, 0, 1);
