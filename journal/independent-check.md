@@ -25,33 +25,74 @@ A thread that waits in a read can't see stale cache entries, and in a partition 
 thread therefore only calls `ff_peek`. With the reader's lease check removed from the library, the `network` faults
 gave 475 violations in 1.7 million reads.
 
+## A wider load
+
+The first load never had more than a few reads in flight, ran one job on each agent with default threads, and did no paging.
+It would have missed the bulk lane for demand, the agent's other threadings, refetching for epochs, `ff_pass` and the whole
+pager. The README lists what was added. Paging runs in a process of its own, since its way to fail is `SIGBUS`. With a planted
+bug that skipped the write-back of one changed page in 4,096, both a private mapping and a heap failed in their first run.
+
 ## What it found
 
-No run has had a wrong read or a lost write.
+No run has had a stale or torn read, or lost an acknowledged write.
 
 | finding | evidence | outcome |
 |---|---|---|
 | A controller that had been cut off from the servers, but not from etcd, marked all four down as the cut healed. A tenant was then told that the cluster was full. | Once between namespaces, once between machines. | Fixed. The same schedule then had no false suspicion. |
 | `ff_open`, `ff_create` and `ff_seal` ignored `timeout_ms`, "the deadline of each operation". | 3.0 to 5.6 s against 2 s. | At first the header was changed to give them 30 s, and the check followed. Review found that looser than the check that had failed, and no fault then lasted 30 s. The library was fixed instead, the first limit is back, and pauses of 35 s were added. |
-| A server that is cut off from the other servers, or from the agents, but not from the controllers, is never replaced. | Its shards' writes time out on every node until the cut heals. | Documented, not fixed. |
+| A server that is cut off from the other servers, or from the agents, but not from the controllers, is never replaced. | Its shards' writes timed out on every node until the cut healed. | Documented at first, and fixed in 152e874. `failover` now checks it. |
 | Readers, and not only the first writer, wait for a cut-off agent's lease. | 477 ms on healthy nodes. | Documented. |
+| Hints that a program abandoned blocked all its later ones. | `hints` failed for every job that only hints. With no fault, a program that read 64 of each 256 hints soon missed every read. | Fixed in 3b6c14b. That program now misses at most 14%. |
+| A write batch returned `FF_TIMEOUT`, "nothing was written", though one of its blocks was. | `linearizable` failed at fe3d3db, while all servers restarted and etcd was dead: two hosts read the refused value. The header's note on batches allowed it, and the guarantees did not. | Fixed in d2a8ea3, with the check unchanged. It showed in one of two overlapped runs, so one clean run proves little: `ABatchThatIsPartlyWrittenDoesNotReportATimeout` brings it about on purpose. |
 
 An etcd member that restarts empty or old under its own identity stops itself at the leader's first heartbeat. That was
 tried only while the leader was up, so the documented replacement is still needed.
 
+Two failures were the new client's own. Each change was reviewed by someone else, and left limits, faults and seeds alone.
+
+- `deadlines` showed operations of 30 s under a paused agent. The thread went on starting others, each of which rightly
+  timed out after 2 s, before it waited for the first. It now stops at the first such timeout (d9643e7).
+- `hints` failed after an agent was killed. `ff_hint`, `ff_peek` and `ff_pass` report no error then, so the job never attached
+  again. It now makes one unrelated read after a run that it abandons (9312984). Leaving whenever `ff_stats` fails was
+  rejected: jobs would then leave a paused agent too, and no longer test what it keeps.
+
+## Were other checks made easier?
+
+Every change from 5d51435 to d2a8ea3 to a test, drill, checker, scenario, the wire emulator or a baseline was read.
+
+| change | verdict |
+|---|---|
+| Five nodes for seven, and extra hints after a silence (60bcb77) | Undone, on 24 cores or more. Agents still have no planner thread there, which the docs say. |
+| 900 tenants on a slower link (6a776d3) | Undone. The allowance is 1.4 links, against 1.6 at first and 2.2 then. |
+| Steady jobs beside the reconnecting flooder (bea6612) | Undone, and harder: all its jobs leave together. Share and p99 are judged more strictly than at first. The 90% fill of the link is judged only while it is attached, which is looser. |
+| The emulator forgives late bulk frames (33c2fc7) | More lenient, and only for runs that prefetch. It is sound: credit never passes the idle time or the lateness, and demand gets none. `drill incast --case one-node --unprotected --length 0.2` still breaks the promise, at 3,074×. Ratios from before and after can't be compared. |
+| The kill drill's slowdown, and more threads for the incast's jobs (3306dc5) | The same limits at higher rates. |
+| A flooder recovers from a long silence (161dccc) | A mistake in the drill, whose flooder now floods more. |
+| A simulated incast's p75 gives way to its p99 ratio (f90f830) | The same workload, now held to the promise itself. |
+| The bound on unread markers lost its test (a3c9138) | Weaker, until 4cf1144 tested it again. |
+| Scans that end early may miss 2.5 times on average (3b6c14b) | A new test, eased from 2 each before it was committed. The program above checks the fix apart from it. |
+| Leap, readahead, the oracle, the drills' checkers and the simulator's seeds | Unchanged. Fault trials now use both lanes for demand. |
+
+The upgrade was tried once too. Regions that 5d51435 saved read back the same, and a client built then worked with the new
+daemons, with its own library and with the new one.
+
 ## The last run
 
-At 99cb6b6, the README's four commands for one machine, once each and side by side, on a busy 32-core virtual machine:
-10.0 million reads and writes under 91 faults, and every check held. It could not be repeated on
-[separate machines](separate-machines.md), so power losses and clock steps were last tried at b03d57b.
+At d2a8ea3, the README's four commands for one machine, once each and two at a time, on 12 cores of a 32-core virtual machine:
+17.5 million reads and writes and 11.2 million pages under 87 faults, and every check held. Four more faults were skipped, as copies
+were still being restored. Of the programs that paged, 18 ended with `SIGBUS` and a message, none for one server's fault alone.
 
-| fault | slowest shared read or write on a healthy host, ms | slowest sealed read, ms |
+It could not be repeated on [separate machines](separate-machines.md): requests for ten and for seven were refused. So power
+losses and clock steps were last tried at b03d57b.
+
+| fault, one at a time | slowest shared read or write on a healthy host, ms | slowest sealed read, ms |
 |---|---|---|
-| A server is killed, or restarts empty, old or damaged | 168 | 53 |
-| A server is paused, mute or cut off | 359 | 27 |
-| A server is deaf | 573 | 21 |
-| An agent is killed, paused or cut off | 498 | 19 |
-| Controllers or etcd fail, also all at once for 35 s | 58 | 42 |
-| A server is cut off from only the servers, or only the agents | errors until it heals | 37 |
+| None | 75 | 57 |
+| A server is killed, or restarts empty, old or damaged | 114 | 40 |
+| A server is paused, mute or cut off | 341 | 32 |
+| A server is deaf | 512 | 46 |
+| A server is cut off from only the servers, or only the agents | 569 | 31 |
+| An agent is killed, paused or cut off | 498 | 51 |
+| Controllers or etcd fail, also all at once for 35 s | 48 | 39 |
 
-No call took more than 2.28 s, against a deadline of 2 s and the check's 1 s of grace.
+No call took more than 2.29 s, against a deadline of 2 s and the check's 1 s of grace.
