@@ -21,3 +21,18 @@ flood and incast drills on 32 cores. Three runs each, on different machines, so 
 
 They were removed on a sweep of two jobs that showed no gain from them. The first two rows suggest that they were worth
 about 5% of job time with four. An alternating run on one machine would settle it.
+
+Planner threads came back with the agent's second design ([agent-data-path.md](agent-data-path.md)), where they were worth 4 to 6%.
+
+## Against fe3d3db
+
+The reporting set, alternately on one 32-core machine, as the geometric mean of job times in ms:
+
+| | first pair | second | third |
+|---|---|---|---|
+| seconds for which the host withheld cores | 78, 276 | 0.5, 1.4 | 0.1, 0.5 |
+| `first-working`: `auto`, `leap` | 2,498, 3,926 | 1,775, 2,609 | 1,623, 2,377 |
+| fe3d3db: `auto`, `leap` | 3,169, 6,465 | 1,342, 2,433 | 1,523, 2,546 |
+
+So 24% and 6% less time in the two quiet pairs, and no verdict from the first. On the quieter machine of docs/performance.md,
+`auto` went from 0.66 of Leap's time to 0.56, but those two were not run alternately.
