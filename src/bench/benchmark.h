@@ -9,7 +9,7 @@
 #include "bench/link_recorder.h"
 #include "bench/progress.h"
 #include "bench/promises.h"
-#include "runtime/control/local_cluster.h"
+#include "runtime/local/local_cluster.h"
 
 namespace ff {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bench/checkers/share.h"
-#include "runtime/control/local_cluster.h"
+#include "runtime/local/local_cluster.h"
 
 namespace ff {
 

@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
-#include "runtime/control/local_cluster.h"
+#include "runtime/local/local_cluster.h"
 
 namespace ff {
 namespace {

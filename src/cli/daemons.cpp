@@ -8,7 +8,7 @@
 #include "cli/command.h"
 #include "cli/operator_options.h"
 #include "runtime/control/crypto.h"
-#include "runtime/control/processes.h"
+#include "runtime/local/processes.h"
 
 namespace ff {
 namespace {

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/pack.h"
-#include "runtime/control/admin_server.h"
+#include "runtime/http/admin_server.h"
 
 namespace ff {
 

@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "link/tally.h"
-#include "runtime/control/local_cluster.h"
+#include "runtime/local/local_cluster.h"
 
 namespace ff {
 

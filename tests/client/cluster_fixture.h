@@ -8,7 +8,7 @@
 
 #include "fails.h"
 #include "fairfetch/fairfetch.hpp"
-#include "runtime/control/local_cluster.h"
+#include "runtime/local/local_cluster.h"
 
 namespace ff {
 

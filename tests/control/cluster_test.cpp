@@ -9,9 +9,9 @@
 #include "base/scratch_directory.h"
 #include "client/cluster_fixture.h"
 #include "runtime/control/etcd_client.h"
-#include "runtime/control/metrics.h"
 #include "runtime/control/operator_client.h"
 #include "runtime/control/wait_until.h"
+#include "runtime/http/metrics.h"
 
 namespace ff {
 namespace {

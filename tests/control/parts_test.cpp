@@ -5,12 +5,12 @@
 #include "fails.h"
 #include "runtime/address.h"
 #include "runtime/control/activity.h"
-#include "runtime/control/admin_client.h"
-#include "runtime/control/admin_server.h"
 #include "runtime/control/crypto.h"
-#include "runtime/control/http.h"
-#include "runtime/control/local_config.h"
-#include "runtime/control/metrics.h"
+#include "runtime/http/admin_client.h"
+#include "runtime/http/admin_server.h"
+#include "runtime/http/http.h"
+#include "runtime/http/metrics.h"
+#include "runtime/local/local_config.h"
 
 namespace ff {
 namespace {

@@ -10,7 +10,7 @@
 
 #include "base/clock.h"
 #include "mapping/pager.h"
-#include "runtime/control/local_cluster.h"
+#include "runtime/local/local_cluster.h"
 
 namespace ff {
 namespace {

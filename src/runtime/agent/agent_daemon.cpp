@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "runtime/agent/job_session.h"
-#include "runtime/control/admin_server.h"
 #include "runtime/daemons.h"
+#include "runtime/http/admin_server.h"
 #include "runtime/stop_signal.h"
 #include "runtime/tally_recorder.h"
 

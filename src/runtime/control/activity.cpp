@@ -3,7 +3,7 @@
 #include "base/clock.h"
 #include "base/error.h"
 #include "base/parallel.h"
-#include "runtime/control/admin_client.h"
+#include "runtime/http/admin_client.h"
 
 namespace ff {
 namespace {

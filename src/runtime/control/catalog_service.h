@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "runtime/control/admin_server.h"
 #include "runtime/control/ledger.h"
+#include "runtime/http/admin_server.h"
 
 namespace ff {
 

@@ -10,9 +10,9 @@
 #include "runtime/control/cluster_status.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/map_keeper.h"
-#include "runtime/control/processes.h"
 #include "runtime/daemons.h"
 #include "runtime/host.h"
+#include "runtime/local/processes.h"
 #include "runtime/stop_signal.h"
 
 namespace ff {

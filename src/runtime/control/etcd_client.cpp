@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "runtime/control/http.h"
+#include "runtime/http/http.h"
 
 namespace ff {
 namespace {

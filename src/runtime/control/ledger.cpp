@@ -4,8 +4,8 @@
 
 #include "base/clock.h"
 #include "base/pack.h"
-#include "runtime/control/admin_client.h"
 #include "runtime/control/crypto.h"
+#include "runtime/http/admin_client.h"
 
 namespace ff {
 namespace {

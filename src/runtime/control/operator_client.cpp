@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "runtime/control/crypto.h"
-#include "runtime/control/processes.h"
+#include "runtime/local/processes.h"
 
 namespace ff {
 namespace {

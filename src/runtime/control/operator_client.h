@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "controller/catalog.h"
-#include "runtime/control/admin_client.h"
+#include "runtime/http/admin_client.h"
 
 namespace ff {
 

@@ -4,10 +4,10 @@
 
 #include "base/clock.h"
 #include "base/error.h"
-#include "runtime/control/admin_server.h"
 #include "runtime/control/crypto.h"
 #include "runtime/daemons.h"
 #include "runtime/host.h"
+#include "runtime/http/admin_server.h"
 #include "runtime/server/page_warmer.h"
 #include "runtime/server/saved_data.h"
 #include "runtime/server/server_stats.h"

@@ -1,4 +1,4 @@
-#include "runtime/control/metrics.h"
+#include "runtime/http/metrics.h"
 
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>

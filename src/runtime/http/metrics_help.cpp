@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <array>
 
-#include "runtime/control/metrics.h"
+#include "runtime/http/metrics.h"
 
 namespace ff {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/control/local_config.h"
+#include "runtime/local/local_config.h"
 
 #include <netinet/in.h>
 #include <sys/socket.h>
@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "runtime/control/crypto.h"
-#include "runtime/control/local_etcd.h"
+#include "runtime/local/local_etcd.h"
 
 namespace ff {
 namespace {

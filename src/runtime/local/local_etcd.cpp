@@ -1,4 +1,4 @@
-#include "runtime/control/local_etcd.h"
+#include "runtime/local/local_etcd.h"
 
 #include <nlohmann/json.hpp>
 

@@ -1,4 +1,4 @@
-#include "runtime/control/local_cluster.h"
+#include "runtime/local/local_cluster.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -14,10 +14,10 @@
 #include "base/size.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/ledger.h"
-#include "runtime/control/local_config.h"
-#include "runtime/control/local_etcd.h"
 #include "runtime/control/operator_client.h"
 #include "runtime/control/wait_until.h"
+#include "runtime/local/local_config.h"
+#include "runtime/local/local_etcd.h"
 #include "runtime/net/socket.h"
 
 namespace ff {

@@ -10,7 +10,7 @@
 #include <optional>
 
 #include "runtime/config.h"
-#include "runtime/control/processes.h"
+#include "runtime/local/processes.h"
 
 namespace ff {
 

@@ -2,7 +2,7 @@
 // this machine can reach them.
 #pragma once
 
-#include "runtime/control/processes.h"
+#include "runtime/local/processes.h"
 
 namespace ff {
 

@@ -1,11 +1,11 @@
-#include "runtime/control/admin_client.h"
+#include "runtime/http/admin_client.h"
 
 #include <nlohmann/json.hpp>
 
 #include "base/clock.h"
 #include "runtime/address.h"
 #include "runtime/control/crypto.h"
-#include "runtime/control/http.h"
+#include "runtime/http/http.h"
 
 namespace ff {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/control/processes.h"
+#include "runtime/local/processes.h"
 
 #include <fcntl.h>
 #include <poll.h>

@@ -1,12 +1,12 @@
-#include "runtime/control/admin_server.h"
+#include "runtime/http/admin_server.h"
 
 #include <nlohmann/json.hpp>
 
 #include "base/clock.h"
 #include "runtime/address.h"
 #include "runtime/control/crypto.h"
-#include "runtime/control/http.h"
-#include "runtime/control/metrics.h"
+#include "runtime/http/http.h"
+#include "runtime/http/metrics.h"
 
 namespace ff {
 namespace {
