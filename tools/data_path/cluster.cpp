@@ -44,12 +44,19 @@ class Rig {
   [[nodiscard]] DirectReader open_directly() const {
     return {cluster_.config(), credential_, loaded_region_name(kSealed)};
   }
+  // Later jobs belong to another tenant.
+  void change_tenant() { credential_ = add_guest(cluster_, fmt::format("t{}", jobs_.size()), 1); }
   [[nodiscard]] ff_job* last_job() const { return jobs_.back().get(); }
   // Turns reads into blocks that crossed the link: a cache keeps part of a repeated scan.
   [[nodiscard]] Throughput fetched(Throughput reads) const {
-    const ff_job_stats stats = jobs_.back().stats();
-    reads.per_second *=
-        static_cast<double>(stats.fetched_blocks) / static_cast<double>(stats.reads);
+    double blocks = 0;
+    double calls = 0;
+    for (const fairfetch::Job& job : jobs_) {
+      const ff_job_stats stats = job.stats();
+      blocks += static_cast<double>(stats.fetched_blocks);
+      calls += static_cast<double>(stats.reads);
+    }
+    reads.per_second *= blocks / calls;
     return reads;
   }
   // Server 0 and agent 0.
@@ -172,6 +179,67 @@ void measure_scan(const Settings& settings) {
   const Throughput got = rig.fetched(
       run_threads(settings, 1, rig.daemons(), [&](std::size_t /*i*/) { return reader.scan(); }));
   report("one scanning job", got.per_second * kGigabitsPerBlock, "Gb/s");
+  report("one scanning job, agent CPU", got.cores[1] * 1e6 / got.per_second, "us/block");
+}
+
+// A hundred tenants scan on one node. A thread runs each of its jobs until that has to wait.
+void measure_crowd(const Settings& settings) {
+  constexpr std::size_t kThreads = 3;
+  constexpr std::size_t kJobs = 100;
+  Rig rig(settings, 2, 1);
+  struct Scan {
+    fairfetch::Region region;
+    ff_job* job;
+    std::uint64_t position;
+    std::optional<ff_ticket> ticket;
+    alignas(64) std::array<std::byte, kBlockBytes> block;
+  };
+  std::array<std::deque<Scan>, kThreads> crews;
+  for (std::size_t job = 0; job < kJobs; ++job) {
+    rig.change_tenant();
+    crews[job % kThreads].push_back({rig.open(kSealed, 0, 2048, FF_PREFETCH_AUTO), rig.last_job(),
+                                     job * kRegionBlocks / kJobs});
+  }
+  const auto step = [&](std::size_t thread) {
+    std::size_t reads = 0;
+    for (auto& [region, job, position, ticket, block] : crews[thread]) {
+      if (ticket && ff_poll(job, *ticket) == FF_PENDING) continue;
+      ticket.reset();
+      for (std::size_t left = kExtentBlocks; left > 0 && !ticket; --left, ++reads) {
+        ff_ticket started = 0;
+        const Status status =
+            ff_read_start(region.get(), position++ % kRegionBlocks, block.data(), &started);
+        status == FF_PENDING ? void(ticket = started) : fairfetch::check(status);
+      }
+    }
+    return reads;
+  };
+  const Throughput got = rig.fetched(run_threads(settings, kThreads, rig.daemons(), step));
+  report("100 scanning jobs", got.per_second * kGigabitsPerBlock, "Gb/s");
+  report("100 scanning jobs, agent CPU", got.cores[1] * 1e6 / got.per_second, "us/block");
+}
+
+// One thread reads a region in order, so many blocks a call. Each figure is for a new job.
+void measure_slices(const Settings& settings) {
+  Rig rig(settings, 2, 1);
+  for (const std::size_t blocks : {4, 16, 64, 256, 1024, 16384}) {
+    std::vector<std::uint64_t> slice(blocks);
+    std::vector<std::byte> out(blocks * kBlockBytes);
+    for (const auto& [name, policy] : {std::pair{"off", FF_PREFETCH_OFF},
+                                       {"readahead", FF_PREFETCH_READAHEAD},
+                                       {"auto", FF_PREFETCH_AUTO}}) {
+      const fairfetch::Region region = rig.open(kSealed, 0, 4096, policy);
+      std::uint64_t position = 0;
+      const Throughput got = run_threads(settings, 1, {}, [&](std::size_t /*thread*/) {
+        std::iota(slice.begin(), slice.end(), std::exchange(position, position + blocks));
+        position %= kRegionBlocks;
+        region.read(slice, out);
+        return blocks;
+      });
+      report(fmt::format("slices of {} KiB, {}", blocks * kBlockBytes / 1024, name),
+             got.per_second * kGigabitsPerBlock, "Gb/s");
+    }
+  }
 }
 
 // The configured rate is set out of the way, so this is what the server's cores can do.

@@ -14,7 +14,8 @@ int run(int argc, char** argv) {
       {"busy", measure_busy_node},      {"growth", measure_growth},
       {"hits", measure_hits},           {"writes", measure_writes},
       {"scan", measure_scan},           {"server", measure_server},
-      {"demand", measure_demand},       {"idle", measure_idle}};
+      {"demand", measure_demand},       {"idle", measure_idle},
+      {"crowd", measure_crowd},         {"slices", measure_slices}};
   std::vector<std::string> chosen;
   double seconds = 1;
   Settings settings;

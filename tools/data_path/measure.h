@@ -30,6 +30,8 @@ void measure_growth(const Settings& settings);
 void measure_hits(const Settings& settings);
 void measure_writes(const Settings& settings);
 void measure_scan(const Settings& settings);
+void measure_crowd(const Settings& settings);
+void measure_slices(const Settings& settings);
 void measure_server(const Settings& settings);
 void measure_demand(const Settings& settings);
 void measure_idle(const Settings& settings);
