@@ -33,6 +33,7 @@ class Attachment {
   [[nodiscard]] const LeaseTable& leases() const {
     return *reinterpret_cast<const LeaseTable*>(leases_.data());
   }
+  [[nodiscard]] int beacon() const { return files_[kBeaconFile].get(); }
   [[nodiscard]] JobRings& rings() const { return *reinterpret_cast<JobRings*>(rings_.data()); }
   // Each makes a system call only if that thread of the agent is asleep.
   void wake_demand() const { ring(rings().demand_asleep, kDemandBell); }

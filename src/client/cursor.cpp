@@ -63,19 +63,20 @@ void RegionHandle::fail_out_of_range(std::uint64_t block) const {
 Cursor::Cursor(const Attachment& agent, std::uint32_t channel, TraceRecorder* trace)
     : agent_(agent), channel_(agent.rings().channels[channel]), trace_(trace) {}
 
-std::optional<Nanos> Cursor::look_up(BlockKey key, std::size_t offset,
-                                     std::span<std::byte> out) const {
+std::optional<Nanos> Cursor::look_up(BlockKey key, std::size_t offset, std::span<std::byte> out) {
   const auto sighting = agent_.cache().copy(key, offset, out);
   if (!sighting) return std::nullopt;
   const Nanos now = clock_now();
-  if (!CacheReader::confirm(*sighting, agent_.leases(), now)) return std::nullopt;
+  const Nanos lease_time = sighting->lessors.any() ? clock_.lease_time(now) : 0;
+  if (!CacheReader::confirm(*sighting, agent_.leases(), lease_time)) return std::nullopt;
   return now;
 }
 
 void Cursor::require_agent(Nanos now) {
-  if (now < next_glance_) return;
+  if (now >= last_glance_ && now < last_glance_ + kAgentGlancePeriod) return;
   if (agent_.is_lost()) agent_.fail_lost();
-  next_glance_ = now + kAgentGlancePeriod;
+  last_glance_ = now;
+  clock_.check(now);
 }
 
 bool Cursor::peek(BlockKey key, std::span<std::byte> out) {
@@ -167,6 +168,7 @@ void Cursor::submit(ff_ticket ticket, std::uint32_t crc) {
 
 void Cursor::begin(ff_ticket ticket, Nanos now) {
   Ticket& details = tickets_[ticket];
+  clock_.check(now);
   note(details.is_write ? EventKind::kWrite : EventKind::kMiss, *details.region, details.key, now);
   details.give_up_at = std::min(details.deadline, now + agent_.timeout_ns() + kDeadlineGrace);
   details.deadline = std::min(details.deadline, now + agent_.timeout_ns());
@@ -299,7 +301,7 @@ bool Cursor::push_event(EventKind kind, BlockKey key, Nanos now) {
   event.kind.store(kind, std::memory_order_relaxed);
   event.stream.store(stream_, std::memory_order_relaxed);
   event.key.store(key.bits(), std::memory_order_relaxed);
-  event.time.store(now, std::memory_order_relaxed);
+  event.time.store(clock_.convert(now), std::memory_order_relaxed);
   event.position.store(static_cast<std::uint16_t>(sent + 1), std::memory_order_release);
   events_sent_.store(sent + 1, std::memory_order_relaxed);
   return true;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/crowding.h"
+#include "client/agent_clock.h"
 #include "client/attachment.h"
 #include "client/trace_recorder.h"
 
@@ -90,7 +91,7 @@ class Cursor {
 
   // The time of the hit, or empty.
   [[nodiscard]] std::optional<Nanos> look_up(BlockKey key, std::size_t offset,
-                                             std::span<std::byte> out) const;
+                                             std::span<std::byte> out);
   void require_agent(Nanos now);
   ff_ticket take_ticket(Ticket details);
   void submit(ff_ticket ticket, std::uint32_t crc);
@@ -105,6 +106,7 @@ class Cursor {
   const Attachment& agent_;
   Channel& channel_;
   TraceRecorder* trace_;
+  AgentClock clock_{agent_};
   std::uint32_t stream_ = 0;
   std::uint32_t requests_sent_ = 0;
   std::atomic<std::uint32_t> events_sent_ = 0;
@@ -112,7 +114,7 @@ class Cursor {
   std::uint64_t free_tickets_ = ~std::uint64_t{0};
   std::uint64_t abandoned_tickets_ = 0;  // The agent may still write to their blocks.
   Nanos thinking_since_ = kNever;        // Kept only while tracing.
-  Nanos next_glance_ = 0;
+  Nanos last_glance_ = 0;
   Crowding crowding_;
   Counts counts_;
   std::array<Ticket, kTickets> tickets_;

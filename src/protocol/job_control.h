@@ -36,6 +36,7 @@ enum JobFile : std::uint8_t {
   kRingsFile,
   kDemandBell,
   kPlannerBell,
+  kBeaconFile,
   kJobFiles
 };
 

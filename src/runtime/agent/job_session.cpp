@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/beacon.h"
 #include "base/pack.h"
 
 namespace ff {
@@ -30,9 +31,9 @@ class JobSession {
     for (const RegionId region : owned_) discards_.add(name_, region);
   }
 
-  [[nodiscard]] std::array<int, kJobFiles> files() const {
-    return {runtime_.leases_file(), job_->cache_memory.file.get(), job_->ring_memory.file.get(),
-            job_->demand_bell.get(), job_->planner_bell.get()};
+  [[nodiscard]] std::array<int, kJobFiles> files(const FileDescriptor& beacon) const {
+    return {runtime_.leases_file(),  job_->cache_memory.file.get(), job_->ring_memory.file.get(),
+            job_->demand_bell.get(), job_->planner_bell.get(),      beacon.get()};
   }
 
   JobReply answer(const JobCall& call) {
@@ -152,7 +153,7 @@ void converse(const LocalSocket& socket, AgentRuntime& runtime, CatalogClient& c
          call.version, kJobProtocolVersion);
   }
   JobSession session(runtime, catalog, discards, call);
-  if (!socket.send(pack(JobReply{.spin = runtime.spins()}), session.files())) return;
+  if (!socket.send(pack(JobReply{.spin = runtime.spins()}), session.files(make_beacon()))) return;
   while (const auto packet = socket.receive(kNever)) {
     JobReply reply;
     try {
