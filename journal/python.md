@@ -29,6 +29,28 @@ made the ratio worse, 1.70× for four ids where it had been 1.55×, while Python
 A region records no dtype or shape. Instead of a new format, a table is a `.npy` file, so `fairfetch put` and `get` move
 tables too. `store` pads the header to a block, so that rows of a power-of-two size straddle none.
 
+### What is refused
+
+Any header that NumPy's reader rejected was called "not a .npy file: give its dtype", and with that dtype the header came back as rows.
+That reader has no public form for version 3, and stops at 10,000 characters.
+
+| option | verdict |
+|---|---|
+| NumPy's reader, with `max_header_size` and version 3 turned into version 2 | The argument is missing from NumPy 1.22. |
+| **Parse the three fields here; a file with the magic is a `.npy` file or an error** | Chosen. |
+| Refuse `dtype` on whatever starts like another format, by its usual magic | A pickle's is two bytes, which is the id 1,152. Bare rows would be refused. |
+| **Patterns of about 32 bits or more, and no advice to give a dtype for an unknown file** | Chosen. |
+
+`store` has no list of bad dtypes. It parses the header that it is about to write, and compares. That caught enum names, and ml_dtypes'
+bfloat16 and int4, which had come back as void. Equality ignores metadata, so that is checked apart. I had expected Fortran order to be what
+`store` failed on, but it worked (0.19 s for 72 MB, and 0.22 now, within the noise). It was a saved file in that order that nothing could open.
+
+### References
+
+Python 3.12's `Py_RETURN_NONE` takes no reference, even under `Py_LIMITED_API` for 3.9. And Python ends a daemon thread with `pthread_exit`, which ran
+the module's smart pointers without the GIL. The module now counts by function calls, and never in a destructor. Built on 3.12's headers and run on 3.11,
+the old source failed all three tests of this, and the new one passes.
+
 ## Closing
 
 A C handle must not be closed while a thread uses it, and Python users will do just that. Every call holds a reference to

@@ -47,7 +47,7 @@ class Numpy {
     return Py_TYPE(object) == table_[kArrayType] ? reinterpret_cast<Array*>(object) : nullptr;
   }
   [[nodiscard]] PyObject* empty(std::span<const Py_ssize_t> shape, PyObject* dtype) const {
-    Py_INCREF(dtype);  // The array takes it.
+    Py_IncRef(dtype);  // The array takes it.
     return entry<PyObject*(void*, PyObject*, int, const Py_ssize_t*, void*, void*, int, void*)>(
         kNewFromDescr)(table_[kArrayType], dtype, static_cast<int>(shape.size()), shape.data(),
                        nullptr, nullptr, 0, nullptr);

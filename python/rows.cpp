@@ -1,6 +1,8 @@
 // table[ids] and table.hint(ids), which cost 7 and 15 µs through ctypes and NumPy's arithmetic.
 //
-// It uses only Python's stable ABI, so one build serves every Python from 3.9 on.
+// It uses only Python's stable ABI, so one build serves every Python from 3.9 on. References are
+// counted by calls, never by macros: those of Python 3.12's headers, such as Py_RETURN_NONE, assume
+// immortal objects whatever Py_LIMITED_API says.
 #define Py_LIMITED_API 0x03090000
 #include <Python.h>
 #include <fairfetch/fairfetch.h>
@@ -18,8 +20,24 @@
 
 namespace {
 
-using Reference = std::unique_ptr<PyObject, decltype([](PyObject* object) { Py_DECREF(object); })>;
 using Shape = std::span<const Py_ssize_t>;
+
+// Gives `use(object)` and drops the new reference, or gives null if that is null.
+//
+// No destructor may do this. At exit Python ends a daemon thread by unwinding it from wherever it
+// asks for the GIL, so the destructor would run without the GIL.
+template <typename Use>
+PyObject* with_reference(PyObject* object, const Use& use) {
+  if (object == nullptr) return nullptr;
+  PyObject* result = nullptr;
+  try {
+    result = use(object);
+  } catch (const std::bad_alloc&) {
+    PyErr_NoMemory();
+  }
+  Py_DecRef(object);
+  return result;
+}
 
 // The base class of Table, with what that has worked out once. Python zeroes it.
 struct Rows {
@@ -124,21 +142,24 @@ bool succeeds_without_gil(const Rows& table, const Call& call) {
   PyThreadState* thread = PyEval_SaveThread();
   const ff_status status = call();
   PyEval_RestoreThread(thread);
-  return status == FF_OK || Reference(PyObject_CallFunction(table.check, "i", status));
+  if (status != FF_OK) Py_DecRef(PyObject_CallFunction(table.check, "i", status));
+  return status == FF_OK;
 }
 
 PyObject* gather(const Rows& table, const Offsets& offsets) {
   std::array<Py_ssize_t, 2 * Numpy::kMaxAxes> shape;
   auto* end = std::ranges::copy(offsets.shape(), shape.data()).out;
   end = std::copy_n(table.row_shape.data(), table.row_axes, end);
-  Reference out(table.numpy.empty({shape.data(), end}, table.dtype));
-  if (!out) return nullptr;
-  void* rows = table.numpy.as_array(out.get())->data;
+  PyObject* out = table.numpy.empty({shape.data(), end}, table.dtype);
+  if (out == nullptr) return nullptr;
+  void* rows = table.numpy.as_array(out)->data;
   const auto all = offsets.all();
   const bool succeeded = succeeds_without_gil(table, [&] {
     return ff_gather(table.address, all.data(), all.size(), table.row_bytes, rows);
   });
-  return succeeded ? table.numpy.as_result(out.release()) : nullptr;
+  if (succeeded) return table.numpy.as_result(out);
+  Py_DecRef(out);
+  return nullptr;
 }
 
 PyObject* send_hints(const Rows& table, const Offsets& offsets) {
@@ -153,23 +174,19 @@ PyObject* send_hints(const Rows& table, const Offsets& offsets) {
                             [&] { return ff_hint(table.address, blocks.data(), blocks.size()); })) {
     return nullptr;
   }
-  Py_RETURN_NONE;
+  return Py_BuildValue("");
 }
 
 // Leaves other kinds of ids, and every error, to the method of Table that is called `otherwise`.
 template <PyObject* (*kUse)(const Rows&, const Offsets&)>
-PyObject* with_offsets(PyObject* self, PyObject* ids, const char* otherwise) try {
+PyObject* with_offsets(PyObject* self, PyObject* ids, const char* otherwise) {
   const auto& table = *reinterpret_cast<Rows*>(self);
   if (table.arguments == nullptr) return PyErr_Format(PyExc_ValueError, "the table has no region");
   // Keeps the C handle alive through the call.
-  const Reference handle(PyObject_GetAttr(table.region, table.handle_name));
-  if (!handle) return nullptr;
-  if (Offsets offsets(table); handle.get() != Py_None && offsets.read(ids)) {
-    return kUse(table, offsets);
-  }
-  return PyObject_CallMethod(self, otherwise, "(O)", ids);
-} catch (const std::bad_alloc&) {
-  return PyErr_NoMemory();
+  return with_reference(PyObject_GetAttr(table.region, table.handle_name), [&](PyObject* handle) {
+    if (Offsets offsets(table); handle != Py_None && offsets.read(ids)) return kUse(table, offsets);
+    return PyObject_CallMethod(self, otherwise, "(O)", ids);
+  });
 }
 
 PyObject* subscript(PyObject* self, PyObject* ids) {
@@ -182,8 +199,7 @@ PyObject* hint(PyObject* self, PyObject* ids) {
 
 // Makes it a sequence, which can be iterated over.
 PyObject* item(PyObject* self, Py_ssize_t index) {
-  const Reference id(PyLong_FromSsize_t(index));
-  return id ? subscript(self, id.get()) : nullptr;
+  return with_reference(PyLong_FromSsize_t(index), std::bind_front(subscript, self));
 }
 
 // Only once, since another thread may be reading.
@@ -212,16 +228,16 @@ int initialize(PyObject* self, PyObject* arguments, PyObject* /*keywords*/) {
     table.row_shape[axis] = PyNumber_AsSsize_t(PyTuple_GetItem(row_shape, axis), PyExc_ValueError);
     if (PyErr_Occurred() != nullptr) return -1;
   }
-  Py_INCREF(arguments);
+  Py_IncRef(arguments);
   table.arguments = arguments;
   return 0;
 }
 
 void destroy(PyObject* self) {
   PyTypeObject* type = Py_TYPE(self);
-  Py_XDECREF(reinterpret_cast<Rows*>(self)->arguments);
+  Py_DecRef(reinterpret_cast<Rows*>(self)->arguments);
   reinterpret_cast<freefunc>(PyType_GetSlot(type, Py_tp_free))(self);
-  Py_DECREF(type);
+  Py_DecRef(reinterpret_cast<PyObject*>(type));
 }
 
 std::array<PyMethodDef, 2> methods{{{"_hint", hint, METH_O, nullptr}}};
@@ -234,8 +250,10 @@ PyType_Spec rows_type{"_rows.Rows", sizeof(Rows), 0, Py_TPFLAGS_DEFAULT | Py_TPF
                       slots.data()};
 
 int add_type(PyObject* module) {
-  const Reference type(PyType_FromSpec(&rows_type));
-  return type ? PyObject_SetAttrString(module, "Rows", type.get()) : -1;
+  PyObject* type = PyType_FromSpec(&rows_type);
+  const int result = type != nullptr ? PyObject_SetAttrString(module, "Rows", type) : -1;
+  Py_DecRef(type);
+  return result;
 }
 
 std::array<PyModuleDef_Slot, 2> steps{{{Py_mod_exec, reinterpret_cast<void*>(add_type)}}};

@@ -1,25 +1,44 @@
 """How an array lies in a region: as a .npy file, or as bare rows."""
 
-import io
 import math
-from typing import Any, Callable, Iterator, NamedTuple, Optional, Sequence, Union
+import re
+from typing import Any, NamedTuple, Optional, Sequence, Union
 
 import numpy as np
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import DTypeLike
 
-from ._abi import BLOCK_SIZE
+from . import _npy
+from ._values import plain
 
 Shape = Union[int, Sequence[int]]
-Reader = Callable[[int], bytes]  # Gives so many bytes from the start of a region.
 
-_MAX_HEADER_BYTES = 4 * BLOCK_SIZE
-_npy: Any = np.lib.format
+# How other files of arrays begin. Each pattern fixes about 32 bits or more, so that bare rows are
+# not taken for one.
+_OTHER_FORMATS = {
+    "a zip archive, such as a .npz or PyTorch file": rb"PK\x03\x04[\x0a-\x3f]\0|PK\x05\x06\0{18}$",
+    "a pickle": rb"\x80[\4\5]\x95(?!\0{4}).{4}\0{4}[]}()\x8c]"
+    rb"|\x80[\2\3](c[a-z_]{3}|[]}]q\0|\x8a\x0al)|c(numpy|copy_reg)[.\n]",
+    "a Parquet file": rb"PAR1\x15",
+    "an Arrow file": rb"ARROW1\0\0",
+    "an HDF5 file": rb"\x89HDF\r\n\x1a\n",
+    "a safetensors file": rb'.{4}\0{4}\{"[ -~]{8}',
+    "a GGUF file": rb"GGUF[\1-\3]\0{3}",
+    "a FITS file": rb"SIMPLE  = ",
+    "a MATLAB file": rb"MATLAB \d\.\d MAT",
+    "a gzip file": rb"\x1f\x8b\x08[\0\x08].{4}[\0\2\4][\3\xff]",
+    "a bzip2 file": rb"BZh[1-9]1AY&SY",
+    "an xz file": rb"\xfd7zXZ\0",
+    "a Zstandard file": rb"\x28\xb5\x2f\xfd[\0\4\x20\x24\x60\x64\x80\x84\xa0\xa4\xc0\xc4\xe0\xe4]",
+    "a tar archive": rb".{257}ustar[\0 ]",
+}
+_START_BYTES = 512
 
 
 class Layout(NamedTuple):
     dtype: "np.dtype[Any]"
     shape: tuple[int, ...]
-    offset: int  # Of the first row, in bytes.
+    offset: int  # Of the first value, in bytes.
+    by_column: bool = False
 
     @property
     def row_bytes(self) -> int:
@@ -30,86 +49,64 @@ class Layout(NamedTuple):
         return self.offset + self.dtype.itemsize * math.prod(self.shape)
 
 
-def plain(dtype: DTypeLike) -> "np.dtype[Any]":
-    result = np.dtype(dtype)
-    if result.hasobject:
-        raise TypeError("Python objects can't be kept in far memory")
-    return result
-
-
-def bytes_of(array: NDArray[Any]) -> NDArray[np.uint8]:
-    plain(array.dtype)
-    return np.ascontiguousarray(array).reshape(-1).view(np.uint8)
-
-
-def whole_blocks(array: NDArray[Any], step_bytes: int) -> Iterator[NDArray[np.uint8]]:
-    """The array's bytes in C order, padded to a block, without a copy of them all at once."""
-    values: Any = array.reshape(-1) if array.flags.c_contiguous else array.flat
-    unit = BLOCK_SIZE // math.gcd(BLOCK_SIZE, array.itemsize)  # So many values fill whole blocks.
-    step = unit * max(step_bytes // max(unit * array.itemsize, 1), 1)
-    for start in range(0, array.size, step):
-        part = bytes_of(values[start:start + step])
-        yield np.pad(part, (0, -part.size % BLOCK_SIZE)) if part.size % BLOCK_SIZE else part
-
-
-def npy_header(array: NDArray[Any]) -> bytes:
-    """Padded to whole blocks, so that rows straddle as few as they can."""
-    fields = {
-        "descr": _npy.dtype_to_descr(plain(array.dtype)),
-        "fortran_order": False,
-        "shape": array.shape,
-    }
-    description = ascii(fields).encode()
-    magic: bytes = _npy.magic(1, 0)
-    start = len(magic) + 2
-    length = -(-(start + len(description) + 1) // BLOCK_SIZE) * BLOCK_SIZE - start
-    if length > 2 * BLOCK_SIZE:
-        raise ValueError("the array's dtype has too many fields")
-    return magic + length.to_bytes(2, "little") + description.ljust(length - 1) + b"\n"
-
-
 def as_shape(shape: Shape) -> tuple[int, ...]:
     return (shape,) if isinstance(shape, (int, np.integer)) else tuple(shape)
 
 
-def _read_npy_header(name: str, size_bytes: int, read_start: Reader) -> Optional[Layout]:
-    if read_start(min(size_bytes, len(_npy.MAGIC_PREFIX))) != _npy.MAGIC_PREFIX:
-        return None
-    file = io.BytesIO(read_start(min(size_bytes, _MAX_HEADER_BYTES)))
+def _npy_layout(name: str, size_bytes: int, read_start: _npy.Reader) -> Layout:
     try:
-        first = _npy.read_magic(file) == (1, 0)
-        read_header = _npy.read_array_header_1_0 if first else _npy.read_array_header_2_0
-        shape, by_column, stored = read_header(file)
-    except ValueError:
-        return None
-    layout = Layout(plain(stored), shape, file.tell())
-    if by_column and len(shape) > 1:
-        raise ValueError(f"region '{name}' is stored by column: save it in C order")
-    if min(shape, default=0) < 0 or layout.size_bytes > size_bytes:
+        header = _npy.parse(read_start)
+    except ValueError as error:
+        raise ValueError(f"region '{name}' has a .npy header that is {error}") from error
+    if header.dtype.shape:
+        raise ValueError(f"region '{name}' has a .npy header whose dtype is itself an array")
+    orders_differ = min(header.shape, default=0) > 0 and sum(n > 1 for n in header.shape) > 1
+    by_column = header.by_column and orders_differ
+    layout = Layout(plain(header.dtype), header.shape, header.size_bytes, by_column)
+    if layout.size_bytes > size_bytes:
         raise ValueError(f"region '{name}' is shorter than its .npy header says")
     return layout
 
 
+def _cut_into_rows(name: str, values: Layout, dtype: "np.dtype[Any]", sizes: Shape) -> Layout:
+    row = Layout(dtype.base, (1, *as_shape(sizes), *dtype.shape), values.offset)
+    size_bytes = values.size_bytes - values.offset
+    if min(row.shape) < 1 or row.row_bytes == 0 or size_bytes % row.row_bytes != 0:
+        raise ValueError(f"region '{name}' is not whole rows of {row.dtype}{list(row.shape[1:])}")
+    return row._replace(shape=(size_bytes // row.row_bytes, *row.shape[1:]))
+
+
 def find_layout(
-    name: str, size_bytes: int, read_start: Reader, dtype: Optional[DTypeLike], row_shape: Shape
+    name: str, size_bytes: int, read: _npy.Reader, dtype: Optional[DTypeLike], row_shape: Shape
 ) -> Layout:
     """A .npy file's own layout, or else rows of this dtype and shape.
 
-    Only as uint8 can a .npy file of another dtype be read, and then its header is included.
+    A file of another known format can only be had as its bytes: uint8, with no row shape.
     """
-    sizes = as_shape(row_shape)
-    stored = _read_npy_header(name, size_bytes, read_start)
-    if dtype is None and not stored:
-        raise ValueError(f"region '{name}' is not a .npy file: give its dtype")
-    if stored and dtype is None and not sizes:
-        return stored
-    if stored and dtype is not None and np.dtype(dtype) != stored.dtype:
-        if np.dtype(dtype) != np.uint8:
-            raise ValueError(f"region '{name}' holds {stored.dtype}, not {np.dtype(dtype)}")
-        stored = None
+    def read_start(length: int) -> bytes:
+        return read(min(length, size_bytes))
 
-    start, end = (stored.offset, stored.size_bytes) if stored else (0, size_bytes)
-    row = Layout(stored.dtype if stored else plain(dtype), (1, *sizes), start)
-    if min(row.shape) < 1 or row.row_bytes == 0 or (end - start) % row.row_bytes != 0:
-        raise ValueError(f"region '{name}' is not whole rows of {row.dtype}{list(sizes)}")
-    return row._replace(shape=((end - start) // row.row_bytes, *sizes))
+    sizes = as_shape(row_shape)
+    start = read_start(_START_BYTES)
+    if len(start) >= 4 and _npy.MAGIC.startswith(start[:len(_npy.MAGIC)]):
+        stored = _npy_layout(name, size_bytes, read_start)
+        if dtype is None and not sizes:
+            return stored
+        wanted = np.dtype(stored.dtype if dtype is None else dtype)
+        if wanted.base != stored.dtype:
+            raise ValueError(f"region '{name}' holds {stored.dtype}, not {wanted}")
+        if stored.by_column:
+            raise ValueError(f"region '{name}' is stored by column, so it can't be cut into rows")
+        return _cut_into_rows(name, stored, wanted, sizes)
+
+    advice = "load the array with the library that wrote it, and store that"
+    if dtype is None or np.dtype(dtype) != np.uint8 or sizes:
+        for kind, pattern in _OTHER_FORMATS.items():
+            if re.match(pattern, start, re.DOTALL):
+                raise ValueError(f"region '{name}' holds {kind}: {advice}")
+    if dtype is None:
+        raise ValueError(
+            f"region '{name}' is not a .npy file: {advice}. "
+            "Only bare rows, with no header of any kind, can be opened by naming their type"
+        )
+    return _cut_into_rows(name, Layout(np.dtype(np.uint8), (size_bytes,), 0), plain(dtype), sizes)

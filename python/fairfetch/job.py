@@ -8,9 +8,10 @@ from typing import TYPE_CHECKING, Optional, get_args
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from . import _abi
+from . import _abi, _npy
 from ._abi import BLOCK_SIZE, Handle, JobKeywords, JobStats, check, lib, text
-from ._layout import Shape, npy_header, whole_blocks
+from ._layout import Shape
+from ._values import plain_array, whole_blocks
 from .region import Kind, Region
 from .table import Table
 
@@ -83,11 +84,14 @@ class Job:
         check(lib.ff_delete(self._handle, text(name)))
 
     def store(self, name: str, array: ArrayLike, *, replace: bool = False) -> Table:
-        """Copies an array into a new sealed region, as a .npy file."""
-        values = np.asarray(array)
+        """Copies an array into a new sealed region, as a .npy file in C order.
+
+        Raises TypeError if that can't keep all that the array means. The name changes hands last.
+        """
+        values = plain_array(array)
         if values.ndim == 0:
             raise ValueError("a table needs rows")
-        header = npy_header(values)
+        header = _npy.compose(values.dtype, values.shape)
         block = len(header) // BLOCK_SIZE
         region = self.create(name, len(header) + values.nbytes, "sealed", replace=replace)
         try:
@@ -95,11 +99,12 @@ class Job:
             for part in whole_blocks(values, _STORE_STEP_BYTES):
                 region.write(block + np.arange(part.size // BLOCK_SIZE), part)
                 block += part.size // BLOCK_SIZE
+            table = Table(region)
             region.seal()
         except BaseException:
             region.close()
             raise
-        return Table(region)
+        return table
 
     def table(
         self, name: str, dtype: Optional[DTypeLike] = None, row_shape: Shape = ()

@@ -8,7 +8,8 @@ from numpy.typing import DTypeLike, NDArray
 
 from . import _abi
 from ._abi import Handle, JobKeywords, JobStats, MappingStats, check, lib
-from ._layout import Layout, Shape, as_shape, find_layout, plain
+from ._layout import Layout, Shape, as_shape, find_layout
+from ._values import plain
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -33,7 +34,9 @@ class Mapping:
     def __init__(self, handle: Handle, memory: NDArray[np.uint8], layout: Layout) -> None:
         self._handle = handle
         content = memory[layout.offset:layout.size_bytes]
-        self.array: NDArray[Any] = content.view(layout.dtype).reshape(layout.shape)
+        self.array: NDArray[Any] = np.ndarray(
+            layout.shape, layout.dtype, content.data, order="F" if layout.by_column else "C"
+        )
 
     def __array__(self, dtype: DTypeLike = None, copy: Optional[bool] = None) -> NDArray[Any]:
         return np.array(self.array, dtype) if copy else np.asarray(self.array, dtype)

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._abi import BLOCK_SIZE, Handle, RegionInfo, check, lib, unsigned
-from ._layout import bytes_of
+from ._values import bytes_of
 
 Kind = Literal["shared", "sealed", "private"]
 Data = Union[NDArray[Any], bytes, bytearray, memoryview]

@@ -29,6 +29,11 @@ class Table(Rows):
         )
         if not layout.shape:
             raise ValueError(f"region '{region.name}' holds one value, not rows")
+        if layout.by_column:
+            raise ValueError(
+                f"region '{region.name}' is stored by column: map it with map_sealed, or copy "
+                "the array with store, which lays it out by row"
+            )
         self.region = region
         self.dtype = layout.dtype
         self.shape = layout.shape

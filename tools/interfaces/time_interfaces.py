@@ -81,7 +81,7 @@ def main() -> None:
     with fairfetch.Job(local_bytes=LARGE_BYTES // 4) as job:
         for size_bytes in (4096, LARGE_BYTES):
             time_whole_arrays(job, size_bytes)
-        table = job.table("whole", np.uint8, [ROW_BYTES])
+        table = job.table("whole", np.int64, [ROW_BYTES // 8])
         for name, rows, lookups in ("Cached", 1 << 16, 200_000), ("25% local", len(table), 10_000):
             print(f"{name}, rows of {ROW_BYTES} bytes")
             table[:rows:16]
