@@ -22,26 +22,31 @@ class Run(NamedTuple):
     without: str = ""  # The rule that is taken out.
 
 
-def bounds(servers: int, changes: int, writes: int, crashes: int, caching: bool) -> str:
+def bounds(servers: int, changes: int, writes: int, crashes: int, *options: str) -> str:
+    caching = "caching" in options
     return (
         f"SERVERS={servers} CHANGES={changes} WRITES={writes} CRASHES={crashes} "
-        f"RESUMES={int(caching and crashes > 0)} CACHING={int(caching)}"
+        f"RESUMES={int(caching and crashes > 0)} CACHING={int(caching)} "
+        f"PATCHES={int('patches' in options)}"
     )
 
 
 # Each set of bounds, with the rules whose absence it exposes.
 RECONFIGURATION = {
-    bounds(3, 3, 1, 2, True): "BACKUP_LEASE BASES DOUBT EPOCH_CHECK FENCE WAITING_FOR_BACKUP "
+    bounds(3, 3, 1, 2, "caching"): "BACKUP_LEASE BASES DOUBT EPOCH_CHECK FENCE WAITING_FOR_BACKUP "
     "WAITING_OUT_A_LEASE",
-    bounds(2, 4, 1, 0, True): "SOLO",
-    bounds(3, 2, 2, 2, False): "GIVING_UP_AT_RESET RECORDS",
-    bounds(2, 3, 2, 0, False): "NEW_VERSION_FOR_OLD_BLOCK "
-    "RECORD_TRAVELLING_WITH_BLOCK",
+    bounds(2, 4, 1, 0, "caching"): "SOLO",
+    bounds(3, 2, 2, 2): "GIVING_UP_AT_RESET RECORDS",
+    bounds(3, 2, 2, 2, "patches"): "BASE_CHECK REFUSING_LOST_BLOCKS",
+    bounds(2, 3, 2, 0, "patches"): "NEW_VERSION_FOR_OLD_BLOCK RECORDS_TRAVELLING_WITH_BLOCK "
+    "REPLACING_RECORDS",
 }
 DEEP = {
-    bounds(3, 3, 2, 0, False): "LEASES_FOR_WRITES VERSIONS",
-    bounds(3, 4, 1, 1, True): "",
-    bounds(2, 4, 2, 2, False): "",
+    bounds(3, 3, 2, 0): "VERSIONS",
+    bounds(3, 3, 2, 0, "patches"): "",
+    bounds(3, 4, 1, 1, "caching"): "",
+    bounds(2, 4, 2, 2): "",
+    bounds(2, 4, 2, 2, "patches"): "",
 }
 
 

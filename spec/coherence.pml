@@ -1,6 +1,7 @@
 /*
  * One block, its primary, one caching agent and a program that reads the agent's cache, message by
- * message and within one epoch. Other nodes write the block twice.
+ * message and within one epoch. Other nodes write the block twice, and the second write may be applied
+ * before the first is acknowledged.
  *
  * Checked: a read never returns a value older than the last write acknowledged before it began.
  * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
@@ -18,7 +19,8 @@ chan demand_lane = [2] of { mtype, byte };
 chan bulk_lane = [1] of { mtype, byte };
 
 byte stored, acknowledged;              /* Writes are numbered, and the number is the value. */
-bool sharer, unconfirmed, server_link = true;
+byte unconfirmed;                       /* The write that waits for the agent, or 0. */
+bool sharer, server_link = true;
 byte granted, awaited, server_expired;  /* Lease numbers. */
 
 byte slot = EMPTY, slot_changes;
@@ -44,18 +46,21 @@ end:
   :: d_step { server_link && to_server ? [Renew, _] && nfull(demand_lane) ->
        to_server ? _, granted; demand_lane ! Grant, granted }
   :: d_step { server_link && to_server ? [Invalidated, _] ->
-       to_server ? _, lease; unconfirmed = unconfirmed && lease != stored; lease = 0 }
-  :: d_step { stored == acknowledged && stored < WRITES && nfull(demand_lane) ->
-       stored++; unconfirmed = sharer; awaited = granted;
+       to_server ? _, lease; if :: lease == unconfirmed -> unconfirmed = 0 :: else fi; lease = 0 }
+  :: d_step { stored < WRITES && nfull(demand_lane) ->
+       stored++;
+       if :: sharer -> unconfirmed = stored; awaited = granted :: else fi;
        if :: sharer && server_link -> demand_lane ! Invalidate, stored :: else fi;
        sharer = false }
 #if defined(WITHOUT_WAITING_FOR_SHARERS)
   :: d_step { stored > acknowledged -> acknowledged++ }
 #elif defined(WITHOUT_LEASE_OUTLIVING_LINK)
   :: d_step { stored > acknowledged && !server_link -> acknowledged++ }
+#elif defined(WITHOUT_WAITING_FOR_EARLIER_WRITES)
+  :: d_step { stored > acknowledged && unconfirmed != stored -> acknowledged = stored }
 #endif
-  :: d_step { stored > acknowledged && (!unconfirmed || server_expired >= awaited) ->
-       acknowledged++; unconfirmed = false; awaited = 0 }
+  :: d_step { unconfirmed && server_expired >= awaited -> unconfirmed = 0; awaited = 0 }
+  :: d_step { stored > acknowledged && unconfirmed != acknowledged + 1 -> acknowledged++ }
 #ifdef WITHOUT_COUNTING_FROM_REQUEST
   :: d_step { server_expired < granted && (held != server_expired + 1) -> server_expired++ }
 #endif
@@ -97,7 +102,7 @@ end:
        drop();
 #endif
        held = 0; fetching = false; voided = false; server_link = true; reconnected = true;
-       sharer = false; unconfirmed = false }  /* The real server is slower to forget. */
+       sharer = false; unconfirmed = 0 }  /* The real server is slower to forget. */
   od
 }
 

@@ -15,9 +15,11 @@
  *   SERVERS  2 or 3             CHANGES  new epochs, up to 6
  *   WRITES   1 or 2             CRASHES  restarts with no data
  *   CACHING  1: the slow agent  RESUMES  restarts with cleanly saved data
- * Write w, counted from 0, has the value w + 1.
+ *   PATCHES  0: write w, counted from 0, replaces the block with the value w + 1
+ *            1: it adds BIT(w) to the block, so the value tells which writes it contains
  */
-#define NONE 3      /* No server, and no value. */
+#define NONE 3      /* No server. */
+#define EMPTY 4     /* No value. */
 #define BIT(n) (1 << (n))
 
 typedef Config {
@@ -30,29 +32,43 @@ typedef Config {
 typedef Copy {
   unsigned value : 2; unsigned pulled : 3; bit doubtful;
   byte version;        /* Epoch times 4, plus a sequence number. */
-  byte record[WRITES]  /* The lowest sequence number that each write was given. */
+  byte records;        /* The writes that this version contains. */
+  byte made[WRITES];   /* While a primary replicates a write: the version that it made, */
+  byte base[WRITES]    /* and the one that it was applied to. */
 };
 Config map, seen[3];
 Copy copy[3];
 byte crashes, resumes;
 
 /* The slow agent: its map's epoch, the servers that remember its lease, and its cache. */
-byte lease_epoch, lessors, cached = NONE;
+byte lease_epoch, lessors, cached = EMPTY;
 bit orphaned;          /* One that granted the lease has restarted since. */
 
 /* For each write, the epoch of its last try and the reset that it began under. */
 byte sent_epoch[WRITES], sent_reset[WRITES], acknowledged;
 
+#if PATCHES
+/* Linearizability: a read contains each write that has been acknowledged or read. */
+byte ended;
+#define begin(w) skip
+#define finish(w) ended = ended | BIT(w)
+inline observe(contents) { assert((contents & ended) == ended); ended = contents }
+inline change(s, w) { assert(!(copy[s].value & BIT(w))); copy[s].value = copy[s].value | BIT(w) }
+#else
 /*
  * Linearizability, as in src/bench/checkers: a write and its reads form a group, and no two groups
  * may each have an operation that ended before one of the other's began.
  */
 byte ended = 1, after[3];
-inline begin(group) {
+inline join_group(group) {
   after[group] = after[group] | (ended & ~BIT(group));
   assert(after[0] == 0 && !((after[1] & BIT(2)) && (after[2] & BIT(1))))
 }
-inline observe(group) { begin(group); ended = ended | BIT(group) }
+#define begin(w) join_group(w + 1)
+#define finish(w) ended = ended | BIT(w + 1)
+inline observe(group) { join_group(group); ended = ended | BIT(group) }
+inline change(s, w) { copy[s].value = w + 1 }
+#endif
 
 hidden byte i, from;
 #define EACH_WRITE for (i : 0 .. WRITES - 1)
@@ -86,16 +102,15 @@ hidden byte i, from;
 #define READABLE(s) (SERVES(s) && !LOST(s) && !copy[s].doubtful)
 #endif
 #define SEQUENCE(s) (copy[s].version % 4)
-#define APPLIED(s, w) (copy[s].record[w] && copy[s].record[w] <= SEQUENCE(s))
+#define APPLIED(s, w) (copy[s].records & BIT(w))
 
-inline wipe(s) {
-  copy[s].value = 0; copy[s].version = 0; copy[s].doubtful = 0;
-  EACH_WRITE { copy[s].record[i] = 0 }
-}
+inline wipe(s) { copy[s].value = 0; copy[s].version = 0; copy[s].doubtful = 0; copy[s].records = 0 }
+inline forget_patch(s, w) { copy[s].made[w] = 0; copy[s].base[w] = 0 }
 
 inline learn(s, newer) {
   if :: newer.reset > seen[s].reset -> wipe(s) :: else fi;
   copy[s].pulled = 0;
+  EACH_WRITE { forget_patch(s, i) }
   seen[s].epoch = newer.epoch; seen[s].primary = newer.primary; seen[s].backup = newer.backup;
   seen[s].bases = newer.bases; seen[s].reset = newer.reset; seen[s].filling = newer.filling;
   seen[s].merging = newer.merging; seen[s].solo = newer.solo;
@@ -106,26 +121,36 @@ inline learn(s, newer) {
   if :: s != newer.backup && s != newer.primary -> seen[s].primary = NONE; seen[s].backup = NONE :: else fi
 }
 
-inline take_record(to, write, became) {
-  if
-  :: became && (!copy[to].record[write] || became < copy[to].record[write]) ->
-       copy[to].record[write] = became
-  :: else
-  fi
-}
-
 inline take_block(to, s, mark) {
 #ifdef WITHOUT_VERSIONS
   if :: true ->
 #else
   if :: copy[s].version > copy[to].version ->
 #endif
-       copy[to].value = copy[s].value; copy[to].version = copy[s].version; copy[to].doubtful = mark
-  :: else
-  fi;
-#ifndef WITHOUT_RECORD_TRAVELLING_WITH_BLOCK
-  if :: copy[s].doubtful -> take_record(to, copy[s].value - 1, SEQUENCE(s)) :: else fi
+       copy[to].value = copy[s].value; copy[to].version = copy[s].version; copy[to].doubtful = mark;
+#if defined(WITHOUT_REPLACING_RECORDS)
+       copy[to].records = copy[to].records | copy[s].records
+#elif !defined(WITHOUT_RECORDS_TRAVELLING_WITH_BLOCK)
+       copy[to].records = copy[s].records
 #endif
+  :: else
+  fi
+}
+
+#ifdef WITHOUT_BASE_CHECK
+#define FITS(to, s, w) (copy[to].version < copy[s].made[w])
+#else
+#define FITS(to, s, w) (copy[to].version == copy[s].base[w])
+#endif
+/* A backup that has another version takes the whole block instead. */
+inline take_patch(to, s, w) {
+  if
+  :: FITS(to, s, w) ->
+       change(to, w); copy[to].version = copy[s].made[w]; copy[to].doubtful = 0;
+       copy[to].records = copy[to].records | BIT(w)
+  :: !FITS(to, s, w) && copy[to].version < copy[s].made[w] -> take_block(to, s, 0)
+  :: else
+  fi
 }
 
 #ifdef WITHOUT_RECORDS
@@ -138,10 +163,10 @@ inline take_block(to, s, mark) {
 #else
 #define RETRIABLE(s, w) (!sent_epoch[w] || sent_reset[w] == seen[s].reset)
 #endif
-#ifdef WITHOUT_LEASES_FOR_WRITES
-#define WRITABLE(s) LEADS(s)
+#ifdef WITHOUT_REFUSING_LOST_BLOCKS
+#define PATCHABLE(s) true
 #else
-#define WRITABLE(s) LEASABLE(s)
+#define PATCHABLE(s) !(PATCHES && LOST(s))
 #endif
 #ifdef WITHOUT_WAITING_FOR_BACKUP
 #define SETTLED(s) true
@@ -161,35 +186,50 @@ inline take_block(to, s, mark) {
 
 inline stamp(s) { copy[s].version = seen[s].epoch * 4 + SEQUENCE(s); copy[s].doubtful = 1 }
 
-/* An agent sends write w to s; s applies it; s acknowledges it; s recognises it as a retry. */
+inline acknowledge(w) { acknowledged = acknowledged | BIT(w); finish(w) }
+inline invalidate(s) { if :: lease_epoch == seen[s].epoch -> cached = EMPTY :: else fi }
+
+/*
+ * An agent sends write w to s; s applies it, on top of unfinished ones too; s acknowledges it once
+ * the block is settled; s recognises it as a retry.
+ */
 #define WRITE_STEPS(s, w) \
-  :: d_step { WRITABLE(s) && sent_epoch[w] < seen[s].epoch && RETRIABLE(s, w) && \
+  :: d_step { LEADS(s) && sent_epoch[w] < seen[s].epoch && RETRIABLE(s, w) && \
               !(acknowledged & BIT(w)) && (w == 0 || sent_epoch[0]) -> \
-       if :: !sent_epoch[w] -> begin(w + 1) :: else fi; \
+       if :: !sent_epoch[w] -> begin(w) :: else fi; \
        sent_epoch[w] = seen[s].epoch; sent_reset[w] = seen[s].reset } \
   :: d_step { SERVES(s) && sent_epoch[w] == seen[s].epoch && IS_NEW(s, w) && SEQUENCE(s) < 3 && \
-              !(copy[s].doubtful && CURRENT(s)) -> \
-       copy[s].value = w + 1; copy[s].version++; stamp(s); copy[s].record[w] = SEQUENCE(s) } \
+              PATCHABLE(s) -> \
+       copy[s].base[w] = copy[s].version; change(s, w); copy[s].version++; stamp(s); \
+       copy[s].made[w] = copy[s].version; copy[s].records = copy[s].records | BIT(w) } \
   :: d_step { SERVES(s) && sent_epoch[w] == seen[s].epoch && APPLIED(s, w) && SETTLED(s) && \
-              CURRENT(s) && !(acknowledged & BIT(w)) -> \
-       acknowledged = acknowledged | BIT(w); ended = ended | BIT(w + 1) } \
+              CURRENT(s) && !(acknowledged & BIT(w)) -> acknowledge(w) } \
   :: d_step { SERVES(s) && sent_epoch[w] == seen[s].epoch && APPLIED(s, w) && !CURRENT(s) -> \
        stamp(s) }
+
+#define REPLICATES(s, t) (SERVES(s) && copy[s].doubtful && CURRENT(s) && BACKUP(s) == t && \
+                          ACCEPTS(t, seen[s].epoch))
+
+/* s hands patch w to t, without hearing back, or else acknowledges it while later ones go on. */
+#define PATCH_STEPS(s, t, w) \
+  :: d_step { REPLICATES(s, t) && copy[s].made[w] -> take_patch(t, s, w) } \
+  :: d_step { REPLICATES(s, t) && copy[s].made[w] -> \
+       take_patch(t, s, w); invalidate(s); acknowledge(w); \
+       copy[s].doubtful = copy[s].made[w] != copy[s].version; forget_patch(s, w) }
 
 #define SOURCES(s) (seen[s].merging -> seen[s].bases : BIT(seen[s].primary))
 #define PULLS(s, t) (BACKUP(s) == s && seen[s].filling && FENCED(t) && \
                      (SOURCES(s) & ~copy[s].pulled & BIT(t)) && AT(t, seen[s].epoch))
 
-/* s replicates to t, with or without hearing back; s pulls the block from t; s ends that pull. */
+/* s hands the block to t, with or without hearing back; s pulls it from t; s ends that pull. */
 #define PAIR_STEPS(s, t) \
-  :: d_step { SERVES(s) && copy[s].doubtful && CURRENT(s) && BACKUP(s) == t && \
-              ACCEPTS(t, seen[s].epoch) -> take_block(t, s, 0) } \
-  :: d_step { SERVES(s) && copy[s].doubtful && CURRENT(s) && BACKUP(s) == t && \
-              ACCEPTS(t, seen[s].epoch) -> take_block(t, s, 0); copy[s].doubtful = 0; \
-       if :: lease_epoch == seen[s].epoch -> cached = NONE :: else fi } \
+  PATCH_STEPS(s, t, 0) PATCH_STEPS(s, t, WRITES - 1) \
+  :: d_step { REPLICATES(s, t) -> take_block(t, s, 0) } \
+  :: d_step { REPLICATES(s, t) -> take_block(t, s, 0); \
+       EACH_WRITE { forget_patch(s, i) }; copy[s].doubtful = 0; invalidate(s) } \
   :: d_step { PULLS(s, t) -> take_block(s, t, copy[t].doubtful) } \
   :: d_step { PULLS(s, t) -> take_block(s, t, copy[t].doubtful); \
-       EACH_WRITE { take_record(s, i, copy[t].record[i]) }; copy[s].pulled = copy[s].pulled | BIT(t) }
+       copy[s].pulled = copy[s].pulled | BIT(t) }
 
 #ifdef WITHOUT_WAITING_OUT_A_LEASE
 #define RESUME(s) lessors = lessors & ~BIT(s)
@@ -201,7 +241,7 @@ inline stamp(s) { copy[s].version = seen[s].epoch * 4 + SEQUENCE(s); copy[s].dou
   :: d_step { seen[s].epoch < map.epoch -> learn(s, map) } \
   :: d_step { SERVES(s) && copy[s].doubtful && !CURRENT(s) -> stamp(s) } \
   :: d_step { LEASABLE(s) && READABLE(s) -> observe(copy[s].value) } \
-  :: d_step { LEASABLE(s) && READABLE(s) && CACHING && cached == NONE && !orphaned && \
+  :: d_step { LEASABLE(s) && READABLE(s) && CACHING && cached == EMPTY && !orphaned && \
               (!lease_epoch || lease_epoch == seen[s].epoch) -> \
        lease_epoch = seen[s].epoch; cached = copy[s].value; \
        lessors = BIT(s) | (GRANTS(BACKUP(s), lease_epoch) -> BIT(BACKUP(s)) : 0) }
@@ -285,7 +325,7 @@ active proctype cluster() {
   :: d_step { MAY_CHANGE && map.filling && map.bases && !map.merging && MAY_MERGE ->
        map.merging = 1; map.epoch++ }
   :: d_step { MAY_CHANGE && map.merging && !map.primary_gone -> map.merging = 0; map.epoch++ }
-  :: d_step { cached != NONE -> observe(cached) }
-  :: d_step { lease_epoch -> lease_epoch = 0; lessors = 0; cached = NONE; orphaned = 0 }
+  :: d_step { cached != EMPTY -> observe(cached) }
+  :: d_step { lease_epoch -> lease_epoch = 0; lessors = 0; cached = EMPTY; orphaned = 0 }
   od
 }
