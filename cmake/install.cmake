@@ -12,7 +12,7 @@ target_include_directories(fairfetch_shared INTERFACE $<BUILD_INTERFACE:${PROJEC
 set_target_properties(fairfetch_shared PROPERTIES OUTPUT_NAME fairfetch EXPORT_NAME fairfetch
   LINKER_LANGUAGE CXX VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 
-install(TARGETS fairfetch DESTINATION bin COMPONENT runtime)
+install(TARGETS fairfetch fairfetch_lab DESTINATION bin COMPONENT runtime)
 install(TARGETS fairfetch_preload DESTINATION lib/fairfetch COMPONENT runtime)
 install(TARGETS fairfetch_shared EXPORT fairfetch
   LIBRARY DESTINATION lib COMPONENT runtime NAMELINK_COMPONENT development

@@ -56,7 +56,7 @@ inline observe(contents) { assert((contents & ended) == ended); ended = contents
 inline change(s, w) { assert(!(copy[s].value & BIT(w))); copy[s].value = copy[s].value | BIT(w) }
 #else
 /*
- * Linearizability, as in src/bench/checkers: a write and its reads form a group, and no two groups
+ * Linearizability, as in src/checkers: a write and its reads form a group, and no two groups
  * may each have an operation that ended before one of the other's began.
  */
 byte ended = 1, after[3];

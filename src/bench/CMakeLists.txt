@@ -1,1 +1,1 @@
-fairfetch_module(bench ff_runtime ff_client ff_report)
+fairfetch_module(bench ff_runtime ff_client ff_checkers)

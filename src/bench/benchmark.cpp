@@ -4,11 +4,11 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "base/interrupt.h"
 #include "base/own_core.h"
 #include "base/parallel.h"
 #include "bench/fault_plan.h"
 #include "bench/instruments.h"
-#include "bench/interrupt.h"
 #include "bench/loader.h"
 
 namespace ff {

@@ -8,7 +8,7 @@
 #include "bench/job_replay.h"
 #include "bench/link_recorder.h"
 #include "bench/progress.h"
-#include "bench/promises.h"
+#include "checkers/promises.h"
 #include "runtime/local/local_cluster.h"
 
 namespace ff {

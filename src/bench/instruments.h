@@ -6,7 +6,7 @@
 
 #include "bench/drills/actors.h"
 #include "bench/link_recorder.h"
-#include "bench/promises.h"
+#include "checkers/promises.h"
 
 namespace ff {
 

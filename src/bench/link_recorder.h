@@ -1,7 +1,7 @@
 // Has every daemon of a local cluster record its tallies, and collects them.
 #pragma once
 
-#include "bench/checkers/share.h"
+#include "checkers/share.h"
 #include "runtime/local/local_cluster.h"
 
 namespace ff {

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/interrupt.h"
 #include "base/parallel.h"
-#include "bench/interrupt.h"
 #include "bench/progress.h"
 #include "workload/content.h"
 

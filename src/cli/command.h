@@ -2,7 +2,7 @@
 //
 //   const Command kName(add_name);
 //
-// A command fails by throwing: main prints the message, and exits with 1.
+// A command fails by throwing: run prints the message, and exits with 1.
 #pragma once
 
 #include <CLI/CLI.hpp>
@@ -16,11 +16,8 @@ class Command {
 
   explicit Command(Adder adder) noexcept : adder_(adder) { first = this; }
 
-  static void add_all(CLI::App& app) {
-    for (const Command* command = first; command != nullptr; command = command->next_) {
-      command->adder_(app);
-    }
-  }
+  // Runs the command that the words name, and returns the exit status.
+  static int run(int argc, char** argv);
 
  private:
   static inline const Command* first = nullptr;

@@ -8,9 +8,9 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/interrupt.h"
 #include "base/parallel.h"
 #include "base/types.h"
-#include "bench/interrupt.h"
 #include "cli/command.h"
 
 namespace ff {

@@ -1,44 +1,32 @@
-#include <fmt/core.h>
+// fairfetch: the daemons and the operator's commands. Those that measure and check are in a program
+// of their own beside this one, so that no daemon carries them.
+#include <unistd.h>
 
-#include <span>
+#include <filesystem>
+#include <map>
 
 #include "cli/command.h"
 
 namespace {
 
-// The parser reports what is missing before what it could not place, which is the real mistake.
-// What follows "--" is another program's.
-std::string find_mistake(const CLI::App& app, const CLI::ParseError& error,
-                         std::span<char*> words) {
-  const std::vector<std::string> unknown = app.remaining(true);
-  for (const std::string_view word : words) {
-    if (word == "--") break;
-    if (std::ranges::count(unknown, word) != 0) return fmt::format("unknown argument '{}'", word);
-  }
-  return error.what();
+const std::map<std::string, std::string> kLabCommands{
+    {"bench", "Replay a scenario on real processes"},
+    {"drill", "Stage one failure on real processes, and check the promises"},
+    {"sim", "Replay a scenario in the simulator"}};
+
+void list_lab_commands(CLI::App& app) {
+  for (const auto& [name, description] : kLabCommands) app.add_subcommand(name, description);
 }
+
+const ff::Command kLab(list_lab_commands);
 
 }  // namespace
 
-// Errors go through stdio, since fmt throws once the reader of a pipe has gone.
 int main(int argc, char** argv) {
-  try {
-    CLI::App app("A prefetch service for disaggregated memory.", "fairfetch");
-    app.set_version_flag("--version", FAIRFETCH_VERSION);
-    app.require_subcommand(1);
-    ff::Command::add_all(app);
-    try {
-      app.parse(argc, argv);
-      return 0;
-    } catch (const CLI::Success& request) {
-      return app.exit(request);
-    } catch (const CLI::ParseError& error) {
-      const std::string mistake = find_mistake(app, error, {argv + 1, argv + argc});
-      std::fprintf(stderr, "fairfetch: %s (see --help)\n", mistake.c_str());
-      return 2;
-    }
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "fairfetch: %s\n", error.what());
-    return 1;
-  }
+  if (argc < 2 || !kLabCommands.contains(argv[1])) return ff::Command::run(argc, argv);
+  const auto lab =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("fairfetch-lab");
+  execv(lab.c_str(), argv);
+  std::perror(("fairfetch: can't run " + lab.string()).c_str());
+  return 1;
 }

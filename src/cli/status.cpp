@@ -2,9 +2,9 @@
 
 #include "base/error.h"
 #include "base/size.h"
+#include "base/table.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
-#include "report/table.h"
 #include "runtime/control/operator_client.h"
 
 namespace ff {

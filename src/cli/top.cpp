@@ -3,9 +3,9 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/table.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
-#include "report/table.h"
 #include "runtime/control/activity.h"
 
 namespace ff {

@@ -3,8 +3,8 @@
 #include <filesystem>
 #include <string>
 
+#include "base/table.h"
 #include "report/plot.h"
-#include "report/table.h"
 
 namespace ff {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/histogram.h"
-#include "report/table.h"
+#include "base/table.h"
 #include "workload/scenario.h"
 
 namespace ff {

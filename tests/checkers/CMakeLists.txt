@@ -1,1 +1,1 @@
-fairfetch_tests(checkers ff_bench)
+fairfetch_tests(checkers ff_checkers)

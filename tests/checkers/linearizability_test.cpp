@@ -1,4 +1,4 @@
-#include "bench/checkers/linearizability.h"
+#include "checkers/linearizability.h"
 
 #include <gmock/gmock.h>
 

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "base/histogram.h"
-#include "bench/checkers/share.h"
+#include "checkers/share.h"
 #include "link/admission.h"
 #include "link/hidden_hop.h"
 #include "link/path_watch.h"

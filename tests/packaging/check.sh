@@ -31,9 +31,11 @@ read -ra flags < <(PKG_CONFIG_PATH=$work/deb/usr/lib/pkgconfig pkg-config --cfla
 cc -o column_scan $examples/column_scan.c "${flags[@]}"
 expect "10 rows, sum 55" "$(./column_scan column column 1 10)"
 
+printf 'op,region,block,think_ns\nr,a,0,0\n' >trace.csv
 for packages in prefix/lib/python3/dist-packages deb/usr/lib/python3/dist-packages wheel; do
   export PYTHONPATH=$work/$packages
   expect "[7]" "$(/usr/bin/python3 -c 'import fairfetch as f; print(f.Job().table("column", int)[[7]])')"
+  /usr/bin/python3 -m fairfetch sim trace.csv >/dev/null
   if ((EUID == 0)); then
     expect far "$(/usr/bin/python3 -m fairfetch run --local 4M -- echo far)"
   fi

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "base/histogram.h"
-#include "bench/checkers/share.h"
 #include "bench/drills/actors.h"
 #include "bench/drills/drill.h"
+#include "checkers/share.h"
 
 namespace ff {
 

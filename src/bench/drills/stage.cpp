@@ -3,11 +3,11 @@
 #include <fstream>
 
 #include "base/clock.h"
+#include "base/interrupt.h"
 #include "base/own_core.h"
 #include "base/parallel.h"
 #include "bench/access_log.h"
 #include "bench/drills/evidence.h"
-#include "bench/interrupt.h"
 #include "bench/loader.h"
 
 namespace ff {

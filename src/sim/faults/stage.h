@@ -1,7 +1,7 @@
 // What the programs and the faults of one trial share.
 #pragma once
 
-#include "bench/checkers/linearizability.h"
+#include "checkers/linearizability.h"
 #include "sim/cluster.h"
 #include "sim/faults/trial.h"
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <optional>
 
-#include "bench/promises.h"
+#include "checkers/promises.h"
 #include "workload/policy.h"
 
 namespace ff::sim {

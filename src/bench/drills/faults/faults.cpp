@@ -3,9 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/clock.h"
+#include "base/interrupt.h"
 #include "base/parallel.h"
 #include "bench/drills/faults/findings.h"
-#include "bench/interrupt.h"
 #include "bench/loader.h"
 #include "bench/progress.h"
 

@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 #include "base/random.h"
-#include "bench/checkers/linearizability.h"
+#include "checkers/linearizability.h"
 
 namespace ff {
 

@@ -1,8 +1,8 @@
 #include <fmt/ranges.h>
 
 #include "base/error.h"
+#include "base/interrupt.h"
 #include "bench/drills/drill_report.h"
-#include "bench/interrupt.h"
 #include "cli/command.h"
 #include "report/output.h"
 

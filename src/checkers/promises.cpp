@@ -1,4 +1,4 @@
-#include "bench/promises.h"
+#include "checkers/promises.h"
 
 #include <cmath>
 #include <nlohmann/json.hpp>

@@ -2,7 +2,7 @@
 
 #include "base/parallel.h"
 #include "bench/progress.h"
-#include "cli/scenario_options.h"
+#include "lab/scenario_options.h"
 #include "report/comparison.h"
 #include "report/output.h"
 #include "sim/replay/figures.h"

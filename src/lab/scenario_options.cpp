@@ -1,4 +1,4 @@
-#include "cli/scenario_options.h"
+#include "lab/scenario_options.h"
 
 #include "base/error.h"
 #include "report/output.h"

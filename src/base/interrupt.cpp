@@ -1,4 +1,4 @@
-#include "bench/interrupt.h"
+#include "base/interrupt.h"
 
 #include <atomic>
 #include <csignal>

@@ -1,8 +1,8 @@
 #include <nlohmann/json.hpp>
 
+#include "base/interrupt.h"
 #include "bench/benchmark.h"
-#include "bench/interrupt.h"
-#include "cli/scenario_options.h"
+#include "lab/scenario_options.h"
 #include "report/comparison.h"
 #include "report/output.h"
 

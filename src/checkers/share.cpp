@@ -1,4 +1,4 @@
-#include "bench/checkers/share.h"
+#include "checkers/share.h"
 
 #include <absl/container/flat_hash_map.h>
 

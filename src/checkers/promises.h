@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 
-#include "bench/checkers/share.h"
+#include "checkers/share.h"
 #include "report/results.h"
 #include "workload/policy.h"
 

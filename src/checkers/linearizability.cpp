@@ -2,7 +2,7 @@
 // Group A must precede group B if one of A's operations ended before one of B's started, and a
 // history is linearizable exactly when no read precedes its own write and no two groups must each
 // precede the other.
-#include "bench/checkers/linearizability.h"
+#include "checkers/linearizability.h"
 
 #include <algorithm>
 #include <array>

@@ -1,0 +1,1 @@
+fairfetch_module(checkers ff_link ff_report)

@@ -1,0 +1,49 @@
+#include "cli/command.h"
+
+#include <fmt/core.h>
+
+#include <span>
+
+namespace ff {
+namespace {
+
+// The parser reports what is missing before what it could not place, which is the real mistake.
+// What follows "--" is another program's.
+std::string find_mistake(const CLI::App& app, const CLI::ParseError& error,
+                         std::span<char*> words) {
+  const std::vector<std::string> unknown = app.remaining(true);
+  for (const std::string_view word : words) {
+    if (word == "--") break;
+    if (std::ranges::count(unknown, word) != 0) return fmt::format("unknown argument '{}'", word);
+  }
+  return error.what();
+}
+
+}  // namespace
+
+// Errors go through stdio, since fmt throws once the reader of a pipe has gone.
+int Command::run(int argc, char** argv) {
+  try {
+    CLI::App app("A prefetch service for disaggregated memory.", "fairfetch");
+    app.set_version_flag("--version", FAIRFETCH_VERSION);
+    app.require_subcommand(1);
+    for (const Command* command = first; command != nullptr; command = command->next_) {
+      command->adder_(app);
+    }
+    try {
+      app.parse(argc, argv);
+      return 0;
+    } catch (const CLI::Success& request) {
+      return app.exit(request);
+    } catch (const CLI::ParseError& error) {
+      const std::string mistake = find_mistake(app, error, {argv + 1, argv + argc});
+      std::fprintf(stderr, "fairfetch: %s (see --help)\n", mistake.c_str());
+      return 2;
+    }
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "fairfetch: %s\n", error.what());
+    return 1;
+  }
+}
+
+}  // namespace ff

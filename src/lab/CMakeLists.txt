@@ -1,0 +1,2 @@
+fairfetch_program(fairfetch_lab ff_bench ff_sim)
+set_target_properties(fairfetch_lab PROPERTIES OUTPUT_NAME fairfetch-lab)
