@@ -26,9 +26,12 @@ class Agent final : public Machine {
   Job& attach(TenantId tenant, BlockCache cache, JobPort& port);
   void detach(Job& job, Nanos now);
 
-  // Handles are counted.
+  // Handles are counted. The job may write if any was opened for that, until it is forbidden.
   void open(Job& job, const RegionInfo& region, Nanos now);
   void close(Job& job, RegionId region, Nanos now);
+  static void forbid_writes(Job& job, RegionId region) {
+    job.regions.at(region).info.writable = false;
+  }
   // Drops the region's blocks from a few frames, if the job is about to close its last handle, or
   // every block if the region is 0. Returns the frame to go on from, or 0 at the end. A caller that
   // shares the agent does this before close or detach, which are then quick.

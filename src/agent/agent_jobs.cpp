@@ -20,7 +20,8 @@ void Agent::detach(Job& job, Nanos now) {
 void Agent::open(Job& job, const RegionInfo& region, Nanos now) {
   const auto [open, is_new] = job.regions.try_emplace(region.id, OpenRegion{region});
   ++open->second.handles;
-  if (!is_new) return;
+  open->second.info.writable |= region.writable;
+  if (!is_new) return update(job, region, now);
   node_.readers[region.id].push_back(&job);
   update_needs(now);
 }
@@ -82,9 +83,16 @@ Epoch Agent::end_loading(Job& job, RegionId region) const {
 
 void Agent::update(Job& job, const RegionInfo& region, Nanos now) {
   const auto open = job.regions.find(region.id);
-  if (open == job.regions.end() || region.sealed_epoch == 0) return;
-  forget(job, region.id, now);  // What it cached while loading needs leases, which now end.
+  if (open == job.regions.end() || open->second.is_sealed() || region.sealed_epoch == 0) return;
   open->second.info = region;
+  // What it cached or asked for while loading needs leases, which now end.
+  fetches_.restart_if(
+      [&](const Fetches::Fetch& fetch) {
+        return fetch.job == &job && fetch.key.region == region.id;
+      },
+      now);
+  caches_.drop_if(
+      job, [&](EntryId entry) { return job.cache.key(entry).region == region.id; }, now);
   update_needs(now);
 }
 

@@ -153,8 +153,8 @@ LocalSocket::Packet Attachment::exchange(const std::string& request, bool opens,
     const bool opened = owed_.front();
     const auto packet = receive(waits_behind_others ? deadline : 0);
     // A call that timed out may have opened a region, and nobody holds that handle.
-    const RegionId orphan = opened ? unpack<JobReply>(packet.bytes).region.id : 0;
-    if (orphan != 0) send(pack(JobCall{.verb = JobVerb::kClose, .region = orphan}), false);
+    const HandleId orphan = opened ? unpack<JobReply>(packet.bytes).handle : 0;
+    if (orphan != 0) send(pack(JobCall{.verb = JobVerb::kClose, .handle = orphan}), false);
   }
   return receive(deadline);
 }

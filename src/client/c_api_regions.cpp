@@ -12,10 +12,12 @@ namespace {
 thread_local std::string last_error;
 
 ff_region* add_region(ff_job* job, const ff::JobCall& call) {
-  const ff::RegionInfo info = job->client.agent().call(call).region;
+  const ff::JobReply reply = job->client.agent().call(call);
+  const ff::RegionInfo& info = reply.region;
   auto handle = std::make_shared<ff::RegionHandle>();
   handle->name = call.name;
   handle->id = info.id;
+  handle->at_agent = reply.handle;
   handle->size_bytes = info.size_bytes;
   handle->blocks = info.blocks();
   handle->kind = info.kind;
@@ -33,7 +35,7 @@ void publish(ff_region* region, RegionKind kind, std::string_view otherwise) {
          handle.name);
   }
   handle.writable = region->job->client.agent()
-                        .call({.verb = JobVerb::kPublish, .region = handle.id})
+                        .call({.verb = JobVerb::kPublish, .handle = handle.at_agent})
                         .region.writable;
 }
 
@@ -42,8 +44,10 @@ void close_by(ff_region* region, ff::Nanos deadline) {
   // If this fails the agent is gone, or closes the region later. The caller may be cleaning up
   // after an error, and still want its message.
   std::string earlier_error = last_error;
+  region->handle->is_closed = true;
   guarded([&] {
-    job->client.agent().call({.verb = JobVerb::kClose, .region = region->handle->id}, deadline);
+    job->client.agent().call({.verb = JobVerb::kClose, .handle = region->handle->at_agent},
+                             deadline);
   });
   last_error.swap(earlier_error);
   const std::scoped_lock lock(job->mutex);
@@ -134,8 +138,8 @@ ff_status ff_declare_index(ff_region* index, size_t id_bytes, ff_region* target,
     require(index, target);
     if (index->job != target->job) fail(FF_INVALID, "the two regions belong to different jobs");
     index->job->client.agent().call({.verb = JobVerb::kDeclareIndex,
-                                     .region = index->handle->id,
-                                     .target = target->handle->id,
+                                     .handle = index->handle->at_agent,
+                                     .target = target->handle->at_agent,
                                      .id_bytes = id_bytes,
                                      .row_bytes = row_bytes});
   });

@@ -34,7 +34,11 @@ bool is_pending(std::uint32_t state) {
 std::string_view explain(Status status) {
   switch (status) {
     case FF_NOT_FOUND:
-      return "the region was deleted or closed";
+      return "the region was deleted";
+    case FF_INVALID:
+      return "the region was closed meanwhile";
+    case FF_UNAVAILABLE:
+      return "the agent is stopping";
     case FF_READ_ONLY:
       return "the region is read-only";
     case FF_FULL:
@@ -258,6 +262,7 @@ void Cursor::finish(ff_ticket ticket, Status status) {
   }
   if (trace_ != nullptr) thinking_since_ = clock_now();
   if (status == FF_OK) return;
+  if (status == FF_NOT_FOUND && details.region->is_closed) status = FF_INVALID;
   if (status == FF_WRITE_UNKNOWN) details.region->has_unknown_write = true;
   fail(status, "can't {} block {} of region '{}': {}{}", details.is_write ? "write" : "read",
        details.key.block, details.region->name, explain(status),

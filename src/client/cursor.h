@@ -13,11 +13,13 @@ namespace ff {
 struct RegionHandle {
   std::string name;
   RegionId id = 0;
+  HandleId at_agent = 0;
   std::uint64_t size_bytes = 0;
   std::uint64_t blocks = 0;
   RegionKind kind = RegionKind::kShared;
   std::atomic<bool> writable = false;
   std::atomic<bool> has_unknown_write = false;
+  std::atomic<bool> is_closed = false;
 
   // Throws if it is out of range.
   [[nodiscard]] BlockKey key(std::uint64_t block) const {

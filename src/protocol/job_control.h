@@ -50,19 +50,22 @@ enum class JobVerb : std::uint8_t {
   kDeclareIndex
 };
 
+// Names one opening of a region, with the rights that it was given then. 0: none.
+using HandleId = std::uint64_t;
+
 struct JobCall {
   JobVerb verb = JobVerb::kStats;
   std::string name;
-  RegionId region = 0;
+  HandleId handle = 0;
   std::uint64_t size_bytes = 0;
   RegionKind kind = RegionKind::kShared;
   bool replace = false;
   ServerId pinned_server = kNoServer;
-  RegionId target = 0;
+  HandleId target = 0;
   std::uint64_t id_bytes = 0;
   std::uint64_t row_bytes = 0;
 
-  FF_FIELDS(verb, name, region, size_bytes, kind, replace, pinned_server, target, id_bytes,
+  FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
             row_bytes)
 };
 
@@ -81,12 +84,13 @@ struct JobReply {
   std::uint32_t status = FF_OK;
   std::string message;
   bool spin = false;  // The node has cores enough for a waiting thread to keep one.
+  HandleId handle = 0;
   RegionInfo region;  // Without its shards.
   FetchStats stats;
   std::uint64_t predictor_ns = 0;
   std::uint64_t predictor_bytes = 0;
 
-  FF_FIELDS(status, message, spin, region, stats, predictor_ns, predictor_bytes)
+  FF_FIELDS(status, message, spin, handle, region, stats, predictor_ns, predictor_bytes)
 };
 
 }  // namespace ff

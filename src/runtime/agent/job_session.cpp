@@ -44,9 +44,9 @@ class JobSession {
         check_room();
         return opened(catalog_.open(tenant_.id, call.name));
       case JobVerb::kPublish:
-        return publish(call.region);
+        return publish(region_of(call.handle));
       case JobVerb::kClose:
-        return close(call.region);
+        return close(call.handle);
       case JobVerb::kDelete:
         catalog_.remove(tenant_.id, call.name);
         return {};
@@ -62,9 +62,26 @@ class JobSession {
   }
 
  private:
-  static JobReply describe(RegionInfo region) {
+  struct Handle {
+    RegionId region = 0;
+    bool writable = false;
+  };
+
+  static JobReply describe(RegionInfo region, HandleId handle = 0) {
     region.shards.clear();
-    return {.region = std::move(region)};
+    return {.handle = handle, .region = std::move(region)};
+  }
+
+  [[nodiscard]] RegionId region_of(HandleId handle) const {
+    const auto found = handles_.find(handle);
+    if (found == handles_.end()) fail(FF_INVALID, "the region is not open");
+    return found->second.region;
+  }
+
+  [[nodiscard]] bool holds(RegionId region, bool for_writing = false) const {
+    return std::ranges::any_of(handles_, [&](const auto& held) {
+      return held.second.region == region && (held.second.writable || !for_writing);
+    });
   }
 
   void check_room() const {
@@ -85,8 +102,8 @@ class JobSession {
 
   JobReply opened(const RegionInfo& region) {
     runtime_.locked([&](Agent& agent, Nanos now) { agent.open(state_, region, now); });
-    handles_.insert(region.id);
-    return describe(region);
+    handles_[++last_handle_] = {region.id, region.writable};
+    return describe(region, last_handle_);
   }
 
   JobReply publish(RegionId id) {
@@ -104,26 +121,33 @@ class JobSession {
     if (call.row_bytes == 0 || call.row_bytes > IndexFollower::kMaxRowBytes) {
       fail(FF_LIMIT, "a row has from 1 to {} bytes", IndexFollower::kMaxRowBytes);
     }
+    const RegionId index = region_of(call.handle);
+    const RegionId target = region_of(call.target);
     runtime_.locked([&](Agent& /*agent*/, Nanos /*now*/) {
       auto& links = job_->index_links;
       std::erase_if(links, [&](const IndexLink& link) {
-        return !handles_.contains(link.index) || !handles_.contains(link.target) ||
-               (link.index == call.region && link.target == call.target);
+        return !state_.regions.contains(link.index) || !state_.regions.contains(link.target) ||
+               (link.index == index && link.target == target);
       });
       if (links.size() == IndexFollower::kMaxLinks) {
         fail(FF_LIMIT, "a job may declare {} indexes", IndexFollower::kMaxLinks);
       }
-      links.push_back({call.region, call.target, static_cast<std::uint32_t>(call.id_bytes),
+      links.push_back({index, target, static_cast<std::uint32_t>(call.id_bytes),
                        static_cast<std::uint32_t>(call.row_bytes)});
     });
     return {};
   }
 
-  JobReply close(RegionId id) {
-    if (handles_.extract(id).empty()) fail(FF_NOT_FOUND, "the region is not open");
+  JobReply close(HandleId handle) {
+    const RegionId id = region_of(handle);
+    handles_.erase(handle);
+    const bool may_write = holds(id, true);
     runtime_.shed(state_, id);
-    runtime_.locked([&](Agent& agent, Nanos now) { agent.close(state_, id, now); });
-    if (!handles_.contains(id) && owned_.erase(id) != 0) discards_.add(name_, id);
+    runtime_.locked([&](Agent& agent, Nanos now) {
+      if (!may_write) Agent::forbid_writes(state_, id);
+      agent.close(state_, id, now);
+    });
+    if (!holds(id) && owned_.erase(id) != 0) discards_.add(name_, id);
     return {};
   }
 
@@ -134,7 +158,8 @@ class JobSession {
   std::shared_ptr<AttachedJob> job_;
   Job& state_;
   const JobRef name_;
-  std::multiset<RegionId> handles_;
+  std::map<HandleId, Handle> handles_;
+  HandleId last_handle_ = 0;
   std::set<RegionId> owned_;  // Private and unpublished regions, which go with their handle.
 };
 
