@@ -23,6 +23,8 @@ class WorkSource {
   // waiting.
   virtual Nanos before_sleep(Nanos now) = 0;
   virtual void after_sleep() = 0;
+  // A descriptor that the thread watches was written. It may be another source's.
+  virtual void on_bell(int /*fd*/) {}
   // Whether programs on this host wait for it, and compete with it for cores.
   [[nodiscard]] virtual bool serves_programs() const { return false; }
   // Offered each block that the thread receives, without the lock. If it takes one, the machine

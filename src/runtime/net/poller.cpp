@@ -17,14 +17,26 @@ Poller::Poller(bool can_doze)
     : epoll_(new_set()),
       untagged_(can_doze ? new_set() : FileDescriptor()),
       interrupts_(check_system(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
-  // Each write is an edge, so the counter never needs reading.
-  add(interrupts_.get(), EPOLLIN | EPOLLET, nullptr);
+  add_edges(interrupts_.get(), {.ptr = nullptr});
 }
 
 void Poller::add(int fd, std::uint32_t events, void* tag) {
   epoll_event event{events, {tag}};
   check_system(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event), "epoll_ctl");
-  if (tag != nullptr || untagged_.get() < 0) return;
+}
+
+void Poller::add_bell(int fd) { add_edges(fd, {.u64 = 2 * static_cast<std::uint64_t>(fd) + 1}); }
+
+std::optional<int> Poller::bell_of(const epoll_event& event) {
+  const std::uint64_t tag = event.data.u64;
+  return tag % 2 == 1 ? std::optional(static_cast<int>(tag / 2)) : std::nullopt;
+}
+
+// Each write is an edge, so the counter never needs reading.
+void Poller::add_edges(int fd, epoll_data_t data) {
+  epoll_event event{EPOLLIN | EPOLLET, data};
+  check_system(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event), "epoll_ctl");
+  if (untagged_.get() < 0) return;
   check_system(epoll_ctl(untagged_.get(), EPOLL_CTL_ADD, fd, &event), "epoll_ctl");
 }
 

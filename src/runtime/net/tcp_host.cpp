@@ -72,9 +72,7 @@ class TcpHost final : public Host {
   }
 
   void wake(Thread thread) override { workers_.at(thread)->wake(); }
-  void watch(Thread thread, int fd) override {
-    workers_.at(thread)->poller().add(fd, EPOLLIN | EPOLLET, nullptr);
-  }
+  void watch(Thread thread, int fd) override { workers_.at(thread)->poller().add_bell(fd); }
   void unwatch(Thread thread, int fd) override { workers_.at(thread)->poller().remove(fd); }
   void throttle(double gbps) override { wire_.throttle(gbps, clock_now()); }
 

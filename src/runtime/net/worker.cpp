@@ -18,6 +18,8 @@ constexpr Nanos kTimerErrorNs = 40 * kMicrosecond;
 constexpr std::size_t kMessagesPerHold = 32;
 // A delay this long is dated. Real transit is too small a part of it to be missed.
 constexpr Nanos kLongDelayNs = 200 * kMicrosecond;
+// A thread with no connections has only doorbells to look for, which jobs ring after a rest.
+constexpr Nanos kBellGapNs = 5 * kMicrosecond;
 
 thread_local Worker* this_worker = nullptr;
 
@@ -150,7 +152,9 @@ void Worker::run() {
 }
 
 void Worker::poll(Nanos now) {
-  const auto events = connections_.empty() ? std::span<const epoll_event>() : poller_.wait(0);
+  const bool looks = !connections_.empty() || now - looked_at_ >= kBellGapNs;
+  if (looks) looked_at_ = now;
+  const auto events = looks ? poller_.wait(0) : std::span<const epoll_event>();
   if (events.empty()) window_.note_idle();
   // With a high priority, it would otherwise starve a program on its core and never notice.
   const bool is_polite = !options_.spin || (stands_ground_ && !window_.is_fresh(now));
@@ -173,6 +177,10 @@ void Worker::take_adopted() {
 
 void Worker::handle(std::span<const epoll_event> events) {
   for (const epoll_event& event : events) {
+    if (const auto bell = Poller::bell_of(event)) {
+      for (WorkSource* source : sources_) source->on_bell(*bell);
+      continue;
+    }
     auto* connection = static_cast<Connection*>(event.data.ptr);
     if (connection == nullptr || connection->has_ended) continue;
     if ((event.events & EPOLLOUT) != 0) {

@@ -74,6 +74,7 @@ class Worker {
   const std::function<void(Errands&)> wake_others_;
   bool may_doze_;         // Whether it may leave its sockets alone: see DelayLine.
   Nanos drained_at_ = 0;  // When they were last known to hold nothing more.
+  Nanos looked_at_ = 0;   // When it last polled them or its doorbells.
   Poller poller_;
   DelayLine delay_line_;
   BacklogMeter meter_;
