@@ -13,6 +13,10 @@ void unlist(Job& job, Slot& slot) {
   (slot.newer == kNoEntry ? job.newest_unsettled : job.slots[slot.newer].older) = slot.older;
 }
 
+Usage outcome(const Job& job, bool used) {
+  return {job.tenant, 0, used ? kWireBlockBytes : 0, used ? 0 : kWireBlockBytes};
+}
+
 }  // namespace
 
 void Caches::fill(Job& job, EntryId entry, Content content, Lessors lessors, Origin origin,
@@ -31,6 +35,7 @@ void Caches::fill(Job& job, EntryId entry, Content content, Lessors lessors, Ori
   Slot& slot = job.slots[entry];
   slot.unused = slot.unsettled = true;
   slot.arrived = now;
+  report(slot.server, {.tenant = job.tenant, .arrived_bytes = kWireBlockBytes}, now);
   slot.newer = kNoEntry;
   slot.older = std::exchange(job.newest_unsettled, entry);
   (slot.older == kNoEntry ? job.oldest_unsettled : job.slots[slot.older].newer) = entry;
@@ -64,22 +69,22 @@ Outcome Caches::note_access(Job& job, const Access& access, Nanos now) {
 void Caches::settle_waiting(Job& job, Slot& slot, bool used, Nanos now) {
   if (slot.unsettled) {
     unlist(job, slot);
-    report(job, slot, used, now);
+    report(slot.server, outcome(job, used), now);
   }
   pass_hint(job, slot, now);
 }
 
 void Caches::settle(Job& job, Slot& slot, bool used, Nanos now) {
-  report(job, slot, used, now);
+  Usage usage = outcome(job, used);
+  usage.arrived_bytes = kWireBlockBytes;
+  report(slot.server, usage, now);
   pass_hint(job, slot, now);
 }
 
-void Caches::report(const Job& job, const Slot& slot, bool used, Nanos now) {
-  const Usage usage{job.tenant, used ? 1U : 0U, used ? 0U : 1U};
+void Caches::report(ServerId source, const Usage& usage, Nanos now) {
   node_.admission->settle(usage, now);
-  node_.servers.note_usage(slot.server, usage, now);
-  TenantUse& use = node_.counters.use[{job.tenant, slot.server}];
-  ++(used ? use.used : use.wasted);
+  node_.servers.note_usage(source, usage, now);
+  node_.counters.use[{usage.tenant, source}].add(usage);
 }
 
 void Caches::pass_hint(Job& job, Slot& slot, Nanos now) const {
@@ -103,7 +108,7 @@ void Caches::advance(Nanos now) {
         return;
       }
       unlist(job, slot);
-      report(job, slot, false, now);
+      report(slot.server, outcome(job, false), now);
       // A slow reader will get to it, unless later hints push it out. So will one that is waiting
       // for an earlier hint.
       if (!job.hint_window.is_heeded(now) && job.prefetches_in_flight == 0)

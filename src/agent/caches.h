@@ -22,7 +22,9 @@ class Caches {
 
   // Counts an access for eviction and accuracy, and says how prefetching served it.
   Outcome note_access(Job& job, const Access& access, Nanos now);
-  // Reports what became of a prefetch that crossed the link.
+  // Tells the node and the server that sent them what became of prefetched bytes.
+  void report(ServerId source, const Usage& usage, Nanos now);
+  // Reports a prefetched block that crossed the link and is not left to wait in the cache.
   void settle(Job& job, Slot& slot, bool used, Nanos now);
   // Lets later hints go ahead.
   void pass_hint(Job& job, Slot& slot, Nanos now) const;
@@ -31,7 +33,6 @@ class Caches {
   [[nodiscard]] Nanos next_due() const { return next_expiry_; }
 
  private:
-  void report(const Job& job, const Slot& slot, bool used, Nanos now);
   void settle_waiting(Job& job, Slot& slot, bool used, Nanos now);
 
   Node& node_;

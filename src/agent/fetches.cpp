@@ -16,15 +16,6 @@ constexpr Nanos kBusyWaitsPerRetry = 50;
 constexpr Nanos kSmoothing = 16;
 constexpr Nanos kRetriesToForgetQueueing = 4;
 
-// In a crowd with no relays, a job waits either long for each run or briefly for each block. The
-// first keeps the crowd out of its p99 only if it has done much else, so a job earns long waits by
-// fetching.
-bool can_afford_long_wait(const Job& job) {
-  constexpr std::uint64_t kBlocksBeforeAny = 50'000;
-  constexpr std::uint64_t kBlocksForEach = 1000;
-  return job.stats.fetched_blocks > kBlocksBeforeAny + job.long_waits * kBlocksForEach;
-}
-
 }  // namespace
 
 void Fetches::read(Job& job, const Operation& operation, Nanos now) {
@@ -48,12 +39,7 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
   awaited_.push_back(index);
   fetch.lane = ++job.load.awaited > node_.options.single_reads ? Lane::kBulk : Lane::kDemand;
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
-  fetch.hurry_at = kNever;
-  if (const Nanos patience_ns = stalls_.patience_ns(now);
-      fetch.state == State::kPrefetch && patience_ns > 0) {
-    fetch.hurry_at = now + patience_ns;
-    next_check_ = std::min(next_check_, fetch.hurry_at);
-  } else if (fetch.state == State::kPrefetch) {
+  if (fetch.state == State::kPrefetch) {
     hurry(fetch, now);
   } else {
     if (fetch.state == State::kQueued && fetch.hint != 0) note_overtaken(fetch, now);
@@ -63,18 +49,16 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
 
 void Fetches::hurry(Fetch& fetch, Nanos now) {
   if (take_shortcut(fetch, now)) return;
-  const bool has_relays = fetch.is_sealed() && node_.relays.places() != 0;
   const bool is_single = fetch.lane == Lane::kDemand;
   // One that is older than a miss takes is stuck, unless it is waiting in its server's queue.
   const bool is_stuck = now >= fetch.job->queueing_until && now - fetch.since > miss_ns_;
-  fetch.nudged = is_single && !is_stuck && !has_relays && can_afford_long_wait(*fetch.job);
   // A promotion does nothing for a block that has left the server, which a second copy may pass.
   const bool is_bulk_slow = fetch.job->transit_ns > miss_ns_ + miss_ns_ / 2;
   promote(fetch, is_single && (is_stuck || is_bulk_slow), now);
 }
 
 void Fetches::promote(const Fetch& fetch, bool insists, Nanos now) {
-  Read read = request_for(fetch, fetch.nudged ? ReadKind::kNudge : ReadKind::kPromote, fetch.place);
+  Read read = request_for(fetch, ReadKind::kPromote, fetch.place);
   read.insists = insists;
   send(fetch, read, now);
 }
@@ -86,9 +70,7 @@ void Fetches::note_reply(const Fetch& fetch, Lane lane, const Data& data, Nanos 
   if (data.waited_us * kMicrosecond > node_.options.timing.retry_ns / kBusyWaitsPerRetry) {
     node_.servers[fetch.server].queueing_until = forget_at;
     if (lane == Lane::kDemand) node_.servers[fetch.server].demand_queueing_until = forget_at;
-    if (fetch.nudged && lane == Lane::kBulk) ++job.long_waits;
   }
-  if (node_.options.watches_stalls) watch_stalls(fetch, lane, data, now);
   ++job.stats.fetched_blocks;
   if (fetch.state != State::kPrefetch) {
     if (lane != Lane::kDemand) return;
@@ -105,21 +87,6 @@ void Fetches::note_reply(const Fetch& fetch, Lane lane, const Data& data, Nanos 
   }
   const bool is_only_copy = lane == Lane::kDemand && !data.repeat;
   if (is_only_copy && age > kMissesToQueueing * miss_ns_) job.queueing_until = forget_at;
-}
-
-void Fetches::watch_stalls(const Fetch& fetch, Lane lane, const Data& data, Nanos now) {
-  const Nanos waited_ns = data.waited_us * kMicrosecond;
-  // A promoted block's age includes its time as a prefetch, and a relay's includes its own fetch.
-  if (fetch.state != State::kPrefetch && lane == Lane::kDemand && fetch.place == kRootPlace) {
-    stalls_.answered(now - fetch.since - waited_ns - miss_ns_, now);
-  }
-  const Nanos patience_ns = stalls_.patience_ns(now);
-  node_.admission->tolerate(patience_ns);
-  // Patient readers send little demand, so only their own long waits show the fullest links.
-  if (ServerLinks::Server& server = node_.servers[fetch.server];
-      patience_ns > 0 && 2 * waited_ns > patience_ns) {
-    server.demand_queueing_until = server.queueing_until;
-  }
 }
 
 bool Fetches::has_room(const Job& job, std::size_t beyond_prefetches) const {
@@ -200,7 +167,7 @@ bool Fetches::ask(FetchIndex index, ReadKind kind, Nanos now) {
   fetch.state = kind == ReadKind::kPrefetch ? State::kPrefetch : State::kDemand;
   fetch.server = *server;
   fetch.id = ++requests_ << kIndexBits | index;
-  fetch.voided = fetch.nudged = false;
+  fetch.voided = false;
   fetch.since = now;
   ++node_.servers[*server].fetches;
   send(fetch, request_for(fetch, kind, fetch.place), now);
@@ -241,7 +208,8 @@ void Fetches::land(Fetch& fetch, bool dropped, Nanos now) {
   --node_.servers[fetch.server].fetches;
   if (fetch.state == State::kPrefetch) {
     --fetch.job->prefetches_in_flight;
-    node_.admission->answered(fetch.job->id, dropped, now - fetch.since, now);
+    node_.admission->answered(
+        {.job = fetch.job->id, .dropped = dropped, .round_trip_ns = now - fetch.since}, now);
   }
   fetch.state = State::kBlocked;
 }
@@ -367,9 +335,6 @@ void Fetches::advance(Nanos now) {
   for (std::size_t at = awaited_.size(); at-- > 0;) check(awaited_[at], now);
   retry_blocked(now);
   next_check_ = awaited_.empty() ? kNever : now + node_.options.timing.retry_ns;
-  for (const FetchIndex index : awaited_) {
-    next_check_ = std::min(next_check_, table_[index].hurry_at);
-  }
 }
 
 // Times readers out, and looks for a quicker way for those that remain.
@@ -386,17 +351,6 @@ void Fetches::check(FetchIndex index, Nanos now) {
   if (fetch.readers.empty()) {
     stop_awaiting(fetch);
     return discard(index, now);
-  }
-  if (now >= fetch.hurry_at) {
-    fetch.hurry_at = kNever;
-    if (fetch.state == State::kPrefetch) hurry(fetch, now);
-  }
-  // The demand that crowds a server may leave nothing for prefetches.
-  if (fetch.state == State::kPrefetch && fetch.nudged &&
-      now - fetch.since >= node_.options.timing.retry_ns) {
-    fetch.nudged = false;
-    ++fetch.job->long_waits;
-    promote(fetch, true, now);
   }
   if (fetch.id != 0 && fetch.is_sealed()) reroute_if_overdue(index, now);
 }

@@ -4,7 +4,6 @@
 #include <functional>
 
 #include "agent/caches.h"
-#include "link/stall_watch.h"
 
 namespace ff {
 
@@ -26,7 +25,6 @@ class Fetches {
     State state = State::kFree;
     bool shuns_relays = false;     // Only a copy will do.
     std::uint8_t relays_left = 0;  // Each doubles its patience with the next.
-    bool nudged = false;           // Its promotion may have been ignored.
     bool voided = false;           // An invalidation came while it was in flight.
     Lane lane = Lane::kDemand;     // For what its readers ask.
     std::uint8_t reroutes = 0;     // Moves between the copies. Each doubles its patience.
@@ -43,7 +41,6 @@ class Fetches {
     Job* job = nullptr;
     BlockKey key;
     Nanos since = 0;
-    Nanos hurry_at = kNever;  // While its readers wait for a prefetch without promoting it.
     absl::InlinedVector<Operation, 1> readers;
 
     [[nodiscard]] bool is_sealed() const { return sealed_epoch != 0; }
@@ -96,7 +93,6 @@ class Fetches {
   void send(const Fetch& fetch, const Read& read, Nanos now);
   void promote(const Fetch& fetch, bool insists, Nanos now);
   [[nodiscard]] Read request_for(const Fetch& fetch, ReadKind kind, Place place) const;
-  void watch_stalls(const Fetch& fetch, Lane lane, const Data& data, Nanos now);
   void hurry(Fetch& fetch, Nanos now);
   void demand(FetchIndex index, Nanos now);
   void land(Fetch& fetch, bool dropped, Nanos now);
@@ -125,7 +121,6 @@ class Fetches {
   std::uint64_t requests_ = 0;
   Nanos miss_ns_ = 50 * kMicrosecond;  // The recent round trip of a demand read.
   Nanos least_miss_ns_ = 0;            // Ever. On a long path, the mean takes many misses to climb.
-  StallWatch stalls_;
   Nanos next_check_ = kNever;
 };
 

@@ -127,8 +127,8 @@ void Fetches::dispatch(Nanos now) {
     Job& job = node_.jobs.at(turn->job);
     std::uint32_t asked = 0;
     const bool is_skipping = skip_abandoned_hints(job, now);
-    while (!is_skipping && asked < turn->blocks && ask_next(job, now)) ++asked;
-    node_.admission->asked(*turn, asked, now);
+    while (!is_skipping && asked * kWireBlockBytes < turn->bytes && ask_next(job, now)) ++asked;
+    node_.admission->asked(*turn, asked * kWireBlockBytes, now);
     if (is_skipping) node_.admission->offer(job.id, now);
     total += std::max(asked, 1U);
   }

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "link/link_scheduler.h"
+#include "link/link.h"
 
 namespace ff {
 

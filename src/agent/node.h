@@ -8,7 +8,7 @@
 #include "agent/crowds.h"
 #include "agent/job.h"
 #include "agent/request_batcher.h"
-#include "link/admission.h"
+#include "link/admission/admission.h"
 
 namespace ff {
 
@@ -22,13 +22,6 @@ struct AgentOptions {
   // A tenant that waits for more blocks than this at once is after throughput, and gets the bulk
   // lane. On the other, its system calls would hold up other tenants' reads at both ends.
   std::size_t single_reads = 8;
-  // See StallWatch. Off on emulated links, whose stalls are those of the host that runs them all.
-  bool watches_stalls = true;
-};
-
-struct TenantUse {
-  std::uint64_t used = 0;
-  std::uint64_t wasted = 0;
 };
 
 // Why a tenant's prefetches were never answered.
@@ -40,8 +33,8 @@ struct TenantSkips {
 };
 
 struct AgentCounters {
-  // Prefetches as they settled, by tenant and by the server that sent them.
-  absl::flat_hash_map<std::pair<TenantId, ServerId>, TenantUse> use;
+  // Prefetches as they arrived and settled, by tenant and by the server that sent them.
+  absl::flat_hash_map<std::pair<TenantId, ServerId>, Usage> use;
   std::uint64_t invalidations = 0;
   std::uint64_t voided_prefetches = 0;
   std::uint64_t write_retries = 0;

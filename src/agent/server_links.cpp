@@ -107,7 +107,8 @@ void ServerLinks::visit(std::size_t count, Nanos now) {
 
 void ServerLinks::note_usage(ServerId server, const Usage& usage, Nanos now) {
   Usage& total = servers_[server].usage[usage.tenant];
-  total = {usage.tenant, total.used + usage.used, total.wasted + usage.wasted};
+  total.tenant = usage.tenant;
+  total.add(usage);
   const bool is_urgent = is_holding_requests(servers_[server], now);
   next_report_ = std::min(next_report_, now + (is_urgent ? kUsageUrgent : kUsageOverdue));
 }

@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "cache/cache_layout.h"
-#include "link/intake.h"
+#include "link/admission/intake.h"
 #include "protocol/peer_watch.h"
 
 namespace ff {

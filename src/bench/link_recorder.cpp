@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "link/link.h"
 #include "report/output.h"
 #include "runtime/catalog_client.h"
 #include "runtime/tally_recorder.h"
@@ -29,8 +30,8 @@ std::map<TenantId, TenantTally> by_tenant(const Tally& tally) {
   for (const TenantTally& entry : tally.tenants) {
     const auto [total, is_new] = totals.try_emplace(entry.tenant, entry);
     if (is_new) continue;
-    total->second.used += entry.used;
-    total->second.wasted += entry.wasted;
+    total->second.used_bytes += entry.used_bytes;
+    total->second.wasted_bytes += entry.wasted_bytes;
   }
   return totals;
 }
@@ -84,14 +85,14 @@ void write_link_record(const LinkRecord& record, const std::vector<Guest>& guest
     for (std::size_t id = 0; id < timelines.size(); ++id) {
       for (const Tally& tally : timelines[id]) {
         const std::string key = fmt::format("{}-{},{}", role_name(role), id, tally.at - origin);
-        links += fmt::format("{},{},{}\n", key, tally.wire_bytes, tally.rebuild * kBlockBytes);
+        links += fmt::format("{},{},{}\n", key, tally.wire_bytes, tally.rebuild_bytes);
         for (const auto& [tenant, entry] : by_tenant(tally)) {
           const auto guest = by_id.find(tenant);
           if (guest == by_id.end()) continue;
-          tenants +=
-              fmt::format("{},{},{},{},{},{},{},{}\n", key, csv_field(guest->second->name),
-                          guest->second->weight, entry.demand * kBlockBytes,
-                          entry.prefetch * kBlockBytes, entry.dropped, entry.used, entry.wasted);
+          tenants += fmt::format("{},{},{},{},{},{},{},{}\n", key, csv_field(guest->second->name),
+                                 guest->second->weight, entry.demand_bytes, entry.prefetch_bytes,
+                                 entry.dropped, entry.used_bytes / kWireBlockBytes,
+                                 entry.wasted_bytes / kWireBlockBytes);
         }
       }
     }

@@ -13,7 +13,7 @@ namespace {
 using Columns = std::vector<std::vector<double>>;  // By claim, then by time.
 using ClaimIndex = absl::flat_hash_map<TenantId, std::size_t>;
 
-// Adds one counter of each claimed tenant to its column, interpolated to the given times.
+// Adds one counter of each claimed tenant to its column, in blocks, at the given times.
 void accumulate(const Timeline& timeline, std::uint64_t TenantTally::*counter,
                 const std::vector<Nanos>& times, const ClaimIndex& index, Columns& columns) {
   if (timeline.empty()) return;
@@ -21,7 +21,7 @@ void accumulate(const Timeline& timeline, std::uint64_t TenantTally::*counter,
     for (const TenantTally& entry : tally.tenants) {
       const auto found = index.find(entry.tenant);
       if (found == index.end()) continue;
-      columns[found->second][step] += part * static_cast<double>(entry.*counter);
+      columns[found->second][step] += part * static_cast<double>(entry.*counter) / kWireBlockBytes;
     }
   };
   for (std::size_t step = 0; step < times.size(); ++step) {
@@ -33,19 +33,18 @@ void accumulate(const Timeline& timeline, std::uint64_t TenantTally::*counter,
 
 // The documented definition, worked out afresh so that a fault in Accuracy would show.
 std::vector<double> accuracy_over(const std::vector<Nanos>& times, const std::vector<double>& used,
-                                  const std::vector<double>& wasted) {
+                                  const std::vector<double>& arrived) {
   std::vector<double> accuracy(times.size(), 1);
   double recent_used = 1;
-  double recent_settled = 1;
+  double recent_arrived = 1;
   for (std::size_t step = 1; step < times.size(); ++step) {
     const auto age = static_cast<double>(times[step] - times[step - 1]);
     const double kept = std::max(std::exp(-age / Accuracy::kFadeNs),
-                                 std::min(1.0, Accuracy::kLeastMemory / recent_settled));
+                                 std::min(1.0, Accuracy::kLeastMemoryBlocks / recent_arrived));
     const double new_used = used[step] - used[step - 1];
-    const double new_wasted = wasted[step] - wasted[step - 1];
     recent_used = recent_used * kept + new_used;
-    recent_settled = recent_settled * kept + new_used + new_wasted;
-    accuracy[step] = std::max(Accuracy::kFloor, recent_used / recent_settled);
+    recent_arrived = recent_arrived * kept + arrived[step] - arrived[step - 1];
+    accuracy[step] = std::clamp(recent_used / recent_arrived, Accuracy::kFloor, 1.0);
   }
   return accuracy;
 }
@@ -90,14 +89,14 @@ ShareLedger::ShareLedger(const Timeline& server, const std::vector<Timeline>& ag
   for (std::size_t i = 0; i < claims.size(); ++i) index[claims[i].tenant] = i;
   Columns got(claims.size(), std::vector<double>(times_.size()));
   Columns used = got;
-  Columns wasted = got;
-  accumulate(server, &TenantTally::prefetch, times_, index, got);
+  Columns arrived = got;
+  accumulate(server, &TenantTally::prefetch_bytes, times_, index, got);
   for (const Timeline& agent : agents) {
-    accumulate(agent, &TenantTally::used, times_, index, used);
-    accumulate(agent, &TenantTally::wasted, times_, index, wasted);
+    accumulate(agent, &TenantTally::used_bytes, times_, index, used);
+    accumulate(agent, &TenantTally::arrived_bytes, times_, index, arrived);
   }
   for (std::size_t i = 0; i < claims.size(); ++i) {
-    tracks_.push_back({claims[i], accuracy_over(times_, used[i], wasted[i]), std::move(got[i]),
+    tracks_.push_back({claims[i], accuracy_over(times_, used[i], arrived[i]), std::move(got[i]),
                        std::vector<double>(times_.size())});
   }
   apportion();

@@ -4,17 +4,17 @@
 
 namespace ff {
 
-void Accuracy::settle(std::uint32_t used, std::uint32_t wasted, Nanos now) {
+void Accuracy::add(std::uint64_t arrived_bytes, std::uint64_t used_bytes, Nanos now) {
   // Fading in steps keeps exp() off the path of each block.
   if (const Nanos age = now - faded_at_; age >= kMillisecond) {
-    const double least = std::min(1.0, kLeastMemory / settled_);
+    const double least = std::min(1.0, kLeastMemoryBlocks * kWireBlockBytes / arrived_bytes_);
     const double kept = std::max(least, std::exp(-static_cast<double>(age) / kFadeNs));
-    used_ *= kept;
-    settled_ *= kept;
+    used_bytes_ *= kept;
+    arrived_bytes_ *= kept;
     faded_at_ = now;
   }
-  used_ += used;
-  settled_ += static_cast<double>(used) + wasted;
+  used_bytes_ += static_cast<double>(used_bytes);
+  arrived_bytes_ += static_cast<double>(arrived_bytes);
 }
 
 }  // namespace ff

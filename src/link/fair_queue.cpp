@@ -6,19 +6,19 @@
 namespace ff {
 namespace {
 
-// Below this, a double resolves 2e-9, so a block still moves the tag of a flow of weight 1e6.
-constexpr double kRebaseAt = 1e7;
+// Below this, a double resolves 2e-6, so 100 bytes still move the tag of a flow of weight 1e6.
+constexpr double kRebaseAt = 1e10;
 constexpr double kCreditSlack = 1.25;
 
 }  // namespace
 
-void FairQueue::wake(Flow flow, double weight, double credit_blocks) {
+void FairQueue::wake(Flow flow, double weight, double credit_bytes) {
   if (flow >= flows_.size()) flows_.resize(flow + 1, {.tag = -kRebaseAt});
   State& state = flows_[flow];
   if (state.weight > 0) return;
   state.weight = weight;
   waiting_weight_ += weight;
-  const double earliest = earliest_tag(credit_blocks / waiting_weight_);
+  const double earliest = earliest_tag(credit_bytes / waiting_weight_);
   heap_.emplace_back();
   settle_at(heap_.size() - 1, {std::max(state.tag, earliest), flow});
 }
@@ -34,11 +34,11 @@ double FairQueue::earliest_tag(double credit) {
   return std::min(heap_.front().tag, virtual_time_ - credit);
 }
 
-void FairQueue::served(Flow flow, std::uint32_t blocks, bool more) {
+void FairQueue::served(Flow flow, std::uint32_t bytes, bool more) {
   State& state = flows_[flow];
   Entry entry = heap_[state.place];
   virtual_time_ = std::max(virtual_time_, entry.tag);
-  entry.tag += blocks / state.weight;
+  entry.tag += bytes / state.weight;
   if (!more) {
     state.tag = entry.tag;
     waiting_weight_ -= std::exchange(state.weight, 0);
@@ -50,14 +50,14 @@ void FairQueue::served(Flow flow, std::uint32_t blocks, bool more) {
   if (virtual_time_ > kRebaseAt) rebase();
 }
 
-// The flow stays as many blocks ahead or behind as it was.
+// The flow stays as many bytes ahead or behind as it was.
 void FairQueue::reweigh(Flow flow, double weight) {
   if (flow >= flows_.size()) return;
   State& state = flows_[flow];
   if (state.weight == 0 || state.weight == weight) return;
-  const double lead_blocks = (heap_[state.place].tag - virtual_time_) * state.weight;
+  const double lead_bytes = (heap_[state.place].tag - virtual_time_) * state.weight;
   waiting_weight_ += weight - std::exchange(state.weight, weight);
-  settle_at(state.place, {virtual_time_ + lead_blocks / weight, flow});
+  settle_at(state.place, {virtual_time_ + lead_bytes / weight, flow});
 }
 
 // Fills a hole in the heap with an entry that may belong higher or lower. The standard heap

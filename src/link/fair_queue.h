@@ -10,26 +10,26 @@ namespace ff {
 
 using Flow = std::uint32_t;  // Small and dense: used as an index.
 
-// Each flow has a tag in virtual time, which a turn advances by blocks / weight. The waiting flow
-// with the lowest tag goes next. Over any period, two waiting flows' blocks per weight differ by at
+// Each flow has a tag in virtual time, which a turn advances by bytes / weight. The waiting flow
+// with the lowest tag goes next. Over any period, two waiting flows' bytes per weight differ by at
 // most one turn of each, plus the credit that one of them came back with.
 class FairQueue {
  public:
   // The flow has work. Harmless if it is already waiting. A flow that was away may catch up on its
-  // share of the last `credit_blocks` that the link carried, and on nothing earlier.
-  void wake(Flow flow, double weight, double credit_blocks);
+  // share of the last `credit_bytes` that the link carried, and on nothing earlier.
+  void wake(Flow flow, double weight, double credit_bytes);
   // Ends this flow's turn. `more`: it is still waiting.
-  void served(Flow flow, std::uint32_t blocks, bool more);
+  void served(Flow flow, std::uint32_t bytes, bool more);
   // The new weight counts from now, not from the flow's next turn, which may be far off.
   void reweigh(Flow flow, double weight);
 
   [[nodiscard]] std::size_t size() const { return heap_.size(); }
   [[nodiscard]] bool empty() const { return heap_.empty(); }
   [[nodiscard]] Flow front() const { return heap_.front().flow; }
-  // The first flow that suits, of those whose turn is within `blocks` of the link. Else front().
+  // The first flow that suits, of those whose turn is within `bytes` of the link. Else front().
   template <typename Suits>
-  [[nodiscard]] Flow near_front(double blocks, const Suits& suits) const {
-    Entry best{heap_.front().tag + blocks / waiting_weight_, front()};
+  [[nodiscard]] Flow near_front(double bytes, const Suits& suits) const {
+    Entry best{heap_.front().tag + bytes / waiting_weight_, front()};
     for (const Entry& entry : std::span(heap_).first(std::min(heap_.size(), kNearPlaces))) {
       if (entry.tag < best.tag && suits(entry.flow)) best = entry;
     }

@@ -45,20 +45,21 @@ void Pacer::defer_to_wire() { level_ = std::min(level_, kBurstBytes + backlog_by
 
 std::uint32_t Pacer::batch_room() const {
   const double room = level_ > 0 ? kBulkLimit - level_ : kBulkLimit + kCatchUpNs * bytes_per_ns_;
-  return room < kBatchBytes ? 0 : static_cast<std::uint32_t>(room / kWireBlockBytes);
+  return room < kBatchBytes ? 0
+                            : static_cast<std::uint32_t>(room / kWireBlockBytes) * kWireBlockBytes;
 }
 
 std::uint32_t Pacer::demand_room() const {
   const double room = demand_limit() - level_;
-  return room < 0 ? 0 : 1 + static_cast<std::uint32_t>(room / kWireBlockBytes);
+  return room < 0 ? 0 : 1 + static_cast<std::uint32_t>(room);
 }
 
 Nanos Pacer::batch_due() const {
   return std::min(drained_to(kBulkLimit - kBatchBytes), rate_.look_at());
 }
 
-Nanos Pacer::demand_due(std::uint32_t blocks) const {
-  return drained_to(demand_limit() - (blocks - 1) * kWireBlockBytes);
+Nanos Pacer::demand_due(std::uint32_t bytes) const {
+  return drained_to(demand_limit() - (bytes - 1));
 }
 
 double Pacer::demand_limit() const { return kBurstBytes + kDemandQueueNs * bytes_per_ns_; }

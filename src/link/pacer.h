@@ -3,13 +3,11 @@
 
 #include <algorithm>
 
+#include "link/link.h"
 #include "link/path_gate.h"
 #include "link/wire_rate.h"
 
 namespace ff {
-
-// A block and its headers.
-inline constexpr double kWireBlockBytes = kBlockBytes + 41;
 
 // Models the wire as a leaky bucket, whose level is the bytes that it took lately and has not yet
 // had time for. A wire absorbs a burst before anything waits. Bulk traffic may use only part of
@@ -23,36 +21,38 @@ class Pacer {
   // For a sender, whose spent blocks are all on the wire: they can't be more than it shows.
   void defer_to_wire();
   // Counts blocks that will reach the wire, now or a round trip later.
-  void spend(std::uint32_t blocks) {
-    level_ += blocks * kWireBlockBytes;
-    path_.spend(blocks * kWireBlockBytes);
+  void spend(std::uint32_t bytes) {
+    level_ += bytes;
+    path_.spend(bytes);
   }
   // Blocks that were spent have reached the wire. Its other bytes are counted when they are seen.
-  void landed(std::uint32_t blocks) { foreign_ -= blocks * kWireBlockBytes; }
+  void landed(std::uint32_t bytes) { foreign_ -= bytes; }
 
-  // In blocks. Bulk room is 0 until it is enough for a batch.
-  [[nodiscard]] std::uint32_t bulk_room() const { return path_.admit(batch_room()); }
+  // In bytes. Bulk room is 0 until it is enough for a batch.
+  [[nodiscard]] std::uint32_t bulk_room() const {
+    return path_.admit(batch_room() / kWireBlockBytes) * kWireBlockBytes;
+  }
   // For batched demand, which no guess at the path may hold back.
   [[nodiscard]] std::uint32_t batch_room() const;
   [[nodiscard]] std::uint32_t demand_room() const;
   // A turn may overdraw the wire's room, but not a limited path's. At least 1.
-  [[nodiscard]] std::uint32_t fit_to_path(std::uint32_t blocks) const {
-    return std::max(path_.admit(blocks), 1U);
+  [[nodiscard]] std::uint32_t fit_to_path(std::uint32_t bytes) const {
+    return std::max(path_.admit(bytes / kWireBlockBytes), 1U) * kWireBlockBytes;
   }
   // When to observe again: no later than when that room will be above 0.
   [[nodiscard]] Nanos bulk_due() const { return std::max(batch_due(), path_.due()); }
   [[nodiscard]] Nanos batch_due() const;
-  [[nodiscard]] Nanos demand_due(std::uint32_t blocks) const;
+  [[nodiscard]] Nanos demand_due(std::uint32_t bytes) const;
 
-  [[nodiscard]] double blocks_in(Nanos period) const {
-    return static_cast<double>(period) * bulk_bytes_per_ns() / kWireBlockBytes;
+  [[nodiscard]] double bytes_in(Nanos period) const {
+    return static_cast<double>(period) * bulk_bytes_per_ns();
   }
   // Whatever the path's limit, which others' traffic can push down.
-  [[nodiscard]] Nanos wire_time_for(double blocks) const {
-    return static_cast<Nanos>(blocks * kWireBlockBytes / bytes_per_ns_);
+  [[nodiscard]] Nanos wire_time_for(double bytes) const {
+    return static_cast<Nanos>(bytes / bytes_per_ns_);
   }
-  [[nodiscard]] Nanos time_for(double blocks) const {
-    return static_cast<Nanos>(blocks * kWireBlockBytes / bulk_bytes_per_ns());
+  [[nodiscard]] Nanos time_for(double bytes) const {
+    return static_cast<Nanos>(bytes / bulk_bytes_per_ns());
   }
 
  private:

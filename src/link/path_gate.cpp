@@ -53,7 +53,7 @@ double PathGate::room_bytes() const { return depth_bytes() - std::min(level_, le
 
 // Sends are dear, so batches are as long as they can be without a late timer idling the path.
 double PathGate::batch_bytes() const {
-  const double spare = std::max(kWireBlockBytes, limit_.bytes_per_ns * kLateTimerNs);
+  const double spare = std::max<double>(kWireBlockBytes, limit_.bytes_per_ns * kLateTimerNs);
   const double blocks =
       std::floor(std::max(depth_bytes() / 2, depth_bytes() - spare) / kWireBlockBytes);
   return std::min(blocks, kLargestBatchBlocks) * kWireBlockBytes;

@@ -31,7 +31,7 @@ class Shares {
   // Tells the queue the tenant's new prefetch weight.
   void settle(const Usage& usage, Nanos now, FairQueue& prefetch) {
     const Flow flow = flow_of(usage.tenant);
-    tenants_[flow].accuracy.settle(usage.used, usage.wasted, now);
+    tenants_[flow].accuracy.add(usage.arrived_bytes, usage.used_bytes, now);
     prefetch.reweigh(flow, prefetch_weight(flow));
   }
 

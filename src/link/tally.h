@@ -8,30 +8,32 @@
 
 namespace ff {
 
-// In blocks, since the daemon started.
+// Since the daemon started. Bytes are those on the link, headers included.
 struct TenantTally {
   TenantId tenant = 0;
-  // A server counts these as it hands them to the wire, and an agent as they arrive.
-  std::uint64_t demand = 0;
-  std::uint64_t prefetch = 0;
-  std::uint64_t dropped = 0;
-  // An agent counts these as it sees them happen, and a server as they are reported.
-  std::uint64_t used = 0;
-  std::uint64_t wasted = 0;
+  // A server counts these as it hands them to the wire.
+  std::uint64_t demand_bytes = 0;
+  std::uint64_t prefetch_bytes = 0;
+  std::uint64_t dropped = 0;  // Requests.
+  // Of prefetches. An agent counts these as they happen, and a server as they are reported.
+  std::uint64_t arrived_bytes = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t wasted_bytes = 0;
   ServerId source = 0;  // An agent has an entry for each server that a tenant's blocks came from.
 
-  FF_FIELDS(tenant, demand, prefetch, dropped, used, wasted, source)
+  FF_FIELDS(tenant, demand_bytes, prefetch_bytes, dropped, arrived_bytes, used_bytes, wasted_bytes,
+            source)
 };
 
 // One daemon's totals at one moment.
 struct Tally {
   Nanos at = 0;
-  std::uint64_t wire_bytes = 0;  // All that its wire has carried.
-  std::uint64_t rebuild = 0;     // Blocks that a server has sent to fill other copies.
+  std::uint64_t wire_bytes = 0;     // All that its wire has carried.
+  std::uint64_t rebuild_bytes = 0;  // What a server has sent to fill other copies.
   std::vector<TenantTally> tenants;
   std::uint64_t shards_given_up = 0;  // Those of which a server has stopped being the primary.
 
-  FF_FIELDS(at, wire_bytes, rebuild, tenants, shards_given_up)
+  FF_FIELDS(at, wire_bytes, rebuild_bytes, tenants, shards_given_up)
 };
 
 }  // namespace ff

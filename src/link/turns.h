@@ -1,4 +1,4 @@
-// How prefetch turns are cut, the same at a server and at a node.
+// How turns are cut, the same at a server and at a node.
 #pragma once
 
 #include <algorithm>
@@ -15,10 +15,10 @@ inline constexpr Nanos kCreditNs = 5 * kMillisecond;
 // off by up to one turn, so a turn is at most what its share comes to in this time.
 inline constexpr Nanos kTurnNs = 5 * kMillisecond;
 
-// How many blocks a flow with this share of the link may have now.
-inline std::uint32_t turn_blocks(double share, const Pacer& pacer, std::uint32_t most) {
-  const double blocks = share * pacer.blocks_in(kTurnNs);
-  return static_cast<std::uint32_t>(std::clamp<double>(blocks, 1, pacer.fit_to_path(most)));
+// How many bytes a flow with this share of the link may have now: whole blocks, and at least one.
+inline std::uint32_t turn_bytes(double share, const Pacer& pacer, std::uint32_t most) {
+  const double bytes = std::min<double>(share * pacer.bytes_in(kTurnNs), pacer.fit_to_path(most));
+  return std::max(static_cast<std::uint32_t>(bytes) / kWireBlockBytes, 1U) * kWireBlockBytes;
 }
 
 }  // namespace ff

@@ -53,7 +53,6 @@ enum class ReadKind : std::uint8_t {
   kPrefetch,  // Bulk lane. Ids rise on each link.
   kPromote,   // Demand lane: serve the prefetch with this id now, unless it has been answered.
   kShortcut,  // Like kDemand, to a copy, for a prefetch that is late in coming from a relay.
-  kNudge,     // Like kPromote, but a server whose link is full of demand ignores it.
 };
 
 struct Read {
@@ -95,11 +94,19 @@ struct Invalidated {
   std::uint64_t sequence = 0;
 };
 
-// What became of prefetches that this server sent, since the last report.
+// What became of prefetches that this server sent, since the last report, in bytes on the link.
 struct Usage {
   TenantId tenant = 0;
-  std::uint32_t used = 0;
-  std::uint32_t wasted = 0;
+  std::uint64_t arrived_bytes = 0;
+  // Each byte that arrives is later reported as one of these.
+  std::uint64_t used_bytes = 0;
+  std::uint64_t wasted_bytes = 0;
+
+  void add(const Usage& other) {
+    arrived_bytes += other.arrived_bytes;
+    used_bytes += other.used_bytes;
+    wasted_bytes += other.wasted_bytes;
+  }
 };
 
 // ---- Server to agent ----

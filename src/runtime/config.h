@@ -5,7 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "link/link_scheduler.h"
+#include "link/link.h"
+#include "protocol/machine.h"
 
 namespace ff {
 

@@ -39,7 +39,6 @@ bool Primary::send_away(Lane lane, const Transfer& transfer, Nanos now) {
 
 bool Primary::take_promotion(Transfer& transfer, Nanos now) {
   Read& read = transfer.read;
-  if (read.kind == ReadKind::kNudge && replica_.scheduler->is_crowded()) return false;
   const bool is_unanswered = replica_.sessions.note_promotion(transfer.link, read.id, now) ||
                              (read.place != kRootPlace && relay_.withdraw(transfer.link, read)) ||
                              replica_.scheduler->withdraw(transfer.link, read);
@@ -124,7 +123,9 @@ void Primary::send_block(Lane lane, const Transfer& transfer, const Block& block
 Data Primary::note_answer(const Transfer& transfer, std::uint32_t crc, Bytes block, Nanos now) {
   const Read& read = transfer.read;
   TenantTraffic& traffic = replica_.counters.tenants[read.tenant];
-  ++(read.kind == ReadKind::kPrefetch ? traffic.prefetch : traffic.demand);
+  const bool is_prefetch = read.kind == ReadKind::kPrefetch;
+  ++(is_prefetch ? traffic.prefetch : traffic.demand);
+  (is_prefetch ? traffic.prefetch_bytes : traffic.demand_bytes) += transfer.bytes;
   return {read.id,
           crc,
           block,

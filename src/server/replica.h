@@ -3,7 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "link/link_scheduler.h"
+#include "link/scheduler/link_scheduler.h"
 #include "protocol/peer_watch.h"
 #include "server/block_store.h"
 #include "server/sessions.h"
@@ -27,7 +27,7 @@ struct ServerOptions {
   RelayOptions relay;
 };
 
-// In blocks.
+// In blocks, unless the name says otherwise.
 struct TenantTraffic {
   std::uint64_t demand = 0;
   std::uint64_t prefetch = 0;
@@ -37,8 +37,10 @@ struct TenantTraffic {
   std::uint64_t dropped_queue_full = 0;
   std::uint64_t dropped_late = 0;
   std::uint64_t dropped_busy = 0;  // The block was being written.
-  std::uint64_t used = 0;
-  std::uint64_t wasted = 0;
+  // On the link, whether as blocks or as rows.
+  std::uint64_t demand_bytes = 0;
+  std::uint64_t prefetch_bytes = 0;
+  Usage usage;  // As reported.
 };
 
 struct ServerCounters {

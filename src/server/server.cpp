@@ -171,9 +171,7 @@ void Server::on_renew(LinkId link, const Renew& renew, Nanos now) {
 
 void Server::on_usage(const Usage& usage, Nanos now) {
   replica_.scheduler->settle(usage, now);
-  TenantTraffic& traffic = replica_.counters.tenants[usage.tenant];
-  traffic.used += usage.used;
-  traffic.wasted += usage.wasted;
+  replica_.counters.tenants[usage.tenant].usage.add(usage);
 }
 
 void Server::on_map(const MapPtr& map, Nanos now) {

@@ -6,7 +6,7 @@
 #include <deque>
 #include <optional>
 
-#include "link/wire_emulator.h"
+#include "link/emulator/wire_emulator.h"
 #include "sim/chance.h"
 #include "sim/inbox.h"
 

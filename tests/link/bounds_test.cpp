@@ -74,8 +74,8 @@ TEST(Shares, AreNotResetWhenATenantsOnlyJobLeavesAndReturnsElsewhere) {
     const Tally before = rig.tally();
     rig.run_for(50 * kMillisecond);
     const auto got = [&](TenantId tenant) {
-      return static_cast<double>(rig.tally().tenants.at(tenant).prefetch -
-                                 before.tenants.at(tenant).prefetch);
+      return static_cast<double>(rig.tally().tenants.at(tenant).prefetch_bytes -
+                                 before.tenants.at(tenant).prefetch_bytes);
     };
     if (visit > 0) {
       EXPECT_LE(got(1) / got(0), 0.15 * 1.1) << visit;
@@ -95,8 +95,8 @@ TEST(Shares, ComeBackWithinASecondOfImproving) {
   const Tally before = rig.tally();
   rig.run_for(100 * kMillisecond);
   const auto got = [&](TenantId tenant) {
-    return static_cast<double>(rig.tally().tenants[tenant].prefetch -
-                               before.tenants[tenant].prefetch);
+    return static_cast<double>(rig.tally().tenants[tenant].prefetch_bytes -
+                               before.tenants[tenant].prefetch_bytes);
   };
   EXPECT_NEAR(got(1) / got(0), 1, 0.03);
 }
@@ -155,7 +155,7 @@ TEST(Flood, QueuesInNoSocketWhenTheNodesThreadIsSlowerThanItsWire) {
     rig.add_job({1, 0, 1});
     rig.run_for(1100 * kMillisecond);
     EXPECT_LE(rig.p99_lag_ns(), 300 * kMicrosecond) << delay_us;
-    EXPECT_GE(rig.utilization(kSecond, kWireBlockBytes * 8 / 3000), 0.95) << delay_us;
+    EXPECT_GE(rig.utilization(kSecond, kWireBlockBytes * 8.0 / 3000), 0.95) << delay_us;
     EXPECT_LE(rig.ledger({{0}, {1}}).errors().promised, 0.03) << delay_us;
   }
 }
@@ -181,7 +181,7 @@ TEST(Flood, OfBatchedDemandOutranksPrefetchAndDelaysNoSingleRead) {
   rig.run_for(60 * kMillisecond);
   EXPECT_LE(rig.take_p99_ratio(), 1.05);
   EXPECT_GE(rig.utilization(50 * kMillisecond, 25), 0.95);
-  EXPECT_EQ(rig.tally().tenants[1].prefetch, 0);
+  EXPECT_EQ(rig.tally().tenants[1].prefetch_bytes, 0);
 }
 
 TEST(Flood, OfSingleReadsLeavesBatchesAFifthToShareByWeight) {
@@ -191,7 +191,7 @@ TEST(Flood, OfSingleReadsLeavesBatchesAFifthToShareByWeight) {
   for (const TenantId tenant : {1, 2}) rig.keep_waiting(TrafficClass::kBatch, tenant, 5000);
   rig.run_for(50 * kMillisecond);
   const auto part = [&](TenantId tenant) {
-    return static_cast<double>(rig.tally().tenants[tenant].demand) * kWireBlockBytes /
+    return static_cast<double>(rig.tally().tenants[tenant].demand_bytes) /
            static_cast<double>(rig.tally().wire_bytes);
   };
   EXPECT_NEAR(part(1), 0.05, 0.01);
@@ -218,7 +218,7 @@ TEST(Shrink, IsFollowedDownAndUpWithoutSwinging) {
 double rebuild_part(LinkRig& rig) {
   rig.keep_waiting(TrafficClass::kRebuild, 0, 64);
   rig.run_for(50 * kMillisecond);
-  return static_cast<double>(rig.tally().rebuild * kBlockBytes) /
+  return static_cast<double>(rig.tally().rebuild_bytes) /
          static_cast<double>(rig.tally().wire_bytes);
 }
 

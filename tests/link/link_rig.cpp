@@ -156,7 +156,10 @@ void LinkRig::answer(const Event& event) {
   nodes_[job.spec.node].bytes_in += kFrameBytes;
   ask_for_echo(nodes_[job.spec.node]);
   Admission& admission = *nodes_[job.spec.node].admission;
-  admission.answered(event.job, event.kind == Kind::kDrop, now_ - event.asked_at, now_);
+  admission.answered({.job = event.job,
+                      .dropped = event.kind == Kind::kDrop,
+                      .round_trip_ns = now_ - event.asked_at},
+                     now_);
   TenantTally& tally = tally_of(job.spec.tenant);
   if (event.kind == Kind::kDrop) {
     ++tally.dropped;
@@ -168,9 +171,10 @@ void LinkRig::answer(const Event& event) {
   job.uses_owed += job.spec.accuracy;
   const bool used = job.uses_owed >= 1;
   job.uses_owed -= used ? 1 : 0;
-  ++(used ? tally.used : tally.wasted);
+  tally.arrived_bytes += kFrameBytes;
+  (used ? tally.used_bytes : tally.wasted_bytes) += kFrameBytes;
   if (!options_.report_usage) return;
-  const Usage usage{job.spec.tenant, used ? 1U : 0U, used ? 0U : 1U};
+  const Usage usage{job.spec.tenant, kFrameBytes, used ? kFrameBytes : 0};
   admission.settle(usage, now_);
   for (const Server& server : servers_) server.scheduler->settle(usage, now_);
 }
@@ -193,12 +197,14 @@ void LinkRig::transmit(Server& server, const Transfer& transfer) {
   tally_.wire_bytes += kFrameBytes;
   if (transfer.task != 0) {
     const auto traffic = static_cast<TrafficClass>(transfer.task - 1);
-    ++(traffic == TrafficClass::kRebuild ? tally_.rebuild : tally_of(transfer.read.tenant).demand);
+    (traffic == TrafficClass::kRebuild ? tally_.rebuild_bytes
+                                       : tally_of(transfer.read.tenant).demand_bytes) +=
+        kFrameBytes;
     server.scheduler->push(traffic, transfer, now_);
     return;
   }
   const auto job = static_cast<std::uint32_t>(transfer.link);
-  if (job != kProbeJob) ++tally_of(transfer.read.tenant).prefetch;
+  if (job != kProbeJob) tally_of(transfer.read.tenant).prefetch_bytes += kFrameBytes;
   schedule({carried, 0, Kind::kReachNode, job, static_cast<Nanos>(transfer.read.id), 0, 0, now_});
 }
 
@@ -206,11 +212,11 @@ void LinkRig::advance(Node& node) {
   if (node.admission->next_due() > now_) return;
   while (const auto turn = node.admission->next(now_, load_of(node, now_))) {
     Job& job = jobs_[turn->job];
-    const std::uint32_t blocks = job.spec.active ? turn->blocks : 0;
+    const std::uint32_t blocks = job.spec.active ? turn->bytes / kWireBlockBytes : 0;
     const auto server =
         static_cast<std::uint32_t>(job.spec.server.value_or(job.turns++ % servers_.size()));
     schedule({now_ + options_.delay_ns, 0, Kind::kRequest, turn->job, now_, server, blocks});
-    node.admission->asked(*turn, blocks, now_);
+    node.admission->asked(*turn, blocks * kWireBlockBytes, now_);
   }
 }
 

@@ -7,10 +7,11 @@
 
 #include "base/histogram.h"
 #include "checkers/share.h"
-#include "link/admission.h"
+#include "link/admission/admission.h"
+#include "link/emulator/wire_emulator.h"
 #include "link/hidden_hop.h"
 #include "link/path_watch.h"
-#include "link/wire_emulator.h"
+#include "link/scheduler/link_scheduler.h"
 
 namespace ff {
 

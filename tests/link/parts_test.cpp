@@ -4,30 +4,38 @@
 #include <set>
 
 #include "link/accuracy.h"
-#include "link/admission.h"
+#include "link/admission/admission.h"
+#include "link/admission/job_window.h"
+#include "link/emulator/wire_emulator.h"
 #include "link/fair_queue.h"
-#include "link/job_window.h"
 #include "link/pacer.h"
-#include "link/stall_watch.h"
-#include "link/wire_emulator.h"
+#include "link/scheduler/link_scheduler.h"
 #include "link/wire_rate.h"
 
 namespace ff {
 namespace {
 
+constexpr std::uint64_t kBlock = kWireBlockBytes;
+
+TEST(Accuracy, OfANewcomerIsKnownBeforeItsWasteIs) {
+  Accuracy accuracy;
+  for (Nanos ms = 0; ms < 10; ++ms) accuracy.add(20 * kBlock, 3 * kBlock, ms * kMillisecond);
+  EXPECT_NEAR(accuracy.value(), 0.15, 0.01);
+}
+
 TEST(Accuracy, HasAFloorAndSurvivesSilence) {
   Accuracy accuracy;
-  accuracy.settle(0, 1000, kSecond);
+  accuracy.add(1000 * kBlock, 0, kSecond);
   EXPECT_EQ(accuracy.value(), Accuracy::kFloor);
-  accuracy.settle(1, 0, 3600 * kSecond);
+  accuracy.add(kBlock, kBlock, 3600 * kSecond);
   EXPECT_LT(accuracy.value(), 0.1);
 }
 
 TEST(Accuracy, FollowsRecentOutcomes) {
   Accuracy accuracy;
-  for (Nanos ms = 0; ms < 1000; ++ms) accuracy.settle(15, 85, ms * kMillisecond);
+  for (Nanos ms = 0; ms < 1000; ++ms) accuracy.add(100 * kBlock, 15 * kBlock, ms * kMillisecond);
   EXPECT_NEAR(accuracy.value(), 0.15, 0.001);
-  for (Nanos ms = 1000; ms < 2000; ++ms) accuracy.settle(90, 10, ms * kMillisecond);
+  for (Nanos ms = 1000; ms < 2000; ++ms) accuracy.add(100 * kBlock, 90 * kBlock, ms * kMillisecond);
   EXPECT_NEAR(accuracy.value(), 0.9, 0.01);
 }
 
@@ -40,7 +48,7 @@ TEST(FairQueue, KeepsProportionsForever) {
   for (int turn = 0; turn < 100'000; ++turn) {
     const Flow flow = queue.front();
     ++served.at(flow);
-    queue.served(queue.front(), 1, true);
+    queue.served(queue.front(), kBlock, true);
   }
   for (Flow flow = 0; flow < 3; ++flow) EXPECT_NEAR(served.at(flow), weights.at(flow) * 1e8, 1);
 }
@@ -191,12 +199,37 @@ TEST_F(RebuildTest, KeepsItsFloorOnAThreadThatRunsOnlyNowAndThen) {
   EXPECT_GT(prefetched_, 500);
 }
 
+TEST(Scheduler, SharesBytesWhateverTheSizeOfTheItems) {
+  for (const auto traffic :
+       {TrafficClass::kDemand, TrafficClass::kBatch, TrafficClass::kPrefetch}) {
+    const auto scheduler = make_link_scheduler({.gbps = 1});
+    const std::array<std::uint32_t, 3> sizes{100, kWireBlockBytes, 65'000};
+    for (TenantId i = 0; i < 3000; ++i) {
+      scheduler->push(traffic, {.read = {.tenant = i % 3}, .task = 1, .bytes = sizes.at(i % 3)}, 0);
+    }
+    const Lane lane = traffic == TrafficClass::kDemand ? Lane::kDemand : Lane::kBulk;
+    WireLoad wire;
+    std::array<double, 3> got{};
+    for (Nanos now = 0; now < kSecond; now = std::max(now + 1, scheduler->next_due(lane))) {
+      std::vector<Transfer> send;
+      scheduler->pick(lane, now, wire, send, send);
+      for (const Transfer& sent : send) {
+        wire.offered_bytes += sent.bytes;
+        got.at(sent.read.tenant) += sent.bytes;
+        scheduler->push(traffic, sent, now);
+      }
+    }
+    for (const double bytes : got) EXPECT_NEAR(bytes / (125e6 / 3), 1, 0.03);
+  }
+}
+
 TEST_F(SchedulerTest, WithdrawsOnlyTheNamedPrefetch) {
   push(TrafficClass::kPrefetch, 7, 1, 5);
   push(TrafficClass::kPrefetch, 7, 2, 3);
   push(TrafficClass::kPrefetch, 7, 2, 5);
   EXPECT_FALSE(scheduler_->withdraw(2, {.id = 4, .tenant = 7}));
   EXPECT_FALSE(scheduler_->withdraw(2, {.id = 5, .tenant = 8}));
+  EXPECT_FALSE(scheduler_->withdraw(2, {.id = 5, .tenant = 7}, true));
   EXPECT_TRUE(scheduler_->withdraw(2, {.id = 5, .tenant = 7}));
   EXPECT_FALSE(scheduler_->withdraw(2, {.id = 5, .tenant = 7}));
   EXPECT_EQ(pick(Lane::kBulk), (Ids{5, 3}));
@@ -243,8 +276,8 @@ class AdmissionTest : public testing::Test {
     std::uint32_t blocks = 0;
     for (const Nanos end = now_ + period; now_ < end; now_ += kMicrosecond) {
       while (const auto turn = admission_->next(now_, {})) {
-        admission_->asked(*turn, turn->blocks, now_);
-        blocks += turn->blocks;
+        admission_->asked(*turn, turn->bytes, now_);
+        blocks += turn->bytes / kWireBlockBytes;
       }
     }
     return blocks;
@@ -271,7 +304,8 @@ TEST_F(AdmissionTest, JobsThatAreDroppedTogetherReturnApart) {
   for (JobId job = 0; job < 20; ++job) start(job);
   const std::uint32_t window = ask_for(20 * kMillisecond) / 20;
   for (JobId job = 0; job < 20; ++job) {
-    for (std::uint32_t i = 0; i < window; ++i) admission_->answered(job, true, kMillisecond, now_);
+    for (std::uint32_t i = 0; i < window; ++i)
+      admission_->answered({.job = job, .dropped = true, .round_trip_ns = kMillisecond}, now_);
     EXPECT_GT(admission_->pressure(job), 0.9);
   }
   std::set<Nanos> returns;
@@ -290,13 +324,13 @@ TEST_F(AdmissionTest, JobsThatAreDroppedTogetherReturnApart) {
 TEST(JobWindow, KeepsATinyShareFromWaitingUntilItIsDropped) {
   constexpr Nanos kGapNs = 40 * kMillisecond;  // 25 blocks a second.
   JobWindow window;
-  window.arrived(50 * kMicrosecond, 0);
+  window.arrived(kBlock, 50 * kMicrosecond, 0);
   Nanos waiting = 0;
   for (Nanos now = 0; now < 30 * kSecond; now += kGapNs) {
     const std::uint32_t room = window.room();
     window.asked(room, 0);
-    waiting += room;
-    window.arrived(waiting-- * kGapNs, now);
+    waiting += room / kWireBlockBytes;
+    window.arrived(kBlock, waiting-- * kGapNs, now);
   }
   EXPECT_LT(waiting * kGapNs, kUseWindow);
 }
@@ -311,32 +345,9 @@ TEST_F(AdmissionTest, OneStallOfTheNodeDoesNotSlowItForLong) {
 TEST_F(AdmissionTest, ARemovedJobGetsNoTurn) {
   start(1);
   admission_->remove_job(1);
-  admission_->answered(1, true, 0, now_);
+  admission_->answered({.job = 1, .dropped = true}, now_);
   EXPECT_EQ(ask_for(kMillisecond), 0);
   EXPECT_EQ(admission_->next_due(), kNever);
-}
-
-// One answer in `every` comes 20 ms late, once in each 100 ms, for four seconds.
-Nanos patience_after_stalls(std::uint32_t every, Nanos later_ns) {
-  StallWatch watch;
-  Nanos now = kSecond;
-  for (; now < 5 * kSecond; now += 100 * kMillisecond) {
-    for (std::uint32_t i = 1; i < every; ++i) watch.answered(0, now);
-    watch.answered(20 * kMillisecond, now);
-  }
-  return watch.patience_ns(now + later_ns);
-}
-
-TEST(StallWatch, WaitsHalfAStallOnlyIfStallsAreNearTheTail) {
-  EXPECT_EQ(patience_after_stalls(50, 30 * kSecond), 10 * kMillisecond);
-  EXPECT_EQ(patience_after_stalls(50, 33 * kSecond), 0);
-  EXPECT_EQ(patience_after_stalls(1000, 0), 0);
-}
-
-TEST(StallWatch, TakesManyAnswersFromOneStallForOne) {
-  StallWatch watch;
-  for (Nanos i = 0; i < 100; ++i) watch.answered(20 * kMillisecond, kSecond + i * kMicrosecond);
-  EXPECT_EQ(watch.patience_ns(kSecond + kMillisecond), 0);
 }
 
 }  // namespace

@@ -102,9 +102,10 @@ TEST(SlowNode, KeepsItsOwnReadsFastAndItsHopFull) {
   RivalRig rig(kRack, Watchers::kAll, kSlow);
   rig.node_hop(kSlow).limit(kRack.gbps / 4, kBucketBytes);
   rig.run_for(2 * kSecond);
-  const std::uint64_t before = rig.tally().tenants[kSlow].prefetch;
+  const std::uint64_t before = rig.tally().tenants[kSlow].prefetch_bytes;
   EXPECT_LE(rig.watch(kSecond / 10, 3 * kSecond, kRack.gbps).p99_ratio, 1.5);
-  const auto blocks = static_cast<double>(rig.tally().tenants[kSlow].prefetch - before);
+  const auto blocks =
+      static_cast<double>(rig.tally().tenants[kSlow].prefetch_bytes - before) / kWireBlockBytes;
   EXPECT_GE(blocks * kWireBlockBytes * 8 / 3.1e9, 0.85 * kRack.gbps / 4);
 }
 
@@ -222,9 +223,9 @@ TEST(Pacer, LeavesBulkTrafficAPartOfALimitThatDemandExceeds) {
   for (Nanos now = kSecond; now < 2 * kSecond; now += 200 * kMicrosecond) {
     pacer.observe(now, limited);
     const std::uint32_t room = pacer.bulk_room();
-    bulk += room;
+    bulk += room / kWireBlockBytes;
     pacer.spend(room);
-    pacer.spend(1);
+    pacer.spend(kWireBlockBytes);
   }
   EXPECT_NEAR(bulk, 300, 50);
 }
@@ -236,7 +237,7 @@ TEST(Pacer, SendsSingleBlocksOnlyWhereABatchWouldOutlastTwoRoundTrips) {
     pacer.spend(pacer.bulk_room());
     pacer.observe(pacer.bulk_due(),
                   {.path = {.bytes_per_ns = 0.01, .round_trip_ns = round_trip_ns}});
-    return pacer.bulk_room();
+    return pacer.bulk_room() / kWireBlockBytes;
   };
   EXPECT_EQ(batch(50 * kMicrosecond), 1);
   EXPECT_EQ(batch(kMillisecond), 3);

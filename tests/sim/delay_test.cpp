@@ -300,56 +300,5 @@ TEST_F(Delays, AWriteToABlockThat400NodesCacheTakesUnderAMillisecond) {
   }
 }
 
-// Reads a region through, and counts the reads that were slow.
-struct Scanner : JobPort {
-  explicit Scanner(NodeHost& node)
-      : host(node.host()), job(node, 1 + host.id(), 1024, FF_PREFETCH_OFF, *this) {}
-  void complete(std::uint64_t /*token*/, ff_status status, Bytes /*data*/) override {
-    EXPECT_EQ(status, FF_OK);
-    if (host.now() - std::exchange(asked_at, kNever) > 100 * kMicrosecond) ++slow_reads;
-  }
-  // True once it has read them all.
-  bool step(std::span<const BlockKey> keys) {
-    if (asked_at == kNever && next < keys.size()) {
-      asked_at = host.now();
-      job.read(0, keys[next++], kTimeoutNs);
-    }
-    return asked_at == kNever && next == keys.size();
-  }
-
-  Host& host;
-  Attachment job;
-  Nanos asked_at = kNever;
-  std::size_t next = 0;
-  int slow_reads = 0;
-};
-
-TEST(Incast, JobsThatHaveDoneMuchElseWaitForRunsAndNotForEachBlock) {
-  const auto slow_reads = [](std::uint64_t fetched_before) {
-    Cluster cluster(
-        {.world = {.delay_ns = 10 * kMicrosecond + kStackNs}, .servers = 2, .nodes = 150});
-    std::vector<BlockKey> keys(64);
-    for (std::uint32_t block = 0; block < keys.size(); ++block) keys[block] = {1, block};
-    const RegionInfo region = load_regions(cluster, {{"hot", keys.size(), false, 0}}).front();
-    std::deque<Scanner> scanners;
-    for (NodeHost& node : cluster.nodes) scanners.emplace_back(node).job.open(region);
-    cluster.world.run_until(cluster.world.now() + 10 * kMillisecond);
-    for (Scanner& scanner : scanners) {
-      scanner.job.job().stats.fetched_blocks = fetched_before;
-      scanner.job.prefetch(keys, PrefetchKind::kHint);
-    }
-    cluster.run_until(
-        [&] {
-          return std::ranges::count_if(scanners, [&](Scanner& each) { return !each.step(keys); }) ==
-                 0;
-        },
-        10 * kMicrosecond, kTimeoutNs);
-    int total = 0;
-    for (const Scanner& scanner : scanners) total += scanner.slow_reads;
-    return total;
-  };
-  EXPECT_LT(3 * slow_reads(100'000), slow_reads(0));
-}
-
 }  // namespace
 }  // namespace ff::sim

@@ -54,7 +54,7 @@ TEST_F(LatePrefetch, CostsNoMoreThanAMissWhileTheBulkLaneIsSlow) {
   EXPECT_EQ(job_.job().stats.fetched_blocks, before + 2);
 }
 
-TEST_F(LatePrefetch, IsWaitedForOnlyWhileItsServerKeepsBeingStopped) {
+TEST_F(LatePrefetch, IsPromotedAtOnceEvenIfItsServerKeepsBeingStopped) {
   const HostId server = cluster_.servers[0].host().id();
   const auto miss_in_stall = [&] {
     cluster_.nodes[0].host().stall(server, Lane::kDemand);
@@ -64,13 +64,10 @@ TEST_F(LatePrefetch, IsWaitedForOnlyWhileItsServerKeepsBeingStopped) {
     wait(80 * kMillisecond);
   };
   for (int round = 0; round < kRounds; ++round) fetch(kHoldUpNs, false);
-  for (int stall = 0; stall < 7; ++stall) miss_in_stall();
-  EXPECT_LT(fetch(kHoldUpNs, true), kHoldUpNs / 2);
-  miss_in_stall();
-  EXPECT_GE(fetch(kHoldUpNs, true), kHoldUpNs);
-  EXPECT_LT(fetch(50 * kMillisecond, true), 11 * kMillisecond);
-  wait(2 * kSecond);
-  EXPECT_LT(fetch(kHoldUpNs, true), kHoldUpNs / 2);
+  for (int stall = 0; stall < 10; ++stall) {
+    miss_in_stall();
+    EXPECT_LT(fetch(kHoldUpNs, true), kHoldUpNs / 2);
+  }
 }
 
 TEST_F(LatePrefetch, IsSentOnceWhileTheBulkLaneIsPrompt) {

@@ -87,7 +87,8 @@ void flood(const std::string& name, RigOptions options, std::size_t flooded) {
       "{:34} flooder on {}: p99 ratio {:6.2f}, link {:.2f}, share error {:.3f}, useful {:.0f}k/s\n",
       name, flooded, rig.take_p99_ratio(), rig.utilization(kSecond, 25),
       rig.ledger({{0}, {1}}).errors().promised,
-      static_cast<double>(tally.tenants[0].used + tally.tenants[1].used) / 1500);
+      static_cast<double>(tally.tenants[0].used_bytes + tally.tenants[1].used_bytes) /
+          kWireBlockBytes / 1500);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "base/clock.h"
-#include "link/link_scheduler.h"
+#include "link/link.h"
 
 namespace ff {
 namespace {

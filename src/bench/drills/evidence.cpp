@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "link/pacer.h"
 #include "report/results.h"
 
 namespace ff {
@@ -12,15 +11,13 @@ constexpr Nanos kPlotBinNs = 20 * kMillisecond;
 
 // Adds `part` of a tally's totals, in bits.
 void add_bits(const Tally& tally, std::optional<TenantId> only, double part, Traffic& sum) {
-  const auto bits = [&](std::uint64_t blocks) {
-    return part * static_cast<double>(blocks) * kWireBlockBytes * 8;
-  };
-  sum.all += part * static_cast<double>(tally.wire_bytes) * 8;
-  sum.rebuild += bits(tally.rebuild);
+  const auto bits = [&](std::uint64_t bytes) { return part * static_cast<double>(bytes) * 8; };
+  sum.all += bits(tally.wire_bytes);
+  sum.rebuild += bits(tally.rebuild_bytes);
   for (const TenantTally& tenant : tally.tenants) {
     if (only && tenant.tenant != *only) continue;
-    sum.demand += bits(tenant.demand);
-    sum.prefetch += bits(tenant.prefetch);
+    sum.demand += bits(tenant.demand_bytes);
+    sum.prefetch += bits(tenant.prefetch_bytes);
   }
 }
 
@@ -124,7 +121,7 @@ LinePlot traffic_plot(const std::string& title, const Timeline& timeline, Nanos 
     plot.series[1].points.emplace_back(seconds, std::max(traffic.demand, 0.0));
     plot.series[2].points.emplace_back(seconds, std::max(traffic.rebuild, 0.0));
   }
-  if (timeline.back().rebuild == 0) plot.series.pop_back();
+  if (timeline.back().rebuild_bytes == 0) plot.series.pop_back();
   return plot;
 }
 

@@ -12,8 +12,7 @@ AgentOptions agent_options(const ClusterConfig& config, NodeId id, std::uint32_t
           .controllers = config.controller_addresses(),
           .timing = config.timing,
           .link = config.link,
-          .seed = std::random_device()(),
-          .watches_stalls = !config.emulate};
+          .seed = std::random_device()()};
 }
 
 void check_limits(const AttachCall& call) {

@@ -9,12 +9,9 @@ namespace {
 // The latency is that of the time between two looks, unless they come closer than this.
 constexpr Nanos kShortestLatencyPeriod = 500 * kMillisecond;
 
-std::map<TenantId, TenantUse> use_by_tenant(const AgentCounters& counters) {
-  std::map<TenantId, TenantUse> result;
-  for (const auto& [source, use] : counters.use) {
-    result[source.first].used += use.used;
-    result[source.first].wasted += use.wasted;
-  }
+std::map<TenantId, Usage> use_by_tenant(const AgentCounters& counters) {
+  std::map<TenantId, Usage> result;
+  for (const auto& [source, use] : counters.use) result[source.first].add(use);
   return result;
 }
 
@@ -47,8 +44,8 @@ nlohmann::json AgentRuntime::stats() {
                        {"misses_total", tenant.misses},
                        {"writes_total", tenant.writes},
                        {"errors_total", tenant.errors},
-                       {"used_prefetches_total", use[id].used},
-                       {"wasted_prefetches_total", use[id].wasted},
+                       {"used_prefetches_total", use[id].used_bytes / kWireBlockBytes},
+                       {"wasted_prefetches_total", use[id].wasted_bytes / kWireBlockBytes},
                        {"skipped_queue_full_total", skips.queue_full},
                        {"skipped_stale_total", skips.stale},
                        {"skipped_unavailable_total", skips.unavailable},
@@ -73,8 +70,11 @@ Tally AgentRuntime::tally() {
   const AgentCounters counters = agent_.counters();
   guard.reset();
   for (const auto& [of, use] : counters.use) {
-    tally.tenants.push_back(
-        {.tenant = of.first, .used = use.used, .wasted = use.wasted, .source = of.second});
+    tally.tenants.push_back({.tenant = of.first,
+                             .arrived_bytes = use.arrived_bytes,
+                             .used_bytes = use.used_bytes,
+                             .wasted_bytes = use.wasted_bytes,
+                             .source = of.second});
   }
   return tally;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "link/intake.h"
+#include "link/admission/intake.h"
 #include "protocol/machine.h"
 #include "runtime/net/inbox.h"
 #include "runtime/net/outbox.h"

@@ -3,8 +3,8 @@
 
 #include <optional>
 
+#include "link/emulator/wire_emulator.h"
 #include "link/path_watch.h"
-#include "link/wire_emulator.h"
 #include "runtime/host.h"
 #include "runtime/net/connection.h"
 

@@ -32,8 +32,8 @@ nlohmann::json ServerStats::json() const {
                        {"dropped_queue_full_total", traffic.dropped_queue_full},
                        {"dropped_late_total", traffic.dropped_late},
                        {"dropped_busy_total", traffic.dropped_busy},
-                       {"used_prefetches_total", traffic.used},
-                       {"wasted_prefetches_total", traffic.wasted}});
+                       {"used_prefetches_total", traffic.usage.used_bytes / kWireBlockBytes},
+                       {"wasted_prefetches_total", traffic.usage.wasted_bytes / kWireBlockBytes}});
   }
   return {{"epoch", epoch_},
           {"member", is_member_},
@@ -58,13 +58,14 @@ nlohmann::json ServerStats::json() const {
 
 Tally take_tally(const Server& server, WireLoad wire, Nanos now) {
   const ServerCounters& counters = server.counters();
-  Tally tally{now, wire.offered_bytes - wire.backlog_bytes, counters.fills_sent};
+  Tally tally{now, wire.offered_bytes - wire.backlog_bytes, counters.fills_sent * kWireBlockBytes};
   tally.shards_given_up = counters.shards_given_up;
   tally.tenants.reserve(counters.tenants.size());
   for (const auto& [id, traffic] : counters.tenants) {
     const auto dropped = traffic.dropped_queue_full + traffic.dropped_late + traffic.dropped_busy;
-    tally.tenants.push_back(
-        {id, traffic.demand, traffic.prefetch, dropped, traffic.used, traffic.wasted});
+    tally.tenants.push_back({id, traffic.demand_bytes, traffic.prefetch_bytes, dropped,
+                             traffic.usage.arrived_bytes, traffic.usage.used_bytes,
+                             traffic.usage.wasted_bytes});
   }
   return tally;
 }

@@ -105,13 +105,15 @@ void ShareWatch::sample() {
   for (const Claim& claim : claims_) {
     const auto& tenants = server->counters().tenants;
     if (const auto found = tenants.find(claim.tenant); found != tenants.end()) {
-      sent.tenants.push_back({.tenant = claim.tenant, .prefetch = found->second.prefetch});
+      sent.tenants.push_back(
+          {.tenant = claim.tenant, .prefetch_bytes = found->second.prefetch_bytes});
     }
     for (const NodeHost& node : cluster_.nodes) {
       const auto& use = node.agent()->counters().use;
       if (const auto found = use.find({claim.tenant, server_}); found != use.end()) {
-        settled.tenants.push_back(
-            {.tenant = claim.tenant, .used = found->second.used, .wasted = found->second.wasted});
+        settled.tenants.push_back({.tenant = claim.tenant,
+                                   .arrived_bytes = found->second.arrived_bytes,
+                                   .used_bytes = found->second.used_bytes});
       }
     }
   }

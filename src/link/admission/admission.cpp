@@ -1,14 +1,14 @@
-#include "link/admission.h"
+#include "link/admission/admission.h"
 
 #include <absl/container/btree_set.h>
 
 #include <deque>
 
-#include "link/intake.h"
-#include "link/job_window.h"
+#include "link/admission/intake.h"
+#include "link/admission/job_window.h"
+#include "link/admission/unprotected.h"
 #include "link/shares.h"
 #include "link/turns.h"
-#include "link/unprotected.h"
 
 namespace ff {
 namespace {
@@ -17,8 +17,8 @@ namespace {
 // delays nobody else, and keeps a busy thread from ever waiting.
 constexpr Nanos kSharedNs = 200 * kMillisecond;
 // A turn may overdraw the pacer, since each costs a send and the servers spread the answers out.
-constexpr std::uint32_t kSharedTurnBlocks = 16;
-constexpr std::uint32_t kLoneTurnBlocks = 32;
+constexpr std::uint32_t kSharedTurnBytes = 16 * kWireBlockBytes;
+constexpr std::uint32_t kLoneTurnBytes = 32 * kWireBlockBytes;
 
 class FairAdmission final : public Admission {
  public:
@@ -26,7 +26,10 @@ class FairAdmission final : public Admission {
 
   void add_job(JobId id, TenantId tenant) override {
     const Flow flow = shares_.flow_of(tenant);
-    if (flow >= ready_.size()) ready_.resize(flow + 1);
+    if (flow >= ready_.size()) {
+      ready_.resize(flow + 1);
+      batchers_.resize(flow + 1);
+    }
     jobs_[id] = {.flow = flow};
   }
 
@@ -34,13 +37,20 @@ class FairAdmission final : public Admission {
     const Job* job = find(id);
     if (job == nullptr) return;
     std::erase(ready_[job->flow], id);
+    std::erase(batchers_[job->flow], id);
     pauses_.erase({job->paused_until, id});
     jobs_.erase(id);
   }
 
-  void offer(JobId id, Nanos now) override {
+  void offer(JobId id, Nanos now, TrafficClass traffic) override {
     Job* job = find(id);
     if (job == nullptr) return;
+    if (traffic == TrafficClass::kBatch) {
+      if (std::exchange(job->batching, true)) return;
+      batchers_[job->flow].push_back(id);
+      return batch_order_.wake(job->flow, shares_.demand_weight(job->flow),
+                               pacer_.bytes_in(kCreditNs));
+    }
     job->offering = true;
     enqueue(id, *job, now);
   }
@@ -49,6 +59,11 @@ class FairAdmission final : public Admission {
     now_ = now;
     pacer_.observe(now, wire);
     end_pauses(now);
+    while (!batch_order_.empty() && pacer_.batch_room() > 0) {
+      const std::deque<JobId>& jobs = batchers_[batch_order_.front()];
+      if (!jobs.empty()) return Turn{jobs.front(), TrafficClass::kBatch, kSharedTurnBytes};
+      batch_order_.served(batch_order_.front(), 0, false);
+    }
     while (!order_.empty() && pacer_.bulk_room() > 0 && now >= intake_.due()) {
       const std::deque<JobId>& ready = ready_[order_.front()];
       if (ready.empty()) {
@@ -57,33 +72,42 @@ class FairAdmission final : public Admission {
       }
       Job& job = *find(ready.front());
       if (job.may_ask()) {
-        const std::uint32_t most = now < shared_until_ ? kSharedTurnBlocks : kLoneTurnBlocks;
-        return Turn{ready.front(),
-                    turn_blocks(order_.share(job.flow), pacer_, std::min(most, job.window.room()))};
+        const std::uint32_t most = now < shared_until_ ? kSharedTurnBytes : kLoneTurnBytes;
+        return Turn{ready.front(), TrafficClass::kPrefetch,
+                    turn_bytes(order_.share(job.flow), pacer_, std::min(most, job.window.room()))};
       }
       end_turn(job, 0, now);  // A drop came while it waited.
     }
     return std::nullopt;
   }
 
-  void asked(const Turn& turn, std::uint32_t blocks, Nanos now) override {
+  void asked(const Turn& turn, std::uint32_t bytes, Nanos now) override {
     Job& job = *find(turn.job);
-    job.window.asked(blocks, now - job.ready_since);
-    job.offering = blocks >= turn.blocks;
-    pacer_.spend(blocks);
+    pacer_.spend(bytes);
+    if (turn.traffic == TrafficClass::kBatch) {
+      std::deque<JobId>& jobs = batchers_[job.flow];
+      job.batching = bytes >= turn.bytes;
+      if (job.batching) jobs.push_back(jobs.front());
+      jobs.pop_front();
+      return batch_order_.served(job.flow, bytes, !jobs.empty());
+    }
+    job.window.asked(bytes, now - job.ready_since);
+    job.offering = bytes >= turn.bytes;
     if (turn.job != std::exchange(last_asker_, turn.job)) shared_until_ = now + kSharedNs;
-    if (now < shared_until_) intake_.asked(blocks, now);
-    end_turn(job, blocks, now);
+    if (now < shared_until_) intake_.asked(bytes / kWireBlockBytes, now);
+    end_turn(job, bytes, now);
   }
 
-  void answered(JobId id, bool dropped, Nanos round_trip_ns, Nanos now) override {
+  void answered(const Answer& answer, Nanos now) override {
+    const JobId id = answer.job;
     now_ = now;
-    if (!dropped) pacer_.landed(1);
+    if (!answer.dropped) pacer_.landed(answer.bytes);
     Job* job = find(id);
-    if (job == nullptr) return;
-    if (!dropped) {
-      job->window.arrived(round_trip_ns, now, tolerated_ns_);
-    } else if (const Nanos mean_ns = job->window.dropped(round_trip_ns, now); mean_ns > 0) {
+    if (job == nullptr || answer.traffic == TrafficClass::kBatch) return;
+    if (!answer.dropped) {
+      job->window.arrived(answer.bytes, answer.round_trip_ns, now);
+    } else if (const Nanos mean_ns = job->window.dropped(answer.bytes, answer.round_trip_ns, now);
+               mean_ns > 0) {
       pause(id, *job, now + jittered(mean_ns));
     }
     enqueue(id, *job, now);
@@ -91,9 +115,8 @@ class FairAdmission final : public Admission {
 
   void lagged(Nanos lag_ns, Nanos now) override { intake_.arrived(lag_ns, now); }
 
-  void tolerate(Nanos wait_ns) override { tolerated_ns_ = wait_ns; }
-
   [[nodiscard]] Nanos next_due() const override {
+    if (!batch_order_.empty()) return pacer_.batch_due();
     return std::min(order_.empty() ? kNever : std::max(pacer_.bulk_due(), intake_.due()),
                     pauses_.empty() ? kNever : pauses_.begin()->first);
   }
@@ -101,6 +124,7 @@ class FairAdmission final : public Admission {
   void set_weights(const std::vector<TenantWeight>& weights) override {
     shares_.set_weights(weights);
     for (Flow flow = 0; flow < shares_.flows(); ++flow) {
+      batch_order_.reweigh(flow, shares_.demand_weight(flow));
       order_.reweigh(flow, shares_.prefetch_weight(flow));
     }
   }
@@ -114,6 +138,7 @@ class FairAdmission final : public Admission {
  private:
   struct Job {
     Flow flow = 0;
+    bool batching = false;  // It is in batchers_.
     bool offering = false;
     bool ready = false;  // It is in ready_.
     Nanos ready_since = 0;
@@ -135,17 +160,17 @@ class FairAdmission final : public Admission {
     job.ready = true;
     job.ready_since = now;
     ready_[job.flow].push_back(id);
-    order_.wake(job.flow, shares_.prefetch_weight(job.flow), pacer_.blocks_in(kCreditNs));
+    order_.wake(job.flow, shares_.prefetch_weight(job.flow), pacer_.bytes_in(kCreditNs));
   }
 
   // A tenant's jobs take its turns in rotation.
-  void end_turn(Job& job, std::uint32_t blocks, Nanos now) {
+  void end_turn(Job& job, std::uint32_t bytes, Nanos now) {
     std::deque<JobId>& ready = ready_[job.flow];
     job.ready = job.may_ask();
     job.ready_since = now;
     if (job.ready) ready.push_back(ready.front());
     ready.pop_front();
-    order_.served(job.flow, blocks, !ready.empty());
+    order_.served(job.flow, bytes, !ready.empty());
   }
 
   // From half to one and a half times the mean, so that jobs dropped together return apart.
@@ -174,12 +199,13 @@ class FairAdmission final : public Admission {
   Intake intake_;
   JobId last_asker_ = 0;
   Nanos shared_until_ = 0;
+  FairQueue batch_order_;
+  std::vector<std::deque<JobId>> batchers_;  // By flow.
   FairQueue order_;
   std::vector<std::deque<JobId>> ready_;  // By flow.
   absl::flat_hash_map<JobId, Job> jobs_;
   absl::btree_set<std::pair<Nanos, JobId>> pauses_;
   std::uint64_t seed_;
-  Nanos tolerated_ns_ = 0;
   Nanos now_ = 0;
 };
 

@@ -1,4 +1,4 @@
-#include "link/wire_emulator.h"
+#include "link/emulator/wire_emulator.h"
 
 #include <algorithm>
 

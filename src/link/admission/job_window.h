@@ -1,7 +1,7 @@
 // Bounds one job's prefetches in flight, and notices when its links are busy.
 #pragma once
 
-#include "base/types.h"
+#include "link/link.h"
 
 namespace ff {
 
@@ -10,13 +10,12 @@ namespace ff {
 // leaves the rest at the node, where they can still be changed or dropped for free.
 class JobWindow {
  public:
-  // How many more may be asked for. 0 until that is enough for a batch.
+  // How many more bytes may be asked for. 0 until that is enough for a batch.
   [[nodiscard]] std::uint32_t room() const;
-  void asked(std::uint32_t blocks, Nanos held_ns);
-  // A wait of up to `tolerated_ns` counts as none.
-  void arrived(Nanos round_trip_ns, Nanos now, Nanos tolerated_ns = 0);
+  void asked(std::uint32_t bytes, Nanos held_ns);
+  void arrived(std::uint32_t bytes, Nanos round_trip_ns, Nanos now);
   // Returns how long to pause on average: 0 if this drop is one of a bunch that has had its pause.
-  Nanos dropped(Nanos round_trip_ns, Nanos now);
+  Nanos dropped(std::uint32_t bytes, Nanos round_trip_ns, Nanos now);
   // From 0, nothing waits, to 1.
   [[nodiscard]] float pressure(Nanos now) const;
 
@@ -24,8 +23,8 @@ class JobWindow {
   [[nodiscard]] float least_limit(Nanos wait_ns) const;
   void note_wait(Nanos wait_ns, Nanos now);
 
-  float limit_ = 128;
-  std::uint32_t in_flight_ = 0;
+  float limit_ = 128;  // In blocks.
+  std::uint32_t in_flight_bytes_ = 0;
   Nanos least_round_trip_ns_ = kSecond;
   Nanos held_ns_ = 0;  // How long its last turn was in coming.
   Nanos pause_ns_ = 0;

@@ -1,13 +1,11 @@
 // The link with its protection off, for drills to show what the protection prevents.
 #pragma once
 
-#include "link/admission.h"
+#include "link/scheduler/link_scheduler.h"
 
 namespace ff {
 
 // First come, first served: requests go straight into the wire's deep, priority-blind buffer.
 std::unique_ptr<LinkScheduler> make_unprotected_scheduler(double gbps);
-// Every job asks for whatever it has, at once.
-std::unique_ptr<Admission> make_unprotected_admission();
 
 }  // namespace ff

@@ -1,4 +1,4 @@
-#include "link/intake.h"
+#include "link/admission/intake.h"
 
 #include <algorithm>
 #include <utility>

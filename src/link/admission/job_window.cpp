@@ -1,4 +1,4 @@
-#include "link/job_window.h"
+#include "link/admission/job_window.h"
 
 #include <algorithm>
 
@@ -24,29 +24,33 @@ constexpr Nanos kPressureLifeNs = 50 * kMillisecond;
 
 std::uint32_t JobWindow::room() const {
   const auto limit = static_cast<std::uint32_t>(limit_);
-  return in_flight_ + std::min(kBatchBlocks, limit / 2) > limit ? 0 : limit - in_flight_;
+  const std::uint32_t bytes = limit * kWireBlockBytes;
+  const std::uint32_t batch_bytes = std::min(kBatchBlocks, limit / 2) * kWireBlockBytes;
+  return in_flight_bytes_ + batch_bytes > bytes ? 0 : bytes - in_flight_bytes_;
 }
 
-void JobWindow::asked(std::uint32_t blocks, Nanos held_ns) {
-  in_flight_ += blocks;
+void JobWindow::asked(std::uint32_t bytes, Nanos held_ns) {
+  in_flight_bytes_ += bytes;
   held_ns_ = held_ns;
 }
 
-void JobWindow::arrived(Nanos round_trip_ns, Nanos now, Nanos tolerated_ns) {
+void JobWindow::arrived(std::uint32_t bytes, Nanos round_trip_ns, Nanos now) {
+  const float blocks = static_cast<float>(bytes) / kWireBlockBytes;
   least_round_trip_ns_ = std::min(least_round_trip_ns_, round_trip_ns);
   const Nanos queued_ns = round_trip_ns - least_round_trip_ns_;
-  if (queued_ns > std::max({kQueueTargetNs, least_round_trip_ns_, tolerated_ns})) {
-    limit_ = std::max(least_limit(queued_ns), limit_ - 0.25F);
-  } else if (2 * static_cast<float>(in_flight_) >= limit_ || limit_ < JobWindow().limit_) {
-    limit_ = std::min(kMostBlocks, limit_ + 1);
+  if (queued_ns > std::max(kQueueTargetNs, least_round_trip_ns_)) {
+    limit_ = std::max(least_limit(queued_ns), limit_ - blocks / 4);
+  } else if (2 * static_cast<float>(in_flight_bytes_) >= limit_ * kWireBlockBytes ||
+             limit_ < JobWindow().limit_) {
+    limit_ = std::min(kMostBlocks, limit_ + blocks);
   }
-  in_flight_ -= in_flight_ > 0 ? 1 : 0;
+  in_flight_bytes_ -= std::min(in_flight_bytes_, bytes);
   pause_ns_ = 0;
-  note_wait(std::max<Nanos>(queued_ns + held_ns_ - tolerated_ns, 0), now);
+  note_wait(queued_ns + held_ns_, now);
 }
 
-Nanos JobWindow::dropped(Nanos round_trip_ns, Nanos now) {
-  in_flight_ -= in_flight_ > 0 ? 1 : 0;
+Nanos JobWindow::dropped(std::uint32_t bytes, Nanos round_trip_ns, Nanos now) {
+  in_flight_bytes_ -= std::min(in_flight_bytes_, bytes);
   note_wait(kFullPressureNs, now);
   if (now - round_trip_ns < paused_at_) return 0;
   paused_at_ = now;

@@ -7,28 +7,19 @@
 #include <optional>
 #include <vector>
 
+#include "link/link.h"
 #include "protocol/machine.h"
 
 namespace ff {
 
-struct LinkOptions {
-  double gbps = 25;     // A ceiling: the wire may carry less.
-  bool protect = true;  // Off, for drills: first come, first served, with no admission control.
-};
-
-// A prefetched block that is not read this soon after it arrives settles as waste.
-inline constexpr Nanos kUseWindow = 200 * kMillisecond;
-
-// kBatch is demand that came on the bulk lane, from a tenant that waits for many blocks at once.
-enum class TrafficClass : std::uint8_t { kDemand, kBatch, kRebuild, kPrefetch };
-
-// A request that will put one block on the wire.
+// A request that will put a block, or a message of rows, on the wire.
 struct Transfer {
   LinkId link = kNoLink;
   Read read;
   Nanos deadline = kNever;
-  // Nonzero for a write or a pull: the server's own handle. Only read.tenant is set then.
+  // Nonzero for a write, a pull or rows: the server's own handle.
   std::uint64_t task = 0;
+  std::uint32_t bytes = kWireBlockBytes;  // Its cost on the link. Above 0.
 
   // For a read, whose deadline is its patience after it came. Only a prefetch is dropped at it.
   [[nodiscard]] std::uint32_t waited_us(Nanos now) const {
@@ -44,12 +35,10 @@ class LinkScheduler {
   // False if the tenant's queue for this class is full.
   virtual bool push(TrafficClass traffic, const Transfer& transfer, Nanos now) = 0;
   // Takes the waiting prefetch that this read promotes out of its queue. False if it is not there.
-  virtual bool withdraw(LinkId link, const Read& read) = 0;
+  // On each link, ids must rise among a tenant's tasks, and among its other prefetches.
+  virtual bool withdraw(LinkId link, const Read& read, bool is_task = false) = 0;
   // Ends the patience of the waiting prefetches that match. Their tenants pay nothing for them.
   virtual void expire_if(const std::function<bool(const Transfer&)>& /*matches*/) {}
-  // So many tenants have demand waiting that the link is full of it. Promoting prefetches then
-  // gains their readers nothing, and turns every turn of many blocks into a wait for each.
-  [[nodiscard]] virtual bool is_crowded() const { return false; }
   // How many single reads and writes wait.
   [[nodiscard]] virtual std::size_t waiting_demand() const { return 0; }
   // Appends what the lane should send now: kDemand on one, and the rest on the other. The
