@@ -46,7 +46,8 @@ class Balancer {
 
   bool move(ShardConfig& shard, ServerId from, ServerId keeper) {
     const ServerId to = placement_.partner_for(keeper);
-    if (to == from || !is_better(to, from, keeper) || taken_[to] == kMovesPerRound) return false;
+    if (to == kNoServer || to == from) return false;
+    if (!is_better(to, from, keeper) || taken_[to] == kMovesPerRound) return false;
     ++taken_[to];
     shard.primary = keeper;
     shard.backup = to;

@@ -10,6 +10,12 @@
 namespace ff {
 namespace {
 
+// Being confirmed is no change.
+bool is_as_before(ServerEntry old, const ServerEntry& next) {
+  if (next.unconfirmed_since == 0) old.unconfirmed_since = 0;
+  return old == next;
+}
+
 class ControllerMachine final : public Controller {
  public:
   ControllerMachine(const ControllerOptions& options, Network& network, MapStore& store)
@@ -155,7 +161,7 @@ class ControllerMachine final : public Controller {
     server.link = link;
     if (map_ && !detector_.is_heard(id)) complaints_.woke(id, now);
     detector_.heard(id);
-    if (!named || !map_->servers[id].up || !heartbeat.filled.empty()) {
+    if (!named || !map_->servers[id].takes_copies() || !heartbeat.filled.empty()) {
       due_ = std::min(due_, now + options_.timing.retry_ns);
     }
   }
@@ -167,7 +173,8 @@ class ControllerMachine final : public Controller {
 
   void note_server_changes(const ClusterMap& next, Nanos now) {
     for (std::size_t id = 0; id < next.servers.size(); ++id) {
-      if (map_ && id < map_->servers.size() && map_->servers[id] == next.servers[id]) continue;
+      if (map_ && id < map_->servers.size() && is_as_before(map_->servers[id], next.servers[id]))
+        continue;
       servers_[id].settled = next.epoch;
       if (next.servers[id].up) {
         detector_.vouched_for(static_cast<ServerId>(id));
@@ -210,6 +217,8 @@ class ControllerMachine final : public Controller {
       }
       const bool up = id != culprit;
       if (may_be_up(id) && up != map_->servers[id].up) news.up[id] = up;
+      const Epoch marked_up = map_->servers[id].unconfirmed_since;
+      if (marked_up != 0 && last.map_epoch >= marked_up) news.confirmed.insert(id);
       for (const ShardEpoch& fill : last.filled) {
         if (is_pending(fill, id)) news.filled[fill.shard] = fill.epoch;
       }
@@ -226,7 +235,7 @@ class ControllerMachine final : public Controller {
   // Null if the map needs no change. Remembers that, so that an idle cluster costs nothing.
   MapPtr next_map(Nanos now) {
     const News news = gather_news(now);
-    if (!repaired_ || !news.joins.empty() || !news.up.empty() || !news.filled.empty()) {
+    if (!repaired_ || !news.empty()) {
       auto next = std::make_shared<ClusterMap>(repair(*map_, news));
       if (next->epoch != epoch()) return next;
       repaired_ = true;

@@ -39,7 +39,7 @@ ServerId Placement::partner_for(ServerId keeper) const {
   // Starting after the keeper breaks ties differently for each one.
   for (std::size_t step = 1; step < servers_.size(); ++step) {
     const auto server = static_cast<ServerId>((keeper + step) % servers_.size());
-    if (!servers_[server].up) continue;
+    if (!servers_[server].takes_copies()) continue;
     const std::tuple cost{servers_[server].draining, share_host(keeper, server),
                           load(server, 1) + shared_[keeper * servers_.size() + server] / usual};
     if (best == kNoServer || cost < best_cost) {

@@ -124,13 +124,18 @@ std::vector<Return> admit(ClusterMap& map, const News& news) {
     map.servers.resize(std::max<std::size_t>(map.servers.size(), news.joins.rbegin()->first + 1));
   }
   std::vector<Return> returns(map.servers.size());
-  for (const auto& [id, up] : news.up) map.servers[id].up = up;
+  for (const ServerId id : news.confirmed) map.servers[id].unconfirmed_since = 0;
+  for (const auto& [id, up] : news.up) {
+    ServerEntry& server = map.servers[id];
+    if (std::exchange(server.up, up) != up) server.unconfirmed_since = up ? map.epoch : 0;
+  }
   for (const auto& [id, join] : news.joins) {
     ServerEntry& server = map.servers[id];
     returns[id] = join.resumes == server.incarnation ? Return::kResumed : Return::kGone;
     server = join.entry;
     server.up = true;
     server.draining = false;
+    server.unconfirmed_since = map.epoch;
   }
   if (std::ranges::count_if(map.servers, &ServerEntry::up) > 1) map.copies = 2;
   return returns;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/messages.h"
 
@@ -16,6 +17,11 @@ struct News {
   std::map<ServerId, Join> joins;  // New incarnations.
   std::map<ServerId, bool> up;     // Servers newly suspected, or heard again.
   std::map<ShardId, Epoch> filled;
+  std::set<ServerId> confirmed;  // They have seen the map that marked them up.
+
+  [[nodiscard]] bool empty() const {
+    return joins.empty() && up.empty() && filled.empty() && confirmed.empty();
+  }
 };
 
 // The first map, with both copies of each shard full. `shards` may be 0 for a number that suits.

@@ -18,8 +18,12 @@ struct ServerEntry {
   std::uint64_t capacity_blocks = 0;
   bool up = false;
   bool draining = false;
+  // The map that marked it up, until it has said that it saw that map. 0 from then on. It is given
+  // no copy meanwhile: the heartbeat that brought it back may have outlived it.
+  Epoch unconfirmed_since = 0;
 
-  FF_FIELDS(incarnation, address, host, capacity_blocks, up, draining)
+  [[nodiscard]] bool takes_copies() const { return up && unconfirmed_since == 0; }
+  FF_FIELDS(incarnation, address, host, capacity_blocks, up, draining, unconfirmed_since)
   bool operator==(const ServerEntry&) const = default;
 };
 

@@ -18,8 +18,14 @@ inline std::vector<ServerEntry> entries(std::size_t count) {
   return all;
 }
 
-inline News every_fill_done(const ClusterMap& map) {
+inline News every_server_confirmed(const ClusterMap& map) {
   News news;
+  for (std::size_t id = 0; id < map.servers.size(); ++id) news.confirmed.insert(id);
+  return news;
+}
+
+inline News every_fill_done(const ClusterMap& map) {
+  News news = every_server_confirmed(map);
   for (std::size_t id = 0; id < map.shards.size(); ++id) {
     news.filled[static_cast<ShardId>(id)] = map.shards[id].epoch;
   }

@@ -20,6 +20,8 @@ class ShardTest : public testing::Test {
     map = repair(map, news);
     ASSERT_TRUE(map.is_well_formed());
     ASSERT_EQ(repair(map, {}), map) << "a second repair found more to do";
+    applied_in = map.epoch;
+    map = repair(map, every_server_confirmed(map));
   }
   void suspect(ServerId server) { apply({.up = {{server, false}}}); }
   void hear(ServerId server) { apply({.up = {{server, true}}}); }
@@ -40,6 +42,7 @@ class ShardTest : public testing::Test {
   }
 
   ClusterMap map;
+  Epoch applied_in = 0;  // The last news, before its servers were confirmed.
 };
 
 TEST_F(ShardTest, TheBackupTakesOverAndTheOldPrimaryIsKeptUntilTheFillEnds) {
@@ -82,7 +85,7 @@ TEST_F(ShardTest, AMergeIsCalledOffWhenThePrimaryIsBack) {
   EXPECT_EQ(roles(), "0, merging 2");
   hear(0);
   EXPECT_EQ(roles(), "0, filling 2");
-  EXPECT_EQ(shard().epoch, map.epoch);
+  EXPECT_EQ(shard().epoch, applied_in);
 }
 
 TEST_F(ShardTest, EverySuspectedFillerJoinsTheBasesAndOneLossEmptiesThem) {
@@ -102,7 +105,7 @@ TEST_F(ShardTest, TheLastFullCopyIsWaitedForAndItsLossIsRecorded) {
   EXPECT_FALSE(shard().merging);
   EXPECT_EQ(shard().reset_epoch, 0);
   lose(0);
-  EXPECT_EQ(shard().reset_epoch, map.epoch);
+  EXPECT_EQ(shard().reset_epoch, applied_in);
   EXPECT_GT(shard().lost_below, 1'000'000);
 }
 
@@ -121,7 +124,19 @@ TEST_F(ShardTest, TwoSuspectsKeepTheirRolesAndResumeUnderANewEpoch) {
   EXPECT_EQ(roles(), "0, 1");
   apply({.joins = {{0, restart(0, true)}, {1, restart(1, true)}}});
   EXPECT_EQ(roles(), "0, 1");
-  EXPECT_EQ(shard().epoch, map.epoch);
+  EXPECT_EQ(shard().epoch, applied_in);
+}
+
+TEST_F(ShardTest, AServerThatIsBackGetsNoCopyUntilItHasSeenThatItIs) {
+  start(2);
+  suspect(1);
+  const ClusterMap alone = map;
+  for (const News& back : {News{.up = {{1, true}}}, News{.joins = {{1, restart(1, false)}}}}) {
+    map = repair(alone, back);
+    EXPECT_EQ(roles(), "0 alone");
+    map = repair(map, {.confirmed = {1}});
+    EXPECT_EQ(roles(), "0, filling 1");
+  }
 }
 
 TEST_F(ShardTest, ALoneServerKeepsOneCopyUntilAnotherJoins) {

@@ -51,12 +51,13 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
   };
   const auto degraded = std::ranges::count_if(
       map.shards, [&](const ShardConfig& shard) { return is_degraded(map, shard); });
+  const bool is_arriving = std::ranges::any_of(map.servers, &ServerEntry::unconfirmed_since);
   return {{"epoch", map.epoch},
           {"copies", map.copies},
           {"shards", map.shards.size()},
           {"degraded_shards", degraded},
           {"lost_shards", std::ranges::count_if(map.shards, is_lost)},
-          {"balanced", degraded == 0 && rebalance(map).epoch == map.epoch},
+          {"balanced", degraded == 0 && !is_arriving && rebalance(map).epoch == map.epoch},
           {"room_bytes", room_blocks(*state.map, 1) * kBlockBytes},
           {"reserved_bytes", state.catalog.reserved_blocks() * kBlockBytes},
           {"regions", regions.size()},

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/invariant.h"
 #include "sim/faults/faults.h"
 #include "sim/faults/programs.h"
 
@@ -159,6 +160,7 @@ class Trial {
 }  // namespace
 
 TrialResult run_trial(std::uint64_t seed, std::ostream* log) {
+  invariants = Invariants::kThrow;
   Random random(seed);
   return Trial(random, log).run();
 }
