@@ -2,13 +2,54 @@
 
 #include <isa-l/crc.h>
 
-namespace ff {
+#include <array>
 
-std::uint32_t checksum(BlockKey key, Bytes data) {
+namespace ff {
+namespace {
+
+// As CRC32C has them, a polynomial's highest bit is its constant term.
+constexpr std::uint32_t kOne = 0x80000000;
+constexpr std::uint32_t kModulus = 0x82f63b78;
+
+// What n bytes of zeros multiply a checksum by: x to the power of 8n.
+constexpr auto kShifts = [] {
+  std::array<std::uint32_t, kBlockBytes + 1> shifts{};
+  std::uint32_t power = kOne;
+  for (std::uint32_t& shift : shifts) {
+    shift = power;
+    for (int bit = 0; bit < 8; ++bit) power = power >> 1 ^ (power % 2 * kModulus);
+  }
+  return shifts;
+}();
+
+// Of every fourth bit, an ordinary product keeps its carries in the gaps.
+std::uint64_t carryless_product(std::uint32_t left, std::uint32_t right) {
+  constexpr std::uint64_t kFourths = 0x1111111111111111;
+  std::uint64_t product = 0;
+#pragma GCC unroll 4
+  for (unsigned place = 0; place < 4; ++place) {
+    std::uint64_t sum = 0;
+#pragma GCC unroll 4
+    for (unsigned i = 0; i < 4; ++i) {
+      sum ^= (left & kFourths << i) * (right & kFourths << (place - i) % 4);
+    }
+    product |= sum & kFourths << place;
+  }
+  return product;
+}
+
+}  // namespace
+
+std::uint32_t extend_checksum(std::uint32_t crc, Bytes data) {
   // ISA-L takes a mutable pointer, and only reads it.
   auto* bytes = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(data.data()));
-  return crc32_iscsi(bytes, static_cast<int>(data.size()),
-                     static_cast<std::uint32_t>(mix(key.bits())));
+  return crc32_iscsi(bytes, static_cast<int>(data.size()), crc);
+}
+
+std::uint32_t shift_checksum(std::uint32_t crc, std::size_t zeros) {
+  const std::uint64_t product = carryless_product(crc, kShifts[zeros]) << 1;
+  const auto high_terms = static_cast<std::uint32_t>(product);
+  return extend_checksum(0, std::as_bytes(std::span(&high_terms, 1))) ^ product >> 32;
 }
 
 }  // namespace ff

@@ -35,6 +35,8 @@ inline constexpr std::uint32_t kExtentBlocks = 32;
 
 // A block's content. It is kBlockBytes long, except in the simulator, which shortens blocks.
 using Bytes = std::span<const std::byte>;
+// A message's bytes of any length, where it has no block. Only its last member may be one.
+struct Payload : Bytes {};
 
 // Scrambles 64 bits one to one (the SplitMix64 finaliser). Placement depends on it: never change
 // it.

@@ -16,27 +16,49 @@ constexpr int kTypeShift = 24;
 constexpr std::uint32_t kJoinedBit = 0x80;  // Of the type's byte.
 constexpr Nanos kWaitTickNs = 16;
 
-// A message that lists its fields varies in length, and travels as MessagePack. Any other is its
-// members back to back, and then its block.
+// A message that lists its fields travels as MessagePack. Any other is its members back to back,
+// a vector as a count and its elements, and then its block or its payload.
 template <typename T>
 concept Packed = HasFields<T> || std::same_as<T, MapUpdate>;
 
+template <typename T>
+concept Vector = std::same_as<T, std::vector<typename T::value_type>>;
+template <typename T>
+concept Tail = std::derived_from<T, Bytes>;
+
+using Count = std::uint32_t;
+
 template <typename T, typename Visitor>
 void visit_leaves(T& value, const Visitor& visitor) {
-  if constexpr (std::is_aggregate_v<T>) {
+  using Plain = std::remove_const_t<T>;
+  if constexpr (std::is_aggregate_v<T> && !Tail<Plain>) {
     std::apply([&](auto&... member) { (visit_leaves(member, visitor), ...); }, members_of(value));
   } else {
-    static_assert(std::is_integral_v<T> || std::is_enum_v<T> || std::same_as<const T, const Bytes>,
+    static_assert(std::is_integral_v<T> || std::is_enum_v<T> || Tail<Plain> || Vector<Plain>,
                   "a message with such a member needs FF_FIELDS");
     visitor(value);
   }
 }
 
+// Without the block or the payload.
+template <typename T>
+std::size_t head_bytes(const T& value) {
+  std::size_t bytes = 0;
+  visit_leaves(value, [&]<typename Leaf>(const Leaf& leaf) {
+    if constexpr (Vector<Leaf>) {
+      bytes += sizeof(Count) + leaf.size() * head_bytes(typename Leaf::value_type{});
+    } else if constexpr (!Tail<Leaf>) {
+      bytes += sizeof leaf;
+    }
+  });
+  return bytes;
+}
+
 template <typename T>
 std::size_t fixed_body_bytes(const T& message) {
-  std::size_t bytes = 0;
-  visit_leaves(message, [&]<typename Leaf>(const Leaf&) {
-    bytes += std::same_as<Leaf, Bytes> ? kBlockBytes : sizeof(Leaf);
+  std::size_t bytes = head_bytes(message);
+  visit_leaves(message, [&]<typename Leaf>(const Leaf& leaf) {
+    if constexpr (Tail<Leaf>) bytes += std::same_as<Leaf, Payload> ? leaf.size() : kBlockBytes;
   });
   return bytes;
 }
@@ -67,45 +89,71 @@ std::string packed_body(const T& message) {
 }
 
 template <typename T>
+void write_leaves(const T& value, char*& next, Bytes& tail) {
+  visit_leaves(value, [&]<typename Leaf>(const Leaf& leaf) {
+    if constexpr (Tail<Leaf>) {
+      tail = leaf;
+    } else if constexpr (Vector<Leaf>) {
+      write_leaves(static_cast<Count>(leaf.size()), next, tail);
+      for (const auto& element : leaf) write_leaves(element, next, tail);
+    } else {
+      std::memcpy(std::exchange(next, next + sizeof leaf), &leaf, sizeof leaf);
+    }
+  });
+}
+
+template <typename T>
 Bytes encode_body(const T& message, std::string& head) {
-  Bytes block;
+  Bytes tail;
   if constexpr (Packed<T>) {
     head += packed_body(message);
   } else {
-    std::array<char, sizeof(T) + 1> body;  // With one byte, g++ 12 warns falsely under ASan.
-    std::size_t used = 0;
-    visit_leaves(message, [&]<typename Leaf>(const Leaf& leaf) {
-      if constexpr (std::same_as<Leaf, Bytes>) {
-        block = leaf;
-      } else {
-        std::memcpy(body.data() + used, &leaf, sizeof leaf);
-        used += sizeof leaf;
-      }
-    });
-    head.append(body.data(), used);
+    head.resize(kFrameHeaderBytes + head_bytes(message));
+    char* next = &head[kFrameHeaderBytes];
+    write_leaves(message, next, tail);
   }
-  return block;
+  return tail;
+}
+
+void require_bytes(Bytes rest, std::size_t bytes) {
+  if (rest.size() < bytes) fail(FF_INVALID, "malformed message: it is cut short");
+}
+
+// Takes the leaves from `rest`, and a block from its end unless there is a detached one.
+template <typename T>
+void read_leaves(T& value, Bytes& rest, Bytes& detached_block) {
+  visit_leaves(value, [&]<typename Leaf>(Leaf& leaf) {
+    if constexpr (std::same_as<Leaf, Payload>) {
+      leaf = {std::exchange(rest, {})};
+    } else if constexpr (std::same_as<Leaf, Bytes>) {
+      Bytes& source = detached_block.empty() ? rest : detached_block;
+      require_bytes(source, kBlockBytes);
+      leaf = source.last(kBlockBytes);
+      source = source.first(source.size() - kBlockBytes);
+    } else if constexpr (Vector<Leaf>) {
+      Count count = 0;
+      read_leaves(count, rest, detached_block);
+      require_bytes(rest, count * head_bytes(typename Leaf::value_type{}));
+      leaf.resize(count);
+      for (auto& element : leaf) read_leaves(element, rest, detached_block);
+    } else {
+      require_bytes(rest, sizeof leaf);
+      if constexpr (std::is_enum_v<Leaf> || std::same_as<Leaf, bool>) {
+        static_assert(sizeof leaf == 1);
+        leaf = checked_choice<Leaf>(std::to_integer<std::uint8_t>(rest.front()));
+      } else {
+        std::memcpy(&leaf, rest.data(), sizeof leaf);
+      }
+      rest = rest.subspan(sizeof leaf);
+    }
+  });
 }
 
 template <typename T>
 T decode_fixed(Bytes body, Bytes detached_block) {
   T message;
-  const std::size_t bytes = body.size() + detached_block.size();
-  if (bytes != fixed_body_bytes(message)) {
-    fail(FF_INVALID, "malformed message: {} bytes, not {}", bytes, fixed_body_bytes(message));
-  }
-  const std::byte* next = body.data();
-  visit_leaves(message, [&]<typename Leaf>(Leaf& leaf) {
-    if constexpr (std::same_as<Leaf, Bytes>) {
-      leaf = (detached_block.empty() ? body : detached_block).last(kBlockBytes);
-    } else if constexpr (std::is_enum_v<Leaf> || std::same_as<Leaf, bool>) {
-      static_assert(sizeof leaf == 1);
-      leaf = checked_choice<Leaf>(std::to_integer<std::uint8_t>(*next++));
-    } else {
-      std::memcpy(&leaf, next, sizeof leaf);
-      next += sizeof leaf;
-    }
-  });
+  read_leaves(message, body, detached_block);
+  if (!body.empty() || !detached_block.empty()) fail(FF_INVALID, "malformed message: it runs on");
   return message;
 }
 
@@ -183,6 +231,20 @@ std::size_t wire_bytes(const Message& message) {
     }
   };
   return kFrameHeaderBytes + std::visit(body_bytes, message);
+}
+
+Payload* payload_of(Message& message) {
+  Payload* payload = nullptr;
+  std::visit(
+      [&]<typename T>(T& typed) {
+        if constexpr (!Packed<T>) {
+          visit_leaves(typed, [&]<typename Leaf>(Leaf& leaf) {
+            if constexpr (std::same_as<Leaf, Payload>) payload = &leaf;
+          });
+        }
+      },
+      message);
+  return payload;
 }
 
 }  // namespace ff

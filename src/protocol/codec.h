@@ -25,7 +25,7 @@ struct FrameHeader {
   std::uint32_t sent_us = 0;  // When it was handed to that wire, on the sender's clock. It wraps.
 };
 
-// Replaces `head` with the frame up to its block, and returns the block, which may be empty.
+// Replaces `head` with the frame up to its block or payload, and returns that, which may be empty.
 // Throws FF_LIMIT past kMaxFrameBytes.
 Bytes encode(const Message& message, std::string& head);
 void stamp_times(std::string& head, Nanos sent_at, Nanos wait_ns);
@@ -40,5 +40,7 @@ Message decode(Bytes frame, Bytes detached_block = {});
 
 // The length of the message's frame. A shortened block counts as a whole one.
 std::size_t wire_bytes(const Message& message);
+// Null if it has none.
+Payload* payload_of(Message& message);
 
 }  // namespace ff

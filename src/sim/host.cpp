@@ -89,6 +89,9 @@ void Host::send(LinkId link, Lane lane, const Message& message) {
     if (block->size() != kShortBlockBytes) fail(FF_INTERNAL, "a block of {} bytes", block->size());
     std::ranges::copy(*block, packet.block.begin());
   }
+  if (const Payload* payload = payload_of(packet.message)) {
+    packet.payload.assign(payload->begin(), payload->end());
+  }
   world_.post(std::move(packet));
 }
 
@@ -218,6 +221,7 @@ void Host::deliver(Packet& packet) {
     return;
   }
   if (Bytes* block = block_of(packet.message)) *block = packet.block;
+  if (Payload* payload = payload_of(packet.message)) *payload = {packet.payload};
   machine_->on_message(packet.link, packet.lane, packet.message, clock());
 }
 

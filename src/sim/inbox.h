@@ -27,6 +27,7 @@ struct Packet {
   Lane lane = Lane::kDemand;
   bool closes = false;  // The link is closed, and there is no message.
   ShortBlock block{};
+  std::vector<std::byte> payload;
   Message message;
 };
 
