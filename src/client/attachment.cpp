@@ -182,10 +182,11 @@ void Attachment::fail_lost() const {
   fail(FF_UNAVAILABLE, "the agent at {} has stopped: attach again once it is back", path_.string());
 }
 
-void Attachment::ring(std::atomic<std::uint32_t>& asleep, JobFile bell) const {
+void Attachment::ring(std::atomic<Listener>& listener, JobFile bell) const {
   // The agent sets the flag and then looks for work, so one of the two sides sees the other.
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (asleep.load(std::memory_order_relaxed) != 0 && asleep.exchange(0) != 0) {
+  if (listener.load(std::memory_order_relaxed) != Listener::kPolling &&
+      listener.exchange(Listener::kPolling) != Listener::kPolling) {
     eventfd_write(files_[bell].get(), 1);
   }
 }

@@ -35,9 +35,13 @@ class Attachment {
   }
   [[nodiscard]] int beacon() const { return files_[kBeaconFile].get(); }
   [[nodiscard]] JobRings& rings() const { return *reinterpret_cast<JobRings*>(rings_.data()); }
-  // Each makes a system call only if that thread of the agent is asleep.
-  void wake_demand() const { ring(rings().demand_asleep, kDemandBell); }
-  void wake_planner() const { ring(rings().planner_asleep, kPlannerBell); }
+  // Each makes a system call only if that thread of the agent is not polling the job.
+  void wake_demand() const { ring(rings().demand_listener, kDemandBell); }
+  void wake_planner() const { ring(rings().planner_listener, kPlannerBell); }
+  // For an access, which needs no fence: if it goes unnoticed, the next one rings.
+  void recall_planner() const {
+    if (rings().planner_listener.load(std::memory_order_relaxed) == Listener::kAway) wake_planner();
+  }
 
   [[nodiscard]] Nanos timeout_ns() const { return attach_.timeout_ms * kMillisecond; }
   [[nodiscard]] bool may_spin() const { return may_spin_; }
@@ -52,7 +56,7 @@ class Attachment {
   LocalSocket::Packet receive(Nanos deadline);
   void send(const std::string& request, bool opens);
   [[noreturn]] void fail_silent() const;
-  void ring(std::atomic<std::uint32_t>& asleep, JobFile bell) const;
+  void ring(std::atomic<Listener>& listener, JobFile bell) const;
 
   std::uint32_t forks_at_attach_;
   std::filesystem::path path_;

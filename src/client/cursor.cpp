@@ -288,6 +288,7 @@ void Cursor::abandon(ff_ticket ticket) {
 
 void Cursor::note(EventKind kind, const RegionHandle& region, BlockKey key, Nanos now) {
   push_event(kind, key, now);
+  agent_.recall_planner();
   bump(kind == EventKind::kWrite ? counts_.writes : counts_.reads);
   if (kind == EventKind::kMiss) bump(counts_.misses);
   if (trace_ == nullptr) return;

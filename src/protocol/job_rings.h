@@ -48,13 +48,20 @@ struct alignas(kBlockBytes) Channel {
   alignas(kBlockBytes) std::array<std::array<std::byte, kBlockBytes>, kTickets> blocks;
 };
 
+// What one of the agent's threads does about a job. Unless it is polling, the program rings its
+// doorbell after a request or a hint.
+enum class Listener : std::uint32_t {
+  kPolling,
+  kNapping,  // It will look for accesses by itself.
+  kAway,     // The job has been idle, so any access must ring.
+};
+
 struct JobRings {
   std::atomic<std::uint32_t> channels_used;
-  // While one is set, the program rings that thread's doorbell after a request or a hint.
-  alignas(kCacheLine) std::atomic<std::uint32_t> demand_asleep;
+  alignas(kCacheLine) std::atomic<Listener> demand_listener;
   // One more than the core that the demand thread had claimed at the last request. Else zero.
   std::atomic<std::int32_t> demand_core;
-  alignas(kCacheLine) std::atomic<std::uint32_t> planner_asleep;
+  alignas(kCacheLine) std::atomic<Listener> planner_listener;
   std::array<Channel, kMaxChannels> channels;
 };
 

@@ -38,11 +38,11 @@ AgentRuntime::AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t
           data_host_options(config, config.agent_cpu, HostOptions::Contended::kReceiving))),
       agent_(agent_options(config, id, incarnation), *host_,
              *reinterpret_cast<LeaseTable*>(leases_.memory.data())),
-      demand_(*host_, agent_, planners_) {
+      demand_(*host_, agent_) {
   const CpuOptions& cpu = config.agent_cpu;
   for (int thread = 1; thread <= cpu.bulk_threads + cpu.planner_threads; ++thread) {
     if (thread <= cpu.bulk_threads) {
-      landers_.push_back(std::make_unique<LandingSource>(*host_, thread, planners_));
+      landers_.push_back(std::make_unique<LandingSource>(*host_, thread));
     } else {
       planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
     }
@@ -89,9 +89,10 @@ std::shared_ptr<AttachedJob> AgentRuntime::attach(const TenantInfo& tenant,
     job->state = &agent.attach(tenant.id, std::move(cache), *job);
   });
   job->id = job->state->id;
+  job->planner_source = &choose_planner();
+  job->planner_source->add(job);
   demand_.add(job);
   for (const auto& lander : landers_) lander->add(job);
-  choose_planner().add(job);
   return job;
 }
 
@@ -122,7 +123,7 @@ void AgentRuntime::detach(std::shared_ptr<AttachedJob> job) {
   release_cache(job->meter, job->layout.capacity());
   demand_.remove(job);
   for (const auto& lander : landers_) lander->remove(job);
-  for (const auto& planner : planners_) planner->remove(job);
+  job->planner_source->remove(job);
   // Unmapping a cache takes milliseconds, which the data path's threads must not spend.
   while (job.use_count() > 1) std::this_thread::sleep_for(std::chrono::microseconds(200));
 }

@@ -12,20 +12,19 @@ constexpr int kWriteBit = 15;
 constexpr int kTimeShift = 16;
 static_assert(kMaxChannels * kTickets <= 1U << kWriteBit);
 
-// The agent never reads or writes a doorbell, so nothing that the program does to one can block it.
-FileDescriptor new_bell() {
-  return FileDescriptor(check_system(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"));
-}
-
 }  // namespace
+
+Bell::Bell(std::atomic<Listener>& shared_flag)
+    : file(check_system(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
+      listener(shared_flag) {}
 
 AttachedJob::AttachedJob(const AttachCall& call, TenantMeter& tenant_meter)
     : layout(call.cache_blocks),
       cache_memory("fairfetch-cache", layout.bytes(), Sharing::kReadOnly),
       ring_memory("fairfetch-rings", sizeof(JobRings), Sharing::kReadWrite),
-      demand_bell(new_bell()),
-      planner_bell(new_bell()),
       rings(*reinterpret_cast<JobRings*>(ring_memory.memory.data())),
+      demand_bell(rings.rings().demand_listener),
+      planner_bell(rings.rings().planner_listener),
       landings(layout, cache_memory.memory.data()),
       meter(tenant_meter),
       planner(static_cast<ff_prefetch>(call.prefetch), layout, cache_memory.memory.data()),

@@ -27,6 +27,18 @@ struct TenantMeter : TenantCounts {
   Nanos since = 0;
 };
 
+// How a job gets the attention of one of the agent's threads.
+struct Bell {
+  explicit Bell(std::atomic<Listener>& shared_flag);
+
+  // The agent never reads or writes it, so nothing that the program does to it can block the agent.
+  const FileDescriptor file;
+  std::atomic<Listener>& listener;      // For the program, which may write anything there.
+  std::atomic<bool> is_parked = false;  // For the agent's other threads.
+};
+
+class RingSource;
+
 class AttachedJob final : public JobPort {
  public:
   // The call has been checked against the limits.
@@ -50,12 +62,14 @@ class AttachedJob final : public JobPort {
   const CacheLayout layout;
   const SharedMemory cache_memory;
   const SharedMemory ring_memory;
-  const FileDescriptor demand_bell;
-  const FileDescriptor planner_bell;
   RingReader rings;
+  Bell demand_bell;
+  Bell planner_bell;
   LandingRing landings;
   TenantMeter& meter;
-  JobId id = 0;  // Set before any thread serves it.
+  // These two are set before any thread serves it.
+  JobId id = 0;
+  RingSource* planner_source = nullptr;
   // The host's lock guards these two.
   Job* state = nullptr;  // Null once detached.
   std::vector<IndexLink> index_links;

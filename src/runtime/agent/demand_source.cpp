@@ -18,32 +18,30 @@ void tell_core(JobRings& rings) {
 
 }  // namespace
 
-bool DemandSource::poll(Nanos /*now*/) {
+bool DemandSource::poll(Nanos now) {
   std::optional<Host::Guard> guard;
-  bool planner_sleeps = false;  // Waking one costs a miss several microseconds.
-  for (const auto& job : jobs()) {
+  for (auto& [job, has_worked] : awake(now)) {
     for (int turn = 0; turn < kRequestsPerTurn && job->can_start(); ++turn) {
       const auto request = job->rings.take_request();
       if (!request) break;
       if (!guard) guard.emplace(host());
-      planner_sleeps |= job->rings.rings().planner_asleep.load(std::memory_order_relaxed) != 0;
+      if (turn == 0) started_.push_back(&job);
+      has_worked = true;
       tell_core(job->rings.rings());
       if (job->state != nullptr) job->start(agent(), *request, guard->now());
     }
   }
   if (!guard) return false;
-  guard.reset();
-  if (!planner_sleeps) return true;
-  for (const auto& planner : planners_) planner->wake_if_asleep();
+  guard.reset();  // Sends the requests first: waking a planner takes several microseconds.
+  for (const JobPtr* job : started_) (*job)->planner_source->wake_for(*job);
+  started_.clear();
   return true;
 }
 
 Nanos DemandSource::before_sleep(Nanos now) {
-  mark_asleep(true);
   Nanos until = kNever;
-  for (const auto& job : jobs()) {
-    if (job->rings.has_request())
-      until = std::min(until, job->can_start() ? now : now + kFullJobNap);
+  for (const auto& [job, has_worked] : fall_asleep()) {
+    if (has_work(*job)) until = std::min(until, job->can_start() ? now : now + kFullJobNap);
   }
   return until;
 }

@@ -7,15 +7,15 @@ namespace ff {
 
 class DemandSource final : public RingSource {
  public:
-  DemandSource(Host& host, Agent& agent, const Planners& planners)
-      : RingSource(host, agent, 0, &AttachedJob::demand_bell, &JobRings::demand_asleep),
-        planners_(planners) {}
+  DemandSource(Host& host, Agent& agent) : RingSource(host, agent, 0, &AttachedJob::demand_bell) {}
 
   bool poll(Nanos now) override;
   Nanos before_sleep(Nanos now) override;
 
  private:
-  const Planners& planners_;
+  [[nodiscard]] bool has_work(AttachedJob& job) const override { return job.rings.has_request(); }
+
+  std::vector<const JobPtr*> started_;  // The jobs that had requests in this poll.
 };
 
 }  // namespace ff

@@ -32,8 +32,9 @@ class JobSession {
   }
 
   [[nodiscard]] std::array<int, kJobFiles> files(const FileDescriptor& beacon) const {
-    return {runtime_.leases_file(),  job_->cache_memory.file.get(), job_->ring_memory.file.get(),
-            job_->demand_bell.get(), job_->planner_bell.get(),      beacon.get()};
+    return {runtime_.leases_file(),        job_->cache_memory.file.get(),
+            job_->ring_memory.file.get(),  job_->demand_bell.file.get(),
+            job_->planner_bell.file.get(), beacon.get()};
   }
 
   JobReply answer(const JobCall& call) {

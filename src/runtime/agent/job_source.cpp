@@ -1,59 +1,118 @@
 #include "runtime/agent/job_source.h"
 
 namespace ff {
+namespace {
+
+// A job is parked after one whole period without work. Coming back costs it one system call.
+constexpr Nanos kParkingPeriod = 4 * kMillisecond;
+
+}  // namespace
 
 JobSource::JobSource(Host& host, Host::Thread thread) : host_(host), thread_(thread) {
   host.add_source(thread, *this);
 }
 
-void JobSource::add(const std::shared_ptr<AttachedJob>& job) {
-  const std::scoped_lock lock(mutex_);
-  members_.insert(std::ranges::upper_bound(members_, job->id, {}, &AttachedJob::id), job);
-  has_changed_ = true;
-  host_.wake(thread_);
-}
-
-bool JobSource::remove(const std::shared_ptr<AttachedJob>& job) {
-  const std::scoped_lock lock(mutex_);
-  if (std::erase(members_, job) == 0) return false;
-  has_changed_ = true;
-  host_.wake(thread_);
-  return true;
-}
-
-std::size_t JobSource::size() {
-  const std::scoped_lock lock(mutex_);
-  return members_.size();
-}
-
-const std::vector<std::shared_ptr<AttachedJob>>& JobSource::jobs() {
-  if (has_changed_.load(std::memory_order_relaxed)) {
+void JobSource::post(Change change) {
+  {
     const std::scoped_lock lock(mutex_);
-    has_changed_ = false;
-    served_ = members_;
+    changes_.push_back(std::move(change));
+    has_changes_ = true;
   }
-  return served_;
+  host_.wake(thread_);
 }
 
-void RingSource::add(const std::shared_ptr<AttachedJob>& job) {
-  host().watch(thread(), (*job.*bell_).get());
+void JobSource::take_changes() {
+  if (!has_changes_.load(std::memory_order_relaxed)) return;
+  std::unique_lock lock(mutex_);
+  has_changes_ = false;
+  const std::vector<Change> changes = std::exchange(changes_, {});
+  lock.unlock();
+  for (const Change& change : changes) apply(change);
+}
+
+void RingSource::add(const JobPtr& job) {
+  host().watch(thread(), (*job.*bell_).file.get());
   JobSource::add(job);
+  ++size_;
 }
 
-bool RingSource::remove(const std::shared_ptr<AttachedJob>& job) {
-  if (!JobSource::remove(job)) return false;
-  host().unwatch(thread(), (*job.*bell_).get());
+void RingSource::remove(const JobPtr& job) {
+  --size_;
+  JobSource::remove(job);
+  host().unwatch(thread(), (*job.*bell_).file.get());
+}
+
+void RingSource::apply(const Change& change) {
+  const int fd = (*change.job.*bell_).file.get();
+  switch (change.kind) {
+    case Change::kAdd:
+      awake_.push_back({change.job});
+      return;
+    case Change::kRemove:
+      if (parked_.erase(fd) != 0) return;
+      std::erase_if(awake_, [&](const Served& served) { return served.job == change.job; });
+      return;
+    case Change::kRouse:
+      return rouse(fd);
+  }
+}
+
+void RingSource::wake_for(const JobPtr& job) {
+  std::atomic<bool>& is_parked = (*job.*bell_).is_parked;
+  if (is_parked.load(std::memory_order_relaxed) && is_parked.exchange(false)) {
+    post({Change::kRouse, job});
+  } else if (is_asleep_.load(std::memory_order_relaxed)) {
+    host().wake(thread());
+  }
+}
+
+void RingSource::on_bell(int fd) { rouse(fd); }
+
+void RingSource::rouse(int bell_fd) {
+  auto parked = parked_.extract(bell_fd);
+  if (!parked) return;
+  Bell& bell = *parked.mapped().*bell_;
+  bell.is_parked.store(false, std::memory_order_relaxed);
+  bell.listener.store(Listener::kPolling, std::memory_order_relaxed);
+  awake_.push_back({std::move(parked.mapped())});
+}
+
+// Whoever gives the job work looks at these flags afterwards, so one of the two sees the other.
+bool RingSource::park(const JobPtr& job) {
+  Bell& bell = *job.*bell_;
+  bell.is_parked.store(true, std::memory_order_relaxed);
+  bell.listener.store(Listener::kAway, std::memory_order_relaxed);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (has_work(*job)) {
+    bell.is_parked.store(false, std::memory_order_relaxed);
+    bell.listener.store(Listener::kPolling, std::memory_order_relaxed);
+    return false;
+  }
+  parked_.emplace(bell.file.get(), job);
   return true;
 }
 
-void RingSource::wake_if_asleep() {
-  if (is_asleep_.load(std::memory_order_relaxed)) host().wake(thread());
+std::span<RingSource::Served> RingSource::awake(Nanos now) {
+  take_changes();
+  if (now >= next_parking_) {
+    next_parking_ = now + kParkingPeriod;
+    std::erase_if(awake_, [&](const Served& each) { return !each.has_worked && park(each.job); });
+    for (Served& served : awake_) served.has_worked = false;
+  }
+  return awake_;
+}
+
+std::span<RingSource::Served> RingSource::fall_asleep() {
+  mark_asleep(true);
+  return awake_;
 }
 
 void RingSource::mark_asleep(bool asleep) {
   is_asleep_.store(asleep, std::memory_order_relaxed);
-  for (const auto& job : jobs()) {
-    (job->rings.rings().*flag_).store(asleep ? 1 : 0, std::memory_order_relaxed);
+  for (const Served& served : awake_) {
+    (*served.job.*bell_)
+        .listener.store(asleep ? Listener::kNapping : Listener::kPolling,
+                        std::memory_order_relaxed);
   }
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }

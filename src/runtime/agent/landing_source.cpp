@@ -3,19 +3,27 @@
 namespace ff {
 
 bool LandingSource::take(LinkId link, const Data& data) {
-  const auto& all = jobs();
-  const auto job = std::ranges::lower_bound(all, data.job, {}, &AttachedJob::id);
-  if (job == all.end() || (*job)->id != data.job || !(*job)->landings.push(link, data))
-    return false;
-  return has_taken_ = true;
+  const auto job = jobs_.find(data.job);
+  if (job == jobs_.end() || !job->second->landings.push(link, data)) return false;
+  if (landed_.empty() || landed_.back() != &job->second) landed_.push_back(&job->second);
+  return true;
 }
 
 bool LandingSource::poll(Nanos /*now*/) {
-  jobs();  // Lets go of those that were removed.
-  if (!std::exchange(has_taken_, false)) return false;
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  for (const auto& planner : planners_) planner->wake_if_asleep();
-  return true;
+  const bool has_landed = !landed_.empty();
+  if (has_landed) std::atomic_thread_fence(std::memory_order_seq_cst);
+  for (const JobPtr* job : landed_) (*job)->planner_source->wake_for(*job);
+  landed_.clear();
+  take_changes();
+  return has_landed;
+}
+
+void LandingSource::apply(const Change& change) {
+  if (change.kind == Change::kAdd) {
+    jobs_.emplace(change.job->id, change.job);
+  } else {
+    jobs_.erase(change.job->id);
+  }
 }
 
 }  // namespace ff

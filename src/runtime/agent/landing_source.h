@@ -7,17 +7,18 @@ namespace ff {
 
 class LandingSource final : public JobSource {
  public:
-  LandingSource(Host& host, Host::Thread thread, const Planners& planners)
-      : JobSource(host, thread), planners_(planners) {}
+  LandingSource(Host& host, Host::Thread thread) : JobSource(host, thread) {}
 
   bool take(LinkId link, const Data& data) override;
   bool poll(Nanos now) override;
-  Nanos before_sleep(Nanos now) override { return has_taken_ ? now : kNever; }
+  Nanos before_sleep(Nanos now) override { return landed_.empty() ? kNever : now; }
   void after_sleep() override {}
 
  private:
-  const Planners& planners_;
-  bool has_taken_ = false;  // The planners may not know yet.
+  void apply(const Change& change) override;
+
+  absl::flat_hash_map<JobId, JobPtr> jobs_;
+  std::vector<const JobPtr*> landed_;  // Into jobs_: those whose planners may not know yet.
 };
 
 }  // namespace ff

@@ -14,9 +14,8 @@ constexpr std::size_t kKeysPerTurn = 16;
 constexpr Nanos kPlanningPerJob = 150;
 
 // A hit makes no system call, so the planner looks for them by itself: soon after the last one, and
-// less often as the quiet goes on.
+// less often as the quiet goes on, until the job is parked.
 constexpr Nanos kShortestNap = 100 * kMicrosecond;
-constexpr Nanos kLongestNap = 50 * kMillisecond;
 constexpr Nanos kNapsPerQuiet = 4;
 // Guesses run several round trips ahead, so looking more often than this gains nothing.
 constexpr Nanos kNapsPerMiss = 2;
@@ -24,16 +23,16 @@ constexpr Nanos kNapsPerMiss = 2;
 }  // namespace
 
 bool PlannerSource::poll(Nanos now) {
-  if (!std::exchange(served_batch_, false) && take_batch_landings()) return served_batch_ = true;
-  const auto& all = jobs();
+  const std::span<Served> all = awake(now);
+  if (!std::exchange(served_batch_, false) && take_batch_landings(all)) return served_batch_ = true;
   const Nanos until = now + static_cast<Nanos>(all.size()) * kPlanningPerJob;
   bool found = false;
   for (std::size_t left = all.size(); left > 0; --left) {
     if (++turn_ >= all.size()) turn_ = 0;
-    AttachedJob& job = *all[turn_];
+    AttachedJob& job = *all[turn_].job;
     const bool has_landed = take_landings(job);
     if (!request_planned(job) && !plan(job, now) && !has_landed) continue;
-    found = true;
+    found = all[turn_].has_worked = true;
     last_event_ = now;
     if (left > 1 && clock_now() >= until) break;
   }
@@ -42,11 +41,10 @@ bool PlannerSource::poll(Nanos now) {
 
 // A job that has many reads waiting gets their answers on the bulk lane. They are demand, so they
 // have every other step, and don't wait for a round of all jobs' planning.
-bool PlannerSource::take_batch_landings() {
-  const auto& all = jobs();
+bool PlannerSource::take_batch_landings(std::span<Served> all) {
   for (std::size_t left = all.size(); left > 0; --left) {
     if (++batch_turn_ >= all.size()) batch_turn_ = 0;
-    AttachedJob& job = *all[batch_turn_];
+    AttachedJob& job = *all[batch_turn_].job;
     if (job.landings.front() != nullptr && job.awaits_several()) return take_landings(job);
   }
   return false;
@@ -109,15 +107,16 @@ bool PlannerSource::request_planned(AttachedJob& job) {
   return true;
 }
 
+bool PlannerSource::has_work(AttachedJob& job) const {
+  return job.has_planned() || job.rings.has_event() || job.landings.front() != nullptr;
+}
+
 Nanos PlannerSource::before_sleep(Nanos now) {
-  mark_asleep(true);
-  if (jobs().empty()) return kNever;
-  for (const auto& job : jobs()) {
-    if (job->has_planned() || job->rings.has_event() || job->landings.front() != nullptr)
-      return now;
-  }
+  const std::span<Served> all = fall_asleep();
+  if (all.empty()) return kNever;
+  if (std::ranges::any_of(all, [&](const Served& each) { return has_work(*each.job); })) return now;
   const Nanos nap_ns = std::max((now - last_event_) / kNapsPerQuiet, miss_ns_ / kNapsPerMiss);
-  return now + std::clamp(nap_ns, kShortestNap, kLongestNap);
+  return now + std::max(nap_ns, kShortestNap);
 }
 
 }  // namespace ff

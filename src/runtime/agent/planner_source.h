@@ -9,14 +9,15 @@ namespace ff {
 class PlannerSource final : public RingSource {
  public:
   PlannerSource(Host& host, Agent& agent, Host::Thread thread)
-      : RingSource(host, agent, thread, &AttachedJob::planner_bell, &JobRings::planner_asleep) {}
+      : RingSource(host, agent, thread, &AttachedJob::planner_bell) {}
 
   bool poll(Nanos now) override;
   Nanos before_sleep(Nanos now) override;
 
  private:
+  [[nodiscard]] bool has_work(AttachedJob& job) const override;
   // Each takes one short step, and returns false if it had nothing to do.
-  bool take_batch_landings();
+  bool take_batch_landings(std::span<Served> all);
   bool take_landings(AttachedJob& job);
   bool plan(AttachedJob& job, Nanos now);
   bool request_planned(AttachedJob& job);
