@@ -1,4 +1,5 @@
 // The changes to the map that no failure forces.
+#include "controller/invariants.h"
 #include "controller/placement.h"
 #include "controller/transitions.h"
 
@@ -15,10 +16,10 @@ constexpr int kMovesPerRound = 32;
 // Each move or swap lessens the imbalance, so the rounds come to an end.
 class Balancer {
  public:
-  explicit Balancer(const ClusterMap& map)
+  Balancer(const ClusterMap& map, const Holdings& holdings)
       : epoch_(map.epoch),
         servers_(map.servers),
-        placement_(map.servers, map.shards),
+        placement_(map.servers, map.shards, holdings),
         taken_(map.servers.size()) {
     for (std::size_t id = 0; id < servers_.size(); ++id) {
       emptying_ |= servers_[id].draining && placement_.load(static_cast<ServerId>(id)) > 0;
@@ -26,28 +27,29 @@ class Balancer {
   }
 
   // True if it changed the shard, which must have two full copies.
-  bool improve(ShardConfig& shard) {
-    placement_.remove(shard);
-    const bool changed = move(shard, shard.backup, shard.primary) ||
-                         move(shard, shard.primary, shard.backup) || swap(shard);
-    placement_.add(shard);
+  bool improve(ShardId id, ShardConfig& shard) {
+    placement_.remove(id, shard);
+    const bool changed = move(id, shard, shard.backup, shard.primary) ||
+                         move(id, shard, shard.primary, shard.backup) || swap(shard);
+    placement_.add(id, shard);
     return changed;
   }
 
  private:
-  bool is_better(ServerId to, ServerId from, ServerId keeper) const {
+  bool is_better(ShardId id, ServerId to, ServerId from, ServerId keeper) const {
     if (servers_[to].draining) return false;
     // Loads shift while a server empties, so evening them out meanwhile would move copies twice.
     if (emptying_) return servers_[from].draining;
     const bool together = placement_.share_host(from, keeper);
     if (together != placement_.share_host(to, keeper)) return together;
-    return placement_.load(to, 2) < placement_.load(from, 1);
+    return placement_.room().fit(id, to) == Room::Fit::kEasy &&
+           placement_.load(to, 2) < placement_.load(from, 1);
   }
 
-  bool move(ShardConfig& shard, ServerId from, ServerId keeper) {
-    const ServerId to = placement_.partner_for(keeper);
+  bool move(ShardId id, ShardConfig& shard, ServerId from, ServerId keeper) {
+    const ServerId to = placement_.partner_for(id, keeper);
     if (to == kNoServer || to == from) return false;
-    if (!is_better(to, from, keeper) || taken_[to] == kMovesPerRound) return false;
+    if (!is_better(id, to, from, keeper) || taken_[to] == kMovesPerRound) return false;
     ++taken_[to];
     shard.primary = keeper;
     shard.backup = to;
@@ -75,14 +77,21 @@ class Balancer {
 
 }  // namespace
 
-ClusterMap rebalance(const ClusterMap& map) {
-  const auto degraded = [&](const ShardConfig& shard) { return is_degraded(map, shard); };
+ClusterMap rebalance(const ClusterMap& map, const Holdings& holdings) {
+  // A shard that found no backup is no reason to wait: moving others may make room for it.
+  const auto is_steady = [&](const ShardConfig& shard) {
+    return shard.backup == kNoServer ? map.servers[shard.primary].up : is_whole(map, shard);
+  };
   ClusterMap next = map;
-  if (map.copies == 1 || std::ranges::any_of(map.shards, degraded)) return next;
-  Balancer balancer(map);
-  for (ShardConfig& shard : next.shards) {
-    if (balancer.improve(shard)) shard.epoch = next.epoch = map.epoch + 1;
+  if (map.copies == 1 || !std::ranges::all_of(map.shards, is_steady)) return next;
+  Balancer balancer(map, holdings);
+  for (std::size_t id = 0; id < next.shards.size(); ++id) {
+    ShardConfig& shard = next.shards[id];
+    if (shard.backup != kNoServer && balancer.improve(static_cast<ShardId>(id), shard)) {
+      shard.epoch = next.epoch = map.epoch + 1;
+    }
   }
+  check_step(map, {}, next);
   return next;
 }
 
@@ -94,12 +103,16 @@ ClusterMap first_map(std::uint64_t cluster_id, std::vector<ServerEntry> servers,
   for (ServerEntry& server : map.servers) server.up = true;
   if (shards == 0) shards = std::clamp(count * kShardsPerServer, kMinShards, kMaxShards);
 
-  Placement placement(map.servers, {});
-  for (std::size_t id = 0; id < shards; ++id) {
+  map.shards.resize(shards);
+  Placement placement(map.servers, map.shards, {});
+  for (std::size_t index = 0; index < shards; ++index) {
+    const auto id = static_cast<ShardId>(index);
     const auto primary = static_cast<ServerId>(id % count);
-    map.shards.push_back({.epoch = 1, .primary = primary, .solo = count == 1});
-    map.shards.back().backup = placement.partner_for(primary);
-    placement.add(map.shards.back());
+    map.shards[id] = {.epoch = 1,
+                      .primary = primary,
+                      .backup = placement.partner_for(id, primary),
+                      .solo = count == 1};
+    placement.add(id, map.shards[id]);
   }
   // There is no data yet, so moves finish at once.
   for (ClusterMap next = rebalance(map); next.epoch != 1; next = rebalance(map)) {

@@ -101,7 +101,8 @@ class ControllerMachine final : public Controller {
 
   [[nodiscard]] ServerReport report(ServerId server) const override {
     const Heartbeat& last = servers_[server].last;
-    return {detector_.is_heard(server), last.map_epoch, last.used_blocks, last.entry.incarnation};
+    return {detector_.is_heard(server), last.map_epoch, last.used_blocks, last.entry.incarnation,
+            holdings_[server]};
   }
 
   [[nodiscard]] bool is_linked(NodeId node) const override {
@@ -143,9 +144,9 @@ class ControllerMachine final : public Controller {
 
   void on_heartbeat(LinkId link, const Heartbeat& heartbeat, Nanos now) {
     const ServerId id = heartbeat.server;
-    const bool foreign =
-        map_ && heartbeat.cluster_id != 0 && heartbeat.cluster_id != map_->cluster_id;
-    if (id >= kMaxServers || heartbeat.entry.incarnation == 0 || foreign) return;
+    if (id >= kMaxServers || heartbeat.entry.incarnation == 0) return;
+    store_.heard(heartbeat);
+    if (map_ && heartbeat.cluster_id != 0 && heartbeat.cluster_id != map_->cluster_id) return;
     Peer& peer = peers_[link];
     peer.server = id;
     update(link, peer, heartbeat.map_epoch);
@@ -156,8 +157,9 @@ class ControllerMachine final : public Controller {
 
     Server& server = servers_[id];
     const bool named = is_named(heartbeat);
-    if (!named && heartbeat.map_epoch < server.settled) return;
+    if (!named && (heartbeat.map_epoch < server.settled || is_stray(heartbeat))) return;
     server.last = heartbeat;
+    note_holdings(id, named ? heartbeat.holdings : std::vector<Holding>{});
     server.link = link;
     if (map_ && !detector_.is_heard(id)) complaints_.woke(id, now);
     detector_.heard(id);
@@ -166,9 +168,22 @@ class ControllerMachine final : public Controller {
     }
   }
 
+  void note_holdings(ServerId id, std::vector<Holding> holdings) {
+    if (holdings == holdings_[id]) return;
+    if (awaits_room_ || std::ranges::any_of(holdings, &Holding::is_short)) repaired_ = false;
+    holdings_[id] = std::move(holdings);
+  }
+
   [[nodiscard]] bool is_named(const Heartbeat& heartbeat) const {
     return map_ && heartbeat.server < map_->servers.size() &&
            map_->servers[heartbeat.server].incarnation == heartbeat.entry.incarnation;
+  }
+
+  // Another process with the id of one that is alive elsewhere. It shows no loss of data.
+  [[nodiscard]] bool is_stray(const Heartbeat& heartbeat) const {
+    const Heartbeat& last = servers_[heartbeat.server].last;
+    return detector_.is_heard(heartbeat.server) && is_named(last) &&
+           last.entry.address != heartbeat.entry.address;
   }
 
   void note_server_changes(const ClusterMap& next, Nanos now) {
@@ -236,14 +251,17 @@ class ControllerMachine final : public Controller {
   MapPtr next_map(Nanos now) {
     const News news = gather_news(now);
     if (!repaired_ || !news.empty()) {
-      auto next = std::make_shared<ClusterMap>(repair(*map_, news));
+      auto next = std::make_shared<ClusterMap>(repair(*map_, news, holdings_));
       if (next->epoch != epoch()) return next;
       repaired_ = true;
+      awaits_room_ = count_without_room(*map_, holdings_) != 0;
     }
     if (!balanced_ && now >= balance_at_) {
-      auto next = std::make_shared<ClusterMap>(rebalance(*map_));
+      auto next = std::make_shared<ClusterMap>(rebalance(*map_, holdings_));
       if (next->epoch != epoch()) return next;
-      balanced_ = true;
+      // Moves that only lack room are tried again.
+      balanced_ = rebalance(*map_).epoch == epoch();
+      if (!balanced_) balance_at_ = now + 2 * options_.timing.suspect_ns;
     }
     return nullptr;
   }
@@ -255,10 +273,12 @@ class ControllerMachine final : public Controller {
   Complaints complaints_;
   std::map<LinkId, Peer> peers_;
   std::vector<Server> servers_{kMaxServers};
+  Holdings holdings_{kMaxServers};
   MapPtr map_;
   Epoch newest_seen_ = 0;  // No map is proposed until the store has caught up with it.
   bool store_is_read_ = false;
   bool repaired_ = false;
+  bool awaits_room_ = false;
   bool balanced_ = false;
   Nanos stored_at_ = 0;
   Nanos spread_ns_ = 0;

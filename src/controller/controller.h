@@ -22,6 +22,8 @@ class MapStore {
   virtual void propose(MapPtr next) = 0;
   // A server has a map of this epoch, and the controller's is older.
   virtual void seen(Epoch /*epoch*/) {}
+  // Every heartbeat, of whichever cluster.
+  virtual void heard(const Heartbeat& /*heartbeat*/) {}
 };
 
 struct ControllerOptions {
@@ -40,6 +42,7 @@ struct ServerReport {
   Epoch map_epoch = 0;
   std::uint64_t used_blocks = 0;
   std::uint64_t incarnation = 0;
+  std::vector<Holding> holdings;
 };
 
 // Servers send it Heartbeats and agents MapQuerys, on links that they open. It sends each new map

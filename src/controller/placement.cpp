@@ -5,8 +5,9 @@
 namespace ff {
 
 Placement::Placement(const std::vector<ServerEntry>& servers,
-                     const std::vector<ShardConfig>& shards)
+                     const std::vector<ShardConfig>& shards, const Holdings& holdings)
     : servers_(servers),
+      room_(servers, shards, holdings),
       copies_(servers.size()),
       primaries_(servers.size()),
       shared_(servers.size() * servers.size()) {
@@ -18,10 +19,13 @@ Placement::Placement(const std::vector<ServerEntry>& servers,
   for (const ServerEntry& server : servers) {
     scale_.push_back(total / static_cast<double>(servers.size()) / capacity(server));
   }
-  for (const ShardConfig& shard : shards) add(shard);
+  for (std::size_t id = 0; id < shards.size(); ++id) {
+    if (shards[id].primary != kNoServer) add(static_cast<ShardId>(id), shards[id]);
+  }
 }
 
-void Placement::count(const ShardConfig& shard, int change) {
+void Placement::count(ShardId id, const ShardConfig& shard, int change) {
+  room_.count(id, shard, change);
   primaries_[shard.primary] += change;
   copies_[shard.primary] += change;
   if (shard.backup == kNoServer) return;
@@ -30,9 +34,9 @@ void Placement::count(const ShardConfig& shard, int change) {
   shared_[shard.backup * servers_.size() + shard.primary] += change;
 }
 
-ServerId Placement::partner_for(ServerId keeper) const {
+ServerId Placement::partner_for(ShardId id, ServerId keeper) const {
   ServerId best = kNoServer;
-  std::tuple<bool, bool, double> best_cost;
+  std::tuple<bool, bool, Room::Fit, double> best_cost;
   // Measured against the usual number in common, sharing can't outweigh load by more than a copy or
   // two.
   const double usual = std::max(1.0, copies_[keeper] / static_cast<double>(servers_.size()));
@@ -40,7 +44,9 @@ ServerId Placement::partner_for(ServerId keeper) const {
   for (std::size_t step = 1; step < servers_.size(); ++step) {
     const auto server = static_cast<ServerId>((keeper + step) % servers_.size());
     if (!servers_[server].takes_copies()) continue;
-    const std::tuple cost{servers_[server].draining, share_host(keeper, server),
+    const Room::Fit fit = room_.fit(id, server);
+    if (fit == Room::Fit::kNone) continue;
+    const std::tuple cost{servers_[server].draining, share_host(keeper, server), fit,
                           load(server, 1) + shared_[keeper * servers_.size() + server] / usual};
     if (best == kNoServer || cost < best_cost) {
       best = server;

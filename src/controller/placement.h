@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "protocol/cluster_map.h"
+#include "controller/room.h"
 
 namespace ff {
 
@@ -11,16 +11,19 @@ namespace ff {
 // afterwards.
 class Placement {
  public:
-  // `servers` must outlive it.
-  Placement(const std::vector<ServerEntry>& servers, const std::vector<ShardConfig>& shards);
+  // `servers` must outlive it. A shard with no primary is not counted.
+  Placement(const std::vector<ServerEntry>& servers, const std::vector<ShardConfig>& shards,
+            const Holdings& holdings);
 
-  void add(const ShardConfig& shard) { count(shard, 1); }
-  void remove(const ShardConfig& shard) { count(shard, -1); }
+  void add(ShardId id, const ShardConfig& shard) { count(id, shard, 1); }
+  void remove(ShardId id, const ShardConfig& shard) { count(id, shard, -1); }
 
   // The best server for the other copy of a shard that `keeper` holds, or kNoServer if no other is
-  // up. It prefers one that is not draining, then one on another host, then one that is lightly
-  // loaded and shares few shards with `keeper`, so that a dead server's load spreads over all.
-  [[nodiscard]] ServerId partner_for(ServerId keeper) const;
+  // up and has room. It prefers one that is not draining, then one on another host, then one with
+  // room to spare, then one that is lightly loaded and shares few shards with `keeper`, so that a
+  // dead server's load spreads over all.
+  [[nodiscard]] ServerId partner_for(ShardId id, ServerId keeper) const;
+  [[nodiscard]] const Room& room() const { return room_; }
 
   // The server's copies, plus `more`, scaled to a server of average capacity.
   [[nodiscard]] double load(ServerId server, int more = 0) const {
@@ -32,9 +35,10 @@ class Placement {
   }
 
  private:
-  void count(const ShardConfig& shard, int change);
+  void count(ShardId id, const ShardConfig& shard, int change);
 
   const std::vector<ServerEntry>& servers_;
+  Room room_;
   std::vector<double> scale_;
   std::vector<int> copies_;
   std::vector<int> primaries_;

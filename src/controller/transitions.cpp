@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "controller/invariants.h"
 #include "controller/placement.h"
 
 namespace ff {
@@ -13,23 +14,26 @@ enum class Return : std::uint8_t { kNone, kResumed, kGone };
 // Applies the table to shards, given the servers as the next map has them.
 class Repairer {
  public:
-  Repairer(const ClusterMap& next, std::vector<Return> returns)
-      : next_(next), returns_(std::move(returns)), placement_(next.servers, next.shards) {}
+  Repairer(const ClusterMap& next, std::vector<Return> returns, const Holdings& holdings)
+      : next_(next),
+        returns_(std::move(returns)),
+        placement_(next.servers, next.shards, holdings) {}
 
-  ShardConfig repair(const ShardConfig& old, bool filled) {
-    placement_.remove(old);
+  ShardConfig repair(ShardId id, const ShardConfig& old, bool filled) {
+    placement_.remove(id, old);
     ShardConfig shard = old;
     if (filled && shard.filling && !restarted(shard.backup)) finish_fill(shard);
     forget_gone_copies(shard);
     if (shard.merging) reconsider_merge(shard);
-    if (!shard.merging) replace_copies(shard);
+    if (!shard.merging) replace_copies(id, shard);
+    if (placement_.room().is_short(id, shard.backup)) relieve_backup(id, shard);
     if (shard.bases.empty()) shard.base_epoch = 0;
     if (shard.primary != old.primary || shard.backup != old.backup ||
         shard.merging != old.merging || restarted(shard.primary) || restarted(shard.backup) ||
         shard.reset_epoch != old.reset_epoch) {
       shard.epoch = next_.epoch;
     }
-    placement_.add(shard);
+    placement_.add(id, shard);
     return shard;
   }
 
@@ -75,7 +79,7 @@ class Repairer {
     if (primary_back || shard.bases.empty()) shard.merging = false;
   }
 
-  void replace_copies(ShardConfig& shard) const {
+  void replace_copies(ShardId id, ShardConfig& shard) const {
     const bool backup_full = shard.backup != kNoServer && !shard.filling;
     // Swapping one suspect for another would only cost a fill.
     if (backup_full && (shard.primary_gone || (!up(shard.primary) && up(shard.backup)))) {
@@ -86,10 +90,23 @@ class Repairer {
                !shard.primary_gone) {
       drop_backup(shard);
     }
-    if (shard.backup == kNoServer) add_backup(shard);
+    if (shard.backup == kNoServer) add_backup(id, shard);
     if (shard.filling && !shard.bases.empty()) {
       shard.merging = shard.primary_gone || (!up(shard.primary) && up(shard.backup) && !shard.solo);
     }
+  }
+
+  // The backup has had no room for a block. A write that it refuses keeps its block from being
+  // read, so a fill that can't go elsewhere is given up, and writes wait at the agents instead.
+  void relieve_backup(ShardId id, ShardConfig& shard) const {
+    if (!shard.merging && !up(shard.primary)) return;
+    // A gone primary's place is only a name, and its empty successor may be the one with room.
+    const ServerId keeper = shard.primary_gone ? shard.backup : shard.primary;
+    const bool must_stay = shard.merging || !shard.filling;
+    if (must_stay && placement_.partner_for(id, keeper) == kNoServer) return;
+    drop_backup(shard);
+    shard.primary = keeper;
+    add_backup(id, shard);
   }
 
   void drop_backup(ShardConfig& shard) const {
@@ -99,8 +116,8 @@ class Repairer {
     shard.backup = kNoServer;
   }
 
-  void add_backup(ShardConfig& shard) const {
-    shard.backup = next_.copies > 1 ? placement_.partner_for(shard.primary) : kNoServer;
+  void add_backup(ShardId id, ShardConfig& shard) const {
+    shard.backup = next_.copies > 1 ? placement_.partner_for(id, shard.primary) : kNoServer;
     // Only a backup can merge, so one is named even if it has to be waited for.
     if (shard.backup == kNoServer && shard.primary_gone) shard.backup = shard.bases.front();
     shard.filling = shard.backup != kNoServer;
@@ -143,22 +160,28 @@ std::vector<Return> admit(ClusterMap& map, const News& news) {
 
 }  // namespace
 
-ClusterMap repair(const ClusterMap& map, const News& news) {
+ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdings) {
   ClusterMap next = map;
   next.epoch = map.epoch + 1;
-  Repairer repairer(next, admit(next, news));
+  Repairer repairer(next, admit(next, news), holdings);
   for (std::size_t id = 0; id < next.shards.size(); ++id) {
     const auto report = news.filled.find(static_cast<ShardId>(id));
     const bool filled = report != news.filled.end() && report->second == map.shards[id].epoch;
-    next.shards[id] = repairer.repair(map.shards[id], filled);
+    next.shards[id] = repairer.repair(static_cast<ShardId>(id), map.shards[id], filled);
   }
+  check_step(map, news, next);
   return next.servers == map.servers && next.shards == map.shards ? map : next;
 }
 
+bool is_whole(const ClusterMap& map, const ShardConfig& shard) {
+  return !shard.filling && !is_degraded(map, shard);
+}
+
 bool is_degraded(const ClusterMap& map, const ShardConfig& shard) {
-  if (!map.servers[shard.primary].up) return true;
-  return map.copies > 1 &&
-         (shard.backup == kNoServer || shard.filling || !map.servers[shard.backup].up);
+  const auto up = [&](ServerId server) { return server != kNoServer && map.servers[server].up; };
+  if (!up(shard.primary) || (map.copies > 1 && !up(shard.backup))) return true;
+  return shard.filling && (shard.merging || shard.solo || shard.bases.empty() ||
+                           !std::ranges::all_of(shard.bases, up));
 }
 
 }  // namespace ff

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/messages.h"
+#include "controller/room.h"
 
 namespace ff {
 
@@ -30,13 +30,17 @@ ClusterMap first_map(std::uint64_t cluster_id, std::vector<ServerEntry> servers,
 
 // The map with the news applied, and every shard repaired as far as it can be. Its epoch is one
 // higher, unless nothing changed.
-ClusterMap repair(const ClusterMap& map, const News& news);
+ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdings = {});
 
 // The map with one round of moves that empty draining servers, part copies that share a host, and
-// even out the load. Its epoch is one higher, unless there is nothing to do or a shard is degraded.
-ClusterMap rebalance(const ClusterMap& map);
+// even out the load. Its epoch is one higher, unless there is nothing to do or a shard is being
+// repaired or moved.
+ClusterMap rebalance(const ClusterMap& map, const Holdings& holdings = {});
 
-// Whether the shard lacks a full copy on a server that is up.
+// Whether the shard has all its full copies, on servers that are up.
+bool is_whole(const ClusterMap& map, const ShardConfig& shard);
+// Whether one more failure could lose the shard or put it out of use. One that is only being moved
+// is neither whole nor degraded, since its backup and bases together can stand in for its primary.
 bool is_degraded(const ClusterMap& map, const ShardConfig& shard);
 
 }  // namespace ff

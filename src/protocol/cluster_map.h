@@ -53,6 +53,9 @@ struct ShardConfig {
   [[nodiscard]] bool is_base(ServerId server) const {
     return std::ranges::find(bases, server) != bases.end();
   }
+  [[nodiscard]] bool has_role(ServerId server) const {
+    return server == primary || server == backup || is_base(server);
+  }
   [[nodiscard]] bool is_full_copy(ServerId server) const {
     return (server == primary && !primary_gone) || (server == backup && !filling);
   }

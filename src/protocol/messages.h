@@ -180,6 +180,12 @@ struct Replicated {
   bool accepted = false;
 };
 
+// From a backup to the primaries that replicate to it, when it is nearly full and when it no longer
+// is. They take no new block for it meanwhile, since one that it refused could not be read.
+struct RoomNotice {
+  bool is_nearly_full = false;
+};
+
 // Asks for the shard's next blocks, from `cursor` on. Bulk lane, as are its answers.
 struct Pull {
   BlockKey cursor;
@@ -227,6 +233,16 @@ struct ShardEpoch {
   FF_FIELDS(shard, epoch)
 };
 
+// What a server has of one shard.
+struct Holding {
+  ShardId shard = 0;
+  std::uint32_t blocks = 0;
+  bool is_short = false;  // It had no room for a block of the shard, and has freed none since.
+
+  FF_FIELDS(shard, blocks, is_short)
+  bool operator==(const Holding&) const = default;
+};
+
 // From each server to every controller.
 struct Heartbeat {
   ServerId server = 0;
@@ -236,8 +252,11 @@ struct Heartbeat {
   Epoch map_epoch = 0;
   std::uint64_t used_blocks = 0;
   std::vector<ShardEpoch> filled;  // Finished fills that its map still lists as filling.
+  std::vector<Holding> holdings;
+  RegionId last_region = 0;  // The highest that it has blocks of. The catalog must know it.
 
-  FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled)
+  FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,
+            last_region)
 };
 
 // ---- Broken paths ----
@@ -264,8 +283,9 @@ struct Echo {
 };
 
 // A message's index here is its type on the wire: only append.
-using Message = std::variant<Read, Write, Renew, Invalidated, Usage, Data, ReadRefused, Written,
-                             WriteRefused, Grant, Invalidate, Replicate, Replicated, Pull, Fill,
-                             Pulled, MapQuery, MapUpdate, Heartbeat, Ping, Complaint, Echo>;
+using Message =
+    std::variant<Read, Write, Renew, Invalidated, Usage, Data, ReadRefused, Written, WriteRefused,
+                 Grant, Invalidate, Replicate, Replicated, Pull, Fill, Pulled, MapQuery, MapUpdate,
+                 Heartbeat, Ping, Complaint, Echo, RoomNotice>;
 
 }  // namespace ff

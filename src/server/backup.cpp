@@ -1,5 +1,8 @@
 #include "server/backup.h"
 
+#include "base/checksum.h"
+#include "base/invariant.h"
+
 namespace ff {
 namespace {
 
@@ -16,9 +19,26 @@ void Backup::on_replicate(LinkId link, const Replicate& message, Nanos now) {
   const bool accepted = config != nullptr && config->backup == replica_.options.id &&
                         replica_.is_intact(block.key, block.crc, block.data) &&
                         replica_.receive(message.shard, block);
+  if (is_nearly_full() && told_nearly_full_.insert(link).second) {
+    replica_.network.send(link, Lane::kDemand, RoomNotice{.is_nearly_full = true});
+  }
   replica_.network.send(
       link, Lane::kDemand,
       Replicated{block.key, block.version, message.epoch, replica_.maps.epoch(), accepted});
+}
+
+// What is left is for the writes that the primaries have taken before they hear of it.
+bool Backup::is_nearly_full() const {
+  constexpr std::uint64_t kMostSpareBlocks = 1 << 14;
+  const auto spare = std::min(replica_.options.entry.capacity_blocks / 32, kMostSpareBlocks);
+  return replica_.store.room() <= spare && !replica_.store.is_sweeping();
+}
+
+void Backup::withdraw_notices() {
+  if (told_nearly_full_.empty() || is_nearly_full()) return;
+  for (const LinkId link : std::exchange(told_nearly_full_, {})) {
+    replica_.network.send(link, Lane::kDemand, RoomNotice{.is_nearly_full = false});
+  }
 }
 
 Backup::Filling* Backup::find(LinkId link, ShardId shard, Epoch epoch) {
@@ -28,13 +48,27 @@ Backup::Filling* Backup::find(LinkId link, ShardId shard, Epoch epoch) {
   return current ? &found->second : nullptr;
 }
 
-// A block that is damaged at its source is taken as it is. It then reads as an error, where
-// refusing it would keep the whole shard from ever having two copies.
+// A block that fails its checksum is pulled again. If the same bytes come twice, it is damaged at
+// its source, and is taken as it is. It then reads as an error, where refusing it would keep the
+// whole shard from ever having two copies.
 void Backup::on_fill(LinkId link, const Fill& message) {
   Filling* filling = find(link, message.shard, message.epoch);
   if (filling == nullptr) return;
   ++replica_.counters.fills_received;
-  if (!replica_.receive(message.shard, message.block)) filling->missed_block = true;
+  const BlockCopy& block = message.block;
+  if (replica_.map().is_deleted(block.key.region)) return;
+  if (!replica_.is_intact(block.key, block.crc, block.data)) {
+    if (filling->damaged.emplace(block.key, checksum(block.key, block.data)).second) {
+      filling->missed_block = true;
+      return;
+    }
+    filling->took_damaged = true;
+  }
+  if (filling->is_mending) {
+    replica_.store.mend(message.shard, block);
+  } else if (!replica_.receive(message.shard, block)) {
+    filling->missed_block = true;
+  }
 }
 
 bool Backup::on_pulled(LinkId link, const Pulled& reply, Nanos now) {
@@ -50,15 +84,37 @@ bool Backup::on_pulled(LinkId link, const Pulled& reply, Nanos now) {
     return false;
   }
 
-  for (const WriteRecord& record : reply.records) replica_.log.add(reply.shard, record);
+  if (!filling->is_mending) {
+    for (const WriteRecord& record : reply.records) replica_.log.add(reply.shard, record);
+  }
   filling->source_map_epoch = std::max(filling->source_map_epoch, reply.map_epoch);
-  filling->sources.pop_back();
-  filling->cursor = {};
-  filling->asked_on = kNoLink;
-  next_pull_ = now;
+  finish_source(reply.shard, *filling, now);
   if (!replica_.map().shards[reply.shard].merging) return false;
   ++replica_.counters.merges;
   return filling->sources.empty();
+}
+
+void Backup::finish_source(ShardId shard, Filling& filling, Nanos now) {
+  FF_ASSERT(!filling.sources.empty());
+  filling.sources.pop_back();
+  filling.cursor = {};
+  filling.asked_on = kNoLink;
+  next_pull_ = now;
+  const ShardConfig& config = replica_.map().shards[shard];
+  if (filling.took_damaged && !config.merging && !std::exchange(filling.is_mending, true)) {
+    filling.sources = config.bases;
+    std::erase(filling.sources, replica_.options.id);
+  }
+  skip_absent_bases(shard, filling, now);
+}
+
+// One damaged block is no reason to leave all the others with one copy.
+void Backup::skip_absent_bases(ShardId shard, Filling& filling, Nanos now) {
+  if (!filling.is_mending || filling.sources.empty()) return;
+  const ServerId base = filling.sources.back();
+  if (!replica_.map().servers[base].up || !replica_.map().shards[shard].is_base(base)) {
+    finish_source(shard, filling, now);
+  }
 }
 
 void Backup::pause_fills(bool paused, Nanos now) {
@@ -80,6 +136,7 @@ void Backup::retry_later(Filling& filling, Nanos now) {
 }
 
 void Backup::on_closed(LinkId link, Nanos now) {
+  told_nearly_full_.erase(link);
   for (auto& [shard, filling] : fillings_) {
     if (filling.asked_on == link) retry_later(filling, now);
   }
@@ -98,6 +155,8 @@ void Backup::on_map(Nanos now) {
                  .sources = config.merging ? config.bases : std::vector{config.primary}};
       std::erase(filling.sources, self);
       next_pull_ = now;
+    } else {
+      skip_absent_bases(shard, filling, now);
     }
   }
 }
@@ -128,6 +187,7 @@ std::vector<ShardEpoch> Backup::finished(Nanos now) const {
   for (const auto& [shard, filling] : fillings_) {
     if (filling.sources.empty() && replica_.maps.epoch() >= filling.source_map_epoch &&
         replica_.is_fenced(shard, now)) {
+      FF_ASSERT(replica_.config(shard, filling.epoch) != nullptr && filling.asked_on == kNoLink);
       result.push_back({shard, filling.epoch});
     }
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "server/replica.h"
 
@@ -20,6 +21,9 @@ class Backup {
   // While paused, it asks for no more blocks.
   void pause_fills(bool paused, Nanos now);
 
+  // Tells the primaries once it is no longer nearly full.
+  void withdraw_notices();
+
   void advance(Nanos now);
   [[nodiscard]] Nanos next_due() const { return next_pull_; }
   // The fills that the controller may now record as done.
@@ -34,14 +38,23 @@ class Backup {
     bool missed_block = false;  // In the pull in flight.
     Nanos not_before = 0;
     Epoch source_map_epoch = 0;
+    // Blocks that failed their checksum, each with the checksum that it had instead.
+    std::set<std::pair<BlockKey, std::uint32_t>> damaged;
+    bool took_damaged = false;
+    // It has every block, and asks the bases for sound copies before they delete theirs.
+    bool is_mending = false;
   };
 
   Filling* find(LinkId link, ShardId shard, Epoch epoch);
+  [[nodiscard]] bool is_nearly_full() const;
+  void finish_source(ShardId shard, Filling& filling, Nanos now);
+  void skip_absent_bases(ShardId shard, Filling& filling, Nanos now);
   void pull(ShardId shard, Filling& filling, Nanos now);
   void retry_later(Filling& filling, Nanos now);
 
   Replica& replica_;
   std::map<ShardId, Filling> fillings_;
+  std::set<LinkId> told_nearly_full_;
   Nanos next_pull_ = kNever;
   bool is_paused_ = false;
 };

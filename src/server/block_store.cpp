@@ -1,21 +1,29 @@
 #include "server/block_store.h"
 
 #include "base/checksum.h"
+#include "base/invariant.h"
 
 namespace ff {
 namespace {
 
 constexpr int kSweepExtents = 16;
+// Frames for writes that wait for their turn. A full server must still take overwrites.
+constexpr std::uint64_t kQueuedWrites = 1 << 16;
 
 BlockKey extent_start(BlockKey key) { return {key.region, key.block - key.block % kExtentBlocks}; }
 
 }  // namespace
+
+BlockStore::BlockStore(std::uint64_t capacity, std::size_t block_bytes,
+                       std::function<void()> recall)
+    : capacity_(capacity), frames_(capacity + kQueuedWrites, block_bytes, std::move(recall)) {}
 
 Block& BlockStore::at(ShardId shard, BlockKey key) {
   if (shard >= shards_.size()) shards_.resize(shard + 1);
   auto& extent = shards_[shard].extents[extent_start(key)];
   if (!extent) {
     extent = std::make_unique<Extent>();
+    extent->fill({.shard = shard});
     shards_[shard].starts.insert(extent_start(key));
     regions_.insert(key.region);
   }
@@ -34,7 +42,7 @@ BlockCopy BlockStore::copy_of(BlockKey key, const Block& block) const {
 
 std::optional<BlockCopy> BlockStore::next(ShardId shard, BlockKey from) const {
   if (shard >= shards_.size()) return std::nullopt;
-  const auto& [extents, starts] = shards_[shard];
+  const auto& [extents, starts, blocks] = shards_[shard];
   auto start = starts.lower_bound(extent_start(from));
   while (start != starts.end()) {
     if (!regions_.contains(start->region)) {  // Deleted, and not swept yet.
@@ -52,6 +60,12 @@ std::optional<BlockCopy> BlockStore::next(ShardId shard, BlockKey from) const {
 }
 
 void BlockStore::install(Block& block, const BlockCopy& copy, FramePool::Id frame) {
+  FF_ASSERT(copy.version > block.version());
+  if (!block.written()) {
+    FF_ASSERT(room() > 0);
+    ++size_;
+    ++shards_[block.shard].blocks;
+  }
   frames_.release(std::exchange(block.frame, frame));
   block.epoch = copy.version.epoch;
   block.sequence = copy.version.sequence;
@@ -64,13 +78,33 @@ void BlockStore::install(Block& block, const BlockCopy& copy, FramePool::Id fram
 bool BlockStore::apply(ShardId shard, const BlockCopy& copy) {
   Block& block = at(shard, copy.key);
   if (copy.version == block.version() && !copy.doubtful) clear_doubt(copy.key, block);
+  if (copy.version == block.version()) mend(shard, copy);
   if (copy.version <= block.version()) return true;
+  if (!block.written() && room() == 0) {
+    if (!is_sweeping()) short_.insert(shard);
+    return false;
+  }
   const auto frame = frames_.store(copy.data);
   if (frame) install(block, copy, *frame);
   return frame.has_value();
 }
 
+void BlockStore::mend(ShardId shard, const BlockCopy& copy) {
+  Block& block = at(shard, copy.key);
+  if (!block.written() || copy.version != block.version() ||
+      checksum(copy.key, frames_.at(block.frame)) == block.crc ||
+      copy.data.size() != frames_.at(block.frame).size() ||
+      checksum(copy.key, copy.data) != copy.crc) {
+    return;
+  }
+  if (const auto frame = frames_.store(copy.data)) {
+    frames_.release(std::exchange(block.frame, *frame));
+    block.crc = copy.crc;
+  }
+}
+
 void BlockStore::restamp(BlockKey key, Block& block, Epoch epoch) {
+  FF_ASSERT(block.written() && epoch >= block.epoch);
   block.epoch = epoch;
   if (!std::exchange(block.doubtful, true)) doubts_[key] = {};
 }
@@ -80,6 +114,7 @@ void BlockStore::clear_doubt(BlockKey key, Block& block) {
 }
 
 void BlockStore::drop_shard(ShardId shard) {
+  short_.erase(shard);
   if (shard >= shards_.size() || shards_[shard].starts.empty()) return;
   const Shard& dropped = dropped_.emplace_back(std::exchange(shards_[shard], {}));
   absl::erase_if(doubts_, [&](const auto& doubt) {
@@ -113,15 +148,32 @@ bool BlockStore::free_extent(Shard& shard, RegionId first, RegionId last) {
   const auto start = shard.starts.lower_bound({first, 0});
   if (start == shard.starts.end() || start->region > last) return false;
   const auto extent = shard.extents.extract(*start);
-  for (const Block& block : *extent.mapped()) frames_.release(block.frame);
+  for (const Block& block : *extent.mapped()) {
+    if (!block.written()) continue;
+    frames_.release(block.frame);
+    --shard.blocks;
+    --size_;
+    short_.clear();
+  }
   shard.starts.erase(start);
+  FF_ASSERT(!shard.starts.empty() || shard.blocks == 0);
   return true;
+}
+
+std::vector<Holding> BlockStore::holdings() const {
+  std::vector<Holding> all;
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    const auto shard = static_cast<ShardId>(index);
+    const Holding holding{shard, shards_[shard].blocks, short_.contains(shard)};
+    if (holding.blocks != 0 || holding.is_short) all.push_back(holding);
+  }
+  return all;
 }
 
 std::size_t BlockStore::bookkeeping_bytes() const {
   constexpr std::size_t kTreeBytesPerKey = 2 * sizeof(BlockKey);  // Nodes are at least half full.
   std::size_t bytes = 0;
-  for (const auto& [extents, starts] : shards_) {
+  for (const auto& [extents, starts, blocks] : shards_) {
     bytes += extents.size() * (sizeof(Extent) + kTreeBytesPerKey) +
              extents.capacity() * (sizeof(*extents.begin()) + 1);
   }

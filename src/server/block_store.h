@@ -18,6 +18,7 @@ struct Block {
   Epoch epoch = 0;
   FramePool::Id frame = FramePool::kZeros;
   std::uint32_t crc = 0;
+  ShardId shard = 0;
   bool doubtful = false;
 
   [[nodiscard]] Version version() const { return {epoch, sequence}; }
@@ -27,8 +28,8 @@ static_assert(sizeof(Block) * 100 < kBlockBytes, "bookkeeping stays under 1% of 
 
 class BlockStore {
  public:
-  BlockStore(std::uint64_t frames, std::size_t block_bytes, std::function<void()> recall)
-      : frames_(frames, block_bytes, std::move(recall)) {}
+  // It never holds more than `capacity` blocks. `recall` is as in FramePool.
+  BlockStore(std::uint64_t capacity, std::size_t block_bytes, std::function<void()> recall);
 
   // The reference lasts until the block's shard or region is dropped.
   Block& at(ShardId shard, BlockKey key);
@@ -36,10 +37,12 @@ class BlockStore {
   // The shard's first written block at or after `from`.
   [[nodiscard]] std::optional<BlockCopy> next(ShardId shard, BlockKey from) const;
 
-  // Makes a stored frame the block's content. copy.data is not read.
+  // Makes a stored frame the block's content. copy.data is not read. An unwritten block needs room.
   void install(Block& block, const BlockCopy& copy, FramePool::Id frame);
   // Takes the copy if it is newer. False only if there is no room for it.
   bool apply(ShardId shard, const BlockCopy& copy);
+  // Takes the copy only in place of a damaged one of the same version.
+  void mend(ShardId shard, const BlockCopy& copy);
   // Readies a written block to be committed again. Under the present epoch it outranks any
   // unfinished write that another copy holds, and its sequence still tells which writes it follows.
   void restamp(BlockKey key, Block& block, Epoch epoch);
@@ -53,6 +56,12 @@ class BlockStore {
   // Frees a few hundred blocks.
   void sweep();
 
+  // Written blocks, with those that wait for `sweep`.
+  [[nodiscard]] std::uint64_t size() const { return size_; }
+  [[nodiscard]] std::uint64_t room() const { return capacity_ - size_; }
+  [[nodiscard]] std::vector<Holding> holdings() const;
+  [[nodiscard]] RegionId last_region() const { return regions_.empty() ? 0 : *regions_.rbegin(); }
+
   FramePool& frames() { return frames_; }
   [[nodiscard]] const FramePool& frames() const { return frames_; }
   [[nodiscard]] std::size_t bookkeeping_bytes() const;
@@ -63,11 +72,15 @@ class BlockStore {
   struct Shard {
     absl::flat_hash_map<BlockKey, std::unique_ptr<Extent>> extents;  // By first block.
     absl::btree_set<BlockKey> starts;
+    std::uint32_t blocks = 0;
   };
 
   // Frees the shard's first extent in this range of regions. False if it has none.
   bool free_extent(Shard& shard, RegionId first, RegionId last);
 
+  std::uint64_t capacity_;
+  std::uint64_t size_ = 0;
+  absl::btree_set<ShardId> short_;  // As in Holding.
   FramePool frames_;
   std::vector<Shard> shards_;  // By id.
   std::vector<Shard> dropped_;

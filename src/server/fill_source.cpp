@@ -38,7 +38,7 @@ std::optional<BlockCopy> FillSource::next_or_answer(const Transfer& transfer, Na
   const ShardConfig* config = replica_.config(pull.shard, pull.epoch);
   const ServerId self = replica_.options.id;
   const bool is_source =
-      config != nullptr && (config->merging ? config->is_base(self) : config->primary == self);
+      config != nullptr && (config->is_base(self) || (config->primary == self && !config->merging));
   if (!is_source || !replica_.is_fenced(pull.shard, now)) {
     answer(transfer, PullOutcome::kRetry);
     return std::nullopt;

@@ -3,15 +3,6 @@
 #include "base/checksum.h"
 
 namespace ff {
-namespace {
-
-// The capacity binds only new writes: a backup, a fill or a queued write may go past it.
-std::uint64_t frames_for(std::uint64_t capacity_blocks) {
-  constexpr std::uint64_t kQueuedWrites = 1 << 16;
-  return 2 * capacity_blocks + kQueuedWrites;
-}
-
-}  // namespace
 
 Replica::Replica(ServerOptions server_options, Network& server_network)
     : options(std::move(server_options)),
@@ -21,8 +12,7 @@ Replica::Replica(ServerOptions server_options, Network& server_network)
             [this](ServerId server, Nanos now) {
               network.send(peer(server, now), Lane::kDemand, Ping{});
             }),
-      store(frames_for(options.entry.capacity_blocks), options.block_bytes,
-            [this] { network.recall(); }),
+      store(options.entry.capacity_blocks, options.block_bytes, [this] { network.recall(); }),
       sessions(network),
       scheduler(make_link_scheduler(options.link)) {}
 
@@ -69,6 +59,13 @@ bool Replica::receive(ShardId shard, const BlockCopy& copy) {
   return true;
 }
 
+std::optional<Reason> Replica::refusal_of_new_block(ShardId shard) const {
+  if (store.room() == 0) return store.is_sweeping() ? Reason::kRetry : Reason::kFull;
+  const ServerId backup = map().shards[shard].backup;
+  if (backup != kNoServer && nearly_full_peers.contains(peers[backup])) return Reason::kFull;
+  return std::nullopt;
+}
+
 void Replica::queue_read(Lane lane, const Transfer& transfer, Nanos now) {
   if (transfer.read.kind != ReadKind::kPrefetch) {
     const auto traffic = lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch;
@@ -98,6 +95,9 @@ void Replica::note_answer(LinkId link) {
   if (found != peers.end()) watch.answered(static_cast<ServerId>(found - peers.begin()));
 }
 
-void Replica::forget_peer(LinkId link) { std::ranges::replace(peers, link, kNoLink); }
+void Replica::forget_peer(LinkId link) {
+  std::ranges::replace(peers, link, kNoLink);
+  nearly_full_peers.erase(link);
+}
 
 }  // namespace ff

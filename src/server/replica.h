@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "link/scheduler/link_scheduler.h"
 #include "protocol/peer_watch.h"
@@ -81,8 +82,10 @@ class Replica {
   void hold(ShardId shard, Nanos now);
 
   [[nodiscard]] bool is_intact(BlockKey key, std::uint32_t crc, Bytes data);
-  // Takes a block from another copy. False if it is damaged or finds no room.
+  // Takes a block from another copy. False if it has the wrong size or finds no room.
   bool receive(ShardId shard, const BlockCopy& copy);
+  // Empty if both copies have room for a block that has never been written.
+  [[nodiscard]] std::optional<Reason> refusal_of_new_block(ShardId shard) const;
 
   // Lines a read up for the link, or refuses it if its tenant's queue is full.
   void queue_read(Lane lane, const Transfer& transfer, Nanos now);
@@ -106,6 +109,7 @@ class Replica {
   std::unique_ptr<LinkScheduler> scheduler;
   ServerCounters counters;
   std::vector<LinkId> peers;  // By ServerId.
+  absl::flat_hash_set<LinkId> nearly_full_peers;
 
  private:
   absl::flat_hash_map<ShardId, Nanos> held_until_;

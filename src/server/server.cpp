@@ -1,5 +1,6 @@
 #include "server/server.h"
 
+#include "base/invariant.h"
 #include "base/overloaded.h"
 
 namespace ff {
@@ -20,6 +21,10 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
                    replica_.note_answer(link);
                    replica_.maps.notice(link, reply.map_epoch, now);
                    primary_.on_replicated(reply, now);
+                 },
+                 [&](const RoomNotice& notice) {
+                   replica_.nearly_full_peers.erase(link);
+                   if (notice.is_nearly_full) replica_.nearly_full_peers.insert(link);
                  },
                  [&](const Pull& pull) { fill_source_.on_pull(link, pull, now); },
                  [&](const Fill& fill) { backup_.on_fill(link, fill); },
@@ -120,6 +125,7 @@ void Server::sweep(Nanos now) {
 }
 
 void Server::run_timers(Nanos now) {
+  backup_.withdraw_notices();
   if (now >= replica_.sessions.next_due()) {
     replica_.sessions.raise_fence(replica_.maps.epoch(), now);
     released_.clear();
@@ -147,8 +153,10 @@ void Server::send_heartbeat(Nanos now) {
                                            .resumes = incarnation_to_resume(),
                                            .cluster_id = replica_.map().cluster_id,
                                            .map_epoch = replica_.maps.epoch(),
-                                           .used_blocks = replica_.store.frames().used(),
-                                           .filled = backup_.finished(now)});
+                                           .used_blocks = replica_.store.size(),
+                                           .filled = backup_.finished(now),
+                                           .holdings = replica_.store.holdings(),
+                                           .last_region = replica_.store.last_region()});
 }
 
 std::uint64_t Server::incarnation_to_resume() const {
@@ -185,8 +193,9 @@ void Server::on_map(const MapPtr& map, Nanos now) {
   backup_.on_map(now);
   close_replaced_peers(*old, now);
   relay_.link_to_sources();
-  // The controller admits a server only once it has seen the current map.
-  if (!replica_.is_member() || !map->servers[replica_.options.id].up) next_heartbeat_ = now;
+  // The controller admits and confirms a server only once it has seen the current map.
+  if (!replica_.is_member() || !map->servers[replica_.options.id].takes_copies())
+    next_heartbeat_ = now;
   replica_.store.drop_deleted_regions(*map);
   if (take_roles(*old, now)) {
     // Refused one by one in their turns, they would leave the link idle for as long as their
@@ -208,8 +217,9 @@ bool Server::take_roles(const ClusterMap& old, Nanos now) {
     const auto shard = static_cast<ShardId>(index);
     const ShardConfig& config = replica_.map().shards[shard];
     const ShardConfig& before = old.shards.empty() ? unknown : old.shards[shard];
-    const bool has_role = config.primary == self || config.backup == self || config.is_base(self);
-    const bool was_reset = config.reset_epoch != before.reset_epoch;
+    const bool has_role = config.has_role(self);
+    FF_ASSERT(config.epoch >= before.epoch && config.reset_epoch >= before.reset_epoch);
+    const bool was_reset = config.reset_epoch > before.reset_epoch;
     if (was_reset || (is_member && !has_role)) {
       replica_.store.drop_shard(shard);
       replica_.log.drop_shard(shard);

@@ -76,6 +76,10 @@ bool Cluster::run_until(const std::function<bool()>& condition, Nanos step_ns, N
 }
 
 bool Cluster::is_whole() const {
+  return can_take_a_loss() && std::ranges::none_of(map().shards, &ShardConfig::filling);
+}
+
+bool Cluster::can_take_a_loss() const {
   for (std::size_t id = 0; id < map().servers.size(); ++id) {
     const ServerEntry& entry = map().servers[id];
     const bool runs =

@@ -31,6 +31,8 @@ class ServerHost {
   void start(const SavedData* saved);
   [[nodiscard]] SavedData save() const;
   void stop(bool host_stays_up);
+  // From its next start on.
+  void set_capacity(std::uint64_t blocks) { options_.entry.capacity_blocks = blocks; }
 
   [[nodiscard]] Host& host() const { return host_; }
   // Null while it is stopped.

@@ -51,13 +51,21 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
   };
   const auto degraded = std::ranges::count_if(
       map.shards, [&](const ShardConfig& shard) { return is_degraded(map, shard); });
+  const auto whole = std::ranges::count_if(
+      map.shards, [&](const ShardConfig& shard) { return is_whole(map, shard); });
+  const auto moving = std::ssize(map.shards) - whole - degraded;
+  Holdings holdings;
+  for (const ServerReport& report : reports) holdings.push_back(report.holdings);
   const bool is_arriving = std::ranges::any_of(map.servers, &ServerEntry::unconfirmed_since);
   return {{"epoch", map.epoch},
           {"copies", map.copies},
           {"shards", map.shards.size()},
           {"degraded_shards", degraded},
+          {"shards_without_room", count_without_room(*state.map, holdings)},
+          {"moving_shards", moving},
           {"lost_shards", std::ranges::count_if(map.shards, is_lost)},
-          {"balanced", degraded == 0 && !is_arriving && rebalance(map).epoch == map.epoch},
+          {"balanced",
+           degraded + moving == 0 && !is_arriving && rebalance(map, holdings).epoch == map.epoch},
           {"room_bytes", room_blocks(*state.map, 1) * kBlockBytes},
           {"reserved_bytes", state.catalog.reserved_blocks() * kBlockBytes},
           {"regions", regions.size()},

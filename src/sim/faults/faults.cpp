@@ -118,7 +118,7 @@ void Faults::stop(ServerHost& server, bool host_stays_up) {
 
 // The promise covers one loss at a time, whatever else is paused or cut off meanwhile.
 bool Faults::may_lose_data() {
-  if (!stage_.is_beyond_limits && is_repairing_loss_ && !cluster_.is_whole()) return false;
+  if (!stage_.is_beyond_limits && is_repairing_loss_ && !cluster_.can_take_a_loss()) return false;
   is_repairing_loss_ = true;
   return true;
 }
@@ -159,10 +159,19 @@ void Faults::restart_server_cleanly() {
 }
 
 void Faults::start_spare() {
-  if (started_servers_ == cluster_.servers.size()) return;
+  if (started_servers_ == cluster_.servers.size() - stage_.roomy_servers()) return;
   ServerHost& server = cluster_.servers[started_servers_++];
   note("join", server.host().options().address);
   server.start(nullptr);
+}
+
+void Faults::add_room() {
+  for (std::size_t count = stage_.roomy_servers(); count > 0; --count) {
+    ServerHost& server = cluster_.servers[started_servers_++];
+    note("join with room", server.host().options().address);
+    server.set_capacity(ClusterOptions{}.capacity_blocks);
+    server.start(nullptr);
+  }
 }
 
 void Faults::crash_agent() {
@@ -283,7 +292,7 @@ void Faults::swap_copies() {
   note("swap copies");
   cluster_.control.edit([&](ClusterMap& next) {
     for (ShardConfig& shard : next.shards) {
-      if (next.copies == 1 || is_degraded(next, shard) || one_in(random_, 4)) continue;
+      if (next.copies == 1 || !is_whole(next, shard) || one_in(random_, 4)) continue;
       std::swap(shard.primary, shard.backup);
       shard.epoch = next.epoch;
     }

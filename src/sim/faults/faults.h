@@ -13,6 +13,8 @@ class Faults {
 
   void run_for(Nanos duration_ns);
   void mend_all();
+  // Starts the servers that a trial with scant room has kept back.
+  void add_room();
   // Restarts a server with no data.
   void wipe_a_server();
 

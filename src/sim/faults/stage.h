@@ -9,6 +9,7 @@ namespace ff::sim {
 
 // A server's capacity in the trials that run out of room.
 inline constexpr std::uint64_t kScantBlocks = 8;
+inline constexpr std::size_t kRoomyServers = 2;  // One for each copy.
 
 // How hard programs work. Each trial draws its own.
 struct Habits {
@@ -39,6 +40,11 @@ struct Stage {
   }
   [[nodiscard]] BlockKey key(const RegionInfo& region, std::uint32_t index) const {
     return {region.id, index * habits.stride};
+  }
+
+  // A trial with scant room keeps large servers back until its faults have ended.
+  [[nodiscard]] std::size_t roomy_servers() const {
+    return cluster.options.capacity_blocks == kScantBlocks ? kRoomyServers : 0;
   }
 
   Cluster cluster;

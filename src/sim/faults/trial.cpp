@@ -28,7 +28,10 @@ ClusterOptions draw_cluster(Random& random) {
                    .is_always_crowded = options.world.seed % 3 == 0};
   options.servers = one_of<std::size_t>(random, {1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5});
   options.spare_servers = random.below(2);
-  if (one_in(random, 8)) options.capacity_blocks = kScantBlocks;
+  if (one_in(random, 8)) {
+    options.capacity_blocks = kScantBlocks;
+    options.spare_servers += kRoomyServers;
+  }
   options.nodes = random.between(2, 4);
   options.controllers = random.between(1, 2);
   options.shards = one_of<std::size_t>(random, {1, 2, 8});
@@ -92,6 +95,7 @@ class Trial {
   void play() {
     faults_.run_for(kFaultsNs);
     faults_.mend_all();
+    faults_.add_room();
     for (Programs& programs : programs_) programs.wind_down();
     await_recovery();
     demand_of_every_block(OperationKind::kAudit);
@@ -143,6 +147,8 @@ class Trial {
       if (shard == before) continue;
       stage_.note(now, "map {} shard {}: {}", next.epoch, id, describe(shard));
       if (before.merging && shard.primary == before.backup) ++stage_.marks["merges completed"];
+      if (before.merging && shard.merging && shard.backup != before.backup)
+        ++stage_.marks["merges moved for want of room"];
       if (shard.backup == kNoServer) ++stage_.marks["shards with no backup"];
       if (shard.reset_epoch == before.reset_epoch) continue;
       ++stage_.marks["resets"];
