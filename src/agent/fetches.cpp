@@ -106,6 +106,7 @@ FetchIndex Fetches::create(Job& job, BlockKey key, Nanos now) {
   fetch.state = State::kQueued;
   fetch.reroutes = fetch.requeues = fetch.relays_left = 0;
   fetch.shuns_relays = false;
+  fetch.damaged_at = kNoServer;
   fetch.hint = 0;
   fetch.job = &job;
   fetch.key = key;
@@ -259,11 +260,7 @@ void Fetches::on_data(Lane lane, const Data& data, Page* spare, Nanos now) {
     return retire(*index);
   }
   if (is_void) ++node_.counters.voided_prefetches;
-  if (!is_intact) {
-    ++node_.counters.corrupt_blocks;
-    fetch.shuns_relays = true;
-    if (fetch.place == kRootPlace) answer(*index, FF_CORRUPT, {});
-  }
+  if (!is_intact) on_damaged(*index);
   restart(*index, now);
 }
 
@@ -318,7 +315,7 @@ void Fetches::cancel(Job& job, RegionId region, Nanos now) {
     if (fetch.state == State::kFree || fetch.job != &job || fetch.key.region != region) continue;
     // The link carries it all the same, so leaving is no way to hide waste.
     if (fetch.state == State::kPrefetch) caches_.settle(job, job.slots[fetch.entry], false, now);
-    answer(index, FF_NOT_FOUND, {});
+    answer(index, node_.why_cancelled(region), {});
     discard(index, now);
   }
 }

@@ -30,7 +30,8 @@ class Fetches {
     std::uint8_t reroutes = 0;     // Moves between the copies. Each doubles its patience.
     std::uint8_t requeues = 0;
     ServerId server = kNoServer;
-    Place place = kRootPlace;  // Of that server, in the block's tree of relays.
+    ServerId damaged_at = kNoServer;  // A copy that sent a sealed block with a wrong checksum.
+    Place place = kRootPlace;         // Of that server, in the block's tree of relays.
     ShardId shard = 0;
     Epoch sealed_epoch = 0;
     EntryId entry = kNoEntry;
@@ -82,6 +83,8 @@ class Fetches {
   [[nodiscard]] std::optional<ServerId> choose_server(const Fetch& fetch, Nanos now);
   // The server that has a sealed block beside the primary, or kNoServer.
   [[nodiscard]] ServerId second_copy(const Fetch& fetch) const;
+  // Steers the fetch away from its server, or fails its readers if no other copy is left to try.
+  void on_damaged(FetchIndex index);
   // Sets the fetch's place. Empty if that is the root.
   std::optional<ServerId> choose_relay(Fetch& fetch, Lane lane, Nanos now);
   void on_crowded(FetchIndex index, Lane lane, const ReadRefused& refusal, Nanos now);

@@ -24,6 +24,10 @@ std::optional<ServerId> Fetches::choose_server(const Fetch& fetch, Nanos now) {
   if (!fetch.is_sealed()) {
     return node_.servers.lessors(config, now) ? std::optional(config.primary) : std::nullopt;
   }
+  if (fetch.damaged_at != kNoServer) {
+    const ServerId second = second_copy(fetch);
+    return fetch.damaged_at == config.primary && second != kNoServer ? second : config.primary;
+  }
   if (config.backup == kNoServer || config.filling) {
     // A base is only for need: it drops the shard without warning when the fill ends.
     const ServerId base = second_copy(fetch);
@@ -51,6 +55,15 @@ std::optional<ServerId> Fetches::choose_server(const Fetch& fetch, Nanos now) {
                             backup.fetches < primary.fetches + kSpillMargin;
   const bool spills = primary.fetches > backup.fetches + kSpillMargin;
   return joins_backup || spills ? config.backup : config.primary;
+}
+
+void Fetches::on_damaged(FetchIndex index) {
+  Fetch& fetch = table_[index];
+  ++node_.counters.corrupt_blocks;
+  fetch.shuns_relays = true;
+  if (fetch.place != kRootPlace) return;
+  const bool is_first = std::exchange(fetch.damaged_at, fetch.server) == kNoServer;
+  if (!is_first || !fetch.is_sealed()) answer(index, FF_CORRUPT, {});
 }
 
 std::optional<ServerId> Fetches::choose_relay(Fetch& fetch, Lane lane, Nanos now) {

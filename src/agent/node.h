@@ -54,6 +54,10 @@ struct Node {
         admission(make_admission(options.link, options.seed)) {}
 
   [[nodiscard]] const ClusterMap& map() const { return maps.map(); }
+  // What a job is told of an operation that ends because its region or the job is going away.
+  [[nodiscard]] ff_status why_cancelled(RegionId region) const {
+    return map().is_deleted(region) ? FF_NOT_FOUND : FF_UNAVAILABLE;
+  }
 
   AgentOptions options;
   Network& network;

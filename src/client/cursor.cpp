@@ -262,7 +262,8 @@ void Cursor::finish(ff_ticket ticket, Status status) {
   }
   if (trace_ != nullptr) thinking_since_ = clock_now();
   if (status == FF_OK) return;
-  if (status == FF_NOT_FOUND && details.region->is_closed) status = FF_INVALID;
+  const bool is_cancelled = status == FF_NOT_FOUND || status == FF_UNAVAILABLE;
+  if (is_cancelled && details.region->is_closed) status = FF_INVALID;
   if (status == FF_WRITE_UNKNOWN) details.region->has_unknown_write = true;
   fail(status, "can't {} block {} of region '{}': {}{}", details.is_write ? "write" : "read",
        details.key.block, details.region->name, explain(status),

@@ -72,5 +72,10 @@ TEST_F(PendingReads, DoNotTakeAClosedRegionForDeleted) {
   expect_all(FF_INVALID);
 }
 
+TEST_F(PendingReads, DoNotTakeTheAgentsStopForADeletion) {
+  cluster.stop(Role::kAgent, 0);
+  expect_all(FF_UNAVAILABLE);
+}
+
 }  // namespace
 }  // namespace ff
