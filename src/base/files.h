@@ -1,4 +1,4 @@
-// Small text files. Failures throw.
+// Small text files, and durable changes to files. Failures throw.
 #pragma once
 
 #include <filesystem>
@@ -11,5 +11,8 @@ std::string read_first_line(const std::filesystem::path& file);
 
 // Replaces the file in one step, durably. Only its owner can read it.
 void write_private_file(const std::filesystem::path& file, std::string_view text);
+
+// Returns once the name that the open `file` was last given, `path`, is on the disk.
+void sync_name(int file, const std::filesystem::path& path);
 
 }  // namespace ff

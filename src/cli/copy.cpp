@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/files.h"
 #include "base/interrupt.h"
 #include "base/parallel.h"
 #include "base/types.h"
@@ -149,8 +150,11 @@ class Output {
 
   void append(Bytes bytes) const { write_fully(file_.get(), bytes, name_); }
   void commit() {
-    if (!draft_.empty()) check_system(rename(draft_.c_str(), target_.c_str()), name_);
+    if (draft_.empty()) return;
+    check_system(fsync(file_.get()), name_);
+    check_system(rename(draft_.c_str(), target_.c_str()), name_);
     draft_.clear();
+    sync_name(file_.get(), target_);
   }
 
  private:

@@ -3,6 +3,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
 #include "base/error.h"
 #include "base/files.h"
 #include "cli/command.h"
@@ -22,6 +24,8 @@ void add_daemon(CLI::App& app, Role role, const std::string& description,
       fail(FF_INVALID, "the cluster file lists no {} {}", role_name(role), *id);
     }
     Process(config.directory, role, *id).become();
+    // A log or a save that can't be written is an error, and must not end the daemon.
+    for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
     spdlog::flush_on(spdlog::level::info);
     run(config, static_cast<Id>(*id));
   };
@@ -35,7 +39,7 @@ void add_secret(CLI::App& app) {
   CLI::App* command = app.add_subcommand("secret", "Write a new cluster secret to a file");
   command->add_option("FILE", *file)->required();
   command->callback([file] {
-    if (std::filesystem::exists(*file)) fail(FF_EXISTS, "{} exists", *file);
+    if (exists(std::filesystem::symlink_status(*file))) fail(FF_EXISTS, "{} exists", *file);
     write_private_file(*file, random_token() + "\n");
   });
 }

@@ -33,7 +33,9 @@ class WorkSource {
 };
 
 struct HostOptions {
+  std::string name;    // Such as "server 2", for its peers' logs. With none, it logs only warnings.
   std::string listen;  // Empty: only connect.
+  std::string address;  // Where others call it, as they spell it. Empty: `listen`.
   std::string secret;
   CpuOptions cpu;
   // Which direction Network::wire reports, and the emulator limits.
@@ -73,6 +75,10 @@ class Host : public Network {
   virtual void start(Machine& machine) = 0;
   // Joins the threads and closes every link. The machine gets no more calls.
   virtual void stop() = 0;
+  // Closes every link, and hangs up on callers. The machine gets no calls until resume, which tells
+  // it of the links.
+  virtual void pause() = 0;
+  virtual void resume(Machine& machine) = 0;
 
   // These are thread-safe, and need no lock.
   virtual void wake(Thread thread) = 0;
@@ -88,8 +94,8 @@ class Host : public Network {
 
 // For a server or an agent.
 inline HostOptions data_host_options(const ClusterConfig& config, const CpuOptions& cpu,
-                                     HostOptions::Contended contended, std::string listen = {}) {
-  return {.listen = std::move(listen),
+                                     HostOptions::Contended contended, std::string name) {
+  return {.name = std::move(name),
           .secret = config.secret,
           .cpu = cpu,
           .contended = contended,

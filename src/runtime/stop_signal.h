@@ -6,13 +6,18 @@
 
 namespace ff {
 
-// Catches SIGTERM and SIGINT. Make it before any thread, so that every thread blocks them.
+// Catches SIGTERM, SIGINT and, unless it is ignored, SIGHUP. Make it before any thread, so that
+// every thread blocks them.
 class StopSignal {
  public:
   StopSignal() {
     sigemptyset(&signals_);
     sigaddset(&signals_, SIGTERM);
     sigaddset(&signals_, SIGINT);
+    if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {
+      sigaddset(&signals_, SIGHUP);
+      std::signal(SIGHUP, SIG_DFL);
+    }
     pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
   }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cstring>
 #include <fstream>
 #include <sstream>
 
@@ -100,6 +101,57 @@ TEST_F(SavedData, ADamagedFileIsSetAsideAndNoneOfItIsUsed) {
   EXPECT_EQ(server->saved_incarnation(), 0);
   EXPECT_EQ(server->store().frames().used(), 0);
   EXPECT_TRUE(fs::exists(file_.string() + ".damaged"));
+}
+
+TEST_F(SavedData, ASecondDamagedFileDoesNotReplaceTheFirst) {
+  for (const char* text : {"first", "second"}) {
+    overwrite(text);
+    load();
+  }
+  EXPECT_EQ(text_of(file_.string() + ".damaged"), "first");
+  EXPECT_EQ(text_of(file_.string() + ".damaged-2"), "second");
+}
+
+TEST_F(SavedData, AReadErrorAnywhereIsNotDamage) {
+  struct FailingDisk : std::stringbuf {
+    using std::stringbuf::stringbuf;
+    int_type underflow() override { throw std::ios::failure("bad sector"); }
+  };
+  save_sample();
+  const std::string whole = text_of(file_);
+  for (std::size_t at = 0; at < whole.size(); at += 13) {
+    FailingDisk disk(whole.substr(0, at));
+    std::istream in(&disk);
+    Server server(options_, network_);
+    try {
+      read_saved_data(in, kId, server);
+      FAIL() << at;
+    } catch (const Error& error) {
+      ASSERT_EQ(error.status(), FF_UNAVAILABLE) << at;
+    }
+  }
+}
+
+TEST_F(SavedData, AFileThatCannotBeReadIsRefusedAndLeftInPlace) {
+  // Reading a process's memory at 0 gives EIO.
+  for (const char* target : {"/proc/self/mem", "unmounted/server-1.data", ".", "/dev/null"}) {
+    fs::create_symlink(target, file_);
+    EXPECT_THROW(load(), Error) << target;
+    EXPECT_TRUE(fs::remove(file_));
+    EXPECT_TRUE(fs::is_empty(directory_));
+  }
+}
+
+TEST_F(SavedData, ASectionThatIsIntactButNotUnderstoodIsRefusedAndKept) {
+  save_sample();
+  std::string bytes = text_of(file_);
+  constexpr std::uint32_t kUnknownKind = 9;
+  constexpr std::uint32_t kLastSection = 5;
+  const std::array<std::uint32_t, 3> header{kUnknownKind, 0,
+                                            checksum({kUnknownKind, kLastSection}, {})};
+  std::memcpy(&bytes[bytes.size() - sizeof header], header.data(), sizeof header);
+  overwrite(bytes);
+  expect_refused();
 }
 
 TEST_F(SavedData, AnyChangedByteOrCutIsDamage) {

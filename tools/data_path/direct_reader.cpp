@@ -18,7 +18,10 @@ FileDescriptor open_lane(const std::string& address, const std::string& secret,
   FileDescriptor socket = net::dial(address);
   net::Greeting greeting;
   exchange(socket, "", bytes_of(greeting));
-  net::Hello hello = net::answer_greeting(secret, greeting, link, lane);
+  // The cluster has just been started for it, so nobody else can have had the port.
+  const auto answer =
+      net::answer_greeting(secret, greeting, net::make_hello(link, lane, "reader", address), 0);
+  net::Hello hello = answer.value_or(net::Hello{});
   net::Proof proof{};
   exchange(socket, {bytes_of(hello).data(), sizeof hello}, bytes_of(proof));
   net::check_proof(secret, greeting, hello, proof);

@@ -34,8 +34,9 @@ AgentRuntime::AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t
       id_(id),
       incarnation_(incarnation),
       leases_("fairfetch-leases", sizeof(LeaseTable), Sharing::kReadOnly),
-      host_(make_host(
-          data_host_options(config, config.agent_cpu, HostOptions::Contended::kReceiving))),
+      host_(
+          make_host(data_host_options(config, config.agent_cpu, HostOptions::Contended::kReceiving,
+                                      fmt::format("agent {}", id)))),
       agent_(agent_options(config, id, incarnation), *host_,
              *reinterpret_cast<LeaseTable*>(leases_.memory.data())),
       demand_(*host_, agent_) {

@@ -25,7 +25,9 @@ class ControllerDaemon {
  public:
   ControllerDaemon(const ClusterConfig& config, std::size_t id)
       : config_(config),
-        host_(make_host({.listen = config.controllers.at(id).listen,
+        host_(make_host({.name = fmt::format("controller {}", id),
+                         .listen = config.controllers.at(id).listen,
+                         .address = config.controllers[id].address,
                          .secret = config.secret,
                          .cpu = {.bulk_threads = 0, .spin = false},
                          .lease_ns = config.timing.lease_ns})),

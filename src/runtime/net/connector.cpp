@@ -1,6 +1,5 @@
 #include "runtime/net/connector.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include "base/clock.h"
@@ -10,7 +9,8 @@
 namespace ff::net {
 namespace {
 
-constexpr Nanos kWarningGapNs = 5 * kSecond;
+// A listener that has just started is older at each.
+constexpr int kMaxDials = 16;
 constexpr int kAcceptsPerTurn = 32;
 
 // A new socket always has room for a handshake's few bytes.
@@ -28,17 +28,23 @@ bool receive_part(int socket, Part& part, std::size_t& received_bytes) {
   const ssize_t count = recv(socket, reinterpret_cast<char*>(&part) + received_bytes,
                              sizeof part - received_bytes, 0);
   if (count < 0 && errno == EAGAIN) return false;
-  if (count <= 0) fail(FF_UNAVAILABLE, "the peer hung up");
+  if (check_system(count, "the connection failed", FF_UNAVAILABLE) == 0)
+    fail(FF_UNAVAILABLE, "the peer hung up");
   received_bytes = (received_bytes + count) % sizeof part;
   return received_bytes == 0;
 }
 
 }  // namespace
 
-Connector::Connector(const std::string& listen, std::string secret, Callbacks callbacks)
-    : secret_(std::move(secret)), callbacks_(std::move(callbacks)) {
-  if (listen.empty()) return;
-  listener_ = listen_on(listen);
+Connector::Connector(const HostOptions& options, Callbacks callbacks)
+    : secret_(options.secret),
+      name_(options.name),
+      address_(options.address.empty() ? options.listen : options.address),
+      callbacks_(std::move(callbacks)),
+      log_(options.name) {
+  if (options.listen.empty()) return;
+  listener_ = listen_on(options.listen);
+  listening_since_ = clock_now();
   poller_.add(listener_.get(), EPOLLIN, &listener_);
 }
 
@@ -65,7 +71,7 @@ void Connector::run() {
   pthread_setname_np(pthread_self(), "ff-connector");
   while (!stopping_) {
     dial_requested();
-    const Nanos deadline = std::min(sweep(dialled_), sweep(accepted_));
+    const Nanos deadline = std::min({sweep(dialled_), sweep(accepted_), log_.flush(clock_now())});
     for (const epoll_event& event :
          poller_.wait(deadline == kNever ? kNever : deadline - clock_now())) {
       if (event.data.ptr == &listener_) {
@@ -74,7 +80,7 @@ void Connector::run() {
         try {
           step(*handshake);
         } catch (const Error& error) {
-          if (error.status() != FF_UNAVAILABLE) warn(handshake->address, error);
+          report(handshake->address, error);
           abandon(*handshake);
         }
       }
@@ -90,16 +96,23 @@ void Connector::dial_requested() {
     try {
       const Nonce nonce = random_nonce();
       for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
-        Handshake& handshake = begin(dialled_, dial(address), Awaiting::kGreeting);
+        Handshake& handshake = begin(dialled_);
         handshake.link = link;
         handshake.address = address;
-        handshake.hello = {nonce, lane};
+        handshake.hello = make_hello(nonce, lane, name_, address);
+        dial_peer(handshake);
       }
     } catch (const Error& error) {
-      if (error.status() != FF_UNAVAILABLE) warn(address, error);
+      report(address, error);
       callbacks_.on_failed(link);
     }
   }
+}
+
+void Connector::dial_peer(Handshake& handshake) {
+  if (++handshake.dials > kMaxDials) fail(FF_UNAVAILABLE, "it has only just begun to listen");
+  handshake.dialled_at = clock_now();
+  await(handshake, dial(handshake.address), Awaiting::kGreeting);
 }
 
 void Connector::accept_waiting() {
@@ -107,26 +120,32 @@ void Connector::accept_waiting() {
     for (int i = 0; i < kAcceptsPerTurn; ++i) {
       FileDescriptor socket = accept_from(listener_.get());
       if (socket.get() < 0) return;
-      const Greeting greeting = make_greeting();
+      if (is_turning_away_) continue;
+      const Greeting greeting = make_greeting(clock_now() - listening_since_);
       send_part(socket.get(), greeting);
-      begin(accepted_, std::move(socket), Awaiting::kHello).greeting = greeting;
+      Handshake& handshake = begin(accepted_);
+      handshake.greeting = greeting;
+      await(handshake, std::move(socket), Awaiting::kHello);
     }
   } catch (const Error& error) {
     if (error.status() == FF_UNAVAILABLE) return;
     // Out of descriptors. The listener stays readable, so don't spin on it.
-    warn("", error);
+    report("", error);
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
 }
 
-Connector::Handshake& Connector::begin(std::list<Handshake>& list, FileDescriptor socket,
-                                       Awaiting awaiting) {
+Connector::Handshake& Connector::begin(std::list<Handshake>& list) {
   Handshake& handshake = list.emplace_back();
-  poller_.add(socket.get(), EPOLLIN, &handshake);
-  handshake.socket = std::move(socket);
-  handshake.awaiting = awaiting;
   handshake.deadline = clock_now() + kDeadlineNs;
   return handshake;
+}
+
+void Connector::await(Handshake& handshake, FileDescriptor socket, Awaiting awaiting) {
+  poller_.add(socket.get(), EPOLLIN, &handshake);
+  if (handshake.socket.get() >= 0) poller_.remove(handshake.socket.get());
+  handshake.socket = std::move(socket);
+  handshake.awaiting = awaiting;
 }
 
 void Connector::step(Handshake& handshake) {
@@ -135,13 +154,16 @@ void Connector::step(Handshake& handshake) {
   switch (handshake.awaiting) {
     case Awaiting::kGreeting:
       if (!receive_part(socket, handshake.greeting, handshake.received_bytes)) return;
-      hello = answer_greeting(secret_, handshake.greeting, hello.link, hello.lane);
-      send_part(socket, hello);
-      handshake.awaiting = Awaiting::kProof;
-      return;
+      if (const auto answer = answer_greeting(secret_, handshake.greeting, hello,
+                                              clock_now() - handshake.dialled_at)) {
+        send_part(socket, *answer);
+        handshake.awaiting = Awaiting::kProof;
+        return;
+      }
+      return dial_peer(handshake);
     case Awaiting::kHello:
       if (!receive_part(socket, hello, handshake.received_bytes)) return;
-      send_part(socket, answer_hello(secret_, handshake.greeting, hello));
+      send_part(socket, answer_hello(secret_, address_, handshake.greeting, hello));
       return pair_up(handshake);
     case Awaiting::kProof:
       if (!receive_part(socket, handshake.proof, handshake.received_bytes)) return;
@@ -168,7 +190,10 @@ void Connector::pair_up(Handshake& handshake) {
     sockets[static_cast<std::size_t>(half->hello.lane)] = std::move(half->socket);
     half->awaiting = Awaiting::kNothing;
   }
-  callbacks_.on_linked(handshake.link, std::move(sockets));
+  const LinkId link = callbacks_.on_linked(handshake.link, std::move(sockets));
+  if (link == kNoLink) return;
+  log_.on_linked(link, handshake.link == kNoLink ? caller_of(handshake.hello) : handshake.address,
+                 clock_now());
 }
 
 void Connector::abandon(Handshake& handshake) {
@@ -185,16 +210,19 @@ Nanos Connector::sweep(std::list<Handshake>& list) {
   list.remove_if([](const Handshake& each) { return each.awaiting == Awaiting::kNothing; });
   const auto is_crowded = [&] { return &list == &accepted_ && list.size() > kMaxStrangers; };
   while (!list.empty() && (list.front().deadline <= clock_now() || is_crowded())) {
+    report(list.front().address, Error(FF_UNAVAILABLE, "it does not answer"));
     abandon(list.front());
     list.pop_front();
   }
   return list.empty() ? kNever : list.front().deadline;
 }
 
-void Connector::warn(const std::string& address, const std::exception& error) {
-  if (clock_now() < quiet_until_) return;
-  quiet_until_ = clock_now() + kWarningGapNs;
-  spdlog::warn("no link with {}: {}", address.empty() ? "a caller" : address, error.what());
+void Connector::report(const std::string& address, const Error& error) {
+  if (error.status() != FF_UNAVAILABLE) {
+    log_.on_denied(address, error.what(), clock_now());
+  } else if (!address.empty()) {
+    log_.on_unreachable(address, error.what(), clock_now());
+  }
 }
 
 }  // namespace ff::net

@@ -1,5 +1,5 @@
-// Makes and accepts links on a thread of its own, so that name lookups, handshakes and strangers
-// never hold up a lane.
+// Makes and accepts links on a thread of its own, so that name lookups, handshakes, strangers and
+// the log never hold up a lane.
 #pragma once
 
 #include <atomic>
@@ -9,6 +9,9 @@
 #include <mutex>
 #include <thread>
 
+#include "base/error.h"
+#include "runtime/host.h"
+#include "runtime/net/event_log.h"
 #include "runtime/net/handshake.h"
 #include "runtime/net/poller.h"
 
@@ -24,18 +27,22 @@ class Connector {
 
   // Called on the connector's thread.
   struct Callbacks {
-    std::function<void(LinkId, LaneSockets)> on_linked;  // With kNoLink if the peer dialled.
+    // Given kNoLink if the peer dialled. Returns the link, or kNoLink if it is not wanted.
+    std::function<LinkId(LinkId, LaneSockets)> on_linked;
     std::function<void(LinkId)> on_failed;
   };
 
   // Binds `listen` at once, unless it is empty.
-  Connector(const std::string& listen, std::string secret, Callbacks callbacks);
+  Connector(const HostOptions& options, Callbacks callbacks);
 
   void start();
   void stop();
+  // While it is set, callers are hung up on.
+  void turn_away(bool does) { is_turning_away_ = does; }
   // Makes no system call: follow it with wake().
   void request(LinkId link, std::string address);
   void wake() { poller_.interrupt(); }
+  EventLog& log() { return log_; }
 
  private:
   enum class Awaiting : std::uint8_t { kGreeting, kHello, kProof, kOtherLane, kNothing };
@@ -44,6 +51,8 @@ class Connector {
     FileDescriptor socket;
     Awaiting awaiting = Awaiting::kNothing;
     Nanos deadline = 0;
+    Nanos dialled_at = 0;
+    int dials = 0;
     LinkId link = kNoLink;
     std::string address;  // Empty if the peer dialled.
     Greeting greeting;
@@ -54,26 +63,32 @@ class Connector {
 
   void run();
   void dial_requested();
+  void dial_peer(Handshake& handshake);
   void accept_waiting();
-  Handshake& begin(std::list<Handshake>& list, FileDescriptor socket, Awaiting awaiting);
+  static Handshake& begin(std::list<Handshake>& list);
+  void await(Handshake& handshake, FileDescriptor socket, Awaiting awaiting);
   void step(Handshake& handshake);
   void pair_up(Handshake& handshake);
   void abandon(Handshake& handshake);
   // Forgets finished and overdue handshakes, and returns the next deadline.
   Nanos sweep(std::list<Handshake>& list);
-  void warn(const std::string& address, const std::exception& error);
+  void report(const std::string& address, const Error& error);
 
   const std::string secret_;
+  const std::string name_;
+  const std::string address_;
   const Callbacks callbacks_;
+  EventLog log_;
   FileDescriptor listener_;
+  Nanos listening_since_ = 0;
   Poller poller_;
   std::list<Handshake> dialled_;  // Both oldest first.
   std::list<Handshake> accepted_;
   std::map<std::pair<LinkId, Nonce>, Handshake*> unpaired_;
-  Nanos quiet_until_ = 0;
 
   std::mutex mutex_;
   std::vector<std::pair<LinkId, std::string>> requests_;
+  std::atomic<bool> is_turning_away_ = false;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };

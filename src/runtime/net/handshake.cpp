@@ -3,6 +3,9 @@
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
+#include <openssl/sha.h>
+
+#include <cstring>
 
 #include "base/error.h"
 #include "protocol/codec.h"
@@ -12,15 +15,15 @@ namespace {
 
 constexpr std::array<char, 6> kMagic{'f', 'f', 'l', 'i', 'n', 'k'};
 
-enum class Signer : std::uint8_t { kDialler, kAcceptor };
+enum class Signer : std::uint32_t { kDialler, kAcceptor };
 
-Proof sign(std::string_view secret, Signer signer, const Greeting& greeting, const Hello& hello) {
+Proof sign(std::string_view secret, Signer signer, const Greeting& greeting, Hello hello) {
+  hello.proof = {};
   const struct {
     Greeting greeting;
-    Nonce link;
-    Lane lane;
+    Hello hello;
     Signer signer;
-  } text{greeting, hello.link, hello.lane, signer};
+  } text{greeting, hello, signer};
   static_assert(std::has_unique_object_representations_v<decltype(text)>);
   Proof proof{};
   if (HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
@@ -37,29 +40,62 @@ void require_same(const Proof& given, const Proof& expected) {
   }
 }
 
+void fill_randomly(std::span<std::uint8_t> bytes) {
+  if (RAND_bytes(bytes.data(), static_cast<int>(bytes.size())) != 1) {
+    fail(FF_INTERNAL, "no source of randomness");
+  }
+}
+
+Proof hash_of(std::string_view address) {
+  Proof hash{};
+  SHA256(reinterpret_cast<const unsigned char*>(address.data()), address.size(), hash.data());
+  return hash;
+}
+
 }  // namespace
 
 Nonce random_nonce() {
   Nonce nonce{};
-  if (RAND_bytes(nonce.data(), nonce.size()) != 1) fail(FF_INTERNAL, "no source of randomness");
+  fill_randomly(nonce);
   return nonce;
 }
 
-Greeting make_greeting() { return {kMagic, kWireVersion, random_nonce()}; }
+Greeting make_greeting(Nanos listened_ns) {
+  const Nanos listened_us = std::min<Nanos>(listened_ns / kMicrosecond, UINT32_MAX);
+  Greeting greeting{kMagic, kWireVersion, static_cast<std::uint32_t>(listened_us)};
+  fill_randomly(greeting.nonce);
+  return greeting;
+}
 
-Hello answer_greeting(std::string_view secret, const Greeting& greeting, const Nonce& link,
-                      Lane lane) {
+Hello make_hello(const Nonce& link, Lane lane, std::string_view caller, std::string_view address) {
+  Hello hello{.link = link, .lane = lane, .callee = hash_of(address)};
+  caller.copy(hello.caller.data(), hello.caller.size());
+  return hello;
+}
+
+std::string caller_of(const Hello& hello) {
+  return {hello.caller.data(), strnlen(hello.caller.data(), hello.caller.size())};
+}
+
+std::optional<Hello> answer_greeting(std::string_view secret, const Greeting& greeting, Hello hello,
+                                     Nanos since_dial_ns) {
   if (greeting.magic != kMagic) fail(FF_DENIED, "the peer is not a fairfetch daemon");
   if (greeting.version != kWireVersion) {
     fail(FF_DENIED, "the peer speaks protocol version {}, not {}", greeting.version, kWireVersion);
   }
-  Hello hello{link, lane};
+  if (since_dial_ns > Nanos{greeting.listened_us} * kMicrosecond) return std::nullopt;
   hello.proof = sign(secret, Signer::kDialler, greeting, hello);
   return hello;
 }
 
-Proof answer_hello(std::string_view secret, const Greeting& greeting, const Hello& hello) {
+Proof answer_hello(std::string_view secret, std::string_view address, const Greeting& greeting,
+                   const Hello& hello) {
   require_same(hello.proof, sign(secret, Signer::kDialler, greeting, hello));
+  if (hello.callee != hash_of(address)) {
+    fail(FF_DENIED,
+         "{} dialled another address than {}: its cluster file differs, or its call was passed on",
+         caller_of(hello), address);
+  }
   if (hello.lane > Lane::kBulk) fail(FF_DENIED, "the peer asked for an unknown lane");
   return sign(secret, Signer::kAcceptor, greeting, hello);
 }

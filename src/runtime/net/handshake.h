@@ -2,10 +2,12 @@
 //
 //     acceptor -> Greeting      dialler -> Hello      acceptor -> Proof
 //
-// A stranger gets nothing that depends on the secret.
+// The proofs cover who calls, at which address, and how long its owner has listened there. So
+// whoever binds a stopped daemon's port can't pass them on, to another daemon or to its successor.
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string_view>
 
 #include "protocol/machine.h"
@@ -18,22 +20,31 @@ using Proof = std::array<std::uint8_t, 32>;
 struct Greeting {
   std::array<char, 6> magic{};
   std::uint16_t version = 0;
-  Nonce nonce{};
+  std::uint32_t listened_us = 0;  // No more than the truth.
+  std::array<std::uint8_t, 12> nonce{};
 };
 
 struct Hello {
   Nonce link{};  // The same on both connections of a link, which pairs them.
   Lane lane = Lane::kDemand;
+  std::array<char, 15> caller{};  // Such as "agent 7", padded with zeros.
+  Proof callee{};                 // A hash of the address that was dialled.
   Proof proof{};
 };
 
 Nonce random_nonce();
-Greeting make_greeting();
+Greeting make_greeting(Nanos listened_ns);
+// With no proof yet.
+Hello make_hello(const Nonce& link, Lane lane, std::string_view caller, std::string_view address);
+std::string caller_of(const Hello& hello);
 
 // Each of these throws if what it is given is not genuine.
-Hello answer_greeting(std::string_view secret, const Greeting& greeting, const Nonce& link,
-                      Lane lane);
-Proof answer_hello(std::string_view secret, const Greeting& greeting, const Hello& hello);
+// Empty if the acceptor may not have been listening when the dial began: dial again.
+std::optional<Hello> answer_greeting(std::string_view secret, const Greeting& greeting, Hello hello,
+                                     Nanos since_dial_ns);
+// `address` is where others call this daemon.
+Proof answer_hello(std::string_view secret, std::string_view address, const Greeting& greeting,
+                   const Hello& hello);
 void check_proof(std::string_view secret, const Greeting& greeting, const Hello& hello,
                  const Proof& proof);
 

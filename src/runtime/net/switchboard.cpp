@@ -41,6 +41,7 @@ void Switchboard::unlock(Errands& errands) {
   std::ranges::move(errands_.flushes, std::back_inserter(errands.flushes));
   errands_.flushes.clear();
   errands.wake_connector |= std::exchange(errands_.wake_connector, false);
+  errands.wake_connector |= connector_.log().take_news();
   if (errands_.moved_data && now_ - said_busy_at_ > kBusyGapNs) {
     said_busy_at_ = now_;
     errands.still_busy = true;
@@ -54,6 +55,7 @@ void Switchboard::deliver(const Connection& connection, const Message& message) 
   if (machine_ == nullptr || !connection.is_open) return;
   errands_.moved_data |= !is_upkeep(message);
   wire_.on_message(connection, message, now_);
+  connector_.log().on_received(connection.link, message, now_);
   if (const auto* echo = std::get_if<Echo>(&message); echo == nullptr) {
     machine_->on_message(connection.link, connection.lane, message, now_);
   } else if (!echo->is_answer) {
@@ -91,6 +93,19 @@ void Switchboard::close_all() {
   for (const LinkId link : all) close(link);
 }
 
+void Switchboard::pause() {
+  machine_ = nullptr;
+  connector_.turn_away(true);
+  for (const auto& entry : links_) lost_in_pause_.push_back(entry.first);
+  close_all();
+}
+
+void Switchboard::resume(Machine& machine) {
+  machine_ = &machine;
+  connector_.turn_away(false);
+  for (const LinkId link : std::exchange(lost_in_pause_, {})) machine.on_closed(link, now_);
+}
+
 LinkId Switchboard::connect(const std::string& address) {
   const LinkId link = find_or_add(kNoLink)[0]->link;
   connector_.request(link, address);
@@ -102,6 +117,7 @@ void Switchboard::close(LinkId link) {
   const auto entry = links_.extract(link);
   if (entry.empty()) return;
   wire_.on_closed(link);
+  connector_.log().on_closed(link);
   for (const ConnectionPtr& connection : entry.mapped()) {
     if (connection->is_lending) {
       connection->outbox.recall();
@@ -125,6 +141,7 @@ void Switchboard::queue(LinkId link, Lane lane, const Message& message, Custody 
   const auto found = links_.find(link);
   if (found == links_.end()) return;
   const ConnectionPtr& connection = found->second[static_cast<std::size_t>(lane)];
+  connector_.log().on_sent(link, message, now_);
   const Bytes block = encode(message, head_);
   const Nanos carried_at =
       wire_.counts_sending() ? wire_.carry(lane, head_.size() + block.size(), now_) : now_;

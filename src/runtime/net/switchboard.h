@@ -31,6 +31,7 @@ class Switchboard {
   [[nodiscard]] Nanos due(Lane lane) const { return due_[static_cast<std::size_t>(lane)]; }
 
   void set_machine(Machine* machine) { machine_ = machine; }
+  [[nodiscard]] bool has_machine() const { return machine_ != nullptr; }
   void deliver(const Connection& connection, const Message& message);
   void advance_if_due(Lane lane);
   // Closes the link and tells the machine, unless it is closed already.
@@ -38,6 +39,9 @@ class Switchboard {
   // The link's connections: those of a new link for kNoLink, and null if it is closed.
   Lanes find_or_add(LinkId link);
   void close_all();
+  // Closes every link, and makes no call to the machine until resume.
+  void pause();
+  void resume(Machine& machine);
 
   // As in Network.
   LinkId connect(const std::string& address);
@@ -61,6 +65,7 @@ class Switchboard {
   Errands errands_;
   std::string head_;
   absl::flat_hash_map<LinkId, Lanes> links_;
+  std::vector<LinkId> lost_in_pause_;
   LinkId last_link_ = kNoLink;
   std::vector<Connection*> lenders_;  // Open connections that may still hold a lent block.
 };

@@ -13,12 +13,13 @@ class TcpHost final : public Host {
  public:
   explicit TcpHost(const HostOptions& options)
       : wire_(options),
-        connector_(options.listen, options.secret,
-                   {[this](LinkId link, LaneSockets sockets) { attach(link, std::move(sockets)); },
-                    [this](LinkId link) {
-                      const Guard guard(*this);
-                      board_.lose(link);
-                    }}),
+        connector_(options, {[this](LinkId link, LaneSockets sockets) {
+                               return attach(link, std::move(sockets));
+                             },
+                             [this](LinkId link) {
+                               const Guard guard(*this);
+                               board_.lose(link);
+                             }}),
         board_(wire_, connector_) {
     const CpuOptions& cpu = options.cpu;
     const bool bulk_threads_work = cpu.bulk_threads > 0 && !options.bulk_threads_only_carry;
@@ -69,6 +70,14 @@ class TcpHost final : public Host {
     const Guard guard(*this);
     board_.set_machine(nullptr);
     board_.close_all();
+  }
+  void pause() override {
+    const Guard guard(*this);
+    board_.pause();
+  }
+  void resume(Machine& machine) override {
+    const Guard guard(*this);
+    board_.resume(machine);
   }
 
   void wake(Thread thread) override { workers_.at(thread)->wake(); }
@@ -122,15 +131,16 @@ class TcpHost final : public Host {
     for (const auto& worker : workers_) worker->wake_if_work_is_due_sooner();
   }
 
-  void attach(LinkId link, LaneSockets sockets) {
+  LinkId attach(LinkId link, LaneSockets sockets) {
     const auto [demand, bulk] = [&] {
       const Guard guard(*this);
-      return board_.find_or_add(link);
+      return board_.has_machine() ? board_.find_or_add(link) : Switchboard::Lanes{};
     }();
-    if (!demand) return;
+    if (!demand) return kNoLink;
     const std::size_t turn = attached_links_++;
     demand_readers_[turn % demand_readers_.size()]->adopt(demand, std::move(sockets[0]));
     bulk_readers_[turn % bulk_readers_.size()]->adopt(bulk, std::move(sockets[1]));
+    return demand->link;
   }
 
   std::size_t attached_links_ = 0;

@@ -7,10 +7,13 @@
 
 #include "base/checksum.h"
 #include "base/file_descriptor.h"
+#include "base/files.h"
 #include "base/pack.h"
 
 namespace ff {
 namespace {
+
+namespace fs = std::filesystem;
 
 // The file is a run of sections. Every version starts with the same first one.
 enum class Kind : std::uint32_t { kFormat = 0x61646666, kServer = 1, kBlock, kRecord, kEnd };
@@ -62,6 +65,7 @@ class SectionWriter {
                                section_crc(kind, index_++, body)};
     frame_.assign(reinterpret_cast<const char*>(&header), sizeof header).append(body);
     out_ << frame_;
+    if (!out_) check_system(-1, "write", FF_FULL);
   }
 
  private:
@@ -77,10 +81,10 @@ class SectionReader {
   Kind next() {
     SectionHeader header;
     read(reinterpret_cast<char*>(&header), sizeof header);
-    require(header.bytes <= kMaxSectionBytes, "is too long");
+    require_intact(header.bytes <= kMaxSectionBytes, "is too long");
     body_.resize(header.bytes);
     read(body_.data(), body_.size());
-    require(header.crc == section_crc(header.kind, index_, body_), "fails its checksum");
+    require_intact(header.crc == section_crc(header.kind, index_, body_), "fails its checksum");
     ++index_;
     return header.kind;
   }
@@ -90,18 +94,23 @@ class SectionReader {
     try {
       return unpack<T>(std::string_view(body_).substr(offset));
     } catch (const Error& error) {
-      fail(FF_CORRUPT, "section {}: {}", index_, error.what());
+      fail(FF_INVALID, "section {}: {}", index_, error.what());
     }
   }
   [[nodiscard]] Bytes block() const { return std::as_bytes(std::span(body_)).first(kBlockBytes); }
+  // For a section that has passed its checksum: someone wrote it so, and may be able to read it.
   void require(bool condition, std::string_view otherwise) const {
+    if (!condition) fail(FF_INVALID, "section {} {}", index_, otherwise);
+  }
+  void require_intact(bool condition, std::string_view otherwise) const {
     if (!condition) fail(FF_CORRUPT, "section {} {}", index_, otherwise);
   }
 
  private:
   void read(char* bytes, std::size_t count) {
     in_.read(bytes, static_cast<std::streamsize>(count));
-    require(in_.good(), "is cut short");
+    if (in_.bad()) check_system(-1, "read", FF_UNAVAILABLE);
+    require_intact(in_.good(), "is cut short");
   }
 
   std::istream& in_;
@@ -128,13 +137,32 @@ void read_block(const SectionReader& reader, Server& server) {
   copy.data = reader.block();
   reader.require(shard < server.map()->shards.size(), "names an unknown shard");
   if (server.restore(shard, copy)) return;
-  reader.require(checksum(copy.key, copy.data) == copy.crc, "has a damaged block");
+  reader.require_intact(checksum(copy.key, copy.data) == copy.crc, "has a damaged block");
   fail(FF_FULL, "it holds more blocks than the server's capacity");
 }
 
-void sync_to_disk(const std::filesystem::path& path) {
-  const FileDescriptor file(check_system(open(path.c_str(), O_RDONLY | O_CLOEXEC), path.string()));
-  check_system(fsync(file.get()), path.string());
+fs::path partial_of(const fs::path& file) { return file.string() + ".partial"; }
+
+FileDescriptor write_synced(const Server& server, ServerId id, const fs::path& path) {
+  // Tenants' data is for the daemon's user alone, from the first byte.
+  unlink(path.c_str());
+  FileDescriptor created(check_system(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR), "open"));
+  std::ofstream out(path, std::ios::binary);
+  write_saved_data(server, id, out);
+  out.close();
+  if (!out) check_system(-1, "write", FF_FULL);
+  check_system(fsync(created.get()), "fsync");
+  return created;
+}
+
+fs::path set_aside(const fs::path& file) {
+  fs::path place = file.string() + ".damaged";
+  for (int number = 2; fs::exists(place); ++number) {
+    place = fmt::format("{}.damaged-{}", file.string(), number);
+  }
+  fs::rename(file, place);
+  return place;
 }
 
 }  // namespace
@@ -174,41 +202,46 @@ void read_saved_data(std::istream& in, ServerId id, Server& server) {
   }
 }
 
-void save_server(const Server& server, ServerId id, const std::filesystem::path& file) {
-  const std::string partial = file.string() + ".partial";
-  const std::string what = "can't save " + file.string();
-  // Tenants' data is for the daemon's user alone, from the first byte.
-  std::filesystem::remove(partial);
-  const FileDescriptor created(check_system(
-      open(partial.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR), what));
-  std::ofstream out(partial, std::ios::binary);
-  write_saved_data(server, id, out);
-  if (!out.flush()) {
-    const std::string reason = std::generic_category().message(errno);
-    std::filesystem::remove(partial);
-    fail(FF_FULL, "{}: {}", what, reason);
+void save_server(const Server& server, ServerId id, const fs::path& file) {
+  const fs::path partial = partial_of(file);
+  bool may_be_in_place = false;
+  try {
+    const FileDescriptor written = write_synced(server, id, partial);
+    const int renamed = rename(partial.c_str(), file.c_str());
+    may_be_in_place = renamed == 0 || errno == EIO;
+    check_system(renamed, "rename");
+    sync_name(written.get(), file);
+  } catch (const std::exception& error) {
+    unlink(partial.c_str());
+    fail(may_be_in_place ? FF_WRITE_UNKNOWN : FF_UNAVAILABLE, "can't save {}: {}", file.string(),
+         error.what());
   }
-  check_system(fsync(created.get()), what);
-  std::filesystem::rename(partial, file);
-  sync_to_disk(std::filesystem::absolute(file).parent_path());
+}
+
+void discard_saved_data(const fs::path& file) {
+  unlink(file.c_str());
+  unlink(partial_of(file).c_str());
 }
 
 std::unique_ptr<Server> load_server(const ServerOptions& options, Network& network,
-                                    const std::filesystem::path& file) {
+                                    const fs::path& file) {
   auto server = std::make_unique<Server>(options, network);
-  if (!std::filesystem::exists(file)) return server;
-  std::ifstream in(file, std::ios::binary);
-  check_system(in ? 0 : -1, "can't read " + file.string());
+  // A link that leads nowhere is no sign that there is no data.
+  if (!fs::exists(fs::symlink_status(file))) return server;
   try {
+    if (fs::is_other(file)) fail(FF_INVALID, "it is not a file");
+    std::ifstream in(file, std::ios::binary);
+    check_system(in ? 0 : -1, "open");
     read_saved_data(in, options.id, *server);
+    spdlog::info("loaded {} blocks from {}", server->store().frames().used(), file.string());
     return server;
   } catch (const Error& error) {
     if (error.status() != FF_CORRUPT) {
       fail(error.status(), "can't load {}: {}", file.string(), error.what());
     }
-    spdlog::warn("starting empty: {} is damaged: {}", file.string(), error.what());
+    spdlog::warn("starting empty: {} is damaged, and now {}: {}", file.string(),
+                 set_aside(file).filename().string(), error.what());
   }
-  std::filesystem::rename(file, file.string() + ".damaged");
   server.reset();
   return std::make_unique<Server>(options, network);
 }

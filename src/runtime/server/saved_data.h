@@ -12,15 +12,19 @@ namespace ff {
 inline constexpr std::uint32_t kSavedDataVersion = 1;
 
 void write_saved_data(const Server& server, ServerId id, std::ostream& out);
-// `server` is new. Throws FF_CORRUPT if the data is damaged, and another status if it may be sound
-// but can't be used: it is another server's, has a newer format or doesn't fit. Either way the
-// server must be discarded.
+// `server` is new. Throws FF_CORRUPT if bytes that were read prove the data damaged, and another
+// status if it may be sound but can't be used: it can't be read, is another server's, has a newer
+// format or doesn't fit. Either way the server must be discarded.
 void read_saved_data(std::istream& in, ServerId id, Server& server);
 
-// Replaces the file in one step, and returns once it is on the disk.
+// Replaces the file in one step, and returns once it is on the disk. Throws FF_WRITE_UNKNOWN if the
+// new file may be in place, and another status if nothing has changed.
 void save_server(const Server& server, ServerId id, const std::filesystem::path& file);
+// For when the file can never be resumed from again. Takes what an unfinished save left too.
+void discard_saved_data(const std::filesystem::path& file);
 // A server with all of the file's data, or with none if the file is missing or damaged. A damaged
-// file is set aside as FILE.damaged. Throws, and changes nothing, on any other problem.
+// file is set aside as FILE.damaged, or FILE.damaged-N. Throws, and changes nothing, on any other
+// problem.
 std::unique_ptr<Server> load_server(const ServerOptions& options, Network& network,
                                     const std::filesystem::path& file);
 

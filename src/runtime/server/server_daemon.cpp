@@ -9,6 +9,7 @@
 #include "runtime/host.h"
 #include "runtime/http/admin_server.h"
 #include "runtime/server/page_warmer.h"
+#include "runtime/server/save_state.h"
 #include "runtime/server/saved_data.h"
 #include "runtime/server/server_stats.h"
 #include "runtime/stop_signal.h"
@@ -26,14 +27,20 @@ ServerOptions server_options(const ClusterConfig& config, ServerId id) {
           .link = config.link};
 }
 
+HostOptions host_options(const ClusterConfig& config, ServerId id) {
+  HostOptions options = data_host_options(
+      config, config.server_cpu, HostOptions::Contended::kSending, fmt::format("server {}", id));
+  options.listen = config.servers[id].listen;
+  options.address = config.servers[id].address;
+  return options;
+}
+
 class ServerDaemon {
  public:
   ServerDaemon(const ClusterConfig& config, ServerId id)
       : id_(id),
         file_(config.directory / fmt::format("server-{}.data", id)),
-        host_(
-            make_host(data_host_options(config, config.server_cpu, HostOptions::Contended::kSending,
-                                        config.servers[id].listen))),
+        host_(make_host(host_options(config, id))),
         admin_(std::make_unique<AdminServer>(
             AdminOptions{config.servers[id].admin, config.secret, "server"})),
         server_(load_server(server_options(config, id), *host_, file_)),
@@ -51,23 +58,60 @@ class ServerDaemon {
   void run(const StopSignal& stop_signal) {
     host_->start(*server_);
     start_admin();
-    bool is_stopping = false;
-    while (!is_stopping && !is_ready()) is_stopping = stop_signal.wait_for(10 * kMillisecond);
-    if (!is_stopping) {
-      // The map now names this incarnation, so the file can never be resumed from again.
-      std::error_code ignored;
-      std::filesystem::remove(file_, ignored);
-      spdlog::info("server {} has joined", id_);
-      warm_pages_until(stop_signal);
-    }
-    stop();
-    if (server_->saved_incarnation() == 0) return;
-    save_server(*server_, id_, file_);
-    spdlog::info("saved {} blocks to {}", server_->store().frames().used(), file_.string());
+    do {
+      serve_until(stop_signal);
+    } while (!try_to_save());
   }
 
  private:
+  void serve_until(const StopSignal& stop_signal) {
+    while (!has_joined_) {
+      if (is_ready()) {
+        has_joined_ = true;
+        discard_saved_data(file_);  // The map now names this incarnation.
+        spdlog::info("server {} has joined", id_);
+      } else if (stop_signal.wait_for(10 * kMillisecond)) {
+        return;
+      }
+    }
+    warm_pages_until(stop_signal);
+  }
+
+  // To its peers, a server that fails here was paused and lost its links.
+  bool try_to_save() {
+    change_state([](SaveState& state) { state.is_saving = true; });
+    host_->pause();
+    if (server_->saved_incarnation() == 0) return true;
+    const std::uint64_t blocks = server_->store().frames().used();
+    spdlog::info("saving {} blocks to {}", blocks, file_.string());
+    try {
+      save_server(*server_, id_, file_);
+      spdlog::info("saved {} blocks", blocks);
+      return true;
+    } catch (const Error& error) {
+      // A file that may be there would lack any further write, and still be believed.
+      if (error.status() == FF_WRITE_UNKNOWN) is_frozen_ = true;
+      spdlog::error("{}. The server keeps its blocks{}: stop it again once that is mended",
+                    error.what(), is_frozen_ ? "" : " and serves them");
+      if (!is_frozen_) host_->resume(*server_);
+      change_state([&](SaveState& state) {
+        state = {.failures = state.failures + 1, .last_failure = error.what()};
+      });
+      return false;
+    }
+  }
+
+  void change_state(const std::function<void(SaveState&)>& change) {
+    const Host::Guard guard(*host_);
+    change(save_state_);
+  }
+  SaveState save_state() {
+    const Host::Guard guard(*host_);
+    save_state_.has_data = server_->saved_incarnation() != 0;
+    return save_state_;
+  }
   void start_admin() {
+    admin_->handle(kSaveStatePath, [this](const Json&) { return Json(save_state()); });
     admin_->handle("/throttle", [this](const Json& request) {
       host_->throttle(request.at("gbps").get<double>());
       return Json::object();
@@ -88,7 +132,7 @@ class ServerDaemon {
   }
   bool is_ready() {
     const Host::Guard guard(*host_);
-    return server_->is_member();
+    return server_->is_member() && !save_state_.is_saving && !is_frozen_;
   }
   ServerStats stats() {
     const Host::Guard guard(*host_);
@@ -112,6 +156,9 @@ class ServerDaemon {
   std::unique_ptr<AdminServer> admin_;
   const std::unique_ptr<Server> server_;
   TallyRecorder recorder_;
+  SaveState save_state_;  // Under the host's lock.
+  bool has_joined_ = false;
+  std::atomic<bool> is_frozen_ = false;
 };
 
 }  // namespace
