@@ -50,8 +50,7 @@ auto shape(const LocalOptions& options) {
 
 // Whether the cluster was partly running, and is now whole again.
 bool revive() {
-  LocalCluster cluster = attach();
-  const std::size_t started = cluster.is_running() ? cluster.revive() : 0;
+  const std::size_t started = attach().revive();
   if (started > 0) fmt::print("Ready: started {} again\n", counted(started, "stopped daemon"));
   return started > 0;
 }

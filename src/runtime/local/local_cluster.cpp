@@ -1,24 +1,21 @@
 #include "runtime/local/local_cluster.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-#include <sys/un.h>
-
 #include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
 #include "base/files.h"
 #include "base/parallel.h"
-#include "base/scratch_directory.h"
 #include "base/size.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/ledger.h"
 #include "runtime/control/operator_client.h"
 #include "runtime/control/wait_until.h"
+#include "runtime/local/cluster_directory.h"
 #include "runtime/local/local_config.h"
 #include "runtime/local/local_etcd.h"
 #include "runtime/net/socket.h"
+#include "runtime/server/save_state.h"
 
 namespace ff {
 namespace {
@@ -30,39 +27,15 @@ constexpr Nanos kStopTimeout = 10 * kSecond;
 // For a server to save or load all its blocks.
 constexpr Nanos kDiskTimeout = 1800 * kSecond;
 constexpr std::size_t kStoppers = 32;
+constexpr int kPortPlans = 3;
 
 fs::path own_neighbour() {
   return fs::read_symlink("/proc/self/exe").replace_filename("fairfetch");
 }
 
-// Owns the directory if it is a temporary one.
-class ClusterDirectory {
- public:
-  explicit ClusterDirectory(const fs::path& wanted)
-      : path_(wanted.empty() ? scratch_.emplace().path() : fs::absolute(wanted)) {}
-
-  [[nodiscard]] const fs::path& path() const { return path_; }
-
-  void create() const {
-    if ((path_ / "agent-4095.sock").string().size() >= sizeof(sockaddr_un::sun_path)) {
-      fail(FF_LIMIT, "{} is too long a path for the sockets in it", path_.string());
-    }
-    std::error_code error;
-    if (fs::create_directories(path_, error)) fs::permissions(path_, fs::perms::owner_all);
-    if (error) fail(FF_INVALID, "can't make {}: {}", path_.string(), error.message());
-  }
-
-  // Keeps two starts or stops apart, until it is dropped.
-  [[nodiscard]] FileDescriptor lock() const {
-    FileDescriptor held(check_system(open(path_.c_str(), O_RDONLY | O_CLOEXEC), path_.string()));
-    check_system(flock(held.get(), LOCK_EX), "flock");
-    return held;
-  }
-
- private:
-  std::optional<ScratchDirectory> scratch_;
-  fs::path path_;
-};
+bool is_port_taken(const std::exception& error) {
+  return std::string_view(error.what()).ends_with(std::generic_category().message(EADDRINUSE));
+}
 
 }  // namespace
 
@@ -71,7 +44,7 @@ class LocalCluster::Impl {
   Impl(const fs::path& directory, const fs::path& program, bool detached)
       : directory_(directory),
         program_(program.empty() ? own_neighbour() : program),
-        launcher_(detached) {}
+        launcher_(config, detached) {}
 
   void load() {
     config = load_config(config_file());
@@ -80,7 +53,7 @@ class LocalCluster::Impl {
 
   void up(const LocalOptions& options) {
     net::raise_descriptor_limit();
-    const ClusterConfig planned = plan_cluster(options, directory_.path(), ports_);
+    ClusterConfig planned = plan_cluster(options, directory_.path(), ports_);
     directory_.create();
     const FileDescriptor lock = directory_.lock();
     if (fs::exists(config_file())) require_successor(planned);
@@ -88,13 +61,20 @@ class LocalCluster::Impl {
       const fs::path file = directory_.path() / name;
       if (!fs::exists(file)) write_private_file(file, random_token() + "\n");
     }
-    write_private_file(config_file(), config_text(planned));
-    load();
-    try {
-      start_all();
-    } catch (...) {
-      stop_all();
-      throw;
+    for (int plans = 1;; ++plans) {
+      write_private_file(config_file(), config_text(planned));
+      load();
+      try {
+        return start_all();
+      } catch (const std::exception& error) {
+        const std::vector<std::string> failures = stop_all();
+        if (!failures.empty() && is_running()) {
+          fail(FF_UNAVAILABLE, "{}. Then {}", error.what(), failures.front());
+        }
+        // No reservation holds against a program that names the port and sets SO_REUSEADDR.
+        if (!is_port_taken(error) || plans == kPortPlans) throw;
+      }
+      planned = plan_cluster(options, directory_.path(), ports_);
     }
   }
 
@@ -102,39 +82,38 @@ class LocalCluster::Impl {
     const FileDescriptor lock = directory_.lock();
     if (is_running()) require_room_to_save();
     const std::vector<std::string> failures = stop_all();
-    if (!failures.empty()) fail(FF_DATA_LOST, "{}", failures.front());
+    if (failures.empty()) return;
+    if (!is_running()) fail(FF_DATA_LOST, "{}", failures.front());
+    fail(FF_UNAVAILABLE, "{}. `fairfetch cluster down` tries again, and `up` starts the rest",
+         failures.front());
   }
 
   void erase() {
     const FileDescriptor lock = directory_.lock();
-    for (const auto& [role, id] : all_daemons(config)) {
-      process(role, id).end(SIGKILL, kStartTimeout);
-      for (const char* suffix : {"data", "mark", "sock"}) {
-        fs::remove(config.directory / fmt::format("{}-{}.{}", role_name(role), id, suffix));
-      }
-    }
-    for (const char* name : {"etcd", "logs", "run", "credential", "secret", "cluster.toml"}) {
-      fs::remove_all(config.directory / name);
-    }
+    directory_.require_local(config);
+    for (const auto& [role, id] : all_daemons(config)) kill(role, id);
+    directory_.erase();
   }
 
   std::size_t revive() {
     const FileDescriptor lock = directory_.lock();
-    auto missing = all_daemons(config);
-    std::erase_if(missing, [&](const auto& daemon) {
-      return process(daemon.first, daemon.second).pid() != 0;
-    });
-    for (const auto& [role, id] : missing) start(role, id);
-    for (const auto& [role, id] : missing) wait_ready(role, id);
-    if (!missing.empty()) wait_healthy();
-    return missing.size();
+    directory_.require_local(config);
+    // A stop that was cut short leaves daemons that are about to end.
+    parallel_for(config.servers.size(), kStoppers, [&](std::size_t id) { await_save(id, 0); });
+    while (true) {
+      const auto before = running();
+      const std::size_t missing = all_daemons(config).size() - before.size();
+      if (before.empty() || missing == 0) return 0;
+      try {
+        start_all();
+        if (std::ranges::includes(running(), before)) return missing;
+      } catch (const Error&) {
+        if (std::ranges::includes(running(), before)) throw;
+      }
+    }
   }
 
-  [[nodiscard]] bool is_running() const {
-    return std::ranges::any_of(all_daemons(config), [&](const auto& daemon) {
-      return process(daemon.first, daemon.second).pid() != 0;
-    });
-  }
+  [[nodiscard]] bool is_running() const { return !running().empty(); }
 
   void wait_ready(Role role, std::size_t id) const {
     if (role == Role::kServer) wait_for(role, id, Readiness::kStarting);
@@ -156,35 +135,29 @@ class LocalCluster::Impl {
                      config.directory);
   }
 
-  void stop(Role role, std::size_t id) const {
+  void kill(Role role, std::size_t id) const {
     const Process daemon = process(role, id);
-    if (role != Role::kServer) {
-      // etcd has synced all that it acknowledged, and a clean stop waits seconds for a new leader.
-      if (role == Role::kEtcd || !daemon.end(SIGTERM, kStopTimeout))
-        daemon.end(SIGKILL, kStopTimeout);
-      return;
-    }
-    if (daemon.pid() == 0) return;
-    // One that has not joined yet has nothing to save.
-    const bool joined = probe(config.servers[id].admin, kSecond / 10) != Readiness::kStarting;
-    if (!daemon.end(SIGTERM, kDiskTimeout)) fail(FF_TIMEOUT, "{} is still saving", daemon.name());
-    if (joined && !fs::exists(config.directory / fmt::format("server-{}.data", id))) {
-      fail(FF_DATA_LOST, "{} stopped without saving: {}", daemon.name(), daemon.last_words());
-    }
+    if (!daemon.end(SIGKILL, kStartTimeout)) fail(FF_TIMEOUT, "{} does not end", daemon.name());
+  }
+
+  void stop(Role role, std::size_t id) const {
+    if (role == Role::kServer) return stop_server(id);
+    // etcd has synced all that it acknowledged, and a clean stop waits seconds for a new leader.
+    if (role == Role::kEtcd || !process(role, id).end(SIGTERM, kStopTimeout)) kill(role, id);
   }
 
   void wait_for(Role role, std::size_t id, Readiness wanted) const {
     const Process daemon = process(role, id);
     const bool loading = wanted == Readiness::kStarting;
     const bool ready = wait_until(loading ? kDiskTimeout : kStartTimeout, [&] {
-      if (daemon.pid() == 0)
-        fail(FF_UNAVAILABLE, "{} has stopped: {}", daemon.name(), daemon.last_words());
+      if (!daemon.is_running())
+        fail(FF_UNAVAILABLE, "{} has stopped: {}", daemon.name(), launcher_.explain(daemon));
       if (role == Role::kEtcd) return etcd_.answers(id);
       if (probe(admin_address(config, role, id), kSecond) >= wanted) return true;
       if (role == Role::kController) require_etcd_intact();
       return false;
     });
-    if (!ready) fail(FF_TIMEOUT, "{} is not ready: {}", daemon.name(), daemon.last_words());
+    if (!ready) fail(FF_TIMEOUT, "{} is not ready: {}", daemon.name(), launcher_.explain(daemon));
   }
 
   // Moving data takes as long as it takes, so the wait starts again with each new map.
@@ -207,6 +180,8 @@ class LocalCluster::Impl {
   ServerId add_server() {
     if (config.servers.size() == kMaxServers)
       fail(FF_LIMIT, "a cluster has {} servers at most", kMaxServers);
+    directory_.require_local(config);
+    ports_.adopt(config);
     const std::string listen = ports_.reserve();
     config.servers.push_back(
         {listen, ports_.reserve(), "", config.servers.back().capacity_blocks, listen});
@@ -220,11 +195,58 @@ class LocalCluster::Impl {
   std::optional<OperatorClient> operators;
 
  private:
-  [[nodiscard]] fs::path config_file() const { return directory_.path() / "cluster.toml"; }
+  [[nodiscard]] fs::path config_file() const { return directory_.config_file(); }
+
+  // In order.
+  [[nodiscard]] std::vector<std::pair<Role, std::size_t>> running() const {
+    auto daemons = all_daemons(config);
+    std::erase_if(daemons,
+                  [&](auto each) { return !process(each.first, each.second).is_running(); });
+    return daemons;
+  }
+
+  // Empty if it does not answer, as while it loads.
+  [[nodiscard]] std::optional<SaveState> save_state(std::size_t id) const {
+    try {
+      return admin_call(config.servers[id].admin, config.secret, kSaveStatePath, {}, kSecond);
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+  }
+
+  // Waits until the server has ended, or is not saving and has failed to so many times. Returns the
+  // last cause then.
+  std::optional<std::string> await_save(std::size_t id, std::uint64_t failures) const {
+    const Process daemon = process(Role::kServer, id);
+    bool has_begun = failures != 0;
+    for (const Nanos deadline = clock_now() + kDiskTimeout; clock_now() < deadline;) {
+      if (daemon.end(0, 0)) return std::nullopt;
+      const std::optional<SaveState> state = save_state(id);
+      if (state && !state->is_saving && state->failures >= failures) return state->last_failure;
+      has_begun |= state.has_value();
+      if (!has_begun || daemon.end(0, kSecond / 10)) return std::nullopt;
+    }
+    fail(FF_TIMEOUT, "{} is still saving", daemon.name());
+  }
+
+  void stop_server(std::size_t id) const {
+    const Process daemon = process(Role::kServer, id);
+    if (!daemon.signal(SIGCONT)) return;
+    const SaveState before = save_state(id).value_or(SaveState{});
+    if (!daemon.end(SIGTERM, kSecond / 10)) {
+      if (const auto cause = await_save(id, before.failures + 1)) {
+        fail(FF_UNAVAILABLE, "{} keeps running with its blocks: {}", daemon.name(), *cause);
+      }
+    }
+    if (before.has_data && !fs::exists(config.directory / fmt::format("server-{}.data", id))) {
+      fail(FF_DATA_LOST, "{} stopped without saving: {}", daemon.name(), launcher_.explain(daemon));
+    }
+  }
 
   // A directory's next cluster must be able to hold what its last one left.
   void require_successor(const ClusterConfig& next) {
     load();
+    directory_.require_local(config);
     const std::string where = directory_.path().string();
     if (is_running()) {
       fail(FF_EXISTS, "a cluster is already running in {}: `fairfetch cluster down` stops it",
@@ -254,7 +276,9 @@ class LocalCluster::Impl {
   }
 
   void start_role(Role role, Readiness wanted) {
-    for (std::size_t id = 0; id < process_count(config, role); ++id) start(role, id);
+    for (std::size_t id = 0; id < process_count(config, role); ++id) {
+      if (!process(role, id).is_running()) start(role, id);
+    }
     wait_for_role(role, wanted);
   }
 
@@ -262,7 +286,8 @@ class LocalCluster::Impl {
     for (std::size_t id = 0; id < process_count(config, role); ++id) wait_for(role, id, wanted);
   }
 
-  // Controllers start once the servers have loaded their data, so that none is taken for dead.
+  // Starts what is not running. Controllers start once the servers have loaded their data, so that
+  // none is taken for dead.
   void start_all() {
     etcd_.start_all();
     start_role(Role::kServer, Readiness::kStarting);
@@ -285,7 +310,7 @@ class LocalCluster::Impl {
       parallel_for(process_count(config, role), kStoppers, [&](std::size_t id) {
         try {
           stop(role, id);
-        } catch (const Error& error) {
+        } catch (const std::exception& error) {
           const std::lock_guard lock(mutex);
           failures.emplace_back(error.what());
         }
@@ -306,7 +331,7 @@ class LocalCluster::Impl {
     const Json& servers = status.at("servers");
     for (std::size_t id = 0; id < config.servers.size(); ++id) {
       const bool up = id < servers.size() && servers[id].at("up");
-      if (up != (process(Role::kServer, id).pid() != 0)) return false;
+      if (up != process(Role::kServer, id).is_running()) return false;
       if (up && servers[id].at("map_epoch") < status.at("epoch")) return false;
     }
     return true;
@@ -340,9 +365,7 @@ void LocalCluster::signal(Role role, std::size_t id, int signal_number) {
   impl_->process(role, id).signal(signal_number);
 }
 
-void LocalCluster::kill(Role role, std::size_t id) {
-  impl_->process(role, id).end(SIGKILL, kStartTimeout);
-}
+void LocalCluster::kill(Role role, std::size_t id) { impl_->kill(role, id); }
 
 void LocalCluster::stop(Role role, std::size_t id) { impl_->stop(role, id); }
 void LocalCluster::start(Role role, std::size_t id) { impl_->start(role, id); }

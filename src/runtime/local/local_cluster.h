@@ -66,7 +66,8 @@ class LocalCluster {
   [[nodiscard]] bool is_running() const;
   // Such as SIGSTOP or SIGCONT.
   void signal(Role role, std::size_t id, int signal_number);
-  // These send SIGKILL and SIGTERM, and wait for the process to end. A stopped server saves.
+  // These send SIGKILL and SIGTERM, and wait for the process to end. A stopped server saves, and
+  // one that can't goes on running.
   void kill(Role role, std::size_t id);
   void stop(Role role, std::size_t id);
   // Starts a process that has ended, on its old ports, and does not wait for it. An etcd member
@@ -77,9 +78,11 @@ class LocalCluster {
   void wait_healthy() const;
   // Starts one more server, which takes its share of the shards. Not thread-safe.
   ServerId add_server();
-  // Starts whatever is not running, and waits until the cluster is healthy. Returns how many.
+  // Starts whatever is not running, and waits until the cluster is healthy. Returns how many, and
+  // starts none if nothing is running.
   std::size_t revive();
   // Stops everything in the order that keeps the regions. Refuses if they won't fit on the disk.
+  // After a failure, either down() or revive() can follow.
   void down();
   // Kills everything, and deletes the regions, the tenants and the rest of the cluster's files.
   void erase();

@@ -1,22 +1,14 @@
 #include "runtime/local/local_config.h"
 
-#include <netinet/in.h>
-#include <sys/socket.h>
-
 #include <fstream>
 
 #include "base/error.h"
 #include "base/parallel.h"
-#include "runtime/control/crypto.h"
 #include "runtime/local/local_etcd.h"
 
 namespace ff {
 namespace {
 
-// Below the kernel's range for outgoing connections, which could take a stopped daemon's port.
-constexpr std::uint16_t kFirstPort = 10000;
-constexpr std::uint16_t kPortCount = 22000;
-constexpr int kPortAttempts = 1000;
 constexpr Nanos kMaxSlowdown = 1000;
 constexpr std::uint64_t kMinBlocks = 256;
 
@@ -59,22 +51,6 @@ void check(const LocalOptions& options) {
 }
 
 }  // namespace
-
-std::string PortReservations::reserve() {
-  FileDescriptor holder(check_system(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
-  for (int attempt = 0; attempt < kPortAttempts; ++attempt) {
-    const auto port = static_cast<std::uint16_t>(kFirstPort + (random_id() >> 1) % kPortCount);
-    const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-    // Without SO_REUSEADDR this fails if anyone has the port, another reservation included.
-    if (bind(holder.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0)
-      continue;
-    const int on = 1;
-    check_system(setsockopt(holder.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on), "setsockopt");
-    sockets_.push_back(std::move(holder));
-    return fmt::format("127.0.0.1:{}", port);
-  }
-  fail(FF_UNAVAILABLE, "no loopback port is free");
-}
 
 CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options) {
   constexpr CpuOptions kTwoOfEach{.bulk_threads = 2, .demand_threads = 2};

@@ -1,20 +1,10 @@
 // Lays out a cluster on this machine: its ports, its memory and its threads.
 #pragma once
 
-#include "base/file_descriptor.h"
 #include "runtime/local/local_cluster.h"
+#include "runtime/local/ports.h"
 
 namespace ff {
-
-// Keeps loopback ports from everyone but a daemon that binds them with SO_REUSEADDR.
-class PortReservations {
- public:
-  // Returns "127.0.0.1:PORT".
-  std::string reserve();
-
- private:
-  std::vector<FileDescriptor> sockets_;
-};
 
 // The most threads that `cores` can carry. They spin only if each has a core of its own.
 struct CpuPlan {

@@ -1,5 +1,7 @@
 #include "runtime/local/local_etcd.h"
 
+#include <absl/strings/match.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
@@ -24,6 +26,31 @@ std::string client_socket(std::size_t id) { return fmt::format("{}:0", id); }
 std::string peer_url(std::size_t id) { return fmt::format("unix://peer-{}:0", id); }
 
 fs::path outer_stamp(fs::path data) { return data.replace_extension(kStamp); }
+
+// The stamp in a member's folder must be among those beside it, which shows up an old copy. A
+// failure between any two steps leaves that true.
+void renew_stamp(const fs::path& data) {
+  const std::string stamp = random_token();
+  const std::string old = fs::exists(data / kStamp) ? read_first_line(data / kStamp) : "";
+  write_private_file(outer_stamp(data), old + " " + stamp);
+  write_private_file(data / kStamp, stamp);
+  write_private_file(outer_stamp(data), stamp);
+}
+
+// A proxy would be asked for etcd's own sockets, and ETCD_ variables are meant for another etcd.
+std::vector<char*> own_environment() {
+  std::vector<char*> kept;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    const std::string_view name = text.substr(0, text.find('='));
+    const bool is_foreign = name.starts_with("ETCD_") && name != "ETCD_UNSUPPORTED_ARCH" &&
+                            name != "ETCD_QUOTA_BACKEND_BYTES";
+    if (!is_foreign && !absl::EndsWithIgnoreCase(std::string(name), "_proxy"))
+      kept.push_back(*entry);
+  }
+  kept.push_back(nullptr);
+  return kept;
+}
 
 // Empty if there is no such member.
 std::string member_id(EtcdClient& etcd, std::size_t id) {
@@ -56,12 +83,13 @@ std::string LocalEtcd::endpoint(const fs::path& directory, std::size_t id) {
 }
 
 bool LocalEtcd::has_data(std::size_t id) const {
-  // Each start leaves one stamp in the member's folder and one beside it, which shows up an old
-  // copy.
   const fs::path data = folder() / member_name(id);
-  return fs::exists(data / "member" / "wal") && fs::exists(data / kStamp) &&
-         fs::exists(outer_stamp(data)) &&
-         read_first_line(data / kStamp) == read_first_line(outer_stamp(data));
+  if (!fs::exists(data / "member" / "wal") || !fs::exists(data / kStamp) ||
+      !fs::exists(outer_stamp(data))) {
+    return false;
+  }
+  const std::string stamp = read_first_line(data / kStamp);
+  return !stamp.empty() && read_first_line(outer_stamp(data)).find(stamp) != std::string::npos;
 }
 
 std::size_t LocalEtcd::members_with_data() const {
@@ -74,6 +102,7 @@ void LocalEtcd::start_all() {
   const bool all_new = members_with_data() == 0;
   std::vector<std::size_t> wiped;
   for (std::size_t id = 0; id < config_.etcd.size(); ++id) {
+    if (Process(config_.directory, Role::kEtcd, id).is_running()) continue;
     if (all_new || has_data(id)) {
       launch(id, "new");
     } else {
@@ -110,8 +139,7 @@ void LocalEtcd::launch(std::size_t id, const std::string& state) {
   const fs::path data = folder() / member_name(id);
   fs::create_directory(data);
   fs::permissions(data, fs::perms::owner_all);
-  const std::string stamp = random_token();
-  for (const fs::path& file : {data / kStamp, outer_stamp(data)}) write_private_file(file, stamp);
+  renew_stamp(data);
   std::string members;
   for (std::size_t other = 0; other < config_.etcd.size(); ++other) {
     members += fmt::format("{}{}={}", other == 0 ? "" : ",", member_name(other), peer_url(other));
@@ -128,7 +156,7 @@ void LocalEtcd::launch(std::size_t id, const std::string& state) {
        alone ? "--election-timeout=250" : "--election-timeout=500",
        "--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--logger=zap",
        "--log-level=warn"},
-      folder());
+      folder(), own_environment().data());
 }
 
 // Under its old identity the member could vote twice, or for a leader that lacks a commit.
@@ -137,13 +165,14 @@ void LocalEtcd::replace(std::size_t id) {
     fail(FF_DATA_LOST, "most etcd members have lost their data: restore {} from a backup",
          folder().string());
   }
-  fs::remove_all(folder() / member_name(id));
   EtcdClient etcd(config_);
   keep_trying(id, [&] {
     const std::string old = member_id(etcd, id);
     if (!old.empty()) etcd.call("cluster/member/remove", {{"ID", old}});
     etcd.call("cluster/member/add", {{"peerURLs", {peer_url(id)}}, {"isLearner", true}});
   });
+  // Only now is it sure that the others have a quorum, and all that this one held.
+  fs::remove_all(folder() / member_name(id));
   launch(id, "existing");
   keep_trying(id, [&] {
     if (!answers(id)) etcd.call("cluster/member/promote", {{"ID", member_id(etcd, id)}});

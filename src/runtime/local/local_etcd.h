@@ -14,6 +14,7 @@ class LocalEtcd {
 
   static std::string endpoint(const std::filesystem::path& directory, std::size_t id);
 
+  // Those that are not running.
   void start_all();
   void start(std::size_t id);
   [[nodiscard]] bool answers(std::size_t id) const;

@@ -7,11 +7,14 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <cstring>
 #include <fstream>
 #include <thread>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "runtime/local/last_words.h"
+#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {
@@ -26,10 +29,22 @@ bool take_lock(const char* file) {
   return fcntl(open(file, O_RDWR | O_CREAT, 0600), F_SETLK, &lock) == 0;
 }
 
+// Sets `lock` to the one that another process holds. Negative on failure.
+int find_lock(const fs::path& path, struct flock& lock) {
+  lock = {.l_type = F_WRLCK};
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() >= 0) return fcntl(file.get(), F_GETLK, &lock);
+  lock.l_type = F_UNLCK;
+  return errno == ENOENT ? 0 : -1;
+}
+
 // A handle on the running process that a reuse of its pid can't confuse. Empty if there is none.
 FileDescriptor open_handle(const Process& process) {
   const pid_t pid = process.pid();
-  if (pid == 0) return {};
+  if (pid == 0) {
+    if (!process.is_running() || process.pid() != 0) return {};
+    fail(FF_DENIED, "{} runs in another PID namespace: stop it from there", process.name());
+  }
   FileDescriptor handle(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
   if (process.pid() != pid) return {};
   check_system(handle.get(), "can't reach " + process.name());
@@ -56,6 +71,8 @@ bool is_paused(pid_t pid) {
 
 struct ChildPlan {
   char* const* arguments;
+  char* const* environment;
+  const std::set<std::uint16_t>& guards;
   const char* directory;
   const char* lock_file;
   int input;
@@ -73,6 +90,7 @@ struct ChildPlan {
   dup2(plan.report, kReport);
   fcntl(kReport, F_SETFD, FD_CLOEXEC);
   closefrom(kReport + 1);
+  for (const std::uint16_t port : plan.guards) share_guard(port);
   sigset_t none;
   sigemptyset(&none);
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
@@ -81,7 +99,7 @@ struct ChildPlan {
           ? setsid() >= 0
           : setpgid(0, 0) == 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == plan.parent;
   if (placed && take_lock(plan.lock_file) && chdir(plan.directory) == 0) {
-    execvp(plan.arguments[0], plan.arguments);
+    execvpe(plan.arguments[0], plan.arguments, plan.environment);
   }
   const int cause = errno;
   std::ignore = write(kReport, &cause, sizeof cause);
@@ -136,16 +154,19 @@ void Process::become() const {
   fail(FF_DENIED, "can't lock {}", lock_file_.string());
 }
 
+bool Process::is_running() const {
+  struct flock lock {};
+  check_system(find_lock(lock_file_, lock), lock_file_.native());
+  return lock.l_type != F_UNLCK;
+}
+
 pid_t Process::pid() const {
-  const FileDescriptor file(open(lock_file_.c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock lock {
-    .l_type = F_WRLCK
-  };
-  return fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK ? lock.l_pid : 0;
+  struct flock lock {};
+  return find_lock(lock_file_, lock) == 0 && lock.l_type != F_UNLCK ? lock.l_pid : 0;
 }
 
 void Process::require_stopped() const {
-  if (const pid_t other = pid()) fail(FF_EXISTS, "{} is already running, as pid {}", name_, other);
+  if (is_running()) fail(FF_EXISTS, "{} is already running, as pid {}", name_, pid());
 }
 
 bool Process::signal(int signal_number) const {
@@ -160,43 +181,56 @@ bool Process::signal(int signal_number) const {
 bool Process::end(int signal_number, Nanos timeout_ns) const {
   const FileDescriptor handle = open_handle(*this);
   if (handle.get() < 0) return true;
-  send_signal(handle, signal_number);
-  send_signal(handle, SIGCONT);
+  if (signal_number != 0) {
+    send_signal(handle, signal_number);
+    send_signal(handle, SIGCONT);
+  }
   pollfd ended{handle.get(), POLLIN, 0};
   return TEMP_FAILURE_RETRY(poll(&ended, 1, static_cast<int>(timeout_ns / kMillisecond))) > 0;
 }
 
-std::string Process::last_words() const {
-  std::ifstream log(log_file_);
-  std::string last = "its log is empty";
-  for (std::string line; std::getline(log, line);) {
-    if (!line.empty()) last = line;
-  }
-  constexpr std::string_view kPrefix = "fairfetch: ";
-  return last.starts_with(kPrefix) ? last.substr(kPrefix.size()) : last;
-}
-
-Launcher::Launcher(bool detached)
-    : detached_(detached), thread_([this](const std::stop_token& stop) { serve(stop); }) {}
+Launcher::Launcher(const ClusterConfig& config, bool detached)
+    : config_(config),
+      detached_(detached),
+      thread_([this](const std::stop_token& stop) { serve(stop); }) {}
 
 Launcher::~Launcher() {
   thread_ = {};
   if (detached_) return;
-  for (const pid_t child : children_) ::kill(child, SIGKILL);
-  for (const pid_t child : children_) waitpid(child, nullptr, 0);
+  for (const auto& [name, child] : launches_) ::kill(child.pid, SIGKILL);
+  for (const auto& [name, child] : launches_) waitpid(child.pid, nullptr, 0);
 }
 
 void Launcher::serve(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (wakeup_.wait(lock, stop, [this] { return !tasks_.empty(); })) {
-    std::erase_if(children_, [](pid_t child) { return waitpid(child, nullptr, WNOHANG) != 0; });
     tasks_.front()();
     tasks_.pop();
   }
 }
 
+std::string Launcher::explain(const Process& process) const {
+  std::unique_lock lock(mutex_);
+  const auto found = launches_.find(process.name());
+  const Launch launch = found == launches_.end() ? Launch{} : found->second;
+  siginfo_t end{};
+  if (launch.pid != 0 && !process.is_running()) waitid(P_PID, launch.pid, &end, WEXITED | WNOWAIT);
+  lock.unlock();
+
+  std::ifstream log(process.log_file());
+  std::string cause = last_words(log.seekg(launch.log_start));
+  if (end.si_code == CLD_KILLED || end.si_code == CLD_DUMPED) {
+    cause = fmt::format("it died of a signal ({}){}", sigdescr_np(end.si_status),
+                        cause.empty() ? "" : ", after: " + cause);
+  }
+  if (cause.empty()) cause = "it has logged nothing";
+  std::error_code unknown;
+  if (fs::space(process.log_file(), unknown).available == 0) cause += ", and the disk is full";
+  return cause;
+}
+
 void Launcher::launch(const Process& process, const std::vector<std::string>& command,
-                      const fs::path& working_directory) {
+                      const fs::path& working_directory, char* const* environment) {
   process.require_stopped();
   fs::create_directories(process.lock_file().parent_path());
   fs::create_directories(process.log_file().parent_path());
@@ -212,12 +246,19 @@ void Launcher::launch(const Process& process, const std::vector<std::string>& co
   check_system(pipe2(pipe_ends.data(), O_CLOEXEC), "pipe");
   const FileDescriptor outcome(pipe_ends[0]);
 
+  const std::set<std::uint16_t> guards = guard_ports(config_);
+  const off_t log_start = lseek(log.get(), 0, SEEK_END);
+
   std::packaged_task<void()> task([&] {
     const FileDescriptor report(pipe_ends[1]);
-    children_.push_back(check_system(
-        spawn({arguments.data(), working_directory.c_str(), process.lock_file().c_str(),
-               input.get(), log.get(), report.get(), detached_ ? 0 : getpid()}),
-        "can't start " + process.name()));
+    // It has dropped its lock, but may not have closed its ports yet.
+    if (const auto last = launches_.extract(process.name())) waitpid(last.mapped().pid, nullptr, 0);
+    const pid_t child =
+        check_system(spawn({arguments.data(), environment, guards, working_directory.c_str(),
+                            process.lock_file().c_str(), input.get(), log.get(), report.get(),
+                            detached_ ? 0 : getpid()}),
+                     "can't start " + process.name());
+    launches_[process.name()] = {child, log_start};
   });
   std::future<void> spawned = task.get_future();
   {

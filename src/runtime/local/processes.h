@@ -9,6 +9,7 @@
 #include <array>
 #include <condition_variable>
 #include <future>
+#include <map>
 #include <queue>
 #include <string_view>
 #include <thread>
@@ -40,15 +41,16 @@ class Process {
 
   // Makes the caller this daemon for as long as it lives. Throws if another process is.
   void become() const;
-  // 0 if it is not running. The daemon itself must not ask: that would drop its lock.
+  // The daemon itself must not call these: that would drop its lock.
+  // Throws if it can't tell.
+  [[nodiscard]] bool is_running() const;
+  // 0 if it is not running, or can't be seen from here.
   [[nodiscard]] pid_t pid() const;
   void require_stopped() const;
   // Returns false if it is not running. After SIGSTOP, it returns once every thread has stopped.
   bool signal(int signal_number) const;
-  // Sends the signal and waits. Returns false if the process is still there.
+  // Sends the signal, unless it is 0, and waits. Returns false if the process is still there.
   bool end(int signal_number, Nanos timeout_ns) const;
-  // The last line of its log.
-  [[nodiscard]] std::string last_words() const;
 
  private:
   std::string name_;
@@ -59,24 +61,33 @@ class Process {
 // Starts daemons. Thread-safe.
 class Launcher {
  public:
-  // Unless `detached`, they are killed when the launcher or this process ends.
-  explicit Launcher(bool detached);
+  // Unless `detached`, they are killed when the launcher or this process ends. `config` must
+  // outlive it.
+  Launcher(const ClusterConfig& config, bool detached);
   ~Launcher();
   Launcher(const Launcher&) = delete;
   Launcher& operator=(const Launcher&) = delete;
 
   // Returns once the process holds its lock and has begun to run `command`.
   void launch(const Process& process, const std::vector<std::string>& command,
-              const std::filesystem::path& working_directory);
+              const std::filesystem::path& working_directory, char* const* environment = environ);
+  // Why the process has ended or is stuck, from its log and its exit status.
+  [[nodiscard]] std::string explain(const Process& process) const;
 
  private:
+  struct Launch {
+    pid_t pid = 0;
+    std::streamoff log_start = 0;
+  };
+
   void serve(const std::stop_token& stop);
 
+  const ClusterConfig& config_;
   const bool detached_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable_any wakeup_;
   std::queue<std::packaged_task<void()>> tasks_;
-  std::vector<pid_t> children_;
+  std::map<std::string, Launch> launches_;  // The last of each name, which is not reaped yet.
   // The kernel ties a child's life to the thread that made it, so one thread makes them all.
   std::jthread thread_;
 };

@@ -1,0 +1,33 @@
+// The folder that holds a local cluster's files.
+#pragma once
+
+#include <optional>
+
+#include "base/file_descriptor.h"
+#include "base/scratch_directory.h"
+#include "runtime/config.h"
+
+namespace ff {
+
+class ClusterDirectory {
+ public:
+  // Empty: a temporary one, which goes with this object.
+  explicit ClusterDirectory(const std::filesystem::path& wanted);
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] std::filesystem::path config_file() const { return path_ / "cluster.toml"; }
+
+  void create() const;
+  // Keeps two starts or stops apart, until it is dropped.
+  [[nodiscard]] FileDescriptor lock() const;
+  // Throws if the cluster file is that of a deployment which someone set up by hand.
+  void require_local(const ClusterConfig& config) const;
+  // Deletes the files that the cluster made, and no others.
+  void erase() const;
+
+ private:
+  std::optional<ScratchDirectory> scratch_;
+  std::filesystem::path path_;
+};
+
+}  // namespace ff

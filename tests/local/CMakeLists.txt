@@ -1,0 +1,2 @@
+fairfetch_tests(local ff_client ff_runtime)
+add_dependencies(local_tests fairfetch)
