@@ -49,12 +49,14 @@ void Agent::on_grant(ServerId server, LinkId link, const Grant& grant, Nanos now
 }
 
 template <typename Predicate>
-void Agent::drop_leased_if(Predicate doomed, Nanos now) {
-  for (auto& entry : node_.jobs) {
-    Job& job = entry.second;
-    if (!job.has_leased_region()) continue;
-    caches_.drop_if(
-        job, [&](EntryId id) { return job.cache.lessors(id).any() && doomed(job, id); }, now);
+void Agent::drop_shards_if(Predicate doomed, Nanos now) {
+  for (std::size_t index = 0; index < node_.map().shards.size(); ++index) {
+    if (const auto shard = static_cast<ShardId>(index); doomed(shard)) {
+      node_.servers.begin_term(shard);
+    }
+  }
+  for (auto& [id, job] : node_.jobs) {
+    if (job.has_leased_region()) reclaimer_.review(job, now);
   }
 }
 
@@ -64,9 +66,8 @@ void Agent::on_closed(LinkId link, Nanos now) {
   if (!server) return;
   // Only the primary sends invalidations, so only its link vouches for a block.
   if (std::exchange(node_.servers[*server].has_granted, false)) {
-    drop_leased_if(
-        [&](const Job& job, EntryId entry) { return job.cache.lessors(entry).primary == *server; },
-        now);
+    drop_shards_if([&](ShardId shard) { return node_.map().shards[shard].primary == *server; },
+                   now);
   }
   writes_.on_closed(link);
   if (node_.servers[*server].fetches == 0) return;
@@ -80,15 +81,29 @@ void Agent::on_map(const MapPtr& map, Nanos now) {
   node_.servers.on_map();
   node_.relays.on_map(*map);
   node_.admission->set_weights(map->weights);
-  if (!old->shards.empty()) drop_changed_shards(*old, now);
-  for (auto& [id, job] : node_.jobs) {
-    for (auto& [region, open] : job.regions) {
-      if (map->is_deleted(region) && !old->is_deleted(region)) forget(job, region, now);
-    }
+  if (old->shards.empty()) {
+    drop_shards_if([](ShardId /*shard*/) { return true; }, now);
+  } else {
+    drop_changed_shards(*old, now);
   }
+  drop_deleted_regions(*old, now);
   if (node_.servers.may_hold_leases(now)) confirm_map(*old, now);
   fetches_.retry_blocked(now);
   writes_.retry_blocked(now);
+}
+
+void Agent::drop_deleted_regions(const ClusterMap& old, Nanos now) {
+  std::vector<RegionId> deleted;
+  for (const auto& [region, readers] : node_.readers) {
+    if (node_.map().is_deleted(region) && !old.is_deleted(region)) deleted.push_back(region);
+  }
+  std::ranges::sort(deleted);  // So that a simulation can be replayed.
+  for (const RegionId region : deleted) {
+    for (Job* job : node_.readers.at(region)) {
+      cancel(*job, region, now);
+      reclaimer_.review(*job, now);
+    }
+  }
 }
 
 void Agent::drop_changed_shards(const ClusterMap& old, Nanos now) {
@@ -99,8 +114,7 @@ void Agent::drop_changed_shards(const ClusterMap& old, Nanos now) {
   if (std::ranges::equal(old.shards, map.shards, {}, &ShardConfig::epoch, &ShardConfig::epoch)) {
     return;
   }
-  drop_leased_if([&](const Job& job, EntryId entry) { return changed(job.slots[entry].shard); },
-                 now);
+  drop_shards_if(changed, now);
   for (std::size_t index = 0; index < old.servers.size(); ++index) {
     const LinkId link = node_.servers[static_cast<ServerId>(index)].link;
     if (link != kNoLink && old.servers[index].incarnation != map.servers[index].incarnation) {
@@ -132,6 +146,7 @@ void Agent::confirm_map(const ClusterMap& old, Nanos now) {
 void Agent::advance(Lane lane, Nanos now) {
   if (lane == Lane::kBulk) {
     caches_.advance(now);
+    reclaimer_.advance(now);
     fetches_.dispatch(now);
     return node_.batcher.advance(now);
   }
@@ -148,7 +163,8 @@ void Agent::advance(Lane lane, Nanos now) {
 
 Nanos Agent::next_due(Lane lane) const {
   if (lane == Lane::kBulk) {
-    return std::min({caches_.next_due(), node_.admission->next_due(), node_.batcher.next_due()});
+    return std::min({caches_.next_due(), reclaimer_.next_due(), node_.admission->next_due(),
+                     node_.batcher.next_due()});
   }
   return std::min(
       {node_.servers.next_due(), fetches_.next_due(), writes_.next_due(), next_heartbeat_});

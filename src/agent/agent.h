@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/fetches.h"
+#include "agent/reclaimer.h"
 #include "agent/writes.h"
 #include "base/error.h"
 
@@ -24,7 +25,11 @@ class Agent final : public Machine {
 
   // The job lasts until detach, as must `port` and the cache's memory. Ids are never reused.
   Job& attach(TenantId tenant, BlockCache cache, JobPort& port);
-  void detach(Job& job, Nanos now);
+  // Drops the blocks of a few frames. Returns the frame to go on from, or 0 at the end. A caller
+  // that shares the agent does this before detach, which is then quick.
+  Frame shed(Job& job, Frame from, Nanos now);
+  // Returns what is left of the job, which takes long to free.
+  std::map<JobId, Job>::node_type detach(Job& job, Nanos now);
 
   // Handles are counted. The job may write if any was opened for that, until it is forbidden.
   void open(Job& job, const RegionInfo& region, Nanos now);
@@ -32,10 +37,6 @@ class Agent final : public Machine {
   static void forbid_writes(Job& job, RegionId region) {
     job.regions.at(region).info.writable = false;
   }
-  // Drops the region's blocks from a few frames, if the job is about to close its last handle, or
-  // every block if the region is 0. Returns the frame to go on from, or 0 at the end. A caller that
-  // shares the agent does this before close or detach, which are then quick.
-  Frame shed(Job& job, RegionId region, Frame from, Nanos now);
   // Stops writes to a region that is being loaded, and returns a map epoch under which both copies
   // had them all. Throws if one is pending or ended unknown.
   Epoch end_loading(Job& job, RegionId region) const;
@@ -66,19 +67,24 @@ class Agent final : public Machine {
 
  private:
   [[nodiscard]] Status check(Job& job, BlockKey key) const;
-  void forget(Job& job, RegionId region, Nanos now);
+  void cancel(Job& job, RegionId region, Nanos now);
   void update_needs(Nanos now);
   void on_grant(ServerId server, LinkId link, const Grant& grant, Nanos now);
   void on_map(const MapPtr& map, Nanos now);
+  void drop_deleted_regions(const ClusterMap& old, Nanos now);
   void drop_changed_shards(const ClusterMap& old, Nanos now);
   void confirm_map(const ClusterMap& old, Nanos now);
   template <typename Predicate>
-  void drop_leased_if(Predicate doomed, Nanos now);
+  void drop_shards_if(Predicate doomed, Nanos now);
 
   Node node_;
   Caches caches_{node_};
   Fetches fetches_{node_, caches_};
   Writes writes_{node_, caches_};
+  Reclaimer reclaimer_{node_, caches_};
+  // Counted once for each job that has them open.
+  std::size_t open_regions_ = 0;
+  std::size_t leased_regions_ = 0;
   JobId last_job_ = 0;
   Nanos next_heartbeat_ = 0;
 };

@@ -1,5 +1,6 @@
 // The agent's side towards its jobs.
 #include "agent/agent.h"
+#include "base/invariant.h"
 
 namespace ff {
 
@@ -10,11 +11,23 @@ Job& Agent::attach(TenantId tenant, BlockCache cache, JobPort& port) {
       .first->second;
 }
 
-void Agent::detach(Job& job, Nanos now) {
+Frame Agent::shed(Job& job, Frame from, Nanos now) {
+  constexpr std::size_t kFramesPerStep = 32;
+  const std::vector<EntryId>& holders = job.cache.holders();
+  const std::size_t end = std::min(from + kFramesPerStep, holders.size());
+  for (std::size_t frame = from; frame < end; ++frame) {
+    if (holders[frame] != kNoEntry) caches_.drop(job, holders[frame], now);
+  }
+  return end == holders.size() ? 0 : static_cast<Frame>(end);
+}
+
+std::map<JobId, Job>::node_type Agent::detach(Job& job, Nanos now) {
   while (!job.regions.empty()) close(job, job.regions.begin()->first, now);
-  const JobId id = job.id;
-  node_.admission->remove_job(id);
-  node_.jobs.erase(id);
+  FF_ASSERT(job.fetches == 0 && job.prefetches_in_flight == 0);
+  caches_.drop_unsettled(job, now);
+  reclaimer_.on_detached(job);
+  node_.admission->remove_job(job.id);
+  return node_.jobs.extract(job.id);
 }
 
 void Agent::open(Job& job, const RegionInfo& region, Nanos now) {
@@ -22,47 +35,33 @@ void Agent::open(Job& job, const RegionInfo& region, Nanos now) {
   ++open->second.handles;
   open->second.info.writable |= region.writable;
   if (!is_new) return update(job, region, now);
-  node_.readers[region.id].push_back(&job);
+  reclaimer_.on_opened(job, region.id);
+  ++open_regions_;
+  leased_regions_ += open->second.is_sealed() ? 0 : 1;
   update_needs(now);
 }
 
 void Agent::close(Job& job, RegionId region, Nanos now) {
   const auto open = job.regions.find(region);
   if (open == job.regions.end() || --open->second.handles != 0) return;
-  forget(job, region, now);
+  cancel(job, region, now);
+  --open_regions_;
+  leased_regions_ -= open->second.is_sealed() ? 0 : 1;
   job.regions.erase(open);
-  auto& readers = node_.readers[region];
-  readers.erase(std::ranges::find(readers, &job));
-  if (readers.empty()) node_.readers.erase(region);
+  reclaimer_.on_closed(job, region, now);
   update_needs(now);
 }
 
-Frame Agent::shed(Job& job, RegionId region, Frame from, Nanos now) {
-  constexpr std::size_t kFramesPerStep = 32;
-  const auto open = job.regions.find(region);
-  if (open != job.regions.end() && open->second.handles > 1) return 0;
-  const std::vector<EntryId>& holders = job.cache.holders();
-  const std::size_t end = std::min(from + kFramesPerStep, holders.size());
-  for (std::size_t frame = from; frame < end; ++frame) {
-    const EntryId entry = holders[frame];
-    if (entry != kNoEntry && (region == 0 || job.cache.key(entry).region == region)) {
-      caches_.drop(job, entry, now);
-    }
-  }
-  return end == holders.size() ? 0 : static_cast<Frame>(end);
-}
-
-void Agent::forget(Job& job, RegionId region, Nanos now) {
+void Agent::cancel(Job& job, RegionId region, Nanos now) {
   fetches_.cancel(job, region, now);
   writes_.cancel(job, region);
-  caches_.drop_if(
-      job, [&](EntryId entry) { return job.cache.key(entry).region == region; }, now);
 }
 
 void Agent::update_needs(Nanos now) {
-  const bool leases = std::ranges::any_of(
-      node_.jobs, [](const auto& entry) { return entry.second.has_leased_region(); });
-  node_.servers.set_needs(!node_.readers.empty(), leases, now);
+  FF_ASSERT((leased_regions_ != 0) == std::ranges::any_of(node_.jobs, [](const auto& entry) {
+              return entry.second.has_leased_region();
+            }));
+  node_.servers.set_needs(open_regions_ != 0, leased_regions_ != 0, now);
 }
 
 Epoch Agent::end_loading(Job& job, RegionId region) const {
@@ -91,8 +90,8 @@ void Agent::update(Job& job, const RegionInfo& region, Nanos now) {
         return fetch.job == &job && fetch.key.region == region.id;
       },
       now);
-  caches_.drop_if(
-      job, [&](EntryId entry) { return job.cache.key(entry).region == region.id; }, now);
+  reclaimer_.review(job, now);
+  --leased_regions_;
   update_needs(now);
 }
 

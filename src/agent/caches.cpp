@@ -39,12 +39,18 @@ void Caches::fill(Job& job, EntryId entry, Content content, Lessors lessors, Ori
   slot.newer = kNoEntry;
   slot.older = std::exchange(job.newest_unsettled, entry);
   (slot.older == kNoEntry ? job.oldest_unsettled : job.slots[slot.older].newer) = entry;
+  if (!std::exchange(job.is_expiring, true)) expiring_.push_back(&job);
   next_expiry_ = std::min(next_expiry_, now + kUseWindow);
 }
 
 void Caches::drop(Job& job, EntryId entry, Nanos now) {
   job.cache.erase(entry);
   settle_waiting(job, job.slots[entry], false, now);
+}
+
+void Caches::drop_unsettled(Job& job, Nanos now) {
+  while (job.oldest_unsettled != kNoEntry) drop(job, job.oldest_unsettled, now);
+  std::erase(expiring_, &job);
 }
 
 Outcome Caches::note_access(Job& job, const Access& access, Nanos now) {
@@ -95,7 +101,12 @@ void Caches::advance(Nanos now) {
   if (now < next_expiry_) return;
   next_expiry_ = kNever;
   int budget = kExpiryBatch;
-  for (auto& [id, job] : node_.jobs) {
+  std::erase_if(expiring_, [](Job* job) {
+    job->is_expiring = job->oldest_unsettled != kNoEntry;
+    return !job->is_expiring;
+  });
+  for (Job* expiring : expiring_) {
+    Job& job = *expiring;
     while (job.oldest_unsettled != kNoEntry) {
       Slot& slot = job.slots[job.oldest_unsettled];
       if (slot.arrived + kUseWindow > now) {

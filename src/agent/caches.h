@@ -13,12 +13,8 @@ class Caches {
   void fill(Job& job, EntryId entry, Content content, Lessors lessors, Origin origin, Nanos now);
   // The entry must be filled.
   void drop(Job& job, EntryId entry, Nanos now);
-  template <typename Predicate>
-  void drop_if(Job& job, Predicate doomed, Nanos now) {
-    for (const EntryId entry : job.cache.holders()) {
-      if (entry != kNoEntry && doomed(entry)) drop(job, entry, now);
-    }
-  }
+  // For a job that is leaving: its prefetches that are still unread count as waste.
+  void drop_unsettled(Job& job, Nanos now);
 
   // Counts an access for eviction and accuracy, and says how prefetching served it.
   Outcome note_access(Job& job, const Access& access, Nanos now);
@@ -36,6 +32,7 @@ class Caches {
   void settle_waiting(Job& job, Slot& slot, bool used, Nanos now);
 
   Node& node_;
+  std::vector<Job*> expiring_;  // The jobs that may have unsettled prefetches.
   Nanos next_expiry_ = kNever;
 };
 

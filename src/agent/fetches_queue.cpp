@@ -44,7 +44,12 @@ void Fetches::queue(Job& job, std::span<const BlockKey> keys, PrefetchKind kind,
 // A block whose hint was abandoned is wanted again, so it makes way for a new fetch.
 bool Fetches::is_present(Job& job, BlockKey key, Nanos now) {
   const EntryId entry = job.cache.reader().find(key);
-  if (entry == kNoEntry || job.cache.is_filled(entry)) return entry != kNoEntry;
+  if (entry == kNoEntry) return false;
+  if (job.cache.is_filled(entry)) {
+    if (node_.servers.leases().is_current(job.cache.lessors(entry))) return true;
+    caches_.drop(job, entry, now);
+    return false;
+  }
   const FetchIndex index = job.slots[entry].fetch;
   const Fetch& fetch = table_[index];
   if (fetch.state != Fetch::State::kQueued || !job.hint_window.is_abandoned(fetch.hint))

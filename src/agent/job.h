@@ -109,6 +109,7 @@ struct Job {
   HintWindow hint_window;
   EntryId oldest_unsettled = kNoEntry;
   EntryId newest_unsettled = kNoEntry;
+  bool is_expiring = false;  // It is in the list of jobs that may have such entries.
   Nanos queueing_until = 0;  // Its prefetches are taken to be waiting at a server.
   Nanos round_trip_ns = 60 * kMicrosecond;
   Nanos transit_ns = 0;  // What the bulk lane's round trip takes, apart from the servers' queues.

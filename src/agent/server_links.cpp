@@ -1,5 +1,7 @@
 #include "agent/server_links.h"
 
+#include "base/invariant.h"
+
 namespace ff {
 namespace {
 
@@ -85,10 +87,17 @@ bool ServerLinks::on_grant(ServerId server, const Grant& grant, Nanos now) {
   return leases_.until[server].exchange(until, std::memory_order_release) <= now;
 }
 
-std::optional<Lessors> ServerLinks::lessors(const ShardConfig& config, Nanos now) const {
-  const Lessors both{config.primary, config.backup == kNoServer ? config.primary : config.backup};
-  if (config.merging || !leases_.covers(both, now)) return std::nullopt;
+std::optional<Lessors> ServerLinks::lessors(ShardId shard, Nanos now) const {
+  const Lessors both = leases_.lessors(shard);
+  FF_ASSERT(both.any());
+  if (maps_.map().shards[shard].merging || !leases_.covers(both, now)) return std::nullopt;
   return both;
+}
+
+void ServerLinks::begin_term(ShardId shard) {
+  const ShardConfig& config = maps_.map().shards[shard];
+  leases_.begin_term(shard, config.primary,
+                     config.backup == kNoServer ? config.primary : config.backup);
 }
 
 void ServerLinks::visit(std::size_t count, Nanos now) {

@@ -55,7 +55,13 @@ class ServerLinks {
   // True if this revives a lease that had run out.
   bool on_grant(ServerId server, const Grant& grant, Nanos now);
   // Empty unless the shard is served and both leases are live.
-  [[nodiscard]] std::optional<Lessors> lessors(const ShardConfig& config, Nanos now) const;
+  [[nodiscard]] std::optional<Lessors> lessors(ShardId shard, Nanos now) const;
+  // `config` lies in the present map.
+  [[nodiscard]] std::optional<Lessors> lessors(const ShardConfig& config, Nanos now) const {
+    return lessors(static_cast<ShardId>(&config - maps_.map().shards.data()), now);
+  }
+  // Drops the shard's blocks from every cache.
+  void begin_term(ShardId shard);
   [[nodiscard]] const LeaseTable& leases() const { return leases_; }
 
   void note_usage(ServerId server, const Usage& usage, Nanos now);

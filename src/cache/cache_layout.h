@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "cache/eviction.h"
+#include "cache/leases.h"
 
 namespace ff {
 
@@ -22,24 +23,6 @@ inline constexpr Page kPageDue = kNoPage - 1;
 inline constexpr std::size_t kMaxCacheBlocks = std::size_t{1} << 28;
 // Reads and writes that an agent works on at once for one job.
 inline constexpr std::size_t kMaxJobOperations = 256;
-
-// The servers whose leases a cached block needs. A sealed block needs none.
-struct Lessors {
-  ServerId primary = kNoServer;
-  ServerId backup = kNoServer;
-
-  [[nodiscard]] bool any() const { return primary != kNoServer; }
-};
-
-// When the agent's lease from each server ends. One table serves all of a node's jobs.
-struct LeaseTable {
-  std::array<std::atomic<Nanos>, kMaxServers> until;
-
-  [[nodiscard]] bool covers(Lessors lessors, Nanos now) const {
-    return !lessors.any() || (now < until[lessors.primary].load(std::memory_order_acquire) &&
-                              now < until[lessors.backup].load(std::memory_order_acquire));
-  }
-};
 
 // A block that is cached or, with no page yet, on its way.
 struct CacheEntry {

@@ -8,8 +8,7 @@ bool ClusterMap::is_well_formed() const {
     return listed(shard.primary) && (shard.backup == kNoServer || listed(shard.backup)) &&
            shard.primary != shard.backup && std::ranges::all_of(shard.bases, listed);
   };
-  return servers.size() <= kMaxServers && !shards.empty() &&
-         shards.size() <= std::numeric_limits<ShardId>::max() &&
+  return servers.size() <= kMaxServers && !shards.empty() && shards.size() <= kMaxShards &&
          std::ranges::all_of(shards, sound) && std::ranges::is_sorted(live_regions) &&
          std::ranges::all_of(weights, [](const TenantWeight& entry) { return entry.weight > 0; });
 }

@@ -78,6 +78,8 @@ struct TenantWeight {
 };
 
 struct ClusterMap {
+  static constexpr std::size_t kMaxShards = 16384;
+
   std::uint64_t cluster_id = 0;
   Epoch epoch = 0;
   std::uint8_t copies = 2;           // 1 only in a cluster founded with a single server.

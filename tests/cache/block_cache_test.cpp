@@ -64,7 +64,8 @@ TEST_F(BlockCacheTest, ABlockOnItsWayIsFoundButNotRead) {
 }
 
 TEST_F(BlockCacheTest, ACopyNeedsBothLeases) {
-  put({1, 7}, 42, {2, 3});
+  leases.begin_term(5, 2, 3);
+  put({1, 7}, 42, leases.lessors(5));
   const auto sighting = copy({1, 7});
   ASSERT_TRUE(sighting);
   leases.until[2] = 100;
@@ -72,6 +73,25 @@ TEST_F(BlockCacheTest, ACopyNeedsBothLeases) {
   leases.until[3] = 60;
   EXPECT_TRUE(CacheReader::confirm(*sighting, leases, 50));
   EXPECT_FALSE(CacheReader::confirm(*sighting, leases, 60));
+}
+
+TEST_F(BlockCacheTest, ANewTermDropsOneShardsBlocksWhateverTheLeases) {
+  leases.until[2] = leases.until[3] = 100;
+  for (const ShardId shard : {5, 6}) {
+    leases.begin_term(shard, 2, 3);
+    put({1, shard}, 42, leases.lessors(shard));
+  }
+  put({2, 0}, 42);
+  const auto is_good = [&](BlockKey key) { return CacheReader::confirm(*copy(key), leases, 50); };
+  // Through every other term that there is: none is taken for a sealed block's.
+  for (int term = 2; term < 1 << Lessors::kTermBits; ++term) {
+    leases.begin_term(5, 2, 3);
+    ASSERT_FALSE(is_good({1, 5}));
+  }
+  leases.begin_term(5, 2, 3);
+  EXPECT_TRUE(leases.lessors(5).any());
+  EXPECT_TRUE(is_good({1, 6}));
+  EXPECT_TRUE(is_good({2, 0}));
 }
 
 TEST_F(BlockCacheTest, ACopyIsVoidOnceItsEntryIsReusedEvenForTheSameBlock) {

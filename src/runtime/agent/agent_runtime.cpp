@@ -111,16 +111,14 @@ PlannerSource& AgentRuntime::choose_planner() {
   });
 }
 
-void AgentRuntime::shed(Job& job, RegionId region) {
+void AgentRuntime::detach(std::shared_ptr<AttachedJob> job) {
   Frame next = 0;
   do {
-    next = locked([&](Agent& agent, Nanos now) { return agent.shed(job, region, next, now); });
+    next = locked([&](Agent& agent, Nanos now) { return agent.shed(*job->state, next, now); });
   } while (next != 0);
-}
-
-void AgentRuntime::detach(std::shared_ptr<AttachedJob> job) {
-  shed(*job->state, 0);
-  locked([&](Agent& agent, Nanos now) { agent.detach(*std::exchange(job->state, nullptr), now); });
+  const auto remains = locked([&](Agent& agent, Nanos now) {
+    return agent.detach(*std::exchange(job->state, nullptr), now);
+  });
   release_cache(job->meter, job->layout.capacity());
   demand_.remove(job);
   for (const auto& lander : landers_) lander->remove(job);

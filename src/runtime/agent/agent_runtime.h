@@ -24,9 +24,6 @@ class AgentRuntime {
   // Frees the job's memory on the calling thread.
   void detach(std::shared_ptr<AttachedJob> job);
 
-  // Empties the cache of a region, or of all with 0, a little for each hold of the lock.
-  void shed(Job& job, RegionId region);
-
   // Calls body(agent, now) under the host's lock.
   template <typename Body>
   auto locked(Body body) {

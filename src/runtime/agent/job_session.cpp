@@ -143,7 +143,6 @@ class JobSession {
     const RegionId id = region_of(handle);
     handles_.erase(handle);
     const bool may_write = holds(id, true);
-    runtime_.shed(state_, id);
     runtime_.locked([&](Agent& agent, Nanos now) {
       if (!may_write) Agent::forbid_writes(state_, id);
       agent.close(state_, id, now);

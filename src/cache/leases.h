@@ -1,0 +1,61 @@
+// What makes a cached block of a writable region good. The agent writes it, and programs read it.
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "protocol/cluster_map.h"
+
+namespace ff {
+
+// Whose leases a cached block needs: those of its shard's copies, within one *term* of the shard.
+// A sealed block needs none.
+struct Lessors {
+  // Terms wrap, and skip 0. A term takes a round trip to begin, and an ended one's blocks are
+  // reclaimed within seconds.
+  static constexpr int kTermBits = 18;
+
+  std::uint32_t shard : 32 - kTermBits = 0;
+  std::uint32_t term : kTermBits = 0;
+
+  [[nodiscard]] bool any() const { return term != 0; }
+};
+static_assert(ClusterMap::kMaxShards <= 1U << (32 - Lessors::kTermBits));
+
+// One table serves all of an Agent's jobs. It starts as zeros.
+class LeaseTable {
+ public:
+  // When the lease from each server ends.
+  std::array<std::atomic<Nanos>, kMaxServers> until;
+
+  // Drops every block of the shard from every cache, however many there are.
+  void begin_term(ShardId shard, ServerId primary, ServerId backup) {
+    const std::uint32_t number = lessors(shard).term % ((1U << Lessors::kTermBits) - 1) + 1;
+    terms_[shard].store({number, primary, backup}, std::memory_order_release);
+  }
+  // For a block that is read now.
+  [[nodiscard]] Lessors lessors(ShardId shard) const {
+    return {shard, terms_[shard].load(std::memory_order_acquire).number};
+  }
+  [[nodiscard]] bool is_current(Lessors held) const {
+    return !held.any() || lessors(held.shard).term == held.term;
+  }
+  // The term is checked last, so a lease that was granted after it ended can't vouch for a block.
+  [[nodiscard]] bool covers(Lessors held, Nanos now) const {
+    if (!held.any()) return true;
+    const Term term = terms_[held.shard].load(std::memory_order_acquire);
+    return now < until[term.primary].load(std::memory_order_acquire) &&
+           now < until[term.backup].load(std::memory_order_acquire) && is_current(held);
+  }
+
+ private:
+  struct alignas(8) Term {
+    std::uint32_t number;
+    ServerId primary;
+    ServerId backup;
+  };
+
+  std::array<std::atomic<Term>, ClusterMap::kMaxShards> terms_;
+};
+
+}  // namespace ff
