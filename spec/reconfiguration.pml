@@ -273,9 +273,20 @@ inline promote(n) {
   set_backup(n)
 }
 
+/* A merging backup with no room hands over to n, which may be a gone primary's successor. */
+inline hand_over_merge(n) {
+#ifndef WITHOUT_KEEPING_THE_MERGING_BACKUP
+  map.bases = map.bases | BIT(map.backup);
+#endif
+  if :: map.primary_gone -> map.primary = map.backup :: else fi;
+  set_backup(n)
+}
+
 /* Every change that picks a new backup n, which may be NONE. */
 #define BACKUP_STEPS(n) \
   :: d_step { MAY_CHANGE && n != map.backup && (FULL || (map.merging && FILLED)) -> promote(n) } \
+  :: d_step { MAY_CHANGE && map.merging && n != NONE && n != map.backup && \
+              (n != map.primary || map.primary_gone) -> hand_over_merge(n) } \
   :: d_step { MAY_CHANGE && n != map.backup && n != map.primary && !map.merging && \
               !map.primary_gone -> \
        if :: FULL || (map.backup != NONE && map.bases) -> \

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "controller/invariants.h"
 #include "controller/maps.h"
 
 namespace ff {
@@ -17,11 +18,11 @@ class ShardTest : public testing::Test {
   void SetUp() override { start(3); }
 
   void apply(const News& news) {
-    map = repair(map, news);
+    map = repair(map, news, reports);
     ASSERT_TRUE(map.is_well_formed());
-    ASSERT_EQ(repair(map, {}), map) << "a second repair found more to do";
+    ASSERT_EQ(repair(map, {}, reports), map) << "a second repair found more to do";
     applied_in = map.epoch;
-    map = repair(map, every_server_confirmed(map));
+    map = repair(map, every_server_confirmed(map), reports);
   }
   void suspect(ServerId server) { apply({.up = {{server, false}}}); }
   void hear(ServerId server) { apply({.up = {{server, true}}}); }
@@ -42,6 +43,7 @@ class ShardTest : public testing::Test {
   }
 
   ClusterMap map;
+  Holdings reports{4};
   Epoch applied_in = 0;  // The last news, before its servers were confirmed.
 };
 
@@ -147,6 +149,68 @@ TEST_F(ShardTest, ALoneServerKeepsOneCopyUntilAnotherJoins) {
   EXPECT_EQ(roles(), "0, filling 1");
 }
 
+TEST_F(ShardTest, ACopyIsNotNamedWhereItWouldNotFit) {
+  map.servers[2].capacity_blocks = 50;
+  reports[0] = {{.blocks = 51}};
+  suspect(1);
+  EXPECT_EQ(roles(), "0 alone");
+  EXPECT_EQ(count_without_room(map, reports), 1);
+  reports[0] = {{.blocks = 50}};
+  apply({});
+  EXPECT_EQ(roles(), "0, filling 2");
+  EXPECT_EQ(count_without_room(map, reports), 0);
+}
+
+TEST_F(ShardTest, AFillThatFallsShortIsGivenUpAndItsWritesAreKept) {
+  suspect(1);
+  reports[2] = {{.is_short = true}};
+  apply({});
+  EXPECT_EQ(roles(), "0 alone");
+  EXPECT_THAT(shard().bases, ElementsAre(1, 2));
+}
+
+TEST_F(ShardTest, AFullBackupThatFallsShortStaysUntilAnotherServerHasRoom) {
+  suspect(2);
+  reports[1] = {{.is_short = true}};
+  apply({});
+  EXPECT_EQ(roles(), "0, 1");
+  EXPECT_EQ(count_without_room(map, reports), 1);
+  hear(2);
+  EXPECT_EQ(roles(), "0, filling 2");
+  EXPECT_THAT(shard().bases, ElementsAre(1));
+}
+
+TEST_F(ShardTest, AMergeWithNoRoomMovesToTheGonePrimarysSuccessor) {
+  suspect(1);
+  hear(1);
+  reports[1] = reports[2] = {{.is_short = true}};
+  lose(0);
+  EXPECT_EQ(roles(), "2, merging 0");
+  EXPECT_FALSE(shard().is_full_copy(2));
+  EXPECT_THAT(shard().bases, ElementsAre(1, 2));
+  reports = {};
+  fill();
+  EXPECT_EQ(shard().primary, 0);
+  EXPECT_EQ(shard().reset_epoch, 0);
+}
+
+TEST_F(ShardTest, AFillIsDegradedUnlessItsBasesAreUp) {
+  suspect(1);
+  EXPECT_TRUE(is_degraded(map, shard()));
+  hear(1);
+  EXPECT_FALSE(is_degraded(map, shard()));
+  EXPECT_FALSE(is_whole(map, shard()));
+  lose(1);
+  EXPECT_TRUE(is_degraded(map, shard()));
+}
+
+TEST_F(ShardTest, AChangeThatDropsAFullCopyBreaksAnInvariant) {
+  ClusterMap next = repair(map, {.up = {{1, false}}});
+  next.shards[0].bases.clear();
+  next.shards[0].base_epoch = 0;
+  EXPECT_THROW(check_step(map, {}, next), std::logic_error);
+}
+
 ClusterMap settle(ClusterMap map) {
   for (int round = 0; round < 200; ++round) {
     const Epoch before = map.epoch;
@@ -157,14 +221,14 @@ ClusterMap settle(ClusterMap map) {
   return map;
 }
 
-struct Holdings {
+struct Share {
   int led = 0;
   int held = 0;
   std::set<ServerId> partners;
 };
 
-std::vector<Holdings> holdings(const ClusterMap& map) {
-  std::vector<Holdings> all(map.servers.size());
+std::vector<Share> shares(const ClusterMap& map) {
+  std::vector<Share> all(map.servers.size());
   for (const ShardConfig& shard : map.shards) {
     ++all[shard.primary].led;
     ++all[shard.primary].held;
@@ -179,7 +243,7 @@ TEST(Placement, TheFirstMapIsEvenAndSpreadsEachServersCopies) {
   for (const std::size_t servers : {2, 3, 7, 13, 120}) {
     const ClusterMap map = first_map(7, entries(servers), 0);
     const double each = static_cast<double>(map.shards.size()) / static_cast<double>(servers);
-    for (const Holdings& server : holdings(map)) {
+    for (const Share& server : shares(map)) {
       EXPECT_NEAR(server.led, each, 2);
       EXPECT_NEAR(server.held, 2 * each, 3);
       EXPECT_GE(server.partners.size(), std::min<std::size_t>(servers - 1, 56));
@@ -193,7 +257,7 @@ TEST(Placement, CopiesAreOnDifferentHostsAndFollowCapacity) {
   for (std::size_t id = 0; id < servers.size(); ++id) servers[id].host = std::to_string(id / 2);
   servers[0].capacity_blocks /= 2;
   ClusterMap map = first_map(7, servers, 0);
-  EXPECT_NEAR(holdings(map)[0].held, holdings(map)[1].held / 2.0, 2);
+  EXPECT_NEAR(shares(map)[0].held, shares(map)[1].held / 2.0, 2);
   map = settle(repair(map, {.up = {{3, false}}}));
   for (const ShardConfig& shard : map.shards) EXPECT_NE(shard.primary / 2, shard.backup / 2);
 }
@@ -211,14 +275,14 @@ TEST(Placement, ADeadServersRebuildIsSharedByMany) {
 
 TEST(Placement, ANewServerGetsItsShareAndADrainingOneIsEmptied) {
   ClusterMap map = settle(repair(first_map(7, entries(3), 0), {.joins = {{3, {entry_of(3)}}}}));
-  EXPECT_NEAR(holdings(map)[3].held, 128, 3);
-  EXPECT_NEAR(holdings(map)[3].led, 64, 3);
+  EXPECT_NEAR(shares(map)[3].held, 128, 3);
+  EXPECT_NEAR(shares(map)[3].led, 64, 3);
   map.servers[0].draining = true;
   const ClusterMap moving = rebalance(map);
   for (const ShardConfig& shard : moving.shards) {
     EXPECT_EQ(shard.filling, shard.is_base(0)) << "a moving copy is kept until its fill ends";
   }
-  EXPECT_EQ(holdings(settle(map))[0].held, 0);
+  EXPECT_EQ(shares(settle(map))[0].held, 0);
 }
 
 }  // namespace
