@@ -34,7 +34,7 @@ def bounds(servers: int, changes: int, writes: int, crashes: int, *options: str)
 # Each set of bounds, with the rules whose absence it exposes.
 RECONFIGURATION = {
     bounds(3, 3, 1, 2, "caching"): "BACKUP_LEASE BASES DOUBT EPOCH_CHECK FENCE WAITING_FOR_BACKUP "
-    "KEEPING_THE_MERGING_BACKUP WAITING_OUT_A_LEASE",
+    "WAITING_OUT_A_LEASE",
     bounds(2, 4, 1, 0, "caching"): "SOLO",
     bounds(3, 2, 2, 2): "GIVING_UP_AT_RESET RECORDS",
     bounds(3, 2, 2, 2, "patches"): "BASE_CHECK REFUSING_LOST_BLOCKS",
@@ -42,6 +42,7 @@ RECONFIGURATION = {
     "REPLACING_RECORDS",
 }
 DEEP = {
+    bounds(3, 4, 1, 1): "KEEPING_THE_MERGING_BACKUP",
     bounds(3, 3, 2, 0): "VERSIONS",
     bounds(3, 3, 2, 0, "patches"): "",
     bounds(3, 4, 1, 1, "caching"): "",
