@@ -52,7 +52,5 @@ Seed 23576 fails at 6622968, with "shard 0 was reset after one loss". No seed ha
 | 3799 | Server 1 was heard lately, so it is marked up, and named as the backup. |
 | 4088 | Both return empty. Writes might have been acknowledged by those two alone, so the base is not believed, and the shard is reset. |
 
-The controller's rules for this have not changed, and its last step is the safe one. What was wrong is the condition for a second loss, in the
-docs and in the trial: a map can show a server as down without having noticed its loss. I see no rule that closes the gap, since a heartbeat can always be
-in flight when its sender dies. The docs now ask for a second's wait. The trial is unchanged, and so still fails on this seed. It should count a loss as
-noticed only if the server is not marked up again before it restarts.
+I first blamed the condition for a second loss, saw no rule that could close the gap, and had the docs ask for a second's wait. There is
+one: [confirming-a-return.md](confirming-a-return.md).
