@@ -37,10 +37,15 @@ foreach(role server agent controller)
   install(CODE "
     set(role ${role})
     set(nice_limit $<IF:$<STREQUAL:${role},agent>,-20,+0>)
+    set(stop_limit $<IF:$<STREQUAL:${role},server>,infinity,90s>)
     configure_file(${PROJECT_SOURCE_DIR}/packaging/daemon.service.in
       ${PROJECT_BINARY_DIR}/fairfetch-${role}@.service @ONLY)" COMPONENT units)
   install(FILES ${PROJECT_BINARY_DIR}/fairfetch-${role}@.service
     DESTINATION lib/systemd/system COMPONENT units)
+endforeach()
+foreach(target reboot poweroff soft-reboot)
+  install(FILES packaging/shutdown.conf RENAME fairfetch.conf
+    DESTINATION lib/systemd/system/${target}.target.d COMPONENT units)
 endforeach()
 
 set(CPACK_GENERATOR DEB)

@@ -23,9 +23,9 @@ void wait_drained(const OperatorClient& cluster, ServerId id) {
       fail(FF_TIMEOUT, "server {} is not draining any further: see `fairfetch status`", id);
     epoch = status["epoch"];
     const Json& server = status["servers"][id];
-    if (server["shards_held"] == 0) return;
     if (!server["draining"])
       fail(FF_UNAVAILABLE, "server {} restarted, or its drain was cancelled", id);
+    if (server["shards_held"] == 0) return;
     if (isatty(STDERR_FILENO) != 0)
       fmt::print(stderr, "{} shards to go  \r", server["shards_held"].dump());
   }

@@ -65,6 +65,19 @@ TEST_F(EventLogTest, OnlyALeaseThatIsWantedLapses) {
             "the lease from a:1 has lapsed\nthe lease from a:1 is back\nlost the link with a:1\n");
 }
 
+TEST_F(EventLogTest, AServerNamesTheAgentWhoseLeaseAWriteWaitedOut) {
+  for (const LinkId link : {1, 2, 3}) {
+    log.on_linked(link, fmt::format("agent {}", link), 0);
+    log.on_sent(link, Grant{.lease_ns = kSecond}, 0);
+  }
+  for (const LinkId link : {1, 2}) log.on_sent(link, Invalidate{}, 0);
+  log.on_received(1, Invalidated{}, 0);
+  log.on_sent(4, Heartbeat{}, kSecond / 2);
+  EXPECT_THAT(written(), testing::Not(testing::HasSubstr("lease")));
+  for (const Nanos second : {1, 2}) log.on_sent(4, Heartbeat{}, second * kSecond);
+  EXPECT_EQ(written(), "writes waited until the lease of agent 2 lapsed\n");
+}
+
 TEST_F(EventLogTest, RefusalsAreCountedAndWrittenOnceASecond) {
   log.on_sent(1, ReadRefused{.reason = Reason::kRetry}, 0);
   EXPECT_FALSE(log.take_news());

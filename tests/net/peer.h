@@ -6,12 +6,14 @@
 
 #include "base/clock.h"
 #include "runtime/host.h"
+#include "runtime/local/ports.h"
 #include "runtime/net/socket.h"
 
 namespace ff {
 
 inline std::string free_address() {
-  return net::local_address(net::listen_on("127.0.0.1:0").get());
+  static PortReservations ports;
+  return ports.reserve();
 }
 
 class Peer : public Machine {

@@ -42,4 +42,8 @@ for packages in prefix/lib/python3/dist-packages deb/usr/lib/python3/dist-packag
 done
 grep -q '^ExecStart=/usr/bin/fairfetch agent ' deb/usr/lib/systemd/system/fairfetch-agent@.service
 grep -qx 'LimitNICE=-20' deb/usr/lib/systemd/system/fairfetch-agent@.service
+grep -qx 'TimeoutStopSec=infinity' deb/usr/lib/systemd/system/fairfetch-server@.service
+for target in reboot poweroff; do
+  grep -qx 'JobTimeoutSec=infinity' deb/usr/lib/systemd/system/$target.target.d/fairfetch.conf
+done
 echo "The installation, the .deb and the wheel all work."

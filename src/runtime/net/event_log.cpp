@@ -35,6 +35,9 @@ void EventLog::watch(LinkId link, const Message& message, bool is_sent, Nanos no
     on_refusal(write->reason, is_sent);
   } else if (is_sent) {
     if (std::holds_alternative<Renew>(message)) on_renew(link, now);
+    watch_given_leases(link, message, now);
+  } else if (std::holds_alternative<Invalidated>(message)) {
+    given_leases_[link].is_waited_for = false;
   } else if (const auto* grant = std::get_if<Grant>(&message)) {
     on_grant(link, *grant, now);
   } else if (const auto* update = std::get_if<MapUpdate>(&message)) {
@@ -58,6 +61,21 @@ void EventLog::on_grant(LinkId link, const Grant& grant, Nanos now) {
   }
 }
 
+void EventLog::watch_given_leases(LinkId link, const Message& message, Nanos now) {
+  if (const auto* grant = std::get_if<Grant>(&message)) {
+    if (grant->lease_ns != 0) given_leases_[link] = {now + grant->lease_ns};
+  } else if (std::holds_alternative<Invalidate>(message)) {
+    GivenLease& lease = given_leases_[link];
+    lease.is_waited_for |= lease.until > now;
+  } else if (std::holds_alternative<Heartbeat>(message)) {
+    for (auto& [holder, lease] : given_leases_) {
+      if (lease.until <= now && std::exchange(lease.is_waited_for, false)) {
+        add({Change::kLeaseWaitedOut, holder});
+      }
+    }
+  }
+}
+
 void EventLog::on_refusal(Reason reason, bool is_sent) {
   if (name_.empty() || cause_of(reason).empty()) return;
   const std::lock_guard lock(mutex_);
@@ -67,6 +85,7 @@ void EventLog::on_refusal(Reason reason, bool is_sent) {
 
 void EventLog::on_closed(LinkId link) {
   leases_.erase(link);
+  given_leases_.erase(link);
   add({Change::kClosed, link});
 }
 
@@ -118,6 +137,8 @@ void EventLog::write(const Event& event, Nanos now) {
   if (event.change == Change::kClosed) {
     links_lost_.write("lost the link with " + peer, now);
     peers_.erase(found);
+  } else if (event.change == Change::kLeaseWaitedOut) {
+    lease_changes_.write(fmt::format("writes waited until the lease of {} lapsed", peer), now);
   } else {
     const bool has_lapsed = event.change == Change::kLeaseLapsed;
     lease_changes_.write(

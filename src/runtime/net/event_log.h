@@ -37,7 +37,7 @@ class EventLog {
   Nanos flush(Nanos now);
 
  private:
-  enum class Change : std::uint8_t { kClosed, kLeaseLapsed, kLeaseRegained, kMap };
+  enum class Change : std::uint8_t { kClosed, kLeaseLapsed, kLeaseRegained, kLeaseWaitedOut, kMap };
   struct Event {
     Change change;
     LinkId link = kNoLink;
@@ -48,12 +48,17 @@ class EventLog {
     bool is_asked_for = false;
     bool has_lapsed = false;
   };
+  struct GivenLease {
+    Nanos until = 0;
+    bool is_waited_for = false;  // Its holder has said nothing since an invalidation.
+  };
   // By reason, and whether this daemon was the one to refuse.
   using Refusals = std::map<std::pair<Reason, bool>, std::uint64_t>;
 
   void watch(LinkId link, const Message& message, bool is_sent, Nanos now);
   void on_renew(LinkId link, Nanos now);
   void on_grant(LinkId link, const Grant& grant, Nanos now);
+  void watch_given_leases(LinkId link, const Message& message, Nanos now);
   void on_refusal(Reason reason, bool is_sent);
   void add(Event event);
 
@@ -64,6 +69,7 @@ class EventLog {
   const std::string name_;
 
   absl::flat_hash_map<LinkId, Lease> leases_;
+  absl::flat_hash_map<LinkId, GivenLease> given_leases_;
   Epoch epoch_ = 0;
   bool has_news_ = false;
 
