@@ -122,6 +122,24 @@ TEST_F(ControllerTest, ALateHeartbeatOfADeadIncarnationChangesNothing) {
   EXPECT_EQ(stored->epoch, before);
 }
 
+TEST_F(ControllerTest, AProcessElsewhereTakesAnIdOnlyOnceItsHolderIsSilent) {
+  const auto run_with_stray = [&] {
+    for (int beat = 0; beat < 20; ++beat) {
+      controller->on_message(
+          9, Lane::kDemand,
+          Heartbeat{.entry = {.incarnation = 555, .address = "elsewhere"}, .map_epoch = sent[9]},
+          now);
+      run(kTiming.heartbeat_ns);
+    }
+  };
+  run(kMillisecond);  // So that the stray's heartbeats come last.
+  run_with_stray();
+  EXPECT_EQ(stored->epoch, 1);
+  silent = {0};
+  run_with_stray();
+  EXPECT_EQ(stored->servers[0].incarnation, 555);
+}
+
 TEST_F(ControllerTest, ItDoesNotFightAControllerThatHearsMore) {
   silent = {1};
   run(kSecond);
