@@ -13,6 +13,11 @@ void Agent::on_message(LinkId link, Lane lane, const Message& message, Nanos now
                    node_.maps.notice(link, refusal.map_epoch, now);
                    fetches_.on_refused(lane, refusal, now);
                  },
+                 [&](const PieceData& data) { pieces_.on_data(lane, data, now); },
+                 [&](const PiecesRefused& refusal) {
+                   node_.maps.notice(link, refusal.map_epoch, now);
+                   pieces_.on_refused(refusal, now);
+                 },
                  [&](const Written& answer) { writes_.on_written(link, answer, now); },
                  [&](const WriteRefused& refusal) {
                    node_.maps.notice(link, refusal.map_epoch, now);
@@ -20,7 +25,7 @@ void Agent::on_message(LinkId link, Lane lane, const Message& message, Nanos now
                  },
                  [&](const Invalidate& invalidation) {
                    ++node_.counters.invalidations;
-                   fetches_.invalidate(invalidation.key, now);
+                   invalidate(invalidation.key, now);
                    node_.network.send(link, Lane::kDemand, Invalidated{invalidation.sequence});
                  },
                  [&](const Grant& grant) {
@@ -37,11 +42,21 @@ void Agent::on_landed(LinkId link, const Data& data, Page& spare, Nanos now) {
   if (node_.servers.heard(link, now)) fetches_.on_data(Lane::kBulk, data, &spare, now);
 }
 
+void Agent::invalidate(BlockKey key, Nanos now) {
+  fetches_.invalidate(key, now);
+  pieces_.invalidate(key);
+}
+
+void Agent::retry_blocked(Nanos now) {
+  fetches_.retry_blocked(now);
+  pieces_.retry_blocked(now);
+  writes_.retry_blocked(now);
+}
+
 void Agent::on_grant(ServerId server, LinkId link, const Grant& grant, Nanos now) {
   node_.maps.notice(link, grant.map_epoch, now);
   if (node_.servers.on_grant(server, grant, now)) {
-    fetches_.retry_blocked(now);
-    writes_.retry_blocked(now);
+    retry_blocked(now);
   } else if (grant.id != 0 && grant.lease_ns == 0 && grant.map_epoch == node_.maps.epoch() &&
              grant.incarnation == node_.map().servers[server].incarnation) {
     node_.servers.renew(server, now);  // It was refused under a map that has since been replaced.
@@ -55,8 +70,14 @@ void Agent::drop_shards_if(Predicate doomed, Nanos now) {
       node_.servers.begin_term(shard);
     }
   }
+  // Nothing sweeps pieces, so all are dropped before a term's number can come round again.
+  const bool drops_pieces = ++term_changes_ % (1U << (Lessors::kTermBits - 1)) == 0;
   for (auto& [id, job] : node_.jobs) {
     if (job.has_leased_region()) reclaimer_.review(job, now);
+    if (!drops_pieces) continue;
+    for (const auto& [region, open] : job.regions) {
+      if (open.has_pieces) job.pieces.cache.drop_region(region);
+    }
   }
 }
 
@@ -72,6 +93,7 @@ void Agent::on_closed(LinkId link, Nanos now) {
   writes_.on_closed(link);
   if (node_.servers[*server].fetches == 0) return;
   fetches_.restart_if([&](const Fetches::Fetch& fetch) { return fetch.server == *server; }, now);
+  pieces_.on_closed(*server, now);
 }
 
 void Agent::on_map(const MapPtr& map, Nanos now) {
@@ -88,8 +110,7 @@ void Agent::on_map(const MapPtr& map, Nanos now) {
   }
   drop_deleted_regions(*old, now);
   if (node_.servers.may_hold_leases(now)) confirm_map(*old, now);
-  fetches_.retry_blocked(now);
-  writes_.retry_blocked(now);
+  retry_blocked(now);
 }
 
 void Agent::drop_deleted_regions(const ClusterMap& old, Nanos now) {
@@ -123,6 +144,7 @@ void Agent::drop_changed_shards(const ClusterMap& old, Nanos now) {
     }
   }
   fetches_.restart_if([&](const Fetches::Fetch& fetch) { return changed(fetch.shard); }, now);
+  pieces_.on_map(now);
   writes_.on_map(old);
 }
 
@@ -143,11 +165,32 @@ void Agent::confirm_map(const ClusterMap& old, Nanos now) {
   }
 }
 
+// Within a job, pieces go first: they were named by the program, and are small.
+void Agent::dispatch(Nanos now) {
+  constexpr std::uint32_t kBytesAtOnce = 16 * kWireBlockBytes;  // Bounds one hold of the lock.
+  for (std::uint32_t total = 0; total < kBytesAtOnce;) {
+    const auto turn = node_.admission->next(now, node_.network.wire(now));
+    if (!turn) return;
+    Job& job = node_.jobs.at(turn->job);
+    std::uint32_t asked = pieces_.ask(job, turn->traffic, turn->bytes, now);
+    bool has_more = pieces_.has_waiting(job, turn->traffic);
+    if (turn->traffic == TrafficClass::kPrefetch && asked < turn->bytes) {
+      const bool is_skipping = fetches_.skip_abandoned_hints(job, now);
+      if (!is_skipping) asked += fetches_.ask_ahead(job, turn->bytes - asked, now);
+      has_more |= is_skipping;
+    }
+    node_.admission->asked(*turn, asked, now);
+    if (has_more) node_.admission->offer(job.id, now, turn->traffic);
+    total += std::max(asked, kWireBlockBytes);
+  }
+}
+
 void Agent::advance(Lane lane, Nanos now) {
+  pieces_.advance(lane, now);
   if (lane == Lane::kBulk) {
     caches_.advance(now);
     reclaimer_.advance(now);
-    fetches_.dispatch(now);
+    dispatch(now);
     return node_.batcher.advance(now);
   }
   node_.servers.advance(now);
@@ -164,10 +207,10 @@ void Agent::advance(Lane lane, Nanos now) {
 Nanos Agent::next_due(Lane lane) const {
   if (lane == Lane::kBulk) {
     return std::min({caches_.next_due(), reclaimer_.next_due(), node_.admission->next_due(),
-                     node_.batcher.next_due()});
+                     node_.batcher.next_due(), pieces_.next_due(lane)});
   }
-  return std::min(
-      {node_.servers.next_due(), fetches_.next_due(), writes_.next_due(), next_heartbeat_});
+  return std::min({node_.servers.next_due(), fetches_.next_due(), pieces_.next_due(lane),
+                   writes_.next_due(), next_heartbeat_});
 }
 
 }  // namespace ff

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/fetches.h"
+#include "agent/piece_fetches.h"
 #include "agent/reclaimer.h"
 #include "agent/writes.h"
 #include "base/error.h"
@@ -24,7 +25,7 @@ class Agent final : public Machine {
   void on_landed(LinkId link, const Data& data, Page& spare, Nanos now);
 
   // The job lasts until detach, as must `port` and the cache's memory. Ids are never reused.
-  Job& attach(TenantId tenant, BlockCache cache, JobPort& port);
+  Job& attach(TenantId tenant, BlockCache cache, JobPort& port, const PieceMemory& pieces = {});
   // Drops the blocks of a few frames. Returns the frame to go on from, or 0 at the end. A caller
   // that shares the agent does this before detach, which is then quick.
   Frame shed(Job& job, Frame from, Nanos now);
@@ -46,6 +47,7 @@ class Agent final : public Machine {
   // Each is answered once on the job's port, perhaps before it returns. A job may have
   // kMaxJobOperations outstanding.
   void read(Job& job, const Operation& operation, Nanos now);
+  void read(Job& job, PieceRead read, Nanos now);
   void write(Job& job, const Operation& operation, Bytes data, std::uint32_t crc, Nanos now);
 
   // Takes accesses marked kHit or kMiss, and completes their outcome and region_blocks, which stays
@@ -59,6 +61,8 @@ class Agent final : public Machine {
   void prefetch(Job& job, std::span<const BlockKey> keys, PrefetchKind kind, Nanos now) {
     fetches_.queue(job, keys, kind, now);
   }
+  // Ignored if any piece lies outside the region.
+  void hint(Job& job, RegionId region, std::span<const Piece> pieces, Nanos now);
   // Guesses the blocks that the eviction rule holds to be due.
   void fetch_due(Job& job, Nanos now);
 
@@ -67,6 +71,12 @@ class Agent final : public Machine {
 
  private:
   [[nodiscard]] Status check(Job& job, BlockKey key) const;
+  // Also notes that the job uses pieces of that region.
+  [[nodiscard]] Status admit(Job& job, RegionId region, std::span<const Piece> pieces) const;
+  void invalidate(BlockKey key, Nanos now);
+  // Asks for as many waiting batches and prefetches as admission allows.
+  void dispatch(Nanos now);
+  void retry_blocked(Nanos now);
   void cancel(Job& job, RegionId region, Nanos now);
   void update_needs(Nanos now);
   void on_grant(ServerId server, LinkId link, const Grant& grant, Nanos now);
@@ -80,12 +90,14 @@ class Agent final : public Machine {
   Node node_;
   Caches caches_{node_};
   Fetches fetches_{node_, caches_};
+  PieceFetches pieces_{node_, caches_};
   Writes writes_{node_, caches_};
   Reclaimer reclaimer_{node_, caches_};
   // Counted once for each job that has them open.
   std::size_t open_regions_ = 0;
   std::size_t leased_regions_ = 0;
   JobId last_job_ = 0;
+  std::uint32_t term_changes_ = 0;
   Nanos next_heartbeat_ = 0;
 };
 

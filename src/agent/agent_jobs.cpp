@@ -4,10 +4,10 @@
 
 namespace ff {
 
-Job& Agent::attach(TenantId tenant, BlockCache cache, JobPort& port) {
+Job& Agent::attach(TenantId tenant, BlockCache cache, JobPort& port, const PieceMemory& pieces) {
   const JobId id = ++last_job_;
   node_.admission->add_job(id, tenant);
-  return node_.jobs.try_emplace(id, id, tenant, node_.loads[tenant], port, std::move(cache))
+  return node_.jobs.try_emplace(id, id, tenant, node_.loads[tenant], port, std::move(cache), pieces)
       .first->second;
 }
 
@@ -25,6 +25,7 @@ std::map<JobId, Job>::node_type Agent::detach(Job& job, Nanos now) {
   while (!job.regions.empty()) close(job, job.regions.begin()->first, now);
   FF_ASSERT(job.fetches == 0 && job.prefetches_in_flight == 0);
   caches_.drop_unsettled(job, now);
+  pieces_.detach(job, now);
   reclaimer_.on_detached(job);
   node_.admission->remove_job(job.id);
   return node_.jobs.extract(job.id);
@@ -54,6 +55,7 @@ void Agent::close(Job& job, RegionId region, Nanos now) {
 
 void Agent::cancel(Job& job, RegionId region, Nanos now) {
   fetches_.cancel(job, region, now);
+  pieces_.cancel(job, region, now);
   writes_.cancel(job, region);
 }
 
@@ -90,6 +92,7 @@ void Agent::update(Job& job, const RegionInfo& region, Nanos now) {
         return fetch.job == &job && fetch.key.region == region.id;
       },
       now);
+  pieces_.restart(job, region.id, now);
   reclaimer_.review(job, now);
   --leased_regions_;
   update_needs(now);
@@ -104,6 +107,31 @@ void Agent::read(Job& job, const Operation& operation, Nanos now) {
   const Status status = check(job, operation.key);
   if (status != FF_OK) return job.port.complete(operation.token, status, {});
   fetches_.read(job, operation, now);
+}
+
+Status Agent::admit(Job& job, RegionId region, std::span<const Piece> pieces) const {
+  std::uint32_t last_block = 0;
+  for (const Piece piece : pieces) {
+    if (!piece.fits(job.cache.layout().block_bytes())) return FF_INVALID;
+    last_block = std::max(last_block, piece.block);
+  }
+  const Status status = check(job, {region, last_block});
+  if (status == FF_OK) job.regions.at(region).has_pieces = true;
+  return status;
+}
+
+void Agent::read(Job& job, PieceRead read, Nanos now) {
+  std::size_t bytes = 0;
+  for (const Piece piece : read.pieces) bytes += piece.length;
+  const bool fits = bytes <= read.out.size() && read.pieces.size() <= read.skipped.size();
+  const Status status = fits ? admit(job, read.region, read.pieces) : FF_INVALID;
+  if (status != FF_OK) return job.port.complete(read.token, status, {});
+  pieces_.read(job, std::move(read), now);
+  if (!job.pieces.batches.empty()) dispatch(now);
+}
+
+void Agent::hint(Job& job, RegionId region, std::span<const Piece> pieces, Nanos now) {
+  if (admit(job, region, pieces) == FF_OK) pieces_.hint(job, region, pieces, now);
 }
 
 void Agent::write(Job& job, const Operation& operation, Bytes data, std::uint32_t crc, Nanos now) {

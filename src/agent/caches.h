@@ -11,6 +11,8 @@ class Caches {
   explicit Caches(Node& node) : node_(node) {}
 
   void fill(Job& job, EntryId entry, Content content, Lessors lessors, Origin origin, Nanos now);
+  // A page for the job's pieces, if its blocks can spare one.
+  std::optional<Page> lend_page(Job& job, Nanos now);
   // The entry must be filled.
   void drop(Job& job, EntryId entry, Nanos now);
   // For a job that is leaving: its prefetches that are still unread count as waste.
@@ -29,6 +31,7 @@ class Caches {
   [[nodiscard]] Nanos next_due() const { return next_expiry_; }
 
  private:
+  void make_room(Job& job, Origin incoming, Nanos now);
   void settle_waiting(Job& job, Slot& slot, bool used, Nanos now);
 
   Node& node_;

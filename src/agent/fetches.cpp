@@ -1,5 +1,6 @@
 #include "agent/fetches.h"
 
+#include "agent/routing.h"
 #include "base/checksum.h"
 
 namespace ff {
@@ -11,10 +12,7 @@ using State = Fetches::Fetch::State;
 constexpr int kIndexBits = 22;
 // A promotion that finds a prefetch this many misses old still at its server shows a queue there.
 constexpr Nanos kMissesToQueueing = 6;
-// A server that makes an answer wait 100 us, at the default timing, counts as busy.
-constexpr Nanos kBusyWaitsPerRetry = 50;
 constexpr Nanos kSmoothing = 16;
-constexpr Nanos kRetriesToForgetQueueing = 4;
 
 }  // namespace
 
@@ -37,7 +35,8 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
   if (fetch.readers.size() > 1) return;
   fetch.awaited_at = static_cast<std::uint32_t>(awaited_.size());
   awaited_.push_back(index);
-  fetch.lane = ++job.load.awaited > node_.options.single_reads ? Lane::kBulk : Lane::kDemand;
+  ++job.load.awaited;
+  fetch.lane = job.load.lane(node_.options.single_reads);
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
   if (fetch.state == State::kPrefetch) {
     hurry(fetch, now);
@@ -66,11 +65,7 @@ void Fetches::promote(const Fetch& fetch, bool insists, Nanos now) {
 void Fetches::note_reply(const Fetch& fetch, Lane lane, const Data& data, Nanos now) {
   Job& job = *fetch.job;
   const Nanos age = now - fetch.since;
-  const Nanos forget_at = now + kRetriesToForgetQueueing * node_.options.timing.retry_ns;
-  if (data.waited_us * kMicrosecond > node_.options.timing.retry_ns / kBusyWaitsPerRetry) {
-    node_.servers[fetch.server].queueing_until = forget_at;
-    if (lane == Lane::kDemand) node_.servers[fetch.server].demand_queueing_until = forget_at;
-  }
+  note_wait(node_, fetch.server, lane, data.waited_us, now);
   ++job.stats.fetched_blocks;
   if (fetch.state != State::kPrefetch) {
     if (lane != Lane::kDemand) return;
@@ -86,7 +81,9 @@ void Fetches::note_reply(const Fetch& fetch, Lane lane, const Data& data, Nanos 
     node_.admission->lagged(node_.servers[fetch.server].bulk_path.lag_of(path_ns, now), now);
   }
   const bool is_only_copy = lane == Lane::kDemand && !data.repeat;
-  if (is_only_copy && age > kMissesToQueueing * miss_ns_) job.queueing_until = forget_at;
+  if (is_only_copy && age > kMissesToQueueing * miss_ns_) {
+    job.queueing_until = queue_forgotten_at(node_, now);
+  }
 }
 
 bool Fetches::has_room(const Job& job, std::size_t beyond_prefetches) const {
@@ -241,8 +238,7 @@ void Fetches::on_data(Lane lane, const Data& data, Page* spare, Nanos now) {
                          (spare != nullptr || checksum(fetch.key, data.data) == data.crc);
   // On the demand lane, a reply that follows an invalidation was read after the write.
   const bool is_void = fetch.voided && lane == Lane::kBulk;
-  const auto lessors =
-      fetch.is_sealed() ? Lessors{} : node_.servers.lessors(node_.map().shards[fetch.shard], now);
+  const auto lessors = lessors_of(node_, fetch.shard, fetch.sealed_epoch, now);
   const bool is_good = is_intact && !is_void && lessors;
 
   if (is_good) answer(*index, FF_OK, data.data);

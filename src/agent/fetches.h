@@ -64,8 +64,10 @@ class Fetches {
   [[nodiscard]] Nanos next_due() const { return next_check_; }
 
   void queue(Job& job, std::span<const BlockKey> keys, PrefetchKind kind, Nanos now);
-  // Asks for as many queued prefetches as admission allows.
-  void dispatch(Nanos now);
+  // Uses what is left of a job's turn on the node's link, and returns the bytes asked for.
+  std::uint32_t ask_ahead(Job& job, std::uint32_t most_bytes, Nanos now);
+  // Skips a few from the front of the queue. True if more remain.
+  bool skip_abandoned_hints(Job& job, Nanos now);
 
  private:
   [[nodiscard]] bool has_room(const Job& job, std::size_t beyond_prefetches) const;
@@ -81,8 +83,6 @@ class Fetches {
   // False if no server can be asked now.
   bool ask(FetchIndex index, ReadKind kind, Nanos now);
   [[nodiscard]] std::optional<ServerId> choose_server(const Fetch& fetch, Nanos now);
-  // The server that has a sealed block beside the primary, or kNoServer.
-  [[nodiscard]] ServerId second_copy(const Fetch& fetch) const;
   // Steers the fetch away from its server, or fails its readers if no other copy is left to try.
   void on_damaged(FetchIndex index);
   // Sets the fetch's place. Empty if that is the root.
@@ -107,8 +107,6 @@ class Fetches {
   std::optional<FetchIndex> pop(std::deque<QueuedFetch>& queue);
   [[nodiscard]] bool is_hint_window_full(const Job& job) const;
   void note_overtaken(const Fetch& hint, Nanos now);
-  // Skips a few from the front of the queue. True if more remain.
-  bool skip_abandoned_hints(Job& job, Nanos now);
   [[nodiscard]] bool is_present(Job& job, BlockKey key, Nanos now);
   [[nodiscard]] bool may_ask_for_hint(Job& job);
   bool ask_next(Job& job, Nanos now);

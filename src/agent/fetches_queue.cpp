@@ -6,9 +6,8 @@ namespace {
 
 constexpr std::size_t kMaxQueuedGuesses = 512;
 constexpr std::uint8_t kMaxRequeues = 8;
-// These bound one hold of the lock.
+// Bounds one hold of the lock.
 constexpr int kSkipBatch = 8;
-constexpr std::uint32_t kDispatchBatch = 16;
 
 }  // namespace
 
@@ -125,18 +124,10 @@ bool Fetches::may_ask_for_hint(Job& job) {
   return !job.hints.empty() && table_[job.hints.front().fetch].requeues != 0;
 }
 
-void Fetches::dispatch(Nanos now) {
-  for (std::uint32_t total = 0; total < kDispatchBatch;) {
-    const auto turn = node_.admission->next(now, node_.network.wire(now));
-    if (!turn) return;
-    Job& job = node_.jobs.at(turn->job);
-    std::uint32_t asked = 0;
-    const bool is_skipping = skip_abandoned_hints(job, now);
-    while (!is_skipping && asked * kWireBlockBytes < turn->bytes && ask_next(job, now)) ++asked;
-    node_.admission->asked(*turn, asked * kWireBlockBytes, now);
-    if (is_skipping) node_.admission->offer(job.id, now);
-    total += std::max(asked, 1U);
-  }
+std::uint32_t Fetches::ask_ahead(Job& job, std::uint32_t most_bytes, Nanos now) {
+  std::uint32_t bytes = 0;
+  while (bytes < most_bytes && ask_next(job, now)) bytes += kWireBlockBytes;
+  return bytes;
 }
 
 bool Fetches::ask_next(Job& job, Nanos now) {

@@ -1,60 +1,22 @@
 // The part of Fetches that decides which of a shard's copies, or which relay, is asked.
 #include "agent/fetches.h"
+#include "agent/routing.h"
 
 namespace ff {
 namespace {
 
-// A sealed read goes to the backup when the primary has this many more of the node's fetches.
-constexpr std::uint32_t kSpillMargin = 2 * kExtentBlocks;
-constexpr Nanos kRetriesBeforeReroute = 2;
-constexpr int kMaxDoublings = 8;
 constexpr int kMostRelaysTried = 2;
 
 }  // namespace
 
-ServerId Fetches::second_copy(const Fetch& fetch) const {
-  const ShardConfig& config = node_.map().shards[fetch.shard];
-  if (config.backup != kNoServer && !config.filling) return config.backup;
-  const ServerId base = config.base_with(fetch.sealed_epoch);
-  return base != kNoServer && node_.map().servers[base].up ? base : kNoServer;
-}
-
 std::optional<ServerId> Fetches::choose_server(const Fetch& fetch, Nanos now) {
-  const ShardConfig& config = node_.map().shards[fetch.shard];
-  if (!fetch.is_sealed()) {
-    return node_.servers.lessors(config, now) ? std::optional(config.primary) : std::nullopt;
+  if (fetch.damaged_at == kNoServer || !fetch.is_sealed()) {
+    return choose_copy(node_, fetch.shard, fetch.sealed_epoch, fetch.key.block / kExtentBlocks,
+                       now);
   }
-  if (fetch.damaged_at != kNoServer) {
-    const ServerId second = second_copy(fetch);
-    return fetch.damaged_at == config.primary && second != kNoServer ? second : config.primary;
-  }
-  if (config.backup == kNoServer || config.filling) {
-    // A base is only for need: it drops the shard without warning when the fill ends.
-    const ServerId base = second_copy(fetch);
-    if (base == kNoServer) return config.primary;
-    const bool is_needed = node_.servers[config.primary].silent && !node_.servers[base].silent;
-    return is_needed || config.primary_gone ? base : config.primary;
-  }
-  const ServerLinks::Server& primary = node_.servers[config.primary];
-  const ServerLinks::Server& backup = node_.servers[config.backup];
-  if (primary.silent != backup.silent) return primary.silent ? config.backup : config.primary;
-  // A crowd of nodes can fill a link while each has little in flight, so the servers' word counts.
-  // If both are as full, half the nodes take an extent from each, which keeps their runs whole.
-  const bool tosses_backup = mix(fetch.key.block / kExtentBlocks + mix(node_.options.id)) % 2 != 0;
-  if (const int fullness = primary.fullness(now); fullness > 0) {
-    const bool takes_backup =
-        backup.fullness(now) == fullness ? tosses_backup : backup.fullness(now) < fullness;
-    return takes_backup ? config.backup : config.primary;
-  }
-  // A request that joins others saves a system call at each of four ends.
-  const auto has_company = [&](ServerId id) {
-    return node_.servers[id].demanded_at == now || node_.batcher.is_gathering(id);
-  };
-  const bool joins_backup = has_company(config.backup) && !has_company(config.primary) &&
-                            backup.queueing_until <= now &&
-                            backup.fetches < primary.fetches + kSpillMargin;
-  const bool spills = primary.fetches > backup.fetches + kSpillMargin;
-  return joins_backup || spills ? config.backup : config.primary;
+  const ServerId primary = node_.map().shards[fetch.shard].primary;
+  const ServerId second = second_copy(node_, fetch.shard, fetch.sealed_epoch);
+  return fetch.damaged_at == primary && second != kNoServer ? second : primary;
 }
 
 void Fetches::on_damaged(FetchIndex index) {
@@ -137,26 +99,22 @@ void Fetches::reroute_if_overdue(FetchIndex index, Nanos now) {
   ServerLinks::Server& server = node_.servers[fetch.server];
   // A relay that talks may still be waiting for a server that doesn't.
   if (fetch.place != kRootPlace) {
-    const Nanos overdue_at =
-        now - (kRetriesBeforeReroute * node_.options.timing.retry_ns << fetch.relays_left);
-    if (fetch.since > overdue_at) return;
+    if (now - fetch.since < patience_ns(node_, fetch.relays_left)) return;
     server.silent = server.silent || server.last_heard <= fetch.since;
     return leave_relay(index, now);
   }
-  const Nanos quiet_ns = now - std::max(fetch.since, server.last_heard);
-  const bool is_overdue = quiet_ns >= kRetriesBeforeReroute * node_.options.timing.retry_ns
-                                          << fetch.reroutes;
+  const bool is_overdue = is_quiet(node_, fetch.server, fetch.since, fetch.reroutes, now);
   if (!is_overdue && (!server.silent || fetch.reroutes != 0)) return;
   server.silent = true;
   const ShardConfig& config = node_.map().shards[fetch.shard];
-  const ServerId second = second_copy(fetch);
+  const ServerId second = second_copy(node_, fetch.shard, fetch.sealed_epoch);
   if (second == kNoServer) return;
   // If both copies are silent, they take turns.
   bool& other_is_silent =
       node_.servers[fetch.server == config.primary ? second : config.primary].silent;
   if (other_is_silent && !is_overdue) return;
   other_is_silent = false;
-  fetch.reroutes = std::min(fetch.reroutes + 1, kMaxDoublings);
+  fetch.reroutes = std::min(fetch.reroutes + 1, kMaxReroutes);
   ++node_.counters.rerouted_reads;
   restart(index, now);
 }

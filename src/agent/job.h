@@ -6,8 +6,10 @@
 #include <deque>
 
 #include "agent/hint_window.h"
+#include "agent/job_pieces.h"
 #include "cache/block_cache.h"
 #include "protocol/job_control.h"
+#include "protocol/machine.h"
 
 namespace ff {
 
@@ -30,6 +32,7 @@ struct OpenRegion {
   std::uint32_t handles = 0;
   std::uint32_t writes_pending = 0;
   bool has_unknown_write = false;
+  bool has_pieces = false;       // Some may be cached or on their way.
   Nanos no_shortcuts_until = 0;  // One of its copies has lately sent a reader away.
 
   [[nodiscard]] bool is_sealed() const { return info.sealed_epoch != 0; }
@@ -62,16 +65,23 @@ struct Slot {
 // What a tenant's jobs on one node have in common.
 struct TenantLoad {
   std::size_t awaited = 0;  // Fetches that have readers.
+  std::size_t awaited_piece_bytes = 0;
+
+  // For the read that was counted last. See AgentOptions::single_reads.
+  [[nodiscard]] Lane lane(std::size_t single_reads) const {
+    return awaited + awaited_piece_bytes / kBlockBytes > single_reads ? Lane::kBulk : Lane::kDemand;
+  }
 };
 
 struct Job {
   Job(JobId job_id, TenantId tenant_id, TenantLoad& tenant_load, JobPort& job_port,
-      BlockCache job_cache)
+      BlockCache job_cache, const PieceMemory& piece_memory)
       : id(job_id),
         tenant(tenant_id),
         load(tenant_load),
         port(job_port),
-        cache(std::move(job_cache)) {
+        cache(std::move(job_cache)),
+        pieces(cache.layout(), piece_memory) {
     slots.reserve(cache.layout().entries());
   }
 
@@ -99,6 +109,7 @@ struct Job {
   TenantLoad& load;
   JobPort& port;
   BlockCache cache;
+  JobPieces pieces;
   std::vector<Slot> slots;  // By EntryId.
   absl::btree_map<RegionId, OpenRegion> regions;
 

@@ -15,6 +15,7 @@ BlockCache::BlockCache(const CacheLayout& layout, std::byte* memory,
   holders_.reserve(layout.capacity());
   pages_.reserve(layout.capacity());
   frames_.reserve(layout.entries());
+  lent_frames_.reserve(layout.capacity());
 }
 
 EntryId BlockCache::reserve(BlockKey key) {
@@ -71,6 +72,18 @@ void BlockCache::fill(EntryId id, Content content, Lessors lessors, Origin origi
   eviction_->admit(frame, key(id), origin);
   entries_[id].lessors.store(std::bit_cast<std::uint32_t>(lessors), std::memory_order_relaxed);
   entries_[id].page.store(pages_[frame], std::memory_order_release);
+}
+
+Page BlockCache::lend_page() {
+  lent_frames_.push_back(free_frames_.back());
+  free_frames_.pop_back();
+  return pages_[lent_frames_.back()];
+}
+
+void BlockCache::take_back(Page page) {
+  free_frames_.push_back(lent_frames_.back());
+  lent_frames_.pop_back();
+  pages_[free_frames_.back()] = page;
 }
 
 void BlockCache::erase(EntryId id) {

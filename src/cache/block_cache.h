@@ -35,6 +35,14 @@ class BlockCache {
   // Needs a free frame.
   void fill(EntryId id, Content content, Lessors lessors, Origin origin);
   void erase(EntryId id);
+  // Takes a free frame out of use, and its page with it, until some page is given back.
+  Page lend_page();
+  void take_back(Page page);
+  [[nodiscard]] std::size_t lent_pages() const { return lent_frames_.size(); }
+  // With those that were never used.
+  [[nodiscard]] std::size_t free_frames() const {
+    return free_frames_.size() + layout_.capacity() - holders_.size();
+  }
   void take_due(std::vector<BlockKey>& keys) { eviction_->take_due(keys); }
   void touch(EntryId id) { eviction_->touch(frames_[id]); }
 
@@ -68,6 +76,7 @@ class BlockCache {
   std::vector<Page> pages_;    // By frame.
   std::vector<Frame> frames_;  // By entry, while it is filled.
   std::vector<Frame> free_frames_;
+  std::vector<Frame> lent_frames_;
   std::vector<EntryId> free_entries_;
   std::vector<EntryId> victims_;
 };

@@ -73,6 +73,23 @@ struct Read {
   [[nodiscard]] bool is_sealed() const { return sealed_epoch != 0; }
 };
 
+// Asks for pieces of one region's blocks, on either lane. Ids rise on each link.
+struct ReadPieces {
+  std::uint64_t id = 0;
+  RegionId region = 0;
+  Epoch epoch = 0;  // The newest of their shards', and of the region's seal.
+  Epoch map_epoch = 0;
+  Epoch sealed_epoch = 0;
+  TenantId tenant = 0;
+  bool is_prefetch = false;
+  Payload pieces;  // A PieceList.
+};
+
+// Bulk lane: serve the prefetch of pieces with this id as demand, unless it has been answered.
+struct PromotePieces {
+  std::uint64_t id = 0;
+};
+
 struct Write {
   WriteId write;
   BlockKey key;
@@ -138,6 +155,20 @@ struct ReadRefused {
   Reason reason = Reason::kRetry;
   Place place = kRootPlace;
   bool offers_spot = false;  // Single reads should go to kSpotPlace, and only the rest to `place`.
+};
+
+struct PieceData {
+  std::uint64_t id = 0;
+  std::uint64_t skipped = 0;  // A bit for each piece that is left out.
+  std::uint32_t sum = 0;      // Of the others: see piece_sum.
+  std::uint32_t waited_us = 0;
+  Payload data;  // Those pieces, back to back.
+};
+
+struct PiecesRefused {
+  std::uint64_t id = 0;
+  Epoch map_epoch = 0;
+  Reason reason = Reason::kRetry;
 };
 
 struct Written {
@@ -283,9 +314,9 @@ struct Echo {
 };
 
 // A message's index here is its type on the wire: only append.
-using Message =
-    std::variant<Read, Write, Renew, Invalidated, Usage, Data, ReadRefused, Written, WriteRefused,
-                 Grant, Invalidate, Replicate, Replicated, Pull, Fill, Pulled, MapQuery, MapUpdate,
-                 Heartbeat, Ping, Complaint, Echo, RoomNotice>;
+using Message = std::variant<Read, Write, Renew, Invalidated, Usage, Data, ReadRefused, Written,
+                             WriteRefused, Grant, Invalidate, Replicate, Replicated, Pull, Fill,
+                             Pulled, MapQuery, MapUpdate, Heartbeat, Ping, Complaint, Echo,
+                             RoomNotice, ReadPieces, PromotePieces, PieceData, PiecesRefused>;
 
 }  // namespace ff

@@ -70,6 +70,7 @@ void BlockStore::install(Block& block, const BlockCopy& copy, FramePool::Id fram
   block.epoch = copy.version.epoch;
   block.sequence = copy.version.sequence;
   block.crc = copy.crc;
+  block.has_sums = false;
   clear_doubt(copy.key, block);
   block.doubtful = copy.doubtful;
   if (copy.doubtful) doubts_[copy.key] = copy.write;
@@ -100,17 +101,20 @@ void BlockStore::mend(ShardId shard, const BlockCopy& copy) {
   if (const auto frame = frames_.store(copy.data)) {
     frames_.release(std::exchange(block.frame, *frame));
     block.crc = copy.crc;
+    block.has_sums = false;
   }
 }
 
 void BlockStore::restamp(BlockKey key, Block& block, Epoch epoch) {
   FF_ASSERT(block.written() && epoch >= block.epoch);
   block.epoch = epoch;
-  if (!std::exchange(block.doubtful, true)) doubts_[key] = {};
+  if (!block.doubtful) doubts_[key] = {};
+  block.doubtful = true;
 }
 
 void BlockStore::clear_doubt(BlockKey key, Block& block) {
-  if (std::exchange(block.doubtful, false)) doubts_.erase(key);
+  if (block.doubtful) doubts_.erase(key);
+  block.doubtful = false;
 }
 
 void BlockStore::drop_shard(ShardId shard) {

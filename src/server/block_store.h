@@ -19,7 +19,8 @@ struct Block {
   FramePool::Id frame = FramePool::kZeros;
   std::uint32_t crc = 0;
   ShardId shard = 0;
-  bool doubtful = false;
+  bool doubtful : 1 = false;
+  bool has_sums : 1 = false;  // SectorSums has those of its frame's present bytes.
 
   [[nodiscard]] Version version() const { return {epoch, sequence}; }
   [[nodiscard]] bool written() const { return epoch != 0; }

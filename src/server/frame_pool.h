@@ -34,6 +34,8 @@ class FramePool {
   [[nodiscard]] std::span<std::byte> never_used() const {
     return memory_.bytes().subspan(next_ * frame_bytes_);
   }
+  // Every id is below this.
+  [[nodiscard]] std::uint64_t capacity() const { return frames_; }
   [[nodiscard]] std::uint64_t used() const { return next_ - 1 - free_.size() - released_.size(); }
 
  private:

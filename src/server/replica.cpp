@@ -26,10 +26,10 @@ const ShardConfig* Replica::config(ShardId shard, Epoch epoch) const {
   return map().shards[shard].epoch == epoch ? &map().shards[shard] : nullptr;
 }
 
-bool Replica::has_sealed_copy(const Read& read) const {
-  const ShardConfig* current = config(read.shard, read.epoch);
+bool Replica::has_sealed_copy(ShardId shard, Epoch epoch, Epoch sealed_epoch) const {
+  const ShardConfig* current = config(shard, epoch);
   return current != nullptr &&
-         (current->is_full_copy(options.id) || current->base_with(read.sealed_epoch) == options.id);
+         (current->is_full_copy(options.id) || current->base_with(sealed_epoch) == options.id);
 }
 
 bool Replica::is_fenced(ShardId shard, Nanos now) const {
@@ -66,14 +66,19 @@ std::optional<Reason> Replica::refusal_of_new_block(ShardId shard) const {
   return std::nullopt;
 }
 
+std::optional<Reason> Replica::queue(Lane lane, const Transfer& transfer, Nanos now) {
+  const bool is_prefetch = transfer.read.kind == ReadKind::kPrefetch;
+  const auto demand = lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch;
+  if (scheduler->push(is_prefetch ? TrafficClass::kPrefetch : demand, transfer, now))
+    return std::nullopt;
+  if (!is_prefetch) return Reason::kRetry;
+  ++counters.tenants[transfer.read.tenant].dropped_queue_full;
+  return Reason::kDropped;
+}
+
 void Replica::queue_read(Lane lane, const Transfer& transfer, Nanos now) {
-  if (transfer.read.kind != ReadKind::kPrefetch) {
-    const auto traffic = lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch;
-    if (!scheduler->push(traffic, transfer, now)) refuse_read(lane, transfer, Reason::kRetry);
-  } else if (!scheduler->push(TrafficClass::kPrefetch, transfer, now)) {
-    ++counters.tenants[transfer.read.tenant].dropped_queue_full;
-    refuse_read(Lane::kBulk, transfer, Reason::kDropped);
-  }
+  const auto reason = queue(lane, transfer, now);
+  if (reason) refuse_read(reason == Reason::kDropped ? Lane::kBulk : lane, transfer, *reason);
 }
 
 void Replica::refuse_read(Lane lane, const Transfer& transfer, Reason reason) {

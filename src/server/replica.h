@@ -33,6 +33,7 @@ struct TenantTraffic {
   std::uint64_t demand = 0;
   std::uint64_t prefetch = 0;
   std::uint64_t writes = 0;
+  std::uint64_t pieces = 0;
   std::uint64_t prefetches_offered = 0;
   std::uint64_t prefetches_promoted = 0;
   std::uint64_t dropped_queue_full = 0;
@@ -73,7 +74,10 @@ class Replica {
     return read.shard < map().shards.size() && read.epoch < map().shards[read.shard].epoch;
   }
   // Whether it may serve this read of a sealed block from its store.
-  [[nodiscard]] bool has_sealed_copy(const Read& read) const;
+  [[nodiscard]] bool has_sealed_copy(const Read& read) const {
+    return has_sealed_copy(read.shard, read.epoch, read.sealed_epoch);
+  }
+  [[nodiscard]] bool has_sealed_copy(ShardId shard, Epoch epoch, Epoch sealed_epoch) const;
   // Whether no agent can still use the shard's blocks under an earlier configuration.
   [[nodiscard]] bool is_fenced(ShardId shard, Nanos now) const;
   // Whether it may serve leased reads and writes of the shard.
@@ -87,7 +91,9 @@ class Replica {
   // Empty if both copies have room for a block that has never been written.
   [[nodiscard]] std::optional<Reason> refusal_of_new_block(ShardId shard) const;
 
-  // Lines a read up for the link, or refuses it if its tenant's queue is full.
+  // Lines a read up for the link. Empty unless its tenant's queue is full.
+  std::optional<Reason> queue(Lane lane, const Transfer& transfer, Nanos now);
+  // The same for a block, and refuses it then.
   void queue_read(Lane lane, const Transfer& transfer, Nanos now);
   void refuse_read(Lane lane, const Transfer& transfer, Reason reason);
 

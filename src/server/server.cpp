@@ -8,6 +8,8 @@ namespace ff {
 void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos now) {
   std::visit(Overloaded{
                  [&](const Read& read) { primary_.on_read(link, lane, read, now); },
+                 [&](const ReadPieces& read) { pieces_.on_read(link, lane, read, now); },
+                 [&](const PromotePieces& promotion) { pieces_.on_promote(link, promotion, now); },
                  [&](const Write& write) { primary_.on_write(link, write, now); },
                  [&](const Renew& renew) { on_renew(link, renew, now); },
                  [&](const Usage& usage) { on_usage(usage, now); },
@@ -81,7 +83,13 @@ void Server::advance(Lane lane, Nanos now) {
   run_timers(now);
   picked_.clear();
   replica_.scheduler->pick(lane, now, replica_.network.wire(now), picked_, dropped_);
-  for (const Transfer& transfer : picked_) primary_.serve(lane, transfer, now);
+  for (const Transfer& transfer : picked_) serve(lane, transfer, now);
+}
+
+void Server::serve(Lane lane, const Transfer& transfer, Nanos now) {
+  if (PieceServer::owns(transfer)) return pieces_.serve(lane, transfer, now);
+  if (lane == Lane::kBulk && transfer.task != 0) return fill_source_.serve(transfer, now);
+  primary_.serve(lane, transfer, now);
 }
 
 // A batch takes several microseconds to look up, which a demand read does not wait for.
@@ -89,9 +97,7 @@ void Server::advance_bulk(Nanos now) {
   sweep(now);
   if (served_ == batch_.size()) pick_batch(now);
   while (served_ < batch_.size()) {
-    const Transfer& transfer = batch_[served_++];
-    transfer.task != 0 ? fill_source_.serve(transfer, now)
-                       : primary_.serve(Lane::kBulk, transfer, now);
+    serve(Lane::kBulk, batch_[served_++], now);
     if (replica_.network.is_demand_waiting()) return;
   }
 }
@@ -104,7 +110,9 @@ void Server::pick_batch(Nanos now) {
   for (const Transfer& transfer : dropped_) {
     const bool is_outdated = replica_.is_outdated(transfer.read);
     if (!is_outdated) ++replica_.counters.tenants[transfer.read.tenant].dropped_late;
-    primary_.refuse(Lane::kBulk, transfer, is_outdated ? Reason::kRetry : Reason::kDropped);
+    const Reason reason = is_outdated ? Reason::kRetry : Reason::kDropped;
+    PieceServer::owns(transfer) ? pieces_.refuse(Lane::kBulk, transfer, reason)
+                                : primary_.refuse(Lane::kBulk, transfer, reason);
   }
 }
 

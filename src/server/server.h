@@ -5,6 +5,7 @@
 
 #include "server/backup.h"
 #include "server/fill_source.h"
+#include "server/piece_server.h"
 #include "server/primary.h"
 
 namespace ff {
@@ -60,6 +61,7 @@ class Server final : public Machine {
   bool take_roles(const ClusterMap& old, Nanos now);
   void on_map_query(LinkId link, const MapQuery& query, Nanos now);
   void close_replaced_peers(const ClusterMap& old, Nanos now);
+  void serve(Lane lane, const Transfer& transfer, Nanos now);
   void advance_bulk(Nanos now);
   void pick_batch(Nanos now);
   void sweep(Nanos now);
@@ -71,6 +73,7 @@ class Server final : public Machine {
   Replica replica_;
   Relay relay_{replica_};
   Primary primary_{replica_, relay_};
+  PieceServer pieces_{replica_};
   Backup backup_{replica_};
   FillSource fill_source_{replica_};
 

@@ -1,0 +1,223 @@
+// The part of PieceFetches that turns batches and hints into requests.
+#include "agent/piece_fetches.h"
+#include "agent/routing.h"
+
+namespace ff {
+namespace {
+
+constexpr std::size_t kLookAhead = 16;
+// Bounds one hold of the lock.
+constexpr std::size_t kMostHintsAtOnce = 512;
+
+}  // namespace
+
+void PieceFetches::read(Job& job, PieceRead read, Nanos now) {
+  const Id id = ++last_id_;
+  Batch& batch = batches_[id] = {.id = id, .job = &job, .read = std::move(read)};
+  const std::vector<Piece>& pieces = batch.read.pieces;
+  batch.left = pieces.size();
+  batch.starts.resize(pieces.size());
+  batch.unasked.resize(pieces.size());
+  for (Index index = 0; index < pieces.size(); ++index) {
+    batch.starts[index] = std::exchange(batch.load_bytes, batch.load_bytes + pieces[index].length);
+    batch.unasked[pieces.size() - 1 - index] = index;
+  }
+  job.load.awaited_piece_bytes += batch.load_bytes;
+  batch.lane = job.load.lane(node_.options.single_reads);
+  next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
+  resume(batch, now);
+}
+
+void PieceFetches::resume(Batch& batch, Nanos now) {
+  if (batch.lane == Lane::kDemand || batch.unasked.empty()) {
+    ask_for_batch(batch, std::numeric_limits<std::uint32_t>::max(), now);
+    finish_if_done(batch);
+    return;
+  }
+  if (!std::exchange(batch.awaits_turn, true)) batch.job->pieces.batches.push_back(batch.id);
+  node_.admission->offer(batch.job->id, now, TrafficClass::kBatch);
+}
+
+std::uint32_t PieceFetches::ask(Job& job, TrafficClass traffic, std::uint32_t most_bytes,
+                                Nanos now) {
+  if (traffic == TrafficClass::kPrefetch) return ask_for_hints(job, most_bytes, now);
+  std::uint32_t bytes = 0;
+  std::deque<Id>& waiting = job.pieces.batches;
+  while (bytes < most_bytes && !waiting.empty()) {
+    Batch* batch = find_batch(waiting.front());
+    if (batch != nullptr) bytes += ask_for_batch(*batch, most_bytes - bytes, now);
+    if (batch != nullptr && !batch->unasked.empty()) break;
+    waiting.pop_front();
+    if (batch == nullptr) continue;
+    batch->awaits_turn = false;
+    finish_if_done(*batch);
+  }
+  return bytes;
+}
+
+std::uint32_t PieceFetches::ask_for_batch(Batch& batch, std::uint32_t most_bytes, Nanos now) {
+  Job& job = *batch.job;
+  const RegionId region = batch.read.region;
+  const auto traffic = batch.lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch;
+  Asking asking{job, job.regions.at(region), traffic, batch.id, now};
+  const PieceReader::View view = job.pieces.cache.reader().view(region);
+  std::vector<Index>& unasked = batch.unasked;
+  for (std::size_t expected = unasked.size(); !unasked.empty() && asking.bytes < most_bytes;) {
+    while (expected > 0 && unasked.size() - expected < kLookAhead) {
+      job.pieces.cache.expect(region, batch.read.pieces[unasked[--expected]]);
+    }
+    const Index index = unasked.back();
+    unasked.pop_back();
+    // It may have come since the program looked.
+    if (serve_from_cache(batch, view, index, now) || join(batch, index, now)) continue;
+    if (!add(asking, batch.read.pieces[index], index)) batch.blocked.push_back(index);
+  }
+  send_all(now);
+  return asking.bytes;
+}
+
+bool PieceFetches::serve_from_cache(Batch& batch, const PieceReader::View& view, Index index,
+                                    Nanos now) {
+  const PieceReader& cache = batch.job->pieces.cache.reader();
+  const Piece piece = batch.read.pieces[index];
+  const Position position = cache.find(view, PieceReader::hash(view.region, piece));
+  if (position == kNoPosition) return false;
+  const auto lessors = cache.copy(position, view.region, piece, 0,
+                                  batch.read.out.subspan(batch.starts[index], piece.length));
+  if (!lessors || !cache.is_current(position, {view.region, piece.block}, *lessors,
+                                    node_.servers.leases(), now)) {
+    return false;
+  }
+  cache.note_use(position);
+  --batch.left;
+  return true;
+}
+
+bool PieceFetches::join(Batch& batch, Index index, Nanos now) {
+  Job& job = *batch.job;
+  if (job.pieces.on_the_way.empty()) return false;
+  const Piece piece = batch.read.pieces[index];
+  const auto found = job.pieces.on_the_way.find({batch.read.region, piece});
+  if (found == job.pieces.on_the_way.end()) return false;
+  Request& request = *requests_.at(found->second);
+  if (request.traffic == TrafficClass::kPrefetch) {
+    job.pieces.late.add(piece.length, job.stats.late_prefetches);
+    // It follows the request on its lane, so it can't come first.
+    if (request.joined.empty()) {
+      node_.network.send(node_.servers[request.server].link, Lane::kBulk,
+                         PromotePieces{request.id});
+      request.since = now;
+    }
+  }
+  request.joined.push_back({batch.id, index});
+  return true;
+}
+
+std::uint32_t PieceFetches::ask_for_hints(Job& job, std::uint32_t most_bytes, Nanos now) {
+  if (!hints_.may_ask(job)) return 0;
+  JobPieces& state = job.pieces;
+  const RegionId region = state.hints.front().region;
+  const auto open = job.regions.find(region);
+  const PieceReader& cache = state.cache.reader();
+  const PieceReader::View view = cache.view(region);
+  std::optional<Asking> asking;
+  if (open != job.regions.end()) asking.emplace(job, open->second, TrafficClass::kPrefetch, 0, now);
+  std::size_t expected = 0;
+  for (std::size_t left = kMostHintsAtOnce; left > 0 && !state.hints.empty(); --left, --expected) {
+    if (state.hints.front().region != region || (asking && asking->bytes >= most_bytes)) break;
+    for (; expected < std::min(kLookAhead, state.hints.size()); ++expected) {
+      state.cache.expect(region, state.hints[expected].piece);
+      state.on_the_way.prefetch(state.hints[expected]);
+    }
+    const PieceKey key = state.hints.front();
+    state.hints.pop_front();
+    if (!asking || state.on_the_way.contains(key) ||
+        cache.holds(view, key.piece, !open->second.is_sealed())) {
+      continue;
+    }
+    if (!add(*asking, key.piece, 0)) {
+      hints_.drop(job, key.piece.length, node_.counters.skips[job.tenant].unavailable);
+    }
+  }
+  send_all(now);
+  if (asking) state.ahead_bytes += asking->bytes;
+  return asking ? asking->bytes : 0;
+}
+
+bool PieceFetches::add(Asking& asking, Piece piece, Index place) {
+  const RegionInfo& region = asking.region.info;
+  if (node_.maps.epoch() < std::max<Epoch>(region.sealed_epoch, 1)) return false;
+  const ShardId shard = region.shard_of(piece.block, node_.map().shards.size());
+  const ServerId server = route(asking, shard);
+  if (server == kNoServer) return false;
+  Request*& request = open_[server];
+  if (request == nullptr) opened_.push_back(server);
+  if (request == nullptr || !request->pieces.has_room_for(piece)) {
+    if (request != nullptr) send(*request, asking.now);
+    const Id id = ++last_id_;
+    request = requests_.try_emplace(requests_.end(), id, new Request)->second.get();
+    request->id = id;
+    request->job = &asking.job;
+    request->region = region.id;
+    request->sealed_epoch = region.sealed_epoch;
+    request->server = server;
+    request->traffic = asking.traffic;
+    request->batch = asking.batch;
+    request->is_listed = asking.batch == 0 || !asking.job.pieces.hints.empty();
+    asking.bytes += wire_piece_bytes(0);
+  }
+  request->places[request->pieces.size()] = place;
+  request->pieces.push(piece, shard);
+  if (request->is_listed) asking.job.pieces.on_the_way[{region.id, piece}] = request->id;
+  asking.bytes += piece.length;
+  return true;
+}
+
+ServerId PieceFetches::route(const Asking& asking, ShardId shard) {
+  if (shard >= routes_.size()) routes_.resize(node_.map().shards.size());
+  auto& [round, server] = routes_[shard];
+  if (std::exchange(round, round_) == round_) return server;
+  server = choose_copy(node_, shard, asking.region.info.sealed_epoch, shard, asking.now)
+               .value_or(kNoServer);
+  if (server == kNoServer || node_.servers.link(server, asking.now) == kNoLink) {
+    return server = kNoServer;
+  }
+  if (server >= open_.size()) open_.resize(server + 1);
+  // A few pieces are quickest from few servers. Many are quickest from all at once.
+  if (asking.traffic == TrafficClass::kDemand) node_.servers[server].demanded_at = asking.now;
+  return server;
+}
+
+void PieceFetches::send(Request& request, Nanos now) {
+  const ClusterMap& map = node_.map();
+  Epoch newest = request.sealed_epoch;
+  for (std::size_t index = 0; index < request.pieces.size(); ++index) {
+    newest = std::max(newest, map.shards[request.pieces.shard(index)].epoch);
+  }
+  request.map_epoch = map.epoch;
+  request.since = now;
+  request.invalidations = request.job->pieces.cache.invalidations();
+  ++node_.servers[request.server].fetches;
+  node_.network.send(node_.servers[request.server].link,
+                     request.traffic == TrafficClass::kDemand ? Lane::kDemand : Lane::kBulk,
+                     ReadPieces{.id = request.id,
+                                .region = request.region,
+                                .epoch = newest,
+                                .map_epoch = map.epoch,
+                                .sealed_epoch = request.sealed_epoch,
+                                .tenant = request.job->tenant,
+                                .is_prefetch = request.traffic == TrafficClass::kPrefetch,
+                                .pieces = {request.pieces.encoded()}});
+}
+
+void PieceFetches::send_all(Nanos now) {
+  for (const ServerId server : opened_) {
+    Request& request = *std::exchange(open_[server], nullptr);
+    send(request, now);
+    if (request.batch == 0) node_.servers.report_usage_if_stale(server, now);
+  }
+  opened_.clear();
+  ++round_;
+}
+
+}  // namespace ff

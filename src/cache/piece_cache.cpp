@@ -1,0 +1,146 @@
+#include "cache/piece_cache.h"
+
+#include "base/invariant.h"
+
+namespace ff {
+namespace {
+
+// A new byte pays for moving this many marked ones, and so many pages' worth can be saved up. That
+// bounds the work of one call, even if the program marks every record.
+constexpr std::size_t kRescuesPerByte = 4;
+constexpr std::size_t kMostRescuedPages = 16;
+// Beyond this many records to a bucket, the index is too small.
+constexpr std::size_t kCrowdedBucket = 7;
+
+}  // namespace
+
+PieceCache::PieceCache(const PieceLayout& layout, const PieceMemory& memory)
+    : layout_(layout), reader_(layout, memory), first_(layout.page_bytes()) {}
+
+Position PieceCache::add(const PieceHeader& header, Bytes data, Borrow borrow) {
+  const std::size_t size = record_bytes(data.size());
+  if (records_ >= buckets_ * kCrowdedBucket) fit_index(size);
+  rescue_budget_bytes_ = std::min(rescue_budget_bytes_ + kRescuesPerByte * size,
+                                  kMostRescuedPages * layout_.page_bytes());
+  Position position = kNoPosition;
+  if (head_ + size <= end_ || make_room(size, borrow)) {
+    position = append(header, data.data(), 0);
+    if (index(header, position)) regret_bytes_ += size;
+  }
+  // Making room for these may rescue more.
+  for (std::size_t next = 0; next < rescued_.size(); ++next) {
+    const Rescued record = rescued_[next];
+    if (!make_room(record_bytes(record.header.piece.length), borrow)) continue;
+    index(record.header, append(record.header, &rescued_bytes_[record.data_at], record.marks));
+  }
+  rescued_.clear();
+  rescued_bytes_.clear();
+  return position;
+}
+
+// Any other size of index finds none of the present records. It at least doubles, so that is rare.
+void PieceCache::fit_index(std::size_t record_size) {
+  const std::size_t mean_size = records_ == 0 ? record_size : (head_ - tail_) / records_;
+  buckets_ =
+      std::min(std::max(layout_.buckets_for(mean_size), 2 * buckets_), layout_.buckets_for(0));
+  reader_.state_->buckets.store(buckets_, std::memory_order_relaxed);
+}
+
+bool PieceCache::make_room(std::size_t bytes, Borrow borrow) {
+  while (head_ + bytes > end_) {
+    std::optional<Page> page = borrow();
+    if (!page && begin_ + layout_.page_bytes() > head_) return false;
+    if (!page) page = reclaim_page();
+    reader_.page_at(end_).store(*page, std::memory_order_relaxed);
+    end_ += layout_.page_bytes();
+    FF_ASSERT(pages() <= layout_.ring_pages());
+  }
+  return true;
+}
+
+Page PieceCache::give_up_page() {
+  FF_ASSERT(begin_ < end_);
+  rescue_budget_bytes_ = 0;
+  return reclaim_page();
+}
+
+Page PieceCache::reclaim_page() {
+  const Page page = reader_.page_at(begin_).load(std::memory_order_relaxed);
+  begin_ += layout_.page_bytes();
+  // Each header leads to the next, so only loading a page ahead keeps this from waiting for each.
+  if (begin_ < end_) {
+    const std::byte* next = reader_.address(begin_);
+    for (std::size_t at = 0; at < layout_.page_bytes(); at += kCacheLine) {
+      __builtin_prefetch(next + at, 1);
+    }
+  }
+  while (tail_ < std::min(begin_, head_)) {
+    const PieceHeader header = reader_.header(tail_);
+    if (marks(tail_) != 0) rescue(tail_, header);
+    tail_ += record_bytes(header.piece.length);
+    --records_;
+  }
+  tail_ = std::max(tail_, begin_);
+  head_ = std::max(head_, begin_);
+  // A reader that sees the page used again sees the new tail.
+  reader_.state_->tail.store(tail_, std::memory_order_release);
+  std::atomic_thread_fence(std::memory_order_release);
+  return page;
+}
+
+void PieceCache::rescue(Position position, const PieceHeader& header) {
+  const std::size_t size = record_bytes(header.piece.length);
+  const bool is_dead = position < reader_.floor_of(header.region).load(std::memory_order_relaxed) ||
+                       (header.lessors.any() &&
+                        reader_.is_invalidated(position, {header.region, header.piece.block}));
+  if (is_dead || size > rescue_budget_bytes_) return;
+  rescue_budget_bytes_ -= size;
+  expect(header.region, header.piece);
+  const std::size_t data_at = rescued_bytes_.size();
+  rescued_.push_back({header, data_at, static_cast<std::uint8_t>(marks(position) - 1)});
+  rescued_bytes_.resize(data_at + header.piece.length);
+  reader_.read(position + sizeof header, std::span(rescued_bytes_).subspan(data_at));
+}
+
+Position PieceCache::append(const PieceHeader& header, const std::byte* data,
+                            std::uint8_t mark_count) {
+  const Position position = std::exchange(head_, head_ + record_bytes(header.piece.length));
+  FF_ASSERT(head_ <= end_);
+  std::memcpy(reader_.address(position), &header, sizeof header);
+  reader_.for_each_part(position + sizeof header, header.piece.length,
+                        [&](std::byte* part, std::size_t done, std::size_t size) {
+                          std::memcpy(part, data + done, size);
+                        });
+  set_marks(position, mark_count);
+  ++records_;
+  return position;
+}
+
+// It takes the cell with its tag, so that no two have the same, and otherwise the oldest.
+bool PieceCache::index(const PieceHeader& header, Position position) {
+  const std::uint64_t hash = PieceReader::hash(header.region, header.piece);
+  auto& cells = reader_.bucket(buckets_, hash).cells;
+  const std::uint64_t number = position / sizeof header;
+  std::uint64_t chosen = 0;  // Its rank, above its place in the bucket.
+  for (std::size_t at = 0; at < cells.size(); ++at) {
+    const std::uint64_t cell = cells[at].load(std::memory_order_relaxed);
+    const std::uint64_t is_same = (cell ^ hash) >> PieceReader::kTagShift == 0 ? 1 : 0;
+    const std::uint64_t age = (number - cell) & PieceReader::kNumberMask;
+    chosen = std::max(chosen, (is_same << PieceReader::kTagShift | age) * cells.size() + at);
+  }
+  cells[chosen % cells.size()].store(
+      (hash & ~PieceReader::kNumberMask) | (number & PieceReader::kNumberMask),
+      std::memory_order_release);
+  const std::uint64_t rank = chosen / cells.size();
+  const Position before = position - (rank & PieceReader::kNumberMask) * sizeof header;
+  return rank > PieceReader::kNumberMask && before < tail_ &&
+         tail_ - before < layout_.capacity_bytes() / 4;
+}
+
+void PieceCache::invalidate(BlockKey key) {
+  BlockStamp& stamp = reader_.stamp(key);
+  stamp.number = ++invalidations_;
+  stamp.position.store(head_, std::memory_order_release);
+}
+
+}  // namespace ff

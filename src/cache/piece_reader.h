@@ -1,0 +1,169 @@
+// Looks pieces up while the agent changes the log, with no lock and no system call.
+//
+// A lookup waits for memory twice, for a bucket and for a record. Callers take many pieces through
+// each step together, and `expect` starts the loads.
+#pragma once
+
+#include <optional>
+
+#include "cache/piece_layout.h"
+
+namespace ff {
+
+// A lookup that races with the agent may miss a piece that is there, and never finds a wrong one.
+class PieceReader {
+ public:
+  // What holds for a group of lookups in one region.
+  struct View {
+    RegionId region = 0;
+    Position floor = 0;
+    std::uint32_t buckets = 0;
+  };
+
+  static constexpr int kTagShift = 48;
+  static constexpr std::uint64_t kNumberMask = (std::uint64_t{1} << kTagShift) - 1;
+
+  PieceReader(const PieceLayout& layout, const PieceMemory& memory)
+      : memory_(memory),
+        state_(reinterpret_cast<PieceLogState*>(memory.tables)),
+        ring_(reinterpret_cast<std::atomic<Page>*>(memory.tables + PieceLayout::pages_offset())),
+        index_(reinterpret_cast<PieceBucket*>(memory.tables + layout.index_offset())),
+        stamps_(reinterpret_cast<BlockStamp*>(memory.tables + layout.stamps_offset())),
+        page_shift_(std::countr_zero(layout.page_bytes())),
+        ring_mask_(layout.ring_pages() - 1),
+        stamp_mask_(layout.stamps() - 1),
+        mark_mask_(layout.marks() - 1) {}
+
+  static std::uint64_t hash(RegionId region, Piece piece) {
+    return mix(piece.bits() + region * 0x9e3779b97f4a7c15) | std::uint64_t{1} << kTagShift;
+  }
+
+  [[nodiscard]] View view(RegionId region) const {
+    return {region, floor(region), state_->buckets.load(std::memory_order_relaxed)};
+  }
+  // The region's records below this are dead.
+  [[nodiscard]] Position floor(RegionId region) const {
+    return std::max(state_->tail.load(std::memory_order_acquire),
+                    floor_of(region).load(std::memory_order_acquire));
+  }
+
+  void expect(const View& view, std::uint64_t hash) const {
+    __builtin_prefetch(&bucket(view.buckets, hash));
+  }
+  // Where the piece probably is, or kNoPosition.
+  [[nodiscard]] Position find(const View& view, std::uint64_t hash) const {
+    std::uint64_t found = 0;
+    for (const auto& each : bucket(view.buckets, hash).cells) {
+      const std::uint64_t cell = each.load(std::memory_order_acquire);
+      found = (cell ^ hash) >> kTagShift == 0 ? cell : found;
+    }
+    const Position position = view.floor + distance(view.floor, found);
+    const bool is_live = found != 0 && (position - view.floor) >> page_shift_ <= ring_mask_;
+    return is_live ? position : kNoPosition;
+  }
+
+  // Whether a read would probably hit.
+  [[nodiscard]] bool holds(const View& view, Piece piece, bool is_leased) const {
+    const Position position = find(view, hash(view.region, piece));
+    return position != kNoPosition &&
+           !(is_leased && is_invalidated(position, {view.region, piece.block}));
+  }
+
+  void expect(Position position, std::size_t length) const {
+    const std::byte* first = address(position);
+    const std::size_t bytes = std::min(sizeof(PieceHeader) + length, kMostExpectedBytes);
+    for (std::size_t at = 0; at < bytes; at += kCacheLine) __builtin_prefetch(first + at);
+    __builtin_prefetch(first + bytes - 1);
+    __builtin_prefetch(&mark(position));
+  }
+  // Copies the piece's bytes from `skip` on, if it is the one at this position. They mean nothing
+  // unless the position is then still at or above the floor, and `is_current` then agrees.
+  [[nodiscard]] std::optional<Lessors> copy(Position position, RegionId region, Piece piece,
+                                            std::size_t skip, std::span<std::byte> out) const {
+    const PieceHeader found = header(position);
+    if (found.piece.bits() != piece.bits() || found.region != region) return std::nullopt;
+    read(position + sizeof found + skip, out);
+    return found.lessors;
+  }
+  // `now` must be read after the copy. The stamp is checked last, so a lease that was granted after
+  // an invalidation can't vouch for the piece.
+  [[nodiscard]] bool is_current(Position position, BlockKey key, Lessors lessors,
+                                const LeaseTable& leases, Nanos now) const {
+    return !lessors.any() || (leases.covers(lessors, now) && !is_invalidated(position, key));
+  }
+
+  void expect(BlockKey key) const { __builtin_prefetch(&stamp(key)); }
+  [[nodiscard]] bool is_invalidated(Position position, BlockKey key) const {
+    return position < stamp(key).position.load(std::memory_order_acquire);
+  }
+
+  void note_use(Position position) const {
+    PieceMark& uses = mark(position);
+    const std::uint8_t before = uses.load(std::memory_order_relaxed);
+    if (before < kMostMarks) uses.store(before + 1, std::memory_order_relaxed);
+  }
+
+ private:
+  friend class PieceCache;
+
+  static constexpr std::size_t kMostExpectedBytes = 512;  // The processor follows from there.
+
+  // From a position up to the one that a cell names. Those below it seem very far.
+  static std::uint64_t distance(Position from, std::uint64_t cell) {
+    return ((cell - from / sizeof(PieceHeader)) & kNumberMask) * sizeof(PieceHeader);
+  }
+
+  [[nodiscard]] PieceBucket& bucket(std::uint32_t buckets, std::uint64_t hash) const {
+    return index_[std::uint64_t{static_cast<std::uint32_t>(hash)} * buckets >> 32];
+  }
+  [[nodiscard]] std::atomic<Position>& floor_of(RegionId region) const {
+    return state_->region_floors[region % state_->region_floors.size()];
+  }
+  // A region's blocks have stamps side by side, so they share none while there are enough.
+  [[nodiscard]] BlockStamp& stamp(BlockKey key) const {
+    return stamps_[(mix(key.region) + key.block) & stamp_mask_];
+  }
+  [[nodiscard]] PieceMark& mark(Position position) const {
+    return memory_.marks[position / PieceLayout::kLeastPieceBytes & mark_mask_];
+  }
+  [[nodiscard]] std::size_t page_bytes() const { return std::size_t{1} << page_shift_; }
+  [[nodiscard]] std::atomic<Page>& page_at(Position position) const {
+    return ring_[position >> page_shift_ & ring_mask_];
+  }
+  [[nodiscard]] std::byte* address(Position position) const {
+    const std::size_t page = page_at(position).load(std::memory_order_relaxed);
+    return memory_.pages + (page << page_shift_) + (position & (page_bytes() - 1));
+  }
+  [[nodiscard]] PieceHeader header(Position position) const {
+    std::array<std::byte, sizeof(PieceHeader)> raw;
+    std::memcpy(raw.data(), address(position), sizeof raw);
+    return std::bit_cast<PieceHeader>(raw);
+  }
+  // Calls visit(address, bytes before it, size) for the range's part of each page.
+  template <typename Visit>
+  void for_each_part(Position position, std::size_t bytes, Visit visit) const {
+    for (std::size_t done = 0; done < bytes;) {
+      const Position at = position + done;
+      const std::size_t size = std::min(bytes - done, page_bytes() - (at & (page_bytes() - 1)));
+      visit(address(at), done, size);
+      done += size;
+    }
+  }
+  void read(Position position, std::span<std::byte> out) const {
+    for_each_part(position, out.size(), [&](std::byte* part, std::size_t done, std::size_t size) {
+      std::memcpy(out.data() + done, part, size);
+    });
+  }
+
+  PieceMemory memory_;
+  PieceLogState* state_;
+  std::atomic<Page>* ring_;
+  PieceBucket* index_;
+  BlockStamp* stamps_;
+  int page_shift_;
+  std::size_t ring_mask_;
+  std::size_t stamp_mask_;
+  std::size_t mark_mask_;
+};
+
+}  // namespace ff

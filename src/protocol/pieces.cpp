@@ -1,0 +1,36 @@
+#include "protocol/pieces.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace ff {
+
+bool PieceList::assign(Bytes encoded, std::size_t block_bytes) {
+  if (encoded.size() > encoded_.size() || encoded.size() % kEntryBytes != 0) return false;
+  std::ranges::copy(encoded, encoded_.begin());
+  count_ = encoded.size() / kEntryBytes;
+  bytes_ = 0;
+  for (std::size_t index = 0; index < count_; ++index) {
+    if (!(*this)[index].fits(block_bytes)) return false;
+    bytes_ += (*this)[index].length;
+  }
+  return bytes_ <= kMessagePieceBytes;
+}
+
+// Each sector's hash is seeded with its place, so that sound bytes from elsewhere fail too.
+std::uint32_t piece_sum(BlockKey key, std::size_t offset, Bytes bytes) {
+  const std::uint64_t seed = mix(key.bits());
+  std::uint64_t sum = 0;
+  while (!bytes.empty()) {
+    const std::size_t size = std::min(bytes.size(), kSectorBytes - offset % kSectorBytes);
+    sum += size == kSectorBytes ? XXH3_64bits_withSeed(bytes.data(), kSectorBytes, seed + offset)
+                                : XXH3_64bits_withSeed(bytes.data(), size, seed + offset);
+    bytes = bytes.subspan(size);
+    offset += size;
+  }
+  return static_cast<std::uint32_t>(sum);
+}
+
+}  // namespace ff

@@ -1,0 +1,50 @@
+// Serves messages that ask for pieces of many blocks.
+//
+// It serves only what needs no waiting and no explanation. Any other piece is skipped, and its
+// reader asks for the whole block.
+#pragma once
+
+#include "server/replica.h"
+#include "server/sector_sums.h"
+
+namespace ff {
+
+class PieceServer {
+ public:
+  explicit PieceServer(Replica& replica);
+
+  void on_read(LinkId link, Lane lane, const ReadPieces& read, Nanos now);
+  void on_promote(LinkId link, const PromotePieces& promotion, Nanos now);
+
+  [[nodiscard]] static bool owns(const Transfer& transfer) { return transfer.task >= kFirstTask; }
+  // These take its transfers, in their turn or when they are dropped.
+  void serve(Lane lane, const Transfer& transfer, Nanos now);
+  void refuse(Lane lane, const Transfer& transfer, Reason reason);
+
+ private:
+  static constexpr std::uint64_t kFirstTask = std::uint64_t{1} << 63;
+
+  struct Request {
+    Transfer transfer;
+    ReadPieces read;  // Its payload is in `pieces`.
+    PieceList pieces;
+  };
+
+  void enqueue(Lane lane, const Transfer& transfer, Nanos now);
+  void retire(const Transfer& transfer);
+  // Empty if the agent and this server agree on the shards of all its pieces.
+  [[nodiscard]] std::optional<Reason> objection_to(const Request& request) const;
+  // Null unless this server may answer for the piece's block at once.
+  Block* find(const Request& request, std::size_t index, Nanos now);
+  // Empty if the block is damaged.
+  std::optional<std::uint32_t> sum_of(BlockKey key, Block& block, Piece piece);
+
+  Replica& replica_;
+  SectorSums sums_;
+  std::deque<Request> requests_;  // By task.
+  std::vector<std::uint64_t> free_tasks_;
+  absl::flat_hash_map<std::pair<LinkId, std::uint64_t>, Request*> prefetches_;  // By id.
+  std::vector<std::byte> answer_;
+};
+
+}  // namespace ff

@@ -1,0 +1,43 @@
+#include "server/sector_sums.h"
+
+#include <algorithm>
+
+namespace ff {
+namespace {
+
+Bytes sector_at(Bytes block, std::size_t start) {
+  return block.subspan(start, std::min(kSectorBytes, block.size() - start));
+}
+
+}  // namespace
+
+SectorSums::SectorSums(std::uint64_t frames, std::size_t block_bytes)
+    : sectors_((block_bytes + kSectorBytes - 1) / kSectorBytes),
+      memory_(frames * sectors_ * sizeof(std::uint32_t)) {
+  if (block_bytes == kBlockBytes) memory_.advise(MADV_HUGEPAGE);
+}
+
+void SectorSums::derive(FramePool::Id frame, BlockKey key, Bytes block) {
+  for (std::size_t start = 0; start < block.size(); start += kSectorBytes) {
+    of(frame)[start / kSectorBytes] = piece_sum(key, start, sector_at(block, start));
+  }
+}
+
+std::optional<std::uint32_t> SectorSums::sum(FramePool::Id frame, BlockKey key, Bytes block,
+                                             Piece piece) const {
+  const std::size_t end = std::size_t{piece.offset} + piece.length;
+  std::uint32_t total = 0;
+  for (std::size_t at = piece.offset; at < end;) {
+    const std::size_t start = at - at % kSectorBytes;
+    const Bytes sector = sector_at(block, start);
+    const std::size_t size = std::min(end, start + sector.size()) - at;
+    const std::uint32_t whole = of(frame)[start / kSectorBytes];
+    // The part is summed before the whole is checked, so damage that comes between is caught too.
+    total += size == sector.size() ? whole : piece_sum(key, at, block.subspan(at, size));
+    if (size != sector.size() && piece_sum(key, start, sector) != whole) return std::nullopt;
+    at += size;
+  }
+  return total;
+}
+
+}  // namespace ff

@@ -1,0 +1,35 @@
+// The sums that let a reader check a piece of a block. See protocol/pieces.h.
+#pragma once
+
+#include "base/memory_map.h"
+#include "protocol/pieces.h"
+#include "server/frame_pool.h"
+
+namespace ff {
+
+// A frame's sums take 3% of it, and no memory until pieces are read from it or its neighbours.
+class SectorSums {
+ public:
+  SectorSums(std::uint64_t frames, std::size_t block_bytes);
+
+  // The block has just been checked against its writer's checksum.
+  void derive(FramePool::Id frame, BlockKey key, Bytes block);
+
+  void expect(FramePool::Id frame, Piece piece) const {
+    __builtin_prefetch(of(frame) + piece.offset / kSectorBytes);
+  }
+  // What the piece's sum was when the frame's were derived. Empty if a sector that the piece only
+  // partly covers, and that must therefore be read, has changed since.
+  [[nodiscard]] std::optional<std::uint32_t> sum(FramePool::Id frame, BlockKey key, Bytes block,
+                                                 Piece piece) const;
+
+ private:
+  [[nodiscard]] std::uint32_t* of(FramePool::Id frame) const {
+    return reinterpret_cast<std::uint32_t*>(memory_.data()) + frame * sectors_;
+  }
+
+  std::size_t sectors_;  // Of a block.
+  MemoryMap memory_;
+};
+
+}  // namespace ff
