@@ -1,4 +1,4 @@
-// A memcached process, and spinning socket calls to talk to it.
+// memcached and Redis processes, and spinning socket calls to talk to them.
 #pragma once
 
 #include <spawn.h>
@@ -42,38 +42,61 @@ inline void exchange(const FileDescriptor& socket, std::string_view request,
   }
 }
 
-// One worker thread, on a free loopback port.
-class Memcached {
+// A store's process, on a free loopback port.
+class Peer {
  public:
-  Memcached() : address_(net::local_address(net::listen_on("127.0.0.1:0").get())) {
-    std::vector<std::string> words{"memcached", "-t1", "-m1024", "-unobody", "-l" + address_};
-    std::vector<char*> arguments(words.size() + 1);
-    std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
-    if (posix_spawnp(&pid_, arguments[0], nullptr, nullptr, arguments.data(), environ) != 0) {
-      fail(FF_UNAVAILABLE, "memcached is not installed");
-    }
-  }
-  ~Memcached() {
+  ~Peer() {
+    if (pid_ == 0) return;
     kill(pid_, SIGKILL);
     waitpid(pid_, nullptr, 0);
   }
-  Memcached(const Memcached&) = delete;
-  Memcached& operator=(const Memcached&) = delete;
+  Peer(const Peer&) = delete;
+  Peer& operator=(const Peer&) = delete;
 
   [[nodiscard]] pid_t pid() const { return pid_; }
   [[nodiscard]] FileDescriptor connect() const {
     for (const Nanos end = clock_now() + 5 * kSecond; clock_now() < end;) {
       FileDescriptor socket = net::dial(address_);
-      std::string reply(sizeof "MN\r\n" - 1, '\0');
-      if (send_all(socket, "mn\r\n") && receive_all(socket, reply)) return socket;
+      std::string reply(pong_.size(), '\0');
+      if (send_all(socket, ping_) && receive_all(socket, reply) && reply == pong_) return socket;
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
     }
-    fail(FF_UNAVAILABLE, "memcached did not start");
+    fail(FF_UNAVAILABLE, "the store at {} did not start", address_);
+  }
+
+ protected:
+  Peer(std::string_view ping, std::string_view pong) : ping_(ping), pong_(pong) {}
+
+  [[nodiscard]] std::string port() const { return address_.substr(address_.find(':') + 1); }
+  void start(std::vector<std::string> words) {
+    std::vector<char*> arguments(words.size() + 1);
+    std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
+    if (posix_spawnp(&pid_, arguments[0], nullptr, nullptr, arguments.data(), environ) != 0) {
+      fail(FF_UNAVAILABLE, "{} is not installed", words[0]);
+    }
   }
 
  private:
-  std::string address_;
+  std::string_view ping_;
+  std::string_view pong_;
+  std::string address_ = net::local_address(net::listen_on("127.0.0.1:0").get());
   pid_t pid_ = 0;
+};
+
+class Memcached : public Peer {
+ public:
+  explicit Memcached(std::size_t threads = 1, std::size_t bytes = 0) : Peer("mn\r\n", "MN\r\n") {
+    start({"memcached", fmt::format("-t{}", threads), fmt::format("-m{}", 1024 + (bytes >> 20)),
+           "-unobody", "-l127.0.0.1", "-p" + port()});
+  }
+};
+
+class Redis : public Peer {
+ public:
+  Redis() : Peer("PING\r\n", "+PONG\r\n") {
+    start({"redis-server", "--bind", "127.0.0.1", "--port", port(), "--save", "", "--logfile",
+           "/dev/null"});
+  }
 };
 
 }  // namespace ff::data_path
