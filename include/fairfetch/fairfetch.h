@@ -120,13 +120,26 @@ FF_API ff_status ff_create(ff_job* job, const char* name, const ff_region_option
                            ff_region** region);
 /* Another tenant's region is named "TENANT/NAME", and needs a grant. */
 FF_API ff_status ff_open(ff_job* job, const char* name, ff_region** region);
-/* Ends the loading of a sealed region, and lets others open it. */
+/* Ends the loading of a sealed region, and lets others open it. Whoever has a sealed region open
+ * when another replaces it keeps reading the old one, which takes its room until they close it. */
 FF_API ff_status ff_seal(ff_region* region);
 /* Lets others open a shared region that was created with `replace`. */
 FF_API ff_status ff_publish(ff_region* region);
+/* Deletes the region, and its replaced versions, whoever has them open. */
 FF_API ff_status ff_delete(ff_job* job, const char* name);
 FF_API void ff_close(ff_region* region);
 FF_API void ff_describe(const ff_region* region, ff_region_info* info);
+
+typedef struct ff_region_entry {
+  char name[256];
+  uint64_t size_bytes;
+  ff_region_kind kind;
+} ff_region_entry;
+
+/* The tenant's own regions that ff_open would find, in the order of their names' bytes. One that is
+ * made or deleted during the call may or may not be listed. Free the array with ff_free_list. */
+FF_API ff_status ff_list(ff_job* job, ff_region_entry** entries, size_t* count);
+FF_API void ff_free_list(ff_region_entry* entries);
 
 /* ---- Reads and writes: each block is a linearizable register ---- */
 

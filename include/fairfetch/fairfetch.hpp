@@ -11,6 +11,7 @@
 #include <span>
 #include <stdexcept>
 #include <string>
+#include <vector>
 
 #include "fairfetch/fairfetch.h"
 
@@ -109,6 +110,13 @@ class Job {
     return {job_, region};
   }
   void remove(const std::string& name) const { check(ff_delete(get(), name.c_str())); }
+  [[nodiscard]] std::vector<ff_region_entry> regions() const {
+    ff_region_entry* entries = nullptr;
+    std::size_t count = 0;
+    check(ff_list(get(), &entries, &count));
+    const std::unique_ptr<ff_region_entry, void (*)(ff_region_entry*)> owner(entries, ff_free_list);
+    return {entries, entries + count};
+  }
   [[nodiscard]] ff_job_stats stats() const {
     ff_job_stats result;
     check(ff_stats(get(), &result));

@@ -6,7 +6,7 @@
 """
 
 from ._abi import BLOCK_SIZE, Error, JobStats, MappingStats, Prefetch, Status
-from .job import Job
+from .job import Job, RegionEntry
 from .mapping import Mapping, map_private, map_sealed
 from .region import Kind, Region, set_stream
 from .table import Table
@@ -21,6 +21,7 @@ __all__ = [
     "MappingStats",
     "Prefetch",
     "Region",
+    "RegionEntry",
     "Status",
     "Table",
     "map_private",

@@ -102,6 +102,10 @@ class RegionInfo(ctypes.Structure):
     ]
 
 
+class RegionEntry(ctypes.Structure):
+    _fields_ = [("name", ctypes.c_char * 256), ("size_bytes", c_uint64), ("kind", c_int)]
+
+
 _LIBRARY = "lib/libfairfetch.so.0"
 
 
@@ -155,6 +159,8 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_seal": (c_int, c_void_p),
     "ff_publish": (c_int, c_void_p),
     "ff_delete": (c_int, c_void_p, c_char_p),
+    "ff_list": (c_int, c_void_p, c_void_p, c_void_p),
+    "ff_free_list": (None, c_void_p),
     "ff_close": (None, c_void_p),
     "ff_describe": (None, c_void_p, c_void_p),
     "ff_read_batch": (c_int, c_void_p, c_char_p, c_size_t, c_void_p),

@@ -3,7 +3,7 @@
 import ctypes
 import os
 import weakref
-from typing import TYPE_CHECKING, Optional, get_args
+from typing import TYPE_CHECKING, NamedTuple, Optional, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -32,6 +32,12 @@ def _close_in_child() -> None:
 
 
 os.register_at_fork(after_in_child=_close_in_child)
+
+
+class RegionEntry(NamedTuple):
+    name: str
+    size_bytes: int
+    kind: Kind
 
 
 class Job:
@@ -79,6 +85,14 @@ class Job:
     def _adopt(self, region: Region) -> Region:
         _open_regions[region] = self._handle
         return region
+
+    def regions(self) -> list[RegionEntry]:
+        """The tenant's own regions that `open` would find, sorted by name."""
+        found, count = Handle(lib.ff_free_list), ctypes.c_size_t()
+        check(lib.ff_list(self._handle, found.out(), ctypes.byref(count)))
+        entries = (_abi.RegionEntry * count.value).from_address(found.address or 0)
+        kinds = get_args(Kind)
+        return [RegionEntry(os.fsdecode(e.name), e.size_bytes, kinds[e.kind]) for e in entries]
 
     def delete(self, name: str) -> None:
         check(lib.ff_delete(self._handle, text(name)))

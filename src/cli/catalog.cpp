@@ -72,8 +72,9 @@ void list_regions(const OperatorClient& cluster, const CatalogArguments& argumen
   for (const Json& region : regions) {
     table.rows.push_back(
         {region["tenant"].get<std::string>() + "/" + region["name"].get<std::string>(),
-         region["id"].dump(), region["kind"], format_size(region["size_bytes"]),
-         region["published"] ? "" : region["node"].dump()});
+         region["id"].dump(),
+         region["kind"].get<std::string>() + (region["replaced"] ? ", replaced" : ""),
+         format_size(region["size_bytes"]), region["published"] ? "" : region["node"].dump()});
   }
   fmt::print("{}", format_table(table));
 }

@@ -14,6 +14,7 @@ constexpr std::uint32_t kMaxIncarnation = (1 << 24) - 1;
 std::string tenant_key(TenantId id) { return fmt::format("tenant/{}", id); }
 std::string region_key(RegionId id) { return fmt::format("region/{}", id); }
 std::string agent_key(NodeId id) { return fmt::format("agent/{}", id); }
+std::string holds_key(NodeId id) { return fmt::format("holds/{}", id); }
 
 std::uint64_t whole_extents(const RegionInfo& info) {
   return (info.blocks() + kExtentBlocks - 1) / kExtentBlocks * kExtentBlocks;
@@ -48,6 +49,8 @@ void Catalog::apply(const std::string& key, const std::optional<std::string>& va
     apply_region(id(), value);
   } else if (key.starts_with("agent/")) {
     agents_[static_cast<NodeId>(id())] = value ? unpack<AgentRecord>(*value) : AgentRecord{};
+  } else if (key.starts_with("holds/")) {
+    apply_holds(static_cast<NodeId>(id()), value);
   } else if (key == kCountersKey) {
     counters_ = value ? unpack<Counters>(*value) : Counters{};
   }
@@ -76,11 +79,22 @@ void Catalog::apply_region(RegionId id, const std::optional<std::string>& value)
   }
   if (!value) return;
   const RegionRecord& region = regions_[id] = unpack<RegionRecord>(*value);
-  if (region.published) region_names_[{region.tenant, region.spec.name}] = id;
+  if (region.published && !region.replaced) region_names_[{region.tenant, region.spec.name}] = id;
   requests_[region.request] = id;
   reserved_blocks_ += whole_extents(region.info);
   holdings_[region.tenant].blocks += region.info.blocks();
   ++holdings_[region.tenant].regions;
+}
+
+void Catalog::apply_holds(NodeId node, const std::optional<std::string>& value) {
+  if (const auto old = holds_.extract(node)) {
+    for (const RegionId id : old.mapped().regions) {
+      if (--holders_[id] == 0) holders_.erase(id);
+    }
+  }
+  if (!value) return;
+  const HoldRecord& record = holds_[node] = unpack<HoldRecord>(*value);
+  for (const RegionId id : record.regions) ++holders_[id];
 }
 
 // ---- Tenants ----
@@ -170,20 +184,59 @@ RegionInfo Catalog::open(TenantId tenant_id, const std::string& name) const {
   check_tenant_name(owner_name);
   check_region_name(region_name);
   const auto owner = tenant_names_.find(owner_name);
-  const RegionGrant* best = nullptr;
-  if (owner != tenant_names_.end()) {
-    for (const RegionGrant& grant : tenant(owner->second).grants) {
-      const bool fits = grant.region == region_name || (!best && grant.region == kEveryRegion);
-      if (grant.grantee == tenant_id && fits) best = &grant;
-    }
-  }
+  const Permission allowed = owner == tenant_names_.end()
+                                 ? Permission::kNone
+                                 : permission(tenant_id, owner->second, region_name);
   // The answer is the same whether or not the tenant and the region exist.
-  if (!best || best->permission == Permission::kNone) {
+  if (allowed == Permission::kNone) {
     fail(FF_DENIED, "tenant '{}' has no grant for region '{}'", own_name, name);
   }
   RegionInfo info = region(owner->second, region_name).info;
-  info.writable &= best->permission == Permission::kWrite;
+  info.writable &= allowed == Permission::kWrite;
   return info;
+}
+
+Permission Catalog::permission(TenantId tenant_id, TenantId owner, const std::string& name) const {
+  if (tenant_id == owner) return Permission::kWrite;
+  const RegionGrant* best = nullptr;
+  for (const RegionGrant& grant : tenant(owner).grants) {
+    const bool fits = grant.region == name || (!best && grant.region == kEveryRegion);
+    if (grant.grantee == tenant_id && fits) best = &grant;
+  }
+  return best ? best->permission : Permission::kNone;
+}
+
+RegionInfo Catalog::reopen(TenantId tenant_id, const JobRef& job, RegionId id) const {
+  const std::string& own_name = tenant(tenant_id).name;
+  const auto found = regions_.find(id);
+  if (found == regions_.end() || !tenants_.contains(found->second.tenant)) {
+    fail(FF_NOT_FOUND, "the region has been deleted");
+  }
+  const RegionRecord& region = found->second;
+  const Permission allowed = permission(tenant_id, region.tenant, region.spec.name);
+  const bool is_own = region.tenant == tenant_id && region.creator == job;
+  if (region.published ? allowed == Permission::kNone : !is_own) {
+    fail(FF_DENIED, "tenant '{}' has no grant for the region", own_name);
+  }
+  RegionInfo info = region.info;
+  info.writable &= allowed == Permission::kWrite;
+  return info;
+}
+
+std::vector<ListedRegion> Catalog::list(TenantId owner, const std::string& after,
+                                        std::size_t bytes) const {
+  constexpr std::size_t kBytesBesideName = 16;
+  std::ignore = tenant(owner);
+  std::vector<ListedRegion> listed;
+  for (auto entry = region_names_.upper_bound({owner, after});
+       entry != region_names_.end() && entry->first.first == owner; ++entry) {
+    const RegionRecord& region = regions_.at(entry->second);
+    const std::size_t needed = region.spec.name.size() + kBytesBesideName;
+    if (needed > bytes) break;
+    bytes -= needed;
+    listed.push_back({region.spec.name, region.info.size_bytes, region.info.kind});
+  }
+  return listed;
 }
 
 RegionId Catalog::resolve_own(TenantId tenant_id, const std::string& name) const {
@@ -201,9 +254,6 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
   if (spec.kind != RegionKind::kPrivate || !spec.name.empty()) check_region_name(spec.name);
   if (spec.size_bytes > kMaxRegionBlocks * kBlockBytes) {
     fail(FF_LIMIT, "a region holds {} at most", format_blocks(kMaxRegionBlocks));
-  }
-  if (draft.creator.incarnation != incarnation(draft.creator.node)) {
-    fail(FF_UNAVAILABLE, "another agent has taken over node {}", draft.creator.node);
   }
   if (spec.kind != RegionKind::kPrivate) require_free_name(draft);
 
@@ -287,8 +337,13 @@ RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edi
     fail(FF_INVALID, "a private region can't be published");
   }
   require_free_name(region);
-  const auto replaced = region_names_.find({region.tenant, region.spec.name});
-  if (replaced != region_names_.end()) edit[region_key(replaced->second)].reset();
+  if (const auto named = region_names_.find({region.tenant, region.spec.name});
+      named != region_names_.end()) {
+    RegionRecord old = regions_.at(named->second);
+    old.replaced = true;
+    edit[region_key(old.info.id)] =
+        holders_.contains(old.info.id) ? std::optional(pack(old)) : std::nullopt;
+  }
   region.published = true;
   if (region.info.kind == RegionKind::kSealed) {
     region.info.writable = false;
@@ -310,7 +365,12 @@ void Catalog::remove(RegionId id, Edit& edit) const {
   if (found == regions_.end()) return;
   const RegionRecord& region = found->second;
   edit[region_key(id)].reset();
-  if (!region.published || !tenants_.contains(region.tenant)) return;
+  if (!region.published || region.replaced || !tenants_.contains(region.tenant)) return;
+  for (const auto& [other_id, other] : regions_) {
+    const bool is_its_version =
+        other.replaced && other.tenant == region.tenant && other.spec.name == region.spec.name;
+    if (is_its_version && edit.size() < kMaxEdit - 1) edit[region_key(other_id)].reset();
+  }
   // Its grants must not pass to a later region of the same name.
   TenantRecord owner = tenant(region.tenant);
   const auto is_on_it = [&](const RegionGrant& grant) { return grant.region == region.spec.name; };
@@ -325,7 +385,7 @@ std::uint32_t Catalog::incarnation(NodeId node) const {
 }
 
 bool Catalog::register_agent(const AgentRecord& agent, Edit& edit) const {
-  if (agent.incarnation != incarnation(agent.node) + 1) {
+  if (agent.incarnation <= incarnation(agent.node)) {
     return agents_.contains(agent.node) && agents_.at(agent.node).request == agent.request;
   }
   if (agent.incarnation > kMaxIncarnation) {
@@ -335,20 +395,75 @@ bool Catalog::register_agent(const AgentRecord& agent, Edit& edit) const {
   return true;
 }
 
-void Catalog::abandon(NodeId node, std::uint32_t incarnation, Edit& edit) const {
-  for (const auto& [id, region] : regions_) {
-    const bool its = region.creator.node == node && region.creator.incarnation == incarnation;
-    if (its && !region.published && edit.size() < kMaxEdit) remove(id, edit);
+void Catalog::require_current(NodeId node, std::uint32_t incarnation) const {
+  if (incarnation != this->incarnation(node)) {
+    fail(FF_UNAVAILABLE, "another agent has taken over node {}", node);
   }
 }
 
-void Catalog::sweep_orphans(Edit& edit) const {
+std::set<JobRef> Catalog::owners(NodeId node) const {
+  std::set<JobRef> jobs;
   for (const auto& [id, region] : regions_) {
-    const bool orphan =
-        !tenants_.contains(region.tenant) ||
-        (!region.published && region.creator.incarnation != incarnation(region.creator.node));
-    if (orphan && edit.size() < kMaxEdit) remove(id, edit);
+    if (!region.published && region.creator.node == node) jobs.insert(region.creator);
   }
+  return jobs;
+}
+
+void Catalog::hold(const HoldRecord& record, Edit& edit) const {
+  require_current(record.node, record.incarnation);
+  const auto old = holds_.find(record.node);
+  if (old == holds_.end() || std::tie(old->second.incarnation, old->second.sequence) <
+                                 std::tie(record.incarnation, record.sequence)) {
+    store_holds(record, edit);
+  }
+}
+
+void Catalog::lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit) const {
+  if (incarnation != this->incarnation(node) || !holds_.contains(node)) return;
+  HoldRecord record = holds_.at(node);
+  if (std::erase_if(record.regions, [&](RegionId id) { return is_replaced(id); }) > 0)
+    store_holds(record, edit);
+}
+
+void Catalog::store_holds(const HoldRecord& record, Edit& edit) const {
+  edit[holds_key(record.node)] = pack(record);
+  if (!holds_.contains(record.node)) return;
+  const std::set kept(record.regions.begin(), record.regions.end());
+  for (const RegionId id : holds_.at(record.node).regions) {
+    const bool was_last = !kept.contains(id) && holders_.at(id) == 1;
+    if (was_last && is_replaced(id) && edit.size() < kMaxEdit) {
+      remove(id, edit);
+    }
+  }
+}
+
+template <typename Test>
+void Catalog::remove_if(const Test& is_doomed, Edit& edit) const {
+  for (const auto& [id, region] : regions_) {
+    if (edit.size() < kMaxEdit && is_doomed(region)) remove(id, edit);
+  }
+}
+
+void Catalog::end_job(const JobRef& job, Edit& edit) const {
+  remove_if([&](const RegionRecord& region) { return !region.published && region.creator == job; },
+            edit);
+}
+
+void Catalog::abandon(NodeId node, std::uint32_t incarnation, Edit& edit) const {
+  if (incarnation != this->incarnation(node)) return;
+  remove_if(
+      [&](const RegionRecord& region) { return !region.published && region.creator.node == node; },
+      edit);
+}
+
+void Catalog::sweep_orphans(Edit& edit) const {
+  remove_if(
+      [&](const RegionRecord& region) {
+        if (!tenants_.contains(region.tenant)) return true;
+        return region.replaced && !(holders_.contains(region.info.id) &&
+                                    region_names_.contains({region.tenant, region.spec.name}));
+      },
+      edit);
 }
 
 // ---- The catalog's part of the map ----

@@ -7,6 +7,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -25,14 +26,15 @@ inline constexpr double kMaxWeight = 1000;
 // In a grant: all the owner's regions, future ones included.
 inline constexpr std::string_view kEveryRegion = "*";
 
-// A job, as the owner of private and unpublished regions. They go when its agent registers anew.
+// A job, as the owner of private and unpublished regions. It is named after the start of the agent
+// to which it first attached, and keeps that name when the agent starts again.
 struct JobRef {
   NodeId node = 0;
   std::uint32_t incarnation = 0;
   JobId job = 0;
 
   FF_FIELDS(node, incarnation, job)
-  bool operator==(const JobRef&) const = default;
+  auto operator<=>(const JobRef&) const = default;
 };
 
 struct NewRegion {
@@ -73,8 +75,9 @@ struct RegionRecord {
   JobRef creator;
   std::uint64_t request = 0;  // Tells a repeated create from a new one.
   bool published = false;     // Until then it has no name, and goes with its creator.
+  bool replaced = false;      // Another has its name. It stays for as long as a node holds it.
 
-  FF_FIELDS(info, spec, tenant, creator, request, published)
+  FF_FIELDS(info, spec, tenant, creator, request, published, replaced)
 };
 
 struct AgentRecord {
@@ -83,6 +86,17 @@ struct AgentRecord {
   std::uint64_t request = 0;
 
   FF_FIELDS(node, incarnation, request)
+};
+
+// The sealed regions that are open on a node. A new version does not delete these.
+struct HoldRecord {
+  NodeId node = 0;
+  // Of two records, the one with the higher pair counts, whichever arrives first.
+  std::uint32_t incarnation = 0;
+  std::uint64_t sequence = 0;
+  std::vector<RegionId> regions;
+
+  FF_FIELDS(node, incarnation, sequence, regions)
 };
 
 // Values for keys. No value erases the key.
@@ -117,8 +131,18 @@ class Catalog {
   [[nodiscard]] const RegionRecord& region(TenantId owner, const std::string& name) const;
   // `name` is one of the tenant's own, or "OWNER/NAME".
   [[nodiscard]] RegionInfo open(TenantId tenant, const std::string& name) const;
+  // For a job that had the region open: it may be the job's own and unpublished, or replaced.
+  [[nodiscard]] RegionInfo reopen(TenantId tenant, const JobRef& job, RegionId id) const;
+  // The owner's first published regions whose names follow `after`, as many as fit in `bytes`.
+  [[nodiscard]] std::vector<ListedRegion> list(TenantId owner, const std::string& after,
+                                               std::size_t bytes) const;
   // The id to remove. Only its owner may.
   [[nodiscard]] RegionId resolve_own(TenantId tenant, const std::string& name) const;
+  [[nodiscard]] bool is_replaced(RegionId id) const {
+    return regions_.contains(id) && regions_.at(id).replaced;
+  }
+  // Every region that there has ever been has a lower id.
+  [[nodiscard]] RegionId next_region() const { return counters_.next_region; }
   // What the regions take of the servers' room: whole extents.
   [[nodiscard]] std::uint64_t reserved_blocks() const { return reserved_blocks_; }
 
@@ -126,17 +150,30 @@ class Catalog {
   RegionInfo create(RegionRecord draft, const ClusterMap& map, Edit& edit) const;
   RegionInfo publish(const JobRef& job, RegionId id, Epoch map_epoch, Edit& edit) const;
   void discard(const JobRef& job, RegionId id, Edit& edit) const;
+  // With a name go the versions that it had before, held or not.
   void remove(RegionId id, Edit& edit) const;
 
   // ---- Agents ----
 
   [[nodiscard]] std::uint32_t incarnation(NodeId node) const;
-  // Takes `agent` only if its incarnation is the next. Returns whether it is the current one.
+  // Takes `agent` only if its incarnation is higher. Returns whether it is the current one.
   bool register_agent(const AgentRecord& agent, Edit& edit) const;
-  // These two remove as many regions as fit in an edit: repeat them until it stays empty.
-  // Unpublished regions of this start of the agent.
+  // Throws unless this is the node's latest start.
+  void require_current(NodeId node, std::uint32_t incarnation) const;
+  // The node's jobs that have private or unpublished regions.
+  [[nodiscard]] std::set<JobRef> owners(NodeId node) const;
+  [[nodiscard]] const std::map<NodeId, HoldRecord>& holds() const { return holds_; }
+  // Replaces the node's holds. Deletes the replaced regions that lose their last holder.
+  void hold(const HoldRecord& record, Edit& edit) const;
+  // Gives up the node's holds on replaced regions, unless its agent has started again.
+  void lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit) const;
+
+  // These three remove as many regions as fit in an edit: repeat them until it stays empty.
+  // The job's private and unpublished regions.
+  void end_job(const JobRef& job, Edit& edit) const;
+  // Those of all the node's jobs, unless its agent has started again.
   void abandon(NodeId node, std::uint32_t incarnation, Edit& edit) const;
-  // Regions of removed tenants, and unpublished ones of agents that have started again.
+  // Regions of removed tenants, and replaced ones that no node holds or whose name is gone.
   void sweep_orphans(Edit& edit) const;
 
   // ---- The catalog's part of the map ----
@@ -159,6 +196,12 @@ class Catalog {
 
   void apply_tenant(TenantId id, const std::optional<std::string>& value);
   void apply_region(RegionId id, const std::optional<std::string>& value);
+  void apply_holds(NodeId node, const std::optional<std::string>& value);
+  [[nodiscard]] Permission permission(TenantId tenant, TenantId owner,
+                                      const std::string& name) const;
+  void store_holds(const HoldRecord& record, Edit& edit) const;
+  template <typename Test>
+  void remove_if(const Test& is_doomed, Edit& edit) const;
   void admit(const RegionRecord& region, const ClusterMap& map) const;
   void admit_pinned(const RegionRecord& region, const ClusterMap& map) const;
   void require_free_name(const RegionRecord& region) const;
@@ -169,6 +212,7 @@ class Catalog {
   std::map<TenantId, TenantRecord> tenants_;
   std::map<RegionId, RegionRecord> regions_;
   std::map<NodeId, AgentRecord> agents_;
+  std::map<NodeId, HoldRecord> holds_;
 
   // Derived from the above.
   std::map<std::string, TenantId> tenant_names_;
@@ -176,6 +220,7 @@ class Catalog {
   std::map<std::pair<TenantId, std::string>, RegionId> region_names_;
   std::map<std::uint64_t, RegionId> requests_;
   std::map<TenantId, Holdings> holdings_;
+  std::map<RegionId, std::size_t> holders_;  // How many nodes, if any.
   std::uint64_t reserved_blocks_ = 0;
 };
 

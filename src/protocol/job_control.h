@@ -47,6 +47,7 @@ enum class JobVerb : std::uint8_t {
   kClose,
   kDelete,
   kStats,
+  kList,  // The next regions after `name`.
   kDeclareIndex
 };
 
@@ -89,8 +90,9 @@ struct JobReply {
   FetchStats stats;
   std::uint64_t predictor_ns = 0;
   std::uint64_t predictor_bytes = 0;
+  std::vector<ListedRegion> listed;
 
-  FF_FIELDS(status, message, spin, handle, region, stats, predictor_ns, predictor_bytes)
+  FF_FIELDS(status, message, spin, handle, region, stats, predictor_ns, predictor_bytes, listed)
 };
 
 }  // namespace ff

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "base/fields.h"
@@ -29,6 +30,15 @@ struct RegionInfo {
     return shards.empty() ? static_cast<ShardId>(hash % shard_count) : shards[hash % shards.size()];
   }
   FF_FIELDS(id, size_bytes, kind, writable, sealed_epoch, shards)
+};
+
+// One of a tenant's published regions.
+struct ListedRegion {
+  std::string name;
+  std::uint64_t size_bytes = 0;
+  RegionKind kind = RegionKind::kShared;
+
+  FF_FIELDS(name, size_bytes, kind)
 };
 
 }  // namespace ff

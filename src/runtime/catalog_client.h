@@ -14,22 +14,42 @@ struct TenantInfo {
   std::string name;
 };
 
+// A start of a node's agent, and what its earlier starts have left in the catalog.
+struct Registration {
+  NodeId node = 0;
+  std::uint32_t incarnation = 0;  // Below 2^24, and higher than for any earlier start.
+  std::set<JobRef> owners;        // Jobs that have private or unpublished regions.
+  std::vector<RegionId> held;
+
+  FF_FIELDS(node, incarnation, owners, held)
+};
+
 // Thread-safe. A call tries every controller until its deadline, takes effect at most once, sees
 // every call that returned before it began, and throws an Error that a tenant may be shown.
 class CatalogClient {
  public:
   virtual ~CatalogClient() = default;
 
-  // Returns a number, below 2^24, that is higher than for any earlier start of this node's agent.
-  virtual std::uint32_t register_agent(NodeId node) = 0;
+  // Comes before `create`. The incarnation is above `previous` too, whatever the catalog recalls.
+  virtual Registration register_agent(NodeId node, std::uint32_t previous) = 0;
   virtual TenantInfo authenticate(const std::string& credential) = 0;
   virtual RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region) = 0;
   virtual RegionInfo open(TenantId tenant, const std::string& name) = 0;
+  // What `open` or `create` gave the job before, with the rights that the tenant has now.
+  virtual RegionInfo reopen(TenantId tenant, const JobRef& job, RegionId region) = 0;
+  // The tenant's next published regions by name, as many as fit in one reply to a job.
+  virtual std::vector<ListedRegion> list(TenantId tenant, const std::string& after) = 0;
   // Gives a hidden region its name. A sealed one gets a sealed_epoch of at least map_epoch.
   virtual RegionInfo publish(const JobRef& job, RegionId region, Epoch map_epoch) = 0;
   virtual void remove(TenantId tenant, const std::string& name) = 0;
   // Deletes one of the job's private or unpublished regions. Does nothing to any other region.
   virtual void discard(const JobRef& job, RegionId region) = 0;
+  // Deletes all of them.
+  virtual void end_job(const JobRef& job) = 0;
+  // Returns those of the regions that have been deleted.
+  virtual std::vector<RegionId> hold(const HoldRecord& record) = 0;
+  // The same, but it asks each controller only once.
+  virtual void try_hold(const HoldRecord& record) = 0;
 };
 
 std::unique_ptr<CatalogClient> make_catalog_client(const ClusterConfig& config);

@@ -6,20 +6,15 @@
 
 #include "base/files.h"
 #include "base/parallel.h"
-#include "base/scratch_directory.h"
-#include "client/cluster_fixture.h"
+#include "control/control_fixture.h"
 #include "runtime/control/etcd_client.h"
 #include "runtime/control/operator_client.h"
-#include "runtime/control/wait_until.h"
 #include "runtime/http/metrics.h"
 
 namespace ff {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr Nanos kPatience = 60 * kSecond;
-constexpr std::uint64_t kBlocks = 1024;
 
 // Writes and reads back a region from one node and the other, until it is dropped.
 class Load {
@@ -58,49 +53,6 @@ class Load {
   std::vector<std::uint64_t> values_ = std::vector<std::uint64_t>(kBlocks);
   std::atomic<std::uint64_t> done_ = 0;
   std::jthread thread_;
-};
-
-class ControlTest : public testing::Test {
- protected:
-  void up(std::size_t controllers = 1) {
-    constexpr CpuOptions kQuiet{.bulk_threads = 0, .spin = false};
-    cluster.reset();
-    cluster.emplace(LocalOptions{.directory = directory,
-                                 .controllers = controllers,
-                                 .server_cpu = kQuiet,
-                                 .agent_cpu = kQuiet});
-  }
-  fairfetch::Job attach(std::uint32_t node = 0) {
-    return fairfetch::Job(
-        {.directory = directory.c_str(), .node = node, .cache_blocks = 256, .timeout_ms = 30'000});
-  }
-  void store(const std::string& name, std::uint64_t base) {
-    load(attach().create(name, {.size_bytes = kBlocks * kBlockBytes}), base);
-  }
-  void expect_stored(const std::string& name, std::uint64_t base) {
-    std::vector<Stamped> data(kBlocks);
-    attach(1).open(name).read(first_blocks(kBlocks), std::as_writable_bytes(std::span(data)));
-    for (std::uint64_t block = 0; block < kBlocks; ++block)
-      ASSERT_EQ(data[block].value(), base + block);
-  }
-  void restart(Role role, std::size_t id) {
-    cluster->start(role, id);
-    cluster->wait_ready(role, id);
-  }
-  template <typename Condition>
-  bool status_comes_to(const Condition& holds) {
-    return wait_until(kPatience, [&] { return holds(cluster->status()); });
-  }
-  bool memory_is_freed() {
-    return status_comes_to([](const Json& status) {
-      const auto is_empty = [](const Json& server) { return server["used_bytes"] == 0; };
-      return status["regions"] == 0 && std::ranges::all_of(status["servers"], is_empty);
-    });
-  }
-
-  ScratchDirectory scratch;
-  const fs::path directory = scratch.path();
-  std::optional<LocalCluster> cluster;
 };
 
 TEST_F(ControlTest, DownAndUpKeepRegionsEvenIfOneServersDiskIsOldOrDamaged) {

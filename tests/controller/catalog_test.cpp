@@ -46,6 +46,17 @@ class CatalogTest : public testing::Test {
     commit();
   }
 
+  void hold(const HoldRecord& record) {
+    catalog.hold(record, edit);
+    commit();
+  }
+  void sweep() {
+    catalog.sweep_orphans(edit);
+    commit();
+  }
+  RegionId new_version() { return publish(stage({"r", 1, RegionKind::kSealed, true})); }
+  [[nodiscard]] bool exists(RegionId id) const { return catalog.regions().contains(id); }
+
   Catalog catalog;
   Edit edit;
   ClusterMap map = first_map(7, entries(3), 0);
@@ -165,13 +176,102 @@ TEST_F(CatalogTest, ANewWeightNeedsANewMap) {
   EXPECT_THAT(map.weights, testing::ElementsAre(TenantWeight{kBob, 4}));
 }
 
+TEST_F(CatalogTest, ATenantListsItsOwnPublishedRegionsInPages) {
+  for (const char* name : {"c", "a", "b"}) publish(stage({name, 7}));
+  stage({"hidden"});
+  publish(stage({"his"}, kBob));
+  const auto names = [&](const std::string& after, std::size_t bytes) {
+    std::string all;
+    for (const ListedRegion& region : catalog.list(kAnn, after, bytes)) all += region.name;
+    return all;
+  };
+  EXPECT_EQ(names("", 1000), "abc");
+  EXPECT_EQ(names("", 40), "ab");
+  EXPECT_EQ(names("b", 40), "c");
+  EXPECT_EQ(names("c", 40), "");
+  EXPECT_EQ(catalog.list(kAnn, "", 40).at(0).size_bytes, 7);
+}
+
+TEST_F(CatalogTest, AReplacedVersionStaysUntilItsLastHolderLetsGo) {
+  catalog.register_agent({1, 1, 12}, edit);
+  const RegionId old = new_version();
+  grant("r", Permission::kRead);
+  hold({0, 1, 1, {old}});
+  hold({1, 1, 1, {old}});
+  const RegionId next = new_version();
+  publish(old);  // A late copy.
+  sweep();
+  EXPECT_EQ(catalog.open(kAnn, "r").id, next);
+  EXPECT_EQ(catalog.list(kAnn, "", 1000).size(), 1);
+  EXPECT_EQ(catalog.reopen(kBob, {1, 1, 1}, old).id, old);
+  EXPECT_EQ(catalog.used_bytes(kAnn), 2 * kBlockBytes);
+
+  hold({0, 1, 3, {}});
+  hold({0, 1, 2, {old}});  // Overtaken.
+  EXPECT_TRUE(exists(old));
+  hold({1, 1, 2, {}});
+  EXPECT_FALSE(exists(old));
+  EXPECT_EQ(catalog.open(kBob, "ann/r").id, next) << "the grant stays with the name";
+}
+
+TEST_F(CatalogTest, HoldsOutliveARestartAndLapseOnlyForReplacedVersions) {
+  const RegionId old = new_version();
+  hold({0, 1, 1, {old}});
+  const RegionId next = new_version();
+  hold({0, 1, 2, {old, next}});
+  catalog.register_agent({0, 2, 12}, edit);
+  commit();
+  EXPECT_THAT([&] { hold({0, 1, 3, {}}); }, Fails(FF_UNAVAILABLE, "taken over"));
+  catalog.lapse_holds(0, 1, edit);
+  sweep();
+  EXPECT_TRUE(exists(old));
+  catalog.lapse_holds(0, 2, edit);
+  commit();
+  EXPECT_FALSE(exists(old));
+  EXPECT_THAT(catalog.holds().at(0).regions, testing::ElementsAre(next));
+}
+
+TEST_F(CatalogTest, MoreVersionsThanFitInOneEditAreSweptLater) {
+  HoldRecord record{0, 1};
+  for (std::size_t version = 0; version < Catalog::kMaxEdit + 10; ++version) {
+    record.regions.push_back(new_version());
+    ++record.sequence;
+    hold(record);
+  }
+  hold({0, 1, record.sequence + 1, {}});
+  sweep();
+  EXPECT_EQ(catalog.regions().size(), 1);
+}
+
+TEST_F(CatalogTest, DeletingANameDeletesItsHeldVersionsToo) {
+  hold({0, 1, 1, {new_version()}});
+  remove(new_version());
+  EXPECT_THAT(catalog.regions(), testing::IsEmpty());
+}
+
+TEST_F(CatalogTest, APrivateRegionOutlivesARestartForItsJobAlone) {
+  const RegionId id = stage({"", 1, RegionKind::kPrivate});
+  grant("*", Permission::kWrite);
+  catalog.register_agent({0, 2, 12}, edit);
+  commit();
+  catalog.abandon(0, 1, edit);  // Decided before the restart.
+  sweep();
+  EXPECT_THAT(catalog.owners(0), testing::ElementsAre(kJob));
+  EXPECT_TRUE(catalog.reopen(kAnn, kJob, id).writable);
+  EXPECT_THAT([&] { return catalog.reopen(kAnn, {0, 2, 1}, id); }, Fails(FF_DENIED, "no grant"));
+  EXPECT_THAT([&] { return catalog.reopen(kBob, kJob, id); }, Fails(FF_DENIED, "no grant"));
+  catalog.end_job(kJob, edit);
+  commit();
+  EXPECT_THAT([&] { return catalog.reopen(kAnn, kJob, id); }, Fails(FF_NOT_FOUND, "deleted"));
+}
+
 TEST_F(CatalogTest, OrphansAreSweptAndTheMapFollows) {
   const RegionId kept = publish(stage({"kept"}));
   const RegionId of_bob = publish(stage({"his"}, kBob));
   const RegionId scratch = stage({"", 1, RegionKind::kPrivate});
   EXPECT_TRUE(catalog.is_reflected_in(map)) << "creating a region needs no new map";
 
-  catalog.register_agent({0, 2, 12}, edit);
+  catalog.abandon(0, 1, edit);
   Catalog::remove_tenant(kBob, edit);
   commit();
   catalog.sweep_orphans(edit);

@@ -13,5 +13,6 @@ python_test(run_command test_run.py -k "not calls and not real_programs")
 if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(package test_package.py)
   python_test(formats test_formats.py)
+  python_test(listing test_listing.py)
   python_test(examples test_examples.py)
 endif()

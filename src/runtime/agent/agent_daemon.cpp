@@ -4,9 +4,11 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/clock.h"
 #include "runtime/agent/job_session.h"
 #include "runtime/daemons.h"
 #include "runtime/http/admin_server.h"
+#include "runtime/life_sign.h"
 #include "runtime/stop_signal.h"
 #include "runtime/tally_recorder.h"
 
@@ -19,10 +21,10 @@ constexpr std::size_t kMaxJobs = 1024;
 class Reception {
  public:
   Reception(std::filesystem::path path, AgentRuntime& runtime, CatalogClient& catalog,
-            Discards& discards)
+            NodeClaims& claims)
       : path_(std::move(path)), listener_(LocalSocket::listen(path_)), thread_([&] {
           while (auto socket = listener_.accept()) {
-            admit(std::move(*socket), runtime, catalog, discards);
+            admit(std::move(*socket), runtime, catalog, claims);
           }
           for (const Guest& guest : guests_) guest.socket.shut_down();
           guests_.clear();
@@ -44,7 +46,7 @@ class Reception {
   };
 
   void admit(LocalSocket socket, AgentRuntime& runtime, CatalogClient& catalog,
-             Discards& discards) {
+             NodeClaims& claims) {
     guests_.remove_if([](const Guest& guest) { return guest.has_left.load(); });
     if (guests_.size() >= kMaxJobs) {
       return refuse_job(socket,
@@ -52,7 +54,7 @@ class Reception {
     }
     Guest& guest = guests_.emplace_back(std::move(socket));
     guest.thread = std::jthread([&] {
-      serve_job(guest.socket, runtime, catalog, discards);
+      serve_job(guest.socket, runtime, catalog, claims);
       guest.socket.shut_down();
       guest.has_left = true;
     });
@@ -65,11 +67,13 @@ class Reception {
 };
 
 // Empty if it is told to stop first.
-std::optional<std::uint32_t> register_agent(CatalogClient& catalog, NodeId id,
-                                            const StopSignal& stop_signal) {
+std::optional<Registration> register_agent(CatalogClient& catalog, NodeId id, const LifeSign& life,
+                                           const StopSignal& stop_signal) {
   while (true) {
     try {
-      return catalog.register_agent(id);
+      Registration registration = catalog.register_agent(id, life.previous_incarnation());
+      life.record(registration.incarnation);
+      return registration;
     } catch (const Error& error) {
       if (error.status() != FF_UNAVAILABLE) throw;
       spdlog::warn("waiting for a controller: {}", error.what());
@@ -88,12 +92,13 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   auto bound_admin =
       std::make_unique<AdminServer>(AdminOptions{config.nodes[id].admin, config.secret, "agent"});
   const auto catalog = make_catalog_client(config);
-  const auto incarnation = register_agent(*catalog, id, stop_signal);
-  if (!incarnation) return;
+  const LifeSign life(config.directory, id);
+  const auto registration = register_agent(*catalog, id, life, stop_signal);
+  if (!registration) return;
 
-  AgentRuntime runtime(config, id, *incarnation);
-  Discards discards(*catalog);
-  const Reception reception(agent_socket(config.directory, id), runtime, *catalog, discards);
+  AgentRuntime runtime(config, id, registration->incarnation);
+  NodeClaims claims(*catalog, *registration);
+  const Reception reception(agent_socket(config.directory, id), runtime, *catalog, claims);
   TallyRecorder recorder(tally_file(config, Role::kAgent, id), [&] { return runtime.tally(); });
   const auto admin = std::move(bound_admin);  // Its handlers must end before all of the above.
   recorder.serve(*admin);
@@ -103,7 +108,12 @@ void run_agent(const ClusterConfig& config, NodeId id) {
       },
       [&] { return runtime.stats(); });
   spdlog::info("agent {} is serving", id);
-  while (!stop_signal.wait_for(kSecond)) discards.retry();
+  const Nanos started = clock_now();
+  while (!stop_signal.wait_for(kSecond)) {
+    if (clock_now() - started >= config.reap_after_ns) claims.end_earlier_jobs();
+    claims.retry();
+  }
+  claims.freeze();
 }
 
 }  // namespace ff

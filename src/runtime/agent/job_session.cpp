@@ -15,11 +15,11 @@ constexpr std::size_t kMaxOpenHandles = 4096;
 
 class JobSession {
  public:
-  JobSession(AgentRuntime& runtime, CatalogClient& catalog, Discards& discards,
+  JobSession(AgentRuntime& runtime, CatalogClient& catalog, NodeClaims& claims,
              const AttachCall& call)
       : runtime_(runtime),
         catalog_(catalog),
-        discards_(discards),
+        claims_(claims),
         tenant_(catalog.authenticate(call.credential)),
         job_(runtime.attach(tenant_, call)),
         state_(*job_->state),
@@ -28,7 +28,8 @@ class JobSession {
   JobSession& operator=(const JobSession&) = delete;
   ~JobSession() {
     runtime_.detach(std::move(job_));
-    for (const RegionId region : owned_) discards_.add(name_, region);
+    for (const auto& [id, handle] : handles_) claims_.release(handle.region);
+    for (const RegionId region : owned_) claims_.discard(name_, region);
   }
 
   [[nodiscard]] std::array<int, kJobFiles> files(const FileDescriptor& beacon) const {
@@ -43,7 +44,7 @@ class JobSession {
         return create(call);
       case JobVerb::kOpen:
         check_room();
-        return opened(catalog_.open(tenant_.id, call.name));
+        return opened(claims_.open(tenant_.id, call.name));
       case JobVerb::kPublish:
         return publish(region_of(call.handle));
       case JobVerb::kClose:
@@ -51,6 +52,8 @@ class JobSession {
       case JobVerb::kDelete:
         catalog_.remove(tenant_.id, call.name);
         return {};
+      case JobVerb::kList:
+        return {.listed = catalog_.list(tenant_.id, call.name)};
       case JobVerb::kDeclareIndex:
         return declare_index(call);
       case JobVerb::kStats:
@@ -95,8 +98,8 @@ class JobSession {
     check_room();
     if (call.kind > RegionKind::kPrivate) fail(FF_INVALID, "unknown kind of region");
     const RegionInfo region =
-        catalog_.create(tenant_.id, name_,
-                        {call.name, call.size_bytes, call.kind, call.replace, call.pinned_server});
+        claims_.create(tenant_.id, name_,
+                       {call.name, call.size_bytes, call.kind, call.replace, call.pinned_server});
     if (call.kind != RegionKind::kShared || call.replace) owned_.insert(region.id);
     return opened(region);
   }
@@ -147,13 +150,14 @@ class JobSession {
       if (!may_write) Agent::forbid_writes(state_, id);
       agent.close(state_, id, now);
     });
-    if (!holds(id) && owned_.erase(id) != 0) discards_.add(name_, id);
+    claims_.release(id);
+    if (!holds(id) && owned_.erase(id) != 0) claims_.discard(name_, id);
     return {};
   }
 
   AgentRuntime& runtime_;
   CatalogClient& catalog_;
-  Discards& discards_;
+  NodeClaims& claims_;
   const TenantInfo tenant_;
   std::shared_ptr<AttachedJob> job_;
   Job& state_;
@@ -169,7 +173,7 @@ JobReply refusal(const Error& error) {
 }
 
 void converse(const LocalSocket& socket, AgentRuntime& runtime, CatalogClient& catalog,
-              Discards& discards) {
+              NodeClaims& claims) {
   const auto greeting = socket.receive(kGreetingTimeout);
   if (!greeting) return;
   const auto call = unpack<AttachCall>(greeting->bytes);
@@ -177,7 +181,7 @@ void converse(const LocalSocket& socket, AgentRuntime& runtime, CatalogClient& c
     fail(FF_INVALID, "the library speaks version {} and the agent version {}: use one release",
          call.version, kJobProtocolVersion);
   }
-  JobSession session(runtime, catalog, discards, call);
+  JobSession session(runtime, catalog, claims, call);
   if (!socket.send(pack(JobReply{.spin = runtime.spins()}), session.files(make_beacon()))) return;
   while (const auto packet = socket.receive(kNever)) {
     JobReply reply;
@@ -193,9 +197,9 @@ void converse(const LocalSocket& socket, AgentRuntime& runtime, CatalogClient& c
 }  // namespace
 
 void serve_job(const LocalSocket& socket, AgentRuntime& runtime, CatalogClient& catalog,
-               Discards& discards) {
+               NodeClaims& claims) {
   try {
-    converse(socket, runtime, catalog, discards);
+    converse(socket, runtime, catalog, claims);
   } catch (const Error& error) {
     refuse_job(socket, error);
   } catch (const std::exception& error) {

@@ -14,13 +14,16 @@ class RemoteCatalog final : public CatalogClient {
  public:
   explicit RemoteCatalog(const ClusterConfig& config) : controllers_(config) {}
 
-  std::uint32_t register_agent(NodeId node) override {
+  Registration register_agent(NodeId node, std::uint32_t previous) override {
     // No agent is ever given 0, so the first answer only says which number is next.
     AgentRecord agent{node, 0, random_id()};
     for (;;) {
       const Json reply = controllers_.call("/agent/register", {{"agent", pack(agent)}});
-      if (reply.at("registered")) return agent.incarnation;
-      agent.incarnation = reply.at("incarnation").get<std::uint32_t>() + 1;
+      if (reply.contains("registration")) {
+        incarnation_ = agent.incarnation;
+        return unpack<Registration>(reply["registration"].get<std::string>());
+      }
+      agent.incarnation = std::max(reply.at("incarnation").get<std::uint32_t>(), previous) + 1;
     }
   }
 
@@ -33,7 +36,8 @@ class RemoteCatalog final : public CatalogClient {
   RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region) override {
     const RegionRecord draft{
         .spec = region, .tenant = tenant, .creator = job, .request = random_id()};
-    RegionInfo info = region_call("/region/create", {{"draft", pack(draft)}});
+    RegionInfo info = region_call("/region/create",
+                                  {{"draft", pack(draft)}, {"incarnation", incarnation_.load()}});
     if (region.kind != RegionKind::kShared || region.replace) return info;
     // Naming it is a second step, so a late copy of the first can't bring back a deleted name.
     try {
@@ -46,6 +50,15 @@ class RemoteCatalog final : public CatalogClient {
 
   RegionInfo open(TenantId tenant, const std::string& name) override {
     return region_call("/region/open", {{"tenant", tenant}, {"name", name}});
+  }
+
+  RegionInfo reopen(TenantId tenant, const JobRef& job, RegionId region) override {
+    return region_call("/region/reopen", {{"tenant", tenant}, {"job", pack(job)}, {"id", region}});
+  }
+
+  std::vector<ListedRegion> list(TenantId tenant, const std::string& after) override {
+    const Json reply = controllers_.call("/region/page", {{"tenant", tenant}, {"after", after}});
+    return unpack<std::vector<ListedRegion>>(reply.get<std::string>());
   }
 
   RegionInfo publish(const JobRef& job, RegionId region, Epoch map_epoch) override {
@@ -62,12 +75,26 @@ class RemoteCatalog final : public CatalogClient {
     controllers_.call("/region/discard", {{"job", pack(job)}, {"id", region}});
   }
 
+  void end_job(const JobRef& job) override {
+    while (controllers_.call("/job/end", {{"job", pack(job)}}).get<bool>()) {
+    }
+  }
+
+  std::vector<RegionId> hold(const HoldRecord& record) override {
+    return controllers_.call("/agent/hold", {{"record", pack(record)}});
+  }
+
+  void try_hold(const HoldRecord& record) override {
+    controllers_.call("/agent/hold", {{"record", pack(record)}}, 0);
+  }
+
  private:
   RegionInfo region_call(const std::string& path, const Json& request) const {
     return unpack<RegionInfo>(controllers_.call(path, request).get<std::string>());
   }
 
   ControllerClient controllers_;
+  std::atomic<std::uint32_t> incarnation_ = 0;
 };
 
 }  // namespace

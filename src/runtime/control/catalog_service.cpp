@@ -2,9 +2,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/local_socket.h"
 #include "base/pack.h"
 #include "base/size.h"
 #include "controller/capacity.h"
+#include "runtime/catalog_client.h"
 
 namespace ff {
 namespace {
@@ -26,8 +28,26 @@ const TenantRecord& named_tenant(const Json& request, const char* key, const Sta
 
 Json register_agent(const Json& request, const State& state, Edit& edit) {
   const auto agent = packed<AgentRecord>(request, "agent");
-  return {{"registered", state.catalog.register_agent(agent, edit)},
-          {"incarnation", state.catalog.incarnation(agent.node)}};
+  const Catalog& catalog = state.catalog;
+  if (!catalog.register_agent(agent, edit))
+    return {{"incarnation", catalog.incarnation(agent.node)}};
+  Registration registration{agent.node, agent.incarnation, catalog.owners(agent.node)};
+  if (catalog.holds().contains(agent.node))
+    registration.held = catalog.holds().at(agent.node).regions;
+  return {{"registration", pack(registration)}};
+}
+
+Json hold_regions(const Json& request, const State& state, Edit& edit) {
+  auto record = packed<HoldRecord>(request, "record");
+  state.catalog.hold(record, edit);
+  std::erase_if(record.regions, [&](RegionId id) { return state.catalog.regions().contains(id); });
+  return record.regions;
+}
+
+// Says whether there may be more to delete.
+Json end_job(const Json& request, const State& state, Edit& edit) {
+  state.catalog.end_job(packed<JobRef>(request, "job"), edit);
+  return edit.size() >= Catalog::kMaxEdit;
 }
 
 Json authenticate(const Json& request, const State& state, Edit& /*edit*/) {
@@ -36,11 +56,23 @@ Json authenticate(const Json& request, const State& state, Edit& /*edit*/) {
 }
 
 Json create_region(const Json& request, const State& state, Edit& edit) {
-  return pack(state.catalog.create(packed<RegionRecord>(request, "draft"), *state.map, edit));
+  const auto draft = packed<RegionRecord>(request, "draft");
+  state.catalog.require_current(draft.creator.node, request.at("incarnation"));
+  return pack(state.catalog.create(draft, *state.map, edit));
 }
 
 Json open_region(const Json& request, const State& state, Edit& /*edit*/) {
   return pack(state.catalog.open(request.at("tenant"), request.at("name")));
+}
+
+Json reopen_region(const Json& request, const State& state, Edit& /*edit*/) {
+  return pack(
+      state.catalog.reopen(request.at("tenant"), packed<JobRef>(request, "job"), request.at("id")));
+}
+
+Json page_of_regions(const Json& request, const State& state, Edit& /*edit*/) {
+  constexpr std::size_t kPageBytes = LocalSocket::kMaxMessageBytes - 1024;
+  return pack(state.catalog.list(request.at("tenant"), request.at("after"), kPageBytes));
 }
 
 Json publish_region(const Json& request, const State& state, Edit& edit) {
@@ -140,6 +172,7 @@ Json list_regions(const Json& /*request*/, const State& state, Edit& /*edit*/) {
                     {"size_bytes", region.info.size_bytes},
                     {"kind", kKinds.at(static_cast<std::size_t>(region.info.kind))},
                     {"published", region.published},
+                    {"replaced", region.replaced},
                     {"node", region.creator.node}});
   }
   return rows;
@@ -164,15 +197,19 @@ Json drain(const Json& request, const State& state, Edit& edit) {
   return {};
 }
 
-constexpr std::array<std::pair<const char*, Call>, 16> kCalls{{
+constexpr std::array<std::pair<const char*, Call>, 20> kCalls{{
+    {"/agent/hold", hold_regions},
     {"/agent/register", register_agent},
+    {"/job/end", end_job},
     {"/region/create", create_region},
     {"/region/discard", discard_region},
     {"/region/grant", grant},
     {"/region/list", list_regions},
     {"/region/open", open_region},
+    {"/region/page", page_of_regions},
     {"/region/publish", publish_region},
     {"/region/remove", remove_region},
+    {"/region/reopen", reopen_region},
     {"/region/resolve", resolve_region},
     {"/server/drain", drain},
     {"/tenant/add", add_tenant},

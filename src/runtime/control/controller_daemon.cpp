@@ -10,9 +10,9 @@
 #include "runtime/control/cluster_status.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/map_keeper.h"
+#include "runtime/control/reaper.h"
 #include "runtime/daemons.h"
 #include "runtime/host.h"
-#include "runtime/local/processes.h"
 #include "runtime/stop_signal.h"
 
 namespace ff {
@@ -36,11 +36,15 @@ class ControllerDaemon {
         keeper_(ledger_, config.timing),
         controller_(
             make_controller({config.timing, config.servers.size(), random_id(), config.shards, id},
-                            *host_, keeper_)) {
+                            *host_, keeper_)),
+        reaper_(config, id, ledger_,
+                {[this](NodeId node) { return is_linked(node); },
+                 [this] { return hears_most_servers(); }}) {
     admin_.emplace(
         AdminOptions{config.controllers[id].admin, config.secret, "controller", kAdminThreads});
     serve_catalog(*admin_, ledger_, [this] { keeper_.catalog_changed(); });
     admin_->handle("/status", [this](const Json&) { return status(); });
+    admin_->handle("/agent/linked", [this](const Json&) { return linked_holders(); });
     host_->start(*controller_);
     keeper_.start();
     admin_->start([this] { return founded_ && keeper_.problem().empty(); },
@@ -53,42 +57,39 @@ class ControllerDaemon {
     host_->stop();
   }
 
-  // Deletes the private regions of agents that have been dead for a while. A paused or cut-off
-  // agent may still need them, so silence is not enough: its host must say that it is gone.
-  void reap_dead_agents() {
-    std::map<NodeId, std::uint32_t> holders;
-    ledger_.peek([&](const Ledger::State& state) {
-      for (const auto& [id, region] : state.catalog.regions()) {
-        if (!region.published) holders[region.creator.node] = region.creator.incarnation;
-      }
-    });
-    std::map<std::pair<NodeId, std::uint32_t>, Nanos> dead;
-    for (const auto& agent : holders) {
-      if (!is_dead(agent.first)) continue;
-      const Nanos since = dead[agent] = dead_since_.try_emplace(agent, clock_now()).first->second;
-      if (clock_now() - since >= config_.reap_after_ns) abandon(agent.first, agent.second);
-    }
-    dead_since_ = std::move(dead);
+  void reap() {
+    if (reaper_.look(clock_now())) keeper_.catalog_changed();
   }
 
  private:
-  bool is_dead(NodeId node) {
-    if (const Host::Guard guard(*host_); controller_->is_linked(node)) return false;
-    // Only its own host can prove a death: over a network, a cut-off agent looks the same.
-    const Process agent(config_.directory, Role::kAgent, node);
-    return exists(agent.lock_file()) && agent.pid() == 0;
+  bool is_linked(NodeId node) {
+    const Host::Guard guard(*host_);
+    return controller_->is_linked(node);
   }
 
-  void abandon(NodeId node, std::uint32_t incarnation) {
-    spdlog::info("agent {} is dead: deleting its jobs' private regions", node);
-    try {
-      ledger_.update([&](const Ledger::State& state, Edit& edit) {
-        state.catalog.abandon(node, incarnation, edit);
-      });
-      keeper_.catalog_changed();
-    } catch (const Error& error) {
-      spdlog::warn("{}", error.what());
-    }
+  Json linked_holders() {
+    std::vector<NodeId> nodes;
+    ledger_.peek([&](const Ledger::State& state) {
+      for (const auto& [node, record] : state.catalog.holds()) {
+        if (!record.regions.empty()) nodes.push_back(node);
+      }
+    });
+    std::erase_if(nodes, [&](NodeId node) { return !is_linked(node); });
+    return nodes;
+  }
+
+  std::vector<ServerReport> reports() {
+    std::vector<ServerReport> all;
+    const Host::Guard guard(*host_);
+    for (ServerId id = 0; id < kMaxServers; ++id) all.push_back(controller_->report(id));
+    return all;
+  }
+
+  bool hears_most_servers() {
+    MapPtr map;
+    ledger_.peek([&](const Ledger::State& state) { map = state.map; });
+    return map && 2 * std::ranges::count_if(reports(), &ServerReport::heard) >
+                      std::ranges::count_if(map->servers, &ServerEntry::up);
   }
 
   // The ledger makes one such call at a time.
@@ -189,10 +190,10 @@ class ControllerDaemon {
   Ledger ledger_;
   MapKeeper keeper_;
   std::unique_ptr<Controller> controller_;
+  Reaper reaper_;
   MapPtr logged_;
   std::atomic<bool> founded_ = false;
   std::atomic<std::uint64_t> suspicions_ = 0;
-  std::map<std::pair<NodeId, std::uint32_t>, Nanos> dead_since_;
   std::optional<AdminServer> admin_;
 };
 
@@ -201,7 +202,7 @@ class ControllerDaemon {
 void run_controller(const ClusterConfig& config, std::size_t id) {
   const StopSignal stop;
   ControllerDaemon daemon(config, id);
-  while (!stop.wait_for(config.timing.lease_ns)) daemon.reap_dead_agents();
+  while (!stop.wait_for(config.timing.lease_ns)) daemon.reap();
 }
 
 }  // namespace ff

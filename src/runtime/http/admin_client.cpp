@@ -1,5 +1,7 @@
 #include "runtime/http/admin_client.h"
 
+#include <absl/strings/str_join.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/clock.h"
@@ -62,7 +64,12 @@ Readiness probe(const std::string& address, Nanos timeout_ns) {
 }
 
 Json ControllerClient::call(const std::string& path, const Json& request) const {
-  const Nanos deadline = clock_now() + kTimeoutsInACall * timeout_ns_;
+  return call(path, request, kTimeoutsInACall * timeout_ns_);
+}
+
+Json ControllerClient::call(const std::string& path, const Json& request, Nanos patience_ns) const {
+  const Nanos deadline = clock_now() + patience_ns;
+  std::map<std::size_t, std::string> causes;  // The latest from each controller.
   for (std::size_t next = preferred_, tries = 0;; next = (next + 1) % controllers_.size()) {
     try {
       Json reply = admin_call(controllers_[next].admin, secret_, path, request, timeout_ns_);
@@ -73,9 +80,12 @@ Json ControllerClient::call(const std::string& path, const Json& request) const 
         preferred_ = next;
         throw;
       }
-      if (clock_now() >= deadline) {
-        fail(FF_UNAVAILABLE, "no controller can help: {}", error.what());
-      }
+      causes[next] = error.what();
+    }
+    if (clock_now() >= deadline && (patience_ns > 0 || causes.size() == controllers_.size())) {
+      std::set<std::string> distinct;
+      for (const auto& [controller, cause] : causes) distinct.insert(cause);
+      fail(FF_UNAVAILABLE, "no controller can help: {}", absl::StrJoin(distinct, "; "));
     }
     if (++tries % controllers_.size() == 0) std::this_thread::sleep_for(kRetryPause);
   }

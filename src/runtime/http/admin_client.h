@@ -33,6 +33,8 @@ class ControllerClient {
 
   // Goes round them for a few seconds, so the call must be safe to repeat.
   Json call(const std::string& path, const Json& request) const;
+  // Goes round them for this long. With 0, it goes round once.
+  Json call(const std::string& path, const Json& request, Nanos patience_ns) const;
 
  private:
   std::vector<ControllerConfig> controllers_;

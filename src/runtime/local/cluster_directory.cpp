@@ -56,7 +56,7 @@ void ClusterDirectory::erase() const {
   for (const auto& [name, pattern] :
        {std::pair<const char*, std::string>{"etcd", R"(member-\d+(\.stamp.*)?|(peer-)?\d+:0)"},
         {"logs", daemon + R"(\.log)"},
-        {"run", daemon}}) {
+        {"run", daemon + R"((\.life)?)"}}) {
     remove_matches(path_ / name, pattern);
     rmdir((path_ / name).c_str());  // Unless it holds something else.
   }

@@ -1,0 +1,155 @@
+#include "runtime/agent/node_claims.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+
+namespace ff {
+namespace {
+
+// Each failed attempt means that a whole new version was published meanwhile.
+constexpr int kOpenAttempts = 100;
+
+}  // namespace
+
+NodeClaims::NodeClaims(CatalogClient& catalog, const Registration& registration)
+    : catalog_(catalog),
+      node_(registration.node),
+      incarnation_(registration.incarnation),
+      inherited_holds_(registration.held.begin(), registration.held.end()),
+      earlier_jobs_(registration.owners) {}
+
+RegionInfo NodeClaims::create(TenantId tenant, const JobRef& job, const NewRegion& region) {
+  RegionInfo info = catalog_.create(tenant, job, region);
+  try {
+    if (!hold(info)) fail(FF_NOT_FOUND, "the region has been deleted");
+  } catch (const Error&) {
+    const std::lock_guard lock(mutex_);
+    discards_.emplace_back(job, info.id);
+    throw;
+  }
+  return info;
+}
+
+RegionInfo NodeClaims::open(TenantId tenant, const std::string& name) {
+  for (int attempt = 0; attempt < kOpenAttempts; ++attempt) {
+    if (RegionInfo info = catalog_.open(tenant, name); hold(info)) return info;
+  }
+  fail(FF_UNAVAILABLE, "region '{}' is replaced faster than it can be opened", name);
+}
+
+RegionInfo NodeClaims::reopen(TenantId tenant, const JobRef& job, RegionId region) {
+  RegionInfo info = catalog_.reopen(tenant, job, region);
+  if (!hold(info)) fail(FF_NOT_FOUND, "the region has been deleted");
+  return info;
+}
+
+// Every record made from now on lists the region, so it does not matter which of them counts.
+bool NodeClaims::hold(const RegionInfo& region) {
+  if (region.kind != RegionKind::kSealed) return true;
+  std::unique_lock lock(mutex_);
+  Hold& hold = holds_[region.id];
+  ++hold.handles;
+  if (hold.is_stored) return true;
+  const HoldRecord record = next_record();
+  const auto undo = [&] {
+    if (--hold.handles == 0) holds_.erase(region.id);
+  };
+  lock.unlock();
+  std::vector<RegionId> deleted;
+  try {
+    deleted = catalog_.hold(record);
+  } catch (...) {
+    lock.lock();
+    undo();
+    holds_are_stale_ = true;
+    throw;
+  }
+  lock.lock();
+  if (std::ranges::count(deleted, region.id) == 0) return hold.is_stored = true;
+  undo();
+  return false;
+}
+
+void NodeClaims::release(RegionId region) {
+  std::unique_lock lock(mutex_);
+  const auto hold = holds_.find(region);
+  if (is_frozen_ || hold == holds_.end() || --hold->second.handles > 0) return;
+  holds_.erase(hold);
+  // The room is free when the close returns, unless the controllers are away.
+  if (!holds_are_stale_) store_holds(lock);
+}
+
+HoldRecord NodeClaims::next_record() {
+  std::set<RegionId> all = inherited_holds_;
+  for (const auto& [region, hold] : holds_) all.insert(region);
+  return {node_, incarnation_, ++sequence_, {all.begin(), all.end()}};
+}
+
+void NodeClaims::store_holds(std::unique_lock<std::mutex>& lock) {
+  const HoldRecord record = next_record();
+  holds_are_stale_ = false;
+  lock.unlock();
+  try {
+    catalog_.try_hold(record);
+    lock.lock();
+  } catch (const Error& error) {
+    spdlog::warn("can't let go of closed regions yet: {}", error.what());
+    lock.lock();
+    holds_are_stale_ = true;
+  }
+}
+
+void NodeClaims::discard(const JobRef& job, RegionId region) {
+  std::unique_lock lock(mutex_);
+  if (is_frozen_) return;
+  if (discards_.empty()) {
+    lock.unlock();
+    if (attempt({job, region})) return;
+    lock.lock();
+  }
+  discards_.emplace_back(job, region);
+}
+
+bool NodeClaims::attempt(const Discard& discard) {
+  const auto& [job, region] = discard;
+  try {
+    region == kAllRegions ? catalog_.end_job(job) : catalog_.discard(job, region);
+  } catch (const Error& error) {
+    spdlog::warn("can't delete a job's private regions yet: {}", error.what());
+    return false;
+  }
+  return true;
+}
+
+void NodeClaims::resume(const JobRef& job) {
+  const std::lock_guard lock(mutex_);
+  earlier_jobs_.erase(job);
+}
+
+void NodeClaims::end_earlier_jobs() {
+  const std::lock_guard lock(mutex_);
+  for (const JobRef& job : std::exchange(earlier_jobs_, {})) {
+    spdlog::info("job {} of an earlier start is gone: deleting its private regions", job.job);
+    discards_.emplace_back(job, kAllRegions);
+  }
+  holds_are_stale_ |= !std::exchange(inherited_holds_, {}).empty();
+}
+
+void NodeClaims::freeze() {
+  const std::lock_guard lock(mutex_);
+  is_frozen_ = true;
+}
+
+void NodeClaims::retry() {
+  std::unique_lock lock(mutex_);
+  if (holds_are_stale_) store_holds(lock);
+  for (; !discards_.empty(); discards_.pop_front()) {
+    const Discard oldest = discards_.front();
+    lock.unlock();
+    if (!attempt(oldest)) return;
+    lock.lock();
+  }
+}
+
+}  // namespace ff

@@ -1,0 +1,67 @@
+// Keeps in the catalog what a node's jobs still need, and gives back what they leave behind,
+// however long the controllers are away.
+//
+// A new start of the agent inherits all that the last one had: the jobs may be about to return.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "runtime/catalog_client.h"
+
+namespace ff {
+
+// Thread-safe.
+class NodeClaims {
+ public:
+  NodeClaims(CatalogClient& catalog, const Registration& registration);
+
+  // Each of these three holds a sealed region's version, until one `release`.
+  RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region);
+  RegionInfo open(TenantId tenant, const std::string& name);
+  RegionInfo reopen(TenantId tenant, const JobRef& job, RegionId region);
+  // Does nothing to a region of another kind.
+  void release(RegionId region);
+
+  // Deletes one of the job's private or unpublished regions.
+  void discard(const JobRef& job, RegionId region);
+
+  // A job of an earlier start is back, and will discard its own regions.
+  void resume(const JobRef& job);
+  // The rest are not coming back: deletes their regions, and lets go of their versions.
+  void end_earlier_jobs();
+
+  // The agent is stopping, and its jobs are not. Nothing is given back from now on.
+  void freeze();
+  // Tries again what the controllers have missed. From one thread only.
+  void retry();
+
+ private:
+  static constexpr RegionId kAllRegions = 0;
+  using Discard = std::pair<JobRef, RegionId>;
+  struct Hold {
+    std::size_t handles = 0;
+    bool is_stored = false;
+  };
+
+  // False if the region has been deleted.
+  bool hold(const RegionInfo& region);
+  HoldRecord next_record();
+  void store_holds(std::unique_lock<std::mutex>& lock);
+  bool attempt(const Discard& discard);
+
+  CatalogClient& catalog_;
+  const NodeId node_;
+  const std::uint32_t incarnation_;
+
+  std::mutex mutex_;
+  std::map<RegionId, Hold> holds_;
+  std::set<RegionId> inherited_holds_;
+  std::set<JobRef> earlier_jobs_;
+  std::uint64_t sequence_ = 0;
+  bool holds_are_stale_ = false;  // The catalog may list more than the node holds.
+  std::deque<Discard> discards_;
+  bool is_frozen_ = false;
+};
+
+}  // namespace ff

@@ -1,0 +1,48 @@
+// Frees what the jobs of a dead agent had, once it has been gone for reap_after_ms.
+//
+// Private regions can't be replaced, so they go only when the agent's own host proves its death.
+// A replaced version has a successor, and goes too when no controller has a link to its holders.
+#pragma once
+
+#include "runtime/control/ledger.h"
+
+namespace ff {
+
+// Not thread-safe.
+class Reaper {
+ public:
+  // What this controller hears.
+  struct Hearing {
+    std::function<bool(NodeId)> is_linked;
+    std::function<bool()> hears_most_servers;
+  };
+
+  // `config` and `ledger` must outlive it.
+  Reaper(const ClusterConfig& config, std::size_t controller, Ledger& ledger, Hearing hearing)
+      : config_(config), controller_(controller), ledger_(ledger), hearing_(std::move(hearing)) {}
+
+  // Call it every so often. Returns whether the catalog has changed.
+  bool look(Nanos now);
+
+ private:
+  using Start = std::pair<NodeId, std::uint32_t>;  // A node, and its agent's incarnation.
+  using Times = std::map<Start, Nanos>;
+  struct Stake {
+    bool has_private = false;
+    bool has_replaced = false;
+  };
+
+  [[nodiscard]] std::map<Start, Stake> stakes() const;
+  [[nodiscard]] std::set<NodeId> linked_elsewhere() const;
+  bool reap(const Start& agent, const char* what,
+            void (Catalog::*edit)(NodeId, std::uint32_t, Edit&) const);
+
+  const ClusterConfig& config_;
+  const std::size_t controller_;
+  Ledger& ledger_;
+  const Hearing hearing_;
+  Times ended_since_;
+  Times unlinked_since_;
+};
+
+}  // namespace ff

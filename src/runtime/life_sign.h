@@ -1,0 +1,33 @@
+// A file by which a controller on an agent's host can tell, for certain, that the agent has ended.
+//
+// The agent locks it for as long as it lives, and writes its incarnation there. A free lock alone
+// proves nothing: the node may have moved to another host, or the file may be a copy.
+#pragma once
+
+#include <filesystem>
+
+#include "base/file_descriptor.h"
+#include "base/types.h"
+
+namespace ff {
+
+enum class Life : std::uint8_t { kUnknown, kAlive, kEnded };
+
+class LifeSign {
+ public:
+  // Throws if another process is this node's agent.
+  LifeSign(const std::filesystem::path& directory, NodeId node);
+
+  // Of the last agent that registered from this directory, or 0.
+  [[nodiscard]] std::uint32_t previous_incarnation() const;
+  void record(std::uint32_t incarnation) const;
+
+  // What is certain about this start of the node's agent.
+  static Life of(const std::filesystem::path& directory, NodeId node, std::uint32_t incarnation);
+
+ private:
+  std::filesystem::path path_;
+  FileDescriptor file_;
+};
+
+}  // namespace ff

@@ -1,0 +1,151 @@
+// What keeps a region alive, and what lets it go.
+#include <csignal>
+#include <thread>
+
+#include "base/files.h"
+#include "base/parallel.h"
+#include "control/control_fixture.h"
+#include "runtime/control/operator_client.h"
+#include "runtime/life_sign.h"
+
+namespace ff {
+namespace {
+
+namespace fs = std::filesystem;
+
+TEST(LifeSign, OnlyAFreeLockOnThatStartsOwnFileProvesItsEnd) {
+  const ScratchDirectory host;
+  EXPECT_EQ(LifeSign::of(host.path(), 3, 1), Life::kUnknown);
+  {
+    const LifeSign sign(host.path(), 3);
+    sign.record(7);
+    EXPECT_EQ(LifeSign::of(host.path(), 3, 7), Life::kAlive);
+    EXPECT_THAT([&] { LifeSign(host.path(), 3); }, Fails(FF_INTERNAL, "can't lock"));
+    const ScratchDirectory copy;
+    fs::copy(host.path(), copy.path(), fs::copy_options::recursive);
+    EXPECT_EQ(LifeSign::of(copy.path(), 3, 7), Life::kUnknown);
+  }
+  EXPECT_EQ(LifeSign::of(host.path(), 3, 7), Life::kEnded);
+  EXPECT_EQ(LifeSign::of(host.path(), 3, 8), Life::kUnknown) << "it has moved to another host";
+  EXPECT_EQ(LifeSign(host.path(), 3).previous_incarnation(), 7);
+}
+
+class ClaimsTest : public ControlTest {
+ protected:
+  void publish(const fairfetch::Job& job, std::uint64_t base) {
+    const auto region = job.create("table", {kFew * kBlockBytes, FF_REGION_SEALED, 1});
+    load(region, base);
+    region.seal();
+  }
+  // For the daemons that start from now on.
+  void set_reap_after(Nanos reap_after_ns) {
+    ClusterConfig config = cluster->config();
+    config.reap_after_ns = reap_after_ns;
+    write_private_file(directory / "cluster.toml", config_text(config));
+  }
+  void restart_controller() {
+    cluster->kill(Role::kController, 0);
+    restart(Role::kController, 0);
+  }
+  std::size_t regions() { return OperatorClient(cluster->config()).regions().size(); }
+  void let_reapers_look() {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(4 * cluster->config().timing.lease_ns));
+  }
+
+  static constexpr std::uint64_t kFew = 16;
+};
+
+TEST_F(ClaimsTest, ATenantListsAllItsRegionsHoweverManyMessagesThatTakes) {
+  up();
+  const fairfetch::Job job = attach();
+  EXPECT_THAT(job.regions(), testing::IsEmpty());
+  constexpr std::size_t kNames = 80;
+  const auto name = [](std::size_t index) { return fmt::format("{:0200}", index); };
+  for (std::size_t index = 0; index < kNames; ++index) {
+    std::ignore = job.create(name(index), {.size_bytes = index});
+  }
+  const auto hidden = job.create("hidden", {1, FF_REGION_SEALED});
+  const std::vector<ff_region_entry> listed = attach(1).regions();
+  ASSERT_EQ(listed.size(), kNames);
+  for (std::size_t index = 0; index < kNames; ++index) {
+    EXPECT_EQ(listed[index].name, name(index));
+    EXPECT_EQ(listed[index].size_bytes, index);
+  }
+}
+
+TEST_F(ClaimsTest, ReadersKeepTheirVersionsWhileNewOnesArePublished) {
+  up();
+  constexpr std::uint64_t kVersions = 30;
+  publish(attach(), 0);
+  std::atomic<bool> is_done = false;
+  parallel_for(5, 5, [&](std::size_t thread) {
+    const fairfetch::Job job = attach(thread % 2);
+    for (std::uint64_t version = 1; thread == 0 && version <= kVersions; ++version) {
+      EXPECT_NO_THROW(publish(job, version * kFew));
+    }
+    if (thread == 0) is_done = true;
+    while (!is_done) {
+      const fairfetch::Region region = job.open("table");
+      const std::uint64_t base = read(region, 0);
+      for (std::uint64_t block = 1; block < kFew; ++block) {
+        std::this_thread::sleep_for(std::chrono::milliseconds(thread));
+        EXPECT_EQ(read(region, block), base + block);
+      }
+    }
+  });
+  EXPECT_EQ(regions(), 1);
+}
+
+TEST_F(ClaimsTest, AVersionThatWasClosedWhileTheControllersWereAwayGoesLater) {
+  up();
+  publish(attach(), 100);
+  const fairfetch::Job job = attach(1);
+  std::optional reader = job.open("table");
+  publish(attach(), 200);
+  cluster->kill(Role::kController, 0);
+  reader.reset();
+  restart(Role::kController, 0);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
+}
+
+TEST_F(ClaimsTest, AVersionStaysWithAPausedNodeAndGoesWithOneThatHasVanished) {
+  up();
+  publish(attach(), 100);
+  const fairfetch::Region reader = attach(1).open("table");
+  const fairfetch::Region own = attach(1).create("", {1, FF_REGION_PRIVATE});
+  publish(attach(), 200);
+  set_reap_after(kMillisecond);
+  // A new controller has no link to it.
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
+  restart_controller();
+  let_reapers_look();
+  cluster->signal(Role::kAgent, 1, SIGCONT);
+  EXPECT_EQ(read(reader, 5), 105);
+  EXPECT_EQ(regions(), 3);
+
+  // As from another host, nothing proves its death, so its private region stays.
+  fs::remove(directory / "run" / "agent-1.life");
+  cluster->kill(Role::kAgent, 1);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return regions() < 3; }));
+  let_reapers_look();
+  EXPECT_EQ(regions(), 2);
+}
+
+TEST_F(ClaimsTest, AnAgentsRestartKeepsItsJobsRegionsAndVersions) {
+  up();
+  publish(attach(), 100);
+  const fairfetch::Job job = attach(1);
+  const fairfetch::Region reader = job.open("table");
+  const fairfetch::Region own = job.create("", {1, FF_REGION_PRIVATE});
+  cluster->stop(Role::kAgent, 1);
+  publish(attach(), 200);
+  restart(Role::kAgent, 1);
+  cluster->kill(Role::kAgent, 1);
+  restart(Role::kAgent, 1);
+  std::ignore = attach(1).open("table");
+  let_reapers_look();
+  EXPECT_EQ(regions(), 3);
+}
+
+}  // namespace
+}  // namespace ff
