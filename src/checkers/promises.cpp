@@ -130,6 +130,17 @@ void require_held(const std::vector<Promise>& promises) {
   }
 }
 
+void add_verdicts(const std::vector<Promise>& promises, HtmlReport& page) {
+  if (promises.empty()) return;
+  page.heading("Promises");
+  page.table(promises_table(promises));
+  for (const Promise& promise : promises) {
+    if (promise.held == false) {
+      page.alert(fmt::format("A promise was broken: {} ({})", promise.name, promise.evidence));
+    }
+  }
+}
+
 Table promises_table(const std::vector<Promise>& promises) {
   Table table{.rows = {{"promise", "verdict", "evidence"}}};
   for (const Promise& promise : promises) {

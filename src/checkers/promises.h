@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "checkers/share.h"
+#include "report/html.h"
 #include "report/results.h"
 #include "workload/policy.h"
 
@@ -72,6 +73,9 @@ std::vector<Promise> judge(const Evidence& run, const std::vector<LatencyRatio>&
 
 // Throws for the first that is broken.
 void require_held(const std::vector<Promise>& promises);
+
+// Adds the verdicts, and an alert for each promise that is broken.
+void add_verdicts(const std::vector<Promise>& promises, HtmlReport& page);
 
 Table promises_table(const std::vector<Promise>& promises);
 // The first few.

@@ -28,7 +28,8 @@ std::vector<PrefetchPolicy> plan_runs(const BenchArguments& arguments) {
   return plan;
 }
 
-void report(const BenchArguments& arguments, const std::vector<Results>& runs) {
+void report(const BenchArguments& arguments, const std::vector<Results>& runs,
+            const std::vector<Promise>& verdicts = {}) {
   fmt::print("{}",
              runs.size() == 1 ? format_results(runs.front()) : '\n' + format_comparison(runs));
   if (!arguments.json.empty()) {
@@ -36,7 +37,10 @@ void report(const BenchArguments& arguments, const std::vector<Results>& runs) {
     for (const Results& run : runs) all["runs"].push_back(to_json(run));
     write_json(arguments.json, runs.size() == 1 ? all["runs"].front() : all);
   }
-  if (!arguments.html.empty()) report_runs(runs).write(arguments.html);
+  if (arguments.html.empty()) return;
+  HtmlReport page = report_runs(runs);
+  add_verdicts(verdicts, page);
+  page.write(arguments.html);
 }
 
 // A fault moves shards for good, so each run of a scenario that has one gets a new cluster.
@@ -78,7 +82,7 @@ void judge_runs(const BenchArguments& arguments, const Scenario& scenario, Clust
     runs.insert(runs.end(), {off.results, on.results});
     verdicts.insert(verdicts.end(), promises.begin(), promises.end());
   }
-  report(arguments, runs);
+  report(arguments, runs, verdicts);
   require_held(verdicts);
 }
 

@@ -30,7 +30,7 @@ sim::Outcomes run_once(const Scenario& scenario, sim::SimulationOptions options,
 }
 
 void write_page(const std::filesystem::path& file, const sim::Outcomes& run,
-                const std::vector<Table>& tables) {
+                const std::vector<Table>& tables, const std::vector<Promise>& promises) {
   HtmlReport page = report_runs({&run.results, 1});
   LinePlot plot{
       "Blocks fetched over the network", "simulated seconds", "million blocks/s", {{"all jobs"}}};
@@ -40,6 +40,10 @@ void write_page(const std::filesystem::path& file, const sim::Outcomes& run,
   }
   page.plot(plot);
   for (const Table& table : tables) page.table(table);
+  add_verdicts(promises, page);
+  if (promises.empty() && run.lost_writes != 0) {
+    page.alert(fmt::format("A promise was broken: {} blocks were lost", run.lost_writes));
+  }
   page.write(file);
 }
 
@@ -62,12 +66,12 @@ void run_sim(SimArguments arguments) {
     ratios = latency_ratios(run, run_once(scenario, options, "off"));
     promises = judge(run, ratios, !scenario.faults.empty());
     tables.push_back(ratios_table(ratios));
-    tables.push_back(promises_table(promises));
   }
   fmt::print("{}", format_results(run.results));
   for (const Table& table : tables) fmt::print("\n{}", format_table(table));
+  if (!promises.empty()) fmt::print("\n{}", format_table(promises_table(promises)));
   if (!common.json.empty()) write_json(common.json, sim::to_json(run, ratios));
-  if (!common.html.empty()) write_page(common.html, run, tables);
+  if (!common.html.empty()) write_page(common.html, run, tables, promises);
 
   if (run.wrong_reads + run.lost_writes != 0) {
     fail(FF_INTERNAL, "{} reads were wrong, and {} blocks were lost", run.wrong_reads,

@@ -159,7 +159,13 @@ HtmlReport report_runs(std::span<const Results> runs) {
   report.heading("Jobs");
   report.table(runs.size() == 1 ? results_table(first) : job_table(first, policies));
   report.heading("Runs");
-  for (const Results& run : runs) report.text(summarize(run));
+  for (const Results& run : runs) {
+    report.text(summarize(run));
+    if (const std::uint64_t wrong = run.total(&JobResult::wrong_reads)) {
+      report.alert(fmt::format("A promise was broken: {} reads were wrong with prefetch {}", wrong,
+                               run.policy));
+    }
+  }
   return report;
 }
 

@@ -22,6 +22,7 @@ svg, .table { display: block; width: 100%; margin: 1.6em 0 }
 table { border-collapse: collapse; font-size: 13px; font-variant-numeric: tabular-nums }
 th, td { padding: .2em .7em; text-align: right; white-space: nowrap; border-bottom: 1px solid #e2e2e2 }
 th { border-color: #777 }
+.alert { color: #8a0f0f; background: #fdecec; border-left: 4px solid #c62828; padding: .5em .8em; font-weight: 600 }
 .label { text-align: left }
 .long { white-space: normal; min-width: 16em }
 </style>
@@ -35,6 +36,10 @@ void HtmlReport::heading(std::string_view text) {
 
 void HtmlReport::text(std::string_view paragraph) {
   body_ += fmt::format("<p>{}</p>\n", escape_markup(paragraph));
+}
+
+void HtmlReport::alert(std::string_view text) {
+  alerts_ += fmt::format("<p class=\"alert\" role=\"alert\">{}</p>\n", escape_markup(text));
 }
 
 void HtmlReport::table(const Table& table) {
@@ -54,8 +59,8 @@ void HtmlReport::table(const Table& table) {
 }
 
 std::string HtmlReport::page() const {
-  return fmt::format("{0}<title>{1}</title>\n<h1>{1}</h1>\n{2}</html>\n", kHead,
-                     escape_markup(title_), body_);
+  return fmt::format("{0}<title>{1}</title>\n<h1>{1}</h1>\n{2}{3}</html>\n", kHead,
+                     escape_markup(title_), alerts_, body_);
 }
 
 void HtmlReport::write(const std::filesystem::path& file) const { write_output(file, page()); }

@@ -15,6 +15,8 @@ class HtmlReport {
 
   void heading(std::string_view text);
   void text(std::string_view paragraph);
+  // Goes in red at the top of the page, whenever it is added.
+  void alert(std::string_view text);
   void table(const Table& table);
   void plot(const LinePlot& plot) { body_ += to_svg(plot); }
   void plot(const BarChart& chart) { body_ += to_svg(chart); }
@@ -24,6 +26,7 @@ class HtmlReport {
 
  private:
   std::string title_;
+  std::string alerts_;
   std::string body_;
 };
 

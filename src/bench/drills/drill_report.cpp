@@ -77,6 +77,7 @@ void DrillReport::write_html(const std::filesystem::path& file) const {
     for (const Table& table : result.tables) page.table(table);
     for (const LinePlot& plot : result.plots) page.plot(plot);
   }
+  for (const std::string& broken : broken_promises()) page.alert("A promise was broken: " + broken);
   page.write(file);
 }
 
