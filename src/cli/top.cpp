@@ -84,6 +84,16 @@ std::string screen(const Json& activity, std::size_t most_rows) {
                    {"rebuild/s", {"rebuild_blocks_per_s"}},
                    dropped},
                   most_rows);
+  text += section(activity["nodes"],
+                  {{"node", {"node"}},
+                   {"Gb/s in", {"gbps"}, Format::kPlain},
+                   {"busy", {"utilization"}, Format::kPercent},
+                   {"jobs", {"jobs"}},
+                   {"reads/s", {"reads_per_s"}},
+                   {"misses/s", {"misses_per_s"}},
+                   prefetched,
+                   {"writes/s", {"writes_per_s"}}},
+                  most_rows);
   text += section(activity["shares"],
                   {{"link", {"server"}},
                    {"tenant", {"tenant"}},
@@ -101,11 +111,11 @@ std::string screen(const Json& activity, std::size_t most_rows) {
   return text;
 }
 
-// For each of the three tables, which take three lines besides.
+// For each of the four tables, which take three lines besides.
 std::size_t rows_that_fit() {
   winsize window{};
   ioctl(STDOUT_FILENO, TIOCGWINSZ, &window);
-  return std::max(window.ws_row / 3 - 4, 3);
+  return std::max(window.ws_row / 4 - 4, 2);
 }
 
 void top(const ClusterConfig& config, const TopArguments& arguments) {

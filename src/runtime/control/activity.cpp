@@ -53,6 +53,8 @@ Change change(const Json& before, const Json& after, double seconds) {
   return result;
 }
 
+double to_gbps(double bytes_per_s) { return bytes_per_s * 8 / 1e9; }
+
 Json ratio(double part, double whole) {
   return whole > 0 ? Json(std::clamp(part / whole, 0.0, 1.0)) : Json();
 }
@@ -76,13 +78,21 @@ class Activity {
   Activity(const Json& controller, double link_gbps)
       : known_(tenants_of(controller)), link_gbps_(link_gbps) {}
 
-  void add_agent(const Change& agent) {
+  void add_agent(std::size_t node, Change agent) {
+    Figures all;
     for (const auto& [id, tenant] : agent.tenants) {
       for (const auto& [key, value] : tenant) {
         double& sum = at_agents_[id][key];
         sum = key == "demand_p99_us" ? std::max(sum, value) : sum + value;
+        all[key] += value;
       }
     }
+    const double gbps = to_gbps(agent.own["wire_bytes"]);
+    Json row{
+        {"node", node}, {"jobs", all["jobs"]}, {"gbps", gbps}, {"utilization", gbps / link_gbps_}};
+    add_rates(row, all, {"reads", "misses", "writes"});
+    row["prefetch_blocks_per_s"] = all["used_prefetches"] + all["wasted_prefetches"];
+    nodes_.push_back(row);
   }
 
   void add_server(std::size_t server, Change link) {
@@ -95,7 +105,7 @@ class Activity {
       }
       claims += claim(id, tenant);
     }
-    const double gbps = link.own["wire_bytes"] * 8 / 1e9;
+    const double gbps = to_gbps(link.own["wire_bytes"]);
     Json row{{"server", server},
              {"gbps", gbps},
              {"utilization", gbps / link_gbps_},
@@ -137,6 +147,7 @@ class Activity {
     }
     return {{"tenants", busiest_first(tenants, "reads_per_s")},
             {"links", busiest_first(links_, "gbps")},
+            {"nodes", busiest_first(nodes_, "gbps")},
             {"shares", busiest_first(shares_, "prefetches_offered_per_s")}};
   }
 
@@ -158,6 +169,7 @@ class Activity {
   std::map<std::string, Figures> at_agents_;
   std::map<std::string, Figures> at_servers_;
   Json links_ = Json::array();
+  Json nodes_ = Json::array();
   Json shares_ = Json::array();
 };
 
@@ -205,7 +217,7 @@ Json describe_activity(const Snapshot& before, const Snapshot& after, double lin
   each("server", before.servers, after.servers,
        [&](std::size_t id, const Change& link) { activity.add_server(id, link); });
   each("agent", before.agents, after.agents,
-       [&](std::size_t /*id*/, const Change& agent) { activity.add_agent(agent); });
+       [&](std::size_t id, const Change& agent) { activity.add_agent(id, agent); });
   if (after.controller.is_null()) silent.push_back("the controllers");
   Json result = activity.finish();
   result["silent"] = silent;
