@@ -11,8 +11,9 @@ namespace ff {
 namespace {
 
 void print_shards(const Json& status) {
+  const bool is_cut_off = status["degraded_shards"].is_null();
   fmt::print("Map {}: {} shards, {} degraded{}\n", status["epoch"].dump(), status["shards"].dump(),
-             status["degraded_shards"].dump(),
+             is_cut_off ? "an unknown number" : status["degraded_shards"].dump(),
              status["copies"] == 1 ? ", with one copy each, which a crash loses" : "");
   if (status["lost_shards"] != 0) {
     fmt::print("{} shards lost every copy: older regions' blocks in them read as errors\n",
@@ -24,7 +25,8 @@ void print_shards(const Json& status) {
   Table table;
   table.rows.push_back({"server", "address", "state", "leads", "holds", "used", "capacity"});
   for (const Json& server : status["servers"]) {
-    const std::string state = server["up"] ? "up" : "down";
+    std::string state = server["up"] ? "up" : "down";
+    if (is_cut_off && !server["heard"]) state = "unknown";
     table.rows.push_back(
         {server["id"].dump(), server["address"], server["draining"] ? state + ", draining" : state,
          server["shards_led"].dump(), server["shards_held"].dump(),

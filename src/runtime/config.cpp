@@ -16,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kMinSecretBytes = 32;
+constexpr std::size_t kMaxClusterNameBytes = 64;
 constexpr std::size_t kMaxControllers = 7;
 constexpr std::uint64_t kMinMemoryBytes = 1 << 20;
 constexpr Nanos kMaxTimeoutMs = 3'600'000;
@@ -32,18 +33,29 @@ auto parse_key(const TomlTable& table, std::string_view key, const Parser& parse
   }
 }
 
+std::string check_name(const std::string& name) {
+  const auto is_plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.';
+  };
+  if (name.empty() || name.size() > kMaxClusterNameBytes || !std::ranges::all_of(name, is_plain)) {
+    fail(FF_INVALID, "a name is 1 to {} letters, digits, '-', '_' or '.'", kMaxClusterNameBytes);
+  }
+  return name;
+}
+
 class Loader {
  public:
   explicit Loader(const fs::path& file)
       : folder_(fs::absolute(file).parent_path()),
         document_(TomlTable::parse(file)),
         root_(document_, "the file",
-              {"secret_file", "directory", "shards", "etcd", "etcd_tls", "timing", "link",
+              {"name", "secret_file", "directory", "shards", "etcd", "etcd_tls", "timing", "link",
                "server_cpu", "agent_cpu", "controller", "server", "node"}) {}
 
   ClusterConfig load() {
     config_.directory = root_.has("directory") ? folder_ / root_.text("directory") : folder_;
     config_.shards = root_.number<std::size_t>("shards", 1, 16384, 0);
+    if (root_.has("name")) config_.name = parse_key(root_, "name", check_name);
     read_daemons();
     read_etcd();
     read_timing();
@@ -231,6 +243,7 @@ std::string config_text(const ClusterConfig& config) {
                            {"unprotected", !config.link.protect}}},
       {"server_cpu", cpu_table(config.server_cpu)},
       {"agent_cpu", cpu_table(config.agent_cpu)}};
+  if (!config.name.empty()) root.insert("name", config.name);
   if (config.shards != 0) root.insert("shards", static_cast<std::int64_t>(config.shards));
   const auto add = [&](std::string_view key, toml::table table) {
     root.insert(key, toml::array{}).first->second.as_array()->push_back(std::move(table));

@@ -61,6 +61,7 @@ inline constexpr double kMaxDelayUs = 1e6;
 struct ClusterConfig {
   std::filesystem::path directory;  // This host's sockets and saved data.
   std::string secret;
+  std::string name;  // Keeps its records apart from other clusters' in one etcd. May be empty.
   std::vector<std::string> etcd;
   EtcdTls etcd_tls;
   std::size_t shards = 0;  // For a new cluster. 0: chosen from the number of servers.

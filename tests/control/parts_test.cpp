@@ -73,6 +73,8 @@ TEST_F(ConfigTest, MistakesNameTheirLine) {
   for (const auto& mistake : mistakes) {
     EXPECT_THAT([&] { load(minimal + mistake.first); }, Fails(FF_INVALID, mistake.second));
   }
+  EXPECT_THAT([&] { load("name = \"a/b\"\n" + minimal); },
+              Fails(FF_INVALID, "c.toml:1: a name is"));
   std::filesystem::permissions(scratch.path() / "secret", std::filesystem::perms::all);
   EXPECT_THAT([&] { load(minimal); }, Fails(FF_INVALID, "c.toml:1: every user"));
 }
@@ -141,6 +143,36 @@ x_rows_n_total{name="b"} 2.5
 # TYPE x_up gauge
 x_up 1
 )");
+}
+
+TEST(Metrics, AHistogramCountsUpToEachBound) {
+  LatencyBuckets buckets;
+  for (const Nanos value : {Nanos{1000}, Nanos{1001}, Nanos{2000}, 100 * kSecond})
+    buckets.record(value);
+  const std::string page =
+      render_metrics("x", {{"rows", {{{"name", "a"}, {"t_seconds", histogram_json(buckets)}}}}});
+  for (const char* part :
+       {"# TYPE x_rows_t_seconds histogram\n", "_bucket{name=\"a\",le=\"1e-06\"} 1\n",
+        "le=\"2e-06\"} 3\n", "le=\"16.777216\"} 3\n", "le=\"+Inf\"} 4\n",
+        "x_rows_t_seconds_sum{name=\"a\"} 100.000004001\n",
+        "x_rows_t_seconds_count{name=\"a\"} 4\n"}) {
+    EXPECT_THAT(page, HasSubstr(part));
+  }
+}
+
+TEST(Activity, EachNodeHasItsOwnLink) {
+  Snapshot before{.agents = {Json::object(), Json::object()}};
+  Snapshot after{.at = 2 * kSecond};
+  after.agents.push_back(Json::object());
+  after.agents.push_back(
+      {{"wire_bytes_total", 1e9},
+       {"tenants",
+        {{{"tenant", "1"}, {"misses_total", 6}}, {{"tenant", "2"}, {"misses_total", 4}}}}});
+  const Json busiest = describe_activity(before, after, 10)["nodes"].at(0);
+  EXPECT_EQ(busiest["node"], 1);
+  EXPECT_EQ(busiest["gbps"], 4);
+  EXPECT_EQ(busiest["utilization"], 0.4);
+  EXPECT_EQ(busiest["misses_per_s"], 5);
 }
 
 TEST(Activity, SharesAreDueByWeightTimesAccuracy) {

@@ -3,7 +3,8 @@
 import fairfetch
 
 
-def test_a_job_lists_the_regions_that_it_could_open(job: fairfetch.Job) -> None:
+def test_a_job_lists_the_regions_that_it_could_open() -> None:
+    job = fairfetch.Job()
     job.create("listed é", 5000).close()
     with job.create("listed a", 3, "sealed") as region:
         assert "listed a" not in [entry.name for entry in job.regions()]

@@ -222,15 +222,24 @@ constexpr std::array<std::pair<const char*, Call>, 20> kCalls{{
 
 }  // namespace
 
-void serve_catalog(AdminServer& admin, Ledger& ledger, const std::function<void()>& on_change) {
+void serve_catalog(AdminServer& admin, Ledger& ledger, MapKeeper& keeper) {
   for (const auto& [path, call] : kCalls) {
-    admin.handle(path, [&ledger, on_change, call = call](const Json& request) {
+    admin.handle(path, [&ledger, &keeper, call = call](const Json& request) {
       Json reply;
-      const bool changed = ledger.update([&](const State& state, Edit& edit) {
-        if (!state.map) fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
-        reply = call(request, state, edit);
-      });
-      if (changed) on_change();
+      try {
+        // A caller that waited for a failing etcd would give up first, and never learn the cause.
+        if (const std::string problem = ledger.read_problem(); !problem.empty()) {
+          throw Error(FF_UNAVAILABLE, problem);
+        }
+        const bool changed = ledger.update([&](const State& state, Edit& edit) {
+          if (!state.map) fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
+          reply = call(request, state, edit);
+        });
+        if (changed) keeper.catalog_changed();
+      } catch (const Error&) {
+        if (!ledger.problem().empty()) keeper.check_etcd();
+        throw;
+      }
       return reply;
     });
   }

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <functional>
-
 #include "runtime/control/ledger.h"
+#include "runtime/control/map_keeper.h"
 #include "runtime/http/admin_server.h"
 
 namespace ff {
 
-// Registers the calls of agents and operators. `on_change` follows each commit that they make.
-void serve_catalog(AdminServer& admin, Ledger& ledger, const std::function<void()>& on_change);
+// Registers the calls of agents and operators.
+void serve_catalog(AdminServer& admin, Ledger& ledger, MapKeeper& keeper);
 
 }  // namespace ff

@@ -1,5 +1,7 @@
 #include "runtime/control/cluster_status.h"
 
+#include <fmt/core.h>
+
 #include <nlohmann/json.hpp>
 
 #include "controller/capacity.h"
@@ -26,6 +28,7 @@ Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& re
                     {"address", server.address},
                     {"host", server.host},
                     {"up", server.up},
+                    {"heard", reports[id].heard},
                     {"draining", server.draining},
                     {"map_epoch", reports[id].map_epoch},
                     {"shards_led", led[id]},
@@ -38,10 +41,25 @@ Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& re
 
 }  // namespace
 
-Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport>& reports) {
+std::string describe_cut(std::size_t controller, const ClusterMap& map,
+                         const std::vector<ServerReport>& reports, bool reads_etcd) {
+  const auto heard = std::ranges::count_if(reports, &ServerReport::heard);
+  const auto up = std::ranges::count_if(map.servers, &ServerEntry::up);
+  // A host that is cut off still hears its own server.
+  if (!reads_etcd && 2 * heard <= up) {
+    return fmt::format("controller {} is cut off: it can't use etcd, and hears {} of {} servers",
+                       controller, heard, up);
+  }
+  if (heard > 0) return "";
+  return fmt::format("controller {} hears no server: it is cut off, or none is running",
+                     controller);
+}
+
+Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport>& reports,
+                      bool is_cut_off) {
   // A failure shows as soon as it is noticed, so that nobody takes the next step on stale news.
   ClusterMap map = *state.map;
-  for (std::size_t id = 0; id < map.servers.size(); ++id) {
+  for (std::size_t id = 0; id < map.servers.size() && !is_cut_off; ++id) {
     map.servers[id].up &=
         reports[id].heard && reports[id].incarnation == map.servers[id].incarnation;
   }
@@ -60,12 +78,12 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
   return {{"epoch", map.epoch},
           {"copies", map.copies},
           {"shards", map.shards.size()},
-          {"degraded_shards", degraded},
+          {"degraded_shards", is_cut_off ? Json() : Json(degraded)},
           {"shards_without_room", count_without_room(*state.map, holdings)},
           {"moving_shards", moving},
           {"lost_shards", std::ranges::count_if(map.shards, is_lost)},
-          {"balanced",
-           degraded + moving == 0 && !is_arriving && rebalance(map, holdings).epoch == map.epoch},
+          {"balanced", !is_cut_off && degraded + moving == 0 && !is_arriving &&
+                           rebalance(map, holdings).epoch == map.epoch},
           {"room_bytes", room_blocks(*state.map, 1) * kBlockBytes},
           {"reserved_bytes", state.catalog.reserved_blocks() * kBlockBytes},
           {"regions", regions.size()},

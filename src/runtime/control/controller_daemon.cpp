@@ -13,6 +13,7 @@
 #include "runtime/control/reaper.h"
 #include "runtime/daemons.h"
 #include "runtime/host.h"
+#include "runtime/http/metrics.h"
 #include "runtime/stop_signal.h"
 
 namespace ff {
@@ -25,6 +26,7 @@ class ControllerDaemon {
  public:
   ControllerDaemon(const ClusterConfig& config, std::size_t id)
       : config_(config),
+        id_(id),
         host_(make_host({.name = fmt::format("controller {}", id),
                          .listen = config.controllers.at(id).listen,
                          .address = config.controllers[id].address,
@@ -42,12 +44,12 @@ class ControllerDaemon {
                  [this] { return hears_most_servers(); }}) {
     admin_.emplace(
         AdminOptions{config.controllers[id].admin, config.secret, "controller", kAdminThreads});
-    serve_catalog(*admin_, ledger_, [this] { keeper_.catalog_changed(); });
+    serve_catalog(*admin_, ledger_, keeper_);
     admin_->handle("/status", [this](const Json&) { return status(); });
     admin_->handle("/agent/linked", [this](const Json&) { return linked_holders(); });
     host_->start(*controller_);
     keeper_.start();
-    admin_->start([this] { return founded_ && keeper_.problem().empty(); },
+    admin_->start([this] { return founded_ && ledger_.problem().empty(); },
                   [this] { return stats(); });
   }
 
@@ -121,41 +123,29 @@ class ControllerDaemon {
     }
   }
 
-  // Asks afresh: another controller may have founded the cluster since this one last looked.
-  bool etcd_has_no_map() {
-    bool empty = true;
-    try {
-      ledger_.update([&](const Ledger::State& state, Edit&) { empty = !state.map; });
-    } catch (const Error& error) {
-      return std::string_view(error.what()).starts_with(kEtcdLost);
-    }
-    return empty;
-  }
-
   Json status() {
-    std::vector<ServerReport> reports;
-    bool wiped = false;
-    {
-      const Host::Guard guard(*host_);
-      for (ServerId id = 0; id < kMaxServers; ++id) reports.push_back(controller_->report(id));
-      wiped = controller_->store_is_wiped();
-    }
+    const std::vector<ServerReport> heard = reports();
+    const bool reads_etcd = ledger_.read_problem().empty();
     Json status{{"degraded_shards", nullptr}};
+    Json problems = Json::array();
     ledger_.peek([&](const Ledger::State& state) {
-      if (state.map) status = describe_cluster(state, reports);
+      if (!state.map) return;
+      const std::string cut = describe_cut(id_, *state.map, heard, reads_etcd);
+      if (!cut.empty()) problems.push_back(cut);
+      const Nanos lately = clock_now() - config_.timing.suspect_ns;
+      for (const ServerId id : ledger_.provenance().strangers(*state.map, lately)) {
+        problems.push_back(fmt::format("server {} has another cluster's data, and is ignored", id));
+      }
+      status = describe_cluster(state, heard, !cut.empty());
     });
-    Json& problems = status["problems"] = Json::array();
-    if (const std::string problem = keeper_.problem(); !problem.empty()) {
+    if (const std::string problem = ledger_.problem(); !problem.empty()) {
       problems.push_back(problem);
-    } else if (wiped && etcd_has_no_map()) {
-      problems.push_back(
-          fmt::format("{} (servers remember them), so it is not believed", kEtcdLost));
     } else if (!founded_) {
       for (std::size_t id = 0; id < config_.servers.size(); ++id) {
-        if (!reports[id].heard)
-          problems.push_back(fmt::format("waiting for server {} to start", id));
+        if (!heard[id].heard) problems.push_back(fmt::format("waiting for server {} to start", id));
       }
     }
+    status["problems"] = std::move(problems);
     return status;
   }
 
@@ -163,6 +153,7 @@ class ControllerDaemon {
   Json stats() {
     Json stats = status();
     stats["problems"] = stats["problems"].size();
+    stats["commit_seconds"] = histogram_json(ledger_.commit_times());
     stats["suspicions_total"] = suspicions_.load();
     {
       const Host::Guard guard(*host_);
@@ -186,6 +177,7 @@ class ControllerDaemon {
   }
 
   const ClusterConfig& config_;
+  const std::size_t id_;
   std::unique_ptr<Host> host_;
   Ledger ledger_;
   MapKeeper keeper_;

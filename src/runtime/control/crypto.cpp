@@ -7,6 +7,7 @@
 #include <sys/random.h>
 
 #include <array>
+#include <cstring>
 
 #include "base/error.h"
 
@@ -23,6 +24,12 @@ const unsigned char* bytes(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
 }
 
+Digest sha256(std::string_view text) {
+  Digest digest{};
+  SHA256(bytes(text), text.size(), digest.data());
+  return digest;
+}
+
 template <typename T>
 T random_value() {
   T value{};
@@ -36,10 +43,12 @@ std::uint64_t random_id() { return random_value<std::uint64_t>() | 1; }
 
 std::string random_token() { return hex(random_value<Digest>()); }
 
-std::string hash_token(std::string_view token) {
-  Digest digest{};
-  SHA256(bytes(token), token.size(), digest.data());
-  return hex(digest);
+std::string hash_token(std::string_view token) { return hex(sha256(token)); }
+
+std::uint64_t hash_number(std::string_view text) {
+  std::uint64_t number = 0;
+  std::memcpy(&number, sha256(text).data(), sizeof number);
+  return number;
 }
 
 std::string sign(std::string_view secret, std::string_view message) {

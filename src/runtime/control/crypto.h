@@ -13,6 +13,8 @@ std::uint64_t random_id();
 std::string random_token();
 // Tokens are too long to guess, so a plain SHA-256 hides them.
 std::string hash_token(std::string_view token);
+// The first 64 bits of the SHA-256.
+std::uint64_t hash_number(std::string_view text);
 
 // HMAC-SHA256.
 std::string sign(std::string_view secret, std::string_view message);

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/clock.h"
 #include "runtime/http/http.h"
 
 namespace ff {
@@ -11,12 +12,9 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::string_view kPrefix = "/fairfetch/";
-constexpr std::string_view kPastPrefix = "/fairfetch0";
 constexpr Nanos kMostStretch = 8;
 
 std::string encode(std::string_view bytes) { return absl::Base64Escape(std::string(bytes)); }
-std::string encode_key(const std::string& key) { return encode(std::string(kPrefix) + key); }
 
 std::string decode(const std::string& text) {
   std::string bytes;
@@ -29,11 +27,39 @@ std::int64_t number(const Json& object, const char* key) {
   return std::stoll(object.value(key, "0"));
 }
 
-Json comparison(const EtcdClient::Expectation& expected) {
-  Json compare{{"key", encode_key(expected.key)}, {"result", "EQUAL"}};
-  compare.update(expected.value ? Json{{"target", "VALUE"}, {"value", encode(*expected.value)}}
-                                : Json{{"target", "VERSION"}, {"version", 0}});
-  return Json::array({compare});
+// What follows "etcd at ENDPOINT".
+std::string describe_failure(httplib::Error error, int status, const std::string& body) {
+  constexpr std::size_t kMostQuoted = 200;
+  if (status > 0 && status != 200) {
+    const Json reply = Json::parse(body, nullptr, false);
+    const Json said =
+        reply.is_object() ? reply.value("message", reply.value("error", Json())) : Json();
+    const std::string cause =
+        said.is_string()
+            ? said.get<std::string>()
+            : fmt::format("HTTP status {}: {}", status,
+                          absl::CHexEscape(body.substr(0, std::min(body.find('\n'), kMostQuoted))));
+    const bool is_full = cause.find("space exceeded") != std::string::npos;
+    return is_full ? fmt::format(
+                         "has used up its quota ({}): compact and defragment it, then "
+                         "`etcdctl alarm disarm`",
+                         cause)
+                   : "refuses: " + cause;
+  }
+  switch (error) {
+    case httplib::Error::Success:
+      return "sends something other than etcd's JSON";
+    case httplib::Error::Connection:
+      return "can't be connected to";
+    case httplib::Error::SSLConnection:
+      return "fails the TLS handshake";
+    case httplib::Error::SSLLoadingCerts:
+      return "can't be verified: etcd_tls.authority does not load";
+    case httplib::Error::SSLServerVerification:
+      return "has a certificate that is not from etcd_tls.authority, or not for that address";
+    default:
+      return "does not answer";
+  }
 }
 
 std::unique_ptr<httplib::Client> make_client(const std::string& endpoint, const EtcdTls& tls) {
@@ -54,7 +80,8 @@ std::unique_ptr<httplib::Client> make_client(const std::string& endpoint, const 
 }  // namespace
 
 EtcdClient::EtcdClient(const ClusterConfig& config)
-    : endpoints_(config.etcd),
+    : prefix_(config.name.empty() ? "/fairfetch/" : fmt::format("/fairfetch-{}/", config.name)),
+      endpoints_(config.etcd),
       timeout_ns_(std::max(config.timing.suspect_ns, Timing{}.suspect_ns)) {
   for (const std::string& endpoint : endpoints_) {
     clients_.push_back(make_client(endpoint, config.etcd_tls));
@@ -69,9 +96,17 @@ Json EtcdClient::call(const std::string& path, const Json& request) {
   // grows once every member has failed, in case etcd is only slow.
   const auto rounds = failures_ / static_cast<Nanos>(clients_.size());
   configure(client, timeout_ns_ * std::min(1 + rounds, kMostStretch));
-  const httplib::Result result = client.Post("/v3/" + path, request.dump(), "application/json");
-  Json reply = result ? Json::parse(result->body, nullptr, false) : Json();
-  if (result && result->status == 200 && reply.is_object()) {
+  httplib::Request post{.method = "POST",
+                        .path = "/v3/" + path,
+                        .headers = {{"Content-Type", "application/json"}},
+                        .body = request.dump()};
+  // etcd ends an error with a trailer, at which the library fails. The body has arrived by then.
+  httplib::Response response;
+  httplib::Error error{};
+  const Nanos sent = clock_now();
+  const bool is_whole = client.send(post, response, error);
+  Json reply = Json::parse(response.body, nullptr, false);
+  if (is_whole && response.status == 200 && reply.is_object()) {
     // Only a write shows that the disk is quick again.
     if (request.contains("success")) failures_ = 0;
     return reply;
@@ -79,13 +114,34 @@ Json EtcdClient::call(const std::string& path, const Json& request) {
   const std::string& endpoint = endpoints_[current_];
   current_ = (current_ + 1) % clients_.size();
   ++failures_;
-  if (!reply.is_object()) fail(FF_UNAVAILABLE, "etcd at {} does not answer", endpoint);
-  fail(FF_UNAVAILABLE, "etcd at {}: {}", endpoint, reply.value("error", "unknown error"));
+  const bool hung_up = response.status < 0 && clock_now() - sent < timeout_ns_ &&
+                       (error == httplib::Error::Read || error == httplib::Error::Write);
+  fail(FF_UNAVAILABLE, "etcd at {} {}", endpoint,
+       hung_up ? "closes the connection: it is stopping, or wants TLS with another certificate"
+               : describe_failure(error, response.status, response.body));
+}
+
+Json EtcdClient::comparison(const Expectation& expected) const {
+  Json compare{{"key", encode(prefix_ + expected.key)}, {"result", "EQUAL"}};
+  compare.update(expected.value ? Json{{"target", "VALUE"}, {"value", encode(*expected.value)}}
+                                : Json{{"target", "VERSION"}, {"version", 0}});
+  return Json::array({compare});
+}
+
+void EtcdClient::compact(std::int64_t revision) {
+  try {
+    call("kv/compaction", {{"revision", revision}});
+  } catch (const Error& error) {
+    // Another of etcd's users has gone further.
+    if (!std::string_view(error.what()).ends_with("has been compacted")) throw;
+  }
 }
 
 std::optional<EtcdClient::Listing> EtcdClient::list_unless(const Expectation& expected,
                                                            std::int64_t after_revision) {
-  Json changed{{"key", encode(kPrefix)}, {"range_end", encode(kPastPrefix)}};
+  std::string past_prefix = prefix_;
+  ++past_prefix.back();
+  Json changed{{"key", encode(prefix_)}, {"range_end", encode(past_prefix)}};
   Json counted = changed;
   changed["min_mod_revision"] = after_revision + 1;
   counted["count_only"] = true;
@@ -99,7 +155,7 @@ std::optional<EtcdClient::Listing> EtcdClient::list_unless(const Expectation& ex
   listing.revision = number(reply.at("header"), "revision");
   listing.count = static_cast<std::size_t>(number(responses.at(1).at("response_range"), "count"));
   for (const Json& entry : responses.at(0).at("response_range").value("kvs", Json::array())) {
-    listing.values[decode(entry.at("key")).substr(kPrefix.size())] =
+    listing.values[decode(entry.at("key")).substr(prefix_.size())] =
         decode(entry.value("value", ""));
   }
   return listing;
@@ -109,7 +165,7 @@ std::optional<std::int64_t> EtcdClient::commit_if(
     const Expectation& expected, const std::map<std::string, std::optional<std::string>>& edit) {
   Json writes = Json::array();
   for (const auto& [key, value] : edit) {
-    Json write{{"key", encode_key(key)}};
+    Json write{{"key", encode(prefix_ + key)}};
     if (value) write["value"] = encode(*value);
     writes.push_back({{value ? "request_put" : "request_delete_range", write}});
   }

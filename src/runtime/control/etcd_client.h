@@ -34,19 +34,24 @@ class EtcdClient {
   EtcdClient(const EtcdClient&) = delete;
   EtcdClient& operator=(const EtcdClient&) = delete;
 
-  // Keys are all under one prefix, which callers don't see. Reads are linearizable.
+  // Keys are all under the cluster's prefix, which callers don't see. Reads are linearizable.
 
   // Nothing if the expectation holds. Otherwise the keys written after the given revision.
   std::optional<Listing> list_unless(const Expectation& expected, std::int64_t after_revision);
   // Sets the keys, and erases those with no value, if the expectation holds. Returns the revision.
   std::optional<std::int64_t> commit_if(
       const Expectation& expected, const std::map<std::string, std::optional<std::string>>& edit);
+  // Drops the values that were overwritten before this revision, under every prefix.
+  void compact(std::int64_t revision);
 
   nlohmann::json call(const std::string& path, const nlohmann::json& request);
 
   [[nodiscard]] std::size_t members() const { return clients_.size(); }
 
  private:
+  [[nodiscard]] nlohmann::json comparison(const Expectation& expected) const;
+
+  std::string prefix_;
   std::vector<std::string> endpoints_;
   std::vector<std::unique_ptr<httplib::Client>> clients_;
   std::size_t current_ = 0;

@@ -1,6 +1,6 @@
 #include "runtime/control/ledger.h"
 
-#include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include "base/clock.h"
 #include "base/pack.h"
@@ -11,13 +11,16 @@ namespace ff {
 namespace {
 
 constexpr const char* kHeadKey = "head";
-constexpr const char* kMapKey = "map";
 // A batch ends once it is this large. One more edit still fits in etcd's 128 keys and 1.5 MiB.
 constexpr std::size_t kBatchKeys = 120 - Catalog::kMaxEdit;
 constexpr std::size_t kBatchBytes = 128 << 10;
 
-[[noreturn]] void refuse(std::string_view evidence) {
-  fail(FF_UNAVAILABLE, "{} ({}), so it is not believed", kEtcdLost, evidence);
+// etcd keeps every old value until it is told not to. Nothing here reads them.
+constexpr std::uint64_t kCommitsBetweenCompactions = 256;
+constexpr std::int64_t kRevisionsKept = 1000;
+
+std::uint64_t digest_of(const std::string& key, const std::string& value) {
+  return key == kHeadKey ? 0 : hash_number(key + '\n' + value);
 }
 
 }  // namespace
@@ -26,11 +29,8 @@ Ledger::Ledger(const ClusterConfig& config, const std::filesystem::path& mark_fi
                std::function<void(MapPtr)> on_map)
     : timeout_ns_(call_timeout_ns(config.timing)),
       on_map_(std::move(on_map)),
-      etcd_(config),
-      mark_file_(check_system(open(mark_file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600),
-                              mark_file.string())) {
-  if (pread(mark_file_.get(), &mark_, sizeof mark_, 0) != sizeof mark_) mark_ = {};
-}
+      provenance_(config, mark_file),
+      etcd_(config) {}
 
 bool Ledger::update(const Decision& decide) {
   Call call{decide};
@@ -53,20 +53,29 @@ bool Ledger::update(const Decision& decide) {
   return call.changed;
 }
 
-// Settles the first calls, and returns how many. Even a refusal waits for the commit, since it may
+// Settles the first calls, and returns how many. Even a refusal waits for the commit, if it may
 // rest on an earlier call's edit.
 std::size_t Ledger::serve(const Calls& calls) {
+  std::size_t settled = 0;  // These saw no edit, so a failed commit takes nothing from them.
+  std::string* at_stake = &read_problem_;
   try {
     const Nanos deadline = clock_now() + timeout_ns_;
     do {
+      settled = 0;
+      at_stake = &read_problem_;
       refresh();
+      note_problem(read_problem_, "");
       Edit edit;
       const std::size_t count = decide_all(calls, edit);
+      while (settled < count && !calls[settled]->changed) ++settled;
+      at_stake = &commit_problem_;
       if (edit.empty() || commit(std::move(edit))) return count;
     } while (clock_now() < deadline);
+    at_stake = nullptr;
     fail(FF_UNAVAILABLE, "other controllers keep committing first");
   } catch (const std::exception& error) {
-    for (Call* call : calls)
+    if (at_stake) note_problem(*at_stake, error.what());
+    for (Call* call : std::span(calls).subspan(settled))
       call->error = std::make_exception_ptr(Error(FF_UNAVAILABLE, error.what()));
     return calls.size();
   }
@@ -75,7 +84,7 @@ std::size_t Ledger::serve(const Calls& calls) {
 // Each decision sees the edits before it. They are undone again before anyone can peek.
 std::size_t Ledger::decide_all(const Calls& calls, Edit& merged) {
   const std::lock_guard lock(peek_);
-  const MapPtr map = state_.map;
+  const StoredMap stored_map = state_.stored_map;
   std::size_t count = 0;
   for (std::size_t bytes = 0;
        count < calls.size() && merged.size() < kBatchKeys && bytes < kBatchBytes; ++count) {
@@ -95,11 +104,11 @@ std::size_t Ledger::decide_all(const Calls& calls, Edit& merged) {
       merged[key] = std::move(value);
     }
   }
-  state_.map = map;
+  state_.stored_map = stored_map;
+  state_.map = stored_map.get();
   for (const auto& [key, value] : merged) {
     const auto old = values_.find(key);
-    if (key != kMapKey)
-      apply(key, old == values_.end() ? std::nullopt : std::optional(old->second));
+    state_.catalog.apply(key, old == values_.end() ? std::nullopt : std::optional(old->second));
   }
   return count;
 }
@@ -112,17 +121,38 @@ void Ledger::peek(const std::function<void(const State&)>& look) const {
 void Ledger::put_map(const State& state, ClusterMap map, Edit& edit) {
   map.epoch = state.map ? state.map->epoch + 1 : 1;
   state.catalog.reflect_in(map);
-  edit[kMapKey] = pack(map);
+  state.stored_map.put(map, edit);
 }
 
-void Ledger::expect_epoch(Epoch epoch) {
-  expected_epoch_ = std::max<Epoch>(expected_epoch_, epoch);
+std::string Ledger::read_problem() const {
+  const std::lock_guard lock(peek_);
+  return read_problem_;
+}
+
+std::string Ledger::problem() const {
+  const std::lock_guard lock(peek_);
+  return read_problem_.empty() ? commit_problem_ : read_problem_;
+}
+
+LatencyBuckets Ledger::commit_times() const {
+  const std::lock_guard lock(peek_);
+  return commit_times_;
+}
+
+void Ledger::probe(Edit& edit) const {
+  if (!commit_problem_.empty()) edit.try_emplace(kHeadKey);
+}
+
+void Ledger::note_problem(std::string& problem, const char* text) {
+  const std::lock_guard lock(peek_);
+  problem = text;
 }
 
 void Ledger::refresh() {
-  // Read before etcd is asked, so that the map it stands for was committed before.
-  const Epoch expected_epoch = expected_epoch_;
+  const Provenance::Testimony testimony = provenance_.testimony();
   auto listing = etcd_.list_unless({kHeadKey, head_}, revision_);
+  // With no head, there must be no other record either.
+  if (!listing && !head_) listing = etcd_.list_unless({kHeadKey, ""}, 0);
   if (listing) {
     // A listing shows no deletions. If there were any, start afresh.
     const auto is_new = [&](const auto& entry) { return !values_.contains(entry.first); };
@@ -130,52 +160,78 @@ void Ledger::refresh() {
     const bool from_scratch =
         !listing->values.contains(kHeadKey) || values_.size() + added != listing->count;
     if (from_scratch) listing = etcd_.list_unless({kHeadKey, ""}, 0);
-    const auto head = listing.value().values.find(kHeadKey);
-    check_not_lost(head == listing->values.end() ? Head{} : unpack<Head>(head->second));
-    adopt({listing->values.begin(), listing->values.end()}, listing->revision, from_scratch);
-  } else if (!head_) {
-    check_not_lost({});
+    const Edit edit(listing.value().values.begin(), listing->values.end());
+    const std::uint64_t digest = digest_after(edit, from_scratch);
+    const auto listed_map = [&] {
+      StoredMap map;
+      for (const auto& [key, value] : edit) map.apply(key, value);
+      return map.get();
+    };
+    const bool has_head = edit.contains(kHeadKey);
+    provenance_.check_head(has_head ? unpack<Head>(edit.at(kHeadKey).value()) : Head{}, listed_map,
+                           digest);
+    if (has_head) adopt(edit, digest, listing->revision, from_scratch);
   }
   on_map_(state_.map);
-  const Epoch epoch = state_.map ? state_.map->epoch : 0;
-  if (epoch < expected_epoch) {
-    refuse(fmt::format("it is at map {}, and a server at map {}", epoch, expected_epoch));
-  }
-}
-
-void Ledger::check_not_lost(const Head& head) const {
-  if (mark_.sequence == 0) return;
-  if (head.sequence < mark_.sequence) {
-    refuse(fmt::format("it has {} of the {} commits seen", head.sequence, mark_.sequence));
-  }
-  if (head.cluster_id != mark_.cluster_id ||
-      (head.sequence == mark_.sequence && head.token != mark_.token)) {
-    refuse("it holds another history");
-  }
+  Provenance::check_testimony(testimony, state_.map, state_.catalog.next_region());
 }
 
 bool Ledger::commit(Edit edit) {
-  const Head head{head_ ? mark_.cluster_id : random_id(), mark_.sequence + 1, random_id()};
+  provenance_.check_vouched_for(state_.map);
+  const std::uint64_t digest = digest_after(edit, false);
+  const Head head = provenance_.next_head(digest);
   edit[kHeadKey] = pack(head);
+  const Nanos sent = clock_now();
   const auto revision = etcd_.commit_if({kHeadKey, head_}, edit);
+  {
+    const std::lock_guard lock(peek_);
+    commit_problem_.clear();
+    commit_times_.record(clock_now() - sent);
+  }
   if (!revision) return false;
-  adopt(edit, *revision, false);
+  adopt(edit, digest, *revision, false);
   on_map_(state_.map);
+  if (head.sequence % kCommitsBetweenCompactions == 0) compact();
   return true;
 }
 
+void Ledger::compact() {
+  try {
+    if (revision_ > kRevisionsKept) etcd_.compact(revision_ - kRevisionsKept);
+  } catch (const Error& error) {
+    spdlog::warn("can't drop etcd's old revisions: {}", error.what());
+  }
+}
+
+// A sum, so that it does not depend on the order of the changes.
+std::uint64_t Ledger::digest_after(const Edit& edit, bool from_scratch) const {
+  std::uint64_t digest = from_scratch ? 0 : digest_;
+  for (const auto& [key, value] : edit) {
+    if (const auto old = values_.find(key); old != values_.end() && !from_scratch) {
+      digest -= digest_of(key, old->second);
+    }
+    if (value) digest += digest_of(key, *value);
+  }
+  return digest;
+}
+
 void Ledger::apply(const std::string& key, const std::optional<std::string>& value) {
-  if (key == kMapKey) {
-    state_.map = std::make_shared<ClusterMap>(unpack<ClusterMap>(value.value()));
-  } else if (key != kHeadKey) {
+  if (state_.stored_map.apply(key, value)) {
+    state_.map = state_.stored_map.get();
+  } else {
     state_.catalog.apply(key, value);
   }
 }
 
-void Ledger::adopt(const Edit& edit, std::int64_t revision, bool from_scratch) {
+void Ledger::adopt(const Edit& edit, std::uint64_t digest, std::int64_t revision,
+                   bool from_scratch) {
+  head_ = edit.at(kHeadKey);
+  provenance_.adopt(unpack<Head>(head_.value()));
+  digest_ = digest;
+  revision_ = revision;
   const std::lock_guard lock(peek_);
   if (from_scratch) {
-    state_.catalog = {};
+    state_ = {};
     values_.clear();
   }
   for (const auto& [key, value] : edit) {
@@ -186,11 +242,6 @@ void Ledger::adopt(const Edit& edit, std::int64_t revision, bool from_scratch) {
       values_.erase(key);
     }
   }
-  revision_ = revision;
-  head_ = edit.at(kHeadKey);
-  mark_ = unpack<Head>(head_.value());
-  // The mark only adds evidence, so a failure to write it must not stop the cluster.
-  std::ignore = pwrite(mark_file_.get(), &mark_, sizeof mark_, 0);
 }
 
 }  // namespace ff

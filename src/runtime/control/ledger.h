@@ -4,27 +4,25 @@
 // sequence whichever controllers make them, and each was decided on the state just before it.
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
 
-#include "base/file_descriptor.h"
+#include "base/latency_buckets.h"
 #include "controller/catalog.h"
 #include "runtime/control/etcd_client.h"
+#include "runtime/control/provenance.h"
+#include "runtime/control/stored_map.h"
 
 namespace ff {
 
-// How the complaint about a wiped or rolled-back etcd begins.
-inline constexpr std::string_view kEtcdLost = "etcd has lost this cluster's records";
-
-// Thread-safe. Calls throw FF_UNAVAILABLE if etcd does not answer, or has lost something that this
-// controller or a server has seen.
+// Thread-safe. Calls throw FF_UNAVAILABLE if etcd fails, or if what it holds is not to be believed.
 class Ledger {
  public:
   struct State {
     Catalog catalog;
     MapPtr map;  // Null until the cluster is founded.
+    StoredMap stored_map;
   };
   // Adds what should change to the edit, or throws. It may be run several times.
   using Decision = std::function<void(const State& state, Edit& edit)>;
@@ -43,18 +41,19 @@ class Ledger {
   // For a Decision: stores `map` as the next one, with the catalog's part brought up to date.
   static void put_map(const State& state, ClusterMap map, Edit& edit);
 
-  // A server has a map of this epoch, so etcd must too.
-  void expect_epoch(Epoch epoch);
+  // What a server remembers, etcd must know too.
+  void heard(const Heartbeat& heartbeat) { provenance_.heard(heartbeat); }
+  [[nodiscard]] const Provenance& provenance() const { return provenance_; }
+
+  // Why the last read of etcd failed. Empty if it didn't.
+  [[nodiscard]] std::string read_problem() const;
+  // The same, or else why the last commit failed.
+  [[nodiscard]] std::string problem() const;
+  [[nodiscard]] LatencyBuckets commit_times() const;
+  // For a Decision: if the last commit failed, makes an empty one, to learn when that is over.
+  void probe(Edit& edit) const;
 
  private:
-  struct Head {
-    std::uint64_t cluster_id = 0;
-    std::uint64_t sequence = 0;
-    std::uint64_t token = 0;  // Tells apart two histories of the same length.
-
-    FF_FIELDS(cluster_id, sequence, token)
-  };
-
   struct Call {
     const Decision& decide;
     std::exception_ptr error;
@@ -67,13 +66,15 @@ class Ledger {
   std::size_t decide_all(const Calls& calls, Edit& merged);
   void refresh();
   bool commit(Edit edit);
-  void check_not_lost(const Head& head) const;
-  void adopt(const Edit& edit, std::int64_t revision, bool from_scratch);
+  void compact();
+  [[nodiscard]] std::uint64_t digest_after(const Edit& edit, bool from_scratch) const;
+  void adopt(const Edit& edit, std::uint64_t digest, std::int64_t revision, bool from_scratch);
+  void note_problem(std::string& problem, const char* text);
   void apply(const std::string& key, const std::optional<std::string>& value);
 
   const Nanos timeout_ns_;
   const std::function<void(MapPtr)> on_map_;
-  std::atomic<Epoch> expected_epoch_ = 0;
+  Provenance provenance_;
 
   std::mutex queue_mutex_;
   std::condition_variable served_;
@@ -82,14 +83,16 @@ class Ledger {
 
   // These belong to the one caller that is serving.
   EtcdClient etcd_;
-  FileDescriptor mark_file_;
-  Head mark_;
   std::optional<std::string> head_;
   std::int64_t revision_ = 0;
   std::map<std::string, std::string> values_;
+  std::uint64_t digest_ = 0;
 
   mutable std::mutex peek_;  // Held while the state changes.
   State state_;
+  std::string read_problem_ = "etcd has not answered yet";
+  std::string commit_problem_;
+  LatencyBuckets commit_times_;
 };
 
 }  // namespace ff

@@ -18,10 +18,9 @@ void MapKeeper::propose(MapPtr next) {
   wake_by(0);
 }
 
-void MapKeeper::seen(Epoch epoch) {
-  ledger_.expect_epoch(epoch);
+void MapKeeper::check_etcd() {
   const std::lock_guard lock(mutex_);
-  if (problem_.empty()) wake_by(0);
+  if (!is_failing_) wake_by(0);
 }
 
 void MapKeeper::catalog_changed() {
@@ -31,9 +30,13 @@ void MapKeeper::catalog_changed() {
   wake_by(clock_now() + timing_.brisk_heartbeat_ns() / 2);
 }
 
-std::string MapKeeper::problem() const {
-  const std::lock_guard lock(mutex_);
-  return problem_;
+// Each member of etcd may fail in its own words, in turn.
+void MapKeeper::log(const std::string& problem) {
+  if (problem.empty()) {
+    if (!std::exchange(logged_, {}).empty()) spdlog::info("etcd works");
+  } else if (logged_.insert(problem).second) {
+    spdlog::warn("{}", problem);
+  }
 }
 
 void MapKeeper::wake_by(Nanos time) {
@@ -59,12 +62,10 @@ void MapKeeper::run(const std::stop_token& stop) {
     } catch (const std::exception& error) {
       problem = error.what();
     }
+    log(problem);
     lock.lock();
-    if (problem.empty() != problem_.empty()) {
-      spdlog::info("{}", problem.empty() ? "etcd answers" : problem);
-    }
-    problem_ = problem;
-    if (!problem.empty()) wake_by(clock_now() + timing_.brisk_heartbeat_ns());
+    is_failing_ = !problem.empty();
+    if (is_failing_) wake_by(clock_now() + timing_.brisk_heartbeat_ns());
   }
 }
 
@@ -80,6 +81,7 @@ void MapKeeper::exchange(const MapPtr& proposal) {
     state.catalog.sweep_orphans(orphans);
     swept = !orphans.empty();
     edit.merge(orphans);
+    if (state.map) ledger_.probe(edit);
   });
   if (swept) catalog_changed();
 }

@@ -18,15 +18,17 @@ class MapKeeper final : public MapStore {
 
   // The rest is thread-safe.
   void propose(MapPtr next) override;
-  void seen(Epoch epoch) override;
+  void heard(const Heartbeat& heartbeat) override { ledger_.heard(heartbeat); }
+  void seen(Epoch /*epoch*/) override { check_etcd(); }
   // The catalog has changed, and the map may have to follow.
   void catalog_changed();
-  // Why the last exchange with etcd failed. Empty if it didn't.
-  [[nodiscard]] std::string problem() const;
+  // Asks etcd at once, unless it is failing and so is being asked often.
+  void check_etcd();
 
  private:
   void run(const std::stop_token& stop);
   void exchange(const MapPtr& proposal);
+  void log(const std::string& problem);
   void wake_by(Nanos time);
 
   Ledger& ledger_;
@@ -36,7 +38,8 @@ class MapKeeper final : public MapStore {
   std::condition_variable_any wakeup_;
   MapPtr proposal_;
   Nanos due_ = 0;
-  std::string problem_ = "etcd has not answered yet";
+  bool is_failing_ = true;
+  std::set<std::string> logged_;  // Since etcd last worked.
   std::jthread thread_;
 };
 

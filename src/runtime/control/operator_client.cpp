@@ -17,15 +17,28 @@ Json tenant_request(const std::string& name, const TenantSettings& settings) {
   return request;
 }
 
+// Reasons to prefer another controller's view.
+int count_doubts(const Json& status) {
+  const Json servers = status.value("servers", Json::array());
+  const auto heard = std::ranges::count_if(
+      servers, [](const Json& server) { return server.value("heard", false); });
+  return static_cast<int>(status.at("problems").size()) + (2 * heard < std::ssize(servers) ? 1 : 0);
+}
+
 }  // namespace
 
 Json OperatorClient::status() const {
   Json status{{"degraded_shards", nullptr}, {"problems", {"no controller answers"}}};
+  std::optional<int> best;
   for (const ControllerConfig& controller : config_.controllers) {
     try {
-      status = admin_call(controller.admin, config_.secret, "/status", {},
-                          call_timeout_ns(config_.timing));
-      if (status.at("problems").empty()) break;
+      Json view = admin_call(controller.admin, config_.secret, "/status", {},
+                             call_timeout_ns(config_.timing));
+      if (const int doubts = count_doubts(view); !best || doubts < *best) {
+        best = doubts;
+        status = std::move(view);
+      }
+      if (best == 0) break;
     } catch (const Error& error) {
       if (error.status() != FF_UNAVAILABLE) throw;
     }

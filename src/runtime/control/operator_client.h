@@ -23,7 +23,7 @@ class OperatorClient {
   // `config` must outlive it.
   explicit OperatorClient(const ClusterConfig& config) : config_(config), controllers_(config) {}
 
-  // The first controller's view that has no problem in it, with this host's `processes`. If no
+  // The view of the controller that has the fewest problems, with this host's `processes`. If no
   // controller answers, `problems` says so and `degraded_shards` is null.
   [[nodiscard]] Json status() const;
 

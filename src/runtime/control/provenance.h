@@ -1,0 +1,92 @@
+// Decides whether what etcd holds is this cluster's, whole and current.
+//
+// A controller that acted on anything else would replace live servers, give out a region id twice,
+// or take a missing record for a deletion. The evidence is the controller's own mark, the cluster
+// file, and what the servers remember.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "base/file_descriptor.h"
+#include "protocol/messages.h"
+#include "runtime/config.h"
+
+namespace ff {
+
+// How the complaint about a wiped or rolled-back etcd begins.
+inline constexpr std::string_view kEtcdLost = "etcd has lost this cluster's records";
+
+// The record that every commit rewrites.
+struct Head {
+  std::uint64_t history = 0;  // Random, from the first commit.
+  std::uint64_t sequence = 0;
+  std::uint64_t token = 0;  // Tells apart two histories of the same length.
+  // A head that was written by release 0.1 has neither of these.
+  std::optional<std::uint64_t> digest;  // Of all the other records.
+  std::string seal;                     // Made with the cluster's secret.
+
+  FF_FIELDS(history, sequence, token, digest, seal)
+};
+
+// Checks throw FF_UNAVAILABLE with the evidence. The first three calls are thread-safe, and the
+// rest are for one thread at a time.
+class Provenance {
+ public:
+  // The most that any server has seen of one cluster.
+  struct Extent {
+    Epoch epoch = 0;
+    RegionId region = 0;
+  };
+  using Testimony = std::map<std::uint64_t, Extent>;  // By cluster id.
+
+  // `config` must outlive it. `mark_file` keeps the last head seen, across restarts.
+  Provenance(const ClusterConfig& config, const std::filesystem::path& mark_file);
+
+  void heard(const Heartbeat& heartbeat);
+  // Take it before etcd is asked, so that all it speaks of was committed before.
+  [[nodiscard]] Testimony testimony() const;
+
+  // Servers heard since this time that have another cluster's data, and so are ignored.
+  [[nodiscard]] std::vector<ServerId> strangers(const ClusterMap& map, Nanos since) const;
+
+  // Before a state is adopted. `map` gives its map, and `digest` is that of its records.
+  void check_head(const Head& head, const std::function<MapPtr()>& map, std::uint64_t digest) const;
+  static void check_testimony(const Testimony& testimony, const MapPtr& map, RegionId next_region);
+  // Before a commit. An old backup looks sound until a server speaks, and commits could take it
+  // past the map that the servers would disprove it with.
+  void check_vouched_for(const MapPtr& map);
+
+  [[nodiscard]] Head next_head(std::uint64_t digest) const;
+  void adopt(const Head& head);
+
+ private:
+  struct Mark {
+    std::uint64_t history = 0;
+    std::uint64_t sequence = 0;
+    std::uint64_t token = 0;
+  };
+  struct Witness {
+    std::uint64_t incarnation = 0;
+    std::uint64_t cluster_id = 0;
+    bool has_saved_data = false;
+    Nanos heard_at = 0;
+  };
+
+  void check_owner(const Head& head, const ClusterMap& map) const;
+  [[nodiscard]] std::string seal(std::uint64_t history) const;
+
+  const ClusterConfig& config_;
+  FileDescriptor mark_file_;
+  Mark mark_;
+  bool has_adopted_ = false;
+  bool is_vouched_for_ = false;
+
+  mutable std::mutex mutex_;
+  Testimony testimony_;
+  std::map<ServerId, Witness> witnesses_;
+};
+
+}  // namespace ff

@@ -1,0 +1,55 @@
+#include "runtime/control/stored_map.h"
+
+#include "base/pack.h"
+
+namespace ff {
+namespace {
+
+constexpr const char* kWholeKey = "map";
+constexpr const char* kDifferenceKey = "map-difference";
+// A difference is written again with every map, so a long one costs more than a new whole.
+constexpr std::size_t kMostToggled = 128;
+
+std::vector<RegionId> toggle(const std::vector<RegionId>& one, const std::vector<RegionId>& other) {
+  std::vector<RegionId> result;
+  std::ranges::set_symmetric_difference(one, other, std::back_inserter(result));
+  return result;
+}
+
+}  // namespace
+
+bool StoredMap::apply(const std::string& key, const std::optional<std::string>& value) {
+  if (key == kWholeKey) {
+    whole_ = std::make_shared<ClusterMap>(unpack<ClusterMap>(value.value()));
+  } else if (key == kDifferenceKey) {
+    difference_ = unpack<Difference>(value.value());
+  } else {
+    return false;
+  }
+  map_ = whole_ && difference_.epoch > whole_->epoch
+             ? std::make_shared<ClusterMap>(with(difference_))
+             : whole_;
+  return true;
+}
+
+void StoredMap::put(const ClusterMap& next, Edit& edit) const {
+  if (whole_) {
+    const Difference difference{next.epoch, next.region_horizon,
+                                toggle(whole_->live_regions, next.live_regions)};
+    if (difference.toggled_regions.size() <= kMostToggled && with(difference) == next) {
+      edit[kDifferenceKey] = pack(difference);
+      return;
+    }
+  }
+  edit[kWholeKey] = pack(next);
+}
+
+ClusterMap StoredMap::with(const Difference& difference) const {
+  ClusterMap map = *whole_;
+  map.epoch = difference.epoch;
+  map.region_horizon = difference.region_horizon;
+  map.live_regions = toggle(whole_->live_regions, difference.toggled_regions);
+  return map;
+}
+
+}  // namespace ff

@@ -1,0 +1,38 @@
+// The cluster map as etcd holds it.
+//
+// Each job that ends with a private region makes a new map, which differs from the last in a few
+// region ids. etcd keeps every write for a while, so such a map is stored as that difference.
+#pragma once
+
+#include "controller/catalog.h"
+
+namespace ff {
+
+class StoredMap {
+ public:
+  // False if the key is not one of the map's. Keys may come in any order.
+  bool apply(const std::string& key, const std::optional<std::string>& value);
+  // Adds what makes `next` the stored map.
+  void put(const ClusterMap& next, Edit& edit) const;
+
+  // Null until the cluster is founded.
+  [[nodiscard]] const MapPtr& get() const { return map_; }
+
+ private:
+  // From the whole map to the current one. Void if it is not the newer.
+  struct Difference {
+    Epoch epoch = 0;
+    RegionId region_horizon = 0;
+    std::vector<RegionId> toggled_regions;  // Live in one and not in the other.
+
+    FF_FIELDS(epoch, region_horizon, toggled_regions)
+  };
+
+  [[nodiscard]] ClusterMap with(const Difference& difference) const;
+
+  MapPtr whole_;
+  Difference difference_;
+  MapPtr map_;
+};
+
+}  // namespace ff

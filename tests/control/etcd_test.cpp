@@ -1,0 +1,291 @@
+// What controllers make of an etcd that is shared, old, altered, full or out of reach.
+#include <absl/strings/escaping.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "base/files.h"
+#include "base/parallel.h"
+#include "control/control_fixture.h"
+#include "runtime/catalog_client.h"
+#include "runtime/control/crypto.h"
+#include "runtime/control/etcd_client.h"
+#include "runtime/control/operator_client.h"
+
+namespace ff {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+bool has_problem(const LocalCluster& cluster, const std::string& words) {
+  return wait_until(kPatience, [&] {
+    return cluster.status()["problems"].dump().find(words) != std::string::npos;
+  });
+}
+
+void kill_daemons(LocalCluster& cluster) {
+  for (const auto& [role, id] : all_daemons(cluster.config())) {
+    if (role != Role::kEtcd) cluster.kill(role, id);
+  }
+}
+
+void start_daemons(LocalCluster& cluster) {
+  for (const auto& [role, id] : all_daemons(cluster.config())) {
+    if (role != Role::kEtcd) cluster.start(role, id);
+  }
+}
+
+class EtcdTest : public ControlTest {
+ protected:
+  Json etcd(const std::string& path, const Json& request) {
+    return EtcdClient(cluster->config()).call(path, request);
+  }
+  // Values are in base64.
+  Json back_up() {
+    Json backup;
+    for (const Json& entry : etcd("kv/range", every_key).value("kvs", Json::array())) {
+      std::string key;
+      absl::Base64Unescape(entry["key"].get<std::string>(), &key);
+      backup[key] = entry["value"];
+    }
+    return backup;
+  }
+  void restore(const Json& backup) {
+    etcd("kv/deleterange", every_key);
+    for (const auto& [key, value] : backup.items()) {
+      etcd("kv/put", {{"key", absl::Base64Escape(key)}, {"value", value}});
+    }
+  }
+  void forget_mark() {
+    cluster->kill(Role::kController, 0);
+    fs::remove(directory / "controller-0.mark");
+  }
+  void add_tenant() {
+    std::ignore = cluster->call(Role::kController, 0, "/tenant/add", {{"name", "t"}});
+  }
+
+  // Starts the daemons of a new cluster, with new ports, on the first one's etcd.
+  void start_second(const std::string& name, const std::string& secret) {
+    second.emplace(options(other.path()));
+    kill_daemons(*second);
+    fs::remove(other.path() / "controller-0.mark");
+    ClusterConfig config = second->config();
+    config.name = name;
+    config.etcd = cluster->config().etcd;
+    write_private_file(other.path() / "cluster.toml", config_text(config));
+    write_private_file(other.path() / "secret", secret);
+    start_daemons(*second);
+  }
+
+  const Json every_key{{"key", "AA=="}, {"range_end", "AA=="}};
+  ScratchDirectory other;
+  std::optional<LocalCluster> second;
+};
+
+// Release 0.1 wrote these files, with `put`, `tenant add`, `region grant` and `cluster down`.
+TEST_F(EtcdTest, TheFirstFormatOpensWhole) {
+  const fs::path sample = fs::path(FIXTURES) / "format-1";
+  up();
+  kill_daemons(*cluster);
+  restore(Json::parse(std::ifstream(sample / "etcd.json")));
+  fs::copy(sample, directory, fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  for (int start = 0; start < 2; ++start) {
+    up();
+    EXPECT_EQ(read(attach().open("shared"), 1), 101);
+    EXPECT_EQ(read(attach(1).open("sealed"), 0), 200);
+    const Json tenants = OperatorClient(cluster->config()).tenants();
+    EXPECT_EQ(tenants[0]["grants"][0]["grantee"], "guest");
+    EXPECT_EQ(tenants[1]["weight"], 2);
+    EXPECT_EQ(read(attach().create("", {1, FF_REGION_PRIVATE}), 0), 0);
+    cluster->down();
+  }
+}
+
+TEST_F(EtcdTest, AServerWithAnotherClustersDataIsNamed) {
+  up();
+  cluster->kill(Role::kServer, 1);
+  fs::copy(fs::path(FIXTURES) / "format-1" / "server-1.data", directory);
+  cluster->start(Role::kServer, 1);
+  EXPECT_TRUE(has_problem(*cluster, "server 1 has another cluster's data"));
+}
+
+TEST_F(EtcdTest, ASecondClusterIsRefusedWhateverItsSecret) {
+  up();
+  store("a", 100);
+  const Json before = back_up();
+  for (const std::string& secret : {random_token(), cluster->config().secret}) {
+    start_second("", secret);
+    EXPECT_TRUE(has_problem(LocalCluster::attach(other.path()), "etcd holds another cluster"));
+    second->erase();
+  }
+  EXPECT_EQ(back_up(), before);
+  expect_stored("a", 100);
+}
+
+TEST_F(EtcdTest, NamedClustersShareAnEtcd) {
+  up();
+  store("a", 100);
+  start_second("second", cluster->config().secret);
+  LocalCluster named = LocalCluster::attach(other.path());
+  named.wait_ready(Role::kAgent, 0);
+  const std::string credential = named.add_tenant("default");
+  const fairfetch::Job job({.directory = other.path().c_str(), .credential = credential.c_str()});
+  EXPECT_THAT(job.regions(), testing::IsEmpty());
+  write(job.create("a", {.size_bytes = 1}), 0, 7);
+  EXPECT_EQ(read(job.open("a"), 0), 7);
+  expect_stored("a", 100);
+}
+
+TEST_F(EtcdTest, AClusterKnowsItselfAfterItsSecretChangesOrItsMarkIsLost) {
+  up();
+  const auto restart_with = [&](const std::string& secret) {
+    kill_daemons(*cluster);
+    write_private_file(directory / "secret", secret);
+    start_daemons(*cluster);
+    LocalCluster::attach(directory).wait_healthy();
+  };
+  const std::string secret = random_token();
+  restart_with(secret);
+  forget_mark();
+  restart_with(secret);
+
+  // With all three changed, only the saved servers can tell.
+  up();
+  store("a", 100);
+  cluster->down();
+  write_private_file(directory / "secret", random_token());
+  write_private_file(directory / "controller-0.mark", "");
+  up();
+  expect_stored("a", 100);
+}
+
+// Creating a region changes no map, so the backup is at the servers' epoch.
+TEST_F(EtcdTest, ABackupThatLacksARegionIsRefusedUnderLiveOrSavedServers) {
+  up();
+  const Json backup = back_up();
+  store("a", 100);
+  const Json current = back_up();
+  for (const bool saved : {false, true}) {
+    forget_mark();
+    for (ServerId id = 0; saved && id < 3; ++id) cluster->stop(Role::kServer, id);
+    restore(backup);
+    cluster->start(Role::kController, 0);
+    for (ServerId id = 0; saved && id < 3; ++id) cluster->start(Role::kServer, id);
+    EXPECT_TRUE(has_problem(*cluster, "a server has region"));
+    EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "etcd has lost"));
+  }
+  forget_mark();
+  restore(current);
+  restart(Role::kController, 0);
+  expect_stored("a", 100);
+}
+
+TEST_F(EtcdTest, AnOldBackupDoesNotMoveOnBeforeTheSavedServersHaveSpoken) {
+  up();
+  store("a", 100);
+  const Json backup = back_up();
+  attach().remove("a");
+  ASSERT_TRUE(memory_is_freed());
+  forget_mark();
+  cluster->kill(Role::kServer, 0);
+  for (const ServerId id : {1, 2}) cluster->stop(Role::kServer, id);
+  restore(backup);
+  cluster->start(Role::kController, 0);
+  cluster->start(Role::kServer, 0);
+  EXPECT_TRUE(has_problem(*cluster, "waiting for server 1"));
+  EXPECT_EQ(back_up(), backup);
+  cluster->start(Role::kServer, 1);
+  EXPECT_TRUE(has_problem(*cluster, "and a server at map"));
+}
+
+TEST_F(EtcdTest, AMissingRecordIsNotTakenForADeletion) {
+  up();
+  store("a", 100);
+  const Json whole = back_up();
+  for (const char* key : {"/fairfetch/region/1", "/fairfetch/tenant/1", "/fairfetch/head"}) {
+    forget_mark();
+    Json altered = whole;
+    ASSERT_EQ(altered.erase(key), 1);
+    restore(altered);
+    cluster->start(Role::kController, 0);
+    EXPECT_TRUE(has_problem(*cluster, "changed or deleted")) << key;
+  }
+  forget_mark();
+  restore(whole);
+  restart(Role::kController, 0);
+  expect_stored("a", 100);
+}
+
+TEST_F(EtcdTest, AFullEtcdIsNamedUntilItIsMended) {
+  up();
+  store("a", 100);
+  Json alarm{{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}};
+  alarm["memberID"] = etcd("maintenance/status", Json::object())["header"]["member_id"];
+  etcd("maintenance/alarm", alarm);
+  EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "database space exceeded"));
+  expect_stored("a", 100);
+  EXPECT_THAT(cluster->status()["problems"].dump(), HasSubstr("quota"));
+
+  alarm["action"] = "DEACTIVATE";
+  etcd("maintenance/alarm", alarm);
+  EXPECT_TRUE(status_comes_to([](const Json& status) { return status["problems"].empty(); }));
+  add_tenant();
+}
+
+TEST_F(EtcdTest, EachFailureHasItsOwnWords) {
+  up();
+  EXPECT_THAT([&] { etcd("kv/put", Json::object()); },
+              Fails(FF_UNAVAILABLE, "key is not provided"));
+  EXPECT_THAT([&] { etcd("no/such", Json::object()); }, Fails(FF_UNAVAILABLE, "404"));
+  cluster->signal(Role::kEtcd, 0, SIGSTOP);
+  EXPECT_THAT([&] { back_up(); }, Fails(FF_UNAVAILABLE, "does not answer"));
+  EXPECT_TRUE(has_problem(*cluster, "does not answer"));
+  EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "etcd at"));
+  cluster->kill(Role::kEtcd, 0);
+  EXPECT_THAT([&] { back_up(); }, Fails(FF_UNAVAILABLE, "can't be connected to"));
+}
+
+TEST_F(EtcdTest, JobsThatComeAndGoLeaveNoHistoryAndRewriteNoMap) {
+  up();
+  const auto map_writes = [&] {
+    return etcd("kv/range", {{"key", absl::Base64Escape("/fairfetch/map")}})["kvs"][0]["version"];
+  };
+  const Json writes_before = map_writes();
+  const auto catalog = make_catalog_client(cluster->config());
+  const JobRef job{9, catalog->register_agent(9, 0).incarnation, 1};
+  for (int round = 0; round < 650; ++round) {
+    catalog->discard(job, catalog->create(1, job, {"", 1, RegionKind::kPrivate}).id);
+  }
+  EXPECT_EQ(map_writes(), writes_before);
+  Json first_revision = every_key;
+  first_revision["revision"] = 2;
+  EXPECT_THAT([&] { etcd("kv/range", first_revision); }, Fails(FF_UNAVAILABLE, "compacted"));
+
+  const Epoch epoch = cluster->status()["epoch"];
+  cluster->kill(Role::kController, 0);
+  restart(Role::kController, 0);
+  EXPECT_GE(cluster->status()["epoch"], epoch);
+  store("a", 100);
+  expect_stored("a", 100);
+}
+
+TEST_F(EtcdTest, ACutOffControllerDoesNotCallTheServersDown) {
+  up();
+  const auto expect_cut = [&](const char* words) {
+    EXPECT_TRUE(has_problem(*cluster, words));
+    const Json status = cluster->status();
+    EXPECT_TRUE(status["degraded_shards"].is_null());
+    for (const Json& server : status["servers"]) EXPECT_EQ(server["up"], true);
+  };
+  cluster->signal(Role::kEtcd, 0, SIGSTOP);
+  for (const ServerId id : {1, 2}) cluster->signal(Role::kServer, id, SIGSTOP);
+  expect_cut("controller 0 is cut off");
+  cluster->signal(Role::kServer, 0, SIGSTOP);
+  expect_cut("hears 0 of 3");
+  cluster->signal(Role::kEtcd, 0, SIGCONT);
+  expect_cut("hears no server");
+}
+
+}  // namespace
+}  // namespace ff
