@@ -23,7 +23,7 @@ rename, the server keeps its blocks but stays paused until a save succeeds. No t
 For the same reason a complete `.partial` file is never loaded: it may come from a failed save after which the server went on.
 
 A full disk also swallows the log line that says so. `down` therefore asks the server (`POST /save_state`). The same call lets `up` wait for the saves
-of a `down` that was killed. It used to count those servers as running, start the rest, and wait a minute for servers that had ended.
+of a `down` that was killed. It used to count those servers as running, start the rest, and then wait in vain.
 
 systemd had two limits: the unit's hour, and `JobTimeoutSec=30min` on `reboot.target` and `poweroff.target`, which no unit can override. The package
 lifts both. The cost is that a reboot waits for ever on a server whose disk stays full. That was checked in the installed files, not in a reboot.
