@@ -22,6 +22,7 @@ struct AgentOptions {
   // A tenant that waits for more blocks than this at once is after throughput, and gets the bulk
   // lane. On the other, its system calls would hold up other tenants' reads at both ends.
   std::size_t single_reads = 8;
+  std::shared_ptr<Admission> admission;  // Null: it has the link to itself, and makes its own.
 };
 
 // Why a tenant's prefetches were never answered.
@@ -43,6 +44,22 @@ struct AgentCounters {
   std::uint64_t relays_given_up = 0;  // Reads that went to a copy after all.
   std::uint64_t corrupt_blocks = 0;
   absl::flat_hash_map<TenantId, TenantSkips> skips;
+
+  void add(const AgentCounters& other) {
+    for (const auto& [of, usage] : other.use) use[of].add(usage);
+    for (const auto& [tenant, more] : other.skips) {
+      for (const auto count : {&TenantSkips::queue_full, &TenantSkips::stale,
+                               &TenantSkips::unavailable, &TenantSkips::dropped_by_server}) {
+        skips[tenant].*count += more.*count;
+      }
+    }
+    for (const auto count :
+         {&AgentCounters::invalidations, &AgentCounters::voided_prefetches,
+          &AgentCounters::write_retries, &AgentCounters::rerouted_reads, &AgentCounters::shortcuts,
+          &AgentCounters::relays_given_up, &AgentCounters::corrupt_blocks}) {
+      this->*count += other.*count;
+    }
+  }
 };
 
 struct Node {
@@ -51,7 +68,8 @@ struct Node {
         network(agent_network),
         maps(network, options.controllers, options.timing.retry_ns),
         servers(network, maps, leases, options.timing),
-        admission(make_admission(options.link, options.seed)) {}
+        admission(options.admission ? options.admission
+                                    : make_admission(options.link, options.seed)) {}
 
   [[nodiscard]] const ClusterMap& map() const { return maps.map(); }
   // What a job is told of an operation that ends because its region or the job is going away.
@@ -66,7 +84,7 @@ struct Node {
   RelayTree relays;
   Crowds crowds{options.timing.lease_ns};
   RequestBatcher batcher{network, servers};
-  std::unique_ptr<Admission> admission;
+  std::shared_ptr<Admission> admission;
   std::map<TenantId, TenantLoad> loads;
   std::map<JobId, Job> jobs;
   absl::flat_hash_map<RegionId, absl::InlinedVector<Job*, 2>> readers;  // Who has each open.

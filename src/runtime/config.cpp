@@ -192,11 +192,12 @@ class Loader {
 
   void read_cpu(std::string_view key, int most_demand_threads, CpuOptions& cpu) const {
     if (!root_.has(key)) return;
-    const TomlTable table =
-        root_.table(key, {"demand_threads", "bulk_threads", "planner_threads", "spin"});
+    const TomlTable table = root_.table(
+        key, {"demand_threads", "bulk_threads", "planner_threads", "partitions", "spin"});
     cpu.demand_threads = table.number("demand_threads", 1, most_demand_threads, cpu.demand_threads);
     cpu.bulk_threads = table.number("bulk_threads", 0, kMaxThreads, cpu.bulk_threads);
     cpu.planner_threads = table.number("planner_threads", 0, kMaxThreads, cpu.planner_threads);
+    cpu.partitions = table.number("partitions", 0, kMaxPartitions, cpu.partitions);
     if (table.has("spin")) cpu.spin = table.flag("spin");
   }
 
@@ -208,7 +209,8 @@ class Loader {
 };
 
 toml::table cpu_table(const CpuOptions& cpu) {
-  return toml::table{{"demand_threads", cpu.demand_threads},
+  return toml::table{{"partitions", cpu.partitions},
+                     {"demand_threads", cpu.demand_threads},
                      {"bulk_threads", cpu.bulk_threads},
                      {"planner_threads", cpu.planner_threads},
                      {"spin", cpu.spin}};

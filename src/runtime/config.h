@@ -38,7 +38,11 @@ struct CpuOptions {
   // Busy threads poll instead of sleeping, each on a core that it claims.
   bool spin = true;
   int demand_threads = 1;  // Servers only. They divide the demand connections between them.
+  // Agents only: the most that a node starts, each with the threads above. 0: as its cores allow.
+  int partitions = 0;
 };
+
+inline constexpr int kMaxPartitions = 4;
 
 // What a server needs to fill 25 Gb/s towards many nodes, and keep its demand reads from queueing.
 inline constexpr CpuOptions kFullRateServer{.bulk_threads = 3, .demand_threads = 2};

@@ -32,6 +32,8 @@ class WorkSource {
   virtual bool take(LinkId /*link*/, const Data& /*data*/) { return false; }
 };
 
+class Host;
+
 struct HostOptions {
   std::string name;    // Such as "server 2", for its peers' logs. With none, it logs only warnings.
   std::string listen;  // Empty: only connect.
@@ -41,8 +43,9 @@ struct HostOptions {
   // Which direction Network::wire reports, and the emulator limits.
   enum class Contended : std::uint8_t { kNeither, kSending, kReceiving };
   Contended contended = Contended::kNeither;
-  double emulated_gbps = 0;  // 0: no limit.
-  Nanos delay_ns = 0;        // Added to all that this host receives.
+  Host* shares_wire_with = nullptr;  // Another of this process, whose settings then count.
+  double emulated_gbps = 0;          // 0: no limit.
+  Nanos delay_ns = 0;                // Added to all that this host receives.
   // Bulk threads then only read and write their sockets. The lane's due work goes to the first
   // planner thread, or else the demand thread.
   bool bulk_threads_only_carry = false;

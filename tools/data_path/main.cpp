@@ -27,6 +27,8 @@ int run(int argc, char** argv) {
       ->check(CLI::Range(0, 8));
   app.add_option("--planner-threads", settings.agent_cpu.planner_threads, "Of each agent.")
       ->check(CLI::Range(0, 8));
+  app.add_option("--partitions", settings.agent_cpu.partitions, "The most of each agent.")
+      ->check(CLI::Range(1, kMaxPartitions));
   app.add_option("--node-cores", settings.node_cores, "Of the node in `busy`.")
       ->check(CLI::Range(1, CPU_SETSIZE));
   CLI11_PARSE(app, argc, argv);

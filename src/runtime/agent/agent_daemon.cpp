@@ -102,11 +102,7 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   TallyRecorder recorder(tally_file(config, Role::kAgent, id), [&] { return runtime.tally(); });
   const auto admin = std::move(bound_admin);  // Its handlers must end before all of the above.
   recorder.serve(*admin);
-  admin->start(
-      [&] {
-        return runtime.locked([](Agent& agent, Nanos /*now*/) { return agent.map()->epoch != 0; });
-      },
-      [&] { return runtime.stats(); });
+  admin->start([&] { return runtime.epoch() != 0; }, [&] { return runtime.stats(); });
   spdlog::info("agent {} is serving", id);
   const Nanos started = clock_now();
   while (!stop_signal.wait_for(kSecond)) {

@@ -1,18 +1,20 @@
 #include "runtime/agent/agent_runtime.h"
 
 #include <random>
-#include <thread>
+
+#include "base/parallel.h"
 
 namespace ff {
 namespace {
 
-AgentOptions agent_options(const ClusterConfig& config, NodeId id, std::uint32_t incarnation) {
-  return {.id = id,
-          .incarnation = incarnation,
-          .controllers = config.controller_addresses(),
-          .timing = config.timing,
-          .link = config.link,
-          .seed = std::random_device()()};
+// With fewer, one partition's threads keep up with the link, and more would only spin.
+constexpr std::size_t kJobsPerPartition = 4;
+
+// By default their threads may take a quarter of the node's cores.
+std::size_t most_partitions(const CpuOptions& cpu) {
+  if (cpu.partitions != 0) return cpu.partitions;
+  const std::size_t threads = 1 + cpu.bulk_threads + cpu.planner_threads;
+  return std::clamp<std::size_t>(usable_cores() / 4 / threads, 1, kMaxPartitions);
 }
 
 void check_limits(const AttachCall& call) {
@@ -33,98 +35,99 @@ AgentRuntime::AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t
     : config_(config),
       id_(id),
       incarnation_(incarnation),
-      leases_("fairfetch-leases", sizeof(LeaseTable), Sharing::kReadOnly),
-      host_(
-          make_host(data_host_options(config, config.agent_cpu, HostOptions::Contended::kReceiving,
-                                      fmt::format("agent {}", id)))),
-      agent_(agent_options(config, id, incarnation), *host_,
-             *reinterpret_cast<LeaseTable*>(leases_.memory.data())),
-      demand_(*host_, agent_) {
-  const CpuOptions& cpu = config.agent_cpu;
-  for (int thread = 1; thread <= cpu.bulk_threads + cpu.planner_threads; ++thread) {
-    if (thread <= cpu.bulk_threads) {
-      landers_.push_back(std::make_unique<LandingSource>(*host_, thread));
-    } else {
-      planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
-    }
-  }
-  for (int thread = 0; cpu.planner_threads == 0 && thread <= cpu.bulk_threads; ++thread) {
-    planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
-  }
-  host_->start(agent_);
+      admission_(make_admission(config.link, std::random_device()())) {
+  add_partition();
 }
 
-TenantMeter& AgentRuntime::reserve_cache(const TenantInfo& tenant, std::uint64_t blocks) {
-  const Host::Guard guard(*host_);
+AgentRuntime::~AgentRuntime() {
+  for (const auto& partition : partitions_) partition->stop();
+}
+
+// Servers keep write ids in order for each node, so each partition writes under an id of its own.
+void AgentRuntime::add_partition() {
+  static_assert(kMaxNodes * kMaxPartitions <= std::numeric_limits<NodeId>::max());
+  const std::size_t index = partitions_.size();
+  const AgentOptions options{.id = static_cast<NodeId>(id_ + index * kMaxNodes),
+                             .incarnation = incarnation_,
+                             .controllers = config_.controller_addresses(),
+                             .timing = config_.timing,
+                             .link = config_.link};
+  Partition* first = index == 0 ? nullptr : partitions_.front().get();
+  partitions_.push_back(std::make_unique<Partition>(config_, options, admission_, first));
+}
+
+Partition& AgentRuntime::choose_partition() {
+  const std::scoped_lock lock(mutex_);
+  const auto started = std::span(jobs_in_).first(partitions_.size());
+  // Once a crowd has left, the few that come next gather in one again.
+  auto chosen = std::ranges::find_if(started, [](auto jobs) { return jobs < kJobsPerPartition; });
+  if (chosen == started.end() && started.size() < most_partitions(config_.agent_cpu)) {
+    add_partition();
+  } else if (chosen == started.end()) {
+    chosen = std::ranges::min_element(started);
+  }
+  const std::size_t index = chosen - started.begin();
+  ++jobs_in_[index];
+  return *partitions_[index];
+}
+
+std::vector<Partition*> AgentRuntime::partitions() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Partition*> all(partitions_.size());
+  std::ranges::transform(partitions_, all.begin(), [](const auto& each) { return each.get(); });
+  return all;
+}
+
+Epoch AgentRuntime::epoch() {
+  Epoch oldest = std::numeric_limits<Epoch>::max();
+  for (Partition* partition : partitions()) {
+    partition->locked(
+        [&](Agent& agent, Nanos /*now*/) { oldest = std::min(oldest, agent.map()->epoch); });
+  }
+  return oldest;
+}
+
+void AgentRuntime::reserve_cache(TenantId tenant, std::uint64_t blocks) {
+  const std::scoped_lock lock(mutex_);
   const std::uint64_t room = config_.nodes[id_].cache_limit_blocks - cache_blocks_;
   if (blocks > room) {
     fail(FF_FULL, "node {} has room for {} more cached blocks, not {}", id_, room, blocks);
   }
   cache_blocks_ += blocks;
-  TenantMeter& meter = meters_[tenant.id];
-  meter.cache_blocks += blocks;
-  ++meter.jobs;
-  return meter;
+  holdings_[tenant].cache_blocks += blocks;
+  ++holdings_[tenant].jobs;
 }
 
-void AgentRuntime::release_cache(TenantMeter& meter, std::uint64_t blocks) {
-  const Host::Guard guard(*host_);
+void AgentRuntime::release_cache(TenantId tenant, std::uint64_t blocks) {
+  const std::scoped_lock lock(mutex_);
   cache_blocks_ -= blocks;
-  meter.cache_blocks -= blocks;
-  --meter.jobs;
+  holdings_[tenant].cache_blocks -= blocks;
+  --holdings_[tenant].jobs;
 }
 
 std::shared_ptr<AttachedJob> AgentRuntime::attach(const TenantInfo& tenant,
                                                   const AttachCall& call) {
   check_limits(call);
-  TenantMeter& meter = reserve_cache(tenant, call.cache_blocks);
-  std::shared_ptr<AttachedJob> job;
+  reserve_cache(tenant.id, call.cache_blocks);
   try {
-    job = std::make_shared<AttachedJob>(call, meter);
+    auto job = std::make_shared<AttachedJob>(call);
+    BlockCache cache = job->make_cache(config_.link.protect);
+    choose_partition().attach(tenant.id, job, std::move(cache));
+    return job;
   } catch (...) {
-    release_cache(meter, call.cache_blocks);
+    release_cache(tenant.id, call.cache_blocks);
     throw;
   }
-  BlockCache cache = job->make_cache(config_.link.protect);
-  locked([&](Agent& agent, Nanos /*now*/) {
-    job->state = &agent.attach(tenant.id, std::move(cache), *job);
-  });
-  job->id = job->state->id;
-  job->planner_source = &choose_planner();
-  job->planner_source->add(job);
-  demand_.add(job);
-  for (const auto& lander : landers_) lander->add(job);
-  return job;
-}
-
-// A few jobs are planned fastest on the demand thread. A crowd would fill it, and their misses
-// would then keep out the very prefetches that prevent them, so the bulk threads take most of a
-// crowd.
-PlannerSource& AgentRuntime::choose_planner() {
-  constexpr std::size_t kFewJobs = 8;
-  constexpr std::size_t kDemandThreadCost = 3;
-  const bool first_serves_demand = config_.agent_cpu.planner_threads == 0;
-  return **std::ranges::min_element(planners_, {}, [&](const auto& planner) {
-    const std::size_t jobs = planner->size();
-    if (!first_serves_demand || planner != planners_.front()) return jobs;
-    return jobs < kFewJobs ? 0 : (jobs - kFewJobs + 1) * kDemandThreadCost;
-  });
 }
 
 void AgentRuntime::detach(std::shared_ptr<AttachedJob> job) {
-  Frame next = 0;
-  do {
-    next = locked([&](Agent& agent, Nanos now) { return agent.shed(*job->state, next, now); });
-  } while (next != 0);
-  const auto remains = locked([&](Agent& agent, Nanos now) {
-    return agent.detach(*std::exchange(job->state, nullptr), now);
-  });
-  release_cache(job->meter, job->layout.capacity());
-  demand_.remove(job);
-  for (const auto& lander : landers_) lander->remove(job);
-  job->planner_source->remove(job);
-  // Unmapping a cache takes milliseconds, which the data path's threads must not spend.
-  while (job.use_count() > 1) std::this_thread::sleep_for(std::chrono::microseconds(200));
+  Partition& partition = *job->partition;
+  const TenantId tenant = job->state->tenant;
+  const std::uint64_t blocks = job->layout.capacity();
+  partition.detach(std::move(job));
+  release_cache(tenant, blocks);
+  const std::scoped_lock lock(mutex_);
+  --jobs_in_[partition.index()];
 }
 
 }  // namespace ff

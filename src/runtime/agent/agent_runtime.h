@@ -1,12 +1,10 @@
-// An Agent running on a Host, with the jobs attached to it.
+// A node's agent: its partitions, and which job goes to which.
 #pragma once
 
-#include <map>
 #include <nlohmann/json_fwd.hpp>
 
 #include "link/tally.h"
-#include "runtime/agent/demand_source.h"
-#include "runtime/agent/landing_source.h"
+#include "runtime/agent/partition.h"
 #include "runtime/catalog_client.h"
 
 namespace ff {
@@ -15,7 +13,7 @@ namespace ff {
 class AgentRuntime {
  public:
   AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t incarnation);
-  ~AgentRuntime() { host_->stop(); }
+  ~AgentRuntime();
   AgentRuntime(const AgentRuntime&) = delete;
   AgentRuntime& operator=(const AgentRuntime&) = delete;
 
@@ -24,36 +22,42 @@ class AgentRuntime {
   // Frees the job's memory on the calling thread.
   void detach(std::shared_ptr<AttachedJob> job);
 
-  // Calls body(agent, now) under the host's lock.
-  template <typename Body>
-  auto locked(Body body) {
-    const Host::Guard guard(*host_);
-    return body(agent_, guard.now());
+  [[nodiscard]] JobRef name_of(const AttachedJob& job) const {
+    return {id_, incarnation_, node_wide_id(job.id, job.partition->index())};
   }
-
-  [[nodiscard]] JobRef name_of(JobId job) const { return {id_, incarnation_, job}; }
-  [[nodiscard]] int leases_file() const { return leases_.file.get(); }
   [[nodiscard]] bool spins() const { return config_.agent_cpu.spin; }
+  [[nodiscard]] Epoch epoch();
   nlohmann::json stats();
   Tally tally();
 
  private:
-  PlannerSource& choose_planner();
-  TenantMeter& reserve_cache(const TenantInfo& tenant, std::uint64_t blocks);
-  void release_cache(TenantMeter& meter, std::uint64_t blocks);
+  struct Holdings {
+    std::uint64_t jobs = 0;
+    std::uint64_t cache_blocks = 0;
+  };
+
+  void reserve_cache(TenantId tenant, std::uint64_t blocks);
+  void release_cache(TenantId tenant, std::uint64_t blocks);
+  // Counts one more job there.
+  Partition& choose_partition();
+  void add_partition();
+  std::vector<Partition*> partitions();
+  AgentCounters counters();
 
   const ClusterConfig& config_;
   const NodeId id_;
   const std::uint32_t incarnation_;
-  const SharedMemory leases_;
-  const std::unique_ptr<Host> host_;
-  Agent agent_;
-  Planners planners_;
-  std::vector<std::unique_ptr<LandingSource>> landers_;
-  DemandSource demand_;
-  // The host's lock guards these.
-  std::map<TenantId, TenantMeter> meters_;
+  SharedAdmission admission_;
+
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Partition>> partitions_;  // It only grows.
+  std::array<std::size_t, kMaxPartitions> jobs_in_{};
+  std::map<TenantId, Holdings> holdings_;
   std::uint64_t cache_blocks_ = 0;
+
+  std::mutex stats_mutex_;
+  std::map<TenantId, double> demand_p99_us_;
+  Nanos latencies_taken_at_ = 0;
 };
 
 }  // namespace ff

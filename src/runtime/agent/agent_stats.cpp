@@ -1,6 +1,7 @@
 // What an agent reports. Counters are copied under the lock, and formatted outside it.
 #include <nlohmann/json.hpp>
 
+#include "base/clock.h"
 #include "runtime/agent/agent_runtime.h"
 
 namespace ff {
@@ -15,31 +16,44 @@ std::map<TenantId, Usage> use_by_tenant(const AgentCounters& counters) {
   return result;
 }
 
+std::pair<Nanos, WireLoad> look_at_wire(Partition& any) {
+  return any.locked([&](Agent& /*agent*/, Nanos now) { return std::pair(now, any.wire(now)); });
+}
+
 }  // namespace
 
-nlohmann::json AgentRuntime::stats() {
-  std::optional<Host::Guard> guard(std::in_place, *host_);
-  std::vector<std::pair<TenantId, TenantCounts>> counts;
-  for (auto& [id, meter] : meters_) {
-    if (guard->now() - meter.since >= kShortestLatencyPeriod) {
-      meter.demand_p99_us = meter.demand_ns.quantile_us(0.99);
-      meter.demand_ns = {};
-      meter.since = guard->now();
-    }
-    counts.emplace_back(id, meter);
+AgentCounters AgentRuntime::counters() {
+  AgentCounters total;
+  for (Partition* partition : partitions()) {
+    total.add(partition->locked([](Agent& agent, Nanos /*now*/) { return agent.counters(); }));
   }
-  const AgentCounters counters = agent_.counters();
-  const WireLoad wire = host_->wire(guard->now());
-  nlohmann::json result{{"epoch", agent_.map()->epoch}, {"cache_blocks", cache_blocks_}};
-  guard.reset();
+  return total;
+}
+
+nlohmann::json AgentRuntime::stats() {
+  const std::scoped_lock one_at_a_time(stats_mutex_);
+  const bool takes_latencies = clock_now() - latencies_taken_at_ >= kShortestLatencyPeriod;
+  std::map<TenantId, TenantMeter> meters;
+  for (Partition* partition : partitions()) partition->add_meters(meters, takes_latencies);
+  if (takes_latencies) {
+    latencies_taken_at_ = clock_now();
+    for (const auto& [id, meter] : meters) demand_p99_us_[id] = meter.demand_ns.quantile_us(0.99);
+  }
+  const AgentCounters counters = this->counters();
+  const WireLoad wire = look_at_wire(*partitions().front()).second;
+  nlohmann::json result{{"epoch", epoch()}};
+  std::unique_lock lock(mutex_);
+  auto holdings = holdings_;
+  result.update({{"cache_blocks", cache_blocks_}, {"partitions", partitions_.size()}});
+  lock.unlock();
 
   auto use = use_by_tenant(counters);
   auto tenants = nlohmann::json::array();
-  for (const auto& [id, tenant] : counts) {
+  for (const auto& [id, tenant] : meters) {
     const TenantSkips skips = counters.skips.contains(id) ? counters.skips.at(id) : TenantSkips{};
     tenants.push_back({{"tenant", std::to_string(id)},
-                       {"jobs", tenant.jobs},
-                       {"cache_blocks", tenant.cache_blocks},
+                       {"jobs", holdings[id].jobs},
+                       {"cache_blocks", holdings[id].cache_blocks},
                        {"reads_total", tenant.reads},
                        {"misses_total", tenant.misses},
                        {"writes_total", tenant.writes},
@@ -50,7 +64,7 @@ nlohmann::json AgentRuntime::stats() {
                        {"skipped_stale_total", skips.stale},
                        {"skipped_unavailable_total", skips.unavailable},
                        {"dropped_by_server_total", skips.dropped_by_server},
-                       {"demand_p99_us", tenant.demand_p99_us}});
+                       {"demand_p99_us", demand_p99_us_[id]}});
   }
   result.update({{"wire_bytes_total", wire.offered_bytes - wire.backlog_bytes},
                  {"path_limit_bytes_per_second", wire.path.bytes_per_ns * kSecond},
@@ -64,12 +78,9 @@ nlohmann::json AgentRuntime::stats() {
 }
 
 Tally AgentRuntime::tally() {
-  std::optional<Host::Guard> guard(std::in_place, *host_);
-  const WireLoad wire = host_->wire(guard->now());
-  Tally tally{guard->now(), wire.offered_bytes - wire.backlog_bytes};
-  const AgentCounters counters = agent_.counters();
-  guard.reset();
-  for (const auto& [of, use] : counters.use) {
+  const auto [now, wire] = look_at_wire(*partitions().front());
+  Tally tally{now, wire.offered_bytes - wire.backlog_bytes};
+  for (const auto& [of, use] : counters().use) {
     tally.tenants.push_back({.tenant = of.first,
                              .arrived_bytes = use.arrived_bytes,
                              .used_bytes = use.used_bytes,

@@ -18,7 +18,7 @@ Bell::Bell(std::atomic<Listener>& shared_flag)
     : file(check_system(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       listener(shared_flag) {}
 
-AttachedJob::AttachedJob(const AttachCall& call, TenantMeter& tenant_meter)
+AttachedJob::AttachedJob(const AttachCall& call)
     : layout(call.cache_blocks),
       cache_memory("fairfetch-cache", layout.bytes(), Sharing::kReadOnly),
       ring_memory("fairfetch-rings", sizeof(JobRings), Sharing::kReadWrite),
@@ -26,7 +26,6 @@ AttachedJob::AttachedJob(const AttachCall& call, TenantMeter& tenant_meter)
       demand_bell(rings.rings().demand_listener),
       planner_bell(rings.rings().planner_listener),
       landings(layout, cache_memory.memory.data()),
-      meter(tenant_meter),
       planner(static_cast<ff_prefetch>(call.prefetch), layout, cache_memory.memory.data()),
       timeout_ns_(call.timeout_ms * kMillisecond) {
   make_resident(cache_memory.memory, Sharing::kReadWrite);
@@ -51,11 +50,11 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
 void AttachedJob::complete(std::uint64_t token, ff_status status, Bytes data) {
   rings.complete(token % (1U << kWriteBit), status, data);
   outstanding_.fetch_sub(1, std::memory_order_relaxed);
-  if (status != FF_OK) ++meter.errors;
+  if (status != FF_OK) ++meter->errors;
   if ((token >> kWriteBit & 1) != 0) return;
   const auto elapsed =
       static_cast<std::uint64_t>(clock_now() - static_cast<Nanos>(token >> kTimeShift));
-  meter.demand_ns.record(static_cast<Nanos>(elapsed << kTimeShift >> kTimeShift));
+  meter->demand_ns.record(static_cast<Nanos>(elapsed << kTimeShift >> kTimeShift));
 }
 
 }  // namespace ff

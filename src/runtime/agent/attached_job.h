@@ -10,21 +10,22 @@
 
 namespace ff {
 
-// What operators see of a tenant on this node.
-struct TenantCounts {
-  std::uint64_t jobs = 0;
-  std::uint64_t cache_blocks = 0;
+// What operators see of a tenant's work in one partition. It outlives the tenant's jobs, and the
+// host's lock guards it.
+struct TenantMeter {
   std::uint64_t reads = 0;
   std::uint64_t misses = 0;
   std::uint64_t writes = 0;
   std::uint64_t errors = 0;
-  double demand_p99_us = 0;
-};
-
-// It outlives the tenant's jobs. The host's lock guards it.
-struct TenantMeter : TenantCounts {
   Histogram demand_ns;  // From the ring and back, since the last percentile was taken.
-  Nanos since = 0;
+
+  void add(const TenantMeter& other) {
+    reads += other.reads;
+    misses += other.misses;
+    writes += other.writes;
+    errors += other.errors;
+    demand_ns.merge(other.demand_ns);
+  }
 };
 
 // How a job gets the attention of one of the agent's threads.
@@ -37,12 +38,13 @@ struct Bell {
   std::atomic<bool> is_parked = false;  // For the agent's other threads.
 };
 
+class Partition;
 class RingSource;
 
 class AttachedJob final : public JobPort {
  public:
   // The call has been checked against the limits.
-  AttachedJob(const AttachCall& call, TenantMeter& tenant_meter);
+  explicit AttachedJob(const AttachCall& call);
 
   [[nodiscard]] BlockCache make_cache(bool protect) const;
 
@@ -66,10 +68,11 @@ class AttachedJob final : public JobPort {
   Bell demand_bell;
   Bell planner_bell;
   LandingRing landings;
-  TenantMeter& meter;
-  // These two are set before any thread serves it.
+  // These four are set before any thread serves it.
   JobId id = 0;
+  Partition* partition = nullptr;
   RingSource* planner_source = nullptr;
+  TenantMeter* meter = nullptr;
   // The host's lock guards these two.
   Job* state = nullptr;  // Null once detached.
   std::vector<IndexLink> index_links;

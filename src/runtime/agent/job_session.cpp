@@ -23,7 +23,7 @@ class JobSession {
         tenant_(catalog.authenticate(call.credential)),
         job_(runtime.attach(tenant_, call)),
         state_(*job_->state),
-        name_(runtime.name_of(state_.id)) {}
+        name_(runtime.name_of(*job_)) {}
   JobSession(const JobSession&) = delete;
   JobSession& operator=(const JobSession&) = delete;
   ~JobSession() {
@@ -33,9 +33,9 @@ class JobSession {
   }
 
   [[nodiscard]] std::array<int, kJobFiles> files(const FileDescriptor& beacon) const {
-    return {runtime_.leases_file(),        job_->cache_memory.file.get(),
-            job_->ring_memory.file.get(),  job_->demand_bell.file.get(),
-            job_->planner_bell.file.get(), beacon.get()};
+    return {job_->partition->leases_file(), job_->cache_memory.file.get(),
+            job_->ring_memory.file.get(),   job_->demand_bell.file.get(),
+            job_->planner_bell.file.get(),  beacon.get()};
   }
 
   JobReply answer(const JobCall& call) {
@@ -57,10 +57,10 @@ class JobSession {
       case JobVerb::kDeclareIndex:
         return declare_index(call);
       case JobVerb::kStats:
-        return {
-            .stats = runtime_.locked([&](Agent& /*agent*/, Nanos /*now*/) { return state_.stats; }),
-            .predictor_ns = job_->predictor_ns,
-            .predictor_bytes = job_->predictor_bytes};
+        return {.stats = job_->partition->locked(
+                    [&](Agent& /*agent*/, Nanos /*now*/) { return state_.stats; }),
+                .predictor_ns = job_->predictor_ns,
+                .predictor_bytes = job_->predictor_bytes};
     }
     fail(FF_INVALID, "unknown call");
   }
@@ -105,18 +105,18 @@ class JobSession {
   }
 
   JobReply opened(const RegionInfo& region) {
-    runtime_.locked([&](Agent& agent, Nanos now) { agent.open(state_, region, now); });
+    job_->partition->locked([&](Agent& agent, Nanos now) { agent.open(state_, region, now); });
     handles_[++last_handle_] = {region.id, region.writable};
     return describe(region, last_handle_);
   }
 
   JobReply publish(RegionId id) {
     if (!owned_.contains(id)) fail(FF_INVALID, "the region is already published");
-    const Epoch epoch =
-        runtime_.locked([&](Agent& agent, Nanos /*now*/) { return agent.end_loading(state_, id); });
+    const Epoch epoch = job_->partition->locked(
+        [&](Agent& agent, Nanos /*now*/) { return agent.end_loading(state_, id); });
     const RegionInfo region = catalog_.publish(name_, id, epoch);
     owned_.erase(id);
-    runtime_.locked([&](Agent& agent, Nanos now) { agent.update(state_, region, now); });
+    job_->partition->locked([&](Agent& agent, Nanos now) { agent.update(state_, region, now); });
     return describe(region);
   }
 
@@ -127,7 +127,7 @@ class JobSession {
     }
     const RegionId index = region_of(call.handle);
     const RegionId target = region_of(call.target);
-    runtime_.locked([&](Agent& /*agent*/, Nanos /*now*/) {
+    job_->partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
       auto& links = job_->index_links;
       std::erase_if(links, [&](const IndexLink& link) {
         return !state_.regions.contains(link.index) || !state_.regions.contains(link.target) ||
@@ -146,7 +146,7 @@ class JobSession {
     const RegionId id = region_of(handle);
     handles_.erase(handle);
     const bool may_write = holds(id, true);
-    runtime_.locked([&](Agent& agent, Nanos now) {
+    job_->partition->locked([&](Agent& agent, Nanos now) {
       if (!may_write) Agent::forbid_writes(state_, id);
       agent.close(state_, id, now);
     });

@@ -70,9 +70,9 @@ bool PlannerSource::plan(AttachedJob& job, Nanos now) {
     if (job.state == nullptr) return false;
     conditions = agent().observe(*job.state, events_.accesses, guard.now());
     for (const Access& access : events_.accesses) {
-      ++(access.write ? job.meter.writes : job.meter.reads);
+      ++(access.write ? job.meter->writes : job.meter->reads);
       if (access.outcome == Outcome::kMiss || access.outcome == Outcome::kPrefetchLate) {
-        ++job.meter.misses;
+        ++job.meter->misses;
       }
     }
     agent().pass(*job.state, events_.passed, guard.now());

@@ -71,14 +71,22 @@ CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options) {
   for (const CpuPlan& plan : kSpinning) {
     // One bulk thread sends about what one node takes in.
     if (plan.server.bulk_threads > 1 && options.nodes <= options.servers) continue;
-    const CpuPlan chosen{options.server_cpu.value_or(plan.server),
-                         options.agent_cpu.value_or(plan.agent)};
+    CpuPlan chosen{options.server_cpu.value_or(plan.server),
+                   options.agent_cpu.value_or(plan.agent)};
     const std::size_t needed = options.servers * threads(chosen.server) +
                                options.nodes * threads(chosen.agent) + options.job_threads;
-    if (needed <= cores) return chosen;
+    if (needed > cores) continue;
+    const std::size_t spare = (cores - needed) / std::max<std::size_t>(options.nodes, 1);
+    if (chosen.agent.partitions == 0) {
+      chosen.agent.partitions = static_cast<int>(
+          std::min<std::size_t>(1 + spare / threads(chosen.agent), kMaxPartitions));
+    }
+    return chosen;
   }
   constexpr CpuOptions kSleeping{.bulk_threads = 0, .spin = false};
-  return {options.server_cpu.value_or(kSleeping), options.agent_cpu.value_or(kSleeping)};
+  CpuPlan crowded{options.server_cpu.value_or(kSleeping), options.agent_cpu.value_or(kSleeping)};
+  crowded.agent.partitions = std::max(crowded.agent.partitions, 1);
+  return crowded;
 }
 
 ClusterConfig plan_cluster(const LocalOptions& options, const std::filesystem::path& directory,

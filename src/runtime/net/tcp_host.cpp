@@ -12,7 +12,9 @@ namespace {
 class TcpHost final : public Host {
  public:
   explicit TcpHost(const HostOptions& options)
-      : wire_(options),
+      : wire_(options, options.shares_wire_with != nullptr
+                           ? &dynamic_cast<TcpHost&>(*options.shares_wire_with).wire_
+                           : nullptr),
         connector_(options, {[this](LinkId link, LaneSockets sockets) {
                                return attach(link, std::move(sockets));
                              },

@@ -13,11 +13,12 @@ namespace ff::net {
 // Thread-safe, except that load() and what follows it need the machine's lock.
 class alignas(64) Wire {
  public:
-  explicit Wire(const HostOptions& options);
+  // With `other`, the two are one wire.
+  explicit Wire(const HostOptions& options, const Wire* other = nullptr);
 
   [[nodiscard]] bool counts_sending() const { return contended_ == Contended::kSending; }
   [[nodiscard]] bool counts_receiving() const { return contended_ == Contended::kReceiving; }
-  [[nodiscard]] bool is_emulated() const { return emulator_.has_value(); }
+  [[nodiscard]] bool is_emulated() const { return shared_->emulator.has_value(); }
 
   // Returns when the frame will have been carried: `now`, unless the wire is emulated and busy.
   Nanos carry(Lane lane, std::size_t bytes, Nanos now, Nanos late_ns = 0);
@@ -35,10 +36,14 @@ class alignas(64) Wire {
  private:
   using Contended = HostOptions::Contended;
 
+  struct alignas(64) Shared {
+    SpinMutex mutex;
+    std::optional<WireEmulator> emulator;
+    std::atomic<std::uint64_t> real_offered_bytes = 0;
+  };
+
   const Contended contended_;
-  SpinMutex mutex_;
-  std::optional<WireEmulator> emulator_;
-  std::atomic<std::uint64_t> real_offered_bytes_ = 0;
+  const std::shared_ptr<Shared> shared_;
   std::atomic<std::int64_t> real_backlog_bytes_ = 0;
   std::atomic<bool> has_carried_bulk_ = false;  // Since the last hold.
   std::optional<PathWatch> path_;

@@ -1,0 +1,58 @@
+// An Agent running on a Host of its own, with the jobs attached to it. A node has one partition, or
+// a few if it has many jobs. Each has its own threads, lock, links and leases, and to the servers
+// it is a node by itself. They share only the node's link.
+#pragma once
+
+#include <map>
+
+#include "runtime/agent/demand_source.h"
+#include "runtime/agent/landing_source.h"
+#include "runtime/agent/shared_admission.h"
+
+namespace ff {
+
+// Thread-safe.
+class Partition {
+ public:
+  // `first` is the node's first partition, unless this is it.
+  Partition(const ClusterConfig& config, const AgentOptions& options, SharedAdmission& admission,
+            Partition* first);
+  ~Partition() { stop(); }
+  Partition(const Partition&) = delete;
+  Partition& operator=(const Partition&) = delete;
+  // Stop all of a node's partitions before any is destroyed.
+  void stop() { host_->stop(); }
+
+  void attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job, BlockCache cache);
+  // Frees the job's memory on the calling thread.
+  void detach(std::shared_ptr<AttachedJob> job);
+
+  // Calls body(agent, now) under the host's lock.
+  template <typename Body>
+  auto locked(Body body) {
+    const Host::Guard guard(*host_);
+    return body(agent_, guard.now());
+  }
+
+  [[nodiscard]] std::size_t index() const { return index_; }
+  [[nodiscard]] int leases_file() const { return leases_.file.get(); }
+  // The whole node's. Needs the lock.
+  [[nodiscard]] WireLoad wire(Nanos now) const { return host_->wire(now); }
+  // Adds what each tenant has done here, and starts its latencies afresh if asked to.
+  void add_meters(std::map<TenantId, TenantMeter>& totals, bool takes_latencies);
+
+ private:
+  PlannerSource& choose_planner();
+
+  const std::size_t index_;
+  const bool has_planner_threads_;
+  const SharedMemory leases_;
+  const std::unique_ptr<Host> host_;
+  Agent agent_;
+  Planners planners_;
+  std::vector<std::unique_ptr<LandingSource>> landers_;
+  DemandSource demand_;
+  std::map<TenantId, TenantMeter> meters_;  // The host's lock guards it.
+};
+
+}  // namespace ff
