@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <functional>
 
 #include "base/types.h"
 
@@ -18,6 +19,10 @@ struct LatencyBuckets {
     const auto steps = static_cast<std::uint64_t>(std::max<Nanos>(value - 1, 0) / kMicrosecond);
     ++counts[std::min<std::size_t>(std::bit_width(steps), kBounds)];
     sum_ns += static_cast<double>(value);
+  }
+  void merge(const LatencyBuckets& other) {
+    std::ranges::transform(counts, other.counts, counts.begin(), std::plus());
+    sum_ns += other.sum_ns;
   }
 
   std::array<std::uint64_t, kBounds + 1> counts{};  // The last has no bound.

@@ -3,6 +3,7 @@
 
 #include "base/clock.h"
 #include "runtime/agent/agent_runtime.h"
+#include "runtime/http/metrics.h"
 
 namespace ff {
 namespace {
@@ -64,6 +65,8 @@ nlohmann::json AgentRuntime::stats() {
                        {"skipped_stale_total", skips.stale},
                        {"skipped_unavailable_total", skips.unavailable},
                        {"dropped_by_server_total", skips.dropped_by_server},
+                       {"miss_seconds", histogram_json(tenant.miss_times)},
+                       {"write_seconds", histogram_json(tenant.write_times)},
                        {"demand_p99_us", demand_p99_us_[id]}});
   }
   result.update({{"wire_bytes_total", wire.offered_bytes - wire.backlog_bytes},

@@ -51,10 +51,12 @@ void AttachedJob::complete(std::uint64_t token, ff_status status, Bytes data) {
   rings.complete(token % (1U << kWriteBit), status, data);
   outstanding_.fetch_sub(1, std::memory_order_relaxed);
   if (status != FF_OK) ++meter->errors;
-  if ((token >> kWriteBit & 1) != 0) return;
   const auto elapsed =
       static_cast<std::uint64_t>(clock_now() - static_cast<Nanos>(token >> kTimeShift));
-  meter->demand_ns.record(static_cast<Nanos>(elapsed << kTimeShift >> kTimeShift));
+  const auto elapsed_ns = static_cast<Nanos>(elapsed << kTimeShift >> kTimeShift);
+  if ((token >> kWriteBit & 1) != 0) return meter->write_times.record(elapsed_ns);
+  meter->miss_times.record(elapsed_ns);
+  meter->demand_ns.record(elapsed_ns);
 }
 
 }  // namespace ff

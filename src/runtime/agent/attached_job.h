@@ -4,6 +4,7 @@
 #include "agent/agent.h"
 #include "agent/planner.h"
 #include "base/histogram.h"
+#include "base/latency_buckets.h"
 #include "base/shared_memory.h"
 #include "runtime/agent/landing_ring.h"
 #include "runtime/agent/ring_reader.h"
@@ -18,6 +19,8 @@ struct TenantMeter {
   std::uint64_t writes = 0;
   std::uint64_t errors = 0;
   Histogram demand_ns;  // From the ring and back, since the last percentile was taken.
+  LatencyBuckets miss_times;
+  LatencyBuckets write_times;
 
   void add(const TenantMeter& other) {
     reads += other.reads;
@@ -25,6 +28,8 @@ struct TenantMeter {
     writes += other.writes;
     errors += other.errors;
     demand_ns.merge(other.demand_ns);
+    miss_times.merge(other.miss_times);
+    write_times.merge(other.write_times);
   }
 };
 
