@@ -250,6 +250,8 @@ TEST_F(LocalTest, ServersAndAgentsLogAFailureAndItsRepair) {
   store(100);
   const fairfetch::Region region = attach().open("a");
   EXPECT_TRUE(logs("server-1", "linked with agent 0"));
+  EXPECT_THROW(fairfetch::Job({.directory = directory.c_str(), .credential = "wrong"}), Error);
+  EXPECT_TRUE(logs("agent-0", "refused a job: "));
   for (std::uint64_t block = 0; block < kBlocks; ++block) write(region, block, block);
   cluster->signal(Role::kServer, 1, SIGSTOP);
   EXPECT_TRUE(logs("agent-0", cluster->config().servers[1].address + " has lapsed"));

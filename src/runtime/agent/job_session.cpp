@@ -5,7 +5,9 @@
 #include <set>
 
 #include "base/beacon.h"
+#include "base/clock.h"
 #include "base/pack.h"
+#include "runtime/log_topic.h"
 
 namespace ff {
 namespace {
@@ -209,6 +211,8 @@ void serve_job(const LocalSocket& socket, AgentRuntime& runtime, CatalogClient& 
 }
 
 void refuse_job(const LocalSocket& socket, const Error& error) {
+  static LogTopic refusals(spdlog::level::warn);
+  refusals.write(fmt::format("refused a job: {}", error.what()), clock_now());
   static_cast<void>(socket.send(pack(refusal(error))));
 }
 
