@@ -15,6 +15,14 @@ void print_shards(const Json& status) {
   fmt::print("Map {}: {} shards, {} degraded{}\n", status["epoch"].dump(), status["shards"].dump(),
              is_cut_off ? "an unknown number" : status["degraded_shards"].dump(),
              status["copies"] == 1 ? ", with one copy each, which a crash loses" : "");
+  if (status["moving_shards"] != 0)
+    fmt::print("{} shards are being moved\n", status["moving_shards"].dump());
+  if (status["shards_without_room"] != 0) {
+    fmt::print(
+        "{} shards have no room for their second copy, so writes to them wait: start or add a "
+        "server, or delete regions\n",
+        status["shards_without_room"].dump());
+  }
   if (status["lost_shards"] != 0) {
     fmt::print("{} shards lost every copy: older regions' blocks in them read as errors\n",
                status["lost_shards"].dump());
