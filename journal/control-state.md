@@ -43,7 +43,8 @@ request expires after 10 s, which bounds how late it can be taken in.
 
 A controller writes the head that it last saw to a file, and takes the servers' map epochs as evidence too. Either is
 enough to refuse a wiped or rolled-back etcd, and the tests remove the file to show it. The price is that an older
-backup is useless. Rebuilding the catalog from the servers is not possible: they know no names.
+backup is useless. Rebuilding the catalog from the servers is not possible: they know no names. That evidence
+proved too little: see [whose-etcd.md](whose-etcd.md).
 
 A local cluster's etcd listens on Unix sockets in a private folder. On loopback ports any user of the machine could have
 rewritten the tenants, and three members could not have kept their addresses across `down` and `up`.
@@ -51,9 +52,7 @@ rewritten the tenants, and three members could not have kept their addresses acr
 ## Dead agents
 
 Private regions should go with a dead agent and stay with a paused one, and silence can't tell the two apart. A timeout
-alone would lose acknowledged writes. So a controller wants evidence of death: the agent has registered again, or for
-a minute it has had no link and its process lock on the controller's own host has been free. Any other agent's regions
-wait for its restart, or for the operator.
+alone would lose acknowledged writes. So a controller wants evidence of death: see [held-regions.md](held-regions.md).
 
 The first version took a refused connection to the agent's admin port as evidence. A firewall that rejects packets gives
 the same answer, and so does the controller's own loopback when the agent listens on its, so a partition could have

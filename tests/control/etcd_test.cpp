@@ -278,13 +278,12 @@ TEST_F(EtcdTest, ACutOffControllerDoesNotCallTheServersDown) {
     EXPECT_TRUE(status["degraded_shards"].is_null());
     for (const Json& server : status["servers"]) EXPECT_EQ(server["up"], true);
   };
-  cluster->signal(Role::kEtcd, 0, SIGSTOP);
-  for (const ServerId id : {1, 2}) cluster->signal(Role::kServer, id, SIGSTOP);
-  expect_cut("controller 0 is cut off");
-  cluster->signal(Role::kServer, 0, SIGSTOP);
-  expect_cut("hears 0 of 3");
-  cluster->signal(Role::kEtcd, 0, SIGCONT);
+  for (const ServerId id : {0, 1, 2}) cluster->signal(Role::kServer, id, SIGSTOP);
   expect_cut("hears no server");
+  cluster->signal(Role::kEtcd, 0, SIGSTOP);
+  expect_cut("controller 0 is cut off");
+  cluster->signal(Role::kServer, 0, SIGCONT);
+  expect_cut("hears 1 of 3");
 }
 
 }  // namespace

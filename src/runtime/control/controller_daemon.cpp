@@ -59,7 +59,8 @@ class ControllerDaemon {
     host_->stop();
   }
 
-  void reap() {
+  void look_around() {
+    log_cut();
     if (reaper_.look(clock_now())) keeper_.catalog_changed();
   }
 
@@ -87,9 +88,14 @@ class ControllerDaemon {
     return all;
   }
 
-  bool hears_most_servers() {
+  MapPtr stored_map() const {
     MapPtr map;
     ledger_.peek([&](const Ledger::State& state) { map = state.map; });
+    return map;
+  }
+
+  bool hears_most_servers() {
+    const MapPtr map = stored_map();
     return map && 2 * std::ranges::count_if(reports(), &ServerReport::heard) >
                       std::ranges::count_if(map->servers, &ServerEntry::up);
   }
@@ -101,6 +107,14 @@ class ControllerDaemon {
     founded_ = map != nullptr;
     const Host::Guard guard(*host_);
     controller_->on_stored(std::move(map), guard.now());
+  }
+
+  void log_cut() {
+    const MapPtr map = stored_map();
+    const std::string cut =
+        map ? describe_cut(id_, *map, reports(), ledger_.read_problem().empty()) : "";
+    if (cut == std::exchange(logged_cut_, cut)) return;
+    cut.empty() ? spdlog::info("no longer cut off") : spdlog::warn("{}", cut);
   }
 
   void log_changes(const ClusterMap& map) {
@@ -184,6 +198,7 @@ class ControllerDaemon {
   std::unique_ptr<Controller> controller_;
   Reaper reaper_;
   MapPtr logged_;
+  std::string logged_cut_;
   std::atomic<bool> founded_ = false;
   std::atomic<std::uint64_t> suspicions_ = 0;
   std::optional<AdminServer> admin_;
@@ -194,7 +209,7 @@ class ControllerDaemon {
 void run_controller(const ClusterConfig& config, std::size_t id) {
   const StopSignal stop;
   ControllerDaemon daemon(config, id);
-  while (!stop.wait_for(config.timing.lease_ns)) daemon.reap();
+  while (!stop.wait_for(config.timing.lease_ns)) daemon.look_around();
 }
 
 }  // namespace ff

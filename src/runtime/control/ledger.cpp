@@ -177,7 +177,7 @@ void Ledger::refresh() {
 }
 
 bool Ledger::commit(Edit edit) {
-  provenance_.check_vouched_for(state_.map);
+  if (!provenance_.check_vouched_for(state_.map)) return false;
   const std::uint64_t digest = digest_after(edit, false);
   const Head head = provenance_.next_head(digest);
   edit[kHeadKey] = pack(head);

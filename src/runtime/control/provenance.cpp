@@ -102,8 +102,8 @@ void Provenance::check_testimony(const Testimony& testimony, const MapPtr& map,
   }
 }
 
-void Provenance::check_vouched_for(const MapPtr& map) {
-  if (!map || is_vouched_for_) return;
+bool Provenance::check_vouched_for(const MapPtr& map) {
+  if (!map || is_vouched_for_) return true;
   const std::lock_guard lock(mutex_);
   std::optional<ServerId> missing;
   for (const ShardConfig& shard : map->shards) {
@@ -125,6 +125,7 @@ void Provenance::check_vouched_for(const MapPtr& map) {
     fail(FF_UNAVAILABLE, "waiting for server {}: none has confirmed that etcd is current",
          *missing);
   }
+  return false;
 }
 
 Head Provenance::next_head(std::uint64_t digest) const {

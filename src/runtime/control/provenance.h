@@ -56,8 +56,9 @@ class Provenance {
   void check_head(const Head& head, const std::function<MapPtr()>& map, std::uint64_t digest) const;
   static void check_testimony(const Testimony& testimony, const MapPtr& map, RegionId next_region);
   // Before a commit. An old backup looks sound until a server speaks, and commits could take it
-  // past the map that the servers would disprove it with.
-  void check_vouched_for(const MapPtr& map);
+  // past the map that the servers would disprove it with. False if etcd must be read again first,
+  // because the last testimony may be older than the server's word.
+  [[nodiscard]] bool check_vouched_for(const MapPtr& map);
 
   [[nodiscard]] Head next_head(std::uint64_t digest) const;
   void adopt(const Head& head);
