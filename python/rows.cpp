@@ -14,7 +14,6 @@
 #include <memory>
 #include <numeric>
 #include <utility>
-#include <vector>
 
 #include "numpy_abi.h"
 
@@ -163,17 +162,11 @@ PyObject* gather(const Rows& table, const Offsets& offsets) {
 }
 
 PyObject* send_hints(const Rows& table, const Offsets& offsets) {
-  std::vector<std::uint64_t> blocks;
-  for (const std::uint64_t start : offsets.all()) {
-    const std::uint64_t end = start + table.row_bytes;
-    for (std::uint64_t block = start / FF_BLOCK_SIZE; block * FF_BLOCK_SIZE < end; ++block) {
-      if (blocks.empty() || blocks.back() != block) blocks.push_back(block);
-    }
-  }
-  if (!succeeds_without_gil(table,
-                            [&] { return ff_hint(table.address, blocks.data(), blocks.size()); })) {
-    return nullptr;
-  }
+  const auto all = offsets.all();
+  const bool succeeded = succeeds_without_gil(table, [&] {
+    return ff_hint_ranges(table.address, all.data(), all.size(), table.row_bytes);
+  });
+  if (!succeeded) return nullptr;
   return Py_BuildValue("");
 }
 

@@ -73,6 +73,8 @@ FF_API ff_status ff_attach(const ff_job_options* options, ff_job** job);
  * one timeout it returns, and the agent finishes later. */
 FF_API void ff_detach(ff_job* job);
 
+/* A range of ff_gather is one read. Ranges that move by themselves count as the blocks that their
+ * bytes would fill. */
 typedef struct ff_job_stats {
   uint64_t reads;
   uint64_t writes;
@@ -156,7 +158,9 @@ FF_API ff_status ff_read_batch(ff_region* region, const uint64_t* blocks, size_t
 FF_API ff_status ff_write_batch(ff_region* region, const uint64_t* blocks, size_t count,
                                 const void* data);
 
-/* Reads `count` ranges of `length` bytes, from the given byte offsets, into `out` back to back. */
+/* Reads `count` ranges of `length` bytes, from the given byte offsets, into `out` back to back.
+ * Ranges that are scattered and shorter than a block move and are cached by themselves. A range's
+ * part of each block is read atomically. */
 FF_API ff_status ff_gather(ff_region* region, const uint64_t* offsets, size_t count, size_t length,
                            void* out);
 
@@ -164,6 +168,10 @@ FF_API ff_status ff_gather(ff_region* region, const uint64_t* offsets, size_t co
  * are dropped once the job reads later ones, or hints more after 200 ms of reading none. Returns
  * FF_UNAVAILABLE once the agent has been gone for a millisecond. */
 FF_API ff_status ff_hint(ff_region* region, const uint64_t* blocks, size_t count);
+
+/* The same for the ranges of a coming ff_gather. A job may have 262,144 of them waiting. */
+FF_API ff_status ff_hint_ranges(ff_region* region, const uint64_t* offsets, size_t count,
+                                size_t length);
 
 /* Says once that `index` is an array of little-endian row numbers, of 4 or 8 bytes each, into
  * `target`, whose rows have up to 32 KiB. Whenever the job reads the index in order, the rows are

@@ -66,6 +66,9 @@ class Region {
                     sized(out, offsets.size() * length)));
   }
   void hint(Blocks blocks) const { check(ff_hint(get(), blocks.data(), blocks.size())); }
+  void hint(std::span<const std::uint64_t> offsets, std::size_t length) const {
+    check(ff_hint_ranges(get(), offsets.data(), offsets.size(), length));
+  }
   void declare_index(std::size_t id_bytes, const Region& target, std::size_t row_bytes) const {
     check(ff_declare_index(get(), id_bytes, target.get(), row_bytes));
   }

@@ -25,7 +25,7 @@ class Agent final : public Machine {
   void on_landed(LinkId link, const Data& data, Page& spare, Nanos now);
 
   // The job lasts until detach, as must `port` and the cache's memory. Ids are never reused.
-  Job& attach(TenantId tenant, BlockCache cache, JobPort& port, const PieceMemory& pieces = {});
+  Job& attach(TenantId tenant, BlockCache cache, JobPort& port, const PieceMemory& pieces);
   // Drops the blocks of a few frames. Returns the frame to go on from, or 0 at the end. A caller
   // that shares the agent does this before detach, which is then quick.
   Frame shed(Job& job, Frame from, Nanos now);

@@ -20,14 +20,17 @@ class PageShare {
   // Only needed while the job has pieces.
   void note_block_evicted(BlockKey key) { ghost(key) = tag(key); }
   void note_block_fetched(BlockKey key) {
+    asks_since_block_ = 0;
     if (ghost(key) != tag(key)) return;
     ghost(key) = 0;
     add_claim(-page_bytes_);
   }
 
-  // Each is asked when no page is free, and true moves one.
+  // Each is asked when no page is free, and true moves one. `blocks_need` is the room that blocks
+  // need while they are being fetched.
   bool pieces_take_one(std::size_t piece_pages, std::size_t blocks_need) {
-    if (pages_ - piece_pages <= least(blocks_need)) return false;
+    const bool are_blocks_coming = ++asks_since_block_ <= least(0);
+    if (pages_ - piece_pages <= least(are_blocks_coming ? blocks_need : 0)) return false;
     return piece_pages < least(0) || spend(page_bytes_);
   }
   bool blocks_take_one(std::size_t piece_pages, std::size_t blocks_need) {
@@ -61,6 +64,7 @@ class PageShare {
   std::size_t pages_;
   std::int64_t page_bytes_;
   std::int64_t claim_bytes_ = 0;  // Of the pieces. Negative: of the blocks.
+  std::size_t asks_since_block_ = 0;
   std::vector<std::uint16_t> ghosts_;
 };
 

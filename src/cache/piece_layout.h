@@ -58,6 +58,7 @@ class PieceLayout {
   explicit PieceLayout(const CacheLayout& cache)
       : capacity_(cache.capacity()),
         page_bytes_(cache.block_bytes()),
+        tables_offset_((cache.bytes() + kCacheLine - 1) / kCacheLine * kCacheLine),
         ring_pages_(std::bit_ceil(capacity_)) {}
 
   [[nodiscard]] std::size_t capacity_bytes() const { return capacity_ * page_bytes_; }
@@ -74,28 +75,30 @@ class PieceLayout {
     return static_cast<std::uint32_t>(records / 5 + 1);
   }
 
-  // The tables are a PieceLogState, the log's pages, the index and the stamps.
-  static constexpr std::size_t pages_offset() { return sizeof(PieceLogState); }
+  // After the block cache come a PieceLogState, the numbers of the log's pages, the index and the
+  // stamps. A job that reads no pieces touches none of them.
+  [[nodiscard]] std::size_t tables_offset() const { return tables_offset_; }
+  [[nodiscard]] std::size_t pages_offset() const { return tables_offset_ + sizeof(PieceLogState); }
   [[nodiscard]] std::size_t index_offset() const {
     return pages_offset() + std::max(ring_pages_ * sizeof(Page), kCacheLine);
   }
   [[nodiscard]] std::size_t stamps_offset() const {
     return index_offset() + buckets_for(0) * sizeof(PieceBucket);
   }
-  [[nodiscard]] std::size_t tables_bytes() const {
+  [[nodiscard]] std::size_t cache_bytes() const {
     return stamps_offset() + stamps() * sizeof(BlockStamp);
   }
 
  private:
   std::size_t capacity_;
   std::size_t page_bytes_;
+  std::size_t tables_offset_;
   std::size_t ring_pages_;
 };
 
-// All of it starts as zeros.
+// Both start as zeros.
 struct PieceMemory {
-  std::byte* pages = nullptr;  // The block cache's.
-  std::byte* tables = nullptr;
+  std::byte* cache = nullptr;  // PieceLayout::cache_bytes, which the program only reads.
   PieceMark* marks = nullptr;
 };
 

@@ -25,10 +25,10 @@ class PieceReader {
 
   PieceReader(const PieceLayout& layout, const PieceMemory& memory)
       : memory_(memory),
-        state_(reinterpret_cast<PieceLogState*>(memory.tables)),
-        ring_(reinterpret_cast<std::atomic<Page>*>(memory.tables + PieceLayout::pages_offset())),
-        index_(reinterpret_cast<PieceBucket*>(memory.tables + layout.index_offset())),
-        stamps_(reinterpret_cast<BlockStamp*>(memory.tables + layout.stamps_offset())),
+        state_(reinterpret_cast<PieceLogState*>(memory.cache + layout.tables_offset())),
+        ring_(reinterpret_cast<std::atomic<Page>*>(memory.cache + layout.pages_offset())),
+        index_(reinterpret_cast<PieceBucket*>(memory.cache + layout.index_offset())),
+        stamps_(reinterpret_cast<BlockStamp*>(memory.cache + layout.stamps_offset())),
         page_shift_(std::countr_zero(layout.page_bytes())),
         ring_mask_(layout.ring_pages() - 1),
         stamp_mask_(layout.stamps() - 1),
@@ -69,7 +69,7 @@ class PieceReader {
            !(is_leased && is_invalidated(position, {view.region, piece.block}));
   }
 
-  void expect(Position position, std::size_t length) const {
+  [[gnu::always_inline]] void expect(Position position, std::size_t length) const {
     const std::byte* first = address(position);
     const std::size_t bytes = std::min(sizeof(PieceHeader) + length, kMostExpectedBytes);
     for (std::size_t at = 0; at < bytes; at += kCacheLine) __builtin_prefetch(first + at);
@@ -132,7 +132,7 @@ class PieceReader {
   }
   [[nodiscard]] std::byte* address(Position position) const {
     const std::size_t page = page_at(position).load(std::memory_order_relaxed);
-    return memory_.pages + (page << page_shift_) + (position & (page_bytes() - 1));
+    return memory_.cache + (page << page_shift_) + (position & (page_bytes() - 1));
   }
   [[nodiscard]] PieceHeader header(Position position) const {
     std::array<std::byte, sizeof(PieceHeader)> raw;

@@ -91,7 +91,9 @@ Attachment::Attachment(const ff_job_options& options)
       leases_(map_shared(files_[kLeasesFile].get(), Sharing::kReadOnly)),
       cache_memory_(map_shared(files_[kCacheFile].get(), Sharing::kReadOnly)),
       rings_(map_shared(files_[kRingsFile].get(), Sharing::kReadWrite)),
-      cache_(CacheLayout(attach_.cache_blocks), cache_memory_.data()) {
+      cache_(CacheLayout(attach_.cache_blocks), cache_memory_.data()),
+      pieces_(PieceLayout(CacheLayout(attach_.cache_blocks)),
+              {cache_memory_.data(), piece_marks(rings())}) {
   make_resident(cache_memory_, Sharing::kReadOnly);
   for (const JobFile mapped : {kLeasesFile, kCacheFile, kRingsFile}) files_[mapped] = {};
 }

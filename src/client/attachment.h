@@ -8,6 +8,7 @@
 #include "base/local_socket.h"
 #include "base/memory_map.h"
 #include "cache/cache_reader.h"
+#include "cache/piece_reader.h"
 #include "protocol/job_control.h"
 #include "protocol/job_rings.h"
 
@@ -30,6 +31,8 @@ class Attachment {
   [[noreturn]] void fail_lost() const;
 
   [[nodiscard]] const CacheReader& cache() const { return cache_; }
+  [[nodiscard]] const PieceReader& pieces() const { return pieces_; }
+  [[nodiscard]] std::size_t cache_blocks() const { return attach_.cache_blocks; }
   [[nodiscard]] const LeaseTable& leases() const {
     return *reinterpret_cast<const LeaseTable*>(leases_.data());
   }
@@ -73,6 +76,7 @@ class Attachment {
   MemoryMap cache_memory_;
   MemoryMap rings_;
   CacheReader cache_;
+  PieceReader pieces_;
 };
 
 }  // namespace ff

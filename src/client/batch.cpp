@@ -5,9 +5,7 @@
 namespace ff {
 namespace {
 
-// A batch has one timeout, which starts again each time so many blocks (1 MiB) have crossed the
-// network. So a small one ends on time however often it stalls, and a large one may take any time.
-constexpr std::size_t kBlocksPerTimeout = 256;
+constexpr std::size_t kBlocksPerTimeout = kBytesPerTimeout / kBlockBytes;
 
 // A batch's pending operations, oldest first. If one fails, the rest are abandoned.
 class Window {
@@ -225,13 +223,8 @@ void write_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Nu
   }
 }
 
-void gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
-            std::size_t length, std::byte* out) {
-  const std::uint64_t last = offsets.empty() ? 0 : std::ranges::max(offsets);
-  if (!offsets.empty() && (length > region->size_bytes || last > region->size_bytes - length)) {
-    fail(FF_OUT_OF_RANGE, "{} bytes at offset {} are out of range: region '{}' has {} bytes",
-         length, last, region->name, region->size_bytes);
-  }
+void gather_blocks(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
+                   std::size_t length, std::byte* out) {
   Gather(cursor, region, length).run(offsets, out);
 }
 

@@ -1,6 +1,6 @@
 // The C ABI's reads, writes and hints.
-#include "client/batch.h"
 #include "client/c_api.h"
+#include "client/ranges.h"
 
 using ff::guarded;
 using ff::kBlockBytes;
@@ -96,6 +96,13 @@ ff_status ff_hint(ff_region* region, const uint64_t* blocks, size_t count) {
   return guarded([&] {
     const auto list = numbers(region, blocks, count, blocks);
     cursor_of(region).hint(*region->handle, list);
+  });
+}
+
+ff_status ff_hint_ranges(ff_region* region, const uint64_t* offsets, size_t count, size_t length) {
+  return guarded([&] {
+    const auto list = numbers(region, offsets, length == 0 ? 0 : count, offsets);
+    hint_ranges(cursor_of(region), region->handle, list, length);
   });
 }
 

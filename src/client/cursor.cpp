@@ -23,8 +23,8 @@ constexpr Nanos kAgentGlancePeriod = kMillisecond;
 constexpr Nanos kHintPatience = 10 * kMillisecond;
 
 // Only one thread writes a count, so it needs no locked instruction.
-void bump(std::atomic<std::uint64_t>& count) {
-  count.store(count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+void bump(std::atomic<std::uint64_t>& count, std::size_t by = 1) {
+  count.store(count.load(std::memory_order_relaxed) + by, std::memory_order_relaxed);
 }
 
 bool is_pending(std::uint32_t state) {
@@ -62,6 +62,14 @@ std::string_view explain(Status status) {
 
 void RegionHandle::fail_out_of_range(std::uint64_t block) const {
   fail(FF_OUT_OF_RANGE, "block {} is out of range: region '{}' has {} blocks", block, name, blocks);
+}
+
+void RegionHandle::check(std::span<const std::uint64_t> offsets, std::size_t length) const {
+  const std::uint64_t last = offsets.empty() ? 0 : std::ranges::max(offsets);
+  if (!offsets.empty() && (length > size_bytes || last > size_bytes - length)) {
+    fail(FF_OUT_OF_RANGE, "{} bytes at offset {} are out of range: region '{}' has {} bytes",
+         length, last, name, size_bytes);
+  }
 }
 
 Cursor::Cursor(const Attachment& agent, std::uint32_t channel, TraceRecorder* trace)
@@ -108,7 +116,7 @@ std::optional<ff_ticket> Cursor::start_read(const std::shared_ptr<RegionHandle>&
     note(EventKind::kHit, *region, key, *now);
     return std::nullopt;
   }
-  const ff_ticket ticket = take_ticket({region, key, false, offset, out});
+  const ff_ticket ticket = take_ticket({region, key, RequestKind::kRead, offset, out});
   const bool watches = may_watch && agent_.may_spin() && agent_.cache().is_due(key);
   if (!watches) submit(ticket, 0);
   const Nanos now = clock_now();
@@ -123,7 +131,7 @@ ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, Block
     fail(FF_READ_ONLY, "can't write to region '{}': it is {}", region->name,
          region->kind == RegionKind::kSealed ? "sealed" : "granted for reading only");
   }
-  const ff_ticket ticket = take_ticket({region, key, true});
+  const ff_ticket ticket = take_ticket({region, key, RequestKind::kWrite});
   // Copied first, so that the checksum fits even if another thread is changing the data.
   std::array<std::byte, kBlockBytes> block;
   std::ranges::copy(data, block.begin());
@@ -131,6 +139,47 @@ ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, Block
   submit(ticket, checksum(key, block));
   begin(ticket, clock_now());
   return ticket;
+}
+
+ff_ticket Cursor::start_pieces(const std::shared_ptr<RegionHandle>& region,
+                               std::span<const Piece> pieces) {
+  const BlockKey count{region->id, static_cast<std::uint32_t>(pieces.size())};
+  const ff_ticket ticket = take_ticket({region, count, RequestKind::kReadPieces});
+  std::ranges::copy(pieces, slot(ticket).pieces.begin());
+  std::fill_n(slot(ticket).skipped.begin(), pieces.size(), 0);
+  submit(ticket, 0);
+  set_deadlines(ticket, clock_now());
+  return ticket;
+}
+
+void Cursor::hint_pieces(const std::shared_ptr<RegionHandle>& region,
+                         std::span<const Piece> pieces) {
+  const Nanos now = clock_now();
+  require_agent(now);
+  while (!pieces.empty()) {
+    // It leaves the tickets that have slots to the reads that follow.
+    while (!has_free_ticket() || std::countr_zero(free_tickets_) >= int{kFirstSlotTicket}) {
+      if (abandoned_tickets_ == 0 || clock_now() > now + kHintPatience) return;
+      std::this_thread::yield();
+    }
+    const auto part = pieces.first(std::min(pieces.size(), kBlockBytes / sizeof(Piece)));
+    const BlockKey count{region->id, static_cast<std::uint32_t>(part.size())};
+    const ff_ticket ticket = take_ticket({region, count, RequestKind::kHintPieces});
+    std::ranges::copy(std::as_bytes(part), channel_.blocks[ticket].begin());
+    submit(ticket, 0);
+    abandon(ticket);
+    pieces = pieces.subspan(part.size());
+  }
+}
+
+Density& Cursor::density() {
+  return density_ ? *density_ : density_.emplace(agent_.cache_blocks());
+}
+
+void Cursor::count_reads(std::size_t reads, std::size_t misses) {
+  bump(counts_.reads, reads);
+  bump(counts_.misses, misses);
+  unseen_reads_ += reads;
 }
 
 bool Cursor::has_free_ticket() {
@@ -152,8 +201,10 @@ ff_ticket Cursor::take_ticket(Ticket details) {
     if (clock_now() > details.deadline) fail(FF_TIMEOUT, "{}", explain(FF_TIMEOUT));
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
-  const auto ticket = static_cast<ff_ticket>(std::countr_zero(free_tickets_));
-  free_tickets_ &= free_tickets_ - 1;
+  const ff_ticket ticket = details.kind == RequestKind::kReadPieces
+                               ? std::bit_width(free_tickets_) - 1
+                               : std::countr_zero(free_tickets_);
+  free_tickets_ &= ~(std::uint64_t{1} << ticket);
   tickets_[ticket] = std::move(details);
   return ticket;
 }
@@ -164,7 +215,8 @@ void Cursor::submit(ff_ticket ticket, std::uint32_t crc) {
   RequestRecord& request = channel_.requests[requests_sent_ % kTickets];
   request.ticket.store(ticket, std::memory_order_relaxed);
   request.key.store(details.key.bits(), std::memory_order_relaxed);
-  request.is_write.store(details.is_write ? 1 : 0, std::memory_order_relaxed);
+  request.kind.store(details.kind, std::memory_order_relaxed);
+  request.unseen_reads.store(std::exchange(unseen_reads_, 0), std::memory_order_relaxed);
   request.crc.store(crc, std::memory_order_relaxed);
   request.position.store(++requests_sent_, std::memory_order_release);
   agent_.wake_demand();
@@ -173,7 +225,13 @@ void Cursor::submit(ff_ticket ticket, std::uint32_t crc) {
 void Cursor::begin(ff_ticket ticket, Nanos now) {
   Ticket& details = tickets_[ticket];
   clock_.check(now);
-  note(details.is_write ? EventKind::kWrite : EventKind::kMiss, *details.region, details.key, now);
+  note(details.is_write() ? EventKind::kWrite : EventKind::kMiss, *details.region, details.key,
+       now);
+  set_deadlines(ticket, now);
+}
+
+void Cursor::set_deadlines(ff_ticket ticket, Nanos now) {
+  Ticket& details = tickets_[ticket];
   details.give_up_at = std::min(details.deadline, now + agent_.timeout_ns() + kDeadlineGrace);
   details.deadline = std::min(details.deadline, now + agent_.timeout_ns());
   details.next_check = now + kAgentCheckPeriod;
@@ -247,17 +305,17 @@ void Cursor::check_agent(ff_ticket ticket, Nanos now) {
   details.next_check = now + kAgentCheckPeriod;
   const bool is_lost = agent_.is_lost();
   if (!is_lost && now < details.give_up_at) return;
-  if (is_lost && !details.is_write) {
+  if (is_lost && !details.is_write()) {
     abandon(ticket);
     agent_.fail_lost();
   }
   abandoned_tickets_ |= std::uint64_t{1} << ticket;
-  finish(ticket, details.is_write ? FF_WRITE_UNKNOWN : FF_TIMEOUT);
+  finish(ticket, details.is_write() ? FF_WRITE_UNKNOWN : FF_TIMEOUT);
 }
 
 void Cursor::finish(ff_ticket ticket, Status status) {
   const Ticket details = std::exchange(tickets_[ticket], {});
-  if (status == FF_OK && !details.is_write && details.watch_until == 0) {
+  if (status == FF_OK && details.kind == RequestKind::kRead && details.watch_until == 0) {
     std::memcpy(details.out.data(), &channel_.blocks[ticket][details.offset], details.out.size());
   }
   if (trace_ != nullptr) thinking_since_ = clock_now();
@@ -265,8 +323,11 @@ void Cursor::finish(ff_ticket ticket, Status status) {
   const bool is_cancelled = status == FF_NOT_FOUND || status == FF_UNAVAILABLE;
   if (is_cancelled && details.region->is_closed) status = FF_INVALID;
   if (status == FF_WRITE_UNKNOWN) details.region->has_unknown_write = true;
-  fail(status, "can't {} block {} of region '{}': {}{}", details.is_write ? "write" : "read",
-       details.key.block, details.region->name, explain(status),
+  const std::string what = details.kind == RequestKind::kReadPieces
+                               ? "ranges"
+                               : fmt::format("block {}", details.key.block);
+  fail(status, "can't {} {} of region '{}': {}{}", details.is_write() ? "write" : "read", what,
+       details.region->name, explain(status),
        agent_.is_lost() ? " (the agent has stopped: attach again)" : "");
 }
 
@@ -283,7 +344,7 @@ void Cursor::hurry(ff_ticket ticket, Nanos deadline) {
 
 void Cursor::abandon(ff_ticket ticket) {
   const Ticket details = std::exchange(tickets_[ticket], {});
-  if (details.is_write) details.region->has_unknown_write = true;
+  if (details.is_write()) details.region->has_unknown_write = true;
   abandoned_tickets_ |= std::uint64_t{1} << ticket;
 }
 

@@ -6,6 +6,7 @@
 #include "base/crowding.h"
 #include "client/agent_clock.h"
 #include "client/attachment.h"
+#include "client/density.h"
 #include "client/trace_recorder.h"
 
 namespace ff {
@@ -31,6 +32,7 @@ struct RegionHandle {
       if (block >= blocks) fail_out_of_range(block);
     }
   }
+  void check(std::span<const std::uint64_t> offsets, std::size_t length) const;
   [[noreturn]] void fail_out_of_range(std::uint64_t block) const;
 };
 
@@ -73,6 +75,29 @@ class Cursor {
   void pass(BlockKey key);
   void hint(const RegionHandle& region, std::span<const std::uint64_t> blocks);
 
+  // ---- Pieces. See client/piece_reads.h. ----
+
+  [[nodiscard]] const Attachment& agent() const { return agent_; }
+  // For LeaseTable::covers.
+  [[nodiscard]] Nanos lease_time() { return clock_.lease_time(clock_now()); }
+  [[nodiscard]] Density& density();
+  [[nodiscard]] bool has_free_slot() {
+    return has_free_ticket() && free_tickets_ >> kFirstSlotTicket != 0;
+  }
+  // Needs a free slot, which they fit. It holds the answer until the next such call.
+  ff_ticket start_pieces(const std::shared_ptr<RegionHandle>& region,
+                         std::span<const Piece> pieces);
+  [[nodiscard]] PieceSlot& slot(ff_ticket ticket) const {
+    return channel_.slots[ticket - kFirstSlotTicket];
+  }
+  void hint_pieces(const std::shared_ptr<RegionHandle>& region, std::span<const Piece> pieces);
+  // A read of a piece is either shown to the predictors and the trace, or only counted.
+  void observe(EventKind kind, const RegionHandle& region, BlockKey key) {
+    note(kind, region, key, clock_now());
+  }
+  void count_reads(std::size_t reads, std::size_t misses);
+  [[nodiscard]] bool is_tracing() const { return trace_ != nullptr; }
+
   [[nodiscard]] const Counts& counts() const { return counts_; }
   [[nodiscard]] std::uint32_t events_sent() const { return events_sent_.load(); }
   [[nodiscard]] bool has_drained(std::uint32_t events) const;
@@ -81,7 +106,7 @@ class Cursor {
   struct Ticket {
     std::shared_ptr<RegionHandle> region;  // Null unless the caller holds the ticket.
     BlockKey key;
-    bool is_write = false;
+    RequestKind kind = RequestKind::kRead;
     std::size_t offset = 0;
     std::span<std::byte> out;
     Nanos deadline = kNever;
@@ -89,6 +114,8 @@ class Cursor {
     Nanos next_check = 0;
     // Until then the thread watches the cache for a prefetch that is due. 0 once it asks the agent.
     Nanos watch_until = 0;
+
+    [[nodiscard]] bool is_write() const { return kind == RequestKind::kWrite; }
   };
 
   // The time of the hit, or empty.
@@ -98,6 +125,7 @@ class Cursor {
   ff_ticket take_ticket(Ticket details);
   void submit(ff_ticket ticket, std::uint32_t crc);
   void begin(ff_ticket ticket, Nanos now);
+  void set_deadlines(ff_ticket ticket, Nanos now);
   bool watch(ff_ticket ticket);
   void finish(ff_ticket ticket, Status status);
   void spin_while_pending(const std::atomic<std::uint32_t>& state, bool is_agent_elsewhere);
@@ -117,6 +145,8 @@ class Cursor {
   std::uint64_t abandoned_tickets_ = 0;  // The agent may still write to their blocks.
   Nanos thinking_since_ = kNever;        // Kept only while tracing.
   Nanos last_glance_ = 0;
+  std::uint32_t unseen_reads_ = 0;
+  std::optional<Density> density_;
   Crowding crowding_;
   Counts counts_;
   std::array<Ticket, kTickets> tickets_;

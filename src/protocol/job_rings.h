@@ -8,6 +8,7 @@
 #include <atomic>
 
 #include "base/block_copy.h"
+#include "protocol/pieces.h"
 
 namespace ff {
 
@@ -20,12 +21,33 @@ inline constexpr std::uint32_t kEventRing = 8192;
 inline constexpr std::uint32_t kTicketAsleep = 0xffffffff;
 inline constexpr std::uint32_t kTicketMakingWay = 0xfffffffe;
 
+// For pieces, a request's key is their region and their number.
+enum class RequestKind : std::uint32_t {
+  kRead,
+  kWrite,
+  kReadPieces,  // They are in its ticket's slot.
+  kHintPieces,  // They are in its ticket's block.
+};
+
 struct alignas(32) RequestRecord {
   std::atomic<std::uint32_t> position;
   std::atomic<std::uint32_t> ticket;
   std::atomic<std::uint64_t> key;
-  std::atomic<std::uint32_t> is_write;
+  std::atomic<RequestKind> kind;
   std::atomic<std::uint32_t> crc;
+  std::atomic<std::uint32_t> unseen_reads;  // Since the last request, of pieces that had no event.
+};
+
+// The last tickets each have a slot. Together they fill 25 Gb/s at a round trip of 2 ms.
+inline constexpr std::uint32_t kSlots = 24;
+inline constexpr std::uint32_t kFirstSlotTicket = kTickets - kSlots;
+inline constexpr std::size_t kSlotPieces = 4096;
+inline constexpr std::size_t kSlotBytes = std::size_t{256} << 10;
+
+struct alignas(kBlockBytes) PieceSlot {
+  std::array<std::byte, kSlotBytes> bytes;        // The agent puts the pieces here, back to back,
+  std::array<std::uint8_t, kSlotPieces> skipped;  // and a 1 here for each that it leaves out.
+  std::array<Piece, kSlotPieces> pieces;
 };
 
 enum class EventKind : std::uint16_t { kHit, kMiss, kWrite, kHint, kPass };
@@ -46,6 +68,7 @@ struct alignas(kBlockBytes) Channel {
   alignas(kCacheLine) std::atomic<std::uint32_t> events_taken;
   alignas(kCacheLine) std::array<EventRecord, kEventRing> events;
   alignas(kBlockBytes) std::array<std::array<std::byte, kBlockBytes>, kTickets> blocks;
+  std::array<PieceSlot, kSlots> slots;
 };
 
 // What one of the agent's threads does about a job. Unless it is polling, the program rings its
@@ -64,5 +87,10 @@ struct JobRings {
   alignas(kCacheLine) std::atomic<Listener> planner_listener;
   std::array<Channel, kMaxChannels> channels;
 };
+
+// The marks of the job's cached pieces follow the rings.
+inline std::atomic<std::uint8_t>* piece_marks(JobRings& rings) {
+  return reinterpret_cast<std::atomic<std::uint8_t>*>(&rings + 1);
+}
 
 }  // namespace ff

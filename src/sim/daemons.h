@@ -105,7 +105,8 @@ class Attachment {
   std::uint32_t life_;
   std::shared_ptr<const LeaseTable> leases_;
   CacheLayout layout_;
-  std::vector<std::byte> memory_;
+  MemoryMap memory_;
+  std::vector<PieceMark> marks_;
   CacheReader reader_;
   Planner planner_;
   Job& job_;

@@ -60,10 +60,9 @@ class PieceCacheTest : public testing::Test {
   }
 
   PieceLayout layout{CacheLayout(kPages)};
-  MemoryMap pages{kPages * kBlockBytes};
-  MemoryMap tables{layout.tables_bytes()};
+  MemoryMap pages{layout.cache_bytes()};
   std::vector<PieceMark> marks = std::vector<PieceMark>(layout.marks());
-  PieceCache cache{layout, {pages.data(), tables.data(), marks.data()}};
+  PieceCache cache{layout, {pages.data(), marks.data()}};
   std::vector<Page> free_pages;
   std::unique_ptr<LeaseTable> leases = std::make_unique<LeaseTable>();
 };

@@ -183,7 +183,7 @@ TEST_F(CoherenceTest, ScribblingOnItsRingsHarmsOnlyThatJob) {
     RequestRecord& request = channel.requests[position];
     request.ticket = position % 2 == 0 ? position : static_cast<std::uint32_t>(random());
     request.key = position % 8 == 7 ? random() : key.bits();
-    request.is_write = 1;
+    request.kind = RequestKind::kWrite;
     request.crc = checksum(key, channel.blocks[0]);
     EventRecord& event = channel.events[position];
     event.kind = static_cast<EventKind>(random.below(6));

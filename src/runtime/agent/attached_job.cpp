@@ -20,8 +20,9 @@ Bell::Bell(std::atomic<Listener>& shared_flag)
 
 AttachedJob::AttachedJob(const AttachCall& call)
     : layout(call.cache_blocks),
-      cache_memory("fairfetch-cache", layout.bytes(), Sharing::kReadOnly),
-      ring_memory("fairfetch-rings", sizeof(JobRings), Sharing::kReadWrite),
+      cache_memory("fairfetch-cache", PieceLayout(layout).cache_bytes(), Sharing::kReadOnly),
+      ring_memory("fairfetch-rings", sizeof(JobRings) + PieceLayout(layout).marks(),
+                  Sharing::kReadWrite),
       rings(*reinterpret_cast<JobRings*>(ring_memory.memory.data())),
       demand_bell(rings.rings().demand_listener),
       planner_bell(rings.rings().planner_listener),
@@ -36,12 +37,24 @@ BlockCache AttachedJob::make_cache(bool protect) const {
 }
 
 void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
+  meter->reads += request.unseen_reads;
+  if (request.kind == RequestKind::kHintPieces) {
+    agent.hint(*state, request.key.region, request.pieces(), now);
+    return rings.complete(request.token, FF_OK, {});
+  }
   outstanding_.fetch_add(1, std::memory_order_relaxed);
+  const bool is_write = request.kind == RequestKind::kWrite;
   const std::uint64_t token = static_cast<std::uint64_t>(now) << kTimeShift |
-                              (request.is_write ? 1U << kWriteBit : 0) | request.token;
+                              (is_write ? 1U << kWriteBit : 0) | request.token;
   const Operation operation{token, request.key, now + timeout_ns_};
-  if (request.is_write) {
+  if (is_write) {
     agent.write(*state, operation, request.data, request.crc, now);
+  } else if (request.kind == RequestKind::kReadPieces && request.slot != nullptr) {
+    meter->misses += std::min(request.key.block, request.unseen_reads);
+    agent.read(*state,
+               {token, request.key.region, operation.deadline, request.pieces(),
+                request.slot->bytes, request.slot->skipped},
+               now);
   } else {
     agent.read(*state, operation, now);
   }

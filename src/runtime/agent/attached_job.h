@@ -52,6 +52,9 @@ class AttachedJob final : public JobPort {
   explicit AttachedJob(const AttachCall& call);
 
   [[nodiscard]] BlockCache make_cache(bool protect) const;
+  [[nodiscard]] PieceMemory piece_memory() const {
+    return {cache_memory.memory.data(), piece_marks(rings.rings())};
+  }
 
   // These two need the host's lock.
   void start(Agent& agent, const RingRequest& request, Nanos now);

@@ -59,7 +59,7 @@ Partition::Partition(const ClusterConfig& config, const AgentOptions& options,
 void Partition::attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job, BlockCache cache) {
   locked([&](Agent& agent, Nanos /*now*/) {
     job->meter = &meters_[tenant];
-    job->state = &agent.attach(tenant, std::move(cache), *job);
+    job->state = &agent.attach(tenant, std::move(cache), *job, job->piece_memory());
   });
   job->id = job->state->id;
   job->partition = this;

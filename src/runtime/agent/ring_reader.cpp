@@ -7,6 +7,16 @@
 
 namespace ff {
 
+std::vector<Piece> RingRequest::pieces() const {
+  const Bytes shared = kind == RequestKind::kReadPieces && slot != nullptr
+                           ? std::as_bytes(std::span(slot->pieces))
+                           : data;
+  std::vector<Piece> copy(std::min<std::size_t>(key.block, shared.size() / sizeof(Piece)));
+  std::ranges::copy(shared.first(copy.size() * sizeof(Piece)),
+                    std::as_writable_bytes(std::span(copy)).begin());
+  return copy;
+}
+
 std::uint32_t RingReader::channels() const {
   return std::min(rings_.channels_used.load(std::memory_order_acquire), kMaxChannels);
 }
@@ -46,11 +56,15 @@ std::optional<RingRequest> RingReader::take_request() {
     if (record == nullptr) continue;
     ++requests_taken_[request_channel_];
     const std::uint32_t ticket = record->ticket.load(std::memory_order_relaxed) % kTickets;
-    return RingRequest{.token = request_channel_ * kTickets + ticket,
-                       .key = BlockKey::from_bits(record->key.load(std::memory_order_relaxed)),
-                       .is_write = record->is_write.load(std::memory_order_relaxed) != 0,
-                       .crc = record->crc.load(std::memory_order_relaxed),
-                       .data = rings_.channels[request_channel_].blocks[ticket]};
+    Channel& channel = rings_.channels[request_channel_];
+    return RingRequest{
+        .token = request_channel_ * kTickets + ticket,
+        .key = BlockKey::from_bits(record->key.load(std::memory_order_relaxed)),
+        .kind = record->kind.load(std::memory_order_relaxed),
+        .crc = record->crc.load(std::memory_order_relaxed),
+        .unseen_reads = record->unseen_reads.load(std::memory_order_relaxed),
+        .data = channel.blocks[ticket],
+        .slot = ticket < kFirstSlotTicket ? nullptr : &channel.slots[ticket - kFirstSlotTicket]};
   }
   return std::nullopt;
 }

@@ -12,9 +12,15 @@ namespace ff {
 struct RingRequest {
   std::uint32_t token = 0;  // Below kMaxChannels * kTickets.
   BlockKey key;
-  bool is_write = false;
+  RequestKind kind = RequestKind::kRead;
   std::uint32_t crc = 0;
-  Bytes data;  // Still shared: copy it once, and trust only the copy.
+  std::uint32_t unseen_reads = 0;
+  // These two are still shared: copy from them once, and trust only the copy.
+  Bytes data;
+  PieceSlot* slot = nullptr;  // Null if the ticket has none.
+
+  // A copy of those that it names, as far as they fit their place.
+  [[nodiscard]] std::vector<Piece> pieces() const;
 };
 
 struct RingEvents {

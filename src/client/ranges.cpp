@@ -1,0 +1,80 @@
+#include "client/ranges.h"
+
+#include "client/piece_reads.h"
+
+namespace ff {
+namespace {
+
+// A smaller cache has no pages to spare for pieces.
+constexpr std::size_t kLeastCacheBlocks = 8;
+// So few ranges wait for a round trip, not for their bytes, so a block that saves a later miss
+// pays. A longer batch gets a row for a sixteenth of a block's cost, and is judged by itself alone.
+constexpr std::size_t kFewRanges = 64;
+
+// Whether the ranges, in their order, use most of each block that they visit.
+bool is_dense(Numbers offsets, std::size_t length) {
+  std::uint64_t visits = 0;
+  std::uint64_t bytes = 0;
+  Span before{kBlockBytes * kMaxRegionBlocks, kBlockBytes * kMaxRegionBlocks + 1};
+  for (const std::uint64_t offset : offsets) {
+    const Span span = covering(offset, length);
+    const std::uint64_t last_block = (span.end - 1) / kBlockBytes;
+    visits += last_block - span.begin / kBlockBytes;
+    visits += span.begin / kBlockBytes != (before.end - 1) / kBlockBytes ? 1 : 0;
+    bytes += span.begin != before.begin ? span.end - span.begin
+                                        : span.end - std::min(span.end, before.end);
+    before = span;
+  }
+  return bytes * 16 >= visits * kBlockBytes * kDenseSixteenths;
+}
+
+bool wants_blocks(Cursor& cursor, const RegionHandle& region, Numbers offsets, std::size_t length) {
+  return length >= kBlockBytes || cursor.agent().cache_blocks() < kLeastCacheBlocks ||
+         (offsets.size() <= kFewRanges && cursor.density().is_dense(region.id)) ||
+         is_dense(offsets, length);
+}
+
+}  // namespace
+
+void gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
+            std::size_t length, std::byte* out) {
+  if (offsets.empty()) return;
+  region->check(offsets, length);
+  if (offsets.size() <= kFewRanges && length < kBlockBytes) {
+    for (const std::uint64_t offset : offsets) {
+      for_each_piece({offset, offset + length},
+                     [&](Piece piece) { cursor.density().note(region->id, piece); });
+    }
+  }
+  if (wants_blocks(cursor, *region, offsets, length)) {
+    return gather_blocks(cursor, region, offsets, length, out);
+  }
+  const std::vector<std::size_t> left = gather_pieces(cursor, region, offsets, length, out);
+  if (left.empty()) return;
+  if (left.size() == offsets.size()) return gather_blocks(cursor, region, offsets, length, out);
+  std::vector<std::uint64_t> starts(left.size());
+  std::ranges::transform(left, starts.begin(), [&](std::size_t at) { return offsets[at]; });
+  const auto bytes = std::make_unique_for_overwrite<std::byte[]>(left.size() * length);
+  gather_blocks(cursor, region, starts, length, bytes.get());
+  for (std::size_t i = 0; i < left.size(); ++i) {
+    std::memcpy(out + left[i] * length, &bytes[i * length], length);
+  }
+}
+
+void hint_ranges(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
+                 std::size_t length) {
+  if (offsets.empty()) return cursor.hint(*region, {});
+  region->check(offsets, length);
+  if (!wants_blocks(cursor, *region, offsets, length)) {
+    return hint_pieces(cursor, region, offsets, length);
+  }
+  std::vector<std::uint64_t> blocks;
+  for (const std::uint64_t offset : offsets) {
+    for_each_piece({offset, offset + length}, [&](Piece piece) {
+      if (blocks.empty() || blocks.back() != piece.block) blocks.push_back(piece.block);
+    });
+  }
+  cursor.hint(*region, blocks);
+}
+
+}  // namespace ff
