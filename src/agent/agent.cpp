@@ -18,14 +18,19 @@ void Agent::on_message(LinkId link, Lane lane, const Message& message, Nanos now
                    node_.maps.notice(link, refusal.map_epoch, now);
                    pieces_.on_refused(refusal, now);
                  },
-                 [&](const Written& answer) { writes_.on_written(link, answer, now); },
+                 [&](const Written& answer) {
+                   node_.maps.notice(link, answer.map_epoch, now);
+                   writes_.on_written(link, answer, now);
+                 },
                  [&](const WriteRefused& refusal) {
                    node_.maps.notice(link, refusal.map_epoch, now);
                    writes_.on_refused(refusal);
                  },
                  [&](const Invalidate& invalidation) {
-                   ++node_.counters.invalidations;
-                   invalidate(invalidation.key, now);
+                   node_.counters.invalidations += invalidation.blocks.size();
+                   for (const std::uint32_t block : invalidation.blocks) {
+                     invalidate({invalidation.region, block}, now);
+                   }
                    node_.network.send(link, Lane::kDemand, Invalidated{invalidation.sequence});
                  },
                  [&](const Grant& grant) {

@@ -49,6 +49,9 @@ class Agent final : public Machine {
   void read(Job& job, const Operation& operation, Nanos now);
   void read(Job& job, PieceRead read, Nanos now);
   void write(Job& job, const Operation& operation, Bytes data, std::uint32_t crc, Nanos now);
+  // The key is of the first block. `patches` is laid out as in protocol/patches.h, and is read
+  // once.
+  void patch(Job& job, const Operation& operation, PatchOp op, Bytes patches, Nanos now);
 
   // Takes accesses marked kHit or kMiss, and completes their outcome and region_blocks, which stays
   // zero for one outside the job's regions. Then they are ready for the job's Planner.
@@ -71,6 +74,7 @@ class Agent final : public Machine {
 
  private:
   [[nodiscard]] Status check(Job& job, BlockKey key) const;
+  [[nodiscard]] Status check_write(Job& job, BlockKey key) const;
   // Also notes that the job uses pieces of that region.
   [[nodiscard]] Status admit(Job& job, RegionId region, std::span<const Piece> pieces) const;
   void invalidate(BlockKey key, Nanos now);

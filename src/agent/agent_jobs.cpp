@@ -134,11 +134,21 @@ void Agent::hint(Job& job, RegionId region, std::span<const Piece> pieces, Nanos
   if (admit(job, region, pieces) == FF_OK) pieces_.hint(job, region, pieces, now);
 }
 
+Status Agent::check_write(Job& job, BlockKey key) const {
+  const Status status = check(job, key);
+  return status == FF_OK && !job.region_of(key)->info.writable ? FF_READ_ONLY : status;
+}
+
 void Agent::write(Job& job, const Operation& operation, Bytes data, std::uint32_t crc, Nanos now) {
-  Status status = check(job, operation.key);
-  if (status == FF_OK && !job.region_of(operation.key)->info.writable) status = FF_READ_ONLY;
+  const Status status = check_write(job, operation.key);
   if (status != FF_OK) return job.port.complete(operation.token, status, {});
-  writes_.start(job, operation, data, crc, now);
+  writes_.start_block(job, operation, data, crc, now);
+}
+
+void Agent::patch(Job& job, const Operation& operation, PatchOp op, Bytes patches, Nanos now) {
+  const Status status = check_write(job, operation.key);
+  if (status != FF_OK) return job.port.complete(operation.token, status, {});
+  writes_.start_patches(job, operation, op, patches, now);
 }
 
 void Agent::pass(Job& job, std::span<const BlockKey> keys, Nanos now) {

@@ -1,109 +1,232 @@
 #include "agent/writes.h"
 
 namespace ff {
+namespace {
 
-void Writes::start(Job& job, const Operation& operation, Bytes data, std::uint32_t crc, Nanos now) {
-  ++job.region_of(operation.key)->writes_pending;
-  Pending& write = pending_[++last_id_] = {&job, operation, {data.begin(), data.end()}, crc};
+// A longer write takes the bulk lane, so that it holds up nobody's reads.
+constexpr std::size_t kDemandLaneBytes = 4 * kBlockBytes;
+
+ff_status status_of(Reason reason) {
+  switch (reason) {
+    case Reason::kDeleted:
+      return FF_NOT_FOUND;
+    case Reason::kLost:
+      return FF_DATA_LOST;
+    case Reason::kFull:
+      return FF_FULL;
+    default:
+      return FF_CORRUPT;
+  }
+}
+
+}  // namespace
+
+void Writes::start_block(Job& job, const Operation& operation, Bytes data, std::uint32_t crc,
+                         Nanos now) {
+  block_.clear();
+  append_patch(block_, operation.key.block, 0, data, crc);
+  start({.job = &job, .operation = operation, .wants_cache = true}, block_, now);
+}
+
+void Writes::start_patches(Job& job, const Operation& operation, PatchOp op, Bytes patches,
+                           Nanos now) {
+  const Lane lane = patches.size() > kDemandLaneBytes ? Lane::kBulk : Lane::kDemand;
+  start({.job = &job, .operation = operation, .op = op, .lane = lane}, patches, now);
+}
+
+void Writes::start(Pending write, Bytes patches, Nanos now) {
+  if (free_slots_.empty()) free_slots_.push_back(pending_.size());
+  write.id = {++last_id_, free_slots_.back(), node_.options.id};
+  free_slots_.pop_back();
+  ++write.job->region_of(write.operation.key)->writes_pending;
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
-  send(last_id_, write, now);
+  const auto entry = pending_.emplace_hint(pending_.end(), last_id_, std::move(write));
+  entry->second.status = route(entry->second, patches, false, now);
+  if (entry->second.parts.empty()) finish(entry);
 }
 
-// Holding both leases shows that no later configuration has completed a write yet. So if a deposed
-// primary takes this one, a retry may count it as having come before them.
-void Writes::send(std::uint64_t id, Pending& write, Nanos now) {
+// Without both leases a write would seldom be acknowledged. Unsent, it can end as not written.
+ServerId Writes::address(const RegionInfo& region, BlockHead& head, Nanos now) const {
   const ClusterMap& map = node_.map();
-  if (map.epoch == 0) return;
-  const BlockKey key = write.operation.key;
-  write.shard = write.job->region_of(key)->info.shard_of(key.block, map.shards.size());
-  const ShardConfig& config = map.shards[write.shard];
-  if (!node_.servers.lessors(config, now) || (config.backup == kNoServer && map.copies > 1)) return;
-
-  if (write.attempts++ != 0) ++node_.counters.write_retries;
-  write.sent_on = node_.servers[config.primary].link;
-  node_.network.send(write.sent_on, Lane::kDemand,
-                     Write{.write = {id, pending_.begin()->first, node_.options.id},
-                           .key = key,
-                           .epoch = config.epoch,
-                           .tenant = write.job->tenant,
-                           .crc = write.crc,
-                           .shard = write.shard,
-                           .data = write.data});
+  if (map.epoch == 0) return kNoServer;
+  head.shard = region.shard_of(head.block, map.shards.size());
+  const ShardConfig& config = map.shards[head.shard];
+  head.epoch = config.epoch;
+  const bool is_served =
+      node_.servers.lessors(head.shard, now) && (config.backup != kNoServer || map.copies == 1);
+  return is_served ? config.primary : kNoServer;
 }
 
-Writes::Table::iterator Writes::finish(Table::iterator write, ff_status status) {
-  Job& job = *write->second.job;
-  OpenRegion& region = *job.region_of(write->second.operation.key);
+ff_status Writes::route(Pending& write, Bytes patches, bool is_retry, Nanos now) {
+  const RegionInfo& region = write.job->region_of(write.operation.key)->info;
+  const std::size_t servers = node_.map().servers.size();
+  routed_.clear();
+  PatchReader reader(patches);
+  while (auto block = reader.next()) {
+    if (block->head.block >= region.blocks()) return FF_OUT_OF_RANGE;
+    const ServerId server = address(region, block->head, now);
+    routed_.emplace_back(std::min<std::size_t>(server, servers), *block);
+  }
+  if (!reader.has_read_all()) return FF_INVALID;
+
+  // First each server's bytes, and then the place of its part.
+  shares_.assign(servers + 1, 0);
+  for (const auto& [server, block] : routed_)
+    shares_[server] += sizeof block.head + block.head.bytes;
+  const std::size_t first_part = write.parts.size();
+  for (std::size_t& share : shares_) {
+    if (share == 0) continue;
+    write.parts.emplace_back(Part{.is_retry = is_retry}).patches.reserve(share);
+    share = write.parts.size() - first_part;
+  }
+  Part* const parts = write.parts.data() + first_part;
+  for (const auto& [server, block] : routed_) block.append_to(parts[shares_[server] - 1].patches);
+  for (std::size_t server = 0; server < servers; ++server) {
+    if (shares_[server] != 0) send(write, parts[shares_[server] - 1], server);
+  }
+  return FF_OK;
+}
+
+void Writes::send(Pending& write, Part& part, ServerId server) {
+  if (part.is_retry) ++node_.counters.write_retries;
+  part.number = ++write.last_part;
+  part.sent_on = node_.servers[server].link;
+  node_.network.send(part.sent_on, write.lane,
+                     Write{.write = write.id,
+                           .part = part.number,
+                           .map_epoch = node_.maps.epoch(),
+                           .tenant = write.job->tenant,
+                           .region = write.operation.key.region,
+                           .op = write.op,
+                           .is_retry = part.is_retry,
+                           .wants_cache = write.wants_cache && !part.is_retry,
+                           .patches = Payload{part.patches}});
+}
+
+Writes::Table::iterator Writes::finish(Table::iterator write) {
+  const Pending& ended = write->second;
+  OpenRegion& region = *ended.job->region_of(ended.operation.key);
   --region.writes_pending;
-  if (status == FF_WRITE_UNKNOWN) region.has_unknown_write = true;
-  job.port.complete(write->second.operation.token, status, {});
+  if (ended.status == FF_WRITE_UNKNOWN) region.has_unknown_write = true;
+  free_slots_.push_back(ended.id.slot);
+  ended.job->port.complete(ended.operation.token, ended.status, {});
   return pending_.erase(write);
 }
 
 Writes::Table::iterator Writes::give_up(Table::iterator write, ff_status status) {
-  return finish(write, write->second.attempts == 0 ? status : FF_WRITE_UNKNOWN);
+  Pending& rest = write->second;
+  if (rest.status == FF_OK) rest.status = status;
+  // FF_TIMEOUT says that nothing was written.
+  if (std::ranges::any_of(rest.parts, &Part::may_take_effect) ||
+      (rest.status == FF_TIMEOUT && rest.has_effect)) {
+    rest.status = FF_WRITE_UNKNOWN;
+  }
+  return finish(write);
+}
+
+std::optional<Writes::Part> Writes::take_part(Pending& write, std::uint32_t number) {
+  auto* found = std::ranges::find(write.parts, number, &Part::number);
+  if (found == write.parts.end()) return std::nullopt;
+  Part part = std::move(*found);
+  write.parts.erase(found);
+  return part;
+}
+
+void Writes::note_failure(Pending& write, const Part& part, Reason reason) {
+  if (write.status == FF_OK) write.status = status_of(reason);
+  if (part.is_retry) write.status = FF_WRITE_UNKNOWN;
 }
 
 void Writes::on_written(LinkId link, const Written& answer, Nanos now) {
   const auto found = pending_.find(answer.id);
   if (found == pending_.end()) return;
-  const Pending& write = found->second;
+  Pending& write = found->second;
+  const auto part = take_part(write, answer.part);
+  if (!part) return;
+  // Once it has been taken back, the answer may be from an earlier configuration.
+  if (answer.cacheable && write.wants_cache && part->sent_on == link)
+    cache_block(write, *part, now);
+
+  Part again{.is_retry = true};
+  auto refusal = answer.refusals.begin();
+  for (PatchReader reader(part->patches); const auto block = reader.next();) {
+    if (refusal == answer.refusals.end() || refusal->block != block->head.block) {
+      write.has_effect = true;
+      if (refusal == answer.refusals.end()) break;
+    } else if (const Reason reason = refusal++->reason; reason == Reason::kRetry) {
+      block->append_to(again.patches);
+    } else {
+      note_failure(write, *part, reason);
+    }
+  }
+  if (!again.patches.empty()) write.parts.push_back(std::move(again));
+  if (write.parts.empty()) finish(found);
+}
+
+void Writes::cache_block(const Pending& write, const Part& part, Nanos now) {
   Job& job = *write.job;
   const BlockKey key = write.operation.key;
-  // After a retry, the answer may be from an earlier configuration.
-  const bool is_current = answer.cacheable && write.attempts == 1 && write.sent_on == link;
-  const auto lessors = node_.servers.lessors(node_.map().shards[write.shard], now);
-  if (is_current && lessors && job.cache.reader().find(key) == kNoEntry) {
-    const EntryId entry = job.reserve(key, {.shard = write.shard});
-    caches_.fill(job, entry, {write.data}, *lessors, Origin::kDemand, now);
-  }
-  finish(found, FF_OK);
+  const ShardId shard = read_head<BlockHead>(part.patches).shard;
+  const auto lessors = node_.servers.lessors(shard, now);
+  if (!lessors || job.cache.reader().find(key) != kNoEntry) return;
+  const Bytes data = Bytes(part.patches).subspan(sizeof(BlockHead) + sizeof(PatchHead));
+  caches_.fill(job, job.reserve(key, {}), {data}, *lessors, Origin::kDemand, now);
 }
 
 void Writes::on_refused(const WriteRefused& refusal) {
   const auto found = pending_.find(refusal.id);
   if (found == pending_.end()) return;
-  found->second.sent_on = kNoLink;
-  if (refusal.reason == Reason::kRetry) return;
-  --found->second.attempts;  // This one was turned away whole.
-  give_up(found, refusal.reason == Reason::kDeleted ? FF_NOT_FOUND
-                 : refusal.reason == Reason::kFull  ? FF_FULL
-                                                    : FF_CORRUPT);
+  Pending& write = found->second;
+  auto part = take_part(write, refusal.part);
+  if (!part) return;
+  if (refusal.reason == Reason::kRetry) {
+    write.parts.push_back({.patches = std::move(part->patches), .is_retry = part->is_retry});
+  } else {
+    note_failure(write, *part, refusal.reason);
+  }
+  if (write.parts.empty()) finish(found);
 }
 
 void Writes::on_closed(LinkId link) {
   for (auto& [id, write] : pending_) {
-    if (write.sent_on == link) write.sent_on = kNoLink;
+    for (Part& part : write.parts) {
+      if (part.sent_on == link) part.take_back();
+    }
   }
 }
 
 void Writes::on_map(const ClusterMap& old) {
   for (auto entry = pending_.begin(); entry != pending_.end();) {
-    Pending& write = entry->second;
-    if (write.attempts != 0) {
-      const ShardConfig& before = old.shards[write.shard];
-      const ShardConfig& after = node_.map().shards[write.shard];
-      // A reset loses the record that would stop a retry from being applied twice.
-      if (after.reset_epoch != before.reset_epoch) {
-        entry = finish(entry, FF_WRITE_UNKNOWN);
-        continue;
+    bool was_reset = false;
+    for (Part& part : entry->second.parts) {
+      if (!part.may_take_effect()) continue;
+      for (PatchReader reader(part.patches); const auto block = reader.next();) {
+        const ShardConfig& before = old.shards[block->head.shard];
+        const ShardConfig& after = node_.map().shards[block->head.shard];
+        was_reset = was_reset || after.reset_epoch != before.reset_epoch;
+        if (after.epoch != before.epoch) part.take_back();
       }
-      if (after.epoch != before.epoch) write.sent_on = kNoLink;
     }
-    ++entry;
+    // A reset loses the record that would stop a retry from being applied twice.
+    entry = was_reset ? give_up(entry, FF_WRITE_UNKNOWN) : std::next(entry);
   }
 }
 
 void Writes::cancel(Job& job, RegionId region) {
   for (auto write = pending_.begin(); write != pending_.end();) {
     const bool matches = write->second.job == &job && write->second.operation.key.region == region;
-    write = matches ? give_up(write, FF_NOT_FOUND) : std::next(write);
+    write = matches ? give_up(write, node_.why_cancelled(region)) : std::next(write);
   }
 }
 
 void Writes::retry_blocked(Nanos now) {
   for (auto& [id, write] : pending_) {
-    if (write.sent_on == kNoLink) send(id, write, now);
+    for (std::size_t index = write.parts.size(); index-- > 0;) {
+      if (write.parts[index].sent_on != kNoLink) continue;
+      const Part part = std::move(write.parts[index]);
+      write.parts.erase(write.parts.begin() + index);
+      route(write, part.patches, part.is_retry, now);
+    }
   }
 }
 

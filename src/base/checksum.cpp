@@ -3,6 +3,11 @@
 #include <isa-l/crc.h>
 
 #include <array>
+#include <cstring>
+
+#if defined(__x86_64__)
+#include <nmmintrin.h>
+#endif
 
 namespace ff {
 namespace {
@@ -38,9 +43,29 @@ std::uint64_t carryless_product(std::uint32_t left, std::uint32_t right) {
   return product;
 }
 
+#if defined(__x86_64__)
+// ISA-L takes 15 ns to begin and end, and far more for under 16 bytes.
+constexpr std::size_t kShortBytes = 256;
+
+[[gnu::target("sse4.2")]] std::uint32_t extend_short(std::uint64_t crc, Bytes data) {
+  const auto take = [&]<typename Word>(Word word) {
+    std::memcpy(&word, data.data(), sizeof word);
+    data = data.subspan(sizeof word);
+    return word;
+  };
+  while (data.size() >= 8) crc = _mm_crc32_u64(crc, take(std::uint64_t{}));
+  if (data.size() >= 4) crc = _mm_crc32_u32(crc, take(std::uint32_t{}));
+  while (!data.empty()) crc = _mm_crc32_u8(crc, take(std::uint8_t{}));
+  return crc;
+}
+#endif
+
 }  // namespace
 
 std::uint32_t extend_checksum(std::uint32_t crc, Bytes data) {
+#if defined(__x86_64__)
+  if (data.size() <= kShortBytes) return extend_short(crc, data);
+#endif
   // ISA-L takes a mutable pointer, and only reads it.
   auto* bytes = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(data.data()));
   return crc32_iscsi(bytes, static_cast<int>(data.size()), crc);

@@ -6,6 +6,7 @@
 
 #include <variant>
 
+#include "protocol/patches.h"
 #include "protocol/relay_tree.h"
 
 namespace ff {
@@ -19,21 +20,16 @@ struct Version {
   auto operator<=>(const Version&) const = default;
 };
 
-// Names a write across its retries. Ids rise for each node, across restarts of its agent.
+// Names a write across its retries. Ids rise for each node, across restarts of its agent. A node
+// has one write at a time in each slot, so a later one there says that it has finished with this
+// one.
 struct WriteId {
-  std::uint64_t id = 0;     // 0: no client's write.
-  std::uint64_t floor = 0;  // The node will never retry a write below this.
+  std::uint64_t id = 0;
+  std::uint32_t slot = 0;
   NodeId node = 0;
 
-  FF_FIELDS(id, floor, node)
-};
-
-// Remembers that a write became this version of its block.
-struct WriteRecord {
-  WriteId write;
-  Version version;
-
-  FF_FIELDS(write, version)
+  FF_FIELDS(id, slot, node)
+  auto operator<=>(const WriteId&) const = default;
 };
 
 // A version of a block, as one copy hands it to another.
@@ -41,8 +37,8 @@ struct BlockCopy {
   BlockKey key;
   Version version;
   std::uint32_t crc = 0;
-  bool doubtful = false;  // Not known to have reached a second copy.
-  WriteId write;          // The write that made it, while it is doubtful.
+  bool doubtful = false;        // Not known to have reached a second copy.
+  std::vector<WriteId> writes;  // Those in it that may still be retried.
   Bytes data;
 };
 
@@ -90,14 +86,17 @@ struct PromotePieces {
   std::uint64_t id = 0;
 };
 
+// Some of a write's blocks. Any of them may come again in a later part.
 struct Write {
   WriteId write;
-  BlockKey key;
-  Epoch epoch = 0;
+  std::uint32_t part = 0;
+  Epoch map_epoch = 0;
   TenantId tenant = 0;
-  std::uint32_t crc = 0;
-  ShardId shard = 0;
-  Bytes data;
+  RegionId region = 0;
+  PatchOp op = PatchOp::kSet;
+  bool is_retry = false;     // An earlier part with these blocks may have been applied.
+  bool wants_cache = false;  // It sets one whole block, which the agent would keep.
+  Payload patches;
 };
 
 // Asks for a lease, and confirms that the agent has taken this map.
@@ -171,13 +170,24 @@ struct PiecesRefused {
   Reason reason = Reason::kRetry;
 };
 
-struct Written {
-  std::uint64_t id = 0;
-  bool cacheable = false;  // It is the block's current value, and the agent is noted as a sharer.
+struct BlockRefusal {
+  std::uint32_t block = 0;
+  Reason reason = Reason::kRetry;  // With kRetry, it may have been applied all the same.
 };
 
+// Acknowledges all the blocks of a Write but those that it lists.
+struct Written {
+  std::uint64_t id = 0;
+  std::uint32_t part = 0;
+  Epoch map_epoch = 0;
+  bool cacheable = false;  // It is the block's current value, and the agent is noted as a sharer.
+  std::vector<BlockRefusal> refusals;  // In rising order.
+};
+
+// None of it was applied.
 struct WriteRefused {
   std::uint64_t id = 0;
+  std::uint32_t part = 0;
   Epoch map_epoch = 0;
   Reason reason = Reason::kRetry;
 };
@@ -192,23 +202,37 @@ struct Grant {
 
 struct Invalidate {
   std::uint64_t sequence = 0;
-  BlockKey key;
+  RegionId region = 0;
+  std::vector<std::uint32_t> blocks;
 };
 
 // ---- Server to server ----
 
+// The patches of one write that go to one backup, which can take each only on the same version.
+struct ReplicatePatches {
+  std::uint64_t id = 0;
+  WriteId write;
+  Epoch writer_map_epoch = 0;
+  RegionId region = 0;
+  PatchOp op = PatchOp::kSet;
+  std::vector<Version> bases;  // For each block, the version that they were applied to.
+  Payload patches;
+};
+
+// For a block whose patches the backup has missed, or that is in doubt from an earlier epoch.
 struct Replicate {
+  std::uint64_t id = 0;
   Epoch epoch = 0;
   ShardId shard = 0;
+  bool is_damaged = false;  // It fails its checksum at the primary too.
   BlockCopy block;
 };
 
+// Answers either.
 struct Replicated {
-  BlockKey key;
-  Version version;
-  Epoch epoch = 0;
+  std::uint64_t id = 0;
   Epoch map_epoch = 0;
-  bool accepted = false;
+  std::vector<std::uint32_t> missed;  // The places in the message of the blocks that it lacks.
 };
 
 // From a backup to the primaries that replicate to it, when it is nearly full and when it no longer
@@ -239,9 +263,8 @@ struct Pulled {
   Epoch map_epoch = 0;
   ShardId shard = 0;
   PullOutcome outcome = PullOutcome::kRetry;
-  std::vector<WriteRecord> records;  // With kDone.
 
-  FF_FIELDS(cursor.region, cursor.block, epoch, map_epoch, shard, outcome, records)
+  FF_FIELDS(cursor.region, cursor.block, epoch, map_epoch, shard, outcome)
 };
 
 // ---- Maps ----
@@ -314,9 +337,10 @@ struct Echo {
 };
 
 // A message's index here is its type on the wire: only append.
-using Message = std::variant<Read, Write, Renew, Invalidated, Usage, Data, ReadRefused, Written,
-                             WriteRefused, Grant, Invalidate, Replicate, Replicated, Pull, Fill,
-                             Pulled, MapQuery, MapUpdate, Heartbeat, Ping, Complaint, Echo,
-                             RoomNotice, ReadPieces, PromotePieces, PieceData, PiecesRefused>;
+using Message =
+    std::variant<Read, Write, Renew, Invalidated, Usage, Data, ReadRefused, Written, WriteRefused,
+                 Grant, Invalidate, Replicate, Replicated, Pull, Fill, Pulled, MapQuery, MapUpdate,
+                 Heartbeat, Ping, Complaint, Echo, RoomNotice, ReadPieces, PromotePieces, PieceData,
+                 PiecesRefused, ReplicatePatches>;
 
 }  // namespace ff

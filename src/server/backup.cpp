@@ -12,19 +12,60 @@ constexpr Nanos kRetriesApart = 4;
 
 }  // namespace
 
+bool Backup::backs(ShardId shard, Epoch epoch) const {
+  const ShardConfig* config = replica_.config(shard, epoch);
+  return config != nullptr && config->backup == replica_.options.id;
+}
+
+void Backup::on_patches(LinkId link, const ReplicatePatches& message, Nanos now) {
+  replica_.maps.notice(link, message.writer_map_epoch, now);
+  WriteLog::Record& record =
+      replica_.open_record(message.write, message.region, message.writer_map_epoch);
+  const bool is_deleted = replica_.map().is_deleted(message.region);
+  std::vector<std::uint32_t> missed;
+  std::uint32_t place = 0;
+  walk_.run(
+      replica_.store, message.region, message.patches,
+      [&](const BlockHead& head) { return !is_deleted && backs(head.shard, head.epoch); },
+      [&](const BlockPatches& patches, Block* block) {
+        if (place == message.bases.size()) return;
+        if (block == nullptr ||
+            !take_patches(*block, patches, message.op, message.bases[place], record)) {
+          missed.push_back(place);
+        }
+        ++place;
+      });
+  while (place < message.bases.size()) missed.push_back(place++);
+  answer(link, message.id, std::move(missed));
+}
+
+// A filling backup may lack the block, and a former primary may hold an unfinished write of it.
+bool Backup::take_patches(Block& block, const BlockPatches& patches, PatchOp op, Version base,
+                          WriteLog::Record& record) {
+  const Version made{patches.head.epoch, base.sequence + 1};
+  if (block.version() == base && base < made && replica_.is_intact(record.region, op, patches)) {
+    replica_.store.patch(block, patches, op, record);
+  }
+  if (block.version() == made) block.doubtful = false;
+  return block.version() >= made;
+}
+
 void Backup::on_replicate(LinkId link, const Replicate& message, Nanos now) {
   replica_.maps.notice(link, message.epoch, now);
-  const ShardConfig* config = replica_.config(message.shard, message.epoch);
   const BlockCopy& block = message.block;
-  const bool accepted = config != nullptr && config->backup == replica_.options.id &&
-                        replica_.is_intact(block.key, block.crc, block.data) &&
-                        replica_.receive(message.shard, block);
+  const bool accepted =
+      backs(message.shard, message.epoch) &&
+      (message.is_damaged || replica_.is_intact(block.key, block.crc, block.data)) &&
+      replica_.receive(message.shard, block);
+  answer(link, message.id, std::vector<std::uint32_t>(accepted ? 0 : 1));
+}
+
+void Backup::answer(LinkId link, std::uint64_t id, std::vector<std::uint32_t> missed) {
   if (is_nearly_full() && told_nearly_full_.insert(link).second) {
     replica_.network.send(link, Lane::kDemand, RoomNotice{.is_nearly_full = true});
   }
-  replica_.network.send(
-      link, Lane::kDemand,
-      Replicated{block.key, block.version, message.epoch, replica_.maps.epoch(), accepted});
+  replica_.network.send(link, Lane::kDemand,
+                        Replicated{id, replica_.maps.epoch(), std::move(missed)});
 }
 
 // What is left is for the writes that the primaries have taken before they hear of it.
@@ -84,9 +125,6 @@ bool Backup::on_pulled(LinkId link, const Pulled& reply, Nanos now) {
     return false;
   }
 
-  if (!filling->is_mending) {
-    for (const WriteRecord& record : reply.records) replica_.log.add(reply.shard, record);
-  }
   filling->source_map_epoch = std::max(filling->source_map_epoch, reply.map_epoch);
   finish_source(reply.shard, *filling, now);
   if (!replica_.map().shards[reply.shard].merging) return false;

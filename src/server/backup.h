@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "server/patch_walk.h"
 #include "server/replica.h"
 
 namespace ff {
@@ -12,6 +13,7 @@ class Backup {
  public:
   explicit Backup(Replica& replica) : replica_(replica) {}
 
+  void on_patches(LinkId link, const ReplicatePatches& message, Nanos now);
   void on_replicate(LinkId link, const Replicate& message, Nanos now);
   void on_fill(LinkId link, const Fill& message);
   // True if that has ended a merge, whose shard is out of use until the controller hears of it.
@@ -45,6 +47,11 @@ class Backup {
     bool is_mending = false;
   };
 
+  [[nodiscard]] bool backs(ShardId shard, Epoch epoch) const;
+  // False if it still lacks the version that they make.
+  bool take_patches(Block& block, const BlockPatches& patches, PatchOp op, Version base,
+                    WriteLog::Record& record);
+  void answer(LinkId link, std::uint64_t id, std::vector<std::uint32_t> missed);
   Filling* find(LinkId link, ShardId shard, Epoch epoch);
   [[nodiscard]] bool is_nearly_full() const;
   void finish_source(ShardId shard, Filling& filling, Nanos now);
@@ -55,6 +62,7 @@ class Backup {
   Replica& replica_;
   std::map<ShardId, Filling> fillings_;
   std::set<LinkId> told_nearly_full_;
+  PatchWalk walk_;
   Nanos next_pull_ = kNever;
   bool is_paused_ = false;
 };

@@ -2,13 +2,12 @@
 
 #include "base/checksum.h"
 #include "base/invariant.h"
+#include "server/patching.h"
 
 namespace ff {
 namespace {
 
 constexpr int kSweepExtents = 16;
-// Frames for writes that wait for their turn. A full server must still take overwrites.
-constexpr std::uint64_t kQueuedWrites = 1 << 16;
 
 BlockKey extent_start(BlockKey key) { return {key.region, key.block - key.block % kExtentBlocks}; }
 
@@ -16,14 +15,13 @@ BlockKey extent_start(BlockKey key) { return {key.region, key.block - key.block 
 
 BlockStore::BlockStore(std::uint64_t capacity, std::size_t block_bytes,
                        std::function<void()> recall)
-    : capacity_(capacity), frames_(capacity + kQueuedWrites, block_bytes, std::move(recall)) {}
+    : capacity_(capacity), frames_(capacity + 1, block_bytes, std::move(recall)) {}
 
 Block& BlockStore::at(ShardId shard, BlockKey key) {
   if (shard >= shards_.size()) shards_.resize(shard + 1);
   auto& extent = shards_[shard].extents[extent_start(key)];
   if (!extent) {
     extent = std::make_unique<Extent>();
-    extent->fill({.shard = shard});
     shards_[shard].starts.insert(extent_start(key));
     regions_.insert(key.region);
   }
@@ -32,12 +30,18 @@ Block& BlockStore::at(ShardId shard, BlockKey key) {
 
 BlockCopy BlockStore::copy_of(BlockKey key, const Block& block) const {
   const Bytes data = frames_.at(block.frame);
+  if (!block.is_lent) block.is_lent = true;  // A write would move its cache line.
   return {.key = key,
           .version = block.version(),
           .crc = block.written() ? block.crc : checksum(key, data),
           .doubtful = block.doubtful,
-          .write = block.doubtful ? doubts_.at(key) : WriteId{},
           .data = data};
+}
+
+BlockCopy BlockStore::copy_with_writes(ShardId shard, BlockKey key, const Block& block) const {
+  BlockCopy copy = copy_of(key, block);
+  copy.writes = log_.writes_in(shard, key);
+  return copy;
 }
 
 std::optional<BlockCopy> BlockStore::next(ShardId shard, BlockKey from) const {
@@ -52,42 +56,66 @@ std::optional<BlockCopy> BlockStore::next(ShardId shard, BlockKey from) const {
     const Extent& extent = *extents.at(*start);
     for (std::uint32_t i = 0; i < kExtentBlocks; ++i) {
       const BlockKey key{start->region, start->block + i};
-      if (key >= from && extent[i].written()) return copy_of(key, extent[i]);
+      if (key >= from && extent[i].written()) return copy_with_writes(shard, key, extent[i]);
     }
     ++start;
   }
   return std::nullopt;
 }
 
-void BlockStore::install(Block& block, const BlockCopy& copy, FramePool::Id frame) {
-  FF_ASSERT(copy.version > block.version());
-  if (!block.written()) {
-    FF_ASSERT(room() > 0);
-    ++size_;
-    ++shards_[block.shard].blocks;
-  }
-  frames_.release(std::exchange(block.frame, frame));
-  block.epoch = copy.version.epoch;
-  block.sequence = copy.version.sequence;
-  block.crc = copy.crc;
-  block.has_sums = false;
-  clear_doubt(copy.key, block);
-  block.doubtful = copy.doubtful;
-  if (copy.doubtful) doubts_[copy.key] = copy.write;
-}
-
-bool BlockStore::apply(ShardId shard, const BlockCopy& copy) {
-  Block& block = at(shard, copy.key);
-  if (copy.version == block.version() && !copy.doubtful) clear_doubt(copy.key, block);
-  if (copy.version == block.version()) mend(shard, copy);
-  if (copy.version <= block.version()) return true;
+bool BlockStore::renew_frame(ShardId shard, Block& block) {
   if (!block.written() && room() == 0) {
     if (!is_sweeping()) short_.insert(shard);
     return false;
   }
-  const auto frame = frames_.store(copy.data);
-  if (frame) install(block, copy, *frame);
-  return frame.has_value();
+  block.has_sums = false;
+  if (block.written() && !block.is_lent) return true;
+  const auto frame = frames_.take();
+  if (!frame) return false;
+  if (!block.written()) {
+    ++size_;
+    ++shards_[shard].blocks;
+  }
+  frames_.release(std::exchange(block.frame, *frame));
+  block.is_lent = false;
+  return true;
+}
+
+bool BlockStore::patch(Block& block, const BlockPatches& patches, PatchOp op,
+                       WriteLog::Record& record) {
+  const BlockHead& head = patches.head;
+  FF_ASSERT(head.epoch >= block.epoch);
+  const BlockKey key{record.region, head.block};
+  const Bytes old = frames_.at(block.frame);  // It is not reused before the next frame is taken.
+  if (!renew_frame(head.shard, block)) return false;
+  const std::span<std::byte> bytes = frames_.writable(block.frame);
+  if (bytes.data() != old.data() && !patches.replaces_block(op, bytes.size())) {
+    std::ranges::copy(old, bytes.begin());
+    if (!block.written()) block.crc = checksum(key, old);
+  }
+  block.crc = apply_patches(key, patches, op, bytes, block.crc);
+  block.epoch = head.epoch;
+  ++block.sequence;
+  log_.note(record, head.shard, head.block);
+  return true;
+}
+
+bool BlockStore::apply(ShardId shard, const BlockCopy& copy) {
+  Block& block = at(shard, copy.key);
+  if (copy.version == block.version()) {
+    block.doubtful = block.doubtful && copy.doubtful;
+    mend(shard, copy);
+  }
+  if (copy.version <= block.version()) return true;
+  FF_ASSERT(block.commit == kNoCommit);
+  if (!renew_frame(shard, block)) return false;
+  std::ranges::copy(copy.data, frames_.writable(block.frame).begin());
+  block.epoch = copy.version.epoch;
+  block.sequence = copy.version.sequence;
+  block.crc = copy.crc;
+  block.doubtful = copy.doubtful;
+  log_.replace(shard, copy.key, copy.writes);
+  return true;
 }
 
 void BlockStore::mend(ShardId shard, const BlockCopy& copy) {
@@ -98,32 +126,16 @@ void BlockStore::mend(ShardId shard, const BlockCopy& copy) {
       checksum(copy.key, copy.data) != copy.crc) {
     return;
   }
-  if (const auto frame = frames_.store(copy.data)) {
-    frames_.release(std::exchange(block.frame, *frame));
-    block.crc = copy.crc;
-    block.has_sums = false;
-  }
-}
-
-void BlockStore::restamp(BlockKey key, Block& block, Epoch epoch) {
-  FF_ASSERT(block.written() && epoch >= block.epoch);
-  block.epoch = epoch;
-  if (!block.doubtful) doubts_[key] = {};
-  block.doubtful = true;
-}
-
-void BlockStore::clear_doubt(BlockKey key, Block& block) {
-  if (block.doubtful) doubts_.erase(key);
-  block.doubtful = false;
+  if (!renew_frame(shard, block)) return;
+  std::ranges::copy(copy.data, frames_.writable(block.frame).begin());
+  block.crc = copy.crc;
 }
 
 void BlockStore::drop_shard(ShardId shard) {
   short_.erase(shard);
   if (shard >= shards_.size() || shards_[shard].starts.empty()) return;
-  const Shard& dropped = dropped_.emplace_back(std::exchange(shards_[shard], {}));
-  absl::erase_if(doubts_, [&](const auto& doubt) {
-    return dropped.extents.contains(extent_start(doubt.first));
-  });
+  dropped_.push_back(std::exchange(shards_[shard], {}));
+  log_.drop_shard(shard);
 }
 
 void BlockStore::drop_deleted_regions(const ClusterMap& map) {
@@ -132,7 +144,6 @@ void BlockStore::drop_deleted_regions(const ClusterMap& map) {
     for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
       if (!shards_[shard].starts.empty()) deleted_.emplace_back(shard, region);
     }
-    absl::erase_if(doubts_, [&](const auto& doubt) { return doubt.first.region == region; });
     return true;
   });
 }

@@ -9,8 +9,12 @@
 #include "protocol/messages.h"
 #include "server/frame_pool.h"
 #include "server/sharers.h"
+#include "server/write_log.h"
 
 namespace ff {
+
+using CommitId = std::uint16_t;
+inline constexpr CommitId kNoCommit = 0;
 
 struct Block {
   std::uint64_t sequence = 0;
@@ -18,9 +22,11 @@ struct Block {
   Epoch epoch = 0;
   FramePool::Id frame = FramePool::kZeros;
   std::uint32_t crc = 0;
-  ShardId shard = 0;
+  CommitId commit = kNoCommit;  // The last that it is in.
   bool doubtful : 1 = false;
-  bool has_sums : 1 = false;  // SectorSums has those of its frame's present bytes.
+  bool is_awaited : 1 = false;       // Reads or writes wait for it to be settled.
+  mutable bool is_lent : 1 = false;  // The network may have its frame.
+  bool has_sums : 1 = false;         // SectorSums has those of its frame's present bytes.
 
   [[nodiscard]] Version version() const { return {epoch, sequence}; }
   [[nodiscard]] bool written() const { return epoch != 0; }
@@ -34,20 +40,19 @@ class BlockStore {
 
   // The reference lasts until the block's shard or region is dropped.
   Block& at(ShardId shard, BlockKey key);
+  // The bytes may be lent to the network. Reading `frames` instead keeps the next patch cheap.
   [[nodiscard]] BlockCopy copy_of(BlockKey key, const Block& block) const;
+  // For another copy of the shard, as is `next`.
+  [[nodiscard]] BlockCopy copy_with_writes(ShardId shard, BlockKey key, const Block& block) const;
   // The shard's first written block at or after `from`.
   [[nodiscard]] std::optional<BlockCopy> next(ShardId shard, BlockKey from) const;
 
-  // Makes a stored frame the block's content. copy.data is not read. An unwritten block needs room.
-  void install(Block& block, const BlockCopy& copy, FramePool::Id frame);
+  // Makes the block's next version from intact patches. False only if there is no room for it.
+  bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record);
   // Takes the copy if it is newer. False only if there is no room for it.
   bool apply(ShardId shard, const BlockCopy& copy);
   // Takes the copy only in place of a damaged one of the same version.
   void mend(ShardId shard, const BlockCopy& copy);
-  // Readies a written block to be committed again. Under the present epoch it outranks any
-  // unfinished write that another copy holds, and its sequence still tells which writes it follows.
-  void restamp(BlockKey key, Block& block, Epoch epoch);
-  void clear_doubt(BlockKey key, Block& block);
 
   // Both leave the freeing to `sweep`, since a full server's blocks take seconds to free. A deleted
   // region must not be asked for again.
@@ -63,6 +68,7 @@ class BlockStore {
   [[nodiscard]] std::vector<Holding> holdings() const;
   [[nodiscard]] RegionId last_region() const { return regions_.empty() ? 0 : *regions_.rbegin(); }
 
+  WriteLog& log() { return log_; }
   FramePool& frames() { return frames_; }
   [[nodiscard]] const FramePool& frames() const { return frames_; }
   [[nodiscard]] std::size_t bookkeeping_bytes() const;
@@ -76,6 +82,8 @@ class BlockStore {
     std::uint32_t blocks = 0;
   };
 
+  // Gives the block a frame of any bytes that it may change. False if there is no room for it.
+  bool renew_frame(ShardId shard, Block& block);
   // Frees the shard's first extent in this range of regions. False if it has none.
   bool free_extent(Shard& shard, RegionId first, RegionId last);
 
@@ -87,7 +95,7 @@ class BlockStore {
   std::vector<Shard> dropped_;
   std::vector<std::pair<ShardId, RegionId>> deleted_;
   absl::btree_set<RegionId> regions_;
-  absl::flat_hash_map<BlockKey, WriteId> doubts_;
+  mutable WriteLog log_;  // It makes its index when it is first asked.
 };
 
 }  // namespace ff

@@ -51,9 +51,9 @@ std::optional<BlockCopy> FillSource::next_or_answer(const Transfer& transfer, Na
 
 void FillSource::answer(const Transfer& transfer, PullOutcome outcome) {
   const Pull pull = tasks_.extract(transfer.task).mapped().pull;
-  Pulled reply{pull.cursor, pull.epoch, replica_.maps.epoch(), pull.shard, outcome};
-  if (outcome == PullOutcome::kDone) reply.records = replica_.log.records(pull.shard);
-  replica_.network.send(transfer.link, Lane::kBulk, std::move(reply));
+  replica_.network.send(
+      transfer.link, Lane::kBulk,
+      Pulled{pull.cursor, pull.epoch, replica_.maps.epoch(), pull.shard, outcome});
 }
 
 }  // namespace ff

@@ -1,7 +1,6 @@
 #include "server/frame_pool.h"
 
 #include <algorithm>
-#include <cstring>
 
 namespace ff {
 namespace {
@@ -24,7 +23,7 @@ FramePool::FramePool(std::uint64_t frames, std::size_t frame_bytes, std::functio
   frozen_.reserve(frames_);
 }
 
-std::optional<FramePool::Id> FramePool::store(Bytes data) {
+std::optional<FramePool::Id> FramePool::take() {
   if (free_.empty() && released_.size() >= kRecallBatch) {
     recall_();
     free_.swap(released_);
@@ -37,7 +36,6 @@ std::optional<FramePool::Id> FramePool::store(Bytes data) {
   if (frozen_[free_.back()]) thaw_last_free();
   const Id frame = free_.back();
   free_.pop_back();
-  std::memcpy(memory_.data() + frame * frame_bytes_, data.data(), frame_bytes_);
   return frame;
 }
 

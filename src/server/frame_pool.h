@@ -10,7 +10,8 @@
 
 namespace ff {
 
-// A frame never changes while it is in use, so the network may send from it without a copy.
+// The network may send from a frame without a copy. From then on it must not change until it has
+// been released.
 class FramePool {
  public:
   using Id = std::uint32_t;
@@ -19,8 +20,8 @@ class FramePool {
   // `recall` returns once nothing reads a released frame any more.
   FramePool(std::uint64_t frames, std::size_t frame_bytes, std::function<void()> recall);
 
-  // Empty if no frame is left.
-  std::optional<Id> store(Bytes data);
+  // Its bytes may be anything. Empty if no frame is left.
+  std::optional<Id> take();
   void release(Id frame);
   // For Network::lend_frozen: the frame gets fresh pages before it is used again.
   // False, and nothing is done, unless frames are whole pages.
@@ -28,7 +29,8 @@ class FramePool {
     if (is_paged_ && !frozen_[frame]) frozen_[frame] = true;  // A write would move its cache line.
     return is_paged_;
   }
-  [[nodiscard]] Bytes at(Id frame) const {
+  [[nodiscard]] Bytes at(Id frame) const { return writable(frame); }
+  [[nodiscard]] std::span<std::byte> writable(Id frame) const {
     return memory_.bytes().subspan(frame * frame_bytes_, frame_bytes_);
   }
   [[nodiscard]] std::span<std::byte> never_used() const {

@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kLeastDemandBytes = 64;
 constexpr std::size_t kMostExpectedBytes = 512;  // The processor follows from there.
 
-void expect(Bytes block, Piece piece) {
+[[gnu::always_inline]] inline void expect(Bytes block, Piece piece) {
   const std::size_t first = piece.offset - piece.offset % kSectorBytes;
   const std::size_t end =
       std::min(first + kMostExpectedBytes, piece.offset + piece.length + kSectorBytes - 1) /

@@ -50,24 +50,6 @@ bool Primary::take_promotion(Transfer& transfer, Nanos now) {
 }
 
 void Primary::serve(Lane lane, const Transfer& transfer, Nanos now) {
-  if (transfer.task == 0) {
-    serve_read(lane, transfer, now);
-  } else {
-    serve_write(transfer, now);
-  }
-}
-
-void Primary::refuse(Lane lane, const Transfer& transfer, Reason reason) {
-  if (const auto staged = staged_.extract(transfer.task)) {
-    replica_.store.frames().release(staged.mapped().frame);
-    const std::uint64_t id = staged.mapped().write.write.id;
-    replica_.network.send(transfer.link, lane, WriteRefused{id, replica_.maps.epoch(), reason});
-  } else {
-    replica_.refuse_read(lane, transfer, reason);
-  }
-}
-
-void Primary::serve_read(Lane lane, const Transfer& transfer, Nanos now) {
   const Read& read = transfer.read;
   const SessionSlot* session = replica_.sessions.find(transfer.link);
   if (session == nullptr) return;
@@ -90,13 +72,7 @@ void Primary::serve_read(Lane lane, const Transfer& transfer, Nanos now) {
   if (lane == Lane::kBulk) {
     if (read.kind == ReadKind::kPrefetch) ++replica_.counters.tenants[read.tenant].dropped_busy;
     refuse(lane, transfer, Reason::kDropped);
-  } else if (const auto commit = commits_.find(read.key); commit != commits_.end()) {
-    commit->second.waiting.push_back(transfer);
-  } else if (can_commit(read.shard, read.epoch, now)) {
-    ++replica_.counters.doubts_settled;
-    replica_.store.restamp(read.key, block, read.epoch);
-    begin_commit(read.key, {.shard = read.shard, .epoch = read.epoch, .waiting = {transfer}}, now);
-  } else {
+  } else if (!writes_.await_commit(lane, transfer, read.key, read.shard, now)) {
     refuse(lane, transfer, Reason::kRetry);
   }
 }

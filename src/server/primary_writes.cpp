@@ -1,161 +1,236 @@
-#include "server/primary.h"
+#include "server/primary_writes.h"
+
+#include "protocol/codec.h"
 
 namespace ff {
+namespace {
 
-void Primary::on_write(LinkId link, const Write& write, Nanos now) {
-  replica_.maps.notice(link, write.epoch, now);
-  const auto turn_away = [&](Reason reason) {
-    replica_.network.send(link, Lane::kDemand,
-                          WriteRefused{write.write.id, replica_.maps.epoch(), reason});
-  };
-  if (!replica_.is_intact(write.key, write.crc, write.data)) return turn_away(Reason::kCorrupt);
-  const auto frame = replica_.store.frames().store(write.data);
-  if (!frame) return turn_away(Reason::kFull);
+// What a tenant's writes may hold while they wait for their turns.
+constexpr std::size_t kStagedBytes = std::size_t{64} << 20;
 
-  const Transfer transfer{.link = link, .read = {.tenant = write.tenant}, .task = next_serial_++};
-  Staged& staged = staged_[transfer.task] = {write, *frame};
-  staged.write.data = {};
-  if (!replica_.scheduler->push(TrafficClass::kDemand, transfer, now)) {
-    refuse(Lane::kDemand, transfer, Reason::kRetry);
-  }
+// Returns 0 if it is malformed.
+std::size_t count_blocks(Bytes write) {
+  PatchReader reader(write);
+  std::size_t blocks = 0;
+  while (reader.next()) ++blocks;
+  return reader.has_read_all() ? blocks : 0;
 }
 
-bool Primary::can_commit(ShardId shard, Epoch epoch, Nanos now) const {
+}  // namespace
+
+void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos now) {
+  replica_.maps.notice(link, write.map_epoch, now);
+  const auto turn_away = [&](Reason reason) {
+    replica_.network.send(link, Lane::kDemand,
+                          WriteRefused{write.write.id, write.part, replica_.maps.epoch(), reason});
+  };
+  if (write.patches.size() > kMaxWriteBytes || count_blocks(write.patches) == 0) {
+    return turn_away(Reason::kCorrupt);
+  }
+  // It is charged for what the backups will be sent.
+  const std::size_t bytes = unshortened_bytes(write.patches, replica_.options.block_bytes);
+  const Transfer transfer{
+      .link = link,
+      .read = {.tenant = write.tenant},
+      .task = next_task_++,
+      .bytes = static_cast<std::uint32_t>(wire_bytes(ReplicatePatches{}) + bytes)};
+  const auto traffic = lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch;
+  if (staged_bytes_[write.tenant] >= kStagedBytes ||
+      !replica_.scheduler->push(traffic, transfer, now)) {
+    return turn_away(Reason::kRetry);
+  }
+  Staged& staged = staged_[transfer.task] = {.link = link, .write = write};
+  staged.write.patches = {};
+  set_left(staged, {write.patches.begin(), write.patches.end()});
+}
+
+void PrimaryWrites::set_left(Staged& staged, std::vector<std::byte> left) {
+  staged_bytes_[staged.write.tenant] += left.size() - staged.left.size();
+  staged.left = std::move(left);
+}
+
+bool PrimaryWrites::can_commit(ShardId shard, Epoch epoch, Nanos now) const {
   return replica_.leads(shard, epoch, now) &&
          (replica_.map().shards[shard].backup != kNoServer || replica_.map().copies == 1);
 }
 
-void Primary::serve_write(const Transfer& transfer, Nanos now) {
-  const auto [write, frame] = staged_.at(transfer.task);
-  if (replica_.map().is_deleted(write.key.region)) {
-    return refuse(Lane::kDemand, transfer, Reason::kDeleted);
+void PrimaryWrites::serve(const Transfer& transfer, Nanos now) {
+  apply(transfer.task, now);
+  conclude(now);
+}
+
+void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
+  Staged& staged = staged_.at(task);
+  const Write& write = staged.write;
+  const bool is_deleted = replica_.map().is_deleted(write.region);
+  if (!is_deleted && commits_.has_room() && !replica_.store.log().is_stale(write.write)) {
+    ++staged.commits;
+    commits_.begin(write.region, task);
+    apply_blocks(task, staged, now);
+    return commits_.launch(write, now);
   }
-  if (!can_commit(write.shard, write.epoch, now) ||
-      replica_.log.is_stale(write.shard, write.write)) {
-    return refuse(Lane::kDemand, transfer, Reason::kRetry);
+  for (PatchReader reader(staged.left); const auto patches = reader.next();) {
+    staged.answer.refusals.push_back(
+        {patches->head.block, is_deleted ? Reason::kDeleted : Reason::kRetry});
   }
-  if (const auto commit = commits_.find(write.key); commit != commits_.end()) {
-    return commit->second.waiting.push_back(transfer);
-  }
+  set_left(staged, {});
+  answer_if_done(task);
+}
+
+// Whole blocks take so long to replicate that a read should find only one of them ahead of it.
+bool PrimaryWrites::must_wait(const Block& block, const BlockPatches& patches, PatchOp op) const {
+  return block.commit != kNoCommit &&
+         (block.is_awaited || patches.replaces_block(op, replica_.options.block_bytes));
+}
+
+void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Nanos now) {
+  const Write& write = staged.write;
+  WriteLog::Record& record = replica_.open_record(write.write, write.region, write.map_epoch);
+  record.was_retried |= write.is_retry;  // The first try may yet come after this one.
+  std::vector<std::byte> deferred;
+  const auto admits = [&](const BlockHead& head) {
+    return can_commit(head.shard, head.epoch, now);
+  };
+  const auto visit = [&](const BlockPatches& patches, Block* block) {
+    if (block != nullptr && must_wait(*block, patches, write.op)) {
+      if (deferred.empty()) {  // It waits in line for one block at a time.
+        block->is_awaited = true;
+        waiting_[{write.region, patches.head.block}].push_back({Lane::kDemand, {.task = task}});
+      }
+      return patches.append_to(deferred);
+    }
+    const auto refusal =
+        block != nullptr ? apply_block(staged, record, *block, patches) : Reason::kRetry;
+    if (refusal) staged.answer.refusals.push_back({patches.head.block, *refusal});
+  };
+  const std::size_t noted = record.blocks.size();
+  walk_.run(replica_.store, write.region, staged.left, admits, visit);
+  replica_.counters.tenants[write.tenant].writes += record.blocks.size() - noted;
+  set_left(staged, std::move(deferred));
+}
+
+std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Record& record,
+                                                 Block& block, const BlockPatches& patches) {
   BlockStore& store = replica_.store;
-  Block& block = store.at(write.shard, write.key);
-  const std::uint64_t stored_blocks = store.frames().used() - staged_.size();
-  if (!block.written() && stored_blocks >= replica_.options.entry.capacity_blocks) {
-    return refuse(Lane::kDemand, transfer, store.is_sweeping() ? Reason::kRetry : Reason::kFull);
-  }
-
-  staged_.erase(transfer.task);
-  const auto earlier = replica_.log.version_of(write.shard, write.write);
-  const bool is_repeat = earlier && earlier->sequence <= block.sequence;
+  const BlockHead& head = patches.head;
+  const BlockKey key{record.region, head.block};
+  const PatchOp op = staged.write.op;
+  const bool is_repeat = record.was_retried && store.log().contains(head.shard, key, record.write);
   if (is_repeat) {
-    // The block is committed again as it stands, so that the answer means two copies here too.
     ++replica_.counters.retries_recognised;
-    store.frames().release(frame);
-    store.restamp(write.key, block, write.epoch);
-  } else {
-    const Version version{write.epoch, block.sequence + 1};
-    store.install(block, {write.key, version, write.crc, true, write.write}, frame);
-    replica_.log.add(write.shard, {write.write, version});
-    ++replica_.counters.tenants[write.tenant].writes;
+    staged.write.wants_cache = false;
+    // The answer must mean two copies here too.
+    if (block.doubtful || block.epoch != head.epoch) commits_.add_unchanged(block, head);
+    return std::nullopt;
   }
-  begin_commit(write.key,
-               {.shard = write.shard,
-                .epoch = write.epoch,
-                .client = transfer.link,
-                .answer = {write.write.id, !is_repeat}},
-               now);
-}
-
-void Primary::begin_commit(BlockKey key, Commit commit, Nanos now) {
-  commit.serial = next_serial_++;
-  commit.replicated = replica_.map().shards[commit.shard].backup == kNoServer;
-  if (!commit.replicated) replicate(key, commit, now);
-  const Sharers sharers = std::exchange(replica_.store.at(commit.shard, key).sharers, {});
-  commit.sharers_left = replica_.sessions.invalidate(sharers, {key, commit.serial}, now);
-  finish_if_done(commits_.emplace(key, std::move(commit)).first, now);
-}
-
-void Primary::replicate(BlockKey key, Commit& commit, Nanos now) {
-  BlockCopy copy = replica_.store.copy_of(key, replica_.store.at(commit.shard, key));
-  copy.doubtful = false;  // Once the backup has it, two copies do.
-  commit.sent_on = replica_.peer(replica_.map().shards[commit.shard].backup, now);
-  replica_.network.lend(commit.sent_on, Lane::kDemand, Replicate{commit.epoch, commit.shard, copy});
-}
-
-void Primary::on_replicated(const Replicated& reply, Nanos now) {
-  const auto found = commits_.find(reply.key);
-  if (found == commits_.end()) return;
-  Commit& commit = found->second;
-  if (reply.epoch != commit.epoch ||
-      reply.version != replica_.store.at(commit.shard, reply.key).version()) {
-    return;
+  if (!replica_.is_intact(key.region, op, patches)) return Reason::kCorrupt;
+  if (!block.written()) {
+    const bool is_lost = key.region < replica_.map().shards[head.shard].lost_below;
+    if (is_lost && !patches.replaces_block(op, replica_.options.block_bytes)) return Reason::kLost;
+    if (const auto refusal = replica_.refusal_of_new_block(head.shard)) return refusal;
   }
-  if (!reply.accepted) return resend_later(commit, now);
-  commit.replicated = true;
-  finish_if_done(found, now);
+  const Version base = block.version();
+  if (!store.patch(block, patches, op, record)) return Reason::kFull;
+  commits_.add_patched(block, patches, base);
+  return std::nullopt;
 }
 
-void Primary::on_released(const std::vector<WriteRef>& writes, Nanos now) {
-  for (const WriteRef& write : writes) {
-    const auto found = commits_.find(write.key);
-    if (found == commits_.end() || found->second.serial != write.serial) continue;
-    --found->second.sharers_left;
-    finish_if_done(found, now);
+bool PrimaryWrites::await_commit(Lane lane, const Transfer& read, BlockKey key, ShardId shard,
+                                 Nanos now) {
+  Block& block = replica_.store.at(shard, key);
+  if (block.commit == kNoCommit) {
+    const Epoch epoch = replica_.map().shards[shard].epoch;
+    if (!can_commit(shard, epoch, now) || !commits_.has_room()) return false;
+    ++replica_.counters.doubts_settled;
+    commits_.begin(key.region, 0);
+    commits_.add_unchanged(block, {key.block, epoch, shard});
+    commits_.launch({}, now);
   }
+  block.is_awaited = true;
+  waiting_[key].push_back({lane, read});
+  conclude(now);
+  return true;
 }
 
-void Primary::finish_if_done(Commits::iterator found, Nanos now) {
-  if (!found->second.replicated || found->second.sharers_left != 0) return;
-  const BlockKey key = found->first;
-  Commit commit = std::move(found->second);
-  commits_.erase(found);
-
-  Block& block = replica_.store.at(commit.shard, key);
-  replica_.store.clear_doubt(key, block);
-  if (const SessionSlot* session = replica_.sessions.find(commit.client)) {
-    if (commit.answer.cacheable) block.sharers.add(*session);
-    replica_.network.send(commit.client, Lane::kDemand, commit.answer);
-  }
-  // These have had their turn on the link. The reads go first: no waiting write has taken effect,
-  // so this value is right for them all, and none waits for more than one commit.
-  std::stable_partition(commit.waiting.begin(), commit.waiting.end(),
-                        [](const Transfer& each) { return each.task == 0; });
-  for (const Transfer& transfer : commit.waiting) serve(Lane::kDemand, transfer, now);
+void PrimaryWrites::on_replicated(const Replicated& reply, Nanos now) {
+  commits_.on_replicated(reply, now);
+  conclude(now);
 }
 
-void Primary::resend_later(Commit& commit, Nanos now) {
-  commit.sent_on = kNoLink;
-  resend_at_ = std::min(resend_at_, now + replica_.options.timing.retry_ns);
+void PrimaryWrites::on_released(std::span<const CommitId> commits, Nanos now) {
+  commits_.on_released(commits);
+  conclude(now);
 }
 
-void Primary::on_closed(LinkId link, Nanos now) {
-  for (auto& [key, commit] : commits_) {
-    if (commit.sent_on == link) resend_later(commit, now);
-  }
-}
-
-void Primary::advance(Nanos now) {
-  if (now < resend_at_) return;
-  resend_at_ = kNever;
-  for (auto& [key, commit] : commits_) {
-    if (!commit.replicated && commit.sent_on == kNoLink) replicate(key, commit, now);
-  }
-}
-
-void Primary::on_map() {
-  std::erase_if(commits_, [&](const Commits::value_type& entry) {
-    const auto& commit = entry.second;
-    if (replica_.config(commit.shard, commit.epoch) != nullptr &&
-        !replica_.map().is_deleted(entry.first.region)) {
-      return false;
-    }
-    if (commit.client != kNoLink) {
-      replica_.network.send(commit.client, Lane::kDemand,
-                            WriteRefused{commit.answer.id, replica_.maps.epoch(), Reason::kRetry});
-    }
-    for (const Transfer& transfer : commit.waiting) refuse(Lane::kDemand, transfer, Reason::kRetry);
-    return true;
+void PrimaryWrites::on_map(Nanos now) {
+  commits_.on_map([&](const Commits::Commit& commit, const Commits::Entry& entry) {
+    wake({commit.region, entry.number}, *entry.block);
+    if (commit.task == 0) return;
+    staged_.at(commit.task).answer.refusals.push_back({entry.number, Reason::kRetry});
   });
+  conclude(now);
+}
+
+void PrimaryWrites::wake(BlockKey key, Block& block) {
+  if (!block.is_awaited) return;
+  block.is_awaited = false;
+  const auto waiters = waiting_.extract(key);
+  for (const Waiter& waiter : waiters.mapped()) {
+    is_write(waiter.transfer) ? woken_writes_.push_back(waiter.transfer.task)
+                              : woken_reads_.push_back(waiter);
+  }
+}
+
+void PrimaryWrites::answer_if_done(std::uint64_t task) {
+  const auto found = staged_.find(task);
+  Staged& staged = found->second;
+  if (staged.commits != 0 || !staged.left.empty()) return;
+  Written& answer = staged.answer;
+  answer.id = staged.write.write.id;
+  answer.part = staged.write.part;
+  answer.map_epoch = replica_.maps.epoch();
+  std::ranges::sort(answer.refusals, {}, &BlockRefusal::block);
+  replica_.network.send(staged.link, Lane::kDemand, std::move(answer));
+  staged_.erase(found);
+}
+
+// Those that waited have had their turn on the link. The reads go first: no write that waited with
+// them has taken effect, so none waits for more than the commits that it found.
+void PrimaryWrites::conclude(Nanos now) {
+  if (std::exchange(is_concluding_, true)) return;
+  for (;;) {
+    if (!woken_reads_.empty()) {
+      const Waiter waiter = woken_reads_.front();
+      woken_reads_.pop_front();
+      resume_(waiter.lane, waiter.transfer, now);
+    } else if (const Commits::Commit* commit = commits_.take_ended()) {
+      finish(*commit);
+    } else if (!woken_writes_.empty()) {
+      apply(woken_writes_.front(), now);
+      woken_writes_.pop_front();
+    } else {
+      break;
+    }
+  }
+  is_concluding_ = false;
+}
+
+void PrimaryWrites::finish(const Commits::Commit& commit) {
+  Block* settled = nullptr;
+  for (const Commits::Entry& entry : commit.entries) {
+    if (entry.block == nullptr || entry.block->doubtful) continue;
+    settled = entry.block;
+    wake({commit.region, entry.number}, *settled);
+  }
+  if (commit.task == 0) return;
+  Staged& staged = staged_.at(commit.task);
+  const SessionSlot* session = replica_.sessions.find(staged.link);
+  if (staged.write.wants_cache && settled != nullptr && session != nullptr) {
+    settled->sharers.add(*session);
+    staged.answer.cacheable = true;
+  }
+  --staged.commits;
+  answer_if_done(commit.task);
 }
 
 }  // namespace ff

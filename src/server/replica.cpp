@@ -52,11 +52,21 @@ bool Replica::is_intact(BlockKey key, std::uint32_t crc, Bytes data) {
   return intact;
 }
 
+bool Replica::is_intact(RegionId region, PatchOp op, const BlockPatches& patches) {
+  const bool intact = patches.is_intact(region, op, options.block_bytes);
+  if (!intact) ++counters.corrupt_blocks;
+  return intact;
+}
+
+WriteLog::Record& Replica::open_record(const WriteId& write, RegionId region,
+                                       Epoch writer_map_epoch) {
+  if (maps.epoch() >= writer_map_epoch) store.log().retire_before(write);
+  return store.log().open(write, region);
+}
+
 bool Replica::receive(ShardId shard, const BlockCopy& copy) {
   if (map().is_deleted(copy.key.region)) return true;
-  if (copy.data.size() != options.block_bytes || !store.apply(shard, copy)) return false;
-  log.add(shard, {copy.write, copy.version});
-  return true;
+  return copy.data.size() == options.block_bytes && store.apply(shard, copy);
 }
 
 std::optional<Reason> Replica::refusal_of_new_block(ShardId shard) const {

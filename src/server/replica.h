@@ -8,7 +8,6 @@
 #include "protocol/peer_watch.h"
 #include "server/block_store.h"
 #include "server/sessions.h"
-#include "server/write_log.h"
 
 namespace ff {
 
@@ -53,6 +52,7 @@ struct ServerCounters {
   std::uint64_t shards_given_up = 0;
   std::uint64_t retries_recognised = 0;
   std::uint64_t doubts_settled = 0;
+  std::uint64_t whole_blocks_replicated = 0;
   std::uint64_t corrupt_blocks = 0;
   std::uint64_t sent_to_relays = 0;  // Reads of its own crowded extents.
   std::uint64_t relay_fetches = 0;   // Blocks that it took in as a relay,
@@ -86,6 +86,9 @@ class Replica {
   void hold(ShardId shard, Nanos now);
 
   [[nodiscard]] bool is_intact(BlockKey key, std::uint32_t crc, Bytes data);
+  [[nodiscard]] bool is_intact(RegionId region, PatchOp op, const BlockPatches& patches);
+  // For a write that was sent under this map. See WriteLog::open.
+  WriteLog::Record& open_record(const WriteId& write, RegionId region, Epoch writer_map_epoch);
   // Takes a block from another copy. False if it has the wrong size or finds no room.
   bool receive(ShardId shard, const BlockCopy& copy);
   // Empty if both copies have room for a block that has never been written.
@@ -110,7 +113,6 @@ class Replica {
   PeerWatch watch;
   RelayTree relays;
   BlockStore store;
-  WriteLog log;
   Sessions sessions;
   std::unique_ptr<LinkScheduler> scheduler;
   ServerCounters counters;

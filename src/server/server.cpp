@@ -10,19 +10,20 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
                  [&](const Read& read) { primary_.on_read(link, lane, read, now); },
                  [&](const ReadPieces& read) { pieces_.on_read(link, lane, read, now); },
                  [&](const PromotePieces& promotion) { pieces_.on_promote(link, promotion, now); },
-                 [&](const Write& write) { primary_.on_write(link, write, now); },
+                 [&](const Write& write) { writes_.on_write(link, lane, write, now); },
                  [&](const Renew& renew) { on_renew(link, renew, now); },
                  [&](const Usage& usage) { on_usage(usage, now); },
                  [&](const Invalidated& confirmation) {
                    released_.clear();
                    replica_.sessions.confirm(link, confirmation.sequence, released_);
-                   primary_.on_released(released_, now);
+                   writes_.on_released(released_, now);
                  },
+                 [&](const ReplicatePatches& patches) { backup_.on_patches(link, patches, now); },
                  [&](const Replicate& replicate) { backup_.on_replicate(link, replicate, now); },
                  [&](const Replicated& reply) {
                    replica_.note_answer(link);
                    replica_.maps.notice(link, reply.map_epoch, now);
-                   primary_.on_replicated(reply, now);
+                   writes_.on_replicated(reply, now);
                  },
                  [&](const RoomNotice& notice) {
                    replica_.nearly_full_peers.erase(link);
@@ -73,7 +74,7 @@ void Server::on_closed(LinkId link, Nanos now) {
   replica_.sessions.on_closed(link);
   replica_.forget_peer(link);
   replica_.scheduler->expire_if([&](const Transfer& transfer) { return transfer.link == link; });
-  primary_.on_closed(link, now);
+  writes_.on_closed(link, now);
   backup_.on_closed(link, now);
   relay_.on_closed(link);
 }
@@ -88,7 +89,8 @@ void Server::advance(Lane lane, Nanos now) {
 
 void Server::serve(Lane lane, const Transfer& transfer, Nanos now) {
   if (PieceServer::owns(transfer)) return pieces_.serve(lane, transfer, now);
-  if (lane == Lane::kBulk && transfer.task != 0) return fill_source_.serve(transfer, now);
+  if (PrimaryWrites::is_write(transfer)) return writes_.serve(transfer, now);
+  if (transfer.task != 0) return fill_source_.serve(transfer, now);
   primary_.serve(lane, transfer, now);
 }
 
@@ -112,7 +114,7 @@ void Server::pick_batch(Nanos now) {
     if (!is_outdated) ++replica_.counters.tenants[transfer.read.tenant].dropped_late;
     const Reason reason = is_outdated ? Reason::kRetry : Reason::kDropped;
     PieceServer::owns(transfer) ? pieces_.refuse(Lane::kBulk, transfer, reason)
-                                : primary_.refuse(Lane::kBulk, transfer, reason);
+                                : replica_.refuse_read(Lane::kBulk, transfer, reason);
   }
 }
 
@@ -121,7 +123,7 @@ Nanos Server::next_due(Lane lane) const {
   const Nanos link_due = replica_.scheduler->next_due(lane);
   if (lane == Lane::kBulk)
     return std::min(link_due, replica_.store.is_sweeping() ? next_sweep_ : kNever);
-  return std::min({link_due, next_heartbeat_, replica_.sessions.next_due(), primary_.next_due(),
+  return std::min({link_due, next_heartbeat_, replica_.sessions.next_due(), writes_.next_due(),
                    backup_.next_due(), relay_.next_due(), replica_.watch.next_due()});
 }
 
@@ -138,9 +140,9 @@ void Server::run_timers(Nanos now) {
     replica_.sessions.raise_fence(replica_.maps.epoch(), now);
     released_.clear();
     replica_.sessions.expire(now, released_);
-    primary_.on_released(released_, now);
+    writes_.on_released(released_, now);
   }
-  primary_.advance(now);
+  writes_.advance(now);
   backup_.advance(now);
   relay_.advance(now);
   replica_.watch.advance(now);
@@ -197,7 +199,7 @@ void Server::on_map(const MapPtr& map, Nanos now) {
   replica_.sessions.raise_fence(map->epoch, now);
   replica_.scheduler->set_weights(map->weights);
   replica_.relays.on_map(*map);
-  primary_.on_map();
+  writes_.on_map(now);
   backup_.on_map(now);
   close_replaced_peers(*old, now);
   relay_.link_to_sources();
@@ -228,10 +230,7 @@ bool Server::take_roles(const ClusterMap& old, Nanos now) {
     const bool has_role = config.has_role(self);
     FF_ASSERT(config.epoch >= before.epoch && config.reset_epoch >= before.reset_epoch);
     const bool was_reset = config.reset_epoch > before.reset_epoch;
-    if (was_reset || (is_member && !has_role)) {
-      replica_.store.drop_shard(shard);
-      replica_.log.drop_shard(shard);
-    }
+    if (was_reset || (is_member && !has_role)) replica_.store.drop_shard(shard);
     if (before.primary == self && config.primary != self) ++replica_.counters.shards_given_up;
     // In any other merge, each agent's leases include one from the backup or from a base.
     const bool began_solo_merge = config.merging && config.solo && config.epoch != before.epoch;
@@ -281,7 +280,9 @@ void Server::resume(std::uint64_t incarnation, const MapPtr& saved_map,
 }
 
 bool Server::restore(ShardId shard, const BlockCopy& block) {
-  return replica_.is_intact(block.key, block.crc, block.data) && replica_.receive(shard, block);
+  // One that was damaged before it was saved is counted, and reads as an error as it did then.
+  std::ignore = replica_.is_intact(block.key, block.crc, block.data);
+  return replica_.receive(shard, block);
 }
 
 }  // namespace ff

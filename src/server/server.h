@@ -30,17 +30,13 @@ class Server final : public Machine {
   // controller may have admitted any of them.
   [[nodiscard]] std::vector<std::uint64_t> unjoined_incarnations() const;
   void for_each_block(ShardId shard, const std::function<void(const BlockCopy&)>& visit) const;
-  [[nodiscard]] std::vector<WriteRecord> records(ShardId shard) const {
-    return replica_.log.records(shard);
-  }
 
   // ---- Loading, before any other call, `resume` first. Discard the server if any part fails. ----
 
   void resume(std::uint64_t incarnation, const MapPtr& saved_map,
               std::vector<std::uint64_t> unjoined = {});
-  // False if the block is damaged or finds no room.
+  // False if the block finds no room.
   bool restore(ShardId shard, const BlockCopy& block);
-  void restore(ShardId shard, const WriteRecord& record) { replica_.log.add(shard, record); }
 
   // ---- Inspection ----
 
@@ -72,7 +68,8 @@ class Server final : public Machine {
 
   Replica replica_;
   Relay relay_{replica_};
-  Primary primary_{replica_, relay_};
+  PrimaryWrites writes_{replica_, std::bind_front(&Server::serve, this)};
+  Primary primary_{replica_, relay_, writes_};
   PieceServer pieces_{replica_};
   Backup backup_{replica_};
   FillSource fill_source_{replica_};
@@ -88,7 +85,7 @@ class Server final : public Machine {
   // Scratch space.
   std::vector<Transfer> picked_;
   std::vector<Transfer> dropped_;
-  std::vector<WriteRef> released_;
+  std::vector<CommitId> released_;
 };
 
 }  // namespace ff

@@ -54,39 +54,45 @@ void Sessions::raise_fence(Epoch map_epoch, Nanos now) {
   }
 }
 
-std::uint32_t Sessions::invalidate(Sharers sharers, WriteRef write, Nanos now) {
-  std::uint32_t waits = 0;
+void Sessions::note_changed(Sharers sharers, std::uint32_t block) {
   sharers.for_each(sessions_.size(), [&](SessionSlot slot) {
+    if (sessions_[slot].changed.empty()) untold_.push_back(slot);
+    sessions_[slot].changed.push_back(block);
+  });
+}
+
+std::uint32_t Sessions::invalidate(RegionId region, CommitId commit, Nanos now) {
+  std::uint32_t waits = 0;
+  for (const SessionSlot slot : untold_) {
     Session& session = sessions_[slot];
-    ++session.invalidations;
-    if (session.link != kNoLink) {
-      network_.send(session.link, Lane::kDemand, Invalidate{session.invalidations, write.key});
-    }
+    Invalidate message{++session.invalidations, region, std::exchange(session.changed, {})};
+    if (session.link != kNoLink) network_.send(session.link, Lane::kDemand, std::move(message));
     // Later grants follow this invalidation down the same lane, so only today's lease counts.
-    if (session.lease_until <= now) return;
-    session.waits.push_back({session.invalidations, session.lease_until, write});
+    if (session.lease_until <= now) continue;
+    session.waits.push_back({session.invalidations, session.lease_until, commit});
     next_expiry_ = std::min(next_expiry_, session.lease_until);
     ++waits;
-  });
+  }
+  untold_.clear();
   return waits;
 }
 
-void Sessions::confirm(LinkId link, std::uint64_t sequence, std::vector<WriteRef>& released) {
+void Sessions::confirm(LinkId link, std::uint64_t sequence, std::vector<CommitId>& released) {
   const SessionSlot* slot = find(link);
   if (slot == nullptr) return;
   auto& waits = sessions_[*slot].waits;
   for (; !waits.empty() && waits.front().sequence <= sequence; waits.pop_front()) {
-    released.push_back(waits.front().write);
+    released.push_back(waits.front().commit);
   }
 }
 
-void Sessions::expire(Nanos now, std::vector<WriteRef>& released) {
+void Sessions::expire(Nanos now, std::vector<CommitId>& released) {
   if (now < next_expiry_) return;
   next_expiry_ = kNever;
   for (Session& session : sessions_) {
     auto& waits = session.waits;
     for (; !waits.empty() && waits.front().deadline <= now; waits.pop_front()) {
-      released.push_back(waits.front().write);
+      released.push_back(waits.front().commit);
     }
     if (!waits.empty()) next_expiry_ = std::min(next_expiry_, waits.front().deadline);
   }

@@ -7,15 +7,9 @@
 #include <vector>
 
 #include "protocol/machine.h"
-#include "server/sharers.h"
+#include "server/block_store.h"
 
 namespace ff {
-
-// A write that waits for one sharer.
-struct WriteRef {
-  BlockKey key;
-  std::uint64_t serial = 0;
-};
 
 class Sessions {
  public:
@@ -36,10 +30,12 @@ class Sessions {
   [[nodiscard]] Epoch fenced_epoch() const { return fenced_epoch_; }
   void raise_fence(Epoch map_epoch, Nanos now);
 
-  // Returns how many times `write` will be handed back by confirm or expire.
-  std::uint32_t invalidate(Sharers sharers, WriteRef write, Nanos now);
-  void confirm(LinkId link, std::uint64_t sequence, std::vector<WriteRef>& released);
-  void expire(Nanos now, std::vector<WriteRef>& released);
+  void note_changed(Sharers sharers, std::uint32_t block);
+  // Tells each sharer of the blocks noted since the last call, which are of this region. Returns
+  // how many times the commit will be handed back by confirm or expire.
+  std::uint32_t invalidate(RegionId region, CommitId commit, Nanos now);
+  void confirm(LinkId link, std::uint64_t sequence, std::vector<CommitId>& released);
+  void expire(Nanos now, std::vector<CommitId>& released);
   [[nodiscard]] Nanos next_due() const { return std::min(next_expiry_, next_fence_); }
 
   // A promotion can overtake its prefetch. False for a prefetch that was served that way already.
@@ -53,7 +49,7 @@ class Sessions {
   struct Wait {
     std::uint64_t sequence;
     Nanos deadline;
-    WriteRef write;
+    CommitId commit;
   };
   struct Session {
     LinkId link = kNoLink;  // kNoLink once closed.
@@ -61,6 +57,7 @@ class Sessions {
     Epoch map_epoch = 0;
     std::uint64_t invalidations = 0;
     std::deque<Wait> waits;
+    std::vector<std::uint32_t> changed;  // Blocks that it has yet to be told of.
     std::uint64_t last_prefetch = 0;
     std::vector<std::uint64_t> promoted_early;
   };
@@ -68,6 +65,7 @@ class Sessions {
   Network& network_;
   std::vector<Session> sessions_;
   absl::flat_hash_map<LinkId, SessionSlot> slots_;
+  std::vector<SessionSlot> untold_;
   Epoch fenced_epoch_ = 0;
   Nanos next_expiry_ = kNever;
   Nanos next_fence_ = kNever;

@@ -1,44 +1,82 @@
 #include "server/write_log.h"
 
+#include <algorithm>
+
 namespace ff {
+namespace {
 
-void WriteLog::add(ShardId shard, const WriteRecord& record) {
-  if (record.write.id == 0) return;
-  Node& node = nodes_[{shard, record.write.node}];
-  // A write that two primaries applied may have been read under the lower sequence.
-  Version& version = node.versions.try_emplace(record.write.id, record.version).first->second;
-  if (record.version.sequence < version.sequence) version = record.version;
-  node.floor = std::max(node.floor, record.write.floor);
-  node.versions.erase(node.versions.begin(), node.versions.lower_bound(node.floor));
+template <typename Vector, typename Predicate>
+void remove_from(Vector& vector, Predicate doomed) {
+  vector.erase(std::remove_if(vector.begin(), vector.end(), doomed), vector.end());
 }
 
-bool WriteLog::is_stale(ShardId shard, const WriteId& write) const {
-  const auto node = nodes_.find({shard, write.node});
-  return node != nodes_.end() && write.id < node->second.floor;
+}  // namespace
+
+bool WriteLog::is_stale(const WriteId& write) const {
+  const auto slot = slots_.find(slot_of(write));
+  return slot != slots_.end() && std::ranges::any_of(slot->second, [&](const Record& record) {
+           return record.write.id > write.id;
+         });
 }
 
-std::optional<Version> WriteLog::version_of(ShardId shard, const WriteId& write) const {
-  const auto node = nodes_.find({shard, write.node});
-  if (node == nodes_.end()) return std::nullopt;
-  const auto found = node->second.versions.find(write.id);
-  if (found == node->second.versions.end()) return std::nullopt;
-  return found->second;
+WriteLog::Record& WriteLog::open(const WriteId& write, RegionId region) {
+  auto& records = slots_[slot_of(write)];
+  auto* found = std::ranges::find(records, write, &Record::write);
+  return found != records.end() ? *found : records.emplace_back(Record{write, region});
 }
 
-std::vector<WriteRecord> WriteLog::records(ShardId shard) const {
-  std::vector<WriteRecord> result;
-  for (auto node = nodes_.lower_bound({shard, 0});
-       node != nodes_.end() && node->first.first == shard; ++node) {
-    for (const auto& [id, version] : node->second.versions) {
-      result.push_back({{id, node->second.floor, node->first.second}, version});
+void WriteLog::retire_before(const WriteId& write) {
+  remove_from(slots_[slot_of(write)], [&](const Record& record) {
+    if (record.write.id >= write.id) return false;
+    for (const Noted& noted : std::span(record.blocks).first(record.indexed)) {
+      const auto contents = index_.find({record.region, noted.block});
+      if (contents == index_.end()) continue;
+      remove_from(contents->second.writes, [&](const WriteId& in) { return in == record.write; });
+      if (contents->second.writes.empty()) index_.erase(contents);
     }
+    return true;
+  });
+}
+
+void WriteLog::index(Record& record) {
+  for (; record.indexed < record.blocks.size(); ++record.indexed) {
+    const auto [block, shard, drops] = record.blocks[record.indexed];
+    if (drops != drops_of(shard)) continue;
+    Contents& contents = index_[{record.region, block}];
+    if (std::exchange(contents.drops, drops) != drops) contents.writes.clear();
+    contents.writes.push_back(record.write);
   }
-  return result;
+}
+
+std::span<const WriteId> WriteLog::look_up(ShardId shard, BlockKey key) {
+  for (const Slot& slot : unindexed_) {
+    for (Record& record : slots_.at(slot)) index(record);
+  }
+  unindexed_.clear();
+  const auto contents = index_.find(key);
+  if (contents == index_.end() || contents->second.drops != drops_of(shard)) return {};
+  return contents->second.writes;
+}
+
+bool WriteLog::contains(ShardId shard, BlockKey key, const WriteId& write) {
+  return std::ranges::count(look_up(shard, key), write) != 0;
+}
+
+std::vector<WriteId> WriteLog::writes_in(ShardId shard, BlockKey key) {
+  const auto found = look_up(shard, key);
+  std::vector writes(found.begin(), found.end());
+  std::ranges::sort(writes);  // So that a simulation repeats.
+  return writes;
+}
+
+void WriteLog::replace(ShardId shard, BlockKey key, std::span<const WriteId> writes) {
+  if (!look_up(shard, key).empty()) index_.erase(key);
+  for (const WriteId& write : writes) note(open(write, key.region), shard, key.block);
 }
 
 void WriteLog::drop_shard(ShardId shard) {
-  nodes_.erase(nodes_.lower_bound({shard, 0}),
-               nodes_.upper_bound({shard, std::numeric_limits<NodeId>::max()}));
+  if (shard >= drops_.size()) drops_.resize(shard + 1);
+  ++drops_[shard];
 }
 
 }  // namespace ff

@@ -1,9 +1,14 @@
-// Remembers the writes that their nodes may still retry, so that none is applied twice.
+// Which writes each block contains, of those that their nodes may still retry. That belongs to the
+// block's version: it travels with the block, and is replaced with it.
+//
+// Writes are noted in lists, at the cost of an append. Only retries and whole copies ask by block,
+// so the lists are indexed only then.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
-#include <optional>
 #include <vector>
 
 #include "protocol/messages.h"
@@ -11,21 +16,56 @@
 namespace ff {
 
 class WriteLog {
+  struct Noted {
+    std::uint32_t block;
+    ShardId shard;
+    std::uint32_t drops;  // Of its shard, by then.
+  };
+
  public:
-  void add(ShardId shard, const WriteRecord& record);
-  // Whether its node has since said that it is finished with this write.
-  [[nodiscard]] bool is_stale(ShardId shard, const WriteId& write) const;
-  [[nodiscard]] std::optional<Version> version_of(ShardId shard, const WriteId& write) const;
-  [[nodiscard]] std::vector<WriteRecord> records(ShardId shard) const;
+  struct Record {
+    WriteId write;
+    RegionId region = 0;
+    bool was_retried = false;
+    std::size_t indexed = 0;
+    std::vector<Noted> blocks;
+  };
+
+  // Whether its node has since finished with this write.
+  [[nodiscard]] bool is_stale(const WriteId& write) const;
+  // The reference lasts until the next call but `note` and `contains`.
+  Record& open(const WriteId& write, RegionId region);
+  // Forgets the earlier writes of its slot, before `open`. The server's map must be as new as the
+  // writer's was: tries that are still under way then can't reach a copy made from this one.
+  void retire_before(const WriteId& write);
+  void note(Record& record, ShardId shard, std::uint32_t block) {
+    if (record.indexed == record.blocks.size()) unindexed_.insert(slot_of(record.write));
+    record.blocks.push_back({block, shard, drops_of(shard)});
+  }
+
+  [[nodiscard]] bool contains(ShardId shard, BlockKey key, const WriteId& write);
+  [[nodiscard]] std::vector<WriteId> writes_in(ShardId shard, BlockKey key);
+  void replace(ShardId shard, BlockKey key, std::span<const WriteId> writes);
   void drop_shard(ShardId shard);
 
  private:
-  struct Node {
-    std::uint64_t floor = 0;
-    absl::btree_map<std::uint64_t, Version> versions;  // By id, none below the floor.
+  using Slot = std::pair<NodeId, std::uint32_t>;
+  struct Contents {
+    std::uint32_t drops = 0;
+    absl::InlinedVector<WriteId, 1> writes;
   };
 
-  absl::btree_map<std::pair<ShardId, NodeId>, Node> nodes_;
+  static Slot slot_of(const WriteId& write) { return {write.node, write.slot}; }
+  [[nodiscard]] std::uint32_t drops_of(ShardId shard) const {
+    return shard < drops_.size() ? drops_[shard] : 0;
+  }
+  std::span<const WriteId> look_up(ShardId shard, BlockKey key);
+  void index(Record& record);
+
+  absl::flat_hash_map<Slot, absl::InlinedVector<Record, 1>> slots_;
+  absl::flat_hash_map<BlockKey, Contents> index_;
+  absl::flat_hash_set<Slot> unindexed_;
+  std::vector<std::uint32_t> drops_;  // By shard.
 };
 
 }  // namespace ff

@@ -13,7 +13,6 @@ void ServerHost::start(const SavedData* saved) {
       copy.data = data;
       if (!server_->restore(shard, copy)) fail(FF_INTERNAL, "a saved block was refused");
     }
-    for (const auto& [shard, record] : saved->records) server_->restore(shard, record);
   }
   host_.start(*server_);
 }
@@ -27,8 +26,6 @@ SavedData ServerHost::save() const {
       std::ranges::copy(data,
                         saved.blocks.emplace_back(SavedData::Block{shard, copy}).data.begin());
     });
-    for (const WriteRecord& record : server_->records(shard))
-      saved.records.emplace_back(shard, record);
   }
   return saved;
 }

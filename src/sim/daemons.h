@@ -20,7 +20,6 @@ struct SavedData {
   MapPtr map;
   std::vector<std::uint64_t> unjoined;
   std::vector<Block> blocks;
-  std::vector<std::pair<ShardId, WriteRecord>> records;
 };
 
 class ServerHost {

@@ -16,10 +16,16 @@ constexpr Nanos kAdvanceNs = 100;
 
 Bytes* block_of(Message& message) {
   if (auto* data = std::get_if<Data>(&message)) return &data->data;
-  if (auto* write = std::get_if<Write>(&message)) return &write->data;
   if (auto* replicate = std::get_if<Replicate>(&message)) return &replicate->block.data;
   if (auto* fill = std::get_if<Fill>(&message)) return &fill->block.data;
   return nullptr;
+}
+
+std::size_t carried_bytes(const Message& message) {
+  Bytes patches;
+  if (const auto* write = std::get_if<Write>(&message)) patches = write->patches;
+  if (const auto* copy = std::get_if<ReplicatePatches>(&message)) patches = copy->patches;
+  return wire_bytes(message) - patches.size() + unshortened_bytes(patches, kShortBlockBytes);
 }
 
 std::size_t index_of(Lane lane) { return static_cast<std::size_t>(lane); }
@@ -74,7 +80,7 @@ void Host::close(LinkId link) {
 void Host::send(LinkId link, Lane lane, const Message& message) {
   const auto found = links_.find(link);
   if (found == links_.end() || found->second.closed) return;
-  const std::size_t bytes = wire_bytes(message);
+  const std::size_t bytes = carried_bytes(message);
   ++traffic_.messages[message.index()];
   traffic_.bytes[message.index()] += bytes;
 

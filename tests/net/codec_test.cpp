@@ -23,16 +23,21 @@ MapUpdate map_with_primary(ServerId primary) {
 }
 
 std::vector<Message> samples() {
-  const BlockCopy copy{
-      .key = {1, 2}, .version = {3, 4}, .crc = 5, .doubtful = true, .data = kBlock};
+  const BlockCopy copy{.key = {1, 2},
+                       .version = {3, 4},
+                       .crc = 5,
+                       .doubtful = true,
+                       .writes = {{6, 7, 8}},
+                       .data = kBlock};
   return {Read{.id = 1, .key = {2, 3}, .sealed_epoch = 4, .kind = ReadKind::kPromote},
-          Write{.write = {1, 2, 3}, .shard = 9, .data = kBlock},
+          Write{.write = {1, 2, 3}, .op = PatchOp::kAddInt8},
+          Written{.id = 1, .refusals = {{2, Reason::kLost}, {3, Reason::kFull}}},
           Data{.id = 1, .data = kBlock},
           ReadRefused{.id = 1, .reason = Reason::kCorrupt},
           Grant{.id = 1, .lease_ns = kSecond},
           Replicate{.epoch = 8, .block = copy},
           Fill{.shard = 8, .block = copy},
-          Pulled{.cursor = {1, 2}, .records = {{{1, 2, 3}, {4, 5}}}},
+          Pulled{.cursor = {1, 2}},
           Heartbeat{.server = 2, .filled = {{1, 2}}},
           Ping{.is_answer = true},
           Complaint{.from = 1, .unreachable = {2, 3}},
@@ -51,10 +56,26 @@ TEST(Codec, MessagesSurviveTheTrip) {
 
 TEST(Codec, LayoutHasNoPadding) {
   using namespace std::string_literals;
-  std::string frame = frame_of(Invalidate{.sequence = 1, .key = {2, 3}});
+  std::string frame = frame_of(Invalidate{.sequence = 1, .region = 2, .blocks = {3}});
   stamp_times(frame, 5 * kMicrosecond, 64);
-  EXPECT_EQ(frame, "\x1c\0\0\x0a\x04\0\0\0\x05\0\0\0\x01\0\0\0\0\0\0\0\x02\0\0\0\x03\0\0\0"s);
+  EXPECT_EQ(frame,
+            "\x20\0\0\x0a\x04\0\0\0\x05\0\0\0\x01\0\0\0\0\0\0\0\x02\0\0\0\x01\0\0\0\x03\0\0\0"s);
   EXPECT_EQ(wire_bytes(Data{}), kFrameHeaderBytes + 29 + kBlockBytes);
+}
+
+TEST(Codec, APayloadIsTheRestOfItsFrame) {
+  const std::string frame =
+      frame_of(ReplicatePatches{.bases = {{1, 2}, {3, 4}}, .patches = {Bytes(kBlock).first(100)}});
+  const auto message = std::get<ReplicatePatches>(parse(frame));
+  EXPECT_EQ(message.bases, (std::vector<Version>{{1, 2}, {3, 4}}));
+  EXPECT_TRUE(std::ranges::equal(message.patches, Bytes(kBlock).first(100)));
+  EXPECT_EQ(wire_bytes(message), frame.size());
+}
+
+TEST(Codec, RefusesAVectorThatIsLongerThanItsFrame) {
+  std::string frame = frame_of(Invalidate{.blocks = {3}});
+  frame[frame.size() - 5] = '\xff';
+  EXPECT_THROW(parse(frame), Error);
 }
 
 TEST(Codec, RefusesShortenedFrames) {

@@ -93,7 +93,8 @@ TEST_P(HostTest, FrozenBlocksOutliveTheReuseOfTheirFrames) {
     for (std::uint64_t id = 0; id < kBlocks;) {
       const Host::Guard guard(*server.host);
       for (int i = 0; i < 8; ++i, ++id) {
-        const FramePool::Id frame = frames.store(block_of(id)).value();
+        const FramePool::Id frame = frames.take().value();
+        std::ranges::copy(block_of(id), frames.writable(frame).begin());
         frames.freeze(frame);
         server.host->lend_frozen(server.received[0].link, Lane::kBulk,
                                  Data{id, 0, frames.at(frame)});
@@ -107,11 +108,10 @@ TEST_P(HostTest, FrozenBlocksOutliveTheReuseOfTheirFrames) {
 TEST_P(HostTest, AMessageMayBeLargerThanTheReceiveBuffer) {
   Peer server(listener());
   Peer client(dialler());
-  Pulled pulled;
-  pulled.records.resize(200'000);
-  client.locked([&] { client.host->send(client.host->connect(address_), Lane::kBulk, pulled); });
+  const Invalidate large{.blocks = std::vector<std::uint32_t>(400'000, 7)};
+  client.locked([&] { client.host->send(client.host->connect(address_), Lane::kBulk, large); });
   ASSERT_TRUE(server.eventually([&] { return !server.received.empty(); }));
-  EXPECT_EQ(std::get<Pulled>(server.received[0].message).records.size(), pulled.records.size());
+  EXPECT_EQ(std::get<Invalidate>(server.received[0].message).blocks, large.blocks);
 }
 
 TEST_P(HostTest, OnlyTheOtherEndHearsOfAClose) {

@@ -27,12 +27,14 @@ std::string text_of(const fs::path& file) {
   return text.str();
 }
 
+constexpr WriteId kWrite{11, 10, 2};
+
 class SavedData : public testing::Test {
  protected:
   SavedData() { fs::create_directories(directory_); }
   ~SavedData() override { fs::remove_all(directory_); }
 
-  // Blocks 0 and 1 of region 5 in shard 1, the second doubtful, and one write record.
+  // Blocks 0 and 1 of region 5 in shard 1, the second doubtful, and with the record of a write.
   void save_sample() {
     Server server(options_, network_);
     const ClusterMap map{.cluster_id = 9,
@@ -43,13 +45,12 @@ class SavedData : public testing::Test {
     for (std::uint32_t block = 0; block < 2; ++block) {
       const auto data = content(block);
       const BlockKey key{5, block};
-      const WriteId write = block == 1 ? WriteId{11, 10, 2} : WriteId{};
-      ASSERT_TRUE(server.restore(1, {key, {3, 8}, checksum(key, data), block == 1, write, data}));
+      const std::vector<WriteId> writes(block, kWrite);
+      ASSERT_TRUE(server.restore(1, {key, {3, 8}, checksum(key, data), block == 1, writes, data}));
     }
-    server.restore(1, WriteRecord{{11, 10, 2}, {3, 8}});
     save_server(server, kId, file_);
   }
-  static void expect_sample(const Server& server) {
+  static void expect_sample(const Server& server, bool has_records = true) {
     EXPECT_EQ(server.saved_incarnation(), kIncarnation);
     EXPECT_EQ(server.map()->cluster_id, 9);
     EXPECT_EQ(server.map()->shards.at(1).epoch, 3);
@@ -58,14 +59,10 @@ class SavedData : public testing::Test {
       EXPECT_EQ(copy.key, (BlockKey{5, next}));
       EXPECT_EQ(copy.version, (Version{3, 8}));
       EXPECT_EQ(copy.doubtful, next == 1);
-      EXPECT_EQ(copy.write.id, next == 1 ? 11 : 0);
+      EXPECT_EQ(copy.writes, std::vector<WriteId>(has_records ? next : 0, kWrite));
       EXPECT_TRUE(std::ranges::equal(copy.data, content(next++)));
     });
     EXPECT_EQ(next, 2);
-    const std::vector<WriteRecord> records = server.records(1);
-    EXPECT_TRUE(std::ranges::any_of(records, [](const WriteRecord& record) {
-      return record.write.id == 11 && record.write.floor == 10 && record.write.node == 2;
-    }));
   }
   std::unique_ptr<Server> load() { return load_server(options_, network_, file_); }
   void overwrite(const std::string& bytes) { std::ofstream(file_, std::ios::binary) << bytes; }
@@ -90,6 +87,11 @@ TEST_F(SavedData, ComesBackWholeAndIsPrivate) {
 // Never regenerate the fixture: add one for each new format.
 TEST_F(SavedData, FormatOneStillOpens) {
   fs::copy_file(FIXTURES "/format-1.data", file_);
+  expect_sample(*load(), /*has_records=*/false);
+}
+
+TEST_F(SavedData, FormatTwoStillOpens) {
+  fs::copy_file(FIXTURES "/format-2.data", file_);
   expect_sample(*load());
 }
 
@@ -146,7 +148,7 @@ TEST_F(SavedData, ASectionThatIsIntactButNotUnderstoodIsRefusedAndKept) {
   save_sample();
   std::string bytes = text_of(file_);
   constexpr std::uint32_t kUnknownKind = 9;
-  constexpr std::uint32_t kLastSection = 5;
+  constexpr std::uint32_t kLastSection = 4;
   const std::array<std::uint32_t, 3> header{kUnknownKind, 0,
                                             checksum({kUnknownKind, kLastSection}, {})};
   std::memcpy(&bytes[bytes.size() - sizeof header], header.data(), sizeof header);

@@ -19,7 +19,7 @@ class Sweeping : public testing::Test {
 
   void put(BlockKey key, std::uint64_t write) {
     store_.apply(
-        0, {.key = key, .version = {1, 1}, .doubtful = true, .write = {write}, .data = kData});
+        0, {.key = key, .version = {1, 1}, .doubtful = true, .writes = {{write}}, .data = kData});
   }
   int sweep_all() {
     int steps = 0;
@@ -43,7 +43,7 @@ TEST_F(Sweeping, LeavesAloneWhatADroppedShardHasTakenSince) {
   put({1, 5}, 7);
   EXPECT_GT(sweep_all(), 4);
   EXPECT_EQ(store_.frames().used(), 1);
-  EXPECT_EQ(store_.next(0, {})->write.id, 7);
+  EXPECT_EQ(store_.next(0, {})->writes, std::vector<WriteId>{{7}});
 }
 
 }  // namespace

@@ -41,14 +41,16 @@ struct SavedBlock {
   BlockCopy copy;
 
   FF_FIELDS(shard, copy.key.region, copy.key.block, copy.version, copy.crc, copy.doubtful,
-            copy.write)
+            copy.writes)
 };
 
-struct SavedRecord {
-  ShardId shard = 0;
-  WriteRecord record;
+// Format 1 kept the records of writes in another form. They are skipped: the agents that could
+// retry those writes speak another wire version.
+struct SavedBlockOfFormatOne {
+  SavedBlock block;
 
-  FF_FIELDS(shard, record)
+  FF_FIELDS(block.shard, block.copy.key.region, block.copy.key.block, block.copy.version,
+            block.copy.crc, block.copy.doubtful)
 };
 
 // Covers the section's place too, so that a lost, repeated or moved one is noticed.
@@ -118,10 +120,12 @@ class SectionReader {
   std::uint32_t index_ = 0;
 };
 
-void read_head(SectionReader& reader, ServerId id, Server& server) {
+// Returns the file's format.
+std::uint32_t read_start(SectionReader& reader, ServerId id, Server& server) {
   reader.require(reader.next() == Kind::kFormat, "is not a format number");
-  if (const auto version = reader.body<std::uint32_t>(); version != kSavedDataVersion) {
-    fail(FF_INVALID, "it has format {}, and this release reads format {}", version,
+  const auto version = reader.body<std::uint32_t>();
+  if (version == 0 || version > kSavedDataVersion) {
+    fail(FF_INVALID, "it has format {}, and this release reads formats up to {}", version,
          kSavedDataVersion);
   }
   reader.require(reader.next() == Kind::kServer, "does not describe a server");
@@ -130,14 +134,15 @@ void read_head(SectionReader& reader, ServerId id, Server& server) {
   reader.require(saved.map.is_well_formed() && saved.map.epoch > 0, "has an unsound map");
   server.resume(saved.incarnation, std::make_shared<ClusterMap>(std::move(saved.map)),
                 std::move(saved.unjoined));
+  return version;
 }
 
-void read_block(const SectionReader& reader, Server& server) {
-  auto [shard, copy] = reader.body<SavedBlock>(kBlockBytes);
+void read_block(const SectionReader& reader, std::uint32_t version, Server& server) {
+  auto [shard, copy] = version == 1 ? reader.body<SavedBlockOfFormatOne>(kBlockBytes).block
+                                    : reader.body<SavedBlock>(kBlockBytes);
   copy.data = reader.block();
   reader.require(shard < server.map()->shards.size(), "names an unknown shard");
   if (server.restore(shard, copy)) return;
-  reader.require_intact(checksum(copy.key, copy.data) == copy.crc, "has a damaged block");
   fail(FF_FULL, "it holds more blocks than the server's capacity");
 }
 
@@ -180,25 +185,19 @@ void write_saved_data(const Server& server, ServerId id, std::ostream& out) {
       body.assign(reinterpret_cast<const char*>(copy.data.data()), copy.data.size());
       writer.write(Kind::kBlock, body += pack(SavedBlock{shard, copy}));
     });
-    for (const WriteRecord& record : server.records(shard)) {
-      writer.write(Kind::kRecord, pack(SavedRecord{shard, record}));
-    }
   }
   writer.write(Kind::kEnd, "");
 }
 
 void read_saved_data(std::istream& in, ServerId id, Server& server) {
   SectionReader reader(in);
-  read_head(reader, id, server);
+  const std::uint32_t version = read_start(reader, id, server);
   for (Kind kind = reader.next(); kind != Kind::kEnd; kind = reader.next()) {
     if (kind == Kind::kBlock) {
-      read_block(reader, server);
-      continue;
+      read_block(reader, version, server);
+    } else {
+      reader.require(kind == Kind::kRecord && version == 1, "is of an unknown kind");
     }
-    reader.require(kind == Kind::kRecord, "is of an unknown kind");
-    const auto [shard, record] = reader.body<SavedRecord>();
-    reader.require(shard < server.map()->shards.size(), "names an unknown shard");
-    server.restore(shard, record);
   }
 }
 

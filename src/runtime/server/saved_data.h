@@ -1,4 +1,4 @@
-// A stopped server's blocks, write records and map, as one file. docs/formats.md lays it out.
+// A stopped server's blocks and map, as one file. docs/formats.md lays it out.
 #pragma once
 
 #include <filesystem>
@@ -9,7 +9,7 @@
 
 namespace ff {
 
-inline constexpr std::uint32_t kSavedDataVersion = 1;
+inline constexpr std::uint32_t kSavedDataVersion = 2;
 
 void write_saved_data(const Server& server, ServerId id, std::ostream& out);
 // `server` is new. Throws FF_CORRUPT if bytes that were read prove the data damaged, and another

@@ -1,0 +1,108 @@
+#include "server/patching.h"
+
+#include <bit>
+#include <functional>
+
+#include "base/checksum.h"
+
+namespace ff {
+namespace {
+
+constexpr std::uint32_t kSignBit = 0x80000000;
+constexpr std::uint32_t kInfinity = 0x7f800000;
+
+// The 16-bit floats are added as 32-bit ones and rounded to even, as numpy and PyTorch do.
+struct Float16 {
+  static constexpr int kShift = 13;
+  static constexpr std::uint32_t kRebias = (127 - 15) << 23;
+
+  static float widen(std::uint32_t half) {
+    const std::uint32_t size = half & 0x7fff;
+    std::uint32_t bits = (size << kShift) + kRebias;
+    if (size >= 0x7c00) bits |= kInfinity;
+    if (size < 0x400) bits = std::bit_cast<std::uint32_t>(static_cast<float>(size) * 0x1p-24F);
+    return std::bit_cast<float>(bits | (half << 16 & kSignBit));
+  }
+  static std::uint32_t narrow(std::uint32_t bits) {
+    const std::uint32_t size = bits & ~kSignBit;
+    std::uint32_t half = (size - kRebias + 0xfff + (size >> kShift & 1)) >> kShift;
+    if (size >= std::bit_cast<std::uint32_t>(0x1p16F)) half = size > kInfinity ? 0x7e00 : 0x7c00;
+    if (size < std::bit_cast<std::uint32_t>(0x1p-14F)) {
+      // Beside one half, a float's last place is that of a subnormal.
+      half = std::bit_cast<std::uint32_t>(std::bit_cast<float>(size) + 0.5F) & 0x7ff;
+    }
+    return half | (bits & kSignBit) >> 16;
+  }
+};
+
+struct Bfloat16 {
+  static float widen(std::uint32_t half) { return std::bit_cast<float>(half << 16); }
+  // A sum that is NaN has no low bits to round.
+  static std::uint32_t narrow(std::uint32_t bits) {
+    return (bits + 0x7fff + (bits >> 16 & 1)) >> 16;
+  }
+};
+
+template <typename Format>
+struct AddNarrow {
+  std::uint32_t operator()(std::uint16_t left, std::uint16_t right) const {
+    return Format::narrow(std::bit_cast<std::uint32_t>(Format::widen(left) + Format::widen(right)));
+  }
+};
+
+template <typename Element, typename Add = std::plus<>>
+void add_as(std::byte* __restrict to, Bytes from) {
+  for (std::size_t at = 0; at < from.size(); at += sizeof(Element)) {
+    Element sum;
+    Element addend;
+    std::memcpy(&sum, to + at, sizeof sum);
+    std::memcpy(&addend, from.data() + at, sizeof addend);
+    sum = static_cast<Element>(Add{}(sum, addend));
+    std::memcpy(to + at, &sum, sizeof sum);
+  }
+}
+
+void apply(PatchOp op, std::byte* to, Bytes from) {
+  switch (op) {
+    case PatchOp::kSet:
+      return static_cast<void>(std::memcpy(to, from.data(), from.size()));
+    case PatchOp::kAddInt8:
+      return add_as<std::uint8_t>(to, from);
+    case PatchOp::kAddInt16:
+      return add_as<std::uint16_t>(to, from);
+    case PatchOp::kAddInt32:
+      return add_as<std::uint32_t>(to, from);
+    case PatchOp::kAddInt64:
+      return add_as<std::uint64_t>(to, from);
+    case PatchOp::kAddFloat16:
+      return add_as<std::uint16_t, AddNarrow<Float16>>(to, from);
+    case PatchOp::kAddBfloat16:
+      return add_as<std::uint16_t, AddNarrow<Bfloat16>>(to, from);
+    case PatchOp::kAddFloat32:
+      return add_as<float>(to, from);
+    case PatchOp::kAddFloat64:
+      return add_as<double>(to, from);
+  }
+}
+
+}  // namespace
+
+std::uint32_t apply_patches(BlockKey key, const BlockPatches& patches, PatchOp op,
+                            std::span<std::byte> block, std::uint32_t crc) {
+  patches.for_each([&](const PatchHead& patch, Bytes bytes) {
+    const std::span<std::byte> range = block.subspan(patch.offset, patch.length);
+    const bool sets = op == PatchOp::kSet;
+    if (sets && range.size() == block.size()) {
+      apply(op, range.data(), bytes);
+      crc = patch.crc;
+      return;
+    }
+    const std::uint32_t before = patch_checksum(key, op, patch.offset, range);
+    apply(op, range.data(), bytes);
+    const std::uint32_t after = sets ? patch.crc : patch_checksum(key, op, patch.offset, range);
+    crc ^= shift_checksum(before ^ after, block.size() - patch.offset - patch.length);
+  });
+  return crc;
+}
+
+}  // namespace ff
