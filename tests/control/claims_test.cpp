@@ -5,6 +5,7 @@
 #include "base/files.h"
 #include "base/parallel.h"
 #include "control/control_fixture.h"
+#include "runtime/agent/node_claims.h"
 #include "runtime/control/operator_client.h"
 #include "runtime/life_sign.h"
 
@@ -28,6 +29,53 @@ TEST(LifeSign, OnlyAFreeLockOnThatStartsOwnFileProvesItsEnd) {
   EXPECT_EQ(LifeSign::of(host.path(), 3, 7), Life::kEnded);
   EXPECT_EQ(LifeSign::of(host.path(), 3, 8), Life::kUnknown) << "it has moved to another host";
   EXPECT_EQ(LifeSign(host.path(), 3).previous_incarnation(), 7);
+}
+
+class MockCatalog : public CatalogClient {
+ public:
+  MOCK_METHOD(Registration, register_agent, (NodeId, std::uint32_t), (override));
+  MOCK_METHOD(TenantInfo, authenticate, (const std::string&), (override));
+  MOCK_METHOD(RegionInfo, create, (TenantId, const JobRef&, const NewRegion&), (override));
+  MOCK_METHOD(RegionInfo, open, (TenantId, const std::string&), (override));
+  MOCK_METHOD(RegionInfo, reopen, (TenantId, const JobRef&, RegionId), (override));
+  MOCK_METHOD(std::vector<ListedRegion>, list, (TenantId, const std::string&), (override));
+  MOCK_METHOD(RegionInfo, publish, (const JobRef&, RegionId, Epoch), (override));
+  MOCK_METHOD(void, remove, (TenantId, const std::string&), (override));
+  MOCK_METHOD(void, discard, (const JobRef&, RegionId), (override));
+  MOCK_METHOD(void, end_job, (const JobRef&), (override));
+  MOCK_METHOD(std::vector<RegionId>, hold, (const HoldRecord&), (override));
+  MOCK_METHOD(void, try_hold, (const HoldRecord&), (override));
+};
+
+TEST(NodeClaims, ACreateWithNoAnswerIsCleanedUpWhenItsJobEnds) {
+  constexpr JobRef kJob{0, 1, 5};
+  testing::StrictMock<MockCatalog> catalog;
+  NodeClaims claims(catalog, {0, 1});
+  EXPECT_CALL(catalog, create).WillOnce(testing::Throw(Error(FF_UNAVAILABLE, "silence")));
+  EXPECT_THAT([&] { claims.create(1, kJob, {}); }, Fails(FF_UNAVAILABLE, "silence"));
+  claims.finish({0, 1, 6});
+  claims.retry();
+  EXPECT_CALL(catalog, end_job(kJob));
+  claims.finish(kJob);
+  claims.retry();
+}
+
+TEST(NodeClaims, OnlyWhatNoReturningJobWantsIsGivenUp) {
+  constexpr JobRef kBack{0, 1, 5};
+  constexpr JobRef kGone{0, 1, 6};
+  testing::StrictMock<MockCatalog> catalog;
+  NodeClaims claims(catalog, {0, 2, {kBack, kGone}, {7, 8}});
+  const auto lists = [](const std::vector<RegionId>& ids) {
+    return testing::Field(&HoldRecord::regions, ids);
+  };
+  EXPECT_CALL(catalog, reopen).WillOnce(testing::Return(RegionInfo{7, 1, RegionKind::kSealed}));
+  EXPECT_CALL(catalog, hold(lists({7, 8})));
+  claims.resume(kBack);
+  claims.reopen(1, kBack, 7);
+  EXPECT_CALL(catalog, end_job(kGone));
+  EXPECT_CALL(catalog, try_hold(lists({7})));
+  claims.end_earlier_jobs();
+  claims.retry();
 }
 
 class ClaimsTest : public ControlTest {

@@ -32,6 +32,7 @@ class JobSession {
     runtime_.detach(std::move(job_));
     for (const auto& [id, handle] : handles_) claims_.release(handle.region);
     for (const RegionId region : owned_) claims_.discard(name_, region);
+    claims_.finish(name_);
   }
 
   [[nodiscard]] std::array<int, kJobFiles> files(const FileDescriptor& beacon) const {

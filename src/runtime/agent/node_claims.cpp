@@ -20,12 +20,17 @@ NodeClaims::NodeClaims(CatalogClient& catalog, const Registration& registration)
       earlier_jobs_(registration.owners) {}
 
 RegionInfo NodeClaims::create(TenantId tenant, const JobRef& job, const NewRegion& region) {
-  RegionInfo info = catalog_.create(tenant, job, region);
+  RegionInfo info;
   try {
+    info = catalog_.create(tenant, job, region);
     if (!hold(info)) fail(FF_NOT_FOUND, "the region has been deleted");
-  } catch (const Error&) {
+  } catch (const Error& error) {
     const std::lock_guard lock(mutex_);
-    discards_.emplace_back(job, info.id);
+    if (info.id != 0) {
+      discards_.emplace_back(job, info.id);
+    } else if (error.status() == FF_UNAVAILABLE) {
+      unsure_jobs_.insert(job);
+    }
     throw;
   }
   return info;
@@ -109,6 +114,11 @@ void NodeClaims::discard(const JobRef& job, RegionId region) {
     lock.lock();
   }
   discards_.emplace_back(job, region);
+}
+
+void NodeClaims::finish(const JobRef& job) {
+  const std::lock_guard lock(mutex_);
+  if (unsure_jobs_.erase(job) != 0 && !is_frozen_) discards_.emplace_back(job, kAllRegions);
 }
 
 bool NodeClaims::attempt(const Discard& discard) {

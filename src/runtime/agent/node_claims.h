@@ -25,6 +25,8 @@ class NodeClaims {
 
   // Deletes one of the job's private or unpublished regions.
   void discard(const JobRef& job, RegionId region);
+  // The job has ended. Deletes what its failed `create` calls may have left.
+  void finish(const JobRef& job);
 
   // A job of an earlier start is back, and will discard its own regions.
   void resume(const JobRef& job);
@@ -58,6 +60,7 @@ class NodeClaims {
   std::map<RegionId, Hold> holds_;
   std::set<RegionId> inherited_holds_;
   std::set<JobRef> earlier_jobs_;
+  std::set<JobRef> unsure_jobs_;  // They may own regions that they never learned of.
   std::uint64_t sequence_ = 0;
   bool holds_are_stale_ = false;  // The catalog may list more than the node holds.
   std::deque<Discard> discards_;

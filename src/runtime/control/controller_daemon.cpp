@@ -83,6 +83,7 @@ class ControllerDaemon {
 
   std::vector<ServerReport> reports() {
     std::vector<ServerReport> all;
+    all.reserve(kMaxServers);
     const Host::Guard guard(*host_);
     for (ServerId id = 0; id < kMaxServers; ++id) all.push_back(controller_->report(id));
     return all;

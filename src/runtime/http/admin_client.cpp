@@ -81,11 +81,11 @@ Json ControllerClient::call(const std::string& path, const Json& request, Nanos 
         throw;
       }
       causes[next] = error.what();
-    }
-    if (clock_now() >= deadline && (patience_ns > 0 || causes.size() == controllers_.size())) {
-      std::set<std::string> distinct;
-      for (const auto& [controller, cause] : causes) distinct.insert(cause);
-      fail(FF_UNAVAILABLE, "no controller can help: {}", absl::StrJoin(distinct, "; "));
+      if (clock_now() >= deadline && (patience_ns > 0 || causes.size() == controllers_.size())) {
+        std::set<std::string> distinct;
+        for (const auto& [controller, cause] : causes) distinct.insert(cause);
+        fail(FF_UNAVAILABLE, "no controller can help: {}", absl::StrJoin(distinct, "; "));
+      }
     }
     if (++tries % controllers_.size() == 0) std::this_thread::sleep_for(kRetryPause);
   }
