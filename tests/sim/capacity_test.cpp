@@ -130,5 +130,28 @@ TEST_F(FullCluster, NothingIsDegradedWhileAReturnedServerTakesItsShare) {
   EXPECT_GT(cluster_.servers[0].server()->store().size(), kBlocks / 4);
 }
 
+// The primary has room to spare, so only the backup's notice can stop a write in time.
+TEST(FullBackup, HasNewBlocksRefusedAndLeavesThemReadable) {
+  ScriptedCluster cluster({.servers = 2, .nodes = 1, .shards = 1});
+  ServerHost& backup = cluster.servers[cluster.map().shards[0].backup];
+  const SavedData saved = backup.save();
+  backup.stop(true);
+  backup.set_capacity(kCapacity);
+  backup.start(&saved);
+  cluster.wait(3 * kSecond);
+  ASSERT_EQ(cluster.map().servers[cluster.map().shards[0].backup].capacity_blocks, kCapacity);
+
+  BlockKey key{cluster.open_region(2 * kCapacity), 0};
+  const BlockKey later{cluster.open_region(1), 0};
+  while (cluster.write(key, 1) == FF_OK) ++key.block;
+  EXPECT_GE(key.block, kCapacity * 9 / 10);
+  EXPECT_EQ(cluster.write(later, 1), FF_FULL);
+  EXPECT_EQ(cluster.read(key), (Answer{FF_OK, 0}));
+  EXPECT_EQ(cluster.write({key.region, 0}, 2), FF_OK);
+  cluster.delete_region(key.region);
+  cluster.wait(200 * kMillisecond);
+  EXPECT_EQ(cluster.write(later, 1), FF_OK);
+}
+
 }  // namespace
 }  // namespace ff::sim

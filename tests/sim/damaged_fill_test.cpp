@@ -43,5 +43,13 @@ TEST_F(DamagedPrimary, WithNoSoundCopyLeftTheOtherBlocksStillGetTwo) {
   EXPECT_EQ(soundness(), (std::vector{false, true}));
 }
 
+TEST_F(DamagedPrimary, ItsSavedDataStillLoads) {
+  ServerHost& primary = cluster_.servers[shard_.primary];
+  const SavedData saved = primary.save();
+  primary.stop(true);
+  primary.start(&saved);
+  EXPECT_EQ(primary.server()->store().size(), 2);
+}
+
 }  // namespace
 }  // namespace ff::sim
