@@ -82,10 +82,10 @@ bool PieceFetches::serve_from_cache(Batch& batch, const PieceReader::View& view,
   const Piece piece = batch.read.pieces[index];
   const Position position = cache.find(view, PieceReader::hash(view.region, piece));
   if (position == kNoPosition) return false;
-  const auto lessors = cache.copy(position, view.region, piece, 0,
-                                  batch.read.out.subspan(batch.starts[index], piece.length));
-  if (!lessors || !cache.is_current(position, {view.region, piece.block}, *lessors,
-                                    node_.servers.leases(), now)) {
+  const auto out = batch.read.out.subspan(batch.starts[index], piece.length);
+  if (Lessors lessors; !cache.copy(position, view.region, piece, 0, out, lessors) ||
+                       !cache.is_current(position, {view.region, piece.block}, lessors,
+                                         node_.servers.leases(), now)) {
     return false;
   }
   cache.note_use(position);

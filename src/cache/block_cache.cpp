@@ -1,6 +1,7 @@
 #include "cache/block_cache.h"
 
 #include "base/block_copy.h"
+#include "base/expect.h"
 
 namespace ff {
 
@@ -52,7 +53,7 @@ std::span<const EntryId> BlockCache::make_room(Origin incoming,
   for (EntryId& victim : victims_) {
     victim = holders_[wanted ? eviction_->evict_sparing(incoming, is_wanted)
                              : eviction_->evict(incoming)];
-    __builtin_prefetch(&entries_[victim], 1);
+    expect_write(&entries_[victim]);
   }
   for (const EntryId victim : victims_) reader_.expect(key(victim));
   for (const EntryId victim : victims_) release(victim);

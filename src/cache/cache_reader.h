@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/block_copy.h"
+#include "base/expect.h"
 #include "cache/cache_layout.h"
 
 namespace ff {
@@ -59,7 +60,7 @@ class CacheReader {
   }
 
   // Starts loading the part of the index that a lookup of this key will need.
-  void expect(BlockKey key) const { __builtin_prefetch(&index_[hash(key) & mask_]); }
+  void expect(BlockKey key) const { expect_read(&index_[hash(key) & mask_]); }
 
   // Starts loading what copies from these places will need. A lookup is three loads, each of which
   // waits for memory before the next can start. Those of different lookups can wait together.
@@ -67,7 +68,7 @@ class CacheReader {
     for (const Place& place : places) expect(place.key);
     for (const Place& place : places) {
       const std::uint64_t cell = index_[hash(place.key) & mask_].load(std::memory_order_relaxed);
-      if (cell != 0) __builtin_prefetch(&entries_[static_cast<EntryId>(cell) - 1]);
+      if (cell != 0) expect_read(&entries_[static_cast<EntryId>(cell) - 1]);
     }
     for (const Place& place : places) {
       const EntryId id = find(place.key);
@@ -76,7 +77,7 @@ class CacheReader {
       if (page >= kPageDue) continue;
       const std::byte* first = pages_ + page * block_bytes_ + place.offset;
       for (std::size_t at = 0; at < std::min(place.size, kMostExpectedBytes); at += kCacheLine) {
-        __builtin_prefetch(first + at);
+        expect_read(first + at);
       }
     }
   }

@@ -1,5 +1,7 @@
 #include "cache/eviction_learned.h"
 
+#include "base/expect.h"
+
 namespace ff {
 namespace {
 
@@ -255,8 +257,8 @@ LearnedEviction::Candidate LearnedEviction::weakest() {
     const Frame end = std::min(start + kSampleFrames, capacity_);
     for (Frame frame = start; frame < end; ++frame) consider(frame);
     start = static_cast<Frame>((random_() >> 32) * capacity_ >> 32) / kSampleFrames * kSampleFrames;
-    __builtin_prefetch(&histories_[start]);
-    __builtin_prefetch(&histories_[std::min(start + kSampleFrames, capacity_) - 1]);
+    expect_read(&histories_[start]);
+    expect_read(&histories_[std::min(start + kSampleFrames, capacity_) - 1]);
   }
   usual_score_ += first.score > usual_score_ ? kUsualScoreStep : -kUsualScoreStep;
   runner_up_ = second.frame;

@@ -1,5 +1,6 @@
 #include "cache/piece_cache.h"
 
+#include "base/expect.h"
 #include "base/invariant.h"
 
 namespace ff {
@@ -71,7 +72,7 @@ Page PieceCache::reclaim_page() {
   if (begin_ < end_) {
     const std::byte* next = reader_.address(begin_);
     for (std::size_t at = 0; at < layout_.page_bytes(); at += kCacheLine) {
-      __builtin_prefetch(next + at, 1);
+      expect_write(next + at);
     }
   }
   while (tail_ < std::min(begin_, head_)) {

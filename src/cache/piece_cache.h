@@ -6,8 +6,10 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <vector>
 
+#include "base/expect.h"
 #include "cache/piece_reader.h"
 
 namespace ff {
@@ -24,7 +26,7 @@ class PieceCache {
 
   // Starts loading what adding this piece will need.
   void expect(RegionId region, Piece piece) const {
-    __builtin_prefetch(&reader_.bucket(buckets_, PieceReader::hash(region, piece)), 1);
+    expect_write(&reader_.bucket(buckets_, PieceReader::hash(region, piece)));
   }
   // kNoPosition if the log can't get the pages for it.
   Position add(const PieceHeader& header, Bytes data, Borrow borrow);

@@ -4,8 +4,7 @@
 // each step together, and `expect` starts the loads.
 #pragma once
 
-#include <optional>
-
+#include "base/expect.h"
 #include "cache/piece_layout.h"
 
 namespace ff {
@@ -48,7 +47,7 @@ class PieceReader {
   }
 
   void expect(const View& view, std::uint64_t hash) const {
-    __builtin_prefetch(&bucket(view.buckets, hash));
+    expect_read(&bucket(view.buckets, hash));
   }
   // Where the piece probably is, or kNoPosition.
   [[nodiscard]] Position find(const View& view, std::uint64_t hash) const {
@@ -69,21 +68,21 @@ class PieceReader {
            !(is_leased && is_invalidated(position, {view.region, piece.block}));
   }
 
-  [[gnu::always_inline]] void expect(Position position, std::size_t length) const {
-    const std::byte* first = address(position);
-    const std::size_t bytes = std::min(sizeof(PieceHeader) + length, kMostExpectedBytes);
-    for (std::size_t at = 0; at < bytes; at += kCacheLine) __builtin_prefetch(first + at);
-    __builtin_prefetch(first + bytes - 1);
-    __builtin_prefetch(&mark(position));
+  void expect_page(Position position) const { expect_read(&page_at(position)); }
+  void expect(Position position, std::size_t length) const {
+    const std::size_t rest_of_page = page_bytes() - (position & (page_bytes() - 1));
+    expect_bytes({address(position), std::min(sizeof(PieceHeader) + length, rest_of_page)});
+    expect_read(&mark(position));
   }
-  // Copies the piece's bytes from `skip` on, if it is the one at this position. They mean nothing
-  // unless the position is then still at or above the floor, and `is_current` then agrees.
-  [[nodiscard]] std::optional<Lessors> copy(Position position, RegionId region, Piece piece,
-                                            std::size_t skip, std::span<std::byte> out) const {
+  // Copies the piece's bytes from `skip` on, and its lessors. False if another is at this position.
+  // They mean nothing unless it is then still at or above the floor, and `is_current` then agrees.
+  [[nodiscard]] bool copy(Position position, RegionId region, Piece piece, std::size_t skip,
+                          std::span<std::byte> out, Lessors& lessors) const {
     const PieceHeader found = header(position);
-    if (found.piece.bits() != piece.bits() || found.region != region) return std::nullopt;
+    if (found.piece.bits() != piece.bits() || found.region != region) return false;
     read(position + sizeof found + skip, out);
-    return found.lessors;
+    lessors = found.lessors;
+    return true;
   }
   // `now` must be read after the copy. The stamp is checked last, so a lease that was granted after
   // an invalidation can't vouch for the piece.
@@ -92,7 +91,7 @@ class PieceReader {
     return !lessors.any() || (leases.covers(lessors, now) && !is_invalidated(position, key));
   }
 
-  void expect(BlockKey key) const { __builtin_prefetch(&stamp(key)); }
+  void expect(BlockKey key) const { expect_read(&stamp(key)); }
   [[nodiscard]] bool is_invalidated(Position position, BlockKey key) const {
     return position < stamp(key).position.load(std::memory_order_acquire);
   }
@@ -105,8 +104,6 @@ class PieceReader {
 
  private:
   friend class PieceCache;
-
-  static constexpr std::size_t kMostExpectedBytes = 512;  // The processor follows from there.
 
   // From a position up to the one that a cell names. Those below it seem very far.
   static std::uint64_t distance(Position from, std::uint64_t cell) {

@@ -71,8 +71,11 @@ void look_up(Cursor& cursor, const RegionHandle& region, Numbers offsets, std::s
       if (may_be_written && cache.is_invalidated(part.position, {region.id, part.piece.block})) {
         part.position = kNoPosition;
       }
-      if (part.position == kNoPosition)
+      if (part.position == kNoPosition) {
         cursor.agent().cache().expect({region.id, part.piece.block});
+      } else {
+        cache.expect_page(part.position);
+      }
     }
     for (const Part& part : std::span(group.data(), end)) visit(part);
   }
@@ -188,14 +191,12 @@ class Gather {
         cache.expect(hits[expected].position, hits[expected].piece.length);
       }
       Part& hit = hits[i];
-      const auto lessors =
-          cache.copy(hit.position, region_->id, hit.piece, hit.skip, {out_ + hit.at, hit.size});
-      if (!lessors) {
+      if (!cache.copy(hit.position, region_->id, hit.piece, hit.skip, {out_ + hit.at, hit.size},
+                      hit.lessors)) {
         hit.position = kNoPosition;
         continue;
       }
-      hit.lessors = *lessors;
-      needs_leases |= lessors->any();
+      needs_leases |= hit.lessors.any();
       cache.note_use(hit.position);
     }
     std::atomic_thread_fence(std::memory_order_acquire);

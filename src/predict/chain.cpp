@@ -1,5 +1,7 @@
 #include "predict/chain.h"
 
+#include "base/expect.h"
+
 namespace ff {
 namespace {
 
@@ -27,7 +29,7 @@ ChainSource::ChainSource(SourceId id, Budget budget)
                                           : tracks_.memory_bytes()) {}
 
 void ChainSource::expect(const Event& event) {
-  if (id_ == SourceId::kMarkov) __builtin_prefetch(&successors_.wrapped(event.address), 1);
+  if (id_ == SourceId::kMarkov) expect_write(&successors_.wrapped(event.address));
 }
 
 // A Markov table is of no use until it has seen most blocks several times.

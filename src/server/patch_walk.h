@@ -16,7 +16,7 @@ class PatchWalk {
     for (PatchReader reader(write); const auto patches = reader.next();) {
       const BlockHead& head = patches->head;
       Block* block = admits(head) ? &store.at(head.shard, {region, head.block}) : nullptr;
-      __builtin_prefetch(block, 1);
+      expect_write(block);
       targets_.push_back({*patches, block});
     }
     for (std::size_t at = 0; at < targets_.size() + kAhead; ++at) {

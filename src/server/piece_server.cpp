@@ -1,6 +1,7 @@
 #include "server/piece_server.h"
 
 #include "base/block_copy.h"
+#include "base/expect.h"
 
 namespace ff {
 namespace {
@@ -8,14 +9,13 @@ namespace {
 // Finding a piece takes about as long as sending this many bytes at 25 Gb/s, so a tenant's demand
 // for shorter ones is charged as much.
 constexpr std::size_t kLeastDemandBytes = 64;
-constexpr std::size_t kMostExpectedBytes = 512;  // The processor follows from there.
 
-[[gnu::always_inline]] inline void expect(Bytes block, Piece piece) {
+// With the rest of the sectors that it lies in.
+void expect(Bytes block, Piece piece) {
   const std::size_t first = piece.offset - piece.offset % kSectorBytes;
   const std::size_t end =
-      std::min(first + kMostExpectedBytes, piece.offset + piece.length + kSectorBytes - 1) /
-      kSectorBytes * kSectorBytes;
-  for (std::size_t at = first; at < end; at += kCacheLine) __builtin_prefetch(block.data() + at);
+      (piece.offset + piece.length + kSectorBytes - 1) / kSectorBytes * kSectorBytes;
+  expect_bytes(block.subspan(first, std::min(end, block.size()) - first));
 }
 
 }  // namespace
@@ -131,7 +131,7 @@ void PieceServer::serve(Lane lane, const Transfer& transfer, Nanos now) {
 
   std::array<Block*, kMessagePieces> blocks;
   for (std::size_t index = 0; index < pieces.size(); ++index) {
-    __builtin_prefetch(blocks[index] = find(request, index, now));
+    expect_read(blocks[index] = find(request, index, now));
   }
   const bool is_leased = read.sealed_epoch == 0;
   for (std::size_t index = 0; index < pieces.size(); ++index) {

@@ -1,6 +1,7 @@
 // The sums that let a reader check a piece of a block. See protocol/pieces.h.
 #pragma once
 
+#include "base/expect.h"
 #include "base/memory_map.h"
 #include "protocol/pieces.h"
 #include "server/frame_pool.h"
@@ -16,7 +17,7 @@ class SectorSums {
   void derive(FramePool::Id frame, BlockKey key, Bytes block);
 
   void expect(FramePool::Id frame, Piece piece) const {
-    __builtin_prefetch(of(frame) + piece.offset / kSectorBytes);
+    expect_read(of(frame) + piece.offset / kSectorBytes);
   }
   // What the piece's sum was when the frame's were derived. Empty if a sector that the piece only
   // partly covers, and that must therefore be read, has changed since.

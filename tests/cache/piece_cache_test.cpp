@@ -45,8 +45,9 @@ class PieceCacheTest : public testing::Test {
     const Position position = reader.find(reader.view(region), PieceReader::hash(region, piece));
     if (position == kNoPosition) return std::nullopt;
     Data data(piece.length);
-    const auto lessors = reader.copy(position, region, piece, 0, data);
-    if (!lessors || !reader.is_current(position, {region, piece.block}, *lessors, *leases, now)) {
+    Lessors lessors;
+    if (!reader.copy(position, region, piece, 0, data, lessors) ||
+        !reader.is_current(position, {region, piece.block}, lessors, *leases, now)) {
       return std::nullopt;
     }
     reader.note_use(position);
