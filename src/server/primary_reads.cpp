@@ -1,3 +1,4 @@
+#include "base/invariant.h"
 #include "server/primary.h"
 
 namespace ff {
@@ -86,10 +87,13 @@ void Primary::serve_relayed(Lane lane, const Transfer& transfer, Nanos now) {
 }
 
 void Primary::send_block(Lane lane, const Transfer& transfer, const Block& block, Nanos now) {
-  const BlockCopy copy = replica_.store.copy_of(transfer.read.key, block);
+  const Read& read = transfer.read;
+  FF_ASSERT(read.is_sealed() || (!block.doubtful && replica_.leads(read.shard, read.epoch, now)));
+  FF_ASSERT(block.epoch <= replica_.map().shards[read.shard].epoch);
+  const BlockCopy copy = replica_.store.copy_of(read.key, block);
   const Data data = note_answer(transfer, copy.crc, copy.data, now);
   // Freezing makes the next write of the frame dear, and a sealed block has none.
-  if (transfer.read.is_sealed() && replica_.store.frames().freeze(block.frame)) {
+  if (read.is_sealed() && replica_.store.frames().freeze(block.frame)) {
     replica_.network.lend_frozen(transfer.link, lane, data);
   } else {
     replica_.network.lend(transfer.link, lane, data);
