@@ -13,6 +13,7 @@ server and the controller that deletes data or gives up on it.
 | The bases are released | The backup reports the fill of this epoch, and has not restarted since. | **Weak.** It checked no checksum, so a block damaged on the way replaced a sound one, for good after a merge. It is now pulled again. |
 | The same, with a block damaged in the primary | | **Weak.** A drain deleted the only sound copy. The backup now asks the bases for that version first. |
 | A replicated block fails its checksum | Refused, and sent again. | Nothing is lost. |
+| A saved block fails its own checksum | The file's checksums hold, so it was damaged in memory. | **Weak.** It cost the server its whole file. It now loads as it is. |
 | A suspected or full backup is removed | None is needed: it becomes a base and keeps its data. A filling one with no bases is dropped, as the primary has all that it has. | Sound. |
 | A shard is reset | The primary is gone, and there is neither a full backup nor a set of bases. Silence never resets. | Sound, and asserted. |
 
