@@ -14,8 +14,9 @@ namespace ff {
 inline constexpr std::size_t kCacheLine = 64;
 
 // Writes past this core's caches. That takes half the time of an ordinary copy to lines that
-// another core holds, and evicts nothing. `to` is aligned to 16 bytes.
-inline void copy_for_other_core(std::byte* to, Bytes from) {
+// another core holds, and evicts nothing. `to` is aligned to 16 bytes. No later store may publish
+// the bytes until finish_copies, which waits for memory, so several copies should share one.
+inline void start_copy_for_other_core(std::byte* to, Bytes from) {
 #if defined(__x86_64__)
   if (from.size() == kBlockBytes) {
     auto* target = reinterpret_cast<__m128i*>(to);
@@ -24,10 +25,21 @@ inline void copy_for_other_core(std::byte* to, Bytes from) {
     for (std::size_t i = 0; i < kBlockBytes / sizeof(__m128i); ++i) {
       _mm_stream_si128(target + i, _mm_loadu_si128(source + i));
     }
-    return _mm_sfence();
+    return;
   }
 #endif
   std::memcpy(to, from.data(), from.size());
+}
+
+inline void finish_copies() {
+#if defined(__x86_64__)
+  _mm_sfence();
+#endif
+}
+
+inline void copy_for_other_core(std::byte* to, Bytes from) {
+  start_copy_for_other_core(to, from);
+  finish_copies();
 }
 
 }  // namespace ff

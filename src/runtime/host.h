@@ -30,6 +30,8 @@ class WorkSource {
   // Offered each block that the thread receives, without the lock. If it takes one, the machine
   // doesn't get the message.
   virtual bool take(LinkId /*link*/, const Data& /*data*/) { return false; }
+  // No more blocks are at hand.
+  virtual void after_taking() {}
 };
 
 class Host;

@@ -17,8 +17,10 @@ class LandingRingTest : public testing::Test {
   bool push(std::uint32_t block, std::uint32_t damage = 0) {
     Stamped content(block);
     const BlockKey key{1, block};
-    return ring.push(
+    LandingRing::Cell* cell = ring.store(
         1, {.crc = checksum(key, content.bytes()) ^ damage, .data = content.bytes(), .key = key});
+    if (cell != nullptr) LandingRing::publish({&cell, 1});
+    return cell != nullptr;
   }
   // As the agent does.
   BlockKey admit(LandingRing::Cell& cell) {

@@ -12,28 +12,35 @@ LandingRing::LandingRing(const CacheLayout& layout, std::byte* cache_memory)
   }
 }
 
-bool LandingRing::push(LinkId link, const Data& data) {
+LandingRing::Cell* LandingRing::store(LinkId link, const Data& data) {
   std::uint64_t position = pushed_.load(std::memory_order_relaxed);
   __builtin_prefetch(&at(position), 1);
-  if (checksum(data.key, data.data) != data.crc) return false;
+  if (checksum(data.key, data.data) != data.crc) return nullptr;
   do {
-    if (at(position).turn.load(std::memory_order_acquire) < 2 * position) return false;
+    if (at(position).turn.load(std::memory_order_acquire) < 2 * position) return nullptr;
   } while (!pushed_.compare_exchange_weak(position, position + 1, std::memory_order_relaxed));
 
   Cell& cell = at(position);
-  copy_for_other_core(bytes(cell.page), data.data);
   cell.link = link;
   cell.id = data.id;
   cell.job = data.job;
   cell.key = data.key;
   cell.waited_us = data.waited_us;
-  cell.turn.store(2 * position + 1, std::memory_order_release);
-  return true;
+  start_copy_for_other_core(bytes(cell.page), data.data);
+  return &cell;
 }
 
-LandingRing::Cell* LandingRing::front() {
-  Cell& cell = at(popped_);
-  return cell.turn.load(std::memory_order_acquire) == 2 * popped_ + 1 ? &cell : nullptr;
+void LandingRing::publish(std::span<Cell* const> cells) {
+  finish_copies();
+  for (Cell* cell : cells) {
+    cell->turn.store(cell->turn.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+  }
+}
+
+LandingRing::Cell* LandingRing::peek(std::size_t behind_front) {
+  const std::uint64_t position = popped_ + behind_front;
+  Cell& cell = at(position);
+  return cell.turn.load(std::memory_order_acquire) == 2 * position + 1 ? &cell : nullptr;
 }
 
 Data LandingRing::data(const Cell& cell) const {
@@ -46,7 +53,7 @@ Data LandingRing::data(const Cell& cell) const {
 
 void LandingRing::pop() {
   at(popped_).turn.store(2 * (popped_ + cells_.size()), std::memory_order_release);
-  __builtin_prefetch(&at(++popped_ + 1));
+  ++popped_;
 }
 
 }  // namespace ff

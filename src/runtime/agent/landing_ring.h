@@ -26,21 +26,25 @@ class LandingRing {
 
   LandingRing(const CacheLayout& layout, std::byte* cache_memory);
 
-  // Thread-safe. False if the ring is full, or the block is damaged.
-  bool push(LinkId link, const Data& data);
+  // Thread-safe. Stores the block, which holds up those behind it until its cell is published.
+  // Null if the ring is full, or the block is damaged.
+  [[nodiscard]] Cell* store(LinkId link, const Data& data);
+  // On the thread that stored them.
+  static void publish(std::span<Cell* const> cells);
 
   // For one thread. Null if nothing has landed.
-  [[nodiscard]] Cell* front();
+  [[nodiscard]] Cell* front() { return peek(0); }
+  [[nodiscard]] Cell* peek(std::size_t behind_front);
   // The cell's message. Its block stays in the cell's page.
   [[nodiscard]] Data data(const Cell& cell) const;
   void pop();
 
  private:
-  [[nodiscard]] Cell& at(std::uint64_t position) { return cells_[position % cells_.size()]; }
+  [[nodiscard]] Cell& at(std::uint64_t position) { return cells_[position & (cells_.size() - 1)]; }
   [[nodiscard]] std::byte* bytes(Page page) const { return memory_ + page * kBlockBytes; }
 
   std::byte* const memory_;
-  std::vector<Cell> cells_;
+  std::vector<Cell> cells_;  // A power of two.
   alignas(kCacheLine) std::atomic<std::uint64_t> pushed_ = 0;
   alignas(kCacheLine) std::uint64_t popped_ = 0;
 };

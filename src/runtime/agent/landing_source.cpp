@@ -3,10 +3,21 @@
 namespace ff {
 
 bool LandingSource::take(LinkId link, const Data& data) {
+  // A reader may be waiting for the first of them.
+  constexpr std::size_t kMostUnpublished = 4;
   const auto job = jobs_.find(data.job);
-  if (job == jobs_.end() || !job->second->landings.push(link, data)) return false;
+  LandingRing::Cell* cell = job == jobs_.end() ? nullptr : job->second->landings.store(link, data);
+  if (cell == nullptr) return false;
+  stored_.push_back(cell);
+  if (landed_.empty() || stored_.size() == kMostUnpublished) after_taking();
   if (landed_.empty() || landed_.back() != &job->second) landed_.push_back(&job->second);
   return true;
+}
+
+void LandingSource::after_taking() {
+  if (stored_.empty()) return;
+  LandingRing::publish(stored_);
+  stored_.clear();
 }
 
 bool LandingSource::poll(Nanos /*now*/) {

@@ -10,6 +10,7 @@ class LandingSource final : public JobSource {
   LandingSource(Host& host, Host::Thread thread) : JobSource(host, thread) {}
 
   bool take(LinkId link, const Data& data) override;
+  void after_taking() override;
   bool poll(Nanos now) override;
   Nanos before_sleep(Nanos now) override { return landed_.empty() ? kNever : now; }
   void after_sleep() override {}
@@ -18,6 +19,7 @@ class LandingSource final : public JobSource {
   void apply(const Change& change) override;
 
   absl::flat_hash_map<JobId, JobPtr> jobs_;
+  std::vector<LandingRing::Cell*> stored_;  // Not published yet.
   std::vector<const JobPtr*> landed_;  // Into jobs_: those whose planners may not know yet.
 };
 

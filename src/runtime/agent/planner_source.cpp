@@ -7,9 +7,11 @@ namespace {
 
 // What one job gets in one turn of a thread. Each is a few microseconds' work, which is how long a
 // demand read may have to wait for the thread or the lock.
-constexpr int kLandingsPerTurn = 8;
+constexpr std::size_t kLandingsPerTurn = 8;
 constexpr std::size_t kEventsPerTurn = 8;
 constexpr std::size_t kKeysPerTurn = 16;
+// A job's tables are cold when its turn comes, so it keeps the thread for several in a row.
+const int kTurnsInARow = getenv("X_ROW") ? atoi(getenv("X_ROW")) : 4;
 // Looking at every job's requests between turns takes time too, so many jobs get several turns.
 constexpr Nanos kPlanningPerJob = 150;
 
@@ -27,16 +29,28 @@ bool PlannerSource::poll(Nanos now) {
   if (!std::exchange(served_batch_, false) && take_batch_landings(all)) return served_batch_ = true;
   const Nanos until = now + static_cast<Nanos>(all.size()) * kPlanningPerJob;
   bool found = false;
-  for (std::size_t left = all.size(); left > 0; --left) {
-    if (++turn_ >= all.size()) turn_ = 0;
-    AttachedJob& job = *all[turn_].job;
-    const bool has_landed = take_landings(job);
-    if (!request_planned(job) && !plan(job, now) && !has_landed) continue;
+  for (std::size_t idle_jobs = 0; idle_jobs < all.size();) {
+    if (turns_left_ == 0 || turn_ >= all.size()) {
+      turn_ = turn_ + 1 < all.size() ? turn_ + 1 : 0;
+      turns_left_ = kTurnsInARow;
+    }
+    if (!take_turn(*all[turn_].job, now)) {
+      turns_left_ = 0;
+      ++idle_jobs;
+      continue;
+    }
+    --turns_left_;
     found = all[turn_].has_worked = true;
     last_event_ = now;
-    if (left > 1 && clock_now() >= until) break;
+    if (all.size() == 1 || clock_now() >= until) break;
   }
   return found;
+}
+
+bool PlannerSource::take_turn(AttachedJob& job, Nanos now) {
+  const bool has_landed = take_landings(job);
+  const bool has_planned = !job.has_planned() && plan(job, now);
+  return request_planned(job) || has_planned || has_landed;
 }
 
 // A job that has many reads waiting gets their answers on the bulk lane. They are demand, so they
@@ -51,13 +65,17 @@ bool PlannerSource::take_batch_landings(std::span<Served> all) {
 }
 
 bool PlannerSource::take_landings(AttachedJob& job) {
-  LandingRing::Cell* cell = job.landings.front();
-  if (cell == nullptr) return false;
+  std::size_t count = 0;
+  while (count < kLandingsPerTurn && job.landings.peek(count) != nullptr) ++count;
+  if (count == 0) return false;
   const Host::Guard guard(host());
-  for (int left = kLandingsPerTurn; cell != nullptr && left > 0; --left) {
-    agent().on_landed(cell->link, job.landings.data(*cell), cell->page, guard.now());
+  for (std::size_t at = 0; at < count && job.state != nullptr; ++at) {
+    job.state->cache.expect(job.landings.peek(at)->key);
+  }
+  for (; count > 0; --count) {
+    LandingRing::Cell& cell = *job.landings.front();
+    agent().on_landed(cell.link, job.landings.data(cell), cell.page, guard.now());
     job.landings.pop();
-    cell = job.landings.front();
   }
   return true;
 }

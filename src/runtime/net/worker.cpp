@@ -232,8 +232,10 @@ void Worker::deliver(Connection& connection, std::size_t frames) {
         if (!is_taken(connection, message)) messages_.push_back(std::move(message));
       }
     } catch (const Error& error) {
-      return end(connection, error);
+      messages_.clear();
+      end(connection, error);
     }
+    for (WorkSource* source : sources_) source->after_taking();
     if (messages_.empty()) continue;
     enter();
     for (const Message& message : messages_) {
