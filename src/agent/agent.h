@@ -47,6 +47,10 @@ class Agent final : public Machine {
   // Each is answered once on the job's port, perhaps before it returns. A job may have
   // kMaxJobOperations outstanding.
   void read(Job& job, const Operation& operation, Nanos now);
+  // Brings blocks of the operation's region into the cache, as demand, and keeps them until `pass`.
+  // Some may be missing all the same: see ReadGroups.
+  void read_group(Job& job, const Operation& operation, std::span<const std::uint32_t> blocks,
+                  Nanos now);
   void read(Job& job, PieceRead read, Nanos now);
   void write(Job& job, const Operation& operation, Bytes data, std::uint32_t crc, Nanos now);
   // The key is of the first block. `patches` is laid out as in protocol/patches.h, and is read

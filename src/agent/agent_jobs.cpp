@@ -109,6 +109,14 @@ void Agent::read(Job& job, const Operation& operation, Nanos now) {
   fetches_.read(job, operation, now);
 }
 
+void Agent::read_group(Job& job, const Operation& operation, std::span<const std::uint32_t> blocks,
+                       Nanos now) {
+  const Status status =
+      blocks.empty() ? FF_INVALID : check(job, {operation.key.region, std::ranges::max(blocks)});
+  if (status != FF_OK) return job.port.complete(operation.token, status, {});
+  fetches_.read_group(job, operation, blocks, now);
+}
+
 Status Agent::admit(Job& job, RegionId region, std::span<const Piece> pieces) const {
   std::uint32_t last_block = 0;
   for (const Piece piece : pieces) {
@@ -154,9 +162,7 @@ void Agent::patch(Job& job, const Operation& operation, PatchOp op, Bytes patche
 void Agent::pass(Job& job, std::span<const BlockKey> keys, Nanos now) {
   for (const BlockKey key : keys) {
     const EntryId entry = job.cache.reader().find(key);
-    if (entry == kNoEntry || !job.cache.is_filled(entry)) continue;
-    job.hint_window.note_heeded(now);
-    caches_.pass_hint(job, job.slots[entry], now);
+    if (entry != kNoEntry && job.cache.is_filled(entry)) caches_.pass(job, entry, now);
   }
 }
 

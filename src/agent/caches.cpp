@@ -1,5 +1,7 @@
 #include "agent/caches.h"
 
+#include "base/invariant.h"
+
 namespace ff {
 namespace {
 
@@ -25,8 +27,10 @@ std::size_t blocks_need(const Job& job) { return 2 * job.cache.probation_blocks(
 void Caches::make_room(Job& job, Origin incoming, Nanos now) {
   // Servers answer out of order, so the hint that came first may be the last that is needed.
   std::function<bool(EntryId)> is_ahead;
-  if (job.hint_window.has_any_ahead()) {
-    is_ahead = [&](EntryId other) { return job.hint_window.is_ahead(job.slots[other].hint); };
+  if (job.hint_window.has_any_ahead() || job.kept_blocks != 0) {
+    is_ahead = [&](EntryId other) {
+      return job.slots[other].kept || job.hint_window.is_ahead(job.slots[other].hint);
+    };
   }
   for (const EntryId victim : job.cache.make_room(incoming, is_ahead)) {
     settle_waiting(job, job.slots[victim], false, now);
@@ -52,11 +56,13 @@ void Caches::fill(Job& job, EntryId entry, Content content, Lessors lessors, Ori
       job.cache.take_back(job.pieces.cache.give_up_page());
     }
   }
-  make_room(job, origin, now);
-  job.cache.fill(entry, content, lessors, origin);
+  Slot& slot = job.slots[entry];
+  const Origin standing = slot.kept ? Origin::kPrefetch : origin;
+  make_room(job, standing, now);
+  job.cache.fill(entry, content, lessors, standing);
+  job.kept_blocks += slot.kept ? 1 : 0;
   if (origin != Origin::kPrefetch) return;
 
-  Slot& slot = job.slots[entry];
   slot.unused = slot.unsettled = true;
   slot.arrived = now;
   report(slot.server, {.tenant = job.tenant, .arrived_bytes = kWireBlockBytes}, now);
@@ -97,10 +103,22 @@ Outcome Caches::note_access(Job& job, const Access& access, Nanos now) {
 }
 
 void Caches::settle_waiting(Job& job, Slot& slot, bool used, Nanos now) {
+  FF_ASSERT(!slot.kept || job.kept_blocks != 0);
+  if (std::exchange(slot.kept, false)) --job.kept_blocks;
   if (slot.unsettled) {
     unlist(job, slot);
     report(slot.server, outcome(job, used), now);
   }
+  pass_hint(job, slot, now);
+}
+
+void Caches::pass(Job& job, EntryId entry, Nanos now) {
+  Slot& slot = job.slots[entry];
+  if (slot.kept) {
+    job.cache.touch(entry);
+    return settle_waiting(job, slot, true, now);
+  }
+  job.hint_window.note_heeded(now);
   pass_hint(job, slot, now);
 }
 

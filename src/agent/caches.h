@@ -24,6 +24,8 @@ class Caches {
   void report(ServerId source, const Usage& usage, Nanos now);
   // Reports a prefetched block that crossed the link and is not left to wait in the cache.
   void settle(Job& job, Slot& slot, bool used, Nanos now);
+  // The job no longer needs this filled entry kept for it.
+  void pass(Job& job, EntryId entry, Nanos now);
   // Lets later hints go ahead.
   void pass_hint(Job& job, Slot& slot, Nanos now) const;
 

@@ -20,29 +20,40 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
   EntryId entry = job.cache.reader().find(operation.key);
   if (entry != kNoEntry && job.cache.is_filled(entry)) {
     if (node_.servers.leases().covers(job.cache.lessors(entry), now)) {
-      return job.port.complete(operation.token, FF_OK, job.cache.data(entry));
+      return groups_.answer(job, operation, FF_OK, job.cache.data(entry));
     }
     caches_.drop(job, std::exchange(entry, kNoEntry), now);
   }
-  if (entry == kNoEntry && !has_room(job, kMaxJobOperations)) {
-    return job.port.complete(operation.token, FF_LIMIT, {});
+  if (entry == kNoEntry && !has_room(job, operation.is_grouped ? 0 : kMaxJobOperations)) {
+    return groups_.answer(job, operation, FF_LIMIT, {});
   }
 
   const FetchIndex index =
       entry == kNoEntry ? create(job, operation.key, now) : job.slots[entry].fetch;
   Fetch& fetch = table_[index];
   fetch.readers.push_back(operation);
+  job.slots[fetch.entry].kept |= operation.is_grouped;
   if (fetch.readers.size() > 1) return;
   fetch.awaited_at = static_cast<std::uint32_t>(awaited_.size());
   awaited_.push_back(index);
   ++job.load.awaited;
-  fetch.lane = job.load.lane(node_.options.single_reads);
+  fetch.lane = operation.is_grouped ? Lane::kBulk : job.load.lane(node_.options.single_reads);
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
   if (fetch.state == State::kPrefetch) {
     hurry(fetch, now);
   } else {
     if (fetch.state == State::kQueued && fetch.hint != 0) note_overtaken(fetch, now);
     demand(index, now);
+  }
+}
+
+void Fetches::read_group(Job& job, const Operation& operation,
+                         std::span<const std::uint32_t> blocks, Nanos now) {
+  const RegionId region = operation.key.region;
+  const std::uint64_t token = groups_.begin(operation.token, blocks.size());
+  for (const std::uint32_t block : blocks) job.cache.reader().expect({region, block});
+  for (const std::uint32_t block : blocks) {
+    read(job, {token, {region, block}, operation.deadline, true}, now);
   }
 }
 
@@ -133,7 +144,7 @@ void Fetches::answer(FetchIndex index, ff_status status, Bytes data) {
   Fetch& fetch = table_[index];
   if (fetch.readers.empty()) return;
   for (const Operation& reader : fetch.readers) {
-    fetch.job->port.complete(reader.token, status, data);
+    groups_.answer(*fetch.job, reader, status, data);
   }
   fetch.readers.clear();
   stop_awaiting(fetch);
@@ -241,7 +252,8 @@ void Fetches::on_data(Lane lane, const Data& data, Page* spare, Nanos now) {
   const auto lessors = lessors_of(node_, fetch.shard, fetch.sealed_epoch, now);
   const bool is_good = is_intact && !is_void && lessors;
 
-  if (is_good) answer(*index, FF_OK, data.data);
+  // A group looks for the block in the cache, so it is answered once that is filled.
+  if (is_good && !slot.kept) answer(*index, FF_OK, data.data);
   note_reply(fetch, lane, data, now);
   if (is_prefetch && is_awaited) {
     ++job.stats.used_prefetches;
@@ -250,9 +262,9 @@ void Fetches::on_data(Lane lane, const Data& data, Page* spare, Nanos now) {
   if (is_prefetch && (is_awaited || !is_good)) caches_.settle(job, slot, is_awaited, now);
   land(fetch, false, now);
   if (is_good) {
-    slot.shard = fetch.shard;
     const Origin origin = is_prefetch && !is_awaited ? Origin::kPrefetch : Origin::kDemand;
     caches_.fill(job, fetch.entry, {data.data, spare}, *lessors, origin, now);
+    answer(*index, FF_OK, data.data);
     return retire(*index);
   }
   if (is_void) ++node_.counters.voided_prefetches;
@@ -337,7 +349,7 @@ void Fetches::check(FetchIndex index, Nanos now) {
     if (reader->deadline > now) {
       ++reader;
     } else {
-      fetch.job->port.complete(reader->token, FF_TIMEOUT, {});
+      groups_.answer(*fetch.job, *reader, FF_TIMEOUT, {});
       reader = fetch.readers.erase(reader);
     }
   }

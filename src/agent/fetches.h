@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "agent/caches.h"
+#include "agent/read_groups.h"
 
 namespace ff {
 
@@ -49,6 +50,8 @@ class Fetches {
 
   // The key lies in one of the job's open regions.
   void read(Job& job, const Operation& operation, Nanos now);
+  void read_group(Job& job, const Operation& operation, std::span<const std::uint32_t> blocks,
+                  Nanos now);
   // With `spare`, the block has been checked against its key, and lies in that page of its job.
   void on_data(Lane lane, const Data& data, Page* spare, Nanos now);
   void on_refused(Lane lane, const ReadRefused& refusal, Nanos now);
@@ -116,6 +119,7 @@ class Fetches {
 
   Node& node_;
   Caches& caches_;
+  ReadGroups groups_;
   std::deque<Fetch> table_;
   std::vector<FetchIndex> free_;
   std::vector<FetchIndex> awaited_;  // Those with readers.

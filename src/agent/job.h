@@ -25,6 +25,7 @@ struct Operation {
   std::uint64_t token = 0;
   BlockKey key;
   Nanos deadline = kNever;
+  bool is_grouped = false;  // See ReadGroups.
 };
 
 struct OpenRegion {
@@ -48,13 +49,14 @@ struct QueuedFetch {
 
 // What the program must not see of a cache entry.
 struct Slot {
-  FetchIndex fetch = 0;  // While the entry has no frame.
-  ShardId shard = 0;
+  FetchIndex fetch = 0;         // While the entry has no frame.
   ServerId server = kNoServer;  // Where its prefetch was asked for.
   std::uint64_t hint = 0;       // Its number among the hints that were asked for, or 0.
   bool unobserved = false;      // Prefetched, and the predictor has seen no access to it.
   bool wanted = false;          // Read before it arrived.
   bool unused = false;          // Prefetched, arrived, and not read yet.
+  // A group asked for it, and the program has not copied it yet. It waits on probation.
+  bool kept = false;
   // Unused and within kUseWindow. Such slots form a list, in order of arrival.
   bool unsettled = false;
   EntryId older = kNoEntry;
@@ -66,6 +68,7 @@ struct Slot {
 struct TenantLoad {
   std::size_t awaited = 0;  // Fetches that have readers.
   std::size_t awaited_piece_bytes = 0;
+  std::size_t writes = 0;  // Pending.
 
   // For the read that was counted last. See AgentOptions::single_reads.
   [[nodiscard]] Lane lane(std::size_t single_reads) const {
@@ -115,6 +118,7 @@ struct Job {
 
   std::size_t fetches = 0;  // Entries with no frame.
   std::size_t prefetches_in_flight = 0;
+  std::size_t kept_blocks = 0;  // Those that are cached.
   std::deque<QueuedFetch> guesses;
   std::deque<QueuedFetch> hints;
   HintWindow hint_window;

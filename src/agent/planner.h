@@ -1,6 +1,7 @@
 // Runs one job's predictor. It reads only the cache's lock-free index, so it needs no agent's lock.
 #pragma once
 
+#include "agent/held_guesses.h"
 #include "agent/index_follower.h"
 
 namespace ff {
@@ -14,8 +15,12 @@ class Planner final : private Residency {
   std::span<const BlockKey> plan(std::span<const Access> accesses, const Conditions& conditions) {
     proposals_.clear();
     if (!predictor_) return {};
-    for (const Access& access : accesses) {
-      if (access.region_blocks != 0) predictor_->observe(access, conditions, *this, proposals_);
+    for (Access access : accesses) {
+      if (access.region_blocks == 0) continue;
+      const std::size_t first = proposals_.size();
+      access.outcome = held_.on_access(access);
+      predictor_->observe(access, conditions, *this, proposals_);
+      held_.on_proposals(access, proposals_, first);
     }
     std::erase_if(proposals_, [&](BlockKey key) { return contains(key); });
     return proposals_;
@@ -44,6 +49,7 @@ class Planner final : private Residency {
   CacheReader cache_;
   std::unique_ptr<Predictor> predictor_;
   std::vector<BlockKey> proposals_;
+  HeldGuesses held_;
   IndexFollower follower_;
   std::vector<BlockKey> hints_;
 };

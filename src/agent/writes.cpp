@@ -25,7 +25,9 @@ void Writes::start_block(Job& job, const Operation& operation, Bytes data, std::
                          Nanos now) {
   block_.clear();
   append_patch(block_, operation.key.block, 0, data, crc);
-  start({.job = &job, .operation = operation, .wants_cache = true}, block_, now);
+  // A write costs the servers two reads' work.
+  const Lane lane = 2 * job.load.writes < node_.options.single_reads ? Lane::kDemand : Lane::kBulk;
+  start({.job = &job, .operation = operation, .lane = lane, .wants_cache = true}, block_, now);
 }
 
 void Writes::start_patches(Job& job, const Operation& operation, PatchOp op, Bytes patches,
@@ -38,6 +40,10 @@ void Writes::start(Pending write, Bytes patches, Nanos now) {
   if (free_slots_.empty()) free_slots_.push_back(pending_.size());
   write.id = {++last_id_, free_slots_.back(), node_.options.id};
   free_slots_.pop_back();
+  if (write.wants_cache && write.lane == Lane::kBulk) {
+    write.wants_cache = unvoided_.try_emplace(write.operation.key, last_id_).second;
+  }
+  ++write.job->load.writes;
   ++write.job->region_of(write.operation.key)->writes_pending;
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
   const auto entry = pending_.emplace_hint(pending_.end(), last_id_, std::move(write));
@@ -107,6 +113,8 @@ Writes::Table::iterator Writes::finish(Table::iterator write) {
   const Pending& ended = write->second;
   OpenRegion& region = *ended.job->region_of(ended.operation.key);
   --region.writes_pending;
+  --ended.job->load.writes;
+  if (ended.wants_cache && ended.lane == Lane::kBulk) unvoided_.erase(ended.operation.key);
   if (ended.status == FF_WRITE_UNKNOWN) region.has_unknown_write = true;
   free_slots_.push_back(ended.id.slot);
   ended.job->port.complete(ended.operation.token, ended.status, {});
@@ -171,6 +179,10 @@ void Writes::cache_block(const Pending& write, const Part& part, Nanos now) {
   if (!lessors || job.cache.reader().find(key) != kNoEntry) return;
   const Bytes data = Bytes(part.patches).subspan(sizeof(BlockHead) + sizeof(PatchHead));
   caches_.fill(job, job.reserve(key, {}), {data}, *lessors, Origin::kDemand, now);
+}
+
+void Writes::invalidate(BlockKey key) {
+  if (const auto write = unvoided_.extract(key)) pending_.at(write.mapped()).wants_cache = false;
 }
 
 void Writes::on_refused(const WriteRefused& refusal) {

@@ -16,6 +16,7 @@ class Writes {
   void start_patches(Job& job, const Operation& operation, PatchOp op, Bytes patches, Nanos now);
 
   void on_written(LinkId link, const Written& answer, Nanos now);
+  void invalidate(BlockKey key);
   void on_refused(const WriteRefused& refusal);
   void on_closed(LinkId link);
   void on_map(const ClusterMap& old);
@@ -66,6 +67,8 @@ class Writes {
   Node& node_;
   Caches& caches_;
   Table pending_;  // By id.
+  // Writes on the bulk lane that want their block cached. An invalidation can overtake the answer.
+  absl::flat_hash_map<BlockKey, std::uint64_t> unvoided_;
   std::uint64_t last_id_;
   std::vector<std::uint32_t> free_slots_;
   Nanos next_check_ = kNever;

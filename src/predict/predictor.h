@@ -22,6 +22,7 @@ struct Access {
   Nanos time = 0;            // When the program began it.
   Outcome outcome = Outcome::kHit;
   bool write = false;
+  bool more_follow = false;  // It is in a batch, and not the last.
 };
 
 // Whether the job's cache holds a block or is fetching it. Costs about one cache miss.

@@ -17,7 +17,7 @@ bool Backup::backs(ShardId shard, Epoch epoch) const {
   return config != nullptr && config->backup == replica_.options.id;
 }
 
-void Backup::on_patches(LinkId link, const ReplicatePatches& message, Nanos now) {
+void Backup::on_patches(LinkId link, Lane lane, const ReplicatePatches& message, Nanos now) {
   replica_.maps.notice(link, message.writer_map_epoch, now);
   WriteLog::Record& record =
       replica_.open_record(message.write, message.region, message.writer_map_epoch);
@@ -36,7 +36,7 @@ void Backup::on_patches(LinkId link, const ReplicatePatches& message, Nanos now)
         ++place;
       });
   while (place < message.bases.size()) missed.push_back(place++);
-  answer(link, message.id, std::move(missed));
+  answer(link, lane, message.id, std::move(missed));
 }
 
 // A filling backup may lack the block, and a former primary may hold an unfinished write of it.
@@ -57,15 +57,14 @@ void Backup::on_replicate(LinkId link, const Replicate& message, Nanos now) {
       backs(message.shard, message.epoch) &&
       (message.is_damaged || replica_.is_intact(block.key, block.crc, block.data)) &&
       replica_.receive(message.shard, block);
-  answer(link, message.id, std::vector<std::uint32_t>(accepted ? 0 : 1));
+  answer(link, Lane::kDemand, message.id, std::vector<std::uint32_t>(accepted ? 0 : 1));
 }
 
-void Backup::answer(LinkId link, std::uint64_t id, std::vector<std::uint32_t> missed) {
+void Backup::answer(LinkId link, Lane lane, std::uint64_t id, std::vector<std::uint32_t> missed) {
   if (is_nearly_full() && told_nearly_full_.insert(link).second) {
     replica_.network.send(link, Lane::kDemand, RoomNotice{.is_nearly_full = true});
   }
-  replica_.network.send(link, Lane::kDemand,
-                        Replicated{id, replica_.maps.epoch(), std::move(missed)});
+  replica_.network.send(link, lane, Replicated{id, replica_.maps.epoch(), std::move(missed)});
 }
 
 // What is left is for the writes that the primaries have taken before they hear of it.

@@ -13,7 +13,7 @@ class Backup {
  public:
   explicit Backup(Replica& replica) : replica_(replica) {}
 
-  void on_patches(LinkId link, const ReplicatePatches& message, Nanos now);
+  void on_patches(LinkId link, Lane lane, const ReplicatePatches& message, Nanos now);
   void on_replicate(LinkId link, const Replicate& message, Nanos now);
   void on_fill(LinkId link, const Fill& message);
   // True if that has ended a merge, whose shard is out of use until the controller hears of it.
@@ -51,7 +51,7 @@ class Backup {
   // False if it still lacks the version that they make.
   bool take_patches(Block& block, const BlockPatches& patches, PatchOp op, Version base,
                     WriteLog::Record& record);
-  void answer(LinkId link, std::uint64_t id, std::vector<std::uint32_t> missed);
+  void answer(LinkId link, Lane lane, std::uint64_t id, std::vector<std::uint32_t> missed);
   Filling* find(LinkId link, ShardId shard, Epoch epoch);
   [[nodiscard]] bool is_nearly_full() const;
   void finish_source(ShardId shard, Filling& filling, Nanos now);

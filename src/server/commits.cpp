@@ -77,14 +77,14 @@ void Commits::add_unchanged(Block& block, const BlockHead& head) {
   queue_whole(outlet_to(backup).shipment, commits_[making_].entries.size() - 1);
 }
 
-void Commits::launch(const Write& write, Nanos now) {
+void Commits::launch(const Write& write, Lane lane, Nanos now) {
   for (const ServerId backup : backups_) {
     Outlet& outlet = outlets_[backup];
     Shipment shipment = std::exchange(outlet.shipment, {});
     if (!shipment.entries.empty()) {
       const LinkId link = replica_.peer(backup, now);
       replica_.network.send(
-          link, Lane::kDemand,
+          link, lane,
           ReplicatePatches{dispatch(std::move(shipment), link), write.write, write.map_epoch,
                            write.region, write.op, outlet.bases, Payload{outlet.patches}});
       outlet.bases.clear();

@@ -40,7 +40,7 @@ class Commits {
   // One that must be settled as it stands.
   void add_unchanged(Block& block, const BlockHead& head);
   // `write` is the one that the patches came from.
-  void launch(const Write& write, Nanos now);
+  void launch(const Write& write, Lane lane, Nanos now);
 
   // A commit that has ended, or null. Those of its blocks that are in no later one are settled, and
   // have no commit. It lasts until the next call.

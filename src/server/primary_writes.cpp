@@ -39,7 +39,7 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
       !replica_.scheduler->push(traffic, transfer, now)) {
     return turn_away(Reason::kRetry);
   }
-  Staged& staged = staged_[transfer.task] = {.link = link, .write = write};
+  Staged& staged = staged_[transfer.task] = {.link = link, .lane = lane, .write = write};
   staged.write.patches = {};
   set_left(staged, {write.patches.begin(), write.patches.end()});
 }
@@ -55,8 +55,20 @@ bool PrimaryWrites::can_commit(ShardId shard, Epoch epoch, Nanos now) const {
 }
 
 void PrimaryWrites::serve(const Transfer& transfer, Nanos now) {
+  if (holds_batches_ && staged_.at(transfer.task).lane == Lane::kBulk) {
+    return held_.push_back(transfer);
+  }
   apply(transfer.task, now);
   conclude(now);
+}
+
+// They take another turn, so that no long step follows the wait.
+void PrimaryWrites::hold_batches(bool held, Nanos now) {
+  holds_batches_ = held;
+  if (held) return;
+  for (const Transfer& transfer : std::exchange(held_, {})) {
+    if (!replica_.scheduler->push(TrafficClass::kBatch, transfer, now)) serve(transfer, now);
+  }
 }
 
 void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
@@ -66,8 +78,9 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
   if (!is_deleted && commits_.has_room() && !replica_.store.log().is_stale(write.write)) {
     ++staged.commits;
     commits_.begin(write.region, task);
-    apply_blocks(task, staged, now);
-    return commits_.launch(write, now);
+    // Patches keep to one lane, since one that overtook another would miss its base.
+    const bool is_whole = apply_blocks(task, staged, now);
+    return commits_.launch(write, is_whole ? staged.lane : Lane::kDemand, now);
   }
   for (PatchReader reader(staged.left); const auto patches = reader.next();) {
     staged.answer.refusals.push_back(
@@ -83,11 +96,12 @@ bool PrimaryWrites::must_wait(const Block& block, const BlockPatches& patches, P
          (block.is_awaited || patches.replaces_block(op, replica_.options.block_bytes));
 }
 
-void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Nanos now) {
+bool PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Nanos now) {
   const Write& write = staged.write;
   WriteLog::Record& record = replica_.open_record(write.write, write.region, write.map_epoch);
   record.was_retried |= write.is_retry;  // The first try may yet come after this one.
   std::vector<std::byte> deferred;
+  bool is_whole = true;
   const auto admits = [&](const BlockHead& head) {
     return can_commit(head.shard, head.epoch, now);
   };
@@ -99,6 +113,7 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Nanos now) 
       }
       return patches.append_to(deferred);
     }
+    is_whole = is_whole && patches.replaces_block(write.op, replica_.options.block_bytes);
     const auto refusal =
         block != nullptr ? apply_block(staged, record, *block, patches) : Reason::kRetry;
     if (refusal) staged.answer.refusals.push_back({patches.head.block, *refusal});
@@ -107,6 +122,7 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Nanos now) 
   walk_.run(replica_.store, write.region, staged.left, admits, visit);
   replica_.counters.tenants[write.tenant].writes += record.blocks.size() - noted;
   set_left(staged, std::move(deferred));
+  return is_whole;
 }
 
 std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Record& record,
@@ -144,7 +160,7 @@ bool PrimaryWrites::await_commit(Lane lane, const Transfer& read, BlockKey key, 
     ++replica_.counters.doubts_settled;
     commits_.begin(key.region, 0);
     commits_.add_unchanged(block, {key.block, epoch, shard});
-    commits_.launch({}, now);
+    commits_.launch({}, Lane::kDemand, now);
   }
   block.is_awaited = true;
   waiting_[key].push_back({lane, read});
@@ -190,7 +206,7 @@ void PrimaryWrites::answer_if_done(std::uint64_t task) {
   answer.part = staged.write.part;
   answer.map_epoch = replica_.maps.epoch();
   std::ranges::sort(answer.refusals, {}, &BlockRefusal::block);
-  replica_.network.send(staged.link, Lane::kDemand, std::move(answer));
+  replica_.network.send(staged.link, staged.lane, std::move(answer));
   staged_.erase(found);
 }
 

@@ -20,6 +20,8 @@ class PrimaryWrites {
   static bool is_write(const Transfer& transfer) { return transfer.task / kFirstTask == 1; }
   // It is this write's turn on the link.
   void serve(const Transfer& transfer, Nanos now);
+  // While they are held, writes from the bulk lane wait after their turn.
+  void hold_batches(bool held, Nanos now);
 
   // Resumes the read once the doubtful block is settled, or its shard has changed. That may be
   // before it returns. False if the block can't be settled now.
@@ -39,6 +41,7 @@ class PrimaryWrites {
   // A write that has arrived.
   struct Staged {
     LinkId link = kNoLink;
+    Lane lane = Lane::kDemand;
     Write write;                  // Without its patches.
     std::vector<std::byte> left;  // Those that have been neither applied nor refused.
     std::uint32_t commits = 0;
@@ -52,7 +55,8 @@ class PrimaryWrites {
   [[nodiscard]] bool can_commit(ShardId shard, Epoch epoch, Nanos now) const;
   [[nodiscard]] bool must_wait(const Block& block, const BlockPatches& patches, PatchOp op) const;
   void apply(std::uint64_t task, Nanos now);
-  void apply_blocks(std::uint64_t task, Staged& staged, Nanos now);
+  // True if they were all replaced whole.
+  bool apply_blocks(std::uint64_t task, Staged& staged, Nanos now);
   // Empty unless it is refused.
   std::optional<Reason> apply_block(Staged& staged, WriteLog::Record& record, Block& block,
                                     const BlockPatches& patches);
@@ -71,6 +75,8 @@ class PrimaryWrites {
   absl::flat_hash_map<BlockKey, std::vector<Waiter>> waiting_;
   std::deque<Waiter> woken_reads_;
   std::deque<std::uint64_t> woken_writes_;
+  std::vector<Transfer> held_;
+  bool holds_batches_ = false;
   bool is_concluding_ = false;
   std::uint64_t next_task_ = kFirstTask;
   PatchWalk walk_;

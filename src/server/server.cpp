@@ -6,54 +6,55 @@
 namespace ff {
 
 void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos now) {
-  std::visit(Overloaded{
-                 [&](const Read& read) { primary_.on_read(link, lane, read, now); },
-                 [&](const ReadPieces& read) { pieces_.on_read(link, lane, read, now); },
-                 [&](const PromotePieces& promotion) { pieces_.on_promote(link, promotion, now); },
-                 [&](const Write& write) { writes_.on_write(link, lane, write, now); },
-                 [&](const Renew& renew) { on_renew(link, renew, now); },
-                 [&](const Usage& usage) { on_usage(usage, now); },
-                 [&](const Invalidated& confirmation) {
-                   released_.clear();
-                   replica_.sessions.confirm(link, confirmation.sequence, released_);
-                   writes_.on_released(released_, now);
-                 },
-                 [&](const ReplicatePatches& patches) { backup_.on_patches(link, patches, now); },
-                 [&](const Replicate& replicate) { backup_.on_replicate(link, replicate, now); },
-                 [&](const Replicated& reply) {
-                   replica_.note_answer(link);
-                   replica_.maps.notice(link, reply.map_epoch, now);
-                   writes_.on_replicated(reply, now);
-                 },
-                 [&](const RoomNotice& notice) {
-                   replica_.nearly_full_peers.erase(link);
-                   if (notice.is_nearly_full) replica_.nearly_full_peers.insert(link);
-                 },
-                 [&](const Pull& pull) { fill_source_.on_pull(link, pull, now); },
-                 [&](const Fill& fill) { backup_.on_fill(link, fill); },
-                 [&](const Pulled& reply) {
-                   replica_.note_answer(link);
-                   replica_.maps.notice(link, reply.map_epoch, now);
-                   if (backup_.on_pulled(link, reply, now)) report_soon(now);
-                 },
-                 [&](const Data& data) {
-                   replica_.note_answer(link);
-                   relay_.on_data(data, now);
-                 },
-                 [&](const ReadRefused& refusal) {
-                   replica_.note_answer(link);
-                   replica_.maps.notice(link, refusal.map_epoch, now);
-                   relay_.on_refused(refusal);
-                 },
-                 [&](const Ping& ping) {
-                   if (ping.is_answer) return replica_.note_answer(link);
-                   replica_.network.send(link, Lane::kDemand, Ping{.is_answer = true});
-                 },
-                 [&](const MapQuery& query) { on_map_query(link, query, now); },
-                 [&](const MapUpdate& update) { on_map(update.map, now); },
-                 [](const auto& /*not for a server*/) {},
-             },
-             message);
+  std::visit(
+      Overloaded{
+          [&](const Read& read) { primary_.on_read(link, lane, read, now); },
+          [&](const ReadPieces& read) { pieces_.on_read(link, lane, read, now); },
+          [&](const PromotePieces& promotion) { pieces_.on_promote(link, promotion, now); },
+          [&](const Write& write) { writes_.on_write(link, lane, write, now); },
+          [&](const Renew& renew) { on_renew(link, renew, now); },
+          [&](const Usage& usage) { on_usage(usage, now); },
+          [&](const Invalidated& confirmation) {
+            released_.clear();
+            replica_.sessions.confirm(link, confirmation.sequence, released_);
+            writes_.on_released(released_, now);
+          },
+          [&](const ReplicatePatches& patches) { backup_.on_patches(link, lane, patches, now); },
+          [&](const Replicate& replicate) { backup_.on_replicate(link, replicate, now); },
+          [&](const Replicated& reply) {
+            replica_.note_answer(link);
+            replica_.maps.notice(link, reply.map_epoch, now);
+            writes_.on_replicated(reply, now);
+          },
+          [&](const RoomNotice& notice) {
+            replica_.nearly_full_peers.erase(link);
+            if (notice.is_nearly_full) replica_.nearly_full_peers.insert(link);
+          },
+          [&](const Pull& pull) { fill_source_.on_pull(link, pull, now); },
+          [&](const Fill& fill) { backup_.on_fill(link, fill); },
+          [&](const Pulled& reply) {
+            replica_.note_answer(link);
+            replica_.maps.notice(link, reply.map_epoch, now);
+            if (backup_.on_pulled(link, reply, now)) report_soon(now);
+          },
+          [&](const Data& data) {
+            replica_.note_answer(link);
+            relay_.on_data(data, now);
+          },
+          [&](const ReadRefused& refusal) {
+            replica_.note_answer(link);
+            replica_.maps.notice(link, refusal.map_epoch, now);
+            relay_.on_refused(refusal);
+          },
+          [&](const Ping& ping) {
+            if (ping.is_answer) return replica_.note_answer(link);
+            replica_.network.send(link, Lane::kDemand, Ping{.is_answer = true});
+          },
+          [&](const MapQuery& query) { on_map_query(link, query, now); },
+          [&](const MapUpdate& update) { on_map(update.map, now); },
+          [](const auto& /*not for a server*/) {},
+      },
+      message);
 }
 
 // The first server with a new map is asked for it by hundreds of peers, and their copies would hold

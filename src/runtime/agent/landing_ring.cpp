@@ -1,6 +1,7 @@
 #include "runtime/agent/landing_ring.h"
 
 #include "base/checksum.h"
+#include "base/expect.h"
 
 namespace ff {
 
@@ -14,7 +15,7 @@ LandingRing::LandingRing(const CacheLayout& layout, std::byte* cache_memory)
 
 LandingRing::Cell* LandingRing::store(LinkId link, const Data& data) {
   std::uint64_t position = pushed_.load(std::memory_order_relaxed);
-  __builtin_prefetch(&at(position), 1);
+  expect_write(&at(position));
   if (checksum(data.key, data.data) != data.crc) return nullptr;
   do {
     if (at(position).turn.load(std::memory_order_acquire) < 2 * position) return nullptr;

@@ -20,7 +20,7 @@ class LandingSource final : public JobSource {
 
   absl::flat_hash_map<JobId, JobPtr> jobs_;
   std::vector<LandingRing::Cell*> stored_;  // Not published yet.
-  std::vector<const JobPtr*> landed_;  // Into jobs_: those whose planners may not know yet.
+  std::vector<const JobPtr*> landed_;       // Into jobs_: those whose planners may not know yet.
 };
 
 }  // namespace ff

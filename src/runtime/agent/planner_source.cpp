@@ -11,7 +11,7 @@ constexpr std::size_t kLandingsPerTurn = 8;
 constexpr std::size_t kEventsPerTurn = 8;
 constexpr std::size_t kKeysPerTurn = 16;
 // A job's tables are cold when its turn comes, so it keeps the thread for several in a row.
-const int kTurnsInARow = getenv("X_ROW") ? atoi(getenv("X_ROW")) : 4;
+constexpr int kTurnsInARow = 4;
 // Looking at every job's requests between turns takes time too, so many jobs get several turns.
 constexpr Nanos kPlanningPerJob = 150;
 

@@ -5,6 +5,7 @@
 namespace ff::sim {
 namespace {
 
+constexpr std::uint64_t kGroupToken = ~std::uint64_t{0};
 // How often a thread looks at an agent that is paused, and may have died.
 constexpr Nanos kPollNs = 20 * kMillisecond;
 constexpr Nanos kPatientNs = 10 * kSecond;
@@ -143,6 +144,15 @@ bool Programs::open(Job& job, const RegionInfo& region) {
 void Programs::hint(Job& job, const RegionInfo& region) {
   if (!job.attachment->agent_is_running()) return;
   const std::array keys{pick_key(region), pick_key(region), pick_key(region)};
+  if (one_in(random_, 3)) {
+    // Nobody waits for it, but other reads join its fetches, and hit what it brings.
+    const Nanos now = node_.host().clock();
+    const std::array blocks{keys[0].block, keys[1].block, keys[2].block};
+    Agent& agent = job.attachment->agent();
+    agent.pass(job.attachment->job(), std::span(keys).first(1), now);
+    return agent.read_group(job.attachment->job(), {kGroupToken, keys[0], now + kSecond}, blocks,
+                            now);
+  }
   job.attachment->prefetch(keys, one_of(random_, {PrefetchKind::kGuess, PrefetchKind::kHint}));
 }
 
@@ -220,6 +230,7 @@ void Programs::observe(Thread& thread, Outcome outcome) {
 }
 
 void Programs::complete(std::uint64_t token, ff_status status, Bytes data) {
+  if (token == kGroupToken) return;
   Thread& thread = threads_.at(token);
   if (thread.state != Thread::State::kWaiting) fail(FF_INTERNAL, "an operation was answered twice");
   std::ranges::copy(data, thread.block.begin());
