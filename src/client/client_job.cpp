@@ -12,8 +12,8 @@ class ThreadNumber {
  public:
   ThreadNumber() {
     while (taken[value_].exchange(true)) {
-      if (++value_ == kMaxChannels) {
-        fail(FF_LIMIT, "more than {} running threads use fairfetch", kMaxChannels);
+      if (++value_ == ClientJob::kMaxThreads) {
+        fail(FF_LIMIT, "more than {} running threads use fairfetch", ClientJob::kMaxThreads);
       }
     }
   }
@@ -23,8 +23,16 @@ class ThreadNumber {
 
   [[nodiscard]] std::uint32_t value() const { return value_; }
 
+  // Calls `use` if no running thread has the number, and keeps it from any meanwhile.
+  template <typename Use>
+  static void if_free(std::uint32_t number, const Use& use) {
+    if (taken[number].exchange(true)) return;
+    use();
+    taken[number] = false;
+  }
+
  private:
-  static inline std::array<std::atomic<bool>, kMaxChannels> taken{};
+  static inline std::array<std::atomic<bool>, ClientJob::kMaxThreads> taken{};
   std::uint32_t value_ = 0;
 };
 
@@ -47,10 +55,21 @@ Cursor& ClientJob::cursor() {
 
 Cursor& ClientJob::add_cursor(std::uint32_t thread) {
   const std::scoped_lock lock(mutex_);
+  if (cursors_.size() == kMaxChannels) return inherit_cursor(thread);
   const auto channel = static_cast<std::uint32_t>(cursors_.size());
   cursors_.push_back(std::make_unique<Cursor>(agent_, channel, trace_.get()));
   agent_.rings().channels_used = channel + 1;
   return *(by_thread_[thread] = cursors_.back().get());
+}
+
+// From a thread that has ended, and whose number went to no later one.
+Cursor& ClientJob::inherit_cursor(std::uint32_t thread) {
+  for (std::uint32_t other = 0; other < kMaxThreads; ++other) {
+    if (by_thread_[other] == nullptr) continue;
+    ThreadNumber::if_free(other, [&] { std::swap(by_thread_[thread], by_thread_[other]); });
+    if (by_thread_[thread] != nullptr) return *by_thread_[thread];
+  }
+  fail(FF_LIMIT, "more than {} running threads use one job", kMaxChannels);
 }
 
 // A copy, so that a thread's first read never waits for another's ff_stats.

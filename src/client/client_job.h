@@ -10,6 +10,8 @@ void set_thread_stream(std::uint32_t stream);
 // Thread-safe.
 class ClientJob {
  public:
+  static constexpr std::uint32_t kMaxThreads = 1 << 14;  // In a process, over all its jobs.
+
   explicit ClientJob(const ff_job_options& options)
       : agent_(options), trace_(TraceRecorder::from_environment()) {}
 
@@ -20,11 +22,12 @@ class ClientJob {
 
  private:
   Cursor& add_cursor(std::uint32_t thread);
+  Cursor& inherit_cursor(std::uint32_t thread);
   std::vector<const Cursor*> all_cursors();
 
   Attachment agent_;
   std::unique_ptr<TraceRecorder> trace_;
-  std::array<Cursor*, kMaxChannels> by_thread_{};
+  std::array<Cursor*, kMaxThreads> by_thread_{};
   std::mutex mutex_;
   std::vector<std::unique_ptr<Cursor>> cursors_;  // By channel.
 };
