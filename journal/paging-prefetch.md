@@ -8,7 +8,7 @@ The predictor runs in the pager and sends hints, because only the pager knows wh
 written. The agent's predictor would fetch those too.
 
 Figures are single runs on real processes, with 10 µs of delay, on a busy machine. `sort` merges 20 logs (62 MiB), and
-SQLite has 46 MiB. Both were tuned on. docs/programs.md has the repeated runs.
+SQLite has 46 MiB. Both were tuned on. The last section has the repeated runs.
 
 ## Options
 
@@ -126,3 +126,69 @@ within 5 points.
 
 At first each use was reported on its own block. By then the block had often left the job's small cache, and counted as
 waste. Now the pager keeps a count of uses owed, and reports them on blocks as they arrive.
+
+## Every program that was timed
+
+    python3 tools/run_times/time_programs.py sort graph --scale 8
+    python3 tools/run_times/time_programs.py shuffled --scale 1
+    python3 tools/run_times/time_programs.py sqlite awk shuf lookups perl diff merge volume --scale 4
+    python3 tools/run_times/time_programs.py kmeans blobs columns spectra documents --scale 4 --local 25
+    python3 tools/run_times/time_programs.py zstd --scale 4 --local 50
+    python3 tools/run_times/time_programs.py graph --scale 32 --local 25    # and sqlite --scale 16
+    python3 tools/run_times/time_programs.py temporaries --scale 4 --local 200
+
+Local memory is a part of the plain run's peak resident size. Every run printed what the plain run did. `readahead` and
+`leap` are those policies rebuilt inside the same pager. Times are in seconds, at commit `1878d6c`, on 16 cores while the other 16 had other work. The last
+column is the time that `auto` adds to a plain run, over the time that the best other policy adds. The target is 0.5, and
+a miss is in bold. Plain runs vary by up to 0.15 s between sittings, which moves that column: at 25%, SQLite also gave 0.51 in a single run of an earlier commit.
+
+The pager was designed on these four. With everything local (`--local 200`), sort on the logs, SQLite and SciPy took as long as
+a plain run, and a NumPy loop that makes 2 MB temporaries 8% longer.
+
+| program | plain | local | `off` | `readahead` | `leap` | `auto` | added |
+|---|---|---|---|---|---|---|---|
+| GNU sort, 20 logs that are each in order, 62 MiB | 0.15 (0.15-0.16) | 25% | 3.16 (3.02-3.19) | 1.16 (1.15-1.28) | 1.41 (1.40-1.63) | 0.38 (0.35-0.43) | 0.23 |
+| | | 50% | 2.27 (2.20-2.47) | 0.92 (0.90-0.93) | 1.21 (1.11-1.44) | 0.36 (0.34-0.36) | 0.27 |
+| GNU sort, 1 KB records with random keys, 14 MiB | 0.03 (0.03-0.03) | 25% | 0.82 (0.79-0.87) | 0.75 (0.71-0.84) | 0.80 (0.76-0.83) | 0.34 (0.32-0.36) | 0.43 |
+| | | 50% | 0.37 (0.37-0.39) | 0.32 (0.30-0.32) | 0.29 (0.29-0.30) | 0.14 (0.13-0.14) | 0.42 |
+| SQLite in memory: load, index, scan, update, 46 MiB | 0.33 (0.33-0.34) | 25% | 5.25 (5.05-5.27) | 1.41 (1.40-1.45) | 2.46 (2.16-2.53) | 0.80 (0.79-0.83) | 0.44 |
+| | | 50% | 4.99 (4.71-5.04) | 1.20 (1.05-1.30) | 2.16 (1.88-2.19) | 0.75 (0.66-0.79) | 0.48 |
+| SciPy: products, BFS, Dijkstra, components, 117 MiB | 0.41 (0.41-0.42) | 25% | 4.32 (4.30-4.41) | 1.29 (1.13-1.34) | 1.92 (1.81-2.04) | 0.88 (0.86-0.94) | **0.53** |
+| | | 50% | 1.02 (1.02-1.09) | 0.75 (0.71-0.78) | 0.70 (0.61-0.75) | 0.63 (0.57-0.72) | **0.76** |
+
+The first two here are larger inputs for the same programs. It was never tuned on awk, JSON or zstd. Each of the others led to some change.
+
+| program | plain | local | `readahead` | `leap` | `auto` | added |
+|---|---|---|---|---|---|---|
+| SQLite, 176 MiB | 0.79 (0.79-0.80) | 25% | 3.69 (3.64-3.69) | 6.08 (5.79-6.23) | 1.87 (1.81-2.05) | 0.37 |
+| SciPy, 340 MiB | 1.09 (1.08-1.28) | 25% | 4.39 (4.03-4.59) | 6.84 (6.38-7.25) | 2.47 (2.04-2.54) | 0.42 |
+| awk, reversing a file, 35 MiB | 0.14 (0.13-0.15) | 25% | 0.73 (0.71-0.73) | 0.36 (0.36-0.36) | 0.21 (0.20-0.22) | 0.32 |
+| | | 50% | 0.68 (0.62-0.72) | 0.34 (0.32-0.34) | 0.18 (0.18-0.21) | 0.20 |
+| GNU shuf, records of one length, 32 MiB | 0.12 (0.12-0.13) | 25% | 1.48 (1.37-1.52) | 1.95 (1.87-1.96) | 0.46 (0.41-0.47) | 0.25 |
+| | | 50% | 1.11 (1.03-1.15) | 1.50 (1.41-1.73) | 0.36 (0.35-0.39) | 0.24 |
+| NumPy, batches of random rows, 112 MiB | 0.37 (0.33-0.59) | 25% | 2.79 (2.76-2.93) | 3.38 (3.16-3.72) | 1.10 (1.09-1.25) | 0.30 |
+| NumPy, a sort and a join, 97 MiB | 0.43 (0.40-0.56) | 25% | 2.33 (1.84-3.04) | 1.87 (1.69-2.26) | 1.17 (1.00-1.42) | **0.51** |
+| | | 50% | 0.91 (0.79-0.97) | 0.92 (0.79-0.92) | 0.75 (0.66-0.77) | **0.67** |
+| SciPy's k-means, 91 MiB | 0.59 (0.50-0.71) | 25% | 2.20 (2.18-2.27) | 5.66 (5.46-8.41) | 1.75 (1.74-5.87) | **0.72** |
+| SciPy, a 3-D blur, 83 MiB | 0.39 (0.34-0.46) | 25% | 1.44 (1.29-1.48) | 1.56 (1.44-1.65) | 1.40 (1.40-1.48) | **0.96** |
+| | | 50% | 0.67 (0.57-0.68) | 0.71 (0.70-0.74) | 0.60 (0.59-0.67) | **0.75** |
+
+These are from the earlier commit `c1af121`, and an empty cell was not run.
+
+| program | plain | local | `readahead` | `leap` | `auto` | added |
+|---|---|---|---|---|---|---|
+| Perl, a hash of long strings, 36 MiB | 0.12 (0.10-0.12) | 25% | 1.61 (1.57-1.67) | 1.57 (1.46-1.61) | 0.72 (0.63-0.79) | 0.41 |
+| | | 50% | 1.23 (1.17-1.25) | 1.23 (1.22-1.27) | 0.55 (0.53-0.60) | 0.39 |
+| GNU diff, 33 MiB | 0.07 (0.06-0.08) | 25% | 0.27 (0.25-0.27) | 0.44 (0.43-0.46) | 0.18 (0.17-0.18) | **0.55** |
+| | | 50% | 0.17 (0.17-0.21) | 0.63 (0.44-0.65) | 0.16 (0.15-0.19) | **0.90** |
+| Python, a shuffled list of blobs, 80 MiB | 0.30 (0.29-0.36) | 25% | 5.86 (5.59-6.08) | 5.50 (5.37-5.66) | 4.50 (4.30-4.63) | **0.81** |
+| NumPy, a matrix by columns, 110 MiB | 0.26 (0.23-0.28) | 25% | 3.63 (3.50-3.69) | 3.41 (3.36-3.42) | 3.39 (3.19-3.51) | **0.99** |
+| NumPy, Fourier transforms, 89 MiB | 0.23 (0.23-0.25) | 25% | 1.33 (1.20-1.34) | 1.54 (1.49-1.59) | 1.30 (1.23-1.33) | **0.97** |
+| Python, long strings through JSON, 87 MiB | 0.30 (0.30-0.35) | 25% | 2.44 (2.39-2.50) | 2.74 (2.55-2.80) | 2.61 (2.33-2.64) | **1.08** |
+| `zstd --long`, 36 MiB | 0.10 (0.09-0.12) | 50% | 8.48 (8.39-8.51) | | 8.84 (8.62-9.37) | **1.04** |
+
+- A program that touches evicted pages at random waits 50 to 70 µs for each, under any policy. zstd does so to its hash tables, and
+  at 25% had not ended after 25 s. Give such a program more local memory, or use batch calls.
+- The Python programs are small beside their interpreter, whose heap alone fills a cap of 25%. Starting and ending it takes much of
+  their added time, and no policy predicts that.
+- The pager wants four cores besides the daemons'. Sharing 8, 4 or 2 with the whole cluster at `c1af121`, SQLite at 25% took 0.76, 1.16 and 1.67 s.

@@ -2,7 +2,8 @@
 
 **Problem.** A program should see far memory as a pointer, or not see it at all, with no kernel patch. Threads, fork,
 realloc and system calls must work, and a failure must never give wrong bytes. A missing page whose userfaultfd has been
-closed reads as zeros, so most mistakes here are silent. [paging-prefetch.md](paging-prefetch.md) covers prefetching.
+closed reads as zeros, so most mistakes here are silent. [paging-prefetch.md](paging-prefetch.md) covers prefetching,
+and [same-result.md](same-result.md) what later changed to follow direct system calls, other allocators and forks.
 The options below were weighed by reasoning unless they have numbers.
 
 ## Where the pager runs

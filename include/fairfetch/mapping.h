@@ -1,5 +1,5 @@
 /* Far memory behind a pointer. Pages are fetched when they are touched, or ahead of that, and
- * evicted to keep within a cap. A mapping is a job of its own, with up to four threads.
+ * evicted to keep within a cap. A mapping is a job of its own, with up to five threads.
  *
  * If a page can't be fetched or stored, the process prints why and ends with SIGBUS. A forked child
  * doesn't inherit a mapping, and gets SIGSEGV there. A system call that meets an evicted page fails

@@ -9,8 +9,6 @@
 
 namespace ff::paging {
 
-using PageContent = std::array<std::byte, kBlockBytes>;
-
 class Arrivals {
  public:
   // Its fills are `blank` but for their pages.

@@ -10,7 +10,7 @@
 namespace ff::paging {
 
 // The worker calls Task::start on up to Task::kAtOnce tasks, and Task::finish on the oldest when it
-// can start no more. It begins with the first task, under the owner's signal mask.
+// can start no more.
 template <typename Task>
 class Backlog {
  public:
@@ -20,6 +20,11 @@ class Backlog {
   Backlog(const Backlog&) = delete;
   Backlog& operator=(const Backlog&) = delete;
 
+  // Starts the worker, under the caller's signal mask.
+  void start() {
+    thread_ = std::thread([this] { work(); });
+  }
+
   [[nodiscard]] std::size_t size() const { return pushed_ - collected_; }
   [[nodiscard]] bool full() const { return size() == tasks_.size(); }
 
@@ -27,7 +32,6 @@ class Backlog {
   void push(const Task& task) { at(pushed_++) = task; }
   void flush() {
     if (published_.load(std::memory_order_relaxed) == pushed_) return;
-    if (!thread_.joinable()) thread_ = std::thread([this] { work(); });
     published_ = pushed_;
     published_.notify_one();
   }

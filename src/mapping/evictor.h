@@ -2,58 +2,74 @@
 // takes pages out of it. If the pager fails or dies, that thread ends the process with SIGBUS.
 #pragma once
 
-#include <sys/uio.h>
+#include <pthread.h>
 
 #include <string_view>
-#include <thread>
 
-#include "base/memory_map.h"
-#include "mapping/exchange.h"
+#include "mapping/extractor.h"
 
 namespace ff::paging {
 
-// madvise, straight to the kernel: the preloaded library replaces the C library's.
-bool advise(std::span<std::byte> pages, int advice);
+inline constexpr std::string_view kLostMemory = "fairfetch: far memory is out of reach";
 
 // Prints the reason, and ends this process with SIGBUS. No handler runs: it could only hang.
-[[noreturn]] void die_of_lost_memory(std::string_view reason);
+[[noreturn]] void die_of_lost_memory(std::string_view reason, int stream = STDERR_FILENO);
+
+// Readies anonymous memory to be watched. A forked child that the pager doesn't know would read
+// zeros there, and so gets SIGSEGV instead.
+void mark_as_paged(std::span<std::byte> pages);
 
 class Evictor {
  public:
   struct Options {
     bool writable = true;
-    // For a program that knows nothing of paging. Its system calls work on the memory, and it can't
-    // see or close the descriptors. Such an Evictor must never be destroyed.
+    // For a program that knows nothing of paging. Its system calls work on the memory, it can't see
+    // or close the descriptors, and it ends with its own last thread. Such an Evictor must never be
+    // destroyed once it has been started.
     bool transparent = false;
   };
+  // How many descriptors the constructor needs, besides the link.
+  static constexpr std::size_t kDescriptors = 4;
 
-  // `memory` is private and anonymous. Its last page becomes the doorbell, and must be readable.
+  // The last page of `memory` becomes the doorbell, and must be readable.
   Evictor(FileDescriptor link, std::span<std::byte> memory, const Options& options);
   ~Evictor();
+  Evictor(const Evictor&) = delete;
+  Evictor& operator=(const Evictor&) = delete;
 
-  // Makes whole pages read as zeros, and frees them. One thread at a time may call it.
-  void discard(std::span<std::byte> pages);
+  // Has the pager serve this part of the memory, which is private and anonymous.
+  void watch(std::span<std::byte> pages) const;
+  // Starts the thread. Until then nothing is evicted.
+  void start();
+
+  // The rest is for a transparent one, and for one thread at a time.
+  void ask(Request request, std::span<std::byte> pages = {});
   // Has the pager copy this process's page table for the child that will own `child_link`.
   void prepare_fork(const FileDescriptor& child_link) const;
+  // After kGather: ends the thread. The memory is then ordinary.
+  void leave();
 
   [[nodiscard]] Exchange& exchange() const;
 
  private:
+  enum class Stage : std::uint32_t { kUnstarted, kRunning, kFailed };
+
   void run();
-  void hide_descriptors() const;
-  void evict(Note& order) const;
-  [[nodiscard]] iovec range_of(PageIndex page) const;
-  [[nodiscard]] bool copy_out(std::span<const iovec> runs, std::byte* out) const;
-  [[nodiscard]] bool has_pointers(Bytes page) const;
+  [[nodiscard]] bool hide_descriptors() const;
+  void close_descriptors() const;
 
   FileDescriptor link_;
   std::span<std::byte> memory_;
   Options options_;
   // Kept open for life: once every copy is closed, missing pages read as zeros.
   Userfault userfault_;
+  Lifeline lifeline_;
   MemoryMap exchange_;
+  std::optional<Extractor> extractor_;
+  std::uint32_t space_ = 0;
+  std::atomic<Stage> stage_ = Stage::kUnstarted;
   std::atomic<bool> stopping_ = false;
-  std::thread thread_;
+  pthread_t thread_{};  // A std::thread would give the thread an arena of the C library's malloc.
 };
 
 }  // namespace ff::paging

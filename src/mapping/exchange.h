@@ -12,6 +12,7 @@
 #include "base/packet.h"
 #include "base/types.h"
 #include "mapping/fingerprint.h"
+#include "mapping/gate.h"
 #include "mapping/userfault.h"
 
 namespace ff::paging {
@@ -27,14 +28,18 @@ struct Note {
     kFork,
     kForkReady,
     kForked,
-    kHello,    // Carries the userfaultfd and the Exchange, and gives `base` and `count` pages.
+    // Gives `base` and `count` pages. It carries the userfaultfd, the Exchange and, from another
+    // process, a Lifeline's far end.
+    kHello,
+    kWelcome,  // Gives the pager's number for the process, as `space`.
     kEvict,    // Copy the `count` `pages` into Exchange::batches[batch], and drop them.
     kEvicted,  // Done, but for those that are `kept`. It marks those that are full of pointers.
-    kFatal,    // Paging has ended, for the reason in `text`.
+    kFatal,    // Paging has ended, and the pager has said why.
   };
 
   Kind kind = Kind::kFatal;
   std::uint32_t space = 0;
+  std::uint32_t descriptors = 0;  // How many it was sent with.
   std::uint64_t base = 0;
   std::uint64_t fingerprint_seed = 0;
   std::uint32_t batch = 0;
@@ -42,29 +47,56 @@ struct Note {
   std::array<PageIndex, kBatchPages> pages{};
   std::bitset<kBatchPages> kept;
   std::bitset<kBatchPages> has_pointers;
-  std::array<char, 320> text{};
+};
+
+// What a program's own threads ask of the pager, about a range of pages.
+enum class Request : std::uint8_t {
+  kNone,
+  kSettle,  // They are about to be replaced. Leave them alone for a while.
+  kWatch,   // They are new anonymous memory.
+  kKeep,    // Never evict them, until they are dropped.
+  kLend,    // Bring them back and leave them alone, for another userfaultfd.
+  kGather,  // Bring them back, and evict nothing until kResume.
+  kResume,
+  kLeave,  // After kGather: close the link.
+};
+
+// How far the eviction of a page has come. It changes only inside the gate, or while that is
+// closed.
+enum class Slot : std::uint8_t {
+  kWanted,
+  kDropping,   // As kTaken, and the next report that it was dropped is the evictor's doing.
+  kTaken,      // Its bytes are in the batch.
+  kCancelled,  // The program has dropped, unmapped or moved it.
 };
 
 struct Exchange {
-  using Batch = std::array<std::array<std::byte, kBlockBytes>, kBatchPages>;
+  using Batch = std::array<PageContent, kBatchPages>;
 
-  std::atomic<std::uint32_t> space;           // The pager's number for this process.
   std::atomic<std::uint32_t> evictor_thread;  // Zero until it runs.
+  Gate gate;
 
-  // A program may close any descriptor, so its own threads hold none. To have pages forgotten, one
-  // fills these in and touches the doorbell: the page after the last, which is always missing.
-  std::atomic<PageIndex> discard_first;
-  std::atomic<std::uint32_t> discard_pages;  // The pager clears it when it has done.
+  // A program may close any descriptor, so its own threads hold none. To make a request, one fills
+  // these in and touches the doorbell: the page after the last.
+  std::atomic<PageIndex> request_first;
+  std::atomic<std::uint32_t> request_pages;
+  std::atomic<Request> request;  // The pager clears it when it has done.
 
   // For the allocator: within an epoch only a small part of local memory is evicted, and it may
   // keep so many freed bytes for reuse.
   std::atomic<std::uint32_t> epoch;
   std::atomic<std::uint32_t> spare_bytes;
 
+  std::array<std::array<std::atomic<Slot>, kBatchPages>, kBatches> slots;
   // The evictor hashes each page while its core has it, so the pager never reads a clean one.
   std::array<std::array<Fingerprint, kBatchPages>, kBatches> fingerprints;
   alignas(kBlockBytes) std::array<Batch, kBatches> batches;
 };
+
+inline const FileDescriptor& size_exchange(const FileDescriptor& file) {
+  check_system(::ftruncate(file.get(), sizeof(Exchange)), "can't size shared memory");
+  return file;
+}
 
 inline MemoryMap map_exchange(const FileDescriptor& file) {
   return MemoryMap::of_file(file.get(), sizeof(Exchange), PROT_READ | PROT_WRITE, kBlockBytes);

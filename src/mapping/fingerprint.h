@@ -8,9 +8,10 @@
 
 namespace ff::paging {
 
+using PageContent = std::array<std::byte, kBlockBytes>;
 using Fingerprint = std::array<std::uint64_t, 2>;
 
-inline constexpr std::array<std::byte, kBlockBytes> kZeroPage{};
+inline constexpr PageContent kZeroPage{};
 inline constexpr Fingerprint kAllZeros{};  // Of kZeroPage, under any seed.
 
 // The seed is random, so that no input to the program can make a changed page look clean.

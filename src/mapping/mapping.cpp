@@ -27,9 +27,21 @@ struct ff_mapping {
     pager_.add(ff::FileDescriptor(ends[0]));
     evictor_.emplace(ff::FileDescriptor(ends[1]), memory_.bytes(),
                      ff::paging::Evictor::Options{.writable = writable_});
+    pager_.serve_once();  // The evictor's greeting. A failure here is still only an error.
+    evictor_->start();
     const ff::paging::SignalBlock block;
     thread_ = std::jthread([this](const std::stop_token& stop) { serve(stop); });
+    evictor_->watch(memory_.bytes());
   }
+  // Unmapping the pages, and dropping them, both wait for the pager.
+  ~ff_mapping() {
+    // By the system call, which also under `fairfetch run` leaves them unwatched.
+    ::syscall(SYS_mmap, memory_.data(), memory_.size(), PROT_NONE,
+              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0);
+    evictor_.reset();
+  }
+  ff_mapping(const ff_mapping&) = delete;
+  ff_mapping& operator=(const ff_mapping&) = delete;
 
   [[nodiscard]] void* data() const { return memory_.data(); }
   [[nodiscard]] std::uint64_t size() const { return size_bytes_; }
@@ -44,7 +56,7 @@ struct ff_mapping {
   }
 
  private:
-  void serve(const std::stop_token& stop) {
+  void serve(const std::stop_token& stop) try {
     ::pthread_setname_np(::pthread_self(), "ff-pager");
     const std::stop_callback ring(stop, [this] { ::eventfd_write(bell_.get(), 1); });
     while (!stop.stop_requested()) {
@@ -53,6 +65,8 @@ struct ff_mapping {
       ::eventfd_read(bell_.get(), &rings);
       if (asked_.exchange(false)) std::exchange(question_, {}).set_value(pager_.stats());
     }
+  } catch (const std::exception& error) {
+    ff::paging::die_of_lost_memory(error.what());
   }
 
   pid_t owner_ = ::getpid();

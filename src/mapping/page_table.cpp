@@ -13,12 +13,13 @@ constexpr std::size_t kUnsparedByPrefetch = 4;
 constexpr std::size_t kSparedEighths = 5;  // Of the mapped pages, at most.
 constexpr std::size_t kLongestLoop = 4;    // In evictions, over the number of mapped pages.
 constexpr std::size_t kPointerPages = 2048;
+constexpr std::size_t kVictimsForARetry = 8;
 constexpr std::size_t kLeastQueue = 1024;  // Before stale entries are cleared out.
 
 }  // namespace
 
 PageTable::PageTable(bool stored)
-    : pages_(stored ? Page{.plane = 1, .state = PageState::kFar} : Page{}) {}
+    : initial_(stored ? Page{.plane = 1, .state = PageState::kFar} : Page{}) {}
 
 std::size_t PageTable::local_pages() const {
   using enum PageState;
@@ -28,6 +29,8 @@ std::size_t PageTable::local_pages() const {
 
 void PageTable::set_state(PageIndex index, PageState state) {
   Page& page = pages_.at(index);
+  if (state == PageState::kMapped && page.is_kept != 0) state = PageState::kPinned;
+  if (state == PageState::kPinned && page.is_kept == 0) note_pinned(index);
   --counts_[static_cast<std::size_t>(page.state)];
   ++counts_[static_cast<std::size_t>(state)];
   const bool was_prefetched = page.state == PageState::kFilling && page.plane != kNoPlane;
@@ -40,6 +43,29 @@ void PageTable::set_state(PageIndex index, PageState state) {
   if (page.has_pointers == 0) return;
   pointer_pages_.push_front(index);
   if (pointer_pages_.size() > kPointerPages) pointer_pages_.pop_back();
+}
+
+void PageTable::settle(PageIndex index, PageState state, Swap& swap) {
+  set_state(index, state);
+  if (get(index).is_stale != 0) forget(index, index + 1, swap);
+}
+
+void PageTable::note_pinned(PageIndex index) {
+  if (pinned_.size() > 2 * pages_in(PageState::kPinned) + kLeastQueue) {
+    std::ranges::sort(pinned_);
+    pinned_.erase(std::unique(pinned_.begin(), pinned_.end()), pinned_.end());
+    std::erase_if(pinned_, [&](PageIndex each) { return get(each).state != PageState::kPinned; });
+  }
+  pinned_.push_back(index);
+}
+
+// What held a page may have let go: a lock, a protection or a device's transfer.
+void PageTable::retry_pinned(std::size_t count) {
+  for (; count > 0 && !pinned_.empty(); pinned_.pop_front()) {
+    if (get(pinned_.front()).state != PageState::kPinned) continue;
+    set_state(pinned_.front(), PageState::kMapped);
+    --count;
+  }
 }
 
 std::vector<PageIndex> PageTable::pointer_pages() const {
@@ -138,23 +164,23 @@ std::vector<PageIndex> PageTable::pick_victims(std::size_t count) {
     }
   }
   std::ranges::sort(victims);
+  retry_pinned(count / kVictimsForARetry);
   return victims;
 }
 
 bool PageTable::busy(PageIndex first, PageIndex end) {
   bool found = false;
-  pages_.for_each(first, end, [&](PageIndex, const Page& page) {
-    found |= page.state == PageState::kFilling || page.state == PageState::kReading ||
-             page.state == PageState::kEvicting || page.state == PageState::kWriting;
-  });
+  pages_.for_each(first, end, [&](PageIndex, const Page& page) { found |= page.is_busy(); });
   return found;
 }
 
 void PageTable::forget(PageIndex first, PageIndex end, Swap& swap) {
   pages_.for_each(first, end, [&](PageIndex index, Page& page) {
+    page.is_stale = 1;
+    if (page.is_busy()) return;
     swap.release(index, page.plane);
-    set_state(index, PageState::kZero);
-    page = Page();
+    set_state(index, initial_.state);
+    page = initial_;
   });
 }
 
@@ -165,7 +191,7 @@ PageTable PageTable::fork(Swap& swap) {
   child.pages_.for_each(0, kEnd, [&](PageIndex index, const Page& page) {
     swap.share(index, page.plane);
     if (page.state != PageState::kMapped && page.state != PageState::kPinned) {
-      child.set_state(index, page.plane == kNoPlane ? PageState::kZero : PageState::kFar);
+      child.settle(index, page.plane == kNoPlane ? PageState::kZero : PageState::kFar, swap);
     }
   });
   return child;

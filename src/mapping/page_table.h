@@ -3,7 +3,6 @@
 
 #include <deque>
 
-#include "mapping/fingerprint.h"
 #include "mapping/swap.h"
 
 namespace ff::paging {
@@ -16,13 +15,12 @@ enum class PageState : std::uint8_t {
   kFilling,   // Missing, and being mapped ahead. It has a plane unless it is zeros.
   kReading,   // Missing, and being read for a thread that waits.
   kMapped,    // Present.
-  kPinned,    // Present for good, and not counted: the program has locked or hidden it.
+  kPinned,    // Present, and not counted: it is kept, locked, hidden or held by the kernel.
   kEvicting,  // With the evictor.
   kWriting,   // Missing, and on its way to its plane.
 };
 
 struct Page {
-  Fingerprint stored{};  // Of the copy in `plane`.
   // If it is mapped, its ticket in the queue. If not, the count of evictions at its last, or 0.
   std::uint32_t stamp = 0;
   Plane plane = kNoPlane;
@@ -31,6 +29,14 @@ struct Page {
   std::uint8_t heat : 2 = 0;          // How often running it came back soon.
   std::uint8_t lives : 5 = 0;         // Turns in the queue that it has left.
   std::uint8_t has_pointers : 1 = 0;  // When it was last evicted.
+  std::uint8_t is_kept : 1 = 0;       // It is never evicted.
+  std::uint8_t is_stale : 1 = 0;      // It was forgotten while it was busy.
+
+  // Whether it is being read, filled, evicted or written.
+  [[nodiscard]] bool is_busy() const {
+    using enum PageState;
+    return state == kFilling || state == kReading || state == kEvicting || state == kWriting;
+  }
 };
 
 class PageTable {
@@ -50,6 +56,8 @@ class PageTable {
   }
 
   void set_state(PageIndex index, PageState state);
+  // Ends a page's being busy.
+  void settle(PageIndex index, PageState state, Swap& swap);
   // For a page that a thread waits for: one that was evicted a moment ago will stay longer.
   void note_demand(PageIndex index);
   // Marks up to `count` mapped pages as kEvicting, and returns them in order of address.
@@ -59,9 +67,13 @@ class PageTable {
   // As in ProgramView.
   [[nodiscard]] std::vector<PageIndex> pages_by_age(std::size_t newer, std::size_t count) const;
 
-  // Whether any page of the range is being read, filled, evicted or written.
+  // Calls visit(index, page). It may skip pages that are as they started.
+  template <typename Visit>
+  void for_each(PageIndex first, PageIndex end, const Visit& visit) {
+    pages_.for_each(first, end, visit);
+  }
   bool busy(PageIndex first, PageIndex end);
-  // Makes the range zeros. It must not be busy.
+  // Makes the pages as they started: at once, or else when they settle.
   void forget(PageIndex first, PageIndex end, Swap& swap);
   // The table of a child. No page may be leaving.
   PageTable fork(Swap& swap);
@@ -74,12 +86,16 @@ class PageTable {
 
   void consider_sparing(Page& page);
   void spare_fewer_for(const Page& returning, std::size_t count);
+  void note_pinned(PageIndex index);
+  void retry_pinned(std::size_t count);
   void enqueue(PageIndex index);
   [[nodiscard]] bool is_current(const Queued& entry) const;
   [[nodiscard]] bool may_go_early(PageIndex index) const;
 
-  SparseArray<Page> pages_;
-  std::deque<Queued> queue_;  // The oldest first.
+  Page initial_;
+  SparseArray<Page> pages_{initial_};
+  std::deque<PageIndex> pinned_;  // To be tried again, the oldest first.
+  std::deque<Queued> queue_;      // The oldest first.
   std::uint32_t tickets_ = 0;
   std::size_t spared_pages_ = 0;
   std::size_t spared_too_many_ = 0;

@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include "base/clock.h"
+#include "mapping/signal_block.h"
 
 namespace ff::paging {
 namespace {
@@ -31,9 +32,16 @@ fairfetch::Job attach_for_paging(ff_job_options options, const Budget& budget) {
   return fairfetch::Job(options);
 }
 
+// The threads start now, while a lack of them is only an error.
+Pager::Pager(Swap swap, const PagerOptions& options) : paging_{options, std::move(swap)} {
+  const SignalBlock block;
+  paging_.fills.start();
+  if (options.writable) paging_.writes.start();
+}
+
 void Pager::add(FileDescriptor socket) {
-  if (failure_) {
-    send_note(socket, *failure_);
+  if (has_given_up_) {
+    send_note(socket, {.kind = Note::Kind::kFatal});
   } else {
     links_[++last_id_].socket = std::move(socket);
   }
@@ -48,15 +56,11 @@ ff_mapping_stats Pager::stats() const {
 int Pager::serve_until(std::span<const int> descriptors) {
   bool progress = true;
   while (true) {
-    try {
-      const int ready = wait(descriptors, progress ? 0 : pause());
-      if (ready >= 0) return ready;
-      const Nanos now = clock_now();
-      progress = advance(now);
-      if (progress) last_work_ = now;
-    } catch (const std::exception& error) {
-      give_up(error.what());
-    }
+    const int ready = wait(descriptors, progress ? 0 : pause());
+    if (ready >= 0) return ready;
+    const Nanos now = clock_now();
+    progress = advance(now);
+    if (progress) last_work_ = now;
   }
 }
 
@@ -95,7 +99,7 @@ int Pager::wait(std::span<const int> descriptors, Nanos timeout_ns) {
 
   auto event = watched_.begin();
   for (auto& [id, link] : links_) {
-    if (event[1].revents != 0) link.space->read_faults();
+    if (event[1].revents != 0) link.space->note_news();
     if (event[0].revents != 0) receive(id, link);
     event += 2;
   }
@@ -113,9 +117,7 @@ void Pager::receive(Id id, Link& link) {
   std::vector<FileDescriptor> descriptors;
   const std::optional<Note> note = receive_note(link.socket, &descriptors);
   if (!note) {
-    link.socket = {};
-    if (link.space) link.space->abandon();
-    thaw_parent(link);
+    hang_up(link);
   } else if (note->kind == Note::Kind::kEvicted && link.space) {
     link.space->write_back().on_evicted(*note);
   } else if (note->kind == Note::Kind::kFork) {
@@ -125,13 +127,20 @@ void Pager::receive(Id id, Link& link) {
   } else if (note->kind == Note::Kind::kForked) {
     thaw_parent(link);
   } else if (note->kind == Note::Kind::kHello && !link.space) {
-    if (descriptors.size() != 2) fail(FF_LIMIT, "the pager has run out of file descriptors");
+    if (descriptors.size() != note->descriptors)
+      fail(FF_LIMIT, "the pager has run out of file descriptors");
     PageTable table = std::exchange(link.table, {}).value_or(PageTable(!paging_.writable));
     limit_pages_ += table.local_pages();
     link.space = std::make_unique<Space>(paging_, std::move(table), *note, std::move(descriptors));
-    link.space->exchange().space = id;
+    send_note(link.socket, {.kind = Note::Kind::kWelcome, .space = id});
     thaw_parent(link);
   }
+}
+
+void Pager::hang_up(Link& link) {
+  link.socket = {};
+  if (link.space) link.space->abandon();
+  thaw_parent(link);
 }
 
 void Pager::thaw_parent(Link& child) {
@@ -143,7 +152,7 @@ void Pager::copy_table(Link& child) {
   Space* parent = find_space(child.frozen_parent);
   if (parent == nullptr) {
     child = {};
-  } else if (parent->write_back().idle()) {
+  } else if (parent->settle()) {
     child.table = parent->table().fork(paging_.swap);
     child.wants_table = false;
     send_note(child.socket, {.kind = Note::Kind::kForkReady});
@@ -158,6 +167,7 @@ bool Pager::advance(Nanos now) {
     Link& link = entry->second;
     if (link.wants_table) copy_table(link);
     if (link.space) progress |= link.space->advance(now);
+    if (link.space && link.space->has_left()) hang_up(link);
     if (link.socket.get() >= 0 || (link.space && !link.space->idle())) {
       ++entry;
       continue;
@@ -206,10 +216,9 @@ void Pager::keep_to_budget() {
   }
 }
 
-void Pager::give_up(const std::string& reason) {
-  failure_.emplace();
-  reason.copy(failure_->text.data(), failure_->text.size() - 1);
-  for (const auto& [id, link] : links_) send_note(link.socket, *failure_);
+void Pager::give_up() {
+  has_given_up_ = true;
+  for (const auto& [id, link] : links_) send_note(link.socket, {.kind = Note::Kind::kFatal});
   halt_workers();
   links_.clear();
 }

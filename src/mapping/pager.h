@@ -17,16 +17,20 @@ fairfetch::Job attach_for_paging(ff_job_options options, const Budget& budget);
 
 class Pager {
  public:
-  Pager(Swap swap, const PagerOptions& options) : paging_{options, std::move(swap)} {}
+  Pager(Swap swap, const PagerOptions& options);
   ~Pager() { halt_workers(); }
   Pager(const Pager&) = delete;
   Pager& operator=(const Pager&) = delete;
 
   // Takes a socket whose other end an Evictor has or will have.
   void add(FileDescriptor socket);
-  // Pages until one of these descriptors can be read, and returns it. If a page can't be read or
-  // stored, it ends every process with the reason, and from then on only waits.
+  // Waits for the next message, and handles it.
+  void serve_once() { wait({}, kNever); }
+  // Pages until one of these descriptors can be read, and returns it. Throws if a page can't be
+  // read or stored, and must then be given up.
   int serve_until(std::span<const int> descriptors);
+  // Ends every process, and any that comes later.
+  void give_up();
 
   [[nodiscard]] ff_mapping_stats stats() const;
 
@@ -45,12 +49,12 @@ class Pager {
   // Returns the first of `descriptors` that can be read, or -1.
   int wait(std::span<const int> descriptors, Nanos timeout_ns);
   void receive(Id id, Link& link);
+  void hang_up(Link& link);
   void thaw_parent(Link& child);
   void copy_table(Link& child);
   bool advance(Nanos now);
   void keep_to_budget();
   Nanos pause();
-  void give_up(const std::string& reason);
   void halt_workers();
   Space* find_space(Id id);
 
@@ -62,7 +66,7 @@ class Pager {
   Nanos last_work_ = 0;
   std::size_t cores_ = usable_cores();
   Crowding crowding_;
-  std::optional<Note> failure_;
+  bool has_given_up_ = false;
   std::vector<pollfd> watched_;
 };
 

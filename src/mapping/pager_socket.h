@@ -13,6 +13,8 @@ namespace ff::paging {
 
 // Holds the socket's name, in the abstract namespace.
 inline constexpr const char* kPagerVariable = "FAIRFETCH_PAGER";
+// Under a lower limit on its addresses, a process has no far memory.
+inline constexpr std::uint64_t kLeastAddressLimit = std::uint64_t{2} << 40;
 
 // `use` is ::bind or ::connect.
 inline FileDescriptor pager_socket(std::string_view name,

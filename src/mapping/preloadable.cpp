@@ -10,6 +10,7 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <optional>
 
 #include "base/error.h"
 
@@ -29,19 +30,22 @@ fs::path find_program(const std::string& program) {
   fail(FF_NOT_FOUND, "can't run {}: no such program, or it is not executable", program);
 }
 
-// True for a script too, and for a file that can't be read.
-bool uses_loader(const fs::path& path) {
+// The name of the loader of a 64-bit program, or empty. None for a script or an unreadable file.
+std::optional<std::string> loader_of(const fs::path& path) {
   std::ifstream file(path, std::ios::binary);
   Elf64_Ehdr header{};
   file.read(reinterpret_cast<char*>(&header), sizeof header);
-  if (!file || std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0) return true;
-  if (header.e_ident[EI_CLASS] != ELFCLASS64) return false;
+  if (!file || std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0) return std::nullopt;
+  if (header.e_ident[EI_CLASS] != ELFCLASS64) return "";
   file.seekg(static_cast<std::streamoff>(header.e_phoff));
   Elf64_Phdr segment{};
   for (int i = 0; i < header.e_phnum && segment.p_type != PT_INTERP; ++i) {
     file.read(reinterpret_cast<char*>(&segment), sizeof segment);
   }
-  return segment.p_type == PT_INTERP;
+  std::string loader;
+  file.seekg(static_cast<std::streamoff>(segment.p_offset));
+  if (segment.p_type == PT_INTERP) std::getline(file, loader, '\0');
+  return fs::path(loader).filename();
 }
 
 bool gains_privilege(const fs::path& path) {
@@ -66,11 +70,16 @@ std::string preload_library() {
 
 void check_preloadable(const std::string& program) {
   const fs::path path = find_program(program);
-  if (!uses_loader(path)) {
+  const std::optional<std::string> loader = loader_of(path);
+  if (loader == "") {
     fail(FF_INVALID,
          "{} is not a dynamically linked 64-bit program, so its allocations can't be "
          "moved",
          program);
+  }
+  if (loader && loader != loader_of("/proc/self/exe")) {
+    fail(FF_INVALID, "{} is linked with another C library ({}), so its allocations can't be moved",
+         program, *loader);
   }
   if (gains_privilege(path)) {
     fail(FF_INVALID, "{} gains privileges when it starts, so its allocations can't be moved",

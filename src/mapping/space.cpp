@@ -15,9 +15,10 @@ Space::Space(Paging& paging, PageTable table, const Note& hello,
     : paging_(paging),
       pages_(hello.count),
       userfault_(std::move(descriptors.at(0)), hello.base),
-      exchange_(map_exchange(descriptors.at(1))),
+      exchange_(map_exchange(size_exchange(descriptors.at(1)))),
+      lifeline_(descriptors.size() > 2 ? std::move(descriptors[2]) : FileDescriptor()),
       table_(std::move(table)),
-      write_back_(paging, table_),
+      write_back_(paging, table_, exchange()),
       arrivals_(paging, table_, blank_fill()),
       view_(hello, exchange(), table_),
       fresh_runs_(paging.budget.mapped_pages) {
@@ -26,6 +27,13 @@ Space::Space(Paging& paging, PageTable table, const Note& hello,
 }
 
 Exchange& Space::exchange() const { return *reinterpret_cast<Exchange*>(exchange_.data()); }
+
+FillTask Space::blank_fill() {
+  return {.owner = this,
+          .userfault = &userfault_,
+          .gate = &exchange().gate,
+          .cancellations = &fill_cancellations_};
+}
 
 bool Space::contains(BlockKey key) const { return table_.get(key.block).state != PageState::kFar; }
 
@@ -43,7 +51,9 @@ void Space::set_state(PageIndex index, PageState state) {
 }
 
 bool Space::advance(Nanos now) {
-  bool progress =
+  bool progress = has_news_ && exchange().gate.close();
+  if (progress) read_news();
+  progress |=
       std::erase_if(waiting_, [&](const Fault& fault) { return serve(fault, true, now); }) > 0;
   for (const Fault& fault : faults_) {
     if (!serve(fault, false, now)) waiting_.push_back(fault);
@@ -55,19 +65,21 @@ bool Space::advance(Nanos now) {
   progress |= finish_reads();
   progress |= waker_.advance(now);
   progress |= arrivals_.advance(now);
-  progress |= write_back_.advance(exchange());
+  progress |= write_back_.advance();
   const auto epoch = paging_.stats.evicted_pages * kEpochsInLocal / paging_.budget.mapped_pages;
   exchange().epoch.store(epoch, std::memory_order_relaxed);
   return progress;
 }
 
 bool Space::idle() const {
-  return waiting_.empty() && reads_.empty() && arrivals_.awaited() == 0 &&
+  return !has_news_ && waiting_.empty() && reads_.empty() && arrivals_.awaited() == 0 &&
          table_.pages_in(PageState::kFilling) == 0 && write_back_.idle();
 }
 
 void Space::abandon() {
-  faults_.clear();
+  has_news_ = false;
+  exchange().gate.open();
+  moved_.forget_all();
   waiting_.clear();
   late_zeros_ = {};
   arrivals_.abandon();
@@ -75,7 +87,17 @@ void Space::abandon() {
 }
 
 bool Space::serve(const Fault& fault, bool has_waited, Nanos now) {
-  if (fault.page >= pages_) return answer_doorbell();
+  if (fault.place == pages_) return answer_doorbell();
+  const bool is_inside = fault.place >= 0 && fault.place < pages_;
+  if (fault.is_protected && !(is_inside && table_.get(fault.page).state == PageState::kEvicting)) {
+    // Its eviction is over, or was cancelled.
+    if (!userfault_.protect(fault.place, 1, false)) userfault_.wake(fault.place);
+    return true;
+  }
+  if (!is_inside || moved_.contains(fault.place)) {
+    moved_.fill(fault.place);
+    return true;
+  }
   switch (table_.get(fault.page).state) {
     case PageState::kZero:
       return fill_zeros(fault);
@@ -92,7 +114,12 @@ bool Space::serve(const Fault& fault, bool has_waited, Nanos now) {
     case PageState::kEvicting:
       if (fault.thread != exchange().evictor_thread) return false;
       // The program dropped the page while it was mapped, and the evictor is trying to copy it.
-      return userfault_.copy(fault.page, kZeroPage, Userfault::Then::kWakeReaders).pages == 1;
+      if (userfault_
+              .copy(fault.page, kZeroPage,
+                    fault.is_write ? Userfault::Then::kWake : Userfault::Then::kWakeReaders)
+              .pages == 0)
+        userfault_.wake(fault.page);
+      return true;
     case PageState::kFilling:
       if (!has_waited && table_.get(fault.page).plane != kNoPlane) ++paging_.stats.faults;
       return false;
@@ -102,21 +129,7 @@ bool Space::serve(const Fault& fault, bool has_waited, Nanos now) {
   return false;
 }
 
-bool Space::answer_doorbell() {
-  const std::uint32_t count = exchange().discard_pages;
-  const PageIndex first = std::min<PageIndex>(exchange().discard_first, pages_);
-  const PageIndex end = first + std::min(count, pages_ - first);
-  late_zeros_ = {};  // They may be among these pages.
-  if (table_.busy(first, end)) return false;
-  if (count != 0) {
-    table_.forget(first, end, paging_.swap);
-    exchange().discard_pages = 0;
-  }
-  if (userfault_.zero(pages_, 1).pages == 0) userfault_.wake(pages_);
-  return true;
-}
-
-// Either the fault is stale, or the program has dropped the page behind the pager's back.
+// Either the fault is stale, or the page was dropped just after it was mapped, or is sealed.
 void Space::refill(PageIndex index) {
   if (!paging_.writable) table_.set_state(index, PageState::kFar);
   if (!paging_.writable || userfault_.zero(index, 1).pages == 0) userfault_.wake(index);
@@ -130,6 +143,7 @@ bool Space::fill_zeros(const Fault& fault) {
   const FreshRuns::Fill plan = fresh_runs_.on_fault(fault.page, table_.evictions());
   set_state(fault.page, PageState::kReading);
   for (FillTask& fill : plan_zeros(plan.at_once)) {
+    fill.gate = nullptr;
     fill.start();
     on_filled(fill);
   }
@@ -148,9 +162,11 @@ std::vector<FillTask> Space::plan_zeros(const FreshRuns::Run& run) {
   const std::int64_t end = std::min<std::int64_t>(lowest + run.pages, pages_);
   for (auto page = std::max<std::int64_t>(lowest, 0); page < end && paging_.room_pages > 0;
        ++page) {
-    if (table_.get(page).state != PageState::kZero) continue;
+    if (table_.get(page).state != PageState::kZero || moved_.contains(page) ||
+        lent_.covers(page, 1))
+      continue;
     if (fills.empty() || fills.back().first + fills.back().pages != page) {
-      fills.emplace_back(blank_fill()).first = page;
+      fills.emplace_back(blank_fill().as_of_now()).first = page;
     }
     ++fills.back().pages;
     set_state(page, PageState::kFilling);
@@ -172,9 +188,8 @@ void Space::on_filled(const FillTask& fill) {
   const bool is_zeros = fill.from.region == nullptr;
   for (PageIndex i = 0; i < fill.pages; ++i) {
     const bool mapped = fill.mapped.filled[i] || (fill.mapped.present[i] && !is_zeros);
-    table_.set_state(fill.first + i, mapped     ? PageState::kMapped
-                                     : is_zeros ? PageState::kZero
-                                                : PageState::kFar);
+    const PageState missing = is_zeros ? PageState::kZero : PageState::kFar;
+    table_.settle(fill.first + i, mapped ? PageState::kMapped : missing, paging_.swap);
   }
   if (!is_zeros) paging_.stats.mapped_ahead += fill.mapped.filled.count();
 }
@@ -185,14 +200,8 @@ bool Space::fetch(const Fault& fault, Nanos now) {
   const PageState state = table_.get(fault.page).state;
   if (state != PageState::kParked && (room() == 0 || paging_.free_reads == 0)) return false;
   ++paging_.stats.faults;
-  if (state == PageState::kFar) {
-    table_.note_demand(fault.page);
-    start_read(fault);
-  } else if (const auto content = arrivals_.claim(fault.page)) {
-    map(fault, *content);
-  } else {
-    start_read(fault);
-  }
+  if (state == PageState::kFar) table_.note_demand(fault.page);
+  bring_back(fault);
 
   if (paging_.prefetch == FF_PREFETCH_OFF) return true;
   if (!prefetcher_) prefetcher_.emplace(paging_.prefetch, view_, paging_.budget.mapped_pages);
@@ -200,6 +209,15 @@ bool Space::fetch(const Fault& fault, Nanos now) {
   const std::size_t spare = paging_.room_pages - std::min(paging_.room_pages, promised);
   arrivals_.request(prefetcher_->on_fault(fault, state != PageState::kFar, now, *this, spare), now);
   return true;
+}
+
+void Space::bring_back(const Fault& fault) {
+  const bool is_far = table_.get(fault.page).state == PageState::kFar;
+  if (const auto content = is_far ? nullptr : arrivals_.claim(fault.page)) {
+    map(fault, *content);
+  } else {
+    start_read(fault);
+  }
 }
 
 void Space::start_read(const Fault& fault) {
@@ -226,6 +244,10 @@ bool Space::finish_reads() {
 }
 
 void Space::map(const Fault& fault, const PageContent& content) {
+  if (table_.get(fault.page).is_stale != 0) {
+    table_.settle(fault.page, PageState::kFar, paging_.swap);
+    return userfault_.wake(fault.page);
+  }
   const Filled filled = waker_.copy(fault.page, content, fault.thread);
   set_state(fault.page, filled.pages > 0 || filled.present ? PageState::kMapped : PageState::kFar);
 }

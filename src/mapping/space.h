@@ -5,7 +5,9 @@
 
 #include "base/memory_map.h"
 #include "mapping/arrivals.h"
+#include "mapping/extents.h"
 #include "mapping/fresh_runs.h"
+#include "mapping/moved_pages.h"
 #include "mapping/prefetcher.h"
 #include "mapping/process_view.h"
 #include "mapping/waker.h"
@@ -23,7 +25,8 @@ class Space final : private Residency {
         std::vector<FileDescriptor> descriptors);
 
   [[nodiscard]] Exchange& exchange() const;
-  [[nodiscard]] int fault_descriptor() const { return userfault_.descriptor(); }
+  // -1 while it is known to be readable.
+  [[nodiscard]] int fault_descriptor() const { return has_news_ ? -1 : userfault_.descriptor(); }
   PageTable& table() { return table_; }
   WriteBack& write_back() { return write_back_; }
   // Prefetched pages that will need room soon.
@@ -34,12 +37,17 @@ class Space final : private Residency {
   // While frozen the process loses no page, and may map more than its share.
   void freeze() { ++freezes_; }
   void thaw() { --freezes_; }
-  [[nodiscard]] bool frozen() const { return freezes_ > 0 || exchange().evictor_thread == 0; }
+  [[nodiscard]] bool frozen() const {
+    return freezes_ > 0 || is_gathered_ || exchange().evictor_thread == 0;
+  }
+  // Works towards a state that `table` says in full, and returns whether it is there.
+  bool settle() { return write_back_.idle() && moved_.fill_some(); }
+  [[nodiscard]] bool has_left() const { return has_left_; }
 
-  void read_faults() { userfault_.read_faults(faults_); }
+  // The fault descriptor can be read.
+  void note_news() { has_news_ = true; }
   // Does what can be done without waiting, and returns whether that was anything.
   bool advance(Nanos now);
-  // Never between read_faults and advance: a fault on one of the pages would look like a new one.
   void on_filled(const FillTask& fill);
   // Whether only a new fault can give it more to do.
   [[nodiscard]] bool idle() const;
@@ -58,17 +66,24 @@ class Space final : private Residency {
   [[nodiscard]] bool contains(BlockKey key) const override;
   [[nodiscard]] std::size_t room() const;
   void set_state(PageIndex index, PageState state);
-  [[nodiscard]] FillTask blank_fill() { return {.owner = this, .userfault = &userfault_}; }
+  [[nodiscard]] FillTask blank_fill();
+
+  void read_news();
+  void apply(const Change& change);
+  void carry_along(PageIndex index, Place to);
 
   // These return false if the fault must wait.
   bool serve(const Fault& fault, bool has_waited, Nanos now);
   bool answer_doorbell();
+  bool grant(Request request, PageIndex first, PageIndex end);
+  bool gather(PageIndex first, PageIndex end);
   bool fill_zeros(const Fault& fault);
   bool fetch(const Fault& fault, Nanos now);
   void refill(PageIndex index);
 
   std::vector<FillTask> plan_zeros(const FreshRuns::Run& run);
   void push_late_zeros();
+  void bring_back(const Fault& fault);
   void start_read(const Fault& fault);
   bool finish_reads();
   void map(const Fault& fault, const PageContent& content);
@@ -78,13 +93,21 @@ class Space final : private Residency {
   Userfault userfault_;
   Waker waker_{userfault_};
   MemoryMap exchange_;
+  FileDescriptor lifeline_;
+  std::atomic<std::uint32_t> fill_cancellations_ = 0;
   PageTable table_;
+  MovedPages moved_{paging_, userfault_};
   WriteBack write_back_;
   Arrivals arrivals_;
   ProcessView view_;
   std::optional<Prefetcher>
       prefetcher_;  // Made at the first read, which most processes never need.
   int freezes_ = 0;
+  bool has_news_ = false;
+  bool is_gathered_ = false;
+  bool has_left_ = false;
+  std::vector<PageIndex> to_gather_;
+  Extents lent_;  // In pages.
   FreshRuns fresh_runs_;
   FreshRuns::Run late_zeros_;   // Those that wait for room.
   std::vector<Fault> faults_;   // New ones.

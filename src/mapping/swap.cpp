@@ -22,40 +22,58 @@ fairfetch::Region create_scratch_region(const fairfetch::Job& job, std::uint64_t
 Swap::Swap(fairfetch::Job job) : job_(std::move(job)), chunk_pages_(kChunkPages) {}
 
 Swap::Swap(fairfetch::Job job, fairfetch::Region region)
-    : job_(std::move(job)), chunk_pages_(region.info().blocks), chunks_(1) {
-  chunks_[0].push_back({std::move(region), SparseArray<std::uint32_t>()});
+    : job_(std::move(job)),
+      chunk_pages_(region.info().blocks),
+      is_sealed_(region.info().kind == FF_REGION_SEALED),
+      chunks_(1) {
+  chunks_[0].push_back({std::move(region), SparseArray<Block>()});
 }
 
 Location Swap::locate(PageIndex page, Plane plane) const {
   return {chunks_[page / chunk_pages_][plane - 1].region.get(), page % chunk_pages_};
 }
 
-std::uint32_t& Swap::holders(PageIndex page, Plane plane) {
-  return chunks_[page / chunk_pages_][plane - 1].holders.at(page % chunk_pages_);
+Swap::Block& Swap::block(PageIndex page, Plane plane) {
+  return chunks_[page / chunk_pages_][plane - 1].blocks.at(page % chunk_pages_);
 }
 
-Plane Swap::claim(PageIndex page, Plane held) {
+bool Swap::is_written(PageIndex page, Plane plane) const {
+  return chunks_[page / chunk_pages_][plane - 1].blocks.get(page % chunk_pages_).is_written;
+}
+
+Plane Swap::find(PageIndex page, const Fingerprint& content) const {
+  if (page / chunk_pages_ >= chunks_.size()) return kNoPlane;
+  Plane plane = 1;
+  for (const Stored& stored : chunks_[page / chunk_pages_]) {
+    const Block& held = stored.blocks.get(page % chunk_pages_);
+    if (held.holders != 0 && held.content == content) return plane;
+    ++plane;
+  }
+  return kNoPlane;
+}
+
+Plane Swap::claim(PageIndex page, Plane held, const Fingerprint& content) {
   release(page, held);
   const std::size_t chunk = page / chunk_pages_;
   if (chunk >= chunks_.size()) chunks_.resize(chunk + 1);
   std::vector<Stored>& planes = chunks_[chunk];
 
   Plane plane = 1;
-  while (plane <= planes.size() && holders(page, plane) != 0) ++plane;
+  while (plane <= planes.size() && block(page, plane).holders != 0) ++plane;
   if (plane > planes.size()) {
     planes.push_back(
-        {create_scratch_region(job_, chunk_pages_ * kBlockBytes), SparseArray<std::uint32_t>()});
+        {create_scratch_region(job_, chunk_pages_ * kBlockBytes), SparseArray<Block>()});
   }
-  share(page, plane);
+  block(page, plane) = {.content = content, .holders = 1};
   return plane;
 }
 
 void Swap::share(PageIndex page, Plane plane) {
-  if (plane != kNoPlane) ++holders(page, plane);
+  if (plane != kNoPlane && !is_sealed_) ++block(page, plane).holders;
 }
 
 void Swap::release(PageIndex page, Plane plane) {
-  if (plane != kNoPlane) --holders(page, plane);
+  if (plane != kNoPlane && !is_sealed_) --block(page, plane).holders;
 }
 
 }  // namespace ff::paging

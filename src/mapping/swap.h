@@ -1,11 +1,13 @@
 // Where evicted pages are kept. Pages are cut into chunks, and a chunk has one region or more, its
 // *planes*. A page always lies at its own offset in one of them, so neighbours stay neighbours.
 // After a fork, parent and child share blocks, and the first to write one moves to another plane.
+// Those that write the same bytes to a page share a block again.
 #pragma once
 
 #include <vector>
 
 #include "fairfetch/fairfetch.hpp"
+#include "mapping/fingerprint.h"
 #include "mapping/sparse_array.h"
 #include "mapping/userfault.h"
 
@@ -27,23 +29,33 @@ class Swap {
   Swap(fairfetch::Job job, fairfetch::Region region);
 
   [[nodiscard]] Location locate(PageIndex page, Plane plane) const;
-  // Gives up `held`, if any, for a plane in which the caller alone holds the page.
-  Plane claim(PageIndex page, Plane held);
+  // The plane in which someone holds the page with this content, if any.
+  [[nodiscard]] Plane find(PageIndex page, const Fingerprint& content) const;
+  // Gives up `held`, if any, for a plane in which the caller alone holds the page, to write it.
+  Plane claim(PageIndex page, Plane held, const Fingerprint& content);
+  void note_written(PageIndex page, Plane plane) { block(page, plane).is_written = true; }
+  [[nodiscard]] bool is_written(PageIndex page, Plane plane) const;
   void share(PageIndex page, Plane plane);
   void release(PageIndex page, Plane plane);
 
   [[nodiscard]] const fairfetch::Job& job() const { return job_; }
 
  private:
+  struct Block {
+    Fingerprint content{};
+    std::uint32_t holders = 0;
+    bool is_written = false;
+  };
   struct Stored {
     fairfetch::Region region;
-    SparseArray<std::uint32_t> holders;
+    SparseArray<Block> blocks;
   };
 
-  std::uint32_t& holders(PageIndex page, Plane plane);
+  Block& block(PageIndex page, Plane plane);
 
   fairfetch::Job job_;
   std::uint64_t chunk_pages_;
+  bool is_sealed_ = false;  // Then nothing is counted.
   std::vector<std::vector<Stored>> chunks_;
 };
 

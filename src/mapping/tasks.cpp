@@ -1,14 +1,34 @@
 #include "mapping/tasks.h"
 
+#include <sched.h>
+
 #include <array>
 
 namespace ff::paging {
+
+FillTask FillTask::as_of_now() const {
+  FillTask task = *this;
+  task.cancellations_seen = *cancellations;
+  return task;
+}
+
+// Where the evictor drops pages, a change is unread for much of the time.
+void FillTask::map(Bytes content) {
+  constexpr int kTries = 200;
+  for (int tries = 0; tries < kTries; ++tries, ::sched_yield()) {
+    const Gate::Pass pass = gate != nullptr ? gate->enter() : nullptr;
+    if (gate != nullptr && (!pass || *cancellations != cancellations_seen)) return;
+    const Mapped more = userfault->copy_all(first, content);
+    mapped = {mapped.filled | more.filled, more.present};
+    if (gate == nullptr || !more.must_wait) return;
+  }
+}
 
 void FillTask::start() {
   using Buffer = std::array<std::byte, kMaxPages * kBlockBytes>;
   if (from.region == nullptr) {
     static Buffer zeros;  // Not constant, which would put it in the program's file.
-    mapped = userfault->copy_all(first, std::span(zeros).first(pages * kBlockBytes));
+    map(std::span(zeros).first(pages * kBlockBytes));
     return;
   }
   alignas(kBlockBytes) Buffer buffer;
@@ -20,7 +40,7 @@ void FillTask::start() {
   for (std::size_t i = pages - uses; i < pages; ++i) ff_touch(from.region, from.block + i);
   // Either end may have been hinted last.
   for (const std::size_t i : {0U, pages - 1}) ff_pass(from.region, from.block + i);
-  mapped = userfault->copy_all(first, std::span(buffer).first(found * kBlockBytes));
+  map(std::span(buffer).first(found * kBlockBytes));
 }
 
 void WriteTask::start() { finished(ff_write_start(to.region, to.block, content, &ticket)); }

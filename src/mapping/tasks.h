@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/types.h"
+#include "mapping/gate.h"
 #include "mapping/swap.h"
 
 namespace ff::paging {
@@ -14,11 +15,17 @@ struct FillTask {
   static constexpr std::uint32_t kAtOnce = 1;
   static constexpr std::size_t kMaxPages = Mapped::kMaxPages;
 
+  [[nodiscard]] FillTask as_of_now() const;
   void start();
   void finish() const {}
+  void map(Bytes content);
 
   Space* owner = nullptr;
   const Userfault* userfault = nullptr;
+  Gate* gate = nullptr;  // Null if the pager runs the task itself.
+  // The task is off once this differs from `cancellations_seen`.
+  const std::atomic<std::uint32_t>* cancellations = nullptr;
+  std::uint32_t cancellations_seen = 0;
   PageIndex first = 0;
   std::uint32_t pages = 0;
   Location from;           // Of the first page, in the job's cache. With no region, they are zeros.

@@ -15,6 +15,16 @@ namespace {
 
 constexpr int kFlags = O_CLOEXEC | O_NONBLOCK;
 
+// struct uffdio_move and UFFDIO_MOVE, which Debian 12's headers lack.
+struct MoveRequest {
+  std::uint64_t to = 0;
+  std::uint64_t from = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t mode = 1;  // Wake nobody.
+  std::int64_t moved = 0;
+};
+constexpr auto kMove = _IOWR(UFFDIO, 5, MoveRequest);
+
 int create(int flags) { return static_cast<int>(::syscall(SYS_userfaultfd, flags)); }
 
 // Linux grants the full scope in two ways: through the system call, and through a device.
@@ -28,14 +38,15 @@ int create_for_system_calls() {
 Filled filled(std::int64_t done) {
   if (done > 0) return {.pages = static_cast<std::size_t>(done) / kBlockBytes};
   if (errno == EEXIST) return {.present = true};
+  if (errno == EAGAIN) return {.must_wait = true};
   // ENOENT: the range is in two mappings, as after mprotect. The caller goes on from one page.
-  if (errno != ESRCH && errno != EAGAIN && errno != ENOENT) check_system(-1, "can't map a page");
+  if (errno != ESRCH && errno != ENOENT) check_system(-1, "can't map a page");
   return {};
 }
 
 }  // namespace
 
-FileDescriptor Userfault::open(Scope scope) {
+FileDescriptor Userfault::open(Scope scope, bool reports_drops) {
   if (::sysconf(_SC_PAGESIZE) != kBlockBytes) fail(FF_LIMIT, "mapping needs 4 KB pages");
   int created = create_for_system_calls();
   if (created < 0 && scope == Scope::kSystemCalls) {
@@ -47,7 +58,9 @@ FileDescriptor Userfault::open(Scope scope) {
   FileDescriptor descriptor(check_system(created, "can't open a userfaultfd", FF_DENIED));
   uffdio_api api{.api = UFFD_API,
                  .features = UFFD_FEATURE_THREAD_ID | UFFD_FEATURE_PAGEFAULT_FLAG_WP |
-                             UFFD_FEATURE_EXACT_ADDRESS};
+                             UFFD_FEATURE_EXACT_ADDRESS | UFFD_FEATURE_EVENT_UNMAP |
+                             UFFD_FEATURE_EVENT_REMAP};
+  if (reports_drops) api.features |= UFFD_FEATURE_EVENT_REMOVE;
   check_system(::ioctl(descriptor.get(), UFFDIO_API, &api),
                "far memory needs the userfaultfd of Linux 5.18 or later", FF_LIMIT);
   return descriptor;
@@ -57,26 +70,58 @@ Userfault Userfault::duplicate() const {
   return {FileDescriptor(::fcntl(descriptor(), F_DUPFD_CLOEXEC, 0)), base_};
 }
 
-std::uintptr_t Userfault::address(PageIndex page) const { return base_ + page * kBlockBytes; }
+std::uintptr_t Userfault::address(Place page) const { return base_ + page * kBlockBytes; }
 
-void Userfault::watch(std::size_t pages) const {
-  uffdio_register request{.range = {base_, pages * kBlockBytes},
+Place Userfault::place(std::uintptr_t address) const {
+  return static_cast<Place>(address / kBlockBytes - base_ / kBlockBytes);
+}
+
+void Userfault::watch(Place first, std::size_t pages) const {
+  uffdio_register request{.range = {address(first), pages * kBlockBytes},
                           .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
   check_system(::ioctl(descriptor(), UFFDIO_REGISTER, &request), "can't watch for page faults");
 }
 
-void Userfault::read_faults(std::vector<Fault>& faults) const {
+bool Userfault::accept_moves(Place first, std::size_t pages) const {
+  uffdio_register request{.range = {address(first), pages * kBlockBytes},
+                          .mode = UFFDIO_REGISTER_MODE_WP};
+  return ::ioctl(descriptor(), UFFDIO_REGISTER, &request) == 0;
+}
+
+void Userfault::unwatch(Place first, std::size_t pages) const {
+  uffdio_range range{address(first), pages * kBlockBytes};
+  ::ioctl(descriptor(), UFFDIO_UNREGISTER, &range);
+}
+
+// To the end, since faults come first, and none can be served while a change is unread.
+void Userfault::read(std::vector<Fault>& faults, std::vector<Change>& changes) const {
   std::array<uffd_msg, 64> messages;
-  const ssize_t bytes = ::read(descriptor(), messages.data(), sizeof messages);
-  if (bytes <= 0) return;
-  for (const uffd_msg& message : std::span(messages).first(bytes / sizeof(uffd_msg))) {
-    const auto& fault = message.arg.pagefault;
-    faults.push_back({static_cast<PageIndex>((fault.address - base_) / kBlockBytes),
-                      fault.feat.ptid, static_cast<std::uint32_t>(fault.address % kBlockBytes)});
+  for (ssize_t bytes = sizeof messages; bytes == sizeof messages;) {
+    bytes = ::read(descriptor(), messages.data(), sizeof messages);
+    if (bytes <= 0) return;
+    for (const uffd_msg& message : std::span(messages).first(bytes / sizeof(uffd_msg))) {
+      if (message.event == UFFD_EVENT_PAGEFAULT) {
+        const auto& fault = message.arg.pagefault;
+        faults.push_back({.page = static_cast<PageIndex>(place(fault.address)),
+                          .thread = fault.feat.ptid,
+                          .offset = static_cast<std::uint32_t>(fault.address % kBlockBytes),
+                          .place = place(fault.address),
+                          .is_write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
+                          .is_protected = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0});
+      } else if (message.event == UFFD_EVENT_REMAP) {
+        const auto& moved = message.arg.remap;
+        changes.push_back({Change::Kind::kMoved, place(moved.from), place(moved.from + moved.len),
+                           place(moved.to)});
+      } else {
+        const bool is_drop = message.event == UFFD_EVENT_REMOVE;
+        changes.push_back({is_drop ? Change::Kind::kDropped : Change::Kind::kUnmapped,
+                           place(message.arg.remove.start), place(message.arg.remove.end)});
+      }
+    }
   }
 }
 
-Filled Userfault::copy(PageIndex first, std::span<const std::byte> data, Then then) const {
+Filled Userfault::copy(Place first, std::span<const std::byte> data, Then then) const {
   uffdio_copy request{.dst = address(first),
                       .src = reinterpret_cast<std::uintptr_t>(data.data()),
                       .len = data.size(),
@@ -87,33 +132,41 @@ Filled Userfault::copy(PageIndex first, std::span<const std::byte> data, Then th
   return filled(request.copy);
 }
 
-Mapped Userfault::copy_all(PageIndex first, std::span<const std::byte> data) const {
+Mapped Userfault::copy_all(Place first, std::span<const std::byte> data) const {
   Mapped mapped;
   for (std::size_t done = 0; done * kBlockBytes < data.size();) {
     const auto rest = data.subspan(done * kBlockBytes);
-    Filled some = copy(first + done, rest);
-    if (some.pages == 0 && !some.present) some = copy(first + done, rest.first(kBlockBytes));
+    Filled some = copy(first + static_cast<Place>(done), rest);
+    if (some.must_wait) return {mapped.filled, mapped.present, true};
+    if (some.pages == 0 && !some.present)
+      some = copy(first + static_cast<Place>(done), rest.first(kBlockBytes));
     if (some.pages == 0) mapped.present[done++] = some.present;
     for (; some.pages > 0; --some.pages) mapped.filled[done++] = true;
   }
   return mapped;
 }
 
-Filled Userfault::zero(PageIndex first, std::size_t pages) const {
+Filled Userfault::zero(Place first, std::size_t pages) const {
   uffdio_zeropage request{.range = {address(first), pages * kBlockBytes}};
   ::ioctl(descriptor(), UFFDIO_ZEROPAGE, &request);
   return filled(request.zeropage);
 }
 
-void Userfault::wake(PageIndex page) const {
+void Userfault::wake(Place page) const {
   uffdio_range range{address(page), kBlockBytes};
   ::ioctl(descriptor(), UFFDIO_WAKE, &range);
 }
 
-bool Userfault::protect(PageIndex first, std::size_t pages, bool on) const {
+bool Userfault::protect(Place first, std::size_t pages, bool on) const {
   uffdio_writeprotect request{.range = {address(first), pages * kBlockBytes},
                               .mode = on ? UFFDIO_WRITEPROTECT_MODE_WP : 0};
   return ::ioctl(descriptor(), UFFDIO_WRITEPROTECT, &request) == 0;
+}
+
+std::size_t Userfault::move(Place first, std::size_t pages, Place to) const {
+  MoveRequest request{.to = address(to), .from = address(first), .bytes = pages * kBlockBytes};
+  ::ioctl(descriptor(), kMove, &request);
+  return request.moved > 0 ? request.moved / kBlockBytes : 0;
 }
 
 }  // namespace ff::paging

@@ -11,6 +11,7 @@
 namespace ff::paging {
 
 using PageIndex = std::uint32_t;  // Counts 4 KB pages from the start of the range.
+using Place = std::int64_t;       // The same, for a page that may have been moved out of it.
 
 constexpr std::size_t round_up(std::size_t size, std::size_t unit) {
   return (size + unit - 1) / unit * unit;
@@ -20,12 +21,30 @@ struct Fault {
   PageIndex page = 0;
   std::uint32_t thread = 0;
   std::uint32_t offset = 0;  // Of the byte that was touched, in its page.
+  Place place = 0;           // `page` means nothing unless it equals this.
+  bool is_write = false;
+  bool is_protected = false;
+};
+
+// What a system call has done to watched pages. Its caller has waited until this was read.
+struct Change {
+  enum class Kind : std::uint8_t {
+    kDropped,  // They are about to go or, after MADV_FREE, may stay until they are next written.
+    kUnmapped,
+    kMoved,
+  };
+
+  Kind kind = Kind::kDropped;
+  Place first = 0;
+  Place end = 0;
+  Place to = 0;
 };
 
 // What a call that fills missing pages did. It stops at the first page that it can't fill.
 struct Filled {
   std::size_t pages = 0;
-  bool present = false;  // It filled none, because the first was there already.
+  bool present = false;    // It filled none, because the first was there already.
+  bool must_wait = false;  // It filled none, because a change is unread.
 };
 
 // What became of each page of a run.
@@ -34,6 +53,7 @@ struct Mapped {
 
   std::bitset<kMaxPages> filled;
   std::bitset<kMaxPages> present;  // It was there already.
+  bool must_wait = false;          // It stopped, because a change is unread.
 };
 
 class Userfault {
@@ -46,7 +66,7 @@ class Userfault {
   enum class Then : std::uint8_t { kWake, kWakeReaders, kLetSleep };
 
   // For the calling process. Throws FF_DENIED, saying what would grant the scope.
-  static FileDescriptor open(Scope scope);
+  static FileDescriptor open(Scope scope, bool reports_drops = true);
 
   Userfault(FileDescriptor descriptor, std::uintptr_t base)
       : descriptor_(std::move(descriptor)), base_(base) {}
@@ -54,22 +74,31 @@ class Userfault {
   [[nodiscard]] Userfault duplicate() const;
 
   // From now on, a thread that touches a missing or protected page waits for it.
-  void watch(std::size_t pages) const;
-  // Appends the faults that are new. Never waits.
-  void read_faults(std::vector<Fault>& faults) const;
+  void watch(Place first, std::size_t pages) const;
+  // Lets `move` fill the pages. No thread ever waits for them.
+  [[nodiscard]] bool accept_moves(Place first, std::size_t pages) const;
+  void unwatch(Place first, std::size_t pages) const;
+  // Appends the faults and changes that are new. Never waits.
+  void read(std::vector<Fault>& faults, std::vector<Change>& changes) const;
 
-  // These wake the threads that wait for the pages. They throw unless the process is gone.
-  Filled copy(PageIndex first, std::span<const std::byte> data, Then then = Then::kWake) const;
+  // These wake the threads that wait for the pages. They fill nothing while a change is unread, or
+  // if the pages or the process have gone, and throw on any other failure.
+  Filled copy(Place first, std::span<const std::byte> data, Then then = Then::kWake) const;
   // Goes on past the pages that it can't fill.
-  [[nodiscard]] Mapped copy_all(PageIndex first, std::span<const std::byte> data) const;
-  Filled zero(PageIndex first, std::size_t pages) const;
-  void wake(PageIndex page) const;
+  [[nodiscard]] Mapped copy_all(Place first, std::span<const std::byte> data) const;
+  Filled zero(Place first, std::size_t pages) const;
+  void wake(Place page) const;
 
+  // These fail with errno set, to EAGAIN while a change is unread.
   // Makes writers of present pages wait, or lets them go on.
-  [[nodiscard]] bool protect(PageIndex first, std::size_t pages, bool on) const;
+  [[nodiscard]] bool protect(Place first, std::size_t pages, bool on) const;
+  // Takes pages away, and returns how many. It needs Linux 6.8, and writable pages of the calling
+  // process. EBUSY: the first is shared with another process, or the kernel keeps hold of it.
+  [[nodiscard]] std::size_t move(Place first, std::size_t pages, Place to) const;
 
   [[nodiscard]] int descriptor() const { return descriptor_.get(); }
-  [[nodiscard]] std::uintptr_t address(PageIndex page) const;
+  [[nodiscard]] std::uintptr_t address(Place page) const;
+  [[nodiscard]] Place place(std::uintptr_t address) const;
 
  private:
   FileDescriptor descriptor_;

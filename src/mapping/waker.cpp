@@ -94,8 +94,13 @@ void Waker::follow(std::uint32_t thread, Nanos now) {
   const std::optional<int> core = core_of(thread);
   if (!core) return;
   if (!helper_) {
-    helper_ = std::make_shared<Helper>(userfault_);
-    thread_ = std::thread([helper = helper_] { helper->run(); });
+    try {
+      auto helper = std::make_shared<Helper>(userfault_);
+      thread_ = std::thread([helper] { helper->run(); });
+      helper_ = std::move(helper);
+    } catch (const std::system_error&) {
+      return;  // No more threads are allowed. Faults only take longer.
+    }
   }
   cpu_set_t only{};
   CPU_SET(*core, &only);

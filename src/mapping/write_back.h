@@ -9,7 +9,8 @@ namespace ff::paging {
 
 class WriteBack {
  public:
-  WriteBack(Paging& paging, PageTable& table) : paging_(paging), table_(table) {}
+  WriteBack(Paging& paging, PageTable& table, Exchange& exchange)
+      : paging_(paging), table_(table), exchange_(exchange) {}
 
   [[nodiscard]] bool can_start() const { return std::ranges::any_of(batches_, &Batch::is_free); }
   [[nodiscard]] bool idle() const { return std::ranges::all_of(batches_, &Batch::is_free); }
@@ -17,8 +18,13 @@ class WriteBack {
   Note start(std::size_t pages);
   void on_evicted(const Note& answer);
   // Has the evicted pages written. Returns whether there were any.
-  bool advance(const Exchange& exchange);
+  bool advance();
   void on_written(const WriteTask& write);
+  // These are for a page that is kEvicting or kWriting, and need the gate closed.
+  // Whether a report that it was dropped is the evictor's doing. Each drop is reported once.
+  bool expects_drop(PageIndex page);
+  // Keeps the evictor from it. Returns its bytes, for a moment, if it may have been taken already.
+  const PageContent* cancel(PageIndex page);
   // The process has gone. Writes that have begun must still end before their blocks are reused.
   void abandon();
 
@@ -31,13 +37,19 @@ class WriteBack {
     std::size_t stored = 0;
     std::size_t writes = 0;  // They read the batch's part of the Exchange until they end.
     bool evicted = false;
+    std::uint64_t serial = 0;
   };
 
-  void store(std::uint32_t number, std::size_t slot, const Exchange& exchange);
+  // False if it must wait.
+  bool store(std::uint32_t number, std::size_t slot);
+  // The number of its latest batch, and its slot there.
+  [[nodiscard]] std::pair<std::size_t, std::size_t> locate(PageIndex page) const;
 
   Paging& paging_;
   PageTable& table_;
+  Exchange& exchange_;
   std::array<Batch, kBatches> batches_;
+  std::uint64_t last_serial_ = 0;
 };
 
 }  // namespace ff::paging

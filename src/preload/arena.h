@@ -1,12 +1,16 @@
 // One process's far memory: a terabyte of addresses that the pager serves, handed out in pages.
+//
+// What the program unmaps is really unmapped, and the kernel may put anything in the hole. So an
+// address in the arena need not be far.
 #pragma once
 
 #include <mutex>
 #include <string>
 
 #include "mapping/evictor.h"
+#include "mapping/extents.h"
 #include "mapping/signal_block.h"
-#include "preload/extents.h"
+#include "preload/areas.h"
 
 namespace ff::paging {
 
@@ -18,43 +22,111 @@ class Arena {
   static constexpr std::size_t kBytes = std::size_t{1} << 40;
   static constexpr std::size_t kMaxAlignment = std::size_t{1} << 30;
 
+  // Throws if the pager can't serve this process.
   explicit Arena(std::string pager_name);
+  // After the constructor, and in a forked child. If it can't, the process leaves far memory.
+  void start_evictor();
 
+  // False once all of it has become ordinary memory. Nothing more is then handed out.
+  [[nodiscard]] bool is_far() const { return is_far_; }
   [[nodiscard]] std::size_t offset(const void* address) const {
     return reinterpret_cast<std::uintptr_t>(address) - reinterpret_cast<std::uintptr_t>(base_);
   }
   [[nodiscard]] bool contains(const void* address) const { return offset(address) < kBytes; }
   [[nodiscard]] std::byte* address(std::size_t offset) const { return base_ + offset; }
-  [[nodiscard]] const Exchange& exchange() const { return evictor_->exchange(); }
+  // Empty unless the range is one that the kernel would take, and lies in the arena.
+  [[nodiscard]] Pages pages_at(void* start, std::size_t size) const;
+  [[nodiscard]] bool is_evictor() const {
+    return std::cmp_equal(::gettid(), evictor_->exchange().evictor_thread.load());
+  }
+  // As in Exchange.
+  [[nodiscard]] std::uint32_t epoch() const {
+    return is_far_ ? evictor_->exchange().epoch.load() : 0;
+  }
+  [[nodiscard]] std::size_t spare_bytes() const {
+    return is_far_ ? evictor_->exchange().spare_bytes.load() : 0;
+  }
 
+  // ---- For the heap ----
   // The pages read as zeros. Null if there are too few.
   std::byte* take(std::size_t size, std::size_t alignment);
   // False unless the pages are free.
   bool take_at(Pages pages);
   void give_back(Pages pages);
-  // Makes pages read as zeros, and frees the memory behind them, here and far.
-  void clear(Pages pages);
 
-  // As for pthread_atfork. In between, the child must not touch far memory.
-  void before_fork();
+  // ---- For mappings ----
+  // These make new far pages. They give null or false if the kernel should be asked instead.
+  std::byte* map(std::size_t size, int protection);
+  bool map_if_free(Pages pages, int protection);
+  bool map_over(Pages pages, int protection);
+  bool is_ours(Pages pages);
+  // Whether they are all far, readable and writable.
+  bool is_plain(Pages pages);
+  // Before the kernel replaces or unmaps them.
+  void give_up(Pages pages);
+  // After it has unmapped them.
+  void note_hole(Pages pages);
+  // Gives advice that drops pages, as madvise does.
+  int drop(Pages pages, int advice);
+
+  // ---- For what can't be done on far memory ----
+  // The pages around these bytes stay once they have been touched.
+  void keep(const void* start, std::size_t size);
+  // Makes them ordinary memory.
+  void lend(Pages pages);
+  // Makes everything ordinary memory, ends the evictor and frees the unused addresses.
+  void leave();
+
+  // ---- For forks ----
+  // As for pthread_atfork. In between, nothing is evicted, and the child must touch no page that is
+  // missing. If the child is not to stay far, or can't, every page is brought back first.
+  void before_fork(bool child_stays_far);
   void after_fork_in_parent();
   void after_fork_in_child();
+  // In between: brings back the pages around these bytes.
+  void touch(const void* start, std::size_t size) const;
 
  private:
+  // No signal handler or cancellation interrupts its holder.
+  struct Lock {
+    explicit Lock(std::mutex& mutex) : guard(mutex) {}
+
+    SignalBlock block;
+    std::lock_guard<std::mutex> guard;
+  };
+  struct Fork {
+    explicit Fork(std::mutex& mutex) : lock(mutex) {}
+
+    Lock lock;
+    std::vector<Area> areas;            // The far ones.
+    FileDescriptor child_link;          // None if the child leaves far memory.
+    std::vector<FileDescriptor> spare;  // Room for the child's descriptors.
+  };
+
   void connect(FileDescriptor link);
+  void watch(Pages pages) const;
   bool open_up(std::size_t start, std::size_t size);
+  bool renew(Pages pages, int protection, int placement);
+  void find_holes();
+  void ask(Request request, Pages pages = {});
+  void become_local();
+  bool prepare_far_child();
+  [[nodiscard]] std::vector<Area> far_areas() const;
+  void unguard(const std::vector<Area>& areas) const;
   [[nodiscard]] Pages whole() const { return {base_, kBytes + kBlockBytes}; }
+  [[nodiscard]] Pages around(const void* start, std::size_t size) const;
 
   std::string pager_name_;
   std::byte* base_;
   std::mutex mutex_;
-  Extents extents_{kBytes};
-  // Addresses past this are inaccessible, so that mlockall and overcommit limits don't count them.
-  std::size_t open_bytes_ = 0;
+  std::atomic<bool> is_far_ = false;
+  pid_t process_ = 0;
+  Extents free_{kBytes};  // Reserved and watched.
+  Extents ours_{kBytes};  // Those, and what has been handed out.
+  Extents holes_;         // Unmapped when last seen.
+  Pages last_kept_;
   Evictor* evictor_ = nullptr;  // Never destroyed. A child abandons its parent's.
-  // During a fork:
-  std::optional<SignalBlock> signal_block_;
-  FileDescriptor child_link_;
+  std::unique_ptr<Fork> fork_;
 };
 
 }  // namespace ff::paging

@@ -1,12 +1,8 @@
 // The state behind the C library functions that this library replaces.
 #pragma once
 
-#include <dlfcn.h>
-
 #include "preload/heap.h"
-
-// Exports a replacement. Everything else is hidden, operator new included.
-#define FF_REPLACE extern "C" __attribute__((visibility("default")))
+#include "preload/next.h"
 
 namespace ff::paging {
 
@@ -15,17 +11,18 @@ struct Far {
 
   Arena arena;
   Heap heap{arena};
+  // If not, the program has an allocator of its own, and only what that maps goes far.
+  bool has_heap = false;
 };
 
-// Null until the library has started, and in a process that `fairfetch run` doesn't serve.
+// Null until the library has started, and in a process that `fairfetch run` can't serve.
 extern Far* far;
 
-inline bool is_far(const void* address) { return far != nullptr && far->arena.contains(address); }
+// Null also in a process that has left far memory.
+inline Arena* far_arena() { return far != nullptr && far->arena.is_far() ? &far->arena : nullptr; }
 
-// The function that a replacement hides.
-template <typename Function>
-Function* next_definition(const char* name) {
-  return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
-}
+// Parts of the start, in the files of their replacements.
+void start_heap();
+void register_fork_handlers();
 
 }  // namespace ff::paging

@@ -49,6 +49,10 @@ void* Heap::allocate_from_slab(std::size_t size_class, bool zeroed) {
   return std::exchange(from.unused, from.unused.subspan(size)).data();
 }
 
+bool Heap::owns(const void* object) {
+  return arena_.contains(object) && (slab_tag(object) != 0 || large_.owns(object));
+}
+
 void Heap::free(void* object) {
   if (const std::size_t tag = slab_tag(object); tag != 0) {
     SizeClass& to = classes_[tag - 1];

@@ -20,6 +20,7 @@ class Heap {
 
   // `alignment` is a power of two. Null if there is no room.
   void* allocate(std::size_t size, std::size_t alignment, bool zeroed);
+  bool owns(const void* object);
   void free(void* object);
   std::size_t usable_size(const void* object);
   // False if the object would have to move.

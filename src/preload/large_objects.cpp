@@ -22,6 +22,11 @@ void* LargeObjects::allocate(std::size_t size, std::size_t alignment, bool zeroe
   return kept && zeroed ? std::memset(object, 0, size) : object;
 }
 
+bool LargeObjects::owns(const void* object) {
+  const std::lock_guard lock(mutex_);
+  return objects_.contains(object);
+}
+
 void LargeObjects::free(void* object) {
   const std::lock_guard lock(mutex_);
   const auto entry = objects_.extract(object);
@@ -45,14 +50,14 @@ bool LargeObjects::resize(void* object, std::size_t size) {
 }
 
 void LargeObjects::follow_epoch() {
-  if (const std::uint32_t now = arena_.exchange().epoch; std::exchange(epoch_, now) != now) {
+  if (const std::uint32_t now = arena_.epoch(); std::exchange(epoch_, now) != now) {
     drop_spare();
   }
 }
 
 void LargeObjects::release(Arena::Pages pages, std::uint32_t epoch) {
   follow_epoch();
-  const std::size_t most = arena_.exchange().spare_bytes;
+  const std::size_t most = arena_.spare_bytes();
   if (epoch != epoch_ || pages.size() > most) return arena_.give_back(pages);
   if (spare_.free_size() + pages.size() > most) drop_spare();
   ::mprotect(pages.data(), pages.size(), PROT_READ | PROT_WRITE);

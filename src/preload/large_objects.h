@@ -16,6 +16,7 @@ class LargeObjects {
 
   // Null if there is no room.
   void* allocate(std::size_t size, std::size_t alignment, bool zeroed);
+  bool owns(const void* object);
   void free(void* object);
   std::size_t size_of(const void* object);
   // False if the object would have to move.

@@ -1,23 +1,53 @@
-// Starts far memory when the library is loaded, and carries it across fork.
-#include <cstdio>
-#include <cstdlib>
+// Carries far memory across fork, and across the ways to copy a process that run no handlers.
+#include "preload/replace_fork.h"
 
-#include "mapping/pager_socket.h"
+#include <cstdarg>
+#include <cstdio>
+
 #include "preload/far.h"
 
+extern "C" {
+void _IO_list_lock();
+void _IO_list_unlock();
+void _IO_list_resetlock();
+FILE* _IO_iter_begin();
+}
+
 namespace ff::paging {
-
-Far* far = nullptr;
-
 namespace {
 
-using Handler = void (*)();
-using RegisterAtFork = int(Handler, Handler, Handler, void*);
+// A forked child is in the C library for a while before the pager knows it.
+constexpr std::size_t kStackInUseBytes = 32 << 10;
+constexpr pthread_key_t kKeysInDescriptor = 32;
 
+// With another allocator, even the C library's small objects are far. A child clears the values of
+// the other threads' later keys, which can't be found beforehand.
+std::atomic<bool> has_later_keys = false;
+// The evictor's thread takes memory from malloc, so it starts once that allocator's handler has
+// run.
+std::atomic<int> other_handlers = 0;
+int handlers_to_come = 0;
+
+void touch_what_the_child_will() {
+  const Arena& arena = far->arena;
+  const auto* frame = static_cast<const std::byte*>(__builtin_frame_address(0));
+  const std::size_t below = std::min(kStackInUseBytes, arena.offset(frame));
+  if (arena.contains(frame)) arena.touch(frame - below, below + kStackInUseBytes);
+  arena.touch(&errno, sizeof errno);
+  for (const FILE* stream = _IO_iter_begin(); stream != nullptr; stream = stream->_chain) {
+    arena.touch(stream, sizeof *stream);
+    arena.touch(stream->_lock, 2 * sizeof(void*));
+  }
+}
+
+// The streams come before the heap, as in the C library: a thread may allocate while it has one.
 void before_fork() {
   if (far == nullptr) return;
+  _IO_list_lock();
   far->heap.lock_all();
-  far->arena.before_fork();
+  far->arena.before_fork(far->has_heap || !has_later_keys);
+  touch_what_the_child_will();
+  handlers_to_come = other_handlers;
 }
 
 void after_fork_in_parent() {
@@ -25,44 +55,84 @@ void after_fork_in_parent() {
   const int saved = errno;
   far->arena.after_fork_in_parent();
   far->heap.unlock_all();
+  _IO_list_unlock();
   errno = saved;
+}
+
+void after_other_handler_in_child() {
+  if (far != nullptr && handlers_to_come-- == 0) far->arena.start_evictor();
 }
 
 void after_fork_in_child() {
   if (far == nullptr) return;
+  _IO_list_resetlock();
   far->heap.unlock_all();
   far->arena.after_fork_in_child();
+  if (far->has_heap) handlers_to_come = 0;
+  after_other_handler_in_child();
 }
 
-// The first handlers to be registered run last before a fork, and first after it. Other libraries'
-// handlers may touch far memory, and their constructors run before this one's.
-RegisterAtFork* register_first() {
-  static RegisterAtFork* const next = [] {
-    auto* found = next_definition<RegisterAtFork>("__register_atfork");
-    found(before_fork, after_fork_in_parent, after_fork_in_child, nullptr);
-    return found;
-  }();
-  return next;
-}
+struct Start {
+  int (*function)(void*);
+  void* argument;
+};
 
-__attribute__((constructor)) void start() {
-  const char* pager_name = std::getenv(kPagerVariable);
-  if (pager_name == nullptr) return;
-  register_first();
-  try {
-    far = new Far(pager_name);
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "fairfetch: %s can't use far memory: %s\n", program_invocation_short_name,
-                 error.what());
-    ::_exit(1);
-  }
+int start_copy(void* start) {
+  far->arena.after_fork_in_child();
+  const auto [function, argument] = *static_cast<const Start*>(start);
+  return function(argument);
 }
 
 }  // namespace
 
+// The first handlers to be registered run last before a fork, and first after it. Other libraries'
+// handlers may touch far memory, and their constructors run before this one's.
+void register_fork_handlers() {
+  [[maybe_unused]] static const int once =
+      next().__register_atfork(before_fork, after_fork_in_parent, after_fork_in_child, nullptr);
+}
+
+long copy_process(const std::function<long()>& call) {
+  if (far_arena() == nullptr) return call();
+  far->arena.before_fork(/*child_stays_far=*/false);
+  const long child = call();
+  const int saved = errno;
+  child == 0 ? far->arena.after_fork_in_child() : far->arena.after_fork_in_parent();
+  errno = saved;
+  return child;
+}
+
 // What pthread_atfork calls.
-FF_REPLACE int __register_atfork(Handler before, Handler parent, Handler child, void* library) {
-  return register_first()(before, parent, child, library);
+FF_REPLACE int __register_atfork(void (*before)(), void (*parent)(), void (*child)(),
+                                 void* library) {
+  register_fork_handlers();
+  const int error = next().__register_atfork(before, parent, child, library);
+  if ((far == nullptr || !far->has_heap) &&
+      next().__register_atfork(nullptr, nullptr, after_other_handler_in_child, nullptr) == 0) {
+    ++other_handlers;
+  }
+  return error;
+}
+
+FF_REPLACE int pthread_key_create(pthread_key_t* key, void (*destructor)(void*)) noexcept {
+  const int error = next().pthread_key_create(key, destructor);
+  if (error == 0 && *key >= kKeysInDescriptor) has_later_keys = true;
+  return error;
+}
+
+FF_REPLACE pid_t _Fork() noexcept { return static_cast<pid_t>(copy_process(next()._Fork)); }
+
+FF_REPLACE int clone(int (*function)(void*), void* stack, int flags, void* argument, ...) noexcept {
+  va_list rest;
+  va_start(rest, argument);
+  const std::array more{va_arg(rest, void*), va_arg(rest, void*), va_arg(rest, void*)};
+  va_end(rest);
+  if ((flags & CLONE_VM) != 0 || function == nullptr || far_arena() == nullptr) {
+    return next().clone(function, stack, flags, argument, more[0], more[1], more[2]);
+  }
+  Start start{function, argument};
+  return static_cast<int>(copy_process(
+      [&] { return next().clone(start_copy, stack, flags, &start, more[0], more[1], more[2]); }));
 }
 
 }  // namespace ff::paging

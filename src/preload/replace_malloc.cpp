@@ -1,63 +1,88 @@
-// Sends large allocations to the far heap, and the rest to the C library's.
+// Sends large allocations to the far heap, and the rest to the C library's. If the program has
+// another allocator, that gets them all: its own calls, such as sdallocx, take only its own
+// objects.
 #include <cerrno>
 #include <cstring>
 
+#include "preload/c_library.h"
 #include "preload/far.h"
-
-extern "C" {
-void* __libc_malloc(std::size_t size);
-void* __libc_calloc(std::size_t count, std::size_t size);
-void* __libc_realloc(void* object, std::size_t size);
-void* __libc_memalign(std::size_t alignment, std::size_t size);
-void __libc_free(void* object);
-}
-
-// This library's own objects must not come from an allocator that may be calling it.
-void* operator new(std::size_t size) {
-  void* object = __libc_malloc(size);
-  if (object == nullptr) throw std::bad_alloc();
-  return object;
-}
-void operator delete(void* object) noexcept { __libc_free(object); }
-void operator delete(void* object, std::size_t /*size*/) noexcept { __libc_free(object); }
 
 namespace ff::paging {
 namespace {
 
-bool goes_far(std::size_t size) { return size >= Heap::kMinBytes && far != nullptr; }
+bool has_heap() { return far != nullptr && far->has_heap; }
+
+bool is_far(const void* object) { return has_heap() && far->heap.owns(object); }
+
+bool goes_far(std::size_t size) {
+  return size >= Heap::kMinBytes && has_heap() && far->arena.is_far();
+}
 
 // The C library's objects never abut, and programs can tell: NumPy takes arrays that do for
 // overlapping, and then rounds differently. An odd size leaves a gap, and can't overflow.
 std::size_t with_gap(std::size_t size) { return size | 1; }
 
+// Null if it is for the next allocator.
 void* allocate_far(std::size_t size, std::size_t alignment, bool zeroed = false) {
-  void* object = far->heap.allocate(size, alignment, zeroed);
-  if (object == nullptr) errno = ENOMEM;
-  return object;
+  if (!goes_far(size) || !std::has_single_bit(alignment)) return nullptr;
+  return far->heap.allocate(size, alignment, zeroed);
 }
 
 void* allocate(std::size_t size) {
-  return goes_far(size) ? allocate_far(with_gap(size), 1) : __libc_malloc(size);
-}
-
-void* allocate_aligned(std::size_t alignment, std::size_t size) {
-  return goes_far(size) && std::has_single_bit(alignment) ? allocate_far(size, alignment)
-                                                          : __libc_memalign(alignment, size);
+  void* object = allocate_far(with_gap(size), 1);
+  return object != nullptr ? object : next().malloc(size);
 }
 
 void release(void* object) {
-  if (!is_far(object)) return __libc_free(object);
+  if (!is_far(object)) return next().free(object);
   const int saved = errno;
   far->heap.free(object);
   errno = saved;
 }
 
 std::size_t usable_size(void* object) {
-  static auto* const next = next_definition<std::size_t(void*)>("malloc_usable_size");
-  return is_far(object) ? far->heap.usable_size(object) : next(object);
+  return is_far(object) ? far->heap.usable_size(object) : next().malloc_usable_size(object);
+}
+
+void* reallocate(void* object, std::size_t size) {
+  if (object == nullptr) return allocate(size);
+  const bool was_far = is_far(object);
+  if (!was_far && !goes_far(size)) return next().realloc(object, size);
+  if (size == 0) {
+    release(object);
+    return nullptr;
+  }
+  if (was_far && far->heap.resize(object, with_gap(size))) return object;
+  void* moved = allocate(size);
+  if (moved == nullptr) return nullptr;
+  std::memcpy(moved, object, std::min(size, usable_size(object)));
+  release(object);
+  return moved;
+}
+
+template <typename Function>
+const void* address_of(Function* function) {
+  return reinterpret_cast<const void*>(function);
 }
 
 }  // namespace
+
+// An allocator in a library comes after this one, and one in the program itself comes before.
+void start_heap() {
+  if (address_of(next().malloc) != c_library_function("malloc")) return;
+  auto* const programs_malloc =
+      reinterpret_cast<decltype(&::malloc)>(::dlsym(RTLD_DEFAULT, "malloc"));
+  auto* const programs_free = reinterpret_cast<decltype(&::free)>(::dlsym(RTLD_DEFAULT, "free"));
+  far->has_heap = true;
+  void* probe = programs_malloc(Heap::kMinBytes);
+  const bool reaches_here = is_far(probe);
+  programs_free(probe);
+  far->has_heap = reaches_here;
+  if (!reaches_here) return;
+  redirect_c_library(address_of(next().free), address_of(release));
+  redirect_c_library(address_of(next().realloc), address_of(reallocate));
+  redirect_c_library(address_of(next().malloc_usable_size), address_of(usable_size));
+}
 
 FF_REPLACE void* malloc(std::size_t size) noexcept { return allocate(size); }
 
@@ -66,39 +91,32 @@ FF_REPLACE void free(void* object) noexcept { release(object); }
 FF_REPLACE void* calloc(std::size_t count, std::size_t size) noexcept {
   std::size_t bytes = 0;
   const bool overflow = __builtin_mul_overflow(count, size, &bytes);
-  return !overflow && goes_far(bytes) ? allocate_far(with_gap(bytes), 1, true)
-                                      : __libc_calloc(count, size);
+  void* object = overflow ? nullptr : allocate_far(with_gap(bytes), 1, true);
+  return object != nullptr ? object : next().calloc(count, size);
 }
 
 FF_REPLACE void* realloc(void* object, std::size_t size) noexcept {
-  if (object == nullptr) return allocate(size);
-  if (!is_far(object) && !goes_far(size)) return __libc_realloc(object, size);
-  if (size == 0) {
-    release(object);
-    return nullptr;
-  }
-  if (is_far(object) && far->heap.resize(object, with_gap(size))) return object;
-  void* moved = allocate(size);
-  if (moved == nullptr) return nullptr;
-  std::memcpy(moved, object, std::min(size, usable_size(object)));
-  release(object);
-  return moved;
+  return reallocate(object, size);
 }
 
 FF_REPLACE void* memalign(std::size_t alignment, std::size_t size) noexcept {
-  return allocate_aligned(alignment, size);
+  void* object = allocate_far(size, alignment);
+  return object != nullptr ? object : next().memalign(alignment, size);
 }
 
 FF_REPLACE void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept {
-  return allocate_aligned(alignment, size);
+  void* object = allocate_far(size, alignment);
+  return object != nullptr ? object : next().aligned_alloc(alignment, size);
 }
 
-FF_REPLACE void* valloc(std::size_t size) noexcept { return allocate_aligned(kBlockBytes, size); }
+FF_REPLACE void* valloc(std::size_t size) noexcept {
+  void* object = allocate_far(size, kBlockBytes);
+  return object != nullptr ? object : next().valloc(size);
+}
 
 FF_REPLACE int posix_memalign(void** object, std::size_t alignment, std::size_t size) noexcept {
-  if (!std::has_single_bit(alignment) || alignment < sizeof(void*)) return EINVAL;
-  void* allocated = allocate_aligned(alignment, size);
-  if (allocated == nullptr) return ENOMEM;
+  void* allocated = alignment < sizeof(void*) ? nullptr : allocate_far(size, alignment);
+  if (allocated == nullptr) return next().posix_memalign(object, alignment, size);
   *object = allocated;
   return 0;
 }

@@ -1,7 +1,5 @@
 // Sends large private anonymous mappings to the arena, for programs with allocators of their own.
-// The kernel must never unmap or move the arena's pages, so those calls are emulated there.
-#include <sys/syscall.h>
-
+// Whatever the arena doesn't take goes to the kernel, which tells the pager what it needs to know.
 #include <cstdarg>
 #include <cstring>
 
@@ -12,47 +10,53 @@ namespace {
 
 constexpr std::size_t kMinMappingBytes = 1 << 20;
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
+constexpr int kInstallGuard = 102;  // MADV_GUARD_INSTALL, of Linux 6.13.
 
-bool is_plain(int flags) {
-  return (flags & ~(MAP_NORESERVE | MAP_POPULATE)) == (MAP_PRIVATE | MAP_ANONYMOUS);
-}
-
-// Empty unless the range is one that the kernel would take, and ends inside the arena.
+// Empty unless it is in the arena, and that is far.
 Arena::Pages pages_at(void* start, std::size_t size) {
-  const std::size_t offset = far->arena.offset(start);
-  if (offset % kBlockBytes != 0 || size > Arena::kBytes - offset) return {};
-  return {static_cast<std::byte*>(start), round_up(size, kBlockBytes)};
+  return far_arena() != nullptr ? far->arena.pages_at(start, size) : Arena::Pages();
 }
 
-int refuse(int error) {
-  errno = error;
-  return -1;
-}
-
-void* refuse_mapping(int error) {
-  errno = error;
-  return MAP_FAILED;
-}
-
-void* take_pages(std::size_t size) {
-  void* start =
-      size > Arena::kBytes ? nullptr : far->arena.take(round_up(size, kBlockBytes), kBlockBytes);
-  return start != nullptr ? start : refuse_mapping(ENOMEM);
-}
-
-void* remap(Arena::Pages old, std::size_t size, int flags) {
-  if (old.empty() || size == 0 || size > Arena::kBytes || (flags & ~MREMAP_MAYMOVE) != 0) {
-    return refuse_mapping(EINVAL);
+// Null if it is for the kernel.
+void* map_far(void* start, std::size_t size, int protection, int flags) {
+  constexpr int kFree = MAP_NORESERVE | MAP_POPULATE | MAP_FIXED | MAP_FIXED_NOREPLACE;
+  if (far_arena() == nullptr || (flags & ~kFree) != (MAP_PRIVATE | MAP_ANONYMOUS)) return nullptr;
+  const Arena::Pages pages = pages_at(start, size);
+  if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == MAP_FIXED) {
+    return !pages.empty() && far->arena.map_over(pages, protection) ? start : nullptr;
   }
-  size = round_up(size, kBlockBytes);
-  if (size < old.size()) far->arena.give_back(old.subspan(size));
-  if (size <= old.size() || far->arena.take_at({old.data() + old.size(), size - old.size()})) {
-    return old.data();
+  if (size < kMinMappingBytes || size > Arena::kBytes || (protection & ~kReadWrite) != 0)
+    return nullptr;
+  if (!pages.empty() && far->arena.map_if_free(pages, protection)) return start;
+  // A runtime may depend on the address that it asks for. An allocator takes any, and asks for high
+  // ones.
+  const bool is_allocators =
+      !far->has_heap && reinterpret_cast<std::uintptr_t>(start) >= Arena::kBytes;
+  if ((flags & MAP_FIXED_NOREPLACE) != 0 || (start != nullptr && !is_allocators)) return nullptr;
+  return far->arena.map(round_up(size, kBlockBytes), protection);
+}
+
+int unmap(void* start, std::size_t size) {
+  const Arena::Pages pages = pages_at(start, size);
+  if (!pages.empty()) far->arena.give_up(pages);
+  const int result = next().munmap(start, size);
+  if (!pages.empty() && result == 0) far->arena.note_hole(pages);
+  return result;
+}
+
+// What the kernel moves stays local. Null if it must.
+void* grow_far(Arena::Pages old, std::size_t size, int flags) {
+  if (old.empty() || size <= old.size() || size > Arena::kBytes || (flags & ~MREMAP_MAYMOVE) != 0 ||
+      !far->arena.is_plain(old)) {
+    return nullptr;
   }
-  void* moved = flags == MREMAP_MAYMOVE ? take_pages(size) : refuse_mapping(ENOMEM);
-  if (moved == MAP_FAILED) return moved;
+  const Arena::Pages added = pages_at(old.data() + old.size(), size - old.size());
+  if (!added.empty() && far->arena.map_if_free(added, kReadWrite)) return old.data();
+  if (flags != MREMAP_MAYMOVE) return nullptr;
+  void* moved = far->arena.map(round_up(size, kBlockBytes), kReadWrite);
+  if (moved == nullptr) return nullptr;
   std::memcpy(moved, old.data(), old.size());
-  far->arena.give_back(old);
+  unmap(old.data(), old.size());
   return moved;
 }
 
@@ -60,17 +64,15 @@ void* remap(Arena::Pages old, std::size_t size, int flags) {
 
 FF_REPLACE void* mmap(void* start, std::size_t size, int protection, int flags, int file,
                       off_t offset) noexcept {
-  if ((flags & MAP_FIXED) != 0 && is_far(start)) {
-    const Arena::Pages pages = pages_at(start, size);
-    if (pages.empty() || !is_plain(flags & ~MAP_FIXED)) return refuse_mapping(EINVAL);
-    far->arena.take_at(pages);
-    far->arena.clear(pages);
-    return ::mprotect(start, size, protection) == 0 ? start : MAP_FAILED;
+  const int saved = errno;
+  void* mapped = map_far(start, size, protection, flags);
+  errno = saved;
+  if (mapped != nullptr) return mapped;
+  const bool replaces = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == MAP_FIXED;
+  if (const Arena::Pages pages = pages_at(start, size); replaces && !pages.empty()) {
+    far->arena.give_up(pages);
   }
-  if (far != nullptr && size >= kMinMappingBytes && protection == kReadWrite && is_plain(flags)) {
-    return take_pages(size);
-  }
-  return reinterpret_cast<void*>(::syscall(SYS_mmap, start, size, protection, flags, file, offset));
+  return next().mmap(start, size, protection, flags, file, offset);
 }
 
 FF_REPLACE void* mmap64(void* start, std::size_t size, int protection, int flags, int file,
@@ -78,32 +80,48 @@ FF_REPLACE void* mmap64(void* start, std::size_t size, int protection, int flags
   return mmap(start, size, protection, flags, file, offset);
 }
 
-FF_REPLACE int munmap(void* start, std::size_t size) noexcept {
-  if (!is_far(start)) return static_cast<int>(::syscall(SYS_munmap, start, size));
-  const Arena::Pages pages = pages_at(start, size);
-  if (pages.empty()) return refuse(EINVAL);
-  far->arena.give_back(pages);
-  return 0;
-}
+FF_REPLACE int munmap(void* start, std::size_t size) noexcept { return unmap(start, size); }
 
 FF_REPLACE void* mremap(void* start, std::size_t old_size, std::size_t size, int flags,
                         ...) noexcept {
   va_list rest;
   va_start(rest, flags);
-  void* target = (flags & MREMAP_FIXED) != 0 ? va_arg(rest, void*) : nullptr;
+  void* target = (flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) != 0 ? va_arg(rest, void*) : nullptr;
   va_end(rest);
-  if (is_far(start)) return remap(pages_at(start, old_size), size, flags);
-  if (is_far(target)) return refuse_mapping(EINVAL);
-  return reinterpret_cast<void*>(::syscall(SYS_mremap, start, old_size, size, flags, target));
+  const Arena::Pages old = pages_at(start, old_size);
+  if (void* grown = grow_far(old, size, flags)) return grown;
+  if (const Arena::Pages replaced = pages_at(target, size);
+      (flags & MREMAP_FIXED) != 0 && !replaced.empty()) {
+    far->arena.give_up(replaced);
+  }
+  void* result = next().mremap(start, old_size, size, flags, target);
+  if (old.empty() || result == MAP_FAILED || (flags & MREMAP_DONTUNMAP) != 0) return result;
+  const std::size_t left = result == start ? std::min(round_up(size, kBlockBytes), old.size()) : 0;
+  if (left < old.size()) far->arena.note_hole(old.subspan(left));
+  return result;
 }
 
 FF_REPLACE int madvise(void* start, std::size_t size, int advice) noexcept {
-  if (!is_far(start)) return static_cast<int>(::syscall(SYS_madvise, start, size, advice));
-  if (size == 0) return 0;
   const Arena::Pages pages = pages_at(start, size);
-  if (pages.empty() || advice == MADV_WIPEONFORK) return refuse(EINVAL);
-  if (advice == MADV_DONTNEED || advice == MADV_FREE) far->arena.clear(pages);
-  return 0;  // Other advice is only advice.
+  if (pages.empty()) return next().madvise(start, size, advice);
+  switch (advice) {
+    case MADV_DONTNEED:
+    case MADV_DONTNEED_LOCKED:
+    case MADV_FREE:
+      return far->arena.drop(pages, advice);
+    case kInstallGuard:  // It drops the pages, and doesn't report that.
+      far->arena.drop(pages, MADV_DONTNEED);
+      break;
+    case MADV_NORMAL:  // These would undo the marks of far memory.
+    case MADV_SEQUENTIAL:
+    case MADV_HUGEPAGE:
+    case MADV_DOFORK:
+      if (far->arena.is_ours(pages)) return 0;
+      break;
+    default:
+      break;
+  }
+  return next().madvise(start, size, advice);
 }
 
 }  // namespace ff::paging

@@ -1,5 +1,5 @@
 // Turns O_DIRECT into ordinary I/O. A device writes straight to a page's frame, unseen by
-// userfaultfd, so what it read into a page that was being evicted would be lost.
+// userfaultfd, so before Linux 6.8 what it read into a page that was being evicted would be lost.
 #undef _FORTIFY_SOURCE  // It would define these functions inline.
 #include <fcntl.h>
 
@@ -10,12 +10,19 @@
 namespace ff::paging {
 namespace {
 
-int buffered(int flags) { return far != nullptr ? flags & ~O_DIRECT : flags; }
+int buffered(int flags) { return far_arena() != nullptr ? flags & ~O_DIRECT : flags; }
+
+// This file fails on a missing page, where a system call would wait.
+bool is_own_memory(std::string_view path) {
+  return path.starts_with("/proc/") && path.ends_with("/mem") &&
+         (path.ends_with("self/mem") || path == fmt::format("/proc/{}/mem", ::getpid()));
+}
 
 int open_buffered(int folder, const char* path, int flags, va_list rest) {
-  static auto* const next = next_definition<int(int, const char*, int, ...)>("openat");
   const bool creates = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
-  return next(folder, path, buffered(flags), creates ? va_arg(rest, mode_t) : 0);
+  const int file = next().openat(folder, path, buffered(flags), creates ? va_arg(rest, mode_t) : 0);
+  if (file >= 0 && far_arena() != nullptr && is_own_memory(path)) far->arena.leave();
+  return file;
 }
 
 }  // namespace
@@ -37,12 +44,12 @@ FF_REPLACE int openat(int folder, const char* path, int flags, ...) {
 }
 
 FF_REPLACE int fcntl(int file, int command, ...) {
-  static auto* const next = next_definition<int(int, int, ...)>("fcntl");
   va_list rest;
   va_start(rest, command);
   const auto argument = va_arg(rest, std::intptr_t);
   va_end(rest);
-  return next(file, command, command == F_SETFL ? buffered(static_cast<int>(argument)) : argument);
+  return next().fcntl(file, command,
+                      command == F_SETFL ? buffered(static_cast<int>(argument)) : argument);
 }
 
 // What _FORTIFY_SOURCE calls when the flags are not constant.

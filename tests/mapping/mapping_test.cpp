@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <csignal>
+#include <latch>
 #include <numeric>
 #include <random>
 #include <thread>
@@ -97,6 +99,79 @@ TEST_F(MappingTest, NoWriteIsLostWhileAServerDies) {
   }
   adders.clear();
   EXPECT_EQ(std::reduce(words.begin(), words.end()), kThreads * kAdditions);
+}
+
+TEST_F(MappingTest, PagesThatTheProgramDropsOrReplacesReadAsZeros) {
+  constexpr std::size_t kPart = kPages / 4 * kWordsInPage;
+  const auto mapping = fairfetch::map_private(kPages * kBlockBytes, options_);
+  const auto words = mapping.as<std::uint64_t>();
+  std::iota(words.begin(), words.end(), 1);
+  ASSERT_EQ(::madvise(words.data(), kPart * 8, MADV_DONTNEED), 0);
+  ASSERT_EQ(
+      ::mmap(&words[kPart], kPart * 8, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0),
+      &words[kPart]);
+  EXPECT_EQ(std::ranges::count(words.first(2 * kPart), 0), 2 * kPart);
+  EXPECT_TRUE(counts_up(words.last(2 * kPart), 2 * kPart + 1));
+}
+
+TEST_F(MappingTest, PagesKeepTheirBytesWhereTheProgramMovesThem) {
+  constexpr std::size_t kBytes = kPages * kBlockBytes;
+  const auto holds_after_move = [&](const void* start) {
+    const MemoryMap target(kBytes);
+    const int flags = MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP;
+    const void* moved = ::mremap(const_cast<void*>(start), kBytes, kBytes, flags, target.data());
+    return moved == target.data() &&
+           counts_up({static_cast<const std::uint64_t*>(moved), kBytes / 8}, 0);
+  };
+  const auto scratch = fairfetch::map_private(kBytes, options_);
+  const auto words = scratch.as<std::uint64_t>();
+  std::iota(words.begin(), words.end(), 0);
+  EXPECT_TRUE(holds_after_move(scratch.data()));
+
+  create("words", FF_REGION_SEALED);
+  const auto sealed = fairfetch::map_sealed("words", options_);
+  EXPECT_TRUE(counts_up(sealed.as<const std::uint64_t>().first(kWordsInPage), 0));
+  EXPECT_TRUE(holds_after_move(sealed.data()));
+}
+
+TEST_F(MappingTest, ALackOfDescriptorsIsAnErrorAtEveryStep) {
+  create("words", FF_REGION_SEALED);
+  rlimit before{};
+  ::getrlimit(RLIMIT_NOFILE, &before);
+  // The cluster's own descriptors stay open, whatever the limit.
+  std::optional<fairfetch::Mapping<const std::byte>> mapping;
+  for (rlimit limit{3, before.rlim_max}; !mapping && limit.rlim_cur < 256; ++limit.rlim_cur) {
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+    ff_mapping* made = nullptr;
+    if (ff_map_sealed(&options_, "words", &made) == FF_OK) mapping.emplace(made);
+  }
+  EXPECT_TRUE(mapping && counts_up(mapping->as<const std::uint64_t>(), 0));
+  ::setrlimit(RLIMIT_NOFILE, &before);
+}
+
+TEST_F(MappingTest, ThreadsOfOtherJobsDontCountAgainstItsOwn) {
+  constexpr int kThreads = 256;
+  create("words", FF_REGION_SEALED);
+  const fairfetch::Job job(options_);
+  const fairfetch::Region region = job.open("words");
+  std::latch all_have_read(kThreads + 1);
+  std::latch done(1);
+  std::vector<std::jthread> readers(kThreads);
+  for (std::jthread& reader : readers) {
+    reader = std::jthread([&] {
+      paging::PageContent block;
+      EXPECT_EQ(ff_read(region.get(), 0, block.data()), FF_OK);
+      all_have_read.count_down();
+      done.wait();
+    });
+  }
+  all_have_read.arrive_and_wait();
+  EXPECT_TRUE(counts_up(fairfetch::map_sealed("words", options_).as<const std::uint64_t>(), 0));
+  paging::PageContent block;
+  EXPECT_EQ(ff_read(region.get(), 0, block.data()), FF_LIMIT);
+  done.count_down();
+  readers.clear();
+  EXPECT_EQ(ff_read(region.get(), 0, block.data()), FF_OK);
 }
 
 TEST_F(MappingTest, MarkersThatNobodyReadsAreDroppedOldestFirst) {

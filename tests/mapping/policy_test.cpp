@@ -7,9 +7,9 @@
 
 #include "base/random.h"
 #include "mapping/backlog.h"
+#include "mapping/extents.h"
 #include "mapping/page_table.h"
 #include "mapping/prefetcher.h"
-#include "preload/extents.h"
 
 namespace ff::paging {
 namespace {
@@ -322,6 +322,7 @@ struct Square {
 
 TEST(Backlog, ReturnsTasksInOrderAndThrowsWhatOneThrew) {
   Backlog<Square> backlog("test", 8);
+  backlog.start();
   int pushed = 0;
   for (int taken = 0; taken < 1000; std::this_thread::yield()) {
     while (pushed < 1000 && !backlog.full()) backlog.push({pushed++});

@@ -38,7 +38,7 @@ class WakerTest : public testing::Test {
  protected:
   // Serves a thread on `core_` that reads every page, and returns how many had the right byte.
   PageIndex read_all() {
-    userfault_.watch(kPages);
+    userfault_.watch(0, kPages);
     std::atomic<PageIndex> right = 0;
     std::atomic<bool> is_done = false;
     const std::jthread program([&] {
@@ -49,7 +49,8 @@ class WakerTest : public testing::Test {
       is_done = true;
     });
     for (std::vector<Fault> faults; !is_done; faults.clear()) {
-      userfault_.read_faults(faults);
+      std::vector<Change> changes;
+      userfault_.read(faults, changes);
       for (const Fault& fault : faults) {
         const std::array<std::byte, kBlockBytes> content{static_cast<std::byte>(fault.page)};
         waker_.copy(fault.page, content, fault.thread);
@@ -57,6 +58,7 @@ class WakerTest : public testing::Test {
       }
       waker_.advance(clock_now());
     }
+    userfault_.unwatch(0, kPages);  // Unmapping them would wait to be read of.
     return right;
   }
 

@@ -9,7 +9,11 @@ endfunction()
 python_test(run_forks test_run.py -k "calls and fork")
 python_test(run_calls test_run.py -k "calls and not fork")
 python_test(run_real_programs test_run.py -k real_programs)
-python_test(run_command test_run.py -k "not calls and not real_programs")
+python_test(run_memory test_run.py -k memory_may)
+python_test(run_old_kernels test_run.py -k old_kernels)
+python_test(run_processes test_run.py -k processes_may)
+python_test(run_command test_run.py
+  -k "not (calls or real_programs or memory_may or old_kernels or processes_may)")
 if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(package test_package.py)
   python_test(formats test_formats.py)

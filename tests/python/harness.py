@@ -26,13 +26,14 @@ def output(*command: object, **options: Any) -> str:
 
 
 @contextlib.contextmanager
-def local_cluster() -> Iterator[None]:
+def local_cluster(*options: object) -> Iterator[None]:
     """Points $FAIRFETCH_DIR at a new cluster."""
     before = os.environ.copy()
     with tempfile.TemporaryDirectory() as directory:
         os.environ["FAIRFETCH_DIR"] = directory
         try:
-            output(FAIRFETCH, "cluster", "up", "--servers", 2, "--nodes", 2, "--slowdown", 4)
+            sizes = ["--servers", 2, "--nodes", 2, "--slowdown", 4]
+            output(FAIRFETCH, "cluster", "up", *sizes, *options)
             yield
         finally:
             attempt(FAIRFETCH, "cluster", "down")

@@ -1,5 +1,6 @@
 """`fairfetch run`."""
 
+import ctypes.util
 import json
 import os
 import shutil
@@ -19,14 +20,16 @@ pytestmark = pytest.mark.skipif(
     not (os.geteuid() == 0 or OPEN_TO_ALL or os.access("/dev/userfaultfd", os.W_OK)),
     reason="this user may not handle faults in system calls",
 )
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 
-def run_far(folder: Path, *command: object, local: str = "4M") -> str:
-    """Also checks that pages went to far memory and came back."""
+def run_far(folder: Path, *command: object, local: str = "4M", fetches: bool = True) -> str:
+    """Also checks that pages went to far memory and, if it `fetches`, came back by faults."""
     options = ["--local", local, "--json", "counts.json"]
     printed = output(FAIRFETCH, "run", *options, "--", *command, cwd=folder)
     counts = json.loads((folder / "counts.json").read_text())
-    assert counts["written_pages"] > 200 and counts["faults"] + counts["mapped_ahead"] > 10
+    assert counts["written_pages"] > 200
+    assert counts["faults"] + counts["mapped_ahead"] > 10 or not fetches
     return printed
 
 
@@ -44,6 +47,82 @@ def start_waiting() -> "subprocess.Popen[bytes]":
 )
 def test_calls_work_on_far_memory(case: str, tmp_path: Path) -> None:
     run_far(tmp_path, FAR_PROGRAM, case)
+
+
+MEMORY_CASES = """drops direct_drops replacements direct_replacements moves direct_moves
+    changes_while_paging reservations robust_mutex own_stack""".split()
+
+
+@pytest.mark.parametrize(
+    "case", [*MEMORY_CASES, "registered_buffer", "plugins", "memory_file", "own_userfaultfd"]
+)
+def test_memory_may_be_changed_in_any_way(case: str, tmp_path: Path) -> None:
+    plain = attempt(FAR_PROGRAM, case)
+    if plain.returncode == 77:
+        pytest.skip("io_uring is forbidden here")
+    assert plain.returncode == 0
+    run_far(tmp_path, FAR_PROGRAM, case, fetches=False)
+
+
+@pytest.mark.parametrize("case", [*MEMORY_CASES, "threads", "awkward_pages", "forks"])
+def test_old_kernels_give_the_same(case: str, tmp_path: Path) -> None:
+    run_far(tmp_path, BIN / "confine", "no_moves", FAR_PROGRAM, case, fetches=False)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        *"main_exits_first exit_system_call cancelled_thread copies_beside_streams".split(),
+        *"bare_copies limits daemon_lets_go".split(),
+        pytest.param("confinements", marks=needs_root),
+    ],
+)
+def test_processes_may_copy_confine_and_end_themselves(case: str, tmp_path: Path) -> None:
+    plain = attempt(FAR_PROGRAM, case, cwd=tmp_path)
+    far = attempt(*RUN, "--", FAR_PROGRAM, case, cwd=tmp_path)
+    assert plain.returncode == (7 if case == "exit_system_call" else 0)
+    assert (far.returncode, far.stdout, far.stderr) == (plain.returncode, plain.stdout, "")
+
+
+@pytest.mark.parametrize("allocator", ["jemalloc", "tcmalloc_minimal", "mimalloc"])
+def test_processes_may_have_another_allocator(
+    allocator: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    library = ctypes.util.find_library(allocator)
+    assert library
+    script = "import os; a = bytearray(b'x') * (48 << 20); os.fork() and os.wait(); a.count(1)"
+    preloaded = ["sh", "-c", f'LD_PRELOAD=$LD_PRELOAD:{library} exec "$@"', "sh"]
+    run_far(tmp_path, *preloaded, sys.executable, "-c", script)
+    for case in ("reallocs", "copies_streams", "fork_while_paging"):
+        run_far(tmp_path, *preloaded, FAR_PROGRAM, case, fetches=False)
+
+
+@pytest.mark.skipif(not os.access("/dev/userfaultfd", os.W_OK), reason="needs the device")
+def test_a_container_needs_only_the_device() -> None:
+    output(BIN / "confine", "container", *RUN, "--", FAR_PROGRAM, "forks")
+
+
+def test_idle_children_store_nothing_again(tmp_path: Path) -> None:
+    run_far(tmp_path, FAR_PROGRAM, "idle_children")
+    assert json.loads((tmp_path / "counts.json").read_text())["written_pages"] < 4096 + 64
+
+
+def test_a_full_cluster_ends_every_process() -> None:
+    with local_cluster("--capacity", "256M"):
+        result = attempt(*RUN, "--", FAR_PROGRAM, "greedy_workers")
+    assert result.returncode == 128 + signal.SIGBUS
+    assert result.stderr.startswith("fairfetch: far memory is out of reach: ")
+
+
+def test_the_output_ends_when_the_program_closes_it() -> None:
+    command = [*map(str, RUN), "--", "sh", "-c", "echo early; exec >&-; read line"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout and process.stdout.read() == b"early\n"
+
+
+def test_a_signal_to_the_group_comes_once() -> None:
+    script = "trap 'echo caught' ALRM; kill -ALRM 0; sleep 0.3"
+    assert output(*RUN, "--", "sh", "-c", script, start_new_session=True) == "caught\n"
 
 
 def test_temporary_arrays_take_no_new_pages() -> None:
@@ -122,6 +201,11 @@ def test_refusals_come_before_the_program_starts(arguments: list[str], message: 
     result = attempt(FAIRFETCH, "run", *arguments)
     assert result.returncode != 0 and result.stdout == ""
     assert message in result.stderr and result.stderr.count("\n") == 1
+
+
+def test_a_limit_on_addresses_is_refused_first() -> None:
+    result = attempt("sh", "-c", 'ulimit -v 900000000; exec "$@"', "sh", *RUN, "--", "echo")
+    assert result.returncode != 0 and result.stdout == "" and "ulimit -v" in result.stderr
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or OPEN_TO_ALL, reason="needs a privilege to drop")

@@ -1,5 +1,4 @@
-// Ordinary C library calls on more memory than `fairfetch run --local 4M` keeps local. Each case
-// checks what it reads, and passes in a plain run as well.
+// Runs one case, by name. Those here make ordinary C library calls.
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -19,58 +18,9 @@
 #include <thread>
 #include <vector>
 
+#include "cases.h"
+
 namespace {
-
-using Words = std::span<std::uint64_t>;
-
-constexpr std::size_t kBytes = 8 << 20;
-constexpr std::size_t kPage = 4096;
-constexpr std::size_t kWordsInPage = kPage / sizeof(std::uint64_t);
-
-void expect(bool held, int line = __builtin_LINE()) {
-  if (held) return;
-  std::fprintf(stderr, "far_program: line %d failed\n", line);
-  ::_exit(1);
-}
-
-Words words(void* start, std::size_t bytes) {
-  expect(start != nullptr && start != MAP_FAILED);
-  return {static_cast<std::uint64_t*>(start), bytes / sizeof(std::uint64_t)};
-}
-
-Words fill(Words memory, std::uint64_t seed) {
-  for (std::size_t i = 0; i < memory.size(); ++i) memory[i] = seed << 32 | i;
-  return memory;
-}
-
-bool holds(Words memory, std::uint64_t seed) {
-  return std::ranges::all_of(memory, [&](const std::uint64_t& word) {
-    return word == (seed << 32 | (&word - memory.data()));
-  });
-}
-
-bool is_zero(Words memory) { return std::ranges::count(memory, 0) == std::ssize(memory); }
-
-Words map_words(std::size_t bytes) {
-  return words(::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
-               bytes);
-}
-
-Words filled(std::uint64_t seed) { return fill(map_words(kBytes), seed); }
-
-template <typename Body>
-pid_t in_child(Body body) {
-  const pid_t child = ::fork();
-  expect(child >= 0);
-  if (child != 0) return child;
-  body();
-  ::_exit(0);
-}
-
-void join(pid_t child) {
-  int status = 1;
-  expect(::waitpid(child, &status, 0) == child && status == 0);
-}
 
 // Threads add to the same words while those are being evicted. No addition may be lost.
 void threads() {
@@ -246,17 +196,18 @@ void wait_and_read() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  const std::map<std::string_view, void (*)()> cases{{"threads", threads},
-                                                     {"forks", forks},
-                                                     {"fork_while_paging", fork_while_paging},
-                                                     {"orphan", orphan},
-                                                     {"reallocs", reallocs},
-                                                     {"heap", heap},
-                                                     {"temporaries", temporaries},
-                                                     {"system_calls", system_calls},
-                                                     {"mappings", mappings},
-                                                     {"awkward_pages", awkward_pages},
-                                                     {"wait_and_read", wait_and_read}};
+  Cases cases{{"threads", threads},
+              {"forks", forks},
+              {"fork_while_paging", fork_while_paging},
+              {"orphan", orphan},
+              {"reallocs", reallocs},
+              {"heap", heap},
+              {"temporaries", temporaries},
+              {"system_calls", system_calls},
+              {"mappings", mappings},
+              {"awkward_pages", awkward_pages},
+              {"wait_and_read", wait_and_read}};
+  for (Cases more : {memory_cases(), kernel_cases(), process_cases()}) cases.merge(more);
   expect(argc == 2 && cases.contains(argv[1]));
   cases.at(argv[1])();
 }

@@ -1,4 +1,4 @@
-#include "preload/extents.h"
+#include "mapping/extents.h"
 
 #include <algorithm>
 
@@ -16,14 +16,25 @@ std::optional<std::size_t> Extents::take(std::size_t size, std::size_t alignment
 }
 
 bool Extents::take_at(std::size_t start, std::size_t size) {
-  auto around = free_.upper_bound(start);
-  if (around == free_.begin()) return false;
-  const auto [first, end] = *--around;
-  if (start > end || size > end - start) return false;
+  if (!covers(start, size)) return false;
+  remove(start, size);
+  return true;
+}
+
+void Extents::remove(std::size_t start, std::size_t size) {
+  give_back(start, size);
+  const auto around = std::prev(free_.upper_bound(start));
+  const auto [first, end] = *around;
   free_.erase(around);
   if (first < start) free_.emplace(first, start);
   if (start + size < end) free_.emplace(start + size, end);
-  return true;
+}
+
+bool Extents::covers(std::size_t start, std::size_t size) const {
+  const auto next = free_.upper_bound(start);
+  if (next == free_.begin()) return false;
+  const std::size_t end = std::prev(next)->second;
+  return start <= end && size <= end - start;
 }
 
 void Extents::give_back(std::size_t start, std::size_t size) {

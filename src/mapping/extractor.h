@@ -1,0 +1,52 @@
+// Takes pages out of the calling process and puts their bytes in the Exchange, losing no write.
+//
+// It moves a page away if it can, which Linux refuses while a device or the kernel may still write
+// to it. A page that is read-only, or any before Linux 6.8, is protected, copied and dropped
+// instead.
+#pragma once
+
+#include <sys/uio.h>
+
+#include "mapping/exchange.h"
+#include "mapping/lifeline.h"
+
+namespace ff::paging {
+
+// madvise, straight to the kernel: the preloaded library replaces the C library's.
+bool advise(std::span<std::byte> pages, int advice);
+
+class Extractor {
+ public:
+  struct Parts {
+    std::span<std::byte> memory;
+    bool writable = true;  // If not, pages are only dropped.
+    const Userfault& userfault;
+    Exchange& exchange;
+    const FileDescriptor& link;
+    const Lifeline& lifeline;
+  };
+
+  explicit Extractor(const Parts& parts);
+
+  // Turns a kEvict into its kEvicted. Throws if the pager goes meanwhile.
+  void evict(Note& order) const;
+
+ private:
+  void move_out(Note& order) const;
+  void copy_and_drop(Note& order) const;
+  [[nodiscard]] bool copy(const Note& order, std::size_t first, std::size_t count) const;
+  [[nodiscard]] bool drop_sealed(const Note& order) const;
+  std::size_t drop_run(Note& order, std::size_t first) const;
+  [[nodiscard]] bool protect(const Note& order, std::size_t first, std::size_t count,
+                             bool on) const;
+  [[nodiscard]] std::size_t run_at(const Note& order, std::size_t first, std::size_t most) const;
+  [[nodiscard]] Gate::Pass enter_gate() const;
+  void give_way() const;
+  [[nodiscard]] std::span<std::byte> pages_at(PageIndex first, std::size_t count) const;
+  [[nodiscard]] bool has_pointers(Bytes page) const;
+
+  Parts parts_;
+  MemoryMap staging_{kBatchPages * kBlockBytes};  // Where pages are moved to.
+};
+
+}  // namespace ff::paging

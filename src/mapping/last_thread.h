@@ -1,0 +1,25 @@
+// A process ends with its last thread, and a thread that the program doesn't know of must not
+// count.
+#pragma once
+
+#include "base/file_descriptor.h"
+
+namespace ff::paging {
+
+// Changes the C library's count of threads, and returns it. The one that takes it to zero calls
+// exit(0).
+unsigned count_threads(int change);
+
+// For threads that end without the C library: by the exit system call, or killed by a filter.
+class LastThreadWatch {
+ public:
+  LastThreadWatch();
+
+  // Returns once the descriptor can be read. Ends the process if meanwhile every other thread has.
+  void await(const FileDescriptor& descriptor) const;
+
+ private:
+  FileDescriptor stat_;
+};
+
+}  // namespace ff::paging

@@ -1,0 +1,57 @@
+#include "mapping/moved_pages.h"
+
+#include <limits>
+
+namespace ff::paging {
+
+void MovedPages::add(Place place, PageIndex page, Plane plane) {
+  if (sources_.try_emplace(place, Source{page, plane}).second) paging_.swap.share(page, plane);
+}
+
+void MovedPages::add(Place place, const PageContent& content) {
+  sources_.try_emplace(place, Source{.content = std::make_unique<PageContent>(content)});
+}
+
+void MovedPages::shift(Place first, Place end, Place distance) {
+  for (auto next = sources_.lower_bound(first); next != sources_.end() && next->first < end;) {
+    auto entry = sources_.extract(next++);
+    entry.key() += distance;
+    sources_.insert(std::move(entry));
+  }
+}
+
+void MovedPages::forget(Place first, Place end) {
+  for (auto next = sources_.lower_bound(first); next != sources_.end() && next->first < end;) {
+    paging_.swap.release(next->second.page, next->second.plane);
+    next = sources_.erase(next);
+  }
+}
+
+void MovedPages::forget_all() {
+  forget(std::numeric_limits<Place>::min(), std::numeric_limits<Place>::max());
+}
+
+// A sealed page may be dropped unseen, so its source is kept.
+void MovedPages::fill(Place place) {
+  PageContent content{};
+  if (const auto found = sources_.find(place); found != sources_.end()) {
+    const Source& source = found->second;
+    if (source.content) {
+      content = *source.content;
+    } else {
+      const Location from = paging_.swap.locate(source.page, source.plane);
+      fairfetch::check(ff_read(from.region, from.block, content.data()));
+    }
+  }
+  const Filled filled = userfault_.copy(place, content);
+  if (filled.pages == 0) userfault_.wake(place);
+  if (paging_.writable && (filled.pages != 0 || filled.present)) forget(place, place + 1);
+}
+
+bool MovedPages::fill_some() {
+  constexpr int kAtOnce = 32;  // Every other fault waits meanwhile.
+  for (int i = 0; i < kAtOnce && !sources_.empty(); ++i) fill(sources_.begin()->first);
+  return sources_.empty();
+}
+
+}  // namespace ff::paging

@@ -1,0 +1,42 @@
+// The pages that were far when mremap gave them a new address. Each comes back when it is touched
+// there, and then stays.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "mapping/paging.h"
+
+namespace ff::paging {
+
+class MovedPages {
+ public:
+  MovedPages(Paging& paging, const Userfault& userfault) : paging_(paging), userfault_(userfault) {}
+
+  [[nodiscard]] bool contains(Place place) const { return sources_.contains(place); }
+
+  void add(Place place, PageIndex page, Plane plane);
+  void add(Place place, const PageContent& content);
+  // They have been moved again. The two ranges don't overlap.
+  void shift(Place first, Place end, Place distance);
+  void forget(Place first, Place end);
+  void forget_all();
+
+  // Answers a fault, with zeros if nothing is owed there. It waits for the cluster.
+  void fill(Place place);
+  // Maps a few, and returns whether none is left.
+  bool fill_some();
+
+ private:
+  struct Source {
+    PageIndex page = 0;
+    Plane plane = kNoPlane;
+    std::unique_ptr<PageContent> content;  // If it has no plane.
+  };
+
+  Paging& paging_;
+  const Userfault& userfault_;
+  std::map<Place, Source> sources_;
+};
+
+}  // namespace ff::paging

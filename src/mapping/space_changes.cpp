@@ -1,0 +1,127 @@
+// The part of Space that follows what a program does to its memory besides touching it: the system
+// calls that drop, unmap or move pages, and the preloaded library's requests.
+#include "mapping/space.h"
+
+namespace ff::paging {
+
+// The gate is closed.
+void Space::read_news() {
+  std::vector<Change> changes;
+  userfault_.read(faults_, changes);
+  for (const Change& change : changes) apply(change);
+  has_news_ = false;
+  exchange().gate.open();
+}
+
+// Dropped pages are still there for a moment or, after MADV_FREE, perhaps for good. Since they are
+// forgotten, they are never evicted with their old bytes.
+void Space::apply(const Change& change) {
+  const auto first = static_cast<PageIndex>(std::clamp<Place>(change.first, 0, pages_));
+  const auto end = static_cast<PageIndex>(std::clamp<Place>(change.end, 0, pages_));
+  if (change.kind == Change::Kind::kMoved) {
+    ++fill_cancellations_;  // Zeros may be on their way to the new place.
+    const Place distance = change.to - change.first;
+    moved_.shift(change.first, change.end, distance);
+    for (PageIndex index = first; index < end; ++index) carry_along(index, index + distance);
+  } else {
+    moved_.forget(change.first, change.end);
+  }
+  table_.for_each(first, end, [&](PageIndex index, const Page& page) {
+    if (page.state == PageState::kEvicting) {
+      if (change.kind == Change::Kind::kDropped && write_back_.expects_drop(index)) return;
+      write_back_.cancel(index);
+    }
+    if (page.state == PageState::kFilling) ++fill_cancellations_;
+    late_zeros_ = {};  // They may be among these pages.
+    table_.forget(index, index + 1, paging_.swap);
+  });
+}
+
+// The kernel has moved the page if it was present.
+void Space::carry_along(PageIndex index, Place to) {
+  using enum PageState;
+  const Page& page = table_.get(index);
+  if (page.is_stale != 0) return;
+  if (paging_.writable && (page.state == kEvicting || page.state == kWriting)) {
+    if (const PageContent* content = write_back_.cancel(index)) moved_.add(to, *content);
+  } else if (page.plane != kNoPlane &&
+             !(paging_.writable && (page.state == kMapped || page.state == kPinned))) {
+    moved_.add(to, index, page.plane);
+  }
+}
+
+bool Space::answer_doorbell() {
+  const Request request = exchange().request;
+  const PageIndex first = std::min<PageIndex>(exchange().request_first, pages_);
+  const PageIndex end = first + std::min<PageIndex>(exchange().request_pages, pages_ - first);
+  if (!grant(request, first, end)) return false;
+  if (request != Request::kNone) exchange().request = Request::kNone;
+  if (userfault_.zero(pages_, 1).pages == 0) userfault_.wake(pages_);
+  return true;
+}
+
+bool Space::grant(Request request, PageIndex first, PageIndex end) {
+  switch (request) {
+    case Request::kNone:
+      return true;
+    case Request::kSettle:
+      late_zeros_ = {};
+      if (table_.busy(first, end)) return false;
+      table_.for_each(first, end, [&](PageIndex index, const Page& page) {
+        if (page.state == PageState::kMapped) table_.set_state(index, PageState::kPinned);
+      });
+      return true;
+    case Request::kWatch:
+      lent_.remove(first, end - first);
+      try {
+        userfault_.watch(first, end - first);
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+        // The process has gone, or has too many mappings. The pages are then ordinary memory.
+      }
+      return true;
+    case Request::kKeep:
+      if (table_.busy(first, end)) return false;
+      for (PageIndex index = first; index < end; ++index) {
+        table_.at(index).is_kept = 1;
+        const bool is_mapped = table_.get(index).state == PageState::kMapped;
+        if (is_mapped) table_.set_state(index, PageState::kPinned);
+      }
+      return true;
+    case Request::kLend:
+      if (lent_.covers(first, end - first)) return true;
+      if (!gather(first, end) || table_.busy(first, end)) return false;
+      table_.forget(first, end, paging_.swap);
+      userfault_.unwatch(first, end - first);
+      lent_.give_back(first, end - first);
+      is_gathered_ = false;
+      return true;
+    case Request::kGather:
+      return gather(first, end);
+    case Request::kResume:
+      is_gathered_ = false;
+      return true;
+    case Request::kLeave:
+      return has_left_ = true;
+  }
+  return true;
+}
+
+bool Space::gather(PageIndex first, PageIndex end) {
+  using enum PageState;
+  is_gathered_ = true;
+  if (!settle()) return false;
+  if (to_gather_.empty() && reads_.empty()) {
+    table_.for_each(first, end, [&](PageIndex index, const Page& page) {
+      const bool is_present = page.state == kMapped || page.state == kPinned;
+      if (page.plane != kNoPlane && !is_present) to_gather_.push_back(index);
+    });
+    if (to_gather_.empty()) return true;
+  }
+  for (; !to_gather_.empty() && paging_.free_reads > 0; to_gather_.pop_back()) {
+    const PageState state = table_.get(to_gather_.back()).state;
+    if (state == kFar || state == kHinted || state == kParked) bring_back({to_gather_.back()});
+  }
+  return false;
+}
+
+}  // namespace ff::paging

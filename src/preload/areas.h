@@ -1,0 +1,29 @@
+// This process's mappings, as the kernel lists them. A program can change them by system calls that
+// this library never sees.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace ff::paging {
+
+struct Area {
+  [[nodiscard]] std::span<std::byte> pages() const {
+    return {reinterpret_cast<std::byte*>(start), end - start};
+  }
+
+  std::uintptr_t start = 0;
+  std::uintptr_t end = 0;
+  bool is_plain = false;  // Private, anonymous, readable and writable.
+  // Only with the flags:
+  bool is_watched = false;  // By some userfaultfd.
+  bool is_random = false;   // MADV_RANDOM
+  bool is_wiped = false;    // MADV_WIPEONFORK
+};
+
+// In order of address, or empty if /proc can't be read. The flags cost a walk over the page tables.
+std::vector<Area> read_areas(bool with_flags);
+
+}  // namespace ff::paging

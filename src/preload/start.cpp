@@ -1,0 +1,37 @@
+// Starts far memory when the library is loaded.
+#include "mapping/pager_socket.h"
+#include "preload/c_library.h"
+#include "preload/far.h"
+
+namespace ff::paging {
+
+Far* far = nullptr;
+
+namespace {
+
+// `fairfetch run` has checked what it can for the first program. A descendant that can't reach the
+// pager or have a userfaultfd, as after a change of user, runs with all its memory local.
+__attribute__((constructor)) void start() {
+  const int saved = errno;
+  const char* pager_name = std::getenv(kPagerVariable);
+  // A sanitizer with an allocator decides for itself where memory may lie.
+  const bool is_sanitized = ::dlsym(RTLD_DEFAULT, "__sanitizer_get_allocated_size") != nullptr;
+  ::dlerror();
+  if (pager_name != nullptr && !is_sanitized) {
+    register_fork_handlers();
+    try {
+      far = new Far(pager_name);
+      far->arena.start_evictor();
+      start_heap();
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
+    }
+  }
+  errno = saved;
+}
+
+}  // namespace
+
+// AddressSanitizer would otherwise refuse to be loaded after this library.
+FF_REPLACE const char* __asan_default_options() { return "verify_asan_link_order=0"; }
+
+}  // namespace ff::paging

@@ -1,0 +1,105 @@
+// Ways for the kernel to touch memory outside of a system call's own copying.
+#include <fcntl.h>
+#include <linux/io_uring.h>
+#include <linux/userfaultfd.h>
+#include <pthread.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <cstdlib>
+#include <thread>
+
+#include "cases.h"
+
+namespace {
+
+// io_uring keeps hold of a registered buffer's frames, and writes to those.
+void registered_buffer() {
+  const Words buffer = fill(map_words(kBytes).first(4 * kWordsInPage), 1);
+  io_uring_params layout{};
+  const long ring = ::syscall(SYS_io_uring_setup, 1, &layout);
+  if (ring < 0) ::_exit(77);  // This machine forbids it.
+  const iovec range{buffer.data(), buffer.size_bytes()};
+  expect(::syscall(SYS_io_uring_register, ring, IORING_REGISTER_BUFFERS, &range, 1) == 0);
+  evict_everything();
+
+  const auto map = [&](off_t part) {
+    return words(::mmap(nullptr, kPage, kReadWrite, MAP_SHARED, int(ring), part), kPage).data();
+  };
+  io_uring_sqe& read = *reinterpret_cast<io_uring_sqe*>(map(IORING_OFF_SQES));
+  read.opcode = IORING_OP_READ_FIXED;
+  read.fd = ::memfd_create("zeros", 0);
+  expect(::ftruncate(read.fd, kBytes) == 0);
+  read.addr = reinterpret_cast<std::uintptr_t>(buffer.data());
+  read.len = buffer.size_bytes();
+  reinterpret_cast<std::uint32_t*>(map(IORING_OFF_SQ_RING))[layout.sq_off.tail / 4] = 1;
+  expect(::syscall(SYS_io_uring_enter, ring, 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0) == 1);
+  expect(is_zero(buffer));
+}
+
+void robust_mutex() {
+  auto* mutex = static_cast<pthread_mutex_t*>(std::malloc(kPage));
+  pthread_mutexattr_t attributes;
+  ::pthread_mutexattr_init(&attributes);
+  ::pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  ::pthread_mutex_init(mutex, &attributes);
+  std::jthread([&] {
+    ::pthread_mutex_lock(mutex);
+    evict_everything();
+  }).join();
+  expect(::pthread_mutex_trylock(mutex) == EOWNERDEAD);
+}
+
+// The thread forks there too, and ends without having touched its descriptor for a while.
+void own_stack() {
+  pthread_attr_t attributes;
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_setstack(&attributes, std::aligned_alloc(kPage, kBytes), kBytes);
+  const auto body = [](void*) -> void* {
+    std::array<std::uint64_t, 16 * kWordsInPage> local;
+    fill(local, 1);
+    evict_everything();
+    join(in_child([&] { expect(holds(local, 1)); }));
+    filled(2);
+    ::syscall(SYS_exit, 0);
+    return nullptr;
+  };
+  pthread_t thread{};
+  expect(::pthread_create(&thread, &attributes, body, nullptr) == 0);
+  expect(::pthread_join(thread, nullptr) == 0);
+}
+
+void memory_file() {
+  const Words memory = filled(1);
+  std::uint64_t word = 0;
+  const auto address = reinterpret_cast<off_t>(&memory[1]);
+  expect(::pread(::open("/proc/self/mem", O_RDONLY), &word, 8, address) == 8 && word == memory[1]);
+}
+
+void own_userfaultfd() {
+  const Words memory = filled(1);
+  const Words fresh = map_words(kBytes);
+  const int file = static_cast<int>(::syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY));
+  uffdio_api api{.api = UFFD_API};
+  expect(::ioctl(file, UFFDIO_API, &api) == 0);
+  const auto start = [](Words range) { return reinterpret_cast<std::uintptr_t>(range.data()); };
+  for (const Words range : {memory, fresh}) {
+    uffdio_register request{.range = {start(range), kBytes}, .mode = UFFDIO_REGISTER_MODE_MISSING};
+    expect(::ioctl(file, UFFDIO_REGISTER, &request) == 0);
+  }
+  evict_everything();
+  uffdio_copy copy{.dst = start(fresh), .src = start(memory), .len = kBytes};
+  expect(::ioctl(file, UFFDIO_COPY, &copy) == 0 && holds(fresh, 1));
+  join(in_child([&] { expect(holds(memory, 1)); }));
+}
+
+}  // namespace
+
+Cases kernel_cases() {
+  return {{"registered_buffer", registered_buffer},
+          {"robust_mutex", robust_mutex},
+          {"own_stack", own_stack},
+          {"memory_file", memory_file},
+          {"own_userfaultfd", own_userfaultfd}};
+}
