@@ -164,6 +164,37 @@ FF_API ff_status ff_write_batch(ff_region* region, const uint64_t* blocks, size_
 FF_API ff_status ff_gather(ff_region* region, const uint64_t* offsets, size_t count, size_t length,
                            void* out);
 
+/* Writes such ranges from `data`, and leaves all other bytes alone. Where they overlap, the later
+ * one wins. A range within a block is written atomically. One that spans blocks is written block by
+ * block, so a reader may see only a part of it, and an error may leave only a part written. Errors
+ * and the timeout are as for ff_write_batch. A lost block gives FF_DATA_LOST, and a damaged one
+ * stays so, unless it is written whole. */
+FF_API ff_status ff_scatter(ff_region* region, const uint64_t* offsets, size_t count, size_t length,
+                            const void* data);
+
+/* Little-endian. Integers wrap, and floats are rounded to even after each addition. */
+typedef enum ff_element {
+  FF_INT8 = 1,
+  FF_UINT8 = 2,
+  FF_INT16 = 3,
+  FF_UINT16 = 4,
+  FF_INT32 = 5,
+  FF_UINT32 = 6,
+  FF_INT64 = 7,
+  FF_UINT64 = 8,
+  FF_FLOAT16 = 9,
+  FF_BFLOAT16 = 10,
+  FF_FLOAT32 = 11,
+  FF_FLOAT64 = 12
+} ff_element;
+
+/* Like ff_scatter, but adds to the elements that are there, in the order given. No add is lost to
+ * another writer's, and none takes effect twice. So after an error, don't repeat the call unless it
+ * says that nothing was written. An element that would lie in two blocks gives FF_INVALID, before
+ * anything is written: offsets that are multiples of its size avoid that. */
+FF_API ff_status ff_scatter_add(ff_region* region, const uint64_t* offsets, size_t count,
+                                size_t length, const void* data, ff_element element);
+
 /* Says that these blocks will be read soon, in this order. Hints may be dropped. Those that wait
  * are dropped once the job reads later ones, or hints more after 200 ms of reading none. Returns
  * FF_UNAVAILABLE once the agent has been gone for a millisecond. */

@@ -65,6 +65,16 @@ class Region {
     check(ff_gather(get(), offsets.data(), offsets.size(), length,
                     sized(out, offsets.size() * length)));
   }
+  void scatter(std::span<const std::uint64_t> offsets, std::size_t length,
+               std::span<const std::byte> data) const {
+    check(ff_scatter(get(), offsets.data(), offsets.size(), length,
+                     sized(data, offsets.size() * length)));
+  }
+  void scatter_add(std::span<const std::uint64_t> offsets, std::size_t length,
+                   std::span<const std::byte> data, ff_element element) const {
+    check(ff_scatter_add(get(), offsets.data(), offsets.size(), length,
+                         sized(data, offsets.size() * length), element));
+  }
   void hint(Blocks blocks) const { check(ff_hint(get(), blocks.data(), blocks.size())); }
   void hint(std::span<const std::uint64_t> offsets, std::size_t length) const {
     check(ff_hint_ranges(get(), offsets.data(), offsets.size(), length));

@@ -1,81 +1,9 @@
 #include "client/batch.h"
 
-#include "base/clock.h"
+#include "client/window.h"
 
 namespace ff {
 namespace {
-
-constexpr std::size_t kBlocksPerTimeout = kBytesPerTimeout / kBlockBytes;
-
-// A batch's pending operations, oldest first. If one fails, the rest are abandoned.
-class Window {
- public:
-  explicit Window(Cursor& cursor) : cursor_(cursor) {}
-  Window(const Window&) = delete;
-  Window& operator=(const Window&) = delete;
-  ~Window() {
-    while (oldest_ != next_) cursor_.abandon(pending_[oldest_++ % kTickets].ticket);
-  }
-
-  // Waits for half of them at a time, so that the next requests go out together.
-  void make_room() {
-    if (!cursor_.has_free_ticket()) wait_until((oldest_ + next_ + 1) / 2);
-  }
-  void add(std::optional<ff_ticket> ticket, BlockKey key) {
-    if (!ticket) return;
-    if (next_ == 0) deadline_ = cursor_.deadline(*ticket);
-    pending_[next_++ % kTickets] = {*ticket, key};
-  }
-  void wait_for(BlockKey key) {
-    for (std::size_t at = next_; at > oldest_; --at) {
-      if (pending_[(at - 1) % kTickets].key == key) wait_until(at);
-    }
-  }
-  void finish() { wait_until(next_); }
-  // After a failure, waits for the rest, but hardly past the deadline of the one that failed. True
-  // if one of them may still take effect.
-  bool drain() {
-    for (std::size_t at = oldest_; at < next_ && awaited_deadline_ != kNever; ++at) {
-      cursor_.hurry(pending_[at % kTickets].ticket, awaited_deadline_);
-    }
-    bool has_unknown = false;
-    while (oldest_ != next_) {
-      try {
-        finish();
-      } catch (const Error& error) {
-        has_unknown = has_unknown || error.status() == FF_WRITE_UNKNOWN;
-      }
-    }
-    return has_unknown;
-  }
-  [[nodiscard]] bool has_filled() const { return next_ >= kTickets; }
-  [[nodiscard]] bool has_succeeded() const { return has_succeeded_; }
-
- private:
-  struct Pending {
-    ff_ticket ticket;
-    BlockKey key;
-  };
-
-  void wait_until(std::size_t end) {
-    while (oldest_ < end) {
-      const ff_ticket ticket = pending_[oldest_++ % kTickets].ticket;
-      awaited_deadline_ = cursor_.limit(ticket, deadline_);
-      cursor_.wait(ticket);
-      awaited_deadline_ = kNever;
-      has_succeeded_ = true;
-      if (oldest_ % kBlocksPerTimeout == 0) deadline_ = clock_now() + cursor_.timeout_ns();
-    }
-  }
-
-  Cursor& cursor_;
-  std::array<Pending, kTickets> pending_{};
-  std::size_t oldest_ = 0;
-  std::size_t next_ = 0;
-  Nanos deadline_ = 0;
-  Nanos awaited_deadline_ = kNever;
-  bool has_succeeded_ = false;
-};
 
 // It looks blocks up a group at a time, which is faster.
 class Reads {
@@ -204,8 +132,7 @@ void read_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Num
 void write_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers blocks,
                  const std::byte* data) {
   region->check(blocks);
-  Window window(cursor);
-  try {
+  write_together(cursor, kBlockBytes, [&](Window& window) {
     for (const std::uint64_t block : blocks) {
       const BlockKey key = region->key(block);
       window.wait_for(key);  // Writes in flight together have no order.
@@ -213,14 +140,7 @@ void write_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Nu
       window.add(cursor.start_write(region, key, {data, kBlockBytes}), key);
       data += kBlockBytes;
     }
-    window.finish();
-  } catch (const Error& error) {
-    const bool has_unknown = window.drain();
-    const bool says_none_was_written =
-        error.status() == FF_TIMEOUT || error.status() == FF_UNAVAILABLE;
-    if (!has_unknown && !(says_none_was_written && window.has_succeeded())) throw;
-    fail(FF_WRITE_UNKNOWN, "{}. Other blocks of the batch may be written", error.what());
-  }
+  });
 }
 
 void gather_blocks(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,

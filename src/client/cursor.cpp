@@ -72,6 +72,12 @@ void RegionHandle::check(std::span<const std::uint64_t> offsets, std::size_t len
   }
 }
 
+void RegionHandle::check_writable() const {
+  if (writable) return;
+  fail(FF_READ_ONLY, "can't write to region '{}': it is {}", name,
+       kind == RegionKind::kSealed ? "sealed" : "granted for reading only");
+}
+
 Cursor::Cursor(const Attachment& agent, std::uint32_t channel, TraceRecorder* trace)
     : agent_(agent), channel_(agent.rings().channels[channel]), trace_(trace) {}
 
@@ -127,10 +133,7 @@ std::optional<ff_ticket> Cursor::start_read(const std::shared_ptr<RegionHandle>&
 
 ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, BlockKey key,
                               Bytes data) {
-  if (!region->writable) {
-    fail(FF_READ_ONLY, "can't write to region '{}': it is {}", region->name,
-         region->kind == RegionKind::kSealed ? "sealed" : "granted for reading only");
-  }
+  region->check_writable();
   const ff_ticket ticket = take_ticket({region, key, RequestKind::kWrite});
   // Copied first, so that the checksum fits even if another thread is changing the data.
   std::array<std::byte, kBlockBytes> block;
@@ -139,6 +142,22 @@ ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, Block
   submit(ticket, checksum(key, block));
   begin(ticket, clock_now());
   return ticket;
+}
+
+ff_ticket Cursor::start_patches(const std::shared_ptr<RegionHandle>& region, BlockKey first,
+                                PatchOp op,
+                                absl::FunctionRef<std::size_t(std::span<std::byte>)> pack) {
+  const ff_ticket ticket = take_ticket({region, first, RequestKind::kPatch});
+  PatchRequest request{.op = static_cast<std::uint32_t>(op)};
+  request.bytes = pack(std::span(slot(ticket).bytes).first(kMaxWriteBytes));
+  submit(ticket, std::bit_cast<std::uint32_t>(request));
+  set_deadlines(ticket, clock_now());
+  return ticket;
+}
+
+void Cursor::count_write(const RegionHandle& region, std::uint32_t block) {
+  bump(counts_.writes);
+  if (trace_ != nullptr) trace_->record(true, region.name, block, 0, stream_);
 }
 
 ff_ticket Cursor::start_pieces(const std::shared_ptr<RegionHandle>& region,
@@ -194,16 +213,17 @@ bool Cursor::has_free_ticket() {
 
 ff_ticket Cursor::take_ticket(Ticket details) {
   // Abandoned tickets come back as the agent ends their operations. The wait counts as this one's.
-  while (!has_free_ticket()) {
-    if (abandoned_tickets_ == 0) fail(FF_LIMIT, "this thread has {} operations pending", kTickets);
+  while (details.needs_slot() ? !has_free_slot() : !has_free_ticket()) {
+    if (abandoned_tickets_ == 0) {
+      fail(FF_LIMIT, "this thread has {} operations pending", std::popcount(~free_tickets_));
+    }
     if (agent_.is_lost()) agent_.fail_lost();
     details.deadline = std::min(details.deadline, clock_now() + agent_.timeout_ns());
     if (clock_now() > details.deadline) fail(FF_TIMEOUT, "{}", explain(FF_TIMEOUT));
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
-  const ff_ticket ticket = details.kind == RequestKind::kReadPieces
-                               ? std::bit_width(free_tickets_) - 1
-                               : std::countr_zero(free_tickets_);
+  const ff_ticket ticket =
+      details.needs_slot() ? std::bit_width(free_tickets_) - 1 : std::countr_zero(free_tickets_);
   free_tickets_ &= ~(std::uint64_t{1} << ticket);
   tickets_[ticket] = std::move(details);
   return ticket;
@@ -323,9 +343,8 @@ void Cursor::finish(ff_ticket ticket, Status status) {
   const bool is_cancelled = status == FF_NOT_FOUND || status == FF_UNAVAILABLE;
   if (is_cancelled && details.region->is_closed) status = FF_INVALID;
   if (status == FF_WRITE_UNKNOWN) details.region->has_unknown_write = true;
-  const std::string what = details.kind == RequestKind::kReadPieces
-                               ? "ranges"
-                               : fmt::format("block {}", details.key.block);
+  const std::string what =
+      details.needs_slot() ? "ranges" : fmt::format("block {}", details.key.block);
   fail(status, "can't {} {} of region '{}': {}{}", details.is_write() ? "write" : "read", what,
        details.region->name, explain(status),
        agent_.is_lost() ? " (the agent has stopped: attach again)" : "");

@@ -1,6 +1,8 @@
 // One thread's reads, writes and hints on one job.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
 #include "base/crowding.h"
@@ -33,6 +35,7 @@ struct RegionHandle {
     }
   }
   void check(std::span<const std::uint64_t> offsets, std::size_t length) const;
+  void check_writable() const;
   [[noreturn]] void fail_out_of_range(std::uint64_t block) const;
 };
 
@@ -55,6 +58,11 @@ class Cursor {
                                       std::size_t offset, std::span<std::byte> out,
                                       bool may_watch = true);
   ff_ticket start_write(const std::shared_ptr<RegionHandle>& region, BlockKey key, Bytes data);
+  // Takes a slot. `pack` fills it as protocol/patches.h says, and returns the bytes used.
+  ff_ticket start_patches(const std::shared_ptr<RegionHandle>& region, BlockKey first, PatchOp op,
+                          absl::FunctionRef<std::size_t(std::span<std::byte>)> pack);
+  // For each block that a write of patches changes.
+  void count_write(const RegionHandle& region, std::uint32_t block);
   // Both give the ticket back when it has ended, well or not.
   bool poll(ff_ticket ticket);
   void wait(ff_ticket ticket);
@@ -115,7 +123,12 @@ class Cursor {
     // Until then the thread watches the cache for a prefetch that is due. 0 once it asks the agent.
     Nanos watch_until = 0;
 
-    [[nodiscard]] bool is_write() const { return kind == RequestKind::kWrite; }
+    [[nodiscard]] bool is_write() const {
+      return kind == RequestKind::kWrite || kind == RequestKind::kPatch;
+    }
+    [[nodiscard]] bool needs_slot() const {
+      return kind == RequestKind::kReadPieces || kind == RequestKind::kPatch;
+    }
   };
 
   // The time of the hit, or empty.

@@ -8,6 +8,7 @@
 #include <atomic>
 
 #include "base/block_copy.h"
+#include "protocol/patches.h"
 #include "protocol/pieces.h"
 
 namespace ff {
@@ -27,6 +28,12 @@ enum class RequestKind : std::uint32_t {
   kWrite,
   kReadPieces,  // They are in its ticket's slot.
   kHintPieces,  // They are in its ticket's block.
+  kPatch,       // The patches are in its ticket's slot. Its `crc` is a PatchRequest.
+};
+
+struct PatchRequest {
+  std::uint32_t bytes : 24;
+  std::uint32_t op : 8;
 };
 
 struct alignas(32) RequestRecord {
@@ -43,6 +50,7 @@ inline constexpr std::uint32_t kSlots = 24;
 inline constexpr std::uint32_t kFirstSlotTicket = kTickets - kSlots;
 inline constexpr std::size_t kSlotPieces = 4096;
 inline constexpr std::size_t kSlotBytes = std::size_t{256} << 10;
+static_assert(kMaxWriteBytes <= kSlotBytes);
 
 struct alignas(kBlockBytes) PieceSlot {
   std::array<std::byte, kSlotBytes> bytes;        // The agent puts the pieces here, back to back,

@@ -93,9 +93,12 @@ class Memcached : public Peer {
 
 class Redis : public Peer {
  public:
-  Redis() : Peer("PING\r\n", "+PONG\r\n") {
+  // A replica starts from its primary's data, in memory.
+  explicit Redis(const Redis* primary = nullptr) : Peer("PING\r\n", "+PONG\r\n") {
     start({"redis-server", "--bind", "127.0.0.1", "--port", port(), "--save", "", "--logfile",
-           "/dev/null"});
+           "/dev/null", "--repl-diskless-sync-delay", "0", "--repl-diskless-load", "swapdb",
+           "--replicaof", primary != nullptr ? "127.0.0.1" : "no",
+           primary != nullptr ? primary->port() : "one"});
   }
 };
 

@@ -43,11 +43,17 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
     return rings.complete(request.token, FF_OK, {});
   }
   outstanding_.fetch_add(1, std::memory_order_relaxed);
-  const bool is_write = request.kind == RequestKind::kWrite;
+  const bool is_write = request.kind == RequestKind::kWrite || request.kind == RequestKind::kPatch;
   const std::uint64_t token = static_cast<std::uint64_t>(now) << kTimeShift |
                               (is_write ? 1U << kWriteBit : 0) | request.token;
   const Operation operation{token, request.key, now + timeout_ns_};
-  if (is_write) {
+  if (request.kind == RequestKind::kPatch) {
+    const auto [bytes, op] = std::bit_cast<PatchRequest>(request.crc);
+    if (request.slot == nullptr || bytes > kMaxWriteBytes || PatchOp(op) > PatchOp::kAddFloat64) {
+      return complete(token, FF_INVALID, {});
+    }
+    agent.patch(*state, operation, PatchOp(op), Bytes(request.slot->bytes).first(bytes), now);
+  } else if (is_write) {
     agent.write(*state, operation, request.data, request.crc, now);
   } else if (request.kind == RequestKind::kReadPieces && request.slot != nullptr) {
     meter->misses += std::min(request.key.block, request.unseen_reads);

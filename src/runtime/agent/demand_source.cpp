@@ -29,6 +29,7 @@ bool DemandSource::poll(Nanos now) {
       has_worked = true;
       tell_core(job->rings.rings());
       if (job->state != nullptr) job->start(agent(), *request, guard->now());
+      if (request->kind == RequestKind::kPatch) break;  // It may be as long as 32 writes.
     }
   }
   if (!guard) return false;

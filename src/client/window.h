@@ -1,0 +1,101 @@
+// Keeps the operations of one batch in flight together, under one timeout.
+#pragma once
+
+#include "base/clock.h"
+#include "client/batch.h"
+
+namespace ff {
+
+// A batch's pending operations, oldest first. If one fails, the rest are abandoned.
+class Window {
+ public:
+  explicit Window(Cursor& cursor, std::size_t operation_bytes = kBlockBytes)
+      : cursor_(cursor), operations_per_timeout_(kBytesPerTimeout / operation_bytes) {}
+  Window(const Window&) = delete;
+  Window& operator=(const Window&) = delete;
+  ~Window() {
+    while (oldest_ != next_) cursor_.abandon(pending_[oldest_++ % kTickets].ticket);
+  }
+
+  // Waits for half of them at a time, so that the next requests go out together.
+  void make_room() {
+    if (!cursor_.has_free_ticket()) wait_until((oldest_ + next_ + 1) / 2);
+  }
+  void make_room_in_slots() {
+    if (!cursor_.has_free_slot()) wait_until(std::min(oldest_ + 1, next_));
+  }
+  void add(std::optional<ff_ticket> ticket, BlockKey key) {
+    if (!ticket) return;
+    if (next_ == 0) deadline_ = cursor_.deadline(*ticket);
+    pending_[next_++ % kTickets] = {*ticket, key};
+  }
+  void wait_for(BlockKey key) {
+    for (std::size_t at = next_; at > oldest_; --at) {
+      if (pending_[(at - 1) % kTickets].key == key) wait_until(at);
+    }
+  }
+  void finish() { wait_until(next_); }
+  // After a failure, waits for the rest, but hardly past the deadline of the one that failed. True
+  // if one of them may still take effect.
+  bool drain() {
+    for (std::size_t at = oldest_; at < next_ && awaited_deadline_ != kNever; ++at) {
+      cursor_.hurry(pending_[at % kTickets].ticket, awaited_deadline_);
+    }
+    bool has_unknown = false;
+    while (oldest_ != next_) {
+      try {
+        finish();
+      } catch (const Error& error) {
+        has_unknown = has_unknown || error.status() == FF_WRITE_UNKNOWN;
+      }
+    }
+    return has_unknown;
+  }
+  [[nodiscard]] bool has_filled() const { return next_ >= kTickets; }
+  [[nodiscard]] bool has_succeeded() const { return has_succeeded_; }
+
+ private:
+  struct Pending {
+    ff_ticket ticket;
+    BlockKey key;
+  };
+
+  void wait_until(std::size_t end) {
+    while (oldest_ < end) {
+      const ff_ticket ticket = pending_[oldest_++ % kTickets].ticket;
+      awaited_deadline_ = cursor_.limit(ticket, deadline_);
+      cursor_.wait(ticket);
+      awaited_deadline_ = kNever;
+      has_succeeded_ = true;
+      if (oldest_ % operations_per_timeout_ == 0) deadline_ = clock_now() + cursor_.timeout_ns();
+    }
+  }
+
+  Cursor& cursor_;
+  std::size_t operations_per_timeout_;
+  std::array<Pending, kTickets> pending_{};
+  std::size_t oldest_ = 0;
+  std::size_t next_ = 0;
+  Nanos deadline_ = 0;
+  Nanos awaited_deadline_ = kNever;
+  bool has_succeeded_ = false;
+};
+
+// Calls start(window), and waits for the writes that it has added. An error never says that nothing
+// was written, or that nothing more will be, unless that is so of them all.
+template <typename Start>
+void write_together(Cursor& cursor, std::size_t operation_bytes, Start start) {
+  Window window(cursor, operation_bytes);
+  try {
+    start(window);
+    window.finish();
+  } catch (const Error& error) {
+    const bool has_unknown = window.drain();
+    const bool says_none_was_written =
+        error.status() == FF_TIMEOUT || error.status() == FF_UNAVAILABLE;
+    if (!has_unknown && !(says_none_was_written && window.has_succeeded())) throw;
+    fail(FF_WRITE_UNKNOWN, "{}. Other blocks of the batch may be written", error.what());
+  }
+}
+
+}  // namespace ff
