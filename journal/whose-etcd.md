@@ -38,7 +38,7 @@ Sharing is by an optional `name`, which picks the prefix. Choosing a prefix auto
 - An agent keeps its last incarnation on its own disk, and registers above it. Write ids start with the incarnation, so a repeated one
   would pass for a retry, and be acknowledged without being applied.
 
-What remains, if every controller's mark is lost too: a backup that differs only in tenants, grants, sealing or regions never
+What remains, if every controller's mark is lost too: a backup that differs only in tenants, grants, sealing, the last 25 ms of deletions or regions never
 written is believed. So is one whose missing regions lie only on servers that report after a new region has been made.
 
 ## Errors that read as silence

@@ -18,10 +18,13 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
-bool has_problem(const LocalCluster& cluster, const std::string& words) {
-  return wait_until(kPatience, [&] {
-    return cluster.status()["problems"].dump().find(words) != std::string::npos;
+testing::AssertionResult has_problem(const LocalCluster& cluster, const std::string& words) {
+  std::string problems;
+  const bool found = wait_until(kPatience, [&] {
+    problems = cluster.status()["problems"].dump();
+    return problems.find(words) != std::string::npos;
   });
+  return testing::AssertionResult(found) << problems;
 }
 
 void kill_daemons(LocalCluster& cluster) {
@@ -185,8 +188,13 @@ TEST_F(EtcdTest, AnOldBackupDoesNotMoveOnBeforeTheSavedServersHaveSpoken) {
   up();
   store("a", 100);
   const Json backup = back_up();
+  const Json epoch = cluster->status()["epoch"];
   attach().remove("a");
   ASSERT_TRUE(memory_is_freed());
+  ASSERT_TRUE(status_comes_to([&](const Json& status) {
+    const auto is_past = [&](const Json& server) { return server["map_epoch"] > epoch; };
+    return std::ranges::all_of(status["servers"], is_past);
+  }));
   forget_mark();
   cluster->kill(Role::kServer, 0);
   for (const ServerId id : {1, 2}) cluster->stop(Role::kServer, id);
