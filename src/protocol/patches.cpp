@@ -1,13 +1,6 @@
 #include "protocol/patches.h"
 
-#include "base/checksum.h"
-
 namespace ff {
-
-std::uint32_t patch_checksum(BlockKey key, PatchOp op, std::size_t offset, Bytes bytes) {
-  const auto place = static_cast<std::uint32_t>(offset << 8 | static_cast<std::uint8_t>(op));
-  return extend_checksum(checksum_seed(key) ^ place, bytes);
-}
 
 bool BlockPatches::is_intact(RegionId region, PatchOp op, std::size_t block_bytes) const {
   for (Bytes rest = patches; !rest.empty();) {

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/types.h"
+#include "base/checksum.h"
 
 namespace ff {
 
@@ -49,7 +49,10 @@ inline constexpr std::size_t kMaxBlockPatchBytes = 0xffff;
 
 // Covers the bytes, their place and what is done with them. For a patch that sets a whole block, it
 // is the block's checksum.
-std::uint32_t patch_checksum(BlockKey key, PatchOp op, std::size_t offset, Bytes bytes);
+inline std::uint32_t patch_checksum(BlockKey key, PatchOp op, std::size_t offset, Bytes bytes) {
+  const auto place = static_cast<std::uint32_t>(offset << 8 | static_cast<std::uint8_t>(op));
+  return extend_checksum(checksum_seed(key) ^ place, bytes);
+}
 
 template <typename Head>
 Head read_head(Bytes bytes) {
