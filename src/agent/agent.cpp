@@ -172,9 +172,8 @@ void Agent::confirm_map(const ClusterMap& old, Nanos now) {
 }
 
 // Within a job, pieces go first: they were named by the program, and are small.
-void Agent::dispatch(Nanos now) {
-  constexpr std::uint32_t kBytesAtOnce = 16 * kWireBlockBytes;  // Bounds one hold of the lock.
-  for (std::uint32_t total = 0; total < kBytesAtOnce;) {
+void Agent::dispatch(std::size_t most_bytes, Nanos now) {
+  for (std::size_t total = 0; total < most_bytes;) {
     const auto turn = node_.admission->next(now, node_.network.wire(now));
     if (!turn) return;
     Job& job = node_.jobs.at(turn->job);
@@ -196,7 +195,8 @@ void Agent::advance(Lane lane, Nanos now) {
   if (lane == Lane::kBulk) {
     caches_.advance(now);
     reclaimer_.advance(now);
-    dispatch(now);
+    constexpr std::size_t kBytesAtOnce = 16 * kWireBlockBytes;  // Bounds one hold of the lock.
+    dispatch(kBytesAtOnce, now);
     return node_.batcher.advance(now);
   }
   node_.servers.advance(now);

@@ -83,7 +83,7 @@ class Agent final : public Machine {
   [[nodiscard]] Status admit(Job& job, RegionId region, std::span<const Piece> pieces) const;
   void invalidate(BlockKey key, Nanos now);
   // Asks for as many waiting batches and prefetches as admission allows.
-  void dispatch(Nanos now);
+  void dispatch(std::size_t most_bytes, Nanos now);
   void retry_blocked(Nanos now);
   void cancel(Job& job, RegionId region, Nanos now);
   void update_needs(Nanos now);

@@ -135,7 +135,7 @@ void Agent::read(Job& job, PieceRead read, Nanos now) {
   const Status status = fits ? admit(job, read.region, read.pieces) : FF_INVALID;
   if (status != FF_OK) return job.port.complete(read.token, status, {});
   pieces_.read(job, std::move(read), now);
-  if (!job.pieces.batches.empty()) dispatch(now);
+  if (!job.pieces.batches.empty()) dispatch(bytes, now);
 }
 
 void Agent::hint(Job& job, RegionId region, std::span<const Piece> pieces, Nanos now) {

@@ -6,32 +6,16 @@
 namespace ff {
 namespace {
 
-bool is_skipped(const PieceData& data, std::size_t index) {
-  return (data.skipped >> index & 1) != 0;
-}
+// Beyond so many answers that wait to be cached, reading waits for caching.
+constexpr std::size_t kMostUncached = 256;
+constexpr std::size_t kMostSpareRequests = 256;
 
-// Calls visit(index, piece, bytes) for each piece that the answer holds.
 template <typename Visit>
-void for_each_piece(const PieceList& pieces, const PieceData& data, Visit visit) {
-  for (std::size_t index = 0, at = 0; index < pieces.size(); ++index) {
-    if (is_skipped(data, index)) continue;
-    const Piece piece = pieces[index];
-    visit(index, piece, data.data.subspan(std::exchange(at, at + piece.length), piece.length));
-  }
+void for_each_bit(std::uint64_t bits, Visit visit) {
+  for (; bits != 0; bits &= bits - 1) visit(std::countr_zero(bits));
 }
 
-bool is_intact(RegionId region, const PieceList& pieces, const PieceData& data) {
-  std::size_t size = 0;
-  for (std::size_t index = 0; index < pieces.size(); ++index) {
-    if (!is_skipped(data, index)) size += pieces[index].length;
-  }
-  if (size != data.data.size()) return false;
-  std::uint32_t sum = 0;
-  for_each_piece(pieces, data, [&](std::size_t /*index*/, Piece piece, Bytes bytes) {
-    sum += piece_sum({region, piece.block}, piece.offset, bytes);
-  });
-  return sum == data.sum;
-}
+std::uint64_t all_of(const PieceList& pieces) { return ~std::uint64_t{0} >> (64 - pieces.size()); }
 
 }  // namespace
 
@@ -40,8 +24,7 @@ PieceFetches::Batch* PieceFetches::find_batch(Id id) {
   return found == batches_.end() ? nullptr : &found->second;
 }
 
-std::unique_ptr<PieceFetches::Request> PieceFetches::land(Id id, const PieceData* answer,
-                                                          Nanos now) {
+PieceFetches::RequestPtr PieceFetches::land(Id id, const PieceData* answer, Nanos now) {
   auto entry = requests_.extract(id);
   if (entry.empty()) return nullptr;
   const Request& request = *entry.mapped();
@@ -60,71 +43,132 @@ std::unique_ptr<PieceFetches::Request> PieceFetches::land(Id id, const PieceData
   return std::move(entry.mapped());
 }
 
+PieceFetches::RequestPtr PieceFetches::new_request() {
+  if (spare_requests_.empty()) return std::make_unique<Request>();
+  RequestPtr request = std::move(spare_requests_.back());
+  spare_requests_.pop_back();
+  request->pieces.clear();
+  request->joined.clear();
+  return request;
+}
+
+void PieceFetches::recycle(RequestPtr request) {
+  if (spare_requests_.size() < kMostSpareRequests) spare_requests_.push_back(std::move(request));
+}
+
 void PieceFetches::on_data(Lane lane, const PieceData& data, Nanos now) {
-  const auto request = land(data.id, &data, now);
+  RequestPtr request = land(data.id, &data, now);
   if (!request) return;
   Job& job = *request->job;
   note_wait(node_, request->server, lane, data.waited_us, now);
   job.pieces.fetched.add(data.data.size(), job.stats.fetched_blocks);
-  PieceData checked = data;
-  if (!is_intact(request->region, request->pieces, data)) {
-    ++node_.counters.corrupt_blocks;
-    checked.skipped = ~std::uint64_t{0};
+  const std::uint64_t skipped = check(*request, data, now);
+  Batch* batch = find_batch(request->batch);
+  if (batch != nullptr) deliver(*request, data.data, skipped, *batch);
+  // Caching takes longer than all the rest, so it should not hold up the batch's other answers.
+  const bool can_wait = batch != nullptr && batch->left != 0 && !request->is_listed;
+  if (can_wait) {
+    request->kept.assign(data.data.begin(), data.data.end());
+    return batch->answered.push_back(std::move(request));
   }
-  if (Batch* batch = find_batch(request->batch)) deliver(*request, checked, *batch, now);
-  keep(*request, checked, now);
+  if (batch != nullptr) finish_if_done(*batch);
+  cache(*request, data.data, now);
   release_joined(*request, now);
+  recycle(std::move(request));
+  while (uncached_.size() > kMostUncached) cache_oldest(now);
+}
+
+std::uint64_t PieceFetches::check(Request& request, const PieceData& data, Nanos now) {
+  const std::uint64_t all = all_of(request.pieces);
+  std::size_t size = 0;
+  for_each_bit(all & ~data.skipped, [&](int index) {
+    request.starts[index] = std::exchange(size, size + request.pieces[index].length);
+  });
+  request.good = 0;
+  std::uint32_t sum = 0;
+  for_each_bit(size == data.data.size() ? all & ~data.skipped : 0, [&](int index) {
+    const Piece piece = request.pieces[index];
+    sum += piece_sum({request.region, piece.block}, piece.offset,
+                     data.data.subspan(request.starts[index], piece.length));
+    const auto lessors = lessors_of(node_, request.pieces.shard(index), request.sealed_epoch, now);
+    if (!lessors) return;
+    request.lessors[index] = *lessors;
+    request.good |= std::uint64_t{1} << index;
+  });
+  if (size == data.data.size() && sum == data.sum) return all & data.skipped;
+  ++node_.counters.corrupt_blocks;
+  request.good = 0;
+  return all;
 }
 
 // The server read these after the batch began, so an invalidation that came first takes nothing
 // from them. But only leases show that the server was still the primary.
-void PieceFetches::deliver(const Request& request, const PieceData& data, Batch& batch, Nanos now) {
-  for (std::size_t index = 0; data.skipped != 0 && index < request.pieces.size(); ++index) {
-    if (!is_skipped(data, index)) continue;
-    batch.read.skipped[request.places[index]] = 1;
-    --batch.left;
-  }
-  for_each_piece(request.pieces, data, [&](std::size_t index, Piece /*piece*/, Bytes bytes) {
-    const Index place = request.places[index];
-    if (!lessors_of(node_, request.pieces.shard(index), request.sealed_epoch, now)) {
-      return batch.blocked.push_back(place);
-    }
-    std::memcpy(&batch.read.out[batch.starts[place]], bytes.data(), bytes.size());
-    --batch.left;
+void PieceFetches::deliver(const Request& request, Bytes data, std::uint64_t skipped,
+                           Batch& batch) {
+  for_each_bit(request.good, [&](int index) {
+    std::memcpy(&batch.read.out[batch.starts[request.places[index]]], &data[request.starts[index]],
+                request.pieces[index].length);
   });
-  finish_if_done(batch);
+  for_each_bit(skipped, [&](int index) { batch.read.skipped[request.places[index]] = 1; });
+  for_each_bit(all_of(request.pieces) & ~(request.good | skipped),
+               [&](int index) { batch.blocked.push_back(request.places[index]); });
+  batch.left -= std::popcount(request.good | skipped);
 }
 
-void PieceFetches::keep(const Request& request, const PieceData& data, Nanos now) {
+void PieceFetches::cache(const Request& request, Bytes data, Nanos now) {
   Job& job = *request.job;
-  PieceCache& cache = job.pieces.cache;
-  const bool is_prefetch = request.traffic == TrafficClass::kPrefetch;
-  for (std::size_t index = 0; index < request.pieces.size(); ++index) {
-    cache.expect(request.region, request.pieces[index]);
-  }
+  PieceCache& log = job.pieces.cache;
+  const bool is_leased = request.sealed_epoch == 0;
+  for_each_bit(request.good, [&](int index) {
+    log.expect(request.region, request.pieces[index]);
+    if (is_leased) log.reader().expect({request.region, request.pieces[index].block});
+  });
   Usage usage{.tenant = job.tenant};
-  for_each_piece(request.pieces, data, [&](std::size_t index, Piece piece, Bytes bytes) {
-    const auto lessors = lessors_of(node_, request.pieces.shard(index), request.sealed_epoch, now);
-    const bool is_void =
-        request.sealed_epoch == 0 &&
-        cache.was_invalidated_after(request.invalidations, {request.region, piece.block});
+  for_each_bit(request.good, [&](int index) {
+    const Piece piece = request.pieces[index];
     Position position = kNoPosition;
-    if (lessors && !is_void) {
-      position = cache.add({piece, request.region, *lessors}, bytes,
-                           [&] { return caches_.lend_page(job, now); });
+    if (!is_leased ||
+        !log.was_invalidated_after(request.invalidations, {request.region, piece.block})) {
+      position = log.add({piece, request.region, request.lessors[index]},
+                         data.subspan(request.starts[index], piece.length),
+                         [&] { return caches_.lend_page(job, now); });
     }
-    if (!is_prefetch) return;
+    if (request.traffic != TrafficClass::kPrefetch) return;
     const std::uint32_t share =
         usage.arrived_bytes == 0 ? wire_piece_bytes(piece.length) : piece.length;
     usage.arrived_bytes += share;
     hints_.await_use(job, {position, now, static_cast<std::uint16_t>(share), request.server});
   });
-  job.pieces.share.note_piece_regrets(cache.take_regrets());
+  job.pieces.share.note_piece_regrets(log.take_regrets());
   if (usage.arrived_bytes != 0) {
     job.pieces.prefetched.add(usage.arrived_bytes, job.stats.prefetched_blocks);
     caches_.report(request.server, usage, now);
   }
   hints_.settle(job, now);
+}
+
+void PieceFetches::cache_oldest(Nanos now) {
+  cache(*uncached_.front(), uncached_.front()->kept, now);
+  recycle(std::move(uncached_.front()));
+  uncached_.pop_front();
+}
+
+void PieceFetches::catch_up(const Job& job, Nanos now) {
+  for (RequestPtr& request : uncached_) {
+    if (request->job != &job) continue;
+    cache(*request, request->kept, now);
+    recycle(std::move(request));
+  }
+  std::erase(uncached_, nullptr);
+}
+
+void PieceFetches::forget(Job& job, RegionId region) {
+  job.pieces.cache.drop_region(region);
+  const auto matches = [&](const RequestPtr& request) {
+    return request->job == &job && request->region == region;
+  };
+  std::erase_if(uncached_, matches);
+  for (auto& [id, batch] : batches_) std::erase_if(batch.answered, matches);
 }
 
 void PieceFetches::release_joined(const Request& request, Nanos now) {
@@ -138,16 +182,17 @@ void PieceFetches::release_joined(const Request& request, Nanos now) {
   }
 }
 
-bool PieceFetches::finish_if_done(Batch& batch) {
-  if (batch.left != 0) return false;
+void PieceFetches::finish_if_done(Batch& batch) {
+  if (batch.left != 0) return;
   FF_ASSERT(batch.unasked.empty() && batch.blocked.empty());
   finish(batch, FF_OK);
-  return true;
 }
 
 void PieceFetches::finish(Batch& batch, ff_status status) {
   batch.job->load.awaited_piece_bytes -= batch.load_bytes;
   batch.job->port.complete(batch.read.token, status, {});
+  --batch.job->pieces.open_batches;
+  std::ranges::move(batch.answered, std::back_inserter(uncached_));
   batches_.erase(Id{batch.id});
 }
 
@@ -164,7 +209,9 @@ void PieceFetches::on_refused(const PiecesRefused& refusal, Nanos now) {
     const auto places = std::span(request->places).first(request->pieces.size());
     batch->blocked.insert(batch->blocked.end(), places.begin(), places.end());
   } else if (batch != nullptr) {
-    deliver(*request, {.skipped = ~std::uint64_t{0}}, *batch, now);
+    request->good = 0;
+    deliver(*request, {}, all_of(request->pieces), *batch);
+    finish_if_done(*batch);
   } else if (request->batch == 0) {
     hints_.drop(job, request->pieces.bytes(), node_.counters.skips[job.tenant].dropped_by_server);
   }
@@ -188,7 +235,7 @@ void PieceFetches::ask_again(const Request& request, Nanos now) {
 
 // All land before any is asked for again, so that none joins a request that is about to end.
 void PieceFetches::restart_if(absl::FunctionRef<bool(const Request&)> matches, Nanos now) {
-  std::vector<std::unique_ptr<Request>> ended;
+  std::vector<RequestPtr> ended;
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     const Request& request = *(entry++)->second;
     if (matches(request)) ended.push_back(land(request.id, nullptr, now));
@@ -223,14 +270,14 @@ void PieceFetches::on_map(Nanos now) {
 
 void PieceFetches::restart(Job& job, RegionId region, Nanos now) {
   if (!job.regions.at(region).has_pieces) return;
-  job.pieces.cache.drop_region(region);
+  forget(job, region);
   restart_if(
       [&](const Request& request) { return request.job == &job && request.region == region; }, now);
 }
 
 void PieceFetches::cancel(Job& job, RegionId region, Nanos now) {
   if (!std::exchange(job.regions.at(region).has_pieces, false)) return;
-  job.pieces.cache.drop_region(region);
+  forget(job, region);
   for (auto entry = batches_.begin(); entry != batches_.end();) {
     Batch& batch = (entry++)->second;
     if (batch.job == &job && batch.read.region == region)
@@ -265,7 +312,10 @@ bool PieceFetches::is_overdue(const Request& request, Nanos now) {
 }
 
 void PieceFetches::advance(Lane lane, Nanos now) {
-  if (lane == Lane::kBulk) return hints_.advance(now);
+  if (lane == Lane::kBulk) {
+    if (!uncached_.empty()) cache_oldest(now);
+    return hints_.advance(now);
+  }
   if (now < next_check_) return;
   for (auto entry = batches_.begin(); entry != batches_.end();) {
     Batch& batch = (entry++)->second;

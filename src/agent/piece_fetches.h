@@ -48,12 +48,16 @@ class PieceFetches {
   void retry_blocked(Nanos now);
   void advance(Lane lane, Nanos now);
   [[nodiscard]] Nanos next_due(Lane lane) const {
-    return lane == Lane::kDemand ? next_check_ : hints_.next_due();
+    if (lane == Lane::kDemand) return next_check_;
+    return uncached_.empty() ? hints_.next_due() : 0;
   }
 
  private:
   using Id = std::uint64_t;  // Of a batch or a request. Never reused.
   using Index = std::uint32_t;
+
+  struct Request;
+  using RequestPtr = std::unique_ptr<Request>;
 
   struct Batch {
     Id id = 0;
@@ -63,8 +67,9 @@ class PieceFetches {
     std::size_t left = 0;               // Pieces that are neither there nor skipped.
     std::size_t load_bytes = 0;         // What it adds to its tenant's load.
     Lane lane = Lane::kDemand;
-    std::vector<Index> unasked;  // The next to ask for is the last.
-    std::vector<Index> blocked;  // They wait for a map, a lease or a link.
+    std::vector<Index> unasked;        // The next to ask for is the last.
+    std::vector<Index> blocked;        // They wait for a map, a lease or a link.
+    std::vector<RequestPtr> answered;  // Their pieces are cached once the program has gone on.
     bool awaits_turn = false;
     std::uint8_t reroutes = 0;  // Each doubles its patience.
   };
@@ -91,6 +96,12 @@ class PieceFetches {
     std::vector<Reader> joined;
     PieceList pieces;
     std::array<Index, kMessagePieces> places;  // In the batch.
+
+    // Of its answer.
+    std::uint64_t good = 0;  // A bit for each piece that came sound, and under leases.
+    std::array<std::uint16_t, kMessagePieces> starts;
+    std::array<Lessors, kMessagePieces> lessors;
+    std::vector<std::byte> kept;  // A copy of the bytes, while they wait to be cached.
   };
 
   // What the requests that are being put together have in common.
@@ -117,12 +128,20 @@ class PieceFetches {
 
   Batch* find_batch(Id id);
   // Takes it out of flight. It was dropped unless there is an answer.
-  std::unique_ptr<Request> land(Id id, const PieceData* answer, Nanos now);
-  void deliver(const Request& request, const PieceData& data, Batch& batch, Nanos now);
-  void keep(const Request& request, const PieceData& data, Nanos now);
+  RequestPtr land(Id id, const PieceData* answer, Nanos now);
+  // Fills in what the request says of its answer, and returns the pieces that were skipped.
+  std::uint64_t check(Request& request, const PieceData& data, Nanos now);
+  static void deliver(const Request& request, Bytes data, std::uint64_t skipped, Batch& batch);
+  void cache(const Request& request, Bytes data, Nanos now);
+  // These two take answers of finished batches.
+  void cache_oldest(Nanos now);
+  void catch_up(const Job& job, Nanos now);
+  // Drops the job's pieces of this region, cached or about to be.
+  void forget(Job& job, RegionId region);
+  RequestPtr new_request();
+  void recycle(RequestPtr request);
   void release_joined(const Request& request, Nanos now);
-  // The batch is gone once this returns true.
-  bool finish_if_done(Batch& batch);
+  void finish_if_done(Batch& batch);
   void finish(Batch& batch, ff_status status);
   void restart_if(absl::FunctionRef<bool(const Request&)> matches, Nanos now);
   void ask_again(const Request& request, Nanos now);
@@ -134,7 +153,9 @@ class PieceFetches {
   Id last_id_ = 0;
   // In order, so that the simulator replays exactly.
   std::map<Id, Batch> batches_;
-  std::map<Id, std::unique_ptr<Request>> requests_;
+  std::map<Id, RequestPtr> requests_;
+  std::deque<RequestPtr> uncached_;
+  std::vector<RequestPtr> spare_requests_;
   Nanos next_check_ = kNever;
 
   // For the requests that are being put together.

@@ -5,13 +5,15 @@
 namespace ff {
 namespace {
 
-constexpr std::size_t kLookAhead = 16;
+constexpr std::size_t kLookAhead = 32;
 // Bounds one hold of the lock.
 constexpr std::size_t kMostHintsAtOnce = 512;
 
 }  // namespace
 
 void PieceFetches::read(Job& job, PieceRead read, Nanos now) {
+  // It may want what its last batch brought.
+  if (job.pieces.open_batches++ == 0) catch_up(job, now);
   const Id id = ++last_id_;
   Batch& batch = batches_[id] = {.id = id, .job = &job, .read = std::move(read)};
   const std::vector<Piece>& pieces = batch.read.pieces;
@@ -155,7 +157,7 @@ bool PieceFetches::add(Asking& asking, Piece piece, Index place) {
   if (request == nullptr || !request->pieces.has_room_for(piece)) {
     if (request != nullptr) send(*request, asking.now);
     const Id id = ++last_id_;
-    request = requests_.try_emplace(requests_.end(), id, new Request)->second.get();
+    request = requests_.try_emplace(requests_.end(), id, new_request())->second.get();
     request->id = id;
     request->job = &asking.job;
     request->region = region.id;

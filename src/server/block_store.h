@@ -41,6 +41,10 @@ class BlockStore {
   // The reference lasts until the block's shard or region is dropped.
   Block& at(ShardId shard, BlockKey key);
   // The bytes may be lent to the network. Reading `frames` instead keeps the next patch cheap.
+  // Starts loading what `at` will need.
+  void expect(ShardId shard, BlockKey key) const {
+    if (shard < shards_.size()) shards_[shard].extents.prefetch(extent_of(key));
+  }
   [[nodiscard]] BlockCopy copy_of(BlockKey key, const Block& block) const;
   // For another copy of the shard, as is `next`.
   [[nodiscard]] BlockCopy copy_with_writes(ShardId shard, BlockKey key, const Block& block) const;

@@ -1,5 +1,7 @@
 #include "server/piece_server.h"
 
+#include <ranges>
+
 #include "base/block_copy.h"
 #include "base/expect.h"
 
@@ -120,7 +122,40 @@ std::optional<std::uint32_t> PieceServer::sum_of(BlockKey key, Block& block, Pie
   return sums_.sum(block.frame, key, data, piece);
 }
 
-// A piece's block and its bytes are each a wait for memory. All pieces take each step together.
+// A piece's extent, its block and its bytes are each a wait for memory, and for a page table. All
+// pieces take each step together, in loops so short that many of those waits overlap.
+PieceServer::Blocks PieceServer::find_all(const Request& request, SessionSlot session, Nanos now) {
+  const PieceList& pieces = request.pieces;
+  const RegionId region = request.read.region;
+  const bool is_leased = request.read.sealed_epoch == 0;
+  Blocks blocks;
+  const auto each = std::views::iota(std::size_t{0}, pieces.size());
+  for (const std::size_t at : each)
+    replica_.store.expect(pieces.shard(at), {region, pieces[at].block});
+  for (const std::size_t at : each) blocks[at] = find(request, at, now);
+  for (const std::size_t at : each) expect_read(blocks[at]);
+  for (const std::size_t at : each) {
+    Block* block = blocks[at];
+    if (block == nullptr) continue;
+    const bool is_lost =
+        !block->written() && region < replica_.map().shards[pieces.shard(at)].lost_below;
+    if (is_lost || (is_leased && block->doubtful)) {
+      blocks[at] = nullptr;
+    } else if (is_leased) {
+      block->sharers.add(session);
+    }
+  }
+  for (const std::size_t at : each) {
+    if (blocks[at] == nullptr) continue;
+    expect_read(&replica_.store.frames().at(blocks[at]->frame)[pieces[at].offset]);
+    sums_.expect(blocks[at]->frame, pieces[at]);
+  }
+  for (const std::size_t at : each) {
+    if (blocks[at] != nullptr) expect(replica_.store.frames().at(blocks[at]->frame), pieces[at]);
+  }
+  return blocks;
+}
+
 void PieceServer::serve(Lane lane, const Transfer& transfer, Nanos now) {
   const Request& request = requests_[transfer.task - kFirstTask];
   const ReadPieces& read = request.read;
@@ -129,25 +164,7 @@ void PieceServer::serve(Lane lane, const Transfer& transfer, Nanos now) {
   const auto objection = session == nullptr ? Reason::kRetry : objection_to(request);
   if (objection) return refuse(lane, transfer, *objection);
 
-  std::array<Block*, kMessagePieces> blocks;
-  for (std::size_t index = 0; index < pieces.size(); ++index) {
-    expect_read(blocks[index] = find(request, index, now));
-  }
-  const bool is_leased = read.sealed_epoch == 0;
-  for (std::size_t index = 0; index < pieces.size(); ++index) {
-    Block*& block = blocks[index];
-    if (block == nullptr) continue;
-    const bool is_lost =
-        !block->written() && read.region < replica_.map().shards[pieces.shard(index)].lost_below;
-    if (is_lost || (is_leased && block->doubtful)) {
-      block = nullptr;
-      continue;
-    }
-    if (is_leased) block->sharers.add(*session);
-    expect(replica_.store.frames().at(block->frame), pieces[index]);
-    sums_.expect(block->frame, pieces[index]);
-  }
-
+  const Blocks blocks = find_all(request, *session, now);
   PieceData answer{.id = read.id, .waited_us = transfer.waited_us(now)};
   std::size_t size = 0;
   for (std::size_t index = 0; index < pieces.size(); ++index) {

@@ -30,12 +30,16 @@ class PieceServer {
     PieceList pieces;
   };
 
+  using Blocks = std::array<Block*, kMessagePieces>;
+
   void enqueue(Lane lane, const Transfer& transfer, Nanos now);
   void retire(const Transfer& transfer);
   // Empty if the agent and this server agree on the shards of all its pieces.
   [[nodiscard]] std::optional<Reason> objection_to(const Request& request) const;
   // Null unless this server may answer for the piece's block at once.
   Block* find(const Request& request, std::size_t index, Nanos now);
+  // Null for the pieces that it skips. The session becomes a sharer of the others.
+  Blocks find_all(const Request& request, SessionSlot session, Nanos now);
   // Empty if the block is damaged.
   std::optional<std::uint32_t> sum_of(BlockKey key, Block& block, Piece piece);
 

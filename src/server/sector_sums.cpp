@@ -13,9 +13,7 @@ Bytes sector_at(Bytes block, std::size_t start) {
 
 SectorSums::SectorSums(std::uint64_t frames, std::size_t block_bytes)
     : sectors_((block_bytes + kSectorBytes - 1) / kSectorBytes),
-      memory_(frames * sectors_ * sizeof(std::uint32_t)) {
-  if (block_bytes == kBlockBytes) memory_.advise(MADV_HUGEPAGE);
-}
+      memory_(frames * sectors_ * sizeof(std::uint32_t)) {}
 
 void SectorSums::derive(FramePool::Id frame, BlockKey key, Bytes block) {
   for (std::size_t start = 0; start < block.size(); start += kSectorBytes) {

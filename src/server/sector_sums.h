@@ -9,6 +9,7 @@
 namespace ff {
 
 // A frame's sums take 3% of it, and no memory until pieces are read from it or its neighbours.
+// They are on small pages, since every read would wait while a huge one was zeroed.
 class SectorSums {
  public:
   SectorSums(std::uint64_t frames, std::size_t block_bytes);

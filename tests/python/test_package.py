@@ -117,15 +117,16 @@ def test_an_array_is_stored_without_a_whole_copy(job: fairfetch.Job) -> None:
     assert failure.value.status == fairfetch.Status.FULL
 
 
-def test_hinted_rows_are_fetched(table: fairfetch.Table) -> None:
+@pytest.mark.parametrize("row", [20_480, 122])  # The second straddles two blocks.
+def test_hinted_rows_are_fetched(table: fairfetch.Table, row: int) -> None:
     with fairfetch.Job(prefetch="off") as job:
         own = job.table("vectors")
         deadline = time.monotonic() + 60
-        while job.stats().prefetched_blocks < 3:
+        while job.stats().prefetched_blocks == 0:
             assert time.monotonic() < deadline
-            own.hint([20_480, 20_481, 122])  # The last straddles two blocks.
+            own.hint([row])
         before = job.stats().demand_reads
-        own[[20_480, 122]]
+        own[[row]]
         assert job.stats().demand_reads == before
 
 
