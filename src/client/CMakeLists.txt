@@ -1,1 +1,1 @@
-fairfetch_module(client ff_base)
+fairfetch_module(client ff_protocol)
