@@ -1,4 +1,4 @@
-// table[ids] and table.hint(ids), which cost 7 and 15 µs through ctypes and NumPy's arithmetic.
+// table[ids], hints and updates, which cost 7 and 15 µs through ctypes and NumPy's arithmetic.
 //
 // It uses only Python's stable ABI, so one build serves every Python from 3.9 on. References are
 // counted by calls, never by macros: those of Python 3.12's headers, such as Py_RETURN_NONE, assume
@@ -190,6 +190,44 @@ PyObject* hint(PyObject* self, PyObject* ids) {
   return with_offsets<send_hints>(self, ids, "_hint_slowly");
 }
 
+// Null unless it is a plain array of the table's dtype, with a row for each id, back to back.
+const void* data_of(PyObject* rows, const Rows& table, Shape ids) {
+  const Numpy::Array* array = table.numpy.as_array(rows);
+  if (array == nullptr || !array->is_contiguous()) return nullptr;
+  const Shape shape(array->shape, array->axes);
+  const bool fits = shape.size() == ids.size() + table.row_axes &&
+                    std::ranges::equal(shape.first(ids.size()), ids) &&
+                    std::ranges::equal(shape.subspan(ids.size()),
+                                       std::span(table.row_shape).first(table.row_axes));
+  return fits && PyObject_RichCompareBool(&array->dtype->head, table.dtype, Py_EQ) == 1
+             ? array->data
+             : nullptr;
+}
+
+// _update(ids, rows, element) adds, or replaces if the element is 0. Gives False, and does nothing,
+// unless it can take the ids and the rows as they are.
+PyObject* update(PyObject* self, PyObject* arguments) {
+  const auto& table = *reinterpret_cast<Rows*>(self);
+  if (table.arguments == nullptr) return PyErr_Format(PyExc_ValueError, "the table has no region");
+  PyObject* ids = nullptr;
+  PyObject* rows = nullptr;
+  int element = 0;
+  if (PyArg_ParseTuple(arguments, "OOi", &ids, &rows, &element) == 0) return nullptr;
+  return with_reference(PyObject_GetAttr(table.region, table.handle_name), [&](PyObject* handle) {
+    Offsets offsets(table);
+    const bool has_ids = handle != Py_None && offsets.read(ids);
+    const void* data = has_ids ? data_of(rows, table, offsets.shape()) : nullptr;
+    if (data == nullptr) return PyErr_Occurred() != nullptr ? nullptr : PyBool_FromLong(0);
+    const auto all = offsets.all();
+    const bool succeeded = succeeds_without_gil(table, [&] {
+      return element == 0 ? ff_scatter(table.address, all.data(), all.size(), table.row_bytes, data)
+                          : ff_scatter_add(table.address, all.data(), all.size(), table.row_bytes,
+                                           data, static_cast<ff_element>(element));
+    });
+    return succeeded ? PyBool_FromLong(1) : nullptr;
+  });
+}
+
 // Makes it a sequence, which can be iterated over.
 PyObject* item(PyObject* self, Py_ssize_t index) {
   return with_reference(PyLong_FromSsize_t(index), std::bind_front(subscript, self));
@@ -233,7 +271,8 @@ void destroy(PyObject* self) {
   Py_DecRef(reinterpret_cast<PyObject*>(type));
 }
 
-std::array<PyMethodDef, 2> methods{{{"_hint", hint, METH_O, nullptr}}};
+std::array<PyMethodDef, 3> methods{
+    {{"_hint", hint, METH_O, nullptr}, {"_update", update, METH_VARARGS, nullptr}}};
 std::array<PyType_Slot, 6> slots{{{Py_tp_methods, methods.data()},
                                   {Py_sq_item, reinterpret_cast<void*>(item)},
                                   {Py_mp_subscript, reinterpret_cast<void*>(subscript)},

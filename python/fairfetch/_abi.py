@@ -141,6 +141,7 @@ if TYPE_CHECKING:
         def __init__(self, *arguments: object) -> None: ...
         def __getitem__(self, ids: Union[ArrayLike, slice]) -> NDArray[Any]: ...
         def _hint(self, ids: Union[ArrayLike, slice]) -> None: ...
+        def _update(self, ids: Union[ArrayLike, slice], rows: ArrayLike, element: int) -> bool: ...
 
 else:
     Rows = _load_rows().Rows
@@ -166,6 +167,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_read_batch": (c_int, c_void_p, c_char_p, c_size_t, c_void_p),
     "ff_write_batch": (c_int, c_void_p, c_char_p, c_size_t, c_void_p),
     "ff_gather": (c_int, c_void_p, c_char_p, c_size_t, c_size_t, c_void_p),
+    "ff_scatter": (c_int, c_void_p, c_char_p, c_size_t, c_size_t, c_void_p),
     "ff_hint": (c_int, c_void_p, c_char_p, c_size_t),
     "ff_declare_index": (c_int, c_void_p, c_size_t, c_void_p, c_size_t),
     "ff_set_stream": (None, c_uint32),

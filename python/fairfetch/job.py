@@ -1,5 +1,6 @@
 """Jobs: one local cache and one set of predictors each."""
 
+import contextlib
 import ctypes
 import os
 import weakref
@@ -97,26 +98,37 @@ class Job:
     def delete(self, name: str) -> None:
         check(lib.ff_delete(self._handle, text(name)))
 
-    def store(self, name: str, array: ArrayLike, *, replace: bool = False) -> Table:
-        """Copies an array into a new sealed region, as a .npy file in C order.
+    def store(
+        self, name: str, array: ArrayLike, *, replace: bool = False, writable: bool = False
+    ) -> Table:
+        """Copies an array into a new region, as a .npy file in C order.
 
-        Raises TypeError if that can't keep all that the array means. The name changes hands last.
+        The region is shared if `writable`, and else sealed. Raises TypeError if it can't keep all
+        that the array means. The name changes hands last.
         """
         values = plain_array(array)
         if values.ndim == 0:
             raise ValueError("a table needs rows")
         header = _npy.compose(values.dtype, values.shape)
-        block = len(header) // BLOCK_SIZE
-        region = self.create(name, len(header) + values.nbytes, "sealed", replace=replace)
+        block = header_blocks = len(header) // BLOCK_SIZE
+        kind: Kind = "shared" if writable else "sealed"
+        region = self.create(name, len(header) + values.nbytes, kind, replace=replace)
+        is_visible = writable and not replace
         try:
-            region.write(np.arange(block), header)
             for part in whole_blocks(values, _STORE_STEP_BYTES):
                 region.write(block + np.arange(part.size // BLOCK_SIZE), part)
                 block += part.size // BLOCK_SIZE
+            # Last, so that nobody can open a part of the array as a table.
+            region.write(np.arange(header_blocks), header)
             table = Table(region)
-            region.seal()
-        except BaseException:
+            if not is_visible:
+                region.publish() if writable else region.seal()
+        except BaseException as error:
             region.close()
+            is_gone = isinstance(error, _abi.Error) and error.status == _abi.Status.NOT_FOUND
+            if is_visible and not is_gone:  # Else the name may be another region's by now.
+                with contextlib.suppress(_abi.Error):
+                    self.delete(name)
             raise
         return table
 

@@ -36,6 +36,10 @@ def _as_positions(values: ArrayLike) -> NDArray[np.int64]:
     return array
 
 
+def _content(data: Data) -> NDArray[np.uint8]:
+    return bytes_of(data if isinstance(data, np.ndarray) else np.asarray(memoryview(data)))
+
+
 class Region:
     """An open region, from Job.create or Job.open. Thread-safe."""
 
@@ -66,7 +70,7 @@ class Region:
     def write(self, blocks: ArrayLike, data: Data) -> None:
         """`data` holds 4096 bytes for each block. Returns once two servers hold them all."""
         numbers = _as_positions(blocks)
-        content = bytes_of(data if isinstance(data, np.ndarray) else np.asarray(memoryview(data)))
+        content = _content(data)
         if content.size != numbers.size * BLOCK_SIZE:
             raise ValueError(f"data has {content.size} bytes, not {numbers.size * BLOCK_SIZE}")
         source = content.ctypes.data
@@ -78,6 +82,16 @@ class Region:
         out = np.empty((*starts.shape, length), np.uint8)
         self._gather_into(starts, out.shape[-1], out)
         return out
+
+    def scatter(self, offsets: ArrayLike, data: Data) -> None:
+        """Writes an equal part of `data` at each of these byte offsets, and nothing else."""
+        starts = _as_positions(offsets)
+        content = _content(data)
+        length = content.size // max(starts.size, 1)
+        if content.size != starts.size * length:
+            raise ValueError(f"{content.size} bytes can't be cut into {starts.size} equal ranges")
+        source = content.ctypes.data
+        check(lib.ff_scatter(self._handle, starts.tobytes(), starts.size, length, source))
 
     def _gather_into(self, offsets: NDArray[np.int64], length: int, out: NDArray[Any]) -> None:
         try:

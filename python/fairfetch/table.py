@@ -1,4 +1,4 @@
-"""Tables: regions that are read by row."""
+"""Tables: regions that are read and written by row."""
 
 import math
 from typing import Any, Optional, Union
@@ -7,8 +7,11 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from ._abi import NUMPY_API, Rows, check
+from ._elements import as_rows, element_of
 from ._layout import Shape, find_layout
 from .region import Region, as_integers
+
+_REPLACE = 0  # In place of an ff_element.
 
 
 class Table(Rows):
@@ -44,6 +47,7 @@ class Table(Rows):
         self._row_shape = layout.shape[1:]
         self._row_bytes = layout.row_bytes
         self._offset = layout.offset
+        self._element = element_of(self.dtype)
         sizes = (self._rows, self._row_bytes, self._offset)
         handle = (region, "_open_handle", region._handle.address)
         super().__init__(NUMPY_API, check, self.dtype, tuple(self._row_shape), *handle, *sizes)
@@ -60,7 +64,7 @@ class Table(Rows):
         return np.asarray(self[:], dtype)
 
     def __copy__(self) -> "Table":
-        return self  # It never changes, and its base class can't be copied.
+        return self  # It is a handle, and its base class can't be copied.
 
     def _look_up_slowly(self, ids: Union[ArrayLike, slice]) -> NDArray[Any]:
         """For the ids that the base class doesn't take as they are, or a closed region."""
@@ -68,6 +72,28 @@ class Table(Rows):
         if isinstance(ids, slice) and ids.step in (None, 1):
             return self._read_range(range(*ids.indices(self._rows)))
         return self[self._row_numbers(ids)]
+
+    def __setitem__(self, ids: Union[ArrayLike, slice], rows: ArrayLike) -> None:
+        """Replaces rows, in one batch. Of repeated ids the later wins."""
+        if not self._update(ids, rows, _REPLACE):
+            self._update_slowly(ids, rows, _REPLACE)
+
+    def add(self, ids: Union[ArrayLike, slice], rows: ArrayLike) -> None:
+        """Adds to rows at their servers, as numpy.add.at does: repeated ids accumulate.
+
+        `rows` are first converted to the table's dtype. Unlike `table[ids] += rows`, this loses
+        nothing to another writer.
+        """
+        if self._element is None:
+            raise TypeError(f"add needs little-endian integers or floats, not {self.dtype}")
+        if not self._update(ids, rows, self._element):
+            self._update_slowly(ids, rows, self._element)
+
+    def _update_slowly(self, ids: Union[ArrayLike, slice], rows: ArrayLike, element: int) -> None:
+        numbers = self._row_numbers(ids)
+        values = as_rows(rows, self.dtype, (*numbers.shape, *self._row_shape), element != _REPLACE)
+        if not self._update(numbers, values, element):
+            raise ValueError(f"region '{self.region.name}' is closed")
 
     def hint(self, ids: Union[ArrayLike, slice]) -> None:
         """Says that these rows will be read soon, in this order."""

@@ -17,6 +17,7 @@ python_test(run_command test_run.py
 if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(package test_package.py)
   python_test(formats test_formats.py)
+  python_test(updates test_updates.py)
   python_test(listing test_listing.py)
   python_test(examples test_examples.py)
 endif()

@@ -1,0 +1,133 @@
+"""Writable tables, each checked against NumPy."""
+
+import subprocess
+import sys
+from typing import Any, Iterator
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+import fairfetch
+from fairfetch._elements import BFLOAT16
+
+RANDOM = np.random.default_rng(1)
+NUMBERS = ["i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8", "f2", "f4", "f8", "c8", "c16"]
+
+
+@pytest.fixture
+def job() -> Iterator[fairfetch.Job]:
+    with fairfetch.Job(local_bytes=1 << 20) as attached:
+        yield attached
+
+
+def writable(job: fairfetch.Job, array: Any) -> fairfetch.Table:
+    return job.store("updated", array, replace=True, writable=True)
+
+
+@pytest.mark.parametrize("dtype", NUMBERS)
+def test_adds_are_those_of_numpy(job: fairfetch.Job, dtype: str) -> None:
+    def draw(*shape: int) -> Any:
+        if np.dtype(dtype).kind in "iu":  # They overflow.
+            return RANDOM.integers(0, 256, (*shape, np.dtype(dtype).itemsize), "u1").view(dtype)
+        return (RANDOM.normal(size=(*shape, 1)) * (1 + 2j if "c" in dtype else 1)).astype(dtype)
+
+    expected = draw(500, 37)  # Rows span blocks.
+    table = writable(job, expected)
+    ids = RANDOM.zipf(1.3, 3000) % 1000 - 500
+    rows = draw(3000, 37)
+    table.add(ids, rows)
+    np.add.at(expected, ids, rows)
+    assert_array_equal(job.table("updated")[:], expected)
+
+
+def test_16_bit_floats_round_to_even_over_their_whole_range(job: fairfetch.Job) -> None:
+    left = np.tile(np.arange(1 << 16, dtype="u2"), (8, 1))
+    right = RANDOM.integers(0, 1 << 16, left.shape, "u2")
+    right[:4] = left[:4] + RANDOM.integers(-3000, 3000, left[:4].shape).astype("u2")
+    halves = writable(job, left.view("f2"))
+    halves.add(slice(None), right.view("f2"))
+    with np.errstate(all="ignore"):
+        assert_array_equal(halves[:], left.view("f2") + right.view("f2"))
+
+        def widen(bits: Any) -> Any:
+            return (bits.astype("u4") << 16).view("f4").astype("f8")
+
+        exact = (widen(left) + widen(right)).astype("f4").astype("f8")
+        unit = np.ldexp(1.0, np.maximum(np.frexp(exact)[1], -125) - 8)
+        nearest = (np.rint(exact / unit) * unit).astype("f4")
+        brains = writable(job, left.view(BFLOAT16))
+        brains.add(slice(None), right.view(BFLOAT16))
+        assert_array_equal(widen(brains[:].view("u2")), nearest)
+
+
+@pytest.mark.parametrize(
+    "ids, rows",
+    [
+        (3, 7),
+        (-1, [1, 2, 3]),
+        ([5, 6, 5], np.arange(9, dtype="f4").reshape(3, 3)),
+        (np.array([[1, 2], [2, 900]], "i2"), np.arange(12).reshape(2, 2, 3)),
+        (slice(10, 800, 7), np.array([4.5, 5, 6])),
+        (np.arange(1000) % 3 == 0, np.ones((3, 334), "f4").T),
+        ([], []),
+    ],
+)
+def test_ids_and_rows_take_numpys_forms(job: fairfetch.Job, ids: Any, rows: Any) -> None:
+    expected = RANDOM.integers(0, 100, (1000, 3)).astype("f4")
+    table = writable(job, expected)
+    rows = np.empty((0, 3)) if isinstance(ids, list) and not ids else rows
+    table[ids] = expected[ids] = rows
+    assert_array_equal(table[:], expected)
+    table.add(ids, rows)
+    np.add.at(expected, ids, rows)
+    assert_array_equal(table[:], expected)
+
+
+def test_any_plain_rows_can_be_replaced(job: fairfetch.Job) -> None:
+    expected = np.zeros(3000, [("name", "U5"), ("at", "M8[s]"), ("count", ">i2")])
+    table = writable(job, expected)
+    table[[7, 2999]] = expected[[7, 2999]] = ("hello", "2020-01-01", 3)
+    assert_array_equal(table[:], expected)
+    table.region.scatter([4096, 4100], b"a\0\0\0b\0\0\0")
+    assert table[0]["name"] == "ab"
+
+
+def test_bad_updates_change_nothing(job: fairfetch.Job) -> None:
+    table = writable(job, np.zeros((10, 2), "i4"))
+    with pytest.raises(IndexError):
+        table[[0, 10]] = 1
+    with pytest.raises(ValueError, match="broadcast"):
+        table.add([0, 1], np.ones((3, 2), "i4"))
+    with pytest.raises(TypeError, match="float64"):
+        table.add([0], 0.5)
+    with pytest.raises(TypeError, match="mask"):
+        table[0] = np.ma.masked_array([1, 2], [True, False])
+    assert not table[:].any()
+    table.region.close()
+    with pytest.raises(ValueError, match="closed"):
+        table[0] = np.ones(2, "i4")
+
+    for dtype in ["?", ">f4", "U3"]:
+        with pytest.raises(TypeError, match="add needs"):
+            writable(job, np.zeros(4, dtype)).add(0, 1)
+    with pytest.raises(TypeError, match="convert"):
+        writable(job, np.zeros(4, BFLOAT16))[0] = 1.5
+    with pytest.raises(fairfetch.Error, match="sealed"):
+        job.store("updated", np.zeros(4), replace=True)[0] = 1
+
+
+def test_processes_that_share_a_block_lose_no_update(job: fairfetch.Job) -> None:
+    table = job.store("counts", np.zeros((3, 4), "i8"), writable=True)
+    with pytest.raises(fairfetch.Error, match="exists"):
+        job.store("counts", np.zeros(1), writable=True)
+    program = """import fairfetch, sys
+own = int(sys.argv[1])
+table = fairfetch.Job(node=own).table("counts")
+for _ in range(300):
+    table[own] = table[own] + 1
+    table.add(2, 1)
+"""
+    workers = [subprocess.Popen([sys.executable, "-c", program, own]) for own in "01"]
+    assert [worker.wait() for worker in workers] == [0, 0]
+    assert_array_equal(table[:], [[300] * 4, [300] * 4, [600] * 4])
