@@ -77,7 +77,9 @@ bool Child::on_signal() {
     if (is_ours(static_cast<pid_t>(info.ssi_pid))) return true;
     if (status_) return false;
     // The terminal's signals have reached the program already.
-    if (info.ssi_code != SI_KERNEL) ::kill(pid_, static_cast<int>(info.ssi_signo));
+    const auto signal = static_cast<int>(info.ssi_signo);
+    const bool is_terminals = signal == SIGHUP || signal == SIGINT || signal == SIGQUIT;
+    if (info.ssi_code != SI_KERNEL || !is_terminals) ::kill(pid_, signal);
     return true;
   }
   int status = 0;

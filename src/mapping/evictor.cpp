@@ -68,6 +68,7 @@ Evictor::Evictor(FileDescriptor link, std::span<std::byte> memory, const Options
   const Note hello{.kind = Note::Kind::kHello,
                    .descriptors = options.transparent ? 3U : 2U,
                    .base = userfault_.address(0),
+                   .staging = extractor_->staging(),
                    .count = static_cast<std::uint32_t>(memory.size() / kBlockBytes - 1)};
   const bool is_sent = send_note(link_, hello, std::span(descriptors).first(hello.descriptors));
   if (!options.transparent) {

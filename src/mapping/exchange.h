@@ -41,6 +41,7 @@ struct Note {
   std::uint32_t space = 0;
   std::uint32_t descriptors = 0;  // How many it was sent with.
   std::uint64_t base = 0;
+  std::uint64_t staging = 0;  // Of kHello: the address of the Extractor's own pages.
   std::uint64_t fingerprint_seed = 0;
   std::uint32_t batch = 0;
   std::uint32_t count = 0;

@@ -55,7 +55,7 @@ void Extractor::evict(Note& order) const {
 // The staging pages are known to the userfaultfd only meanwhile, so that dropping them is no news.
 void Extractor::move_out(Note& order) const {
   const Userfault& userfault = parts_.userfault;
-  const Place staging = userfault.place(reinterpret_cast<std::uintptr_t>(staging_.data()));
+  const Place staging = userfault.place(this->staging());
   // The first fails if all memory is locked.
   if (!advise(staging_.bytes(), MADV_DONTNEED) || !userfault.accept_moves(staging, kBatchPages)) {
     return;

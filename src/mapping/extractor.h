@@ -28,6 +28,9 @@ class Extractor {
 
   explicit Extractor(const Parts& parts);
 
+  [[nodiscard]] std::uintptr_t staging() const {
+    return reinterpret_cast<std::uintptr_t>(staging_.data());
+  }
   // Turns a kEvict into its kEvicted. Throws if the pager goes meanwhile.
   void evict(Note& order) const;
 

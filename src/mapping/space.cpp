@@ -24,6 +24,9 @@ Space::Space(Paging& paging, PageTable table, const Note& hello,
       fresh_runs_(paging.budget.mapped_pages) {
   exchange().spare_bytes =
       std::min(paging.budget.mapped_pages / kSparePart * kBlockBytes, kMostSpareBytes);
+  // The kernel may have put them in a hole of the memory, where they must not be filled.
+  const Place staging = userfault_.place(hello.staging);
+  if (staging >= 0) lent_.give_back(staging, kBatchPages);
 }
 
 Exchange& Space::exchange() const { return *reinterpret_cast<Exchange*>(exchange_.data()); }

@@ -76,9 +76,15 @@ void Arena::ask(Request request, Pages pages) {
 
 // ---- For the heap ----
 
-// Addresses that were never used are inaccessible, so that limits on memory don't count them.
+// Addresses that were never used are inaccessible, so that limits on memory don't count them. But a
+// gap that is left for alignment is opened too, since a process can have only so many mappings.
 bool Arena::open_up(std::size_t start, std::size_t size) {
-  if (::mprotect(address(start), size, PROT_READ | PROT_WRITE) == 0) return true;
+  std::size_t first = start;
+  if (const auto after = free_.ranges().lower_bound(start);
+      after != free_.ranges().begin() && std::prev(after)->second == start) {
+    first = std::prev(after)->first;
+  }
+  if (::mprotect(address(first), start + size - first, PROT_READ | PROT_WRITE) == 0) return true;
   free_.give_back(start, size);
   return false;
 }

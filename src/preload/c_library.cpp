@@ -25,7 +25,8 @@ std::uintptr_t table_of(const link_map& library, int tag) {
 
 int protection_at(const link_map& library, std::uintptr_t address) {
   const Elf64_Phdr* segments = nullptr;
-  const int count = check_system(::dlinfo(handle(), RTLD_DI_PHDR, &segments), "dlinfo");
+  const int count =
+      check_system(::dlinfo(handle(), RTLD_DI_PHDR, static_cast<void*>(&segments)), "dlinfo");
   for (const Elf64_Phdr& segment : std::span(segments, count)) {
     if (segment.p_type == PT_LOAD && address - library.l_addr - segment.p_vaddr < segment.p_memsz) {
       return PROT_READ | ((segment.p_flags & PF_X) != 0 ? PROT_EXEC : 0) |
@@ -52,7 +53,7 @@ void* c_library_function(const char* name) { return ::dlsym(handle(), name); }
 
 void redirect_c_library(const void* function, const void* replacement) {
   const link_map* library = nullptr;
-  check_system(::dlinfo(handle(), RTLD_DI_LINKMAP, &library), "dlinfo");
+  check_system(::dlinfo(handle(), RTLD_DI_LINKMAP, static_cast<void*>(&library)), "dlinfo");
   // The names follow the symbols.
   const std::uintptr_t first = table_of(*library, DT_SYMTAB);
   const std::size_t count = (table_of(*library, DT_STRTAB) - first) / sizeof(Elf64_Sym);

@@ -21,8 +21,10 @@ extern "C" int __register_atfork(void (*before)(), void (*parent)(), void (*chil
 
 namespace ff::paging {
 
+// NOLINTBEGIN(bugprone-macro-parentheses): it declares a member.
 #define FF_NEXT(name) \
   decltype(&::name) name = reinterpret_cast<decltype(name)>(::dlsym(RTLD_NEXT, #name))
+// NOLINTEND(bugprone-macro-parentheses)
 struct Next {
   FF_NEXT(malloc);
   FF_NEXT(calloc);

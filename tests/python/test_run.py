@@ -177,6 +177,16 @@ def test_the_program_ends_with_the_pager() -> None:
         assert process.stderr and b"the pager has gone" in process.stderr.read()
 
 
+@pytest.mark.parametrize("profile", ["container", "no_moves"])
+def test_busy_processes_all_end_with_the_pager(profile: str) -> None:
+    script = 'for i in 1 2 3 4; do (while "$0" forks; do echo; done) & done; wait'
+    command = [*RUN, "--", BIN / "confine", profile, "sh", "-c", script, FAR_PROGRAM]
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as process:
+        assert process.stdout and process.stdout.readline() == b"\n"
+        process.kill()
+        process.communicate(timeout=60)  # The pipe ends with the last of them.
+
+
 @pytest.mark.parametrize("role", ["agent", "server"])
 def test_lost_memory_is_a_signal_and_a_message(role: str) -> None:
     with local_cluster(), start_waiting() as process:

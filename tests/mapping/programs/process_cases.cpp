@@ -62,6 +62,7 @@ void copies_beside_streams() {
 // With another allocator the stream itself is far, and the child resets its lock.
 void copies_streams() {
   std::vector<std::pair<FILE*, Words>> all;
+  all.reserve(50);
   for (std::uint64_t i = 0; i < 50; ++i) {
     all.emplace_back(std::fopen("/dev/zero", "r"), fill(words(std::malloc(480), 480), i));
   }
@@ -85,7 +86,8 @@ void bare_copies() {
   };
   in_copy(::_Fork());
   in_copy(::syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0));
-  in_copy(::clone(check, static_cast<char*>(std::malloc(kBytes)) + kBytes, SIGCHLD, nullptr));
+  const Words stack = map_words(kBytes);
+  in_copy(::clone(check, stack.data() + stack.size(), SIGCHLD, nullptr));
 }
 
 void limit(int resource, rlim_t most) {
@@ -116,7 +118,7 @@ void confinements() {
   after([] { expect(::unshare(CLONE_NEWNET) == 0); });
   after([] { expect(::unshare(CLONE_NEWUSER) == 0); });
   after([] { expect(::setns(::open("/proc/self/ns/mnt", O_RDONLY), CLONE_NEWNS) == 0); });
-  after([] { expect(::chroot(".") == 0); });
+  after([] { expect(::chroot(".") == 0 && ::chdir("/") == 0); });
   after([] { expect(::mlockall(MCL_CURRENT | MCL_FUTURE) == 0); });
   const Words memory = filled(1);
   expect(::unshare(CLONE_NEWPID) == 0);
