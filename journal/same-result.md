@@ -70,7 +70,10 @@ or its child then has ordinary memory.
 
 Sharing `malloc` by size can't work, since `sdallocx` and the like take only their own objects. Such an allocator now gets everything, and what it maps goes far.
 Then even a `FILE` is far, and a forked child resets its lock before the pager knows the child, so the parent touches those first. The child's evictor needs `calloc`:
-jemalloc's is locked until its own handler has run, and tcmalloc, which has no handler, hung in the first test. So the thread starts after the last handler, on the stack of the parent's evictor.
+jemalloc's is locked until its own handler has run, so the thread starts after the last handler. For an allocator with no handler, it reuses the stack of the parent's evictor, and so needs no `calloc`.
+
+I first blamed a hang with tcmalloc on its having no handler. It came back on two cores, and a backtrace showed one: registered through the old `pthread_atfork` symbol, which wasn't
+replaced, it took its locks after the arena's.
 
 A plug-in with `RTLD_DEEPBIND`, or ctypes on `libc.so.6`, finds the C library's `free` first. Dropping the flag would change what else it binds to, and patching its table after `dlopen`
 comes later than its constructors. The library rewrites three functions' entries in the C library's symbol table instead.

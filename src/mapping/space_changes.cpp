@@ -26,6 +26,7 @@ void Space::apply(const Change& change) {
   } else {
     moved_.forget(change.first, change.end);
   }
+  if (change.kind != Change::Kind::kDropped) late_zeros_ = {};  // A new mapping starts empty.
   table_.for_each(first, end, [&](PageIndex index, const Page& page) {
     if (page.state == PageState::kEvicting) {
       if (change.kind == Change::Kind::kDropped && write_back_.expects_drop(index)) return;

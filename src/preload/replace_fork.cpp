@@ -114,6 +114,11 @@ FF_REPLACE int __register_atfork(void (*before)(), void (*parent)(), void (*chil
   return error;
 }
 
+// An older library calls the C library's own, which goes past the replacement above.
+FF_REPLACE int pthread_atfork(void (*before)(), void (*parent)(), void (*child)()) noexcept {
+  return __register_atfork(before, parent, child, nullptr);
+}
+
 FF_REPLACE int pthread_key_create(pthread_key_t* key, void (*destructor)(void*)) noexcept {
   const int error = next().pthread_key_create(key, destructor);
   if (error == 0 && *key >= kKeysInDescriptor) has_later_keys = true;
