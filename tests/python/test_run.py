@@ -215,6 +215,8 @@ def test_refusals_come_before_the_program_starts(arguments: list[str], message: 
 
 def test_a_limit_on_addresses_is_refused_first() -> None:
     result = attempt("sh", "-c", 'ulimit -v 900000000; exec "$@"', "sh", *RUN, "--", "echo")
+    if "Sanitizer" in result.stderr:
+        pytest.skip("a sanitized build can't start under the limit")
     assert result.returncode != 0 and result.stdout == "" and "ulimit -v" in result.stderr
 
 
