@@ -22,6 +22,8 @@ struct AgentOptions {
   // A tenant that waits for more blocks than this at once is after throughput, and gets the bulk
   // lane. On the other, its system calls would hold up other tenants' reads at both ends.
   std::size_t single_reads = 8;
+  // Between the steps that free dead blocks, of a few microseconds each. 32 GiB take 3 to 13 s.
+  Nanos reclaim_gap_ns = 50 * kMicrosecond;
   std::shared_ptr<Admission> admission;  // Null: it has the link to itself, and makes its own.
 };
 

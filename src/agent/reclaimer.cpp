@@ -5,17 +5,15 @@
 namespace ff {
 namespace {
 
-// A step takes a few microseconds, and a tenth of the time. 32 GiB then take 3 to 13 s.
 constexpr Frame kFramesPerStep = 128;
 constexpr int kDropsPerStep = 32;
-constexpr Nanos kStepGapNs = 50 * kMicrosecond;
 
 }  // namespace
 
 void Reclaimer::review(Job& job, Nanos now) {
   const auto [found, is_new] = sweeps_.try_emplace(job.id, Sweep{&job});
   found->second.last_pass = found->second.pass + 1;
-  if (turns_.empty()) next_step_ = now;
+  if (turns_.empty()) next_step_ = now + node_.options.reclaim_gap_ns;
   if (is_new) turns_.push_back(job.id);
 }
 
@@ -46,7 +44,7 @@ void Reclaimer::stop_listening(const Job& job, RegionId region) {
 
 void Reclaimer::advance(Nanos now) {
   if (now < next_due()) return;
-  next_step_ = now + kStepGapNs;
+  next_step_ = now + node_.options.reclaim_gap_ns;
   const auto found = sweeps_.find(turns_.front());
   turns_.pop_front();
   if (found == sweeps_.end()) return;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/expect.h"
 #include "base/types.h"
 #include "cache/eviction_model.h"
 
@@ -28,8 +29,8 @@ class GhostTable {
   // Starts loading the key's set.
   void expect(BlockKey key) const {
     const Set& set = sets_[index_of(key)];
-    __builtin_prefetch(&set.ghosts.front(), 1);
-    __builtin_prefetch(&set.ghosts.back(), 1);
+    expect_write(&set.ghosts.front());
+    expect_write(&set.ghosts.back());
   }
   // Null if it has none.
   UseHistory* find(BlockKey key) {

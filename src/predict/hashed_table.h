@@ -5,6 +5,7 @@
 #include <bit>
 #include <vector>
 
+#include "base/expect.h"
 #include "base/types.h"
 
 namespace ff {
@@ -41,8 +42,8 @@ class HashedTable {
   // Starts loading the entry, so that the waits for several tables overlap.
   void expect(std::uint64_t hash) {
     const auto* entry = reinterpret_cast<const char*>(&(*this)[hash]);
-    __builtin_prefetch(entry, 1);
-    if constexpr (sizeof(Entry) > 8) __builtin_prefetch(entry + sizeof(Entry) - 1, 1);
+    expect_write(entry);
+    if constexpr (sizeof(Entry) > 8) expect_write(entry + sizeof(Entry) - 1);
   }
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
   [[nodiscard]] std::size_t memory_bytes() const { return entries_.size() * sizeof(Entry); }

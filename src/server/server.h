@@ -19,8 +19,12 @@ class Server final : public Machine {
   void advance(Lane lane, Nanos now) override;
   [[nodiscard]] Nanos next_due(Lane lane) const override;
 
-  // For when the kernel is slow to provide memory. Rebuilding can wait for that, and reads can't.
-  void pause_fills(bool paused, Nanos now) { backup_.pause_fills(paused, now); }
+  // For when the kernel is slow to provide memory. Rebuilding and batches of writes can wait for
+  // that, and reads can't.
+  void pause_fills(bool paused, Nanos now) {
+    backup_.pause_fills(paused, now);
+    writes_.hold_batches(paused, now);
+  }
 
   // ---- Saving. Nothing else may be called from the first of these on. ----
 

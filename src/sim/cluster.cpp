@@ -41,7 +41,8 @@ Cluster::Cluster(const ClusterOptions& cluster_options)
                      .timing = options.timing,
                      .link = options.link,
                      .seed = random(),
-                     .single_reads = options.single_reads});
+                     .single_reads = options.single_reads,
+                     .reclaim_gap_ns = options.reclaim_gap_ns});
     nodes.back().start();
   }
 

@@ -18,6 +18,7 @@ struct ClusterOptions {
   LinkOptions link;
   RelayOptions relay;
   std::size_t single_reads = AgentOptions().single_reads;
+  Nanos reclaim_gap_ns = AgentOptions().reclaim_gap_ns;
   Nanos store_delay_ns = kMillisecond;
   std::int64_t max_drift_ppm = 0;  // Clocks that drift also start far apart.
 };

@@ -5,10 +5,16 @@
 namespace ff {
 namespace {
 
-// For each job, so that a busy one can't hold up the others.
-constexpr int kRequestsPerTurn = 16;
+// For each job, so that a busy one can't hold up the others: about 5 us.
+constexpr int kReadsPerTurn = 16;
 // Nothing says when a job at its limit of operations has room again.
 constexpr Nanos kFullJobNap = 100 * kMicrosecond;
+
+// In reads of one block.
+int cost_of(RequestKind kind) {
+  if (kind == RequestKind::kRead) return 1;
+  return kind == RequestKind::kWrite ? kReadsPerTurn / 4 : kReadsPerTurn;
+}
 
 // The program reads that cache line at each miss, so it is written only if it has changed.
 void tell_core(JobRings& rings) {
@@ -21,15 +27,15 @@ void tell_core(JobRings& rings) {
 bool DemandSource::poll(Nanos now) {
   std::optional<Host::Guard> guard;
   for (auto& [job, has_worked] : awake(now)) {
-    for (int turn = 0; turn < kRequestsPerTurn && job->can_start(); ++turn) {
+    for (int spent = 0; spent < kReadsPerTurn && job->can_start();) {
       const auto request = job->rings.take_request();
       if (!request) break;
       if (!guard) guard.emplace(host());
-      if (turn == 0) started_.push_back(&job);
+      if (spent == 0) started_.push_back(&job);
+      spent += cost_of(request->kind);
       has_worked = true;
       tell_core(job->rings.rings());
       if (job->state != nullptr) job->start(agent(), *request, guard->now());
-      if (request->kind == RequestKind::kPatch) break;  // It may be as long as 32 writes.
     }
   }
   if (!guard) return false;

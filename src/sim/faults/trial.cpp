@@ -23,6 +23,8 @@ ClusterOptions draw_cluster(Random& random) {
                    .straggler_odds = one_of<std::uint32_t>(random, {0, 20, 200}),
                    .straggle_ns = one_of<Nanos>(random, {5, 50}) * kMillisecond};
   options.single_reads = options.world.seed % 4;  // So that these few threads use both lanes.
+  // Dead blocks then stay in these small caches for as long as they would in a large one.
+  if (options.world.seed / 4 % 2 == 0) options.reclaim_gap_ns = kSecond;
   // A third of the trials read sealed blocks through relays, whose caches may be tiny.
   options.relay = {.cache_stripes = 1 + options.world.seed / 12 % 8,
                    .is_always_crowded = options.world.seed % 3 == 0};
