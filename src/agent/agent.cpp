@@ -127,6 +127,7 @@ void Agent::drop_deleted_regions(const ClusterMap& old, Nanos now) {
   std::ranges::sort(deleted);  // So that a simulation can be replayed.
   for (const RegionId region : deleted) {
     for (Job* job : node_.readers.at(region)) {
+      if (!job->regions.contains(region)) continue;  // Closed, and being reclaimed already.
       cancel(*job, region, now);
       reclaimer_.review(*job, now);
     }

@@ -89,7 +89,7 @@ struct Node {
   std::shared_ptr<Admission> admission;
   std::map<TenantId, TenantLoad> loads;
   std::map<JobId, Job> jobs;
-  absl::flat_hash_map<RegionId, absl::InlinedVector<Job*, 2>> readers;  // Who has each open.
+  absl::flat_hash_map<RegionId, absl::InlinedVector<Job*, 2>> readers;  // See Reclaimer.
   AgentCounters counters;
 };
 
