@@ -88,7 +88,7 @@ bool BlockStore::patch(Block& block, const BlockPatches& patches, PatchOp op,
   const BlockKey key{record.region, head.block};
   const Bytes old = frames_.at(block.frame);  // It is not reused before the next frame is taken.
   if (!renew_frame(head.shard, block)) return false;
-  const std::span<std::byte> bytes = frames_.writable(block.frame);
+  const std::span<std::byte> bytes = frames_.resize(block.frame, old.size());
   if (bytes.data() != old.data() && !patches.replaces_block(op, bytes.size())) {
     std::ranges::copy(old, bytes.begin());
     if (!block.written()) block.crc = checksum(key, old);
@@ -109,7 +109,7 @@ bool BlockStore::apply(ShardId shard, const BlockCopy& copy) {
   if (copy.version <= block.version()) return true;
   FF_ASSERT(block.commit == kNoCommit);
   if (!renew_frame(shard, block)) return false;
-  std::ranges::copy(copy.data, frames_.writable(block.frame).begin());
+  std::ranges::copy(copy.data, frames_.resize(block.frame, copy.data.size()).begin());
   block.epoch = copy.version.epoch;
   block.sequence = copy.version.sequence;
   block.crc = copy.crc;
@@ -127,7 +127,7 @@ void BlockStore::mend(ShardId shard, const BlockCopy& copy) {
     return;
   }
   if (!renew_frame(shard, block)) return;
-  std::ranges::copy(copy.data, frames_.writable(block.frame).begin());
+  std::ranges::copy(copy.data, frames_.resize(block.frame, copy.data.size()).begin());
   block.crc = copy.crc;
 }
 

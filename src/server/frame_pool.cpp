@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/invariant.h"
+
 namespace ff {
 namespace {
 
@@ -49,6 +51,17 @@ void FramePool::thaw_last_free() {
     } while (end < batch.size() && batch[end] == batch[end - 1] + 1);
     memory_.discard(batch[first] * frame_bytes_, (end - first) * frame_bytes_);
   }
+}
+
+void FramePool::set_short(Id frame, std::size_t bytes) {
+  if (is_short_.empty()) {
+    short_bytes_ = bytes;
+    short_memory_ = MemoryMap(frames_ * bytes);
+    memory_.advise(MADV_NOHUGEPAGE);
+  }
+  FF_ASSERT(bytes == short_bytes_ || bytes == frame_bytes_);
+  is_short_.resize(next_);
+  is_short_[frame] = bytes == short_bytes_ ? 1 : 0;
 }
 
 void FramePool::release(Id frame) {

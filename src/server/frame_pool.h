@@ -29,8 +29,17 @@ class FramePool {
     if (is_paged_ && !frozen_[frame]) frozen_[frame] = true;  // A write would move its cache line.
     return is_paged_;
   }
+  // Says how long a block the frame is to hold, and returns the place for it. Only the simulator
+  // has any shorter than a frame, all of one length. Those are packed apart, and touch no frame.
+  std::span<std::byte> resize(Id frame, std::size_t bytes) {
+    if (bytes != frame_bytes_ || !is_short_.empty()) set_short(frame, bytes);
+    return writable(frame);
+  }
   [[nodiscard]] Bytes at(Id frame) const { return writable(frame); }
   [[nodiscard]] std::span<std::byte> writable(Id frame) const {
+    if (frame < is_short_.size() && is_short_[frame] != 0) [[unlikely]] {
+      return short_memory_.bytes().subspan(frame * short_bytes_, short_bytes_);
+    }
     return memory_.bytes().subspan(frame * frame_bytes_, frame_bytes_);
   }
   [[nodiscard]] std::span<std::byte> never_used() const {
@@ -42,6 +51,7 @@ class FramePool {
 
  private:
   void thaw_last_free();
+  void set_short(Id frame, std::size_t bytes);
 
   std::size_t frame_bytes_;
   std::uint64_t frames_;
@@ -52,6 +62,9 @@ class FramePool {
   std::vector<Id> free_;
   std::vector<Id> released_;
   std::vector<bool> frozen_{false};  // Of the frames below next_.
+  std::vector<std::uint8_t> is_short_;
+  std::size_t short_bytes_ = 0;
+  MemoryMap short_memory_;
 };
 
 }  // namespace ff

@@ -28,7 +28,8 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
     return turn_away(Reason::kCorrupt);
   }
   // It is charged for what the backups will be sent.
-  const std::size_t bytes = unshortened_bytes(write.patches, replica_.options.block_bytes);
+  const std::size_t bytes =
+      unshortened_bytes(write.patches, replica_.options.block_bytes_of(write.region));
   const Transfer transfer{
       .link = link,
       .read = {.tenant = write.tenant},
@@ -91,9 +92,11 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
 }
 
 // Whole blocks take so long to replicate that a read should find only one of them ahead of it.
-bool PrimaryWrites::must_wait(const Block& block, const BlockPatches& patches, PatchOp op) const {
+bool PrimaryWrites::must_wait(const Block& block, const BlockPatches& patches,
+                              const Write& write) const {
   return block.commit != kNoCommit &&
-         (block.is_awaited || patches.replaces_block(op, replica_.options.block_bytes));
+         (block.is_awaited ||
+          patches.replaces_block(write.op, replica_.options.block_bytes_of(write.region)));
 }
 
 bool PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Nanos now) {
@@ -106,14 +109,15 @@ bool PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Nanos now) 
     return can_commit(head.shard, head.epoch, now);
   };
   const auto visit = [&](const BlockPatches& patches, Block* block) {
-    if (block != nullptr && must_wait(*block, patches, write.op)) {
+    if (block != nullptr && must_wait(*block, patches, write)) {
       if (deferred.empty()) {  // It waits in line for one block at a time.
         block->is_awaited = true;
         waiting_[{write.region, patches.head.block}].push_back({Lane::kDemand, {.task = task}});
       }
       return patches.append_to(deferred);
     }
-    is_whole = is_whole && patches.replaces_block(write.op, replica_.options.block_bytes);
+    is_whole =
+        is_whole && patches.replaces_block(write.op, replica_.options.block_bytes_of(write.region));
     const auto refusal =
         block != nullptr ? apply_block(staged, record, *block, patches) : Reason::kRetry;
     if (refusal) staged.answer.refusals.push_back({patches.head.block, *refusal});
@@ -142,7 +146,8 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
   if (!replica_.is_intact(key.region, op, patches)) return Reason::kCorrupt;
   if (!block.written()) {
     const bool is_lost = key.region < replica_.map().shards[head.shard].lost_below;
-    if (is_lost && !patches.replaces_block(op, replica_.options.block_bytes)) return Reason::kLost;
+    if (is_lost && !patches.replaces_block(op, replica_.options.block_bytes_of(key.region)))
+      return Reason::kLost;
     if (const auto refusal = replica_.refusal_of_new_block(head.shard)) return refusal;
   }
   const Version base = block.version();

@@ -53,7 +53,8 @@ class PrimaryWrites {
   };
 
   [[nodiscard]] bool can_commit(ShardId shard, Epoch epoch, Nanos now) const;
-  [[nodiscard]] bool must_wait(const Block& block, const BlockPatches& patches, PatchOp op) const;
+  [[nodiscard]] bool must_wait(const Block& block, const BlockPatches& patches,
+                               const Write& write) const;
   void apply(std::uint64_t task, Nanos now);
   // True if they were all replaced whole.
   bool apply_blocks(std::uint64_t task, Staged& staged, Nanos now);

@@ -71,7 +71,8 @@ std::span<std::byte> Relay::bytes_of(std::size_t index) const {
 std::optional<Relay::Cached> Relay::find(const Read& read) const {
   const auto index = index_of(read);
   if (!index || !entries_[*index].is_here) return std::nullopt;
-  return Cached{entries_[*index].crc, bytes_of(*index)};
+  return Cached{entries_[*index].crc,
+                bytes_of(*index).first(replica_.options.block_bytes_of(read.key.region))};
 }
 
 void Relay::admit(Lane lane, const Transfer& transfer, Nanos now) {

@@ -47,13 +47,14 @@ bool Replica::leads(ShardId shard, Epoch epoch, Nanos now) const {
 void Replica::hold(ShardId shard, Nanos now) { held_until_[shard] = now + options.timing.lease_ns; }
 
 bool Replica::is_intact(BlockKey key, std::uint32_t crc, Bytes data) {
-  const bool intact = data.size() == options.block_bytes && checksum(key, data) == crc;
+  const bool intact =
+      data.size() == options.block_bytes_of(key.region) && checksum(key, data) == crc;
   if (!intact) ++counters.corrupt_blocks;
   return intact;
 }
 
 bool Replica::is_intact(RegionId region, PatchOp op, const BlockPatches& patches) {
-  const bool intact = patches.is_intact(region, op, options.block_bytes);
+  const bool intact = patches.is_intact(region, op, options.block_bytes_of(region));
   if (!intact) ++counters.corrupt_blocks;
   return intact;
 }
@@ -66,7 +67,7 @@ WriteLog::Record& Replica::open_record(const WriteId& write, RegionId region,
 
 bool Replica::receive(ShardId shard, const BlockCopy& copy) {
   if (map().is_deleted(copy.key.region)) return true;
-  return copy.data.size() == options.block_bytes && store.apply(shard, copy);
+  return copy.data.size() == options.block_bytes_of(copy.key.region) && store.apply(shard, copy);
 }
 
 std::optional<Reason> Replica::refusal_of_new_block(ShardId shard) const {

@@ -23,8 +23,14 @@ struct ServerOptions {
   std::vector<std::string> controllers;
   Timing timing;
   LinkOptions link;
-  std::size_t block_bytes = kBlockBytes;
+  std::size_t block_bytes = kBlockBytes;  // The longest.
   RelayOptions relay;
+  // For the simulator, which shortens the blocks of some regions and not those of others.
+  std::function<std::size_t(RegionId)> region_block_bytes;
+
+  [[nodiscard]] std::size_t block_bytes_of(RegionId region) const {
+    return region_block_bytes ? region_block_bytes(region) : block_bytes;
+  }
 };
 
 // In blocks, unless the name says otherwise.

@@ -47,20 +47,20 @@ void NodeHost::stop(bool host_stays_up) {
   agent_.reset();
 }
 
-Attachment::Attachment(NodeHost& node, TenantId tenant, std::size_t cache_blocks,
+Attachment::Attachment(NodeHost& node, TenantId tenant, const CacheLayout& layout,
                        ff_prefetch policy, JobPort& port)
     : node_(node),
       life_(node.host().life()),
       leases_(node.leases()),
-      layout_(cache_blocks, kShortBlockBytes),
+      layout_(layout),
       memory_(PieceLayout(layout_).cache_bytes()),
       marks_(PieceLayout(layout_).marks()),
       reader_(layout_, memory_.data()),
       planner_(policy, layout_, memory_.data()),
       job_(agent().attach(
           tenant,
-          {layout_, memory_.data(), make_eviction(cache_blocks, node.options().link.protect)}, port,
-          {memory_.data(), marks_.data()})) {}
+          {layout_, memory_.data(), make_eviction(layout.capacity(), node.options().link.protect)},
+          port, {memory_.data(), marks_.data()})) {}
 
 void Attachment::read(std::uint64_t token, BlockKey key, Nanos timeout_ns) {
   agent().read(job_, {token, key, clock() + timeout_ns}, clock());

@@ -68,6 +68,9 @@ class NodeHost {
 class Attachment {
  public:
   Attachment(NodeHost& node, TenantId tenant, std::size_t cache_blocks, ff_prefetch policy,
+             JobPort& port)
+      : Attachment(node, tenant, CacheLayout(cache_blocks, kShortBlockBytes), policy, port) {}
+  Attachment(NodeHost& node, TenantId tenant, const CacheLayout& layout, ff_prefetch policy,
              JobPort& port);
 
   [[nodiscard]] bool agent_is_alive() const { return node_.host().life() == life_; }
@@ -82,6 +85,8 @@ class Attachment {
   [[nodiscard]] bool confirm(const CacheReader::Sighting& sighting, Nanos clock) const {
     return CacheReader::confirm(sighting, *leases_, clock);
   }
+
+  [[nodiscard]] const LeaseTable& leases() const { return *leases_; }
 
   // ---- These need a running agent. ----
 

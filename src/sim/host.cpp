@@ -91,7 +91,9 @@ void Host::send(LinkId link, Lane lane, const Message& message) {
   packet.wire_bytes = bytes;
   packet.lane = lane;
   packet.message = message;
-  if (const Bytes* block = block_of(packet.message)) {
+  if (const Bytes* block = block_of(packet.message); block && block->size() == kBlockBytes) {
+    packet.whole_block.assign(block->begin(), block->end());
+  } else if (block != nullptr) {
     if (block->size() != kShortBlockBytes) fail(FF_INTERNAL, "a block of {} bytes", block->size());
     std::ranges::copy(*block, packet.block.begin());
   }
@@ -226,7 +228,9 @@ void Host::deliver(Packet& packet) {
     if (!is_new) machine_->on_closed(packet.link, clock());
     return;
   }
-  if (Bytes* block = block_of(packet.message)) *block = packet.block;
+  if (Bytes* block = block_of(packet.message)) {
+    *block = packet.whole_block.empty() ? Bytes(packet.block) : Bytes(packet.whole_block);
+  }
   if (Payload* payload = payload_of(packet.message)) *payload = {packet.payload};
   machine_->on_message(packet.link, packet.lane, packet.message, clock());
 }

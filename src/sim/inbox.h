@@ -11,7 +11,7 @@ namespace ff::sim {
 
 using HostId = std::uint32_t;
 
-// Simulated blocks are this short. The wire is still charged for whole ones.
+// Simulated blocks are this short, but for those of tables. The wire is charged for whole ones.
 inline constexpr std::size_t kShortBlockBytes = 16;
 using ShortBlock = std::array<std::byte, kShortBlockBytes>;
 
@@ -27,6 +27,7 @@ struct Packet {
   Lane lane = Lane::kDemand;
   bool closes = false;  // The link is closed, and there is no message.
   ShortBlock block{};
+  std::vector<std::byte> whole_block;  // In place of that, if it is not empty.
   std::vector<std::byte> payload;
   Message message;
 };
