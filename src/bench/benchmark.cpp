@@ -3,6 +3,7 @@
 #include <cmath>
 #include <future>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/interrupt.h"
 #include "base/own_core.h"
@@ -10,6 +11,8 @@
 #include "bench/fault_plan.h"
 #include "bench/instruments.h"
 #include "bench/loader.h"
+#include "bench/row_replay.h"
+#include "bench/trace_replay.h"
 
 namespace ff {
 namespace {
@@ -41,14 +44,11 @@ std::size_t choose_threads(const ClusterSpec& cluster, std::size_t jobs,
 // A flooder checks blocks against what was loaded, and needs more of them than it can cache.
 const Scenario& with_usable_flooders(const Scenario& scenario) {
   constexpr std::uint64_t kLeastBlocks = 1024;
+  const std::vector<BlockKey> written = written_blocks(scenario);
   for (const FlooderSpec& flooder : scenario.flooders) {
-    const auto writes_it = [&](const JobSpec& job) {
-      return std::ranges::any_of(*job.trace, [&](const Step& step) {
-        return step.op == Op::kWrite && step.region == flooder.region;
-      });
-    };
     const RegionSpec& region = scenario.regions[flooder.region];
-    if (region.blocks < kLeastBlocks || std::ranges::any_of(scenario.jobs, writes_it)) {
+    if (region.blocks < kLeastBlocks ||
+        std::ranges::count(written, flooder.region + 1, &BlockKey::region) != 0) {
       fail(FF_INVALID, "region '{}' has a flooder, so it needs {} blocks or more, and no writer",
            region.name, kLeastBlocks);
     }
@@ -56,8 +56,29 @@ const Scenario& with_usable_flooders(const Scenario& scenario) {
   return scenario;
 }
 
-std::size_t count_instrument_threads(const Scenario& scenario, const BenchmarkOptions& options) {
-  return (scenario.flooders.empty() ? 0 : 1) + (options.probes.empty() ? 0 : 1);
+// One for all that flood blocks, and one for all that flood rows.
+std::size_t count_flooder_threads(const Scenario& scenario) {
+  std::set<bool> kinds;
+  for (const FlooderSpec& flooder : scenario.flooders) {
+    kinds.insert(scenario.regions[flooder.region].row_bytes != 0);
+  }
+  return kinds.size();
+}
+
+// The most jobs that read rows, or that don't, in any group that runs together.
+std::size_t most_at_once(const Scenario& scenario, std::size_t at_once, bool read_rows) {
+  std::vector<std::size_t> counts(scenario.jobs.size() / at_once + 1);
+  for (std::size_t i = 0; i < scenario.jobs.size(); ++i) {
+    if ((scenario.jobs[i].rows != nullptr) == read_rows) ++counts[i / at_once];
+  }
+  return std::ranges::max(counts);
+}
+
+// A gather holds up its thread, so each job that reads rows has its own.
+std::size_t count_other_threads(const Scenario& scenario, const BenchmarkOptions& options,
+                                std::size_t at_once) {
+  return most_at_once(scenario, at_once, true) + count_flooder_threads(scenario) +
+         (options.probes.empty() ? 0 : 1);
 }
 
 LocalOptions cluster_options(const ClusterSpec& spec, const std::filesystem::path& program,
@@ -122,13 +143,15 @@ Benchmark::Benchmark(const Scenario& scenario, const BenchmarkOptions& options)
     : scenario_(with_usable_flooders(scenario)),
       at_once_(options.at_once == 0 ? scenario.jobs.size()
                                     : std::min(options.at_once, scenario.jobs.size())),
-      threads_(options.threads == 0 ? choose_threads(scenario.cluster, at_once_,
-                                                     count_instrument_threads(scenario, options))
-                                    : std::min(options.threads, at_once_)),
+      traces_at_once_(most_at_once(scenario, at_once_, false)),
+      threads_(options.threads == 0
+                   ? choose_threads(scenario.cluster, traces_at_once_,
+                                    count_other_threads(scenario, options, at_once_))
+                   : std::min(options.threads, traces_at_once_)),
       stop_after_ns_(options.stop_after_ns),
       probes_(options.probes),
       cluster_(cluster_options(scenario.cluster, options.program,
-                               threads_ + count_instrument_threads(scenario, options))),
+                               threads_ + count_other_threads(scenario, options, at_once_))),
       guests_(scenario.tenants.size()) {
   parallel_for(guests_.size(), kSetupThreads, [&](std::size_t i) {
     throw_if_interrupted();
@@ -160,13 +183,7 @@ Evidence Benchmark::examine(const PrefetchPolicy& policy) {
 
 // A server that a fault has killed stays dead for this, so the answers come from the other copies.
 std::uint64_t Benchmark::count_lost_writes() {
-  std::vector<BlockKey> written;
-  for (const JobSpec& job : scenario_.jobs) {
-    for (const Step& step : *job.trace) {
-      if (step.op == Op::kWrite) written.push_back(step.key());
-    }
-  }
-  return audit_blocks(cluster_, written, *checker_, timeout_ms(scenario_));
+  return audit_blocks(cluster_, written_blocks(scenario_), *checker_, timeout_ms(scenario_));
 }
 
 Evidence Benchmark::replay_all(const PrefetchPolicy& policy, AccessLog* log) {
@@ -174,11 +191,9 @@ Evidence Benchmark::replay_all(const PrefetchPolicy& policy, AccessLog* log) {
                            .policy = policy,
                            .timeout_ms = timeout_ms(scenario_),
                            .checker = &*checker_,
-                           .own_thread = threads_ == at_once_,
+                           .own_thread = threads_ == traces_at_once_,
                            .record = log != nullptr};
-  std::uint64_t steps = 0;
-  for (const JobSpec& job : scenario_.jobs) steps += job.trace->size();
-  Progress progress(fmt::format("prefetch {}", policy.name), steps);
+  Progress progress(fmt::format("prefetch {}", policy.name), count_steps(scenario_));
 
   Results results{.scenario = scenario_.name, .policy = std::string(policy.name)};
   std::optional<Instruments> instruments;
@@ -195,7 +210,7 @@ Evidence Benchmark::replay_all(const PrefetchPolicy& policy, AccessLog* log) {
     results.map_changes += map_epoch(cluster_) - first_epoch;
     for (std::size_t i = 0; i < jobs.size(); ++i) {
       results.jobs.push_back(replays[i]->result());
-      steps_done += jobs[i].trace->size();
+      steps_done += jobs[i].steps();
       if (first_failure_.empty()) first_failure_ = replays[i]->first_failure();
       if (log != nullptr) log->add(jobs[i], replays[i]->record());
     }
@@ -223,7 +238,11 @@ Benchmark::Replays Benchmark::attach(std::span<const JobSpec> jobs, const Replay
   Replays replays(jobs.size());
   parallel_for(jobs.size(), kSetupThreads, [&](std::size_t i) {
     throw_if_interrupted();
-    replays[i] = std::make_unique<JobReplay>(scenario_, jobs[i], setups[i]);
+    if (jobs[i].rows) {
+      replays[i] = std::make_unique<RowReplay>(scenario_, jobs[i], setups[i]);
+    } else {
+      replays[i] = std::make_unique<TraceReplay>(scenario_, jobs[i], setups[i]);
+    }
   });
   return replays;
 }
@@ -233,11 +252,13 @@ Nanos Benchmark::replay(const Replays& replays, Progress& progress, std::uint64_
   constexpr Nanos kThreadStartNs = 20 * kMillisecond;
   constexpr std::chrono::milliseconds kTick(5);
   const Nanos start_ns = clock_now() + kThreadStartNs;
-  std::vector<std::vector<JobReplay*>> shares(std::min(threads_, replays.size()));
-  for (std::size_t i = 0; i < replays.size(); ++i) {
-    replays[i]->start(start_ns, stop_after_ns_ == 0 ? kNever : start_ns + stop_after_ns_);
-    shares[i % shares.size()].push_back(replays[i].get());
+  std::vector<std::vector<JobReplay*>> shares(threads_);
+  std::size_t traces = 0;
+  for (const auto& job : replays) {
+    job->start(start_ns, stop_after_ns_ == 0 ? kNever : start_ns + stop_after_ns_);
+    (job->spec().rows ? shares.emplace_back() : shares[traces++ % threads_]).push_back(job.get());
   }
+  std::erase(shares, std::vector<JobReplay*>());
 
   std::atomic<bool> stop = false;
   Nanos end_ns = 0;

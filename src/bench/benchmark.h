@@ -16,7 +16,7 @@ namespace ff {
 struct BenchmarkOptions {
   std::size_t runs = 1;     // How many times run() may be called.
   std::size_t at_once = 0;  // Run the jobs this many at a time, in their order. 0: all together.
-  std::size_t threads = 0;  // For the jobs. 0: one each if the cores allow.
+  std::size_t threads = 0;  // For the jobs that read blocks. 0: one each if the cores allow.
   Nanos stop_after_ns = 0;  // Cuts each job short this long after the start. 0: never.
   std::vector<ProbeSpec> probes;  // From add_probes.
   std::filesystem::path program;  // As in LocalOptions.
@@ -49,7 +49,8 @@ class Benchmark {
 
   const Scenario& scenario_;
   std::size_t at_once_;
-  std::size_t threads_;
+  std::size_t traces_at_once_;
+  std::size_t threads_;  // For those.
   Nanos stop_after_ns_;
   std::vector<ProbeSpec> probes_;
   std::optional<ReadChecker> checker_;

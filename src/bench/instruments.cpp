@@ -28,6 +28,17 @@ Timeline until_a_shard_leaves(Timeline link, const Scenario& scenario, Nanos sta
 
 }  // namespace
 
+template <typename Actors>
+void Instruments::work(const Actors& crew) const {
+  const std::chrono::microseconds pause(std::llround(scenario_.cluster.slowdown) - 1);
+  OwnCore core;
+  core.want(cluster_.config().agent_cpu.spin);
+  while (!stop_) {
+    for (const auto& actor : crew) actor->step(clock_now());
+    std::this_thread::sleep_for(pause);
+  }
+}
+
 Instruments::Instruments(const LocalCluster& cluster, const Scenario& scenario,
                          const std::vector<Guest>& guests, const std::vector<ProbeSpec>& probes,
                          bool floods)
@@ -45,19 +56,26 @@ Instruments::Instruments(const LocalCluster& cluster, const Scenario& scenario,
   started_at_ = clock_now();
   for (const Crew* crew : {&flooders_, &probes_}) {
     if (!crew->empty())
-      threads_.push_back(std::async(std::launch::async, [this, crew] { work(*crew); }));
+      threads_.push_back(std::async(std::launch::async, [this, crew] { work_and_drain(*crew); }));
   }
+  if (!row_flooders_.empty())
+    threads_.push_back(std::async(std::launch::async, [this] { work(row_flooders_); }));
 }
 
 void Instruments::add_flooders() {
   for (const FlooderSpec& spec : scenario_.flooders) {
     const RegionSpec& region = scenario_.regions[spec.region];
-    auto flooder = std::make_unique<Prefetcher>(spec_for(
-        spec.tenant, spec.node, spec.region, std::min(kFlooderCacheBlocks, region.blocks / 2)));
+    const ReaderSpec reader = spec_for(spec.tenant, spec.node, spec.region,
+                                       std::min(kFlooderCacheBlocks, region.blocks / 2));
+    if (rivals_.contains(region.server)) recorded_nodes_.insert(spec.node);
+    if (region.row_bytes != 0) {
+      row_flooders_.push_back(std::make_unique<RowFlooder>(reader, region, spec.accuracy));
+      continue;
+    }
+    auto flooder = std::make_unique<Prefetcher>(reader);
     flooder->set_rate(kFlatOut);
     flooder->set_accuracy(spec.accuracy);
     flooders_.push_back(std::move(flooder));
-    if (rivals_.contains(region.server)) recorded_nodes_.insert(spec.node);
   }
   for (const auto& link : rivals_) start_record(cluster_, Role::kServer, link.first);
   for (const NodeId node : recorded_nodes_) start_record(cluster_, Role::kAgent, node);
@@ -75,14 +93,8 @@ ReaderSpec Instruments::spec_for(std::size_t tenant, NodeId node, std::size_t re
           .log_bytes = kBlockBytes};
 }
 
-void Instruments::work(const Crew& crew) const {
-  const std::chrono::microseconds pause(std::llround(scenario_.cluster.slowdown) - 1);
-  OwnCore core;
-  core.want(cluster_.config().agent_cpu.spin);
-  while (!stop_) {
-    for (const auto& actor : crew) actor->step(clock_now());
-    std::this_thread::sleep_for(pause);
-  }
+void Instruments::work_and_drain(const Crew& crew) const {
+  work(crew);
   for (const auto& actor : crew) {
     while (actor->reader().poll() > 0) std::this_thread::yield();
   }
@@ -116,6 +128,7 @@ void Instruments::finish(Evidence& evidence) {
                                                  &RecordedAccess::outcome);
     }
   }
+  for (const auto& flooder : row_flooders_) evidence.wrong_reads += flooder->wrong_reads();
 }
 
 }  // namespace ff

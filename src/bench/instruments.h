@@ -6,11 +6,13 @@
 
 #include "bench/drills/actors.h"
 #include "bench/link_recorder.h"
+#include "bench/row_flooder.h"
 #include "checkers/promises.h"
 
 namespace ff {
 
-// Flooders have one thread, and probes another. They run from construction until finish().
+// Flooders of blocks have one thread, those of rows another, and probes a third. They run from
+// construction until finish().
 class Instruments {
  public:
   // `guests` are by tenant. Shares are checked only in a run with probes.
@@ -29,12 +31,15 @@ class Instruments {
   void add_flooders();
   [[nodiscard]] ReaderSpec spec_for(std::size_t tenant, NodeId node, std::size_t region,
                                     std::uint64_t cache_blocks) const;
-  void work(const Crew& crew) const;
+  template <typename Actors>
+  void work(const Actors& crew) const;
+  void work_and_drain(const Crew& crew) const;
 
   const LocalCluster& cluster_;
   const Scenario& scenario_;
   const std::vector<Guest>& guests_;
   Crew flooders_;
+  std::vector<std::unique_ptr<RowFlooder>> row_flooders_;
   Crew probes_;
   std::map<ServerId, std::vector<Claim>> rivals_;
   std::set<NodeId> recorded_nodes_;

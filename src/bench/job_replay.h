@@ -5,7 +5,6 @@
 
 #include "bench/barrier.h"
 #include "report/results.h"
-#include "workload/oracle.h"
 #include "workload/policy.h"
 #include "workload/read_checker.h"
 
@@ -33,21 +32,21 @@ struct ReplaySetup {
   bool record = false;
 };
 
-// Replays one job's trace through the client library. Think time runs from the return of one call
-// to the start of the next, and the checking of reads is done inside it.
+// Runs one job through the client library. Think time runs from the return of one call to the start
+// of the next, and the checking of reads is done inside it.
 class alignas(64) JobReplay {
  public:
   static constexpr Nanos kPollAgain = 0;
 
-  // Attaches, and opens the regions that the trace uses.
-  JobReplay(const Scenario& scenario, const JobSpec& spec, ReplaySetup setup);
+  virtual ~JobReplay() = default;
 
-  // The job ends with its trace, or with the first step that returns after `stop_ns`.
+  // The job ends with its last step, or with the first that returns after `stop_ns`.
   void start(Nanos run_start_ns, Nanos stop_ns);
   // Takes a step if one is due. Returns when to call again: a time, kPollAgain, or kNever once the
   // job has ended. Always call it from the same thread.
-  Nanos advance();
+  virtual Nanos advance() = 0;
 
+  [[nodiscard]] const JobSpec& spec() const { return spec_; }
   // Any thread may call this.
   [[nodiscard]] std::size_t steps_done() const { return position_.load(std::memory_order_relaxed); }
 
@@ -56,55 +55,41 @@ class alignas(64) JobReplay {
   [[nodiscard]] const std::string& first_failure() const { return first_failure_; }
   [[nodiscard]] const std::vector<RecordedAccess>& record() const { return record_; }
 
- private:
+ protected:
   using Outcome = RecordedAccess::Outcome;
-  enum class State : std::uint8_t { kThinking, kInFlight, kAtBarrier, kEnded };
   struct alignas(64) Block : std::array<std::byte, kBlockBytes> {};
 
-  [[nodiscard]] const Step& step(std::size_t ahead = 0) const {
-    return trace_[steps_done() + ahead];
-  }
-  [[nodiscard]] ff_region* region(const Step& step) const { return handles_[step.region]; }
+  // Attaches.
+  JobReplay(const Scenario& scenario, const JobSpec& spec, ReplaySetup setup);
 
-  void begin_step();
-  void begin_access();
-  void end_access(ff_status status, bool waited);
-  void read_batch();
-  void hint();
-  void run_oracle();
-  void collect_run(Op op);
+  // Counts these steps as done, and sets when the next is due.
+  virtual void move_on(std::size_t steps) = 0;
+  // The part of it that all jobs share. False if the job has ended.
+  bool count_steps(std::size_t steps);
+  virtual void count_demand(const ff_job_stats& stats, JobResult& result) const = 0;
+  // Each is for an access that lasted from began_ns_ to ended_ns_.
   void settle_read(const Step& step, ReadChecker::Version floor, Bytes data, ff_status status,
                    Outcome outcome);
-  void note(const Step& step, std::int64_t version, Outcome outcome);
-  void move_on(std::size_t steps);
+  void settle_write(const Step& step, ReadChecker::Version version, ff_status status);
 
-  const Scenario& scenario_;
   const JobSpec& spec_;
-  const Trace& trace_;
   ReplaySetup setup_;
   // These outlive the job, which may still have a read in flight when a run is interrupted.
   std::vector<Block> buffers_{1};
   fairfetch::Job job_;
-  std::vector<fairfetch::Region> regions_;
-  std::vector<ff_region*> handles_;  // By the scenario's index.
-  std::optional<Oracle> oracle_;
-
-  State state_ = State::kThinking;
-  std::atomic<std::size_t> position_ = 0;
   Nanos due_ns_ = 0;
-  Nanos began_ns_ = 0;  // Of the latest step.
+  Nanos began_ns_ = 0;  // Of the latest call.
   Nanos ended_ns_ = 0;
+  JobResult result_;
+
+ private:
+  void note(const Step& step, std::int64_t version, Outcome outcome);
+
+  const Scenario& scenario_;
+  std::atomic<std::size_t> position_ = 0;
   Nanos job_start_ns_ = 0;
   Nanos stop_ns_ = kNever;
-  ff_ticket ticket_ = 0;
-  ReadChecker::Version version_ = 0;  // A write's version, or a read's floor.
-  std::uint64_t barrier_round_ = 0;
-  std::vector<std::uint64_t> run_blocks_;
-  std::vector<ReadChecker::Version> run_floors_;
   Nanos failing_since_ns_ = kNever;
-  bool batched_ = false;
-
-  JobResult result_;
   std::string first_failure_;
   std::vector<RecordedAccess> record_;
 };

@@ -52,14 +52,15 @@ fairfetch::Region create_region(const fairfetch::Job& loader, const RegionSpec& 
   }
 }
 
-void write_batch(const fairfetch::Region& region, BlockKey first, std::uint64_t count) {
+void write_batch(const fairfetch::Region& region, const RegionSpec& spec, BlockKey first) {
+  const std::uint64_t count = std::min(kBatchBlocks, spec.blocks - first.block);
   thread_local std::vector<std::byte> data;
   data.resize(count * kBlockBytes);
   std::vector<std::uint64_t> blocks(count);
   std::iota(blocks.begin(), blocks.end(), first.block);
   for (std::uint32_t i = 0; i < count; ++i) {
-    fill_block(std::span(data).subspan(i * kBlockBytes, kBlockBytes),
-               {first.region, first.block + i}, 0);
+    fill_loaded(std::span(data).subspan(i * kBlockBytes, kBlockBytes),
+                {first.region, first.block + i}, spec.row_bytes);
   }
   region.write(blocks, data);
 }
@@ -86,8 +87,7 @@ void load_regions(const LocalCluster& cluster, const std::vector<RegionSpec>& re
   parallel_for(batches.size(), threads, [&](std::size_t i) {
     throw_if_interrupted();
     const std::size_t index = batches[i].region - 1;
-    write_batch(*created[index], batches[i],
-                std::min(kBatchBlocks, regions[index].blocks - batches[i].block));
+    write_batch(*created[index], regions[index], batches[i]);
     progress.report(i);
   });
 
@@ -113,8 +113,7 @@ std::uint64_t audit_blocks(const LocalCluster& cluster, const std::vector<BlockK
       for (std::size_t i = 0; i < batch.size(); ++i) {
         const BlockKey key{id, static_cast<std::uint32_t>(batch[i])};
         const Bytes block = std::span(data).subspan(i * kBlockBytes, kBlockBytes);
-        if (checker.end_read(key, checker.begin_read(key), block) != ReadChecker::Verdict::kRight)
-          ++wrong;
+        if (!checker.audit(key, block)) ++wrong;
       }
     }
   }

@@ -21,6 +21,12 @@ constexpr std::uint64_t kProbeBlocks = 32768;
 constexpr Nanos kLongestProbePeriodNs = 10 * kMillisecond;
 constexpr std::uint64_t kLeastProbeBlocks = 4096;
 
+// By the rows in a batch, or 0 for single blocks. Each size is compared only with itself.
+std::map<std::size_t, Histogram> waits_of(const JobResult& job) {
+  if (job.row_bytes != 0) return job.batch_ns;
+  return {{0, job.demand_ns}};
+}
+
 }  // namespace
 
 // The probe of all servers shares a flooder's node, if there is one.
@@ -66,16 +72,22 @@ void Evidence::add_shares(const ShareErrors& errors) {
 }
 
 std::vector<LatencyRatio> latency_ratios(const Evidence& run, const Evidence& off) {
-  std::map<std::string, std::uint64_t> tenant_reads;
-  for (const JobResult& job : run.results.jobs) tenant_reads[job.tenant] += job.demand_ns.count();
+  std::map<std::pair<std::string, std::size_t>, std::uint64_t> tenant_reads;
+  for (const JobResult& job : run.results.jobs) {
+    for (const auto& [rows, waits] : waits_of(job))
+      tenant_reads[{job.tenant, rows}] += waits.count();
+  }
   std::map<std::string, std::pair<Histogram, Histogram>> groups;  // Off, then on.
   for (std::size_t i = 0; i < run.results.jobs.size(); ++i) {
     const JobResult& job = run.results.jobs[i];
-    auto& group = groups[tenant_reads[job.tenant] >= kLeastTenantReads
-                             ? "tenant " + job.tenant
-                             : "smaller tenants of class " + job.job_class];
-    group.first.merge(off.results.jobs[i].demand_ns);
-    group.second.merge(job.demand_ns);
+    const auto group = [&](std::size_t rows) -> auto& {
+      const std::string who = tenant_reads[{job.tenant, rows}] >= kLeastTenantReads
+                                  ? "tenant " + job.tenant
+                                  : "smaller tenants of class " + job.job_class;
+      return groups[rows == 0 ? who : fmt::format("{}, batches of {}", who, rows)];
+    };
+    for (const auto& [rows, waits] : waits_of(off.results.jobs[i])) group(rows).first.merge(waits);
+    for (const auto& [rows, waits] : waits_of(job)) group(rows).second.merge(waits);
   }
   for (std::size_t i = 0; i < run.probes.size(); ++i) {
     groups[run.probes[i].name] = {off.probes[i].latency_ns, run.probes[i].latency_ns};

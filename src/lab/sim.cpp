@@ -22,9 +22,7 @@ struct SimArguments {
 sim::Outcomes run_once(const Scenario& scenario, sim::SimulationOptions options,
                        std::string_view policy) {
   options.policy = find_policy(policy);
-  std::uint64_t steps = 0;
-  for (const JobSpec& job : scenario.jobs) steps += job.trace->size();
-  Progress progress(fmt::format("prefetch {}", policy), steps);
+  Progress progress(fmt::format("prefetch {}", policy), count_steps(scenario));
   options.progress = [&](std::uint64_t done) { progress.report(done); };
   return sim::simulate(scenario, options);
 }

@@ -157,7 +157,10 @@ HtmlReport report_runs(std::span<const Results> runs) {
   report.plot(chart_of(first, policies, "Traffic", "blocks fetched", fetched));
   report.plot(latency_plot(policies));
   report.heading("Jobs");
-  report.table(runs.size() == 1 ? results_table(first) : job_table(first, policies));
+  for (const Table& table :
+       runs.size() == 1 ? results_tables(first) : std::vector{job_table(first, policies)}) {
+    report.table(table);
+  }
   report.heading("Runs");
   for (const Results& run : runs) {
     report.text(summarize(run));

@@ -11,29 +11,45 @@ namespace {
 constexpr std::size_t kMaxJobRows = 40;
 
 nlohmann::ordered_json job_json(const JobResult& job) {
-  return {{"name", job.name},
-          {"tenant", job.tenant},
-          {"class", job.job_class},
-          {"cache_blocks", job.cache_blocks},
-          {"reads", job.reads},
-          {"writes", job.writes},
-          {"wrong_reads", job.wrong_reads},
-          {"errors", job.errors},
-          {"seconds", to_seconds(job.elapsed_ns)},
-          {"stall_seconds", to_seconds(job.stall_ns)},
-          {"write_seconds", to_seconds(job.write_ns)},
-          {"think_seconds", to_seconds(job.think_ns)},
-          {"demand_reads", job.demand_reads},
-          {"demand_p50_us", job.demand_ns.quantile_us(0.5)},
-          {"demand_p99_us", job.demand_ns.quantile_us(0.99)},
-          {"demand_max_us", job.demand_ns.quantile_us(1)},
-          {"fetched_blocks", job.fetched_blocks},
-          {"prefetched_blocks", job.prefetched_blocks},
-          {"used_prefetches", job.used_prefetches},
-          {"late_prefetches", job.late_prefetches},
-          {"dropped_prefetches", job.dropped_prefetches},
-          {"predictor_seconds", to_seconds(static_cast<Nanos>(job.predictor_ns))},
-          {"predictor_bytes", job.predictor_bytes}};
+  nlohmann::ordered_json json = {
+      {"name", job.name},
+      {"tenant", job.tenant},
+      {"class", job.job_class},
+      {"cache_blocks", job.cache_blocks},
+      {"reads", job.reads},
+      {"writes", job.writes},
+      {"wrong_reads", job.wrong_reads},
+      {"errors", job.errors},
+      {"seconds", to_seconds(job.elapsed_ns)},
+      {"stall_seconds", to_seconds(job.stall_ns)},
+      {"write_seconds", to_seconds(job.write_ns)},
+      {"think_seconds", to_seconds(job.think_ns)},
+      {"demand_reads", job.demand_reads},
+      {"demand_p50_us", job.demand_ns.quantile_us(0.5)},
+      {"demand_p99_us", job.demand_ns.quantile_us(0.99)},
+      {"demand_p999_us", job.demand_ns.quantile_us(0.999)},
+      {"demand_max_us", job.demand_ns.quantile_us(1)},
+      {"fetched_blocks", job.fetched_blocks},
+      {"fetched_bytes", job.fetched_blocks * kBlockBytes},
+      {"prefetched_blocks", job.prefetched_blocks},
+      {"used_prefetches", job.used_prefetches},
+      {"late_prefetches", job.late_prefetches},
+      {"dropped_prefetches", job.dropped_prefetches},
+      {"predictor_seconds", to_seconds(static_cast<Nanos>(job.predictor_ns))},
+      {"predictor_bytes", job.predictor_bytes}};
+  if (job.row_bytes == 0) return json;
+  json["row_bytes"] = job.row_bytes;
+  json["missed_rows"] = job.missed_rows;
+  json["batches"] = nlohmann::ordered_json::array();
+  for (const auto& [rows, waits] : job.batch_ns) {
+    json["batches"].push_back({{"rows", rows},
+                               {"demand_reads", waits.count()},
+                               {"p50_us", waits.quantile_us(0.5)},
+                               {"p99_us", waits.quantile_us(0.99)},
+                               {"p999_us", waits.quantile_us(0.999)},
+                               {"max_us", waits.quantile_us(1)}});
+  }
+  return json;
 }
 
 // Times are means over the jobs, and counts are sums.
@@ -42,7 +58,7 @@ std::vector<std::string> row_of(const std::string& name,
   JobResult sum;
   for (const JobResult* job : jobs) {
     for (const auto counter :
-         {&JobResult::reads, &JobResult::writes, &JobResult::demand_reads,
+         {&JobResult::reads, &JobResult::writes, &JobResult::demand_reads, &JobResult::missed_rows,
           &JobResult::fetched_blocks, &JobResult::prefetched_blocks, &JobResult::used_prefetches}) {
       sum.*counter += job->*counter;
     }
@@ -50,14 +66,19 @@ std::vector<std::string> row_of(const std::string& name,
     sum.stall_ns += job->stall_ns / std::ssize(jobs);
     sum.demand_ns.merge(job->demand_ns);
   }
+  const bool reads_rows = jobs.front()->row_bytes != 0;
+  const auto amount = [&](std::uint64_t blocks) {
+    return reads_rows ? fmt::format("{:.1f}", static_cast<double>(blocks * kBlockBytes) / 1e6)
+                      : std::to_string(blocks);
+  };
   return {name,
           fmt::format("{:.3f}", to_seconds(sum.elapsed_ns)),
           fmt::format("{:.3f}", to_seconds(sum.stall_ns)),
           std::to_string(sum.reads),
           std::to_string(sum.writes),
-          std::to_string(sum.demand_reads),
-          std::to_string(sum.fetched_blocks),
-          std::to_string(sum.prefetched_blocks),
+          std::to_string(reads_rows ? sum.missed_rows : sum.demand_reads),
+          amount(sum.fetched_blocks),
+          amount(sum.prefetched_blocks),
           format_accuracy(sum),
           fmt::format("{:.1f}", sum.demand_ns.quantile_us(0.5)),
           fmt::format("{:.1f}", sum.demand_ns.quantile_us(0.99))};
@@ -75,7 +96,8 @@ JobResult blank_result(const Scenario& scenario, const JobSpec& job) {
   return {.name = job.name,
           .tenant = scenario.tenants[job.tenant].name,
           .job_class = job.job_class,
-          .cache_blocks = job.cache_blocks};
+          .cache_blocks = job.cache_blocks,
+          .row_bytes = job.rows ? scenario.regions[job.rows->region].row_bytes : 0};
 }
 
 std::string format_accuracy(const JobResult& job) {
@@ -116,17 +138,24 @@ nlohmann::ordered_json to_json(const Results& results) {
   return json;
 }
 
-Table results_table(const Results& results) {
-  Table table{
-      {{results.jobs.size() > kMaxJobRows ? "class (mean times)" : "job", "time s", "stall s",
-        "reads", "writes", "demand", "fetched", "prefetched", "accuracy", "p50 us", "p99 us"}}};
+std::vector<Table> results_tables(const Results& results) {
+  const char* first = results.jobs.size() > kMaxJobRows ? "class (mean times)" : "job";
+  Table blocks{{{first, "time s", "stall s", "reads", "writes", "demand", "fetched", "prefetched",
+                 "accuracy", "p50 us", "p99 us"}}};
+  Table rows{{{first, "time s", "stall s", "rows read", "written", "missed", "fetched MB",
+               "prefetched MB", "accuracy", "batch p50 us", "p99 us"}}};
   for (const JobGroup& group : group_for_display(results)) {
-    std::vector<const JobResult*> jobs;
-    jobs.reserve(group.jobs.size());
-    for (const std::size_t job : group.jobs) jobs.push_back(&results.jobs[job]);
-    table.rows.push_back(row_of(group.name, jobs));
+    for (const bool reads_rows : {false, true}) {
+      std::vector<const JobResult*> jobs;
+      for (const std::size_t job : group.jobs) {
+        if ((results.jobs[job].row_bytes != 0) == reads_rows) jobs.push_back(&results.jobs[job]);
+      }
+      if (!jobs.empty()) (reads_rows ? rows : blocks).rows.push_back(row_of(group.name, jobs));
+    }
   }
-  return table;
+  std::vector<Table> tables{blocks, rows};
+  std::erase_if(tables, [](const Table& table) { return table.rows.size() == 1; });
+  return tables;
 }
 
 std::string summarize(const Results& results) {
@@ -141,7 +170,11 @@ std::string summarize(const Results& results) {
 }
 
 std::string format_results(const Results& results) {
-  return format_table(results_table(results)) + summarize(results) + '\n';
+  std::string text;
+  for (const Table& table : results_tables(results)) {
+    text += (text.empty() ? "" : "\n") + format_table(table);
+  }
+  return text + summarize(results) + '\n';
 }
 
 }  // namespace ff

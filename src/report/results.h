@@ -1,6 +1,7 @@
 // What `bench` and `sim` measured, and its fixed JSON form.
 #pragma once
 
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
@@ -16,6 +17,7 @@ struct JobResult {
   std::string tenant;
   std::string job_class;
   std::uint64_t cache_blocks = 0;
+  std::size_t row_bytes = 0;  // 0 unless it reads rows. Its reads and writes are then of rows.
   std::uint64_t reads = 0;
   std::uint64_t writes = 0;
   std::uint64_t wrong_reads = 0;
@@ -26,13 +28,22 @@ struct JobResult {
   Nanos think_ns = 0;
   std::uint64_t demand_reads = 0;
   Histogram demand_ns;
-  std::uint64_t fetched_blocks = 0;
+  std::uint64_t missed_rows = 0;
+  std::map<std::size_t, Histogram> batch_ns;  // The demand reads of rows, by the batch's size.
+  std::uint64_t fetched_blocks = 0;           // Rows count as the blocks that they would fill.
   std::uint64_t prefetched_blocks = 0;
   std::uint64_t used_prefetches = 0;
   std::uint64_t late_prefetches = 0;
   std::uint64_t dropped_prefetches = 0;
   std::uint64_t predictor_ns = 0;
   std::uint64_t predictor_bytes = 0;
+
+  // A batch of rows that waits for the network is one demand read.
+  void note_waiting_batch(std::size_t rows, Nanos took_ns) {
+    ++demand_reads;
+    demand_ns.record(took_ns);
+    batch_ns[rows].record(took_ns);
+  }
 };
 
 // One run of a scenario under one policy.
@@ -64,9 +75,10 @@ std::vector<JobGroup> group_by_class(const Results& results);
 std::vector<JobGroup> group_for_display(const Results& results);
 
 std::string format_accuracy(const JobResult& job);
-Table results_table(const Results& results);
+// One for the jobs that read blocks and one for those that read rows, if there are any.
+std::vector<Table> results_tables(const Results& results);
 std::string summarize(const Results& results);
-// The table and the summary, for a terminal.
+// The tables and the summary, for a terminal.
 std::string format_results(const Results& results);
 
 }  // namespace ff

@@ -28,8 +28,11 @@ Cluster::Cluster(const ClusterOptions& cluster_options)
             .controllers = control.addresses(),
             .timing = options.timing,
             .link = options.link,
-            .block_bytes = kShortBlockBytes,
-            .relay = options.relay});
+            .block_bytes = options.whole_regions.empty() ? kShortBlockBytes : kBlockBytes,
+            .relay = options.relay,
+            .region_block_bytes = [this](RegionId region) {
+              return options.whole_regions.contains(region) ? kBlockBytes : kShortBlockBytes;
+            }});
     if (id < options.servers) servers.back().start(nullptr);
   }
   for (std::size_t id = 0; id < options.nodes; ++id) {

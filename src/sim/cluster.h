@@ -1,6 +1,8 @@
 // A whole cluster in a simulated world.
 #pragma once
 
+#include <set>
+
 #include "sim/control_plane.h"
 #include "sim/daemons.h"
 
@@ -20,7 +22,8 @@ struct ClusterOptions {
   std::size_t single_reads = AgentOptions().single_reads;
   Nanos reclaim_gap_ns = AgentOptions().reclaim_gap_ns;
   Nanos store_delay_ns = kMillisecond;
-  std::int64_t max_drift_ppm = 0;  // Clocks that drift also start far apart.
+  std::int64_t max_drift_ppm = 0;    // Clocks that drift also start far apart.
+  std::set<RegionId> whole_regions;  // Their blocks are not shortened.
 };
 
 class Cluster {

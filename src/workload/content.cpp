@@ -1,5 +1,6 @@
 #include "workload/content.h"
 
+#include <array>
 #include <cstring>
 
 // Word 0 is the version. Word i is seed + i * kStep, where the seed is a hash of key and version.
@@ -54,6 +55,20 @@ void fill_block(std::span<std::byte> block, BlockKey key, std::uint64_t version)
     std::memcpy(block.data() + at, &word, sizeof(Word));
   }
   std::memcpy(block.data(), &version, sizeof(Word));
+}
+
+void fill_loaded(std::span<std::byte> block, BlockKey key, std::size_t row_bytes) {
+  if (row_bytes == 0) return fill_block(block, key, 0);
+  std::array<std::byte, kBlockBytes> row;
+  for (std::uint64_t at = std::uint64_t{key.block} * kBlockBytes; !block.empty();) {
+    const std::size_t skip = at % row_bytes;
+    const std::size_t size = std::min(row_bytes - skip, block.size());
+    fill_block(std::span(row).first(row_bytes),
+               {key.region, static_cast<std::uint32_t>(at / row_bytes)}, 0);
+    std::memcpy(block.data(), &row[skip], size);
+    block = block.subspan(size);
+    at += size;
+  }
 }
 
 std::optional<std::uint64_t> version_of(Bytes block, BlockKey key) {

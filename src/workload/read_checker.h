@@ -7,7 +7,8 @@
 
 namespace ff {
 
-// Judges reads as they return, across all jobs, with no lock and no clock. Keys are Step::key().
+// Judges reads as they return, across all jobs, with no lock and no clock. Keys are Step::key(),
+// and in a table RowJob::key(): each row is then judged as a block is.
 //
 // Writes are numbered as they begin. A block's floor is the highest number known to have taken
 // effect on it, by an acknowledgement or a read. A read is stale if the write that it returns was
@@ -31,10 +32,13 @@ class ReadChecker {
     return floors.empty() ? 0 : floors[key.block].load();
   }
   Verdict end_read(BlockKey key, Version floor, Bytes block);
+  // For when no write is under way: whether a whole block, of a table or not, is right.
+  bool audit(BlockKey key, Bytes block);
 
  private:
   void raise_floor(BlockKey key, Version version);
 
+  std::vector<std::size_t> row_bytes_;
   std::vector<std::vector<std::atomic<Version>>> floors_;  // Empty for sealed regions.
   // For each version: the first write that began after its acknowledgement, or 0 until then.
   std::vector<std::atomic<Version>> first_after_;

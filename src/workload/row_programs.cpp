@@ -121,7 +121,7 @@ std::vector<RowBatch> row_batches(const RowProgram& program) {
     fail(FF_INVALID, "a row program needs rows, a batch, and a skew of 0 or more that is not 1");
   }
   const Ranking ranking(program);
-  Random random(program.seed + 1);
+  Random random(program.seed + 1 + program.query_seed);
   const Source next = found->second(program, ranking, random);
   std::vector<RowBatch> batches;
   for (std::uint64_t reads = 0; reads < program.reads; reads += batches.back().size()) {

@@ -20,6 +20,7 @@ struct RowProgram {
   std::size_t batch = 0;    // For sample, the last hop's.
   double skew = 0.9;        // Zipf's exponent. 0 is uniform.
   std::uint64_t seed = 1;
+  std::uint64_t query_seed = 0;  // Other reads, of rows that are as popular.
 
   // Whether it knows each batch before it has read the one before.
   [[nodiscard]] bool can_look_ahead() const { return name != "sample" && name != "walk"; }

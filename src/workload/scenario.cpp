@@ -1,5 +1,6 @@
 #include "workload/scenario.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
 #include <cmath>
@@ -19,6 +20,8 @@ constexpr std::size_t kMaxNameBytes = 200;
 constexpr std::uint64_t kMaxAccesses = 500'000'000;
 constexpr std::uint64_t kLeastLocalBlocks = 16;
 constexpr std::uint32_t kIncastThinkNs = 1000;
+constexpr std::uint64_t kMaxRows = std::uint64_t{1} << 28;
+constexpr std::size_t kMaxBatchRows = std::size_t{1} << 20;
 constexpr double kMaxMs = 86'400'000;
 
 // Where a job's steps come from. Jobs that replay the same file share one.
@@ -33,6 +36,25 @@ struct Source {
   std::vector<RegionSpec> regions;
   std::shared_ptr<Trace> trace = std::make_shared<Trace>();
 };
+
+// A job's rows, until its batches have been worked out.
+struct RowSource {
+  RowProgram program;
+  double updates = 0;
+  std::shared_ptr<RowJob> job = std::make_shared<RowJob>();
+};
+
+void refuse_keys(const TomlTable& table, TomlTable::Keys keys, std::string_view kind) {
+  for (const std::string_view key : keys) {
+    if (table.has(key)) table.reject(key, "{} does not go with {}", key, kind);
+  }
+}
+
+std::size_t read_row_bytes(const TomlTable& table, std::size_t fallback) {
+  const auto bytes = table.number("row_bytes", kLeastRowBytes, kMostRowBytes, fallback);
+  if (bytes % 8 != 0) table.reject("row_bytes", "row_bytes must be a multiple of 8");
+  return bytes;
+}
 
 std::string read_name(const TomlTable& table, std::string_view key,
                       const std::optional<std::string>& fallback = {}) {
@@ -76,14 +98,15 @@ void add_incast(Trace& trace, std::size_t region, std::uint64_t blocks) {
   trace.insert(at, scan.begin(), scan.end());
 }
 
+std::uint64_t shortened(std::uint64_t count, double length, std::uint64_t least) {
+  return std::max(least, static_cast<std::uint64_t>(static_cast<double>(count) * length));
+}
+
 void shorten(GeneratorOptions& options, const Generator& generator, double length) {
-  const auto scaled = [&](std::uint64_t count, std::uint64_t least) {
-    return std::max(least, static_cast<std::uint64_t>(static_cast<double>(count) * length));
-  };
   if (length == 1) return;
-  options.blocks =
-      scaled(options.blocks != 0 ? options.blocks : generator.default_blocks, kMinGeneratedBlocks);
-  if (options.accesses != 0) options.accesses = scaled(options.accesses, 1);
+  options.blocks = shortened(options.blocks != 0 ? options.blocks : generator.default_blocks,
+                             length, kMinGeneratedBlocks);
+  if (options.accesses != 0) options.accesses = shortened(options.accesses, length, 1);
 }
 
 Help read_help(const TomlTable& job) {
@@ -119,14 +142,17 @@ class ScenarioReader {
     const TomlTable root(document, "the scenario",
                          {"cluster", "region", "job", "flooder", "fault"});
     read_cluster(root.table("cluster", {"servers", "nodes", "link_gbps", "delay_us", "slowdown"}));
-    for (const TomlTable& region : root.tables("region", {"name", "blocks", "sealed", "server"})) {
+    for (const TomlTable& region :
+         root.tables("region", {"name", "blocks", "sealed", "server", "row_bytes"})) {
       read_region(region);
     }
+    declared_regions_ = scenario_.regions.size();
     for (const TomlTable& job : root.tables(
-             "job", {"name",          "tenant", "weight",   "node",  "cache_blocks", "trace",
-                     "start_ms",      "class",  "count",    "local", "barrier",      "generator",
-                     "data",          "blocks", "accesses", "seed",  "think_scale",  "help",
-                     "label_streams", "file",   "server",   "incast"})) {
+             "job", {"name",          "tenant", "weight",   "node",     "cache_blocks", "trace",
+                     "start_ms",      "class",  "count",    "local",    "barrier",      "generator",
+                     "data",          "blocks", "accesses", "seed",     "think_scale",  "help",
+                     "label_streams", "file",   "server",   "incast",   "program",      "rows",
+                     "row_bytes",     "batch",  "skew",     "think_ns", "updates"})) {
       read_jobs(job);
     }
     for (const std::string& name : overrides_.only) {
@@ -142,6 +168,7 @@ class ScenarioReader {
       read_fault(fault);
     }
     make_traces();
+    make_batches();
     size_caches();
     return std::move(scenario_);
   }
@@ -180,7 +207,11 @@ class ScenarioReader {
     const RegionSpec region{.name = read_name(table, "name"),
                             .blocks = table.number<std::uint64_t>("blocks", 1, kMaxScenarioBlocks),
                             .sealed = table.flag("sealed"),
-                            .server = read_server(table)};
+                            .server = read_server(table),
+                            .row_bytes = read_row_bytes(table, 0)};
+    if (region.row_bytes != 0 && region.units() > kMaxRows) {
+      table.reject("blocks", "a table has {} rows at most", kMaxRows);
+    }
     if (region_indexes_.contains(region.name)) {
       table.reject("name", "two regions are named '{}'", region.name);
     }
@@ -195,8 +226,9 @@ class ScenarioReader {
       table.reject("name", "a scenario has {} regions at most", kMaxScenarioRegions);
     }
     RegionSpec& known = scenario_.regions[entry->second];
-    if (known.blocks != region.blocks || known.server != region.server) {
-      table.reject("data", "region '{}' already has another size or server", region.name);
+    if (known.blocks != region.blocks || known.server != region.server ||
+        known.row_bytes != region.row_bytes) {
+      table.reject("data", "region '{}' already has another size, server or row size", region.name);
     }
     known.sealed = known.sealed && region.sealed;
     return entry->second;
@@ -237,8 +269,11 @@ class ScenarioReader {
     const std::string name = read_name(table, "name");
     table_names_.insert(name);
     if (!overrides_.only.empty() && std::ranges::count(overrides_.only, name) == 0) return;
-    if (table.has("trace") == table.has("generator")) {
-      table.reject("trace", "job '{}' needs either a trace or a generator", name);
+    if (std::ranges::count(
+            std::array{table.has("trace"), table.has("generator"), table.has("program")}, true) !=
+        1) {
+      table.reject("trace", "job '{}' needs either a trace or a generator, or a program of rows",
+                   name);
     }
     if (table.has("cache_blocks") == table.has("local")) {
       table.reject("local", "job '{}' needs either cache_blocks or local", name);
@@ -256,21 +291,75 @@ class ScenarioReader {
 
   void read_job(const TomlTable& table, const std::string& name, std::size_t copy) {
     if (!job_names_.insert(name).second) table.reject("name", "two jobs are named '{}'", name);
-    const Source& source = table.has("trace") ? add_file(table) : add_generator(table, name);
-    const std::string job_class(source.generator != nullptr ? source.generator->job_class
-                                                            : "trace");
-    scenario_.jobs.push_back(
-        {.name = name,
-         .job_class = read_name(table, "class", job_class),
-         .tenant = read_tenant(table, name),
-         .node = read_node(table, copy),
-         .cache_blocks = table.number<std::uint64_t>("cache_blocks", 1, kMaxScenarioBlocks, 0),
-         .start_ns = table.has("start_ms") ? read_ms(table, "start_ms") : 0,
-         .barrier = table.has("barrier") ? read_name(table, "barrier")
-                    : source.incast      ? table.text("incast")
-                                         : "",
-         .trace = source.trace});
+    JobSpec& job = scenario_.jobs.emplace_back(JobSpec{
+        .name = name,
+        .tenant = read_tenant(table, name),
+        .node = read_node(table, copy),
+        .cache_blocks = table.number<std::uint64_t>("cache_blocks", 1, kMaxScenarioBlocks, 0),
+        .start_ns = table.has("start_ms") ? read_ms(table, "start_ms") : 0});
+    table.has("program") ? add_rows(table, job) : add_trace(table, job);
+    job.job_class = read_name(table, "class", job.job_class);
     local_fractions_.push_back(overrides_.local.value_or(table.number("local", 1e-4, 2.0, 0)));
+  }
+
+  void add_trace(const TomlTable& table, JobSpec& job) {
+    refuse_keys(table, {"rows", "row_bytes", "batch", "skew", "think_ns", "updates"},
+                "a job that reads blocks");
+    const Source& source = table.has("trace") ? add_file(table) : add_generator(table, job.name);
+    job.job_class = source.generator != nullptr ? source.generator->job_class : "trace";
+    job.barrier = table.has("barrier") ? read_name(table, "barrier")
+                  : source.incast      ? table.text("incast")
+                                       : "";
+    job.trace = source.trace;
+  }
+
+  [[nodiscard]] std::uint64_t read_seed(const TomlTable& table, const std::string& job_name) const {
+    return mix(hash_text(job_name)) + table.number<std::uint64_t>("seed", 0, 1ULL << 62, 0) +
+           overrides_.seed;
+  }
+
+  [[nodiscard]] RowProgram read_program(const TomlTable& table) const {
+    constexpr std::uint64_t kLeastRows = 1024;
+    const auto rows = table.number<std::uint64_t>("rows", kLeastRows, kMaxRows, 1 << 20);
+    const auto reads = table.number<std::uint64_t>("accesses", 1, kMaxAccesses, 2 * rows);
+    RowProgram program{.name = table.text("program"),
+                       .rows = shortened(rows, overrides_.length, kLeastRows),
+                       .reads = shortened(reads, overrides_.length, 1),
+                       .batch = table.number<std::size_t>("batch", 1, kMaxBatchRows, 1024),
+                       .skew = table.number("skew", 0.0, 4.0, RowProgram().skew)};
+    if (std::ranges::count(std::array{"serve", "train", "sample", "walk"}, program.name) == 0) {
+      table.reject("program", "unknown program {}. Choose from: serve train sample walk",
+                   excerpt(program.name));
+    }
+    if (program.skew == 1) table.reject("skew", "skew may be above or below 1, but not 1");
+    return program;
+  }
+
+  void add_rows(const TomlTable& table, JobSpec& job) {
+    refuse_keys(table, {"blocks", "think_scale", "label_streams", "file", "barrier", "incast"},
+                "a program of rows");
+    RowSource source{read_program(table), table.number("updates", 0.0, 1.0, 0)};
+    const std::string data = read_name(table, "data", job.name);
+    source.program.seed = hash_text(data) + overrides_.seed;
+    source.program.query_seed = read_seed(table, job.name);
+    const std::size_t row_bytes = read_row_bytes(table, 256);
+    if (source.updates != 0 && kBlockBytes % row_bytes != 0) {
+      table.reject("updates",
+                   "updates need rows that never span blocks: make row_bytes a power of 2");
+    }
+    const bool can_look_ahead = source.program.can_look_ahead();
+    *source.job = {
+        .region = add_region(
+            table, {.name = data + ".rows",
+                    .blocks = (source.program.rows * row_bytes + kBlockBytes - 1) / kBlockBytes,
+                    .sealed = source.updates == 0,
+                    .server = read_server(table),
+                    .row_bytes = row_bytes}),
+        .think_ns = table.number("think_ns", 0.0, 1e9, 200) * scenario_.cluster.slowdown,
+        .has_hints = overrides_.help.value_or(read_help(table)) == Help::kHints && can_look_ahead};
+    job.job_class = can_look_ahead ? "embedding rows" : "graph rows";
+    job.trace = std::make_shared<Trace>();
+    job.rows = row_sources_.emplace_back(std::move(source)).job;
   }
 
   std::size_t read_tenant(const TomlTable& table, const std::string& job_name) {
@@ -314,13 +403,11 @@ class ScenarioReader {
     source.data = read_name(table, "data", job_name);
     source.server = read_server(table);
     if (table.has("incast")) source.incast = read_region_name(table, "incast");
-    const std::uint64_t seed =
-        table.number<std::uint64_t>("seed", 0, 1ULL << 62, 0) + overrides_.seed;
     source.options = {.blocks = table.number<std::uint64_t>("blocks", kMinGeneratedBlocks,
                                                             kMaxGeneratedBlocks, 0),
                       .accesses = table.number<std::uint64_t>("accesses", 1, kMaxAccesses, 0),
                       .data_seed = hash_text(source.data) + overrides_.seed,
-                      .seed = mix(hash_text(job_name)) + seed,
+                      .seed = read_seed(table, job_name),
                       .think_scale = table.number("think_scale", 0.0, 1e4, 1),
                       .help = overrides_.help.value_or(read_help(table)),
                       .label_streams = table.flag("label_streams")};
@@ -338,9 +425,10 @@ class ScenarioReader {
       if (source.generator != nullptr) {
         workload = generate(*source.generator, source.options);
       } else {
-        workload.regions = scenario_.regions;
+        const auto declared = std::span(scenario_.regions).first(declared_regions_);
+        workload.regions.assign(declared.begin(), declared.end());
         workload.trace = read_trace(source.file, workload.regions);
-        if (!scenario_.regions.empty()) workload.regions.clear();
+        if (!declared.empty()) workload.regions.clear();
       }
       source.regions = std::move(workload.regions);
       *source.trace = std::move(workload.trace);
@@ -348,7 +436,22 @@ class ScenarioReader {
     });
     for (Source& source : sources_) {
       if (!source.regions.empty()) adopt_regions(source);
+      for (const Step& step : *source.trace) {
+        if (const RegionSpec& region = scenario_.regions[step.region];
+            region.row_bytes != 0 && step.is_access()) {
+          source.table.reject(
+              "name", "region '{}' is a table, which only programs of rows and flooders read",
+              region.name);
+        }
+      }
     }
+  }
+
+  void make_batches() {
+    parallel_for(row_sources_.size(), usable_cores(), [&](std::size_t i) {
+      const RowSource& source = row_sources_[i];
+      source.job->batches = plan_batches(source.program, source.updates);
+    });
   }
 
   void adopt_regions(Source& source) {
@@ -373,7 +476,9 @@ class ScenarioReader {
     parallel_for(scenario_.jobs.size(), usable_cores(), [&](std::size_t i) {
       if (local_fractions_[i] == 0) return;
       JobSpec& job = scenario_.jobs[i];
-      const double blocks = local_fractions_[i] * static_cast<double>(count_footprint(*job.trace));
+      const std::uint64_t data_blocks =
+          job.rows ? scenario_.regions[job.rows->region].blocks : count_footprint(*job.trace);
+      const double blocks = local_fractions_[i] * static_cast<double>(data_blocks);
       job.cache_blocks = std::max(kLeastLocalBlocks, static_cast<std::uint64_t>(blocks));
     });
   }
@@ -382,7 +487,9 @@ class ScenarioReader {
   const ScenarioOverrides& overrides_;
   Scenario scenario_;
   std::size_t written_nodes_ = 0;
+  std::size_t declared_regions_ = 0;  // They come first.
   std::vector<Source> sources_;
+  std::vector<RowSource> row_sources_;
   std::vector<double> local_fractions_;  // By job. Zero where cache_blocks is given.
   std::map<std::string, std::size_t> region_indexes_;
   std::map<std::string, std::size_t> tenant_indexes_;
@@ -415,8 +522,31 @@ std::uint64_t count_writes(const Scenario& scenario) {
   for (const JobSpec& job : scenario.jobs) {
     writes +=
         std::ranges::count_if(*job.trace, [](const Step& step) { return step.op == Op::kWrite; });
+    if (!job.rows) continue;
+    for (const RowJob::Batch& batch : job.rows->batches) writes += batch.updated.size();
   }
   return writes;
+}
+
+std::vector<BlockKey> written_blocks(const Scenario& scenario) {
+  absl::flat_hash_set<BlockKey> written;
+  for (const JobSpec& job : scenario.jobs) {
+    for (const Step& step : *job.trace) {
+      if (step.op == Op::kWrite) written.insert(step.key());
+    }
+    if (!job.rows) continue;
+    const std::uint32_t block_rows = kBlockBytes / scenario.regions[job.rows->region].row_bytes;
+    for (const RowJob::Batch& batch : job.rows->batches) {
+      for (const std::uint32_t row : batch.updated) written.insert(job.rows->key(row / block_rows));
+    }
+  }
+  return {written.begin(), written.end()};
+}
+
+std::uint64_t count_steps(const Scenario& scenario) {
+  std::uint64_t steps = 0;
+  for (const JobSpec& job : scenario.jobs) steps += job.steps();
+  return steps;
 }
 
 Scenario load_scenario(const std::filesystem::path& file, const ScenarioOverrides& overrides) {

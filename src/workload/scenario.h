@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "workload/generator.h"
-#include "workload/trace.h"
+#include "workload/row_job.h"
 
 namespace ff {
 
@@ -35,10 +35,14 @@ struct JobSpec {
   std::uint64_t cache_blocks = 0;
   Nanos start_ns = 0;
   std::string barrier;  // Running jobs with the same one wait for each other at each Op::kPhase.
-  std::shared_ptr<const Trace> trace;
+  std::shared_ptr<const Trace> trace;  // Empty if it reads rows.
+  std::shared_ptr<const RowJob> rows;  // Null if it does not.
+
+  [[nodiscard]] std::size_t steps() const { return rows ? rows->batches.size() : trace->size(); }
 };
 
-// Prefetches a region without end, and reads a fixed part of what arrives.
+// Prefetches a region's blocks or a table's rows without end, and reads a fixed part of what
+// arrives.
 struct FlooderSpec {
   std::size_t tenant = 0;
   NodeId node = 0;
@@ -65,7 +69,11 @@ struct Scenario {
   std::vector<FlooderSpec> flooders;
 };
 
+// Of blocks and of rows.
 std::uint64_t count_writes(const Scenario& scenario);
+// The blocks that jobs write to, each once.
+std::vector<BlockKey> written_blocks(const Scenario& scenario);
+std::uint64_t count_steps(const Scenario& scenario);
 
 // What a command line may change in every job.
 struct ScenarioOverrides {

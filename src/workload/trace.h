@@ -47,6 +47,12 @@ struct RegionSpec {
   std::uint64_t blocks = 0;
   bool sealed = false;
   ServerId server = kNoServer;  // Holds every block's primary copy.
+  std::size_t row_bytes = 0;    // Of a table, whose rows lie back to back. 0: it is read by blocks.
+
+  // What is read, written and checked as one: its rows, or its blocks.
+  [[nodiscard]] std::uint64_t units() const {
+    return row_bytes == 0 ? blocks : blocks * kBlockBytes / row_bytes;
+  }
 };
 
 // Appends the step, after as many kThink steps as its think time needs.

@@ -99,6 +99,54 @@ TEST_F(Bench, CatchesAPlantedWrongBlock) {
   EXPECT_THAT(benchmark.first_failure(), HasSubstr("block 7 of 'edges': wrong content"));
 }
 
+constexpr const char* kRowJobs = R"(
+    cluster = {servers = 3, nodes = 2}
+    job = [
+      {name = "train", program = "train", data = "model", count = 2, node = 0, rows = 8192, batch = 200, accesses = 4000, updates = 0.25, help = "hints", local = 0.5},
+      {name = "walk", program = "walk", node = 1, rows = 1024, row_bytes = 400, batch = 100, accesses = 50_000, local = 2},
+      {name = "scan", generator = "scan", node = 1, blocks = 256, accesses = 500, local = 0.25}])";
+
+TEST_F(Bench, RunsRowsBesideBlocks) {
+  const Scenario scenario = load_scenario(write("s.toml", kRowJobs));
+  Benchmark benchmark(scenario, {.runs = 2});
+  for (const char* policy : {"off", "auto"}) {
+    const Evidence evidence = benchmark.examine(find_policy(policy));
+    EXPECT_EQ(evidence.wrong_reads + evidence.lost_writes, 0);
+    EXPECT_EQ(evidence.results.total(&JobResult::errors), 0);
+    const JobResult& train = evidence.results.jobs[0];
+    EXPECT_EQ(train.reads, 4000);
+    EXPECT_GT(train.writes, 500);
+    EXPECT_EQ(train.prefetched_blocks != 0, policy == std::string("auto"));
+    // Its table fits, so it fetches each row once, and only the first batches wait.
+    const JobResult& walk = evidence.results.jobs[2];
+    EXPECT_LE(walk.fetched_blocks, 101);
+    EXPECT_GT(walk.demand_reads, 10);
+    EXPECT_LT(walk.demand_reads, 400);
+    EXPECT_EQ(walk.batch_ns.at(100).count(), walk.demand_reads);
+    EXPECT_EQ(results_tables(evidence.results).size(), 2);
+  }
+}
+
+TEST_F(Bench, CatchesAPlantedWrongRow) {
+  Scenario scenario = load_scenario(write("s.toml", kRowJobs), {.only = {"walk"}});
+  scenario.regions[0].sealed = false;
+  const auto& batches = scenario.jobs[0].rows->batches;
+  const std::uint32_t row = batches[0].read[0];
+  std::uint64_t reads_of_it = 0;
+  for (const RowJob::Batch& batch : batches) reads_of_it += std::ranges::count(batch.read, row);
+  Benchmark benchmark(scenario, {});
+  const std::string credential = add_guest(benchmark.cluster(), "vandal", 1);
+  const fairfetch::Job vandal(
+      {.directory = benchmark.cluster().directory().c_str(), .credential = credential.c_str()});
+  const std::uint64_t last_word = std::uint64_t{row} * 400 + 392;
+  const std::uint64_t zero = 0;
+  ASSERT_EQ(ff_scatter(vandal.open(loaded_region_name(0)).get(), &last_word, 1, 8, &zero), FF_OK);
+
+  EXPECT_EQ(benchmark.run(find_policy("auto")).total(&JobResult::wrong_reads), reads_of_it);
+  EXPECT_THAT(benchmark.first_failure(),
+              HasSubstr(fmt::format("row {} of 'walk.rows': wrong content", row)));
+}
+
 TEST_F(Bench, RunsHintsBatchesAndBarriersThroughAServersDeath) {
   const std::string generated = R"(
       generator = "scan"
@@ -120,10 +168,12 @@ TEST_F(Bench, RunsHintsBatchesAndBarriersThroughAServersDeath) {
 TEST_F(Bench, GathersEvidenceFromFloodersAndProbes) {
   Scenario scenario = load_scenario(write("s.toml", R"(
     cluster = {servers = 2, nodes = 2, link_gbps = 5, slowdown = 10}
-    region = [{name = "prize", blocks = 2048, server = 0}]
+    region = [{name = "prize", blocks = 2048, server = 0},
+              {name = "table", blocks = 2048, server = 0, row_bytes = 400}]
     job = [{name = "late", generator = "noise", node = 0, blocks = 256, accesses = 1, cache_blocks = 64, start_ms = 160}]
     flooder = [{tenant = "a", node = 0, region = "prize", accuracy = 0.5},
-               {tenant = "b", node = 1, region = "prize", accuracy = 1.0}])"));
+               {tenant = "b", node = 1, region = "prize", accuracy = 1.0},
+               {tenant = "c", node = 1, region = "table", accuracy = 0.5}])"));
   const BenchmarkOptions options{.probes = add_probes(scenario)};
   const Evidence evidence = Benchmark(scenario, options).examine(find_policy("auto"));
   EXPECT_TRUE(evidence.shares);

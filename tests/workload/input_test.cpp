@@ -118,7 +118,7 @@ TEST_F(ScenarioFile, WithNoRegionsTakesThemFromTheTraces) {
   const auto one = write("one.csv.2", "op,region,block,think_ns\nr,a,9,0\nr,b,3,0\n");
   write("two.csv", "op,region,block,think_ns\nw,b,7,0\nr,a,1,0\n");
   const auto region = [](const char* name, int blocks, bool sealed) {
-    return testing::FieldsAre(name, blocks, sealed, kNoServer);
+    return testing::FieldsAre(name, blocks, sealed, kNoServer, 0);
   };
   EXPECT_THAT(load_scenario(one).regions, ElementsAre(region("a", 10, true), region("b", 4, true)));
 
@@ -152,6 +152,40 @@ local = 0.25
   EXPECT_NE(*scenario.jobs[0].trace, *scenario.jobs[1].trace);
 }
 
+TEST_F(ScenarioFile, AProgramOfRowsGetsATableAndItsBatches) {
+  const Scenario scenario = load(R"([[job]]
+name = "b"
+program = "train"
+data = "model"
+rows = 4096
+row_bytes = 128
+batch = 100
+accesses = 1000
+updates = 0.5
+help = "hints"
+count = 2
+node = 0
+local = 0.25
+)",
+                                 {.only = {"b"}});
+  EXPECT_THAT(scenario.regions.back(),
+              testing::FieldsAre("model.rows", 128, false, kNoServer, 128));
+  const JobSpec& job = scenario.jobs.at(0);
+  EXPECT_EQ(job.job_class, "embedding rows");
+  EXPECT_EQ(job.cache_blocks, 32);
+  EXPECT_EQ(job.steps(), 10);
+  EXPECT_TRUE(job.rows->hints_under(find_policy("auto")));
+  EXPECT_FALSE(job.rows->hints_under(find_policy("off")));
+  EXPECT_NE(job.rows->batches[0].read, scenario.jobs.at(1).rows->batches[0].read);
+  for (const RowJob::Batch& batch : job.rows->batches) {
+    EXPECT_THAT(batch.updated, testing::SizeIs(testing::AllOf(testing::Gt(10), testing::Le(50))));
+    for (const std::uint32_t row : batch.updated) {
+      EXPECT_THAT(batch.read, testing::Contains(row));
+      EXPECT_EQ(std::ranges::count(batch.updated, row), 1);
+    }
+  }
+}
+
 TEST_F(ScenarioFile, AMistakeIsNamedByFileAndLine) {
   const std::string job = "[[job]]\nname = 'b'\ncache_blocks = 9\n";
   for (const auto& test : Cases{
@@ -169,6 +203,17 @@ TEST_F(ScenarioFile, AMistakeIsNamedByFileAndLine) {
            {job + "generator = 'dfs'\nnode = 0", "18: unknown generator 'dfs'"},
            {job + "trace = 't.csv'\nnode = 0\ntenant = 'acme'\nweight = 3",
             "21: weight 3 conflicts"},
+           {job + "program = 'scan'\nnode = 0", "18: unknown program 'scan'"},
+           {job + "program = 'walk'\nnode = 0\nrow_bytes = 100",
+            "20: row_bytes must be a multiple"},
+           {job + "program = 'walk'\nnode = 0\nskew = 1", "20: skew may be above or below 1"},
+           {job + "program = 'walk'\nnode = 0\nblocks = 300", "20: blocks does not go with"},
+           {job + "generator = 'walk'\nnode = 0\nbatch = 3", "20: batch does not go with"},
+           {job + "program = 'train'\nnode = 0\nrow_bytes = 400\nupdates = 1",
+            "21: updates need rows that never span blocks"},
+           {job + "generator = 'noise'\nnode = 0\nincast = 't'\n[[region]]\nname = 't'\nblocks = "
+                  "9\nrow_bytes = 64",
+            "16: region 't' is a table"},
            {"[[fault]]\nkind = 'melt'", "16: kind must be kill or pause"},
        }) {
     EXPECT_THAT(failure_of([&] { load(test.first); }), HasSubstr("s.toml:" + test.second));

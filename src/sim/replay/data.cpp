@@ -4,6 +4,24 @@
 #include "workload/content.h"
 
 namespace ff::sim {
+namespace {
+
+void load(Cluster& cluster, const RegionSpec& spec, const RegionInfo& region) {
+  const ClusterMap& map = cluster.map();
+  std::vector<std::byte> data(spec.row_bytes != 0 ? kBlockBytes : kShortBlockBytes);
+  for (BlockKey key{region.id, 0}; key.block < spec.blocks; ++key.block) {
+    fill_loaded(data, key, spec.row_bytes);
+    const BlockCopy copy{.key = key, .version = {1, 1}, .crc = checksum(key, data), .data = data};
+    const ShardId shard = region.shard_of(key.block, map.shards.size());
+    for (const ServerId id : {map.shards[shard].primary, map.shards[shard].backup}) {
+      if (id != kNoServer && !cluster.servers[id].server()->restore(shard, copy)) {
+        fail(FF_FULL, "region '{}' does not fit in the simulated servers", spec.name);
+      }
+    }
+  }
+}
+
+}  // namespace
 
 std::vector<RegionInfo> load_regions(Cluster& cluster, const std::vector<RegionSpec>& specs) {
   const ClusterMap& map = cluster.map();
@@ -19,16 +37,11 @@ std::vector<RegionInfo> load_regions(Cluster& cluster, const std::vector<RegionS
       if (map.shards[shard].primary == spec.server)
         region.shards.push_back(static_cast<ShardId>(shard));
     }
-    for (BlockKey key{region.id, 0}; key.block < spec.blocks; ++key.block) {
-      ShortBlock data;
-      fill_block(data, key, 0);
-      const BlockCopy copy{.key = key, .version = {1, 1}, .crc = checksum(key, data), .data = data};
-      const ShardId shard = region.shard_of(key.block, map.shards.size());
-      for (const ServerId id : {map.shards[shard].primary, map.shards[shard].backup}) {
-        if (id != kNoServer && !cluster.servers[id].server()->restore(shard, copy)) {
-          fail(FF_FULL, "region '{}' does not fit in the simulated servers", spec.name);
-        }
-      }
+  }
+  // Tables go first, so that their whole blocks lie together in each server's memory.
+  for (const bool loads_tables : {true, false}) {
+    for (std::size_t i = 0; i < specs.size(); ++i) {
+      if ((specs[i].row_bytes != 0) == loads_tables) load(cluster, specs[i], regions[i]);
     }
   }
   return regions;
@@ -53,9 +66,7 @@ std::uint64_t count_lost_writes(const Cluster& cluster, Setting& setting) {
       if (host.server() == nullptr || host.incarnation() != map.servers[id].incarnation) continue;
       std::uint64_t right = 0;
       host.server()->for_each_block(static_cast<ShardId>(shard), [&](const BlockCopy& copy) {
-        const auto floor = setting.checker.begin_read(copy.key);
-        right +=
-            setting.checker.end_read(copy.key, floor, copy.data) == ReadChecker::Verdict::kRight;
+        right += setting.checker.audit(copy.key, copy.data) ? 1 : 0;
       });
       fewest_right = std::min(right, fewest_right.value_or(right));
     }

@@ -9,16 +9,21 @@ constexpr std::size_t kFlooderCacheBlocks = 4096;
 constexpr std::size_t kFlooderHints = 512;
 constexpr Nanos kFlooderPeriodNs = 100 * kMicrosecond;
 
+std::size_t row_cache_blocks(const RegionSpec& table) {
+  return std::min<std::size_t>(kFlooderCacheBlocks, table.blocks / 2 + 1);
+}
+
 }  // namespace
 
-Flooder::Flooder(Setting& setting, NodeHost& node, const FlooderSpec& spec)
-    : Program(setting, node, spec.tenant, kFlooderCacheBlocks, FF_PREFETCH_OFF),
+BlockFlooder::BlockFlooder(Setting& setting, NodeHost& node, const FlooderSpec& spec)
+    : Flooder(setting, node, spec.tenant, CacheLayout(kFlooderCacheBlocks, kShortBlockBytes),
+              FF_PREFETCH_OFF),
       region_(setting.regions[spec.region]),
       accuracy_(spec.accuracy) {
   attachment_.open(region_);
 }
 
-void Flooder::advance(Nanos now) {
+void BlockFlooder::advance(Nanos now) {
   due_ = now + kFlooderPeriodNs;
   const BlockCache& cache = attachment_.job().cache;
   std::erase_if(awaited_, [&](BlockKey key) {
@@ -41,9 +46,38 @@ void Flooder::advance(Nanos now) {
   attachment_.prefetch(std::span(awaited_).subspan(before), PrefetchKind::kHint);
 }
 
+RowFlooder::RowFlooder(Setting& setting, NodeHost& node, const FlooderSpec& spec)
+    : Flooder(setting, node, spec.tenant,
+              CacheLayout(row_cache_blocks(setting.scenario.regions[spec.region])),
+              FF_PREFETCH_OFF),
+      region_(setting.regions[spec.region].id),
+      cache_(attachment_, setting.regions[spec.region],
+             setting.scenario.regions[spec.region].row_bytes),
+      flood_(setting.scenario.regions[spec.region], attachment_.job().cache.layout().capacity(),
+             spec.accuracy),
+      row_(setting.scenario.regions[spec.region].row_bytes) {
+  attachment_.open(setting.regions[spec.region]);
+}
+
+void RowFlooder::advance(Nanos now) {
+  due_ = now + kFlooderPeriodNs;
+  flood_.step(
+      now, [this](std::uint32_t row) { return cache_.holds(row); }, reads_, hints_);
+  for (const std::uint32_t row : reads_) {
+    const ReadChecker::Version floor = setting_.checker.begin_read({region_, row});
+    bool is_hit = true;
+    std::byte* out = row_.data();
+    cache_.for_each_piece(row, [&](Piece piece) {
+      is_hit = is_hit && cache_.read(piece, std::exchange(out, out + piece.length), host_.clock());
+    });
+    if (is_hit) check({region_, row}, floor, FF_OK, row_);
+  }
+  cache_.hint(hints_, host_.clock());
+}
+
 Probe::Probe(Setting& setting, NodeHost& node, std::size_t tenant, std::size_t region,
              Nanos period_ns)
-    : Program(setting, node, tenant, 1, FF_PREFETCH_OFF),
+    : Program(setting, node, tenant, CacheLayout(1, kShortBlockBytes), FF_PREFETCH_OFF),
       region_(setting.regions[region]),
       period_ns_(period_ns) {
   attachment_.open(region_);

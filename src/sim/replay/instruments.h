@@ -3,18 +3,26 @@
 
 #include "base/histogram.h"
 #include "sim/replay/program.h"
+#include "sim/replay/table_cache.h"
+#include "workload/row_flood.h"
 
 namespace ff::sim {
 
 // Hints its region over and over, as fast as the system lets it, and reads a fixed part of what
 // arrives. It never waits for a block, so it is backlogged wherever its link is full.
-class Flooder final : public Program {
+class Flooder : public Program {
  public:
-  Flooder(Setting& setting, NodeHost& node, const FlooderSpec& spec);
+  using Program::Program;
 
   void start(Nanos now) { due_ = now; }
+  void complete(std::uint64_t /*token*/, ff_status /*status*/, Bytes /*data*/) final {}
+};
+
+class BlockFlooder final : public Flooder {
+ public:
+  BlockFlooder(Setting& setting, NodeHost& node, const FlooderSpec& spec);
+
   void advance(Nanos now) override;
-  void complete(std::uint64_t /*token*/, ff_status /*status*/, Bytes /*data*/) override {}
 
  private:
   const RegionInfo& region_;
@@ -22,6 +30,21 @@ class Flooder final : public Program {
   double reads_owed_ = 0;
   std::uint64_t next_block_ = 0;
   std::vector<BlockKey> awaited_;
+};
+
+class RowFlooder final : public Flooder {
+ public:
+  RowFlooder(Setting& setting, NodeHost& node, const FlooderSpec& spec);
+
+  void advance(Nanos now) override;
+
+ private:
+  RegionId region_;
+  TableCache cache_;
+  RowFlood flood_;
+  std::vector<std::byte> row_;
+  Rows reads_;
+  Rows hints_;
 };
 
 // Reads random blocks at fixed times, whether or not earlier reads have returned.

@@ -19,11 +19,11 @@ inline TenantId tenant_id(std::size_t index) { return static_cast<TenantId>(inde
 
 class Program : public Occupant, public JobPort {
  public:
-  Program(Setting& setting, NodeHost& node, std::size_t tenant, std::size_t cache_blocks,
+  Program(Setting& setting, NodeHost& node, std::size_t tenant, const CacheLayout& cache,
           ff_prefetch policy)
       : setting_(setting),
         host_(node.host()),
-        attachment_(node, tenant_id(tenant), cache_blocks, policy, *this) {}
+        attachment_(node, tenant_id(tenant), cache, policy, *this) {}
 
   [[nodiscard]] Nanos next_due() const final { return due_; }
   [[nodiscard]] const FetchStats& stats() const { return attachment_.job().stats; }

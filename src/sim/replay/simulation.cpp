@@ -3,6 +3,7 @@
 #include "sim/replay/costs.h"
 #include "sim/replay/data.h"
 #include "sim/replay/instruments.h"
+#include "sim/replay/table_program.h"
 #include "sim/replay/trace_program.h"
 #include "sim/replay/watch.h"
 
@@ -25,6 +26,10 @@ ClusterOptions cluster_options(const Scenario& scenario, const SimulationOptions
     fail(FF_LIMIT, "the regions and caches have {} blocks, and the simulator takes {} at most",
          blocks, kMaxSimulatedBlocks);
   }
+  std::set<RegionId> tables;
+  for (RegionId id = 1; id <= scenario.regions.size(); ++id) {
+    if (scenario.regions[id - 1].row_bytes != 0) tables.insert(id);
+  }
   const ClusterSpec& spec = scenario.cluster;
   return {.world = {.seed = options.seed,
                     .delay_ns = std::llround(spec.delay_us * kMicrosecond) + kStackNs,
@@ -34,7 +39,8 @@ ClusterOptions cluster_options(const Scenario& scenario, const SimulationOptions
           .nodes = spec.nodes,
           .capacity_blocks = blocks,
           .timing = Timing{}.slowed(slowdown_of(scenario)),
-          .link = {.gbps = spec.link_gbps, .protect = options.protect}};
+          .link = {.gbps = spec.link_gbps, .protect = options.protect},
+          .whole_regions = std::move(tables)};
 }
 
 class Simulation {
@@ -55,12 +61,16 @@ class Simulation {
       }
     });
     for (const JobSpec& job : scenario.jobs) {
-      TraceProgram& program = place(jobs_, job.node, job, options.policy);
+      if (job.rows) {
+        place<TableProgram>(jobs_, job.node, job, options.policy);
+        continue;
+      }
+      auto& program = place<TraceProgram>(jobs_, job.node, job, options.policy);
       if (!job.barrier.empty()) barriers_[job.barrier].push_back(&program);
     }
     if (has_flooders(options.policy)) add_flooders();
     for (const ProbeSpec& probe : probes) {
-      place(probes_, probe.node, probe.tenant, probe.region, probe.period_ns);
+      place<Probe>(probes_, probe.node, probe.tenant, probe.region, probe.period_ns);
       probe_names_.push_back(scenario.tenants[probe.tenant].name);
     }
   }
@@ -69,14 +79,15 @@ class Simulation {
     World& world = cluster_.world;
     world.run_until(world.now() + cluster_.options.timing.heartbeat_ns);  // Links and leases.
     started_ = world.now();
-    for (TraceProgram& job : jobs_) job.start(started_);
+    for (const auto& job : jobs_) job->start(started_);
     Nanos staggered = started_;
-    for (Flooder& flooder : flooders_) flooder.start(staggered += cluster_.options.world.delay_ns);
-    for (Probe& probe : probes_) probe.start(started_);
+    for (const auto& flooder : flooders_)
+      flooder->start(staggered += cluster_.options.world.delay_ns);
+    for (const auto& probe : probes_) probe->start(started_);
     plan_faults();
 
     ClusterWatch watch(cluster_);
-    while (!std::ranges::all_of(jobs_, &TraceProgram::has_ended)) {
+    while (!std::ranges::all_of(jobs_, &JobProgram::has_ended)) {
       for (; !faults_.empty() && faults_.begin()->first <= world.now();
            faults_.erase(faults_.begin())) {
         faults_.begin()->second();
@@ -91,17 +102,25 @@ class Simulation {
   }
 
  private:
-  template <typename Kind, typename... Arguments>
-  Kind& place(std::deque<Kind>& programs, NodeId node, Arguments&&... arguments) {
-    Kind& program = programs.emplace_back(setting_, cluster_.nodes[node],
-                                          std::forward<Arguments>(arguments)...);
+  template <typename Kind, typename Base, typename... Arguments>
+  Kind& place(std::vector<std::unique_ptr<Base>>& programs, NodeId node, Arguments&&... arguments) {
+    auto made = std::make_unique<Kind>(setting_, cluster_.nodes[node],
+                                       std::forward<Arguments>(arguments)...);
+    Kind& program = *made;
+    programs.push_back(std::move(made));
     occupants_[node].add(program);
     cluster_.nodes[node].host().occupy(occupants_[node]);
     return program;
   }
 
   void add_flooders() {
-    for (const FlooderSpec& flooder : scenario_.flooders) place(flooders_, flooder.node, flooder);
+    for (const FlooderSpec& flooder : scenario_.flooders) {
+      if (scenario_.regions[flooder.region].row_bytes != 0) {
+        place<RowFlooder>(flooders_, flooder.node, flooder);
+      } else {
+        place<BlockFlooder>(flooders_, flooder.node, flooder);
+      }
+    }
     for (auto& [server, claims] : rival_claims(scenario_, tenant_id)) {
       shares_.emplace_back(cluster_, server, std::move(claims));
     }
@@ -137,9 +156,9 @@ class Simulation {
   void sample(ClusterWatch& watch) {
     std::uint64_t fetched_blocks = 0;
     std::uint64_t steps = 0;
-    for (const TraceProgram& job : jobs_) {
-      fetched_blocks += job.stats().fetched_blocks;
-      steps += job.steps_done();
+    for (const auto& job : jobs_) {
+      fetched_blocks += job->stats().fetched_blocks;
+      steps += job->steps_done();
     }
     watch.sample(fetched_blocks);
     if ((cluster_.world.now() - started_) % kShareSampleNs == 0) {
@@ -153,23 +172,23 @@ class Simulation {
                        .lost_writes = count_lost_writes(cluster_, setting_)},
                       std::move(figures)};
     Results& results = outcomes.results;
-    for (const TraceProgram& job : jobs_) {
-      const JobResult& result = results.jobs.emplace_back(job.result());
-      results.elapsed_ns = std::max(results.elapsed_ns, job.spec().start_ns + result.elapsed_ns);
-      outcomes.wrong_reads += job.wrong_reads();
+    for (const auto& job : jobs_) {
+      const JobResult& result = results.jobs.emplace_back(job->result());
+      results.elapsed_ns = std::max(results.elapsed_ns, job->spec().start_ns + result.elapsed_ns);
+      outcomes.wrong_reads += job->wrong_reads();
     }
     outcomes.cluster.mean_blocks_per_second =
         static_cast<double>(results.total(&JobResult::fetched_blocks)) /
         to_seconds(std::max<Nanos>(results.elapsed_ns, 1));
     for (std::size_t i = 0; i < probes_.size(); ++i) {
-      outcomes.probes.push_back({probe_names_[i], probes_[i].latency_ns()});
-      outcomes.wrong_reads += probes_[i].wrong_reads();
+      outcomes.probes.push_back({probe_names_[i], probes_[i]->latency_ns()});
+      outcomes.wrong_reads += probes_[i]->wrong_reads();
     }
-    for (const Flooder& flooder : flooders_) {
+    for (const auto& flooder : flooders_) {
       double& most = outcomes.cluster.flooder_blocks_per_second;
-      most = std::max(most, static_cast<double>(flooder.stats().fetched_blocks) /
+      most = std::max(most, static_cast<double>(flooder->stats().fetched_blocks) /
                                 to_seconds(cluster_.world.now() - started_));
-      outcomes.wrong_reads += flooder.wrong_reads();
+      outcomes.wrong_reads += flooder->wrong_reads();
     }
     for (const ShareWatch& share : shares_) {
       outcomes.add_shares(share.errors(started_ + kShareWarmUpNs));
@@ -182,9 +201,9 @@ class Simulation {
   Cluster cluster_;
   Setting setting_;
   std::vector<NodePrograms> occupants_;
-  std::deque<TraceProgram> jobs_;
-  std::deque<Flooder> flooders_;
-  std::deque<Probe> probes_;
+  std::vector<std::unique_ptr<JobProgram>> jobs_;
+  std::vector<std::unique_ptr<Flooder>> flooders_;
+  std::vector<std::unique_ptr<Probe>> probes_;
   std::vector<std::string> probe_names_;
   std::map<std::string, std::vector<TraceProgram*>> barriers_;
   std::multimap<Nanos, std::function<void()>> faults_;

@@ -6,10 +6,7 @@ namespace ff::sim {
 
 TraceProgram::TraceProgram(Setting& setting, NodeHost& node, const JobSpec& spec,
                            const PrefetchPolicy& policy)
-    : Program(setting, node, spec.tenant, spec.cache_blocks, policy.prefetch),
-      spec_(spec),
-      trace_(*spec.trace),
-      result_(blank_result(setting.scenario, spec)) {
+    : JobProgram(setting, node, spec, policy.prefetch), trace_(*spec.trace) {
   std::vector<bool> is_open(setting.regions.size());
   for (const Step& step : trace_) {
     result_.think_ns += step.think_ns;
@@ -18,11 +15,6 @@ TraceProgram::TraceProgram(Setting& setting, NodeHost& node, const JobSpec& spec
     attachment_.open(setting.regions[step.region]);
   }
   if (policy.oracle) oracle_.emplace(trace_, spec.cache_blocks);
-}
-
-void TraceProgram::start(Nanos run_start_ns) {
-  started_ = run_start_ns + spec_.start_ns;
-  move_on(0, started_);
 }
 
 void TraceProgram::advance(Nanos now) {
@@ -136,25 +128,6 @@ void TraceProgram::finish_operation() {
     result_.write_ns += end - began_;
   }
   move_on(steps_, end);
-}
-
-void TraceProgram::move_on(std::size_t steps, Nanos from) {
-  position_ += steps;
-  result_.elapsed_ns = from - started_;
-  due_ = has_ended() ? kNever : from + trace_[position_].think_ns;
-}
-
-JobResult TraceProgram::result() const {
-  JobResult result = result_;
-  result.wrong_reads = wrong_reads_;
-  result.errors = errors_;
-  result.fetched_blocks = stats().fetched_blocks;
-  result.prefetched_blocks = stats().prefetched_blocks;
-  result.used_prefetches = stats().used_prefetches;
-  result.late_prefetches = stats().late_prefetches;
-  result.dropped_prefetches = stats().dropped_prefetches;
-  result.predictor_bytes = attachment_.predictor_bytes();
-  return result;
 }
 
 }  // namespace ff::sim

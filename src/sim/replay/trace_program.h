@@ -1,27 +1,21 @@
 // Replays one job's trace, as `fairfetch bench` does through the client library.
 #pragma once
 
-#include "report/results.h"
-#include "sim/replay/program.h"
+#include "sim/replay/job_program.h"
 #include "workload/oracle.h"
 #include "workload/policy.h"
 
 namespace ff::sim {
 
-class TraceProgram final : public Program {
+class TraceProgram final : public JobProgram {
  public:
   TraceProgram(Setting& setting, NodeHost& node, const JobSpec& spec, const PrefetchPolicy& policy);
 
-  void start(Nanos run_start_ns);
   void advance(Nanos now) override;
   void complete(std::uint64_t token, ff_status status, Bytes data) override;
 
-  [[nodiscard]] bool has_ended() const { return position_ == trace_.size(); }
   [[nodiscard]] bool is_at_barrier() const { return is_at_barrier_; }
   void pass_barrier();
-  [[nodiscard]] const JobSpec& spec() const { return spec_; }
-  [[nodiscard]] std::size_t steps_done() const { return position_; }
-  [[nodiscard]] JobResult result() const;
 
  private:
   // Counts the current step, and those of kind `op` that continue it.
@@ -31,15 +25,11 @@ class TraceProgram final : public Program {
   void hint(Nanos now);
   void note(const Step& step, Outcome outcome);
   void finish_operation();
-  void move_on(std::size_t steps, Nanos from);
+  [[nodiscard]] Nanos think_ns_before_step() const override { return trace_[position_].think_ns; }
   void run_oracle();
 
-  const JobSpec& spec_;
   const Trace& trace_;
   std::optional<Oracle> oracle_;
-  JobResult result_;
-  std::size_t position_ = 0;
-  Nanos started_ = 0;
   bool is_at_barrier_ = false;
 
   // The steps under way.
