@@ -1,7 +1,11 @@
 /* The fairfetch client library: read and write 4 KB blocks that live on memory servers.
  *
  * Every call is thread-safe, except that a handle must not be in use while it is closed. Handles
- * don't survive fork(): a child gets FF_INVALID from them, and attaches for itself.
+ * give FF_INVALID in a forked child, which holds nothing of their job, unless it calls ff_inherit.
+ *
+ * Handles outlive a restart of the agent. A call waits for the next agent until its deadline, and
+ * then gives FF_UNAVAILABLE; with the default timeout, for only 1 s after a clean stop. A write
+ * that was under way in a crash gives FF_WRITE_UNKNOWN. Credentials and grants are checked anew.
  *
  * Every call has a deadline. One that needs a controller and fails with FF_UNAVAILABLE may have
  * taken effect: open the name to find out. */
@@ -75,6 +79,20 @@ FF_API void ff_detach(ff_job* job);
 
 /* A range of ff_gather is one read. Ranges that move by themselves count as the blocks that their
  * bytes would fill. */
+/* Worker processes on the job's node may join it, and then share its cache, its predictors and its
+ * private regions. The job lasts while any process is attached, and each detaches for itself. A
+ * private or unpublished region goes when the process that created it closes it or ends, and only
+ * that process may write a region that is to be sealed. A job may have 5,120 threads in all. */
+
+/* In a forked child, before any thread uses the job: makes it and its open regions work there. It
+ * never waits, since the child joins at its first use. Pending tickets are not inherited. */
+FF_API ff_status ff_inherit(ff_job* job);
+/* Text for ff_join, which lasts as long as the handle. It holds no secret. */
+FF_API const char* ff_job_token(const ff_job* job);
+/* Needs the job's credential, which has the same default as in ff_job_options. If no process is
+ * attached any more, it starts the job again with an empty cache. */
+FF_API ff_status ff_join(const char* token, const char* credential, ff_job** job);
+
 typedef struct ff_job_stats {
   uint64_t reads;
   uint64_t writes;
@@ -88,7 +106,8 @@ typedef struct ff_job_stats {
   uint64_t predictor_bytes;
 } ff_job_stats;
 
-/* Counts every access that had returned before the call. */
+/* Counts every access of this process that had returned before the call. The first three counts
+ * are this process's, and the rest the whole job's. */
 FF_API ff_status ff_stats(ff_job* job, ff_job_stats* stats);
 
 /* ---- Regions: named arrays of blocks, zero until written ---- */
@@ -122,6 +141,10 @@ FF_API ff_status ff_create(ff_job* job, const char* name, const ff_region_option
                            ff_region** region);
 /* Another tenant's region is named "TENANT/NAME", and needs a grant. */
 FF_API ff_status ff_open(ff_job* job, const char* name, ff_region** region);
+/* With the id of a region that one of the job's processes has open, opens that very region, even
+ * if it is private or has been replaced. `name` is only for messages and traces. */
+FF_API uint64_t ff_region_id(const ff_region* region);
+FF_API ff_status ff_reopen(ff_job* job, uint64_t id, const char* name, ff_region** region);
 /* Ends the loading of a sealed region, and lets others open it. Whoever has a sealed region open
  * when another replaces it keeps reading the old one, which takes its room until they close it. */
 FF_API ff_status ff_seal(ff_region* region);
@@ -197,7 +220,7 @@ FF_API ff_status ff_scatter_add(ff_region* region, const uint64_t* offsets, size
 
 /* Says that these blocks will be read soon, in this order. Hints may be dropped. Those that wait
  * are dropped once the job reads later ones, or hints more after 200 ms of reading none. Returns
- * FF_UNAVAILABLE once the agent has been gone for a millisecond. */
+ * FF_UNAVAILABLE once the agent has been gone for as long as a read would wait. */
 FF_API ff_status ff_hint(ff_region* region, const uint64_t* blocks, size_t count);
 
 /* The same for the ranges of a coming ff_gather. A job may have 262,144 of them waiting. */

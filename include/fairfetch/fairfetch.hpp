@@ -46,6 +46,7 @@ class Region {
     ff_describe(get(), &result);
     return result;
   }
+  [[nodiscard]] std::uint64_t id() const { return ff_region_id(get()); }
   void read(std::uint64_t block, std::span<std::byte> out) const {
     check(ff_read(get(), block, sized(out, kBlockSize)));
   }
@@ -111,6 +112,13 @@ class Job {
     check(ff_attach(&options, &job));
     job_.reset(job, ff_detach);
   }
+  static Job join(const std::string& token, const char* credential = nullptr) {
+    ff_job* job = nullptr;
+    check(ff_join(token.c_str(), credential, &job));
+    return Job(*job);
+  }
+  [[nodiscard]] std::string token() const { return ff_job_token(get()); }
+  void inherit() const { check(ff_inherit(get())); }
 
   [[nodiscard]] Region create(const std::string& name, const ff_region_options& options) const {
     ff_region* region = nullptr;
@@ -120,6 +128,11 @@ class Job {
   [[nodiscard]] Region open(const std::string& name) const {
     ff_region* region = nullptr;
     check(ff_open(get(), name.c_str(), &region));
+    return {job_, region};
+  }
+  [[nodiscard]] Region reopen(std::uint64_t id, const std::string& name) const {
+    ff_region* region = nullptr;
+    check(ff_reopen(get(), id, name.c_str(), &region));
     return {job_, region};
   }
   void remove(const std::string& name) const { check(ff_delete(get(), name.c_str())); }
@@ -138,6 +151,8 @@ class Job {
   [[nodiscard]] ff_job* get() const { return job_.get(); }
 
  private:
+  explicit Job(ff_job& job) : job_(&job, ff_detach) {}
+
   std::shared_ptr<ff_job> job_;
 };
 

@@ -60,15 +60,28 @@ bool LocalSocket::send(std::string_view bytes, std::span<const int> files) const
   return send_packet(fd_.get(), std::as_bytes(std::span(bytes)), files);
 }
 
-std::optional<LocalSocket::Packet> LocalSocket::receive(Nanos timeout_ns) const {
+bool LocalSocket::send_patiently(std::string_view bytes) const {
+  while (!send(bytes)) {
+    if (has_hung_up()) return false;
+    pollfd writable{fd_.get(), POLLOUT | POLLRDHUP};
+    poll(&writable, 1, -1);
+  }
+  return true;
+}
+
+bool LocalSocket::wait(Nanos timeout_ns) const {
   const Nanos start = clock_now();
   pollfd readable{fd_.get(), POLLIN};
-  for (Nanos left = timeout_ns;; left = timeout_ns - (clock_now() - start)) {
-    if (left <= 0) return std::nullopt;
+  for (Nanos left = std::max<Nanos>(timeout_ns, 0); left >= 0;
+       left = timeout_ns - std::max<Nanos>(clock_now() - start, 1)) {
     const timespec wait{left / kSecond, left % kSecond};
-    if (ppoll(&readable, 1, timeout_ns == kNever ? nullptr : &wait, nullptr) > 0) break;
+    if (ppoll(&readable, 1, timeout_ns == kNever ? nullptr : &wait, nullptr) > 0) return true;
   }
+  return false;
+}
 
+std::optional<LocalSocket::Packet> LocalSocket::receive(Nanos timeout_ns) const {
+  if (!wait(timeout_ns)) return std::nullopt;
   Packet packet{std::string(kMaxMessageBytes, '\0')};
   packet.bytes.resize(
       receive_packet(fd_.get(), std::as_writable_bytes(std::span(packet.bytes)), &packet.files));

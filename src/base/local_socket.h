@@ -30,9 +30,15 @@ class LocalSocket {
 
   // Never blocks. False if the peer has gone, or does not read.
   [[nodiscard]] bool send(std::string_view bytes, std::span<const int> files = {}) const;
+  // Waits for room. False if the peer has gone.
+  [[nodiscard]] bool send_patiently(std::string_view bytes) const;
+  // Until there is a message, or the peer has gone. False if the time runs out. It looks even if
+  // there is no time.
+  [[nodiscard]] bool wait(Nanos timeout_ns) const;
   // Empty if the peer has gone, or the time runs out.
   [[nodiscard]] std::optional<Packet> receive(Nanos timeout_ns) const;
   [[nodiscard]] bool has_hung_up() const;
+  [[nodiscard]] int fd() const { return fd_.get(); }
   // Wakes any thread that waits on it.
   void shut_down() const;
 

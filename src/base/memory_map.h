@@ -21,12 +21,13 @@ class MemoryMap {
       : bytes_(map(nullptr, bytes, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1)),
         reservation_(bytes_.data(), Unmap{bytes}) {}
 
-  static MemoryMap of_file(int fd, std::size_t bytes, int protection, std::size_t alignment) {
+  static MemoryMap of_file(int fd, std::size_t bytes, int protection, std::size_t alignment,
+                           std::size_t offset = 0) {
     MemoryMap result(bytes + alignment, PROT_NONE);
     void* start = result.data();
     std::size_t room = result.size();
     std::align(alignment, bytes, start, room);
-    result.bytes_ = map(start, bytes, protection, MAP_SHARED | MAP_FIXED, fd);
+    result.bytes_ = map(start, bytes, protection, MAP_SHARED | MAP_FIXED, fd, offset);
     return result;
   }
 
@@ -46,8 +47,9 @@ class MemoryMap {
     void operator()(std::byte* start) const { ::munmap(start, bytes); }
   };
 
-  static std::span<std::byte> map(void* at, std::size_t bytes, int protection, int flags, int fd) {
-    void* start = ::mmap(at, bytes, protection, flags, fd, 0);
+  static std::span<std::byte> map(void* at, std::size_t bytes, int protection, int flags, int fd,
+                                  std::size_t offset = 0) {
+    void* start = ::mmap(at, bytes, protection, flags, fd, static_cast<off_t>(offset));
     if (start == MAP_FAILED) check_system(-1, fmt::format("can't map {} bytes", bytes), FF_FULL);
     return {static_cast<std::byte*>(start), bytes};
   }

@@ -6,6 +6,8 @@
 
 namespace ff {
 
+inline constexpr std::size_t kHugePage = std::size_t{2} << 20;
+
 enum class Sharing : std::uint8_t { kReadOnly, kReadWrite };
 
 // The holder of the descriptor can't resize it, so the agent's mapping never faults.
@@ -16,8 +18,9 @@ struct SharedMemory {
   MemoryMap memory;
 };
 
-MemoryMap map_shared(int fd, Sharing sharing);
-// Faults it all in, on huge pages where the kernel has them, so that no later access pays for that.
-void make_resident(const MemoryMap& memory, Sharing sharing);
+// The same, writable for all, and not yet mapped.
+FileDescriptor make_shared_file(const char* name, std::size_t bytes);
+// With no size, up to the end. A forked child does not get it.
+MemoryMap map_shared(int fd, Sharing sharing, std::size_t offset = 0, std::size_t bytes = 0);
 
 }  // namespace ff

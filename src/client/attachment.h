@@ -1,43 +1,50 @@
-// A job's connection to its agent, and the memory that they share.
+// A process's connection to one start of its agent, and the memory that they share.
 #pragma once
 
-#include <condition_variable>
-#include <deque>
-#include <mutex>
-
-#include "base/local_socket.h"
-#include "base/memory_map.h"
 #include "cache/cache_reader.h"
 #include "cache/piece_reader.h"
-#include "protocol/job_control.h"
-#include "protocol/job_rings.h"
+#include "client/agent_socket.h"
+#include "protocol/channel_table.h"
 
 namespace ff {
 
-// Thread-safe.
+// Thread-safe, but for calls on the socket.
 class Attachment {
  public:
-  explicit Attachment(const ff_job_options& options);
+  // Make it under the ForkGuard under which the files were received.
+  Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& call, const JobReply& greeting,
+             std::vector<FileDescriptor> files);
+  Attachment(const Attachment&) = delete;
+  Attachment& operator=(const Attachment&) = delete;
+  ~Attachment();
 
-  // Throws in a child of the process that attached. It shares the rings and the socket, so it would
-  // take the parent's answers for its own.
-  void require_own_process() const;
-  // Of a public call that starts now, however often it must ask the agent.
-  [[nodiscard]] Nanos call_deadline() const;
-  // Throws the agent's refusal.
-  JobReply call(const JobCall& request, Nanos deadline);
-  JobReply call(const JobCall& request) { return call(request, call_deadline()); }
-  [[nodiscard]] bool is_lost() const { return socket_.has_hung_up(); }
-  [[noreturn]] void fail_lost() const;
+  [[nodiscard]] AgentSocket& socket() const { return *socket_; }
+  [[nodiscard]] JobName job_name() const { return job_name_; }
+  [[nodiscard]] MemberId member() const { return member_; }
+  [[nodiscard]] bool is_lost() const { return socket_->is_lost(); }
+  // Whether the agent was told to stop, and did not just die.
+  [[nodiscard]] bool has_stopped() const { return rings().is_stopping != 0; }
+
+  // Once another has taken its place: frees the cache, which idle threads would otherwise hold on
+  // to. It then reads as zeros, so whoever copies from it must check is_retired afterwards.
+  void retire();
+  [[nodiscard]] bool is_retired() const { return is_retired_.load(std::memory_order_relaxed); }
 
   [[nodiscard]] const CacheReader& cache() const { return cache_; }
   [[nodiscard]] const PieceReader& pieces() const { return pieces_; }
-  [[nodiscard]] std::size_t cache_blocks() const { return attach_.cache_blocks; }
+  [[nodiscard]] std::size_t cache_blocks() const { return cache_blocks_; }
   [[nodiscard]] const LeaseTable& leases() const {
     return *reinterpret_cast<const LeaseTable*>(leases_.data());
   }
   [[nodiscard]] int beacon() const { return files_[kBeaconFile].get(); }
-  [[nodiscard]] JobRings& rings() const { return *reinterpret_cast<JobRings*>(rings_.data()); }
+
+  [[nodiscard]] JobRings& rings() const { return channels_.rings(); }
+  [[nodiscard]] Channel& channel(std::uint32_t number) const { return channels_[number]; }
+  // One that no other thread of the job has. It is this process's until that ends or detaches.
+  std::uint32_t take_channel();
+  // Waits until the agent has counted this process's accesses so far, or has gone.
+  void await_events(Nanos deadline) const;
+
   // Each makes a system call only if that thread of the agent is not polling the job.
   void wake_demand() const { ring(rings().demand_listener, kDemandBell); }
   void wake_planner() const { ring(rings().planner_listener, kPlannerBell); }
@@ -45,36 +52,27 @@ class Attachment {
   void recall_planner() const {
     if (rings().planner_listener.load(std::memory_order_relaxed) == Listener::kAway) wake_planner();
   }
+  // For a long wait. Another process may have taken it upon itself to ring, and then been paused.
+  void ring_anyway() const;
 
-  [[nodiscard]] Nanos timeout_ns() const { return attach_.timeout_ms * kMillisecond; }
+  [[nodiscard]] Nanos timeout_ns() const { return timeout_ns_; }
   [[nodiscard]] bool may_spin() const { return may_spin_; }
 
  private:
-  class Turn;
-
-  std::vector<FileDescriptor> greet();
-  // Both throw if no reply comes by the deadline. `opens` says that it will hold a handle.
-  LocalSocket::Packet exchange(const std::string& request, bool opens, Nanos deadline,
-                               bool waits_behind_others = true);
-  LocalSocket::Packet receive(Nanos deadline);
-  void send(const std::string& request, bool opens);
-  [[noreturn]] void fail_silent() const;
   void ring(std::atomic<Listener>& listener, JobFile bell) const;
+  void close(JobFile file);
 
-  std::uint32_t forks_at_attach_;
-  std::filesystem::path path_;
-  LocalSocket socket_;
-  AttachCall attach_;
-  Nanos call_timeout_ns_;
-  std::mutex turn_mutex_;
-  std::condition_variable turn_ended_;
-  bool is_calling_ = false;
-  std::deque<bool> owed_;  // For each reply still to come, whether it opens a region.
-  bool may_spin_ = false;
+  std::unique_ptr<AgentSocket> socket_;
+  JobName job_name_;
+  MemberId member_;
+  std::size_t cache_blocks_;
+  Nanos timeout_ns_;
+  bool may_spin_;
+  std::atomic<bool> is_retired_ = false;
   std::vector<FileDescriptor> files_;
   MemoryMap leases_;
   MemoryMap cache_memory_;
-  MemoryMap rings_;
+  ChannelTable channels_;
   CacheReader cache_;
   PieceReader pieces_;
 };

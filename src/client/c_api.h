@@ -11,11 +11,10 @@ struct ff_region {
 };
 
 struct ff_job {
-  explicit ff_job(const ff_job_options& options) : client(options) {}
+  explicit ff_job(ff::JobIdentity identity) : client(std::move(identity)) {}
 
   ff::ClientJob client;
-  std::mutex mutex;
-  std::list<ff_region> regions;
+  std::list<ff_region> regions;  // A ForkGuard guards it.
 };
 
 namespace ff {

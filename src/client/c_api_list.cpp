@@ -4,10 +4,10 @@
 ff_status ff_list(ff_job* job, ff_region_entry** entries, size_t* count) {
   return ff::guarded([&] {
     ff::require(job, entries, count);
-    const ff::Nanos deadline = job->client.agent().call_deadline();
+    const ff::Nanos deadline = job->client.link().call_deadline();
     std::vector<ff_region_entry> all;
     for (ff::JobCall call{.verb = ff::JobVerb::kList};;) {
-      const ff::JobReply reply = job->client.agent().call(call, deadline);
+      const ff::JobReply reply = job->client.link().call(call, deadline);
       if (reply.listed.empty()) break;
       for (const ff::ListedRegion& region : reply.listed) {
         ff_region_entry& entry = all.emplace_back(ff_region_entry{

@@ -1,5 +1,6 @@
 // The C ABI's calls on jobs and regions.
 #include "client/c_api.h"
+#include "client/forks.h"
 
 using ff::fail;
 using ff::guarded;
@@ -12,17 +13,8 @@ namespace {
 thread_local std::string last_error;
 
 ff_region* add_region(ff_job* job, const ff::JobCall& call) {
-  const ff::JobReply reply = job->client.agent().call(call);
-  const ff::RegionInfo& info = reply.region;
-  auto handle = std::make_shared<ff::RegionHandle>();
-  handle->name = call.name;
-  handle->id = info.id;
-  handle->at_agent = reply.handle;
-  handle->size_bytes = info.size_bytes;
-  handle->blocks = info.blocks();
-  handle->kind = info.kind;
-  handle->writable = info.writable;
-  const std::scoped_lock lock(job->mutex);
+  auto handle = job->client.link().open(call);
+  const ff::ForkGuard guard;
   return &job->regions.emplace_back(ff_region{job, std::move(handle)});
 }
 
@@ -30,27 +22,33 @@ void publish(ff_region* region, RegionKind kind, std::string_view otherwise) {
   require(region);
   ff::RegionHandle& handle = *region->handle;
   if (handle.kind != kind) fail(FF_INVALID, "region '{}' {}", handle.name, otherwise);
-  if (kind == RegionKind::kSealed && handle.has_unknown_write) {
-    fail(FF_WRITE_UNKNOWN, "can't seal region '{}' after a write with an unknown outcome",
+  ff::AgentLink& link = region->job->client.link();
+  if (!handle.is_owner) {
+    fail(FF_INVALID, "region '{}' is already published, or is another process's to publish",
          handle.name);
   }
-  handle.writable = region->job->client.agent()
-                        .call({.verb = JobVerb::kPublish, .handle = handle.at_agent})
-                        .region.writable;
+  // The checks come after each reopening, since a new agent knows of no write to the last.
+  const auto check = [&] {
+    if (handle.refusal != FF_OK) fail(handle.refusal, "region '{}' was deleted", handle.name);
+    if (kind != RegionKind::kSealed) return;
+    if (handle.was_reopened && handle.loading_writes != 0) {
+      fail(FF_INVALID, "can't seal region '{}' while writes to it are pending", handle.name);
+    }
+    if (handle.has_unknown_write) {
+      fail(FF_WRITE_UNKNOWN, "can't seal region '{}' after a write with an unknown outcome",
+           handle.name);
+    }
+  };
+  handle.writable =
+      link.call({.verb = JobVerb::kPublish, .handle = handle.number}, link.call_deadline(), check)
+          .region.writable;
+  handle.is_owner = false;
 }
 
 void close_by(ff_region* region, ff::Nanos deadline) {
   ff_job* job = region->job;
-  // If this fails the agent is gone, or closes the region later. The caller may be cleaning up
-  // after an error, and still want its message.
-  std::string earlier_error = last_error;
-  region->handle->is_closed = true;
-  guarded([&] {
-    job->client.agent().call({.verb = JobVerb::kClose, .handle = region->handle->at_agent},
-                             deadline);
-  });
-  last_error.swap(earlier_error);
-  const std::scoped_lock lock(job->mutex);
+  job->client.close(*region->handle, deadline);
+  const ff::ForkGuard guard;
   job->regions.remove_if([&](const ff_region& open) { return &open == region; });
 }
 
@@ -73,14 +71,31 @@ const char* ff_last_error() { return last_error.c_str(); }
 ff_status ff_attach(const ff_job_options* options, ff_job** job) {
   return guarded([&] {
     require(job);
-    *job = new ff_job(options != nullptr ? *options : ff_job_options{});
+    *job =
+        new ff_job(ff::JobIdentity::from_options(options != nullptr ? *options : ff_job_options{}));
+  });
+}
+
+const char* ff_job_token(const ff_job* job) { return job->client.token().c_str(); }
+
+ff_status ff_join(const char* token, const char* credential, ff_job** job) {
+  return guarded([&] {
+    require(token, job);
+    *job = new ff_job(ff::JobIdentity::from_token(token, credential));
+  });
+}
+
+ff_status ff_inherit(ff_job* job) {
+  return guarded([&] {
+    require(job);
+    job->client.inherit();
   });
 }
 
 void ff_detach(ff_job* job) {
   if (job == nullptr) return;
   // Closing each in turn means that their names and space are free by the time this returns.
-  const ff::Nanos deadline = job->client.agent().call_deadline();
+  const ff::Nanos deadline = job->client.call_deadline();
   while (!job->regions.empty()) close_by(&job->regions.front(), deadline);
   delete job;
 }
@@ -118,6 +133,19 @@ ff_status ff_open(ff_job* job, const char* name, ff_region** region) {
   });
 }
 
+uint64_t ff_region_id(const ff_region* region) { return region->handle->id; }
+
+ff_status ff_reopen(ff_job* job, uint64_t id, const char* name, ff_region** region) {
+  return guarded([&] {
+    require(job, name, region);
+    if (!std::in_range<ff::RegionId>(id)) fail(FF_NOT_FOUND, "no region has id {}", id);
+    *region = add_region(job, {.verb = JobVerb::kReopen,
+                               .name = name,
+                               .region = static_cast<ff::RegionId>(id),
+                               .writable = true});
+  });
+}
+
 ff_status ff_seal(ff_region* region) {
   return guarded([&] { publish(region, RegionKind::kSealed, "was not created to be sealed"); });
 }
@@ -129,7 +157,7 @@ ff_status ff_publish(ff_region* region) {
 ff_status ff_delete(ff_job* job, const char* name) {
   return guarded([&] {
     require(job, name);
-    job->client.agent().call({.verb = JobVerb::kDelete, .name = name});
+    job->client.link().call({.verb = JobVerb::kDelete, .name = name}, job->client.call_deadline());
   });
 }
 
@@ -137,16 +165,16 @@ ff_status ff_declare_index(ff_region* index, size_t id_bytes, ff_region* target,
   return guarded([&] {
     require(index, target);
     if (index->job != target->job) fail(FF_INVALID, "the two regions belong to different jobs");
-    index->job->client.agent().call({.verb = JobVerb::kDeclareIndex,
-                                     .handle = index->handle->at_agent,
-                                     .target = target->handle->at_agent,
-                                     .id_bytes = id_bytes,
-                                     .row_bytes = row_bytes});
+    index->job->client.link().declare_index({.verb = JobVerb::kDeclareIndex,
+                                             .handle = index->handle->number,
+                                             .target = target->handle->number,
+                                             .id_bytes = id_bytes,
+                                             .row_bytes = row_bytes});
   });
 }
 
 void ff_close(ff_region* region) {
-  if (region != nullptr) close_by(region, region->job->client.agent().call_deadline());
+  if (region != nullptr) close_by(region, region->job->client.call_deadline());
 }
 
 void ff_describe(const ff_region* region, ff_region_info* info) {

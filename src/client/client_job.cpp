@@ -1,19 +1,21 @@
 #include "client/client_job.h"
 
-#include <thread>
-
 #include "base/clock.h"
+#include "base/zeroed_array.h"
+#include "client/forks.h"
 
 namespace ff {
 namespace {
+
+constexpr std::uint32_t kMaxThreads = 1 << 15;  // In a process, over all its jobs.
 
 // A small number that no other running thread of the process has.
 class ThreadNumber {
  public:
   ThreadNumber() {
-    while (taken[value_].exchange(true)) {
-      if (++value_ == ClientJob::kMaxThreads) {
-        fail(FF_LIMIT, "more than {} running threads use fairfetch", ClientJob::kMaxThreads);
+    while (taken[value_].load(std::memory_order_relaxed) || taken[value_].exchange(true)) {
+      if (++value_ == kMaxThreads) {
+        fail(FF_LIMIT, "more than {} running threads use fairfetch", kMaxThreads);
       }
     }
   }
@@ -23,89 +25,118 @@ class ThreadNumber {
 
   [[nodiscard]] std::uint32_t value() const { return value_; }
 
-  // Calls `use` if no running thread has the number, and keeps it from any meanwhile.
-  template <typename Use>
-  static void if_free(std::uint32_t number, const Use& use) {
-    if (taken[number].exchange(true)) return;
-    use();
-    taken[number] = false;
-  }
-
  private:
-  static inline std::array<std::atomic<bool>, ClientJob::kMaxThreads> taken{};
+  static inline std::array<std::atomic<bool>, kMaxThreads> taken{};
   std::uint32_t value_ = 0;
 };
 
-// Keeps the streams that threads get by default apart from the small numbers that programs choose.
-constexpr std::uint32_t kThreadStreams = 1U << 30;
 thread_local std::optional<std::uint32_t> chosen_stream;
+
+// The agent's part of ff_job_stats, but for the predictor's size.
+constexpr std::array kAgentCounts{
+    &ff_job_stats::fetched_blocks,     &ff_job_stats::prefetched_blocks,
+    &ff_job_stats::used_prefetches,    &ff_job_stats::late_prefetches,
+    &ff_job_stats::dropped_prefetches, &ff_job_stats::predictor_ns};
 
 }  // namespace
 
+struct ClientJob::Local {
+  explicit Local(std::unique_ptr<AgentLink> agent_link) : link(std::move(agent_link)) {}
+
+  Cursor& add_cursor(std::uint32_t thread) {
+    auto agent = link->attachment();
+    const std::scoped_lock lock(mutex);
+    start_trace();
+    cursors.push_back(std::make_unique<Cursor>(*link, std::move(agent), trace.get()));
+    return *(by_thread[thread] = cursors.back().get());
+  }
+  void start_trace() {
+    if (!std::exchange(has_looked_for_trace, true)) trace = TraceRecorder::from_environment();
+  }
+
+  const std::unique_ptr<AgentLink> link;
+  ZeroedArray<Cursor*> by_thread{kMaxThreads};
+
+  std::mutex mutex;
+  bool has_looked_for_trace = false;
+  std::unique_ptr<TraceRecorder> trace;
+  std::vector<std::unique_ptr<Cursor>> cursors;
+  // Each start of the agent counts from zero. What was last seen of the earlier ones is added.
+  std::uint32_t counting_start = 0;
+  ff_job_stats earlier{};
+  ff_job_stats last{};
+};
+
 void set_thread_stream(std::uint32_t stream) { chosen_stream = stream; }
 
+ClientJob::ClientJob(JobIdentity identity)
+    : forks_(fork_count()),
+      local_(std::make_unique<Local>(std::make_unique<AgentLink>(std::move(identity)))),
+      token_(local_->link->identity().token()) {
+  local_->start_trace();
+}
+
+// A child leaves its copy of the parent's state alone. See forks.h.
+ClientJob::~ClientJob() {
+  if (forks_ != fork_count()) std::ignore = local_.release();
+}
+
+void ClientJob::inherit() {
+  if (forks_ == fork_count()) return;
+  auto own = std::make_unique<Local>(AgentLink::inherit(*local_->link));
+  const ForkGuard guard;
+  std::ignore = std::exchange(local_, std::move(own)).release();
+  forks_ = fork_count();
+}
+
+ClientJob::Local& ClientJob::local() {
+  if (forks_ != fork_count()) {
+    fail(FF_INVALID, "this job was attached before a fork: call ff_inherit, or attach again");
+  }
+  return *local_;
+}
+
+Nanos ClientJob::call_deadline() const { return local_->link->call_deadline(); }
+
+AgentLink& ClientJob::link() { return *local().link; }
+
 Cursor& ClientJob::cursor() {
-  agent_.require_own_process();
+  Local& own = local();
   thread_local const ThreadNumber thread;
-  Cursor* found = by_thread_[thread.value()];
-  Cursor& cursor = found != nullptr ? *found : add_cursor(thread.value());
-  cursor.set_stream(chosen_stream.value_or(kThreadStreams + thread.value()));
+  Cursor* found = own.by_thread[thread.value()];
+  Cursor& cursor = found != nullptr ? *found : own.add_cursor(thread.value());
+  cursor.prepare(chosen_stream);
   return cursor;
 }
 
-Cursor& ClientJob::add_cursor(std::uint32_t thread) {
-  const std::scoped_lock lock(mutex_);
-  if (cursors_.size() == kMaxChannels) return inherit_cursor(thread);
-  const auto channel = static_cast<std::uint32_t>(cursors_.size());
-  cursors_.push_back(std::make_unique<Cursor>(agent_, channel, trace_.get()));
-  agent_.rings().channels_used = channel + 1;
-  return *(by_thread_[thread] = cursors_.back().get());
-}
-
-// From a thread that has ended, and whose number went to no later one.
-Cursor& ClientJob::inherit_cursor(std::uint32_t thread) {
-  for (std::uint32_t other = 0; other < kMaxThreads; ++other) {
-    if (by_thread_[other] == nullptr) continue;
-    ThreadNumber::if_free(other, [&] { std::swap(by_thread_[thread], by_thread_[other]); });
-    if (by_thread_[thread] != nullptr) return *by_thread_[thread];
-  }
-  fail(FF_LIMIT, "more than {} running threads use one job", kMaxChannels);
-}
-
-// A copy, so that a thread's first read never waits for another's ff_stats.
-std::vector<const Cursor*> ClientJob::all_cursors() {
-  std::vector<const Cursor*> all;
-  const std::scoped_lock lock(mutex_);
-  all.reserve(cursors_.size());
-  for (const auto& cursor : cursors_) all.push_back(cursor.get());
-  return all;
+void ClientJob::close(RegionHandle& handle, Nanos deadline) {
+  handle.is_closed = true;
+  if (forks_ == fork_count()) local_->link->close(handle, deadline);
 }
 
 ff_job_stats ClientJob::stats() {
-  agent_.require_own_process();
-  ff_job_stats stats{};
-  const Nanos deadline = clock_now() + agent_.timeout_ns();
-  const Nanos call_deadline = agent_.call_deadline();
-  for (const Cursor* cursor : all_cursors()) {
+  Local& own = local();
+  const Nanos deadline = clock_now() + own.link->identity().timeout_ns();
+  const Nanos whole_deadline = call_deadline();
+  own.link->attachment()->await_events(deadline);
+  const JobReply reply = own.link->call({.verb = JobVerb::kStats}, whole_deadline);
+  ff_job_stats stats{.fetched_blocks = reply.stats.fetched_blocks,
+                     .prefetched_blocks = reply.stats.prefetched_blocks,
+                     .used_prefetches = reply.stats.used_prefetches,
+                     .late_prefetches = reply.stats.late_prefetches,
+                     .dropped_prefetches = reply.stats.dropped_prefetches,
+                     .predictor_ns = reply.predictor_ns,
+                     .predictor_bytes = reply.predictor_bytes};
+
+  const std::scoped_lock lock(own.mutex);
+  if (std::exchange(own.counting_start, reply.start) != reply.start) own.earlier = own.last;
+  for (const auto count : kAgentCounts) stats.*count += own.earlier.*count;
+  for (const auto& cursor : own.cursors) {
     stats.reads += cursor->counts().reads;
     stats.writes += cursor->counts().writes;
     stats.demand_reads += cursor->counts().misses;
-    for (const std::uint32_t events = cursor->events_sent(); !cursor->has_drained(events);) {
-      if (agent_.is_lost()) agent_.fail_lost();
-      if (clock_now() > deadline) fail(FF_TIMEOUT, "the agent did not answer in time");
-      agent_.wake_planner();
-      std::this_thread::sleep_for(std::chrono::microseconds(50));
-    }
   }
-  const JobReply reply = agent_.call({.verb = JobVerb::kStats}, call_deadline);
-  stats.fetched_blocks = reply.stats.fetched_blocks;
-  stats.prefetched_blocks = reply.stats.prefetched_blocks;
-  stats.used_prefetches = reply.stats.used_prefetches;
-  stats.late_prefetches = reply.stats.late_prefetches;
-  stats.dropped_prefetches = reply.stats.dropped_prefetches;
-  stats.predictor_ns = reply.predictor_ns;
-  stats.predictor_bytes = reply.predictor_bytes;
-  return stats;
+  return own.last = stats;
 }
 
 }  // namespace ff

@@ -1,4 +1,4 @@
-// An attached job, with a cursor for each thread that uses it.
+// A job as one process has it, with a cursor for each thread that uses it.
 #pragma once
 
 #include "client/cursor.h"
@@ -7,29 +7,33 @@ namespace ff {
 
 void set_thread_stream(std::uint32_t stream);
 
-// Thread-safe.
+// Thread-safe, but for `inherit`.
 class ClientJob {
  public:
-  static constexpr std::uint32_t kMaxThreads = 1 << 14;  // In a process, over all its jobs.
+  explicit ClientJob(JobIdentity identity);
+  ClientJob(const ClientJob&) = delete;
+  ClientJob& operator=(const ClientJob&) = delete;
+  ~ClientJob();
 
-  explicit ClientJob(const ff_job_options& options)
-      : agent_(options), trace_(TraceRecorder::from_environment()) {}
+  // In a forked child. Until then, `link`, `cursor` and `stats` throw there.
+  void inherit();
 
+  [[nodiscard]] const std::string& token() const { return token_; }
+  [[nodiscard]] Nanos call_deadline() const;
+  AgentLink& link();
   // The calling thread's. One that an ended thread leaves behind goes to a later thread.
   Cursor& cursor();
-  Attachment& agent() { return agent_; }
+  void close(RegionHandle& handle, Nanos deadline);
   ff_job_stats stats();
 
  private:
-  Cursor& add_cursor(std::uint32_t thread);
-  Cursor& inherit_cursor(std::uint32_t thread);
-  std::vector<const Cursor*> all_cursors();
+  struct Local;
 
-  Attachment agent_;
-  std::unique_ptr<TraceRecorder> trace_;
-  std::array<Cursor*, kMaxThreads> by_thread_{};
-  std::mutex mutex_;
-  std::vector<std::unique_ptr<Cursor>> cursors_;  // By channel.
+  Local& local();
+
+  std::uint32_t forks_;  // Of the process to which `local_` belongs.
+  std::unique_ptr<Local> local_;
+  std::string token_;
 };
 
 }  // namespace ff

@@ -18,17 +18,11 @@ constexpr Nanos kWatchLimit = 12 * kMicrosecond;
 constexpr Nanos kAgentCheckPeriod = 50 * kMillisecond;
 // The agent enforces the deadline. This is for when it is paused.
 constexpr Nanos kDeadlineGrace = 250 * kMillisecond;
-// Calls that never wait look for the agent's end this often, at the cost of a system call.
-constexpr Nanos kAgentGlancePeriod = kMillisecond;
 constexpr Nanos kHintPatience = 10 * kMillisecond;
 
 // Only one thread writes a count, so it needs no locked instruction.
 void bump(std::atomic<std::uint64_t>& count, std::size_t by = 1) {
   count.store(count.load(std::memory_order_relaxed) + by, std::memory_order_relaxed);
-}
-
-bool is_pending(std::uint32_t state) {
-  return state == FF_PENDING || state == kTicketAsleep || state == kTicketMakingWay;
 }
 
 std::string_view explain(Status status) {
@@ -38,7 +32,9 @@ std::string_view explain(Status status) {
     case FF_INVALID:
       return "the region was closed meanwhile";
     case FF_UNAVAILABLE:
-      return "the agent is stopping";
+      return "the agent has stopped, and is not back yet";
+    case FF_DENIED:
+      return "its grant had ended when the agent started again";
     case FF_READ_ONLY:
       return "the region is read-only";
     case FF_FULL:
@@ -60,57 +56,35 @@ std::string_view explain(Status status) {
 
 }  // namespace
 
-void RegionHandle::fail_out_of_range(std::uint64_t block) const {
-  fail(FF_OUT_OF_RANGE, "block {} is out of range: region '{}' has {} blocks", block, name, blocks);
+Cursor::Cursor(AgentLink& link, std::shared_ptr<Attachment> agent, TraceRecorder* trace)
+    : link_(link), trace_(trace), clock_(*agent) {
+  move_to(std::move(agent));
 }
-
-void RegionHandle::check(std::span<const std::uint64_t> offsets, std::size_t length) const {
-  const std::uint64_t last = offsets.empty() ? 0 : std::ranges::max(offsets);
-  if (!offsets.empty() && (length > size_bytes || last > size_bytes - length)) {
-    fail(FF_OUT_OF_RANGE, "{} bytes at offset {} are out of range: region '{}' has {} bytes",
-         length, last, name, size_bytes);
-  }
-}
-
-void RegionHandle::check_writable() const {
-  if (writable) return;
-  fail(FF_READ_ONLY, "can't write to region '{}': it is {}", name,
-       kind == RegionKind::kSealed ? "sealed" : "granted for reading only");
-}
-
-Cursor::Cursor(const Attachment& agent, std::uint32_t channel, TraceRecorder* trace)
-    : agent_(agent), channel_(agent.rings().channels[channel]), trace_(trace) {}
 
 std::optional<Nanos> Cursor::look_up(BlockKey key, std::size_t offset, std::span<std::byte> out) {
-  const auto sighting = agent_.cache().copy(key, offset, out);
+  const auto sighting = agent_->cache().copy(key, offset, out);
   if (!sighting) return std::nullopt;
   const Nanos now = clock_now();
   const Nanos lease_time = sighting->lessors.any() ? clock_.lease_time(now) : 0;
-  if (!CacheReader::confirm(*sighting, agent_.leases(), lease_time)) return std::nullopt;
+  if (!CacheReader::confirm(*sighting, agent_->leases(), lease_time) || agent_->is_retired())
+    return std::nullopt;
   return now;
-}
-
-void Cursor::require_agent(Nanos now) {
-  if (now >= last_glance_ && now < last_glance_ + kAgentGlancePeriod) return;
-  if (agent_.is_lost()) agent_.fail_lost();
-  last_glance_ = now;
-  clock_.check(now);
 }
 
 bool Cursor::peek(BlockKey key, std::span<std::byte> out) {
   if (look_up(key, 0, out)) return true;
-  require_agent(clock_now());
+  has_agent(clock_now());
   return false;
 }
 
 void Cursor::pass(BlockKey key) {
-  require_agent(clock_now());
+  if (!has_agent(clock_now())) return;
   push_event(EventKind::kPass, key, 0);
-  agent_.wake_planner();
+  wake_planner();
 }
 
 void Cursor::touch(const RegionHandle& region, BlockKey key) {
-  require_agent(clock_now());
+  if (!has_agent(clock_now())) return;
   std::byte unused{};
   if (const auto now = look_up(key, 0, {&unused, 0})) note(EventKind::kHit, region, key, *now);
 }
@@ -123,8 +97,8 @@ std::optional<ff_ticket> Cursor::start_read(const std::shared_ptr<RegionHandle>&
     return std::nullopt;
   }
   const ff_ticket ticket = take_ticket({region, key, RequestKind::kRead, offset, out});
-  const bool watches = may_watch && agent_.may_spin() && agent_.cache().is_due(key);
-  if (!watches) submit(ticket, 0);
+  const bool watches = may_watch && agent_->may_spin() && agent_->cache().is_due(key);
+  if (!watches) submit(ticket);
   const Nanos now = clock_now();
   if (watches) tickets_[ticket].watch_until = now + kWatchLimit;
   begin(ticket, now);
@@ -138,8 +112,9 @@ ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, Block
   // Copied first, so that the checksum fits even if another thread is changing the data.
   std::array<std::byte, kBlockBytes> block;
   std::ranges::copy(data, block.begin());
-  copy_for_other_core(channel_.blocks[ticket].data(), block);
-  submit(ticket, checksum(key, block));
+  copy_for_other_core(channel_->blocks[ticket].data(), block);
+  tickets_[ticket].crc = checksum(key, block);
+  submit(ticket);
   begin(ticket, clock_now());
   return ticket;
 }
@@ -150,7 +125,8 @@ ff_ticket Cursor::start_patches(const std::shared_ptr<RegionHandle>& region, Blo
   const ff_ticket ticket = take_ticket({region, first, RequestKind::kPatch});
   PatchRequest request{.op = static_cast<std::uint32_t>(op)};
   request.bytes = pack(std::span(slot(ticket).bytes).first(kMaxWriteBytes));
-  submit(ticket, std::bit_cast<std::uint32_t>(request));
+  tickets_[ticket].crc = std::bit_cast<std::uint32_t>(request);
+  submit(ticket);
   set_deadlines(ticket, clock_now());
   return ticket;
 }
@@ -166,7 +142,7 @@ ff_ticket Cursor::start_pieces(const std::shared_ptr<RegionHandle>& region,
   const ff_ticket ticket = take_ticket({region, count, RequestKind::kReadPieces});
   std::ranges::copy(pieces, slot(ticket).pieces.begin());
   std::fill_n(slot(ticket).skipped.begin(), pieces.size(), 0);
-  submit(ticket, 0);
+  submit(ticket);
   set_deadlines(ticket, clock_now());
   return ticket;
 }
@@ -174,7 +150,7 @@ ff_ticket Cursor::start_pieces(const std::shared_ptr<RegionHandle>& region,
 void Cursor::hint_pieces(const std::shared_ptr<RegionHandle>& region,
                          std::span<const Piece> pieces) {
   const Nanos now = clock_now();
-  require_agent(now);
+  if (!has_agent(now)) return;
   while (!pieces.empty()) {
     // It leaves the tickets that have slots to the reads that follow.
     while (!has_free_ticket() || std::countr_zero(free_tickets_) >= int{kFirstSlotTicket}) {
@@ -184,15 +160,15 @@ void Cursor::hint_pieces(const std::shared_ptr<RegionHandle>& region,
     const auto part = pieces.first(std::min(pieces.size(), kBlockBytes / sizeof(Piece)));
     const BlockKey count{region->id, static_cast<std::uint32_t>(part.size())};
     const ff_ticket ticket = take_ticket({region, count, RequestKind::kHintPieces});
-    std::ranges::copy(std::as_bytes(part), channel_.blocks[ticket].begin());
-    submit(ticket, 0);
+    std::ranges::copy(std::as_bytes(part), channel_->blocks[ticket].begin());
+    submit(ticket);
     abandon(ticket);
     pieces = pieces.subspan(part.size());
   }
 }
 
 Density& Cursor::density() {
-  return density_ ? *density_ : density_.emplace(agent_.cache_blocks());
+  return density_ ? *density_ : density_.emplace(agent_->cache_blocks());
 }
 
 void Cursor::count_reads(std::size_t reads, std::size_t misses) {
@@ -204,7 +180,7 @@ void Cursor::count_reads(std::size_t reads, std::size_t misses) {
 bool Cursor::has_free_ticket() {
   for (std::uint64_t rest = abandoned_tickets_; rest != 0; rest &= rest - 1) {
     const int ticket = std::countr_zero(rest);
-    if (is_pending(channel_.tickets[ticket].load(std::memory_order_acquire))) continue;
+    if (is_pending(channel_->tickets[ticket].load(std::memory_order_acquire))) continue;
     abandoned_tickets_ &= ~(std::uint64_t{1} << ticket);
     free_tickets_ |= std::uint64_t{1} << ticket;
   }
@@ -217,29 +193,38 @@ ff_ticket Cursor::take_ticket(Ticket details) {
     if (abandoned_tickets_ == 0) {
       fail(FF_LIMIT, "this thread has {} operations pending", std::popcount(~free_tickets_));
     }
-    if (agent_.is_lost()) agent_.fail_lost();
-    details.deadline = std::min(details.deadline, clock_now() + agent_.timeout_ns());
+    if (agent_->is_lost()) enter_limbo();
+    details.deadline = std::min(details.deadline, clock_now() + agent_->timeout_ns());
     if (clock_now() > details.deadline) fail(FF_TIMEOUT, "{}", explain(FF_TIMEOUT));
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
   const ff_ticket ticket =
       details.needs_slot() ? std::bit_width(free_tickets_) - 1 : std::countr_zero(free_tickets_);
   free_tickets_ &= ~(std::uint64_t{1} << ticket);
+  if (details.is_loading()) ++details.region->loading_writes;
   tickets_[ticket] = std::move(details);
   return ticket;
 }
 
-void Cursor::submit(ff_ticket ticket, std::uint32_t crc) {
-  const Ticket& details = tickets_[ticket];
-  channel_.tickets[ticket].store(FF_PENDING, std::memory_order_relaxed);
-  RequestRecord& request = channel_.requests[requests_sent_ % kTickets];
+Cursor::Ticket Cursor::release(ff_ticket ticket) {
+  Ticket details = std::exchange(tickets_[ticket], {});
+  if (details.is_loading()) --details.region->loading_writes;
+  return details;
+}
+
+void Cursor::submit(ff_ticket ticket) {
+  if (limbo_) return channel_->tickets[ticket].store(FF_UNAVAILABLE);
+  Ticket& details = tickets_[ticket];
+  channel_->tickets[ticket].store(FF_PENDING, std::memory_order_relaxed);
+  RequestRecord& request = channel_->requests[requests_sent_ % kTickets];
   request.ticket.store(ticket, std::memory_order_relaxed);
   request.key.store(details.key.bits(), std::memory_order_relaxed);
   request.kind.store(details.kind, std::memory_order_relaxed);
   request.unseen_reads.store(std::exchange(unseen_reads_, 0), std::memory_order_relaxed);
-  request.crc.store(crc, std::memory_order_relaxed);
-  request.position.store(++requests_sent_, std::memory_order_release);
-  agent_.wake_demand();
+  request.crc.store(details.crc, std::memory_order_relaxed);
+  request.position.store(details.position = ++requests_sent_, std::memory_order_release);
+  agent_->rings().requests.add_surely(number_);
+  agent_->wake_demand();
 }
 
 void Cursor::begin(ff_ticket ticket, Nanos now) {
@@ -252,8 +237,8 @@ void Cursor::begin(ff_ticket ticket, Nanos now) {
 
 void Cursor::set_deadlines(ff_ticket ticket, Nanos now) {
   Ticket& details = tickets_[ticket];
-  details.give_up_at = std::min(details.deadline, now + agent_.timeout_ns() + kDeadlineGrace);
-  details.deadline = std::min(details.deadline, now + agent_.timeout_ns());
+  details.give_up_at = std::min(details.deadline, now + agent_->timeout_ns() + kDeadlineGrace);
+  details.deadline = std::min(details.deadline, now + agent_->timeout_ns());
   details.next_check = now + kAgentCheckPeriod;
 }
 
@@ -264,20 +249,22 @@ bool Cursor::watch(ff_ticket ticket) {
   if (look_up(details.key, details.offset, details.out)) return true;
   if (clock_now() >= details.watch_until) {
     details.watch_until = 0;
-    submit(ticket, 0);
+    submit(ticket);
   }
   return false;
 }
 
-bool Cursor::poll(ff_ticket ticket) {
+bool Cursor::poll(ff_ticket ticket, Nanos patience_ns) {
   if (ticket >= kTickets || !tickets_[ticket].region) {
     fail(FF_INVALID, "this thread has no operation pending with ticket {}", ticket);
   }
   std::uint32_t state = FF_OK;
   if (tickets_[ticket].watch_until != 0) {
     if (!watch(ticket)) return false;
-  } else if (state = channel_.tickets[ticket].load(std::memory_order_acquire); is_pending(state)) {
+  } else if (state = channel_->tickets[ticket].load(std::memory_order_acquire); is_pending(state)) {
     check_agent(ticket, clock_now());
+    return false;
+  } else if (state == FF_UNAVAILABLE && awaits_agent(ticket, patience_ns)) {
     return false;
   }
   free_tickets_ |= std::uint64_t{1} << ticket;
@@ -290,12 +277,12 @@ void Cursor::wait(ff_ticket ticket) {
     if (poll(ticket)) return;
     relax_cpu();
   } while (tickets_[ticket].watch_until != 0);
-  std::atomic<std::uint32_t>& state = channel_.tickets[ticket];
-  const int agent_core = agent_.rings().demand_core.load(std::memory_order_relaxed) - 1;
+  const int agent_core = agent_->rings().demand_core.load(std::memory_order_relaxed) - 1;
   const bool is_in_the_way = agent_core != kNoCore && agent_core == sched_getcpu();
-  if (!is_in_the_way) spin_while_pending(state, agent_core != kNoCore);
+  if (!is_in_the_way) spin_while_pending(channel_->tickets[ticket], agent_core != kNoCore);
   const std::uint32_t asleep = is_in_the_way ? kTicketMakingWay : kTicketAsleep;
-  while (!poll(ticket)) {
+  while (!poll(ticket, kAgentCheckPeriod)) {
+    std::atomic<std::uint32_t>& state = channel_->tickets[ticket];
     std::uint32_t pending = FF_PENDING;
     state.compare_exchange_strong(pending, asleep, std::memory_order_relaxed);
     futex_wait(state, asleep, kAgentCheckPeriod);
@@ -309,7 +296,7 @@ void Cursor::spin_while_pending(const std::atomic<std::uint32_t>& state, bool is
   const Nanos until = now + kSpinLimit;
   while (state.load(std::memory_order_relaxed) == FF_PENDING && now < until &&
          (is_agent_elsewhere || !crowding_.is_crowded(now))) {
-    if (agent_.may_spin()) {
+    if (agent_->may_spin()) {
       relax_cpu();
     } else {
       std::this_thread::yield();
@@ -321,33 +308,30 @@ void Cursor::spin_while_pending(const std::atomic<std::uint32_t>& state, bool is
 
 void Cursor::check_agent(ff_ticket ticket, Nanos now) {
   Ticket& details = tickets_[ticket];
-  if (now < details.next_check) return;
+  if (now < details.next_check && !agent_->socket().is_known_lost()) return;
   details.next_check = now + kAgentCheckPeriod;
-  const bool is_lost = agent_.is_lost();
-  if (!is_lost && now < details.give_up_at) return;
-  if (is_lost && !details.is_write()) {
-    abandon(ticket);
-    agent_.fail_lost();
-  }
+  if (agent_->is_lost()) return enter_limbo();
+  if (now < details.give_up_at) return agent_->ring_anyway();
   abandoned_tickets_ |= std::uint64_t{1} << ticket;
   finish(ticket, details.is_write() ? FF_WRITE_UNKNOWN : FF_TIMEOUT);
 }
 
 void Cursor::finish(ff_ticket ticket, Status status) {
-  const Ticket details = std::exchange(tickets_[ticket], {});
+  if (status == FF_WRITE_UNKNOWN) tickets_[ticket].region->has_unknown_write = true;
+  const Ticket details = release(ticket);
   if (status == FF_OK && details.kind == RequestKind::kRead && details.watch_until == 0) {
-    std::memcpy(details.out.data(), &channel_.blocks[ticket][details.offset], details.out.size());
+    std::memcpy(details.out.data(), &channel_->blocks[ticket][details.offset], details.out.size());
   }
   if (trace_ != nullptr) thinking_since_ = clock_now();
   if (status == FF_OK) return;
   const bool is_cancelled = status == FF_NOT_FOUND || status == FF_UNAVAILABLE;
   if (is_cancelled && details.region->is_closed) status = FF_INVALID;
-  if (status == FF_WRITE_UNKNOWN) details.region->has_unknown_write = true;
+  if (status == FF_NOT_FOUND && details.region->refusal == FF_DENIED) status = FF_DENIED;
   const std::string what =
       details.needs_slot() ? "ranges" : fmt::format("block {}", details.key.block);
   fail(status, "can't {} {} of region '{}': {}{}", details.is_write() ? "write" : "read", what,
        details.region->name, explain(status),
-       agent_.is_lost() ? " (the agent has stopped: attach again)" : "");
+       status == FF_WRITE_UNKNOWN && agent_->is_lost() ? " (the agent has stopped)" : "");
 }
 
 Nanos Cursor::limit(ff_ticket ticket, Nanos deadline) {
@@ -362,14 +346,14 @@ void Cursor::hurry(ff_ticket ticket, Nanos deadline) {
 }
 
 void Cursor::abandon(ff_ticket ticket) {
-  const Ticket details = std::exchange(tickets_[ticket], {});
-  if (details.is_write()) details.region->has_unknown_write = true;
+  if (tickets_[ticket].is_write()) tickets_[ticket].region->has_unknown_write = true;
+  release(ticket);
   abandoned_tickets_ |= std::uint64_t{1} << ticket;
 }
 
 void Cursor::note(EventKind kind, const RegionHandle& region, BlockKey key, Nanos now) {
   push_event(kind, key, now);
-  agent_.recall_planner();
+  agent_->recall_planner();
   bump(kind == EventKind::kWrite ? counts_.writes : counts_.reads);
   if (kind == EventKind::kMiss) bump(counts_.misses);
   if (trace_ == nullptr) return;
@@ -379,37 +363,39 @@ void Cursor::note(EventKind kind, const RegionHandle& region, BlockKey key, Nano
 }
 
 bool Cursor::push_event(EventKind kind, BlockKey key, Nanos now) {
-  const std::uint32_t sent = events_sent_.load(std::memory_order_relaxed);
+  const std::uint32_t sent = channel_->events_sent.load(std::memory_order_relaxed);
   if (sent - events_taken_ >= kEventRing) {
-    events_taken_ = channel_.events_taken.load(std::memory_order_acquire);
+    events_taken_ = channel_->events_taken.load(std::memory_order_acquire);
     if (sent - events_taken_ >= kEventRing) return false;
   }
-  EventRecord& event = channel_.events[sent % kEventRing];
+  EventRecord& event = channel_->events[sent % kEventRing];
   event.kind.store(kind, std::memory_order_relaxed);
   event.stream.store(stream_, std::memory_order_relaxed);
   event.key.store(key.bits(), std::memory_order_relaxed);
   event.time.store(clock_.convert(now), std::memory_order_relaxed);
   event.position.store(static_cast<std::uint16_t>(sent + 1), std::memory_order_release);
-  events_sent_.store(sent + 1, std::memory_order_relaxed);
+  channel_->events_sent.store(sent + 1, std::memory_order_relaxed);
+  agent_->rings().events.add(number_);
   return true;
+}
+
+void Cursor::wake_planner() {
+  agent_->rings().events.add_surely(number_);
+  agent_->wake_planner();
 }
 
 void Cursor::hint(const RegionHandle& region, std::span<const std::uint64_t> blocks) {
   region.check(blocks);
   const Nanos now = clock_now();
-  require_agent(now);
+  if (!has_agent(now)) return;
   for (const std::uint64_t block : blocks) {
     while (!push_event(EventKind::kHint, region.key(block), now)) {
-      agent_.wake_planner();
+      wake_planner();
       if (clock_now() > now + kHintPatience) return;
       std::this_thread::yield();
     }
   }
-  agent_.wake_planner();
-}
-
-bool Cursor::has_drained(std::uint32_t events) const {
-  return static_cast<std::int32_t>(channel_.events_taken.load() - events) >= 0;
+  wake_planner();
 }
 
 }  // namespace ff

@@ -7,39 +7,13 @@
 
 #include "base/crowding.h"
 #include "client/agent_clock.h"
-#include "client/attachment.h"
+#include "client/agent_link.h"
 #include "client/density.h"
 #include "client/trace_recorder.h"
 
 namespace ff {
 
-struct RegionHandle {
-  std::string name;
-  RegionId id = 0;
-  HandleId at_agent = 0;
-  std::uint64_t size_bytes = 0;
-  std::uint64_t blocks = 0;
-  RegionKind kind = RegionKind::kShared;
-  std::atomic<bool> writable = false;
-  std::atomic<bool> has_unknown_write = false;
-  std::atomic<bool> is_closed = false;
-
-  // Throws if it is out of range.
-  [[nodiscard]] BlockKey key(std::uint64_t block) const {
-    if (block >= blocks) fail_out_of_range(block);
-    return {id, static_cast<std::uint32_t>(block)};
-  }
-  void check(std::span<const std::uint64_t> wanted) const {
-    for (const std::uint64_t block : wanted) {
-      if (block >= blocks) fail_out_of_range(block);
-    }
-  }
-  void check(std::span<const std::uint64_t> offsets, std::size_t length) const;
-  void check_writable() const;
-  [[noreturn]] void fail_out_of_range(std::uint64_t block) const;
-};
-
-// Failures throw. Only `counts` and `has_drained` may be called from another thread.
+// Failures throw. Only `counts` may be called from another thread.
 class Cursor {
  public:
   struct Counts {
@@ -48,9 +22,13 @@ class Cursor {
     std::atomic<std::uint64_t> misses = 0;
   };
 
-  Cursor(const Attachment& agent, std::uint32_t channel, TraceRecorder* trace);
+  Cursor(AgentLink& link, std::shared_ptr<Attachment> agent, TraceRecorder* trace);
 
-  void set_stream(std::uint32_t stream) { stream_ = stream; }
+  // Comes before each public call. `stream` is the program's label for the thread, if it has one.
+  void prepare(std::optional<std::uint32_t> stream) {
+    if (agent_->is_retired()) follow(0);
+    stream_ = stream ? *stream ^ (agent_->member() - 1) << kMemberShift : kThreadStreams + number_;
+  }
 
   // Reads the block's bytes from `offset` on. Empty on a hit. If it may watch for a prefetch that
   // is due, the agent hears of the read only once the ticket is polled.
@@ -64,7 +42,7 @@ class Cursor {
   // For each block that a write of patches changes.
   void count_write(const RegionHandle& region, std::uint32_t block);
   // Both give the ticket back when it has ended, well or not.
-  bool poll(ff_ticket ticket);
+  bool poll(ff_ticket ticket) { return poll(ticket, 0); }
   void wait(ff_ticket ticket);
   [[nodiscard]] Nanos deadline(ff_ticket ticket) const { return tickets_[ticket].deadline; }
   // Gives up on it as if this were its deadline. Returns the earlier of that and its own.
@@ -74,9 +52,9 @@ class Cursor {
   // The caller no longer wants the outcome.
   void abandon(ff_ticket ticket);
   [[nodiscard]] bool has_free_ticket();
-  [[nodiscard]] Nanos timeout_ns() const { return agent_.timeout_ns(); }
+  [[nodiscard]] Nanos timeout_ns() const { return agent_->timeout_ns(); }
 
-  void expect(std::span<const CacheReader::Place> places) const { agent_.cache().expect(places); }
+  void expect(std::span<const CacheReader::Place> places) const { agent_->cache().expect(places); }
   // Copies a cached block without counting an access.
   bool peek(BlockKey key, std::span<std::byte> out);
   void touch(const RegionHandle& region, BlockKey key);
@@ -85,7 +63,9 @@ class Cursor {
 
   // ---- Pieces. See client/piece_reads.h. ----
 
-  [[nodiscard]] const Attachment& agent() const { return agent_; }
+  [[nodiscard]] const Attachment& agent() const { return *agent_; }
+  // Rises when a wait changes the agent or the channel. Positions and slots then mean nothing.
+  [[nodiscard]] std::uint32_t moves() const { return moves_; }
   // For LeaseTable::covers.
   [[nodiscard]] Nanos lease_time() { return clock_.lease_time(clock_now()); }
   [[nodiscard]] Density& density();
@@ -96,7 +76,7 @@ class Cursor {
   ff_ticket start_pieces(const std::shared_ptr<RegionHandle>& region,
                          std::span<const Piece> pieces);
   [[nodiscard]] PieceSlot& slot(ff_ticket ticket) const {
-    return channel_.slots[ticket - kFirstSlotTicket];
+    return channel_->slots[ticket - kFirstSlotTicket];
   }
   void hint_pieces(const std::shared_ptr<RegionHandle>& region, std::span<const Piece> pieces);
   // A read of a piece is either shown to the predictors and the trace, or only counted.
@@ -107,10 +87,13 @@ class Cursor {
   [[nodiscard]] bool is_tracing() const { return trace_ != nullptr; }
 
   [[nodiscard]] const Counts& counts() const { return counts_; }
-  [[nodiscard]] std::uint32_t events_sent() const { return events_sent_.load(); }
-  [[nodiscard]] bool has_drained(std::uint32_t events) const;
 
  private:
+  // These keep apart the streams that threads get by default, and the small numbers that each of a
+  // job's processes chooses.
+  static constexpr std::uint32_t kThreadStreams = 1U << 30;
+  static constexpr int kMemberShift = 16;
+
   struct Ticket {
     std::shared_ptr<RegionHandle> region;  // Null unless the caller holds the ticket.
     BlockKey key;
@@ -122,10 +105,14 @@ class Cursor {
     Nanos next_check = 0;
     // Until then the thread watches the cache for a prefetch that is due. 0 once it asks the agent.
     Nanos watch_until = 0;
+    std::uint32_t crc = 0;
+    std::uint32_t position = 0;  // Of its request.
 
-    [[nodiscard]] bool is_write() const {
-      return kind == RequestKind::kWrite || kind == RequestKind::kPatch;
+    [[nodiscard]] bool is_submitted() const { return region && watch_until == 0; }
+    [[nodiscard]] bool is_loading() const {
+      return is_write() && region->kind == RegionKind::kSealed;
     }
+    [[nodiscard]] bool is_write() const { return changes_data(kind); }
     [[nodiscard]] bool needs_slot() const {
       return kind == RequestKind::kReadPieces || kind == RequestKind::kPatch;
     }
@@ -134,9 +121,11 @@ class Cursor {
   // The time of the hit, or empty.
   [[nodiscard]] std::optional<Nanos> look_up(BlockKey key, std::size_t offset,
                                              std::span<std::byte> out);
-  void require_agent(Nanos now);
   ff_ticket take_ticket(Ticket details);
-  void submit(ff_ticket ticket, std::uint32_t crc);
+  Ticket release(ff_ticket ticket);
+  void submit(ff_ticket ticket);
+  // If the agent has gone, it waits so long for the next.
+  bool poll(ff_ticket ticket, Nanos patience_ns);
   void begin(ff_ticket ticket, Nanos now);
   void set_deadlines(ff_ticket ticket, Nanos now);
   bool watch(ff_ticket ticket);
@@ -145,14 +134,31 @@ class Cursor {
   void check_agent(ff_ticket ticket, Nanos now);
   void note(EventKind kind, const RegionHandle& region, BlockKey key, Nanos now);
   bool push_event(EventKind kind, BlockKey key, Nanos now);
+  void wake_planner();
 
-  const Attachment& agent_;
-  Channel& channel_;
+  // cursor_moves.cpp
+  // For calls that never wait. False if the agent has gone, and the next is not ready.
+  bool has_agent(Nanos now);
+  // Whether a ticket that no agent has done may yet be.
+  bool awaits_agent(ff_ticket ticket, Nanos patience_ns);
+  // Leaves an agent that has gone. False if no other is ready by then.
+  bool follow(Nanos until);
+  void enter_limbo();
+  void move_to(std::shared_ptr<Attachment> next);
+  void change_channel(Channel& next);
+  // What is certain of a ticket whose agent has gone.
+  Status withdraw(ff_ticket ticket);
+
+  AgentLink& link_;
+  std::shared_ptr<Attachment> agent_;
+  std::uint32_t number_ = 0;  // Of its channel.
+  Channel* channel_ = nullptr;
+  std::optional<MemoryMap> limbo_;
+  std::uint32_t moves_ = 0;
   TraceRecorder* trace_;
-  AgentClock clock_{agent_};
+  AgentClock clock_;
   std::uint32_t stream_ = 0;
   std::uint32_t requests_sent_ = 0;
-  std::atomic<std::uint32_t> events_sent_ = 0;
   std::uint32_t events_taken_ = 0;  // As last seen.
   std::uint64_t free_tickets_ = ~std::uint64_t{0};
   std::uint64_t abandoned_tickets_ = 0;  // The agent may still write to their blocks.

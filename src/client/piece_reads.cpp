@@ -81,6 +81,12 @@ void look_up(Cursor& cursor, const RegionHandle& region, Numbers offsets, std::s
   }
 }
 
+// The cursor has left the cache and the slots that a Gather was using.
+struct Moved : std::exception {
+  explicit Moved(Nanos call_deadline) : deadline(call_deadline) {}
+  Nanos deadline;
+};
+
 class Gather {
  public:
   Gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, std::size_t length,
@@ -92,7 +98,8 @@ class Gather {
     while (oldest_ != next_) cursor_.abandon(leg(oldest_++).ticket);
   }
 
-  std::vector<std::size_t> run(Numbers offsets) {
+  std::vector<std::size_t> run(Numbers offsets, Nanos deadline) {
+    deadline_ = deadline;
     is_observed_ = offsets.size() <= kMostObservedRanges || cursor_.is_tracing();
     table_size_ = std::bit_ceil(4 * std::min(2 * offsets.size(), kSlotPieces));
     scratch_.hits.clear();
@@ -159,7 +166,7 @@ class Gather {
     Leg& full = leg(next_);
     if (!is_observed_) cursor_.count_reads(full.parts.size(), full.parts.size());
     full.ticket = cursor_.start_pieces(region_, full.pieces);
-    if (next_++ == 0) deadline_ = cursor_.deadline(full.ticket);
+    if (next_++ == 0) deadline_ = std::min(deadline_, cursor_.deadline(full.ticket));
     if (!is_observed_) return;
     for (const Part& part : full.parts) cursor_.observe(EventKind::kMiss, *region_, key(part));
   }
@@ -168,6 +175,7 @@ class Gather {
     const Leg& sent = leg(oldest_++);
     cursor_.limit(sent.ticket, deadline_);
     cursor_.wait(sent.ticket);
+    if (cursor_.moves() != moves_) throw Moved(deadline_);
     const PieceSlot& slot = cursor_.slot(sent.ticket);
     for (const Part& part : sent.parts) {
       if (slot.skipped[part.number] != 0) {
@@ -205,7 +213,8 @@ class Gather {
     std::size_t confirmed = 0;
     for (const Part& hit : hits) {
       if (hit.position < floor ||
-          !cache.is_current(hit.position, key(hit), hit.lessors, cursor_.agent().leases(), now)) {
+          !cache.is_current(hit.position, key(hit), hit.lessors, cursor_.agent().leases(), now) ||
+          cursor_.agent().is_retired()) {
         miss(hit);
       } else if (is_observed_) {
         cursor_.observe(EventKind::kHit, *region_, key(hit));
@@ -222,6 +231,7 @@ class Gather {
   std::size_t length_;
   std::byte* out_;
   Scratch& scratch_;
+  std::uint32_t moves_ = cursor_.moves();
   bool is_observed_ = false;
   std::size_t table_size_ = 0;
   // Legs before next_ have been sent, and those before oldest_ received.
@@ -238,7 +248,13 @@ class Gather {
 std::vector<std::size_t> gather_pieces(Cursor& cursor, const std::shared_ptr<RegionHandle>& region,
                                        Numbers offsets, std::size_t length, std::byte* out) {
   thread_local Scratch scratch;
-  return Gather(cursor, region, length, out, scratch).run(offsets);
+  for (Nanos deadline = kNever;;) {
+    try {
+      return Gather(cursor, region, length, out, scratch).run(offsets, deadline);
+    } catch (const Moved& moved) {
+      deadline = moved.deadline;
+    }
+  }
 }
 
 void hint_pieces(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,

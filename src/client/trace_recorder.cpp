@@ -7,6 +7,7 @@
 #include <iomanip>
 
 #include "base/error.h"
+#include "client/forks.h"
 
 namespace ff {
 namespace {
@@ -14,10 +15,15 @@ namespace {
 // False if another process has the name. The lock lasts until this process ends, so that workers
 // keep each other's traces however their jobs overlap.
 bool claim(const std::string& path) {
+  const ForkGuard guard;
   const int file = ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666);
-  if (file < 0 || ::flock(file, LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return true;
-  ::close(file);
-  return false;
+  if (file < 0) return true;
+  if (::flock(file, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    ::close(file);
+    return false;
+  }
+  close_in_children(file);
+  return true;
 }
 
 }  // namespace

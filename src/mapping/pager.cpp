@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "mapping/signal_block.h"
+#include "protocol/job_control.h"
 
 namespace ff::paging {
 namespace {
@@ -29,6 +30,8 @@ fairfetch::Job attach_for_paging(ff_job_options options, const Budget& budget) {
   if (options.prefetch > FF_PREFETCH_LEAP64) fail(FF_INVALID, "no such prefetch policy");
   options.cache_blocks = budget.cache_blocks;
   options.prefetch = FF_PREFETCH_OFF;
+  // A failed read ends the program, so it waits out the whole timeout for a stopped agent too.
+  if (options.timeout_ms == 0) options.timeout_ms = kDefaultTimeoutMs;
   return fairfetch::Job(options);
 }
 

@@ -11,11 +11,20 @@ namespace ff {
 // Covers these messages and the layout of all shared memory.
 inline constexpr std::uint32_t kJobProtocolVersion = 2;
 inline constexpr std::size_t kMaxTextBytes = 1024;  // Of a name or a credential.
+inline constexpr std::uint32_t kDefaultTimeoutMs = 10'000;
 inline constexpr std::uint32_t kMaxTimeoutMs = 600'000;
 
 inline std::filesystem::path agent_socket(const std::filesystem::path& directory, unsigned node) {
   return directory / ("agent-" + std::to_string(node) + ".sock");
 }
+
+// A job on its node: the start of the agent that it first attached to, and its number there.
+struct JobName {
+  std::uint32_t incarnation = 0;
+  JobId number = 0;
+
+  FF_FIELDS(incarnation, number)
+};
 
 // The first message.
 struct AttachCall {
@@ -25,8 +34,9 @@ struct AttachCall {
   std::uint64_t cache_blocks = 0;
   std::uint32_t prefetch = 0;
   std::uint32_t timeout_ms = 0;
+  JobName job;  // To join, or to start again if it has no process left. Zero for a new one.
 
-  FF_FIELDS(version, credential, name, cache_blocks, prefetch, timeout_ms)
+  FF_FIELDS(version, credential, name, cache_blocks, prefetch, timeout_ms, job)
 };
 
 // The descriptors that come with its reply, in order.
@@ -37,12 +47,14 @@ enum JobFile : std::uint8_t {
   kDemandBell,
   kPlannerBell,
   kBeaconFile,
+  kRollFile,  // Only to be held.
   kJobFiles
 };
 
 enum class JobVerb : std::uint8_t {
   kCreate,
   kOpen,
+  kReopen,  // By id, with no more rights than are asked for.
   kPublish,
   kClose,
   kDelete,
@@ -51,7 +63,7 @@ enum class JobVerb : std::uint8_t {
   kDeclareIndex
 };
 
-// Names one opening of a region, with the rights that it was given then. 0: none.
+// Names one opening of a region, with the rights that it was given then. The program chooses it.
 using HandleId = std::uint64_t;
 
 struct JobCall {
@@ -65,9 +77,15 @@ struct JobCall {
   HandleId target = 0;
   std::uint64_t id_bytes = 0;
   std::uint64_t row_bytes = 0;
+  RegionId region = 0;
+  bool writable = false;
+  bool is_owner = false;  // It is private or unpublished, and goes with this handle.
 
+  [[nodiscard]] bool makes_hidden() const {
+    return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace);
+  }
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
-            row_bytes)
+            row_bytes, region, writable, is_owner)
 };
 
 // The part of ff_job_stats that the agent counts.
@@ -85,14 +103,17 @@ struct JobReply {
   std::uint32_t status = FF_OK;
   std::string message;
   bool spin = false;  // The node has cores enough for a waiting thread to keep one.
-  HandleId handle = 0;
-  RegionInfo region;  // Without its shards.
+  JobName job;
+  std::uint32_t member = 0;
+  std::uint32_t start = 0;  // Of the agent, since which it has counted the stats.
+  RegionInfo region;        // Without its shards.
   FetchStats stats;
   std::uint64_t predictor_ns = 0;
   std::uint64_t predictor_bytes = 0;
   std::vector<ListedRegion> listed;
 
-  FF_FIELDS(status, message, spin, handle, region, stats, predictor_ns, predictor_bytes, listed)
+  FF_FIELDS(status, message, spin, job, member, start, region, stats, predictor_ns, predictor_bytes,
+            listed)
 };
 
 }  // namespace ff

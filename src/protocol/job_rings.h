@@ -1,11 +1,12 @@
 // The memory that a program and its agent both write. The agent believes none of it.
 //
-// Each of the program's threads has a channel to itself. A record in a ring carries its own
-// position, plus one, which is written last: so passing one costs a single cache line.
+// Each thread of each of a job's processes has a channel to itself. A record in a ring carries its
+// own position, plus one, which is written last: so passing one costs a single cache line.
 #pragma once
 
 #include <array>
 #include <atomic>
+#include <bit>
 
 #include "base/block_copy.h"
 #include "protocol/patches.h"
@@ -13,7 +14,9 @@
 
 namespace ff {
 
-inline constexpr std::uint32_t kMaxChannels = 256;
+inline constexpr std::uint32_t kMaxChannels = 5120;
+// The agent always looks at the first few. The others must announce themselves.
+inline constexpr std::uint32_t kWatchedChannels = 16;
 inline constexpr std::uint32_t kTickets = FF_MAX_PENDING;
 inline constexpr std::uint32_t kEventRing = 8192;
 
@@ -21,6 +24,10 @@ inline constexpr std::uint32_t kEventRing = 8192;
 // asleep, and the same because it is on the demand thread's core.
 inline constexpr std::uint32_t kTicketAsleep = 0xffffffff;
 inline constexpr std::uint32_t kTicketMakingWay = 0xfffffffe;
+
+constexpr bool is_pending(std::uint32_t state) {
+  return state == FF_PENDING || state == kTicketAsleep || state == kTicketMakingWay;
+}
 
 // For pieces, a request's key is their region and their number.
 enum class RequestKind : std::uint32_t {
@@ -36,6 +43,12 @@ struct PatchRequest {
   std::uint32_t op : 8;
 };
 
+constexpr bool changes_data(RequestKind kind) {
+  return kind == RequestKind::kWrite || kind == RequestKind::kPatch;
+}
+
+// The agent takes one that changes data by exchanging its position for the one before. A program
+// that does so first has withdrawn it.
 struct alignas(32) RequestRecord {
   std::atomic<std::uint32_t> position;
   std::atomic<std::uint32_t> ticket;
@@ -72,8 +85,10 @@ struct alignas(kBlockBytes) Channel {
   // Reads and writes. It can't overflow, since each holds a ticket.
   std::array<RequestRecord, kTickets> requests;
   alignas(kCacheLine) std::array<std::atomic<std::uint32_t>, kTickets> tickets;
+  std::atomic<std::uint32_t> requests_taken;  // When it last lost its owner.
   // Accesses and hints, for the predictors. The program drops those that find it full.
   alignas(kCacheLine) std::atomic<std::uint32_t> events_taken;
+  alignas(kCacheLine) std::atomic<std::uint32_t> events_sent;  // Not for the agent.
   alignas(kCacheLine) std::array<EventRecord, kEventRing> events;
   alignas(kBlockBytes) std::array<std::array<std::byte, kBlockBytes>, kTickets> blocks;
   std::array<PieceSlot, kSlots> slots;
@@ -87,13 +102,53 @@ enum class Listener : std::uint32_t {
   kAway,     // The job has been idle, so any access must ring.
 };
 
+// The channels that may have something in one of their rings. A thread adds its channel after a
+// record. The agent withdraws one that has been empty for a while, and then looks at it once more.
+class alignas(kCacheLine) Announcements {
+ public:
+  // Without a fence before it, the record may go unnoticed until the next.
+  void add(std::uint32_t channel) {
+    if (channel < kWatchedChannels) return;
+    auto& word = words_[channel / 64];
+    if ((word.load(std::memory_order_relaxed) & bit(channel)) == 0) word |= bit(channel);
+  }
+  void add_surely(std::uint32_t channel) {
+    if (channel >= kWatchedChannels) std::atomic_thread_fence(std::memory_order_seq_cst);
+    add(channel);
+  }
+  void withdraw(std::uint32_t channel) {
+    words_[channel / 64] &= ~bit(channel);
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+  }
+  // The first at or after `from`, or else one at or after `end`.
+  [[nodiscard]] std::uint32_t next(std::uint32_t from, std::uint32_t end) const {
+    for (; from >= kWatchedChannels && from < end; from += 64 - from % 64) {
+      const std::uint64_t rest = words_[from / 64].load(std::memory_order_acquire) >> from % 64;
+      if (rest != 0) return from + std::countr_zero(rest);
+    }
+    return from;
+  }
+
+ private:
+  static std::uint64_t bit(std::uint32_t channel) { return std::uint64_t{1} << channel % 64; }
+
+  std::array<std::atomic<std::uint64_t>, kMaxChannels / 64> words_;
+};
+
+// Tells a job's processes apart. 0: none.
+using MemberId = std::uint32_t;
+
 struct JobRings {
   std::atomic<std::uint32_t> channels_used;
+  std::atomic<std::uint32_t> is_stopping;  // The agent has been told to stop.
   alignas(kCacheLine) std::atomic<Listener> demand_listener;
   // One more than the core that the demand thread had claimed at the last request. Else zero.
   std::atomic<std::int32_t> demand_core;
   alignas(kCacheLine) std::atomic<Listener> planner_listener;
-  std::array<Channel, kMaxChannels> channels;
+  Announcements requests;
+  Announcements events;
+  // A process takes a free channel. The agent frees it, once the process has gone and it is quiet.
+  std::array<std::atomic<MemberId>, kMaxChannels> owners;
 };
 
 // The marks of the job's cached pieces follow the rings.

@@ -123,8 +123,11 @@ class Loader {
                                  table.text("host", Address::parse(link).host),
                                  blocks(table, "capacity"), listen(table)});
     }
-    for (const TomlTable& table : daemons("node", {"admin", "cache_limit"}, 0, kMaxNodes)) {
-      config_.nodes.push_back({address(table, "admin"), blocks(table, "cache_limit")});
+    for (const TomlTable& table :
+         daemons("node", {"admin", "cache_limit", "tenant_share"}, 0, kMaxNodes)) {
+      config_.nodes.push_back(
+          {address(table, "admin"), blocks(table, "cache_limit"),
+           table.number<double>("tenant_share", 0.01, 1, NodeConfig().tenant_share)});
     }
   }
 
@@ -261,8 +264,9 @@ std::string config_text(const ClusterConfig& config) {
     add("server", std::move(table));
   }
   for (const NodeConfig& node : config.nodes) {
-    add("node",
-        toml::table{{"admin", node.admin}, {"cache_limit", size_text(node.cache_limit_blocks)}});
+    add("node", toml::table{{"admin", node.admin},
+                            {"cache_limit", size_text(node.cache_limit_blocks)},
+                            {"tenant_share", node.tenant_share}});
   }
   std::ostringstream text;
   text << toml::toml_formatter(root, toml::format_flags::none) << '\n';

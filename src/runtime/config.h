@@ -28,6 +28,8 @@ struct ServerConfig {
 struct NodeConfig {
   std::string admin;
   std::uint64_t cache_limit_blocks = 0;  // For all its jobs together.
+  // Of the cache, and the places for processes, that other tenants leave: what one may hold.
+  double tenant_share = 0.75;
 };
 
 // How a daemon uses the processor.

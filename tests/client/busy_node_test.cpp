@@ -70,7 +70,7 @@ TEST_F(BusyNodeTest, AReaderOnTheAgentsCoreMakesWayAndIsWoken) {
   load(create(attach(0), "data", 4), 1);
   const auto job = attach(1);
   const auto region = job.open("data");
-  JobRings& rings = job.get()->client.agent().rings();
+  JobRings& rings = attachment_of(job).rings();
   const int core = sched_getcpu();
   cluster.signal(Role::kAgent, 1, SIGSTOP);
   rings.demand_core = core + 1;
@@ -78,8 +78,8 @@ TEST_F(BusyNodeTest, AReaderOnTheAgentsCoreMakesWayAndIsWoken) {
     pin(0, core);
     EXPECT_EQ(read(region, 2), 3);
   });
-  EXPECT_TRUE(
-      wait_until(5 * kSecond, [&] { return rings.channels[0].tickets[0] == kTicketMakingWay; }));
+  EXPECT_TRUE(wait_until(
+      5 * kSecond, [&] { return attachment_of(job).channel(0).tickets[0] == kTicketMakingWay; }));
   cluster.signal(Role::kAgent, 1, SIGCONT);
 }
 

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <vector>
 
+#include "client/c_api.h"
 #include "fails.h"
 #include "fairfetch/fairfetch.hpp"
 #include "runtime/local/local_cluster.h"
@@ -48,6 +49,10 @@ inline void load(const fairfetch::Region& region, std::uint64_t base) {
   data.reserve(blocks.size());
   for (const std::uint64_t block : blocks) data.emplace_back(base + block);
   region.write(blocks, std::as_bytes(std::span(data)));
+}
+
+inline Attachment& attachment_of(const fairfetch::Job& job) {
+  return *job.get()->client.link().attachment();
 }
 
 class ClusterTest : public testing::Test {

@@ -113,15 +113,15 @@ TEST_F(CoherenceTest, AFailedBatchDoesNotWaitOutASecondTimeout) {
   const Nanos start = clock_now();
   const std::jthread late_answers([&] {
     std::this_thread::sleep_for(std::chrono::nanoseconds(kTimeout * 9 / 10));
-    Channel& channel = job.get()->client.agent().rings().channels[0];
+    Channel& channel = attachment_of(job).channel(0);
     for (auto& ticket : std::span(channel.tickets).first(kTickets / 2)) ticket = FF_OK;
   });
   EXPECT_THAT([&] { load(region, 1); }, Fails(FF_WRITE_UNKNOWN, "Other blocks"));
   EXPECT_LT(clock_now() - start, kTimeout * 19 / 10);
 }
 
-TEST_F(CoherenceTest, CallsThatNeverWaitReportADeadAgent) {
-  const auto job = attach(0, {.prefetch = FF_PREFETCH_OFF});
+TEST_F(CoherenceTest, CallsThatNeverWaitReportAnAgentThatStaysDeadAndFindTheNext) {
+  const auto job = attach(0, {.prefetch = FF_PREFETCH_OFF, .timeout_ms = 2000});
   const auto region = create(job, "data", 4, FF_REGION_SEALED);
   region.seal();
   const std::uint64_t absent = 3;
@@ -130,14 +130,20 @@ TEST_F(CoherenceTest, CallsThatNeverWaitReportADeadAgent) {
 
   cluster.kill(Role::kAgent, 0);
   std::this_thread::sleep_for(std::chrono::milliseconds(2));
-  EXPECT_THAT([&] { region.hint({&absent, 1}); }, Fails(FF_UNAVAILABLE, "attach again"));
+  region.hint({&absent, 1});
+  std::this_thread::sleep_for(std::chrono::milliseconds(2001));
+  EXPECT_THAT([&] { region.hint({&absent, 1}); }, Fails(FF_UNAVAILABLE, "has stopped"));
   EXPECT_EQ(ff_peek(region.get(), absent, nullptr), FF_UNAVAILABLE);
   EXPECT_EQ(ff_pass(region.get(), 0), FF_UNAVAILABLE);
   EXPECT_EQ(ff_touch(region.get(), 0), FF_UNAVAILABLE);
   EXPECT_EQ(ff_peek(region.get(), 0, nullptr), FF_OK);  // A read would still hit.
+
+  cluster.start(Role::kAgent, 0);
+  cluster.wait_ready(Role::kAgent, 0);
+  while (ff_peek(region.get(), absent, nullptr) != FF_OK) region.hint({&absent, 1});
 }
 
-TEST_F(CoherenceTest, ADeadAgentsProgramsGetAnErrorAndCanAttachAgain) {
+TEST_F(CoherenceTest, ADeadAgentsProgramsReadNoOverwrittenBlockAndCanAttachAgain) {
   const auto region = create(attach(0), "data", 4);
   write(region, 0, 1);
   const auto job = attach(1);
@@ -147,8 +153,8 @@ TEST_F(CoherenceTest, ADeadAgentsProgramsGetAnErrorAndCanAttachAgain) {
   cluster.kill(Role::kAgent, 1);
   cluster.start(Role::kAgent, 1);
   write(region, 0, 2);
-  EXPECT_THAT([&] { read(copy, 0); }, Fails(FF_UNAVAILABLE, "attach again"));
-  EXPECT_THAT([&] { return job.open("data"); }, Fails(FF_UNAVAILABLE, "attach again"));
+  EXPECT_EQ(read(copy, 0), 2);
+  EXPECT_EQ(read(job.open("data"), 0), 2);
   cluster.wait_ready(Role::kAgent, 1);
   EXPECT_EQ(read(attach(1).open("data"), 0), 2);
 }
@@ -172,12 +178,12 @@ TEST_F(CoherenceTest, ScribblingOnItsRingsHarmsOnlyThatJob) {
   load(region, 1);
   const std::string credential = cluster.add_tenant("vandal");
   const auto vandal = attach(0, {.credential = credential.c_str()});
-  Attachment& agent = vandal.get()->client.agent();
+  Attachment& agent = attachment_of(vandal);
   agent.rings().channels_used = ~0U;
 
   // Well-formed writes to every low region id, between records of noise.
   Random random(1);
-  Channel& channel = agent.rings().channels[0];
+  Channel& channel = agent.channel(0);
   for (std::uint32_t position = 0; position < kTickets; ++position) {
     const BlockKey key{position % 4, position};
     RequestRecord& request = channel.requests[position];

@@ -26,7 +26,7 @@ class DeadlineTest : public ClusterTest {
     return std::jthread([this, period_ns, times](const std::stop_token& stop) {
       for (int left = times; left > 0 && !stop.stop_requested(); --left) {
         sleep(period_ns);
-        for (auto& ticket : job.get()->client.agent().rings().channels[0].tickets) ticket = FF_OK;
+        for (auto& ticket : attachment_of(job).channel(0).tickets) ticket = FF_OK;
       }
     });
   }
@@ -73,7 +73,7 @@ TEST_F(DeadlineTest, StatsWaitOnceAndHoldUpNoOtherThread) {
     sleep(kTimeout / 10);
     region.hint(first_blocks(1));
     sleep(kTimeout * 7 / 10);
-    for (Channel& channel : std::span(job.get()->client.agent().rings().channels).first(2)) {
+    for (Channel& channel : std::span(&attachment_of(job).channel(0), 2)) {
       channel.events_taken = 1;
     }
   });

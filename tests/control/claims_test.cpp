@@ -53,10 +53,15 @@ TEST(NodeClaims, ACreateWithNoAnswerIsCleanedUpWhenItsJobEnds) {
   NodeClaims claims(catalog, {0, 1});
   EXPECT_CALL(catalog, create).WillOnce(testing::Throw(Error(FF_UNAVAILABLE, "silence")));
   EXPECT_THAT([&] { claims.create(1, kJob, {}); }, Fails(FF_UNAVAILABLE, "silence"));
-  claims.finish({0, 1, 6});
+  const ScratchDirectory host;
+  const Roll roll(host.path(), 0, 1);
+  const FileDescriptor neighbour = roll.sign({0, 1, 6});
+  std::optional process = roll.sign(kJob);
+  claims.end_unsure_jobs(roll);
   claims.retry();
   EXPECT_CALL(catalog, end_job(kJob));
-  claims.finish(kJob);
+  process.reset();
+  claims.end_unsure_jobs(roll);
   claims.retry();
 }
 
@@ -70,11 +75,17 @@ TEST(NodeClaims, OnlyWhatNoReturningJobWantsIsGivenUp) {
   };
   EXPECT_CALL(catalog, reopen).WillOnce(testing::Return(RegionInfo{7, 1, RegionKind::kSealed}));
   EXPECT_CALL(catalog, hold(lists({7, 8})));
-  claims.resume(kBack);
+  const ScratchDirectory host;
+  std::optional absentee = Roll(host.path(), 0, 1).sign(kGone);
+  const Roll roll(host.path(), 0, 2);
+  const FileDescriptor back = roll.sign(kBack);
   claims.reopen(1, kBack, 7);
+  claims.end_earlier_jobs(roll);
+  claims.retry();
   EXPECT_CALL(catalog, end_job(kGone));
   EXPECT_CALL(catalog, try_hold(lists({7})));
-  claims.end_earlier_jobs();
+  absentee.reset();
+  claims.end_earlier_jobs(roll);
   claims.retry();
 }
 

@@ -312,9 +312,10 @@ TEST_F(ControlTest, PrivateRegionsSurviveAPausedAgentAndGoWithADeadOne) {
   EXPECT_TRUE(memory_is_freed());
 
   restart(Role::kAgent, 0);
-  const fairfetch::Region second = scratch_region();
+  std::optional second = scratch_region();
   cluster->signal(Role::kController, 0, SIGSTOP);
   cluster->kill(Role::kAgent, 0);
+  second.reset();  // Its program ends while there is nobody to tell.
   cluster->start(Role::kAgent, 0);
   cluster->signal(Role::kController, 0, SIGCONT);
   EXPECT_TRUE(memory_is_freed());

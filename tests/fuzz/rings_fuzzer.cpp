@@ -2,7 +2,6 @@
 // limits. The input is a script of scribbles and of the agent's own steps.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "base/memory_map.h"
 #include "base/pack.h"
 #include "protocol/job_control.h"
 #include "runtime/agent/ring_reader.h"
@@ -18,30 +17,41 @@ void require(bool condition) {
 }
 
 // Where the agent is about to look, or else nearly every scribble would go unread.
-void scribble(JobRings& rings, FuzzedDataProvider& script) {
+void scribble(ChannelTable& channels, FuzzedDataProvider& script) {
+  JobRings& rings = channels.rings();
   const auto put = [&](auto& target) { script.ConsumeData(&target, sizeof target); };
-  Channel& channel = rings.channels[script.PickValueInArray({0U, 1U, kMaxChannels - 1})];
+  const auto number = script.PickValueInArray({0U, 1U, kWatchedChannels, kMaxChannels - 1});
+  Channel& channel = channels[number];
   const auto index = script.ConsumeIntegral<std::uint8_t>();
-  switch (script.ConsumeIntegralInRange(0, 3)) {
+  switch (script.ConsumeIntegralInRange(0, 6)) {
     case 0:
       return put(rings.channels_used);
     case 1:
       return put(channel.requests[index % kTickets]);
     case 2:
       return put(channel.events[index]);
+    case 3:
+      rings.events.add(number);
+      return rings.requests.add(number);
+    case 4:
+      return put(rings.owners[number]);
+    case 5:
+      return put(channel.events_taken);
     default:
       return put(channel.tickets[index % kTickets]);
   }
 }
 
-void serve(RingReader& reader) {
+void serve(RingReader& reader, const ChannelTable& channels) {
   const bool had_request = reader.has_request();
   const auto request = reader.take_request();
   require(request.has_value() == had_request);
   if (request) {
-    const Bytes all = std::as_bytes(std::span(&reader.rings(), 1));
     require(request->token < kMaxChannels * kTickets && request->data.size() == kBlockBytes);
-    require(request->data.data() >= all.data() && &request->data.back() <= &all.back());
+    // Its data must be its own ticket's block, as the program sees that.
+    auto& block = channels[request->token / kTickets].blocks[request->token % kTickets];
+    std::ranges::fill(block, ~request->data[0]);
+    require(std::ranges::equal(request->data, block));
     reader.complete(request->token, FF_OK, std::array<std::byte, kBlockBytes>{});
   }
   RingEvents events;
@@ -69,11 +79,14 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   ff::parse<ff::AttachCall>(packet);
   ff::parse<ff::JobCall>(packet);
 
-  const ff::MemoryMap memory(sizeof(ff::JobRings));
-  ff::RingReader reader(*reinterpret_cast<ff::JobRings*>(memory.data()));
+  const ff::FileDescriptor file = ff::ChannelTable::make_file(0);
+  ff::ChannelTable channels(file.get());
+  channels.cover(ff::kMaxChannels);
+  ff::RingReader reader(file.get());
   for (FuzzedDataProvider script(data, size); script.remaining_bytes() > 0;) {
-    ff::scribble(reader.rings(), script);
-    if (script.ConsumeBool()) ff::serve(reader);
+    ff::scribble(channels, script);
+    if (script.ConsumeBool()) ff::serve(reader, channels);
   }
+  reader.vacate(1);
   return 0;
 }

@@ -15,16 +15,16 @@
 namespace ff {
 namespace {
 
-constexpr std::size_t kMaxJobs = 1024;
+// Beyond its places: those that have yet to say who they are.
+constexpr std::size_t kMaxStrangers = 256;
 
 // Gives each program that connects a thread of its own, which mostly sleeps.
 class Reception {
  public:
-  Reception(std::filesystem::path path, AgentRuntime& runtime, CatalogClient& catalog,
-            NodeClaims& claims)
+  Reception(std::filesystem::path path, const JobServices& node)
       : path_(std::move(path)), listener_(LocalSocket::listen(path_)), thread_([&] {
           while (auto socket = listener_.accept()) {
-            admit(std::move(*socket), runtime, catalog, claims);
+            admit(std::move(*socket), node);
           }
           for (const Guest& guest : guests_) guest.socket.shut_down();
           guests_.clear();
@@ -45,16 +45,14 @@ class Reception {
     std::jthread thread;
   };
 
-  void admit(LocalSocket socket, AgentRuntime& runtime, CatalogClient& catalog,
-             NodeClaims& claims) {
+  void admit(LocalSocket socket, const JobServices& node) {
     guests_.remove_if([](const Guest& guest) { return guest.has_left.load(); });
-    if (guests_.size() >= kMaxJobs) {
-      return refuse_job(socket,
-                        Error(FF_LIMIT, fmt::format("the node has {} jobs already", kMaxJobs)));
+    if (guests_.size() >= node.jobs.places() + kMaxStrangers) {
+      return refuse_job(socket, Error(FF_LIMIT, "too many programs are attaching at once"));
     }
     Guest& guest = guests_.emplace_back(std::move(socket));
     guest.thread = std::jthread([&] {
-      serve_job(guest.socket, runtime, catalog, claims);
+      serve_job(guest.socket, node);
       guest.socket.shut_down();
       guest.has_left = true;
     });
@@ -98,7 +96,10 @@ void run_agent(const ClusterConfig& config, NodeId id) {
 
   AgentRuntime runtime(config, id, registration->incarnation);
   NodeClaims claims(*catalog, *registration);
-  const Reception reception(agent_socket(config.directory, id), runtime, *catalog, claims);
+  const Roll roll(config.directory, id, registration->incarnation);
+  JobTable jobs(runtime, config.nodes[id]);
+  const JobServices node{runtime, *catalog, claims, jobs, roll};
+  const Reception reception(agent_socket(config.directory, id), node);
   TallyRecorder recorder(tally_file(config, Role::kAgent, id), [&] { return runtime.tally(); });
   const auto admin = std::move(bound_admin);  // Its handlers must end before all of the above.
   recorder.serve(*admin);
@@ -106,10 +107,13 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   spdlog::info("agent {} is serving", id);
   const Nanos started = clock_now();
   while (!stop_signal.wait_for(kSecond)) {
-    if (clock_now() - started >= config.reap_after_ns) claims.end_earlier_jobs();
+    // The roll may have been deleted while no agent ran, so its jobs get time to come back.
+    if (clock_now() - started >= config.reap_after_ns) claims.end_earlier_jobs(roll);
+    claims.end_unsure_jobs(roll);
     claims.retry();
   }
   claims.freeze();
+  jobs.wind_down();
 }
 
 }  // namespace ff

@@ -19,18 +19,6 @@ std::size_t most_partitions(const CpuOptions& cpu) {
   return std::clamp<std::size_t>(usable_cores() / 4 / threads, 1, kMaxPartitions);
 }
 
-void check_limits(const AttachCall& call) {
-  if (call.cache_blocks == 0 || call.cache_blocks > kMaxCacheBlocks) {
-    fail(FF_LIMIT, "a cache holds from 1 to {} blocks, not {}", kMaxCacheBlocks, call.cache_blocks);
-  }
-  if (call.timeout_ms == 0 || call.timeout_ms > kMaxTimeoutMs) {
-    fail(FF_LIMIT, "a timeout is from 1 to {} ms, not {}", kMaxTimeoutMs, call.timeout_ms);
-  }
-  if (call.prefetch > FF_PREFETCH_LEAP64) {
-    fail(FF_INVALID, "unknown prefetch policy {}", call.prefetch);
-  }
-}
-
 }  // namespace
 
 AgentRuntime::AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t incarnation)
@@ -92,10 +80,6 @@ Epoch AgentRuntime::epoch() {
 
 void AgentRuntime::reserve_cache(TenantId tenant, std::uint64_t blocks) {
   const std::scoped_lock lock(mutex_);
-  const std::uint64_t room = config_.nodes[id_].cache_limit_blocks - cache_blocks_;
-  if (blocks > room) {
-    fail(FF_FULL, "node {} has room for {} more cached blocks, not {}", id_, room, blocks);
-  }
   cache_blocks_ += blocks;
   holdings_[tenant].cache_blocks += blocks;
   ++holdings_[tenant].jobs;
@@ -110,7 +94,6 @@ void AgentRuntime::release_cache(TenantId tenant, std::uint64_t blocks) {
 
 std::shared_ptr<AttachedJob> AgentRuntime::attach(const TenantInfo& tenant,
                                                   const AttachCall& call) {
-  check_limits(call);
   reserve_cache(tenant.id, call.cache_blocks);
   try {
     auto job = std::make_shared<AttachedJob>(call);

@@ -17,7 +17,7 @@ class AgentRuntime {
   AgentRuntime(const AgentRuntime&) = delete;
   AgentRuntime& operator=(const AgentRuntime&) = delete;
 
-  // Throws if the call is past a limit, or the node has no room for its cache.
+  // The call has been checked against the limits.
   std::shared_ptr<AttachedJob> attach(const TenantInfo& tenant, const AttachCall& call);
   // Frees the job's memory on the calling thread.
   void detach(std::shared_ptr<AttachedJob> job);
@@ -25,6 +25,8 @@ class AgentRuntime {
   [[nodiscard]] JobRef name_of(const AttachedJob& job) const {
     return {id_, incarnation_, node_wide_id(job.id, job.partition->index())};
   }
+  [[nodiscard]] NodeId node() const { return id_; }
+  [[nodiscard]] std::uint32_t incarnation() const { return incarnation_; }
   [[nodiscard]] bool spins() const { return config_.agent_cpu.spin; }
   [[nodiscard]] Epoch epoch();
   nlohmann::json stats();

@@ -8,9 +8,15 @@ namespace ff {
 namespace {
 
 // An operation's token is its ring token, a write's mark, and the low bits of its start time.
-constexpr int kWriteBit = 15;
-constexpr int kTimeShift = 16;
+constexpr int kWriteBit = 19;
+constexpr int kTimeShift = 20;
 static_assert(kMaxChannels * kTickets <= 1U << kWriteBit);
+
+Planner make_planner(const AttachCall& call, const CacheLayout& layout, const std::byte* memory,
+                     Warmer& warmer) {
+  const Warmer::Scope scope(warmer);
+  return {static_cast<ff_prefetch>(call.prefetch), layout, memory};
+}
 
 }  // namespace
 
@@ -21,29 +27,42 @@ Bell::Bell(std::atomic<Listener>& shared_flag)
 AttachedJob::AttachedJob(const AttachCall& call)
     : layout(call.cache_blocks),
       cache_memory("fairfetch-cache", PieceLayout(layout).cache_bytes(), Sharing::kReadOnly),
-      ring_memory("fairfetch-rings", sizeof(JobRings) + PieceLayout(layout).marks(),
-                  Sharing::kReadWrite),
-      rings(*reinterpret_cast<JobRings*>(ring_memory.memory.data())),
+      ring_file(ChannelTable::make_file(PieceLayout(layout).marks())),
+      rings(ring_file.get()),
       demand_bell(rings.rings().demand_listener),
       planner_bell(rings.rings().planner_listener),
       landings(layout, cache_memory.memory.data()),
-      planner(static_cast<ff_prefetch>(call.prefetch), layout, cache_memory.memory.data()),
+      planner(make_planner(call, layout, cache_memory.memory.data(), warmer)),
       timeout_ns_(call.timeout_ms * kMillisecond) {
-  make_resident(cache_memory.memory, Sharing::kReadWrite);
+  warmer.add(cache_memory.memory, layout.index_offset(), layout.bytes());
+  warmer.add(cache_memory.memory, 0, layout.index_offset());
 }
 
-BlockCache AttachedJob::make_cache(bool protect) const {
+BlockCache AttachedJob::make_cache(bool protect) {
+  const Warmer::Scope scope(warmer);
   return {layout, cache_memory.memory.data(), make_eviction(layout.capacity(), protect)};
+}
+
+// Only a job that reads pieces pays for their index, and only for as much as its pieces need.
+void AttachedJob::warm_piece_index() {
+  const PieceLayout pieces(layout);
+  const std::uint32_t buckets = PieceReader(pieces, piece_memory()).view(0).buckets;
+  if (std::exchange(warm_buckets_, buckets) == buckets) return;
+  warmer.add(cache_memory.memory, pieces.tables_offset(),
+             pieces.index_offset() + buckets * sizeof(PieceBucket));
 }
 
 void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
   meter->reads += request.unseen_reads;
+  if (request.kind == RequestKind::kHintPieces || request.kind == RequestKind::kReadPieces) {
+    warm_piece_index();
+  }
   if (request.kind == RequestKind::kHintPieces) {
     agent.hint(*state, request.key.region, request.pieces(), now);
     return rings.complete(request.token, FF_OK, {});
   }
   outstanding_.fetch_add(1, std::memory_order_relaxed);
-  const bool is_write = request.kind == RequestKind::kWrite || request.kind == RequestKind::kPatch;
+  const bool is_write = changes_data(request.kind);
   const std::uint64_t token = static_cast<std::uint64_t>(now) << kTimeShift |
                               (is_write ? 1U << kWriteBit : 0) | request.token;
   const Operation operation{token, request.key, now + timeout_ns_};

@@ -6,6 +6,7 @@
 #include "base/histogram.h"
 #include "base/latency_buckets.h"
 #include "base/shared_memory.h"
+#include "base/warmer.h"
 #include "runtime/agent/landing_ring.h"
 #include "runtime/agent/ring_reader.h"
 
@@ -51,7 +52,7 @@ class AttachedJob final : public JobPort {
   // The call has been checked against the limits.
   explicit AttachedJob(const AttachCall& call);
 
-  [[nodiscard]] BlockCache make_cache(bool protect) const;
+  [[nodiscard]] BlockCache make_cache(bool protect);
   [[nodiscard]] PieceMemory piece_memory() const {
     return {cache_memory.memory.data(), piece_marks(rings.rings())};
   }
@@ -61,8 +62,16 @@ class AttachedJob final : public JobPort {
   void complete(std::uint64_t token, ff_status status, Bytes data) override;
 
   [[nodiscard]] bool can_start() const {
-    return outstanding_.load(std::memory_order_relaxed) < kMaxJobOperations;
+    return outstanding_.load(std::memory_order_relaxed) <
+           most_operations_.load(std::memory_order_relaxed);
   }
+  // Tells the program that the agent is stopping. Its further requests stay in their rings.
+  void stop_starting() {
+    rings.rings().is_stopping = 1;
+    most_operations_ = 0;
+  }
+  [[nodiscard]] bool is_idle() const { return outstanding_ == 0; }
+  [[nodiscard]] Nanos timeout_ns() const { return timeout_ns_; }
   [[nodiscard]] bool awaits_several() const {
     return outstanding_.load(std::memory_order_relaxed) > 1;
   }
@@ -71,7 +80,8 @@ class AttachedJob final : public JobPort {
 
   const CacheLayout layout;
   const SharedMemory cache_memory;
-  const SharedMemory ring_memory;
+  Warmer warmer;
+  const FileDescriptor ring_file;
   RingReader rings;
   Bell demand_bell;
   Bell planner_bell;
@@ -94,7 +104,11 @@ class AttachedJob final : public JobPort {
   std::atomic<std::uint64_t> predictor_bytes = 0;
 
  private:
+  void warm_piece_index();
+
   alignas(kCacheLine) const Nanos timeout_ns_;
+  std::atomic<std::size_t> most_operations_ = kMaxJobOperations;
+  std::uint32_t warm_buckets_ = 0;
   std::atomic<std::size_t> outstanding_ = 0;
 };
 

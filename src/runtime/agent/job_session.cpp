@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "base/beacon.h"
 #include "base/clock.h"
 #include "base/pack.h"
@@ -17,53 +15,62 @@ constexpr std::size_t kMaxOpenHandles = 4096;
 
 class JobSession {
  public:
-  JobSession(AgentRuntime& runtime, CatalogClient& catalog, NodeClaims& claims,
-             const AttachCall& call)
-      : runtime_(runtime),
-        catalog_(catalog),
-        claims_(claims),
-        tenant_(catalog.authenticate(call.credential)),
-        job_(runtime.attach(tenant_, call)),
-        state_(*job_->state),
-        name_(runtime.name_of(*job_)) {}
+  JobSession(const JobServices& node, const AttachCall& call)
+      : node_(node),
+        tenant_(node.catalog.authenticate(call.credential)),
+        member_(node.jobs, tenant_, call),
+        job_(*member_.entry().job),
+        state_(*job_.state),
+        name_(member_.entry().name) {}
   JobSession(const JobSession&) = delete;
   JobSession& operator=(const JobSession&) = delete;
   ~JobSession() {
-    runtime_.detach(std::move(job_));
-    for (const auto& [id, handle] : handles_) claims_.release(handle.region);
-    for (const RegionId region : owned_) claims_.discard(name_, region);
-    claims_.finish(name_);
+    while (!handles_.empty()) close(handles_.begin()->first);
   }
 
-  [[nodiscard]] std::array<int, kJobFiles> files(const FileDescriptor& beacon) const {
-    return {job_->partition->leases_file(), job_->cache_memory.file.get(),
-            job_->ring_memory.file.get(),   job_->demand_bell.file.get(),
-            job_->planner_bell.file.get(),  beacon.get()};
+  [[nodiscard]] bool greet(const LocalSocket& socket) const {
+    const FileDescriptor beacon = make_beacon();
+    const FileDescriptor signature = node_.roll.sign(name_);
+    const std::array<int, kJobFiles> files{job_.partition->leases_file(),
+                                           job_.cache_memory.file.get(),
+                                           job_.ring_file.get(),
+                                           job_.demand_bell.file.get(),
+                                           job_.planner_bell.file.get(),
+                                           beacon.get(),
+                                           signature.get()};
+    const JobReply greeting{.spin = node_.runtime.spins(),
+                            .job = {name_.incarnation, name_.job},
+                            .member = member_.id()};
+    return socket.send(pack(greeting), files);
   }
+  void vacate_channels() const { member_.vacate_channels(); }
 
   JobReply answer(const JobCall& call) {
     switch (call.verb) {
       case JobVerb::kCreate:
         return create(call);
       case JobVerb::kOpen:
-        check_room();
-        return opened(claims_.open(tenant_.id, call.name));
+        check_room(call.handle);
+        return opened(call.handle, node_.claims.open(tenant_.id, call.name), false);
+      case JobVerb::kReopen:
+        return reopen(call);
       case JobVerb::kPublish:
-        return publish(region_of(call.handle));
+        return publish(handle(call.handle));
       case JobVerb::kClose:
         return close(call.handle);
       case JobVerb::kDelete:
-        catalog_.remove(tenant_.id, call.name);
+        node_.catalog.remove(tenant_.id, call.name);
         return {};
       case JobVerb::kList:
-        return {.listed = catalog_.list(tenant_.id, call.name)};
+        return {.listed = node_.catalog.list(tenant_.id, call.name)};
       case JobVerb::kDeclareIndex:
         return declare_index(call);
       case JobVerb::kStats:
-        return {.stats = job_->partition->locked(
+        return {.start = node_.runtime.incarnation(),
+                .stats = job_.partition->locked(
                     [&](Agent& /*agent*/, Nanos /*now*/) { return state_.stats; }),
-                .predictor_ns = job_->predictor_ns,
-                .predictor_bytes = job_->predictor_bytes};
+                .predictor_ns = job_.predictor_ns,
+                .predictor_bytes = job_.predictor_bytes};
     }
     fail(FF_INVALID, "unknown call");
   }
@@ -72,54 +79,60 @@ class JobSession {
   struct Handle {
     RegionId region = 0;
     bool writable = false;
+    bool is_owner = false;
   };
 
-  static JobReply describe(RegionInfo region, HandleId handle = 0) {
+  static JobReply describe(RegionInfo region) {
     region.shards.clear();
-    return {.handle = handle, .region = std::move(region)};
+    return {.region = std::move(region)};
   }
 
-  [[nodiscard]] RegionId region_of(HandleId handle) const {
-    const auto found = handles_.find(handle);
+  Handle& handle(HandleId id) {
+    const auto found = handles_.find(id);
     if (found == handles_.end()) fail(FF_INVALID, "the region is not open");
-    return found->second.region;
+    return found->second;
   }
 
-  [[nodiscard]] bool holds(RegionId region, bool for_writing = false) const {
-    return std::ranges::any_of(handles_, [&](const auto& held) {
-      return held.second.region == region && (held.second.writable || !for_writing);
-    });
-  }
-
-  void check_room() const {
+  void check_room(HandleId id) const {
+    if (handles_.contains(id)) fail(FF_INVALID, "the handle is in use");
     if (handles_.size() >= kMaxOpenHandles) {
-      fail(FF_LIMIT, "a job may have {} regions open at once", kMaxOpenHandles);
+      fail(FF_LIMIT, "a process may have {} of a job's regions open at once", kMaxOpenHandles);
     }
   }
 
   JobReply create(const JobCall& call) {
-    check_room();
+    check_room(call.handle);
     if (call.kind > RegionKind::kPrivate) fail(FF_INVALID, "unknown kind of region");
-    const RegionInfo region =
-        claims_.create(tenant_.id, name_,
-                       {call.name, call.size_bytes, call.kind, call.replace, call.pinned_server});
-    if (call.kind != RegionKind::kShared || call.replace) owned_.insert(region.id);
-    return opened(region);
+    const RegionInfo region = node_.claims.create(
+        tenant_.id, name_,
+        {call.name, call.size_bytes, call.kind, call.replace, call.pinned_server});
+    return opened(call.handle, region, call.makes_hidden());
   }
 
-  JobReply opened(const RegionInfo& region) {
-    job_->partition->locked([&](Agent& agent, Nanos now) { agent.open(state_, region, now); });
-    handles_[++last_handle_] = {region.id, region.writable};
-    return describe(region, last_handle_);
+  JobReply reopen(const JobCall& call) {
+    check_room(call.handle);
+    RegionInfo region = node_.claims.reopen(tenant_.id, name_, call.region);
+    // Whoever seals a region must know of every write to it, also after a restart.
+    region.writable &= call.writable && (call.is_owner || region.kind != RegionKind::kSealed);
+    return opened(call.handle, region, call.is_owner);
   }
 
-  JobReply publish(RegionId id) {
-    if (!owned_.contains(id)) fail(FF_INVALID, "the region is already published");
-    const Epoch epoch = job_->partition->locked(
-        [&](Agent& agent, Nanos /*now*/) { return agent.end_loading(state_, id); });
-    const RegionInfo region = catalog_.publish(name_, id, epoch);
-    owned_.erase(id);
-    job_->partition->locked([&](Agent& agent, Nanos now) { agent.update(state_, region, now); });
+  JobReply opened(HandleId id, const RegionInfo& region, bool is_owner) {
+    job_.partition->locked([&](Agent& agent, Nanos now) {
+      agent.open(state_, region, now);
+      if (region.writable) ++member_.entry().writers[region.id];
+    });
+    handles_[id] = {region.id, region.writable, is_owner};
+    return describe(region);
+  }
+
+  JobReply publish(Handle& own) {
+    if (!own.is_owner) fail(FF_INVALID, "the region is already published");
+    const Epoch epoch = job_.partition->locked(
+        [&](Agent& agent, Nanos /*now*/) { return agent.end_loading(state_, own.region); });
+    const RegionInfo region = node_.catalog.publish(name_, own.region, epoch);
+    own.is_owner = false;
+    job_.partition->locked([&](Agent& agent, Nanos now) { agent.update(state_, region, now); });
     return describe(region);
   }
 
@@ -128,10 +141,10 @@ class JobSession {
     if (call.row_bytes == 0 || call.row_bytes > IndexFollower::kMaxRowBytes) {
       fail(FF_LIMIT, "a row has from 1 to {} bytes", IndexFollower::kMaxRowBytes);
     }
-    const RegionId index = region_of(call.handle);
-    const RegionId target = region_of(call.target);
-    job_->partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
-      auto& links = job_->index_links;
+    const RegionId index = handle(call.handle).region;
+    const RegionId target = handle(call.target).region;
+    job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
+      auto& links = job_.index_links;
       std::erase_if(links, [&](const IndexLink& link) {
         return !state_.regions.contains(link.index) || !state_.regions.contains(link.target) ||
                (link.index == index && link.target == target);
@@ -145,29 +158,29 @@ class JobSession {
     return {};
   }
 
-  JobReply close(HandleId handle) {
-    const RegionId id = region_of(handle);
-    handles_.erase(handle);
-    const bool may_write = holds(id, true);
-    job_->partition->locked([&](Agent& agent, Nanos now) {
-      if (!may_write) Agent::forbid_writes(state_, id);
-      agent.close(state_, id, now);
+  JobReply close(HandleId id) {
+    const Handle closed = handle(id);
+    handles_.erase(id);
+    job_.partition->locked([&](Agent& agent, Nanos now) {
+      auto& writers = member_.entry().writers;
+      if (closed.writable && --writers[closed.region] == 0) {
+        writers.erase(closed.region);
+        Agent::forbid_writes(state_, closed.region);
+      }
+      agent.close(state_, closed.region, now);
     });
-    claims_.release(id);
-    if (!holds(id) && owned_.erase(id) != 0) claims_.discard(name_, id);
+    node_.claims.release(closed.region);
+    if (closed.is_owner) node_.claims.discard(name_, closed.region);
     return {};
   }
 
-  AgentRuntime& runtime_;
-  CatalogClient& catalog_;
-  NodeClaims& claims_;
+  const JobServices& node_;
   const TenantInfo tenant_;
-  std::shared_ptr<AttachedJob> job_;
+  const JobTable::Member member_;
+  AttachedJob& job_;
   Job& state_;
   const JobRef name_;
   std::map<HandleId, Handle> handles_;
-  HandleId last_handle_ = 0;
-  std::set<RegionId> owned_;  // Private and unpublished regions, which go with their handle.
 };
 
 JobReply refusal(const Error& error) {
@@ -175,8 +188,7 @@ JobReply refusal(const Error& error) {
           .message = std::string(error.what()).substr(0, 2 * kMaxTextBytes)};
 }
 
-void converse(const LocalSocket& socket, AgentRuntime& runtime, CatalogClient& catalog,
-              NodeClaims& claims) {
+void converse(const LocalSocket& socket, const JobServices& node) {
   const auto greeting = socket.receive(kGreetingTimeout);
   if (!greeting) return;
   const auto call = unpack<AttachCall>(greeting->bytes);
@@ -184,8 +196,8 @@ void converse(const LocalSocket& socket, AgentRuntime& runtime, CatalogClient& c
     fail(FF_INVALID, "the library speaks version {} and the agent version {}: use one release",
          call.version, kJobProtocolVersion);
   }
-  JobSession session(runtime, catalog, claims, call);
-  if (!socket.send(pack(JobReply{.spin = runtime.spins()}), session.files(make_beacon()))) return;
+  JobSession session(node, call);
+  if (!session.greet(socket)) return;
   while (const auto packet = socket.receive(kNever)) {
     JobReply reply;
     try {
@@ -193,16 +205,16 @@ void converse(const LocalSocket& socket, AgentRuntime& runtime, CatalogClient& c
     } catch (const Error& error) {
       reply = refusal(error);
     }
-    if (!socket.send(pack(reply))) return;
+    if (!socket.send_patiently(pack(reply))) break;
   }
+  session.vacate_channels();
 }
 
 }  // namespace
 
-void serve_job(const LocalSocket& socket, AgentRuntime& runtime, CatalogClient& catalog,
-               NodeClaims& claims) {
+void serve_job(const LocalSocket& socket, const JobServices& node) {
   try {
-    converse(socket, runtime, catalog, claims);
+    converse(socket, node);
   } catch (const Error& error) {
     refuse_job(socket, error);
   } catch (const std::exception& error) {
@@ -214,7 +226,9 @@ void serve_job(const LocalSocket& socket, AgentRuntime& runtime, CatalogClient& 
 void refuse_job(const LocalSocket& socket, const Error& error) {
   static LogTopic refusals(spdlog::level::warn);
   refusals.write(fmt::format("refused a job: {}", error.what()), clock_now());
-  static_cast<void>(socket.send(pack(refusal(error))));
+  // Only the fields that every release's reply starts with, so that any library can show it.
+  const JobReply reply = refusal(error);
+  static_cast<void>(socket.send(pack(std::tie(reply.status, reply.message))));
 }
 
 }  // namespace ff

@@ -116,11 +116,6 @@ void NodeClaims::discard(const JobRef& job, RegionId region) {
   discards_.emplace_back(job, region);
 }
 
-void NodeClaims::finish(const JobRef& job) {
-  const std::lock_guard lock(mutex_);
-  if (unsure_jobs_.erase(job) != 0 && !is_frozen_) discards_.emplace_back(job, kAllRegions);
-}
-
 bool NodeClaims::attempt(const Discard& discard) {
   const auto& [job, region] = discard;
   try {
@@ -132,18 +127,27 @@ bool NodeClaims::attempt(const Discard& discard) {
   return true;
 }
 
-void NodeClaims::resume(const JobRef& job) {
-  const std::lock_guard lock(mutex_);
-  earlier_jobs_.erase(job);
+void NodeClaims::end_gone(std::set<JobRef>& jobs, const Roll& roll) {
+  std::erase_if(jobs, [&](const JobRef& job) {
+    if (roll.has(job)) return false;
+    spdlog::info("job {} of start {} is gone: deleting its private regions", job.job,
+                 job.incarnation);
+    discards_.emplace_back(job, kAllRegions);
+    return true;
+  });
 }
 
-void NodeClaims::end_earlier_jobs() {
+void NodeClaims::end_unsure_jobs(const Roll& roll) {
   const std::lock_guard lock(mutex_);
-  for (const JobRef& job : std::exchange(earlier_jobs_, {})) {
-    spdlog::info("job {} of an earlier start is gone: deleting its private regions", job.job);
-    discards_.emplace_back(job, kAllRegions);
-  }
-  holds_are_stale_ |= !std::exchange(inherited_holds_, {}).empty();
+  end_gone(unsure_jobs_, roll);
+}
+
+void NodeClaims::end_earlier_jobs(const Roll& roll) {
+  const std::lock_guard lock(mutex_);
+  end_gone(earlier_jobs_, roll);
+  if (inherited_holds_.empty() || roll.has_absentees()) return;
+  inherited_holds_.clear();
+  holds_are_stale_ = true;
 }
 
 void NodeClaims::freeze() {

@@ -7,6 +7,7 @@
 #include <deque>
 #include <mutex>
 
+#include "runtime/agent/roll.h"
 #include "runtime/catalog_client.h"
 
 namespace ff {
@@ -25,13 +26,11 @@ class NodeClaims {
 
   // Deletes one of the job's private or unpublished regions.
   void discard(const JobRef& job, RegionId region);
-  // The job has ended. Deletes what its failed `create` calls may have left.
-  void finish(const JobRef& job);
 
-  // A job of an earlier start is back, and will discard its own regions.
-  void resume(const JobRef& job);
-  // The rest are not coming back: deletes their regions, and lets go of their versions.
-  void end_earlier_jobs();
+  // For jobs with no process left: deletes what their failed `create` calls may have left.
+  void end_unsure_jobs(const Roll& roll);
+  // The same for all that jobs of earlier starts have left, and the versions that they held.
+  void end_earlier_jobs(const Roll& roll);
 
   // The agent is stopping, and its jobs are not. Nothing is given back from now on.
   void freeze();
@@ -50,6 +49,7 @@ class NodeClaims {
   bool hold(const RegionInfo& region);
   HoldRecord next_record();
   void store_holds(std::unique_lock<std::mutex>& lock);
+  void end_gone(std::set<JobRef>& jobs, const Roll& roll);
   bool attempt(const Discard& discard);
 
   CatalogClient& catalog_;

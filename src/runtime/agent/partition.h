@@ -26,6 +26,11 @@ class Partition {
   void attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job, BlockCache cache);
   // Frees the job's memory on the calling thread.
   void detach(std::shared_ptr<AttachedJob> job);
+  // Does what both of the job's doorbells do.
+  void rouse(const std::shared_ptr<AttachedJob>& job) {
+    demand_.wake_for(job);
+    job->planner_source->wake_for(job);
+  }
 
   // Calls body(agent, now) under the host's lock.
   template <typename Body>

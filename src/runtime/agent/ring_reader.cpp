@@ -17,100 +17,120 @@ std::vector<Piece> RingRequest::pieces() const {
   return copy;
 }
 
-std::uint32_t RingReader::channels() const {
-  return std::min(rings_.channels_used.load(std::memory_order_acquire), kMaxChannels);
-}
-
-const RequestRecord* RingReader::next_request(std::uint32_t channel) const {
-  const std::uint32_t taken = requests_taken_[channel];
-  const RequestRecord& record = rings_.channels[channel].requests[taken % kTickets];
+const RequestRecord* RingReader::request_after(std::uint32_t channel, std::uint32_t taken) const {
+  const RequestRecord& record = channels_[channel].requests[taken % kTickets];
   return record.position.load(std::memory_order_acquire) == taken + 1 ? &record : nullptr;
 }
 
-const EventRecord* RingReader::next_event(std::uint32_t channel) const {
-  const std::uint32_t taken = events_taken_[channel];
-  const EventRecord& record = rings_.channels[channel].events[taken % kEventRing];
+const EventRecord* RingReader::event_after(std::uint32_t channel, std::uint32_t taken) const {
+  const EventRecord& record = channels_[channel].events[taken % kEventRing];
   const auto expected = static_cast<std::uint16_t>(taken + 1);
   return record.position.load(std::memory_order_acquire) == expected ? &record : nullptr;
 }
 
+bool RingReader::has_request(std::uint32_t channel) const {
+  return request_after(channel, requests_taken_[channel].load(std::memory_order_relaxed)) !=
+         nullptr;
+}
+
+bool RingReader::has_event(std::uint32_t channel) const {
+  return event_after(channel, events_taken_[channel]) != nullptr;
+}
+
 bool RingReader::has_request() const {
-  for (std::uint32_t channel = channels(); channel-- > 0;) {
-    if (next_request(channel) != nullptr) return true;
-  }
-  return false;
+  return request_round_.any([&](std::uint32_t channel) { return has_request(channel); });
 }
 
 bool RingReader::has_event() const {
-  for (std::uint32_t channel = channels(); channel-- > 0;) {
-    if (next_event(channel) != nullptr) return true;
-  }
-  return false;
+  return event_round_.any([&](std::uint32_t channel) { return has_event(channel); });
 }
 
 std::optional<RingRequest> RingReader::take_request() {
-  const std::uint32_t count = channels();
-  for (std::uint32_t tried = 0; tried < count; ++tried) {
-    request_channel_ = (request_channel_ + 1) % count;
-    const RequestRecord* record = next_request(request_channel_);
-    if (record == nullptr) continue;
-    ++requests_taken_[request_channel_];
-    const std::uint32_t ticket = record->ticket.load(std::memory_order_relaxed) % kTickets;
-    Channel& channel = rings_.channels[request_channel_];
-    return RingRequest{
-        .token = request_channel_ * kTickets + ticket,
-        .key = BlockKey::from_bits(record->key.load(std::memory_order_relaxed)),
-        .kind = record->kind.load(std::memory_order_relaxed),
-        .crc = record->crc.load(std::memory_order_relaxed),
-        .unseen_reads = record->unseen_reads.load(std::memory_order_relaxed),
-        .data = channel.blocks[ticket],
-        .slot = ticket < kFirstSlotTicket ? nullptr : &channel.slots[ticket - kFirstSlotTicket]};
+  const auto number = request_round_.next([&](std::uint32_t each) { return has_request(each); });
+  if (!number) return std::nullopt;
+  Channel& channel = channels_[*number];
+  const std::uint32_t taken = requests_taken_[*number].load(std::memory_order_relaxed);
+  RequestRecord& record = channel.requests[taken % kTickets];
+  const RequestKind kind = record.kind.load(std::memory_order_relaxed);
+  // Counted first, so that the channel never seems quiet in between.
+  requests_taken_[*number].store(taken + 1, std::memory_order_relaxed);
+  if (std::uint32_t position = taken + 1;
+      changes_data(kind) && !record.position.compare_exchange_strong(position, taken)) {
+    requests_taken_[*number].store(taken, std::memory_order_relaxed);
+    return std::nullopt;
   }
-  return std::nullopt;
+  const std::uint32_t ticket = record.ticket.load(std::memory_order_relaxed) % kTickets;
+  return RingRequest{
+      .token = *number * kTickets + ticket,
+      .key = BlockKey::from_bits(record.key.load(std::memory_order_relaxed)),
+      .kind = kind,
+      .crc = record.crc.load(std::memory_order_relaxed),
+      .unseen_reads = record.unseen_reads.load(std::memory_order_relaxed),
+      .data = channel.blocks[ticket],
+      .slot = ticket < kFirstSlotTicket ? nullptr : &channel.slots[ticket - kFirstSlotTicket]};
 }
 
 void RingReader::complete(std::uint32_t token, ff_status status, Bytes data) {
-  Channel& channel = rings_.channels[token / kTickets];
+  Channel& channel = channels_[token / kTickets];
   if (!data.empty()) copy_for_other_core(channel.blocks[token % kTickets].data(), data);
   std::atomic<std::uint32_t>& state = channel.tickets[token % kTickets];
   const std::uint32_t was = state.exchange(status, std::memory_order_release);
   if (was == kTicketAsleep || was == kTicketMakingWay) futex_wake(state);
   if (was == kTicketMakingWay) owes_its_core = true;
+  std::atomic<std::uint32_t>& answered = requests_answered_[token / kTickets];
+  answered.store(answered.load(std::memory_order_relaxed) + 1, std::memory_order_release);
 }
 
 bool RingReader::take_events(std::size_t limit, Nanos now, RingEvents& events) {
-  const std::uint32_t count = channels();
-  for (std::uint32_t tried = 0; tried < count; ++tried) {
-    event_channel_ = (event_channel_ + 1) % count;
-    if (next_event(event_channel_) == nullptr) continue;
-    events.accesses.clear();
-    events.hints.clear();
-    events.passed.clear();
-    for (const EventRecord* record = nullptr;
-         limit-- > 0 && (record = next_event(event_channel_)) != nullptr;
-         ++events_taken_[event_channel_]) {
-      const EventKind kind = record->kind.load(std::memory_order_relaxed);
-      const auto key = BlockKey::from_bits(record->key.load(std::memory_order_relaxed));
-      if (kind == EventKind::kHint || kind == EventKind::kPass) {
-        (kind == EventKind::kHint ? events.hints : events.passed).push_back(key);
-        continue;
-      }
-      const Nanos time = record->time.load(std::memory_order_relaxed);
-      events.accesses.push_back(
-          {.key = key,
-           .stream = record->stream.load(std::memory_order_relaxed),
-           .time = std::clamp<Nanos>(time, 0, now + kMillisecond),
-           .outcome = kind == EventKind::kMiss ? Outcome::kMiss : Outcome::kHit,
-           .write = kind == EventKind::kWrite});
+  const auto number = event_round_.next([&](std::uint32_t each) { return has_event(each); });
+  if (!number) return false;
+  event_channel_ = *number;
+  events.accesses.clear();
+  events.hints.clear();
+  events.passed.clear();
+  for (const EventRecord* record = nullptr;
+       limit-- > 0 &&
+       (record = event_after(event_channel_, events_taken_[event_channel_])) != nullptr;
+       ++events_taken_[event_channel_]) {
+    const EventKind kind = record->kind.load(std::memory_order_relaxed);
+    const auto key = BlockKey::from_bits(record->key.load(std::memory_order_relaxed));
+    if (kind == EventKind::kHint || kind == EventKind::kPass) {
+      (kind == EventKind::kHint ? events.hints : events.passed).push_back(key);
+      continue;
     }
-    return true;
+    const Nanos time = record->time.load(std::memory_order_relaxed);
+    events.accesses.push_back({.key = key,
+                               .stream = record->stream.load(std::memory_order_relaxed),
+                               .time = std::clamp<Nanos>(time, 0, now + kMillisecond),
+                               .outcome = kind == EventKind::kMiss ? Outcome::kMiss : Outcome::kHit,
+                               .write = kind == EventKind::kWrite});
   }
-  return false;
+  return true;
 }
 
 void RingReader::release_events() {
-  rings_.channels[event_channel_].events_taken.store(events_taken_[event_channel_],
-                                                     std::memory_order_release);
+  channels_[event_channel_].events_taken.store(events_taken_[event_channel_],
+                                               std::memory_order_release);
+}
+
+bool RingReader::vacate(MemberId member) {
+  channels_.cover(rings().channels_used);
+  bool is_done = true;
+  for (std::uint32_t number = 0; number < channels_.size(); ++number) {
+    if (rings().owners[number] != member) continue;
+    Channel& channel = channels_[number];
+    const std::uint32_t answered = requests_answered_[number];
+    if (request_after(number, answered) != nullptr || requests_taken_[number] != answered ||
+        event_after(number, channel.events_taken) != nullptr) {
+      rings().requests.add(number);
+      rings().events.add(number);
+      is_done = false;
+      continue;
+    }
+    channel.requests_taken = answered;
+    rings().owners[number] = 0;
+  }
+  return is_done;
 }
 
 }  // namespace ff

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "predict/predictor.h"
-#include "protocol/job_rings.h"
+#include "runtime/agent/channel_round.h"
 
 namespace ff {
 
@@ -32,7 +32,8 @@ struct RingEvents {
 // Requests, events and completions may each be handled on a different thread.
 class RingReader {
  public:
-  explicit RingReader(JobRings& rings) : rings_(rings) {}
+  // Of a file from ChannelTable::make_file, which must stay open.
+  explicit RingReader(int file) : channels_(file) {}
 
   [[nodiscard]] bool has_request() const;
   // Takes the channels in turn.
@@ -45,20 +46,28 @@ class RingReader {
   // Gives back the room of the events last taken, which also tells the program that they count.
   void release_events();
 
-  [[nodiscard]] JobRings& rings() const { return rings_; }
+  // Frees those channels of a process that has gone in which nothing is left to do. False if
+  // others remain, which it has announced. Any thread may call it.
+  bool vacate(MemberId member);
+
+  [[nodiscard]] JobRings& rings() const { return channels_.rings(); }
 
  private:
-  using Positions = std::array<std::uint32_t, kMaxChannels>;
+  using Positions = std::array<std::atomic<std::uint32_t>, kMaxChannels>;
 
-  [[nodiscard]] std::uint32_t channels() const;
-  [[nodiscard]] const RequestRecord* next_request(std::uint32_t channel) const;
-  [[nodiscard]] const EventRecord* next_event(std::uint32_t channel) const;
+  [[nodiscard]] const RequestRecord* request_after(std::uint32_t channel,
+                                                   std::uint32_t taken) const;
+  [[nodiscard]] const EventRecord* event_after(std::uint32_t channel, std::uint32_t taken) const;
+  [[nodiscard]] bool has_request(std::uint32_t channel) const;
+  [[nodiscard]] bool has_event(std::uint32_t channel) const;
 
-  JobRings& rings_;
-  alignas(kCacheLine) std::uint32_t request_channel_ = 0;
+  ChannelTable channels_;
+  alignas(kCacheLine) ChannelRound request_round_{channels_, rings().requests};
   Positions requests_taken_{};
-  alignas(kCacheLine) std::uint32_t event_channel_ = 0;
-  Positions events_taken_{};
+  Positions requests_answered_{};
+  alignas(kCacheLine) ChannelRound event_round_{channels_, rings().events};
+  std::uint32_t event_channel_ = 0;
+  std::array<std::uint32_t, kMaxChannels> events_taken_{};
 };
 
 }  // namespace ff

@@ -1,0 +1,276 @@
+#include "client/agent_link.h"
+
+#include <thread>
+
+#include "base/clock.h"
+#include "client/forks.h"
+
+namespace ff {
+namespace {
+
+constexpr Nanos kRetryPeriod = 5 * kMillisecond;
+// An agent that was told to stop, and is not back within this, is taken to be meant to stay away.
+constexpr Nanos kRestartAllowance = kSecond;
+
+// Whether it may be sent again, when the last agent may or may not have done it. A hidden region
+// that is made twice leaves one behind, which goes with the job.
+bool is_repeatable(const JobCall& call) {
+  return call.verb != JobVerb::kDelete && (call.verb != JobVerb::kCreate || call.makes_hidden());
+}
+
+}  // namespace
+
+// The sole use of the socket. ThreadSanitizer follows a timed_mutex only on the wall clock.
+class AgentLink::Turn {
+ public:
+  Turn(AgentLink& link, Nanos deadline) : link_(link) {
+    std::unique_lock lock(link.mutex_);
+    const auto is_free = [&] { return !link.is_turn_taken_; };
+    const std::chrono::nanoseconds patience(deadline - clock_now());
+    is_held_ =
+        patience.count() > 0 ? link.turn_ended_.wait_for(lock, patience, is_free) : is_free();
+    link.is_turn_taken_ = true;
+  }
+  ~Turn() {
+    if (!is_held_) return;
+    const std::lock_guard lock(link_.mutex_);
+    link_.is_turn_taken_ = false;
+    link_.turn_ended_.notify_one();
+  }
+  Turn(const Turn&) = delete;
+  Turn& operator=(const Turn&) = delete;
+
+  explicit operator bool() const { return is_held_; }
+
+ private:
+  AgentLink& link_;
+  bool is_held_ = false;
+};
+
+AgentLink::AgentLink(JobIdentity identity) : identity_(std::move(identity)) {
+  const Nanos deadline = call_deadline();
+  // A job that has a name had an agent, which may be restarting.
+  const bool is_new = identity_.attach.job.incarnation == 0;
+  do {
+    if (!attempt_ && !connect() && (is_new || !exists(identity_.directory))) {
+      fail(FF_UNAVAILABLE,
+           "no agent is running at {} ({}): check FAIRFETCH_DIR and the node's number, or start "
+           "one, as with `fairfetch cluster up`",
+           identity_.socket().string(), std::generic_category().message(errno));
+    }
+    if (attempt_ && advance(deadline)) {
+      identity_.attach.job = attachment_->job_name();
+      return;
+    }
+    std::this_thread::sleep_for(std::chrono::nanoseconds(kRetryPeriod));
+  } while (clock_now() < deadline);
+  attempt_ ? fail_silent() : fail_lost();
+}
+
+AgentLink::AgentLink(JobIdentity identity, Reattachment::Handles handles,
+                     std::vector<JobCall> declarations)
+    : identity_(std::move(identity)),
+      handles_(std::move(handles)),
+      declarations_(std::move(declarations)) {}
+
+std::unique_ptr<AgentLink> AgentLink::inherit(const AgentLink& parents) {
+  std::unique_ptr<AgentLink> link(
+      new AgentLink(parents.identity_, parents.handles_, parents.declarations_));
+  link->last_handle_ = parents.last_handle_;
+  for (const auto& handle : link->handles_) handle->is_owner = false;
+  return link;
+}
+
+Nanos AgentLink::call_deadline() const { return clock_now() + identity_.call_timeout_ns(); }
+
+// ---- Calls ----
+
+JobReply AgentLink::call(const JobCall& request, Nanos deadline,
+                         const std::function<void()>& check) {
+  const Turn turn(*this, deadline);
+  if (!turn) fail_silent();
+  return exchange(request, deadline, check);
+}
+
+JobReply AgentLink::exchange(const JobCall& request, Nanos deadline,
+                             const std::function<void()>& check) {
+  check_length(request.name, "region's name");
+  while (true) {
+    if (!attachment_ || attachment_->is_lost()) {
+      if (!restore(deadline)) attempt_ ? fail_silent() : fail_lost();
+    }
+    AgentSocket& socket = attachment_->socket();
+    send_closes();
+    if (check) check();
+    const bool is_sent = socket.send(request, deadline);
+    if (is_sent && socket.await_reply(deadline)) {
+      if (auto reply = socket.take_reply()) return std::move(*reply);
+    }
+    if (!socket.is_lost()) fail_silent();
+    if (is_sent && !is_repeatable(request)) {
+      fail(FF_UNAVAILABLE, "the agent at {} stopped during the call, which may have taken effect",
+           identity_.socket().string());
+    }
+  }
+}
+
+std::shared_ptr<RegionHandle> AgentLink::open(JobCall request) {
+  const Nanos deadline = call_deadline();
+  const Turn turn(*this, deadline);
+  if (!turn) fail_silent();
+  auto handle = std::make_shared<RegionHandle>();
+  handle->number = request.handle = ++last_handle_;
+  const auto list = [&] {
+    const ForkGuard guard;
+    handles_.push_back(handle);
+  };
+  JobReply reply;
+  try {
+    reply = exchange(request, deadline, {});
+  } catch (const Error&) {
+    // A call that timed out may yet open the region.
+    if (attachment_ && !attachment_->is_lost() && attachment_->socket().is_owed_a_reply()) {
+      handle->is_closed = true;
+      list();
+      send_closes();
+    }
+    throw;
+  }
+  handle->name = request.name;
+  handle->id = reply.region.id;
+  handle->size_bytes = reply.region.size_bytes;
+  handle->blocks = reply.region.blocks();
+  handle->kind = reply.region.kind;
+  handle->writable = reply.region.writable;
+  handle->is_owner = request.makes_hidden();
+  list();
+  return handle;
+}
+
+void AgentLink::declare_index(const JobCall& request) {
+  call(request, call_deadline());
+  const ForkGuard guard;
+  std::erase_if(declarations_, [&](const JobCall& earlier) {
+    return earlier.handle == request.handle && earlier.target == request.target;
+  });
+  declarations_.push_back(request);
+}
+
+void AgentLink::close(RegionHandle& handle, Nanos deadline) try {
+  {
+    const ForkGuard guard;
+    handle.is_closed = true;
+    std::erase_if(declarations_, [&](const JobCall& declared) {
+      return declared.handle == handle.number || declared.target == handle.number;
+    });
+  }
+  const bool is_away = !latest() || latest()->is_lost();
+  const Turn turn(*this, is_away && !handle.is_owner ? 0 : deadline);
+  if (!turn) return;
+  if (!attachment_ || attachment_->is_lost()) {
+    if (!handle.is_owner || !(attempt_ || connect()) || !advance(deadline)) return;
+  }
+  // The agent does a close in its turn, whether or not anybody waits. A program that cleans up
+  // after a timeout must not meet another for each of its regions.
+  AgentSocket& socket = attachment_->socket();
+  const bool is_behind = socket.is_owed_a_reply();
+  if (send_closes() && socket.await_reply(is_behind ? 0 : deadline)) socket.take_reply();
+} catch (const Error&) {  // The agent never had it open, or turns the job away.
+}
+
+bool AgentLink::send_closes() {
+  const ForkGuard guard;
+  return 0 != std::erase_if(handles_, [&](const auto& handle) {
+           const JobCall call{.verb = JobVerb::kClose, .handle = handle->number};
+           return handle->is_closed && attachment_->socket().send(call);
+         });
+}
+
+// ---- Attachments ----
+
+std::shared_ptr<Attachment> AgentLink::latest() const {
+  const std::lock_guard lock(mutex_);
+  return attachment_;
+}
+
+std::shared_ptr<Attachment> AgentLink::attachment() {
+  if (auto found = replace(nullptr, clock_now() + identity_.timeout_ns())) return found;
+  fail_lost();
+}
+
+std::shared_ptr<Attachment> AgentLink::replace(const Attachment* lost, Nanos until) {
+  if (auto found = latest(); found.get() != lost) return found;
+  const Turn turn(*this, until);
+  if (turn && attachment_.get() == lost) restore(until);
+  auto found = latest();
+  return found.get() != lost ? found : nullptr;
+}
+
+bool AgentLink::restore(Nanos until) {
+  while (true) {
+    try {
+      if ((attempt_ || connect()) && advance(until)) return true;
+    } catch (const Error& error) {
+      if (error.status() != FF_UNAVAILABLE) {
+        fail(FF_UNAVAILABLE, "the agent at {} won't take the job back: {}",
+             identity_.socket().string(), error.what());
+      }
+    }
+    const Nanos now = clock_now();
+    if (!attempt_ && attachment_ && attachment_->has_stopped() && !identity_.has_own_timeout) {
+      stopped_since_ = std::min(stopped_since_, now);
+      if (now > stopped_since_ + kRestartAllowance) fail_lost();
+    }
+    if (now >= until) return false;
+    std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(kRetryPeriod, until - now)));
+  }
+}
+
+bool AgentLink::connect() {
+  auto socket = AgentSocket::connect(identity_.socket());
+  if (!socket) {
+    absent_since_ = std::min(absent_since_.load(), clock_now());
+    return false;
+  }
+  absent_since_ = stopped_since_ = kNever;
+  const ForkGuard guard;
+  std::erase_if(handles_,
+                [](const auto& handle) { return handle->is_closed && !handle->is_owner; });
+  attempt_.emplace(std::move(socket), identity_.attach, handles_, declarations_);
+  return true;
+}
+
+bool AgentLink::advance(Nanos until) {
+  std::shared_ptr<Attachment> next;
+  try {
+    next = attempt_->advance(until);
+  } catch (...) {
+    attempt_.reset();
+    throw;
+  }
+  if (next || attempt_->is_lost()) attempt_.reset();
+  if (!next) return false;
+  if (attachment_) attachment_->retire();
+  {
+    const std::lock_guard lock(mutex_);
+    attachment_.swap(next);
+  }
+  send_closes();
+  return true;
+}
+
+void AgentLink::fail_if_long_absent() const {
+  if (clock_now() - identity_.timeout_ns() > absent_since_) fail_lost();
+}
+
+void AgentLink::fail_silent() const {
+  fail(FF_UNAVAILABLE, "the agent at {}, or the controllers, did not answer in {} ms",
+       identity_.socket().string(), identity_.call_timeout_ns() / kMillisecond);
+}
+
+void AgentLink::fail_lost() const {
+  fail(FF_UNAVAILABLE, "the agent at {} has stopped, and is not back yet",
+       identity_.socket().string());
+}
+
+}  // namespace ff

@@ -1,0 +1,82 @@
+// A process's membership of a job, which outlasts any one start of the agent. It makes the calls on
+// the socket, keeps the list of open regions, and attaches again when a caller finds the agent
+// gone. It has no thread of its own. See journal/reattaching.md.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+
+#include "client/job_identity.h"
+#include "client/reattachment.h"
+
+namespace ff {
+
+// Thread-safe.
+class AgentLink {
+ public:
+  // Attaches, as a new job or to the one that is named.
+  explicit AgentLink(JobIdentity identity);
+  // In a forked child: takes over the parent's handles, and attaches when it is first needed.
+  static std::unique_ptr<AgentLink> inherit(const AgentLink& parents);
+
+  [[nodiscard]] const JobIdentity& identity() const { return identity_; }
+  // Of a public call that starts now, however often it must ask the agent.
+  [[nodiscard]] Nanos call_deadline() const;
+
+  // ---- Calls, which throw the agent's refusal ----
+
+  // `check` may throw. It runs before the request is sent to each agent.
+  JobReply call(const JobCall& request, Nanos deadline, const std::function<void()>& check = {});
+  // For kCreate, kOpen and kReopen.
+  std::shared_ptr<RegionHandle> open(JobCall request);
+  void declare_index(const JobCall& request);
+  // Never fails, and does not wait for an agent that is away: that is left for later.
+  void close(RegionHandle& handle, Nanos deadline);
+
+  // ---- Attachments ----
+
+  // The latest, whose agent may have gone. Waits only in a child that has had none.
+  std::shared_ptr<Attachment> attachment();
+  // One that is newer than `lost`, or null if none is ready by `until`, which may be in the past.
+  // Throws FF_UNAVAILABLE if waiting is of no use.
+  std::shared_ptr<Attachment> replace(const Attachment* lost, Nanos until);
+  // For calls that never wait: throws once no agent has listened for a whole timeout.
+  void fail_if_long_absent() const;
+  [[noreturn]] void fail_lost() const;
+
+ private:
+  class Turn;
+
+  AgentLink(JobIdentity identity, Reattachment::Handles handles, std::vector<JobCall> declarations);
+
+  [[nodiscard]] std::shared_ptr<Attachment> latest() const;
+  // These need the turn.
+  JobReply exchange(const JobCall& request, Nanos deadline, const std::function<void()>& check);
+  bool restore(Nanos until);
+  bool connect();
+  bool advance(Nanos until);
+  bool send_closes();
+
+  [[noreturn]] void fail_silent() const;
+
+  JobIdentity identity_;  // It changes only in the constructor.
+
+  mutable std::mutex mutex_;
+  std::condition_variable turn_ended_;
+  bool is_turn_taken_ = false;
+  std::shared_ptr<Attachment> attachment_;  // Changing it needs the turn too.
+
+  // The turn guards these.
+  std::optional<Reattachment> attempt_;
+  Nanos stopped_since_ = kNever;
+  std::atomic<Nanos> absent_since_ = kNever;
+
+  // A ForkGuard guards these, so that a child can copy them. A closed handle stays until the agent
+  // has been told.
+  Reattachment::Handles handles_;
+  std::vector<JobCall> declarations_;
+  HandleId last_handle_ = 0;
+};
+
+}  // namespace ff

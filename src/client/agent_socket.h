@@ -1,0 +1,44 @@
+// A program's end of one connection to its agent. Replies come in the order of the calls.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "base/local_socket.h"
+#include "protocol/job_control.h"
+
+namespace ff {
+
+// One thread at a time, but for is_lost. No forked child keeps it open.
+class AgentSocket {
+ public:
+  // Null, with errno set, if nobody listens.
+  static std::unique_ptr<AgentSocket> connect(const std::filesystem::path& path);
+  explicit AgentSocket(LocalSocket socket);
+  AgentSocket(const AgentSocket&) = delete;
+  AgentSocket& operator=(const AgentSocket&) = delete;
+  ~AgentSocket();
+
+  void greet(const AttachCall& call);
+  // False if the agent has gone, or still has hundreds of calls waiting at the deadline.
+  bool send(const JobCall& call, Nanos deadline = 0);
+  // Waits until the reply to the last call can be taken, and skips those to earlier ones. False if
+  // the agent has gone or the deadline has passed. It may be called again.
+  bool await_reply(Nanos deadline);
+  // Empty if the agent has gone. Throws its refusal.
+  std::optional<JobReply> take_reply(std::vector<FileDescriptor>* files = nullptr);
+
+  [[nodiscard]] bool is_owed_a_reply() const { return owed_ != 0; }
+  [[nodiscard]] bool is_lost() const;
+  // Whether is_lost has been true. It makes no system call.
+  [[nodiscard]] bool is_known_lost() const { return is_lost_.load(std::memory_order_relaxed); }
+
+ private:
+  std::optional<LocalSocket::Packet> receive();
+
+  std::optional<LocalSocket> socket_;  // Optional, to be closed under a ForkGuard.
+  std::size_t owed_ = 0;
+  mutable std::atomic<bool> is_lost_ = false;
+};
+
+}  // namespace ff

@@ -1,0 +1,93 @@
+// The part of Cursor that carries a thread's tickets from an agent that has gone to the next.
+//
+// In between, its channel is in *limbo*: private memory that no agent reads or writes. There, a
+// ticket that has yet to be done has the state FF_UNAVAILABLE.
+#include "client/cursor.h"
+
+namespace ff {
+namespace {
+
+// Calls that never wait look for the agent's end this often, at the cost of a system call.
+constexpr Nanos kGlancePeriod = kMillisecond;
+
+}  // namespace
+
+// The agent takes a write by changing its position too, so just one of the two gets it.
+Status Cursor::withdraw(ff_ticket ticket) {
+  const Ticket& details = tickets_[ticket];
+  const std::uint32_t state = channel_->tickets[ticket].load(std::memory_order_acquire);
+  if (!is_pending(state)) return static_cast<Status>(state);
+  if (!details.is_write()) return FF_UNAVAILABLE;
+  std::uint32_t position = details.position;
+  const bool is_untaken =
+      channel_->requests[(position - 1) % kTickets].position.compare_exchange_strong(position,
+                                                                                     position - 1);
+  return is_untaken ? FF_UNAVAILABLE : FF_WRITE_UNKNOWN;
+}
+
+void Cursor::change_channel(Channel& next) {
+  for (ff_ticket ticket = 0; ticket < kTickets; ++ticket) {
+    if (!tickets_[ticket].is_submitted()) continue;
+    next.tickets[ticket] = withdraw(ticket);
+    next.blocks[ticket] = channel_->blocks[ticket];
+    if (tickets_[ticket].kind != RequestKind::kPatch) continue;
+    next.slots[ticket - kFirstSlotTicket].bytes = slot(ticket).bytes;
+  }
+  channel_ = &next;
+  requests_sent_ = next.requests_taken;
+  events_taken_ = next.events_sent = next.events_taken.load();
+  free_tickets_ |= std::exchange(abandoned_tickets_, 0);
+  ++moves_;
+}
+
+void Cursor::enter_limbo() {
+  if (limbo_) return;
+  MemoryMap memory(sizeof(Channel));
+  change_channel(*reinterpret_cast<Channel*>(memory.data()));
+  limbo_ = std::move(memory);
+}
+
+void Cursor::move_to(std::shared_ptr<Attachment> next) {
+  number_ = next->take_channel();
+  change_channel(next->channel(number_));
+  limbo_.reset();
+  agent_ = std::move(next);
+  clock_ = AgentClock(*agent_);
+  for (ff_ticket ticket = 0; ticket < kTickets; ++ticket) {
+    if (!tickets_[ticket].is_submitted() || channel_->tickets[ticket] != FF_UNAVAILABLE) continue;
+    if (tickets_[ticket].kind == RequestKind::kReadPieces) {
+      channel_->tickets[ticket] = FF_OK;  // Its reader starts over.
+    } else {
+      submit(ticket);
+    }
+  }
+}
+
+bool Cursor::follow(Nanos until) {
+  enter_limbo();
+  auto next = link_.replace(agent_.get(), until);
+  if (!next) return false;
+  move_to(std::move(next));
+  return true;
+}
+
+bool Cursor::awaits_agent(ff_ticket ticket, Nanos patience_ns) try {
+  const Ticket& details = tickets_[ticket];
+  if (details.region->is_closed || !agent_->is_lost()) return false;
+  const Nanos deadline = std::min(details.deadline, details.give_up_at);
+  return follow(std::min(clock_now() + patience_ns, deadline)) || clock_now() < deadline;
+} catch (...) {
+  free_tickets_ |= std::uint64_t{1} << ticket;
+  release(ticket);
+  throw;
+}
+
+bool Cursor::has_agent(Nanos now) {
+  if (now >= last_glance_ && now < last_glance_ + kGlancePeriod) return !limbo_;
+  if (agent_->is_lost() && !follow(0)) link_.fail_if_long_absent();
+  last_glance_ = now;
+  clock_.check(now);
+  return !limbo_;
+}
+
+}  // namespace ff
