@@ -49,7 +49,6 @@ struct JobPieces {
   PieceCache cache;
   PageShare share;
 
-  std::size_t open_batches = 0;
   std::deque<std::uint64_t> batches;  // Those that wait for a turn on the node's link.
   // The request for each piece that a hint or a read might otherwise ask for a second time.
   absl::flat_hash_map<PieceKey, std::uint64_t> on_the_way;

@@ -191,7 +191,6 @@ void PieceFetches::finish_if_done(Batch& batch) {
 void PieceFetches::finish(Batch& batch, ff_status status) {
   batch.job->load.awaited_piece_bytes -= batch.load_bytes;
   batch.job->port.complete(batch.read.token, status, {});
-  --batch.job->pieces.open_batches;
   std::ranges::move(batch.answered, std::back_inserter(uncached_));
   batches_.erase(Id{batch.id});
 }

@@ -133,7 +133,8 @@ class PieceFetches {
   std::uint64_t check(Request& request, const PieceData& data, Nanos now);
   static void deliver(const Request& request, Bytes data, std::uint64_t skipped, Batch& batch);
   void cache(const Request& request, Bytes data, Nanos now);
-  // These two take answers of finished batches.
+  // These three take answers of finished batches.
+  [[nodiscard]] bool is_uncached(const Job& job, PieceKey key) const;
   void cache_oldest(Nanos now);
   void catch_up(const Job& job, Nanos now);
   // Drops the job's pieces of this region, cached or about to be.

@@ -1,4 +1,6 @@
 // The part of PieceFetches that turns batches and hints into requests.
+#include <ranges>
+
 #include "agent/piece_fetches.h"
 #include "agent/routing.h"
 
@@ -11,9 +13,19 @@ constexpr std::size_t kMostHintsAtOnce = 512;
 
 }  // namespace
 
+bool PieceFetches::is_uncached(const Job& job, PieceKey key) const {
+  return std::ranges::any_of(uncached_, [&](const RequestPtr& request) {
+    const auto each = std::views::iota(std::size_t{0}, request->pieces.size());
+    return request->job == &job && request->region == key.region &&
+           std::ranges::any_of(each,
+                               [&](std::size_t at) { return request->pieces[at] == key.piece; });
+  });
+}
+
+// A batch doesn't wait for earlier ones to be cached, unless it seems to want the same pieces.
 void PieceFetches::read(Job& job, PieceRead read, Nanos now) {
-  // It may want what its last batch brought.
-  if (job.pieces.open_batches++ == 0) catch_up(job, now);
+  if (!read.pieces.empty() && is_uncached(job, {read.region, read.pieces.front()}))
+    catch_up(job, now);
   const Id id = ++last_id_;
   Batch& batch = batches_[id] = {.id = id, .job = &job, .read = std::move(read)};
   const std::vector<Piece>& pieces = batch.read.pieces;

@@ -71,6 +71,7 @@ class BlockCache {
   std::byte* memory_;
   IndexCell* index_;
   CacheEntry* entries_;
+  std::atomic<bool>* has_any_;
   std::unique_ptr<Eviction> eviction_;
   std::vector<EntryId> holders_;
   std::vector<Page> pages_;    // By frame.

@@ -57,14 +57,16 @@ class CacheLayout {
     return std::clamp<std::size_t>(std::bit_floor(capacity_ / 8), 1, 128);
   }
 
-  // A page for each frame comes first, then the index, the entries and the spare pages.
+  // A page for each frame comes first, then the index, the entries, a flag that says
+  // whether any is in use, and the spare pages.
   [[nodiscard]] std::size_t index_offset() const { return capacity_ * block_bytes_; }
   [[nodiscard]] std::size_t entries_offset() const {
     return index_offset() + cells_ * sizeof(IndexCell);
   }
-  [[nodiscard]] std::size_t first_spare_page() const {
-    return (entries_offset() + entries() * sizeof(CacheEntry)) / block_bytes_ + 1;
+  [[nodiscard]] std::size_t flag_offset() const {
+    return entries_offset() + entries() * sizeof(CacheEntry);
   }
+  [[nodiscard]] std::size_t first_spare_page() const { return flag_offset() / block_bytes_ + 1; }
   [[nodiscard]] std::size_t bytes() const {
     return (first_spare_page() + spare_pages()) * block_bytes_;
   }

@@ -31,6 +31,7 @@ class CacheReader {
       : pages_(memory),
         index_(reinterpret_cast<const IndexCell*>(memory + layout.index_offset())),
         entries_(reinterpret_cast<const CacheEntry*>(memory + layout.entries_offset())),
+        has_any_(reinterpret_cast<const std::atomic<bool>*>(memory + layout.flag_offset())),
         block_bytes_(layout.block_bytes()),
         mask_(layout.cells() - 1) {}
 
@@ -39,6 +40,9 @@ class CacheReader {
     constexpr std::uint32_t kRun = 4;
     return static_cast<std::uint32_t>(mix(key.bits() / kRun)) * kRun + key.block % kRun;
   }
+
+  // Whether no block is cached or on its way.
+  [[nodiscard]] bool is_empty() const { return !has_any_->load(std::memory_order_relaxed); }
 
   // Finds blocks that are on their way too.
   [[nodiscard]] EntryId find(BlockKey key) const {
@@ -112,6 +116,7 @@ class CacheReader {
   const std::byte* pages_;
   const IndexCell* index_;
   const CacheEntry* entries_;
+  const std::atomic<bool>* has_any_;
   std::size_t block_bytes_;
   std::size_t mask_;
 };

@@ -50,13 +50,20 @@ void PieceCache::fit_index(std::size_t record_size) {
 bool PieceCache::make_room(std::size_t bytes, Borrow borrow) {
   while (head_ + bytes > end_) {
     std::optional<Page> page = borrow();
+    const bool is_borrowed = page.has_value();
     if (!page && begin_ + layout_.page_bytes() > head_) return false;
     if (!page) page = reclaim_page();
     reader_.page_at(end_).store(*page, std::memory_order_relaxed);
+    if (is_borrowed) expect_page(end_);
     end_ += layout_.page_bytes();
     FF_ASSERT(pages() <= layout_.ring_pages());
   }
   return true;
+}
+
+void PieceCache::expect_page(Position start) const {
+  const std::byte* page = reader_.address(start);
+  for (std::size_t at = 0; at < layout_.page_bytes(); at += kCacheLine) expect_write(page + at);
 }
 
 Page PieceCache::give_up_page() {
@@ -69,12 +76,7 @@ Page PieceCache::reclaim_page() {
   const Page page = reader_.page_at(begin_).load(std::memory_order_relaxed);
   begin_ += layout_.page_bytes();
   // Each header leads to the next, so only loading a page ahead keeps this from waiting for each.
-  if (begin_ < end_) {
-    const std::byte* next = reader_.address(begin_);
-    for (std::size_t at = 0; at < layout_.page_bytes(); at += kCacheLine) {
-      expect_write(next + at);
-    }
-  }
+  if (begin_ < end_) expect_page(begin_);
   while (tail_ < std::min(begin_, head_)) {
     const PieceHeader header = reader_.header(tail_);
     if (marks(tail_) != 0) rescue(tail_, header);
@@ -122,20 +124,21 @@ bool PieceCache::index(const PieceHeader& header, Position position) {
   const std::uint64_t hash = PieceReader::hash(header.region, header.piece);
   auto& cells = reader_.bucket(buckets_, hash).cells;
   const std::uint64_t number = position / sizeof header;
-  std::uint64_t chosen = 0;  // Its rank, above its place in the bucket.
+  constexpr int kTagBits = 64 - PieceReader::kTagShift;
+  std::uint64_t oldest = 0;  // Its age, above its place in the bucket.
+  std::uint64_t same = 0;    // The same, and never 0 if there is one.
+#pragma GCC unroll 8
   for (std::size_t at = 0; at < cells.size(); ++at) {
     const std::uint64_t cell = cells[at].load(std::memory_order_relaxed);
-    const std::uint64_t is_same = (cell ^ hash) >> PieceReader::kTagShift == 0 ? 1 : 0;
-    const std::uint64_t age = (number - cell) & PieceReader::kNumberMask;
-    chosen = std::max(chosen, (is_same << PieceReader::kTagShift | age) * cells.size() + at);
+    const std::uint64_t aged = (number - cell) << kTagBits | at;
+    oldest = std::max(oldest, aged);
+    same = (cell ^ hash) <= PieceReader::kNumberMask ? aged | cells.size() : same;
   }
-  cells[chosen % cells.size()].store(
+  cells[(same != 0 ? same : oldest) % cells.size()].store(
       (hash & ~PieceReader::kNumberMask) | (number & PieceReader::kNumberMask),
       std::memory_order_release);
-  const std::uint64_t rank = chosen / cells.size();
-  const Position before = position - (rank & PieceReader::kNumberMask) * sizeof header;
-  return rank > PieceReader::kNumberMask && before < tail_ &&
-         tail_ - before < layout_.capacity_bytes() / 4;
+  const Position before = position - (same >> kTagBits) * sizeof header;
+  return before < tail_ && tail_ - before < layout_.capacity_bytes() / 4;
 }
 
 void PieceCache::invalidate(BlockKey key) {

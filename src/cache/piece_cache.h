@@ -63,6 +63,7 @@ class PieceCache {
   };
 
   bool make_room(std::size_t bytes, Borrow borrow);
+  void expect_page(Position start) const;
   Page reclaim_page();
   void rescue(Position position, const PieceHeader& header);
   Position append(const PieceHeader& header, const std::byte* data, std::uint8_t mark_count);

@@ -52,9 +52,10 @@ class PieceReader {
   // Where the piece probably is, or kNoPosition.
   [[nodiscard]] Position find(const View& view, std::uint64_t hash) const {
     std::uint64_t found = 0;
+#pragma GCC unroll 8
     for (const auto& each : bucket(view.buckets, hash).cells) {
       const std::uint64_t cell = each.load(std::memory_order_acquire);
-      found = (cell ^ hash) >> kTagShift == 0 ? cell : found;
+      found = (cell ^ hash) <= kNumberMask ? cell : found;
     }
     const Position position = view.floor + distance(view.floor, found);
     const bool is_live = found != 0 && (position - view.floor) >> page_shift_ <= ring_mask_;
