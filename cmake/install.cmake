@@ -28,8 +28,8 @@ install(FILES ${PROJECT_BINARY_DIR}/fairfetch-config-version.cmake
 configure_file(packaging/fairfetch.pc.in fairfetch.pc @ONLY)
 install(FILES ${PROJECT_BINARY_DIR}/fairfetch.pc DESTINATION lib/pkgconfig COMPONENT development)
 
-install(DIRECTORY python/fairfetch DESTINATION lib/python3/dist-packages COMPONENT python
-  PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY python/fairfetch python/fairfetch_fsspec-1.dist-info
+  DESTINATION lib/python3/dist-packages COMPONENT python PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY docs examples DESTINATION share/doc/fairfetch COMPONENT documents)
 
 # The units name the program by its path, which is known only when it is installed.

@@ -1,8 +1,14 @@
-# The package's one compiled module. It lies beside the library, where the package looks for both.
+# The package's compiled parts. They lie beside the library, where the package looks for all.
 add_library(fairfetch_rows MODULE rows.cpp)
 target_include_directories(fairfetch_rows SYSTEM PRIVATE ${python_INCLUDE_DIRS})
 target_link_libraries(fairfetch_rows PRIVATE fairfetch::fairfetch)
 set_target_properties(fairfetch_rows PROPERTIES PREFIX "" OUTPUT_NAME _rows SUFFIX .abi3.so
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/fairfetch INSTALL_RPATH $ORIGIN/..)
-add_dependencies(fairfetch fairfetch_rows)
-install(TARGETS fairfetch_rows DESTINATION lib/fairfetch COMPONENT runtime)
+
+add_library(fairfetch_kernels MODULE kernels.cpp)
+target_include_directories(fairfetch_kernels PRIVATE ../src ../include)
+set_target_properties(fairfetch_kernels PROPERTIES PREFIX "" OUTPUT_NAME _kernels
+  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/fairfetch)
+
+add_dependencies(fairfetch fairfetch_rows fairfetch_kernels)
+install(TARGETS fairfetch_rows fairfetch_kernels DESTINATION lib/fairfetch COMPONENT runtime)

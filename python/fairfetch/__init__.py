@@ -3,10 +3,15 @@
 >>> job = fairfetch.Job(local_bytes=64 << 20)
 >>> table = job.store("embeddings", vectors)
 >>> rows = table[ids]
+
+fairfetch.torch, fairfetch.pyg and fairfetch.fsspec each need the library that they are named for.
 """
 
 from ._abi import BLOCK_SIZE, Error, JobStats, MappingStats, Prefetch, Status
+from .file import File
+from .graph import Graph, Sample
 from .job import Job, RegionEntry
+from .lookahead import Lookahead
 from .mapping import Mapping, map_private, map_sealed
 from .region import Kind, Region, set_stream
 from .table import Table
@@ -14,14 +19,18 @@ from .table import Table
 __all__ = [
     "BLOCK_SIZE",
     "Error",
+    "File",
+    "Graph",
     "Job",
     "JobStats",
     "Kind",
+    "Lookahead",
     "Mapping",
     "MappingStats",
     "Prefetch",
     "Region",
     "RegionEntry",
+    "Sample",
     "Status",
     "Table",
     "map_private",

@@ -35,6 +35,8 @@ printf 'op,region,block,think_ns\nr,a,0,0\n' >trace.csv
 for packages in prefix/lib/python3/dist-packages deb/usr/lib/python3/dist-packages wheel; do
   export PYTHONPATH=$work/$packages
   expect "[7]" "$(/usr/bin/python3 -c 'import fairfetch as f; print(f.Job().table("column", int)[[7]])')"
+  expect fairfetch.fsspec:FileSystem "$(/usr/bin/python3 -c 'import importlib.metadata as m
+print(m.entry_points(group="fsspec.specs")["fairfetch"].value)')"
   /usr/bin/python3 -m fairfetch sim trace.csv >/dev/null
   if ((EUID == 0)); then
     expect far "$(/usr/bin/python3 -m fairfetch run --local 4M -- echo far)"

@@ -19,5 +19,8 @@ if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(formats test_formats.py)
   python_test(updates test_updates.py)
   python_test(listing test_listing.py)
+  python_test(file test_file.py)
+  python_test(graph test_graph.py)
+  python_test(lookahead test_lookahead.py)
   python_test(examples test_examples.py)
 endif()

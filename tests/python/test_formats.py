@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 from harness import FAIRFETCH, SOURCE, output
 from numpy.testing import assert_array_equal
+from regions import put
 
 import fairfetch
 from fairfetch._values import whole_blocks
@@ -28,13 +29,6 @@ npy: Any = np.lib.format
 def job() -> Iterator[fairfetch.Job]:
     with fairfetch.Job() as attached:
         yield attached
-
-
-def put(job: fairfetch.Job, content: bytes) -> str:
-    with job.create("file", len(content), "sealed", replace=True) as region:
-        region.write(range(region.blocks), content + bytes(-len(content) % fairfetch.BLOCK_SIZE))
-        region.seal()
-    return "file"
 
 
 def written(write: Callable[..., object], *arguments: object) -> bytes:

@@ -1,0 +1,57 @@
+"""Loops over arrays of ids, from kernels.cpp, and what the modules that use them read rows from."""
+
+import ctypes
+from ctypes import c_bool, c_size_t, c_uint64, c_void_p
+from typing import Any, Union
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from ._abi import PREFIX
+from .region import as_integers
+from .table import Table
+
+Ids = NDArray[np.int64]
+Rows = Union[Table, NDArray[Any]]
+
+_MOST_IDS = 1 << 30
+_NO_IDS: Ids = np.empty(0, np.int64)
+
+_lib = ctypes.CDLL(str(PREFIX / "lib/fairfetch/_kernels.so"))
+_lib.choose_edges.restype = None
+_lib.choose_edges.argtypes = [c_void_p, c_void_p, c_size_t, c_bool, c_uint64, c_void_p]
+_lib.number_ids.restype = c_size_t
+_lib.number_ids.argtypes = [c_void_p, c_size_t, c_void_p, c_size_t, c_void_p, c_void_p, c_size_t]
+
+
+def checked_ids(ids: ArrayLike, end: int, what: str) -> Ids:
+    """Contiguous, and from 0 up to `end`: a table would count negative ids from its end."""
+    array = np.asarray(as_integers(ids), order="C")
+    unsigned = array.view(np.uint64)
+    if array.size > 0 and int(unsigned.max()) >= end:
+        raise IndexError(f"{what} {array.flat[unsigned.argmax()]} is not from 0 to {end - 1}")
+    return array
+
+
+def choose_edges(bounds: Ids, counts: Ids, replace: bool, seed: int) -> Ids:
+    """counts[i] numbers from bounds[i, 0] up to bounds[i, 1], for each i. Both are contiguous."""
+    chosen = np.empty(counts.sum(), np.int64)
+    _lib.choose_edges(
+        bounds.ctypes.data, counts.ctypes.data, counts.size, replace, seed, chosen.ctypes.data
+    )
+    return chosen
+
+
+def number_ids(ids: Ids, known: Ids = _NO_IDS) -> tuple[Ids, Ids]:
+    """`known` and then the other distinct ids as they come, and each id's first place in those."""
+    most = known.size + ids.size
+    if most > _MOST_IDS:
+        raise ValueError(f"a batch may have {_MOST_IDS} ids, not {most}")
+    distinct, places = np.empty(most, np.int64), np.empty(ids.shape, np.int64)
+    distinct[:known.size] = known
+    cells = np.zeros(2 << most.bit_length(), np.uint32)
+    count = _lib.number_ids(
+        ids.ctypes.data, ids.size, distinct.ctypes.data, known.size, places.ctypes.data,
+        cells.ctypes.data, cells.size,
+    )
+    return distinct[:count], places

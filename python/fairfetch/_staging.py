@@ -1,0 +1,121 @@
+"""Reads a hinted batch in another thread, while the program works on the one before.
+
+A hint moves the rows into the cache. Looking them up there and copying them out would still cost
+the program's own thread several times what a local lookup does.
+"""
+
+import collections
+import contextlib
+import functools
+import os
+import threading
+import weakref
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, Iterator, Optional, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._abi import Error
+from ._kernels import Ids, number_ids
+from .table import Table
+
+Item = TypeVar("Item")
+Numbered = tuple[Ids, Optional[Ids]]
+
+_LEAST_IDS = 1024  # Fewer take less time than handing them to a thread does.
+_MOST_WAITING = 16
+
+# One hints while the other reads.
+_new_threads = functools.partial(ThreadPoolExecutor, 2, "fairfetch")
+_threads = _new_threads()
+_stages: "weakref.WeakSet[Stage]" = weakref.WeakSet()
+
+
+def _start_afresh() -> None:
+    global _threads
+    _threads = _new_threads()
+    for stage in _stages:
+        stage._forget()
+
+
+os.register_at_fork(after_in_child=_start_afresh)
+
+
+def in_background(items: Iterator[Item]) -> Iterator[Item]:
+    """Makes each item while the caller has the one before. None is no item."""
+    def make() -> Optional[Item]:
+        return next(items, None)
+
+    with ThreadPoolExecutor(1, "fairfetch") as thread:
+        coming = thread.submit(make)
+        while (item := coming.result()) is not None:
+            coming = thread.submit(make)
+            yield item
+
+
+class _Batch:
+    def __init__(self, ids: Ids, numbered: "Future[Numbered]") -> None:
+        self.ids, self.numbered = ids, numbered
+        self.rows: Optional[Future[NDArray[Any]]] = None
+
+
+class Stage:
+    """A table's hinted batches. Thread-safe. With `merges`, repeated ids are read once.
+
+    Only a sealed table's rows are read early, since any other's may yet be written.
+    """
+
+    def __init__(self, table: Table, merges: bool) -> None:
+        self.table, self._merges = table, merges
+        self._forget()
+        _stages.add(self)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Stage, (self.table, self._merges)
+
+    def _forget(self) -> None:
+        self._lock = threading.Lock()
+        self._waiting: collections.deque[_Batch] = collections.deque(maxlen=_MOST_WAITING)
+
+    def hint(self, ids: Ids) -> None:
+        """The ids are contiguous and within the table, here and in `read`."""
+        if ids.size < _LEAST_IDS:
+            return self.table.hint(ids)
+        kept = ids.copy()
+        with self._lock:
+            self._waiting.append(_Batch(kept, _threads.submit(self._number_and_hint, kept)))
+
+    def read(self, ids: Ids) -> tuple[NDArray[Any], Ids, Optional[Ids]]:
+        """Rows, their ids and, if it merges, the place among them of each id that was asked for."""
+        batch = self._take(ids) if ids.size >= _LEAST_IDS else None
+        wanted, places = self._number(ids) if batch is None else batch.numbered.result()
+        rows = self.table[wanted] if batch is None or batch.rows is None else batch.rows.result()
+        self._read_next()
+        return rows, wanted, places
+
+    def _number(self, ids: Ids) -> Numbered:
+        return number_ids(ids) if self._merges else (ids, None)
+
+    def _number_and_hint(self, ids: Ids) -> Numbered:
+        numbered = self._number(ids)
+        with contextlib.suppress(Error):  # The read reports it, if it lasts.
+            self.table.hint(numbered[0])
+        return numbered
+
+    def _take(self, ids: Ids) -> Optional[_Batch]:
+        """Drops the batches before it, which the program has skipped."""
+        with self._lock:
+            for skipped, batch in enumerate(self._waiting):
+                if np.array_equal(batch.ids, ids):
+                    for _ in range(skipped + 1):
+                        self._waiting.popleft()
+                    return batch
+        return None
+
+    def _read_next(self) -> None:
+        with self._lock:
+            batch = self._waiting[0] if self._waiting else None
+            if batch is not None and batch.rows is None and self.table.region.kind == "sealed":
+                numbered = batch.numbered
+                batch.rows = _threads.submit(lambda: self.table[numbered.result()[0]])

@@ -1,0 +1,105 @@
+"""A region as a file."""
+
+import ctypes
+import errno
+import io
+import operator
+import os
+import struct
+from typing import Any, Optional
+
+from ._abi import check, lib
+from .region import Region
+
+_PEEK_BYTES = 1024
+
+# With no source it leaves the bytes for the caller to fill, so that a read copies them only once.
+_new_bytes = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
+    ("PyBytes_FromStringAndSize", ctypes.pythonapi)
+)
+
+
+class File(io.RawIOBase):
+    """A seekable, read-only binary file. Closing it closes the region.
+
+    A read is short only at the end. There is no buffer besides the job's cache, so each read sees
+    the latest writes. Threads that share a file use `read_at`.
+    """
+
+    mode = "rb"
+
+    def __init__(self, region: Region) -> None:
+        self.region = region
+        self.name = region.name
+        self.size = region.size_bytes
+        self._position = 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        self._check_open()
+        return self._position
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        origins = {os.SEEK_SET: 0, os.SEEK_CUR: self.tell(), os.SEEK_END: self.size}
+        if whence not in origins:
+            raise ValueError(f"whence must be 0, 1 or 2, not {whence!r}")
+        position = origins[whence] + operator.index(offset)
+        self._check_position(position)
+        self._position = position
+        return position
+
+    def read_at(self, position: int, size: Optional[int] = -1) -> bytes:
+        """Like os.pread. A negative size reads to the end."""
+        length = self._length_at(position, size)
+        content: bytes = _new_bytes(None, length)
+        self._fill(position, length, content)
+        return content
+
+    def read(self, size: Optional[int] = -1) -> bytes:
+        content = self.read_at(self._position, size)
+        self._position += len(content)
+        return content
+
+    def readall(self) -> bytes:
+        return self.read()
+
+    def readinto(self, buffer: Any) -> int:
+        target = memoryview(buffer).cast("B")
+        length = self._length_at(self._position, len(target))
+        self._fill(self._position, length, (ctypes.c_char * 0).from_buffer(target))
+        self._position += length
+        return length
+
+    def peek(self, size: int = 0) -> bytes:
+        """Lets `readline` read more than a byte at a time."""
+        return self.read_at(self._position, max(size, _PEEK_BYTES))
+
+    def write(self, data: Any) -> int:
+        raise io.UnsupportedOperation(f"region '{self.name}' is open for reading only")
+
+    def close(self) -> None:
+        self.region.close()
+        super().close()
+
+    def _check_open(self) -> None:
+        if self.closed:
+            raise ValueError(f"the file of region '{self.name}' is closed")
+
+    def _check_position(self, position: int) -> None:
+        if position < 0:
+            raise OSError(errno.EINVAL, f"position {position} is before the start", self.name)
+
+    def _length_at(self, position: int, size: Optional[int]) -> int:
+        self._check_open()
+        self._check_position(position)
+        left = max(self.size - operator.index(position), 0)
+        return left if size is None or operator.index(size) < 0 else min(int(size), left)
+
+    def _fill(self, position: int, length: int, target: object) -> None:
+        if length > 0:
+            check(lib.ff_gather(self.region._handle, struct.pack("Q", position), 1, length, target))

@@ -1,0 +1,163 @@
+"""PyTorch embeddings whose weights are a table."""
+
+import functools
+from typing import Any, Optional
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch.nn import functional
+
+from ._elements import BFLOAT16
+from ._kernels import Ids, checked_ids
+from ._staging import Stage
+from .table import Table
+
+_ADAGRAD_EPSILON = 1e-10
+
+
+def as_array(tensor: torch.Tensor) -> NDArray[Any]:
+    """Like tensor.numpy(force=True), and takes bfloat16 too."""
+    if tensor.dtype == torch.bfloat16:
+        return as_array(tensor.detach().view(torch.int16)).view(BFLOAT16)
+    array: NDArray[Any] = tensor.numpy(force=True)
+    return array
+
+
+def as_tensor(array: NDArray[Any]) -> torch.Tensor:
+    """The reverse of as_array. It shares the array's memory, if that is in native byte order."""
+    array = np.asarray(array)
+    if array.dtype == BFLOAT16:
+        return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
+    return torch.from_numpy(array.astype(array.dtype.newbyteorder("="), copy=False))
+
+
+def _check_training(table: Table, lr: Optional[float], adagrad: Optional[Table]) -> None:
+    if lr is not None and not lr >= 0:
+        raise ValueError(f"lr must be 0 or more, not {lr}")
+    for written in (table, adagrad) if lr is not None else ():
+        if written is not None and written.region.kind == "sealed":
+            raise ValueError(f"{written!r} is sealed: to train it, store it with writable=True")
+    if adagrad is None:
+        return
+    if lr is None:
+        raise ValueError("adagrad needs an lr")
+    if adagrad.dtype != np.float32 or adagrad.shape not in (table.shape, (table.shape[0], 1)):
+        raise ValueError(f"adagrad must be float32, in the shape of {table!r} or in one column")
+
+
+class _Lookup(torch.nn.Module):  # type: ignore[misc]
+    def __init__(
+        self,
+        table: Table,
+        padding_idx: Optional[int],
+        lr: Optional[float],
+        adagrad: Optional[Table],
+    ) -> None:
+        super().__init__()
+        if len(table.shape) != 2:
+            raise ValueError(f"an embedding's table has two axes, not {len(table.shape)}")
+        self.num_embeddings, self.embedding_dim = table.shape
+        if padding_idx is not None:
+            if not -self.num_embeddings <= padding_idx < self.num_embeddings:
+                raise ValueError(f"padding_idx {padding_idx} is outside {table!r}")
+            padding_idx %= self.num_embeddings
+        _check_training(table, lr, adagrad)
+        self.table, self.padding_idx, self.lr, self.adagrad = table, padding_idx, lr, adagrad
+        self._stage = Stage(table, merges=True)
+
+    def hint(self, ids: Any) -> None:
+        """Says that these ids will be looked up soon."""
+        rows = self._checked(ids)
+        self._stage.hint(rows)
+        if self.adagrad is not None and self.training:
+            self.adagrad.hint(rows)
+
+    def extra_repr(self) -> str:
+        return f"{self.table!r}, lr={self.lr}"
+
+    def _checked(self, ids: Any) -> Ids:
+        given = as_array(ids) if isinstance(ids, torch.Tensor) else ids
+        return checked_ids(given, self.num_embeddings, "id")
+
+    def _fetch(self, ids: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, Optional[int]]:
+        """The distinct rows, each id's place among them, and the padding's if it is there."""
+        found, distinct, places = self._stage.read(self._checked(ids))
+        rows = as_tensor(found).to(ids.device)
+        if self.lr is not None and self.training and torch.is_grad_enabled():
+            rows.requires_grad_().register_hook(functools.partial(self._update, distinct))
+        padding = None
+        if self.padding_idx is not None and self.padding_idx in distinct:
+            padding = int(np.argmax(distinct == self.padding_idx))
+        return rows, torch.from_numpy(places).to(ids.device), padding
+
+    def _update(self, ids: Ids, gradient: torch.Tensor) -> None:
+        assert self.lr is not None
+        change = gradient.detach().cpu()
+        if self.adagrad is not None:
+            squares = change.float().square()
+            if self.adagrad.shape[1] == 1:
+                squares = squares.mean(1, keepdim=True)
+            sums = as_tensor(self.adagrad[ids]).add_(squares)
+            self.adagrad.add(ids, as_array(squares))
+            change = change / sums.sqrt_().add_(_ADAGRAD_EPSILON)
+        self.table.add(ids, as_array((change * -self.lr).to(gradient.dtype)))
+
+
+class Embedding(_Lookup):
+    """Like torch.nn.Embedding. It has no parameters, so optimizers and state_dict leave it out.
+
+    Given `lr`, each backward pass in training mode adds its step of SGD to the writable table, and
+    returns once that is stored. Given `adagrad` too, a writable float32 table of the same shape or
+    of one column, the step is Adagrad's, whose sums of squares are kept there.
+    """
+
+    def __init__(
+        self,
+        table: Table,
+        *,
+        padding_idx: Optional[int] = None,
+        lr: Optional[float] = None,
+        adagrad: Optional[Table] = None,
+    ) -> None:
+        super().__init__(table, padding_idx, lr, adagrad)
+
+    def forward(self, input: torch.Tensor) -> torch.Tensor:
+        rows, places, padding = self._fetch(input)
+        return functional.embedding(places, rows, padding)
+
+
+class EmbeddingBag(_Lookup):
+    """Like torch.nn.EmbeddingBag. It trains as Embedding does."""
+
+    def __init__(
+        self,
+        table: Table,
+        mode: str = "mean",
+        *,
+        include_last_offset: bool = False,
+        padding_idx: Optional[int] = None,
+        lr: Optional[float] = None,
+        adagrad: Optional[Table] = None,
+    ) -> None:
+        super().__init__(table, padding_idx, lr, adagrad)
+        if mode not in ("sum", "mean", "max"):
+            raise ValueError(f"mode must be sum, mean or max, not {mode!r}")
+        self.mode, self.include_last_offset = mode, include_last_offset
+
+    def forward(
+        self,
+        input: torch.Tensor,
+        offsets: Optional[torch.Tensor] = None,
+        per_sample_weights: Optional[torch.Tensor] = None,
+    ) -> torch.Tensor:
+        rows, places, padding = self._fetch(input)
+        return functional.embedding_bag(
+            places,
+            rows,
+            offsets,
+            mode=self.mode,
+            per_sample_weights=per_sample_weights,
+            include_last_offset=self.include_last_offset,
+            padding_idx=padding,
+        )

@@ -1,0 +1,107 @@
+"""A region as a file behaves as the same bytes do in io.BytesIO."""
+
+import io
+import os
+import tarfile
+import threading
+import zipfile
+from typing import Any, Iterator
+
+import numpy as np
+import pytest
+from regions import put
+
+import fairfetch
+
+RANDOM = np.random.default_rng(1)
+
+
+@pytest.fixture
+def job() -> Iterator[fairfetch.Job]:
+    with fairfetch.Job(local_bytes=256 << 10) as attached:
+        yield attached
+
+
+def open_with(job: fairfetch.Job, content: bytes) -> Any:
+    return fairfetch.File(job.open(put(job, content)))
+
+
+@pytest.mark.parametrize("size", [0, 1, 4096, 4097, 1_500_001])
+def test_any_seeks_and_reads(job: fairfetch.Job, size: int) -> None:
+    content = RANDOM.bytes(size)
+    file, model = open_with(job, content), io.BytesIO(content)
+    assert (file.read(), file.read(), file.size) == (model.read(), b"", size)
+    for _ in range(300):
+        place, length = int(RANDOM.integers(size + 10)), int(10 ** RANDOM.uniform(-0.2, 5.5))
+        whence = int(RANDOM.integers(3))
+        offset = place - (0, model.tell(), size)[whence]
+        assert file.seek(offset, whence) == model.seek(offset, whence)
+        assert file.read_at(place, length) == content[place:place + length]
+        assert file.read(length) == model.read(length)
+        assert file.readline() == model.readline()
+        mine, theirs = np.zeros((2, 50, 3), np.float32)
+        assert file.readinto(mine) == model.readinto(theirs.data)
+        assert (mine.tobytes(), file.tell()) == (theirs.tobytes(), model.tell())
+    file.seek(1 << 70)
+    assert file.read(1 << 70) == b""
+
+
+def test_libraries_that_take_files(job: fairfetch.Job) -> None:
+    archive, array = io.BytesIO(), RANDOM.random(10_000)
+    np.savez_compressed(archive, first=array, second=-array)
+    assert np.array_equal(np.load(open_with(job, archive.getvalue()))["second"], -array)
+    assert zipfile.ZipFile(open_with(job, archive.getvalue())).testzip() is None
+
+    archive = io.BytesIO()
+    with tarfile.open(fileobj=archive, mode="w:gz") as tar:
+        tar.add(__file__, "test")
+    assert tarfile.open(fileobj=open_with(job, archive.getvalue())).getnames() == ["test"]
+
+    lines = [f"{n} é{'x' * n}\r\n" for n in range(0, 3000, 7)]
+    text = io.TextIOWrapper(open_with(job, "".join(lines).encode()), "utf-8", newline="")
+    assert list(text) == lines
+
+
+def test_each_read_sees_the_latest_write(job: fairfetch.Job) -> None:
+    with fairfetch.Job(node=1) as other:
+        region = other.create("changing", 4096)
+        file = fairfetch.File(job.open("changing"))
+        for value in range(20):
+            region.write(0, bytes([value, 10]) * 2048)
+            assert file.read(2) == bytes([value, 10])
+
+
+def test_threads_share_a_file(job: fairfetch.Job) -> None:
+    content = RANDOM.bytes(1 << 20)
+    file, parts = open_with(job, content), {}
+
+    def read(start: int) -> None:
+        parts[start] = file.read_at(start, 300_000)
+
+    threads = [threading.Thread(target=read, args=[at]) for at in range(0, 1 << 20, 300_000)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    assert b"".join(parts[start] for start in sorted(parts)) == content
+
+
+def test_what_a_file_refuses(job: fairfetch.Job) -> None:
+    file = open_with(job, b"0123456789")
+    cases: list[Any] = [
+        (lambda: file.seek(-11, os.SEEK_END), OSError),
+        (lambda: file.read_at(-1), OSError),
+        (lambda: file.seek(0, 7), ValueError),
+        (lambda: file.seek(1.5), TypeError),
+        (lambda: file.read(1e9), TypeError),
+        (lambda: file.readinto(b"fixed"), TypeError),
+        (lambda: file.write(b"x"), io.UnsupportedOperation),
+    ]
+    for refused, error in cases:
+        with pytest.raises(error):
+            refused()
+    assert file.read(3) == b"012"
+    job.delete("file")
+    file.close()
+    with pytest.raises(ValueError, match="closed"):
+        file.read(0)

@@ -1,0 +1,122 @@
+"""pyarrow and DuckDB find in regions what they find in files."""
+
+import io
+import pickle
+import sys
+from pathlib import Path
+from typing import Any, Iterator
+
+import duckdb
+import fsspec
+import numpy as np
+import pyarrow.dataset
+import pyarrow.parquet
+import pytest
+from harness import FAIRFETCH, SOURCE, output
+from regions import put
+
+import fairfetch
+
+RANDOM = np.random.default_rng(1)
+ROWS = 200_000
+SALES = pyarrow.table({
+    "city": RANDOM.choice(["Oslo", "Łódź", "Lima"], ROWS),
+    "price": pyarrow.array(RANDOM.integers(1 << 40, size=ROWS), mask=RANDOM.random(ROWS) < 0.1),
+    "day": np.arange(ROWS) // 1000,
+})
+QUERY = "select city, sum(price), count(*) from {} where day > 20 group by city order by city"
+
+
+@pytest.fixture
+def job() -> Iterator[fairfetch.Job]:
+    with fairfetch.Job() as attached:
+        yield attached
+        for entry in attached.regions():
+            attached.delete(entry.name)
+
+
+@pytest.fixture
+def files() -> Any:
+    return fsspec.filesystem("fairfetch", local_bytes=256 << 10)
+
+
+def parquet(table: Any) -> bytes:
+    content = io.BytesIO()
+    pyarrow.parquet.write_table(table, content, row_group_size=30_000)
+    return content.getvalue()
+
+
+def expected(table: Any) -> Any:
+    return duckdb.from_arrow(table).query("sales", QUERY.format("sales")).fetchall()
+
+
+def test_names_and_listing(job: fairfetch.Job, files: Any) -> None:
+    contents = {"a.csv": b"1,2\n", "b é#?%20.csv": b"", "empty": b"", "z.bin": RANDOM.bytes(9000)}
+    for name, content in contents.items():
+        put(job, content, name)
+    assert files.ls("fairfetch://", detail=False) == files.find("/") == list(contents)
+    assert files.glob("fairfetch://*.csv") == list(contents)[:2]
+    assert files.du("") == 9004 and files.isdir("") and not files.isfile("")
+    for name, content in contents.items():
+        assert files.isfile(name) and files.size(name) == len(content)
+        assert files.cat_file(f"fairfetch://{name}") == content
+    assert files.cat_file("z.bin", 4000, -10) == contents["z.bin"][4000:-10]
+    with pickle.loads(pickle.dumps(fsspec.open("fairfetch://a.csv", "rt"))) as text:
+        assert text.read() == "1,2\n"
+
+
+def test_errors_name_their_cause(job: fairfetch.Job, files: Any) -> None:
+    assert not files.exists("absent") and not files.exists("x" * 300)
+    with pytest.raises(FileNotFoundError, match="absent"):
+        fsspec.open("fairfetch://absent").open()
+    with pytest.raises(io.UnsupportedOperation, match="reading only"):
+        files.open(put(job, b"kept"), "wb")
+    assert files.cat("file") == b"kept"
+    with fairfetch.Job() as ended:
+        through_it = fsspec.filesystem("fairfetch", job=ended)
+        assert through_it.exists("file")
+    with pytest.raises(ValueError, match="closed"):
+        through_it.exists("file")
+
+
+def test_the_url_needs_no_import(job: fairfetch.Job) -> None:
+    program = f"import fsspec; print(fsspec.open('fairfetch://{put(job, b'far')}').open().read())"
+    assert output(sys.executable, "-c", program) == "b'far'\n"
+
+
+def test_pyarrow(job: fairfetch.Job, files: Any) -> None:
+    put(job, parquet(SALES), "sales.parquet")
+    assert pyarrow.parquet.read_table("sales.parquet", filesystem=files).equals(SALES)
+    late = pyarrow.dataset.dataset("sales.parquet", filesystem=files).to_table(
+        ["price"], pyarrow.dataset.field("day") >= 150
+    )
+    assert late.equals(SALES.select(["price"])[150_000:])
+
+    content = io.BytesIO()
+    with pyarrow.ipc.new_file(content, SALES.schema) as writer:
+        writer.write_table(SALES, 10_000)
+    with files.open(put(job, content.getvalue())) as file:
+        assert pyarrow.ipc.open_file(file).read_all().equals(SALES)
+
+
+def test_duckdb_sees_each_version(job: fairfetch.Job, files: Any) -> None:
+    database = duckdb.connect(config={"threads": 4})
+    database.sql("set parquet_metadata_cache = true")
+    database.register_filesystem(files)
+    put(job, parquet(SALES[:90_000]), "1.parquet")
+    put(job, parquet(SALES[90_000:]), "2.parquet")
+    assert database.sql(QUERY.format("'fairfetch://*.parquet'")).fetchall() == expected(SALES)
+
+    first = files.open("1.parquet")
+    for version in SALES[::-1], SALES[:50_000], SALES:
+        put(job, parquet(version), "1.parquet")
+        assert database.sql(QUERY.format("'fairfetch://1.parquet'")).fetchall() == expected(version)
+    assert pyarrow.parquet.read_table(first).equals(SALES[:90_000])
+
+
+def test_the_example(job: fairfetch.Job, tmp_path: Path) -> None:
+    (tmp_path / "sales").write_bytes(parquet(SALES))
+    output(FAIRFETCH, "put", "sales", tmp_path / "sales", "--seal")
+    example = SOURCE / "examples" / "parquet_query.py"
+    lines = output(sys.executable, example, "sales", QUERY.format("data")).splitlines()
+    assert lines == ["columns: city price day", *(" ".join(map(str, r)) for r in expected(SALES))]

@@ -1,0 +1,61 @@
+"""Lookahead gives an iterator's batches as they are, and has their rows fetched before."""
+
+import time
+from typing import Any, Iterator
+
+import numpy as np
+import pytest
+
+import fairfetch
+
+
+class Recorder:
+    def __init__(self) -> None:
+        self.hints: list[Any] = []
+
+    def hint(self, ids: Any) -> None:
+        self.hints.append(ids)
+
+
+@pytest.mark.parametrize("depth", [0, 1, 3, 9])
+def test_each_batch_is_hinted_once_and_ahead(depth: int) -> None:
+    whole, keyed, computed = Recorder(), Recorder(), Recorder()
+    batches = [{"ids": n} for n in range(5)]
+    for n, batch in enumerate(fairfetch.Lookahead(iter(batches), whole, depth)):
+        assert batch is batches[n] and whole.hints == batches[:n + depth + 1]
+
+    ahead = fairfetch.Lookahead(batches, {keyed: "ids", computed: lambda b: -b["ids"]}, depth)
+    assert len(ahead) == 5 and list(ahead) == list(ahead) == batches
+    assert (keyed.hints, computed.hints) == (2 * [0, 1, 2, 3, 4], 2 * [0, -1, -2, -3, -4])
+
+
+def test_errors_come_in_their_turn() -> None:
+    def batches() -> Iterator[list[int]]:
+        yield from ([1], [99])
+        raise KeyError("the third")
+
+    with fairfetch.Job() as job:
+        table = job.store("few", np.arange(10))
+        ahead = iter(fairfetch.Lookahead(batches(), table))
+        assert (next(ahead), next(ahead)) == ([1], [99])
+        with pytest.raises(KeyError, match="the third"):
+            next(ahead)
+    with pytest.raises(TypeError, match="takes no hints"):
+        fairfetch.Lookahead([], {"table": 0})
+
+
+def test_the_rows_are_fetched_before_they_are_read() -> None:
+    random = np.random.default_rng(1)
+    vectors, batches = random.random((50_000, 32)), random.integers(50_000, size=(3, 320))
+    with fairfetch.Job() as loader:
+        loader.store("vectors", vectors)
+    with fairfetch.Job(prefetch="off") as job:
+        table = job.table("vectors")
+        ahead = iter(fairfetch.Lookahead(batches, table))
+        first, deadline = next(ahead), time.monotonic() + 60
+        while job.stats().prefetched_blocks < len(np.unique(batches)) // 16:
+            assert time.monotonic() < deadline
+            time.sleep(0.01)
+        misses = job.stats().demand_reads
+        assert np.array_equal([table[ids] for ids in (first, *ahead)], vectors[batches])
+        assert job.stats().demand_reads - misses < 16

@@ -1,0 +1,119 @@
+"""PyG's loaders get true subgraphs, with their features, from far memory."""
+
+import sys
+from typing import Any, Iterator
+
+import numpy as np
+import pytest
+import torch
+import torch_geometric
+from harness import SOURCE, output
+
+import fairfetch
+from fairfetch.pyg import FeatureStore, NeighborLoader, NeighborSampler
+from fairfetch.torch import as_array
+
+RANDOM = np.random.default_rng(1)
+NODES = 4000
+DEGREES = RANDOM.integers(12, size=NODES)
+INDPTR = np.concatenate([[0], np.cumsum(DEGREES)])
+INDICES = RANDOM.integers(NODES, size=INDPTR[-1])
+EDGE_INDEX = torch.from_numpy(np.stack([INDICES, np.repeat(np.arange(NODES), DEGREES)]))
+X, Y = torch.from_numpy(RANDOM.random((NODES, 20), np.float32)), torch.arange(NODES) % 7
+
+Far = tuple[FeatureStore, fairfetch.Graph]
+
+
+@pytest.fixture(scope="module")
+def job() -> Iterator[fairfetch.Job]:
+    torch.set_num_threads(1)
+    with fairfetch.Job(local_bytes=128 << 10) as attached:
+        yield attached
+
+
+@pytest.fixture(scope="module")
+def far(job: fairfetch.Job) -> Far:
+    x, half = job.store("x", X.numpy()), job.store("half", as_array(X.bfloat16()))
+    graph = fairfetch.Graph(job.store("indptr", INDPTR), job.store("indices", INDICES))
+    return FeatureStore({"x": x, "half": half, "y": Y}), graph
+
+
+def check_subgraph(batch: Any) -> None:
+    assert torch.equal(batch.n_id[batch.edge_index], EDGE_INDEX[:, batch.e_id])
+    assert torch.equal(batch.x, X[batch.n_id]) and torch.equal(batch.y, Y[batch.n_id])
+    assert torch.equal(batch["half"], X[batch.n_id].bfloat16())
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"filter_per_worker": True},
+    ],
+)
+def test_epochs(far: Far, options: dict[str, Any]) -> None:
+    def two_epochs() -> list[list[int]]:
+        torch.manual_seed(1)
+        loader = NeighborLoader(*far, [4, 3], Y < 3, batch_size=200, shuffle=True, **options)
+        next(iter(loader))
+        epochs: list[list[int]] = [[], []]
+        for edges in epochs:
+            seeds = []
+            for batch in loader:
+                check_subgraph(batch)
+                seeds += batch.n_id[:batch.batch_size].tolist()
+                edges += batch.e_id.tolist()
+                torch.rand(1)  # As dropout does.
+            assert sorted(seeds) == np.flatnonzero(Y < 3).tolist() and len(loader) == 9
+        return epochs
+
+    first, second = two_epochs()
+    assert sorted(first) != sorted(second)
+    if "num_workers" not in options:
+        assert two_epochs() == [first, second]
+
+
+def test_whole_neighbourhoods_give_the_whole_graphs_result(far: Far) -> None:
+    model = torch_geometric.nn.GraphSAGE(20, 8, num_layers=2)
+    found = [
+        model(
+            batch.x,
+            batch.edge_index,
+            num_sampled_nodes_per_hop=batch.num_sampled_nodes,
+            num_sampled_edges_per_hop=batch.num_sampled_edges,
+        )[:batch.batch_size]
+        for batch in NeighborLoader(*far, [-1, -1], batch_size=300)
+    ]
+    torch.testing.assert_close(torch.cat(found), model(X, EDGE_INDEX))
+
+
+def test_links(far: Far) -> None:
+    store, graph = far
+    links = EDGE_INDEX[:, :100]
+    sampler, options = NeighborSampler(graph, [3]), {"neg_sampling": "binary", "batch_size": 100}
+    (batch,) = torch_geometric.loader.LinkLoader((store, None), sampler, (None, links), **options)
+    check_subgraph(batch)
+    assert torch.equal(batch.n_id[batch.edge_label_index[:, batch.edge_label == 1]], links)
+
+
+def test_the_store(job: fairfetch.Job) -> None:
+    store = FeatureStore({("paper", "x"): job.store("papers", X.numpy(), writable=True)})
+    for index in None, 7, slice(5, 50, 3), Y == 2, torch.tensor([9, 3, 9]), Y[:6].view(2, 3):
+        wanted = X if index is None else X[index]
+        assert torch.equal(store["paper", "x", index], wanted)
+        assert store.get_tensor_size("paper", "x", index) == wanted.shape
+
+    ids = torch.tensor([4, 2])
+    assert store.update_tensor(-X[ids], "paper", "x", ids)
+    signs = torch.tensor([1, 1, -1, 1, -1, 1])
+    assert np.array_equal(job.table("papers")[:6], X[:6] * signs[:, None])
+    with pytest.raises(IndexError, match="node -1"):
+        store["paper", "x", torch.tensor([-1])]
+    assert store.remove_tensor("paper", "x", None) and not store.get_all_tensor_attrs()
+    assert store.get_tensor_size("paper", "x") is None and len(job.table("papers")) == NODES
+
+
+def test_the_example() -> None:
+    accuracy, walk = output(sys.executable, SOURCE / "examples" / "graph_sage.py").splitlines()
+    assert float(accuracy.removeprefix("accuracy ")) > 0.75  # A vertex's own features give 0.45.
+    assert [int(vertex) % 4 for vertex in walk.removeprefix("a walk:").split()] == [0] * 6

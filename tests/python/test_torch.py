@@ -1,0 +1,132 @@
+"""The embedding modules give, and learn, what PyTorch's own do."""
+
+import sys
+from typing import Any, Iterator
+
+import pytest
+import torch
+from harness import SOURCE, output
+
+import fairfetch
+from fairfetch.torch import Embedding, EmbeddingBag, as_array, as_tensor
+
+ROWS, WIDTH = 5000, 24
+
+
+@pytest.fixture
+def job() -> Iterator[fairfetch.Job]:
+    torch.manual_seed(1)
+    torch.set_num_threads(1)
+    with fairfetch.Job(local_bytes=128 << 10) as attached:
+        yield attached
+
+
+def store(job: fairfetch.Job, weights: Any, name: str = "weights", **options: Any) -> Any:
+    return job.store(name, as_array(weights), replace=True, **options)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float64, torch.float16, torch.bfloat16])
+def test_lookups(job: fairfetch.Job, dtype: Any) -> None:
+    weights = torch.randn(ROWS, WIDTH).to(dtype)
+    store(job, weights)
+    far = Embedding(job.table("weights"))
+    for shape in (), (0,), (3, 0), (7,), (40, 3, 20):
+        for ids in torch.randint(ROWS, shape), torch.randint(9, shape, dtype=torch.int32):
+            found = far(ids)
+            assert found.dtype == dtype and not found.requires_grad
+            assert torch.equal(found, weights[ids.long()])
+    crossed = torch.randint(ROWS, (50, 60)).T
+    assert torch.equal(far(crossed), weights[crossed])
+
+
+@pytest.mark.parametrize("mode", ["sum", "mean", "max"])
+@pytest.mark.parametrize("options", [{}, {"padding_idx": 3}, {"include_last_offset": True}])
+def test_bags(job: fairfetch.Job, mode: str, options: dict[str, Any]) -> None:
+    weights = torch.randn(ROWS, WIDTH)
+    near = torch.nn.EmbeddingBag.from_pretrained(weights, mode=mode, **options)
+    far = EmbeddingBag(store(job, weights), mode, **options)
+    ids, offsets = torch.randint(6, (30,)) * 3, torch.tensor([0, 4, 4, 5, 30])
+    cases = [(ids, offsets), (ids + 1, offsets), (ids[:0], offsets * 0), (ids.view(5, 6),)]
+    if mode == "sum":
+        cases.append((ids, offsets, torch.rand(30)))
+    for case in cases:
+        assert torch.equal(far(*case), near(*case))
+
+
+def test_lookahead_changes_no_result(job: fairfetch.Job) -> None:
+    weights, batches = torch.randn(ROWS, WIDTH), torch.randint(ROWS, (30, 2000))
+    far = Embedding(store(job, weights))
+    for depth in 0, 1, 2, 25:
+        for n, ids in enumerate(fairfetch.Lookahead(batches.clone(), far, depth)):
+            if n % 7 == 3:
+                ids[5] = 0  # It is no longer what was hinted.
+            for _ in range(n % 3):  # Some are skipped, and some repeated.
+                found = far(ids)
+                assert torch.equal(found, weights[ids])
+                found.zero_()
+
+
+def test_a_write_after_the_hint_is_seen(job: fairfetch.Job) -> None:
+    far = Embedding(store(job, torch.zeros(ROWS, WIDTH), writable=True))
+    with fairfetch.Job(node=1) as other:
+        writer = other.table("weights")
+        for n, ids in enumerate(fairfetch.Lookahead(torch.randint(ROWS, (10, 2000)), far)):
+            writer[ids.numpy()] = n
+            assert torch.all(far(ids) == n)
+
+
+@pytest.mark.parametrize("bags", [False, True])
+@pytest.mark.parametrize("adagrad", [False, True])
+def test_training(job: fairfetch.Job, bags: bool, adagrad: bool) -> None:
+    weights = torch.randn(ROWS, WIDTH)
+    kinds = (torch.nn.EmbeddingBag, EmbeddingBag) if bags else (torch.nn.Embedding, Embedding)
+    near = kinds[0].from_pretrained(weights.clone(), freeze=False, padding_idx=-ROWS)
+    optimizer = (torch.optim.Adagrad if adagrad else torch.optim.SGD)(near.parameters(), lr=0.1)
+    table = store(job, weights, writable=True)
+    sums = store(job, torch.zeros(ROWS, WIDTH), "sums", writable=True) if adagrad else None
+    far = kinds[1](table, padding_idx=-ROWS, lr=0.1, adagrad=sums)
+    for ids in fairfetch.Lookahead((torch.rand(8, 300, 5) ** 2 * ROWS).long(), far):
+        optimizer.zero_grad()
+        for module in near, far:
+            (module(ids).square().sum() / 100).backward()
+        optimizer.step()
+    torch.testing.assert_close(as_tensor(table[:]), near.weight.data)
+    assert torch.equal(as_tensor(table[0]), weights[0])
+
+    trained = as_tensor(table[:])
+    assert not far.eval()(ids).requires_grad and not torch.equal(trained, weights)
+
+
+def test_a_step_in_bfloat16_and_by_row(job: fairfetch.Job) -> None:
+    table = store(job, torch.ones(4, 2, dtype=torch.bfloat16), writable=True)
+    sums = store(job, torch.zeros(4, 1), "sums", writable=True)
+    row = Embedding(table, lr=0.5, adagrad=sums)(torch.tensor([2]))
+    (row * torch.tensor([1, -7])).sum().backward()
+    assert sums[:].ravel().tolist() == [0, 0, 25, 0]
+    steps = torch.tensor([[0, 0], [0, 0], [-0.1, 0.7], [0, 0]], dtype=torch.bfloat16)
+    assert torch.equal(as_tensor(table[:]), 1 + steps)
+
+
+def test_what_is_refused(job: fairfetch.Job) -> None:
+    sealed = store(job, torch.zeros(ROWS, WIDTH))
+    writable = store(job, torch.zeros(ROWS, WIDTH), "writable", writable=True)
+    cases: list[Any] = [
+        (lambda: Embedding(sealed)(torch.tensor([-1])), IndexError, "id -1"),
+        (lambda: Embedding(sealed)(torch.tensor([ROWS])), IndexError, f"id {ROWS}"),
+        (lambda: Embedding(sealed)(torch.tensor([1.0])), TypeError, "integers"),
+        (lambda: Embedding(sealed)(torch.tensor([True])), TypeError, "integers"),
+        (lambda: Embedding(sealed, padding_idx=ROWS), ValueError, "padding_idx"),
+        (lambda: Embedding(sealed, lr=0.1), ValueError, "writable"),
+        (lambda: Embedding(writable, lr=0.1, adagrad=sealed), ValueError, "writable"),
+        (lambda: Embedding(writable, lr=float("nan")), ValueError, "lr"),
+        (lambda: Embedding(store(job, torch.zeros(5), "flat")), ValueError, "two axes"),
+        (lambda: EmbeddingBag(sealed, "median"), ValueError, "mode"),
+    ]
+    for refused, error, message in cases:
+        with pytest.raises(error, match=message):
+            refused()
+
+
+def test_the_example() -> None:
+    printed = output(sys.executable, SOURCE / "examples" / "train_embeddings.py")
+    assert float(printed.removeprefix("accuracy ")) > 0.9
