@@ -19,5 +19,24 @@ dials again. Two durations are compared, so the clocks need not agree. The check
 greeting's trip: the caller can retry at once, where a refusal by the acceptor would have looked like a dead peer. The greeting stays 24 bytes, so that
 an older daemon is still told apart by its version.
 
-Still open: whoever takes the place of a port forward is on the path, which the private network has to rule out. A signed admin call can be passed on, once, to
-another daemon of the cluster. That gives no link.
+Still open: whoever takes the place of a port forward is on the path, which the private network has to rule out.
+
+## Admin calls
+
+**Problem.** Also found by reading. A call was signed over the callee's challenge, its path and its body, and sent in the clear. Whoever bound a stopped
+daemon's admin port could hand out a live daemon's challenge and pass the call on. Passed on or not, it could be read, and an agent's calls carry
+tenants' credentials.
+
+| option | trouble |
+|---|---|
+| Sign the callee's address too | Stops the passing on, and not the reading. |
+| The callee proves itself first, as on a link | A proof speaks for one TCP connection, and cpp-httplib silently dials again when that has closed. The port can change hands between the proof and the POST. |
+| TLS with a pre-shared key | `/metrics` and `/ready` share the port and must stay plain HTTP, and the library serves one or the other. |
+| **A proof, and the call encrypted for that address and challenge** | Kept, and the only one built. It assumes nothing about connections. |
+
+All three messages use one function, AES-256-GCM under a key that is an HMAC of what the message is for, so the signatures went. The vector is random, since
+anyone can make a daemon encrypt twice in one context. The handshake's "how long I have listened" is not needed: a held call that reaches the restarted daemon gives
+its holder nothing to read, and is the very call that the daemon was meant to get.
+
+Reading the caller showed a second fault. A listener that answered 401 made the caller give up with `FF_DENIED`, and stick to that controller, so one port
+could stop every attach. What a listener says before its proof now counts only if all the controllers say it.

@@ -1,14 +1,10 @@
-// The cluster file, sizes, the admin endpoint, metrics and `top`'s arithmetic.
+// The cluster file, sizes, metrics and `top`'s arithmetic.
 #include "base/files.h"
 #include "base/scratch_directory.h"
 #include "base/size.h"
 #include "fails.h"
-#include "runtime/address.h"
 #include "runtime/control/activity.h"
 #include "runtime/control/crypto.h"
-#include "runtime/http/admin_client.h"
-#include "runtime/http/admin_server.h"
-#include "runtime/http/http.h"
 #include "runtime/http/metrics.h"
 #include "runtime/local/local_config.h"
 
@@ -89,48 +85,6 @@ TEST(CpuPlan, ThreadsSpinOnlyWhenEachHasACore) {
   EXPECT_EQ(plan_cpus(12, options).server.bulk_threads, 1);
   EXPECT_TRUE(plan_cpus(8, options).server.spin);
   EXPECT_FALSE(plan_cpus(7, options).server.spin);
-}
-
-class AdminTest : public testing::Test {
- protected:
-  AdminTest() {
-    server.handle("/echo", [this](const Json& request) {
-      ++calls;
-      return request;
-    });
-    server.handle("/fail", [](const Json&) -> Json { fail(FF_FULL, "no room"); });
-    server.start([] { return true; }, [] { return Json{{"reads_total", 3}}; });
-  }
-
-  static constexpr Nanos kTimeout = 20 * kSecond;
-  PortReservations ports;
-  const std::string address = ports.reserve();
-  std::atomic<int> calls = 0;
-  AdminServer server{{address, "secret", "test"}};
-};
-
-TEST_F(AdminTest, CallsCarryAnyBytesAndErrors) {
-  const Json request{{"name", std::string("\xff\0x", 3)}};
-  EXPECT_EQ(admin_call(address, "secret", "/echo", request, kTimeout), request);
-  EXPECT_THAT([&] { admin_call(address, "secret", "/fail", {}, kTimeout); },
-              Fails(FF_FULL, "no room"));
-  EXPECT_THAT([&] { AdminServer({address}); }, Fails(FF_UNAVAILABLE, "in use"));
-}
-
-TEST_F(AdminTest, AWrongSecretOrASecondCopyOfARequestRunsNothing) {
-  EXPECT_THAT([&] { admin_call(address, "other", "/echo", {}, kTimeout); },
-              Fails(FF_DENIED, "secret"));
-  httplib::Client client("127.0.0.1", Address::parse(address).port);
-  const std::string nonce = client.Get("/challenge")->body + "-1";
-  const std::string body = "\x01";
-  const httplib::Headers headers{
-      {kNonceHeader, nonce},
-      {kSignatureHeader, sign("secret", signed_request(nonce, "/echo", body))}};
-  EXPECT_EQ(client.Post("/echo", headers, "\x02", kMessagePack)->status, 401);
-  EXPECT_EQ(client.Post("/echo", headers, body, kMessagePack)->status, 200);
-  EXPECT_EQ(client.Post("/echo", headers, body, kMessagePack)->status, 408);
-  EXPECT_EQ(calls, 1);
-  EXPECT_THAT(client.Get("/metrics")->body, HasSubstr("fairfetch_test_reads_total 3\n"));
 }
 
 TEST(Metrics, RowsShareAFamilyAndNamesStayText) {

@@ -1,7 +1,8 @@
-// Randomness, hashes and signatures, as hexadecimal text.
+// Randomness, hashes and signatures, as hexadecimal text, and encryption.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -18,6 +19,11 @@ std::uint64_t hash_number(std::string_view text);
 
 // HMAC-SHA256.
 std::string sign(std::string_view secret, std::string_view message);
-bool is_signed(std::string_view secret, std::string_view message, std::string_view signature);
+
+// AES-256-GCM, under a key made from the secret and the context, which says what the text is for.
+std::string encrypt(std::string_view secret, std::string_view context, std::string_view text);
+// Empty unless `box` came whole from `encrypt` with the same secret and context.
+std::optional<std::string> decrypt(std::string_view secret, std::string_view context,
+                                   std::string_view box);
 
 }  // namespace ff

@@ -30,6 +30,7 @@ int count_doubts(const Json& status) {
 Json OperatorClient::status() const {
   Json status{{"degraded_shards", nullptr}, {"problems", {"no controller answers"}}};
   std::optional<int> best;
+  std::exception_ptr stranger;
   for (const ControllerConfig& controller : config_.controllers) {
     try {
       Json view = admin_call(controller.admin, config_.secret, "/status", {},
@@ -39,10 +40,13 @@ Json OperatorClient::status() const {
         status = std::move(view);
       }
       if (best == 0) break;
+    } catch (const Stranger&) {
+      stranger = std::current_exception();
     } catch (const Error& error) {
       if (error.status() != FF_UNAVAILABLE) throw;
     }
   }
+  if (!best && stranger) std::rethrow_exception(stranger);
   status["processes"] = Json::array();
   for (const auto& [role, id] : all_daemons(config_)) {
     if (const pid_t pid = Process(config_.directory, role, id).pid()) {

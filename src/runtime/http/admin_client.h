@@ -4,14 +4,23 @@
 #include <atomic>
 #include <nlohmann/json_fwd.hpp>
 
+#include "base/error.h"
 #include "runtime/config.h"
 
 namespace ff {
 
 using Json = nlohmann::json;
 
-// Throws what the handler threw, FF_DENIED if the secrets differ, or FF_UNAVAILABLE if there is no
-// answer in time. The call may then still take effect.
+// Whatever listens at an address has not proved that it is this cluster's daemon there, and has
+// been sent no call. Anyone can bring that about, so it says nothing of the cluster's other
+// daemons.
+class Stranger : public Error {
+ public:
+  explicit Stranger(const std::string& message) : Error(FF_DENIED, message) {}
+};
+
+// Throws what the handler threw, Stranger, or FF_UNAVAILABLE if there is no answer in time. The
+// call may then still take effect.
 Json admin_call(const std::string& address, const std::string& secret, const std::string& path,
                 const Json& request, Nanos timeout_ns);
 

@@ -11,14 +11,13 @@
 namespace ff {
 namespace {
 
-constexpr std::size_t kMaxRequestBytes = 1 << 20;
 constexpr int kBacklog = 4096;
 constexpr std::size_t kMaxConnections = 128;
 constexpr Nanos kChallengeLife = 10 * kSecond;
 // How long a client that has gone quiet can hold a thread.
 constexpr std::time_t kPatienceSeconds = 1;
 
-// Hands out challenges, and accepts each signed nonce once, while its challenge is fresh.
+// Hands out challenges, and accepts each nonce once, while its challenge is fresh.
 class Challenges {
  public:
   [[nodiscard]] std::string issue() const { return prefix_ + std::to_string(clock_now()); }
@@ -127,24 +126,25 @@ class AdminServer::Impl {
     server_.Post(path, [this, handler = std::move(handler)](const httplib::Request& request,
                                                             httplib::Response& response) {
       const std::string nonce = request.get_header_value(kNonceHeader);
-      const std::string signature = request.get_header_value(kSignatureHeader);
-      if (!is_signed(options_.secret, signed_request(nonce, request.path, request.body),
-                     signature)) {
+      const std::optional<std::string> call = decrypt(
+          options_.secret, request_context(options_.address, request.path, nonce), request.body);
+      if (!call) {
         response.status = 401;
       } else if (!challenges_.redeem(nonce)) {
         response.status = 408;
       } else {
-        std::string body;
-        Json::to_msgpack(run(handler, request.body), body);
-        response.set_header(kSignatureHeader, sign(options_.secret, signed_reply(signature, body)));
-        response.set_content(body, kMessagePack);
+        std::string reply;
+        Json::to_msgpack(run(handler, *call), reply);
+        response.set_content(encrypt(options_.secret, reply_context(nonce), reply), kBinary);
       }
     });
   }
 
   void start(std::function<bool()> ready, const std::function<Json()>& stats) {
-    server_.Get("/challenge", [this](const httplib::Request&, httplib::Response& response) {
-      response.set_content(challenges_.issue(), "text/plain");
+    server_.Get("/challenge", [this](const httplib::Request& request, httplib::Response& response) {
+      const std::string context = proof_context(request.get_header_value(kNonceHeader));
+      const std::string proof = options_.address + "\n" + challenges_.issue();
+      response.set_content(encrypt(options_.secret, context, proof), kBinary);
     });
     server_.Get("/ready",
                 [ready = std::move(ready)](const httplib::Request&, httplib::Response& response) {

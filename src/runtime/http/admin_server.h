@@ -5,9 +5,10 @@
 //   POST /stats     The stats.
 //   POST /PATH      A registered handler.
 //
-// A POST and its reply are MessagePack, so strings may hold any bytes. Both are signed with the
-// cluster secret, which never crosses the network, and a recorded one can't be replayed.
-// admin_client.h makes such calls.
+// A POST and its reply are MessagePack, so strings may hold any bytes. A caller first gets
+// /challenge, by which the daemon proves that it has the cluster secret and this address. The POST
+// is encrypted for that address and challenge, so no other daemon, and no later start of this one,
+// takes it, and this one only once. Its reply is encrypted too. admin_client.h makes such calls.
 #pragma once
 
 #include <functional>
@@ -20,7 +21,7 @@ namespace ff {
 using Json = nlohmann::json;
 
 struct AdminOptions {
-  std::string address;  // "HOST:PORT"
+  std::string address;  // "HOST:PORT", as callers spell it.
   std::string secret;
   std::string role;  // Metrics are named fairfetch_ROLE_KEY.
   std::size_t threads = 2;

@@ -12,17 +12,24 @@
 namespace ff {
 
 inline constexpr const char* kNonceHeader = "Fairfetch-Nonce";
-inline constexpr const char* kSignatureHeader = "Fairfetch-Signature";
-inline constexpr const char* kMessagePack = "application/msgpack";
+inline constexpr const char* kBinary = "application/octet-stream";
+inline constexpr std::size_t kMaxRequestBytes = 1 << 20;
 
-// What a request's signature covers. The nonce is the server's challenge, then the client's own.
-inline std::string signed_request(std::string_view nonce, std::string_view path,
-                                  std::string_view body) {
-  return fmt::format("admin request\n{}\n{}\n{}", nonce, path, body);
+// The contexts in which a call's three messages are encrypted.
+
+// The daemon's answer to the caller's nonce: its address, a line feed and a challenge.
+inline std::string proof_context(std::string_view caller_nonce) {
+  return fmt::format("admin proof\n{}", caller_nonce);
 }
 
-inline std::string signed_reply(std::string_view request_signature, std::string_view body) {
-  return fmt::format("admin reply\n{}\n{}", request_signature, body);
+// The nonce is the daemon's challenge, then the caller's own.
+inline std::string request_context(std::string_view address, std::string_view path,
+                                   std::string_view nonce) {
+  return fmt::format("admin request\n{}\n{}\n{}", address, path, nonce);
+}
+
+inline std::string reply_context(std::string_view nonce) {
+  return fmt::format("admin reply\n{}", nonce);
 }
 
 inline void configure(httplib::Client& client, Nanos timeout_ns) {
