@@ -97,3 +97,29 @@ has that read in its p99, and only because prefetching removed its other misses.
 
 A crowd that is spread over many extents from the start is never noticed. A run whose crowd has gone keeps using relays for up to
 4,096 extents, at several times the traffic: answers don't say whether a relay shared the block. A writable extent still has one link.
+
+## The rules
+
+When a crowd reads one sealed extent, other servers pass its blocks on. Each *stripe* of 8 blocks has a tree of the
+servers that are up, worked out from the map. The shard's two copies are its root, with one child each, and every other
+*place* has four children. A few dead servers' places go to stand-ins, and the others keep theirs. Servers link to each other
+as soon as they are in the map. A cluster of one or two servers has no relays.
+
+1. An extent is *crowded* at a copy once about 16 nodes read it, and their reads are 32 ahead of a sixteenth of the link.
+   The copy then refuses its prefetches and batch reads at once, and names a place. Eight nodes get each place in turn, so
+   the tree grows with the crowd. It refuses a single read only while eight or more wait.
+2. The agent asks the server at that place. For a lease it goes on doing so for that extent. Prefetches and batch reads that
+   run on into the next extent take the place along, for up to 4,096 extents. Single reads follow only in an extent where one was refused.
+3. A relay fetches the stripe once from its parent, checks the checksums, and keeps it in a ring of 16 MiB. Its answers
+   wait in its own scheduler like any others.
+4. The fetch is made in the first asker's name, as a prefetch if that is what it sent. It is promoted to a batch read once
+   a reader waits for the stripe or a second tenant wants it. Use is reported to the relay only, so the servers above it
+   go by the accuracy that they have measured themselves.
+5. A read that finds its prefetch at a relay takes a *shortcut*: it asks a copy as well. A copy gives shortcuts a quarter
+   of its link. Once it refuses a reader, that job promotes at the relays instead, for a lease.
+6. A relay that can't get a block within four retry periods refuses it. On a refusal, a damaged block, a closed link or a
+   wait of two retry periods, the agent asks a copy. After one refusal or wait the copy may send that read away once
+   more, and the agent then waits twice as long. Otherwise the copy must serve it.
+7. If an extent's last 32 reads were of 15 blocks or more, its crowd is *scattered*. Its single reads then go to each block's
+   *spot*: one server, which fetches just that block from a copy. A spot that is 16 reads of a block behind sends further readers
+   to their places in the tree.
