@@ -153,10 +153,15 @@ NUMPY_API = importlib.import_module(f"{_NUMPY_CORE}._multiarray_umath")._ARRAY_A
 _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_last_error": (c_char_p,),
     "ff_attach": (c_int, c_void_p, c_void_p),
+    "ff_inherit": (c_int, c_void_p),
+    "ff_job_token": (c_char_p, c_void_p),
+    "ff_join": (c_int, c_char_p, c_char_p, c_void_p),
     "ff_detach": (None, c_void_p),
     "ff_stats": (c_int, c_void_p, c_void_p),
     "ff_create": (c_int, c_void_p, c_char_p, c_void_p, c_void_p),
     "ff_open": (c_int, c_void_p, c_char_p, c_void_p),
+    "ff_region_id": (c_uint64, c_void_p),
+    "ff_reopen": (c_int, c_void_p, c_uint64, c_char_p, c_void_p),
     "ff_seal": (c_int, c_void_p),
     "ff_publish": (c_int, c_void_p),
     "ff_delete": (c_int, c_void_p, c_char_p),
@@ -222,7 +227,7 @@ def job_options(
     node: int = 0,
     directory: Directory = None,
     credential: Optional[str] = None,
-    timeout_ms: int = 10_000,
+    timeout_ms: Optional[int] = None,
 ) -> JobOptions:
     if prefetch not in get_args(Prefetch):
         raise ValueError(f"prefetch must be one of {', '.join(get_args(Prefetch))}")
@@ -233,7 +238,7 @@ def job_options(
         name=None if name is None else text(name),
         cache_blocks=unsigned("local_bytes", local_bytes, 64, BLOCK_SIZE) // BLOCK_SIZE,
         prefetch=get_args(Prefetch).index(prefetch),
-        timeout_ms=unsigned("timeout_ms", timeout_ms, 32, 1),
+        timeout_ms=0 if timeout_ms is None else unsigned("timeout_ms", timeout_ms, 32, 1),
     )
 
 
@@ -243,9 +248,7 @@ class Handle:
     def __init__(self, free: Callable[[c_void_p], None], owner: Optional["Handle"] = None) -> None:
         self._as_parameter_ = c_void_p()
         self._free = free
-        self._owner = owner  # Must outlive this one.
-        self._getpid = os.getpid
-        self._pid = os.getpid()
+        self.owner = owner  # Must outlive this one.
 
     def out(self) -> Any:
         """Where a C call should put the handle."""
@@ -257,5 +260,5 @@ class Handle:
         return self._as_parameter_.value
 
     def __del__(self) -> None:
-        if self._as_parameter_ and self._getpid() == self._pid:
+        if self._as_parameter_:
             self._free(self._as_parameter_)

@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike, DTypeLike
 from . import _abi, _npy
 from ._abi import BLOCK_SIZE, Handle, JobKeywords, JobStats, check, lib, text
 from ._layout import Shape
+from ._membership import Membership
 from ._values import plain_array, whole_blocks
 from .region import Kind, Region
 from .table import Table
@@ -21,19 +22,6 @@ if TYPE_CHECKING:
 
 _STORE_STEP_BYTES = 16 << 20  # Between steps, Ctrl-C can interrupt.
 
-_attached: "weakref.WeakSet[Job]" = weakref.WeakSet()
-_open_regions: "weakref.WeakKeyDictionary[Region, Handle]" = weakref.WeakKeyDictionary()
-
-
-def _close_in_child() -> None:
-    for job in _attached:
-        job._open_handle = None
-    for region in _open_regions:
-        region.close()
-
-
-os.register_at_fork(after_in_child=_close_in_child)
-
 
 class RegionEntry(NamedTuple):
     name: str
@@ -42,7 +30,9 @@ class RegionEntry(NamedTuple):
 
 
 class Job:
-    """An attachment to this host's agent. Thread-safe. In a forked child it is closed.
+    """An attachment to this host's agent. Thread-safe.
+
+    After fork or pickle it, its regions and its tables work in the other process, with one cache.
 
     The keywords are `local_bytes` (64 MiB), `prefetch` ("auto"), `name` (the program's), `node`
     (0), `directory` ($FAIRFETCH_DIR), `credential` ($FAIRFETCH_CREDENTIAL) and `timeout_ms` (10 s).
@@ -50,16 +40,22 @@ class Job:
 
     def __init__(self, **keywords: "Unpack[JobKeywords]") -> None:
         options = _abi.job_options(**keywords)
-        handle = Handle(lib.ff_detach)
-        check(lib.ff_attach(ctypes.byref(options), handle.out()))
-        self._open_handle: Optional[Handle] = handle
-        _attached.add(self)
+        self.__setstate__(
+            Membership(keywords.get("credential"), lib.ff_attach, ctypes.byref(options))
+        )
+
+    def __getstate__(self) -> Membership:
+        return self._handle
+
+    def __setstate__(self, handle: Membership) -> None:
+        self._open_handle: Optional[Membership] = handle
+        self._regions: "weakref.WeakSet[Region]" = weakref.WeakSet()
 
     @property
-    def _handle(self) -> Handle:
+    def _handle(self) -> Membership:
         handle = self._open_handle
         if handle is None:
-            raise ValueError("the job is closed, or was attached before a fork")
+            raise ValueError("the job is closed")
         return handle
 
     def create(
@@ -84,7 +80,7 @@ class Job:
         return self._adopt(Region(name, handle))
 
     def _adopt(self, region: Region) -> Region:
-        _open_regions[region] = self._handle
+        self._regions.add(region)
         return region
 
     def regions(self) -> list[RegionEntry]:
@@ -145,11 +141,12 @@ class Job:
 
     def close(self) -> None:
         """Closes the job's regions too, and deletes its private and unpublished ones."""
-        handle, self._open_handle = self._open_handle, None
-        for region, job in list(_open_regions.items()):
-            if job is handle:
-                region.close()
-                del _open_regions[region]
+        self._open_handle = None
+        while True:
+            try:
+                self._regions.pop().close()
+            except KeyError:
+                return
 
     def __enter__(self) -> "Job":
         return self

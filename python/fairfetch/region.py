@@ -6,7 +6,7 @@ from typing import Any, Literal, Optional, Union, get_args
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._abi import BLOCK_SIZE, Handle, RegionInfo, check, lib, unsigned
+from ._abi import BLOCK_SIZE, Handle, RegionInfo, check, lib, text, unsigned
 from ._values import bytes_of
 
 Kind = Literal["shared", "sealed", "private"]
@@ -40,6 +40,12 @@ def _content(data: Data) -> NDArray[np.uint8]:
     return bytes_of(data if isinstance(data, np.ndarray) else np.asarray(memoryview(data)))
 
 
+def _reopen(job: Handle, number: int, name: str) -> "Region":
+    handle = Handle(lib.ff_close, job)
+    check(lib.ff_reopen(job, number, text(name), handle.out()))
+    return Region(name, handle)
+
+
 class Region:
     """An open region, from Job.create or Job.open. Thread-safe."""
 
@@ -51,6 +57,10 @@ class Region:
         self.size_bytes: int = info.size_bytes
         self.blocks: int = info.blocks
         self.kind: Kind = get_args(Kind)[info.kind]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        handle = self._handle
+        return _reopen, (handle.owner, lib.ff_region_id(handle), self.name)
 
     @property
     def _handle(self) -> Handle:

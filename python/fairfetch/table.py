@@ -38,6 +38,7 @@ class Table(Rows):
                 "the array with store, which lays it out by row"
             )
         self.region = region
+        self._arguments = (region, dtype, row_shape)
         self.dtype = layout.dtype
         self.shape = layout.shape
         self.ndim = len(self.shape)
@@ -62,6 +63,9 @@ class Table(Rows):
         if copy is False:
             raise ValueError("a table's rows must be copied: use map_sealed for a view")
         return np.asarray(self[:], dtype)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), self._arguments
 
     def __copy__(self) -> "Table":
         return self  # It is a handle, and its base class can't be copied.

@@ -224,8 +224,7 @@ def test_a_forked_child_attaches_for_itself(table: fairfetch.Table) -> None:
     child = os.fork()
     if child == 0:
         try:
-            with pytest.raises(ValueError, match="closed"):
-                table[0]
+            assert_array_equal(table[0], VECTORS[0])
             assert_array_equal(fairfetch.Job().table("vectors")[3], VECTORS[3])
             os._exit(0)
         finally:

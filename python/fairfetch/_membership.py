@@ -1,0 +1,39 @@
+"""This process's handle on a job, which follows it into workers through fork and pickle."""
+
+import os
+import weakref
+from typing import Any, Optional
+
+from ._abi import Handle, check, lib, text
+
+# By token, so that all that is unpickled in one process shares one handle.
+_by_token: "weakref.WeakValueDictionary[bytes, Membership]" = weakref.WeakValueDictionary()
+_all: "weakref.WeakSet[Membership]" = weakref.WeakSet()
+
+
+class Membership(Handle):
+    """Its pickle holds the credential only if the program passed one."""
+
+    def __init__(self, credential: Optional[str], attach: Any, *arguments: object) -> None:
+        super().__init__(lib.ff_detach)
+        check(attach(*arguments, self.out()))
+        self._credential = credential
+        self._token: bytes = lib.ff_job_token(self)
+        _all.add(self)
+        _by_token[self._token] = self
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _join, (self._token, self._credential)
+
+
+def _join(token: bytes, credential: Optional[str]) -> Membership:
+    secret = None if credential is None else text(credential)
+    return _by_token.get(token) or Membership(credential, lib.ff_join, token, secret)
+
+
+def _inherit_all() -> None:
+    for membership in _all:
+        check(lib.ff_inherit(membership))
+
+
+os.register_at_fork(after_in_child=_inherit_all)

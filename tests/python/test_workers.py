@@ -1,0 +1,109 @@
+"""Jobs, regions and tables in worker processes, and across a restart of the agent."""
+
+import copy
+import multiprocessing
+import os
+import pickle
+import threading
+from typing import Any
+
+import numpy as np
+import pytest
+from harness import FAIRFETCH, attempt
+from numpy.testing import assert_array_equal
+
+import fairfetch
+
+ROWS = np.arange(4096 * 16, dtype=np.float32).reshape(4096, 16)
+IDS = np.arange(0, 4096, 67)
+
+
+def look_up_and_add(job: fairfetch.Job, table: fairfetch.Table, sums: fairfetch.Table) -> None:
+    before = job.stats().demand_reads
+    assert_array_equal(table[IDS], ROWS[IDS])
+    assert job.stats().demand_reads == before, "the parent has fetched those"
+    sums.add([0], np.ones((1, 16), np.float32))
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
+def test_workers_share_the_cache_and_keep_the_version(method: str) -> None:
+    with fairfetch.Job() as owner, fairfetch.Job(prefetch="off") as job:
+        owner.store(method, ROWS)
+        table = job.table(method)
+        table[:]
+        owner.store(method, -ROWS, replace=True)
+        sums = fairfetch.Table(job.create("", 4096, "private"), np.float32, 16)
+        start: Any = multiprocessing.get_context(method)
+        shared = (job, table, sums)
+        workers = [start.Process(target=look_up_and_add, args=shared) for _ in range(3)]
+        for worker in workers:
+            worker.start()
+        for worker in workers:
+            worker.join()
+        assert [worker.exitcode for worker in workers] == [0, 0, 0]
+        assert sums[0].tolist() == [3] * 16
+
+
+def test_a_fork_amid_other_threads_calls_works() -> None:
+    with fairfetch.Job(local_bytes=1 << 16) as job:
+        table = job.store("busy", ROWS)
+        done = threading.Event()
+
+        def keep_busy() -> None:
+            while not done.is_set():
+                job.table("busy")[IDS]
+                fairfetch.Job(local_bytes=1 << 16).close()
+
+        threads = [threading.Thread(target=keep_busy) for _ in range(3)]
+        for thread in threads:
+            thread.start()
+        try:
+            for _ in range(20):
+                if (child := os.fork()) == 0:
+                    try:
+                        os._exit(int(not np.array_equal(table[IDS], ROWS[IDS])))
+                    finally:
+                        os._exit(2)
+                assert os.waitpid(child, 0)[1] == 0
+        finally:
+            done.set()
+            for thread in threads:
+                thread.join()
+
+
+def test_a_pickle_outlives_its_job_and_holds_no_secret() -> None:
+    with fairfetch.Job() as job:
+        table = job.store("kept", ROWS)
+        saved = pickle.dumps(table)
+        twin = copy.deepcopy(job)
+        twin.close()
+        assert_array_equal(table[IDS], ROWS[IDS])
+    with pytest.raises(ValueError, match="closed"):
+        pickle.dumps(table)
+    with open(os.path.join(os.environ["FAIRFETCH_DIR"], "credential"), "rb") as credential:
+        assert credential.read().strip() not in saved
+    assert_array_equal(pickle.loads(saved)[IDS], ROWS[IDS])
+    fairfetch.Job().delete("kept")
+    with pytest.raises(fairfetch.Error, match="deleted"):
+        pickle.loads(saved)
+
+
+def test_tables_and_sealed_mappings_outlive_the_agent() -> None:
+    rows = np.arange(1 << 21).reshape(-1, 16)
+    with fairfetch.Job(local_bytes=1 << 20, timeout_ms=60_000) as job:
+        table = job.store("lasting", rows)
+        array = fairfetch.map_sealed("lasting", local_bytes=2 << 20, timeout_ms=60_000).array
+        restarts = threading.Thread(
+            target=lambda: [
+                attempt(FAIRFETCH, "cluster", verb, "agent", "0") for verb in ["stop", "start"] * 2
+            ]
+        )
+        restarts.start()
+        random = np.random.default_rng(1)
+        is_last = False
+        while not is_last:
+            is_last = not restarts.is_alive()
+            ids = random.integers(len(rows), size=5000)
+            table.hint(ids[:100])
+            assert_array_equal(table[ids], rows[ids])
+            assert_array_equal(array[ids[:200]], rows[ids[:200]])
