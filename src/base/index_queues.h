@@ -4,7 +4,8 @@
 #include <array>
 #include <cstdint>
 #include <utility>
-#include <vector>
+
+#include "base/zeroed_array.h"
 
 namespace ff {
 
@@ -25,7 +26,7 @@ class IndexQueues {
   void push(std::uint8_t queue, Index index) {
     erase(index);
     Node& node = nodes_[index];
-    node.queue = queue;
+    node.tag = queue ^ kNone;
     node.newer = sentinel(queue);
     node.older = std::exchange(nodes_[node.newer].older, index);
     nodes_[node.older].newer = index;
@@ -34,10 +35,10 @@ class IndexQueues {
 
   void erase(Index index) {
     Node& node = nodes_[index];
-    if (node.queue == kNone) return;
+    if (node.tag == 0) return;
     nodes_[node.older].newer = node.newer;
     nodes_[node.newer].older = node.older;
-    --sizes_[std::exchange(node.queue, kNone)];
+    --sizes_[std::exchange(node.tag, 0) ^ kNone];
   }
 
   // For these three, the queue must not be empty.
@@ -50,21 +51,21 @@ class IndexQueues {
   }
 
   [[nodiscard]] std::size_t size(std::uint8_t queue) const { return sizes_[queue]; }
-  [[nodiscard]] std::uint8_t queue_of(Index index) const { return nodes_[index].queue; }
+  [[nodiscard]] std::uint8_t queue_of(Index index) const { return nodes_[index].tag ^ kNone; }
   [[nodiscard]] std::size_t memory_bytes() const { return nodes_.size() * sizeof(Node); }
 
  private:
   struct Node {
     Index older = 0;
     Index newer = 0;
-    std::uint8_t queue = kNone;
+    std::uint8_t tag = 0;  // Its queue, xor kNone.
   };
 
   [[nodiscard]] Index sentinel(std::uint8_t queue) const {
     return static_cast<Index>(nodes_.size() - kQueues + queue);
   }
 
-  std::vector<Node> nodes_;
+  ZeroedArray<Node> nodes_;
   std::array<std::size_t, kQueues> sizes_{};
 };
 

@@ -3,10 +3,10 @@
 
 #include <array>
 #include <optional>
-#include <vector>
 
 #include "base/expect.h"
 #include "base/types.h"
+#include "base/zeroed_array.h"
 #include "cache/eviction_model.h"
 
 namespace ff {
@@ -65,7 +65,7 @@ class GhostTable {
     return (mix(key.bits()) >> 32) * sets_.size() >> 32;
   }
 
-  std::vector<Set> sets_;
+  ZeroedArray<Set> sets_;
 };
 
 }  // namespace ff

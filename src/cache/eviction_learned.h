@@ -110,8 +110,8 @@ class LearnedEviction final : public Eviction {
   std::uint32_t credit_ = 0;
 
   std::uint32_t filled_ = 0;           // Frames.
-  std::vector<UseHistory> histories_;  // By frame.
-  std::vector<Arrival> arrivals_;      // By frame.
+  ZeroedArray<UseHistory> histories_;  // By frame.
+  ZeroedArray<Arrival> arrivals_;      // By frame.
   IndexQueues<kQueueCount> queues_;
   GhostTable ghosts_;
   GhostTable::Ghost unfiled_;  // The latest waits here while its set is loaded from memory.
@@ -123,12 +123,12 @@ class LearnedEviction final : public Eviction {
   std::uint32_t probation_least_;
   std::uint32_t probation_most_;
   std::uint32_t probation_limit_;
-  std::vector<std::uint32_t> pushed_out_;  // Tags of the blocks that last left probation unread.
+  ZeroedArray<std::uint32_t> pushed_out_;  // Tags of the blocks that last left probation unread.
   std::uint32_t reprieves_ = 0;  // How many more blocks may stay beyond probation, unread.
 
   // Samples alone would leave a scan's blocks in the cache for long, so the blocks that have lately
   // come into use are looked at in turn.
-  std::vector<Frame> newcomers_;  // A ring, whose size is a power of two.
+  ZeroedArray<Frame> newcomers_;  // A ring, whose size is a power of two.
   std::uint64_t newcomer_count_ = 0;
   std::array<Review, 3> reviews_;
   std::array<Frame, 2> samples_{};  // Where the next samples begin.

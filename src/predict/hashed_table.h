@@ -3,10 +3,10 @@
 
 #include <algorithm>
 #include <bit>
-#include <vector>
 
 #include "base/expect.h"
 #include "base/types.h"
+#include "base/zeroed_array.h"
 
 namespace ff {
 
@@ -49,7 +49,7 @@ class HashedTable {
   [[nodiscard]] std::size_t memory_bytes() const { return entries_.size() * sizeof(Entry); }
 
  private:
-  std::vector<Entry> entries_;
+  ZeroedArray<Entry> entries_;
 };
 
 }  // namespace ff

@@ -77,7 +77,8 @@ TEST_F(RestartTest, AWriteIsUnknownOnlyIfTheOldAgentHadTakenIt) {
   const auto is_untaken_write = [&](const RequestRecord& request) {
     return changes_data(request.kind) && &requests[request.position % kTickets] != &request;
   };
-  ASSERT_TRUE(wait_until(kPatience, [&] { return std::ranges::none_of(requests, is_untaken_write); }));
+  ASSERT_TRUE(
+      wait_until(kPatience, [&] { return std::ranges::none_of(requests, is_untaken_write); }));
   cluster.signal(Role::kAgent, 0, SIGSTOP);
   ASSERT_EQ(ff_write_start(region.get(), 2, Stamped(2).words.data(), &untaken), FF_PENDING);
   cluster.kill(Role::kAgent, 0);

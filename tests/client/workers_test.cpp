@@ -155,6 +155,16 @@ TEST_F(WorkersTest, AJobOutlivesItsFirstProcessAndItsAgent) {
   EXPECT_EQ(ff_peek(second.open("data").get(), 3, nullptr), FF_OK);
 }
 
+TEST_F(WorkersTest, AThreadIsRefusedOnlyWhileEveryChannelIsTaken) {
+  const auto region = job.open("data");
+  auto& owners = attachment_of(job).rings().owners;
+  for (auto& owner : owners) owner = 99;
+  EXPECT_THAT([&] { read(region, 0); }, Fails(FF_LIMIT, "5120 threads"));
+  owners.back() = 0;
+  std::jthread([&] { EXPECT_EQ(read(region, 1), 1001); }).join();
+  std::jthread([&] { EXPECT_EQ(read(region, 2), 1002); }).join();
+}
+
 TEST_F(WorkersTest, ThousandsOfThreadsAllGetTheirBlocks) {
 #ifdef __SANITIZE_THREAD__
   constexpr std::ptrdiff_t kThreads = 300;  // Each takes it megabytes.

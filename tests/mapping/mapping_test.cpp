@@ -168,7 +168,7 @@ TEST_F(MappingTest, ThreadsOfOtherJobsDontCountAgainstItsOwn) {
   all_have_read.arrive_and_wait();
   EXPECT_TRUE(counts_up(fairfetch::map_sealed("words", options_).as<const std::uint64_t>(), 0));
   paging::PageContent block;
-  EXPECT_EQ(ff_read(region.get(), 0, block.data()), FF_LIMIT);
+  EXPECT_EQ(ff_read(region.get(), 0, block.data()), FF_OK);
   done.count_down();
   readers.clear();
   EXPECT_EQ(ff_read(region.get(), 0, block.data()), FF_OK);
