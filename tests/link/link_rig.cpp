@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "link/pacer.h"
+#include "link/emulator/jitter.h"
 
 namespace ff {
 namespace {
@@ -12,15 +12,19 @@ constexpr Nanos kClockGainsOneIn = 10'000;  // A node's, on the servers'.
 constexpr auto kFrameBytes = static_cast<std::uint64_t>(kWireBlockBytes);
 
 template <typename Host>
-WireLoad load_of(const Host& host, Nanos now) {
+WireLoad load_of(const Host& host, Nanos now, bool hides) {
   WireLoad load = host.wire.load(now);
+  if (hides) load = {load.offered_bytes, 0, true};
   load.path = host.watch.limit();
   return load;
 }
 
 }  // namespace
 
-LinkRig::LinkRig(const RigOptions& options) : options_(options) {
+LinkRig::LinkRig(const RigOptions& options)
+    : options_(options),
+      random_(options.seed),
+      last_arrivals_(4 * options.servers * options.nodes) {
   for (std::size_t i = 0; i < options.servers; ++i) {
     servers_.push_back({make_link_scheduler(options.server_link), WireEmulator(options.wire_gbps)});
   }
@@ -100,7 +104,8 @@ void LinkRig::handle(const Event& event) {
       schedule({.at = now_ + kSampleNs, .kind = Kind::kSample});
       break;
     case Kind::kProbe: {
-      schedule({now_ + request_trip_ns() + jitter() / 2, 0, Kind::kRequest, kProbeJob, now_, 0, 1});
+      schedule({cross(0, probe_node_, Lane::kDemand, false, now_), 0, Kind::kRequest, kProbeJob,
+                now_, 0, 1});
       const double gap_ns = std::exponential_distribution<>(1 / probe_gap_ns_)(random_);
       schedule({.at = now_ + static_cast<Nanos>(gap_ns), .kind = Kind::kProbe});
       break;
@@ -112,8 +117,9 @@ void LinkRig::handle(const Event& event) {
       Node& node = nodes_[node_of(event.job)];
       Event answer = event;
       answer.kind = Kind::kAnswer;
-      answer.at = std::max(node.hop.carry(kFrameBytes, now_), node.wire.carry(kFrameBytes, now_)) +
-                  options_.delay_ns;
+      answer.at = cross(
+          event.server, node_of(event.job), event.job == kProbeJob ? Lane::kDemand : Lane::kBulk,
+          true, std::max(node.hop.carry(kFrameBytes, now_), node.wire.carry(kFrameBytes, now_)));
       if (event.job != kProbeJob) {
         answer.at = node.thread_free_at =
             std::max(answer.at, node.thread_free_at) + options_.intake_ns;
@@ -183,7 +189,8 @@ void LinkRig::advance(Server& server, Lane lane) {
   if (server.scheduler->next_due(lane) > now_) return;
   send_.clear();
   dropped_.clear();
-  server.scheduler->pick(lane, now_, load_of(server, now_), send_, dropped_);
+  server.scheduler->pick(lane, now_, load_of(server, now_, options_.watchers != Watchers::kNobody),
+                         send_, dropped_);
   if (!send_.empty()) ask_for_echo(server, lane);
   for (const Transfer& transfer : send_) transmit(server, transfer);
   for (const Transfer& transfer : dropped_) {
@@ -205,17 +212,20 @@ void LinkRig::transmit(Server& server, const Transfer& transfer) {
   }
   const auto job = static_cast<std::uint32_t>(transfer.link);
   if (job != kProbeJob) tally_of(transfer.read.tenant).prefetch_bytes += kFrameBytes;
-  schedule({carried, 0, Kind::kReachNode, job, static_cast<Nanos>(transfer.read.id), 0, 0, now_});
+  schedule({carried, 0, Kind::kReachNode, job, static_cast<Nanos>(transfer.read.id),
+            static_cast<std::uint32_t>(&server - servers_.data()), 0, now_});
 }
 
 void LinkRig::advance(Node& node) {
   if (node.admission->next_due() > now_) return;
-  while (const auto turn = node.admission->next(now_, load_of(node, now_))) {
+  while (const auto turn = node.admission->next(
+             now_, load_of(node, now_, options_.watchers != Watchers::kNobody))) {
     Job& job = jobs_[turn->job];
     const std::uint32_t blocks = job.spec.active ? turn->bytes / kWireBlockBytes : 0;
     const auto server =
         static_cast<std::uint32_t>(job.spec.server.value_or(job.turns++ % servers_.size()));
-    schedule({now_ + options_.delay_ns, 0, Kind::kRequest, turn->job, now_, server, blocks});
+    schedule({cross(server, job.spec.node, Lane::kBulk, false, now_), 0, Kind::kRequest, turn->job,
+              now_, server, blocks});
     node.admission->asked(*turn, blocks * kWireBlockBytes, now_);
   }
 }
@@ -232,11 +242,11 @@ void LinkRig::echo(const Event& event) {
   } else if (event.kind == Kind::kEchoAtNode) {
     if (event.is_servers && node.echo_delay_ns == kNever) return;
     next.kind = Kind::kEcho;
-    next.at = node.hop.carry(0, now_) + options_.delay_ns + jitter() / 2;
+    next.at = cross(event.server, event.job, Lane::kDemand, true, node.hop.carry(0, now_));
     if (event.is_servers) {
       next.at += node.echo_delay_ns;
       next.peer_us = echo_stamp_us(next.at + next.at / kClockGainsOneIn + kSecond);
-      next.at += request_trip_ns();
+      next.at = cross(event.server, event.job, Lane::kDemand, false, next.at);
     }
   } else if (event.is_servers) {
     return server.watch.answered({event.job + 1, event.echo}, event.peer_us, 0, now_);
@@ -264,18 +274,20 @@ void LinkRig::ask_for_echo(Node& node) {
                    now_);
   const auto question = node.watch.ask(Lane::kBulk, node.bytes_in, now_);
   if (!question) return;
-  schedule({.at = now_ + request_trip_ns(),
+  schedule({.at = cross(question->link - 1, &node - nodes_.data(), Lane::kDemand, false, now_),
             .kind = Kind::kEchoAtServer,
             .job = static_cast<std::uint32_t>(&node - nodes_.data()),
             .server = static_cast<std::uint32_t>(question->link - 1),
             .echo = question->id});
 }
 
-Nanos LinkRig::request_trip_ns() { return options_.delay_ns + request_delay_ns_ + jitter() / 2; }
-
-Nanos LinkRig::jitter() {
-  if (options_.jitter_ns == 0) return 0;
-  return static_cast<Nanos>(random_() % static_cast<std::uint64_t>(options_.jitter_ns));
+Nanos LinkRig::cross(std::size_t server, std::size_t node, Lane lane, bool is_outward, Nanos at) {
+  const std::size_t path = 2 * (server * nodes_.size() + node) + (is_outward ? 1 : 0);
+  at += options_.delay_ns + (is_outward ? 0 : request_delay_ns_);
+  at +=
+      jitter_at(at + static_cast<Nanos>(options_.seed) * 1000 * kSecond, options_.jitter_ns, path);
+  Nanos& last = last_arrivals_[2 * path + static_cast<std::size_t>(lane)];
+  return last = std::max(last, at);
 }
 
 std::size_t LinkRig::node_of(std::uint32_t job) const {
@@ -289,11 +301,15 @@ TenantTally& LinkRig::tally_of(TenantId tenant) {
   return tally_.tenants[tenant];
 }
 
+std::vector<Nanos> LinkRig::take_waits() {
+  std::ranges::sort(probe_waits_);
+  return std::exchange(probe_waits_, {});
+}
+
 double LinkRig::take_p99_ratio() {
-  std::vector<Nanos> waits = std::exchange(probe_waits_, {});
-  std::ranges::sort(waits);
+  const std::vector<Nanos> waits = take_waits();
   return static_cast<double>(waits.at(waits.size() * 99 / 100)) /
-         static_cast<double>(2 * options_.delay_ns + options_.jitter_ns);
+         static_cast<double>(2 * options_.delay_ns);
 }
 
 double LinkRig::utilization(Nanos period, double gbps) const {

@@ -29,7 +29,8 @@ struct RigOptions {
   Nanos intake_ns = 0;       // What a node's thread needs to take in one prefetched block.
   bool report_usage = true;  // Off: every tenant seems to be accurate.
   Watchers watchers = Watchers::kNobody;  // Who sends echoes. On a real wire, all do.
-  Nanos jitter_ns = 0;  // Up to this much is added to each round trip of a probe or an echo.
+  Nanos jitter_ns = 0;                    // Each way. See jitter_at.
+  std::uint64_t seed = 1;
 };
 
 // A job that always has more to prefetch, from all servers in turn.
@@ -68,7 +69,9 @@ class LinkRig {
   void run_for(Nanos period);
 
   [[nodiscard]] Nanos now() const { return now_; }
-  // The probe's p99 since the last call, over an idle round trip.
+  // The probe's reads since the last call, shortest first.
+  std::vector<Nanos> take_waits();
+  // Their p99, over a round trip with no jitter.
   double take_p99_ratio();
   // The 99th percentile of the time that prefetches spent queued on their way back.
   [[nodiscard]] Nanos p99_lag_ns() const { return lags_.quantile(0.99); }
@@ -141,8 +144,8 @@ class LinkRig {
   void echo(const Event& event);
   void ask_for_echo(Server& server, Lane lane);
   void ask_for_echo(Node& node);
-  Nanos request_trip_ns();
-  Nanos jitter();
+  // When a frame that leaves at `at` reaches the other end.
+  Nanos cross(std::size_t server, std::size_t node, Lane lane, bool is_outward, Nanos at);
   [[nodiscard]] Nanos next_due() const;
   [[nodiscard]] std::size_t node_of(std::uint32_t job) const;
   TenantTally& tally_of(TenantId tenant);
@@ -154,7 +157,8 @@ class LinkRig {
   std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
   std::uint64_t scheduled_ = 0;
   Nanos now_ = kSecond;
-  std::mt19937_64 random_{1};  // NOLINT(cert-msc*): runs must repeat.
+  std::mt19937_64 random_;
+  std::vector<Nanos> last_arrivals_;  // By server, node, direction and lane.
   Nanos request_delay_ns_ = 0;
   std::size_t probe_node_ = 0;
   double probe_gap_ns_ = 0;

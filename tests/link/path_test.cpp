@@ -13,7 +13,7 @@ constexpr double kBucketBytes = 64 * 1024;
 // A tenth of a data centre's rate, so that the tests are quick.
 constexpr PathShape kRack{2.5, 100 * kMicrosecond, 60 * kMicrosecond};
 
-void expect_promises_kept(const RivalRig::Outcome& outcome) {
+void expect_promises_kept(const SixRivals::Outcome& outcome) {
   EXPECT_LE(outcome.p99_ratio, 1.5);
   EXPECT_LE(outcome.share_error, 0.1);
   EXPECT_GE(outcome.used, 0.94);
@@ -26,13 +26,13 @@ class OnPath : public testing::TestWithParam<PathShape> {
 
   const double gbps_ = GetParam().gbps;
   const Nanos period_ = gbps_ > 1 ? 2 * kSecond : 10 * kSecond;
-  RivalRig rig_{GetParam()};
+  SixRivals rig_{GetParam()};
 };
 
 INSTANTIATE_TEST_SUITE_P(Shapes, OnPath, testing::Values(kRack, kTunnel));
 
 TEST_P(OnPath, JitterAloneCostsNothing) {
-  const RivalRig::Outcome outcome = rig_.watch(kSecond / 10, period_, gbps_);
+  const SixRivals::Outcome outcome = rig_.watch(kSecond / 10, period_, gbps_);
   expect_promises_kept(outcome);
   EXPECT_GE(outcome.used, 0.98);
 }
@@ -47,15 +47,15 @@ TEST_P(OnPath, AHiddenTokenBucketIsFollowedDownAndUp) {
 }
 
 TEST_P(OnPath, ACableThatWasAlwaysSlowIsFound) {
-  RivalRig rig(GetParam());
+  SixRivals rig(GetParam());
   rig.server_hop(0).limit(gbps_ / 3);
   expect_promises_kept(rig.watch(4 * kSecond, period_, gbps_ / 3));
 }
 
 TEST_P(OnPath, ASlowHopBreaksBothPromisesIfNobodyWatches) {
-  RivalRig rig(GetParam(), Watchers::kNobody);
+  SixRivals rig(GetParam(), Watchers::kNobody);
   rig.server_hop(0).limit(gbps_ / 3, kBucketBytes);
-  const RivalRig::Outcome outcome = rig.watch(kSecond / 2, kSecond, gbps_ / 3);
+  const SixRivals::Outcome outcome = rig.watch(kSecond / 2, kSecond, gbps_ / 3);
   EXPECT_GT(outcome.p99_ratio, 10);
   EXPECT_GT(outcome.share_error, 1);
 }
@@ -79,7 +79,7 @@ TEST_P(OnPath, AQueueInTheOtherDirectionCostsNothing) {
 }
 
 TEST_P(OnPath, ALongerRouteIsSoonAccepted) {
-  for (std::size_t node = 0; node <= RivalRig::kRivals; ++node) {
+  for (std::size_t node = 0; node <= SixRivals::kRivals; ++node) {
     rig_.delay_echoes(node, 10 * GetParam().delay_ns);
   }
   EXPECT_GE(rig_.watch(kSecond / 2, period_, gbps_).used, 0.96);
@@ -92,14 +92,14 @@ TEST_P(OnPath, OthersBurstsDoNotWearTheLimitDown) {
 
 TEST_P(OnPath, OneSlowNodeLeavesTheRestOfTheLinkToTheOthers) {
   rig_.node_hop(5).limit(gbps_ / 8, kBucketBytes);
-  const RivalRig::Outcome outcome = rig_.watch(kSecond, period_, gbps_);
+  const SixRivals::Outcome outcome = rig_.watch(kSecond, period_, gbps_);
   EXPECT_LE(outcome.p99_ratio, 1.1);
   EXPECT_GE(outcome.used, 0.975);
 }
 
 TEST(SlowNode, KeepsItsOwnReadsFastAndItsHopFull) {
   constexpr TenantId kSlow = 5;
-  RivalRig rig(kRack, Watchers::kAll, kSlow);
+  SixRivals rig(kRack, Watchers::kAll, kSlow);
   rig.node_hop(kSlow).limit(kRack.gbps / 4, kBucketBytes);
   rig.run_for(2 * kSecond);
   const std::uint64_t before = rig.tally().tenants[kSlow].prefetch_bytes;
@@ -112,10 +112,10 @@ TEST(SlowNode, KeepsItsOwnReadsFastAndItsHopFull) {
 // A block takes 400 us there, and a round trip 50 to 250.
 TEST(NarrowPath, KeepsBothPromisesThroughItsTriesAndIsFoundToRecover) {
   constexpr double kGbps = 0.08;
-  RivalRig rig(kOneMachine);
+  SixRivals rig(kOneMachine);
   rig.run_for(200 * kMillisecond);
   rig.server_hop(0).limit(kGbps, kBucketBytes);
-  const RivalRig::Outcome outcome = rig.watch(kSecond, 30 * kSecond, kGbps);
+  const SixRivals::Outcome outcome = rig.watch(kSecond, 30 * kSecond, kGbps);
   EXPECT_LE(outcome.p99_ratio, 1.5);
   EXPECT_LE(outcome.share_error, 0.1);
   EXPECT_GE(outcome.used, 0.94);

@@ -17,7 +17,7 @@ inline constexpr PathShape kTunnel{0.25, 750 * kMicrosecond, 1500 * kMicrosecond
 inline constexpr PathShape kOneMachine{0.25, 25 * kMicrosecond, 200 * kMicrosecond};
 
 // Rival i is tenant i on node i, and floods server 0. Server 1 is idle.
-class RivalRig : public LinkRig {
+class SixRivals : public LinkRig {
  public:
   static constexpr std::size_t kRivals = 6;
 
@@ -28,8 +28,8 @@ class RivalRig : public LinkRig {
     double least_bin = 0;  // The same as `used`, in the worst 100 ms.
   };
 
-  RivalRig(const PathShape& shape, Watchers watchers = Watchers::kAll,
-           std::size_t probe_node = kRivals)
+  SixRivals(const PathShape& shape, Watchers watchers = Watchers::kAll,
+            std::size_t probe_node = kRivals)
       : LinkRig({.servers = 2,
                  .nodes = kRivals + 1,
                  .wire_gbps = shape.gbps,

@@ -1,5 +1,5 @@
 // Compares ways to share a link, in virtual time, and times the scheduler's own work.
-// `link_study paths` tries slow paths instead.
+// `link_study paths [SEEDS]` judges the promises on noisy and slow paths instead.
 #include <fmt/core.h>
 
 #include "base/clock.h"
@@ -96,7 +96,7 @@ void flood(const std::string& name, RigOptions options, std::size_t flooded) {
 
 int main(int argc, char** argv) {
   if (argc > 1 && std::string_view(argv[1]) == "paths") {
-    ff::study_paths();
+    ff::study_paths(argc > 2 ? std::stoull(argv[2]) : 1);
     return 0;
   }
   for (const ff::TenantId tenants : {2, 30, 900}) {
