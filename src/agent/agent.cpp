@@ -175,7 +175,7 @@ void Agent::confirm_map(const ClusterMap& old, Nanos now) {
 // Within a job, pieces go first: they were named by the program, and are small.
 void Agent::dispatch(std::size_t most_bytes, Nanos now) {
   for (std::size_t total = 0; total < most_bytes;) {
-    const auto turn = node_.admission->next(now, node_.network.wire(now));
+    const auto turn = node_.admission->next(now);
     if (!turn) return;
     Job& job = node_.jobs.at(turn->job);
     std::uint32_t asked = pieces_.ask(job, turn->traffic, turn->bytes, now);
@@ -184,6 +184,8 @@ void Agent::dispatch(std::size_t most_bytes, Nanos now) {
       const bool is_skipping = fetches_.skip_abandoned_hints(job, now);
       if (!is_skipping) asked += fetches_.ask_ahead(job, turn->bytes - asked, now);
       has_more |= is_skipping;
+    } else if (asked < turn->bytes) {
+      asked += fetches_.ask_batched(job, turn->bytes - asked, now);
     }
     node_.admission->asked(*turn, asked, now);
     if (has_more) node_.admission->offer(job.id, now, turn->traffic);
@@ -200,6 +202,9 @@ void Agent::advance(Lane lane, Nanos now) {
     dispatch(kBytesAtOnce, now);
     return node_.batcher.advance(now);
   }
+  // Reads that were taken in together go out together.
+  constexpr std::size_t kBatchBytesAtOnce = 64 * kWireBlockBytes;
+  if (fetches_.take_new_batch()) dispatch(kBatchBytesAtOnce, now);
   node_.servers.advance(now);
   fetches_.advance(now);
   writes_.advance(now);

@@ -74,6 +74,7 @@ class Agent final : public Machine {
   void fetch_due(Job& job, Nanos now);
 
   [[nodiscard]] const MapPtr& map() const { return node_.maps.shared(); }
+  [[nodiscard]] const Admission& admission() const { return *node_.admission; }
   [[nodiscard]] const AgentCounters& counters() const { return node_.counters; }
 
  private:

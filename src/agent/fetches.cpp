@@ -43,7 +43,11 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
     hurry(fetch, now);
   } else {
     if (fetch.state == State::kQueued && fetch.hint != 0) note_overtaken(fetch, now);
-    demand(index, now);
+    if (fetch.lane == Lane::kDemand) return demand(index, now);
+    fetch.state = State::kBatched;
+    job.batched.push_back({index, fetch.generation});
+    if (job.batched.size() == 1) node_.admission->offer(job.id, now, TrafficClass::kBatch);
+    has_new_batch_ = true;
   }
 }
 
@@ -55,6 +59,19 @@ void Fetches::read_group(Job& job, const Operation& operation,
   for (const std::uint32_t block : blocks) {
     read(job, {token, {region, block}, operation.deadline, true}, now);
   }
+}
+
+std::uint32_t Fetches::ask_batched(Job& job, std::uint32_t most_bytes, Nanos now) {
+  std::uint32_t bytes = 0;
+  for (; bytes < most_bytes && !job.batched.empty(); job.batched.pop_front()) {
+    const auto [index, generation] = job.batched.front();
+    Fetch& fetch = table_[index];
+    if (fetch.generation != generation) continue;  // It timed out, or its region was closed.
+    demand(index, now);
+    fetch.had_turn = fetch.id != 0;
+    if (fetch.had_turn) bytes += kWireBlockBytes;
+  }
+  return bytes;
 }
 
 void Fetches::hurry(Fetch& fetch, Nanos now) {
@@ -89,7 +106,6 @@ void Fetches::note_reply(const Fetch& fetch, Lane lane, const Data& data, Nanos 
   if (lane == Lane::kBulk) {
     const Nanos path_ns = age - data.waited_us * kMicrosecond;
     job.transit_ns += (path_ns - job.transit_ns) / kSmoothing;
-    node_.admission->lagged(node_.servers[fetch.server].bulk_path.lag_of(path_ns, now), now);
   }
   const bool is_only_copy = lane == Lane::kDemand && !data.repeat;
   if (is_only_copy && age > kMissesToQueueing * miss_ns_) {
@@ -134,7 +150,7 @@ void Fetches::retire(FetchIndex index) {
 
 void Fetches::discard(FetchIndex index, Nanos now) {
   Fetch& fetch = table_[index];
-  land(fetch, true, now);
+  land(fetch, now);
   caches_.pass_hint(*fetch.job, fetch.job->slots[fetch.entry], now);
   fetch.job->cache.erase(fetch.entry);
   retire(index);
@@ -212,21 +228,33 @@ void Fetches::demand(FetchIndex index, Nanos now) {
 }
 
 // Ends the request in flight, if there is one. A reply that comes later is ignored.
-void Fetches::land(Fetch& fetch, bool dropped, Nanos now) {
+void Fetches::land(Fetch& fetch, Nanos now, std::optional<Arrival> arrival) {
   if (std::exchange(fetch.id, 0) == 0) return;
   --node_.servers[fetch.server].fetches;
-  if (fetch.state == State::kPrefetch) {
-    --fetch.job->prefetches_in_flight;
-    node_.admission->answered(
-        {.job = fetch.job->id, .dropped = dropped, .round_trip_ns = now - fetch.since}, now);
-  }
+  const bool is_prefetch = fetch.state == State::kPrefetch;
+  if (is_prefetch) --fetch.job->prefetches_in_flight;
+  const bool is_batched = std::exchange(fetch.had_turn, false);
+  const auto traffic = is_prefetch  ? TrafficClass::kPrefetch
+                       : is_batched ? TrafficClass::kBatch
+                                    : TrafficClass::kDemand;
+  // The times of a promoted block, or of one that a relay had to fetch, are not those of one path.
+  const bool is_timed =
+      arrival && fetch.place == kRootPlace &&
+      arrival->lane == (traffic == TrafficClass::kDemand ? Lane::kDemand : Lane::kBulk);
+  node_.admission->answered({.job = fetch.job->id,
+                             .traffic = traffic,
+                             .dropped = !arrival,
+                             .round_trip_ns = now - fetch.since,
+                             .waited_ns = arrival ? arrival->waited_ns : 0,
+                             .server = is_timed ? fetch.server : kNoServer},
+                            now);
   fetch.state = State::kBlocked;
 }
 
 void Fetches::restart(FetchIndex index, Nanos now) {
   Fetch& fetch = table_[index];
   if (fetch.readers.empty()) return discard(index, now);
-  land(fetch, true, now);
+  land(fetch, now);
   caches_.pass_hint(*fetch.job, fetch.job->slots[fetch.entry], now);
   fetch.lane = Lane::kDemand;  // On the other, a stream of writes could void it for ever.
   demand(index, now);
@@ -260,7 +288,7 @@ void Fetches::on_data(Lane lane, const Data& data, Page* spare, Nanos now) {
     ++job.stats.late_prefetches;
   }
   if (is_prefetch && (is_awaited || !is_good)) caches_.settle(job, slot, is_awaited, now);
-  land(fetch, false, now);
+  land(fetch, now, Arrival{lane, data.waited_us * kMicrosecond});
   if (is_good) {
     const Origin origin = is_prefetch && !is_awaited ? Origin::kPrefetch : Origin::kDemand;
     caches_.fill(job, fetch.entry, {data.data, spare}, *lessors, origin, now);
@@ -291,7 +319,7 @@ void Fetches::on_refused(Lane lane, const ReadRefused& refusal, Nanos now) {
     ++fetch.job->stats.dropped_prefetches;
     ++node_.counters.skips[fetch.job->tenant].dropped_by_server;
   } else if (!fetch.readers.empty() && fetch.lane == Lane::kDemand) {
-    return land(fetch, true, now);  // The next check asks again.
+    return land(fetch, now);  // The next check asks again.
   }
   restart(*index, now);
 }

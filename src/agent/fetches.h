@@ -18,6 +18,7 @@ class Fetches {
     enum class State : std::uint8_t {
       kFree,
       kQueued,    // A prefetch that has not been asked for.
+      kBatched,   // It has readers, and waits for a turn on the node's link.
       kBlocked,   // It has readers, and waits for a map, a lease or a link.
       kPrefetch,  // In flight.
       kDemand,    // In flight.
@@ -26,6 +27,7 @@ class Fetches {
     State state = State::kFree;
     bool shuns_relays = false;     // Only a copy will do.
     std::uint8_t relays_left = 0;  // Each doubles its patience with the next.
+    bool had_turn = false;         // The demand read in flight was counted by admission.
     bool voided = false;           // An invalidation came while it was in flight.
     Lane lane = Lane::kDemand;     // For what its readers ask.
     std::uint8_t reroutes = 0;     // Moves between the copies. Each doubles its patience.
@@ -64,7 +66,7 @@ class Fetches {
   void retry_blocked(Nanos now);
   void advance(Nanos now);
   [[nodiscard]] Nanos miss_ns() const { return std::max(miss_ns_, least_miss_ns_); }
-  [[nodiscard]] Nanos next_due() const { return next_check_; }
+  [[nodiscard]] Nanos next_due() const { return has_new_batch_ ? 0 : next_check_; }
 
   void queue(Job& job, std::span<const BlockKey> keys, PrefetchKind kind, Nanos now);
   // Uses what is left of a job's turn on the node's link, and returns the bytes asked for.
@@ -72,7 +74,17 @@ class Fetches {
   // Skips a few from the front of the queue. True if more remain.
   bool skip_abandoned_hints(Job& job, Nanos now);
 
+  // Like ask_ahead, for batched reads.
+  std::uint32_t ask_batched(Job& job, std::uint32_t most_bytes, Nanos now);
+  // Whether reads have been batched since the last call.
+  bool take_new_batch() { return std::exchange(has_new_batch_, false); }
+
  private:
+  struct Arrival {
+    Lane lane;
+    Nanos waited_ns;
+  };
+
   [[nodiscard]] bool has_room(const Job& job, std::size_t beyond_prefetches) const;
   FetchIndex create(Job& job, BlockKey key, Nanos now);
   // Frees the record, and keeps its entry.
@@ -101,7 +113,7 @@ class Fetches {
   [[nodiscard]] Read request_for(const Fetch& fetch, ReadKind kind, Place place) const;
   void hurry(Fetch& fetch, Nanos now);
   void demand(FetchIndex index, Nanos now);
-  void land(Fetch& fetch, bool dropped, Nanos now);
+  void land(Fetch& fetch, Nanos now, std::optional<Arrival> arrival = {});
   void restart(FetchIndex index, Nanos now);
   void check(FetchIndex index, Nanos now);
   void reroute_if_overdue(FetchIndex index, Nanos now);
@@ -126,6 +138,7 @@ class Fetches {
   std::uint64_t requests_ = 0;
   Nanos miss_ns_ = 50 * kMicrosecond;  // The recent round trip of a demand read.
   Nanos least_miss_ns_ = 0;            // Ever. On a long path, the mean takes many misses to climb.
+  bool has_new_batch_ = false;
   Nanos next_check_ = kNever;
 };
 

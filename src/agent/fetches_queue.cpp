@@ -110,7 +110,7 @@ bool Fetches::requeue_hint(FetchIndex index, Nanos now) {
   const Slot& slot = job.slots[fetch.entry];
   if (slot.hint == 0 || !fetch.readers.empty() || fetch.requeues == kMaxRequeues) return false;
   ++fetch.requeues;
-  land(fetch, true, now);
+  land(fetch, now);
   fetch.state = Fetch::State::kQueued;
   job.hints.push_front({index, fetch.generation});
   node_.admission->offer(job.id, now);

@@ -119,6 +119,7 @@ struct Job {
   std::size_t fetches = 0;  // Entries with no frame.
   std::size_t prefetches_in_flight = 0;
   std::size_t kept_blocks = 0;  // Those that are cached.
+  std::deque<QueuedFetch> batched;
   std::deque<QueuedFetch> guesses;
   std::deque<QueuedFetch> hints;
   HintWindow hint_window;

@@ -7,7 +7,6 @@
 #include <optional>
 
 #include "cache/cache_layout.h"
-#include "link/admission/intake.h"
 #include "protocol/peer_watch.h"
 
 namespace ff {
@@ -26,7 +25,6 @@ class ServerLinks {
     Nanos demand_queueing_until = 0;  // The same, on the demand lane.
     absl::btree_map<TenantId, Usage> usage;
     Nanos usage_sent = 0;
-    IdlePath bulk_path;
 
     // 0: its link has room. 1: prefetches wait for it. 2: even demand does.
     [[nodiscard]] int fullness(Nanos now) const {

@@ -19,6 +19,7 @@ constexpr std::array kDrills{
     Drill{"flood", "A tenant whose guesses are 15% accurate asks for all it can get", flood_cases},
     Drill{"share", "From 2 to 900 backlogged tenants share one link", share_cases},
     Drill{"shrink", "A link's free capacity drops from 25 to 8 Gb/s", shrink_cases},
+    Drill{"path", "A hop that no host can see has a third of the configured rate", path_cases},
     Drill{"incast", "300 jobs cross a barrier and all prefetch at once", incast_cases},
     Drill{"faults", "Every role is killed, paused, cut off and restarted under load", faults_cases},
 };
@@ -77,6 +78,9 @@ void add_one(CLI::App& parent, const Drill& drill) {
   app.add_option("--html", arguments->html, "Write a page with plots to this file");
   app.add_option("--record", options.record, "Keep each case's raw evidence under this folder");
   app.add_option("--delay-us", options.delay_us, "One-way delay, before any slowdown")
+      ->check(CLI::Range(0.0, 1000.0))
+      ->capture_default_str();
+  app.add_option("--jitter-us", options.jitter_us, "Median extra delay each way, with a long tail")
       ->check(CLI::Range(0.0, 1000.0))
       ->capture_default_str();
   app.add_option("--slowdown", options.slowdown,

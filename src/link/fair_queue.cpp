@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/invariant.h"
+
 namespace ff {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr double kCreditSlack = 1.25;
 }  // namespace
 
 void FairQueue::wake(Flow flow, double weight, double credit_bytes) {
+  FF_ASSERT(weight > 0 && credit_bytes >= 0);
   if (flow >= flows_.size()) flows_.resize(flow + 1, {.tag = -kRebaseAt});
   State& state = flows_[flow];
   if (state.weight > 0) return;
@@ -35,6 +38,7 @@ double FairQueue::earliest_tag(double credit) {
 }
 
 void FairQueue::served(Flow flow, std::uint32_t bytes, bool more) {
+  FF_ASSERT(is_waiting(flow) && heap_[flows_[flow].place].flow == flow);
   State& state = flows_[flow];
   Entry entry = heap_[state.place];
   virtual_time_ = std::max(virtual_time_, entry.tag);
@@ -76,6 +80,8 @@ void FairQueue::settle_at(std::size_t hole, Entry entry) {
   }
   heap_[hole] = entry;
   flows_[entry.flow].place = hole;
+  FF_ASSERT(heap_.front().tag <= entry.tag &&
+            heap_[(hole - (hole > 0 ? 1 : 0)) / 2].tag <= entry.tag);
 }
 
 void FairQueue::rebase() {

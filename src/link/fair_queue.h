@@ -23,7 +23,9 @@ class FairQueue {
   // The new weight counts from now, not from the flow's next turn, which may be far off.
   void reweigh(Flow flow, double weight);
 
-  [[nodiscard]] std::size_t size() const { return heap_.size(); }
+  [[nodiscard]] bool is_waiting(Flow flow) const {
+    return flow < flows_.size() && flows_[flow].weight > 0;
+  }
   [[nodiscard]] bool empty() const { return heap_.empty(); }
   [[nodiscard]] Flow front() const { return heap_.front().flow; }
   // The first flow that suits, of those whose turn is within `bytes` of the link. Else front().

@@ -13,6 +13,9 @@ struct LinkOptions {
 // A block and its headers. Links count bytes, and this is what one block costs.
 inline constexpr std::uint32_t kWireBlockBytes = kBlockBytes + 41;
 
+// What a wire absorbs at once, before anything waits.
+inline constexpr std::uint32_t kWireBurstBytes = 64 * 1024;
+
 // A prefetched block that is not read this soon after it arrives settles as waste.
 inline constexpr Nanos kUseWindow = 200 * kMillisecond;
 

@@ -1,71 +1,117 @@
 #include "link/pacer.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace ff {
 namespace {
 
+constexpr double kBlock = kWireBlockBytes;
 // Under 1, so that errors drain. A node and a server use the same, or a tenant that is due nearly
 // all of a server's link could not take it through one node.
 constexpr double kUtilization = 0.985;
-constexpr double kBurstBytes = 64 * 1024;
-constexpr double kBulkLimit = 14 * kWireBlockBytes;  // Leaves nearly 2 blocks for demand.
-constexpr double kBatchBytes = 6 * kWireBlockBytes;
+constexpr double kBulkDepth = 14 * kBlock;  // Leaves nearly 2 blocks of the burst for demand.
+constexpr double kBatchBytes = 6 * kBlock;  // A send costs as much as five blocks.
 // An empty bucket means that the sender came late and the wire went idle. It catches up with a
 // larger batch, which may stand this long ahead of demand.
 constexpr double kCatchUpNs = 6 * kMicrosecond;
+constexpr Nanos kLeastDepthNs = 12 * kMicrosecond;
 // How much demand may wait on the wire, where it can no longer be reordered.
 constexpr double kDemandQueueNs = 2 * kMicrosecond;
-// A node hears of an answer some time after its wire counted it. This much of that lag is evened
-// out instead of being taken for other traffic.
-constexpr double kLagBytes = 32 * kWireBlockBytes;
+// What overdraws a bucket is made up for, up to this long.
+constexpr double kLongestDebtNs = 5 * kMillisecond;
+// Bulk traffic keeps this part of its limit, whatever demand takes and whoever is silent.
+constexpr double kCrawlPart = 0.1;
+// A tenant's count over a second is off by up to one turn and one credit, so each is 0.5% of that.
+constexpr double kTurnNs = 5 * kMillisecond;
+constexpr double kCreditNs = 5 * kMillisecond;
+
+std::uint32_t whole_blocks(double bytes) {
+  return std::max(static_cast<std::uint32_t>(std::max(bytes, 0.0) / kBlock), 1U) * kWireBlockBytes;
+}
+
+Nanos time_to_drain(double bytes, double bytes_per_ns) {
+  return bytes <= 0 ? 0 : 1 + static_cast<Nanos>(bytes / bytes_per_ns);
+}
 
 }  // namespace
 
-Pacer::Pacer(double ceiling_gbps)
-    : rate_(ceiling_gbps), bytes_per_ns_(rate_.bytes_per_ns() * kUtilization) {}
+Pacer::Pacer(double ceiling_gbps, bool starts_slowly)
+    : ceiling_(ceiling_gbps / 8 * kUtilization), control_(ceiling_, starts_slowly) {}
 
-void Pacer::observe(Nanos now, WireLoad wire) {
-  foreign_ += static_cast<double>(wire.offered_bytes - offered_bytes_);
-  offered_bytes_ = wire.offered_bytes;
-  const double drained = static_cast<double>(now - now_) * bytes_per_ns_;
-  // Other traffic can fill the burst. Whether it went further, only the backlog can say.
-  level_ = std::clamp(level_ + std::max(foreign_, 0.0) - drained, 0.0,
-                      std::max(kBurstBytes, level_ - drained));
-  backlog_bytes_ = static_cast<double>(wire.backlog_bytes);
-  if (backlog_bytes_ > 0) level_ = std::max(level_, kBurstBytes + backlog_bytes_);
-  path_.observe(now, wire.path, std::max(foreign_, 0.0));
-  foreign_ = std::clamp(foreign_, -kLagBytes, 0.0);
-  now_ = now;
-  rate_.observe(now, wire);
-  bytes_per_ns_ = rate_.bytes_per_ns() * kUtilization;
+void Pacer::advance(Nanos now, double other_bytes) {
+  const auto passed_ns = static_cast<double>(now - std::exchange(now_, now));
+  all_bytes_ += other_bytes;
+  control_.note_unpaused(other_bytes, now);
+  // Nobody knows when the other traffic came, so it can fill the burst and no more.
+  const auto drain = [&](double& level, double rate, double least) {
+    const double own =
+        std::min(level - passed_ns * rate, 2 * kWireBurstBytes + kLongestDebtNs * rate);
+    level = std::clamp(own + other_bytes, least, std::max<double>(kWireBurstBytes, own));
+  };
+  const bool is_limited = control_.limit() > 0;
+  drain(wire_level_, ceiling_, 0);
+  // At the configured rate, a sender that comes late for what it was owed may use the wire's burst.
+  drain(path_level_, control_.bytes_per_ns(),
+        is_owed_ && !is_window_full_ && !is_limited ? -kBulkDepth : 0);
+  const Nanos quiet_ns =
+      std::max(control_.tolerance_ns(),
+               is_limited ? 0 : std::max(control_.round_trip_ns() / 2, kLeastDepthNs));
+  const double tolerated = static_cast<double>(quiet_ns) * control_.bytes_per_ns();
+  path_batch_ = std::min<double>(whole_blocks(tolerated), kBatchBytes);
+  path_depth_ = std::min(tolerated, 2 * kBulkDepth) + path_batch_;
 }
 
-void Pacer::defer_to_wire() { level_ = std::min(level_, kBurstBytes + backlog_bytes_); }
+void Pacer::spend(Lane lane, double bytes) {
+  wire_level_ += bytes;
+  path_level_ += bytes;
+  all_bytes_ += bytes;
+  if (lane == Lane::kDemand) return control_.note_unpaused(bytes, now_);
+  crawl_at_ = std::max(crawl_at_, now_) + time_for(bytes / kCrawlPart);
+  crawl_at_ = std::min(crawl_at_, now_ + time_for(std::max(bytes, kBatchBytes) / kCrawlPart));
+  is_owed_ = bulk_due() > now_;
+}
 
-std::uint32_t Pacer::batch_room() const {
-  const double room = level_ > 0 ? kBulkLimit - level_ : kBulkLimit + kCatchUpNs * bytes_per_ns_;
-  return room < kBatchBytes ? 0
-                            : static_cast<std::uint32_t>(room / kWireBlockBytes) * kWireBlockBytes;
+std::uint32_t Pacer::bulk_room() const {
+  if (bulk_due() > now_) return 0;
+  const double wire_room = kBulkDepth + (wire_level_ > 0 ? -wire_level_ : kCatchUpNs * ceiling_);
+  return whole_blocks(is_window_full_ ? 0 : std::min(wire_room, path_depth_ - path_level_));
+}
+
+Nanos Pacer::bulk_due() const {
+  return std::max({wire_drained_to(kBulkDepth - path_batch_), std::min(path_due(), crawl_at_),
+                   control_.paused_until()});
+}
+
+// The rest of the depth lets a timer come late without idling the path.
+Nanos Pacer::path_due() const {
+  if (is_window_full_) return kNever;
+  return now_ + time_to_drain(path_level_ + path_batch_ - path_depth_, control_.bytes_per_ns());
 }
 
 std::uint32_t Pacer::demand_room() const {
-  const double room = demand_limit() - level_;
+  const double room = demand_limit() - wire_level_;
   return room < 0 ? 0 : 1 + static_cast<std::uint32_t>(room);
 }
 
-Nanos Pacer::batch_due() const {
-  return std::min(drained_to(kBulkLimit - kBatchBytes), rate_.look_at());
-}
-
 Nanos Pacer::demand_due(std::uint32_t bytes) const {
-  return drained_to(demand_limit() - (bytes - 1));
+  return wire_drained_to(demand_limit() - (bytes - 1));
 }
 
-double Pacer::demand_limit() const { return kBurstBytes + kDemandQueueNs * bytes_per_ns_; }
+std::uint32_t Pacer::turn_bytes(double share, std::uint32_t most) const {
+  return whole_blocks(std::min<double>(share * kTurnNs * control_.bytes_per_ns(), most));
+}
 
-Nanos Pacer::drained_to(double level) const {
-  return level_ <= level ? now_ : now_ + 1 + static_cast<Nanos>((level_ - level) / bytes_per_ns_);
+std::uint32_t Pacer::longest_turn_bytes() const {
+  return control_.limit() > 0 ? whole_blocks(path_batch_) : ~0U;
+}
+
+double Pacer::credit_bytes() const { return kCreditNs * control_.bytes_per_ns(); }
+
+double Pacer::demand_limit() const { return kWireBurstBytes + kDemandQueueNs * ceiling_; }
+
+Nanos Pacer::wire_drained_to(double level) const {
+  return now_ + time_to_drain(wire_level_ - level, ceiling_);
 }
 
 }  // namespace ff

@@ -1,75 +1,66 @@
 // Says when a link has room. It is handed the time, and knows nothing of tenants.
 #pragma once
 
-#include <algorithm>
-
-#include "link/link.h"
-#include "link/path_gate.h"
-#include "link/wire_rate.h"
+#include "link/rate_control.h"
+#include "protocol/machine.h"
 
 namespace ff {
 
-// Models the wire as a leaky bucket, whose level is the bytes that it took lately and has not yet
-// had time for. A wire absorbs a burst before anything waits. Bulk traffic may use only part of
-// that burst, so a demand read finds the rest free. Bulk traffic also keeps to the path's limit.
+// Two leaky buckets, which all traffic fills.
+//
+// One drains at the configured rate, and models a wire that absorbs a burst before anything waits.
+// Bulk traffic may use only part of that burst, so a demand read finds the rest free.
+//
+// The other drains at RateControl's limit, and holds back only bulk traffic, so a limit that is too
+// low delays no single read. A path may absorb no burst, so this one is only as deep as the path's
+// own noise.
 class Pacer {
  public:
-  explicit Pacer(double ceiling_gbps);
+  Pacer(double ceiling_gbps, bool starts_slowly);
 
-  // Call before asking for room.
-  void observe(Nanos now, WireLoad wire);
-  // For a sender, whose spent blocks are all on the wire: they can't be more than it shows.
-  void defer_to_wire();
-  // Counts blocks that will reach the wire, now or a round trip later.
-  void spend(std::uint32_t bytes) {
-    level_ += bytes;
-    path_.spend(bytes);
-  }
-  // Blocks that were spent have reached the wire. Its other bytes are counted when they are seen.
-  void landed(std::uint32_t bytes) { foreign_ -= bytes; }
+  // Call before asking for room. `other_bytes` have crossed since the last call, and were not
+  // spent.
+  void advance(Nanos now, double other_bytes = 0);
+  // Counts bytes that will reach the wire, now or a round trip later. Negative: they won't.
+  void spend(Lane lane, double bytes);
+  // Bulk traffic crawls while too much of it is unacknowledged.
+  void set_window_full(bool is_full) { is_window_full_ = is_full; }
 
-  // In bytes. Bulk room is 0 until it is enough for a batch.
-  [[nodiscard]] std::uint32_t bulk_room() const {
-    return path_.admit(batch_room() / kWireBlockBytes) * kWireBlockBytes;
-  }
-  // For batched demand, which no guess at the path may hold back.
-  [[nodiscard]] std::uint32_t batch_room() const;
+  // In bytes, which the last item may overdraw. Bulk room is 0 until it is enough for a batch.
+  [[nodiscard]] std::uint32_t bulk_room() const;
   [[nodiscard]] std::uint32_t demand_room() const;
-  // A turn may overdraw the wire's room, but not a limited path's. At least 1.
-  [[nodiscard]] std::uint32_t fit_to_path(std::uint32_t bytes) const {
-    return std::max(path_.admit(bytes / kWireBlockBytes), 1U) * kWireBlockBytes;
-  }
-  // When to observe again: no later than when that room will be above 0.
-  [[nodiscard]] Nanos bulk_due() const { return std::max(batch_due(), path_.due()); }
-  [[nodiscard]] Nanos batch_due() const;
+  // When that room will be above 0, or this much.
+  [[nodiscard]] Nanos bulk_due() const;
   [[nodiscard]] Nanos demand_due(std::uint32_t bytes) const;
-
-  [[nodiscard]] double bytes_in(Nanos period) const {
-    return static_cast<double>(period) * bulk_bytes_per_ns();
-  }
-  // Whatever the path's limit, which others' traffic can push down.
-  [[nodiscard]] Nanos wire_time_for(double bytes) const {
-    return static_cast<Nanos>(bytes / bytes_per_ns_);
-  }
+  // How long a turn may be for a flow with this share of the link: at least a block.
+  [[nodiscard]] std::uint32_t turn_bytes(double share, std::uint32_t most) const;
+  // A turn may overdraw the wire, but not a path that has been found slower.
+  [[nodiscard]] std::uint32_t longest_turn_bytes() const;
+  // How much a flow that was away may catch up on.
+  [[nodiscard]] double credit_bytes() const;
   [[nodiscard]] Nanos time_for(double bytes) const {
-    return static_cast<Nanos>(bytes / bulk_bytes_per_ns());
+    return static_cast<Nanos>(bytes / control_.bytes_per_ns());
   }
+
+  [[nodiscard]] double all_bytes() const { return all_bytes_; }  // Ever.
+  [[nodiscard]] RateControl& control() { return control_; }
+  [[nodiscard]] const RateControl& control() const { return control_; }
 
  private:
-  [[nodiscard]] double bulk_bytes_per_ns() const {
-    return path_.is_limited() ? std::min(bytes_per_ns_, path_.bytes_per_ns()) : bytes_per_ns_;
-  }
   [[nodiscard]] double demand_limit() const;
-  [[nodiscard]] Nanos drained_to(double level) const;
+  [[nodiscard]] Nanos wire_drained_to(double level) const;
+  [[nodiscard]] Nanos path_due() const;
 
-  WireRate rate_;
-  PathGate path_;
-  double bytes_per_ns_;
-  double level_ = 0;
-  double backlog_bytes_ = 0;
-  // Bytes on the wire that nobody spent. Negative while it waits for spent blocks to show.
-  double foreign_ = 0;
-  std::uint64_t offered_bytes_ = 0;
+  double ceiling_;  // Bytes a nanosecond.
+  RateControl control_;
+  double wire_level_ = 0;
+  double path_level_ = 0;
+  double path_depth_ = 0;
+  double path_batch_ = 0;
+  bool is_window_full_ = false;
+  Nanos crawl_at_ = 0;    // From then on, one item may go whatever the path's bucket holds.
+  bool is_owed_ = false;  // Bulk traffic took all its room, and so probably waits for more.
+  double all_bytes_ = 0;
   Nanos now_ = 0;
 };
 

@@ -32,13 +32,13 @@ class Shares {
   void settle(const Usage& usage, Nanos now, FairQueue& prefetch) {
     const Flow flow = flow_of(usage.tenant);
     tenants_[flow].accuracy.add(usage.arrived_bytes, usage.used_bytes, now);
-    prefetch.reweigh(flow, prefetch_weight(flow));
+    prefetch.reweigh(flow, weight(flow, TrafficClass::kPrefetch));
   }
 
   [[nodiscard]] Flow flows() const { return static_cast<Flow>(tenants_.size()); }
-  [[nodiscard]] double demand_weight(Flow flow) const { return tenants_[flow].weight; }
-  [[nodiscard]] double prefetch_weight(Flow flow) const {
-    return tenants_[flow].weight * tenants_[flow].accuracy.value();
+  [[nodiscard]] double weight(Flow flow, TrafficClass traffic) const {
+    const Tenant& tenant = tenants_[flow];
+    return tenant.weight * (traffic == TrafficClass::kPrefetch ? tenant.accuracy.value() : 1);
   }
   [[nodiscard]] double accuracy(TenantId tenant) const {
     const auto entry = flows_.find(tenant);

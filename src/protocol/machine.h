@@ -15,20 +15,9 @@ enum class Lane : std::uint8_t { kDemand, kBulk };
 using LinkId = std::uint64_t;
 inline constexpr LinkId kNoLink = 0;
 
-// What bulk traffic must keep to, so that no queue forms beyond the host.
-struct PathLimit {
-  double bytes_per_ns = 0;  // 0: no limit.
-  Nanos queue_ns = 0;       // The longest queue that a burst may make there.
-  Nanos paused_until = 0;
-  Nanos round_trip_ns = kSecond;  // Of the idle path.
-};
-
 // The contended direction of a host's wire: what a server sends, or what a node receives.
 struct WireLoad {
   std::uint64_t offered_bytes = 0;  // Ever handed to it, headers included.
-  std::uint64_t backlog_bytes = 0;  // Those of them that it has not carried yet.
-  bool is_coarse = false;           // A real device, whose backlog is off by up to a burst.
-  PathLimit path;
 };
 
 // No call here blocks, or calls back into the machine.

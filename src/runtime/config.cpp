@@ -173,15 +173,18 @@ class Loader {
 
   void read_link() {
     if (!root_.has("link")) return;
-    const TomlTable table = root_.table("link", {"gbps", "emulate", "delay_us", "unprotected"});
+    const TomlTable table =
+        root_.table("link", {"gbps", "emulate", "delay_us", "jitter_us", "unprotected"});
     config_.link.gbps = table.number<double>("gbps", kMinGbps, kMaxGbps, config_.link.gbps);
     config_.link.protect = !table.flag("unprotected");
     config_.emulate = table.flag("emulate");
-    config_.delay_ns =
-        std::llround(table.number<double>("delay_us", 0, kMaxDelayUs, 0) * kMicrosecond);
-    if (config_.delay_ns != 0 && !config_.emulate) {
-      table.reject("delay_us", "delay_us needs emulate = true");
-    }
+    const auto emulated_ns = [&](const char* key) {
+      const Nanos ns = std::llround(table.number<double>(key, 0, kMaxDelayUs, 0) * kMicrosecond);
+      if (ns != 0 && !config_.emulate) table.reject(key, "{} needs emulate = true", key);
+      return ns;
+    };
+    config_.delay_ns = emulated_ns("delay_us");
+    config_.jitter_ns = emulated_ns("jitter_us");
   }
 
   // Each daemon loads the file on its own host, so these are that host's cores.
@@ -245,6 +248,7 @@ std::string config_text(const ClusterConfig& config) {
       {"link", toml::table{{"gbps", config.link.gbps},
                            {"emulate", config.emulate},
                            {"delay_us", static_cast<double>(config.delay_ns) / kMicrosecond},
+                           {"jitter_us", static_cast<double>(config.jitter_ns) / kMicrosecond},
                            {"unprotected", !config.link.protect}}},
       {"server_cpu", cpu_table(config.server_cpu)},
       {"agent_cpu", cpu_table(config.agent_cpu)}};

@@ -80,6 +80,7 @@ struct ClusterConfig {
   LinkOptions link;
   bool emulate = false;  // Impose link.gbps and delay_ns on the wire.
   Nanos delay_ns = 0;    // One way.
+  Nanos jitter_ns = 0;   // The median of a further delay, which has a long tail.
   CpuOptions server_cpu;
   CpuOptions agent_cpu;
 

@@ -48,6 +48,7 @@ struct HostOptions {
   Host* shares_wire_with = nullptr;  // Another of this process, whose settings then count.
   double emulated_gbps = 0;          // 0: no limit.
   Nanos delay_ns = 0;                // Added to all that this host receives.
+  Nanos jitter_ns = 0;               // The same. See jitter_at.
   // Bulk threads then only read and write their sockets. The lane's due work goes to the first
   // planner thread, or else the demand thread.
   bool bulk_threads_only_carry = false;
@@ -106,6 +107,7 @@ inline HostOptions data_host_options(const ClusterConfig& config, const CpuOptio
           .contended = contended,
           .emulated_gbps = config.emulate ? config.link.gbps : 0,
           .delay_ns = config.emulate ? config.delay_ns : 0,
+          .jitter_ns = config.emulate ? config.jitter_ns : 0,
           .bulk_threads_only_carry = contended == HostOptions::Contended::kReceiving,
           .lease_ns = config.timing.lease_ns};
 }

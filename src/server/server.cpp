@@ -50,6 +50,7 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
             if (ping.is_answer) return replica_.note_answer(link);
             replica_.network.send(link, Lane::kDemand, Ping{.is_answer = true});
           },
+          [&](const Echo& echo) { replica_.scheduler->answered(link, echo, now); },
           [&](const MapQuery& query) { on_map_query(link, query, now); },
           [&](const MapUpdate& update) { on_map(update.map, now); },
           [](const auto& /*not for a server*/) {},
@@ -74,7 +75,7 @@ void Server::on_closed(LinkId link, Nanos now) {
   replica_.maps.on_closed(link);
   replica_.sessions.on_closed(link);
   replica_.forget_peer(link);
-  replica_.scheduler->expire_if([&](const Transfer& transfer) { return transfer.link == link; });
+  replica_.scheduler->closed(link);
   writes_.on_closed(link, now);
   backup_.on_closed(link, now);
   relay_.on_closed(link);
@@ -109,7 +110,9 @@ void Server::pick_batch(Nanos now) {
   served_ = 0;
   batch_.clear();
   dropped_.clear();
-  replica_.scheduler->pick(Lane::kBulk, now, replica_.network.wire(now), batch_, dropped_);
+  const auto question =
+      replica_.scheduler->pick(Lane::kBulk, now, replica_.network.wire(now), batch_, dropped_);
+  if (question) replica_.network.send(question->link, question->lane, question->echo);
   for (const Transfer& transfer : dropped_) {
     const bool is_outdated = replica_.is_outdated(transfer.read);
     if (!is_outdated) ++replica_.counters.tenants[transfer.read.tenant].dropped_late;

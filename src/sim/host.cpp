@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "link/echo.h"
 #include "protocol/codec.h"
 #include "sim/world.h"
 
@@ -103,7 +104,7 @@ void Host::send(LinkId link, Lane lane, const Message& message) {
   world_.post(std::move(packet));
 }
 
-WireLoad Host::wire(Nanos /*now*/) { return wire_ ? wire_->load(now_) : WireLoad{}; }
+WireLoad Host::wire(Nanos /*now*/) { return wire_ ? wire_->load() : WireLoad{}; }
 
 // ---- Faults ----
 
@@ -232,6 +233,9 @@ void Host::deliver(Packet& packet) {
     *block = packet.whole_block.empty() ? Bytes(packet.block) : Bytes(packet.whole_block);
   }
   if (Payload* payload = payload_of(packet.message)) *payload = {packet.payload};
+  if (const auto answer = answer_to_echo(packet.message, clock())) {
+    return send(packet.link, packet.lane, *answer);
+  }
   machine_->on_message(packet.link, packet.lane, packet.message, clock());
 }
 

@@ -258,6 +258,20 @@ TEST(Incast, OfManyServersLeavesTheNodesLinkRoomForDemand) {
   EXPECT_GE(rig.utilization(50 * kMillisecond, 25), 0.92);
 }
 
+TEST(NodesLink, IsSharedByWeightAmongBatches) {
+  LinkRig rig({.servers = 4, .nodes = 1, .wire_gbps = 2, .server_link = {2}, .node_link = {2}});
+  rig.set_weights({{0, 3}, {1, 1}});
+  for (const TenantId tenant : {0, 1, 1, 1})
+    rig.add_job({.tenant = tenant, .traffic = TrafficClass::kBatch});
+  rig.start_probe(0, kMillisecond);
+  rig.run_for(kSecond);
+  const auto got = [&](TenantId tenant) {
+    return static_cast<double>(rig.tally().tenants[tenant].prefetch_bytes);
+  };
+  EXPECT_NEAR(got(0) / got(1), 3, 0.09);
+  EXPECT_GE(rig.utilization(kSecond / 2, 2), 0.95);
+}
+
 TEST(Scan, OfOneJobFillsItsLinkAtAnyDelay) {
   for (const Nanos delay_us : {5, 50, 750}) {
     LinkRig rig({.nodes = 1, .delay_ns = delay_us * kMicrosecond});

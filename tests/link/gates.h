@@ -32,7 +32,7 @@ enum class Hop : std::uint8_t { kHealthy, kSlow, kDrops, kRecovers };
 struct Trial {
   Path path;
   Hop hop = Hop::kHealthy;
-  double burst_bytes = WireEmulator::kBurstBytes;  // The hop's. 0: it is a cable.
+  double burst_bytes = kWireBurstBytes;  // The hop's. 0: it is a cable.
   std::uint64_t seed = 1;
   Nanos length_ns = 6 * kSecond;
 };
@@ -49,18 +49,21 @@ class RivalRig : public LinkRig {
  public:
   static constexpr std::size_t kRivals = 3;
 
+  static RigOptions options_for(const Path& path, std::uint64_t seed = 1) {
+    return {.servers = 2,
+            .nodes = kRivals + 1,
+            .wire_gbps = path.gbps,
+            .server_link = {path.gbps},
+            .node_link = {path.gbps},
+            .delay_ns = path.delay_ns,
+            .patience_ns = kUseWindow,
+            .jitter_ns = path.jitter_ns,
+            .seed = seed};
+  }
+
   explicit RivalRig(const Path& path, bool prefetches = true, std::uint64_t seed = 1,
                     std::size_t probe_node = kRivals)
-      : LinkRig({.servers = 2,
-                 .nodes = kRivals + 1,
-                 .wire_gbps = path.gbps,
-                 .server_link = {path.gbps},
-                 .node_link = {path.gbps},
-                 .delay_ns = path.delay_ns,
-                 .patience_ns = kUseWindow,
-                 .watchers = Watchers::kAll,
-                 .jitter_ns = path.jitter_ns,
-                 .seed = seed}) {
+      : LinkRig(options_for(path, seed)) {
     constexpr std::array kAccuracies{0.9, 0.15, 0.5};
     std::vector<TenantWeight> weights;
     for (TenantId tenant = 0; tenant < kRivals; ++tenant) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "link/echo.h"
 #include "link/emulator/jitter.h"
 
 namespace ff {
@@ -10,14 +11,6 @@ namespace {
 constexpr Nanos kSampleNs = 5 * kMillisecond;
 constexpr Nanos kClockGainsOneIn = 10'000;  // A node's, on the servers'.
 constexpr auto kFrameBytes = static_cast<std::uint64_t>(kWireBlockBytes);
-
-template <typename Host>
-WireLoad load_of(const Host& host, Nanos now, bool hides) {
-  WireLoad load = host.wire.load(now);
-  if (hides) load = {load.offered_bytes, 0, true};
-  load.path = host.watch.limit();
-  return load;
-}
 
 }  // namespace
 
@@ -44,7 +37,7 @@ JobId LinkRig::add_job(const RigJob& job) {
 
 void LinkRig::set_active(JobId job, bool active) {
   jobs_[job].spec.active = active;
-  if (active) nodes_[node_of(job)].admission->offer(job, now_);
+  if (active) nodes_[node_of(job)].admission->offer(job, now_, jobs_[job].spec.traffic);
 }
 
 void LinkRig::set_weights(const std::vector<TenantWeight>& weights) {
@@ -59,7 +52,8 @@ void LinkRig::start_probe(std::size_t node, Nanos mean_gap_ns) {
 }
 
 void LinkRig::keep_waiting(TrafficClass traffic, TenantId tenant, std::size_t blocks) {
-  const Transfer transfer{.read = {.tenant = tenant}, .task = 1 + static_cast<unsigned>(traffic)};
+  const Transfer transfer{
+      .link = kProbeJob, .read = {.tenant = tenant}, .task = 1 + static_cast<unsigned>(traffic)};
   for (std::size_t i = 0; i < blocks; ++i) servers_[0].scheduler->push(traffic, transfer, now_);
 }
 
@@ -120,7 +114,7 @@ void LinkRig::handle(const Event& event) {
       answer.at = cross(
           event.server, node_of(event.job), event.job == kProbeJob ? Lane::kDemand : Lane::kBulk,
           true, std::max(node.hop.carry(kFrameBytes, now_), node.wire.carry(kFrameBytes, now_)));
-      if (event.job != kProbeJob) {
+      if (event.job != kProbeJob && options_.intake_ns > 0) {
         answer.at = node.thread_free_at =
             std::max(answer.at, node.thread_free_at) + options_.intake_ns;
       }
@@ -131,10 +125,12 @@ void LinkRig::handle(const Event& event) {
     case Kind::kDrop:
       answer(event);
       break;
-    case Kind::kEcho:
-    case Kind::kEchoAtServer:
+    case Kind::kEchoNearNode:
     case Kind::kEchoAtNode:
-      echo(event);
+      pass_echo(event);
+      break;
+    case Kind::kEchoBack:
+      servers_[event.server].scheduler->answered(event.job, event.echo, now_);
       break;
   }
 }
@@ -142,37 +138,37 @@ void LinkRig::handle(const Event& event) {
 // The transfer's link holds the job, and its id the time at which it was asked for.
 void LinkRig::request(const Event& event) {
   const bool probe = event.job == kProbeJob;
-  const Transfer transfer{.link = event.job,
-                          .read = {.id = static_cast<std::uint64_t>(event.asked_at),
-                                   .tenant = probe ? kProbeTenant : jobs_[event.job].spec.tenant},
-                          .deadline = probe ? kNever : now_ + options_.patience_ns};
+  const Transfer transfer{
+      .link = event.job,
+      .read = {.id = static_cast<std::uint64_t>(event.asked_at),
+               .tenant = probe ? kProbeTenant : jobs_[event.job].spec.tenant,
+               .patience_us = static_cast<std::uint32_t>(options_.patience_ns / kMicrosecond)},
+      .deadline = now_ + options_.patience_ns};
   for (std::uint32_t i = 0; i < event.blocks; ++i) {
-    const TrafficClass traffic = probe ? TrafficClass::kDemand : TrafficClass::kPrefetch;
+    const TrafficClass traffic = probe ? TrafficClass::kDemand : jobs_[event.job].spec.traffic;
     if (servers_[event.server].scheduler->push(traffic, transfer, now_)) continue;
     schedule({now_ + options_.delay_ns, 0, Kind::kDrop, event.job, event.asked_at});
   }
 }
 
 void LinkRig::answer(const Event& event) {
-  if (event.job == kProbeJob) {
-    probe_waits_.push_back(now_ - event.asked_at);
-    return;
-  }
+  Admission& admission = *nodes_[node_of(event.job)].admission;
+  admission.answered(
+      {.job = event.job,
+       .traffic = event.job == kProbeJob ? TrafficClass::kDemand : jobs_[event.job].spec.traffic,
+       .dropped = event.kind == Kind::kDrop,
+       .round_trip_ns = now_ - event.asked_at,
+       .waited_ns = event.waited_ns,
+       .server = static_cast<ServerId>(event.server)},
+      now_);
+  if (event.job == kProbeJob) return probe_waits_.push_back(now_ - event.asked_at);
   Job& job = jobs_[event.job];
-  nodes_[job.spec.node].bytes_in += kFrameBytes;
-  ask_for_echo(nodes_[job.spec.node]);
-  Admission& admission = *nodes_[job.spec.node].admission;
-  admission.answered({.job = event.job,
-                      .dropped = event.kind == Kind::kDrop,
-                      .round_trip_ns = now_ - event.asked_at},
-                     now_);
   TenantTally& tally = tally_of(job.spec.tenant);
   if (event.kind == Kind::kDrop) {
     ++tally.dropped;
     return;
   }
   const Nanos lag_ns = now_ - event.picked_at - options_.delay_ns - options_.intake_ns;
-  admission.lagged(lag_ns, now_);
   lags_.record(lag_ns);
   job.uses_owed += job.spec.accuracy;
   const bool used = job.uses_owed >= 1;
@@ -189,9 +185,10 @@ void LinkRig::advance(Server& server, Lane lane) {
   if (server.scheduler->next_due(lane) > now_) return;
   send_.clear();
   dropped_.clear();
-  server.scheduler->pick(lane, now_, load_of(server, now_, options_.watchers != Watchers::kNobody),
-                         send_, dropped_);
-  if (!send_.empty()) ask_for_echo(server, lane);
+  if (const auto question =
+          server.scheduler->pick(lane, now_, server.wire.load(), send_, dropped_)) {
+    send_echo(server, *question);
+  }
   for (const Transfer& transfer : send_) transmit(server, transfer);
   for (const Transfer& transfer : dropped_) {
     schedule({now_ + options_.delay_ns, 0, Kind::kDrop, static_cast<std::uint32_t>(transfer.link),
@@ -213,13 +210,13 @@ void LinkRig::transmit(Server& server, const Transfer& transfer) {
   const auto job = static_cast<std::uint32_t>(transfer.link);
   if (job != kProbeJob) tally_of(transfer.read.tenant).prefetch_bytes += kFrameBytes;
   schedule({carried, 0, Kind::kReachNode, job, static_cast<Nanos>(transfer.read.id),
-            static_cast<std::uint32_t>(&server - servers_.data()), 0, now_});
+            static_cast<std::uint32_t>(&server - servers_.data()), 0, now_,
+            transfer.waited_us(now_) * kMicrosecond});
 }
 
 void LinkRig::advance(Node& node) {
   if (node.admission->next_due() > now_) return;
-  while (const auto turn = node.admission->next(
-             now_, load_of(node, now_, options_.watchers != Watchers::kNobody))) {
+  while (const auto turn = node.admission->next(now_)) {
     Job& job = jobs_[turn->job];
     const std::uint32_t blocks = job.spec.active ? turn->bytes / kWireBlockBytes : 0;
     const auto server =
@@ -230,55 +227,33 @@ void LinkRig::advance(Node& node) {
   }
 }
 
-// Either end's echo crosses both hops from the server to the node. Links are numbered from 1.
-void LinkRig::echo(const Event& event) {
-  Server& server = servers_[event.server];
-  Node& node = nodes_[event.job];
-  Event next = event;
-  if (event.kind == Kind::kEchoAtServer) {
-    next.kind = Kind::kEchoAtNode;
-    next.at = server.hop.carry(0, server.wire.carry(0, now_));
-    next.peer_us = echo_stamp_us(now_);
-  } else if (event.kind == Kind::kEchoAtNode) {
-    if (event.is_servers && node.echo_delay_ns == kNever) return;
-    next.kind = Kind::kEcho;
-    next.at = cross(event.server, event.job, Lane::kDemand, true, node.hop.carry(0, now_));
-    if (event.is_servers) {
-      next.at += node.echo_delay_ns;
-      next.peer_us = echo_stamp_us(next.at + next.at / kClockGainsOneIn + kSecond);
-      next.at = cross(event.server, event.job, Lane::kDemand, false, next.at);
-    }
-  } else if (event.is_servers) {
-    return server.watch.answered({event.job + 1, event.echo}, event.peer_us, 0, now_);
+void LinkRig::send_echo(Server& server, const Question& question) {
+  const auto job = static_cast<std::uint32_t>(question.link);
+  schedule({.at = server.hop.carry(0, server.wire.carry(0, now_)),
+            .kind = Kind::kEchoNearNode,
+            .job = job,
+            .server = static_cast<std::uint32_t>(&server - servers_.data()),
+            .echo = question.echo,
+            .lane = question.lane});
+}
+
+void LinkRig::pass_echo(Event event) {
+  const std::size_t index = node_of(event.job);
+  Node& node = nodes_[index];
+  if (node.echo_delay_ns == kNever) return;
+  if (event.kind == Kind::kEchoNearNode) {
+    event.kind = Kind::kEchoAtNode;
+    event.at = cross(event.server, index, event.lane, true,
+                     std::max(node.hop.carry(0, now_), node.wire.carry(0, now_)));
+    if (event.lane == Lane::kBulk && options_.intake_ns > 0)
+      event.at = std::max(event.at, node.thread_free_at);
+    event.at += node.echo_delay_ns;
   } else {
-    return node.watch.answered({event.server + 1, event.echo}, event.peer_us, node.bytes_in, now_);
+    event.kind = Kind::kEchoBack;
+    event.at = cross(event.server, index, event.lane, false, now_);
+    event.echo.answered_us = echo_stamp_us(now_ + now_ / kClockGainsOneIn + kSecond);
   }
-  schedule(next);
-}
-
-void LinkRig::ask_for_echo(Server& server, Lane lane) {
-  if (options_.watchers != Watchers::kAll) return;
-  server.watch.heard(1 + random_() % nodes_.size(), now_);
-  const auto question = server.watch.ask(lane, server.wire.load(now_).offered_bytes, now_);
-  if (!question) return;
-  echo({.kind = Kind::kEchoAtServer,
-        .job = static_cast<std::uint32_t>(question->link - 1),
-        .server = static_cast<std::uint32_t>(&server - servers_.data()),
-        .echo = question->id,
-        .is_servers = true});
-}
-
-void LinkRig::ask_for_echo(Node& node) {
-  if (options_.watchers == Watchers::kNobody) return;
-  node.watch.heard(1 + (options_.watchers == Watchers::kAll ? random_() % servers_.size() : 0),
-                   now_);
-  const auto question = node.watch.ask(Lane::kBulk, node.bytes_in, now_);
-  if (!question) return;
-  schedule({.at = cross(question->link - 1, &node - nodes_.data(), Lane::kDemand, false, now_),
-            .kind = Kind::kEchoAtServer,
-            .job = static_cast<std::uint32_t>(&node - nodes_.data()),
-            .server = static_cast<std::uint32_t>(question->link - 1),
-            .echo = question->id});
+  schedule(event);
 }
 
 Nanos LinkRig::cross(std::size_t server, std::size_t node, Lane lane, bool is_outward, Nanos at) {

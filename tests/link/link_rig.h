@@ -10,13 +10,9 @@
 #include "link/admission/admission.h"
 #include "link/emulator/wire_emulator.h"
 #include "link/hidden_hop.h"
-#include "link/path_watch.h"
 #include "link/scheduler/link_scheduler.h"
 
 namespace ff {
-
-// With kNodes, each node watches only its path from server 0, as a receiver's own control would.
-enum class Watchers : std::uint8_t { kNobody, kNodes, kAll };
 
 struct RigOptions {
   std::size_t servers = 1;
@@ -28,8 +24,7 @@ struct RigOptions {
   Nanos patience_ns = 50 * kMillisecond;
   Nanos intake_ns = 0;       // What a node's thread needs to take in one prefetched block.
   bool report_usage = true;  // Off: every tenant seems to be accurate.
-  Watchers watchers = Watchers::kNobody;  // Who sends echoes. On a real wire, all do.
-  Nanos jitter_ns = 0;                    // Each way. See jitter_at.
+  Nanos jitter_ns = 0;       // Each way. See jitter_at.
   std::uint64_t seed = 1;
 };
 
@@ -39,7 +34,8 @@ struct RigJob {
   std::size_t node = 0;
   double accuracy = 1;
   bool active = true;
-  std::optional<std::size_t> server;  // It uses only this one.
+  std::optional<std::size_t> server;               // It uses only this one.
+  TrafficClass traffic = TrafficClass::kPrefetch;  // Or kBatch.
 };
 
 class LinkRig {
@@ -91,9 +87,9 @@ class LinkRig {
     kAnswer,
     kDrop,
     kSample,
-    kEcho,
-    kEchoAtServer,
-    kEchoAtNode
+    kEchoNearNode,
+    kEchoAtNode,
+    kEchoBack
   };
   struct Event {
     Nanos at = 0;
@@ -104,9 +100,9 @@ class LinkRig {
     std::uint32_t server = 0;
     std::uint32_t blocks = 0;
     Nanos picked_at = 0;
-    std::uint64_t echo = 0;   // Its id. `job` is then the node.
-    bool is_servers = false;  // Whose echo it is.
-    std::uint32_t peer_us = 0;
+    Nanos waited_ns = 0;
+    Echo echo;  //
+    Lane lane = Lane::kBulk;
 
     bool operator>(const Event& other) const {
       return std::tie(at, order) > std::tie(other.at, other.order);
@@ -116,16 +112,13 @@ class LinkRig {
     std::unique_ptr<LinkScheduler> scheduler;
     WireEmulator wire;
     HiddenHop hop;
-    PathWatch watch{PathWatch::End::kSending};
   };
   struct Node {
     std::unique_ptr<Admission> admission;
     WireEmulator wire;
     Nanos thread_free_at = 0;
     Nanos echo_delay_ns = 0;
-    std::uint64_t bytes_in = 0;
     HiddenHop hop;
-    PathWatch watch{PathWatch::End::kReceiving};
   };
   struct Job {
     RigJob spec;
@@ -141,9 +134,8 @@ class LinkRig {
   void advance(Server& server, Lane lane);
   void advance(Node& node);
   void transmit(Server& server, const Transfer& transfer);
-  void echo(const Event& event);
-  void ask_for_echo(Server& server, Lane lane);
-  void ask_for_echo(Node& node);
+  void send_echo(Server& server, const Question& question);
+  void pass_echo(Event event);
   // When a frame that leaves at `at` reaches the other end.
   Nanos cross(std::size_t server, std::size_t node, Lane lane, bool is_outward, Nanos at);
   [[nodiscard]] Nanos next_due() const;

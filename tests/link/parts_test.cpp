@@ -6,11 +6,11 @@
 #include "link/accuracy.h"
 #include "link/admission/admission.h"
 #include "link/admission/job_window.h"
+#include "link/emulator/jitter.h"
 #include "link/emulator/wire_emulator.h"
 #include "link/fair_queue.h"
 #include "link/pacer.h"
 #include "link/scheduler/link_scheduler.h"
-#include "link/wire_rate.h"
 
 namespace ff {
 namespace {
@@ -73,21 +73,27 @@ TEST(FairQueue, LetsALightFlowPassOneThatIsCatchingUp) {
   EXPECT_EQ(queue.front(), 2);
 }
 
-TEST(WireRate, TakesNoIdleTimeForSlowness) {
-  WireEmulator wire(25);
-  WireRate rate(25);
-  for (Nanos now = 0; now < 10 * kMillisecond; now += kMillisecond) {
-    wire.carry(2 * WireEmulator::kBurstBytes, now);
-    rate.observe(now, wire.load(now));
-  }
-  EXPECT_EQ(rate.bytes_per_ns(), 25.0 / 8);
+TEST(Jitter, HasItsMedianAndALongTail) {
+  std::vector<Nanos> delays;
+  for (Nanos at = 0; at < 100 * kSecond; at += kMillisecond)
+    delays.push_back(jitter_at(at, kMillisecond, 1));
+  std::ranges::sort(delays);
+  EXPECT_NEAR(delays[delays.size() / 2], kMillisecond, kMillisecond / 10);
+  EXPECT_GT(delays[delays.size() * 99 / 100], 6 * kMillisecond);
 }
 
-TEST(WireRate, TakesNoLumpOfARealDeviceForAStall) {
-  WireRate rate(0.25);
-  rate.observe(kMillisecond, {100'000, 9000, true});
-  rate.observe(4 * kMillisecond, {100'017, 9000, true});
-  EXPECT_EQ(rate.bytes_per_ns(), 0.25 / 8);
+TEST(Pacer, HoldsBulkButNeverDemandToAFullWindow) {
+  Pacer pacer(1, false);
+  pacer.set_window_full(true);
+  double bulk_bytes = 0;
+  for (Nanos now = kSecond; now < 2 * kSecond; now += 10 * kMicrosecond) {
+    pacer.advance(now);
+    ASSERT_GT(pacer.demand_room(), 10 * kBlock);
+    const std::uint32_t room = pacer.bulk_room();
+    pacer.spend(Lane::kBulk, room);
+    bulk_bytes += room;
+  }
+  EXPECT_NEAR(bulk_bytes / 125e6, 0.1, 0.01);
 }
 
 TEST(WireEmulator, LetsLateFramesUseOnlyTheTimeThatItWasIdle) {
@@ -133,39 +139,31 @@ TEST_F(SchedulerTest, AnIdleLinkDelaysNothing) {
   EXPECT_EQ(pick(Lane::kDemand), (Ids{4}));
 }
 
-TEST_F(SchedulerTest, ABacklogHoldsBothLanesUntilItHasDrained) {
+TEST_F(SchedulerTest, IgnoresAnswersToNoQuestion) {
   push(TrafficClass::kPrefetch, 7, 1, 1);
-  push(TrafficClass::kDemand, 7, 1, 2);
-  const WireLoad busy{1'000'000, 100'000};
-  EXPECT_EQ(pick(Lane::kBulk, busy), Ids{});
-  EXPECT_EQ(pick(Lane::kDemand, busy), Ids{});
-  EXPECT_GT(scheduler_->next_due(Lane::kDemand), kSecond);
-  EXPECT_GT(scheduler_->next_due(Lane::kBulk), kSecond);
-}
-
-TEST_F(SchedulerTest, APathsLimitHoldsPrefetchesButNoBatchedDemand) {
-  const WireLoad paused{.path = {1e-3, kMillisecond, 2 * kSecond}};
-  push(TrafficClass::kPrefetch, 7, 1, 1);
-  EXPECT_EQ(pick(Lane::kBulk, paused), Ids{});
-  push(TrafficClass::kBatch, 7, 1, 2);
-  EXPECT_LE(scheduler_->next_due(Lane::kBulk), kSecond);
-  EXPECT_EQ(pick(Lane::kBulk, paused), Ids{2});
-  EXPECT_EQ(scheduler_->next_due(Lane::kBulk), 2 * kSecond);
+  pick(Lane::kBulk);
+  for (std::uint64_t id = 0; id < 5000; ++id) {
+    scheduler_->answered(2, {id, true}, kSecond + static_cast<Nanos>(id) * kMillisecond);
+    scheduler_->answered(1, {id + 2, true}, kSecond + static_cast<Nanos>(id) * kMillisecond);
+  }
+  EXPECT_EQ(scheduler_->limit_bytes_per_ns(), 0);
 }
 
 // A second of endless traffic on a link of 1 Gb/s, which is 30,000 blocks.
 class RebuildTest : public testing::Test {
  protected:
   // Each time the bulk thread gets a core, it works until nothing is due.
-  void run(Nanos period_ns, double path_blocks, std::uint64_t demand_blocks_each_time) {
-    WireLoad wire{.is_coarse = true, .path = {path_blocks * kWireBlockBytes / kSecond}};
+  void run(Nanos period_ns, std::uint64_t demand_blocks_each_time) {
+    WireLoad wire;
     for (int i = 0; i < 8; ++i) push(TrafficClass::kRebuild, kSecond);
     for (int i = 0; i < 64; ++i) push(TrafficClass::kPrefetch, kSecond);
     for (Nanos now = kSecond; now < 2 * kSecond; now += period_ns) {
       wire.offered_bytes += demand_blocks_each_time * static_cast<std::uint64_t>(kWireBlockBytes);
       do {
         std::vector<Transfer> send;
-        scheduler_->pick(Lane::kBulk, now, wire, send, send);
+        if (const auto question = scheduler_->pick(Lane::kBulk, now, wire, send, send)) {
+          scheduler_->answered(question->link, question->echo, now + 1);
+        }
         wire.offered_bytes += send.size() * static_cast<std::uint64_t>(kWireBlockBytes);
         for (const Transfer& sent : send) {
           ++(sent.task != 0 ? rebuilt_ : prefetched_);
@@ -187,14 +185,8 @@ class RebuildTest : public testing::Test {
   std::unique_ptr<LinkScheduler> scheduler_ = make_link_scheduler({.gbps = 1});
 };
 
-TEST_F(RebuildTest, LeavesPrefetchesTheirPartOfALimitThatDemandFills) {
-  run(200 * kMicrosecond, 20'000, 4);
-  EXPECT_GT(prefetched_, 2000);
-  EXPECT_GT(rebuilt_, 3400);
-}
-
 TEST_F(RebuildTest, KeepsItsFloorOnAThreadThatRunsOnlyNowAndThen) {
-  run(8 * kMillisecond, 0, 100);
+  run(8 * kMillisecond, 100);
   EXPECT_GT(rebuilt_, 3400);
   EXPECT_GT(prefetched_, 500);
 }
@@ -212,14 +204,18 @@ TEST(Scheduler, SharesBytesWhateverTheSizeOfTheItems) {
     std::array<double, 3> got{};
     for (Nanos now = 0; now < kSecond; now = std::max(now + 1, scheduler->next_due(lane))) {
       std::vector<Transfer> send;
-      scheduler->pick(lane, now, wire, send, send);
+      if (const auto question = scheduler->pick(lane, now, wire, send, send)) {
+        scheduler->answered(question->link, question->echo, now + 1);
+      }
       for (const Transfer& sent : send) {
         wire.offered_bytes += sent.bytes;
         got.at(sent.read.tenant) += sent.bytes;
         scheduler->push(traffic, sent, now);
       }
     }
-    for (const double bytes : got) EXPECT_NEAR(bytes / (125e6 / 3), 1, 0.03);
+    const auto all = static_cast<double>(wire.offered_bytes);
+    EXPECT_NEAR(all / 125e6, 0.975, 0.025);
+    for (const double bytes : got) EXPECT_NEAR(3 * bytes / all, 1, 0.01);
   }
 }
 
@@ -275,7 +271,7 @@ class AdmissionTest : public testing::Test {
   std::uint32_t ask_for(Nanos period) {
     std::uint32_t blocks = 0;
     for (const Nanos end = now_ + period; now_ < end; now_ += kMicrosecond) {
-      while (const auto turn = admission_->next(now_, {})) {
+      while (const auto turn = admission_->next(now_)) {
         admission_->asked(*turn, turn->bytes, now_);
         blocks += turn->bytes / kWireBlockBytes;
       }
@@ -297,7 +293,7 @@ TEST_F(AdmissionTest, AnUnansweredJobStopsAndHoldsUpNoOther) {
   EXPECT_LE(window, 512);
   EXPECT_EQ(admission_->next_due(), kNever);
   start(2);
-  EXPECT_TRUE(admission_->next(now_, {}).has_value());
+  EXPECT_TRUE(admission_->next(now_).has_value());
 }
 
 TEST_F(AdmissionTest, JobsThatAreDroppedTogetherReturnApart) {
@@ -313,7 +309,7 @@ TEST_F(AdmissionTest, JobsThatAreDroppedTogetherReturnApart) {
     ASSERT_GT(admission_->next_due(), now_);
     now_ = admission_->next_due();
     returns.insert(now_);
-    while (const auto turn = admission_->next(now_, {})) admission_->asked(*turn, 0, now_);
+    while (const auto turn = admission_->next(now_)) admission_->asked(*turn, 0, now_);
   }
   EXPECT_GE(returns.size(), 18);
   now_ += kSecond;
@@ -324,22 +320,58 @@ TEST_F(AdmissionTest, JobsThatAreDroppedTogetherReturnApart) {
 TEST(JobWindow, KeepsATinyShareFromWaitingUntilItIsDropped) {
   constexpr Nanos kGapNs = 40 * kMillisecond;  // 25 blocks a second.
   JobWindow window;
-  window.arrived(kBlock, 50 * kMicrosecond, 0);
+  window.arrived({.round_trip_ns = 50 * kMicrosecond}, 0);
   Nanos waiting = 0;
   for (Nanos now = 0; now < 30 * kSecond; now += kGapNs) {
     const std::uint32_t room = window.room();
     window.asked(room, 0);
     waiting += room / kWireBlockBytes;
-    window.arrived(kBlock, waiting-- * kGapNs, now);
+    const Nanos waited_ns = waiting-- * kGapNs;
+    window.arrived({.round_trip_ns = waited_ns, .waited_ns = waited_ns}, now);
   }
   EXPECT_LT(waiting * kGapNs, kUseWindow);
 }
 
 TEST_F(AdmissionTest, OneStallOfTheNodeDoesNotSlowItForLong) {
-  for (int i = 0; i < 200; ++i) admission_->lagged(kSecond, now_ += kMillisecond);
+  for (int i = 0; i < 200; ++i) {
+    admission_->answered({.round_trip_ns = i == 0 ? 0 : kSecond, .server = 0},
+                         now_ += kMillisecond);
+  }
   now_ += 20 * kMillisecond;
   for (JobId job = 1; job <= 20; ++job) start(job);
   EXPECT_GE(ask_for(kMillisecond), 700);
+}
+
+TEST_F(AdmissionTest, AJobHasOneOpenTurnAndGivesBackWhatItLeaves) {
+  admission_ = make_admission({.gbps = 0.1}, 1);
+  start(1);
+  const auto first = admission_->next(now_);
+  ASSERT_TRUE(first.has_value());
+  admission_->offer(1, now_);
+  EXPECT_FALSE(admission_->next(now_ += kMillisecond).has_value());
+  admission_->asked(first.value_or(Turn{}), 0, now_);
+  EXPECT_LE(admission_->next_due(), now_);
+  EXPECT_TRUE(admission_->next(now_).has_value());
+}
+
+TEST_F(AdmissionTest, BatchesWaitOnlyBesideAnotherTenant) {
+  admission_->add_job(1, 1);
+  admission_->offer(1, now_, TrafficClass::kBatch);
+  for (int i = 0; i < 100; ++i) {
+    const Turn turn = admission_->next(now_).value_or(Turn{});
+    ASSERT_EQ(turn.job, 1);
+    admission_->asked(turn, turn.bytes, now_);
+  }
+  start(2);
+  EXPECT_FALSE(admission_->next(now_).has_value());
+}
+
+TEST(JobWindow, TakesNoDelayOnThePathForAQueueAtTheServer) {
+  JobWindow window;
+  window.arrived({.round_trip_ns = kMillisecond}, 0);
+  const std::uint32_t room = window.room();
+  for (int i = 0; i < 1000; ++i) window.arrived({.round_trip_ns = 50 * kMillisecond}, 0);
+  EXPECT_GE(window.room(), room);
 }
 
 TEST_F(AdmissionTest, ARemovedJobGetsNoTurn) {

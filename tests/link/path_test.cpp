@@ -1,255 +1,213 @@
-// The link's promises on paths that carry less than it was told, in virtual time.
+// The link's promises on paths that are noisy, or carry less than it was told, in virtual time.
 #include <gtest/gtest.h>
 
-#include <map>
-
-#include "link/pacer.h"
-#include "link/slow_paths.h"
+#include "link/gates.h"
+#include "link/rate_control.h"
 
 namespace ff {
 namespace {
 
-constexpr double kBucketBytes = 64 * 1024;
-// A tenth of a data centre's rate, so that the tests are quick.
-constexpr PathShape kRack{2.5, 100 * kMicrosecond, 60 * kMicrosecond};
+class Gates : public testing::TestWithParam<std::tuple<Path, Hop>> {};
 
-void expect_promises_kept(const SixRivals::Outcome& outcome) {
-  EXPECT_LE(outcome.p99_ratio, 1.5);
-  EXPECT_LE(outcome.share_error, 0.1);
-  EXPECT_GE(outcome.used, 0.94);
-  EXPECT_GE(outcome.least_bin, 0.88);
+TEST_P(Gates, HoldFromTheFirstMoment) {
+  const auto [path, hop] = GetParam();
+  for (const double burst_bytes : {Trial().burst_bytes, 0.0}) {
+    SCOPED_TRACE(burst_bytes);
+    // A fast path has more reads in less time.
+    const Verdict verdict = judge({path, hop, burst_bytes, 1, (path.gbps > 5 ? 3 : 6) * kSecond});
+    EXPECT_LE(verdict.p99_ratio, 1.5);
+    EXPECT_LE(verdict.share_error, 0.1);
+    EXPECT_GE(verdict.used, hop == Hop::kSlow || hop == Hop::kDrops ? 0.85 : 0.9);
+  }
 }
 
-class OnPath : public testing::TestWithParam<PathShape> {
+INSTANTIATE_TEST_SUITE_P(Paths, Gates,
+                         testing::Combine(testing::ValuesIn(kPaths),
+                                          testing::Values(Hop::kHealthy, Hop::kSlow, Hop::kDrops,
+                                                          Hop::kRecovers)),
+                         [](const auto& each) {
+                           return std::get<Path>(each.param).name +
+                                  std::to_string(static_cast<int>(std::get<Hop>(each.param)));
+                         });
+
+constexpr Path kRack{"Rack", 2.5, 100 * kMicrosecond, 15 * kMicrosecond};
+constexpr Path kTunnel{"Tunnel", 0.25, 750 * kMicrosecond, 375 * kMicrosecond};
+
+class OnPath : public testing::TestWithParam<Path> {
  protected:
-  OnPath() { rig_.run_for(200 * kMillisecond); }
+  OnPath() { rig_.run_for(500 * kMillisecond); }
+
+  // Lets a change settle, and returns how much of this rate was then used.
+  double used(Nanos settle_ns, double gbps) {
+    rig_.run_for(settle_ns);
+    rig_.take_waits();
+    rig_.run_for(period_);
+    return rig_.utilization(period_, gbps);
+  }
+  // Over the last period.
+  double p99_ratio() {
+    RivalRig idle(GetParam(), false);
+    idle.run_for(rig_.now() - idle.now() - period_);
+    idle.take_waits();
+    idle.run_for(period_);
+    return ratio_at(0.99, rig_.take_waits(), idle.take_waits());
+  }
 
   const double gbps_ = GetParam().gbps;
   const Nanos period_ = gbps_ > 1 ? 2 * kSecond : 10 * kSecond;
-  SixRivals rig_{GetParam()};
+  RivalRig rig_{GetParam()};
 };
 
-INSTANTIATE_TEST_SUITE_P(Shapes, OnPath, testing::Values(kRack, kTunnel));
+INSTANTIATE_TEST_SUITE_P(Paths, OnPath, testing::Values(kRack, kTunnel),
+                         [](const auto& each) { return each.param.name; });
 
-TEST_P(OnPath, JitterAloneCostsNothing) {
-  const SixRivals::Outcome outcome = rig_.watch(kSecond / 10, period_, gbps_);
-  expect_promises_kept(outcome);
-  EXPECT_GE(outcome.used, 0.98);
+TEST_P(OnPath, JitterAloneCostsNothing) { EXPECT_GE(used(0, gbps_), 0.97); }
+
+TEST_P(OnPath, AHopIsFollowedDownAndUpWhateverItsBurst) {
+  for (const double burst_bytes : {64e3, 256e3}) {
+    for (const double part : {0.33, 0.2, 0.6, 0.93, 1.0}) {
+      SCOPED_TRACE(testing::Message() << burst_bytes << " " << part);
+      rig_.server_hop(0).limit(part * gbps_, burst_bytes);
+      // Each step up must first outlast the burst.
+      EXPECT_GE(used(burst_bytes > kWireBurstBytes ? 2 * kSecond : kSecond, part * gbps_), 0.9);
+      EXPECT_LE(p99_ratio(), 1.5);
+    }
+  }
+  EXPECT_LE(rig_.share_error(), 0.1);
 }
 
-TEST_P(OnPath, AHiddenTokenBucketIsFollowedDownAndUp) {
-  rig_.server_hop(0).limit(gbps_ / 3, kBucketBytes);
-  expect_promises_kept(rig_.watch(kSecond, period_, gbps_ / 3));
-  rig_.server_hop(0).limit(gbps_ / 5, kBucketBytes);
-  expect_promises_kept(rig_.watch(kSecond, period_, gbps_ / 5));
-  rig_.server_hop(0).limit(2 * gbps_, kBucketBytes);
-  expect_promises_kept(rig_.watch(4 * kSecond, kSecond, gbps_));
-}
-
-TEST_P(OnPath, ACableThatWasAlwaysSlowIsFound) {
-  SixRivals rig(GetParam());
-  rig.server_hop(0).limit(gbps_ / 3);
-  expect_promises_kept(rig.watch(4 * kSecond, period_, gbps_ / 3));
-}
-
-TEST_P(OnPath, ASlowHopBreaksBothPromisesIfNobodyWatches) {
-  SixRivals rig(GetParam(), Watchers::kNobody);
-  rig.server_hop(0).limit(gbps_ / 3, kBucketBytes);
-  const SixRivals::Outcome outcome = rig.watch(kSecond / 2, kSecond, gbps_ / 3);
-  EXPECT_GT(outcome.p99_ratio, 10);
-  EXPECT_GT(outcome.share_error, 1);
+TEST_P(OnPath, ASlowHopBreaksBothPromisesWithoutProtection) {
+  RigOptions options = RivalRig::options_for(GetParam());
+  options.server_link.protect = options.node_link.protect = false;
+  LinkRig rig(options);
+  rig.add_job({0, 0, 0.15, true, 0});
+  rig.add_job({1, 1, 1, true, 0});
+  rig.start_probe(2, kMillisecond);
+  rig.server_hop(0).limit(gbps_ / 3, kWireBurstBytes);
+  rig.run_for(4 * kSecond);
+  EXPECT_GT(rig.take_p99_ratio(), 50);
+  EXPECT_GT(rig.ledger({{0}, {1}}).errors().promised, 1);
 }
 
 TEST_P(OnPath, DeadAndSlowPeersSlowNobodyElse) {
   rig_.delay_echoes(0, kNever);
   rig_.delay_echoes(1, 20 * kMillisecond);
-  rig_.delay_echoes(2, 4 * GetParam().delay_ns);
-  EXPECT_GE(rig_.watch(kSecond / 10, period_, gbps_).used, 0.975);
+  EXPECT_GE(used(kSecond / 10, gbps_), 0.95);
 }
 
 TEST_P(OnPath, ADeadPeerHidesNoQueue) {
-  for (const std::size_t node : {0, 1, 2}) rig_.delay_echoes(node, kNever);
-  rig_.server_hop(0).limit(gbps_ / 3, kBucketBytes);
-  expect_promises_kept(rig_.watch(2 * kSecond, period_, gbps_ / 3));
+  rig_.delay_echoes(0, kNever);
+  rig_.server_hop(0).limit(gbps_ / 3, kWireBurstBytes);
+  EXPECT_GE(used(2 * kSecond, gbps_ / 3), 0.9);
+  EXPECT_LE(p99_ratio(), 1.5);
+}
+
+TEST_P(OnPath, PeersThatNeverAnswerStillGetATenth) {
+  for (std::size_t node = 0; node < RivalRig::kRivals; ++node) rig_.delay_echoes(node, kNever);
+  EXPECT_NEAR(used(kSecond / 10, gbps_), 0.12, 0.04);
 }
 
 TEST_P(OnPath, AQueueInTheOtherDirectionCostsNothing) {
   rig_.delay_requests(20 * GetParam().delay_ns);
-  EXPECT_GE(rig_.watch(kSecond / 10, period_, gbps_).used, 0.975);
+  EXPECT_GE(used(kSecond / 10, gbps_), 0.95);
 }
 
 TEST_P(OnPath, ALongerRouteIsSoonAccepted) {
-  for (std::size_t node = 0; node <= SixRivals::kRivals; ++node) {
+  for (std::size_t node = 0; node <= RivalRig::kRivals; ++node) {
     rig_.delay_echoes(node, 10 * GetParam().delay_ns);
   }
-  EXPECT_GE(rig_.watch(kSecond / 2, period_, gbps_).used, 0.96);
+  EXPECT_GE(used(kSecond / 2, gbps_), 0.95);
 }
 
+// Someone else takes 30% of the hop, in bursts.
 TEST_P(OnPath, OthersBurstsDoNotWearTheLimitDown) {
-  rig_.server_hop(0).limit(gbps_, kBucketBytes);
-  EXPECT_GE(rig_.watch_beside_bursts(40 * GetParam().delay_ns, 0.3, period_, gbps_), 0.7);
+  rig_.server_hop(0).limit(gbps_, kWireBurstBytes);
+  const Nanos burst_ns = 40 * GetParam().delay_ns;
+  for (const Nanos end = rig_.now() + period_; rig_.now() < end; rig_.run_for(burst_ns * 10 / 3)) {
+    rig_.server_hop(0).carry(static_cast<std::uint64_t>(static_cast<double>(burst_ns) * gbps_ / 8),
+                             rig_.now());
+  }
+  EXPECT_GE(rig_.utilization(period_ / 2, 0.7 * gbps_), 0.7);
 }
 
 TEST_P(OnPath, OneSlowNodeLeavesTheRestOfTheLinkToTheOthers) {
-  rig_.node_hop(5).limit(gbps_ / 8, kBucketBytes);
-  const SixRivals::Outcome outcome = rig_.watch(kSecond, period_, gbps_);
-  EXPECT_LE(outcome.p99_ratio, 1.1);
-  EXPECT_GE(outcome.used, 0.975);
+  rig_.node_hop(2).limit(gbps_ / 8, kWireBurstBytes);
+  EXPECT_GE(used(kSecond, gbps_), 0.95);
+  EXPECT_LE(p99_ratio(), 1.2);
 }
 
 TEST(SlowNode, KeepsItsOwnReadsFastAndItsHopFull) {
-  constexpr TenantId kSlow = 5;
-  SixRivals rig(kRack, Watchers::kAll, kSlow);
-  rig.node_hop(kSlow).limit(kRack.gbps / 4, kBucketBytes);
-  rig.run_for(2 * kSecond);
-  const std::uint64_t before = rig.tally().tenants[kSlow].prefetch_bytes;
-  EXPECT_LE(rig.watch(kSecond / 10, 3 * kSecond, kRack.gbps).p99_ratio, 1.5);
-  const auto blocks =
-      static_cast<double>(rig.tally().tenants[kSlow].prefetch_bytes - before) / kWireBlockBytes;
-  EXPECT_GE(blocks * kWireBlockBytes * 8 / 3.1e9, 0.85 * kRack.gbps / 4);
-}
-
-// A block takes 400 us there, and a round trip 50 to 250.
-TEST(NarrowPath, KeepsBothPromisesThroughItsTriesAndIsFoundToRecover) {
-  constexpr double kGbps = 0.08;
-  SixRivals rig(kOneMachine);
-  rig.run_for(200 * kMillisecond);
-  rig.server_hop(0).limit(kGbps, kBucketBytes);
-  const SixRivals::Outcome outcome = rig.watch(kSecond, 30 * kSecond, kGbps);
-  EXPECT_LE(outcome.p99_ratio, 1.5);
-  EXPECT_LE(outcome.share_error, 0.1);
-  EXPECT_GE(outcome.used, 0.94);
-  EXPECT_GE(outcome.least_bin, 0.8);  // Each try ends in a pause that fills the bucket again.
-  rig.server_hop(0).limit(2 * kOneMachine.gbps, kBucketBytes);
-  expect_promises_kept(rig.watch(9 * kSecond, kSecond, kOneMachine.gbps));
-}
-
-TEST(PathRate, NoiseCannotWearAHeldRateDownForEver) {
-  PathRate rate;
-  rate.queued(0.01, true);
-  while (rate.bytes_per_ns() < 0.01) rate.carried(10'000, kMillisecond);
-  rate.queued(0.01, true);
-  int queues = 0;
-  for (; rate.is_held() && queues < 100; ++queues) rate.queued(rate.bytes_per_ns(), true);
-  EXPECT_EQ(queues, 4);
-  EXPECT_GT(rate.bytes_per_ns(), 0.0075);
-}
-
-TEST(PathRate, ForgetsAMistakeWithinATenthOfASecond) {
-  PathRate rate;
-  rate.queued(0.1);
-  for (int ms = 0; ms < 100; ++ms) {
-    rate.carried(static_cast<std::uint64_t>(rate.bytes_per_ns() * kMillisecond), kMillisecond);
-  }
-  EXPECT_GT(rate.bytes_per_ns(), 0.5);
-}
-
-TEST(PathRate, OutlastsAQuietSpellOnlyOnceItIsConfirmed) {
-  PathRate rate;
-  rate.queued(0.1);
-  rate.carried(kBlockBytes, kSecond);
-  EXPECT_EQ(rate.bytes_per_ns(), 0);
-  for (int queues = 0; queues < 4; ++queues) {
-    rate.queued(0.1);
-    while (rate.bytes_per_ns() < 0.1) rate.carried(100'000, kMillisecond);
-  }
-  rate.carried(kBlockBytes, 5 * kSecond);
-  EXPECT_NEAR(rate.bytes_per_ns(), 0.1, 0.01);
-  rate.carried(kBlockBytes, 600 * kSecond);
-  EXPECT_EQ(rate.bytes_per_ns(), 0);
-}
-
-TEST(PeerDelay, TakesNoDriftOrWrapOfAClockForLag) {
-  constexpr Nanos kRoundTripNs = 100 * kMicrosecond;
-  std::uint32_t leg_us = ~0U - 500;
-  PeerDelay delay({kRoundTripNs, leg_us}, 0, 0);
-  for (int i = 0; i < 1000; ++i) EXPECT_EQ(delay.add({kRoundTripNs, ++leg_us}, kSecond), 0);
-  EXPECT_EQ(delay.add({kRoundTripNs + kMillisecond, leg_us}, kSecond), 0);
-  EXPECT_EQ(delay.add({kRoundTripNs + kMillisecond, leg_us + 1000}, kSecond), kMillisecond);
-}
-
-TEST(PathWatch, AsksASilentPeerOnlyAFewTimesAndIgnoresAnswersToNoQuestion) {
-  PathWatch watch(PathWatch::End::kSending);
-  watch.heard(1, kSecond);
-  std::uint64_t asked = 0;
-  for (std::uint64_t ms = 1000; ms < 2000; ++ms) {
-    const auto now = static_cast<Nanos>(ms) * kMillisecond;
-    asked += watch.ask(Lane::kBulk, ms * 1'000'000, now) ? 1 : 0;
-    watch.answered({2, ms % 8}, 0, 0, now);
-  }
-  EXPECT_EQ(asked, 4);
-  EXPECT_EQ(watch.limit().bytes_per_ns, 0);
+  constexpr TenantId kSlow = 2;
+  const auto waits = [](RivalRig& rig) {
+    rig.node_hop(kSlow).limit(kRack.gbps / 4, kWireBurstBytes);
+    rig.run_for(5 * kSecond);
+    return rig.take_waits();
+  };
+  RivalRig rig(kRack, true, 1, kSlow);
+  RivalRig idle(kRack, false, 1, kSlow);
+  EXPECT_LE(ratio_at(0.99, waits(rig), waits(idle)), 1.5);
+  const auto bytes = static_cast<double>(rig.tally().tenants[kSlow].prefetch_bytes);
+  EXPECT_GE(bytes * 8 / 5e9, 0.7 * kRack.gbps / 4);  // The probe takes another 16%.
 }
 
 // Lag as it was measured between hosts with more busy threads than cores: a median of 110 us,
 // and 2 ms for one echo in a hundred.
-TEST(PathWatch, TakesBusyHostsForNoSlowPath) {
+TEST(RateControl, TakesBusyHostsForNoSlowPath) {
   constexpr Nanos kStepNs = 250 * kMicrosecond;
-  constexpr std::uint64_t kStepBytes = 4 * kBlockBytes;
   constexpr int kSteps = 120'000;
-  PathWatch watch(PathWatch::End::kSending);
+  RateControl control(1, false);
   std::mt19937_64 random(1);  // NOLINT(cert-msc*): runs must repeat.
   std::lognormal_distribution<> noise_ns(std::log(110e3), 1.25);
-  std::multimap<Nanos, PathWatch::Question> answers;
-  for (LinkId link = 1; link <= Witnesses::kMost; ++link) watch.heard(link, kSecond);
   int limited = 0;
-  for (int step = 0; step < kSteps; ++step) {
-    const Nanos now = kSecond + step * kStepNs;
-    while (!answers.empty() && answers.begin()->first <= now) {
-      const auto answer = answers.extract(answers.begin());
-      watch.answered(answer.mapped(), echo_stamp_us(answer.key()), 0, answer.key());
-    }
-    if (const auto question = watch.ask(Lane::kBulk, step * kStepBytes, now)) {
-      answers.emplace(now + static_cast<Nanos>(noise_ns(random)), *question);
-    }
-    const double limit_bytes = watch.limit().bytes_per_ns * kStepNs;
-    limited += limit_bytes > 0 && limit_bytes < 2 * kStepBytes ? 1 : 0;
+  for (Nanos now = kSecond; now < kSecond + kSteps * kStepNs; now += kStepNs) {
+    const auto bytes = static_cast<double>(now) / 2;
+    if (now % (3 * kMillisecond) == 0) control.witness(static_cast<Nanos>(noise_ns(random)));
+    control.add({now, bytes, static_cast<Nanos>(noise_ns(random)), 50 * kMicrosecond}, bytes, now);
+    limited += control.limit() > 0 ? 1 : 0;
   }
   EXPECT_LT(limited, kSteps / 50);
 }
 
-TEST(Pacer, HoldsBulkButNeverDemandToThePathsLimit) {
-  Pacer pacer(25);
-  pacer.observe(kSecond, {.path = {0.01, kMillisecond, kSecond + kMillisecond}});
-  EXPECT_EQ(pacer.bulk_room(), 0);
-  EXPECT_EQ(pacer.bulk_due(), kSecond + kMillisecond);
-  EXPECT_GT(pacer.demand_room(), 10);
-}
-
-TEST(Pacer, LeavesBulkTrafficAPartOfALimitThatDemandExceeds) {
-  const WireLoad limited{.path = {0.01, kMillisecond}};  // 2,400 blocks a second.
-  Pacer pacer(25);
-  std::uint32_t bulk = 0;
-  for (Nanos now = kSecond; now < 2 * kSecond; now += 200 * kMicrosecond) {
-    pacer.observe(now, limited);
-    const std::uint32_t room = pacer.bulk_room();
-    bulk += room / kWireBlockBytes;
-    pacer.spend(room);
-    pacer.spend(kWireBlockBytes);
+class QueueTest : public testing::Test {
+ protected:
+  // Traffic at 1 byte a nanosecond, on a path that carries this much.
+  void send(Nanos period, double served, bool is_witnessed = true) {
+    constexpr Nanos kStepNs = 250 * kMicrosecond;
+    for (const Nanos end = now_ + period; now_ < end && control_.paused_until() < now_;
+         now_ += kStepNs) {
+      lag_ns_ = std::max<Nanos>(lag_ns_ + static_cast<Nanos>(kStepNs * (1 / served - 1)), 0);
+      const auto bytes = static_cast<double>(now_);
+      control_.witness(is_witnessed ? lag_ns_ : 0);
+      control_.add({now_, bytes, lag_ns_, 50 * kMicrosecond}, bytes, now_);
+    }
   }
-  EXPECT_NEAR(bulk, 300, 50);
+
+  RateControl control_{1, false};
+  Nanos now_ = kSecond;
+  Nanos lag_ns_ = 0;
+};
+
+TEST_F(QueueTest, GivesItsRateAndAPauseThatDrainsIt) {
+  send(10 * kMillisecond, 1);
+  send(10 * kMillisecond, 0.4);
+  EXPECT_NEAR(control_.limit(), 0.965 * 0.4, 0.001);
+  EXPECT_NEAR(control_.paused_until() - now_, lag_ns_, 200 * kMicrosecond);
 }
 
-TEST(Pacer, SendsSingleBlocksOnlyWhereABatchWouldOutlastTwoRoundTrips) {
-  const auto batch = [](Nanos round_trip_ns) {
-    Pacer pacer(25);
-    pacer.observe(kSecond, {.path = {.bytes_per_ns = 0.01, .round_trip_ns = round_trip_ns}});
-    pacer.spend(pacer.bulk_room());
-    pacer.observe(pacer.bulk_due(),
-                  {.path = {.bytes_per_ns = 0.01, .round_trip_ns = round_trip_ns}});
-    return pacer.bulk_room() / kWireBlockBytes;
-  };
-  EXPECT_EQ(batch(50 * kMicrosecond), 1);
-  EXPECT_EQ(batch(kMillisecond), 3);
+TEST_F(QueueTest, ThatDelaysNoDemandSetsNoLimit) {
+  send(10 * kMillisecond, 1);
+  send(10 * kMillisecond, 0.4, false);
+  EXPECT_EQ(control_.limit(), 0);
 }
 
-TEST(Pacer, SoonForgivesWhatDemandSentBeyondThePathsLimit) {
-  const WireLoad limited{.path = {0.01, kMillisecond}};
-  Pacer pacer(25);
-  pacer.observe(kSecond, limited);
-  pacer.spend(10'000);
-  pacer.observe(kSecond + 20 * kMillisecond, limited);
-  EXPECT_LT(pacer.bulk_due(), kSecond + 50 * kMillisecond);
+TEST_F(QueueTest, ThatWasAMistakeIsForgottenWithinATenthOfASecond) {
+  send(10 * kMillisecond, 1);
+  send(10 * kMillisecond, 0.001);
+  EXPECT_GT(control_.limit(), 0.2);
+  now_ = control_.paused_until() + 1;
+  lag_ns_ = 0;
+  send(100 * kMillisecond, 1);
+  EXPECT_EQ(control_.limit(), 0);
 }
 
 }  // namespace

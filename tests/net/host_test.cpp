@@ -198,7 +198,6 @@ TEST_P(HostTest, TheEmulatedWireIsOneSlowQueueForBothLanes) {
     const LinkId link = server.received[0].link;
     for (int i = 0; i < 64; ++i) server.host->send(link, Lane::kBulk, Data{0, 0, block});
     EXPECT_EQ(server.host->wire(start).offered_bytes, 64 * wire_bytes(Data{}));
-    EXPECT_GT(server.host->wire(start).backlog_bytes, 47 * kBlockBytes);
     server.host->send(link, Lane::kDemand, Grant{});
   });
   ASSERT_TRUE(client.eventually([&] { return client.received.size() == 65; }));

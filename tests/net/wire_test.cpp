@@ -2,8 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include <deque>
+#include <set>
 
+#include "link/echo.h"
 #include "net/peer.h"
 #include "protocol/codec.h"
 #include "runtime/net/delay_line.h"
@@ -12,34 +13,6 @@ namespace ff::net {
 namespace {
 
 constexpr auto kSending = HostOptions::Contended::kSending;
-
-// Sends for a second, over a path of a tenth of the rate, to a peer that has sent `greeting`.
-double limit_after_overfilling(Wire& wire, bool is_remote, const Message& greeting) {
-  Connection peer(1, Lane::kDemand);
-  peer.is_remote = is_remote;
-  std::deque<std::pair<Nanos, std::uint64_t>> answers;
-  Nanos path_free_at = 0;
-  for (Nanos now = kSecond; now < 2 * kSecond; now += kMillisecond) {
-    wire.on_message(peer, greeting, now);
-    for (; !answers.empty() && answers.front().first <= now; answers.pop_front()) {
-      wire.on_message(peer, Echo{answers.front().second, true, echo_stamp_us(now)}, now);
-    }
-    if (const double limit = wire.load(now).path.bytes_per_ns; limit > 0) return limit;
-    wire.carry(Lane::kBulk, 100'000, now);
-    if (const auto question = wire.take_question(now)) {
-      answers.emplace_back(std::max(path_free_at, now), question->id);
-    }
-    if (now > kSecond + 100 * kMillisecond) {
-      path_free_at = std::max(path_free_at, now) + 10 * kMillisecond;
-    }
-  }
-  return 0;
-}
-
-TEST(Wire, LearnsARealPathsRateFromARemotePeer) {
-  Wire wire({.contended = kSending});
-  EXPECT_NEAR(limit_after_overfilling(wire, true, Renew{}), 0.01, 0.003);
-}
 
 TEST(DelayLine, DatesOnlyStampedFramesFromItsOwnHost) {
   constexpr Nanos kDelayNs = 2 * kMillisecond;
@@ -58,43 +31,40 @@ TEST(DelayLine, DatesOnlyStampedFramesFromItsOwnHost) {
   EXPECT_EQ(due(true, false, 0), kSecond + kDelayNs);
 }
 
-TEST(Wire, AsksNoControllerAndNoPeerOnItsOwnHost) {
-  Wire wire({.contended = kSending});
-  EXPECT_EQ(limit_after_overfilling(wire, false, Renew{}), 0);
-  Wire other({.contended = kSending});
-  EXPECT_EQ(limit_after_overfilling(other, true, MapUpdate{}), 0);
-}
-
-TEST(Wire, DemandAloneSendsFewEchoes) {
-  Wire wire({.contended = kSending});
-  Connection peer(1, Lane::kDemand);
-  peer.is_remote = true;
-  wire.on_message(peer, Renew{}, kSecond);
-  int echoes = 0;
+TEST(DelayLine, AddsJitterAndKeepsALaneInOrder) {
+  Wire wire({.contended = kSending, .jitter_ns = kMillisecond});
+  DelayLine line(wire, 0);
+  Connection peer(1, Lane::kBulk);
+  std::set<Nanos> delays;
   for (Nanos now = kSecond; now < 2 * kSecond; now += kMillisecond) {
-    wire.carry(Lane::kDemand, 100'000, now);
-    if (const auto question = wire.take_question(now)) {
-      wire.on_message(peer, Echo{question->id, true, echo_stamp_us(now)}, now);
-      ++echoes;
-    }
+    const Nanos before = peer.last_arrival;
+    EXPECT_TRUE(line.hold(peer, {}, now));
+    EXPECT_GE(peer.last_arrival, before);
+    delays.insert(peer.last_arrival - now);
   }
-  EXPECT_NEAR(echoes, 20, 3);
+  EXPECT_GT(delays.size(), 400);
+  EXPECT_GT(*delays.rbegin(), 3 * kMillisecond);
 }
 
-TEST(Wire, EchoesAreAnsweredAndReachNoMachine) {
+TEST(Wire, EchoesAreAnsweredOnTheirLaneAndOnlyAnswersReachAMachine) {
   const std::string address = free_address();
   Peer server(
       {.listen = address, .secret = "secret", .cpu = {.spin = false}, .contended = kSending});
   Peer client({.secret = "secret", .cpu = {.spin = false}});
   client.locked([&] {
     const LinkId link = client.host->connect(address);
-    client.host->send(link, Lane::kDemand, Echo{.id = 1});
-    client.host->send(link, Lane::kDemand, Renew{});
+    client.host->send(link, Lane::kBulk, Echo{.id = 1});
+    client.host->send(link, Lane::kBulk, Renew{});
   });
   ASSERT_TRUE(server.eventually([&] { return !server.received.empty(); }));
   server.locked([&] {
     EXPECT_TRUE(std::holds_alternative<Renew>(server.received[0].message));
     EXPECT_EQ(server.host->wire(0).offered_bytes, wire_bytes(Echo{}));
+  });
+  ASSERT_TRUE(client.eventually([&] { return !client.received.empty(); }));
+  client.locked([&] {
+    EXPECT_EQ(client.received[0].lane, Lane::kBulk);
+    EXPECT_TRUE(std::get<Echo>(client.received[0].message).is_answer);
   });
 }
 

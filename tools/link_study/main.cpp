@@ -55,7 +55,9 @@ void cost_and_wait(TenantId tenants) {
       scheduler->push(TrafficClass::kPrefetch, {.read = read}, now);
     }
     send.clear();
-    scheduler->pick(Lane::kBulk, now, wire, send, send);
+    if (const auto question = scheduler->pick(Lane::kBulk, now, wire, send, send)) {
+      scheduler->answered(question->link, question->echo, now + 1);
+    }
     for (std::size_t i = 0; i < send.size(); ++i) {
       turns += i == 0 || send[i].read.tenant != send[i - 1].read.tenant ? 1 : 0;
       if (send[i].read.tenant == tenants) {

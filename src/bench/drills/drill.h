@@ -19,6 +19,7 @@ struct DrillOptions {
   // it.
   Nanos slowdown = 0;
   double delay_us = 10;
+  double jitter_us = 0;
   double length = 1;  // Multiplies the time for which it measures.
 };
 
@@ -53,6 +54,7 @@ struct DrillCase {
 std::vector<DrillCase> flood_cases();
 std::vector<DrillCase> share_cases();
 std::vector<DrillCase> shrink_cases();
+std::vector<DrillCase> path_cases();
 std::vector<DrillCase> incast_cases();
 std::vector<DrillCase> faults_cases();
 

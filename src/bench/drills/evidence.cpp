@@ -56,7 +56,7 @@ Traffic traffic_in(const Timeline& timeline, const Periods& periods,
 
 P99Comparison::P99Comparison()
     : table_{.rows = {{"demand reads of", "count", "p50 off", "p50 on", "p99 off", "p99 on (us)",
-                       "ratio", "control"}}} {}
+                       "ratio", "control", "p99.9 off", "p99.9 on", "longest on"}}} {}
 
 void P99Comparison::add(const std::string& name, const std::vector<const Reader*>& readers,
                         const Slices& slices) {
@@ -74,8 +74,8 @@ void P99Comparison::add(const std::string& name, const std::vector<const Reader*
     return fmt::format("{:.1f}", waits.quantile_us(fraction));
   };
   table_.rows.push_back({name, std::to_string(on.count()), us(off, 0.5), us(on, 0.5), us(off, 0.99),
-                         us(on, 0.99), fmt::format("{:.2f}", ratio),
-                         fmt::format("{:.2f}", control)});
+                         us(on, 0.99), fmt::format("{:.2f}", ratio), fmt::format("{:.2f}", control),
+                         us(off, 0.999), us(on, 0.999), us(on, 1)});
 }
 
 void P99Comparison::report(double target, CaseResult& result) const {
@@ -109,6 +109,24 @@ void report_share_errors(const ShareErrors& errors, CaseResult& result) {
   result.figures.push_back({"large_share_error", errors.large, Better::kLower, {}, 0.03});
   result.figures.push_back(
       {"small_share_error_blocks", errors.small_blocks, Better::kLower, {}, 2});
+}
+
+void report_shares(const LinkRecord& record, const std::vector<Guest>& tenants,
+                   const std::vector<Prefetcher*>& jobs, const Periods& busy, CaseResult& result) {
+  const std::vector<Timeline> uses = uses_of_blocks_from(0, record.agents);
+  ShareErrors errors;
+  double backlogged = 1;
+  for (const Period& period : busy) {
+    std::vector<Claim> claims;
+    claims.reserve(tenants.size());
+    for (const Guest& tenant : tenants) {
+      claims.push_back({tenant.id, tenant.weight, period.from, period.until});
+    }
+    errors.merge(ShareLedger(record.servers[0], uses, claims).errors());
+    backlogged = std::min(backlogged, backlogged_part(jobs, period));
+  }
+  report_share_errors(errors, result);
+  result.figures.push_back(backlog_figure(backlogged));
 }
 
 LinePlot traffic_plot(const std::string& title, const Timeline& timeline, Nanos origin) {

@@ -4,6 +4,7 @@
 #include "base/histogram.h"
 #include "bench/drills/actors.h"
 #include "bench/drills/drill.h"
+#include "bench/link_recorder.h"
 #include "checkers/share.h"
 
 namespace ff {
@@ -54,6 +55,9 @@ Figure utilization_figure(double utilization);
 double backlogged_part(const std::vector<Prefetcher*>& jobs, Period claim);
 Figure backlog_figure(double part);
 void report_share_errors(const ShareErrors& errors, CaseResult& result);
+// On the link of server 0, for tenants whose jobs were backlogged in each of these periods.
+void report_shares(const LinkRecord& record, const std::vector<Guest>& tenants,
+                   const std::vector<Prefetcher*>& jobs, const Periods& busy, CaseResult& result);
 
 LinePlot traffic_plot(const std::string& title, const Timeline& timeline, Nanos origin);
 LinePlot p99_plot(const std::vector<const Reader*>& readers, Period whole, Nanos bin_ns);

@@ -57,7 +57,7 @@ class Shrink {
     }
     comparison.report(1.5, result);
     result.figures.push_back(utilization_figure(utilization));
-    report_shares(busy, result);
+    report_shares(stage_.record(), tenants_, jobs_, busy, result);
     report_settling(result);
     return result;
   }
@@ -82,23 +82,6 @@ class Shrink {
   std::vector<Spell> control_;
 
  private:
-  void report_shares(const Periods& busy, CaseResult& result) const {
-    const std::vector<Timeline> uses = uses_of_blocks_from(0, stage_.record().agents);
-    ShareErrors errors;
-    double backlogged = 1;
-    for (const Period& period : busy) {
-      std::vector<Claim> claims;
-      claims.reserve(tenants_.size());
-      for (const Guest& tenant : tenants_) {
-        claims.push_back({tenant.id, tenant.weight, period.from, period.until});
-      }
-      errors.merge(ShareLedger(link(), uses, claims).errors());
-      backlogged = std::min(backlogged, backlogged_part(jobs_, period));
-    }
-    report_share_errors(errors, result);
-    result.figures.push_back(backlog_figure(backlogged));
-  }
-
   // How far prefetch throughput in the bin is from what demand and rebuild left free.
   [[nodiscard]] double bin_error(const Spell& spell, Nanos from) const {
     const Traffic traffic = traffic_in(link(), {{from, from + bin_ns_}});

@@ -75,6 +75,7 @@ LocalOptions cluster_options(const DrillOptions& options, const StagePlan& plan,
                      .link = {plan.gbps / static_cast<double>(slowdown), !options.unprotected},
                      .emulate = true,
                      .delay_ns = static_cast<Nanos>(options.delay_us * kMicrosecond) * slowdown,
+                     .jitter_ns = static_cast<Nanos>(options.jitter_us * kMicrosecond) * slowdown,
                      .job_threads = plan.threads + 1};
   if (slowdown >= kSleepingSlowdown) {
     local.server_cpu = local.agent_cpu = {.bulk_threads = 0, .spin = false};
@@ -238,10 +239,12 @@ CaseResult Stage::result() const {
   const ClusterConfig& config = cluster_.config();
   CaseResult result;
   result.conditions = fmt::format(
-      "Real processes {} on {} cores: servers {}, nodes {}, {:g} Gb/s, {:g} us each way.",
+      "Real processes {} on {} cores: servers {}, nodes {}, {:g} Gb/s, {:g} us each way, {:g} us "
+      "of jitter.",
       slowdown_ == 1 ? "at full rate" : fmt::format("slowed {} times", slowdown_), usable_cores(),
       config.servers.size(), config.nodes.size(), gbps(),
-      static_cast<double>(config.delay_ns) / kMicrosecond);
+      static_cast<double>(config.delay_ns) / kMicrosecond,
+      static_cast<double>(config.jitter_ns) / kMicrosecond);
   double lost = 0;
   for (const Reader* reader : readers()) lost += static_cast<double>(reader->lost());
   result.figures = {{"link_gbps", gbps(), Better::kHigher, {}, kFullGbps},

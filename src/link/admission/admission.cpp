@@ -2,42 +2,52 @@
 
 #include <absl/container/btree_set.h>
 
+#include <array>
 #include <deque>
 
-#include "link/admission/intake.h"
+#include "base/invariant.h"
+#include "link/admission/arrivals.h"
 #include "link/admission/job_window.h"
 #include "link/admission/unprotected.h"
+#include "link/pacer.h"
 #include "link/shares.h"
-#include "link/turns.h"
 
 namespace ff {
 namespace {
 
-// A job that has had the node to itself for this long may queue as much as it likes, since that
-// delays nobody else, and keeps a busy thread from ever waiting.
-constexpr Nanos kSharedNs = 200 * kMillisecond;
 // A turn may overdraw the pacer, since each costs a send and the servers spread the answers out.
 constexpr std::uint32_t kSharedTurnBytes = 16 * kWireBlockBytes;
 constexpr std::uint32_t kLoneTurnBytes = 32 * kWireBlockBytes;
 
+// Whether more than one job, or tenant, has lately wanted the link.
+class Company {
+ public:
+  void note(std::uint64_t asker, Nanos now) {
+    if (std::exchange(last_, asker).value_or(asker) != asker) until_ = now + kMemoryNs;
+  }
+  [[nodiscard]] bool is_shared(Nanos now) const { return now < until_; }
+
+ private:
+  static constexpr Nanos kMemoryNs = 200 * kMillisecond;
+
+  std::optional<std::uint64_t> last_;
+  Nanos until_ = 0;
+};
+
 class FairAdmission final : public Admission {
  public:
-  FairAdmission(double gbps, std::uint64_t seed) : pacer_(gbps), seed_(mix(seed)) {}
+  FairAdmission(double gbps, std::uint64_t seed) : pacer_(gbps, false), seed_(mix(seed)) {}
 
   void add_job(JobId id, TenantId tenant) override {
     const Flow flow = shares_.flow_of(tenant);
-    if (flow >= ready_.size()) {
-      ready_.resize(flow + 1);
-      batchers_.resize(flow + 1);
-    }
+    for (Line& line : lines_) line.ready.resize(shares_.flows());
     jobs_[id] = {.flow = flow};
   }
 
   void remove_job(JobId id) override {
     const Job* job = find(id);
     if (job == nullptr) return;
-    std::erase(ready_[job->flow], id);
-    std::erase(batchers_[job->flow], id);
+    for (Line& line : lines_) std::erase(line.ready[job->flow], id);
     pauses_.erase({job->paused_until, id});
     jobs_.erase(id);
   }
@@ -45,132 +55,160 @@ class FairAdmission final : public Admission {
   void offer(JobId id, Nanos now, TrafficClass traffic) override {
     Job* job = find(id);
     if (job == nullptr) return;
-    if (traffic == TrafficClass::kBatch) {
-      if (std::exchange(job->batching, true)) return;
-      batchers_[job->flow].push_back(id);
-      return batch_order_.wake(job->flow, shares_.demand_weight(job->flow),
-                               pacer_.bytes_in(kCreditNs));
-    }
-    job->offering = true;
-    enqueue(id, *job, now);
+    now_ = std::max(now_, now);
+    tenants_.note(job->flow, now);
+    job->askers[index_of(traffic)].has_more = true;
+    enqueue(id, *job, traffic);
   }
 
-  std::optional<Turn> next(Nanos now, WireLoad wire) override {
-    now_ = now;
-    pacer_.observe(now, wire);
-    end_pauses(now);
-    while (!batch_order_.empty() && pacer_.batch_room() > 0) {
-      const std::deque<JobId>& jobs = batchers_[batch_order_.front()];
-      if (!jobs.empty()) return Turn{jobs.front(), TrafficClass::kBatch, kSharedTurnBytes};
-      batch_order_.served(batch_order_.front(), 0, false);
-    }
-    while (!order_.empty() && pacer_.bulk_room() > 0 && now >= intake_.due()) {
-      const std::deque<JobId>& ready = ready_[order_.front()];
-      if (ready.empty()) {
-        order_.served(order_.front(), 0, false);
-        continue;
-      }
-      Job& job = *find(ready.front());
-      if (job.may_ask()) {
-        const std::uint32_t most = now < shared_until_ ? kSharedTurnBytes : kLoneTurnBytes;
-        return Turn{ready.front(), TrafficClass::kPrefetch,
-                    turn_bytes(order_.share(job.flow), pacer_, std::min(most, job.window.room()))};
-      }
-      end_turn(job, 0, now);  // A drop came while it waited.
-    }
-    return std::nullopt;
+  std::optional<Turn> next(Nanos now) override {
+    now_ = std::max(now_, now);
+    pacer_.advance(now_);
+    end_pauses();
+    // A lone tenant's batches can wait at the servers or on the wire as well as here.
+    if (pacer_.bulk_room() == 0 && tenants_.is_shared(now_)) return std::nullopt;
+    if (const auto turn = next_in(TrafficClass::kBatch)) return turn;
+    return pacer_.bulk_room() > 0 ? next_in(TrafficClass::kPrefetch) : std::nullopt;
   }
 
   void asked(const Turn& turn, std::uint32_t bytes, Nanos now) override {
-    Job& job = *find(turn.job);
-    pacer_.spend(bytes);
-    if (turn.traffic == TrafficClass::kBatch) {
-      std::deque<JobId>& jobs = batchers_[job.flow];
-      job.batching = bytes >= turn.bytes;
-      if (job.batching) jobs.push_back(jobs.front());
-      jobs.pop_front();
-      return batch_order_.served(job.flow, bytes, !jobs.empty());
-    }
-    job.window.asked(bytes, now - job.ready_since);
-    job.offering = bytes >= turn.bytes;
-    if (turn.job != std::exchange(last_asker_, turn.job)) shared_until_ = now + kSharedNs;
-    if (now < shared_until_) intake_.asked(bytes / kWireBlockBytes, now);
-    end_turn(job, bytes, now);
+    now_ = std::max(now_, now);
+    pacer_.spend(Lane::kBulk, static_cast<double>(bytes) - turn.bytes);
+    Job* job = find(turn.job);
+    if (job == nullptr) return;
+    Asker& asker = job->askers[index_of(turn.traffic)];
+    FF_ASSERT(asker.place == Place::kInTurn);
+    asker.place = Place::kNowhere;
+    asker.has_more |= bytes >= turn.bytes;
+    if (turn.traffic == TrafficClass::kPrefetch) job->window.asked(bytes, now_ - asker.since);
+    jobs_asking_.note(turn.job, now_);
+    tenants_.note(job->flow, now_);
+    Line& line = lines_[index_of(turn.traffic)];
+    enqueue(turn.job, *job, turn.traffic);
+    wake(job->flow, turn.traffic);
+    line.order.served(job->flow, bytes, !line.ready[job->flow].empty());
   }
 
   void answered(const Answer& answer, Nanos now) override {
-    const JobId id = answer.job;
-    now_ = now;
-    if (!answer.dropped) pacer_.landed(answer.bytes);
-    Job* job = find(id);
-    if (job == nullptr || answer.traffic == TrafficClass::kBatch) return;
-    if (!answer.dropped) {
-      job->window.arrived(answer.bytes, answer.round_trip_ns, now);
-    } else if (const Nanos mean_ns = job->window.dropped(answer.bytes, answer.round_trip_ns, now);
-               mean_ns > 0) {
-      pause(id, *job, now + jittered(mean_ns));
+    now_ = std::max(now_, now);
+    if (answer.traffic == TrafficClass::kDemand && !answer.dropped) {
+      pacer_.advance(now_);
+      pacer_.spend(Lane::kDemand, answer.bytes);
     }
-    enqueue(id, *job, now);
+    if (!answer.dropped) arrivals_.add(answer, jobs_asking_.is_shared(now), pacer_.control(), now);
+    Job* job = answer.traffic == TrafficClass::kPrefetch ? find(answer.job) : nullptr;
+    if (job == nullptr) return;
+    if (!answer.dropped) {
+      job->window.arrived(answer, now);
+    } else if (const Nanos mean_ns = job->window.dropped(answer, now); mean_ns > 0) {
+      pause(answer.job, *job, now + jittered(mean_ns));
+    }
+    enqueue(answer.job, *job, TrafficClass::kPrefetch);
   }
 
-  void lagged(Nanos lag_ns, Nanos now) override { intake_.arrived(lag_ns, now); }
-
   [[nodiscard]] Nanos next_due() const override {
-    if (!batch_order_.empty()) return pacer_.batch_due();
-    return std::min(order_.empty() ? kNever : std::max(pacer_.bulk_due(), intake_.due()),
+    const auto waits = [&](TrafficClass traffic) {
+      return !lines_[index_of(traffic)].order.empty();
+    };
+    if (waits(TrafficClass::kBatch)) return tenants_.is_shared(now_) ? pacer_.bulk_due() : now_;
+    return std::min(waits(TrafficClass::kPrefetch) ? pacer_.bulk_due() : kNever,
                     pauses_.empty() ? kNever : pauses_.begin()->first);
   }
 
   void set_weights(const std::vector<TenantWeight>& weights) override {
     shares_.set_weights(weights);
-    for (Flow flow = 0; flow < shares_.flows(); ++flow) {
-      batch_order_.reweigh(flow, shares_.demand_weight(flow));
-      order_.reweigh(flow, shares_.prefetch_weight(flow));
+    for (const TrafficClass traffic : {TrafficClass::kBatch, TrafficClass::kPrefetch}) {
+      for (Flow flow = 0; flow < shares_.flows(); ++flow) {
+        lines_[index_of(traffic)].order.reweigh(flow, shares_.weight(flow, traffic));
+      }
     }
   }
-  void settle(const Usage& usage, Nanos now) override { shares_.settle(usage, now, order_); }
+  void settle(const Usage& usage, Nanos now) override {
+    shares_.settle(usage, now, lines_[index_of(TrafficClass::kPrefetch)].order);
+  }
 
   [[nodiscard]] float pressure(JobId id) const override {
     const auto found = jobs_.find(id);
     return found == jobs_.end() ? 0 : found->second.window.pressure(now_);
   }
+  [[nodiscard]] double limit_bytes_per_ns() const override { return pacer_.control().limit(); }
 
  private:
+  enum class Place : std::uint8_t { kNowhere, kInLine, kInTurn };
+
+  // One class of a job's requests.
+  struct Asker {
+    bool has_more = false;
+    Place place = Place::kNowhere;
+    Nanos since = 0;  // In line.
+  };
   struct Job {
     Flow flow = 0;
-    bool batching = false;  // It is in batchers_.
-    bool offering = false;
-    bool ready = false;  // It is in ready_.
-    Nanos ready_since = 0;
+    std::array<Asker, 2> askers;
+    // Only prefetches have these. A job's batches are bounded by its readers.
     Nanos paused_until = 0;  // Nonzero while it is in pauses_.
     JobWindow window;
 
-    [[nodiscard]] bool may_ask() const {
-      return offering && paused_until == 0 && window.room() > 0;
+    [[nodiscard]] std::uint32_t room(TrafficClass traffic) const {
+      if (traffic == TrafficClass::kBatch) return kLoneTurnBytes;
+      return paused_until == 0 ? window.room() : 0;
     }
   };
+  // One class. Tenants take turns by weight, and a tenant's jobs take its turns in rotation.
+  struct Line {
+    FairQueue order;
+    std::vector<std::deque<JobId>> ready;  // By flow.
+  };
+
+  static std::size_t index_of(TrafficClass traffic) {
+    FF_ASSERT(traffic == TrafficClass::kBatch || traffic == TrafficClass::kPrefetch);
+    return traffic == TrafficClass::kBatch ? 0 : 1;
+  }
 
   Job* find(JobId id) {
     const auto found = jobs_.find(id);
     return found == jobs_.end() ? nullptr : &found->second;
   }
 
-  void enqueue(JobId id, Job& job, Nanos now) {
-    if (job.ready || !job.may_ask()) return;
-    job.ready = true;
-    job.ready_since = now;
-    ready_[job.flow].push_back(id);
-    order_.wake(job.flow, shares_.prefetch_weight(job.flow), pacer_.bytes_in(kCreditNs));
+  void wake(Flow flow, TrafficClass traffic) {
+    lines_[index_of(traffic)].order.wake(flow, shares_.weight(flow, traffic),
+                                         pacer_.credit_bytes());
   }
 
-  // A tenant's jobs take its turns in rotation.
-  void end_turn(Job& job, std::uint32_t bytes, Nanos now) {
-    std::deque<JobId>& ready = ready_[job.flow];
-    job.ready = job.may_ask();
-    job.ready_since = now;
-    if (job.ready) ready.push_back(ready.front());
-    ready.pop_front();
-    order_.served(job.flow, bytes, !ready.empty());
+  void enqueue(JobId id, Job& job, TrafficClass traffic) {
+    Asker& asker = job.askers[index_of(traffic)];
+    if (asker.place != Place::kNowhere || !asker.has_more || job.room(traffic) == 0) return;
+    asker.place = Place::kInLine;
+    asker.since = now_;
+    lines_[index_of(traffic)].ready[job.flow].push_back(id);
+    wake(job.flow, traffic);
+  }
+
+  std::optional<Turn> next_in(TrafficClass traffic) {
+    Line& line = lines_[index_of(traffic)];
+    while (!line.order.empty()) {
+      const Flow flow = line.order.front();
+      std::deque<JobId>& ready = line.ready[flow];
+      if (ready.empty()) {
+        line.order.served(flow, 0, false);
+        continue;
+      }
+      const JobId id = ready.front();
+      ready.pop_front();
+      Job& job = jobs_.at(id);
+      Asker& asker = job.askers[index_of(traffic)];
+      FF_ASSERT(asker.place == Place::kInLine && asker.has_more);
+      asker.place = Place::kNowhere;
+      if (job.room(traffic) == 0) continue;  // A drop came while it waited.
+      asker.place = Place::kInTurn;
+      asker.has_more = false;
+      const std::uint32_t most = jobs_asking_.is_shared(now_) ? kSharedTurnBytes : kLoneTurnBytes;
+      const std::uint32_t bytes = pacer_.turn_bytes(
+          line.order.share(flow), std::min({most, job.room(traffic), pacer_.longest_turn_bytes()}));
+      pacer_.spend(Lane::kBulk, bytes);
+      return Turn{id, traffic, bytes};
+    }
+    return std::nullopt;
   }
 
   // From half to one and a half times the mean, so that jobs dropped together return apart.
@@ -184,29 +222,26 @@ class FairAdmission final : public Admission {
     pauses_.insert({until, id});
   }
 
-  void end_pauses(Nanos now) {
-    while (!pauses_.empty() && pauses_.begin()->first <= now) {
+  void end_pauses() {
+    while (!pauses_.empty() && pauses_.begin()->first <= now_) {
       const JobId id = pauses_.begin()->second;
       pauses_.erase(pauses_.begin());
-      Job& job = *find(id);
+      Job& job = jobs_.at(id);
       job.paused_until = 0;
-      enqueue(id, job, now);
+      enqueue(id, job, TrafficClass::kPrefetch);
     }
   }
 
   Shares shares_;
   Pacer pacer_;
-  Intake intake_;
-  JobId last_asker_ = 0;
-  Nanos shared_until_ = 0;
-  FairQueue batch_order_;
-  std::vector<std::deque<JobId>> batchers_;  // By flow.
-  FairQueue order_;
-  std::vector<std::deque<JobId>> ready_;  // By flow.
+  Arrivals arrivals_;
+  Company jobs_asking_;
+  Company tenants_;
+  std::array<Line, 2> lines_;
   absl::flat_hash_map<JobId, Job> jobs_;
   absl::btree_set<std::pair<Nanos, JobId>> pauses_;
   std::uint64_t seed_;
-  Nanos now_ = 0;
+  Nanos now_ = 0;  // The latest that any caller has given.
 };
 
 }  // namespace

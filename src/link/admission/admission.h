@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "link/link.h"
-#include "protocol/machine.h"
+#include "protocol/messages.h"
 
 namespace ff {
 
@@ -17,14 +17,16 @@ struct Turn {
   std::uint32_t bytes = 0;  // The turn's last request may overdraw this.
 };
 
-// The end of a request that was asked for in a turn.
+// The end of a request that was asked for in a turn, or of a single read (kDemand), which needs
+// none.
 struct Answer {
   JobId job = 0;
   TrafficClass traffic = TrafficClass::kPrefetch;
   std::uint32_t bytes = kWireBlockBytes;  // As it was counted when it was asked for.
   bool dropped = false;                   // It will never arrive.
   Nanos round_trip_ns = 0;
-  Nanos waited_ns = 0;  // The part of that which it spent in its server's scheduler.
+  Nanos waited_ns = 0;          // The part of that which it spent in its server's scheduler.
+  ServerId server = kNoServer;  // Who answered, if these times are those of the request's own lane.
 };
 
 class Admission {
@@ -36,20 +38,19 @@ class Admission {
   virtual void remove_job(JobId job) = 0;
   // The job has requests of this class waiting. Harmless if that is already known.
   virtual void offer(JobId job, Nanos now, TrafficClass traffic = TrafficClass::kPrefetch) = 0;
-  // Who may ask for how much now. The caller reports with `asked` before it calls again.
-  virtual std::optional<Turn> next(Nanos now, WireLoad wire) = 0;
+  // Who may ask for how much now. Each turn ends with `asked`, and several may be open.
+  virtual std::optional<Turn> next(Nanos now) = 0;
   // Fewer bytes than the turn allowed means that the job has no more of that class waiting.
   virtual void asked(const Turn& turn, std::uint32_t bytes, Nanos now) = 0;
   virtual void answered(const Answer& answer, Nanos now) = 0;
-  // A prefetch arrived on the bulk lane, this much later than an idle path would have brought it
-  // once the server had picked it. See IdlePath.
-  virtual void lagged(Nanos lag_ns, Nanos now) = 0;
   [[nodiscard]] virtual Nanos next_due() const = 0;
 
   virtual void set_weights(const std::vector<TenantWeight>& weights) = 0;
   virtual void settle(const Usage& usage, Nanos now) = 0;
   // From 0, idle links, to 1, the job's prefetches being held back or dropped.
   [[nodiscard]] virtual float pressure(JobId job) const = 0;
+  // What the node's path has been found to carry. 0: at least the configured rate.
+  [[nodiscard]] virtual double limit_bytes_per_ns() const { return 0; }
 };
 
 std::unique_ptr<Admission> make_admission(const LinkOptions& options, std::uint64_t seed);

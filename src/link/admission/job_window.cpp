@@ -9,9 +9,10 @@ constexpr float kLeastBlocks = 16;
 // A job with a tiny share keeps fewer, or they would wait at the server until they were dropped.
 constexpr float kFewestBlocks = 2;
 constexpr Nanos kLongestQueueNs = 60 * kMillisecond;
-constexpr float kMostBlocks = 2048;
+constexpr float kMostBlocks = 16384;
 constexpr std::uint32_t kBatchBlocks = 16;
-constexpr Nanos kQueueTargetNs = 2 * kMillisecond;
+constexpr Nanos kQueueTargetNs = 10 * kMillisecond;
+constexpr Nanos kQueueTargetTrips = 8;  // Longer paths stall for longer.
 constexpr Nanos kFirstPauseNs = 100 * kMicrosecond;
 constexpr Nanos kLongestPauseNs = 2 * kMillisecond;
 // A wait this long is full pressure. It is many round trips, so guesses would come too late.
@@ -34,27 +35,28 @@ void JobWindow::asked(std::uint32_t bytes, Nanos held_ns) {
   held_ns_ = held_ns;
 }
 
-void JobWindow::arrived(std::uint32_t bytes, Nanos round_trip_ns, Nanos now) {
-  const float blocks = static_cast<float>(bytes) / kWireBlockBytes;
-  least_round_trip_ns_ = std::min(least_round_trip_ns_, round_trip_ns);
-  const Nanos queued_ns = round_trip_ns - least_round_trip_ns_;
-  if (queued_ns > std::max(kQueueTargetNs, least_round_trip_ns_)) {
+void JobWindow::arrived(const Answer& answer, Nanos now) {
+  const float blocks = static_cast<float>(answer.bytes) / kWireBlockBytes;
+  least_round_trip_ns_ = std::min(least_round_trip_ns_, answer.round_trip_ns);
+  const Nanos queued_ns = answer.round_trip_ns - least_round_trip_ns_;
+  if (answer.waited_ns > kQueueTargetNs + kQueueTargetTrips * least_round_trip_ns_ ||
+      queued_ns > kLongestQueueNs) {
     limit_ = std::max(least_limit(queued_ns), limit_ - blocks / 4);
   } else if (2 * static_cast<float>(in_flight_bytes_) >= limit_ * kWireBlockBytes ||
              limit_ < JobWindow().limit_) {
     limit_ = std::min(kMostBlocks, limit_ + blocks);
   }
-  in_flight_bytes_ -= std::min(in_flight_bytes_, bytes);
+  in_flight_bytes_ -= std::min(in_flight_bytes_, answer.bytes);
   pause_ns_ = 0;
   note_wait(queued_ns + held_ns_, now);
 }
 
-Nanos JobWindow::dropped(std::uint32_t bytes, Nanos round_trip_ns, Nanos now) {
-  in_flight_bytes_ -= std::min(in_flight_bytes_, bytes);
+Nanos JobWindow::dropped(const Answer& answer, Nanos now) {
+  in_flight_bytes_ -= std::min(in_flight_bytes_, answer.bytes);
   note_wait(kFullPressureNs, now);
-  if (now - round_trip_ns < paused_at_) return 0;
+  if (now - answer.round_trip_ns < paused_at_) return 0;
   paused_at_ = now;
-  limit_ = std::max(least_limit(round_trip_ns), limit_ / 2);
+  limit_ = std::max(least_limit(answer.round_trip_ns), limit_ / 2);
   pause_ns_ = std::clamp(2 * pause_ns_, kFirstPauseNs, kLongestPauseNs);
   return pause_ns_;
 }

@@ -1,21 +1,22 @@
 // Bounds one job's prefetches in flight, and notices when its links are busy.
 #pragma once
 
-#include "link/link.h"
+#include "link/admission/admission.h"
 
 namespace ff {
 
 // The window does not set a job's rate: servers do, and for that they need some of its requests
-// waiting. It keeps a few milliseconds' worth there, which outlasts a hiccup at either end, and
-// leaves the rest at the node, where they can still be changed or dropped for free.
+// waiting. It keeps enough there to outlast a stall of the path or of either host, and leaves the
+// rest at the node, where they can still be changed or dropped for free. It goes by the time that
+// servers say they held each request, so that delay on the path can't pass for that queue.
 class JobWindow {
  public:
   // How many more bytes may be asked for. 0 until that is enough for a batch.
   [[nodiscard]] std::uint32_t room() const;
   void asked(std::uint32_t bytes, Nanos held_ns);
-  void arrived(std::uint32_t bytes, Nanos round_trip_ns, Nanos now);
+  void arrived(const Answer& answer, Nanos now);
   // Returns how long to pause on average: 0 if this drop is one of a bunch that has had its pause.
-  Nanos dropped(std::uint32_t bytes, Nanos round_trip_ns, Nanos now);
+  Nanos dropped(const Answer& answer, Nanos now);
   // From 0, nothing waits, to 1.
   [[nodiscard]] float pressure(Nanos now) const;
 

@@ -22,14 +22,16 @@ class UnprotectedAdmission final : public Admission {
   void offer(JobId job, Nanos /*now*/, TrafficClass traffic) override {
     update({job, traffic}, [](Asker& asker) { asker.offering = true; });
   }
-  std::optional<Turn> next(Nanos /*now*/, WireLoad /*wire*/) override {
+  std::optional<Turn> next(Nanos /*now*/) override {
     if (ready_.empty()) return std::nullopt;
-    return Turn{ready_.front().first, ready_.front().second, kTurnBytes};
+    const auto [job, traffic] = ready_.front();
+    ready_.pop_front();
+    askers_.at({job, traffic}).offering = false;
+    return Turn{job, traffic, kTurnBytes};
   }
   void asked(const Turn& turn, std::uint32_t bytes, Nanos /*now*/) override {
-    ready_.pop_front();
     update({turn.job, turn.traffic}, [&](Asker& asker) {
-      asker = {asker.in_flight_bytes + bytes, bytes >= turn.bytes, false};
+      asker = {asker.in_flight_bytes + bytes, asker.offering || bytes >= turn.bytes, false};
     });
   }
   void answered(const Answer& answer, Nanos /*now*/) override {
@@ -37,7 +39,6 @@ class UnprotectedAdmission final : public Admission {
       asker.in_flight_bytes -= std::min<std::uint64_t>(asker.in_flight_bytes, answer.bytes);
     });
   }
-  void lagged(Nanos /*lag_ns*/, Nanos /*now*/) override {}
   [[nodiscard]] Nanos next_due() const override { return ready_.empty() ? kNever : 0; }
 
   void set_weights(const std::vector<TenantWeight>& /*weights*/) override {}
@@ -50,7 +51,7 @@ class UnprotectedAdmission final : public Admission {
   struct Asker {
     std::uint64_t in_flight_bytes = 0;
     bool offering = false;
-    bool ready = false;
+    bool ready = false;  // In line, or in its turn.
   };
 
   template <typename Change>

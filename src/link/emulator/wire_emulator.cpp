@@ -10,7 +10,7 @@ double WireEmulator::uncapped_tokens_at(Nanos now) const {
 
 Nanos WireEmulator::carry(std::uint64_t bytes, Nanos now, Nanos late_ns) {
   const double tokens = uncapped_tokens_at(now);
-  tokens_ = std::min<double>(kBurstBytes, tokens);
+  tokens_ = std::min<double>(kWireBurstBytes, tokens);
   idle_bytes_ += tokens - tokens_;
   tokens_ -= static_cast<double>(bytes);
   if (late_ns > 0) {
@@ -27,10 +27,6 @@ Nanos WireEmulator::carry(std::uint64_t bytes, Nanos now, Nanos late_ns) {
 void WireEmulator::throttle(double gbps, Nanos now) {
   carry(0, now);
   ns_per_byte_ = 8 / gbps;
-}
-
-WireLoad WireEmulator::load(Nanos now) const {
-  return {offered_bytes_, static_cast<std::uint64_t>(std::max(0.0, -uncapped_tokens_at(now)))};
 }
 
 }  // namespace ff

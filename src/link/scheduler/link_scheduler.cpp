@@ -1,18 +1,17 @@
 #include "link/scheduler/link_scheduler.h"
 
-#include <deque>
-
+#include "base/invariant.h"
+#include "link/scheduler/echoes.h"
+#include "link/scheduler/tenant_queues.h"
 #include "link/scheduler/unprotected.h"
 #include "link/shares.h"
-#include "link/turns.h"
 
 namespace ff {
 namespace {
 
 // What may wait. A tenant's requests come from all its jobs on all nodes.
 constexpr std::size_t kDemandQueueBytes = 65536UL * kWireBlockBytes;
-constexpr std::size_t kPrefetchQueueBytes = 8192UL * kWireBlockBytes;
-constexpr std::size_t kQueueRequests = 65536;  // However small they are.
+constexpr std::size_t kPrefetchQueueBytes = 32768UL * kWireBlockBytes;
 // Lets a short burst of a quiet tenant's demand pass a tenant that never stops.
 constexpr double kDemandCreditBytes = 64 * kWireBlockBytes;
 constexpr std::size_t kLightQueueBlocks = 4;
@@ -30,62 +29,24 @@ constexpr double kRebuildArrearsBlocks = 32;
 constexpr std::uint32_t kArrearsTurnBlocks = 8;
 constexpr double kRebuiltPerPrefetch = 1.5;
 constexpr double kLongestLeadBlocks = 32;
+// What may have been picked and not yet sent. More was refused, or was a surcharge.
+constexpr double kUnsentBytes = 32 * kWireBlockBytes;
 // Bounds the time for which one pick holds the machine's lock.
 constexpr std::size_t kDropsPerPick = 64;
 
-class Queue {
- public:
-  // False if it is full.
-  bool push(const Transfer& transfer, std::size_t limit_bytes) {
-    if (bytes_ >= limit_bytes || transfers.size() >= kQueueRequests) return false;
-    bytes_ += transfer.bytes;
-    transfers.push_back(transfer);
-    return true;
-  }
-  Transfer take(const std::deque<Transfer>::iterator& at) {
-    const Transfer transfer = *at;
-    bytes_ -= transfer.bytes;
-    if (at == transfers.begin()) {
-      transfers.pop_front();
-    } else {
-      transfers.erase(at);
-    }
-    return transfer;
-  }
-  Transfer pop() { return take(transfers.begin()); }
-  [[nodiscard]] bool empty() const { return transfers.empty(); }
-  [[nodiscard]] std::size_t size() const { return transfers.size(); }
-  [[nodiscard]] const Transfer& front() const { return transfers.front(); }
-
-  std::deque<Transfer> transfers;
-
- private:
-  std::size_t bytes_ = 0;
-};
-
-// One class of traffic: a queue for each tenant, and the order in which they are served.
-struct TenantQueues {
-  FairQueue order;
-  std::vector<Queue> waiting;
-
-  Queue& of(Flow flow) {
-    if (flow >= waiting.size()) waiting.resize(flow + 1);
-    return waiting[flow];
-  }
-};
-
 class FairScheduler final : public LinkScheduler {
  public:
-  explicit FairScheduler(double gbps) : pacer_(gbps) {}
+  explicit FairScheduler(double gbps) : pacer_(gbps, true) {}
 
   bool push(TrafficClass traffic, const Transfer& transfer, Nanos now) override {
+    FF_ASSERT(transfer.bytes > 0);
     if (traffic == TrafficClass::kRebuild) return push_rebuild(transfer, now);
     const Flow flow = shares_.flow_of(transfer.read.tenant);
     if (traffic == TrafficClass::kPrefetch) return push_prefetch(flow, transfer);
     TenantQueues& queues = traffic == TrafficClass::kDemand ? demand_ : batch_;
-    Queue& queue = queues.of(flow);
+    TransferQueue& queue = queues.of(flow);
     if (!queue.push(transfer, kDemandQueueBytes)) return false;
-    queues.order.wake(flow, shares_.demand_weight(flow), kDemandCreditBytes);
+    queues.order.wake(flow, shares_.weight(flow, TrafficClass::kDemand), kDemandCreditBytes);
     if (traffic == TrafficClass::kBatch) return true;
     ++all_demand_;
     if (queue.size() <= kLightQueueBlocks) ++light_demand_;
@@ -93,22 +54,22 @@ class FairScheduler final : public LinkScheduler {
   }
 
   bool withdraw(LinkId link, const Read& read, bool is_task) override {
-    Queue& queue = prefetch_.of(shares_.flow_of(read.tenant));
+    TransferQueue& queue = prefetch_.of(shares_.flow_of(read.tenant));
     // Ids rise on each link, so the search for one that has been sent ends early. But a relay
     // queues its reads in the order in which their blocks come.
     const bool is_in_order = read.place == kRootPlace;
-    const auto found = std::ranges::find_if(queue.transfers, [&](const Transfer& transfer) {
+    const auto found = std::ranges::find_if(queue, [&](const Transfer& transfer) {
       return transfer.link == link && (transfer.task != 0) == is_task &&
              (is_in_order ? transfer.read.id >= read.id : transfer.read.id == read.id);
     });
-    if (found == queue.transfers.end() || found->read.id != read.id) return false;
-    queue.take(found);
+    if (found == queue.end() || found->read.id != read.id) return false;
+    queue.erase(found);
     return true;
   }
 
   void expire_if(const std::function<bool(const Transfer&)>& matches) override {
-    for (Queue& queue : prefetch_.waiting) {
-      for (Transfer& transfer : queue.transfers) {
+    for (TransferQueue& queue : prefetch_.waiting) {
+      for (Transfer& transfer : queue) {
         if (matches(transfer)) transfer.deadline = 0;
       }
     }
@@ -116,22 +77,39 @@ class FairScheduler final : public LinkScheduler {
 
   [[nodiscard]] std::size_t waiting_demand() const override { return all_demand_; }
 
-  void pick(Lane lane, Nanos now, WireLoad wire, std::vector<Transfer>& send,
-            std::vector<Transfer>& dropped) override {
-    pacer_.observe(now, wire);
-    pacer_.defer_to_wire();
+  std::optional<Question> pick(Lane lane, Nanos now, WireLoad wire, std::vector<Transfer>& send,
+                               std::vector<Transfer>& dropped) override {
+    FF_ASSERT(demand_.is_in_order(now) && batch_.is_in_order(now) && prefetch_.is_in_order(now));
+    unspent_bytes_ +=
+        static_cast<double>(wire.offered_bytes - std::exchange(offered_bytes_, wire.offered_bytes));
+    pacer_.advance(now, std::max(unspent_bytes_, 0.0));
+    unspent_bytes_ = std::clamp(unspent_bytes_, -kUnsentBytes, 0.0);
     if (lane == Lane::kDemand) {
       pick_demand(send);
-    } else {
-      pick_bulk(now, send, dropped);
+      FF_ASSERT((all_demand_ == 0) == demand_.order.empty() && light_demand_ <= all_demand_);
+      return std::nullopt;
     }
+    const std::size_t first = send.size();
+    const double bytes_before = pacer_.all_bytes();
+    pick_bulk(now, send, dropped);
+    if (send.size() == first) return std::nullopt;
+    return echoes_.ask(send[first].link, pacer_.all_bytes() - bytes_before, pacer_, now);
   }
+
+  void answered(LinkId link, const Echo& echo, Nanos now) override {
+    echoes_.answered(link, echo, pacer_, now);
+  }
+  void closed(LinkId link) override {
+    echoes_.closed(link);
+    expire_if([&](const Transfer& transfer) { return transfer.link == link; });
+  }
+  [[nodiscard]] double limit_bytes_per_ns() const override { return pacer_.control().limit(); }
 
   [[nodiscard]] Nanos next_due(Lane lane) const override {
     if (lane == Lane::kDemand)
       return demand_.order.empty() ? kNever : pacer_.demand_due(demand_batch_bytes());
     if (is_batch_overdue()) return 0;
-    const Nanos due = batch_.order.empty() ? pacer_.bulk_due() : pacer_.batch_due();
+    const Nanos due = pacer_.bulk_due();
     if (!rebuild_.empty()) return std::min(due, rebuild_floor_at_);
     return batch_.order.empty() && prefetch_.order.empty() ? kNever : due;
   }
@@ -139,9 +117,9 @@ class FairScheduler final : public LinkScheduler {
   void set_weights(const std::vector<TenantWeight>& weights) override {
     shares_.set_weights(weights);
     for (Flow flow = 0; flow < shares_.flows(); ++flow) {
-      demand_.order.reweigh(flow, shares_.demand_weight(flow));
-      batch_.order.reweigh(flow, shares_.demand_weight(flow));
-      prefetch_.order.reweigh(flow, shares_.prefetch_weight(flow));
+      demand_.order.reweigh(flow, shares_.weight(flow, TrafficClass::kDemand));
+      batch_.order.reweigh(flow, shares_.weight(flow, TrafficClass::kDemand));
+      prefetch_.order.reweigh(flow, shares_.weight(flow, TrafficClass::kPrefetch));
     }
   }
   void settle(const Usage& usage, Nanos now) override {
@@ -151,12 +129,13 @@ class FairScheduler final : public LinkScheduler {
 
  private:
   bool push_prefetch(Flow flow, const Transfer& transfer) {
-    Queue& queue = prefetch_.of(flow);
+    TransferQueue& queue = prefetch_.of(flow);
     if (!queue.push(transfer, kPrefetchQueueBytes)) return false;
     if (queue.size() > 1) return true;
     next_links_.resize(prefetch_.waiting.size());
     next_links_[flow] = transfer.link;
-    prefetch_.order.wake(flow, shares_.prefetch_weight(flow), pacer_.bytes_in(kCreditNs));
+    prefetch_.order.wake(flow, shares_.weight(flow, TrafficClass::kPrefetch),
+                         pacer_.credit_bytes());
     return true;
   }
 
@@ -183,8 +162,8 @@ class FairScheduler final : public LinkScheduler {
            (fits_batch || light_demand_ > 0)) {
       light_demand_ -= std::min(light_demand_, 1U);
       const Flow flow = demand_.order.front();
-      Queue& queue = demand_.waiting[flow];
-      const std::uint32_t bytes = send_front(queue, send);
+      TransferQueue& queue = demand_.waiting[flow];
+      const std::uint32_t bytes = send_front(queue, send, Lane::kDemand);
       --all_demand_;
       if (!batch_.order.empty()) ++singles_since_batch_;
       demand_.order.served(flow, bytes, !queue.empty());
@@ -197,7 +176,7 @@ class FairScheduler final : public LinkScheduler {
     const std::size_t drop_limit = dropped.size() + kDropsPerPick;
     LinkId link = kNoLink;  // Of the last prefetch.
     if (is_batch_overdue()) batch_turn(kDemandBatchBlocks * kWireBlockBytes, send);
-    while (!batch_.order.empty() && pacer_.batch_room() > 0) batch_turn(pacer_.batch_room(), send);
+    while (!batch_.order.empty() && pacer_.bulk_room() > 0) batch_turn(pacer_.bulk_room(), send);
     while (pacer_.bulk_room() > 0 && dropped.size() < drop_limit) {
       const bool is_rebuilds_turn = now >= rebuild_cap_at_ && rebuild_lead_ <= 0;
       if (!rebuild_.empty() && (is_rebuilds_turn || prefetch_.order.empty())) {
@@ -218,7 +197,7 @@ class FairScheduler final : public LinkScheduler {
   }
 
   [[nodiscard]] Nanos floor_time_for(double blocks) const {
-    return pacer_.wire_time_for(blocks * kWireBlockBytes / kRebuildFloor);
+    return pacer_.time_for(blocks * kWireBlockBytes / kRebuildFloor);
   }
 
   void add_rebuild_lead(double blocks) {
@@ -229,7 +208,7 @@ class FairScheduler final : public LinkScheduler {
 
   void batch_turn(std::uint32_t room, std::vector<Transfer>& send) {
     const Flow flow = batch_.order.front();
-    Queue& queue = batch_.waiting[flow];
+    TransferQueue& queue = batch_.waiting[flow];
     std::uint32_t sent = 0;
     while (sent < room && !queue.empty()) sent += send_front(queue, send);
     batch_.order.served(flow, sent, !queue.empty());
@@ -252,14 +231,14 @@ class FairScheduler final : public LinkScheduler {
 
   [[nodiscard]] Flow next_prefetcher(LinkId link) const {
     if (link == kNoLink) return prefetch_.order.front();
-    return prefetch_.order.near_front(pacer_.bytes_in(kEarlyTurnNs),
+    return prefetch_.order.near_front(kEarlyTurnNs * pacer_.control().bytes_per_ns(),
                                       [&](Flow flow) { return next_links_[flow] == link; });
   }
 
   void prefetch_turn(Flow flow, Nanos now, std::vector<Transfer>& send,
                      std::vector<Transfer>& dropped, std::size_t drop_limit) {
-    Queue& queue = prefetch_.waiting[flow];
-    const std::uint32_t turn = turn_bytes(prefetch_.order.share(flow), pacer_, pacer_.bulk_room());
+    TransferQueue& queue = prefetch_.waiting[flow];
+    const std::uint32_t turn = pacer_.turn_bytes(prefetch_.order.share(flow), pacer_.bulk_room());
     std::uint32_t sent = 0;
     while (sent < turn && !queue.empty() && dropped.size() < drop_limit) {
       if (queue.front().deadline < now) {
@@ -273,15 +252,20 @@ class FairScheduler final : public LinkScheduler {
     add_rebuild_lead(-kRebuiltPerPrefetch * sent / kWireBlockBytes);
   }
 
-  std::uint32_t send_front(Queue& queue, std::vector<Transfer>& send) {
+  std::uint32_t send_front(TransferQueue& queue, std::vector<Transfer>& send,
+                           Lane lane = Lane::kBulk) {
     const std::uint32_t bytes = send.emplace_back(queue.pop()).bytes;
-    pacer_.spend(bytes);
-    pacer_.landed(bytes);
+    pacer_.spend(lane, bytes);
+    unspent_bytes_ -= bytes;
     return bytes;
   }
 
   Shares shares_;
   Pacer pacer_;
+  Echoes echoes_;
+  std::uint64_t offered_bytes_ = 0;
+  // On the wire, though never picked. Negative while what was picked has yet to be sent.
+  double unspent_bytes_ = 0;
   TenantQueues demand_;
   std::uint32_t all_demand_ = 0;    // Waiting.
   std::uint32_t light_demand_ = 0;  // Those of them that found their tenant's queue short.
@@ -289,7 +273,7 @@ class FairScheduler final : public LinkScheduler {
   std::uint32_t singles_since_batch_ = 0;  // Sent while a batch waited.
   TenantQueues prefetch_;
   std::vector<LinkId> next_links_;  // By flow: where its oldest prefetch goes. Only a hint.
-  Queue rebuild_;
+  TransferQueue rebuild_;
   Nanos rebuild_floor_at_ = 0;  // From then on, rebuild is below its floor.
   Nanos rebuild_cap_at_ = 0;    // Until then, it is at its cap.
   Nanos rebuild_served_at_ = 0;

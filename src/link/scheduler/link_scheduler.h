@@ -28,6 +28,13 @@ struct Transfer {
   }
 };
 
+// An echo for the server to send, ahead of what was picked with it.
+struct Question {
+  LinkId link = kNoLink;
+  Lane lane = Lane::kBulk;
+  Echo echo;
+};
+
 class LinkScheduler {
  public:
   virtual ~LinkScheduler() = default;
@@ -44,9 +51,16 @@ class LinkScheduler {
   // Appends what the lane should send now: kDemand on one, and the rest on the other. The
   // caller sends it all before it asks for that lane again. Prefetches past their deadline go to
   // `dropped`.
-  virtual void pick(Lane lane, Nanos now, WireLoad wire, std::vector<Transfer>& send,
-                    std::vector<Transfer>& dropped) = 0;
+  virtual std::optional<Question> pick(Lane lane, Nanos now, WireLoad wire,
+                                       std::vector<Transfer>& send,
+                                       std::vector<Transfer>& dropped) = 0;
   [[nodiscard]] virtual Nanos next_due(Lane lane) const = 0;
+  // A peer's answer to a question.
+  virtual void answered(LinkId /*link*/, const Echo& /*echo*/, Nanos /*now*/) {}
+  // Also ends the patience of the link's prefetches.
+  virtual void closed(LinkId /*link*/) {}
+  // What the path has been found to carry. 0: at least the configured rate.
+  [[nodiscard]] virtual double limit_bytes_per_ns() const { return 0; }
 
   virtual void set_weights(const std::vector<TenantWeight>& weights) = 0;
   virtual void settle(const Usage& usage, Nanos now) = 0;

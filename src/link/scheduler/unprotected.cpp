@@ -1,5 +1,6 @@
 #include "link/scheduler/unprotected.h"
 
+#include <algorithm>
 #include <deque>
 
 namespace ff {
@@ -24,24 +25,22 @@ class UnprotectedScheduler final : public LinkScheduler {
   // A prefetch keeps its place, even when a read is waiting for it.
   bool withdraw(LinkId /*link*/, const Read& /*read*/, bool /*is_task*/) override { return false; }
 
-  void pick(Lane lane, Nanos now, WireLoad wire, std::vector<Transfer>& send,
-            std::vector<Transfer>& /*dropped*/) override {
-    if (lane == Lane::kDemand) {
-      send.insert(send.end(), demand_.begin(), demand_.end());
-      demand_.clear();
-      return;
+  std::optional<Question> pick(Lane lane, Nanos now, WireLoad /*wire*/, std::vector<Transfer>& send,
+                               std::vector<Transfer>& /*dropped*/) override {
+    std::deque<Transfer>& queue = lane == Lane::kDemand ? demand_ : bulk_;
+    const bool is_full = lane == Lane::kBulk && next_due(lane) > now;
+    const std::size_t most = lane == Lane::kDemand ? queue.size() : kBatchBlocks;
+    for (std::size_t i = 0; !is_full && i < most && !queue.empty(); ++i) {
+      drained_at_ = std::max(drained_at_, now) + time_for(queue.front().bytes);
+      send.push_back(queue.front());
+      queue.pop_front();
     }
-    const double excess = static_cast<double>(wire.backlog_bytes) - kWireBufferBytes;
-    bulk_due_ = excess < 0 ? now : now + 1 + static_cast<Nanos>(excess / bytes_per_ns_);
-    for (std::uint32_t i = 0; excess < 0 && i < kBatchBlocks && !bulk_.empty(); ++i) {
-      send.push_back(bulk_.front());
-      bulk_.pop_front();
-    }
+    return std::nullopt;
   }
 
   [[nodiscard]] Nanos next_due(Lane lane) const override {
     if (lane == Lane::kDemand) return demand_.empty() ? kNever : 0;
-    return bulk_.empty() ? kNever : bulk_due_;
+    return bulk_.empty() ? kNever : drained_at_ - time_for(kWireBufferBytes);
   }
 
   void set_weights(const std::vector<TenantWeight>& /*weights*/) override {}
@@ -49,10 +48,14 @@ class UnprotectedScheduler final : public LinkScheduler {
   [[nodiscard]] double accuracy(TenantId /*tenant*/) const override { return 1; }
 
  private:
+  [[nodiscard]] Nanos time_for(double bytes) const {
+    return static_cast<Nanos>(bytes / bytes_per_ns_);
+  }
+
   double bytes_per_ns_;
   std::deque<Transfer> demand_;
   std::deque<Transfer> bulk_;
-  Nanos bulk_due_ = 0;
+  Nanos drained_at_ = 0;  // If the wire has its configured rate.
 };
 
 }  // namespace

@@ -10,8 +10,6 @@ namespace {
 // With fewer, one partition's threads keep up with the link, and more would only spin.
 constexpr std::size_t kJobsPerPartition = 4;
 
-constexpr bool kAdmissionHasOpenTurns = false;
-
 // By default their threads may take a quarter of the node's cores.
 std::size_t most_partitions(const CpuOptions& cpu) {
   if (cpu.partitions != 0) return cpu.partitions;
@@ -51,8 +49,7 @@ Partition& AgentRuntime::choose_partition() {
   const auto started = std::span(jobs_in_).first(partitions_.size());
   // Once a crowd has left, the few that come next gather in one again.
   auto chosen = std::ranges::find_if(started, [](auto jobs) { return jobs < kJobsPerPartition; });
-  if (chosen == started.end() && kAdmissionHasOpenTurns &&
-      started.size() < most_partitions(config_.agent_cpu)) {
+  if (chosen == started.end() && started.size() < most_partitions(config_.agent_cpu)) {
     add_partition();
   } else if (chosen == started.end()) {
     chosen = std::ranges::min_element(started);

@@ -42,6 +42,8 @@ nlohmann::json AgentRuntime::stats() {
   }
   const AgentCounters counters = this->counters();
   const WireLoad wire = look_at_wire(*partitions().front()).second;
+  const double limit_bytes_per_ns = partitions().front()->locked(
+      [](Agent& agent, Nanos /*now*/) { return agent.admission().limit_bytes_per_ns(); });
   nlohmann::json result{{"epoch", epoch()}};
   std::unique_lock lock(mutex_);
   auto holdings = holdings_;
@@ -69,8 +71,8 @@ nlohmann::json AgentRuntime::stats() {
                        {"write_seconds", histogram_json(tenant.write_times)},
                        {"demand_p99_us", demand_p99_us_[id]}});
   }
-  result.update({{"wire_bytes_total", wire.offered_bytes - wire.backlog_bytes},
-                 {"path_limit_bytes_per_second", wire.path.bytes_per_ns * kSecond},
+  result.update({{"wire_bytes_total", wire.offered_bytes},
+                 {"path_limit_bytes_per_second", limit_bytes_per_ns * kSecond},
                  {"invalidations_total", counters.invalidations},
                  {"voided_prefetches_total", counters.voided_prefetches},
                  {"write_retries_total", counters.write_retries},
@@ -82,7 +84,7 @@ nlohmann::json AgentRuntime::stats() {
 
 Tally AgentRuntime::tally() {
   const auto [now, wire] = look_at_wire(*partitions().front());
-  Tally tally{now, wire.offered_bytes - wire.backlog_bytes};
+  Tally tally{now, wire.offered_bytes};
   for (const auto& [of, use] : counters().use) {
     tally.tenants.push_back({.tenant = of.first,
                              .arrived_bytes = use.arrived_bytes,

@@ -48,19 +48,20 @@ class SharedAdmission::Seat final : public Admission, public WorkSource {
   void asked(const Turn& turn, std::uint32_t bytes, Nanos now) override {
     save(Asked{widen(turn), bytes}, now, true);
   }
-  void answered(const Answer& answer, Nanos now) override { save(widen(answer), now, true); }
-  void lagged(Nanos lag_ns, Nanos now) override { save(lag_ns, now, true); }
+  void answered(const Answer& answer, Nanos now) override {
+    save(widen(answer), now,
+         answer.traffic != TrafficClass::kDemand || saved_.size() >= kMostSavedUsages);
+  }
   void settle(const Usage& usage, Nanos now) override {
     save(usage, now, saved_.size() >= kMostSavedUsages);
   }
 
-  std::optional<Turn> next(Nanos now, WireLoad wire) override {
+  std::optional<Turn> next(Nanos now) override {
     now_ = now;
     std::unique_lock lock = catch_up();
-    if (wire.offered_bytes >= shared_.wire_.offered_bytes) shared_.wire_ = wire;
     absl::InlinedVector<Seat*, kMaxPartitions> sleepers;
     while (turns_.empty() && inner().next_due() <= shared_.now_) {
-      const auto turn = inner().next(shared_.now_, shared_.wire_);
+      const auto turn = inner().next(shared_.now_);
       if (!turn) break;
       Seat* seat = shared_.seats_[turn->job % kMaxPartitions];
       seat->turns_.push_back(*turn);
@@ -95,6 +96,11 @@ class SharedAdmission::Seat final : public Admission, public WorkSource {
     return known.value;
   }
 
+  [[nodiscard]] double limit_bytes_per_ns() const override {
+    const std::scoped_lock lock(shared_.mutex_);
+    return inner().limit_bytes_per_ns();
+  }
+
   // Taking the lock makes the host ask when work is due.
   bool poll(Nanos /*now*/) override {
     if (!has_turns_.load(std::memory_order_relaxed)) return false;
@@ -113,7 +119,7 @@ class SharedAdmission::Seat final : public Admission, public WorkSource {
     Turn turn;
     std::uint32_t bytes;
   };
-  using Report = std::variant<Offer, Asked, Answer, Nanos, Usage>;
+  using Report = std::variant<Offer, Asked, Answer, Usage>;
   struct Pressure {
     float value = 0;
     Nanos until = 0;
@@ -141,7 +147,6 @@ class SharedAdmission::Seat final : public Admission, public WorkSource {
                      [&](const Offer& offer) { inner().offer(offer.job, now, offer.traffic); },
                      [&](const Asked& asked) { inner().asked(asked.turn, asked.bytes, now); },
                      [&](const Answer& answer) { inner().answered(answer, now); },
-                     [&](Nanos lag_ns) { inner().lagged(lag_ns, now); },
                      [&](const Usage& usage) { inner().settle(usage, now); },
                  },
                  report);

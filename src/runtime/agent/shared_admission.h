@@ -31,9 +31,8 @@ class SharedAdmission {
   net::SpinMutex mutex_;
   const std::unique_ptr<Admission> admission_;
   std::array<Seat*, kMaxPartitions> seats_{};
-  // Each partition reads the clock and the wire before it gets the lock, so both may be behind.
+  // Each partition reads the clock before it gets the lock, so its own may be behind.
   Nanos now_ = 0;
-  WireLoad wire_;
   // The last to look watches the time of the next turn, and the others may sleep.
   alignas(kCacheLine) std::atomic<const Seat*> timekeeper_ = nullptr;
 };

@@ -102,7 +102,6 @@ constexpr auto kHelp = std::to_array<Help>({
     {"server_tenants_wasted_prefetches_total", "Prefetches that agents reported as wasted."},
     {"server_tenants_written_blocks_total", "Blocks written, as their primary."},
     {"server_used_blocks", "Blocks in its memory, backups included."},
-    {"server_wire_backlog_bytes", "Bytes that wait for its link."},
     {"server_wire_bytes_total", "Bytes that its link has carried out, headers included."},
 });
 

@@ -27,6 +27,7 @@ struct LocalOptions {
   LinkOptions link;
   bool emulate = false;  // Impose link.gbps and delay_ns on the wire.
   Nanos delay_ns = 0;
+  Nanos jitter_ns = 0;
   Nanos slowdown = 1;  // Stretches every timeout.
   // For each server and each node. 0: a part of this machine's memory.
   std::uint64_t capacity_blocks = 0;

@@ -98,6 +98,7 @@ ClusterConfig plan_cluster(const LocalOptions& options, const std::filesystem::p
                        .link = options.link,
                        .emulate = options.emulate,
                        .delay_ns = options.emulate ? options.delay_ns : 0,
+                       .jitter_ns = options.emulate ? options.jitter_ns : 0,
                        .server_cpu = cpus.server,
                        .agent_cpu = cpus.agent};
   const std::uint64_t capacity = options.capacity_blocks != 0

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "link/admission/intake.h"
+#include "link/idle_path.h"
 #include "protocol/machine.h"
 #include "runtime/net/inbox.h"
 #include "runtime/net/outbox.h"
@@ -48,9 +48,6 @@ struct Connection : std::enable_shared_from_this<Connection> {
   Nanos last_arrival = 0;
   std::optional<std::uint32_t> first_transit_us;
   IdlePath idle_path;
-
-  // For BacklogMeter.
-  std::atomic<std::uint64_t> counted_bytes = 0;
 };
 
 using ConnectionPtr = std::shared_ptr<Connection>;

@@ -4,10 +4,12 @@ namespace ff::net {
 
 bool DelayLine::hold(Connection& connection, const FrameHeader& header, Nanos now) {
   const Nanos set_out = set_out_at(connection, header, now);
-  const Nanos arrival = std::max(connection.last_arrival, set_out + header.wait_ns + delay_ns_);
+  const Nanos due = set_out + header.wait_ns + delay_ns_;
+  const Nanos arrival =
+      std::max(connection.last_arrival, due + wire_.jitter_ns(connection.link, due));
   connection.last_arrival = arrival;
   Frame frame{arrival, next_order_++, &connection, header.frame_bytes,
-              lateness(connection, header, set_out)};
+              lateness(connection, header, set_out + arrival - due)};
   if (arrival > now || connection.held_frames > 0) {
     travelling_.push(frame);
   } else if (frame.due = cross_own_wire(frame); frame.due > now) {

@@ -1,8 +1,8 @@
 // Holds one thread's received frames for as long as the emulated network would have taken.
 //
-// A frame *arrives* after the wait that its sender stamped on it and the one-way delay, both on top
-// of its real transit. It then queues for this host's own wire, if that is the contended end. Hosts
-// need no common clock.
+// A frame *arrives* after the wait that its sender stamped on it and the one-way delay with its
+// jitter, all on top of its real transit. It then queues for this host's own wire, if that is the
+// contended end. Hosts need no common clock.
 //
 // A thread that is held up at either end turns a steady flow into a burst that no real wire would
 // have seen. So a bulk frame is charged to this host's wire as of when it should have come.
@@ -50,7 +50,7 @@ class DelayLine {
 
   Nanos cross_own_wire(const Frame& frame) {
     if (!wire_.counts_receiving()) return frame.due;
-    return wire_.carry(frame.connection->lane, frame.bytes, frame.due, frame.late_ns);
+    return wire_.carry(frame.bytes, frame.due, frame.late_ns);
   }
   [[nodiscard]] Nanos set_out_at(const Connection& connection, const FrameHeader& header,
                                  Nanos now) const;

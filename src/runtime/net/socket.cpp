@@ -1,8 +1,9 @@
 #include "runtime/net/socket.h"
 
-#include <linux/sock_diag.h>
+#include <linux/pkt_sched.h>
 #include <netdb.h>
 #include <netinet/in.h>
+#include <netinet/ip.h>
 #include <netinet/tcp.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -125,11 +126,13 @@ std::string local_address(int socket) {
   return local.host + ":" + local.port;
 }
 
-std::size_t queued_bytes(int socket) {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> counts{};
-  socklen_t length = sizeof counts;
-  getsockopt(socket, SOL_SOCKET, SO_MEMINFO, counts.data(), &length);
-  return counts[SK_MEMINFO_WMEM_ALLOC];
+// Only one of the first two applies to the socket's family, and nothing depends on any of them.
+void mark_as_bulk(int socket) {
+  constexpr int kHighThroughput = IPTOS_DSCP_AF11;
+  constexpr int kPriority = TC_PRIO_BULK;
+  setsockopt(socket, IPPROTO_IP, IP_TOS, &kHighThroughput, sizeof kHighThroughput);
+  setsockopt(socket, IPPROTO_IPV6, IPV6_TCLASS, &kHighThroughput, sizeof kHighThroughput);
+  setsockopt(socket, SOL_SOCKET, SO_PRIORITY, &kPriority, sizeof kPriority);
 }
 
 void raise_descriptor_limit() {

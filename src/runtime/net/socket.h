@@ -21,9 +21,8 @@ bool is_remote(int socket);
 // longer. The kernel then has no need to probe a link on which leases are being renewed.
 void limit_silence(int socket, Nanos lease_ns, bool even_when_idle);
 std::string local_address(int socket);
-// The socket's bytes in this host's shared queues, the packet scheduler's and the device's. Bytes
-// that wait for the peer's window are not among them.
-std::size_t queued_bytes(int socket);
+// Lets a host or a network that has priorities send other traffic first.
+void mark_as_bulk(int socket);
 
 void raise_descriptor_limit();
 

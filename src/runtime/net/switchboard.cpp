@@ -1,5 +1,7 @@
 #include "runtime/net/switchboard.h"
 
+#include "link/echo.h"
+
 namespace ff::net {
 namespace {
 
@@ -29,9 +31,6 @@ Nanos Switchboard::lock(bool urgently) {
 }
 
 void Switchboard::unlock(Errands& errands) {
-  if (const auto question = wire_.take_question(now_)) {
-    queue(question->link, Lane::kDemand, Echo{question->id}, Custody::kCopied);
-  }
   for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
     const Nanos before = due(lane);
     const Nanos after = machine_ != nullptr ? machine_->next_due(lane) : kNever;
@@ -54,14 +53,11 @@ void Switchboard::unlock(Errands& errands) {
 void Switchboard::deliver(const Connection& connection, const Message& message) {
   if (machine_ == nullptr || !connection.is_open) return;
   errands_.moved_data |= !is_upkeep(message);
-  wire_.on_message(connection, message, now_);
   connector_.log().on_received(connection.link, message, now_);
-  if (const auto* echo = std::get_if<Echo>(&message); echo == nullptr) {
-    machine_->on_message(connection.link, connection.lane, message, now_);
-  } else if (!echo->is_answer) {
-    queue(connection.link, Lane::kDemand, Echo{echo->id, true, echo_stamp_us(now_)},
-          Custody::kCopied);
+  if (const auto answer = answer_to_echo(message, now_)) {
+    return queue(connection.link, connection.lane, *answer, Custody::kCopied);
   }
+  machine_->on_message(connection.link, connection.lane, message, now_);
 }
 
 void Switchboard::advance_if_due(Lane lane) {
@@ -116,7 +112,6 @@ LinkId Switchboard::connect(const std::string& address) {
 void Switchboard::close(LinkId link) {
   const auto entry = links_.extract(link);
   if (entry.empty()) return;
-  wire_.on_closed(link);
   connector_.log().on_closed(link);
   for (const ConnectionPtr& connection : entry.mapped()) {
     if (connection->is_lending) {
@@ -144,7 +139,7 @@ void Switchboard::queue(LinkId link, Lane lane, const Message& message, Custody 
   connector_.log().on_sent(link, message, now_);
   const Bytes block = encode(message, head_);
   const Nanos carried_at =
-      wire_.counts_sending() ? wire_.carry(lane, head_.size() + block.size(), now_) : now_;
+      wire_.counts_sending() ? wire_.carry(head_.size() + block.size(), now_) : now_;
   if (wire_.is_emulated()) stamp_times(head_, now_, carried_at - now_);
   connection->outbox.push(head_, block, custody);
   if (custody != Custody::kCopied && !std::exchange(connection->is_lending, true)) {

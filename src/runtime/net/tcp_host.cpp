@@ -100,7 +100,7 @@ class TcpHost final : public Host {
   }
   void recall() override { board_.recall(); }
   [[nodiscard]] bool is_demand_waiting() const override { return board_.is_wanted(); }
-  WireLoad wire(Nanos now) override { return wire_.load(now); }
+  WireLoad wire(Nanos /*now*/) override { return wire_.load(); }
 
  private:
   Worker* add_worker(const Worker::Options& options) {

@@ -33,7 +33,6 @@ Worker::Worker(Options options, Switchboard& board, Wire& wire,
       may_doze_(!options_.spin && options_.delay_ns >= kLongDelayNs),
       poller_(may_doze_),
       delay_line_(wire, options_.delay_ns, may_doze_),
-      meter_(wire),
       window_(options_.spin, usable_cores()) {}
 
 Worker* Worker::current(const Switchboard& board) {
@@ -59,6 +58,7 @@ void Worker::adopt(ConnectionPtr connection, FileDescriptor socket) {
   const bool remote = is_remote(socket.get());
   // A peer on this host can't vanish. The lanes fail together, so probing one is enough.
   if (remote) limit_silence(socket.get(), options_.lease_ns, connection->lane == Lane::kDemand);
+  if (remote && connection->lane == Lane::kBulk) mark_as_bulk(socket.get());
   connection->socket = std::move(socket);
   connection->poller = &poller_;
   connection->is_remote = remote;
@@ -135,7 +135,6 @@ void Worker::run() {
       if (source->poll(now)) window_.note_work(now = clock_now());
     }
     release_held(now);
-    meter_.resample(now);
     if (machine_due() <= now) {
       enter();
       advance_and_leave();
@@ -283,11 +282,7 @@ void Worker::do_errands() {
   std::partition(flushes.begin(), flushes.end(),
                  [](const auto& each) { return each->lane == Lane::kDemand; });
   if (std::exchange(errands_.moved_data, false)) window_.note_work(clock_now());
-  std::erase_if(flushes, [&](const ConnectionPtr& connection) {
-    const bool has_more = connection->flush();
-    meter_.on_written(connection);
-    return !has_more;
-  });
+  std::erase_if(flushes, [&](const ConnectionPtr& connection) { return !connection->flush(); });
   wake_others_(errands_);
 }
 
@@ -333,7 +328,7 @@ std::span<const epoll_event> Worker::sleep(Nanos now) {
   owes_its_core = false;
   // Until the time is settled, any sooner work must count as a reason to wake.
   asleep_until_ = kNever;
-  Nanos until = std::min(options_.only_helps ? kNever : machine_due(), meter_.next_due());
+  Nanos until = options_.only_helps ? kNever : machine_due();
   if (const Nanos due = delay_line_.next_due(); due != kNever) {
     until = std::min(until, due - timer_margin_ns(now));
   }

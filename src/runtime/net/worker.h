@@ -77,7 +77,6 @@ class Worker {
   Nanos looked_at_ = 0;   // When it last polled them or its doorbells.
   Poller poller_;
   DelayLine delay_line_;
-  BacklogMeter meter_;
   std::vector<WorkSource*> sources_;
   absl::flat_hash_map<Connection*, ConnectionPtr> connections_;
   std::vector<ConnectionPtr> ended_;  // Kept while events or held frames may point at them.

@@ -6,6 +6,7 @@ namespace ff {
 
 ServerStats::ServerStats(const Server& server, WireLoad wire)
     : wire_(wire),
+      limit_bytes_per_ns_(server.scheduler().limit_bytes_per_ns()),
       epoch_(server.map()->epoch),
       is_member_(server.is_member()),
       sessions_(server.sessions()),
@@ -40,9 +41,8 @@ nlohmann::json ServerStats::json() const {
           {"sessions", sessions_},
           {"used_blocks", used_blocks_},
           {"bookkeeping_bytes", bookkeeping_bytes_},
-          {"wire_bytes_total", wire_.offered_bytes - wire_.backlog_bytes},
-          {"wire_backlog_bytes", wire_.backlog_bytes},
-          {"path_limit_bytes_per_second", wire_.path.bytes_per_ns * kSecond},
+          {"wire_bytes_total", wire_.offered_bytes},
+          {"path_limit_bytes_per_second", limit_bytes_per_ns_ * kSecond},
           {"fills_sent_total", counters_.fills_sent},
           {"fills_received_total", counters_.fills_received},
           {"merges_total", counters_.merges},
@@ -58,7 +58,7 @@ nlohmann::json ServerStats::json() const {
 
 Tally take_tally(const Server& server, WireLoad wire, Nanos now) {
   const ServerCounters& counters = server.counters();
-  Tally tally{now, wire.offered_bytes - wire.backlog_bytes, counters.fills_sent * kWireBlockBytes};
+  Tally tally{now, wire.offered_bytes, counters.fills_sent * kWireBlockBytes};
   tally.shards_given_up = counters.shards_given_up;
   tally.tenants.reserve(counters.tenants.size());
   for (const auto& [id, traffic] : counters.tenants) {

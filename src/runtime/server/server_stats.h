@@ -17,6 +17,7 @@ class ServerStats {
 
  private:
   WireLoad wire_;
+  double limit_bytes_per_ns_;
   Epoch epoch_;
   bool is_member_;
   std::size_t sessions_;

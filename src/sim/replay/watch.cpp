@@ -5,10 +5,7 @@
 namespace ff::sim {
 namespace {
 
-std::uint64_t carried_by(Host& host) {
-  const WireLoad load = host.wire(host.clock());
-  return load.offered_bytes - load.backlog_bytes;
-}
+std::uint64_t carried_by(Host& host) { return host.wire(host.clock()).offered_bytes; }
 
 }  // namespace
 

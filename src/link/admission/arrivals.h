@@ -1,0 +1,27 @@
+// Times the answers that reach a node, for its RateControl.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "link/admission/admission.h"
+#include "link/idle_path.h"
+#include "link/rate_control.h"
+
+namespace ff {
+
+// A node needs no echoes, since each answer says how long its server held the request. The rest of
+// its round trip is the path's, and that includes the node's own sockets.
+class Arrivals {
+ public:
+  // `is_shared`: prefetches that queue in the sockets would delay other jobs', and so count too.
+  void add(const Answer& answer, bool is_shared, RateControl& control, Nanos now);
+
+ private:
+  std::vector<IdlePath> paths_;  // By server.
+  double bytes_ = 0;
+  std::optional<PathSample> least_;  // Since the last sample.
+  Nanos next_at_ = 0;
+};
+
+}  // namespace ff

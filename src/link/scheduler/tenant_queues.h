@@ -1,0 +1,63 @@
+// Where transfers wait for a server's link.
+#pragma once
+
+#include <deque>
+
+#include "link/fair_queue.h"
+#include "link/scheduler/link_scheduler.h"
+
+namespace ff {
+
+class TransferQueue {
+ public:
+  using Iterator = std::deque<Transfer>::iterator;
+
+  // False if it is full.
+  bool push(const Transfer& transfer, std::size_t limit_bytes) {
+    if (bytes_ >= limit_bytes || size() >= kMostTransfers) return false;
+    bytes_ += transfer.bytes;
+    transfers_.push_back(transfer);
+    return true;
+  }
+  Transfer pop() {
+    const Transfer transfer = front();
+    bytes_ -= transfer.bytes;
+    transfers_.pop_front();
+    return transfer;
+  }
+  void erase(const Iterator& at) {
+    bytes_ -= at->bytes;
+    transfers_.erase(at);
+  }
+
+  [[nodiscard]] bool empty() const { return transfers_.empty(); }
+  [[nodiscard]] std::size_t size() const { return transfers_.size(); }
+  [[nodiscard]] const Transfer& front() const { return transfers_.front(); }
+  Iterator begin() { return transfers_.begin(); }
+  Iterator end() { return transfers_.end(); }
+
+ private:
+  static constexpr std::size_t kMostTransfers = 65536;  // However small they are.
+
+  std::deque<Transfer> transfers_;
+  std::size_t bytes_ = 0;
+};
+
+// One class of traffic: a queue for each tenant, and the order in which they are served.
+struct TenantQueues {
+  FairQueue order;
+  std::vector<TransferQueue> waiting;  // By flow.
+
+  TransferQueue& of(Flow flow) {
+    if (flow >= waiting.size()) waiting.resize(flow + 1);
+    return waiting[flow];
+  }
+  // No tenant with a transfer has lost its place. It checks one in turn, to stay cheap.
+  [[nodiscard]] bool is_in_order(std::uint64_t turn) const {
+    if (waiting.empty()) return order.empty();
+    const auto flow = static_cast<Flow>(mix(turn) % waiting.size());
+    return waiting[flow].empty() || order.is_waiting(flow);
+  }
+};
+
+}  // namespace ff
