@@ -1,13 +1,17 @@
 #include "client/piece_reads.h"
 
 #include "base/clock.h"
+#include "base/expect.h"
 
 namespace ff {
 namespace {
 
 // Lookups that wait for memory together.
-constexpr std::size_t kGroupRanges = 64;
-constexpr std::size_t kLookAhead = 12;
+constexpr std::size_t kGroupRanges = 32;
+constexpr std::size_t kGroupParts = 2 * kGroupRanges;
+constexpr std::size_t kRangesPerView = 64 * kGroupRanges;
+// Copies start their loads this far ahead.
+constexpr std::size_t kLookAheadBytes = 8192;
 // Hits are copied while the misses travel, but so many are copied before the batch goes on.
 constexpr std::size_t kMostWaitingHits = 4096;
 // The predictors see the ranges of a batch this short. A longer one is its own prediction.
@@ -16,13 +20,17 @@ constexpr std::size_t kMostObservedRanges = 8;
 // A range's part of one piece.
 struct Part {
   Piece piece;
-  std::uint64_t hash;
-  std::uint64_t at;    // In the output.
-  Position position;   // In the log if it hit, else in the answer.
+  std::uint64_t at;  // In the output.
+  // First the piece's hash. Then its position in the log if it hit, and else in the answer.
+  std::uint64_t position;
   std::uint16_t skip;  // Bytes of the piece before it.
   std::uint16_t size;
-  std::uint16_t number;  // Of its piece in the request.
-  Lessors lessors;
+  union {
+    Lessors lessors;       // Of a hit.
+    std::uint32_t number;  // Of a miss's piece, in its request.
+  };
+
+  Part() {}  // NOLINT(modernize-use-equals-default): arrays of them are left as they are.
 };
 
 // One request to the agent, and the parts that wait for it.
@@ -35,50 +43,94 @@ struct Leg {
 
 // A thread keeps its arrays from one call to the next.
 struct Scratch {
-  std::vector<Part> hits;
+  std::vector<Part> hits = std::vector<Part>(kMostWaitingHits + kGroupParts);
   std::array<Leg, kSlots> legs;
   std::vector<std::uint16_t> repeats;  // A hash table of the open leg's parts, each plus one.
 };
 
-// Takes the ranges through the index a group at a time, and calls visit(part) for each part, with
-// the position at which it probably is.
-template <typename Visit>
-void look_up(Cursor& cursor, const RegionHandle& region, Numbers offsets, std::size_t length,
-             Visit visit) {
-  const PieceReader& cache = cursor.agent().pieces();
-  const bool may_be_written = region.kind != RegionKind::kSealed || region.writable;
-  std::array<Part, 2 * kGroupRanges> group;
-  for (std::size_t first = 0; first < offsets.size(); first += kGroupRanges) {
-    const PieceReader::View view = cache.view(region.id);
-    Part* end = group.data();
-    for (std::size_t i = first; i < std::min(first + kGroupRanges, offsets.size()); ++i) {
-      const Span span = covering(offsets[i], length);
-      std::size_t skip = offsets[i] - span.begin;
+// Takes ranges through the index a group at a time. One group's buckets load while the group before
+// it is sorted into hits and misses.
+class LookUp {
+ public:
+  LookUp(const Cursor& cursor, const RegionHandle& region, Numbers offsets, std::size_t length)
+      : cache_(cursor.agent().pieces()),
+        blocks_(cursor.agent().cache()),
+        may_be_written_(region.kind != RegionKind::kSealed || region.writable),
+        view_(cache_.view(region.id)),
+        offsets_(offsets),
+        length_(length) {
+    start_group();
+  }
+
+  [[nodiscard]] bool is_done() const { return sizes_[turn_] == 0; }
+  // Puts the next group's likely hits at `hits`, which it moves on, and returns its misses.
+  std::span<const Part> next(Part*& hits) {
+    const auto group = std::span(groups_[turn_]).first(sizes_[turn_]);
+    turn_ ^= 1;
+    if (started_ % kRangesPerView == 0) view_ = cache_.view(view_.region);
+    start_group();
+    Part* hit = hits;
+    Part* miss = group.data();
+    for (Part part : group) {
+      part.position = cache_.find(view_, part.position);
+      if (may_be_written_ && cache_.is_invalidated(part.position, key(part)))
+        part.position = kNoPosition;
+      // No branch could be predicted here.
+      *hit = *miss = part;
+      const std::size_t is_miss = part.position == kNoPosition ? 1 : 0;
+      hit += 1 - is_miss;
+      miss += is_miss;
+    }
+    for (; hits != hit; ++hits) cache_.expect_page(hits->position);
+    const std::span misses(group.data(), miss);
+    if (!blocks_.is_empty()) {
+      for (const Part& part : misses) blocks_.expect(key(part));
+    }
+    return misses;
+  }
+
+ private:
+  [[nodiscard]] BlockKey key(const Part& part) const { return {view_.region, part.piece.block}; }
+
+  void start_group() {
+    Part* end = groups_[turn_].data();
+    const std::size_t last = std::min(started_ + kGroupRanges, offsets_.size());
+    for (std::size_t range = std::exchange(started_, last); range < last; ++range) {
+      const Span span = covering(offsets_[range], length_);
+      std::size_t skip = offsets_[range] - span.begin;
       std::size_t done = 0;
       for_each_piece(span, [&](Piece piece) {
         end->piece = piece;
-        end->hash = PieceReader::hash(region.id, piece);
-        end->at = i * length + done;
-        end->skip = std::exchange(skip, 0);
-        end->size = std::min<std::size_t>(piece.length - end->skip, length - done);
-        done += end->size;
-        cache.expect(view, end++->hash);
-        if (may_be_written) cache.expect({region.id, piece.block});
+        end->at = range * length_ + done;
+        end->position = PieceReader::hash(view_.region, piece);
+        end->skip = skip;
+        done += end->size =
+            std::min<std::size_t>(piece.length - std::exchange(skip, 0), length_ - done);
+        ++end;
       });
     }
-    for (Part& part : std::span(group.data(), end)) {
-      part.position = cache.find(view, part.hash);
-      if (may_be_written && cache.is_invalidated(part.position, {region.id, part.piece.block})) {
-        part.position = kNoPosition;
-      }
-      if (part.position == kNoPosition) {
-        cursor.agent().cache().expect({region.id, part.piece.block});
-      } else {
-        cache.expect_page(part.position);
-      }
-    }
-    for (const Part& part : std::span(group.data(), end)) visit(part);
+    const std::span group(groups_[turn_].data(), end);
+    sizes_[turn_] = group.size();
+    for (const Part& part : group) cache_.expect(view_, part.position);
+    if (!may_be_written_) return;
+    for (const Part& part : group) cache_.expect(key(part));
   }
+
+  const PieceReader& cache_;
+  const CacheReader& blocks_;
+  const bool may_be_written_;
+  PieceReader::View view_;
+  const Numbers offsets_;
+  const std::size_t length_;
+  std::size_t started_ = 0;
+  std::array<std::array<Part, kGroupParts>, 2> groups_;
+  std::array<std::size_t, 2> sizes_{};
+  std::size_t turn_ = 0;
+};
+
+bool has_block(const Cursor& cursor, BlockKey key) {
+  const CacheReader& blocks = cursor.agent().cache();
+  return !blocks.is_empty() && blocks.find(key) != kNoEntry;
 }
 
 // The cursor has left the cache and the slots that a Gather was using.
@@ -102,12 +154,10 @@ class Gather {
     deadline_ = deadline;
     is_observed_ = offsets.size() <= kMostObservedRanges || cursor_.is_tracing();
     table_size_ = std::bit_ceil(4 * std::min(2 * offsets.size(), kSlotPieces));
-    scratch_.hits.clear();
-    look_up(cursor_, *region_, offsets, length_, [&](const Part& part) {
-      if (part.position == kNoPosition) return miss(part);
-      scratch_.hits.push_back(part);
-      if (scratch_.hits.size() == kMostWaitingHits) copy_hits();
-    });
+    for (LookUp look_up(cursor_, *region_, offsets, length_); !look_up.is_done();) {
+      for (const Part& part : look_up.next(hits_end_)) miss(part);
+      if (hits_end_ >= &scratch_.hits[kMostWaitingHits]) copy_hits();
+    }
     send();
     copy_hits();
     send();
@@ -122,15 +172,14 @@ class Gather {
   [[nodiscard]] BlockKey key(const Part& part) const { return {region_->id, part.piece.block}; }
 
   void miss(Part part) {
-    if (cursor_.agent().cache().find(key(part)) != kNoEntry)
-      return left_.push_back(part.at / length_);
+    if (has_block(cursor_, key(part))) return left_.push_back(part.at / length_);
     if (is_open_ && (leg(next_).parts.size() == kSlotPieces ||
                      leg(next_).bytes + part.piece.length > kSlotBytes)) {
       send();
     }
     if (!is_open_ && !open()) return left_.push_back(part.at / length_);
     Leg& open_leg = leg(next_);
-    std::size_t cell = part.hash >> 16;
+    std::size_t cell = PieceReader::hash(0, part.piece);
     while (const std::uint16_t other = scratch_.repeats[cell &= table_size_ - 1]) {
       if (open_leg.parts[other - 1].piece == part.piece) break;
       ++cell;
@@ -177,7 +226,11 @@ class Gather {
     cursor_.wait(sent.ticket);
     if (cursor_.moves() != moves_) throw Moved(deadline_);
     const PieceSlot& slot = cursor_.slot(sent.ticket);
-    for (const Part& part : sent.parts) {
+    for (std::size_t expected = 0; const Part& part : sent.parts) {
+      for (; expected < std::min(part.position + kLookAheadBytes, sent.bytes);
+           expected += kCacheLine) {
+        expect_read(&slot.bytes[expected]);
+      }
       if (slot.skipped[part.number] != 0) {
         left_.push_back(part.at / length_);
       } else {
@@ -192,24 +245,29 @@ class Gather {
   // All are copied, and then all are checked, for one reading of the clock.
   void copy_hits() {
     const PieceReader& cache = cursor_.agent().pieces();
-    std::vector<Part>& hits = scratch_.hits;
+    const std::span hits(scratch_.hits.data(), std::exchange(hits_end_, scratch_.hits.data()));
     bool needs_leases = false;
+    Position lowest = std::numeric_limits<Position>::max();
     for (std::size_t i = 0, expected = 0; i < hits.size(); ++i) {
-      for (; expected < std::min(i + kLookAhead, hits.size()); ++expected) {
+      for (; expected < std::min(i + look_ahead_, hits.size()); ++expected) {
         cache.expect(hits[expected].position, hits[expected].piece.length);
       }
       Part& hit = hits[i];
-      if (!cache.copy(hit.position, region_->id, hit.piece, hit.skip, {out_ + hit.at, hit.size},
-                      hit.lessors)) {
+      if (cache.copy(hit.position, region_->id, hit.piece, hit.skip, {out_ + hit.at, hit.size},
+                     hit.lessors)) {
+        needs_leases |= hit.lessors.any();
+        cache.note_use(hit.position);
+      } else {
         hit.position = kNoPosition;
-        continue;
       }
-      needs_leases |= hit.lessors.any();
-      cache.note_use(hit.position);
+      lowest = std::min(lowest, hit.position);
     }
     std::atomic_thread_fence(std::memory_order_acquire);
     const Nanos now = needs_leases ? cursor_.lease_time() : 0;
     const Position floor = std::max(cache.floor(region_->id), kNoPosition + 1);
+    if (!needs_leases && lowest >= floor && !cursor_.agent().is_retired() && !is_observed_) {
+      return cursor_.count_reads(hits.size(), 0);
+    }
     std::size_t confirmed = 0;
     for (const Part& hit : hits) {
       if (hit.position < floor ||
@@ -223,7 +281,6 @@ class Gather {
       }
     }
     cursor_.count_reads(confirmed, 0);
-    hits.clear();
   }
 
   Cursor& cursor_;
@@ -232,6 +289,8 @@ class Gather {
   std::byte* out_;
   Scratch& scratch_;
   std::uint32_t moves_ = cursor_.moves();
+  Part* hits_end_ = scratch_.hits.data();
+  const std::size_t look_ahead_ = kLookAheadBytes / (std::max(length_, 4 * kCacheLine));
   bool is_observed_ = false;
   std::size_t table_size_ = 0;
   // Legs before next_ have been sent, and those before oldest_ received.
@@ -260,11 +319,12 @@ std::vector<std::size_t> gather_pieces(Cursor& cursor, const std::shared_ptr<Reg
 void hint_pieces(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
                  std::size_t length) {
   std::vector<Piece> absent;
-  look_up(cursor, *region, offsets, length, [&](const Part& part) {
-    const bool is_absent = part.position == kNoPosition &&
-                           cursor.agent().cache().find({region->id, part.piece.block}) == kNoEntry;
-    if (is_absent) absent.push_back(part.piece);
-  });
+  std::array<Part, kGroupParts> hits;
+  for (LookUp look_up(cursor, *region, offsets, length); !look_up.is_done();) {
+    for (Part* end = hits.data(); const Part& part : look_up.next(end)) {
+      if (!has_block(cursor, {region->id, part.piece.block})) absent.push_back(part.piece);
+    }
+  }
   cursor.hint_pieces(region, absent);
 }
 
