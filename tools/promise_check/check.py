@@ -6,9 +6,13 @@ from pathlib import Path
 
 import numpy as np
 
-from promises import PROMISES
-from record import (AUDIT, CALL, CONTROL, OK, READ, SEALED, SECOND, SHARED, STATS, STATUSES, WRITE,
-                    Array, History, load)
+from promises import promises_for
+from record import (AUDIT, CALL, CONTROL, COUNTERS, KEPT, MODEL, OK, READ, ROWS, SEALED, SECOND,
+                    SHARED, SHARED_HIT, STATS, STATUSES, WORKER, WRITE, Array, History, load)
+
+# The table's columns. A batch of rows may be of thousands.
+COLUMNS = {"read": (READ, [SHARED]), "write": (WRITE, [SHARED]), "gather": (READ, [ROWS, COUNTERS]),
+           "scatter": (WRITE, [ROWS]), "add": (WRITE, [COUNTERS]), "sealed": (READ, [SEALED])}
 
 
 def counted(statuses: Array) -> str:
@@ -24,6 +28,13 @@ def summarise(history: History) -> None:
         slowest_ms = (chosen["end"] - chosen["start"])[chosen["count"] == 1].max(initial=0) / 1e6
         print(f"{chosen['count'].sum()} {name}, the slowest {slowest_ms:.0f} ms; "
               f"entries: {counted(chosen['status'])}")
+    for name, space in (("rows", ROWS), ("counters", COUNTERS), ("private byte ranges", MODEL),
+                        ("replaced versions", KEPT)):
+        chosen = calls[(calls["space"] == space) & (calls["status"] == OK)]
+        reads, writes = (chosen["count"][chosen["kind"] == kind].sum() for kind in (READ, WRITE))
+        print(f"of those, {reads} reads and {writes} writes of {name} succeeded")
+    print(f"{np.sum(calls['kind'] == WORKER)} forked workers, of which "
+          f"{np.sum(calls['kind'] == SHARED_HIT)} found their parent's block in the cache")
     stats = calls[calls["kind"] == STATS]
     print(f"{stats['value'].sum()} blocks fetched, {stats['count'].sum()} of them as prefetches")
     if history.has_crowd:
@@ -42,10 +53,10 @@ def describe_period(history: History, chosen: Array, start: float, end: float) -
     calls = history.calls[chosen]
     taken_ms = np.maximum(calls["end"] - calls["start"], 0) / 1e6
     single = calls["count"] == 1
-    groups = [single & (calls["kind"] == kind) & (calls["space"] == space)
-              for kind, space in ((READ, SHARED), (WRITE, SHARED), (READ, SEALED))]
+    groups = [single & (calls["kind"] == kind) & np.isin(calls["space"], spaces)
+              for kind, spaces in COLUMNS.values()]
     slowest = "".join(f"{taken_ms[group].max(initial=0):8.0f}" for group in groups)
-    p99 = np.percentile(taken_ms[groups[2]], 99) if groups[2].any() else 0
+    p99 = np.percentile(taken_ms[groups[-1]], 99) if groups[-1].any() else 0
     fetched = calls["value"][calls["kind"] == STATS].sum() / seconds
     failed = np.any(groups, axis=0) & (calls["status"] != OK)
     return (f"{slowest}{p99:8.2f}{fetched:10.0f}{history.relayed(start, end) / seconds:10.0f}  "
@@ -53,16 +64,16 @@ def describe_period(history: History, chosen: Array, start: float, end: float) -
 
 
 def describe_faults(history: History) -> None:
-    """From each note to the next, leaving out the hosts that the note names."""
-    print(f"{'at s':>7} {'':44}{'slowest, ms':>24}{'p99':>8}{'fetched':>10}{'relayed':>10}")
-    print(f"{'':52}{'read':>8}{'write':>8}{'sealed':>8}{'sealed':>8}{'a second':>10}"
-          f"{'a second':>10}  errors")
-    notes = [note for i, note in enumerate(history.notes)
-             if i == 0 or note[1] != history.notes[i - 1][1] or "every" not in note[1]]
-    order = np.argsort(history.earliest)
-    # A call that a fault holds up may have begun just before it.
-    times = [time - SECOND / 20 for time, _ in notes] + [history.earliest.max()]
-    bounds = np.searchsorted(history.earliest[order], times)
+    """The calls that ended between each note and the next, but for the hosts that it names."""
+    print(f"{'at s':>7} {'':44}{'slowest, ms':>48}{'p99':>8}{'fetched':>10}{'relayed':>10}")
+    print(f"{'':52}" + "".join(f"{title:>8}" for title in [*COLUMNS, "sealed"])
+          + f"{'a second':>10}{'a second':>10}  errors")
+    notes = history.distinct_notes()
+    # A call that a fault holds up may have begun before it.
+    ended = np.where(np.isfinite(history.latest), history.latest, history.earliest)
+    order = np.argsort(ended)
+    times = [time for time, _ in notes] + [ended.max()]
+    bounds = np.searchsorted(ended[order], times)
     for i, (time, text) in enumerate(notes):
         hit = [n for n, host in enumerate(history.hosts) if host.name in text.split()]
         chosen = order[bounds[i]:bounds[i + 1]]
@@ -76,7 +87,7 @@ def main() -> int:
     describe_faults(history)
     summarise(history)
     held = True
-    for promise in PROMISES:
+    for promise in promises_for(history):
         violations = promise(history)
         held &= not violations
         verdict = "VIOLATED" if violations else "held"

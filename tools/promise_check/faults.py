@@ -27,6 +27,11 @@ def bounce(machine: Machine, role: str, number: int) -> None:
     machine.start(role, number)
 
 
+def lose_two(machine: Machine, role: str, number: int) -> None:
+    if number < 2:
+        kill(machine, role, number)
+
+
 def pause(machine: Machine, role: str, number: int, seconds: float = PAUSE_S) -> None:
     if machine.pid(role, number) is None:
         raise ProcessLookupError(f"{role} {number} is not running")
@@ -133,6 +138,8 @@ FAULTS = {
     "others": on_one([kill, pause], "client", "agent", "controller", "etcd")
     + on_all([kill], "controller", "etcd") + on_one([empty_disk], "controller")
     + on_one([bounce], "agent"),
+    "agents": on_one([bounce, restart, kill], "agent") + on_all([bounce, restart], "agent"),
+    "losses": on_all([lose_two], "server") + on_one([pause], "server", "agent"),
     "etcd": on_one([empty_disk, old_disk], "etcd"),
     "outages": on_all([long_pause], "controller", "etcd", "agent"),
     "network": on_one(PARTITIONS, "server", "agent", "controller")

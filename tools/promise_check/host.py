@@ -69,7 +69,7 @@ def pack(record: Path, folder: Path) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     for path in record.iterdir():
         if path.suffix != ".pid":
-            (folder / f"{path.name}.xz").write_bytes(lzma.compress(path.read_bytes(), preset=1))
+            (folder / f"{path.name}.xz").write_bytes(lzma.compress(path.read_bytes(), preset=0))
 
 
 def act(machine: Machine, args: argparse.Namespace) -> int:

@@ -5,7 +5,7 @@ build=$1 kit=$2
 programs=("$build/bin/fairfetch" "$build"/bin/promise_{client,pages} "$(command -v etcd)" "$(command -v etcdctl)")
 mkdir -p "$kit/bin" "$kit/lib/fairfetch"
 cp "$build/lib/fairfetch/libfairfetch_preload.so" "$kit/lib/fairfetch"
-strip -o "$kit/bin/fairfetch" "${programs[0]}"
+for name in fairfetch fairfetch-lab; do strip -o "$kit/bin/$name" "$build/bin/$name"; done
 cp "${programs[@]:1}" "$(dirname "$0")"/{clock,faults,host,machine,meter,paging,phases}.py "$kit/bin"
 ldd "${programs[@]}" | awk '$2 == "=>" && $1 !~ /^lib(c|m)\.so/ {print $3}' | sort -u |
   xargs cp -t "$kit/lib"

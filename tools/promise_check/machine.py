@@ -1,6 +1,7 @@
 """One host of the cluster under test: its cluster file, and the processes that it runs."""
 import json
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -17,14 +18,18 @@ ROLES = ["clock", "etcd", "controller", "server", "meter", "agent", "client", "p
 # The client's threads: a step of workers.cpp, and a pause in microseconds. Beyond eight jobs, an
 # agent plans for them on other threads.
 LOADS = {"mixed": ["mix:300", "mix:300", "peek:200", "scan:500", "sealed:1000", "probe:5000",
-                   "private:3000", "names:0", "wide:30000", "--small-job", "pass:100000",
+                   "private:3000", "names:0", "wide:30000", "rows:20000", "rows:20000",
+                   "counters:20000", "ranges:40000", "--small-job", "pass:100000",
                    "epochs:1000", "wide:60000", "scan:2000", "peek:5000", "mix:2000",
-                   "sealed:4000", "private:8000", "mix:4000", "batches:500000", "editions:1500000"],
+                   "sealed:4000", "private:8000", "mix:4000", "batches:500000", "editions:1500000",
+                   "rows:10000@16384", "rows:40000@16", "counters:10000", "counters:80000@4",
+                   "watch:1000", "ranges:20000@64", "model:20000@128", "keeper:500000@16",
+                   "forks:0@2048"],
          "crowd": ["crowd:0", "openers:0", "mix:200000", "--cache-blocks=256"],
          "stream": ["stream:0", "stream:0", "stream:0", "mix:100000", "probe:200000"],
          "light": ["mix:200000"]}
-# Bulk and planner threads, which the agents take in turn.
-AGENT_THREADS = [(1, 0), (2, 1), (2, 0), (1, 1)]
+# Bulk threads, planner threads and partitions, which the agents take in turn.
+AGENT_THREADS = [(1, 0, 4), (2, 1, 1), (2, 0, 2), (1, 1, 2)]
 SERVER_DEMAND_THREADS = [2, 2, 2, 1]
 
 
@@ -67,11 +72,12 @@ class Layout:
             lines += [f"{role}_cpu = {{bulk_threads = 0, spin = false}}"
                       for role in ("server", "agent")]
         elif self.load == "mixed":
-            bulk, planners = AGENT_THREADS[number % len(AGENT_THREADS)]
+            bulk, planners, partitions = AGENT_THREADS[number % len(AGENT_THREADS)]
             spin = json.dumps(self.load_of(number) != "crowd")
             demand = SERVER_DEMAND_THREADS[number % len(SERVER_DEMAND_THREADS)]
             lines += [f"agent_cpu = {{bulk_threads = {bulk}, planner_threads = {planners}, "
-                      f"spin = {spin}}}", f"server_cpu = {{demand_threads = {demand}}}"]
+                      f"partitions = {partitions}, spin = {spin}}}",
+                      f"server_cpu = {{demand_threads = {demand}}}"]
         if self.slowdown != 1:
             lines.append("[timing]")
             defaults = {"lease": 500, "heartbeat": 50, "suspect": 300, "retry": 5}
@@ -127,13 +133,18 @@ class Machine:
             os.kill(pid, which)
 
     def stop(self, role: str, number: int, which: signal.Signals = signal.SIGTERM) -> None:
-        if self.pid(role, number) is None and role != "etcd":
-            self.note(f"PROBLEM {role} {number} ended by itself")
-        self.send(role, number, which)
-        if not wait_until(30, lambda: self.pid(role, number) is None):
-            self.note(f"PROBLEM {role} {number} does not stop")
-            self.send(role, number, signal.SIGKILL)
-        time.sleep(0.1)  # Its files close one by one.
+        pid = self.pid(role, number)
+        if pid is None:
+            if role != "etcd":
+                self.note(f"PROBLEM {role} {number} ended by itself")
+            return
+        # It holds its locks and ports until its last thread has ended, which only this shows.
+        with open(os.pidfd_open(pid), "rb") as process:
+            os.kill(pid, which)
+            if not select.select([process], [], [], 30)[0]:
+                self.note(f"PROBLEM {role} {number} does not stop")
+                os.kill(pid, signal.SIGKILL)
+                select.select([process], [], [], 30)
 
     def start(self, role: str, number: int) -> None:
         if self.pid(role, number):

@@ -5,6 +5,7 @@
 #include <optional>
 #include <thread>
 
+#include "rows.h"
 #include "workers.h"
 
 namespace promise {
@@ -34,10 +35,6 @@ struct Options {
 
 std::atomic<bool> stopping = false;  // NOLINT: a signal handler sets it.
 
-void require(ff_status status) {
-  if (status != FF_OK) throw std::runtime_error(ff_last_error());
-}
-
 // Detaches when it ends.
 class Attached : public Session {
  public:
@@ -45,18 +42,16 @@ class Attached : public Session {
     if (options.no_prefetch) options.job.prefetch = FF_PREFETCH_OFF;
     require(call([&] { return ff_attach(&options.job, &job); }));
   }
-  ~Attached() {
-    call([&] {
-      ff_detach(job);
-      return FF_OK;
-    });
-  }
+  ~Attached() { detach(); }
   Attached(const Attached&) = delete;
   Attached& operator=(const Attached&) = delete;
 
   void open_regions(const Options& options) {
-    if (!options.shared.empty()) shared = open_region(options.shared, kShared);
     sealed = open_region(options.sealed, kSealed);
+    if (options.shared.empty()) return;
+    shared = open_region(options.shared, kShared);
+    rows = open_region(options.shared + "-rows", kRows);
+    counters = open_region(options.shared + "-counters", kCounters);
   }
 
  private:
@@ -65,7 +60,7 @@ class Attached : public Session {
     require(call([&] { return ff_open(job, name.c_str(), &handle); }));
     ff_region_info info{};
     ff_describe(handle, &info);
-    return {handle, space, info.blocks};
+    return {handle, space, info.blocks, ff_region_id(handle)};
   }
 };
 
@@ -73,8 +68,13 @@ void create_or_audit(Record& record, const Options& options) {
   Attached session(record, options);
   Worker worker(session);
   if (options.create_shared != 0) {
-    const ff_region_options shared{options.create_shared * FF_BLOCK_SIZE};
-    require(ff_create(session.job, options.shared.c_str(), &shared, &session.shared.handle));
+    for (const auto& [suffix, blocks] : {std::pair("", options.create_shared),
+                                         {"-rows", kRowTables.back().end_block},
+                                         {"-counters", kCounterTables.back().end_block}}) {
+      const ff_region_options shared{blocks * FF_BLOCK_SIZE};
+      ff_region* handle = nullptr;
+      require(ff_create(session.job, (options.shared + suffix).c_str(), &shared, &handle));
+    }
   }
   if (options.create_sealed != 0) {
     require(worker.publish(options.sealed, {nullptr, kSealed, options.create_sealed}, kSealedValue,
@@ -86,6 +86,7 @@ void create_or_audit(Record& record, const Options& options) {
   session.open_regions(options);
   worker.audit(session.shared);
   worker.audit(session.sealed);
+  for (const Region& region : {session.rows, session.counters}) RowWorker(session).audit(region);
 }
 
 void record_stats(Session& session) {
@@ -100,7 +101,7 @@ void record_stats(Session& session) {
   }
 }
 
-// Returns when the agent has gone, or the process is told to stop.
+// Its handles must outlive every fault. It returns when a step or a signal says so.
 void run_session(Record& record, const Options& options) {
   Attached session(record, options);
   session.open_regions(options);
@@ -110,25 +111,16 @@ void run_session(Record& record, const Options& options) {
   threads.reserve(options.threads.size());
   for (const std::string& thread : options.threads) {
     const std::size_t colon = thread.find(':');
-    const Worker::Step step = Worker::steps().at(thread.substr(0, colon));
-    threads.emplace_back([&session, step, us = std::stoi(thread.substr(colon + 1))] {
-      for (Worker worker(session); !stopping && !session.over;) {
-        (worker.*step)();
+    threads.emplace_back([&session, step = make_step(thread.substr(0, colon), session),
+                          us = std::stoi(thread.substr(colon + 1))] {
+      while (!stopping && !session.over) {
+        step();
         std::this_thread::sleep_for(microseconds(us));
       }
     });
   }
   record_stats(session);
   session.over = true;
-}
-
-// Lets the checker tell a call that hung from a process that was paused.
-void record_ticks(const std::stop_token& stop, Record& record) {
-  for (std::int64_t last_ns = now_ns(); !stop.stop_requested();) {
-    std::this_thread::sleep_for(milliseconds(250));
-    const std::int64_t next_ns = now_ns();
-    record.add({std::exchange(last_ns, next_ns), next_ns, 0, 0, 0, 0, Kind::kTick, FF_OK});
-  }
 }
 
 void keep_attached(Record& record, const Options& options) {
@@ -151,7 +143,9 @@ void run(const Options& options) {
   small_jobs.reserve(options.small_jobs.size());
   for (const std::string& thread : options.small_jobs) {
     Options small = options;
-    small.job.cache_blocks = kSmallCacheBlocks;
+    const std::size_t at = thread.find('@');
+    small.job.cache_blocks =
+        at == std::string::npos ? kSmallCacheBlocks : std::stoull(thread.substr(at + 1));
     small.threads = {thread};
     small_jobs.emplace_back(keep_attached, std::ref(record), small);
   }
@@ -172,18 +166,31 @@ int parse_and_run(int argc, char** argv) {
   app.add_flag("--unsealed", options.unsealed, "Publish it writable, so that one link serves it");
   app.add_option("--accuracy", options.accuracy, "The part of its hints that a flood reads");
   app.add_option("--from", options.from_s, "Start the threads at this Unix time");
-  app.add_option("--create-shared", options.create_shared, "Create it with so many blocks");
+  app.add_option("--create-shared", options.create_shared,
+                 "Create it with so many blocks, and the regions of rows");
   app.add_option("--create-sealed", options.create_sealed, "Load it with so many blocks");
-  app.add_flag("--audit", options.audit, "Read every block of both regions once");
+  app.add_flag("--audit", options.audit, "Read every block of the regions once");
   app.add_option("--thread", options.threads, "STEP:PAUSE_US, repeated until SIGTERM");
   app.add_option("--small-job", options.small_jobs,
-                 "The same, in a job of its own with a small cache");
+                 "The same, in a job of its own. Add @BLOCKS for a cache other than 256");
   CLI11_PARSE(app, argc, argv);
   run(options);
   return 0;
 }
 
+template <typename Steps>
+std::function<void()> bind(const std::string& name, Session& session) {
+  return std::bind_front(Steps::steps().at(name), std::make_shared<Steps>(session));
+}
+
 }  // namespace
+
+std::function<void()> make_step(const std::string& name, Session& session) {
+  if (name == "forks") return [&session] { use_workers(session); };
+  return Worker::steps().contains(name) ? bind<Worker>(name, session)
+                                        : bind<RowWorker>(name, session);
+}
+
 }  // namespace promise
 
 int main(int argc, char** argv) {

@@ -1,13 +1,16 @@
 """One function for each promise. Each returns its violations, in words."""
 import re
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Sequence
 from signal import SIGBUS
 
 import numpy as np
 
-from record import (AUDIT, CALL, CONTROL, CORRUPT, FRESH, HINTED, INTERNAL, LOST, NAMES, NOT_FOUND,
-                    OK, PENDING, READ, SEALED, SEALED_VALUE, SECOND, SHARED, TICK, UNKNOWN, WRITE,
-                    Array, History)
+from counters import SUM_BITS, Timeline, is_a_sum
+from record import (AUDIT, CALL, CONTROL, COUNTERS, FRESH, FULL, HINTED, KEPT, LOST, MODEL, NAMES,
+                    NOT_FOUND, OK, PENDING, READ, ROWS, SEALED, SEALED_VALUE, SECOND, SHARED,
+                    SHARED_HIT, STATS, TICK, TIMEOUT, UNAVAILABLE, UNKNOWN, WORKER, WRITE, Array,
+                    History)
 
 SHOWN = 10
 # What a call may take beyond its deadline, on a busy host.
@@ -26,16 +29,27 @@ def answered(calls: Array) -> Array:
     return np.asarray(np.isin(calls["kind"], (READ, AUDIT)) & (calls["status"] == OK))
 
 
+def registers(calls: Array) -> Array:
+    return np.asarray(calls["space"].astype("u8") << np.uint64(32) | calls["block"])
+
+
+def may_apply(calls: Array) -> Array:
+    """A batch of rows that meets a lost block may have changed others."""
+    partly = (calls["status"] == LOST) & np.isin(calls["space"], (ROWS, COUNTERS))
+    return np.asarray((calls["kind"] == WRITE)
+                      & (np.isin(calls["status"], (OK, UNKNOWN, PENDING)) | partly))
+
+
 class Values:
     """Groups each written value's write with its reads. Every write has a value of its own."""
 
     def __init__(self, history: History) -> None:
         calls = history.calls
-        may_apply = (calls["kind"] == WRITE) & np.isin(calls["status"], (OK, UNKNOWN, PENDING))
-        chosen = np.flatnonzero((may_apply | answered(calls))
-                                & ~np.isin(calls["space"], (SEALED, FRESH)))
-        register = calls["space"][chosen].astype("u8") << np.uint64(32) | calls["block"][chosen]
-        order = np.lexsort((~may_apply[chosen], calls["value"][chosen], register))
+        writes = may_apply(calls)
+        chosen = np.flatnonzero((writes | answered(calls))
+                                & ~np.isin(calls["space"], (SEALED, FRESH, COUNTERS, MODEL, KEPT)))
+        register = registers(calls[chosen])
+        order = np.lexsort((~writes[chosen], calls["value"][chosen], register))
         self.index = chosen[order]  # By register and value, with the write first.
         self.calls = calls[self.index]
         register, value = register[order], self.calls["value"]
@@ -74,7 +88,7 @@ class Values:
 
 
 def linearizable(history: History) -> list[str]:
-    """Blocks and names are registers. No acknowledged write is lost, and none is applied twice."""
+    """Blocks, rows and names are registers. No write is lost, torn, misplaced or applied twice."""
     values = Values(history)
     start, end = history.earliest[values.index], history.latest[values.index]
     write = values.first[values.group]
@@ -82,30 +96,61 @@ def linearizable(history: History) -> list[str]:
     wrong = np.where(written, end < start[write], values.calls["value"] != 0)
     found = [f"not written, refused, or written later: {text}"
              for text in shown(history, values.index[wrong])]
-    cycles = values.violations(start, end)
-    # A host's own clock orders its own calls exactly, through whichever agent they went.
-    for number in np.unique(values.calls["host"]):
-        own = values.calls["host"] == number
-        cycles += values.violations(np.where(own, values.calls["start"], -np.inf),
-                                    np.where(own, values.calls["end"], np.inf))
+    cycles = [each for clock in history.clocks(values.index) for each in values.violations(*clock)]
     found += ["; ".join(map(history.describe, dict.fromkeys(calls))) for calls in cycles[:SHOWN]]
     return found + ([f"and {len(cycles) - SHOWN} more"] if len(cycles) > SHOWN else [])
 
 
-def fixed_content(history: History) -> list[str]:
-    """A sealed region reads as it was loaded, and a new region as zeros."""
+def adds(history: History) -> list[str]:
+    """A counter holds every acknowledged add, and any that are in doubt, whole and once each."""
     calls = history.calls
-    wrong = (((calls["space"] == SEALED) & (calls["value"] != SEALED_VALUE))
+    index = np.flatnonzero((calls["space"] == COUNTERS) & (may_apply(calls) | answered(calls)))
+    is_torn = calls["value"][index] >> np.uint64(SUM_BITS) != 0
+    found = [f"torn: {text}" for text in shown(history, index[is_torn])]
+    index = index[~is_torn]
+    calls = calls[index]
+    counter, value = np.unique(calls["block"], return_inverse=True)[1], calls["value"]
+    read, add = answered(calls), may_apply(calls)
+    acknowledged = add & (calls["status"] == OK)
+    wrong = {words: np.zeros(read.sum(), bool) for words in ("too little", "too much", "went back")}
+    for start, end in history.clocks(index):
+        least = Timeline(counter, end, start, acknowledged, read).sums(value)
+        wrong["too little"] |= value[read] < least
+        wrong["too much"] |= value[read] > Timeline(counter, start, end, add, read).sums(value)
+        wrong["went back"] |= value[read] < Timeline(counter, end, start, read, read).largest(value)
+    found += [f"{words}: {text}" for words, which in wrong.items()
+              for text in shown(history, index[read][which])]
+    # An add that was doubled could hide behind one in doubt that never took effect.
+    in_doubt = defaultdict(list)
+    for each in np.flatnonzero(add & ~acknowledged):
+        in_doubt[counter[each]].append(int(value[each]))
+    surplus = value - np.bincount(counter, value * acknowledged)[counter]
+    audits = np.flatnonzero((calls["kind"] == AUDIT) & np.isin(counter, list(in_doubt)))
+    odd = [each for each in audits if not is_a_sum(int(surplus[each]), in_doubt[counter[each]])]
+    return found + [f"no sum of its adds: {text}" for text in shown(history, index[odd])]
+
+
+def fixed_content(history: History) -> list[str]:
+    """A sealed region reads as it was loaded, even once it is replaced, and a new one as zeros.
+
+    A private region holds just what its byte ranges were given, in the order given.
+    """
+    calls = history.calls
+    wrong = ((np.isin(calls["space"], (SEALED, KEPT, MODEL)) & (calls["value"] != SEALED_VALUE))
              | ((calls["space"] == FRESH) & (calls["value"] != 0)))
     return shown(history, answered(calls) & wrong)
 
 
 def nothing_lost(history: History) -> list[str]:
-    """With one loss at a time, no region vanishes, and no call reports lost or corrupt data."""
+    """With one loss at a time, no region vanishes, and no call reports lost or corrupt data.
+
+    Nor does a handle become invalid or lose its rights, or a forked worker crash.
+    """
     calls = history.calls
     is_block = np.isin(calls["kind"], (READ, WRITE, AUDIT)) & (calls["space"] != NAMES)
     vanished = is_block & (calls["status"] == NOT_FOUND)
-    return shown(history, vanished | np.isin(calls["status"], (LOST, CORRUPT, INTERNAL)))
+    usual = (OK, PENDING, NOT_FOUND, FULL, UNAVAILABLE, TIMEOUT, UNKNOWN)
+    return shown(history, vanished | ~np.isin(calls["status"], usual))
 
 
 def deadlines(history: History) -> list[str]:
@@ -123,7 +168,10 @@ def deadlines(history: History) -> list[str]:
         single = np.isin(process["kind"], (READ, WRITE, AUDIT, CALL, CONTROL))
         is_name = process["space"] == NAMES
         single &= (process["count"] == 1) & ~(is_name & (process["kind"] == WRITE))
-        late.append(single & (taken > history.deadline_ns + GRACE_NS))
+        # A call on byte ranges has an entry of its own, beside those of its cells.
+        single &= ~np.isin(process["space"], (ROWS, COUNTERS, MODEL, KEPT))
+        timeouts = 1 + np.where(process["kind"] == CALL, process["block"], 0).astype("i8")
+        late.append(single & (taken > timeouts * history.deadline_ns + GRACE_NS))
     return shown(history, np.concatenate(late))
 
 
@@ -131,45 +179,72 @@ def recovery(history: History) -> list[str]:
     """Once faults end, every block can be read, copies are restored, and no daemon has died."""
     calls = history.calls
     audit = calls["kind"] == AUDIT
-    used = (calls["kind"] == WRITE) & (calls["space"] == SHARED)
-    missed = np.setdiff1d(calls["block"][used], calls["block"][audit & (calls["space"] == SHARED)])
+    used = (calls["kind"] == WRITE) & np.isin(calls["space"], (SHARED, ROWS, COUNTERS))
+    missed = np.setdiff1d(registers(calls[used]), registers(calls[audit]))
     return (shown(history, audit & (calls["status"] != OK))
             + ([f"{len(missed)} written blocks were not audited"] if len(missed) else [])
             + [text for _, text in history.notes if text.startswith("PROBLEM")])
 
 
-def fault_periods(history: History) -> tuple[list[tuple[float, float]], ...]:
-    """Those in which one server alone has a fault, and the others."""
+def fault_periods(history: History,
+                  kind: str = r"\S+ server on \S+") -> tuple[list[tuple[float, float]], ...]:
+    """Those in which one fault of this kind is alone, and the others."""
     faults = [(time, time + (OUTAGE_NS if "long_pause" in text else FAULT_NS), text)
-              for time, text in history.notes if re.match(r"FAULT (?!none)", text)]
+              for time, text in history.distinct_notes() if re.match(r"FAULT (?!none)", text)]
     lone, others = list[tuple[float, float]](), list[tuple[float, float]]()
     for start, end, text in faults:
         overlapping = sum(other[0] < end and start < other[1] for other in faults)
-        is_lone = overlapping == 1 and re.fullmatch(r"FAULT \S+ server on \S+", text)
+        is_lone = overlapping == 1 and re.fullmatch(f"FAULT {kind}", text)
         (lone if is_lone else others).append((start, end))
     return lone, others
 
 
-def failover(history: History) -> list[str]:
-    """One server that fails, or that peers or agents can't reach, delays calls and fails none."""
+def end_of_faults(history: History) -> float:
+    return max((time for time, text in history.notes if text == "FAULT none"), default=np.inf)
+
+
+def failures(history: History, periods: list[tuple[float, float]], *allowed: int) -> list[str]:
+    """The reads and writes that failed, of those whose whole time lay in one of the periods."""
     calls = history.calls
     failed = np.flatnonzero(np.isin(calls["kind"], (READ, WRITE)) & (calls["space"] != NAMES)
-                            & ~np.isin(calls["status"], (OK, PENDING)))
+                            & ~np.isin(calls["status"], (OK, PENDING, *allowed)))
     began = history.earliest[failed]
     during = np.zeros(len(failed), bool)
-    for start, end in fault_periods(history)[0]:
+    for start, end in periods:
         during |= (start - SECOND / 20 < began) & (began < end - history.deadline_ns)
     return shown(history, failed[during])
 
 
+def failover(history: History) -> list[str]:
+    """One server that fails, or that peers or agents can't reach, delays calls and fails none."""
+    return failures(history, fault_periods(history)[0])
+
+
+def reattachment(history: History) -> list[str]:
+    """An agent that is back at once fails no call, though a write may be in doubt.
+
+    And once all faults have ended, every handle works, however long its agent was away.
+    """
+    restarts = fault_periods(history, r"(bounce|restart) (agent on \S+|every agent)")[0]
+    return (failures(history, restarts, UNKNOWN)
+            + failures(history, [(end_of_faults(history), np.inf)]))
+
+
+def workers(history: History) -> list[str]:
+    """Forked workers share their parent's cache. Their calls are held to all the other promises."""
+    if not np.any(history.calls["kind"] == WORKER) or np.any(history.calls["kind"] == SHARED_HIT):
+        return []
+    return ["no worker found a block that its parent had read"]
+
+
 def hints(history: History) -> list[str]:
     """Hints may be dropped, but once faults end they arrive again, in every job that has lasted."""
-    ended = max((time for time, text in history.notes if text == "FAULT none"), default=0)
     stuck = []
     for host in (host for host in history.hosts if host.paging):
         for process in host.processes:
-            late = process[host.earliest(process["start"]) > ended]
-            if np.any(late["kind"] == WRITE) and not np.any(late["kind"] == HINTED):
+            late = process[host.earliest(process["start"]) > end_of_faults(history)]
+            is_client = np.any(process["kind"] == STATS)  # A forked worker gives no such hints.
+            if is_client and np.any(late["kind"] == WRITE) and not np.any(late["kind"] == HINTED):
                 stuck.append(f"no run of hints has arrived on {host.name} since the last fault")
     return stuck
 
@@ -208,6 +283,19 @@ def faults_ran(history: History) -> list[str]:
     return [text for _, text in history.notes if text.startswith("BOTCHED")]
 
 
-PROMISES: list[Callable[[History], list[str]]] = [
-    linearizable, fixed_content, nothing_lost, deadlines, recovery, failover, hints, paging,
-    relays_ran, faults_ran]
+def losses_ran(history: History) -> list[str]:
+    """No promise: a run that loses two servers is void unless rows were then reported as lost."""
+    calls = history.calls[history.calls["status"] == LOST]
+    return [f"no {words} met a lost block"
+            for words, kind, space in (("gather", READ, ROWS), ("scatter", WRITE, ROWS),
+                                       ("add", WRITE, COUNTERS))
+            if not np.any((calls["kind"] == kind) & (calls["space"] == space))]
+
+
+def promises_for(history: History) -> Sequence[Callable[[History], list[str]]]:
+    """After two losses at once, data may be gone. No answer may be wrong even then."""
+    always = [linearizable, adds, fixed_content, deadlines, faults_ran]
+    if any(text.startswith("FAULT lose_two") for _, text in history.notes):
+        return always + [losses_ran]
+    return always + [nothing_lost, recovery, failover, reattachment, workers, hints, paging,
+                     relays_ran]

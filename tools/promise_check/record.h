@@ -11,8 +11,12 @@
 #include <cerrno>
 #include <cstdint>
 #include <ctime>
+#include <span>
 #include <string>
 #include <system_error>
+#include <thread>
+#include <utility>
+#include <vector>
 
 namespace promise {
 
@@ -21,8 +25,14 @@ using Block = std::array<std::uint64_t, FF_BLOCK_SIZE / sizeof(std::uint64_t)>;
 // A register is a block in a space. Each private region has a space of its own, above these.
 inline constexpr std::uint32_t kShared = 0;
 inline constexpr std::uint32_t kSealed = 1;
-inline constexpr std::uint32_t kNames = 2;  // A name's value is that of the region it leads to.
-inline constexpr std::uint32_t kFresh = 3;  // Blocks of new regions, which nobody has written.
+inline constexpr std::uint32_t kNames = 2;     // A name's value is that of the region it leads to.
+inline constexpr std::uint32_t kFresh = 3;     // Blocks of new regions, which nobody has written.
+inline constexpr std::uint32_t kRows = 4;      // In these two, `block` is the offset of a cell.
+inline constexpr std::uint32_t kCounters = 5;  // A write's value is what it adds.
+// The client knows what these two must hold, and a right read has the value kSealedValue.
+inline constexpr std::uint32_t kModel = 6;  // A private region of byte ranges.
+inline constexpr std::uint32_t kKept = 7;   // A sealed region that has been replaced.
+inline constexpr std::uint32_t kFirstPrivate = 8;
 
 inline constexpr std::uint64_t kSealedValue = 1;
 inline constexpr std::uint64_t kGarbage = ~std::uint64_t{0};
@@ -45,11 +55,13 @@ enum class Kind : std::uint8_t {
   kRead = 1,
   kWrite = 2,
   kAudit = 3,  // A read after all faults have ended.
-  kCall = 4,   // A hint, or a batch that is not recorded block by block.
+  kCall = 4,   // A hint, or a batch as a whole. It may take `block` more timeouts than one.
   kTick = 5,   // The process ran at `start` and at `end`, and perhaps not between them.
   kStats = 6,  // The job has fetched `value` blocks since the last, `count` of them as prefetches.
-  kControl = 7,  // A call that needs a controller.
-  kHinted = 8,   // A run of hinted blocks has arrived with no read.
+  kControl = 7,     // A call that needs a controller.
+  kHinted = 8,      // A run of hinted blocks has arrived with no read.
+  kWorker = 9,      // A forked worker has ended, with the wait status `value`.
+  kSharedHit = 10,  // A worker found a block in the cache that its parent had read.
 };
 
 struct Entry {
@@ -58,7 +70,7 @@ struct Entry {
   std::uint64_t value = 0;
   std::uint32_t space = 0;
   std::uint32_t block = 0;
-  std::uint32_t count = 1;  // Above 1, this many right reads of a sealed region.
+  std::uint32_t count = 1;  // Above 1, this many reads or writes whose bytes the client knows.
   Kind kind{};
   std::uint8_t status = FF_PENDING;
   std::uint16_t unused = 0;
@@ -79,19 +91,28 @@ class Record {
     off_t offset;
   };
 
+  struct Batch {
+    std::vector<Entry> entries;
+    off_t offset;
+  };
+
   explicit Record(const std::string& path)
-      : file_(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)) {
+      : path_(path), file_(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)) {
     if (file_ < 0) throw std::system_error(errno, std::generic_category(), path);
   }
   ~Record() { close(file_); }
   Record(const Record&) = delete;
   Record& operator=(const Record&) = delete;
 
-  void add(const Entry& entry) { put({entry, size_.fetch_add(sizeof entry)}); }
+  [[nodiscard]] const std::string& path() const { return path_; }
+
+  void add(const Entry& entry) { put({entry, reserve(1)}); }
+  off_t reserve(std::size_t entries) {
+    return size_.fetch_add(static_cast<off_t>(entries * sizeof(Entry)));
+  }
 
   Open begin(Kind kind, std::uint32_t space = 0, std::uint64_t block = 0, std::uint64_t value = 0) {
-    Open call{{now_ns(), 0, value, space, static_cast<std::uint32_t>(block), 1, kind},
-              size_.fetch_add(sizeof(Entry))};
+    Open call{{now_ns(), 0, value, space, static_cast<std::uint32_t>(block), 1, kind}, reserve(1)};
     put(call);
     call.entry.start_ns = now_ns();
     return call;
@@ -103,15 +124,42 @@ class Record {
     put(call);
   }
 
+  Batch begin(std::vector<Entry> entries) {
+    const off_t offset = reserve(entries.size());
+    for (const std::int64_t start_ns = now_ns(); Entry & entry : entries) entry.start_ns = start_ns;
+    put(entries, offset);
+    return {std::move(entries), offset};
+  }
+
+  void end(Batch batch, ff_status status, std::int64_t end_ns) {
+    for (Entry& entry : batch.entries) {
+      entry.status = static_cast<std::uint8_t>(status);
+      entry.end_ns = end_ns;
+    }
+    put(batch.entries, batch.offset);
+  }
+
  private:
-  void put(const Open& call) const {
-    if (pwrite(file_, &call.entry, sizeof call.entry, call.offset) != sizeof call.entry) {
+  void put(const Open& call) const { put({&call.entry, 1}, call.offset); }
+  void put(std::span<const Entry> entries, off_t offset) const {
+    if (std::cmp_not_equal(pwrite(file_, entries.data(), entries.size_bytes(), offset),
+                           entries.size_bytes())) {
       throw std::system_error(errno, std::generic_category(), "the record");
     }
   }
 
+  std::string path_;
   int file_;
   std::atomic<off_t> size_ = 0;
 };
+
+// Lets the checker tell a call that hung from a process that was paused.
+inline void record_ticks(const std::stop_token& stop, Record& record) {
+  for (std::int64_t last_ns = now_ns(); !stop.stop_requested();) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(250));
+    const std::int64_t next_ns = now_ns();
+    record.add({std::exchange(last_ns, next_ns), next_ns, 0, 0, 0, 0, Kind::kTick, FF_OK});
+  }
+}
 
 }  // namespace promise

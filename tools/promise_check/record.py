@@ -1,6 +1,7 @@
 """Reads the hosts' evidence, and bounds the time of each call on the reference clock."""
 import json
 import lzma
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -13,13 +14,14 @@ Array = NDArray[Any]
 # These mirror record.h and fairfetch.h.
 STORED = [("start", "i8"), ("end", "i8"), ("value", "u8"), ("space", "u4"), ("block", "u4"),
           ("count", "u4"), ("kind", "u1"), ("status", "u1"), ("host", "u2")]
-READ, WRITE, AUDIT, CALL, TICK, STATS, CONTROL, HINTED = range(1, 9)
-SHARED, SEALED, NAMES, FRESH = range(4)
+READ, WRITE, AUDIT, CALL, TICK, STATS, CONTROL, HINTED, WORKER, SHARED_HIT = range(1, 11)
+SHARED, SEALED, NAMES, FRESH, ROWS, COUNTERS, MODEL, KEPT = range(8)
 SEALED_VALUE = 1
 STATUSES = ["OK", "PENDING", "INVALID", "NOT_FOUND", "EXISTS", "DENIED", "OUT_OF_RANGE",
             "READ_ONLY", "FULL", "LIMIT", "UNAVAILABLE", "TIMEOUT", "WRITE_UNKNOWN", "DATA_LOST",
             "CORRUPT", "INTERNAL"]
-OK, PENDING, NOT_FOUND, TIMEOUT, UNKNOWN, LOST, CORRUPT, INTERNAL = 0, 1, 3, *range(11, 16)
+OK, PENDING, NOT_FOUND, FULL = 0, 1, 3, 8
+UNAVAILABLE, TIMEOUT, UNKNOWN, LOST, CORRUPT, INTERNAL = range(10, 16)
 
 SECOND = 10**9
 # How far two hosts' clock rates may differ. A record that contradicts this is refused.
@@ -124,6 +126,24 @@ class History:
                             for host in self.hosts for time, text in host.notes)
         self.origin = float(self.earliest.min())
 
+    def distinct_notes(self) -> list[tuple[float, str]]:
+        """A fault that hits every host of a role is noted by each. This has the first alone."""
+        return [(time, text) for i, (time, text) in enumerate(self.notes)
+                if i == 0 or "every" not in text or text != self.notes[i - 1][1]
+                or time > self.notes[i - 1][0] + 3 * SECOND]
+
+    def clocks(self, index: Array) -> Iterator[tuple[Array, Array]]:
+        """Bounds on these calls' starts and ends: by the reference clock, and by each host's own.
+
+        The latter orders that host's calls exactly, through whichever agent they went.
+        """
+        yield self.earliest[index], self.latest[index]
+        calls = self.calls[index]
+        for number in np.unique(calls["host"]):
+            own = calls["host"] == number
+            yield (np.where(own, calls["start"], -np.inf),
+                   np.where(own & (calls["end"] != 0), calls["end"], np.inf))
+
     def relayed(self, start: float, end: float) -> int:
         """The blocks that servers passed on as relays in that time, by their own counters."""
         total = 0
@@ -135,7 +155,8 @@ class History:
 
     def describe(self, index: int) -> str:
         call = self.calls[index]
-        verb = ["", "read", "write", "audit", "call", "", "", "control call"][call["kind"]]
+        verb = {READ: "read", WRITE: "write", AUDIT: "audit", CALL: "call", CONTROL: "control call",
+                WORKER: "worker"}[call["kind"]]
         times = [(t[index] - self.origin) / SECOND for t in (self.earliest, self.latest)]
         return (f"{verb} {call['space']}/{call['block']} = {call['value']:x} "
                 f"{STATUSES[call['status']]} on {self.hosts[call['host']].name} "

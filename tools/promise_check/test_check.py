@@ -1,5 +1,6 @@
 """The checker must catch planted wrong histories, and pass right ones."""
 import argparse
+import functools
 import itertools
 import os
 import random
@@ -13,8 +14,9 @@ import numpy as np
 import host
 import promises
 from machine import Layout, Machine
-from record import (AUDIT, CONTROL, FRESH, HINTED, LOST, OK, PENDING, READ, SEALED, SHARED, STORED,
-                    TICK, TIMEOUT, UNKNOWN, WRITE, Clock, History, Host, PagingRun)
+from record import (AUDIT, CALL, CONTROL, COUNTERS, FRESH, HINTED, LOST, OK, PENDING, READ, ROWS,
+                    SEALED, SHARED, SHARED_HIT, STATS, STORED, TICK, TIMEOUT, UNAVAILABLE, UNKNOWN,
+                    WORKER, WRITE, Clock, History, Host, PagingRun)
 
 MS = 10**6
 SKEWS_MS = [1000, 1070]  # Each host's clock, when the reference reads 0. Probes take 2 ms.
@@ -22,9 +24,9 @@ Call = tuple[int, ...]
 
 
 def call(kind: int, value: int, start_ms: float, end_ms: float, status: int = OK, host: int = 0,
-         space: int = SHARED) -> Call:
+         space: int = SHARED, block: int = 0) -> Call:
     start, end = (int((ms + SKEWS_MS[host]) * MS) for ms in (start_ms, end_ms))
-    return (start, 0 if status == PENDING else end, value, space, 0, 1, kind, status, host)
+    return (start, 0 if status == PENDING else end, value, space, block, 1, kind, status, host)
 
 
 def history(*calls: Call, faults: tuple[str, ...] = (), ending: tuple[int, str] = (0, ""),
@@ -73,6 +75,26 @@ RIGHT = {
     "unknown write applied late": [call(WRITE, 1, 0, 5, UNKNOWN), TWO, call(READ, 1, 40, 41)],
     "killed writer": [call(WRITE, 1, 0, 0, PENDING), call(READ, 0, 5, 6), call(READ, 1, 40, 41)],
 }
+counted = functools.partial(call, space=COUNTERS)
+FIVE, DOUBTFUL = counted(WRITE, 5, 0, 10), counted(WRITE, 70, 0, 10, UNKNOWN)
+WRONG_SUMS = {
+    "lost": [FIVE, counted(READ, 0, 15, 16, host=1)],
+    "stale by a microsecond on one host": [FIVE, counted(READ, 0, 10.001, 11)],
+    "twice": [FIVE, counted(READ, 10, 20, 21)],
+    "twice, behind one in doubt": [FIVE, DOUBTFUL, counted(AUDIT, 10, 20, 21)],
+    "refused, yet added": [counted(WRITE, 5, 0, 10, TIMEOUT), counted(READ, 5, 20, 21)],
+    "from the future": [counted(READ, 5, 0, 1, host=1), counted(WRITE, 5, 20, 30)],
+    "undone": [DOUBTFUL, counted(READ, 70, 20, 21), counted(READ, 0, 30, 31, host=1)],
+    "added to a neighbour": [FIVE, counted(READ, 5, 20, 21, block=16)],
+    "torn": [FIVE, counted(READ, 2**64 - 1, 20, 21)],
+}
+RIGHT_SUMS = {
+    "meanwhile": [FIVE, counted(READ, 0, 5, 6), counted(READ, 5, 7, 8, host=1)],
+    "in doubt, and late": [DOUBTFUL, FIVE, counted(AUDIT, 5, 20, 21), counted(AUDIT, 75, 30, 31)],
+    "beside a lost block": [counted(WRITE, 5, 0, 10, LOST), counted(READ, 5, 20, 21)],
+    "two counters": [FIVE, counted(WRITE, 3, 0, 10, block=16), counted(READ, 5, 20, 21),
+                     counted(READ, 3, 30, 31, block=16)],
+}
 
 
 class CheckerTest(unittest.TestCase):
@@ -80,6 +102,34 @@ class CheckerTest(unittest.TestCase):
         for name, calls in (WRONG | RIGHT).items():
             with self.subTest(name):
                 self.assertEqual(bool(promises.linearizable(history(*calls))), name in WRONG)
+
+    def test_planted_sums(self) -> None:
+        for name, calls in (WRONG_SUMS | RIGHT_SUMS).items():
+            with self.subTest(name):
+                self.assertEqual(bool(promises.adds(history(*calls))), name in WRONG_SUMS)
+
+    def test_a_lost_row_may_be_refused_but_is_never_zeros(self) -> None:
+        def violated(*calls: Call) -> list[str]:
+            run = history(call(WRITE, 1, 0, 10, space=ROWS), *calls, faults=("lose_two",))
+            return [promise.__name__ for promise in promises.promises_for(run) if promise(run)]
+        refusals = [call(READ, 0, 20, 21, LOST, space=ROWS), counted(WRITE, 2, 20, 21, LOST),
+                    call(WRITE, 2, 20, 21, LOST, space=ROWS)]
+        self.assertEqual(violated(*refusals), [])
+        self.assertEqual(violated(*refusals, call(READ, 0, 30, 31, space=ROWS)), ["linearizable"])
+        self.assertEqual(violated(), ["losses_ran"])
+
+    def test_handles_must_outlive_their_agent(self) -> None:
+        refused = call(READ, 0, 100, 101, UNAVAILABLE)
+        for faults in (("bounce agent on a",), ("restart every agent",) * 2, ("none",)):
+            self.assertTrue(promises.reattachment(history(refused, faults=faults)))
+        in_doubt = history(call(WRITE, 1, 100, 101, UNKNOWN), faults=("bounce agent on a",))
+        self.assertFalse(promises.reattachment(in_doubt))
+        self.assertFalse(promises.reattachment(history(refused, faults=("kill agent on a",))))
+
+    def test_workers_must_share_a_cache(self) -> None:
+        ended = call(WORKER, 0, 0, 10)
+        self.assertTrue(promises.workers(history(ended)))
+        self.assertFalse(promises.workers(history(ended, call(SHARED_HIT, 0, 1, 1))))
 
     def test_agrees_with_the_definition(self) -> None:
         draw = random.Random(1)
@@ -120,6 +170,11 @@ class CheckerTest(unittest.TestCase):
         self.assertFalse(promises.deadlines(history(call(CONTROL, 0, 0, 2900), *running)))
         self.assertTrue(promises.deadlines(history(call(CONTROL, 0, 0, 3500), *running)))
 
+    def test_a_long_batch_gets_its_timeouts_and_no_more(self) -> None:
+        running = [call(TICK, 0, ms, ms + 250) for ms in range(0, 6000, 250)]
+        self.assertFalse(promises.deadlines(history(call(CALL, 0, 0, 4900, block=1), *running)))
+        self.assertTrue(promises.deadlines(history(call(CALL, 0, 0, 5500, block=1), *running)))
+
     def test_one_servers_fault_fails_no_call(self) -> None:
         refused = call(READ, 0, 100, 2100, TIMEOUT)
         self.assertTrue(promises.failover(history(refused, faults=("cut server on a",))))
@@ -127,8 +182,10 @@ class CheckerTest(unittest.TestCase):
             self.assertFalse(promises.failover(history(refused, faults=faults)))
 
     def test_hints_must_arrive_after_the_last_fault(self) -> None:
-        self.assertTrue(promises.hints(history(TWO, faults=("none",))))
-        self.assertFalse(promises.hints(history(TWO, call(HINTED, 0, 20, 30), faults=("none",))))
+        client = [TWO, call(STATS, 0, 0, 1)]
+        self.assertTrue(promises.hints(history(*client, faults=("none",))))
+        client.append(call(HINTED, 0, 20, 30))
+        self.assertFalse(promises.hints(history(*client, faults=("none",))))
 
     def test_paging_may_end_only_with_a_cause_and_a_message(self) -> None:
         lost, agent = (135, "fairfetch: far memory is out of reach"), ("kill agent on a",)

@@ -1,8 +1,9 @@
 #include "workers.h"
 
-#include <cmath>
 #include <numeric>
 #include <thread>
+
+#include "rows.h"
 
 namespace promise {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr std::uint32_t kNameCount = 3;
 constexpr std::uint32_t kDeletedName = kNameCount;  // One more, which is also deleted now and then.
 constexpr std::uint64_t kNamedBlocks = 96;
+constexpr std::uint64_t kPrivateBlocks = 4096;
+constexpr std::uint64_t kKeptReads = 100;
 constexpr std::uint64_t kRunBlocks = 256;
 constexpr std::uint64_t kReadsPerSample = 8;
 constexpr std::size_t kFloodHints = 512;
@@ -63,15 +66,9 @@ const std::map<std::string, Worker::Step>& Worker::steps() {
                                                   {"batches", &Worker::write_widely},
                                                   {"crowd", &Worker::crowd_sealed},
                                                   {"openers", &Worker::crowd_names},
-                                                  {"editions", &Worker::change_edition}};
+                                                  {"editions", &Worker::change_edition},
+                                                  {"keeper", &Worker::keep_version}};
   return kSteps;
-}
-
-// Zipf's law, with the ranks spread over the region so that hot blocks have different servers.
-std::uint64_t Worker::skewed(const Region& region) {
-  const double rank =
-      std::pow(static_cast<double>(region.blocks), std::uniform_real_distribution()(random_));
-  return static_cast<std::uint64_t>(rank) * 7919 % region.blocks;
 }
 
 std::vector<std::uint64_t> Worker::distinct(const Region& region, std::size_t most) {
@@ -87,7 +84,6 @@ void Worker::finish(Record::Open call, ff_status status, const Block& data, std:
     call.entry.value = value_of(call.entry.space, call.entry.block, data);
   }
   session_.record.end(call, status, end_ns);
-  if (status == FF_UNAVAILABLE) session_.over = true;
 }
 
 template <typename Fetch>
@@ -128,7 +124,7 @@ void Worker::write(const Region& region, Blocks blocks) {
   std::vector<Block> data;
   std::vector<Record::Open> calls;
   for (const std::uint64_t block : blocks) {
-    const std::uint64_t value = new_value();
+    const std::uint64_t value = dice_.new_value();
     data.push_back(content(region.space, block, value));
     calls.push_back(session_.record.begin(Kind::kWrite, region.space, block, value));
   }
@@ -151,7 +147,7 @@ void Worker::use_async(const Region& region, Blocks blocks) {
   for (std::size_t i = 0; i < 3 * blocks.size(); ++i) {
     const std::uint64_t block = blocks[i / 3];
     const bool writes = i % 3 == 1;
-    const std::uint64_t value = writes ? new_value() : 0;
+    const std::uint64_t value = writes ? dice_.new_value() : 0;
     started.push_back(
         {session_.record.begin(writes ? Kind::kWrite : Kind::kRead, region.space, block, value), 0,
          writes ? content(region.space, block, value) : Block{kGarbage}});
@@ -235,7 +231,7 @@ void Worker::crowd_sealed() {
   if (way == 0) return read(region, blocks);
   if (way == 1) return gather(region, blocks);
   if (way == 2) ff_hint(region.handle, blocks.data(), blocks.size());
-  if (way == 3) std::ranges::shuffle(blocks, random_);  // A scattered crowd.
+  if (way == 3) std::ranges::shuffle(blocks, dice_);  // A scattered crowd.
   for (const std::uint64_t block : blocks) read(region, block);
 }
 
@@ -249,7 +245,6 @@ void Worker::pass_hints() {
   for (const std::uint64_t block : blocks) {
     const std::int64_t since_ns = now_ns();
     for (ff_status status{}; (status = peek(region, block)) != FF_OK;) {
-      // Nothing else tells this job that its agent has gone.
       if (status != FF_PENDING) {
         return finish(session_.record.begin(Kind::kRead, region.space, block), status, {},
                       now_ns());
@@ -267,7 +262,7 @@ void Worker::read_epochs() {
   if (epoch_.empty()) {
     epoch_.resize(kEpochBlocks);
     std::iota(epoch_.begin(), epoch_.end(), 0);
-    std::ranges::shuffle(epoch_, random_);
+    std::ranges::shuffle(epoch_, dice_);
   }
   read(session_.shared, epoch_.back());
   epoch_.pop_back();
@@ -296,7 +291,6 @@ void Worker::read_checked(std::uint64_t block, Entry& right) {
   }
   session_.record.add({start_ns, now_ns(), value, kSealed, static_cast<std::uint32_t>(block), 1,
                        Kind::kRead, static_cast<std::uint8_t>(status)});
-  if (status == FF_UNAVAILABLE) session_.over = true;
 }
 
 // A scan at full speed. A sample of the reads that miss gets entries of its own, with their times.
@@ -336,10 +330,7 @@ void Worker::flood() {
 void Worker::use_private() {
   Region& own = session_.own;
   if (own.handle == nullptr) {
-    own = {nullptr, static_cast<std::uint32_t>(random_() | 4), 4096};
-    const ff_region_options options{own.blocks * FF_BLOCK_SIZE, FF_REGION_PRIVATE};
-    const std::string name = "own-" + std::to_string(own.space);
-    session_.call([&] { return ff_create(session_.job, name.c_str(), &options, &own.handle); });
+    own = session_.create_private(dice_() | kFirstPrivate, kPrivateBlocks);
   } else if (below(4) == 0) {
     write(own, std::array{below(own.blocks)});
   } else {
@@ -358,20 +349,42 @@ void Worker::use_names() {
 void Worker::crowd_names() { read_name(wait_for_beat({}) % (kNameCount + 1), true); }
 
 void Worker::change_edition() {
-  if (below(3) != 0) return write_name(kDeletedName);
+  if (below(3) != 0) {
+    write_name(kDeletedName);
+    return;
+  }
   const std::string name = name_text(kDeletedName);
   const ff_status status = session_.call([&] { return ff_delete(session_.job, name.c_str()); });
-  if (status == FF_UNAVAILABLE) session_.over = true;
+  if (status == FF_UNAVAILABLE) session_.over = true;  // So it detaches during an outage.
 }
 
-void Worker::write_name(std::uint32_t name) {
-  const std::uint64_t value = new_value();
+// Replaces a name that it has open, and goes on reading the old version for seconds.
+void Worker::keep_version() {
+  const auto name = static_cast<std::uint32_t>(below(kNameCount));
+  Region kept{nullptr, kNames, kNamedBlocks};
+  Block first{};
+  ff_status status =
+      session_.call([&] { return ff_open(session_.job, name_text(name).c_str(), &kept.handle); });
+  if (status == FF_OK) status = ff_read(kept.handle, 0, &first);
+  if (write_name(name) == FF_OK && status == FF_OK) {
+    RowWorker reader(session_);
+    for (std::uint64_t i = 0; i < kKeptReads && !session_.over; ++i) {
+      reader.check_ranges(kept, first[0], kKept);
+      std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    }
+  }
+  if (kept.handle != nullptr) ff_close(kept.handle);
+}
+
+ff_status Worker::write_name(std::uint32_t name) {
+  const std::uint64_t value = dice_.new_value();
   const Record::Open call = session_.record.begin(Kind::kWrite, kNames, name, value);
   const ff_status status = publish(name_text(name), {nullptr, kNames, kNamedBlocks}, value);
   session_.record.end(call, status == FF_UNAVAILABLE ? FF_WRITE_UNKNOWN : status);
+  return status;
 }
 
-// The region must be one whole edition. It may be replaced, and so deleted, while it is read.
+// The region must be one whole edition. It may be replaced or deleted while it is read.
 void Worker::read_name(std::uint32_t name, bool on_the_beat) {
   Record::Open call = session_.record.begin(Kind::kRead, kNames, name);
   ff_region* region = nullptr;

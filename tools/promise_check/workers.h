@@ -1,41 +1,13 @@
-// The threads of the recording client. Each repeats one step until its session ends.
+// The steps that use whole blocks and names. A thread repeats one until its session ends.
 #pragma once
 
 #include <map>
-#include <random>
 #include <span>
 #include <vector>
 
-#include "record.h"
+#include "session.h"
 
 namespace promise {
-
-struct Region {
-  ff_region* handle = nullptr;
-  std::uint32_t space = 0;
-  std::uint64_t blocks = 0;
-};
-
-// One attachment to an agent, which all threads share.
-struct Session {
-  Record& record;
-  ff_job* job = nullptr;
-  Region shared;
-  Region sealed;
-  Region own;
-  double accuracy = 1;  // The part of its hints that a flooder reads.
-  std::atomic<bool> over = false;
-  std::atomic<std::uint64_t> scan_position = 0;
-
-  // Records a call that is neither a read nor a write.
-  template <typename Function>
-  ff_status call(const Function& function, Kind kind = Kind::kControl) {
-    const Record::Open open = record.begin(kind);
-    const ff_status status = function();
-    record.end(open, status);
-    return status;
-  }
-};
 
 class Worker {
  public:
@@ -69,13 +41,14 @@ class Worker {
   void crowd_sealed();
   void crowd_names();
   void change_edition();
+  void keep_version();
 
   void stream(std::uint64_t& position);
   ff_status peek(const Region& region, std::uint64_t block);
   void gather(const Region& region, Blocks blocks);
   void read_checked(std::uint64_t block, Entry& right);
   void read_name(std::uint32_t name, bool on_the_beat = false);
-  void write_name(std::uint32_t name);
+  ff_status write_name(std::uint32_t name);
   ff_status load(const Region& region, std::uint64_t value);
   void read(const Region& region, Blocks blocks, Kind kind = Kind::kRead);
   void read(const Region& region, std::uint64_t block) { read(region, Blocks(&block, 1)); }
@@ -85,15 +58,13 @@ class Worker {
   void use_async(const Region& region, Blocks blocks);
   void finish(Record::Open call, ff_status status, const Block& data, std::int64_t end_ns);
 
-  std::uint64_t below(std::uint64_t limit) { return random_() % limit; }
-  std::uint64_t skewed(const Region& region);
+  std::uint64_t below(std::uint64_t limit) { return dice_.below(limit); }
+  std::uint64_t skewed(const Region& region) { return dice_.skewed(region.blocks); }
   std::vector<std::uint64_t> distinct(const Region& region, std::size_t most);
-  std::uint64_t new_value() { return ++last_value_; }
 
   Session& session_;
-  std::mt19937_64 random_{(std::uint64_t{std::random_device{}()} << 32) | std::random_device{}()};
-  std::uint64_t last_value_ = (random_() >> 25 | 1) << 24;
-  std::uint64_t position_ = random_() >> 32;
+  Dice dice_;
+  std::uint64_t position_ = dice_() >> 32;
   std::uint64_t streamed_ = 0;
   std::vector<std::uint64_t> hinted_;  // And not yet seen in the cache.
   std::vector<std::uint64_t> epoch_;   // The blocks that it has yet to read.
