@@ -3,6 +3,9 @@
  * message and within one epoch. Other nodes write the block twice, and the second write may be applied
  * before the first is acknowledged.
  *
+ * The program reads the block, or one piece of it. Its other pieces are fetched apart, and share only
+ * the server's note of the sharer and the invalidations.
+ *
  * Checked: a read never returns a value older than the last write acknowledged before it began.
  * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
  *
@@ -25,6 +28,10 @@ byte granted, awaited, server_expired;  /* Lease numbers. */
 
 byte slot = EMPTY, slot_changes;
 bool fetching, voided;
+bool wants_other;                       /* The fetch is of another piece. */
+#ifdef WITHOUT_STAMP_FOR_EACH_PIECE
+byte dropped = EMPTY;                   /* A block's pieces are all valid, or none is. */
+#endif
 byte asked, held, agent_expired;        /* Lease numbers. */
 bool reconnected;
 
@@ -74,9 +81,18 @@ inline receive(lane) {
   if
   :: kind == Grant -> held = value
   :: kind == Data ->
-       if :: !voided -> drop(); slot = value :: else fi;
-       fetching = false; voided = false
+       if
+       :: !voided && !wants_other -> drop(); slot = value
+#ifdef WITHOUT_STAMP_FOR_EACH_PIECE
+       :: !voided && wants_other && slot == EMPTY -> slot = dropped
+#endif
+       :: else
+       fi;
+       fetching = false; voided = false; wants_other = false
   :: kind == Invalidate ->
+#ifdef WITHOUT_STAMP_FOR_EACH_PIECE
+       dropped = slot;
+#endif
        drop();
 #ifndef WITHOUT_VOIDING_PREFETCHES
        voided = fetching;
@@ -92,6 +108,7 @@ active proctype agent() {
 end:
   do
   :: d_step { !fetching && slot == EMPTY && nfull(to_server) -> fetching = true; to_server ! Read, 0 }
+  :: d_step { !fetching && nfull(to_server) -> fetching = true; wants_other = true; to_server ! Read, 0 }
   :: d_step { asked < LEASES && nfull(to_server) -> asked++; to_server ! Renew, asked }
   :: d_step { nempty(demand_lane) && nfull(to_server) -> receive(demand_lane) }
   :: d_step { nempty(bulk_lane) -> receive(bulk_lane) }
@@ -101,7 +118,8 @@ end:
 #ifndef WITHOUT_DROPPING_ON_CLOSE
        drop();
 #endif
-       held = 0; fetching = false; voided = false; server_link = true; reconnected = true;
+       held = 0; fetching = false; voided = false; wants_other = false;
+       server_link = true; reconnected = true;
        sharer = false; unconfirmed = 0 }  /* The real server is slower to forget. */
   od
 }

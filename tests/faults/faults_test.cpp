@@ -20,7 +20,7 @@ TEST(FaultDrill, NoAnswerIsWrongAndNoWriteIsLost) {
   EXPECT_EQ(figure(result, "wrong_reads"), 0);
   EXPECT_EQ(figure(result, "lost_writes"), 0);
   EXPECT_EQ(figure(result, "faults"), 5);
-  for (const char* key : {"reads", "writes", "held_by_partitions"}) {
+  for (const char* key : {"reads", "writes", "row_updates", "held_by_partitions"}) {
     EXPECT_GT(figure(result, key), 0) << key;
   }
 }

@@ -28,6 +28,7 @@ class Bug(NamedTuple):
     new: str
     compile: list[str] | None = None
     client_test: str = ""
+    drill: bool = False
 
 
 def with_option(words: list[str], option: str, value: Path) -> list[str]:
@@ -87,11 +88,23 @@ def processes_catch(bug: Bug, objects: list[str], folder: Path) -> bool:
     return caught
 
 
+def drill_catches(bug: Bug, objects: list[str], folder: Path) -> bool:
+    link("fairfetch", objects, folder)
+    tests = shutil.copy(BUILD / "bin/faults_tests", folder)
+    command = [tests, "--gtest_filter=FaultDrill.NoAnswerIsWrong*"]
+    run = subprocess.run(command, capture_output=True, text=True)
+    caught = run.returncode == 1 and "violations" in run.stdout
+    print(f"{bug.name}, in the fault drill: {'violations' if caught else 'NOT CAUGHT'}", flush=True)
+    return caught
+
+
 def is_caught(bug: Bug) -> bool:
     with tempfile.TemporaryDirectory() as name:
         objects = compile_with(bug, Path(name))
-        return simulator_catches(bug, objects, Path(name)) and (
-            not bug.client_test or processes_catch(bug, objects, Path(name))
+        return (
+            simulator_catches(bug, objects, Path(name))
+            and (not bug.client_test or processes_catch(bug, objects, Path(name)))
+            and (not bug.drill or drill_catches(bug, objects, Path(name)))
         )
 
 

@@ -21,7 +21,11 @@ std::uint64_t value_of(const ShortBlock& block, BlockKey key) {
 }  // namespace
 
 Programs::Programs(Stage& stage, NodeHost& node, std::uint64_t seed)
-    : stage_(stage), node_(node), random_(seed), jobs_(random_.between(1, 2)) {
+    : stage_(stage),
+      node_(node),
+      random_(seed),
+      jobs_(random_.between(1, 2)),
+      rows_(stage, node, mix(seed)) {
   for (Job& job : jobs_) {
     for (auto count = random_.between(1, 3); count > 0; --count) threads_.push_back({.job = &job});
   }
@@ -29,10 +33,11 @@ Programs::Programs(Stage& stage, NodeHost& node, std::uint64_t seed)
 }
 
 Nanos Programs::next_due() const {
-  return std::ranges::min_element(threads_, {}, &Thread::due)->due;
+  return std::min(std::ranges::min_element(threads_, {}, &Thread::due)->due, rows_.next_due());
 }
 
 void Programs::advance(Nanos now) {
+  rows_.advance(now);
   for (Thread& thread : threads_) {
     if (thread.due <= now) step(thread, now);
   }
@@ -43,7 +48,8 @@ void Programs::demand(const RegionInfo& region, BlockKey key, OperationKind kind
 }
 
 bool Programs::is_idle() const {
-  return demands_.empty() && std::ranges::all_of(threads_, [](const Thread& thread) {
+  return demands_.empty() && rows_.is_idle() &&
+         std::ranges::all_of(threads_, [](const Thread& thread) {
            return thread.state == Thread::State::kThinking;
          });
 }
@@ -56,7 +62,7 @@ void Programs::step(Thread& thread, Nanos now) {
     case Thread::State::kCopied:
       thread.clock = node_.host().clock();
       thread.state = Thread::State::kTimed;
-      thread.due = now + preemption();
+      thread.due = now + stage_.preemption(random_);
       return;
     case Thread::State::kTimed:
       if (!thread.attachment->confirm(thread.sighting, thread.clock)) {
@@ -79,10 +85,6 @@ void Programs::think(Thread& thread) {
   thread.state = Thread::State::kThinking;
   thread.due = node_.host().now() + spread(random_, most / 256, most);
   if (is_winding_down_) thread.due = node_.host().now() + (demands_.empty() ? kPollNs : 1);
-}
-
-Nanos Programs::preemption() {
-  return one_in(random_, 8) ? spread(random_, kMicrosecond, stage_.habits.preempted_ns) : 1;
 }
 
 BlockKey Programs::pick_key(const RegionInfo& region) {
@@ -198,7 +200,8 @@ void Programs::begin(Thread& thread, BlockKey key, OperationKind kind, Nanos now
     thread.state = Thread::State::kCopied;
     // The worst time to lose the processor is with a copy that a later lease might vouch for.
     const bool is_lapsed = !thread.attachment->confirm(*sighting, node_.host().clock());
-    thread.due = now + (is_lapsed ? spread(random_, kMillisecond, kSecond) : preemption());
+    thread.due =
+        now + (is_lapsed ? spread(random_, kMillisecond, kSecond) : stage_.preemption(random_));
     return;
   }
   submit(thread, now);
@@ -237,14 +240,6 @@ void Programs::complete(std::uint64_t token, ff_status status, Bytes data) {
   finish(thread, status);
 }
 
-bool Programs::is_excused(const Thread& thread, ff_status status) const {
-  const bool is_scant = stage_.cluster.options.capacity_blocks == kScantBlocks;
-  if (status == FF_DATA_LOST) return stage_.is_beyond_limits;
-  // A retry that finds no room is reported as unknown.
-  if (status == FF_FULL || (status == FF_WRITE_UNKNOWN && is_scant)) return is_scant;
-  return !thread.must_succeed && status != FF_CORRUPT;
-}
-
 void Programs::finish(Thread& thread, ff_status status) {
   HistoryEntry& operation = thread.operation;
   operation.end = node_.host().now();
@@ -262,7 +257,7 @@ void Programs::finish(Thread& thread, ff_status status) {
   if (status == FF_DATA_LOST) ++stage_.marks["reads of lost blocks"];
 
   if (status == FF_FULL) ++stage_.marks["writes to a full server"];
-  if (status != FF_OK && !is_excused(thread, status)) {
+  if (status != FF_OK && !stage_.excuses(status, thread.must_succeed)) {
     fail(status, "status {}: {}", static_cast<int>(status), describe(operation));
   }
   think(thread);

@@ -1,7 +1,7 @@
 // The tenants' programs on one node, which read, write, hint and load regions at random.
 #pragma once
 
-#include "sim/faults/stage.h"
+#include "sim/faults/row_program.h"
 
 namespace ff::sim {
 
@@ -14,9 +14,13 @@ class Programs final : public Occupant, public JobPort {
   void complete(std::uint64_t token, ff_status status, Bytes data) override;
 
   // No more operations begin, but for those that `demand` asks for.
-  void wind_down() { is_winding_down_ = true; }
+  void wind_down() {
+    is_winding_down_ = true;
+    rows_.wind_down();
+  }
   // Queues an operation that must succeed, unless the trial may lose data and it reports that.
   void demand(const RegionInfo& region, BlockKey key, OperationKind kind);
+  void audit_rows() { rows_.audit(); }
   [[nodiscard]] bool is_idle() const;
 
  private:
@@ -60,11 +64,9 @@ class Programs final : public Occupant, public JobPort {
   void begin(Thread& thread, BlockKey key, OperationKind kind, Nanos now);
   void submit(Thread& thread, Nanos now);
   void finish(Thread& thread, ff_status status);
-  [[nodiscard]] bool is_excused(const Thread& thread, ff_status status) const;
   void observe(Thread& thread, Outcome outcome);
   void think(Thread& thread);
   BlockKey pick_key(const RegionInfo& region);
-  Nanos preemption();
 
   Stage& stage_;
   NodeHost& node_;
@@ -72,6 +74,7 @@ class Programs final : public Occupant, public JobPort {
   std::deque<Job> jobs_;
   std::vector<Thread> threads_;
   std::deque<Demand> demands_;
+  RowProgram rows_;
   bool is_winding_down_ = false;
 };
 

@@ -1,7 +1,7 @@
 // What the programs and the faults of one trial share.
 #pragma once
 
-#include "checkers/linearizability.h"
+#include "checkers/row_history.h"
 #include "sim/cluster.h"
 #include "sim/faults/trial.h"
 
@@ -38,6 +38,13 @@ struct Stage {
             .kind = kind,
             .writable = true};
   }
+  void create_rows() {
+    constexpr std::uint32_t kBands = 16;
+    constexpr std::uint32_t kBandRows = 3;
+    row_region = create_region(RegionKind::kShared);
+    row_region.size_bytes = std::uint64_t{kBands} * kBandRows * habits.stride * kBlockBytes;
+    rows.emplace(row_region.id, kBands, kBandRows);
+  }
   [[nodiscard]] BlockKey key(const RegionInfo& region, std::uint32_t index) const {
     return {region.id, index * habits.stride};
   }
@@ -46,6 +53,18 @@ struct Stage {
   [[nodiscard]] std::size_t roomy_servers() const {
     return cluster.options.capacity_blocks == kScantBlocks ? kRoomyServers : 0;
   }
+  // How long a program may lose its processor for, within a hit.
+  Nanos preemption(Random& random) const {
+    return one_in(random, 8) ? spread(random, kMicrosecond, habits.preempted_ns) : 1;
+  }
+  // Whether an operation may fail so.
+  [[nodiscard]] bool excuses(ff_status status, bool must_succeed) const {
+    const bool is_scant = cluster.options.capacity_blocks == kScantBlocks;
+    if (status == FF_DATA_LOST) return is_beyond_limits;
+    // A retry that finds no room is reported as unknown.
+    if (status == FF_FULL || (status == FF_WRITE_UNKNOWN && is_scant)) return is_scant;
+    return !must_succeed && status != FF_CORRUPT;
+  }
 
   Cluster cluster;
   std::ostream* log;
@@ -53,6 +72,8 @@ struct Stage {
   // Whether a server may lose its data before the last such loss has been repaired.
   bool is_beyond_limits = false;
   std::vector<RegionInfo> regions;  // Those that can be opened.
+  RegionInfo row_region;            // Only for RowPrograms.
+  std::optional<RowTable> rows;
   std::vector<HistoryEntry> history;
   std::uint64_t last_value = 0;
   Marks marks;

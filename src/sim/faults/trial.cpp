@@ -138,6 +138,7 @@ class Trial {
         programs_[++turn_ % programs_.size()].demand(region, stage_.key(region, index), kind);
       }
     }
+    if (kind == OperationKind::kAudit && !only_writable) programs_.front().audit_rows();
     await_programs();
   }
 

@@ -17,6 +17,7 @@ constexpr std::uint32_t kBlocks = 4096;
 // Slow enough for the relay and a few cores to keep the links full.
 constexpr double kLinkGbps = 0.5;
 constexpr Nanos kGapNs = 100 * kMicrosecond;
+constexpr Nanos kRowGapNs = kMillisecond;
 constexpr std::uint32_t kPatientMs = 3000;
 constexpr std::uint32_t kImpatientMs = 150;
 constexpr double kFailovers = 10;
@@ -43,6 +44,7 @@ class FaultDrill {
         cluster_(cluster_options()) {
     load_regions(cluster_, {{"shared", blocks_}, {"sealed", blocks_, true}});
     credential_ = add_guest(cluster_, "witness", 1);
+    RowWitness(next_spec(Habit::kMix, 0, 10 * kPatientMs, 0), testimony_.rows).create_region();
     testimony_.patient_ms = kPatientMs * slowdown_;
   }
 
@@ -86,11 +88,26 @@ class FaultDrill {
     return local;
   }
 
+  [[nodiscard]] WitnessSpec next_spec(Habit habit, std::uint32_t node, std::uint32_t timeout_ms,
+                                      Nanos gap_ns) const {
+    const std::size_t id = testimony_.witnesses.size() + testimony_.row_witnesses.size();
+    return {static_cast<std::uint32_t>(id),
+            habit,
+            cluster_.directory(),
+            credential_,
+            blocks_,
+            node,
+            static_cast<std::uint32_t>(timeout_ms * slowdown_),
+            gap_ns * load_divisor_};
+  }
+
   Witness* add_witness(Habit habit, std::uint32_t node, std::uint32_t timeout_ms, Nanos gap_ns) {
-    return &testimony_.witnesses.emplace_back(
-        WitnessSpec{static_cast<std::uint32_t>(testimony_.witnesses.size()), habit,
-                    cluster_.directory(), credential_, blocks_, node,
-                    static_cast<std::uint32_t>(timeout_ms * slowdown_), gap_ns * load_divisor_});
+    return &testimony_.witnesses.emplace_back(next_spec(habit, node, timeout_ms, gap_ns));
+  }
+
+  RowWitness& add_row_witness(std::uint32_t node, std::uint32_t timeout_ms) {
+    return testimony_.row_witnesses.emplace_back(next_spec(Habit::kMix, node, timeout_ms, 0),
+                                                 testimony_.rows);
   }
 
   void under_load(const std::function<void()>& action) {
@@ -104,6 +121,14 @@ class FaultDrill {
                       add_witness(Habit::kSealed, node, kPatientMs, 4 * kGapNs)};
       crews.push_back(std::async(std::launch::async, [crew, &is_over]() mutable {
         drive(crew, [&] { return !is_over; });
+      }));
+    }
+    for (std::uint32_t node = 0; node < kNodes; ++node) {
+      RowWitness& witness = add_row_witness(node, node == 1 ? kImpatientMs : kPatientMs);
+      crews.push_back(std::async(std::launch::async, [&] {
+        for (; !is_over; witness.step()) {
+          std::this_thread::sleep_for(std::chrono::nanoseconds(kRowGapNs * load_divisor_));
+        }
       }));
     }
     try {
@@ -164,6 +189,7 @@ class FaultDrill {
       }
       return auditor->seen().size() < std::size_t{2} * blocks_;
     });
+    add_row_witness(0, 10 * kPatientMs).audit();
     nemesis_.require_everyone();
   }
 

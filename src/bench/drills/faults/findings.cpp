@@ -115,16 +115,24 @@ void add_safety(const Testimony& testimony, CaseResult& result) {
       }
     }
   }
+  std::uint64_t unreadable_rows = 0;
+  for (const RowWitness& witness : testimony.row_witnesses) {
+    history.insert(history.end(), witness.history().begin(), witness.history().end());
+    counts["row updates"] += static_cast<double>(witness.updates());
+    unreadable_rows += witness.unreadable();
+  }
   const Verdict verdict = check_linearizable(std::move(history));
   result.figures.insert(
       result.figures.end(),
       {{"wrong_reads", static_cast<double>(verdict.wrong_reads), Better::kLower, 0},
-       {"lost_writes", static_cast<double>(verdict.lost_writes + unreadable.size()), Better::kLower,
-        0},
+       {"lost_writes",
+        static_cast<double>(verdict.lost_writes + unreadable.size() + unreadable_rows),
+        Better::kLower, 0},
        {"faults", static_cast<double>(testimony.faults.size()), Better::kHigher},
        // A run in which nothing worked would have no wrong answer either.
        {"reads", counts["read"], Better::kHigher, 1},
        {"writes", counts["written"], Better::kHigher, 1},
+       {"row_updates", counts["row updates"], Better::kHigher, 1},
        {"unknown_writes", counts["unknown"]},
        {"errors", counts["error"]}});
   if (verdict.explanations.empty()) return;

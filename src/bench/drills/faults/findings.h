@@ -3,12 +3,14 @@
 
 #include "bench/drills/drill.h"
 #include "bench/drills/faults/nemesis.h"
-#include "bench/drills/faults/witness.h"
+#include "bench/drills/faults/row_witness.h"
 
 namespace ff {
 
 struct Testimony {
   std::deque<Witness> witnesses;
+  RowTable rows{kRowRegion, kRowBands, kBandRows};
+  std::deque<RowWitness> row_witnesses;
   std::vector<FaultRecord> faults;
   // A witness with a shorter timeout than this is there to cause unknown writes, and isn't timed.
   std::uint32_t patient_ms = 0;

@@ -1,0 +1,238 @@
+#include "sim/faults/row_program.h"
+
+namespace ff::sim {
+namespace {
+
+static_assert(kCheckedRowBytes == kShortBlockBytes);
+
+constexpr Nanos kPollNs = 20 * kMillisecond;
+constexpr Nanos kPatientNs = 10 * kSecond;
+
+}  // namespace
+
+RowProgram::RowProgram(Stage& stage, NodeHost& node, std::uint64_t seed)
+    : stage_(stage), node_(node), random_(seed) {
+  if (!stage.rows) stage.create_rows();
+  for (auto count = random_.between(1, 2); count > 0; --count) {
+    threads_.push_back({RowWriter(*stage.rows)});
+  }
+}
+
+Nanos RowProgram::next_due() const {
+  return std::ranges::min_element(threads_, {}, &Thread::due)->due;
+}
+
+void RowProgram::advance(Nanos now) {
+  for (Thread& thread : threads_) {
+    if (thread.due <= now) step(thread, now);
+  }
+}
+
+bool RowProgram::is_idle() const {
+  return unaudited_rows_ == 0 && std::ranges::all_of(threads_, [](const Thread& thread) {
+           return thread.state == Thread::State::kThinking;
+         });
+}
+
+void RowProgram::step(Thread& thread, Nanos now) {
+  switch (thread.state) {
+    case Thread::State::kThinking:
+      think(thread);
+      return choose(thread, now);
+    case Thread::State::kCopied:
+      thread.clock = node_.host().clock();
+      thread.state = Thread::State::kTimed;
+      thread.due = now + stage_.preemption(random_);
+      return;
+    case Thread::State::kTimed:
+      return confirm_hit(thread);
+    default:
+      thread.due = now + kPollNs;
+      if (thread.job->attachment.agent_is_alive()) return;
+      complete(&thread - threads_.data(), FF_WRITE_UNKNOWN, {});
+  }
+}
+
+void RowProgram::think(Thread& thread) {
+  const Nanos most = stage_.habits.think_ns;
+  const Nanos gap = unaudited_rows_ != 0 ? 1 : kPollNs;
+  thread.state = Thread::State::kThinking;
+  thread.due = node_.host().now() + (is_winding_down_ ? gap : spread(random_, most / 256, most));
+}
+
+// A program may go on reading a dead agent's memory for a while before it notices.
+bool RowProgram::reattach() {
+  const bool keeps =
+      job_ && (job_->attachment.agent_is_alive() || (!is_winding_down_ && !one_in(random_, 50)));
+  if (!keeps && node_.host().is_running()) {
+    job_ = std::make_shared<Job>(node_, one_of<std::size_t>(random_, {8, 64, 512}), *this);
+    job_->attachment.open(stage_.row_region);
+  }
+  return job_ != nullptr;
+}
+
+void RowProgram::choose(Thread& thread, Nanos now) {
+  if (!reattach()) return;
+  thread.job = job_;
+  thread.operation = {.key = stage_.key(stage_.row_region, 0),
+                      .start = now,
+                      .client = node_.options().id * 10U + 9,
+                      .kind = is_winding_down_ ? OperationKind::kAudit : OperationKind::kRead};
+  Attachment& attachment = job_->attachment;
+  const bool can_ask = attachment.agent_is_running();
+  if (is_winding_down_) {
+    if (can_ask && unaudited_rows_ != 0) read_block(thread, --unaudited_rows_);
+    return;
+  }
+  if (can_ask && one_in(random_, stage_.habits.write_odds)) return update(thread);
+  if (can_ask && one_in(random_, 8)) return read_block(thread, pick_row());
+  pick_pieces(thread);
+  if (copy_hit(thread, now) || !can_ask) return;
+  const RegionId region = thread.operation.key.region;
+  if (one_in(random_, stage_.habits.hint_odds)) {
+    return attachment.agent().hint(attachment.job(), region, thread.pieces, node_.host().clock());
+  }
+  const Operation operation = operation_of(thread, Thread::State::kPieces);
+  attachment.agent().read(
+      attachment.job(),
+      {operation.token, region, operation.deadline, thread.pieces, thread.bytes, thread.skipped},
+      node_.host().clock());
+}
+
+Operation RowProgram::operation_of(Thread& thread, Thread::State state) {
+  thread.state = state;
+  thread.due = node_.host().now() + kPollNs;
+  const Nanos most = stage_.habits.timeout_ns;
+  const Nanos timeout_ns = is_winding_down_ ? kPatientNs : spread(random_, most / 8, most);
+  return {static_cast<std::uint64_t>(&thread - threads_.data()), thread.operation.key,
+          node_.host().clock() + timeout_ns};
+}
+
+// Mostly one that is still being written.
+std::uint32_t RowProgram::pick_row() {
+  const std::uint32_t used = std::max(stage_.rows->used_rows(), 1U);
+  return used - 1 - random_.below(one_in(random_, 4) ? used : std::min(used, 6U));
+}
+
+// Halves of rows, or else blocks that other programs write whole, and perhaps have sealed.
+void RowProgram::pick_pieces(Thread& thread) {
+  constexpr std::uint16_t kHalf = kShortBlockBytes / 2;
+  Attachment& attachment = thread.job->attachment;
+  const bool is_of_rows = !attachment.agent_is_running() || !one_in(random_, 4);
+  const RegionInfo& region =
+      is_of_rows ? stage_.row_region : stage_.regions[random_.below(stage_.regions.size())];
+  if (!is_of_rows && !attachment.job().regions.contains(region.id)) attachment.open(region);
+  thread.operation.key.region = region.id;
+  thread.skipped = {};
+  thread.pieces.clear();
+  for (auto count = random_.between(1, kBatch); count > 0; --count) {
+    const std::uint32_t index = is_of_rows ? pick_row() : random_.below(stage_.habits.keys);
+    const auto offset = static_cast<std::uint16_t>(is_of_rows ? random_.below(2) * kHalf : 0);
+    const Piece piece{stage_.key(region, index).block, offset, kHalf};
+    if (std::ranges::count(thread.pieces, piece) == 0) thread.pieces.push_back(piece);
+  }
+}
+
+// The steps of client/piece_reads.cpp, for the first piece alone.
+bool RowProgram::copy_hit(Thread& thread, Nanos now) {
+  const PieceReader& cache = thread.job->pieces;
+  const RegionId region = thread.operation.key.region;
+  const Piece piece = thread.pieces.front();
+  thread.position = cache.find(cache.view(region), PieceReader::hash(region, piece));
+  if (thread.position == kNoPosition ||
+      cache.is_invalidated(thread.position, {region, piece.block}) ||
+      !cache.copy(thread.position, region, piece, 0, std::span(thread.bytes).first(piece.length),
+                  thread.lessors)) {
+    return false;
+  }
+  // A lapsed copy is often not even tried, or nothing would ever replace it.
+  const bool is_lapsed = !cache.is_current(thread.position, {region, piece.block}, thread.lessors,
+                                           *thread.job->leases, node_.host().clock());
+  if (is_lapsed && !one_in(random_, 4)) return false;
+  cache.note_use(thread.position);
+  thread.pieces.resize(1);
+  thread.state = Thread::State::kCopied;
+  thread.due =
+      now + (is_lapsed ? spread(random_, kMillisecond, kSecond) : stage_.preemption(random_));
+  return true;
+}
+
+void RowProgram::confirm_hit(Thread& thread) {
+  const PieceReader& cache = thread.job->pieces;
+  const BlockKey key{thread.operation.key.region, thread.pieces.front().block};
+  const bool holds =
+      thread.position >= cache.floor(key.region) &&
+      cache.is_current(thread.position, key, thread.lessors, *thread.job->leases, thread.clock);
+  ++stage_.marks[holds ? "hits of pieces" : "hits of pieces refused after the copy"];
+  if (holds) note_pieces(thread);
+  think(thread);
+}
+
+void RowProgram::update(Thread& thread) {
+  const auto update = thread.writer.next();
+  if (!update) return;
+  const Bytes operand = std::as_bytes(std::span(&update->operand, 1));
+  std::vector<std::byte> patches;
+  for (std::uint32_t row = 0; row < stage_.rows->band_rows(); ++row) {
+    const BlockKey key = stage_.key(stage_.row_region, update->first_row + row);
+    append_patch(patches, key.block, update->offset, operand,
+                 patch_checksum(key, update->op, update->offset, operand));
+  }
+  Attachment& attachment = thread.job->attachment;
+  attachment.agent().patch(attachment.job(), operation_of(thread, Thread::State::kUpdate),
+                           update->op, patches, node_.host().clock());
+}
+
+void RowProgram::read_block(Thread& thread, std::uint32_t row) {
+  thread.operation.key = stage_.key(stage_.row_region, row);
+  thread.pieces = {{thread.operation.key.block, 0, kShortBlockBytes}};
+  thread.skipped = {};
+  Attachment& attachment = thread.job->attachment;
+  attachment.agent().read(attachment.job(), operation_of(thread, Thread::State::kBlock),
+                          node_.host().clock());
+}
+
+void RowProgram::note_pieces(Thread& thread) {
+  HistoryEntry read = thread.operation;
+  read.end = node_.host().now();
+  Bytes rest = thread.bytes;
+  for (std::size_t index = 0; index < thread.pieces.size(); ++index) {
+    const Piece piece = thread.pieces[index];
+    const Bytes bytes = std::exchange(rest, rest.subspan(piece.length)).first(piece.length);
+    ++stage_.marks[thread.skipped[index] != 0 ? "pieces skipped" : "pieces read"];
+    if (thread.skipped[index] != 0) continue;
+    if (read.key.region == stage_.row_region.id) {
+      stage_.rows->note_read(read, piece.block / stage_.habits.stride, piece.offset, bytes,
+                             stage_.history);
+    } else {
+      read.key.block = piece.block;
+      read.value = read_head<std::uint64_t>(bytes);  // A block's first word is its version.
+      stage_.history.push_back(read);
+    }
+  }
+}
+
+void RowProgram::complete(std::uint64_t token, ff_status status, Bytes data) {
+  Thread& thread = threads_.at(token);
+  if (thread.state < Thread::State::kPieces) fail(FF_INTERNAL, "an operation was answered twice");
+  HistoryEntry& operation = thread.operation;
+  operation.end = node_.host().now();
+  const std::size_t noted = stage_.history.size();
+  if (thread.state == Thread::State::kUpdate) {
+    thread.writer.note(operation, status, stage_.history);
+    ++stage_.marks[status == FF_OK ? "row updates" : "failed row updates"];
+    if (status == FF_DATA_LOST) ++stage_.marks["updates of lost rows"];
+  } else if (status == FF_OK) {
+    std::ranges::copy(data, thread.bytes.begin());
+    note_pieces(thread);
+  }
+  for (std::size_t at = noted; stage_.log != nullptr && at < stage_.history.size(); ++at) {
+    stage_.note(operation.end, "{}", describe(stage_.history[at]));
+  }
+  if (status != FF_OK && !stage_.excuses(status, operation.kind == OperationKind::kAudit)) {
+    fail(status, "status {}, for rows: {}", static_cast<int>(status), describe(operation));
+  }
+  think(thread);
+}
+
+}  // namespace ff::sim

@@ -1,0 +1,75 @@
+// A program that updates and reads rows, in batches. A row is a whole block here, with cells.
+#pragma once
+
+#include "sim/faults/stage.h"
+
+namespace ff::sim {
+
+class RowProgram final : public JobPort {
+ public:
+  RowProgram(Stage& stage, NodeHost& node, std::uint64_t seed);
+
+  [[nodiscard]] Nanos next_due() const;
+  void advance(Nanos now);
+  void complete(std::uint64_t token, ff_status status, Bytes data) override;
+
+  // No more operations begin, but for audits.
+  void wind_down() { is_winding_down_ = true; }
+  // Reads every row that has had a writer.
+  void audit() { unaudited_rows_ = stage_.rows->used_rows(); }
+  [[nodiscard]] bool is_idle() const;
+
+ private:
+  static constexpr std::size_t kBatch = 3;
+
+  struct Job {
+    Job(NodeHost& node, std::size_t cache_blocks, JobPort& port)
+        : attachment(node, 1, cache_blocks, FF_PREFETCH_OFF, port),
+          pieces(attachment.job().pieces.cache.reader()),
+          leases(node.leases()) {}
+
+    Attachment attachment;
+    // These two outlive the agent, as a program's mappings do.
+    PieceReader pieces;
+    std::shared_ptr<const LeaseTable> leases;
+  };
+  struct Thread {
+    // A hit is copied, then timed, and then confirmed.
+    enum class State : std::uint8_t { kThinking, kCopied, kTimed, kPieces, kBlock, kUpdate };
+
+    RowWriter writer;
+    State state = State::kThinking;
+    Nanos due = 0;
+    std::shared_ptr<Job> job;
+    HistoryEntry operation;  // With the key of the first block.
+    std::vector<Piece> pieces;
+    std::array<std::byte, kBatch * kShortBlockBytes> bytes{};
+    std::array<std::uint8_t, kBatch> skipped{};
+    Position position = kNoPosition;
+    Lessors lessors;
+    Nanos clock = 0;
+  };
+
+  void step(Thread& thread, Nanos now);
+  void choose(Thread& thread, Nanos now);
+  bool reattach();
+  void pick_pieces(Thread& thread);
+  bool copy_hit(Thread& thread, Nanos now);
+  void confirm_hit(Thread& thread);
+  void update(Thread& thread);
+  void read_block(Thread& thread, std::uint32_t row);
+  void note_pieces(Thread& thread);
+  Operation operation_of(Thread& thread, Thread::State state);
+  void think(Thread& thread);
+  std::uint32_t pick_row();
+
+  Stage& stage_;
+  NodeHost& node_;
+  Random random_;
+  std::shared_ptr<Job> job_;
+  std::vector<Thread> threads_;
+  std::uint32_t unaudited_rows_ = 0;
+  bool is_winding_down_ = false;
+};
+
+}  // namespace ff::sim
