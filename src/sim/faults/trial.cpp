@@ -11,6 +11,8 @@ namespace {
 
 constexpr Nanos kFaultsNs = 4 * kSecond;
 constexpr Nanos kRecoveryNs = 60 * kSecond;
+constexpr Nanos kShortNs = 5 * kSecond;  // Less than a read's patience.
+constexpr Nanos kUnbackedNs = 20 * kSecond;
 constexpr Nanos kLookNs = 20 * kMillisecond;
 constexpr std::int64_t kMaxDriftPpm = 10'000;
 
@@ -97,7 +99,6 @@ class Trial {
   void play() {
     faults_.run_for(kFaultsNs);
     faults_.mend_all();
-    faults_.add_room();
     for (Programs& programs : programs_) programs.wind_down();
     await_recovery();
     demand_of_every_block(OperationKind::kAudit);
@@ -118,8 +119,30 @@ class Trial {
   }
 
   void await(const std::function<bool()>& condition, const char* what) {
-    if (!cluster_.run_until(condition, kLookNs, kRecoveryNs))
-      fail(FF_TIMEOUT, "no progress: {}", what);
+    const Nanos end = cluster_.world.now() + kRecoveryNs;
+    for (;;) {
+      cluster_.run_until([&] { return needs_room() || condition(); }, kLookNs,
+                         end - cluster_.world.now());
+      if (condition()) return;
+      if (!needs_room()) fail(FF_TIMEOUT, "no progress: {}", what);
+      has_added_room_ = true;
+      faults_.add_room();
+    }
+  }
+
+  // Whether the servers' own stores, or the map, have long shown a shard that fits on no two.
+  bool needs_room() {
+    if (has_added_room_ || stage_.roomy_servers() == 0) return false;
+    const bool is_short = std::ranges::any_of(cluster_.servers, [](const ServerHost& host) {
+      return host.server() != nullptr &&
+             std::ranges::any_of(host.server()->store().holdings(), &Holding::is_short);
+    });
+    const bool lacks_backup =
+        std::ranges::count(cluster_.map().shards, kNoServer, &ShardConfig::backup) != 0;
+    const Nanos now = cluster_.world.now();
+    short_since_ = is_short ? std::min(short_since_, now) : kNever;
+    unbacked_since_ = lacks_backup ? std::min(unbacked_since_, now) : kNever;
+    return short_since_ <= now - kShortNs || unbacked_since_ <= now - kUnbackedNs;
   }
 
   void await_programs() {
@@ -164,6 +187,9 @@ class Trial {
   Faults faults_;
   std::deque<Programs> programs_;
   std::size_t turn_ = 0;
+  bool has_added_room_ = false;
+  Nanos short_since_ = kNever;
+  Nanos unbacked_since_ = kNever;
 };
 
 }  // namespace
