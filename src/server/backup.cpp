@@ -25,7 +25,7 @@ void Backup::on_patches(LinkId link, Lane lane, const ReplicatePatches& message,
   std::vector<std::uint32_t> missed;
   std::uint32_t place = 0;
   walk_.run(
-      replica_.store, message.region, message.patches,
+      replica_, message.region, message.patches,
       [&](const BlockHead& head) { return !is_deleted && backs(head.shard, head.epoch); },
       [&](const BlockPatches& patches, Block* block) {
         if (place == message.bases.size()) return;
@@ -44,7 +44,7 @@ bool Backup::take_patches(Block& block, const BlockPatches& patches, PatchOp op,
                           WriteLog::Record& record) {
   const Version made{patches.head.epoch, base.sequence + 1};
   if (block.version() == base && base < made && replica_.is_intact(record.region, op, patches)) {
-    replica_.store.patch(block, patches, op, record);
+    replica_.patch(block, patches, op, record);
   }
   if (block.version() == made) block.doubtful = false;
   return block.version() >= made;

@@ -22,10 +22,7 @@ void expect(Bytes block, Piece piece) {
 
 }  // namespace
 
-PieceServer::PieceServer(Replica& replica)
-    : replica_(replica),
-      sums_(replica.store.frames().capacity(), replica.options.block_bytes),
-      answer_(kMessagePieceBytes) {}
+PieceServer::PieceServer(Replica& replica) : replica_(replica), answer_(kMessagePieceBytes) {}
 
 void PieceServer::on_read(LinkId link, Lane lane, const ReadPieces& read, Nanos now) {
   replica_.maps.notice(link, read.epoch, now);
@@ -115,11 +112,11 @@ std::optional<std::uint32_t> PieceServer::sum_of(BlockKey key, Block& block, Pie
   if (!block.written())
     return piece_sum(key, piece.offset, data.subspan(piece.offset, piece.length));
   if (!block.has_sums) {
-    sums_.derive(block.frame, key, data);
+    replica_.sums.derive(block.frame, key, data);
     if (!replica_.is_intact(key, block.crc, data)) return std::nullopt;
     block.has_sums = true;
   }
-  return sums_.sum(block.frame, key, data, piece);
+  return replica_.sums.sum(block.frame, key, data, piece);
 }
 
 // A piece's extent, its block and its bytes are each a wait for memory, and for a page table. All
@@ -148,7 +145,7 @@ PieceServer::Blocks PieceServer::find_all(const Request& request, SessionSlot se
   for (const std::size_t at : each) {
     if (blocks[at] == nullptr) continue;
     expect_read(&replica_.store.frames().at(blocks[at]->frame)[pieces[at].offset]);
-    sums_.expect(blocks[at]->frame, pieces[at]);
+    replica_.sums.expect(blocks[at]->frame, pieces[at]);
   }
   for (const std::size_t at : each) {
     if (blocks[at] != nullptr) expect(replica_.store.frames().at(blocks[at]->frame), pieces[at]);

@@ -5,7 +5,6 @@
 #pragma once
 
 #include "server/replica.h"
-#include "server/sector_sums.h"
 
 namespace ff {
 
@@ -44,7 +43,6 @@ class PieceServer {
   std::optional<std::uint32_t> sum_of(BlockKey key, Block& block, Piece piece);
 
   Replica& replica_;
-  SectorSums sums_;
   std::deque<Request> requests_;  // By task.
   std::vector<std::uint64_t> free_tasks_;
   absl::flat_hash_map<std::pair<LinkId, std::uint64_t>, Request*> prefetches_;  // By id.

@@ -123,7 +123,7 @@ bool PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Nanos now) 
     if (refusal) staged.answer.refusals.push_back({patches.head.block, *refusal});
   };
   const std::size_t noted = record.blocks.size();
-  walk_.run(replica_.store, write.region, staged.left, admits, visit);
+  walk_.run(replica_, write.region, staged.left, admits, visit);
   replica_.counters.tenants[write.tenant].writes += record.blocks.size() - noted;
   set_left(staged, std::move(deferred));
   return is_whole;
@@ -151,7 +151,7 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
     if (const auto refusal = replica_.refusal_of_new_block(head.shard)) return refusal;
   }
   const Version base = block.version();
-  if (!store.patch(block, patches, op, record)) return Reason::kFull;
+  if (!replica_.patch(block, patches, op, record)) return Reason::kFull;
   commits_.add_patched(block, patches, base);
   return std::nullopt;
 }

@@ -13,6 +13,7 @@ Replica::Replica(ServerOptions server_options, Network& server_network)
               network.send(peer(server, now), Lane::kDemand, Ping{});
             }),
       store(options.entry.capacity_blocks, options.block_bytes, [this] { network.recall(); }),
+      sums(store.frames().capacity(), options.block_bytes),
       sessions(network),
       scheduler(make_link_scheduler(options.link)) {}
 
@@ -63,6 +64,25 @@ WriteLog::Record& Replica::open_record(const WriteId& write, RegionId region,
                                        Epoch writer_map_epoch) {
   if (maps.epoch() >= writer_map_epoch) store.log().retire_before(write);
   return store.log().open(write, region);
+}
+
+// A row that is updated is soon read again, which would otherwise check and sum its whole block.
+bool Replica::patch(Block& block, const BlockPatches& patches, PatchOp op,
+                    WriteLog::Record& record) {
+  if (!block.has_sums || block.is_lent || patches.replaces_block(op, options.block_bytes)) {
+    return store.patch(block, patches, op, record);
+  }
+  SectorSums::Sectors touched = 0;
+  patches.for_each([&](const PatchHead& patch, Bytes /*bytes*/) {
+    touched |= SectorSums::covering(patch.offset, patch.length);
+  });
+  const BlockKey key{record.region, patches.head.block};
+  const Bytes bytes = store.frames().at(block.frame);
+  const bool were_sound = sums.match(block.frame, key, bytes, touched);
+  store.patch(block, patches, op, record);  // In place, so it needs no room.
+  if (were_sound) sums.derive(block.frame, key, bytes, touched);
+  block.has_sums = were_sound;
+  return true;
 }
 
 bool Replica::receive(ShardId shard, const BlockCopy& copy) {

@@ -7,6 +7,7 @@
 #include "link/scheduler/link_scheduler.h"
 #include "protocol/peer_watch.h"
 #include "server/block_store.h"
+#include "server/sector_sums.h"
 #include "server/sessions.h"
 
 namespace ff {
@@ -95,6 +96,8 @@ class Replica {
   [[nodiscard]] bool is_intact(RegionId region, PatchOp op, const BlockPatches& patches);
   // For a write that was sent under this map. See WriteLog::open.
   WriteLog::Record& open_record(const WriteId& write, RegionId region, Epoch writer_map_epoch);
+  // As BlockStore::patch, and keeps the block's sums if it has any.
+  bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record);
   // Takes a block from another copy. False if it has the wrong size or finds no room.
   bool receive(ShardId shard, const BlockCopy& copy);
   // Empty if both copies have room for a block that has never been written.
@@ -119,6 +122,7 @@ class Replica {
   PeerWatch watch;
   RelayTree relays;
   BlockStore store;
+  SectorSums sums;
   Sessions sessions;
   std::unique_ptr<LinkScheduler> scheduler;
   ServerCounters counters;

@@ -14,8 +14,16 @@ class SectorSums {
  public:
   SectorSums(std::uint64_t frames, std::size_t block_bytes);
 
-  // The block has just been checked against its writer's checksum.
-  void derive(FramePool::Id frame, BlockKey key, Bytes block);
+  // A bit for each sector of a block.
+  using Sectors = std::uint32_t;
+  static Sectors covering(std::size_t offset, std::size_t length);
+
+  // The bytes have just been checked against their writer's checksum.
+  void derive(FramePool::Id frame, BlockKey key, Bytes block, Sectors sectors);
+  void derive(FramePool::Id frame, BlockKey key, Bytes block) {
+    derive(frame, key, block, covering(0, block.size()));
+  }
+  [[nodiscard]] bool match(FramePool::Id frame, BlockKey key, Bytes block, Sectors sectors) const;
 
   void expect(FramePool::Id frame, Piece piece) const {
     expect_read(of(frame) + piece.offset / kSectorBytes);
