@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/fetches.h"
+#include "agent/index_follower.h"
 #include "agent/piece_fetches.h"
 #include "agent/reclaimer.h"
 #include "agent/writes.h"
@@ -70,6 +71,8 @@ class Agent final : public Machine {
   }
   // Ignored if any piece lies outside the region.
   void hint(Job& job, RegionId region, std::span<const Piece> pieces, Nanos now);
+  // Rows come as pieces if that is how the job reads their region.
+  void hint(Job& job, std::span<const IndexedBlock> blocks, Nanos now);
   // Guesses the blocks that the eviction rule holds to be due.
   void fetch_due(Job& job, Nanos now);
 

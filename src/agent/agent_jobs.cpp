@@ -138,6 +138,21 @@ void Agent::read(Job& job, PieceRead read, Nanos now) {
   if (!job.pieces.batches.empty()) dispatch(bytes, now);
 }
 
+void Agent::hint(Job& job, std::span<const IndexedBlock> blocks, Nanos now) {
+  std::vector<BlockKey> whole;
+  std::map<RegionId, std::vector<Piece>> pieces;
+  for (const auto& [id, piece] : blocks) {
+    const OpenRegion* region = job.region_of({id, piece.block});
+    if (region != nullptr && region->has_pieces && piece.length != 0) {
+      pieces[id].push_back(piece);
+    } else {
+      whole.push_back({id, piece.block});
+    }
+  }
+  if (!whole.empty()) prefetch(job, whole, PrefetchKind::kHint, now);
+  for (const auto& [region, list] : pieces) hint(job, region, list, now);
+}
+
 void Agent::hint(Job& job, RegionId region, std::span<const Piece> pieces, Nanos now) {
   if (admit(job, region, pieces) == FF_OK) pieces_.hint(job, region, pieces, now);
 }

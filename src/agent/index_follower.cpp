@@ -11,7 +11,7 @@ constexpr std::uint32_t kLeastRun = 3;
 }  // namespace
 
 void IndexFollower::follow(std::span<const IndexLink> links, std::span<const Access> accesses,
-                           const CacheReader& cache, std::vector<BlockKey>& hints) {
+                           const CacheReader& cache, std::vector<IndexedBlock>& hints) {
   for (std::size_t at = 0; at < links.size(); ++at) {
     Progress& progress = progress_[at];
     for (const Access& access : accesses) {
@@ -24,27 +24,25 @@ void IndexFollower::follow(std::span<const IndexLink> links, std::span<const Acc
   }
 }
 
-void IndexFollower::note(Progress& progress, BlockKey key, std::vector<BlockKey>& hints) {
+void IndexFollower::note(Progress& progress, BlockKey key, std::vector<IndexedBlock>& hints) {
   if (progress.run != 0 && key.block == progress.reading) return;
   const bool is_next = progress.run != 0 && key.block == progress.reading + 1;
   progress = {key.block, is_next ? progress.run + 1 : 1, key.block};
-  if (progress.run >= kLeastRun) hints.push_back({key.region, key.block + 1});
+  if (progress.run >= kLeastRun) hints.push_back({key.region, {key.block + 1}});
 }
 
 // False if the block has not arrived. The copy is not confirmed: a torn one only hints wrong rows.
 bool IndexFollower::hint_rows(const IndexLink& link, std::uint32_t block, const CacheReader& cache,
-                              std::vector<BlockKey>& hints) {
+                              std::vector<IndexedBlock>& hints) {
   std::array<std::byte, kBlockBytes> ids{};
   if (!cache.copy({link.index, block}, 0, ids)) return false;
   for (std::size_t at = 0; at < ids.size(); at += link.id_bytes) {
     std::uint64_t row = 0;
     std::memcpy(&row, &ids[at], link.id_bytes);
     if (row >= kMaxRegionBlocks * kBlockBytes / link.row_bytes) continue;
-    const std::uint64_t start = row * link.row_bytes;
-    for (std::uint64_t each = start / kBlockBytes; each * kBlockBytes < start + link.row_bytes;
-         ++each) {
-      hints.push_back({link.target, static_cast<std::uint32_t>(each)});
-    }
+    for_each_piece(covering(row * link.row_bytes, link.row_bytes), [&](Piece piece) {
+      hints.push_back({link.target, link.row_bytes < kBlockBytes ? piece : Piece{piece.block}});
+    });
   }
   return true;
 }

@@ -5,6 +5,7 @@
 
 #include "cache/cache_reader.h"
 #include "predict/predictor.h"
+#include "protocol/pieces.h"
 
 namespace ff {
 
@@ -13,6 +14,12 @@ struct IndexLink {
   RegionId target = 0;
   std::uint32_t id_bytes = 0;  // 4 or 8.
   std::uint32_t row_bytes = 0;
+};
+
+// A block that an index leads to.
+struct IndexedBlock {
+  RegionId region = 0;
+  Piece piece;  // The part that is a row. Its length is 0 if the whole block is wanted.
 };
 
 // The agent sees only which block was read, not which of its ids. So it follows an index only
@@ -24,7 +31,7 @@ class IndexFollower {
 
   // Needs no lock. Appends hints, in the order of their use.
   void follow(std::span<const IndexLink> links, std::span<const Access> accesses,
-              const CacheReader& cache, std::vector<BlockKey>& hints);
+              const CacheReader& cache, std::vector<IndexedBlock>& hints);
 
  private:
   struct Progress {
@@ -33,9 +40,9 @@ class IndexFollower {
     std::uint32_t followed = 0;  // The first block whose ids have not been hinted.
   };
 
-  static void note(Progress& progress, BlockKey key, std::vector<BlockKey>& hints);
+  static void note(Progress& progress, BlockKey key, std::vector<IndexedBlock>& hints);
   static bool hint_rows(const IndexLink& link, std::uint32_t block, const CacheReader& cache,
-                        std::vector<BlockKey>& hints);
+                        std::vector<IndexedBlock>& hints);
 
   std::array<Progress, kMaxLinks> progress_{};
 };

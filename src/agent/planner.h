@@ -32,8 +32,8 @@ class Planner final : private Residency {
   }
 
   // The rows that declared indexes lead to. The result lasts until the next call.
-  std::span<const BlockKey> follow(std::span<const IndexLink> links,
-                                   std::span<const Access> accesses) {
+  std::span<const IndexedBlock> follow(std::span<const IndexLink> links,
+                                       std::span<const Access> accesses) {
     hints_.clear();
     follower_.follow(links, accesses, cache_, hints_);
     return hints_;
@@ -51,7 +51,7 @@ class Planner final : private Residency {
   std::vector<BlockKey> proposals_;
   HeldGuesses held_;
   IndexFollower follower_;
-  std::vector<BlockKey> hints_;
+  std::vector<IndexedBlock> hints_;
 };
 
 }  // namespace ff

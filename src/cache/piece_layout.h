@@ -52,9 +52,6 @@ inline constexpr std::uint8_t kMostMarks = 3;
 
 class PieceLayout {
  public:
-  // Shorter ranges are fetched as the aligned pieces of this length that cover them.
-  static constexpr std::size_t kLeastPieceBytes = 64;
-
   explicit PieceLayout(const CacheLayout& cache)
       : capacity_(cache.capacity()),
         page_bytes_(cache.block_bytes()),

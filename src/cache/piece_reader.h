@@ -122,7 +122,7 @@ class PieceReader {
     return stamps_[(mix(key.region) + key.block) & stamp_mask_];
   }
   [[nodiscard]] PieceMark& mark(Position position) const {
-    return memory_.marks[position / PieceLayout::kLeastPieceBytes & mark_mask_];
+    return memory_.marks[position / kLeastPieceBytes & mark_mask_];
   }
   [[nodiscard]] std::size_t page_bytes() const { return std::size_t{1} << page_shift_; }
   [[nodiscard]] std::atomic<Page>& page_at(Position position) const {

@@ -8,7 +8,7 @@ namespace {
 
 // Lookups that wait for memory together.
 constexpr std::size_t kGroupRanges = 32;
-constexpr std::size_t kGroupParts = 4 * kGroupRanges;
+constexpr std::size_t kGroupParts = 2 * kGroupRanges;
 constexpr std::size_t kRangesPerView = 64 * kGroupRanges;
 // Copies start their loads this far ahead.
 constexpr std::size_t kLookAheadBytes = 8192;
@@ -94,8 +94,8 @@ class LookUp {
 
   void start_group() {
     Part* end = groups_[turn_].data();
-    while (started_ < offsets_.size() && end < &groups_[turn_][kGroupRanges]) {
-      const std::size_t range = started_++;
+    const std::size_t last = std::min(started_ + kGroupRanges, offsets_.size());
+    for (std::size_t range = std::exchange(started_, last); range < last; ++range) {
       const Span span = covering(offsets_[range], length_);
       std::size_t skip = offsets_[range] - span.begin;
       std::size_t done = 0;
@@ -153,10 +153,7 @@ class Gather {
   std::vector<std::size_t> run(Numbers offsets, Nanos deadline) {
     deadline_ = deadline;
     is_observed_ = offsets.size() <= kMostObservedRanges || cursor_.is_tracing();
-    table_size_ = std::bit_ceil(
-        4 *
-        std::min((2 + (fixed_piece_bytes != 0 ? length_ / fixed_piece_bytes : 0)) * offsets.size(),
-                 kSlotPieces));
+    table_size_ = std::bit_ceil(4 * std::min(2 * offsets.size(), kSlotPieces));
     for (LookUp look_up(cursor_, *region_, offsets, length_); !look_up.is_done();) {
       for (const Part& part : look_up.next(hits_end_)) miss(part);
       if (hits_end_ >= &scratch_.hits[kMostWaitingHits]) copy_hits();

@@ -29,7 +29,6 @@ bool is_dense(Numbers offsets, std::size_t length) {
 }
 
 bool wants_blocks(Cursor& cursor, const RegionHandle& region, Numbers offsets, std::size_t length) {
-  if (has_declared_rows && length < kBlockBytes) return false;
   return length >= kBlockBytes || cursor.agent().cache_blocks() < kLeastCacheBlocks ||
          (offsets.size() <= kFewRanges && cursor.density().is_dense(region.id)) ||
          is_dense(offsets, length);
@@ -41,7 +40,7 @@ void gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers
             std::size_t length, std::byte* out) {
   if (offsets.empty()) return;
   region->check(offsets, length);
-  if (offsets.size() <= kFewRanges && length < kBlockBytes && fixed_piece_bytes == 0) {
+  if (offsets.size() <= kFewRanges && length < kBlockBytes) {
     for (const std::uint64_t offset : offsets) {
       for_each_piece({offset, offset + length},
                      [&](Piece piece) { cursor.density().note(region->id, piece); });

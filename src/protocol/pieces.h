@@ -1,6 +1,7 @@
 // A piece is a range of bytes within one block: a row, or the part of one that lies in that block.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
@@ -20,6 +21,32 @@ struct Piece {
   }
   bool operator==(const Piece&) const = default;
 };
+
+// Shorter ranges are fetched as the aligned pieces of this length that cover them.
+inline constexpr std::size_t kLeastPieceBytes = 64;
+
+// Bytes of a region.
+struct Span {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+};
+
+// What is fetched and cached for a range. A very short one brings its neighbours.
+inline Span covering(std::uint64_t offset, std::size_t length) {
+  const std::uint64_t spare = length < kLeastPieceBytes ? kLeastPieceBytes - 1 : 0;
+  return {offset & ~spare, (offset + length + spare) & ~spare};
+}
+
+template <typename Visit>
+void for_each_piece(Span span, Visit visit) {
+  while (span.begin < span.end) {
+    const auto offset = static_cast<std::uint16_t>(span.begin % kBlockBytes);
+    const auto length =
+        static_cast<std::uint16_t>(std::min(kBlockBytes - offset, span.end - span.begin));
+    visit(Piece{static_cast<std::uint32_t>(span.begin / kBlockBytes), offset, length});
+    span.begin += length;
+  }
+}
 
 // What one message may ask for. An answer of that size holds a link for 5 µs at 25 Gb/s.
 inline constexpr std::size_t kMessagePieces = 64;

@@ -137,6 +137,27 @@ TEST_F(RowsTest, HintedRowsArriveAsPiecesAndCountAsUsed) {
   EXPECT_LT(stats.demand_reads, 20);
 }
 
+TEST_F(RowsTest, ADeclaredIndexBringsPiecesToAJobThatGathers) {
+  constexpr std::size_t kIdsInBlock = kBlockBytes / sizeof(std::uint64_t);
+  store(attach(0), FF_REGION_SEALED);
+  const auto job = attach(1, {.prefetch = FF_PREFETCH_OFF});
+  const Offsets ids = random_rows(3 * kIdsInBlock, kBytes / 256, 1, random);
+  const auto index = create(job, "ids", 3);
+  index.write(first_blocks(3), std::as_bytes(std::span(ids)));
+  const auto table = job.open("table");
+  index.declare_index(8, table, 256);
+  ASSERT_TRUE(gathers(table, {0}, 256));
+
+  for (const std::uint64_t block : {0, 1, 2}) read(index, block);
+  for (int tries = 0; job.stats().prefetched_blocks < 30 && tries < 10'000; ++tries) read(index, 2);
+  Offsets offsets(ids.end() - kIdsInBlock, ids.end());
+  for (std::uint64_t& offset : offsets) offset *= 256;
+  ASSERT_TRUE(gathers(table, offsets, 256));
+  const ff_job_stats stats = job.stats();
+  EXPECT_GE(stats.prefetched_blocks, 30);
+  EXPECT_LT(stats.fetched_blocks, 40);
+}
+
 TEST_F(RowsTest, RowsThatAreReadAsTheyAreHintedCrossTheLinkOnce) {
   store(attach(0), FF_REGION_SHARED);
   const auto job = attach(1, {.cache_blocks = 2048, .prefetch = FF_PREFETCH_OFF});

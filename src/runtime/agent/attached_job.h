@@ -99,7 +99,7 @@ class AttachedJob final : public JobPort {
   alignas(kCacheLine) Planner planner;
   // Its latest results, as far as the agent has not been told of them.
   std::span<const BlockKey> guesses;
-  std::span<const BlockKey> indexed;
+  std::span<const IndexedBlock> indexed;
   std::atomic<std::uint64_t> predictor_ns = 0;
   std::atomic<std::uint64_t> predictor_bytes = 0;
 

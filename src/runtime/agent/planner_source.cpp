@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kLandingsPerTurn = 8;
 constexpr std::size_t kEventsPerTurn = 8;
 constexpr std::size_t kKeysPerTurn = 16;
+constexpr std::size_t kIndexedPerTurn = 64;
 // A job's tables are cold when its turn comes, so it keeps the thread for several in a row.
 constexpr int kTurnsInARow = 4;
 // Looking at every job's requests between turns takes time too, so many jobs get several turns.
@@ -21,6 +22,13 @@ constexpr Nanos kShortestNap = 100 * kMicrosecond;
 constexpr Nanos kNapsPerQuiet = 4;
 // Guesses run several round trips ahead, so looking more often than this gains nothing.
 constexpr Nanos kNapsPerMiss = 2;
+
+template <typename T>
+std::span<T> take_first(std::span<T>& from, std::size_t most) {
+  const auto first = from.first(std::min(from.size(), most));
+  from = from.subspan(first.size());
+  return first;
+}
 
 }  // namespace
 
@@ -113,13 +121,11 @@ bool PlannerSource::plan(AttachedJob& job, Nanos now) {
 
 bool PlannerSource::request_planned(AttachedJob& job) {
   if (!job.has_planned()) return false;
-  const bool guesses = !job.guesses.empty();
-  std::span<const BlockKey>& keys = guesses ? job.guesses : job.indexed;
-  const auto part = keys.first(std::min(keys.size(), kKeysPerTurn));
-  keys = keys.subspan(part.size());
+  const auto guesses = take_first(job.guesses, kKeysPerTurn);
+  const auto indexed = take_first(job.indexed, guesses.empty() ? kIndexedPerTurn : 0);
   if (const Host::Guard guard(host()); job.state != nullptr) {
-    agent().prefetch(*job.state, part, guesses ? PrefetchKind::kGuess : PrefetchKind::kHint,
-                     guard.now());
+    if (!guesses.empty()) agent().prefetch(*job.state, guesses, PrefetchKind::kGuess, guard.now());
+    if (!indexed.empty()) agent().hint(*job.state, indexed, guard.now());
   }
   if (!job.has_planned()) job.rings.release_events();
   return true;
