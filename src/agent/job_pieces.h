@@ -21,7 +21,8 @@ struct PieceKey {
   }
 };
 
-// A prefetched piece that has been neither used nor given up on.
+// A prefetched piece that has been neither used nor given up on. One that was used out of turn has
+// no position and no bytes left.
 struct UnsettledPiece {
   Position position = kNoPosition;
   Nanos arrived = 0;
@@ -56,7 +57,9 @@ struct JobPieces {
   std::deque<PieceKey> hints;  // Not asked for yet.
   std::deque<UnsettledPiece> unsettled;
   std::size_t ahead_bytes = 0;  // On the wire, of prefetches that are in flight or unsettled.
-  bool is_heedless = false;     // The last piece that settled had waited too long.
+  std::size_t passed = 0;       // The unsettled ones up to the last that was seen to be used.
+  Nanos used_at = 0;
+  bool is_heedless = false;  // A piece has waited too long, and none was used meanwhile.
 
   BlockFraction fetched;
   BlockFraction prefetched;

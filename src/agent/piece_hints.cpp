@@ -56,6 +56,7 @@ std::size_t PieceHints::count_passed(const Job& job) const {
   const JobPieces& state = job.pieces;
   if (state.hints.empty() || may_ask(job)) return 0;
   const std::size_t middle = state.unsettled.size() / 2;
+  if (state.passed > middle) return middle / 2;
   const std::size_t end = std::min(middle + kSampledPieces, state.unsettled.size());
   for (std::size_t at = middle; at < end; ++at) {
     if (state.cache.is_marked(state.unsettled[at].position)) return middle / 2;
@@ -73,11 +74,40 @@ void PieceHints::settle(Job& job, Nanos now) {
     const bool is_used = state.cache.is_marked(piece.position);
     const bool is_expired = now - piece.arrived >= kUseWindow;
     if (!is_used && !is_expired && !state.cache.is_next_to_go(piece.position)) break;
-    state.is_heedless = !is_used && is_expired;
+    state.is_heedless = !is_used && is_expired && now - state.used_at >= kUseWindow;
   }
   settle_oldest(job, count, now);
   if (count == kSettledAtOnce) next_look_ = now;
   if (count != 0 && may_ask(job)) node_.admission->offer(job.id, now);
+}
+
+void PieceHints::follow_reader(Job& job, Nanos now) {
+  JobPieces& state = job.pieces;
+  const std::size_t first = state.passed;
+  const std::size_t end = std::min(first + kSettledAtOnce, state.unsettled.size());
+  for (std::size_t at = first; at < end;) {
+    const ServerId server = state.unsettled[at].server;
+    Usage usage{.tenant = job.tenant};
+    for (; at < end && state.unsettled[at].server == server; ++at) {
+      UnsettledPiece& piece = state.unsettled[at];
+      if (!state.cache.is_marked(piece.position)) continue;
+      state.cache.unmark(std::exchange(piece.position, kNoPosition));
+      usage.used_bytes += std::exchange(piece.wire_bytes, 0);
+      state.passed = at + 1;
+    }
+    report(job, server, usage, now);
+  }
+  if (state.passed > first + kSettledAtOnce / 2) next_look_ = now;
+  if (state.passed != first && may_ask(job)) node_.admission->offer(job.id, now);
+}
+
+void PieceHints::report(Job& job, ServerId server, const Usage& usage, Nanos now) {
+  JobPieces& state = job.pieces;
+  if (usage.used_bytes + usage.wasted_bytes == 0) return;
+  if (usage.used_bytes != 0) state.used_at = now;
+  state.ahead_bytes -= usage.used_bytes + usage.wasted_bytes;
+  state.used.add(usage.used_bytes, job.stats.used_prefetches);
+  caches_.report(server, usage, now);
 }
 
 void PieceHints::settle_all(Job& job, Nanos now) {
@@ -87,6 +117,7 @@ void PieceHints::settle_all(Job& job, Nanos now) {
 // Pieces came a message at a time, so a run of them makes one report.
 void PieceHints::settle_oldest(Job& job, std::size_t count, Nanos now) {
   JobPieces& state = job.pieces;
+  state.passed -= std::min(state.passed, count);
   while (count > 0) {
     const ServerId server = state.unsettled.front().server;
     Usage usage{.tenant = job.tenant};
@@ -97,9 +128,7 @@ void PieceHints::settle_oldest(Job& job, std::size_t count, Nanos now) {
       (is_used ? usage.used_bytes : usage.wasted_bytes) += piece.wire_bytes;
       state.unsettled.pop_front();
     }
-    state.ahead_bytes -= usage.used_bytes + usage.wasted_bytes;
-    state.used.add(usage.used_bytes, job.stats.used_prefetches);
-    caches_.report(server, usage, now);
+    report(job, server, usage, now);
   }
   if (state.unsettled.empty()) unsettled_.erase(job.id);
 }
@@ -110,7 +139,9 @@ void PieceHints::advance(Nanos now) {
   next_look_ = now + kLookPeriod / static_cast<Nanos>(unsettled_.size());
   const auto next = unsettled_.upper_bound(last_looked_at_);
   last_looked_at_ = next == unsettled_.end() ? *unsettled_.begin() : *next;
-  settle(node_.jobs.at(last_looked_at_), now);
+  Job& job = node_.jobs.at(last_looked_at_);
+  settle(job, now);
+  follow_reader(job, now);
 }
 
 }  // namespace ff

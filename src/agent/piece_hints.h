@@ -29,6 +29,9 @@ class PieceHints {
  private:
   // How many of the oldest pieces the program has left behind.
   [[nodiscard]] std::size_t count_passed(const Job& job) const;
+  // Reports the uses that lie beyond unread pieces, without waiting for the fate of those.
+  void follow_reader(Job& job, Nanos now);
+  void report(Job& job, ServerId server, const Usage& usage, Nanos now);
   void settle_oldest(Job& job, std::size_t count, Nanos now);
 
   Node& node_;
