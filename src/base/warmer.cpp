@@ -43,9 +43,14 @@ void Warmer::add(Part part) {
   added_.notify_one();
 }
 
-void Warmer::run(const std::stop_token& stop) {
+void Warmer::start(bool stays) {
+  thread_ = std::jthread([this, stays](const std::stop_token& stop) { run(stop, stays); });
+}
+
+void Warmer::run(const std::stop_token& stop, bool stays) {
   std::unique_lock lock(mutex_);
-  while (added_.wait(lock, stop, [&] { return !parts_.empty(); }) && !stop.stop_requested()) {
+  while (added_.wait(lock, stop, [&] { return !parts_.empty() || !stays; }) && !parts_.empty() &&
+         !stop.stop_requested()) {
     Part part = std::move(parts_.front());
     parts_.pop_front();
     lock.unlock();

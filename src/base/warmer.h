@@ -29,6 +29,8 @@ class Warmer {
 
   // The huge pages that cover this range of shared memory, which must outlive the warmer.
   void add(const MemoryMap& shared, std::size_t begin, std::size_t end);
+  // Its work slows the making of other memory. Unless it `stays`, later parts are ignored.
+  void start(bool stays);
 
  private:
   struct Part {
@@ -37,12 +39,12 @@ class Warmer {
   };
 
   void add(Part part);
-  void run(const std::stop_token& stop);
+  void run(const std::stop_token& stop, bool stays);
 
   std::mutex mutex_;
   std::condition_variable_any added_;
   std::deque<Part> parts_;
-  std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
+  std::jthread thread_;
 };
 
 }  // namespace ff

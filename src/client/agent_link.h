@@ -9,6 +9,7 @@
 
 #include "client/job_identity.h"
 #include "client/reattachment.h"
+#include "client/waiter.h"
 
 namespace ff {
 
@@ -23,6 +24,8 @@ class AgentLink {
   [[nodiscard]] const JobIdentity& identity() const { return identity_; }
   // Of a public call that starts now, however often it must ask the agent.
   [[nodiscard]] Nanos call_deadline() const;
+
+  [[nodiscard]] Waiter::Count& waiters() { return waiters_; }
 
   // ---- Calls, which throw the agent's refusal ----
 
@@ -77,6 +80,8 @@ class AgentLink {
   Reattachment::Handles handles_;
   std::vector<JobCall> declarations_;
   HandleId last_handle_ = 0;
+
+  alignas(kCacheLine) Waiter::Count waiters_ = 0;
 };
 
 }  // namespace ff

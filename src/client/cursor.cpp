@@ -279,7 +279,10 @@ void Cursor::wait(ff_ticket ticket) {
   } while (tickets_[ticket].watch_until != 0);
   const int agent_core = agent_->rings().demand_core.load(std::memory_order_relaxed) - 1;
   const bool is_in_the_way = agent_core != kNoCore && agent_core == sched_getcpu();
-  if (!is_in_the_way) spin_while_pending(channel_->tickets[ticket], agent_core != kNoCore);
+  const Waiter waiter(link_.waiters());
+  if (!is_in_the_way && waiter.may_spin()) {
+    spin_while_pending(channel_->tickets[ticket], agent_core != kNoCore);
+  }
   const std::uint32_t asleep = is_in_the_way ? kTicketMakingWay : kTicketAsleep;
   while (!poll(ticket, kAgentCheckPeriod)) {
     std::atomic<std::uint32_t>& state = channel_->tickets[ticket];

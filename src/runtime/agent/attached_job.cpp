@@ -35,12 +35,16 @@ AttachedJob::AttachedJob(const AttachCall& call)
       planner(make_planner(call, layout, cache_memory.memory.data(), warmer)),
       timeout_ns_(call.timeout_ms * kMillisecond) {
   warmer.add(cache_memory.memory, layout.index_offset(), layout.bytes());
-  warmer.add(cache_memory.memory, 0, layout.index_offset());
+  page_warmer.add(cache_memory.memory, 0, layout.index_offset());
 }
 
 BlockCache AttachedJob::make_cache(bool protect) {
   const Warmer::Scope scope(warmer);
-  return {layout, cache_memory.memory.data(), make_eviction(layout.capacity(), protect)};
+  BlockCache cache(layout, cache_memory.memory.data(), make_eviction(layout.capacity(), protect));
+  // That was the last of the job's large tables.
+  page_warmer.start(/*stays=*/false);
+  warmer.start(/*stays=*/true);
+  return cache;
 }
 
 // Only a job that reads pieces pays for their index, and only for as much as its pieces need.

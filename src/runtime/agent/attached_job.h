@@ -80,6 +80,8 @@ class AttachedJob final : public JobPort {
 
   const CacheLayout layout;
   const SharedMemory cache_memory;
+  // The pages have their own, which must keep ahead of a scan from its start.
+  Warmer page_warmer;
   Warmer warmer;
   const FileDescriptor ring_file;
   RingReader rings;

@@ -52,7 +52,7 @@ void ClusterDirectory::require_local(const ClusterConfig& config) const {
 
 void ClusterDirectory::erase() const {
   const std::string daemon = R"((etcd|controller|server|agent)-\d+)";
-  remove_matches(path_, daemon + R"(\.(mark|sock|tally|data(\.partial|\.damaged(-\d+)?)?))");
+  remove_matches(path_, daemon + R"(\.(mark|sock|roll|tally|data(\.partial|\.damaged(-\d+)?)?))");
   for (const auto& [name, pattern] :
        {std::pair<const char*, std::string>{"etcd", R"(member-\d+(\.stamp.*)?|(peer-)?\d+:0)"},
         {"logs", daemon + R"(\.log)"},
