@@ -54,7 +54,8 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
 void Fetches::read_group(Job& job, const Operation& operation,
                          std::span<const std::uint32_t> blocks, Nanos now) {
   const RegionId region = operation.key.region;
-  const std::uint64_t token = groups_.begin(operation.token, blocks.size());
+  if (!groups_.has_room(job, blocks.size())) return job.port.complete(operation.token, FF_OK, {});
+  const std::uint64_t token = groups_.begin(job, operation.token, blocks.size());
   for (const std::uint32_t block : blocks) job.cache.reader().expect({region, block});
   for (const std::uint32_t block : blocks) {
     read(job, {token, {region, block}, operation.deadline, true}, now);

@@ -47,6 +47,8 @@ class CacheLayout {
   [[nodiscard]] std::size_t max_prefetches() const {
     return std::clamp<std::size_t>(capacity_, 1024, 16384);
   }
+  // Blocks that groups may wait for at once. They must not push each other out.
+  static std::size_t most_grouped_blocks(std::size_t capacity) { return capacity / 4; }
   [[nodiscard]] std::size_t entries() const {
     return capacity_ + max_prefetches() + kMaxJobOperations + 1;
   }

@@ -1,47 +1,9 @@
 #include "client/batch.h"
 
-#include "client/window.h"
+#include "client/block_reads.h"
 
 namespace ff {
 namespace {
-
-// It looks blocks up a group at a time, which is faster.
-class Reads {
- public:
-  Reads(Cursor& cursor, const std::shared_ptr<RegionHandle>& region)
-      : cursor_(cursor), region_(region), window_(cursor) {}
-
-  void add(std::uint64_t block, std::size_t offset, std::size_t size, std::byte* out) {
-    outs_[count_] = out;
-    group_[count_++] = {region_->key(block), offset, size};
-    if (count_ == group_.size()) start_group();
-  }
-  void finish() {
-    start_group();
-    window_.finish();
-  }
-
- private:
-  static constexpr std::size_t kGroup = 16;
-
-  void start_group() {
-    const auto places = std::span(group_).first(std::exchange(count_, 0));
-    if (places.size() > 1) cursor_.expect(places);
-    for (auto* out = outs_.data(); const auto& [key, offset, size] : places) {
-      window_.make_room();
-      // A long batch outruns its prefetches, and would then ask for the late ones one at a time.
-      const bool may_watch = !window_.has_filled();
-      window_.add(cursor_.start_read(region_, key, offset, {*out++, size}, may_watch), key);
-    }
-  }
-
-  Cursor& cursor_;
-  const std::shared_ptr<RegionHandle>& region_;
-  Window window_;
-  std::array<CacheReader::Place, kGroup> group_;
-  std::array<std::byte*, kGroup> outs_;
-  std::size_t count_ = 0;
-};
 
 // Ranges of one length, into one buffer. Those that follow each other within a block are one read,
 // which is staged and then cut up: each would otherwise take a lookup, and on a miss a request.
@@ -109,7 +71,7 @@ class Gather {
     used_bytes_ = 0;
   }
 
-  Reads reads_;
+  BlockReads reads_;
   std::size_t length_;
   std::size_t stage_bytes_ = 0;
   std::unique_ptr<std::byte[]> stage_;
@@ -122,7 +84,7 @@ class Gather {
 void read_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers blocks,
                 std::byte* out) {
   region->check(blocks);
-  Reads reads(cursor, region);
+  BlockReads reads(cursor, region);
   for (const std::uint64_t block : blocks) {
     reads.add(block, 0, kBlockBytes, std::exchange(out, out + kBlockBytes));
   }

@@ -89,19 +89,52 @@ void Cursor::touch(const RegionHandle& region, BlockKey key) {
   if (const auto now = look_up(key, 0, {&unused, 0})) note(EventKind::kHit, region, key, *now);
 }
 
+bool Cursor::try_hit(const RegionHandle& region, BlockKey key, std::size_t offset,
+                     std::span<std::byte> out) {
+  const auto now = look_up(key, offset, out);
+  if (now) note(EventKind::kHit, region, key, *now);
+  return now.has_value();
+}
+
 std::optional<ff_ticket> Cursor::start_read(const std::shared_ptr<RegionHandle>& region,
                                             BlockKey key, std::size_t offset,
                                             std::span<std::byte> out, bool may_watch) {
-  if (const auto now = look_up(key, offset, out)) {
-    note(EventKind::kHit, *region, key, *now);
-    return std::nullopt;
-  }
+  if (try_hit(*region, key, offset, out)) return std::nullopt;
   const ff_ticket ticket = take_ticket({region, key, RequestKind::kRead, offset, out});
   const bool watches = may_watch && agent_->may_spin() && agent_->cache().is_due(key);
   if (!watches) submit(ticket);
   const Nanos now = clock_now();
   if (watches) tickets_[ticket].watch_until = now + kWatchLimit;
   begin(ticket, now);
+  return ticket;
+}
+
+ff_ticket Cursor::start_group(const std::shared_ptr<RegionHandle>& region,
+                              std::span<const CacheReader::Place> places) {
+  const ff_ticket ticket = take_ticket({region, places.front().key, RequestKind::kReadGroup});
+  GroupBlocks blocks{};
+  std::ranges::transform(places, blocks.begin(), [](const auto& place) { return place.key.block; });
+  std::memcpy(channel_->blocks[ticket].data(), blocks.data(), sizeof blocks);
+  tickets_[ticket].crc = static_cast<std::uint32_t>(places.size());
+  submit(ticket);
+  const Nanos now = clock_now();
+  clock_.check(now);
+  set_deadlines(ticket, now);
+  return ticket;
+}
+
+bool Cursor::collect(BlockKey key, std::size_t offset, std::span<std::byte> out) {
+  const bool is_there = look_up(key, offset, out).has_value();
+  push_event(EventKind::kPass, key, 0);
+  agent_->recall_planner();
+  return is_there;
+}
+
+ff_ticket Cursor::read_again(const std::shared_ptr<RegionHandle>& region, BlockKey key,
+                             std::size_t offset, std::span<std::byte> out) {
+  const ff_ticket ticket = take_ticket({region, key, RequestKind::kRead, offset, out});
+  submit(ticket);
+  set_deadlines(ticket, clock_now());
   return ticket;
 }
 
@@ -373,6 +406,7 @@ bool Cursor::push_event(EventKind kind, BlockKey key, Nanos now) {
   }
   EventRecord& event = channel_->events[sent % kEventRing];
   event.kind.store(kind, std::memory_order_relaxed);
+  event.more_follow.store(more_follow_ ? 1 : 0, std::memory_order_relaxed);
   event.stream.store(stream_, std::memory_order_relaxed);
   event.key.store(key.bits(), std::memory_order_relaxed);
   event.time.store(clock_.convert(now), std::memory_order_relaxed);

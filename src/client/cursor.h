@@ -61,6 +61,19 @@ class Cursor {
   void pass(BlockKey key);
   void hint(const RegionHandle& region, std::span<const std::uint64_t> blocks);
 
+  // ---- Batches. See client/block_reads.h. ----
+
+  // Tells the predictor that the accesses from now on are not the last of their batch.
+  void set_more_follow(bool more_follow) { more_follow_ = more_follow; }
+  bool try_hit(const RegionHandle& region, BlockKey key, std::size_t offset,
+               std::span<std::byte> out);
+  // None of these three counts an access.
+  ff_ticket start_group(const std::shared_ptr<RegionHandle>& region,
+                        std::span<const CacheReader::Place> places);
+  bool collect(BlockKey key, std::size_t offset, std::span<std::byte> out);
+  ff_ticket read_again(const std::shared_ptr<RegionHandle>& region, BlockKey key,
+                       std::size_t offset, std::span<std::byte> out);
+
   // ---- Pieces. See client/piece_reads.h. ----
 
   [[nodiscard]] const Attachment& agent() const { return *agent_; }
@@ -158,6 +171,7 @@ class Cursor {
   TraceRecorder* trace_;
   AgentClock clock_;
   std::uint32_t stream_ = 0;
+  bool more_follow_ = false;
   std::uint32_t requests_sent_ = 0;
   std::uint32_t events_taken_ = 0;  // As last seen.
   std::uint64_t free_tickets_ = ~std::uint64_t{0};

@@ -24,14 +24,29 @@ class Window {
   void make_room_in_slots() {
     if (!cursor_.has_free_slot()) wait_until(std::min(oldest_ + 1, next_));
   }
-  void add(std::optional<ff_ticket> ticket, BlockKey key) {
+  void add(std::optional<ff_ticket> ticket, BlockKey key, std::size_t operations = 1) {
     if (!ticket) return;
     if (next_ == 0) deadline_ = cursor_.deadline(*ticket);
-    pending_[next_++ % kTickets] = {*ticket, key};
+    pending_[next_++ % kTickets] = {*ticket, key, operations};
   }
   void wait_for(BlockKey key) {
     for (std::size_t at = next_; at > oldest_; --at) {
       if (pending_[(at - 1) % kTickets].key == key) wait_until(at);
+    }
+  }
+  // Counts of tickets, which end in the order in which they were added.
+  [[nodiscard]] std::size_t begun() const { return next_; }
+  [[nodiscard]] std::size_t ended() const { return oldest_; }
+  void wait_until(std::size_t end) {
+    while (oldest_ < end) {
+      const auto [ticket, key, operations] = pending_[oldest_++ % kTickets];
+      awaited_deadline_ = cursor_.limit(ticket, deadline_);
+      cursor_.wait(ticket);
+      awaited_deadline_ = kNever;
+      has_succeeded_ = true;
+      if ((progress_ += operations) < operations_per_timeout_) continue;
+      progress_ = 0;
+      deadline_ = clock_now() + cursor_.timeout_ns();
     }
   }
   void finish() { wait_until(next_); }
@@ -58,24 +73,15 @@ class Window {
   struct Pending {
     ff_ticket ticket;
     BlockKey key;
+    std::size_t operations;
   };
-
-  void wait_until(std::size_t end) {
-    while (oldest_ < end) {
-      const ff_ticket ticket = pending_[oldest_++ % kTickets].ticket;
-      awaited_deadline_ = cursor_.limit(ticket, deadline_);
-      cursor_.wait(ticket);
-      awaited_deadline_ = kNever;
-      has_succeeded_ = true;
-      if (oldest_ % operations_per_timeout_ == 0) deadline_ = clock_now() + cursor_.timeout_ns();
-    }
-  }
 
   Cursor& cursor_;
   std::size_t operations_per_timeout_;
   std::array<Pending, kTickets> pending_{};
   std::size_t oldest_ = 0;
   std::size_t next_ = 0;
+  std::size_t progress_ = 0;  // Operations that have ended since the deadline was set.
   Nanos deadline_ = 0;
   Nanos awaited_deadline_ = kNever;
   bool has_succeeded_ = false;

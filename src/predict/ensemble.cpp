@@ -12,6 +12,7 @@ namespace ff {
 namespace {
 
 constexpr std::uint32_t kRepeatTicks = 32;
+constexpr std::uint32_t kSeenOfBatchRun = 64;
 constexpr std::size_t kMaxBytes = 256 << 20;
 constexpr std::size_t kGrowthBytes = 5 << 10;
 constexpr std::size_t kSightingBytes = 2 << 10;
@@ -38,7 +39,7 @@ class Ensemble::Model {
         cache_blocks_(cache_blocks),
         lanes_(budget.lanes) {
     auto strides = std::make_unique<StrideSource>(budget.share(7));
-    StrideSource* runs = options.leaves_out(SourceId::kStride) ? nullptr : strides.get();
+    runs_ = options.leaves_out(SourceId::kStride) ? nullptr : strides.get();
     members_.push_back({SourceId::kStride, std::move(strides)});
     members_.push_back(
         {SourceId::kDelta, std::make_unique<ChainSource>(SourceId::kDelta, budget.share(3))});
@@ -49,13 +50,17 @@ class Ensemble::Model {
     members_.push_back({SourceId::kFootprint, std::make_unique<FootprintSource>(budget.share(2))});
     // Replay can use any amount. It gets all but what regions and offset rules may yet take.
     budget.bytes -= memory_bytes() + kSightingBytes + kGrowthBytes + budget.share(6).bytes;
-    members_.push_back({SourceId::kReplay, std::make_unique<ReplaySource>(budget, space_, runs)});
+    members_.push_back({SourceId::kReplay, std::make_unique<ReplaySource>(budget, space_, runs_)});
     std::ranges::sort(members_, {}, &Member::id);
     std::erase_if(members_, [&](const Member& member) { return options.leaves_out(member.id); });
   }
 
   AddressSpace& space() { return space_; }
   [[nodiscard]] const Arbiter& arbiter() const { return arbiter_; }
+
+  void skip(Address next, std::uint32_t blocks, const Event& event) {
+    if (runs_ != nullptr) runs_->skip(next, blocks, event);
+  }
 
   void observe(Event event, const Conditions& conditions, const Residency& residency,
                std::vector<BlockKey>& proposals) {
@@ -118,6 +123,7 @@ class Ensemble::Model {
   AddressSpace space_;
   Arbiter arbiter_;
   std::vector<Member> members_;
+  StrideSource* runs_ = nullptr;
   std::size_t cache_blocks_;
   std::uint32_t lanes_;
   std::size_t fetched_ = 0;
@@ -138,12 +144,19 @@ void Ensemble::observe(const Access& access, const Conditions& conditions,
   keep_time(access);
   // A write fetches nothing, so foreseeing one is of no use.
   if (access.write || access.key.block >= access.region_blocks) return;
+  const BatchRun before = batch_run_;
+  if (skips(access)) return;
   const std::optional<Area> area = model_->space().place(access.key.region, access.region_blocks);
   if (!area) {
     model_ = std::make_unique<Model>(cache_blocks_, budget_for(cache_blocks_), options_);
     return;
   }
   const Address address = area->begin + access.key.block;
+  if (before.length > kSeenOfBatchRun && before.next.region == access.key.region) {
+    const std::uint32_t unseen = before.length - kSeenOfBatchRun;
+    model_->skip(area->begin + before.next.block - unseen, unseen,
+                 {.tick = tick_, .busy_ns = busy_ns_});
+  }
   if (is_repeat(address, access.outcome)) return;
 
   model_->observe({.address = address,
@@ -156,6 +169,13 @@ void Ensemble::observe(const Access& access, const Conditions& conditions,
                    .follows_read = sightings_[hash_of(address - 1)].address == address - 1},
                   conditions, residency, proposals);
   reconsider_due_blocks();
+}
+
+// A batch asks for its own blocks, so the middle of a long run in it is not worth the time to see.
+bool Ensemble::skips(const Access& access) {
+  const std::uint32_t length = access.key == batch_run_.next ? batch_run_.length + 1 : 1;
+  batch_run_ = {{access.key.region, access.key.block + 1}, access.more_follow ? length : 0};
+  return batch_run_.length > kSeenOfBatchRun;
 }
 
 // Depth must suit the pace that the job will have once it stops waiting, not the one it has now.

@@ -39,6 +39,13 @@ class Ensemble final : public Predictor {
     std::uint32_t tick = 0;
   };
 
+  // Consecutive blocks within one batch.
+  struct BatchRun {
+    BlockKey next;
+    std::uint32_t length = 0;
+  };
+
+  bool skips(const Access& access);
   void keep_time(const Access& access);
   void reconsider_due_blocks();
   bool is_repeat(Address address, Outcome outcome);
@@ -48,6 +55,7 @@ class Ensemble final : public Predictor {
   std::unique_ptr<Model> model_;
   HashedTable<Sighting> sightings_;
   std::uint32_t tick_ = 0;
+  BatchRun batch_run_;
   bool wants_due_blocks_ = false;
 
   Nanos busy_ns_ = 0;

@@ -57,6 +57,16 @@ void StrideSource::observe(Event& event, Arbiter& arbiter) {
   last_in_lane_[hash_of(event.lane, event.area.begin)] = event.address;
 }
 
+void StrideSource::skip(Address next, std::uint32_t blocks, const Event& event) {
+  for (Run& filed : runs_[hash_of(next)]) {
+    if (filed.next != next || filed.stride != 1) continue;
+    Run run = std::exchange(filed, {});
+    run.next += blocks;
+    run.path.advance(event, blocks, 1);
+    return file(run, event.tick);
+  }
+}
+
 void StrideSource::offer_run(Address start, const Area& area, Guess guess, Arbiter& arbiter) {
   const Run run{.stride = 1};
   guess.context = context_of(guess.context, SourceId::kStride);

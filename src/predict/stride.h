@@ -15,6 +15,8 @@ class StrideSource final : public Source {
 
   void expect(const Event& event) override;
   void observe(Event& event, Arbiter& arbiter) override;
+  // The forward run that expects `next` has read so many blocks unseen, up to this event.
+  void skip(Address next, std::uint32_t blocks, const Event& event);
   [[nodiscard]] std::size_t memory_bytes() const override;
   // Offers the blocks that usually follow `start`, which another source expects.
   void offer_run(Address start, const Area& area, Guess guess, Arbiter& arbiter);

@@ -33,6 +33,7 @@ constexpr bool is_pending(std::uint32_t state) {
 enum class RequestKind : std::uint32_t {
   kRead,
   kWrite,
+  kReadGroup,   // Its ticket's block starts with GroupBlocks, and its `crc` is how many count.
   kReadPieces,  // They are in its ticket's slot.
   kHintPieces,  // They are in its ticket's block.
   kPatch,       // The patches are in its ticket's slot. Its `crc` is a PatchRequest.
@@ -49,6 +50,9 @@ constexpr bool changes_data(RequestKind kind) {
 
 // The agent takes one that changes data by exchanging its position for the one before. A program
 // that does so first has withdrawn it.
+inline constexpr std::size_t kGroupBlocks = 16;
+using GroupBlocks = std::array<std::uint32_t, kGroupBlocks>;
+
 struct alignas(32) RequestRecord {
   std::atomic<std::uint32_t> position;
   std::atomic<std::uint32_t> ticket;
@@ -71,11 +75,12 @@ struct alignas(kBlockBytes) PieceSlot {
   std::array<Piece, kSlotPieces> pieces;
 };
 
-enum class EventKind : std::uint16_t { kHit, kMiss, kWrite, kHint, kPass };
+enum class EventKind : std::uint8_t { kHit, kMiss, kWrite, kHint, kPass };
 
 struct EventRecord {
   std::atomic<std::uint16_t> position;  // Its low bits.
   std::atomic<EventKind> kind;
+  std::atomic<std::uint8_t> more_follow;  // See Access.
   std::atomic<std::uint32_t> stream;
   std::atomic<std::uint64_t> key;
   std::atomic<Nanos> time;

@@ -78,6 +78,11 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
     agent.patch(*state, operation, PatchOp(op), Bytes(request.slot->bytes).first(bytes), now);
   } else if (is_write) {
     agent.write(*state, operation, request.data, request.crc, now);
+  } else if (request.kind == RequestKind::kReadGroup) {
+    Group& group = groups_.emplace_back(Group{operation});
+    std::memcpy(group.blocks.data(), request.data.data(), sizeof group.blocks);
+    group.count = std::min<std::size_t>(request.crc, kGroupBlocks);
+    has_groups_.store(true, std::memory_order_relaxed);
   } else if (request.kind == RequestKind::kReadPieces && request.slot != nullptr) {
     meter->misses += std::min(request.key.block, request.unseen_reads);
     agent.read(*state,
@@ -87,6 +92,13 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
   } else {
     agent.read(*state, operation, now);
   }
+}
+
+void AttachedJob::start_group(Agent& agent, Nanos now) {
+  const auto [operation, blocks, count] = groups_.front();
+  groups_.pop_front();
+  has_groups_.store(!groups_.empty(), std::memory_order_relaxed);
+  if (state != nullptr) agent.read_group(*state, operation, std::span(blocks).first(count), now);
 }
 
 void AttachedJob::complete(std::uint64_t token, ff_status status, Bytes data) {

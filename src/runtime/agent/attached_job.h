@@ -57,8 +57,10 @@ class AttachedJob final : public JobPort {
     return {cache_memory.memory.data(), piece_marks(rings.rings())};
   }
 
-  // These two need the host's lock.
+  // These three need the host's lock.
   void start(Agent& agent, const RingRequest& request, Nanos now);
+  // A group is left to the planner, whose core has the job's tables.
+  void start_group(Agent& agent, Nanos now);
   void complete(std::uint64_t token, ff_status status, Bytes data) override;
 
   [[nodiscard]] bool can_start() const {
@@ -76,6 +78,7 @@ class AttachedJob final : public JobPort {
     return outstanding_.load(std::memory_order_relaxed) > 1;
   }
 
+  [[nodiscard]] bool has_groups() const { return has_groups_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_planned() const { return !guesses.empty() || !indexed.empty(); }
 
   const CacheLayout layout;
@@ -106,12 +109,20 @@ class AttachedJob final : public JobPort {
   std::atomic<std::uint64_t> predictor_bytes = 0;
 
  private:
+  struct Group {
+    Operation operation;
+    GroupBlocks blocks{};
+    std::size_t count = 0;
+  };
+
   void warm_piece_index();
 
   alignas(kCacheLine) const Nanos timeout_ns_;
   std::atomic<std::size_t> most_operations_ = kMaxJobOperations;
   std::uint32_t warm_buckets_ = 0;
   std::atomic<std::size_t> outstanding_ = 0;
+  std::deque<Group> groups_;
+  alignas(kCacheLine) std::atomic<bool> has_groups_ = false;
 };
 
 }  // namespace ff

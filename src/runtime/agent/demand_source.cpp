@@ -12,8 +12,8 @@ constexpr Nanos kFullJobNap = 100 * kMicrosecond;
 
 // In reads of one block.
 int cost_of(RequestKind kind) {
-  if (kind == RequestKind::kRead) return 1;
-  return kind == RequestKind::kWrite ? kReadsPerTurn / 4 : kReadsPerTurn;
+  if (kind == RequestKind::kRead || kind == RequestKind::kReadGroup) return 1;
+  return kind == RequestKind::kWrite ? kReadsPerTurn / 2 : kReadsPerTurn;
 }
 
 // The program reads that cache line at each miss, so it is written only if it has changed.
@@ -40,6 +40,7 @@ bool DemandSource::poll(Nanos now) {
   }
   if (!guard) return false;
   guard.reset();  // Sends the requests first: waking a planner takes several microseconds.
+  std::atomic_thread_fence(std::memory_order_seq_cst);
   for (const JobPtr* job : started_) (*job)->planner_source->wake_for(*job);
   started_.clear();
   return true;

@@ -8,11 +8,9 @@ namespace {
 // What one job gets in one turn of a thread. Each is a few microseconds' work, which is how long a
 // demand read may have to wait for the thread or the lock.
 constexpr std::size_t kLandingsPerTurn = 8;
-constexpr std::size_t kEventsPerTurn = 8;
+constexpr std::size_t kEventsPerTurn = 28;
 constexpr std::size_t kKeysPerTurn = 16;
 constexpr std::size_t kIndexedPerTurn = 64;
-// A job's tables are cold when its turn comes, so it keeps the thread for several in a row.
-constexpr int kTurnsInARow = 4;
 // Looking at every job's requests between turns takes time too, so many jobs get several turns.
 constexpr Nanos kPlanningPerJob = 150;
 
@@ -34,40 +32,40 @@ std::span<T> take_first(std::span<T>& from, std::size_t most) {
 
 bool PlannerSource::poll(Nanos now) {
   const std::span<Served> all = awake(now);
-  if (!std::exchange(served_batch_, false) && take_batch_landings(all)) return served_batch_ = true;
+  if (!std::exchange(served_batch_, false) && serve_batch(all, now)) return served_batch_ = true;
   const Nanos until = now + static_cast<Nanos>(all.size()) * kPlanningPerJob;
   bool found = false;
-  for (std::size_t idle_jobs = 0; idle_jobs < all.size();) {
-    if (turns_left_ == 0 || turn_ >= all.size()) {
-      turn_ = turn_ + 1 < all.size() ? turn_ + 1 : 0;
-      turns_left_ = kTurnsInARow;
-    }
-    if (!take_turn(*all[turn_].job, now)) {
-      turns_left_ = 0;
-      ++idle_jobs;
-      continue;
-    }
-    --turns_left_;
+  for (std::size_t left = all.size(); left > 0; --left) {
+    if (++turn_ >= all.size()) turn_ = 0;
+    if (!take_turn(*all[turn_].job, now)) continue;
     found = all[turn_].has_worked = true;
     last_event_ = now;
-    if (all.size() == 1 || clock_now() >= until) break;
+    if (left > 1 && clock_now() >= until) break;
   }
   return found;
 }
 
 bool PlannerSource::take_turn(AttachedJob& job, Nanos now) {
+  const bool has_group = job.has_groups();
+  if (has_group) {
+    const Host::Guard guard(host());
+    job.start_group(agent(), guard.now());
+  }
   const bool has_landed = take_landings(job);
   const bool has_planned = !job.has_planned() && plan(job, now);
-  return request_planned(job) || has_planned || has_landed;
+  return request_planned(job) || has_planned || has_landed || has_group;
 }
 
 // A job that has many reads waiting gets their answers on the bulk lane. They are demand, so they
 // have every other step, and don't wait for a round of all jobs' planning.
-bool PlannerSource::take_batch_landings(std::span<Served> all) {
+bool PlannerSource::serve_batch(std::span<Served> all, Nanos now) {
   for (std::size_t left = all.size(); left > 0; --left) {
     if (++batch_turn_ >= all.size()) batch_turn_ = 0;
     AttachedJob& job = *all[batch_turn_].job;
-    if (job.landings.front() != nullptr && job.awaits_several()) return take_landings(job);
+    if (job.has_groups() || (job.landings.front() != nullptr && job.awaits_several())) {
+      last_event_ = now;
+      return all[batch_turn_].has_worked = take_turn(job, now);
+    }
   }
   return false;
 }
@@ -132,7 +130,8 @@ bool PlannerSource::request_planned(AttachedJob& job) {
 }
 
 bool PlannerSource::has_work(AttachedJob& job) const {
-  return job.has_planned() || job.rings.has_event() || job.landings.front() != nullptr;
+  return job.has_groups() || job.has_planned() || job.rings.has_event() ||
+         job.landings.front() != nullptr;
 }
 
 Nanos PlannerSource::before_sleep(Nanos now) {

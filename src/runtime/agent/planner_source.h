@@ -18,7 +18,7 @@ class PlannerSource final : public RingSource {
   [[nodiscard]] bool has_work(AttachedJob& job) const override;
   // Each takes one short step, and returns false if it had nothing to do.
   bool take_turn(AttachedJob& job, Nanos now);
-  bool take_batch_landings(std::span<Served> all);
+  bool serve_batch(std::span<Served> all, Nanos now);
   bool take_landings(AttachedJob& job);
   bool plan(AttachedJob& job, Nanos now);
   bool request_planned(AttachedJob& job);
@@ -26,7 +26,6 @@ class PlannerSource final : public RingSource {
   alignas(kCacheLine) RingEvents events_;
   std::vector<IndexLink> links_;
   std::size_t turn_ = 0;  // The job that was looked at last.
-  int turns_left_ = 0;
   std::size_t batch_turn_ = 0;
   bool served_batch_ = false;  // In the last step.
   Nanos last_event_ = 0;

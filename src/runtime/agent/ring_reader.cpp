@@ -99,11 +99,14 @@ bool RingReader::take_events(std::size_t limit, Nanos now, RingEvents& events) {
       continue;
     }
     const Nanos time = record->time.load(std::memory_order_relaxed);
-    events.accesses.push_back({.key = key,
-                               .stream = record->stream.load(std::memory_order_relaxed),
-                               .time = std::clamp<Nanos>(time, 0, now + kMillisecond),
-                               .outcome = kind == EventKind::kMiss ? Outcome::kMiss : Outcome::kHit,
-                               .write = kind == EventKind::kWrite});
+    events.accesses.push_back(
+        {.key = key,
+         .stream = record->stream.load(std::memory_order_relaxed),
+         .time = std::clamp<Nanos>(time, 0, now + kMillisecond),
+         .outcome = kind == EventKind::kMiss ? Outcome::kMiss : Outcome::kHit,
+         .write = kind == EventKind::kWrite,
+         .more_follow = record->more_follow.load(std::memory_order_relaxed) != 0});
+    limit -= std::min<std::size_t>(limit, 1);
   }
   return true;
 }

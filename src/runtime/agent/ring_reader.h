@@ -41,7 +41,8 @@ class RingReader {
   void complete(std::uint32_t token, ff_status status, Bytes data);
 
   [[nodiscard]] bool has_event() const;
-  // Replaces `events` with up to `limit` of one channel's. False if there are none.
+  // Replaces `events` with up to `limit` of one channel's. An access counts twice, since it goes to
+  // the predictor too. False if there are none.
   bool take_events(std::size_t limit, Nanos now, RingEvents& events);
   // Gives back the room of the events last taken, which also tells the program that they count.
   void release_events();
