@@ -47,7 +47,7 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
     fetch.state = State::kBatched;
     job.batched.push_back({index, fetch.generation});
     if (job.batched.size() == 1) node_.admission->offer(job.id, now, TrafficClass::kBatch);
-    has_new_batch_ = true;
+    has_new_batch_ |= !operation.is_grouped;  // Groups go out with the bulk lane's other work.
   }
 }
 

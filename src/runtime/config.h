@@ -44,7 +44,7 @@ struct CpuOptions {
   int partitions = 0;
 };
 
-inline constexpr int kMaxPartitions = 4;
+inline constexpr int kMaxPartitions = 8;
 
 // What a server needs to fill 25 Gb/s towards many nodes, and keep its demand reads from queueing.
 inline constexpr CpuOptions kFullRateServer{.bulk_threads = 3, .demand_threads = 2};

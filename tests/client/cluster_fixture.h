@@ -59,7 +59,7 @@ class ClusterTest : public testing::Test {
  protected:
   static LocalOptions small_cluster() {
     // Tests run side by side, so no thread may keep a core.
-    const CpuOptions cpu{.bulk_threads = 1, .planner_threads = 1, .spin = false};
+    const CpuOptions cpu{.bulk_threads = 1, .planner_threads = 1, .spin = false, .partitions = 3};
     const CpuOptions server_cpu{.bulk_threads = 1, .spin = false, .demand_threads = 2};
     return {.servers = 3, .nodes = 3, .server_cpu = server_cpu, .agent_cpu = cpu};
   }

@@ -14,6 +14,7 @@ constexpr double kBystanderWeight = 4;
 constexpr std::uint32_t kCacheBlocks = 512;
 constexpr std::uint32_t kHotBlocks = 192;
 constexpr std::uint32_t kScanBlocks = 1024;
+constexpr std::size_t kJobsToUseEveryPartition = 32;
 
 // Four threads can only just read a link's worth of blocks and the hot sets as well.
 std::size_t job_threads() { return usable_cores() >= 30 ? 8 : 4; }
@@ -93,6 +94,7 @@ class Incast {
       : stage_(options, {.servers = plan.servers,
                          .nodes = plan.nodes,
                          .threads = 1 + job_threads(),
+                         .trial_jobs = plan.nodes == 1 ? kJobsToUseEveryPartition : 1,
                          .demand_links = plan.demand_links()}),
         rounds_(std::ceil(4 * options.length)) {
     const std::size_t jobs =

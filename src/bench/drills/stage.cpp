@@ -45,8 +45,9 @@ double trial(const StagePlan& plan, std::uint64_t cache_blocks) {
                                 .regions = {{"trial", 32768, true}},
                                 .gbps = 2 * kFullGbps});
   const Guest tenant = stage.add_tenant("trial");
-  for (std::size_t node = 0; node < plan.loaded_nodes; ++node) {
-    stage.add<Kind>(tenant, {node, node % plan.threads, cache_blocks}).set_rate(kFlatOut);
+  for (std::size_t job = 0; job < plan.loaded_nodes * plan.trial_jobs; ++job) {
+    stage.add<Kind>(tenant, {job % plan.loaded_nodes, job % plan.threads, cache_blocks})
+        .set_rate(kFlatOut);
   }
   stage.start();
   sleep_ns(200 * kMillisecond);

@@ -21,6 +21,7 @@ struct StagePlan {
   std::size_t nodes = nodes_for_machine();
   std::size_t threads = 1;           // For the actors.
   std::size_t loaded_nodes = nodes;  // Those that between them must be able to fill a link.
+  std::size_t trial_jobs = 1;        // On each of those, to find out whether they can.
   std::vector<RegionSpec> regions = {{"data", 65536, true}};
   // How many links' worth of plain prefetching, and of demand reads, this costs the machine.
   double prefetch_links = 1;
