@@ -1,0 +1,47 @@
+# Row updates
+
+**Problem.** A program had to rewrite whole blocks, and two processes that each updated their own row lost up to half of the updates. The target was twice
+the rate of Redis with a replica and `WAIT`. [retried-patches.md](retried-patches.md) has the rule for retries.
+
+## Design
+
+| choice | the alternative, and why not |
+|---|---|
+| One mechanism: a whole-block write is one patch | A second path would need its own doubt, retries and fills. A patch's checksum at offset 0 is the block's, so nothing is computed twice. |
+| The library sorts a batch by block | Writes in flight have no order, so "the later wins" needs a block's patches in one write. It also drops overwritten rows, which nearly doubles skewed sets of 1 KB. |
+| Patches change the frame in place, unless it has been lent | A fresh frame copies 4 KB for 64 bytes. `copy_of` marks the loan itself, so a caller can't forget to. |
+| The checksum moves by the change | Checking and summing the block reads 64 cache lines for one. Summing it without checking would launder damage. CRCs are linear, so damage keeps its exact syndrome, even under a patch. |
+| The backup is sent the adds, not their results | The result of an add to damaged bytes would be sound-looking at the backup. |
+| Patches of one block overlap, and commits end in order | With skewed ids every batch has the hottest blocks, so one commit at a time would serialise all writers. |
+| Floats are added one by one at the server | Summing repeats in the library would send less, and round otherwise than `numpy.add.at`. |
+
+Whole-block writes were pipelined too at first. A read then waited behind 50 writers' 200 KB, and a delay test failed. They wait their turn as before.
+
+A map change used to abandon a commit. A batch's commit covers shards that did not change, whose sharers no fence covers, so now only the changed blocks leave it.
+
+A backup that misses a message needs whole blocks: 60 times the bytes for rows of 64. Unbounded, that could pass a link's 256 MiB and close it, so 256 are in flight at most.
+
+## Roofline
+
+A row of 64 bytes needs one cache miss at each of two servers, five short CRCs, and 84 and 96 bytes on two hops: about 30 ns a server, or 60M rows/s on four.
+The agent's one thread reads, routes and copies each row in about 35 ns, so one node's limit is near 28M. Rows of 1 KB are copied ten times, four of them in the kernel, and the agent's
+sending thread tops out near 2.5 GB/s. One row is four hops of 10 µs. These are estimates. Measured: 8 to 12M rows/s, 1.7 GB/s, and 45 µs.
+
+## What each change gained
+
+Twelve cores of a machine whose other twenty were overloaded, so one binary varied by up to twice. Uniform ids, in millions of rows a second.
+
+| change | case | before | after |
+|---|---|---|---|
+| Prefetches that g++ had removed, as calls with no effect | 64 bytes, batches of 100,000 | 4.4 | 5.2 |
+| The CRC instruction up to 256 bytes. ISA-L stalls on a store for the 4 bytes of each shift | the same | 5.2 | 5.7 |
+| Prefetching every patch of a block, and not only its first | the same | 6.1 | 12.1 |
+| Prefetching 32 or 2,000 blocks ahead, not 8 | the same | 6.1 | 5.8, 4.6: not kept |
+| Writes of 256 KiB, not 128 | 256 bytes, batches of 100,000 | 4.7, 3.5 | 3.6, 4.2: not kept, as the lock is held twice as long |
+| Long writes on the demand lane | 256 bytes, batches of 256 | 0.93, 0.91 | 1.07, 1.16: not kept, as others' reads would queue behind them |
+| Keeping sector sums through a patch | 256 bytes, gather and then set, batches of 4,096 | 0.81, 0.75, 0.75 | 0.69, 0.81, 1.04. Summing fell from 11.3% to 1.3% of the servers' bulk threads. |
+
+My wrong guess: when the CRC loop took 140 ns a row at any prefetch distance, I blamed page walks in the VM. The batch had six rows a block, and five were never prefetched.
+
+**Left.** Batches of 256 rows of 1 KB reach only 1.6 to 2.3 times Redis: two writes pass through each stage in turn, and there is nothing to overlap. An add to a very hot row
+takes a round trip for each 64 KiB of addends.
