@@ -8,7 +8,8 @@ import numpy as np
 
 from promises import promises_for
 from record import (AUDIT, CALL, CONTROL, COUNTERS, KEPT, MODEL, OK, READ, ROWS, SEALED, SECOND,
-                    SHARED, SHARED_HIT, STATS, STATUSES, WORKER, WRITE, Array, History, load)
+                    SHARED, SHARED_HIT, STATS, STATUSES, WORKER, WRITE, Array, History, is_client,
+                    load)
 
 # The table's columns. A batch of rows may be of thousands.
 COLUMNS = {"read": (READ, [SHARED]), "write": (WRITE, [SHARED]), "gather": (READ, [ROWS, COUNTERS]),
@@ -72,6 +73,9 @@ def describe_faults(history: History) -> None:
     # A call that a fault holds up may have begun before it.
     ended = np.where(np.isfinite(history.latest), history.latest, history.earliest)
     order = np.argsort(ended)
+    # Forked workers are killed and paused all the time.
+    order = order[np.concatenate([np.full(len(process), is_client(process))
+                                  for host in history.hosts for process in host.processes])[order]]
     times = [time for time, _ in notes] + [ended.max()]
     bounds = np.searchsorted(ended[order], times)
     for i, (time, text) in enumerate(notes):

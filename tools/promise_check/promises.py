@@ -9,8 +9,8 @@ import numpy as np
 from counters import SUM_BITS, Timeline, is_a_sum
 from record import (AUDIT, CALL, CONTROL, COUNTERS, FRESH, FULL, HINTED, KEPT, LOST, MODEL, NAMES,
                     NOT_FOUND, OK, PENDING, READ, ROWS, SEALED, SEALED_VALUE, SECOND, SHARED,
-                    SHARED_HIT, STATS, TICK, TIMEOUT, UNAVAILABLE, UNKNOWN, WORKER, WRITE, Array,
-                    History)
+                    SHARED_HIT, TICK, TIMEOUT, UNAVAILABLE, UNKNOWN, WORKER, WRITE, Array, History,
+                    is_client)
 
 SHOWN = 10
 # What a call may take beyond its deadline, on a busy host.
@@ -243,8 +243,7 @@ def hints(history: History) -> list[str]:
     for host in (host for host in history.hosts if host.paging):
         for process in host.processes:
             late = process[host.earliest(process["start"]) > end_of_faults(history)]
-            is_client = np.any(process["kind"] == STATS)  # A forked worker gives no such hints.
-            if is_client and np.any(late["kind"] == WRITE) and not np.any(late["kind"] == HINTED):
+            if is_client(process) and WRITE in late["kind"] and HINTED not in late["kind"]:
                 stuck.append(f"no run of hints has arrived on {host.name} since the last fault")
     return stuck
 

@@ -92,6 +92,11 @@ def entries_of(path: Path) -> Array:
     return np.asarray(entries[entries["kind"] != 0])
 
 
+def is_client(process: Array) -> bool:
+    """And not a forked worker, or one that only loads or audits."""
+    return STATS in process["kind"]
+
+
 def load_host(folder: Path, number: int) -> Host:
     settings = json.loads(unpacked(folder / "host.json.xz"))
     processes = []
