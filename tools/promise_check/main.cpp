@@ -139,6 +139,9 @@ void run(const Options& options) {
   const std::jthread ticker(record_ticks, std::ref(record));
   if (options.threads.empty()) return create_or_audit(record, options);
   std::ignore = std::signal(SIGTERM, [](int) { stopping = true; });
+  // A worker that was forked while another thread made these tables would wait for it for ever.
+  Worker::steps();
+  RowWorker::steps();
   std::vector<std::jthread> small_jobs;
   small_jobs.reserve(options.small_jobs.size());
   for (const std::string& thread : options.small_jobs) {
