@@ -35,11 +35,10 @@ PieceFetches::RequestPtr PieceFetches::land(Id id, const PieceData* answer, Nano
   }
   const std::uint32_t bytes = wire_piece_bytes(request.pieces.bytes());
   if (request.traffic == TrafficClass::kPrefetch) job.pieces.ahead_bytes -= bytes;
-  if (request.traffic != TrafficClass::kDemand) {
-    const Nanos waited_ns = answer != nullptr ? answer->waited_us * kMicrosecond : 0;
-    node_.admission->answered(
-        {job.id, request.traffic, bytes, answer == nullptr, now - request.since, waited_ns}, now);
-  }
+  const Nanos waited_ns = answer != nullptr ? answer->waited_us * kMicrosecond : 0;
+  node_.admission->answered({job.id, request.traffic, bytes, answer == nullptr, now - request.since,
+                             waited_ns, request.server},
+                            now);
   return std::move(entry.mapped());
 }
 

@@ -79,9 +79,10 @@ std::uint32_t Pacer::bulk_room() const {
 }
 
 Nanos Pacer::bulk_due() const {
-  return std::max({wire_drained_to(kBulkDepth - path_batch_), std::min(path_due(), crawl_at_),
-                   control_.paused_until()});
+  return std::max({wire_due(), std::min(path_due(), crawl_at_), control_.paused_until()});
 }
+
+Nanos Pacer::wire_due() const { return wire_drained_to(kBulkDepth - path_batch_); }
 
 // The rest of the depth lets a timer come late without idling the path.
 Nanos Pacer::path_due() const {

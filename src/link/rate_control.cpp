@@ -158,8 +158,13 @@ void RateControl::on_late(const PathSample& sample, double sent_bytes, Nanos now
   if (!is_expected && !is_new) return;
 
   const double rate = std::max(served, kLeastBytesPerNs);
-  const auto drain_ns = static_cast<Nanos>((sent_bytes - to.bytes + kWireBurstBytes) / rate);
-  paused_until_ = std::clamp(to.sent_at + to.lag_ns + drain_ns, now, now + kLongestPauseNs);
+  const auto drained_at =
+      to.sent_at + to.lag_ns + static_cast<Nanos>((sent_bytes - to.bytes) / rate);
+  // A wrong rate must not make a pause much longer than the queue that was seen. The burst then
+  // fills again, for demand.
+  const Nanos pause_ns = std::clamp<Nanos>(drained_at - now, 0, 2 * sample.lag_ns) +
+                         static_cast<Nanos>(kWireBurstBytes / std::max(rate, kDeepestCut * limit_));
+  paused_until_ = now + std::min(pause_ns, kLongestPauseNs);
   pause_ends_by_ = std::min(now + 3 * (paused_until_ - now), now + kLongestPauseNs);
   // Lag that two pauses have not removed is not its own.
   if (std::exchange(has_paused_, true)) floor_ns_ = kNever;

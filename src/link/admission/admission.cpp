@@ -65,8 +65,7 @@ class FairAdmission final : public Admission {
     now_ = std::max(now_, now);
     pacer_.advance(now_);
     end_pauses();
-    // A lone tenant's batches can wait at the servers or on the wire as well as here.
-    if (pacer_.bulk_room() == 0 && tenants_.is_shared(now_)) return std::nullopt;
+    if (batch_due() > now_) return std::nullopt;
     if (const auto turn = next_in(TrafficClass::kBatch)) return turn;
     return pacer_.bulk_room() > 0 ? next_in(TrafficClass::kPrefetch) : std::nullopt;
   }
@@ -110,7 +109,7 @@ class FairAdmission final : public Admission {
     const auto waits = [&](TrafficClass traffic) {
       return !lines_[index_of(traffic)].order.empty();
     };
-    if (waits(TrafficClass::kBatch)) return tenants_.is_shared(now_) ? pacer_.bulk_due() : now_;
+    if (waits(TrafficClass::kBatch)) return batch_due();
     return std::min(waits(TrafficClass::kPrefetch) ? pacer_.bulk_due() : kNever,
                     pauses_.empty() ? kNever : pauses_.begin()->first);
   }
@@ -170,6 +169,12 @@ class FairAdmission final : public Admission {
     return found == jobs_.end() ? nullptr : &found->second;
   }
 
+  // A node can't tell a server's queue from its own for sure, so its guess holds back no demand. A
+  // lone tenant's batches can wait at the servers or on the wire as well as here.
+  [[nodiscard]] Nanos batch_due() const {
+    return tenants_.is_shared(now_) ? pacer_.wire_due() : now_;
+  }
+
   void wake(Flow flow, TrafficClass traffic) {
     lines_[index_of(traffic)].order.wake(flow, shares_.weight(flow, traffic),
                                          pacer_.credit_bytes());
@@ -203,8 +208,11 @@ class FairAdmission final : public Admission {
       asker.place = Place::kInTurn;
       asker.has_more = false;
       const std::uint32_t most = jobs_asking_.is_shared(now_) ? kSharedTurnBytes : kLoneTurnBytes;
-      const std::uint32_t bytes = pacer_.turn_bytes(
-          line.order.share(flow), std::min({most, job.room(traffic), pacer_.longest_turn_bytes()}));
+      const std::uint32_t room =
+          traffic == TrafficClass::kBatch
+              ? most
+              : std::min({most, job.room(traffic), pacer_.longest_turn_bytes()});
+      const std::uint32_t bytes = pacer_.turn_bytes(line.order.share(flow), room);
       pacer_.spend(Lane::kBulk, bytes);
       return Turn{id, traffic, bytes};
     }

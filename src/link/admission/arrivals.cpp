@@ -13,9 +13,10 @@ void Arrivals::add(const Answer& answer, bool is_shared, RateControl& control, N
     control.witness(lag_ns);
   if (!had_turn) return;
 
-  // A server that holds requests back for longer than the path does is the narrow place. The queue
-  // is then its to remove, and asking more slowly would only cost this node's tenants their share.
-  const Nanos own_lag_ns = answer.waited_ns > lag_ns ? 0 : lag_ns;
+  // A server that holds requests back for about as long as the path does is the narrow place. The
+  // queue is then its to remove, and asking more slowly would only cost this node's tenants their
+  // share.
+  const Nanos own_lag_ns = 2 * answer.waited_ns > lag_ns ? 0 : lag_ns;
   if (!least_ || own_lag_ns <= least_->lag_ns) {
     least_ = {now - path_ns, bytes_, own_lag_ns, path_ns - lag_ns};
   }
