@@ -15,8 +15,8 @@ constexpr double kNoiseSamples = 64;
 constexpr Nanos kLongestSampleNs = 10 * kMillisecond;  // A longer gap between two was idle.
 constexpr Nanos kCalmGapNs = 250 * kMicrosecond;
 
-// A queue at about the known rate is believed from this many late samples. Any other takes twice as
-// many, and twice the lag.
+// A queue is believed from this many late samples if it grows, and from the most if it stands. One
+// at a new rate must also be twice as long, and show on the demand lane.
 constexpr std::size_t kLateSamples = 4;
 constexpr std::size_t kMostLateSamples = 12;
 constexpr Nanos kLeastQueueNs = 18 * kMicrosecond;
@@ -29,6 +29,7 @@ constexpr double kLeastBytesPerNs = 1e-3;
 constexpr double kHeldPart = 0.965;
 // Where one block outlasts two round trips, any queue at all makes a read late.
 constexpr double kNarrowHeldPart = 0.92;
+constexpr double kNarrowFirstGain = 0.4;  // So the try had best be brief.
 constexpr double kFirstGain = 0.15;
 constexpr double kFalseProof = 1.06;
 constexpr double kLargestBurstBytes = 512 << 10;
@@ -180,8 +181,9 @@ void RateControl::found_queue(double served) {
     calm_ns_ = 0;
   } else if (is_trying()) {
     // If the path carried more only for a while, its burst is larger than was thought.
-    if (carried_ > kFalseProof * std::max(served, found_))
+    if (carried_ > kFalseProof * std::max(served, found_)) {
       burst_bytes_ = std::min(2 * burst_bytes_, kLargestBurstBytes);
+    }
     // Too high a rate keeps a queue through the hold, so it rises fast only with proof.
     found_ += (served - found_) * (carried_ > found_ ? 0.5 : served > found_ ? 0.125 : 0.25);
     hold_ns_ = std::min(kHoldGrowth * hold_ns_, longest_hold_ns());
@@ -191,7 +193,7 @@ void RateControl::found_queue(double served) {
     found_ = std::min(found_, (limit_ + served) / 2);
   }
   carried_ = found_;
-  gain_ = kFirstGain;
+  gain_ = is_narrow() ? kNarrowFirstGain : kFirstGain;
 }
 
 // The longer a try's queue is beside the round trip, the more reads it makes late.
@@ -203,9 +205,8 @@ Nanos RateControl::longest_hold_ns() const {
 }
 
 void RateControl::set_limit() {
-  const bool is_narrow = found_ * round_trip_ns_ < kWireBlockBytes / 2.0;
   const double wanted =
-      is_trying() ? carried_ * (1 + gain_) : (is_narrow ? kNarrowHeldPart : kHeldPart) * found_;
+      is_trying() ? carried_ * (1 + gain_) : (is_narrow() ? kNarrowHeldPart : kHeldPart) * found_;
   limit_ = found_ == 0 ? ceiling_ : std::min(ceiling_, wanted);
 }
 

@@ -54,6 +54,7 @@ class RateControl {
   void set_limit();
   [[nodiscard]] Nanos longest_hold_ns() const;
   [[nodiscard]] bool is_limiting() const { return limit_ < ceiling_; }
+  [[nodiscard]] bool is_narrow() const { return 2 * found_ * round_trip_ns_ < kWireBlockBytes; }
   [[nodiscard]] bool is_trying() const { return found_ > 0 && calm_ns_ >= hold_ns_; }
 
   double ceiling_;

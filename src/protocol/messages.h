@@ -329,7 +329,7 @@ struct Complaint {
   FF_FIELDS(from, unreachable)
 };
 
-// Times the path to a peer. Transports send and answer it, and no state machine sees it.
+// From a server, ahead of some bulk traffic, to time the path. The peer's transport answers it.
 struct Echo {
   std::uint64_t id = 0;
   bool is_answer = false;
