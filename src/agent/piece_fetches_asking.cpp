@@ -1,6 +1,4 @@
 // The part of PieceFetches that turns batches and hints into requests.
-#include <ranges>
-
 #include "agent/piece_fetches.h"
 #include "agent/routing.h"
 
@@ -15,10 +13,11 @@ constexpr std::size_t kMostHintsAtOnce = 512;
 
 bool PieceFetches::is_uncached(const Job& job, PieceKey key) const {
   return std::ranges::any_of(uncached_, [&](const RequestPtr& request) {
-    const auto each = std::views::iota(std::size_t{0}, request->pieces.size());
-    return request->job == &job && request->region == key.region &&
-           std::ranges::any_of(each,
-                               [&](std::size_t at) { return request->pieces[at] == key.piece; });
+    if (request->job != &job || request->region != key.region) return false;
+    for (std::size_t at = 0; at < request->pieces.size(); ++at) {
+      if (request->pieces[at] == key.piece) return true;
+    }
+    return false;
   });
 }
 
@@ -135,7 +134,9 @@ std::uint32_t PieceFetches::ask_for_hints(Job& job, std::uint32_t most_bytes, Na
   const PieceReader& cache = state.cache.reader();
   const PieceReader::View view = cache.view(region);
   std::optional<Asking> asking;
-  if (open != job.regions.end()) asking.emplace(job, open->second, TrafficClass::kPrefetch, 0, now);
+  if (open != job.regions.end()) {
+    asking.emplace(Asking{job, open->second, TrafficClass::kPrefetch, 0, now});
+  }
   std::size_t expected = 0;
   for (std::size_t left = kMostHintsAtOnce; left > 0 && !state.hints.empty(); --left, --expected) {
     if (state.hints.front().region != region || (asking && asking->bytes >= most_bytes)) break;

@@ -1,7 +1,5 @@
 #include "server/piece_server.h"
 
-#include <ranges>
-
 #include "base/block_copy.h"
 #include "base/expect.h"
 
@@ -126,12 +124,12 @@ PieceServer::Blocks PieceServer::find_all(const Request& request, SessionSlot se
   const RegionId region = request.read.region;
   const bool is_leased = request.read.sealed_epoch == 0;
   Blocks blocks;
-  const auto each = std::views::iota(std::size_t{0}, pieces.size());
-  for (const std::size_t at : each)
+  const std::size_t count = pieces.size();
+  for (std::size_t at = 0; at < count; ++at)
     replica_.store.expect(pieces.shard(at), {region, pieces[at].block});
-  for (const std::size_t at : each) blocks[at] = find(request, at, now);
-  for (const std::size_t at : each) expect_read(blocks[at]);
-  for (const std::size_t at : each) {
+  for (std::size_t at = 0; at < count; ++at) blocks[at] = find(request, at, now);
+  for (std::size_t at = 0; at < count; ++at) expect_read(blocks[at]);
+  for (std::size_t at = 0; at < count; ++at) {
     Block* block = blocks[at];
     if (block == nullptr) continue;
     const bool is_lost =
@@ -142,12 +140,12 @@ PieceServer::Blocks PieceServer::find_all(const Request& request, SessionSlot se
       block->sharers.add(session);
     }
   }
-  for (const std::size_t at : each) {
+  for (std::size_t at = 0; at < count; ++at) {
     if (blocks[at] == nullptr) continue;
     expect_read(&replica_.store.frames().at(blocks[at]->frame)[pieces[at].offset]);
     replica_.sums.expect(blocks[at]->frame, pieces[at]);
   }
-  for (const std::size_t at : each) {
+  for (std::size_t at = 0; at < count; ++at) {
     if (blocks[at] != nullptr) expect(replica_.store.frames().at(blocks[at]->frame), pieces[at]);
   }
   return blocks;
