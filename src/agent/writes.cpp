@@ -1,5 +1,7 @@
 #include "agent/writes.h"
 
+#include "base/invariant.h"
+
 namespace ff {
 namespace {
 
@@ -95,6 +97,7 @@ ff_status Writes::route(Pending& write, Bytes patches, bool is_retry, Nanos now)
 
 void Writes::send(Pending& write, Part& part, ServerId server) {
   if (part.is_retry) ++node_.counters.write_retries;
+  FF_ASSERT(part.sent_on == kNoLink && !part.patches.empty());
   part.number = ++write.last_part;
   part.sent_on = node_.servers[server].link;
   node_.network.send(part.sent_on, write.lane,
@@ -112,6 +115,9 @@ void Writes::send(Pending& write, Part& part, ServerId server) {
 Writes::Table::iterator Writes::finish(Table::iterator write) {
   const Pending& ended = write->second;
   OpenRegion& region = *ended.job->region_of(ended.operation.key);
+  FF_ASSERT(region.writes_pending != 0 && ended.job->load.writes != 0);
+  FF_ASSERT(ended.status != FF_OK || ended.parts.empty());
+  FF_ASSERT(ended.status != FF_TIMEOUT || !ended.has_effect);
   --region.writes_pending;
   --ended.job->load.writes;
   if (ended.wants_cache && ended.lane == Lane::kBulk) unvoided_.erase(ended.operation.key);

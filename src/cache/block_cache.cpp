@@ -2,6 +2,7 @@
 
 #include "base/block_copy.h"
 #include "base/expect.h"
+#include "base/invariant.h"
 
 namespace ff {
 
@@ -21,6 +22,8 @@ BlockCache::BlockCache(const CacheLayout& layout, std::byte* memory,
 }
 
 EntryId BlockCache::reserve(BlockKey key) {
+  FF_ASSERT(reader_.find(key) == kNoEntry);
+  FF_ASSERT(frames_.size() - free_entries_.size() < layout_.entries());
   if (free_entries_.size() == frames_.size()) has_any_->store(true, std::memory_order_relaxed);
   if (free_entries_.empty()) {
     free_entries_.push_back(static_cast<EntryId>(frames_.size()));
@@ -55,6 +58,7 @@ std::span<const EntryId> BlockCache::make_room(Origin incoming,
   for (EntryId& victim : victims_) {
     victim = holders_[wanted ? eviction_->evict_sparing(incoming, is_wanted)
                              : eviction_->evict(incoming)];
+    FF_ASSERT(victim != kNoEntry);
     expect_write(&entries_[victim]);
   }
   for (const EntryId victim : victims_) reader_.expect(key(victim));
@@ -63,6 +67,7 @@ std::span<const EntryId> BlockCache::make_room(Origin incoming,
 }
 
 void BlockCache::fill(EntryId id, Content content, Lessors lessors, Origin origin) {
+  FF_ASSERT(!is_filled(id) && !free_frames_.empty() && holders_[free_frames_.back()] == kNoEntry);
   const Frame frame = free_frames_.back();
   free_frames_.pop_back();
   if (content.spare != nullptr) {
@@ -78,6 +83,7 @@ void BlockCache::fill(EntryId id, Content content, Lessors lessors, Origin origi
 }
 
 Page BlockCache::lend_page() {
+  FF_ASSERT(!free_frames_.empty());
   lent_frames_.push_back(free_frames_.back());
   free_frames_.pop_back();
   return pages_[lent_frames_.back()];
@@ -97,6 +103,7 @@ void BlockCache::erase(EntryId id) {
 void BlockCache::release(EntryId id) {
   CacheEntry& entry = entries_[id];
   if (is_filled(id)) {
+    FF_ASSERT(holders_[frames_[id]] == id);
     holders_[frames_[id]] = kNoEntry;
     free_frames_.push_back(frames_[id]);
     entry.page.store(kNoPage, std::memory_order_relaxed);

@@ -1,5 +1,6 @@
 #include "server/primary_writes.h"
 
+#include "base/invariant.h"
 #include "protocol/codec.h"
 
 namespace ff {
@@ -150,6 +151,7 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
       return Reason::kLost;
     if (const auto refusal = replica_.refusal_of_new_block(head.shard)) return refusal;
   }
+  FF_ASSERT(block.version() < (Version{head.epoch, block.version().sequence + 1}));
   const Version base = block.version();
   if (!replica_.patch(block, patches, op, record)) return Reason::kFull;
   commits_.add_patched(block, patches, base);
@@ -250,6 +252,7 @@ void PrimaryWrites::finish(const Commits::Commit& commit) {
     settled->sharers.add(*session);
     staged.answer.cacheable = true;
   }
+  FF_ASSERT(staged.commits != 0);
   --staged.commits;
   answer_if_done(commit.task);
 }

@@ -1,5 +1,7 @@
 #include "server/relay.h"
 
+#include "base/invariant.h"
+
 namespace ff {
 namespace {
 
@@ -84,6 +86,7 @@ void Relay::admit(Lane lane, const Transfer& transfer, Nanos now) {
   const auto known = index_of(read);
   const std::size_t index = known ? *known : make_stripe(read);
   Entry& entry = entries_[index];
+  FF_ASSERT(read.is_sealed() && !entry.is_here);
   entry.waiters.push_back({lane, transfer});
   ++waiters_;
   if (entry.asked_on == kNoLink) {
@@ -178,6 +181,7 @@ void Relay::on_data(const Data& data, Nanos now) {
   Entry* entry = asked_with(data.id);
   if (entry == nullptr) return;
   if (!replica_.is_intact(entry->request.key, data.crc, data.data)) return give_up(*entry);
+  FF_ASSERT(!entry->is_here && entry->waiters.size() <= waiters_);
   std::ranges::copy(data.data, bytes_of(index_in(data.id)).begin());
   entry->crc = data.crc;
   entry->is_here = true;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/invariant.h"
 
 namespace ff {
 
@@ -31,6 +32,7 @@ void Sessions::on_closed(LinkId link) {
 void Sessions::renew(LinkId link, Epoch agent_epoch, Nanos lease_ns, Nanos now) {
   Session& session = sessions_[open(link, now)];
   session.map_epoch = agent_epoch;
+  FF_ASSERT(lease_ns == 0 || session.lease_until <= now + lease_ns);
   if (lease_ns != 0) session.lease_until = now + lease_ns;
 }
 
@@ -44,6 +46,7 @@ void Sessions::tell_leaseholders(const Message& message, Nanos now) {
 
 void Sessions::raise_fence(Epoch map_epoch, Nanos now) {
   if (fenced_epoch_ == map_epoch) return;
+  FF_ASSERT(fenced_epoch_ < map_epoch);
   fenced_epoch_ = map_epoch;
   next_fence_ = kNever;
   for (const Session& session : sessions_) {
@@ -69,6 +72,7 @@ std::uint32_t Sessions::invalidate(RegionId region, CommitId commit, Nanos now) 
     if (session.link != kNoLink) network_.send(session.link, Lane::kDemand, std::move(message));
     // Later grants follow this invalidation down the same lane, so only today's lease counts.
     if (session.lease_until <= now) continue;
+    FF_ASSERT(session.waits.empty() || session.waits.back().deadline <= session.lease_until);
     session.waits.push_back({session.invalidations, session.lease_until, commit});
     next_expiry_ = std::min(next_expiry_, session.lease_until);
     ++waits;
