@@ -13,6 +13,8 @@ cmake --build build/fuzz -j "${JOBS:-2}" --target "${fuzzers[@]}"
 corpus=build/fuzz/corpus
 for fuzzer in "${fuzzers[@]}"; do mkdir -p "$corpus/$fuzzer"; done
 cp tests/saved_data/*.data "$corpus/saved_data_fuzzer"
+# It starts a cluster for each input, and would take minutes to grow long ones by itself.
+for seed in {1..8}; do head -c 8000 /dev/urandom >"$corpus/agent_fuzzer/random-$seed"; done
 for fuzzer in "${fuzzers[@]}"; do
   log=$corpus/$fuzzer.log
   "build/fuzz/bin/$fuzzer" -max_total_time="${1:-5}" -max_len=10000 -len_control=0 -timeout=20 \
