@@ -35,7 +35,7 @@ class Program {
   }
 
   void act() {
-    switch (script_.ConsumeIntegralInRange(0, 7)) {
+    switch (script_.ConsumeIntegralInRange(0, 8)) {
       case 0:
         return ask(RequestKind::kRead, ticket(), key());
       case 1:
@@ -50,6 +50,8 @@ class Program {
       case 5:
         return piece_marks(channels_.rings())[any<std::uint16_t>() % marks_].store(
             any<std::uint8_t>());
+      case 6:
+        return read_group();
       default:
         return walk();
     }
@@ -89,6 +91,14 @@ class Program {
     for (std::size_t at = 0; at < data.size(); at += 8) data[at] = std::byte(at / 8 * target.block);
     script_.ConsumeData(data.data(), 16);
     ask(RequestKind::kWrite, number, target, checksum(target, data) + (rarely() ? 1 : 0));
+  }
+
+  void read_group() {
+    const std::uint32_t number = ticket();
+    GroupBlocks blocks;
+    for (std::uint32_t& each : blocks) each = block();
+    std::memcpy(channel().blocks[number].data(), blocks.data(), sizeof blocks);
+    ask(RequestKind::kReadGroup, number, key(), block() % (kGroupBlocks + 2));
   }
 
   void ask_for_pieces() {
@@ -131,10 +141,12 @@ class Program {
     const auto kind = static_cast<EventKind>(any<std::uint8_t>() % 6);
     const std::array steps{block() % 5 - 2, rarely() ? any<std::uint32_t>() : block() % 3};
     const std::uint32_t stream = block() % 4 == 0 ? any<std::uint32_t>() : 0;
+    const int batch = 1 + any<std::uint8_t>() % 8;
     const Nanos pace = rarely() ? any<Nanos>() : Nanos{any<std::uint8_t>()} * kMicrosecond;
     for (int left = any<std::uint8_t>() % 64; left > 0; --left, at.block += steps[left % 2]) {
       EventRecord& record = channel().events[events_ % kEventRing];
       record.kind = kind;
+      record.more_follow = static_cast<std::uint8_t>(left % batch);
       record.stream = stream;
       record.key = at.bits();
       record.time = static_cast<Nanos>(time_ += static_cast<std::uint64_t>(pace));
@@ -207,6 +219,7 @@ class Rig {
       if (!request) break;
       job_.start(agent(), *request, now());
     }
+    while (job_.has_groups()) job_.start_group(agent(), now());
     for (RingEvents events; job_.rings.take_events(8, now(), events);) plan(events);
     wait(duration_ns);
   }
