@@ -111,7 +111,9 @@ class Program {
       piece.block = (piece.block + step) % kBlocks;
       piece.offset = (piece.offset + piece.length) % kBlockBytes;
     }
-    if (rarely()) script_.ConsumeData(slot(number).pieces.data(), 2 * sizeof piece);
+    if (any<std::uint8_t>() >= 224) {
+      slot(number).pieces[0] = {block(), any<std::uint16_t>(), any<std::uint16_t>()};
+    }
     std::memcpy(channel().blocks[number].data(), slot(number).pieces.data(), kBlockBytes);
     ask(script_.ConsumeBool() ? RequestKind::kReadPieces : RequestKind::kHintPieces, number,
         {region(), rarely() ? any<std::uint32_t>() : count});

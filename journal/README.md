@@ -1,0 +1,76 @@
+# Journal
+
+One file for each design decision: the problem, the options that were tried, their numbers, and the wrong guesses. Entries are history. Their figures
+and names are those of their day, and [the manual](../README.md) describes the present.
+
+## Safety
+
+- [coherence-protocol](coherence-protocol.md): Leases, invalidation and reconfiguration
+- [retried-patches](retried-patches.md): Applying an add at most once
+- [controller](controller.md): Failure detection, placement and spreading the map
+- [confirming-a-return](confirming-a-return.md): A heartbeat can outlive its sender
+- [keeping-to-capacity](keeping-to-capacity.md): Keeping to a server's capacity
+- [evidence-for-deleting](evidence-for-deleting.md): What the state machines need before they let data go
+- [failed-saves](failed-saves.md): A save that fails, and a load that fails
+- [control-state](control-state.md): Keeping the map and the catalog in etcd
+- [whose-etcd](whose-etcd.md): Whose records are these, and are they current?
+- [held-regions](held-regions.md): When a region may be freed
+- [deadlines](deadlines.md): One timeout for a call
+- [bound-handshake](bound-handshake.md): Binding the handshake to its ends
+- [hot-writes](hot-writes.md): Reads of a block that many write
+
+## Sharing a link
+
+- [fair-queueing](fair-queueing.md): Sharing a link: which queue, where, and by what weight
+- [pacing](pacing.md): Keeping the queue in the scheduler
+- [slow-paths](slow-paths.md): A queue beyond the host
+- [demand-floods](demand-floods.md): A tenant that sends its guesses as demand
+- [demand-threads](demand-threads.md): What a demand read's p99 is made of
+- [late-prefetches](late-prefetches.md): A read that finds its prefetch in flight
+- [incast](incast.md): The p99 of an incast's own jobs
+- [relays](relays.md): Relays for crowded extents
+
+## The data path
+
+- [transport](transport.md): The transport: threads, the lock, and when to poll
+- [splicing](splicing.md): Sending blocks without copying them
+- [shared-memory](shared-memory.md): The memory between a program and its agent
+- [agent-data-path](agent-data-path.md): What a prefetched block costs the agent
+- [own-cores](own-cores.md): Outliers, and a link a third empty: where the kernel put the threads
+- [busy-nodes](busy-nodes.md): A node whose cores are all busy
+- [row-updates](row-updates.md): Row updates
+
+## Predicting and caching
+
+- [prefetch-reading](prefetch-reading.md): What the literature gave the predictors
+- [predictors](predictors.md): Seven sources and one arbiter
+- [eviction](eviction.md): Eviction
+- [hints](hints.md): Hints that nobody reads
+- [declared-index](declared-index.md): Declaring that one region indexes another
+
+## Programs
+
+- [python](python.md): The Python package
+- [paging](paging.md): Paging through userfaultfd
+- [paging-prefetch](paging-prefetch.md): Prefetching for pages whose reads can't be seen
+- [same-result](same-result.md): The same result as a plain run
+
+## Measuring
+
+- [first-working](first-working.md): The baseline for speed work
+- [workloads](workloads.md): Workloads: what the predictors are judged on
+- [replay](replay.md): The replay harness
+- [simulating-scale](simulating-scale.md): Simulating Tarnwell
+- [many-daemons](many-daemons.md): Real processes: the slice and the full count
+- [separate-machines](separate-machines.md): Separate machines
+- [scale-runs](scale-runs.md): The scale runs of the first release
+
+## Checking and running it
+
+- [proving](proving.md): Looking for wrong answers
+- [fault-drill](fault-drill.md): The fault drill
+- [independent-check](independent-check.md): An independent check of the promises
+- [checks](checks.md): Keeping the checks affordable
+- [first-use](first-use.md): Following the manual on a fresh system
+- [local-ports](local-ports.md): Ports for clusters that share a machine
+- [daemon-logs](daemon-logs.md): What daemons log
