@@ -6,7 +6,7 @@ Each job's figure is the median over all runs of a policy in the given files.
 
 import argparse
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from html import escape
 from pathlib import Path
 from statistics import geometric_mean, median
@@ -16,8 +16,12 @@ BASELINES = ("off", "readahead", "leap", "leap64")
 POLICIES = (*BASELINES, "auto", "oracle")
 # No history can predict these.
 UNPREDICTABLE = ("walk", "hashed", "noise", "noise-tuning")
-CHART_COLOURS = {"leap": "#e69f00", "leap64": "#f3cf80", "readahead": "#999999", "auto": "#0072b2"}
-LABELS = {"auto": "fairfetch"}
+ROW_CLASSES = {"serve": "embedding rows", "train": "embedding rows",
+               "sample": "graph rows", "walk": "graph rows"}
+PEERS = ("memcached", "redis")
+
+# For each job, how many times as fast fairfetch is as its best alternative, and which that is.
+Contests = dict[str, tuple[float, str]]
 
 
 class Runs:
@@ -127,28 +131,75 @@ def print_helped(runs: Runs, hints: Runs, batches: Runs, memcached: Runs) -> Non
                 ([name, *(f"{1000 * time:.0f}" for time in row)] for name, row in rows))
 
 
-def draw_chart(speed_ups: dict[str, dict[str, float]]) -> str:
-    """Bars of speed-up by group and policy, as SVG."""
-    left, top, bar = 100, 58, 15
-    scale = 540 / max(max(group.values()) for group in speed_ups.values())
-    parts = ['<text x="12" y="22" font-size="15" font-weight="bold">Speed-up over no prefetching, '
-             'from address history alone (25% local, 10 µs delay)</text>']
-    for i, (policy, colour) in enumerate(CHART_COLOURS.items()):
-        parts.append(f'<rect x="{left + 110 * i}" y="34" width="12" height="12" fill="{colour}"/>'
-                     f'<text x="{left + 110 * i + 17}" y="44">{LABELS.get(policy, policy)}</text>')
-    y = top
-    for name, group in speed_ups.items():
-        parts.append(f'<text x="{left - 8}" y="{y + 2 * bar + 3}" text-anchor="end">'
-                     f'{escape(name)}</text>')
-        for policy, colour in CHART_COLOURS.items():
-            width = scale * group[policy]
-            parts.append(f'<rect x="{left}" y="{y}" width="{width:.1f}" height="{bar - 2}" '
-                         f'fill="{colour}"/><text x="{left + width + 5:.1f}" y="{y + 11}">'
-                         f'{group[policy]:.2f}×</text>')
-            y += bar
-        y += bar
+def block_contests(runs: Runs) -> dict[str, Contests]:
+    def contest(job: str) -> tuple[float, str]:
+        rival = min((policy for policy in BASELINES if policy in runs.policies),
+                    key=lambda policy: runs.get(policy, job))
+        return runs.ratio(rival, "auto", job), rival
+
+    return {f"{name} blocks": {job: contest(job) for job in jobs}
+            for name, jobs in runs.groups().items() if name != "all"}
+
+
+def row_contests(files: Iterable[Path]) -> dict[str, Contests]:
+    """From what the program `rows` prints."""
+    times: dict[tuple[str, ...], dict[str, float]] = defaultdict(dict)
+    for file in files:
+        for fields in map(str.split, file.read_text().splitlines()):
+            if fields and fields[0] in ROW_CLASSES:
+                times[tuple(fields[:5])][fields[5]] = float(fields[6])
+    classes: dict[str, Contests] = defaultdict(dict)
+    for (program, size, batch, skew, local), stores in times.items():
+        rival = min((peer for peer in PEERS if peer in stores), key=stores.__getitem__)
+        case = f"{program}, {batch} × {size} bytes, skew {skew}, {local}"
+        classes[ROW_CLASSES[program]][case] = stores[rival] / stores["fairfetch"], rival
+    return classes
+
+
+def mean_gain(contests: Contests) -> float:
+    return geometric_mean(gain for gain, _ in contests.values())
+
+
+def rivals(contests: Contests) -> str:
+    counts = Counter(rival for _, rival in contests.values())
+    return ", ".join(rival for rival, _ in counts.most_common())
+
+
+def print_best(classes: dict[str, Contests]) -> None:
+    def row(name: str, contests: Contests) -> list[str]:
+        worst = min(contests, key=contests.__getitem__)
+        return [name, rivals(contests), f"{mean_gain(contests):.2f}",
+                f"{contests[worst][0]:.2f} ({worst})"]
+
+    print_table(["class", "best alternatives", "times as fast", "in the worst job"],
+                (row(*each) for each in classes.items()))
+
+
+def print_previous(runs: Runs, previous: Runs) -> None:
+    rows = [[job, f"{previous.get('auto', job):.2f}", f"{runs.get('auto', job):.2f}",
+             f"{runs.get('auto', job) / previous.get('auto', job):.2f}",
+             f"{runs.slowest('auto', job) / previous.get('auto', job):.2f}"] for job in runs.jobs]
+    print_table(["job", "previous s", "now s", "ratio", "slowest run's"], rows)
+
+
+def draw_chart(classes: dict[str, Contests]) -> str:
+    """A bar for each class, as SVG."""
+    left, top, step = 130, 40, 24
+    scale = 300 / max(1.0, *map(mean_gain, classes.values()))
+    height = top + step * len(classes) + 10
+    parts = ['<text x="12" y="22" font-size="15" font-weight="bold">Times as fast as the best '
+             'alternative for each job (25% local)</text>']
+    for i, (name, contests) in enumerate(classes.items()):
+        y, gain = top + step * i, mean_gain(contests)
+        parts.append(f'<text x="12" y="{y + 13}">{escape(name)}</text>'
+                     f'<rect x="{left}" y="{y}" width="{scale * gain:.0f}" height="18" '
+                     f'fill="{"#0072b2" if gain >= 1 else "#d55e00"}"/>'
+                     f'<text x="{left + scale * max(gain, 1) + 6:.0f}" y="{y + 13}">'
+                     f'{gain:.2f}× {escape(rivals(contests))}</text>')
+    parts.append(f'<path d="M{left + scale:.0f} {top - 4}V{height - 12}" stroke="#000" '
+                 'stroke-dasharray="3"/>')
     return "\n".join([
-        f'<svg xmlns="http://www.w3.org/2000/svg" width="700" height="{y}" viewBox="0 0 700 {y}" '
+        f'<svg xmlns="http://www.w3.org/2000/svg" width="640" height="{height}" '
         'font-family="sans-serif" font-size="12">',
         '<rect width="100%" height="100%" fill="#fff"/>', *parts, "</svg>\n"])
 
@@ -156,22 +207,30 @@ def draw_chart(speed_ups: dict[str, dict[str, float]]) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("results", type=Path, nargs="+", help="runs with no help")
-    parser.add_argument("--tables", default="jobs,classes,targets")
+    parser.add_argument("--tables", default="best,classes,targets")
     for name in ("hints", "batches", "memcached"):
         parser.add_argument(f"--{name}", type=Path, nargs="+", default=[], help="for table helped")
+    parser.add_argument("--rows", type=Path, nargs="+", default=[],
+                        help="what the program rows printed, for table best and the chart")
+    parser.add_argument("--previous", type=Path, nargs="+", default=[],
+                        help="the same runs on the previous release, for table previous")
     parser.add_argument("--svg", type=Path, help="write the chart to this file")
     arguments = parser.parse_args()
     runs = Runs(arguments.results)
+
+    def contests() -> dict[str, Contests]:
+        return {**row_contests(arguments.rows), **block_contests(runs)}
+
     tables: dict[str, Callable[[Runs], None]] = {
+        "best": lambda _: print_best(contests()),
+        "previous": lambda runs: print_previous(runs, Runs(arguments.previous)),
         "jobs": print_jobs, "classes": print_classes, "targets": print_targets,
         "helped": lambda runs: print_helped(runs, Runs(arguments.hints), Runs(arguments.batches),
                                             Runs(arguments.memcached))}
     for name in arguments.tables.split(","):
         tables[name](runs)
     if arguments.svg:
-        arguments.svg.write_text(draw_chart({
-            name: {policy: 1 / runs.mean_ratio(policy, "off", jobs) for policy in CHART_COLOURS}
-            for name, jobs in runs.groups().items()}))
+        arguments.svg.write_text(draw_chart(contests()))
 
 
 if __name__ == "__main__":

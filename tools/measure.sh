@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Reproduces docs/performance.md: tools/measure.sh RESULTS-FOLDER [PART...]
-# The parts are headline, local, helped and public. It wants 32 idle cores.
+# The parts are headline, local, helped, public, promises and mixed. It wants 32 idle cores.
+# For mixed, $PREVIOUS is a checkout that tools/previous_release/port.sh has built.
 set -euo pipefail
 
 mkdir -p "${1:?name a folder for the results}"
@@ -18,6 +19,36 @@ bench() {
 part_headline() {
   bench headline reporting --at-once 4 --compare "$baselines,auto,oracle"
   tools/headline.py "$out/headline.json" --svg "$out/headline.svg"
+}
+
+# at_delay MICROSECONDS SCENARIO... joins the files, with another delay.
+at_delay() {
+  (cd scenarios && sed "s/^delay_us = .*/delay_us = $1/" "${@:2}") >"$out/mixed-$1.toml"
+  echo "$out/mixed-$1.toml"
+}
+
+part_mixed() {
+  local previous=${PREVIOUS:?name a checkout of the previous release} delay run scenario
+  for delay in 5 20 50; do
+    scenario=$(at_delay "$delay" mixed.toml)
+    for run in 1 2 3; do
+      "$previous/$bin/fairfetch" bench "$scenario" --json "$out/previous-$delay-$run.json" >&2
+      "$bin/fairfetch" bench "$scenario" --json "$out/mixed-$delay-$run.json" >&2
+    done
+    echo "$delay µs"
+    tools/headline.py "$out/mixed-$delay"-?.json --tables previous \
+      --previous "$out/previous-$delay"-?.json
+  done
+}
+
+part_promises() {
+  local delay broken=0
+  for delay in 5 20 50; do
+    echo "$delay µs"
+    "$bin/fairfetch" bench "$(at_delay "$delay" mixed.toml mixed-trouble.toml)" --promises \
+      --repeats 3 || broken=1
+  done
+  return "$broken"
 }
 
 part_local() {
