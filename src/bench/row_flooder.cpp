@@ -20,13 +20,15 @@ RowFlooder::RowFlooder(const ReaderSpec& spec, const RegionSpec& table, double a
       table_(job_.open(loaded_region_name(spec.region))),
       flood_(table, spec.cache_blocks, accuracy) {}
 
-// ff_peek knows only whole blocks.
+// ff_peek knows only whole blocks, which the library fetches where they pay.
 bool RowFlooder::is_cached(std::uint32_t row) const {
   const PieceReader& cache = job_.get()->client.cursor().agent().pieces();
   const PieceReader::View view = cache.view(table_.get()->handle->id);
   bool has_all = true;
-  for_each_piece(covering(row * row_bytes_, row_bytes_),
-                 [&](Piece piece) { has_all = has_all && cache.holds(view, piece, true); });
+  for_each_piece(covering(row * row_bytes_, row_bytes_), [&](Piece piece) {
+    has_all = has_all && (cache.holds(view, piece, true) ||
+                          ff_peek(table_.get(), piece.block, nullptr) == FF_OK);
+  });
   return has_all;
 }
 

@@ -4,8 +4,8 @@
 
 namespace ff::sim {
 
-Cluster::Cluster(const ClusterOptions& cluster_options)
-    : options(cluster_options),
+Cluster::Cluster(ClusterOptions cluster_options)
+    : options(std::move(cluster_options)),
       world(options.world),
       control(
           world, options.controllers,

@@ -22,14 +22,16 @@ struct ClusterOptions {
   std::size_t single_reads = AgentOptions().single_reads;
   Nanos reclaim_gap_ns = AgentOptions().reclaim_gap_ns;
   Nanos store_delay_ns = kMillisecond;
-  std::int64_t max_drift_ppm = 0;    // Clocks that drift also start far apart.
-  std::set<RegionId> whole_regions;  // Their blocks are not shortened.
+  std::int64_t max_drift_ppm = 0;  // Clocks that drift also start far apart.
+  // Their blocks are not shortened. If there are any, every other block must be loaded before it is
+  // read or written.
+  std::set<RegionId> whole_regions;
 };
 
 class Cluster {
  public:
   // Runs the world until the cluster is founded and every daemon has its map.
-  explicit Cluster(const ClusterOptions& options);
+  explicit Cluster(ClusterOptions options);
 
   // Runs until the condition holds, looking every `step_ns`. False if `limit_ns` passes first.
   bool run_until(const std::function<bool()>& condition, Nanos step_ns, Nanos limit_ns);

@@ -1,6 +1,8 @@
 // What a flooder of a table does: it hints rows without end, and reads a part of those that arrive.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <deque>
 #include <numbers>
 #include <numeric>
@@ -47,7 +49,6 @@ class RowFlood {
  private:
   static constexpr std::size_t kLeastHints = 64;  // Enough to fill a message.
   // Nothing tells a program that a hint was dropped.
-  static constexpr Nanos kOvertakenNs = 20 * kMillisecond;
   static constexpr Nanos kGivenUpNs = 400 * kMillisecond;
 
   struct Hinted {
@@ -59,7 +60,9 @@ class RowFlood {
   [[nodiscard]] bool seems_dropped(Nanos now, IsCached is_cached) const {
     const Nanos waited_ns = now - waiting_.front().at;
     if (std::min(waited_ns, now - arrival_at_) > kGivenUpNs) return true;
-    return waited_ns > kOvertakenNs && is_cached(waiting_[waiting_.size() / 4].row);
+    return std::ranges::any_of(std::array{16, 8, 4, 2}, [&](std::size_t part) {
+      return is_cached(waiting_[waiting_.size() / part].row);  // It has been overtaken.
+    });
   }
 
   std::uint64_t rows_;

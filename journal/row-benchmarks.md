@@ -1,0 +1,57 @@
+# Benchmarks of programs that read rows
+
+**Problem.** `bench` and `sim` replayed only traces of blocks. Their "embedding" and "graph" jobs touched 4 KB where a
+real program wants 128 to 400 bytes, so the headline said nothing about two of its three classes, and no promise had
+been judged with rows on a link.
+
+## What a job of rows is
+
+It gathers a batch, hints the next, computes, and writes some rows back. The ids come from the programs that the
+comparison with memcached uses, and are worked out beforehand at 4 bytes a row, so that drawing them is not timed.
+
+- **A row is checked as a block is.** Its words follow from its table, number and version, so the checker of stale reads
+  needed only another key. That is why updates are `ff_scatter` and not adds, which leave no version to check, and why
+  they need rows that never span blocks, which are not written atomically.
+- **Whether a batch waited** is known only to the library. `ff_stats` waits for the agent, so the bench reads the
+  thread's own count of misses. Judging by a batch's time was the alternative, and would have put long batches of hits
+  among the demand reads.
+- **Each such job has a thread.** `ff_gather` has no asynchronous form, and would hold up its neighbours' think time.
+- **`off` drops the hints.** Otherwise the baseline for p99 would itself be prefetching.
+
+## True sizes in the simulator
+
+The simulator fits 900 jobs because its blocks are 16 bytes. A row is longer than that. Only the last way was built:
+the others fail on paper.
+
+| way | why not, or what it costs |
+|---|---|
+| Whole blocks in any scenario with rows | No product change, but Tarnwell's 15 million or so blocks, twice, are over 100 GB. |
+| Rows shortened 256 times too | A record's 16-byte head, the 64-byte least piece and a message's 16 KB would all need scaling. The cache and the wire would then be a model, and not the product. |
+| Short blocks at servers, whole ones at nodes, translated between | The scheduler charges by the pieces' length, and checksums would be made up on the way. |
+| **A block's length goes by its region** | About 30 lines in the server. Tables are real from the store to the program, and other regions stay short. |
+
+A frame is still 4 KB of address space, but a short block is packed elsewhere and touches none of it. Tables are loaded
+first, so that their frames lie together. The library's part of a gather is written again for the simulator, on the
+production cache reader, since the real one waits on shared memory. It always asks for pieces: it does not measure density.
+
+## The first thing that it found
+
+Four tenants kept a 1 Gb/s link full: rows and blocks, each at 100% and at 15% accuracy (`tests/sim/rows_test.cpp`). Three got
+their shares. The tenant of rows at 15% was **88% off**. Its accuracy, by 100 ms, went 0.05, 0.08, 0.10, 0.15, 0.28, 0.28,
+0.09, 0.05, and for 400 ms at a time it got nothing. Pieces settled strictly oldest first, which is cheap, and right for
+a program that reads all its hints. With any unread piece in front:
+
+- every use behind it was reported only when it expired, 200 ms later, so accuracy lagged and swung;
+- that expiry was taken to mean that the program had stopped reading, and all its waiting hints were dropped.
+
+Now the agent's look at a job, once a millisecond, also follows the reader past unread pieces, and a program has stopped only if it
+used nothing for 200 ms. Accuracy stays at 0.15 and the error is 0.1 to 0.2%. The two were mended together, and the link's
+controller changed between the two measurements. Following the reader on every arrival would cost up to 1,024 looks for
+each message of 64 pieces, on the fast path.
+
+## The old side
+
+The same bench sources are compiled into bdab308 (`tools/previous_release/port.sh`). Starting its daemons from the new
+program would have needed the old library, launcher and configuration in one binary with the new. It hints a row's blocks,
+as its `table.hint` did, and updates rows by reading and writing their blocks in one batch each. That is right only for one
+writer, so the main job's trainer has its table to itself, which favours the old side.
