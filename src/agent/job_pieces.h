@@ -1,8 +1,6 @@
 // What an agent keeps for one job's pieces.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <deque>
 
 #include "agent/page_share.h"
@@ -15,10 +13,6 @@ struct PieceKey {
   Piece piece;
 
   bool operator==(const PieceKey&) const = default;
-  template <typename Hash>
-  friend Hash AbslHashValue(Hash hash, const PieceKey& key) {
-    return Hash::combine(std::move(hash), key.region, key.piece.bits());
-  }
 };
 
 // A prefetched piece that has been neither used nor given up on. One that was used out of turn has
@@ -43,6 +37,31 @@ class BlockFraction {
   std::size_t spare_bytes_ = 0;  // Of the last block that was counted.
 };
 
+// The request that last asked for each piece, so that a hint or a read doesn't ask a second time.
+// Nothing is erased, since a request that has ended is simply not found. Pieces may displace each
+// other, which costs only that second copy.
+class LastRequests {
+ public:
+  void expect(std::uint64_t hash) const {
+    if (!entries_.empty()) expect_write(&entries_[hash % kEntries]);
+  }
+  void note(std::uint64_t hash, std::uint64_t request) {
+    entries_.resize(kEntries);
+    entries_[hash % kEntries] = (hash & ~kLowBits) | (request & kLowBits);
+  }
+  // 0 if there is none. `newest` is the last id that was given out.
+  [[nodiscard]] std::uint64_t find(std::uint64_t hash, std::uint64_t newest) const {
+    const std::uint64_t entry = entries_.empty() ? 0 : entries_[hash % kEntries];
+    return (entry ^ hash) > kLowBits ? 0 : newest - ((newest - entry) & kLowBits);
+  }
+
+ private:
+  static constexpr std::size_t kEntries = std::size_t{1} << 16;
+  static constexpr std::uint64_t kLowBits = 0xffffffff;
+
+  std::vector<std::uint64_t> entries_;
+};
+
 struct JobPieces {
   JobPieces(const CacheLayout& layout, const PieceMemory& memory)
       : cache(PieceLayout(layout), memory), share(layout.capacity(), layout.block_bytes()) {}
@@ -51,8 +70,8 @@ struct JobPieces {
   PageShare share;
 
   std::deque<std::uint64_t> batches;  // Those that wait for a turn on the node's link.
-  // The request for each piece that a hint or a read might otherwise ask for a second time.
-  absl::flat_hash_map<PieceKey, std::uint64_t> on_the_way;
+  LastRequests last_requests;
+  std::size_t listed_requests = 0;  // In flight, and noted there.
 
   std::deque<PieceKey> hints;  // Not asked for yet.
   std::deque<UnsettledPiece> unsettled;

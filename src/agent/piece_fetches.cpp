@@ -30,9 +30,7 @@ PieceFetches::RequestPtr PieceFetches::land(Id id, const PieceData* answer, Nano
   const Request& request = *entry.mapped();
   Job& job = *request.job;
   --node_.servers[request.server].fetches;
-  for (std::size_t index = 0; request.is_listed && index < request.pieces.size(); ++index) {
-    job.pieces.on_the_way.erase({request.region, request.pieces[index]});
-  }
+  if (request.is_listed) --job.pieces.listed_requests;
   const std::uint32_t bytes = wire_piece_bytes(request.pieces.bytes());
   if (request.traffic == TrafficClass::kPrefetch) job.pieces.ahead_bytes -= bytes;
   const Nanos waited_ns = answer != nullptr ? answer->waited_us * kMicrosecond : 0;
@@ -74,7 +72,11 @@ void PieceFetches::on_data(Lane lane, const PieceData& data, Nanos now) {
   cache(*request, data.data, now);
   release_joined(*request, now);
   recycle(std::move(request));
-  while (uncached_.size() > kMostUncached) cache_oldest(now);
+  // They are in this core's cache, so this thread does what it can.
+  while (!uncached_.empty() &&
+         (uncached_.size() > kMostUncached || !node_.network.is_demand_waiting())) {
+    cache_oldest(now);
+  }
 }
 
 std::uint64_t PieceFetches::check(Request& request, const PieceData& data, Nanos now) {
@@ -105,9 +107,10 @@ std::uint64_t PieceFetches::check(Request& request, const PieceData& data, Nanos
 void PieceFetches::deliver(const Request& request, Bytes data, std::uint64_t skipped,
                            Batch& batch) {
   for_each_bit(request.good, [&](int index) {
-    std::memcpy(&batch.read.out[batch.starts[request.places[index]]], &data[request.starts[index]],
-                request.pieces[index].length);
+    start_copy_for_other_core(&batch.read.out[batch.starts[request.places[index]]],
+                              data.subspan(request.starts[index], request.pieces[index].length));
   });
+  finish_copies();
   for_each_bit(skipped, [&](int index) { batch.read.skipped[request.places[index]] = 1; });
   for_each_bit(all_of(request.pieces) & ~(request.good | skipped),
                [&](int index) { batch.blocked.push_back(request.places[index]); });

@@ -70,6 +70,9 @@ class PieceFetches {
     std::vector<Index> unasked;        // The next to ask for is the last.
     std::vector<Index> blocked;        // They wait for a map, a lease or a link.
     std::vector<RequestPtr> answered;  // Their pieces are cached once the program has gone on.
+    // Whether pieces may well have come since the program looked for them. Looking again takes as
+    // long as asking, and takes the index's cache lines from the program.
+    bool looks_again = false;
     bool awaits_turn = false;
     std::uint8_t reroutes = 0;  // Each doubles its patience.
   };
@@ -87,7 +90,7 @@ class PieceFetches {
     Epoch map_epoch = 0;
     ServerId server = kNoServer;
     TrafficClass traffic = TrafficClass::kDemand;
-    bool is_listed = false;  // In its job's on_the_way.
+    bool is_listed = false;  // In its job's last_requests.
     Nanos since = 0;
     std::uint64_t invalidations = 0;  // The job's count, when it was sent.
     Id batch = 0;                     // 0 for a prefetch.
@@ -120,6 +123,8 @@ class PieceFetches {
   std::uint32_t ask_for_hints(Job& job, std::uint32_t most_bytes, Nanos now);
   bool serve_from_cache(Batch& batch, const PieceReader::View& view, Index index, Nanos now);
   bool join(Batch& batch, Index index, Nanos now);
+  // Null unless one of the job's requests is known to be fetching it.
+  Request* request_for(const Job& job, PieceKey key);
   // False if no server can be asked for it now.
   bool add(Asking& asking, Piece piece, Index place);
   ServerId route(const Asking& asking, ShardId shard);

@@ -9,6 +9,13 @@ constexpr std::size_t kLookAhead = 32;
 // Bounds one hold of the lock.
 constexpr std::size_t kMostHintsAtOnce = 512;
 
+void expect(const Job& job, const PieceReader::View& view, Piece piece) {
+  const std::uint64_t hash = PieceReader::hash(view.region, piece);
+  job.pieces.cache.reader().expect(view, hash);
+  if (job.pieces.listed_requests != 0 || !job.pieces.hints.empty())
+    job.pieces.last_requests.expect(hash);
+}
+
 }  // namespace
 
 bool PieceFetches::is_uncached(const Job& job, PieceKey key) const {
@@ -23,8 +30,8 @@ bool PieceFetches::is_uncached(const Job& job, PieceKey key) const {
 
 // A batch doesn't wait for earlier ones to be cached, unless it seems to want the same pieces.
 void PieceFetches::read(Job& job, PieceRead read, Nanos now) {
-  if (!read.pieces.empty() && is_uncached(job, {read.region, read.pieces.front()}))
-    catch_up(job, now);
+  const PieceKey first{read.region, read.pieces.empty() ? Piece{} : read.pieces.front()};
+  if (is_uncached(job, first)) catch_up(job, now);
   const Id id = ++last_id_;
   Batch& batch = batches_[id] = {.id = id, .job = &job, .read = std::move(read)};
   const std::vector<Piece>& pieces = batch.read.pieces;
@@ -37,6 +44,10 @@ void PieceFetches::read(Job& job, PieceRead read, Nanos now) {
   }
   job.load.awaited_piece_bytes += batch.load_bytes;
   batch.lane = job.load.lane(node_.options.single_reads);
+  const PieceReader& cache = job.pieces.cache.reader();
+  batch.looks_again = batch.lane == Lane::kDemand || job.pieces.ahead_bytes != 0 ||
+                      !job.pieces.hints.empty() ||
+                      cache.holds(cache.view(first.region), first.piece, false);
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
   resume(batch, now);
 }
@@ -76,13 +87,15 @@ std::uint32_t PieceFetches::ask_for_batch(Batch& batch, std::uint32_t most_bytes
   const PieceReader::View view = job.pieces.cache.reader().view(region);
   std::vector<Index>& unasked = batch.unasked;
   for (std::size_t expected = unasked.size(); !unasked.empty() && asking.bytes < most_bytes;) {
-    while (expected > 0 && unasked.size() - expected < kLookAhead) {
-      job.pieces.cache.expect(region, batch.read.pieces[unasked[--expected]]);
+    while (batch.looks_again && expected > 0 && unasked.size() - expected < kLookAhead) {
+      expect(job, view, batch.read.pieces[unasked[--expected]]);
     }
     const Index index = unasked.back();
     unasked.pop_back();
-    // It may have come since the program looked.
-    if (serve_from_cache(batch, view, index, now) || join(batch, index, now)) continue;
+    if (batch.looks_again &&
+        (serve_from_cache(batch, view, index, now) || join(batch, index, now))) {
+      continue;
+    }
     if (!add(asking, batch.read.pieces[index], index)) batch.blocked.push_back(index);
   }
   send_all(now);
@@ -106,13 +119,21 @@ bool PieceFetches::serve_from_cache(Batch& batch, const PieceReader::View& view,
   return true;
 }
 
+PieceFetches::Request* PieceFetches::request_for(const Job& job, PieceKey key) {
+  if (job.pieces.listed_requests == 0) return nullptr;
+  const Id id = job.pieces.last_requests.find(PieceReader::hash(key.region, key.piece), last_id_);
+  const auto found = id == 0 ? requests_.end() : requests_.find(id);
+  const bool is_found =
+      found != requests_.end() && found->second->job == &job && found->second->region == key.region;
+  return is_found ? found->second.get() : nullptr;
+}
+
 bool PieceFetches::join(Batch& batch, Index index, Nanos now) {
   Job& job = *batch.job;
-  if (job.pieces.on_the_way.empty()) return false;
   const Piece piece = batch.read.pieces[index];
-  const auto found = job.pieces.on_the_way.find({batch.read.region, piece});
-  if (found == job.pieces.on_the_way.end()) return false;
-  Request& request = *requests_.at(found->second);
+  Request* found = request_for(job, {batch.read.region, piece});
+  if (found == nullptr) return false;
+  Request& request = *found;
   if (request.traffic == TrafficClass::kPrefetch) {
     job.pieces.late.add(piece.length, job.stats.late_prefetches);
     // It follows the request on its lane, so it can't come first.
@@ -141,12 +162,11 @@ std::uint32_t PieceFetches::ask_for_hints(Job& job, std::uint32_t most_bytes, Na
   for (std::size_t left = kMostHintsAtOnce; left > 0 && !state.hints.empty(); --left, --expected) {
     if (state.hints.front().region != region || (asking && asking->bytes >= most_bytes)) break;
     for (; expected < std::min(kLookAhead, state.hints.size()); ++expected) {
-      state.cache.expect(region, state.hints[expected].piece);
-      state.on_the_way.prefetch(state.hints[expected]);
+      expect(job, view, state.hints[expected].piece);
     }
     const PieceKey key = state.hints.front();
     state.hints.pop_front();
-    if (!asking || state.on_the_way.contains(key) ||
+    if (!asking || request_for(job, key) != nullptr ||
         cache.holds(view, key.piece, !open->second.is_sealed())) {
       continue;
     }
@@ -179,11 +199,14 @@ bool PieceFetches::add(Asking& asking, Piece piece, Index place) {
     request->traffic = asking.traffic;
     request->batch = asking.batch;
     request->is_listed = asking.batch == 0 || !asking.job.pieces.hints.empty();
+    if (request->is_listed) ++asking.job.pieces.listed_requests;
     asking.bytes += wire_piece_bytes(0);
   }
   request->places[request->pieces.size()] = place;
   request->pieces.push(piece, shard);
-  if (request->is_listed) asking.job.pieces.on_the_way[{region.id, piece}] = request->id;
+  if (request->is_listed) {
+    asking.job.pieces.last_requests.note(PieceReader::hash(region.id, piece), request->id);
+  }
   asking.bytes += piece.length;
   return true;
 }

@@ -69,19 +69,21 @@ class LookUp {
     turn_ ^= 1;
     if (started_ % kRangesPerView == 0) view_ = cache_.view(view_.region);
     start_group();
-    Part* hit = hits;
-    Part* miss = group.data();
-    for (Part part : group) {
-      part.position = cache_.find(view_, part.position);
-      if (may_be_written_ && cache_.is_invalidated(part.position, key(part)))
-        part.position = kNoPosition;
-      // No branch could be predicted here.
-      *hit = *miss = part;
-      const std::size_t is_miss = part.position == kNoPosition ? 1 : 0;
-      hit += 1 - is_miss;
-      miss += is_miss;
+    for (Part& part : group) part.position = cache_.find(view_, part.position);
+    if (may_be_written_) {
+      for (Part& part : group) {
+        if (cache_.is_invalidated(part.position, key(part))) part.position = kNoPosition;
+      }
     }
-    for (; hits != hit; ++hits) cache_.expect_page(hits->position);
+    Part* miss = group.data();
+    for (const Part& part : group) {
+      if (part.position == kNoPosition) {
+        *miss++ = part;
+      } else {
+        cache_.expect_page(part.position);
+        *hits++ = part;
+      }
+    }
     const std::span misses(group.data(), miss);
     if (!blocks_.is_empty()) {
       for (const Part& part : misses) blocks_.expect(key(part));
