@@ -152,7 +152,8 @@ void RateControl::on_late(const PathSample& sample, double sent_bytes, Nanos now
   }
   const bool has_grown = 2 * (to.lag_ns - from.lag_ns) > tolerance_ns();
   const bool has_stood = run.size() == kMostLateSamples;
-  const bool is_new = is_long && (has_grown || has_stood);
+  const bool holds_own_bytes = served * static_cast<double>(to.lag_ns) >= 2 * kWireBlockBytes;
+  const bool is_new = is_long && holds_own_bytes && (has_grown || has_stood);
   const bool is_expected = found_ > 0 && ((has_grown && is_trying()) || has_stood) &&
                            served * kAlike > found_ &&
                            (is_limiting() || are_alike(ceiling_, found_));

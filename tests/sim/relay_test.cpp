@@ -234,6 +234,29 @@ TEST_F(Relays, ALoneReaderTakesAShortcutPastASilentRelay) {
   EXPECT_EQ(reads_over(kMillisecond), 0);
 }
 
+// A writable region has no relays, so the whole crowd shares one link, with hints or without.
+TEST_F(Relays, AreNotNeededForACrowdsHintsToKeepItsP99) {
+  const auto p99_ns = [&](bool hints) {
+    scanners_.clear();
+    start({.sealed = false});
+    wait(kSecond);
+    if (hints) hint();
+    const Nanos took_ns = scan();
+    std::vector<Nanos> waits_ns;
+    for (const Scanner& scanner : scanners_) {
+      std::ranges::copy_if(scanner.waits_ns, std::back_inserter(waits_ns),
+                           [](Nanos ns) { return ns > 0; });
+    }
+    std::ranges::sort(waits_ns);
+    const Nanos p99 = waits_ns.at(waits_ns.size() * 99 / 100);
+    fmt::print("{} reads waited: p99 {} us, longest {} us, in {} us\n", waits_ns.size(),
+               p99 / kMicrosecond, waits_ns.back() / kMicrosecond, took_ns / kMicrosecond);
+    return p99;
+  };
+  const Nanos off_ns = p99_ns(false);
+  EXPECT_LE(2 * p99_ns(true), 3 * off_ns);
+}
+
 TEST_F(Relays, AFewNodesAreNoCrowd) {
   start({.nodes = 12});
   hint();
