@@ -245,9 +245,13 @@ TEST_F(Relays, AreNotNeededForACrowdsHintsToKeepItsP99) {
     std::vector<Nanos> waits_ns;
     for (const Scanner& scanner : scanners_) {
       std::ranges::copy_if(scanner.waits_ns, std::back_inserter(waits_ns),
-                           [](Nanos ns) { return ns > 0; });
+                           [](Nanos ns) { return ns > 10 * kMicrosecond; });
     }
     std::ranges::sort(waits_ns);
+    const auto offered = [](const ServerCounters& counters) {
+      return counters.tenants.contains(1) ? counters.tenants.at(1).prefetches_offered : 0;
+    };
+    EXPECT_EQ(total(offered) > 0, hints);
     const Nanos p99 = waits_ns.at(waits_ns.size() * 99 / 100);
     fmt::print("{} reads waited: p99 {} us, longest {} us, in {} us\n", waits_ns.size(),
                p99 / kMicrosecond, waits_ns.back() / kMicrosecond, took_ns / kMicrosecond);
