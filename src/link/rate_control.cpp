@@ -186,7 +186,9 @@ void RateControl::found_queue(double served) {
       burst_bytes_ = std::min(2 * burst_bytes_, kLargestBurstBytes);
     }
     // Too high a rate keeps a queue through the hold, so it rises fast only with proof.
-    found_ += (served - found_) * (carried_ > found_ ? 0.5 : served > found_ ? 0.125 : 0.25);
+    // A narrow path's wider margin covers that.
+    const bool is_risky = served > found_ && !is_narrow();
+    found_ += (served - found_) * (carried_ > found_ ? 0.5 : is_risky ? 0.125 : 0.25);
     hold_ns_ = std::min(kHoldGrowth * hold_ns_, longest_hold_ns());
     calm_ns_ = 0;
   } else {
