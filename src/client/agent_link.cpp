@@ -52,15 +52,14 @@ AgentLink::AgentLink(JobIdentity identity) : identity_(std::move(identity)) {
   // A job that has a name had an agent, which may be restarting.
   const bool is_new = identity_.attach.job.incarnation == 0;
   do {
-    if (!attempt_ && !connect() && (is_new || !exists(identity_.directory))) {
-      fail(FF_UNAVAILABLE,
-           "no agent is running at {} ({}): check FAIRFETCH_DIR and the node's number, or start "
-           "one, as with `fairfetch cluster up`",
-           identity_.socket().string(), std::generic_category().message(errno));
-    }
-    if (attempt_ && advance(deadline)) {
-      identity_.attach.job = attachment_->job_name();
-      return;
+    if (!attempt_ && !connect() && is_new) identity_.fail_no_agent();
+    try {
+      if (attempt_ && advance(deadline)) {
+        identity_.attach.job = attachment_->job_name();
+        return;
+      }
+    } catch (const Error& error) {
+      if (is_new || error.status() != FF_UNAVAILABLE) throw;
     }
     std::this_thread::sleep_for(std::chrono::nanoseconds(kRetryPeriod));
   } while (clock_now() < deadline);
@@ -175,7 +174,8 @@ void AgentLink::close(RegionHandle& handle, Nanos deadline) try {
   AgentSocket& socket = attachment_->socket();
   const bool is_behind = socket.is_owed_a_reply();
   if (send_closes() && socket.await_reply(is_behind ? 0 : deadline)) socket.take_reply();
-} catch (const Error&) {  // The agent never had it open, or turns the job away.
+} catch (const Error&) {
+  return;  // The agent never had it open, or turns the job away.
 }
 
 bool AgentLink::send_closes() {

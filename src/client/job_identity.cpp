@@ -1,5 +1,7 @@
 #include "client/job_identity.h"
 
+#include <unistd.h>
+
 #include <fstream>
 #include <sstream>
 
@@ -16,15 +18,14 @@ constexpr Nanos kDefaultCallTimeout = 30 * kSecond;
 constexpr Nanos kLeastCallTimeout = kSecond;  // Such a call waits for etcd's disks.
 constexpr std::string_view kTokenMark = "fairfetch-job";
 
-std::string find_credential(const std::filesystem::path& directory, const char* given) {
+std::string find_credential(const JobIdentity& job, const char* given) {
   if (given != nullptr) return given;
   if (const char* value = secure_getenv("FAIRFETCH_CREDENTIAL")) return value;
-  const std::filesystem::path file = directory / "credential";
+  const std::filesystem::path file = job.directory / "credential";
   std::string credential;
-  if (!(std::ifstream(file) >> credential) && exists(directory)) {
-    fail(FF_DENIED, "no credential: set FAIRFETCH_CREDENTIAL, or make {} readable", file.string());
-  }
-  return credential;
+  if (std::ifstream(file) >> credential) return credential;
+  if (access(job.socket().c_str(), F_OK) != 0) job.fail_no_agent();
+  fail(FF_DENIED, "no credential: set FAIRFETCH_CREDENTIAL, or make {} readable", file.string());
 }
 
 // Credentials are random, so this tells a token of an erased cluster, whose ids now mean other
@@ -45,7 +46,7 @@ JobIdentity JobIdentity::from_options(const ff_job_options& options) {
                   .node = options.node,
                   .has_own_timeout = options.timeout_ms != 0};
   job.attach = {
-      .credential = find_credential(job.directory, options.credential),
+      .credential = find_credential(job, options.credential),
       .name = options.name != nullptr ? options.name : program_invocation_short_name,
       .cache_blocks = options.cache_blocks != 0 ? options.cache_blocks : kDefaultCacheBlocks,
       .prefetch = static_cast<std::uint32_t>(options.prefetch),
@@ -78,12 +79,20 @@ JobIdentity JobIdentity::from_token(const std::string& token, const char* creden
   }
   options.directory = directory.c_str();
   JobIdentity job = from_options(options);
-  if (!job.attach.credential.empty() && print != fingerprint(job.attach.credential)) {
+  if (print != fingerprint(job.attach.credential)) {
     fail(FF_DENIED, "the token is of a job with another credential, or of another cluster");
   }
   job.attach.job = name;
   job.attach.prefetch = prefetch;
   return job;
+}
+
+void JobIdentity::fail_no_agent() const {
+  const std::string cause = std::generic_category().message(errno);
+  fail(FF_UNAVAILABLE,
+       "no agent is running at {} ({}): check FAIRFETCH_DIR and the node's number, or start one, "
+       "as with `fairfetch cluster up`",
+       socket().string(), cause);
 }
 
 Nanos JobIdentity::call_timeout_ns() const {

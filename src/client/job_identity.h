@@ -16,6 +16,8 @@ struct JobIdentity {
   [[nodiscard]] Nanos timeout_ns() const { return attach.timeout_ms * kMillisecond; }
   // For calls that need a controller.
   [[nodiscard]] Nanos call_timeout_ns() const;
+  // With errno as the cause.
+  [[noreturn]] void fail_no_agent() const;
 
   std::filesystem::path directory;
   std::uint32_t node = 0;

@@ -121,6 +121,7 @@ TEST_F(RestartTest, BusyThreadsSeeNoErrorButWritesInDoubtAndNoOldValue) {
     }
   };
   std::vector<std::jthread> threads;
+  threads.reserve(kBlocks);
   for (std::uint64_t own = 0; own < kBlocks; ++own) threads.emplace_back(work, own);
   const auto let_them_work = [&] {
     const std::uint64_t before = acknowledged[0];
@@ -133,6 +134,36 @@ TEST_F(RestartTest, BusyThreadsSeeNoErrorButWritesInDoubtAndNoOldValue) {
     start_agent();
   }
   let_them_work();
+}
+
+TEST_F(RestartTest, NoAddIsLostOrDoneTwice) {
+  const auto region = create(job, "sums", 64);
+  std::vector<std::uint64_t> offsets = first_blocks(64);
+  for (std::uint64_t& offset : offsets) offset *= kBlockBytes;
+  const std::vector<std::uint64_t> ones(offsets.size(), 1);
+  std::atomic<std::uint64_t> acknowledged = 0;
+  std::atomic<std::uint64_t> unknown = 0;
+  const auto add = [&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const ff_status status =
+          ff_scatter_add(region.get(), offsets.data(), offsets.size(), 8, ones.data(), FF_UINT64);
+      ASSERT_THAT(status, testing::AnyOf(FF_OK, FF_WRITE_UNKNOWN)) << ff_last_error();
+      ++(status == FF_OK ? acknowledged : unknown);
+    }
+  };
+  {
+    const std::array adders{std::jthread(add), std::jthread(add)};
+    for (int restarts = 0; restarts < 4; ++restarts) {
+      const std::uint64_t before = acknowledged;
+      ASSERT_TRUE(wait_until(kPatience, [&] { return acknowledged > before + 20; }));
+      restart_agent();
+    }
+  }
+  std::vector<std::uint64_t> sums(offsets.size());
+  region.gather(offsets, 8, std::as_writable_bytes(std::span(sums)));
+  EXPECT_THAT(sums, testing::Each(testing::Ge(acknowledged.load())));
+  EXPECT_THAT(sums, testing::Each(testing::Le(acknowledged + unknown)));
+  EXPECT_LE(unknown, 2 * 4);
 }
 
 TEST_F(RestartTest, CallsFailWhileTheAgentStaysAwayAndWorkOnceItIsBack) {

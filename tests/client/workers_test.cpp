@@ -174,6 +174,7 @@ TEST_F(WorkersTest, ThousandsOfThreadsAllGetTheirBlocks) {
   const auto region = attach(0, {.cache_blocks = 8, .timeout_ms = 60'000}).open("data");
   std::latch all_have_read(kThreads);
   std::vector<std::jthread> threads;
+  threads.reserve(kThreads);
   for (std::uint64_t thread = 0; thread < kThreads; ++thread) {
     threads.emplace_back([&, thread] {
       EXPECT_NO_THROW(EXPECT_EQ(read(region, thread % 512), 1000 + thread % 512));
