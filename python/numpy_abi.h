@@ -46,6 +46,11 @@ class Numpy {
   [[nodiscard]] const Array* as_array(PyObject* object) const {
     return Py_TYPE(object) == table_[kArrayType] ? reinterpret_cast<Array*>(object) : nullptr;
   }
+  // Whether it is a scalar such as numpy.int32. NumPy counts a timedelta64 too, which has no index.
+  [[nodiscard]] bool is_integer(PyObject* object) const {
+    return PyObject_TypeCheck(object, static_cast<PyTypeObject*>(table_[kIntegerType])) != 0 &&
+           PyIndex_Check(object) != 0;
+  }
   [[nodiscard]] PyObject* empty(std::span<const Py_ssize_t> shape, PyObject* dtype) const {
     Py_IncRef(dtype);  // The array takes it.
     return entry<PyObject*(void*, PyObject*, int, const Py_ssize_t*, void*, void*, int, void*)>(
@@ -58,7 +63,13 @@ class Numpy {
   }
 
  private:
-  enum Entry : std::uint8_t { kVersion = 0, kArrayType = 2, kReturn = 76, kNewFromDescr = 94 };
+  enum Entry : std::uint8_t {
+    kVersion = 0,
+    kArrayType = 2,
+    kIntegerType = 12,
+    kReturn = 76,
+    kNewFromDescr = 94
+  };
 
   template <typename Function>
   [[nodiscard]] Function* entry(Entry index) const {

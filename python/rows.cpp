@@ -80,8 +80,8 @@ class Offsets {
  private:
   bool read_integer(PyObject* number, std::uint64_t& offset) const {
     int overflow = 0;
-    return PyLong_CheckExact(number) &&
-           locate(PyLong_AsLongLongAndOverflow(number, &overflow), offset) && overflow == 0;
+    if (!PyLong_CheckExact(number) && !table_.numpy.is_integer(number)) return false;
+    return locate(PyLong_AsLongLongAndOverflow(number, &overflow), offset) && overflow == 0;
   }
 
   bool read_array(const Numpy::Array& array) {

@@ -75,7 +75,7 @@ class Table(Rows):
         self.region._handle  # Raises if it is closed.
         if isinstance(ids, slice) and ids.step in (None, 1):
             return self._read_range(range(*ids.indices(self._rows)))
-        return self[self._row_numbers(ids)]
+        return self[self._converted(ids)]
 
     def __setitem__(self, ids: Union[ArrayLike, slice], rows: ArrayLike) -> None:
         """Replaces rows, in one batch. Of repeated ids the later wins."""
@@ -105,7 +105,7 @@ class Table(Rows):
 
     def _hint_slowly(self, ids: Union[ArrayLike, slice]) -> None:
         self.region._handle
-        self._hint(self._row_numbers(ids))
+        self._hint(self._converted(ids))
 
     def _read_range(self, rows: range) -> NDArray[Any]:
         """As one range of bytes, with no array of row numbers."""
@@ -114,6 +114,17 @@ class Table(Rows):
             start = np.array(rows.start * self._row_bytes + self._offset)
             self.region._gather_into(start, out.nbytes, out)
         return out
+
+    def _converted(self, ids: Union[ArrayLike, slice]) -> NDArray[np.int64]:
+        """Leaves the check of a new array, such as a tensor's, to the base class, which is faster.
+
+        If that refuses it, it comes back here and needs no converting.
+        """
+        if not isinstance(ids, (slice, tuple)) and (given := np.asarray(ids)).dtype.kind in "iu":
+            rows = np.asarray(as_integers(given), order="C")
+            if rows is not ids:
+                return rows
+        return self._row_numbers(ids)
 
     def _row_numbers(self, ids: Union[ArrayLike, slice]) -> NDArray[np.int64]:
         """Within the table, and in the form that the base class never refuses."""

@@ -44,6 +44,8 @@ def table() -> Iterator[fairfetch.Table]:
         [],
         [5, 5, -7, 29_999],
         np.int64(-3),
+        np.uint8(200),
+        memoryview(np.array([8, -2], np.int16).data),
         np.array([7, -1], np.int32),
         np.zeros((0, 2), np.int64),
         np.frombuffer(bytes(17), np.int64, offset=1),
@@ -68,14 +70,24 @@ def test_a_table_gives_what_numpy_gives(table: fairfetch.Table, ids: Any) -> Non
 
 @pytest.mark.parametrize(
     "ids",
-    [30_000, np.array([0, -30_001]), [1 << 62], np.array([2**64 - 1], np.uint64), [True, False]],
+    [
+        30_000,
+        np.array([0, -30_001]),
+        [1 << 62],
+        np.array([2**64 - 1], np.uint64),
+        [True, False],
+        np.uint64(2**64 - 1),
+        [np.int16(30_000)],
+        np.array([[30_000]], ">i8"),
+        np.arange(40_000)[::2],
+    ],
 )
 def test_a_row_outside_the_table_is_refused(table: fairfetch.Table, ids: Any) -> None:
     with pytest.raises(IndexError):
         table[ids]
 
 
-@pytest.mark.parametrize("ids", [1.5, [1, 2.0], "1", b"1", True, (1, 2), None])
+@pytest.mark.parametrize("ids", [1.5, [1, 2.0], "1", b"1", True, (1, 2), None, np.timedelta64(1)])
 def test_only_integers_are_ids(table: fairfetch.Table, ids: Any) -> None:
     with pytest.raises(TypeError):
         table[ids]

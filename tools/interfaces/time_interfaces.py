@@ -18,6 +18,8 @@ LARGE_BYTES = 256 << 20
 REPEATS = 5
 RANDOM = np.random.default_rng(1)
 
+Batches = list["np.typing.NDArray[np.int64]"]
+
 
 def seconds(work: Callable[[], object]) -> float:
     start = time.perf_counter()
@@ -36,19 +38,27 @@ def compare_lookups(table: fairfetch.Table, rows: int, batch: int, lookups: int)
     loop.argtypes = [ctypes.c_void_p] * 2 + [ctypes.c_size_t] * 3
     batches = max(lookups // (batch + 16), 1)
 
-    def in_python(ids: list["np.typing.NDArray[np.int64]"]) -> None:
+    def read(ids: Batches) -> None:
         for some in ids:
             table[some]
 
-    python_us, cpp_us = [], []
+    def hint(ids: Batches) -> None:
+        for some in ids:
+            table.hint(some)
+
+    python_us, cpp_us, hint_us = [], [], []
     for _ in range(REPEATS):
         ids = list(RANDOM.integers(0, rows, (batches, batch)))
-        python_us.append(seconds(lambda: in_python(ids)) / batches * 1e6)
+        python_us.append(seconds(lambda: read(ids)) / batches * 1e6)
         more = RANDOM.integers(0, rows, (batches, batch))
         arguments = (table.region._handle, more.ctypes.data, batches, batch, ROW_BYTES)
         cpp_us.append(seconds(lambda: check(loop(*arguments))) / batches * 1e6)
+        ids = list(RANDOM.integers(0, rows, (batches, batch)))
+        hint_us.append(seconds(lambda: hint(ids)) / batches * 1e6)
+        read(ids)
     ratio = statistics.median(python_us) / statistics.median(cpp_us)
-    print(f"  {batch} ids: Python {spread(python_us)} us, C++ {spread(cpp_us)} us, {ratio:.2f}x")
+    times = f"Python {spread(python_us)} us, C++ {spread(cpp_us)} us, {ratio:.2f}x"
+    print(f"  {batch} ids: {times}, hint {spread(hint_us)} us")
 
 
 def report(what: str, work: Callable[[], object]) -> None:
@@ -84,8 +94,8 @@ def main() -> None:
         table = job.table("whole", np.int64, [ROW_BYTES // 8])
         for name, rows, lookups in ("Cached", 1 << 16, 200_000), ("25% local", len(table), 10_000):
             print(f"{name}, rows of {ROW_BYTES} bytes")
-            table[:rows:16]
-            for batch in (1, 4, 16, 256, 4096):
+            table[RANDOM.permutation(rows)[:1 << 18]]
+            for batch in (1, 16, 256, 4096, 100_000):
                 compare_lookups(table, rows, batch, lookups)
         job.delete("whole")
     print("Starting a program")
