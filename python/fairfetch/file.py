@@ -34,6 +34,12 @@ class File(io.RawIOBase):
         self.size = region.size_bytes
         self._position = 0
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return File, (self.region,), self.tell()
+
+    def __setstate__(self, position: int) -> None:
+        self._position = position
+
     def readable(self) -> bool:
         return True
 

@@ -3,6 +3,7 @@
 import datetime
 import errno
 import io
+import threading
 import weakref
 from typing import TYPE_CHECKING, Any, Optional, Union
 
@@ -18,6 +19,7 @@ if TYPE_CHECKING:
 
 Details = dict[str, Any]
 
+_LINGER_SECONDS = 0.5
 _ERRNOS = {
     Status.NOT_FOUND: errno.ENOENT,
     Status.INVALID: errno.ENOENT,  # No region can have that name.
@@ -39,6 +41,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         super().__init__()
         self.job = Job(**keywords) if job is None else job
         self._newest: weakref.WeakValueDictionary[str, File] = weakref.WeakValueDictionary()
+        self._closer: Optional[threading.Timer] = None
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -79,8 +82,18 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     def info(self, path: str, **options: object) -> Details:
         if not self._strip_protocol(path):
             return {"name": "", "size": 0, "type": "directory"}
-        with self._region(path) as region:
-            return self._details(region.name, region.size_bytes)
+        region = self._region(path)
+        self._linger(region)
+        return self._details(region.name, region.size_bytes)
+
+    def _linger(self, region: Region) -> None:
+        """Keeps it open for a moment. A node's first open and last close each write to etcd."""
+        closer = threading.Timer(_LINGER_SECONDS, region.close)
+        closer.daemon = True
+        closer.start()
+        earlier, self._closer = self._closer, closer
+        if earlier is not None:
+            earlier.cancel()  # Its region closes with its last reference.
 
     def ls(
         self, path: str, detail: bool = True, **options: object

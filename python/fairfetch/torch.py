@@ -32,6 +32,19 @@ def as_tensor(array: NDArray[Any]) -> torch.Tensor:
     return torch.from_numpy(array.astype(array.dtype.newbyteorder("="), copy=False))
 
 
+def _widened(values: torch.Tensor) -> torch.Tensor:
+    """For sums, which lose too much in 16 bits."""
+    return values.float() if values.dtype in (torch.float16, torch.bfloat16) else values
+
+
+def _dense(gradient: torch.Tensor) -> torch.Tensor:
+    """A sparse backward pass and this take a quarter of a dense one's time."""
+    if not gradient.is_sparse:
+        return gradient
+    values = _widened(gradient._values())
+    return values.new_zeros(gradient.shape).index_add_(0, gradient._indices()[0], values)
+
+
 def _check_training(table: Table, lr: Optional[float], adagrad: Optional[Table]) -> None:
     if lr is not None and not lr >= 0:
         raise ValueError(f"lr must be 0 or more, not {lr}")
@@ -65,6 +78,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         _check_training(table, lr, adagrad)
         self.table, self.padding_idx, self.lr, self.adagrad = table, padding_idx, lr, adagrad
         self._stage = Stage(table, merges=True)
+        self._dtype = as_tensor(np.empty(0, table.dtype)).dtype
 
     def hint(self, ids: Any) -> None:
         """Says that these ids will be looked up soon."""
@@ -80,10 +94,14 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         given = as_array(ids) if isinstance(ids, torch.Tensor) else ids
         return checked_ids(given, self.num_embeddings, "id")
 
-    def _fetch(self, ids: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, Optional[int]]:
+    def _fetch(
+        self, ids: torch.Tensor, widen: bool = False
+    ) -> tuple[torch.Tensor, torch.Tensor, Optional[int]]:
         """The distinct rows, each id's place among them, and the padding's if it is there."""
         found, distinct, places = self._stage.read(self._checked(ids))
         rows = as_tensor(found).to(ids.device)
+        if widen:
+            rows = _widened(rows)
         if self.lr is not None and self.training and torch.is_grad_enabled():
             rows.requires_grad_().register_hook(functools.partial(self._update, distinct))
         padding = None
@@ -93,7 +111,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
 
     def _update(self, ids: Ids, gradient: torch.Tensor) -> None:
         assert self.lr is not None
-        change = gradient.detach().cpu()
+        change = _dense(gradient.detach()).cpu()
         if self.adagrad is not None:
             squares = change.float().square()
             if self.adagrad.shape[1] == 1:
@@ -101,7 +119,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
             sums = as_tensor(self.adagrad[ids]).add_(squares)
             self.adagrad.add(ids, as_array(squares))
             change = change / sums.sqrt_().add_(_ADAGRAD_EPSILON)
-        self.table.add(ids, as_array((change * -self.lr).to(gradient.dtype)))
+        self.table.add(ids, as_array((change * -self.lr).to(self._dtype)))
 
 
 class Embedding(_Lookup):
@@ -124,7 +142,7 @@ class Embedding(_Lookup):
 
     def forward(self, input: torch.Tensor) -> torch.Tensor:
         rows, places, padding = self._fetch(input)
-        return functional.embedding(places, rows, padding)
+        return functional.embedding(places, rows, padding, sparse=True)
 
 
 class EmbeddingBag(_Lookup):
@@ -151,13 +169,14 @@ class EmbeddingBag(_Lookup):
         offsets: Optional[torch.Tensor] = None,
         per_sample_weights: Optional[torch.Tensor] = None,
     ) -> torch.Tensor:
-        rows, places, padding = self._fetch(input)
+        rows, places, padding = self._fetch(input, widen=True)
         return functional.embedding_bag(
             places,
             rows,
             offsets,
             mode=self.mode,
-            per_sample_weights=per_sample_weights,
+            sparse=self.mode != "max",
+            per_sample_weights=None if per_sample_weights is None else _widened(per_sample_weights),
             include_last_offset=self.include_last_offset,
             padding_idx=padding,
-        )
+        ).to(self._dtype)

@@ -1,6 +1,7 @@
 """pyarrow and DuckDB find in regions what they find in files."""
 
 import io
+import multiprocessing
 import pickle
 import sys
 from pathlib import Path
@@ -63,6 +64,14 @@ def test_names_and_listing(job: fairfetch.Job, files: Any) -> None:
     assert files.cat_file("z.bin", 4000, -10) == contents["z.bin"][4000:-10]
     with pickle.loads(pickle.dumps(fsspec.open("fairfetch://a.csv", "rt"))) as text:
         assert text.read() == "1,2\n"
+
+
+def test_workers(job: fairfetch.Job, files: Any) -> None:
+    put(job, b"0123456789")
+    with files.open("file") as file, multiprocessing.get_context("fork").Pool(1) as pool:
+        file.seek(4)
+        assert pool.apply(files.cat_file, ["file"]) == b"0123456789"
+        assert pool.apply(fairfetch.File.read, [file]) == b"456789"
 
 
 def test_errors_name_their_cause(job: fairfetch.Job, files: Any) -> None:

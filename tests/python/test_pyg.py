@@ -49,6 +49,9 @@ def check_subgraph(batch: Any) -> None:
     [
         {},
         {"filter_per_worker": True},
+        {"num_workers": 2, "persistent_workers": True},
+        {"num_workers": 2, "filter_per_worker": True},
+        {"num_workers": 1, "multiprocessing_context": "spawn", "persistent_workers": True},
     ],
 )
 def test_epochs(far: Far, options: dict[str, Any]) -> None:

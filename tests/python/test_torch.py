@@ -1,11 +1,14 @@
 """The embedding modules give, and learn, what PyTorch's own do."""
 
+import copy
+import multiprocessing
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Iterator
 
 import pytest
 import torch
-from harness import SOURCE, output
+from harness import FAIRFETCH, SOURCE, kill_all, output
 
 import fairfetch
 from fairfetch.torch import Embedding, EmbeddingBag, as_array, as_tensor
@@ -37,20 +40,28 @@ def test_lookups(job: fairfetch.Job, dtype: Any) -> None:
             assert torch.equal(found, weights[ids.long()])
     crossed = torch.randint(ROWS, (50, 60)).T
     assert torch.equal(far(crossed), weights[crossed])
+    sums = EmbeddingBag(far.table, "sum")(crossed, None, torch.ones(crossed.shape, dtype=dtype))
+    torch.testing.assert_close(sums, weights[crossed].double().sum(1).to(dtype))
 
 
 @pytest.mark.parametrize("mode", ["sum", "mean", "max"])
 @pytest.mark.parametrize("options", [{}, {"padding_idx": 3}, {"include_last_offset": True}])
 def test_bags(job: fairfetch.Job, mode: str, options: dict[str, Any]) -> None:
     weights = torch.randn(ROWS, WIDTH)
-    near = torch.nn.EmbeddingBag.from_pretrained(weights, mode=mode, **options)
-    far = EmbeddingBag(store(job, weights), mode, **options)
+    near = torch.nn.EmbeddingBag.from_pretrained(weights, freeze=False, mode=mode, **options)
+    optimizer = torch.optim.SGD(near.parameters(), lr=0.5)
+    far = EmbeddingBag(store(job, weights, writable=True), mode, lr=0.5, **options)
     ids, offsets = torch.randint(6, (30,)) * 3, torch.tensor([0, 4, 4, 5, 30])
     cases = [(ids, offsets), (ids + 1, offsets), (ids[:0], offsets * 0), (ids.view(5, 6),)]
     if mode == "sum":
         cases.append((ids, offsets, torch.rand(30)))
     for case in cases:
-        assert torch.equal(far(*case), near(*case))
+        found, wanted = far(*case), near(*case)
+        torch.testing.assert_close(found, wanted)
+        optimizer.zero_grad()
+        torch.autograd.backward([found, wanted], [torch.randn(found.shape)] * 2)
+        optimizer.step()
+        torch.testing.assert_close(as_tensor(far.table[:20]), near.weight.data[:20])
 
 
 def test_lookahead_changes_no_result(job: fairfetch.Job) -> None:
@@ -105,6 +116,54 @@ def test_a_step_in_bfloat16_and_by_row(job: fairfetch.Job) -> None:
     assert sums[:].ravel().tolist() == [0, 0, 25, 0]
     steps = torch.tensor([[0, 0], [0, 0], [-0.1, 0.7], [0, 0]], dtype=torch.bfloat16)
     assert torch.equal(as_tensor(table[:]), 1 + steps)
+
+
+def add_ones(far: Embedding, batches: Any) -> None:
+    for ids in fairfetch.Lookahead(batches, far):
+        far(ids).sum().neg().backward()
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_processes_that_train_together_lose_no_update(job: fairfetch.Job, method: str) -> None:
+    far = Embedding(store(job, torch.zeros(ROWS, WIDTH), writable=True), lr=1)
+    batches = torch.randint(ROWS, (3, 10, 1500))
+    far.hint(batches[1, 0])
+    context: Any = multiprocessing.get_context(method)
+    workers = [context.Process(target=add_ones, args=(far, part)) for part in batches[1:]]
+    for worker in workers:
+        worker.start()
+    add_ones(copy.deepcopy(far), batches[0])
+    for worker in workers:
+        worker.join()
+    counts = torch.bincount(batches.ravel(), minlength=ROWS).float()
+    assert torch.equal(as_tensor(far.table[:]), counts[:, None].expand(ROWS, WIDTH))
+
+
+def test_a_program_outlives_its_agent_and_a_server(job: fairfetch.Job) -> None:
+    def restart_agents() -> None:
+        kill_all("agent")
+        output(FAIRFETCH, "cluster", "up")
+
+    def restart_a_server() -> None:
+        for verb in "stop", "start":
+            output(FAIRFETCH, "cluster", verb, "server", 1)
+
+    weights, counts = torch.randn(ROWS, WIDTH), torch.zeros(ROWS)
+    frozen = Embedding(store(job, weights))
+    trained = Embedding(store(job, torch.zeros(ROWS, WIDTH), "trained", writable=True), lr=1)
+    with ThreadPoolExecutor(1) as operator:
+        # An add that is under way when its agent dies has an unknown outcome.
+        for fault, trains in (restart_agents, False), (restart_a_server, True):
+            ending = operator.submit(fault)
+            batches = (torch.randint(ROWS, (1500,)) for _ in iter(ending.done, True))
+            for ids in fairfetch.Lookahead(batches, frozen):
+                assert torch.equal(frozen(ids), weights[ids])
+                if trains:
+                    add_ones(trained, [ids])
+                    counts += torch.bincount(ids, minlength=ROWS)
+            ending.result()
+    assert counts.any()
+    assert torch.equal(as_tensor(trained.table[:]), counts[:, None].expand(ROWS, WIDTH))
 
 
 def test_what_is_refused(job: fairfetch.Job) -> None:
