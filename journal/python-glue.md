@@ -1,0 +1,86 @@
+# PyTorch, PyG and DuckDB on tables
+
+**Problem.** Each real job needed glue written by hand. With it, as multiples of all-local, inference in four workers took 2.6 to 3.4, training 5,
+GraphSAGE 10, and a DuckDB scan through a file 7.5. The target is 1.25, and half of the time that Redis adds.
+
+Times here are from `tools/python_programs`, on 12 cores of a machine whose other 20 were overloaded. All-local inference took from 0.8 to 1.5 s there, so
+only large differences mean anything. Single runs are marked *.
+
+## The baselines
+
+- conda-forge's default PyTorch uses MKL, which picks a generic kernel on AMD. Slower arithmetic hides the cost of rows, so the figures use the OpenBLAS build,
+  which is also 0.7 GB smaller. For the same reason GraphSAGE went from 128 hidden units to 32: its steps had been nearly all matrix products.
+- Redis gets more than its users usually write: requests built by NumPy, a CLOCK cache whose index is free, this package's merging of ids and its thread that
+  reads ahead, and no replica.
+- All-local sampling is this package's own, on ndarrays. It took 3.8 to 4.7 ms for 512 seeds where pyg-lib took 10 to 14, so it is the harder baseline.
+
+## Hints were not enough
+
+I had expected a hint two batches ahead to close the gap. It removed the waits, with 1.2% of reads missing, and left the program at 2.5× of local. A cached row costs the
+calling thread about 125 ns to find and copy and 40 ns to hint, all of it waits for memory. PyTorch's fused bag takes 28 ns for the whole job.
+
+| inference, one worker | of local |
+|---|---|
+| no lookahead | 1.94* |
+| hints from the program's thread (with MKL, and an earlier read path) | 1.90* to 2.49* |
+| **a thread merges ids and hints batch n + 2, and another reads batch n + 1** | 1.19*, and 1.03 in three runs |
+
+The thread could simply read two batches ahead, with no hints. That would send every row as demand, ahead of other tenants' guesses, so the rows still come as prefetches.
+It reads early only from sealed tables. From any other it would miss a write made between the hint and the lookup, and a test checks that it doesn't.
+
+Four workers stay far from local, as the agent's one thread for their job is full at about 1.3 million missed rows a second.
+
+## Training
+
+The update is made in the backward pass, as TorchRec does. With a separate optimizer, a user who forgot it would train nothing and be told nothing.
+
+| turning a bag's gradient into one for each distinct row, for 20,480 ids | ms |
+|---|---|
+| PyTorch's dense backward pass, which sorts | 7.8 |
+| sparse, then `scatter_add_` | 2.3 |
+| sparse, then `to_dense` | 2.2 |
+| **sparse, then `index_add_` in float32** | 2.0 |
+
+That took the program from 3.8* to 2.9 s. What is left of a step's gap is the add, 8.7 ms for 14,000 rows, and 5.4 ms to read again the rows whose blocks it invalidated.
+Both could hide behind the next step, if the add were left running and the next rows were patched locally. I did not build that: `backward` would return before the step
+was stored, a loop that ends early would leave a write pending, and other trainers' updates would be seen late.
+
+## Sampling
+
+The C++ loops take arrays and call nothing, and Python reads `table[ids]` between them. So one sampler serves tables, ndarrays and the Redis baseline, gives the same
+result on each, and knows nothing of forks or restarts. A step costs some tens of µs of NumPy, which matters only for a few walkers. `ndarray.take` is used for local
+features, as plain indexing had been 8 ms of a batch.
+
+Walks alone are two dependent batches a step with no work to hide them behind, and an id of 4 bytes costs as much to fetch as a row. They are far from the target.
+
+## Files
+
+DuckDB asks the filesystem for the size before every read: 488 times in six queries. Each answer was an open and a close, 2.6 ms if the node holds the region and
+12.7 ms if not.
+
+| DuckDB, against 1.0 to 1.2 s for a local file | s |
+|---|---|
+| every question goes to the controller | 4.3* |
+| `size` answers from the file that is open | 3.1* and 3.4 |
+| **and `info` keeps its region open for half a second** | 2.9 |
+| the same with `disable_parquet_prefetching` | 12.4* |
+| a local file through fsspec, with no fairfetch | 2.1* |
+
+So half of the gap is DuckDB's own path through Python, and no fsspec filesystem can meet the target. That needs a DuckDB extension in C++. A cache of names would save the
+remaining opens, and give a replaced region's old rows, so there is none. For the same reason a file has no buffer, and its time is always now.
+
+Hinting the next slice of a long read made it slower: 384 MiB in slices of 4 MiB took 775 ms against 562, or 533 against 268 with prefetching off.
+
+## The worst gap in `table[ids]`
+
+From 1 to 100,000 ids, Python adds nothing measurable to the C++ call beyond its first 0.2 µs. The gaps were in the forms of ids that these libraries hand over. In µs, cached:
+
+| ids | read before | after | hint before | after |
+|---|---|---|---|---|
+| a NumPy integer, as a loop over an array gives | 8.6 | 0.5 | 5.4 | 0.3 |
+| a list of 16 of them | 11.2 | 2.5 | 8.5 | 0.8 |
+| a tensor of 16 | 11.2 | 3.8 | 8.6 | 2.6 |
+| a column of 16 | 9.1 | 3.2 | 6.8 | 1.7 |
+
+The compiled module now takes NumPy's integers, and converted arrays are no longer checked twice. Hints of one missing row, back to back, still take 9 µs each, as the
+agent sends each on by itself.
