@@ -142,7 +142,32 @@ class Trial {
     const Nanos now = cluster_.world.now();
     short_since_ = is_short ? std::min(short_since_, now) : kNever;
     unbacked_since_ = lacks_backup ? std::min(unbacked_since_, now) : kNever;
-    return short_since_ <= now - kShortNs || unbacked_since_ <= now - kUnbackedNs;
+    return (short_since_ <= now - kShortNs || unbacked_since_ <= now - kUnbackedNs) &&
+           has_unfit_shard();
+  }
+
+  // By the stores alone, so that a controller that fails to use the room there is gets no help.
+  [[nodiscard]] bool has_unfit_shard() const {
+    const auto& shards = cluster_.map().shards;
+    for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+      std::vector<std::uint64_t> room;
+      std::uint64_t blocks = 0;
+      bool is_stuck = shards[shard].filling || shards[shard].backup == kNoServer;
+      for (const ServerHost& host : cluster_.servers) {
+        if (host.server() == nullptr) continue;
+        room.push_back(host.server()->store().room());
+        for (const Holding& holding : host.server()->store().holdings()) {
+          if (holding.shard != shard) continue;
+          room.back() += holding.blocks;
+          blocks = std::max<std::uint64_t>(blocks, holding.blocks + (holding.is_short ? 1 : 0));
+          is_stuck = is_stuck || holding.is_short;
+        }
+      }
+      if (is_stuck && std::ranges::count_if(room, [&](auto each) { return each >= blocks; }) < 2) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void await_programs() {
