@@ -45,3 +45,7 @@ My wrong guess: when the CRC loop took 140 ns a row at any prefetch distance, I 
 
 **Left.** Batches of 256 rows of 1 KB reach only 1.6 to 2.3 times Redis: two writes pass through each stage in turn, and there is nothing to overlap. An add to a very hot row
 takes a round trip for each 64 KiB of addends.
+
+Batches of whole blocks still go as one write each, which now has a few more allocations. Beside the last release, `ff_write_batch` to two servers gave 186k, 179k and 161k blocks/s
+against 181k, 203k and 173k when this landed, and about 150k against 190k once they had moved to the bulk lane and the link's controller had changed. Putting them back on the
+demand lane did not help. Packing them as `ff_scatter` does should reach 400k, but the writer would no longer cache them. It was not built.

@@ -11,12 +11,8 @@ from ._values import plain_array
 BFLOAT16 = np.dtype([("bfloat16", "<u2")])
 
 # The values of ff_element.
-_ELEMENTS = {
-    np.dtype(name): number
-    for number, name in enumerate(
-        ["i1", "u1", "<i2", "<u2", "<i4", "<u4", "<i8", "<u8", "<f2", BFLOAT16, "<f4", "<f8"], 1
-    )
-}
+_NAMES = ["i1", "u1", "<i2", "<u2", "<i4", "<u4", "<i8", "<u8", "<f2", "", "<f4", "<f8"]
+_ELEMENTS = {np.dtype(name) if name else BFLOAT16: number for number, name in enumerate(_NAMES, 1)}
 _ELEMENTS |= {np.dtype("<c8"): _ELEMENTS[np.dtype("<f4")]}
 _ELEMENTS |= {np.dtype("<c16"): _ELEMENTS[np.dtype("<f8")]}
 

@@ -115,9 +115,9 @@ TEST_F(ScatterTest, WritersOfOneBlockLoseNothingWhileItsServersAreKilled) {
     for (; !is_over; ++calls) add(own, offsets, std::vector<std::uint64_t>(kBlocks, 1), FF_UINT64);
     return calls;
   };
-  std::vector<std::future<std::uint64_t>> writers;
+  std::vector<std::future<std::uint64_t>> writers(3);
   for (std::uint32_t node = 0; node < 3; ++node) {
-    writers.push_back(std::async(std::launch::async, keep_adding, node));
+    writers[node] = std::async(std::launch::async, keep_adding, node);
   }
   for (std::uint64_t seen = 0, server = 0; server < 2; ++server) {
     while (read_all<std::uint64_t>(region)[0] <= seen + 20) continue;
@@ -165,7 +165,7 @@ TEST_F(ScatterTest, BadArgumentsWriteNothing) {
 
   add(region, {1, kBlockBytes - 4}, ones, FF_INT32);  // Unaligned, and across blocks.
   const auto words = read_all<std::uint32_t>(region);
-  EXPECT_THAT(std::vector(&words[0], &words[3]), testing::ElementsAre(256, 256, 0));
+  EXPECT_THAT(std::vector(words.data(), &words[3]), testing::ElementsAre(256, 256, 0));
   EXPECT_THAT(std::vector(&words[1022], &words[1026]), testing::ElementsAre(0, 1, 1, 0));
 }
 

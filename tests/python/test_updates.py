@@ -87,7 +87,7 @@ def test_ids_and_rows_take_numpys_forms(job: fairfetch.Job, ids: Any, rows: Any)
 def test_any_plain_rows_can_be_replaced(job: fairfetch.Job) -> None:
     expected = np.zeros(3000, [("name", "U5"), ("at", "M8[s]"), ("count", ">i2")])
     table = writable(job, expected)
-    table[[7, 2999]] = expected[[7, 2999]] = ("hello", "2020-01-01", 3)
+    table[[7, 2999]] = expected[[7, 2999]] = np.array(("hello", "2020-01-01", 3), table.dtype)
     assert_array_equal(table[:], expected)
     table.region.scatter([4096, 4100], b"a\0\0\0b\0\0\0")
     assert table[0]["name"] == "ab"
@@ -102,7 +102,7 @@ def test_bad_updates_change_nothing(job: fairfetch.Job) -> None:
     with pytest.raises(TypeError, match="float64"):
         table.add([0], 0.5)
     with pytest.raises(TypeError, match="mask"):
-        table[0] = np.ma.masked_array([1, 2], [True, False])
+        table[0] = np.array([1, 2]).view(np.ma.MaskedArray)
     assert not table[:].any()
     table.region.close()
     with pytest.raises(ValueError, match="closed"):

@@ -79,7 +79,7 @@ class Comparison {
 
   Table redis_table() {
     return {false, [this](auto writer, Batch ids, auto* rows) { clients_[writer].set(ids, rows); },
-            std::bind_front(&RedisClient::get, &clients_[0])};
+            std::bind_front(&RedisClient::get, clients_.data())};
   }
 
   Table own_table(const std::string& name, bool adds) {
