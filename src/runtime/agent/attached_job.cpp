@@ -75,6 +75,7 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
     if (request.slot == nullptr || bytes > kMaxWriteBytes || PatchOp(op) > PatchOp::kAddFloat64) {
       return complete(token, FF_INVALID, {});
     }
+    ++meter->writes;  // The planner counts the others, by their events.
     agent.patch(*state, operation, PatchOp(op), Bytes(request.slot->bytes).first(bytes), now);
   } else if (is_write) {
     agent.write(*state, operation, request.data, request.crc, now);
