@@ -10,8 +10,8 @@ import functools
 import os
 import threading
 import weakref
-from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any, Iterator, Optional, TypeVar
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Callable, Iterator, Optional, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -42,22 +42,30 @@ def _start_afresh() -> None:
 os.register_at_fork(after_in_child=_start_afresh)
 
 
+def _start(threads: ThreadPoolExecutor, work: Callable[[], Item]) -> Callable[[], Item]:
+    """Gives a function that waits for the result."""
+    try:
+        return threads.submit(work).result
+    except RuntimeError:  # Python allows no new work once its main thread has ended.
+        return functools.cache(work)
+
+
 def in_background(items: Iterator[Item]) -> Iterator[Item]:
     """Makes each item while the caller has the one before. None is no item."""
     def make() -> Optional[Item]:
         return next(items, None)
 
     with ThreadPoolExecutor(1, "fairfetch") as thread:
-        coming = thread.submit(make)
-        while (item := coming.result()) is not None:
-            coming = thread.submit(make)
+        coming = _start(thread, make)
+        while (item := coming()) is not None:
+            coming = _start(thread, make)
             yield item
 
 
 class _Batch:
-    def __init__(self, ids: Ids, numbered: "Future[Numbered]") -> None:
+    def __init__(self, ids: Ids, numbered: Callable[[], Numbered]) -> None:
         self.ids, self.numbered = ids, numbered
-        self.rows: Optional[Future[NDArray[Any]]] = None
+        self.rows: Optional[Callable[[], NDArray[Any]]] = None
 
 
 class Stage:
@@ -83,14 +91,15 @@ class Stage:
         if ids.size < _LEAST_IDS:
             return self.table.hint(ids)
         kept = ids.copy()
+        batch = _Batch(kept, _start(_threads, lambda: self._number_and_hint(kept)))
         with self._lock:
-            self._waiting.append(_Batch(kept, _threads.submit(self._number_and_hint, kept)))
+            self._waiting.append(batch)
 
     def read(self, ids: Ids) -> tuple[NDArray[Any], Ids, Optional[Ids]]:
         """Rows, their ids and, if it merges, the place among them of each id that was asked for."""
         batch = self._take(ids) if ids.size >= _LEAST_IDS else None
-        wanted, places = self._number(ids) if batch is None else batch.numbered.result()
-        rows = self.table[wanted] if batch is None or batch.rows is None else batch.rows.result()
+        wanted, places = self._number(ids) if batch is None else batch.numbered()
+        rows = self.table[wanted] if batch is None or batch.rows is None else batch.rows()
         self._read_next()
         return rows, wanted, places
 
@@ -118,4 +127,4 @@ class Stage:
             batch = self._waiting[0] if self._waiting else None
             if batch is not None and batch.rows is None and self.table.region.kind == "sealed":
                 numbered = batch.numbered
-                batch.rows = _threads.submit(lambda: self.table[numbered.result()[0]])
+                batch.rows = _start(_threads, lambda: self.table[numbered()[0]])

@@ -92,6 +92,9 @@ class File(io.RawIOBase):
         self.region.close()
         super().close()
 
+    def __del__(self) -> None:
+        """Leaves the region to its other users, if it has any."""
+
     def _check_open(self) -> None:
         if self.closed:
             raise ValueError(f"the file of region '{self.name}' is closed")

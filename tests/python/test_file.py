@@ -71,6 +71,11 @@ def test_each_read_sees_the_latest_write(job: fairfetch.Job) -> None:
             assert file.read(2) == bytes([value, 10])
 
 
+def test_a_dropped_file_leaves_its_region_open(job: fairfetch.Job) -> None:
+    table = job.store("table", np.arange(5))
+    assert np.load(fairfetch.File(table.region))[3] == table[3] == 3
+
+
 def test_threads_share_a_file(job: fairfetch.Job) -> None:
     content = RANDOM.bytes(1 << 20)
     file, parts = open_with(job, content), {}

@@ -77,6 +77,19 @@ def test_lookahead_changes_no_result(job: fairfetch.Job) -> None:
                 found.zero_()
 
 
+def test_a_thread_that_outlives_the_main_one(job: fairfetch.Job) -> None:
+    store(job, torch.ones(ROWS, WIDTH))
+    program = """if True:
+        import threading, torch, fairfetch.torch
+        far = fairfetch.torch.Embedding(fairfetch.Job().table("weights"))
+        def serve():
+            threading.main_thread().join()
+            batches = fairfetch.Lookahead(torch.arange(4000).view(2, -1), far)
+            print(sum(int(far(ids).sum()) for ids in batches))
+        threading.Thread(target=serve).start()"""
+    assert output(sys.executable, "-c", program) == f"{4000 * WIDTH}\n"
+
+
 def test_a_write_after_the_hint_is_seen(job: fairfetch.Job) -> None:
     far = Embedding(store(job, torch.zeros(ROWS, WIDTH), writable=True))
     with fairfetch.Job(node=1) as other:
