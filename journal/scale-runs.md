@@ -254,3 +254,17 @@ silence, and its shards wait that long. One that the controllers hear, but that 
 350 to 480 ms. These times need idle cores: with several threads waiting for each, a kill has taken over 3 s.
 
 Most of the drill's time goes on restoring and rebalancing copies, 3 to 4 s a fault, since a link that is full of demand gives that only 12%.
+
+## Unmodified programs
+
+With the rebuilt pager, and before the link's controller was replaced. Seconds with a quarter of the plain run's peak local, as the median of three runs on 16 cores of an AMD EPYC VM. `readahead` and `leap` are those
+policies inside the same pager.
+
+| program | plain | `readahead` | `leap` | `auto` |
+|---|---|---|---|---|
+| GNU sort, 20 logs that are each in order, 62 MiB | 0.15 | 1.16 | 1.41 | 0.38 |
+| GNU sort, 1 KB records with random keys, 14 MiB | 0.03 | 0.75 | 0.80 | 0.34 |
+| SQLite in memory: load, index, scan, update, 46 MiB | 0.33 | 1.41 | 2.46 | 0.80 |
+| SciPy: products, BFS, Dijkstra, components, 117 MiB | 0.41 | 1.29 | 1.92 | 0.88 |
+| NumPy, batches of random rows, 112 MiB | 0.37 | 2.79 | 3.38 | 1.10 |
+| SciPy, a 3-D blur, 83 MiB | 0.39 | 1.44 | 1.56 | 1.40 |
