@@ -24,6 +24,8 @@ operation: attach by name, and reopen each handle by region id. Only the chosen 
   rouses the job when a member goes, and a thread that has waited for 50 ms rings anyway.
 - A new agent knows of no write that is pending or unknown, and a seal must. So the library checks too, and only the creator may write such a region.
 - Idle threads would keep the old cache mapped for good. It is replaced by zeros, and a hit checks a flag after its copy.
+- Python clears weak references only after `__del__`. A fork during another thread's detach inherited the freed job, and crashed in 13 of 34 rounds.
+  The object that children look for is now apart from the one that detaches: 0 of 72.
 - At a clean stop the agent first takes no more requests, and gives those under way up to 500 ms. Otherwise a planned restart leaves writes in doubt.
 
 **A compromise.** Released programs expect `FF_UNAVAILABLE` soon after a deliberate stop, and a restart looks like one at first. With the default

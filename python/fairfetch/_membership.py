@@ -15,8 +15,12 @@ class Membership(Handle):
     """Its pickle holds the credential only if the program passed one."""
 
     def __init__(self, credential: Optional[str], attach: Any, *arguments: object) -> None:
-        super().__init__(lib.ff_detach)
-        check(attach(*arguments, self.out()))
+        # Weak references last through __del__, so a fork or an unpickling would find a job that is
+        # being detached. The owner's __del__ comes only after they have gone.
+        owner = Handle(lib.ff_detach)
+        check(attach(*arguments, owner.out()))
+        super().__init__(lambda _: None, owner)
+        self._as_parameter_ = owner._as_parameter_
         self._credential = credential
         self._token: bytes = lib.ff_job_token(self)
         _all.add(self)

@@ -13,6 +13,7 @@ from harness import FAIRFETCH, attempt
 from numpy.testing import assert_array_equal
 
 import fairfetch
+from fairfetch import _abi
 
 ROWS = np.arange(4096 * 16, dtype=np.float32).reshape(4096, 16)
 IDS = np.arange(0, 4096, 67)
@@ -107,3 +108,26 @@ def test_tables_and_sealed_mappings_outlive_the_agent() -> None:
             table.hint(ids[:100])
             assert_array_equal(table[ids], rows[ids])
             assert_array_equal(array[ids[:200]], rows[ids[:200]])
+
+
+def test_a_job_that_is_detaching_is_neither_inherited_nor_joined(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    detach = _abi.lib.ff_detach
+    joined: list[fairfetch.Job] = []
+    children: list[int] = []
+
+    def detach_and_look(handle: Any) -> None:
+        detach(handle)
+        joined.append(pickle.loads(saved))
+        if (child := os.fork()) == 0:
+            os._exit(0)
+        children.append(os.waitpid(child, 0)[1])
+
+    with monkeypatch.context() as patch:
+        patch.setattr(_abi.lib, "ff_detach", detach_and_look)
+        job = fairfetch.Job()
+    saved, identity = pickle.dumps(job), id(job._handle)
+    job.close()
+    assert children == [0] and id(joined[0]._handle) != identity
+    assert joined[0].stats().reads == 0
