@@ -55,8 +55,8 @@ void Pacer::advance(Nanos now, double other_bytes) {
   drain(path_level_, control_.bytes_per_ns(),
         is_owed_ && !is_window_full_ && !is_limited ? -kBulkDepth : 0);
   // A deep bucket makes noise of its own on a slow hop, so there the noise does not deepen it.
-  const Nanos half_trip_ns = std::max(control_.round_trip_ns() / 2, kLeastDepthNs);
-  const auto [less_ns, more_ns] = std::minmax({half_trip_ns, control_.tolerance_ns()});
+  const Nanos trip_ns = std::max(control_.round_trip_ns() / (is_limited ? 1 : 2), kLeastDepthNs);
+  const auto [less_ns, more_ns] = std::minmax({trip_ns, control_.tolerance_ns()});
   const double tolerated = std::max(
       static_cast<double>(is_limited ? less_ns : more_ns) * control_.bytes_per_ns(), kBlock);
   path_batch_ = std::min<double>(whole_blocks(tolerated), kBatchBytes);

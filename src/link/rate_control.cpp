@@ -21,6 +21,7 @@ constexpr std::size_t kLateSamples = 4;
 constexpr std::size_t kMostLateSamples = 12;
 constexpr Nanos kLeastQueueNs = 18 * kMicrosecond;
 constexpr Nanos kLeastNewQueueNs = 200 * kMicrosecond;
+constexpr double kClearing = 1.02;
 constexpr double kAlike = 1.3;  // Two rates within this factor are taken for one.
 // A stall can pass for a very slow path. These bound what that mistake costs.
 constexpr double kDeepestCut = 0.25;
@@ -146,7 +147,9 @@ void RateControl::on_late(const PathSample& sample, double sent_bytes, Nanos now
   const PathSample& to = least_late(run.last(2));
   const Nanos apart_ns = to.sent_at + to.lag_ns - from.sent_at - from.lag_ns;
   const double served = (to.bytes - from.bytes) / static_cast<double>(std::max<Nanos>(apart_ns, 1));
-  if (served <= 0 || served > kAlike * limit_) {  // A stall, which is clearing by itself.
+  // What a stall left behind clears by itself.
+  const bool is_holding = found_ > 0 && !is_trying();
+  if (served <= 0 || served > (is_holding ? kClearing : kAlike) * limit_) {
     late_.erase(late_.begin());
     return;
   }
