@@ -21,10 +21,10 @@ constexpr std::size_t kLateSamples = 4;
 constexpr std::size_t kMostLateSamples = 12;
 constexpr Nanos kLeastQueueNs = 18 * kMicrosecond;
 constexpr Nanos kLeastNewQueueNs = 200 * kMicrosecond;
-constexpr double kClearing = 1.02;
 constexpr double kAlike = 1.3;  // Two rates within this factor are taken for one.
 // A stall can pass for a very slow path. These bound what that mistake costs.
 constexpr double kDeepestCut = 0.25;
+constexpr double kStallMemoryNs = kSecond;
 constexpr double kLeastBytesPerNs = 1e-3;
 
 constexpr double kHeldPart = 0.965;
@@ -83,7 +83,9 @@ void RateControl::add(const PathSample& sample, double sent_bytes, Nanos now) {
     start(sample);
   } else if (last_.sent_at >= paused_until_) {
     learn_noise(sample);
-    calm_ns_ += std::min(sample.sent_at - last_.sent_at, kLongestSampleNs);
+    const Nanos busy_ns = std::min(sample.sent_at - last_.sent_at, kLongestSampleNs);
+    calm_ns_ += busy_ns;
+    stall_ns_ *= 1 - static_cast<double>(busy_ns) / kStallMemoryNs;
   }
   last_ = sample;
   floor_ns_ = std::min(floor_ns_, sample.lag_ns);
@@ -111,7 +113,8 @@ void RateControl::learn_noise(const PathSample& sample) {
 
 void RateControl::on_prompt(const PathSample& sample) {
   late_.clear();
-  witnessed_ns_ = 0;
+  if (!has_paused_) stall_ns_ = std::max(stall_ns_, static_cast<double>(peak_ns_));
+  peak_ns_ = witnessed_ns_ = 0;
   has_paused_ = false;
   if (found_ == 0) return;
   const double bytes = sample.bytes - exceeds_from_.bytes;
@@ -134,6 +137,7 @@ void RateControl::on_prompt(const PathSample& sample) {
 void RateControl::on_late(const PathSample& sample, double sent_bytes, Nanos now) {
   if (late_.size() == kMostLateSamples) late_.erase(late_.begin());
   late_.push_back(sample);
+  peak_ns_ = std::max(peak_ns_, sample.lag_ns);
   const Nanos long_ns = std::max(2 * tolerance_ns(), kLeastNewQueueNs);
   const auto is_short = [&](const PathSample& each) { return each.lag_ns - floor_ns_ <= long_ns; };
   const std::span long_run(std::find_if(late_.rbegin(), late_.rend(), is_short).base(),
@@ -147,9 +151,7 @@ void RateControl::on_late(const PathSample& sample, double sent_bytes, Nanos now
   const PathSample& to = least_late(run.last(2));
   const Nanos apart_ns = to.sent_at + to.lag_ns - from.sent_at - from.lag_ns;
   const double served = (to.bytes - from.bytes) / static_cast<double>(std::max<Nanos>(apart_ns, 1));
-  // What a stall left behind clears by itself.
-  const bool is_holding = found_ > 0 && !is_trying();
-  if (served <= 0 || served > (is_holding ? kClearing : kAlike) * limit_) {
+  if (served <= 0 || served > kAlike * limit_) {  // A stall, which is clearing by itself.
     late_.erase(late_.begin());
     return;
   }
@@ -161,6 +163,12 @@ void RateControl::on_late(const PathSample& sample, double sent_bytes, Nanos now
                            served * kAlike > found_ &&
                            (is_limiting() || are_alike(ceiling_, found_));
   if (!is_expected && !is_new) return;
+  // On starved hosts, stalls pass for queues often enough to wear any limit down. But they also
+  // clear by themselves, while the queue of a path that is far too slow outgrows them.
+  const bool is_deep =
+      std::min(served, limit_) < kDeepestCut * ceiling_ && limit_ < 2 * kDeepestCut * ceiling_;
+  if (is_deep && !(is_expected && is_trying()) && static_cast<double>(to.lag_ns) < stall_ns_)
+    return;
 
   const double rate = std::max(served, kLeastBytesPerNs);
   const auto drained_at =
@@ -194,9 +202,11 @@ void RateControl::found_queue(double served) {
     found_ += (served - found_) * (carried_ > found_ ? 0.5 : is_risky ? 0.125 : 0.25);
     hold_ns_ = std::min(kHoldGrowth * hold_ns_, longest_hold_ns());
     calm_ns_ = 0;
+  } else if (served > limit_) {
+    found_ += (served - found_) / 4;  // What a stall left behind, and a good measure.
   } else {
     // The hold was too fast. It still ends on time, so that noise can't wear it down for good.
-    found_ = std::min(found_, (limit_ + served) / 2);
+    found_ = (limit_ + served) / 2;
   }
   carried_ = found_;
   gain_ = is_narrow() ? kNarrowFirstGain : kFirstGain;

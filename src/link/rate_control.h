@@ -71,6 +71,8 @@ class RateControl {
   Nanos floor_ns_ = 0;       // Lag that is taken for others' queue, or a longer route.
   bool has_paused_ = false;  // Since the last prompt sample.
   Nanos witnessed_ns_ = 0;
+  Nanos peak_ns_ = 0;             // Of lag, since the last prompt sample.
+  double stall_ns_ = 0;           // The highest peak that lately cleared with no pause.
   std::vector<PathSample> late_;  // The newest of an unbroken run.
 
   double found_ = 0;  // The rate at which a queue was served. 0: none was, lately.

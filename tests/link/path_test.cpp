@@ -200,6 +200,24 @@ TEST_F(QueueTest, ThatDelaysNoDemandSetsNoLimit) {
   EXPECT_EQ(control_.limit(), 0);
 }
 
+TEST_F(QueueTest, ThatIsShorterThanRecentStallsCannotWearTheLimitDown) {
+  send(10 * kMillisecond, 1);
+  for (int round = 0; round < 20; ++round) {
+    lag_ns_ = 30 * kMillisecond;
+    send(40 * kMillisecond, 1000);
+    send(2 * kMillisecond, 0.1);
+    EXPECT_GT(control_.bytes_per_ns(), 0.2);
+    now_ = std::max(now_, control_.paused_until() + 1);
+    lag_ns_ = 0;
+    send(kMillisecond, 1);
+    send(2 * kMillisecond, 0.1);
+    EXPECT_GT(control_.bytes_per_ns(), 0.2);
+    now_ = std::max(now_, control_.paused_until() + 1);
+    lag_ns_ = 0;
+    send(kMillisecond, 1);
+  }
+}
+
 TEST_F(QueueTest, ThatWasAMistakeIsForgottenWithinATenthOfASecond) {
   send(10 * kMillisecond, 1);
   send(10 * kMillisecond, 0.001);
