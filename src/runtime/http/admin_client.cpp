@@ -88,21 +88,20 @@ Json ControllerClient::call(const std::string& path, const Json& request, Nanos 
       Json reply = admin_call(controllers_[next].admin, secret_, path, request, timeout_ns_);
       preferred_ = next;
       return reply;
-    } catch (const Stranger& stranger) {
-      strangers.insert(next);
-      if (strangers.size() == controllers_.size()) throw;
-      causes[next] = stranger.what();
     } catch (const Error& error) {
-      if (error.status() != FF_UNAVAILABLE) {
+      if (dynamic_cast<const Stranger*>(&error) != nullptr) {
+        strangers.insert(next);
+        if (strangers.size() == controllers_.size()) throw;
+      } else if (error.status() != FF_UNAVAILABLE) {
         preferred_ = next;
         throw;
       }
       causes[next] = error.what();
-    }
-    if (clock_now() >= deadline && (patience_ns > 0 || causes.size() == controllers_.size())) {
-      std::set<std::string> distinct;
-      for (const auto& [controller, cause] : causes) distinct.insert(cause);
-      fail(FF_UNAVAILABLE, "no controller can help: {}", absl::StrJoin(distinct, "; "));
+      if (clock_now() >= deadline && (patience_ns > 0 || causes.size() == controllers_.size())) {
+        std::set<std::string> distinct;
+        for (const auto& [controller, cause] : causes) distinct.insert(cause);
+        fail(FF_UNAVAILABLE, "no controller can help: {}", absl::StrJoin(distinct, "; "));
+      }
     }
     if (++tries % controllers_.size() == 0) std::this_thread::sleep_for(kRetryPause);
   }
