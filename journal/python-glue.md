@@ -10,6 +10,8 @@ only large differences mean anything. Single runs are marked *.
 
 - conda-forge's default PyTorch uses MKL, which picks a generic kernel on AMD. Slower arithmetic hides the cost of rows, so the figures use the OpenBLAS build,
   which is also 0.7 GB smaller. For the same reason GraphSAGE went from 128 hidden units to 32: its steps had been nearly all matrix products.
+- A third of GraphSAGE's time is page faults, as malloc returns PyTorch's large buffers. With `MALLOC_TRIM_THRESHOLD_` and `MALLOC_MMAP_THRESHOLD_` raised for all
+  three, local took 2.01 s, fairfetch 1.91 and Redis 2.45. fairfetch can beat local there only because its features are copied in another thread.
 - Redis gets more than its users usually write: requests built by NumPy, a CLOCK cache whose index is free, this package's merging of ids and its thread that
   reads ahead, and no replica.
 - All-local sampling is this package's own, on ndarrays. It took 3.8 to 4.7 ms for 512 seeds where pyg-lib took 10 to 14, so it is the harder baseline.
@@ -23,7 +25,7 @@ calling thread about 125 ns to find and copy and 40 ns to hint, all of it waits 
 |---|---|
 | no lookahead | 1.94* |
 | hints from the program's thread (with MKL, and an earlier read path) | 1.90* to 2.49* |
-| **a thread merges ids and hints batch n + 2, and another reads batch n + 1** | 1.19*, and 1.03 in three runs |
+| **a thread merges ids and hints batch n + 2, and another reads batch n + 1** | 1.19*; 1.03 and 1.25 in two sittings of three |
 
 The thread could simply read two batches ahead, with no hints. That would send every row as demand, ahead of other tenants' guesses, so the rows still come as prefetches.
 It reads early only from sealed tables. From any other it would miss a write made between the hint and the lookup, and a test checks that it doesn't.
@@ -66,7 +68,7 @@ DuckDB asks the filesystem for the size before every read: 488 times in six quer
 | the same with `disable_parquet_prefetching` | 12.4* |
 | a local file through fsspec, with no fairfetch | 2.1* |
 
-So half of the gap is DuckDB's own path through Python, and no fsspec filesystem can meet the target. That needs a DuckDB extension in C++. A cache of names would save the
+The read path's pipelining of long batches then took it to 2.2. So nearly all of the gap is DuckDB's own path through Python, and no fsspec filesystem can meet the target. That needs a DuckDB extension in C++. A cache of names would save the
 remaining opens, and give a replaced region's old rows, so there is none. For the same reason a file has no buffer, and its time is always now.
 
 Hinting the next slice of a long read made it slower: 384 MiB in slices of 4 MiB took 775 ms against 562, or 533 against 268 with prefetching off.
@@ -82,5 +84,5 @@ From 1 to 100,000 ids, Python adds nothing measurable to the C++ call beyond its
 | a tensor of 16 | 11.2 | 3.8 | 8.6 | 2.6 |
 | a column of 16 | 9.1 | 3.2 | 6.8 | 1.7 |
 
-The compiled module now takes NumPy's integers, and converted arrays are no longer checked twice. Hints of one missing row, back to back, still take 9 µs each, as the
-agent sends each on by itself.
+The compiled module now takes NumPy's integers, and converted arrays are no longer checked twice. Hints of one missing row, back to back, still take 11 µs each, and
+hints of 16 take 44, probably as the agent sends each on by itself. A cached batch of 100,000 took 94 ns a row, and up to 330 in the job that had stored the table, where NumPy takes 35.
