@@ -1,0 +1,60 @@
+# A hundred jobs on one node
+
+**Problem.** 100 scanning jobs took in 5 to 6 Gb/s of a 25 Gb/s link (`data_path crowd`). In the one-node incast drill at full rate the link was
+25% full, and a bystander's p99 ratio was 3.7.
+
+Figures are real processes on an idle 32-core AMD EPYC (Zen 3) VM. Runs of one build differ by about 10%.
+
+## The limit
+
+A block has 1.31 µs of the link. A profile of one warm scan gave the agent about 1.7 µs of table work for it (fetch record, index, eviction,
+predictor) and 1.5 µs of bytes (the kernel's copy 45%, the store 30%, the checksum 10%). With 100 jobs every table is cold when its turn comes, and one
+thread that did both took 5.8 µs a block. So a link needs at least 4.5 cores' worth, and one lock around the tables allows about a third of that.
+The profile was flat: no function had over 7%. No tuning could find a factor of three there.
+
+## Options
+
+| option | verdict |
+|---|---|
+| A lock for each job, inside one Agent | Not built. Fetches, the batcher, admission and the links are touched for every block, so the shared lock would stay on the path. The simulator would no longer run the real thing. |
+| Several Agents on one set of links | Not built. Every message must be routed by job, and each invalidation and grant must wait for all of them. |
+| **Several Agents, each with its own host** (7aa8635) | Chosen. The state machine did not change at all. |
+
+| 100 jobs, two runs | Gb/s | agent CPU, µs a block, spinning included |
+|---|---|---|
+| before | 5.9, 5.2 | 11, 13 |
+| 1 partition | 5.6, 5.6 | 11, 12 |
+| 2 partitions | 12.1, 10.5 | 11, 13 |
+| 2, each with a planner thread | 12.3, 12.2 | 15, 16 |
+| 4 partitions | 19.2, 19.8 | 14, 13 |
+| 4, with no bulk threads | 20.5, 21.1 | 6.4, 6.2 |
+| 4, with 460e225 and the lost prefetch instructions (below) | 21.8, 21.4 | 12, 12 |
+| the same, and bulk threads never plan | 25.4, 25.0 | 10, 10 |
+
+It scales with locks, not with threads. Partitions of one thread are twice as frugal, but a miss then waits behind a 64 KiB receive, so the default keeps
+the bulk thread. The last row is the best here and the worst in the incast drill, which has three events for each block: 57 to 62% of the link against
+72 to 75%. So bulk threads still help to plan, and the limit rose from four partitions to eight.
+
+## What they share
+
+- **One Admission.** Giving each partition its own would let a tenant double its share by spreading its jobs, and split its accuracy. A lock for each
+  block would bring the bottleneck back. So each saves its reports and hands them over when it looks for a turn, and whoever looks gives out the
+  others' turns too. For that a turn can stay open while others are given.
+- **Nothing else.** A partition has its own links, leases and map. It writes under its own node id (4,096 apart), so write ids need no agreement.
+- **The cost is connections**: two to each server for each partition. One starts only when all others have four jobs, and Tarnwell's nodes have two or three,
+  so its 48,000 links stay as they are. If every node ran eight, a server would have 6,400 sockets, and an invalidation would name more sharers.
+
+A job never moves. Four busy jobs can share a partition while others hold idle ones.
+
+## Small changes
+
+| change | alone |
+|---|---|
+| One store fence for four landed blocks | The stall behind the fence fell from 7 to 10% of the bulk thread to 1.5%. |
+| Prefetch instructions that g++ had removed as having no effect | The ghost table's lookup fell from 6 to 7% of the planner to under 2%. |
+| Four turns in a row for one job, while its tables are warm (460e225) | 21.2 and 22.0 Gb/s against 21.8 and 21.4. Removed. |
+
+## Wrong guesses
+
+- That polling 100 rings was much of the cost. Parking idle jobs changed nothing here.
+- That the ghost table missed in spite of its prefetch because of nested paging. The prefetch was not in the binary.
