@@ -2,6 +2,7 @@
 
 #include "agent/routing.h"
 #include "base/checksum.h"
+#include "base/invariant.h"
 
 namespace ff {
 namespace {
@@ -31,6 +32,7 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
   const FetchIndex index =
       entry == kNoEntry ? create(job, operation.key, now) : job.slots[entry].fetch;
   Fetch& fetch = table_[index];
+  FF_ASSERT(fetch.job == &job && fetch.key == operation.key && fetch.state != State::kFree);
   fetch.readers.push_back(operation);
   job.slots[fetch.entry].kept |= operation.is_grouped;
   if (fetch.readers.size() > 1) return;
@@ -143,6 +145,7 @@ FetchIndex Fetches::create(Job& job, BlockKey key, Nanos now) {
 
 void Fetches::retire(FetchIndex index) {
   Fetch& fetch = table_[index];
+  FF_ASSERT(fetch.state != State::kFree && fetch.id == 0 && fetch.readers.empty());
   --fetch.job->fetches;
   fetch.state = State::kFree;
   ++fetch.generation;
@@ -168,6 +171,7 @@ void Fetches::answer(FetchIndex index, ff_status status, Bytes data) {
 }
 
 void Fetches::stop_awaiting(const Fetch& fetch) {
+  FF_ASSERT(&table_[awaited_[fetch.awaited_at]] == &fetch && fetch.job->load.awaited != 0);
   --fetch.job->load.awaited;
   table_[awaited_.back()].awaited_at = fetch.awaited_at;
   awaited_[fetch.awaited_at] = awaited_.back();
