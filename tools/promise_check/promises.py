@@ -221,12 +221,13 @@ def failover(history: History) -> list[str]:
 
 
 def reattachment(history: History) -> list[str]:
-    """An agent that is back at once fails no call, though a write may be in doubt.
+    """An agent that is back at once fails no call, though a crash leaves writes in doubt.
 
     And once all faults have ended, every handle works, however long its agent was away.
     """
-    restarts = fault_periods(history, r"(bounce|restart) (agent on \S+|every agent)")[0]
-    return (failures(history, restarts, UNKNOWN)
+    crashes, stops = (fault_periods(history, rf"{fault} (agent on \S+|every agent)")[0]
+                      for fault in ("bounce", "restart"))
+    return (failures(history, crashes, UNKNOWN) + failures(history, stops)
             + failures(history, [(end_of_faults(history), np.inf)]))
 
 

@@ -122,8 +122,9 @@ class CheckerTest(unittest.TestCase):
         refused = call(READ, 0, 100, 101, UNAVAILABLE)
         for faults in (("bounce agent on a",), ("restart every agent",) * 2, ("none",)):
             self.assertTrue(promises.reattachment(history(refused, faults=faults)))
-        in_doubt = history(call(WRITE, 1, 100, 101, UNKNOWN), faults=("bounce agent on a",))
-        self.assertFalse(promises.reattachment(in_doubt))
+        in_doubt = call(WRITE, 1, 100, 101, UNKNOWN)
+        self.assertFalse(promises.reattachment(history(in_doubt, faults=("bounce agent on a",))))
+        self.assertTrue(promises.reattachment(history(in_doubt, faults=("restart agent on a",))))
         self.assertFalse(promises.reattachment(history(refused, faults=("kill agent on a",))))
 
     def test_workers_must_share_a_cache(self) -> None:
