@@ -194,7 +194,8 @@ void PieceFetches::finish(Batch& batch, ff_status status) {
   batch.job->load.awaited_piece_bytes -= batch.load_bytes;
   batch.job->port.complete(batch.read.token, status, {});
   std::ranges::move(batch.answered, std::back_inserter(uncached_));
-  batches_.erase(Id{batch.id});
+  const Id id = batch.id;  // The key must outlive its entry.
+  batches_.erase(id);
 }
 
 void PieceFetches::on_refused(const PiecesRefused& refusal, Nanos now) {

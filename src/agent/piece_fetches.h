@@ -121,7 +121,7 @@ class PieceFetches {
   void resume(Batch& batch, Nanos now);
   std::uint32_t ask_for_batch(Batch& batch, std::uint32_t most_bytes, Nanos now);
   std::uint32_t ask_for_hints(Job& job, std::uint32_t most_bytes, Nanos now);
-  bool serve_from_cache(Batch& batch, const PieceReader::View& view, Index index, Nanos now);
+  bool serve_from_cache(Batch& batch, const PieceReader::View& view, Index index, Nanos now) const;
   bool join(Batch& batch, Index index, Nanos now);
   // Null unless one of the job's requests is known to be fetching it.
   Request* request_for(const Job& job, PieceKey key);

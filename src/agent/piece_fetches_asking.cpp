@@ -103,7 +103,7 @@ std::uint32_t PieceFetches::ask_for_batch(Batch& batch, std::uint32_t most_bytes
 }
 
 bool PieceFetches::serve_from_cache(Batch& batch, const PieceReader::View& view, Index index,
-                                    Nanos now) {
+                                    Nanos now) const {
   const PieceReader& cache = batch.job->pieces.cache.reader();
   const Piece piece = batch.read.pieces[index];
   const Position position = cache.find(view, PieceReader::hash(view.region, piece));

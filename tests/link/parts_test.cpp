@@ -78,7 +78,7 @@ TEST(Jitter, HasItsMedianAndALongTail) {
   for (Nanos at = 0; at < 100 * kSecond; at += kMillisecond)
     delays.push_back(jitter_at(at, kMillisecond, 1));
   std::ranges::sort(delays);
-  EXPECT_NEAR(delays[delays.size() / 2], kMillisecond, kMillisecond / 10);
+  EXPECT_NEAR(delays[delays.size() / 2], kMillisecond, 0.1 * kMillisecond);
   EXPECT_GT(delays[delays.size() * 99 / 100], 6 * kMillisecond);
 }
 
