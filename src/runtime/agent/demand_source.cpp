@@ -7,6 +7,8 @@ namespace {
 
 // For each job, so that a busy one can't hold up the others: about 5 us.
 constexpr int kReadsPerTurn = 16;
+// A job that is the only one awake holds up nobody, and long turns share their sends.
+constexpr int kLoneReadsPerTurn = 128;
 // Nothing says when a job at its limit of operations has room again.
 constexpr Nanos kFullJobNap = 100 * kMicrosecond;
 
@@ -26,8 +28,10 @@ void tell_core(JobRings& rings) {
 
 bool DemandSource::poll(Nanos now) {
   std::optional<Host::Guard> guard;
-  for (auto& [job, has_worked] : awake(now)) {
-    for (int spent = 0; spent < kReadsPerTurn && job->can_start();) {
+  const std::span<Served> all = awake(now);
+  const int budget = all.size() == 1 ? kLoneReadsPerTurn : kReadsPerTurn;
+  for (auto& [job, has_worked] : all) {
+    for (int spent = 0; spent < budget && job->can_start();) {
       const auto request = job->rings.take_request();
       if (!request) break;
       if (!guard) guard.emplace(host());
