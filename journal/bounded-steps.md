@@ -29,7 +29,7 @@ a job had closed, but still heard of, threw.
 
 A bitmap of busy jobs would be the cheapest to poll, but every tenant could write it. Instead a job that has been quiet for 4 to 8 ms is *parked* (84f3ae8): its
 flags say that nobody is looking, and its doorbell names it. A hit must ring too, or the predictor would never see it. That costs each hit one load, and no fence: a
-hit that is missed in the race is found with the next access. Beside 300 idle jobs a miss takes 0.86 of its time alone, which is noise.
+hit that is missed in the race is found with the next access. Beside 1,000 idle jobs a miss takes 0.97 of its time alone.
 
 Three smaller walks over all jobs went the same way: on each open and close, every 2 ms for unused prefetches, and under the lock for `/stats`.
 
@@ -40,7 +40,11 @@ demand threads at the agent and at both copies, and a server that outran its war
 
 Beyond a tenant's fourth pending write, the write, its replication and both answers now take the bulk lane (e511b60). An invalidation can overtake such an
 answer, so it cancels the caching of the written block. Trials catch the lack of that at seed 4. A server holds these writes while its pages are not ready, and the
-agent's demand thread takes two in a turn (448ade7 had four). Together: 1.5 times on the node, and 1.0 elsewhere. They were not measured apart.
+agent's demand thread takes few in a turn. With four a turn (448ade7) the ratio was just over 1.5 on the node and 1.0 elsewhere, and with two 1.4 and 1.1. The other parts were not
+measured apart.
+
+It costs the writer. On 12 busy cores one thread's batches made 163k to 186k blocks a second before, and 88k to 113k with turns of two. A job that is the only one awake now gets turns
+of 16, and makes 131k to 162k. Part of the remaining loss came with writes becoming patches.
 
 ## What still grows
 

@@ -35,3 +35,6 @@ Gb/s of blocks read, by `data_path slices`, on an idle 32-core EPYC (Zen 3) VM w
 | 256 KiB | 12.1, 12.1, 7.4 | 16.9, 17.5, 16.0 |
 | 1 MiB | 11.0, 8.6, 14.6 | 18.2, 16.4, 16.5 |
 | 4 MiB | 11.3, 8.1, 7.1 | 10.9, 14.2, 14.6 |
+
+With runs skipped, alternating pairs for 25 s gave `auto` 0.91 of `off`'s time at 256 KiB and 1.01 at 4 MiB. docs/data-path.md has the rates. One reader stays well under 22.5 Gb/s on
+this machine: the bulk thread and the planner are each about 85% busy at 13 to 18. Receiving straight into the cache would spare the bulk thread one of its two copies.

@@ -35,6 +35,28 @@ It scales with locks, not with threads. Partitions of one thread are twice as fr
 the bulk thread. The last row is the best here and the worst in the incast drill, which has three events for each block: 57 to 62% of the link against
 72 to 75%. So bulk threads still help to plan, and the limit rose from four partitions to eight.
 
+## Against the last release
+
+Three alternate runs. The local cluster gave the node eight partitions, and seven in the drill.
+
+| | bdab308 | b7078e8 |
+|---|---|---|
+| 100 jobs, Gb/s | 6.2, 5.6, 5.5 | 20.0, 22.5, 21.2 |
+| one scan, Gb/s | 13.1, 14.7, 12.9 | 17.6, 15.3, 15.7 |
+| its agent's CPU, µs a block | 5.0, 4.5, 5.1 | 3.7, 4.3, 4.2 |
+| the reporting jobs' mean time, ms (0b60263: 1,577, 1,623, 1,567) | 1,339, 1,334, 1,304 | 1,369, 1,267, 1,413 |
+| incast on one node at full rate: the link's use | 0.25 (one run) | 0.91, 0.94, 0.90 |
+| its bystander's p99 ratio | 3.7 | 1.48, 1.19, 2.78 |
+
+Eight partitions were no faster than four for the 100 scans, and spin for twice the CPU. Three reading threads and two servers may be the limit there.
+
+**The drill's p99 promise is not kept at full rate.** I took the cause to be that spinning threads had every core. With two cores left free the ratio was
+29.9, 1.67 and 0.70, and with four 2.56, 2.26 and 1.55, so that is not it. With four partitions, the earlier admission and a link 72 to 75% full it was 1.2 to 1.6. The
+extra 150 to 500 µs is much longer than any step of a thread. A queue on the node's wire at the barrier would fit, but I have not traced it.
+
+**Jobs that run alone gained nothing.** They wait for round trips, and not for the agent. Of a miss's 45 µs, 20 are the delay, about 17 the kernel and 4
+ours, so even a free agent would give a tenth. Turns of 6 accesses in place of 14 were within the noise on four jobs. Writes to both copies at once were not tried.
+
 ## What they share
 
 - **One Admission.** Giving each partition its own would let a tenant double its share by spreading its jobs, and split its accuracy. A lock for each
