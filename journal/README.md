@@ -23,6 +23,8 @@ and names are those of their day, and [the manual](../README.md) describes the p
 
 - [fair-queueing](fair-queueing.md): Sharing a link: which queue, where, and by what weight
 - [pacing](pacing.md): Keeping the queue in the scheduler
+- [one-controller](one-controller.md): One controller for the link
+- [counting-bytes](counting-bytes.md): Bytes, accuracy, and no waiting on purpose
 - [slow-paths](slow-paths.md): A queue beyond the host
 - [demand-floods](demand-floods.md): A tenant that sends its guesses as demand
 - [demand-threads](demand-threads.md): What a demand read's p99 is made of

@@ -1,5 +1,7 @@
 # A queue beyond the host
 
+[one-controller.md](one-controller.md) replaced this design.
+
 On a path cut to a third of `link.gbps`, demand p99 was 115 times its baseline and weights were ignored
 ([separate-machines.md](separate-machines.md)). The server saw no backlog, so the queue formed where nothing could reorder it.
 

@@ -43,6 +43,9 @@ class Pacer {
     return static_cast<Nanos>(bytes / control_.bytes_per_ns());
   }
 
+  [[nodiscard]] Nanos wire_time_for(double bytes) const {
+    return static_cast<Nanos>(bytes / ceiling_);
+  }
   [[nodiscard]] double all_bytes() const { return all_bytes_; }  // Ever.
   [[nodiscard]] RateControl& control() { return control_; }
   [[nodiscard]] const RateControl& control() const { return control_; }

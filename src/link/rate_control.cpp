@@ -29,7 +29,7 @@ constexpr double kLeastBytesPerNs = 1e-3;
 
 constexpr double kHeldPart = 0.965;
 // Where one block outlasts two round trips, any queue at all makes a read late.
-constexpr double kNarrowHeldPart = 0.92;
+constexpr double kNarrowHeldPart = 0.95;
 constexpr double kNarrowFirstGain = 0.4;  // So the try had best be brief.
 constexpr double kFirstGain = 0.15;
 constexpr double kFalseProof = 1.06;

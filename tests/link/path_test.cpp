@@ -99,12 +99,29 @@ TEST_P(OnPath, ADeadPeerHidesNoQueue) {
   rig_.delay_echoes(0, kNever);
   rig_.server_hop(0).limit(gbps_ / 3, kWireBurstBytes);
   EXPECT_GE(used(2 * kSecond, gbps_ / 3), 0.9);
+  EXPECT_LE(rig_.share_error(), 0.1);
   EXPECT_LE(p99_ratio(), 1.5);
 }
 
 TEST_P(OnPath, PeersThatNeverAnswerStillGetATenth) {
   for (std::size_t node = 0; node < RivalRig::kRivals; ++node) rig_.delay_echoes(node, kNever);
   EXPECT_NEAR(used(kSecond / 10, gbps_), 0.12, 0.04);
+}
+
+TEST_P(OnPath, SilentPeersStarveNeitherARebuildNorPrefetchesNorBatches) {
+  for (std::size_t node = 0; node <= RivalRig::kRivals; ++node) rig_.delay_echoes(node, kNever);
+  rig_.keep_waiting(TrafficClass::kRebuild, 0, 64);
+  const auto part = [&](auto bytes_of) {
+    const std::uint64_t before = bytes_of(rig_.tally());
+    rig_.run_for(kSecond);
+    return static_cast<double>(bytes_of(rig_.tally()) - before) * 8 / gbps_ / kSecond;
+  };
+  const auto rebuilt = [](const Tally& tally) { return tally.rebuild_bytes; };
+  EXPECT_GE(part(rebuilt), 0.11);
+  EXPECT_GE(part([](const Tally& tally) { return tally.tenants[2].prefetch_bytes; }), 0.01);
+  rig_.keep_waiting(TrafficClass::kBatch, 0, 500);
+  EXPECT_GE(part([](const Tally& tally) { return tally.tenants[0].demand_bytes; }), 0.23);
+  EXPECT_GE(part(rebuilt), 0.11);
 }
 
 TEST_P(OnPath, AQueueInTheOtherDirectionCostsNothing) {

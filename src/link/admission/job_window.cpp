@@ -12,7 +12,7 @@ constexpr Nanos kLongestQueueNs = 60 * kMillisecond;
 constexpr float kMostBlocks = 16384;
 constexpr std::uint32_t kBatchBlocks = 16;
 constexpr Nanos kQueueTargetNs = 10 * kMillisecond;
-constexpr Nanos kQueueTargetTrips = 8;  // Longer paths stall for longer.
+constexpr Nanos kQueueTargetTrips = 16;  // Longer paths stall for longer.
 constexpr Nanos kFirstPauseNs = 100 * kMicrosecond;
 constexpr Nanos kLongestPauseNs = 2 * kMillisecond;
 // A wait this long is full pressure. It is many round trips, so guesses would come too late.
@@ -39,8 +39,9 @@ void JobWindow::arrived(const Answer& answer, Nanos now) {
   const float blocks = static_cast<float>(answer.bytes) / kWireBlockBytes;
   least_round_trip_ns_ = std::min(least_round_trip_ns_, answer.round_trip_ns);
   const Nanos queued_ns = answer.round_trip_ns - least_round_trip_ns_;
-  if (answer.waited_ns > kQueueTargetNs + kQueueTargetTrips * least_round_trip_ns_ ||
-      queued_ns > kLongestQueueNs) {
+  const Nanos target_ns =
+      std::min(kQueueTargetNs + kQueueTargetTrips * least_round_trip_ns_, kLongestQueueNs);
+  if (answer.waited_ns > target_ns || queued_ns > kLongestQueueNs) {
     limit_ = std::max(least_limit(queued_ns), limit_ - blocks / 4);
   } else if (2 * static_cast<float>(in_flight_bytes_) >= limit_ * kWireBlockBytes ||
              limit_ < JobWindow().limit_) {

@@ -18,6 +18,9 @@ constexpr std::size_t kLightQueueBlocks = 4;
 constexpr std::uint32_t kDemandBatchBlocks = 8;
 // Single reads that fill the link let a batch of kDemandBatchBlocks pass after this many.
 constexpr std::uint32_t kSinglesPerBatch = 32;
+// Batches keep this part of the configured rate whatever the path seems to carry, since a wrong
+// guess must not make reads time out.
+constexpr double kBatchFloor = 0.25;
 // A send costs as much as five blocks, so a turn may come this early if it can share one.
 constexpr Nanos kEarlyTurnNs = 250 * kMicrosecond;
 // Parts of the link. Rebuild gets its floor whatever else waits. While prefetches wait, it passes
@@ -109,7 +112,7 @@ class FairScheduler final : public LinkScheduler {
     if (lane == Lane::kDemand)
       return demand_.order.empty() ? kNever : pacer_.demand_due(demand_batch_bytes());
     if (is_batch_overdue()) return 0;
-    const Nanos due = pacer_.bulk_due();
+    const Nanos due = std::min(pacer_.bulk_due(), batch_floor_due());
     if (!rebuild_.empty()) return std::min(due, rebuild_floor_at_);
     return batch_.order.empty() && prefetch_.order.empty() ? kNever : due;
   }
@@ -175,8 +178,10 @@ class FairScheduler final : public LinkScheduler {
   void pick_bulk(Nanos now, std::vector<Transfer>& send, std::vector<Transfer>& dropped) {
     const std::size_t drop_limit = dropped.size() + kDropsPerPick;
     LinkId link = kNoLink;  // Of the last prefetch.
-    if (is_batch_overdue()) batch_turn(kDemandBatchBlocks * kWireBlockBytes, send);
-    while (!batch_.order.empty() && pacer_.bulk_room() > 0) batch_turn(pacer_.bulk_room(), send);
+    if (is_batch_overdue()) batch_turn(kDemandBatchBlocks * kWireBlockBytes, now, send);
+    while (!batch_.order.empty() && pacer_.bulk_room() > 0)
+      batch_turn(pacer_.bulk_room(), now, send);
+    if (batch_floor_due() <= now) batch_turn(kWireBlockBytes, now, send);
     while (pacer_.bulk_room() > 0 && dropped.size() < drop_limit) {
       const bool is_rebuilds_turn = now >= rebuild_cap_at_ && rebuild_lead_ <= 0;
       if (!rebuild_.empty() && (is_rebuilds_turn || prefetch_.order.empty())) {
@@ -190,10 +195,11 @@ class FairScheduler final : public LinkScheduler {
       }
     }
     if (rebuild_.empty() || now < rebuild_floor_at_) return;
+    // Like demand, the floor waits for no limit, and is no part of what bulk traffic always keeps.
     const Nanos owed = 1 + (now - rebuild_floor_at_) / (1 + floor_time_for(1));
     rebuild_turn(
         static_cast<std::uint32_t>(std::min<Nanos>(owed, kArrearsTurnBlocks)) * kWireBlockBytes,
-        now, send);
+        now, send, Lane::kDemand);
   }
 
   [[nodiscard]] Nanos floor_time_for(double blocks) const {
@@ -206,18 +212,24 @@ class FairScheduler final : public LinkScheduler {
 
   [[nodiscard]] bool is_batch_overdue() const { return singles_since_batch_ >= kSinglesPerBatch; }
 
-  void batch_turn(std::uint32_t room, std::vector<Transfer>& send) {
+  [[nodiscard]] Nanos batch_floor_due() const {
+    return batch_.order.empty() ? kNever : std::max(batch_floor_at_, pacer_.wire_due());
+  }
+
+  void batch_turn(std::uint32_t room, Nanos now, std::vector<Transfer>& send) {
     const Flow flow = batch_.order.front();
     TransferQueue& queue = batch_.waiting[flow];
     std::uint32_t sent = 0;
     while (sent < room && !queue.empty()) sent += send_front(queue, send);
     batch_.order.served(flow, sent, !queue.empty());
     singles_since_batch_ = 0;
+    batch_floor_at_ = now + pacer_.wire_time_for(sent / kBatchFloor);
   }
 
-  void rebuild_turn(std::uint32_t room, Nanos now, std::vector<Transfer>& send) {
+  void rebuild_turn(std::uint32_t room, Nanos now, std::vector<Transfer>& send,
+                    Lane paced_as = Lane::kBulk) {
     std::uint32_t sent = 0;
-    while (sent < room && !rebuild_.empty()) sent += send_front(rebuild_, send);
+    while (sent < room && !rebuild_.empty()) sent += send_front(rebuild_, send, paced_as);
     const double blocks = static_cast<double>(sent) / kWireBlockBytes;
     add_rebuild_lead(blocks);
     rebuild_served_at_ = now;
@@ -271,6 +283,7 @@ class FairScheduler final : public LinkScheduler {
   std::uint32_t light_demand_ = 0;  // Those of them that found their tenant's queue short.
   TenantQueues batch_;
   std::uint32_t singles_since_batch_ = 0;  // Sent while a batch waited.
+  Nanos batch_floor_at_ = 0;               // From then on, batches are below their floor.
   TenantQueues prefetch_;
   std::vector<LinkId> next_links_;  // By flow: where its oldest prefetch goes. Only a hint.
   TransferQueue rebuild_;
