@@ -15,7 +15,7 @@ that long, and shares were 38% off.
 |---|---|
 | Settle uses after 200 ms too | Rejected on paper. A newcomer then has no record at all for that long, and the prior decides. |
 | The lower bound for newcomers, and the old ratio later | Rejected on paper: two definitions, for the checker too. |
-| **Use over what has arrived** (f88479f) | Right after 200 blocks. With accuracies of 90, 15 and 50% and nothing left out for warming up, `drill path` is 0.2 to 0.7% off on a healthy path. |
+| **Use over what has arrived** (f88479f) | Right after 200 blocks. With accuracies of 90, 15 and 50% and nothing left out for warming up, `drill path` is 0.2 to 1.2% off on a healthy path. |
 
 It is too low while arrivals run ahead of use, by their lead over 200 ms. A backlogged tenant has almost no lead.
 

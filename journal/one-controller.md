@@ -63,12 +63,34 @@ I expected the slow start to be the main mend. The window was: a path that was a
 | Half a round trip deep (6537bea). | 1.48, 1.11 and 0.95, but 88, 84 and 82% of the path: each stall's backlog cost a cut. | Such a queue's rate may raise the estimate. |
 | A draining queue was left alone. | 1.25, 1.09 and 0.90 at 90 to 92% on the machines, but the rig's slow node got 1.55, and others' bursts wore the limit to 62%. | It is paused for. |
 | Stalls could cut the limit again and again. | With three times as many busy threads as cores, hinted reads nearly stopped. | Below a quarter of the rate, a queue must outgrow recent stalls. Only a unit test shows that this helps. |
+| The queue at the server was 10 ms and eight round trips (c51664c). | One machine was late by 15 to 25 ms for half a minute, and its tenant's queue ran dry: 24% off. | Sixteen round trips. Not run on the machines since. |
+| A window of one tolerance, in place of two. | `drill path` gave 1.75 and 1.24 for 1.63 and 1.68, but the rig missed a hop at 93% (4.0), and a slow node got 80. | Two. |
+| A server held batches to its limit, and a rebuild's floor used up what bulk traffic always keeps. | With silent peers, prefetches got nothing. A review of the deleted tests found it. | Batches keep a quarter of the configured rate. |
 | The rig sent an echo back before it had arrived. | That delayed requests, and I blamed the controller for the lag. | |
+
+## Tests that were replaced
+
+The old path tests began after the rate had been found, with mild jitter on probes alone. The new ones count from the first moment, with stalls,
+and some of their bounds are lower.
+
+| bound | old | new | why |
+|---|---|---|---|
+| Use of a slow hop | 0.94, and 0.88 in the worst 100 ms | 0.85 or 0.9 | It is 88 to 97%. A pause leaves some 100 ms emptier. |
+| Use beside jitter; dead, slow or distant peers | 0.98; 0.96 to 0.975 | 0.97; 0.95 | Stalls close the window. |
+| p99 beside a slow node | 1.1 | 1.2 | It is now against a run with no prefetching. |
+| A slow node's own prefetches | 0.85 of its hop | 0.7 | Its probe takes 16% of the hop, for 5%. |
+| Prefetches under a limit that demand fills | about 10% | 1% beside a rebuild | The limit can no longer be set from outside. |
+
+The run of 30 s on a path of 80 Mb/s became the `Narrow` gates, of 6 s, and six rivals became three.
 
 ## Left open
 
 - Where a block outlasts two round trips, tries take about 0.5% of the time, and the p99 ratio is near its bound. With seeds 4 to 6 of earlier
   versions it was up to 2.06.
 - A drop costs a few milliseconds of queue whatever the round trip, so p99.9 is over 100 times its baseline at 25 Gb/s in a run of 6 s.
+- One simulated scan at 0.3 Gb/s and 2.6 ms took 9.7 s under `auto` and 12.5 under `readahead`, but filled only 67% of its link.
 - A hold lasts up to 800 ms, and about 80 ms at 8 Gb/s, so a recovered path is found later than when the emulator told its backlog.
+- At 25 Gb/s, `shrink --case throttle` and `path --case slow` were not run again after the node's pause was mended, only at a third of that rate.
+  Nor was `incast`, whose bystander broke its p99. A node's open turns may go out together at a barrier: that was not traced.
+- With three times as many busy threads as cores, a crowd's hinted reads are still far slower than under the old controller.
 - Single reads that fill a slow hop by themselves share it first come, first served. The emulator's backlog used to hide that.
