@@ -1,10 +1,9 @@
 #include "runtime/local/cluster_directory.h"
 
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <sys/file.h>
 #include <sys/un.h>
-
-#include <regex>
 
 #include "runtime/local/local_etcd.h"
 
@@ -15,9 +14,9 @@ namespace fs = std::filesystem;
 
 void remove_matches(const fs::path& folder, const std::string& pattern) {
   if (!fs::exists(folder)) return;
-  const std::regex names(pattern);
   for (const fs::path& entry : std::vector<fs::path>(fs::directory_iterator(folder), {})) {
-    if (std::regex_match(entry.filename().string(), names)) fs::remove_all(entry);
+    if (fnmatch(pattern.c_str(), entry.filename().c_str(), FNM_EXTMATCH) == 0)
+      fs::remove_all(entry);
   }
 }
 
@@ -51,12 +50,13 @@ void ClusterDirectory::require_local(const ClusterConfig& config) const {
 }
 
 void ClusterDirectory::erase() const {
-  const std::string daemon = R"((etcd|controller|server|agent)-\d+)";
-  remove_matches(path_, daemon + R"(\.(mark|sock|roll|tally|data(\.partial|\.damaged(-\d+)?)?))");
+  const std::string daemon = "@(etcd|controller|server|agent)-+([0-9])";
+  remove_matches(path_, daemon + ".@(mark|sock|roll|tally|data?(.partial|.damaged?(-+([0-9]))))");
   for (const auto& [name, pattern] :
-       {std::pair<const char*, std::string>{"etcd", R"(member-\d+(\.stamp.*)?|(peer-)?\d+:0)"},
-        {"logs", daemon + R"(\.log)"},
-        {"run", daemon + R"((\.life)?)"}}) {
+       {std::pair<const char*, std::string>{"etcd",
+                                            "@(member-+([0-9])?(.stamp*)|?(peer-)+([0-9]):0)"},
+        {"logs", daemon + ".log"},
+        {"run", daemon + "?(.life)"}}) {
     remove_matches(path_ / name, pattern);
     rmdir((path_ / name).c_str());  // Unless it holds something else.
   }
