@@ -61,6 +61,16 @@ TEST_F(RowJobs, HaveTheirTrueSizeOnTheWireAndInTheCache) {
   EXPECT_EQ(job.demand_reads, 400);
 }
 
+TEST_F(RowJobs, FetchEachRowOnceIfTheirTableFits) {
+  const Scenario scenario = scenario_of(R"(
+    cluster = {servers = 3, nodes = 1}
+    job = [{name = "j", program = "walk", node = 0, rows = 1024, row_bytes = 400, batch = 100, accesses = 50_000, local = 2}])");
+  for (const char* policy : {"off", "auto"}) {
+    const Outcomes run = simulate(scenario, {.policy = find_policy(policy)});
+    EXPECT_LE(run.results.jobs[0].fetched_blocks, 101) << policy;
+  }
+}
+
 TEST_F(RowJobs, TheAuditCatchesAnUpdateThatNoCopyHas) {
   const Scenario scenario{
       .regions = {{.name = "table", .blocks = 4, .row_bytes = 256}, {"rest", 4}}};
