@@ -119,26 +119,42 @@ Position PieceCache::append(const PieceHeader& header, const std::byte* data,
   return position;
 }
 
-// It takes the cell with its tag, so that no two have the same, and otherwise the oldest.
+// It takes the cell with its tag, and otherwise the oldest. A live one moves on to its other
+// bucket.
 bool PieceCache::index(const PieceHeader& header, Position position) {
-  const std::uint64_t hash = PieceReader::hash(header.region, header.piece);
-  auto& cells = reader_.bucket(buckets_, hash).cells;
-  const std::uint64_t number = position / sizeof header;
   constexpr int kTagBits = 64 - PieceReader::kTagShift;
-  std::uint64_t oldest = 0;  // Its age, above its place in the bucket.
-  std::uint64_t same = 0;    // The same, and never 0 if there is one.
+  constexpr int kMostMoves = 4;
+  const std::uint64_t hash = PieceReader::hash(header.region, header.piece);
+  const std::uint64_t number = position / sizeof header;
+  std::uint64_t moving = (hash & ~PieceReader::kNumberMask) | (number & PieceReader::kNumberMask);
+  std::uint32_t bucket = PieceReader::first_bucket(buckets_, hash);
+  for (int moves = 0; moves <= kMostMoves; ++moves) {
+    auto& cells = reader_.index_[bucket].cells;
+    std::uint64_t oldest = 0;  // Its age, above its place in the bucket.
+    std::uint64_t same = 0;    // The same, and never 0 if there is one.
 #pragma GCC unroll 8
-  for (std::size_t at = 0; at < cells.size(); ++at) {
-    const std::uint64_t cell = cells[at].load(std::memory_order_relaxed);
-    const std::uint64_t aged = (number - cell) << kTagBits | at;
-    oldest = std::max(oldest, aged);
-    same = (cell ^ hash) <= PieceReader::kNumberMask ? aged | cells.size() : same;
+    for (std::size_t at = 0; at < cells.size(); ++at) {
+      const std::uint64_t cell = cells[at].load(std::memory_order_relaxed);
+      const std::uint64_t aged =
+          (cell == 0 ? PieceReader::kNumberMask : number - cell) << kTagBits | at;
+      oldest = std::max(oldest, aged);
+      same = (cell ^ moving) <= PieceReader::kNumberMask ? aged | cells.size() : same;
+    }
+    const std::uint64_t chosen = same != 0 ? same : oldest;
+    if (same != 0 && same >> kTagBits < ((number - moving) & PieceReader::kNumberMask)) break;
+    auto& cell = cells[chosen % cells.size()];
+    const std::uint64_t displaced = cell.load(std::memory_order_relaxed);
+    cell.store(moving, std::memory_order_release);
+    const std::uint64_t age_bytes = (chosen >> kTagBits) * sizeof header;
+    const bool is_dead = age_bytes > position - tail_;
+    if (same != 0 || is_dead) {
+      return same != 0 && moves == 0 && is_dead &&
+             age_bytes - (position - tail_) < layout_.capacity_bytes() / 4;
+    }
+    moving = displaced;
+    bucket = PieceReader::other_bucket(buckets_, bucket, moving);
   }
-  cells[(same != 0 ? same : oldest) % cells.size()].store(
-      (hash & ~PieceReader::kNumberMask) | (number & PieceReader::kNumberMask),
-      std::memory_order_release);
-  const Position before = position - (same >> kTagBits) * sizeof header;
-  return before < tail_ && tail_ - before < layout_.capacity_bytes() / 4;
+  return false;
 }
 
 void PieceCache::invalidate(BlockKey key) {

@@ -34,7 +34,9 @@ struct PieceLogState {
   alignas(kCacheLine) std::array<std::atomic<Position>, 256> region_floors;
 };
 
-// Each cell is 16 bits of a piece's hash, never zero, above the low bits of its record's number.
+// Each cell is a tag of 24 bits from a piece's hash, never zero, above the low bits of its record's
+// number. A piece is in its second bucket only if its first was full of live ones, so most
+// lookups that miss need not look there.
 struct alignas(kCacheLine) PieceBucket {
   std::array<std::atomic<std::uint64_t>, 8> cells;
 };

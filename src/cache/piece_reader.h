@@ -19,7 +19,7 @@ class PieceReader {
     std::uint32_t buckets = 0;
   };
 
-  static constexpr int kTagShift = 48;
+  static constexpr int kTagShift = 40;
   static constexpr std::uint64_t kNumberMask = (std::uint64_t{1} << kTagShift) - 1;
 
   PieceReader(const PieceLayout& layout, const PieceMemory& memory)
@@ -51,15 +51,12 @@ class PieceReader {
   }
   // Where the piece probably is, or kNoPosition.
   [[nodiscard]] Position find(const View& view, std::uint64_t hash) const {
-    std::uint64_t found = 0;
-#pragma GCC unroll 8
-    for (const auto& each : bucket(view.buckets, hash).cells) {
-      const std::uint64_t cell = each.load(std::memory_order_acquire);
-      found = (cell ^ hash) <= kNumberMask ? cell : found;
+    const std::uint32_t first = first_bucket(view.buckets, hash);
+    std::uint64_t found = match(index_[first], hash);
+    if (found == 0 && is_all_live(index_[first], view)) {
+      found = match(index_[other_bucket(view.buckets, first, hash)], hash);
     }
-    const Position position = view.floor + distance(view.floor, found);
-    const bool is_live = found != 0 && (position - view.floor) >> page_shift_ <= ring_mask_;
-    return is_live ? position : kNoPosition;
+    return is_live(found, view) ? view.floor + distance(view.floor, found) : kNoPosition;
   }
 
   // Whether a read would probably hit.
@@ -111,8 +108,36 @@ class PieceReader {
     return ((cell - from / sizeof(PieceHeader)) & kNumberMask) * sizeof(PieceHeader);
   }
 
+  [[nodiscard]] bool is_live(std::uint64_t cell, const View& view) const {
+    return cell != 0 && distance(view.floor, cell) >> page_shift_ <= ring_mask_ + 1;
+  }
+  [[nodiscard]] bool is_all_live(const PieceBucket& bucket, const View& view) const {
+    bool is_all = true;
+#pragma GCC unroll 8
+    for (const auto& cell : bucket.cells)
+      is_all &= is_live(cell.load(std::memory_order_relaxed), view);
+    return is_all;
+  }
+  static std::uint64_t match(const PieceBucket& bucket, std::uint64_t hash) {
+    std::uint64_t found = 0;
+#pragma GCC unroll 8
+    for (const auto& each : bucket.cells) {
+      const std::uint64_t cell = each.load(std::memory_order_acquire);
+      found = (cell ^ hash) <= kNumberMask ? cell : found;
+    }
+    return found;
+  }
+
+  static std::uint32_t first_bucket(std::uint32_t buckets, std::uint64_t hash) {
+    return std::uint64_t{static_cast<std::uint32_t>(hash)} * buckets >> 32;
+  }
+  // Each of a piece's two buckets follows from the other and its tag, which `cell` has.
+  static std::uint32_t other_bucket(std::uint32_t buckets, std::uint32_t one, std::uint64_t cell) {
+    const std::uint32_t sum = first_bucket(buckets, mix(cell >> kTagShift));
+    return sum >= one ? sum - one : sum + buckets - one;
+  }
   [[nodiscard]] PieceBucket& bucket(std::uint32_t buckets, std::uint64_t hash) const {
-    return index_[std::uint64_t{static_cast<std::uint32_t>(hash)} * buckets >> 32];
+    return index_[first_bucket(buckets, hash)];
   }
   [[nodiscard]] std::atomic<Position>& floor_of(RegionId region) const {
     return state_->region_floors[region % state_->region_floors.size()];

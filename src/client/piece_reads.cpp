@@ -152,7 +152,8 @@ class Gather {
     while (oldest_ != next_) cursor_.abandon(leg(oldest_++).ticket);
   }
 
-  std::vector<std::size_t> run(Numbers offsets, Nanos deadline) {
+  std::vector<std::size_t> run(Numbers offsets, Fetching fetching, Nanos deadline) {
+    fetching_ = fetching;
     deadline_ = deadline;
     is_observed_ = offsets.size() <= kMostObservedRanges || cursor_.is_tracing();
     table_size_ = std::bit_ceil(4 * std::min(2 * offsets.size(), kSlotPieces));
@@ -174,7 +175,8 @@ class Gather {
   [[nodiscard]] BlockKey key(const Part& part) const { return {region_->id, part.piece.block}; }
 
   void miss(Part part) {
-    if (has_block(cursor_, key(part))) return left_.push_back(part.at / length_);
+    if (fetching_ == Fetching::kNone || has_block(cursor_, key(part)))
+      return left_.push_back(part.at / length_);
     if (is_open_ && (leg(next_).parts.size() == kSlotPieces ||
                      leg(next_).bytes + part.piece.length > kSlotBytes)) {
       send();
@@ -293,6 +295,7 @@ class Gather {
   std::uint32_t moves_ = cursor_.moves();
   Part* hits_end_ = scratch_.hits.data();
   const std::size_t look_ahead_ = kLookAheadBytes / (std::max(length_, 4 * kCacheLine));
+  Fetching fetching_ = Fetching::kPieces;
   bool is_observed_ = false;
   std::size_t table_size_ = 0;
   // Legs before next_ have been sent, and those before oldest_ received.
@@ -307,11 +310,12 @@ class Gather {
 }  // namespace
 
 std::vector<std::size_t> gather_pieces(Cursor& cursor, const std::shared_ptr<RegionHandle>& region,
-                                       Numbers offsets, std::size_t length, std::byte* out) {
+                                       Numbers offsets, std::size_t length, std::byte* out,
+                                       Fetching fetching) {
   thread_local Scratch scratch;
   for (Nanos deadline = kNever;;) {
     try {
-      return Gather(cursor, region, length, out, scratch).run(offsets, deadline);
+      return Gather(cursor, region, length, out, scratch).run(offsets, fetching, deadline);
     } catch (const Moved& moved) {
       deadline = moved.deadline;
     }

@@ -28,10 +28,13 @@ bool is_dense(Numbers offsets, std::size_t length) {
   return bytes * 16 >= visits * kBlockBytes * kDenseSixteenths;
 }
 
-bool wants_blocks(Cursor& cursor, const RegionHandle& region, Numbers offsets, std::size_t length) {
+bool needs_blocks(const Cursor& cursor, Numbers offsets, std::size_t length) {
   return length >= kBlockBytes || cursor.agent().cache_blocks() < kLeastCacheBlocks ||
-         (offsets.size() <= kFewRanges && cursor.density().is_dense(region.id)) ||
          is_dense(offsets, length);
+}
+
+bool has_been_dense(Cursor& cursor, const RegionHandle& region, Numbers offsets) {
+  return offsets.size() <= kFewRanges && cursor.density().is_dense(region.id);
 }
 
 }  // namespace
@@ -46,10 +49,13 @@ void gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers
                      [&](Piece piece) { cursor.density().note(region->id, piece); });
     }
   }
-  if (wants_blocks(cursor, *region, offsets, length)) {
+  if (needs_blocks(cursor, offsets, length)) {
     return gather_blocks(cursor, region, offsets, length, out);
   }
-  const std::vector<std::size_t> left = gather_pieces(cursor, region, offsets, length, out);
+  const Fetching fetching =
+      has_been_dense(cursor, *region, offsets) ? Fetching::kNone : Fetching::kPieces;
+  const std::vector<std::size_t> left =
+      gather_pieces(cursor, region, offsets, length, out, fetching);
   if (left.empty()) return;
   if (left.size() == offsets.size()) return gather_blocks(cursor, region, offsets, length, out);
   std::vector<std::uint64_t> starts(left.size());
@@ -65,7 +71,7 @@ void hint_ranges(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Nu
                  std::size_t length) {
   if (offsets.empty()) return cursor.hint(*region, {});
   region->check(offsets, length);
-  if (!wants_blocks(cursor, *region, offsets, length)) {
+  if (!needs_blocks(cursor, offsets, length) && !has_been_dense(cursor, *region, offsets)) {
     return hint_pieces(cursor, region, offsets, length);
   }
   std::vector<std::uint64_t> blocks;

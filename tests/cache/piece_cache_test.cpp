@@ -104,6 +104,12 @@ TEST_F(PieceCacheTest, FillsItsPagesWithSmallPiecesAfterALargeOne) {
   EXPECT_GT(count_cached(3 * kFit, 64), kFit * 9 / 10);
 }
 
+TEST_F(PieceCacheTest, FindsAllOfATableThatFits) {
+  constexpr std::uint32_t kRows = kPages * kBlockBytes / record_bytes(64) * 8 / 10;
+  for (std::uint32_t block = 0; block < kRows; ++block) add({block, 0, 64});
+  EXPECT_EQ(count_cached(kRows, 64), kRows);
+}
+
 TEST_F(PieceCacheTest, KeepsPiecesThatAreReadThroughAFloodOfOthers) {
   for (std::uint32_t block = 0; block < 200; ++block) add({block, 0, 256});
   for (std::uint32_t block = 200; block < 20'000; ++block) {

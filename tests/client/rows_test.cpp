@@ -137,6 +137,20 @@ TEST_F(RowsTest, HintedRowsArriveAsPiecesAndCountAsUsed) {
   EXPECT_LT(stats.demand_reads, 20);
 }
 
+TEST_F(RowsTest, CachedPiecesAreHitsEvenOnceReadsProveDense) {
+  store(attach(0), FF_REGION_SEALED);
+  const auto job = attach(1, {.prefetch = FF_PREFETCH_OFF});
+  const auto region = job.open("table");
+  Offsets offsets(1600);
+  for (std::size_t i = 0; i < offsets.size(); ++i)
+    offsets[i] = i % 100 * kBlockBytes + i / 100 * 256;
+  ASSERT_TRUE(gathers(region, offsets, 256));
+  const std::uint64_t fetched = job.stats().fetched_blocks;
+  for (std::uint64_t row = 0; row < offsets.size(); ++row)
+    ASSERT_TRUE(gathers(region, {row * 256}, 256));
+  EXPECT_EQ(job.stats().fetched_blocks, fetched);
+}
+
 TEST_F(RowsTest, ADeclaredIndexBringsPiecesToAJobThatGathers) {
   constexpr std::size_t kIdsInBlock = kBlockBytes / sizeof(std::uint64_t);
   store(attach(0), FF_REGION_SEALED);
