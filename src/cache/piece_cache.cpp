@@ -78,7 +78,7 @@ Page PieceCache::reclaim_page() {
   // Each header leads to the next, so only loading a page ahead keeps this from waiting for each.
   if (begin_ < end_) expect_page(begin_);
   while (tail_ < std::min(begin_, head_)) {
-    const PieceHeader header = reader_.header(tail_);
+    const PieceHeader header = PieceReader::header_at(reader_.address(tail_));
     if (marks(tail_) != 0) rescue(tail_, header);
     tail_ += record_bytes(header.piece.length);
     --records_;

@@ -66,21 +66,36 @@ class PieceReader {
            !(is_leased && is_invalidated(position, {view.region, piece.block}));
   }
 
-  void expect_page(Position position) const { expect_read(&page_at(position)); }
-  void expect(Position position, std::size_t length) const {
-    const std::size_t rest_of_page = page_bytes() - (position & (page_bytes() - 1));
-    expect_bytes({address(position), std::min(sizeof(PieceHeader) + length, rest_of_page)});
-    expect_read(&mark(position));
+  // Finding a record's page is a wait too, and loads that depend on it start late. So a batch
+  // locates all its records before it expects any.
+  struct Record {
+    Position position;
+    const std::byte* start;
+  };
+  [[nodiscard]] Record locate(Position position) const { return {position, address(position)}; }
+  void expect(Record record, std::size_t length) const {
+    expect_bytes(
+        {record.start, std::min(sizeof(PieceHeader) + length, rest_of_page(record.position))});
+    expect_read(&mark(record.position));
   }
-  // Copies the piece's bytes from `skip` on, and its lessors. False if another is at this position.
+  // Copies the piece's bytes from `skip` on, and its lessors. False if the record is another's.
   // They mean nothing unless it is then still at or above the floor, and `is_current` then agrees.
-  [[nodiscard]] bool copy(Position position, RegionId region, Piece piece, std::size_t skip,
+  [[nodiscard]] bool copy(Record record, RegionId region, Piece piece, std::size_t skip,
                           std::span<std::byte> out, Lessors& lessors) const {
-    const PieceHeader found = header(position);
+    const PieceHeader found = header_at(record.start);
     if (found.piece.bits() != piece.bits() || found.region != region) return false;
-    read(position + sizeof found + skip, out);
+    const std::size_t before = sizeof found + skip;
+    if (before + out.size() <= rest_of_page(record.position)) {
+      std::memcpy(out.data(), record.start + before, out.size());
+    } else {
+      read(record.position + before, out);
+    }
     lessors = found.lessors;
     return true;
+  }
+  [[nodiscard]] bool copy(Position position, RegionId region, Piece piece, std::size_t skip,
+                          std::span<std::byte> out, Lessors& lessors) const {
+    return copy(locate(position), region, piece, skip, out, lessors);
   }
   // `now` must be read after the copy. The stamp is checked last, so a lease that was granted after
   // an invalidation can't vouch for the piece.
@@ -157,9 +172,12 @@ class PieceReader {
     const std::size_t page = page_at(position).load(std::memory_order_relaxed);
     return memory_.cache + (page << page_shift_) + (position & (page_bytes() - 1));
   }
-  [[nodiscard]] PieceHeader header(Position position) const {
+  [[nodiscard]] std::size_t rest_of_page(Position position) const {
+    return page_bytes() - (position & (page_bytes() - 1));
+  }
+  static PieceHeader header_at(const std::byte* start) {
     std::array<std::byte, sizeof(PieceHeader)> raw;
-    std::memcpy(raw.data(), address(position), sizeof raw);
+    std::memcpy(raw.data(), start, sizeof raw);
     return std::bit_cast<PieceHeader>(raw);
   }
   // Calls visit(address, bytes before it, size) for the range's part of each page.
@@ -167,7 +185,7 @@ class PieceReader {
   void for_each_part(Position position, std::size_t bytes, Visit visit) const {
     for (std::size_t done = 0; done < bytes;) {
       const Position at = position + done;
-      const std::size_t size = std::min(bytes - done, page_bytes() - (at & (page_bytes() - 1)));
+      const std::size_t size = std::min(bytes - done, rest_of_page(at));
       visit(address(at), done, size);
       done += size;
     }

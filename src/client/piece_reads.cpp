@@ -11,7 +11,7 @@ constexpr std::size_t kGroupRanges = 32;
 constexpr std::size_t kGroupParts = 2 * kGroupRanges;
 constexpr std::size_t kRangesPerView = 64 * kGroupRanges;
 // Copies start their loads this far ahead.
-constexpr std::size_t kLookAheadBytes = 8192;
+constexpr std::size_t kLookAheadBytes = 4096;
 // Hits are copied while the misses travel, but so many are copied before the batch goes on.
 constexpr std::size_t kMostWaitingHits = 4096;
 // The predictors see the ranges of a batch this short. A longer one is its own prediction.
@@ -44,6 +44,7 @@ struct Leg {
 // A thread keeps its arrays from one call to the next.
 struct Scratch {
   std::vector<Part> hits = std::vector<Part>(kMostWaitingHits + kGroupParts);
+  std::vector<PieceReader::Record> records = std::vector<PieceReader::Record>(hits.size());
   std::array<Leg, kSlots> legs;
   std::vector<std::uint16_t> repeats;  // A hash table of the open leg's parts, each plus one.
 };
@@ -80,7 +81,6 @@ class LookUp {
       if (part.position == kNoPosition) {
         *miss++ = part;
       } else {
-        cache_.expect_page(part.position);
         *hits++ = part;
       }
     }
@@ -96,20 +96,25 @@ class LookUp {
 
   void start_group() {
     Part* end = groups_[turn_].data();
-    const std::size_t last = std::min(started_ + kGroupRanges, offsets_.size());
-    for (std::size_t range = std::exchange(started_, last); range < last; ++range) {
-      const Span span = covering(offsets_[range], length_);
-      std::size_t skip = offsets_[range] - span.begin;
-      std::size_t done = 0;
-      for_each_piece(span, [&](Piece piece) {
-        end->piece = piece;
-        end->at = range * length_ + done;
-        end->position = PieceReader::hash(view_.region, piece);
-        end->skip = skip;
-        done += end->size =
-            std::min<std::size_t>(piece.length - std::exchange(skip, 0), length_ - done);
-        ++end;
-      });
+    const std::size_t length = length_;
+    const RegionId region = view_.region;
+    const Numbers offsets =
+        offsets_.subspan(started_, std::min(kGroupRanges, offsets_.size() - started_));
+    std::uint64_t at = std::exchange(started_, started_ + offsets.size()) * length;
+    const auto add = [&](Piece piece, std::size_t skip, std::size_t size) {
+      end->piece = piece;
+      end->at = std::exchange(at, at + size);
+      end->position = PieceReader::hash(region, piece);
+      end->skip = skip;
+      end++->size = size;
+    };
+    for (const std::uint64_t offset : offsets) {
+      const Span span = covering(offset, length);
+      const std::size_t skip = offset - span.begin;
+      const Piece first = first_piece(span);
+      const std::size_t size = std::min(first.length - skip, length);
+      add(first, skip, size);
+      if (size < length) add(first_piece({span.begin + first.length, span.end}), 0, length - size);
     }
     const std::span group(groups_[turn_].data(), end);
     sizes_[turn_] = group.size();
@@ -248,16 +253,20 @@ class Gather {
 
   // All are copied, and then all are checked, for one reading of the clock.
   void copy_hits() {
-    const PieceReader& cache = cursor_.agent().pieces();
+    // These are copies, which the compiler can keep in registers across stores.
+    const PieceReader cache = cursor_.agent().pieces();
+    const RegionId region = region_->id;
     const std::span hits(scratch_.hits.data(), std::exchange(hits_end_, scratch_.hits.data()));
+    PieceReader::Record* const records = scratch_.records.data();
+    for (std::size_t i = 0; i < hits.size(); ++i) records[i] = cache.locate(hits[i].position);
     bool needs_leases = false;
     Position lowest = std::numeric_limits<Position>::max();
     for (std::size_t i = 0, expected = 0; i < hits.size(); ++i) {
       for (; expected < std::min(i + look_ahead_, hits.size()); ++expected) {
-        cache.expect(hits[expected].position, hits[expected].piece.length);
+        cache.expect(records[expected], hits[expected].piece.length);
       }
       Part& hit = hits[i];
-      if (cache.copy(hit.position, region_->id, hit.piece, hit.skip, {out_ + hit.at, hit.size},
+      if (cache.copy(records[i], region, hit.piece, hit.skip, {out_ + hit.at, hit.size},
                      hit.lessors)) {
         needs_leases |= hit.lessors.any();
         cache.note_use(hit.position);
@@ -294,7 +303,8 @@ class Gather {
   Scratch& scratch_;
   std::uint32_t moves_ = cursor_.moves();
   Part* hits_end_ = scratch_.hits.data();
-  const std::size_t look_ahead_ = kLookAheadBytes / (std::max(length_, 4 * kCacheLine));
+  const std::size_t look_ahead_ =
+      kLookAheadBytes / std::clamp(length_, 2 * kCacheLine, 16 * kCacheLine);
   Fetching fetching_ = Fetching::kPieces;
   bool is_observed_ = false;
   std::size_t table_size_ = 0;

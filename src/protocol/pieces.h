@@ -37,14 +37,19 @@ inline Span covering(std::uint64_t offset, std::size_t length) {
   return {offset & ~spare, (offset + length + spare) & ~spare};
 }
 
+inline Piece first_piece(Span span) {
+  const std::uint64_t offset = span.begin % kBlockBytes;
+  const std::uint64_t length = std::min(kBlockBytes - offset, span.end - span.begin);
+  // Put together in a register, since reading narrow stores back as one word is slow.
+  return std::bit_cast<Piece>(span.begin / kBlockBytes | offset << 32 | length << 48);
+}
+
 template <typename Visit>
 void for_each_piece(Span span, Visit visit) {
   while (span.begin < span.end) {
-    const auto offset = static_cast<std::uint16_t>(span.begin % kBlockBytes);
-    const auto length =
-        static_cast<std::uint16_t>(std::min(kBlockBytes - offset, span.end - span.begin));
-    visit(Piece{static_cast<std::uint32_t>(span.begin / kBlockBytes), offset, length});
-    span.begin += length;
+    const Piece piece = first_piece(span);
+    visit(piece);
+    span.begin += piece.length;
   }
 }
 
