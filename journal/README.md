@@ -18,6 +18,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [deadlines](deadlines.md): One timeout for a call
 - [bound-handshake](bound-handshake.md): Binding the handshake to its ends
 - [hot-writes](hot-writes.md): Reads of a block that many write
+- [agent-clock](agent-clock.md): A program's clock is not its agent's
 
 ## Sharing a link
 
@@ -40,6 +41,10 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [agent-data-path](agent-data-path.md): What a prefetched block costs the agent
 - [own-cores](own-cores.md): Outliers, and a link a third empty: where the kernel put the threads
 - [busy-nodes](busy-nodes.md): A node whose cores are all busy
+- [partitions](partitions.md): A hundred jobs on one node
+- [bounded-steps](bounded-steps.md): No step that grows with a cache or with the jobs
+- [long-batches](long-batches.md): Long batches
+- [attaching](attaching.md): Attaching at the same cost for any cache
 - [row-updates](row-updates.md): Row updates
 
 ## Predicting and caching
@@ -52,7 +57,9 @@ and names are those of their day, and [the manual](../README.md) describes the p
 
 ## Programs
 
+- [reattaching](reattaching.md): Workers in one job, and handles that outlive the agent
 - [python](python.md): The Python package
+- [python-glue](python-glue.md): PyTorch, PyG and DuckDB on tables
 - [paging](paging.md): Paging through userfaultfd
 - [paging-prefetch](paging-prefetch.md): Prefetching for pages whose reads can't be seen
 - [same-result](same-result.md): The same result as a plain run
@@ -62,6 +69,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [first-working](first-working.md): The baseline for speed work
 - [workloads](workloads.md): Workloads: what the predictors are judged on
 - [replay](replay.md): The replay harness
+- [row-benchmarks](row-benchmarks.md): Benchmarks of programs that read rows
 - [simulating-scale](simulating-scale.md): Simulating Tarnwell
 - [many-daemons](many-daemons.md): Real processes: the slice and the full count
 - [separate-machines](separate-machines.md): Separate machines

@@ -59,5 +59,5 @@ stopped, and a standby controller that took a cluster being founded for a wiped 
 The rings' fuzzer stopped at the reader, and random bytes never pass the agent's first checks. `agent_fuzzer` writes records that are nearly right into a real job's
 rings, and serves them with the real agent and predictors in a simulated cluster, beside a second tenant. Founding that cluster for each input leaves 5 to 25
 runs a second, at which libFuzzer had grown its inputs to only 289 bytes after 20 s. So it starts from long random ones. It found no fault in the agent in about
-1,500 runs. Of three checks that I took out, it caught a write past a region's end and one to a read-only region, each on its first input. It missed a piece's bounds,
+6,000 runs. Of three checks that I took out, it caught a write past a region's end and one to a read-only region, each on its first input. It missed a piece's bounds,
 probably because the server refuses such a piece too.

@@ -32,7 +32,7 @@ sealed reads, which these machines barely meet with no fault. Neither miss was l
 
 ## Load
 
-[scale.md](../docs/scale.md#separate-machines) has the figures for 13, 52 and 520 machines. The first runs, at 6bbc345, had only
+[scale.md](scale-runs.md#separate-machines) has the figures for 13, 52 and 520 machines. The first runs, at 6bbc345, had only
 10, and found three things.
 
 **A slow wire on the server's own host stalled the link.** Rehearsing in network namespaces, with a token bucket of 80 Mb/s

@@ -88,3 +88,8 @@ has not been measured on a real network card.
 A write to a new huge page zeroed 2 MiB under the lock: a third of the demand thread's samples while loading. The
 server's idle main thread now populates 32 MiB ahead. With another node writing 20,000 new blocks a second, reads over
 200 µs fell from 19, 21 and 26 a second to 13, 14 and 22. That was on a loaded machine, so the gain is not well proved.
+
+## Two details of the emulated wire
+
+At a node's bucket, a bulk frame that a held-up thread made late may use time for which the bucket has since been idle. Demand frames may not, and the total never
+passes the rate. A long delay between daemons on one host counts from when the frame was sent, so that the receiver wakes once for it, as for a real wire, and never polls.
