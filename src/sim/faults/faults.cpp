@@ -54,6 +54,7 @@ Faults::Faults(Stage& stage, std::uint64_t seed)
         mix_.insert(mix_.end(), one_of<std::size_t>(random_, {1, 1, 4}), fault);
     }
   }
+  if (seed % 4 == 0) mix_.push_back(&Faults::strand_writes);
 }
 
 void Faults::run_for(Nanos duration_ns) {
@@ -96,11 +97,11 @@ ServerId Faults::any_server() { return static_cast<ServerId>(random_.below(start
 
 // ---- Processes ----
 
-void Faults::pause(Host& host) {
+void Faults::pause(Host& host, Nanos duration_ns) {
   if (!host.is_running()) return;
   note("pause", host.options().address);
   host.set_paused(true);
-  mend_after(duration(), [this, &host, life = host.life()] {
+  mend_after(duration_ns != 0 ? duration_ns : duration(), [this, &host, life = host.life()] {
     if (host.life() != life) return;
     stage_.note(cluster_.world.now(), "resume {}", host.options().address);
     host.set_paused(false);
@@ -278,14 +279,15 @@ void Faults::drain_server() {
 }
 
 // What a controller with bad hearing would commit, sooner than a real one could.
-void Faults::suspect_falsely() {
-  const ServerId id = any_server();
+void Faults::suspect(ServerId id) {
   if (id >= cluster_.map().servers.size() || !cluster_.map().servers[id].up) return;
   note("false suspicion", std::to_string(id));
   cluster_.control.edit([&](ClusterMap& next) {
     next = repair(cluster_.map(), {.up = {{id, false}}});
   });
 }
+
+void Faults::suspect_falsely() { suspect(any_server()); }
 
 // The move that balancing makes, here made at any time.
 void Faults::swap_copies() {
@@ -296,6 +298,25 @@ void Faults::swap_copies() {
       std::swap(shard.primary, shard.backup);
       shard.epoch = next.epoch;
     }
+  });
+}
+
+// A primary applies writes that it can't replicate, and loses its place. One node retries its own
+// only when that server is back in its place. Single faults line up like this very rarely.
+void Faults::strand_writes() {
+  const ClusterMap& map = cluster_.map();
+  const ShardConfig shard = map.shards[random_.below(map.shards.size())];
+  if (shard.backup == kNoServer || !is_whole(map, shard)) return;
+  Host& primary = cluster_.servers[shard.primary].host();
+  Host& node = cluster_.nodes[random_.below(cluster_.nodes.size())].host();
+  note("strand writes", primary.options().address);
+  const Nanos lease_ns = cluster_.options.timing.lease_ns;
+  cut(primary, cluster_.servers[shard.backup].host(), kBothLanes, lease_ns / 2);
+  mend_after(lease_ns / 3, [this, &node, id = shard.primary, lease_ns] {
+    const Nanos away_ns = spread(random_, lease_ns, 3 * lease_ns);
+    suspect(id);
+    mend_after(away_ns, [this] { swap_copies(); });
+    pause(node, away_ns + lease_ns / 8);
   });
 }
 

@@ -37,9 +37,11 @@ class Faults {
   void start_spare();
   void suspect_falsely();
   void swap_copies();
+  void strand_writes();
   void replace_region();
 
-  void pause(Host& host);
+  void pause(Host& host, Nanos duration_ns = 0);  // 0: as long as any fault lasts.
+  void suspect(ServerId id);
   void cut(Host& from, Host& to, std::initializer_list<Lane> lanes, Nanos duration_ns);
   void stop(ServerHost& server, bool host_stays_up);
   void mend_after(Nanos duration_ns, std::function<void()> mend);
