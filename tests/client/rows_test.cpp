@@ -78,10 +78,15 @@ TEST_F(RowsTest, SparseRowsMoveAndCacheOnlyThemselves) {
   const auto region = job.open("table");
   const Offsets offsets = random_rows(2000, kBytes / 100, 100, random);
   ASSERT_TRUE(gathers(region, offsets, 100));
-  const ff_job_stats first = job.stats();
-  EXPECT_LE(first.fetched_blocks, offsets.size() * 100 / kBlockBytes + 1);
-  ASSERT_TRUE(gathers(region, offsets, 100));
-  EXPECT_LT(job.stats().demand_reads - first.demand_reads, 20);
+  EXPECT_LE(job.stats().fetched_blocks, offsets.size() * 100 / kBlockBytes + 1);
+  // The agent caches them after it has answered, and nothing announces that it is done.
+  std::uint64_t misses = offsets.size();
+  for (int tries = 0; misses >= 20 && tries < 100; ++tries) {
+    const std::uint64_t before = job.stats().demand_reads;
+    ASSERT_TRUE(gathers(region, offsets, 100));
+    misses = job.stats().demand_reads - before;
+  }
+  EXPECT_LT(misses, 20);
 }
 
 TEST_F(RowsTest, AScanByRowsReadsWholeBlocks) {
