@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t kLookAhead = 32;
 // Bounds one hold of the lock.
-constexpr std::size_t kMostHintsAtOnce = 512;
+constexpr std::size_t kMostHintsAtOnce = 256;
 
 void expect(const Job& job, const PieceReader::View& view, Piece piece) {
   const std::uint64_t hash = PieceReader::hash(view.region, piece);
@@ -161,6 +161,7 @@ std::uint32_t PieceFetches::ask_for_hints(Job& job, std::uint32_t most_bytes, Na
   std::size_t expected = 0;
   for (std::size_t left = kMostHintsAtOnce; left > 0 && !state.hints.empty(); --left, --expected) {
     if (state.hints.front().region != region || (asking && asking->bytes >= most_bytes)) break;
+    if (left % kLookAhead == 0 && node_.network.is_demand_waiting()) break;
     for (; expected < std::min(kLookAhead, state.hints.size()); ++expected) {
       expect(job, view, state.hints[expected].piece);
     }

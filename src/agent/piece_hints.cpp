@@ -5,7 +5,7 @@ namespace {
 
 constexpr std::size_t kMaxQueuedHints = std::size_t{1} << 18;
 // These bound one hold of the lock.
-constexpr std::size_t kSettledAtOnce = 1024;
+constexpr std::size_t kSettledAtOnce = 512;
 // A hit makes no call on the agent, so it looks for uses by itself.
 constexpr Nanos kLookPeriod = kMillisecond;
 constexpr std::size_t kSampledPieces = 16;

@@ -45,6 +45,13 @@ BlockCopy BlockStore::copy_with_writes(ShardId shard, BlockKey key, const Block&
 }
 
 std::optional<BlockCopy> BlockStore::next(ShardId shard, BlockKey from) const {
+  const auto key = next_key(shard, from);
+  if (!key) return std::nullopt;
+  const Extent& extent = *shards_[shard].extents.at(extent_start(*key));
+  return copy_with_writes(shard, *key, extent[key->block % kExtentBlocks]);
+}
+
+std::optional<BlockKey> BlockStore::next_key(ShardId shard, BlockKey from) const {
   if (shard >= shards_.size()) return std::nullopt;
   const auto& [extents, starts, blocks] = shards_[shard];
   auto start = starts.lower_bound(extent_start(from));
@@ -56,7 +63,7 @@ std::optional<BlockCopy> BlockStore::next(ShardId shard, BlockKey from) const {
     const Extent& extent = *extents.at(*start);
     for (std::uint32_t i = 0; i < kExtentBlocks; ++i) {
       const BlockKey key{start->region, start->block + i};
-      if (key >= from && extent[i].written()) return copy_with_writes(shard, key, extent[i]);
+      if (key >= from && extent[i].written()) return key;
     }
     ++start;
   }

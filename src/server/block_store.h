@@ -50,6 +50,7 @@ class BlockStore {
   [[nodiscard]] BlockCopy copy_with_writes(ShardId shard, BlockKey key, const Block& block) const;
   // The shard's first written block at or after `from`.
   [[nodiscard]] std::optional<BlockCopy> next(ShardId shard, BlockKey from) const;
+  [[nodiscard]] std::optional<BlockKey> next_key(ShardId shard, BlockKey from) const;
 
   // Makes the block's next version from intact patches. False only if there is no room for it.
   bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record);

@@ -45,6 +45,7 @@ void PieceServer::on_read(LinkId link, Lane lane, const ReadPieces& read, Nanos 
     return refuse(lane, transfer, Reason::kCorrupt);
   }
   if (const auto reason = objection_to(request)) return refuse(lane, transfer, *reason);
+  if (regions_.insert(read.region).second) unprepared_.push_back({0, {read.region, 0}});
   const std::size_t least = read.is_prefetch ? 0 : request.pieces.size() * kLeastDemandBytes;
   transfer.bytes = wire_piece_bytes(std::max(request.pieces.bytes(), least));
   if (read.is_prefetch) {
@@ -105,15 +106,37 @@ Block* PieceServer::find(const Request& request, std::size_t index, Nanos now) {
   return &replica_.store.at(shard, {request.read.region, request.pieces[index].block});
 }
 
+bool PieceServer::prepare(BlockKey key, Block& block) {
+  if (block.has_sums) return true;
+  const Bytes data = replica_.store.frames().at(block.frame);
+  replica_.sums.derive(block.frame, key, data);
+  return block.has_sums = replica_.is_intact(key, block.crc, data);
+}
+
+void PieceServer::work_ahead(Nanos now) {
+  // A step takes a few microseconds, and a third of the time.
+  constexpr int kBlocksPerStep = 8;
+  constexpr Nanos kStepPeriodNs = 15 * kMicrosecond;
+  if (now < next_due()) return;
+  next_step_ = now + kStepPeriodNs;
+  auto& [shard, from] = unprepared_.front();
+  for (int left = kBlocksPerStep; left > 0 && !replica_.network.is_demand_waiting(); --left) {
+    const auto key = replica_.store.next_key(shard, from);
+    if (key && key->region == from.region) {
+      prepare(*key, replica_.store.at(shard, *key));
+      from.block = key->block + 1;
+    } else if (from.block = 0; ++shard >= replica_.map().shards.size()) {
+      absl::erase_if(regions_, [&](RegionId region) { return replica_.map().is_deleted(region); });
+      return unprepared_.pop_front();
+    }
+  }
+}
+
 std::optional<std::uint32_t> PieceServer::sum_of(BlockKey key, Block& block, Piece piece) {
   const Bytes data = replica_.store.frames().at(block.frame);
   if (!block.written())
     return piece_sum(key, piece.offset, data.subspan(piece.offset, piece.length));
-  if (!block.has_sums) {
-    replica_.sums.derive(block.frame, key, data);
-    if (!replica_.is_intact(key, block.crc, data)) return std::nullopt;
-    block.has_sums = true;
-  }
+  if (!prepare(key, block)) return std::nullopt;
   return replica_.sums.sum(block.frame, key, data, piece);
 }
 

@@ -20,6 +20,11 @@ class PieceServer {
   void serve(Lane lane, const Transfer& transfer, Nanos now);
   void refuse(Lane lane, const Transfer& transfer, Reason reason);
 
+  // Derives the sums of a few blocks of a region whose pieces are being read. Otherwise each
+  // block's first reader waits for that, and a batch has hundreds of first readers.
+  void work_ahead(Nanos now);
+  [[nodiscard]] Nanos next_due() const { return unprepared_.empty() ? kNever : next_step_; }
+
  private:
   static constexpr std::uint64_t kFirstTask = std::uint64_t{1} << 63;
 
@@ -39,6 +44,8 @@ class PieceServer {
   Block* find(const Request& request, std::size_t index, Nanos now);
   // Null for the pieces that it skips. The session becomes a sharer of the others.
   Blocks find_all(const Request& request, SessionSlot session, Nanos now);
+  // False if the block is damaged.
+  bool prepare(BlockKey key, Block& block);
   // Empty if the block is damaged.
   std::optional<std::uint32_t> sum_of(BlockKey key, Block& block, Piece piece);
 
@@ -47,6 +54,14 @@ class PieceServer {
   std::vector<std::uint64_t> free_tasks_;
   absl::flat_hash_map<std::pair<LinkId, std::uint64_t>, Request*> prefetches_;  // By id.
   std::vector<std::byte> answer_;
+
+  struct Place {
+    ShardId shard = 0;
+    BlockKey key;
+  };
+  absl::flat_hash_set<RegionId> regions_;  // Those whose pieces have been asked for.
+  std::deque<Place> unprepared_;           // How far work_ahead has come in each.
+  Nanos next_step_ = 0;
 };
 
 }  // namespace ff

@@ -104,6 +104,7 @@ void Server::advance_bulk(Nanos now) {
     serve(Lane::kBulk, batch_[served_++], now);
     if (replica_.network.is_demand_waiting()) return;
   }
+  if (batch_.empty()) pieces_.work_ahead(now);
 }
 
 void Server::pick_batch(Nanos now) {
@@ -126,7 +127,8 @@ Nanos Server::next_due(Lane lane) const {
   if (lane == Lane::kBulk && served_ < batch_.size()) return 0;
   const Nanos link_due = replica_.scheduler->next_due(lane);
   if (lane == Lane::kBulk)
-    return std::min(link_due, replica_.store.is_sweeping() ? next_sweep_ : kNever);
+    return std::min(
+        {link_due, pieces_.next_due(), replica_.store.is_sweeping() ? next_sweep_ : kNever});
   return std::min({link_due, next_heartbeat_, replica_.sessions.next_due(), writes_.next_due(),
                    backup_.next_due(), relay_.next_due(), replica_.watch.next_due()});
 }
