@@ -29,6 +29,7 @@ Position PieceCache::add(const PieceHeader& header, Bytes data, Borrow borrow) {
     if (index(header, position)) regret_bytes_ += size;
   }
   // Making room for these may rescue more.
+  // NOLINTNEXTLINE(modernize-loop-convert)
   for (std::size_t next = 0; next < rescued_.size(); ++next) {
     const Rescued record = rescued_[next];
     if (!make_room(record_bytes(record.header.piece.length), borrow)) continue;
