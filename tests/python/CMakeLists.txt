@@ -2,7 +2,7 @@
 function(python_test name file)
   add_test(NAME python.${name} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
     COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${file} ${ARGN})
-  set_tests_properties(python.${name} PROPERTIES LABELS python
+  set_tests_properties(python.${name} PROPERTIES LABELS python COST 30  # Long, so they start first.
     ENVIRONMENT "FAIRFETCH_PREFIX=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/python")
 endfunction()
 
