@@ -19,5 +19,4 @@ sed -i 's|#include "client/c_api.h"|&\n#include "bench/ranges.inc"|' "$old/src/b
 sed -i 's|results_table(first)|results_tables(first).front()|' "$old/src/report/comparison.cpp"
 
 cd "$old"
-cmake --preset release
-cmake --build build/release --target fairfetch
+./dev build
