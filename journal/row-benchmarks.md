@@ -55,3 +55,33 @@ The same bench sources are compiled into bdab308 (`tools/previous_release/port.s
 program would have needed the old library, launcher and configuration in one binary with the new. It hints a row's blocks,
 as its `table.hint` did, and updates rows by reading and writing their blocks in one batch each. That is right only for one
 writer, so the main job's trainer has its table to itself, which favours the old side.
+
+## The main job
+
+`scenarios/mixed.toml` at 7fd28c0 against bdab308, on 32 cores: docs/performance.md has the table. Jobs of rows took 0.22 to
+0.37 of their time, for an aim of 0.2, and jobs of blocks 0.56 to 0.97. At 50 µs two pairs of runs ended before the time was up: the
+last job ended after 3.9 and 3.7 s, against 11.7. Compute alone is 0.8 s, or 0.07 to 0.12 of the old times. The old side's jobs
+fetched 630,000 to 720,000 blocks a second over a run, of the links' 1.5 million. Its flooder's part was not measured, so it is
+**not shown that the links were full**.
+
+- **A fresh cluster is slow at first.** Three runs on one cluster at 20 µs, on a noisier machine: the batches' p99 was 5.0 to 9.3 ms in the
+  first for all but the walks, and 0.7 to 2.1 ms after it. Jobs of rows took 2.7 to 4.6 s, and then 1.9 to 3.9. A server checked and summed a whole block
+  when its first piece was asked for, on the thread that serves everyone. That is inferred from the code and this difference, not
+  from a profile. Sums have been derived ahead since 056bc2e, and the scenario has not been run again.
+- **So `--promises` flatters its first pair of runs**, whose baseline is the cold one: ratios of 0.2 for batches. Use `--repeats`.
+- **p99.** With the rivals, the worst ratios were 1.36, 1.91 and 1.58 at 5 µs, 1.16, 1.63 and 1.75 at 20, and 1.33 at 50. Each first
+  figure has the cold baseline. The worst were the hash join's misses and sampling's batches of 640, whose nodes also take in a
+  rival's rows. I took that for the cause, but on the noisier machine it broke with rivals of blocks alone too (1.14, 4.00), and with
+  no rivals (1.12, 1.53). The simulator, which has no processors, gives 1.01 for a like scenario at 1 Gb/s. There was no control of off against off, so the cause is open.
+
+## A second finding, on real processes only
+
+Both rivals of rows lost their whole share after a second. Their table was only twice their cache, so the library's measure of density
+chose whole blocks for short gathers, even of rows that were cached as hinted pieces. Hits became demand reads of blocks, and the pieces waste.
+The flooder made it worse: it never saw a row that came in a block, and waited 20 ms for one that had been overtaken. Those two are mended. The
+main job's rivals have a table four times their cache.
+
+## Tarnwell
+
+240 of its 900 jobs now gather rows, and two of its six rivals hint them. It takes 14 GiB. At a twentieth of its size and with no flooders it fetched 2.5 million blocks
+a second, with a server's death and no wrong read. The full run was stopped at 29% after 43 processor-minutes on a crowded machine, so it has no verdict.
