@@ -46,6 +46,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [long-batches](long-batches.md): Long batches
 - [attaching](attaching.md): Attaching at the same cost for any cache
 - [row-updates](row-updates.md): Row updates
+- [rows](rows.md): Reading rows: what moves, and who decides
 
 ## Predicting and caching
 
@@ -54,6 +55,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [eviction](eviction.md): Eviction
 - [hints](hints.md): Hints that nobody reads
 - [declared-index](declared-index.md): Declaring that one region indexes another
+- [piece-cache](piece-cache.md): Caching pieces
 
 ## Programs
 
@@ -74,6 +76,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [many-daemons](many-daemons.md): Real processes: the slice and the full count
 - [separate-machines](separate-machines.md): Separate machines
 - [scale-runs](scale-runs.md): The scale runs of the first release
+- [block-job-times](block-job-times.md): Job times of block traces, before rows
 
 ## Checking and running it
 
