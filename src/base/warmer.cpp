@@ -1,6 +1,7 @@
 #include "base/warmer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/shared_memory.h"
 
@@ -11,13 +12,28 @@ constexpr int kAdviseCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 doesn't 
 
 thread_local Warmer* collecting = nullptr;
 
-// It holds up those that change the address space, so it must be short.
-void warm(std::span<std::byte> bytes, bool is_shared) {
-  if (is_shared) {
-    madvise(bytes.data(), 1, MADV_POPULATE_READ);  // A collapse needs one page to be there.
-    madvise(bytes.data(), bytes.size(), kAdviseCollapse);
+// Each call for a collapse waits for every core to run a kernel worker, so it should cover much.
+constexpr std::size_t kSharedStep = 16 * kHugePage;
+// Populating holds up those that change the address space, so it must be short.
+constexpr std::size_t kPrivateStep = kHugePage;
+
+bool is_resident(std::byte* page) {
+  unsigned char state = 0;
+  mincore(page, 1, &state);
+  return (state & 1) != 0;
+}
+
+void collapse(std::span<std::byte> bytes) {
+  for (std::size_t at = 0; at < bytes.size(); at += kHugePage) {
+    madvise(&bytes[at], 1, MADV_POPULATE_READ);  // A collapse needs one page to be there.
   }
-  madvise(bytes.data(), bytes.size(), MADV_POPULATE_WRITE);
+  madvise(bytes.data(), bytes.size(), kAdviseCollapse);
+}
+
+void populate(std::span<std::byte> bytes) {
+  for (std::size_t at = 0; at < bytes.size(); at += kPrivateStep) {
+    madvise(&bytes[at], std::min(kPrivateStep, bytes.size() - at), MADV_POPULATE_WRITE);
+  }
 }
 
 }  // namespace
@@ -48,17 +64,26 @@ void Warmer::start(bool stays) {
 }
 
 void Warmer::run(const std::stop_token& stop, bool stays) {
+  std::deque<Part> overtaken;
   std::unique_lock lock(mutex_);
   while (added_.wait(lock, stop, [&] { return !parts_.empty() || !stays; }) && !parts_.empty() &&
          !stop.stop_requested()) {
     Part part = std::move(parts_.front());
     parts_.pop_front();
     lock.unlock();
-    const std::size_t step = std::min(kHugePage, part.bytes.size());
-    warm(part.bytes.first(step), !part.owner);
+    const std::size_t step = std::min(part.owner ? kPrivateStep : kSharedStep, part.bytes.size());
+    const auto bytes = part.bytes.first(step);
     part.bytes = part.bytes.subspan(step);
+    // A user who got there first would wait for each collapse. The warmer gets ahead again instead.
+    if (!part.owner && !part.bytes.empty() && is_resident(bytes.data())) {
+      overtaken.push_back({bytes});
+    } else {
+      if (!part.owner) collapse(bytes);
+      populate(bytes);
+    }
     lock.lock();
     if (!part.bytes.empty()) parts_.push_back(std::move(part));
+    if (parts_.empty()) std::swap(parts_, overtaken);
   }
 }
 

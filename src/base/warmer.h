@@ -12,7 +12,7 @@
 
 namespace ff {
 
-// Thread-safe. It takes the parts in turn, a huge page at a time.
+// Thread-safe. It takes the parts in turn, a step at a time.
 class Warmer {
  public:
   // While one lives, what its thread gets from `allocate` is added to the warmer.
