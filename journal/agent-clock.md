@@ -23,5 +23,14 @@ These were reasoned about, and not built:
 **What is left.** A change goes unseen only if the wall clock steps by the same amount at the same moment, or the kernel's tick is late by as much.
 A restored program may hold frozen copies of the timer and the leases, so a measurement also requires the socket to be open.
 
-**Cost.** One more call into the vDSO for each leased hit, and for each batch of rows. `job_costs hit` could not resolve it on a busy machine: the release gave 86 to
-209 ns in eight runs, and this code 106 to 267 ns in eight.
+**Cost.** One more call into the vDSO for each leased hit, and for each batch of rows. On a busy machine `job_costs hit` can't resolve it: three alternate
+runs of three gave 104 to 235 ns for the release (median 199), and 178 to 236 (207) for this code. In their profiles the vDSO's part of a hit rose from 16 to 20% to 17 to 21%.
+
+I suspected that call of more, since the lookup's own part had risen from 8 to 15%. The cause was elsewhere: `Lessors` had become bit-fields, which g++ put together
+on the stack and loaded back whole. Such a load can't be forwarded, so it waits for all the stores of the block's copy.
+
+| the lookup's part of a hit | |
+|---|---|
+| Forcing `look_up` inline, which pushed `copy` out of line | 15%, with the event |
+| Flattening `try_hit` | 21%, with the event |
+| That, and carrying the lessors as a word (chosen) | 9 to 11%, with the event, as in the release |

@@ -17,7 +17,10 @@ class CacheReader {
   struct Sighting {
     const CacheEntry* entry;
     std::uint64_t generation;
-    Lessors lessors;
+    // g++ would copy bit-fields through the stack, and that waits for all the block's stores.
+    std::uint32_t lessor_bits;
+
+    [[nodiscard]] Lessors lessors() const { return std::bit_cast<Lessors>(lessor_bits); }
   };
 
   // Bytes of a block.
@@ -97,7 +100,7 @@ class CacheReader {
     if (page >= kPageDue || entry.key.load(std::memory_order_relaxed) != key.bits()) {
       return std::nullopt;
     }
-    const auto lessors = std::bit_cast<Lessors>(entry.lessors.load(std::memory_order_relaxed));
+    const std::uint32_t lessors = entry.lessors.load(std::memory_order_relaxed);
     std::memcpy(out.data(), pages_ + page * block_bytes_ + offset, out.size());
     std::atomic_thread_fence(std::memory_order_acquire);
     return Sighting{&entry, generation, lessors};
@@ -106,7 +109,7 @@ class CacheReader {
   // `now` must be read after the copy. The entry is checked last, so a lease that was granted after
   // the block was dropped can't vouch for it.
   [[nodiscard]] static bool confirm(const Sighting& sighting, const LeaseTable& leases, Nanos now) {
-    return leases.covers(sighting.lessors, now) &&
+    return leases.covers(sighting.lessors(), now) &&
            sighting.entry->generation.load(std::memory_order_acquire) == sighting.generation;
   }
 

@@ -62,10 +62,10 @@ Cursor::Cursor(AgentLink& link, std::shared_ptr<Attachment> agent, TraceRecorder
 }
 
 std::optional<Nanos> Cursor::look_up(BlockKey key, std::size_t offset, std::span<std::byte> out) {
-  const auto sighting = agent_->cache().copy(key, offset, out);
+  auto sighting = agent_->cache().copy(key, offset, out);
   if (!sighting) return std::nullopt;
   const Nanos now = clock_now();
-  const Nanos lease_time = sighting->lessors.any() ? clock_.lease_time(now) : 0;
+  const Nanos lease_time = sighting->lessors().any() ? clock_.lease_time(now) : 0;
   if (!CacheReader::confirm(*sighting, agent_->leases(), lease_time) || agent_->is_retired())
     return std::nullopt;
   return now;
@@ -89,9 +89,11 @@ void Cursor::touch(const RegionHandle& region, BlockKey key) {
   if (const auto now = look_up(key, 0, {&unused, 0})) note(EventKind::kHit, region, key, *now);
 }
 
-bool Cursor::try_hit(const RegionHandle& region, BlockKey key, std::size_t offset,
-                     std::span<std::byte> out) {
-  const auto now = look_up(key, offset, out);
+// Loading an optional back from the stack would wait for all the stores of the copy. So the lookup
+// is inlined, and no optional is const, which keeps g++ from holding it in registers.
+[[gnu::flatten]] bool Cursor::try_hit(const RegionHandle& region, BlockKey key, std::size_t offset,
+                                      std::span<std::byte> out) {
+  auto now = look_up(key, offset, out);
   if (now) note(EventKind::kHit, region, key, *now);
   return now.has_value();
 }
