@@ -46,21 +46,21 @@ My wrong guess: when the CRC loop took 140 ns a row at any prefetch distance, I 
 **Left.** Batches of 256 rows of 1 KB reach only 1.6 to 2.3 times Redis: two writes pass through each stage in turn, and there is nothing to overlap. An add to a very hot row
 takes a round trip for each 64 KiB of addends.
 
-Batches of whole blocks still go as one write each, which now has a few more allocations. Beside the last release, `ff_write_batch` to two servers gave 186k, 179k and 161k blocks/s
-against 181k, 203k and 173k when this landed, and about 150k against 190k once they had moved to the bulk lane and the link's controller had changed. Putting them back on the
-demand lane did not help. Packing them as `ff_scatter` does should reach 400k, but the writer would no longer cache them. It was not built.
+## Batches of whole blocks
 
-## The full table
+As one write each, they fell behind the last release once every write had become patches, and putting them back on the demand lane did not help. They are now packed
+as a scatter is, 31 to a write, with 248 in flight at most, so that the batch's timeout means what it did. Up to four blocks still go one by one.
 
-`row_updates --seed 2 --seconds 0.15`. One writer, four servers and a million rows, on 12 cores of a busy AMD EPYC VM. Redis 7.0 has four primaries with a replica each, and is sent
-pipelined `MSET`s and `WAIT`. For each batch size: millions of rows set a second, and then the rates of sets and of adds over Redis's sets, as medians
-of three turns. The target is 2, and misses are bold. The slowest turn against Redis's fastest gave 0.88.
+The writer caches them. The answer lists the blocks of which it is now a sharer, and the sequence of the last invalidation that it was sent. An invalidation can overtake
+the answer, so the agent keeps a block unless one with a higher sequence has named it. The rule before was that any invalidation voids the fill. A writer
+is sent one for its own write, so it never cached a block that it wrote twice: no test had noticed. Answering on the demand lane would need no rule, but would put the copies on the demand thread, and was not built.
 
-| row bytes | ids | 1 | 16 | 256 | 4,096 | 100,000 |
-|---|---|---|---|---|---|---|
-| 64 | uniform | 0.02: 5.7 and 5.6 | 0.18: 5.3 and 5.2 | 0.84: 3.9 and 5.8 | 4.51: 6.9 and 6.7 | 7.99: 7.0 and 9.6 |
-| 64 | Zipf 0.9 | 0.02: 4.7 and 5.0 | 0.18: 4.8 and 4.9 | 1.26: 3.4 and 3.3 | 4.87: 6.0 and 6.0 | 11.06: 7.5 and 7.2 |
-| 256 | uniform | 0.02: 8.8 and 9.0 | 0.14: 8.9 and 9.2 | 1.02: 4.3 and 4.5 | 2.73: 2.9 and 2.9 | 3.66: 3.2 and 3.6 |
-| 256 | Zipf 0.9 | 0.02: 5.8 and 5.8 | 0.15: 6.2 and 6.2 | 1.00: 3.8 and 3.6 | 4.08: 3.6 and 3.1 | 8.80: 5.0 and 3.3 |
-| 1,024 | uniform | 0.02: 5.5 and 5.7 | 0.11: 3.8 and 3.8 | 0.44: 2.3 and **1.9** | 1.55: 2.6 and 2.5 | 1.69: 2.2 and 2.2 |
-| 1,024 | Zipf 0.9 | 0.02: 6.3 and 6.4 | 0.11: 2.9 and 2.8 | 0.52: **1.7** and **1.6** | 2.24: 2.8 and 2.1 | 3.25: 3.9 and 2.0 |
+`job_costs write`, two servers, three alternate runs, in thousands of blocks a second. The misses are of reading the last 256 back.
+
+| | cache of 256 MiB, which holds the region | misses | cache of 4 MiB | misses |
+|---|---|---|---|---|
+| As released | 155, 198, 194 | 0 | 186, 174, 184 | 38 to 121 |
+| One write each, on the bulk lane | 116, 115, 93 | 252 | 107, 142, 112 | 252 |
+| Packed | 272, 250, 219 | 0 | 293, 264, 277 | 215 to 219 |
+
+I had expected 400k. A full, small cache keeps fewer of the written blocks than the release did, and I have not found out why.

@@ -30,7 +30,7 @@ void Agent::on_message(LinkId link, Lane lane, const Message& message, Nanos now
                    node_.counters.invalidations += invalidation.blocks.size();
                    for (const std::uint32_t block : invalidation.blocks) {
                      invalidate({invalidation.region, block}, now);
-                     writes_.invalidate({invalidation.region, block});
+                     writes_.invalidate({invalidation.region, block}, invalidation.sequence);
                    }
                    node_.network.send(link, Lane::kDemand, Invalidated{invalidation.sequence});
                  },

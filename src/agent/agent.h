@@ -57,6 +57,8 @@ class Agent final : public Machine {
   // The key is of the first block. `patches` is laid out as in protocol/patches.h, and is read
   // once.
   void patch(Job& job, const Operation& operation, PatchOp op, Bytes patches, Nanos now);
+  // The same for patches that each set a whole block. The job caches them, as after `write`.
+  void write_blocks(Job& job, const Operation& operation, Bytes patches, Nanos now);
 
   // Takes accesses marked kHit or kMiss, and completes their outcome and region_blocks, which stays
   // zero for one outside the job's regions. Then they are ready for the job's Planner.

@@ -175,6 +175,12 @@ void Agent::patch(Job& job, const Operation& operation, PatchOp op, Bytes patche
   writes_.start_patches(job, operation, op, patches, now);
 }
 
+void Agent::write_blocks(Job& job, const Operation& operation, Bytes patches, Nanos now) {
+  const Status status = check_write(job, operation.key);
+  if (status != FF_OK) return job.port.complete(operation.token, status, {});
+  writes_.start_blocks(job, operation, patches, now);
+}
+
 void Agent::pass(Job& job, std::span<const BlockKey> keys, Nanos now) {
   for (const BlockKey key : keys) {
     const EntryId entry = job.cache.reader().find(key);

@@ -32,6 +32,11 @@ void Writes::start_block(Job& job, const Operation& operation, Bytes data, std::
   start({.job = &job, .operation = operation, .lane = lane, .wants_cache = true}, block_, now);
 }
 
+void Writes::start_blocks(Job& job, const Operation& operation, Bytes patches, Nanos now) {
+  start({.job = &job, .operation = operation, .lane = Lane::kBulk, .wants_cache = true}, patches,
+        now);
+}
+
 void Writes::start_patches(Job& job, const Operation& operation, PatchOp op, Bytes patches,
                            Nanos now) {
   const Lane lane = patches.size() > kDemandLaneBytes ? Lane::kBulk : Lane::kDemand;
@@ -42,15 +47,20 @@ void Writes::start(Pending write, Bytes patches, Nanos now) {
   if (free_slots_.empty()) free_slots_.push_back(pending_.size());
   write.id = {++last_id_, free_slots_.back(), node_.options.id};
   free_slots_.pop_back();
-  if (write.wants_cache && write.lane == Lane::kBulk) {
-    write.wants_cache = unvoided_.try_emplace(write.operation.key, last_id_).second;
-  }
   ++write.job->load.writes;
   ++write.job->region_of(write.operation.key)->writes_pending;
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
   const auto entry = pending_.emplace_hint(pending_.end(), last_id_, std::move(write));
-  entry->second.status = route(entry->second, patches, false, now);
-  if (entry->second.parts.empty()) finish(entry);
+  Pending& started = entry->second;
+  started.status = route(started, patches, false, now);
+  if (started.parts.empty()) {
+    finish(entry);
+  } else if (started.wants_cache && started.lane == Lane::kBulk) {
+    for (const auto& [server, block] : routed_) {
+      started.watched.push_back(block.head.block);
+      ++watches_[{started.operation.key.region, block.head.block}].writes;
+    }
+  }
 }
 
 // Without both leases a write would seldom be acknowledged. Unsent, it can end as not written.
@@ -120,7 +130,10 @@ Writes::Table::iterator Writes::finish(Table::iterator write) {
   FF_ASSERT(ended.status != FF_TIMEOUT || !ended.has_effect);
   --region.writes_pending;
   --ended.job->load.writes;
-  if (ended.wants_cache && ended.lane == Lane::kBulk) unvoided_.erase(ended.operation.key);
+  for (const std::uint32_t block : ended.watched) {
+    const auto watch = watches_.find(BlockKey{ended.operation.key.region, block});
+    if (--watch->second.writes == 0) watches_.erase(watch);
+  }
   if (ended.status == FF_WRITE_UNKNOWN) region.has_unknown_write = true;
   free_slots_.push_back(ended.id.slot);
   ended.job->port.complete(ended.operation.token, ended.status, {});
@@ -158,8 +171,7 @@ void Writes::on_written(LinkId link, const Written& answer, Nanos now) {
   const auto part = take_part(write, answer.part);
   if (!part) return;
   // Once it has been taken back, the answer may be from an earlier configuration.
-  if (answer.cacheable && write.wants_cache && part->sent_on == link)
-    cache_block(write, *part, now);
+  if (write.wants_cache && part->sent_on == link) cache_blocks(write, *part, answer, now);
 
   Part again{.is_retry = true};
   auto refusal = answer.refusals.begin();
@@ -177,18 +189,29 @@ void Writes::on_written(LinkId link, const Written& answer, Nanos now) {
   if (write.parts.empty()) finish(found);
 }
 
-void Writes::cache_block(const Pending& write, const Part& part, Nanos now) {
+void Writes::cache_blocks(const Pending& write, const Part& part, const Written& answer,
+                          Nanos now) {
   Job& job = *write.job;
-  const BlockKey key = write.operation.key;
-  const ShardId shard = read_head<BlockHead>(part.patches).shard;
-  const auto lessors = node_.servers.lessors(shard, now);
-  if (!lessors || job.cache.reader().find(key) != kNoEntry) return;
-  const Bytes data = Bytes(part.patches).subspan(sizeof(BlockHead) + sizeof(PatchHead));
-  caches_.fill(job, job.reserve(key, {}), {data}, *lessors, Origin::kDemand, now);
+  auto cacheable = answer.cacheable.begin();
+  for (PatchReader reader(part.patches); const auto block = reader.next();) {
+    if (cacheable == answer.cacheable.end() || *cacheable != block->head.block) continue;
+    const BlockKey key{write.operation.key.region, *cacheable++};
+    const auto watch = watches_.find(key);
+    if (watch != watches_.end() && watch->second.invalidation > answer.invalidations) continue;
+    // The program may have packed anything.
+    const std::size_t bytes = job.cache.layout().block_bytes();
+    const Bytes data = block->patches.subspan(sizeof(PatchHead));
+    if (data.size() != bytes || !block->replaces_block(write.op, bytes)) continue;
+    const auto lessors = node_.servers.lessors(block->head.shard, now);
+    if (!lessors || job.cache.reader().find(key) != kNoEntry) continue;
+    caches_.fill(job, job.reserve(key, {}), {data}, *lessors, Origin::kDemand, now);
+  }
 }
 
-void Writes::invalidate(BlockKey key) {
-  if (const auto write = unvoided_.extract(key)) pending_.at(write.mapped()).wants_cache = false;
+void Writes::invalidate(BlockKey key, std::uint64_t sequence) {
+  const auto watch = watches_.find(key);
+  if (watch == watches_.end()) return;
+  watch->second.invalidation = std::max(watch->second.invalidation, sequence);
 }
 
 void Writes::on_refused(const WriteRefused& refusal) {

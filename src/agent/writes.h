@@ -11,12 +11,13 @@ class Writes {
   Writes(Node& node, Caches& caches)
       : node_(node), caches_(caches), last_id_(std::uint64_t{node.options.incarnation} << 40) {}
 
-  // For both, the operation's region is one that the job may write. They read the bytes once.
+  // For each, the operation's region is one that the job may write. They read the bytes once.
   void start_block(Job& job, const Operation& operation, Bytes data, std::uint32_t crc, Nanos now);
+  void start_blocks(Job& job, const Operation& operation, Bytes patches, Nanos now);
   void start_patches(Job& job, const Operation& operation, PatchOp op, Bytes patches, Nanos now);
 
   void on_written(LinkId link, const Written& answer, Nanos now);
-  void invalidate(BlockKey key);
+  void invalidate(BlockKey key, std::uint64_t sequence);
   void on_refused(const WriteRefused& refusal);
   void on_closed(LinkId link);
   void on_map(const ClusterMap& old);
@@ -48,6 +49,11 @@ class Writes {
     ff_status status = FF_OK;  // Of the blocks that have failed.
     std::uint32_t last_part = 0;
     absl::InlinedVector<Part, 1> parts;
+    absl::InlinedVector<std::uint32_t, 1> watched;  // Its blocks in `watches_`.
+  };
+  struct Watch {
+    std::uint32_t writes = 0;
+    std::uint64_t invalidation = 0;  // The highest sequence that has named the block.
   };
   using Table = std::map<std::uint64_t, Pending>;
 
@@ -59,7 +65,7 @@ class Writes {
   // Takes the part out of the write. Empty if that message has been given up on.
   static std::optional<Part> take_part(Pending& write, std::uint32_t number);
   static void note_failure(Pending& write, const Part& part, Reason reason);
-  void cache_block(const Pending& write, const Part& part, Nanos now);
+  void cache_blocks(const Pending& write, const Part& part, const Written& answer, Nanos now);
   Table::iterator finish(Table::iterator write);
   // Fails the write with `status` if no more of it can take effect, and as unknown otherwise.
   Table::iterator give_up(Table::iterator write, ff_status status);
@@ -67,8 +73,8 @@ class Writes {
   Node& node_;
   Caches& caches_;
   Table pending_;  // By id.
-  // Writes on the bulk lane that want their block cached. An invalidation can overtake the answer.
-  absl::flat_hash_map<BlockKey, std::uint64_t> unvoided_;
+  // Blocks that writes on the bulk lane want cached. An invalidation can overtake the answer.
+  absl::flat_hash_map<BlockKey, Watch> watches_;
   std::uint64_t last_id_;
   std::vector<std::uint32_t> free_slots_;
   Nanos next_check_ = kNever;

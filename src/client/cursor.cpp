@@ -155,10 +155,10 @@ ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, Block
 }
 
 ff_ticket Cursor::start_patches(const std::shared_ptr<RegionHandle>& region, BlockKey first,
-                                PatchOp op,
+                                PatchOp op, bool is_blocks,
                                 absl::FunctionRef<std::size_t(std::span<std::byte>)> pack) {
   const ff_ticket ticket = take_ticket({region, first, RequestKind::kPatch});
-  PatchRequest request{.op = static_cast<std::uint32_t>(op)};
+  PatchRequest request{.op = static_cast<std::uint32_t>(op), .is_blocks = is_blocks};
   request.bytes = pack(std::span(slot(ticket).bytes).first(kMaxWriteBytes));
   tickets_[ticket].crc = std::bit_cast<std::uint32_t>(request);
   submit(ticket);

@@ -38,6 +38,7 @@ class Cursor {
   ff_ticket start_write(const std::shared_ptr<RegionHandle>& region, BlockKey key, Bytes data);
   // Takes a slot. `pack` fills it as protocol/patches.h says, and returns the bytes used.
   ff_ticket start_patches(const std::shared_ptr<RegionHandle>& region, BlockKey first, PatchOp op,
+                          bool is_blocks,
                           absl::FunctionRef<std::size_t(std::span<std::byte>)> pack);
   // For each block that a write of patches changes.
   void count_write(const RegionHandle& region, std::uint32_t block);

@@ -49,8 +49,13 @@ void sort_by_block(std::vector<Cut>& cuts, std::uint64_t blocks) {
 class Scatter {
  public:
   Scatter(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Window& window,
-          std::size_t length, PatchOp op)
-      : cursor_(cursor), region_(region), window_(window), length_(length), op_(op) {}
+          std::size_t length, PatchOp op, bool is_blocks = false)
+      : cursor_(cursor),
+        region_(region),
+        window_(window),
+        length_(length),
+        op_(op),
+        is_blocks_(is_blocks) {}
 
   void run(Numbers offsets, const std::byte* data) {
     offsets_ = offsets;
@@ -112,10 +117,12 @@ class Scatter {
   }
 
   void send_some(Cuts& cuts) {
+    if (is_blocks_) window_.keep_within_timeout();
     window_.make_room_in_slots();
     const BlockKey first = region_->key(cuts[0].block);
-    const ff_ticket ticket = cursor_.start_patches(
-        region_, first, op_, [&](std::span<std::byte> room) { return pack(cuts, room); });
+    const ff_ticket ticket =
+        cursor_.start_patches(region_, first, op_, is_blocks_,
+                              [&](std::span<std::byte> room) { return pack(cuts, room); });
     window_.add(ticket, first);
   }
 
@@ -130,7 +137,8 @@ class Scatter {
       const Cuts now = block.first(std::min(block.size(), most_cuts));
       if (used + sizeof(BlockHead) + now.size() * most_cut_bytes > room.size()) break;
       used += pack_block(now, end, &room[used]);
-      cursor_.count_write(*region_, now[0].block);
+      is_blocks_ ? cursor_.observe(EventKind::kWrite, *region_, region_->key(now[0].block))
+                 : cursor_.count_write(*region_, now[0].block);
       next_round_.insert(next_round_.end(), block.begin() + now.size(), block.end());
       cuts = cuts.subspan(block.size());
     }
@@ -176,6 +184,7 @@ class Scatter {
   Window& window_;
   std::size_t length_;
   PatchOp op_;
+  bool is_blocks_;
   Numbers offsets_;
   const std::byte* data_ = nullptr;
   std::vector<Cut> next_round_;
@@ -207,6 +216,20 @@ void scatter(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Number
     for (std::size_t done = 0; done < offsets.size(); done += step) {
       scatter.run(offsets.subspan(done, std::min(step, offsets.size() - done)),
                   data + done * length);
+    }
+  });
+}
+
+void scatter_blocks(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers blocks,
+                    const std::byte* data) {
+  region->check_writable();
+  write_together(cursor, kMaxWriteBytes, [&](Window& window) {
+    Scatter scatter(cursor, region, window, kBlockBytes, PatchOp::kSet, /*is_blocks=*/true);
+    for (std::size_t done = 0; done < blocks.size(); done += kSegmentPieces) {
+      const Numbers some = blocks.subspan(done, std::min(kSegmentPieces, blocks.size() - done));
+      std::vector<std::uint64_t> offsets(some.begin(), some.end());
+      for (std::uint64_t& offset : offsets) offset *= kBlockBytes;
+      scatter.run(offsets, data + done * kBlockBytes);
     }
   });
 }

@@ -24,6 +24,11 @@ class Window {
   void make_room_in_slots() {
     if (!cursor_.has_free_slot()) wait_until(std::min(oldest_ + 1, next_));
   }
+  // Each operation's own timeout runs from its start, so none may queue behind more than that
+  // allows.
+  void keep_within_timeout() {
+    if (next_ - oldest_ >= operations_per_timeout_) wait_until(oldest_ + 1);
+  }
   void add(std::optional<ff_ticket> ticket, BlockKey key, std::size_t operations = 1) {
     if (!ticket) return;
     if (next_ == 0) deadline_ = cursor_.deadline(*ticket);

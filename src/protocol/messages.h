@@ -95,7 +95,7 @@ struct Write {
   RegionId region = 0;
   PatchOp op = PatchOp::kSet;
   bool is_retry = false;     // An earlier part with these blocks may have been applied.
-  bool wants_cache = false;  // It sets one whole block, which the agent would keep.
+  bool wants_cache = false;  // It sets whole blocks, which the agent would keep.
   Payload patches;
 };
 
@@ -180,8 +180,10 @@ struct Written {
   std::uint64_t id = 0;
   std::uint32_t part = 0;
   Epoch map_epoch = 0;
-  bool cacheable = false;  // It is the block's current value, and the agent is noted as a sharer.
   std::vector<BlockRefusal> refusals;  // In rising order.
+  // Blocks that hold what was written, and of which the agent is noted as a sharer. Also rising.
+  std::vector<std::uint32_t> cacheable;
+  std::uint64_t invalidations = 0;  // The sequence of the last Invalidate before this answer.
 };
 
 // None of it was applied.

@@ -20,6 +20,8 @@ class Commits {
     Epoch epoch = 0;
     ShardId shard = 0;
     bool is_copied = false;
+
+    [[nodiscard]] bool is_settled() const { return block != nullptr && !block->doubtful; }
   };
   struct Commit {
     std::uint64_t serial = 0;  // 0 while it is unused.

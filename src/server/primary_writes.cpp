@@ -239,18 +239,21 @@ void PrimaryWrites::conclude(Nanos now) {
 }
 
 void PrimaryWrites::finish(const Commits::Commit& commit) {
-  Block* settled = nullptr;
   for (const Commits::Entry& entry : commit.entries) {
-    if (entry.block == nullptr || entry.block->doubtful) continue;
-    settled = entry.block;
-    wake({commit.region, entry.number}, *settled);
+    if (entry.is_settled()) wake({commit.region, entry.number}, *entry.block);
   }
   if (commit.task == 0) return;
   Staged& staged = staged_.at(commit.task);
   const SessionSlot* session = replica_.sessions.find(staged.link);
-  if (staged.write.wants_cache && settled != nullptr && session != nullptr) {
-    settled->sharers.add(*session);
-    staged.answer.cacheable = true;
+  // The blocks of a write's earlier commits may have changed again by the time of its answer.
+  const bool is_last = staged.commits == 1 && staged.left.empty();
+  if (staged.write.wants_cache && is_last && session != nullptr) {
+    staged.answer.invalidations = replica_.sessions.last_invalidation(*session);
+    for (const Commits::Entry& entry : commit.entries) {
+      if (!entry.is_settled()) continue;
+      entry.block->sharers.add(*session);
+      staged.answer.cacheable.push_back(entry.number);
+    }
   }
   FF_ASSERT(staged.commits != 0);
   --staged.commits;

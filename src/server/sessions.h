@@ -34,6 +34,9 @@ class Sessions {
   // Tells each sharer of the blocks noted since the last call, which are of this region. Returns
   // how many times the commit will be handed back by confirm or expire.
   std::uint32_t invalidate(RegionId region, CommitId commit, Nanos now);
+  [[nodiscard]] std::uint64_t last_invalidation(SessionSlot slot) const {
+    return sessions_[slot].invalidations;
+  }
   void confirm(LinkId link, std::uint64_t sequence, std::vector<CommitId>& released);
   void expire(Nanos now, std::vector<CommitId>& released);
   [[nodiscard]] Nanos next_due() const { return std::min(next_expiry_, next_fence_); }

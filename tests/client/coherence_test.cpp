@@ -102,19 +102,27 @@ TEST_F(CoherenceTest, ABatchThatIsPartlyWrittenDoesNotReportATimeout) {
   EXPECT_THAT([&] { region.write(blocks, std::as_bytes(std::span(data))); },
               Fails(FF_WRITE_UNKNOWN, "Other blocks"));
   EXPECT_EQ(read(region, blocks[1]), 2);
+
+  // So many share one write.
+  const std::vector<std::uint64_t> packed{*stuck, *good, *good + 1, *good + 2, *good + 3};
+  const std::vector<Stamped> more(packed.size(), Stamped(3));
+  EXPECT_EQ(ff_write_batch(region.get(), packed.data(), packed.size(), more.data()),
+            FF_WRITE_UNKNOWN);
+  EXPECT_EQ(read(region, packed.back()), 3);
 }
 
 // The test answers for the paused agent, so that later writes start just before earlier ones fail.
 TEST_F(CoherenceTest, AFailedBatchDoesNotWaitOutASecondTimeout) {
   constexpr Nanos kTimeout = 2 * kSecond;
   const auto job = attach(0, {.timeout_ms = kTimeout / kMillisecond});
-  const auto region = create(job, "data", std::uint64_t{2} * kTickets);
+  const auto region = create(job, "data", 512);
   cluster.signal(Role::kAgent, 0, SIGSTOP);
   const Nanos start = clock_now();
   const std::jthread late_answers([&] {
     std::this_thread::sleep_for(std::chrono::nanoseconds(kTimeout * 9 / 10));
     Channel& channel = attachment_of(job).channel(0);
-    for (auto& ticket : std::span(channel.tickets).first(kTickets / 2)) ticket = FF_OK;
+    // A batch has eight writes in flight, and takes their tickets from the top.
+    for (auto& ticket : std::span(channel.tickets).last(4)) ticket = FF_OK;
   });
   EXPECT_THAT([&] { load(region, 1); }, Fails(FF_WRITE_UNKNOWN, "Other blocks"));
   EXPECT_LT(clock_now() - start, kTimeout * 19 / 10);

@@ -31,7 +31,10 @@ std::vector<Message> samples() {
                        .data = kBlock};
   return {Read{.id = 1, .key = {2, 3}, .sealed_epoch = 4, .kind = ReadKind::kPromote},
           Write{.write = {1, 2, 3}, .op = PatchOp::kAddInt8},
-          Written{.id = 1, .refusals = {{2, Reason::kLost}, {3, Reason::kFull}}},
+          Written{.id = 1,
+                  .refusals = {{2, Reason::kLost}, {3, Reason::kFull}},
+                  .cacheable = {4, 5},
+                  .invalidations = 6},
           Data{.id = 1, .data = kBlock},
           ReadRefused{.id = 1, .reason = Reason::kCorrupt},
           Grant{.id = 1, .lease_ns = kSecond},

@@ -3,6 +3,7 @@
 //
 //   job_costs attach CACHE_MIB   attaching, then a first and a second pass over up to 2 GiB
 //   job_costs hit                a hit on a shared region, which checks a lease
+//   job_costs write CACHE_MIB    batches of 256 random blocks, and how many of them are then cached
 //   job_costs threads COUNT      random misses from that many threads, for three seconds
 #include <algorithm>
 #include <array>
@@ -60,6 +61,28 @@ void time_hit() {
   std::printf("hit %.1f ns\n", times[times.size() / 2] * 1e6 / kReads);
 }
 
+void time_write(std::uint64_t cache_mib) {
+  constexpr std::uint64_t kBlocks = 1 << 15;
+  constexpr int kBatches = 1000;
+  const fairfetch::Job job(
+      {.cache_blocks = (cache_mib << 20) / sizeof(Block), .prefetch = FF_PREFETCH_OFF});
+  const fairfetch::Region region = scratch(job, kBlocks);
+  std::minstd_rand random(1);
+  std::vector<std::uint64_t> blocks(256);
+  std::vector<std::byte> data(blocks.size() * sizeof(Block));
+  const auto write = [&] {
+    for (int batch = 0; batch < kBatches; ++batch) {
+      std::ranges::generate(blocks, [&] { return random() % kBlocks; });
+      region.write(blocks, data);
+    }
+  };
+  write();
+  const double time = milliseconds(write);
+  region.read(blocks, data);
+  std::printf("%.0fk blocks/s; reading the last batch back missed %zu\n",
+              static_cast<double>(kBatches * blocks.size()) / time, job.stats().demand_reads);
+}
+
 void time_threads(std::size_t count) {
   constexpr std::uint64_t kBlocks = 1 << 18;
   constexpr std::chrono::seconds kRun(3);
@@ -100,8 +123,11 @@ int main(int count, char** arguments) try {
     time_threads(std::stoull(arguments[2]));
   } else if (what == "hit") {
     time_hit();
+  } else if (what == "write" && count == 3) {
+    time_write(std::stoull(arguments[2]));
   } else {
-    throw std::invalid_argument("usage: job_costs attach CACHE_MIB | hit | threads COUNT");
+    throw std::invalid_argument(
+        "usage: job_costs attach CACHE_MIB | hit | write CACHE_MIB | threads COUNT");
   }
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());

@@ -71,12 +71,14 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
                               (is_write ? 1U << kWriteBit : 0) | request.token;
   const Operation operation{token, request.key, now + timeout_ns_};
   if (request.kind == RequestKind::kPatch) {
-    const auto [bytes, op] = std::bit_cast<PatchRequest>(request.crc);
+    const auto [bytes, op, is_blocks] = std::bit_cast<PatchRequest>(request.crc);
     if (request.slot == nullptr || bytes > kMaxWriteBytes || PatchOp(op) > PatchOp::kAddFloat64) {
       return complete(token, FF_INVALID, {});
     }
+    const Bytes patches = Bytes(request.slot->bytes).first(bytes);
+    if (is_blocks != 0) return agent.write_blocks(*state, operation, patches, now);
     ++meter->writes;  // The planner counts the others, by their events.
-    agent.patch(*state, operation, PatchOp(op), Bytes(request.slot->bytes).first(bytes), now);
+    agent.patch(*state, operation, PatchOp(op), patches, now);
   } else if (is_write) {
     agent.write(*state, operation, request.data, request.crc, now);
   } else if (request.kind == RequestKind::kReadGroup) {
