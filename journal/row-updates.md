@@ -63,4 +63,8 @@ is sent one for its own write, so it never cached a block that it wrote twice: n
 | One write each, on the bulk lane | 116, 115, 93 | 252 | 107, 142, 112 | 252 |
 | Packed | 272, 250, 219 | 0 | 293, 264, 277 | 215 to 219 |
 
-I had expected 400k. A full, small cache keeps fewer of the written blocks than the release did, and I have not found out why.
+I had expected 400k. The small cache's misses seem to be the eviction rule's: after single writes it misses 181 to 205, in the release too. Why the release's batches
+did better than that is not known.
+
+Over an existing region of 300 MB, `put` took 0.36 to 0.47 s as released, 0.43 to 0.65 s with one write each, and 0.17 to 0.23 s packed. Into a new region all three
+took up to 1 s, and packed writes 0.25 s at best against the release's 0.31 s.
