@@ -135,6 +135,9 @@ TEST_F(MappingTest, PagesKeepTheirBytesWhereTheProgramMovesThem) {
 }
 
 TEST_F(MappingTest, ALackOfDescriptorsIsAnErrorAtEveryStep) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "UBSan opens a pipe to check a vptr, and calls it invalid if it can't";
+#endif
   create("words", FF_REGION_SEALED);
   rlimit before{};
   ::getrlimit(RLIMIT_NOFILE, &before);
