@@ -44,6 +44,10 @@ I had put the threefold cost down to the evictor's waits. It was prefetches bein
 What is left open: when dropping, a direct `MAP_FIXED` can replace a page between the evictor's last check and its `madvise`. That call can't be inside
 the gate, since it waits for the pager to read. The library's own `mmap` waits for the evictor first. And pages that stay after a direct `MADV_FREE` are no longer counted.
 
+That race is reachable: with the older kernel's filter, `direct_moves` read wrong bytes after its `MREMAP_FIXED` over pages under eviction in 2 of 82 runs,
+on 20 cores at a load of about 70. Holding the caller back would not mend that one, since `mremap` moves the pages before it reports. Evicting with
+`MREMAP_DONTUNMAP` would destroy nothing, but a new mapping is not watched, so its pages could be read while they were away. It was not built.
+
 ## Holes
 
 `munmap` used to keep the addresses, and `mremap` and `MAP_FIXED` refused what they couldn't emulate. Keeping them as `PROT_NONE` would still break a
