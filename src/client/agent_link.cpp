@@ -94,22 +94,31 @@ JobReply AgentLink::call(const JobCall& request, Nanos deadline,
 JobReply AgentLink::exchange(const JobCall& request, Nanos deadline,
                              const std::function<void()>& check) {
   check_length(request.name, "region's name");
-  while (true) {
+  const auto fail_in_doubt = [&] {
+    fail(FF_UNAVAILABLE, "the agent at {} stopped during the call, which may have taken effect",
+         identity_.socket().string());
+  };
+  // A refusal of the repeat doesn't show that the first try had no effect.
+  for (bool may_have_published = false;;) {
     if (!attachment_ || attachment_->is_lost()) {
       if (!restore(deadline)) attempt_ ? fail_silent() : fail_lost();
     }
     AgentSocket& socket = attachment_->socket();
     send_closes();
-    if (check) check();
-    const bool is_sent = socket.send(request, deadline);
-    if (is_sent && socket.await_reply(deadline)) {
-      if (auto reply = socket.take_reply()) return std::move(*reply);
+    bool is_sent = false;
+    try {
+      if (check) check();
+      is_sent = socket.send(request, deadline);
+      if (is_sent && socket.await_reply(deadline)) {
+        if (auto reply = socket.take_reply()) return std::move(*reply);
+      }
+    } catch (const Error&) {
+      if (may_have_published) fail_in_doubt();
+      throw;
     }
     if (!socket.is_lost()) fail_silent();
-    if (is_sent && !is_repeatable(request)) {
-      fail(FF_UNAVAILABLE, "the agent at {} stopped during the call, which may have taken effect",
-           identity_.socket().string());
-    }
+    if (is_sent && !is_repeatable(request)) fail_in_doubt();
+    may_have_published |= is_sent && request.verb == JobVerb::kPublish;
   }
 }
 

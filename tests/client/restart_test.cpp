@@ -1,5 +1,6 @@
 // A program's handles outlive its agent.
 #include <csignal>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -185,6 +186,24 @@ TEST_F(RestartTest, CallsFailWhileTheAgentStaysAwayAndWorkOnceItIsBack) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return ff_read(region.get(), 1, &out) == FF_OK; }));
   EXPECT_EQ(out.value(), 11);
   EXPECT_TRUE(comes_to_regions(1));
+}
+
+TEST_F(RestartTest, ASealThatMayHaveTakenEffectIsNotReportedAsRefused) {
+  const auto region = create(attach(0, {.timeout_ms = 60'000}), "data", 1, FF_REGION_SEALED);
+  write(region, 0, 7);
+  const auto other = attach(1);
+  cluster.signal(Role::kEtcd, 0, SIGSTOP);
+  auto sealed = std::async(std::launch::async, [&] { return ff_seal(region.get()); });
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));  // For it to reach the controller.
+  cluster.kill(Role::kAgent, 0);
+  cluster.signal(Role::kEtcd, 0, SIGCONT);
+  bool took_effect = false;
+  for (int tries = 0; !took_effect && tries < 50; ++tries) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    took_effect = ff_delete(other.get(), "data") == FF_OK;
+  }
+  cluster.start(Role::kAgent, 0);
+  EXPECT_EQ(sealed.get(), took_effect ? FF_UNAVAILABLE : FF_OK) << ff_last_error();
 }
 
 TEST_F(RestartTest, RightsAreCheckedAgain) {
