@@ -88,8 +88,13 @@ For a batch of 2,048 with 570 misses, on the quiet machine:
 | server | about 10 a row | Four waits for memory a piece, on four servers at once. |
 | wire | 23 a row at 25 Gb/s | 84 bytes, of which 74 are the rows that missed. |
 
-Bare TCP takes 83 to 97. docs/rows.md has where we are. What is left is the agent's hop: every missed byte crosses two more
-cores than it does for a peer, and a job has one lock and one receiving thread.
+Bare TCP takes 83 to 97, and we ended at 186: about twice the floor, and 0.9 of memcached where 0.5 was the aim. What is left
+is the agent's hop. Every missed byte crosses two more cores than it does for a peer, and a job has one lock and one receiving
+thread. With nearly every row missing, a row costs about 300 whether it has 64 bytes or 256, and 970 at 1,024 bytes, where we
+lose to memcached. One job takes in 3 to 4 million rows a second. The next step is to check, deliver and cache outside that lock,
+on several threads. It needs the log to have a lock of its own, and pages borrowed in advance.
+
+Hinted jobs are bound by the same lock, and by looking each row up twice: 1.3 to 2.1 times all-local, against an aim of 1.25.
 
 ## What each step gained
 
@@ -100,8 +105,8 @@ cores than it does for a peer, and a job has one lock and one receiving thread.
 | Cache after answering; tighter loops at the server | 8c01dbf | With the next two, nothing: 204 quiet. Caching moved to another thread, whose core then had to pull the bytes across. |
 | Unrolled buckets; no block lookup in a job without blocks | 96fa868 | Not measured alone. |
 | Branch-free sorting of hits and misses | a237316 | **Worse:** the lookup went from 23 to 33. Stores whose address waits for a bucket hold up the next loads. Undone in 7f365d4. |
-| Streaming stores to the program; caching on the receiving thread; no second lookup; no hash map for hints | 7f365d4 | Measured only together with the next two: see docs/rows.md. The copy to the program had been 176 ns a piece, nearly all waiting for lines that another core held. |
-| Every cached piece can be found | see [piece-cache.md](piece-cache.md) | A table that fits stops waiting for round trips. |
+| Streaming stores to the program; caching on the receiving thread; no second lookup; no hash map for hints | 7f365d4 | Measured only together with the next two: 204 to 186 quiet, and 210 to 150 for batches of 100,000. The copy to the program had been 176 ns a piece, nearly all waiting for lines that another core held. |
+| Every cached piece can be found | dcdd407 | A table that fits stops waiting for round trips: see [piece-cache.md](piece-cache.md). |
 | Locate all records, then load them | 56b7ae2 | A hit's copy went from 50 to 27 in a loop by itself. |
 
 Wrong guesses on the way to that last one: small pages (20 against 26 ns, so no), shared against private memory (the same), lines
