@@ -100,9 +100,8 @@ JobReply AgentLink::exchange(const JobCall& request, Nanos deadline,
   };
   // A refusal of the repeat doesn't show that the first try had no effect.
   for (bool may_have_published = false;;) {
-    if (!attachment_ || attachment_->is_lost()) {
-      if (!restore(deadline)) attempt_ ? fail_silent() : fail_lost();
-    }
+    const bool is_attached = attachment_ && !attachment_->is_lost();
+    if (!is_attached && !restore(deadline)) attempt_ ? fail_silent() : fail_lost();
     AgentSocket& socket = attachment_->socket();
     send_closes();
     bool is_sent = false;
