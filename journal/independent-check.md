@@ -46,7 +46,7 @@ any run, which no counter shows. `ff_delete` is not ordered against opens: a del
 
 ## What it found
 
-No run has had a stale or torn read, or lost an acknowledged write.
+Up to e5ab364, no run had a stale or torn read, or lost an acknowledged write. [A later one](#what-the-new-load-found) had stale reads.
 
 | finding | evidence | outcome |
 |---|---|---|
@@ -134,7 +134,76 @@ dead process, and an old or damaged disk with no file to work on, were silent in
 
 A `SKIPPED` fault is withheld on purpose, and fails nothing. The status of `fairfetch drain` is still ignored, since it is cut short after 3 s.
 
-## The last run
+## Rows, workers and attaching again
+
+The unit of the check is now a *cell*: a row's part of one block, which is the most that is promised to be atomic. Each is a register whose bytes depend on its
+offset and its value, so the zone test needed no change, and a torn row or a touched neighbour reads as garbage. Whole blocks of the same regions are read and written as all of their cells.
+
+| problem | chosen | rejected unbuilt |
+|---|---|---|
+| Adds have no value of their own to read back. | Random amounts. A read lies between the acknowledged and the possible sum, never goes back, and at the audit must be a sum of some of the adds in doubt. | Adding 1: a doubled add hides behind one in doubt that never happened. A bit for each add: 64 adds fill a counter. |
+| Overlapping ranges have no single value. | A private region with one writer, against an exact copy. | Recording the earlier range as refused, which demands more than the header does. |
+| A thread that waits for a miss sees no stale row. | One job reads one hot row 500 times before it moves on. | |
+| A lost block must not read as zeros. | A run of its own that kills two of four servers. | |
+
+`test_planted.py` puts 15 pairs of a bug and a load between the client and a real cluster. Two bugs were also planted together in the product, under `network`: rows that ignore
+their lease, and retries that are not recognised. They gave over 1,400 violations of `linearizable`, 1,797 counters that were too low and 313,428 reads that were too high.
+
+Not covered: adds of floats, declared indexes, `ff_list`, full servers and Python.
+
+### What the new load found
+
+| finding | evidence | outcome |
+|---|---|---|
+| **Stale reads after an agent's clean stop.** | 26 violations on separate machines at 26b87f2, and none at 1d4f838 under the same schedule. Those that were listed are hits within 500 ms of the signal. | 2538407 had stopped dropping a detached job's blocks, to save time. The stopping agent still confirmed invalidations, and the program still read that cache under a live lease. With it taken out of 3b0bb69, the same schedule held. |
+| `ff_seal` returned `FF_NOT_FOUND`, though it had taken effect. | Seen once. Brought about on purpose: the agent dies during the call, and another node deletes the name. | It returns `FF_UNAVAILABLE` (6810cf5). |
+| On overloaded cores, hints stop. | With a crowd, no run of hints came for 90 s at cbf35a9. After a guard against stalls there were 0 to 19 in each 10 s, against over 100 on quiet cores. | **Open.** `hints` failed in three runs. It held on separate machines. |
+| On overloaded cores, one server's fault fails calls. | At cbf35a9, a gather of 5,000-byte rows, probably through the cache of four blocks. At 98485b1, with a load of 99 on 20 cores, 1,484 entries: false suspicions had set most shards moving, which no longer counts as degraded. A server then stopped, and shards were copied at about ten a second. | **Open.** 4581a11 gave batches a floor, and these runs were not repeated. In the second, one program also could not attach in 2 s. |
+
+Two failures were the check's own. It started an agent while the killed one's threads were still ending, and now waits on a pidfd. And a forked worker hung on the
+lock of a static table that a thread of its parent was making.
+
+### The runs
+
+Ten runs between namespaces, from 2badccf to 98485b1 and all but one on overloaded cores, had 99 million reads and 21 million writes under about 160 faults. None had a wrong answer.
+
+These were on 11 virtual machines (AMD EPYC, 48 cores in all, a round trip of 2 ms, `link.gbps = 1`). A row counts as a read or a write.
+
+| commit | faults | reads and writes, millions | violated |
+|---|---|---|---|
+| 1d4f838 | `servers clocks agents`, two power losses and two partitions: 22 | 24.8, 5.2 | |
+| 26b87f2 | `servers clocks agents`: 18 | 17.2, 3.7 | **`linearizable`** |
+| 26b87f2 | From outside, 12: four power losses, six partitions, two pauses | 18.3, 3.9 | |
+| 26b87f2 | `losses`: 3. One of the four audits was cut short by mistake. | 2.9, 0.8 | |
+| 3b0bb69 without 2538407 | `servers clocks agents`: 18 | 16.1, 3.5 | |
+
+[guarantees.md](../docs/guarantees.md#the-independent-check) sums up the last three. A batch of 256 block writes ran on each agent about twice a second.
+
+| fault, in those | slowest read, write, gather, scatter, add, in ms |
+|---|---|
+| A server is killed, or restarts cleanly, empty, old or damaged | 283, 312, 1,116, 186, 277 |
+| A server loses power | 372, 382, 514, 339, 380 |
+| A server is paused, cut off or mute | 384, 405, 424, 392, 380 |
+| A server is deaf | 483, 501, 465, 437, 464 |
+| A controller, a server and a compute host are split off | 500, 495, 489, 512, 486 |
+| An agent is killed, stopped or paused, or loses power | 471, 482, 475, 484, 504 |
+| An agent is cut off or deaf | 641, 563, 508, 485, 488 |
+
+### Tests that changed, from bdab308 to 3b0bb69
+
+Every removed or altered line of the tests, the fault trials, the drills, the checkers and the models was read. Those not listed follow a changed name or behaviour, and are as strict.
+
+| change | was the old one wrong? | verdict |
+|---|---|---|
+| Scant trials get two large servers (618b37e) | Yes: it passed only because capacity was ignored. | Of 374 scant seeds in 3,000, 11 failed with no large server and 20 with one. In none did a stuck shard fit on two servers, so no fault of placement was hidden. But 26 were **reads that never end**, of a new block that a full backup had refused, which is documented and not mended. And the 363 others no longer had to recover without help. Room now comes only when the stores show a shard that fits on no two, which is as strict. |
+| The link's path tests (c89734d) | In part: they began after the rate was found. | Stricter in counting from the first moment, with stalls. **Looser** in [five bounds](one-controller.md#tests-that-were-replaced), which were lowered to what the new controller gives. |
+| A path's limit holds no batched demand (c89734d) | No: it guarded a failure of `failover`. | **Removed.** Its replacement (4581a11) demands 23% of the link, and only with silent peers. |
+| The nudge's test went with the nudge (f88479f) | No: the product changed. | Slow reads rose from 591 to 7,389 of 9,600, [knowingly](counting-bytes.md). |
+| Gathered rows may take 100 tries to be cached (32501e5); a bench's fetches are bound by its misses (d0e53ae) | Yes: both raced with caching. | Each is weaker alone. A simulated test now holds the exact bound. |
+| p99 is judged by batch size; the share checker follows the new accuracy | No: the product changed. | The same limits. More tenants may fall into their class's group. |
+| A second loss is allowed during moves; trials run rows and strand writes; the models have patches, and writes need no lease | No. | Stricter. |
+
+## The run at e5ab364
 
 At e5ab364, the README's four commands for one machine, once each with a crowd on 20 cores and, beside that, without one on 12. The machine is a 32-core virtual one,
 and had other work during `outages` and part of `network`. The load gained gathers of neighbouring ranges, and crowds that read in a shuffled order. Every check held in all eight.
