@@ -48,5 +48,6 @@ of 16, and makes 131k to 162k. Part of the remaining loss came with writes becom
 
 ## What still grows
 
-An invalidation visits each job of the partition that has the region open. A failover and a close look at every fetch in flight. Detaching walks the cache
-while it has unsettled prefetches, but 32 frames for each hold of the lock.
+An invalidation visits each job of the partition that has the region open. A failover and a close look at every fetch in flight. Detaching walks the cache,
+but 32 frames for each hold of the lock. Dropping only unsettled prefetches there (2538407) spared the next job 100 ms, and served
+stale reads: a stopping agent detaches jobs whose programs still read their caches, and goes on confirming invalidations.

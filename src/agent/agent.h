@@ -27,8 +27,8 @@ class Agent final : public Machine {
 
   // The job lasts until detach, as must `port` and the cache's memory. Ids are never reused.
   Job& attach(TenantId tenant, BlockCache cache, JobPort& port, const PieceMemory& pieces);
-  // Drops the unsettled prefetches of a few frames. Returns the frame to go on from, or 0 at the
-  // end. A caller that shares the agent does this before detach, which is then quick.
+  // Drops the blocks of a few frames. Returns the frame to go on from, or 0 at the end. A job whose
+  // program may still read its cache needs this before detach, after which nothing invalidates it.
   Frame shed(Job& job, Frame from, Nanos now);
   // Returns what is left of the job, which takes long to free.
   std::map<JobId, Job>::node_type detach(Job& job, Nanos now);

@@ -16,10 +16,9 @@ Frame Agent::shed(Job& job, Frame from, Nanos now) {
   const std::vector<EntryId>& holders = job.cache.holders();
   const std::size_t end = std::min(from + kFramesPerStep, holders.size());
   for (std::size_t frame = from; frame < end; ++frame) {
-    const EntryId entry = holders[frame];
-    if (entry != kNoEntry && job.slots[entry].unsettled) caches_.drop(job, entry, now);
+    if (holders[frame] != kNoEntry) caches_.drop(job, holders[frame], now);
   }
-  return end == holders.size() || job.oldest_unsettled == kNoEntry ? 0 : static_cast<Frame>(end);
+  return end == holders.size() ? 0 : static_cast<Frame>(end);
 }
 
 std::map<JobId, Job>::node_type Agent::detach(Job& job, Nanos now) {

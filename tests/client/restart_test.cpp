@@ -137,6 +137,28 @@ TEST_F(RestartTest, BusyThreadsSeeNoErrorButWritesInDoubtAndNoOldValue) {
   let_them_work();
 }
 
+// A large cache, so that dropping its blocks takes a while.
+TEST_F(RestartTest, AStoppingAgentLeavesNoOldBlockInACache) {
+  constexpr std::uint64_t kBlocks = 32'768;
+  const auto remote = create(attach(1, {.timeout_ms = 30'000}), "data", kBlocks);
+  const auto region = attach(0, {.cache_blocks = kBlocks, .timeout_ms = 30'000}).open("data");
+  std::vector<Stamped> all(kBlocks);
+  region.read(first_blocks(kBlocks), std::as_writable_bytes(std::span(all)));
+  std::atomic<std::uint64_t> next = 0;
+  const auto work = [&](const std::stop_token& stop) {
+    for (std::uint64_t block = 0; !stop.stop_requested() && (block = next++) < kBlocks;) {
+      write(remote, block, 1);
+      Stamped out(1);
+      if (ff_peek(region.get(), block, &out) != FF_OK) continue;
+      ASSERT_EQ(out.value(), 1) << "block " << block;
+    }
+  };
+  const std::array threads{std::jthread(work), std::jthread(work)};
+  ASSERT_TRUE(wait_until(kPatience, [&] { return next > 10; }));
+  cluster.stop(Role::kAgent, 0);
+  start_agent();
+}
+
 TEST_F(RestartTest, NoAddIsLostOrDoneTwice) {
   const auto region = create(job, "sums", 64);
   std::vector<std::uint64_t> offsets = first_blocks(64);
