@@ -76,7 +76,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [many-daemons](many-daemons.md): Real processes: the slice and the full count
 - [separate-machines](separate-machines.md): Separate machines
 - [scale-runs](scale-runs.md): The scale runs of the first release
-- [block-job-times](block-job-times.md): Job times of block traces, before rows
+- [block-job-times](block-job-times.md): Job times of block traces, before rows and with them
 
 ## Checking and running it
 

@@ -1,4 +1,4 @@
-# Job times of block traces, before rows
+# Job times of block traces, before rows and with them
 
 Real processes at full rate on a 32-core AMD EPYC virtual machine: 4 servers, 4 nodes, 25 Gb/s and 10 µs each way, by
 `tools/measure.sh`. They are kept to compare later runs with.
@@ -116,3 +116,43 @@ within a request.
 
 The gains are much smaller here, and the targets for time, stall and traffic are **missed**: `auto` takes 0.82 of Leap's time and
 0.58 of its stall, at 1.44× the traffic. No job is slower than under its best baseline.
+
+## With rows: 5% slower
+
+Adding rows was to cost these jobs 3% at most. 16c0aa5 and bdab308 took turns on one machine, three times, each with its own `bench`:
+`fairfetch bench scenarios/reporting.toml --at-once 4 --prefetch POLICY`, on a fresh cluster for each policy. The baselines are 16c0aa5's, as medians.
+No read was wrong.
+
+| job, ms | off | readahead | leap | leap64 | auto, by run | auto at bdab308 | ratio of medians |
+|---|---|---|---|---|---|---|---|
+| sssp | 4402 | 1623 | 2771 | 2410 | 1250, 1353, 1231 | 1254, 1151, 1123 | 1.09 |
+| components | 3704 | 294 | 1266 | 608 | 299, 370, 326 | 352, 355, 306 | 0.93 |
+| grid_rank | 3504 | 606 | 1205 | 694 | 613, 648, 496 | 483, 513, 550 | 1.19 |
+| propagate | 4521 | 3724 | 4306 | 4340 | 1584, 1634, 1427 | 1341, 1296, 1420 | 1.18 |
+| walk | 2678 | 2906 | 2944 | 2894 | 2911, 2904, 2941 | 2737, 2782, 2700 | 1.06 |
+| hashed | 3689 | 3740 | 3885 | 3904 | 3429, 3838, 3644 | 3413, 3709, 3836 | 0.98 |
+| shuffled_epochs | 3911 | 4095 | 4152 | 4253 | 2011, 2068, 1980 | 1938, 1959, 2060 | 1.03 |
+| histories | 3602 | 4036 | 4073 | 4174 | 2666, 2794, 2799 | 2580, 2691, 2719 | 1.04 |
+| ivf_rerank | 3147 | 1955 | 1950 | 1971 | 1700, 1653, 2057 | 1652, 1760, 1724 | 0.99 |
+| vector_graph | 3540 | 3428 | 3620 | 3621 | 2822, 3066, 2972 | 2714, 2816, 2821 | 1.06 |
+| row_groups | 3559 | 838 | 1156 | 784 | 708, 724, 745 | 701, 802, 782 | 0.93 |
+| hash_join | 3803 | 706 | 1528 | 1162 | 688, 715, 746 | 711, 722, 674 | 1.01 |
+| merge_runs | 3406 | 707 | 1102 | 509 | 384, 312, 361 | 296, 306, 373 | 1.18 |
+| matrix_tiles | 2722 | 2313 | 1582 | 1527 | 815, 880, 732 | 705, 656, 678 | 1.20 |
+| btree_ranges | 4507 | 1633 | 2054 | 1880 | 1286, 1338, 1319 | 1171, 1147, 1182 | 1.13 |
+| misleading | 3081 | 3163 | 3073 | 3123 | 2943, 2995, 2972 | 3096, 2874, 2909 | 1.02 |
+| noise | 2357 | 2344 | 2447 | 2456 | 2344, 2382, 2195 | 2514, 2308, 2435 | 0.96 |
+
+The mean job took 1,329, 1,379 and 1,332 ms, against 1,268, 1,278 and 1,298. The ratio is 1.053, so the bound is **missed**.
+`auto` has 0.59 of Leap's time, 0.49 of its stall, and 0.75 of the best baseline's stall. The predictor takes 0.76 µs an access.
+
+The cause was not found, and nothing was profiled. Each job fetches the same number of blocks as before, within 3%, which speaks against the
+predictors. The jobs that slowed by 9% or more are those whose demand p99 rose:
+
+| demand p99, µs | sssp | grid_rank | propagate | merge_runs | matrix_tiles | btree_ranges | row_groups | hash_join | hashed |
+|---|---|---|---|---|---|---|---|---|---|
+| bdab308 | 94 | 115 | 106 | 254 | 94 | 105 | 177 | 174 | 108 |
+| 16c0aa5 | 185 | 443 | 239 | 674 | 198 | 170 | 143 | 133 | 106 |
+
+`propagate`'s is 2.43 times its p99 under `off`, which breaks the promise. Waits for late prefetches are the first thing to look at. Compare
+the two releases only within this section: the tables above are from another machine.
