@@ -147,7 +147,7 @@ The mean job took 1,329, 1,379 and 1,332 ms, against 1,268, 1,278 and 1,298. The
 `auto` has 0.59 of Leap's time, 0.49 of its stall, and 0.75 of the best baseline's stall. The predictor takes 0.76 µs an access.
 
 The cause was not found, and nothing was profiled. Each job fetches the same number of blocks as before, within 3%, which speaks against the
-predictors. The jobs that slowed by 9% or more are those whose demand p99 rose:
+predictors. The jobs that slowed by 9% or more are those whose demand p99 rose by half or more:
 
 | demand p99, µs | sssp | grid_rank | propagate | merge_runs | matrix_tiles | btree_ranges | row_groups | hash_join | hashed |
 |---|---|---|---|---|---|---|---|---|---|
