@@ -52,3 +52,6 @@ of the lock, for 300 ms. Only unsettled prefetches need that, so the rest now go
 the large cache, which took 60 and 110 ms. A read can still wait for the collapse of the one huge page that it touches.
 
 With 32 GiB, attaching took 7 and 28 ms. One attach took 142 ms, just after a job with a large cache had ended.
+
+The change that made detaching drop only unsettled prefetches was reverted in 76545b0, since it served stale reads (see
+[bounded-steps.md](bounded-steps.md)). So the small job is slow again after a large one ends.
