@@ -55,3 +55,9 @@ Blocks keep room for their prefetches. At first they kept it for good, and in a 
 A hash map from piece to request took an insert on one core and an erase on another, about 130 ns a piece, and was the largest
 part of the hinted path. It is now a direct-mapped table of the last request for each hash, with no erase: an ended request is
 simply not found. A collision costs a second copy of one row.
+
+## A stale read, found by rereading
+
+A job's waiting hints outlive a close. If the region was opened again they were fetched and cached, but invalidations reach only regions
+that are marked as having pieces, and the new opening was not. The program then hit on old rows without ever calling the agent. No fault
+check had caught it. Such hints are now dropped, and `HintsThatOutliveTheirHandleBringNoStaleRows` fails without that.

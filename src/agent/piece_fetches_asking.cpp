@@ -155,7 +155,8 @@ std::uint32_t PieceFetches::ask_for_hints(Job& job, std::uint32_t most_bytes, Na
   const PieceReader& cache = state.cache.reader();
   const PieceReader::View view = cache.view(region);
   std::optional<Asking> asking;
-  if (open != job.regions.end()) {
+  // Hints may outlive a close or a deletion, after which nothing would invalidate their pieces.
+  if (open != job.regions.end() && open->second.has_pieces) {
     asking.emplace(Asking{job, open->second, TrafficClass::kPrefetch, 0, now});
   }
   std::size_t expected = 0;

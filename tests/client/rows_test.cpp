@@ -252,6 +252,28 @@ TEST_F(RowsTest, RowsOfAClosedRegionAreNotServedAgain) {
   }
 }
 
+TEST_F(RowsTest, HintsThatOutliveTheirHandleBringNoStaleRows) {
+  const auto writer = create(attach(0), "data", kBlocks);
+  const auto job = attach(1, {.cache_blocks = 64, .prefetch = FF_PREFETCH_OFF});
+  Offsets offsets(kBlocks);
+  for (std::size_t i = 0; i < kBlocks; ++i) offsets[i] = i * kBlockBytes;
+  std::vector<std::uint64_t> rows(kBlocks * 32);
+  const auto out = std::as_writable_bytes(std::span(rows));
+  {
+    const auto first = job.open("data");
+    first.gather(offsets, 256, out);  // Hints are dropped until the node has its leases.
+    first.hint(offsets, 256);
+    await_prefetched(job, 16);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));  // For the rest of those to land.
+  }
+  const auto region = job.open("data");
+  // Most of the hints were waiting for room, which they get as the first ones expire.
+  std::this_thread::sleep_for(std::chrono::milliseconds(500));
+  load(writer, 1);
+  region.gather(offsets, 256, out);
+  for (std::size_t i = 0; i < kBlocks; ++i) ASSERT_EQ(rows[i * 32], 1 + i) << "block " << i;
+}
+
 TEST_P(RowsOfKind, OutliveAServer) {
   const auto region = store(attach(0, {.cache_blocks = 64}), GetParam());
   std::atomic<bool> is_healed = false;
