@@ -14,7 +14,7 @@ on "$router" sysctl -q net.ipv4.ip_forward=1 net.ipv4.conf.{all,wire}.send_redir
 
 run_cut() {
   on "$2" tc qdisc add dev wire root tbf rate 80mbit burst 64k latency 200ms
-  everywhere phases $((EPOCHSECONDS + 2)) quiet rivals --prefix "$1"
+  everywhere phases $((EPOCHSECONDS + 2)) slices --prefix "$1"
   on "$2" tc qdisc del dev wire root
 }
 

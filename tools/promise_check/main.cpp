@@ -25,6 +25,7 @@ struct Options {
   std::optional<std::uint32_t> pin;
   bool unsealed = false;
   double accuracy = 1;
+  std::pair<std::int64_t, std::int64_t> slices_ms;
   std::int64_t from_s = 0;
   std::uint64_t create_shared = 0;
   std::uint64_t create_sealed = 0;
@@ -92,7 +93,7 @@ void create_or_audit(Record& record, const Options& options) {
 void record_stats(Session& session) {
   for (ff_job_stats last{}, next{}; !stopping && !session.over;) {
     const std::int64_t start_ns = now_ns();
-    std::this_thread::sleep_for(milliseconds(500));
+    std::this_thread::sleep_for(milliseconds(session.cycle_ms != 0 ? 10 : 500));
     if (ff_stats(session.job, &next) != FF_OK) continue;
     session.record.add({start_ns, now_ns(), next.fetched_blocks - last.fetched_blocks, 0, 0,
                         static_cast<std::uint32_t>(next.prefetched_blocks - last.prefetched_blocks),
@@ -106,6 +107,7 @@ void run_session(Record& record, const Options& options) {
   Attached session(record, options);
   session.open_regions(options);
   session.accuracy = options.accuracy;
+  std::tie(session.flood_ms, session.cycle_ms) = options.slices_ms;
   std::this_thread::sleep_until(std::chrono::sys_seconds(std::chrono::seconds(options.from_s)));
   std::vector<std::jthread> threads;
   threads.reserve(options.threads.size());
@@ -168,6 +170,7 @@ int parse_and_run(int argc, char** argv) {
   app.add_option("--pin", options.pin, "Load the sealed region with its primary on this server");
   app.add_flag("--unsealed", options.unsealed, "Publish it writable, so that one link serves it");
   app.add_option("--accuracy", options.accuracy, "The part of its hints that a flood reads");
+  app.add_option("--slices", options.slices_ms, "A flood hints for so many ms in every so many");
   app.add_option("--from", options.from_s, "Start the threads at this Unix time");
   app.add_option("--create-shared", options.create_shared,
                  "Create it with so many blocks, and the regions of rows");

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
+import slice_report
 from phases import HOT_SERVER, PHASES, RIVALS, SETTLE_S
 from record import OK, READ, SECOND, STATS, Array, entries_of, unpacked
 
@@ -135,7 +136,10 @@ def main() -> None:
     print_throughput(evidence)
     print_latency(evidence)
     for phase, roles in evidence.daemons.items():
-        if evidence.clients[phase, "rival"]:
+        if kind_of(phase) == "slices":
+            slice_report.print_phase(Path(sys.argv[1]), phase, evidence.clients[phase, "rival"],
+                                     evidence.clients[phase, "bystander"])
+        elif evidence.clients[phase, "rival"]:
             print(describe_shares(evidence, phase))
         if phase in ("idle", "scans"):
             print(*(describe_daemons(evidence, phase, role) for role in sorted(roles)), sep="\n")

@@ -8,6 +8,7 @@ import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 
+import bare_tcp
 from machine import Machine
 
 REGION_BLOCKS = 8192
@@ -18,6 +19,9 @@ PROBING_NODES = 10
 HOT_SERVER, KILLED_SERVER = 0, 1
 # Weight and accuracy. Rival i runs on node i.
 RIVALS = [(1, 0.15), (1, 1.0), (2, 0.5), (4, 0.15), (4, 1.0), (16, 0.3)]
+# In each cycle of the phase "slices", in seconds. What was asked for drains after the load.
+LOADED, BASELINE, CONTROL = (0, 2), (3.2, 4.6), (4.6, 6)
+CYCLE_S, CYCLES = 6, 5
 
 
 @dataclass
@@ -28,6 +32,7 @@ class Phase:
     prefetch: bool = True
     flooder: bool = False
     rivals: bool = False
+    slices: bool = False  # The rivals come and go, and the probes are open loop.
     probes: bool = True
     kill: bool = False
     repin: bool = False  # Loads the hot server's regions again, since a kill moves their shards.
@@ -37,6 +42,7 @@ class Phase:
 PHASES = {"idle": Phase(probes=False),
           "quiet": Phase(),
           "rivals": Phase("quiet", rivals=True),
+          "slices": Phase(rivals=True, slices=True, seconds=CYCLE_S * CYCLES),
           "off": Phase(scans=True, prefetch=False),
           "control": Phase("off", scans=True, prefetch=False),
           "scans": Phase("off", scans=True),
@@ -101,11 +107,15 @@ def clients(phase: Phase, node: int) -> list[Client]:
     flood = ["--no-prefetch", "--cache-blocks=4096", "--thread=flood:10000"]
     if phase.flooder and node == 0:
         found.append(Client("flooder", "flooder", "check/sealed", [*flood, "--accuracy=0.15"]))
+    if phase.slices:
+        flood += ["--slices", str(1000 * LOADED[1]), str(1000 * CYCLE_S)]
     if phase.rivals and node < len(RIVALS):
         found.append(Client("rival", f"rival-{node}", "check/link",
                             [*flood, f"--accuracy={RIVALS[node][1]}"]))
     probe = ["--no-prefetch", "--cache-blocks=16"]
-    if phase.probes and node < PROBING_NODES:
+    if phase.slices and node < PROBING_NODES:
+        found.append(Client("bystander", "", "link", [*probe, *["--thread=arrivals:0"] * 4]))
+    elif phase.probes and node < PROBING_NODES:
         found += [Client("probe", "", "sealed", [*probe, "--thread=probe:20000"]),
                   Client("bystander", "", "link", [*probe, "--thread=probe:40000"])]
     return found
@@ -149,6 +159,8 @@ def run_phase(machine: Machine, name: str, phase: Phase, from_s: int) -> None:
     children = [start(machine, node, Client(f"{name}.{client.label}", client.tenant, client.region,
                                             [*client.words, f"--from={from_s}"]))
                 for node in machine.ids("client") for client in clients(phase, node)]
+    if phase.slices:
+        bare_tcp.start(machine, HOT_SERVER, name, from_s, phase.seconds)
     sleep_until(from_s)
     if machine.name == machine.layout.clock:
         machine.note(f"FAULT {name}")

@@ -29,7 +29,9 @@ struct Session {
   Region rows;
   Region counters;
   Region own;
-  double accuracy = 1;  // The part of its hints that a flooder reads.
+  double accuracy = 1;        // The part of its hints that a flooder reads.
+  std::int64_t flood_ms = 0;  // It hints for this long in each cycle, if it has one.
+  std::int64_t cycle_ms = 0;
   std::atomic<bool> over = false;
   std::atomic<std::uint64_t> scan_position = 0;
 

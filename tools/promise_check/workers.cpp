@@ -16,6 +16,7 @@ constexpr std::uint64_t kKeptReads = 100;
 constexpr std::uint64_t kRunBlocks = 256;
 constexpr std::uint64_t kReadsPerSample = 8;
 constexpr std::size_t kFloodHints = 512;
+constexpr double kArrivalGapNs = 80e6;
 constexpr std::size_t kWideBlocks = 96;
 constexpr std::uint64_t kEpochBlocks = 1024;
 constexpr std::int64_t kHintPatienceNs = 500'000'000;
@@ -55,6 +56,7 @@ const std::map<std::string, Worker::Step>& Worker::steps() {
                                                   {"scan", &Worker::scan_shared},
                                                   {"sealed", &Worker::scan_sealed},
                                                   {"probe", &Worker::probe_sealed},
+                                                  {"arrivals", &Worker::probe_when_due},
                                                   {"stream", &Worker::stream_sealed},
                                                   {"incast", &Worker::stream_from_start},
                                                   {"flood", &Worker::flood},
@@ -280,6 +282,18 @@ void Worker::scan_sealed() { read(session_.sealed, (position_ += 3) % session_.s
 
 void Worker::probe_sealed() { read(session_.sealed, below(session_.sealed.blocks)); }
 
+// Open loop: a read is timed from when it was due, however late the last one made it.
+void Worker::probe_when_due() {
+  due_ns_ += static_cast<std::int64_t>(std::exponential_distribution(1 / kArrivalGapNs)(dice_));
+  std::this_thread::sleep_for(std::chrono::nanoseconds(due_ns_ - now_ns()));
+  const std::uint64_t block = below(session_.sealed.blocks);
+  Block data{kGarbage};
+  const ff_status status = ff_read(session_.sealed.handle, block, &data);
+  session_.record.add({due_ns_, now_ns(), value_of(kSealed, block, data), kSealed,
+                       static_cast<std::uint32_t>(block), 1, Kind::kRead,
+                       static_cast<std::uint8_t>(status)});
+}
+
 void Worker::read_checked(std::uint64_t block, Entry& right) {
   Block data{kGarbage};
   const std::int64_t start_ns = now_ns();
@@ -323,6 +337,10 @@ void Worker::flood() {
     return true;
   });
   add_right_reads(session_.record, right);
+  if (session_.cycle_ms != 0 &&
+      (now_ns() - began_ns_) / 1'000'000 % session_.cycle_ms >= session_.flood_ms) {
+    return;
+  }
   while (hinted_.size() < kFloodHints) hinted_.push_back(position_++ % region.blocks);
   ff_hint(region.handle, hinted_.data(), hinted_.size());
 }

@@ -29,6 +29,7 @@ class Worker {
   void scan_shared();
   void scan_sealed();
   void probe_sealed();
+  void probe_when_due();
   void stream_sealed();
   void stream_from_start();
   void flood();
@@ -69,6 +70,8 @@ class Worker {
   std::vector<std::uint64_t> hinted_;  // And not yet seen in the cache.
   std::vector<std::uint64_t> epoch_;   // The blocks that it has yet to read.
   double reads_owed_ = 0;
+  std::int64_t began_ns_ = now_ns();
+  std::int64_t due_ns_ = began_ns_;
 };
 
 }  // namespace promise
