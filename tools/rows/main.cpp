@@ -102,12 +102,12 @@ void compare(const Settings& settings, const Stores& stores, const RowProgram& p
     std::ranges::sort(result.totals_ns);
     const auto reads = static_cast<double>(program.reads);
     const auto each = [&](Nanos total_ns) { return static_cast<double>(total_ns) / reads; };
-    fmt::print("{:7} {:5} {:6} {:4} {:4}% {:9} {:8.1f} {:8.1f} {:8.1f} {:7.1f} {:8} {:8}\n",
+    fmt::print("{:7} {:5} {:6} {:4} {:4}% {:9} {:8.1f} {:8.1f} {:8.1f} {:7.1f} {:8} {:8} {:8}\n",
                program.name, settings.shape.row_bytes, program.batch, program.skew, local_percent,
                settings.stores[i], each(result.totals_ns[result.totals_ns.size() / 2]),
                each(result.totals_ns.front()), each(result.totals_ns.back()),
                static_cast<double>(result.wire_bytes) / reads,
-               result.batch_ns.quantile(0.99) / kMicrosecond, result.batch_ns.max() / kMicrosecond);
+               result.batch_ns.quantile(0.5) / kMicrosecond, result.batch_ns.quantile(0.99) / kMicrosecond, result.batch_ns.max() / kMicrosecond);
   }
   std::fflush(stdout);
 }
@@ -122,7 +122,7 @@ void compare_all(const Settings& settings) {
   for (const std::string& name : settings.stores) stores.push_back(makers.at(name)(settings.shape));
   fmt::print(
       "program bytes  batch skew local store       ns/row     best    worst wire/row"
-      "  p99 µs   max µs\n");
+      "   p50 µs   p99 µs   max µs\n");
   for (const std::string& name : settings.programs) {
     for (const std::size_t batch : settings.batches) {
       const std::uint64_t reads = std::min(settings.reads, settings.most_batches * batch);
