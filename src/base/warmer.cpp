@@ -9,6 +9,7 @@ namespace ff {
 namespace {
 
 constexpr int kAdviseCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 doesn't name.
+constexpr int kCollapseTries = 16;
 
 thread_local Warmer* collecting = nullptr;
 
@@ -27,7 +28,10 @@ void collapse(std::span<std::byte> bytes) {
   for (std::size_t at = 0; at < bytes.size(); at += kHugePage) {
     madvise(&bytes[at], 1, MADV_POPULATE_READ);  // A collapse needs one page to be there.
   }
-  madvise(bytes.data(), bytes.size(), kAdviseCollapse);
+  // It gives up on a huge page in which a user is just faulting a small one in.
+  for (int tries = 0; tries < kCollapseTries; ++tries) {
+    if (madvise(bytes.data(), bytes.size(), kAdviseCollapse) == 0 || errno != EAGAIN) return;
+  }
 }
 
 void populate(std::span<std::byte> bytes) {

@@ -25,6 +25,7 @@ class ChannelTable {
   }
 
   [[nodiscard]] JobRings& rings() const { return *reinterpret_cast<JobRings*>(rest_.data()); }
+  [[nodiscard]] const MemoryMap& rings_and_marks() const { return rest_; }
   // How many of the first channels can be used.
   [[nodiscard]] std::uint32_t size() const { return size_.load(std::memory_order_acquire); }
   // Throws if there is no address space for so many.

@@ -47,19 +47,24 @@ BlockCache AttachedJob::make_cache(bool protect) {
   return cache;
 }
 
-// Only a job that reads pieces pays for their index, and only for as much as its pieces need.
-void AttachedJob::warm_piece_index() {
+// Only a job that reads pieces pays for their tables, and only for as much as its pieces need.
+void AttachedJob::warm_piece_tables() {
   const PieceLayout pieces(layout);
   const std::uint32_t buckets = PieceReader(pieces, piece_memory()).view(0).buckets;
-  if (std::exchange(warm_buckets_, buckets) == buckets) return;
+  if (warm_buckets_ == buckets) return;
   warmer.add(cache_memory.memory, pieces.tables_offset(),
              pieces.index_offset() + buckets * sizeof(PieceBucket));
+  if (std::exchange(warm_buckets_, buckets) != 0 || pieces.marks() < kHugePage) return;
+  warmer.add(rings.rings_and_marks(), 0, pieces.marks());
+  if (state->has_leased_region()) {
+    warmer.add(cache_memory.memory, pieces.stamps_offset(), pieces.cache_bytes());
+  }
 }
 
 void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
   meter->reads += request.unseen_reads;
   if (request.kind == RequestKind::kHintPieces || request.kind == RequestKind::kReadPieces) {
-    warm_piece_index();
+    warm_piece_tables();
   }
   if (request.kind == RequestKind::kHintPieces) {
     agent.hint(*state, request.key.region, request.pieces(), now);

@@ -83,11 +83,11 @@ class AttachedJob final : public JobPort {
 
   const CacheLayout layout;
   const SharedMemory cache_memory;
+  const FileDescriptor ring_file;
+  RingReader rings;
   // The pages have their own, which must keep ahead of a scan from its start.
   Warmer page_warmer;
   Warmer warmer;
-  const FileDescriptor ring_file;
-  RingReader rings;
   Bell demand_bell;
   Bell planner_bell;
   LandingRing landings;
@@ -115,7 +115,7 @@ class AttachedJob final : public JobPort {
     std::size_t count = 0;
   };
 
-  void warm_piece_index();
+  void warm_piece_tables();
 
   alignas(kCacheLine) const Nanos timeout_ns_;
   std::atomic<std::size_t> most_operations_ = kMaxJobOperations;
