@@ -39,6 +39,8 @@ void Switchboard::unlock(Errands& errands) {
   }
   std::ranges::move(errands_.flushes, std::back_inserter(errands.flushes));
   errands_.flushes.clear();
+  std::ranges::move(errands_.idle_flushes, std::back_inserter(errands.idle_flushes));
+  errands_.idle_flushes.clear();
   errands.wake_connector |= std::exchange(errands_.wake_connector, false);
   errands.wake_connector |= connector_.log().take_news();
   if (errands_.moved_data && now_ - said_busy_at_ > kBusyGapNs) {
@@ -50,12 +52,16 @@ void Switchboard::unlock(Errands& errands) {
   lock_.unlock();
 }
 
-void Switchboard::deliver(const Connection& connection, const Message& message) {
+void Switchboard::deliver(Connection& connection, const Message& message) {
   if (machine_ == nullptr || !connection.is_open) return;
   errands_.moved_data |= !is_upkeep(message);
   connector_.log().on_received(connection.link, message, now_);
   if (const auto answer = answer_to_echo(message, now_)) {
-    return queue(connection.link, connection.lane, *answer, Custody::kCopied);
+    push(connection, *answer, Custody::kCopied);
+    // It says when its question came, and a send would hold up the data behind that.
+    return connection.lane == Lane::kBulk
+               ? errands_.idle_flushes.push_back(connection.shared_from_this())
+               : list_for_flush(connection.shared_from_this());
   }
   machine_->on_message(connection.link, connection.lane, message, now_);
 }
@@ -136,17 +142,21 @@ void Switchboard::queue(LinkId link, Lane lane, const Message& message, Custody 
   const auto found = links_.find(link);
   if (found == links_.end()) return;
   const ConnectionPtr& connection = found->second[static_cast<std::size_t>(lane)];
-  connector_.log().on_sent(link, message, now_);
+  push(*connection, message, custody);
+  list_for_flush(connection);
+}
+
+void Switchboard::push(Connection& connection, const Message& message, Custody custody) {
+  connector_.log().on_sent(connection.link, message, now_);
   const Bytes block = encode(message, head_);
   const Nanos carried_at =
       wire_.counts_sending() ? wire_.carry(head_.size() + block.size(), now_) : now_;
   if (wire_.is_emulated()) stamp_times(head_, now_, carried_at - now_);
-  connection->outbox.push(head_, block, custody);
-  if (custody != Custody::kCopied && !std::exchange(connection->is_lending, true)) {
-    lenders_.push_back(connection.get());
+  connection.outbox.push(head_, block, custody);
+  if (custody != Custody::kCopied && !std::exchange(connection.is_lending, true)) {
+    lenders_.push_back(&connection);
   }
   errands_.moved_data |= !is_upkeep(message);
-  list_for_flush(connection);
 }
 
 void Switchboard::list_for_flush(const ConnectionPtr& connection) {

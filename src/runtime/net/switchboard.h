@@ -11,6 +11,7 @@ namespace ff::net {
 // What a thread has to do once it has let go of the lock.
 struct Errands {
   std::vector<ConnectionPtr> flushes;
+  std::vector<ConnectionPtr> idle_flushes;  // These can wait while there is more to read.
   bool wake_connector = false;
   bool wake_workers = false;  // Some work is due sooner than it was.
   bool moved_data = false;    // Something other than leases, heartbeats and maps.
@@ -32,7 +33,7 @@ class Switchboard {
 
   void set_machine(Machine* machine) { machine_ = machine; }
   [[nodiscard]] bool has_machine() const { return machine_ != nullptr; }
-  void deliver(const Connection& connection, const Message& message);
+  void deliver(Connection& connection, const Message& message);
   void advance_if_due(Lane lane);
   // Closes the link and tells the machine, unless it is closed already.
   void lose(LinkId link);
@@ -50,6 +51,7 @@ class Switchboard {
   void recall();
 
  private:
+  void push(Connection& connection, const Message& message, Custody custody);
   void list_for_flush(const ConnectionPtr& connection);
 
   Wire& wire_;

@@ -20,6 +20,7 @@ constexpr std::size_t kMessagesPerHold = 32;
 constexpr Nanos kLongDelayNs = 200 * kMicrosecond;
 // A thread with no connections has only doorbells to look for, which jobs ring after a rest.
 constexpr Nanos kBellGapNs = 5 * kMicrosecond;
+constexpr Nanos kLongestIdleFlushNs = 100 * kMicrosecond;
 
 thread_local Worker* this_worker = nullptr;
 
@@ -144,6 +145,7 @@ void Worker::run() {
     if (should_poll(now)) {
       poll(now);
     } else {
+      flush_idly(true, now);
       handle(sleep(now));
     }
     if (!ended_.empty()) forget_ended();
@@ -154,12 +156,24 @@ void Worker::poll(Nanos now) {
   const bool looks = !connections_.empty() || now - looked_at_ >= kBellGapNs;
   if (looks) looked_at_ = now;
   const auto events = looks ? poller_.wait(0) : std::span<const epoll_event>();
+  flush_idly(events.empty(), now);
   if (events.empty()) window_.note_idle();
   // With a high priority, it would otherwise starve a program on its core and never notice.
   const bool is_polite = !options_.spin || (stands_ground_ && !window_.is_fresh(now));
   if (events.empty() && is_polite) std::this_thread::yield();
   handle(events);
   crowding_.note_step(now, clock_now());
+}
+
+void Worker::flush_idly(bool is_idle, Nanos now) {
+  if (errands_.idle_flushes.empty()) idle_flushed_at_ = now;
+  if (errands_.idle_flushes.empty() || (!is_idle && now - idle_flushed_at_ < kLongestIdleFlushNs)) {
+    return;
+  }
+  std::ranges::move(errands_.idle_flushes, std::back_inserter(errands_.flushes));
+  errands_.idle_flushes.clear();
+  idle_flushed_at_ = now;
+  do_errands();
 }
 
 void Worker::take_adopted() {

@@ -51,6 +51,7 @@ class Worker {
  private:
   void run();
   void poll(Nanos now);
+  void flush_idly(bool is_idle, Nanos now);
   void take_adopted();
   void take_flushes();
   void handle(std::span<const epoll_event> events);
@@ -75,6 +76,7 @@ class Worker {
   bool may_doze_;         // Whether it may leave its sockets alone: see DelayLine.
   Nanos drained_at_ = 0;  // When they were last known to hold nothing more.
   Nanos looked_at_ = 0;   // When it last polled them or its doorbells.
+  Nanos idle_flushed_at_ = 0;
   Poller poller_;
   DelayLine delay_line_;
   std::vector<WorkSource*> sources_;
