@@ -1,21 +1,15 @@
 #include "agent/piece_fetches.h"
 
 #include "agent/routing.h"
+#include "base/bits.h"
 #include "base/invariant.h"
 
 namespace ff {
 namespace {
 
-// Beyond so many answers that wait to be cached, reading waits for caching.
-constexpr std::size_t kMostUncached = 256;
 constexpr std::size_t kMostSpareRequests = 256;
 
-template <typename Visit>
-void for_each_bit(std::uint64_t bits, Visit visit) {
-  for (; bits != 0; bits &= bits - 1) visit(std::countr_zero(bits));
-}
-
-std::uint64_t all_of(const PieceList& pieces) { return ~std::uint64_t{0} >> (64 - pieces.size()); }
+std::uint64_t all_of(const PieceList& pieces) { return first_bits(pieces.size()); }
 
 }  // namespace
 
@@ -59,24 +53,18 @@ void PieceFetches::on_data(Lane lane, const PieceData& data, Nanos now) {
   Job& job = *request->job;
   note_wait(node_, request->server, lane, data.waited_us, now);
   job.pieces.fetched.add(data.data.size(), job.stats.fetched_blocks);
-  const std::uint64_t skipped = check(*request, data, now);
-  Batch* batch = find_batch(request->batch);
-  if (batch != nullptr) deliver(*request, data.data, skipped, *batch);
-  // Caching takes longer than all the rest, so it should not hold up the batch's other answers.
-  const bool can_wait = batch != nullptr && batch->left != 0 && !request->is_listed;
-  if (can_wait) {
-    request->kept.assign(data.data.begin(), data.data.end());
-    return batch->answered.push_back(std::move(request));
+  for (std::size_t index = 0; index < request->pieces.size(); ++index) {
+    job.pieces.cache.expect_asking(request->region, request->pieces[index]);
   }
-  if (batch != nullptr) finish_if_done(*batch);
-  cache(*request, data.data, now);
+  const std::uint64_t skipped = check(*request, data, now);
+  const std::uint64_t chosen = choose(*request);
+  if (Batch* batch = find_batch(request->batch)) {
+    deliver(*request, data.data, skipped, *batch);
+    finish_if_done(*batch);
+  }
+  cache(*request, chosen, data.data, now);
   release_joined(*request, now);
   recycle(std::move(request));
-  // They are in this core's cache, so this thread does what it can.
-  while (!uncached_.empty() &&
-         (uncached_.size() > kMostUncached || !node_.network.is_demand_waiting())) {
-    cache_oldest(now);
-  }
 }
 
 std::uint64_t PieceFetches::check(Request& request, const PieceData& data, Nanos now) {
@@ -117,16 +105,26 @@ void PieceFetches::deliver(const Request& request, Bytes data, std::uint64_t ski
   batch.left -= std::popcount(request.good | skipped);
 }
 
-void PieceFetches::cache(const Request& request, Bytes data, Nanos now) {
+// A listed request's pieces are wanted again soon, by a hint or by readers that joined it.
+std::uint64_t PieceFetches::choose(const Request& request) {
+  PieceCache& log = request.job->pieces.cache;
+  std::uint64_t chosen = 0;
+  for_each_bit(request.good, [&](int index) {
+    const Piece piece = request.pieces[index];
+    if (!request.is_listed && !log.wants(request.region, piece)) return;
+    chosen |= std::uint64_t{1} << index;
+    log.expect(request.region, piece);
+    if (request.sealed_epoch == 0) log.reader().expect({request.region, piece.block});
+  });
+  return chosen;
+}
+
+void PieceFetches::cache(const Request& request, std::uint64_t chosen, Bytes data, Nanos now) {
   Job& job = *request.job;
   PieceCache& log = job.pieces.cache;
   const bool is_leased = request.sealed_epoch == 0;
-  for_each_bit(request.good, [&](int index) {
-    log.expect(request.region, request.pieces[index]);
-    if (is_leased) log.reader().expect({request.region, request.pieces[index].block});
-  });
   Usage usage{.tenant = job.tenant};
-  for_each_bit(request.good, [&](int index) {
+  for_each_bit(chosen, [&](int index) {
     const Piece piece = request.pieces[index];
     Position position = kNoPosition;
     if (!is_leased ||
@@ -149,30 +147,6 @@ void PieceFetches::cache(const Request& request, Bytes data, Nanos now) {
   hints_.settle(job, now);
 }
 
-void PieceFetches::cache_oldest(Nanos now) {
-  cache(*uncached_.front(), uncached_.front()->kept, now);
-  recycle(std::move(uncached_.front()));
-  uncached_.pop_front();
-}
-
-void PieceFetches::catch_up(const Job& job, Nanos now) {
-  for (RequestPtr& request : uncached_) {
-    if (request->job != &job) continue;
-    cache(*request, request->kept, now);
-    recycle(std::move(request));
-  }
-  std::erase(uncached_, nullptr);
-}
-
-void PieceFetches::forget(Job& job, RegionId region) {
-  job.pieces.cache.drop_region(region);
-  const auto matches = [&](const RequestPtr& request) {
-    return request->job == &job && request->region == region;
-  };
-  std::erase_if(uncached_, matches);
-  for (auto& [id, batch] : batches_) std::erase_if(batch.answered, matches);
-}
-
 void PieceFetches::release_joined(const Request& request, Nanos now) {
   for (auto reader = request.joined.begin(); reader != request.joined.end();) {
     const Id id = reader->batch;
@@ -193,7 +167,6 @@ void PieceFetches::finish_if_done(Batch& batch) {
 void PieceFetches::finish(Batch& batch, ff_status status) {
   batch.job->load.awaited_piece_bytes -= batch.load_bytes;
   batch.job->port.complete(batch.read.token, status, {});
-  std::ranges::move(batch.answered, std::back_inserter(uncached_));
   const Id id = batch.id;  // The key must outlive its entry.
   batches_.erase(id);
 }
@@ -272,14 +245,14 @@ void PieceFetches::on_map(Nanos now) {
 
 void PieceFetches::restart(Job& job, RegionId region, Nanos now) {
   if (!job.regions.at(region).has_pieces) return;
-  forget(job, region);
+  job.pieces.cache.drop_region(region);
   restart_if(
       [&](const Request& request) { return request.job == &job && request.region == region; }, now);
 }
 
 void PieceFetches::cancel(Job& job, RegionId region, Nanos now) {
   if (!std::exchange(job.regions.at(region).has_pieces, false)) return;
-  forget(job, region);
+  job.pieces.cache.drop_region(region);
   for (auto entry = batches_.begin(); entry != batches_.end();) {
     Batch& batch = (entry++)->second;
     if (batch.job == &job && batch.read.region == region)
@@ -314,10 +287,7 @@ bool PieceFetches::is_overdue(const Request& request, Nanos now) {
 }
 
 void PieceFetches::advance(Lane lane, Nanos now) {
-  if (lane == Lane::kBulk) {
-    if (!uncached_.empty()) cache_oldest(now);
-    return hints_.advance(now);
-  }
+  if (lane == Lane::kBulk) return hints_.advance(now);
   if (now < next_check_) return;
   for (auto entry = batches_.begin(); entry != batches_.end();) {
     Batch& batch = (entry++)->second;

@@ -48,8 +48,7 @@ class PieceFetches {
   void retry_blocked(Nanos now);
   void advance(Lane lane, Nanos now);
   [[nodiscard]] Nanos next_due(Lane lane) const {
-    if (lane == Lane::kDemand) return next_check_;
-    return uncached_.empty() ? hints_.next_due() : 0;
+    return lane == Lane::kDemand ? next_check_ : hints_.next_due();
   }
 
  private:
@@ -67,9 +66,8 @@ class PieceFetches {
     std::size_t left = 0;               // Pieces that are neither there nor skipped.
     std::size_t load_bytes = 0;         // What it adds to its tenant's load.
     Lane lane = Lane::kDemand;
-    std::vector<Index> unasked;        // The next to ask for is the last.
-    std::vector<Index> blocked;        // They wait for a map, a lease or a link.
-    std::vector<RequestPtr> answered;  // Their pieces are cached once the program has gone on.
+    std::vector<Index> unasked;  // The next to ask for is the last.
+    std::vector<Index> blocked;  // They wait for a map, a lease or a link.
     // Whether pieces may well have come since the program looked for them. Looking again takes as
     // long as asking, and takes the index's cache lines from the program.
     bool looks_again = false;
@@ -104,7 +102,6 @@ class PieceFetches {
     std::uint64_t good = 0;  // A bit for each piece that came sound, and under leases.
     std::array<std::uint16_t, kMessagePieces> starts;
     std::array<Lessors, kMessagePieces> lessors;
-    std::vector<std::byte> kept;  // A copy of the bytes, while they wait to be cached.
   };
 
   // What the requests that are being put together have in common.
@@ -137,13 +134,9 @@ class PieceFetches {
   // Fills in what the request says of its answer, and returns the pieces that were skipped.
   std::uint64_t check(Request& request, const PieceData& data, Nanos now);
   static void deliver(const Request& request, Bytes data, std::uint64_t skipped, Batch& batch);
-  void cache(const Request& request, Bytes data, Nanos now);
-  // These three take answers of finished batches.
-  [[nodiscard]] bool is_uncached(const Job& job, PieceKey key) const;
-  void cache_oldest(Nanos now);
-  void catch_up(const Job& job, Nanos now);
-  // Drops the job's pieces of this region, cached or about to be.
-  void forget(Job& job, RegionId region);
+  // Of its good pieces, those that the cache should have. Starts loading what adding them needs.
+  static std::uint64_t choose(const Request& request);
+  void cache(const Request& request, std::uint64_t chosen, Bytes data, Nanos now);
   RequestPtr new_request();
   void recycle(RequestPtr request);
   void release_joined(const Request& request, Nanos now);
@@ -160,7 +153,6 @@ class PieceFetches {
   // In order, so that the simulator replays exactly.
   std::map<Id, Batch> batches_;
   std::map<Id, RequestPtr> requests_;
-  std::deque<RequestPtr> uncached_;
   std::vector<RequestPtr> spare_requests_;
   Nanos next_check_ = kNever;
 

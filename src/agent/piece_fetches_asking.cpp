@@ -18,20 +18,7 @@ void expect(const Job& job, const PieceReader::View& view, Piece piece) {
 
 }  // namespace
 
-bool PieceFetches::is_uncached(const Job& job, PieceKey key) const {
-  return std::ranges::any_of(uncached_, [&](const RequestPtr& request) {
-    if (request->job != &job || request->region != key.region) return false;
-    for (std::size_t at = 0; at < request->pieces.size(); ++at) {
-      if (request->pieces[at] == key.piece) return true;
-    }
-    return false;
-  });
-}
-
-// A batch doesn't wait for earlier ones to be cached, unless it seems to want the same pieces.
 void PieceFetches::read(Job& job, PieceRead read, Nanos now) {
-  const PieceKey first{read.region, read.pieces.empty() ? Piece{} : read.pieces.front()};
-  if (is_uncached(job, first)) catch_up(job, now);
   const Id id = ++last_id_;
   Batch& batch = batches_[id] = {.id = id, .job = &job, .read = std::move(read)};
   const std::vector<Piece>& pieces = batch.read.pieces;
@@ -44,10 +31,8 @@ void PieceFetches::read(Job& job, PieceRead read, Nanos now) {
   }
   job.load.awaited_piece_bytes += batch.load_bytes;
   batch.lane = job.load.lane(node_.options.single_reads);
-  const PieceReader& cache = job.pieces.cache.reader();
-  batch.looks_again = batch.lane == Lane::kDemand || job.pieces.ahead_bytes != 0 ||
-                      !job.pieces.hints.empty() ||
-                      cache.holds(cache.view(first.region), first.piece, false);
+  batch.looks_again =
+      batch.lane == Lane::kDemand || job.pieces.ahead_bytes != 0 || !job.pieces.hints.empty();
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
   resume(batch, now);
 }

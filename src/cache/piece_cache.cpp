@@ -18,6 +18,19 @@ constexpr std::size_t kCrowdedBucket = 7;
 PieceCache::PieceCache(const PieceLayout& layout, const PieceMemory& memory)
     : layout_(layout), reader_(layout, memory), first_(layout.page_bytes()) {}
 
+bool PieceCache::wants(RegionId region, Piece piece) {
+  if (!is_full_) return true;
+  const PieceDoor::Verdict verdict = door_->judge(PieceReader::hash(region, piece));
+  if (verdict == PieceDoor::Verdict::kCameBack) regret_bytes_ += record_bytes(piece.length);
+  return verdict != PieceDoor::Verdict::kRefused;
+}
+
+void PieceCache::fit_door() {
+  if (!door_ || records_ > 2 * door_->pieces() || 2 * records_ < door_->pieces()) {
+    door_.emplace(records_);
+  }
+}
+
 Position PieceCache::add(const PieceHeader& header, Bytes data, Borrow borrow) {
   const std::size_t size = record_bytes(data.size());
   if (records_ >= buckets_ * kCrowdedBucket) fit_index(size);
@@ -53,6 +66,9 @@ bool PieceCache::make_room(std::size_t bytes, Borrow borrow) {
     std::optional<Page> page = borrow();
     const bool is_borrowed = page.has_value();
     if (!page && begin_ + layout_.page_bytes() > head_) return false;
+    is_full_ = !page && tail_ < head_ &&
+               tail_ >= reader_.floor(PieceReader::header_at(reader_.address(tail_)).region);
+    if (is_full_) fit_door();
     if (!page) page = reclaim_page();
     reader_.page_at(end_).store(*page, std::memory_order_relaxed);
     if (is_borrowed) expect_page(end_);
@@ -86,6 +102,7 @@ Page PieceCache::reclaim_page() {
   }
   tail_ = std::max(tail_, begin_);
   head_ = std::max(head_, begin_);
+  reader_.state_->going.store(tail_ + (head_ - tail_) / 8, std::memory_order_relaxed);
   // A reader that sees the page used again sees the new tail.
   reader_.state_->tail.store(tail_, std::memory_order_release);
   std::atomic_thread_fence(std::memory_order_release);

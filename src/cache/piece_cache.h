@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/expect.h"
+#include "cache/piece_door.h"
 #include "cache/piece_reader.h"
 
 namespace ff {
@@ -24,6 +25,11 @@ class PieceCache {
   [[nodiscard]] const PieceReader& reader() const { return reader_; }
   [[nodiscard]] std::size_t pages() const { return (end_ - begin_) / layout_.page_bytes(); }
 
+  // Whether a piece that missed is worth adding. Ask once for each miss.
+  bool wants(RegionId region, Piece piece);
+  void expect_asking(RegionId region, Piece piece) const {
+    if (is_full_) door_->expect(PieceReader::hash(region, piece));
+  }
   // Starts loading what adding this piece will need.
   void expect(RegionId region, Piece piece) const {
     expect_write(&reader_.bucket(buckets_, PieceReader::hash(region, piece)));
@@ -52,7 +58,7 @@ class PieceCache {
   void unmark(Position position) { set_marks(position, marks(position) - 1); }
   // Whether the tail is about to pass it.
   [[nodiscard]] bool is_next_to_go(Position position) const {
-    return position < tail_ + (tail_ == first_ ? 0 : (head_ - tail_) / 8);
+    return position < std::max(tail_, reader_.going());
   }
 
  private:
@@ -69,6 +75,7 @@ class PieceCache {
   Position append(const PieceHeader& header, const std::byte* data, std::uint8_t mark_count);
   // True if the piece had lately been evicted.
   bool index(const PieceHeader& header, Position position);
+  void fit_door();
   void fit_index(std::size_t record_size);
   [[nodiscard]] std::uint8_t marks(Position position) const {
     return std::min(reader_.mark(position).load(std::memory_order_relaxed), kMostMarks);
@@ -88,6 +95,8 @@ class PieceCache {
   Position end_ = first_;
   std::size_t records_ = 0;
   std::uint32_t buckets_ = 0;
+  bool is_full_ = false;  // Its newest page cost it a live record.
+  std::optional<PieceDoor> door_;
   std::uint64_t invalidations_ = 0;
   std::size_t regret_bytes_ = 0;
   std::size_t rescue_budget_bytes_ = 0;

@@ -29,6 +29,7 @@ constexpr std::size_t record_bytes(std::size_t length) {
 
 struct PieceLogState {
   std::atomic<Position> tail;
+  std::atomic<Position> going;         // The tail is about to pass the records below this.
   std::atomic<std::uint32_t> buckets;  // How many of the index's are in use. 0 at first.
   // Regions share these by their ids' low bits.
   alignas(kCacheLine) std::array<std::atomic<Position>, 256> region_floors;
@@ -67,11 +68,12 @@ class PieceLayout {
   [[nodiscard]] std::size_t marks() const {
     return std::max<std::size_t>(ring_pages_ * page_bytes_ / kLeastPieceBytes, 1);
   }
-  // Enough for a cache full of such records. Few buckets overflow with five to each.
+  // Enough for a cache full of such records. A full bucket costs a second wait for memory: one in
+  // 40 is with 3.5 records to each, and one in 6 with the 5 that bound the index of short ones.
   [[nodiscard]] std::uint32_t buckets_for(std::size_t record_size) const {
-    const std::size_t records =
-        capacity_bytes() / std::max(record_size, record_bytes(kLeastPieceBytes));
-    return static_cast<std::uint32_t>(records / 5 + 1);
+    const std::size_t bytes_each =
+        std::max(7 * record_size / 2, 5 * record_bytes(kLeastPieceBytes));
+    return static_cast<std::uint32_t>(capacity_bytes() / bytes_each + 1);
   }
 
   // After the block cache come a PieceLogState, the numbers of the log's pages, the index and the

@@ -30,6 +30,8 @@ class PieceReader {
         stamps_(reinterpret_cast<BlockStamp*>(memory.cache + layout.stamps_offset())),
         page_shift_(std::countr_zero(layout.page_bytes())),
         ring_mask_(layout.ring_pages() - 1),
+        most_bytes_((layout.ring_pages() + 1) * layout.page_bytes()),
+        most_numbers_(std::min<std::size_t>(most_bytes_ / sizeof(PieceHeader), ~0U)),
         stamp_mask_(layout.stamps() - 1),
         mark_mask_(layout.marks() - 1) {}
 
@@ -46,17 +48,33 @@ class PieceReader {
                     floor_of(region).load(std::memory_order_acquire));
   }
 
+  [[nodiscard]] Position going() const { return state_->going.load(std::memory_order_relaxed); }
+
   void expect(const View& view, std::uint64_t hash) const {
     expect_read(&bucket(view.buckets, hash));
   }
   // Where the piece probably is, or kNoPosition.
   [[nodiscard]] Position find(const View& view, std::uint64_t hash) const {
-    const std::uint32_t first = first_bucket(view.buckets, hash);
-    std::uint64_t found = match(index_[first], hash);
-    if (found == 0 && is_all_live(index_[first], view)) {
-      found = match(index_[other_bucket(view.buckets, first, hash)], hash);
-    }
-    return is_live(found, view) ? view.floor + distance(view.floor, found) : kNoPosition;
+    const Position position = find_first(view, hash);
+    return position == kNoPosition && may_have_moved(view, hash) ? find_moved(view, hash)
+                                                                 : position;
+  }
+  // Its steps, for a group. The first finds nearly all, and has no branch.
+  [[nodiscard]] Position find_first(const View& view, std::uint64_t hash) const {
+    return find_in(bucket(view.buckets, hash), view, hash);
+  }
+  [[nodiscard]] bool may_have_moved(const View& view, std::uint64_t hash) const {
+    const Words floor = Words{} + static_cast<std::uint32_t>(view.floor / sizeof(PieceHeader));
+    const auto [low, high] = halves(bucket(view.buckets, hash));
+    const auto is_dead = [&](int part) {
+      return (high[part] == 0) | (low[part] - floor > most_numbers_);
+    };
+    if (fold(is_dead(0) | is_dead(1)) != 0) return false;
+    expect_read(&second_bucket(view.buckets, hash));
+    return true;
+  }
+  [[nodiscard]] Position find_moved(const View& view, std::uint64_t hash) const {
+    return find_in(second_bucket(view.buckets, hash), view, hash);
   }
 
   // Whether a read would probably hit.
@@ -72,6 +90,7 @@ class PieceReader {
     Position position;
     const std::byte* start;
   };
+  void expect_page_of(Position position) const { expect_read(&page_at(position)); }
   [[nodiscard]] Record locate(Position position) const { return {position, address(position)}; }
   void expect(Record record, std::size_t length) const {
     expect_bytes(
@@ -123,24 +142,37 @@ class PieceReader {
     return ((cell - from / sizeof(PieceHeader)) & kNumberMask) * sizeof(PieceHeader);
   }
 
-  [[nodiscard]] bool is_live(std::uint64_t cell, const View& view) const {
-    return cell != 0 && distance(view.floor, cell) >> page_shift_ <= ring_mask_ + 1;
+  // A bucket's cells are compared four at a time. They are read loosely for that, so the outcome is
+  // only a guess.
+  using Words [[gnu::vector_size(16)]] = std::uint32_t;
+  struct Halves {
+    std::array<Words, 2> low;
+    std::array<Words, 2> high;
+  };
+  [[gnu::no_sanitize("thread")]] static Halves halves(const PieceBucket& bucket) {
+    using Aliased [[gnu::may_alias]] = Words;
+    const auto* pairs = reinterpret_cast<const Aliased*>(&bucket);
+    return {{__builtin_shufflevector(pairs[0], pairs[1], 0, 2, 4, 6),
+             __builtin_shufflevector(pairs[2], pairs[3], 0, 2, 4, 6)},
+            {__builtin_shufflevector(pairs[0], pairs[1], 1, 3, 5, 7),
+             __builtin_shufflevector(pairs[2], pairs[3], 1, 3, 5, 7)}};
   }
-  [[nodiscard]] bool is_all_live(const PieceBucket& bucket, const View& view) const {
-    bool is_all = true;
-#pragma GCC unroll 8
-    for (const auto& cell : bucket.cells)
-      is_all &= is_live(cell.load(std::memory_order_relaxed), view);
-    return is_all;
+  static std::uint32_t fold(auto words) {
+    words |= __builtin_shufflevector(words, words, 2, 3, 0, 1);
+    return (words | __builtin_shufflevector(words, words, 1, 0, 3, 2))[0];
   }
-  static std::uint64_t match(const PieceBucket& bucket, std::uint64_t hash) {
-    std::uint64_t found = 0;
-#pragma GCC unroll 8
-    for (const auto& each : bucket.cells) {
-      const std::uint64_t cell = each.load(std::memory_order_acquire);
-      found = (cell ^ hash) <= kNumberMask ? cell : found;
-    }
-    return found;
+  [[nodiscard]] Position find_in(const PieceBucket& bucket, const View& view,
+                                 std::uint64_t hash) const {
+    const auto high = halves(bucket).high;
+    const auto has_tag = [&](int part) {
+      return high[part] >> (kTagShift - 32) == static_cast<std::uint32_t>(hash >> kTagShift);
+    };
+    const std::uint32_t at =
+        fold((has_tag(0) & Words{0, 1, 2, 3}) | (has_tag(1) & Words{4, 5, 6, 7}));
+    const std::uint64_t cell = bucket.cells[at].load(std::memory_order_acquire);
+    const std::uint64_t ahead = distance(view.floor, cell);
+    const bool is_found = ((cell ^ hash) <= kNumberMask) & (ahead <= most_bytes_);
+    return (view.floor + ahead) & -Position{is_found};
   }
 
   static std::uint32_t first_bucket(std::uint32_t buckets, std::uint64_t hash) {
@@ -153,6 +185,9 @@ class PieceReader {
   }
   [[nodiscard]] PieceBucket& bucket(std::uint32_t buckets, std::uint64_t hash) const {
     return index_[first_bucket(buckets, hash)];
+  }
+  [[nodiscard]] const PieceBucket& second_bucket(std::uint32_t buckets, std::uint64_t hash) const {
+    return index_[other_bucket(buckets, first_bucket(buckets, hash), hash)];
   }
   [[nodiscard]] std::atomic<Position>& floor_of(RegionId region) const {
     return state_->region_floors[region % state_->region_floors.size()];
@@ -203,6 +238,9 @@ class PieceReader {
   BlockStamp* stamps_;
   int page_shift_;
   std::size_t ring_mask_;
+  // How far a live record can be from the floor.
+  std::size_t most_bytes_;
+  std::uint32_t most_numbers_;
   std::size_t stamp_mask_;
   std::size_t mark_mask_;
 };

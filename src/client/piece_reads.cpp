@@ -1,5 +1,6 @@
 #include "client/piece_reads.h"
 
+#include "base/bits.h"
 #include "base/clock.h"
 #include "base/expect.h"
 
@@ -21,7 +22,8 @@ constexpr std::size_t kMostObservedRanges = 8;
 struct Part {
   Piece piece;
   std::uint64_t at;  // In the output.
-  // First the piece's hash. Then its position in the log if it hit, and else in the answer.
+  // First the piece's hash. Then its position in the log if it hit, or in the answer once asked
+  // for.
   std::uint64_t position;
   std::uint16_t skip;  // Bytes of the piece before it.
   std::uint16_t size;
@@ -49,8 +51,8 @@ struct Scratch {
   std::vector<std::uint16_t> repeats;  // A hash table of the open leg's parts, each plus one.
 };
 
-// Takes ranges through the index a group at a time. One group's buckets load while the group before
-// it is sorted into hits and misses.
+// Takes ranges through the index a group at a time. One group's buckets load while the groups
+// before it are sorted into hits and misses.
 class LookUp {
  public:
   LookUp(const Cursor& cursor, const RegionHandle& region, Numbers offsets, std::size_t length)
@@ -61,29 +63,41 @@ class LookUp {
         offsets_(offsets),
         length_(length) {
     start_group();
+    start_group();
   }
 
   [[nodiscard]] bool is_done() const { return sizes_[turn_] == 0; }
   // Puts the next group's likely hits at `hits`, which it moves on, and returns its misses.
   std::span<const Part> next(Part*& hits) {
     const auto group = std::span(groups_[turn_]).first(sizes_[turn_]);
-    turn_ ^= 1;
+    turn_ = (turn_ + 1) % groups_.size();
     if (started_ % kRangesPerView == 0) view_ = cache_.view(view_.region);
+    const PieceReader cache = cache_;  // Copies, which stay in registers across stores.
+    const PieceReader::View view = view_;
+    std::array<Position, kGroupParts> positions;
+    const std::uint64_t all = first_bits(group.size());
+    std::uint64_t found = bits_where(all, [&](int at) {
+      return (positions[at] = cache.find_first(view, group[at].position)) != kNoPosition;
+    });
+    const std::uint64_t moved = bits_where(
+        all & ~found, [&](int at) { return cache.may_have_moved(view, group[at].position); });
     start_group();
-    for (Part& part : group) part.position = cache_.find(view_, part.position);
+    found |= bits_where(moved, [&](int at) {
+      return (positions[at] = cache.find_moved(view, group[at].position)) != kNoPosition;
+    });
     if (may_be_written_) {
-      for (Part& part : group) {
-        if (cache_.is_invalidated(part.position, key(part))) part.position = kNoPosition;
-      }
+      found = bits_where(
+          found, [&](int at) { return !cache.is_invalidated(positions[at], key(group[at])); });
     }
+    Part* hit = hits;
+    for_each_bit(found, [&](int at) {
+      *hit = group[at];
+      hit++->position = positions[at];
+      cache.expect_page_of(positions[at]);
+    });
+    hits = hit;
     Part* miss = group.data();
-    for (const Part& part : group) {
-      if (part.position == kNoPosition) {
-        *miss++ = part;
-      } else {
-        *hits++ = part;
-      }
-    }
+    for_each_bit(all & ~found, [&](int at) { *miss++ = group[at]; });
     const std::span misses(group.data(), miss);
     if (!blocks_.is_empty()) {
       for (const Part& part : misses) blocks_.expect(key(part));
@@ -95,16 +109,19 @@ class LookUp {
   [[nodiscard]] BlockKey key(const Part& part) const { return {view_.region, part.piece.block}; }
 
   void start_group() {
-    Part* end = groups_[turn_].data();
+    const std::size_t number = groups_started_++ % groups_.size();
+    Part* end = groups_[number].data();
     const std::size_t length = length_;
-    const RegionId region = view_.region;
+    const PieceReader cache = cache_;
+    const PieceReader::View view = view_;
     const Numbers offsets =
         offsets_.subspan(started_, std::min(kGroupRanges, offsets_.size() - started_));
     std::uint64_t at = std::exchange(started_, started_ + offsets.size()) * length;
     const auto add = [&](Piece piece, std::size_t skip, std::size_t size) {
       end->piece = piece;
       end->at = std::exchange(at, at + size);
-      end->position = PieceReader::hash(region, piece);
+      end->position = PieceReader::hash(view.region, piece);
+      cache.expect(view, end->position);
       end->skip = skip;
       end++->size = size;
     };
@@ -116,9 +133,8 @@ class LookUp {
       add(first, skip, size);
       if (size < length) add(first_piece({span.begin + first.length, span.end}), 0, length - size);
     }
-    const std::span group(groups_[turn_].data(), end);
-    sizes_[turn_] = group.size();
-    for (const Part& part : group) cache_.expect(view_, part.position);
+    const std::span group(groups_[number].data(), end);
+    sizes_[number] = group.size();
     if (!may_be_written_) return;
     for (const Part& part : group) cache_.expect(key(part));
   }
@@ -130,8 +146,9 @@ class LookUp {
   const Numbers offsets_;
   const std::size_t length_;
   std::size_t started_ = 0;
-  std::array<std::array<Part, kGroupParts>, 2> groups_;
-  std::array<std::size_t, 2> sizes_{};
+  std::array<std::array<Part, kGroupParts>, 4> groups_;
+  std::array<std::size_t, 4> sizes_{};
+  std::size_t groups_started_ = 0;
   std::size_t turn_ = 0;
 };
 
@@ -161,7 +178,8 @@ class Gather {
     fetching_ = fetching;
     deadline_ = deadline;
     is_observed_ = offsets.size() <= kMostObservedRanges || cursor_.is_tracing();
-    table_size_ = std::bit_ceil(4 * std::min(2 * offsets.size(), kSlotPieces));
+    table_size_ =
+        std::bit_ceil(4 * std::min({2 * offsets.size(), kSlotPieces, 2 * kSlotBytes / length_}));
     for (LookUp look_up(cursor_, *region_, offsets, length_); !look_up.is_done();) {
       for (const Part& part : look_up.next(hits_end_)) miss(part);
       if (hits_end_ >= &scratch_.hits[kMostWaitingHits]) copy_hits();
@@ -182,13 +200,14 @@ class Gather {
   void miss(Part part) {
     if (fetching_ == Fetching::kNone || has_block(cursor_, key(part)))
       return left_.push_back(part.at / length_);
-    if (is_open_ && (leg(next_).parts.size() == kSlotPieces ||
-                     leg(next_).bytes + part.piece.length > kSlotBytes)) {
+    if (open_ != nullptr &&
+        (open_->parts.size() == kSlotPieces || open_->pieces.size() == table_size_ / 2 ||
+         open_->bytes + part.piece.length > kSlotBytes)) {
       send();
     }
-    if (!is_open_ && !open()) return left_.push_back(part.at / length_);
-    Leg& open_leg = leg(next_);
-    std::size_t cell = PieceReader::hash(0, part.piece);
+    if (open_ == nullptr && !open()) return left_.push_back(part.at / length_);
+    Leg& open_leg = *open_;
+    std::size_t cell = part.position;
     while (const std::uint16_t other = scratch_.repeats[cell &= table_size_ - 1]) {
       if (open_leg.parts[other - 1].piece == part.piece) break;
       ++cell;
@@ -211,17 +230,17 @@ class Gather {
       if (oldest_ == next_) return false;
       receive();
     }
-    Leg& open_leg = leg(next_);
-    open_leg.pieces.clear();
-    open_leg.parts.clear();
-    open_leg.bytes = 0;
+    open_ = &leg(next_);
+    open_->pieces.clear();
+    open_->parts.clear();
+    open_->bytes = 0;
     scratch_.repeats.assign(table_size_, 0);
-    return is_open_ = true;
+    return true;
   }
 
   void send() {
-    if (!std::exchange(is_open_, false)) return;
-    Leg& full = leg(next_);
+    if (open_ == nullptr) return;
+    Leg& full = *std::exchange(open_, nullptr);
     if (!is_observed_) cursor_.count_reads(full.parts.size(), full.parts.size());
     full.ticket = cursor_.start_pieces(region_, full.pieces);
     if (next_++ == 0) deadline_ = std::min(deadline_, cursor_.deadline(full.ticket));
@@ -251,8 +270,23 @@ class Gather {
     deadline_ = clock_now() + cursor_.timeout_ns();
   }
 
-  // All are copied, and then all are checked, for one reading of the clock.
   void copy_hits() {
+    try_hits(false);
+    if (hits_end_ != scratch_.hits.data()) try_hits(true);
+  }
+
+  // The agent moves the records that are read most, and may have moved this one since its lookup.
+  void look_again(Part hit, bool is_last_try) {
+    const PieceReader& cache = cursor_.agent().pieces();
+    const std::uint64_t hash = PieceReader::hash(region_->id, hit.piece);
+    const Position position = is_last_try ? kNoPosition : cache.find(cache.view(region_->id), hash);
+    const bool has_moved = position > hit.position;
+    hit.position = has_moved ? position : hash;
+    has_moved ? void(*hits_end_++ = hit) : miss(hit);
+  }
+
+  // All are copied, and then all are checked, for one reading of the clock.
+  void try_hits(bool is_last_try) {
     // These are copies, which the compiler can keep in registers across stores.
     const PieceReader cache = cursor_.agent().pieces();
     const RegionId region = region_->id;
@@ -286,7 +320,7 @@ class Gather {
       if (hit.position < floor ||
           !cache.is_current(hit.position, key(hit), hit.lessors, cursor_.agent().leases(), now) ||
           cursor_.agent().is_retired()) {
-        miss(hit);
+        look_again(hit, is_last_try);
       } else if (is_observed_) {
         cursor_.observe(EventKind::kHit, *region_, key(hit));
       } else {
@@ -311,7 +345,7 @@ class Gather {
   // Legs before next_ have been sent, and those before oldest_ received.
   std::size_t oldest_ = 0;
   std::size_t next_ = 0;
-  bool is_open_ = false;
+  Leg* open_ = nullptr;  // The next, once it has parts.
   Nanos deadline_ = 0;
   std::size_t moved_bytes_ = 0;
   std::vector<std::size_t> left_;
@@ -336,9 +370,16 @@ void hint_pieces(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Nu
                  std::size_t length) {
   std::vector<Piece> absent;
   std::array<Part, kGroupParts> hits;
+  const PieceReader& cache = cursor.agent().pieces();
+  const Position going = cache.going();
   for (LookUp look_up(cursor, *region, offsets, length); !look_up.is_done();) {
-    for (Part* end = hits.data(); const Part& part : look_up.next(end)) {
+    Part* end = hits.data();
+    for (const Part& part : look_up.next(end)) {
       if (!has_block(cursor, {region->id, part.piece.block})) absent.push_back(part.piece);
+    }
+    // One that went before it was read would cost its whole batch a round trip.
+    for (const Part& hit : std::span(hits.data(), end)) {
+      if (hit.position < going) cache.note_use(hit.position);
     }
   }
   cursor.hint_pieces(region, absent);

@@ -60,6 +60,24 @@ class PieceCacheTest : public testing::Test {
     return count;
   }
 
+  struct Traffic {
+    std::size_t misses = 0;
+    std::size_t added = 0;
+  };
+  // Reads rows as a job does, whose agent adds those misses that the cache wants.
+  Traffic read_rows(std::size_t count, absl::FunctionRef<std::uint32_t()> next_row) {
+    Traffic traffic;
+    while (count-- > 0) {
+      const Piece piece{next_row(), 0, 64};
+      if (read(piece)) continue;
+      ++traffic.misses;
+      if (!cache.wants(kRegion, piece)) continue;
+      ++traffic.added;
+      add(piece);
+    }
+    return traffic;
+  }
+
   PieceLayout layout{CacheLayout(kPages)};
   MemoryMap pages{layout.cache_bytes()};
   std::vector<PieceMark> marks = std::vector<PieceMark>(layout.marks());
@@ -117,6 +135,26 @@ TEST_F(PieceCacheTest, KeepsPiecesThatAreReadThroughAFloodOfOthers) {
     if (block % 1000 == 200) count_cached(200, 256);
   }
   EXPECT_GT(count_cached(200, 256), 170);
+}
+
+TEST_F(PieceCacheTest, WantsEveryMissUntilItIsFullAndThenFewOfAUniformReader) {
+  constexpr std::uint32_t kFit = kPages * kBlockBytes / record_bytes(64);
+  Random random(1);
+  const auto uniform = [&] { return random.below(10 * kFit); };
+  const Traffic filling = read_rows(kFit, uniform);
+  EXPECT_EQ(filling.added, filling.misses);
+  read_rows(kFit, uniform);
+  const Traffic full = read_rows(10 * kFit, uniform);
+  EXPECT_LT(full.added, full.misses / 20);
+  EXPECT_LT(full.misses, 10 * kFit * 91 / 100);
+}
+
+TEST_F(PieceCacheTest, AFullCacheLearnsANewWorkingSetInAboutOneMissEach) {
+  constexpr std::uint32_t kFit = kPages * kBlockBytes / record_bytes(64);
+  constexpr std::uint32_t kSet = kFit / 2;
+  Random random(1);
+  read_rows(4 * kFit, [&] { return kSet + random.below(10 * kFit); });
+  EXPECT_LT(read_rows(20 * kSet, [&] { return random.below(kSet); }).misses, kSet * 3 / 2);
 }
 
 TEST_F(PieceCacheTest, MovingAPieceDoesNotReviveIt) {

@@ -107,7 +107,8 @@ void compare(const Settings& settings, const Stores& stores, const RowProgram& p
                settings.stores[i], each(result.totals_ns[result.totals_ns.size() / 2]),
                each(result.totals_ns.front()), each(result.totals_ns.back()),
                static_cast<double>(result.wire_bytes) / reads,
-               result.batch_ns.quantile(0.5) / kMicrosecond, result.batch_ns.quantile(0.99) / kMicrosecond, result.batch_ns.max() / kMicrosecond);
+               result.batch_ns.quantile(0.5) / kMicrosecond,
+               result.batch_ns.quantile(0.99) / kMicrosecond, result.batch_ns.max() / kMicrosecond);
   }
   std::fflush(stdout);
 }
