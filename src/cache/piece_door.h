@@ -32,7 +32,7 @@ class PieceDoor {
   static constexpr std::size_t kPiecesPerTag = 4;  // As for regrets: see PageShare.
   // These are never let in at once, so they always show how many would come back.
   static constexpr std::uint64_t kSampledPart = 16;
-  static constexpr float kSamples = 128;
+  static constexpr float kSamples = 32;
   // A working set that just fits gives 0.2.
   static constexpr float kManyReturning = 0.15F;
 
