@@ -20,12 +20,11 @@ They have three traps.
   gives the same event as `MADV_DONTNEED`, so of a page evicted just after it, nobody can say whether its bytes are old or newly written. I looked for a
   way to decide afterwards, by counters or by probing for `EAGAIN`, and each left a window. So the filler and the evictor work inside a gate, which the pager
   closes to read. I had guessed that it would add 15% to a fault. It is within the noise.
-- **The evictor's own drops are events too**, with no thread's name. It marks each page first, and the pager takes one event for each mark. Matching
-  whole ranges would lose data when the program drops a part of the same range.
+- **The evictor's own calls are events too**, with no thread's name. Its drops needed a mark on each page. Its moves, which replaced them, are known by where they go.
 - **While an event is unread, every fill fails with `EAGAIN`.**
 
 `UFFDIO_MOVE` (Linux 6.8) evicts with no event, and refuses a page that the kernel holds, which mends io_uring's registered buffers. It also refuses a page that
-is shared since a fork, so the evictor unshares once and tries again. Older kernels, and read-only pages, keep the old way. There `VmPin` says only that some
+is shared since a fork, so the evictor unshares once and tries again. Older kernels, and read-only pages, go [another way](#evicting-without-uffdio_move). There `VmPin` says only that some
 page is held, so none is evicted meanwhile.
 
 Seconds for three runs on 12 cores, beside other work, at a quarter local. A seccomp filter stands for the older kernel:
@@ -41,12 +40,43 @@ Seconds for three runs on 12 cores, beside other work, at a quarter local. A sec
 
 I had put the threefold cost down to the evictor's waits. It was prefetches being thrown away.
 
-What is left open: when dropping, a direct `MAP_FIXED` can replace a page between the evictor's last check and its `madvise`. That call can't be inside
-the gate, since it waits for the pager to read. The library's own `mmap` waits for the evictor first. And pages that stay after a direct `MADV_FREE` are no longer counted.
+Pages that stay after a direct `MADV_FREE` are no longer counted.
 
-That race is reachable: with the older kernel's filter, `direct_moves` read wrong bytes after its `MREMAP_FIXED` over pages under eviction in 2 of 82 runs,
-on 20 cores at a load of about 70. Holding the caller back would not mend that one, since `mremap` moves the pages before it reports. Evicting with
-`MREMAP_DONTUNMAP` would destroy nothing, but a new mapping is not watched, so its pages could be read while they were away. It was not built.
+## Evicting without `UFFDIO_MOVE`
+
+The evictor protected a page, copied it, checked that it was still wanted, and dropped it. A direct `MAP_FIXED` or `MREMAP_FIXED` between the last two steps lost the
+*new* pages. That failed 2 of 82 loaded runs of `direct_moves`. Six threads that replace pages as they leave failed 8 of 8. `changes_at_eviction` fails every time: a seccomp
+listener holds the evictor's call while the program makes its own.
+
+No check can mend that. Private memory can be dropped only by address, and no such call takes a condition. These were weighed by reading the kernel, and only the last was built.
+
+| option | verdict |
+|---|---|
+| A seccomp listener that asks the pager before each such call | Exact. But without `CAP_SYS_ADMIN` it needs `no_new_privs`, so `sudo` in any descendant breaks, and a signal makes `munmap` fail with `EINTR`. |
+| Syscall user dispatch | It traps the loader and libgomp too, and kills a thread that has blocked `SIGSYS`. |
+| Stop every thread, by a signal or ptrace | `epoll_wait` fails with `EINTR`, and a thread in a fault inside a system call doesn't stop. |
+| A shared file, whose holes are punched by offset | Exact, but a child would share its parent's pages, and `MADV_FREE` and `MADV_WIPEONFORK` would fail. |
+| `MADV_FREE`, a check, then `MADV_PAGEOUT`; a wrong page is dirtied again | Wrong only if the kernel reclaims the page in between, which is just when far memory is wanted. |
+| Drop, and keep the program's call waiting meanwhile | `mremap` moves its pages before it waits, and the drop's own event can't be read without letting the others go. |
+| **Move them away with `MREMAP_DONTUNMAP`, look, and undo a mistake** | Chosen. It destroys nothing, and acts *before* it reports. |
+
+The evictor write-protects the pages from inside the gate, which fails if any change is unread, and moves them to its *annex* without leaving it. So any call of the program's
+that came in between is still waiting, and there are three outcomes.
+
+| the annex holds | how that is known | then |
+|---|---|---|
+| a mapping that isn't watched | The move returns, with no event. | It is moved back, before the program's call returns. |
+| the pages that were meant | The move waits for the pager, and `pagemap` shows them protected. | They are stored. |
+| other far pages, just moved there | The same, but unprotected. | They are owed at that place, like any far page that was moved. |
+
+- The pager may read only when the evictor's move waits, and can't peek. It asks a second userfaultfd to watch the annex: `EBUSY` says that the first one does.
+  It then acts on nothing that it reads until the evictor has looked.
+- The bytes can't tell the last two outcomes apart: untouched pages moved over the old ones look the same as equal pages that went astray. A page that is moved while it is protected is unprotected before the gate opens, so that no old mark is left.
+- Waiting holds only the caller. Another thread's `mmap` could land in a hole that is still being made, so the arena now lies 60 TiB below where Linux puts mappings.
+- The move unlocks a mapping, where a drop was refused. The evictor looks for a lock after protecting, which holds back a later `mlock`, and locks again if one came.
+
+Without the first row's undo, the third's, or the new lock, the new cases fail. What is left is a thread that uses pages *while* another's direct call replaces them with
+ordinary memory: it may see zeros for a moment. The library's own `mmap` and `mremap` first wait for the evictor.
 
 ## Holes
 

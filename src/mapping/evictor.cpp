@@ -35,6 +35,10 @@ Note receive_answer(const FileDescriptor& link) {
   return *note;
 }
 
+Userfault::Scope scope_for(const Evictor::Options& options) {
+  return options.transparent ? Userfault::Scope::kSystemCalls : Userfault::Scope::kWhatIsAllowed;
+}
+
 }  // namespace
 
 void die_of_lost_memory(std::string_view reason, int stream) {
@@ -52,10 +56,10 @@ Evictor::Evictor(FileDescriptor link, std::span<std::byte> memory, const Options
     : link_(std::move(link)),
       memory_(memory),
       options_(options),
-      userfault_(Userfault::open(options.transparent ? Userfault::Scope::kSystemCalls
-                                                     : Userfault::Scope::kWhatIsAllowed,
-                                 options.writable),
-                 reinterpret_cast<std::uintptr_t>(memory.data())) {
+      userfault_(
+          Userfault::open(scope_for(options), options.writable ? Userfault::Reports::kAllChanges
+                                                               : Userfault::Reports::kAllButDrops),
+          reinterpret_cast<std::uintptr_t>(memory.data())) {
   const FileDescriptor shared(check_system(::memfd_create("fairfetch", MFD_CLOEXEC), "memfd"));
   // The pager gives it its size, which a limit on this process's files might forbid.
   exchange_ = map_exchange(shared);
@@ -64,11 +68,14 @@ Evictor::Evictor(FileDescriptor link, std::span<std::byte> memory, const Options
       Extractor::Parts{memory, options.writable, userfault_, exchange(), link_, lifeline_});
 
   FileDescriptor far_end = options.transparent ? lifeline_.connect() : FileDescriptor();
-  const std::array descriptors{userfault_.descriptor(), shared.get(), far_end.get()};
+  const FileDescriptor witness =
+      Userfault::open(scope_for(options), Userfault::Reports::kNoChanges);
+  const std::array descriptors{userfault_.descriptor(), shared.get(), witness.get(), far_end.get()};
   const Note hello{.kind = Note::Kind::kHello,
-                   .descriptors = options.transparent ? 3U : 2U,
+                   .descriptors = options.transparent ? 4U : 3U,
                    .base = userfault_.address(0),
                    .staging = extractor_->staging(),
+                   .annex = extractor_->annex().address(),
                    .count = static_cast<std::uint32_t>(memory.size() / kBlockBytes - 1)};
   const bool is_sent = send_note(link_, hello, std::span(descriptors).first(hello.descriptors));
   if (!options.transparent) {
@@ -159,6 +166,7 @@ void Evictor::run() try {
   const bool is_ready = !options_.transparent || hide_descriptors();
   if (is_ready) {
     lifeline_.disarm();
+    extractor_->annex().open();
     exchange().evictor_thread = ::gettid();
   }
   stage_ = is_ready ? Stage::kRunning : Stage::kFailed;

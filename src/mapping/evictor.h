@@ -29,7 +29,7 @@ class Evictor {
     bool transparent = false;
   };
   // How many descriptors the constructor needs, besides the link.
-  static constexpr std::size_t kDescriptors = 4;
+  static constexpr std::size_t kDescriptors = 5;
 
   // The last page of `memory` becomes the doorbell, and must be readable.
   Evictor(FileDescriptor link, std::span<std::byte> memory, const Options& options);

@@ -28,8 +28,8 @@ struct Note {
     kFork,
     kForkReady,
     kForked,
-    // Gives `base` and `count` pages. It carries the userfaultfd, the Exchange and, from another
-    // process, a Lifeline's far end.
+    // Gives `base` and `count` pages. It carries the userfaultfd, the Exchange, a userfaultfd that
+    // watches nothing and, from another process, a Lifeline's far end.
     kHello,
     kWelcome,  // Gives the pager's number for the process, as `space`.
     kEvict,    // Copy the `count` `pages` into Exchange::batches[batch], and drop them.
@@ -42,6 +42,7 @@ struct Note {
   std::uint32_t descriptors = 0;  // How many it was sent with.
   std::uint64_t base = 0;
   std::uint64_t staging = 0;  // Of kHello: the address of the Extractor's own pages.
+  std::uint64_t annex = 0;    // And that of its Annex.
   std::uint64_t fingerprint_seed = 0;
   std::uint32_t batch = 0;
   std::uint32_t count = 0;
@@ -62,13 +63,22 @@ enum class Request : std::uint8_t {
   kLeave,  // After kGather: close the link.
 };
 
-// How far the eviction of a page has come. It changes only inside the gate, or while that is
-// closed.
+// How far the eviction of a page has come. The pager changes it only while the gate is closed, and
+// the evictor inside the gate or during a Take.
 enum class Slot : std::uint8_t {
   kWanted,
-  kDropping,   // As kTaken, and the next report that it was dropped is the evictor's doing.
   kTaken,      // Its bytes are in the batch.
+  kStray,      // Those of another page are, which the program was moving to its place.
   kCancelled,  // The program has dropped, unmapped or moved it.
+};
+
+// The evictor moves pages to its Annex from inside the gate, so any call of the program's that has
+// changed them meanwhile is still waiting. But the move itself may wait to be read of.
+enum class Take : std::uint8_t {
+  kNone,
+  kMoving,
+  // The pager has seen it wait, and has left the gate for it. It reads, but acts on nothing.
+  kLooking,
 };
 
 struct Exchange {
@@ -76,6 +86,7 @@ struct Exchange {
 
   std::atomic<std::uint32_t> evictor_thread;  // Zero until it runs.
   Gate gate;
+  std::atomic<Take> take;
 
   // A program may close any descriptor, so its own threads hold none. To make a request, one fills
   // these in and touches the doorbell: the page after the last.

@@ -42,14 +42,15 @@ Extractor::Extractor(const Parts& parts) : parts_(parts) {
 }
 
 void Extractor::evict(Note& order) const {
-  if (parts_.writable) move_out(order);
-  copy_and_drop(order);
+  order.kind = Note::Kind::kEvicted;
+  if (!parts_.writable) return drop_sealed(order);
+  move_out(order);
+  remap_out(order);
   const Exchange::Batch& out = parts_.exchange.batches[order.batch];
-  for (std::size_t i = 0; i < order.count && parts_.writable; ++i) {
+  for (std::size_t i = 0; i < order.count; ++i) {
     parts_.exchange.fingerprints[order.batch][i] = fingerprint(out[i], order.fingerprint_seed);
     order.has_pointers[i] = has_pointers(out[i]);
   }
-  order.kind = Note::Kind::kEvicted;
 }
 
 // The staging pages are known to the userfaultfd only meanwhile, so that dropping them is no news.
@@ -91,38 +92,68 @@ void Extractor::move_out(Note& order) const {
   advise(staging_.bytes(), MADV_DONTNEED);
 }
 
-// Those that the program has locked, or made unreadable, stay.
-void Extractor::copy_and_drop(Note& order) const {
-  std::bitset<kBatchPages> left;
-  for (std::size_t i = 0; i < order.count; ++i) left[i] = run_at(order, i, 1) == 1;
-  if (left.none()) return;
+void Extractor::remap_out(Note& order) const {
+  std::size_t i = 0;
+  while (i < order.count && run_at(order, i, 1) == 0) ++i;
+  if (i == order.count) return;
+  const bool is_possible = annex_.is_usable() && !has_held_pages();
   parts_.lifeline.arm();
-  for (std::size_t i = 0; i < order.count && parts_.writable;) {
-    const std::size_t end = i + std::max<std::size_t>(run_at(order, i, kBatchPages), 1);
-    const bool is_copied = !left[i] || copy(order, i, end - i);
-    for (; i < end; ++i) order.kept[i] = order.kept[i] || !(is_copied || copy(order, i, 1));
-  }
-  if (parts_.writable && has_held_pages()) order.kept |= left;
-  if (parts_.writable || !drop_sealed(order)) {
-    for (std::size_t i = 0; i < order.count;) i += std::max<std::size_t>(drop_run(order, i), 1);
-  }
-  for (std::size_t i = 0; i < order.count; ++i) {
-    if (left[i] && order.kept[i]) std::ignore = protect(order, i, 1, false);
+  while (i < order.count) {
+    const std::size_t run = run_at(order, i, is_possible ? kBatchPages : 1);
+    if (run != 0 && is_possible) remap_or_keep(order, i, run);
+    if (run != 0 && !is_possible) order.kept[i] = true;
+    i += std::max<std::size_t>(run, 1);
   }
   parts_.lifeline.disarm();
 }
 
-// Writers wait from now until the pages are mapped again. Unlike memcpy, this can't crash.
-bool Extractor::copy(const Note& order, std::size_t first, std::size_t count) const {
+// They may lie in several mappings. Those that are locked or unreadable stay.
+void Extractor::remap_or_keep(Note& order, std::size_t first, std::size_t count) const {
+  if (remap(order, first, count)) return;
+  if (count == 1) {
+    order.kept[first] = true;
+  } else {
+    remap_or_keep(order, first, count / 2);
+    remap_or_keep(order, first + count / 2, count - count / 2);
+  }
+}
+
+// The protection marks the pages that are meant. It also holds back a thread that locks them, or
+// hands them to a device, after the look for that.
+bool Extractor::remap(Note& order, std::size_t first, std::size_t count) const {
   const std::span<std::byte> pages = pages_at(order.pages[first], count);
-  const iovec from{pages.data(), pages.size()};
-  const iovec to{&parts_.exchange.batches[order.batch][first], pages.size()};
-  return protect(order, first, count, true) &&
-         std::cmp_equal(::process_vm_readv(::gettid(), &to, 1, &from, 1, 0), pages.size());
+  if (!advise(pages, MADV_POPULATE_READ)) return false;
+  if (Gate::Pass pass = protect(order, first, count, true)) {
+    parts_.exchange.take = Take::kMoving;
+    const bool is_taken = !is_locked(pages) && !has_held_pages() && annex_.take(pages);
+    Take moving = Take::kMoving;
+    if (!parts_.exchange.take.compare_exchange_strong(moving, Take::kNone)) {
+      std::ignore = pass.release();
+      collect_from_annex(order, first, count);
+      return true;
+    }
+    if (is_taken) annex_.give_back(pages);  // The program has just put ordinary memory there.
+  }
+  if (protect(order, first, count, false)) return false;
+  for (std::size_t i = first; i < first + count; ++i) std::ignore = protect(order, i, 1, false);
+  return false;
+}
+
+void Extractor::collect_from_annex(Note& order, std::size_t first, std::size_t count) const {
+  std::array<Annex::Page, kBatchPages> found{};
+  annex_.read(std::span(found).first(count),
+              std::span(parts_.exchange.batches[order.batch]).subspan(first, count));
+  for (std::size_t i = 0; i < count; ++i) {
+    const bool is_stray = found[i] == Annex::Page::kUnprotected;
+    order.kept[first + i] = is_stray;
+    parts_.exchange.slots[order.batch][first + i] = is_stray ? Slot::kStray : Slot::kTaken;
+  }
+  parts_.exchange.take = Take::kNone;
+  annex_.clear(parts_.userfault);
 }
 
 // Nobody hears of these drops, so they may be repeated, and made inside the gate.
-bool Extractor::drop_sealed(const Note& order) const {
+void Extractor::drop_sealed(Note& order) const {
   std::array<iovec, kBatchPages> runs;
   std::size_t count = 0;
   const Gate::Pass pass = enter_gate();
@@ -131,34 +162,24 @@ bool Extractor::drop_sealed(const Note& order) const {
     if (run != 0) runs[count++] = {pages_at(order.pages[i], 1).data(), run * kBlockBytes};
     i += std::max<std::size_t>(run, 1);
   }
-  return drop_at_once({runs.data(), count});
-}
-
-// Returns the run's length.
-std::size_t Extractor::drop_run(Note& order, std::size_t first) const {
-  auto& slots = parts_.exchange.slots[order.batch];
-  Gate::Pass pass = enter_gate();
-  const std::size_t run = run_at(order, first, kBatchPages);
-  std::fill_n(&slots[first], run, Slot::kDropping);
-  if (parts_.writable) pass.reset();  // The drop waits until the pager has read of it.
-  if (run == 0 || advise(pages_at(order.pages[first], run), MADV_DONTNEED)) return run;
-  for (std::size_t i = first; i < first + run; ++i) {
-    if (parts_.writable)
-      std::ignore = enter_gate();  // The pager has then marked those that did go.
-    order.kept[i] =
-        slots[i] == Slot::kDropping && !advise(pages_at(order.pages[i], 1), MADV_DONTNEED);
+  if (drop_at_once({runs.data(), count})) return;
+  for (std::size_t i = 0; i < order.count;) {
+    const std::size_t run = run_at(order, i, kBatchPages);
+    const std::size_t end = i + std::max<std::size_t>(run, 1);
+    const bool is_done = run == 0 || advise(pages_at(order.pages[i], run), MADV_DONTNEED);
+    for (; i < end; ++i) {
+      order.kept[i] = !is_done && !advise(pages_at(order.pages[i], 1), MADV_DONTNEED);
+    }
   }
-  return run;
 }
 
-bool Extractor::protect(const Note& order, std::size_t first, std::size_t count, bool on) const {
+Gate::Pass Extractor::protect(const Note& order, std::size_t first, std::size_t count,
+                              bool on) const {
   for (;; give_way()) {
-    const Gate::Pass pass = enter_gate();
-    const auto slots = std::span(parts_.exchange.slots[order.batch]).subspan(first, count);
-    if (std::ranges::any_of(slots, [](Slot slot) { return slot == Slot::kCancelled; }))
-      return false;
-    if (parts_.userfault.protect(order.pages[first], count, on)) return true;
-    if (errno != EAGAIN) return false;
+    Gate::Pass pass = enter_gate();
+    if (run_at(order, first, count) != count) return nullptr;
+    if (parts_.userfault.protect(order.pages[first], count, on)) return pass;
+    if (errno != EAGAIN) return nullptr;
   }
 }
 

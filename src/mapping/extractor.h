@@ -1,13 +1,13 @@
 // Takes pages out of the calling process and puts their bytes in the Exchange, losing no write.
 //
 // It moves a page away if it can, which Linux refuses while a device or the kernel may still write
-// to it. A page that is read-only, or any before Linux 6.8, is protected, copied and dropped
-// instead.
+// to it. A page that is read-only, or any before Linux 6.8, goes through the Annex instead.
+// Sealed pages are only dropped.
 #pragma once
 
 #include <sys/uio.h>
 
-#include "mapping/exchange.h"
+#include "mapping/annex.h"
 #include "mapping/lifeline.h"
 
 namespace ff::paging {
@@ -31,17 +31,20 @@ class Extractor {
   [[nodiscard]] std::uintptr_t staging() const {
     return reinterpret_cast<std::uintptr_t>(staging_.data());
   }
+  Annex& annex() { return annex_; }
   // Turns a kEvict into its kEvicted. Throws if the pager goes meanwhile.
   void evict(Note& order) const;
 
  private:
   void move_out(Note& order) const;
-  void copy_and_drop(Note& order) const;
-  [[nodiscard]] bool copy(const Note& order, std::size_t first, std::size_t count) const;
-  [[nodiscard]] bool drop_sealed(const Note& order) const;
-  std::size_t drop_run(Note& order, std::size_t first) const;
-  [[nodiscard]] bool protect(const Note& order, std::size_t first, std::size_t count,
-                             bool on) const;
+  void remap_out(Note& order) const;
+  void remap_or_keep(Note& order, std::size_t first, std::size_t count) const;
+  [[nodiscard]] bool remap(Note& order, std::size_t first, std::size_t count) const;
+  void collect_from_annex(Note& order, std::size_t first, std::size_t count) const;
+  void drop_sealed(Note& order) const;
+  // Null unless it has, and they are all still wanted.
+  [[nodiscard]] Gate::Pass protect(const Note& order, std::size_t first, std::size_t count,
+                                   bool on) const;
   [[nodiscard]] std::size_t run_at(const Note& order, std::size_t first, std::size_t most) const;
   [[nodiscard]] Gate::Pass enter_gate() const;
   void give_way() const;
@@ -50,6 +53,7 @@ class Extractor {
 
   Parts parts_;
   MemoryMap staging_{kBatchPages * kBlockBytes};  // Where pages are moved to.
+  Annex annex_{staging()};
 };
 
 }  // namespace ff::paging

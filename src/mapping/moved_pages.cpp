@@ -12,6 +12,18 @@ void MovedPages::add(Place place, const PageContent& content) {
   sources_.try_emplace(place, Source{.content = std::make_unique<PageContent>(content)});
 }
 
+void MovedPages::add_stray(Place place, const PageContent& content) {
+  strays_[place] = std::make_unique<PageContent>(content);
+}
+
+void MovedPages::claim_strays(Place first, Place end) {
+  for (auto next = strays_.lower_bound(first); next != strays_.end() && next->first < end;) {
+    forget(next->first, next->first + 1);
+    sources_[next->first].content = std::move(next->second);
+    next = strays_.erase(next);
+  }
+}
+
 void MovedPages::shift(Place first, Place end, Place distance) {
   for (auto next = sources_.lower_bound(first); next != sources_.end() && next->first < end;) {
     auto entry = sources_.extract(next++);

@@ -17,6 +17,10 @@ class MovedPages {
 
   void add(Place place, PageIndex page, Plane plane);
   void add(Place place, const PageContent& content);
+  // A page that the evictor took from where it had just arrived, perhaps before that was reported.
+  void add_stray(Place place, const PageContent& content);
+  // Pages have been moved here. Those among them that went astray are owed from now on.
+  void claim_strays(Place first, Place end);
   // They have been moved again. The two ranges don't overlap.
   void shift(Place first, Place end, Place distance);
   void forget(Place first, Place end);
@@ -37,6 +41,7 @@ class MovedPages {
   Paging& paging_;
   const Userfault& userfault_;
   std::map<Place, Source> sources_;
+  std::map<Place, std::unique_ptr<PageContent>> strays_;
 };
 
 }  // namespace ff::paging

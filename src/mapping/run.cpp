@@ -19,7 +19,7 @@ void add_preload(const std::string& library) {
   ::setenv("LD_PRELOAD", (others == nullptr ? library : library + ":" + others).c_str(), 1);
 }
 
-// The pager holds three descriptors for each process.
+// The pager holds four descriptors for each process.
 void raise_descriptor_limit() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);

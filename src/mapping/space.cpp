@@ -15,8 +15,10 @@ Space::Space(Paging& paging, PageTable table, const Note& hello,
     : paging_(paging),
       pages_(hello.count),
       userfault_(std::move(descriptors.at(0)), hello.base),
+      witness_(std::move(descriptors.at(2)), hello.base),
+      annex_(userfault_.place(hello.annex)),
       exchange_(map_exchange(size_exchange(descriptors.at(1)))),
-      lifeline_(descriptors.size() > 2 ? std::move(descriptors[2]) : FileDescriptor()),
+      lifeline_(descriptors.size() > 3 ? std::move(descriptors[3]) : FileDescriptor()),
       table_(std::move(table)),
       write_back_(paging, table_, exchange()),
       arrivals_(paging, table_, blank_fill()),
@@ -54,8 +56,8 @@ void Space::set_state(PageIndex index, PageState state) {
 }
 
 bool Space::advance(Nanos now) {
-  bool progress = has_news_ && exchange().gate.close();
-  if (progress) read_news();
+  bool progress = has_news_ && read_news();
+  if (!changes_.empty()) return false;  // The table is behind.
   progress |=
       std::erase_if(waiting_, [&](const Fault& fault) { return serve(fault, true, now); }) > 0;
   for (const Fault& fault : faults_) {
@@ -81,6 +83,7 @@ bool Space::idle() const {
 
 void Space::abandon() {
   has_news_ = false;
+  changes_.clear();
   exchange().gate.open();
   moved_.forget_all();
   waiting_.clear();
@@ -116,12 +119,8 @@ bool Space::serve(const Fault& fault, bool has_waited, Nanos now) {
       return true;
     case PageState::kEvicting:
       if (fault.thread != exchange().evictor_thread) return false;
-      // The program dropped the page while it was mapped, and the evictor is trying to copy it.
-      if (userfault_
-              .copy(fault.page, kZeroPage,
-                    fault.is_write ? Userfault::Then::kWake : Userfault::Then::kWakeReaders)
-              .pages == 0)
-        userfault_.wake(fault.page);
+      // The program dropped the page while it was mapped, and the evictor is trying to read it.
+      if (userfault_.copy(fault.page, kZeroPage).pages == 0) userfault_.wake(fault.page);
       return true;
     case PageState::kFilling:
       if (!has_waited && table_.get(fault.page).plane != kNoPlane) ++paging_.stats.faults;

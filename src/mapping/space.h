@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "base/memory_map.h"
 #include "mapping/arrivals.h"
@@ -68,7 +69,9 @@ class Space final : private Residency {
   void set_state(PageIndex index, PageState state);
   [[nodiscard]] FillTask blank_fill();
 
-  void read_news();
+  bool read_news();
+  void let_evictor_go_on();
+  bool act_on_changes();
   void apply(const Change& change);
   void carry_along(PageIndex index, Place to);
 
@@ -91,6 +94,8 @@ class Space final : private Residency {
   Paging& paging_;
   PageIndex pages_;
   Userfault userfault_;
+  Userfault witness_;  // Tells whether the other watches the Annex.
+  Place annex_;
   Waker waker_{userfault_};
   MemoryMap exchange_;
   FileDescriptor lifeline_;
@@ -109,9 +114,11 @@ class Space final : private Residency {
   std::vector<PageIndex> to_gather_;
   Extents lent_;  // In pages.
   FreshRuns fresh_runs_;
-  FreshRuns::Run late_zeros_;   // Those that wait for room.
-  std::vector<Fault> faults_;   // New ones.
-  std::vector<Fault> waiting_;  // With those, one a thread, but for signals.
+  FreshRuns::Run late_zeros_;    // Those that wait for room.
+  std::vector<Change> changes_;  // Read, and not yet acted on.
+  std::set<Place> marked_;       // Moved while the evictor may have had them protected.
+  std::vector<Fault> faults_;    // New ones.
+  std::vector<Fault> waiting_;   // With those, one a thread, but for signals.
   std::list<Read> reads_;
 };
 

@@ -4,13 +4,40 @@
 
 namespace ff::paging {
 
-// The gate is closed.
-void Space::read_news() {
-  std::vector<Change> changes;
-  userfault_.read(faults_, changes);
-  for (const Change& change : changes) apply(change);
+// False if it must be called again.
+bool Space::read_news() {
+  let_evictor_go_on();
+  if (!exchange().gate.close()) return false;
+  userfault_.read(faults_, changes_);
+  if (exchange().take == Take::kLooking || !act_on_changes()) return false;
   has_news_ = false;
   exchange().gate.open();
+  return true;
+}
+
+// A mapping that is watched stays so in the Annex, and its move then waits to be read of. Where
+// such pages are missing, threads wait, so the program's own calls may go on too.
+void Space::let_evictor_go_on() {
+  if (exchange().take != Take::kMoving) return;
+  if (witness_.accept_moves(annex_, kBatchPages) || errno != EBUSY) return;
+  Take moving = Take::kMoving;
+  if (exchange().take.compare_exchange_strong(moving, Take::kLooking)) {
+    Gate::Leave()(&exchange().gate);
+  }
+}
+
+// False while a page is left protected, which the evictor would take for its own mark.
+bool Space::act_on_changes() {
+  if (!changes_.empty()) {
+    write_back_.hand_over_strays(
+        [&](PageIndex page, const PageContent& content) { moved_.add_stray(page, content); });
+  }
+  for (const Change& change : std::exchange(changes_, {})) {
+    if (change.kind != Change::Kind::kMoved || change.to != annex_) apply(change);
+  }
+  std::erase_if(
+      marked_, [&](Place place) { return userfault_.protect(place, 1, false) || errno != EAGAIN; });
+  return marked_.empty();
 }
 
 // Dropped pages are still there for a moment or, after MADV_FREE, perhaps for good. Since they are
@@ -22,16 +49,16 @@ void Space::apply(const Change& change) {
     ++fill_cancellations_;  // Zeros may be on their way to the new place.
     const Place distance = change.to - change.first;
     moved_.shift(change.first, change.end, distance);
+    const std::vector marked(marked_.lower_bound(change.first), marked_.lower_bound(change.end));
+    for (const Place place : marked) marked_.insert(place + distance);
     for (PageIndex index = first; index < end; ++index) carry_along(index, index + distance);
+    moved_.claim_strays(change.to, change.end + distance);
   } else {
     moved_.forget(change.first, change.end);
   }
   if (change.kind != Change::Kind::kDropped) late_zeros_ = {};  // A new mapping starts empty.
   table_.for_each(first, end, [&](PageIndex index, const Page& page) {
-    if (page.state == PageState::kEvicting) {
-      if (change.kind == Change::Kind::kDropped && write_back_.expects_drop(index)) return;
-      write_back_.cancel(index);
-    }
+    if (page.state == PageState::kEvicting) write_back_.cancel(index);
     if (page.state == PageState::kFilling) ++fill_cancellations_;
     late_zeros_ = {};  // They may be among these pages.
     table_.forget(index, index + 1, paging_.swap);
@@ -42,6 +69,7 @@ void Space::apply(const Change& change) {
 void Space::carry_along(PageIndex index, Place to) {
   using enum PageState;
   const Page& page = table_.get(index);
+  if (paging_.writable && page.state == kEvicting) marked_.insert(to);
   if (page.is_stale != 0) return;
   if (paging_.writable && (page.state == kEvicting || page.state == kWriting)) {
     if (const PageContent* content = write_back_.cancel(index)) moved_.add(to, *content);

@@ -46,7 +46,7 @@ Filled filled(std::int64_t done) {
 
 }  // namespace
 
-FileDescriptor Userfault::open(Scope scope, bool reports_drops) {
+FileDescriptor Userfault::open(Scope scope, Reports reports) {
   if (::sysconf(_SC_PAGESIZE) != kBlockBytes) fail(FF_LIMIT, "mapping needs 4 KB pages");
   int created = create_for_system_calls();
   if (created < 0 && scope == Scope::kSystemCalls) {
@@ -58,9 +58,10 @@ FileDescriptor Userfault::open(Scope scope, bool reports_drops) {
   FileDescriptor descriptor(check_system(created, "can't open a userfaultfd", FF_DENIED));
   uffdio_api api{.api = UFFD_API,
                  .features = UFFD_FEATURE_THREAD_ID | UFFD_FEATURE_PAGEFAULT_FLAG_WP |
-                             UFFD_FEATURE_EXACT_ADDRESS | UFFD_FEATURE_EVENT_UNMAP |
-                             UFFD_FEATURE_EVENT_REMAP};
-  if (reports_drops) api.features |= UFFD_FEATURE_EVENT_REMOVE;
+                             UFFD_FEATURE_EXACT_ADDRESS};
+  if (reports != Reports::kNoChanges)
+    api.features |= UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_EVENT_REMAP;
+  if (reports == Reports::kAllChanges) api.features |= UFFD_FEATURE_EVENT_REMOVE;
   check_system(::ioctl(descriptor.get(), UFFDIO_API, &api),
                "far memory needs the userfaultfd of Linux 5.18 or later", FF_LIMIT);
   return descriptor;
@@ -125,9 +126,7 @@ Filled Userfault::copy(Place first, std::span<const std::byte> data, Then then) 
   uffdio_copy request{.dst = address(first),
                       .src = reinterpret_cast<std::uintptr_t>(data.data()),
                       .len = data.size(),
-                      .mode = then == Then::kWakeReaders ? UFFDIO_COPY_MODE_WP
-                              : then == Then::kLetSleep  ? UFFDIO_COPY_MODE_DONTWAKE
-                                                         : 0};
+                      .mode = then == Then::kLetSleep ? UFFDIO_COPY_MODE_DONTWAKE : 0};
   ::ioctl(descriptor(), UFFDIO_COPY, &request);
   return filled(request.copy);
 }

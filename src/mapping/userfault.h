@@ -63,10 +63,11 @@ class Userfault {
   enum class Scope : std::uint8_t { kSystemCalls, kWhatIsAllowed };
 
   // What becomes of the threads that wait for the pages that a copy fills.
-  enum class Then : std::uint8_t { kWake, kWakeReaders, kLetSleep };
+  enum class Then : std::uint8_t { kWake, kLetSleep };
+  enum class Reports : std::uint8_t { kAllChanges, kAllButDrops, kNoChanges };
 
   // For the calling process. Throws FF_DENIED, saying what would grant the scope.
-  static FileDescriptor open(Scope scope, bool reports_drops = true);
+  static FileDescriptor open(Scope scope, Reports reports = Reports::kAllChanges);
 
   Userfault(FileDescriptor descriptor, std::uintptr_t base)
       : descriptor_(std::move(descriptor)), base_(base) {}
@@ -75,7 +76,8 @@ class Userfault {
 
   // From now on, a thread that touches a missing or protected page waits for it.
   void watch(Place first, std::size_t pages) const;
-  // Lets `move` fill the pages. No thread ever waits for them.
+  // Lets `move` fill the pages. No thread ever waits for them. EBUSY: another userfaultfd
+  // watches some.
   [[nodiscard]] bool accept_moves(Place first, std::size_t pages) const;
   void unwatch(Place first, std::size_t pages) const;
   // Appends the faults and changes that are new. Never waits.

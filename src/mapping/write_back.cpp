@@ -84,19 +84,21 @@ std::pair<std::size_t, std::size_t> WriteBack::locate(PageIndex page) const {
           std::ranges::lower_bound(batch.pages, page) - batch.pages.begin()};
 }
 
-// If the program drops it too, it doesn't matter which of the two reports is taken for whose.
-bool WriteBack::expects_drop(PageIndex page) {
-  const auto [number, slot] = locate(page);
-  Slot dropping = Slot::kDropping;
-  return !batches_[number].evicted &&
-         exchange_.slots[number][slot].compare_exchange_strong(dropping, Slot::kTaken);
+void WriteBack::hand_over_strays(const std::function<void(PageIndex, const PageContent&)>& keep) {
+  for (std::size_t number = 0; number < kBatches; ++number) {
+    const std::vector<PageIndex>& pages = batches_[number].pages;
+    for (std::size_t slot = 0; slot < pages.size(); ++slot) {
+      if (exchange_.slots[number][slot] != Slot::kStray) continue;
+      exchange_.slots[number][slot] = Slot::kCancelled;
+      keep(pages[slot], exchange_.batches[number][slot]);
+    }
+  }
 }
 
 const PageContent* WriteBack::cancel(PageIndex page) {
   const auto [number, slot] = locate(page);
   const Slot before = exchange_.slots[number][slot].exchange(Slot::kCancelled);
-  const bool is_taken = before == Slot::kDropping || before == Slot::kTaken;
-  return is_taken && paging_.writable ? &exchange_.batches[number][slot] : nullptr;
+  return before == Slot::kTaken ? &exchange_.batches[number][slot] : nullptr;
 }
 
 void WriteBack::abandon() {

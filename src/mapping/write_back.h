@@ -1,6 +1,8 @@
 // Takes pages out of one process, a batch at a time, and stores those that have changed.
 #pragma once
 
+#include <functional>
+
 #include "mapping/exchange.h"
 #include "mapping/page_table.h"
 #include "mapping/paging.h"
@@ -20,10 +22,11 @@ class WriteBack {
   // Has the evicted pages written. Returns whether there were any.
   bool advance();
   void on_written(const WriteTask& write);
-  // These are for a page that is kEvicting or kWriting, and need the gate closed.
-  // Whether a report that it was dropped is the evictor's doing. Each drop is reported once.
-  bool expects_drop(PageIndex page);
-  // Keeps the evictor from it. Returns its bytes, for a moment, if it may have been taken already.
+  // These need the gate closed.
+  // Calls `keep` once for each page that the evictor took in another's place.
+  void hand_over_strays(const std::function<void(PageIndex, const PageContent&)>& keep);
+  // Keeps the evictor from a page that is kEvicting or kWriting. Returns its bytes, for a moment,
+  // if it has been taken already.
   const PageContent* cancel(PageIndex page);
   // The process has gone. Writes that have begun must still end before their blocks are reused.
   void abandon();

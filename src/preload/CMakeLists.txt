@@ -1,7 +1,8 @@
 # Loaded into other people's programs, so it needs only the C library, and is never sanitized.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(fairfetch_preload MODULE ${sources} ../base/packet.cpp
-  ../mapping/evictor.cpp ../mapping/extents.cpp ../mapping/extractor.cpp ../mapping/fingerprint.cpp
+  ../mapping/annex.cpp ../mapping/areas.cpp ../mapping/evictor.cpp ../mapping/extents.cpp
+  ../mapping/extractor.cpp ../mapping/fingerprint.cpp
   ../mapping/last_thread.cpp ../mapping/userfault.cpp)
 target_include_directories(fairfetch_preload PRIVATE .. ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(fairfetch_preload PRIVATE fmt::fmt-header-only)

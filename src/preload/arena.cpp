@@ -1,5 +1,7 @@
 #include "preload/arena.h"
 
+#include <sys/random.h>
+
 #include "mapping/pager_socket.h"
 #include "preload/next.h"
 
@@ -11,9 +13,20 @@ constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 // Tells far memory from what another userfaultfd watches, wherever it is moved.
 constexpr int kOwnMark = MADV_RANDOM;
 
+// Far from where Linux puts mappings unasked. So no other thread's lands in a hole while munmap is
+// still making that, and the evictor may not have heard.
+void* secluded_address() {
+  constexpr std::uintptr_t kZone = std::uintptr_t{64} << 40;
+  constexpr std::uintptr_t kPlaces = 8192;
+  std::uintptr_t random = 0;
+  std::ignore = ::getrandom(&random, sizeof random, GRND_NONBLOCK);
+  return reinterpret_cast<void*>(kZone + random % kPlaces * Arena::kMaxAlignment);
+}
+
 std::byte* reserve_addresses() {
   constexpr std::size_t kKept = Arena::kBytes + kBlockBytes;
-  void* mapped = next().mmap(nullptr, kKept + Arena::kMaxAlignment, PROT_NONE, kAnonymous, -1, 0);
+  void* mapped =
+      next().mmap(secluded_address(), kKept + Arena::kMaxAlignment, PROT_NONE, kAnonymous, -1, 0);
   if (mapped == MAP_FAILED) fail(FF_LIMIT, "can't reserve 1 TiB of addresses");
   const auto start = reinterpret_cast<std::uintptr_t>(mapped);
   const std::size_t lead = round_up(start, Arena::kMaxAlignment) - start;

@@ -1,16 +1,16 @@
 // One process's far memory: a terabyte of addresses that the pager serves, handed out in pages.
 //
-// What the program unmaps is really unmapped, and the kernel may put anything in the hole. So an
+// What the program unmaps is really unmapped, and it may put anything in the hole. So an
 // address in the arena need not be far.
 #pragma once
 
 #include <mutex>
 #include <string>
 
+#include "mapping/areas.h"
 #include "mapping/evictor.h"
 #include "mapping/extents.h"
 #include "mapping/signal_block.h"
-#include "preload/areas.h"
 
 namespace ff::paging {
 

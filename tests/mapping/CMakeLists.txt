@@ -3,7 +3,7 @@ add_dependencies(mapping_tests fairfetch)
 
 # What the tests of `fairfetch run` run. A sanitizer would replace malloc as well.
 add_executable(far_program programs/far_program.cpp programs/kernel_cases.cpp
-  programs/memory_cases.cpp programs/process_cases.cpp)
+  programs/memory_cases.cpp programs/process_cases.cpp programs/race_cases.cpp)
 add_executable(confine programs/confine.cpp)
 add_library(far_plugin MODULE programs/plugin.cpp)
 add_dependencies(far_program confine far_plugin)

@@ -18,6 +18,7 @@ using Cases = std::map<std::string_view, void (*)()>;
 Cases memory_cases();
 Cases kernel_cases();
 Cases process_cases();
+Cases race_cases();
 
 inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 inline constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS;

@@ -2,7 +2,6 @@
 #include <dlfcn.h>
 #include <gnu/lib-names.h>
 #include <sys/shm.h>
-#include <sys/syscall.h>
 
 #include <cstdlib>
 #include <random>
@@ -10,45 +9,9 @@
 #include <utility>
 #include <vector>
 
-#include "cases.h"
+#include "calls.h"
 
 namespace {
-
-// The C library's own, which nothing replaces.
-template <typename... Arguments>
-long direct(long call, Arguments... arguments) {
-  static auto* const function =
-      reinterpret_cast<long (*)(long, ...)>(::dlsym(::dlopen(LIBC_SO, RTLD_LAZY), "syscall"));
-  return function(call, (long)arguments...);  // NOLINT(*-casting): pointers and integers.
-}
-
-struct Direct {
-  static void* map(void* at, std::size_t bytes, int protection, int flags, int file = -1) {
-    return reinterpret_cast<void*>(direct(SYS_mmap, at, bytes, protection, flags, file, 0));
-  }
-  static void* remap(void* at, std::size_t before, std::size_t bytes, int flags, void* to) {
-    return reinterpret_cast<void*>(direct(SYS_mremap, at, before, bytes, flags, to));
-  }
-  static void unmap(Words memory) {
-    expect(direct(SYS_munmap, memory.data(), memory.size_bytes()) == 0);
-  }
-  static void advise(Words memory, int advice) {
-    expect(direct(SYS_madvise, memory.data(), memory.size_bytes(), advice) == 0);
-  }
-};
-
-struct Library {
-  static void* map(void* at, std::size_t bytes, int protection, int flags, int file = -1) {
-    return ::mmap(at, bytes, protection, flags, file, 0);
-  }
-  static void* remap(void* at, std::size_t before, std::size_t bytes, int flags, void* to) {
-    return ::mremap(at, before, bytes, flags, to);
-  }
-  static void unmap(Words memory) { expect(::munmap(memory.data(), memory.size_bytes()) == 0); }
-  static void advise(Words memory, int advice) {
-    expect(::madvise(memory.data(), memory.size_bytes(), advice) == 0);
-  }
-};
 
 Words first_half(Words memory) { return memory.first(memory.size() / 2); }
 Words second_half(Words memory) { return memory.last(memory.size() / 2); }

@@ -1,11 +1,12 @@
-#include "preload/areas.h"
+#include "mapping/areas.h"
+
+#include <fcntl.h>
 
 #include <array>
 #include <charconv>
 #include <string>
 
 #include "base/file_descriptor.h"
-#include "preload/next.h"
 
 namespace ff::paging {
 namespace {
@@ -30,7 +31,7 @@ void parse(std::string_view line, std::vector<Area>& areas) {
 std::vector<Area> read_areas(bool with_flags) {
   // Those of /proc/self are empty once the first thread has ended.
   const char* path = with_flags ? "/proc/thread-self/smaps" : "/proc/thread-self/maps";
-  const FileDescriptor file(next().openat(AT_FDCWD, path, O_RDONLY | O_CLOEXEC));
+  const FileDescriptor file(::open(path, O_RDONLY | O_CLOEXEC));
   std::vector<Area> areas;
   std::string text;
   std::array<char, 4096> part;

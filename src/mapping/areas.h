@@ -1,5 +1,5 @@
 // This process's mappings, as the kernel lists them. A program can change them by system calls that
-// this library never sees.
+// no library sees.
 #pragma once
 
 #include <cstddef>

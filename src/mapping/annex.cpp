@@ -1,0 +1,106 @@
+#include "mapping/annex.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "mapping/areas.h"
+
+// The calls go straight to the kernel: the preloaded library replaces the C library's.
+namespace ff::paging {
+namespace {
+
+// Just below the program's file. Linux puts nothing there unasked, and sanitizers allow it.
+constexpr std::uintptr_t kZone = std::uintptr_t{85} << 40;
+constexpr std::size_t kZoneBytes = std::size_t{1} << 38;
+constexpr std::size_t kBytes = kBatchPages * kBlockBytes;
+
+// Bits of /proc/PID/pagemap.
+constexpr std::uint64_t kPresentOrSwapped = std::uint64_t{3} << 62;
+constexpr std::uint64_t kWriteProtected = std::uint64_t{1} << 57;
+
+void lock_mapping_around(const std::byte* page) {
+  const auto address = reinterpret_cast<std::uintptr_t>(page);
+  for (const Area& area : read_areas(/*with_flags=*/false)) {
+    if (area.start <= address && address < area.end) {
+      ::mlock2(area.pages().data(), area.pages().size(), MLOCK_ONFAULT);
+    }
+  }
+}
+
+}  // namespace
+
+bool is_locked(std::span<std::byte> pages) {
+  return ::syscall(SYS_msync, pages.data(), pages.size(), MS_INVALIDATE) != 0 && errno == EBUSY;
+}
+
+Annex::Annex(std::uintptr_t own) : address_(kZone + own % kZoneBytes) {}
+
+void Annex::open() {
+  page_map_ = FileDescriptor(::open("/proc/thread-self/pagemap", O_RDONLY | O_CLOEXEC));
+}
+
+bool Annex::is_usable() const {
+  constexpr int kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE;
+  return page_map_.get() >= 0 &&
+         ::syscall(SYS_mmap, address_, kBytes, PROT_NONE, kFlags, -1, 0L) != -1 &&
+         ::syscall(SYS_munmap, address_, kBytes) == 0;
+}
+
+// With MREMAP_FIXED, Linux 6.17 would move some of several mappings and then fail.
+bool Annex::take(std::span<std::byte> pages) const {
+  const long taken = ::syscall(SYS_mremap, pages.data(), pages.size(), pages.size(),
+                               long{MREMAP_MAYMOVE | MREMAP_DONTUNMAP}, address_);
+  if (taken == -1) return false;
+  if (std::cmp_not_equal(taken, address_)) fail(FF_INTERNAL, "evicted pages went astray");
+  // They were locked a moment ago, and the move has unlocked all of their mapping.
+  if (is_locked({reinterpret_cast<std::byte*>(address_), pages.size()})) {
+    lock_mapping_around(pages.data());
+  }
+  return true;
+}
+
+void Annex::give_back(std::span<std::byte> pages) const {
+  const long given = ::syscall(SYS_mremap, address_, pages.size(), pages.size(),
+                               long{MREMAP_MAYMOVE | MREMAP_FIXED}, pages.data());
+  check_system(given == -1 ? -1 : 0, "can't put pages back");
+}
+
+void Annex::read(std::span<Page> pages, std::span<PageContent> contents) const {
+  std::array<std::uint64_t, kBatchPages> entries{};
+  const ssize_t wanted = std::ssize(pages) * ssize_t{sizeof entries[0]};
+  const auto offset = static_cast<off_t>(address_ / kBlockBytes * sizeof entries[0]);
+  if (::pread(page_map_.get(), entries.data(), wanted, offset) != wanted) {
+    fail(FF_INTERNAL, "can't read the map of pages");
+  }
+  ::syscall(SYS_mprotect, address_, contents.size_bytes(), PROT_READ);
+  std::array<iovec, kBatchPages> from;
+  std::array<iovec, kBatchPages> to;
+  std::size_t present = 0;
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    if ((entries[i] & kPresentOrSwapped) == 0) {
+      pages[i] = Page::kMissing;
+      contents[i] = {};
+      continue;
+    }
+    pages[i] = (entries[i] & kWriteProtected) != 0 ? Page::kProtected : Page::kUnprotected;
+    from[present] = {reinterpret_cast<void*>(address_ + i * kBlockBytes), kBlockBytes};
+    to[present++] = {contents[i].data(), kBlockBytes};
+  }
+  // Unlike memcpy, this takes no notice of protection keys.
+  if (std::cmp_not_equal(
+          ::process_vm_readv(::gettid(), to.data(), present, from.data(), present, 0),
+          present * kBlockBytes)) {
+    fail(FF_INTERNAL, "can't read evicted pages");
+  }
+}
+
+void Annex::clear(const Userfault& userfault) const {
+  userfault.unwatch(userfault.place(address_), kBatchPages);  // So that this is no news.
+  ::syscall(SYS_munmap, address_, kBytes);
+}
+
+}  // namespace ff::paging

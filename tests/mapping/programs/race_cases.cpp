@@ -1,0 +1,125 @@
+// Replaces and moves pages at the worst moment: the evictor has made its last check, and a seccomp
+// filter holds back the call with which it takes them.
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+
+#include <array>
+#include <atomic>
+#include <functional>
+#include <thread>
+
+#include "calls.h"
+
+namespace {
+
+constexpr std::size_t kLength = 1 << 20;
+constexpr int kOver = MREMAP_MAYMOVE | MREMAP_FIXED;
+
+// Every thread's calls that drop pages, or move them and leave the mapping, wait for an answer.
+int hold_back_evictions() {
+  constexpr unsigned kArguments = offsetof(seccomp_data, args);
+  auto rules = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_madvise, 0, 2),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kArguments + 2 * 8),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, MADV_DONTNEED, 3, 4),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_mremap, 0, 3),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kArguments + 3 * 8),
+      BPF_JUMP(BPF_JMP | BPF_JSET, MREMAP_DONTUNMAP, 0, 1),
+      BPF_STMT(BPF_RET, SECCOMP_RET_USER_NOTIF),
+      BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+  });
+  const sock_fprog filter{rules.size(), rules.data()};
+  ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  const long listener = ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                                  SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_TSYNC |
+                                      SECCOMP_FILTER_FLAG_TSYNC_ESRCH,
+                                  &filter);
+  expect(listener >= 0);
+  return static_cast<int>(listener);
+}
+
+std::atomic<std::uintptr_t> aimed_at;  // The first call about these pages is held for a while.
+std::atomic<bool> is_time;
+
+void give_signal() {
+  is_time = true;
+  is_time.notify_one();
+}
+
+void answer_calls(int listener) {
+  while (true) {
+    seccomp_notif call{};
+    if (::ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &call) != 0) continue;
+    if (call.data.args[0] - aimed_at < kLength && aimed_at.exchange(0) != 0) {
+      give_signal();
+      ::usleep(20'000);
+    }
+    seccomp_notif_resp answer{.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+    ::ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &answer);
+  }
+}
+
+// `change` is given the pages and newer far ones, and returns those that must then hold `wanted`.
+void race(int protection, std::uint64_t wanted, const std::function<Words(Words, Words)>& change) {
+  const Words old = fill(map_words(kLength), 1);
+  expect(::mprotect(old.data(), kLength, protection) == 0);
+  const Words newer = map_words(kLength);
+  if (wanted != 0) fill(newer, wanted);
+  is_time = false;
+  aimed_at = reinterpret_cast<std::uintptr_t>(old.data());
+  std::jthread pusher([] {
+    Library::unmap(fill(map_words(4 * kLength), 9));
+    give_signal();  // A plain run evicts nothing.
+  });
+  is_time.wait(false);
+  const Words result = change(old, newer);
+  const auto is_right = [&] { return wanted == 0 ? is_zero(result) : holds(result, wanted); };
+  expect(is_right());
+  pusher.join();
+  expect(is_right());
+  Library::unmap(result);
+}
+
+Words move_over(Words target, Words source) {
+  return words(Direct::remap(source.data(), kLength, kLength, kOver, target.data()), kLength);
+}
+
+void changes_at_eviction() {
+  std::thread(answer_calls, hold_back_evictions()).detach();
+  for (const int protection : {kReadWrite, PROT_READ}) {
+    for (const std::uint64_t wanted : {0, 1, 2}) race(protection, wanted, move_over);
+    const Words ordinary = words(Direct::map(nullptr, kLength, kReadWrite, kAnonymous), kLength);
+    fill(ordinary, 3);
+    race(protection, 3, [&](Words old, Words) { return move_over(old, ordinary); });
+    race(protection, 1, [](Words old, Words newer) { return move_over(newer, old); });
+    for (const int placement : {MAP_FIXED, MAP_FIXED_NOREPLACE}) {
+      race(protection, 4, [&](Words old, Words) {
+        if (placement != MAP_FIXED) Direct::unmap(old);
+        void* fresh = Direct::map(old.data(), kLength, kReadWrite, kAnonymous | placement);
+        return fill(words(fresh, kLength), 4);
+      });
+    }
+  }
+}
+
+// The mapping stays locked, which msync tells.
+void locks_at_eviction() {
+  std::thread(answer_calls, hold_back_evictions()).detach();
+  race(kReadWrite, 1, [](Words old, Words) {
+    expect(::mlock(old.data(), kLength) == 0);
+    ::usleep(50'000);
+    for (std::size_t word = 0; word < old.size(); word += kWordsInPage) {
+      expect(direct(SYS_msync, &old[word], kPage, MS_INVALIDATE) != 0);
+    }
+    return old;
+  });
+}
+
+}  // namespace
+
+Cases race_cases() {
+  return {{"changes_at_eviction", changes_at_eviction}, {"locks_at_eviction", locks_at_eviction}};
+}
