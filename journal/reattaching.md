@@ -28,8 +28,16 @@ operation: attach by name, and reopen each handle by region id. Only the chosen 
   The object that children look for is now apart from the one that detaches: 0 of 72.
 - At a clean stop the agent first takes no more requests, and gives those under way up to 500 ms. Otherwise a planned restart leaves writes in doubt.
 
-**A compromise.** Released programs expect `FF_UNAVAILABLE` soon after a deliberate stop, and a restart looks like one at first. With the default
-timeout, calls wait for 1 s after a clean stop. After a crash, with a timeout of the job's own, and in mappings, they wait until their deadline.
+**How long to wait.** A stop and the start of a restart look the same, to the library and to the agent, which gets `SIGTERM` for both. Released programs got `FF_UNAVAILABLE` at once.
+
+| rule, for the default timeout | outcome |
+|---|---|
+| Wait 1 s after a clean stop, and in full after a crash | Built first. An upgrade that took 3 s ended programs, so a planned restart was worse than a crash. |
+| Whoever stops the agent says whether it will return | Not built. `stop`, install, `start` is how many upgrade. |
+| Every call waits in full | Not built. A service with no agent would hold each request for 10 s, and a loop over 60 jobs would take ten minutes to fail. |
+| **Wait in full. Once that was in vain, fail at once, until no call has missed the agent for a whole timeout** | Chosen. It is a circuit breaker, kept for each agent and not each job. Each call still tries to connect, so the first one after the return works. |
+
+The price: a second stop within 10 s of a long outage isn't waited for. But that program has just lived through the same error. A job that sets its timeout is taken at its word, and so are mappings, for which an error is fatal.
 
 **Not covered.** A write in doubt still ends a program under `run`, or with a private mapping: writing the page again could be overtaken by the first write.
 

@@ -3,9 +3,9 @@
  * Every call is thread-safe, except that a handle must not be in use while it is closed. Handles
  * give FF_INVALID in a forked child, which holds nothing of their job, unless it calls ff_inherit.
  *
- * Handles outlive a restart of the agent. A call waits for the next agent until its deadline, and
- * then gives FF_UNAVAILABLE; with the default timeout, for only 1 s after a clean stop. A write
- * that was under way in a crash gives FF_WRITE_UNKNOWN. Credentials and grants are checked anew.
+ * Handles outlive a restart of the agent, and rights are checked anew. A call waits for the next
+ * agent until its deadline, and then gives FF_UNAVAILABLE; with the default timeout, at once if
+ * another has just done so. A write that was under way in a crash gives FF_WRITE_UNKNOWN.
  *
  * Every call has a deadline. One that needs a controller and fails with FF_UNAVAILABLE may have
  * taken effect: open the name to find out. */

@@ -3,14 +3,13 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "client/absences.h"
 #include "client/forks.h"
 
 namespace ff {
 namespace {
 
 constexpr Nanos kRetryPeriod = 5 * kMillisecond;
-// An agent that was told to stop, and is not back within this, is taken to be meant to stay away.
-constexpr Nanos kRestartAllowance = kSecond;
 
 // Whether it may be sent again, when the last agent may or may not have done it. A hidden region
 // that is made twice leaves one behind, which goes with the job.
@@ -225,9 +224,10 @@ bool AgentLink::restore(Nanos until) {
       }
     }
     const Nanos now = clock_now();
-    if (!attempt_ && attachment_ && attachment_->has_stopped() && !identity_.has_own_timeout) {
-      stopped_since_ = std::min(stopped_since_, now);
-      if (now > stopped_since_ + kRestartAllowance) fail_lost();
+    if (!attempt_ && !identity_.has_own_timeout &&
+        has_given_up_on_agent(identity_.socket(), now, identity_.timeout_ns())) {
+      fail(FF_UNAVAILABLE, "the agent at {} has stopped, and an earlier call waited for it in vain",
+           identity_.socket().string());
     }
     if (now >= until) return false;
     std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(kRetryPeriod, until - now)));
@@ -240,7 +240,7 @@ bool AgentLink::connect() {
     absent_since_ = std::min(absent_since_.load(), clock_now());
     return false;
   }
-  absent_since_ = stopped_since_ = kNever;
+  absent_since_ = kNever;
   const ForkGuard guard;
   std::erase_if(handles_,
                 [](const auto& handle) { return handle->is_closed && !handle->is_owner; });
@@ -267,6 +267,14 @@ bool AgentLink::advance(Nanos until) {
   return true;
 }
 
+// Most of its time may have gone on something else.
+void AgentLink::note_vain_wait() const {
+  const Nanos now = clock_now();
+  if (!identity_.has_own_timeout && now - identity_.timeout_ns() / 2 > absent_since_) {
+    give_up_on_agent(identity_.socket(), now);
+  }
+}
+
 void AgentLink::fail_if_long_absent() const {
   if (clock_now() - identity_.timeout_ns() > absent_since_) fail_lost();
 }
@@ -277,6 +285,7 @@ void AgentLink::fail_silent() const {
 }
 
 void AgentLink::fail_lost() const {
+  note_vain_wait();
   fail(FF_UNAVAILABLE, "the agent at {} has stopped, and is not back yet",
        identity_.socket().string());
 }

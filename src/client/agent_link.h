@@ -44,6 +44,8 @@ class AgentLink {
   // One that is newer than `lost`, or null if none is ready by `until`, which may be in the past.
   // Throws FF_UNAVAILABLE if waiting is of no use.
   std::shared_ptr<Attachment> replace(const Attachment* lost, Nanos until);
+  // A call has come to its deadline with no agent.
+  void note_vain_wait() const;
   // For calls that never wait: throws once no agent has listened for a whole timeout.
   void fail_if_long_absent() const;
   [[noreturn]] void fail_lost() const;
@@ -72,7 +74,6 @@ class AgentLink {
 
   // The turn guards these.
   std::optional<Reattachment> attempt_;
-  Nanos stopped_since_ = kNever;
   std::atomic<Nanos> absent_since_ = kNever;
 
   // A ForkGuard guards these, so that a child can copy them. A closed handle stays until the agent

@@ -22,8 +22,6 @@ class Attachment {
   [[nodiscard]] JobName job_name() const { return job_name_; }
   [[nodiscard]] MemberId member() const { return member_; }
   [[nodiscard]] bool is_lost() const { return socket_->is_lost(); }
-  // Whether the agent was told to stop, and did not just die.
-  [[nodiscard]] bool has_stopped() const { return rings().is_stopping != 0; }
 
   // Once another has taken its place: frees the cache, which idle threads would otherwise hold on
   // to. It then reads as zeros, so whoever copies from it must check is_retired afterwards.

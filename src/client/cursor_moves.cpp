@@ -75,7 +75,9 @@ bool Cursor::awaits_agent(ff_ticket ticket, Nanos patience_ns) try {
   const Ticket& details = tickets_[ticket];
   if (details.region->is_closed || !agent_->is_lost()) return false;
   const Nanos deadline = std::min(details.deadline, details.give_up_at);
-  return follow(std::min(clock_now() + patience_ns, deadline)) || clock_now() < deadline;
+  if (follow(std::min(clock_now() + patience_ns, deadline)) || clock_now() < deadline) return true;
+  link_.note_vain_wait();
+  return false;
 } catch (...) {
   free_tickets_ |= std::uint64_t{1} << ticket;
   release(ticket);

@@ -146,7 +146,6 @@ using MemberId = std::uint32_t;
 
 struct JobRings {
   std::atomic<std::uint32_t> channels_used;
-  std::atomic<std::uint32_t> is_stopping;  // The agent has been told to stop.
   alignas(kCacheLine) std::atomic<Listener> demand_listener;
   // One more than the core that the demand thread had claimed at the last request. Else zero.
   std::atomic<std::int32_t> demand_core;

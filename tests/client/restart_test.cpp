@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/files.h"
+#include "client/absences.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "runtime/control/wait_until.h"
@@ -189,11 +190,35 @@ TEST_F(RestartTest, NoAddIsLostOrDoneTwice) {
   EXPECT_LE(unknown, 2 * 4);
 }
 
+TEST_F(RestartTest, ACallOutlivesASlowRestartByDefault) {
+  load(create(job, "data", 4), 10);
+  const auto region = attach(0).open("data");
+  const auto hasty = attach(0, {.timeout_ms = 100}).open("data");
+  cluster.stop(Role::kAgent, 0);
+  EXPECT_THAT([&] { read(hasty, 0); }, Fails(FF_UNAVAILABLE, "has stopped"));
+  const std::jthread restart([&] {
+    std::this_thread::sleep_for(std::chrono::seconds(3));
+    start_agent();
+  });
+  EXPECT_EQ(read(region, 1), 11);
+}
+
+TEST(Absences, AreForgottenOnceNoCallHasMetOneForAWhile) {
+  EXPECT_FALSE(has_given_up_on_agent("one", 0, 10));
+  give_up_on_agent("one", 100);
+  EXPECT_FALSE(has_given_up_on_agent("another", 101, 10));
+  EXPECT_TRUE(has_given_up_on_agent("one", 109, 10));
+  EXPECT_TRUE(has_given_up_on_agent("one", 118, 10));
+  EXPECT_FALSE(has_given_up_on_agent("one", 129, 10));
+  EXPECT_FALSE(has_given_up_on_agent("one", 130, 10));
+}
+
 TEST_F(RestartTest, CallsFailWhileTheAgentStaysAwayAndWorkOnceItIsBack) {
   load(create(job, "data", 4), 10);
   const auto hasty = attach(0, {.timeout_ms = 1000});
   const auto region = hasty.open("data");
   const auto by_default = attach(0).open("data");
+  const auto of_another_job = attach(0).open("data");
   std::optional scratch = create(hasty, "scratch", 4, FF_REGION_PRIVATE);
   cluster.stop(Role::kAgent, 0);
 
@@ -201,6 +226,8 @@ TEST_F(RestartTest, CallsFailWhileTheAgentStaysAwayAndWorkOnceItIsBack) {
   EXPECT_THAT([&] { write(region, 1, 0); }, Fails(FF_UNAVAILABLE, "has stopped"));
   EXPECT_THAT([&] { return hasty.open("data"); }, Fails(FF_UNAVAILABLE, "has stopped"));
   EXPECT_THAT([&] { read(by_default, 0); }, Fails(FF_UNAVAILABLE, "has stopped"));
+  EXPECT_THAT([&] { read(of_another_job, 0); }, Fails(FF_UNAVAILABLE, "an earlier call waited"));
+  EXPECT_THAT([&] { read(region, 0); }, Fails(FF_UNAVAILABLE, "is not back yet"));
   scratch.reset();
   start_agent();
   EXPECT_EQ(read(by_default, 0), 10);

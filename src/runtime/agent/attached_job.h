@@ -67,11 +67,8 @@ class AttachedJob final : public JobPort {
     return outstanding_.load(std::memory_order_relaxed) <
            most_operations_.load(std::memory_order_relaxed);
   }
-  // Tells the program that the agent is stopping. Its further requests stay in their rings.
-  void stop_starting() {
-    rings.rings().is_stopping = 1;
-    most_operations_ = 0;
-  }
+  // The program's further requests stay in their rings.
+  void stop_starting() { most_operations_ = 0; }
   [[nodiscard]] bool is_idle() const { return outstanding_ == 0; }
   [[nodiscard]] Nanos timeout_ns() const { return timeout_ns_; }
   [[nodiscard]] bool awaits_several() const {
