@@ -41,6 +41,8 @@ TEST(Trials, ReachTheRareBranches) {
                                "updates of lost rows",
                                "hits of pieces refused after the copy",
                                "pieces skipped",
+                               "packed writes",
+                               "fault: strand writes",
                                "seals",
                                "reads of lost blocks",
                                "fault: start with old data",

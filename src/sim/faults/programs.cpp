@@ -1,5 +1,6 @@
 #include "sim/faults/programs.h"
 
+#include "base/checksum.h"
 #include "workload/content.h"
 
 namespace ff::sim {
@@ -12,10 +13,21 @@ constexpr Nanos kPatientNs = 10 * kSecond;
 constexpr std::uint64_t kLoadOdds = 16;
 constexpr std::uint64_t kRareOdds = 200;
 constexpr std::size_t kMaxRegions = 4;
+constexpr std::uint64_t kMostBatchBlocks = 6;
 constexpr std::uint64_t kNeverWritten = std::numeric_limits<std::uint64_t>::max();
 
 std::uint64_t value_of(const ShortBlock& block, BlockKey key) {
   return block == ShortBlock{} ? 0 : version_of(block, key).value_or(kNeverWritten);
+}
+
+std::vector<std::byte> pack_writes(const std::vector<HistoryEntry>& writes) {
+  std::vector<std::byte> patches;
+  for (const HistoryEntry& write : writes) {
+    ShortBlock block;
+    fill_block(block, write.key, write.value);
+    append_patch(patches, write.key.block, 0, block, checksum(write.key, block));
+  }
+  return patches;
 }
 
 }  // namespace
@@ -120,6 +132,9 @@ void Programs::choose(Thread& thread, Nanos now) {
     return job.attachment->agent().close(job.attachment->job(), region.id, node_.host().clock());
   }
   const bool writes = region.writable && one_in(random_, stage_.habits.write_odds);
+  if (writes && stage_.habits.packs_writes && one_in(random_, 2)) {
+    return begin_batch(thread, region, now);
+  }
   begin(thread, pick_key(region), writes ? OperationKind::kWrite : OperationKind::kRead, now);
 }
 
@@ -187,10 +202,12 @@ void Programs::seal(Job& job) {
   stage_.regions.push_back(region);
 }
 
+std::uint32_t Programs::client_of(const Thread& thread) const {
+  return node_.options().id * 10U + static_cast<std::uint32_t>(&thread - threads_.data());
+}
+
 void Programs::begin(Thread& thread, BlockKey key, OperationKind kind, Nanos now) {
-  const auto index = static_cast<std::uint32_t>(&thread - threads_.data());
-  thread.operation = {
-      .key = key, .start = now, .client = node_.options().id * 10U + index, .kind = kind};
+  thread.operation = {.key = key, .start = now, .client = client_of(thread), .kind = kind};
   thread.attachment = thread.job->attachment;
   if (kind == OperationKind::kWrite) {
     thread.operation.value = ++stage_.last_value;
@@ -207,6 +224,25 @@ void Programs::begin(Thread& thread, BlockKey key, OperationKind kind, Nanos now
   submit(thread, now);
 }
 
+// As ff_write_batch sends them: each block once, in rising order.
+void Programs::begin_batch(Thread& thread, const RegionInfo& region, Nanos now) {
+  std::set<std::uint32_t> blocks;
+  for (auto count = random_.between(1, kMostBatchBlocks); count > 0; --count) {
+    blocks.insert(pick_key(region).block);
+  }
+  for (const std::uint32_t block : blocks) {
+    thread.batch.push_back({.key = {region.id, block},
+                            .value = ++stage_.last_value,
+                            .start = now,
+                            .client = client_of(thread),
+                            .kind = OperationKind::kWrite});
+  }
+  ++stage_.marks["packed writes"];
+  thread.operation = thread.batch.front();
+  thread.attachment = thread.job->attachment;
+  submit(thread, now);
+}
+
 void Programs::submit(Thread& thread, Nanos now) {
   Attachment& attachment = *thread.attachment;
   if (!attachment.agent_is_alive()) return finish(thread, FF_UNAVAILABLE);
@@ -218,7 +254,12 @@ void Programs::submit(Thread& thread, Nanos now) {
   const auto token = static_cast<std::uint64_t>(&thread - threads_.data());
   const Nanos most = stage_.habits.timeout_ns;
   const Nanos timeout_ns = thread.must_succeed ? kPatientNs : spread(random_, most / 8, most);
-  if (thread.operation.kind == OperationKind::kWrite) {
+  if (!thread.batch.empty()) {
+    const Nanos clock = node_.host().clock();
+    attachment.agent().write_blocks(attachment.job(),
+                                    {token, thread.operation.key, clock + timeout_ns},
+                                    pack_writes(thread.batch), clock);
+  } else if (thread.operation.kind == OperationKind::kWrite) {
     attachment.write(token, thread.operation.key, thread.block, timeout_ns);
   } else {
     attachment.read(token, thread.operation.key, timeout_ns);
@@ -240,20 +281,28 @@ void Programs::complete(std::uint64_t token, ff_status status, Bytes data) {
   finish(thread, status);
 }
 
-void Programs::finish(Thread& thread, ff_status status) {
-  HistoryEntry& operation = thread.operation;
+void Programs::record(HistoryEntry operation, ff_status status, bool is_in_doubt) {
   operation.end = node_.host().now();
   const bool is_write = operation.kind == OperationKind::kWrite;
-  if (!is_write) {
-    operation.value = value_of(thread.block, operation.key);
-  } else if (status != FF_OK) {
-    operation.kind =
-        status == FF_WRITE_UNKNOWN ? OperationKind::kUnknownWrite : OperationKind::kRefusedWrite;
-    ++stage_.marks[status == FF_WRITE_UNKNOWN ? "unknown writes" : "refused writes"];
+  if (is_write && status != FF_OK) {
+    operation.kind = is_in_doubt ? OperationKind::kUnknownWrite : OperationKind::kRefusedWrite;
+    ++stage_.marks[is_in_doubt ? "unknown writes" : "refused writes"];
   }
   if (stage_.log != nullptr)
     stage_.note(operation.end, "{}: status {}", describe(operation), static_cast<int>(status));
   if (is_write || status == FF_OK) stage_.history.push_back(operation);
+}
+
+void Programs::finish(Thread& thread, ff_status status) {
+  HistoryEntry& operation = thread.operation;
+  if (operation.kind != OperationKind::kWrite) {
+    operation.value = value_of(thread.block, operation.key);
+  }
+  if (thread.batch.empty()) record(operation, status, status == FF_WRITE_UNKNOWN);
+  // Only these two errors say that none of a batch was written.
+  for (const HistoryEntry& write : std::exchange(thread.batch, {})) {
+    record(write, status, status != FF_TIMEOUT && status != FF_UNAVAILABLE);
+  }
   if (status == FF_DATA_LOST) ++stage_.marks["reads of lost blocks"];
 
   if (status == FF_FULL) ++stage_.marks["writes to a full server"];

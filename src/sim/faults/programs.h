@@ -42,6 +42,7 @@ class Programs final : public Occupant, public JobPort {
     State state = State::kThinking;
     Nanos due = 0;
     HistoryEntry operation;
+    std::vector<HistoryEntry> batch;  // If it is a packed write: each of its blocks' operations.
     bool must_succeed = false;
     std::shared_ptr<Attachment> attachment;  // That the operation began on.
     ShortBlock block{};
@@ -62,11 +63,14 @@ class Programs final : public Occupant, public JobPort {
   void load(Thread& thread, Nanos now);
   void seal(Job& job);
   void begin(Thread& thread, BlockKey key, OperationKind kind, Nanos now);
+  void begin_batch(Thread& thread, const RegionInfo& region, Nanos now);
   void submit(Thread& thread, Nanos now);
   void finish(Thread& thread, ff_status status);
+  void record(HistoryEntry operation, ff_status status, bool is_in_doubt);
   void observe(Thread& thread, Outcome outcome);
   void think(Thread& thread);
   BlockKey pick_key(const RegionInfo& region);
+  [[nodiscard]] std::uint32_t client_of(const Thread& thread) const;
 
   Stage& stage_;
   NodeHost& node_;

@@ -20,6 +20,7 @@ struct Habits {
   Nanos think_ns = kMillisecond;      // At most, as are the next two.
   Nanos preempted_ns = kMillisecond;  // Within one cache hit.
   Nanos timeout_ns = kSecond;
+  bool packs_writes = false;  // Half of the writes are then batches of blocks.
 };
 
 struct Stage {

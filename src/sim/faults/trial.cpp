@@ -67,9 +67,10 @@ std::string describe(const ShardConfig& shard) {
 
 class Trial {
  public:
-  Trial(Random& random, std::ostream* log)
+  Trial(Random& random, bool packs_writes, std::ostream* log)
       : stage_(draw_cluster(random), log), faults_(stage_, random()) {
     stage_.habits = draw_habits(random);
+    stage_.habits.packs_writes = packs_writes;
     stage_.is_beyond_limits = one_in(random, 4) || cluster_.options.servers == 1;
     stage_.regions.push_back(stage_.create_region(RegionKind::kShared));
     for (NodeHost& node : cluster_.nodes) programs_.emplace_back(stage_, node, random());
@@ -222,7 +223,7 @@ class Trial {
 TrialResult run_trial(std::uint64_t seed, std::ostream* log) {
   invariants = Invariants::kThrow;
   Random random(seed);
-  return Trial(random, log).run();
+  return Trial(random, /*packs_writes=*/seed % 3 == 1, log).run();
 }
 
 }  // namespace ff::sim
