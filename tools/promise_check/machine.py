@@ -47,8 +47,8 @@ class Layout:
     """The same on every host. Hosts are IPv4 addresses."""
     clock: str
     controllers: list[str]
-    servers: list[str]
-    nodes: list[str]  # A host that is named twice runs two agents.
+    servers: list[str]  # A host that is named twice runs two servers. The same goes for agents.
+    nodes: list[str]
     gbps: float
     slowdown: int
     load: str
@@ -63,6 +63,10 @@ class Layout:
         return {"etcd": self.controllers, "controller": self.controllers, "server": self.servers,
                 "meter": self.servers if self.crowd else [], "agent": self.nodes,
                 "client": self.nodes, "pager": pagers}[role]
+
+    def server_address(self, number: int, admin: bool = False) -> str:
+        host = self.servers[number]
+        return f"{host}:{7410 + 100 * self.servers[:number].count(host) + admin}"
 
     def cluster_file(self, number: int = 0) -> str:
         """With the threads of the server and the agent that have this number."""
@@ -85,9 +89,9 @@ class Layout:
         for host in self.controllers:
             lines += ["[[etcd]]", f'endpoint = "https://{host}:7479"', "[[controller]]",
                       f'address = "{host}:7400"', f'admin = "{host}:7401"']
-        for host in self.servers:
-            lines += ["[[server]]", f'address = "{host}:7410"', f'admin = "{host}:7411"',
-                      'capacity = "2GiB"']
+        for index in range(len(self.servers)):
+            lines += ["[[server]]", f'address = "{self.server_address(index)}"',
+                      f'admin = "{self.server_address(index, admin=True)}"', 'capacity = "2GiB"']
         for index, host in enumerate(self.nodes):
             port = 7420 + self.nodes[:index].count(host)
             lines += ["[[node]]", f'admin = "{host}:{port}"', 'cache_limit = "512MiB"']

@@ -5,8 +5,7 @@
 #include <optional>
 #include <thread>
 
-#include "rows.h"
-#include "workers.h"
+#include "jobs.h"
 
 namespace promise {
 namespace {
@@ -20,6 +19,7 @@ struct Options {
   std::string record;
   ff_job_options job{.cache_blocks = 2048, .timeout_ms = 2000};
   bool no_prefetch = false;
+  bool readahead = false;
   std::string shared = "shared";
   std::string sealed = "sealed";
   std::optional<std::uint32_t> pin;
@@ -41,6 +41,7 @@ class Attached : public Session {
  public:
   Attached(Record& to, Options options) : Session{to} {
     if (options.no_prefetch) options.job.prefetch = FF_PREFETCH_OFF;
+    if (options.readahead) options.job.prefetch = FF_PREFETCH_READAHEAD;
     require(call([&] { return ff_attach(&options.job, &job); }));
   }
   ~Attached() { detach(); }
@@ -144,6 +145,7 @@ void run(const Options& options) {
   // A worker that was forked while another thread made these tables would wait for it for ever.
   Worker::steps();
   RowWorker::steps();
+  JobWorker::steps();
   std::vector<std::jthread> small_jobs;
   small_jobs.reserve(options.small_jobs.size());
   for (const std::string& thread : options.small_jobs) {
@@ -165,6 +167,7 @@ int parse_and_run(int argc, char** argv) {
   app.add_option("--timeout-ms", options.job.timeout_ms, "The deadline of each call");
   app.add_option("--cache-blocks", options.job.cache_blocks);
   app.add_flag("--no-prefetch", options.no_prefetch);
+  app.add_flag("--readahead", options.readahead, "The baseline policy");
   app.add_option("--sealed", options.sealed, "The name of the sealed region");
   app.add_option("--shared", options.shared, "The name of the shared region. Empty: none");
   app.add_option("--pin", options.pin, "Load the sealed region with its primary on this server");
@@ -193,6 +196,7 @@ std::function<void()> bind(const std::string& name, Session& session) {
 
 std::function<void()> make_step(const std::string& name, Session& session) {
   if (name == "forks") return [&session] { use_workers(session); };
+  if (JobWorker::steps().contains(name)) return bind<JobWorker>(name, session);
   return Worker::steps().contains(name) ? bind<Worker>(name, session)
                                         : bind<RowWorker>(name, session);
 }

@@ -7,8 +7,9 @@ from pathlib import Path
 
 import numpy as np
 
+import job_report
 import slice_report
-from phases import HOT_SERVER, PHASES, RIVALS, SETTLE_S
+from phases import HOT_SERVER, PHASES, RIVALS, SETTLE_S, kind_of
 from record import OK, READ, SECOND, STATS, Array, entries_of, unpacked
 
 Sample = dict[str, float]
@@ -40,10 +41,6 @@ class Evidence:
                  for entries in self.clients[phase, label].values()]
         return np.concatenate([np.where(r["status"] == OK, r["end"] - r["start"], np.inf) / 1e6
                                for r in reads])
-
-
-def kind_of(phase: str) -> str:
-    return max((name for name in PHASES if phase.endswith(name)), key=len)
 
 
 def latency(evidence: Evidence, phase: str, label: str) -> str:
@@ -135,6 +132,7 @@ def main() -> None:
     evidence = Evidence(Path(sys.argv[1]))
     print_throughput(evidence)
     print_latency(evidence)
+    job_report.print_pooled(evidence.clients)
     for phase, roles in evidence.daemons.items():
         if kind_of(phase) == "slices":
             slice_report.print_phase(Path(sys.argv[1]), phase, evidence.clients[phase, "rival"],

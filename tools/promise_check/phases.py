@@ -5,6 +5,7 @@ import signal
 import subprocess
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -22,6 +23,10 @@ RIVALS = [(1, 0.15), (1, 1.0), (2, 0.5), (4, 0.15), (4, 1.0), (16, 0.3)]
 # In each cycle of the phase "slices", in seconds. What was asked for drains after the load.
 LOADED, BASELINE, CONTROL = (0, 2), (3.2, 4.6), (4.6, 6)
 CYCLE_S, CYCLES = 6, 5
+# Two on each node, in turn: the region, and the pause after each step, in microseconds.
+JOBS = {"columns": ("own", 0), "sample": ("check/sealed", 100_000),
+        "rank": ("check/sealed", 0), "lookups": ("check/sealed", 100_000)}
+UPDATING_NODES = 8  # One node in so many also gathers and updates shared rows.
 
 
 @dataclass
@@ -29,7 +34,9 @@ class Phase:
     baseline: str = ""  # The same phase without prefetching.
     scans: bool = False  # Each node's tenant scans a region of its own with three threads.
     incast: bool = False  # Three nodes in four scan the hot server's region instead, together.
+    jobs: bool = False  # Graph, embedding and columnar jobs instead of the scans.
     prefetch: bool = True
+    readahead: bool = False
     flooder: bool = False
     rivals: bool = False
     slices: bool = False  # The rivals come and go, and the probes are open loop.
@@ -51,7 +58,15 @@ PHASES = {"idle": Phase(probes=False),
           "incast": Phase("incast-off", scans=True, incast=True),
           "kill-off": Phase(scans=True, kill=True, prefetch=False, seconds=20),
           "kill": Phase("kill-off", scans=True, flooder=True, kill=True, seconds=20),
+          "jobs-off": Phase(jobs=True, prefetch=False),
+          "jobs-control": Phase("jobs-off", jobs=True, prefetch=False),
+          "jobs-readahead": Phase("jobs-off", jobs=True, flooder=True, readahead=True),
+          "jobs": Phase("jobs-off", jobs=True, flooder=True),
           "repin": Phase(probes=False, repin=True, seconds=20)}
+
+
+def kind_of(phase: str) -> str:
+    return max((name for name in PHASES if phase.endswith(name)), key=len)
 
 
 @dataclass
@@ -60,13 +75,14 @@ class Client:
     tenant: str
     region: str
     words: list[str]
+    shared: str = ""
 
 
 def start(machine: Machine, node: int, client: Client) -> subprocess.Popen[bytes]:
     credential = (machine.data / f"credential-{client.tenant}" if client.tenant
                   else machine.data / "credential").read_text().strip()
     command = machine.client_command(node, client.label, client.region)
-    return subprocess.Popen([*command, "--shared", "", *client.words],
+    return subprocess.Popen([*command, "--shared", client.shared, *client.words],
                             env=machine.environment() | {"FAIRFETCH_CREDENTIAL": credential})
 
 
@@ -85,7 +101,7 @@ def pinned_loads() -> list[Client]:
 
 
 def load(machine: Machine) -> None:
-    for node in machine.ids("client"):
+    def load_node(node: int) -> None:
         add_tenant(machine, f"node-{node}")
         loads = [Client("load-own", f"node-{node}", "own", [CREATE])]
         if node < len(RIVALS):
@@ -95,12 +111,29 @@ def load(machine: Machine) -> None:
             loads += pinned_loads()
         if any(start(machine, node, client).wait() for client in loads):
             raise SystemExit("a region could not be loaded")
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(load_node, machine.ids("client")))
+
+
+def jobs(phase: Phase, node: int, policy: list[str]) -> list[Client]:
+    found = []
+    for label in list(JOBS)[node % 2 * 2:][:2]:
+        region, pause_us = JOBS[label]
+        step = "hinted" if label == "lookups" and phase.prefetch else label
+        found.append(Client(label, f"node-{node}", region,
+                            [*policy, "--cache-blocks=512", f"--thread={step}:{pause_us}"]))
+    if node % UPDATING_NODES == 0:
+        found.append(Client("updates", "", "sealed", [*policy, "--thread=rows:500000"], "shared"))
+    return found
 
 
 def clients(phase: Phase, node: int) -> list[Client]:
     found = pinned_loads() if phase.repin and node == 0 else []
     policy = [] if phase.prefetch else ["--no-prefetch"]
-    if phase.incast and node % 4 != 0:
+    policy += ["--readahead"] if phase.readahead else []
+    if phase.jobs:
+        found += jobs(phase, node, policy)
+    elif phase.incast and node % 4 != 0:
         found.append(Client("scan", f"node-{node}", "check/hot", [*policy, "--thread=incast:0"]))
     elif phase.scans:
         found.append(Client("scan", f"node-{node}", "own", policy + ["--thread=stream:0"] * 3))
@@ -140,7 +173,8 @@ def sample(machine: Machine, role: str, number: int) -> dict[str, float]:
              "files": len(os.listdir(f"/proc/{pid}/fd")),
              "resident_mib": int(stat[21]) * os.sysconf("SC_PAGESIZE") / 2**20} | host_counters()
     if role == "server":
-        with urllib.request.urlopen(f"http://{machine.name}:7411/metrics", timeout=10) as reply:
+        admin = machine.layout.server_address(number, admin=True)
+        with urllib.request.urlopen(f"http://{admin}/metrics", timeout=10) as reply:
             series = [line.split() for line in reply.read().decode().splitlines()]
         for key, names in (("blocks", ("_demand_blocks_total", "_prefetch_blocks_total")),
                            ("prefetches", ("_prefetch_blocks_total",)),

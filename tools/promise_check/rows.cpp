@@ -27,6 +27,18 @@ Entry entry_of(const Cell& cell, Kind kind, std::int64_t start_ns, std::uint64_t
   return {start_ns, 0, value, cell.space, static_cast<std::uint32_t>(cell.offset), 1, kind};
 }
 
+// What lies at an offset of a region whose blocks were all loaded with this value.
+void fill_loaded(std::uint32_t space, std::uint64_t value, std::uint64_t at, Bytes out) {
+  while (!out.empty()) {
+    const Block words = content(space, at / FF_BLOCK_SIZE, value);
+    const auto rest = std::as_bytes(std::span(words)).subspan(at % FF_BLOCK_SIZE);
+    const std::size_t size = std::min(rest.size(), out.size());
+    std::ranges::copy(rest.first(size), out.begin());
+    out = out.subspan(size);
+    at += size;
+  }
+}
+
 // Little-endian integers of `size` bytes, which wrap.
 void add_integers(Bytes sums, Bytes terms, std::size_t size) {
   for (unsigned i = 0, carry = 0; i < terms.size(); ++i) {
@@ -146,6 +158,10 @@ void RowWorker::hint(const Region& region, const Ranges& ranges) {
   std::this_thread::sleep_for(std::chrono::microseconds(dice_.rank(5000) - 1));
 }
 
+void RowWorker::maybe_hint(const Region& region, const Ranges& ranges) {
+  if (dice_.below(3) == 0) hint(region, ranges);
+}
+
 void RowWorker::read(const Region& region, Ranges ranges, Kind kind) {
   const std::int64_t start_ns = now_ns();
   const ff_status status = gather(region, ranges);
@@ -198,7 +214,6 @@ void RowWorker::watch() {
 template <typename Expect>
 void RowWorker::check(const Region& region, Ranges ranges, std::uint32_t record_as,
                       const Expect& expect) {
-  if (dice_.below(3) == 0) hint(region, ranges);
   Entry entry{now_ns(), 0, kSealedValue, record_as, 0, 1, Kind::kRead};
   entry.status = gather(region, ranges);
   entry.end_ns = now_ns();
@@ -215,16 +230,14 @@ void RowWorker::check(const Region& region, Ranges ranges, std::uint32_t record_
 }
 
 void RowWorker::check_ranges(const Region& region, std::uint64_t value, std::uint32_t record_as) {
-  check(region, draw_bytes(region), record_as, [&](std::uint64_t at, Bytes out) {
-    while (!out.empty()) {
-      const Block words = content(region.space, at / FF_BLOCK_SIZE, value);
-      const auto rest = std::as_bytes(std::span(words)).subspan(at % FF_BLOCK_SIZE);
-      const std::size_t size = std::min(rest.size(), out.size());
-      std::ranges::copy(rest.first(size), out.begin());
-      out = out.subspan(size);
-      at += size;
-    }
-  });
+  const Ranges ranges = draw_bytes(region);
+  maybe_hint(region, ranges);
+  check(region, ranges, record_as, std::bind_front(fill_loaded, region.space, value));
+}
+
+void RowWorker::read_sealed(Ranges ranges) {
+  check(session_.sealed, std::move(ranges), kSealed,
+        std::bind_front(fill_loaded, kSealed, kSealedValue));
 }
 
 // With one writer every byte is known, so ranges may overlap in any way.
@@ -239,11 +252,14 @@ void RowWorker::use_model() {
     std::memcpy(out.data(), &model_[at], out.size());
   };
   const Ranges ranges = draw_bytes(modelled_);
+  maybe_hint(modelled_, ranges);
   check(modelled_, ranges, kModel, expect);
   if (model_.empty() || dice_.below(2) == 0) return;
-  if (dice_.below(3) == 0) hint(modelled_, ranges);
+  maybe_hint(modelled_, ranges);
   change_model(ranges);
-  if (!model_.empty()) check(modelled_, ranges, kModel, expect);
+  if (model_.empty()) return;
+  maybe_hint(modelled_, ranges);
+  check(modelled_, ranges, kModel, expect);
 }
 
 // After a write that may yet take effect, nothing is known, and the region is given up.

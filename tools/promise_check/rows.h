@@ -18,6 +18,8 @@ class RowWorker {
   void audit(const Region& region);
   // Checks scattered ranges of a region whose blocks were all loaded with this value.
   void check_ranges(const Region& region, std::uint64_t value, std::uint32_t record_as);
+  // Gathers and checks these ranges of the sealed region.
+  void read_sealed(Ranges ranges);
 
  private:
   void use_rows() { use(session_.rows); }
@@ -30,6 +32,7 @@ class RowWorker {
   void read(const Region& region, Ranges ranges, Kind kind = Kind::kRead);
   void write(const Region& region, Ranges ranges);
   void hint(const Region& region, const Ranges& ranges);
+  void maybe_hint(const Region& region, const Ranges& ranges);
   void change_model(Ranges ranges);
   // Ranges that are whole blocks go through the calls for blocks.
   ff_status gather(const Region& region, Ranges& ranges);

@@ -307,16 +307,29 @@ void Worker::read_checked(std::uint64_t block, Entry& right) {
                        Kind::kRead, static_cast<std::uint8_t>(status)});
 }
 
-// A scan at full speed. A sample of the reads that miss gets entries of its own, with their times.
+// A sample of the reads that miss gets entries of its own, with their times.
+void Worker::read_sampled(std::uint64_t block, Entry& right) {
+  if (below(kReadsPerSample) == 0 && ff_peek(session_.sealed.handle, block, nullptr) != FF_OK) {
+    read(session_.sealed, block);
+  } else {
+    read_checked(block, right);
+  }
+}
+
+// A scan at full speed.
 void Worker::stream(std::uint64_t& position) {
   Entry right = no_right_reads();
   while (right.count < kRunBlocks && !session_.over) {
-    const std::uint64_t block = position++ % session_.sealed.blocks;
-    if (below(kReadsPerSample) == 0 && ff_peek(session_.sealed.handle, block, nullptr) != FF_OK) {
-      read(session_.sealed, block);
-    } else {
-      read_checked(block, right);
-    }
+    read_sampled(position++ % session_.sealed.blocks, right);
+  }
+  add_right_reads(session_.record, right);
+}
+
+void Worker::compute_on(Blocks blocks, std::chrono::microseconds think) {
+  Entry right = no_right_reads();
+  for (const std::uint64_t block : blocks) {
+    read_sampled(block, right);
+    std::this_thread::sleep_for(think);
   }
   add_right_reads(session_.record, right);
 }

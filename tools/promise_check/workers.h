@@ -20,6 +20,8 @@ class Worker {
   ff_status publish(const std::string& name, Region region, std::uint64_t value,
                     ff_region_options options = {.kind = FF_REGION_SEALED});
   void audit(const Region& region);
+  // Reads these blocks of the sealed region, and computes after each.
+  void compute_on(std::span<const std::uint64_t> blocks, std::chrono::microseconds think);
 
  private:
   using Blocks = std::span<const std::uint64_t>;
@@ -48,6 +50,7 @@ class Worker {
   ff_status peek(const Region& region, std::uint64_t block);
   void gather(const Region& region, Blocks blocks);
   void read_checked(std::uint64_t block, Entry& right);
+  void read_sampled(std::uint64_t block, Entry& right);
   void read_name(std::uint32_t name, bool on_the_beat = false);
   ff_status write_name(std::uint32_t name);
   ff_status load(const Region& region, std::uint64_t value);
