@@ -88,6 +88,7 @@ LocalOptions cluster_options(const ClusterSpec& spec, const std::filesystem::pat
                        .nodes = spec.nodes,
                        .emulate = true,
                        .delay_ns = std::llround(spec.delay_us * kMicrosecond),
+                       .jitter_ns = std::llround(spec.jitter_us * kMicrosecond),
                        .slowdown = std::llround(spec.slowdown),
                        .job_threads = job_threads};
   options.link.gbps = spec.link_gbps;

@@ -87,6 +87,8 @@ void add_sim(CLI::App& app) {
                    "Also run with prefetching off, and judge all five promises");
   command.add_flag("--unprotected", arguments->unprotected,
                    "First come, first served, with no admission control");
+  command.add_flag("!--free-work", arguments->options.charges_work,
+                   "Let the daemons' work take no time, to see what the links alone allow");
   command
       .add_option("--threads", arguments->options.threads,
                   "Changes the speed, never the results (default: by the cores)")

@@ -21,7 +21,9 @@ Cluster::Cluster(ClusterOptions cluster_options)
   for (ServerId id = 0; id < options.servers + options.spare_servers; ++id) {
     const std::string address = fmt::format("server-{}", id);
     servers.emplace_back(
-        add_host({.address = address, .sending_gbps = options.link.gbps}, random),
+        add_host(
+            {.address = address, .sending_gbps = options.link.gbps, .costs = options.server_costs},
+            random),
         ServerOptions{
             .id = id,
             .entry = {.address = address, .capacity_blocks = options.capacity_blocks, .up = true},
@@ -36,16 +38,17 @@ Cluster::Cluster(ClusterOptions cluster_options)
     if (id < options.servers) servers.back().start(nullptr);
   }
   for (std::size_t id = 0; id < options.nodes; ++id) {
-    nodes.emplace_back(
-        add_host({.address = fmt::format("node-{}", id), .receiving_gbps = options.link.gbps},
-                 random),
-        AgentOptions{.id = static_cast<NodeId>(id),
-                     .controllers = control.addresses(),
-                     .timing = options.timing,
-                     .link = options.link,
-                     .seed = random(),
-                     .single_reads = options.single_reads,
-                     .reclaim_gap_ns = options.reclaim_gap_ns});
+    nodes.emplace_back(add_host({.address = fmt::format("node-{}", id),
+                                 .receiving_gbps = options.link.gbps,
+                                 .costs = options.agent_costs},
+                                random),
+                       AgentOptions{.id = static_cast<NodeId>(id),
+                                    .controllers = control.addresses(),
+                                    .timing = options.timing,
+                                    .link = options.link,
+                                    .seed = random(),
+                                    .single_reads = options.single_reads,
+                                    .reclaim_gap_ns = options.reclaim_gap_ns});
     nodes.back().start();
   }
 

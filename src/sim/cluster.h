@@ -19,6 +19,8 @@ struct ClusterOptions {
   Timing timing;
   LinkOptions link;
   RelayOptions relay;
+  std::optional<DaemonCosts> server_costs;
+  std::optional<DaemonCosts> agent_costs;
   std::size_t single_reads = AgentOptions().single_reads;
   Nanos reclaim_gap_ns = AgentOptions().reclaim_gap_ns;
   Nanos store_delay_ns = kMillisecond;

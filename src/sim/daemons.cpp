@@ -72,6 +72,9 @@ void Attachment::write(std::uint64_t token, BlockKey key, const ShortBlock& data
 }
 
 void Attachment::observe(std::span<Access> accesses) {
+  if (Processors* processors = node_.host().processors()) {
+    processors->predict(accesses.size(), node_.host().now());
+  }
   const Conditions conditions = agent().observe(job_, accesses, clock());
   if (planner_.wants_due_blocks()) agent().fetch_due(job_, clock());
   const std::span<const BlockKey> guesses = planner_.plan(accesses, conditions);

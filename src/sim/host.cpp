@@ -41,6 +41,7 @@ Host::Host(World& world, HostId id, HostOptions options, std::uint64_t seed)
       next_serial_((std::uint64_t{id} << kSerialBits) + 1) {
   const double gbps = std::max(options_.sending_gbps, options_.receiving_gbps);
   if (gbps > 0) wire_.emplace(gbps);
+  if (options_.costs) processors_.emplace(*options_.costs);
 }
 
 Nanos Host::clock_at(Nanos time) const {
@@ -57,7 +58,7 @@ LinkId Host::connect(const std::string& address) {
 }
 
 Packet Host::address_packet(LinkId link, const End& end, Nanos departure) {
-  return {.arrival = departure + world_.draw_delay(random_),
+  return {.arrival = departure + world_.draw_delay(random_, departure, link),
           .serial = next_serial_++,
           .link = link,
           .from = id_,
@@ -85,8 +86,15 @@ void Host::send(LinkId link, Lane lane, const Message& message) {
   ++traffic_.messages[message.index()];
   traffic_.bytes[message.index()] += bytes;
 
-  const Nanos departure = options_.sending_gbps > 0 ? wire_->carry(bytes, now_) : now_;
+  Nanos departure = options_.sending_gbps > 0 ? wire_->carry(bytes, now_) : now_;
+  Nanos& call_at = found->second.call_at[index_of(lane)];
+  const bool needs_call = call_at < now_;
+  if (processors_) {
+    if (needs_call) call_at = std::max(now_, processors_->free_at(lane));
+    departure = std::max(departure, processors_->send(lane, bytes, needs_call, now_));
+  }
   Packet packet = address_packet(link, found->second, departure);
+  packet.needs_call = needs_call;
   Nanos& last_arrival = found->second.last_arrival[index_of(lane)];
   packet.arrival = last_arrival = std::max(last_arrival, packet.arrival);
   packet.wire_bytes = bytes;
@@ -170,12 +178,19 @@ Nanos Host::machine_due(Lane lane) const {
   return std::max(now_ + wait, next_advance_[index_of(lane)]);
 }
 
+Nanos Host::thread_due(Lane lane) const {
+  if (paused_) return kNever;
+  const Nanos due = !in_sockets_[index_of(lane)].empty() ? now_
+                    : machine_ != nullptr                ? machine_due(lane)
+                                                         : kNever;
+  return processors_ ? std::max(due, processors_->free_at(lane)) : due;
+}
+
 Nanos Host::find_next_due() const {
   Nanos due = inbox_.next_arrival();
   if (occupant_ != nullptr) due = std::min(due, occupant_->next_due());
   if (!paused_ && !on_wire_.empty()) due = std::min(due, on_wire_.front().arrival);
-  if (is_running()) due = std::min({due, machine_due(Lane::kDemand), machine_due(Lane::kBulk)});
-  return std::max(due, now_);
+  return std::max(std::min({due, thread_due(Lane::kDemand), thread_due(Lane::kBulk)}), now_);
 }
 
 void Host::refresh(Nanos now) {
@@ -195,14 +210,29 @@ void Host::run(Nanos end) {
 void Host::step() {
   while (inbox_.next_arrival() <= now_) take_off_the_network(inbox_.pop());
   for (; !paused_ && !on_wire_.empty() && on_wire_.front().arrival <= now_; on_wire_.pop_front()) {
-    deliver(on_wire_.front());
+    give_to_daemon(on_wire_.front());
   }
   if (occupant_ != nullptr && occupant_->next_due() <= now_) occupant_->advance(now_);
   for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
-    if (!is_running() || machine_due(lane) > now_) continue;
-    next_advance_[index_of(lane)] = now_ + kAdvanceNs;
-    machine_->advance(lane, clock());
+    if (thread_due(lane) <= now_) run_threads(lane);
   }
+}
+
+void Host::run_threads(Lane lane) {
+  std::vector<Packet>& waiting = in_sockets_[index_of(lane)];
+  for (Packet& packet : waiting) {
+    processors_->receive(lane, packet.message, packet.wire_bytes, packet.needs_call, now_);
+    deliver(packet);
+  }
+  waiting.clear();
+  if (!is_running() || machine_due(lane) > now_) return;
+  next_advance_[index_of(lane)] = now_ + kAdvanceNs;
+  machine_->advance(lane, clock());
+}
+
+void Host::give_to_daemon(Packet& packet) {
+  if (!processors_) return deliver(packet);
+  in_sockets_[index_of(packet.lane)].push_back(std::move(packet));
 }
 
 void Host::take_off_the_network(Packet packet) {
@@ -213,7 +243,7 @@ void Host::take_off_the_network(Packet packet) {
   if (paused_ || packet.arrival > now_ || !on_wire_.empty()) {
     return on_wire_.push_back(std::move(packet));
   }
-  deliver(packet);
+  give_to_daemon(packet);
 }
 
 void Host::deliver(Packet& packet) {

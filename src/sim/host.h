@@ -1,4 +1,5 @@
-// One simulated host: a clock, a wire, and the state machine of the daemon that runs on it.
+// One simulated host: a clock, a wire, threads, and the state machine of the daemon that runs on
+// it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -9,6 +10,7 @@
 #include "link/emulator/wire_emulator.h"
 #include "sim/chance.h"
 #include "sim/inbox.h"
+#include "sim/processors.h"
 
 namespace ff::sim {
 
@@ -30,6 +32,7 @@ struct HostOptions {
   double receiving_gbps = 0;
   Nanos clock_offset_ns = 0;
   std::int64_t clock_drift_ppm = 0;
+  std::optional<DaemonCosts> costs;  // Without these, its daemon's work takes no time.
 };
 
 // What a host has sent, by the index of the message's type.
@@ -59,6 +62,8 @@ class Host final : public Network {
   // Breaks one of the open links, if there is any.
   void reset_a_link();
   void throttle(double gbps) { wire_->throttle(gbps, now_); }
+  // Null if the daemon's work takes no time.
+  [[nodiscard]] Processors* processors() { return processors_ ? &*processors_ : nullptr; }
 
   // Does all that is due before `end`.
   void run(Nanos end);
@@ -82,7 +87,8 @@ class Host final : public Network {
   struct End {
     HostId peer = 0;
     std::uint32_t peer_life = 0;
-    std::array<Nanos, 2> last_arrival{};  // Of each lane.
+    std::array<Nanos, 2> last_arrival{};   // Of each lane.
+    std::array<Nanos, 2> call_at{-1, -1};  // When each lane's last system call began, or will.
     bool closed = false;  // Kept, so that a late packet doesn't look like a new link.
   };
   struct Stall {
@@ -92,12 +98,15 @@ class Host final : public Network {
 
   [[nodiscard]] Nanos clock_at(Nanos time) const;
   [[nodiscard]] Nanos machine_due(Lane lane) const;
+  [[nodiscard]] Nanos thread_due(Lane lane) const;
   [[nodiscard]] std::vector<LinkId> sorted_open_links() const;
   [[nodiscard]] Nanos find_next_due() const;
   Packet address_packet(LinkId link, const End& end, Nanos departure);
   void send_close(LinkId link, const End& end);
   void step();
   void take_off_the_network(Packet packet);
+  void give_to_daemon(Packet& packet);
+  void run_threads(Lane lane);
   void deliver(Packet& packet);
 
   World& world_;
@@ -105,6 +114,7 @@ class Host final : public Network {
   HostOptions options_;
   Random random_;
   std::optional<WireEmulator> wire_;
+  std::optional<Processors> processors_;
   Machine* machine_ = nullptr;
   Occupant* occupant_ = nullptr;
   bool paused_ = false;
@@ -116,6 +126,7 @@ class Host final : public Network {
   std::uint64_t next_serial_;
   Inbox inbox_;
   std::deque<Packet> on_wire_;  // In this host's receiving wire, or waiting for its daemon.
+  std::array<std::vector<Packet>, 2> in_sockets_;  // Of each lane, waiting for a thread.
   absl::flat_hash_map<LinkId, End> links_;
   absl::flat_hash_map<std::pair<HostId, Lane>, Stall> stalls_;
   Traffic traffic_;

@@ -25,7 +25,8 @@ struct Packet {
   std::uint32_t to_life = 0;
   std::uint32_t wire_bytes = 0;
   Lane lane = Lane::kDemand;
-  bool closes = false;  // The link is closed, and there is no message.
+  bool needs_call = true;  // Otherwise it was in the same system call as the packet before it.
+  bool closes = false;     // The link is closed, and there is no message.
   ShortBlock block{};
   std::vector<std::byte> whole_block;  // In place of that, if it is not empty.
   std::vector<std::byte> payload;

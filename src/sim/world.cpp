@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/parallel.h"
+#include "link/emulator/jitter.h"
 
 namespace ff::sim {
 namespace {
@@ -99,8 +100,9 @@ const Host& World::host_at(const std::string& address) const {
   return *hosts_[addresses_.at(address)];
 }
 
-Nanos World::draw_delay(Random& random) const {
-  Nanos delay = options_.delay_ns + random.between(0, options_.jitter_ns);
+Nanos World::draw_delay(Random& random, Nanos departure, LinkId link) const {
+  Nanos delay = options_.delay_ns + random.between(0, options_.jitter_ns) +
+                jitter_at(departure, options_.tailed_jitter_ns, link);
   if (options_.straggler_odds != 0 && one_in(random, options_.straggler_odds)) {
     delay += spread(random, 1, options_.straggle_ns);
   }

@@ -16,6 +16,7 @@ struct WorldOptions {
   std::uint64_t seed = 1;
   Nanos delay_ns = 10 * kMicrosecond;  // One way, at the least. Positive.
   Nanos jitter_ns = 0;                 // Up to this much more.
+  Nanos tailed_jitter_ns = 0;          // The median of more still: see jitter_at.
   // One packet in this many is up to `straggle_ns` later still. 0: none is.
   std::uint32_t straggler_odds = 0;
   Nanos straggle_ns = 0;
@@ -36,7 +37,7 @@ class World {
   // ---- For hosts ----
 
   [[nodiscard]] const Host& host_at(const std::string& address) const;
-  Nanos draw_delay(Random& random) const;
+  Nanos draw_delay(Random& random, Nanos departure, LinkId link) const;
   void post(Packet&& packet);
 
  private:

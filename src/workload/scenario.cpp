@@ -141,7 +141,8 @@ class ScenarioReader {
   Scenario read(const toml::table& document) {
     const TomlTable root(document, "the scenario",
                          {"cluster", "region", "job", "flooder", "fault"});
-    read_cluster(root.table("cluster", {"servers", "nodes", "link_gbps", "delay_us", "slowdown"}));
+    read_cluster(root.table(
+        "cluster", {"servers", "nodes", "link_gbps", "delay_us", "jitter_us", "slowdown"}));
     for (const TomlTable& region :
          root.tables("region", {"name", "blocks", "sealed", "server", "row_bytes"})) {
       read_region(region);
@@ -182,6 +183,7 @@ class ScenarioReader {
     cluster.slowdown = table.number("slowdown", 1.0, 1e4, 1);
     cluster.link_gbps = table.number("link_gbps", 0.001, 1e4, cluster.link_gbps) / cluster.slowdown;
     cluster.delay_us = table.number("delay_us", 0.0, 1e5, cluster.delay_us) * cluster.slowdown;
+    cluster.jitter_us = table.number("jitter_us", 0.0, 1e5, 0) * cluster.slowdown;
   }
 
   [[nodiscard]] ServerId read_server(const TomlTable& table) const {

@@ -17,6 +17,7 @@ struct ClusterSpec {
   std::size_t nodes = 4;
   double link_gbps = 25;
   double delay_us = 10;  // One way.
+  double jitter_us = 0;  // The median of a further delay, which has a long tail.
   // Runs everything this many times slower: links, delays, timeouts, think times and start times.
   // load_scenario has already applied it to all that a Scenario holds.
   double slowdown = 1;

@@ -92,15 +92,29 @@ TEST(Simulation, ACrowdReadsAHotSealedRegionFromItsBackupsToo) {
   EXPECT_LT(2 * elapsed_ns(true), elapsed_ns(false));
 }
 
+// This tests the relays and the links. With work charged, the first reads queue for the primary's
+// threads, as long as without prefetching, and are these jobs' p99: see docs/scale.md.
 TEST(Simulation, JobsThatMakeAnIncastAndNothingElseKeepTheirP99) {
   const Scenario scenario = scenario_of(R"(
     cluster = {servers = 16, nodes = 200, link_gbps = 25, delay_us = 10}
     region = [{name = "hot", blocks = 256, sealed = true, server = 0}]
     job = [{name = "j", generator = "noise", count = 200, node = 0, blocks = 256, accesses = 1, cache_blocks = 1024, incast = "hot"}])");
   const auto ratios =
-      latency_ratios(simulate(scenario, {}), simulate(scenario, {.policy = find_policy("off")}));
+      latency_ratios(simulate(scenario, {.charges_work = false}),
+                     simulate(scenario, {.policy = find_policy("off"), .charges_work = false}));
   ASSERT_EQ(ratios.size(), 1);
   EXPECT_LT(ratios.front().ratio(), 1.5);
+}
+
+TEST(Simulation, ReadsQueueForAServersThreadsBeforeItsLinkIsFull) {
+  const Scenario scenario = scenario_of(R"(
+    cluster = {servers = 1, nodes = 24}
+    job = [{name = "j", generator = "noise", count = 24, node = 0, blocks = 4096, accesses = 300, think_scale = 0, cache_blocks = 16}])");
+  const Outcomes charged = simulate(scenario, {.policy = find_policy("off")});
+  const Outcomes free = simulate(scenario, {.policy = find_policy("off"), .charges_work = false});
+  EXPECT_GT(charged.cluster.server_thread_use[0], 0.9);
+  EXPECT_LT(charged.cluster.mean_link_use, 0.5);
+  EXPECT_GT(charged.results.elapsed_ns, 2 * free.results.elapsed_ns);
 }
 
 TEST(Simulation, TheAuditCatchesAWriteThatNoCopyHas) {

@@ -1,14 +1,32 @@
-// What real processes spend outside the emulated wire. The simulator has no processors: these are
-// delays, and nothing queues for a core. docs/scale.md compares the result with `fairfetch bench`.
+// What real processes spend outside the emulated wire, on loopback. docs/scale.md compares the
+// result with `fairfetch bench`, and journal/simulating-scale.md has each figure's source.
 #pragma once
 
-#include "base/types.h"
+#include "sim/processors.h"
 
 namespace ff::sim {
 
-// One way through two TCP stacks and the daemons' threads, and up to the jitter more.
-inline constexpr Nanos kStackNs = 5 * kMicrosecond;
-inline constexpr Nanos kStackJitterNs = 8 * kMicrosecond;
+// With the threads that each gets by default on a host of its own.
+inline constexpr DaemonCosts kServerCosts{.demand_threads = 2,
+                                          .bulk_threads = 3,
+                                          .send_ns = 5000,
+                                          .receive_ns = 1500,
+                                          .message_ns = 400,
+                                          .sent_block_ns = 1300,
+                                          .received_block_ns = 1500,
+                                          .piece_ns = 40,
+                                          .map_shard_ns = 100};
+inline constexpr DaemonCosts kAgentCosts{.send_ns = 5000,
+                                         .receive_ns = 1500,
+                                         .message_ns = 300,
+                                         .sent_block_ns = 1300,
+                                         .received_block_ns = 1200,
+                                         .map_shard_ns = 100,
+                                         .access_ns = 300};
+
+// One way, from a system call until the other end's thread sees it, and up to the jitter more.
+inline constexpr Nanos kStackNs = 4 * kMicrosecond;
+inline constexpr Nanos kStackJitterNs = 4 * kMicrosecond;
 // A cache hit, with its cold 4 KB copy.
 inline constexpr Nanos kHitNs = 900;
 // A miss or a write, through the rings to the agent and back.

@@ -17,11 +17,18 @@ std::vector<Figure> list_figures(const ClusterFigures& cluster) {
   const auto ms = [](Nanos ns) { return static_cast<double>(ns) / kMillisecond; };
   return {
       {"mean_blocks_per_second", "blocks/s fetched by jobs", cluster.mean_blocks_per_second},
+      {"used_blocks_per_second", "  less wasted prefetches", cluster.used_blocks_per_second},
       {"peak_blocks_per_second", "  in the best 100 ms", peak},
       {"flooder_blocks_per_second", "blocks/s fetched by the busiest flooder",
        cluster.flooder_blocks_per_second},
       {"mean_link_percent", "% use of servers' links", 100 * cluster.mean_link_use},
       {"peak_link_percent", "  of the fullest, in its fullest 100 ms", 100 * cluster.peak_link_use},
+      {"server_demand_percent", "% use of the busiest server's demand threads",
+       100 * cluster.server_thread_use[0]},
+      {"server_bulk_percent", "  and bulk threads", 100 * cluster.server_thread_use[1]},
+      {"agent_demand_percent", "% use of the busiest agent's demand thread",
+       100 * cluster.agent_thread_use[0]},
+      {"agent_bulk_percent", "  and bulk thread", 100 * cluster.agent_thread_use[1]},
       {"upkeep_messages_per_second", "lease and heartbeat messages/s, busiest daemon",
        cluster.upkeep_messages_per_second},
       {"upkeep_link_percent", "  as % of its link", 100 * cluster.upkeep_link_use},
@@ -51,6 +58,10 @@ Table cluster_table(const ClusterFigures& figures) {
 nlohmann::ordered_json to_json(const Outcomes& run, const std::vector<LatencyRatio>& ratios) {
   nlohmann::ordered_json json = ff::to_json(run, ratios);
   for (const Figure& figure : list_figures(run.cluster)) json["cluster"][figure.key] = figure.value;
+  if (run.shares) {
+    json["worst_share"] = {{"tenant", run.shares->worst_tenant},
+                           {"from_seconds", to_seconds(run.shares->worst_from)}};
+  }
   json["cluster"]["blocks_per_second_by_100_ms"] = run.cluster.blocks_per_second;
   return json;
 }

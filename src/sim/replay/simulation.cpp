@@ -34,12 +34,15 @@ ClusterOptions cluster_options(const Scenario& scenario, const SimulationOptions
   return {.world = {.seed = options.seed,
                     .delay_ns = std::llround(spec.delay_us * kMicrosecond) + kStackNs,
                     .jitter_ns = kStackJitterNs,
+                    .tailed_jitter_ns = std::llround(spec.jitter_us * kMicrosecond),
                     .threads = options.threads},
           .servers = spec.servers,
           .nodes = spec.nodes,
           .capacity_blocks = blocks,
           .timing = Timing{}.slowed(slowdown_of(scenario)),
           .link = {.gbps = spec.link_gbps, .protect = options.protect},
+          .server_costs = options.charges_work ? kServerCosts : DaemonCosts{},
+          .agent_costs = options.charges_work ? kAgentCosts : DaemonCosts{},
           .whole_regions = std::move(tables)};
 }
 
@@ -177,9 +180,14 @@ class Simulation {
       results.elapsed_ns = std::max(results.elapsed_ns, job->spec().start_ns + result.elapsed_ns);
       outcomes.wrong_reads += job->wrong_reads();
     }
-    outcomes.cluster.mean_blocks_per_second =
-        static_cast<double>(results.total(&JobResult::fetched_blocks)) /
-        to_seconds(std::max<Nanos>(results.elapsed_ns, 1));
+    const auto per_second = [&](std::uint64_t JobResult::*blocks) {
+      return static_cast<double>(results.total(blocks)) /
+             to_seconds(std::max<Nanos>(results.elapsed_ns, 1));
+    };
+    outcomes.cluster.mean_blocks_per_second = per_second(&JobResult::fetched_blocks);
+    outcomes.cluster.used_blocks_per_second = per_second(&JobResult::fetched_blocks) -
+                                              per_second(&JobResult::prefetched_blocks) +
+                                              per_second(&JobResult::used_prefetches);
     for (std::size_t i = 0; i < probes_.size(); ++i) {
       outcomes.probes.push_back({probe_names_[i], probes_[i]->latency_ns()});
       outcomes.wrong_reads += probes_[i]->wrong_reads();

@@ -14,7 +14,8 @@ struct SimulationOptions {
   std::uint64_t seed = 0;
   std::size_t threads = 1;  // The outcome is the same for any number.
   bool protect = true;
-  bool probes = false;  // See add_probes.
+  bool charges_work = true;  // Otherwise only the links and the protocol limit the daemons.
+  bool probes = false;       // See add_probes.
   std::function<void(std::uint64_t steps_done)> progress;
 };
 
@@ -24,9 +25,13 @@ struct ClusterFigures {
 
   std::vector<double> blocks_per_second;  // Fetched by jobs, flooders apart, in each whole bin.
   double mean_blocks_per_second = 0;
+  double used_blocks_per_second = 0;     // The same, less prefetches that were never read.
   double flooder_blocks_per_second = 0;  // The busiest flooder's.
   double mean_link_use = 0;              // Of servers' links, over the run. 1 is full.
   double peak_link_use = 0;              // The fullest link in the fullest bin.
+  // The part of the run for which a lane's threads worked, at the busiest daemon.
+  std::array<double, 2> server_thread_use{};
+  std::array<double, 2> agent_thread_use{};
   // Leases, heartbeats and map queries, sent by the busiest server or agent.
   double upkeep_messages_per_second = 0;
   double upkeep_link_use = 0;

@@ -73,15 +73,27 @@ void ClusterWatch::add_upkeep(ClusterFigures& figures, const Host& host) const {
   figures.most_links = std::max(figures.most_links, host.open_links());
 }
 
+void ClusterWatch::add_thread_use(std::array<double, 2>& most, Host& host) const {
+  for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
+    double& use = most[static_cast<std::size_t>(lane)];
+    use = std::max(use, to_seconds(host.processors()->busy_ns(lane)) /
+                            to_seconds(cluster_.world.now() - started_));
+  }
+}
+
 ClusterFigures ClusterWatch::figures() const {
   ClusterFigures figures = figures_;
   figures.map_bytes = wire_bytes(MapUpdate{cluster_.control.map()});
-  for (const NodeHost& node : cluster_.nodes) add_upkeep(figures, node.host());
+  for (const NodeHost& node : cluster_.nodes) {
+    add_upkeep(figures, node.host());
+    add_thread_use(figures.agent_thread_use, node.host());
+  }
   double carried_bytes = 0;
   double bookkeeping_bytes = 0;
   double stored_blocks = 0;
   for (const ServerHost& server : cluster_.servers) {
     add_upkeep(figures, server.host());
+    add_thread_use(figures.server_thread_use, server.host());
     carried_bytes += static_cast<double>(carried_by(server.host()));
     if (server.server() == nullptr) continue;
     figures.blocks_restored += server.server()->counters().fills_received;

@@ -19,6 +19,7 @@ class ClusterWatch {
   [[nodiscard]] Epoch oldest_map() const;
   [[nodiscard]] double link_use(double bytes, Nanos over_ns) const;
   void add_upkeep(ClusterFigures& figures, const Host& host) const;
+  void add_thread_use(std::array<double, 2>& most, Host& host) const;
 
   Cluster& cluster_;
   Nanos started_;
