@@ -72,6 +72,7 @@ class PieceFetches {
     // long as asking, and takes the index's cache lines from the program.
     bool looks_again = false;
     bool awaits_turn = false;
+    bool is_grouped = false;    // `unasked` has been put in the order of their servers.
     std::uint8_t reroutes = 0;  // Each doubles its patience.
   };
 
@@ -116,6 +117,7 @@ class PieceFetches {
 
   // piece_fetches_asking.cpp
   void resume(Batch& batch, Nanos now);
+  void group_by_server(Batch& batch) const;
   std::uint32_t ask_for_batch(Batch& batch, std::uint32_t most_bytes, Nanos now);
   std::uint32_t ask_for_hints(Job& job, std::uint32_t most_bytes, Nanos now);
   bool serve_from_cache(Batch& batch, const PieceReader::View& view, Index index, Nanos now) const;

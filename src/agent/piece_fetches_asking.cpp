@@ -1,4 +1,6 @@
 // The part of PieceFetches that turns batches and hints into requests.
+#include <numeric>
+
 #include "agent/piece_fetches.h"
 #include "agent/routing.h"
 
@@ -8,6 +10,8 @@ namespace {
 constexpr std::size_t kLookAhead = 32;
 // Bounds one hold of the lock.
 constexpr std::size_t kMostHintsAtOnce = 256;
+// A shorter answer costs the two ends more in system calls than in bytes.
+constexpr std::size_t kLeastAnswerBytes = 8 * kBlockBytes;
 
 void expect(const Job& job, const PieceReader::View& view, Piece piece) {
   const std::uint64_t hash = PieceReader::hash(view.region, piece);
@@ -64,7 +68,28 @@ std::uint32_t PieceFetches::ask(Job& job, TrafficClass traffic, std::uint32_t mo
   return bytes;
 }
 
+// In the program's order, each turn would take a piece or two from every server. The first server
+// differs from batch to batch, so that nodes in step don't all ask the same one.
+void PieceFetches::group_by_server(Batch& batch) const {
+  const ClusterMap& map = node_.map();
+  const RegionInfo& region = batch.job->regions.at(batch.read.region).info;
+  const std::size_t shift = mix(batch.id + mix(node_.options.id)) % map.servers.size();
+  std::vector<std::pair<Index, std::uint32_t>> groups;
+  groups.reserve(batch.unasked.size());
+  std::vector<std::uint32_t> starts(map.servers.size() + 1);
+  for (const Index index : batch.unasked) {
+    const ShardId shard = region.shard_of(batch.read.pieces[index].block, map.shards.size());
+    groups.emplace_back(index, (map.shards[shard].primary + shift) % map.servers.size());
+    ++starts[groups.back().second + 1];
+  }
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  for (const auto& [index, group] : groups) batch.unasked[starts[group]++] = index;
+}
+
 std::uint32_t PieceFetches::ask_for_batch(Batch& batch, std::uint32_t most_bytes, Nanos now) {
+  const bool is_cut_thin =
+      most_bytes < std::min(batch.load_bytes, node_.map().servers.size() * kLeastAnswerBytes);
+  if (is_cut_thin && !std::exchange(batch.is_grouped, true)) group_by_server(batch);
   Job& job = *batch.job;
   const RegionId region = batch.read.region;
   const auto traffic = batch.lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch;

@@ -61,6 +61,19 @@ TEST_F(RowJobs, HaveTheirTrueSizeOnTheWireAndInTheCache) {
   EXPECT_EQ(job.demand_reads, 400);
 }
 
+// Each batch needs several turns on a node's link, and more of them once a scan shares it.
+TEST_F(RowJobs, AreNoSlowerOnManyServersForSharingTheirNode) {
+  const Scenario scenario = scenario_of(R"(
+    cluster = {servers = 64, nodes = 1}
+    job = [{name = "j", program = "serve", node = 0, rows = 65536, row_bytes = 1024, skew = 0, batch = 256, accesses = 12_800, think_ns = 4000, local = 0.01},
+           {name = "scan", generator = "scan", node = 0, blocks = 4096, accesses = 20_000, think_scale = 7, local = 0.25}])");
+  const auto median_us = [&](const char* policy) {
+    const Outcomes run = simulate(scenario, {.policy = find_policy(policy)});
+    return run.results.jobs[0].batch_ns.at(256).quantile_us(0.5);
+  };
+  EXPECT_LT(median_us("auto"), 1.25 * median_us("off"));
+}
+
 TEST_F(RowJobs, FetchEachRowOnceIfTheirTableFits) {
   const Scenario scenario = scenario_of(R"(
     cluster = {servers = 3, nodes = 1}
