@@ -27,6 +27,7 @@ class RowFlood {
   void step(Nanos now, IsCached is_cached, Rows& reads, Rows& hints) {
     reads.clear();
     hints.clear();
+    ++steps_;
     for (; !waiting_.empty(); waiting_.pop_front()) {
       if (is_cached(waiting_.front().row)) {
         arrival_at_ = now;
@@ -60,8 +61,9 @@ class RowFlood {
   [[nodiscard]] bool seems_dropped(Nanos now, IsCached is_cached) const {
     const Nanos waited_ns = now - waiting_.front().at;
     if (std::min(waited_ns, now - arrival_at_) > kGivenUpNs) return true;
+    // Whether it has been overtaken. Each step looks at other rows, since those may be lost too.
     return std::ranges::any_of(std::array{16, 8, 4, 2}, [&](std::size_t part) {
-      return is_cached(waiting_[waiting_.size() / part].row);  // It has been overtaken.
+      return is_cached(waiting_[(waiting_.size() / part + steps_ % 16) % waiting_.size()].row);
     });
   }
 
@@ -70,6 +72,7 @@ class RowFlood {
   double accuracy_;
   std::uint64_t stride_;  // It visits every row, and no two neighbours in turn.
   std::uint64_t last_ = 0;
+  std::size_t steps_ = 0;
   double reads_owed_ = 0;
   Nanos arrival_at_ = 0;
   std::deque<Hinted> waiting_;

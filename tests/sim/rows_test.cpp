@@ -74,6 +74,20 @@ TEST_F(RowJobs, AreNoSlowerOnManyServersForSharingTheirNode) {
   EXPECT_LT(median_us("auto"), 1.25 * median_us("off"));
 }
 
+// The death drops the cached rows of a third of the shards.
+TEST_F(RowJobs, AFlooderKeepsItsShareWhenABackupDies) {
+  const Outcomes run = simulate(scenario_of(R"(
+    cluster = {servers = 4, nodes = 3, link_gbps = 2.5}
+    region = [{name = "rows", blocks = 16384, row_bytes = 512, server = 1}, {name = "blocks", blocks = 16384, server = 1}]
+    job = [{name = "idle", generator = "noise", node = 2, accesses = 10, local = 0.25, start_ms = 1400}]
+    fault = [{kind = "kill", server = 3, at_ms = 800}]
+    flooder = [{tenant = "a", node = 0, region = "rows", accuracy = 0.15},
+               {tenant = "b", node = 1, region = "blocks", accuracy = 1.0}])"),
+                                {});
+  ASSERT_TRUE(run.shares);
+  EXPECT_LT(run.shares->promised, 0.1);
+}
+
 TEST_F(RowJobs, FetchEachRowOnceIfTheirTableFits) {
   const Scenario scenario = scenario_of(R"(
     cluster = {servers = 3, nodes = 1}
