@@ -29,10 +29,12 @@ def print_pooled(clients: Clients) -> None:
     waits: dict[tuple[str, str], list[Array]] = defaultdict(list)
     times: dict[tuple[str, str], list[list[float]]] = defaultdict(list)
     for (phase, label), nodes in sorted(clients.items()):
+        if not nodes:
+            continue
         key = kind_of(phase), label
         if label in (*JOBS, "probe", "bystander", "scan") and key[0] != "slices":
             waits[key] += [waits_ms(entries, label) for entries in nodes.values()]
-        if label in JOBS and nodes:
+        if label in JOBS:
             times[key].append([job_seconds(entries) for entries in nodes.values()])
     print(f"{'all rounds, ms':26}" + "".join(f"{title:>8}" for title in (
         "waits", "p50", "p99", "p99.9", "longest", "ratio"))

@@ -6,7 +6,7 @@ import subprocess
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import bare_tcp
@@ -24,8 +24,8 @@ RIVALS = [(1, 0.15), (1, 1.0), (2, 0.5), (4, 0.15), (4, 1.0), (16, 0.3)]
 LOADED, BASELINE, CONTROL = (0, 2), (3.2, 4.6), (4.6, 6)
 CYCLE_S, CYCLES = 6, 5
 # Two on each node, in turn: the region, and the pause after each step, in microseconds.
-JOBS = {"columns": ("own", 0), "sample": ("check/sealed", 100_000),
-        "rank": ("check/sealed", 0), "lookups": ("check/sealed", 100_000)}
+JOBS = {"columns": ("own", 0), "sample": ("check/sealed", 20_000),
+        "rank": ("check/sealed", 0), "lookups": ("check/sealed", 20_000)}
 UPDATING_NODES = 8  # One node in so many also gathers and updates shared rows.
 
 
@@ -190,8 +190,8 @@ def sleep_until(unix_s: float) -> None:
 
 def run_phase(machine: Machine, name: str, phase: Phase, from_s: int) -> None:
     sleep_until(from_s - ATTACH_S)
-    children = [start(machine, node, Client(f"{name}.{client.label}", client.tenant, client.region,
-                                            [*client.words, f"--from={from_s}"]))
+    children = [start(machine, node, replace(client, label=f"{name}.{client.label}",
+                                             words=[*client.words, f"--from={from_s}"]))
                 for node in machine.ids("client") for client in clients(phase, node)]
     if phase.slices:
         bare_tcp.start(machine, HOT_SERVER, name, from_s, phase.seconds)

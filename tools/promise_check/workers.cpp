@@ -308,8 +308,8 @@ void Worker::read_checked(std::uint64_t block, Entry& right) {
 }
 
 // A sample of the reads that miss gets entries of its own, with their times.
-void Worker::read_sampled(std::uint64_t block, Entry& right) {
-  if (below(kReadsPerSample) == 0 && ff_peek(session_.sealed.handle, block, nullptr) != FF_OK) {
+void Worker::read_sampled(std::uint64_t block, std::uint64_t one_in, Entry& right) {
+  if (below(one_in) == 0 && ff_peek(session_.sealed.handle, block, nullptr) != FF_OK) {
     read(session_.sealed, block);
   } else {
     read_checked(block, right);
@@ -320,7 +320,7 @@ void Worker::read_sampled(std::uint64_t block, Entry& right) {
 void Worker::stream(std::uint64_t& position) {
   Entry right = no_right_reads();
   while (right.count < kRunBlocks && !session_.over) {
-    read_sampled(position++ % session_.sealed.blocks, right);
+    read_sampled(position++ % session_.sealed.blocks, kReadsPerSample, right);
   }
   add_right_reads(session_.record, right);
 }
@@ -328,7 +328,7 @@ void Worker::stream(std::uint64_t& position) {
 void Worker::compute_on(Blocks blocks, std::chrono::microseconds think) {
   Entry right = no_right_reads();
   for (const std::uint64_t block : blocks) {
-    read_sampled(block, right);
+    read_sampled(block, 1, right);
     std::this_thread::sleep_for(think);
   }
   add_right_reads(session_.record, right);

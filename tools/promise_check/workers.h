@@ -50,7 +50,7 @@ class Worker {
   ff_status peek(const Region& region, std::uint64_t block);
   void gather(const Region& region, Blocks blocks);
   void read_checked(std::uint64_t block, Entry& right);
-  void read_sampled(std::uint64_t block, Entry& right);
+  void read_sampled(std::uint64_t block, std::uint64_t one_in, Entry& right);
   void read_name(std::uint32_t name, bool on_the_beat = false);
   ff_status write_name(std::uint32_t name);
   ff_status load(const Region& region, std::uint64_t value);
