@@ -12,7 +12,7 @@ done from the calls that it saw, or it had no way out when far memory couldn't w
 | A seccomp filter that traps those calls | It is inherited by every descendant, and forbids set-uid. |
 | Lock the arena, so that `MADV_DONTNEED` fails | Another result, and it needs a high `RLIMIT_MEMLOCK`. |
 | Markers in the page table, which a drop would erase | Needs Linux 6.4, and a look before each prefetch, which races. |
-| **userfaultfd's events for drop, unmap and move** | Chosen. They need no privilege, unlike the one for fork. |
+| **userfaultfd's events for drop, unmap and move** | Chosen. They need no privilege, unlike [the one for fork](#a-fork-that-no-library-sees). |
 
 They have three traps.
 
@@ -99,6 +99,27 @@ or its child then has ordinary memory.
 | Make the evictor a process that shares the memory, so that the program has one thread | It would stay root after the program's `setuid`. |
 | Start paging only at the first large allocation | That starts a thread inside `malloc`. |
 | **Become local** | Chosen. The result is right, and the cap is exceeded. |
+
+## A fork that no library sees
+
+A fork instruction in the program, or a second C library from `dlmopen`, runs no handler, and the child got `SIGSEGV`. Only the last option was built.
+
+| option | verdict |
+|---|---|
+| Catch the child's `SIGSEGV` | Its pages are gone, and the parent's have changed since. |
+| Search the program for the instruction, and stay local | The call's number is often in a variable. |
+| A seccomp listener | As above: it breaks set-uid descendants. |
+| `UFFD_FEATURE_EVENT_FORK`, and serve the child's faults | It has no evictor to end it, so it would read zeros if `run` were killed. |
+| **The same event, on two userfaultfds** | Chosen. The fork waits for each in the order of their addresses. The pager reads the first, gives the child every page, and only then reads the second. |
+
+It needs `CAP_SYS_PTRACE`; without that the memory stays `MADV_DONTFORK`. The event names no thread, so the first one after the library has prepared a fork is taken for that fork.
+If another thread's own instruction comes just then, its child reads zeros, as it did before.
+
+Twenty-six more odd programs (own stacks, write barriers, protection keys, `mseal`, limits) found three faults, now mended:
+
+- With one process stopped by a signal, the others hung. Its evictions were counted as room to come. Now they count for only 50 ms.
+- A `CLONE_VM` child that outlived its parent read zeros. Such a process now becomes local.
+- A thread from `clone` never had its end marked, if that word was evicted.
 
 ## Other allocators
 

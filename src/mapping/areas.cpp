@@ -28,10 +28,9 @@ void parse(std::string_view line, std::vector<Area>& areas) {
 
 }  // namespace
 
-std::vector<Area> read_areas(bool with_flags) {
-  // Those of /proc/self are empty once the first thread has ended.
-  const char* path = with_flags ? "/proc/thread-self/smaps" : "/proc/thread-self/maps";
-  const FileDescriptor file(::open(path, O_RDONLY | O_CLOEXEC));
+std::vector<Area> read_areas(bool with_flags, std::string_view thread) {
+  const std::string path = "/proc/" + std::string(thread) + (with_flags ? "/smaps" : "/maps");
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::vector<Area> areas;
   std::string text;
   std::array<char, 4096> part;

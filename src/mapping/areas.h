@@ -1,10 +1,11 @@
-// This process's mappings, as the kernel lists them. A program can change them by system calls that
+// A process's mappings, as the kernel lists them. A program can change them by system calls that
 // no library sees.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string_view>
 #include <vector>
 
 namespace ff::paging {
@@ -24,6 +25,7 @@ struct Area {
 };
 
 // In order of address, or empty if /proc can't be read. The flags cost a walk over the page tables.
-std::vector<Area> read_areas(bool with_flags);
+// Those of /proc/self are empty once the first thread has ended, so it takes a thread.
+std::vector<Area> read_areas(bool with_flags, std::string_view thread = "thread-self");
 
 }  // namespace ff::paging

@@ -48,18 +48,23 @@ void die_of_lost_memory(std::string_view reason, int stream) {
   die_of_sigbus();
 }
 
-void mark_as_paged(std::span<std::byte> pages) {
-  for (const int advice : {MADV_DONTFORK, MADV_NOHUGEPAGE, MADV_DONTDUMP}) advise(pages, advice);
-}
-
 Evictor::Evictor(FileDescriptor link, std::span<std::byte> memory, const Options& options)
     : link_(std::move(link)),
       memory_(memory),
       options_(options),
-      userfault_(
-          Userfault::open(scope_for(options), options.writable ? Userfault::Reports::kAllChanges
-                                                               : Userfault::Reports::kAllButDrops),
-          reinterpret_cast<std::uintptr_t>(memory.data())) {
+      userfault_(Userfault::open(scope_for(options),
+                                 options.writable ? Userfault::Reports::kAllChanges
+                                                  : Userfault::Reports::kAllButDrops,
+                                 reports_forks_),
+                 reinterpret_cast<std::uintptr_t>(memory.data())),
+      witness_(Userfault::open(scope_for(options), Userfault::Reports::kNoChanges, reports_forks_),
+               userfault_.address(0)) {
+  if (reports_forks_) {
+    // A new page, as the pager may not yet have let go of a child's copy.
+    ::syscall(SYS_mmap, options.brake.data(), kBlockBytes, PROT_READ,
+              MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0L);
+    witness_.watch(witness_.place(reinterpret_cast<std::uintptr_t>(options.brake.data())), 1);
+  }
   const FileDescriptor shared(check_system(::memfd_create("fairfetch", MFD_CLOEXEC), "memfd"));
   // The pager gives it its size, which a limit on this process's files might forbid.
   exchange_ = map_exchange(shared);
@@ -68,9 +73,8 @@ Evictor::Evictor(FileDescriptor link, std::span<std::byte> memory, const Options
       Extractor::Parts{memory, options.writable, userfault_, exchange(), link_, lifeline_});
 
   FileDescriptor far_end = options.transparent ? lifeline_.connect() : FileDescriptor();
-  const FileDescriptor witness =
-      Userfault::open(scope_for(options), Userfault::Reports::kNoChanges);
-  const std::array descriptors{userfault_.descriptor(), shared.get(), witness.get(), far_end.get()};
+  const std::array descriptors{userfault_.descriptor(), shared.get(), witness_.descriptor(),
+                               far_end.get()};
   const Note hello{.kind = Note::Kind::kHello,
                    .descriptors = options.transparent ? 4U : 3U,
                    .base = userfault_.address(0),
@@ -98,10 +102,15 @@ Evictor::~Evictor() {
 
 Exchange& Evictor::exchange() const { return *reinterpret_cast<Exchange*>(exchange_.data()); }
 
+void Evictor::mark(std::span<std::byte> pages) const {
+  for (const int advice : {MADV_NOHUGEPAGE, MADV_DONTDUMP}) advise(pages, advice);
+  if (!reports_forks_) advise(pages, MADV_DONTFORK);
+}
+
 void Evictor::watch(std::span<std::byte> pages) const {
   userfault_.watch(userfault_.place(reinterpret_cast<std::uintptr_t>(pages.data())),
                    pages.size() / kBlockBytes);
-  mark_as_paged(pages);
+  mark(pages);
 }
 
 void Evictor::start() {
@@ -144,6 +153,7 @@ void Evictor::ask(Request request, std::span<std::byte> pages) {
 void Evictor::prepare_fork(const FileDescriptor& child_link) const {
   send_note(child_link, {.kind = Note::Kind::kFork, .space = space_});
   receive_answer(child_link);
+  exchange().is_fork_prepared = true;
 }
 
 void Evictor::leave() {
@@ -192,7 +202,8 @@ void Evictor::run() try {
 // Gives this thread a table of its own, without the program's files: a pipe must see its end.
 // Containers allow close_range, where they refuse unshare.
 bool Evictor::hide_descriptors() const {
-  std::array keep{link_.get(), userfault_.descriptor(), lifeline_.descriptor()};
+  std::array keep{link_.get(), userfault_.descriptor(), witness_.descriptor(),
+                  lifeline_.descriptor()};
   std::ranges::sort(keep);
   if (::close_range(keep.back() + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
   int next = 0;
@@ -205,7 +216,8 @@ bool Evictor::hide_descriptors() const {
 
 // In the program's table.
 void Evictor::close_descriptors() const {
-  for (const int each : {link_.get(), userfault_.descriptor(), lifeline_.descriptor()})
+  for (const int each :
+       {link_.get(), userfault_.descriptor(), witness_.descriptor(), lifeline_.descriptor()})
     ::close(each);
 }
 

@@ -15,10 +15,6 @@ inline constexpr std::string_view kLostMemory = "fairfetch: far memory is out of
 // Prints the reason, and ends this process with SIGBUS. No handler runs: it could only hang.
 [[noreturn]] void die_of_lost_memory(std::string_view reason, int stream = STDERR_FILENO);
 
-// Readies anonymous memory to be watched. A forked child that the pager doesn't know would read
-// zeros there, and so gets SIGSEGV instead.
-void mark_as_paged(std::span<std::byte> pages);
-
 class Evictor {
  public:
   struct Options {
@@ -27,6 +23,8 @@ class Evictor {
     // or close the descriptors, and it ends with its own last thread. Such an Evictor must never be
     // destroyed once it has been started.
     bool transparent = false;
+    // For a transparent one: a page above the memory, with which the pager holds forks back.
+    std::span<std::byte> brake;
   };
   // How many descriptors the constructor needs, besides the link.
   static constexpr std::size_t kDescriptors = 5;
@@ -37,6 +35,11 @@ class Evictor {
   Evictor(const Evictor&) = delete;
   Evictor& operator=(const Evictor&) = delete;
 
+  // Whether the pager hears of every fork. If not, a child that it doesn't know would read zeros,
+  // so the memory is MADV_DONTFORK, and such a child gets SIGSEGV instead.
+  [[nodiscard]] bool reports_forks() const { return reports_forks_; }
+  // Readies anonymous memory to be watched.
+  void mark(std::span<std::byte> pages) const;
   // Has the pager serve this part of the memory, which is private and anonymous.
   void watch(std::span<std::byte> pages) const;
   // Starts the thread. Until then nothing is evicted.
@@ -61,8 +64,10 @@ class Evictor {
   FileDescriptor link_;
   std::span<std::byte> memory_;
   Options options_;
+  bool reports_forks_ = options_.transparent && Userfault::may_report_forks();
   // Kept open for life: once every copy is closed, missing pages read as zeros.
   Userfault userfault_;
+  Userfault witness_;  // Likewise, or a fork would go on.
   Lifeline lifeline_;
   MemoryMap exchange_;
   std::optional<Extractor> extractor_;

@@ -28,8 +28,8 @@ struct Note {
     kFork,
     kForkReady,
     kForked,
-    // Gives `base` and `count` pages. It carries the userfaultfd, the Exchange, a userfaultfd that
-    // watches nothing and, from another process, a Lifeline's far end.
+    // Gives `base` and `count` pages. It carries the userfaultfd, the Exchange, a second
+    // userfaultfd and, from another process, a Lifeline's far end.
     kHello,
     kWelcome,  // Gives the pager's number for the process, as `space`.
     kEvict,    // Copy the `count` `pages` into Exchange::batches[batch], and drop them.
@@ -87,6 +87,8 @@ struct Exchange {
   std::atomic<std::uint32_t> evictor_thread;  // Zero until it runs.
   Gate gate;
   std::atomic<Take> take;
+  // The next fork's child will ask for its own pages.
+  std::atomic<bool> is_fork_prepared;
 
   // A program may close any descriptor, so its own threads hold none. To make a request, one fills
   // these in and touches the doorbell: the page after the last.

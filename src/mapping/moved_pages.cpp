@@ -12,6 +12,12 @@ void MovedPages::add(Place place, const PageContent& content) {
   sources_.try_emplace(place, Source{.content = std::make_unique<PageContent>(content)});
 }
 
+void MovedPages::add_all(const MovedPages& others) {
+  for (const auto& [place, source] : others.sources_) {
+    source.content ? add(place, *source.content) : add(place, source.page, source.plane);
+  }
+}
+
 void MovedPages::add_stray(Place place, const PageContent& content) {
   strays_[place] = std::make_unique<PageContent>(content);
 }
@@ -60,9 +66,13 @@ void MovedPages::fill(Place place) {
   if (paging_.writable && (filled.pages != 0 || filled.present)) forget(place, place + 1);
 }
 
-bool MovedPages::fill_some() {
+bool MovedPages::fill_some(bool is_still) {
   constexpr int kAtOnce = 32;  // Every other fault waits meanwhile.
-  for (int i = 0; i < kAtOnce && !sources_.empty(); ++i) fill(sources_.begin()->first);
+  for (int i = 0; i < kAtOnce && !sources_.empty(); ++i) {
+    const Place place = sources_.begin()->first;
+    fill(place);
+    if (is_still) forget(place, place + 1);
+  }
   return sources_.empty();
 }
 

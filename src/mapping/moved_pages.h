@@ -1,5 +1,5 @@
-// The pages that were far when mremap gave them a new address. Each comes back when it is touched
-// there, and then stays.
+// The pages that were far when mremap gave them a new address, or a fork a new process. Each comes
+// back when it is touched there, and then stays.
 #pragma once
 
 #include <map>
@@ -17,6 +17,7 @@ class MovedPages {
 
   void add(Place place, PageIndex page, Plane plane);
   void add(Place place, const PageContent& content);
+  void add_all(const MovedPages& others);
   // A page that the evictor took from where it had just arrived, perhaps before that was reported.
   void add_stray(Place place, const PageContent& content);
   // Pages have been moved here. Those among them that went astray are owed from now on.
@@ -28,8 +29,9 @@ class MovedPages {
 
   // Answers a fault, with zeros if nothing is owed there. It waits for the cluster.
   void fill(Place place);
-  // Maps a few, and returns whether none is left.
-  bool fill_some();
+  // Maps a few, and returns whether none is left. If the process `is_still`, a page that can't be
+  // mapped is not being moved: it isn't there.
+  bool fill_some(bool is_still = false);
 
  private:
   struct Source {

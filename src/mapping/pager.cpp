@@ -92,6 +92,7 @@ int Pager::wait(std::span<const int> descriptors, Nanos timeout_ns) {
     const bool faults = link.space && link.socket.get() >= 0;
     watched_.push_back({link.socket.get(), POLLIN});
     watched_.push_back({faults ? link.space->fault_descriptor() : -1, POLLIN});
+    watched_.push_back({faults ? link.space->heirs().brake_descriptor() : -1, POLLIN});
   }
   for (const int descriptor : descriptors) watched_.push_back({descriptor, POLLIN});
   const timespec timeout{timeout_ns / kSecond, timeout_ns % kSecond};
@@ -103,8 +104,9 @@ int Pager::wait(std::span<const int> descriptors, Nanos timeout_ns) {
   auto event = watched_.begin();
   for (auto& [id, link] : links_) {
     if (event[1].revents != 0) link.space->note_news();
+    if (event[2].revents != 0) link.space->heirs().note_brake();
     if (event[0].revents != 0) receive(id, link);
-    event += 2;
+    event += 3;
   }
   event = std::find_if(event, watched_.end(), [](const pollfd& one) { return one.revents != 0; });
   return event == watched_.end() ? -1 : event->fd;
@@ -164,7 +166,7 @@ void Pager::copy_table(Link& child) {
 
 bool Pager::advance(Nanos now) {
   paging_.has_spare_cores = cores_ > kPagingThreads && !crowding_.is_crowded(now);
-  keep_to_budget();
+  keep_to_budget(now);
   bool progress = false;
   for (auto entry = links_.begin(); entry != links_.end();) {
     Link& link = entry->second;
@@ -189,7 +191,7 @@ bool Pager::advance(Nanos now) {
 }
 
 // Evicts from the largest process, early enough that faults rarely wait for room.
-void Pager::keep_to_budget() {
+void Pager::keep_to_budget(Nanos now) {
   std::size_t local = 0;
   std::size_t staying = 0;
   Link* largest = nullptr;
@@ -197,8 +199,8 @@ void Pager::keep_to_budget() {
     if (!link.space || link.socket.get() < 0) continue;
     Space& space = *link.space;
     local += space.table().local_pages();
-    staying += space.table().local_pages() - space.table().pages_in(PageState::kEvicting) +
-               space.awaited_pages();
+    staying +=
+        space.table().local_pages() - space.write_back().leaving_pages(now) + space.awaited_pages();
     const std::size_t to_beat =
         largest != nullptr ? largest->space->table().mapped_pages() : Space::kFloorPages / 2;
     if (!space.frozen() && space.write_back().can_start() &&
@@ -215,7 +217,7 @@ void Pager::keep_to_budget() {
   if (largest != nullptr && staying + headroom > budget.mapped_pages) {
     const std::size_t spare = largest->space->table().mapped_pages() - Space::kFloorPages / 2;
     send_note(largest->socket,
-              largest->space->write_back().start(std::min(budget.batch_pages, spare)));
+              largest->space->write_back().start(std::min(budget.batch_pages, spare), now));
   }
 }
 

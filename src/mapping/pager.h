@@ -53,7 +53,7 @@ class Pager {
   void thaw_parent(Link& child);
   void copy_table(Link& child);
   bool advance(Nanos now);
-  void keep_to_budget();
+  void keep_to_budget(Nanos now);
   Nanos pause();
   void halt_workers();
   Space* find_space(Id id);

@@ -71,6 +71,7 @@ bool Space::advance(Nanos now) {
   progress |= waker_.advance(now);
   progress |= arrivals_.advance(now);
   progress |= write_back_.advance();
+  progress |= heirs_.advance();
   const auto epoch = paging_.stats.evicted_pages * kEpochsInLocal / paging_.budget.mapped_pages;
   exchange().epoch.store(epoch, std::memory_order_relaxed);
   return progress;
@@ -78,7 +79,7 @@ bool Space::advance(Nanos now) {
 
 bool Space::idle() const {
   return !has_news_ && waiting_.empty() && reads_.empty() && arrivals_.awaited() == 0 &&
-         table_.pages_in(PageState::kFilling) == 0 && write_back_.idle();
+         table_.pages_in(PageState::kFilling) == 0 && write_back_.idle() && heirs_.idle();
 }
 
 void Space::abandon() {
@@ -86,6 +87,7 @@ void Space::abandon() {
   changes_.clear();
   exchange().gate.open();
   moved_.forget_all();
+  heirs_.abandon();
   waiting_.clear();
   late_zeros_ = {};
   arrivals_.abandon();

@@ -8,6 +8,7 @@
 #include "mapping/arrivals.h"
 #include "mapping/extents.h"
 #include "mapping/fresh_runs.h"
+#include "mapping/heirs.h"
 #include "mapping/moved_pages.h"
 #include "mapping/prefetcher.h"
 #include "mapping/process_view.h"
@@ -28,6 +29,7 @@ class Space final : private Residency {
   [[nodiscard]] Exchange& exchange() const;
   // -1 while it is known to be readable.
   [[nodiscard]] int fault_descriptor() const { return has_news_ ? -1 : userfault_.descriptor(); }
+  Heirs& heirs() { return heirs_; }
   PageTable& table() { return table_; }
   WriteBack& write_back() { return write_back_; }
   // Prefetched pages that will need room soon.
@@ -73,7 +75,8 @@ class Space final : private Residency {
   void let_evictor_go_on();
   bool act_on_changes();
   void apply(const Change& change);
-  void carry_along(PageIndex index, Place to);
+  void provide_for(FileDescriptor child);
+  void carry_along(PageIndex index, Place to, MovedPages& owed);
 
   // These return false if the fault must wait.
   bool serve(const Fault& fault, bool has_waited, Nanos now);
@@ -94,7 +97,7 @@ class Space final : private Residency {
   Paging& paging_;
   PageIndex pages_;
   Userfault userfault_;
-  Userfault witness_;  // Tells whether the other watches the Annex.
+  Userfault witness_;  // Tells whether the other watches the Annex, and holds forks back.
   Place annex_;
   Waker waker_{userfault_};
   MemoryMap exchange_;
@@ -102,6 +105,7 @@ class Space final : private Residency {
   std::atomic<std::uint32_t> fill_cancellations_ = 0;
   PageTable table_;
   MovedPages moved_{paging_, userfault_};
+  Heirs heirs_{paging_, witness_};
   WriteBack write_back_;
   Arrivals arrivals_;
   ProcessView view_;

@@ -1,5 +1,6 @@
 // The part of Space that follows what a program does to its memory besides touching it: the system
 // calls that drop, unmap or move pages, and the preloaded library's requests.
+#include "mapping/areas.h"
 #include "mapping/space.h"
 
 namespace ff::paging {
@@ -32,8 +33,12 @@ bool Space::act_on_changes() {
     write_back_.hand_over_strays(
         [&](PageIndex page, const PageContent& content) { moved_.add_stray(page, content); });
   }
-  for (const Change& change : std::exchange(changes_, {})) {
-    if (change.kind != Change::Kind::kMoved || change.to != annex_) apply(change);
+  for (Change& change : std::exchange(changes_, {})) {
+    if (change.kind == Change::Kind::kForked) {
+      if (!exchange().is_fork_prepared.exchange(false)) provide_for(std::move(change.child));
+    } else if (change.kind != Change::Kind::kMoved || change.to != annex_) {
+      apply(change);
+    }
   }
   std::erase_if(
       marked_, [&](Place place) { return userfault_.protect(place, 1, false) || errno != EAGAIN; });
@@ -51,7 +56,11 @@ void Space::apply(const Change& change) {
     moved_.shift(change.first, change.end, distance);
     const std::vector marked(marked_.lower_bound(change.first), marked_.lower_bound(change.end));
     for (const Place place : marked) marked_.insert(place + distance);
-    for (PageIndex index = first; index < end; ++index) carry_along(index, index + distance);
+    for (PageIndex index = first; index < end; ++index) {
+      carry_along(index, index + distance, moved_);
+      const bool is_leaving = table_.get(index).state == PageState::kEvicting;
+      if (is_leaving && paging_.writable) marked_.insert(index + distance);
+    }
     moved_.claim_strays(change.to, change.end + distance);
   } else {
     moved_.forget(change.first, change.end);
@@ -65,17 +74,27 @@ void Space::apply(const Change& change) {
   });
 }
 
-// The kernel has moved the page if it was present.
-void Space::carry_along(PageIndex index, Place to) {
+void Space::provide_for(FileDescriptor child) {
+  MovedPages& owed = heirs_.add(Userfault(std::move(child), userfault_.address(0)));
+  owed.add_all(moved_);
+  table_.for_each(0, pages_,
+                  [&](PageIndex index, const Page&) { carry_along(index, index, owed); });
+  const std::string thread = std::to_string(exchange().evictor_thread);
+  for (const Area& area : read_areas(/*with_flags=*/true, thread)) {
+    if (area.is_wiped) owed.forget(userfault_.place(area.start), userfault_.place(area.end));
+  }
+}
+
+// The kernel has moved or copied the page if it was present.
+void Space::carry_along(PageIndex index, Place to, MovedPages& owed) {
   using enum PageState;
   const Page& page = table_.get(index);
-  if (paging_.writable && page.state == kEvicting) marked_.insert(to);
   if (page.is_stale != 0) return;
   if (paging_.writable && (page.state == kEvicting || page.state == kWriting)) {
-    if (const PageContent* content = write_back_.cancel(index)) moved_.add(to, *content);
+    if (const PageContent* content = write_back_.taken(index)) owed.add(to, *content);
   } else if (page.plane != kNoPlane &&
              !(paging_.writable && (page.state == kMapped || page.state == kPinned))) {
-    moved_.add(to, index, page.plane);
+    owed.add(to, index, page.plane);
   }
 }
 

@@ -46,7 +46,7 @@ Filled filled(std::int64_t done) {
 
 }  // namespace
 
-FileDescriptor Userfault::open(Scope scope, Reports reports) {
+FileDescriptor Userfault::open(Scope scope, Reports reports, bool and_forks) {
   if (::sysconf(_SC_PAGESIZE) != kBlockBytes) fail(FF_LIMIT, "mapping needs 4 KB pages");
   int created = create_for_system_calls();
   if (created < 0 && scope == Scope::kSystemCalls) {
@@ -62,9 +62,16 @@ FileDescriptor Userfault::open(Scope scope, Reports reports) {
   if (reports != Reports::kNoChanges)
     api.features |= UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_EVENT_REMAP;
   if (reports == Reports::kAllChanges) api.features |= UFFD_FEATURE_EVENT_REMOVE;
+  if (and_forks) api.features |= UFFD_FEATURE_EVENT_FORK;
   check_system(::ioctl(descriptor.get(), UFFDIO_API, &api),
                "far memory needs the userfaultfd of Linux 5.18 or later", FF_LIMIT);
   return descriptor;
+}
+
+bool Userfault::may_report_forks() {
+  const FileDescriptor descriptor(create_for_system_calls());
+  uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_EVENT_FORK};
+  return ::ioctl(descriptor.get(), UFFDIO_API, &api) == 0;
 }
 
 Userfault Userfault::duplicate() const {
@@ -99,6 +106,7 @@ void Userfault::read(std::vector<Fault>& faults, std::vector<Change>& changes) c
   std::array<uffd_msg, 64> messages;
   for (ssize_t bytes = sizeof messages; bytes == sizeof messages;) {
     bytes = ::read(descriptor(), messages.data(), sizeof messages);
+    if (bytes < 0 && errno == EMFILE) fail(FF_LIMIT, "the pager has run out of file descriptors");
     if (bytes <= 0) return;
     for (const uffd_msg& message : std::span(messages).first(bytes / sizeof(uffd_msg))) {
       if (message.event == UFFD_EVENT_PAGEFAULT) {
@@ -109,6 +117,9 @@ void Userfault::read(std::vector<Fault>& faults, std::vector<Change>& changes) c
                           .place = place(fault.address),
                           .is_write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
                           .is_protected = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0});
+      } else if (message.event == UFFD_EVENT_FORK) {
+        changes.push_back({.kind = Change::Kind::kForked,
+                           .child = FileDescriptor(static_cast<int>(message.arg.fork.ufd))});
       } else if (message.event == UFFD_EVENT_REMAP) {
         const auto& moved = message.arg.remap;
         changes.push_back({Change::Kind::kMoved, place(moved.from), place(moved.from + moved.len),

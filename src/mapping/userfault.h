@@ -32,12 +32,14 @@ struct Change {
     kDropped,  // They are about to go or, after MADV_FREE, may stay until they are next written.
     kUnmapped,
     kMoved,
+    kForked,
   };
 
   Kind kind = Kind::kDropped;
   Place first = 0;
   Place end = 0;
   Place to = 0;
+  FileDescriptor child;  // Of kForked. It watches the child's copy of the pages.
 };
 
 // What a call that fills missing pages did. It stops at the first page that it can't fill.
@@ -67,7 +69,10 @@ class Userfault {
   enum class Reports : std::uint8_t { kAllChanges, kAllButDrops, kNoChanges };
 
   // For the calling process. Throws FF_DENIED, saying what would grant the scope.
-  static FileDescriptor open(Scope scope, Reports reports = Reports::kAllChanges);
+  static FileDescriptor open(Scope scope, Reports reports = Reports::kAllChanges,
+                             bool and_forks = false);
+  // It takes CAP_SYS_PTRACE.
+  static bool may_report_forks();
 
   Userfault(FileDescriptor descriptor, std::uintptr_t base)
       : descriptor_(std::move(descriptor)), base_(base) {}

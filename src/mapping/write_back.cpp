@@ -2,9 +2,9 @@
 
 namespace ff::paging {
 
-Note WriteBack::start(std::size_t pages) {
+Note WriteBack::start(std::size_t pages, Nanos now) {
   Batch& batch = *std::ranges::find_if(batches_, &Batch::is_free);
-  batch = {.pages = table_.pick_victims(pages), .serial = ++last_serial_};
+  batch = {.pages = table_.pick_victims(pages), .serial = ++last_serial_, .started_at = now};
   Note order{.kind = Note::Kind::kEvict,
              .fingerprint_seed = paging_.fingerprint_seed,
              .batch = static_cast<std::uint32_t>(&batch - batches_.data()),
@@ -12,6 +12,15 @@ Note WriteBack::start(std::size_t pages) {
   std::ranges::copy(batch.pages, order.pages.begin());
   std::ranges::fill(exchange_.slots[order.batch], Slot::kWanted);
   return order;
+}
+
+std::size_t WriteBack::leaving_pages(Nanos now) const {
+  constexpr Nanos kPatience = 50 * kMillisecond;
+  std::size_t pages = 0;
+  for (const Batch& batch : batches_) {
+    if (!batch.evicted && now - batch.started_at < kPatience) pages += batch.pages.size();
+  }
+  return pages;
 }
 
 void WriteBack::on_evicted(const Note& answer) {
@@ -95,10 +104,14 @@ void WriteBack::hand_over_strays(const std::function<void(PageIndex, const PageC
   }
 }
 
-const PageContent* WriteBack::cancel(PageIndex page) {
+void WriteBack::cancel(PageIndex page) {
   const auto [number, slot] = locate(page);
-  const Slot before = exchange_.slots[number][slot].exchange(Slot::kCancelled);
-  return before == Slot::kTaken ? &exchange_.batches[number][slot] : nullptr;
+  exchange_.slots[number][slot] = Slot::kCancelled;
+}
+
+const PageContent* WriteBack::taken(PageIndex page) const {
+  const auto [number, slot] = locate(page);
+  return exchange_.slots[number][slot] == Slot::kTaken ? &exchange_.batches[number][slot] : nullptr;
 }
 
 void WriteBack::abandon() {

@@ -17,7 +17,9 @@ class WriteBack {
   [[nodiscard]] bool can_start() const { return std::ranges::any_of(batches_, &Batch::is_free); }
   [[nodiscard]] bool idle() const { return std::ranges::all_of(batches_, &Batch::is_free); }
   // Picks the victims, and returns the order for the evictor. Needs can_start().
-  Note start(std::size_t pages);
+  Note start(std::size_t pages, Nanos now);
+  // Those that the evictor will soon have taken. It may be stopped, as by a signal or a debugger.
+  [[nodiscard]] std::size_t leaving_pages(Nanos now) const;
   void on_evicted(const Note& answer);
   // Has the evicted pages written. Returns whether there were any.
   bool advance();
@@ -25,9 +27,10 @@ class WriteBack {
   // These need the gate closed.
   // Calls `keep` once for each page that the evictor took in another's place.
   void hand_over_strays(const std::function<void(PageIndex, const PageContent&)>& keep);
-  // Keeps the evictor from a page that is kEvicting or kWriting. Returns its bytes, for a moment,
-  // if it has been taken already.
-  const PageContent* cancel(PageIndex page);
+  // For a page that is kEvicting: keeps the evictor from it.
+  void cancel(PageIndex page);
+  // For one that is kEvicting or kWriting: its bytes, for a moment, if it has been taken.
+  [[nodiscard]] const PageContent* taken(PageIndex page) const;
   // The process has gone. Writes that have begun must still end before their blocks are reused.
   void abandon();
 
@@ -41,6 +44,7 @@ class WriteBack {
     std::size_t writes = 0;  // They read the batch's part of the Exchange until they end.
     bool evicted = false;
     std::uint64_t serial = 0;
+    Nanos started_at = 0;
   };
 
   // False if it must wait.

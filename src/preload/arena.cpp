@@ -16,7 +16,7 @@ constexpr int kOwnMark = MADV_RANDOM;
 // Far from where Linux puts mappings unasked. So no other thread's lands in a hole while munmap is
 // still making that, and the evictor may not have heard.
 void* secluded_address() {
-  constexpr std::uintptr_t kZone = std::uintptr_t{64} << 40;
+  constexpr std::uintptr_t kZone = std::uintptr_t{65} << 40;  // Programs ask for rounder ones.
   constexpr std::uintptr_t kPlaces = 8192;
   std::uintptr_t random = 0;
   std::ignore = ::getrandom(&random, sizeof random, GRND_NONBLOCK);
@@ -24,7 +24,8 @@ void* secluded_address() {
 }
 
 std::byte* reserve_addresses() {
-  constexpr std::size_t kKept = Arena::kBytes + kBlockBytes;
+  constexpr std::size_t kKept =
+      Arena::kBytes + 2 * kBlockBytes;  // With the doorbell and the brake.
   void* mapped =
       next().mmap(secluded_address(), kKept + Arena::kMaxAlignment, PROT_NONE, kAnonymous, -1, 0);
   if (mapped == MAP_FAILED) fail(FF_LIMIT, "can't reserve 1 TiB of addresses");
@@ -41,19 +42,22 @@ std::byte* reserve_addresses() {
 
 Arena::Arena(std::string pager_name)
     : pager_name_(std::move(pager_name)), base_(reserve_addresses()) {
+  wiped_in_children_.advise(MADV_WIPEONFORK);
   try {
     connect(pager_socket(pager_name_, ::connect));
     watch(whole());
   } catch (const std::exception&) {
     delete evictor_;
-    next().munmap(base_, whole().size());
+    next().munmap(base_, whole().size() + kBlockBytes);
     throw;
   }
   is_far_ = true;
 }
 
 void Arena::connect(FileDescriptor link) {
-  evictor_ = new Evictor(std::move(link), whole(), {.transparent = true});
+  evictor_ =
+      new Evictor(std::move(link), whole(),
+                  {.transparent = true, .brake = {whole().data() + whole().size(), kBlockBytes}});
   process_ = ::getpid();
 }
 
@@ -137,7 +141,7 @@ bool Arena::renew(Pages pages, int protection, int placement) {
       MAP_FAILED) {
     return false;
   }
-  mark_as_paged(pages);
+  evictor_->mark(pages);
   advise(pages, kOwnMark);
   ask(Request::kWatch, pages);
   ours_.give_back(offset(pages.data()), pages.size());

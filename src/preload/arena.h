@@ -39,6 +39,7 @@ class Arena {
   [[nodiscard]] bool is_evictor() const {
     return std::cmp_equal(::gettid(), evictor_->exchange().evictor_thread.load());
   }
+  [[nodiscard]] bool reports_forks() const { return evictor_->reports_forks(); }
   // As in Exchange.
   [[nodiscard]] std::uint32_t epoch() const {
     return is_far_ ? evictor_->exchange().epoch.load() : 0;
@@ -119,7 +120,8 @@ class Arena {
   std::string pager_name_;
   std::byte* base_;
   std::mutex mutex_;
-  std::atomic<bool> is_far_ = false;
+  MemoryMap wiped_in_children_{kBlockBytes};  // Also in those that run no handler.
+  std::atomic<bool>& is_far_ = *new (wiped_in_children_.data()) std::atomic<bool>(false);
   pid_t process_ = 0;
   Extents free_{kBytes};  // Reserved and watched.
   Extents ours_{kBytes};  // Those, and what has been handed out.

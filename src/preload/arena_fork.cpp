@@ -55,7 +55,10 @@ void Arena::touch(const void* start, std::size_t size) const {
 void Arena::after_fork_in_parent() {
   const std::unique_ptr<Fork> fork = std::move(fork_);
   if (!is_far_) return;
-  for (const Area& area : fork->areas) advise(area.pages(), MADV_DONTFORK);
+  evictor_->exchange().is_fork_prepared = false;  // The fork may have failed.
+  for (const Area& area : fork->areas) {
+    if (!reports_forks()) advise(area.pages(), MADV_DONTFORK);
+  }
   if (fork->child_link.get() < 0) return ask(Request::kResume);
   send_note(fork->child_link, {.kind = Note::Kind::kForked});
 }
@@ -67,7 +70,7 @@ void Arena::after_fork_in_child() {
   }
   const std::unique_ptr<Fork> fork = std::move(fork_);
   fork->spare.clear();
-  is_far_ = false;  // The replacements must leave the new evictor's calls alone.
+  // It is not far yet, so the replacements leave the new evictor's calls alone.
   try {
     connect(std::move(fork->child_link));
     const auto base = reinterpret_cast<std::uintptr_t>(base_);

@@ -83,6 +83,16 @@ int start_copy(void* start) {
   return function(argument);
 }
 
+void prepare_to_share_memory(int flags, const void* cleared_at_end) {
+  Arena& arena = far->arena;
+  // Another process that has this memory could outlive the evictor.
+  if ((flags & (CLONE_THREAD | CLONE_VFORK)) == 0) return arena.leave();
+  if ((flags & CLONE_CHILD_CLEARTID) == 0) return;
+  // The kernel doesn't wait for a missing page then.
+  arena.keep(cleared_at_end, sizeof(pid_t));
+  arena.touch(cleared_at_end, sizeof(pid_t));
+}
+
 }  // namespace
 
 // The first handlers to be registered run last before a fork, and first after it. Other libraries'
@@ -132,6 +142,7 @@ FF_REPLACE int clone(int (*function)(void*), void* stack, int flags, void* argum
   va_start(rest, argument);
   const std::array more{va_arg(rest, void*), va_arg(rest, void*), va_arg(rest, void*)};
   va_end(rest);
+  if ((flags & CLONE_VM) != 0 && far_arena() != nullptr) prepare_to_share_memory(flags, more[2]);
   if ((flags & CLONE_VM) != 0 || function == nullptr || far_arena() == nullptr) {
     return next().clone(function, stack, flags, argument, more[0], more[1], more[2]);
   }

@@ -112,10 +112,12 @@ FF_REPLACE int madvise(void* start, std::size_t size, int advice) noexcept {
     case kInstallGuard:  // It drops the pages, and doesn't report that.
       far->arena.drop(pages, MADV_DONTNEED);
       break;
+    case MADV_DOFORK:
+      if (far->arena.reports_forks()) break;
+      [[fallthrough]];
     case MADV_NORMAL:  // These would undo the marks of far memory.
     case MADV_SEQUENTIAL:
     case MADV_HUGEPAGE:
-    case MADV_DOFORK:
       if (far->arena.is_ours(pages)) return 0;
       break;
     default:

@@ -21,6 +21,8 @@ pytestmark = pytest.mark.skipif(
     reason="this user may not handle faults in system calls",
 )
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+CAPABILITIES = int(Path("/proc/self/status").read_text().split("CapEff:")[1].split()[0], 16)
+needs_ptrace = pytest.mark.skipif(not CAPABILITIES >> 19 & 1, reason="needs CAP_SYS_PTRACE")
 
 
 def run_far(folder: Path, *command: object, local: str = "4M", fetches: bool = True) -> str:
@@ -73,8 +75,9 @@ def test_old_kernels_give_the_same(case: str, tmp_path: Path) -> None:
     "case",
     [
         *"main_exits_first exit_system_call cancelled_thread copies_beside_streams".split(),
-        *"bare_copies limits daemon_lets_go".split(),
+        *"bare_copies shared_memory_clones stopped_child limits daemon_lets_go".split(),
         pytest.param("confinements", marks=needs_root),
+        pytest.param("unseen_copies", marks=needs_ptrace),
     ],
 )
 def test_processes_may_copy_confine_and_end_themselves(case: str, tmp_path: Path) -> None:
@@ -98,8 +101,9 @@ def test_processes_may_have_another_allocator(
 
 
 @pytest.mark.skipif(not os.access("/dev/userfaultfd", os.W_OK), reason="needs the device")
-def test_a_container_needs_only_the_device() -> None:
-    output(BIN / "confine", "container", *RUN, "--", FAR_PROGRAM, "forks")
+@pytest.mark.parametrize("case", ["forks", "bare_copies"])
+def test_a_container_needs_only_the_device(case: str) -> None:
+    output(BIN / "confine", "container", *RUN, "--", FAR_PROGRAM, case)
 
 
 def test_idle_children_store_nothing_again(tmp_path: Path) -> None:

@@ -1,6 +1,7 @@
 // confine PROFILE PROGRAM...: runs a program with some system calls refused.
-//   container  unshare and userfaultfd, as under Docker's default profile
+//   container  unshare, userfaultfd and CAP_SYS_PTRACE, as under Docker's default profile
 //   no_moves   UFFDIO_MOVE and process_madvise, as on Debian 12's own kernel
+#include <linux/capability.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
@@ -20,6 +21,7 @@ int main(int /*argc*/, char** argv) {
     rules.push_back(BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | error));
   };
   if (std::string_view(argv[1]) == "container") {
+    ::prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE, 0, 0, 0);
     refuse(SYS_unshare, EPERM);
     refuse(SYS_userfaultfd, EPERM);
   } else {

@@ -6,12 +6,13 @@
 #include <sys/syscall.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <cstdlib>
 #include <thread>
 #include <vector>
 
-#include "cases.h"
+#include "calls.h"
 
 namespace {
 
@@ -88,6 +89,84 @@ void bare_copies() {
   in_copy(::syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0));
   const Words stack = map_words(kBytes);
   in_copy(::clone(check, stack.data() + stack.size(), SIGCHLD, nullptr));
+}
+
+// By the C library's own `syscall`, which is as good as an instruction of the program's.
+void unseen_copies() {
+  const auto in_copy = [](const auto& body) {
+    const long child = direct(SYS_clone, SIGCHLD, 0, 0, 0, 0);
+    if (child != 0) return join(static_cast<pid_t>(child));
+    body();
+    ::_exit(0);
+  };
+  const auto part = [](std::uint64_t seed) { return fill(map_words(kBytes / 4), seed); };
+  const Words object = fill(words(std::malloc(kBytes / 4), kBytes / 4), 1);
+  const Words wiped = part(2);
+  const Words absent = part(3);
+  const Words old = part(4);
+  Direct::advise(wiped, MADV_WIPEONFORK);
+  Direct::advise(absent, MADV_DONTFORK);
+  evict_everything();
+  const Words moved = words(Direct::remap(old.data(), old.size_bytes(), old.size_bytes(),
+                                          MREMAP_MAYMOVE | MREMAP_DONTUNMAP, nullptr),
+                            old.size_bytes());
+  const auto check = [&] { expect(holds(object, 1) && holds(moved, 4) && is_zero(wiped)); };
+  in_copy([&] {
+    in_copy(check);
+    join(in_child(check));
+    check();
+    expect(::msync(absent.data(), kPage, MS_ASYNC) != 0);
+    fill(object, 5);
+    std::free(object.data());
+    expect(holds(fill(words(std::malloc(kBytes), kBytes), 6), 6));
+  });
+  join(in_child([&] { in_copy(check); }));
+  for (std::uint64_t seed = 7; seed < 10; ++seed) {  // Pages are leaving meanwhile.
+    const Words leaving = filled(seed);
+    in_copy([&] { expect(holds(leaving, seed)); });
+    Library::unmap(leaving);
+  }
+  expect(holds(object, 1) && holds(wiped, 2) && holds(absent, 3) && holds(moved, 4));
+}
+
+// One clone is a thread whose end the kernel marks in far memory, and one outlives its parent.
+void shared_memory_clones() {
+  static const Words memory = filled(1);
+  static std::array<int, 2> release;
+  alignas(16) static std::array<std::uint64_t, 1 << 13> stack;
+  static constexpr auto await = [](void*) {
+    char byte = 0;
+    return static_cast<int>(::syscall(SYS_read, release[0], &byte, 1));
+  };
+  expect(::pipe(release.data()) == 0);
+  auto* const is_running = new (map_words(kBytes).data()) pid_t(1);
+  constexpr int kThread = CLONE_VM | CLONE_SIGHAND | CLONE_THREAD | CLONE_CHILD_CLEARTID;
+  expect(::clone(await, stack.end(), kThread, nullptr, nullptr, nullptr, is_running) > 0);
+  evict_everything();
+  expect(::write(release[1], "", 1) == 1);
+  ::usleep(100'000);
+  while (std::atomic_ref(*is_running) != 0) ::usleep(1000);
+
+  const auto outlive = [](void*) {
+    ::close(release[1]);
+    await(nullptr);
+    ::usleep(100'000);
+    return holds(memory, 1) && ::write(STDOUT_FILENO, "read\n", 5) == 5 ? 0 : 1;
+  };
+  expect(::clone(outlive, stack.end(), CLONE_VM | SIGCHLD, nullptr) > 0);
+}
+
+// The child has most of the local memory, and can give up none. The parent has the rest.
+void stopped_child() {
+  const pid_t child = in_child([] {
+    fill(map_words(kBytes), 1);
+    while (true) ::pause();
+  });
+  ::usleep(300'000);
+  const Words some = fill(map_words(kBytes / 8), 2);
+  expect(::kill(child, SIGSTOP) == 0 && ::waitpid(child, nullptr, WUNTRACED) == child);
+  expect(holds(fill(map_words(kBytes / 4), 3), 3) && holds(some, 2));
+  expect(::kill(child, SIGKILL) == 0 && ::waitpid(child, nullptr, 0) == child);
 }
 
 void limit(int resource, rlim_t most) {
@@ -173,15 +252,11 @@ void greedy_workers() {
 }  // namespace
 
 Cases process_cases() {
-  return {{"main_exits_first", main_exits_first},
-          {"exit_system_call", exit_system_call},
-          {"cancelled_thread", cancelled_thread},
-          {"copies_beside_streams", copies_beside_streams},
-          {"copies_streams", copies_streams},
-          {"bare_copies", bare_copies},
-          {"limits", limits},
-          {"confinements", confinements},
-          {"daemon_lets_go", daemon_lets_go},
-          {"idle_children", idle_children},
-          {"greedy_workers", greedy_workers}};
+  return {{"main_exits_first", main_exits_first}, {"exit_system_call", exit_system_call},
+          {"cancelled_thread", cancelled_thread}, {"copies_beside_streams", copies_beside_streams},
+          {"copies_streams", copies_streams},     {"bare_copies", bare_copies},
+          {"unseen_copies", unseen_copies},       {"shared_memory_clones", shared_memory_clones},
+          {"stopped_child", stopped_child},       {"limits", limits},
+          {"confinements", confinements},         {"daemon_lets_go", daemon_lets_go},
+          {"idle_children", idle_children},       {"greedy_workers", greedy_workers}};
 }
