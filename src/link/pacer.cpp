@@ -21,7 +21,7 @@ constexpr double kDemandQueueNs = 2 * kMicrosecond;
 // What overdraws a bucket is made up for, up to this long.
 constexpr double kLongestDebtNs = 5 * kMillisecond;
 // Bulk traffic keeps this part of its limit, whatever demand takes and whoever is silent.
-constexpr double kCrawlPart = 0.1;
+constexpr double kCrawlPart = 1.0 / 9;
 // A tenant's count over a second is off by up to one turn and one credit, so each is 0.5% of that.
 constexpr double kTurnNs = 5 * kMillisecond;
 constexpr double kCreditNs = 5 * kMillisecond;
@@ -36,8 +36,7 @@ Nanos time_to_drain(double bytes, double bytes_per_ns) {
 
 }  // namespace
 
-Pacer::Pacer(double ceiling_gbps, bool starts_slowly)
-    : ceiling_(ceiling_gbps / 8 * kUtilization), control_(ceiling_, starts_slowly) {}
+Pacer::Pacer(double ceiling_gbps) : ceiling_(ceiling_gbps / 8 * kUtilization), control_(ceiling_) {}
 
 void Pacer::advance(Nanos now, double other_bytes) {
   const auto passed_ns = static_cast<double>(now - std::exchange(now_, now));
@@ -52,15 +51,17 @@ void Pacer::advance(Nanos now, double other_bytes) {
   const bool is_limited = control_.limit() > 0;
   drain(wire_level_, ceiling_, 0);
   // At the configured rate, a sender that comes late for what it was owed may use the wire's burst.
-  drain(path_level_, control_.bytes_per_ns(),
-        is_owed_ && !is_window_full_ && !is_limited ? -kBulkDepth : 0);
+  drain(path_level_, control_.bytes_per_ns(), is_owed_ && !is_limited ? -kBulkDepth : 0);
   // A deep bucket makes noise of its own on a slow hop, so there the noise does not deepen it.
   const Nanos trip_ns = std::max(control_.round_trip_ns() / (is_limited ? 1 : 2), kLeastDepthNs);
   const auto [less_ns, more_ns] = std::minmax({trip_ns, control_.tolerance_ns()});
   const double tolerated = std::max(
       static_cast<double>(is_limited ? less_ns : more_ns) * control_.bytes_per_ns(), kBlock);
-  path_batch_ = std::min<double>(whole_blocks(tolerated), kBatchBytes);
+  path_batch_ = std::min<double>(whole_blocks(tolerated / (is_limited ? 2 : 1)), kBatchBytes);
   path_depth_ = std::min(tolerated, 2 * kBulkDepth) + path_batch_;
+  // A pause earns no burst, which would put back some of the queue that it removed.
+  if (now - static_cast<Nanos>(passed_ns) < control_.paused_until())
+    path_level_ = std::max(path_level_, path_depth_ - path_batch_);
 }
 
 void Pacer::spend(Lane lane, double bytes) {
@@ -68,6 +69,7 @@ void Pacer::spend(Lane lane, double bytes) {
   path_level_ += bytes;
   all_bytes_ += bytes;
   if (lane == Lane::kDemand) return control_.note_unpaused(bytes, now_);
+  window_bytes_ -= bytes;
   crawl_at_ = std::max(crawl_at_, now_) + time_for(bytes / kCrawlPart);
   crawl_at_ = std::min(crawl_at_, now_ + time_for(std::max(bytes, kBatchBytes) / kCrawlPart));
   is_owed_ = bulk_due() > now_;
@@ -76,7 +78,7 @@ void Pacer::spend(Lane lane, double bytes) {
 std::uint32_t Pacer::bulk_room() const {
   if (bulk_due() > now_) return 0;
   const double wire_room = kBulkDepth + (wire_level_ > 0 ? -wire_level_ : kCatchUpNs * ceiling_);
-  return whole_blocks(is_window_full_ ? 0 : std::min(wire_room, path_depth_ - path_level_));
+  return whole_blocks(std::min({wire_room, path_depth_ - path_level_, window_bytes_}));
 }
 
 Nanos Pacer::bulk_due() const {
@@ -87,7 +89,7 @@ Nanos Pacer::wire_due() const { return wire_drained_to(kBulkDepth - path_batch_)
 
 // The rest of the depth lets a timer come late without idling the path.
 Nanos Pacer::path_due() const {
-  if (is_window_full_) return kNever;
+  if (is_window_full()) return kNever;
   return now_ + time_to_drain(path_level_ + path_batch_ - path_depth_, control_.bytes_per_ns());
 }
 

@@ -1,6 +1,8 @@
 // Says when a link has room. It is handed the time, and knows nothing of tenants.
 #pragma once
 
+#include <limits>
+
 #include "link/rate_control.h"
 #include "protocol/machine.h"
 
@@ -16,15 +18,19 @@ namespace ff {
 // own noise.
 class Pacer {
  public:
-  Pacer(double ceiling_gbps, bool starts_slowly);
+  explicit Pacer(double ceiling_gbps);
 
   // Call before asking for room. `other_bytes` have crossed since the last call, and were not
   // spent.
   void advance(Nanos now, double other_bytes = 0);
   // Counts bytes that will reach the wire, now or a round trip later. Negative: they won't.
   void spend(Lane lane, double bytes);
-  // Bulk traffic crawls while too much of it is unacknowledged.
-  void set_window_full(bool is_full) { is_window_full_ = is_full; }
+  // Bulk traffic crawls once it has spent this much more.
+  void set_window(double bytes) {
+    window_bytes_ = bytes;
+    is_owed_ &= !is_window_full();
+  }
+  [[nodiscard]] bool is_window_full() const { return window_bytes_ <= 0; }
 
   // In bytes, which the last item may overdraw. Bulk room is 0 until it is enough for a batch.
   [[nodiscard]] std::uint32_t bulk_room() const;
@@ -43,6 +49,7 @@ class Pacer {
     return static_cast<Nanos>(bytes / control_.bytes_per_ns());
   }
 
+  [[nodiscard]] Nanos batch_ns() const { return time_for(path_batch_); }
   [[nodiscard]] Nanos wire_time_for(double bytes) const {
     return static_cast<Nanos>(bytes / ceiling_);
   }
@@ -61,7 +68,7 @@ class Pacer {
   double path_level_ = 0;
   double path_depth_ = 0;
   double path_batch_ = 0;
-  bool is_window_full_ = false;
+  double window_bytes_ = std::numeric_limits<double>::infinity();
   Nanos crawl_at_ = 0;    // From then on, one item may go whatever the path's bucket holds.
   bool is_owed_ = false;  // Bulk traffic took all its room, and so probably waits for more.
   double all_bytes_ = 0;

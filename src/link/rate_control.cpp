@@ -14,9 +14,10 @@ constexpr double kSpreadsTolerated = 2.5;
 constexpr double kNoiseSamples = 64;
 constexpr Nanos kLongestSampleNs = 10 * kMillisecond;  // A longer gap between two was idle.
 constexpr Nanos kCalmGapNs = 250 * kMicrosecond;
+constexpr Nanos kHiccupNs = kMillisecond;  // A thread's.
 
-// A queue is believed from this many late samples if it grows, and from the most if it stands. One
-// at a new rate must also be twice as long, and show on the demand lane.
+// A queue is believed from this many late samples if it grows, or one fewer in a try, and from the
+// most if it stands. One at a new rate must also be twice as long, and show on the demand lane.
 constexpr std::size_t kLateSamples = 4;
 constexpr std::size_t kMostLateSamples = 12;
 constexpr Nanos kLeastQueueNs = 18 * kMicrosecond;
@@ -30,37 +31,44 @@ constexpr double kLeastBytesPerNs = 1e-3;
 constexpr double kHeldPart = 0.965;
 // Where one block outlasts two round trips, any queue at all makes a read late.
 constexpr double kNarrowHeldPart = 0.95;
-constexpr double kNarrowFirstGain = 0.4;  // So the try had best be brief.
-constexpr double kFirstGain = 0.15;
-constexpr double kFalseProof = 1.06;
+constexpr double kLeastGain = 0.15;
+constexpr double kMostGain = 0.4;
+constexpr double kTrialWeight = 0.25;  // Of one try's measure of a rate that is known.
 constexpr double kLargestBurstBytes = 512 << 10;
-constexpr double kMostGain = 0.5;
-// In tolerances. A try queues for about five, and each that does makes the next hold longer.
+constexpr double kCheapRefillNs = 100 * kMicrosecond;
+// In tolerances. A try queues for about three. A new rate may be a mistake, so it is soon tried.
 constexpr Nanos kFirstHold = 40;
-constexpr Nanos kLongestHold = 1600;
-constexpr Nanos kHoldGrowth = 10;
-constexpr Nanos kLongestHoldNs = 800 * kMillisecond;
+constexpr Nanos kLaterHold = 1600;
+constexpr double kUsualHoldNs = 800 * kMillisecond;
+constexpr double kLongestHoldNs = 3 * kSecond;
 constexpr Nanos kHoldsToForget = 8;
 constexpr Nanos kLongestPauseNs = 100 * kMillisecond;
 
 bool are_alike(double rate, double other) { return rate < kAlike * other && other < kAlike * rate; }
 
-const PathSample& least_late(std::span<const PathSample> samples) {
-  return *std::ranges::min_element(samples, {}, &PathSample::lag_ns);
-}
+// A run of samples that crossed one queue. Noise only ever delays them, so the truest are the
+// earliest for their bytes, one near each end.
+struct Train {
+  explicit Train(std::span<const PathSample> run) : from(run.front()), to(run.back()) {
+    const std::size_t ends = (run.size() + 2) / 3;
+    for (int pass = 0; pass < 2; ++pass) {
+      const auto delay_ns = [ns_per_byte = 1 / served()](const PathSample& each) {
+        return static_cast<double>(each.sent_at + each.lag_ns) - each.bytes * ns_per_byte;
+      };
+      from = std::ranges::min(run.first(ends), {}, delay_ns);
+      to = std::ranges::min(run.last(ends), {}, delay_ns);
+    }
+  }
+  [[nodiscard]] double served() const {
+    const Nanos apart_ns = std::max<Nanos>(to.sent_at + to.lag_ns - from.sent_at - from.lag_ns, 1);
+    return std::max((to.bytes - from.bytes) / static_cast<double>(apart_ns), kLeastBytesPerNs);
+  }
+
+  PathSample from;
+  PathSample to;
+};
 
 }  // namespace
-
-RateControl::RateControl(double ceiling_bytes_per_ns, bool starts_slowly)
-    : ceiling_(ceiling_bytes_per_ns), limit_(ceiling_), starts_slowly_(starts_slowly) {}
-
-// On a short and fast path, too high a start is mended within milliseconds.
-void RateControl::start(const PathSample& first) {
-  round_trip_ns_ = static_cast<double>(first.idle_round_trip_ns);
-  if (!starts_slowly_ || tolerance_ns() <= 2 * kLeastQueueNs) return;
-  found_queue(ceiling_ * kDeepestCut);
-  calm_ns_ = hold_ns_;
-}
 
 // Blocks themselves make a sample wait, whatever the load.
 Nanos RateControl::tolerance_ns() const {
@@ -70,31 +78,31 @@ Nanos RateControl::tolerance_ns() const {
                 round_trip_ns_ / 8, kWireBlockBytes / limit_}));
 }
 
+Nanos RateControl::slack_ns() const { return std::max(tolerance_ns() * 5 / 2, kHiccupNs); }
+
 Nanos RateControl::sample_gap_ns() const {
-  const Nanos gap_ns = tolerance_ns() / 3;
-  return is_limiting() && calm_ns_ + 2 * kCalmGapNs >= hold_ns_ ? gap_ns
-                                                                : std::max(gap_ns, kCalmGapNs);
+  const Nanos tried_ns = hop_.calm_ns - hop_.hold_ns;
+  const bool is_watching = hop_.rate > 0 && tried_ns >= -2 * kCalmGapNs &&
+                           (is_limiting() || tried_ns < kFirstHold * tolerance_ns());
+  return std::max(tolerance_ns() / 3, is_watching ? 0 : kCalmGapNs);
 }
 
 void RateControl::add(const PathSample& sample, double sent_bytes, Nanos now) {
-  // One that was overtaken tells only of its own peer.
-  if (sample.sent_at <= last_.sent_at || sample.sent_at < paused_until_) return;
+  if (sample.sent_at <= last_.sent_at) return;  // Overtaken, so it tells only of its own peer.
+  const bool is_in_queue = sample.sent_at <= queue_.believed_at;
+  if (!is_in_queue && sample.sent_at < paused_until_) return;
   if (round_trip_ns_ == 0) {
-    start(sample);
+    round_trip_ns_ = static_cast<double>(sample.idle_round_trip_ns);
   } else if (last_.sent_at >= paused_until_) {
     learn_noise(sample);
-    const Nanos busy_ns = std::min(sample.sent_at - last_.sent_at, kLongestSampleNs);
-    calm_ns_ += busy_ns;
-    stall_ns_ *= 1 - static_cast<double>(busy_ns) / kStallMemoryNs;
+    pass_time(sample);
   }
+  if (!is_in_queue && last_.sent_at <= queue_.believed_at) late_.clear();
+  late_.push_back(sample);
+  if (!is_in_queue) judge(now);
+  if (sample.sent_at <= queue_.believed_at) measure_queue(sent_bytes, now);
   last_ = sample;
-  floor_ns_ = std::min(floor_ns_, sample.lag_ns);
-  if (sample.lag_ns - floor_ns_ <= tolerance_ns()) {
-    on_prompt(sample);
-  } else {
-    on_late(sample, sent_bytes, now);
-  }
-  set_limit();
+  limit_ = limit_of(hop_);
   FF_ASSERT(limit_ > 0 && limit_ <= ceiling_);
 }
 
@@ -107,123 +115,145 @@ void RateControl::learn_noise(const PathSample& sample) {
   };
   const Nanos most_ns = tolerance_ns();
   follow(round_trip_ns_, sample.idle_round_trip_ns);
+  // The first answers come from cold threads, and would be long remembered.
+  round_trip_ns_ = std::min(round_trip_ns_, 4 * static_cast<double>(sample.idle_round_trip_ns));
   follow(usual_lag_ns_, std::min(sample.lag_ns, most_ns));
   follow(spread_ns_, 2 * std::clamp<Nanos>(last_.lag_ns - sample.lag_ns, 0, most_ns));
 }
 
-void RateControl::on_prompt(const PathSample& sample) {
-  late_.clear();
-  if (!has_paused_) stall_ns_ = std::max(stall_ns_, static_cast<double>(peak_ns_));
-  peak_ns_ = witnessed_ns_ = 0;
-  has_paused_ = false;
-  if (found_ == 0) return;
-  const double bytes = sample.bytes - exceeds_from_.bytes;
-  const auto period_ns = static_cast<double>(sample.sent_at - exceeds_from_.sent_at);
-  const double excess_bytes = bytes - carried_ * period_ns;
-  if (!is_trying() || excess_bytes < -0.5 * kWireBurstBytes) {
-    exceeds_from_ = sample;
-  } else if (excess_bytes > burst_bytes_ + 4 * carried_ * static_cast<double>(tolerance_ns())) {
-    // That is more than a burst or the noise could hide.
-    carried_ = std::min(bytes / period_ns, limit_);
-    gain_ = std::min(2 * gain_, kMostGain);
-    exceeds_from_ = sample;
-  }
-  if (calm_ns_ > kHoldsToForget * hold_ns_) {
-    found_ = 0;
-    burst_bytes_ = kWireBurstBytes;
-  }
+void RateControl::pass_time(const PathSample& sample) {
+  const Nanos busy_ns = std::min(sample.sent_at - last_.sent_at, kLongestSampleNs);
+  hop_.calm_ns += busy_ns;
+  stall_ns_ *= 1 - static_cast<double>(busy_ns) / kStallMemoryNs;
+  if (!hop_.is_tried()) return;
+  const auto gap_ns = static_cast<double>(sample.sent_at - last_.sent_at);
+  hop_.excess_bytes =
+      std::max(hop_.excess_bytes + sample.bytes - last_.bytes - hop_.rate * gap_ns, 0.0);
 }
 
-void RateControl::on_late(const PathSample& sample, double sent_bytes, Nanos now) {
-  if (late_.size() == kMostLateSamples) late_.erase(late_.begin());
-  late_.push_back(sample);
-  peak_ns_ = std::max(peak_ns_, sample.lag_ns);
+void RateControl::judge(Nanos now) {
+  const Nanos lag_ns = late_.back().lag_ns;
+  if (floor_ns_ == kNever && lag_ns > 2 * tolerance_ns()) hop_ = {};  // It was measured from that.
+  floor_ns_ = std::min(floor_ns_, lag_ns);
+  if (own_part(lag_ns) <= tolerance_ns()) {
+    late_.clear();
+    if (!has_paused_) stall_ns_ = std::max(stall_ns_, static_cast<double>(peak_ns_));
+    peak_ns_ = witnessed_ns_ = 0;
+    has_paused_ = false;
+    if (hop_.calm_ns > kHoldsToForget * hop_.hold_ns) hop_ = {};
+    return;
+  }
+  peak_ns_ = std::max(peak_ns_, lag_ns);
+  if (late_.size() > kMostLateSamples) late_.erase(late_.begin());
+  if (!is_queue()) return;
+  // Lag that two pauses have not removed is not its own.
+  if (std::exchange(has_paused_, true)) floor_ns_ = kNever;
+  witnessed_ns_ = 0;
+  queue_ = {now, hop_};
+}
+
+bool RateControl::is_queue() {
+  if (late_.size() < kLateSamples - (hop_.is_tried() ? 1 : 0)) return false;
   const Nanos long_ns = std::max(2 * tolerance_ns(), kLeastNewQueueNs);
-  const auto is_short = [&](const PathSample& each) { return each.lag_ns - floor_ns_ <= long_ns; };
+  const auto is_short = [&](const PathSample& each) { return own_part(each.lag_ns) <= long_ns; };
   const std::span long_run(std::find_if(late_.rbegin(), late_.rend(), is_short).base(),
                            late_.end());
   const bool is_long = long_run.size() >= kLateSamples && 2 * witnessed_ns_ > long_ns;
   const std::span run = is_long ? long_run : std::span(late_);
-  if (run.size() < kLateSamples) return;
-
-  // The lesser of two at each end, in case one was held up on its own.
-  const PathSample& from = least_late(run.first(2));
-  const PathSample& to = least_late(run.last(2));
-  const Nanos apart_ns = to.sent_at + to.lag_ns - from.sent_at - from.lag_ns;
-  const double served = (to.bytes - from.bytes) / static_cast<double>(std::max<Nanos>(apart_ns, 1));
-  if (served <= 0 || served > kAlike * limit_) {  // A stall, which is clearing by itself.
+  const Train train(run);
+  const double served = train.served();
+  if (served > kAlike * limit_) {  // A stall, which is clearing by itself.
     late_.erase(late_.begin());
-    return;
+    return false;
   }
-  const bool has_grown = 2 * (to.lag_ns - from.lag_ns) > tolerance_ns();
+  const bool has_grown = 2 * (train.to.lag_ns - train.from.lag_ns) > tolerance_ns();
   const bool has_stood = run.size() == kMostLateSamples;
-  const bool holds_own_bytes = served * static_cast<double>(to.lag_ns) >= 2 * kWireBlockBytes;
+  const bool holds_own_bytes = served * static_cast<double>(train.to.lag_ns) >= 2 * kWireBlockBytes;
   const bool is_new = is_long && holds_own_bytes && (has_grown || has_stood);
-  const bool is_expected = found_ > 0 && ((has_grown && is_trying()) || has_stood) &&
-                           served * kAlike > found_ &&
-                           (is_limiting() || are_alike(ceiling_, found_));
-  if (!is_expected && !is_new) return;
+  const bool is_expected = hop_.rate > 0 && ((has_grown && hop_.is_tried()) || has_stood) &&
+                           served * kAlike > hop_.rate &&
+                           (is_limiting() || are_alike(ceiling_, hop_.rate));
   // On starved hosts, stalls pass for queues often enough to wear any limit down. But they also
   // clear by themselves, while the queue of a path that is far too slow outgrows them.
   const bool is_deep =
       std::min(served, limit_) < kDeepestCut * ceiling_ && limit_ < 2 * kDeepestCut * ceiling_;
-  if (is_deep && !(is_expected && is_trying()) && static_cast<double>(to.lag_ns) < stall_ns_)
-    return;
-
-  const double rate = std::max(served, kLeastBytesPerNs);
-  const auto drained_at =
-      to.sent_at + to.lag_ns + static_cast<Nanos>((sent_bytes - to.bytes) / rate);
-  // A wrong rate must not make a pause much longer than the queue that was seen. The burst then
-  // fills again, for demand.
-  const Nanos pause_ns = std::clamp<Nanos>(drained_at - now, 0, 2 * sample.lag_ns) +
-                         static_cast<Nanos>(kWireBurstBytes / std::max(rate, kDeepestCut * limit_));
-  paused_until_ = now + std::min(pause_ns, kLongestPauseNs);
-  pause_ends_by_ = std::min(now + 3 * (paused_until_ - now), now + kLongestPauseNs);
-  // Lag that two pauses have not removed is not its own.
-  if (std::exchange(has_paused_, true)) floor_ns_ = kNever;
-  witnessed_ns_ = 0;
-  late_.clear();
-  found_queue(std::min(ceiling_, std::max(rate, kDeepestCut * limit_)));
+  const bool may_be_stall = is_deep && !(is_expected && hop_.is_tried()) &&
+                            static_cast<double>(train.to.lag_ns) < stall_ns_;
+  return (is_expected || is_new) && !may_be_stall;
 }
 
-void RateControl::found_queue(double served) {
-  if (found_ == 0 || !are_alike(served, found_)) {
-    found_ = limit_ = served;
-    hold_ns_ = kFirstHold * tolerance_ns();
-    calm_ns_ = 0;
-  } else if (is_trying()) {
-    // If the path carried more only for a while, its burst is larger than was thought.
-    if (carried_ > kFalseProof * std::max(served, found_)) {
-      burst_bytes_ = std::min(2 * burst_bytes_, kLargestBurstBytes);
-    }
-    // Too high a rate keeps a queue through the hold, so it rises fast only with proof.
-    // A narrow path's wider margin covers that.
-    const bool is_risky = served > found_ && !is_narrow();
-    found_ += (served - found_) * (carried_ > found_ ? 0.5 : is_risky ? 0.125 : 0.25);
-    hold_ns_ = std::min(kHoldGrowth * hold_ns_, longest_hold_ns());
-    calm_ns_ = 0;
-  } else if (served > limit_) {
-    found_ += (served - found_) / 4;  // What a stall left behind, and a good measure.
-  } else {
-    // The hold was too fast. It still ends on time, so that noise can't wear it down for good.
-    found_ = (limit_ + served) / 2;
+// A few samples are enough to stop for, and too few for a rate. So each further one that crossed
+// the same queue replaces the verdict, or shows that it was a stall.
+void RateControl::measure_queue(double sent_bytes, Nanos now) {
+  const Train train(late_);
+  hop_ = queue_.before;
+  paused_until_ = pause_ends_by_ = now;
+  // A try's queue is short, and a stall within it must not pass for a new rate.
+  const double least = hop_.is_tried() ? hop_.rate * 1.05 / kAlike : kDeepestCut * limit_of(hop_);
+  const double served = std::max(train.served(), least);
+  if (served > kAlike * limit_of(hop_)) return;
+  hop_ = revised(hop_, std::min(served, ceiling_));
+
+  const auto drained_at = train.to.sent_at + train.to.lag_ns +
+                          static_cast<Nanos>((sent_bytes - train.to.bytes) / served);
+  // A wrong rate must not make a pause much longer than the queue that was seen.
+  const Nanos pause_ns =
+      std::clamp<Nanos>(drained_at - now, 0, 2 * late_.back().lag_ns) + refill_ns(served);
+  const Nanos longest_ns = queue_.believed_at + kLongestPauseNs - now;
+  paused_until_ += std::min(pause_ns, longest_ns);
+  pause_ends_by_ += std::min(3 * pause_ns, longest_ns);
+}
+
+// Until a hop's burst has filled again, each read waits a block's time. Where noise hides that, a
+// little of it will do.
+Nanos RateControl::refill_ns(double rate) const {
+  const bool shows =
+      is_narrow(rate) || kAlike * kWireBlockBytes > rate * static_cast<double>(tolerance_ns());
+  const double cheap_bytes = std::max(2.0 * kWireBlockBytes, kCheapRefillNs * rate);
+  return static_cast<Nanos>(std::min<double>(kWireBurstBytes, shows ? INFINITY : cheap_bytes) /
+                            rate);
+}
+
+RateControl::Hop RateControl::revised(Hop hop, double served) const {
+  const double limit = limit_of(hop);
+  if (hop.rate == 0 || !are_alike(served, hop.rate)) {
+    return {served, hop.burst_bytes, kFirstHold * tolerance_ns()};
   }
-  carried_ = found_;
-  gain_ = is_narrow() ? kNarrowFirstGain : kFirstGain;
+  if (hop.is_tried() && 2 * served > hop.rate + limit) {  // It nearly got through.
+    return {(hop.rate + served) / 2, hop.burst_bytes, kFirstHold * tolerance_ns()};
+  }
+  if (hop.is_tried()) {
+    return {hop.rate + kTrialWeight * (served - hop.rate),
+            std::clamp<double>(hop.excess_bytes, kWireBurstBytes, kLargestBurstBytes),
+            hold_after_try_ns()};
+  }
+  // Either a stall left the queue behind, or the hold was too fast. It still ends on time, so that
+  // noise can't wear it down for good.
+  hop.rate = served > limit ? hop.rate + (served - hop.rate) / 4 : (limit + served) / 2;
+  return hop;
 }
 
-// The longer a try's queue is beside the round trip, the more reads it makes late.
-Nanos RateControl::longest_hold_ns() const {
+// The longer a try's queue is beside the round trip, the more reads it makes late. One that is also
+// longer than the path's own stalls stands out, and is worth a slower recovery.
+Nanos RateControl::hold_after_try_ns() const {
   const auto queue_ns = static_cast<double>(std::max(tolerance_ns(), kLeastQueueNs));
-  const double hold_ns = kLongestHold * (queue_ns + round_trip_ns_ / 8) *
-                         std::max(1.0, queue_ns / (round_trip_ns_ + 1));
-  return static_cast<Nanos>(std::min<double>(hold_ns, kLongestHoldNs));
+  const double hold_ns =
+      kLaterHold * (queue_ns + round_trip_ns_ / 8) * std::max(1.0, queue_ns / (round_trip_ns_ + 1));
+  const double usual_ns = std::max({stall_ns_, 3 * stall_ns_ - 2 * queue_ns, round_trip_ns_ / 2});
+  const double over_ns = static_cast<double>(own_part(Train(late_).to.lag_ns)) - usual_ns;
+  return static_cast<Nanos>(
+      std::max(std::min(hold_ns, kUsualHoldNs), std::min(kLaterHold * over_ns, kLongestHoldNs)));
 }
 
-void RateControl::set_limit() {
-  const double wanted =
-      is_trying() ? carried_ * (1 + gain_) : (is_narrow() ? kNarrowHeldPart : kHeldPart) * found_;
-  limit_ = found_ == 0 ? ceiling_ : std::min(ceiling_, wanted);
+// A try is as steep as the round trip allows, since its queue grows until that is seen. It speeds
+// up once it has got more through than a burst or the noise could hide.
+double RateControl::limit_of(const Hop& hop) const {
+  if (hop.rate == 0) return ceiling_;
+  if (!hop.is_tried()) return hop.rate * (is_narrow(hop.rate) ? kNarrowHeldPart : kHeldPart);
+  const auto tolerated_ns = static_cast<double>(tolerance_ns());
+  const double gain = std::clamp(tolerated_ns / (4 * round_trip_ns_ + 1), kLeastGain, kMostGain);
+  const double hidden_bytes = hop.burst_bytes + 4 * hop.rate * tolerated_ns;
+  return std::min(ceiling_, hop.rate * (1 + gain * std::max(hop.excess_bytes / hidden_bytes, 1.0)));
 }
 
 }  // namespace ff

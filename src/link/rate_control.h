@@ -17,12 +17,13 @@ struct PathSample {
 };
 
 // Noise delays some samples, and a queue delays all. While there is a queue the path runs flat out,
-// so two samples measure its rate. Bulk traffic then pauses until the queue is gone, and holds a
-// little under that rate. Now and then it tries more, and either meets the queue again, which
-// lengthens the next hold, or speeds up to the configured rate. See journal/one-controller.md.
+// so its samples measure its rate. Bulk traffic then pauses until the queue is gone, and holds a
+// little under that rate. Now and then it tries more, and either meets the queue again
+// or speeds up to the configured rate. See journal/one-controller.md.
 class RateControl {
  public:
-  RateControl(double ceiling_bytes_per_ns, bool starts_slowly);
+  explicit RateControl(double ceiling_bytes_per_ns)
+      : ceiling_(ceiling_bytes_per_ns), limit_(ceiling_) {}
 
   // `sent_bytes` is the count of PathSample::bytes, with all that is on its way.
   void add(const PathSample& sample, double sent_bytes, Nanos now);
@@ -42,24 +43,46 @@ class RateControl {
   // Lag up to this is the path's own noise.
   [[nodiscard]] Nanos tolerance_ns() const;
   [[nodiscard]] Nanos round_trip_ns() const { return static_cast<Nanos>(round_trip_ns_); }
+  // How much longer than usual an answer may take on a path with no queue.
+  [[nodiscard]] Nanos slack_ns() const;
+  // Of a lag, what is not known to come from others' queue or a longer route.
+  [[nodiscard]] Nanos own_part(Nanos lag_ns) const { return lag_ns - std::min(floor_ns_, lag_ns); }
   // How often it wants a sample.
   [[nodiscard]] Nanos sample_gap_ns() const;
 
  private:
-  void start(const PathSample& first);
+  // What has been learnt of a hop that is slower than the configured rate.
+  struct Hop {
+    double rate = 0;                       // At which its queue was served. 0: none was, lately.
+    double burst_bytes = kWireBurstBytes;  // What it absorbs with no queue.
+    Nanos hold_ns = 0;
+    Nanos calm_ns = 0;        // Time with traffic since that queue.
+    double excess_bytes = 0;  // What a try has got through beyond that rate.
+
+    [[nodiscard]] bool is_tried() const { return rate > 0 && calm_ns >= hold_ns; }
+  };
+  // From when a queue is believed until the last sample that was already on its way.
+  struct Queue {
+    Nanos believed_at = 0;
+    Hop before;
+  };
+
   void learn_noise(const PathSample& sample);
-  void on_prompt(const PathSample& sample);
-  void on_late(const PathSample& sample, double sent_bytes, Nanos now);
-  void found_queue(double served);
-  void set_limit();
-  [[nodiscard]] Nanos longest_hold_ns() const;
+  void pass_time(const PathSample& sample);
+  void judge(Nanos now);  // The last sample of late_.
+  [[nodiscard]] bool is_queue();
+  void measure_queue(double sent_bytes, Nanos now);
+  [[nodiscard]] Nanos refill_ns(double rate) const;
+  [[nodiscard]] Hop revised(Hop hop, double served) const;
+  [[nodiscard]] double limit_of(const Hop& hop) const;
+  [[nodiscard]] Nanos hold_after_try_ns() const;
   [[nodiscard]] bool is_limiting() const { return limit_ < ceiling_; }
-  [[nodiscard]] bool is_narrow() const { return 2 * found_ * round_trip_ns_ < kWireBlockBytes; }
-  [[nodiscard]] bool is_trying() const { return found_ > 0 && calm_ns_ >= hold_ns_; }
+  [[nodiscard]] bool is_narrow(double rate) const {
+    return 2 * rate * round_trip_ns_ < kWireBlockBytes;
+  }
 
   double ceiling_;
   double limit_;
-  bool starts_slowly_;
   Nanos paused_until_ = 0;
   Nanos pause_ends_by_ = 0;
 
@@ -75,15 +98,8 @@ class RateControl {
   double stall_ns_ = 0;           // The highest peak that lately cleared with no pause.
   std::vector<PathSample> late_;  // The newest of an unbroken run.
 
-  double found_ = 0;  // The rate at which a queue was served. 0: none was, lately.
-  Nanos hold_ns_ = 0;
-  Nanos calm_ns_ = 0;  // Time with traffic since that queue.
-  // Of a try: the most that the path has carried, the part by which the limit exceeds that, and
-  // since when the traffic has.
-  double carried_ = 0;
-  double gain_ = 0;
-  PathSample exceeds_from_;
-  double burst_bytes_ = kWireBurstBytes;  // What the path may absorb with no queue.
+  Hop hop_;
+  Queue queue_;
 };
 
 }  // namespace ff

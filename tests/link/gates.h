@@ -13,6 +13,8 @@ struct Path {
   double gbps = 0;  // As configured.
   Nanos delay_ns = 0;
   Nanos jitter_ns = 0;
+  Nanos even_jitter_ns = 0;
+  double probe_part = kWireBlockBytes * 8 * 3 / 2.5e6;  // Of the configured rate: 4%.
 };
 
 inline constexpr std::array kPaths{
@@ -40,6 +42,7 @@ struct Trial {
 struct Verdict {
   double p99_ratio = 0;  // Against the same reads on the same path, with no prefetching.
   double p999_ratio = 0;
+  double late_part = 0;  // Of the reads: over 1.5 times the p99 without prefetching.
   double share_error = 0;
   double used = 0;  // Of what the path carries, from a second after its last change.
 };
@@ -58,7 +61,8 @@ class RivalRig : public LinkRig {
             .delay_ns = path.delay_ns,
             .patience_ns = kUseWindow,
             .jitter_ns = path.jitter_ns,
-            .seed = seed};
+            .seed = seed,
+            .even_jitter_ns = path.even_jitter_ns};
   }
 
   explicit RivalRig(const Path& path, bool prefetches = true, std::uint64_t seed = 1,
@@ -72,7 +76,7 @@ class RivalRig : public LinkRig {
       claims_.push_back({tenant, weights.back().weight, now()});
     }
     set_weights(weights);
-    start_probe(probe_node, static_cast<Nanos>(2.5 * kMillisecond / path.gbps / 3));
+    start_probe(probe_node, static_cast<Nanos>(kWireBlockBytes * 8 / path.gbps / path.probe_part));
   }
 
   [[nodiscard]] double share_error() const { return ledger(claims_).errors().promised; }
@@ -105,7 +109,9 @@ inline Verdict judge(const Trial& trial) {
   RivalRig loaded(trial.path, true, trial.seed);
   const std::vector<Nanos> off = play(idle);
   const std::vector<Nanos> on = play(loaded);
-  return {ratio_at(0.99, on, off), ratio_at(0.999, on, off), loaded.share_error(),
+  const auto late = on.end() - std::ranges::upper_bound(on, off.at(off.size() * 99 / 100) * 3 / 2);
+  return {ratio_at(0.99, on, off), ratio_at(0.999, on, off),
+          static_cast<double>(late) / static_cast<double>(on.size()), loaded.share_error(),
           loaded.utilization(trial.length_ns - first_ns - kSecond, last)};
 }
 

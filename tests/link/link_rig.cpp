@@ -261,6 +261,8 @@ Nanos LinkRig::cross(std::size_t server, std::size_t node, Lane lane, bool is_ou
   at += options_.delay_ns + (is_outward ? 0 : request_delay_ns_);
   at +=
       jitter_at(at + static_cast<Nanos>(options_.seed) * 1000 * kSecond, options_.jitter_ns, path);
+  if (options_.even_jitter_ns > 0)
+    at += std::uniform_int_distribution<Nanos>(0, options_.even_jitter_ns)(random_);
   Nanos& last = last_arrivals_[2 * path + static_cast<std::size_t>(lane)];
   return last = std::max(last, at);
 }

@@ -26,6 +26,7 @@ struct RigOptions {
   bool report_usage = true;  // Off: every tenant seems to be accurate.
   Nanos jitter_ns = 0;       // Each way. See jitter_at.
   std::uint64_t seed = 1;
+  Nanos even_jitter_ns = 0;  // Up to this much more each way, with no tail.
 };
 
 // A job that always has more to prefetch, from all servers in turn.

@@ -31,6 +31,15 @@ TEST(Accuracy, HasAFloorAndSurvivesSilence) {
   EXPECT_LT(accuracy.value(), 0.1);
 }
 
+TEST(Accuracy, CountsUsesThatAreReportedLateBesideTheirOwnBlocks) {
+  Accuracy accuracy;
+  accuracy.add(kBlock, 0, kSecond);
+  accuracy.add(1000 * kBlock, 140 * kBlock, kSecond + kMillisecond);
+  accuracy.add(0, 5 * kBlock, 2 * kSecond);
+  accuracy.add(kBlock, 5 * kBlock, 3 * kSecond);
+  EXPECT_NEAR(accuracy.value(), 0.15, 0.01);
+}
+
 TEST(Accuracy, FollowsRecentOutcomes) {
   Accuracy accuracy;
   for (Nanos ms = 0; ms < 1000; ++ms) accuracy.add(100 * kBlock, 15 * kBlock, ms * kMillisecond);
@@ -83,8 +92,8 @@ TEST(Jitter, HasItsMedianAndALongTail) {
 }
 
 TEST(Pacer, HoldsBulkButNeverDemandToAFullWindow) {
-  Pacer pacer(1, false);
-  pacer.set_window_full(true);
+  Pacer pacer(1);
+  pacer.set_window(0);
   double bulk_bytes = 0;
   for (Nanos now = kSecond; now < 2 * kSecond; now += 10 * kMicrosecond) {
     pacer.advance(now);

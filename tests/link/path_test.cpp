@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "link/gates.h"
-#include "link/rate_control.h"
+#include "link/pacer.h"
 
 namespace ff {
 namespace {
@@ -30,8 +30,22 @@ INSTANTIATE_TEST_SUITE_P(Paths, Gates,
                                   std::to_string(static_cast<int>(std::get<Hop>(each.param)));
                          });
 
+constexpr double kLightProbe = Path().probe_part / 3;
 constexpr Path kRack{"Rack", 2.5, 100 * kMicrosecond, 15 * kMicrosecond};
 constexpr Path kTunnel{"Tunnel", 0.25, 750 * kMicrosecond, 375 * kMicrosecond};
+constexpr Path kEvenTunnel{"EvenTunnel",       0.25,       750 * kMicrosecond, 0,
+                           750 * kMicrosecond, kLightProbe};
+
+// Returns how much of this rate was used in the worst 100 ms.
+double run_in_bins(LinkRig& rig, Nanos period, double gbps) {
+  constexpr Nanos kBinNs = 100 * kMillisecond;
+  double least = 1;
+  for (Nanos done = 0; done < period; done += kBinNs) {
+    rig.run_for(kBinNs);
+    least = std::min(least, rig.utilization(kBinNs, gbps));
+  }
+  return least;
+}
 
 class OnPath : public testing::TestWithParam<Path> {
  protected:
@@ -41,8 +55,15 @@ class OnPath : public testing::TestWithParam<Path> {
   double used(Nanos settle_ns, double gbps) {
     rig_.run_for(settle_ns);
     rig_.take_waits();
-    rig_.run_for(period_);
+    least_used_ = run_in_bins(rig_, period_, gbps);
     return rig_.utilization(period_, gbps);
+  }
+  void expect_promises_kept(Nanos settle_ns, double gbps) {
+    EXPECT_GE(used(settle_ns, gbps), 0.94);
+    // The tunnel itself stalls for up to a fifth of some 100 ms.
+    EXPECT_GE(least_used_, GetParam().jitter_ns == kTunnel.jitter_ns ? 0.7 : 0.88);
+    EXPECT_LE(p99_ratio(), 1.5);
+    EXPECT_LE(rig_.share_error(), 0.1);
   }
   // Over the last period.
   double p99_ratio() {
@@ -56,20 +77,39 @@ class OnPath : public testing::TestWithParam<Path> {
   const double gbps_ = GetParam().gbps;
   const Nanos period_ = gbps_ > 1 ? 2 * kSecond : 10 * kSecond;
   RivalRig rig_{GetParam()};
+  double least_used_ = 0;
 };
 
-INSTANTIATE_TEST_SUITE_P(Paths, OnPath, testing::Values(kRack, kTunnel),
+INSTANTIATE_TEST_SUITE_P(Paths, OnPath, testing::Values(kRack, kTunnel, kEvenTunnel),
                          [](const auto& each) { return each.param.name; });
 
-TEST_P(OnPath, JitterAloneCostsNothing) { EXPECT_GE(used(0, gbps_), 0.97); }
+TEST_P(OnPath, JitterAloneCostsNothing) {
+  expect_promises_kept(0, gbps_);
+  EXPECT_GE(rig_.utilization(period_, gbps_), 0.98);
+}
+
+TEST_P(OnPath, AHiddenTokenBucketIsFollowedDownAndUp) {
+  for (const double gbps : {gbps_ / 3, gbps_ / 5}) {
+    rig_.server_hop(0).limit(gbps, kWireBurstBytes);
+    expect_promises_kept(kSecond, gbps);
+  }
+  rig_.server_hop(0).limit(2 * gbps_, kWireBurstBytes);
+  expect_promises_kept(4 * kSecond, gbps_);
+}
+
+TEST_P(OnPath, ASlowCableIsFound) {
+  rig_.server_hop(0).limit(gbps_ / 3);
+  expect_promises_kept(4 * kSecond, gbps_ / 3);
+}
 
 TEST_P(OnPath, AHopIsFollowedDownAndUpWhateverItsBurst) {
   for (const double burst_bytes : {64e3, 256e3}) {
     for (const double part : {0.33, 0.2, 0.6, 0.93, 1.0}) {
       SCOPED_TRACE(testing::Message() << burst_bytes << " " << part);
       rig_.server_hop(0).limit(part * gbps_, burst_bytes);
-      // Each step up must first outlast the burst.
-      EXPECT_GE(used(burst_bytes > kWireBurstBytes ? 2 * kSecond : kSecond, part * gbps_), 0.9);
+      // Each step up must first outlast the burst. On a path with no stalls, tries are rarer.
+      const Nanos settle_s = GetParam().jitter_ns == 0 ? 4 : burst_bytes > kWireBurstBytes ? 2 : 1;
+      EXPECT_GE(used(settle_s * kSecond, part * gbps_), 0.9);
       EXPECT_LE(p99_ratio(), 1.5);
     }
   }
@@ -92,15 +132,13 @@ TEST_P(OnPath, ASlowHopBreaksBothPromisesWithoutProtection) {
 TEST_P(OnPath, DeadAndSlowPeersSlowNobodyElse) {
   rig_.delay_echoes(0, kNever);
   rig_.delay_echoes(1, 20 * kMillisecond);
-  EXPECT_GE(used(kSecond / 10, gbps_), 0.95);
+  EXPECT_GE(used(kSecond / 10, gbps_), 0.975);
 }
 
 TEST_P(OnPath, ADeadPeerHidesNoQueue) {
   rig_.delay_echoes(0, kNever);
   rig_.server_hop(0).limit(gbps_ / 3, kWireBurstBytes);
-  EXPECT_GE(used(2 * kSecond, gbps_ / 3), 0.9);
-  EXPECT_LE(rig_.share_error(), 0.1);
-  EXPECT_LE(p99_ratio(), 1.5);
+  expect_promises_kept(2 * kSecond, gbps_ / 3);
 }
 
 TEST_P(OnPath, PeersThatNeverAnswerStillGetATenth) {
@@ -126,14 +164,14 @@ TEST_P(OnPath, SilentPeersStarveNeitherARebuildNorPrefetchesNorBatches) {
 
 TEST_P(OnPath, AQueueInTheOtherDirectionCostsNothing) {
   rig_.delay_requests(20 * GetParam().delay_ns);
-  EXPECT_GE(used(kSecond / 10, gbps_), 0.95);
+  EXPECT_GE(used(kSecond / 10, gbps_), 0.975);
 }
 
 TEST_P(OnPath, ALongerRouteIsSoonAccepted) {
   for (std::size_t node = 0; node <= RivalRig::kRivals; ++node) {
     rig_.delay_echoes(node, 10 * GetParam().delay_ns);
   }
-  EXPECT_GE(used(kSecond / 2, gbps_), 0.95);
+  EXPECT_GE(used(kSecond / 2, gbps_), 0.96);
 }
 
 // Someone else takes 30% of the hop, in bursts.
@@ -149,8 +187,8 @@ TEST_P(OnPath, OthersBurstsDoNotWearTheLimitDown) {
 
 TEST_P(OnPath, OneSlowNodeLeavesTheRestOfTheLinkToTheOthers) {
   rig_.node_hop(2).limit(gbps_ / 8, kWireBurstBytes);
-  EXPECT_GE(used(kSecond, gbps_), 0.95);
-  EXPECT_LE(p99_ratio(), 1.2);
+  EXPECT_GE(used(kSecond, gbps_), 0.975);
+  EXPECT_LE(p99_ratio(), 1.1);
 }
 
 TEST(SlowNode, KeepsItsOwnReadsFastAndItsHopFull) {
@@ -160,11 +198,63 @@ TEST(SlowNode, KeepsItsOwnReadsFastAndItsHopFull) {
     rig.run_for(5 * kSecond);
     return rig.take_waits();
   };
-  RivalRig rig(kRack, true, 1, kSlow);
-  RivalRig idle(kRack, false, 1, kSlow);
-  EXPECT_LE(ratio_at(0.99, waits(rig), waits(idle)), 1.5);
-  const auto bytes = static_cast<double>(rig.tally().tenants[kSlow].prefetch_bytes);
-  EXPECT_GE(bytes * 8 / 5e9, 0.7 * kRack.gbps / 4);  // The probe takes another 16%.
+  // The probe takes 16% of the hop, and then 5%.
+  for (const auto& [part, least] :
+       {std::pair(kRack.probe_part, 0.75), std::pair(kLightProbe, 0.85)}) {
+    Path path = kRack;
+    path.probe_part = part;
+    RivalRig rig(path, true, 1, kSlow);
+    RivalRig idle(path, false, 1, kSlow);
+    EXPECT_LE(ratio_at(0.99, waits(rig), waits(idle)), 1.5);
+    const auto bytes = static_cast<double>(rig.tally().tenants[kSlow].prefetch_bytes);
+    EXPECT_GE(bytes * 8 / 5e9, least * kRack.gbps / 4);
+  }
+}
+
+class ManyServers : public testing::TestWithParam<Path> {};
+
+INSTANTIATE_TEST_SUITE_P(Paths, ManyServers, testing::ValuesIn(kPaths),
+                         [](const auto& each) { return each.param.name; });
+
+TEST_P(ManyServers, LeaveNoQueueStandingAtOneNodesLink) {
+  const double gbps = GetParam().gbps;
+  const Nanos period = (gbps > 10 ? 1 : gbps > 1 ? 3 : 10) * kSecond;
+  RigOptions options = RivalRig::options_for(GetParam());
+  options.servers = 4;
+  options.nodes = 1;
+  const auto waits = [&](LinkRig& rig, bool prefetches) {
+    for (TenantId tenant = 0; tenant < 16; ++tenant) rig.add_job({tenant, 0, 1, prefetches});
+    rig.start_probe(0, static_cast<Nanos>(2 * kMillisecond / gbps));
+    rig.run_for(period);
+    return rig.take_waits();
+  };
+  LinkRig rig(options);
+  LinkRig idle(options);
+  EXPECT_LE(ratio_at(0.99, waits(rig, true), waits(idle, false)), 1.5);
+  EXPECT_GE(rig.utilization(period * 2 / 3, gbps), 0.9);
+}
+
+// A block takes 400 us there, and a round trip about 110.
+TEST(NarrowPath, KeepsBothPromisesThroughItsTriesAndIsFoundToRecover) {
+  constexpr Path kNarrow{"", 0.25, 25 * kMicrosecond, 30 * kMicrosecond};
+  constexpr double kGbps = 0.08;
+  RivalRig rig(kNarrow);
+  RivalRig idle(kNarrow, false);
+  for (RivalRig* each : {&rig, &idle}) {
+    each->run_for(200 * kMillisecond);
+    each->server_hop(0).limit(kGbps, kWireBurstBytes);
+    each->run_for(kSecond);
+    each->take_waits();
+  }
+  idle.run_for(30 * kSecond);
+  EXPECT_GE(run_in_bins(rig, 30 * kSecond, kGbps), 0.8);  // Each try ends in a pause.
+  EXPECT_GE(rig.utilization(30 * kSecond, kGbps), 0.94);
+  EXPECT_LE(ratio_at(0.99, rig.take_waits(), idle.take_waits()), 1.5);
+  rig.server_hop(0).limit(2 * kNarrow.gbps, kWireBurstBytes);
+  rig.run_for(9 * kSecond);
+  EXPECT_GE(run_in_bins(rig, kSecond, kNarrow.gbps), 0.88);
+  EXPECT_GE(rig.utilization(kSecond, kNarrow.gbps), 0.94);
+  EXPECT_LE(rig.share_error(), 0.1);
 }
 
 // Lag as it was measured between hosts with more busy threads than cores: a median of 110 us,
@@ -172,7 +262,7 @@ TEST(SlowNode, KeepsItsOwnReadsFastAndItsHopFull) {
 TEST(RateControl, TakesBusyHostsForNoSlowPath) {
   constexpr Nanos kStepNs = 250 * kMicrosecond;
   constexpr int kSteps = 120'000;
-  RateControl control(1, false);
+  RateControl control(1);
   std::mt19937_64 random(1);  // NOLINT(cert-msc*): runs must repeat.
   std::lognormal_distribution<> noise_ns(std::log(110e3), 1.25);
   int limited = 0;
@@ -199,7 +289,7 @@ class QueueTest : public testing::Test {
     }
   }
 
-  RateControl control_{1, false};
+  RateControl control_{1};
   Nanos now_ = kSecond;
   Nanos lag_ns_ = 0;
 };
@@ -243,6 +333,57 @@ TEST_F(QueueTest, ThatWasAMistakeIsForgottenWithinATenthOfASecond) {
   lag_ns_ = 0;
   send(100 * kMillisecond, 1);
   EXPECT_EQ(control_.limit(), 0);
+}
+
+TEST_F(QueueTest, ThatTheNextSamplesShowToBeAStallIsTakenBack) {
+  send(10 * kMillisecond, 1);
+  const auto add = [&](Nanos after_us, Nanos lag_us) {
+    const Nanos sent_at = now_ + after_us * kMicrosecond;
+    control_.witness(lag_us * kMicrosecond);
+    control_.add({sent_at, static_cast<double>(sent_at), lag_us * kMicrosecond, 50 * kMicrosecond},
+                 static_cast<double>(now_ + 3 * kMillisecond), now_ + 3 * kMillisecond);
+  };
+  for (const Nanos step : {1, 2, 3, 4}) add(250 * step, 500 * step);
+  ASSERT_LT(control_.limit(), 0.4);
+  ASSERT_GT(control_.paused_until(), now_ + 4 * kMillisecond);
+  for (const Nanos step : {5, 6, 7, 8, 9, 10, 11}) add(250 * step, 3000 - 250 * step);
+  EXPECT_GT(control_.bytes_per_ns(), 0.95);
+  EXPECT_LT(control_.paused_until(), now_ + 4 * kMillisecond);
+}
+
+// A pacer of 0.3 Gb/s that has found its path to carry 2,400 blocks a second.
+class LimitedPacer : public testing::Test {
+ protected:
+  LimitedPacer() {
+    for (Nanos ms = 0; pacer_.control().limit() == 0; ++ms) {
+      const double bytes = 0.0103 * static_cast<double>(4 * ms * kMillisecond);
+      pacer_.control().witness(3 * ms * kMillisecond);
+      pacer_.control().add({(1 + ms) * kMillisecond, bytes, 3 * ms * kMillisecond, kMillisecond},
+                           bytes, (2 + 4 * ms) * kMillisecond);
+    }
+  }
+
+  Pacer pacer_{0.3};
+};
+
+TEST_F(LimitedPacer, LeavesBulkTrafficAPartOfALimitThatDemandExceeds) {
+  std::uint32_t blocks = 0;
+  for (Nanos now = kSecond; now < 2 * kSecond; now += 200 * kMicrosecond) {
+    pacer_.advance(now);
+    const std::uint32_t room = pacer_.bulk_room();
+    if (room > 0) pacer_.spend(Lane::kBulk, room);
+    blocks += room / kWireBlockBytes;
+    ASSERT_GT(pacer_.demand_room(), 0);
+    pacer_.spend(Lane::kDemand, kWireBlockBytes);
+  }
+  EXPECT_NEAR(blocks, 300, 50);
+}
+
+TEST_F(LimitedPacer, SoonForgivesWhatDemandSentBeyondTheLimit) {
+  pacer_.advance(kSecond);
+  pacer_.spend(Lane::kDemand, 10'000.0 * kWireBlockBytes);
+  pacer_.advance(kSecond + 20 * kMillisecond);
+  EXPECT_LT(pacer_.bulk_due(), kSecond + 50 * kMillisecond);
 }
 
 }  // namespace

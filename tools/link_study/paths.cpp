@@ -24,21 +24,24 @@ void study_paths(std::uint64_t seeds) {
       const Verdict verdict = judge(trial);
       worst[i] = {std::max(worst[i].p99_ratio, verdict.p99_ratio),
                   std::max(worst[i].p999_ratio, verdict.p999_ratio),
+                  worst[i].late_part + verdict.late_part / static_cast<double>(seeds),
                   std::max(worst[i].share_error, verdict.share_error),
                   std::min(worst[i].used, verdict.used)};
     }
   });
   fmt::print(
-      "The worst of {} seeds: p99 ratio, p99.9 ratio, share error in %, link use in %\n{:21}",
+      "The worst of {} seeds: p99 ratio, p99.9 ratio, % of reads late (the mean), share error and "
+      "link use in %\n{:21}",
       seeds, "");
-  for (const char* hop : kHops) fmt::print(" | {:24}", hop);
+  for (const char* hop : kHops) fmt::print(" | {:27}", hop);
   for (std::size_t i = 0; i < trials.size(); ++i) {
     if (trials[i].hop == Hop::kHealthy) {
       fmt::print("\n{:14} {:6}", trials[i].path.name,
                  trials[i].burst_bytes > 0 ? "bucket" : "cable");
     }
-    fmt::print(" | {:6.2f} {:6.1f} {:6.1f} {:3.0f}", worst[i].p99_ratio, worst[i].p999_ratio,
-               100 * worst[i].share_error, 100 * worst[i].used);
+    fmt::print(" | {:5.2f} {:5.1f} {:5.2f} {:5.1f} {:3.0f}", worst[i].p99_ratio,
+               worst[i].p999_ratio, 100 * worst[i].late_part, 100 * worst[i].share_error,
+               100 * worst[i].used);
   }
   fmt::print("\n");
 }

@@ -36,7 +36,7 @@ class Company {
 
 class FairAdmission final : public Admission {
  public:
-  FairAdmission(double gbps, std::uint64_t seed) : pacer_(gbps, false), seed_(mix(seed)) {}
+  FairAdmission(double gbps, std::uint64_t seed) : pacer_(gbps), seed_(mix(seed)) {}
 
   void add_job(JobId id, TenantId tenant) override {
     const Flow flow = shares_.flow_of(tenant);
@@ -94,7 +94,7 @@ class FairAdmission final : public Admission {
       pacer_.advance(now_);
       pacer_.spend(Lane::kDemand, answer.bytes);
     }
-    if (!answer.dropped) arrivals_.add(answer, jobs_asking_.is_shared(now), pacer_.control(), now);
+    if (!answer.dropped) arrivals_.add(answer, jobs_asking_.is_shared(now), pacer_, now);
     Job* job = answer.traffic == TrafficClass::kPrefetch ? find(answer.job) : nullptr;
     if (job == nullptr) return;
     if (!answer.dropped) {

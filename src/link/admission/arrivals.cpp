@@ -2,7 +2,8 @@
 
 namespace ff {
 
-void Arrivals::add(const Answer& answer, bool is_shared, RateControl& control, Nanos now) {
+void Arrivals::add(const Answer& answer, bool is_shared, Pacer& pacer, Nanos now) {
+  RateControl& control = pacer.control();
   const bool had_turn = answer.traffic != TrafficClass::kDemand;
   bytes_ += answer.bytes;
   if (answer.server == kNoServer) return;
@@ -13,20 +14,42 @@ void Arrivals::add(const Answer& answer, bool is_shared, RateControl& control, N
     control.witness(lag_ns);
   if (!had_turn) return;
 
-  // A server that holds requests back for about as long as the path does is the narrow place. The
-  // queue is then its to remove, and asking more slowly would only cost this node's tenants their
-  // share.
-  const Nanos own_lag_ns = 2 * answer.waited_ns > lag_ns ? 0 : lag_ns;
+  // A server that holds requests back for about as long as the path does is the narrow place,
+  // unless the lag is more than its window allows. The queue is then its to remove, and asking more
+  // slowly would only cost this node's tenants their share. Such lag still shows how noisy the path
+  // is.
+  const Nanos servers_ns =
+      std::min(2 * answer.waited_ns, 3 * (control.round_trip_ns() + control.slack_ns()));
+  const Nanos own_lag_ns =
+      lag_ns < servers_ns ? std::min(lag_ns, control.tolerance_ns() * 9 / 10) : lag_ns;
   if (!least_ || own_lag_ns <= least_->lag_ns) {
     least_ = {now - path_ns, bytes_, own_lag_ns, path_ns - lag_ns};
   }
+  drain(own_lag_ns, pacer, now);
   if (now < next_at_) return;
-  next_at_ = now + control.sample_gap_ns();
+  next_at_ = now + std::max(control.sample_gap_ns(), control.round_trip_ns() / 4);
   const double since_bytes =
       static_cast<double>(answer.round_trip_ns + now - least_->sent_at - path_ns) *
       control.bytes_per_ns();
   control.add(*least_, least_->bytes + since_bytes, now);
   least_.reset();
+}
+
+// Requests that were held up together are answered together, by several servers at once. The queue
+// that this leaves at the node's own link would stand for long, since the pace is so near its rate.
+void Arrivals::drain(Nanos lag_ns, Pacer& pacer, Nanos now) {
+  const RateControl& control = pacer.control();
+  round_.lag_ns = std::min(round_.lag_ns, lag_ns);
+  const Nanos round_ns = now - round_.from;
+  if (round_ns < std::max(control.round_trip_ns(), control.tolerance_ns())) return;
+  const bool is_full = pacer.time_for(bytes_ - round_.bytes) > round_ns * 9 / 10;
+  const Nanos standing_ns = control.own_part(round_.lag_ns) - control.tolerance_ns() / 2;
+  // Half, since the next round will still see it.
+  if (is_full && standing_ns > 0 && control.limit() == 0) {
+    pacer.spend(Lane::kDemand,
+                static_cast<double>(std::min(standing_ns / 2, round_ns)) * control.bytes_per_ns());
+  }
+  round_ = {now, bytes_};
 }
 
 }  // namespace ff

@@ -1,4 +1,4 @@
-// Times the answers that reach a node, for its RateControl.
+// Times the answers that reach a node, for its Pacer.
 #pragma once
 
 #include <optional>
@@ -6,7 +6,7 @@
 
 #include "link/admission/admission.h"
 #include "link/idle_path.h"
-#include "link/rate_control.h"
+#include "link/pacer.h"
 
 namespace ff {
 
@@ -15,9 +15,19 @@ namespace ff {
 class Arrivals {
  public:
   // `is_shared`: prefetches that queue in the sockets would delay other jobs', and so count too.
-  void add(const Answer& answer, bool is_shared, RateControl& control, Nanos now);
+  void add(const Answer& answer, bool is_shared, Pacer& pacer, Nanos now);
 
  private:
+  // A round trip's answers.
+  struct Round {
+    Nanos from = 0;
+    double bytes = 0;       // That came before it.
+    Nanos lag_ns = kNever;  // The least.
+  };
+
+  void drain(Nanos lag_ns, Pacer& pacer, Nanos now);
+
+  Round round_;
   std::vector<IdlePath> paths_;  // By server.
   double bytes_ = 0;
   std::optional<PathSample> least_;  // Since the last sample.

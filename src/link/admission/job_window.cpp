@@ -41,10 +41,13 @@ void JobWindow::arrived(const Answer& answer, Nanos now) {
   const Nanos queued_ns = answer.round_trip_ns - least_round_trip_ns_;
   const Nanos target_ns =
       std::min(kQueueTargetNs + kQueueTargetTrips * least_round_trip_ns_, kLongestQueueNs);
+  const bool is_used = 2 * static_cast<float>(in_flight_bytes_) >= limit_ * kWireBlockBytes ||
+                       limit_ < JobWindow().limit_;
+  // What has been asked for can't be called back from a path that turns out to be slow.
+  const bool is_path_slow = queued_ns - answer.waited_ns > least_round_trip_ns_ + kMillisecond;
   if (answer.waited_ns > target_ns || queued_ns > kLongestQueueNs) {
     limit_ = std::max(least_limit(queued_ns), limit_ - blocks / 4);
-  } else if (2 * static_cast<float>(in_flight_bytes_) >= limit_ * kWireBlockBytes ||
-             limit_ < JobWindow().limit_) {
+  } else if (is_used && !is_path_slow) {
     limit_ = std::min(kMostBlocks, limit_ + blocks);
   }
   in_flight_bytes_ -= std::min(in_flight_bytes_, answer.bytes);

@@ -8,32 +8,36 @@ namespace {
 
 // Echoes must take well under 1% of the demand thread, or they would set its p99.
 constexpr Nanos kWitnessGapNs = 3 * kMillisecond;
-// The window is what the limit sends in a round trip, a few tolerances, and a thread's hiccup.
-constexpr Nanos kWindowTolerances = 2;
+constexpr Nanos kLongPathNs = kMillisecond;
 constexpr Nanos kSmoothing = 8;
-constexpr Nanos kHiccupNs = kMillisecond;
 
 }  // namespace
 
 std::optional<Question> Echoes::ask(LinkId link, double bytes, Pacer& pacer, Nanos now) {
   const double before = std::exchange(bulk_bytes_, bulk_bytes_ + bytes);
-  if (now < next_at_) return std::nullopt;
+  if (now < next_at_) {
+    set_window(pacer);
+    return std::nullopt;
+  }
   const Nanos gap_ns = pacer.control().sample_gap_ns();
-  // The first after a rest would only wake a thread for nothing.
-  if (now - next_at_ > kWitnessGapNs + gap_ns) next_witness_at_ = now + kWitnessGapNs;
+  // After a rest nothing is on its way, and a witness would only wake a thread for nothing.
+  if (now - next_at_ > kWitnessGapNs + gap_ns) {
+    next_witness_at_ = now + kWitnessGapNs;
+    if (acknowledged_bytes_ == marked_bytes_) acknowledged_bytes_ = marked_bytes_ = before;
+  }
   Question question{link, now >= next_witness_at_ ? Lane::kDemand : Lane::kBulk, {++last_id_}};
   if (question.lane == Lane::kDemand) {
     next_witness_at_ = now + kWitnessGapNs;
   } else {
     next_at_ = now + gap_ns;
     marked_bytes_ = before;
-    set_window(pacer);
   }
-  // One slow peer is no slow path, so in doubt another is asked. Until it is prompt again, only
-  // once.
+  set_window(pacer);
+  // One slow peer is no slow path, so in doubt the promptest is asked. It may have died, so every
+  // fourth time another is.
   if (question.lane == Lane::kDemand || overdue_ns(pacer) > gap_ns) {
-    LinkId& other = prompt_[prompt_[0] == link || prompt_[0] == kNoLink ? 1 : 0];
-    if (other != kNoLink) question.link = std::exchange(other, kNoLink);
+    const LinkId other = last_id_ % 4 != 0 ? prompt_[0] : link == prompt_[0] ? prompt_[1] : link;
+    if (other != kNoLink) question.link = other;
   }
   sent_[last_id_ % sent_.size()] = {question.link, question.lane, now, pacer.all_bytes() - bytes,
                                     before};
@@ -58,28 +62,41 @@ void Echoes::answered(LinkId link, const Echo& echo, Pacer& pacer, Nanos now) {
   // round trip does not, and bounds it.
   const auto [both_ways_ns, way_out_ns] = lags(0);
   const Nanos lag_ns = std::min(both_ways_ns, way_out_ns);
-  if (lag_ns <= control.tolerance_ns() && prompt_[0] != link && prompt_[1] != link) {
-    prompt_ = {link, prompt_[prompt_[0] == kNoLink ? 1 : 0]};
-  }
+  if (lag_ns <= control.tolerance_ns() && sent.bulk_bytes >= acknowledged_bytes_ &&
+      prompt_[0] != link)
+    prompt_ = {link, prompt_[0]};
   if (sent.lane == Lane::kDemand) return control.witness(lag_ns);
   control.add({sent.at, sent.bytes, lag_ns, round_trip_ns - both_ways_ns}, pacer.all_bytes(), now);
   if (sent.bulk_bytes < acknowledged_bytes_) return;
   acknowledged_bytes_ = sent.bulk_bytes;
-  unqueued_ns_ += (round_trip_ns - lag_ns - unqueued_ns_) / kSmoothing;
+  unqueued_ns_ += (round_trip_ns - control.own_part(lag_ns) - unqueued_ns_) / kSmoothing;
+  // Opened by each answer, a full window keeps a queue standing until that is believed. A stall's
+  // lag falls, and a short path's window holds too few echoes to show a rate.
+  const Nanos tolerance_ns = control.tolerance_ns();
+  is_draining_ = pacer.is_window_full() && acknowledged_bytes_ < marked_bytes_ &&
+                 control.round_trip_ns() > kLongPathNs &&
+                 control.own_part(lag_ns) > 2 * tolerance_ns &&
+                 lag_ns > last_lag_ns_ - tolerance_ns / 2;
+  last_lag_ns_ = lag_ns;
   set_window(pacer);
 }
 
-// Bytes after the last echo don't count, since no answer would acknowledge them.
 Nanos Echoes::overdue_ns(const Pacer& pacer) const {
   FF_ASSERT(acknowledged_bytes_ <= marked_bytes_ && marked_bytes_ <= bulk_bytes_);
   const RateControl& control = pacer.control();
   return pacer.time_for(marked_bytes_ - acknowledged_bytes_) -
-         std::max(control.round_trip_ns(), unqueued_ns_) -
-         kWindowTolerances * control.tolerance_ns();
+         std::max(control.round_trip_ns(), unqueued_ns_);
 }
 
+// No answer would acknowledge the bytes after the last echo, so they alone never fill it.
 void Echoes::set_window(Pacer& pacer) const {
-  pacer.set_window_full(overdue_ns(pacer) > kHiccupNs);
+  const Nanos slack_ns = pacer.control().slack_ns() + pacer.batch_ns();
+  const Nanos unmarked_ns =
+      acknowledged_bytes_ == marked_bytes_
+          ? 0
+          : std::min(pacer.time_for(bulk_bytes_ - marked_bytes_), slack_ns * 3 / 4);
+  const Nanos free_ns = is_draining_ ? 0 : slack_ns - overdue_ns(pacer) - unmarked_ns;
+  pacer.set_window(static_cast<double>(free_ns) * pacer.control().bytes_per_ns());
 }
 
 }  // namespace ff

@@ -46,6 +46,8 @@ class Echoes {
   double bulk_bytes_ = 0;
   double marked_bytes_ = 0;  // Those of them ahead of the last echo,
   double acknowledged_bytes_ = 0;
+  Nanos last_lag_ns_ = 0;
+  bool is_draining_ = false;        // The window stays shut.
   Nanos unqueued_ns_ = 0;           // The recent round trip, less its lag on the way out.
   std::array<LinkId, 2> prompt_{};  // The last two peers that answered with no lag.
   absl::flat_hash_map<LinkId, Peer> peers_;

@@ -39,7 +39,7 @@ constexpr std::size_t kDropsPerPick = 64;
 
 class FairScheduler final : public LinkScheduler {
  public:
-  explicit FairScheduler(double gbps) : pacer_(gbps, true) {}
+  explicit FairScheduler(double gbps) : pacer_(gbps) {}
 
   bool push(TrafficClass traffic, const Transfer& transfer, Nanos now) override {
     FF_ASSERT(transfer.bytes > 0);
