@@ -363,7 +363,7 @@ TEST_F(AdmissionTest, AJobHasOneOpenTurnAndGivesBackWhatItLeaves) {
   EXPECT_TRUE(admission_->next(now_).has_value());
 }
 
-TEST_F(AdmissionTest, BatchesWaitOnlyBesideAnotherTenant) {
+TEST_F(AdmissionTest, BatchesWaitOnlyBesideAnotherTenantsBatches) {
   admission_->add_job(1, 1);
   admission_->offer(1, now_, TrafficClass::kBatch);
   for (int i = 0; i < 100; ++i) {
@@ -372,6 +372,10 @@ TEST_F(AdmissionTest, BatchesWaitOnlyBesideAnotherTenant) {
     admission_->asked(turn, turn.bytes, now_);
   }
   start(2);
+  const Turn turn = admission_->next(now_).value_or(Turn{});
+  ASSERT_EQ(turn.job, 1);
+  admission_->asked(turn, turn.bytes, now_);
+  admission_->offer(2, now_, TrafficClass::kBatch);
   EXPECT_FALSE(admission_->next(now_).has_value());
 }
 

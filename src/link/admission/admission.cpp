@@ -56,7 +56,7 @@ class FairAdmission final : public Admission {
     Job* job = find(id);
     if (job == nullptr) return;
     now_ = std::max(now_, now);
-    tenants_.note(job->flow, now);
+    if (traffic == TrafficClass::kBatch) tenants_.note(job->flow, now);
     job->askers[index_of(traffic)].has_more = true;
     enqueue(id, *job, traffic);
   }
@@ -81,7 +81,7 @@ class FairAdmission final : public Admission {
     asker.has_more |= bytes >= turn.bytes;
     if (turn.traffic == TrafficClass::kPrefetch) job->window.asked(bytes, now_ - asker.since);
     jobs_asking_.note(turn.job, now_);
-    tenants_.note(job->flow, now_);
+    if (turn.traffic == TrafficClass::kBatch) tenants_.note(job->flow, now_);
     Line& line = lines_[index_of(turn.traffic)];
     enqueue(turn.job, *job, turn.traffic);
     wake(job->flow, turn.traffic);
@@ -170,7 +170,8 @@ class FairAdmission final : public Admission {
   }
 
   // A node can't tell a server's queue from its own for sure, so its guess holds back no demand. A
-  // lone tenant's batches can wait at the servers or on the wire as well as here.
+  // lone tenant's batches can wait at the servers or on the wire as well as here. Others'
+  // prefetches are no company: they must not make a batch slower than it is without them.
   [[nodiscard]] Nanos batch_due() const {
     return tenants_.is_shared(now_) ? pacer_.wire_due() : now_;
   }
