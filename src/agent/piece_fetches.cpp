@@ -7,6 +7,8 @@
 namespace ff {
 namespace {
 
+// Beyond so many pieces, a long batch waits for them to be indexed.
+constexpr std::size_t kMostUnindexed = 4096;
 constexpr std::size_t kMostSpareRequests = 256;
 
 std::uint64_t all_of(const PieceList& pieces) { return first_bits(pieces.size()); }
@@ -63,6 +65,10 @@ void PieceFetches::on_data(Lane lane, const PieceData& data, Nanos now) {
     finish_if_done(*batch);
   }
   cache(*request, chosen, data.data, now);
+  // Indexing takes a third of the time, so a batch's other answers don't wait for it.
+  PieceCache& log = job.pieces.cache;
+  while (log.unindexed() > (request->is_listed ? 0 : kMostUnindexed)) log.index_some();
+  if (find_batch(request->batch) == nullptr) index_pieces();
   release_joined(*request, now);
   recycle(std::move(request));
 }
@@ -73,16 +79,17 @@ std::uint64_t PieceFetches::check(Request& request, const PieceData& data, Nanos
   for_each_bit(all & ~data.skipped, [&](int index) {
     request.starts[index] = std::exchange(size, size + request.pieces[index].length);
   });
-  request.good = 0;
+  request.good = size == data.data.size() ? all & ~data.skipped : 0;
   std::uint32_t sum = 0;
-  for_each_bit(size == data.data.size() ? all & ~data.skipped : 0, [&](int index) {
+  for_each_bit(request.good, [&](int index) {
     const Piece piece = request.pieces[index];
     sum += piece_sum({request.region, piece.block}, piece.offset,
                      data.data.subspan(request.starts[index], piece.length));
-    const auto lessors = lessors_of(node_, request.pieces.shard(index), request.sealed_epoch, now);
-    if (!lessors) return;
-    request.lessors[index] = *lessors;
-    request.good |= std::uint64_t{1} << index;
+  });
+  request.good = bits_where(request.good, [&](int index) {
+    auto lessors = lessors_of(node_, request.pieces.shard(index), request.sealed_epoch, now);
+    request.lessors[index] = lessors.value_or(Lessors{});
+    return lessors.has_value();
   });
   if (size == data.data.size() && sum == data.sum) return all & data.skipped;
   ++node_.counters.corrupt_blocks;
@@ -113,7 +120,6 @@ std::uint64_t PieceFetches::choose(const Request& request) {
     const Piece piece = request.pieces[index];
     if (!request.is_listed && !log.wants(request.region, piece)) return;
     chosen |= std::uint64_t{1} << index;
-    log.expect(request.region, piece);
     if (request.sealed_epoch == 0) log.reader().expect({request.region, piece.block});
   });
   return chosen;
@@ -147,6 +153,15 @@ void PieceFetches::cache(const Request& request, std::uint64_t chosen, Bytes dat
   hints_.settle(job, now);
 }
 
+void PieceFetches::index_pieces() {
+  while (!unindexed_.empty()) {
+    PieceCache& log = unindexed_.back()->pieces.cache;
+    log.index_some();
+    if (log.unindexed() == 0) unindexed_.pop_back();
+    if (node_.network.is_demand_waiting()) return;
+  }
+}
+
 void PieceFetches::release_joined(const Request& request, Nanos now) {
   for (auto reader = request.joined.begin(); reader != request.joined.end();) {
     const Id id = reader->batch;
@@ -167,6 +182,7 @@ void PieceFetches::finish_if_done(Batch& batch) {
 void PieceFetches::finish(Batch& batch, ff_status status) {
   batch.job->load.awaited_piece_bytes -= batch.load_bytes;
   batch.job->port.complete(batch.read.token, status, {});
+  if (std::ranges::find(unindexed_, batch.job) == unindexed_.end()) unindexed_.push_back(batch.job);
   const Id id = batch.id;  // The key must outlive its entry.
   batches_.erase(id);
 }
@@ -287,7 +303,10 @@ bool PieceFetches::is_overdue(const Request& request, Nanos now) {
 }
 
 void PieceFetches::advance(Lane lane, Nanos now) {
-  if (lane == Lane::kBulk) return hints_.advance(now);
+  if (lane == Lane::kBulk) {
+    index_pieces();
+    return hints_.advance(now);
+  }
   if (now < next_check_) return;
   for (auto entry = batches_.begin(); entry != batches_.end();) {
     Batch& batch = (entry++)->second;

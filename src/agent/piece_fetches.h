@@ -43,12 +43,16 @@ class PieceFetches {
   void restart(Job& job, RegionId region, Nanos now);
   // The same, but the reads end.
   void cancel(Job& job, RegionId region, Nanos now);
-  void detach(Job& job, Nanos now) { hints_.settle_all(job, now); }
+  void detach(Job& job, Nanos now) {
+    hints_.settle_all(job, now);
+    std::erase(unindexed_, &job);
+  }
 
   void retry_blocked(Nanos now);
   void advance(Lane lane, Nanos now);
   [[nodiscard]] Nanos next_due(Lane lane) const {
-    return lane == Lane::kDemand ? next_check_ : hints_.next_due();
+    if (lane == Lane::kDemand) return next_check_;
+    return unindexed_.empty() ? hints_.next_due() : 0;
   }
 
  private:
@@ -136,9 +140,11 @@ class PieceFetches {
   // Fills in what the request says of its answer, and returns the pieces that were skipped.
   std::uint64_t check(Request& request, const PieceData& data, Nanos now);
   static void deliver(const Request& request, Bytes data, std::uint64_t skipped, Batch& batch);
-  // Of its good pieces, those that the cache should have. Starts loading what adding them needs.
+  // Of its good pieces, those that the cache should have.
   static std::uint64_t choose(const Request& request);
   void cache(const Request& request, std::uint64_t chosen, Bytes data, Nanos now);
+  // Goes on with the jobs in unindexed_, at least one step, until demand waits.
+  void index_pieces();
   RequestPtr new_request();
   void recycle(RequestPtr request);
   void release_joined(const Request& request, Nanos now);
@@ -155,6 +161,7 @@ class PieceFetches {
   // In order, so that the simulator replays exactly.
   std::map<Id, Batch> batches_;
   std::map<Id, RequestPtr> requests_;
+  std::vector<Job*> unindexed_;  // Their finished batches' pieces can't all be found yet.
   std::vector<RequestPtr> spare_requests_;
   Nanos next_check_ = kNever;
 

@@ -39,18 +39,33 @@ Position PieceCache::add(const PieceHeader& header, Bytes data, Borrow borrow) {
   Position position = kNoPosition;
   if (head_ + size <= end_ || make_room(size, borrow)) {
     position = append(header, data.data(), 0);
-    if (index(header, position)) regret_bytes_ += size;
+    unindexed_.push_back({PieceReader::hash(header.region, header.piece), position, size});
   }
   // Making room for these may rescue more.
   // NOLINTNEXTLINE(modernize-loop-convert)
   for (std::size_t next = 0; next < rescued_.size(); ++next) {
     const Rescued record = rescued_[next];
     if (!make_room(record_bytes(record.header.piece.length), borrow)) continue;
-    index(record.header, append(record.header, &rescued_bytes_[record.data_at], record.marks));
+    // It is being read, so it can't wait.
+    index(PieceReader::hash(record.header.region, record.header.piece),
+          append(record.header, &rescued_bytes_[record.data_at], record.marks));
   }
   rescued_.clear();
   rescued_bytes_.clear();
   return position;
+}
+
+void PieceCache::index_some() {
+  constexpr std::size_t kAtOnce = 64;
+  const auto some = std::span(unindexed_).subspan(indexed_, std::min(unindexed(), kAtOnce));
+  for (const Unindexed& each : some) expect_write(&reader_.bucket(buckets_, each.hash));
+  for (const auto& [hash, position, size] : some) {
+    if (position >= tail_ && index(hash, position)) regret_bytes_ += size;
+  }
+  indexed_ += some.size();
+  if (2 * indexed_ < unindexed_.size()) return;
+  unindexed_.erase(unindexed_.begin(), unindexed_.begin() + std::ptrdiff_t(indexed_));
+  indexed_ = 0;
 }
 
 // Any other size of index finds none of the present records. It at least doubles, so that is rare.
@@ -116,7 +131,7 @@ void PieceCache::rescue(Position position, const PieceHeader& header) {
                         reader_.is_invalidated(position, {header.region, header.piece.block}));
   if (is_dead || size > rescue_budget_bytes_) return;
   rescue_budget_bytes_ -= size;
-  expect(header.region, header.piece);
+  expect_write(&reader_.bucket(buckets_, PieceReader::hash(header.region, header.piece)));
   const std::size_t data_at = rescued_bytes_.size();
   rescued_.push_back({header, data_at, static_cast<std::uint8_t>(marks(position) - 1)});
   rescued_bytes_.resize(data_at + header.piece.length);
@@ -139,12 +154,12 @@ Position PieceCache::append(const PieceHeader& header, const std::byte* data,
 
 // It takes the cell with its tag, and otherwise the oldest. A live one moves on to its other
 // bucket.
-bool PieceCache::index(const PieceHeader& header, Position position) {
+bool PieceCache::index(std::uint64_t hash, Position position) {
   constexpr int kTagBits = 64 - PieceReader::kTagShift;
   constexpr int kMostMoves = 4;
-  const std::uint64_t hash = PieceReader::hash(header.region, header.piece);
-  const std::uint64_t number = position / sizeof header;
-  std::uint64_t moving = (hash & ~PieceReader::kNumberMask) | (number & PieceReader::kNumberMask);
+  const std::uint64_t number = head_ / sizeof(PieceHeader);  // Ages count from here.
+  std::uint64_t moving = (hash & ~PieceReader::kNumberMask) |
+                         (position / sizeof(PieceHeader) & PieceReader::kNumberMask);
   std::uint32_t bucket = PieceReader::first_bucket(buckets_, hash);
   for (int moves = 0; moves <= kMostMoves; ++moves) {
     auto& cells = reader_.index_[bucket].cells;
@@ -163,11 +178,11 @@ bool PieceCache::index(const PieceHeader& header, Position position) {
     auto& cell = cells[chosen % cells.size()];
     const std::uint64_t displaced = cell.load(std::memory_order_relaxed);
     cell.store(moving, std::memory_order_release);
-    const std::uint64_t age_bytes = (chosen >> kTagBits) * sizeof header;
-    const bool is_dead = age_bytes > position - tail_;
+    const std::uint64_t age_bytes = (chosen >> kTagBits) * sizeof(PieceHeader);
+    const bool is_dead = age_bytes > head_ - tail_;
     if (same != 0 || is_dead) {
       return same != 0 && moves == 0 && is_dead &&
-             age_bytes - (position - tail_) < layout_.capacity_bytes() / 4;
+             age_bytes - (head_ - tail_) < layout_.capacity_bytes() / 4;
     }
     moving = displaced;
     bucket = PieceReader::other_bucket(buckets_, bucket, moving);

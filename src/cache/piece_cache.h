@@ -30,12 +30,11 @@ class PieceCache {
   void expect_asking(RegionId region, Piece piece) const {
     if (is_full_) door_->expect(PieceReader::hash(region, piece));
   }
-  // Starts loading what adding this piece will need.
-  void expect(RegionId region, Piece piece) const {
-    expect_write(&reader_.bucket(buckets_, PieceReader::hash(region, piece)));
-  }
-  // kNoPosition if the log can't get the pages for it.
+  // kNoPosition if the log can't get the pages for it. No lookup finds it before index_some.
   Position add(const PieceHeader& header, Bytes data, Borrow borrow);
+  [[nodiscard]] std::size_t unindexed() const { return unindexed_.size() - indexed_; }
+  // Takes about two microseconds.
+  void index_some();
   // Drops the oldest records, and returns their page. The log must have one.
   Page give_up_page();
   // The bytes of pieces that were added soon after they had been evicted, since the last call.
@@ -68,13 +67,19 @@ class PieceCache {
     std::uint8_t marks = 0;
   };
 
+  struct Unindexed {
+    std::uint64_t hash = 0;
+    Position position = kNoPosition;
+    std::size_t size = 0;  // Of a new record. 0 for one that was moved.
+  };
+
   bool make_room(std::size_t bytes, Borrow borrow);
   void expect_page(Position start) const;
   Page reclaim_page();
   void rescue(Position position, const PieceHeader& header);
   Position append(const PieceHeader& header, const std::byte* data, std::uint8_t mark_count);
   // True if the piece had lately been evicted.
-  bool index(const PieceHeader& header, Position position);
+  bool index(std::uint64_t hash, Position position);
   void fit_door();
   void fit_index(std::size_t record_size);
   [[nodiscard]] std::uint8_t marks(Position position) const {
@@ -100,6 +105,8 @@ class PieceCache {
   std::uint64_t invalidations_ = 0;
   std::size_t regret_bytes_ = 0;
   std::size_t rescue_budget_bytes_ = 0;
+  std::vector<Unindexed> unindexed_;
+  std::size_t indexed_ = 0;       // So many of those are done.
   std::vector<Rescued> rescued_;  // Off the tail, and not yet at the head.
   std::vector<std::byte> rescued_bytes_;
 };

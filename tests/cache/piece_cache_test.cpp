@@ -32,13 +32,15 @@ class PieceCacheTest : public testing::Test {
   }
 
   Position add(Piece piece, std::uint64_t version = 0, RegionId region = kRegion) {
-    return cache.add({piece, region, leases->lessors(0)}, content(piece, version),
-                     [&]() -> std::optional<Page> {
-                       if (free_pages.empty()) return std::nullopt;
-                       const Page page = free_pages.back();
-                       free_pages.pop_back();
-                       return page;
-                     });
+    const Position position = cache.add({piece, region, leases->lessors(0)},
+                                        content(piece, version), [&]() -> std::optional<Page> {
+                                          if (free_pages.empty()) return std::nullopt;
+                                          const Page page = free_pages.back();
+                                          free_pages.pop_back();
+                                          return page;
+                                        });
+    cache.index_some();
+    return position;
   }
   std::optional<Data> read(Piece piece, RegionId region = kRegion, Nanos now = 0) {
     const PieceReader& reader = cache.reader();

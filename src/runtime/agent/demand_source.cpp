@@ -15,6 +15,7 @@ constexpr Nanos kFullJobNap = 100 * kMicrosecond;
 // In reads of one block.
 int cost_of(RequestKind kind) {
   if (kind == RequestKind::kRead || kind == RequestKind::kReadGroup) return 1;
+  if (kind == RequestKind::kReadPieces) return kLoneReadsPerTurn;  // Its servers can start.
   return kind == RequestKind::kWrite ? kReadsPerTurn / 2 : kReadsPerTurn;
 }
 
