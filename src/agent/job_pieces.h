@@ -49,7 +49,7 @@ class LastRequests {
     entries_.resize(kEntries);
     entries_[hash % kEntries] = (hash & ~kLowBits) | (request & kLowBits);
   }
-  // 0 if there is none. `newest` is the last id that was given out.
+  // 0 if there is none. `newest` is the last number that was given out.
   [[nodiscard]] std::uint64_t find(std::uint64_t hash, std::uint64_t newest) const {
     const std::uint64_t entry = entries_.empty() ? 0 : entries_[hash % kEntries];
     return (entry ^ hash) > kLowBits ? 0 : newest - ((newest - entry) & kLowBits);

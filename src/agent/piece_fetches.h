@@ -23,6 +23,10 @@ class PieceFetches {
  public:
   PieceFetches(Node& node, Caches& caches) : node_(node), caches_(caches), hints_(node, caches) {}
 
+  // A request's id is a rising count above this, which tells jobs apart. 0: it is for a batch.
+  using Hinter = std::uint16_t;
+  static Hinter hinter_of(std::uint64_t request) { return static_cast<Hinter>(request); }
+
   // The pieces lie in an open region, and fit their places.
   void read(Job& job, PieceRead read, Nanos now);
   void hint(Job& job, RegionId region, std::span<const Piece> pieces, Nanos now) {
@@ -57,6 +61,7 @@ class PieceFetches {
 
  private:
   using Id = std::uint64_t;  // Of a batch or a request. Never reused.
+  static constexpr int kCountShift = std::numeric_limits<Hinter>::digits;
   using Index = std::uint32_t;
 
   struct Request;

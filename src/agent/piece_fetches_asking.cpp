@@ -131,10 +131,11 @@ bool PieceFetches::serve_from_cache(Batch& batch, const PieceReader::View& view,
 
 PieceFetches::Request* PieceFetches::request_for(const Job& job, PieceKey key) {
   if (job.pieces.listed_requests == 0) return nullptr;
-  const Id id = job.pieces.last_requests.find(PieceReader::hash(key.region, key.piece), last_id_);
-  const auto found = id == 0 ? requests_.end() : requests_.find(id);
-  const bool is_found =
-      found != requests_.end() && found->second->job == &job && found->second->region == key.region;
+  const Id count =
+      job.pieces.last_requests.find(PieceReader::hash(key.region, key.piece), last_id_);
+  const auto found = count == 0 ? requests_.end() : requests_.lower_bound(count << kCountShift);
+  const bool is_found = found != requests_.end() && found->first >> kCountShift == count &&
+                        found->second->job == &job && found->second->region == key.region;
   return is_found ? found->second.get() : nullptr;
 }
 
@@ -201,7 +202,8 @@ bool PieceFetches::add(Asking& asking, Piece piece, Index place) {
   if (request == nullptr) opened_.push_back(server);
   if (request == nullptr || !request->pieces.has_room_for(piece)) {
     if (request != nullptr) send(*request, asking.now);
-    const Id id = ++last_id_;
+    const Id hinter = asking.job.id % std::numeric_limits<Hinter>::max() + 1;
+    const Id id = ++last_id_ << kCountShift | (asking.batch == 0 ? hinter : 0);
     request = requests_.try_emplace(requests_.end(), id, new_request())->second.get();
     request->id = id;
     request->job = &asking.job;
@@ -217,7 +219,8 @@ bool PieceFetches::add(Asking& asking, Piece piece, Index place) {
   request->places[request->pieces.size()] = place;
   request->pieces.push(piece, shard);
   if (request->is_listed) {
-    asking.job.pieces.last_requests.note(PieceReader::hash(region.id, piece), request->id);
+    asking.job.pieces.last_requests.note(PieceReader::hash(region.id, piece),
+                                         request->id >> kCountShift);
   }
   asking.bytes += piece.length;
   return true;

@@ -27,10 +27,10 @@ class WorkSource {
   virtual void on_bell(int /*fd*/) {}
   // Whether programs on this host wait for it, and compete with it for cores.
   [[nodiscard]] virtual bool serves_programs() const { return false; }
-  // Offered each block that the thread receives, without the lock. If it takes one, the machine
-  // doesn't get the message.
-  virtual bool take(LinkId /*link*/, const Data& /*data*/) { return false; }
-  // No more blocks are at hand.
+  // Offered each message that the thread receives, without the lock. If it takes one, the machine
+  // doesn't get it.
+  virtual bool take(LinkId /*link*/, const Message& /*message*/) { return false; }
+  // No more messages are at hand.
   virtual void after_taking() {}
 };
 

@@ -9,7 +9,7 @@ class LandingSource final : public JobSource {
  public:
   LandingSource(Host& host, Host::Thread thread) : JobSource(host, thread) {}
 
-  bool take(LinkId link, const Data& data) override;
+  bool take(LinkId link, const Message& message) override;
   void after_taking() override;
   bool poll(Nanos now) override;
   Nanos before_sleep(Nanos now) override { return landed_.empty() ? kNever : now; }

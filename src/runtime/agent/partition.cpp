@@ -47,6 +47,9 @@ Partition::Partition(const ClusterConfig& config, const AgentOptions& options,
   for (int thread = 0; cpu.planner_threads == 0 && thread <= cpu.bulk_threads; ++thread) {
     planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
   }
+  for (int thread = std::min(1, cpu.bulk_threads); thread <= cpu.bulk_threads; ++thread) {
+    hinted_.emplace_back(*host_, agent_, thread);
+  }
   host_->start(agent_);
   if (first == nullptr) return;
   // So that it can serve at once, even while the controllers are away.

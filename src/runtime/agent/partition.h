@@ -6,6 +6,7 @@
 #include <map>
 
 #include "runtime/agent/demand_source.h"
+#include "runtime/agent/hinted_source.h"
 #include "runtime/agent/landing_source.h"
 #include "runtime/agent/shared_admission.h"
 
@@ -56,6 +57,7 @@ class Partition {
   Agent agent_;
   Planners planners_;
   std::vector<std::unique_ptr<LandingSource>> landers_;
+  std::deque<HintedSource> hinted_;
   DemandSource demand_;
   std::map<TenantId, TenantMeter> meters_;  // The host's lock guards it.
 };

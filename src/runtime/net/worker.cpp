@@ -20,6 +20,8 @@ constexpr std::size_t kMessagesPerHold = 32;
 constexpr Nanos kLongDelayNs = 200 * kMicrosecond;
 // A thread with no connections has only doorbells to look for, which jobs ring after a rest.
 constexpr Nanos kBellGapNs = 5 * kMicrosecond;
+// A bulk thread takes in what is at hand for up to this long before it sends again.
+constexpr Nanos kTakingNs = 15 * kMicrosecond;
 constexpr Nanos kLongestIdleFlushNs = 100 * kMicrosecond;
 
 thread_local Worker* this_worker = nullptr;
@@ -136,12 +138,7 @@ void Worker::run() {
       if (source->poll(now)) window_.note_work(now = clock_now());
     }
     release_held(now);
-    if (machine_due() <= now) {
-      enter();
-      advance_and_leave();
-    } else if (!errands_.flushes.empty()) {
-      do_errands();
-    }
+    send_due(now);
     if (should_poll(now)) {
       poll(now);
     } else {
@@ -149,6 +146,15 @@ void Worker::run() {
       handle(sleep(now));
     }
     if (!ended_.empty()) forget_ended();
+  }
+}
+
+void Worker::send_due(Nanos now) {
+  if (machine_due() <= now) {
+    enter();
+    advance_and_leave();
+  } else if (!errands_.flushes.empty() || taking_since_ != kNever) {
+    do_errands();
   }
 }
 
@@ -201,12 +207,13 @@ void Worker::handle(std::span<const epoll_event> events) {
       connection->outbox.unblock();
       errands_.flushes.push_back(connection->shared_from_this());
     }
-    if (event.events != EPOLLOUT) receive(*connection);
+    if (event.events != EPOLLOUT) receive(*connection, &event != &events.back());
     take_flushes();
   }
+  if (taking_since_ != kNever) send_due(clock_now());
 }
 
-void Worker::receive(Connection& connection) {
+void Worker::receive(Connection& connection, bool more_follow) {
   // The kernel would put this thread to sleep until that write ends. The next poll comes back.
   if (options_.spin && connection.outbox.is_writing() && !crowding_.is_crowded(clock_now())) return;
   Inbox& inbox = connection.inbox;
@@ -225,17 +232,21 @@ void Worker::receive(Connection& connection) {
   } catch (const Error& error) {
     return end(connection, error);
   }
-  deliver(connection, ready);
+  deliver(connection, ready, more_follow);
 }
 
 void Worker::release_held(Nanos now) {
   while (delay_line_.next_due() <= now) {
     const DelayLine::Release run = delay_line_.release(now);
-    if (run.frames > 0) deliver(*run.connection, run.frames);
+    if (run.frames > 0) deliver(*run.connection, run.frames, delay_line_.next_due() <= now);
+    take_flushes();
   }
 }
 
-void Worker::deliver(Connection& connection, std::size_t frames) {
+// A send takes as long as ten requests do. With one after each, a batch's request would wait for as
+// many sends as there are prefetch requests in front of it, though the scheduler would put it
+// first.
+void Worker::deliver(Connection& connection, std::size_t frames, bool more_follow) {
   while (frames > 0 && !connection.has_ended) {
     messages_.clear();
     try {
@@ -250,7 +261,8 @@ void Worker::deliver(Connection& connection, std::size_t frames) {
     }
     for (WorkSource* source : sources_) source->after_taking();
     if (messages_.empty()) continue;
-    enter();
+    const Nanos now = enter();
+    taking_since_ = std::min(taking_since_, now);
     for (const Message& message : messages_) {
       board_.deliver(connection, message);
       if (board_.is_wanted()) {
@@ -258,16 +270,18 @@ void Worker::deliver(Connection& connection, std::size_t frames) {
         enter();
       }
     }
-    advance_and_leave();
+    if (!options_.is_urgent && (more_follow || frames > 0) && now - taking_since_ < kTakingNs) {
+      board_.unlock(errands_);
+    } else {
+      advance_and_leave();
+    }
   }
   connection.inbox.trim();
 }
 
 bool Worker::is_taken(const Connection& connection, const Message& message) {
-  const auto* data = std::get_if<Data>(&message);
-  return data != nullptr && std::ranges::any_of(sources_, [&](WorkSource* source) {
-           return source->take(connection.link, *data);
-         });
+  return std::ranges::any_of(
+      sources_, [&](WorkSource* source) { return source->take(connection.link, message); });
 }
 
 void Worker::advance_and_leave() {
@@ -285,6 +299,7 @@ void Worker::advance_and_leave() {
 
 // A connection that other threads keep filling gets one write a turn, so it can't trap this one.
 void Worker::do_errands() {
+  taking_since_ = kNever;
   auto& flushes = errands_.flushes;
   if (options_.hands_over_bulk) {
     std::erase_if(flushes, [](const ConnectionPtr& connection) {

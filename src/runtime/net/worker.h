@@ -50,14 +50,15 @@ class Worker {
 
  private:
   void run();
+  void send_due(Nanos now);
   void poll(Nanos now);
   void flush_idly(bool is_idle, Nanos now);
   void take_adopted();
   void take_flushes();
   void handle(std::span<const epoll_event> events);
-  void receive(Connection& connection);
+  void receive(Connection& connection, bool more_follow);
   void release_held(Nanos now);
-  void deliver(Connection& connection, std::size_t frames);
+  void deliver(Connection& connection, std::size_t frames, bool more_follow);
   bool is_taken(const Connection& connection, const Message& message);
   void advance_and_leave();
   void do_errands();
@@ -77,6 +78,7 @@ class Worker {
   Nanos drained_at_ = 0;  // When they were last known to hold nothing more.
   Nanos looked_at_ = 0;   // When it last polled them or its doorbells.
   Nanos idle_flushed_at_ = 0;
+  Nanos taking_since_ = kNever;  // Since when it has taken messages in and sent nothing.
   Poller poller_;
   DelayLine delay_line_;
   std::vector<WorkSource*> sources_;
