@@ -54,11 +54,13 @@ void check(const LocalOptions& options) {
 
 CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options) {
   constexpr CpuOptions kTwoOfEach{.bulk_threads = 2, .demand_threads = 2};
-  constexpr std::array<CpuPlan, 9> kSpinning{{
+  constexpr std::array<CpuPlan, 11> kSpinning{{
+      {kTwoOfEach, {2, 1}},
       {kTwoOfEach, {1, 1}},
       {{2, 0}, {1, 1}},
       {kTwoOfEach, {1, 0}},
       {{2, 0}, {1, 0}},
+      {{1, 0}, {2, 1}},
       {{1, 0}, {1, 1}},
       {{1, 0}, {1, 0}},
       {{2, 0}, {0, 0}},
