@@ -14,7 +14,7 @@ constexpr double kMaxShareError = 0.1;
 // A tenant with fewer demand reads is pooled with others of its class.
 constexpr std::uint64_t kLeastTenantReads = 10'000;
 constexpr std::uint64_t kLeastPoolReads = 1'000;
-constexpr std::size_t kRatiosShown = 10;
+constexpr std::size_t kRatiosShown = 12;
 constexpr Nanos kProbePeriodNs = 200 * kMicrosecond;
 constexpr std::uint64_t kProbeBlocks = 32768;
 // On a slowed cluster a probe takes a larger part of its link, to have enough reads for a p99.
@@ -71,6 +71,15 @@ void Evidence::add_shares(const ShareErrors& errors) {
   if (errors.windows != 0 && (!shares || errors.promised > shares->promised)) shares = errors;
 }
 
+void Evidence::add_waits(const Evidence& other) {
+  results.jobs.insert(results.jobs.end(), other.results.jobs.begin(), other.results.jobs.end());
+  probes.resize(other.probes.size());
+  for (std::size_t i = 0; i < probes.size(); ++i) {
+    probes[i].name = other.probes[i].name;
+    probes[i].latency_ns.merge(other.probes[i].latency_ns);
+  }
+}
+
 std::vector<LatencyRatio> latency_ratios(const Evidence& run, const Evidence& off) {
   std::map<std::pair<std::string, std::size_t>, std::uint64_t> tenant_reads;
   for (const JobResult& job : run.results.jobs) {
@@ -96,7 +105,8 @@ std::vector<LatencyRatio> latency_ratios(const Evidence& run, const Evidence& of
   std::vector<LatencyRatio> ratios;
   for (const auto& [name, group] : groups) {
     if (std::min(group.first.count(), group.second.count()) < kLeastPoolReads) continue;
-    ratios.push_back({name, group.first.quantile_us(0.99), group.second.quantile_us(0.99)});
+    ratios.push_back({name, group.first.quantile_us(0.99), group.second.quantile_us(0.99),
+                      group.second.quantile_us(0.999), group.second.quantile_us(1)});
   }
   std::ranges::stable_sort(ratios, std::greater{}, &LatencyRatio::ratio);
   return ratios;
@@ -162,11 +172,19 @@ Table promises_table(const std::vector<Promise>& promises) {
   return table;
 }
 
-Table ratios_table(std::span<const LatencyRatio> ratios) {
-  Table table{.rows = {{"demand reads of", "p99 off (us)", "p99 on (us)", "ratio"}}};
+Table ratios_table(std::span<const LatencyRatio> ratios, std::span<const LatencyRatio> controls) {
+  Table table{
+      .rows = {{"demand reads of", "p99 off (us)", "p99 on (us)", "ratio", "p99.9 on", "longest"}}};
+  if (!controls.empty()) table.rows[0].emplace_back("control");
   for (const LatencyRatio& each : ratios.first(std::min(ratios.size(), kRatiosShown))) {
     table.rows.push_back({each.name, fmt::format("{:.1f}", each.off_us),
-                          fmt::format("{:.1f}", each.on_us), fmt::format("{:.2f}", each.ratio())});
+                          fmt::format("{:.1f}", each.on_us), fmt::format("{:.2f}", each.ratio()),
+                          fmt::format("{:.0f}", each.p999_us),
+                          fmt::format("{:.0f}", each.longest_us)});
+    if (controls.empty()) continue;
+    const auto control = std::ranges::find(controls, each.name, &LatencyRatio::name);
+    table.rows.back().push_back(
+        control == controls.end() ? "-" : fmt::format("{:.2f}", control->ratio()));
   }
   return table;
 }

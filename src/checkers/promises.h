@@ -49,12 +49,17 @@ struct Evidence {
 
   // Keeps the worst link's.
   void add_shares(const ShareErrors& errors);
+  // Pools the waits of another run of the same scenario.
+  void add_waits(const Evidence& other);
 };
 
 struct LatencyRatio {
   std::string name;  // A tenant, a class of smaller tenants, or a probe.
   double off_us = 0;
   double on_us = 0;
+  // With prefetching.
+  double p999_us = 0;
+  double longest_us = 0;
 
   [[nodiscard]] double ratio() const { return on_us / off_us; }
 };
@@ -78,8 +83,9 @@ void require_held(const std::vector<Promise>& promises);
 void add_verdicts(const std::vector<Promise>& promises, HtmlReport& page);
 
 Table promises_table(const std::vector<Promise>& promises);
-// The first few.
-Table ratios_table(std::span<const LatencyRatio> ratios);
+// The first few. `controls` are those of two sets of runs without prefetching, if there are any.
+Table ratios_table(std::span<const LatencyRatio> ratios,
+                   std::span<const LatencyRatio> controls = {});
 // The fixed form of the results, with the evidence added.
 nlohmann::ordered_json to_json(const Evidence& run, const std::vector<LatencyRatio>& ratios);
 

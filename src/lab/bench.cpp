@@ -69,11 +69,17 @@ void judge_runs(const BenchArguments& arguments, const Scenario& scenario, Clust
                 const std::vector<PrefetchPolicy>& plan) {
   std::vector<Results> runs;
   std::vector<Promise> verdicts;
+  Evidence all_off;
+  Evidence all_on;
+  std::array<Evidence, 2> halves;  // Of the runs without prefetching.
+  // A cluster's first run is slow, and would flatter the run that it is the baseline of.
+  Evidence warm_up;
+  if (scenario.faults.empty()) warm_up = clusters.for_next_run().examine(plan[1]);
   for (std::size_t i = 0; i < plan.size(); i += 2) {
     const Evidence off = clusters.for_next_run().examine(plan[i]);
     Evidence on = clusters.for_next_run().examine(plan[i + 1]);
-    on.wrong_reads += off.wrong_reads;
-    on.lost_writes += off.lost_writes;
+    on.wrong_reads += off.wrong_reads + std::exchange(warm_up.wrong_reads, 0);
+    on.lost_writes += off.lost_writes + std::exchange(warm_up.lost_writes, 0);
     const std::vector<LatencyRatio> ratios = latency_ratios(on, off);
     const std::vector<Promise> promises = judge(on, ratios, !scenario.faults.empty());
     fmt::print("{}\n{}\n\n{}\n{}\n", summarize(off.results), summarize(on.results),
@@ -81,6 +87,14 @@ void judge_runs(const BenchArguments& arguments, const Scenario& scenario, Clust
     std::fflush(stdout);
     runs.insert(runs.end(), {off.results, on.results});
     verdicts.insert(verdicts.end(), promises.begin(), promises.end());
+    all_off.add_waits(off);
+    all_on.add_waits(on);
+    if (i / 2 < arguments.repeats / 2 * 2) halves[i / 2 % 2].add_waits(off);
+  }
+  if (arguments.repeats > 1) {
+    fmt::print("All runs together. The control is off against off.\n{}",
+               format_table(ratios_table(latency_ratios(all_on, all_off),
+                                         latency_ratios(halves[1], halves[0]))));
   }
   report(arguments, runs, verdicts);
   require_held(verdicts);
@@ -93,7 +107,7 @@ void run_bench(BenchArguments& arguments) {
   if (!arguments.record.empty()) std::filesystem::create_directories(arguments.record);
 
   catch_interrupts();
-  arguments.options.runs = plan.size();
+  arguments.options.runs = plan.size() + (arguments.promises ? 1 : 0);
   Clusters clusters(scenario, arguments.options);
   if (arguments.promises) return judge_runs(arguments, scenario, clusters, plan);
   std::vector<Results> runs;
