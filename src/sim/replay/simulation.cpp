@@ -158,10 +158,17 @@ class Simulation {
 
   void sample(ClusterWatch& watch) {
     std::uint64_t fetched_blocks = 0;
+    std::uint64_t used_blocks = 0;
     std::uint64_t steps = 0;
     for (const auto& job : jobs_) {
-      fetched_blocks += job->stats().fetched_blocks;
+      const FetchStats& stats = job->stats();
+      fetched_blocks += stats.fetched_blocks;
+      used_blocks += stats.fetched_blocks - stats.prefetched_blocks + stats.used_prefetches;
       steps += job->steps_done();
+    }
+    if (std::ranges::none_of(jobs_, &JobProgram::has_ended)) {
+      used_blocks_per_second_ =
+          static_cast<double>(used_blocks) / to_seconds(cluster_.world.now() - started_);
     }
     watch.sample(fetched_blocks);
     if ((cluster_.world.now() - started_) % kShareSampleNs == 0) {
@@ -180,14 +187,10 @@ class Simulation {
       results.elapsed_ns = std::max(results.elapsed_ns, job->spec().start_ns + result.elapsed_ns);
       outcomes.wrong_reads += job->wrong_reads();
     }
-    const auto per_second = [&](std::uint64_t JobResult::*blocks) {
-      return static_cast<double>(results.total(blocks)) /
-             to_seconds(std::max<Nanos>(results.elapsed_ns, 1));
-    };
-    outcomes.cluster.mean_blocks_per_second = per_second(&JobResult::fetched_blocks);
-    outcomes.cluster.used_blocks_per_second = per_second(&JobResult::fetched_blocks) -
-                                              per_second(&JobResult::prefetched_blocks) +
-                                              per_second(&JobResult::used_prefetches);
+    outcomes.cluster.mean_blocks_per_second =
+        static_cast<double>(results.total(&JobResult::fetched_blocks)) /
+        to_seconds(std::max<Nanos>(results.elapsed_ns, 1));
+    outcomes.cluster.used_blocks_per_second = used_blocks_per_second_;
     for (std::size_t i = 0; i < probes_.size(); ++i) {
       outcomes.probes.push_back({probe_names_[i], probes_[i]->latency_ns()});
       outcomes.wrong_reads += probes_[i]->wrong_reads();
@@ -217,6 +220,7 @@ class Simulation {
   std::multimap<Nanos, std::function<void()>> faults_;
   std::vector<ShareWatch> shares_;
   Nanos started_ = 0;
+  double used_blocks_per_second_ = 0;
 };
 
 }  // namespace

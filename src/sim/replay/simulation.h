@@ -25,7 +25,7 @@ struct ClusterFigures {
 
   std::vector<double> blocks_per_second;  // Fetched by jobs, flooders apart, in each whole bin.
   double mean_blocks_per_second = 0;
-  double used_blocks_per_second = 0;     // The same, less prefetches that were never read.
+  double used_blocks_per_second = 0;     // Less wasted prefetches, until the first job ends.
   double flooder_blocks_per_second = 0;  // The busiest flooder's.
   double mean_link_use = 0;              // Of servers' links, over the run. 1 is full.
   double peak_link_use = 0;              // The fullest link in the fullest bin.
