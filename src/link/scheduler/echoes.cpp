@@ -8,6 +8,10 @@ namespace {
 
 // Echoes must take well under 1% of the demand thread, or they would set its p99.
 constexpr Nanos kWitnessGapNs = 3 * kMillisecond;
+// An answer costs both ends as much as a request does. On a slow link the gap between samples holds
+// a block or two, so while the path is clear an echo waits for this much, which no wire queues.
+constexpr double kClearPathBytes = kWireBurstBytes / 2;
+constexpr double kClearWitnessBytes = 8 * kClearPathBytes;
 constexpr Nanos kLongPathNs = kMillisecond;
 constexpr Nanos kSmoothing = 8;
 
@@ -15,7 +19,9 @@ constexpr Nanos kSmoothing = 8;
 
 std::optional<Question> Echoes::ask(LinkId link, double bytes, Pacer& pacer, Nanos now) {
   const double before = std::exchange(bulk_bytes_, bulk_bytes_ + bytes);
-  if (now < next_at_) {
+  const bool is_clear = pacer.control().limit() == 0 && pacer.control().round_trip_ns() > 0 &&
+                        last_lag_ns_ <= pacer.control().tolerance_ns() && overdue_ns(pacer) <= 0;
+  if (now < next_at_ || (is_clear && bulk_bytes_ - marked_bytes_ < kClearPathBytes)) {
     set_window(pacer);
     return std::nullopt;
   }
@@ -25,8 +31,11 @@ std::optional<Question> Echoes::ask(LinkId link, double bytes, Pacer& pacer, Nan
     next_witness_at_ = now + kWitnessGapNs;
     if (acknowledged_bytes_ == marked_bytes_) acknowledged_bytes_ = marked_bytes_ = before;
   }
-  Question question{link, now >= next_witness_at_ ? Lane::kDemand : Lane::kBulk, {++last_id_}};
+  const bool wants_witness =
+      now >= next_witness_at_ && (!is_clear || before - witnessed_bytes_ >= kClearWitnessBytes);
+  Question question{link, wants_witness ? Lane::kDemand : Lane::kBulk, {++last_id_}};
   if (question.lane == Lane::kDemand) {
+    witnessed_bytes_ = before;
     next_witness_at_ = now + kWitnessGapNs;
   } else {
     next_at_ = now + gap_ns;

@@ -46,6 +46,7 @@ class Echoes {
   double bulk_bytes_ = 0;
   double marked_bytes_ = 0;  // Those of them ahead of the last echo,
   double acknowledged_bytes_ = 0;
+  double witnessed_bytes_ = 0;  // Those ahead of the last echo on the demand lane.
   Nanos last_lag_ns_ = 0;
   bool is_draining_ = false;        // The window stays shut.
   Nanos unqueued_ns_ = 0;           // The recent round trip, less its lag on the way out.
