@@ -10,8 +10,9 @@ namespace {
 // which is staged and then cut up: each would otherwise take a lookup, and on a miss a request.
 class Gather {
  public:
-  Gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, std::size_t length)
-      : reads_(cursor, region), length_(length) {}
+  Gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, std::size_t length,
+         Nanos deadline)
+      : reads_(cursor, region, deadline), length_(length) {}
 
   void run(Numbers offsets, std::byte* out) {
     stage_bytes_ = std::min(offsets.size() / 2 * kBlockBytes, kMaxStagedBytes);
@@ -112,8 +113,8 @@ void write_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Nu
 }
 
 void gather_blocks(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
-                   std::size_t length, std::byte* out) {
-  Gather(cursor, region, length).run(offsets, out);
+                   std::size_t length, std::byte* out, Nanos deadline) {
+  Gather(cursor, region, length, deadline).run(offsets, out);
 }
 
 }  // namespace ff

@@ -15,8 +15,8 @@ void read_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Num
                 std::byte* out);
 void write_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers blocks,
                  const std::byte* data);
-// From whole blocks. The ranges have been checked.
+// From whole blocks. The ranges have been checked. A call that has waited before has a deadline.
 void gather_blocks(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
-                   std::size_t length, std::byte* out);
+                   std::size_t length, std::byte* out, Nanos deadline = kNever);
 
 }  // namespace ff

@@ -12,8 +12,8 @@ namespace ff {
 
 class BlockReads {
  public:
-  BlockReads(Cursor& cursor, const std::shared_ptr<RegionHandle>& region)
-      : cursor_(cursor), region_(region), window_(cursor) {}
+  BlockReads(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Nanos deadline = kNever)
+      : cursor_(cursor), region_(region), window_(cursor, kBlockBytes, deadline) {}
   ~BlockReads() { cursor_.set_more_follow(false); }
   BlockReads(const BlockReads&) = delete;
   BlockReads& operator=(const BlockReads&) = delete;

@@ -174,7 +174,7 @@ class Gather {
     while (oldest_ != next_) cursor_.abandon(leg(oldest_++).ticket);
   }
 
-  std::vector<std::size_t> run(Numbers offsets, Fetching fetching, Nanos deadline) {
+  Leftover run(Numbers offsets, Fetching fetching, Nanos deadline) {
     fetching_ = fetching;
     deadline_ = deadline;
     is_observed_ = offsets.size() <= kMostObservedRanges || cursor_.is_tracing();
@@ -190,7 +190,7 @@ class Gather {
     while (oldest_ != next_) receive();
     std::ranges::sort(left_);
     left_.erase(std::ranges::unique(left_).begin(), left_.end());
-    return std::move(left_);
+    return {std::move(left_), deadline_};
   }
 
  private:
@@ -353,9 +353,8 @@ class Gather {
 
 }  // namespace
 
-std::vector<std::size_t> gather_pieces(Cursor& cursor, const std::shared_ptr<RegionHandle>& region,
-                                       Numbers offsets, std::size_t length, std::byte* out,
-                                       Fetching fetching) {
+Leftover gather_pieces(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
+                       std::size_t length, std::byte* out, Fetching fetching) {
   thread_local Scratch scratch;
   for (Nanos deadline = kNever;;) {
     try {

@@ -54,14 +54,15 @@ void gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers
   }
   const Fetching fetching =
       has_been_dense(cursor, *region, offsets) ? Fetching::kNone : Fetching::kPieces;
-  const std::vector<std::size_t> left =
-      gather_pieces(cursor, region, offsets, length, out, fetching);
+  const auto [left, deadline] = gather_pieces(cursor, region, offsets, length, out, fetching);
   if (left.empty()) return;
-  if (left.size() == offsets.size()) return gather_blocks(cursor, region, offsets, length, out);
+  if (left.size() == offsets.size()) {
+    return gather_blocks(cursor, region, offsets, length, out, deadline);
+  }
   std::vector<std::uint64_t> starts(left.size());
   std::ranges::transform(left, starts.begin(), [&](std::size_t at) { return offsets[at]; });
   const auto bytes = std::make_unique_for_overwrite<std::byte[]>(left.size() * length);
-  gather_blocks(cursor, region, starts, length, bytes.get());
+  gather_blocks(cursor, region, starts, length, bytes.get(), deadline);
   for (std::size_t i = 0; i < left.size(); ++i) {
     std::memcpy(out + left[i] * length, &bytes[i * length], length);
   }

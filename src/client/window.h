@@ -9,8 +9,11 @@ namespace ff {
 // A batch's pending operations, oldest first. If one fails, the rest are abandoned.
 class Window {
  public:
-  explicit Window(Cursor& cursor, std::size_t operation_bytes = kBlockBytes)
-      : cursor_(cursor), operations_per_timeout_(kBytesPerTimeout / operation_bytes) {}
+  explicit Window(Cursor& cursor, std::size_t operation_bytes = kBlockBytes,
+                  Nanos deadline = kNever)
+      : cursor_(cursor),
+        operations_per_timeout_(kBytesPerTimeout / operation_bytes),
+        deadline_(deadline) {}
   Window(const Window&) = delete;
   Window& operator=(const Window&) = delete;
   ~Window() {
@@ -31,7 +34,7 @@ class Window {
   }
   void add(std::optional<ff_ticket> ticket, BlockKey key, std::size_t operations = 1) {
     if (!ticket) return;
-    if (next_ == 0) deadline_ = cursor_.deadline(*ticket);
+    if (next_ == 0) deadline_ = std::min(deadline_, cursor_.deadline(*ticket));
     pending_[next_++ % kTickets] = {*ticket, key, operations};
   }
   void wait_for(BlockKey key) {
@@ -87,7 +90,7 @@ class Window {
   std::size_t oldest_ = 0;
   std::size_t next_ = 0;
   std::size_t progress_ = 0;  // Operations that have ended since the deadline was set.
-  Nanos deadline_ = 0;
+  Nanos deadline_;
   Nanos awaited_deadline_ = kNever;
   bool has_succeeded_ = false;
 };
