@@ -73,7 +73,8 @@ struct JobPieces {
   LastRequests last_requests;
   std::size_t listed_requests = 0;  // In flight, and noted there.
 
-  std::deque<PieceKey> hints;  // Not asked for yet.
+  std::deque<PieceKey> hints;     // Not asked for yet.
+  std::size_t grouped_hints = 0;  // So many of the first are in the order of their servers.
   std::deque<UnsettledPiece> unsettled;
   std::size_t ahead_bytes = 0;  // On the wire, of prefetches that are in flight or unsettled.
   std::size_t passed = 0;       // The unsettled ones up to the last that was seen to be used.

@@ -126,7 +126,7 @@ class PieceFetches {
 
   // piece_fetches_asking.cpp
   void resume(Batch& batch, Nanos now);
-  void group_by_server(Batch& batch) const;
+  void group_hints(Job& job, const RegionInfo& region);
   std::uint32_t ask_for_batch(Batch& batch, std::uint32_t most_bytes, Nanos now);
   std::uint32_t ask_for_hints(Job& job, std::uint32_t most_bytes, Nanos now);
   bool serve_from_cache(Batch& batch, const PieceReader::View& view, Index index, Nanos now) const;

@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kLookAhead = 32;
 // Bounds one hold of the lock.
 constexpr std::size_t kMostHintsAtOnce = 256;
+constexpr std::size_t kMostGroupedHints = 2048;
+constexpr std::size_t kLeastHintsPerServer = 32;
 // A shorter answer costs the two ends more in system calls than in bytes.
 constexpr std::size_t kLeastAnswerBytes = 8 * kBlockBytes;
 
@@ -18,6 +20,25 @@ void expect(const Job& job, const PieceReader::View& view, Piece piece) {
   job.pieces.cache.reader().expect(view, hash);
   if (job.pieces.listed_requests != 0 || !job.pieces.hints.empty())
     job.pieces.last_requests.expect(hash);
+}
+
+// In the program's order, each turn would take a piece or two from every server. The first server
+// differs from one `round` to the next, so that nodes in step don't all ask the same one.
+template <typename Item>
+void group_by_server(const Node& node, const RegionInfo& region, std::uint64_t round,
+                     std::ranges::range auto&& items, absl::FunctionRef<Piece(Item)> piece_of) {
+  const ClusterMap& map = node.map();
+  const std::size_t shift = mix(round + mix(node.options.id)) % map.servers.size();
+  std::vector<std::pair<Item, std::uint32_t>> groups;
+  groups.reserve(items.size());
+  std::vector<std::uint32_t> starts(map.servers.size() + 1);
+  for (const Item item : items) {
+    const ShardId shard = region.shard_of(piece_of(item).block, map.shards.size());
+    groups.emplace_back(item, (map.shards[shard].primary + shift) % map.servers.size());
+    ++starts[groups.back().second + 1];
+  }
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  for (const auto& [item, group] : groups) items[starts[group]++] = item;
 }
 
 }  // namespace
@@ -68,30 +89,15 @@ std::uint32_t PieceFetches::ask(Job& job, TrafficClass traffic, std::uint32_t mo
   return bytes;
 }
 
-// In the program's order, each turn would take a piece or two from every server. The first server
-// differs from batch to batch, so that nodes in step don't all ask the same one.
-void PieceFetches::group_by_server(Batch& batch) const {
-  const ClusterMap& map = node_.map();
-  const RegionInfo& region = batch.job->regions.at(batch.read.region).info;
-  const std::size_t shift = mix(batch.id + mix(node_.options.id)) % map.servers.size();
-  std::vector<std::pair<Index, std::uint32_t>> groups;
-  groups.reserve(batch.unasked.size());
-  std::vector<std::uint32_t> starts(map.servers.size() + 1);
-  for (const Index index : batch.unasked) {
-    const ShardId shard = region.shard_of(batch.read.pieces[index].block, map.shards.size());
-    groups.emplace_back(index, (map.shards[shard].primary + shift) % map.servers.size());
-    ++starts[groups.back().second + 1];
-  }
-  std::partial_sum(starts.begin(), starts.end(), starts.begin());
-  for (const auto& [index, group] : groups) batch.unasked[starts[group]++] = index;
-}
-
 std::uint32_t PieceFetches::ask_for_batch(Batch& batch, std::uint32_t most_bytes, Nanos now) {
   const bool is_cut_thin =
       most_bytes < std::min(batch.load_bytes, node_.map().servers.size() * kLeastAnswerBytes);
-  if (is_cut_thin && !std::exchange(batch.is_grouped, true)) group_by_server(batch);
   Job& job = *batch.job;
   const RegionId region = batch.read.region;
+  if (is_cut_thin && !std::exchange(batch.is_grouped, true)) {
+    group_by_server<Index>(node_, job.regions.at(region).info, batch.id, batch.unasked,
+                           [&](Index index) { return batch.read.pieces[index]; });
+  }
   const auto traffic = batch.lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch;
   Asking asking{job, job.regions.at(region), traffic, batch.id, now};
   const PieceReader::View view = job.pieces.cache.reader().view(region);
@@ -158,6 +164,21 @@ bool PieceFetches::join(Batch& batch, Index index, Nanos now) {
   return true;
 }
 
+// Only so many that the reader, who goes in the program's order, can't seem to have skipped some.
+void PieceFetches::group_hints(Job& job, const RegionInfo& region) {
+  JobPieces& state = job.pieces;
+  const std::size_t wanted = node_.map().servers.size() * kLeastHintsPerServer;
+  if (state.grouped_hints != 0 || wanted <= kMostHintsAtOnce) return;
+  const std::size_t fitting = PieceHints::window_bytes(job) / 4 / state.hints.front().piece.length;
+  const auto most = std::min({state.hints.size(), wanted, fitting, kMostGroupedHints});
+  const auto first = state.hints.begin();
+  const auto end = std::find_if(first, first + static_cast<std::ptrdiff_t>(most),
+                                [&](PieceKey key) { return key.region != region.id; });
+  state.grouped_hints = end - first;
+  group_by_server<PieceKey>(node_, region, round_, std::ranges::subrange(first, end),
+                            [](PieceKey key) { return key.piece; });
+}
+
 std::uint32_t PieceFetches::ask_for_hints(Job& job, std::uint32_t most_bytes, Nanos now) {
   if (!hints_.may_ask(job)) return 0;
   JobPieces& state = job.pieces;
@@ -169,6 +190,7 @@ std::uint32_t PieceFetches::ask_for_hints(Job& job, std::uint32_t most_bytes, Na
   // Hints may outlive a close or a deletion, after which nothing would invalidate their pieces.
   if (open != job.regions.end() && open->second.has_pieces) {
     asking.emplace(Asking{job, open->second, TrafficClass::kPrefetch, 0, now});
+    group_hints(job, open->second.info);
   }
   std::size_t expected = 0;
   for (std::size_t left = kMostHintsAtOnce; left > 0 && !state.hints.empty(); --left, --expected) {
@@ -179,6 +201,7 @@ std::uint32_t PieceFetches::ask_for_hints(Job& job, std::uint32_t most_bytes, Na
     }
     const PieceKey key = state.hints.front();
     state.hints.pop_front();
+    state.grouped_hints -= std::min<std::size_t>(state.grouped_hints, 1);
     if (!asking || request_for(job, key) != nullptr ||
         cache.holds(view, key.piece, !open->second.is_sealed())) {
       continue;

@@ -20,6 +20,7 @@ void PieceHints::queue(Job& job, RegionId region, std::span<const Piece> pieces,
   if (std::exchange(state.is_heedless, false) && !state.hints.empty()) {
     drop(job, state.hints.size() * state.hints.front().piece.length, skips.stale);
     state.hints.clear();
+    state.grouped_hints = 0;
   }
   const std::size_t taken = std::min(pieces.size(), kMaxQueuedHints - state.hints.size());
   for (const Piece piece : pieces.first(taken)) state.hints.push_back({region, piece});
@@ -29,13 +30,15 @@ void PieceHints::queue(Job& job, RegionId region, std::span<const Piece> pieces,
   if (may_ask(job)) node_.admission->offer(job.id, now);
 }
 
-bool PieceHints::may_ask(const Job& job) const {
+std::size_t PieceHints::window_bytes(const Job& job) {
   const CacheLayout& layout = job.cache.layout();
   const std::size_t pages = job.pieces.cache.pages() + job.cache.free_frames();
-  const std::size_t window_bytes =
-      std::max(pages, layout.capacity() / 32) * layout.block_bytes() / 4;
+  return std::max(pages, layout.capacity() / 32) * layout.block_bytes() / 4;
+}
+
+bool PieceHints::may_ask(const Job& job) const {
   return !job.pieces.hints.empty() &&
-         (job.pieces.ahead_bytes <= window_bytes || !node_.options.link.protect);
+         (job.pieces.ahead_bytes <= window_bytes(job) || !node_.options.link.protect);
 }
 
 void PieceHints::drop(Job& job, std::size_t bytes, std::uint64_t& reason) const {

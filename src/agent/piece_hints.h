@@ -14,6 +14,7 @@ class PieceHints {
   void queue(Job& job, RegionId region, std::span<const Piece> pieces, Nanos now);
   // Hints run only so far ahead of the reader that they can't push each other out.
   [[nodiscard]] bool may_ask(const Job& job) const;
+  [[nodiscard]] static std::size_t window_bytes(const Job& job);
   void drop(Job& job, std::size_t bytes, std::uint64_t& reason) const;
 
   // A prefetched piece has arrived. Its position is kNoPosition if it was not cached.

@@ -74,6 +74,17 @@ TEST_F(RowJobs, AreNoSlowerOnManyServersForSharingTheirNode) {
   EXPECT_LT(median_us("auto"), 1.25 * median_us("off"));
 }
 
+// Asked for in the program's order, each server would get a message for every few rows.
+TEST_F(RowJobs, GainFromHintsOnManyServers) {
+  const Scenario scenario = scenario_of(R"(
+    cluster = {servers = 120, nodes = 1}
+    job = [{name = "j", program = "serve", node = 0, rows = 262144, row_bytes = 128, skew = 0, batch = 2048, accesses = 61_440, help = "hints", local = 0.25}])");
+  const auto stall_ns = [&](const char* policy) {
+    return simulate(scenario, {.policy = find_policy(policy)}).results.jobs[0].stall_ns;
+  };
+  EXPECT_LT(stall_ns("auto"), stall_ns("off"));
+}
+
 // The death drops the cached rows of a third of the shards.
 TEST_F(RowJobs, AFlooderKeepsItsShareWhenABackupDies) {
   const Outcomes run = simulate(scenario_of(R"(
