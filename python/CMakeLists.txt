@@ -5,10 +5,11 @@ target_link_libraries(fairfetch_rows PRIVATE fairfetch::fairfetch)
 set_target_properties(fairfetch_rows PROPERTIES PREFIX "" OUTPUT_NAME _rows SUFFIX .abi3.so
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/fairfetch INSTALL_RPATH $ORIGIN/..)
 
-add_library(fairfetch_kernels MODULE kernels.cpp)
-target_include_directories(fairfetch_kernels PRIVATE ../src ../include)
+add_library(fairfetch_kernels MODULE kernels.cpp parquet_chunks.cpp read_hinted.cpp)
+target_include_directories(fairfetch_kernels PRIVATE ../src)
+target_link_libraries(fairfetch_kernels PRIVATE fairfetch::fairfetch)
 set_target_properties(fairfetch_kernels PROPERTIES PREFIX "" OUTPUT_NAME _kernels
-  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/fairfetch)
+  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/fairfetch INSTALL_RPATH $ORIGIN/..)
 
 add_dependencies(fairfetch fairfetch_rows fairfetch_kernels)
 install(TARGETS fairfetch_rows fairfetch_kernels DESTINATION lib/fairfetch COMPONENT runtime)

@@ -193,6 +193,17 @@ def check(status: int) -> None:
         raise Error(Status(status), lib.ff_last_error().decode(errors="replace"))
 
 
+_bytes_from = ctypes.PYFUNCTYPE(ctypes.py_object, c_char_p, ctypes.c_ssize_t)(
+    ("PyBytes_FromStringAndSize", ctypes.pythonapi)
+)
+
+
+def new_bytes(length: int) -> bytes:
+    """For the caller to fill, so that a read copies them only once."""
+    content: bytes = _bytes_from(None, length)
+    return content
+
+
 def text(value: str) -> bytes:
     if "\0" in value:
         raise ValueError(f"{value!r} holds a null character")

@@ -1,4 +1,4 @@
-"""Loops over arrays of ids, from kernels.cpp, and what the modules that use them read rows from."""
+"""Compiled loops, which run without the GIL, and what the modules that use them read rows from."""
 
 import ctypes
 from ctypes import c_bool, c_size_t, c_uint64, c_void_p
@@ -15,6 +15,7 @@ Ids = NDArray[np.int64]
 Rows = Union[Table, NDArray[Any]]
 
 _MOST_IDS = 1 << 30
+_LEAST_CHUNK_BYTES = 16  # In a Parquet footer.
 _NO_IDS: Ids = np.empty(0, np.int64)
 
 _lib = ctypes.CDLL(str(PREFIX / "lib/fairfetch/_kernels.so"))
@@ -22,6 +23,11 @@ _lib.choose_edges.restype = None
 _lib.choose_edges.argtypes = [c_void_p, c_void_p, c_size_t, c_bool, c_uint64, c_void_p]
 _lib.number_ids.restype = c_size_t
 _lib.number_ids.argtypes = [c_void_p, c_size_t, c_void_p, c_size_t, c_void_p, c_void_p, c_size_t]
+_lib.parquet_chunks.restype = c_size_t
+_lib.parquet_chunks.argtypes = [c_void_p, c_size_t, c_void_p, c_size_t, c_void_p]
+read_hinted = _lib.read_hinted
+read_hinted.restype = c_bool
+read_hinted.argtypes = [c_void_p, c_uint64, c_uint64, c_void_p, c_void_p]
 
 
 def checked_ids(ids: ArrayLike, end: int, what: str) -> Ids:
@@ -55,3 +61,12 @@ def number_ids(ids: Ids, known: Ids = _NO_IDS) -> tuple[Ids, Ids]:
         cells.ctypes.data, cells.size,
     )
     return distinct[:count], places
+
+
+def parquet_chunks(footer: bytes) -> tuple[Ids, int]:
+    """Each column chunk's start and length, and the number of row groups. None if it is bad."""
+    chunks, row_groups = np.empty((len(footer) // _LEAST_CHUNK_BYTES, 2), np.int64), c_size_t()
+    count = _lib.parquet_chunks(
+        footer, len(footer), chunks.ctypes.data, len(chunks), ctypes.byref(row_groups)
+    )
+    return chunks[:count], row_groups.value

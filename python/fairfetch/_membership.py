@@ -14,25 +14,28 @@ _all: "weakref.WeakSet[Membership]" = weakref.WeakSet()
 class Membership(Handle):
     """Its pickle holds the credential only if the program passed one."""
 
-    def __init__(self, credential: Optional[str], attach: Any, *arguments: object) -> None:
+    def __init__(
+        self, credential: Optional[str], read_ahead_bytes: int, attach: Any, *arguments: object
+    ) -> None:
         # Weak references last through __del__, so a fork or an unpickling would find a job that is
         # being detached. The owner's __del__ comes only after they have gone.
         owner = Handle(lib.ff_detach)
-        check(attach(*arguments, owner.out()))
         super().__init__(lambda _: None, owner)
+        check(attach(*arguments, owner.out()))
         self._as_parameter_ = owner._as_parameter_
-        self._credential = credential
+        self._credential, self.read_ahead_bytes = credential, read_ahead_bytes
         self._token: bytes = lib.ff_job_token(self)
         _all.add(self)
         _by_token[self._token] = self
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _join, (self._token, self._credential)
+        return _join, (self._token, self._credential, self.read_ahead_bytes)
 
 
-def _join(token: bytes, credential: Optional[str]) -> Membership:
+def _join(token: bytes, credential: Optional[str], read_ahead_bytes: int) -> Membership:
     secret = None if credential is None else text(credential)
-    return _by_token.get(token) or Membership(credential, lib.ff_join, token, secret)
+    known = _by_token.get(token)
+    return known or Membership(credential, read_ahead_bytes, lib.ff_join, token, secret)
 
 
 def _inherit_all() -> None:

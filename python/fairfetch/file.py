@@ -8,22 +8,19 @@ import os
 import struct
 from typing import Any, Optional
 
-from ._abi import check, lib
+from ._abi import check, lib, new_bytes
+from ._read_ahead import LEAST_BYTES, ReadAhead
+from ._series import Extent
 from .region import Region
 
 _PEEK_BYTES = 1024
-
-# With no source it leaves the bytes for the caller to fill, so that a read copies them only once.
-_new_bytes = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
-    ("PyBytes_FromStringAndSize", ctypes.pythonapi)
-)
 
 
 class File(io.RawIOBase):
     """A seekable, read-only binary file. Closing it closes the region.
 
-    A read is short only at the end. There is no buffer besides the job's cache, so each read sees
-    the latest writes. Threads that share a file use `read_at`.
+    A read is short only at the end. Each read sees the latest writes: only a sealed region is read
+    ahead. Threads that share a file use `read_at`.
     """
 
     mode = "rb"
@@ -33,6 +30,7 @@ class File(io.RawIOBase):
         self.name = region.name
         self.size = region.size_bytes
         self._position = 0
+        self._ahead = ReadAhead.of(region)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return File, (self.region,), self.tell()
@@ -62,9 +60,7 @@ class File(io.RawIOBase):
     def read_at(self, position: int, size: Optional[int] = -1) -> bytes:
         """Like os.pread. A negative size reads to the end."""
         length = self._length_at(position, size)
-        content: bytes = _new_bytes(None, length)
-        self._fill(position, length, content)
-        return content
+        return self._foreseen(position, length) or self._fetch(position, length)
 
     def read(self, size: Optional[int] = -1) -> bytes:
         content = self.read_at(self._position, size)
@@ -77,7 +73,11 @@ class File(io.RawIOBase):
     def readinto(self, buffer: Any) -> int:
         target = memoryview(buffer).cast("B")
         length = self._length_at(self._position, len(target))
-        self._fill(self._position, length, (ctypes.c_char * 0).from_buffer(target))
+        start = (ctypes.c_char * 0).from_buffer(target)
+        if content := self._foreseen(self._position, length):
+            ctypes.memmove(start, content, length)
+        else:
+            self._fill(self._position, length, start)
         self._position += length
         return length
 
@@ -89,6 +89,7 @@ class File(io.RawIOBase):
         raise io.UnsupportedOperation(f"region '{self.name}' is open for reading only")
 
     def close(self) -> None:
+        self._ahead = None
         self.region.close()
         super().close()
 
@@ -108,6 +109,18 @@ class File(io.RawIOBase):
         self._check_position(position)
         left = max(self.size - operator.index(position), 0)
         return left if size is None or operator.index(size) < 0 else min(int(size), left)
+
+    def _foreseen(self, position: int, length: int) -> Optional[bytes]:
+        ahead = self._ahead
+        if ahead is None or length < LEAST_BYTES:
+            return None
+        self.region._handle  # Raises if it is closed.
+        return ahead.take(self.region, Extent(position, length), self._fetch)
+
+    def _fetch(self, position: int, length: int) -> bytes:
+        content = new_bytes(length)
+        self._fill(position, length, content)
+        return content
 
     def _fill(self, position: int, length: int, target: object) -> None:
         if length > 0:

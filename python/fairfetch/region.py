@@ -69,6 +69,12 @@ class Region:
             raise ValueError(f"region '{self.name}' is closed")
         return handle
 
+    def _is_frozen(self) -> bool:
+        """Whether it has been sealed, and is not still being loaded."""
+        info = RegionInfo()
+        lib.ff_describe(self._handle, ctypes.byref(info))
+        return self.kind == "sealed" and not info.writable
+
     def read(self, blocks: ArrayLike) -> NDArray[np.uint8]:
         """One block or an array of them, fetched together. Adds an axis of 4096 bytes."""
         numbers = _as_positions(blocks)

@@ -17,6 +17,8 @@ from harness import FAIRFETCH, SOURCE, output
 from regions import put
 
 import fairfetch
+from fairfetch import _read_ahead
+from fairfetch._kernels import parquet_chunks
 
 RANDOM = np.random.default_rng(1)
 ROWS = 200_000
@@ -106,6 +108,39 @@ def test_pyarrow(job: fairfetch.Job, files: Any) -> None:
         writer.write_table(SALES, 10_000)
     with files.open(put(job, content.getvalue())) as file:
         assert pyarrow.ipc.open_file(file).read_all().equals(SALES)
+
+
+@pytest.mark.parametrize("dictionary", [False, True])
+def test_column_chunks_are_found(dictionary: bool) -> None:
+    content = io.BytesIO()
+    nested = SALES.append_column("pair", [[{"a": [1.5], "b": "x"}] * ROWS])
+    pyarrow.parquet.write_table(nested, content, 10_000, use_dictionary=dictionary)
+    layout = pyarrow.parquet.read_metadata(content)
+    footer = content.getvalue()[-8 - layout.serialized_size:-8]
+    columns = [layout.row_group(group).column(at) for group in range(20) for at in range(5)]
+    chunks, row_groups = parquet_chunks(footer)
+    assert row_groups == 20 and chunks.tolist() == [
+        [each.dictionary_page_offset or each.data_page_offset, each.total_compressed_size]
+        for each in columns
+    ]
+    for place in RANDOM.integers(len(footer), size=2000):
+        assert len(parquet_chunks(footer[:place])[0]) == 0
+        parquet_chunks(footer[:place] + RANDOM.bytes(3) + footer[place + 3:])
+
+
+def test_row_groups_are_read_ahead(job: fairfetch.Job, monkeypatch: pytest.MonkeyPatch) -> None:
+    taken: list[object] = []
+    take = _read_ahead._Guess.take
+    monkeypatch.setattr(_read_ahead._Guess, "take", lambda one: taken.append(1) or take(one))
+    put(job, parquet(SALES), "sales.parquet")
+    files = fsspec.filesystem("fairfetch", job=job)
+    file = pyarrow.parquet.ParquetFile("sales.parquet", filesystem=files)
+    groups = [file.read_row_group(group, ["price"]) for group in range(7)]
+    assert pyarrow.concat_tables(groups).equals(SALES.select(["price"])) and len(taken) == 5
+    database = duckdb.connect(config={"threads": 1})
+    database.register_filesystem(files)
+    total = database.sql("select sum(price) from 'fairfetch://sales.parquet'").fetchall()
+    assert total == duckdb.from_arrow(SALES).sum("price").fetchall() and len(taken) == 10
 
 
 def test_duckdb_sees_each_version(job: fairfetch.Job, files: Any) -> None:

@@ -52,7 +52,8 @@ def test_calls_work_on_far_memory(case: str, tmp_path: Path) -> None:
 
 
 MEMORY_CASES = """drops direct_drops replacements direct_replacements moves direct_moves
-    changes_while_paging changes_at_eviction locks_at_eviction reservations robust_mutex own_stack""".split()
+    changes_while_paging changes_at_eviction locks_at_eviction reservations
+    robust_mutex own_stack""".split()
 
 
 @pytest.mark.parametrize(
