@@ -90,8 +90,8 @@ void Host::send(LinkId link, Lane lane, const Message& message) {
   Nanos& call_at = found->second.call_at[index_of(lane)];
   const bool needs_call = call_at < now_;
   if (processors_) {
-    if (needs_call) call_at = std::max(now_, processors_->free_at(lane));
-    departure = std::max(departure, processors_->send(lane, bytes, needs_call, now_));
+    if (needs_call) call_at = std::max(now_, processors_->free_at(working_));
+    departure = std::max(departure, processors_->send(working_, bytes, needs_call, now_));
   }
   Packet packet = address_packet(link, found->second, departure);
   packet.needs_call = needs_call;
@@ -214,8 +214,9 @@ void Host::step() {
   }
   if (occupant_ != nullptr && occupant_->next_due() <= now_) occupant_->advance(now_);
   for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
-    if (thread_due(lane) <= now_) run_threads(lane);
+    if (thread_due(lane) <= now_) run_threads(working_ = lane);
   }
+  working_ = Lane::kDemand;
 }
 
 void Host::run_threads(Lane lane) {

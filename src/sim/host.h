@@ -115,6 +115,7 @@ class Host final : public Network {
   Random random_;
   std::optional<WireEmulator> wire_;
   std::optional<Processors> processors_;
+  Lane working_ = Lane::kDemand;  // A thread sends what its own work gave, on either lane.
   Machine* machine_ = nullptr;
   Occupant* occupant_ = nullptr;
   bool paused_ = false;
