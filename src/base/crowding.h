@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/types.h"
 
@@ -17,6 +18,7 @@ class Crowding {
     if (end - start < kLeastLossNs || !was_preempted()) return;
     lost_ns_ = std::max<Nanos>(lost_ns_ - (start - last_loss_) / kBearablePart, 0) + end - start;
     last_loss_ = end;
+    has_rival_ = lost_ns_ > end - start;
     if (lost_ns_ < kBearableNs || is_crowded(end)) return;
     lost_ns_ = 0;
     // Each try costs what it bears, so it tries ever less often while nothing changes.
@@ -24,14 +26,18 @@ class Crowding {
     retry_ns_ = still ? std::min(2 * retry_ns_, kLastRetryNs) : kFirstRetryNs;
     crowded_until_ = end + retry_ns_;
   }
+  // Whether it has lost its core again before the last loss was forgotten. Another core is then no
+  // worse a bet. True once for each such loss.
+  bool take_rival() { return std::exchange(has_rival_, false); }
   // Whether it should sleep instead of polling.
   [[nodiscard]] bool is_crowded(Nanos now) const { return now < crowded_until_; }
 
  private:
   static constexpr Nanos kLeastLossNs = 500 * kMicrosecond;
-  // It bears the loss of this part of its time, and of this much at once.
+  // It bears the loss of this part of its time, and of this much at once: enough to try a few
+  // cores.
   static constexpr Nanos kBearablePart = 10;
-  static constexpr Nanos kBearableNs = 8 * kMillisecond;
+  static constexpr Nanos kBearableNs = 16 * kMillisecond;
   static constexpr Nanos kFirstRetryNs = 500 * kMillisecond;
   static constexpr Nanos kLastRetryNs = 4 * kSecond;
 
@@ -47,6 +53,7 @@ class Crowding {
   Nanos crowded_until_ = 0;
   Nanos retry_ns_ = kFirstRetryNs;
   long preemptions_ = 0;
+  bool has_rival_ = false;
 };
 
 }  // namespace ff

@@ -16,12 +16,18 @@ bool bind_name(const FileDescriptor& holder, int core) {
 
 }  // namespace
 
-// The search starts where the kernel has put the thread, which is the likeliest core to be idle.
-void OwnCore::claim() {
+void OwnCore::move_on() {
+  if (!is_held()) return;
+  const int next = claimed_core + 1;
+  release();
+  claim(next);
+}
+
+void OwnCore::claim(int first) {
   FileDescriptor holder(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (sched_getaffinity(0, sizeof allowed_, &allowed_) != 0) return;
-  for (int step = 0, first = std::max(sched_getcpu(), 0); step < CPU_SETSIZE; ++step) {
-    const int core = (first + step) % CPU_SETSIZE;
+  for (int step = 0; step < CPU_SETSIZE; ++step) {
+    const int core = (std::max(first, 0) + step) % CPU_SETSIZE;
     if (!CPU_ISSET(core, &allowed_) || !bind_name(holder, core)) continue;
     only_ = {};
     CPU_SET(core, &only_);

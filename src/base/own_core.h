@@ -26,12 +26,15 @@ class OwnCore {
 
   // Claims a core or gives it up. Cheap if nothing changes. With none free, the thread still roams.
   void want(bool wanted) {
-    if (std::exchange(is_wanted_, wanted) != wanted) wanted ? claim() : release();
+    if (std::exchange(is_wanted_, wanted) != wanted) wanted ? claim(sched_getcpu()) : release();
   }
+  // Exchanges the core that it holds for the next that is free, if there is one. Programs claim no
+  // cores, and the kernel may leave one beside this thread for good. See journal/leaving-a-core.md.
+  void move_on();
   [[nodiscard]] bool is_held() const { return claim_.get() >= 0; }
 
  private:
-  void claim();
+  void claim(int first);
   void release();
 
   bool is_wanted_ = false;

@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
 #include <thread>
 
+#include "base/crowding.h"
 #include "base/parallel.h"
 
 namespace ff {
@@ -23,6 +25,68 @@ TEST(OwnCore, IsNotGivenToASecondThreadUntilItIsReleased) {
       .join();
   first.want(false);
   EXPECT_EQ(usable_cores(), cores);
+}
+
+// Claims are names in a network namespace, so with its own the test meets no other program's.
+TEST(OwnCore, MovesOnToACoreThatIsNotClaimed) {
+  std::jthread([] {
+    const std::size_t cores = usable_cores();
+    if (cores < 2 || unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "it needs two cores, and root";
+    OwnCore core;
+    core.move_on();
+    EXPECT_FALSE(core.is_held());
+    core.want(true);
+    std::set<int> visited;
+    for (std::size_t move = 0; move < cores; ++move) {
+      core.move_on();
+      EXPECT_EQ(sched_getcpu(), claimed_core);
+      visited.insert(claimed_core);
+    }
+    EXPECT_EQ(visited.size(), cores);
+    core.want(false);
+    EXPECT_EQ(usable_cores(), cores);
+  }).join();
+}
+
+// Gives this thread's core to another, until the kernel has counted that.
+void be_preempted() {
+  const auto preemptions = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_nivcsw;
+  };
+  const std::jthread rival([](const std::stop_token& stop) {
+    while (!stop.stop_requested()) std::this_thread::yield();
+  });
+  for (const long before = preemptions(); preemptions() == before;) std::this_thread::yield();
+}
+
+TEST(Crowding, TriesOtherCoresBeforeItStopsPolling) {
+  std::jthread([] {
+    cpu_set_t one{};
+    CPU_SET(sched_getcpu(), &one);
+    ASSERT_EQ(sched_setaffinity(0, sizeof one, &one), 0);
+    Crowding crowding;
+    Nanos now = kSecond;
+    const auto lose_a_slice = [&] {
+      be_preempted();
+      const Nanos start = std::exchange(now, now + 3 * kMillisecond);
+      crowding.note_step(start, now);
+    };
+    for (int visitor = 0; visitor < 10; ++visitor) {
+      now += kSecond;
+      lose_a_slice();
+      EXPECT_FALSE(crowding.take_rival());
+    }
+    for (int move = 0; move < 4; ++move) {
+      lose_a_slice();
+      EXPECT_TRUE(crowding.take_rival());
+      EXPECT_FALSE(crowding.take_rival());
+      EXPECT_FALSE(crowding.is_crowded(now));
+    }
+    lose_a_slice();
+    EXPECT_TRUE(crowding.is_crowded(now));
+  }).join();
 }
 
 }  // namespace

@@ -132,6 +132,7 @@ void Worker::run() {
     if (expects_work_ && expects_work_.exchange(false)) window_.note_work(now);
     const bool is_crowded = crowding_.is_crowded(now);
     core.want(window_.needs_core(now) && (!is_crowded || stands_ground_));
+    if (crowding_.take_rival()) core.move_on();
     precedence.want(is_crowded && stands_ground_);
     spin_limit_ns = core.is_held() && !is_crowded ? kOwnCoreSpinNs : kSharedCoreSpinNs;
     for (WorkSource* source : sources_) {
