@@ -1,7 +1,7 @@
 /*
  * One block, its primary, one caching agent and a program that reads the agent's cache, message by
- * message and within one epoch. Other nodes write the block twice, and the second write may be applied
- * before the first is acknowledged.
+ * message and within one epoch. The block is written twice, and the second write may be applied
+ * before the first is acknowledged. The writers are other nodes, or this agent, with receipts.
  *
  * The program reads the block, or one piece of it. Its other pieces are fetched apart, and share only
  * the server's note of the sharer and the invalidations.
@@ -16,15 +16,17 @@
 #define LEASES 2
 #define EMPTY 255
 
-mtype = { Read, Renew, Invalidated, Data, Grant, Invalidate };
+mtype = { Read, Renew, Invalidated, Data, Grant, Invalidate, Receipt };
 chan to_server = [2] of { mtype, byte };
-chan demand_lane = [2] of { mtype, byte };
+chan demand_lane = [3] of { mtype, byte };
 chan bulk_lane = [1] of { mtype, byte };
 
 byte stored, acknowledged;              /* Writes are numbered, and the number is the value. */
-byte unconfirmed;                       /* The write that waits for the agent, or 0. */
+byte settled;                           /* As far as the server knows. */
+bool unconfirmed[WRITES + 1];           /* By write: it waits for the agent, */
+byte awaited[WRITES + 1];               /* or for the end of this lease. */
 bool sharer, server_link = true;
-byte granted, awaited, server_expired;  /* Lease numbers. */
+byte granted, server_expired;           /* Lease numbers. */
 
 byte slot = EMPTY, slot_changes;
 bool fetching, voided;
@@ -33,18 +35,29 @@ bool wants_other;                       /* The fetch is of another piece. */
 byte dropped = EMPTY;                   /* A block's pieces are all valid, or none is. */
 #endif
 byte asked, held, agent_expired;        /* Lease numbers. */
+byte receipted;                         /* Its write that waits for the backup's receipt, or 0. */
+bool is_cacheable;
 bool reconnected;
 
 inline drop() { if :: slot != EMPTY -> slot = EMPTY; slot_changes = 1 :: else fi }
+inline acknowledge(write) { acknowledged = (write > acknowledged -> write : acknowledged) }
+inline settle(write) { settled = write; acknowledge(settled) }
+inline release(write) { unconfirmed[write] = false; awaited[write] = 0 }
+inline apply() {
+  stored++;
+  if :: sharer -> unconfirmed[stored] = true; awaited[stored] = granted :: else fi;
+  if :: sharer && server_link -> demand_lane ! Invalidate, stored :: else fi;
+  sharer = false
+}
 inline drain(lane) { do :: lane ? _, _ :: empty(lane) -> break od }
 
 active proctype server() {
   byte lease;
 end:
   do
-  :: d_step { server_link && stored == acknowledged && to_server ? [Read, _] && nfull(bulk_lane) ->
+  :: d_step { server_link && stored == settled && to_server ? [Read, _] && nfull(bulk_lane) ->
        to_server ? _, _; sharer = true; bulk_lane ! Data, stored }
-  :: d_step { server_link && stored == acknowledged && to_server ? [Read, _] && nfull(demand_lane) ->
+  :: d_step { server_link && stored == settled && to_server ? [Read, _] && nfull(demand_lane) ->
        to_server ? _, _; sharer = true; demand_lane ! Data, stored }
 #ifdef WITHOUT_GRANTS_IN_ORDER
   :: d_step { server_link && to_server ? [Renew, _] && nfull(bulk_lane) ->
@@ -53,21 +66,26 @@ end:
   :: d_step { server_link && to_server ? [Renew, _] && nfull(demand_lane) ->
        to_server ? _, granted; demand_lane ! Grant, granted }
   :: d_step { server_link && to_server ? [Invalidated, _] ->
-       to_server ? _, lease; if :: lease == unconfirmed -> unconfirmed = 0 :: else fi; lease = 0 }
-  :: d_step { stored < WRITES && nfull(demand_lane) ->
-       stored++;
-       if :: sharer -> unconfirmed = stored; awaited = granted :: else fi;
-       if :: sharer && server_link -> demand_lane ! Invalidate, stored :: else fi;
-       sharer = false }
-#if defined(WITHOUT_WAITING_FOR_SHARERS)
-  :: d_step { stored > acknowledged -> acknowledged++ }
-#elif defined(WITHOUT_LEASE_OUTLIVING_LINK)
-  :: d_step { stored > acknowledged && !server_link -> acknowledged++ }
-#elif defined(WITHOUT_WAITING_FOR_EARLIER_WRITES)
-  :: d_step { stored > acknowledged && unconfirmed != stored -> acknowledged = stored }
+       to_server ? _, lease; release(lease); lease = 0 }
+  :: d_step { stored < WRITES && nfull(demand_lane) -> apply() }
+  :: d_step { stored < WRITES && stored == settled && server_link && len(demand_lane) < 2 &&
+              nfull(bulk_lane) ->
+       apply(); sharer = true;
+#ifdef WITHOUT_RECEIPT_BEHIND_INVALIDATION
+       bulk_lane ! Receipt, stored }
+#else
+       demand_lane ! Receipt, stored }
 #endif
-  :: d_step { unconfirmed && server_expired >= awaited -> unconfirmed = 0; awaited = 0 }
-  :: d_step { stored > acknowledged && unconfirmed != acknowledged + 1 -> acknowledged++ }
+#if defined(WITHOUT_WAITING_FOR_SHARERS)
+  :: d_step { stored > settled -> settle(settled + 1) }
+#elif defined(WITHOUT_LEASE_OUTLIVING_LINK)
+  :: d_step { stored > settled && !server_link -> settle(settled + 1) }
+#elif defined(WITHOUT_WAITING_FOR_EARLIER_WRITES)
+  :: d_step { stored > settled && !unconfirmed[stored] -> settle(stored) }
+#endif
+  :: d_step { unconfirmed[1] && server_expired >= awaited[1] -> release(1) }
+  :: d_step { unconfirmed[2] && server_expired >= awaited[2] -> release(2) }
+  :: d_step { stored > settled && !unconfirmed[settled + 1] -> settle(settled + 1) }
 #ifdef WITHOUT_COUNTING_FROM_REQUEST
   :: d_step { server_expired < granted && (held != server_expired + 1) -> server_expired++ }
 #endif
@@ -89,7 +107,11 @@ inline receive(lane) {
        :: else
        fi;
        fetching = false; voided = false; wants_other = false
+  :: kind == Receipt -> receipted = value; is_cacheable = true
   :: kind == Invalidate ->
+#ifndef WITHOUT_WATCHING_FOR_SECOND_RECEIPT
+       is_cacheable = false;
+#endif
 #ifdef WITHOUT_STAMP_FOR_EACH_PIECE
        dropped = slot;
 #endif
@@ -112,15 +134,19 @@ end:
   :: d_step { asked < LEASES && nfull(to_server) -> asked++; to_server ! Renew, asked }
   :: d_step { nempty(demand_lane) && nfull(to_server) -> receive(demand_lane) }
   :: d_step { nempty(bulk_lane) -> receive(bulk_lane) }
+  :: d_step { receipted ->
+       acknowledge(receipted);
+       if :: is_cacheable && slot == EMPTY && !fetching -> slot = receipted :: else fi;
+       receipted = 0; is_cacheable = false }
   :: d_step { agent_expired < asked -> agent_expired++ }
   :: d_step { !server_link ->  /* The agent learns that the link closed, and makes a new one. */
        drain(to_server); drain(demand_lane); drain(bulk_lane);
 #ifndef WITHOUT_DROPPING_ON_CLOSE
        drop();
 #endif
-       held = 0; fetching = false; voided = false; wants_other = false;
+       held = 0; receipted = 0; is_cacheable = false; fetching = false; voided = false; wants_other = false;
        server_link = true; reconnected = true;
-       sharer = false; unconfirmed = 0 }  /* The real server is slower to forget. */
+       sharer = false; release(1); release(2) }  /* The real server is slower to forget. */
   od
 }
 

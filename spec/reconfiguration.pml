@@ -17,6 +17,7 @@
  *   CACHING  1: the slow agent  RESUMES  restarts with cleanly saved data
  *   PATCHES  0: write w, counted from 0, replaces the block with the value w + 1
  *            1: it adds BIT(w) to the block, so the value tells which writes it contains
+ *   RECEIPTS 1: a write may end on its two copies' receipts
  */
 #define NONE 3      /* No server. */
 #define EMPTY 4     /* No value. */
@@ -46,6 +47,10 @@ bit orphaned;          /* One that granted the lease has restarted since. */
 
 /* For each write, the epoch of its last try and the reset that it began under. */
 byte sent_epoch[WRITES], sent_reset[WRITES], acknowledged;
+
+/* The last write that a primary gave a receipt for. Its patch may reach the backup at any time. */
+typedef Receipt { bit write; unsigned backup : 2; byte base; byte made };
+Receipt receipt;
 
 #if PATCHES
 /* Linearizability: a read contains each write that has been acknowledged or read. */
@@ -189,19 +194,44 @@ inline stamp(s) { copy[s].version = seen[s].epoch * 4 + SEQUENCE(s); copy[s].dou
 inline acknowledge(w) { acknowledged = acknowledged | BIT(w); finish(w) }
 inline invalidate(s) { if :: lease_epoch == seen[s].epoch -> cached = EMPTY :: else fi }
 
+#define APPLIES(s, w) (SERVES(s) && sent_epoch[w] == seen[s].epoch && IS_NEW(s, w) && \
+                       SEQUENCE(s) < 3 && PATCHABLE(s))
+#define REPLICATING(s) (copy[s].made[0] || copy[s].made[WRITES - 1])
+inline apply(s, w) {
+  copy[s].base[w] = copy[s].version; change(s, w); copy[s].version++; stamp(s);
+  copy[s].made[w] = copy[s].version; copy[s].records = copy[s].records | BIT(w)
+}
+
+#ifdef WITHOUT_EPOCH_CHECK_FOR_RECEIPT
+#define IS_CURRENT true
+#else
+#define IS_CURRENT AT(receipt.backup, receipt.made / 4)
+#endif
+#define GIVES_RECEIPT (receipt.made && copy[receipt.backup].version == receipt.base && IS_CURRENT)
+/* The primary may have moved on or crashed since. It does not hear of this. */
+inline end_by_receipts() {
+  from = receipt.backup; i = receipt.write;
+#ifndef WITHOUT_BACKUP_RECEIPT
+  change(from, i); copy[from].version = receipt.made; copy[from].doubtful = 0;
+  copy[from].records = copy[from].records | BIT(i);
+#endif
+  acknowledge(i);
+  receipt.write = 0; receipt.backup = 0; receipt.base = 0; receipt.made = 0
+}
+
 /*
- * An agent sends write w to s; s applies it, on top of unfinished ones too; s acknowledges it once
- * the block is settled; s recognises it as a retry.
+ * An agent sends write w to s; s applies it, on top of unfinished ones too, and may give a receipt;
+ * s acknowledges it once the block is settled; s recognises it as a retry.
  */
 #define WRITE_STEPS(s, w) \
   :: d_step { LEADS(s) && sent_epoch[w] < seen[s].epoch && RETRIABLE(s, w) && \
               !(acknowledged & BIT(w)) && (w == 0 || sent_epoch[0]) -> \
        if :: !sent_epoch[w] -> begin(w) :: else fi; \
        sent_epoch[w] = seen[s].epoch; sent_reset[w] = seen[s].reset } \
-  :: d_step { SERVES(s) && sent_epoch[w] == seen[s].epoch && IS_NEW(s, w) && SEQUENCE(s) < 3 && \
-              PATCHABLE(s) -> \
-       copy[s].base[w] = copy[s].version; change(s, w); copy[s].version++; stamp(s); \
-       copy[s].made[w] = copy[s].version; copy[s].records = copy[s].records | BIT(w) } \
+  :: d_step { APPLIES(s, w) -> apply(s, w) } \
+  :: d_step { RECEIPTS && APPLIES(s, w) && BACKUP(s) != NONE && !REPLICATING(s) -> \
+       apply(s, w); invalidate(s); receipt.write = w; receipt.backup = BACKUP(s); \
+       receipt.base = copy[s].base[w]; receipt.made = copy[s].version } \
   :: d_step { SERVES(s) && sent_epoch[w] == seen[s].epoch && APPLIED(s, w) && SETTLED(s) && \
               CURRENT(s) && !(acknowledged & BIT(w)) -> acknowledge(w) } \
   :: d_step { SERVES(s) && sent_epoch[w] == seen[s].epoch && APPLIED(s, w) && !CURRENT(s) -> \
@@ -336,6 +366,7 @@ active proctype cluster() {
   :: d_step { MAY_CHANGE && map.filling && map.bases && !map.merging && MAY_MERGE ->
        map.merging = 1; map.epoch++ }
   :: d_step { MAY_CHANGE && map.merging && !map.primary_gone -> map.merging = 0; map.epoch++ }
+  :: d_step { GIVES_RECEIPT -> end_by_receipts() }
   :: d_step { cached != EMPTY -> observe(cached) }
   :: d_step { lease_epoch -> lease_epoch = 0; lessors = 0; cached = EMPTY; orphaned = 0 }
   od

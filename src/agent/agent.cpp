@@ -22,6 +22,7 @@ void Agent::on_message(LinkId link, Lane lane, const Message& message, Nanos now
                    node_.maps.notice(link, answer.map_epoch, now);
                    writes_.on_written(link, answer, now);
                  },
+                 [&](const Receipt& receipt) { writes_.on_receipt(link, receipt, now); },
                  [&](const WriteRefused& refusal) {
                    node_.maps.notice(link, refusal.map_epoch, now);
                    writes_.on_refused(refusal);

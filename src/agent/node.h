@@ -41,6 +41,7 @@ struct AgentCounters {
   std::uint64_t invalidations = 0;
   std::uint64_t voided_prefetches = 0;
   std::uint64_t write_retries = 0;
+  std::uint64_t writes_by_receipts = 0;
   std::uint64_t rerouted_reads = 0;
   std::uint64_t shortcuts = 0;
   std::uint64_t relays_given_up = 0;  // Reads that went to a copy after all.
@@ -55,10 +56,10 @@ struct AgentCounters {
         skips[tenant].*count += more.*count;
       }
     }
-    for (const auto count :
-         {&AgentCounters::invalidations, &AgentCounters::voided_prefetches,
-          &AgentCounters::write_retries, &AgentCounters::rerouted_reads, &AgentCounters::shortcuts,
-          &AgentCounters::relays_given_up, &AgentCounters::corrupt_blocks}) {
+    for (const auto count : {&AgentCounters::invalidations, &AgentCounters::voided_prefetches,
+                             &AgentCounters::write_retries, &AgentCounters::writes_by_receipts,
+                             &AgentCounters::rerouted_reads, &AgentCounters::shortcuts,
+                             &AgentCounters::relays_given_up, &AgentCounters::corrupt_blocks}) {
       this->*count += other.*count;
     }
   }
@@ -69,7 +70,7 @@ struct Node {
       : options(std::move(agent_options)),
         network(agent_network),
         maps(network, options.controllers, options.timing.retry_ns),
-        servers(network, maps, leases, options.timing),
+        servers(options.id, network, maps, leases, options.timing),
         admission(options.admission ? options.admission
                                     : make_admission(options.link, options.seed)) {}
 

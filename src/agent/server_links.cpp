@@ -22,9 +22,10 @@ bool is_holding_requests(const ServerLinks::Server& server, Nanos now) {
 
 }  // namespace
 
-ServerLinks::ServerLinks(Network& network, MapFollower& maps, LeaseTable& leases,
+ServerLinks::ServerLinks(NodeId node, Network& network, MapFollower& maps, LeaseTable& leases,
                          const Timing& timing)
-    : network_(network),
+    : node_(node),
+      network_(network),
       maps_(maps),
       leases_(leases),
       timing_(timing),
@@ -73,7 +74,7 @@ void ServerLinks::renew(ServerId server, Nanos now) {
   if (wants_leases_) watch_.asked(server, now);
   const LinkId to = link(server, now);
   if (to == kNoLink) return;
-  network_.send(to, Lane::kDemand, Renew{static_cast<std::uint64_t>(now), maps_.epoch()});
+  network_.send(to, Lane::kDemand, Renew{static_cast<std::uint64_t>(now), maps_.epoch(), node_});
 }
 
 bool ServerLinks::on_grant(ServerId server, const Grant& grant, Nanos now) {

@@ -32,7 +32,8 @@ class ServerLinks {
     }
   };
 
-  ServerLinks(Network& network, MapFollower& maps, LeaseTable& leases, const Timing& timing);
+  ServerLinks(NodeId node, Network& network, MapFollower& maps, LeaseTable& leases,
+              const Timing& timing);
 
   Server& operator[](ServerId server) { return servers_[server]; }
   // Connects if need be. kNoLink while it waits to try again.
@@ -75,6 +76,7 @@ class ServerLinks {
   void visit(std::size_t count, Nanos now);
   void report_usage(Server& server, Nanos now);
 
+  NodeId node_;
   Network& network_;
   const MapFollower& maps_;
   LeaseTable& leases_;

@@ -47,7 +47,10 @@ void Writes::start(Pending write, Bytes patches, Nanos now) {
   if (free_slots_.empty()) free_slots_.push_back(pending_.size());
   write.id = {++last_id_, free_slots_.back(), node_.options.id};
   free_slots_.pop_back();
-  ++write.job->load.writes;
+  // Receipts cost each copy a send, which pays only if the tenant waits for this block alone.
+  PatchReader reader(patches);
+  write.wants_receipts = ++write.job->load.writes == 1 && write.lane == Lane::kDemand &&
+                         reader.next() && !reader.next();
   ++write.job->region_of(write.operation.key)->writes_pending;
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
   const auto entry = pending_.emplace_hint(pending_.end(), last_id_, std::move(write));
@@ -55,7 +58,7 @@ void Writes::start(Pending write, Bytes patches, Nanos now) {
   started.status = route(started, patches, false, now);
   if (started.parts.empty()) {
     finish(entry);
-  } else if (started.wants_cache && started.lane == Lane::kBulk) {
+  } else if (started.wants_cache && (started.lane == Lane::kBulk || started.wants_receipts)) {
     for (const auto& [server, block] : routed_) {
       started.watched.push_back(block.head.block);
       ++watches_[{started.operation.key.region, block.head.block}].writes;
@@ -119,6 +122,7 @@ void Writes::send(Pending& write, Part& part, ServerId server) {
                            .op = write.op,
                            .is_retry = part.is_retry,
                            .wants_cache = write.wants_cache && !part.is_retry,
+                           .wants_receipts = write.wants_receipts && !part.is_retry,
                            .patches = Payload{part.patches}});
 }
 
@@ -187,6 +191,25 @@ void Writes::on_written(LinkId link, const Written& answer, Nanos now) {
   }
   if (!again.patches.empty()) write.parts.push_back(std::move(again));
   if (write.parts.empty()) finish(found);
+}
+
+void Writes::on_receipt(LinkId link, const Receipt& receipt, Nanos now) {
+  const auto found = pending_.find(receipt.id);
+  if (found == pending_.end()) return;
+  auto& parts = found->second.parts;
+  auto* part = std::ranges::find(parts, receipt.part, &Part::number);
+  if (part == parts.end() || part->sent_on == kNoLink) return;
+  if (!receipt.is_from_primary) part->backup_has_it = true;
+  if (receipt.is_from_primary && link == part->sent_on)
+    part->primary_invalidations = receipt.invalidations;
+  if (!part->backup_has_it || !part->primary_invalidations) return;
+  ++node_.counters.writes_by_receipts;
+  on_written(part->sent_on,
+             {.id = receipt.id,
+              .part = receipt.part,
+              .cacheable = {PatchReader(part->patches).next()->head.block},
+              .invalidations = *part->primary_invalidations},
+             now);
 }
 
 void Writes::cache_blocks(const Pending& write, const Part& part, const Written& answer,

@@ -17,6 +17,7 @@ class Writes {
   void start_patches(Job& job, const Operation& operation, PatchOp op, Bytes patches, Nanos now);
 
   void on_written(LinkId link, const Written& answer, Nanos now);
+  void on_receipt(LinkId link, const Receipt& receipt, Nanos now);
   void invalidate(BlockKey key, std::uint64_t sequence);
   void on_refused(const WriteRefused& refusal);
   void on_closed(LinkId link);
@@ -34,6 +35,9 @@ class Writes {
     std::uint32_t number = 0;  // Of the message that they were last sent in.
     LinkId sent_on = kNoLink;  // kNoLink if they must be sent.
     bool is_retry = false;     // An earlier message may have been applied.
+    // Of that message's receipts.
+    bool backup_has_it = false;
+    std::optional<std::uint64_t> primary_invalidations;
 
     [[nodiscard]] bool may_take_effect() const { return is_retry || sent_on != kNoLink; }
     void take_back() { is_retry = std::exchange(sent_on, kNoLink) != kNoLink || is_retry; }
@@ -45,6 +49,7 @@ class Writes {
     PatchOp op = PatchOp::kSet;
     Lane lane = Lane::kDemand;
     bool wants_cache = false;
+    bool wants_receipts = false;
     bool has_effect = false;   // Some block has been acknowledged.
     ff_status status = FF_OK;  // Of the blocks that have failed.
     std::uint32_t last_part = 0;
@@ -73,7 +78,8 @@ class Writes {
   Node& node_;
   Caches& caches_;
   Table pending_;  // By id.
-  // Blocks that writes on the bulk lane want cached. An invalidation can overtake the answer.
+  // Blocks that writes want cached, if an invalidation can overtake the answer: that is on the bulk
+  // lane, or a backup's receipt.
   absl::flat_hash_map<BlockKey, Watch> watches_;
   std::uint64_t last_id_;
   std::vector<std::uint32_t> free_slots_;

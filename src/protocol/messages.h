@@ -96,6 +96,7 @@ struct Write {
   PatchOp op = PatchOp::kSet;
   bool is_retry = false;     // An earlier part with these blocks may have been applied.
   bool wants_cache = false;  // It sets whole blocks, which the agent would keep.
+  bool wants_receipts = false;
   Payload patches;
 };
 
@@ -103,6 +104,7 @@ struct Write {
 struct Renew {
   std::uint64_t id = 0;
   Epoch map_epoch = 0;
+  NodeId node = 0;  // As in its WriteIds.
 };
 
 // Confirms every invalidation on this link up to this one.
@@ -186,6 +188,16 @@ struct Written {
   std::uint64_t invalidations = 0;  // The sequence of the last Invalidate before this answer.
 };
 
+// Demand lane: one copy has applied a Write of one block. Both copies' receipts together stand for
+// the Written that follows, one hop sooner. The primary gives one only if no other agent is a
+// sharer and no earlier write is unfinished. With `wants_cache`, it has noted this one as a sharer.
+struct Receipt {
+  std::uint64_t id = 0;
+  std::uint32_t part = 0;
+  bool is_from_primary = false;
+  std::uint64_t invalidations = 0;  // As in Written.
+};
+
 // None of it was applied.
 struct WriteRefused {
   std::uint64_t id = 0;
@@ -217,7 +229,8 @@ struct ReplicatePatches {
   Epoch writer_map_epoch = 0;
   RegionId region = 0;
   PatchOp op = PatchOp::kSet;
-  std::vector<Version> bases;  // For each block, the version that they were applied to.
+  std::uint32_t receipt_part = 0;  // Nonzero: the writer is owed a Receipt for this part.
+  std::vector<Version> bases;      // For each block, the version that they were applied to.
   Payload patches;
 };
 
@@ -343,6 +356,6 @@ using Message =
     std::variant<Read, Write, Renew, Invalidated, Usage, Data, ReadRefused, Written, WriteRefused,
                  Grant, Invalidate, Replicate, Replicated, Pull, Fill, Pulled, MapQuery, MapUpdate,
                  Heartbeat, Ping, Complaint, Echo, RoomNotice, ReadPieces, PromotePieces, PieceData,
-                 PiecesRefused, ReplicatePatches>;
+                 PiecesRefused, ReplicatePatches, Receipt>;
 
 }  // namespace ff

@@ -36,6 +36,10 @@ void Backup::on_patches(LinkId link, Lane lane, const ReplicatePatches& message,
         ++place;
       });
   while (place < message.bases.size()) missed.push_back(place++);
+  if (message.receipt_part != 0 && missed.empty()) {
+    replica_.network.send(replica_.sessions.link_of(message.write.node), Lane::kDemand,
+                          Receipt{message.write.id, message.receipt_part});
+  }
   answer(link, lane, message.id, std::move(missed));
 }
 

@@ -77,6 +77,14 @@ void Commits::add_unchanged(Block& block, const BlockHead& head) {
   queue_whole(outlet_to(backup).shipment, commits_[making_].entries.size() - 1);
 }
 
+Block* Commits::lone_block() const {
+  const Commit& commit = commits_[making_];
+  const bool is_patched = backups_.size() == 1 && !outlets_[backups_.front()].bases.empty();
+  const bool is_first = commit.waits == 2;  // For the launch and the backup.
+  return commit.entries.size() == 1 && is_patched && is_first ? commit.entries.front().block
+                                                              : nullptr;
+}
+
 void Commits::launch(const Write& write, Lane lane, Nanos now) {
   for (const ServerId backup : backups_) {
     Outlet& outlet = outlets_[backup];
@@ -86,7 +94,8 @@ void Commits::launch(const Write& write, Lane lane, Nanos now) {
       replica_.network.send(
           link, lane,
           ReplicatePatches{dispatch(std::move(shipment), link), write.write, write.map_epoch,
-                           write.region, write.op, outlet.bases, Payload{outlet.patches}});
+                           write.region, write.op, write.wants_receipts ? write.part : 0,
+                           outlet.bases, Payload{outlet.patches}});
       outlet.bases.clear();
       outlet.patches.clear();
     }

@@ -41,6 +41,9 @@ class Commits {
   void add_patched(Block& block, const BlockPatches& patches, Version base);
   // One that must be settled as it stands.
   void add_unchanged(Block& block, const BlockHead& head);
+  // The commit's block, if it has one only, was patched, and waits for no earlier commit. Else
+  // null.
+  [[nodiscard]] Block* lone_block() const;
   // `write` is the one that the patches came from.
   void launch(const Write& write, Lane lane, Nanos now);
 

@@ -25,9 +25,9 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
     replica_.network.send(link, Lane::kDemand,
                           WriteRefused{write.write.id, write.part, replica_.maps.epoch(), reason});
   };
-  if (write.patches.size() > kMaxWriteBytes || count_blocks(write.patches) == 0) {
-    return turn_away(Reason::kCorrupt);
-  }
+  const std::size_t blocks =
+      write.patches.size() > kMaxWriteBytes ? 0 : count_blocks(write.patches);
+  if (blocks == 0 || (blocks > 1 && write.wants_receipts)) return turn_away(Reason::kCorrupt);
   // It is charged for what the backups will be sent.
   const std::size_t bytes =
       unshortened_bytes(write.patches, replica_.options.block_bytes_of(write.region));
@@ -82,7 +82,7 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
     commits_.begin(write.region, task);
     // Patches keep to one lane, since one that overtook another would miss its base.
     const bool is_whole = apply_blocks(task, staged, now);
-    return commits_.launch(write, is_whole ? staged.lane : Lane::kDemand, now);
+    return launch(staged, is_whole ? staged.lane : Lane::kDemand, now);
   }
   for (PatchReader reader(staged.left); const auto patches = reader.next();) {
     staged.answer.refusals.push_back(
@@ -90,6 +90,22 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
   }
   set_left(staged, {});
   answer_if_done(task);
+}
+
+// The writer need not confirm its own invalidation first, since that is ahead of the receipt on one
+// lane. The commit goes on as any other, so the block is read by nobody else until it has ended.
+void PrimaryWrites::launch(Staged& staged, Lane lane, Nanos now) {
+  Write& write = staged.write;
+  Sessions& sessions = replica_.sessions;
+  const SessionSlot* writer = write.wants_receipts ? sessions.find(staged.link) : nullptr;
+  Block* block = writer != nullptr ? commits_.lone_block() : nullptr;
+  write.wants_receipts = block != nullptr && !sessions.would_wait_for_others(*writer, now);
+  commits_.launch(write, lane, now);
+  if (!write.wants_receipts) return;
+  if (write.wants_cache) block->sharers.add(*writer);
+  replica_.network.send(
+      staged.link, Lane::kDemand,
+      Receipt{write.write.id, write.part, true, sessions.last_invalidation(*writer)});
 }
 
 // Whole blocks take so long to replicate that a read should find only one of them ahead of it.

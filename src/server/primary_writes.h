@@ -56,6 +56,7 @@ class PrimaryWrites {
   [[nodiscard]] bool must_wait(const Block& block, const BlockPatches& patches,
                                const Write& write) const;
   void apply(std::uint64_t task, Nanos now);
+  void launch(Staged& staged, Lane lane, Nanos now);
   // True if they were all replaced whole.
   bool apply_blocks(std::uint64_t task, Staged& staged, Nanos now);
   // Empty unless it is refused.

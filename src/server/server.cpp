@@ -186,7 +186,7 @@ void Server::on_renew(LinkId link, const Renew& renew, Nanos now) {
   const Epoch epoch = replica_.maps.epoch();
   const bool granted = replica_.is_member() && renew.map_epoch >= epoch;
   const Nanos lease_ns = granted ? replica_.options.timing.lease_ns : 0;
-  replica_.sessions.renew(link, renew.map_epoch, lease_ns, now);
+  replica_.sessions.renew(link, renew, lease_ns, now);
   replica_.sessions.raise_fence(epoch, now);
   replica_.network.send(link, Lane::kDemand,
                         Grant{renew.id, replica_.options.entry.incarnation, lease_ns, epoch});

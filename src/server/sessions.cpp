@@ -29,11 +29,17 @@ void Sessions::on_closed(LinkId link) {
   if (const auto closed = slots_.extract(link)) sessions_[closed.mapped()].link = kNoLink;
 }
 
-void Sessions::renew(LinkId link, Epoch agent_epoch, Nanos lease_ns, Nanos now) {
+void Sessions::renew(LinkId link, const Renew& request, Nanos lease_ns, Nanos now) {
   Session& session = sessions_[open(link, now)];
-  session.map_epoch = agent_epoch;
+  session.map_epoch = request.map_epoch;
+  links_[request.node] = link;
   FF_ASSERT(lease_ns == 0 || session.lease_until <= now + lease_ns);
   if (lease_ns != 0) session.lease_until = now + lease_ns;
+}
+
+LinkId Sessions::link_of(NodeId node) const {
+  const auto found = links_.find(node);
+  return found == links_.end() ? kNoLink : found->second;
 }
 
 void Sessions::tell_leaseholders(const Message& message, Nanos now) {
@@ -61,6 +67,12 @@ void Sessions::note_changed(Sharers sharers, std::uint32_t block) {
   sharers.for_each(sessions_.size(), [&](SessionSlot slot) {
     if (sessions_[slot].changed.empty()) untold_.push_back(slot);
     sessions_[slot].changed.push_back(block);
+  });
+}
+
+bool Sessions::would_wait_for_others(SessionSlot slot, Nanos now) const {
+  return std::ranges::any_of(untold_, [&](SessionSlot other) {
+    return other != slot && sessions_[other].lease_until > now;
   });
 }
 

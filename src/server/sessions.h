@@ -23,7 +23,9 @@ class Sessions {
   void on_closed(LinkId link);
 
   // Notes the agent's map, and extends its lease if lease_ns is nonzero.
-  void renew(LinkId link, Epoch agent_epoch, Nanos lease_ns, Nanos now);
+  void renew(LinkId link, const Renew& request, Nanos lease_ns, Nanos now);
+  // The last on which that agent asked for a lease, which may have closed since. Or kNoLink.
+  [[nodiscard]] LinkId link_of(NodeId node) const;
   void tell_leaseholders(const Message& message, Nanos now);
 
   // No agent with a live lease has a map older than this.
@@ -31,6 +33,8 @@ class Sessions {
   void raise_fence(Epoch map_epoch, Nanos now);
 
   void note_changed(Sharers sharers, std::uint32_t block);
+  // Whether `invalidate` would now wait for any session but this one.
+  [[nodiscard]] bool would_wait_for_others(SessionSlot slot, Nanos now) const;
   // Tells each sharer of the blocks noted since the last call, which are of this region. Returns
   // how many times the commit will be handed back by confirm or expire.
   std::uint32_t invalidate(RegionId region, CommitId commit, Nanos now);
@@ -68,6 +72,7 @@ class Sessions {
   Network& network_;
   std::vector<Session> sessions_;
   absl::flat_hash_map<LinkId, SessionSlot> slots_;
+  absl::flat_hash_map<NodeId, LinkId> links_;
   std::vector<SessionSlot> untold_;
   Epoch fenced_epoch_ = 0;
   Nanos next_expiry_ = kNever;

@@ -35,6 +35,7 @@ std::vector<Message> samples() {
                   .refusals = {{2, Reason::kLost}, {3, Reason::kFull}},
                   .cacheable = {4, 5},
                   .invalidations = 6},
+          Receipt{.id = 1, .part = 2, .is_from_primary = true, .invalidations = 3},
           Data{.id = 1, .data = kBlock},
           ReadRefused{.id = 1, .reason = Reason::kCorrupt},
           Grant{.id = 1, .lease_ns = kSecond},

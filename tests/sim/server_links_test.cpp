@@ -34,7 +34,7 @@ class UsageReports : public testing::Test, public Network {
   const Timing timing_ = Timing{}.slowed(100);
   MapFollower maps_{*this, {}, timing_.retry_ns};
   LeaseTable leases_{};
-  ServerLinks links_{*this, maps_, leases_, timing_};
+  ServerLinks links_{0, *this, maps_, leases_, timing_};
   Nanos now_ = kSecond;
   bool has_reported_ = false;
 };

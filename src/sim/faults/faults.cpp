@@ -23,6 +23,7 @@ void add_marks(const Server& server, Marks& marks) {
 void add_marks(const Agent& agent, Marks& marks) {
   marks["invalidations"] += agent.counters().invalidations;
   marks["prefetches voided"] += agent.counters().voided_prefetches;
+  marks["writes ended by receipts"] += agent.counters().writes_by_receipts;
   marks["writes retried"] += agent.counters().write_retries;
   marks["sealed reads rerouted"] += agent.counters().rerouted_reads;
   marks["shortcuts past a relay"] += agent.counters().shortcuts;
