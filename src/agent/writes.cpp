@@ -8,6 +8,11 @@ namespace {
 // A longer write takes the bulk lane, so that it holds up nobody's reads.
 constexpr std::size_t kDemandLaneBytes = 4 * kBlockBytes;
 
+// After FF_UNAVAILABLE the library even sends the write again, to the next agent.
+bool says_nothing_was_written(ff_status status) {
+  return status == FF_TIMEOUT || status == FF_UNAVAILABLE;
+}
+
 ff_status status_of(Reason reason) {
   switch (reason) {
     case Reason::kDeleted:
@@ -131,7 +136,7 @@ Writes::Table::iterator Writes::finish(Table::iterator write) {
   OpenRegion& region = *ended.job->region_of(ended.operation.key);
   FF_ASSERT(region.writes_pending != 0 && ended.job->load.writes != 0);
   FF_ASSERT(ended.status != FF_OK || ended.parts.empty());
-  FF_ASSERT(ended.status != FF_TIMEOUT || !ended.has_effect);
+  FF_ASSERT(!says_nothing_was_written(ended.status) || !ended.has_effect);
   --region.writes_pending;
   --ended.job->load.writes;
   for (const std::uint32_t block : ended.watched) {
@@ -147,9 +152,8 @@ Writes::Table::iterator Writes::finish(Table::iterator write) {
 Writes::Table::iterator Writes::give_up(Table::iterator write, ff_status status) {
   Pending& rest = write->second;
   if (rest.status == FF_OK) rest.status = status;
-  // FF_TIMEOUT says that nothing was written.
   if (std::ranges::any_of(rest.parts, &Part::may_take_effect) ||
-      (rest.status == FF_TIMEOUT && rest.has_effect)) {
+      (says_nothing_was_written(rest.status) && rest.has_effect)) {
     rest.status = FF_WRITE_UNKNOWN;
   }
   return finish(write);
