@@ -1,0 +1,397 @@
+/*
+ * One block of one shard on up to three servers, through changes of the map, restarts, retried writes and
+ * merges. A server that is paused, dead or cut off simply takes no steps, and the controller may
+ * suspect any server at any time.
+ *
+ * Checked: the block is linearizable, and the shard is not reset after a single crash.
+ * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ *
+ * An exchange between two servers is one step, and so is an invalidation: coherence.pml has the
+ * messages. One agent keeps its leases and its cache for any length of time. All others take their
+ * leases, do one thing and let the leases run out, in one step.
+ */
+/*
+ * spec/check.py sets the bounds:
+ *   SERVERS  2 or 3             CHANGES  new epochs, up to 6
+ *   WRITES   1 or 2             CRASHES  restarts with no data
+ *   CACHING  1: the slow agent  RESUMES  restarts with cleanly saved data
+ *   PATCHES  0: write w, counted from 0, replaces the block with the value w + 1
+ *            1: it adds BIT(w) to the block, so the value tells which writes it contains
+ *   RECEIPTS 1: a write may end on its two copies' receipts
+ */
+#define NONE 3      /* No server. */
+#define EMPTY 4     /* No value. */
+#define BIT(n) (1 << (n))
+
+typedef Config {
+  unsigned epoch : 3; unsigned primary : 2; unsigned backup : 2; unsigned bases : 3;
+  unsigned reset : 3;  /* The epoch of the last reset. */
+  bit filling; bit merging;
+  bit solo;            /* Since the last fill, the primary has been without a backup. */
+  bit primary_gone
+};
+typedef Copy {
+  unsigned value : 2; unsigned pulled : 3; bit doubtful;
+  byte version;        /* Epoch times 4, plus a sequence number. */
+  byte records;        /* The writes that this version contains. */
+  byte made[WRITES];   /* While a primary replicates a write: the version that it made, */
+  byte base[WRITES]    /* and the one that it was applied to. */
+};
+Config map, seen[3];
+Copy copy[3];
+byte crashes, resumes;
+
+/* The slow agent: its map's epoch, the servers that remember its lease, and its cache. */
+byte lease_epoch, lessors, cached = EMPTY;
+bit orphaned;          /* One that granted the lease has restarted since. */
+
+/* For each write, the epoch of its last try and the reset that it began under. */
+byte sent_epoch[WRITES], sent_reset[WRITES], acknowledged;
+
+/* The last write that a primary gave a receipt for. Its patch may reach the backup at any time. */
+typedef Receipt { bit write; unsigned backup : 2; byte base; byte made };
+Receipt receipt;
+/*
+ * With BOTH_AT_ONCE the agent sends the write to the backup too. 1: the backup applies it at once.
+ * 2: it holds it, and drops it when the epoch ends. 3: it then applies what it holds, in order.
+ */
+byte held[3], held_first[3], held_epoch[WRITES];
+
+#if PATCHES
+/* Linearizability: a read contains each write that has been acknowledged or read. */
+byte ended;
+#define begin(w) skip
+#define finish(w) ended = ended | BIT(w)
+inline observe(contents) { assert((contents & ended) == ended); ended = contents }
+inline change(s, w) { assert(!(copy[s].value & BIT(w))); copy[s].value = copy[s].value | BIT(w) }
+#else
+/*
+ * Linearizability, as in src/checkers: a write and its reads form a group, and no two groups
+ * may each have an operation that ended before one of the other's began.
+ */
+byte ended = 1, after[3];
+inline join_group(group) {
+  after[group] = after[group] | (ended & ~BIT(group));
+  assert(after[0] == 0 && !((after[1] & BIT(2)) && (after[2] & BIT(1))))
+}
+#define begin(w) join_group(w + 1)
+#define finish(w) ended = ended | BIT(w + 1)
+inline observe(group) { join_group(group); ended = ended | BIT(group) }
+inline change(s, w) { copy[s].value = w + 1 }
+#endif
+
+hidden byte i, from;
+#define EACH_WRITE for (i : 0 .. WRITES - 1)
+
+/* ---- Servers ---- */
+
+#define AT(s, e) (seen[s].epoch == (e))
+#define BACKUP(s) seen[s].backup
+#define LEADS(s) (seen[s].primary == s && !seen[s].merging)
+#define GRANTS(b, e) (b == NONE || seen[b % 3].epoch <= (e))
+#ifdef WITHOUT_BACKUP_LEASE
+#define LEASABLE(s) LEADS(s)
+#else
+#define LEASABLE(s) (LEADS(s) && GRANTS(BACKUP(s), seen[s].epoch))
+#endif
+#ifdef WITHOUT_WAITING_OUT_A_LEASE
+#define WAITED(s) true
+#else
+#define WAITED(s) !(orphaned && (seen[s].reset > lease_epoch || (seen[s].solo && seen[s].merging)))
+#endif
+#ifdef WITHOUT_FENCE
+#define FENCED(s) true
+#else
+#define FENCED(s) (WAITED(s) && (!(lessors & BIT(s)) || lease_epoch >= seen[s].epoch))
+#endif
+#define SERVES(s) (LEADS(s) && FENCED(s))
+#define LOST(s) (seen[s].reset && copy[s].version == 0)
+#ifdef WITHOUT_DOUBT
+#define READABLE(s) (SERVES(s) && !LOST(s))
+#else
+#define READABLE(s) (SERVES(s) && !LOST(s) && !copy[s].doubtful)
+#endif
+#define SEQUENCE(s) (copy[s].version % 4)
+#define APPLIED(s, w) (copy[s].records & BIT(w))
+
+inline wipe(s) { copy[s].value = 0; copy[s].version = 0; copy[s].doubtful = 0; copy[s].records = 0 }
+inline forget_patch(s, w) { copy[s].made[w] = 0; copy[s].base[w] = 0 }
+
+inline adopt(s, w) {
+  if
+  :: BOTH_AT_ONCE == 3 && (held[s] & BIT(w)) && !(copy[s].records & BIT(w)) ->
+       change(s, w); copy[s].records = copy[s].records | BIT(w);
+       copy[s].version = seen[s].epoch * 4 + 3; copy[s].doubtful = 1
+  :: else
+  fi
+}
+
+inline learn(s, newer) {
+  i = held_first[s]; adopt(s, i); i = WRITES - 1 - i; adopt(s, i); held[s] = 0; held_first[s] = 0;
+  if :: newer.reset > seen[s].reset -> wipe(s) :: else fi;
+  copy[s].pulled = 0;
+  EACH_WRITE { forget_patch(s, i) }
+  seen[s].epoch = newer.epoch; seen[s].primary = newer.primary; seen[s].backup = newer.backup;
+  seen[s].bases = newer.bases; seen[s].reset = newer.reset; seen[s].filling = newer.filling;
+  seen[s].merging = newer.merging; seen[s].solo = newer.solo;
+  if :: s != newer.primary && s != newer.backup && !(newer.bases & BIT(s)) -> wipe(s) :: else fi;
+  /* Forgetting what it will not look at keeps the state space small. */
+  seen[s].solo = seen[s].solo && newer.merging;
+  if :: s != newer.backup -> seen[s].bases = 0; seen[s].filling = 0 :: else fi;
+  if :: s != newer.backup && s != newer.primary -> seen[s].primary = NONE; seen[s].backup = NONE :: else fi
+}
+
+inline take_block(to, s, mark) {
+#ifdef WITHOUT_VERSIONS
+  if :: true ->
+#else
+  if :: copy[s].version > copy[to].version ->
+#endif
+       copy[to].value = copy[s].value; copy[to].version = copy[s].version; copy[to].doubtful = mark;
+#if defined(WITHOUT_REPLACING_RECORDS)
+       copy[to].records = copy[to].records | copy[s].records
+#elif !defined(WITHOUT_RECORDS_TRAVELLING_WITH_BLOCK)
+       copy[to].records = copy[s].records
+#endif
+  :: else
+  fi
+}
+
+#ifdef WITHOUT_BASE_CHECK
+#define FITS(to, s, w) (copy[to].version < copy[s].made[w])
+#else
+#define FITS(to, s, w) (copy[to].version == copy[s].base[w])
+#endif
+/* A backup that has another version takes the whole block instead. */
+inline take_patch(to, s, w) {
+  if
+  :: FITS(to, s, w) ->
+       change(to, w); copy[to].version = copy[s].made[w]; copy[to].doubtful = 0;
+       copy[to].records = copy[to].records | BIT(w)
+  :: !FITS(to, s, w) && copy[to].version < copy[s].made[w] -> take_block(to, s, 0)
+  :: else
+  fi
+}
+
+#ifdef WITHOUT_RECORDS
+#define IS_NEW(s, w) true
+#else
+#define IS_NEW(s, w) !APPLIED(s, w)
+#endif
+#ifdef WITHOUT_GIVING_UP_AT_RESET
+#define RETRIABLE(s, w) true
+#else
+#define RETRIABLE(s, w) (!sent_epoch[w] || sent_reset[w] == seen[s].reset)
+#endif
+#ifdef WITHOUT_REFUSING_LOST_BLOCKS
+#define PATCHABLE(s) true
+#else
+#define PATCHABLE(s) !(PATCHES && LOST(s))
+#endif
+#ifdef WITHOUT_WAITING_FOR_BACKUP
+#define SETTLED(s) true
+#else
+#define SETTLED(s) !copy[s].doubtful
+#endif
+#ifdef WITHOUT_NEW_VERSION_FOR_OLD_BLOCK
+#define CURRENT(s) true
+#else
+#define CURRENT(s) (copy[s].version / 4 == seen[s].epoch)
+#endif
+#ifdef WITHOUT_EPOCH_CHECK
+#define ACCEPTS(b, e) true
+#else
+#define ACCEPTS(b, e) AT(b, e)
+#endif
+
+inline stamp(s) { copy[s].version = seen[s].epoch * 4 + SEQUENCE(s); copy[s].doubtful = 1 }
+
+inline acknowledge(w) { acknowledged = acknowledged | BIT(w); finish(w) }
+inline invalidate(s) { if :: lease_epoch == seen[s].epoch -> cached = EMPTY :: else fi }
+
+#define APPLIES(s, w) (SERVES(s) && sent_epoch[w] == seen[s].epoch && IS_NEW(s, w) && \
+                       SEQUENCE(s) < 3 && PATCHABLE(s))
+#define REPLICATING(s) (copy[s].made[0] || copy[s].made[WRITES - 1])
+inline apply(s, w) {
+  copy[s].base[w] = copy[s].version; change(s, w); copy[s].version++; stamp(s);
+  copy[s].made[w] = copy[s].version; copy[s].records = copy[s].records | BIT(w)
+}
+
+#ifdef WITHOUT_EPOCH_CHECK_FOR_RECEIPT
+#define IS_CURRENT true
+#else
+#define IS_CURRENT AT(receipt.backup, receipt.made / 4)
+#endif
+#define GIVES_RECEIPT (receipt.made && copy[receipt.backup].version == receipt.base && IS_CURRENT)
+/* The primary may have moved on or crashed since. It does not hear of this. */
+inline end_by_receipts() {
+  from = receipt.backup; i = receipt.write;
+#ifndef WITHOUT_BACKUP_RECEIPT
+  change(from, i); copy[from].version = receipt.made; copy[from].doubtful = 0;
+  copy[from].records = copy[from].records | BIT(i);
+#endif
+  acknowledge(i);
+  receipt.write = 0; receipt.backup = 0; receipt.base = 0; receipt.made = 0
+}
+
+/*
+ * An agent sends write w to s; s applies it, on top of unfinished ones too, and may give a receipt;
+ * s acknowledges it once the block is settled; s recognises it as a retry.
+ */
+#define WRITE_STEPS(s, w) \
+  :: d_step { LEADS(s) && sent_epoch[w] < seen[s].epoch && RETRIABLE(s, w) && \
+              !(acknowledged & BIT(w)) && (w == 0 || sent_epoch[0]) -> \
+       if :: !sent_epoch[w] -> begin(w) :: else fi; \
+       sent_epoch[w] = seen[s].epoch; sent_reset[w] = seen[s].reset } \
+  :: d_step { APPLIES(s, w) -> apply(s, w) } \
+  :: d_step { BACKUP(s) == s && !seen[s].filling && sent_epoch[w] == seen[s].epoch && \
+              held_epoch[w] == 0 && SEQUENCE(s) < 3 -> \
+       held_epoch[w] = seen[s].epoch; \
+       if :: !held[s] -> held_first[s] = w :: else fi; held[s] = held[s] | BIT(w); \
+       if :: BOTH_AT_ONCE == 1 && !APPLIED(s, w) -> \
+            change(s, w); copy[s].version++; stamp(s); copy[s].records = copy[s].records | BIT(w) \
+       :: else fi } \
+  :: d_step { RECEIPTS && APPLIES(s, w) && BACKUP(s) != NONE && !REPLICATING(s) -> \
+       apply(s, w); invalidate(s); receipt.write = w; receipt.backup = BACKUP(s); \
+       receipt.base = copy[s].base[w]; receipt.made = copy[s].version } \
+  :: d_step { SERVES(s) && sent_epoch[w] == seen[s].epoch && APPLIED(s, w) && SETTLED(s) && \
+              CURRENT(s) && !(acknowledged & BIT(w)) -> acknowledge(w) } \
+  :: d_step { SERVES(s) && sent_epoch[w] == seen[s].epoch && APPLIED(s, w) && !CURRENT(s) -> \
+       stamp(s) }
+
+#define REPLICATES(s, t) (SERVES(s) && copy[s].doubtful && CURRENT(s) && BACKUP(s) == t && \
+                          ACCEPTS(t, seen[s].epoch))
+
+/* s hands patch w to t, without hearing back, or else acknowledges it while later ones go on. */
+#define PATCH_STEPS(s, t, w) \
+  :: d_step { REPLICATES(s, t) && copy[s].made[w] -> take_patch(t, s, w) } \
+  :: d_step { REPLICATES(s, t) && copy[s].made[w] -> \
+       take_patch(t, s, w); invalidate(s); acknowledge(w); \
+       copy[s].doubtful = copy[s].made[w] != copy[s].version; forget_patch(s, w) }
+
+#define SOURCES(s) (seen[s].merging -> seen[s].bases : BIT(seen[s].primary))
+#define PULLS(s, t) (BACKUP(s) == s && seen[s].filling && FENCED(t) && \
+                     (SOURCES(s) & ~copy[s].pulled & BIT(t)) && AT(t, seen[s].epoch))
+
+/* s hands the block to t, with or without hearing back; s pulls it from t; s ends that pull. */
+#define PAIR_STEPS(s, t) \
+  PATCH_STEPS(s, t, 0) PATCH_STEPS(s, t, WRITES - 1) \
+  :: d_step { REPLICATES(s, t) -> take_block(t, s, 0) } \
+  :: d_step { REPLICATES(s, t) -> take_block(t, s, 0); \
+       EACH_WRITE { forget_patch(s, i) }; copy[s].doubtful = 0; invalidate(s) } \
+  :: d_step { PULLS(s, t) -> take_block(s, t, copy[t].doubtful) } \
+  :: d_step { PULLS(s, t) -> take_block(s, t, copy[t].doubtful); \
+       copy[s].pulled = copy[s].pulled | BIT(t) }
+
+#ifdef WITHOUT_WAITING_OUT_A_LEASE
+#define RESUME(s) lessors = lessors & ~BIT(s)
+#else
+#define RESUME(s) skip
+#endif
+
+#define SERVER_STEPS(s) \
+  :: d_step { seen[s].epoch < map.epoch -> learn(s, map) } \
+  :: d_step { SERVES(s) && copy[s].doubtful && !CURRENT(s) -> stamp(s) } \
+  :: d_step { LEASABLE(s) && READABLE(s) -> observe(copy[s].value) } \
+  :: d_step { LEASABLE(s) && READABLE(s) && CACHING && cached == EMPTY && !orphaned && \
+              (!lease_epoch || lease_epoch == seen[s].epoch) -> \
+       lease_epoch = seen[s].epoch; cached = copy[s].value; \
+       lessors = BIT(s) | (GRANTS(BACKUP(s), lease_epoch) -> BIT(BACKUP(s)) : 0) }
+
+/* ---- The controller ---- */
+
+#define MAY_CHANGE (map.epoch <= CHANGES)
+#define FULL (map.backup != NONE && !map.filling)
+#define FILLED (map.backup != NONE && map.filling && AT(map.backup % 3, map.epoch) && \
+                copy[map.backup % 3].pulled == SOURCES(map.backup % 3) && FENCED(map.backup % 3))
+#ifdef WITHOUT_BASES
+#define AS_BASE(s) 0
+#else
+#define AS_BASE(s) BIT(s)
+#endif
+#ifdef WITHOUT_SOLO
+#define MAY_MERGE true
+#else
+#define MAY_MERGE !map.solo
+#endif
+
+inline set_backup(n) {
+  map.backup = n; map.filling = (n != NONE); map.solo = map.solo || n == NONE; map.epoch++
+}
+
+inline promote(n) {
+  map.bases = (map.primary_gone -> 0 : AS_BASE(map.primary));
+  map.primary = map.backup; map.merging = 0; map.solo = 0; map.primary_gone = 0;
+  set_backup(n)
+}
+
+/* A merging backup with no room hands over to n, which may be a gone primary's successor. */
+inline hand_over_merge(n) {
+#ifndef WITHOUT_KEEPING_THE_MERGING_BACKUP
+  map.bases = map.bases | BIT(map.backup);
+#endif
+  if :: map.primary_gone -> map.primary = map.backup :: else fi;
+  set_backup(n)
+}
+
+/* Every change that picks a new backup n, which may be NONE. */
+#define BACKUP_STEPS(n) \
+  :: d_step { MAY_CHANGE && n != map.backup && (FULL || (map.merging && FILLED)) -> promote(n) } \
+  :: d_step { MAY_CHANGE && map.merging && n != NONE && n != map.backup && \
+              (n != map.primary || map.primary_gone) -> hand_over_merge(n) } \
+  :: d_step { MAY_CHANGE && n != map.backup && n != map.primary && !map.merging && \
+              !map.primary_gone -> \
+       if :: FULL || (map.backup != NONE && map.bases) -> \
+            map.bases = map.bases | AS_BASE(map.backup) \
+       :: else fi; \
+       set_backup(n) }
+
+/* A server that has been silent restarts, with its saved data or none, and joins again. */
+#define JOIN_STEPS(s) \
+  :: d_step { MAY_CHANGE && resumes < RESUMES -> resumes++; RESUME(s); map.epoch++; learn(s, map) } \
+  :: d_step { MAY_CHANGE && crashes < CRASHES -> crashes++; join(s) }
+
+inline join(s) {
+  held[s] = 0; wipe(s); orphaned = orphaned || (lessors & BIT(s)); lessors = lessors & ~BIT(s);
+  if :: map.bases & BIT(s) -> map.bases = 0 :: else fi;
+  if :: s == map.backup -> map.bases = 0; map.filling = 1 :: else fi;
+  if :: s == map.primary -> map.primary_gone = 1 :: else fi;
+  map.merging = map.bases && (map.merging || map.primary_gone);
+  if
+  :: map.primary_gone && FULL -> promote(s)
+  :: map.primary_gone && !FULL && !map.bases ->
+       assert(crashes > 1);
+       map.primary_gone = 0; map.solo = 0; map.reset = map.epoch + 1; set_backup((map.primary + 1) % SERVERS)
+  :: else ->
+       if :: map.merging && map.backup == NONE -> set_backup((map.primary + 1) % SERVERS) :: else -> map.epoch++ fi
+  fi;
+  learn(s, map)
+}
+
+#define STEPS(s) \
+  SERVER_STEPS(s) WRITE_STEPS(s, 0) WRITE_STEPS(s, WRITES - 1) PAIR_STEPS(s, s) JOIN_STEPS(s) \
+  BACKUP_STEPS(s)
+
+active proctype cluster() {
+  d_step {
+    map.epoch = 1; map.primary = 0; map.backup = 1;
+    learn(0, map); learn(1, map); learn(2, map)
+  }
+  do
+  STEPS(0) STEPS(1) PAIR_STEPS(0, 1) PAIR_STEPS(1, 0) BACKUP_STEPS(NONE)
+#if SERVERS > 2
+  STEPS(2) PAIR_STEPS(0, 2) PAIR_STEPS(2, 0) PAIR_STEPS(1, 2) PAIR_STEPS(2, 1)
+#endif
+  :: d_step { FILLED && !map.merging -> map.filling = 0; map.bases = 0; map.solo = 0 }
+  :: d_step { MAY_CHANGE && FULL ->
+       from = map.primary; map.primary = map.backup; map.backup = from; map.epoch++ }
+  :: d_step { MAY_CHANGE && map.filling && map.bases && !map.merging && MAY_MERGE ->
+       map.merging = 1; map.epoch++ }
+  :: d_step { MAY_CHANGE && map.merging && !map.primary_gone -> map.merging = 0; map.epoch++ }
+  :: d_step { receipt.made && held_epoch[receipt.write] == receipt.made / 4 ->
+       i = receipt.write; acknowledge(i);
+       receipt.write = 0; receipt.backup = 0; receipt.base = 0; receipt.made = 0 }
+  :: d_step { cached != EMPTY -> observe(cached) }
+  :: d_step { lease_epoch -> lease_epoch = 0; lessors = 0; cached = EMPTY; orphaned = 0 }
+  od
+}
