@@ -16,7 +16,7 @@ from typing import Any, Callable, Iterator, Optional, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from ._abi import Error
+from ._abi import BLOCK_SIZE, Error
 from ._kernels import Ids, number_ids
 from .table import Table
 
@@ -63,8 +63,8 @@ def in_background(items: Iterator[Item]) -> Iterator[Item]:
 
 
 class _Batch:
-    def __init__(self, ids: Ids, numbered: Callable[[], Numbered]) -> None:
-        self.ids, self.numbered = ids, numbered
+    def __init__(self, ids: Ids, numbered: Callable[[], Numbered], is_hinted: bool) -> None:
+        self.ids, self.numbered, self.is_hinted = ids, numbered, is_hinted
         self.rows: Optional[Callable[[], NDArray[Any]]] = None
 
 
@@ -86,12 +86,16 @@ class Stage:
         self._lock = threading.Lock()
         self._waiting: collections.deque[_Batch] = collections.deque(maxlen=_MOST_WAITING)
 
-    def hint(self, ids: Ids) -> None:
-        """The ids are contiguous and within the table, here and in `read`."""
+    def hint(self, ids: Ids, is_updated: bool = False) -> None:
+        """The ids are contiguous and within the table, here and in `read`.
+
+        If each batch `is_updated` after it is read, that would void much of an early hint. So this
+        one is hinted only once the batch before it has been read, and without that one's blocks.
+        """
         if ids.size < _LEAST_IDS:
             return self.table.hint(ids)
-        kept = ids.copy()
-        batch = _Batch(kept, _start(_threads, lambda: self._number_and_hint(kept)))
+        kept, work = ids.copy(), self._number if is_updated else self._number_and_hint
+        batch = _Batch(kept, _start(_threads, lambda: work(kept)), not is_updated)
         with self._lock:
             self._waiting.append(batch)
 
@@ -100,7 +104,7 @@ class Stage:
         batch = self._take(ids) if ids.size >= _LEAST_IDS else None
         wanted, places = self._number(ids) if batch is None else batch.numbered()
         rows = self.table[wanted] if batch is None or batch.rows is None else batch.rows()
-        self._read_next()
+        self._start_next(wanted)
         return rows, wanted, places
 
     def _number(self, ids: Ids) -> Numbered:
@@ -108,9 +112,18 @@ class Stage:
 
     def _number_and_hint(self, ids: Ids) -> Numbered:
         numbered = self._number(ids)
-        with contextlib.suppress(Error):  # The read reports it, if it lasts.
-            self.table.hint(numbered[0])
+        self._try_hint(numbered[0])
         return numbered
+
+    def _try_hint(self, ids: Ids) -> None:
+        with contextlib.suppress(Error):  # The read reports it, if it lasts.
+            self.table.hint(ids)
+
+    def _hint_apart(self, ids: Ids, updated: Ids) -> None:
+        def blocks(rows: Ids) -> Ids:
+            return (rows * self.table._row_bytes + self.table._offset) // BLOCK_SIZE
+
+        self._try_hint(ids[number_ids(blocks(ids), blocks(updated))[1] >= updated.size])
 
     def _take(self, ids: Ids) -> Optional[_Batch]:
         """Drops the batches before it, which the program has skipped."""
@@ -122,9 +135,14 @@ class Stage:
                     return batch
         return None
 
-    def _read_next(self) -> None:
+    def _start_next(self, just_read: Ids) -> None:
         with self._lock:
-            batch = self._waiting[0] if self._waiting else None
-            if batch is not None and batch.rows is None and self.table.region.kind == "sealed":
-                numbered = batch.numbered
+            if not self._waiting:
+                return
+            batch = self._waiting[0]
+            numbered = batch.numbered
+            if not batch.is_hinted:
+                batch.is_hinted = True
+                _start(_threads, lambda: self._hint_apart(numbered()[0], just_read))
+            elif batch.rows is None and self.table.region._is_frozen():
                 batch.rows = _start(_threads, lambda: self.table[numbered()[0]])

@@ -83,7 +83,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
     def hint(self, ids: Any) -> None:
         """Says that these ids will be looked up soon."""
         rows = self._checked(ids)
-        self._stage.hint(rows)
+        self._stage.hint(rows, is_updated=self.lr is not None and self.training)
         if self.adagrad is not None and self.training:
             self.adagrad.hint(rows)
 

@@ -2,6 +2,7 @@
 
 import copy
 import multiprocessing
+import queue
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Iterator
@@ -97,6 +98,21 @@ def test_a_write_after_the_hint_is_seen(job: fairfetch.Job) -> None:
         for n, ids in enumerate(fairfetch.Lookahead(torch.randint(ROWS, (10, 2000)), far)):
             writer[ids.numpy()] = n
             assert torch.all(far(ids) == n)
+
+
+def test_training_hints_nothing_that_its_own_update_would_void(
+    job: fairfetch.Job, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    table = store(job, torch.zeros(6000, 1024), writable=True)  # Each row starts in its own block.
+    hints: "queue.Queue[list[int]]" = queue.Queue()
+    monkeypatch.setattr(table, "hint", lambda ids: hints.put(ids.tolist()))
+    far = Embedding(table, lr=1)
+    batches = [torch.arange(first, first + 2000) for first in (0, 1500, 3400)]
+    wanted = [range(2000, 3500), range(3500, 5400)]
+    for ids in fairfetch.Lookahead(batches, far):
+        assert hints.empty()
+        far(ids)
+        assert not wanted or hints.get(timeout=60) == list(wanted.pop(0))
 
 
 @pytest.mark.parametrize("bags", [False, True])
