@@ -27,10 +27,10 @@ class Agent final : public Machine {
 
   // The job lasts until detach, as must `port` and the cache's memory. Ids are never reused.
   Job& attach(TenantId tenant, BlockCache cache, JobPort& port, const PieceMemory& pieces);
-  // Drops the blocks of a few frames. Returns the frame to go on from, or 0 at the end. A job whose
-  // program may still read its cache needs this before detach, after which nothing invalidates it.
-  Frame shed(Job& job, Frame from, Nanos now);
-  // Returns what is left of the job, which takes long to free.
+  // One short step towards detach, which then has little left to do. True if more remain.
+  bool shed(Job& job, Nanos now) { return caches_.drop_some_unsettled(job, now); }
+  // The program is served nothing more from its cache. Returns what is left of the job, which takes
+  // long to free.
   std::map<JobId, Job>::node_type detach(Job& job, Nanos now);
 
   // Handles are counted. The job may write if any was opened for that, until it is forbidden.

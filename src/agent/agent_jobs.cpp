@@ -11,17 +11,8 @@ Job& Agent::attach(TenantId tenant, BlockCache cache, JobPort& port, const Piece
       .first->second;
 }
 
-Frame Agent::shed(Job& job, Frame from, Nanos now) {
-  constexpr std::size_t kFramesPerStep = 32;
-  const std::vector<EntryId>& holders = job.cache.holders();
-  const std::size_t end = std::min(from + kFramesPerStep, holders.size());
-  for (std::size_t frame = from; frame < end; ++frame) {
-    if (holders[frame] != kNoEntry) caches_.drop(job, holders[frame], now);
-  }
-  return end == holders.size() ? 0 : static_cast<Frame>(end);
-}
-
 std::map<JobId, Job>::node_type Agent::detach(Job& job, Nanos now) {
+  job.cache.end();
   while (!job.regions.empty()) close(job, job.regions.begin()->first, now);
   FF_ASSERT(job.fetches == 0 && job.prefetches_in_flight == 0);
   caches_.drop_unsettled(job, now);

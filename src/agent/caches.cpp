@@ -78,8 +78,16 @@ void Caches::drop(Job& job, EntryId entry, Nanos now) {
   settle_waiting(job, job.slots[entry], false, now);
 }
 
+bool Caches::drop_some_unsettled(Job& job, Nanos now) {
+  for (int left = kExpiryBatch; left > 0 && job.oldest_unsettled != kNoEntry; --left) {
+    drop(job, job.oldest_unsettled, now);
+  }
+  return job.oldest_unsettled != kNoEntry;
+}
+
 void Caches::drop_unsettled(Job& job, Nanos now) {
-  while (job.oldest_unsettled != kNoEntry) drop(job, job.oldest_unsettled, now);
+  while (drop_some_unsettled(job, now)) {
+  }
   std::erase(expiring_, &job);
 }
 

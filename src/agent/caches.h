@@ -17,6 +17,8 @@ class Caches {
   void drop(Job& job, EntryId entry, Nanos now);
   // For a job that is leaving: its prefetches that are still unread count as waste.
   void drop_unsettled(Job& job, Nanos now);
+  // A few of them. True if more remain.
+  bool drop_some_unsettled(Job& job, Nanos now);
 
   // Counts an access for eviction and accuracy, and says how prefetching served it.
   Outcome note_access(Job& job, const Access& access, Nanos now);

@@ -13,7 +13,7 @@ BlockCache::BlockCache(const CacheLayout& layout, std::byte* memory,
       memory_(memory),
       index_(reinterpret_cast<IndexCell*>(memory + layout.index_offset())),
       entries_(reinterpret_cast<CacheEntry*>(memory + layout.entries_offset())),
-      has_any_(reinterpret_cast<std::atomic<bool>*>(memory + layout.flag_offset())),
+      flags_(reinterpret_cast<CacheFlags*>(memory + layout.flag_offset())),
       eviction_(std::move(eviction)) {
   holders_.reserve(layout.capacity());
   pages_.reserve(layout.capacity());
@@ -24,7 +24,8 @@ BlockCache::BlockCache(const CacheLayout& layout, std::byte* memory,
 EntryId BlockCache::reserve(BlockKey key) {
   FF_ASSERT(reader_.find(key) == kNoEntry);
   FF_ASSERT(frames_.size() - free_entries_.size() < layout_.entries());
-  if (free_entries_.size() == frames_.size()) has_any_->store(true, std::memory_order_relaxed);
+  if (free_entries_.size() == frames_.size())
+    flags_->has_any.store(true, std::memory_order_relaxed);
   if (free_entries_.empty()) {
     free_entries_.push_back(static_cast<EntryId>(frames_.size()));
     frames_.emplace_back();
@@ -115,7 +116,8 @@ void BlockCache::release(EntryId id) {
   std::atomic_thread_fence(std::memory_order_release);
   unindex(id);
   free_entries_.push_back(id);
-  if (free_entries_.size() == frames_.size()) has_any_->store(false, std::memory_order_relaxed);
+  if (free_entries_.size() == frames_.size())
+    flags_->has_any.store(false, std::memory_order_relaxed);
 }
 
 // Closes the gap by moving later cells back, so that the index needs no tombstones.

@@ -35,6 +35,8 @@ class BlockCache {
   // Needs a free frame.
   void fill(EntryId id, Content content, Lessors lessors, Origin origin);
   void erase(EntryId id);
+  // From now on no reader is served, whatever the entries say.
+  void end() { flags_->has_ended = true; }
   // Takes a free frame out of use, and its page with it, until some page is given back.
   Page lend_page();
   void take_back(Page page);
@@ -71,7 +73,7 @@ class BlockCache {
   std::byte* memory_;
   IndexCell* index_;
   CacheEntry* entries_;
-  std::atomic<bool>* has_any_;
+  CacheFlags* flags_;
   std::unique_ptr<Eviction> eviction_;
   std::vector<EntryId> holders_;
   std::vector<Page> pages_;    // By frame.

@@ -36,6 +36,11 @@ struct CacheEntry {
 // An index cell is a key's 32-bit hash above its entry's id plus one. Zero is empty.
 using IndexCell = std::atomic<std::uint64_t>;
 
+struct CacheFlags {
+  std::atomic<bool> has_any;    // Some entry is in use.
+  std::atomic<bool> has_ended;  // Nothing is invalidated any more, so no entry counts.
+};
+
 class CacheLayout {
  public:
   explicit CacheLayout(std::size_t capacity, std::size_t block_bytes = kBlockBytes)
@@ -59,8 +64,7 @@ class CacheLayout {
     return std::clamp<std::size_t>(std::bit_floor(capacity_ / 8), 1, 128);
   }
 
-  // A page for each frame comes first, then the index, the entries, a flag that says
-  // whether any is in use, and the spare pages.
+  // A page for each frame comes first, then the index, the entries, the flags and the spare pages.
   [[nodiscard]] std::size_t index_offset() const { return capacity_ * block_bytes_; }
   [[nodiscard]] std::size_t entries_offset() const {
     return index_offset() + cells_ * sizeof(IndexCell);
@@ -68,7 +72,9 @@ class CacheLayout {
   [[nodiscard]] std::size_t flag_offset() const {
     return entries_offset() + entries() * sizeof(CacheEntry);
   }
-  [[nodiscard]] std::size_t first_spare_page() const { return flag_offset() / block_bytes_ + 1; }
+  [[nodiscard]] std::size_t first_spare_page() const {
+    return (flag_offset() + sizeof(CacheFlags) - 1) / block_bytes_ + 1;
+  }
   [[nodiscard]] std::size_t bytes() const {
     return (first_spare_page() + spare_pages()) * block_bytes_;
   }

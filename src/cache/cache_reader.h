@@ -34,7 +34,7 @@ class CacheReader {
       : pages_(memory),
         index_(reinterpret_cast<const IndexCell*>(memory + layout.index_offset())),
         entries_(reinterpret_cast<const CacheEntry*>(memory + layout.entries_offset())),
-        has_any_(reinterpret_cast<const std::atomic<bool>*>(memory + layout.flag_offset())),
+        flags_(reinterpret_cast<const CacheFlags*>(memory + layout.flag_offset())),
         block_bytes_(layout.block_bytes()),
         mask_(layout.cells() - 1) {}
 
@@ -45,7 +45,7 @@ class CacheReader {
   }
 
   // Whether no block is cached or on its way.
-  [[nodiscard]] bool is_empty() const { return !has_any_->load(std::memory_order_relaxed); }
+  [[nodiscard]] bool is_empty() const { return !flags_->has_any.load(std::memory_order_relaxed); }
 
   // Finds blocks that are on their way too.
   [[nodiscard]] EntryId find(BlockKey key) const {
@@ -106,11 +106,12 @@ class CacheReader {
     return Sighting{&entry, generation, lessors};
   }
 
-  // `now` must be read after the copy. The entry is checked last, so a lease that was granted after
-  // the block was dropped can't vouch for it.
-  [[nodiscard]] static bool confirm(const Sighting& sighting, const LeaseTable& leases, Nanos now) {
+  // `now` must be read after the copy. The entry and the cache are checked last, so a lease that
+  // was granted after the block was dropped can't vouch for it.
+  [[nodiscard]] bool confirm(const Sighting& sighting, const LeaseTable& leases, Nanos now) const {
     return leases.covers(sighting.lessors(), now) &&
-           sighting.entry->generation.load(std::memory_order_acquire) == sighting.generation;
+           sighting.entry->generation.load(std::memory_order_acquire) == sighting.generation &&
+           !flags_->has_ended.load(std::memory_order_acquire);
   }
 
  private:
@@ -119,7 +120,7 @@ class CacheReader {
   const std::byte* pages_;
   const IndexCell* index_;
   const CacheEntry* entries_;
-  const std::atomic<bool>* has_any_;
+  const CacheFlags* flags_;
   std::size_t block_bytes_;
   std::size_t mask_;
 };

@@ -66,7 +66,7 @@ std::optional<Nanos> Cursor::look_up(BlockKey key, std::size_t offset, std::span
   if (!sighting) return std::nullopt;
   const Nanos now = clock_now();
   const Nanos lease_time = sighting->lessors().any() ? clock_.lease_time(now) : 0;
-  if (!CacheReader::confirm(*sighting, agent_->leases(), lease_time) || agent_->is_retired())
+  if (!agent_->cache().confirm(*sighting, agent_->leases(), lease_time) || agent_->is_retired())
     return std::nullopt;
   return now;
 }

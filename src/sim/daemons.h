@@ -83,7 +83,7 @@ class Attachment {
     return reader_.copy(key, 0, out);
   }
   [[nodiscard]] bool confirm(const CacheReader::Sighting& sighting, Nanos clock) const {
-    return CacheReader::confirm(sighting, *leases_, clock);
+    return reader_.confirm(sighting, *leases_, clock);
   }
 
   [[nodiscard]] const LeaseTable& leases() const { return *leases_; }

@@ -69,10 +69,10 @@ TEST_F(BlockCacheTest, ACopyNeedsBothLeases) {
   const auto sighting = copy({1, 7});
   ASSERT_TRUE(sighting);
   leases.until[2] = 100;
-  EXPECT_FALSE(CacheReader::confirm(*sighting, leases, 50));
+  EXPECT_FALSE(cache.reader().confirm(*sighting, leases, 50));
   leases.until[3] = 60;
-  EXPECT_TRUE(CacheReader::confirm(*sighting, leases, 50));
-  EXPECT_FALSE(CacheReader::confirm(*sighting, leases, 60));
+  EXPECT_TRUE(cache.reader().confirm(*sighting, leases, 50));
+  EXPECT_FALSE(cache.reader().confirm(*sighting, leases, 60));
 }
 
 TEST_F(BlockCacheTest, ANewTermDropsOneShardsBlocksWhateverTheLeases) {
@@ -82,7 +82,7 @@ TEST_F(BlockCacheTest, ANewTermDropsOneShardsBlocksWhateverTheLeases) {
     put({1, shard}, 42, leases.lessors(shard));
   }
   put({2, 0}, 42);
-  const auto is_good = [&](BlockKey key) { return CacheReader::confirm(*copy(key), leases, 50); };
+  const auto is_good = [&](BlockKey key) { return cache.reader().confirm(*copy(key), leases, 50); };
   // Through every other term that there is: none is taken for a sealed block's.
   for (int term = 2; term < 1 << Lessors::kTermBits; ++term) {
     leases.begin_term(5, 2, 3);
@@ -100,7 +100,15 @@ TEST_F(BlockCacheTest, ACopyIsVoidOnceItsEntryIsReusedEvenForTheSameBlock) {
   ASSERT_TRUE(sighting);
   cache.erase(cache.reader().find({1, 7}));
   put({1, 7}, 43);
-  EXPECT_FALSE(CacheReader::confirm(*sighting, leases, 0));
+  EXPECT_FALSE(cache.reader().confirm(*sighting, leases, 0));
+}
+
+TEST_F(BlockCacheTest, NoCopyCountsOnceTheCacheHasEnded) {
+  put({1, 7}, 42);
+  const auto sighting = copy({1, 7});
+  ASSERT_TRUE(cache.reader().confirm(*sighting, leases, 0));
+  cache.end();
+  EXPECT_FALSE(cache.reader().confirm(*sighting, leases, 0));
 }
 
 }  // namespace

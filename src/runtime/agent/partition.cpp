@@ -86,10 +86,8 @@ PlannerSource& Partition::choose_planner() {
 }
 
 void Partition::detach(std::shared_ptr<AttachedJob> job) {
-  Frame next = 0;
-  do {
-    next = locked([&](Agent& agent, Nanos now) { return agent.shed(*job->state, next, now); });
-  } while (next != 0);
+  while (locked([&](Agent& agent, Nanos now) { return agent.shed(*job->state, now); })) {
+  }
   // Freeing a cache's tables and unmapping it take milliseconds. That is for this thread, and
   // outside the lock.
   const auto remains = locked([&](Agent& agent, Nanos now) {
