@@ -40,7 +40,8 @@ std::string_view explain(Status status) {
     case FF_FULL:
       return "its server is full";
     case FF_LIMIT:
-      return "the node has too many reads outstanding";
+      return "the node has too many reads outstanding, or its cache_limit leaves the tenant no "
+             "room for more threads' buffers";
     case FF_TIMEOUT:
       return "its servers or the agent did not answer in time";
     case FF_WRITE_UNKNOWN:

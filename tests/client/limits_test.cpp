@@ -1,9 +1,12 @@
 // No tenant can take all that a node has.
 #include <sys/resource.h>
 
+#include <future>
+#include <latch>
+
 #include "client/child.h"
 #include "client/cluster_fixture.h"
-#include "runtime/agent/allowance.h"
+#include "runtime/agent/memory_charge.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
@@ -24,7 +27,7 @@ TEST(Allowance, LeavesSomeForTheNextAndTakesBackAllThatFittedInAnyOrder) {
   Allowance after(1024, 0.75);
   for (const TenantId tenant : {2, 1, 0}) {
     EXPECT_GE(after.room(tenant, true), most[tenant]);
-    after.take(tenant, most[tenant]);
+    EXPECT_TRUE(after.take(tenant, most[tenant], true));
   }
 }
 
@@ -45,6 +48,9 @@ class Node {
   void expect_room_for_others_and_later(std::vector<fairfetch::Job> jobs, std::uint64_t blocks) {
     attach(blocks, cluster_.add_tenant("other").c_str());
     jobs.pop_back();
+    expect_room_again(blocks);
+  }
+  void expect_room_again(std::uint64_t blocks) {
     EXPECT_TRUE(wait_until(30 * kSecond, [&] {
       try {
         return attach(blocks).get() != nullptr;
@@ -54,13 +60,13 @@ class Node {
     }));
   }
 
- private:
   fairfetch::Job attach(std::uint64_t cache_blocks, const char* credential = nullptr) {
     return fairfetch::Job({.directory = cluster_.directory().c_str(),
                            .credential = credential,
                            .cache_blocks = cache_blocks});
   }
 
+ private:
   LocalCluster cluster_;
 };
 
@@ -70,6 +76,38 @@ TEST(Limits, OneTenantLeavesCacheForOthersAndItsWorkersTakeNone) {
   ASSERT_EQ(jobs.size(), 6);
   fairfetch::Job::join(jobs.front().token());
   node.expect_room_for_others_and_later(std::move(jobs), 512);
+}
+
+// Each thread's first scatter takes a new slot of its channel, and keeps it while the thread lives.
+TEST(Limits, ThreadsBuffersCountAsTheirTenantsCache) {
+  constexpr std::uint64_t kRoom = 3072;
+  constexpr std::uint64_t kSpare = 1024;
+  constexpr std::size_t kFit =
+      (MemoryCharge::kFreeBlocks + kSpare) / (sizeof(PieceSlot) / kBlockBytes);
+  Node node(4096);
+  std::vector<fairfetch::Job> jobs{node.attach(kRoom - kSpare)};
+  {
+    const fairfetch::Region region = jobs.front().create("rows", {.size_bytes = kBlockBytes});
+    std::latch has_ended(1);
+    std::vector<std::jthread> threads;
+    std::vector<ff_status> statuses;
+    while (threads.size() <= kFit) {
+      std::promise<ff_status> status;
+      auto outcome = status.get_future();
+      threads.emplace_back([&, status = std::move(status)]() mutable {
+        const std::uint64_t offset = 0;
+        status.set_value(ff_scatter(region.get(), &offset, 1, sizeof offset, &offset));
+        has_ended.wait();
+      });
+      statuses.push_back(outcome.get());
+    }
+    EXPECT_EQ(std::ranges::count(statuses, FF_OK), kFit);
+    EXPECT_EQ(statuses.back(), FF_LIMIT);
+    EXPECT_THAT([&] { node.attach(kSpare); }, Fails(FF_FULL, "cache_limit"));
+    has_ended.count_down();
+  }
+  jobs.clear();
+  node.expect_room_again(kRoom);
 }
 
 // The agent has as many places as its limit on open files allows.

@@ -89,11 +89,11 @@ void AgentRuntime::release_cache(TenantId tenant, std::uint64_t blocks) {
   --holdings_[tenant].jobs;
 }
 
-std::shared_ptr<AttachedJob> AgentRuntime::attach(const TenantInfo& tenant,
-                                                  const AttachCall& call) {
+std::shared_ptr<AttachedJob> AgentRuntime::attach(const TenantInfo& tenant, const AttachCall& call,
+                                                  std::unique_ptr<MemoryCharge> charge) {
   reserve_cache(tenant.id, call.cache_blocks);
   try {
-    auto job = std::make_shared<AttachedJob>(call);
+    auto job = std::make_shared<AttachedJob>(call, std::move(charge));
     BlockCache cache = job->make_cache(config_.link.protect);
     choose_partition().attach(tenant.id, job, std::move(cache));
     return job;

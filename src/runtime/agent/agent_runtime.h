@@ -18,7 +18,8 @@ class AgentRuntime {
   AgentRuntime& operator=(const AgentRuntime&) = delete;
 
   // The call has been checked against the limits.
-  std::shared_ptr<AttachedJob> attach(const TenantInfo& tenant, const AttachCall& call);
+  std::shared_ptr<AttachedJob> attach(const TenantInfo& tenant, const AttachCall& call,
+                                      std::unique_ptr<MemoryCharge> charge);
   // Frees the job's memory on the calling thread.
   void detach(std::shared_ptr<AttachedJob> job);
 

@@ -24,8 +24,9 @@ Bell::Bell(std::atomic<Listener>& shared_flag)
     : file(check_system(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       listener(shared_flag) {}
 
-AttachedJob::AttachedJob(const AttachCall& call)
-    : layout(call.cache_blocks),
+AttachedJob::AttachedJob(const AttachCall& call, std::unique_ptr<MemoryCharge> memory_charge)
+    : charge(std::move(memory_charge)),
+      layout(call.cache_blocks),
       cache_memory("fairfetch-cache", PieceLayout(layout).cache_bytes(), Sharing::kReadOnly),
       ring_file(ChannelTable::make_file(PieceLayout(layout).marks())),
       rings(ring_file.get()),
@@ -63,6 +64,10 @@ void AttachedJob::warm_piece_tables() {
 
 void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
   meter->reads += request.unseen_reads;
+  if (!charge->admit(request)) {
+    ++meter->errors;
+    return rings.complete(request.token, FF_LIMIT, {});
+  }
   if (request.kind == RequestKind::kHintPieces || request.kind == RequestKind::kReadPieces) {
     warm_piece_tables();
   }

@@ -8,7 +8,7 @@
 #include "base/shared_memory.h"
 #include "base/warmer.h"
 #include "runtime/agent/landing_ring.h"
-#include "runtime/agent/ring_reader.h"
+#include "runtime/agent/memory_charge.h"
 
 namespace ff {
 
@@ -50,7 +50,7 @@ class RingSource;
 class AttachedJob final : public JobPort {
  public:
   // The call has been checked against the limits.
-  explicit AttachedJob(const AttachCall& call);
+  AttachedJob(const AttachCall& call, std::unique_ptr<MemoryCharge> memory_charge);
 
   [[nodiscard]] BlockCache make_cache(bool protect);
   [[nodiscard]] PieceMemory piece_memory() const {
@@ -78,6 +78,8 @@ class AttachedJob final : public JobPort {
   [[nodiscard]] bool has_groups() const { return has_groups_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_planned() const { return !guesses.empty() || !indexed.empty(); }
 
+  // First, so that it is given back only once the memory has been.
+  const std::unique_ptr<MemoryCharge> charge;
   const CacheLayout layout;
   const SharedMemory cache_memory;
   const FileDescriptor ring_file;

@@ -62,22 +62,22 @@ JobTable::Member::Member(JobTable& table, const TenantInfo& tenant, const Attach
     if (entry_->job->layout.capacity() != call.cache_blocks) {
       fail(FF_INVALID, "the token does not fit the job");
     }
-  } else if (const auto room = table.cache_blocks_.room(tenant_, is_returning);
-             call.cache_blocks > room) {
+  } else if (!table.cache_blocks_.take(tenant_, call.cache_blocks, is_returning)) {
     fail(FF_FULL,
          "tenant '{}' has room for {} more cached blocks on node {}, not {}: see the node's "
          "cache_limit and tenant_share",
-         tenant.name, room, now.node, call.cache_blocks);
+         tenant.name, table.cache_blocks_.room(tenant_, is_returning), now.node, call.cache_blocks);
   } else {
     entry_ = &table.start_job(tenant, call);
   }
-  table.places_.take(tenant_, 1);
+  table.places_.take(tenant_, 1, is_returning);
   ++entry_->members;
   id_ = ++entry_->last_member;
 }
 
 JobTable::Entry& JobTable::start_job(const TenantInfo& tenant, const AttachCall& call) {
-  std::shared_ptr<AttachedJob> job = runtime_.attach(tenant, call);
+  std::shared_ptr<AttachedJob> job = runtime_.attach(
+      tenant, call, std::make_unique<MemoryCharge>(cache_blocks_, tenant.id, call.cache_blocks));
   JobRef name = runtime_.name_of(*job);
   if (call.job.incarnation != 0) name = {name.node, call.job.incarnation, call.job.number};
   const auto [entry, is_new] = entries_.try_emplace({tenant.id, name}, Entry{name, job});
@@ -85,7 +85,6 @@ JobTable::Entry& JobTable::start_job(const TenantInfo& tenant, const AttachCall&
     runtime_.detach(std::move(job));
     fail(FF_EXISTS, "the job's name is taken");
   }
-  cache_blocks_.take(tenant.id, call.cache_blocks);
   return entry->second;
 }
 
@@ -93,12 +92,10 @@ JobTable::Member::~Member() {
   std::unique_lock lock(table_.mutex_);
   if (--entry_->members == 0) {
     std::shared_ptr<AttachedJob> job = std::move(entry_->job);
-    const std::uint64_t blocks = job->layout.capacity();
     table_.entries_.erase({tenant_, entry_->name});
     lock.unlock();
     table_.runtime_.detach(std::move(job));
     lock.lock();
-    table_.cache_blocks_.give_back(tenant_, blocks);
   }
   table_.places_.give_back(tenant_, 1);
 }
