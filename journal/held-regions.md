@@ -28,6 +28,17 @@ to open and close a sealed region that nothing else on the node has open took 2.
 Letting a hold linger for a second would hide that from loops. But the room would then not be free when the close returns, which is the fault of the second option.
 With a full etcd, such an open fails too.
 
+Half of the open's extra time was not the disk, but a second call to a controller: a connection, a challenge and a read of etcd. The open now brings the node's record along, and the
+controller adds the region to it in the same step. If the node made another record meanwhile, the hold is sent again by itself. Medians of 200 in ms, on ten cores:
+
+| a region that nothing else on the node has open | open | close |
+|---|---|---|
+| shared, or sealed in 0.1, whose readers lost it to a publisher | 2.1 to 2.6 | 0.1 |
+| sealed, two calls | 6.3 | 4.0 |
+| **sealed, one call** | 4.5 | 4.3 |
+
+What is left is one commit each. Neither can go without breaking a promise: an open that returned first could lose its version, and a close that did would leave a publisher without room.
+
 A first version marked the node's record as stale whenever an open lost the race with a publisher. Later closes then left their commit to a
 timer, and the test with four readers and a publisher found a version still there after the last close. A deleted id in a record is harmless.
 

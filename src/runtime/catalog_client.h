@@ -24,6 +24,13 @@ struct Registration {
   FF_FIELDS(node, incarnation, owners, held)
 };
 
+struct Opened {
+  RegionInfo region;
+  bool is_held = false;  // The record has been stored, with this region added.
+
+  FF_FIELDS(region, is_held)
+};
+
 // Thread-safe. A call tries every controller until its deadline, takes effect at most once, sees
 // every call that returned before it began, and throws an Error that a tenant may be shown.
 class CatalogClient {
@@ -34,7 +41,9 @@ class CatalogClient {
   virtual Registration register_agent(NodeId node, std::uint32_t previous) = 0;
   virtual TenantInfo authenticate(const std::string& credential) = 0;
   virtual RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region) = 0;
-  virtual RegionInfo open(TenantId tenant, const std::string& name) = 0;
+  // A sealed region that `holds` lacks is added to it, and held in the same step.
+  virtual Opened open(TenantId tenant, const std::string& name,
+                      const std::optional<HoldRecord>& holds) = 0;
   // What `open` or `create` gave the job before, with the rights that the tenant has now.
   virtual RegionInfo reopen(TenantId tenant, const JobRef& job, RegionId region) = 0;
   // The tenant's next published regions by name, as many as fit in one reply to a job.

@@ -36,7 +36,8 @@ class MockCatalog : public CatalogClient {
   MOCK_METHOD(Registration, register_agent, (NodeId, std::uint32_t), (override));
   MOCK_METHOD(TenantInfo, authenticate, (const std::string&), (override));
   MOCK_METHOD(RegionInfo, create, (TenantId, const JobRef&, const NewRegion&), (override));
-  MOCK_METHOD(RegionInfo, open, (TenantId, const std::string&), (override));
+  MOCK_METHOD(Opened, open, (TenantId, const std::string&, const std::optional<HoldRecord>&),
+              (override));
   MOCK_METHOD(RegionInfo, reopen, (TenantId, const JobRef&, RegionId), (override));
   MOCK_METHOD(std::vector<ListedRegion>, list, (TenantId, const std::string&), (override));
   MOCK_METHOD(RegionInfo, publish, (const JobRef&, RegionId, Epoch), (override));
@@ -87,6 +88,25 @@ TEST(NodeClaims, OnlyWhatNoReturningJobWantsIsGivenUp) {
   absentee.reset();
   claims.end_earlier_jobs(roll);
   claims.retry();
+}
+
+TEST(NodeClaims, AnOpenHoldsInOneCallUnlessAnotherRecordOvertakesIt) {
+  testing::StrictMock<MockCatalog> catalog;
+  NodeClaims claims(catalog, {0, 1});
+  const auto held = [](RegionId id) { return Opened{{id, 1, RegionKind::kSealed}, true}; };
+  const auto lists = [](const std::vector<RegionId>& ids) {
+    return testing::Field(&HoldRecord::regions, ids);
+  };
+  EXPECT_CALL(catalog, open(1, "first", testing::_)).WillOnce(testing::Return(held(7)));
+  EXPECT_EQ(claims.open(1, "first").id, 7);
+
+  EXPECT_CALL(catalog, open(1, "second", testing::Optional(lists({7})))).WillOnce([&] {
+    claims.release(7);
+    return held(8);
+  });
+  EXPECT_CALL(catalog, try_hold(lists({})));
+  EXPECT_CALL(catalog, hold(lists({8})));
+  EXPECT_EQ(claims.open(1, "second").id, 8);
 }
 
 class ClaimsTest : public ControlTest {

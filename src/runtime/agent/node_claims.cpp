@@ -38,9 +38,33 @@ RegionInfo NodeClaims::create(TenantId tenant, const JobRef& job, const NewRegio
 
 RegionInfo NodeClaims::open(TenantId tenant, const std::string& name) {
   for (int attempt = 0; attempt < kOpenAttempts; ++attempt) {
-    if (RegionInfo info = catalog_.open(tenant, name); hold(info)) return info;
+    if (auto info = try_open(tenant, name)) return std::move(*info);
   }
   fail(FF_UNAVAILABLE, "region '{}' is replaced faster than it can be opened", name);
+}
+
+// A record that is made meanwhile lacks the region, and counts instead. The hold then takes a call
+// of its own.
+std::optional<RegionInfo> NodeClaims::try_open(TenantId tenant, const std::string& name) {
+  std::unique_lock lock(mutex_);
+  const HoldRecord record = next_record();
+  lock.unlock();
+  Opened opened;
+  try {
+    opened = catalog_.open(tenant, name, record);
+  } catch (const Error& error) {
+    lock.lock();
+    holds_are_stale_ |= error.status() == FF_UNAVAILABLE;
+    throw;
+  }
+  lock.lock();
+  if (opened.is_held && record.sequence == sequence_) {
+    Hold& hold = holds_[opened.region.id];
+    hold = {hold.handles + 1, true};
+    return opened.region;
+  }
+  lock.unlock();
+  return hold(opened.region) ? std::optional(opened.region) : std::nullopt;
 }
 
 RegionInfo NodeClaims::reopen(TenantId tenant, const JobRef& job, RegionId region) {

@@ -47,6 +47,7 @@ class NodeClaims {
 
   // False if the region has been deleted.
   bool hold(const RegionInfo& region);
+  std::optional<RegionInfo> try_open(TenantId tenant, const std::string& name);
   HoldRecord next_record();
   void store_holds(std::unique_lock<std::mutex>& lock);
   void end_gone(std::set<JobRef>& jobs, const Roll& roll);

@@ -48,8 +48,11 @@ class RemoteCatalog final : public CatalogClient {
     }
   }
 
-  RegionInfo open(TenantId tenant, const std::string& name) override {
-    return region_call("/region/open", {{"tenant", tenant}, {"name", name}});
+  Opened open(TenantId tenant, const std::string& name,
+              const std::optional<HoldRecord>& holds) override {
+    Json request{{"tenant", tenant}, {"name", name}};
+    if (holds) request["holds"] = pack(*holds);
+    return unpack<Opened>(controllers_.call("/region/open", request).get<std::string>());
   }
 
   RegionInfo reopen(TenantId tenant, const JobRef& job, RegionId region) override {

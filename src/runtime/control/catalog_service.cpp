@@ -61,8 +61,16 @@ Json create_region(const Json& request, const State& state, Edit& edit) {
   return pack(state.catalog.create(draft, *state.map, edit));
 }
 
-Json open_region(const Json& request, const State& state, Edit& /*edit*/) {
-  return pack(state.catalog.open(request.at("tenant"), request.at("name")));
+Json open_region(const Json& request, const State& state, Edit& edit) {
+  const RegionInfo region = state.catalog.open(request.at("tenant"), request.at("name"));
+  if (region.kind == RegionKind::kSealed && request.contains("holds")) {
+    auto record = packed<HoldRecord>(request, "holds");
+    if (std::ranges::count(record.regions, region.id) == 0) {
+      record.regions.push_back(region.id);
+      state.catalog.hold(record, edit);
+    }
+  }
+  return pack(Opened{region, !edit.empty()});
 }
 
 Json reopen_region(const Json& request, const State& state, Edit& /*edit*/) {
