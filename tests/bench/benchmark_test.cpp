@@ -121,6 +121,7 @@ TEST_F(Bench, RunsRowsBesideBlocks) {
     // includes any row that they ask for before the agent has cached an earlier batch.
     const JobResult& walk = evidence.results.jobs[2];
     EXPECT_LE(walk.fetched_blocks, walk.missed_rows * 400 / kBlockBytes + 1);
+    EXPECT_LE(walk.fetched_blocks, 150);  // The table is 100.
     EXPECT_GT(walk.demand_reads, 10);
     EXPECT_LT(walk.demand_reads, 400);
     EXPECT_EQ(walk.batch_ns.at(100).count(), walk.demand_reads);

@@ -34,6 +34,12 @@ class RowsTest : public ClusterTest {
   static constexpr std::uint64_t kBlocks = 4096;
   static constexpr std::uint64_t kBytes = kBlocks * kBlockBytes;
 
+  // A batch's rows can be found only a moment after its answer, but before any later hint's.
+  static void await_cached(const fairfetch::Job& job, const fairfetch::Region& region) {
+    region.hint(Offsets{kBytes - kBlockBytes, kBytes - 2 * kBlockBytes}, kBlockBytes / 2);
+    await_prefetched(job, 1);
+  }
+
   static fairfetch::Region store(const fairfetch::Job& job, ff_region_kind kind) {
     fairfetch::Region region = create(job, "table", kBlocks, kind);
     std::vector<std::byte> data(kBytes);
@@ -79,14 +85,10 @@ TEST_F(RowsTest, SparseRowsMoveAndCacheOnlyThemselves) {
   const Offsets offsets = random_rows(2000, kBytes / 100, 100, random);
   ASSERT_TRUE(gathers(region, offsets, 100));
   EXPECT_LE(job.stats().fetched_blocks, offsets.size() * 100 / kBlockBytes + 1);
-  // The agent caches them after it has answered, and nothing announces that it is done.
-  std::uint64_t misses = offsets.size();
-  for (int tries = 0; misses >= 20 && tries < 100; ++tries) {
-    const std::uint64_t before = job.stats().demand_reads;
-    ASSERT_TRUE(gathers(region, offsets, 100));
-    misses = job.stats().demand_reads - before;
-  }
-  EXPECT_LT(misses, 20);
+  await_cached(job, region);
+  const std::uint64_t before = job.stats().demand_reads;
+  ASSERT_TRUE(gathers(region, offsets, 100));
+  EXPECT_LT(job.stats().demand_reads - before, 20);
 }
 
 TEST_F(RowsTest, AScanByRowsReadsWholeBlocks) {
@@ -150,6 +152,7 @@ TEST_F(RowsTest, CachedPiecesAreHitsEvenOnceReadsProveDense) {
   for (std::size_t i = 0; i < offsets.size(); ++i)
     offsets[i] = i % 100 * kBlockBytes + i / 100 * 256;
   ASSERT_TRUE(gathers(region, offsets, 256));
+  await_cached(job, region);
   const std::uint64_t fetched = job.stats().fetched_blocks;
   for (std::uint64_t row = 0; row < offsets.size(); ++row)
     ASSERT_TRUE(gathers(region, {row * 256}, 256));
