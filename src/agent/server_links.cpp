@@ -15,6 +15,9 @@ constexpr Nanos kUsageOverdue = 40 * kMillisecond;
 // A server that keeps this node's requests waiting is sharing its link out by their accuracy. A
 // tenant with a small share sends too few of them to carry the news.
 constexpr Nanos kUsageUrgent = 4 * kMillisecond;
+// Reads wait while the demand thread sends reports, and one for each of 120 servers takes 0.6 ms.
+constexpr std::size_t kReportsPerStep = 2;
+constexpr Nanos kReportStepGap = 250 * kMicrosecond;
 
 bool is_holding_requests(const ServerLinks::Server& server, Nanos now) {
   return server.fetches != 0 && server.queueing_until > now;
@@ -144,14 +147,23 @@ void ServerLinks::advance(Nanos now) {
                                     : round_ns * static_cast<Nanos>(count) /
                                           static_cast<Nanos>(servers_.size()));
   }
-  if (now >= next_report_) {
-    next_report_ = kNever;
-    for (Server& server : servers_) {
-      // A server that holds no request of this node will hear with the next one.
-      const Nanos overdue_ns = server.fetches != 0 ? kUsageOverdue : timing_.heartbeat_ns;
-      if (now - server.usage_sent >= (is_holding_requests(server, now) ? kUsageStale : overdue_ns))
-        report_usage(server, now);
-      if (server.link != kNoLink && !server.usage.empty()) next_report_ = now + kUsageOverdue;
+  if (now >= next_report_) report_overdue_usage(now);
+}
+
+void ServerLinks::report_overdue_usage(Nanos now) {
+  next_report_ = kNever;
+  std::size_t sends = 0;
+  for (Server& server : servers_) {
+    if (server.link == kNoLink || server.usage.empty()) continue;
+    const bool is_urgent = is_holding_requests(server, now);
+    // A server that holds no request of this node will hear with the next one.
+    const Nanos overdue_ns = server.fetches != 0 ? kUsageOverdue : timing_.heartbeat_ns;
+    if (now - server.usage_sent < (is_urgent ? kUsageStale : overdue_ns)) {
+      next_report_ = std::min(next_report_, now + kUsageOverdue);
+    } else if (is_urgent || ++sends <= kReportsPerStep) {
+      report_usage(server, now);
+    } else {
+      next_report_ = now + kReportStepGap;
     }
   }
 }

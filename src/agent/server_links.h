@@ -74,6 +74,7 @@ class ServerLinks {
 
  private:
   void visit(std::size_t count, Nanos now);
+  void report_overdue_usage(Nanos now);
   void report_usage(Server& server, Nanos now);
 
   NodeId node_;

@@ -16,7 +16,7 @@ class UsageReports : public testing::Test, public Network {
   LinkId connect(const std::string& /*address*/) override { return 1; }
   void close(LinkId /*link*/) override {}
   void send(LinkId /*link*/, Lane /*lane*/, const Message& message) override {
-    has_reported_ |= std::holds_alternative<Usage>(message);
+    reports_ += std::holds_alternative<Usage>(message) ? 1 : 0;
   }
   WireLoad wire(Nanos /*now*/) override { return {}; }
 
@@ -25,10 +25,10 @@ class UsageReports : public testing::Test, public Network {
     links_.note_usage(0, {1, 0, 1}, now_);
     links_.report_usage_if_stale(0, now_);
     const Nanos began = now_;
-    has_reported_ = false;
+    reports_ = 0;
     links_.note_usage(0, {1, 0, 1}, now_);
-    while (!has_reported_ && links_.next_due() != kNever) links_.advance(now_ = links_.next_due());
-    return has_reported_ ? now_ - began : kNever;
+    while (reports_ == 0 && links_.next_due() != kNever) links_.advance(now_ = links_.next_due());
+    return reports_ != 0 ? now_ - began : kNever;
   }
 
   const Timing timing_ = Timing{}.slowed(100);
@@ -36,7 +36,7 @@ class UsageReports : public testing::Test, public Network {
   LeaseTable leases_{};
   ServerLinks links_{0, *this, maps_, leases_, timing_};
   Nanos now_ = kSecond;
-  bool has_reported_ = false;
+  std::size_t reports_ = 0;
 };
 
 TEST_F(UsageReports, GoAtOnceToAServerThatKeepsRequestsWaiting) {
@@ -47,6 +47,25 @@ TEST_F(UsageReports, GoAtOnceToAServerThatKeepsRequestsWaiting) {
 
 TEST_F(UsageReports, GoOnceAHeartbeatToAServerThatHoldsNoRequest) {
   EXPECT_EQ(delay_ns() / timing_.heartbeat_ns, 1);
+}
+
+TEST_F(UsageReports, ToManyServersGoAFewAtATime) {
+  constexpr ServerId kServers = 120;
+  maps_.adopt(std::make_shared<ClusterMap>(
+      ClusterMap{.epoch = 2, .servers = std::vector<ServerEntry>(kServers)}));
+  links_.on_map();
+  const Nanos began = now_ += timing_.heartbeat_ns;
+  for (ServerId server = 0; server < kServers; ++server) {
+    links_.link(server, now_);
+    links_.note_usage(server, {1, 0, 1}, now_);
+  }
+  while (links_.next_due() != kNever) {
+    const std::size_t before = reports_;
+    links_.advance(now_ = links_.next_due());
+    EXPECT_LE(reports_ - before, 2);
+  }
+  EXPECT_EQ(reports_, kServers);
+  EXPECT_LT(now_ - began, 60 * kMillisecond);
 }
 
 }  // namespace
