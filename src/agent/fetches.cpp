@@ -80,8 +80,10 @@ std::uint32_t Fetches::ask_batched(Job& job, std::uint32_t most_bytes, Nanos now
 void Fetches::hurry(Fetch& fetch, Nanos now) {
   if (take_shortcut(fetch, now)) return;
   const bool is_single = fetch.lane == Lane::kDemand;
-  // One that is older than a miss takes is stuck, unless it is waiting in its server's queue.
-  const bool is_stuck = now >= fetch.job->queueing_until && now - fetch.since > miss_ns_;
+  // One that is much older than a miss takes is stuck, unless it is waiting in its server's queue.
+  // A copy may have held it for a turn, and a relay has no such excuse.
+  const Nanos usual_ns = miss_ns_ * (fetch.place == kRootPlace ? 2 : 1);
+  const bool is_stuck = now >= fetch.job->queueing_until && now - fetch.since > usual_ns;
   // A promotion does nothing for a block that has left the server, which a second copy may pass.
   const bool is_bulk_slow = fetch.job->transit_ns > miss_ns_ + miss_ns_ / 2;
   promote(fetch, is_single && (is_stuck || is_bulk_slow), now);
@@ -270,6 +272,8 @@ void Fetches::on_data(Lane lane, const Data& data, Page* spare, Nanos now) {
   if (!index) {  // A second copy is traffic all the same.
     const auto asker = node_.jobs.find(data.job);
     if (asker != node_.jobs.end()) ++asker->second.stats.fetched_blocks;
+    // It came too late, so misses may take longer than a few of them have shown.
+    if (data.repeat && miss_ns_ < least_miss_ns_) miss_ns_ += miss_ns_ / kSmoothing;
     return;
   }
   Fetch& fetch = table_[*index];
@@ -333,6 +337,7 @@ void Fetches::invalidate(BlockKey key, Nanos now) {
   const auto readers = node_.readers.find(key.region);
   if (readers == node_.readers.end()) return;
   for (Job* job : readers->second) {
+    if (job->cache.reader().is_empty()) continue;
     const EntryId entry = job->cache.reader().find(key);
     if (entry == kNoEntry) continue;
     if (job->cache.is_filled(entry)) {
