@@ -27,7 +27,11 @@ class Switchboard {
 
   Nanos lock(bool urgently);
   void unlock(Errands& errands);
-  [[nodiscard]] bool is_wanted() const { return lock_.is_wanted(); }
+  // A turn of the lock is worth a few microseconds even then: with less, demand that never lets up
+  // would leave requests unread in the bulk lane's sockets.
+  [[nodiscard]] bool is_wanted() const {
+    return lock_.is_wanted() && clock_now() - now_ >= 3 * kMicrosecond;
+  }
   // The machine's next_due as of the last unlock.
   [[nodiscard]] Nanos due(Lane lane) const { return due_[static_cast<std::size_t>(lane)]; }
 
