@@ -1,5 +1,7 @@
-// Holds the answers to hints of rows, which take their thread ten times as long to cache as to
-// receive. Left in the socket, a backlog of them would stand in front of every tenant's batches.
+// Carries the answers to hints of rows from the threads that receive them to the one that asked.
+//
+// They take ten times as long to cache as to receive, so in the socket a backlog of them would
+// stand in front of every tenant's batches. And the job's tables stay in one core's cache.
 #pragma once
 
 #include <deque>
@@ -7,20 +9,25 @@
 
 #include "agent/agent.h"
 #include "runtime/host.h"
+#include "runtime/net/locks.h"
 
 namespace ff {
 
-// It gives them to the agent between the thread's reads, each job's in turn. To the agent that is
-// the same as a slower network. The jobs' windows bound what it holds.
+// It gives them to the agent, each job's in turn. To the agent that is the same as a slower
+// network. The jobs' windows bound what it holds.
 class HintedSource final : public WorkSource {
  public:
-  HintedSource(Host& host, Agent& agent, Host::Thread thread) : host_(host), agent_(agent) {
+  HintedSource(Host& host, Agent& agent, Host::Thread thread)
+      : host_(host), agent_(agent), thread_(thread) {
     host.add_source(thread, *this);
   }
 
+  // Any thread may call this one.
   bool take(LinkId link, const Message& message) override;
   bool poll(Nanos now) override;
-  Nanos before_sleep(Nanos now) override { return waiting_.empty() ? kNever : now; }
+  Nanos before_sleep(Nanos now) override {
+    return waiting_.empty() && !has_arrived_ ? kNever : now;
+  }
   void after_sleep() override {}
 
  private:
@@ -30,11 +37,17 @@ class HintedSource final : public WorkSource {
     std::vector<std::byte> bytes;  // Its data.
   };
 
+  void take_arrived();
+
   Host& host_;
   Agent& agent_;
+  const Host::Thread thread_;
   std::map<PieceFetches::Hinter, std::deque<Held>> waiting_;
   PieceFetches::Hinter last_served_ = 0;
-  std::vector<std::vector<std::byte>> spare_;
+
+  alignas(kCacheLine) std::atomic<bool> has_arrived_ = false;
+  net::SpinMutex mutex_;
+  std::vector<Held> arrived_;
 };
 
 }  // namespace ff

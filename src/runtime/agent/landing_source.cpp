@@ -6,7 +6,8 @@ bool LandingSource::take(LinkId link, const Message& message) {
   // A reader may be waiting for the first of them.
   constexpr std::size_t kMostUnpublished = 4;
   const auto* data = std::get_if<Data>(&message);
-  const auto job = data == nullptr ? jobs_.end() : jobs_.find(data->job);
+  if (data == nullptr) return hinted_.take(link, message);
+  const auto job = jobs_.find(data->job);
   LandingRing::Cell* cell = job == jobs_.end() ? nullptr : job->second->landings.store(link, *data);
   if (cell == nullptr) return false;
   stored_.push_back(cell);

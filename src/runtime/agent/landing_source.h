@@ -1,13 +1,16 @@
-// Stores the blocks that a bulk thread receives in their jobs' landing rings.
+// Stores the blocks that a bulk thread receives in their jobs' landing rings, and passes
+// hinted rows on.
 #pragma once
 
+#include "runtime/agent/hinted_source.h"
 #include "runtime/agent/planner_source.h"
 
 namespace ff {
 
 class LandingSource final : public JobSource {
  public:
-  LandingSource(Host& host, Host::Thread thread) : JobSource(host, thread) {}
+  LandingSource(Host& host, Host::Thread thread, HintedSource& hinted)
+      : JobSource(host, thread), hinted_(hinted) {}
 
   bool take(LinkId link, const Message& message) override;
   void after_taking() override;
@@ -18,6 +21,7 @@ class LandingSource final : public JobSource {
  private:
   void apply(const Change& change) override;
 
+  HintedSource& hinted_;
   absl::flat_hash_map<JobId, JobPtr> jobs_;
   std::vector<LandingRing::Cell*> stored_;  // Not published yet.
   std::vector<const JobPtr*> landed_;       // Into jobs_: those whose planners may not know yet.

@@ -35,20 +35,18 @@ Partition::Partition(const ClusterConfig& config, const AgentOptions& options,
           host_options(config, options.id, first != nullptr ? first->host_.get() : nullptr))),
       agent_(with(options, admission.join(index_, *host_, asking_thread(config.agent_cpu))), *host_,
              *reinterpret_cast<LeaseTable*>(leases_.memory.data())),
+      hinted_(*host_, agent_, asking_thread(config.agent_cpu)),
       demand_(*host_, agent_) {
   const CpuOptions& cpu = config.agent_cpu;
   for (int thread = 1; thread <= cpu.bulk_threads + cpu.planner_threads; ++thread) {
     if (thread <= cpu.bulk_threads) {
-      landers_.push_back(std::make_unique<LandingSource>(*host_, thread));
+      landers_.push_back(std::make_unique<LandingSource>(*host_, thread, hinted_));
     } else {
       planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
     }
   }
   for (int thread = 0; cpu.planner_threads == 0 && thread <= cpu.bulk_threads; ++thread) {
     planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
-  }
-  for (int thread = std::min(1, cpu.bulk_threads); thread <= cpu.bulk_threads; ++thread) {
-    hinted_.emplace_back(*host_, agent_, thread);
   }
   host_->start(agent_);
   if (first == nullptr) return;

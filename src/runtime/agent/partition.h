@@ -6,7 +6,6 @@
 #include <map>
 
 #include "runtime/agent/demand_source.h"
-#include "runtime/agent/hinted_source.h"
 #include "runtime/agent/landing_source.h"
 #include "runtime/agent/shared_admission.h"
 
@@ -55,9 +54,9 @@ class Partition {
   const SharedMemory leases_;
   const std::unique_ptr<Host> host_;
   Agent agent_;
+  HintedSource hinted_;
   Planners planners_;
   std::vector<std::unique_ptr<LandingSource>> landers_;
-  std::deque<HintedSource> hinted_;
   DemandSource demand_;
   std::map<TenantId, TenantMeter> meters_;  // The host's lock guards it.
 };
