@@ -105,6 +105,7 @@ class PieceFetches {
     // Other reads want its pieces. They look again when it ends, so they never get an answer that
     // was read before they began, unless the cache may still serve it.
     std::vector<Reader> joined;
+    std::size_t wanted = 0;  // Of its pieces, by the batch that is being asked for.
     PieceList pieces;
     std::array<Index, kMessagePieces> places;  // In the batch.
 
@@ -130,7 +131,7 @@ class PieceFetches {
   std::uint32_t ask_for_batch(Batch& batch, std::uint32_t most_bytes, Nanos now);
   std::uint32_t ask_for_hints(Job& job, std::uint32_t most_bytes, Nanos now);
   bool serve_from_cache(Batch& batch, const PieceReader::View& view, Index index, Nanos now) const;
-  bool join(Batch& batch, Index index, Nanos now);
+  void join(Batch& batch, Index index, Request& request, Nanos now);
   // Null unless one of the job's requests is known to be fetching it.
   Request* request_for(const Job& job, PieceKey key);
   // False if no server can be asked for it now.

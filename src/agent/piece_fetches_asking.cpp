@@ -101,19 +101,32 @@ std::uint32_t PieceFetches::ask_for_batch(Batch& batch, std::uint32_t most_bytes
   const auto traffic = batch.lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch;
   Asking asking{job, job.regions.at(region), traffic, batch.id, now};
   const PieceReader::View view = job.pieces.cache.reader().view(region);
+  const std::vector<Piece>& pieces = batch.read.pieces;
   std::vector<Index>& unasked = batch.unasked;
+  std::vector<std::pair<Request*, Index>> on_their_way;
+  const auto ask_for = [&](Index index) {
+    if (!add(asking, pieces[index], index)) batch.blocked.push_back(index);
+  };
   for (std::size_t expected = unasked.size(); !unasked.empty() && asking.bytes < most_bytes;) {
     while (batch.looks_again && expected > 0 && unasked.size() - expected < kLookAhead) {
-      expect(job, view, batch.read.pieces[unasked[--expected]]);
+      expect(job, view, pieces[unasked[--expected]]);
     }
     const Index index = unasked.back();
     unasked.pop_back();
-    if (batch.looks_again &&
-        (serve_from_cache(batch, view, index, now) || join(batch, index, now))) {
-      continue;
+    if (batch.looks_again && serve_from_cache(batch, view, index, now)) continue;
+    if (Request* other = batch.looks_again ? request_for(job, {region, pieces[index]}) : nullptr) {
+      ++other->wanted;
+      on_their_way.emplace_back(other, index);
+    } else {
+      ask_for(index);
     }
-    if (!add(asking, batch.read.pieces[index], index)) batch.blocked.push_back(index);
   }
+  // A later batch's hints share its popular rows. Joining those would wait for all of that batch.
+  for (const auto& [other, index] : on_their_way) {
+    const bool joins = batch.lane == Lane::kDemand || 2 * other->wanted >= other->pieces.size();
+    joins ? join(batch, index, *other, now) : ask_for(index);
+  }
+  for (const auto& each : on_their_way) each.first->wanted = 0;
   send_all(now);
   return asking.bytes;
 }
@@ -145,12 +158,9 @@ PieceFetches::Request* PieceFetches::request_for(const Job& job, PieceKey key) {
   return is_found ? found->second.get() : nullptr;
 }
 
-bool PieceFetches::join(Batch& batch, Index index, Nanos now) {
+void PieceFetches::join(Batch& batch, Index index, Request& request, Nanos now) {
   Job& job = *batch.job;
   const Piece piece = batch.read.pieces[index];
-  Request* found = request_for(job, {batch.read.region, piece});
-  if (found == nullptr) return false;
-  Request& request = *found;
   if (request.traffic == TrafficClass::kPrefetch) {
     job.pieces.late.add(piece.length, job.stats.late_prefetches);
     // It follows the request on its lane, so it can't come first.
@@ -161,7 +171,6 @@ bool PieceFetches::join(Batch& batch, Index index, Nanos now) {
     }
   }
   request.joined.push_back({batch.id, index});
-  return true;
 }
 
 // Only so many that the reader, who goes in the program's order, can't seem to have skipped some.

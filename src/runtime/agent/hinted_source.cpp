@@ -13,7 +13,7 @@ constexpr Nanos kTurnNs = 5 * kMicrosecond;
 bool HintedSource::take(LinkId link, const Message& message) {
   const auto* answer = std::get_if<PieceData>(&message);
   if (answer == nullptr || PieceFetches::hinter_of(answer->id) == 0) return false;
-  Held held{link, *answer, {answer->data.begin(), answer->data.end()}};
+  Held held{link, clock_now(), *answer, {answer->data.begin(), answer->data.end()}};
   held.answer.data = {held.bytes};
   {
     const std::lock_guard lock(mutex_);
@@ -37,12 +37,15 @@ void HintedSource::take_arrived() {
 bool HintedSource::poll(Nanos /*now*/) {
   take_arrived();
   if (waiting_.empty()) return false;
+  if (others_busy_.load(std::memory_order_relaxed) != 0) return true;
   const Host::Guard guard(host_);
   do {
     auto job = waiting_.upper_bound(last_served_);
     if (job == waiting_.end()) job = waiting_.begin();
     last_served_ = job->first;
-    const Held& held = job->second.front();
+    Held& held = job->second.front();
+    // Like its time in the server's queue, this says nothing about the path.
+    held.answer.waited_us += std::max<Nanos>(guard.now() - held.since, 0) / kMicrosecond;
     agent_.on_message(held.link, Lane::kBulk, held.answer, guard.now());
     job->second.pop_front();
     if (job->second.empty()) waiting_.erase(job);

@@ -22,8 +22,10 @@ class HintedSource final : public WorkSource {
     host.add_source(thread, *this);
   }
 
-  // Any thread may call this one.
+  // Any thread may call these two. It rests while another thread has a batch's answers at hand.
   bool take(LinkId link, const Message& message) override;
+  void make_way(bool does) { others_busy_.fetch_add(does ? 1 : -1, std::memory_order_relaxed); }
+
   bool poll(Nanos now) override;
   Nanos before_sleep(Nanos now) override {
     return waiting_.empty() && !has_arrived_ ? kNever : now;
@@ -33,6 +35,7 @@ class HintedSource final : public WorkSource {
  private:
   struct Held {
     LinkId link = kNoLink;
+    Nanos since = 0;
     PieceData answer;
     std::vector<std::byte> bytes;  // Its data.
   };
@@ -46,6 +49,7 @@ class HintedSource final : public WorkSource {
   PieceFetches::Hinter last_served_ = 0;
 
   alignas(kCacheLine) std::atomic<bool> has_arrived_ = false;
+  std::atomic<int> others_busy_ = 0;
   net::SpinMutex mutex_;
   std::vector<Held> arrived_;
 };

@@ -6,7 +6,13 @@ bool LandingSource::take(LinkId link, const Message& message) {
   // A reader may be waiting for the first of them.
   constexpr std::size_t kMostUnpublished = 4;
   const auto* data = std::get_if<Data>(&message);
-  if (data == nullptr) return hinted_.take(link, message);
+  if (data == nullptr) {
+    if (hinted_.take(link, message)) return true;
+    if (std::holds_alternative<PieceData>(message) && !std::exchange(has_batch_, true)) {
+      hinted_.make_way(true);
+    }
+    return false;
+  }
   const auto job = jobs_.find(data->job);
   LandingRing::Cell* cell = job == jobs_.end() ? nullptr : job->second->landings.store(link, *data);
   if (cell == nullptr) return false;
@@ -23,6 +29,7 @@ void LandingSource::after_taking() {
 }
 
 bool LandingSource::poll(Nanos /*now*/) {
+  if (std::exchange(has_batch_, false)) hinted_.make_way(false);
   const bool has_landed = !landed_.empty();
   if (has_landed) std::atomic_thread_fence(std::memory_order_seq_cst);
   for (const JobPtr* job : landed_) (*job)->planner_source->wake_for(*job);

@@ -15,13 +15,14 @@ class LandingSource final : public JobSource {
   bool take(LinkId link, const Message& message) override;
   void after_taking() override;
   bool poll(Nanos now) override;
-  Nanos before_sleep(Nanos now) override { return landed_.empty() ? kNever : now; }
+  Nanos before_sleep(Nanos now) override { return landed_.empty() && !has_batch_ ? kNever : now; }
   void after_sleep() override {}
 
  private:
   void apply(const Change& change) override;
 
   HintedSource& hinted_;
+  bool has_batch_ = false;  // Since its last poll.
   absl::flat_hash_map<JobId, JobPtr> jobs_;
   std::vector<LandingRing::Cell*> stored_;  // Not published yet.
   std::vector<const JobPtr*> landed_;       // Into jobs_: those whose planners may not know yet.
