@@ -126,7 +126,8 @@ void Agent::read(Job& job, PieceRead read, Nanos now) {
   const Status status = fits ? admit(job, read.region, read.pieces) : FF_INVALID;
   if (status != FF_OK) return job.port.complete(read.token, status, {});
   pieces_.read(job, std::move(read), now);
-  if (!job.pieces.batches.empty()) dispatch(bytes, now);
+  // Beside hints it goes out with the bulk lane's work, whose thread has the job's tables.
+  if (!job.pieces.batches.empty() && !job.pieces.is_hinting()) dispatch(bytes, now);
 }
 
 void Agent::hint(Job& job, std::span<const IndexedBlock> blocks, Nanos now) {

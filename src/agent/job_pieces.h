@@ -66,6 +66,8 @@ struct JobPieces {
   JobPieces(const CacheLayout& layout, const PieceMemory& memory)
       : cache(PieceLayout(layout), memory), share(layout.capacity(), layout.block_bytes()) {}
 
+  [[nodiscard]] bool is_hinting() const { return ahead_bytes != 0 || !hints.empty(); }
+
   PieceCache cache;
   PageShare share;
 
