@@ -1,4 +1,4 @@
-"""Makes a sealed file's next long reads in other threads, while the program works on the last.
+"""Makes a sealed Parquet file's next reads in other threads, while the program works on the last.
 
 Hints alone run too little ahead for a row group, and would leave the reader to fault in and fill
 each new buffer. See journal/python-glue.md.
@@ -18,10 +18,10 @@ import numpy as np
 from ._abi import BLOCK_SIZE, Error, Handle, lib, new_bytes
 from ._kernels import read_hinted
 from ._membership import Membership
-from ._series import Extent, Series, Steps, find_steps
+from ._parquet import ColumnChunks, Extent, Series, find_chunks
 from .region import Region
 
-LEAST_BYTES = 64 << 10  # Fewer take less time than handing them to a thread does.
+LEAST_BYTES = 256 << 10  # Fewer take less time than handing them to a thread does.
 _MOST_SERIES = 1024
 _STALE_SECONDS = 1.0
 _LATER, _NOW, _NEVER = range(3)
@@ -77,7 +77,7 @@ class ReadAhead:
 
     def __init__(self, job: Membership) -> None:
         self._job = job
-        self._steps: Optional[Steps] = None
+        self._chunks: Optional[ColumnChunks] = None
         self._series: dict[Series, _Progress] = {}
         self._coming: dict[Extent, _Guess] = {}
 
@@ -95,17 +95,17 @@ class ReadAhead:
         self, region: Region, extent: Extent, read: Callable[[int, int], bytes]
     ) -> Optional[bytes]:
         """Notes a read, and gives its bytes if it was foreseen. `read` goes past this class."""
-        if self._steps is None:
+        if self._chunks is None:
             if sum(extent) == region.size_bytes:  # Such as a footer, which may be all that is read.
                 return None
-            self._steps = find_steps(region.size_bytes, read)
+            self._chunks = find_chunks(region.size_bytes, read)
         with _lock:
             guess = self._coming.pop(extent, None)
-            if place := self._steps.locate(extent):
-                self._follow(region, self._steps, *place)
+            if place := self._chunks.locate(extent):
+                self._follow(region, self._chunks, *place)
         return None if guess is None else guess.take()
 
-    def _follow(self, region: Region, steps: Steps, series: Series, step: int) -> None:
+    def _follow(self, region: Region, chunks: ColumnChunks, series: Series, step: int) -> None:
         """Once two neighbouring steps have been read, stays one ahead for each thread."""
         if len(self._series) > _MOST_SERIES:
             self._series.clear()
@@ -120,7 +120,7 @@ class ReadAhead:
             return
         progress.furthest = step
         for ahead in range(1, len(progress.readers) + 1):
-            extent = steps.extent(series, step + ahead)
+            extent = chunks.extent(series, step + ahead)
             is_inside = extent.length >= LEAST_BYTES and sum(extent) <= region.size_bytes
             if is_inside and extent not in self._coming and self._make_room(extent.length):
                 try:

@@ -9,8 +9,8 @@ import struct
 from typing import Any, Optional
 
 from ._abi import check, lib, new_bytes
+from ._parquet import Extent
 from ._read_ahead import LEAST_BYTES, ReadAhead
-from ._series import Extent
 from .region import Region
 
 _PEEK_BYTES = 1024
@@ -19,7 +19,7 @@ _PEEK_BYTES = 1024
 class File(io.RawIOBase):
     """A seekable, read-only binary file. Closing it closes the region.
 
-    A read is short only at the end. Each read sees the latest writes: only a sealed region is read
+    A read is short only at the end. Each read sees the latest writes: only sealed Parquet is read
     ahead. Threads that share a file use `read_at`.
     """
 

@@ -4,7 +4,6 @@ import io
 import os
 import tarfile
 import threading
-import time
 import zipfile
 from typing import Any, Iterator
 
@@ -13,7 +12,6 @@ import pytest
 from regions import put
 
 import fairfetch
-from fairfetch import _read_ahead
 
 RANDOM = np.random.default_rng(1)
 
@@ -46,69 +44,6 @@ def test_any_seeks_and_reads(job: fairfetch.Job, size: int) -> None:
         assert (mine.tobytes(), file.tell()) == (theirs.tobytes(), model.tell())
     file.seek(1 << 70)
     assert file.read(1 << 70) == b""
-
-
-@pytest.fixture
-def fetched(monkeypatch: pytest.MonkeyPatch) -> list[int]:
-    """The positions of the long reads that were not made ahead."""
-    positions: list[int] = []
-    take = _read_ahead.ReadAhead.take
-
-    def noting(ahead: Any, region: Any, extent: Any, read: Any) -> Any:
-        if extent not in ahead._coming:
-            positions.append(extent.start)
-        return take(ahead, region, extent, read)
-
-    monkeypatch.setattr(_read_ahead.ReadAhead, "take", noting)
-    return positions
-
-
-@pytest.mark.parametrize("ending", [b"", b"\xff\xff\xff\xffPAR1", b"\x00\x10\x00\x00PAR1"])
-def test_equal_reads_are_made_ahead(job: fairfetch.Job, fetched: list[int], ending: bytes) -> None:
-    piece, content = 100_000, RANDOM.bytes(1_234_567) + ending
-    file, buffer = open_with(job, content), bytearray(piece)
-    for first in 0, 0, 7:
-        file.seek(first)
-        fetched.clear()
-        for start in range(first, len(content) - piece, 2 * piece):
-            assert file.read(piece) == content[start:start + piece]
-            assert file.readinto(buffer) == piece and buffer == content[start + piece:][:piece]
-        assert fetched == [first, first + piece]
-        assert file.read() == content[start + 2 * piece:]
-
-
-@pytest.mark.parametrize("kind", ["shared", "sealed"])
-def test_nothing_that_may_yet_be_written_is_read_ahead(job: fairfetch.Job, kind: Any) -> None:
-    region = job.create("changing", 128 * 4096, kind, replace=True)
-    file = fairfetch.File(region)
-    for part in range(8):
-        time.sleep(0.02)
-        content = RANDOM.bytes(16 * 4096)
-        region.write(range(16 * part, 16 * part + 16), content)
-        assert file.read(len(content)) == content
-
-
-def test_reading_ahead_keeps_to_the_jobs_wishes(job: fairfetch.Job, fetched: list[int]) -> None:
-    file = open_with(job, bytes(1 << 20))
-    while file.read(1 << 18):  # Over half of the cache.
-        pass
-    assert len(fetched) == 4
-    with fairfetch.Job(prefetch="off") as plain:
-        file = fairfetch.File(plain.open("file"))
-        assert [len(file.read(1 << 17)) for _ in range(3)] == 3 * [1 << 17]
-        time.sleep(0.05)
-        assert plain.stats().fetched_blocks == 3 * 32
-
-
-def test_a_child_reads_on_while_its_parent_reads_ahead(job: fairfetch.Job) -> None:
-    content = RANDOM.bytes(8 << 17)
-    file = open_with(job, content)
-    assert file.read(1 << 17) + file.read(1 << 17) == content[:2 << 17]
-    child = os.fork()
-    is_right = b"".join(iter(lambda: file.read(1 << 17), b"")) == content[2 << 17:]
-    if child == 0:
-        os._exit(not is_right)
-    assert is_right and os.waitpid(child, 0)[1] == 0
 
 
 def test_libraries_that_take_files(job: fairfetch.Job) -> None:

@@ -2,10 +2,11 @@
 
 import io
 import multiprocessing
+import os
 import pickle
 import sys
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Iterable, Iterator
 
 import duckdb
 import fsspec
@@ -128,19 +129,103 @@ def test_column_chunks_are_found(dictionary: bool) -> None:
         parquet_chunks(footer[:place] + RANDOM.bytes(3) + footer[place + 3:])
 
 
-def test_row_groups_are_read_ahead(job: fairfetch.Job, monkeypatch: pytest.MonkeyPatch) -> None:
-    taken: list[object] = []
+WIDE = pyarrow.table({name: RANDOM.integers(1 << 60, size=8 * 40_000) for name in "abc"})
+
+
+def wide_parquet(table: Any = WIDE) -> bytes:
+    """Eight row groups, whose chunks have 320 KB each."""
+    content = io.BytesIO()
+    pyarrow.parquet.write_table(table, content, 40_000, use_dictionary=False, compression="none")
+    return content.getvalue()
+
+
+@pytest.fixture
+def foreseen(monkeypatch: pytest.MonkeyPatch) -> list[None]:
+    """An entry for each read that had been started ahead."""
+    taken: list[None] = []
     take = _read_ahead._Guess.take
-    monkeypatch.setattr(_read_ahead._Guess, "take", lambda one: taken.append(1) or take(one))
-    put(job, parquet(SALES), "sales.parquet")
+    monkeypatch.setattr(_read_ahead._Guess, "take", lambda one: taken.append(None) or take(one))
+    monkeypatch.setattr(_read_ahead, "_STALE_SECONDS", 1000)
+    return taken
+
+
+def has_groups(file: Any, groups: Iterable[int]) -> bool:
+    wanted = WIDE.select(["a", "c"])
+    return all(
+        file.read_row_group(at, ["a", "c"]).equals(wanted.slice(at * 40_000, 40_000))
+        for at in groups
+    )
+
+
+def test_row_groups_are_read_ahead(job: fairfetch.Job, foreseen: list[None]) -> None:
     files = fsspec.filesystem("fairfetch", job=job)
-    file = pyarrow.parquet.ParquetFile("sales.parquet", filesystem=files)
-    groups = [file.read_row_group(group, ["price"]) for group in range(7)]
-    assert pyarrow.concat_tables(groups).equals(SALES.select(["price"])) and len(taken) == 5
+    file = pyarrow.parquet.ParquetFile(put(job, wide_parquet()), filesystem=files)
+    assert has_groups(file, [5, 2, 7, 0]) and not foreseen
+    for _ in range(2):
+        assert has_groups(file, range(8)) and len(foreseen) == 2 * 6
+        foreseen.clear()
     database = duckdb.connect(config={"threads": 1})
     database.register_filesystem(files)
-    total = database.sql("select sum(price) from 'fairfetch://sales.parquet'").fetchall()
-    assert total == duckdb.from_arrow(SALES).sum("price").fetchall() and len(taken) == 10
+    most = database.sql("select max(b % 1000000007) from read_parquet('fairfetch://file')")
+    assert most.fetchone() == ((WIDE["b"].to_numpy() % 1000000007).max(),) and len(foreseen) == 6
+
+
+def test_a_read_into_a_buffer_is_foreseen_too(job: fairfetch.Job, foreseen: list[None]) -> None:
+    content = wide_parquet()
+    layout = pyarrow.parquet.read_metadata(io.BytesIO(content))
+    with fairfetch.File(job.open(put(job, content))) as file:
+        for chunk in (layout.row_group(group).column(1) for group in range(8)):
+            start = file.seek(chunk.data_page_offset)
+            buffer = bytearray(chunk.total_compressed_size)
+            assert file.readinto(buffer) == len(buffer) and buffer == content[start:file.tell()]
+    assert len(foreseen) == 6
+
+
+@pytest.mark.parametrize("keywords", [{"prefetch": "off"}, {"local_bytes": 512 << 10}])
+def test_reading_ahead_keeps_to_the_jobs_wishes(
+    job: fairfetch.Job, foreseen: list[None], keywords: Any
+) -> None:
+    files = fsspec.filesystem("fairfetch", **keywords)
+    file = pyarrow.parquet.ParquetFile(put(job, wide_parquet()), filesystem=files)
+    assert has_groups(file, range(8)) and not foreseen
+
+
+@pytest.mark.parametrize("kind", ["shared", "sealed"])
+def test_nothing_that_may_yet_be_written_is_read_ahead(job: fairfetch.Job, kind: Any) -> None:
+    def write(content: bytes) -> None:
+        region.write(range(region.blocks), content + bytes(-len(content) % fairfetch.BLOCK_SIZE))
+
+    region = job.create("changing", len(wide_parquet()), kind, replace=True)
+    write(wide_parquet())
+    file = pyarrow.parquet.ParquetFile(fairfetch.File(region))
+    assert has_groups(file, range(4))
+    write(wide_parquet(WIDE[::-1]))
+    assert file.read_row_group(4, ["a"]).equals(WIDE[::-1].select(["a"]).slice(160_000, 40_000))
+
+
+def test_a_child_reads_on_while_its_parent_reads_ahead(job: fairfetch.Job) -> None:
+    content = wide_parquet()
+    layout = pyarrow.parquet.read_metadata(io.BytesIO(content))
+    file = fairfetch.File(job.open(put(job, content)))
+
+    def is_right(group: int) -> bool:
+        chunk = layout.row_group(group).column(0)
+        start, length = chunk.data_page_offset, chunk.total_compressed_size
+        return file.read_at(start, length) == content[start:start + length]
+
+    assert is_right(0) and is_right(1)
+    child = os.fork()
+    are_right = all(map(is_right, range(2, 8)))
+    if child == 0:
+        os._exit(not are_right)
+    assert are_right and os.waitpid(child, 0)[1] == 0
+
+
+@pytest.mark.parametrize("ending", [b"\xff\xff\xff\xffPAR1", b"\x00\x10\x00\x00PAR1"])
+def test_a_file_may_only_look_like_parquet(job: fairfetch.Job, ending: bytes) -> None:
+    content = RANDOM.bytes(1 << 20) + ending
+    with fairfetch.File(job.open(put(job, content))) as file:
+        assert b"".join(iter(lambda: file.read(1 << 18), b"")) == content
 
 
 def test_duckdb_sees_each_version(job: fairfetch.Job, files: Any) -> None:

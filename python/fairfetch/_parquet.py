@@ -1,7 +1,7 @@
-"""Sees a file's reads as steps in series: the same columns of each row group, or equal pieces."""
+"""Sees a Parquet file's reads as steps in series: the same columns of each row group."""
 
 import struct
-from typing import Callable, NamedTuple, Optional, Protocol
+from typing import Callable, NamedTuple, Optional
 
 import numpy as np
 
@@ -18,24 +18,6 @@ class Extent(NamedTuple):
     length: int
 
 
-class Steps(Protocol):
-    def locate(self, extent: Extent) -> Optional[tuple[Series, int]]:
-        """The series that it belongs to, and its step there."""
-
-    def extent(self, series: Series, step: int) -> Extent:
-        """It may reach outside the file."""
-
-
-class EqualPieces:
-    def locate(self, extent: Extent) -> Optional[tuple[Series, int]]:
-        step, first = divmod(extent.start, extent.length)
-        return (first, extent.length), step
-
-    def extent(self, series: Series, step: int) -> Extent:
-        first, length = series
-        return Extent(first + step * length, length)
-
-
 class ColumnChunks:
     """Readers take a chunk, or several neighbours, in one read."""
 
@@ -48,6 +30,7 @@ class ColumnChunks:
         return chunks + -chunks % self._columns
 
     def locate(self, extent: Extent) -> Optional[tuple[Series, int]]:
+        """The series that it belongs to, and its step there."""
         first, last = self._starting_at.get(extent.start), self._ending_at.get(sum(extent))
         if first is None or last is None or last < first:
             return None
@@ -56,6 +39,7 @@ class ColumnChunks:
         return (lead, chunks), step
 
     def extent(self, series: Series, step: int) -> Extent:
+        """It may be empty, or reach outside the file."""
         lead, chunks = series
         first = lead + step * self._period(chunks)
         if first + chunks > len(self._ends):
@@ -63,12 +47,12 @@ class ColumnChunks:
         return Extent(self._starts[first], self._ends[first + chunks - 1] - self._starts[first])
 
 
-def find_steps(size: int, read: Callable[[int, int], bytes]) -> Steps:
-    """`read` takes a position and a length. The file has at least 8 bytes."""
+def find_chunks(size: int, read: Callable[[int, int], bytes]) -> ColumnChunks:
+    """`read` takes a position and a length. The file has 8 bytes or more, and may be any."""
     length, mark = struct.unpack("<I4s", read(size - 8, 8))
     if mark == _PARQUET_MARK and length <= min(size - 8, _MOST_FOOTER_BYTES):
         chunks, row_groups = parquet_chunks(read(size - 8 - length, length))
         if len(chunks) >= row_groups > 0:
             starts, ends = chunks[:, 0].tolist(), np.sum(chunks, 1).tolist()
             return ColumnChunks(starts, ends, len(chunks) // row_groups)
-    return EqualPieces()
+    return ColumnChunks([], [], 1)
