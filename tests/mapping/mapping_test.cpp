@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <latch>
+#include <mutex>
 #include <numeric>
 #include <random>
 #include <thread>
@@ -13,6 +14,32 @@
 #include "base/clock.h"
 #include "mapping/pager.h"
 #include "runtime/local/local_cluster.h"
+
+namespace {
+
+std::mutex limit_mutex;
+
+void limit_descriptors(const rlimit& limit) {
+  const std::lock_guard lock(limit_mutex);
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+#ifdef __SANITIZE_ADDRESS__
+// UBSan opens a pipe to check a vptr, and calls that invalid if it can't. So its pipes are exempt
+// from a test's limit on descriptors. The library itself calls pipe2.
+extern "C" __attribute__((visibility("default"))) int pipe(int* ends) noexcept {
+  const std::lock_guard lock(limit_mutex);
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit lifted{limit.rlim_max, limit.rlim_max};
+  ::setrlimit(RLIMIT_NOFILE, &lifted);
+  const int result = ::pipe2(ends, 0);
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+  return result;
+}
+#endif
 
 namespace ff {
 namespace {
@@ -135,21 +162,18 @@ TEST_F(MappingTest, PagesKeepTheirBytesWhereTheProgramMovesThem) {
 }
 
 TEST_F(MappingTest, ALackOfDescriptorsIsAnErrorAtEveryStep) {
-#ifdef __SANITIZE_ADDRESS__
-  GTEST_SKIP() << "UBSan opens a pipe to check a vptr, and calls it invalid if it can't";
-#endif
   create("words", FF_REGION_SEALED);
   rlimit before{};
   ::getrlimit(RLIMIT_NOFILE, &before);
   // The cluster's own descriptors stay open, whatever the limit.
   std::optional<fairfetch::Mapping<const std::byte>> mapping;
   for (rlimit limit{3, before.rlim_max}; !mapping && limit.rlim_cur < 256; ++limit.rlim_cur) {
-    ::setrlimit(RLIMIT_NOFILE, &limit);
+    limit_descriptors(limit);
     ff_mapping* made = nullptr;
     if (ff_map_sealed(&options_, "words", &made) == FF_OK) mapping.emplace(made);
   }
   EXPECT_TRUE(mapping && counts_up(mapping->as<const std::uint64_t>(), 0));
-  ::setrlimit(RLIMIT_NOFILE, &before);
+  limit_descriptors(before);
 }
 
 TEST_F(MappingTest, ThreadsOfOtherJobsDontCountAgainstItsOwn) {
