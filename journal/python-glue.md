@@ -47,6 +47,20 @@ That took the program from 3.8* to 2.9 s. What is left of a step's gap is the ad
 Both could hide behind the next step, if the add were left running and the next rows were patched locally. I did not build that: `backward` would return before the step
 was stored, a loop that ends early would leave a write pending, and other trainers' updates would be seen late.
 
+### Hints that training voids
+
+Each add invalidates its rows' blocks, so a hint two batches ahead met two adds before its lookup. It was worse than none: the lookup also waited behind the next batch's hint.
+For 100 steps of 14,000 distinct rows, on ten cores, before lookups stopped joining later hints:
+
+| | ms in the lookup | prefetches used |
+|---|---|---|
+| hint batch n + 2 | 9.0, 13.1, 13.0 | 79% at best |
+| no hints | 4.7, 5.6, 4.5 | |
+| **once batch n is read, hint n + 1 without n's blocks** | 2.5, 7.6, 8.5 | 98% or more |
+
+In the second and third sittings the link let through only two thirds of the hints or less. The add takes 7.5 ms with or without sharers. It is bound by the agent's one thread,
+which spent 15% of its time on one cache miss for each invalidated block.
+
 ## Sampling
 
 The C++ loops take arrays and call nothing, and Python reads `table[ids]` between them. So one sampler serves tables, ndarrays and the Redis baseline, gives the same
@@ -68,8 +82,38 @@ DuckDB asks the filesystem for the size before every read: 488 times in six quer
 | the same with `disable_parquet_prefetching` | 12.4* |
 | a local file through fsspec, with no fairfetch | 2.1* |
 
-The read path's pipelining of long batches then took it to 2.2. So nearly all of the gap is DuckDB's own path through Python, and no fsspec filesystem can meet the target. That needs a DuckDB extension in C++. A cache of names would save the
-remaining opens, and give a replaced region's old rows, so there is none. For the same reason a file has no buffer, and its time is always now.
+The read path's pipelining of long batches then took it to 2.2. A cache of names would save the remaining opens, and give a replaced region's old rows, so there is none.
+For the same reason a file's time is always now.
+
+### Reading ahead
+
+I had taken DuckDB's path through Python for the whole gap. With each read answered from a dict, and opens made free, it took 1.03 to 1.10 s against 0.91, and pyarrow no more than local.
+With a copy into a new `bytes` they took 1.07 to 1.35, and 1.6 against 1.0. So half of pyarrow's gap was page faults on its new buffers, and half was waiting: it reads a row group, at 1.1 GB/s, and
+only then decodes it. The predictors fetched 5% of its blocks early.
+
+| on ten cores, in s | pyarrow (local 1.1 to 1.2) | DuckDB (local 0.9) |
+|---|---|---|
+| as it was | 1.74 to 1.97 | 1.67 to 2.13 |
+| `MADV_POPULATE_WRITE` on the new buffer | 2.13, 2.14 | 2.07, 1.74 |
+| the same, with huge pages | 1.95, 2.01 | 1.80, 1.85 |
+| malloc told to keep its memory, which a library mustn't do | 1.70 | 1.56 |
+| hint the next row group | 1.74, 1.79 | 1.72, 1.59 |
+| both of those | 1.53 | 1.50 |
+| other threads make the next reads, as demand | 1.21, 1.26, 1.23 | 1.49, 1.68, 1.66 |
+| **the same, hinted, and copied as the blocks arrive** | 1.20, 1.18, 1.20 | 1.65, 1.62, 1.76 |
+
+Hints alone run an eighth of the cache ahead, which was half a row group. A thread that copies the blocks out moves that window on, and takes the page faults too. It costs nothing to leave them
+prefetches, so they don't go ahead of other tenants' until the program waits. DuckDB takes only `bytes` of the exact length, so the guess must be exact: the chunks come from the footer.
+Only sealed regions are read ahead.
+
+| also tried (e101631) | outcome |
+|---|---|
+| The next equal piece of any other file | Dropped. With pieces of 1 MiB, hashing went from 0.49 to 0.33 s, but a bare copy from 0.29 to 0.36. At 64 KiB both took twice as long. |
+| Chunks from 64 KiB | 256 KiB was kept. With row groups of 20,000, DuckDB took 6.4 s against 4.7, and 4.3 with no reading ahead. |
+| 1, 2 or 4 threads | No difference beyond the noise, but with one, a fifth of the guesses had not begun in time. Four were kept. |
+
+What is left for DuckDB: it opens the file eight times a query, at 2 to 4 ms each and one at a time; a query reads up to 300 MB in what would be 0.18 s, which is more than one job
+receives; and with small row groups its own path is the limit. With groups of 122,880 rows a *local* file took 1.95 s through fsspec against 1.28, and with 20,000, 4.6 against 1.5. That needs an extension in C++.
 
 Hinting the next slice of a long read made it slower: 384 MiB in slices of 4 MiB took 775 ms against 562, or 533 against 268 with prefetching off.
 

@@ -75,6 +75,7 @@ that came in between is still waiting, and there are three outcomes.
 - Waiting holds only the caller. Another thread's `mmap` could land in a hole that is still being made, so the arena now lies 60 TiB below where Linux puts mappings.
 - The move unlocks a mapping, where a drop was refused. The evictor looks for a lock after protecting, which holds back a later `mlock`, and locks again if one came.
 
+With the change, 1,000 runs of `direct_moves` and 1,300 of the other cases passed on overloaded cores, and the cases pass on Debian's Linux 6.1 under QEMU.
 Without the first row's undo, the third's, or the new lock, the new cases fail. What is left is a thread that uses pages *while* another's direct call replaces them with
 ordinary memory: it may see zeros for a moment. The library's own `mmap` and `mremap` first wait for the evictor.
 
