@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/invariant.h"
+#include "link/link.h"
 
 namespace ff {
 namespace {
@@ -21,9 +22,22 @@ void FairQueue::wake(Flow flow, double weight, double credit_bytes) {
   if (state.weight > 0) return;
   state.weight = weight;
   waiting_weight_ += weight;
+  if (2 * weight > waiting_weight_ && heap_.size() < kNearPlaces)
+    shorten_leads(credit_bytes / waiting_weight_);
   const double earliest = earliest_tag(credit_bytes / waiting_weight_);
   heap_.emplace_back();
   settle_at(heap_.size() - 1, {std::max(state.tag, earliest), flow});
+}
+
+// A flow that had the link nearly to itself took long turns. Beside a heavier newcomer, it would
+// take many times as long to pay for the last of them.
+void FairQueue::shorten_leads(double credit) {
+  // A lower tag moves only towards the front, past entries that have been seen.
+  for (std::size_t place = 0; place < heap_.size(); ++place) {
+    const auto [tag, flow] = heap_[place];
+    const double latest = virtual_time_ + credit + kWireBlockBytes / flows_[flow].weight;
+    if (tag > latest) settle_at(place, {latest, flow});
+  }
 }
 
 // A newcomer never queues behind another flow's catching up, which may take milliseconds. So a flow

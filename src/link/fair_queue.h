@@ -53,6 +53,7 @@ class FairQueue {
     std::size_t place = 0;  // In the heap.
   };
 
+  void shorten_leads(double credit);
   double earliest_tag(double credit);
   void settle_at(std::size_t hole, Entry entry);
   void rebase();

@@ -82,6 +82,16 @@ TEST(FairQueue, LetsALightFlowPassOneThatIsCatchingUp) {
   EXPECT_EQ(queue.front(), 2);
 }
 
+TEST(FairQueue, ChargesNoFlowForALongTurnThatItTookAlone) {
+  FairQueue queue;
+  queue.wake(0, 1, 0);
+  queue.served(0, 16 * kBlock, true);
+  queue.wake(1, 100, 0);
+  int in_a_row = 0;
+  for (; queue.front() == 1; ++in_a_row) queue.served(1, kBlock, true);
+  EXPECT_NEAR(in_a_row, 100, 1);
+}
+
 TEST(Jitter, HasItsMedianAndALongTail) {
   std::vector<Nanos> delays;
   for (Nanos at = 0; at < 100 * kSecond; at += kMillisecond)
