@@ -16,8 +16,10 @@ constexpr double kBatchBytes = 6 * kBlock;  // A send costs as much as five bloc
 // larger batch, which may stand this long ahead of demand.
 constexpr double kCatchUpNs = 6 * kMicrosecond;
 constexpr Nanos kLeastDepthNs = 12 * kMicrosecond;
+constexpr Nanos kBriefNs = 200 * kMicrosecond;
 // How much demand may wait on the wire, where it can no longer be reordered.
 constexpr double kDemandQueueNs = 2 * kMicrosecond;
+constexpr double kOverdraftNs = 50 * kMicrosecond;  // Of a turn that is over half the burst.
 // What overdraws a bucket is made up for, up to this long.
 constexpr double kLongestDebtNs = 5 * kMillisecond;
 // Bulk traffic keeps this part of its limit, whatever demand takes and whoever is silent.
@@ -52,16 +54,21 @@ void Pacer::advance(Nanos now, double other_bytes) {
   drain(wire_level_, ceiling_, 0);
   // At the configured rate, a sender that comes late for what it was owed may use the wire's burst.
   drain(path_level_, control_.bytes_per_ns(), is_owed_ && !is_limited ? -kBulkDepth : 0);
-  // A deep bucket makes noise of its own on a slow hop, so there the noise does not deepen it.
-  const Nanos trip_ns = std::max(control_.round_trip_ns() / (is_limited ? 1 : 2), kLeastDepthNs);
-  const auto [less_ns, more_ns] = std::minmax({trip_ns, control_.tolerance_ns()});
-  const double tolerated = std::max(
-      static_cast<double>(is_limited ? less_ns : more_ns) * control_.bytes_per_ns(), kBlock);
-  path_batch_ = std::min<double>(whole_blocks(tolerated / (is_limited ? 2 : 1)), kBatchBytes);
-  path_depth_ = std::min(tolerated, 2 * kBulkDepth) + path_batch_;
+  set_depth(is_limited);
   // A pause earns no burst, which would put back some of the queue that it removed.
   if (now - static_cast<Nanos>(passed_ns) < control_.paused_until())
     path_level_ = std::max(path_level_, path_depth_ - path_batch_);
+}
+
+// On a slow hop, what goes at once stands ahead of reads, and drains only by the hold's margin. It
+// also passes for noise. So there the bucket is a part of the noise, unless that is very brief.
+void Pacer::set_depth(bool is_limited) {
+  const Nanos trip_ns = std::max(control_.round_trip_ns() / (is_limited ? 1 : 2), kLeastDepthNs);
+  const auto [less_ns, more_ns] = std::minmax({trip_ns, control_.tolerance_ns()});
+  const Nanos depth_ns = is_limited ? std::max(less_ns / 3, std::min(less_ns, kBriefNs)) : more_ns;
+  const double depth = std::max(static_cast<double>(depth_ns) * control_.bytes_per_ns(), kBlock);
+  path_batch_ = std::min<double>(whole_blocks(depth / (is_limited ? 2 : 1)), kBatchBytes);
+  path_depth_ = std::min(depth, 2 * kBulkDepth) + path_batch_;
 }
 
 void Pacer::spend(Lane lane, double bytes) {
@@ -107,7 +114,8 @@ std::uint32_t Pacer::turn_bytes(double share, std::uint32_t most) const {
 }
 
 std::uint32_t Pacer::longest_turn_bytes() const {
-  return control_.limit() > 0 ? whole_blocks(path_batch_) : ~0U;
+  if (control_.limit() > 0) return whole_blocks(path_batch_);
+  return whole_blocks(std::max(kWireBurstBytes / 2.0 + kBlock / 2, kOverdraftNs * ceiling_));
 }
 
 double Pacer::credit_bytes() const { return kCreditNs * control_.bytes_per_ns(); }

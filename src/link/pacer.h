@@ -41,7 +41,7 @@ class Pacer {
   [[nodiscard]] Nanos demand_due(std::uint32_t bytes) const;
   // How long a turn may be for a flow with this share of the link: at least a block.
   [[nodiscard]] std::uint32_t turn_bytes(double share, std::uint32_t most) const;
-  // A turn may overdraw the wire, but not a path that has been found slower.
+  // A turn may briefly overdraw the wire, but not a path that has been found slower.
   [[nodiscard]] std::uint32_t longest_turn_bytes() const;
   // How much a flow that was away may catch up on.
   [[nodiscard]] double credit_bytes() const;
@@ -58,6 +58,7 @@ class Pacer {
   [[nodiscard]] const RateControl& control() const { return control_; }
 
  private:
+  void set_depth(bool is_limited);
   [[nodiscard]] double demand_limit() const;
   [[nodiscard]] Nanos wire_drained_to(double level) const;
   [[nodiscard]] Nanos path_due() const;

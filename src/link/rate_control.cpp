@@ -64,6 +64,12 @@ struct Train {
     return std::max((to.bytes - from.bytes) / static_cast<double>(apart_ns), kLeastBytesPerNs);
   }
 
+  // Faster than it was filled, as after a stall.
+  [[nodiscard]] bool is_clearing() const {
+    return kAlike * static_cast<double>(to.sent_at + to.lag_ns - from.sent_at - from.lag_ns) <
+           static_cast<double>(to.sent_at - from.sent_at);
+  }
+
   PathSample from;
   PathSample to;
 };
@@ -78,7 +84,12 @@ Nanos RateControl::tolerance_ns() const {
                 round_trip_ns_ / 8, kWireBlockBytes / limit_}));
 }
 
-Nanos RateControl::slack_ns() const { return std::max(tolerance_ns() * 5 / 2, kHiccupNs); }
+// If a path drops to a third, three times this stands in its queue. So much noise earns little
+// more.
+Nanos RateControl::slack_ns() const {
+  const Nanos noise_ns = tolerance_ns();
+  return std::clamp(noise_ns * 5 / 2, kHiccupNs, 3 * kHiccupNs + noise_ns / 2);
+}
 
 Nanos RateControl::sample_gap_ns() const {
   const Nanos tried_ns = hop_.calm_ns - hop_.hold_ns;
@@ -135,7 +146,7 @@ void RateControl::judge(Nanos now) {
   const Nanos lag_ns = late_.back().lag_ns;
   if (floor_ns_ == kNever && lag_ns > 2 * tolerance_ns()) hop_ = {};  // It was measured from that.
   floor_ns_ = std::min(floor_ns_, lag_ns);
-  if (own_part(lag_ns) <= tolerance_ns()) {
+  if (late_.back().is_excused || own_part(lag_ns) <= tolerance_ns()) {
     late_.clear();
     if (!has_paused_) stall_ns_ = std::max(stall_ns_, static_cast<double>(peak_ns_));
     peak_ns_ = witnessed_ns_ = 0;
@@ -162,7 +173,7 @@ bool RateControl::is_queue() {
   const std::span run = is_long ? long_run : std::span(late_);
   const Train train(run);
   const double served = train.served();
-  if (served > kAlike * limit_) {  // A stall, which is clearing by itself.
+  if (train.is_clearing() || served > kAlike * limit_) {
     late_.erase(late_.begin());
     return false;
   }
@@ -191,7 +202,7 @@ void RateControl::measure_queue(double sent_bytes, Nanos now) {
   // A try's queue is short, and a stall within it must not pass for a new rate.
   const double least = hop_.is_tried() ? hop_.rate * 1.05 / kAlike : kDeepestCut * limit_of(hop_);
   const double served = std::max(train.served(), least);
-  if (served > kAlike * limit_of(hop_)) return;
+  if (train.is_clearing() || served > kAlike * limit_of(hop_)) return;
   hop_ = revised(hop_, std::min(served, ceiling_));
 
   const auto drained_at = train.to.sent_at + train.to.lag_ns +
@@ -217,10 +228,10 @@ Nanos RateControl::refill_ns(double rate) const {
 RateControl::Hop RateControl::revised(Hop hop, double served) const {
   const double limit = limit_of(hop);
   if (hop.rate == 0 || !are_alike(served, hop.rate)) {
-    return {served, hop.burst_bytes, kFirstHold * tolerance_ns()};
+    return {served, hop.burst_bytes, first_hold_ns()};
   }
   if (hop.is_tried() && 2 * served > hop.rate + limit) {  // It nearly got through.
-    return {(hop.rate + served) / 2, hop.burst_bytes, kFirstHold * tolerance_ns()};
+    return {(hop.rate + served) / 2, hop.burst_bytes, first_hold_ns()};
   }
   if (hop.is_tried()) {
     return {hop.rate + kTrialWeight * (served - hop.rate),
@@ -233,6 +244,10 @@ RateControl::Hop RateControl::revised(Hop hop, double served) const {
   return hop;
 }
 
+Nanos RateControl::first_hold_ns() const {
+  return kFirstHold * std::min(tolerance_ns(), kHiccupNs);
+}
+
 // The longer a try's queue is beside the round trip, the more reads it makes late. One that is also
 // longer than the path's own stalls stands out, and is worth a slower recovery.
 Nanos RateControl::hold_after_try_ns() const {
@@ -241,8 +256,8 @@ Nanos RateControl::hold_after_try_ns() const {
       kLaterHold * (queue_ns + round_trip_ns_ / 8) * std::max(1.0, queue_ns / (round_trip_ns_ + 1));
   const double usual_ns = std::max({stall_ns_, 3 * stall_ns_ - 2 * queue_ns, round_trip_ns_ / 2});
   const double over_ns = static_cast<double>(own_part(Train(late_).to.lag_ns)) - usual_ns;
-  return static_cast<Nanos>(
-      std::max(std::min(hold_ns, kUsualHoldNs), std::min(kLaterHold * over_ns, kLongestHoldNs)));
+  return static_cast<Nanos>(std::max(std::min(hold_ns, kUsualHoldNs),
+                                     std::min(2 * kLaterHold * over_ns, kLongestHoldNs)));
 }
 
 // A try is as steep as the round trip allows, since its queue grows until that is seen. It speeds

@@ -14,6 +14,7 @@ struct PathSample {
   double bytes = 0;  // All that crossed the path ahead of it, on either lane.
   Nanos lag_ns = 0;  // How much longer it took than on an idle path.
   Nanos idle_round_trip_ns = 0;
+  bool is_excused = false;  // Its lag is another's to remove, and tells only of the noise.
 };
 
 // Noise delays some samples, and a queue delays all. While there is a queue the path runs flat out,
@@ -47,6 +48,7 @@ class RateControl {
   [[nodiscard]] Nanos slack_ns() const;
   // Of a lag, what is not known to come from others' queue or a longer route.
   [[nodiscard]] Nanos own_part(Nanos lag_ns) const { return lag_ns - std::min(floor_ns_, lag_ns); }
+  [[nodiscard]] bool is_trying() const { return is_limiting() && hop_.is_tried(); }
   // How often it wants a sample.
   [[nodiscard]] Nanos sample_gap_ns() const;
 
@@ -75,6 +77,7 @@ class RateControl {
   [[nodiscard]] Nanos refill_ns(double rate) const;
   [[nodiscard]] Hop revised(Hop hop, double served) const;
   [[nodiscard]] double limit_of(const Hop& hop) const;
+  [[nodiscard]] Nanos first_hold_ns() const;
   [[nodiscard]] Nanos hold_after_try_ns() const;
   [[nodiscard]] bool is_limiting() const { return limit_ < ceiling_; }
   [[nodiscard]] bool is_narrow(double rate) const {

@@ -12,6 +12,10 @@ constexpr Nanos kSampleNs = 5 * kMillisecond;
 constexpr Nanos kClockGainsOneIn = 10'000;  // A node's, on the servers'.
 constexpr auto kFrameBytes = static_cast<std::uint64_t>(kWireBlockBytes);
 
+// Job 0 must not be kNoLink.
+LinkId link_of(std::uint32_t job) { return LinkId{job} + 1; }
+std::uint32_t job_of(LinkId link) { return static_cast<std::uint32_t>(link - 1); }
+
 }  // namespace
 
 LinkRig::LinkRig(const RigOptions& options)
@@ -52,8 +56,9 @@ void LinkRig::start_probe(std::size_t node, Nanos mean_gap_ns) {
 }
 
 void LinkRig::keep_waiting(TrafficClass traffic, TenantId tenant, std::size_t blocks) {
-  const Transfer transfer{
-      .link = kProbeJob, .read = {.tenant = tenant}, .task = 1 + static_cast<unsigned>(traffic)};
+  const Transfer transfer{.link = link_of(kProbeJob),
+                          .read = {.tenant = tenant},
+                          .task = 1 + static_cast<unsigned>(traffic)};
   for (std::size_t i = 0; i < blocks; ++i) servers_[0].scheduler->push(traffic, transfer, now_);
 }
 
@@ -130,7 +135,7 @@ void LinkRig::handle(const Event& event) {
       pass_echo(event);
       break;
     case Kind::kEchoBack:
-      servers_[event.server].scheduler->answered(event.job, event.echo, now_);
+      servers_[event.server].scheduler->answered(link_of(event.job), event.echo, now_);
       break;
   }
 }
@@ -139,7 +144,7 @@ void LinkRig::handle(const Event& event) {
 void LinkRig::request(const Event& event) {
   const bool probe = event.job == kProbeJob;
   const Transfer transfer{
-      .link = event.job,
+      .link = link_of(event.job),
       .read = {.id = static_cast<std::uint64_t>(event.asked_at),
                .tenant = probe ? kProbeTenant : jobs_[event.job].spec.tenant,
                .patience_us = static_cast<std::uint32_t>(options_.patience_ns / kMicrosecond)},
@@ -191,7 +196,7 @@ void LinkRig::advance(Server& server, Lane lane) {
   }
   for (const Transfer& transfer : send_) transmit(server, transfer);
   for (const Transfer& transfer : dropped_) {
-    schedule({now_ + options_.delay_ns, 0, Kind::kDrop, static_cast<std::uint32_t>(transfer.link),
+    schedule({now_ + options_.delay_ns, 0, Kind::kDrop, job_of(transfer.link),
               static_cast<Nanos>(transfer.read.id)});
   }
 }
@@ -207,7 +212,7 @@ void LinkRig::transmit(Server& server, const Transfer& transfer) {
     server.scheduler->push(traffic, transfer, now_);
     return;
   }
-  const auto job = static_cast<std::uint32_t>(transfer.link);
+  const auto job = job_of(transfer.link);
   if (job != kProbeJob) tally_of(transfer.read.tenant).prefetch_bytes += kFrameBytes;
   schedule({carried, 0, Kind::kReachNode, job, static_cast<Nanos>(transfer.read.id),
             static_cast<std::uint32_t>(&server - servers_.data()), 0, now_,
@@ -228,7 +233,7 @@ void LinkRig::advance(Node& node) {
 }
 
 void LinkRig::send_echo(Server& server, const Question& question) {
-  const auto job = static_cast<std::uint32_t>(question.link);
+  const auto job = job_of(question.link);
   schedule({.at = server.hop.carry(0, server.wire.carry(0, now_)),
             .kind = Kind::kEchoNearNode,
             .job = job,

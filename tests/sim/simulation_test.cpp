@@ -106,6 +106,25 @@ TEST(Simulation, JobsThatMakeAnIncastAndNothingElseKeepTheirP99) {
   EXPECT_LT(ratios.front().ratio(), 1.5);
 }
 
+TEST(Simulation, AScanOnALongPathFillsItsLink) {
+  constexpr std::uint32_t kBlocks = 60'000;
+  const auto trace =
+      std::filesystem::path(testing::TempDir()) / fmt::format("ff-scan-{}.csv", getpid());
+  {
+    std::ofstream rows(trace);
+    rows << "op,region,block,think_ns\n";
+    for (std::uint32_t block = 0; block < kBlocks; ++block) rows << "r,a," << block << ",500\n";
+  }
+  const Outcomes outcomes = simulate(scenario_of(fmt::format(R"(
+    cluster = {{servers = 4, nodes = 1, link_gbps = 0.3, delay_us = 1300}}
+    job = [{{name = "j", trace = "{}", node = 0, local = 0.25}}])",
+                                                             trace.string())),
+                                     {});
+  std::filesystem::remove(trace);
+  const double link_ns = kBlocks * 8.0 * kWireBlockBytes / 0.3;
+  EXPECT_GT(link_ns / static_cast<double>(outcomes.results.elapsed_ns), 0.95);
+}
+
 TEST(Simulation, ReadsQueueForAServersThreadsBeforeItsLinkIsFull) {
   const Scenario scenario = scenario_of(R"(
     cluster = {servers = 1, nodes = 24}

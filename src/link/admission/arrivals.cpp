@@ -14,20 +14,20 @@ void Arrivals::add(const Answer& answer, bool is_shared, Pacer& pacer, Nanos now
     control.witness(lag_ns);
   if (!had_turn) return;
 
-  // A server that holds requests back for about as long as the path does is the narrow place,
-  // unless the lag is more than its window allows. The queue is then its to remove, and asking more
-  // slowly would only cost this node's tenants their share. Such lag still shows how noisy the path
-  // is.
-  const Nanos servers_ns =
-      std::min(2 * answer.waited_ns, 3 * (control.round_trip_ns() + control.slack_ns()));
-  const Nanos own_lag_ns =
-      lag_ns < servers_ns ? std::min(lag_ns, control.tolerance_ns() * 9 / 10) : lag_ns;
-  if (!least_ || own_lag_ns <= least_->lag_ns) {
-    least_ = {now - path_ns, bytes_, own_lag_ns, path_ns - lag_ns};
-  }
-  drain(own_lag_ns, pacer, now);
+  // A server that holds requests back for about as long as the path does is the narrow place. The
+  // queue is then its to remove, and asking more slowly would only cost this node's tenants their
+  // share. But a server's window keeps such a queue short, and it soon ends.
+  if (lag_ns <= 2 * control.tolerance_ns()) prompt_at_ = now;
+  const bool is_excused =
+      lag_ns < 2 * answer.waited_ns &&
+      std::max(lag_ns, (now - prompt_at_) / 2) < 3 * (control.round_trip_ns() + control.slack_ns());
+  const bool was_excused = least_ && least_->is_excused;
+  if (!least_ || lag_ns <= least_->lag_ns)
+    least_ = {now - path_ns, bytes_, lag_ns, path_ns - lag_ns};
+  least_->is_excused = is_excused || was_excused;
+  drain(lag_ns, pacer, now);
   if (now < next_at_) return;
-  next_at_ = now + std::max(control.sample_gap_ns(), control.round_trip_ns() / 4);
+  next_at_ = now + std::max(control.sample_gap_ns(), control.round_trip_ns() / 2);
   const double since_bytes =
       static_cast<double>(answer.round_trip_ns + now - least_->sent_at - path_ns) *
       control.bytes_per_ns();
@@ -42,10 +42,10 @@ void Arrivals::drain(Nanos lag_ns, Pacer& pacer, Nanos now) {
   round_.lag_ns = std::min(round_.lag_ns, lag_ns);
   const Nanos round_ns = now - round_.from;
   if (round_ns < std::max(control.round_trip_ns(), control.tolerance_ns())) return;
-  const bool is_full = pacer.time_for(bytes_ - round_.bytes) > round_ns * 9 / 10;
+  const bool is_full = pacer.time_for(bytes_ - round_.bytes) > round_ns * 97 / 100;
   const Nanos standing_ns = control.own_part(round_.lag_ns) - control.tolerance_ns() / 2;
   // Half, since the next round will still see it.
-  if (is_full && standing_ns > 0 && control.limit() == 0) {
+  if (is_full && standing_ns > 0 && !control.is_trying()) {
     pacer.spend(Lane::kDemand,
                 static_cast<double>(std::min(standing_ns / 2, round_ns)) * control.bytes_per_ns());
   }

@@ -31,6 +31,7 @@ class Arrivals {
   std::vector<IdlePath> paths_;  // By server.
   double bytes_ = 0;
   std::optional<PathSample> least_;  // Since the last sample.
+  Nanos prompt_at_ = 0;
   Nanos next_at_ = 0;
 };
 

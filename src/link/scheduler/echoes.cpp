@@ -43,9 +43,9 @@ std::optional<Question> Echoes::ask(LinkId link, double bytes, Pacer& pacer, Nan
   }
   set_window(pacer);
   // One slow peer is no slow path, so in doubt the promptest is asked. It may have died, so every
-  // fourth time another is.
+  // eighth time another is.
   if (question.lane == Lane::kDemand || overdue_ns(pacer) > gap_ns) {
-    const LinkId other = last_id_ % 4 != 0 ? prompt_[0] : link == prompt_[0] ? prompt_[1] : link;
+    const LinkId other = last_id_ % 8 != 0 ? prompt_[0] : link == prompt_[0] ? prompt_[1] : link;
     if (other != kNoLink) question.link = other;
   }
   sent_[last_id_ % sent_.size()] = {question.link, question.lane, now, pacer.all_bytes() - bytes,
@@ -74,6 +74,8 @@ void Echoes::answered(LinkId link, const Echo& echo, Pacer& pacer, Nanos now) {
   if (lag_ns <= control.tolerance_ns() && sent.bulk_bytes >= acknowledged_bytes_ &&
       prompt_[0] != link)
     prompt_ = {link, prompt_[0]};
+  if (lag_ns > 2 * control.tolerance_ns() && link == prompt_[0] && prompt_[1] != kNoLink)
+    std::swap(prompt_[0], prompt_[1]);
   if (sent.lane == Lane::kDemand) return control.witness(lag_ns);
   control.add({sent.at, sent.bytes, lag_ns, round_trip_ns - both_ways_ns}, pacer.all_bytes(), now);
   if (sent.bulk_bytes < acknowledged_bytes_) return;
