@@ -73,6 +73,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [replay](replay.md): The replay harness
 - [row-benchmarks](row-benchmarks.md): Benchmarks of programs that read rows
 - [simulating-scale](simulating-scale.md): Simulating Tarnwell
+- [simulated-threads](simulated-threads.md): Charging the simulator for the daemons' work
 - [many-daemons](many-daemons.md): Real processes: the slice and the full count
 - [separate-machines](separate-machines.md): Separate machines
 - [scale-runs](scale-runs.md): The scale runs of the first release

@@ -54,3 +54,13 @@ Seed 23576 fails at 6622968, with "shard 0 was reset after one loss". No seed ha
 
 I first blamed the condition for a second loss, saw no rule that could close the gap, and had the docs ask for a second's wait. There is
 one: [confirming-a-return.md](confirming-a-return.md).
+
+## Packed writes, and a review of stranded ones
+
+`ff_write_batch` sends many whole blocks as one write, which the trials never did. A third of the seeds now do (9744815), and treat a batch as in
+doubt after any error but the two that the header exempts. That found nothing wrong. A planted bug that caches one block's bytes under
+another's number is caught at seed 25.
+
+The fault that strands writes (d181fa8) was read by a model that had not written it. It only adds a cut, a suspicion, a pause and a swap,
+each of which the trials already allow, and it loses no data, so no excuse is widened. The bug that it was written for is caught at seed 27, which has it.
+Its swap skips a quarter of the shards, so it does not always line up. No test required it to run at all, and one now does.
