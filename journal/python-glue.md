@@ -30,7 +30,19 @@ calling thread about 125 ns to find and copy and 40 ns to hint, all of it waits 
 The thread could simply read two batches ahead, with no hints. That would send every row as demand, ahead of other tenants' guesses, so the rows still come as prefetches.
 It reads early only from sealed tables. From any other it would miss a write made between the hint and the lookup, and a test checks that it doesn't.
 
-Four workers stay far from local, as the agent's one thread for their job is full at about 1.3 million missed rows a second.
+### When hints cost more than they hide
+
+Four workers took 5.2 to 6.4 s with lookahead, and 2.8 to 3.2 with none. The agent must cache and index every hinted row, under its job's one lock, while a row that is read is only handed over.
+I had kept the hints for fairness, and never compared. Seconds in three runs, on 10 cores for one worker and 20 for four:
+
+| the thread that reads batch n + 1, and | one worker (local 0.9 to 1.4) | four (local 1.2 to 2.0) |
+|---|---|---|
+| always a hint for n + 2 | 2.16, 3.08, 2.30; 2.06, 1.98, 1.61 | 4.81, 4.70, 5.46; 5.81, 5.47, 5.41 |
+| never | 1.38, 1.48, 1.45 | 2.37, 2.36, 2.50 |
+| never, and a second thread reads n + 2 | 1.61, 1.92, 1.52 | 2.55, 2.34, 2.45 |
+| **a hint, but none for 64 batches after the program has had to wait** | 1.27, 1.36, 1.06 | 2.58, 2.54, 2.60 |
+
+A program with time to spare still gets its rows as prefetches. One that waits for them was going to make them demand anyway.
 
 ## Training
 

@@ -25,6 +25,7 @@ Numbered = tuple[Ids, Optional[Ids]]
 
 _LEAST_IDS = 1024  # Fewer take less time than handing them to a thread does.
 _MOST_WAITING = 16
+_UNHINTED_AFTER_A_WAIT = 64  # Batches.
 
 # One hints while the other reads.
 _new_threads = functools.partial(ThreadPoolExecutor, 2, "fairfetch")
@@ -63,15 +64,23 @@ def in_background(items: Iterator[Item]) -> Iterator[Item]:
 
 
 class _Batch:
-    def __init__(self, ids: Ids, numbered: Callable[[], Numbered], is_hinted: bool) -> None:
-        self.ids, self.numbered, self.is_hinted = ids, numbered, is_hinted
+    def __init__(self, ids: Ids, numbered: Callable[[], Numbered], is_deferred: bool) -> None:
+        self.ids, self.numbered, self.is_deferred = ids, numbered, is_deferred
         self.rows: Optional[Callable[[], NDArray[Any]]] = None
+        self.is_read = False
+
+    def read(self, table: Table) -> NDArray[Any]:
+        rows = table[self.numbered()[0]]
+        self.is_read = True
+        return rows
 
 
 class Stage:
     """A table's hinted batches. Thread-safe. With `merges`, repeated ids are read once.
 
-    Only a sealed table's rows are read early, since any other's may yet be written.
+    Only a sealed table's rows are read early, since any other's may yet be written. While the
+    program has to wait even for those, they are demand, and a hint would only add the work of
+    caching them.
     """
 
     def __init__(self, table: Table, merges: bool) -> None:
@@ -85,6 +94,7 @@ class Stage:
     def _forget(self) -> None:
         self._lock = threading.Lock()
         self._waiting: collections.deque[_Batch] = collections.deque(maxlen=_MOST_WAITING)
+        self._left_unhinted = 0
 
     def hint(self, ids: Ids, is_updated: bool = False) -> None:
         """The ids are contiguous and within the table, here and in `read`.
@@ -94,14 +104,17 @@ class Stage:
         """
         if ids.size < _LEAST_IDS:
             return self.table.hint(ids)
-        kept, work = ids.copy(), self._number if is_updated else self._number_and_hint
-        batch = _Batch(kept, _start(_threads, lambda: work(kept)), not is_updated)
+        kept = ids.copy()
         with self._lock:
-            self._waiting.append(batch)
+            work = self._number if is_updated or self._left_unhinted > 0 else self._number_and_hint
+            self._left_unhinted -= 1
+            self._waiting.append(_Batch(kept, _start(_threads, lambda: work(kept)), is_updated))
 
     def read(self, ids: Ids) -> tuple[NDArray[Any], Ids, Optional[Ids]]:
         """Rows, their ids and, if it merges, the place among them of each id that was asked for."""
         batch = self._take(ids) if ids.size >= _LEAST_IDS else None
+        if batch is not None and batch.rows is not None and not batch.is_read:
+            self._left_unhinted = _UNHINTED_AFTER_A_WAIT
         wanted, places = self._number(ids) if batch is None else batch.numbered()
         rows = self.table[wanted] if batch is None or batch.rows is None else batch.rows()
         self._start_next(wanted)
@@ -140,9 +153,8 @@ class Stage:
             if not self._waiting:
                 return
             batch = self._waiting[0]
-            numbered = batch.numbered
-            if not batch.is_hinted:
-                batch.is_hinted = True
-                _start(_threads, lambda: self._hint_apart(numbered()[0], just_read))
+            if batch.is_deferred:
+                batch.is_deferred = False
+                _start(_threads, lambda: self._hint_apart(batch.numbered()[0], just_read))
             elif batch.rows is None and self.table.region._is_frozen():
-                batch.rows = _start(_threads, lambda: self.table[numbered()[0]])
+                batch.rows = _start(_threads, functools.partial(batch.read, self.table))

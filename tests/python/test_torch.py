@@ -1,6 +1,7 @@
 """The embedding modules give, and learn, what PyTorch's own do."""
 
 import copy
+import functools
 import multiprocessing
 import queue
 import sys
@@ -12,6 +13,7 @@ import torch
 from harness import FAIRFETCH, SOURCE, kill_all, output
 
 import fairfetch
+from fairfetch import _staging
 from fairfetch.torch import Embedding, EmbeddingBag, as_array, as_tensor
 
 ROWS, WIDTH = 5000, 24
@@ -98,6 +100,30 @@ def test_a_write_after_the_hint_is_seen(job: fairfetch.Job) -> None:
         for n, ids in enumerate(fairfetch.Lookahead(torch.randint(ROWS, (10, 2000)), far)):
             writer[ids.numpy()] = n
             assert torch.all(far(ids) == n)
+
+
+@pytest.mark.parametrize("waits", [False, True])
+def test_hints_stop_while_the_program_waits_for_its_rows(
+    job: fairfetch.Job, monkeypatch: pytest.MonkeyPatch, waits: bool
+) -> None:
+    weights = torch.randn(ROWS, WIDTH)
+    table = store(job, weights)
+    hints: list[Any] = []
+    monkeypatch.setattr(table, "hint", hints.append)
+
+    def start(threads: object, work: Any) -> Any:
+        """Does it at once, or only when its result is needed."""
+        result = functools.cache(work)
+        if not waits:
+            result()
+        return result
+
+    monkeypatch.setattr(_staging, "_start", start)
+    far = Embedding(table)
+    batches = torch.randint(ROWS, (10, 2000))
+    for ids in fairfetch.Lookahead(batches, far):
+        assert torch.equal(far(ids), weights[ids])
+    assert len(hints) == (4 if waits else 10)
 
 
 def test_training_hints_nothing_that_its_own_update_would_void(
