@@ -98,7 +98,8 @@ class PieceFetches {
     Epoch map_epoch = 0;
     ServerId server = kNoServer;
     TrafficClass traffic = TrafficClass::kDemand;
-    bool is_listed = false;  // In its job's last_requests.
+    Lane lane = Lane::kBulk;  // That it is sent on.
+    bool is_listed = false;   // In its job's last_requests.
     Nanos since = 0;
     std::uint64_t invalidations = 0;  // The job's count, when it was sent.
     Id batch = 0;                     // 0 for a prefetch.
@@ -122,6 +123,7 @@ class PieceFetches {
     TrafficClass traffic;
     Id batch;
     Nanos now;
+    Lane lane = Lane::kBulk;
     std::uint32_t bytes = 0;  // Of the answers so far.
   };
 

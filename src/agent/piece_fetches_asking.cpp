@@ -12,6 +12,7 @@ constexpr std::size_t kLookAhead = 32;
 constexpr std::size_t kMostHintsAtOnce = 256;
 constexpr std::size_t kMostGroupedHints = 2048;
 constexpr std::size_t kLeastHintsPerServer = 32;
+constexpr std::size_t kLeastThickPieces = 16;
 // A shorter answer costs the two ends more in system calls than in bytes.
 constexpr std::size_t kLeastAnswerBytes = 8 * kBlockBytes;
 
@@ -99,6 +100,10 @@ std::uint32_t PieceFetches::ask_for_batch(Batch& batch, std::uint32_t most_bytes
   }
   const auto traffic = batch.lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch;
   Asking asking{job, job.regions.at(region), traffic, batch.id, now};
+  // A full server's bulk threads are busy sending, and read a request late. But a batch that has
+  // only a few pieces for each server would keep the demand threads from single reads.
+  const bool is_thick = batch.read.pieces.size() >= kLeastThickPieces * node_.map().servers.size();
+  asking.lane = is_thick ? Lane::kDemand : batch.lane;
   const PieceReader::View view = job.pieces.cache.reader().view(region);
   const std::vector<Piece>& pieces = batch.read.pieces;
   std::vector<Index>& unasked = batch.unasked;
@@ -242,6 +247,7 @@ bool PieceFetches::add(Asking& asking, Piece piece, Index place) {
     request->sealed_epoch = region.sealed_epoch;
     request->server = server;
     request->traffic = asking.traffic;
+    request->lane = asking.lane;
     request->batch = asking.batch;
     request->is_listed = asking.batch == 0 || !asking.job.pieces.hints.empty();
     if (request->is_listed) ++asking.job.pieces.listed_requests;
@@ -282,8 +288,7 @@ void PieceFetches::send(Request& request, Nanos now) {
   request.since = now;
   request.invalidations = request.job->pieces.cache.invalidations();
   ++node_.servers[request.server].fetches;
-  node_.network.send(node_.servers[request.server].link,
-                     request.traffic == TrafficClass::kDemand ? Lane::kDemand : Lane::kBulk,
+  node_.network.send(node_.servers[request.server].link, request.lane,
                      ReadPieces{.id = request.id,
                                 .region = request.region,
                                 .epoch = newest,
@@ -291,6 +296,7 @@ void PieceFetches::send(Request& request, Nanos now) {
                                 .sealed_epoch = request.sealed_epoch,
                                 .tenant = request.job->tenant,
                                 .is_prefetch = request.traffic == TrafficClass::kPrefetch,
+                                .is_batch = request.traffic == TrafficClass::kBatch,
                                 .pieces = {request.pieces.encoded()}});
 }
 

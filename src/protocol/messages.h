@@ -78,7 +78,8 @@ struct ReadPieces {
   Epoch sealed_epoch = 0;
   TenantId tenant = 0;
   bool is_prefetch = false;
-  Payload pieces;  // A PieceList.
+  bool is_batch = false;  // It is answered on the bulk lane, whichever it came on.
+  Payload pieces;         // A PieceList.
 };
 
 // Bulk lane: serve the prefetch of pieces with this id as demand, unless it has been answered.

@@ -23,6 +23,7 @@ void expect(Bytes block, Piece piece) {
 PieceServer::PieceServer(Replica& replica) : replica_(replica), answer_(kMessagePieceBytes) {}
 
 void PieceServer::on_read(LinkId link, Lane lane, const ReadPieces& read, Nanos now) {
+  if (read.is_batch) lane = Lane::kBulk;
   replica_.maps.notice(link, read.epoch, now);
   replica_.sessions.open(link, now);
   if (free_tasks_.empty()) {

@@ -41,6 +41,8 @@ void Switchboard::unlock(Errands& errands) {
   errands_.flushes.clear();
   std::ranges::move(errands_.idle_flushes, std::back_inserter(errands.idle_flushes));
   errands_.idle_flushes.clear();
+  std::ranges::move(errands_.batch_flushes, std::back_inserter(errands.batch_flushes));
+  errands_.batch_flushes.clear();
   errands.wake_connector |= std::exchange(errands_.wake_connector, false);
   errands.wake_connector |= connector_.log().take_news();
   if (errands_.moved_data && now_ - said_busy_at_ > kBusyGapNs) {
@@ -143,6 +145,10 @@ void Switchboard::queue(LinkId link, Lane lane, const Message& message, Custody 
   if (found == links_.end()) return;
   const ConnectionPtr& connection = found->second[static_cast<std::size_t>(lane)];
   push(*connection, message, custody);
+  const auto* pieces = std::get_if<ReadPieces>(&message);
+  if (pieces != nullptr && pieces->is_batch && lane == Lane::kDemand) {
+    return errands_.batch_flushes.push_back(found->second);
+  }
   list_for_flush(connection);
 }
 

@@ -12,6 +12,8 @@ namespace ff::net {
 struct Errands {
   std::vector<ConnectionPtr> flushes;
   std::vector<ConnectionPtr> idle_flushes;  // These can wait while there is more to read.
+  std::vector<std::array<ConnectionPtr, 2>>
+      batch_flushes;  // Links with a batch on the demand lane.
   bool wake_connector = false;
   bool wake_workers = false;  // Some work is due sooner than it was.
   bool moved_data = false;    // Something other than leases, heartbeats and maps.

@@ -117,6 +117,7 @@ class TcpHost final : public Host {
     Errands errands;
     board_.unlock(errands);
     wake_others(errands);
+    for (const auto& lanes : errands.batch_flushes) errands.flushes.push_back(lanes[0]);
     for (const ConnectionPtr& connection : errands.flushes) {
       while (connection->flush()) {
       }

@@ -302,6 +302,14 @@ void Worker::advance_and_leave() {
 void Worker::do_errands() {
   taking_since_ = kNever;
   auto& flushes = errands_.flushes;
+  for (const auto& [demand, bulk] : errands_.batch_flushes) {
+    if (Worker* helper = options_.hands_over_bulk ? bulk->reader.load() : nullptr) {
+      helper->flush_soon(demand);
+    } else if (std::ranges::find(flushes, demand) == flushes.end()) {
+      flushes.push_back(demand);
+    }
+  }
+  errands_.batch_flushes.clear();
   if (options_.hands_over_bulk) {
     std::erase_if(flushes, [](const ConnectionPtr& connection) {
       Worker* reader = connection->lane == Lane::kBulk ? connection->reader.load() : nullptr;
