@@ -50,6 +50,40 @@ same tag. Pages go to the side that regrets more bytes.
 Blocks keep room for their prefetches. At first they kept it for good, and in a cache of 256 pages that held rows at a third:
 258 misses of 500 after a phase change. The room now lapses when no block has been fetched for a while.
 
+## A door: most misses are not worth caching
+
+Caching was 45% of the agent's work for a missed piece, and it moved the popular rows round the log, out of the program's processor cache. A full
+log now refuses a piece unless its tag is among those that it lately refused, as TinyLFU's doorkeeper and S3-FIFO's ghost do. One piece in 16 is always
+treated so. If many of those come back, the others are all let in.
+
+The real cache, offline: 200,000 rows, 3 million reads, a quarter cached. Each cell is the percentage of reads that miss, and of misses that are written.
+The last five columns are made to hurt: sets that change, a sliding window, each row read twice, a window amid uniform reads, and a loop just too long.
+
+| tags for each piece held | let all in above | Zipf 0.9 | the same at 5% | uniform | walks | phases | window | twice | mixed | loop |
+|---|---|---|---|---|---|---|---|---|---|---|
+| no door | | 26.2, 100 | 47.4, 100 | 77.9, 100 | 23.7, 100 | 18.5, 100 | 19.3, 100 | 39.0, 100 | 54.5, 100 | 100, 100 |
+| 1 | never | 23.8, 28 | 40.6, 9 | 77.9, 22 | 21.2, 31 | 31.9, 48 | 34.4, 52 | 72.4, 53 | 60.3, 28 | 29.0, 14 |
+| 1 | 0.4 | 23.8, 28 | 40.6, 9 | 77.9, 22 | 21.2, 31 | 24.9, 71 | 20.4, 94 | 41.4, 94 | 60.3, 28 | 31.9, 25 |
+| 1/2 | 0.2 | 23.7, 20 | 41.0, 5 | 77.9, 13 | 21.3, 26 | 21.5, 84 | 20.4, 94 | 41.6, 94 | 59.1, 42 | 46.1, 63 |
+| 1/4 | never | 24.3, 14 | 41.8, 4 | 77.9, 8 | 21.8, 18 | 42.7, 30 | 37.1, 46 | 76.3, 48 | 62.4, 17 | 27.7, 6 |
+| 1/4 | 0.25 | 24.3, 14 | 41.8, 4 | 77.9, 8 | 21.8, 17 | 27.1, 63 | 20.5, 94 | 41.7, 93 | 62.4, 17 | 27.8, 8 |
+| **1/4** | **0.15** | 24.0, 18 | 41.8, 3 | 77.9, 9 | 21.3, 25 | 21.8, 82 | 20.4, 94 | 43.3, 90 | 58.7, 48 | 28.2, 11 |
+
+A plain door doubles the misses of readers with recency. The chosen one costs them 6 to 18% more misses, and saves skewed ones 8 to 12%. The other rows
+differ only in the two constants of 525b912, which averaged over 128 samples. That was too slow for a small cache to notice a new set, so the last row has 32.
+
+We expected the door to replace deferred caching, and took that out (525b912). But a cache that starts empty refuses nothing, and a run of 4 million reads
+hardly fills it: in one run of each, 156 ns a row became 204. Now the bytes go into the log at once, and only the index waits for the batch's end (42933e7). That needs no second
+copy, and nothing to forget at a close, since a record that is not indexed yet dies as any other does.
+
+## The index was on small pages
+
+`smaps` showed 10 MB of a 256 MB cache that never became huge pages. A collapse returns `EAGAIN` while the program faults a page of the range in, and the index
+is in use from the first read. It is now tried again, and the marks and stamps are collapsed too (b5b88d4).
+
+A lookup that missed a full bucket waited for a second one, which nothing had prefetched. With five records to a bucket one in six was full, and that wait was
+about half of the agent's time in both `index` and `ask_for_hints`. Rows of 128 bytes or more now have 3.5.
+
 ## Hints in flight
 
 A hash map from piece to request took an insert on one core and an erase on another, about 130 ns a piece, and was the largest

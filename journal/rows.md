@@ -88,13 +88,20 @@ For a batch of 2,048 with 570 misses, on the quiet machine:
 | server | about 10 a row | Four waits for memory a piece, on four servers at once. |
 | wire | 23 a row at 25 Gb/s | 84 bytes, of which 74 are the rows that missed. |
 
-Bare TCP takes 83 to 97, and we ended at 186: about twice the floor, and 0.9 of memcached where 0.5 was the aim. What is left
-is the agent's hop. Every missed byte crosses two more cores than it does for a peer, and a job has one lock and one receiving
-thread. With nearly every row missing, a row costs about 300 whether it has 64 bytes or 256, and 970 at 1,024 bytes, where we
-lose to memcached. One job takes in 3 to 4 million rows a second. The next step is to check, deliver and cache outside that lock,
-on several threads. It needs the log to have a lock of its own, and pages borrowed in advance.
+Bare TCP takes 83 to 97. The first round ended at 186, and the second at about 150 from an empty cache and 118 from a full one. A time line of the median batch, on
+the busy machine in a quiet spell, where bare TCP took 90 to 150 µs:
 
-Hinted jobs are bound by the same lock, and by looking each row up twice: 1.3 to 2.1 times all-local, against an aim of 1.25.
+| µs | what has happened |
+|---|---|
+| 36 | The library has looked up 2,048 rows. |
+| 54 | The agent has routed 500 misses. |
+| 64 to 80 | Four servers read their requests. The sends take 5 µs each. |
+| 85 | The library has copied its hits, and waits. |
+| 86 to 100 | The servers send. |
+| 134 | The agent has checked, delivered and logged eight messages. |
+| 143 | The library has copied the misses. |
+
+No stage is large any more. Half of memcached's time is bare TCP's plus a quarter, and the hop through the agent alone is 18 µs out and 45 back.
 
 ## What each step gained
 
@@ -112,10 +119,26 @@ Hinted jobs are bound by the same lock, and by looking each row up twice: 1.3 to
 Wrong guesses on the way to that last one: small pages (20 against 26 ns, so no), shared against private memory (the same), lines
 last written by another core (the same), and the distance of the prefetch (the same). It was one dependent load of a 300 KB table.
 
+### The second round
+
+| step | commit | gain |
+|---|---|---|
+| Four cells compared at once, in passes with no branch | 525b912 | The lookup of 2,048 rows went from 71 to 56 µs, and to 36 with the index on huge pages (b5b88d4). |
+| A moved record is looked up again | 525b912 | Most batches had a second request, for a few popular rows that were moved between their lookup and their copy. It added 25 µs. |
+| Echoes answered when the sockets are drained | 06aa31c | Three sends of 6 µs between one batch's answers. |
+| The door, and indexing after the batch | 525b912, 42933e7 | See [piece-cache.md](piece-cache.md). |
+| Two receiving threads | 53e76f3 | 10% for 256-byte rows and 25% for 1 KB, on the busy machine. Four gave no more. |
+| A hint keeps a row that is about to go | 525b912 | The median hinted batch no longer waits for a round trip: 369 to 259 µs, with fewer full buckets. |
+| Hints asked for server by server | 44e1d17 | On 120 simulated servers a hinted job stalled for 47 ms, against 39 with no hints. Now 27. |
+
+The busy machine's own host took up to half of its time in one spell, and a halted core then took milliseconds to wake. Our batches took 20 times bare TCP's,
+since a reader that sleeps lets the daemons sleep too. Keeping the cores from halting cured it, so it says nothing of the code but that.
+
 ## Not built
 
 - Letting the program talk to servers itself would remove the hop, and with it the agent's say over shares and leases.
-- Caching only some answers when the agent is behind would help uniform reads of large rows by about a third, by the profile.
-  It makes the hit rate depend on load, and slows the learning of a new working set.
+- Checking and caching outside the lock, on several threads. Two threads that only took turns under it were already slower than one for hints
+  ([batches-first.md](batches-first.md)), and the door removed most of that work from batches.
+- Leaving a hint's lookup to the agent. It would save the program 40 µs of 220 a batch, and cost the agent, which is the limit for uniform ids.
 - The predictors see batches of up to 8, and fetch whole blocks for them. Guessing pieces needs offsets in the events.
 - Pieces are not relayed, so a crowd on one hot row has its two copies.

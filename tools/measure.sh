@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Reproduces docs/performance.md: tools/measure.sh RESULTS-FOLDER [PART...]
-# The parts are headline, local, helped, public, promises and mixed. It wants 32 idle cores.
+# Reproduces docs/performance.md and docs/rows.md: tools/measure.sh RESULTS-FOLDER [PART...]
+# The parts are headline, local, helped, public, rows, hinted, promises and mixed. It wants 32 idle cores.
 # For mixed, $PREVIOUS is a checkout that tools/previous_release/port.sh has built.
 set -euo pipefail
 
@@ -41,14 +41,43 @@ part_mixed() {
   done
 }
 
+# Every job must still be running, or the baseline would be a quieter cluster.
 part_promises() {
   local delay broken=0
   for delay in 5 20 50; do
     echo "$delay µs"
     "$bin/fairfetch" bench "$(at_delay "$delay" mixed.toml mixed-trouble.toml)" --promises \
-      --repeats 3 || broken=1
+      --repeats 4 --stop-after 1.6 || broken=1
   done
   return "$broken"
+}
+
+# rows NAME OPTIONS... runs the program once for each set of options, on a fresh cluster.
+rows() (
+  cmake --build build/release --target rows >&2
+  FAIRFETCH_DIR=$(mktemp -d)
+  export FAIRFETCH_DIR
+  trap '"$bin/fairfetch" cluster down --erase >&2; rm -rf "$FAIRFETCH_DIR"' EXIT
+  "$bin/fairfetch" cluster up --servers 4 --nodes 1 >&2
+  for options in "${@:2}"; do xargs "$bin/rows" <<<"$options"; done | tee "$out/$1.txt"
+)
+
+part_rows() {
+  local peers="--stores fairfetch,memcached,redis,tcp"
+  local small="$peers --rows 1000000 --reads 1000000 --seed 12"
+  local other="$peers --rows 2000000 --reads 2000000 --seed 11"
+  rows rows-tuned "$peers --batches 1,16,256,2048,100000 --most-batches 16000"
+  rows rows "$other --programs serve,train --row-bytes 384 --skews 1.1 --batches 512,4096" \
+    "$other --programs sample,walk --row-bytes 96 --skews 0.8 --batches 1000,6400"
+  rows rows-edges "$small --row-bytes 64 --skews 0 --local 5 --batches 1024" \
+    "$small --row-bytes 1024 --skews 0,0.9 --local 5 --batches 1024" \
+    "$small --shared --batches 256,2048"
+}
+
+part_hinted() {
+  local hinted="--stores fairfetch,local --hints --compute-ns 200 --skews 1.1,0.9,0 --seed 13"
+  hinted+=" --rows 1000000 --reads 2000000"
+  rows hinted "$hinted --row-bytes 128" "$hinted --row-bytes 256"
 }
 
 part_local() {
