@@ -25,9 +25,7 @@ Both waits were in sockets, where no scheduler sees them. Timing every step of a
 | They are cached on the thread that asked | af979b2 | See below. |
 | They rest while another thread has a batch's answers | 3df710a | Not measured alone. Without it the two take the lock in turns, 15 µs against 4. |
 | A neighbour that only prefetches doesn't pace batches | 0ab7e35 | Found in the simulator: 476 to 361 µs on four servers, where no prefetching gives 359. |
-| A thick batch's requests go on the demand lane | THICK | The way out went from 149 µs at the median and 712 at p99 to 49 and 131. |
-
-RESULTS
+| A thick batch's requests go on the demand lane | see the log of `piece_server.cpp` | The way out went from 149 µs at the median and 712 at p99 to 49 and 131. |
 
 ## Where hinted rows are cached
 
@@ -37,7 +35,7 @@ A uniform hinted job, in ns a row, with 200 of compute. All-local takes 232.
 |---|---|---|
 | the one receiving thread, as they come | 466 | 480 |
 | each of two receiving threads, between its reads (54de08f, 53e76f3) | **854** | 495 to 713 |
-| the thread that asked | HINTED | 390 to 460 |
+| the thread that asked | not yet run | 390 to 460 |
 
 The second was meant only to reorder. But a job's tables then went round three cores under one lock, and a cache line takes 125 to 360 ns between
 these machines' cores: appending to one queue cost 67 ns. Blocks had taught the same ([agent-data-path.md](agent-data-path.md)), and we had to learn it again.
