@@ -77,8 +77,7 @@ std::uint32_t Fetches::ask_batched(Job& job, std::uint32_t most_bytes, Nanos now
   return bytes;
 }
 
-void Fetches::hurry(Fetch& fetch, Nanos now) {
-  if (take_shortcut(fetch, now)) return;
+void Fetches::hurry(const Fetch& fetch, Nanos now) {
   const bool is_single = fetch.lane == Lane::kDemand;
   // One that is much older than a miss takes is stuck, unless it is waiting in its server's queue.
   // A copy may have held it for a turn, and a relay has no such excuse.
@@ -86,12 +85,8 @@ void Fetches::hurry(Fetch& fetch, Nanos now) {
   const bool is_stuck = now >= fetch.job->queueing_until && now - fetch.since > usual_ns;
   // A promotion does nothing for a block that has left the server, which a second copy may pass.
   const bool is_bulk_slow = fetch.job->transit_ns > miss_ns_ + miss_ns_ / 2;
-  promote(fetch, is_single && (is_stuck || is_bulk_slow), now);
-}
-
-void Fetches::promote(const Fetch& fetch, bool insists, Nanos now) {
   Read read = request_for(fetch, ReadKind::kPromote, fetch.place);
-  read.insists = insists;
+  read.insists = is_single && (is_stuck || is_bulk_slow);
   send(fetch, read, now);
 }
 

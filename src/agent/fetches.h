@@ -103,15 +103,12 @@ class Fetches {
   // Sets the fetch's place. Empty if that is the root.
   std::optional<ServerId> choose_relay(Fetch& fetch, Lane lane, Nanos now);
   void on_crowded(FetchIndex index, Lane lane, const ReadRefused& refusal, Nanos now);
-  // False unless it has asked a copy for a prefetch that is on its way from a relay.
-  bool take_shortcut(Fetch& fetch, Nanos now);
   void leave_relay(FetchIndex index, Nanos now);
   // Asks again, for the same reason as before. Admission does not hear of it.
   void redirect(FetchIndex index, Nanos now);
   void send(const Fetch& fetch, const Read& read, Nanos now);
-  void promote(const Fetch& fetch, bool insists, Nanos now);
   [[nodiscard]] Read request_for(const Fetch& fetch, ReadKind kind, Place place) const;
-  void hurry(Fetch& fetch, Nanos now);
+  void hurry(const Fetch& fetch, Nanos now);
   void demand(FetchIndex index, Nanos now);
   void land(Fetch& fetch, Nanos now, std::optional<Arrival> arrival = {});
   void restart(FetchIndex index, Nanos now);

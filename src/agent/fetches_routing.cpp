@@ -42,30 +42,13 @@ std::optional<ServerId> Fetches::choose_relay(Fetch& fetch, Lane lane, Nanos now
 
 // The note is kept long, since a relay that has the blocks is as quick as a copy.
 void Fetches::on_crowded(FetchIndex index, Lane lane, const ReadRefused& refusal, Nanos now) {
-  Fetch& fetch = table_[index];
+  const Fetch& fetch = table_[index];
   if (fetch.place == kSpotPlace) {
     node_.crowds.leave_spots(fetch.key, now);
-    return redirect(index, now);
+  } else {
+    node_.crowds.join(fetch.key, refusal, lane, now);
   }
-  const Nanos until = now + node_.options.timing.lease_ns;
-  node_.crowds.join(fetch.key, refusal, lane, now);
-  if (lane == Lane::kDemand) fetch.job->region_of(fetch.key)->no_shortcuts_until = until;
-  if (fetch.place == kRootPlace) return redirect(index, now);
-  promote(fetch, false, now);  // It was a shortcut that was refused.
-}
-
-// The relay may be waiting for the block itself, several round trips from a copy.
-bool Fetches::take_shortcut(Fetch& fetch, Nanos now) {
-  if (fetch.place == kRootPlace || fetch.lane != Lane::kDemand ||
-      now < fetch.job->region_of(fetch.key)->no_shortcuts_until) {
-    return false;
-  }
-  const auto copy = choose_server(fetch, now);
-  if (!copy || node_.servers[*copy].silent) return false;
-  ++node_.counters.shortcuts;
-  node_.network.send(node_.servers.link(*copy, now), Lane::kDemand,
-                     request_for(fetch, ReadKind::kShortcut, kRootPlace));
-  return true;
+  redirect(index, now);
 }
 
 // Relays may be late because the copy is overloaded. If the whole crowd then came back for good, it

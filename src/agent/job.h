@@ -33,8 +33,7 @@ struct OpenRegion {
   std::uint32_t handles = 0;
   std::uint32_t writes_pending = 0;
   bool has_unknown_write = false;
-  bool has_pieces = false;       // Some may be cached or on their way.
-  Nanos no_shortcuts_until = 0;  // One of its copies has lately sent a reader away.
+  bool has_pieces = false;  // Some may be cached or on their way.
 
   [[nodiscard]] bool is_sealed() const { return info.sealed_epoch != 0; }
 };

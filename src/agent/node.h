@@ -43,7 +43,6 @@ struct AgentCounters {
   std::uint64_t write_retries = 0;
   std::uint64_t writes_by_receipts = 0;
   std::uint64_t rerouted_reads = 0;
-  std::uint64_t shortcuts = 0;
   std::uint64_t relays_given_up = 0;  // Reads that went to a copy after all.
   std::uint64_t corrupt_blocks = 0;
   absl::flat_hash_map<TenantId, TenantSkips> skips;
@@ -58,8 +57,8 @@ struct AgentCounters {
     }
     for (const auto count : {&AgentCounters::invalidations, &AgentCounters::voided_prefetches,
                              &AgentCounters::write_retries, &AgentCounters::writes_by_receipts,
-                             &AgentCounters::rerouted_reads, &AgentCounters::shortcuts,
-                             &AgentCounters::relays_given_up, &AgentCounters::corrupt_blocks}) {
+                             &AgentCounters::rerouted_reads, &AgentCounters::relays_given_up,
+                             &AgentCounters::corrupt_blocks}) {
       this->*count += other.*count;
     }
   }

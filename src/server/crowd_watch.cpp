@@ -21,10 +21,6 @@ constexpr Nanos kMostReadsAhead = 1024;
 constexpr std::uint32_t kGroupNodes = 8;
 // A reader that is sent away loses a round trip or more. In a shorter line it is better off here.
 constexpr std::size_t kLongLineBlocks = 8;
-// Shortcuts get one part in this many of the link. With more they would starve the relays' fetches,
-// whose lateness would then call for more shortcuts.
-constexpr Nanos kShortcutParts = 4;
-constexpr Nanos kShortcutBurst = 32;
 constexpr std::size_t kHeats = 256;
 constexpr std::size_t kSpots = 1024;
 // What an idle link carries at once.
@@ -62,10 +58,6 @@ bool CrowdWatch::fits_spot(BlockKey key, Nanos now) {
 std::optional<std::uint64_t> CrowdWatch::group_for(Lane lane, const Transfer& transfer, Nanos now) {
   if (replica_.options.relay.is_always_crowded) {
     return ++reads_ % 4 == 0 ? std::nullopt : std::optional(mix(reads_));
-  }
-  // Its sender has a place already.
-  if (transfer.read.kind == ReadKind::kShortcut) {
-    return take_shortcut(now) ? std::nullopt : std::optional<std::uint64_t>(0);
   }
   Heat* heat = warm(transfer.read.key, transfer.link, now);
   if (heat == nullptr) return std::nullopt;
@@ -105,13 +97,6 @@ bool CrowdWatch::is_line_long() const {
 bool CrowdWatch::is_link_full(Nanos now) const {
   const Nanos room_at = replica_.scheduler->next_due(Lane::kBulk);
   return room_at > now && room_at != kNever;
-}
-
-bool CrowdWatch::take_shortcut(Nanos now) {
-  const Nanos price_ns = kShortcutParts * block_ns_;
-  if (is_line_long() || shortcuts_paid_at_ > now + kShortcutBurst * price_ns) return false;
-  shortcuts_paid_at_ = std::max(shortcuts_paid_at_, now) + price_ns;
-  return true;
 }
 
 }  // namespace ff

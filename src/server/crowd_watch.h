@@ -41,13 +41,11 @@ class CrowdWatch {
   Heat* warm(BlockKey key, LinkId asker, Nanos now);
   [[nodiscard]] bool is_line_long() const;
   [[nodiscard]] bool is_link_full(Nanos now) const;
-  bool take_shortcut(Nanos now);
 
   const Replica& replica_;
   Nanos block_ns_;                    // On the link.
   std::vector<Heat> heats_;           // By a hash of the extent.
   std::vector<Nanos> spots_free_at_;  // By a hash of the block.
-  Nanos shortcuts_paid_at_ = 0;
   std::uint64_t reads_ = 0;
 };
 

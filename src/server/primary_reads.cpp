@@ -10,7 +10,7 @@ void Primary::on_read(LinkId link, Lane lane, const Read& read, Nanos now) {
     ++replica_.counters.tenants[read.tenant].prefetches_offered;
     if (!replica_.sessions.note_prefetch(link, read.id, now)) return;
     if (replica_.is_outdated(read)) return refuse(Lane::kBulk, transfer, Reason::kRetry);
-  } else if (read.kind == ReadKind::kDemand || read.kind == ReadKind::kShortcut) {
+  } else if (read.kind == ReadKind::kDemand) {
     replica_.sessions.open(link, now);
   } else if (!take_promotion(transfer, now)) {
     return;
@@ -106,13 +106,7 @@ Data Primary::note_answer(const Transfer& transfer, std::uint32_t crc, Bytes blo
   const bool is_prefetch = read.kind == ReadKind::kPrefetch;
   ++(is_prefetch ? traffic.prefetch : traffic.demand);
   (is_prefetch ? traffic.prefetch_bytes : traffic.demand_bytes) += transfer.bytes;
-  return {read.id,
-          crc,
-          block,
-          transfer.waited_us(now),
-          read.insists || read.kind == ReadKind::kShortcut,
-          read.job,
-          read.key};
+  return {read.id, crc, block, transfer.waited_us(now), read.insists, read.job, read.key};
 }
 
 }  // namespace ff

@@ -218,22 +218,6 @@ TEST_F(Relays, AReaderIsNotSentAwayFromAShortLine) {
   EXPECT_EQ(total(&ServerCounters::sent_to_relays), 0);
 }
 
-TEST_F(Relays, ALoneReaderTakesAShortcutPastASilentRelay) {
-  start({});
-  cluster_->servers[inner_relay(kBlocks / 4)].host().set_paused(true);
-  hint();
-  wait(3 * kMillisecond);
-  for (Scanner& scanner : scanners_) scanner.end = 0;
-  // One whose prefetches hang, whichever copy placed it.
-  const auto stuck = std::ranges::find_if(
-      scanners_, [](Scanner& each) { return each.job.job().prefetches_in_flight != 0; });
-  ASSERT_NE(stuck, scanners_.end());
-  stuck->end = kBlocks;
-  scan();
-  EXPECT_GT(stuck->job.agent().counters().shortcuts, 0);
-  EXPECT_EQ(reads_over(kMillisecond), 0);
-}
-
 // A writable region has no relays, so the whole crowd shares one link, with hints or without.
 TEST_F(Relays, AreNotNeededForACrowdsHintsToKeepItsP99) {
   const auto p99_ns = [&](bool hints) {

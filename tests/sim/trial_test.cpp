@@ -36,7 +36,6 @@ TEST(Trials, ReachTheRareBranches) {
                                "blocks relayed",
                                "blocks that a relay could not get",
                                "relays given up",
-                               "shortcuts past a relay",
                                "unknown writes",
                                "updates of lost rows",
                                "hits of pieces refused after the copy",

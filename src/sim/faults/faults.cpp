@@ -26,7 +26,6 @@ void add_marks(const Agent& agent, Marks& marks) {
   marks["writes ended by receipts"] += agent.counters().writes_by_receipts;
   marks["writes retried"] += agent.counters().write_retries;
   marks["sealed reads rerouted"] += agent.counters().rerouted_reads;
-  marks["shortcuts past a relay"] += agent.counters().shortcuts;
   marks["relays given up"] += agent.counters().relays_given_up;
   marks[kDamagedBlocks] += agent.counters().corrupt_blocks;
 }
