@@ -61,17 +61,15 @@ was stored, a loop that ends early would leave a write pending, and other traine
 
 ### Hints that training voids
 
-Each add invalidates its rows' blocks, so a hint two batches ahead met two adds before its lookup. It was worse than none: the lookup also waited behind the next batch's hint.
-For 100 steps of 14,000 distinct rows, on ten cores, before lookups stopped joining later hints:
+Each add invalidates its rows' blocks, so a hint two batches ahead met two adds before its lookup, and was worse than none. For 100 steps of 14,000 distinct rows, on ten cores:
 
-| | ms in the lookup | prefetches used |
-|---|---|---|
-| hint batch n + 2 | 9.0, 13.1, 13.0 | 79% at best |
-| no hints | 4.7, 5.6, 4.5 | |
-| **once batch n is read, hint n + 1 without n's blocks** | 2.5, 7.6, 8.5 | 98% or more |
+| | ms in the lookup | the whole program, s | prefetches used |
+|---|---|---|---|
+| hint batch n + 2 | 6.5, 7.3, 6.1 | 3.34, 3.54, 3.41 | 79% |
+| no hints | 5.9, 5.2, 4.8 | 3.52, 3.04, 2.84 | |
+| **once batch n is read, hint n + 1 without n's blocks** | 3.0, 3.2, 2.8 | 2.71, 2.79, 2.49 | all |
 
-In the second and third sittings the link let through only two thirds of the hints or less. The add takes 7.5 ms with or without sharers. It is bound by the agent's one thread,
-which spent 15% of its time on one cache miss for each invalidated block.
+What is left is the add: 7 to 9 ms, with or without sharers, through the agent's one thread.
 
 ## Sampling
 
