@@ -116,11 +116,12 @@ class PieceReader {
                           std::span<std::byte> out, Lessors& lessors) const {
     return copy(locate(position), region, piece, skip, out, lessors);
   }
-  // `now` must be read after the copy. The stamp is checked last, so a lease that was granted after
-  // an invalidation can't vouch for the piece.
+  // `now` must be read after the copy. The stamp and the region's floor are checked last, so a
+  // lease that was granted after an invalidation or a drop can't vouch for the piece.
   [[nodiscard]] bool is_current(Position position, BlockKey key, Lessors lessors,
                                 const LeaseTable& leases, Nanos now) const {
-    return !lessors.any() || (leases.covers(lessors, now) && !is_invalidated(position, key));
+    return !lessors.any() || (leases.covers(lessors, now) && !is_invalidated(position, key) &&
+                              position >= floor_of(key.region).load(std::memory_order_acquire));
   }
 
   void expect(BlockKey key) const { expect_read(&stamp(key)); }

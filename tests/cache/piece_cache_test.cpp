@@ -159,6 +159,21 @@ TEST_F(PieceCacheTest, AFullCacheLearnsANewWorkingSetInAboutOneMissEach) {
   EXPECT_LT(read_rows(20 * kSet, [&] { return random.below(kSet); }).misses, kSet * 3 / 2);
 }
 
+// A job that has left hears no invalidation, and its agent goes on renewing leases for others.
+TEST_F(PieceCacheTest, ALeaseThatCameAfterItsRegionWasDroppedVouchesForNoPiece) {
+  constexpr Piece kPiece{3, 0, 256};
+  constexpr Nanos kNow = 2 * kSecond;
+  const Position position = add(kPiece);
+  const PieceReader& reader = cache.reader();
+  Data data(kPiece.length);
+  Lessors lessors;
+  ASSERT_TRUE(reader.copy(position, kRegion, kPiece, 0, data, lessors));
+  ASSERT_GE(position, reader.floor(kRegion));
+  cache.drop_region(kRegion);
+  leases->until[0] = kNow + kSecond;
+  EXPECT_FALSE(reader.is_current(position, {kRegion, kPiece.block}, lessors, *leases, kNow));
+}
+
 TEST_F(PieceCacheTest, MovingAPieceDoesNotReviveIt) {
   constexpr Piece kWritten{0, 0, 256};
   constexpr Piece kKept{1, 0, 256};
