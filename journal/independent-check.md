@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 The drills and the simulator share one checker, and come from the same hands as the protocol. `tools/promise_check` was
-written from the brief, the public header and the docs, without reading either. Its README lists the promises.
+written from the five promises, the public header and the docs, without reading either. Its README lists the promises.
 
 ## Ordering calls between machines
 

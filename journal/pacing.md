@@ -4,7 +4,7 @@ Priority means something only where the queue is. It kept forming somewhere else
 
 ## On the wire: measure, don't steer
 
-The scheduler sees only bytes offered and bytes still waiting. A feedback controller would swing, as the brief warns.
+The scheduler sees only bytes offered and bytes still waiting. A feedback controller was expected to swing.
 But a wire with a backlog runs flat out, so two looks at one backlog give its rate exactly. The pacer runs at 98.5% of
 that, and forgets it after 8 MB, which is how it finds a wire that has recovered.
 

@@ -116,7 +116,7 @@ as soon as they are in the map. A cluster of one or two servers has no relays.
    a reader waits for the stripe or a second tenant wants it. Use is reported to the relay only, so the servers above it
    go by the accuracy that they have measured themselves.
 5. A read that finds its prefetch at a relay takes a *shortcut*: it asks a copy as well. A copy gives shortcuts a quarter
-   of its link. Once it refuses a reader, that job promotes at the relays instead, for a lease.
+   of its link. Once it refuses a reader, that job promotes at the relays instead, for a lease. Shortcuts were removed in 89d1399, as they gained jobs nothing.
 6. A relay that can't get a block within four retry periods refuses it. On a refusal, a damaged block, a closed link or a
    wait of two retry periods, the agent asks a copy. After one refusal or wait the copy may send that read away once
    more, and the agent then waits twice as long. Otherwise the copy must serve it.
