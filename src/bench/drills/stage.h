@@ -51,7 +51,7 @@ class Stage {
   [[nodiscard]] Nanos slowdown() const { return slowdown_; }
   // Too few cores for each thread to poll.
   [[nodiscard]] bool is_sleeping() const;
-  // A rate of the brief's, at this stage's scale.
+  // A rate for full-speed links, at this stage's scale.
   [[nodiscard]] double scaled(double rate) const { return rate / static_cast<double>(slowdown_); }
   [[nodiscard]] std::size_t nodes() const { return cluster_.config().nodes.size(); }
   [[nodiscard]] double gbps() const { return cluster_.config().link.gbps; }
