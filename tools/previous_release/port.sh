@@ -10,6 +10,7 @@ files=(src/workload/*.{h,cpp} src/workload/generators/* src/report/results.*
   src/bench/{benchmark,job_replay,trace_replay,row_replay,loader}.*)
 for file in "${files[@]}"; do
   sed -e 's|"base/interrupt.h"|"bench/interrupt.h"|' \
+    -e '/^ *\.jitter_ns = /d' \
     -e 's|"base/table.h"|"report/table.h"|' \
     -e 's|"checkers/promises.h"|"bench/promises.h"|' \
     -e 's|"runtime/local/|"runtime/control/|' "$file" >"$old/$file"
