@@ -42,10 +42,12 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [agent-data-path](agent-data-path.md): What a prefetched block costs the agent
 - [own-cores](own-cores.md): Outliers, and a link a third empty: where the kernel put the threads
 - [busy-nodes](busy-nodes.md): A node whose cores are all busy
+- [leaving-a-core](leaving-a-core.md): A polling thread on its reader's core
 - [partitions](partitions.md): A hundred jobs on one node
 - [bounded-steps](bounded-steps.md): No step that grows with a cache or with the jobs
 - [long-batches](long-batches.md): Long batches
 - [attaching](attaching.md): Attaching at the same cost for any cache
+- [write-hops](write-hops.md): How many hops a write needs
 - [row-updates](row-updates.md): Row updates
 - [rows](rows.md): Reading rows: what moves, and who decides
 

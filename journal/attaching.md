@@ -54,4 +54,4 @@ the large cache, which took 60 and 110 ms. A read can still wait for the collaps
 With 32 GiB, attaching took 7 and 28 ms. One attach took 142 ms, just after a job with a large cache had ended.
 
 The change that made detaching drop only unsettled prefetches was reverted in 76545b0, since it served stale reads (see
-[bounded-steps.md](bounded-steps.md)). So the small job is slow again after a large one ends.
+[bounded-steps.md](bounded-steps.md)). One flag now ends a cache instead.

@@ -154,5 +154,69 @@ predictors. The jobs that slowed by 9% or more are those whose demand p99 rose b
 | bdab308 | 94 | 115 | 106 | 254 | 94 | 105 | 177 | 174 | 108 |
 | 16c0aa5 | 185 | 443 | 239 | 674 | 198 | 170 | 143 | 133 | 106 |
 
-`propagate`'s is 2.43 times its p99 under `off`, which breaks the promise. Waits for late prefetches are the first thing to look at. Compare
+`propagate`'s is 2.43 times its p99 under `off`, which breaks the promise. I suspected late prefetches, [wrongly](leaving-a-core.md). Compare
 the two releases only within this section: the tables above are from another machine.
+
+## After the move off a shared core, and receipts
+
+2004c0e took turns with bdab308 five times, and with 0b60263 and its own baselines three times, on an idle 32-core EPYC (Zen 3) VM. Each run had a fresh cluster. No read was wrong.
+
+| job, ms | off | readahead | leap | leap64 | auto at 0b60263 | auto at bdab308, by run | auto, by run | ratio of medians |
+|---|---|---|---|---|---|---|---|---|
+| sssp | 4111 | 1686 | 2665 | 2161 | 1723 | 1263, 1160, 1170, 1124, 1210 | 1327, 1318, 1145, 1112, 1246 | 1.06 |
+| components | 3746 | 274 | 1118 | 528 | 513 | 281, 352, 344, 301, 309 | 301, 300, 289, 255, 290 | 0.94 |
+| grid_rank | 3270 | 529 | 1114 | 653 | 1173 | 582, 469, 490, 509, 511 | 494, 504, 470, 457, 498 | 0.97 |
+| propagate | 4540 | 3613 | 4016 | 4009 | 1417 | 1499, 1243, 1173, 1232, 1301 | 1305, 1299, 1306, 1351, 1330 | 1.05 |
+| walk | 2651 | 2916 | 2718 | 2890 | 2627 | 2664, 2554, 2429, 2572, 2623 | 2976, 2597, 2668, 2716, 2982 | 1.06 |
+| hashed | 3452 | 3622 | 3989 | 3886 | 3793 | 3324, 3385, 3245, 3612, 3347 | 3811, 3394, 3235, 3778, 3726 | 1.11 |
+| shuffled_epochs | 3731 | 3928 | 3923 | 4033 | 2058 | 1976, 1923, 1820, 1913, 1832 | 2011, 1877, 1750, 1812, 1942 | 0.98 |
+| histories | 3609 | 3986 | 3857 | 3919 | 2894 | 2676, 2457, 2336, 2515, 2503 | 2747, 2671, 2549, 2636, 2819 | 1.07 |
+| ivf_rerank | 2799 | 2027 | 1851 | 1929 | 1915 | 1524, 1520, 1616, 1542, 1714 | 1746, 1615, 1604, 1628, 1753 | 1.06 |
+| vector_graph | 3217 | 3316 | 3269 | 3379 | 2862 | 2798, 2710, 2649, 2632, 2658 | 2888, 2747, 2609, 2708, 2731 | 1.03 |
+| row_groups | 3321 | 789 | 1224 | 719 | 1018 | 711, 742, 710, 711, 753 | 751, 729, 661, 655, 723 | 1.02 |
+| hash_join | 3415 | 657 | 1408 | 1091 | 1182 | 668, 687, 597, 635, 647 | 729, 620, 723, 613, 698 | 1.08 |
+| merge_runs | 3258 | 714 | 1059 | 520 | 351 | 330, 311, 319, 317, 324 | 312, 290, 319, 283, 311 | 0.97 |
+| matrix_tiles | 2583 | 2285 | 1419 | 1454 | 873 | 897, 657, 753, 640, 717 | 750, 746, 800, 643, 776 | 1.05 |
+| btree_ranges | 4099 | 1523 | 1866 | 1680 | 1466 | 1173, 1167, 1174, 1076, 1105 | 1261, 1070, 1044, 1044, 1150 | 0.92 |
+| misleading | 2778 | 2983 | 2812 | 2762 | 2991 | 2847, 2723, 2747, 2575, 2677 | 3047, 2748, 2857, 2657, 2771 | 1.02 |
+| noise | 2314 | 2230 | 2292 | 2314 | 2226 | 2325, 2235, 2058, 2099, 2332 | 2260, 2280, 2210, 2227, 2262 | 1.01 |
+
+The mean job took 1,304, 1,229, 1,212, 1,182 and 1,274 ms, against 1,281, 1,220, 1,201, 1,194 and 1,234 at bdab308, and 1,603, 1,493 and 1,520 at 0b60263. That is 1.02 of
+bdab308's time, 0.80 of 0b60263's and 0.58 of Leap's. **The aim of 0.8 of bdab308's is missed**, and `hashed` takes 1.08 of its time under `off`. The jobs that
+mostly miss are 1 to 11% slower than at bdab308, with ranges that overlap. I did not find why.
+
+The worst p99 ratio among jobs with 10,000 demand reads is 1.23, and `propagate`'s is 1.20. `merge_runs` has only about 340 such reads, and its p99, the fourth slowest, was 130 to 2,695 µs against 95.
+
+### The roofline
+
+At least seven of the 17 jobs spend over half of their time in misses that nothing foresees. A bare ping-pong of 4 KB with four servers, and the same 20 µs of delay, gives their floor:
+
+| p50, µs, seven runs | |
+|---|---|
+| a miss | 44.5: 20 of delay, 18 in the kernel, 5.6 in fairfetch and 0.8 of noticing that the delay is over |
+| TCP with `epoll`, level or edge triggered | 35.8 to 36.3 |
+| TCP with `poll`, so that a send runs no callback | 35.3 to 35.8 |
+| TCP, spinning in `recv` | 34.6 to 36.8 |
+| UDP | 31.6 to 33.9 |
+
+So a fairfetch that cost nothing would take 0.81 of such a job's time over TCP. 0.8 overall needs another transport, or fewer misses.
+
+A run's second block comes 65 to 95 µs after its first was asked for: about 10 µs of planning, and then a round trip in which the server sends, and the agent receives, a dozen
+blocks at once. Waits for late prefetches were 12% of `bfs`, 18% of `ivf` and 47% of `select`.
+
+### What gained nothing
+
+Eight tuning jobs at half length, five alternating runs. With threads no longer sharing cores, runs of one build differ by 3% and not 15, so these verdicts are firmer than those of
+[agent-data-path.md](agent-data-path.md). All were switches in a working copy.
+
+| | mean job, ms |
+|---|---|
+| as it is | 501 to 515 |
+| gather requests only beyond 32 in flight, not 8 | 506 to 537 |
+| a late reader watches for 2 µs, not 12 | 514 to 534 |
+| for 30 µs | 503 to 519 |
+| splice from 8 blocks, not 3 | 509 to 531 |
+| guesses run twice as far ahead | 499 to 533 |
+
+On 11 shorter jobs, in eight runs, the median was 422 ms. It was 419 with one bulk thread for each agent in place of two, 427 if idle bulk and planner threads pause between
+polls, and 429 if all do.

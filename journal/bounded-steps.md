@@ -48,6 +48,19 @@ of 16, and makes 131k to 162k. Part of the remaining loss came with writes becom
 
 ## What still grows
 
-An invalidation visits each job of the partition that has the region open. A failover and a close look at every fetch in flight. Detaching walks the cache,
-but 32 frames for each hold of the lock. Dropping only unsettled prefetches there (2538407) spared the next job 100 ms, and served
-stale reads: a stopping agent detaches jobs whose programs still read their caches, and goes on confirming invalidations.
+An invalidation visits each job of the partition that has the region open. A failover and a close look at every fetch in flight.
+
+## Detaching
+
+Detaching dropped every block, 32 for each hold of the lock, and a job that started just after one of 2 GiB took 175 to 270 ms in place of 60. Dropping only unsettled prefetches
+(2538407) served stale reads: a stopping agent detaches jobs whose programs still read their caches, and goes on confirming invalidations.
+
+The cache now has one flag that ends it (4cbed3a), which a hit checks last. Checked before the leases, it could be seen clear just before a later grant vouched for an old block. By
+`job_costs attach`, a pass over 56 MiB takes 39 to 59 ms just after a job of 2 GiB, and 38 to 49 after a rest. Beside 32 GiB of a writable region, a neighbour's longest read across a
+server's death was 27 ms, in one run.
+
+## Ring memory
+
+A job's 5,120 channels span 35 GiB, which a program could make the agent touch, whatever its tenant's share. Charging whole channels would take 7 MiB for each thread, most of which use 4 KiB of buffers.
+So each buffer is charged when a request first uses it (5597d6c). The first 8 MiB are free, or a job whose cache fills its tenant's share could read nothing. A refusal fails that one call.
+Event rings are not charged: only the program writes them.

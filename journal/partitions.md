@@ -55,7 +55,21 @@ Eight partitions were no faster than four for the 100 scans, and spin for twice 
 extra 150 to 500 µs is much longer than any step of a thread. A queue on the node's wire at the barrier would fit, but I have not traced it.
 
 **Jobs that run alone gained nothing.** They wait for round trips, and not for the agent. Of a miss's 45 µs, 20 are the delay, about 17 the kernel and 4
-ours, so even a free agent would give a tenth. Turns of 6 accesses in place of 14 were within the noise on four jobs. Writes to both copies at once were not tried.
+ours, so even a free agent would give a tenth. Turns of 6 accesses in place of 14 were within the noise on four jobs. Writes are in [write-hops.md](write-hops.md).
+
+## One reader, again
+
+Three runs of 0.7 s each, in Gb/s. The variants were switches in a working copy.
+
+| | one scan | with a planner and two bulk threads | 100 jobs |
+|---|---|---|---|
+| as it is | 13.2, 14.9, 15.9 | 12.9, 15.5, 10.9 | 20.6, 19.3, 22.5 |
+| up to 48 requests in a send, not 12 | 13.1, 14.3, 15.8 | 17.7, 18.9, 19.2 | |
+| turns three times as long | 16.4, 13.7, 14.1 | 18.3, 19.0, 19.2 | with both: 22.2, 21.1, 20.9 |
+| both, and guesses further ahead | 15.6, 14.5, 15.2 | 18.1, 13.5, 17.0 | |
+
+The middle column follows where the threads land more than the change, so none was kept. The thread that keeps the tables is the limit, at about 2 µs a block for the link's 1.31.
+No function has over 5% of it. Reaching 22.5 Gb/s needs a run of blocks to be one fetch record, one decision of the eviction rule and one step of the predictor. That was not built.
 
 ## What they share
 
