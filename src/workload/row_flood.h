@@ -62,7 +62,7 @@ class RowFlood {
     const Nanos waited_ns = now - waiting_.front().at;
     if (std::min(waited_ns, now - arrival_at_) > kGivenUpNs) return true;
     // Whether it has been overtaken. Each step looks at other rows, since those may be lost too.
-    return std::ranges::any_of(std::array{16, 8, 4, 2}, [&](std::size_t part) {
+    return std::ranges::any_of(std::array{64, 32, 16, 8, 4, 2}, [&](std::size_t part) {
       return is_cached(waiting_[(waiting_.size() / part + steps_ % 16) % waiting_.size()].row);
     });
   }
