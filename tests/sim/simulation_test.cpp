@@ -92,8 +92,8 @@ TEST(Simulation, ACrowdReadsAHotSealedRegionFromItsBackupsToo) {
   EXPECT_LT(2 * elapsed_ns(true), elapsed_ns(false));
 }
 
-// This tests the relays and the links. With work charged, the first reads queue for the primary's
-// threads, as long as without prefetching, and are these jobs' p99: see docs/scale.md.
+// This tests the relays and the links alone. With work charged the promise is broken, by about 2.3:
+// the first reads queue for the primary's threads, and are these jobs' p99. See docs/scale.md.
 TEST(Simulation, JobsThatMakeAnIncastAndNothingElseKeepTheirP99) {
   const Scenario scenario = scenario_of(R"(
     cluster = {servers = 16, nodes = 200, link_gbps = 25, delay_us = 10}
