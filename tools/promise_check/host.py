@@ -90,6 +90,8 @@ def act(machine: Machine, args: argparse.Namespace) -> int:
     elif args.command == "credential":
         (machine.data / "credential").write_text(args.text + "\n")
         (machine.data / "credential").chmod(0o600)
+        for number in machine.ids("writer"):
+            phases.add_tenant(machine, f"writer-{number}")
         machine.run("sync", "--file-system", str(machine.data))
     elif args.command == "client":
         return max((subprocess.call(machine.client_command(number) + args.words,

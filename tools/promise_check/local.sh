@@ -20,7 +20,7 @@ everywhere start clock etcd controller server agent
 host "${hosts[0]}" fault none
 everywhere credential "$(on "${hosts[0]}" fairfetch tenant add check)"
 host "${hosts[9]}" client -- --create-shared 16384 --create-sealed 16384
-everywhere start meter client pager
+everywhere start meter client pager writer
 for play in "${@:3}"; do
   read -ra words <<<"$play"
   everywhere play "${words[@]}" &
@@ -29,7 +29,7 @@ wait
 host "${hosts[0]}" fault none
 sleep 5
 everywhere alive
-everywhere stop client pager
+everywhere stop client pager writer
 everywhere client -- --audit
 everywhere pack "$folder/packed/HOST"
 "$here/check.py" "$folder/packed"

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from clock import now_ns
 
-ROLES = ["clock", "etcd", "controller", "server", "meter", "agent", "client", "pager"]
+ROLES = ["clock", "etcd", "controller", "server", "meter", "agent", "client", "pager", "writer"]
 # The client's threads: a step of workers.cpp, and a pause in microseconds. Beyond eight jobs, an
 # agent plans for them on other threads.
 LOADS = {"mixed": ["mix:300", "mix:300", "peek:200", "scan:500", "sealed:1000", "probe:5000",
@@ -59,10 +59,10 @@ class Layout:
         return "crowd" if node >= len(self.nodes) - self.crowd else self.load
 
     def hosts(self, role: str) -> list[str]:
-        pagers = [host for node, host in enumerate(self.nodes) if self.load_of(node) == "mixed"]
+        mixed = [host for node, host in enumerate(self.nodes) if self.load_of(node) == "mixed"]
         return {"etcd": self.controllers, "controller": self.controllers, "server": self.servers,
                 "meter": self.servers if self.crowd else [], "agent": self.nodes,
-                "client": self.nodes, "pager": pagers}[role]
+                "client": self.nodes, "pager": mixed, "writer": mixed}[role]
 
     def server_address(self, number: int, admin: bool = False) -> str:
         host = self.servers[number]
@@ -161,6 +161,10 @@ class Machine:
         elif role == "client":
             load = LOADS[self.layout.load_of(number)]
             command = self.client_command(number) + ["--thread", *load]
+        elif role == "writer":
+            command = self.client_command(number, sealed="check/sealed") + [
+                f"--credential-file={self.data}/credential-writer-{number}", "--shared", "",
+                "--cache-blocks=16", "--thread=lone:1000"]
         elif role == "meter":
             command = [sys.executable, str(Path(__file__).with_name("meter.py")), self.name,
                        str(self.record / "relayed.txt")]

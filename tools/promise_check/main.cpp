@@ -1,6 +1,7 @@
 // A client that uses only the public C ABI, and records every call. See README.md.
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <fstream>
 #include <iostream>
 #include <optional>
 #include <thread>
@@ -182,6 +183,11 @@ int parse_and_run(int argc, char** argv) {
   app.add_option("--thread", options.threads, "STEP:PAUSE_US, repeated until SIGTERM");
   app.add_option("--small-job", options.small_jobs,
                  "The same, in a job of its own. Add @BLOCKS for a cache other than 256");
+  std::string credential;
+  app.add_option_function<std::string>("--credential-file", [&](const std::string& path) {
+    std::ifstream(path) >> credential;
+    options.job.credential = credential.c_str();
+  });
   CLI11_PARSE(app, argc, argv);
   run(options);
   return 0;

@@ -244,7 +244,8 @@ def hints(history: History) -> list[str]:
     for host in (host for host in history.hosts if host.paging):
         for process in host.processes:
             late = process[host.earliest(process["start"]) > end_of_faults(history)]
-            if is_client(process) and WRITE in late["kind"] and HINTED not in late["kind"]:
+            writes = late[late["kind"] == WRITE]
+            if is_client(process) and SHARED in writes["space"] and HINTED not in late["kind"]:
                 stuck.append(f"no run of hints has arrived on {host.name} since the last fault")
     return stuck
 

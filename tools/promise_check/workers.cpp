@@ -12,6 +12,7 @@ constexpr std::uint32_t kNameCount = 3;
 constexpr std::uint32_t kDeletedName = kNameCount;  // One more, which is also deleted now and then.
 constexpr std::uint64_t kNamedBlocks = 96;
 constexpr std::uint64_t kPrivateBlocks = 4096;
+constexpr std::uint64_t kLoneBlocks = 1024;
 constexpr std::uint64_t kKeptReads = 100;
 constexpr std::uint64_t kRunBlocks = 256;
 constexpr std::uint64_t kReadsPerSample = 8;
@@ -64,6 +65,7 @@ const std::map<std::string, Worker::Step>& Worker::steps() {
                                                   {"pass", &Worker::pass_hints},
                                                   {"epochs", &Worker::read_epochs},
                                                   {"private", &Worker::use_private},
+                                                  {"lone", &Worker::write_alone},
                                                   {"names", &Worker::use_names},
                                                   {"batches", &Worker::write_widely},
                                                   {"crowd", &Worker::crowd_sealed},
@@ -367,6 +369,18 @@ void Worker::use_private() {
   } else {
     read(own, ++position_ % own.blocks);
   }
+}
+
+// In a tenant of its own, every write ends on its copies' receipts. Each is read back a lap later.
+void Worker::write_alone() {
+  Region& own = session_.own;
+  if (own.handle == nullptr) {
+    own = session_.create_private(dice_() | kFirstPrivate, kLoneBlocks);
+    return;
+  }
+  const std::uint64_t block = Dice::spread(++position_, own.blocks);
+  read(own, block);
+  write(own, std::array{block});
 }
 
 void Worker::use_names() {

@@ -39,6 +39,7 @@ class Worker {
   void pass_hints();
   void read_epochs();
   void use_private();
+  void write_alone();
   void use_names();
   void write_widely();
   void crowd_sealed();
