@@ -1,5 +1,6 @@
 """Judges the phases that run jobs, pooling each kind's rounds: job times, and p99 against "off"."""
 from collections import defaultdict
+from itertools import product
 
 import numpy as np
 
@@ -39,7 +40,7 @@ def print_pooled(clients: Clients) -> None:
     print(f"{'all rounds, ms':26}" + "".join(f"{title:>8}" for title in (
         "waits", "p50", "p99", "p99.9", "longest", "ratio"))
           + f"  s for {JOB_READS} reads in each round: geometric mean (worst job)")
-    for kind, label in ((kind, label) for kind in PHASES for label in sorted({k[1] for k in waits})):
+    for kind, label in product(PHASES, sorted({label for _, label in waits})):
         pooled, off = (np.concatenate([np.empty(0), *waits.get((each, label), [])])
                        for each in (kind, PHASES[kind].baseline))
         if len(pooled) == 0:

@@ -10,7 +10,7 @@ namespace {
 constexpr Nanos kWitnessGapNs = 3 * kMillisecond;
 // An answer costs both ends as much as a request does. On a slow link the gap between samples holds
 // a block or two, so while the path is clear an echo waits for this much, which no wire queues.
-constexpr double kClearPathBytes = kWireBurstBytes / 2;
+constexpr double kClearPathBytes = kWireBurstBytes / 2.0;
 constexpr double kClearWitnessBytes = 8 * kClearPathBytes;
 constexpr Nanos kLongPathNs = kMillisecond;
 constexpr Nanos kSmoothing = 8;
