@@ -114,3 +114,29 @@ machines' ratios within a factor of 2. Those trials were a few lines behind swit
 
 **Left open.** Two-core servers break the probes' ratio, with stalls too rare to wait for and of unknown cause. At 52 a scan may wait 16 ms and then meet a stall. With three servers, each one's
 backups seem all to lie on the next, so a hot server has two links and not three.
+
+## 540 daemons on machines of eight cores
+
+At c5d378f, on 10, 30 and 60 machines. [scale.md](../docs/scale.md#separate-machines) has the figures.
+
+**Layout.** Every machine runs two servers and seven agents. I rejected 15 machines of servers and 50 of agents on paper: a server's machine would
+handle 76,000 packets a second, twice as many. The price is that a tenth of the traffic stays on its machine at the smallest size, which flatters that size.
+The 10 and the 30 ran at the same time, on different machines. The hosts withheld 0.1 to 0.9 of a core from the mean machine, and over 4 from one.
+
+| ms, pooled: p99 off; on | 10 | 30 | 60 |
+|---|---|---|---|
+| Scans: probes of all servers | 9.6; 17.4 | 13.6; 27.2 | 37.9; 67.0 |
+| Incast: its own misses | 16.7; 30.9 | 11.1; 24.7 | 21.3; 57.0 |
+| Incast: probes of the hot server | 35.7; 35.4 | 69.5; 29.9 | 197; 78 |
+| Jobs: column scans' misses | 15.4; 35.9 | 19.6; 95.2 | 38.2; 152 |
+| The same: how many there were | 208,672; 1,718 | 480,608; 4,523 | 839,840; 20,061 |
+
+- **Scans and the incast** move 1.5 to 3 times the blocks with prefetching, and every read is slower, the median too. One link at 98% beside idle machines
+  (`slices`) costs nothing. So I take it to be the tunnels' and the hosts' load, which no scheduler of ours orders. I did not show that: these phases have no bare probe.
+- **The hot server's probes**, which were at 26 times on 520 one-core machines, are now faster with prefetching.
+- **Column scans** keep one miss in 40 to 120, and those are the ones that met a stall. `readahead` does the same: 2.0, 5.0 and 3.0.
+- **Shares at 60.** The rival on the machine that lost 4.2 cores got 250 blocks/s of its 1,550, in every slice. I did not find out whether its agent limited itself.
+  At 10 and 30, one rival's first 0.1 s was up to 25 times its share, probably because it began before the others, and the rest of each slice was level.
+- **`auto` did not beat `readahead`.** In 10 s PageRank makes a small part of one pass, so there is no history to use, and the scans suit both.
+
+The 520 one-core machines were not run again.

@@ -58,3 +58,26 @@ A fetch costs about 15 µs, and no function takes over 3.3% of that: it is cache
 14 µs in turn. Huge pages for the heap saved 13%, which was not worth a mechanism. So I traced on smaller runs, and those found everything above:
 `--size 0.1` for the links, `--length 0.1` for what needs 120 servers, and four nodes on 120 servers for one job's batches, which takes seconds.
 At `--length 0.1` cold caches and the jobs' common start set the tails, so it gives no verdict.
+
+## Tarnwell
+
+At c5d378f, p99 is 1.57 for the worst of 380 tenants, and holds at a tenth and a quarter of the size. Listing what filled the demand threads' long
+rounds, with the rule below, gave one cause: **updates of shared rows**. Twenty trainers each cache the table, so each step's 128 rows are invalidated at 19 nodes, from as many as 120 servers.
+Of the 431,000 messages that agents sent in such rounds, 398,000 confirmed an invalidation, about 23 at a time. Servers' long rounds are the other end
+of the same. That is so without prefetching too, but there the block jobs run far longer than the trainers, so most of their reads never meet it.
+
+Next I would send a bulk write's invalidations on the bulk lane. That needs a sequence for each lane, and I did not build it.
+
+| p99 ratio | as it is | batches of more than eight messages take the bulk lane |
+|---|---|---|
+| Tarnwell | 1.57 | 2.16 |
+| At half the length | 1.56 | 1.50 |
+| A quarter of the size, with 1.5 and 2 times its jobs | 2.20, 2.54 | 2.00, 2.36 |
+
+That rule was two lines, and was not committed. I expected it to be the mend, since a batch of small rows holds the demand thread for 100 sends. The short
+runs favoured it, and only the full one showed what it costs the joins.
+
+**Where shares first break.** With work charged they hold up to three times the jobs. With free work they break at three times, where jobs' prefetches leave
+the rivals 80 to 1,300 blocks in each 100 ms. The tenants that are off are the flooders of rows. When the link stalls, a server drops a message of
+hints, the flooder waits for it and reads nothing, and its accuracy and its share fall together. Letting it notice sooner (ad1970d) took the error from 68% to 12.3%. The
+flooders of blocks stayed in proportion. The earlier 11.4% at 2.4 times is now 3.5%.

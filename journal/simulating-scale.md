@@ -1,5 +1,7 @@
 # Simulating Tarnwell
 
+These runs charged nothing for the daemons' work. [simulated-threads.md](simulated-threads.md) has the later ones.
+
 **Problem.** 150 million fetches and 235 million reads through the production code, in under 15 minutes. At a tenth of the
 size, one thread took 287 s for a run and its baseline. The profile was flat: cache misses in predictors, eviction and stores.
 
