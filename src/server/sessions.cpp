@@ -117,13 +117,13 @@ void Sessions::expire(Nanos now, std::vector<CommitId>& released) {
 bool Sessions::note_prefetch(LinkId link, std::uint64_t id, Nanos now) {
   Session& session = sessions_[open(link, now)];
   session.last_prefetch = id;
-  return std::erase(session.promoted_early, id) == 0;
+  return session.promoted_early.erase(id) == 0;
 }
 
 bool Sessions::note_promotion(LinkId link, std::uint64_t id, Nanos now) {
   Session& session = sessions_[open(link, now)];
   if (id <= session.last_prefetch) return false;
-  session.promoted_early.push_back(id);
+  session.promoted_early.insert(id);
   return true;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <vector>
@@ -66,7 +67,7 @@ class Sessions {
     std::deque<Wait> waits;
     std::vector<std::uint32_t> changed;  // Blocks that it has yet to be told of.
     std::uint64_t last_prefetch = 0;
-    std::vector<std::uint64_t> promoted_early;
+    absl::flat_hash_set<std::uint64_t> promoted_early;
   };
 
   Network& network_;
