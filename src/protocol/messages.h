@@ -48,7 +48,6 @@ enum class ReadKind : std::uint8_t {
   kDemand,    // Demand lane.
   kPrefetch,  // Bulk lane. Ids rise on each link.
   kPromote,   // Demand lane: serve the prefetch with this id now, unless it has been answered.
-  kShortcut,  // Like kDemand, to a copy, for a prefetch that is late in coming from a relay.
 };
 
 struct Read {
