@@ -34,6 +34,7 @@ constexpr double kNarrowHeldPart = 0.95;
 constexpr double kLeastGain = 0.15;
 constexpr double kMostGain = 0.4;
 constexpr double kTrialWeight = 0.25;  // Of one try's measure of a rate that is known.
+constexpr double kTrialCut = 0.88;
 constexpr double kLargestBurstBytes = 512 << 10;
 constexpr double kCheapRefillNs = 100 * kMicrosecond;
 // In tolerances. A try queues for about three. A new rate may be a mistake, so it is soon tried.
@@ -151,7 +152,7 @@ void RateControl::judge(Nanos now) {
     if (!has_paused_) stall_ns_ = std::max(stall_ns_, static_cast<double>(peak_ns_));
     peak_ns_ = witnessed_ns_ = 0;
     has_paused_ = false;
-    if (hop_.calm_ns > kHoldsToForget * hop_.hold_ns) hop_ = {};
+    if (hop_.calm_ns > kHoldsToForget * std::max(hop_.hold_ns, hop_.last_hold_ns)) hop_ = {};
     return;
   }
   peak_ns_ = std::max(peak_ns_, lag_ns);
@@ -199,8 +200,8 @@ void RateControl::measure_queue(double sent_bytes, Nanos now) {
   const Train train(late_);
   hop_ = queue_.before;
   paused_until_ = pause_ends_by_ = now;
-  // A try's queue is short, and a stall within it must not pass for a new rate.
-  const double least = hop_.is_tried() ? hop_.rate * 1.05 / kAlike : kDeepestCut * limit_of(hop_);
+  // A try's queue is short, and is believed when noise steepens it.
+  const double least = hop_.is_tried() ? hop_.rate * kTrialCut : kDeepestCut * limit_of(hop_);
   const double served = std::max(train.served(), least);
   if (train.is_clearing() || served > kAlike * limit_of(hop_)) return;
   hop_ = revised(hop_, std::min(served, ceiling_));
@@ -231,7 +232,10 @@ RateControl::Hop RateControl::revised(Hop hop, double served) const {
     return {served, hop.burst_bytes, first_hold_ns()};
   }
   if (hop.is_tried() && 2 * served > hop.rate + limit) {  // It nearly got through.
-    return {(hop.rate + served) / 2, hop.burst_bytes, first_hold_ns()};
+    return {.rate = (hop.rate + served) / 2,
+            .burst_bytes = hop.burst_bytes,
+            .hold_ns = first_hold_ns(),
+            .last_hold_ns = hop.hold_ns};
   }
   if (hop.is_tried()) {
     return {hop.rate + kTrialWeight * (served - hop.rate),

@@ -58,6 +58,7 @@ class RateControl {
     double rate = 0;                       // At which its queue was served. 0: none was, lately.
     double burst_bytes = kWireBurstBytes;  // What it absorbs with no queue.
     Nanos hold_ns = 0;
+    Nanos last_hold_ns = 0;   // A rate that was long held is not soon forgotten.
     Nanos calm_ns = 0;        // Time with traffic since that queue.
     double excess_bytes = 0;  // What a try has got through beyond that rate.
 

@@ -250,10 +250,15 @@ TEST(NarrowPath, KeepsBothPromisesThroughItsTriesAndIsFoundToRecover) {
   EXPECT_GE(run_in_bins(rig, 30 * kSecond, kGbps), 0.8);  // Each try ends in a pause.
   EXPECT_GE(rig.utilization(30 * kSecond, kGbps), 0.94);
   EXPECT_LE(ratio_at(0.99, rig.take_waits(), idle.take_waits()), 1.5);
-  rig.server_hop(0).limit(2 * kNarrow.gbps, kWireBurstBytes);
-  rig.run_for(9 * kSecond);
+  for (RivalRig* each : {&rig, &idle}) {
+    each->server_hop(0).limit(2 * kNarrow.gbps, kWireBurstBytes);
+    each->run_for(9 * kSecond);
+    each->take_waits();
+  }
+  idle.run_for(kSecond);
   EXPECT_GE(run_in_bins(rig, kSecond, kNarrow.gbps), 0.88);
   EXPECT_GE(rig.utilization(kSecond, kNarrow.gbps), 0.94);
+  EXPECT_LE(ratio_at(0.99, rig.take_waits(), idle.take_waits()), 1.5);
   EXPECT_LE(rig.share_error(), 0.1);
 }
 
