@@ -31,6 +31,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [demand-threads](demand-threads.md): What a demand read's p99 is made of
 - [late-prefetches](late-prefetches.md): A read that finds its prefetch in flight
 - [batches-first](batches-first.md): A batch is demand in the threads too
+- [first-queue](first-queue.md): Why the promises still broke with one controller
 - [incast](incast.md): The p99 of an incast's own jobs
 - [relays](relays.md): Relays for crowded extents
 

@@ -36,3 +36,6 @@ may sit out one crowd for each further 1,000. Any other job promotes as before.
 links for a hot extent, such as other servers caching it. That needs new messages, and was not built.
 
 **Since then.** That was built: see [relays.md](relays.md). The nudge remains only for blocks that can't be relayed.
+
+The nudge is now gone altogether. On a writable region, 120 jobs that scan 256 blocks have a p99 of 212 µs with hints and without, and take 41 ms either way,
+which is what one link needs. So more of their reads are slow than with the nudge, but no more than without prefetching. Only more links would help.

@@ -70,20 +70,14 @@ I expected the slow start to be the main mend. The window was: a path that was a
 
 ## Tests that were replaced
 
-The old path tests began after the rate had been found, with mild jitter on probes alone. The new ones count from the first moment, with stalls,
-and some of their bounds are lower.
-
-| bound | old | new | why |
-|---|---|---|---|
-| Use of a slow hop | 0.94, and 0.88 in the worst 100 ms | 0.85 or 0.9 | It is 88 to 97%. A pause leaves some 100 ms emptier. |
-| Use beside jitter; dead, slow or distant peers | 0.98; 0.96 to 0.975 | 0.97; 0.95 | Stalls close the window. |
-| p99 beside a slow node | 1.1 | 1.2 | It is now against a run with no prefetching. |
-| A slow node's own prefetches | 0.85 of its hop | 0.7 | Its probe takes 16% of the hop, for 5%. |
-| Prefetches under a limit that demand fills | about 10% | 1% beside a rebuild | The limit can no longer be set from outside. |
-
-The run of 30 s on a path of 80 Mb/s became the `Narrow` gates, of 6 s, and six rivals became three.
+The old path tests began after the rate had been found, with mild jitter on probes alone. The new ones count from the first moment, with stalls.
+Five bounds were at first lowered to what this controller gave, and one test was narrowed. [first-queue.md](first-queue.md) mended the controller,
+and all have their old values again. The worst 100 ms must be 88% full on the paths with even jitter or short stalls, and 70% on the one that itself
+stalls for 20 ms. Six rivals are still three.
 
 ## Left open
+
+At the time. See [first-queue.md](first-queue.md) for what became of it.
 
 - Where a block outlasts two round trips, tries take about 0.5% of the time, and the p99 ratio is near its bound. With seeds 4 to 6 of earlier
   versions it was up to 2.06.

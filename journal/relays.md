@@ -89,6 +89,19 @@ Spots take three blocks in four from the backup. All of them gave a p90 of 17, a
 On real processes, a relay's first blocks also waited for a handshake and for fresh pages, and a death moved every place. Servers now link ahead,
 make the cache resident, and leave a gap for the dead (6012fa1). I measured these only together with other changes.
 
+## Do jobs need spots and shortcuts?
+
+Simulated, one run each, on parts of `tarnwell-scaled.toml`. Mean job time in seconds, and p99 in ms.
+
+| jobs | prefetching off | both | no spots | no shortcuts |
+|---|---|---|---|---|
+| The incast | 8.107; 12.2 | 6.254; 12.7 | 6.264; **20.6** | 6.255; 12.7 |
+| Columnar, `--length 0.3` | 24.49; 4.0 | 9.508; 5.5 | 9.513; 5.3 | 9.502; 5.7 |
+| `ivf`, beside those | 24.76; 4.0 | 9.308; 4.1 | 9.324; 4.0 | 9.317; 5.2 |
+
+Job time needs neither. Shortcuts are gone (89d1399), so a reader behind a silent relay now waits two retry periods. Spots stay: they are real
+capacity, and without them the incast's p99 ratio is 1.7.
+
 ## What is left
 
 A barrier's first read takes four or five round trips, as it does without prefetching. A job that misses fewer than 100 times in all
@@ -115,8 +128,7 @@ as soon as they are in the map. A cluster of one or two servers has no relays.
 4. The fetch is made in the first asker's name, as a prefetch if that is what it sent. It is promoted to a batch read once
    a reader waits for the stripe or a second tenant wants it. Use is reported to the relay only, so the servers above it
    go by the accuracy that they have measured themselves.
-5. A read that finds its prefetch at a relay takes a *shortcut*: it asks a copy as well. A copy gives shortcuts a quarter
-   of its link. Once it refuses a reader, that job promotes at the relays instead, for a lease. Shortcuts were removed in 89d1399, as they gained jobs nothing.
+5. A read that finds its prefetch at a relay promotes it there.
 6. A relay that can't get a block within four retry periods refuses it. On a refusal, a damaged block, a closed link or a
    wait of two retry periods, the agent asks a copy. After one refusal or wait the copy may send that read away once
    more, and the agent then waits twice as long. Otherwise the copy must serve it.
