@@ -25,7 +25,19 @@ Both waits were in sockets, where no scheduler sees them. Timing every step of a
 | They are cached on the thread that asked | af979b2 | See below. |
 | They rest while another thread has a batch's answers | 3df710a | Not measured alone. Without it the two take the lock in turns, 15 µs against 4. |
 | A neighbour that only prefetches doesn't pace batches | 0ab7e35 | Found in the simulator: 476 to 361 µs on four servers, where no prefetching gives 359. |
-| A thick batch's requests go on the demand lane | see the log of `piece_server.cpp` | The way out went from 149 µs at the median and 712 at p99 to 49 and 131. |
+| A thick batch's requests go on the demand lane | 3a09186 | The way out went from 149 µs at the median and 712 at p99 to 49 and 131. |
+
+The main job with its rivals, on an idle 32-core VM at 20 µs. Ratios of p99, four runs pooled:
+
+| commit | batches of 640 | of 1,024 | of 3,200 | hash join | probes |
+|---|---|---|---|---|---|
+| 6c723c3, one run by the old method | 2.42 | 1.88 | 1.96 | 1.87 | 2.86 |
+| 44e1d17: the first two steps and the neighbour's | 1.74 | 1.50 | 1.47 | 1.13 | 1.34 |
+| dc7507d: all, with the link's new controller | 1.13 | 0.99 | 0.91 | 1.17 | 0.96 |
+
+At 5 µs dc7507d gave 1.45 for batches of 640, and **3.90** for a probe. Most of that was one run in which the probes stalled for up to 26 ms. All 32 cores poll in this
+scenario, so any other thread that wakes takes one for a time slice. That is the likely cause, and it was not traced. In one pair of runs on the busy VM, the demand lane's
+extra requests cost single reads about 7% of their p99.
 
 ## Where hinted rows are cached
 
@@ -35,7 +47,7 @@ A uniform hinted job, in ns a row, with 200 of compute. All-local takes 232.
 |---|---|---|
 | the one receiving thread, as they come | 466 | 480 |
 | each of two receiving threads, between its reads (54de08f, 53e76f3) | **854** | 495 to 713 |
-| the thread that asked | not yet run | 390 to 460 |
+| the thread that asked | 473 | 390 to 460 |
 
 The second was meant only to reorder. But a job's tables then went round three cores under one lock, and a cache line takes 125 to 360 ns between
 these machines' cores: appending to one queue cost 67 ns. Blocks had taught the same ([agent-data-path.md](agent-data-path.md)), and we had to learn it again.

@@ -88,7 +88,7 @@ For a batch of 2,048 with 570 misses, on the quiet machine:
 | server | about 10 a row | Four waits for memory a piece, on four servers at once. |
 | wire | 23 a row at 25 Gb/s | 84 bytes, of which 74 are the rows that missed. |
 
-Bare TCP takes 83 to 97. The first round ended at 186, and the second at about 150 from an empty cache and 118 from a full one. A time line of the median batch, on
+Bare TCP takes 83 to 97. The first round ended at 186, and the second at 151 and 188 on two machines from an empty cache (0.75 and 0.80 of memcached), and 118 from a full one. A time line of the median batch, on
 the busy machine in a quiet spell, where bare TCP took 90 to 150 µs:
 
 | µs | what has happened |
