@@ -203,7 +203,7 @@ class Neighbour final : JobPort {
 // Does for one job what the agent's threads do.
 class Rig {
  public:
-  explicit Rig(const AttachCall& call) : job_(call) {
+  explicit Rig(const AttachCall& call) : job_(call, std::make_unique<MemoryCharge>(room_, 2, 0)) {
     for (RegionId id = kForeign; id <= kLargest; ++id) require(cluster_.create_region() == id);
     neighbour_.emplace(cluster_).write(0);
     job_.meter = &meter_;
@@ -279,6 +279,7 @@ class Rig {
   }
 
   TenantMeter meter_;
+  Allowance room_{1024, 1};  // Enough for some of its buffers, and not for all.
   AttachedJob job_;
   sim::Cluster cluster_{{.servers = 2,
                          .nodes = 1,
