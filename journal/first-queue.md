@@ -13,7 +13,7 @@ probe's read, from when it was due to when the program saw it, and logged every 
 | 90% of a capped path | Four samples gave 0.091 for 0.098, and each try ended in 5 ms of refilling that a noisy path has no use for. | Each later sample of the queue replaces the verdict. The refill is whole only where a block shows above the noise. |
 | A capped path between machines, p99 1.35 to 1.62 | No event: the median rose. Bursts as deep as the tolerance stood in the hop, and passed for noise, which deepened them. | A third of the depth (70b87fb). |
 | One-node incast, 1.5 to 2 | 294 of the p99's 402 µs were on the way back. Four servers answered together after a stall, and a pace of 98.5% drains that in 30 ms. | A node that takes in all that its link can carry, and sees lag in every answer for a round trip, pays half of it back. |
-| One-server incast, reads of 0.3 to 11 s | With over eight reads out, the bystander's became a batch, and lay in the server's bulk socket behind 100 to 600 KB of prefetch requests. Their promotions had overtaken them, and each request then scanned a list of all those, under the lock. | A hash set (1620657). Bulk threads also keep the lock for 3 µs, which alone did not mend it. |
+| One-server incast, reads of 0.3 to 11 s | With over eight reads out, the bystander's became a batch, and lay in the server's bulk socket behind 100 to 600 KB of prefetch requests. Their promotions had overtaken them, and each request then scanned a list of all those, under the lock. | In part: a hash set (1620657), and bulk threads keep the lock for 3 µs. The longest read is now 17 to 64 ms. I found the scan by reading, and did not time it. |
 | Nodes cut to a quarter on healthy paths, and paused for 80 ms | Lag that a server's queue excused was recorded as 0, so the tolerance stayed at 6 µs. And a backlog was a stall only if it cleared faster than the *limit*, which a node at a fifth of its link never does. | All lag teaches the noise. A stall clears faster than it filled. |
 | A scan at 67% of its link, or 45% | A late prefetch older than one miss got a second copy, and a scan has too few misses to learn their time: 40% of blocks came twice. Those, and turns of 32 blocks, queued at the node, so each server took its quarter of the traffic for its rate. | Two misses, and a copy that comes too late lengthens the estimate. A turn is half a burst, or 50 µs. |
 | A 15% tenant came back from a rest at 1.4 times its share | Its last uses were reported with its next request, after its record had faded to 16 blocks. | A report fades the record only up to the one before. |
@@ -54,11 +54,15 @@ These were switches of a few lines, and were not committed.
 - That a token bucket's burst would soften a drop. Its prompt answers open the window, so the queue is three windows less a round trip, whatever the burst.
   It can't be under two round trips, and is now about four.
 - That shares were 168% off. The machines' clocks had drifted 137 ms apart, so one rival began alone.
-- That I had made the full-rate path drill fifty times worse. The old code does the same when the machine's memory is cold.
+- That I had made the full-rate path drill fifty times worse. The old code gave 18 to 185 in three runs of four on the same machine. In the one trace, the slow reads
+  were in the first 0.65 s, so I suspect the first touch of the caches. But on a quiet machine the old code gave 1.49 and 1.55, so a regression is not ruled out.
 - The rig gave job 0 the link that means "none", so a dead peer was never asked. With that mended, the dead peer's test failed.
 
 ## Left open
 
+- Shares broke in 7 of 10 runs on separate machines. The lightest tenant is 12 to 15% off on a slow path, against its nominal accuracy. Once it stayed at the
+  accuracy floor for 0.6 s, and twice the heaviest got 60 to 80% for up to a second, as if its node had cut itself. Those runs had no trace.
+- One unlucky try on a noisy path can bring a hold of 3 s, and a recovery is then found that late.
 - A try on a narrow path makes 0.4% of reads late and the first queue 0.2%, beside 0.25% that are late anyway. So short runs break now and then.
 - A late witness may be a late thread. A thread that knows it was held up could decline to answer. That was not built.
 - Requests that wait at a server can't be called back when a *node's* hop slows, so up to 30 ms of them queue there.
