@@ -65,9 +65,9 @@ class PieceReader {
   }
   [[nodiscard]] bool may_have_moved(const View& view, std::uint64_t hash) const {
     const Words floor = Words{} + static_cast<std::uint32_t>(view.floor / sizeof(PieceHeader));
-    const auto [low, high] = halves(bucket(view.buckets, hash));
+    const Halves cells = halves(bucket(view.buckets, hash));
     const auto is_dead = [&](int part) {
-      return (high[part] == 0) | (low[part] - floor > most_numbers_);
+      return (cells.high[part] == 0) | (cells.low[part] - floor > most_numbers_);
     };
     if (fold(is_dead(0) | is_dead(1)) != 0) return false;
     expect_read(&second_bucket(view.buckets, hash));
@@ -150,7 +150,7 @@ class PieceReader {
     std::array<Words, 2> low;
     std::array<Words, 2> high;
   };
-  [[gnu::no_sanitize("thread")]] static Halves halves(const PieceBucket& bucket) {
+  __attribute__((no_sanitize("thread"))) static Halves halves(const PieceBucket& bucket) {
     using Aliased [[gnu::may_alias]] = Words;
     const auto* pairs = reinterpret_cast<const Aliased*>(&bucket);
     return {{__builtin_shufflevector(pairs[0], pairs[1], 0, 2, 4, 6),
