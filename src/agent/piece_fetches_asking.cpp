@@ -26,20 +26,21 @@ void expect(const Job& job, const PieceReader::View& view, Piece piece) {
 // In the program's order, each turn would take a piece or two from every server. The first server
 // differs from one `round` to the next, so that nodes in step don't all ask the same one.
 template <typename Item>
-void group_by_server(const Node& node, const RegionInfo& region, std::uint64_t round,
-                     std::ranges::range auto&& items, absl::FunctionRef<Piece(Item)> piece_of) {
+void group_by_server(const Node& node, const RegionInfo& region, std::uint64_t round, auto first,
+                     auto end, absl::FunctionRef<Piece(Item)> piece_of) {
   const ClusterMap& map = node.map();
   const std::size_t shift = mix(round + mix(node.options.id)) % map.servers.size();
   std::vector<std::pair<Item, std::uint32_t>> groups;
-  groups.reserve(items.size());
+  groups.reserve(end - first);
   std::vector<std::uint32_t> starts(map.servers.size() + 1);
-  for (const Item item : items) {
+  for (auto at = first; at != end; ++at) {
+    const Item item = *at;
     const ShardId shard = region.shard_of(piece_of(item).block, map.shards.size());
     groups.emplace_back(item, (map.shards[shard].primary + shift) % map.servers.size());
     ++starts[groups.back().second + 1];
   }
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
-  for (const auto& [item, group] : groups) items[starts[group]++] = item;
+  for (const auto& [item, group] : groups) first[starts[group]++] = item;
 }
 
 }  // namespace
@@ -95,7 +96,8 @@ std::uint32_t PieceFetches::ask_for_batch(Batch& batch, std::uint32_t most_bytes
   Job& job = *batch.job;
   const RegionId region = batch.read.region;
   if (is_cut_thin && !std::exchange(batch.is_grouped, true)) {
-    group_by_server<Index>(node_, job.regions.at(region).info, batch.id, batch.unasked,
+    group_by_server<Index>(node_, job.regions.at(region).info, batch.id, batch.unasked.begin(),
+                           batch.unasked.end(),
                            [&](Index index) { return batch.read.pieces[index]; });
   }
   const auto traffic = batch.lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch;
@@ -188,7 +190,7 @@ void PieceFetches::group_hints(Job& job, const RegionInfo& region) {
   const auto end = std::find_if(first, first + static_cast<std::ptrdiff_t>(most),
                                 [&](PieceKey key) { return key.region != region.id; });
   state.grouped_hints = end - first;
-  group_by_server<PieceKey>(node_, region, round_, std::ranges::subrange(first, end),
+  group_by_server<PieceKey>(node_, region, round_, first, end,
                             [](PieceKey key) { return key.piece; });
 }
 
