@@ -13,7 +13,7 @@ fairfetch_fuzzer(saved_data ${runtime}/server/saved_data.cpp)
 target_link_libraries(saved_data_fuzzer PRIVATE ff_server spdlog::spdlog)
 fairfetch_fuzzer(rings ${runtime}/agent/ring_reader.cpp)
 set(agent_parts runtime/agent/attached_job runtime/agent/landing_ring runtime/agent/ring_reader
-                sim/cluster sim/control_plane sim/daemons sim/host sim/world)
+                sim/cluster sim/control_plane sim/daemons sim/host sim/processors sim/world)
 list(TRANSFORM agent_parts REPLACE "(.+)" "${PROJECT_SOURCE_DIR}/src/\\1.cpp")
 fairfetch_fuzzer(agent ${agent_parts})
 target_link_libraries(agent_fuzzer PRIVATE ff_agent ff_server ff_controller)
