@@ -75,7 +75,9 @@ Next I would send a bulk write's invalidations on the bulk lane. That needs a se
 | A quarter of the size, with 1.5 and 2 times its jobs | 2.20, 2.54 | 2.00, 2.36 |
 
 That rule was two lines, and was not committed. I expected it to be the mend, since a batch of small rows holds the demand thread for 100 sends. The short
-runs favoured it, and only the full one showed what it costs the joins.
+runs favoured it a little, and the full one did not.
+
+With 7% more jobs, and that rule off, two tenants were at 2.2 as well, so one run each does not show that the rule caused it. I did not trace those two.
 
 **Where shares first break.** With work charged they hold up to three times the jobs. With free work they break at three times, where jobs' prefetches leave
 the rivals 80 to 1,300 blocks in each 100 ms. The tenants that are off are the flooders of rows. When the link stalls, a server drops a message of
