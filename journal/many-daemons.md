@@ -103,3 +103,28 @@ With two rivals, an incast and a death added, the rivals got nothing after the d
 abandons, which do drain at only 64 for each 200 ms, and wrote a rule to drop them. It changed nothing, and was not kept.
 The fault was in the flooder, which forgot its hints at every step once it had heard nothing for 400 ms (161dccc).
 Their shares still miss. Each one-thread agent takes in about 6 Gb/s, so the link is 85% full and the nodes set the shares.
+
+## With rows, and the rebuilt link
+
+At 8063ecf, on 32 cores. [scale.md](../docs/scale.md#on-one-machine) has the figures. They are worse than the first release's 9 of 10 and 4 of 5, and I did not mend that.
+
+| worst p99 ratio, each run | |
+|---|---|
+| The slice | 1.43, 1.44, 1.57, 1.56, 1.42, 1.42, 3.86, 1.39, 1.55, 1.25 |
+| With its trouble | 1.52, 1.53, 1.29, 1.59, 1.86, 2.03, 1.49, 7.80, 1.44, 1.72 |
+| 520 daemons | 3.61, 3.42, 6.92 |
+
+The slice's worst is most often the flooder's own reads, and its two largest are the probe of all servers. I traced neither. Three runs of the plain
+slice a few hours before gave 1.21 to 1.34, and 826,000 to 901,000 blocks/s. `bench` did not yet warm the cluster up then, so those baselines were
+slower, but that does not explain the lower rate.
+
+| 520 daemons, one run each | thousand blocks/s | worst p99 ratio |
+|---|---|---|
+| Before the mends in [simulated-threads.md](simulated-threads.md) | 153 | 5.16 |
+| At d92cfae, with fewer echoes, for 15 s | 131 | 145: graph jobs that waited for the failover. The next was 3.51. |
+| The same without the 90 jobs that read rows | 191 | 1.50 |
+| At 8063ecf, 400 times slower | 135 | 3.04 |
+
+So the jobs of rows make the difference, and fewer echoes showed no gain. On 120 servers a batch is a message for every row or two, and the machine
+was idle 10 to 17% of the time with them or without. I expected halving the rate to mend it, if processors were the cause. It did not, but that run moved nearly as many
+blocks, so it settles nothing. I stopped at three runs, since ten of ten was already missed.
