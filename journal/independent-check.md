@@ -203,6 +203,71 @@ Every removed or altered line of the tests, the fault trials, the drills, the ch
 | p99 is judged by batch size; the share checker follows the new accuracy | No: the product changed. | The same limits. More tenants may fall into their class's group. |
 | A second loss is allowed during moves; trials run rows and strand writes; the models have patches, and writes need no lease | No. | Stricter. |
 
+## Receipts, and the cache's end
+
+The commits from 231fb60 to ac50485 that touch caching, writes, holds, attaching again or eviction were read for a way to a wrong answer, a lost write or a hang.
+
+| finding | evidence | outcome |
+|---|---|---|
+| **A stale row, in a narrow race.** A gather read its region's floor before the leases. If the lease had lapsed, and in that gap the job was detached and the node's leases renewed, the row was served. | Found by reading, and older than these commits. No run has shown it: the simulator does both reads in one step. `ALeaseThatCameAfterItsRegionWasDroppedVouchesForNoPiece` failed. | The floor is checked last (ac758c9). |
+| **The check hardly tested receipts.** Only a tenant's one write under way gets them, and the load was one busy tenant. | The third bug below passed. | A tenant that only writes alone was added (dc7507d). |
+
+Nothing was found in the receipts, the flag that ends a cache, the hold in an open, the wait for an agent, the door, the deferred index, the held answers to hints or the annex.
+
+Three bugs were planted in the product, each for one run of 40 s between namespaces:
+
+| bug | faults | violations of `linearizable` |
+|---|---|---|
+| A detached job's cache is not ended | `agents` | 37 |
+| A receipt while another node has the block | Four cuts of an agent | 26 |
+| A write ends on the primary's receipt alone | Three cuts between servers, and a kill | 0, and 372 with the new tenant |
+
+With 11 hosts on 10 cores, `agents` held. `servers` failed `hints` on one agent of four: for 20 s after all servers had paused, and during a rebuild, a node got 30 to 700
+prefetches a second, against about 1,500. That is the open finding on overloaded cores above.
+
+### The runs at 8063ecf and ac50485
+
+Each had 11 virtual machines (AMD EPYC, 48 cores in all, most of them 75 to 98% busy, a round trip of 3 ms, `link.gbps = 1`). The two commits differ in the product only by changes
+for clang 14. One compute host paged without `UFFDIO_MOVE`, and so through the annex. Order between hosts was in doubt for 1.5 to 2.6 ms at the median.
+
+| commit | faults | reads and writes, millions | violated |
+|---|---|---|---|
+| 8063ecf | `servers clocks agents`: 18 | 25.0, 5.4 | |
+| 8063ecf | From outside, 16: four power losses, nine partitions, three pauses | 22.8, 4.9 | |
+| 8063ecf | `others`, `servers` and `clocks` at once: 34 | 12.5, 2.8 | |
+| 8063ecf | `losses`: 3 | 2.8, 0.8 | |
+| ac50485 | `servers clocks agents --seed 5`: 18 | 16.1, 3.5 | **`hints`** |
+| ac50485 | From outside, 13: three power losses, nine partitions, one pause | 16.7, 3.7 | |
+
+**`hints` failed, and is open.** The last fault was a drain and a restart. For the next 10 s, while shards moved, each agent's main job got 200 to 1,050 prefetches a second against
+about 4,500. Three agents finished a run of hints again just before the load stopped, and one did not. So it is not only a matter of overloaded hosts. Moves go ahead of
+prefetches, but whether a wrongly learnt limit also slowed them is not known. The run was not repeated.
+
+[guarantees.md](../docs/guarantees.md#the-independent-check) has the slowest calls of the four runs with one fault at a time.
+
+- **A cut-off agent costs a single write one lease.** In ten cuts, 292 single writes waited over 250 ms, and two of them over 500, the longest 504. The slowest batch of writes took 691 ms, and one of
+  reads 675. The table has never told batches from single calls, so the earlier 710 ms may have been a batch too.
+- A server's power loss cost 364 ms once and 869 ms once. The second came while shards were still moving after the fault before, which fits a merge.
+- A restart of all servers took 2,003 ms, against a timeout of 2 s, and happened to fail no call.
+
+Not covered: relays (there was no crowd), `outages`, `etcd`, a slow path during faults, and the default timeout's wait for an agent, since the check's jobs set their own.
+
+### Tests that changed, from 231fb60 to ac50485
+
+Every removed or altered line of the tests, the models, the fault trials and the checkers was read. Those not listed follow a changed name or add a case.
+
+| change | was the old one wrong? | verdict |
+|---|---|---|
+| `JobsThatMakeAnIncastAndNothingElseKeepTheirP99` runs with work uncharged (089edbc) | No: the simulator got more exact. | The same test as before, at 1.43. But **the default model breaks the promise there**: 743 against 314 µs, or 2.36. |
+| The link's path tests | Yes: five bounds had been lowered. | All five are bdab308's again, on jitter with no tail and with its light probe. The tunnel that stalls, which bdab308 lacked, has 0.7 for 0.88 in its worst 100 ms. `Gates` is unchanged. |
+| `BatchesWaitOnlyBesideAnotherTenantsBatches` (0ab7e35) | No: the product changed. | As strict: it asserts both the new rule and the old wait. No unit test says what an unpaced batch costs a neighbour's single reads. |
+| Row caching (7cbc6a9) | Yes: they had been eased. | Stricter: one try for 100, and a fixed bound on the fetches. `CachedPiecesAreHitsEvenOnceReadsProveDense` now waits for the index, which is a little weaker. |
+| `ALoneReaderTakesAShortcutPastASilentRelay` went with its feature (89d1399) | No. | **Weaker.** Nothing now holds such a reader under 1 ms. `ReadsGoRoundARelayThatFallsSilent` remains. |
+| A third of the fault seeds send packed writes (9744815) | No. | Stricter, though those seeds now replay other histories. |
+| The models have receipts; a lack of descriptors is tested under sanitizers; a container lacks `CAP_SYS_PTRACE`; calls without an agent | No. | Stricter. |
+| `scenarios/tarnwell.toml` has jitter, and other lengths and think times | In part: it counted wasted blocks. | Its figures can't be compared with earlier ones. |
+| `hints` judges the clients that write the shared region | No. | The same clients as before. The new tenant gives no hints. |
+
 ## The run at e5ab364
 
 At e5ab364, the README's four commands for one machine, once each with a crowd on 20 cores and, beside that, without one on 12. The machine is a 32-core virtual one,
