@@ -36,7 +36,8 @@ The main job with its rivals, on an idle 32-core VM at 20 µs. Ratios of p99, fo
 | dc7507d: all, with the link's new controller | 1.13 | 0.99 | 0.91 | 1.17 | 0.96 |
 
 At 5 µs dc7507d gave 1.45 for batches of 640, and **3.90** for a probe. Most of that was one run in which the probes stalled for up to 26 ms. All 32 cores poll in this
-scenario, so any other thread that wakes takes one for a time slice. That is the likely cause, and it was not traced. In one pair of runs on the busy VM, the demand lane's
+scenario, so any other thread that wakes takes one for a time slice. We took that for the cause. But with two cores freed (0c029bc), one run at 5 µs still had 25,
+and 20 µs pooled to 1.67. So it is open. Without the rivals, all three delays pooled to 1.12 or less. On a machine that others were using, the same runs gave 1.2 to 222, with controls of 0.45 to 2.4. In one pair of runs on the busy VM, the demand lane's
 extra requests cost single reads about 7% of their p99.
 
 ## Where hinted rows are cached

@@ -55,7 +55,8 @@ These were switches of a few lines, and were not committed.
   It can't be under two round trips, and is now about four.
 - That shares were 168% off. The machines' clocks had drifted 137 ms apart, so one rival began alone.
 - That I had made the full-rate path drill fifty times worse. The old code gave 18 to 185 in three runs of four on the same machine. In the one trace, the slow reads
-  were in the first 0.65 s, so I suspect the first touch of the caches. But on a quiet machine the old code gave 1.49 and 1.55, so a regression is not ruled out.
+  were in the first 0.65 s, so I suspect the first touch of the caches. But on a quiet machine the old code gave 1.49 and 1.55, which left it open. Three alternating pairs on a quiet machine then
+  gave 853, 1.80 and 1.66 for 231fb60, and 1.54, 1.76 and 1.57 for 0c029bc. So it is no regression, and the stall is still untraced.
 - The rig gave job 0 the link that means "none", so a dead peer was never asked. With that mended, the dead peer's test failed.
 
 ## Left open

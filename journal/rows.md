@@ -119,6 +119,8 @@ No stage is large any more. Half of memcached's time is bare TCP's plus a quarte
 Wrong guesses on the way to that last one: small pages (20 against 26 ns, so no), shared against private memory (the same), lines
 last written by another core (the same), and the distance of the prefetch (the same). It was one dependent load of a 300 KB table.
 
+With one server thread on each side, and 99% of 128-byte rows missing, that round served 4.0 million rows a second, and memcached 1.1.
+
 ### The second round
 
 | step | commit | gain |
