@@ -26,8 +26,8 @@ void expect(const Job& job, const PieceReader::View& view, Piece piece) {
 // In the program's order, each turn would take a piece or two from every server. The first server
 // differs from one `round` to the next, so that nodes in step don't all ask the same one.
 template <typename Item>
-void group_by_server(const Node& node, const RegionInfo& region, std::uint64_t round, auto first,
-                     auto end, absl::FunctionRef<Piece(Item)> piece_of) {
+void group_by_server(const Node& node, const RegionInfo& region, std::uint64_t round,
+                     const auto& first, const auto& end, absl::FunctionRef<Piece(Item)> piece_of) {
   const ClusterMap& map = node.map();
   const std::size_t shift = mix(round + mix(node.options.id)) % map.servers.size();
   std::vector<std::pair<Item, std::uint32_t>> groups;
