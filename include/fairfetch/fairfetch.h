@@ -139,6 +139,10 @@ typedef struct ff_region_info {
 
 FF_API ff_status ff_create(ff_job* job, const char* name, const ff_region_options* options,
                            ff_region** region);
+/* The same, but a shared region too stays hidden until ff_publish. Without `replace`, both calls
+ * give FF_EXISTS if the name is taken. */
+FF_API ff_status ff_create_hidden(ff_job* job, const char* name, const ff_region_options* options,
+                                  ff_region** region);
 /* Another tenant's region is named "TENANT/NAME", and needs a grant. */
 FF_API ff_status ff_open(ff_job* job, const char* name, ff_region** region);
 /* With the id of a region that one of the job's processes has open, opens that very region, even
@@ -148,7 +152,7 @@ FF_API ff_status ff_reopen(ff_job* job, uint64_t id, const char* name, ff_region
 /* Ends the loading of a sealed region, and lets others open it. Whoever has a sealed region open
  * when another replaces it keeps reading the old one, which takes its room until they close it. */
 FF_API ff_status ff_seal(ff_region* region);
-/* Lets others open a shared region that was created with `replace`. */
+/* Lets others open a shared region that was created with `replace`, or hidden. */
 FF_API ff_status ff_publish(ff_region* region);
 /* Deletes the region, and its replaced versions, whoever has them open. */
 FF_API ff_status ff_delete(ff_job* job, const char* name);

@@ -18,6 +18,26 @@ ff_region* add_region(ff_job* job, const ff::JobCall& call) {
   return &job->regions.emplace_back(ff_region{job, std::move(handle)});
 }
 
+ff_status create(ff_job* job, const char* name, const ff_region_options* options, bool hidden,
+                 ff_region** region) {
+  return guarded([&] {
+    require(job, name, options, region);
+    if (options->kind > FF_REGION_PRIVATE) fail(FF_INVALID, "unknown kind of region");
+    const bool pinned = options->pinned != 0;
+    if (pinned && options->server >= ff::kMaxServers) {
+      fail(FF_INVALID, "there is no server {}", options->server);
+    }
+    *region = add_region(
+        job, {.verb = JobVerb::kCreate,
+              .name = name,
+              .size_bytes = options->size_bytes,
+              .kind = static_cast<RegionKind>(options->kind),
+              .replace = options->replace != 0,
+              .pinned_server = pinned ? static_cast<ff::ServerId>(options->server) : ff::kNoServer,
+              .hidden = hidden});
+  });
+}
+
 void publish(ff_region* region, RegionKind kind, std::string_view otherwise) {
   require(region);
   ff::RegionHandle& handle = *region->handle;
@@ -109,21 +129,12 @@ ff_status ff_stats(ff_job* job, ff_job_stats* stats) {
 
 ff_status ff_create(ff_job* job, const char* name, const ff_region_options* options,
                     ff_region** region) {
-  return guarded([&] {
-    require(job, name, options, region);
-    if (options->kind > FF_REGION_PRIVATE) fail(FF_INVALID, "unknown kind of region");
-    const bool pinned = options->pinned != 0;
-    if (pinned && options->server >= ff::kMaxServers) {
-      fail(FF_INVALID, "there is no server {}", options->server);
-    }
-    *region = add_region(job, {.verb = JobVerb::kCreate,
-                               .name = name,
-                               .size_bytes = options->size_bytes,
-                               .kind = static_cast<RegionKind>(options->kind),
-                               .replace = options->replace != 0,
-                               .pinned_server = pinned ? static_cast<ff::ServerId>(options->server)
-                                                       : ff::kNoServer});
-  });
+  return create(job, name, options, /*hidden=*/false, region);
+}
+
+ff_status ff_create_hidden(ff_job* job, const char* name, const ff_region_options* options,
+                           ff_region** region) {
+  return create(job, name, options, /*hidden=*/true, region);
 }
 
 ff_status ff_open(ff_job* job, const char* name, ff_region** region) {

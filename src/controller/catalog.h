@@ -43,8 +43,9 @@ struct NewRegion {
   RegionKind kind = RegionKind::kShared;
   bool replace = false;
   ServerId pinned_server = kNoServer;
+  bool hidden = false;  // Until it is published, even if it is shared and replaces nothing.
 
-  FF_FIELDS(name, size_bytes, kind, replace, pinned_server)
+  FF_FIELDS(name, size_bytes, kind, replace, pinned_server, hidden)
 };
 
 enum class Permission : std::uint8_t { kNone, kRead, kWrite };

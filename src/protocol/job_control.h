@@ -9,7 +9,7 @@
 namespace ff {
 
 // Covers these messages and the layout of all shared memory.
-inline constexpr std::uint32_t kJobProtocolVersion = 2;
+inline constexpr std::uint32_t kJobProtocolVersion = 3;
 inline constexpr std::size_t kMaxTextBytes = 1024;  // Of a name or a credential.
 inline constexpr std::uint32_t kDefaultTimeoutMs = 10'000;
 inline constexpr std::uint32_t kMaxTimeoutMs = 600'000;
@@ -80,12 +80,13 @@ struct JobCall {
   RegionId region = 0;
   bool writable = false;
   bool is_owner = false;  // It is private or unpublished, and goes with this handle.
+  bool hidden = false;
 
   [[nodiscard]] bool makes_hidden() const {
-    return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace);
+    return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace || hidden);
   }
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
-            row_bytes, region, writable, is_owner)
+            row_bytes, region, writable, is_owner, hidden)
 };
 
 // The part of ff_job_stats that the agent counts.

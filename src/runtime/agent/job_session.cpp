@@ -105,7 +105,7 @@ class JobSession {
     if (call.kind > RegionKind::kPrivate) fail(FF_INVALID, "unknown kind of region");
     const RegionInfo region = node_.claims.create(
         tenant_.id, name_,
-        {call.name, call.size_bytes, call.kind, call.replace, call.pinned_server});
+        {call.name, call.size_bytes, call.kind, call.replace, call.pinned_server, call.hidden});
     return opened(call.handle, region, call.makes_hidden());
   }
 

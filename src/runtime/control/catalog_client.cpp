@@ -38,7 +38,7 @@ class RemoteCatalog final : public CatalogClient {
         .spec = region, .tenant = tenant, .creator = job, .request = random_id()};
     RegionInfo info = region_call("/region/create",
                                   {{"draft", pack(draft)}, {"incarnation", incarnation_.load()}});
-    if (region.kind != RegionKind::kShared || region.replace) return info;
+    if (region.kind != RegionKind::kShared || region.replace || region.hidden) return info;
     // Naming it is a second step, so a late copy of the first can't bring back a deleted name.
     try {
       return publish(job, info.id, 0);
