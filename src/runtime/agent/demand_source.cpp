@@ -1,5 +1,6 @@
 #include "runtime/agent/demand_source.h"
 
+#include "base/clock.h"
 #include "base/own_core.h"
 
 namespace ff {
@@ -40,7 +41,8 @@ bool DemandSource::poll(Nanos now) {
       spent += cost_of(request->kind);
       has_worked = true;
       tell_core(job->rings.rings());
-      if (job->state != nullptr) job->start(agent(), *request, guard->now());
+      // The guard's time may be from before a pause, and the request from after its leases ended.
+      if (job->state != nullptr) job->start(agent(), *request, clock_now());
     }
   }
   if (!guard) return false;

@@ -1,0 +1,1 @@
+fairfetch_tests(agent ff_runtime)

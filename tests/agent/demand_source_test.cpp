@@ -1,0 +1,106 @@
+// An agent's demand thread that is paused after it has taken the lock, while requests arrive.
+#include "runtime/agent/demand_source.h"
+
+#include <gtest/gtest.h>
+
+#include "base/checksum.h"
+#include "base/clock.h"
+
+namespace ff {
+namespace {
+
+// The lock was taken a second ago, by the time that it hands out.
+class PausedAgent : public testing::Test, public Host {
+ protected:
+  static constexpr LinkId kServer = 1;
+  static constexpr BlockKey kKey{1, 0};
+  static constexpr Nanos kPauseNs = kSecond;
+
+  PausedAgent() {
+    job_->meter = &meter_;
+    job_->planner_source = &planner_;
+    job_->state = &agent_.attach(1, job_->make_cache(true), *job_, job_->piece_memory());
+    channels_.rings().channels_used = 1;
+    demand_.add(job_);
+    receive(MapUpdate{
+        std::make_shared<ClusterMap>(ClusterMap{.epoch = 1,
+                                                .copies = 1,
+                                                .servers = {{.incarnation = 5, .up = true}},
+                                                .shards = {{.epoch = 1, .primary = 0}}})});
+    agent_.open(*job_->state, {.id = kKey.region, .size_bytes = kBlockBytes}, locked_at_);
+    receive(Grant{static_cast<std::uint64_t>(locked_at_), 5, kPauseNs / 2, 1});
+  }
+
+  void receive(const Message& message) {
+    agent_.on_message(kServer, Lane::kDemand, message, locked_at_);
+  }
+  void cache_block() {
+    job_->start(agent_, {.token = 1, .key = kKey}, locked_at_);
+    const std::array<std::byte, kBlockBytes> block{};
+    receive(Data{.id = last_read_.id,
+                 .crc = checksum(kKey, block),
+                 .data = block,
+                 .job = last_read_.job,
+                 .key = kKey});
+    ASSERT_EQ(channel_.tickets[1], FF_OK);
+    ASSERT_TRUE(job_->is_idle());
+  }
+  void request(RequestKind kind, BlockKey key, std::uint32_t ticket) {
+    channel_.tickets[ticket] = FF_PENDING;
+    RequestRecord& record = channel_.requests[0];
+    record.ticket = ticket;
+    record.key = key.bits();
+    record.kind = kind;
+    record.position = 1;
+    ASSERT_TRUE(demand_.poll(locked_at_));
+  }
+
+  const Nanos locked_at_ = clock_now() - kPauseNs;
+  const std::unique_ptr<LeaseTable> leases_ = std::make_unique<LeaseTable>();
+  Allowance allowance_{1 << 20, 1};
+  TenantMeter meter_;
+  const std::shared_ptr<AttachedJob> job_ = std::make_shared<AttachedJob>(
+      AttachCall{.cache_blocks = 16, .timeout_ms = kPauseNs / 2 / kMillisecond},
+      std::make_unique<MemoryCharge>(allowance_, 1, 0));
+  ChannelTable channels_{job_->ring_file.get()};
+  Channel& channel_ = channels_[0];
+  Agent agent_{{}, *this, *leases_};
+  PlannerSource planner_{*this, agent_, 0};
+  DemandSource demand_{*this, agent_};
+
+ private:
+  Nanos enter() override { return locked_at_; }
+  void send(LinkId /*link*/, Lane /*lane*/, const Message& message) override {
+    if (const auto* read = std::get_if<Read>(&message)) last_read_ = *read;
+  }
+  LinkId connect(const std::string& /*address*/) override { return kServer; }
+  void close(LinkId /*link*/) override {}
+  WireLoad wire(Nanos /*now*/) override { return {}; }
+  void add_source(Thread /*thread*/, WorkSource& /*source*/) override {}
+  void start(Machine& /*machine*/) override {}
+  void stop() override {}
+  void pause() override {}
+  void resume(Machine& /*machine*/) override {}
+  void wake(Thread /*thread*/) override {}
+  void watch(Thread /*thread*/, int /*fd*/) override {}
+  void unwatch(Thread /*thread*/, int /*fd*/) override {}
+  void throttle(double /*gbps*/) override {}
+  void leave() override {}
+
+  Read last_read_;
+};
+
+TEST_F(PausedAgent, ServesNoBlockUnderALeaseThatEndedBeforeTheRequest) {
+  cache_block();
+  request(RequestKind::kRead, kKey, 0);
+  EXPECT_EQ(channel_.tickets[0], FF_PENDING);
+}
+
+TEST_F(PausedAgent, GivesARequestItsWholeTimeout) {
+  request(RequestKind::kRead, kKey, 0);
+  agent_.advance(Lane::kDemand, locked_at_ + kPauseNs + kPauseNs / 4);
+  EXPECT_EQ(channel_.tickets[0], FF_PENDING);
+}
+
+}  // namespace
+}  // namespace ff
