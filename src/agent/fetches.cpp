@@ -158,13 +158,17 @@ void Fetches::discard(FetchIndex index, Nanos now) {
 }
 
 void Fetches::answer(FetchIndex index, ff_status status, Bytes data) {
+  table_[index].early_readers = table_[index].readers.size();
+  answer_early_readers(index, status, data);
+}
+
+void Fetches::answer_early_readers(FetchIndex index, ff_status status, Bytes data) {
   Fetch& fetch = table_[index];
-  if (fetch.readers.empty()) return;
-  for (const Operation& reader : fetch.readers) {
-    groups_.answer(*fetch.job, reader, status, data);
-  }
-  fetch.readers.clear();
-  stop_awaiting(fetch);
+  const auto early = std::span(fetch.readers).first(std::exchange(fetch.early_readers, 0));
+  if (early.empty()) return;
+  for (const Operation& reader : early) groups_.answer(*fetch.job, reader, status, data);
+  fetch.readers.erase(early.data(), early.data() + early.size());
+  if (fetch.readers.empty()) stop_awaiting(fetch);
 }
 
 void Fetches::stop_awaiting(const Fetch& fetch) {
@@ -195,6 +199,7 @@ bool Fetches::ask(FetchIndex index, ReadKind kind, Nanos now) {
   fetch.server = *server;
   fetch.id = ++requests_ << kIndexBits | index;
   fetch.voided = false;
+  fetch.early_readers = fetch.readers.size();
   fetch.since = now;
   ++node_.servers[*server].fetches;
   send(fetch, request_for(fetch, kind, fetch.place), now);
@@ -318,7 +323,7 @@ void Fetches::on_refused(Lane lane, const ReadRefused& refusal, Nanos now) {
     if (is_requeued) return;
   }
   if (refusal.reason == Reason::kDeleted) answer(*index, FF_NOT_FOUND, {});
-  if (refusal.reason == Reason::kLost) answer(*index, FF_DATA_LOST, {});
+  if (refusal.reason == Reason::kLost) answer_early_readers(*index, FF_DATA_LOST);
   if (fetch.state == State::kPrefetch) {
     ++fetch.job->stats.dropped_prefetches;
     ++node_.counters.skips[fetch.job->tenant].dropped_by_server;
@@ -383,6 +388,7 @@ void Fetches::check(FetchIndex index, Nanos now) {
       ++reader;
     } else {
       groups_.answer(*fetch.job, *reader, FF_TIMEOUT, {});
+      if (reader < fetch.readers.begin() + fetch.early_readers) --fetch.early_readers;
       reader = fetch.readers.erase(reader);
     }
   }

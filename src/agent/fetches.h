@@ -46,6 +46,7 @@ class Fetches {
     BlockKey key;
     Nanos since = 0;
     absl::InlinedVector<Operation, 1> readers;
+    std::uint32_t early_readers = 0;  // So many of them came before the request was sent.
 
     [[nodiscard]] bool is_sealed() const { return sealed_epoch != 0; }
   };
@@ -91,6 +92,8 @@ class Fetches {
   void retire(FetchIndex index);
   void discard(FetchIndex index, Nanos now);
   void answer(FetchIndex index, ff_status status, Bytes data);
+  // For an answer that made the node no sharer, so that a write may have been acknowledged since.
+  void answer_early_readers(FetchIndex index, ff_status status, Bytes data = {});
   void stop_awaiting(const Fetch& fetch);
   void note_reply(const Fetch& fetch, Lane lane, const Data& data, Nanos now);
   [[nodiscard]] std::optional<FetchIndex> in_flight(std::uint64_t id) const;

@@ -25,7 +25,7 @@ void Fetches::on_damaged(FetchIndex index) {
   fetch.shuns_relays = true;
   if (fetch.place != kRootPlace) return;
   const bool is_first = std::exchange(fetch.damaged_at, fetch.server) == kNoServer;
-  if (!is_first || !fetch.is_sealed()) answer(index, FF_CORRUPT, {});
+  if (!is_first || !fetch.is_sealed()) answer_early_readers(index, FF_CORRUPT);
 }
 
 std::optional<ServerId> Fetches::choose_relay(Fetch& fetch, Lane lane, Nanos now) {
