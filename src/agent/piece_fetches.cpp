@@ -212,10 +212,7 @@ void PieceFetches::on_refused(const PiecesRefused& refusal, Nanos now) {
 void PieceFetches::ask_again(const Request& request, Nanos now) {
   Job& job = *request.job;
   if (request.batch == 0) {
-    for (std::size_t index = request.pieces.size(); index-- > 0;) {
-      job.pieces.hints.push_front({request.region, request.pieces[index]});
-    }
-    node_.admission->offer(job.id, now);
+    hints_.requeue(job, request.region, request.pieces, now);
   } else if (Batch* batch = find_batch(request.batch)) {
     const auto places = std::span(request.places).first(request.pieces.size());
     batch->unasked.insert(batch->unasked.end(), places.begin(), places.end());

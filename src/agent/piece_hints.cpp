@@ -22,12 +22,25 @@ void PieceHints::queue(Job& job, RegionId region, std::span<const Piece> pieces,
     state.hints.clear();
     state.grouped_hints = 0;
   }
-  const std::size_t taken = std::min(pieces.size(), kMaxQueuedHints - state.hints.size());
-  for (const Piece piece : pieces.first(taken)) state.hints.push_back({region, piece});
-  if (taken < pieces.size()) {
-    drop(job, (pieces.size() - taken) * pieces.back().length, skips.queue_full);
-  }
+  for (const Piece piece : pieces) state.hints.push_back({region, piece});
+  drop_excess(job);
   if (may_ask(job)) node_.admission->offer(job.id, now);
+}
+
+void PieceHints::requeue(Job& job, RegionId region, const PieceList& pieces, Nanos now) {
+  for (std::size_t index = pieces.size(); index-- > 0;) {
+    job.pieces.hints.push_front({region, pieces[index]});
+  }
+  drop_excess(job);
+  node_.admission->offer(job.id, now);
+}
+
+void PieceHints::drop_excess(Job& job) {
+  std::deque<PieceKey>& hints = job.pieces.hints;
+  if (hints.size() <= kMaxQueuedHints) return;
+  drop(job, (hints.size() - kMaxQueuedHints) * hints.back().piece.length,
+       node_.counters.skips[job.tenant].queue_full);
+  hints.resize(kMaxQueuedHints);
 }
 
 std::size_t PieceHints::window_bytes(const Job& job) {

@@ -12,6 +12,8 @@ class PieceHints {
   PieceHints(Node& node, Caches& caches) : node_(node), caches_(caches) {}
 
   void queue(Job& job, RegionId region, std::span<const Piece> pieces, Nanos now);
+  // Puts those of a request that has ended unanswered back in front.
+  void requeue(Job& job, RegionId region, const PieceList& pieces, Nanos now);
   // Hints run only so far ahead of the reader that they can't push each other out.
   [[nodiscard]] bool may_ask(const Job& job) const;
   [[nodiscard]] static std::size_t window_bytes(const Job& job);
@@ -28,6 +30,7 @@ class PieceHints {
   [[nodiscard]] Nanos next_due() const { return unsettled_.empty() ? kNever : next_look_; }
 
  private:
+  void drop_excess(Job& job);
   // How many of the oldest pieces the program has left behind.
   [[nodiscard]] std::size_t count_passed(const Job& job) const;
   // Reports the uses that lie beyond unread pieces, without waiting for the fate of those.
