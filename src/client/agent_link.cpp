@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/beacon.h"
 #include "base/clock.h"
 #include "client/absences.h"
 #include "client/forks.h"
@@ -15,6 +16,13 @@ constexpr Nanos kRetryPeriod = 5 * kMillisecond;
 // that is made twice leaves one behind, which goes with the job.
 bool is_repeatable(const JobCall& call) {
   return call.verb != JobVerb::kDelete && (call.verb != JobVerb::kCreate || call.makes_hidden());
+}
+
+// The agent's clock is read first, so that a pause in between can only shorten the call.
+JobCall with_deadline(JobCall call, Nanos deadline, const Attachment& agent) {
+  call.deadline = read_beacon(agent.beacon());
+  call.deadline += deadline - clock_now();
+  return call;
 }
 
 }  // namespace
@@ -106,7 +114,7 @@ JobReply AgentLink::exchange(const JobCall& request, Nanos deadline,
     bool is_sent = false;
     try {
       if (check) check();
-      is_sent = socket.send(request, deadline);
+      is_sent = socket.send(with_deadline(request, deadline, *attachment_), deadline);
       if (is_sent && socket.await_reply(deadline)) {
         if (auto reply = socket.take_reply()) return std::move(*reply);
       }
@@ -143,6 +151,7 @@ std::shared_ptr<RegionHandle> AgentLink::open(JobCall request) {
     throw;
   }
   handle->name = request.name;
+  handle->full_id = reply.region.full_id();
   handle->id = reply.region.id;
   handle->size_bytes = reply.region.size_bytes;
   handle->blocks = reply.region.blocks();

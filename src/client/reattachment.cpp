@@ -10,7 +10,7 @@ Reattachment::Reattachment(std::unique_ptr<AgentSocket> socket, const AttachCall
   for (const auto& handle : handles) {
     steps_.push_back({{.verb = JobVerb::kReopen,
                        .handle = handle->number,
-                       .region = handle->id,
+                       .region = handle->full_id,
                        .writable = handle->writable,
                        .is_owner = handle->is_owner},
                       handle});
@@ -46,12 +46,14 @@ bool Reattachment::take(const Step& step, Nanos until) {
     const auto reply = socket().take_reply();
     if (!reply || !step.handle) return reply.has_value();
     step.handle->writable = reply->region.writable;
+    step.handle->id = reply->region.id;
     step.handle->was_reopened = true;
     step.handle->refusal = FF_OK;
   } catch (const Error& error) {
     if (!step.handle && error.status() != FF_UNAVAILABLE) return true;
     if (error.status() != FF_NOT_FOUND && error.status() != FF_DENIED) throw;
     step.handle->refusal = error.status();
+    step.handle->id = 0;
   }
   return true;
 }

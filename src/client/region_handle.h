@@ -14,7 +14,10 @@ namespace ff {
 struct RegionHandle {
   HandleId number = 0;
   std::string name;
-  RegionId id = 0;
+  FullRegionId full_id = 0;
+  // For reads and writes. While it is refused this is 0, which no region has: in a restored cluster
+  // its own may have passed to another.
+  std::atomic<RegionId> id = 0;
   std::uint64_t size_bytes = 0;
   std::uint64_t blocks = 0;
   RegionKind kind = RegionKind::kShared;

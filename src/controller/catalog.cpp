@@ -20,6 +20,10 @@ std::uint64_t whole_extents(const RegionInfo& info) {
   return (info.blocks() + kExtentBlocks - 1) / kExtentBlocks * kExtentBlocks;
 }
 
+Lineage lineage_of(const RegionRecord& region) {
+  return {region.tenant, region.spec.name, region.lineage};
+}
+
 std::string format_blocks(std::uint64_t blocks) { return format_size(blocks * kBlockBytes); }
 
 std::vector<ShardId> shards_led_by(ServerId server, const ClusterMap& map) {
@@ -206,10 +210,10 @@ Permission Catalog::permission(TenantId tenant_id, TenantId owner, const std::st
   return best ? best->permission : Permission::kNone;
 }
 
-RegionInfo Catalog::reopen(TenantId tenant_id, const JobRef& job, RegionId id) const {
+RegionInfo Catalog::reopen(TenantId tenant_id, const JobRef& job, FullRegionId id) const {
   const std::string& own_name = tenant(tenant_id).name;
-  const auto found = regions_.find(id);
-  if (found == regions_.end() || !tenants_.contains(found->second.tenant)) {
+  const auto found = regions_.find(static_cast<RegionId>(id));
+  if (found == regions_.end() || found->second.info.full_id() != id || is_orphan(found->second)) {
     fail(FF_NOT_FOUND, "the region has been deleted");
   }
   const RegionRecord& region = found->second;
@@ -239,10 +243,22 @@ std::vector<ListedRegion> Catalog::list(TenantId owner, const std::string& after
   return listed;
 }
 
-RegionId Catalog::resolve_own(TenantId tenant_id, const std::string& name) const {
-  const RegionId id = open(tenant_id, name).id;
-  if (regions_.at(id).tenant != tenant_id) fail(FF_DENIED, "only its owner can delete '{}'", name);
-  return id;
+Lineage Catalog::resolve_own(TenantId tenant_id, const std::string& name) const {
+  const RegionRecord& region = regions_.at(open(tenant_id, name).id);
+  if (region.tenant != tenant_id) fail(FF_DENIED, "only its owner can delete '{}'", name);
+  return lineage_of(region);
+}
+
+const RegionRecord* Catalog::latest(const Lineage& lineage) const {
+  const auto named = region_names_.find({lineage.owner, lineage.name});
+  if (named == region_names_.end()) return nullptr;
+  const RegionRecord& region = regions_.at(named->second);
+  return region.lineage == lineage.first ? &region : nullptr;
+}
+
+bool Catalog::is_orphan(const RegionRecord& region) const {
+  return !tenants_.contains(region.tenant) ||
+         (region.replaced && latest(lineage_of(region)) == nullptr);
 }
 
 RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit) const {
@@ -337,10 +353,12 @@ RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edi
     fail(FF_INVALID, "a private region can't be published");
   }
   require_free_name(region);
+  region.lineage = id;
   if (const auto named = region_names_.find({region.tenant, region.spec.name});
       named != region_names_.end()) {
     RegionRecord old = regions_.at(named->second);
     old.replaced = true;
+    region.lineage = old.lineage;
     edit[region_key(old.info.id)] =
         holders_.contains(old.info.id) ? std::optional(pack(old)) : std::nullopt;
   }
@@ -371,10 +389,25 @@ void Catalog::remove(RegionId id, Edit& edit) const {
         other.replaced && other.tenant == region.tenant && other.spec.name == region.spec.name;
     if (is_its_version && edit.size() < kMaxEdit - 1) edit[region_key(other_id)].reset();
   }
-  // Its grants must not pass to a later region of the same name.
+  end_grants(region, edit);
+}
+
+void Catalog::remove(const Lineage& lineage, Edit& edit) const {
+  if (const RegionRecord* region = latest(lineage)) remove(region->info.id, edit);
+}
+
+// Nobody gains a right to a later region of the same name. So the grants on the name end, but for
+// those that give less than a grant on all regions would.
+void Catalog::end_grants(const RegionRecord& region, Edit& edit) const {
   TenantRecord owner = tenant(region.tenant);
-  const auto is_on_it = [&](const RegionGrant& grant) { return grant.region == region.spec.name; };
-  if (std::erase_if(owner.grants, is_on_it) > 0) update_tenant(owner, edit);
+  std::map<TenantId, Permission> on_all;
+  for (const RegionGrant& grant : owner.grants) {
+    if (grant.region == kEveryRegion) on_all[grant.grantee] = grant.permission;
+  }
+  const auto ends = [&](const RegionGrant& grant) {
+    return grant.region == region.spec.name && grant.permission >= on_all[grant.grantee];
+  };
+  if (std::erase_if(owner.grants, ends) > 0) update_tenant(owner, edit);
 }
 
 // ---- Agents ----
@@ -459,9 +492,7 @@ void Catalog::abandon(NodeId node, std::uint32_t incarnation, Edit& edit) const 
 void Catalog::sweep_orphans(Edit& edit) const {
   remove_if(
       [&](const RegionRecord& region) {
-        if (!tenants_.contains(region.tenant)) return true;
-        return region.replaced && !(holders_.contains(region.info.id) &&
-                                    region_names_.contains({region.tenant, region.spec.name}));
+        return is_orphan(region) || (region.replaced && !holders_.contains(region.info.id));
       },
       edit);
 }

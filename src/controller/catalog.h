@@ -1,8 +1,8 @@
 // Tenants, regions and agents, and the rules for changing them. It does no I/O.
 //
 // An operation changes nothing itself. It throws, or adds to an Edit, which takes effect once it
-// has been committed and applied. Every operation may be repeated, however late, with no further
-// effect: that is what lets a client try another controller.
+// has been committed and applied. Every operation may be repeated with no further effect, which
+// lets a client try another controller. A late copy could undo a later operation, so calls expire.
 #pragma once
 
 #include <map>
@@ -77,8 +77,20 @@ struct RegionRecord {
   std::uint64_t request = 0;  // Tells a repeated create from a new one.
   bool published = false;     // Until then it has no name, and goes with its creator.
   bool replaced = false;      // Another has its name. It stays for as long as a node holds it.
+  // The id of the first of the versions that have replaced each other under its name. 0 if release
+  // 0.1 published that one.
+  RegionId lineage = 0;
 
-  FF_FIELDS(info, spec, tenant, creator, request, published, replaced)
+  FF_FIELDS(info, spec, tenant, creator, request, published, replaced, lineage)
+};
+
+// A name from its first version until it is deleted.
+struct Lineage {
+  TenantId owner = 0;
+  std::string name;
+  RegionId first = 0;
+
+  FF_FIELDS(owner, name, first)
 };
 
 struct AgentRecord {
@@ -133,12 +145,12 @@ class Catalog {
   // `name` is one of the tenant's own, or "OWNER/NAME".
   [[nodiscard]] RegionInfo open(TenantId tenant, const std::string& name) const;
   // For a job that had the region open: it may be the job's own and unpublished, or replaced.
-  [[nodiscard]] RegionInfo reopen(TenantId tenant, const JobRef& job, RegionId id) const;
+  [[nodiscard]] RegionInfo reopen(TenantId tenant, const JobRef& job, FullRegionId id) const;
   // The owner's first published regions whose names follow `after`, as many as fit in `bytes`.
   [[nodiscard]] std::vector<ListedRegion> list(TenantId owner, const std::string& after,
                                                std::size_t bytes) const;
-  // The id to remove. Only its owner may.
-  [[nodiscard]] RegionId resolve_own(TenantId tenant, const std::string& name) const;
+  // What to remove. Only its owner may.
+  [[nodiscard]] Lineage resolve_own(TenantId tenant, const std::string& name) const;
   [[nodiscard]] bool is_replaced(RegionId id) const {
     return regions_.contains(id) && regions_.at(id).replaced;
   }
@@ -153,6 +165,8 @@ class Catalog {
   void discard(const JobRef& job, RegionId id, Edit& edit) const;
   // With a name go the versions that it had before, held or not.
   void remove(RegionId id, Edit& edit) const;
+  // Removes whichever of its versions has the name by now.
+  void remove(const Lineage& lineage, Edit& edit) const;
 
   // ---- Agents ----
 
@@ -174,7 +188,7 @@ class Catalog {
   void end_job(const JobRef& job, Edit& edit) const;
   // Those of all the node's jobs, unless its agent has started again.
   void abandon(NodeId node, std::uint32_t incarnation, Edit& edit) const;
-  // Regions of removed tenants, and replaced ones that no node holds or whose name is gone.
+  // Regions of removed tenants, and replaced ones that no node holds or whose lineage is deleted.
   void sweep_orphans(Edit& edit) const;
 
   // ---- The catalog's part of the map ----
@@ -200,6 +214,11 @@ class Catalog {
   void apply_holds(NodeId node, const std::optional<std::string>& value);
   [[nodiscard]] Permission permission(TenantId tenant, TenantId owner,
                                       const std::string& name) const;
+  // The version that has the name. Null once the lineage is deleted.
+  [[nodiscard]] const RegionRecord* latest(const Lineage& lineage) const;
+  // It was deleted with its tenant or its lineage, and only has yet to be swept.
+  [[nodiscard]] bool is_orphan(const RegionRecord& region) const;
+  void end_grants(const RegionRecord& region, Edit& edit) const;
   void store_holds(const HoldRecord& record, Edit& edit) const;
   template <typename Test>
   void remove_if(const Test& is_doomed, Edit& edit) const;

@@ -77,16 +77,17 @@ struct JobCall {
   HandleId target = 0;
   std::uint64_t id_bytes = 0;
   std::uint64_t row_bytes = 0;
-  RegionId region = 0;
+  FullRegionId region = 0;
   bool writable = false;
   bool is_owner = false;  // It is private or unpublished, and goes with this handle.
   bool hidden = false;
+  Nanos deadline = kNever;  // By the agent's clock. Nobody waits for the answer after that.
 
   [[nodiscard]] bool makes_hidden() const {
     return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace || hidden);
   }
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
-            row_bytes, region, writable, is_owner, hidden)
+            row_bytes, region, writable, is_owner, hidden, deadline)
 };
 
 // The part of ff_job_stats that the agent counts.

@@ -12,6 +12,10 @@ enum class RegionKind : std::uint8_t { kShared, kSealed, kPrivate };
 
 inline constexpr std::uint64_t kMaxRegionBlocks = (std::uint64_t{1} << 32) - kExtentBlocks;
 
+// Names one region for all time: its key above its id. An id alone can be guessed, and is given out
+// again by a cluster that is restored from a backup.
+using FullRegionId = std::uint64_t;
+
 // What an agent needs to serve a region to one tenant.
 struct RegionInfo {
   RegionId id = 0;
@@ -21,7 +25,9 @@ struct RegionInfo {
   // Nonzero once sealed: any full copy under a map at least this new has every block.
   Epoch sealed_epoch = 0;
   std::vector<ShardId> shards;  // The shards that it is pinned to. Empty: all.
+  std::uint32_t key = 0;        // Random, and known only to those who have opened it.
 
+  [[nodiscard]] FullRegionId full_id() const { return FullRegionId{key} << 32 | id; }
   [[nodiscard]] std::uint64_t blocks() const {
     return (size_bytes + kBlockBytes - 1) / kBlockBytes;
   }
@@ -29,7 +35,7 @@ struct RegionInfo {
     const std::uint64_t hash = mix(BlockKey{id, block / kExtentBlocks}.bits());
     return shards.empty() ? static_cast<ShardId>(hash % shard_count) : shards[hash % shards.size()];
   }
-  FF_FIELDS(id, size_bytes, kind, writable, sealed_epoch, shards)
+  FF_FIELDS(id, size_bytes, kind, writable, sealed_epoch, shards, key)
 };
 
 // One of a tenant's published regions.

@@ -20,8 +20,9 @@ struct Registration {
   std::uint32_t incarnation = 0;  // Below 2^24, and higher than for any earlier start.
   std::set<JobRef> owners;        // Jobs that have private or unpublished regions.
   std::vector<RegionId> held;
+  std::uint64_t cluster_id = 0;  // No other cluster takes this start's calls.
 
-  FF_FIELDS(node, incarnation, owners, held)
+  FF_FIELDS(node, incarnation, owners, held, cluster_id)
 };
 
 struct Opened {
@@ -32,25 +33,28 @@ struct Opened {
 };
 
 // Thread-safe. A call tries every controller until its deadline, takes effect at most once, sees
-// every call that returned before it began, and throws an Error that a tenant may be shown.
+// every call that returned before it began, and throws an Error that a tenant may be shown. One
+// that is given a deadline is not decided on after it.
 class CatalogClient {
  public:
   virtual ~CatalogClient() = default;
 
-  // Comes before `create`. The incarnation is above `previous` too, whatever the catalog recalls.
+  // Comes before any other call. The incarnation is above `previous`, whatever the catalog recalls.
   virtual Registration register_agent(NodeId node, std::uint32_t previous) = 0;
   virtual TenantInfo authenticate(const std::string& credential) = 0;
-  virtual RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region) = 0;
+  virtual RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region,
+                            Nanos deadline) = 0;
   // A sealed region that `holds` lacks is added to it, and held in the same step.
   virtual Opened open(TenantId tenant, const std::string& name,
                       const std::optional<HoldRecord>& holds) = 0;
   // What `open` or `create` gave the job before, with the rights that the tenant has now.
-  virtual RegionInfo reopen(TenantId tenant, const JobRef& job, RegionId region) = 0;
+  virtual RegionInfo reopen(TenantId tenant, const JobRef& job, FullRegionId region) = 0;
   // The tenant's next published regions by name, as many as fit in one reply to a job.
   virtual std::vector<ListedRegion> list(TenantId tenant, const std::string& after) = 0;
   // Gives a hidden region its name. A sealed one gets a sealed_epoch of at least map_epoch.
-  virtual RegionInfo publish(const JobRef& job, RegionId region, Epoch map_epoch) = 0;
-  virtual void remove(TenantId tenant, const std::string& name) = 0;
+  virtual RegionInfo publish(const JobRef& job, RegionId region, Epoch map_epoch,
+                             Nanos deadline) = 0;
+  virtual void remove(TenantId tenant, const std::string& name, Nanos deadline) = 0;
   // Deletes one of the job's private or unpublished regions. Does nothing to any other region.
   virtual void discard(const JobRef& job, RegionId region) = 0;
   // Deletes all of them.
@@ -59,6 +63,8 @@ class CatalogClient {
   virtual std::vector<RegionId> hold(const HoldRecord& record) = 0;
   // The same, but it asks each controller only once.
   virtual void try_hold(const HoldRecord& record) = 0;
+  // Makes sure that no call that has failed takes effect later, if a controller can be reached.
+  virtual void settle() = 0;
 };
 
 std::unique_ptr<CatalogClient> make_catalog_client(const ClusterConfig& config);

@@ -35,17 +35,18 @@ class MockCatalog : public CatalogClient {
  public:
   MOCK_METHOD(Registration, register_agent, (NodeId, std::uint32_t), (override));
   MOCK_METHOD(TenantInfo, authenticate, (const std::string&), (override));
-  MOCK_METHOD(RegionInfo, create, (TenantId, const JobRef&, const NewRegion&), (override));
+  MOCK_METHOD(RegionInfo, create, (TenantId, const JobRef&, const NewRegion&, Nanos), (override));
   MOCK_METHOD(Opened, open, (TenantId, const std::string&, const std::optional<HoldRecord>&),
               (override));
-  MOCK_METHOD(RegionInfo, reopen, (TenantId, const JobRef&, RegionId), (override));
+  MOCK_METHOD(RegionInfo, reopen, (TenantId, const JobRef&, FullRegionId), (override));
   MOCK_METHOD(std::vector<ListedRegion>, list, (TenantId, const std::string&), (override));
-  MOCK_METHOD(RegionInfo, publish, (const JobRef&, RegionId, Epoch), (override));
-  MOCK_METHOD(void, remove, (TenantId, const std::string&), (override));
+  MOCK_METHOD(RegionInfo, publish, (const JobRef&, RegionId, Epoch, Nanos), (override));
+  MOCK_METHOD(void, remove, (TenantId, const std::string&, Nanos), (override));
   MOCK_METHOD(void, discard, (const JobRef&, RegionId), (override));
   MOCK_METHOD(void, end_job, (const JobRef&), (override));
   MOCK_METHOD(std::vector<RegionId>, hold, (const HoldRecord&), (override));
   MOCK_METHOD(void, try_hold, (const HoldRecord&), (override));
+  MOCK_METHOD(void, settle, (), (override));
 };
 
 TEST(NodeClaims, ACreateWithNoAnswerIsCleanedUpWhenItsJobEnds) {
@@ -53,7 +54,7 @@ TEST(NodeClaims, ACreateWithNoAnswerIsCleanedUpWhenItsJobEnds) {
   testing::StrictMock<MockCatalog> catalog;
   NodeClaims claims(catalog, {0, 1});
   EXPECT_CALL(catalog, create).WillOnce(testing::Throw(Error(FF_UNAVAILABLE, "silence")));
-  EXPECT_THAT([&] { claims.create(1, kJob, {}); }, Fails(FF_UNAVAILABLE, "silence"));
+  EXPECT_THAT([&] { claims.create(1, kJob, {}, kNever); }, Fails(FF_UNAVAILABLE, "silence"));
   const ScratchDirectory host;
   const Roll roll(host.path(), 0, 1);
   const FileDescriptor neighbour = roll.sign({0, 1, 6});

@@ -110,6 +110,7 @@ void run_agent(const ClusterConfig& config, NodeId id) {
     // The roll may have been deleted while no agent ran, so its jobs get time to come back.
     if (clock_now() - started >= config.reap_after_ns) claims.end_earlier_jobs(roll);
     claims.end_unsure_jobs(roll);
+    catalog->settle();
     claims.retry();
   }
   claims.freeze();

@@ -13,6 +13,15 @@ namespace {
 constexpr Nanos kGreetingTimeout = 5 * kSecond;
 constexpr std::size_t kMaxOpenHandles = 4096;
 
+// When the controllers must be done with a call, if the program is to hear of it in time.
+Nanos deadline_of(const JobCall& call) {
+  constexpr Nanos kTimeToReply = 100 * kMillisecond;
+  if (call.deadline <= clock_now() + kTimeToReply) {
+    fail(FF_UNAVAILABLE, "the call expired before the agent could take it up");
+  }
+  return call.deadline - kTimeToReply;
+}
+
 class JobSession {
  public:
   JobSession(const JobServices& node, const AttachCall& call)
@@ -55,11 +64,11 @@ class JobSession {
       case JobVerb::kReopen:
         return reopen(call);
       case JobVerb::kPublish:
-        return publish(handle(call.handle));
+        return publish(handle(call.handle), deadline_of(call));
       case JobVerb::kClose:
         return close(call.handle);
       case JobVerb::kDelete:
-        node_.catalog.remove(tenant_.id, call.name);
+        node_.catalog.remove(tenant_.id, call.name, deadline_of(call));
         return {};
       case JobVerb::kList:
         return {.listed = node_.catalog.list(tenant_.id, call.name)};
@@ -80,6 +89,7 @@ class JobSession {
     RegionId region = 0;
     bool writable = false;
     bool is_owner = false;
+    bool has_published = false;  // Its process may not have heard of that, and ask again.
   };
 
   static JobReply describe(RegionInfo region) {
@@ -105,7 +115,8 @@ class JobSession {
     if (call.kind > RegionKind::kPrivate) fail(FF_INVALID, "unknown kind of region");
     const RegionInfo region = node_.claims.create(
         tenant_.id, name_,
-        {call.name, call.size_bytes, call.kind, call.replace, call.pinned_server, call.hidden});
+        {call.name, call.size_bytes, call.kind, call.replace, call.pinned_server, call.hidden},
+        deadline_of(call));
     return opened(call.handle, region, call.makes_hidden());
   }
 
@@ -126,12 +137,13 @@ class JobSession {
     return describe(region);
   }
 
-  JobReply publish(Handle& own) {
-    if (!own.is_owner) fail(FF_INVALID, "the region is already published");
+  JobReply publish(Handle& own, Nanos deadline) {
+    if (!own.is_owner && !own.has_published) fail(FF_INVALID, "the region is already published");
     const Epoch epoch = job_.partition->locked(
         [&](Agent& agent, Nanos /*now*/) { return agent.end_loading(state_, own.region); });
-    const RegionInfo region = node_.catalog.publish(name_, own.region, epoch);
+    const RegionInfo region = node_.catalog.publish(name_, own.region, epoch, deadline);
     own.is_owner = false;
+    own.has_published = true;
     job_.partition->locked([&](Agent& agent, Nanos now) { agent.update(state_, region, now); });
     return describe(region);
   }
@@ -201,7 +213,9 @@ void converse(const LocalSocket& socket, const JobServices& node) {
   while (const auto packet = socket.receive(kNever)) {
     JobReply reply;
     try {
-      reply = session.answer(unpack<JobCall>(packet->bytes));
+      auto next = unpack<JobCall>(packet->bytes);
+      if (socket.has_hung_up()) next.deadline = 0;  // Nobody waits for it any more.
+      reply = session.answer(next);
     } catch (const Error& error) {
       reply = refusal(error);
     }

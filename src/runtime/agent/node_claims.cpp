@@ -19,10 +19,11 @@ NodeClaims::NodeClaims(CatalogClient& catalog, const Registration& registration)
       inherited_holds_(registration.held.begin(), registration.held.end()),
       earlier_jobs_(registration.owners) {}
 
-RegionInfo NodeClaims::create(TenantId tenant, const JobRef& job, const NewRegion& region) {
+RegionInfo NodeClaims::create(TenantId tenant, const JobRef& job, const NewRegion& region,
+                              Nanos deadline) {
   RegionInfo info;
   try {
-    info = catalog_.create(tenant, job, region);
+    info = catalog_.create(tenant, job, region, deadline);
     if (!hold(info)) fail(FF_NOT_FOUND, "the region has been deleted");
   } catch (const Error& error) {
     const std::lock_guard lock(mutex_);
@@ -67,7 +68,7 @@ std::optional<RegionInfo> NodeClaims::try_open(TenantId tenant, const std::strin
   return hold(opened.region) ? std::optional(opened.region) : std::nullopt;
 }
 
-RegionInfo NodeClaims::reopen(TenantId tenant, const JobRef& job, RegionId region) {
+RegionInfo NodeClaims::reopen(TenantId tenant, const JobRef& job, FullRegionId region) {
   RegionInfo info = catalog_.reopen(tenant, job, region);
   if (!hold(info)) fail(FF_NOT_FOUND, "the region has been deleted");
   return info;

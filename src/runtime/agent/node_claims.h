@@ -18,9 +18,9 @@ class NodeClaims {
   NodeClaims(CatalogClient& catalog, const Registration& registration);
 
   // Each of these three holds a sealed region's version, until one `release`.
-  RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region);
+  RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region, Nanos deadline);
   RegionInfo open(TenantId tenant, const std::string& name);
-  RegionInfo reopen(TenantId tenant, const JobRef& job, RegionId region);
+  RegionInfo reopen(TenantId tenant, const JobRef& job, FullRegionId region);
   // Does nothing to a region of another kind.
   void release(RegionId region);
 

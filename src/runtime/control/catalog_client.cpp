@@ -10,6 +10,8 @@
 namespace ff {
 namespace {
 
+RegionInfo region_in(const Json& reply) { return unpack<RegionInfo>(reply.get<std::string>()); }
+
 class RemoteCatalog final : public CatalogClient {
  public:
   explicit RemoteCatalog(const ClusterConfig& config) : controllers_(config) {}
@@ -20,28 +22,26 @@ class RemoteCatalog final : public CatalogClient {
     for (;;) {
       const Json reply = controllers_.call("/agent/register", {{"agent", pack(agent)}});
       if (reply.contains("registration")) {
-        incarnation_ = agent.incarnation;
-        return unpack<Registration>(reply["registration"].get<std::string>());
+        return start_ = unpack<Registration>(reply["registration"].get<std::string>());
       }
       agent.incarnation = std::max(reply.at("incarnation").get<std::uint32_t>(), previous) + 1;
     }
   }
 
   TenantInfo authenticate(const std::string& credential) override {
-    const Json reply =
-        controllers_.call("/tenant/authenticate", {{"credential_hash", hash_token(credential)}});
+    const Json reply = call("/tenant/authenticate", {{"credential_hash", hash_token(credential)}});
     return {reply.at("id"), reply.at("name")};
   }
 
-  RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region) override {
+  RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region,
+                    Nanos deadline) override {
     const RegionRecord draft{
         .spec = region, .tenant = tenant, .creator = job, .request = random_id()};
-    RegionInfo info = region_call("/region/create",
-                                  {{"draft", pack(draft)}, {"incarnation", incarnation_.load()}});
+    RegionInfo info = region_in(change("/region/create", {{"draft", pack(draft)}}, deadline));
     if (region.kind != RegionKind::kShared || region.replace || region.hidden) return info;
     // Naming it is a second step, so a late copy of the first can't bring back a deleted name.
     try {
-      return publish(job, info.id, 0);
+      return publish(job, info.id, 0, deadline);
     } catch (const Error& error) {
       if (error.status() == FF_EXISTS) discard(job, info.id);
       throw;
@@ -52,52 +52,68 @@ class RemoteCatalog final : public CatalogClient {
               const std::optional<HoldRecord>& holds) override {
     Json request{{"tenant", tenant}, {"name", name}};
     if (holds) request["holds"] = pack(*holds);
-    return unpack<Opened>(controllers_.call("/region/open", request).get<std::string>());
+    return unpack<Opened>(call("/region/open", request).get<std::string>());
   }
 
-  RegionInfo reopen(TenantId tenant, const JobRef& job, RegionId region) override {
-    return region_call("/region/reopen", {{"tenant", tenant}, {"job", pack(job)}, {"id", region}});
+  RegionInfo reopen(TenantId tenant, const JobRef& job, FullRegionId region) override {
+    return region_in(
+        call("/region/reopen", {{"tenant", tenant}, {"job", pack(job)}, {"id", region}}));
   }
 
   std::vector<ListedRegion> list(TenantId tenant, const std::string& after) override {
-    const Json reply = controllers_.call("/region/page", {{"tenant", tenant}, {"after", after}});
+    const Json reply = call("/region/page", {{"tenant", tenant}, {"after", after}});
     return unpack<std::vector<ListedRegion>>(reply.get<std::string>());
   }
 
-  RegionInfo publish(const JobRef& job, RegionId region, Epoch map_epoch) override {
-    return region_call("/region/publish",
-                       {{"job", pack(job)}, {"id", region}, {"epoch", map_epoch}});
+  RegionInfo publish(const JobRef& job, RegionId region, Epoch map_epoch, Nanos deadline) override {
+    return region_in(change("/region/publish",
+                            {{"job", pack(job)}, {"id", region}, {"epoch", map_epoch}}, deadline));
   }
 
-  void remove(TenantId tenant, const std::string& name) override {
-    const Json id = controllers_.call("/region/resolve", {{"tenant", tenant}, {"name", name}});
-    controllers_.call("/region/remove", {{"id", id}});
+  void remove(TenantId tenant, const std::string& name, Nanos deadline) override {
+    const Json lineage = call("/region/resolve", {{"tenant", tenant}, {"name", name}});
+    change("/region/remove", {{"lineage", lineage}}, deadline);
   }
 
   void discard(const JobRef& job, RegionId region) override {
-    controllers_.call("/region/discard", {{"job", pack(job)}, {"id", region}});
+    call("/region/discard", {{"job", pack(job)}, {"id", region}});
   }
 
   void end_job(const JobRef& job) override {
-    while (controllers_.call("/job/end", {{"job", pack(job)}}).get<bool>()) {
+    while (change("/job/end", {{"job", pack(job)}}, kNever).get<bool>()) {
     }
   }
 
   std::vector<RegionId> hold(const HoldRecord& record) override {
-    return controllers_.call("/agent/hold", {{"record", pack(record)}});
+    return call("/agent/hold", {{"record", pack(record)}});
   }
 
   void try_hold(const HoldRecord& record) override {
-    controllers_.call("/agent/hold", {{"record", pack(record)}}, 0);
+    controllers_.call("/agent/hold", addressed({{"record", pack(record)}}), 0);
   }
 
+  void settle() override { controllers_.settle(); }
+
  private:
-  RegionInfo region_call(const std::string& path, const Json& request) const {
-    return unpack<RegionInfo>(controllers_.call(path, request).get<std::string>());
+  // A cluster that is founded anew, with the same file, gives the same ids to other things.
+  [[nodiscard]] Json addressed(Json request) const {
+    request["cluster"] = start_.cluster_id;
+    return request;
+  }
+
+  Json call(const std::string& path, Json request) const {
+    return controllers_.call(path, addressed(std::move(request)));
+  }
+
+  // The agent's next start knows nothing of its changes, so they end with this one.
+  Json change(const std::string& path, Json request, Nanos deadline) const {
+    request["node"] = start_.node;
+    request["incarnation"] = start_.incarnation;
+    return controllers_.change(path, addressed(std::move(request)), deadline);
   }
 
   ControllerClient controllers_;
-  std::atomic<std::uint32_t> incarnation_ = 0;
+  Registration start_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/clock.h"
 #include "base/local_socket.h"
 #include "base/pack.h"
 #include "base/size.h"
@@ -32,6 +33,7 @@ Json register_agent(const Json& request, const State& state, Edit& edit) {
   if (!catalog.register_agent(agent, edit))
     return {{"incarnation", catalog.incarnation(agent.node)}};
   Registration registration{agent.node, agent.incarnation, catalog.owners(agent.node)};
+  registration.cluster_id = state.map->cluster_id;
   if (catalog.holds().contains(agent.node))
     registration.held = catalog.holds().at(agent.node).regions;
   return {{"registration", pack(registration)}};
@@ -56,9 +58,7 @@ Json authenticate(const Json& request, const State& state, Edit& /*edit*/) {
 }
 
 Json create_region(const Json& request, const State& state, Edit& edit) {
-  const auto draft = packed<RegionRecord>(request, "draft");
-  state.catalog.require_current(draft.creator.node, request.at("incarnation"));
-  return pack(state.catalog.create(draft, *state.map, edit));
+  return pack(state.catalog.create(packed<RegionRecord>(request, "draft"), *state.map, edit));
 }
 
 Json open_region(const Json& request, const State& state, Edit& edit) {
@@ -90,18 +90,27 @@ Json publish_region(const Json& request, const State& state, Edit& edit) {
 
 Json resolve_region(const Json& request, const State& state, Edit& /*edit*/) {
   const Json& tenant = request.at("tenant");
-  return state.catalog.resolve_own(
+  return pack(state.catalog.resolve_own(
       tenant.is_string() ? named_tenant(request, "tenant", state).id : tenant.get<TenantId>(),
-      request.at("name"));
+      request.at("name")));
 }
 
 Json remove_region(const Json& request, const State& state, Edit& edit) {
-  state.catalog.remove(request.at("id"), edit);
+  if (request.contains("lineage")) {
+    state.catalog.remove(packed<Lineage>(request, "lineage"), edit);
+  } else {
+    state.catalog.remove(request.at("id").get<RegionId>(), edit);
+  }
   return {};
 }
 
 Json discard_region(const Json& request, const State& state, Edit& edit) {
   state.catalog.discard(packed<JobRef>(request, "job"), request.at("id"), edit);
+  return {};
+}
+
+Json settle(const Json& /*request*/, const State& /*state*/, Edit& edit) {
+  Ledger::touch(edit);
   return {};
 }
 
@@ -205,7 +214,17 @@ Json drain(const Json& request, const State& state, Edit& edit) {
   return {};
 }
 
-constexpr std::array<std::pair<const char*, Call>, 20> kCalls{{
+// An agent says which cluster it has joined and, with a change, which start it is.
+void check_caller(const Json& request, const State& state) {
+  if (request.contains("cluster") && request.at("cluster") != state.map->cluster_id) {
+    fail(FF_UNAVAILABLE, "the node's agent belongs to an earlier cluster: restart it");
+  }
+  if (request.contains("incarnation")) {
+    state.catalog.require_current(request.at("node"), request.at("incarnation"));
+  }
+}
+
+constexpr std::array<std::pair<const char*, Call>, 21> kCalls{{
     {"/agent/hold", hold_regions},
     {"/agent/register", register_agent},
     {"/job/end", end_job},
@@ -220,6 +239,7 @@ constexpr std::array<std::pair<const char*, Call>, 20> kCalls{{
     {"/region/reopen", reopen_region},
     {"/region/resolve", resolve_region},
     {"/server/drain", drain},
+    {"/settle", settle},
     {"/tenant/add", add_tenant},
     {"/tenant/authenticate", authenticate},
     {"/tenant/list", list_tenants},
@@ -232,7 +252,7 @@ constexpr std::array<std::pair<const char*, Call>, 20> kCalls{{
 
 void serve_catalog(AdminServer& admin, Ledger& ledger, MapKeeper& keeper) {
   for (const auto& [path, call] : kCalls) {
-    admin.handle(path, [&ledger, &keeper, call = call](const Json& request) {
+    admin.handle(path, [&ledger, &keeper, call = call](const Json& request, Nanos deadline) {
       Json reply;
       try {
         // A caller that waited for a failing etcd would give up first, and never learn the cause.
@@ -241,7 +261,13 @@ void serve_catalog(AdminServer& admin, Ledger& ledger, MapKeeper& keeper) {
         }
         const bool changed = ledger.update([&](const State& state, Edit& edit) {
           if (!state.map) fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
+          check_caller(request, state);
           reply = call(request, state, edit);
+          // The state was read before this. So however long the commit is held up, it takes effect
+          // only if nothing has been committed since the caller's time ran out.
+          if (!edit.empty() && clock_now() >= deadline) {
+            fail(FF_UNAVAILABLE, "the call expired while it waited for etcd");
+          }
         });
         if (changed) keeper.catalog_changed();
       } catch (const Error&) {

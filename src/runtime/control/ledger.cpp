@@ -124,6 +124,8 @@ void Ledger::put_map(const State& state, ClusterMap map, Edit& edit) {
   state.stored_map.put(map, edit);
 }
 
+void Ledger::touch(Edit& edit) { edit.try_emplace(kHeadKey); }
+
 std::string Ledger::read_problem() const {
   const std::lock_guard lock(peek_);
   return read_problem_;
@@ -140,7 +142,7 @@ LatencyBuckets Ledger::commit_times() const {
 }
 
 void Ledger::probe(Edit& edit) const {
-  if (!commit_problem_.empty()) edit.try_emplace(kHeadKey);
+  if (!commit_problem_.empty()) touch(edit);
 }
 
 void Ledger::note_problem(std::string& problem, const char* text) {

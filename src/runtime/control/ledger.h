@@ -41,6 +41,9 @@ class Ledger {
   // For a Decision: stores `map` as the next one, with the catalog's part brought up to date.
   static void put_map(const State& state, ClusterMap map, Edit& edit);
 
+  // For a Decision: commits even if nothing changes, which voids every commit that is on its way.
+  static void touch(Edit& edit);
+
   // What a server remembers, etcd must know too.
   void heard(const Heartbeat& heartbeat) { provenance_.heard(heartbeat); }
   [[nodiscard]] const Provenance& provenance() const { return provenance_; }

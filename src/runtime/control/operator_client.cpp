@@ -58,17 +58,17 @@ Json OperatorClient::status() const {
 
 std::string OperatorClient::add_tenant(const std::string& name, TenantSettings settings) const {
   if (!settings.credential) settings.credential = random_token();
-  controllers_.call("/tenant/add", tenant_request(name, settings));
+  controllers_.change("/tenant/add", tenant_request(name, settings));
   return *settings.credential;
 }
 
 void OperatorClient::set_tenant(const std::string& name, const TenantSettings& settings) const {
-  controllers_.call("/tenant/set", tenant_request(name, settings));
+  controllers_.change("/tenant/set", tenant_request(name, settings));
 }
 
 void OperatorClient::remove_tenant(const std::string& name, bool delete_regions) const {
   const Json id = controllers_.call("/tenant/resolve", {{"name", name}});
-  controllers_.call("/tenant/remove", {{"id", id}, {"delete_regions", delete_regions}});
+  controllers_.change("/tenant/remove", {{"id", id}, {"delete_regions", delete_regions}});
 }
 
 Json OperatorClient::tenants() const { return controllers_.call("/tenant/list", {}); }
@@ -76,23 +76,23 @@ Json OperatorClient::tenants() const { return controllers_.call("/tenant/list", 
 Json OperatorClient::regions() const { return controllers_.call("/region/list", {}); }
 
 void OperatorClient::remove_region(const std::string& owner, const std::string& name) const {
-  const Json id = controllers_.call("/region/resolve", {{"tenant", owner}, {"name", name}});
-  remove_region(id.get<RegionId>());
+  const Json lineage = controllers_.call("/region/resolve", {{"tenant", owner}, {"name", name}});
+  controllers_.change("/region/remove", {{"lineage", lineage}});
 }
 
 void OperatorClient::remove_region(RegionId id) const {
-  controllers_.call("/region/remove", {{"id", id}});
+  controllers_.change("/region/remove", {{"id", id}});
 }
 
 void OperatorClient::grant(const std::string& owner, const std::string& region,
                            const std::string& grantee, Permission permission) const {
-  controllers_.call(
+  controllers_.change(
       "/region/grant",
       {{"owner", owner}, {"region", region}, {"grantee", grantee}, {"permission", permission}});
 }
 
 void OperatorClient::set_draining(ServerId server, bool draining) const {
-  controllers_.call("/server/drain", {{"server", server}, {"draining", draining}});
+  controllers_.change("/server/drain", {{"server", server}, {"draining", draining}});
 }
 
 }  // namespace ff

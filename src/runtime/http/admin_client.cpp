@@ -13,7 +13,9 @@ namespace ff {
 namespace {
 
 constexpr Nanos kTimeoutsInACall = 4;
-constexpr std::chrono::milliseconds kRetryPause(50);
+// Allows each of two clocks to be 1% off.
+constexpr Nanos kDriftMarginDivisor = 50;
+constexpr Nanos kRetryPause = 50 * kMillisecond;
 
 httplib::Client connect_to(const std::string& address, Nanos timeout_ns) {
   const Address parsed = Address::parse(address);
@@ -47,12 +49,31 @@ std::string get_nonce(httplib::Client& client, const std::string& address,
   return fmt::format("{}-{}", proof->substr(end + 1), own);
 }
 
-}  // namespace
+// One copy of a call, to one daemon.
+struct Attempt {
+  Nanos deadline = kNever;
+  bool is_sent = false;
+  Nanos unanswered_until = 0;  // Until then the daemon may still take it up.
 
-Json admin_call(const std::string& address, const std::string& secret, const std::string& path,
-                const Json& request, Nanos timeout_ns) {
-  httplib::Client client = connect_to(address, timeout_ns);
-  const std::string nonce = get_nonce(client, address, secret);
+  Json run(const std::string& address, const std::string& secret, const std::string& path,
+           const Json& request, Nanos timeout_ns);
+  // Throws if there is none.
+  [[nodiscard]] Nanos time_left(Nanos timeout_ns) const {
+    const Nanos left = std::min(timeout_ns, deadline - clock_now());
+    if (left < kMillisecond) fail(FF_UNAVAILABLE, "the call's time has run out");
+    return left;
+  }
+};
+
+Json Attempt::run(const std::string& address, const std::string& secret, const std::string& path,
+                  const Json& request, Nanos timeout_ns) {
+  httplib::Client client = connect_to(address, time_left(timeout_ns));
+  std::string nonce = get_nonce(client, address, secret);
+  // The daemon counts this from its challenge, which it issued before now.
+  const Nanos patience_ns = time_left(timeout_ns);
+  const Nanos expiry = clock_now() + patience_ns;
+  nonce += fmt::format("{}{}", kPatienceMark, patience_ns - patience_ns / kDriftMarginDivisor);
+  configure(client, patience_ns);
   // The proof is not enough: the port may change hands before the POST, which then dials again.
   std::string body;
   Json::to_msgpack(request, body);
@@ -60,12 +81,22 @@ Json admin_call(const std::string& address, const std::string& secret, const std
   if (body.size() > kMaxRequestBytes) fail(FF_LIMIT, "the request is too large");
   const httplib::Result result =
       client.Post(path, {{kNonceHeader, nonce}, {"Connection", "close"}}, body, kBinary);
+  is_sent = result.error() != httplib::Error::Connection;
+  if (is_sent) unanswered_until = expiry;
   const std::optional<std::string> answer =
       decrypt(secret, reply_context(nonce), require_answer(result, address).body);
   if (!answer) fail(FF_UNAVAILABLE, "{} is not a daemon of this cluster", address);
+  unanswered_until = 0;
   Json reply = Json::from_msgpack(*answer);
   if (reply.contains("error")) throw Error(reply.at("status"), reply.at("error"));
   return std::move(reply.at("result"));
+}
+
+}  // namespace
+
+Json admin_call(const std::string& address, const std::string& secret, const std::string& path,
+                const Json& request, Nanos timeout_ns) {
+  return Attempt().run(address, secret, path, request, timeout_ns);
 }
 
 Readiness probe(const std::string& address, Nanos timeout_ns) {
@@ -80,12 +111,40 @@ Json ControllerClient::call(const std::string& path, const Json& request) const 
 }
 
 Json ControllerClient::call(const std::string& path, const Json& request, Nanos patience_ns) const {
-  const Nanos deadline = clock_now() + patience_ns;
-  std::map<std::size_t, std::string> causes;  // The latest from each controller.
+  Attempts attempts;
+  return go_round(path, request, patience_ns, std::nullopt, attempts);
+}
+
+Json ControllerClient::change(const std::string& path, const Json& request, Nanos deadline) const {
+  Attempts attempts;
+  try {
+    return go_round(path, request, kTimeoutsInACall * timeout_ns_, deadline, attempts);
+  } catch (const Error& error) {
+    if (error.status() == FF_UNAVAILABLE && attempts.is_any_sent) {
+      is_in_doubt_ = true;
+      if (attempts.causes.size() < controllers_.size()) settle();
+    }
+    throw;
+  }
+}
+
+void ControllerClient::settle() const {
+  if (!is_in_doubt_.exchange(false)) return;
+  try {
+    call("/settle", {}, 0);
+  } catch (const Error&) {
+    is_in_doubt_ = true;
+  }
+}
+
+Json ControllerClient::go_round(const std::string& path, const Json& request, Nanos patience_ns,
+                                std::optional<Nanos> deadline, Attempts& attempts) const {
+  const Nanos patient_until = clock_now() + patience_ns;
   std::set<std::size_t> strangers;
-  for (std::size_t next = preferred_, tries = 0;; next = (next + 1) % controllers_.size()) {
+  for (std::size_t next = preferred_, tries = 0;;) {
+    Attempt attempt{deadline.value_or(kNever)};
     try {
-      Json reply = admin_call(controllers_[next].admin, secret_, path, request, timeout_ns_);
+      Json reply = attempt.run(controllers_[next].admin, secret_, path, request, timeout_ns_);
       preferred_ = next;
       return reply;
     } catch (const Error& error) {
@@ -96,15 +155,23 @@ Json ControllerClient::call(const std::string& path, const Json& request, Nanos 
         preferred_ = next;
         throw;
       }
-      causes[next] = error.what();
-      if (clock_now() >= deadline && (patience_ns > 0 || causes.size() == controllers_.size())) {
-        std::set<std::string> distinct;
-        for (const auto& [controller, cause] : causes) distinct.insert(cause);
-        fail(FF_UNAVAILABLE, "no controller can help: {}", absl::StrJoin(distinct, "; "));
-      }
+      attempts.causes[next] = error.what();
     }
-    if (++tries % controllers_.size() == 0) std::this_thread::sleep_for(kRetryPause);
+    attempts.is_any_sent |= attempt.is_sent;
+    preferred_ = next = (next + 1) % controllers_.size();
+    // A connection that is cut says nothing of the copy that it has carried.
+    if (deadline)
+      std::this_thread::sleep_for(std::chrono::nanoseconds(attempt.unanswered_until - clock_now()));
+    ++tries;
+    const Nanos pause_ns = tries % controllers_.size() == 0 ? kRetryPause : 0;
+    const Nanos now = clock_now();
+    if (now + pause_ns + kMillisecond >= attempt.deadline) break;
+    if (now >= patient_until && tries >= controllers_.size()) break;
+    std::this_thread::sleep_for(std::chrono::nanoseconds(pause_ns));
   }
+  std::set<std::string> distinct;
+  for (const auto& [controller, cause] : attempts.causes) distinct.insert(cause);
+  fail(FF_UNAVAILABLE, "no controller can help: {}", absl::StrJoin(distinct, "; "));
 }
 
 }  // namespace ff

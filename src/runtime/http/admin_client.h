@@ -2,7 +2,9 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 
 #include "base/error.h"
 #include "runtime/config.h"
@@ -40,16 +42,34 @@ class ControllerClient {
         secret_(config.secret),
         timeout_ns_(call_timeout_ns(config.timing)) {}
 
-  // Goes round them for a few seconds, so the call must be safe to repeat.
+  // Goes round them for a few seconds, and at least once. So the call must be safe to repeat,
+  // however late.
   Json call(const std::string& path, const Json& request) const;
   // Goes round them for this long. With 0, it goes round once.
   Json call(const std::string& path, const Json& request, Nanos patience_ns) const;
+  // Like `call`, for one that would do harm if it took effect after its caller had gone on. No
+  // controller decides on it once this has returned, or after the deadline.
+  Json change(const std::string& path, const Json& request, Nanos deadline = kNever) const;
+  // A change that has failed may have been decided on, and its commit held up. Any other commit
+  // voids that one, so this asks for an empty one. Does nothing if no change is in doubt.
+  void settle() const;
 
  private:
+  // What became of the copies of one call.
+  struct Attempts {
+    std::map<std::size_t, std::string> causes;  // The latest from each controller.
+    bool is_any_sent = false;
+  };
+
+  // Only a change has a deadline.
+  Json go_round(const std::string& path, const Json& request, Nanos patience_ns,
+                std::optional<Nanos> deadline, Attempts& attempts) const;
+
   std::vector<ControllerConfig> controllers_;
   std::string secret_;
   Nanos timeout_ns_;
   mutable std::atomic<std::size_t> preferred_ = 0;
+  mutable std::atomic<bool> is_in_doubt_ = false;
 };
 
 }  // namespace ff

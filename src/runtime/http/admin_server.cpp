@@ -22,13 +22,17 @@ class Challenges {
  public:
   [[nodiscard]] std::string issue() const { return prefix_ + std::to_string(clock_now()); }
 
-  bool redeem(const std::string& nonce) {
-    if (!nonce.starts_with(prefix_)) return false;
+  // Gives the call's deadline, or nothing if the nonce is not accepted.
+  std::optional<Nanos> redeem(const std::string& nonce) {
+    if (!nonce.starts_with(prefix_)) return std::nullopt;
     const Nanos issued = std::strtoll(nonce.c_str() + prefix_.size(), nullptr, 10);
     const std::lock_guard lock(mutex_);
     const Nanos oldest = clock_now() - kChallengeLife;
     used_.erase(used_.begin(), used_.lower_bound({oldest, ""}));
-    return issued >= oldest && used_.emplace(issued, nonce).second;
+    if (issued < oldest || !used_.emplace(issued, nonce).second) return std::nullopt;
+    const std::size_t mark = nonce.rfind(kPatienceMark);
+    return mark == std::string::npos ? issued
+                                     : issued + std::strtoll(&nonce[mark + 1], nullptr, 10);
   }
 
  private:
@@ -75,9 +79,9 @@ httplib::Server::HandlerResponse refuse_unsized(const httplib::Request& request,
   return httplib::Server::HandlerResponse::Handled;
 }
 
-Json run(const AdminServer::Handler& handler, const std::string& body) {
+Json run(const AdminServer::TimedHandler& handler, const std::string& body, Nanos deadline) {
   try {
-    return {{"result", handler(Json::from_msgpack(body))}};
+    return {{"result", handler(Json::from_msgpack(body), deadline)}};
   } catch (const Error& error) {
     return {{"status", error.status()}, {"error", error.what()}};
   } catch (const Json::exception& error) {
@@ -122,7 +126,7 @@ class AdminServer::Impl {
     thread_.join();
   }
 
-  void handle(const std::string& path, Handler handler) {
+  void handle(const std::string& path, TimedHandler handler) {
     server_.Post(path, [this, handler = std::move(handler)](const httplib::Request& request,
                                                             httplib::Response& response) {
       const std::string nonce = request.get_header_value(kNonceHeader);
@@ -130,11 +134,11 @@ class AdminServer::Impl {
           options_.secret, request_context(options_.address, request.path, nonce), request.body);
       if (!call) {
         response.status = 401;
-      } else if (!challenges_.redeem(nonce)) {
+      } else if (const auto deadline = challenges_.redeem(nonce); !deadline) {
         response.status = 408;
       } else {
         std::string reply;
-        Json::to_msgpack(run(handler, *call), reply);
+        Json::to_msgpack(run(handler, *call, *deadline), reply);
         response.set_content(encrypt(options_.secret, reply_context(nonce), reply), kBinary);
       }
     });
@@ -154,7 +158,7 @@ class AdminServer::Impl {
       response.set_content(render_metrics("fairfetch_" + options_.role, stats()),
                            "text/plain; version=0.0.4");
     });
-    handle("/stats", [stats](const Json&) { return stats(); });
+    handle("/stats", [stats](const Json&, Nanos /*deadline*/) { return stats(); });
     thread_ = std::thread([this] {
       server_.listen_after_bind();
       ended_ = true;
@@ -174,6 +178,12 @@ AdminServer::AdminServer(const AdminOptions& options) : impl_(std::make_unique<I
 AdminServer::~AdminServer() = default;
 
 void AdminServer::handle(const std::string& path, Handler handler) {
+  impl_->handle(path, [handler = std::move(handler)](const Json& request, Nanos /*deadline*/) {
+    return handler(request);
+  });
+}
+
+void AdminServer::handle(const std::string& path, TimedHandler handler) {
   impl_->handle(path, std::move(handler));
 }
 

@@ -16,6 +16,8 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
+#include "base/types.h"
+
 namespace ff {
 
 using Json = nlohmann::json;
@@ -32,6 +34,8 @@ class AdminServer {
   // Runs on the server's own threads, perhaps on several at once. An Error that it throws reaches
   // the caller with its status and message.
   using Handler = std::function<Json(const Json& request)>;
+  // From `deadline` on, the caller may have given up and gone on to other calls.
+  using TimedHandler = std::function<Json(const Json& request, Nanos deadline)>;
 
   // Binds the address at once, and throws if it is in use.
   explicit AdminServer(const AdminOptions& options);
@@ -42,6 +46,7 @@ class AdminServer {
 
   // Before start.
   void handle(const std::string& path, Handler handler);
+  void handle(const std::string& path, TimedHandler handler);
 
   // `stats` returns an object that metrics.h can render, such as
   //   {"epoch": 7, "tenants": [{"tenant": "3", "demand_bytes_total": 4096, "accuracy": 0.9}]}

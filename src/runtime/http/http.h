@@ -12,6 +12,7 @@
 namespace ff {
 
 inline constexpr const char* kNonceHeader = "Fairfetch-Nonce";
+inline constexpr char kPatienceMark = '+';
 inline constexpr const char* kBinary = "application/octet-stream";
 inline constexpr std::size_t kMaxRequestBytes = 1 << 20;
 
@@ -22,7 +23,8 @@ inline std::string proof_context(std::string_view caller_nonce) {
   return fmt::format("admin proof\n{}", caller_nonce);
 }
 
-// The nonce is the daemon's challenge, then the caller's own.
+// The nonce is the daemon's challenge, then the caller's own, then kPatienceMark and how many
+// nanoseconds after the challenge was issued the call expires.
 inline std::string request_context(std::string_view address, std::string_view path,
                                    std::string_view nonce) {
   return fmt::format("admin request\n{}\n{}\n{}", address, path, nonce);
