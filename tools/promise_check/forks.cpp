@@ -2,6 +2,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <array>
 #include <csignal>
 #include <filesystem>
 #include <thread>
@@ -61,6 +62,20 @@ ff_status take_over(Session& child, Session& parent, const std::string& token) {
   std::_Exit(0);
 }
 
+// Forks a child that ends with its parent. The parent goes on only once that is arranged, since a
+// child that was stopped before would stay for ever.
+pid_t fork_tied() {
+  std::array<int, 2> ends{};
+  const pid_t parent = getpid();
+  const pid_t child = pipe(ends.data()) == 0 ? fork() : -1;
+  if (child < 0) throw std::system_error(errno, std::generic_category(), "fork");
+  if (child == 0 && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent)) std::_Exit(1);
+  close(ends[1]);
+  for (char unused = 0; child != 0 && read(ends[0], &unused, 1) < 0 && errno == EINTR;) continue;
+  close(ends[0]);
+  return child;
+}
+
 }  // namespace
 
 void use_workers(Session& session) {
@@ -71,12 +86,8 @@ void use_workers(Session& session) {
   session.call([&] { return ff_read(session.sealed.handle, cached, &data); }, Kind::kCall);
   std::vector<pid_t> children;
   for (const std::string token : {"", ff_job_token(session.job)}) {
-    const pid_t child = fork();
-    if (child < 0) throw std::system_error(errno, std::generic_category(), "fork");
-    if (child == 0) {
-      prctl(PR_SET_PDEATHSIG, SIGKILL);  // The private region goes with the parent.
-      be_worker(session, token, cached);
-    }
+    const pid_t child = fork_tied();  // The private region goes with the parent.
+    if (child == 0) be_worker(session, token, cached);
     children.push_back(child);
   }
   const std::int64_t start_ns = now_ns();
