@@ -15,6 +15,9 @@ void catch_interrupts() {
   action.sa_handler = [](int) { interrupted = true; };
   action.sa_flags = SA_RESTART | SA_RESETHAND;
   for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction old {};
+    check_system(sigaction(number, nullptr, &old), "sigaction");
+    if (old.sa_handler == SIG_IGN) continue;  // As under nohup.
     check_system(sigaction(number, &action, nullptr), "sigaction");
   }
 }

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
+#include <csignal>
 #include <numeric>
 #include <optional>
 
@@ -25,6 +26,7 @@ constexpr std::uint64_t kHintedBlocks = 1024;  // Ahead of the batch that is bei
 // One thread has too few writes in flight, and none while it reads the file.
 constexpr std::size_t kMaxWriters = 4;
 constexpr std::size_t kCoresPerWriter = 4;
+constexpr int kMaxLinks = 40;  // As in Linux.
 
 struct CopyArguments {
   std::string region;
@@ -33,9 +35,31 @@ struct CopyArguments {
   bool seal = false;
 };
 
-// Opening /dev/stdout again would fail for a socket, or for a pipe that another user made.
-bool is_standard(const std::string& name, std::string_view device) {
-  return name == "-" || name == device;
+// What a name on the command line leads to.
+struct Place {
+  std::string name;
+  fs::path path;              // With no link in it, unless it ends in a descriptor of a process.
+  FileDescriptor descriptor;  // If that is this process. Opening its file again would start at
+                              // another offset, and fail for a socket or for another user's pipe.
+};
+
+// Call it before opening anything, which might take the number of a descriptor that is closed.
+Place find_place(const std::string& name, int standard) {
+  if (name == "-") return {name, {}, FileDescriptor(check_system(dup(standard), name))};
+  fs::path path = fs::absolute(name);
+  for (int links = 0; links < kMaxLinks; ++links) {
+    const fs::path folder = fs::weakly_canonical(path.parent_path());
+    path = folder / path.filename();
+    if (folder.filename() == "fd" && folder.string().starts_with("/proc/")) {
+      if (!fs::is_symlink(path)) fail(FF_INVALID, "{}: that descriptor is not open", name);
+      if (!path.string().starts_with(fs::canonical("/proc/self").string() + "/"))
+        return {name, path};
+      return {name, path, FileDescriptor(check_system(dup(std::stoi(path.filename())), name))};
+    }
+    if (!fs::is_symlink(path)) return {name, path};
+    path = folder / fs::read_symlink(path);
+  }
+  fail(FF_INVALID, "{}: too many levels of symbolic links", name);
 }
 
 // Stops short only at the end of the file. With no offset, it reads on from the last place.
@@ -70,19 +94,16 @@ void for_each_batch(std::uint64_t size_bytes, std::size_t threads, const Copy& c
   });
 }
 
-// A file of known length. A pipe, or a file in /proc, is first copied to a temporary one.
+// A file of known length. A pipe, or a file in /proc or /sys, is first copied to a temporary one.
 class Input {
  public:
-  explicit Input(std::string name)
-      : name_(std::move(name)),
-        file_(check_system(
-            is_standard(name_, "/dev/stdin") ? dup(STDIN_FILENO) : open(name_.c_str(), O_RDONLY),
-            name_)) {
+  explicit Input(Place place) : name_(std::move(place.name)), file_(std::move(place.descriptor)) {
+    if (file_.get() < 0) file_ = FileDescriptor(check_system(open(name_.c_str(), O_RDONLY), name_));
     struct stat found {};
     check_system(fstat(file_.get(), &found), name_);
     size_bytes_ = found.st_size;
-    if (!S_ISREG(found.st_mode) || size_bytes_ == 0 || lseek(file_.get(), 0, SEEK_CUR) != 0)
-      spool();
+    const bool is_made_up = found.st_blocks == 0 && found.st_size <= getpagesize();
+    if (!S_ISREG(found.st_mode) || is_made_up || lseek(file_.get(), 0, SEEK_CUR) != 0) spool();
   }
 
   [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
@@ -120,27 +141,30 @@ class Input {
   std::uint64_t size_bytes_ = 0;
 };
 
-// Leaves the target as it was until commit(). A device or a pipe is written directly.
+// Leaves the target as it was until commit(). A descriptor, a device or a pipe is written directly.
 class Output {
  public:
-  explicit Output(std::string name) : name_(std::move(name)) {
-    if (is_standard(name_, "/dev/stdout")) {
-      file_ = FileDescriptor(check_system(dup(STDOUT_FILENO), name_));
-      return;
-    }
-    const fs::file_status old = fs::status(name_);
-    if (fs::exists(old) && !fs::is_regular_file(old)) {
+  explicit Output(Place place)
+      : name_(std::move(place.name)),
+        target_(std::move(place.path)),
+        file_(std::move(place.descriptor)) {
+    if (file_.get() >= 0) return;
+    struct stat old {};
+    const bool exists = lstat(target_.c_str(), &old) == 0;
+    if (exists && !S_ISREG(old.st_mode)) {
       file_ = FileDescriptor(check_system(open(name_.c_str(), O_WRONLY | O_APPEND), name_));
       return;
     }
-    if (fs::exists(old)) check_system(access(name_.c_str(), W_OK), name_);
-    target_ = fs::weakly_canonical(fs::absolute(name_));
+    if (exists) check_system(access(name_.c_str(), W_OK), name_);
     std::string draft = target_.parent_path() / ".fairfetch-get-XXXXXX";
     file_ = FileDescriptor(check_system(mkstemp(draft.data()), name_));
     draft_ = draft;
     const mode_t mask = umask(0);
     umask(mask);
-    fchmod(file_.get(), fs::exists(old) ? static_cast<mode_t>(old.permissions()) : 0666 & ~mask);
+    // Only root can keep another's file theirs. Others can at most keep its group.
+    if (exists && fchown(file_.get(), old.st_uid, old.st_gid) != 0)
+      std::ignore = fchown(file_.get(), -1, old.st_gid);
+    fchmod(file_.get(), exists ? old.st_mode & ACCESSPERMS : 0666 & ~mask);
   }
   ~Output() {
     if (!draft_.empty()) unlink(draft_.c_str());
@@ -181,7 +205,7 @@ std::optional<fairfetch::Region> open_if_there(const fairfetch::Job& job, const 
 }
 
 void put(const CopyArguments& arguments) {
-  const Input input(arguments.file);
+  const Input input(find_place(arguments.file, STDIN_FILENO));
   const fairfetch::Job job = attach(arguments, "put");
   // In place where it can be, so that programs that have the region open see the new bytes.
   const auto old = arguments.seal ? std::nullopt : open_if_there(job, arguments.region);
@@ -198,9 +222,12 @@ void put(const CopyArguments& arguments) {
 }
 
 void get(const CopyArguments& arguments) {
+  Place place = find_place(arguments.file, STDOUT_FILENO);
   const fairfetch::Region region = attach(arguments, "get").open(arguments.region);
-  catch_interrupts();  // So that the unfinished file is removed.
-  Output output(arguments.file);
+  // So that the unfinished file is removed.
+  catch_interrupts();
+  std::signal(SIGXFSZ, SIG_IGN);
+  Output output(std::move(place));
   const ff_region_info info = region.info();
   std::uint64_t hinted = kBatchBytes / kBlockBytes;
   for_each_batch(info.size_bytes, 1,
