@@ -22,7 +22,7 @@ install(DIRECTORY scenarios DESTINATION share/fairfetch COMPONENT runtime)
 install(DIRECTORY include/fairfetch DESTINATION include COMPONENT development)
 install(EXPORT fairfetch NAMESPACE fairfetch:: FILE fairfetch-config.cmake
   DESTINATION lib/cmake/fairfetch COMPONENT development)
-write_basic_package_version_file(fairfetch-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(fairfetch-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/fairfetch-config-version.cmake
   DESTINATION lib/cmake/fairfetch COMPONENT development)
 configure_file(packaging/fairfetch.pc.in fairfetch.pc @ONLY)
@@ -58,7 +58,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, python3-numpy")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-client, etcd-server, python3-numpy")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst
   ${PROJECT_SOURCE_DIR}/packaging/prerm)
 include(CPack)

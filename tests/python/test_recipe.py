@@ -1,0 +1,92 @@
+"""The first cluster of docs/operations.md, made from its text, outlasts the loss of any host."""
+
+import os
+import re
+import shutil
+import subprocess
+import textwrap
+import time
+
+import pytest
+from harness import FAIRFETCH, SOURCE, attempt, output
+
+MANUAL = (SOURCE / "docs" / "operations.md").read_text()
+HOSTS = 1, 2, 3
+
+
+@pytest.fixture(scope="session")
+def cluster():
+    """In place of the local cluster that other tests get."""
+
+
+class Site:
+    """Each host is a folder and a loopback address."""
+
+    def __init__(self, folder):
+        self.folder, self.processes = folder, {host: [] for host in HOSTS}
+        self.network = f"127.{os.getpid() // 250 % 250 + 1}.{os.getpid() % 250}."
+        self.environment = {"PATH": f"{FAIRFETCH.parent}:{os.environ['PATH']}"}
+
+    def block(self, start, host=1):
+        """The manual's first indented block that starts so, as it would read on this host."""
+        found = re.search(rf"(?m)^    {re.escape(start)}.*\n(?:    .*\n)*", MANUAL)[0]
+        text = textwrap.dedent(found).replace("10.0.0.", self.network).replace("48GiB", "64MiB")
+        return re.sub("/etc/etcd|/var/lib/fairfetch", str(self.folder / str(host)), text)
+
+    def start(self, host, *command, **variables):
+        with open(self.folder / f"{host}.log", "a") as log:
+            environment = self.environment | variables
+            process = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
+        self.processes[host].append(process)
+
+    def found(self):
+        keys = self.folder / "keys"
+        keys.mkdir()
+        output("sh", "-ec", self.block("fairfetch secret"), cwd=keys, env=self.environment)
+        for host, units in zip(HOSTS, self.block("systemctl enable").splitlines()):
+            home = shutil.copytree(keys, self.folder / str(host))
+            slow = "timing = {lease_ms = 2000, heartbeat_ms = 200, suspect_ms = 1200}\n"
+            (home / "cluster.toml").write_text(self.block("secret_file", host) + slow)
+            settings = self.block("ETCD_NAME", host).replace("NAME=e1", f"NAME=e{host}")
+            settings = re.sub(r"(URLS=\S+\.)1:", rf"\g<1>{host}:", settings)
+            variables = dict(line.split("=", 1) for line in settings.splitlines())
+            self.start(host, "etcd", ETCD_DATA_DIR=str(home / "etcd"), **variables)
+            for role, number in re.findall(r"fairfetch-(\w+)@(\d)", units):
+                config = home / "cluster.toml"
+                self.start(host, "fairfetch", role, "--config", config, "--id", number)
+
+    def until_done(self, line):
+        """On the compute node."""
+        home, deadline = self.folder / "3", time.monotonic() + 120
+        places = {"FAIRFETCH_DIR": str(home), "FAIRFETCH_CONFIG": str(home / "cluster.toml")}
+        while (result := attempt("sh", "-ec", line, env=self.environment | places)).returncode:
+            assert time.monotonic() < deadline, result.stderr
+            time.sleep(0.2)
+        return result.stdout
+
+    def kill(self, host):
+        for process in self.processes[host]:
+            process.kill()
+            process.wait()
+
+
+@pytest.fixture
+def site(tmp_path_factory):
+    made = Site(tmp_path_factory.mktemp("site"))
+    try:
+        made.found()
+        yield made
+    finally:
+        for host in HOSTS:
+            made.kill(host)
+
+
+@pytest.mark.parametrize("host", [1, 2])
+def test_a_server_host_is_lost_with_its_disk(site, host):
+    site.until_done("fairfetch status")
+    site.environment["FAIRFETCH_CREDENTIAL"] = site.until_done("fairfetch tenant add acme").strip()
+    site.until_done("seq 100000 | fairfetch put numbers -")
+    site.until_done(site.block("export ETCDCTL", 3) + site.block("etcdctl compact"))
+    site.kill(host)
+    shutil.rmtree(site.folder / str(host))
+    assert site.until_done("fairfetch get numbers -") == output("seq", 100000)
