@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "numpy_abi.h"
+#include "owner.h"
 
 namespace {
 
@@ -265,10 +266,8 @@ int initialize(PyObject* self, PyObject* arguments, PyObject* /*keywords*/) {
 }
 
 void destroy(PyObject* self) {
-  PyTypeObject* type = Py_TYPE(self);
   Py_DecRef(reinterpret_cast<Rows*>(self)->arguments);
-  reinterpret_cast<freefunc>(PyType_GetSlot(type, Py_tp_free))(self);
-  Py_DecRef(reinterpret_cast<PyObject*>(type));
+  free_instance(self);
 }
 
 std::array<PyMethodDef, 3> methods{
@@ -281,14 +280,18 @@ std::array<PyType_Slot, 6> slots{{{Py_tp_methods, methods.data()},
 PyType_Spec rows_type{"_rows.Rows", sizeof(Rows), 0, Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE,
                       slots.data()};
 
-int add_type(PyObject* module) {
-  PyObject* type = PyType_FromSpec(&rows_type);
-  const int result = type != nullptr ? PyObject_SetAttrString(module, "Rows", type) : -1;
+bool add_type(PyObject* module, const char* name, PyType_Spec& spec) {
+  PyObject* type = PyType_FromSpec(&spec);
+  const bool is_added = type != nullptr && PyObject_SetAttrString(module, name, type) == 0;
   Py_DecRef(type);
-  return result;
+  return is_added;
 }
 
-std::array<PyModuleDef_Slot, 2> steps{{{Py_mod_exec, reinterpret_cast<void*>(add_type)}}};
+int add_types(PyObject* module) {
+  return add_type(module, "Rows", rows_type) && add_type(module, "Owner", owner_type) ? 0 : -1;
+}
+
+std::array<PyModuleDef_Slot, 2> steps{{{Py_mod_exec, reinterpret_cast<void*>(add_types)}}};
 PyModuleDef definition{PyModuleDef_HEAD_INIT, "_rows", nullptr, 0, nullptr, steps.data()};
 
 }  // namespace

@@ -8,9 +8,7 @@ import operator
 import os
 from ctypes import c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
-from typing import (
-    TYPE_CHECKING, Any, Callable, Literal, NamedTuple, Optional, TypedDict, Union, get_args,
-)
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Optional, TypedDict, Union, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -143,8 +141,15 @@ if TYPE_CHECKING:
         def _hint(self, ids: Union[ArrayLike, slice]) -> None: ...
         def _update(self, ids: Union[ArrayLike, slice], rows: ArrayLike, element: int) -> bool: ...
 
+    class Owner:
+        """See owner.cpp."""
+
+        def __init__(self, free: Optional[int], parent: Optional["Owner"]) -> None: ...
+        def place(self) -> int: ...
+
 else:
-    Rows = _load_rows().Rows
+    _rows = _load_rows()
+    Rows, Owner = _rows.Rows, _rows.Owner
 
 _NUMPY_CORE = "numpy.core" if np.__version__.startswith("1.") else "numpy._core"
 NUMPY_API = importlib.import_module(f"{_NUMPY_CORE}._multiarray_umath")._ARRAY_API
@@ -159,6 +164,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_detach": (None, c_void_p),
     "ff_stats": (c_int, c_void_p, c_void_p),
     "ff_create": (c_int, c_void_p, c_char_p, c_void_p, c_void_p),
+    "ff_create_hidden": (c_int, c_void_p, c_char_p, c_void_p, c_void_p),
     "ff_open": (c_int, c_void_p, c_char_p, c_void_p),
     "ff_region_id": (c_uint64, c_void_p),
     "ff_reopen": (c_int, c_void_p, c_uint64, c_char_p, c_void_p),
@@ -256,10 +262,12 @@ def job_options(
 class Handle:
     """Owns a C handle. Each call holds a reference, so none is freed while a thread uses it."""
 
-    def __init__(self, free: Callable[[c_void_p], None], owner: Optional["Handle"] = None) -> None:
-        self._as_parameter_ = c_void_p()
-        self._free = free
-        self.owner = owner  # Must outlive this one.
+    def __init__(self, free: Any, owner: Optional["Handle"] = None) -> None:
+        """`free` is the library's function. `owner` outlives this handle."""
+        parent = None if owner is None else owner._keeper
+        self._keeper: Owner = Owner(ctypes.cast(free, c_void_p).value, parent)
+        self._as_parameter_ = c_void_p.from_address(self._keeper.place())
+        self.owner = owner
 
     def out(self) -> Any:
         """Where a C call should put the handle."""
@@ -269,7 +277,3 @@ class Handle:
     def address(self) -> Optional[int]:
         """Of the C handle, once there is one."""
         return self._as_parameter_.value
-
-    def __del__(self) -> None:
-        if self._as_parameter_:
-            self._free(self._as_parameter_)

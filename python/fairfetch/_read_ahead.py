@@ -9,16 +9,16 @@ import functools
 import os
 import threading
 import time
-import weakref
 from concurrent.futures import ThreadPoolExecutor
 from typing import Callable, Optional
 
 import numpy as np
 
-from ._abi import BLOCK_SIZE, Error, Handle, lib, new_bytes
+from ._abi import BLOCK_SIZE, Error, Handle, new_bytes
 from ._kernels import read_hinted
 from ._membership import Membership
 from ._parquet import ColumnChunks, Extent, Series, find_chunks
+from ._weak import WeakSet
 from .region import Region
 
 LEAST_BYTES = 256 << 10  # Fewer take less time than handing them to a thread does.
@@ -29,14 +29,13 @@ _LATER, _NOW, _NEVER = range(3)
 _lock = threading.Lock()
 _new_threads = functools.partial(ThreadPoolExecutor, 4, "fairfetch")
 _threads = _new_threads()
-_all: "weakref.WeakValueDictionary[tuple[Membership, int], ReadAhead]"
-_all = weakref.WeakValueDictionary()
+_all: "WeakSet[ReadAhead]" = WeakSet()
 
 
 def _start_afresh() -> None:
     global _lock, _threads
     _lock, _threads = threading.Lock(), _new_threads()
-    for each in _all.values():
+    for each in _all:
         each._coming = {}
 
 
@@ -75,8 +74,8 @@ class _Progress:
 class ReadAhead:
     """For all of a job's files on one region, since DuckDB opens one for each thread."""
 
-    def __init__(self, job: Membership) -> None:
-        self._job = job
+    def __init__(self, job: Membership, region_id: int) -> None:
+        self._job, self._region_id = job, region_id
         self._chunks: Optional[ColumnChunks] = None
         self._series: dict[Series, _Progress] = {}
         self._coming: dict[Extent, _Guess] = {}
@@ -84,12 +83,15 @@ class ReadAhead:
     @staticmethod
     def of(region: Region) -> Optional["ReadAhead"]:
         """None if the region may yet be written, or the job is to make no guesses."""
-        job = region._handle.owner
-        assert isinstance(job, Membership)
-        if not region._is_frozen() or job.read_ahead_bytes == 0:
+        job, region_id = region._job, region._id
+        if not region._is_frozen or job.read_ahead_bytes == 0:
             return None
         with _lock:
-            return _all.setdefault((job, lib.ff_region_id(region._handle)), ReadAhead(job))
+            for each in _all:
+                if each._job is job and each._region_id == region_id:
+                    return each
+            _all.add(new := ReadAhead(job, region_id))
+        return new
 
     def take(
         self, region: Region, extent: Extent, read: Callable[[int, int], bytes]
@@ -130,7 +132,7 @@ class ReadAhead:
 
     def _make_room(self, length: int) -> bool:
         stale = time.monotonic() - _STALE_SECONDS
-        for each in _all.values():
+        for each in _all:
             for extent, guess in list(each._coming.items()) if each._job is self._job else ():
                 if guess.made_at < stale:
                     del each._coming[extent]

@@ -9,8 +9,7 @@ import contextlib
 import functools
 import os
 import threading
-import weakref
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, Callable, Iterator, Optional, TypeVar
 
 import numpy as np
@@ -18,6 +17,7 @@ from numpy.typing import NDArray
 
 from ._abi import BLOCK_SIZE, Error
 from ._kernels import Ids, number_ids
+from ._weak import WeakSet
 from .table import Table
 
 Item = TypeVar("Item")
@@ -30,7 +30,7 @@ _UNHINTED_AFTER_A_WAIT = 64  # Batches.
 # One hints while the other reads.
 _new_threads = functools.partial(ThreadPoolExecutor, 2, "fairfetch")
 _threads = _new_threads()
-_stages: "weakref.WeakSet[Stage]" = weakref.WeakSet()
+_stages: "WeakSet[Stage]" = WeakSet()
 
 
 def _start_afresh() -> None:
@@ -44,11 +44,26 @@ os.register_at_fork(after_in_child=_start_afresh)
 
 
 def _start(threads: ThreadPoolExecutor, work: Callable[[], Item]) -> Callable[[], Item]:
-    """Gives a function that waits for the result."""
+    """Gives a function that waits for the result. The work is done once, even with no thread."""
+    claim = threading.Lock()
+    outcome: Future[Item] = Future()
+
+    def run() -> None:
+        if claim.acquire(blocking=False):
+            try:
+                outcome.set_result(work())
+            except BaseException as error:
+                outcome.set_exception(error)
+
+    def run_here() -> Item:
+        run()
+        return outcome.result()
+
     try:
-        return threads.submit(work).result
-    except RuntimeError:  # Python allows no new work once its main thread has ended.
-        return functools.cache(work)
+        threads.submit(run)
+    except RuntimeError:  # Python is ending, or can't start a thread and has queued it even so.
+        return run_here
+    return outcome.result
 
 
 def in_background(items: Iterator[Item]) -> Iterator[Item]:
@@ -66,11 +81,14 @@ def in_background(items: Iterator[Item]) -> Iterator[Item]:
 class _Batch:
     def __init__(self, ids: Ids, numbered: Callable[[], Numbered], is_deferred: bool) -> None:
         self.ids, self.numbered, self.is_deferred = ids, numbered, is_deferred
-        self.rows: Optional[Callable[[], NDArray[Any]]] = None
+        self.rows: Optional[Callable[[], Optional[NDArray[Any]]]] = None
         self.is_read = False
 
-    def read(self, table: Table) -> NDArray[Any]:
-        rows = table[self.numbered()[0]]
+    def read(self, table: Table) -> Optional[NDArray[Any]]:
+        try:
+            rows = table[self.numbered()[0]]
+        except Error:  # The trouble may be over by the time of the lookup, which reads again.
+            return None
         self.is_read = True
         return rows
 
@@ -116,7 +134,8 @@ class Stage:
         if batch is not None and batch.rows is not None and not batch.is_read:
             self._left_unhinted = _UNHINTED_AFTER_A_WAIT
         wanted, places = self._number(ids) if batch is None else batch.numbered()
-        rows = self.table[wanted] if batch is None or batch.rows is None else batch.rows()
+        early = None if batch is None or batch.rows is None else batch.rows()
+        rows = self.table[wanted] if early is None else early
         self._start_next(wanted)
         return rows, wanted, places
 
@@ -156,5 +175,5 @@ class Stage:
             if batch.is_deferred:
                 batch.is_deferred = False
                 _start(_threads, lambda: self._hint_apart(batch.numbered()[0], just_read))
-            elif batch.rows is None and self.table.region._is_frozen():
+            elif batch.rows is None and self.table.region._is_frozen:
                 batch.rows = _start(_threads, functools.partial(batch.read, self.table))

@@ -1,5 +1,7 @@
 """Which arrays are wholly said by their dtype, shape and bytes, and how to get those bytes."""
 
+import collections
+import re
 from typing import Any, Iterator
 
 import numpy as np
@@ -9,6 +11,8 @@ from ._abi import BLOCK_SIZE
 
 _PLAIN_ARRAYS = (np.ndarray, np.memmap, np.recarray)
 _NUMBERS = {bool, int, float, complex}
+_SEQUENCES = (list, tuple, range, collections.deque)
+_INTEGERS = re.compile(r"(?<!indices=)\bu?int\d", re.IGNORECASE)  # In any library's name of a type.
 
 
 def plain(dtype: DTypeLike) -> "np.dtype[Any]":
@@ -18,24 +22,42 @@ def plain(dtype: DTypeLike) -> "np.dtype[Any]":
     return result
 
 
+def _has_nulls(source: Any) -> bool:
+    count = getattr(source, "null_count", 0)  # Arrow's is a number, and Polars' a method.
+    count = count() if callable(count) else count
+    return isinstance(count, int) and count > 0
+
+
 def _loss(source: Any, values: NDArray[Any]) -> str:
     """What `source` says that the values, which NumPy made of it, don't."""
     if type(values) not in _PLAIN_ARRAYS:
         return "its mask" if hasattr(values, "mask") else "what its class adds to an ndarray"
     if isinstance(source, np.ndarray):
         return ""
-    if hasattr(type(source), "dtypes"):  # pandas. A series has one, and a frame several.
-        dtypes = source.dtypes if values.ndim > 1 else [source.dtypes]
-        if any(not isinstance(each, np.dtype) or each != values.dtype for each in dtypes):
-            return f"the dtypes of its columns, which would all become {values.dtype}"
-    elif isinstance(getattr(source, "null_count", None), int) and source.null_count:  # Arrow.
+    kind = type(source)
+    if hasattr(kind, "dtypes"):  # A series has one, and a frame several.
+        dtypes = list(source.dtypes) if values.ndim > 1 else [source.dtypes]
+    elif hasattr(kind, "isna"):  # Another column of pandas.
+        dtypes = [source.dtype]
+    elif hasattr(kind, "columns") and hasattr(kind, "schema"):  # A table of Arrow.
+        if any(map(_has_nulls, source.columns)):
+            return "its nulls"
+        dtypes = [plain_array(column).dtype for column in source.columns]
+    else:
+        dtypes = []
+    if any(not isinstance(each, np.dtype) or each != values.dtype for each in dtypes):
+        return f"the dtypes of its columns, which would all become {values.dtype}"
+    if _has_nulls(source):
         return "its nulls"
-    return "its units" if hasattr(type(source), "units") else ""
+    declared = getattr(source, "dtype", getattr(source, "type", ""))
+    if values.dtype.kind == "f" and _INTEGERS.search(str(declared)):
+        return f"its integers, which would become {values.dtype}"
+    return "its units" if hasattr(kind, "units") else ""
 
 
 def plain_array(source: ArrayLike) -> NDArray[Any]:
     """As numpy.asarray, but raises TypeError where that would drop a part of the meaning."""
-    if isinstance(source, (list, tuple)):
+    if isinstance(source, _SEQUENCES):
         for part in source:
             if type(part) not in _NUMBERS:
                 plain_array(part)
@@ -46,6 +68,31 @@ def plain_array(source: ArrayLike) -> NDArray[Any]:
         )
     plain(values.dtype)
     return np.asarray(values)
+
+
+def _survives(part: Any, common: "np.dtype[Any]") -> bool:
+    """Whether a part of a sequence keeps its values in the dtype that NumPy chose for the whole."""
+    if isinstance(part, _SEQUENCES):
+        return all(_survives(each, common) for each in part)
+    if common.kind in "fc" and type(part) in _NUMBERS:
+        return type(part) is not int or float(part) == part
+    given = np.asarray(part)
+    if given.dtype.kind in "iu" and common.kind in "fc":
+        with np.errstate(invalid="ignore"):
+            return bool(np.array_equal(given.astype(common).real.astype(given.dtype), given))
+    return given.dtype.kind == common.kind or {given.dtype.kind, common.kind} <= set("biufc")
+
+
+def exact_array(source: ArrayLike) -> NDArray[Any]:
+    """As plain_array, and also refuses a sequence whose parts have no dtype that holds them all."""
+    values = plain_array(source)
+    is_mixed = isinstance(source, _SEQUENCES) and values.dtype.kind not in "biu"
+    if is_mixed and not _survives(source, values.dtype):
+        raise TypeError(
+            f"this {type(source).__name__} would lose values, which would all become "
+            f"{values.dtype}: store its parts apart, or as a structured array"
+        )
+    return values
 
 
 def bytes_of(array: NDArray[Any]) -> NDArray[np.uint8]:

@@ -93,8 +93,8 @@ class File(io.RawIOBase):
         self.region.close()
         super().close()
 
-    def __del__(self) -> None:
-        """Leaves the region to its other users, if it has any."""
+    # Does nothing, and so leaves the region to its other users. In Python it could swallow Ctrl-C.
+    __del__ = object.__init__
 
     def _check_open(self) -> None:
         if self.closed:

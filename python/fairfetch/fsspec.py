@@ -1,15 +1,16 @@
 """Regions as files for fsspec, and so for pyarrow, DuckDB and pandas: "fairfetch://REGION"."""
 
+import contextlib
 import datetime
 import errno
 import io
 import threading
-import weakref
 from typing import TYPE_CHECKING, Any, Optional, Union
 
 from fsspec import AbstractFileSystem
 
 from ._abi import Error, JobKeywords, Status
+from ._open_files import OpenFiles
 from .file import File
 from .job import Job
 from .region import Region
@@ -27,6 +28,10 @@ _ERRNOS = {
 }
 
 
+def _is_url(path: object) -> bool:
+    return str(path).startswith("fairfetch://")
+
+
 class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     """One read-only folder, which lists the tenant's regions. Another's is "TENANT/NAME".
 
@@ -40,13 +45,17 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
             raise TypeError(f"a job that is given already has its {', '.join(keywords)}")
         super().__init__()
         self.job = Job(**keywords) if job is None else job
-        self._newest: weakref.WeakValueDictionary[str, File] = weakref.WeakValueDictionary()
+        self._files = OpenFiles()
         self._closer: Optional[threading.Timer] = None
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
         stripped = super()._strip_protocol(path)
         return stripped.lstrip("/") if isinstance(stripped, str) else stripped
+
+    def unstrip_protocol(self, name: str) -> str:
+        self._files.note_listed(self._strip_protocol(name))
+        return str(super().unstrip_protocol(name))
 
     def _region(self, path: str) -> Region:
         name = self._strip_protocol(path)
@@ -57,20 +66,22 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
                 raise
             raise OSError(_ERRNOS[error.status], str(error), name) from None
 
-    def _open(self, path: str, mode: str = "rb", **options: object) -> File:
+    def open(self, path: Any, *arguments: Any, **options: Any) -> Any:
+        options.setdefault("by_url", _is_url(path))  # The base class drops the protocol.
+        return super().open(path, *arguments, **options)
+
+    def _open(self, path: str, mode: str = "rb", by_url: bool = False, **options: object) -> File:
         if mode != "rb":
             raise io.UnsupportedOperation(f"regions open for reading only, not with mode {mode!r}")
-        file = File(self._region(path))
-        self._newest[file.name] = file
-        return file
+        return self._files.add(self._region(path), by_url)
 
     def size(self, path: str) -> int:
-        """Of the version that was last opened here, while that file is open. `info` always asks.
+        """Of the version that is open here, if one is. `info` always asks.
 
         This is how DuckDB learns the size of a file that it has open, again before every read.
         """
-        file = self._newest.get(self._strip_protocol(path))
-        return int(self.info(path)["size"]) if file is None or file.closed else file.size
+        size = self._files.size(self._strip_protocol(path), _is_url(path))
+        return int(self.info(path)["size"]) if size is None else size
 
     def _details(self, name: str, size_bytes: int) -> Details:
         return {"name": name, "size": size_bytes, "type": "file", "mtime": self.modified(name)}
@@ -90,7 +101,8 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         """Keeps it open for a moment. A node's first open and last close each write to etcd."""
         closer = threading.Timer(_LINGER_SECONDS, region.close)
         closer.daemon = True
-        closer.start()
+        with contextlib.suppress(RuntimeError):  # With no thread, it closes at the next call.
+            closer.start()
         earlier, self._closer = self._closer, closer
         if earlier is not None:
             earlier.cancel()  # Its region closes with its last reference.

@@ -1,10 +1,8 @@
 """Jobs: one local cache and one set of predictors each."""
 
-import contextlib
 import ctypes
 import os
-import weakref
-from typing import TYPE_CHECKING, NamedTuple, Optional, get_args
+from typing import TYPE_CHECKING, Any, NamedTuple, Optional, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -13,14 +11,14 @@ from . import _abi, _npy
 from ._abi import BLOCK_SIZE, Handle, JobKeywords, JobStats, check, lib, text
 from ._layout import Shape
 from ._membership import Membership
-from ._values import plain_array, whole_blocks
-from .region import Kind, Region
+from ._values import exact_array, whole_blocks
+from ._weak import WeakSet
+from .region import STEP_BYTES, Kind, Region, create
 from .table import Table
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
 
-_STORE_STEP_BYTES = 16 << 20  # Between steps, Ctrl-C can interrupt.
 _MOST_READ_AHEAD_BYTES = 128 << 20
 
 
@@ -53,7 +51,7 @@ class Job:
 
     def __setstate__(self, handle: Membership) -> None:
         self._open_handle: Optional[Membership] = handle
-        self._regions: "weakref.WeakSet[Region]" = weakref.WeakSet()
+        self._regions: WeakSet[Region] = WeakSet()
 
     @property
     def _handle(self) -> Membership:
@@ -66,22 +64,22 @@ class Job:
         self, name: str, size_bytes: int, kind: Kind = "shared", *, replace: bool = False
     ) -> Region:
         """With `replace` it stays hidden until published or sealed, and then takes the name."""
+        return self._create(lib.ff_create, name, size_bytes, kind, replace)
+
+    def _create(self, call: Any, name: str, size_bytes: int, kind: Kind, replace: bool) -> Region:
         if kind not in get_args(Kind):
             raise ValueError(f"kind must be one of {', '.join(get_args(Kind))}")
         options = _abi.RegionOptions(
             _abi.unsigned("size_bytes", size_bytes, 64), get_args(Kind).index(kind), bool(replace)
         )
-        job = self._handle
-        handle = Handle(lib.ff_close, job)
-        check(lib.ff_create(job, text(name), ctypes.byref(options), handle.out()))
-        return self._adopt(Region(name, handle))
+        return self._adopt(create(self._handle, name, options, call))
 
     def open(self, name: str) -> Region:
         """Another tenant's region is named "TENANT/NAME", and needs a grant."""
         job = self._handle
         handle = Handle(lib.ff_close, job)
         check(lib.ff_open(job, text(name), handle.out()))
-        return self._adopt(Region(name, handle))
+        return self._adopt(Region(name, handle, is_published=True))
 
     def _adopt(self, region: Region) -> Region:
         self._regions.add(region)
@@ -106,29 +104,23 @@ class Job:
         The region is shared if `writable`, and else sealed. Raises TypeError if it can't keep all
         that the array means. The name changes hands last.
         """
-        values = plain_array(array)
+        values = exact_array(array)
         if values.ndim == 0:
             raise ValueError("a table needs rows")
         header = _npy.compose(values.dtype, values.shape)
-        block = header_blocks = len(header) // BLOCK_SIZE
         kind: Kind = "shared" if writable else "sealed"
-        region = self.create(name, len(header) + values.nbytes, kind, replace=replace)
-        is_visible = writable and not replace
+        size_bytes = len(header) + values.nbytes
+        region = self._create(lib.ff_create_hidden, name, size_bytes, kind, replace)
         try:
-            for part in whole_blocks(values, _STORE_STEP_BYTES):
+            block = len(header) // BLOCK_SIZE
+            region.write(np.arange(block), header)
+            for part in whole_blocks(values, STEP_BYTES):
                 region.write(block + np.arange(part.size // BLOCK_SIZE), part)
                 block += part.size // BLOCK_SIZE
-            # Last, so that nobody can open a part of the array as a table.
-            region.write(np.arange(header_blocks), header)
             table = Table(region)
-            if not is_visible:
-                region.publish() if writable else region.seal()
-        except BaseException as error:
+            region.publish() if writable else region.seal()
+        except BaseException:
             region.close()
-            is_gone = isinstance(error, _abi.Error) and error.status == _abi.Status.NOT_FOUND
-            if is_visible and not is_gone:  # Else the name may be another region's by now.
-                with contextlib.suppress(_abi.Error):
-                    self.delete(name)
             raise
         return table
 
@@ -145,12 +137,9 @@ class Job:
 
     def close(self) -> None:
         """Closes the job's regions too, and deletes its private and unpublished ones."""
-        self._open_handle = None
-        while True:
-            try:
-                self._regions.pop().close()
-            except KeyError:
-                return
+        handle, self._open_handle = self._open_handle, None
+        for region in [*self._regions, *handle.copies] if handle else []:
+            region.close()
 
     def __enter__(self) -> "Job":
         return self

@@ -2,9 +2,12 @@
 
 import collections
 import contextlib
-from typing import Any, Generic, Iterable, Iterator, Mapping, Optional, Protocol, TypeVar, Union
+from typing import Any, Callable, Generic, Iterable, Iterator, Mapping, Protocol, TypeVar, Union
+
+import numpy as np
 
 from ._abi import Error, unsigned
+from ._snapshots import Snapshots
 
 Batch = TypeVar("Batch")
 
@@ -13,13 +16,22 @@ class Hintable(Protocol):
     def hint(self, ids: Any) -> None: ...
 
 
+def _until_failure(source: Iterator[Batch], failures: list[Exception]) -> Iterator[Batch]:
+    try:
+        for batch in source:  # `yield from` would close the source along with this.
+            yield batch
+    except Exception as error:
+        failures.append(error)
+
+
 class Lookahead(Generic[Batch]):
     """Gives the same batches, each once the rows of the `depth` batches after it are hinted.
 
     `targets` is a table, or anything else with `hint`, if each batch is its ids. Otherwise it maps
     each target to where its ids are in a batch: an index, a key or a function.
 
-    It holds the batches that it has hinted, so the iterator must not reuse their memory.
+    It keeps a copy of each batch that waits, and gives that if the iterator has overwritten the
+    batch meanwhile. `reuses_memory=False` vouches that it never does, and saves the copying.
     """
 
     def __init__(
@@ -27,10 +39,14 @@ class Lookahead(Generic[Batch]):
         batches: Iterable[Batch],
         targets: Union[Hintable, Mapping[Any, Any]],
         depth: int = 2,
+        *,
+        reuses_memory: bool = True,
     ) -> None:
         self.batches = batches
         self._targets = dict(targets) if isinstance(targets, Mapping) else {targets: lambda b: b}
         self._depth = unsigned("depth", depth, 31)
+        is_stored = type(batches) in (list, tuple, np.ndarray)
+        self._copies = reuses_memory and not is_stored and self._depth > 0
         for target in self._targets:
             if not hasattr(target, "hint"):
                 raise TypeError(f"a {type(target).__name__} takes no hints")
@@ -40,20 +56,18 @@ class Lookahead(Generic[Batch]):
 
     def __iter__(self) -> Iterator[Batch]:
         source = iter(self.batches)
-        waiting: collections.deque[Batch] = collections.deque()
-        failure: Optional[Exception] = None
-        while failure is None:
-            try:
-                batch = next(source)
-            except Exception as error:  # It comes in its turn, after the batches before it.
-                failure = error
-            else:
-                self._hint(batch)
-                waiting.append(batch)
-            while len(waiting) > (self._depth if failure is None else 0):
-                yield waiting.popleft()
-        if not isinstance(failure, StopIteration):
-            raise failure
+        keep = Snapshots().keep if self._copies else lambda batch: lambda: batch
+        waiting: collections.deque[Callable[[], Batch]] = collections.deque()
+        failures: list[Exception] = []
+        for batch in _until_failure(source, failures):
+            self._hint(batch)
+            waiting.append(keep(batch))
+            if len(waiting) > self._depth:
+                yield waiting.popleft()()
+        while waiting:
+            yield waiting.popleft()()
+        if failures:  # It comes in its turn, after the batches before it.
+            raise failures.pop()
 
     def _hint(self, batch: Any) -> None:
         for target, place in self._targets.items():

@@ -1,5 +1,7 @@
 """A feature store and a neighbour loader for PyTorch Geometric."""
 
+import contextvars
+import functools
 from typing import Any, Iterator, Mapping, Optional, Sequence, Union
 
 import numpy as np
@@ -14,6 +16,10 @@ from .lookahead import Lookahead
 from .torch import as_array, as_tensor
 
 Key = tuple[Any, str]  # A node or edge type, or None, and an attribute's name.
+
+# Of the pass over a loader that is being sampled for. Passes share their loader's sampler.
+_pass_rng: contextvars.ContextVar[Optional[np.random.Generator]]
+_pass_rng = contextvars.ContextVar("rng", default=None)
 
 
 def _key(attr: data.TensorAttr) -> Key:
@@ -113,7 +119,7 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
     def _sample(self, seeds: Any, seed_time: Optional[torch.Tensor]) -> sampler.SamplerOutput:
         if isinstance(seeds, dict) or seed_time is not None:
             raise ValueError("this sampler knows no node types and no times")
-        rng = self.rng or _generator()
+        rng = _pass_rng.get() or self.rng or _generator()
         found = self.graph.sample(_numpy(seeds), self.num_neighbors, replace=self.replace, rng=rng)
         return sampler.SamplerOutput(
             node=torch.from_numpy(found.vertices),
@@ -161,9 +167,10 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
         """Holds on to `batches`, whose end would stop the workers."""
         samples = batches.iterator
         if self.num_workers == 0:
-            self.node_sampler.rng = _generator()  # The thread must not race for the model's.
-            samples = in_background(samples)
-        yield from map(self.filter_fn, Lookahead(samples, self))
+            context = contextvars.copy_context()
+            context.run(_pass_rng.set, _generator())  # The thread must not race for the model's.
+            samples = in_background(iter(functools.partial(context.run, next, samples), None))
+        yield from map(self.filter_fn, Lookahead(samples, self, reuses_memory=False))
 
     def hint(self, sample: sampler.SamplerOutput) -> None:
         self.data[0].hint(sample.node)

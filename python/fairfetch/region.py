@@ -6,12 +6,14 @@ from typing import Any, Literal, Optional, Union, get_args
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._abi import BLOCK_SIZE, Handle, RegionInfo, check, lib, text, unsigned
+from ._abi import BLOCK_SIZE, Handle, RegionInfo, RegionOptions, check, lib, text, unsigned
+from ._membership import Membership
 from ._values import bytes_of
 
 Kind = Literal["shared", "sealed", "private"]
 Data = Union[NDArray[Any], bytes, bytearray, memoryview]
 
+STEP_BYTES = 16 << 20  # Of a long copy. Between steps, Ctrl-C can interrupt.
 _NO_BYTES = ctypes.c_char * 0
 
 
@@ -40,16 +42,24 @@ def _content(data: Data) -> NDArray[np.uint8]:
     return bytes_of(data if isinstance(data, np.ndarray) else np.asarray(memoryview(data)))
 
 
-def _reopen(job: Handle, number: int, name: str) -> "Region":
+def _reopen(job: Membership, number: int, name: str, is_sealed: bool = False) -> "Region":
     handle = Handle(lib.ff_close, job)
     check(lib.ff_reopen(job, number, text(name), handle.out()))
-    return Region(name, handle)
+    region = Region(name, handle, is_sealed)
+    job.copies.add(region)
+    return region
+
+
+def create(job: Membership, name: str, options: RegionOptions, call: Any) -> "Region":
+    handle = Handle(lib.ff_close, job)
+    check(call(job, text(name), ctypes.byref(options), handle.out()))
+    return Region(name, handle, is_published=False)
 
 
 class Region:
     """An open region, from Job.create or Job.open. Thread-safe."""
 
-    def __init__(self, name: str, handle: Handle) -> None:
+    def __init__(self, name: str, handle: Handle, is_published: bool) -> None:
         self._open_handle: Optional[Handle] = handle
         info = RegionInfo()
         lib.ff_describe(handle, ctypes.byref(info))
@@ -57,10 +67,11 @@ class Region:
         self.size_bytes: int = info.size_bytes
         self.blocks: int = info.blocks
         self.kind: Kind = get_args(Kind)[info.kind]
+        # Known to be sealed. That this process can't write it is no proof: another may load it.
+        self._is_frozen = is_published and self.kind == "sealed"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        handle = self._handle
-        return _reopen, (handle.owner, lib.ff_region_id(handle), self.name)
+        return _reopen, (self._job, self._id, self.name, self._is_frozen)
 
     @property
     def _handle(self) -> Handle:
@@ -69,11 +80,25 @@ class Region:
             raise ValueError(f"region '{self.name}' is closed")
         return handle
 
-    def _is_frozen(self) -> bool:
-        """Whether it has been sealed, and is not still being loaded."""
-        info = RegionInfo()
-        lib.ff_describe(self._handle, ctypes.byref(info))
-        return self.kind == "sealed" and not info.writable
+    @property
+    def _job(self) -> Membership:
+        job = self._handle.owner
+        assert isinstance(job, Membership)
+        return job
+
+    @property
+    def _id(self) -> int:
+        return int(lib.ff_region_id(self._handle))
+
+    def _private_copy(self) -> "Region":
+        job = self._job
+        options = RegionOptions(self.size_bytes, get_args(Kind).index("private"))
+        twin = create(job, self.name.rpartition("/")[2], options, lib.ff_create)
+        job.copies.add(twin)
+        for start in range(0, self.blocks, STEP_BYTES // BLOCK_SIZE):
+            blocks = np.arange(start, min(start + STEP_BYTES // BLOCK_SIZE, self.blocks))
+            twin.write(blocks, self.read(blocks))
+        return twin
 
     def read(self, blocks: ArrayLike) -> NDArray[np.uint8]:
         """One block or an array of them, fetched together. Adds an axis of 4096 bytes."""
@@ -132,6 +157,7 @@ class Region:
     def seal(self) -> None:
         """Ends the loading of a sealed region, and lets others open it."""
         check(lib.ff_seal(self._handle))
+        self._is_frozen = True
 
     def publish(self) -> None:
         """Lets others open a shared region that was created with `replace`."""

@@ -1,5 +1,6 @@
 """Tables: regions that are read and written by row."""
 
+import copy
 import math
 from typing import Any, Optional, Union
 
@@ -69,6 +70,15 @@ class Table(Rows):
 
     def __copy__(self) -> "Table":
         return self  # It is a handle, and its base class can't be copied.
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> "Table":
+        """Unless it is sealed, its rows are copied to a private region."""
+        if self.region._is_frozen:
+            return type(self)(*copy.deepcopy(self._arguments, memo))
+        key = -self.region._id  # No object's. Tables of one region go on sharing its copy.
+        if key not in memo:
+            memo[key] = self.region._private_copy()
+        return type(self)(memo[key], *self._arguments[1:])
 
     def _look_up_slowly(self, ids: Union[ArrayLike, slice]) -> NDArray[Any]:
         """For the ids that the base class doesn't take as they are, or a closed region."""

@@ -8,9 +8,11 @@ import torch
 from numpy.typing import NDArray
 from torch.nn import functional
 
+from . import _passes
 from ._elements import BFLOAT16
-from ._kernels import Ids, checked_ids
+from ._kernels import Ids, checked_ids, number_ids
 from ._staging import Stage
+from ._state import restore_rows, saved_rows
 from .table import Table
 
 _ADAGRAD_EPSILON = 1e-10
@@ -45,6 +47,28 @@ def _dense(gradient: torch.Tensor) -> torch.Tensor:
     return values.new_zeros(gradient.shape).index_add_(0, gradient._indices()[0], values)
 
 
+def _summed(lookups: list[tuple[Ids, torch.Tensor]]) -> tuple[Ids, torch.Tensor]:
+    """One gradient for each distinct row, from those of several lookups."""
+    if len(lookups) == 1:
+        return lookups[0]
+    distinct, places = number_ids(np.concatenate([ids for ids, _ in lookups]))
+    gradients = torch.cat([_widened(gradient) for _, gradient in lookups])
+    sums = gradients.new_zeros(len(distinct), gradients.shape[1])
+    return distinct, sums.index_add_(0, torch.from_numpy(places), gradients)
+
+
+def _identity(table: Optional[Table]) -> object:
+    """The same for every opening of a table."""
+    return None if table is None else (table.region._id, table.shape)
+
+
+def _restore(table: Table, saved: torch.Tensor) -> None:
+    if tuple(saved.shape) != table.shape:
+        raise ValueError(f"its shape {list(saved.shape)} doesn't fit {table!r}")
+    dtype = as_tensor(np.empty(0, table.dtype)).dtype
+    restore_rows(table, lambda part: as_array(saved[part].to(dtype)))
+
+
 def _check_training(table: Table, lr: Optional[float], adagrad: Optional[Table]) -> None:
     if lr is not None and not lr >= 0:
         raise ValueError(f"lr must be 0 or more, not {lr}")
@@ -66,6 +90,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         padding_idx: Optional[int],
         lr: Optional[float],
         adagrad: Optional[Table],
+        persistent: bool,
     ) -> None:
         super().__init__()
         if len(table.shape) != 2:
@@ -77,6 +102,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
             padding_idx %= self.num_embeddings
         _check_training(table, lr, adagrad)
         self.table, self.padding_idx, self.lr, self.adagrad = table, padding_idx, lr, adagrad
+        self.persistent = persistent
         self._stage = Stage(table, merges=True)
         self._dtype = as_tensor(np.empty(0, table.dtype)).dtype
 
@@ -98,20 +124,26 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         self, ids: torch.Tensor, widen: bool = False
     ) -> tuple[torch.Tensor, torch.Tensor, Optional[int]]:
         """The distinct rows, each id's place among them, and the padding's if it is there."""
+        _passes.note_lookup()
         found, distinct, places = self._stage.read(self._checked(ids))
         rows = as_tensor(found).to(ids.device)
         if widen:
             rows = _widened(rows)
         if self.lr is not None and self.training and torch.is_grad_enabled():
-            rows.requires_grad_().register_hook(functools.partial(self._update, distinct))
+            rows.requires_grad_().register_hook(functools.partial(self._defer, distinct))
         padding = None
         if self.padding_idx is not None and self.padding_idx in distinct:
             padding = int(np.argmax(distinct == self.padding_idx))
         return rows, torch.from_numpy(places).to(ids.device), padding
 
-    def _update(self, ids: Ids, gradient: torch.Tensor) -> None:
+    def _defer(self, ids: Ids, gradient: torch.Tensor) -> None:
+        """The pass may yet look these rows up again, or find more of their gradient."""
+        key = _identity(self.table), _identity(self.adagrad), self.lr
+        _passes.defer(key, self._update, (ids, _dense(gradient.detach()).cpu()))
+
+    def _update(self, lookups: list[tuple[Ids, torch.Tensor]]) -> None:
         assert self.lr is not None
-        change = _dense(gradient.detach()).cpu()
+        ids, change = _summed(lookups)
         if self.adagrad is not None:
             squares = change.float().square()
             if self.adagrad.shape[1] == 1:
@@ -121,13 +153,47 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
             change = change / sums.sqrt_().add_(_ADAGRAD_EPSILON)
         self.table.add(ids, as_array((change * -self.lr).to(self._dtype)))
 
+    def _tables(self, prefix: str) -> dict[str, Table]:
+        """By their keys in a state_dict."""
+        tables = {"weight": self.table, "adagrad": self.adagrad} if self.persistent else {}
+        return {prefix + name: table for name, table in tables.items() if table is not None}
+
+    def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, *rest: Any) -> None:
+        super()._save_to_state_dict(destination, prefix, *rest)
+        for key, table in self._tables(prefix).items():
+            destination[key] = as_tensor(saved_rows(table))
+
+    def _load_from_state_dict(
+        self,
+        state: dict[str, Any],
+        prefix: str,
+        metadata: dict[str, Any],
+        strict: bool,
+        missing: list[str],
+        unexpected: list[str],
+        errors: list[str],
+    ) -> None:
+        tables = self._tables(prefix)
+        rest = {key: value for key, value in state.items() if key not in tables}
+        super()._load_from_state_dict(rest, prefix, metadata, strict, missing, unexpected, errors)
+        for key, table in tables.items():
+            if key not in state:
+                missing.append(key)
+                continue
+            try:
+                _restore(table, state[key])
+            except ValueError as error:
+                errors.append(f"can't load {key}: {error}")
+
 
 class Embedding(_Lookup):
-    """Like torch.nn.Embedding. It has no parameters, so optimizers and state_dict leave it out.
+    """Like torch.nn.Embedding. It has no parameters, so optimizers leave it out.
 
     Given `lr`, each backward pass in training mode adds its step of SGD to the writable table, and
     returns once that is stored. Given `adagrad` too, a writable float32 table of the same shape or
     of one column, the step is Adagrad's, whose sums of squares are kept there.
+
+    state_dict has copies of both tables, unless `persistent` is false.
     """
 
     def __init__(
@@ -137,12 +203,14 @@ class Embedding(_Lookup):
         padding_idx: Optional[int] = None,
         lr: Optional[float] = None,
         adagrad: Optional[Table] = None,
+        persistent: bool = True,
     ) -> None:
-        super().__init__(table, padding_idx, lr, adagrad)
+        super().__init__(table, padding_idx, lr, adagrad, persistent)
 
     def forward(self, input: torch.Tensor) -> torch.Tensor:
         rows, places, padding = self._fetch(input)
-        return functional.embedding(places, rows, padding, sparse=True)
+        found = functional.embedding(places.view(-1), rows, padding, sparse=True)
+        return found.view(*places.shape, self.embedding_dim)
 
 
 class EmbeddingBag(_Lookup):
@@ -157,8 +225,9 @@ class EmbeddingBag(_Lookup):
         padding_idx: Optional[int] = None,
         lr: Optional[float] = None,
         adagrad: Optional[Table] = None,
+        persistent: bool = True,
     ) -> None:
-        super().__init__(table, padding_idx, lr, adagrad)
+        super().__init__(table, padding_idx, lr, adagrad, persistent)
         if mode not in ("sum", "mean", "max"):
             raise ValueError(f"mode must be sum, mean or max, not {mode!r}")
         self.mode, self.include_last_offset = mode, include_last_offset

@@ -1,5 +1,7 @@
 """Lookahead gives an iterator's batches as they are, and has their rows fetched before."""
 
+import collections
+import dataclasses
 import time
 from typing import Any, Iterator
 
@@ -59,3 +61,46 @@ def test_the_rows_are_fetched_before_they_are_read() -> None:
         misses = job.stats().demand_reads
         assert np.array_equal([table[ids] for ids in (first, *ahead)], vectors[batches])
         assert job.stats().demand_reads - misses < 16
+
+
+@dataclasses.dataclass(frozen=True)
+class Labelled:
+    ids: Any
+    labels: Any
+
+
+Pair = collections.namedtuple("Pair", "ids labels")
+
+
+@pytest.mark.parametrize(
+    "wrap, unwrap",
+    [
+        (lambda ids: ids, lambda batch: batch),
+        (lambda ids: ids[:], lambda batch: batch),
+        (lambda ids: ids.data, lambda batch: batch),
+        (lambda ids: ("text", [ids]), lambda batch: batch[1][0]),
+        (lambda ids: {"ids": ids}, lambda batch: batch["ids"]),
+        (lambda ids: Pair(ids.copy(), ids), lambda batch: batch.labels),
+        (lambda ids: Labelled(ids, None), lambda batch: batch.ids),
+    ],
+)
+def test_an_iterator_may_reuse_its_memory(wrap: Any, unwrap: Any) -> None:
+    def batches() -> Iterator[Any]:
+        ids = np.zeros(3, int)
+        for _ in range(6):
+            ids += 1
+            yield wrap(ids)
+
+    found = [list(unwrap(batch)) for batch in fairfetch.Lookahead(batches(), Recorder())]
+    assert found == [[n] * 3 for n in range(1, 7)]
+
+
+def test_an_iterator_may_reuse_its_containers() -> None:
+    def batches() -> Iterator[Any]:
+        batch: dict[str, Any] = {"ids": []}
+        for n in range(6):
+            batch["ids"][:], batch["step"] = [n] * n, n
+            yield batch
+
+    found = [repr(batch) for batch in fairfetch.Lookahead(batches(), Recorder())]
+    assert found == [repr(batch) for batch in batches()]

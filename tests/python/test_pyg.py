@@ -120,3 +120,16 @@ def test_the_example() -> None:
     accuracy, walk = output(sys.executable, SOURCE / "examples" / "graph_sage.py").splitlines()
     assert float(accuracy.removeprefix("accuracy ")) > 0.75  # A vertex's own features give 0.45.
     assert [int(vertex) % 4 for vertex in walk.removeprefix("a walk:").split()] == [0] * 6
+
+
+def test_passes_side_by_side_follow_the_seed(far: Far) -> None:
+    def samples(first_goes_on: bool) -> list[Any]:
+        torch.manual_seed(5)
+        loader = NeighborLoader(*far, [3, 3], batch_size=100)
+        first, second = iter(loader), iter(loader)
+        next(first), next(second)
+        if first_goes_on:
+            list(first)
+        return [batch.n_id.tolist() for batch in second]
+
+    assert samples(True) == samples(False)

@@ -1,8 +1,8 @@
 """The embedding modules give, and learn, what PyTorch's own do."""
 
-import copy
 import functools
 import multiprocessing
+import pickle
 import queue
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -187,7 +187,7 @@ def test_processes_that_train_together_lose_no_update(job: fairfetch.Job, method
     workers = [context.Process(target=add_ones, args=(far, part)) for part in batches[1:]]
     for worker in workers:
         worker.start()
-    add_ones(copy.deepcopy(far), batches[0])
+    add_ones(pickle.loads(pickle.dumps(far)), batches[0])
     for worker in workers:
         worker.join()
     counts = torch.bincount(batches.ravel(), minlength=ROWS).float()

@@ -1,6 +1,7 @@
 """Jobs, regions and tables in worker processes, and across a restart of the agent."""
 
 import copy
+import ctypes
 import multiprocessing
 import os
 import pickle
@@ -124,8 +125,9 @@ def test_a_job_that_is_detaching_is_neither_inherited_nor_joined(
             os._exit(0)
         children.append(os.waitpid(child, 0)[1])
 
+    callback = ctypes.CFUNCTYPE(None, ctypes.c_void_p)(detach_and_look)
     with monkeypatch.context() as patch:
-        patch.setattr(_abi.lib, "ff_detach", detach_and_look)
+        patch.setattr(_abi.lib, "ff_detach", callback)
         job = fairfetch.Job()
     saved, identity = pickle.dumps(job), id(job._handle)
     job.close()

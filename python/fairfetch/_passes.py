@@ -1,0 +1,56 @@
+"""Gathers what a backward pass of PyTorch finds, and acts on it once, when the pass has ended."""
+
+import threading
+import weakref
+from typing import Any, Callable, Hashable, Optional
+
+import torch
+
+Step = Callable[[list[Any]], None]
+
+# Only PyTorch holds a pass, as its last callback. So one that fails goes, with its gradients.
+_by_task: "weakref.WeakValueDictionary[int, _Pass]" = weakref.WeakValueDictionary()
+_thread = threading.local()
+
+
+class _Pass:
+    def __init__(self) -> None:
+        self.parts: dict[Hashable, tuple[Step, list[Any]]] = {}
+        self.has_ended = False
+
+    def __call__(self) -> None:
+        self.has_ended = True
+        parts, self.parts = self.parts, {}
+        for step, gradients in parts.values():
+            step(gradients)
+
+
+def _recomputing() -> Optional[_Pass]:
+    """The pass for which this thread has run a model forward again, while that lasts."""
+    found: Optional[_Pass] = _thread.outer() if hasattr(_thread, "outer") else None
+    return None if found is None or found.has_ended else found
+
+
+def _current() -> _Pass:
+    task = torch._C._current_graph_task_id()
+    if known := _by_task.get(task) or _recomputing():
+        return known
+    new = _Pass()
+    found = _by_task.setdefault(task, new)
+    if found is new:
+        torch.autograd.Variable._execution_engine.queue_callback(new)
+    return found
+
+
+def note_lookup() -> None:
+    """A reentrant checkpoint looks rows up within a pass, and then nests another pass in it.
+
+    Those that this thread nests from now on are parts of the outer one.
+    """
+    if torch._C._current_graph_task_id() != -1:
+        _thread.outer = weakref.ref(_current())
+
+
+def defer(key: Hashable, step: Step, gradient: Any) -> None:
+    """At the end of the pass under way, `step` gets all the gradients that had this key."""
+    _current().parts.setdefault(key, (step, []))[1].append(gradient)

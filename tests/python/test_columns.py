@@ -1,0 +1,42 @@
+"""Arrow's and pandas' columns keep their values in a table, or are refused."""
+
+import numpy as np
+import pandas
+import pyarrow
+import pytest
+
+import fairfetch
+
+BIG = (1 << 60) + 1
+
+
+@pytest.fixture
+def job():
+    with fairfetch.Job() as attached:
+        yield attached
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        pyarrow.table({"id": [BIG], "score": [0.5]}),
+        pyarrow.record_batch({"id": [BIG, None]}),
+        pyarrow.DictionaryArray.from_arrays([0, 1], [BIG, None]),
+        pandas.array([BIG, None]),
+        pandas.array([0.5, None]),
+        pandas.Index([BIG, None], "Int64"),
+        pandas.Categorical([BIG, None]),
+    ],
+    ids=lambda source: type(source).__name__,
+)
+def test_columns_that_would_change_are_refused(job, source):
+    with pytest.raises(TypeError, match="would lose"):
+        job.store("columns", source, replace=True)
+    table = job.store("columns", np.zeros(np.shape(source), int), replace=True, writable=True)
+    with pytest.raises(TypeError, match="would lose"):
+        table[:] = source
+
+
+def test_columns_that_keep_their_values_are_stored(job):
+    for source in pyarrow.table({"a": [BIG], "b": [2]}), pyarrow.array([0.5]), pandas.Index([BIG]):
+        assert np.array_equal(job.store("columns", source, replace=True)[:], np.asarray(source))

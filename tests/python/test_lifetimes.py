@@ -1,0 +1,101 @@
+"""Handles last for as long as anything can reach them, and closing one loses no signal."""
+
+import copy
+import os
+import pickle
+import sys
+
+import numpy as np
+import pytest
+from harness import attempt, output
+
+import fairfetch
+
+START = """if True:
+    import gc, os, signal, fairfetch, numpy as np
+    class Holder: pass
+"""
+
+
+def test_a_finalizer_in_a_cycle_writes_to_its_own_region():
+    program = START + """
+    job = fairfetch.Job()
+    for name in "log", "settings":
+        job.create(name, 4096, replace=True).publish()
+    class Logger:
+        def __del__(self):
+            other = job.open("settings")
+            self.region.scatter([0], b"last")
+    region = job.open("log")
+    logger = Logger()
+    logger.region, logger.cycle = region, logger
+    del region, logger
+    gc.collect()
+    print([job.open(name).gather(0, 4).tobytes() for name in ("log", "settings")])"""
+    assert output(sys.executable, "-c", program).strip() == str([b"last", bytes(4)])
+
+
+def test_a_job_and_its_regions_may_be_collected_together():
+    program = START + """
+    for _ in range(20):
+        holder = Holder()
+        holder.job = fairfetch.Job()
+        holder.regions = [holder.job.create("", 4096, "private") for _ in range(3)]
+        holder.cycle = holder
+        del holder
+        gc.collect()"""
+    result = attempt(sys.executable, "-c", program, env={**os.environ, "MALLOC_PERTURB_": "165"})
+    assert (result.returncode, result.stderr) == (0, "")
+
+
+CLOSES = ["region.close()", "del region", "del region, file", "job.close()"]
+
+
+@pytest.mark.parametrize("close", CLOSES)
+def test_ctrl_c_during_a_close_is_raised(close):
+    # The close can't end before the signal, since the agent is stopped until then.
+    program = START + f"""
+    import json, subprocess, threading, time
+    AGENT = "agent", 0
+    status = subprocess.check_output([fairfetch._abi.PREFIX / "bin/fairfetch", "status", "--json"])
+    processes = json.loads(status)["processes"]
+    agent = next(p["pid"] for p in processes if (p["role"], p["id"]) == AGENT)
+    job = fairfetch.Job(timeout_ms=60_000)
+    region = job.create("", 4096, "private")
+    file = fairfetch.File(job.create("", 4096, "private"))
+    def interrupt():
+        os.kill(os.getpid(), signal.SIGINT)
+        os.kill(agent, signal.SIGCONT)
+    timer = threading.Timer(1, interrupt)
+    try:
+        os.kill(agent, signal.SIGSTOP)
+        timer.start()
+        {close}
+        for _ in range(500):
+            time.sleep(0.01)
+    except KeyboardInterrupt:
+        print("interrupted")
+    timer.join()"""
+    result = attempt(sys.executable, "-c", program)
+    assert (result.stdout, result.stderr) == ("interrupted\n", "")
+
+
+def test_closing_a_job_closes_its_unpickled_regions():
+    with fairfetch.Job() as job:
+        twin = pickle.loads(pickle.dumps(table := job.store("unpickled", np.arange(9))))
+        assert twin[3] == table[3]
+    with pytest.raises(ValueError, match="closed"):
+        twin[0]
+
+
+def test_a_deep_copy_of_a_writable_table_has_rows_of_its_own():
+    rows = np.arange(30_000.0).reshape(-1, 3)
+    with fairfetch.Job() as job:
+        table = job.store("copied", rows, replace=True, writable=True)
+        twin, same = copy.deepcopy([table, job.table("copied")])
+        table[:] = 0
+        assert np.array_equal(twin[:], rows)
+        twin[5] = 1
+        assert same[5].tolist() == [1, 1, 1] and not table[:].any()
+    with pytest.raises(ValueError, match="closed"):
+        twin[0]

@@ -1,0 +1,89 @@
+"""A table that is being stored can't be seen, and no value changes on its way there."""
+
+import collections
+import os
+
+import numpy as np
+import pytest
+
+import fairfetch
+from fairfetch import Status
+
+ROWS = np.arange(6000).reshape(-1, 3)
+BIG = (1 << 60) + 1
+
+
+@pytest.fixture
+def job():
+    with fairfetch.Job() as attached:
+        yield attached
+        for entry in attached.regions():
+            attached.delete(entry.name)
+
+
+def before_each_write(monkeypatch, action):
+    write = fairfetch.Region.write
+    monkeypatch.setattr(fairfetch.Region, "write", lambda *given: (action(), write(*given)))
+
+
+def test_the_name_comes_last(job, monkeypatch):
+    seen = []
+    before_each_write(monkeypatch, lambda: seen.append(job.regions()))
+    job.store("late", ROWS, writable=True)
+    assert seen and not any(seen)
+    assert np.array_equal(job.table("late")[:], ROWS)
+
+
+def test_a_name_that_is_taken_meanwhile_stays_with_its_region(job, monkeypatch):
+    before_each_write(monkeypatch, lambda: job.regions() or job.create("taken", 5))
+    with pytest.raises(fairfetch.Error) as refusal:
+        job.store("taken", ROWS, writable=True)
+    assert refusal.value.status == Status.EXISTS and job.open("taken").size_bytes == 5
+
+
+def test_an_interrupted_store_leaves_nothing(job, monkeypatch):
+    def interrupt(region):
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(job, "_adopt", interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        job.store("interrupted", ROWS, writable=True)
+    assert job.regions() == []
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        [BIG, 0.5],
+        [[BIG, 1], [0.5, 1]],
+        [-1, (1 << 63) + 1],
+        (np.array([BIG]), np.array([0.5], np.float32)),
+        collections.deque([np.array([BIG]), np.array([1], np.uint64)]),
+        [1, "one"],
+    ],
+    ids=repr,
+)
+def test_parts_with_no_common_dtype_are_refused(job, source):
+    with pytest.raises(TypeError, match="would lose values"):
+        job.store("mixed", source)
+
+
+def test_parts_that_a_common_dtype_holds_are_stored(job):
+    for source in [1, 2.5, True], [np.arange(2), np.ones(2)], ["a", "bc"], [1j, 2], range(3):
+        assert np.array_equal(job.store("mixed", source, replace=True)[:], source)
+    pairs = job.store("pairs", np.zeros(1, "i8,f8"), writable=True)
+    pairs[[0]] = [(BIG, 0.5)]
+    assert pairs[0].item() == (BIG, 0.5)
+
+
+def test_a_worker_reads_no_row_early_while_its_parent_loads(job):
+    region = job.create("loading", 4096, "sealed")
+    if (child := os.fork()) == 0:
+        try:
+            region.read(0)
+            os._exit(int(fairfetch.File(region)._ahead is not None))
+        finally:
+            os._exit(2)
+    assert os.waitpid(child, 0)[1] == 0
+    region.seal()
+    assert fairfetch.File(region)._ahead is not None

@@ -1,0 +1,137 @@
+"""A backward pass takes one step, and a checkpoint or a copy of a model has its weights."""
+
+import copy
+import io
+
+import pytest
+import torch
+from torch.utils.checkpoint import checkpoint
+
+import fairfetch
+from fairfetch import _state
+from fairfetch.torch import Embedding, EmbeddingBag, as_array, as_tensor
+
+ROWS, WIDTH = 50, 8
+
+
+@pytest.fixture
+def job():
+    torch.manual_seed(1)
+    with fairfetch.Job() as attached:
+        yield attached
+
+
+def store(job, weights, name="weights", writable=True):
+    return job.store(name, as_array(weights), replace=True, writable=writable)
+
+
+def plainly(tower, x):
+    return tower(x)
+
+
+def checkpointed(tower, x):
+    return checkpoint(tower, x, use_reentrant=False)
+
+
+def reentrant(tower, x):
+    return checkpoint(tower, x, use_reentrant=True)
+
+
+def nested(tower, x):
+    return reentrant(lambda y: reentrant(tower, y * 1), x)
+
+
+@pytest.mark.parametrize("call", [plainly, checkpointed, reentrant, nested])
+@pytest.mark.parametrize("adagrad", [False, True])
+def test_lookups_of_one_pass_make_one_step(job, call, adagrad):
+    weights = torch.randn(ROWS, WIDTH)
+    near = torch.nn.Embedding.from_pretrained(weights.clone(), freeze=False)
+    optimizer = (torch.optim.Adagrad if adagrad else torch.optim.SGD)(near.parameters(), lr=0.1)
+    table = store(job, weights)
+    sums = store(job, torch.zeros(ROWS, WIDTH), "sums") if adagrad else None
+    one, other = (Embedding(t, lr=0.1, adagrad=sums) for t in (table, job.table("weights")))
+    for ids in torch.randint(ROWS, (3, 4, 40)):
+        gradients = []
+        for modules in (near, near), (one, other):
+            x = torch.ones(WIDTH, requires_grad=True)
+            towers = [lambda x, m=m, i=i: (m(i) * x).tanh() for m, i in zip(2 * modules, ids)]
+            outputs = [call(tower, x) for tower in towers[:3]] + [towers[3](x)]
+            torch.stack(outputs).prod(0).sum().backward()
+            gradients.append(x.grad)
+        optimizer.step()
+        optimizer.zero_grad()
+        torch.testing.assert_close(*gradients)
+        torch.testing.assert_close(as_tensor(table[:]), near.weight.data)
+
+
+@pytest.mark.parametrize("call", [plainly, reentrant])
+def test_a_pass_that_fails_leaves_no_gradient(job, call):
+    far = Embedding(store(job, torch.zeros(ROWS, WIDTH)), lr=1)
+    x = torch.ones(WIDTH, requires_grad=True)
+    early = x * 1
+    early.register_hook(lambda _: 1 / 0)
+    with pytest.raises(ZeroDivisionError) as kept:
+        call(lambda y: far(torch.tensor([1])) * y, early).sum().backward()
+    far(torch.tensor([2])).sum().backward()
+    assert kept and far.table[:3][:, 0].tolist() == [0, 0, -1]
+
+
+def test_one_id_with_padding(job):
+    far = Embedding(store(job, torch.zeros(ROWS, WIDTH)), lr=1, padding_idx=0)
+    for number in 0, 1:
+        far(torch.tensor(number)).sum().backward()
+    assert far.table[:2][:, 0].tolist() == [0, -1]
+
+
+def train(model):
+    model(torch.randint(ROWS, (5, 4))).square().sum().backward()
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("step_bytes", [100, 1 << 20])
+def test_a_checkpoint_brings_the_weights_back(job, monkeypatch, dtype, step_bytes):
+    monkeypatch.setattr(_state, "STEP_BYTES", step_bytes)
+    table = store(job, torch.randn(ROWS, WIDTH).to(dtype))
+    sums = store(job, torch.zeros(ROWS, 1), "sums")
+    model = torch.nn.Sequential(EmbeddingBag(table, lr=0.1, adagrad=sums))
+    train(model)
+    before, state, file = (table[:].tobytes(), sums[:].tobytes()), model.state_dict(), io.BytesIO()
+    train(model)
+    torch.save(state, file)
+    assert table[:].tobytes() != before[0]
+    model.load_state_dict(torch.load(io.BytesIO(file.getvalue())))
+    assert (table[:].tobytes(), sums[:].tobytes()) == before
+
+
+def test_checkpoints_that_do_not_fit(job):
+    weights = torch.randn(ROWS, WIDTH)
+    far = Embedding(store(job, weights, writable=False))
+    near = torch.nn.Embedding(ROWS, WIDTH)
+    states = {"sealed": near.state_dict(), "Missing": {}, "shape": {"weight": weights.T}}
+    for message, state in states.items():
+        with pytest.raises(RuntimeError, match=message):
+            far.load_state_dict(state)
+    near.load_state_dict(far.state_dict())
+    far.load_state_dict(near.state_dict())
+    assert torch.equal(near.weight, weights)
+    assert Embedding(far.table, persistent=False).state_dict() == {}
+
+
+def test_a_copy_of_a_model_keeps_its_weights(job):
+    weights = torch.randn(ROWS, WIDTH)
+    model = Embedding(store(job, weights), lr=0.1)
+    best = copy.deepcopy(model)
+    train(model)
+    assert torch.equal(best(torch.arange(ROWS)), weights)
+    assert not torch.equal(model(torch.arange(ROWS)), weights)
+
+
+def test_a_loader_may_reuse_its_tensors(job):
+    def batches():
+        ids = torch.zeros(3, dtype=torch.long)
+        for _ in range(6):
+            yield ids.add_(1), None
+
+    far = Embedding(store(job, torch.arange(ROWS).float()[:, None], writable=False))
+    found = [int(far(ids)[0]) for ids, _ in fairfetch.Lookahead(batches(), {far: 0})]
+    assert found == [1, 2, 3, 4, 5, 6]
