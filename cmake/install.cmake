@@ -6,8 +6,9 @@ include(CMakePackageConfigHelpers)
 add_library(fairfetch_shared SHARED $<TARGET_OBJECTS:ff_client> $<TARGET_OBJECTS:ff_mapping>)
 add_library(fairfetch::fairfetch ALIAS fairfetch_shared)
 target_link_libraries(fairfetch_shared PRIVATE ff_mapping)
+# It stays loaded after a dlclose, since it has code to run at each thread's end.
 target_link_options(fairfetch_shared PRIVATE
-  LINKER:--as-needed,--version-script=${PROJECT_SOURCE_DIR}/packaging/exports.map)
+  LINKER:--as-needed,-z,nodelete,--version-script=${PROJECT_SOURCE_DIR}/packaging/exports.map)
 target_include_directories(fairfetch_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 set_target_properties(fairfetch_shared PROPERTIES OUTPUT_NAME fairfetch EXPORT_NAME fairfetch
   LINKER_LANGUAGE CXX VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})

@@ -252,7 +252,8 @@ FF_API void ff_set_stream(uint32_t stream);
 /* ---- Asynchronous operations ----
  * A start returns FF_OK if it finished at once (a cache hit), or FF_PENDING and a ticket. The same
  * thread then calls ff_poll until it returns something else, or ff_wait. `out` must stay valid
- * until then. `data` is copied at once. */
+ * until then. `data` is copied at once. A thread's tickets end with it: `out` is then left alone,
+ * and a write may or may not take effect. */
 
 typedef uint32_t ff_ticket;
 

@@ -57,6 +57,10 @@ std::uint32_t Attachment::take_channel() {
       channels_.cover(number + 1);
     }
     if (MemberId none = 0; !shared.owners[number].compare_exchange_strong(none, member_)) continue;
+    if (std::ranges::any_of(channel(number).tickets, is_pending)) {
+      shared.owners[number] = 0;
+      continue;
+    }
     std::uint32_t used = shared.channels_used;
     while (used <= number && !shared.channels_used.compare_exchange_weak(used, number + 1)) {
     }
@@ -65,13 +69,19 @@ std::uint32_t Attachment::take_channel() {
   fail(FF_LIMIT, "more than {} threads use one job", kMaxChannels);
 }
 
+void Attachment::give_back_channel(std::uint32_t number, std::uint32_t requests_sent) const {
+  if (rings().owners[number] != member_) return;  // The agent has sent this process away.
+  channel(number).requests_taken = requests_sent;
+  rings().owners[number] = 0;
+}
+
+// A channel that an ended thread used may be anybody's by now.
 void Attachment::await_events(Nanos deadline) const {
   const std::uint32_t count = std::min(channels_.size(), rings().channels_used.load());
   for (std::uint32_t number = 0; number < count; ++number) {
-    if (rings().owners[number] != member_) continue;
-    const Channel& own = channel(number);
-    const std::uint32_t sent = own.events_sent;
-    while (static_cast<std::int32_t>(own.events_taken - sent) < 0) {
+    const Channel& each = channel(number);
+    const std::uint32_t sent = each.events_sent;
+    while (static_cast<std::int32_t>(each.events_taken - sent) < 0) {
       if (is_lost()) return;
       if (clock_now() > deadline) fail(FF_TIMEOUT, "the agent did not answer in time");
       rings().events.add(number);

@@ -38,9 +38,11 @@ class Attachment {
 
   [[nodiscard]] JobRings& rings() const { return channels_.rings(); }
   [[nodiscard]] Channel& channel(std::uint32_t number) const { return channels_[number]; }
-  // One that no other thread of the job has. It is this process's until that ends or detaches.
+  // One that no other thread of the job has, with no ticket pending.
   std::uint32_t take_channel();
-  // Waits until the agent has counted this process's accesses so far, or has gone.
+  // The agent still finishes what is in it.
+  void give_back_channel(std::uint32_t number, std::uint32_t requests_sent) const;
+  // Waits until the agent has counted the job's accesses so far, or has gone.
   void await_events(Nanos deadline) const;
 
   // Each makes a system call only if that thread of the agent is not polling the job.

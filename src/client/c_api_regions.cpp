@@ -1,6 +1,7 @@
 // The C ABI's calls on jobs and regions.
 #include "client/c_api.h"
 #include "client/forks.h"
+#include "client/thread_state.h"
 
 using ff::fail;
 using ff::guarded;
@@ -9,8 +10,6 @@ using ff::RegionKind;
 using ff::require;
 
 namespace {
-
-thread_local std::string last_error;
 
 ff_region* add_region(ff_job* job, const ff::JobCall& call) {
   auto handle = job->client.link().open(call);
@@ -51,6 +50,7 @@ void publish(ff_region* region, RegionKind kind, std::string_view otherwise) {
   const auto check = [&] {
     if (handle.refusal != FF_OK) fail(handle.refusal, "region '{}' was deleted", handle.name);
     if (kind != RegionKind::kSealed) return;
+    region->job->client.settle_ended_threads();
     if (handle.was_reopened && handle.loading_writes != 0) {
       fail(FF_INVALID, "can't seal region '{}' while writes to it are pending", handle.name);
     }
@@ -78,15 +78,15 @@ ff::Status ff::report_exception() noexcept {
   try {
     throw;
   } catch (const Error& error) {
-    last_error = error.what();
+    ThreadState::current().last_error = error.what();
     return error.status();
   } catch (const std::exception& error) {
-    last_error = error.what();
+    ThreadState::current().last_error = error.what();
     return FF_INTERNAL;
   }
 }
 
-const char* ff_last_error() { return last_error.c_str(); }
+const char* ff_last_error() { return ff::ThreadState::current().last_error.c_str(); }
 
 ff_status ff_attach(const ff_job_options* options, ff_job** job) {
   return guarded([&] {

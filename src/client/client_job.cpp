@@ -1,34 +1,14 @@
 #include "client/client_job.h"
 
+#include <list>
+
 #include "base/clock.h"
 #include "base/zeroed_array.h"
 #include "client/forks.h"
+#include "client/thread_state.h"
 
 namespace ff {
 namespace {
-
-constexpr std::uint32_t kMaxThreads = 1 << 15;  // In a process, over all its jobs.
-
-// A small number that no other running thread of the process has.
-class ThreadNumber {
- public:
-  ThreadNumber() {
-    while (taken[value_].load(std::memory_order_relaxed) || taken[value_].exchange(true)) {
-      if (++value_ == kMaxThreads) {
-        fail(FF_LIMIT, "more than {} running threads use fairfetch", kMaxThreads);
-      }
-    }
-  }
-  ThreadNumber(const ThreadNumber&) = delete;
-  ThreadNumber& operator=(const ThreadNumber&) = delete;
-  ~ThreadNumber() { taken[value_] = false; }
-
-  [[nodiscard]] std::uint32_t value() const { return value_; }
-
- private:
-  static inline std::array<std::atomic<bool>, kMaxThreads> taken{};
-  std::uint32_t value_ = 0;
-};
 
 thread_local std::optional<std::uint32_t> chosen_stream;
 
@@ -37,6 +17,12 @@ constexpr std::array kAgentCounts{
     &ff_job_stats::fetched_blocks,     &ff_job_stats::prefetched_blocks,
     &ff_job_stats::used_prefetches,    &ff_job_stats::late_prefetches,
     &ff_job_stats::dropped_prefetches, &ff_job_stats::predictor_ns};
+
+void add_counts(ff_job_stats& stats, const Cursor& cursor) {
+  stats.reads += cursor.counts().reads;
+  stats.writes += cursor.counts().writes;
+  stats.demand_reads += cursor.counts().misses;
+}
 
 }  // namespace
 
@@ -47,8 +33,20 @@ struct ClientJob::Local {
     auto agent = link->attachment();
     const std::scoped_lock lock(mutex);
     start_trace();
-    cursors.push_back(std::make_unique<Cursor>(*link, std::move(agent), trace.get()));
-    return *(by_thread[thread] = cursors.back().get());
+    const ForkGuard guard;
+    return *(by_thread[thread] = &cursors.emplace_back(*link, std::move(agent), trace.get()));
+  }
+  // These two need a ForkGuard.
+  void end_thread(std::uint32_t thread) {
+    if (by_thread[thread] == nullptr) return;
+    Cursor* cursor = std::exchange(by_thread[thread], nullptr);
+    add_counts(ended, *cursor);
+    const auto is_it = [&](const Cursor& each) { return &each == cursor; };
+    orphans.splice(orphans.end(), cursors, std::ranges::find_if(cursors, is_it));
+    settle_orphans();
+  }
+  void settle_orphans() {
+    orphans.remove_if([](Cursor& cursor) { return cursor.wind_up(); });
   }
   void start_trace() {
     if (!std::exchange(has_looked_for_trace, true)) trace = TraceRecorder::from_environment();
@@ -60,11 +58,17 @@ struct ClientJob::Local {
   std::mutex mutex;
   bool has_looked_for_trace = false;
   std::unique_ptr<TraceRecorder> trace;
-  std::vector<std::unique_ptr<Cursor>> cursors;
   // Each start of the agent counts from zero. What was last seen of the earlier ones is added.
   std::uint32_t counting_start = 0;
   ff_job_stats earlier{};
   ff_job_stats last{};
+
+  // A ForkGuard guards these.
+  std::list<Cursor> cursors;
+  std::list<Cursor> orphans;  // Of threads that ended with writes pending that a seal must know of.
+  ff_job_stats ended{};       // What the threads that have ended had counted.
+
+  const ThreadEndWatch watch{[this](std::uint32_t thread) { end_thread(thread); }};
 };
 
 void set_thread_stream(std::uint32_t stream) { chosen_stream = stream; }
@@ -102,11 +106,17 @@ AgentLink& ClientJob::link() { return *local().link; }
 
 Cursor& ClientJob::cursor() {
   Local& own = local();
-  thread_local const ThreadNumber thread;
-  Cursor* found = own.by_thread[thread.value()];
-  Cursor& cursor = found != nullptr ? *found : own.add_cursor(thread.value());
+  const std::uint32_t thread = ThreadState::current().number();
+  Cursor* found = own.by_thread[thread];
+  Cursor& cursor = found != nullptr ? *found : own.add_cursor(thread);
   cursor.prepare(chosen_stream);
   return cursor;
+}
+
+void ClientJob::settle_ended_threads() {
+  Local& own = local();
+  const ForkGuard guard;
+  own.settle_orphans();
 }
 
 void ClientJob::close(RegionHandle& handle, Nanos deadline) {
@@ -131,11 +141,11 @@ ff_job_stats ClientJob::stats() {
   const std::scoped_lock lock(own.mutex);
   if (std::exchange(own.counting_start, reply.start) != reply.start) own.earlier = own.last;
   for (const auto count : kAgentCounts) stats.*count += own.earlier.*count;
-  for (const auto& cursor : own.cursors) {
-    stats.reads += cursor->counts().reads;
-    stats.writes += cursor->counts().writes;
-    stats.demand_reads += cursor->counts().misses;
-  }
+  const ForkGuard guard;
+  stats.reads = own.ended.reads;
+  stats.writes = own.ended.writes;
+  stats.demand_reads = own.ended.demand_reads;
+  for (const Cursor& cursor : own.cursors) add_counts(stats, cursor);
   return own.last = stats;
 }
 

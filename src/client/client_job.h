@@ -21,8 +21,10 @@ class ClientJob {
   [[nodiscard]] const std::string& token() const { return token_; }
   [[nodiscard]] Nanos call_deadline() const;
   AgentLink& link();
-  // The calling thread's. One that an ended thread leaves behind goes to a later thread.
+  // The calling thread's, which goes with it.
   Cursor& cursor();
+  // Brings the handles up to date on the writes that ended threads did not wait for.
+  void settle_ended_threads();
   void close(RegionHandle& handle, Nanos deadline);
   ff_job_stats stats();
 

@@ -62,6 +62,27 @@ Cursor::Cursor(AgentLink& link, std::shared_ptr<Attachment> agent, TraceRecorder
   move_to(std::move(agent));
 }
 
+Cursor::~Cursor() {
+  if (!limbo_) agent_->give_back_channel(number_, requests_sent_);
+}
+
+bool Cursor::wind_up() {
+  bool is_done = true;
+  for (ff_ticket ticket = 0; ticket < kTickets; ++ticket) {
+    if (!tickets_[ticket].region) continue;
+    const bool may_yet_end = tickets_[ticket].is_loading() && !agent_->is_lost();
+    const std::uint32_t state = channel_->tickets[ticket].load(std::memory_order_acquire);
+    if (may_yet_end && is_pending(state)) {
+      is_done = false;
+    } else if (state == FF_OK) {
+      release(ticket);
+    } else {
+      abandon(ticket);
+    }
+  }
+  return is_done;
+}
+
 std::optional<Nanos> Cursor::look_up(BlockKey key, std::size_t offset, std::span<std::byte> out) {
   auto sighting = agent_->cache().copy(key, offset, out);
   if (!sighting) return std::nullopt;

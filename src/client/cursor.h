@@ -13,7 +13,7 @@
 
 namespace ff {
 
-// Failures throw. Only `counts` may be called from another thread.
+// Failures throw. While its thread lives, only `counts` may be called from another.
 class Cursor {
  public:
   struct Counts {
@@ -23,6 +23,13 @@ class Cursor {
   };
 
   Cursor(AgentLink& link, std::shared_ptr<Attachment> agent, TraceRecorder* trace);
+  Cursor(const Cursor&) = delete;
+  Cursor& operator=(const Cursor&) = delete;
+  ~Cursor();
+
+  // Once its thread has ended: gives up its tickets, without waiting. False while it keeps some,
+  // because a seal must know how they end.
+  bool wind_up();
 
   // Comes before each public call. `stream` is the program's label for the thread, if it has one.
   void prepare(std::optional<std::uint32_t> stream) {

@@ -35,7 +35,7 @@ void Cursor::change_channel(Channel& next) {
   }
   channel_ = &next;
   requests_sent_ = next.requests_taken;
-  events_taken_ = next.events_sent = next.events_taken.load();
+  events_taken_ = next.events_taken;
   free_tickets_ |= std::exchange(abandoned_tickets_, 0);
   ++moves_;
 }

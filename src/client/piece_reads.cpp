@@ -3,6 +3,7 @@
 #include "base/bits.h"
 #include "base/clock.h"
 #include "base/expect.h"
+#include "client/thread_state.h"
 
 namespace ff {
 namespace {
@@ -355,7 +356,8 @@ class Gather {
 
 Leftover gather_pieces(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
                        std::size_t length, std::byte* out, Fetching fetching) {
-  thread_local Scratch scratch;
+  std::any& kept = ThreadState::current().gather_scratch;
+  Scratch& scratch = kept.has_value() ? std::any_cast<Scratch&>(kept) : kept.emplace<Scratch>();
   for (Nanos deadline = kNever;;) {
     try {
       return Gather(cursor, region, length, out, scratch).run(offsets, fetching, deadline);

@@ -94,7 +94,7 @@ struct alignas(kBlockBytes) Channel {
   std::atomic<std::uint32_t> requests_taken;  // When it last lost its owner.
   // Accesses and hints, for the predictors. The program drops those that find it full.
   alignas(kCacheLine) std::atomic<std::uint32_t> events_taken;
-  alignas(kCacheLine) std::atomic<std::uint32_t> events_sent;  // Not for the agent.
+  alignas(kCacheLine) std::atomic<std::uint32_t> events_sent;  // For its owners.
   alignas(kCacheLine) std::array<EventRecord, kEventRing> events;
   alignas(kBlockBytes) std::array<std::array<std::byte, kBlockBytes>, kTickets> blocks;
   std::array<PieceSlot, kSlots> slots;
@@ -152,7 +152,8 @@ struct JobRings {
   alignas(kCacheLine) std::atomic<Listener> planner_listener;
   Announcements requests;
   Announcements events;
-  // A process takes a free channel. The agent frees it, once the process has gone and it is quiet.
+  // A thread takes a free channel, and frees it when it ends. If its process has gone, the agent
+  // does so once the channel is quiet.
   std::array<std::atomic<MemberId>, kMaxChannels> owners;
 };
 

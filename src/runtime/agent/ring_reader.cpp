@@ -130,7 +130,10 @@ bool RingReader::vacate(MemberId member) {
       is_done = false;
       continue;
     }
+    // It may have been killed in the middle of a record.
     channel.requests_taken = answered;
+    channel.events_sent = channel.events_taken.load();
+    for (auto& ticket : channel.tickets) ticket.store(FF_OK, std::memory_order_relaxed);
     rings().owners[number] = 0;
   }
   return is_done;
