@@ -2,6 +2,7 @@
  *
  * Every call is thread-safe, except that a handle must not be in use while it is closed. Handles
  * give FF_INVALID in a forked child, which holds nothing of their job, unless it calls ff_inherit.
+ * Calls may come from atexit handlers and from any destructor, and none is a cancellation point.
  *
  * Handles outlive a restart of the agent, and rights are checked anew. A call waits for the next
  * agent until its deadline, and then gives FF_UNAVAILABLE; with the default timeout, at once if

@@ -19,14 +19,38 @@ int new_socket(int flags) {
   return check_system(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0), "socket");
 }
 
-// Calls bind or connect. An address holds only 107 bytes, so it names the folder by a descriptor.
+// Calls bind or connect. An address holds only 107 bytes, so a longer one names the folder by a
+// descriptor. That is the thread's, since /proc/self has none once the first thread has ended.
 int at_path(decltype(&::connect) call, int fd, const std::filesystem::path& path) {
-  const FileDescriptor folder(open(path.parent_path().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
-  if (folder.get() < 0) return -1;
   sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to_n(address.sun_path, sizeof(address.sun_path) - 1, "/proc/self/fd/{}/{}",
-                   folder.get(), path.filename().string());
+  std::string name = path;
+  FileDescriptor folder;
+  if (name.size() >= sizeof(address.sun_path)) {
+    folder = FileDescriptor(open(path.parent_path().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    if (folder.get() < 0) return -1;
+    name = fmt::format("/proc/thread-self/fd/{}/{}", folder.get(), path.filename().string());
+  }
+  name.copy(address.sun_path, sizeof(address.sun_path) - 1);
   return call(fd, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+}
+
+// As recv, for the next message's first byte. It stands in for poll, which fails in a process that
+// has set its limit on open files to 0, as sandboxes do.
+ssize_t peek(int fd) {
+  char first = 0;
+  const ssize_t length = recv(fd, &first, 1, MSG_PEEK | MSG_DONTWAIT);
+  return length < 0 && errno == ECONNRESET ? 0 : length;
+}
+
+bool is_readable_within(int fd, Nanos timeout_ns) {
+  pollfd readable{fd, POLLIN};
+  const timespec wait{timeout_ns / kSecond, timeout_ns % kSecond};
+  const int ready = ppoll(&readable, 1, &wait, nullptr);
+  if (ready >= 0) return ready > 0;
+  if (errno != EINTR) {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(timeout_ns, kMillisecond)));
+  }
+  return peek(fd) >= 0;
 }
 
 }  // namespace
@@ -71,11 +95,9 @@ bool LocalSocket::send_patiently(std::string_view bytes) const {
 
 bool LocalSocket::wait(Nanos timeout_ns) const {
   const Nanos start = clock_now();
-  pollfd readable{fd_.get(), POLLIN};
   for (Nanos left = std::max<Nanos>(timeout_ns, 0); left >= 0;
        left = timeout_ns - std::max<Nanos>(clock_now() - start, 1)) {
-    const timespec wait{left / kSecond, left % kSecond};
-    if (ppoll(&readable, 1, timeout_ns == kNever ? nullptr : &wait, nullptr) > 0) return true;
+    if (is_readable_within(fd_.get(), left)) return true;
   }
   return false;
 }
@@ -91,7 +113,8 @@ std::optional<LocalSocket::Packet> LocalSocket::receive(Nanos timeout_ns) const 
 
 bool LocalSocket::has_hung_up() const {
   pollfd state{fd_.get(), POLLRDHUP};
-  return poll(&state, 1, 0) > 0;
+  const int ready = poll(&state, 1, 0);
+  return ready >= 0 ? ready > 0 : peek(fd_.get()) == 0;
 }
 
 void LocalSocket::shut_down() const { shutdown(fd_.get(), SHUT_RDWR); }

@@ -4,6 +4,8 @@
 
 #include <span>
 
+#include "base/standard_streams.h"
+
 namespace ff {
 namespace {
 
@@ -24,6 +26,7 @@ std::string find_mistake(const CLI::App& app, const CLI::ParseError& error,
 // Errors go through stdio, since fmt throws once the reader of a pipe has gone.
 int Command::run(int argc, char** argv) {
   try {
+    reserve_standard_streams();
     CLI::App app("A prefetch service for disaggregated memory.", "fairfetch");
     app.set_version_flag("--version", FAIRFETCH_VERSION);
     app.require_subcommand(1);

@@ -2,12 +2,14 @@
 
 #include "base/clock.h"
 #include "base/pack.h"
+#include "base/standard_streams.h"
 #include "client/forks.h"
 
 namespace ff {
 
 std::unique_ptr<AgentSocket> AgentSocket::connect(const std::filesystem::path& path) {
   const ForkGuard guard;
+  reserve_standard_streams();
   auto socket = LocalSocket::connect(path);
   return socket ? std::make_unique<AgentSocket>(std::move(*socket)) : nullptr;
 }
@@ -51,6 +53,7 @@ std::optional<LocalSocket::Packet> AgentSocket::receive() {
 }
 
 std::optional<JobReply> AgentSocket::take_reply(std::vector<FileDescriptor>* files) {
+  if (files != nullptr) reserve_standard_streams();
   auto packet = receive();
   if (!packet) return std::nullopt;
   auto reply = unpack<JobReply>(packet->bytes);

@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "base/no_cancellation.h"
 #include "client/client_job.h"
 
 struct ff_region {
@@ -25,6 +26,7 @@ Status report_exception() noexcept;
 // Runs a call's body, which returns a status or nothing.
 template <typename Body>
 Status guarded(Body body) noexcept {
+  const NoCancellation uncancelled;
   try {
     if constexpr (std::is_void_v<decltype(body())>) {
       body();

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <vector>
 
+#include "base/no_cancellation.h"
+
 namespace ff {
 namespace {
 
@@ -29,6 +31,7 @@ void unlock() {
 }
 
 void start_child() {
+  const NoCancellation uncancelled;
   ++forks;
   for (int fd = 0; const bool closes : is_withheld()) {
     if (closes) close(fd);

@@ -128,6 +128,7 @@ ff_status ff_map_private(const ff_job_options* options, uint64_t size_bytes, ff_
 
 // A forked child has none of the threads, and shares the sockets with its parent.
 void ff_unmap(ff_mapping* mapping) {
+  const ff::NoCancellation uncancelled;
   if (mapping != nullptr && !mapping->inherited()) delete mapping;
 }
 
