@@ -42,7 +42,12 @@ void Attachment::close(JobFile file) {
 
 void Attachment::retire() {
   close(kRollFile);
+  drop_cache();
   is_retired_ = true;
+}
+
+void Attachment::drop_cache() {
+  has_dropped_cache_ = true;
   // Not by mmap, which `fairfetch run` and ThreadSanitizer would take for a new allocation.
   syscall(SYS_mmap, cache_memory_.data(), cache_memory_.size(), PROT_READ,
           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0L);

@@ -23,8 +23,12 @@ class Attachment {
   [[nodiscard]] MemberId member() const { return member_; }
   [[nodiscard]] bool is_lost() const { return socket_->is_lost(); }
 
-  // Once another has taken its place: frees the cache, which idle threads would otherwise hold on
-  // to. It then reads as zeros, so whoever copies from it must check is_retired afterwards.
+  // It then reads as zeros, so whoever copies from it must check has_dropped_cache afterwards.
+  void drop_cache();
+  [[nodiscard]] bool has_dropped_cache() const {
+    return has_dropped_cache_.load(std::memory_order_relaxed);
+  }
+  // Once another has taken its place: drops the cache, which idle threads would otherwise keep.
   void retire();
   [[nodiscard]] bool is_retired() const { return is_retired_.load(std::memory_order_relaxed); }
 
@@ -68,6 +72,7 @@ class Attachment {
   std::size_t cache_blocks_;
   Nanos timeout_ns_;
   bool may_spin_;
+  std::atomic<bool> has_dropped_cache_ = false;
   std::atomic<bool> is_retired_ = false;
   std::vector<FileDescriptor> files_;
   MemoryMap leases_;

@@ -46,12 +46,13 @@ void publish(ff_region* region, RegionKind kind, std::string_view otherwise) {
     fail(FF_INVALID, "region '{}' is already published, or is another process's to publish",
          handle.name);
   }
-  // The checks come after each reopening, since a new agent knows of no write to the last.
+  // An agent knows of no write that is still in a ring, or that went to the agent before it. So the
+  // checks come after each reopening.
   const auto check = [&] {
     if (handle.refusal != FF_OK) fail(handle.refusal, "region '{}' was deleted", handle.name);
     if (kind != RegionKind::kSealed) return;
     region->job->client.settle_ended_threads();
-    if (handle.was_reopened && handle.loading_writes != 0) {
+    if (handle.loading_writes != 0) {
       fail(FF_INVALID, "can't seal region '{}' while writes to it are pending", handle.name);
     }
     if (handle.has_unknown_write) {

@@ -15,7 +15,6 @@ static_assert(kTickets == 64, "tickets are bits of a word");
 
 constexpr Nanos kSpinLimit = 500 * kMicrosecond;
 constexpr Nanos kWatchLimit = 12 * kMicrosecond;
-constexpr Nanos kAgentCheckPeriod = 50 * kMillisecond;
 // The agent enforces the deadline. This is for when it is paused.
 constexpr Nanos kDeadlineGrace = 250 * kMillisecond;
 constexpr Nanos kHintPatience = 10 * kMillisecond;
@@ -88,7 +87,8 @@ std::optional<Nanos> Cursor::look_up(BlockKey key, std::size_t offset, std::span
   if (!sighting) return std::nullopt;
   const Nanos now = clock_now();
   const Nanos lease_time = sighting->lessors().any() ? clock_.lease_time(now) : 0;
-  if (!agent_->cache().confirm(*sighting, agent_->leases(), lease_time) || agent_->is_retired())
+  if (!agent_->cache().confirm(*sighting, agent_->leases(), lease_time) ||
+      agent_->has_dropped_cache())
     return std::nullopt;
   return now;
 }

@@ -34,6 +34,10 @@ class Cursor {
   // Comes before each public call. `stream` is the program's label for the thread, if it has one.
   void prepare(std::optional<std::uint32_t> stream) {
     if (agent_->is_retired()) follow(0);
+    if (const Nanos period = read_clock(CLOCK_MONOTONIC_COARSE) / kAgentCheckPeriod;
+        std::exchange(checked_period_, period) != period) {
+      check_for_successor();
+    }
     stream_ = stream ? *stream ^ (agent_->member() - 1) << kMemberShift : kThreadStreams + number_;
   }
 
@@ -114,6 +118,7 @@ class Cursor {
   // job's processes chooses.
   static constexpr std::uint32_t kThreadStreams = 1U << 30;
   static constexpr int kMemberShift = 16;
+  static constexpr Nanos kAgentCheckPeriod = 50 * kMillisecond;
 
   struct Ticket {
     std::shared_ptr<RegionHandle> region;  // Null unless the caller holds the ticket.
@@ -158,6 +163,7 @@ class Cursor {
   void wake_planner();
 
   // cursor_moves.cpp
+  void check_for_successor();
   // For calls that never wait. False if the agent has gone, and the next is not ready.
   bool has_agent(Nanos now);
   // Whether a ticket that no agent has done may yet be.
@@ -186,6 +192,7 @@ class Cursor {
   std::uint64_t abandoned_tickets_ = 0;  // The agent may still write to their blocks.
   Nanos thinking_since_ = kNever;        // Kept only while tracing.
   Nanos last_glance_ = 0;
+  Nanos checked_period_ = 0;
   std::uint32_t unseen_reads_ = 0;
   std::optional<Density> density_;
   Crowding crowding_;

@@ -84,6 +84,17 @@ bool Cursor::awaits_agent(ff_ticket ticket, Nanos patience_ns) try {
   throw;
 }
 
+// Sealed blocks need no lease, so a crashed agent's cache serves them through the outage. But only
+// the next agent knows whether the job may still read them.
+void Cursor::check_for_successor() {
+  if (agent_->has_dropped_cache() || !agent_->is_lost()) return;
+  try {
+    if (!AgentSocket::connect(link_.identity().socket())) return;
+  } catch (const Error&) {  // With no descriptor to spare, it can't rule one out.
+  }
+  agent_->drop_cache();
+}
+
 bool Cursor::has_agent(Nanos now) {
   if (now >= last_glance_ && now < last_glance_ + kGlancePeriod) return !limbo_;
   if (agent_->is_lost() && !follow(0)) link_.fail_if_long_absent();

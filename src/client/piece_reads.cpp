@@ -313,14 +313,14 @@ class Gather {
     std::atomic_thread_fence(std::memory_order_acquire);
     const Nanos now = needs_leases ? cursor_.lease_time() : 0;
     const Position floor = std::max(cache.floor(region_->id), kNoPosition + 1);
-    if (!needs_leases && lowest >= floor && !cursor_.agent().is_retired() && !is_observed_) {
+    if (!needs_leases && lowest >= floor && !cursor_.agent().has_dropped_cache() && !is_observed_) {
       return cursor_.count_reads(hits.size(), 0);
     }
     std::size_t confirmed = 0;
     for (const Part& hit : hits) {
       if (hit.position < floor ||
           !cache.is_current(hit.position, key(hit), hit.lessors, cursor_.agent().leases(), now) ||
-          cursor_.agent().is_retired()) {
+          cursor_.agent().has_dropped_cache()) {
         look_again(hit, is_last_try);
       } else if (is_observed_) {
         cursor_.observe(EventKind::kHit, *region_, key(hit));

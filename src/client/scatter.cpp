@@ -211,7 +211,7 @@ void scatter(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Number
   region->check(offsets, length);
   if (op != PatchOp::kSet) check_elements(offsets, length, element_bytes(op));
   const std::size_t step = std::max<std::size_t>(kSegmentPieces / (length / kBlockBytes + 1), 1);
-  write_together(cursor, kMaxWriteBytes, [&](Window& window) {
+  write_together(cursor, *region, kMaxWriteBytes, [&](Window& window) {
     Scatter scatter(cursor, region, window, length, op);
     for (std::size_t done = 0; done < offsets.size(); done += step) {
       scatter.run(offsets.subspan(done, std::min(step, offsets.size() - done)),
@@ -223,7 +223,7 @@ void scatter(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Number
 void scatter_blocks(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers blocks,
                     const std::byte* data) {
   region->check_writable();
-  write_together(cursor, kMaxWriteBytes, [&](Window& window) {
+  write_together(cursor, *region, kMaxWriteBytes, [&](Window& window) {
     Scatter scatter(cursor, region, window, kBlockBytes, PatchOp::kSet, /*is_blocks=*/true);
     for (std::size_t done = 0; done < blocks.size(); done += kSegmentPieces) {
       const Numbers some = blocks.subspan(done, std::min(kSegmentPieces, blocks.size() - done));

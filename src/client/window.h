@@ -1,10 +1,16 @@
 // Keeps the operations of one batch in flight together, under one timeout.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/clock.h"
 #include "client/batch.h"
 
 namespace ff {
+
+inline bool says_none_was_written(const Error& error) {
+  return error.status() == FF_TIMEOUT || error.status() == FF_UNAVAILABLE;
+}
 
 // A batch's pending operations, oldest first. If one fails, the rest are abandoned.
 class Window {
@@ -51,7 +57,7 @@ class Window {
       awaited_deadline_ = cursor_.limit(ticket, deadline_);
       cursor_.wait(ticket);
       awaited_deadline_ = kNever;
-      has_succeeded_ = true;
+      may_have_written_ = true;
       if ((progress_ += operations) < operations_per_timeout_) continue;
       progress_ = 0;
       deadline_ = clock_now() + cursor_.timeout_ns();
@@ -70,12 +76,14 @@ class Window {
         finish();
       } catch (const Error& error) {
         has_unknown = has_unknown || error.status() == FF_WRITE_UNKNOWN;
+        may_have_written_ = may_have_written_ || !says_none_was_written(error);
       }
     }
     return has_unknown;
   }
   [[nodiscard]] bool has_filled() const { return next_ >= kTickets; }
-  [[nodiscard]] bool has_succeeded() const { return has_succeeded_; }
+  // Once drained. An operation that is refused may have changed some of its blocks first.
+  [[nodiscard]] bool may_have_written() const { return may_have_written_; }
 
  private:
   struct Pending {
@@ -92,22 +100,25 @@ class Window {
   std::size_t progress_ = 0;  // Operations that have ended since the deadline was set.
   Nanos deadline_;
   Nanos awaited_deadline_ = kNever;
-  bool has_succeeded_ = false;
+  bool may_have_written_ = false;
 };
 
 // Calls start(window), and waits for the writes that it has added. An error never says that nothing
 // was written, or that nothing more will be, unless that is so of them all.
 template <typename Start>
-void write_together(Cursor& cursor, std::size_t operation_bytes, Start start) {
+void write_together(Cursor& cursor, RegionHandle& region, std::size_t operation_bytes,
+                    Start start) {
+  // A seal must not come between two of them.
+  const std::uint32_t loading = region.kind == RegionKind::kSealed ? 1 : 0;
+  region.loading_writes += loading;
+  const absl::Cleanup uncount = [&] { region.loading_writes -= loading; };
   Window window(cursor, operation_bytes);
   try {
     start(window);
     window.finish();
   } catch (const Error& error) {
     const bool has_unknown = window.drain();
-    const bool says_none_was_written =
-        error.status() == FF_TIMEOUT || error.status() == FF_UNAVAILABLE;
-    if (!has_unknown && !(says_none_was_written && window.has_succeeded())) throw;
+    if (!has_unknown && !(says_none_was_written(error) && window.may_have_written())) throw;
     fail(FF_WRITE_UNKNOWN, "{}. Other blocks of the batch may be written", error.what());
   }
 }
