@@ -86,9 +86,10 @@ void Attachment::await_events(Nanos deadline) const {
   for (std::uint32_t number = 0; number < count; ++number) {
     const Channel& each = channel(number);
     const std::uint32_t sent = each.events_sent;
-    while (static_cast<std::int32_t>(each.events_taken - sent) < 0) {
+    for (Nanos now = 0; static_cast<std::int32_t>(each.events_taken - sent) < 0;
+         now = clock_now()) {
       if (is_lost()) return;
-      if (clock_now() > deadline) fail(FF_TIMEOUT, "the agent did not answer in time");
+      if (now > deadline) fail(FF_TIMEOUT, "the agent did not answer in time");
       rings().events.add(number);
       eventfd_write(files_[kPlannerBell].get(), 1);
       std::this_thread::sleep_for(std::chrono::microseconds(50));

@@ -108,8 +108,11 @@ Cursor& ClientJob::cursor() {
   Local& own = local();
   const std::uint32_t thread = ThreadState::current().number();
   Cursor* found = own.by_thread[thread];
+  // A worker's first call waits for the agent to take it in.
+  const Nanos deadline =
+      found != nullptr ? kNever : clock_now() + own.link->identity().timeout_ns();
   Cursor& cursor = found != nullptr ? *found : own.add_cursor(thread);
-  cursor.prepare(chosen_stream);
+  cursor.prepare(chosen_stream, deadline);
   return cursor;
 }
 

@@ -57,7 +57,10 @@ std::string_view explain(Status status) {
 }  // namespace
 
 Cursor::Cursor(AgentLink& link, std::shared_ptr<Attachment> agent, TraceRecorder* trace)
-    : link_(link), trace_(trace), clock_(*agent) {
+    : link_(link),
+      trace_(trace),
+      clock_(*agent),
+      stalls_(clock_now(), 2 * kAgentCheckPeriod, agent->timeout_ns()) {
   move_to(std::move(agent));
 }
 
@@ -245,14 +248,17 @@ bool Cursor::has_free_ticket() {
 }
 
 ff_ticket Cursor::take_ticket(Ticket details) {
+  details.latest = std::exchange(call_deadline_, kNever);
   // Abandoned tickets come back as the agent ends their operations. The wait counts as this one's.
   while (details.needs_slot() ? !has_free_slot() : !has_free_ticket()) {
     if (abandoned_tickets_ == 0) {
       fail(FF_LIMIT, "this thread has {} operations pending", std::popcount(~free_tickets_));
     }
     if (agent_->is_lost()) enter_limbo();
-    details.deadline = std::min(details.deadline, clock_now() + agent_->timeout_ns());
-    if (clock_now() > details.deadline) fail(FF_TIMEOUT, "{}", explain(FF_TIMEOUT));
+    const Nanos now = clock_now();
+    stalls_.look(now);
+    details.latest = std::max(std::min(details.latest, now + timeout_ns()), stalls_.made_up_at());
+    if (now > details.latest) fail(FF_TIMEOUT, "{}", explain(FF_TIMEOUT));
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
   const ff_ticket ticket =
@@ -294,8 +300,9 @@ void Cursor::begin(ff_ticket ticket, Nanos now) {
 
 void Cursor::set_deadlines(ff_ticket ticket, Nanos now) {
   Ticket& details = tickets_[ticket];
-  details.give_up_at = std::min(details.deadline, now + agent_->timeout_ns() + kDeadlineGrace);
-  details.deadline = std::min(details.deadline, now + agent_->timeout_ns());
+  stalls_.look(now);
+  details.deadline = std::min(details.latest, now + timeout_ns());
+  details.give_up_at = details.deadline + kDeadlineGrace;
   details.next_check = now + kAgentCheckPeriod;
 }
 
@@ -307,6 +314,7 @@ bool Cursor::watch(ff_ticket ticket) {
   if (clock_now() >= details.watch_until) {
     details.watch_until = 0;
     submit(ticket);
+    set_deadlines(ticket, clock_now());
   }
   return false;
 }
@@ -368,12 +376,25 @@ void Cursor::spin_while_pending(const std::atomic<std::uint32_t>& state, bool is
 
 void Cursor::check_agent(ff_ticket ticket, Nanos now) {
   Ticket& details = tickets_[ticket];
+  stalls_.look(now);
   if (now < details.next_check && !agent_->socket().is_known_lost()) return;
   details.next_check = now + kAgentCheckPeriod;
   if (agent_->is_lost()) return enter_limbo();
-  if (now < details.give_up_at) return agent_->ring_anyway();
+  if (now < details.give_up_at || extend(ticket, now)) return agent_->ring_anyway();
+  // The caller read the state before the clock, perhaps long before.
+  if (!is_pending(channel_->tickets[ticket].load(std::memory_order_relaxed))) return;
   abandoned_tickets_ |= std::uint64_t{1} << ticket;
   finish(ticket, details.is_write() ? FF_WRITE_UNKNOWN : FF_TIMEOUT);
+}
+
+// For a ticket whose time is up: makes up for a stall of the thread, once. An agent that had the
+// request all along needs only a moment, in case the stall also held up its doorbell.
+bool Cursor::extend(ff_ticket ticket, Nanos now) {
+  Ticket& details = tickets_[ticket];
+  if (stalls_.made_up_at() <= now || std::exchange(details.was_extended, true)) return false;
+  details.deadline = details.was_stranded ? stalls_.made_up_at() : now;
+  details.give_up_at = details.deadline + kDeadlineGrace;
+  return true;
 }
 
 void Cursor::finish(ff_ticket ticket, Status status) {
@@ -396,8 +417,10 @@ void Cursor::finish(ff_ticket ticket, Status status) {
 
 Nanos Cursor::limit(ff_ticket ticket, Nanos deadline) {
   Ticket& details = tickets_[ticket];
-  details.give_up_at = std::min(details.give_up_at, deadline + kDeadlineGrace);
-  return std::min(details.deadline, deadline);
+  details.latest = std::min(details.latest, std::max(deadline, stalls_.made_up_at()));
+  details.give_up_at =
+      std::min(details.give_up_at - kDeadlineGrace, details.latest) + kDeadlineGrace;
+  return std::min(details.deadline, details.latest);
 }
 
 void Cursor::hurry(ff_ticket ticket, Nanos deadline) {

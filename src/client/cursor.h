@@ -9,6 +9,7 @@
 #include "client/agent_clock.h"
 #include "client/agent_link.h"
 #include "client/density.h"
+#include "client/stalls.h"
 #include "client/trace_recorder.h"
 
 namespace ff {
@@ -32,12 +33,14 @@ class Cursor {
   bool wind_up();
 
   // Comes before each public call. `stream` is the program's label for the thread, if it has one.
-  void prepare(std::optional<std::uint32_t> stream) {
+  // The call has a deadline if it has already had to wait.
+  void prepare(std::optional<std::uint32_t> stream, Nanos call_deadline) {
     if (agent_->is_retired()) follow(0);
     if (const Nanos period = read_clock(CLOCK_MONOTONIC_COARSE) / kAgentCheckPeriod;
         std::exchange(checked_period_, period) != period) {
       check_for_successor();
     }
+    call_deadline_ = call_deadline;
     stream_ = stream ? *stream ^ (agent_->member() - 1) << kMemberShift : kThreadStreams + number_;
   }
 
@@ -57,7 +60,8 @@ class Cursor {
   bool poll(ff_ticket ticket) { return poll(ticket, 0); }
   void wait(ff_ticket ticket);
   [[nodiscard]] Nanos deadline(ff_ticket ticket) const { return tickets_[ticket].deadline; }
-  // Gives up on it as if this were its deadline. Returns the earlier of that and its own.
+  // Gives up on it as if this were its deadline, which a stall of the thread puts off. Returns the
+  // earlier of that and its own.
   Nanos limit(ff_ticket ticket, Nanos deadline);
   // Makes it end soon after `deadline`, as if the agent had not answered.
   void hurry(ff_ticket ticket, Nanos deadline);
@@ -126,6 +130,7 @@ class Cursor {
     RequestKind kind = RequestKind::kRead;
     std::size_t offset = 0;
     std::span<std::byte> out;
+    Nanos latest = kNever;  // The deadline of its call, if that has waited for something else.
     Nanos deadline = kNever;
     Nanos give_up_at = 0;  // If the agent has said nothing by then.
     Nanos next_check = 0;
@@ -133,6 +138,8 @@ class Cursor {
     Nanos watch_until = 0;
     std::uint32_t crc = 0;
     std::uint32_t position = 0;  // Of its request.
+    bool was_stranded = false;   // Its agent went without doing it.
+    bool was_extended = false;
 
     [[nodiscard]] bool is_submitted() const { return region && watch_until == 0; }
     [[nodiscard]] bool is_loading() const {
@@ -158,6 +165,7 @@ class Cursor {
   void finish(ff_ticket ticket, Status status);
   void spin_while_pending(const std::atomic<std::uint32_t>& state, bool is_agent_elsewhere);
   void check_agent(ff_ticket ticket, Nanos now);
+  bool extend(ff_ticket ticket, Nanos now);
   void note(EventKind kind, const RegionHandle& region, BlockKey key, Nanos now);
   bool push_event(EventKind kind, BlockKey key, Nanos now);
   void wake_planner();
@@ -184,6 +192,8 @@ class Cursor {
   std::uint32_t moves_ = 0;
   TraceRecorder* trace_;
   AgentClock clock_;
+  Stalls stalls_;
+  Nanos call_deadline_ = kNever;
   std::uint32_t stream_ = 0;
   bool more_follow_ = false;
   std::uint32_t requests_sent_ = 0;

@@ -29,6 +29,7 @@ void Cursor::change_channel(Channel& next) {
   for (ff_ticket ticket = 0; ticket < kTickets; ++ticket) {
     if (!tickets_[ticket].is_submitted()) continue;
     next.tickets[ticket] = withdraw(ticket);
+    tickets_[ticket].was_stranded = next.tickets[ticket] == FF_UNAVAILABLE;
     next.blocks[ticket] = channel_->blocks[ticket];
     if (tickets_[ticket].kind != RequestKind::kPatch) continue;
     next.slots[ticket - kFirstSlotTicket].bytes = slot(ticket).bytes;
@@ -72,10 +73,14 @@ bool Cursor::follow(Nanos until) {
 }
 
 bool Cursor::awaits_agent(ff_ticket ticket, Nanos patience_ns) try {
-  const Ticket& details = tickets_[ticket];
+  Ticket& details = tickets_[ticket];
   if (details.region->is_closed || !agent_->is_lost()) return false;
+  details.was_stranded = true;
   const Nanos deadline = std::min(details.deadline, details.give_up_at);
-  if (follow(std::min(clock_now() + patience_ns, deadline)) || clock_now() < deadline) return true;
+  if (follow(std::min(clock_now() + patience_ns, deadline))) return true;
+  const Nanos now = clock_now();
+  stalls_.look(now);
+  if (now < deadline || extend(ticket, now)) return true;
   link_.note_vain_wait();
   return false;
 } catch (...) {

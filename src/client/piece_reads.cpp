@@ -241,7 +241,10 @@ class Gather {
 
   void send() {
     if (open_ == nullptr) return;
+    // Each leg's own timeout runs from its start, so none may queue behind more than that allows.
+    while (flying_bytes_ + open_->bytes > kBytesPerTimeout) receive();
     Leg& full = *std::exchange(open_, nullptr);
+    flying_bytes_ += full.bytes;
     if (!is_observed_) cursor_.count_reads(full.parts.size(), full.parts.size());
     full.ticket = cursor_.start_pieces(region_, full.pieces);
     if (next_++ == 0) deadline_ = std::min(deadline_, cursor_.deadline(full.ticket));
@@ -266,6 +269,7 @@ class Gather {
         std::memcpy(out_ + part.at, &slot.bytes[part.position + part.skip], part.size);
       }
     }
+    flying_bytes_ -= sent.bytes;
     if (moved_bytes_ += sent.bytes; moved_bytes_ < kBytesPerTimeout) return;
     moved_bytes_ = 0;
     deadline_ = clock_now() + cursor_.timeout_ns();
@@ -348,6 +352,7 @@ class Gather {
   std::size_t next_ = 0;
   Leg* open_ = nullptr;  // The next, once it has parts.
   Nanos deadline_ = 0;
+  std::size_t flying_bytes_ = 0;
   std::size_t moved_bytes_ = 0;
   std::vector<std::size_t> left_;
 };

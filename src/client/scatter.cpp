@@ -117,7 +117,7 @@ class Scatter {
   }
 
   void send_some(Cuts& cuts) {
-    if (is_blocks_) window_.keep_within_timeout();
+    window_.keep_within_timeout();
     window_.make_room_in_slots();
     const BlockKey first = region_->key(cuts[0].block);
     const ff_ticket ticket =
