@@ -146,16 +146,13 @@ ff_status ff_open(ff_job* job, const char* name, ff_region** region) {
   });
 }
 
-uint64_t ff_region_id(const ff_region* region) { return region->handle->id; }
+uint64_t ff_region_id(const ff_region* region) { return region->handle->full_id; }
 
 ff_status ff_reopen(ff_job* job, uint64_t id, const char* name, ff_region** region) {
   return guarded([&] {
     require(job, name, region);
-    if (!std::in_range<ff::RegionId>(id)) fail(FF_NOT_FOUND, "no region has id {}", id);
-    *region = add_region(job, {.verb = JobVerb::kReopen,
-                               .name = name,
-                               .region = static_cast<ff::RegionId>(id),
-                               .writable = true});
+    *region =
+        add_region(job, {.verb = JobVerb::kReopen, .name = name, .region = id, .writable = true});
   });
 }
 

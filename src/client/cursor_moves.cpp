@@ -55,6 +55,8 @@ void Cursor::move_to(std::shared_ptr<Attachment> next) {
   agent_ = std::move(next);
   clock_ = AgentClock(*agent_);
   for (ff_ticket ticket = 0; ticket < kTickets; ++ticket) {
+    // If this agent refused the region, its id may be another's by now.
+    if (tickets_[ticket].region) tickets_[ticket].key.region = tickets_[ticket].region->id;
     if (!tickets_[ticket].is_submitted() || channel_->tickets[ticket] != FF_UNAVAILABLE) continue;
     if (tickets_[ticket].kind == RequestKind::kReadPieces) {
       channel_->tickets[ticket] = FF_OK;  // Its reader starts over.
