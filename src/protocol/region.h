@@ -26,16 +26,18 @@ struct RegionInfo {
   Epoch sealed_epoch = 0;
   std::vector<ShardId> shards;  // The shards that it is pinned to. Empty: all.
   std::uint32_t key = 0;        // Random, and known only to those who have opened it.
+  // How many of its bytes each block holds. Less than all keeps rows from spanning blocks.
+  std::uint32_t block_bytes = kBlockBytes;
 
   [[nodiscard]] FullRegionId full_id() const { return FullRegionId{key} << 32 | id; }
   [[nodiscard]] std::uint64_t blocks() const {
-    return (size_bytes + kBlockBytes - 1) / kBlockBytes;
+    return (size_bytes + block_bytes - 1) / block_bytes;
   }
   [[nodiscard]] ShardId shard_of(std::uint32_t block, std::size_t shard_count) const {
     const std::uint64_t hash = mix(BlockKey{id, block / kExtentBlocks}.bits());
     return shards.empty() ? static_cast<ShardId>(hash % shard_count) : shards[hash % shards.size()];
   }
-  FF_FIELDS(id, size_bytes, kind, writable, sealed_epoch, shards, key)
+  FF_FIELDS(id, size_bytes, kind, writable, sealed_epoch, shards, key, block_bytes)
 };
 
 // One of a tenant's published regions.
