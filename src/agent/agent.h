@@ -39,6 +39,11 @@ class Agent final : public Machine {
   static void forbid_writes(Job& job, RegionId region) {
     job.regions.at(region).info.writable = false;
   }
+  // Takes away the right to write to an open region, or to read it too, unless an opening at
+  // `since` or later has given that right anew.
+  void revoke(Job& job, RegionId region, bool reading_too, Nanos since, Nanos now);
+  // Every region that the job has open, or opens later, gives FF_DENIED.
+  void expel(Job& job, Nanos now);
   // Stops writes to a region that is being loaded, and returns a map epoch under which both copies
   // had them all. Throws if one is pending or ended unknown.
   Epoch end_loading(Job& job, RegionId region) const;
@@ -92,6 +97,8 @@ class Agent final : public Machine {
   void dispatch(std::size_t most_bytes, Nanos now);
   void retry_blocked(Nanos now);
   void cancel(Job& job, RegionId region, Nanos now);
+  // From now on its calls on the region fail, also for blocks that it has cached.
+  void cut_off(Job& job, RegionId region, Status refusal, Nanos now);
   void update_needs(Nanos now);
   void on_grant(ServerId server, LinkId link, const Grant& grant, Nanos now);
   void on_map(const MapPtr& map, Nanos now);

@@ -26,11 +26,40 @@ void Agent::open(Job& job, const RegionInfo& region, Nanos now) {
   const auto [open, is_new] = job.regions.try_emplace(region.id, OpenRegion{region});
   ++open->second.handles;
   open->second.info.writable |= region.writable;
-  if (!is_new) return update(job, region, now);
-  reclaimer_.on_opened(job, region.id);
-  ++open_regions_;
-  leased_regions_ += open->second.is_sealed() ? 0 : 1;
-  update_needs(now);
+  open->second.refusal = FF_OK;
+  open->second.opened_at = now;
+  if (region.writable) open->second.opened_writable_at = now;
+  if (is_new) {
+    reclaimer_.on_opened(job, region.id);
+    ++open_regions_;
+    leased_regions_ += open->second.is_sealed() ? 0 : 1;
+    update_needs(now);
+  } else {
+    update(job, region, now);
+  }
+  if (job.is_expelled) cut_off(job, region.id, FF_DENIED, now);
+  if (node_.map().is_deleted(region.id)) cut_off(job, region.id, FF_NOT_FOUND, now);
+}
+
+void Agent::revoke(Job& job, RegionId region, bool reading_too, Nanos since, Nanos now) {
+  const auto open = job.regions.find(region);
+  if (open == job.regions.end()) return;
+  if (open->second.opened_writable_at < since) open->second.info.writable = false;
+  if (reading_too && open->second.opened_at < since) cut_off(job, region, FF_DENIED, now);
+}
+
+void Agent::expel(Job& job, Nanos now) {
+  job.is_expelled = true;
+  for (const auto& [region, open] : job.regions) cut_off(job, region, FF_DENIED, now);
+}
+
+void Agent::cut_off(Job& job, RegionId region, Status refusal, Nanos now) {
+  Status& current = job.regions.at(region).refusal;
+  if (current == refusal || current == FF_NOT_FOUND) return;
+  current = refusal;
+  job.cache.bar(region);
+  cancel(job, region, now);
+  reclaimer_.review(job, now);
 }
 
 void Agent::close(Job& job, RegionId region, Nanos now) {
@@ -91,7 +120,8 @@ void Agent::update(Job& job, const RegionInfo& region, Nanos now) {
 
 Status Agent::check(Job& job, BlockKey key) const {
   if (!job.regions.contains(key.region) || node_.map().is_deleted(key.region)) return FF_NOT_FOUND;
-  return job.region_of(key) == nullptr ? FF_OUT_OF_RANGE : FF_OK;
+  const OpenRegion* region = job.region_of(key);
+  return region == nullptr ? FF_OUT_OF_RANGE : region->refusal;
 }
 
 void Agent::read(Job& job, const Operation& operation, Nanos now) {

@@ -20,7 +20,7 @@ void Fetches::queue(Job& job, std::span<const BlockKey> keys, PrefetchKind kind,
     if (queue.empty()) job.hint_window.note_heeded(now);
   }
   for (const BlockKey key : keys) {
-    if (is_present(job, key, now) || job.region_of(key) == nullptr) continue;
+    if (is_present(job, key, now) || !job.may_cache(key)) continue;
     if (!has_room(job, 0)) skip_abandoned_hints(job, now);
     // A guess that has waited this long and not been read is the likeliest to be wrong.
     if (job.guesses.size() >= kMaxQueuedGuesses) {

@@ -33,7 +33,11 @@ struct OpenRegion {
   std::uint32_t handles = 0;
   std::uint32_t writes_pending = 0;
   bool has_unknown_write = false;
-  bool has_pieces = false;  // Some may be cached or on their way.
+  bool has_pieces = false;    // Some may be cached or on their way.
+  ff_status refusal = FF_OK;  // Why the job has been cut off from it.
+  // The job's latest openings of it: of any kind, and for writing.
+  Nanos opened_at = 0;
+  Nanos opened_writable_at = 0;
 
   [[nodiscard]] bool is_sealed() const { return info.sealed_epoch != 0; }
 };
@@ -102,6 +106,11 @@ struct Job {
     return inside ? &found->second : nullptr;
   }
 
+  [[nodiscard]] bool may_cache(BlockKey key) {
+    const OpenRegion* region = region_of(key);
+    return region != nullptr && region->refusal == FF_OK;
+  }
+
   [[nodiscard]] bool has_leased_region() const {
     return std::ranges::any_of(regions, [](const auto& open) { return !open.second.is_sealed(); });
   }
@@ -114,6 +123,7 @@ struct Job {
   JobPieces pieces;
   std::vector<Slot> slots;  // By EntryId.
   absl::btree_map<RegionId, OpenRegion> regions;
+  bool is_expelled = false;  // Its credential no longer counts.
 
   std::size_t fetches = 0;  // Entries with no frame.
   std::size_t prefetches_in_flight = 0;

@@ -52,6 +52,7 @@ void Reclaimer::advance(Nanos now) {
   step(sweep, now);
   if (sweep.frames_left == 0 && sweep.pass == sweep.last_pass) {
     FF_ASSERT(sweep.closed.empty());
+    sweep.job->cache.lift_bars();
     return sweeps_.erase(found);
   }
   turns_.push_back(found->first);
@@ -80,7 +81,8 @@ void Reclaimer::step(Sweep& sweep, Nanos now) {
 
 bool Reclaimer::is_dead(Job& job, EntryId entry) const {
   const OpenRegion* region = job.region_of(job.cache.key(entry));
-  if (region == nullptr || node_.map().is_deleted(region->info.id)) return true;
+  if (region == nullptr || region->refusal != FF_OK || node_.map().is_deleted(region->info.id))
+    return true;
   // What a job cached while it loaded a region needs leases, which sealing lets run out.
   const Lessors lessors = job.cache.lessors(entry);
   return lessors.any() && (region->is_sealed() || !node_.servers.leases().is_current(lessors));

@@ -10,7 +10,8 @@ class Reclaimer {
  public:
   Reclaimer(Node& node, Caches& caches) : node_(node), caches_(caches) {}
 
-  // Any block that the job has cached by now may be dead.
+  // Any block that the job has cached by now may be dead. The cache's bars last until those
+  // are gone.
   void review(Job& job, Nanos now);
   // The job hears of a region's invalidations from when it opens it until its blocks are gone, so
   // it may open the region again before that.

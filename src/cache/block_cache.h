@@ -36,7 +36,10 @@ class BlockCache {
   void fill(EntryId id, Content content, Lessors lessors, Origin origin);
   void erase(EntryId id);
   // From now on no reader is served, whatever the entries say.
-  void end() { flags_->has_ended = true; }
+  void end() { flags_->barred = ~std::uint64_t{0}; }
+  // The same for one region, until `lift_bars`.
+  void bar(RegionId region) { flags_->barred |= CacheFlags::bit_of(region); }
+  void lift_bars() { flags_->barred = 0; }
   // Takes a free frame out of use, and its page with it, until some page is given back.
   Page lend_page();
   void take_back(Page page);

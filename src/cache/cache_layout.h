@@ -37,8 +37,11 @@ struct CacheEntry {
 using IndexCell = std::atomic<std::uint64_t>;
 
 struct CacheFlags {
-  std::atomic<bool> has_any;    // Some entry is in use.
-  std::atomic<bool> has_ended;  // Nothing is invalidated any more, so no entry counts.
+  std::atomic<bool> has_any;  // Some entry is in use.
+  // No entry counts whose region's bit is set. Regions that share it are read through the agent.
+  std::atomic<std::uint64_t> barred;
+
+  static std::uint64_t bit_of(RegionId region) { return std::uint64_t{1} << region % 64; }
 };
 
 class CacheLayout {

@@ -19,6 +19,7 @@ class CacheReader {
     std::uint64_t generation;
     // g++ would copy bit-fields through the stack, and that waits for all the block's stores.
     std::uint32_t lessor_bits;
+    RegionId region;
 
     [[nodiscard]] Lessors lessors() const { return std::bit_cast<Lessors>(lessor_bits); }
   };
@@ -103,15 +104,16 @@ class CacheReader {
     const std::uint32_t lessors = entry.lessors.load(std::memory_order_relaxed);
     std::memcpy(out.data(), pages_ + page * block_bytes_ + offset, out.size());
     std::atomic_thread_fence(std::memory_order_acquire);
-    return Sighting{&entry, generation, lessors};
+    return Sighting{&entry, generation, lessors, key.region};
   }
 
-  // `now` must be read after the copy. The entry and the cache are checked last, so a lease that
-  // was granted after the block was dropped can't vouch for it.
+  // `now` must be read after the copy. The entry is checked last, so a lease that was granted, or
+  // a bar that was lifted, after the block was dropped can't vouch for it.
   [[nodiscard]] bool confirm(const Sighting& sighting, const LeaseTable& leases, Nanos now) const {
     return leases.covers(sighting.lessors(), now) &&
-           sighting.entry->generation.load(std::memory_order_acquire) == sighting.generation &&
-           !flags_->has_ended.load(std::memory_order_acquire);
+           (flags_->barred.load(std::memory_order_acquire) & CacheFlags::bit_of(sighting.region)) ==
+               0 &&
+           sighting.entry->generation.load(std::memory_order_acquire) == sighting.generation;
   }
 
  private:
