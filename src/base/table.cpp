@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/printable.h"
+
 namespace ff {
 
 std::string format_table(const Table& table) {
@@ -19,7 +21,7 @@ std::string format_table(const Table& table) {
       line += i < table.label_columns ? fmt::format("{:<{}}  ", row[i], widths[i])
                                       : fmt::format("{:>{}}  ", row[i], widths[i]);
     }
-    text += line.substr(0, line.find_last_not_of(' ') + 1) + '\n';
+    text += printable(line.substr(0, line.find_last_not_of(' ') + 1)) + '\n';
   }
   return text;
 }

@@ -20,6 +20,11 @@ std::uint64_t whole_extents(const RegionInfo& info) {
   return (info.blocks() + kExtentBlocks - 1) / kExtentBlocks * kExtentBlocks;
 }
 
+// The request's id is random, and every release has stored it.
+std::uint32_t key_of(const RegionRecord& region) {
+  return static_cast<std::uint32_t>(region.request >> 32);
+}
+
 Lineage lineage_of(const RegionRecord& region) {
   return {region.tenant, region.spec.name, region.lineage};
 }
@@ -82,7 +87,8 @@ void Catalog::apply_region(RegionId id, const std::optional<std::string>& value)
     if (--held.regions == 0) holdings_.erase(region.tenant);
   }
   if (!value) return;
-  const RegionRecord& region = regions_[id] = unpack<RegionRecord>(*value);
+  RegionRecord& region = regions_[id] = unpack<RegionRecord>(*value);
+  region.info.key = key_of(region);
   if (region.published && !region.replaced) region_names_[{region.tenant, region.spec.name}] = id;
   requests_[region.request] = id;
   reserved_blocks_ += whole_extents(region.info);
@@ -135,6 +141,7 @@ void Catalog::add_tenant(TenantRecord tenant, Edit& edit) const {
   check_tenant_name(tenant.name);
   if (credentials_.contains(tenant.credential_hash)) return;
   if (tenant_names_.contains(tenant.name)) fail(FF_EXISTS, "tenant '{}' exists", tenant.name);
+  check_new_name("tenant", tenant.name);
   if (tenants_.size() >= kMaxTenants)
     fail(FF_LIMIT, "a cluster has {} tenants at most", kMaxTenants);
   Counters counters = counters_;
@@ -268,6 +275,7 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
   const NewRegion& spec = draft.spec;
   if (spec.kind > RegionKind::kPrivate) fail(FF_INVALID, "there is no such kind of region");
   if (spec.kind != RegionKind::kPrivate || !spec.name.empty()) check_region_name(spec.name);
+  if (!region_names_.contains({draft.tenant, spec.name})) check_new_name("region", spec.name);
   if (spec.size_bytes > kMaxRegionBlocks * kBlockBytes) {
     fail(FF_LIMIT, "a region holds {} at most", format_blocks(kMaxRegionBlocks));
   }
@@ -275,6 +283,7 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
 
   Counters counters = counters_;
   draft.info = {counters.next_region++, spec.size_bytes, spec.kind, true};
+  draft.info.key = key_of(draft);
   admit(draft, map);
   if (spec.pinned_server != kNoServer) {
     draft.info.shards = shards_led_by(spec.pinned_server, map);

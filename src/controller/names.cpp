@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/printable.h"
 #include "controller/catalog.h"
 
 namespace ff {
@@ -31,6 +32,10 @@ void check_region_name(const std::string& name) {
   if (name == kEveryRegion || name.find('/') != std::string::npos) {
     fail(FF_INVALID, "'{}' can't name a region: a name has no '/', and is not '*'", name);
   }
+}
+
+void check_new_name(std::string_view what, const std::string& name) {
+  if (printable(name) != name) fail(FF_INVALID, "a {} name can't hold a control character", what);
 }
 
 }  // namespace ff
