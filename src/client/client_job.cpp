@@ -18,10 +18,11 @@ constexpr std::array kAgentCounts{
     &ff_job_stats::used_prefetches,    &ff_job_stats::late_prefetches,
     &ff_job_stats::dropped_prefetches, &ff_job_stats::predictor_ns};
 
-void add_counts(ff_job_stats& stats, const Cursor& cursor) {
-  stats.reads += cursor.counts().reads;
-  stats.writes += cursor.counts().writes;
-  stats.demand_reads += cursor.counts().misses;
+void add_counts(Cursor::Counts& sum, const Cursor::Counts& more) {
+  sum.reads += more.reads;
+  sum.writes += more.writes;
+  sum.misses += more.misses;
+  sum.dropped_hint_bytes += more.dropped_hint_bytes;
 }
 
 }  // namespace
@@ -40,7 +41,7 @@ struct ClientJob::Local {
   void end_thread(std::uint32_t thread) {
     if (by_thread[thread] == nullptr) return;
     Cursor* cursor = std::exchange(by_thread[thread], nullptr);
-    add_counts(ended, *cursor);
+    add_counts(ended, cursor->counts());
     const auto is_it = [&](const Cursor& each) { return &each == cursor; };
     orphans.splice(orphans.end(), cursors, std::ranges::find_if(cursors, is_it));
     settle_orphans();
@@ -66,7 +67,7 @@ struct ClientJob::Local {
   // A ForkGuard guards these.
   std::list<Cursor> cursors;
   std::list<Cursor> orphans;  // Of threads that ended with writes pending that a seal must know of.
-  ff_job_stats ended{};       // What the threads that have ended had counted.
+  Cursor::Counts ended;       // What the threads that have ended had counted.
 
   const ThreadEndWatch watch{[this](std::uint32_t thread) { end_thread(thread); }};
 };
@@ -144,12 +145,17 @@ ff_job_stats ClientJob::stats() {
   const std::scoped_lock lock(own.mutex);
   if (std::exchange(own.counting_start, reply.start) != reply.start) own.earlier = own.last;
   for (const auto count : kAgentCounts) stats.*count += own.earlier.*count;
+  own.last = stats;
+
   const ForkGuard guard;
-  stats.reads = own.ended.reads;
-  stats.writes = own.ended.writes;
-  stats.demand_reads = own.ended.demand_reads;
-  for (const Cursor& cursor : own.cursors) add_counts(stats, cursor);
-  return own.last = stats;
+  Cursor::Counts sum;
+  add_counts(sum, own.ended);
+  for (const Cursor& cursor : own.cursors) add_counts(sum, cursor.counts());
+  stats.reads = sum.reads;
+  stats.writes = sum.writes;
+  stats.demand_reads = sum.misses;
+  stats.dropped_prefetches += sum.dropped_hint_bytes / kBlockBytes;
+  return stats;
 }
 
 }  // namespace ff

@@ -193,7 +193,7 @@ ff_ticket Cursor::start_patches(const std::shared_ptr<RegionHandle>& region, Blo
 
 void Cursor::count_write(const RegionHandle& region, std::uint32_t block) {
   bump(counts_.writes);
-  if (trace_ != nullptr) trace_->record(true, region.name, block, 0, stream_);
+  if (trace_ != nullptr) trace_->record(true, region, block, 0, stream_);
 }
 
 ff_ticket Cursor::start_pieces(const std::shared_ptr<RegionHandle>& region,
@@ -210,11 +210,16 @@ ff_ticket Cursor::start_pieces(const std::shared_ptr<RegionHandle>& region,
 void Cursor::hint_pieces(const std::shared_ptr<RegionHandle>& region,
                          std::span<const Piece> pieces) {
   const Nanos now = clock_now();
-  if (!has_agent(now)) return;
+  const auto drop_rest = [&] {
+    std::size_t bytes = 0;
+    for (const Piece piece : pieces) bytes += piece.length;
+    bump(counts_.dropped_hint_bytes, bytes);
+  };
+  if (!has_agent(now)) return drop_rest();
   while (!pieces.empty()) {
     // It leaves the tickets that have slots to the reads that follow.
     while (!has_free_ticket() || std::countr_zero(free_tickets_) >= int{kFirstSlotTicket}) {
-      if (abandoned_tickets_ == 0 || clock_now() > now + kHintPatience) return;
+      if (abandoned_tickets_ == 0 || clock_now() > now + kHintPatience) return drop_rest();
       std::this_thread::yield();
     }
     const auto part = pieces.first(std::min(pieces.size(), kBlockBytes / sizeof(Piece)));
@@ -232,9 +237,19 @@ Density& Cursor::density() {
 }
 
 void Cursor::count_reads(std::size_t reads, std::size_t misses) {
+  tally(reads, misses);
+  unseen_reads_ += reads;
+}
+
+void Cursor::tally(std::size_t reads, std::size_t misses) {
+  if (is_gathering_) return void(missed_parts_ += misses);
   bump(counts_.reads, reads);
   bump(counts_.misses, misses);
-  unseen_reads_ += reads;
+}
+
+void Cursor::end_gather(std::size_t ranges) {
+  is_gathering_ = false;
+  tally(ranges, std::min(ranges, std::exchange(missed_parts_, 0)));
 }
 
 bool Cursor::has_free_ticket() {
@@ -437,11 +452,10 @@ void Cursor::abandon(ff_ticket ticket) {
 void Cursor::note(EventKind kind, const RegionHandle& region, BlockKey key, Nanos now) {
   push_event(kind, key, now);
   agent_->recall_planner();
-  bump(kind == EventKind::kWrite ? counts_.writes : counts_.reads);
-  if (kind == EventKind::kMiss) bump(counts_.misses);
+  kind == EventKind::kWrite ? bump(counts_.writes) : tally(1, kind == EventKind::kMiss ? 1 : 0);
   if (trace_ == nullptr) return;
   const Nanos think_ns = now - std::min(now, thinking_since_);
-  trace_->record(kind == EventKind::kWrite, region.name, key.block, think_ns, stream_);
+  trace_->record(kind == EventKind::kWrite, region, key.block, think_ns, stream_);
   thinking_since_ = clock_now();
 }
 
@@ -471,11 +485,12 @@ void Cursor::wake_planner() {
 void Cursor::hint(const RegionHandle& region, std::span<const std::uint64_t> blocks) {
   region.check(blocks);
   const Nanos now = clock_now();
-  if (!has_agent(now)) return;
-  for (const std::uint64_t block : blocks) {
-    while (!push_event(EventKind::kHint, region.key(block), now)) {
+  const auto drop_rest = [&] { bump(counts_.dropped_hint_bytes, blocks.size() * kBlockBytes); };
+  if (!has_agent(now)) return drop_rest();
+  for (; !blocks.empty(); blocks = blocks.subspan(1)) {
+    while (!push_event(EventKind::kHint, region.key(blocks.front()), now)) {
       wake_planner();
-      if (clock_now() > now + kHintPatience) return;
+      if (clock_now() > now + kHintPatience) return drop_rest();
       std::this_thread::yield();
     }
   }

@@ -21,6 +21,7 @@ class Cursor {
     std::atomic<std::uint64_t> reads = 0;
     std::atomic<std::uint64_t> writes = 0;
     std::atomic<std::uint64_t> misses = 0;
+    std::atomic<std::uint64_t> dropped_hint_bytes = 0;  // The agent never heard of them.
   };
 
   Cursor(AgentLink& link, std::shared_ptr<Attachment> agent, TraceRecorder* trace);
@@ -113,6 +114,9 @@ class Cursor {
     note(kind, region, key, clock_now());
   }
   void count_reads(std::size_t reads, std::size_t misses);
+  // In between, reads count as a gather's ranges, however those are cut, joined or read again.
+  void begin_gather() { is_gathering_ = true; }
+  void end_gather(std::size_t ranges);
   [[nodiscard]] bool is_tracing() const { return trace_ != nullptr; }
 
   [[nodiscard]] const Counts& counts() const { return counts_; }
@@ -167,6 +171,7 @@ class Cursor {
   void check_agent(ff_ticket ticket, Nanos now);
   bool extend(ff_ticket ticket, Nanos now);
   void note(EventKind kind, const RegionHandle& region, BlockKey key, Nanos now);
+  void tally(std::size_t reads, std::size_t misses);
   bool push_event(EventKind kind, BlockKey key, Nanos now);
   void wake_planner();
 
@@ -196,6 +201,8 @@ class Cursor {
   Nanos call_deadline_ = kNever;
   std::uint32_t stream_ = 0;
   bool more_follow_ = false;
+  bool is_gathering_ = false;
+  std::size_t missed_parts_ = 0;
   std::uint32_t requests_sent_ = 0;
   std::uint32_t events_taken_ = 0;  // As last seen.
   std::uint64_t free_tickets_ = ~std::uint64_t{0};

@@ -1,5 +1,7 @@
 #include "client/ranges.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "client/piece_reads.h"
 
 namespace ff {
@@ -43,6 +45,8 @@ void gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers
             std::size_t length, std::byte* out) {
   if (offsets.empty()) return;
   region->check(offsets, length);
+  cursor.begin_gather();
+  const absl::Cleanup count = [&] { cursor.end_gather(offsets.size()); };
   if (offsets.size() <= kFewRanges && length < kBlockBytes) {
     for (const std::uint64_t offset : offsets) {
       for_each_piece({offset, offset + length},
