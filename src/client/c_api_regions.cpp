@@ -46,6 +46,7 @@ void publish(ff_region* region, RegionKind kind, std::string_view otherwise) {
     fail(FF_INVALID, "region '{}' is already published, or is another process's to publish",
          handle.name);
   }
+  bool was_sealing = false;
   // An agent knows of no write that is still in a ring, or that went to the agent before it. So the
   // checks come after each reopening.
   const auto check = [&] {
@@ -59,10 +60,16 @@ void publish(ff_region* region, RegionKind kind, std::string_view otherwise) {
       fail(FF_WRITE_UNKNOWN, "can't seal region '{}' after a write with an unknown outcome",
            handle.name);
     }
+    was_sealing = true;
   };
-  handle.writable =
-      link.call({.verb = JobVerb::kPublish, .handle = handle.number}, link.call_deadline(), check)
-          .region.writable;
+  try {
+    const ff::JobCall call{.verb = JobVerb::kPublish, .handle = handle.number};
+    handle.writable = link.call(call, link.call_deadline(), check).region.writable;
+  } catch (const ff::Error& error) {
+    // It may be sealed by now, so no agent must let it be written.
+    if (was_sealing && error.status() == FF_UNAVAILABLE) handle.writable = false;
+    throw;
+  }
   handle.is_owner = false;
 }
 

@@ -139,9 +139,23 @@ class JobSession {
 
   JobReply publish(Handle& own, Nanos deadline) {
     if (!own.is_owner && !own.has_published) fail(FF_INVALID, "the region is already published");
-    const Epoch epoch = job_.partition->locked(
-        [&](Agent& agent, Nanos /*now*/) { return agent.end_loading(state_, own.region); });
-    const RegionInfo region = node_.catalog.publish(name_, own.region, epoch, deadline);
+    bool was_writable = false;
+    const Epoch epoch = job_.partition->locked([&](Agent& agent, Nanos /*now*/) {
+      was_writable = state_.regions.at(own.region).info.writable;
+      return agent.end_loading(state_, own.region);
+    });
+    RegionInfo region;
+    try {
+      region = node_.catalog.publish(name_, own.region, epoch, deadline);
+    } catch (const Error& error) {
+      // Loading goes on, unless this seal or an earlier one may have taken effect.
+      if (was_writable && error.status() != FF_UNAVAILABLE) {
+        job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
+          state_.regions.at(own.region).info.writable = true;
+        });
+      }
+      throw;
+    }
     own.is_owner = false;
     own.has_published = true;
     job_.partition->locked([&](Agent& agent, Nanos now) { agent.update(state_, region, now); });
