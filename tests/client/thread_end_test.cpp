@@ -1,0 +1,154 @@
+// Calls that come while a thread or the process ends, and what an ended thread leaves behind.
+#include <csignal>
+#include <latch>
+#include <thread>
+
+#include "client/child.h"
+#include "client/cluster_fixture.h"
+#include "runtime/control/wait_until.h"
+
+namespace ff {
+namespace {
+
+constexpr Nanos kPatience = 30 * kSecond;
+
+class ThreadEndTest : public ClusterTest {
+ protected:
+  ThreadEndTest() { load(region, 1000); }
+
+  // Runs `first` in a new thread, and `last` in that round of its pthread keys' destructors.
+  static void run_thread(const std::function<void()>& first, int round,
+                         const std::function<void()>& last) {
+    struct Ending {
+      pthread_key_t key;
+      int rounds_left;
+      const std::function<void()>& last;
+    } ending{{}, round, last};
+    const auto destroy = [](void* value) {
+      auto& own = *static_cast<Ending*>(value);
+      --own.rounds_left == 0 ? own.last() : void(pthread_setspecific(own.key, value));
+    };
+    ASSERT_EQ(pthread_key_create(&ending.key, destroy), 0);
+    std::jthread([&] {
+      pthread_setspecific(ending.key, &ending);
+      first();
+    }).join();
+    pthread_key_delete(ending.key);
+  }
+  ff_ticket start_write(const fairfetch::Region& to, std::uint64_t block) {
+    ff_ticket ticket = 0;
+    EXPECT_EQ(ff_write_start(to.get(), block, Stamped(7).words.data(), &ticket), FF_PENDING);
+    return ticket;
+  }
+  std::ptrdiff_t channels_owned() {
+    return std::ranges::count_if(attachment_of(job).rings().owners,
+                                 [](const auto& owner) { return owner != 0; });
+  }
+  void signal_agent(int signal) { cluster.signal(Role::kAgent, 0, signal); }
+
+  fairfetch::Job job =
+      attach(0, {.cache_blocks = 16, .prefetch = FF_PREFETCH_OFF, .timeout_ms = 30'000});
+  fairfetch::Region region = create(job, "data", 256);
+};
+
+TEST_F(ThreadEndTest, AnEndingThreadSharesNothingWithOneThatStarts) {
+  ff_ticket ticket = 0;
+  const auto intrude = [&] {
+    EXPECT_EQ(ff_wait(job.get(), ticket), FF_INVALID);
+    EXPECT_EQ(read(region, 2), 1002);
+  };
+  run_thread([&] { ticket = start_write(region, 1); }, 1,
+             [&] {
+               std::jthread(intrude).join();
+               EXPECT_EQ(ff_wait(job.get(), ticket), FF_OK);
+             });
+  EXPECT_EQ(read(attach(1).open("data"), 1), 7);
+}
+
+TEST_F(ThreadEndTest, CallsAtExitTouchNoMemoryThatTheProgramWasGiven) {
+  static std::function<void()> calls;
+  calls = [&] {
+    const std::array<std::uint64_t, 2> offsets{0, 9 * kBlockBytes};
+    std::array<std::uint64_t, 2> words{};
+    EXPECT_EQ(ff_gather(region.get(), offsets.data(), 2, 8, words.data()), FF_OK);
+    EXPECT_THAT(words, testing::ElementsAre(1000, 1009));
+    EXPECT_EQ(ff_touch(region.get(), 256), FF_OUT_OF_RANGE);
+    EXPECT_THAT(ff_last_error(), testing::HasSubstr("block 256 is out of range"));
+  };
+  const auto at_exit = [] {
+    std::vector<std::string> own;
+    for (std::size_t size = 16; size < 1024; size += 8) own.emplace_back(size, 'x');
+    calls();
+    for (const std::string& text : own) EXPECT_EQ(text, std::string(text.size(), 'x'));
+    _exit(HasFailure() ? 1 : 0);
+  };
+  EXPECT_TRUE(Child([&] {
+                job.inherit();
+                calls();
+                ASSERT_EQ(std::atexit(at_exit), 0);
+                std::exit(1);  // NOLINT(concurrency-mt-unsafe)
+              }).passes());
+}
+
+TEST_F(ThreadEndTest, AFirstCallFromADestructorKeepsNoChannel) {
+  for (int thread = 0; thread < 20; ++thread) {
+    run_thread([] {}, 1, [&] { EXPECT_EQ(read(region, 3), 1003); });
+  }
+  EXPECT_EQ(channels_owned(), 1);
+}
+
+#ifndef __SANITIZE_THREAD__  // It is done with a thread before the last round.
+TEST_F(ThreadEndTest, CallsFromTheLastRoundOfDestructorsKeepFewChannels) {
+  for (int thread = 0; thread < 600; ++thread) {
+    run_thread([] {}, PTHREAD_DESTRUCTOR_ITERATIONS, [&] { EXPECT_EQ(read(region, 3), 1003); });
+  }
+  EXPECT_LE(channels_owned(), 256);
+}
+#endif
+
+TEST_F(ThreadEndTest, TicketsEndWithTheirThread) {
+  signal_agent(SIGSTOP);
+  for (std::uint32_t thread = 0; thread < 2; ++thread) {
+    std::jthread([&] {
+      for (std::uint32_t at = 0; at < kTickets; ++at) start_write(region, thread * kTickets + at);
+    }).join();
+  }
+  signal_agent(SIGCONT);
+  std::jthread([&] { EXPECT_EQ(ff_poll(job.get(), 0), FF_INVALID); }).join();
+  EXPECT_TRUE(wait_until(kPatience, [&] { return read(region, 2 * kTickets - 1) == 7; }));
+  EXPECT_EQ(job.stats().writes, 256 + 2 * kTickets);
+}
+
+TEST_F(ThreadEndTest, ASealWaitsForTheWriteOfAnEndedThread) {
+  const auto loading = create(job, "table", 1, FF_REGION_SEALED);
+  signal_agent(SIGSTOP);
+  std::jthread([&] { start_write(loading, 0); }).join();
+  EXPECT_EQ(ff_seal(loading.get()), FF_INVALID);
+  signal_agent(SIGCONT);
+  ASSERT_TRUE(wait_until(kPatience, [&] { return ff_seal(loading.get()) == FF_OK; }));
+  EXPECT_EQ(read(loading, 0), 7);
+}
+
+TEST_F(ThreadEndTest, TheChannelsOfEndedThreadsGoToOtherProcesses) {
+  constexpr int kThreads = 40;
+  const auto burst = [&] {
+    std::latch all_have_read(kThreads);
+    std::vector<std::jthread> threads(kThreads);
+    for (std::uint64_t block = 0; std::jthread & thread : threads) {
+      thread = std::jthread([&, at = block++] {
+        EXPECT_EQ(read(region, at), 1000 + at);
+        all_have_read.arrive_and_wait();
+      });
+    }
+  };
+  burst();
+  EXPECT_TRUE(Child([&] {
+                job.inherit();
+                burst();
+                EXPECT_EQ(job.stats().reads, kThreads);
+              }).passes());
+  EXPECT_EQ(attachment_of(job).rings().channels_used, kThreads + 1);
+}
+
+}  // namespace
+}  // namespace ff

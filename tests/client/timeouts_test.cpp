@@ -1,0 +1,160 @@
+// When a timeout is declared, and what it says. Most play the part of a paused agent.
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "base/clock.h"
+#include "client/child.h"
+#include "client/cluster_fixture.h"
+#include "runtime/control/wait_until.h"
+
+namespace ff {
+namespace {
+
+constexpr Nanos kPatience = 30 * kSecond;
+
+class TimeoutsTest : public ClusterTest {
+ protected:
+  static constexpr Nanos kTimeout = 3 * kSecond;
+
+  TimeoutsTest() { load(create(attach(1), "data", 8), 1000); }
+
+  static void sleep(Nanos ns) { std::this_thread::sleep_for(std::chrono::nanoseconds(ns)); }
+  void pause_agent() { cluster.signal(Role::kAgent, 0, SIGSTOP); }
+  // Of the first thread to use the job.
+  Channel& channel() { return attachment_of(job).channel(0); }
+  std::ptrdiff_t pending() { return std::ranges::count_if(channel().tickets, is_pending); }
+  void await_pending(std::ptrdiff_t count) {
+    EXPECT_TRUE(wait_until(kPatience, [&] { return pending() >= count; }));
+  }
+  // A busy machine can only add to a time, so the least of a few counts.
+  static bool ever_takes_less(Nanos limit_ns, const std::function<Nanos()>& timed) {
+    return timed() < limit_ns || timed() < limit_ns || timed() < limit_ns;
+  }
+  static std::vector<std::uint64_t> row_offsets(std::size_t count) {
+    std::vector<std::uint64_t> offsets = first_blocks(count);
+    for (std::uint64_t& offset : offsets) offset *= kBlockBytes;
+    return offsets;
+  }
+
+  fairfetch::Job job =
+      attach(0, {.prefetch = FF_PREFETCH_OFF, .timeout_ms = kTimeout / kMillisecond});
+};
+
+class RefusedPart : public TimeoutsTest, public testing::WithParamInterface<ff_status> {};
+
+TEST_P(RefusedPart, KeepsABatchFromSayingThatNothingWasWritten) {
+  const auto region = create(job, "rows", 40);
+  const auto offsets = row_offsets(40);
+  const std::vector<Stamped> rows(offsets.size(), Stamped(1));
+  pause_agent();
+  const std::jthread agent([&] {
+    await_pending(2);
+    channel().tickets[channel().requests[1].ticket] = GetParam();
+    channel().tickets[channel().requests[0].ticket] = FF_TIMEOUT;
+  });
+  EXPECT_EQ(
+      ff_scatter_add(region.get(), offsets.data(), rows.size(), kBlockBytes, rows.data(), FF_INT64),
+      FF_WRITE_UNKNOWN);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, RefusedPart,
+                         testing::Values(FF_DATA_LOST, FF_FULL, FF_CORRUPT, FF_NOT_FOUND));
+
+TEST_F(TimeoutsTest, AThreadThatComesBackLateLooksAgainBeforeItGivesUp) {
+  const auto region = job.open("data");
+  pause_agent();
+  Stamped out;
+  ff_ticket ticket = 0;
+  ASSERT_EQ(ff_read_start(region.get(), 1, &out, &ticket), FF_PENDING);
+  sleep(kTimeout + kSecond / 2);
+  EXPECT_EQ(ff_poll(job.get(), ticket), FF_PENDING);
+  channel().tickets[ticket] = FF_OK;
+  EXPECT_EQ(ff_poll(job.get(), ticket), FF_OK);
+}
+
+TEST_F(TimeoutsTest, AThreadThatAlwaysComesBackLateStillGivesUp) {
+  const auto region = job.open("data");
+  pause_agent();
+  Stamped out;
+  ff_ticket ticket = 0;
+  ff_status status = ff_read_start(region.get(), 1, &out, &ticket);
+  for (int polls = 0; polls < 10 && status == FF_PENDING; ++polls) {
+    sleep(kTimeout / 6);
+    status = ff_poll(job.get(), ticket);
+  }
+  EXPECT_EQ(status, FF_TIMEOUT);
+}
+
+TEST_F(TimeoutsTest, ATicketThatIsPolledLateReachesTheNextAgent) {
+  const auto region = job.open("data");
+  EXPECT_EQ(read(region, 0), 1000);
+  cluster.kill(Role::kAgent, 0);
+  Stamped out;
+  ff_ticket ticket = 0;
+  ASSERT_EQ(ff_read_start(region.get(), 1, &out, &ticket), FF_PENDING);
+  cluster.start(Role::kAgent, 0);
+  cluster.wait_ready(Role::kAgent, 0);
+  sleep(kTimeout);
+  ff_status status = FF_PENDING;
+  while (status == FF_PENDING) status = ff_poll(job.get(), ticket);
+  EXPECT_EQ(status, FF_OK);
+  EXPECT_EQ(out.value(), 1001);
+}
+
+TEST_F(TimeoutsTest, NoMoreRowsAreUnderWayThanOneTimeoutAllows) {
+  const auto region = create(job, "rows", 8192);
+  const auto offsets = row_offsets(8192);
+  constexpr std::size_t kRowBytes = 1024;
+  std::vector<std::byte> rows(offsets.size() * kRowBytes);
+  pause_agent();
+  EXPECT_EQ(ff_gather(region.get(), offsets.data(), offsets.size(), kRowBytes, rows.data()),
+            FF_TIMEOUT);
+  EXPECT_EQ(pending() * kSlotBytes, 256 * kBlockBytes);
+  for (auto& ticket : channel().tickets) ticket = FF_OK;
+  EXPECT_EQ(ff_scatter(region.get(), offsets.data(), offsets.size(), kRowBytes, rows.data()),
+            FF_WRITE_UNKNOWN);
+  EXPECT_EQ(pending() * kMaxWriteBytes, 256 * kBlockBytes);
+}
+
+TEST_F(TimeoutsTest, AGatherHasOneTimeoutAcrossItsFallbackToBlocks) {
+  const auto region = create(job, "rows", 2);
+  const auto offsets = row_offsets(2);
+  pause_agent();
+  const auto timed = [&] {
+    for (auto& ticket : channel().tickets) ticket = FF_OK;
+    const std::jthread agent([&] {
+      await_pending(1);
+      sleep(kTimeout * 8 / 10);
+      channel().slots.back().skipped.fill(1);
+      channel().tickets.back() = FF_OK;
+    });
+    std::array<std::uint64_t, 2> words{};
+    const Nanos start = clock_now();
+    EXPECT_EQ(ff_gather(region.get(), offsets.data(), 2, 8, words.data()), FF_TIMEOUT);
+    return clock_now() - start;
+  };
+  EXPECT_TRUE(ever_takes_less(kTimeout * 17 / 10, timed));
+}
+
+TEST_F(TimeoutsTest, AWorkersFirstCallHasOneTimeout) {
+  const auto region = job.open("data");
+  for (std::size_t server = 0; server < 3; ++server) cluster.signal(Role::kServer, server, SIGSTOP);
+  const auto timed = [&] {
+    pause_agent();
+    const Nanos start = clock_now();
+    Child worker([&] {
+      job.inherit();
+      Stamped out;
+      EXPECT_THAT(ff_read(region.get(), 1, &out), testing::AnyOf(FF_TIMEOUT, FF_UNAVAILABLE));
+    });
+    sleep(kTimeout * 8 / 10);
+    cluster.signal(Role::kAgent, 0, SIGCONT);
+    EXPECT_TRUE(worker.passes());
+    return clock_now() - start;
+  };
+  EXPECT_TRUE(ever_takes_less(kTimeout * 17 / 10, timed));
+}
+
+}  // namespace
+}  // namespace ff
