@@ -140,10 +140,9 @@ void Agent::drop_changed_shards(const ClusterMap& old, Nanos now) {
   const auto changed = [&](ShardId shard) {
     return old.shards[shard].epoch != map.shards[shard].epoch;
   };
-  if (std::ranges::equal(old.shards, map.shards, {}, &ShardConfig::epoch, &ShardConfig::epoch)) {
-    return;
-  }
-  drop_shards_if(changed, now);
+  const bool has_changes =
+      !std::ranges::equal(old.shards, map.shards, {}, &ShardConfig::epoch, &ShardConfig::epoch);
+  if (has_changes) drop_shards_if(changed, now);
   for (std::size_t index = 0; index < old.servers.size(); ++index) {
     const LinkId link = node_.servers[static_cast<ServerId>(index)].link;
     if (link != kNoLink && old.servers[index].incarnation != map.servers[index].incarnation) {
@@ -151,6 +150,7 @@ void Agent::drop_changed_shards(const ClusterMap& old, Nanos now) {
       on_closed(link, now);
     }
   }
+  if (!has_changes) return;
   fetches_.restart_if([&](const Fetches::Fetch& fetch) { return changed(fetch.shard); }, now);
   pieces_.on_map(now);
   writes_.on_map(old);

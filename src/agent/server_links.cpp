@@ -37,7 +37,7 @@ ServerLinks::ServerLinks(NodeId node, Network& network, MapFollower& maps, Lease
 LinkId ServerLinks::link(ServerId server, Nanos now) {
   Server& state = servers_[server];
   if (state.link == kNoLink && now >= state.reconnect_at) {
-    state.link = network_.connect(maps_.map().servers[server].address);
+    state.link = network_.connect_to(maps_.map().servers[server]);
     ids_[state.link] = server;
   }
   return state.link;

@@ -100,7 +100,11 @@ ClusterMap first_map(std::uint64_t cluster_id, std::vector<ServerEntry> servers,
   ClusterMap map{.cluster_id = cluster_id, .epoch = 1, .servers = std::move(servers)};
   const std::size_t count = map.servers.size();
   map.copies = count > 1 ? 2 : 1;
-  for (ServerEntry& server : map.servers) server.up = true;
+  for (ServerEntry& server : map.servers) {
+    server.up = true;
+    server.joined = map.epoch;
+  }
+  map.longest_lease_ns = longest_lease_in_use(map);
   if (shards == 0) shards = std::clamp(count * kShardsPerServer, kMinShards, kMaxShards);
 
   map.shards.resize(shards);

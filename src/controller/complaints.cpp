@@ -29,7 +29,7 @@ std::vector<std::size_t> Complaints::blame(const std::vector<bool>& candidates) 
   const auto all = std::ranges::count(candidates, true);
   std::vector<std::size_t> points(candidates.size());
   for (const auto& [link, standing] : standing_) {
-    const auto& [from, unreachable] = standing.complaint;
+    const auto& [from, unreachable, cluster_id] = standing.complaint;
     const bool is_agent = from == kNoServer;
     // An agent that misses half of the servers has a fault of its own.
     if (is_agent ? 2 * std::ranges::count_if(unreachable, counts) >= all : !counts(from)) continue;

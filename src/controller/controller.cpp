@@ -37,7 +37,7 @@ class ControllerMachine final : public Controller {
       peer.confirmed = query->map_epoch;
       update(link, peer, query->map_epoch);
     } else if (const auto* complaint = std::get_if<Complaint>(&message)) {
-      complaints_.add(link, *complaint, now);
+      if (!is_foreign(complaint->cluster_id)) complaints_.add(link, *complaint, now);
     }
   }
 
@@ -135,6 +135,10 @@ class ControllerMachine final : public Controller {
 
   [[nodiscard]] Epoch epoch() const { return map_ ? map_->epoch : 0; }
 
+  [[nodiscard]] bool is_foreign(std::uint64_t cluster_id) const {
+    return map_ && cluster_id != 0 && cluster_id != map_->cluster_id;
+  }
+
   void update(LinkId link, Peer& peer, Epoch reported) {
     peer.has = std::max(peer.has, reported);
     if (peer.has >= epoch()) return;
@@ -146,7 +150,7 @@ class ControllerMachine final : public Controller {
     const ServerId id = heartbeat.server;
     if (id >= kMaxServers || heartbeat.entry.incarnation == 0) return;
     store_.heard(heartbeat);
-    if (map_ && heartbeat.cluster_id != 0 && heartbeat.cluster_id != map_->cluster_id) return;
+    if (is_foreign(heartbeat.cluster_id)) return;
     Peer& peer = peers_[link];
     peer.server = id;
     update(link, peer, heartbeat.map_epoch);
@@ -191,6 +195,7 @@ class ControllerMachine final : public Controller {
       if (map_ && id < map_->servers.size() && is_as_before(map_->servers[id], next.servers[id]))
         continue;
       servers_[id].settled = next.epoch;
+      old_leases_end_at_ = now + next.longest_lease_ns;
       if (next.servers[id].up) {
         detector_.vouched_for(static_cast<ServerId>(id));
         if (map_) complaints_.vouched_for(static_cast<ServerId>(id), now);
@@ -263,7 +268,13 @@ class ControllerMachine final : public Controller {
       balanced_ = rebalance(*map_).epoch == epoch();
       if (!balanced_) balance_at_ = now + 2 * options_.timing.suspect_ns;
     }
-    return nullptr;
+    if (now < old_leases_end_at_) return nullptr;
+    const Nanos lease_ns = longest_lease_in_use(*map_);
+    if (lease_ns == 0 || lease_ns >= map_->longest_lease_ns) return nullptr;
+    auto next = std::make_shared<ClusterMap>(*map_);
+    ++next->epoch;
+    next->longest_lease_ns = lease_ns;
+    return next;
   }
 
   ControllerOptions options_;
@@ -285,6 +296,7 @@ class ControllerMachine final : public Controller {
   Nanos due_ = 0;
   Nanos propose_at_ = kNever;
   Nanos balance_at_ = 0;
+  Nanos old_leases_end_at_ = 0;
 };
 
 }  // namespace

@@ -153,6 +153,9 @@ std::vector<Return> admit(ClusterMap& map, const News& news) {
     server.up = true;
     server.draining = false;
     server.unconfirmed_since = map.epoch;
+    server.joined = map.epoch;
+    server.came_empty = returns[id] == Return::kGone;
+    map.longest_lease_ns = std::max(map.longest_lease_ns, server.lease_ns);
   }
   if (std::ranges::count_if(map.servers, &ServerEntry::up) > 1) map.copies = 2;
   return returns;
@@ -171,6 +174,20 @@ ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdi
   }
   check_step(map, news, next);
   return next.servers == map.servers && next.shards == map.shards ? map : next;
+}
+
+Nanos longest_lease_in_use(const ClusterMap& map) {
+  Nanos longest = 0;
+  for (std::size_t id = 0; id < map.servers.size(); ++id) {
+    const ServerEntry& server = map.servers[id];
+    const auto needs_it = [&](const ShardConfig& shard) {
+      return shard.has_role(static_cast<ServerId>(id));
+    };
+    if (server.lease_ns > longest && (server.up || std::ranges::any_of(map.shards, needs_it))) {
+      longest = server.lease_ns;
+    }
+  }
+  return longest;
 }
 
 bool is_whole(const ClusterMap& map, const ShardConfig& shard) {

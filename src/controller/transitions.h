@@ -37,6 +37,10 @@ ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdi
 // repaired or moved.
 ClusterMap rebalance(const ClusterMap& map, const Holdings& holdings = {});
 
+// Of the leases that the present incarnations grant. The map's longest_lease_ns may come down to
+// this once the servers have been the same for that long.
+Nanos longest_lease_in_use(const ClusterMap& map);
+
 // Whether the shard has all its full copies, on servers that are up.
 bool is_whole(const ClusterMap& map, const ShardConfig& shard);
 // Whether one more failure could lose the shard or put it out of use. One that is only being moved

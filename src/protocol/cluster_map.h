@@ -21,9 +21,15 @@ struct ServerEntry {
   // The map that marked it up, until it has said that it saw that map. 0 from then on. It is given
   // no copy meanwhile: the heartbeat that brought it back may have outlived it.
   Epoch unconfirmed_since = 0;
+  // The map that admitted this incarnation, or in a heartbeat the one whose data the sender has. 0
+  // if an earlier release did that.
+  Epoch joined = 0;
+  bool came_empty = false;  // It was admitted in another's place, without that one's data.
+  Nanos lease_ns = 0;       // What it grants.
 
   [[nodiscard]] bool takes_copies() const { return up && unconfirmed_since == 0; }
-  FF_FIELDS(incarnation, address, host, capacity_blocks, up, draining, unconfirmed_since)
+  FF_FIELDS(incarnation, address, host, capacity_blocks, up, draining, unconfirmed_since, joined,
+            came_empty, lease_ns)
   bool operator==(const ServerEntry&) const = default;
 };
 
@@ -89,6 +95,8 @@ struct ClusterMap {
   RegionId region_horizon = 0;
   std::vector<RegionId> live_regions;  // Sorted.
   std::vector<TenantWeight> weights;   // A tenant that is not listed has weight 1.
+  // No lease that may still be running is longer, whichever incarnation granted it.
+  Nanos longest_lease_ns = 0;
 
   [[nodiscard]] bool is_deleted(RegionId region) const {
     return region < region_horizon && !std::ranges::binary_search(live_regions, region);
@@ -96,7 +104,8 @@ struct ClusterMap {
   // Whether every shard names only servers that the map lists. Decoders refuse any other map.
   [[nodiscard]] bool is_well_formed() const;
 
-  FF_FIELDS(cluster_id, epoch, copies, servers, shards, region_horizon, live_regions, weights)
+  FF_FIELDS(cluster_id, epoch, copies, servers, shards, region_horizon, live_regions, weights,
+            longest_lease_ns)
   bool operator==(const ClusterMap&) const = default;
 };
 

@@ -27,6 +27,8 @@ class Network {
 
   // The link takes messages at once. If it can't be made, on_closed follows.
   virtual LinkId connect(const std::string& address) = 0;
+  // The same, but only to this incarnation. Addresses are reused, and a backup's map has them too.
+  virtual LinkId connect_to(const ServerEntry& server) { return connect(server.address); }
   // Nothing more arrives from the link, not even on_closed.
   virtual void close(LinkId link) = 0;
   // Copies the message and its block. Does nothing on a closed link.

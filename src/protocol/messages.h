@@ -340,8 +340,9 @@ struct Ping {
 struct Complaint {
   ServerId from = kNoServer;  // kNoServer: an agent.
   std::vector<ServerId> unreachable;
+  std::uint64_t cluster_id = 0;  // Of the sender's map.
 
-  FF_FIELDS(from, unreachable)
+  FF_FIELDS(from, unreachable, cluster_id)
 };
 
 // From a server, ahead of some bulk traffic, to time the path. The peer's transport answers it.

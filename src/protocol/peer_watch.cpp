@@ -49,6 +49,7 @@ void PeerWatch::advance(Nanos now) {
   std::vector<ServerId> found = unreachable();
   if (found == told_.unreachable && (found.empty() || !repeats)) return;
   told_.unreachable = std::move(found);
+  told_.cluster_id = maps_.map().cluster_id;
   maps_.tell_controllers(told_);
 }
 

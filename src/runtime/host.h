@@ -39,7 +39,8 @@ class Host;
 struct HostOptions {
   std::string name;    // Such as "server 2", for its peers' logs. With none, it logs only warnings.
   std::string listen;  // Empty: only connect.
-  std::string address;  // Where others call it, as they spell it. Empty: `listen`.
+  std::string address;            // Where others call it, as they spell it. Empty: `listen`.
+  std::uint64_t incarnation = 0;  // A server's. Calls for any other are refused.
   std::string secret;
   CpuOptions cpu;
   // Which direction Network::wire reports, and the emulator limits.

@@ -45,7 +45,9 @@ bool Replica::leads(ShardId shard, Epoch epoch, Nanos now) const {
          is_fenced(shard, now);
 }
 
-void Replica::hold(ShardId shard, Nanos now) { held_until_[shard] = now + options.timing.lease_ns; }
+void Replica::hold(ShardId shard, Nanos now) {
+  held_until_[shard] = now + std::max(options.timing.lease_ns, map().longest_lease_ns);
+}
 
 bool Replica::is_intact(BlockKey key, std::uint32_t crc, Bytes data) {
   const bool intact =
@@ -122,7 +124,7 @@ LinkId Replica::peer(ServerId server, Nanos now) {
 }
 
 LinkId Replica::link_to(ServerId server) {
-  if (peers[server] == kNoLink) peers[server] = network.connect(map().servers[server].address);
+  if (peers[server] == kNoLink) peers[server] = network.connect_to(map().servers[server]);
   return peers[server];
 }
 

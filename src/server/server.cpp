@@ -164,8 +164,12 @@ void Server::send_heartbeat(Nanos now) {
   next_heartbeat_ =
       now + (replica_.maps.epoch() == 0 ? timing.brisk_heartbeat_ns() : timing.heartbeat_ns);
   if (has_joined_ && !replica_.is_member()) return;  // Another process has taken this id.
+  if (rival() != nullptr) return;
+  ServerEntry entry = replica_.options.entry;
+  entry.joined = joined_;
+  entry.lease_ns = timing.lease_ns;
   replica_.maps.tell_controllers(Heartbeat{.server = replica_.options.id,
-                                           .entry = replica_.options.entry,
+                                           .entry = std::move(entry),
                                            .resumes = incarnation_to_resume(),
                                            .cluster_id = replica_.map().cluster_id,
                                            .map_epoch = replica_.maps.epoch(),
@@ -178,8 +182,24 @@ void Server::send_heartbeat(Nanos now) {
 std::uint64_t Server::incarnation_to_resume() const {
   const auto& servers = replica_.map().servers;
   if (replica_.options.id >= servers.size()) return resumes_;
-  const std::uint64_t named = servers[replica_.options.id].incarnation;
-  return std::ranges::count(unjoined_, named) != 0 ? named : resumes_;
+  const ServerEntry& named = servers[replica_.options.id];
+  const bool had_this_data = std::ranges::count(unjoined_, named.incarnation) != 0;
+  return had_this_data && !named.came_empty ? named.incarnation : resumes_;
+}
+
+const ServerEntry* Server::rival() const {
+  const auto& servers = replica_.map().servers;
+  if (has_joined_ || replica_.options.id >= servers.size()) return nullptr;
+  const ServerEntry& named = servers[replica_.options.id];
+  const bool has_ended = named.incarnation == 0 || named.incarnation == ruled_out_ ||
+                         named.incarnation == incarnation_to_resume() ||
+                         named.address == replica_.options.entry.address;
+  return has_ended ? nullptr : &named;
+}
+
+void Server::rule_out(std::uint64_t incarnation, Nanos now) {
+  ruled_out_ = incarnation;
+  report_soon(now);
 }
 
 void Server::on_renew(LinkId link, const Renew& renew, Nanos now) {
@@ -226,7 +246,12 @@ void Server::on_map(const MapPtr& map, Nanos now) {
 bool Server::take_roles(const ClusterMap& old, Nanos now) {
   const ServerId self = replica_.options.id;
   const bool is_member = replica_.is_member();
-  const bool is_resuming = is_member && !std::exchange(has_joined_, true) && resumes_ != 0;
+  const bool is_joining = is_member && !std::exchange(has_joined_, true);
+  const bool is_resuming = is_joining && resumes_ != 0;
+  if (is_joining) {
+    joined_ = replica_.map().servers[self].joined;
+    has_resumed_ = is_resuming && !replica_.map().servers[self].came_empty;
+  }
   const ShardConfig unknown;
   bool changed = false;
   for (std::size_t index = 0; index < replica_.map().shards.size(); ++index) {
@@ -281,6 +306,9 @@ void Server::resume(std::uint64_t incarnation, const MapPtr& saved_map,
                     std::vector<std::uint64_t> unjoined) {
   unjoined_ = std::move(unjoined);
   resumes_ = incarnation;
+  for (const ServerEntry& server : saved_map->servers) {
+    if (server.incarnation == incarnation) joined_ = server.joined;
+  }
   replica_.maps.adopt(saved_map);
   replica_.scheduler->set_weights(saved_map->weights);
 }

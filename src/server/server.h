@@ -26,6 +26,16 @@ class Server final : public Machine {
     writes_.hold_batches(paused, now);
   }
 
+  // ---- Joining ----
+
+  // The process that the map has for this id, if it is at another address and left this one no
+  // data. It may still be serving, so this one does not ask for its place until it is ruled out.
+  [[nodiscard]] const ServerEntry* rival() const;
+  void rule_out(std::uint64_t incarnation, Nanos now);
+  // Whether a map has named this incarnation, and whether that gave it the saved data's roles.
+  [[nodiscard]] bool has_joined() const { return has_joined_; }
+  [[nodiscard]] bool has_resumed() const { return has_resumed_; }
+
   // ---- Saving. Nothing else may be called from the first of these on. ----
 
   // The incarnation whose roles the data can take up again. 0 if it never had any.
@@ -39,6 +49,8 @@ class Server final : public Machine {
 
   void resume(std::uint64_t incarnation, const MapPtr& saved_map,
               std::vector<std::uint64_t> unjoined = {});
+  // Replaces the list that `resume` was given.
+  void set_unjoined(std::vector<std::uint64_t> unjoined) { unjoined_ = std::move(unjoined); }
   // False if the block finds no room.
   bool restore(ShardId shard, const BlockCopy& block);
 
@@ -80,7 +92,10 @@ class Server final : public Machine {
 
   std::uint64_t resumes_ = 0;
   std::vector<std::uint64_t> unjoined_;
+  std::uint64_t ruled_out_ = 0;
+  Epoch joined_ = 0;  // Of the incarnation whose data it has.
   bool has_joined_ = false;
+  bool has_resumed_ = false;
   Nanos next_heartbeat_ = 0;
   Nanos maps_paid_at_ = 0;
   Nanos next_sweep_ = 0;

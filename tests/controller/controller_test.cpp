@@ -170,6 +170,28 @@ TEST_F(ControllerTest, AComplaintThatIsNotRepeatedLapses) {
   EXPECT_TRUE(stored->servers[1].up);
 }
 
+TEST_F(ControllerTest, AnotherClustersAgentGetsNoServerSuspected) {
+  controller->on_message(9, Lane::kDemand, Complaint{.unreachable = {1}, .cluster_id = 7}, now);
+  run(kSecond);
+  EXPECT_TRUE(stored->servers[1].up);
+}
+
+TEST_F(ControllerTest, TheMapKeepsALongerLeaseUntilItHasRunOut) {
+  const auto restart_with = [&](Nanos lease_ns) {
+    for (ServerEntry& server : servers) {
+      server.incarnation += 10;
+      server.lease_ns = lease_ns;
+    }
+    run(kSecond);
+  };
+  restart_with(20 * kSecond);
+  restart_with(kSecond);
+  run(18 * kSecond);
+  EXPECT_EQ(stored->longest_lease_ns, 20 * kSecond);
+  run(2 * kSecond);
+  EXPECT_EQ(stored->longest_lease_ns, kSecond);
+}
+
 TEST_F(ControllerTest, ALaterRankWaitsItsTurnHoweverOftenRegionsAreDeleted) {
   boot(2);
   silent = {1};

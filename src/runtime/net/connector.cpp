@@ -40,6 +40,7 @@ Connector::Connector(const HostOptions& options, Callbacks callbacks)
     : secret_(options.secret),
       name_(options.name),
       address_(options.address.empty() ? options.listen : options.address),
+      incarnation_(options.incarnation),
       callbacks_(std::move(callbacks)),
       log_(options.name) {
   if (options.listen.empty()) return;
@@ -62,9 +63,9 @@ void Connector::stop() {
   accepted_.clear();
 }
 
-void Connector::request(LinkId link, std::string address) {
+void Connector::request(LinkId link, std::string address, std::uint64_t incarnation) {
   const std::lock_guard lock(mutex_);
-  requests_.emplace_back(link, std::move(address));
+  requests_.emplace_back(link, std::move(address), incarnation);
 }
 
 void Connector::run() {
@@ -92,14 +93,14 @@ void Connector::dial_requested() {
   std::unique_lock lock(mutex_);
   const auto requests = std::exchange(requests_, {});
   lock.unlock();
-  for (const auto& [link, address] : requests) {
+  for (const auto& [link, address, incarnation] : requests) {
     try {
       const Nonce nonce = random_nonce();
       for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
         Handshake& handshake = begin(dialled_);
         handshake.link = link;
         handshake.address = address;
-        handshake.hello = make_hello(nonce, lane, name_, address);
+        handshake.hello = make_hello(nonce, lane, name_, address, incarnation);
         dial_peer(handshake);
       }
     } catch (const Error& error) {
@@ -163,7 +164,7 @@ void Connector::step(Handshake& handshake) {
       return dial_peer(handshake);
     case Awaiting::kHello:
       if (!receive_part(socket, hello, handshake.received_bytes)) return;
-      send_part(socket, answer_hello(secret_, address_, handshake.greeting, hello));
+      send_part(socket, answer_hello(secret_, address_, handshake.greeting, hello, incarnation_));
       return pair_up(handshake);
     case Awaiting::kProof:
       if (!receive_part(socket, handshake.proof, handshake.received_bytes)) return;

@@ -40,7 +40,7 @@ class Connector {
   // While it is set, callers are hung up on.
   void turn_away(bool does) { is_turning_away_ = does; }
   // Makes no system call: follow it with wake().
-  void request(LinkId link, std::string address);
+  void request(LinkId link, std::string address, std::uint64_t incarnation);
   void wake() { poller_.interrupt(); }
   EventLog& log() { return log_; }
 
@@ -77,6 +77,7 @@ class Connector {
   const std::string secret_;
   const std::string name_;
   const std::string address_;
+  const std::uint64_t incarnation_;
   const Callbacks callbacks_;
   EventLog log_;
   FileDescriptor listener_;
@@ -87,7 +88,7 @@ class Connector {
   std::map<std::pair<LinkId, Nonce>, Handshake*> unpaired_;
 
   std::mutex mutex_;
-  std::vector<std::pair<LinkId, std::string>> requests_;
+  std::vector<std::tuple<LinkId, std::string, std::uint64_t>> requests_;
   std::atomic<bool> is_turning_away_ = false;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;

@@ -15,7 +15,7 @@ namespace {
 
 constexpr std::array<char, 6> kMagic{'f', 'f', 'l', 'i', 'n', 'k'};
 
-enum class Signer : std::uint32_t { kDialler, kAcceptor };
+enum class Signer : std::uint64_t { kDialler, kAcceptor };
 
 Proof sign(std::string_view secret, Signer signer, const Greeting& greeting, Hello hello) {
   hello.proof = {};
@@ -67,8 +67,9 @@ Greeting make_greeting(Nanos listened_ns) {
   return greeting;
 }
 
-Hello make_hello(const Nonce& link, Lane lane, std::string_view caller, std::string_view address) {
-  Hello hello{.link = link, .lane = lane, .callee = hash_of(address)};
+Hello make_hello(const Nonce& link, Lane lane, std::string_view caller, std::string_view address,
+                 std::uint64_t incarnation) {
+  Hello hello{.link = link, .lane = lane, .callee = hash_of(address), .incarnation = incarnation};
   caller.copy(hello.caller.data(), hello.caller.size());
   return hello;
 }
@@ -89,12 +90,15 @@ std::optional<Hello> answer_greeting(std::string_view secret, const Greeting& gr
 }
 
 Proof answer_hello(std::string_view secret, std::string_view address, const Greeting& greeting,
-                   const Hello& hello) {
+                   const Hello& hello, std::uint64_t incarnation) {
   require_same(hello.proof, sign(secret, Signer::kDialler, greeting, hello));
   if (hello.callee != hash_of(address)) {
     fail(FF_DENIED,
          "{} dialled another address than {}: its cluster file differs, or its call was passed on",
          caller_of(hello), address);
+  }
+  if (hello.incarnation != 0 && hello.incarnation != incarnation) {
+    fail(FF_UNAVAILABLE, "{} dialled another process that had this address", caller_of(hello));
   }
   if (hello.lane > Lane::kBulk) fail(FF_DENIED, "the peer asked for an unknown lane");
   return sign(secret, Signer::kAcceptor, greeting, hello);

@@ -4,6 +4,7 @@
 //
 // The proofs cover who calls, at which address, and how long its owner has listened there. So
 // whoever binds a stopped daemon's port can't pass them on, to another daemon or to its successor.
+// A server is called by its incarnation too, so it hears nobody whose map does not name it.
 #pragma once
 
 #include <array>
@@ -29,22 +30,24 @@ struct Hello {
   Lane lane = Lane::kDemand;
   std::array<char, 15> caller{};  // Such as "agent 7", padded with zeros.
   Proof callee{};                 // A hash of the address that was dialled.
+  std::uint64_t incarnation = 0;  // The server's that is wanted. 0: whoever has the address.
   Proof proof{};
 };
 
 Nonce random_nonce();
 Greeting make_greeting(Nanos listened_ns);
 // With no proof yet.
-Hello make_hello(const Nonce& link, Lane lane, std::string_view caller, std::string_view address);
+Hello make_hello(const Nonce& link, Lane lane, std::string_view caller, std::string_view address,
+                 std::uint64_t incarnation = 0);
 std::string caller_of(const Hello& hello);
 
 // Each of these throws if what it is given is not genuine.
 // Empty if the acceptor may not have been listening when the dial began: dial again.
 std::optional<Hello> answer_greeting(std::string_view secret, const Greeting& greeting, Hello hello,
                                      Nanos since_dial_ns);
-// `address` is where others call this daemon.
+// `address` is where others call this daemon, and `incarnation` its own if it is a server.
 Proof answer_hello(std::string_view secret, std::string_view address, const Greeting& greeting,
-                   const Hello& hello);
+                   const Hello& hello, std::uint64_t incarnation = 0);
 void check_proof(std::string_view secret, const Greeting& greeting, const Hello& hello,
                  const Proof& proof);
 

@@ -110,9 +110,9 @@ void Switchboard::resume(Machine& machine) {
   for (const LinkId link : std::exchange(lost_in_pause_, {})) machine.on_closed(link, now_);
 }
 
-LinkId Switchboard::connect(const std::string& address) {
+LinkId Switchboard::connect(const std::string& address, std::uint64_t incarnation) {
   const LinkId link = find_or_add(kNoLink)[0]->link;
-  connector_.request(link, address);
+  connector_.request(link, address, incarnation);
   errands_.wake_connector = true;
   return link;
 }

@@ -51,7 +51,7 @@ class Switchboard {
   void resume(Machine& machine);
 
   // As in Network.
-  LinkId connect(const std::string& address);
+  LinkId connect(const std::string& address, std::uint64_t incarnation);
   void close(LinkId link);
   void queue(LinkId link, Lane lane, const Message& message, Custody custody);
   void recall();

@@ -87,7 +87,10 @@ class TcpHost final : public Host {
   void unwatch(Thread thread, int fd) override { workers_.at(thread)->poller().remove(fd); }
   void throttle(double gbps) override { wire_.throttle(gbps, clock_now()); }
 
-  LinkId connect(const std::string& address) override { return board_.connect(address); }
+  LinkId connect(const std::string& address) override { return board_.connect(address, 0); }
+  LinkId connect_to(const ServerEntry& server) override {
+    return board_.connect(server.address, server.incarnation);
+  }
   void close(LinkId link) override { board_.close(link); }
   void send(LinkId link, Lane lane, const Message& message) override {
     board_.queue(link, lane, message, Custody::kCopied);

@@ -8,6 +8,7 @@
 #include "runtime/daemons.h"
 #include "runtime/host.h"
 #include "runtime/http/admin_server.h"
+#include "runtime/net/knock.h"
 #include "runtime/server/page_warmer.h"
 #include "runtime/server/save_state.h"
 #include "runtime/server/saved_data.h"
@@ -18,32 +19,34 @@
 namespace ff {
 namespace {
 
-ServerOptions server_options(const ClusterConfig& config, ServerId id) {
+ServerOptions server_options(const ClusterConfig& config, ServerId id, std::uint64_t incarnation) {
   const ServerConfig& own = config.servers[id];
   return {.id = id,
-          .entry = {random_id(), own.address, own.host, own.capacity_blocks},
+          .entry = {incarnation, own.address, own.host, own.capacity_blocks},
           .controllers = config.controller_addresses(),
           .timing = config.timing,
           .link = config.link};
 }
 
-HostOptions host_options(const ClusterConfig& config, ServerId id) {
+HostOptions host_options(const ClusterConfig& config, ServerId id, std::uint64_t incarnation) {
   HostOptions options = data_host_options(
       config, config.server_cpu, HostOptions::Contended::kSending, fmt::format("server {}", id));
   options.listen = config.servers[id].listen;
   options.address = config.servers[id].address;
+  options.incarnation = incarnation;
   return options;
 }
 
 class ServerDaemon {
  public:
   ServerDaemon(const ClusterConfig& config, ServerId id)
-      : id_(id),
+      : config_(config),
+        id_(id),
         file_(config.directory / fmt::format("server-{}.data", id)),
-        host_(make_host(host_options(config, id))),
+        host_(make_host(host_options(config, id, incarnation_))),
         admin_(std::make_unique<AdminServer>(
             AdminOptions{config.servers[id].admin, config.secret, "server"})),
-        server_(load_server(server_options(config, id), *host_, file_)),
+        server_(load_server(server_options(config, id, incarnation_), *host_, file_)),
         recorder_(tally_file(config, Role::kServer, id), [this] { return tally(); }) {
     // A crowd's first blocks would otherwise each wait for a page, under the lock.
     if (config.servers.size() > 2) {
@@ -70,11 +73,29 @@ class ServerDaemon {
         has_joined_ = true;
         discard_saved_data(file_);  // The map now names this incarnation.
         spdlog::info("server {} has joined", id_);
-      } else if (stop_signal.wait_for(10 * kMillisecond)) {
+      } else if (stop_signal.wait_for(has_rival() ? kSecond : 10 * kMillisecond)) {
         return;
       }
     }
     warm_pages_until(stop_signal);
+  }
+
+  // Two processes with one id could each serve the agents that reach it.
+  bool has_rival() {
+    std::optional<Host::Guard> guard(std::in_place, *host_);
+    if (server_->rival() == nullptr) return false;
+    const ServerEntry rival = *server_->rival();
+    guard.reset();
+    if (!net::may_be_running(rival, config_.secret)) {
+      guard.emplace(*host_);
+      server_->rule_out(rival.incarnation, guard->now());
+      return false;
+    }
+    if (std::exchange(logged_rival_, rival.incarnation) != rival.incarnation) {
+      spdlog::warn("server {} is still running or paused at {}: this one joins once that has ended",
+                   id_, rival.address);
+    }
+    return true;
   }
 
   // To its peers, a server that fails here was paused and lost its links.
@@ -150,7 +171,9 @@ class ServerDaemon {
     admin_.reset();
   }
 
+  const ClusterConfig& config_;
   const ServerId id_;
+  const std::uint64_t incarnation_ = random_id();
   const std::filesystem::path file_;
   const std::unique_ptr<Host> host_;
   std::unique_ptr<AdminServer> admin_;
@@ -158,6 +181,7 @@ class ServerDaemon {
   TallyRecorder recorder_;
   SaveState save_state_;  // Under the host's lock.
   bool has_joined_ = false;
+  std::uint64_t logged_rival_ = 0;
   std::atomic<bool> is_frozen_ = false;
 };
 

@@ -1,0 +1,59 @@
+// A server is known by its incarnation, whoever has its address now.
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "net/peer.h"
+#include "runtime/control/wait_until.h"
+#include "runtime/http/admin_server.h"
+#include "runtime/net/knock.h"
+
+namespace ff {
+namespace {
+
+constexpr const char* kSecret = "secret";
+
+class Incarnations : public testing::Test {
+ protected:
+  const std::string address_ = free_address();
+  const HostOptions dialler_{.secret = kSecret, .cpu = {.bulk_threads = 0, .spin = false}};
+  const HostOptions server_{
+      .listen = address_, .incarnation = 7, .secret = kSecret, .cpu = dialler_.cpu};
+};
+
+TEST_F(Incarnations, AServerHearsNobodyWhoWantsAnother) {
+  Peer server(server_);
+  Peer client(dialler_);
+  const auto call = [&](std::uint64_t incarnation) {
+    client.locked([&] {
+      const LinkId link = client.host->connect_to({incarnation, address_});
+      client.host->send(link, Lane::kDemand, Renew{incarnation});
+    });
+  };
+  call(6);
+  ASSERT_TRUE(client.eventually([&] { return !client.closed.empty(); }));
+  call(7);
+  ASSERT_TRUE(server.eventually([&] { return !server.received.empty(); }));
+  EXPECT_EQ(server.locked([&] { return std::get<Renew>(server.received[0].message).id; }), 7);
+}
+
+// One that is slow to answer may be taken for paused, and is asked again.
+TEST_F(Incarnations, AKnockFindsOnlyTheOneThatIsWanted) {
+  const auto is_ruled_out = [&](std::uint64_t incarnation) {
+    return wait_until(60 * kSecond, [&] {
+      return !net::may_be_running({incarnation, address_}, kSecret);
+    });
+  };
+  EXPECT_TRUE(is_ruled_out(7));
+  {
+    const Peer server(server_);
+    EXPECT_TRUE(net::may_be_running({7, address_}, kSecret));
+    EXPECT_TRUE(is_ruled_out(6));
+  }
+  AdminServer web({address_, kSecret, "agent"});
+  web.start([] { return true; }, [] { return Json(); });
+  EXPECT_TRUE(is_ruled_out(7));
+}
+
+}  // namespace
+}  // namespace ff
