@@ -6,7 +6,7 @@
 
 #include "base/files.h"
 #include "base/parallel.h"
-#include "control/control_fixture.h"
+#include "control/deployment_fixture.h"
 #include "runtime/catalog_client.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/etcd_client.h"
@@ -18,56 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
-testing::AssertionResult has_problem(const LocalCluster& cluster, const std::string& words) {
-  std::string problems;
-  const bool found = wait_until(kPatience, [&] {
-    problems = cluster.status()["problems"].dump();
-    return problems.find(words) != std::string::npos;
-  });
-  return testing::AssertionResult(found) << problems;
-}
-
-void kill_daemons(LocalCluster& cluster) {
-  for (const auto& [role, id] : all_daemons(cluster.config())) {
-    if (role != Role::kEtcd) cluster.kill(role, id);
-  }
-}
-
-void start_daemons(LocalCluster& cluster) {
-  for (const auto& [role, id] : all_daemons(cluster.config())) {
-    if (role != Role::kEtcd) cluster.start(role, id);
-  }
-}
-
-class EtcdTest : public ControlTest {
+class EtcdTest : public DeploymentTest {
  protected:
-  Json etcd(const std::string& path, const Json& request) {
-    return EtcdClient(cluster->config()).call(path, request);
-  }
-  // Values are in base64.
-  Json back_up() {
-    Json backup;
-    for (const Json& entry : etcd("kv/range", every_key).value("kvs", Json::array())) {
-      std::string key;
-      absl::Base64Unescape(entry["key"].get<std::string>(), &key);
-      backup[key] = entry["value"];
-    }
-    return backup;
-  }
-  void restore(const Json& backup) {
-    etcd("kv/deleterange", every_key);
-    for (const auto& [key, value] : backup.items()) {
-      etcd("kv/put", {{"key", absl::Base64Escape(key)}, {"value", value}});
-    }
-  }
-  void forget_mark() {
-    cluster->kill(Role::kController, 0);
-    fs::remove(directory / "controller-0.mark");
-  }
-  void add_tenant() {
-    std::ignore = cluster->call(Role::kController, 0, "/tenant/add", {{"name", "t"}});
-  }
-
   // Starts the daemons of a new cluster, with new ports, on the first one's etcd.
   void start_second(const std::string& name, const std::string& secret) {
     second.emplace(options(other.path()));
@@ -81,29 +33,9 @@ class EtcdTest : public ControlTest {
     start_daemons(*second);
   }
 
-  const Json every_key{{"key", "AA=="}, {"range_end", "AA=="}};
   ScratchDirectory other;
   std::optional<LocalCluster> second;
 };
-
-// Release 0.1 wrote these files, with `put`, `tenant add`, `region grant` and `cluster down`.
-TEST_F(EtcdTest, TheFirstFormatOpensWhole) {
-  const fs::path sample = fs::path(FIXTURES) / "format-1";
-  up();
-  kill_daemons(*cluster);
-  restore(Json::parse(std::ifstream(sample / "etcd.json")));
-  fs::copy(sample, directory, fs::copy_options::overwrite_existing | fs::copy_options::recursive);
-  for (int start = 0; start < 2; ++start) {
-    up();
-    EXPECT_EQ(read(attach().open("shared"), 1), 101);
-    EXPECT_EQ(read(attach(1).open("sealed"), 0), 200);
-    const Json tenants = OperatorClient(cluster->config()).tenants();
-    EXPECT_EQ(tenants[0]["grants"][0]["grantee"], "guest");
-    EXPECT_EQ(tenants[1]["weight"], 2);
-    EXPECT_EQ(read(attach().create("", {1, FF_REGION_PRIVATE}), 0), 0);
-    cluster->down();
-  }
-}
 
 TEST_F(EtcdTest, AServerWithAnotherClustersDataIsNamed) {
   up();

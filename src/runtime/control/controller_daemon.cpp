@@ -10,6 +10,7 @@
 #include "runtime/control/cluster_status.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/map_keeper.h"
+#include "runtime/control/mark_exchange.h"
 #include "runtime/control/reaper.h"
 #include "runtime/daemons.h"
 #include "runtime/host.h"
@@ -33,8 +34,7 @@ class ControllerDaemon {
                          .secret = config.secret,
                          .cpu = {.bulk_threads = 0, .spin = false},
                          .lease_ns = config.timing.lease_ns})),
-        ledger_(config, config.directory / fmt::format("controller-{}.mark", id),
-                [this](MapPtr map) { on_map(std::move(map)); }),
+        ledger_(config, id, [this](MapPtr map) { on_map(std::move(map)); }),
         keeper_(ledger_, config.timing),
         controller_(
             make_controller({config.timing, config.servers.size(), random_id(), config.shards, id},
@@ -47,10 +47,12 @@ class ControllerDaemon {
     serve_catalog(*admin_, ledger_, keeper_);
     admin_->handle("/status", [this](const Json&) { return status(); });
     admin_->handle("/agent/linked", [this](const Json&) { return linked_holders(); });
+    marks_.serve(*admin_);
     host_->start(*controller_);
-    keeper_.start();
     admin_->start([this] { return founded_ && ledger_.problem().empty(); },
                   [this] { return stats(); });
+    marks_.start();
+    keeper_.start();
   }
 
   ~ControllerDaemon() {
@@ -195,6 +197,7 @@ class ControllerDaemon {
   const std::size_t id_;
   std::unique_ptr<Host> host_;
   Ledger ledger_;
+  MarkExchange marks_{config_, id_, ledger_};
   MapKeeper keeper_;
   std::unique_ptr<Controller> controller_;
   Reaper reaper_;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/clock.h"
-#include "base/pack.h"
 #include "runtime/control/crypto.h"
 #include "runtime/http/admin_client.h"
 
@@ -25,11 +24,11 @@ std::uint64_t digest_of(const std::string& key, const std::string& value) {
 
 }  // namespace
 
-Ledger::Ledger(const ClusterConfig& config, const std::filesystem::path& mark_file,
+Ledger::Ledger(const ClusterConfig& config, std::size_t controller,
                std::function<void(MapPtr)> on_map)
     : timeout_ns_(call_timeout_ns(config.timing)),
       on_map_(std::move(on_map)),
-      provenance_(config, mark_file),
+      provenance_(config, controller),
       etcd_(config) {}
 
 bool Ledger::update(const Decision& decide) {
@@ -170,19 +169,19 @@ void Ledger::refresh() {
       return map.get();
     };
     const bool has_head = edit.contains(kHeadKey);
-    provenance_.check_head(has_head ? unpack<Head>(edit.at(kHeadKey).value()) : Head{}, listed_map,
+    provenance_.check_head(has_head ? unpack_head(edit.at(kHeadKey).value()) : Head{}, listed_map,
                            digest);
     if (has_head) adopt(edit, digest, listing->revision, from_scratch);
   }
   on_map_(state_.map);
-  Provenance::check_testimony(testimony, state_.map, state_.catalog.next_region());
+  provenance_.check_testimony(testimony, state_.map, state_.catalog.next_region());
 }
 
 bool Ledger::commit(Edit edit) {
   if (!provenance_.check_vouched_for(state_.map)) return false;
   const std::uint64_t digest = digest_after(edit, false);
   const Head head = provenance_.next_head(digest);
-  edit[kHeadKey] = pack(head);
+  edit[kHeadKey] = pack_head(head);
   const Nanos sent = clock_now();
   const auto revision = etcd_.commit_if({kHeadKey, head_}, edit);
   {
@@ -228,7 +227,7 @@ void Ledger::apply(const std::string& key, const std::optional<std::string>& val
 void Ledger::adopt(const Edit& edit, std::uint64_t digest, std::int64_t revision,
                    bool from_scratch) {
   head_ = edit.at(kHeadKey);
-  provenance_.adopt(unpack<Head>(head_.value()));
+  provenance_.adopt(unpack_head(head_.value()));
   digest_ = digest;
   revision_ = revision;
   const std::lock_guard lock(peek_);

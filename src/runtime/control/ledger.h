@@ -27,10 +27,8 @@ class Ledger {
   // Adds what should change to the edit, or throws. It may be run several times.
   using Decision = std::function<void(const State& state, Edit& edit)>;
 
-  // `mark_file` remembers how far etcd had got, across this controller's restarts. `on_map` is
-  // told the stored map after each exchange with etcd.
-  Ledger(const ClusterConfig& config, const std::filesystem::path& mark_file,
-         std::function<void(MapPtr)> on_map);
+  // `on_map` is told the stored map after each exchange with etcd.
+  Ledger(const ClusterConfig& config, std::size_t controller, std::function<void(MapPtr)> on_map);
 
   // Commits the decision, made on the latest state. Returns whether it changed anything. Calls that
   // wait together share one exchange with etcd.
@@ -46,6 +44,7 @@ class Ledger {
 
   // What a server remembers, etcd must know too.
   void heard(const Heartbeat& heartbeat) { provenance_.heard(heartbeat); }
+  void heard(const Provenance::Marks& marks) { provenance_.heard(marks); }
   [[nodiscard]] const Provenance& provenance() const { return provenance_; }
 
   // Why the last read of etcd failed. Empty if it didn't.

@@ -4,6 +4,8 @@
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "base/files.h"
+#include "base/pack.h"
 #include "runtime/control/crypto.h"
 
 namespace ff {
@@ -15,15 +17,56 @@ template <typename... Args>
        fmt::format(evidence, std::forward<Args>(args)...));
 }
 
+// Earlier releases expect a number first.
+struct StoredHead {
+  Head head;
+  std::uint32_t format = kRecordsFormat;
+
+  FF_FIELDS(head, format)
+};
+
+// Why the head can't be the marked one or come after it. Empty if it can.
+std::string contradiction(const Head& head, const Provenance::Mark& mark) {
+  constexpr const char* kOther = "it holds another history";
+  if (mark.sequence == 0) return "";
+  if (head.sequence != 0 && head.history != mark.history) return kOther;
+  if (head.sequence < mark.sequence) {
+    return fmt::format("it has {} of the {} commits seen", head.sequence, mark.sequence);
+  }
+  if (head.sequence == mark.sequence && head.token != mark.token) return kOther;
+  // A restored backup may have gone on for longer than the real records, but not by that author.
+  const bool has_it = mark.author == 0 || (mark.author <= head.last_commits.size() &&
+                                           head.last_commits[mark.author - 1] >= mark.sequence);
+  return has_it ? "" : kOther;
+}
+
 }  // namespace
 
-Provenance::Provenance(const ClusterConfig& config, const std::filesystem::path& mark_file)
-    : config_(config),
-      mark_file_(check_system(open(mark_file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600),
-                              mark_file.string())) {
-  const auto got =
-      check_system(pread(mark_file_.get(), &mark_, sizeof mark_, 0), mark_file.string());
-  if (got != sizeof mark_) mark_ = {};
+std::string pack_head(const Head& head) { return pack(StoredHead{head}); }
+
+Head unpack_head(std::string_view bytes) {
+  StoredHead stored;
+  try {
+    stored = unpack<StoredHead>(bytes);
+  } catch (const Error&) {
+    return unpack<Head>(bytes);
+  }
+  if (stored.format > kRecordsFormat) {
+    fail(FF_UNAVAILABLE, "etcd's records have format {}, and this release reads formats up to {}",
+         stored.format, kRecordsFormat);
+  }
+  return stored.head;
+}
+
+Provenance::Provenance(const ClusterConfig& config, std::size_t controller)
+    : config_(config), controller_(controller) {
+  const auto path = config.directory / fmt::format("controller-{}.mark", controller);
+  mark_file_ = FileDescriptor(
+      check_system(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path.string()));
+  sync_name(mark_file_.get(), path);
+  const auto got = check_system(pread(mark_file_.get(), &mark_, sizeof mark_, 0), path.string());
+  // Earlier releases wrote no author.
+  if (got != sizeof mark_ && got != offsetof(Mark, author)) mark_ = {};
 }
 
 void Provenance::heard(const Heartbeat& heartbeat) {
@@ -31,9 +74,22 @@ void Provenance::heard(const Heartbeat& heartbeat) {
   witnesses_[heartbeat.server] = {heartbeat.entry.incarnation, heartbeat.cluster_id,
                                   heartbeat.resumes != 0, clock_now()};
   if (heartbeat.cluster_id == 0) return;
-  Extent& extent = testimony_[heartbeat.cluster_id];
-  extent = {std::max(extent.epoch, heartbeat.map_epoch),
-            std::max(extent.region, heartbeat.last_region)};
+  Extent& extent = testimony_.clusters[heartbeat.cluster_id];
+  extent.epoch = std::max(extent.epoch, heartbeat.map_epoch);
+  extent.region = std::max(extent.region, heartbeat.last_region);
+  Epoch& joined = extent.joined[heartbeat.server];
+  joined = std::max(joined, heartbeat.entry.joined);
+}
+
+void Provenance::heard(const Marks& marks) {
+  const std::lock_guard lock(mutex_);
+  Marks& all = testimony_.marks ? *testimony_.marks : testimony_.marks.emplace();
+  for (const auto& [controller, mark] : marks) all[controller] = mark;
+}
+
+Provenance::Mark Provenance::mark() const {
+  const std::lock_guard lock(mutex_);
+  return mark_;
 }
 
 Provenance::Testimony Provenance::testimony() const {
@@ -53,15 +109,7 @@ std::vector<ServerId> Provenance::strangers(const ClusterMap& map, Nanos since) 
 
 void Provenance::check_head(const Head& head, const std::function<MapPtr()>& map,
                             std::uint64_t digest) const {
-  if (mark_.sequence != 0) {
-    if (head.sequence != 0 && head.history != mark_.history) refuse("it holds another history");
-    if (head.sequence < mark_.sequence) {
-      refuse("it has {} of the {} commits seen", head.sequence, mark_.sequence);
-    }
-    if (head.sequence == mark_.sequence && head.token != mark_.token) {
-      refuse("it holds another history");
-    }
-  }
+  if (const std::string why = contradiction(head, mark_); !why.empty()) refuse("{}", why);
   if (head.digest.value_or(digest) != digest || (head.sequence == 0 && digest != 0)) {
     refuse("some were changed or deleted by another program");
   }
@@ -74,7 +122,7 @@ void Provenance::check_head(const Head& head, const std::function<MapPtr()>& map
 // Each sign can change in a cluster's life, and each can be copied to a second cluster by mistake.
 void Provenance::check_owner(const Head& head, const ClusterMap& map) const {
   // No server can have the map from this controller yet.
-  if (testimony().contains(map.cluster_id)) return;
+  if (testimony().clusters.contains(map.cluster_id)) return;
   const bool has_secret = head.seal.empty() || head.seal == seal(head.history);
   const bool has_mark = mark_.sequence != 0;
   bool has_address = false;
@@ -90,56 +138,93 @@ void Provenance::check_owner(const Head& head, const ClusterMap& map) const {
 }
 
 void Provenance::check_testimony(const Testimony& testimony, const MapPtr& map,
-                                 RegionId next_region) {
-  if (!map && !testimony.empty()) refuse("it has none, and servers remember them");
-  if (!map || !testimony.contains(map->cluster_id)) return;
-  const Extent& seen = testimony.at(map->cluster_id);
+                                 RegionId next_region) const {
+  if (!testimony.marks) fail(FF_UNAVAILABLE, "the other controllers have not been asked yet");
+  for (const auto& [controller, mark] : *testimony.marks) {
+    // One that is left over from another cluster refuses these records by itself.
+    if (mark.history != head_.history) continue;
+    if (const std::string why = contradiction(head_, mark); !why.empty()) {
+      refuse("controller {} says that {}", controller, why);
+    }
+  }
+  if (!map && !testimony.clusters.empty()) refuse("it has none, and servers remember them");
+  if (!map || !testimony.clusters.contains(map->cluster_id)) return;
+  const Extent& seen = testimony.clusters.at(map->cluster_id);
   if (map->epoch < seen.epoch) {
     refuse("it is at map {}, and a server at map {}", map->epoch, seen.epoch);
   }
   if (next_region <= seen.region) {
     refuse("it knows of {} regions, and a server has region {}", next_region - 1, seen.region);
   }
+  // This holds however far a restored backup has gone on without that server.
+  for (const auto& [id, joined] : seen.joined) {
+    if (joined > (id < map->servers.size() ? map->servers[id].joined : 0)) {
+      refuse("it does not know that server {} joined in map {}", id, joined);
+    }
+  }
 }
 
 bool Provenance::check_vouched_for(const MapPtr& map) {
   if (!map || is_vouched_for_) return true;
   const std::lock_guard lock(mutex_);
-  std::optional<ServerId> missing;
+  std::set<ServerId> missing;
+  std::set<ServerId> saved;
   for (const ShardConfig& shard : map->shards) {
     for (const ServerId id : {shard.primary, shard.backup}) {
       if (id == kNoServer) continue;
       const auto found = witnesses_.find(id);
       if (found == witnesses_.end()) {
-        missing = std::min(id, missing.value_or(id));
+        missing.insert(id);
         continue;
       }
       const Witness& witness = found->second;
-      is_vouched_for_ |= witness.incarnation == map->servers[id].incarnation ||
-                         (witness.has_saved_data && witness.cluster_id == map->cluster_id);
+      is_vouched_for_ |= witness.incarnation == map->servers[id].incarnation;
+      if (witness.has_saved_data && witness.cluster_id == map->cluster_id) saved.insert(id);
     }
   }
   // If every copy has come back empty, nothing is left to protect.
-  is_vouched_for_ |= !missing;
+  is_vouched_for_ |= missing.empty() || are_enough(*map, saved, missing);
   if (!is_vouched_for_) {
-    fail(FF_UNAVAILABLE, "waiting for server {}: none has confirmed that etcd is current",
-         *missing);
+    fail(FF_UNAVAILABLE,
+         "waiting for server {} to confirm that etcd is current. If its data is lost, start it "
+         "empty",
+         *missing.begin());
   }
   return false;
 }
 
+// A lone etcd may have come back from the same backup as its host's saved data.
+bool Provenance::are_enough(const ClusterMap& map, const std::set<ServerId>& saved,
+                            const std::set<ServerId>& missing) const {
+  if (saved.empty()) return false;
+  if (config_.etcd.size() > 1) return true;
+  const auto is_elsewhere = [&](ServerId id) {
+    return map.servers[id].host != map.servers[*saved.begin()].host;
+  };
+  return std::ranges::any_of(saved, is_elsewhere) ||
+         (saved.size() > 1 && std::ranges::none_of(missing, is_elsewhere));
+}
+
 Head Provenance::next_head(std::uint64_t digest) const {
   const std::uint64_t history = mark_.sequence == 0 ? random_id() : mark_.history;
-  return {history, mark_.sequence + 1, random_id(), digest, seal(history)};
+  Head head{history, mark_.sequence + 1, random_id(), digest, seal(history), head_.last_commits};
+  head.last_commits.resize(std::max(head.last_commits.size(), controller_ + 1));
+  head.last_commits[controller_] = head.sequence;
+  return head;
 }
 
 void Provenance::adopt(const Head& head) {
-  const Mark mark{head.history, head.sequence, head.token};
-  mark_ = mark;
+  head_ = head;
+  Mark mark{head.history, head.sequence, head.token};
+  for (std::size_t id = 0; id < head.last_commits.size(); ++id) {
+    if (head.last_commits[id] == head.sequence) mark.author = id + 1;
+  }
   // The mark only adds evidence, so a failure to write it must not stop the cluster.
   std::ignore = pwrite(mark_file_.get(), &mark, sizeof mark, 0);
   // An older mark is a weaker witness, and none at all is no sign of ownership.
   if (!std::exchange(has_adopted_, true)) fsync(mark_file_.get());
+  const std::lock_guard lock(mutex_);
+  mark_ = mark;
 }
 
 std::string Provenance::seal(std::uint64_t history) const {

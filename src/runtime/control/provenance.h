@@ -1,7 +1,7 @@
 // Decides whether what etcd holds is this cluster's, whole and current.
 //
 // A controller that acted on anything else would replace live servers, give out a region id twice,
-// or take a missing record for a deletion. The evidence is the controller's own mark, the cluster
+// or take a missing record for a deletion. The evidence is the controllers' marks, the cluster
 // file, and what the servers remember.
 #pragma once
 
@@ -9,6 +9,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "base/file_descriptor.h"
 #include "protocol/messages.h"
@@ -28,24 +29,50 @@ struct Head {
   std::optional<std::uint64_t> digest;  // Of all the other records.
   std::string seal;                     // Made with the cluster's secret.
 
-  FF_FIELDS(history, sequence, token, digest, seal)
+  // For each controller, the sequence of its last commit. Empty before format 3.
+  std::vector<std::uint64_t> last_commits;
+
+  FF_FIELDS(history, sequence, token, digest, seal, last_commits)
 };
 
-// Checks throw FF_UNAVAILABLE with the evidence. The first three calls are thread-safe, and the
-// rest are for one thread at a time.
+// Of all the records. Raise it whenever an earlier release would misread them.
+inline constexpr std::uint32_t kRecordsFormat = 3;
+
+// In a form that controllers of earlier formats can't read, so that they commit nothing more.
+std::string pack_head(const Head& head);
+// Takes earlier formats too. Throws on a later one.
+Head unpack_head(std::string_view bytes);
+
+// Checks throw FF_UNAVAILABLE with the evidence. The calls up to `strangers` are thread-safe, and
+// the rest are for one thread at a time.
 class Provenance {
  public:
   // The most that any server has seen of one cluster.
   struct Extent {
     Epoch epoch = 0;
     RegionId region = 0;
+    std::map<ServerId, Epoch> joined;
   };
-  using Testimony = std::map<std::uint64_t, Extent>;  // By cluster id.
+  // The last head that a controller saw. A file keeps it across restarts.
+  struct Mark {
+    std::uint64_t history = 0;
+    std::uint64_t sequence = 0;
+    std::uint64_t token = 0;
+    std::uint64_t author = 0;  // One more than the id of the controller that committed it, or 0.
+  };
+  using Marks = std::map<std::size_t, Mark>;  // By controller.
+  struct Testimony {
+    std::map<std::uint64_t, Extent> clusters;  // By cluster id.
+    std::optional<Marks> marks;                // Empty until the other controllers have been asked.
+  };
 
-  // `config` must outlive it. `mark_file` keeps the last head seen, across restarts.
-  Provenance(const ClusterConfig& config, const std::filesystem::path& mark_file);
+  // `config` must outlive it.
+  Provenance(const ClusterConfig& config, std::size_t controller);
 
   void heard(const Heartbeat& heartbeat);
+  // From those of the other controllers that answered.
+  void heard(const Marks& marks);
+  [[nodiscard]] Mark mark() const;
   // Take it before etcd is asked, so that all it speaks of was committed before.
   [[nodiscard]] Testimony testimony() const;
 
@@ -54,7 +81,8 @@ class Provenance {
 
   // Before a state is adopted. `map` gives its map, and `digest` is that of its records.
   void check_head(const Head& head, const std::function<MapPtr()>& map, std::uint64_t digest) const;
-  static void check_testimony(const Testimony& testimony, const MapPtr& map, RegionId next_region);
+  // After it is adopted, and before it is used.
+  void check_testimony(const Testimony& testimony, const MapPtr& map, RegionId next_region) const;
   // Before a commit. An old backup looks sound until a server speaks, and commits could take it
   // past the map that the servers would disprove it with. False if etcd must be read again first,
   // because the last testimony may be older than the server's word.
@@ -64,11 +92,6 @@ class Provenance {
   void adopt(const Head& head);
 
  private:
-  struct Mark {
-    std::uint64_t history = 0;
-    std::uint64_t sequence = 0;
-    std::uint64_t token = 0;
-  };
   struct Witness {
     std::uint64_t incarnation = 0;
     std::uint64_t cluster_id = 0;
@@ -77,15 +100,19 @@ class Provenance {
   };
 
   void check_owner(const Head& head, const ClusterMap& map) const;
+  [[nodiscard]] bool are_enough(const ClusterMap& map, const std::set<ServerId>& saved,
+                                const std::set<ServerId>& missing) const;
   [[nodiscard]] std::string seal(std::uint64_t history) const;
 
   const ClusterConfig& config_;
+  const std::size_t controller_;
   FileDescriptor mark_file_;
-  Mark mark_;
+  Head head_;
   bool has_adopted_ = false;
   bool is_vouched_for_ = false;
 
   mutable std::mutex mutex_;
+  Mark mark_;
   Testimony testimony_;
   std::map<ServerId, Witness> witnesses_;
 };

@@ -1,0 +1,61 @@
+// Clusters that earlier releases saved, and those releases' controllers.
+#include "base/pack.h"
+#include "control/deployment_fixture.h"
+#include "runtime/control/operator_client.h"
+#include "runtime/control/provenance.h"
+
+namespace ff {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kHeadKey = "/fairfetch/head";
+
+class SavedCluster : public DeploymentTest, public testing::WithParamInterface<int> {};
+
+// The release with each format wrote these files, with `put`, `tenant add`, `region grant` and
+// `cluster down`. Never regenerate one.
+TEST_P(SavedCluster, OpensWhole) {
+  const fs::path sample = fs::path(FIXTURES) / fmt::format("format-{}", GetParam());
+  up();
+  kill_daemons(*cluster);
+  restore(Json::parse(std::ifstream(sample / "etcd.json")));
+  fs::copy(sample, directory, fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  for (int start = 0; start < 2; ++start) {
+    up();
+    EXPECT_EQ(read(attach().open("shared"), 1), 101);
+    EXPECT_EQ(read(attach(1).open("sealed"), 0), 200);
+    const Json tenants = OperatorClient(cluster->config()).tenants();
+    EXPECT_EQ(tenants[0]["grants"][0]["grantee"], "guest");
+    EXPECT_EQ(tenants[1]["weight"], 2);
+    EXPECT_EQ(read(attach().create("", {1, FF_REGION_PRIVATE}), 0), 0);
+    cluster->down();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, SavedCluster, testing::Values(1, 2));
+
+using Formats = DeploymentTest;
+
+// Controllers of formats 1 and 2 read the head so, before they use any record.
+TEST_F(Formats, EarlierControllersCannotReadTheHead) {
+  up();
+  std::string head;
+  ASSERT_TRUE(absl::Base64Unescape(back_up().at(kHeadKey).get<std::string>(), &head));
+  using EarlierHead = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
+  EXPECT_THROW(unpack<EarlierHead>(head), Error);
+}
+
+TEST_F(Formats, RecordsOfALaterOneAreRefusedAndLeftAlone) {
+  up();
+  forget_mark();
+  Json records = back_up();
+  records[kHeadKey] = absl::Base64Escape(pack(std::tuple(Head{1, 1, 1}, kRecordsFormat + 1)));
+  restore(records);
+  cluster->start(Role::kController, 0);
+  EXPECT_TRUE(has_problem(*cluster, "this release reads formats up to"));
+  EXPECT_EQ(back_up(), records);
+}
+
+}  // namespace
+}  // namespace ff

@@ -1,0 +1,106 @@
+// Parts of a cluster that come back from a backup, while others have gone on.
+#include "control/deployment_fixture.h"
+#include "runtime/control/operator_client.h"
+
+namespace ff {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class OldState : public DeploymentTest {
+ protected:
+  [[nodiscard]] fs::path saved(ServerId id) const {
+    return directory / fmt::format("server-{}.data", id);
+  }
+  void stop_daemons() {
+    for (const NodeId id : {0, 1}) cluster->stop(Role::kAgent, id);
+    cluster->stop(Role::kController, 0);
+    for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
+  }
+  // Leaves the cluster stopped, with etcd, the mark and these servers' data from before a write.
+  void roll_back(const std::vector<ServerId>& servers) {
+    up();
+    store("a", 100);
+    stop_daemons();
+    const Json records = back_up();
+    std::map<fs::path, std::string> files{{directory / "controller-0.mark", ""}};
+    for (const ServerId id : servers) files[saved(id)];
+    for (auto& [path, text] : files) text = text_of(path);
+    cluster->revive();
+    load(attach().open("a"), 5000);
+    stop_daemons();
+    restore(records);
+    for (const auto& [path, text] : files) write_private_file(path, text);
+  }
+  bool is_refused_by(std::size_t controller) {
+    return wait_until(kPatience, [&] {
+      try {
+        const Json status = cluster->call(Role::kController, controller, "/status", {});
+        return status["problems"].dump().find("not believed") != std::string::npos;
+      } catch (const Error&) {
+        return false;
+      }
+    });
+  }
+};
+
+TEST_F(OldState, OneServersSavedDataDoesNotVouchForALoneEtcd) {
+  roll_back({0});
+  const Json records = back_up();
+  cluster->start(Role::kServer, 0);
+  cluster->start(Role::kController, 0);
+  ASSERT_TRUE(status_comes_to([](const Json& status) {
+    return status.contains("servers") && status["servers"][0]["heard"];
+  }));
+  EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "waiting for server 1"));
+  EXPECT_EQ(back_up(), records);
+  cluster->start(Role::kServer, 1);
+  EXPECT_TRUE(is_refused_by(0));
+}
+
+TEST_F(OldState, ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns) {
+  const auto epoch = [&] { return cluster->status().value("epoch", 0); };
+  roll_back({0, 1});
+  for (const ServerId id : {0, 1}) cluster->start(Role::kServer, id);
+  restart(Role::kController, 0);
+  // Far more maps than the lost history had.
+  for (int weight = 2, last = epoch() + 30; epoch() < last; ++weight) {
+    cluster->set_weight("default", weight % 100 + 1);
+  }
+  cluster->start(Role::kServer, 2);
+  EXPECT_TRUE(has_problem(*cluster, "does not know that server 2 joined"));
+}
+
+class OldMarks : public OldState {
+ protected:
+  // Leaves the controllers stopped. Only 0 and 1 know of a commit that etcd has lost.
+  void SetUp() override {
+    up(3);
+    cluster->kill(Role::kController, 2);
+    const Json records = back_up();
+    add_tenant();
+    std::ignore = cluster->call(Role::kController, 1, "/tenant/list", {});
+    for (const std::size_t id : {0, 1}) cluster->kill(Role::kController, id);
+    restore(records);
+  }
+};
+
+TEST_F(OldMarks, AControllerThatMissedACommitAsksTheOthers) {
+  cluster->start(Role::kController, 0);
+  ASSERT_TRUE(is_refused_by(0));
+  cluster->start(Role::kController, 2);
+  EXPECT_TRUE(is_refused_by(2));
+  EXPECT_THAT(cluster->status()["problems"].dump(), HasSubstr("not believed"));
+}
+
+TEST_F(OldMarks, ABackupIsRefusedEvenAfterItHasMoreCommits) {
+  restart(Role::kController, 2);
+  for (int tenant = 0; tenant < 5; ++tenant) cluster->add_tenant(fmt::format("t{}", tenant));
+  cluster->start(Role::kController, 1);
+  EXPECT_TRUE(is_refused_by(1));
+  EXPECT_TRUE(is_refused_by(2));
+}
+
+}  // namespace
+}  // namespace ff

@@ -1,0 +1,107 @@
+// A process that takes over a server's id or address, with other settings or on another host.
+#include <csignal>
+
+#include "control/deployment_fixture.h"
+#include "known_issue.h"
+#include "runtime/control/crypto.h"
+#include "runtime/local/ports.h"
+
+namespace ff {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Successors : public DeploymentTest {
+ protected:
+  // With an empty folder and new ports, which the cluster file gets too.
+  void start_elsewhere(ServerId id) {
+    change_config([&](ClusterConfig& config) {
+      ServerConfig& server = config.servers[id];
+      server.address = server.listen = ports.reserve();
+      server.admin = ports.reserve();
+      moved = config;
+    });
+    moved.directory = directory / "elsewhere";
+    fs::create_directory(moved.directory);
+    write_private_file(moved.directory / "secret", moved.secret);
+    write_private_file(moved.directory / "cluster.toml", config_text(moved));
+    launcher.launch({moved.directory, Role::kServer, id},
+                    {fs::read_symlink("/proc/self/exe").replace_filename("fairfetch"), "server",
+                     "--config", "cluster.toml", "--id", std::to_string(id)},
+                    moved.directory);
+  }
+  // Block 0 of "a" as a program sees it that gives up soon, or 0.
+  static std::uint64_t try_to_read(const fairfetch::Region& region) {
+    try {
+      return read(region, 0);
+    } catch (const Error&) {
+      return 0;
+    }
+  }
+  fairfetch::Region open_and_cache() {
+    fairfetch::Region region =
+        fairfetch::Job({.directory = directory.c_str(), .cache_blocks = 256, .timeout_ms = 3000})
+            .open("a");
+    for (int reads = 0; reads < 2; ++reads) {
+      EXPECT_TRUE(wait_until(kPatience, [&] { return try_to_read(region) == 100; }));
+    }
+    return region;
+  }
+
+  PortReservations ports;
+  ClusterConfig moved;
+  Launcher launcher{moved, false};
+};
+
+TEST_F(Successors, ALongerLeaseOfAPredecessorIsWaitedOut) {
+  LocalOptions slow = options(directory);
+  slow.servers = 2;
+  slow.slowdown = 12;
+  cluster.emplace(slow);
+  store("a", 100);
+  const fairfetch::Region cached = open_and_cache();
+  cluster->signal(Role::kAgent, 0, SIGSTOP);
+  change_config([](ClusterConfig& config) { config.timing.lease_ns = Timing{}.lease_ns; });
+  for (const ServerId id : {0, 1}) cluster->stop(Role::kServer, id);
+  for (const ServerId id : {0, 1}) cluster->start(Role::kServer, id);
+  cluster->stop(Role::kAgent, 1);
+  restart(Role::kAgent, 1);
+  write(attach(1).open("a"), 0, 200);
+  EXPECT_NE(try_to_read(cached), 100);
+  cluster->signal(Role::kAgent, 0, SIGCONT);
+}
+
+TEST_F(Successors, AnIdIsNotTakenFromAProcessThatIsOnlyPaused) {
+  up();
+  store("a", 100);
+  cluster->signal(Role::kServer, 1, SIGSTOP);
+  start_elsewhere(1);
+  ASSERT_TRUE(logs("elsewhere/logs/server-1.log", "server 1 is still running or paused"));
+  EXPECT_EQ(cluster->status()["servers"][1]["address"], cluster->config().servers[1].address);
+  cluster->kill(Role::kServer, 1);
+  EXPECT_TRUE(status_comes_to([&](const Json& status) {
+    return status["servers"][1]["address"] == moved.servers[1].address;
+  }));
+  expect_stored("a", 100);
+}
+
+// A new secret cuts the only server and agent 0 off from all the rest, as a partition would.
+TEST_F(Successors, AnIdIsNotServedByAProcessThatIsCutOffWithItsReaders) {
+  LocalOptions lone = options(directory);
+  lone.servers = 1;
+  cluster.emplace(lone);
+  store("a", 100);
+  const fairfetch::Region cached = open_and_cache();
+  cluster->stop(Role::kAgent, 1);
+  cluster->stop(Role::kController, 0);
+  write_private_file(directory / "secret", random_token());
+  restart(Role::kController, 0);
+  start_elsewhere(0);
+  restart(Role::kAgent, 1);
+  write(attach(1).open("a"), 0, 200);
+  expect_known_issue(
+      [&] { EXPECT_FALSE(wait_until(kPatience, [&] { return try_to_read(cached) == 100; })); });
+}
+
+}  // namespace
+}  // namespace ff
