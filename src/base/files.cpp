@@ -10,12 +10,21 @@
 namespace ff {
 
 std::string read_first_line(const std::filesystem::path& file) {
+  const std::string lines = read_lines(file);
+  return lines.substr(0, lines.find('\n'));
+}
+
+std::string read_lines(const std::filesystem::path& file) {
+  constexpr std::string_view kMark = "\xEF\xBB\xBF";
   std::ifstream in(file);
   if (!in) check_system(-1, file.string(), FF_NOT_FOUND);
-  std::string line;
-  std::getline(in >> std::ws, line);
+  std::string lines;
+  for (std::string line; std::getline(in >> std::ws, line);) {
+    if (lines.empty() && line.starts_with(kMark)) line.erase(0, kMark.size());
+    lines += (lines.empty() ? "" : "\n") + line.substr(0, line.find_last_not_of(" \t\r") + 1);
+  }
   if (in.bad()) check_system(-1, file.string());
-  return line.substr(0, line.find_last_not_of(" \t\r") + 1);
+  return lines;
 }
 
 void write_private_file(const std::filesystem::path& file, std::string_view text) {

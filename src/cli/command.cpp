@@ -21,6 +21,27 @@ std::string find_mistake(const CLI::App& app, const CLI::ParseError& error,
   return error.what();
 }
 
+// By itself the parser reads "010" as 8, and "", as from an unset variable, as 0.
+void make_numbers_decimal(CLI::App& app) {
+  const CLI::Validator decimal(
+      [](std::string& word) {
+        while (word.size() > 1 && word[0] == '0' && std::isdigit(word[1]) != 0) word.erase(0, 1);
+        return word.empty() ? "a number is needed" : "";
+      },
+      "");
+  for (CLI::Option* option : app.get_options()) {
+    const std::string type = option->get_type_name();
+    if (type.starts_with("INT") || type.starts_with("UINT") || type.starts_with("FLOAT"))
+      option->transform(decimal);
+  }
+  for (CLI::App* command : app.get_subcommands({})) make_numbers_decimal(*command);
+}
+
+void finish_output() {
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+    throw std::runtime_error("the command ran, but its output could not be written");
+}
+
 }  // namespace
 
 // Errors go through stdio, since fmt throws once the reader of a pipe has gone.
@@ -33,8 +54,10 @@ int Command::run(int argc, char** argv) {
     for (const Command* command = first; command != nullptr; command = command->next_) {
       command->adder_(app);
     }
+    make_numbers_decimal(app);
     try {
       app.parse(argc, argv);
+      finish_output();
       return 0;
     } catch (const CLI::Success& request) {
       return app.exit(request);

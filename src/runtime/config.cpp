@@ -72,7 +72,7 @@ class Loader {
 
  private:
   static std::string read_secret(const fs::path& file) {
-    std::string secret = read_first_line(file);
+    std::string secret = read_lines(file);
     if ((fs::status(file).permissions() & fs::perms::others_all) != fs::perms::none) {
       fail(FF_INVALID, "every user can get at {}: chmod o= it", file.string());
     }

@@ -18,6 +18,11 @@ expect() {
   [[ $2 == "$1" ]] || { echo "expected '$1', got '$2'" >&2 && exit 1; }
 }
 
+version=$(sed -n 's/^## //p' "$source/CHANGELOG.md" | head -n 1)
+expect "$version" "$(deb/usr/bin/fairfetch --version)"
+expect "$version" "$(dpkg-deb --field "$source"/dist/fairfetch_*.deb Version)"
+test -d "wheel/fairfetch-$version.dist-info"
+
 PYTHONPATH=$work/wheel wheel/bin/fairfetch cluster up --servers 2 --nodes 1 --slowdown 4
 /usr/bin/python3 -c 'import numpy; numpy.arange(10000).tofile("column")'
 deb/usr/bin/fairfetch put column column --seal

@@ -28,5 +28,6 @@ if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(staging test_staging.py)
   python_test(copying test_copying.py)
   python_test(recipe test_recipe.py)
+  python_test(commands test_commands.py)
   python_test(examples test_examples.py)
 endif()

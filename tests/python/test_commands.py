@@ -1,0 +1,47 @@
+"""Commands take numbers and files as people write them, and say when their output is lost."""
+
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import FAIRFETCH, attempt, output
+
+
+def regions():
+    return {each["id"] for each in json.loads(output(FAIRFETCH, "region", "list", "--json"))}
+
+
+def test_a_padded_number_is_decimal():
+    for number in range(11):
+        output(FAIRFETCH, "put", f"region-{number}", "-", input="")
+    before = regions()
+    output(FAIRFETCH, "region", "delete", "--id", "010")
+    assert before - regions() == {10}
+
+
+@pytest.mark.parametrize("words", [["drain", "--cancel"], ["cluster", "start", "server"]])
+def test_an_empty_word_is_no_number(words):
+    result = attempt(FAIRFETCH, *words, "")
+    assert result.returncode == 2 and "a number is needed" in result.stderr
+
+
+@pytest.mark.parametrize("words", [["tenant", "list", "--json"], ["status"]])
+def test_output_that_is_lost_is_a_failure(words):
+    with open("/dev/full", "w") as full:
+        result = subprocess.run([FAIRFETCH, *words], stdout=full, stderr=subprocess.PIPE, text=True)
+    assert result.returncode == 1 and result.stderr.count("\n") == 1
+
+
+@pytest.mark.parametrize(
+    "form, is_right",
+    [("{}", True), ("\ufeff{}\r\n\r\n", True), ("\n {} \n", True), ("{}\nthe real one\n", False)],
+)
+def test_the_whole_file_is_the_secret(tmp_path, form, is_right):
+    folder = Path(os.environ["FAIRFETCH_DIR"])
+    config = shutil.copy(folder / "cluster.toml", tmp_path)
+    secret = Path(shutil.copy(folder / "secret", tmp_path))
+    secret.write_bytes(form.format(secret.read_text().strip()).encode())
+    assert (attempt(FAIRFETCH, "tenant", "list", "--config", config).returncode == 0) == is_right
