@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/error.h"
+#include "client/byte_layout.h"
 #include "protocol/job_control.h"
 
 namespace ff {
@@ -20,6 +21,7 @@ struct RegionHandle {
   std::atomic<RegionId> id = 0;
   std::uint64_t size_bytes = 0;
   std::uint64_t blocks = 0;
+  ByteLayout layout;
   RegionKind kind = RegionKind::kShared;
   std::atomic<bool> writable = false;
   // It made a private or unpublished region, which goes when it is closed.

@@ -81,13 +81,14 @@ struct JobCall {
   bool writable = false;
   bool is_owner = false;  // It is private or unpublished, and goes with this handle.
   bool hidden = false;
+  std::uint32_t block_bytes = kBlockBytes;
   Nanos deadline = kNever;  // By the agent's clock. Nobody waits for the answer after that.
 
   [[nodiscard]] bool makes_hidden() const {
     return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace || hidden);
   }
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
-            row_bytes, region, writable, is_owner, hidden, deadline)
+            row_bytes, region, writable, is_owner, hidden, block_bytes, deadline)
 };
 
 // The part of ff_job_stats that the agent counts.
