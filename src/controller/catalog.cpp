@@ -272,18 +272,26 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
   if (const auto done = requests_.find(draft.request); done != requests_.end()) {
     return regions_.at(done->second).info;
   }
-  const NewRegion& spec = draft.spec;
+  NewRegion& spec = draft.spec;
+  if (const std::string own = tenant(draft.tenant).name + "/"; spec.name.starts_with(own)) {
+    spec.name.erase(0, own.size());
+  }
   if (spec.kind > RegionKind::kPrivate) fail(FF_INVALID, "there is no such kind of region");
   if (spec.kind != RegionKind::kPrivate || !spec.name.empty()) check_region_name(spec.name);
   if (!region_names_.contains({draft.tenant, spec.name})) check_new_name("region", spec.name);
-  if (spec.size_bytes > kMaxRegionBlocks * kBlockBytes) {
-    fail(FF_LIMIT, "a region holds {} at most", format_blocks(kMaxRegionBlocks));
+  if (spec.block_bytes <= kBlockBytes / 2 || spec.block_bytes > kBlockBytes) {
+    fail(FF_INVALID, "a block holds from {} to {} of a region's bytes", kBlockBytes / 2 + 1,
+         kBlockBytes);
+  }
+  if (const std::uint64_t most = kMaxRegionBlocks * spec.block_bytes; spec.size_bytes > most) {
+    fail(FF_LIMIT, "a region holds {} at most", format_size(most));
   }
   if (spec.kind != RegionKind::kPrivate) require_free_name(draft);
 
   Counters counters = counters_;
   draft.info = {counters.next_region++, spec.size_bytes, spec.kind, true};
   draft.info.key = key_of(draft);
+  draft.info.block_bytes = spec.block_bytes;
   admit(draft, map);
   if (spec.pinned_server != kNoServer) {
     draft.info.shards = shards_led_by(spec.pinned_server, map);

@@ -44,8 +44,9 @@ struct NewRegion {
   bool replace = false;
   ServerId pinned_server = kNoServer;
   bool hidden = false;  // Until it is published, even if it is shared and replaces nothing.
+  std::uint32_t block_bytes = kBlockBytes;
 
-  FF_FIELDS(name, size_bytes, kind, replace, pinned_server, hidden)
+  FF_FIELDS(name, size_bytes, kind, replace, pinned_server, hidden, block_bytes)
 };
 
 enum class Permission : std::uint8_t { kNone, kRead, kWrite };
@@ -159,7 +160,7 @@ class Catalog {
   // What the regions take of the servers' room: whole extents.
   [[nodiscard]] std::uint64_t reserved_blocks() const { return reserved_blocks_; }
 
-  // `draft` has all but its info. The region starts unpublished.
+  // `draft` has all but its info. Its name may begin with its own "TENANT/". It starts unpublished.
   RegionInfo create(RegionRecord draft, const ClusterMap& map, Edit& edit) const;
   RegionInfo publish(const JobRef& job, RegionId id, Epoch map_epoch, Edit& edit) const;
   void discard(const JobRef& job, RegionId id, Edit& edit) const;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/pack.h"
+#include "base/table.h"
 #include "controller/maps.h"
 #include "fails.h"
 
@@ -263,6 +265,105 @@ TEST_F(CatalogTest, APrivateRegionOutlivesARestartForItsJobAlone) {
   catalog.end_job(kJob, edit);
   commit();
   EXPECT_THAT([&] { return catalog.reopen(kAnn, kJob, id); }, Fails(FF_NOT_FOUND, "deleted"));
+}
+
+TEST_F(CatalogTest, ADeletionTakesTheNamesLatestVersionAndNoLaterRegion) {
+  const RegionId held = new_version();
+  hold({0, 1, 1, {held}});
+  const Lineage resolved = catalog.resolve_own(kAnn, "r");
+  new_version();
+  catalog.remove(resolved, edit);
+  commit();
+  EXPECT_TRUE(catalog.regions().empty());
+  new_version();
+  catalog.remove(resolved, edit);
+  EXPECT_TRUE(edit.empty());
+}
+
+TEST_F(CatalogTest, NoVersionOfADeletedNameOutlivesItBesideALaterRegion) {
+  HoldRecord holds{0, 1};
+  while (holds.regions.size() < Catalog::kMaxEdit + 10) {
+    holds.regions.push_back(new_version());
+    ++holds.sequence;
+    hold(holds);
+  }
+  remove(holds.regions.back());
+  const RegionId later = new_version();
+  for (const RegionId id : holds.regions) {
+    EXPECT_THAT([&] { return catalog.reopen(kAnn, kJob, id); }, Fails(FF_NOT_FOUND, "deleted"));
+  }
+  sweep();
+  EXPECT_THAT(catalog.regions(), testing::ElementsAre(testing::Key(later)));
+}
+
+TEST_F(CatalogTest, VersionsThatWereStoredWithNoLineageStayTogether) {
+  const auto store = [&](RegionId id, bool replaced) {
+    const auto info = std::tuple(id, 1, RegionKind::kSealed, false, 5, std::vector<ShardId>());
+    const auto spec = std::tuple("r", 1, RegionKind::kSealed, true, kNoServer);
+    catalog.apply(fmt::format("region/{}", id),
+                  pack(std::tuple(info, spec, kAnn, kJob, 100 + id, true, replaced)));
+  };
+  store(1, true);
+  store(2, false);
+  catalog.apply("counters", pack(std::tuple(3, 3)));
+  hold({0, 1, 1, {1, 2}});
+  new_version();
+  sweep();
+  EXPECT_EQ(catalog.regions().size(), 3);
+  EXPECT_EQ(catalog.reopen(kAnn, kJob, 1).id, 1);
+  catalog.remove(catalog.resolve_own(kAnn, "r"), edit);
+  commit();
+  EXPECT_TRUE(catalog.regions().empty());
+}
+
+TEST_F(CatalogTest, ADeletionGivesNobodyMoreRightsToTheNextRegionOfThatName) {
+  grant("*", Permission::kWrite);
+  RegionId id = publish(stage({"r"}));
+  grant("r", Permission::kRead);
+  remove(id);
+  id = publish(stage({"r"}));
+  EXPECT_FALSE(catalog.open(kBob, "ann/r").writable);
+  grant("r", Permission::kNone);
+  remove(id);
+  id = publish(stage({"r"}));
+  EXPECT_THAT([&] { return catalog.open(kBob, "ann/r"); }, Fails(FF_DENIED, "no grant"));
+  grant("r", Permission::kWrite);
+  remove(id);
+  EXPECT_EQ(catalog.tenant(kAnn).grants.size(), 1);
+}
+
+TEST_F(CatalogTest, AVersionIsReopenedOnlyByWhoeverHasItsKey) {
+  request = std::uint64_t{7} << 32;
+  const RegionId old = new_version();
+  const FullRegionId old_id = catalog.open(kAnn, "r").full_id();
+  hold({0, 1, 1, {old}});
+  request = std::uint64_t{8} << 32;
+  new_version();
+  grant("r", Permission::kRead);
+  const FullRegionId granted = catalog.open(kBob, "ann/r").full_id();
+  for (const FullRegionId guess : {granted - 1, FullRegionId{old}}) {
+    EXPECT_THAT([&] { return catalog.reopen(kBob, kJob, guess); }, Fails(FF_NOT_FOUND, "deleted"));
+  }
+  EXPECT_EQ(catalog.reopen(kAnn, kJob, old_id).id, old);
+}
+
+TEST_F(CatalogTest, NewNamesTakeNoC1ControlsAndStoredOnesStillWork) {
+  for (const char* name : {"a\u0080", "a\u0085b", "\u009b2J", "\u009f"}) {
+    EXPECT_THAT([&] { stage({name}); }, Fails(FF_INVALID, "control character"));
+    EXPECT_THAT([&] { add_tenant({.name = name}); }, Fails(FF_INVALID, "control character"));
+  }
+  stage({"\u00a0\u00e9\u0105\u2085"});
+  const RegionRecord stored{{9}, {"a\u009b"}, kAnn, kJob, 99, true};
+  catalog.apply("region/9", pack(stored));
+  EXPECT_EQ(catalog.open(kAnn, "a\u009b").id, 9);
+  EXPECT_EQ(format_table({.rows = {{"a\u009b"}}}), "a\\u009b\n");
+}
+
+TEST_F(CatalogTest, ANewRegionsNameMayBeginWithItsOwnTenant) {
+  const RegionId id = publish(stage({"ann/r"}));
+  EXPECT_EQ(catalog.open(kAnn, "r").id, id);
+  EXPECT_THAT([&] { stage({"ann/r"}); }, Fails(FF_EXISTS, "'r'"));
+  EXPECT_THAT([&] { stage({"bob/r"}); }, Fails(FF_INVALID, "can't name a region"));
 }
 
 TEST_F(CatalogTest, OrphansAreSweptAndTheMapFollows) {
