@@ -1,0 +1,174 @@
+// Calls that are held up until their callers have gone on.
+#include <csignal>
+#include <latch>
+
+#include "control/control_fixture.h"
+#include "runtime/address.h"
+#include "runtime/catalog_client.h"
+#include "runtime/control/crypto.h"
+#include "runtime/control/etcd_client.h"
+#include "runtime/control/operator_client.h"
+#include "runtime/http/admin_server.h"
+#include "runtime/http/http.h"
+#include "runtime/local/local_config.h"
+
+namespace ff {
+namespace {
+
+using testing::HasSubstr;
+
+class LateCallTest : public ControlTest {
+ protected:
+  fairfetch::Job impatient_job() {
+    return fairfetch::Job({.directory = directory.c_str(), .cache_blocks = 16, .timeout_ms = 1000});
+  }
+  // The agent takes a process's calls in turn.
+  void resume_agent(const fairfetch::Job& job) {
+    cluster->signal(Role::kAgent, 0, SIGCONT);
+    ff_job_stats stats{};
+    ASSERT_TRUE(wait_until(kPatience, [&] { return ff_stats(job.get(), &stats) == FF_OK; }));
+  }
+  void replace(const std::string& name, std::uint64_t base) {
+    const auto region = attach(1).create(name, {.size_bytes = kBlocks * kBlockBytes, .replace = 1});
+    load(region, base);
+    region.publish();
+  }
+  // Makes a call whose time has run out when it arrives. Gives the controller's answer.
+  Json call_late(const std::string& path, const Json& request) {
+    const std::string& address = cluster->config().controllers[0].admin;
+    const std::string& secret = cluster->config().secret;
+    httplib::Client client("127.0.0.1", Address::parse(address).port);
+    configure(client, kPatience);
+    const std::string proof = client.Get("/challenge", {{kNonceHeader, "1"}})->body;
+    const std::string nonce =
+        decrypt(secret, proof_context("1"), proof).value_or("").substr(address.size() + 1) + "-1+1";
+    std::string body;
+    Json::to_msgpack(request, body);
+    body = encrypt(secret, request_context(address, path, nonce), body);
+    body = client.Post(path, {{kNonceHeader, nonce}}, body, kBinary)->body;
+    return Json::from_msgpack(decrypt(secret, reply_context(nonce), body).value_or(""));
+  }
+};
+
+TEST_F(LateCallTest, ADeleteThatHasFailedSparesALaterRegion) {
+  up();
+  store("data", 100);
+  const fairfetch::Job job = impatient_job();
+  cluster->signal(Role::kAgent, 0, SIGSTOP);
+  EXPECT_EQ(ff_delete(job.get(), "data"), FF_UNAVAILABLE);
+  replace("data", 200);
+  resume_agent(job);
+  expect_stored("data", 200);
+}
+
+TEST_F(LateCallTest, APublishThatHasFailedSparesALaterRegion) {
+  up();
+  const fairfetch::Job job = impatient_job();
+  const auto region = job.create("data", {.size_bytes = 1, .replace = 1});
+  cluster->signal(Role::kAgent, 0, SIGSTOP);
+  EXPECT_EQ(ff_publish(region.get()), FF_UNAVAILABLE);
+  replace("data", 200);
+  resume_agent(job);
+  expect_stored("data", 200);
+}
+
+TEST_F(LateCallTest, AControllerChangesNothingForACallThatHasExpired) {
+  up();
+  store("data", 100);
+  cluster->add_tenant("guest");
+  const OperatorClient operators(cluster->config());
+  const Json tenants = operators.tenants();
+  for (const auto& [path, request] : std::map<std::string, Json>{
+           {"/region/grant",
+            {{"owner", "default"}, {"region", "data"}, {"grantee", "guest"}, {"permission", 1}}},
+           {"/region/remove", {{"id", 1}}},
+           {"/tenant/add", {{"name", "late"}}},
+           {"/tenant/set", {{"name", "default"}, {"credential_hash", "old"}}}}) {
+    EXPECT_THAT(call_late(path, request).dump(), HasSubstr("expired")) << path;
+  }
+  EXPECT_EQ(operators.tenants(), tenants);
+  expect_stored("data", 100);
+}
+
+TEST_F(LateCallTest, AnAgentThatHasBeenReplacedSealsAndDeletesNothing) {
+  up();
+  store("data", 100);
+  const auto earlier = make_catalog_client(cluster->config());
+  const JobRef job{9, earlier->register_agent(9, 0).incarnation, 1};
+  const RegionId id = earlier->create(1, job, {"table", 1, RegionKind::kSealed}, kNever).id;
+  make_catalog_client(cluster->config())->register_agent(9, 0);
+  EXPECT_THAT([&] { earlier->publish(job, id, 0, clock_now() + kSecond); },
+              Fails(FF_UNAVAILABLE, ""));
+  EXPECT_THAT([&] { earlier->remove(1, "data", clock_now() + kSecond); },
+              Fails(FF_UNAVAILABLE, ""));
+  EXPECT_THAT([&] { return attach().open("table"); }, Fails(FF_NOT_FOUND, "no region"));
+  expect_stored("data", 100);
+}
+
+TEST_F(LateCallTest, AnAgentOfAnotherClusterIsRefused) {
+  up();
+  const Json request{{"tenant", 1}, {"name", "data"}, {"cluster", 1}};
+  EXPECT_THAT([&] { cluster->call(Role::kController, 0, "/region/open", request); },
+              Fails(FF_UNAVAILABLE, "earlier cluster"));
+}
+
+// Every commit is on condition that the head is unchanged.
+TEST_F(LateCallTest, SettlingVoidsACommitThatWasHeldUp) {
+  up();
+  EtcdClient etcd(cluster->config());
+  const std::string head = etcd.list_unless({"head", ""}, 0).value().values.at("head");
+  cluster->call(Role::kController, 0, "/settle", {});
+  EXPECT_FALSE(etcd.commit_if({"head", head}, {{"held-up", ""}}));
+}
+
+// Answers no "/change" until it is destroyed.
+class HungController {
+ public:
+  explicit HungController(const std::string& address) : server_({address, "secret", "test"}) {
+    server_.handle("/change", [this](const Json& request, Nanos expiry) {
+      deadline = expiry;
+      released_.wait();
+      return request;
+    });
+    server_.handle("/settle", [this](const Json&) { return ++settlings; });
+    server_.start([] { return true; }, [] { return Json(); });
+  }
+  ~HungController() { released_.count_down(); }
+
+  std::atomic<Nanos> deadline = 0;
+  std::atomic<int> settlings = 0;
+
+ private:
+  std::latch released_{1};
+  AdminServer server_;
+};
+
+TEST(ControllerClient, AChangeWithNoAnswerHasExpiredAndIsSettledElsewhere) {
+  PortReservations ports;
+  ClusterConfig config;
+  config.secret = "secret";
+  config.timing = config.timing.slowed(20);
+  config.controllers = {{.admin = ports.reserve()}, {.admin = ports.reserve()}};
+  const HungController first(config.controllers[0].admin);
+  const HungController second(config.controllers[1].admin);
+  const ControllerClient client(config);
+  EXPECT_THAT([&] { client.change("/change", {}, clock_now() + 2 * kSecond); },
+              Fails(FF_UNAVAILABLE, "does not answer"));
+  EXPECT_LE(first.deadline, clock_now());
+  EXPECT_EQ(second.settlings, 1);
+  client.settle();
+  EXPECT_EQ(first.settlings + second.settlings, 1);
+}
+
+TEST(ControllerClient, ACallReachesTheLastControllerHoweverLongTheOthersTake) {
+  PortReservations ports;
+  ClusterConfig config;
+  config.secret = "secret";
+  config.timing = config.timing.slowed(20);
+  while (config.controllers.size() < 7) config.controllers.push_back({.admin = ports.reserve()});
+  const HungController last(config.controllers.back().admin);
+  EXPECT_EQ(ControllerClient(config).call("/settle", {}, 1), 1);
+}
+
+}  // namespace
+}  // namespace ff
