@@ -1,4 +1,5 @@
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <list>
 #include <nlohmann/json.hpp>
@@ -18,6 +19,12 @@ namespace {
 // Beyond its places: those that have yet to say who they are.
 constexpr std::size_t kMaxStrangers = 256;
 
+std::pair<dev_t, ino_t> identity_of(const std::filesystem::path& path) {
+  struct stat status {};
+  lstat(path.c_str(), &status);
+  return {status.st_dev, status.st_ino};
+}
+
 // Gives each program that connects a thread of its own, which mostly sleeps.
 class Reception {
  public:
@@ -32,7 +39,8 @@ class Reception {
   Reception(const Reception&) = delete;
   Reception& operator=(const Reception&) = delete;
   ~Reception() {
-    unlink(path_.c_str());
+    // The folder may have been deleted, and given to another cluster.
+    if (identity_of(path_) == identity_) unlink(path_.c_str());
     listener_.shut_down();
   }
 
@@ -60,6 +68,7 @@ class Reception {
 
   const std::filesystem::path path_;
   const LocalSocket listener_;
+  const std::pair<dev_t, ino_t> identity_ = identity_of(path_);
   std::list<Guest> guests_;
   std::jthread thread_;
 };
