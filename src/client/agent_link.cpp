@@ -83,7 +83,13 @@ std::unique_ptr<AgentLink> AgentLink::inherit(const AgentLink& parents) {
   std::unique_ptr<AgentLink> link(
       new AgentLink(parents.identity_, parents.handles_, parents.declarations_));
   link->last_handle_ = parents.last_handle_;
-  for (const auto& handle : link->handles_) handle->is_owner = false;
+  link->heirs_ = parents.heirs_;
+  const ForkGuard guard;
+  for (const auto& handle : link->handles_) {
+    handle->is_owner = false;
+    if (handle->kind != RegionKind::kSealed || handle->is_closed) continue;
+    link->inherited_locks_[handle->number] = link->heirs_->lock(handle->id);
+  }
   return link;
 }
 
@@ -176,6 +182,7 @@ void AgentLink::close(RegionHandle& handle, Nanos deadline) try {
   {
     const ForkGuard guard;
     handle.is_closed = true;
+    inherited_locks_.erase(handle.number);
     std::erase_if(declarations_, [&](const JobCall& declared) {
       return declared.handle == handle.number || declared.target == handle.number;
     });
@@ -269,6 +276,11 @@ bool AgentLink::advance(Nanos until) {
   if (next || attempt_->is_lost()) attempt_.reset();
   if (!next) return false;
   if (attachment_) attachment_->retire();
+  {
+    const ForkGuard guard;
+    heirs_ = next->heirs();
+    inherited_locks_.clear();
+  }
   {
     const std::lock_guard lock(mutex_);
     attachment_.swap(next);

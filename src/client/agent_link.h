@@ -5,6 +5,7 @@
 
 #include <condition_variable>
 #include <functional>
+#include <map>
 #include <mutex>
 
 #include "client/job_identity.h"
@@ -81,6 +82,8 @@ class AgentLink {
   Reattachment::Handles handles_;
   std::vector<JobCall> declarations_;
   HandleId last_handle_ = 0;
+  std::shared_ptr<const HeirsFile> heirs_;
+  std::map<HandleId, MemoryMap> inherited_locks_;  // Until it has attached.
 
   alignas(kCacheLine) Waiter::Count waiters_ = 0;
 };

@@ -19,13 +19,16 @@ Attachment::Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& ca
       timeout_ns_(call.timeout_ms * kMillisecond),
       may_spin_(greeting.spin),
       files_(std::move(files)),
+      heirs_(std::make_shared<HeirsFile>(std::move(files_[kHeirsFile]))),
       leases_(map_shared(files_[kLeasesFile].get(), Sharing::kReadOnly)),
       cache_memory_(map_shared(files_[kCacheFile].get(), Sharing::kReadOnly)),
       channels_(files_[kRingsFile].get()),
       cache_(CacheLayout(cache_blocks_), cache_memory_.data()),
       pieces_(PieceLayout(CacheLayout(cache_blocks_)),
               {cache_memory_.data(), piece_marks(rings())}) {
-  for (const FileDescriptor& file : files_) close_in_children(file.get());
+  for (const FileDescriptor& file : files_) {
+    if (file.get() >= 0) close_in_children(file.get());
+  }
   for (const JobFile mapped : {kLeasesFile, kCacheFile}) close(mapped);
 }
 

@@ -4,6 +4,7 @@
 #include "cache/cache_reader.h"
 #include "cache/piece_reader.h"
 #include "client/agent_socket.h"
+#include "client/heirs_file.h"
 #include "protocol/channel_table.h"
 
 namespace ff {
@@ -39,6 +40,7 @@ class Attachment {
     return *reinterpret_cast<const LeaseTable*>(leases_.data());
   }
   [[nodiscard]] int beacon() const { return files_[kBeaconFile].get(); }
+  [[nodiscard]] const std::shared_ptr<const HeirsFile>& heirs() const { return heirs_; }
 
   [[nodiscard]] JobRings& rings() const { return channels_.rings(); }
   [[nodiscard]] Channel& channel(std::uint32_t number) const { return channels_[number]; }
@@ -75,6 +77,7 @@ class Attachment {
   std::atomic<bool> has_dropped_cache_ = false;
   std::atomic<bool> is_retired_ = false;
   std::vector<FileDescriptor> files_;
+  std::shared_ptr<const HeirsFile> heirs_;
   MemoryMap leases_;
   MemoryMap cache_memory_;
   ChannelTable channels_;

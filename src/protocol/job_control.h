@@ -48,6 +48,7 @@ enum JobFile : std::uint8_t {
   kPlannerBell,
   kBeaconFile,
   kRollFile,  // Only to be held.
+  kHeirsFile,
   kJobFiles
 };
 

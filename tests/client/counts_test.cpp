@@ -33,7 +33,10 @@ TEST_F(CountsTest, ARangeIsOneReadWhereverItLies) {
 
 TEST_F(CountsTest, HintsThatFindNoRoomCountAsDropped) {
   const auto job = attach(0, {.prefetch = FF_PREFETCH_OFF, .timeout_ms = 30'000});
-  const auto region = create(job, "data", 1);
+  const auto region = create(job, "data", 1, FF_REGION_SEALED);
+  region.seal();
+  // The agent counts no hint of a cached block.
+  while (ff_peek(region.get(), 0, nullptr) != FF_OK) read(region, 0);
   cluster.signal(Role::kAgent, 0, SIGSTOP);
   region.hint(std::vector<std::uint64_t>(kEventRing + 100, 0));
   cluster.signal(Role::kAgent, 0, SIGCONT);

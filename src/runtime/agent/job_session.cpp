@@ -46,7 +46,8 @@ class JobSession {
                                            job_.demand_bell.file.get(),
                                            job_.planner_bell.file.get(),
                                            beacon.get(),
-                                           signature.get()};
+                                           signature.get(),
+                                           node_.claims.heirs_file(tenant_.id)};
     const JobReply greeting{.spin = node_.runtime.spins(),
                             .job = {name_.incarnation, name_.job},
                             .member = member_.id()};
@@ -195,7 +196,7 @@ class JobSession {
       }
       agent.close(state_, closed.region, now);
     });
-    node_.claims.release(closed.region);
+    node_.claims.release_after_heirs(tenant_.id, closed.region);
     if (closed.is_owner) node_.claims.discard(name_, closed.region);
     return {};
   }

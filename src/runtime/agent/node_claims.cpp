@@ -110,6 +110,34 @@ void NodeClaims::release(RegionId region) {
   if (!holds_are_stale_) store_holds(lock);
 }
 
+void NodeClaims::release_after_heirs(TenantId tenant, RegionId region) {
+  std::unique_lock lock(mutex_);
+  if (holds_.contains(region) && heirs_.hold(tenant, region) &&
+      left_to_heirs_.emplace(tenant, region).second) {
+    return;
+  }
+  lock.unlock();
+  release(region);
+}
+
+void NodeClaims::release_what_heirs_left() {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(left_to_heirs_, [&](const auto& left) {
+    const auto [tenant, region] = left;
+    if (heirs_.hold(tenant, region)) return false;
+    if (--holds_.at(region).handles == 0) {
+      holds_.erase(region);
+      holds_are_stale_ = true;
+    }
+    return true;
+  });
+}
+
+int NodeClaims::heirs_file(TenantId tenant) {
+  const std::lock_guard lock(mutex_);
+  return heirs_.file_of(tenant);
+}
+
 HoldRecord NodeClaims::next_record() {
   std::set<RegionId> all = inherited_holds_;
   for (const auto& [region, hold] : holds_) all.insert(region);
@@ -181,6 +209,7 @@ void NodeClaims::freeze() {
 }
 
 void NodeClaims::retry() {
+  release_what_heirs_left();
   std::unique_lock lock(mutex_);
   if (holds_are_stale_) store_holds(lock);
   for (; !discards_.empty(); discards_.pop_front()) {

@@ -7,6 +7,7 @@
 #include <deque>
 #include <mutex>
 
+#include "runtime/agent/heirs.h"
 #include "runtime/agent/roll.h"
 #include "runtime/catalog_client.h"
 
@@ -23,6 +24,9 @@ class NodeClaims {
   RegionInfo reopen(TenantId tenant, const JobRef& job, FullRegionId region);
   // Does nothing to a region of another kind.
   void release(RegionId region);
+  // The same, once no worker of the tenant has the region only by inheritance.
+  void release_after_heirs(TenantId tenant, RegionId region);
+  int heirs_file(TenantId tenant);
 
   // Deletes one of the job's private or unpublished regions.
   void discard(const JobRef& job, RegionId region);
@@ -51,6 +55,7 @@ class NodeClaims {
   HoldRecord next_record();
   void store_holds(std::unique_lock<std::mutex>& lock);
   void end_gone(std::set<JobRef>& jobs, const Roll& roll);
+  void release_what_heirs_left();
   bool attempt(const Discard& discard);
 
   CatalogClient& catalog_;
@@ -60,6 +65,8 @@ class NodeClaims {
   std::mutex mutex_;
   std::map<RegionId, Hold> holds_;
   std::set<RegionId> inherited_holds_;
+  Heirs heirs_;
+  std::set<std::pair<TenantId, RegionId>> left_to_heirs_;  // Each counts as one handle.
   std::set<JobRef> earlier_jobs_;
   std::set<JobRef> unsure_jobs_;  // They may own regions that they never learned of.
   std::uint64_t sequence_ = 0;

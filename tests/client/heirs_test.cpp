@@ -1,0 +1,81 @@
+// A forked worker has the sealed regions that it inherits open, also before its first call.
+#include <nlohmann/json.hpp>
+
+#include "client/child.h"
+#include "client/cluster_fixture.h"
+#include "runtime/control/wait_until.h"
+
+namespace ff {
+namespace {
+
+constexpr Nanos kPatience = 30 * kSecond;
+
+class HeirsTest : public ClusterTest {
+ protected:
+  HeirsTest() {
+    publish(1000);
+    job = attach(0, {.timeout_ms = 30'000});
+    region = job->open("table");
+  }
+
+  void publish(std::uint64_t base) {
+    const auto next = attach(1).create(
+        "table", {.size_bytes = 8 * kBlockBytes, .kind = FF_REGION_SEALED, .replace = 1});
+    load(next, base);
+    next.seal();
+  }
+  bool comes_to_versions(int count) {
+    return wait_until(kPatience, [&] { return cluster.status().at("regions") == count; });
+  }
+  // Runs `then` in a worker, once its parent has detached and the region has been replaced.
+  void outlive_parent(const std::function<void()>& then) {
+    const Signpost inherited;
+    const Signpost replaced;
+    Child worker([&] {
+      job->inherit();
+      inherited.reach();
+      replaced.await();
+      then();
+    });
+    inherited.await();
+    region.reset();
+    job.reset();
+    publish(2000);
+    replaced.reach();
+    EXPECT_TRUE(worker.passes());
+  }
+
+  std::optional<fairfetch::Job> job;
+  std::optional<fairfetch::Region> region;
+};
+
+TEST_F(HeirsTest, AWorkerKeepsReadingAVersionThatItsParentHasClosed) {
+  outlive_parent([&] { EXPECT_EQ(read(*region, 7), 1007); });
+  EXPECT_TRUE(comes_to_versions(1));
+}
+
+TEST_F(HeirsTest, AVersionGoesOnceAWorkerThatNeverJoinedHasClosedIt) {
+  outlive_parent([&] {
+    EXPECT_EQ(cluster.status().at("regions"), 2);
+    region.reset();
+    EXPECT_TRUE(comes_to_versions(1));
+  });
+}
+
+TEST_F(HeirsTest, AChildThatDoesNotInheritHoldsNoVersion) {
+  const Child idle([] { pause(); });
+  region.reset();
+  publish(2000);
+  EXPECT_TRUE(comes_to_versions(1));
+}
+
+TEST_F(HeirsTest, AWorkerMayHaveClosedItsDescriptors) {
+  EXPECT_TRUE(Child([&] {
+                closefrom(3);
+                job->inherit();
+                EXPECT_EQ(read(*region, 7), 1007);
+              }).passes());
+}
+
+}  // namespace
+}  // namespace ff
