@@ -114,10 +114,11 @@ class JobSession {
   JobReply create(const JobCall& call) {
     check_room(call.handle);
     if (call.kind > RegionKind::kPrivate) fail(FF_INVALID, "unknown kind of region");
-    const RegionInfo region = node_.claims.create(
-        tenant_.id, name_,
-        {call.name, call.size_bytes, call.kind, call.replace, call.pinned_server, call.hidden},
-        deadline_of(call));
+    const RegionInfo region =
+        node_.claims.create(tenant_.id, name_,
+                            {call.name, call.size_bytes, call.kind, call.replace,
+                             call.pinned_server, call.hidden, call.block_bytes},
+                            deadline_of(call));
     return opened(call.handle, region, call.makes_hidden());
   }
 
