@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/operator_options.h"
 #include "runtime/local/local_cluster.h"
+#include "runtime/local/local_config.h"
 
 namespace ff {
 namespace {
@@ -34,7 +35,7 @@ LocalOptions last_options() {
   options.link = last.link;
   options.emulate = last.emulate;
   options.delay_ns = last.delay_ns;
-  options.slowdown = std::max<Nanos>(last.timing.lease_ns / Timing{}.lease_ns, 1);
+  options.slowdown = slowdown_of(last.timing);
   options.capacity_blocks = last.servers.front().capacity_blocks;
   return options;
 }
@@ -55,7 +56,20 @@ bool revive() {
   return started > 0;
 }
 
+// The cluster works where it is too, so a failure does not stop it from starting.
+void leave_temporary_directory() {
+  try {
+    const auto target = better_default_directory();
+    if (target && has_cluster() && attach().move_to(*target)) {
+      fmt::print("Moved the cluster to {}, where it outlasts a reboot\n", target->string());
+    }
+  } catch (const Error& error) {
+    fmt::print(stderr, "fairfetch: {}\n", error.what());
+  }
+}
+
 void up(const UpArguments& arguments) {
+  leave_temporary_directory();
   const LocalOptions last = last_options();
   LocalOptions options = last;
   options.servers = arguments.servers.value_or(options.servers);

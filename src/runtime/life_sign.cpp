@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/error.h"
+#include "base/files.h"
 
 namespace ff {
 namespace {
@@ -24,16 +25,31 @@ Content read_content(const FileDescriptor& file) {
   return pread(file.get(), &content, sizeof content, 0) == sizeof content ? content : Content{};
 }
 
+// Earlier releases let every user open it, and whoever has can keep a lock on it.
+void replace_if_open_to_others(const fs::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status {};
+  if (fstat(file.get(), &status) < 0 || (status.st_mode & S_IROTH) == 0) return;
+  struct flock lock {
+    .l_type = F_RDLCK
+  };
+  if (fcntl(file.get(), F_OFD_GETLK, &lock) < 0 || lock.l_type != F_UNLCK) return;
+  const Content content{read_content(file).incarnation};
+  write_private_file(path, {reinterpret_cast<const char*>(&content), sizeof content});
+}
+
 }  // namespace
 
 LifeSign::LifeSign(const fs::path& directory, NodeId node) : path_(path_of(directory, node)) {
   fs::create_directories(path_.parent_path());
+  replace_if_open_to_others(path_);
   file_ = FileDescriptor(
-      check_system(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644), path_.string()));
+      check_system(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path_.string()));
   struct flock lock {
     .l_type = F_WRLCK
   };
   check_system(fcntl(file_.get(), F_OFD_SETLK, &lock), "can't lock " + path_.string());
+  for (const fs::path& name : {path_, path_.parent_path()}) sync_name(file_.get(), name);
 }
 
 std::uint32_t LifeSign::previous_incarnation() const {

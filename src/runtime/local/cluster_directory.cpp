@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 
+#include "base/files.h"
 #include "runtime/local/local_etcd.h"
 
 namespace ff {
@@ -12,11 +14,31 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kLockName = "cluster.lock";
+
+std::vector<fs::path> find_matches(const fs::path& folder, const std::string& pattern) {
+  if (!fs::exists(folder)) return {};
+  std::vector<fs::path> entries(fs::directory_iterator(folder), {});
+  std::erase_if(entries, [&](const fs::path& entry) {
+    return fnmatch(pattern.c_str(), entry.filename().c_str(), FNM_EXTMATCH) != 0;
+  });
+  return entries;
+}
+
 void remove_matches(const fs::path& folder, const std::string& pattern) {
-  if (!fs::exists(folder)) return;
-  for (const fs::path& entry : std::vector<fs::path>(fs::directory_iterator(folder), {})) {
-    if (fnmatch(pattern.c_str(), entry.filename().c_str(), FNM_EXTMATCH) == 0)
-      fs::remove_all(entry);
+  for (const fs::path& entry : find_matches(folder, pattern)) fs::remove_all(entry);
+}
+
+// All but sockets.
+void copy_folder(const fs::path& from, const fs::path& to) {
+  fs::create_directory(to, from);
+  for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
+    const fs::path copy = to / entry.path().filename();
+    if (fs::is_directory(entry.symlink_status())) {
+      copy_folder(entry, copy);
+    } else if (!fs::is_other(entry.symlink_status())) {
+      fs::copy(entry, copy, fs::copy_options::copy_symlinks);
+    }
   }
 }
 
@@ -32,12 +54,30 @@ void ClusterDirectory::create() const {
   std::error_code error;
   if (fs::create_directories(path_, error)) fs::permissions(path_, fs::perms::owner_all);
   if (error) fail(FF_INVALID, "can't make {}: {}", path_.string(), error.message());
+  if (fs::exists(config_file())) return;
+  // A deployment's cluster file is usually elsewhere. Only a local cluster has etcd's stamp.
+  const auto left = find_matches(path_, "@(controller|server|agent)-+([0-9]).@(mark|data|roll)");
+  const bool has_data = !left.empty() && !fs::exists(path_ / "etcd/member-0.stamp");
+  // Another `up` may have begun meanwhile.
+  if ((has_data || has_running_daemon(path_)) && !fs::exists(config_file())) {
+    fail(FF_EXISTS,
+         "{} has another cluster's {}, so it is left alone: set FAIRFETCH_DIR to a folder of its "
+         "own",
+         path_.string(), has_data ? left.front().filename().string() : "running daemons");
+  }
 }
 
+// Not the folder's own lock, which any user who can list it could take.
 FileDescriptor ClusterDirectory::lock() const {
-  FileDescriptor held(check_system(open(path_.c_str(), O_RDONLY | O_CLOEXEC), path_.string()));
-  check_system(flock(held.get(), LOCK_EX), "flock");
-  return held;
+  const fs::path file = path_ / kLockName;
+  while (true) {
+    FileDescriptor held(
+        check_system(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), file.string()));
+    check_system(flock(held.get(), LOCK_EX), "flock");
+    struct stat status {};
+    check_system(fstat(held.get(), &status), file.string());
+    if (status.st_nlink != 0) return held;  // Unless it was erased meanwhile.
+  }
 }
 
 void ClusterDirectory::require_local(const ClusterConfig& config) const {
@@ -51,7 +91,9 @@ void ClusterDirectory::require_local(const ClusterConfig& config) const {
 
 void ClusterDirectory::erase() const {
   const std::string daemon = "@(etcd|controller|server|agent)-+([0-9])";
-  remove_matches(path_, daemon + ".@(mark|sock|roll|tally|data?(.partial|.damaged?(-+([0-9]))))");
+  remove_matches(
+      path_,
+      daemon + ".@(mark|sock|roll|tally|owner|data?(.partial|.@(damaged|unused)?(-+([0-9]))))");
   for (const auto& [name, pattern] :
        {std::pair<const char*, std::string>{"etcd",
                                             "@(member-+([0-9])?(.stamp*)|?(peer-)+([0-9]):0)"},
@@ -60,7 +102,26 @@ void ClusterDirectory::erase() const {
     remove_matches(path_ / name, pattern);
     rmdir((path_ / name).c_str());  // Unless it holds something else.
   }
-  for (const char* name : {"credential", "secret", "cluster.toml"}) fs::remove(path_ / name);
+  for (const char* name : {"founding", "credential", "secret", "cluster.toml", kLockName}) {
+    fs::remove(path_ / name);
+  }
+}
+
+void ClusterDirectory::move_to(const fs::path& target) const {
+  const fs::path draft = target.string() + ".partial";
+  try {
+    fs::remove_all(draft);
+    copy_folder(path_, draft);
+    const FileDescriptor copy(open(draft.c_str(), O_RDONLY | O_CLOEXEC));
+    check_system(syncfs(copy.get()), "can't sync " + draft.string());
+    fs::rename(draft, target);
+    sync_name(copy.get(), target);
+  } catch (const std::exception& error) {
+    std::error_code ignored;
+    fs::remove_all(draft, ignored);
+    fail(FF_UNAVAILABLE, "can't move the cluster to {}: {}", target.string(), error.what());
+  }
+  erase();
 }
 
 }  // namespace ff

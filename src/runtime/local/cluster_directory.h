@@ -17,6 +17,7 @@ class ClusterDirectory {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] std::filesystem::path config_file() const { return path_ / "cluster.toml"; }
 
+  // Throws if it has no cluster file, and another cluster's daemons or saved data.
   void create() const;
   // Keeps two starts or stops apart, until it is dropped.
   [[nodiscard]] FileDescriptor lock() const;
@@ -24,6 +25,8 @@ class ClusterDirectory {
   void require_local(const ClusterConfig& config) const;
   // Deletes the files that the cluster made, and no others.
   void erase() const;
+  // Moves a stopped cluster to a folder that is missing or empty. A failure leaves it here.
+  void move_to(const std::filesystem::path& target) const;
 
  private:
   std::optional<ScratchDirectory> scratch_;

@@ -56,12 +56,15 @@ class LocalCluster::Impl {
     ClusterConfig planned = plan_cluster(options, directory_.path(), ports_);
     directory_.create();
     const FileDescriptor lock = directory_.lock();
-    if (fs::exists(config_file())) require_successor(planned);
-    for (const char* name : {"secret", "credential"}) {
-      const fs::path file = directory_.path() / name;
-      if (!fs::exists(file)) write_private_file(file, random_token() + "\n");
+    std::optional<ClusterConfig> last;
+    if (fs::exists(config_file())) {
+      require_successor(planned);
+      last = config;
     }
+    if (!fs::exists(directory_.path() / "etcd")) write_private_file(founding_file(), "");
+    make_token("secret");
     for (int plans = 1;; ++plans) {
+      if (last) keep_settings(*last, options, planned);
       write_private_file(config_file(), config_text(planned));
       load();
       try {
@@ -72,7 +75,10 @@ class LocalCluster::Impl {
           fail(FF_UNAVAILABLE, "{}. Then {}", error.what(), failures.front());
         }
         // No reservation holds against a program that names the port and sets SO_REUSEADDR.
-        if (!is_port_taken(error) || plans == kPortPlans) throw;
+        if (!is_port_taken(error) || plans == kPortPlans) {
+          if (last) go_back_to(*last);
+          throw;
+        }
       }
       planned = plan_cluster(options, directory_.path(), ports_);
     }
@@ -89,10 +95,18 @@ class LocalCluster::Impl {
   }
 
   void erase() {
-    const FileDescriptor lock = directory_.lock();
     directory_.require_local(config);
+    const FileDescriptor lock = directory_.lock();
     for (const auto& [role, id] : all_daemons(config)) kill(role, id);
     directory_.erase();
+  }
+
+  bool move_to(const fs::path& target) {
+    const FileDescriptor lock = directory_.lock();
+    directory_.require_local(config);
+    if (is_running()) return false;
+    directory_.move_to(target);
+    return true;
   }
 
   std::size_t revive() {
@@ -128,7 +142,10 @@ class LocalCluster::Impl {
 
   void start(Role role, std::size_t id) {
     const Process daemon = process(role, id);
-    if (role == Role::kEtcd) return etcd_.start(id);
+    if (role == Role::kEtcd) {
+      directory_.require_local(config);
+      return etcd_.start(id);
+    }
     launcher_.launch(daemon,
                      {program_, std::string(role_name(role)), "--config", config_file(), "--id",
                       std::to_string(id)},
@@ -152,7 +169,7 @@ class LocalCluster::Impl {
     const bool ready = wait_until(loading ? kDiskTimeout : kStartTimeout, [&] {
       if (!daemon.is_running())
         fail(FF_UNAVAILABLE, "{} has stopped: {}", daemon.name(), launcher_.explain(daemon));
-      if (role == Role::kEtcd) return etcd_.answers(id);
+      if (role == Role::kEtcd) return etcd_.is_ready(id);
       if (probe(admin_address(config, role, id), kSecond) >= wanted) return true;
       if (role == Role::kController) require_etcd_intact();
       return false;
@@ -181,14 +198,18 @@ class LocalCluster::Impl {
     if (config.servers.size() == kMaxServers)
       fail(FF_LIMIT, "a cluster has {} servers at most", kMaxServers);
     directory_.require_local(config);
+    const FileDescriptor lock = directory_.lock();
+    const std::size_t id = config.servers.size();
+    load();
+    if (config.servers.size() != id) fail(FF_EXISTS, "server {} has just been added", id);
     ports_.adopt(config);
     const std::string listen = ports_.reserve();
     config.servers.push_back(
         {listen, ports_.reserve(), "", config.servers.back().capacity_blocks, listen});
     write_private_file(config_file(), config_text(config));
     load();
-    start(Role::kServer, config.servers.size() - 1);
-    return static_cast<ServerId>(config.servers.size() - 1);
+    start(Role::kServer, id);
+    return static_cast<ServerId>(id);
   }
 
   ClusterConfig config;
@@ -196,6 +217,24 @@ class LocalCluster::Impl {
 
  private:
   [[nodiscard]] fs::path config_file() const { return directory_.config_file(); }
+  // It exists until the cluster has been given its first tenant.
+  [[nodiscard]] fs::path founding_file() const { return directory_.path() / "founding"; }
+  [[nodiscard]] bool has_saved_data(std::size_t server) const {
+    return fs::exists(directory_.path() / fmt::format("server-{}.data", server));
+  }
+
+  void make_token(const char* name) const {
+    const fs::path file = directory_.path() / name;
+    if (!fs::exists(file)) write_private_file(file, random_token() + "\n");
+  }
+
+  // After a failed start, so that the next need not be as large. Servers that hold data stay.
+  void go_back_to(const ClusterConfig& last) const {
+    for (std::size_t id = last.servers.size(); id < config.servers.size(); ++id) {
+      if (has_saved_data(id)) return;
+    }
+    write_private_file(config_file(), config_text(last));
+  }
 
   // In order.
   [[nodiscard]] std::vector<std::pair<Role, std::size_t>> running() const {
@@ -238,7 +277,7 @@ class LocalCluster::Impl {
         fail(FF_UNAVAILABLE, "{} keeps running with its blocks: {}", daemon.name(), *cause);
       }
     }
-    if (before.has_data && !fs::exists(config.directory / fmt::format("server-{}.data", id))) {
+    if (before.has_data && !has_saved_data(id)) {
       fail(FF_DATA_LOST, "{} stopped without saving: {}", daemon.name(), launcher_.explain(daemon));
     }
   }
@@ -293,10 +332,12 @@ class LocalCluster::Impl {
     start_role(Role::kServer, Readiness::kStarting);
     wait_for_role(Role::kEtcd, Readiness::kReady);
     start_role(Role::kController, Readiness::kReady);
-    if (operators->tenants().empty()) {
+    if (fs::exists(founding_file()) && operators->tenants().empty()) {
+      make_token("credential");
       operators->add_tenant(kDefaultTenant,
                             {.credential = read_first_line(config.directory / "credential")});
     }
+    fs::remove(founding_file());
     start_role(Role::kAgent, Readiness::kReady);
     wait_for_role(Role::kServer, Readiness::kReady);
     wait_healthy();
@@ -377,6 +418,7 @@ ServerId LocalCluster::add_server() { return impl_->add_server(); }
 std::size_t LocalCluster::revive() { return impl_->revive(); }
 void LocalCluster::down() { impl_->down(); }
 void LocalCluster::erase() { impl_->erase(); }
+bool LocalCluster::move_to(const fs::path& target) { return impl_->move_to(target); }
 bool LocalCluster::is_running() const { return impl_->is_running(); }
 
 std::string LocalCluster::add_tenant(const std::string& name, double weight,

@@ -127,4 +127,28 @@ ClusterConfig plan_cluster(const LocalOptions& options, const std::filesystem::p
   return config;
 }
 
+void keep_settings(const ClusterConfig& last, const LocalOptions& options, ClusterConfig& planned) {
+  planned.name = last.name;
+  planned.shards = last.shards;
+  planned.reap_after_ns = last.reap_after_ns;
+  if (options.slowdown == slowdown_of(last.timing)) planned.timing = last.timing;
+  const bool is_resized = planned.servers[0].capacity_blocks != last.servers[0].capacity_blocks;
+  for (std::size_t id = 0; id < std::min(last.servers.size(), planned.servers.size()); ++id) {
+    ServerConfig& server = planned.servers[id];
+    server.host = last.servers[id].host;
+    server.capacity_blocks =
+        std::max(last.servers[id].capacity_blocks, is_resized ? server.capacity_blocks : 0);
+  }
+  for (std::size_t id = 0; id < std::min(last.nodes.size(), planned.nodes.size()); ++id) {
+    NodeConfig& node = planned.nodes[id];
+    node.tenant_share = last.nodes[id].tenant_share;
+    if (options.cache_limit_blocks == 0)
+      node.cache_limit_blocks = last.nodes[id].cache_limit_blocks;
+  }
+}
+
+Nanos slowdown_of(const Timing& timing) {
+  return std::max<Nanos>(timing.lease_ns / Timing{}.lease_ns, 1);
+}
+
 }  // namespace ff

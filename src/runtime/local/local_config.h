@@ -17,4 +17,11 @@ CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options);
 ClusterConfig plan_cluster(const LocalOptions& options, const std::filesystem::path& directory,
                            PortReservations& ports);
 
+// Keeps what was edited in the directory's last cluster file, unless the options change it. Ports
+// and threads are planned for each start.
+void keep_settings(const ClusterConfig& last, const LocalOptions& options, ClusterConfig& planned);
+
+// What `--slowdown` would have given this timing.
+Nanos slowdown_of(const Timing& timing);
+
 }  // namespace ff

@@ -61,6 +61,11 @@ std::string member_id(EtcdClient& etcd, std::size_t id) {
   return "";
 }
 
+// etcd refuses until the member has caught up.
+void promote(EtcdClient& etcd, std::size_t id) {
+  etcd.call("cluster/member/promote", {{"ID", member_id(etcd, id)}});
+}
+
 void keep_trying(std::size_t id, const std::function<void()>& step) {
   std::string complaint;
   const bool done = wait_until(kReplaceTimeout, [&] {
@@ -131,6 +136,21 @@ bool LocalEtcd::answers(std::size_t id) const {
   }
 }
 
+bool LocalEtcd::is_ready(std::size_t id) const {
+  if (answers(id)) return true;
+  for (std::size_t other = 0; other < config_.etcd.size(); ++other) {
+    if (other == id) continue;
+    try {
+      EtcdClient etcd({.etcd = {endpoint(config_.directory, other)}});
+      promote(etcd, id);
+      return answers(id);
+    } catch (const Error&) {
+      continue;  // It has its vote, has yet to catch up, or the other is down.
+    }
+  }
+  return false;
+}
+
 void LocalEtcd::launch(std::size_t id, const std::string& state) {
   fs::create_directory(folder());
   fs::permissions(folder(), fs::perms::owner_all);
@@ -175,7 +195,7 @@ void LocalEtcd::replace(std::size_t id) {
   fs::remove_all(folder() / member_name(id));
   launch(id, "existing");
   keep_trying(id, [&] {
-    if (!answers(id)) etcd.call("cluster/member/promote", {{"ID", member_id(etcd, id)}});
+    if (!answers(id)) promote(etcd, id);
   });
 }
 

@@ -17,9 +17,11 @@ class LocalEtcd {
   // Those that are not running.
   void start_all();
   void start(std::size_t id);
-  [[nodiscard]] bool answers(std::size_t id) const;
+  // Whether it answers. Gives it its vote, if its replacement was cut short.
+  [[nodiscard]] bool is_ready(std::size_t id) const;
 
  private:
+  [[nodiscard]] bool answers(std::size_t id) const;
   [[nodiscard]] std::filesystem::path folder() const { return config_.directory / "etcd"; }
   [[nodiscard]] bool has_data(std::size_t id) const;
   [[nodiscard]] std::size_t members_with_data() const;

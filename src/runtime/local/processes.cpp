@@ -1,5 +1,6 @@
 #include "runtime/local/processes.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
@@ -29,13 +30,13 @@ bool take_lock(const char* file) {
   return fcntl(open(file, O_RDWR | O_CREAT, 0600), F_SETLK, &lock) == 0;
 }
 
-// Sets `lock` to the one that another process holds. Negative on failure.
-int find_lock(const fs::path& path, struct flock& lock) {
-  lock = {.l_type = F_WRLCK};
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.get() >= 0) return fcntl(file.get(), F_GETLK, &lock);
-  lock.l_type = F_UNLCK;
-  return errno == ENOENT ? 0 : -1;
+// The pid is 0 for a process that can't be seen from here.
+std::optional<pid_t> find_holder(const FileDescriptor& file) {
+  struct flock lock {
+    .l_type = F_WRLCK
+  };
+  check_system(fcntl(file.get(), F_GETLK, &lock), "can't test a lock");
+  return lock.l_type == F_UNLCK ? std::nullopt : std::optional(lock.l_pid);
 }
 
 // A handle on the running process that a reuse of its pid can't confuse. Empty if there is none.
@@ -140,8 +141,18 @@ std::vector<std::pair<Role, std::size_t>> all_daemons(const ClusterConfig& confi
   return all;
 }
 
+bool has_running_daemon(const fs::path& directory) {
+  if (!fs::exists(directory / "run")) return false;
+  return std::any_of(fs::directory_iterator(directory / "run"), {}, [](const auto& entry) {
+    if (!entry.is_regular_file()) return false;
+    const FileDescriptor file(open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
+    return file.get() >= 0 && find_holder(file).has_value();
+  });
+}
+
 Process::Process(const fs::path& directory, Role role, std::size_t id)
     : name_(fmt::format("{} {}", role_name(role), id)),
+      directory_(directory),
       lock_file_(directory / "run" / fmt::format("{}-{}", role_name(role), id)),
       log_file_(directory / "logs" / fmt::format("{}-{}.log", role_name(role), id)) {}
 
@@ -154,15 +165,42 @@ void Process::become() const {
   fail(FF_DENIED, "can't lock {}", lock_file_.string());
 }
 
-bool Process::is_running() const {
-  struct flock lock {};
-  check_system(find_lock(lock_file_, lock), lock_file_.native());
-  return lock.l_type != F_UNLCK;
+std::optional<pid_t> Process::find() const {
+  const FileDescriptor file(open(lock_file_.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() < 0 && errno == ENOENT) return find_without_lock_file();
+  check_system(file.get(), lock_file_.native());
+  return find_holder(file);
 }
 
+// It still has the deleted file open, and its log, and works in the folder.
+std::optional<pid_t> Process::find_without_lock_file() const {
+  constexpr std::string_view kDeleted = " (deleted)";
+  std::error_code error;
+  if (!fs::exists(directory_ / "etcd", error)) return std::nullopt;
+  const std::string log = fs::weakly_canonical(log_file_);
+  const std::string lock = fs::weakly_canonical(lock_file_).concat(kDeleted);
+  const auto target = [&](const fs::path& link) { return fs::read_symlink(link, error).string(); };
+  for (const fs::path& process : fs::directory_iterator("/proc")) {
+    pid_t pid = 0;
+    if (!absl::SimpleAtoi(process.filename().native(), &pid)) continue;
+    if (!target(process / "fd/1").starts_with(log)) continue;
+    if (target(process / "cwd").ends_with(kDeleted)) continue;  // Its whole cluster was deleted.
+    for (fs::directory_iterator file(process / "fd", error), end; file != end;
+         file.increment(error)) {
+      if (target(*file) == lock) return pid;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Process::is_running() const { return find().has_value(); }
+
 pid_t Process::pid() const {
-  struct flock lock {};
-  return find_lock(lock_file_, lock) == 0 && lock.l_type != F_UNLCK ? lock.l_pid : 0;
+  try {
+    return find().value_or(0);
+  } catch (const std::exception&) {
+    return 0;
+  }
 }
 
 void Process::require_stopped() const {

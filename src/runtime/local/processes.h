@@ -1,7 +1,8 @@
 // Finds, starts and stops the daemons on this host.
 //
 // A running daemon holds a lock on DIRECTORY/run/ROLE-ID. The kernel says who holds a lock and
-// drops it when the holder dies, so a pid that is found here is never stale.
+// drops it when the holder dies, so a pid that is found here is never stale. A local cluster's
+// daemon is also found after that file has been deleted.
 #pragma once
 
 #include <sys/types.h>
@@ -10,6 +11,7 @@
 #include <condition_variable>
 #include <future>
 #include <map>
+#include <optional>
 #include <queue>
 #include <string_view>
 #include <thread>
@@ -28,6 +30,9 @@ const std::string& admin_address(const ClusterConfig& config, Role role, std::si
 
 // Every daemon of the cluster, in the order of kRoles.
 std::vector<std::pair<Role, std::size_t>> all_daemons(const ClusterConfig& config);
+
+// Of whichever cluster.
+bool has_running_daemon(const std::filesystem::path& directory);
 
 // One daemon's place on this host, whether or not it is running.
 class Process {
@@ -53,7 +58,12 @@ class Process {
   bool end(int signal_number, Nanos timeout_ns) const;
 
  private:
+  // Empty if it is not running.
+  [[nodiscard]] std::optional<pid_t> find() const;
+  [[nodiscard]] std::optional<pid_t> find_without_lock_file() const;
+
   std::string name_;
+  std::filesystem::path directory_;
   std::filesystem::path lock_file_;
   std::filesystem::path log_file_;
 };
