@@ -25,8 +25,9 @@ void Agent::on_message(LinkId link, Lane lane, const Message& message, Nanos now
                  [&](const Receipt& receipt) { writes_.on_receipt(link, receipt, now); },
                  [&](const WriteRefused& refusal) {
                    node_.maps.notice(link, refusal.map_epoch, now);
-                   writes_.on_refused(refusal);
+                   writes_.on_refused(refusal, now);
                  },
+                 [&](const WriteHeld& notice) { writes_.on_held(notice); },
                  [&](const Invalidate& invalidation) {
                    node_.counters.invalidations += invalidation.blocks.size();
                    for (const std::uint32_t block : invalidation.blocks) {

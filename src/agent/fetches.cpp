@@ -324,6 +324,12 @@ void Fetches::on_refused(Lane lane, const ReadRefused& refusal, Nanos now) {
   }
   if (refusal.reason == Reason::kDeleted) answer(*index, FF_NOT_FOUND, {});
   if (refusal.reason == Reason::kLost) answer_early_readers(*index, FF_DATA_LOST);
+  if (refusal.reason == Reason::kCorrupt) answer_early_readers(*index, FF_CORRUPT);
+  if (refusal.reason == Reason::kUnwritten) {
+    static constexpr std::array<std::byte, kBlockBytes> kZeros{};
+    answer_early_readers(*index, FF_OK,
+                         Bytes(kZeros).first(fetch.job->cache.layout().block_bytes()));
+  }
   if (fetch.state == State::kPrefetch) {
     ++fetch.job->stats.dropped_prefetches;
     ++node_.counters.skips[fetch.job->tenant].dropped_by_server;

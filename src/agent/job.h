@@ -19,6 +19,8 @@ class JobPort {
   virtual ~JobPort() = default;
   // `data` is the block, for a read that succeeded.
   virtual void complete(std::uint64_t token, ff_status status, Bytes data) = 0;
+  // Whether the program has stopped waiting for this write. See LeaseTable::writes_end.
+  [[nodiscard]] virtual bool is_given_up(std::uint64_t /*token*/) const { return false; }
 };
 
 struct Operation {

@@ -77,7 +77,22 @@ void ServerLinks::renew(ServerId server, Nanos now) {
   if (wants_leases_) watch_.asked(server, now);
   const LinkId to = link(server, now);
   if (to == kNoLink) return;
-  network_.send(to, Lane::kDemand, Renew{static_cast<std::uint64_t>(now), maps_.epoch(), node_});
+  const Nanos vouched_until =
+      servers_[server].has_granted ? by_clock_of(server, leases_.writes_end) : 0;
+  network_.send(to, Lane::kDemand,
+                Renew{static_cast<std::uint64_t>(now), maps_.epoch(), node_, vouched_until});
+}
+
+Nanos ServerLinks::by_clock_of(ServerId server, Nanos time) const {
+  const Server& state = servers_[server];
+  const Nanos span = std::min(time - state.clock_read_at, kNever / 2);
+  return state.clock + span - span / kDriftMarginDivisor;
+}
+
+void ServerLinks::tell_all(const Message& message) {
+  for (const Server& server : servers_) {
+    if (server.link != kNoLink) network_.send(server.link, Lane::kDemand, message);
+  }
 }
 
 bool ServerLinks::on_grant(ServerId server, const Grant& grant, Nanos now) {
@@ -87,7 +102,12 @@ bool ServerLinks::on_grant(ServerId server, const Grant& grant, Nanos now) {
   }
   const Nanos until =
       static_cast<Nanos>(grant.id) + grant.lease_ns - grant.lease_ns / kDriftMarginDivisor;
-  servers_[server].has_granted = true;
+  // A grant that was slow to come says less about the clock than the one before.
+  Server& state = servers_[server];
+  if (!std::exchange(state.has_granted, true) || grant.clock >= by_clock_of(server, now)) {
+    state.clock = grant.clock;
+    state.clock_read_at = now;
+  }
   return leases_.until[server].exchange(until, std::memory_order_release) <= now;
 }
 

@@ -19,6 +19,8 @@ class ServerLinks {
     Nanos last_heard = 0;
     bool silent = false;       // It has failed to answer, and has said nothing since.
     bool has_granted = false;  // On this link.
+    Nanos clock = 0;           // Its clock showed at least this,
+    Nanos clock_read_at = 0;   // at this time.
     std::uint32_t fetches = 0;
     Nanos demanded_at = 0;            // When it was last sent a read that has readers.
     Nanos queueing_until = 0;         // One of its answers lately waited long for its link.
@@ -59,6 +61,12 @@ class ServerLinks {
   [[nodiscard]] std::optional<Lessors> lessors(const ShardConfig& config, Nanos now) const {
     return lessors(static_cast<ShardId>(&config - maps_.map().shards.data()), now);
   }
+  // No later than its clock will show at this time. It has granted a lease on its present link.
+  [[nodiscard]] Nanos by_clock_of(ServerId server, Nanos time) const;
+  // Renewals tell the servers.
+  void put_off_writes_end(Nanos until) { leases_.writes_end = until; }
+  // On the demand lane of each link that there is.
+  void tell_all(const Message& message);
   // Drops the shard's blocks from every cache.
   void begin_term(ShardId shard);
   [[nodiscard]] const LeaseTable& leases() const { return leases_; }

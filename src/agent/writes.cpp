@@ -7,6 +7,15 @@ namespace {
 
 // A longer write takes the bulk lane, so that it holds up nobody's reads.
 constexpr std::size_t kDemandLaneBytes = 4 * kBlockBytes;
+// Bounds one hold of the lock, and leaves it free half the time.
+constexpr std::size_t kResentBytesAtOnce = std::size_t{256} << 10;
+constexpr Nanos kResendGapNs = 50 * kMicrosecond;
+constexpr std::uint8_t kMostRetriesApart = 16;
+constexpr Nanos kStepsPerLease = 4;
+// What the agent knows of a server's clock is off by up to a hundredth of a lease.
+constexpr Nanos kLeastTimeoutsPerLease = 50;
+// A server takes under a millisecond to index so many.
+constexpr std::size_t kReportedBlocks = 4096;
 
 // After FF_UNAVAILABLE the library even sends the write again, to the next agent.
 bool says_nothing_was_written(ff_status status) {
@@ -49,6 +58,12 @@ void Writes::start_patches(Job& job, const Operation& operation, PatchOp op, Byt
 }
 
 void Writes::start(Pending write, Bytes patches, Nanos now) {
+  vouch(now);
+  JobPort& port = write.job->port;
+  if (port.is_given_up(write.operation.token))
+    return port.complete(write.operation.token, FF_TIMEOUT, {});
+  write.operation.deadline = std::max(write.operation.deadline,
+                                      now + node_.options.timing.lease_ns / kLeastTimeoutsPerLease);
   if (free_slots_.empty()) free_slots_.push_back(pending_.size());
   write.id = {++last_id_, free_slots_.back(), node_.options.id};
   free_slots_.pop_back();
@@ -61,6 +76,11 @@ void Writes::start(Pending write, Bytes patches, Nanos now) {
   const auto entry = pending_.emplace_hint(pending_.end(), last_id_, std::move(write));
   Pending& started = entry->second;
   started.status = route(started, patches, false, now);
+  if ((unreported_blocks_ += routed_.size()) >= kReportedBlocks) {
+    unreported_blocks_ = 0;
+    reports_through_ = last_id_;
+    next_report_ = std::min(next_report_, now + node_.options.timing.lease_ns / kStepsPerLease);
+  }
   if (started.parts.empty()) {
     finish(entry);
   } else if (started.wants_cache && (started.lane == Lane::kBulk || started.wants_receipts)) {
@@ -102,18 +122,45 @@ ff_status Writes::route(Pending& write, Bytes patches, bool is_retry, Nanos now)
   const std::size_t first_part = write.parts.size();
   for (std::size_t& share : shares_) {
     if (share == 0) continue;
-    write.parts.emplace_back(Part{.is_retry = is_retry}).patches.reserve(share);
+    write.parts.emplace_back(Part{.is_retry = is_retry, .resend_at = kNever})
+        .patches.reserve(share);
     share = write.parts.size() - first_part;
   }
   Part* const parts = write.parts.data() + first_part;
   for (const auto& [server, block] : routed_) block.append_to(parts[shares_[server] - 1].patches);
   for (std::size_t server = 0; server < servers; ++server) {
-    if (shares_[server] != 0) send(write, parts[shares_[server] - 1], server);
+    if (shares_[server] == 0) continue;
+    Part& part = parts[shares_[server] - 1];
+    part.server = static_cast<ServerId>(server);
+    if (windows_.admit(write.window(part.server), write.id.id)) send(write, part);
   }
   return FF_OK;
 }
 
-void Writes::send(Pending& write, Part& part, ServerId server) {
+void Writes::take_turn(const WriteWindows::Key& window, std::uint64_t id, Nanos now) {
+  const auto found = pending_.find(id);
+  if (found == pending_.end()) return;
+  Pending& write = found->second;
+  auto* part = std::ranges::find_if(write.parts, [&](const Part& each) {
+    return each.sent_on == kNoLink && each.server == window.server;
+  });
+  if (part == write.parts.end()) return;
+  const RegionInfo& region = write.job->region_of(write.operation.key)->info;
+  for (PatchReader reader(part->patches); const auto block = reader.next();) {
+    BlockHead head = block->head;
+    if (address(region, head, now) == window.server && head.epoch == block->head.epoch) continue;
+    part->server = kNoServer;
+    part->resend_at = 0;
+    return;
+  }
+  send(write, *part);
+}
+
+void Writes::send(Pending& write, Part& part) {
+  const ServerId server = part.server;
+  const ServerLinks& servers = node_.servers;
+  const RegionInfo& region = write.job->region_of(write.operation.key)->info;
+  windows_.take(write.window(server), part.patches.size());
   if (part.is_retry) ++node_.counters.write_retries;
   FF_ASSERT(part.sent_on == kNoLink && !part.patches.empty());
   part.number = ++write.last_part;
@@ -124,6 +171,9 @@ void Writes::send(Pending& write, Part& part, ServerId server) {
                            .map_epoch = node_.maps.epoch(),
                            .tenant = write.job->tenant,
                            .region = write.operation.key.region,
+                           .shape = {region.size_bytes, region.block_bytes},
+                           .term = {servers.by_clock_of(server, write.operation.deadline),
+                                    servers.by_clock_of(server, servers.leases().writes_end)},
                            .op = write.op,
                            .is_retry = part.is_retry,
                            .wants_cache = write.wants_cache && !part.is_retry,
@@ -131,8 +181,32 @@ void Writes::send(Pending& write, Part& part, ServerId server) {
                            .patches = Payload{part.patches}});
 }
 
+void Writes::leave_window(const Pending& write, Part& part) {
+  const ServerId server = std::exchange(part.server, kNoServer);
+  if (server != kNoServer && part.sent_on != kNoLink)
+    windows_.give_back(write.window(server), part.patches.size());
+}
+
+void Writes::take_back(Pending& write, Part& part) {
+  if (part.sent_on == kNoLink) return;
+  leave_window(write, part);
+  part.sent_on = kNoLink;
+  part.resend_at = 0;
+  part.is_retry = write.has_strays = true;
+}
+
+// A long part costs both ends so much that it waits longer each time.
+void Writes::resend_later(Pending& write, Part part, Nanos now) const {
+  if (part.patches.size() > kDemandLaneBytes) {
+    part.resend_at = now + write.refusals * node_.options.timing.retry_ns;
+    write.refusals = std::min<std::uint8_t>(write.refusals + 1, kMostRetriesApart);
+  }
+  write.parts.push_back(std::move(part));
+}
+
 Writes::Table::iterator Writes::finish(Table::iterator write) {
-  const Pending& ended = write->second;
+  Pending& ended = write->second;
+  for (Part& part : ended.parts) leave_window(ended, part);
   OpenRegion& region = *ended.job->region_of(ended.operation.key);
   FF_ASSERT(region.writes_pending != 0 && ended.job->load.writes != 0);
   FF_ASSERT(ended.status != FF_OK || ended.parts.empty());
@@ -159,9 +233,63 @@ Writes::Table::iterator Writes::give_up(Table::iterator write, ff_status status)
   return finish(write);
 }
 
+void Writes::finish_if_answered(Table::iterator write) {
+  const Pending& answered = write->second;
+  if (!answered.parts.empty()) return;
+  answered.status == FF_WRITE_UNKNOWN ? wind_up(write, answered.status) : finish(write);
+}
+
+// A renewal that puts the end off follows this notice on its lane.
+std::optional<Nanos> Writes::abandon(Pending& write) {
+  for (Part& part : write.parts) take_back(write, part);
+  if (!std::exchange(write.has_strays, false)) return std::nullopt;
+  write.parts.clear();
+  write.status = FF_WRITE_UNKNOWN;
+  WritesEnded notice = ended();
+  notice.abandoned = {write.id};
+  node_.servers.tell_all(notice);
+  return node_.servers.leases().writes_end;
+}
+
+Writes::Table::iterator Writes::wind_up(Table::iterator write, ff_status status) {
+  const auto end = abandon(write->second);
+  if (!end) return give_up(write, status);
+  Nanos& deadline = write->second.operation.deadline;
+  deadline = std::min(deadline, *end);
+  return std::next(write);
+}
+
+// The program gives a write up, and then reads the end. So one of the two sees the other.
+void Writes::vouch(Nanos now) {
+  const Nanos lease_ns = node_.options.timing.lease_ns;
+  if (now + lease_ns < node_.servers.leases().writes_end + lease_ns / kStepsPerLease) return;
+  node_.servers.put_off_writes_end(now + lease_ns);
+  for (auto write = pending_.begin(); write != pending_.end();) {
+    const Pending& each = write->second;
+    const bool is_given_up =
+        !each.parts.empty() && each.job->port.is_given_up(each.operation.token);
+    write = is_given_up ? wind_up(write, FF_TIMEOUT) : std::next(write);
+  }
+}
+
+WritesEnded Writes::ended() const {
+  return {.below = pending_.empty() ? last_id_ + 1 : pending_.begin()->first,
+          .map_epoch = node_.maps.epoch(),
+          .node = node_.options.id};
+}
+
+void Writes::report_ended(Nanos now) {
+  const WritesEnded report = ended();
+  node_.servers.tell_all(report);
+  next_report_ = report.below > reports_through_
+                     ? kNever
+                     : now + node_.options.timing.lease_ns / kStepsPerLease;
+}
+
 std::optional<Writes::Part> Writes::take_part(Pending& write, std::uint32_t number) {
   auto* found = std::ranges::find(write.parts, number, &Part::number);
   if (found == write.parts.end()) return std::nullopt;
+  leave_window(write, *found);
   Part part = std::move(*found);
   write.parts.erase(found);
   return part;
@@ -193,8 +321,8 @@ void Writes::on_written(LinkId link, const Written& answer, Nanos now) {
       note_failure(write, *part, reason);
     }
   }
-  if (!again.patches.empty()) write.parts.push_back(std::move(again));
-  if (write.parts.empty()) finish(found);
+  if (!again.patches.empty()) resend_later(write, std::move(again), now);
+  finish_if_answered(found);
 }
 
 void Writes::on_receipt(LinkId link, const Receipt& receipt, Nanos now) {
@@ -241,24 +369,32 @@ void Writes::invalidate(BlockKey key, std::uint64_t sequence) {
   watch->second.invalidation = std::max(watch->second.invalidation, sequence);
 }
 
-void Writes::on_refused(const WriteRefused& refusal) {
+void Writes::on_refused(const WriteRefused& refusal, Nanos now) {
   const auto found = pending_.find(refusal.id);
   if (found == pending_.end()) return;
   Pending& write = found->second;
   auto part = take_part(write, refusal.part);
   if (!part) return;
   if (refusal.reason == Reason::kRetry) {
-    write.parts.push_back({.patches = std::move(part->patches), .is_retry = part->is_retry});
+    resend_later(write, {.patches = std::move(part->patches), .is_retry = part->is_retry}, now);
   } else {
     note_failure(write, *part, refusal.reason);
   }
-  if (write.parts.empty()) finish(found);
+  finish_if_answered(found);
+}
+
+void Writes::on_held(const WriteHeld& notice) {
+  const auto found = pending_.find(notice.id);
+  if (found == pending_.end()) return;
+  for (Part& part : found->second.parts) {
+    if (part.number == notice.part && part.sent_on != kNoLink) leave_window(found->second, part);
+  }
 }
 
 void Writes::on_closed(LinkId link) {
   for (auto& [id, write] : pending_) {
     for (Part& part : write.parts) {
-      if (part.sent_on == link) part.take_back();
+      if (part.sent_on == link) take_back(write, part);
     }
   }
 }
@@ -272,39 +408,63 @@ void Writes::on_map(const ClusterMap& old) {
         const ShardConfig& before = old.shards[block->head.shard];
         const ShardConfig& after = node_.map().shards[block->head.shard];
         was_reset = was_reset || after.reset_epoch != before.reset_epoch;
-        if (after.epoch != before.epoch) part.take_back();
+        if (after.epoch != before.epoch) take_back(entry->second, part);
       }
     }
     // A reset loses the record that would stop a retry from being applied twice.
-    entry = was_reset ? give_up(entry, FF_WRITE_UNKNOWN) : std::next(entry);
+    entry = was_reset ? wind_up(entry, FF_WRITE_UNKNOWN) : std::next(entry);
   }
 }
 
 void Writes::cancel(Job& job, RegionId region) {
   for (auto write = pending_.begin(); write != pending_.end();) {
     const bool matches = write->second.job == &job && write->second.operation.key.region == region;
+    if (matches) abandon(write->second);
     write = matches ? give_up(write, node_.why_cancelled(region)) : std::next(write);
   }
 }
 
 void Writes::retry_blocked(Nanos now) {
+  if (pending_.empty()) return;
+  vouch(now);
+  for (auto& [id, write] : pending_) {
+    for (Part& part : write.parts) part.resend_at = 0;
+  }
+  resend_due(now);
+}
+
+// A part that can't be sent is not looked at again before the next lease or map.
+void Writes::resend_due(Nanos now) {
+  next_resend_ = kNever;
+  std::size_t bytes = 0;
   for (auto& [id, write] : pending_) {
     for (std::size_t index = write.parts.size(); index-- > 0;) {
-      if (write.parts[index].sent_on != kNoLink) continue;
+      if (!write.parts[index].is_blocked() || write.parts[index].resend_at > now) continue;
+      if (bytes >= kResentBytesAtOnce) {
+        next_resend_ = now + kResendGapNs;
+        return;
+      }
       const Part part = std::move(write.parts[index]);
       write.parts.erase(write.parts.begin() + index);
+      bytes += part.patches.size();
       route(write, part.patches, part.is_retry, now);
     }
   }
 }
 
 void Writes::advance(Nanos now) {
-  if (now < next_check_) return;
-  for (auto write = pending_.begin(); write != pending_.end();) {
-    write = write->second.operation.deadline <= now ? give_up(write, FF_TIMEOUT) : std::next(write);
+  if (now >= next_check_) {
+    for (auto write = pending_.begin(); write != pending_.end();) {
+      write =
+          write->second.operation.deadline <= now ? give_up(write, FF_TIMEOUT) : std::next(write);
+    }
+    if (!pending_.empty()) vouch(now);
+    next_check_ = pending_.empty() ? kNever : now + node_.options.timing.retry_ns;
+    next_resend_ = std::min(next_resend_, now);
   }
-  retry_blocked(now);
-  next_check_ = pending_.empty() ? kNever : now + node_.options.timing.retry_ns;
+  while (const auto turn = windows_.next_turn()) take_turn(turn->first, turn->second, now);
+  if (now >= next_resend_) resend_due(now);
+  if (now >= next_report_) report_ended(now);
 }
 
 }  // namespace ff

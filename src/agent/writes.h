@@ -1,8 +1,10 @@
 // A node's unacknowledged writes. Each goes as one message to each server that it touches, and is
-// sent again, block by block, until all of it is answered or its deadline passes.
+// sent again, block by block, until all of it is answered or its deadline passes. It is reported as
+// unknown only once no server will apply it any more.
 #pragma once
 
 #include "agent/caches.h"
+#include "agent/write_windows.h"
 
 namespace ff {
 
@@ -19,14 +21,18 @@ class Writes {
   void on_written(LinkId link, const Written& answer, Nanos now);
   void on_receipt(LinkId link, const Receipt& receipt, Nanos now);
   void invalidate(BlockKey key, std::uint64_t sequence);
-  void on_refused(const WriteRefused& refusal);
+  void on_refused(const WriteRefused& refusal, Nanos now);
+  void on_held(const WriteHeld& notice);
   void on_closed(LinkId link);
   void on_map(const ClusterMap& old);
   void cancel(Job& job, RegionId region);
 
+  // After a new lease or map.
   void retry_blocked(Nanos now);
   void advance(Nanos now);
-  [[nodiscard]] Nanos next_due() const { return next_check_; }
+  [[nodiscard]] Nanos next_due() const {
+    return windows_.may_have_turn() ? 0 : std::min({next_check_, next_resend_, next_report_});
+  }
 
  private:
   // Blocks of a write that share their fate so far.
@@ -35,12 +41,15 @@ class Writes {
     std::uint32_t number = 0;  // Of the message that they were last sent in.
     LinkId sent_on = kNoLink;  // kNoLink if they must be sent.
     bool is_retry = false;     // An earlier message may have been applied.
+    // Of a window that they count in or, while they are unsent, wait for. Else kNoServer.
+    ServerId server = kNoServer;
+    Nanos resend_at = 0;  // If they are unsent, and wait for no window.
     // Of that message's receipts.
     bool backup_has_it = false;
     std::optional<std::uint64_t> primary_invalidations;
 
     [[nodiscard]] bool may_take_effect() const { return is_retry || sent_on != kNoLink; }
-    void take_back() { is_retry = std::exchange(sent_on, kNoLink) != kNoLink || is_retry; }
+    [[nodiscard]] bool is_blocked() const { return sent_on == kNoLink && server == kNoServer; }
   };
   struct Pending {
     Job* job = nullptr;
@@ -50,11 +59,17 @@ class Writes {
     Lane lane = Lane::kDemand;
     bool wants_cache = false;
     bool wants_receipts = false;
-    bool has_effect = false;   // Some block has been acknowledged.
+    bool has_effect = false;  // Some block has been acknowledged.
+    bool has_strays = false;  // Messages that were never answered.
+    std::uint8_t refusals = 0;
     ff_status status = FF_OK;  // Of the blocks that have failed.
     std::uint32_t last_part = 0;
     absl::InlinedVector<Part, 1> parts;
     absl::InlinedVector<std::uint32_t, 1> watched;  // Its blocks in `watches_`.
+
+    [[nodiscard]] WriteWindows::Key window(ServerId server) const {
+      return {server, job->tenant, lane};
+    }
   };
   struct Watch {
     std::uint32_t writes = 0;
@@ -66,14 +81,31 @@ class Writes {
   // Adds the blocks to the write's parts, and sends those that can be. Fails if they are malformed.
   ff_status route(Pending& write, Bytes patches, bool is_retry, Nanos now);
   [[nodiscard]] ServerId address(const RegionInfo& region, BlockHead& head, Nanos now) const;
-  void send(Pending& write, Part& part, ServerId server);
+  // Sends a part whose turn has come, unless its blocks' server has changed or can't be used.
+  void take_turn(const WriteWindows::Key& window, std::uint64_t id, Nanos now);
+  void send(Pending& write, Part& part);
+  void leave_window(const Pending& write, Part& part);
+  // Stops waiting for the answer to its message.
+  void take_back(Pending& write, Part& part);
+  void resend_later(Pending& write, Part part, Nanos now) const;
+  // Routes some of the blocked parts again.
+  void resend_due(Nanos now);
   // Takes the part out of the write. Empty if that message has been given up on.
-  static std::optional<Part> take_part(Pending& write, std::uint32_t number);
+  std::optional<Part> take_part(Pending& write, std::uint32_t number);
   static void note_failure(Pending& write, const Part& part, Reason reason);
   void cache_blocks(const Pending& write, const Part& part, const Written& answer, Nanos now);
   Table::iterator finish(Table::iterator write);
   // Fails the write with `status` if no more of it can take effect, and as unknown otherwise.
   Table::iterator give_up(Table::iterator write, ff_status status);
+  void finish_if_answered(Table::iterator write);
+  // Tells the servers to apply no more of it, if they might. It then ends as unknown, by the time
+  // that this returns.
+  std::optional<Nanos> abandon(Pending& write);
+  // As give_up, but only once that time has come.
+  Table::iterator wind_up(Table::iterator write, ff_status status);
+  void vouch(Nanos now);
+  [[nodiscard]] WritesEnded ended() const;
+  void report_ended(Nanos now);
 
   Node& node_;
   Caches& caches_;
@@ -83,7 +115,13 @@ class Writes {
   absl::flat_hash_map<BlockKey, Watch> watches_;
   std::uint64_t last_id_;
   std::vector<std::uint32_t> free_slots_;
+  WriteWindows windows_;
   Nanos next_check_ = kNever;
+  Nanos next_resend_ = kNever;
+  // So that the servers forget finished writes.
+  std::size_t unreported_blocks_ = 0;
+  std::uint64_t reports_through_ = 0;  // It reports until this one has ended.
+  Nanos next_report_ = kNever;
   // Scratch space.
   std::vector<std::byte> block_;
   std::vector<std::pair<ServerId, BlockPatches>> routed_;

@@ -86,6 +86,23 @@ struct PromotePieces {
   std::uint64_t id = 0;
 };
 
+// As in RegionInfo.
+struct RegionShape {
+  std::uint64_t size_bytes = 0;
+  std::uint32_t block_bytes = kBlockBytes;
+
+  // The rest of the block is padding.
+  [[nodiscard]] std::uint64_t bytes_in(std::uint32_t block) const {
+    return std::min<std::uint64_t>(block_bytes, size_bytes - std::uint64_t{block} * block_bytes);
+  }
+};
+
+// A write is not applied after either time, by the server's clock.
+struct WriteTerm {
+  Nanos expires_at = 0;
+  Nanos vouched_until = 0;  // A Renew may put this off.
+};
+
 // Some of a write's blocks. Any of them may come again in a later part.
 struct Write {
   WriteId write;
@@ -93,6 +110,8 @@ struct Write {
   Epoch map_epoch = 0;
   TenantId tenant = 0;
   RegionId region = 0;
+  RegionShape shape;
+  WriteTerm term;
   PatchOp op = PatchOp::kSet;
   bool is_retry = false;     // An earlier part with these blocks may have been applied.
   bool wants_cache = false;  // It sets whole blocks, which the agent would keep.
@@ -104,7 +123,16 @@ struct Write {
 struct Renew {
   std::uint64_t id = 0;
   Epoch map_epoch = 0;
-  NodeId node = 0;  // As in its WriteIds.
+  NodeId node = 0;          // As in its WriteIds.
+  Nanos vouched_until = 0;  // For the writes on this link.
+};
+
+// Demand lane: the node waits for none of these writes any more.
+struct WritesEnded {
+  std::uint64_t below = 0;  // All with a lower id.
+  Epoch map_epoch = 0;
+  NodeId node = 0;
+  std::vector<WriteId> abandoned;
 };
 
 // Confirms every invalidation on this link up to this one.
@@ -147,7 +175,8 @@ enum class Reason : std::uint8_t {
   kLost,
   kFull,
   kCorrupt,
-  kCrowded,  // Ask the relay at the place that is given.
+  kCrowded,    // Ask the relay at the place that is given.
+  kUnwritten,  // The block reads as zeros, but the asker is no sharer.
 };
 
 struct ReadRefused {
@@ -206,12 +235,19 @@ struct WriteRefused {
   Reason reason = Reason::kRetry;
 };
 
+// Demand lane: a Write has arrived, and waits for something other than room on a link.
+struct WriteHeld {
+  std::uint64_t id = 0;
+  std::uint32_t part = 0;
+};
+
 // Answers a Renew, and is also sent unasked, with no lease, to announce a new map.
 struct Grant {
   std::uint64_t id = 0;
   std::uint64_t incarnation = 0;
   Nanos lease_ns = 0;  // 0: not granted.
   Epoch map_epoch = 0;
+  Nanos clock = 0;  // The server's, if it is granted.
 };
 
 struct Invalidate {
@@ -266,6 +302,7 @@ struct Pull {
 struct Fill {
   Epoch epoch = 0;
   ShardId shard = 0;
+  bool is_damaged = false;  // It fails its checksum at its source too.
   BlockCopy block;
 };
 
@@ -280,6 +317,31 @@ struct Pulled {
   PullOutcome outcome = PullOutcome::kRetry;
 
   FF_FIELDS(cursor.region, cursor.block, epoch, map_epoch, shard, outcome)
+};
+
+// Asks for sound copies of blocks that are damaged at the sender. Bulk lane, as are the next two.
+// With no keys, it tells a server that has left the shard to free it.
+struct Wanted {
+  std::uint64_t cursor = 0;
+  Epoch epoch = 0;
+  ShardId shard = 0;
+  std::vector<BlockKey> keys;
+};
+
+struct Mend {
+  Epoch epoch = 0;
+  Epoch full_epoch = 0;  // The sender has every write that was acknowledged up to this epoch.
+  ShardId shard = 0;
+  BlockCopy block;
+};
+
+// Asks what else is wanted. It follows the Mends that answer a Wanted, with its cursor. A server
+// that has left the shard begins with a cursor of 0.
+struct Offer {
+  std::uint64_t cursor = 0;
+  Epoch epoch = 0;
+  ShardId shard = 0;
+  ServerId from = kNoServer;
 };
 
 // ---- Maps ----
@@ -357,6 +419,7 @@ using Message =
     std::variant<Read, Write, Renew, Invalidated, Usage, Data, ReadRefused, Written, WriteRefused,
                  Grant, Invalidate, Replicate, Replicated, Pull, Fill, Pulled, MapQuery, MapUpdate,
                  Heartbeat, Ping, Complaint, Echo, RoomNotice, ReadPieces, PromotePieces, PieceData,
-                 PiecesRefused, ReplicatePatches, Receipt>;
+                 PiecesRefused, ReplicatePatches, Receipt, WritesEnded, WriteHeld, Wanted, Mend,
+                 Offer>;
 
 }  // namespace ff

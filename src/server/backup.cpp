@@ -1,6 +1,5 @@
 #include "server/backup.h"
 
-#include "base/checksum.h"
 #include "base/invariant.h"
 
 namespace ff {
@@ -56,30 +55,27 @@ bool Backup::take_patches(Block& block, const BlockPatches& patches, PatchOp op,
 
 void Backup::on_replicate(LinkId link, const Replicate& message, Nanos now) {
   replica_.maps.notice(link, message.epoch, now);
-  const BlockCopy& block = message.block;
-  const bool accepted =
-      backs(message.shard, message.epoch) &&
-      (message.is_damaged || replica_.is_intact(block.key, block.crc, block.data)) &&
-      replica_.receive(message.shard, block);
+  const bool accepted = backs(message.shard, message.epoch) &&
+                        take_copy(message.shard, message.block, message.is_damaged);
   answer(link, Lane::kDemand, message.id, std::vector<std::uint32_t>(accepted ? 0 : 1));
 }
 
+// One that is damaged at its source reads as an error here too, where refusing it would keep the
+// whole shard from ever having two copies.
+bool Backup::take_copy(ShardId shard, const BlockCopy& copy, bool is_damaged_at_source) {
+  if (is_damaged_at_source) return mender_.receive_damaged(shard, copy);
+  return replica_.is_intact(copy.key, copy.crc, copy.data) && replica_.receive(shard, copy);
+}
+
 void Backup::answer(LinkId link, Lane lane, std::uint64_t id, std::vector<std::uint32_t> missed) {
-  if (is_nearly_full() && told_nearly_full_.insert(link).second) {
+  if (replica_.is_nearly_full() && told_nearly_full_.insert(link).second) {
     replica_.network.send(link, Lane::kDemand, RoomNotice{.is_nearly_full = true});
   }
   replica_.network.send(link, lane, Replicated{id, replica_.maps.epoch(), std::move(missed)});
 }
 
-// What is left is for the writes that the primaries have taken before they hear of it.
-bool Backup::is_nearly_full() const {
-  constexpr std::uint64_t kMostSpareBlocks = 1 << 14;
-  const auto spare = std::min(replica_.options.entry.capacity_blocks / 32, kMostSpareBlocks);
-  return replica_.store.room() <= spare && !replica_.store.is_sweeping();
-}
-
 void Backup::withdraw_notices() {
-  if (told_nearly_full_.empty() || is_nearly_full()) return;
+  if (told_nearly_full_.empty() || replica_.is_nearly_full()) return;
   for (const LinkId link : std::exchange(told_nearly_full_, {})) {
     replica_.network.send(link, Lane::kDemand, RoomNotice{.is_nearly_full = false});
   }
@@ -92,27 +88,11 @@ Backup::Filling* Backup::find(LinkId link, ShardId shard, Epoch epoch) {
   return current ? &found->second : nullptr;
 }
 
-// A block that fails its checksum is pulled again. If the same bytes come twice, it is damaged at
-// its source, and is taken as it is. It then reads as an error, where refusing it would keep the
-// whole shard from ever having two copies.
 void Backup::on_fill(LinkId link, const Fill& message) {
   Filling* filling = find(link, message.shard, message.epoch);
   if (filling == nullptr) return;
   ++replica_.counters.fills_received;
-  const BlockCopy& block = message.block;
-  if (replica_.map().is_deleted(block.key.region)) return;
-  if (!replica_.is_intact(block.key, block.crc, block.data)) {
-    if (filling->damaged.emplace(block.key, checksum(block.key, block.data)).second) {
-      filling->missed_block = true;
-      return;
-    }
-    filling->took_damaged = true;
-  }
-  if (filling->is_mending) {
-    replica_.store.mend(message.shard, block);
-  } else if (!replica_.receive(message.shard, block)) {
-    filling->missed_block = true;
-  }
+  if (!take_copy(message.shard, message.block, message.is_damaged)) filling->missed_block = true;
 }
 
 bool Backup::on_pulled(LinkId link, const Pulled& reply, Nanos now) {
@@ -129,33 +109,14 @@ bool Backup::on_pulled(LinkId link, const Pulled& reply, Nanos now) {
   }
 
   filling->source_map_epoch = std::max(filling->source_map_epoch, reply.map_epoch);
-  finish_source(reply.shard, *filling, now);
+  FF_ASSERT(!filling->sources.empty());
+  filling->sources.pop_back();
+  filling->cursor = {};
+  filling->asked_on = kNoLink;
+  next_pull_ = now;
   if (!replica_.map().shards[reply.shard].merging) return false;
   ++replica_.counters.merges;
   return filling->sources.empty();
-}
-
-void Backup::finish_source(ShardId shard, Filling& filling, Nanos now) {
-  FF_ASSERT(!filling.sources.empty());
-  filling.sources.pop_back();
-  filling.cursor = {};
-  filling.asked_on = kNoLink;
-  next_pull_ = now;
-  const ShardConfig& config = replica_.map().shards[shard];
-  if (filling.took_damaged && !config.merging && !std::exchange(filling.is_mending, true)) {
-    filling.sources = config.bases;
-    std::erase(filling.sources, replica_.options.id);
-  }
-  skip_absent_bases(shard, filling, now);
-}
-
-// One damaged block is no reason to leave all the others with one copy.
-void Backup::skip_absent_bases(ShardId shard, Filling& filling, Nanos now) {
-  if (!filling.is_mending || filling.sources.empty()) return;
-  const ServerId base = filling.sources.back();
-  if (!replica_.map().servers[base].up || !replica_.map().shards[shard].is_base(base)) {
-    finish_source(shard, filling, now);
-  }
 }
 
 void Backup::pause_fills(bool paused, Nanos now) {
@@ -196,8 +157,6 @@ void Backup::on_map(Nanos now) {
                  .sources = config.merging ? config.bases : std::vector{config.primary}};
       std::erase(filling.sources, self);
       next_pull_ = now;
-    } else {
-      skip_absent_bases(shard, filling, now);
     }
   }
 }

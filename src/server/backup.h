@@ -4,14 +4,14 @@
 #include <map>
 #include <set>
 
+#include "server/mender.h"
 #include "server/patch_walk.h"
-#include "server/replica.h"
 
 namespace ff {
 
 class Backup {
  public:
-  explicit Backup(Replica& replica) : replica_(replica) {}
+  Backup(Replica& replica, Mender& mender) : replica_(replica), mender_(mender) {}
 
   void on_patches(LinkId link, Lane lane, const ReplicatePatches& message, Nanos now);
   void on_replicate(LinkId link, const Replicate& message, Nanos now);
@@ -40,11 +40,6 @@ class Backup {
     bool missed_block = false;  // In the pull in flight.
     Nanos not_before = 0;
     Epoch source_map_epoch = 0;
-    // Blocks that failed their checksum, each with the checksum that it had instead.
-    std::set<std::pair<BlockKey, std::uint32_t>> damaged;
-    bool took_damaged = false;
-    // It has every block, and asks the bases for sound copies before they delete theirs.
-    bool is_mending = false;
   };
 
   [[nodiscard]] bool backs(ShardId shard, Epoch epoch) const;
@@ -53,13 +48,13 @@ class Backup {
                     WriteLog::Record& record);
   void answer(LinkId link, Lane lane, std::uint64_t id, std::vector<std::uint32_t> missed);
   Filling* find(LinkId link, ShardId shard, Epoch epoch);
-  [[nodiscard]] bool is_nearly_full() const;
-  void finish_source(ShardId shard, Filling& filling, Nanos now);
-  void skip_absent_bases(ShardId shard, Filling& filling, Nanos now);
+  // False if it was damaged on the way, or finds no room.
+  bool take_copy(ShardId shard, const BlockCopy& copy, bool is_damaged_at_source);
   void pull(ShardId shard, Filling& filling, Nanos now);
   void retry_later(Filling& filling, Nanos now);
 
   Replica& replica_;
+  Mender& mender_;
   std::map<ShardId, Filling> fillings_;
   std::set<LinkId> told_nearly_full_;
   PatchWalk walk_;

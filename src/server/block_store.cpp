@@ -29,7 +29,7 @@ Block& BlockStore::at(ShardId shard, BlockKey key) {
 }
 
 BlockCopy BlockStore::copy_of(BlockKey key, const Block& block) const {
-  const Bytes data = frames_.at(block.frame);
+  const Bytes data = block.written() ? frames_.at(block.frame) : frames_.zeros();
   if (!block.is_lent) block.is_lent = true;  // A write would move its cache line.
   return {.key = key,
           .version = block.version(),
@@ -97,10 +97,15 @@ bool BlockStore::patch(Block& block, const BlockPatches& patches, PatchOp op,
   if (!renew_frame(head.shard, block)) return false;
   const std::span<std::byte> bytes = frames_.resize(block.frame, old.size());
   if (bytes.data() != old.data() && !patches.replaces_block(op, bytes.size())) {
-    std::ranges::copy(old, bytes.begin());
-    if (!block.written()) block.crc = checksum(key, old);
+    if (block.written()) {
+      std::ranges::copy(old, bytes.begin());
+    } else {
+      std::ranges::fill(bytes, std::byte{});
+      block.crc = checksum(key, bytes);
+    }
   }
   block.crc = apply_patches(key, patches, op, bytes, block.crc);
+  if (block.is_damaged) block.is_damaged = checksum(key, bytes) != block.crc;
   block.epoch = head.epoch;
   ++block.sequence;
   log_.note(record, head.shard, head.block);
@@ -121,6 +126,7 @@ bool BlockStore::apply(ShardId shard, const BlockCopy& copy) {
   block.sequence = copy.version.sequence;
   block.crc = copy.crc;
   block.doubtful = copy.doubtful;
+  block.is_damaged = false;
   log_.replace(shard, copy.key, copy.writes);
   return true;
 }
@@ -136,6 +142,7 @@ void BlockStore::mend(ShardId shard, const BlockCopy& copy) {
   if (!renew_frame(shard, block)) return;
   std::ranges::copy(copy.data, frames_.resize(block.frame, copy.data.size()).begin());
   block.crc = copy.crc;
+  block.is_damaged = false;
 }
 
 void BlockStore::drop_shard(ShardId shard) {

@@ -26,6 +26,8 @@ struct Block {
   bool doubtful : 1 = false;
   bool is_awaited : 1 = false;       // Reads or writes wait for it to be settled.
   mutable bool is_lent : 1 = false;  // The network may have its frame.
+  bool is_damaged : 1 = false;       // It is known to fail its checksum.
+  bool is_refused : 1 = false;       // The backup has turned down its unfinished write.
   bool has_sums : 1 = false;         // SectorSums has those of its frame's present bytes.
 
   [[nodiscard]] Version version() const { return {epoch, sequence}; }
@@ -70,6 +72,9 @@ class BlockStore {
   // Written blocks, with those that wait for `sweep`.
   [[nodiscard]] std::uint64_t size() const { return size_; }
   [[nodiscard]] std::uint64_t room() const { return capacity_ - size_; }
+  [[nodiscard]] bool has_blocks(ShardId shard) const {
+    return shard < shards_.size() && shards_[shard].blocks != 0;
+  }
   [[nodiscard]] std::vector<Holding> holdings() const;
   [[nodiscard]] RegionId last_region() const { return regions_.empty() ? 0 : *regions_.rbegin(); }
 

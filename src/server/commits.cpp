@@ -1,17 +1,28 @@
 #include "server/commits.h"
 
 #include "base/invariant.h"
+#include "server/patching.h"
 
 namespace ff {
 namespace {
 
 // Small patches that a backup can't take turn into whole blocks, which must not flood its link.
 constexpr std::size_t kWholesInFlight = 256;
+// Far below what makes a link close.
+constexpr std::size_t kPatchBytesInFlight = std::size_t{32} << 20;
+
+Commits::Entry& entry_of(Commits::Commit& commit, std::uint32_t block) {
+  return *std::ranges::lower_bound(commit.entries, block, {}, &Commits::Entry::number);
+}
 
 }  // namespace
 
 bool Commits::has_room() const {
   return !free_.empty() || commits_.size() <= std::numeric_limits<CommitId>::max();
+}
+
+bool Commits::is_backed_up(ServerId backup) const {
+  return backup < outlets_.size() && outlets_[backup].patch_bytes_in_flight >= kPatchBytesInFlight;
 }
 
 void Commits::begin(RegionId region, std::uint64_t task) {
@@ -28,23 +39,21 @@ void Commits::begin(RegionId region, std::uint64_t task) {
   commit.waits = 1;  // For the launch.
 }
 
-ServerId Commits::add(Block& block, const BlockHead& head, bool needs_copying) {
+ServerId Commits::add(Block& block, const BlockHead& head, Version base, bool needs_copying) {
   FF_ASSERT(block.commit != making_);
-  Commit& commit = commits_[making_];
+  const ServerId backup = needs_copying ? replica_.map().shards[head.shard].backup : kNoServer;
+  Entry entry{&block, head.block, head.epoch, head.shard, backup == kNoServer};
+  entry.base = base;
+  entry.sequence = block.sequence;
   if (block.commit != kNoCommit) {
-    std::vector<CommitId>& later = commits_[block.commit].later;
-    if (later.empty() || later.back() != making_) {
-      later.push_back(making_);
-      ++commit.waits;
-    }
+    entry_of(commits_[block.commit], head.block).next = making_;
+    entry.follows = true;
   }
+  commits_[making_].entries.push_back(entry);
+  ++commits_[making_].undone;
   block.commit = making_;
   block.doubtful = true;
   replica_.sessions.note_changed(std::exchange(block.sharers, {}), head.block);
-
-  const ServerId backup = needs_copying ? replica_.map().shards[head.shard].backup : kNoServer;
-  commit.entries.push_back({&block, head.block, head.epoch, head.shard, backup == kNoServer});
-  if (backup != kNoServer) ++commit.waits;
   return backup;
 }
 
@@ -59,7 +68,7 @@ Commits::Outlet& Commits::outlet_to(ServerId backup) {
 }
 
 void Commits::add_patched(Block& block, const BlockPatches& patches, Version base) {
-  const ServerId backup = add(block, patches.head, true);
+  const ServerId backup = add(block, patches.head, base, true);
   if (backup == kNoServer) return;
   Outlet& outlet = outlet_to(backup);
   outlet.shipment.entries.push_back(commits_[making_].entries.size() - 1);
@@ -72,7 +81,7 @@ void Commits::add_patched(Block& block, const BlockPatches& patches, Version bas
 void Commits::add_unchanged(Block& block, const BlockHead& head) {
   const bool needs_copying = block.commit == kNoCommit;
   block.epoch = head.epoch;
-  const ServerId backup = add(block, head, needs_copying);
+  const ServerId backup = add(block, head, block.version(), needs_copying);
   if (backup == kNoServer) return;
   queue_whole(outlet_to(backup).shipment, commits_[making_].entries.size() - 1);
 }
@@ -80,17 +89,25 @@ void Commits::add_unchanged(Block& block, const BlockHead& head) {
 Block* Commits::lone_block() const {
   const Commit& commit = commits_[making_];
   const bool is_patched = backups_.size() == 1 && !outlets_[backups_.front()].bases.empty();
-  const bool is_first = commit.waits == 2;  // For the launch and the backup.
-  return commit.entries.size() == 1 && is_patched && is_first ? commit.entries.front().block
-                                                              : nullptr;
+  if (commit.entries.size() != 1 || !is_patched) return nullptr;
+  const Entry& entry = commit.entries.front();
+  return entry.follows ? nullptr : entry.block;
 }
 
-void Commits::launch(const Write& write, Lane lane, Nanos now) {
+void Commits::launch(const Write& write, std::vector<std::byte> patches, Lane lane, Nanos now) {
+  Commit& commit = commits_[making_];
+  commit.op = write.op;
+  commit.patches = std::move(patches);
+  if (write.wants_receipts) {
+    unseen_.erase({commit.entries.front().shard, {commit.region, commit.entries.front().number}});
+  }
   for (const ServerId backup : backups_) {
     Outlet& outlet = outlets_[backup];
     Shipment shipment = std::exchange(outlet.shipment, {});
     if (!shipment.entries.empty()) {
       const LinkId link = replica_.peer(backup, now);
+      shipment.patch_bytes = outlet.patches.size();
+      outlet.patch_bytes_in_flight += shipment.patch_bytes;
       replica_.network.send(
           link, lane,
           ReplicatePatches{dispatch(std::move(shipment), link), write.write, write.map_epoch,
@@ -102,9 +119,33 @@ void Commits::launch(const Write& write, Lane lane, Nanos now) {
     send_wholes(backup, now);
   }
   backups_.clear();
-  Commit& commit = commits_[making_];
   commit.waits += replica_.sessions.invalidate(commit.region, making_, now);
   release(std::exchange(making_, kNoCommit));
+}
+
+void Commits::bring_up_to_date(BlockCopy& copy, const Block& block,
+                               std::vector<std::byte>& buffer) const {
+  absl::btree_map<Version, const Commit*> missing;
+  for (const Commit& commit : commits_) {
+    const auto entry = std::ranges::lower_bound(commit.entries, copy.key.block, {}, &Entry::number);
+    if (entry != commit.entries.end() && entry->block == &block && entry->base >= copy.version &&
+        entry->base.sequence != entry->sequence) {
+      missing[entry->base] = &commit;
+    }
+  }
+  if (missing.empty() || missing.begin()->first != copy.version ||
+      copy.version.sequence + missing.size() != block.sequence) {
+    return;
+  }
+  buffer.assign(copy.data.begin(), copy.data.end());
+  for (const auto& [base, commit] : missing) {
+    for (PatchReader reader(commit->patches); const auto patches = reader.next();) {
+      if (patches->head.block != copy.key.block) continue;
+      copy.crc = apply_patches(copy.key, *patches, commit->op, buffer, copy.crc);
+    }
+  }
+  copy.data = buffer;
+  copy.version = block.version();
 }
 
 std::uint64_t Commits::dispatch(Shipment shipment, LinkId link) {
@@ -136,15 +177,17 @@ void Commits::send_wholes(ServerId backup, Nanos now) {
     const Entry* entry = uncopied(shipment, shipment.entries.front());
     if (entry == nullptr) continue;
     const BlockKey key{commits_[shipment.commit].region, entry->number};
+    // The backup's own copy may be the sound one.
+    const auto objection = mender_.objection_to(entry->shard, key, *entry->block);
+    if (objection == Reason::kRetry) return pause(backup, now);
     BlockCopy copy = replica_.store.copy_with_writes(entry->shard, key, *entry->block);
     copy.doubtful = false;  // Once the backup has it, two copies do.
-    const bool is_damaged = !replica_.is_intact(key, copy.crc, copy.data);
     const LinkId link = replica_.peer(backup, now);
     ++outlet.wholes_in_flight;
     ++replica_.counters.whole_blocks_replicated;
     replica_.network.lend(link, Lane::kDemand,
                           Replicate{dispatch(shipment, link), entry->epoch, entry->shard,
-                                    is_damaged, std::move(copy)});
+                                    objection.has_value(), std::move(copy)});
   }
 }
 
@@ -154,22 +197,41 @@ void Commits::pause(ServerId backup, Nanos now) {
   resend_at_ = std::min(resend_at_, not_before);
 }
 
+void Commits::land(const Shipment& shipment) {
+  Outlet& outlet = outlets_[shipment.backup];
+  if (shipment.is_whole) --outlet.wholes_in_flight;
+  outlet.patch_bytes_in_flight -= shipment.patch_bytes;
+}
+
+// A backup that has missed patches gives no receipt for them.
+void Commits::note_miss(const Shipment& shipment, Entry& entry) {
+  if (shipment.is_whole) {
+    entry.block->is_refused = true;
+  } else if (entry.base == Version{}) {
+    unseen_.insert({entry.shard, {commits_[shipment.commit].region, entry.number}});
+  }
+}
+
 void Commits::on_replicated(const Replicated& reply, Nanos now) {
   const auto found = shipments_.extract(reply.id);
   if (!found) return;
   const Shipment& shipment = found.mapped();
-  if (shipment.is_whole) --outlets_[shipment.backup].wholes_in_flight;
+  land(shipment);
   if (shipment.is_whole && !reply.missed.empty()) pause(shipment.backup, now);
 
   auto missed = reply.missed.begin();
   for (std::uint32_t position = 0; position < shipment.entries.size(); ++position) {
     const std::uint32_t index = shipment.entries[position];
-    if (missed != reply.missed.end() && *missed == position) {
-      ++missed;
+    const bool is_missed = missed != reply.missed.end() && *missed == position;
+    if (is_missed) ++missed;
+    Entry* entry = uncopied(shipment, index);
+    if (entry == nullptr) continue;
+    if (is_missed) {
+      note_miss(shipment, *entry);
       queue_whole(shipment, index);
-    } else if (Entry* entry = uncopied(shipment, index)) {
+    } else {
       entry->is_copied = true;
-      release(shipment.commit);
+      settle(shipment.commit, *entry);
     }
   }
   send_wholes(shipment.backup, now);
@@ -183,7 +245,7 @@ void Commits::on_closed(LinkId link, Nanos now) {
   absl::erase_if(shipments_, [&](const auto& each) {
     const Shipment& shipment = each.second;
     if (shipment.link != link) return false;
-    if (shipment.is_whole) --outlets_[shipment.backup].wholes_in_flight;
+    land(shipment);
     for (const std::uint32_t entry : shipment.entries) queue_whole(shipment, entry);
     pause(shipment.backup, now);
     return true;
@@ -199,24 +261,67 @@ void Commits::advance(Nanos now) {
 }
 
 // The commit's other blocks still need their sharers to confirm, so it goes on.
-void Commits::on_map(const std::function<void(const Commit&, const Entry&)>& on_abandoned) {
+void Commits::on_map(const ClusterMap& old,
+                     const std::function<void(const Commit&, const Entry&)>& on_abandoned) {
+  const ClusterMap& map = replica_.map();
+  // Under a map that it missed, another primary may have served the block.
+  absl::erase_if(unseen_, [&](const auto& each) {
+    const ShardConfig& config = map.shards[each.first];
+    return map.is_deleted(each.second.region) || config.primary != replica_.options.id ||
+           config.epoch > old.epoch + 1;
+  });
   for (std::size_t index = 0; index < commits_.size(); ++index) {
     Commit& commit = commits_[index];
-    const bool is_deleted = commit.serial != 0 && replica_.map().is_deleted(commit.region);
+    const bool is_deleted = commit.serial != 0 && map.is_deleted(commit.region);
     for (Entry& entry : commit.entries) {
       if (entry.block == nullptr) continue;
       if (!is_deleted && replica_.config(entry.shard, entry.epoch) != nullptr) continue;
-      entry.block->commit = kNoCommit;
+      Block& block = *std::exchange(entry.block, nullptr);
+      if (entry.is_done) continue;
+      block.commit = kNoCommit;
+      block.is_refused = false;
+      if (block.is_awaited) wake_({commit.region, entry.number}, block);
       on_abandoned(commit, entry);
-      entry.block = nullptr;
-      if (!std::exchange(entry.is_copied, true)) release(static_cast<CommitId>(index));
+      entry.is_copied = true;
+    }
+  }
+  // Only now, since a block that has left one commit looks at the next.
+  for (std::size_t index = 0; index < commits_.size(); ++index) {
+    for (Entry& entry : commits_[index].entries) {
+      if (entry.block == nullptr) settle(static_cast<CommitId>(index), entry);
     }
   }
 }
 
 void Commits::release(CommitId id) {
-  FF_ASSERT(commits_[id].waits != 0);
-  if (--commits_[id].waits == 0) ended_.push_back(id);
+  Commit& commit = commits_[id];
+  FF_ASSERT(commit.waits != 0);
+  if (--commit.waits != 0) return;
+  if (commit.entries.empty()) ended_.push_back(id);
+  for (Entry& entry : commit.entries) settle(id, entry);
+}
+
+void Commits::settle(CommitId id, Entry& first) {
+  for (Entry* entry = &first;;) {
+    Commit& commit = commits_[id];
+    if (commit.waits != 0 || !entry->is_copied || entry->follows || entry->is_done) return;
+    entry->is_done = true;
+    if (--commit.undone == 0) ended_.push_back(id);
+    if (Block* block = entry->block) {
+      const BlockKey key{commit.region, entry->number};
+      if (!unseen_.empty()) unseen_.erase({entry->shard, key});
+      block->is_refused = false;
+      if (entry->next == kNoCommit) {
+        block->commit = kNoCommit;
+        block->doubtful = false;
+        if (block->is_awaited) wake_(key, *block);
+      }
+    }
+    if (entry->next == kNoCommit) return;
+    id = entry->next;
+    entry = &entry_of(commits_[id], entry->number);
+    entry->follows = false;
+  }
 }
 
 const Commits::Commit* Commits::take_ended() {
@@ -224,20 +329,13 @@ const Commits::Commit* Commits::take_ended() {
     Commit& old = commits_[taken_];
     old.serial = 0;
     old.entries.clear();
-    old.later.clear();
+    old.patches = std::vector<std::byte>();
     free_.push_back(std::exchange(taken_, kNoCommit));
   }
   if (ended_.empty()) return nullptr;
   taken_ = ended_.front();
   ended_.pop_front();
-  const Commit& commit = commits_[taken_];
-  for (const Entry& entry : commit.entries) {
-    if (entry.block == nullptr || entry.block->commit != taken_) continue;
-    entry.block->commit = kNoCommit;
-    entry.block->doubtful = false;
-  }
-  on_released(commit.later);
-  return &commit;
+  return &commits_[taken_];
 }
 
 }  // namespace ff

@@ -1,14 +1,15 @@
 // Doubtful blocks on their way to their backups, and out of the caches.
 //
 // A commit covers all the blocks of one write, with one message to each backup and one to each
-// sharer. A block may be in several commits, which end in the order in which they began.
+// sharer. A block may be in several commits. It leaves them in the order in which they began, and
+// waits for none of their other blocks.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
 #include <deque>
 
-#include "server/replica.h"
+#include "server/mender.h"
 
 namespace ff {
 
@@ -20,22 +21,43 @@ class Commits {
     Epoch epoch = 0;
     ShardId shard = 0;
     bool is_copied = false;
+    bool follows = false;        // The block has yet to leave an earlier commit.
+    bool is_done = false;        // It has left this one.
+    CommitId next = kNoCommit;   // The block's next commit.
+    Version base;                // The block's version before this commit,
+    std::uint64_t sequence = 0;  // and after it.
 
-    [[nodiscard]] bool is_settled() const { return block != nullptr && !block->doubtful; }
+    // Whether the block is settled as this commit left it.
+    [[nodiscard]] bool is_settled() const {
+      return block != nullptr && !block->doubtful && block->sequence == sequence;
+    }
   };
   struct Commit {
     std::uint64_t serial = 0;  // 0 while it is unused.
     std::uint64_t task = 0;    // The caller's.
     RegionId region = 0;
-    std::uint32_t waits = 0;  // For blocks to be copied, for sharers and for earlier commits.
-    std::vector<Entry> entries;
-    std::vector<CommitId> later;
+    std::uint32_t waits = 0;     // For the launch and for sharers.
+    std::uint32_t undone = 0;    // Entries.
+    std::vector<Entry> entries;  // By rising number.
+    PatchOp op = PatchOp::kSet;
+    std::vector<std::byte> patches;  // Its own among them.
   };
 
-  explicit Commits(Replica& replica) : replica_(replica), commits_(1) {}
+  // Told of an awaited block that has been settled or abandoned.
+  using Wake = std::function<void(BlockKey, Block&)>;
+
+  Commits(Replica& replica, Mender& mender, Wake wake)
+      : replica_(replica), mender_(mender), wake_(std::move(wake)), commits_(1) {}
 
   [[nodiscard]] bool has_room() const;
-  // Blocks are then added, each once, with no other call before `launch`.
+  // Whether so many patches are on their way to it that batches should wait.
+  [[nodiscard]] bool is_backed_up(ServerId backup) const;
+  // Whether the backup has turned down the block's first write, so that no writer or reader has
+  // been told of it.
+  [[nodiscard]] bool is_unseen(ShardId shard, BlockKey key) const {
+    return unseen_.contains({shard, key});
+  }
+  // Blocks are then added, each once and in rising order, with no other call before `launch`.
   void begin(RegionId region, std::uint64_t task);
   // A block that these patches have just changed from version `base`.
   void add_patched(Block& block, const BlockPatches& patches, Version base);
@@ -44,18 +66,21 @@ class Commits {
   // The commit's block, if it has one only, was patched, and waits for no earlier commit. Else
   // null.
   [[nodiscard]] Block* lone_block() const;
-  // `write` is the one that the patches came from.
-  void launch(const Write& write, Lane lane, Nanos now);
+  // `write` is the one that the patches came from, and `patches` has them all.
+  void launch(const Write& write, std::vector<std::byte> patches, Lane lane, Nanos now);
+  // Applies the block's unfinished patches to a copy that lacks only those, in `buffer`. Any other
+  // copy is left alone.
+  void bring_up_to_date(BlockCopy& copy, const Block& block, std::vector<std::byte>& buffer) const;
 
-  // A commit that has ended, or null. Those of its blocks that are in no later one are settled, and
-  // have no commit. It lasts until the next call.
+  // A commit that all its blocks have left, or null. It lasts until the next call.
   const Commit* take_ended();
 
   void on_replicated(const Replicated& reply, Nanos now);
   void on_released(std::span<const CommitId> commits);
   void on_closed(LinkId link, Nanos now);
   // Abandons the blocks whose shard has changed or whose region is gone. They stay doubtful.
-  void on_map(const std::function<void(const Commit&, const Entry&)>& on_abandoned);
+  void on_map(const ClusterMap& old,
+              const std::function<void(const Commit&, const Entry&)>& on_abandoned);
 
   void advance(Nanos now);
   [[nodiscard]] Nanos next_due() const { return resend_at_; }
@@ -69,6 +94,7 @@ class Commits {
     bool is_whole = false;
     LinkId link = kNoLink;
     std::vector<std::uint32_t> entries;
+    std::size_t patch_bytes = 0;
   };
   // What is due to one backup.
   struct Outlet {
@@ -77,11 +103,12 @@ class Commits {
     std::vector<std::byte> patches;
     std::deque<Shipment> wholes;  // Not sent yet.
     std::size_t wholes_in_flight = 0;
+    std::size_t patch_bytes_in_flight = 0;
     Nanos not_before = 0;
   };
 
   // Returns the backup that needs the block, or kNoServer.
-  ServerId add(Block& block, const BlockHead& head, bool needs_copying);
+  ServerId add(Block& block, const BlockHead& head, Version base, bool needs_copying);
   Outlet& outlet_to(ServerId backup);
   void send_wholes(ServerId backup, Nanos now);
   std::uint64_t dispatch(Shipment shipment, LinkId link);
@@ -89,9 +116,15 @@ class Commits {
   void pause(ServerId backup, Nanos now);
   // Null if it needs no copying any more.
   Entry* uncopied(const Shipment& shipment, std::uint32_t entry);
+  void land(const Shipment& shipment);
+  void note_miss(const Shipment& shipment, Entry& entry);
   void release(CommitId id);
+  // Takes the block out of this commit and the later ones, as far as they wait for nothing else.
+  void settle(CommitId id, Entry& first);
 
   Replica& replica_;
+  Mender& mender_;
+  Wake wake_;
   std::deque<Commit> commits_;  // By id.
   std::vector<CommitId> free_;
   CommitId making_ = kNoCommit;
@@ -100,6 +133,7 @@ class Commits {
   std::vector<Outlet> outlets_;    // By ServerId.
   std::vector<ServerId> backups_;  // Of the commit that is being made.
   absl::btree_map<std::uint64_t, Shipment> shipments_;
+  absl::flat_hash_set<std::pair<ShardId, BlockKey>> unseen_;
   std::uint64_t last_serial_ = 0;
   Nanos resend_at_ = kNever;
 };

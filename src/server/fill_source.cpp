@@ -18,7 +18,10 @@ void FillSource::serve(const Transfer& transfer, Nanos now) {
   const auto copy = next_or_answer(transfer, now);
   if (!copy) return;
   Task& task = tasks_.at(transfer.task);
-  replica_.network.lend(transfer.link, Lane::kBulk, Fill{task.pull.epoch, task.pull.shard, *copy});
+  const ShardId shard = task.pull.shard;
+  const bool is_damaged = !mender_.is_sound(shard, copy->key, replica_.store.at(shard, copy->key));
+  replica_.network.lend(transfer.link, Lane::kBulk,
+                        Fill{task.pull.epoch, shard, is_damaged, *copy});
   ++replica_.counters.fills_sent;
   task.pull.cursor = BlockKey::from_bits(copy->key.bits() + 1);
   --task.blocks_left;
@@ -45,7 +48,9 @@ std::optional<BlockCopy> FillSource::next_or_answer(const Transfer& transfer, Na
   }
   auto copy = replica_.store.next(pull.shard, pull.cursor);
   if (copy && blocks_left != 0) return copy;
-  answer(transfer, copy ? PullOutcome::kMore : PullOutcome::kDone);
+  // A base may be stopped once the fill has ended.
+  const auto end = mender_.is_mending(pull.shard) ? PullOutcome::kRetry : PullOutcome::kDone;
+  answer(transfer, copy ? PullOutcome::kMore : end);
   return std::nullopt;
 }
 

@@ -1,13 +1,13 @@
 // Answers other servers' pulls, one block for each turn on the link.
 #pragma once
 
-#include "server/replica.h"
+#include "server/mender.h"
 
 namespace ff {
 
 class FillSource {
  public:
-  explicit FillSource(Replica& replica) : replica_(replica) {}
+  FillSource(Replica& replica, Mender& mender) : replica_(replica), mender_(mender) {}
 
   void on_pull(LinkId link, const Pull& pull, Nanos now);
   // It is this pull's turn on the link.
@@ -25,6 +25,7 @@ class FillSource {
   void answer(const Transfer& transfer, PullOutcome outcome);
 
   Replica& replica_;
+  Mender& mender_;
   absl::flat_hash_map<std::uint64_t, Task> tasks_;
   std::uint64_t next_task_ = 1;
 };

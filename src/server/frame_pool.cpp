@@ -1,6 +1,7 @@
 #include "server/frame_pool.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/invariant.h"
 
@@ -23,6 +24,14 @@ FramePool::FramePool(std::uint64_t frames, std::size_t frame_bytes, std::functio
   free_.reserve(frames_);
   released_.reserve(frames_);
   frozen_.reserve(frames_);
+}
+
+Bytes FramePool::zeros() const {
+  const std::span<std::byte> bytes = writable(kZeros);
+  if (bytes[0] != std::byte{} || std::memcmp(bytes.data(), &bytes[1], bytes.size() - 1) != 0) {
+    std::ranges::fill(bytes, std::byte{});
+  }
+  return bytes;
 }
 
 std::optional<FramePool::Id> FramePool::take() {

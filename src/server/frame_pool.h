@@ -20,6 +20,8 @@ class FramePool {
   // `recall` returns once nothing reads a released frame any more.
   FramePool(std::uint64_t frames, std::size_t frame_bytes, std::function<void()> recall);
 
+  // The frame kZeros. No writer's checksum guards it, so any damage is undone first.
+  [[nodiscard]] Bytes zeros() const;
   // Its bytes may be anything. Empty if no frame is left.
   std::optional<Id> take();
   void release(Id frame);

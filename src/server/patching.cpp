@@ -1,5 +1,6 @@
 #include "server/patching.h"
 
+#include <algorithm>
 #include <bit>
 #include <functional>
 
@@ -103,6 +104,27 @@ std::uint32_t apply_patches(BlockKey key, const BlockPatches& patches, PatchOp o
     crc ^= shift_checksum(before ^ after, block.size() - patch.offset - patch.length);
   });
   return crc;
+}
+
+bool sets_all(const BlockPatches& patches, PatchOp op, std::size_t bytes) {
+  if (op != PatchOp::kSet || patches.patches.size() < bytes) return false;
+  std::array<bool, kBlockBytes> is_set{};
+  patches.for_each([&](const PatchHead& patch, Bytes /*bytes*/) {
+    std::fill_n(is_set.begin() + patch.offset, patch.length, true);
+  });
+  return std::ranges::all_of(std::span(is_set).first(bytes), std::identity());
+}
+
+BlockPatches as_whole_block(BlockKey key, const BlockPatches& patches, std::size_t block_bytes,
+                            std::vector<std::byte>& buffer) {
+  buffer.assign(sizeof(PatchHead) + block_bytes, std::byte{});
+  const auto block = std::span(buffer).subspan(sizeof(PatchHead));
+  const PatchHead patch{0, static_cast<std::uint16_t>(block_bytes),
+                        apply_patches(key, patches, PatchOp::kSet, block, checksum(key, block))};
+  std::memcpy(buffer.data(), &patch, sizeof patch);
+  BlockHead head = patches.head;
+  head.bytes = static_cast<std::uint16_t>(buffer.size());
+  return {head, buffer};
 }
 
 }  // namespace ff

@@ -134,11 +134,12 @@ void PieceServer::work_ahead(Nanos now) {
 }
 
 std::optional<std::uint32_t> PieceServer::sum_of(BlockKey key, Block& block, Piece piece) {
-  const Bytes data = replica_.store.frames().at(block.frame);
-  if (!block.written())
-    return piece_sum(key, piece.offset, data.subspan(piece.offset, piece.length));
+  const FramePool& frames = replica_.store.frames();
+  if (!block.written()) {
+    return piece_sum(key, piece.offset, frames.zeros().subspan(piece.offset, piece.length));
+  }
   if (!prepare(key, block)) return std::nullopt;
-  return replica_.sums.sum(block.frame, key, data, piece);
+  return replica_.sums.sum(block.frame, key, frames.at(block.frame), piece);
 }
 
 // A piece's extent, its block and its bytes are each a wait for memory, and for a page table. All

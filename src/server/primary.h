@@ -9,8 +9,8 @@ namespace ff {
 
 class Primary {
  public:
-  Primary(Replica& replica, Relay& relay, PrimaryWrites& writes)
-      : replica_(replica), relay_(relay), writes_(writes), crowds_(replica) {}
+  Primary(Replica& replica, Mender& mender, Relay& relay, PrimaryWrites& writes)
+      : replica_(replica), mender_(mender), relay_(relay), writes_(writes), crowds_(replica) {}
 
   void on_read(LinkId link, Lane lane, const Read& read, Nanos now);
   // It is this read's turn on the link.
@@ -29,6 +29,7 @@ class Primary {
   void send_block(Lane lane, const Transfer& transfer, const Block& block, Nanos now);
 
   Replica& replica_;
+  Mender& mender_;
   Relay& relay_;
   PrimaryWrites& writes_;
   CrowdWatch crowds_;

@@ -61,10 +61,16 @@ void Primary::serve(Lane lane, const Transfer& transfer, Nanos now) {
   if (!allowed) return refuse(lane, transfer, Reason::kRetry);
 
   Block& block = replica_.store.at(read.shard, read.key);
-  if (!block.written() && read.key.region < replica_.map().shards[read.shard].lost_below) {
-    return refuse(lane, transfer, Reason::kLost);
-  }
+  const ShardConfig& config = replica_.map().shards[read.shard];
+  const bool is_lost_if_unwritten = read.key.region < config.lost_below;
+  if (!block.written() && is_lost_if_unwritten) return refuse(lane, transfer, Reason::kLost);
   if (read.is_sealed()) return send_block(lane, transfer, block, now);
+  // A base may have a sound copy, which settling this one would outrank.
+  if (block.is_damaged || !config.bases.empty() || (block.doubtful && block.commit == kNoCommit)) {
+    if (const auto objection = mender_.objection_to(read.shard, read.key, block)) {
+      return refuse(lane, transfer, *objection);
+    }
+  }
   if (!block.doubtful) {
     block.sharers.add(*session);
     return send_block(lane, transfer, block, now);
@@ -73,9 +79,16 @@ void Primary::serve(Lane lane, const Transfer& transfer, Nanos now) {
   if (lane == Lane::kBulk) {
     if (read.kind == ReadKind::kPrefetch) ++replica_.counters.tenants[read.tenant].dropped_busy;
     refuse(lane, transfer, Reason::kDropped);
-  } else if (!writes_.await_commit(lane, transfer, read.key, read.shard, now)) {
-    refuse(lane, transfer, Reason::kRetry);
+    return;
   }
+  const bool is_unseen = writes_.is_unseen(read.shard, read.key);
+  if (!(is_unseen && block.is_refused) &&
+      writes_.await_commit(lane, transfer, read.key, read.shard, now)) {
+    return;
+  }
+  // A first write that can't be finished now has not taken effect.
+  const Reason as_before = is_lost_if_unwritten ? Reason::kLost : Reason::kUnwritten;
+  refuse(lane, transfer, is_unseen ? as_before : Reason::kRetry);
 }
 
 // The block is copied, since its place in the cache may be reused at any time.

@@ -2,12 +2,14 @@
 
 #include "base/invariant.h"
 #include "protocol/codec.h"
+#include "server/patching.h"
 
 namespace ff {
 namespace {
 
 // What a tenant's writes may hold while they wait for their turns.
 constexpr std::size_t kStagedBytes = std::size_t{64} << 20;
+constexpr Nanos kReviewsPerLease = 4;
 
 // Returns 0 if it is malformed.
 std::size_t count_blocks(Bytes write) {
@@ -44,11 +46,27 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
   Staged& staged = staged_[transfer.task] = {.link = link, .lane = lane, .write = write};
   staged.write.patches = {};
   set_left(staged, {write.patches.begin(), write.patches.end()});
+  review_soon(now);
 }
 
-void PrimaryWrites::set_left(Staged& staged, std::vector<std::byte> left) {
+std::vector<std::byte> PrimaryWrites::set_left(Staged& staged, std::vector<std::byte> left) {
   staged_bytes_[staged.write.tenant] += left.size() - staged.left.size();
-  staged.left = std::move(left);
+  return std::exchange(staged.left, std::move(left));
+}
+
+void PrimaryWrites::refuse_left(std::uint64_t task, Reason reason) {
+  Staged& staged = staged_.at(task);
+  for (PatchReader reader(staged.left); const auto patches = reader.next();) {
+    staged.answer.refusals.push_back({patches->head.block, reason});
+  }
+  set_left(staged, {});
+  answer_if_done(task);
+}
+
+// Once its program may have been told that the outcome is unknown, it could replace a later write.
+bool PrimaryWrites::is_wanted(const Staged& staged, Nanos now) const {
+  return replica_.sessions.vouches_for(staged.link, staged.write, now) &&
+         !replica_.store.log().is_stale(staged.write.write);
 }
 
 bool PrimaryWrites::can_commit(ShardId shard, Epoch epoch, Nanos now) const {
@@ -57,7 +75,8 @@ bool PrimaryWrites::can_commit(ShardId shard, Epoch epoch, Nanos now) const {
 }
 
 void PrimaryWrites::serve(const Transfer& transfer, Nanos now) {
-  if (holds_batches_ && staged_.at(transfer.task).lane == Lane::kBulk) {
+  const auto staged = staged_.find(transfer.task);
+  if (holds_batches_ && staged != staged_.end() && staged->second.lane == Lane::kBulk) {
     return held_.push_back(transfer);
   }
   apply(transfer.task, now);
@@ -74,33 +93,30 @@ void PrimaryWrites::hold_batches(bool held, Nanos now) {
 }
 
 void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
-  Staged& staged = staged_.at(task);
-  const Write& write = staged.write;
-  const bool is_deleted = replica_.map().is_deleted(write.region);
-  if (!is_deleted && commits_.has_room() && !replica_.store.log().is_stale(write.write)) {
-    ++staged.commits;
-    commits_.begin(write.region, task);
-    // Patches keep to one lane, since one that overtook another would miss its base.
-    const bool is_whole = apply_blocks(task, staged, now);
-    return launch(staged, is_whole ? staged.lane : Lane::kDemand, now);
-  }
-  for (PatchReader reader(staged.left); const auto patches = reader.next();) {
-    staged.answer.refusals.push_back(
-        {patches->head.block, is_deleted ? Reason::kDeleted : Reason::kRetry});
-  }
-  set_left(staged, {});
-  answer_if_done(task);
+  const auto found = staged_.find(task);
+  if (found == staged_.end() || found->second.left.empty()) return;
+  Staged& staged = found->second;
+  const RegionId region = staged.write.region;
+  if (replica_.map().is_deleted(region)) return refuse_left(task, Reason::kDeleted);
+  if (!commits_.has_room() || !is_wanted(staged, now)) return refuse_left(task, Reason::kRetry);
+  if (staged.stage == Stage::kQueued) staged.stage = Stage::kWaiting;
+  ++staged.commits;
+  commits_.begin(region, task);
+  std::vector<std::byte> patches = set_left(staged, {});
+  // Patches keep to one lane, since one that overtook another would miss its base.
+  const bool is_whole = apply_blocks(task, staged, patches, now);
+  launch(staged, std::move(patches), is_whole ? staged.lane : Lane::kDemand, now);
 }
 
 // The writer need not confirm its own invalidation first, since that is ahead of the receipt on one
 // lane. The commit goes on as any other, so the block is read by nobody else until it has ended.
-void PrimaryWrites::launch(Staged& staged, Lane lane, Nanos now) {
+void PrimaryWrites::launch(Staged& staged, std::vector<std::byte> patches, Lane lane, Nanos now) {
   Write& write = staged.write;
   Sessions& sessions = replica_.sessions;
   const SessionSlot* writer = write.wants_receipts ? sessions.find(staged.link) : nullptr;
   Block* block = writer != nullptr ? commits_.lone_block() : nullptr;
   write.wants_receipts = block != nullptr && !sessions.would_wait_for_others(*writer, now);
-  commits_.launch(write, lane, now);
+  commits_.launch(write, std::move(patches), lane, now);
   if (!write.wants_receipts) return;
   if (write.wants_cache) block->sharers.add(*writer);
   replica_.network.send(
@@ -116,7 +132,23 @@ bool PrimaryWrites::must_wait(const Block& block, const BlockPatches& patches,
           patches.replaces_block(write.op, replica_.options.block_bytes_of(write.region)));
 }
 
-bool PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Nanos now) {
+bool PrimaryWrites::defer(std::uint64_t task, Staged& staged, Block& block,
+                          const BlockPatches& patches, bool is_first) {
+  const ServerId backup = replica_.map().shards[patches.head.shard].backup;
+  if (staged.lane == Lane::kBulk && commits_.is_backed_up(backup)) {
+    if (!is_first) return true;
+    backed_up_[backup].push_back(task);
+    if (staged.stage != Stage::kHeld) staged.stage = Stage::kQueued;
+    return true;
+  }
+  if (!must_wait(block, patches, staged.write)) return false;
+  if (!is_first) return true;
+  block.is_awaited = true;
+  waiting_[{staged.write.region, patches.head.block}].push_back({Lane::kDemand, {.task = task}});
+  return true;
+}
+
+bool PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, Nanos now) {
   const Write& write = staged.write;
   WriteLog::Record& record = replica_.open_record(write.write, write.region, write.map_epoch);
   record.was_retried |= write.is_retry;  // The first try may yet come after this one.
@@ -126,21 +158,18 @@ bool PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Nanos now) 
     return can_commit(head.shard, head.epoch, now);
   };
   const auto visit = [&](const BlockPatches& patches, Block* block) {
-    if (block != nullptr && must_wait(*block, patches, write)) {
-      if (deferred.empty()) {  // It waits in line for one block at a time.
-        block->is_awaited = true;
-        waiting_[{write.region, patches.head.block}].push_back({Lane::kDemand, {.task = task}});
-      }
+    // Writes would pile up behind one that the backup has turned down.
+    const bool is_open = block != nullptr && !block->is_refused;
+    if (is_open && defer(task, staged, *block, patches, deferred.empty())) {
       return patches.append_to(deferred);
     }
     is_whole =
         is_whole && patches.replaces_block(write.op, replica_.options.block_bytes_of(write.region));
-    const auto refusal =
-        block != nullptr ? apply_block(staged, record, *block, patches) : Reason::kRetry;
+    const auto refusal = is_open ? apply_block(staged, record, *block, patches) : Reason::kRetry;
     if (refusal) staged.answer.refusals.push_back({patches.head.block, *refusal});
   };
   const std::size_t noted = record.blocks.size();
-  walk_.run(replica_, write.region, staged.left, admits, visit);
+  walk_.run(replica_, write.region, all, admits, visit);
   replica_.counters.tenants[write.tenant].writes += record.blocks.size() - noted;
   set_left(staged, std::move(deferred));
   return is_whole;
@@ -157,38 +186,82 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
     ++replica_.counters.retries_recognised;
     staged.write.wants_cache = false;
     // The answer must mean two copies here too.
-    if (block.doubtful || block.epoch != head.epoch) commits_.add_unchanged(block, head);
-    return std::nullopt;
+    if (!block.doubtful && block.epoch == head.epoch) return std::nullopt;
+    const auto objection = objection_to(key, head, block, false);
+    if (!objection) commits_.add_unchanged(block, head);
+    return objection;
   }
   if (!replica_.is_intact(key.region, op, patches)) return Reason::kCorrupt;
+  const std::size_t block_bytes = replica_.options.block_bytes_of(key.region);
+  BlockPatches effective = patches;
+  if (!patches.replaces_block(op, block_bytes)) {
+    const std::uint64_t used_bytes = staged.write.shape.bytes_in(key.block);
+    const bool is_complete =
+        sets_all(patches, op, std::min<std::uint64_t>(block_bytes, used_bytes));
+    if (const auto objection = objection_to(key, head, block, is_complete)) {
+      if (!is_complete || objection == Reason::kRetry) return objection;
+      effective = as_whole_block(key, patches, block_bytes, buffer_);
+    }
+  }
   if (!block.written()) {
-    const bool is_lost = key.region < replica_.map().shards[head.shard].lost_below;
-    if (is_lost && !patches.replaces_block(op, replica_.options.block_bytes_of(key.region)))
-      return Reason::kLost;
     if (const auto refusal = replica_.refusal_of_new_block(head.shard)) return refusal;
   }
   FF_ASSERT(block.version() < (Version{head.epoch, block.version().sequence + 1}));
   const Version base = block.version();
-  if (!replica_.patch(block, patches, op, record)) return Reason::kFull;
-  commits_.add_patched(block, patches, base);
+  if (!replica_.patch(block, effective, op, record)) return Reason::kFull;
+  commits_.add_patched(block, effective, base);
   return std::nullopt;
+}
+
+// A new version of a damaged block would outrank the sound ones of earlier epochs, so each epoch's
+// first is made only from bytes that have been checked.
+std::optional<Reason> PrimaryWrites::objection_to(BlockKey key, const BlockHead& head, Block& block,
+                                                  bool always_checks) {
+  if (!block.written()) {
+    const bool is_lost = key.region < replica_.map().shards[head.shard].lost_below;
+    return is_lost ? std::optional(Reason::kLost) : std::nullopt;
+  }
+  const bool checks = always_checks || block.is_damaged || block.epoch != head.epoch;
+  return checks ? mender_.objection_to(head.shard, key, block) : std::nullopt;
+}
+
+bool PrimaryWrites::commit_again(BlockKey key, ShardId shard, Block& block, Nanos now) {
+  const Epoch epoch = replica_.map().shards[shard].epoch;
+  if (!can_commit(shard, epoch, now) || !commits_.has_room()) return false;
+  ++replica_.counters.doubts_settled;
+  commits_.begin(key.region, 0);
+  commits_.add_unchanged(block, {key.block, epoch, shard});
+  commits_.launch({}, {}, Lane::kDemand, now);
+  return true;
 }
 
 bool PrimaryWrites::await_commit(Lane lane, const Transfer& read, BlockKey key, ShardId shard,
                                  Nanos now) {
   Block& block = replica_.store.at(shard, key);
-  if (block.commit == kNoCommit) {
-    const Epoch epoch = replica_.map().shards[shard].epoch;
-    if (!can_commit(shard, epoch, now) || !commits_.has_room()) return false;
-    ++replica_.counters.doubts_settled;
-    commits_.begin(key.region, 0);
-    commits_.add_unchanged(block, {key.block, epoch, shard});
-    commits_.launch({}, Lane::kDemand, now);
+  if (block.commit == kNoCommit && !commit_again(key, shard, block, now)) return false;
+  if (block.doubtful) {
+    block.is_awaited = true;
+    waiting_[key].push_back({lane, read});
+    review_soon(now);
+  } else {
+    woken_reads_.push_back({lane, read});
   }
-  block.is_awaited = true;
-  waiting_[key].push_back({lane, read});
   conclude(now);
   return true;
+}
+
+void PrimaryWrites::on_mend(Mend mend, Nanos now) {
+  Block* block = mender_.target_of(mend);
+  if (block == nullptr) return;
+  if (block->commit != kNoCommit) commits_.bring_up_to_date(mend.block, *block, buffer_);
+  if (!mender_.take(mend, *block) || block->commit != kNoCommit) return;
+  commit_again(mend.block.key, mend.shard, *block, now);  // The backup may have the damage too.
+  conclude(now);
+}
+
+void PrimaryWrites::on_closed(LinkId link, Nanos now) {
+  commits_.on_closed(link, now);
+  conclude(now);
 }
 
 void PrimaryWrites::on_replicated(const Replicated& reply, Nanos now) {
@@ -201,9 +274,11 @@ void PrimaryWrites::on_released(std::span<const CommitId> commits, Nanos now) {
   conclude(now);
 }
 
-void PrimaryWrites::on_map(Nanos now) {
-  commits_.on_map([&](const Commits::Commit& commit, const Commits::Entry& entry) {
-    wake({commit.region, entry.number}, *entry.block);
+void PrimaryWrites::on_map(const ClusterMap& old, Nanos now) {
+  for (const auto& [backup, tasks] : std::exchange(backed_up_, {})) {
+    woken_writes_.insert(woken_writes_.end(), tasks.begin(), tasks.end());
+  }
+  commits_.on_map(old, [&](const Commits::Commit& commit, const Commits::Entry& entry) {
     if (commit.task == 0) return;
     staged_.at(commit.task).answer.refusals.push_back({entry.number, Reason::kRetry});
   });
@@ -211,13 +286,22 @@ void PrimaryWrites::on_map(Nanos now) {
 }
 
 void PrimaryWrites::wake(BlockKey key, Block& block) {
-  if (!block.is_awaited) return;
   block.is_awaited = false;
   const auto waiters = waiting_.extract(key);
   for (const Waiter& waiter : waiters.mapped()) {
     is_write(waiter.transfer) ? woken_writes_.push_back(waiter.transfer.task)
                               : woken_reads_.push_back(waiter);
   }
+}
+
+bool PrimaryWrites::wake_backed_up() {
+  const auto line = std::ranges::find_if(
+      backed_up_, [&](const auto& each) { return !commits_.is_backed_up(each.first); });
+  if (line == backed_up_.end()) return false;
+  woken_writes_.push_back(line->second.front());
+  line->second.pop_front();
+  if (line->second.empty()) backed_up_.erase(line);
+  return true;
 }
 
 void PrimaryWrites::answer_if_done(std::uint64_t task) {
@@ -247,7 +331,7 @@ void PrimaryWrites::conclude(Nanos now) {
     } else if (!woken_writes_.empty()) {
       apply(woken_writes_.front(), now);
       woken_writes_.pop_front();
-    } else {
+    } else if (!wake_backed_up()) {
       break;
     }
   }
@@ -255,9 +339,6 @@ void PrimaryWrites::conclude(Nanos now) {
 }
 
 void PrimaryWrites::finish(const Commits::Commit& commit) {
-  for (const Commits::Entry& entry : commit.entries) {
-    if (entry.is_settled()) wake({commit.region, entry.number}, *entry.block);
-  }
   if (commit.task == 0) return;
   Staged& staged = staged_.at(commit.task);
   const SessionSlot* session = replica_.sessions.find(staged.link);
@@ -274,6 +355,55 @@ void PrimaryWrites::finish(const Commits::Commit& commit) {
   FF_ASSERT(staged.commits != 0);
   --staged.commits;
   answer_if_done(commit.task);
+}
+
+void PrimaryWrites::review_soon(Nanos now) {
+  next_review_ = std::min(next_review_, now + replica_.options.timing.lease_ns / kReviewsPerLease);
+}
+
+void PrimaryWrites::advance(Nanos now) {
+  commits_.advance(now);
+  if (now < next_review_) return;
+  next_review_ = kNever;
+  review_writes(now);
+  review_lines();
+  if (!staged_.empty() || !waiting_.empty()) review_soon(now);
+}
+
+void PrimaryWrites::review_writes(Nanos now) {
+  std::vector<std::uint64_t> tasks;
+  for (const auto& [task, staged] : staged_) tasks.push_back(task);
+  std::ranges::sort(tasks);  // So that a simulation repeats.
+  for (const std::uint64_t task : tasks) {
+    Staged& staged = staged_.at(task);
+    if (staged.stage == Stage::kOld) {
+      staged.stage = Stage::kHeld;
+      replica_.network.send(staged.link, Lane::kDemand,
+                            WriteHeld{staged.write.write.id, staged.write.part});
+    }
+    if (staged.stage == Stage::kWaiting) staged.stage = Stage::kOld;
+    if (!staged.left.empty() && !is_wanted(staged, now)) refuse_left(task, Reason::kRetry);
+  }
+}
+
+// A read that is still wanted is asked for again.
+void PrimaryWrites::review_lines() {
+  const auto has_ended = [&](std::uint64_t task) { return !staged_.contains(task); };
+  for (auto& [key, line] : waiting_) {
+    std::vector<Waiter> rest;
+    for (const Waiter& waiter : line) {
+      if (is_write(waiter.transfer)) {
+        if (!has_ended(waiter.transfer.task)) rest.push_back(waiter);
+      } else if (waiter.is_old) {
+        replica_.refuse_read(waiter.lane, waiter.transfer, Reason::kRetry);
+      } else {
+        rest.push_back({waiter.lane, waiter.transfer, true});
+      }
+    }
+    line = std::move(rest);
+  }
+  for (auto& [backup, tasks] : backed_up_) std::erase_if(tasks, has_ended);
+  std::erase_if(backed_up_, [](const auto& line) { return line.second.empty(); });
 }
 
 }  // namespace ff

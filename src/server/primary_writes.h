@@ -1,6 +1,6 @@
 // A primary's writes. Patches are applied in their turn, on top of unfinished ones too, and
 // answered once their blocks are committed. Reads of a doubtful block wait here, and later writes
-// wait for them.
+// wait for them. Nothing waits here for longer than its agent does.
 #pragma once
 
 #include "server/commits.h"
@@ -13,8 +13,11 @@ class PrimaryWrites {
   // Serves a read again that has waited for a block.
   using Resume = std::function<void(Lane, const Transfer&, Nanos)>;
 
-  PrimaryWrites(Replica& replica, Resume resume)
-      : replica_(replica), resume_(std::move(resume)), commits_(replica) {}
+  PrimaryWrites(Replica& replica, Mender& mender, Resume resume)
+      : replica_(replica),
+        mender_(mender),
+        resume_(std::move(resume)),
+        commits_(replica, mender, std::bind_front(&PrimaryWrites::wake, this)) {}
 
   void on_write(LinkId link, Lane lane, const Write& write, Nanos now);
   static bool is_write(const Transfer& transfer) { return transfer.task / kFirstTask == 1; }
@@ -27,21 +30,33 @@ class PrimaryWrites {
   // before it returns. False if the block can't be settled now.
   bool await_commit(Lane lane, const Transfer& read, BlockKey key, ShardId shard, Nanos now);
 
+  [[nodiscard]] bool is_unseen(ShardId shard, BlockKey key) const {
+    return commits_.is_unseen(shard, key);
+  }
+
+  void on_mend(Mend mend, Nanos now);
   void on_replicated(const Replicated& reply, Nanos now);
   void on_released(std::span<const CommitId> commits, Nanos now);
-  void on_closed(LinkId link, Nanos now) { commits_.on_closed(link, now); }
-  void on_map(Nanos now);
+  void on_closed(LinkId link, Nanos now);
+  void on_map(const ClusterMap& old, Nanos now);
 
-  void advance(Nanos now) { commits_.advance(now); }
-  [[nodiscard]] Nanos next_due() const { return commits_.next_due(); }
+  void advance(Nanos now);
+  [[nodiscard]] Nanos next_due() const { return std::min(commits_.next_due(), next_review_); }
 
  private:
   static constexpr std::uint64_t kFirstTask = std::uint64_t{1} << 62;
 
+  enum class Stage : std::uint8_t {
+    kQueued,   // For this server's link, or for its backup's.
+    kWaiting,  // For blocks or commits.
+    kOld,      // The same, since before the last review.
+    kHeld,     // Its agent has been told so.
+  };
   // A write that has arrived.
   struct Staged {
     LinkId link = kNoLink;
     Lane lane = Lane::kDemand;
+    Stage stage = Stage::kQueued;
     Write write;                  // Without its patches.
     std::vector<std::byte> left;  // Those that have been neither applied nor refused.
     std::uint32_t commits = 0;
@@ -50,38 +65,61 @@ class PrimaryWrites {
   struct Waiter {
     Lane lane;
     Transfer transfer;
+    bool is_old = false;  // It has waited since before the last review.
   };
 
   [[nodiscard]] bool can_commit(ShardId shard, Epoch epoch, Nanos now) const;
   [[nodiscard]] bool must_wait(const Block& block, const BlockPatches& patches,
                                const Write& write) const;
+  [[nodiscard]] bool is_wanted(const Staged& staged, Nanos now) const;
+  // Does nothing for a write that has no patches left.
   void apply(std::uint64_t task, Nanos now);
-  void launch(Staged& staged, Lane lane, Nanos now);
-  // True if they were all replaced whole.
-  bool apply_blocks(std::uint64_t task, Staged& staged, Nanos now);
+  void launch(Staged& staged, std::vector<std::byte> patches, Lane lane, Nanos now);
+  // True if they were all replaced whole. Those that must wait become the write's `left`.
+  bool apply_blocks(std::uint64_t task, Staged& staged, Bytes all, Nanos now);
+  // False if the block can be patched now. Else the write lines up, if it is its first such block.
+  bool defer(std::uint64_t task, Staged& staged, Block& block, const BlockPatches& patches,
+             bool is_first);
   // Empty unless it is refused.
   std::optional<Reason> apply_block(Staged& staged, WriteLog::Record& record, Block& block,
                                     const BlockPatches& patches);
-  void set_left(Staged& staged, std::vector<std::byte> left);
+  // Why the bytes that the block has can't be built on.
+  std::optional<Reason> objection_to(BlockKey key, const BlockHead& head, Block& block,
+                                     bool always_checks);
+  // Replicates the block as it stands. False if that can't be done now.
+  bool commit_again(BlockKey key, ShardId shard, Block& block, Nanos now);
+  // Returns the patches that were left before.
+  std::vector<std::byte> set_left(Staged& staged, std::vector<std::byte> left);
+  void refuse_left(std::uint64_t task, Reason reason);
   void finish(const Commits::Commit& commit);
   void answer_if_done(std::uint64_t task);
   void wake(BlockKey key, Block& block);
   // Answers for the commits that have ended, and goes on with whatever waited for them.
   void conclude(Nanos now);
+  // Wakes one write whose backup has caught up. False if there is none.
+  bool wake_backed_up();
+  void review_soon(Nanos now);
+  // Ends the waits that nobody may be waiting for any more.
+  void review_writes(Nanos now);
+  void review_lines();
 
   Replica& replica_;
+  Mender& mender_;
   Resume resume_;
   Commits commits_;
   absl::flat_hash_map<std::uint64_t, Staged> staged_;  // By Transfer::task.
   absl::flat_hash_map<TenantId, std::size_t> staged_bytes_;
-  absl::flat_hash_map<BlockKey, std::vector<Waiter>> waiting_;
+  absl::btree_map<BlockKey, std::vector<Waiter>> waiting_;
+  std::map<ServerId, std::deque<std::uint64_t>> backed_up_;  // Writes, by the backup they wait for.
   std::deque<Waiter> woken_reads_;
   std::deque<std::uint64_t> woken_writes_;
   std::vector<Transfer> held_;
   bool holds_batches_ = false;
   bool is_concluding_ = false;
   std::uint64_t next_task_ = kFirstTask;
+  Nanos next_review_ = kNever;
   PatchWalk walk_;
+  std::vector<std::byte> buffer_;
 };
 
 }  // namespace ff

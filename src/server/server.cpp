@@ -12,6 +12,9 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
           [&](const ReadPieces& read) { pieces_.on_read(link, lane, read, now); },
           [&](const PromotePieces& promotion) { pieces_.on_promote(link, promotion, now); },
           [&](const Write& write) { writes_.on_write(link, lane, write, now); },
+          [&](const WritesEnded& ended) {
+            replica_.store.log().end(ended, replica_.maps.epoch() >= ended.map_epoch);
+          },
           [&](const Renew& renew) { on_renew(link, renew, now); },
           [&](const Usage& usage) { on_usage(usage, now); },
           [&](const Invalidated& confirmation) {
@@ -36,6 +39,12 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
             replica_.note_answer(link);
             replica_.maps.notice(link, reply.map_epoch, now);
             if (backup_.on_pulled(link, reply, now)) report_soon(now);
+          },
+          [&](const Wanted& wanted) { mender_.on_wanted(link, wanted, now); },
+          [&](const Mend& mend) { writes_.on_mend(mend, now); },
+          [&](const Offer& offer) {
+            replica_.note_answer(link);
+            mender_.on_offer(link, offer, now);
           },
           [&](const Data& data) {
             replica_.note_answer(link);
@@ -130,7 +139,8 @@ Nanos Server::next_due(Lane lane) const {
     return std::min(
         {link_due, pieces_.next_due(), replica_.store.is_sweeping() ? next_sweep_ : kNever});
   return std::min({link_due, next_heartbeat_, replica_.sessions.next_due(), writes_.next_due(),
-                   backup_.next_due(), relay_.next_due(), replica_.watch.next_due()});
+                   backup_.next_due(), mender_.next_due(), relay_.next_due(),
+                   replica_.watch.next_due()});
 }
 
 void Server::sweep(Nanos now) {
@@ -150,6 +160,7 @@ void Server::run_timers(Nanos now) {
   }
   writes_.advance(now);
   backup_.advance(now);
+  mender_.advance(now);
   relay_.advance(now);
   replica_.watch.advance(now);
   if (now >= next_heartbeat_) send_heartbeat(now);
@@ -209,7 +220,7 @@ void Server::on_renew(LinkId link, const Renew& renew, Nanos now) {
   replica_.sessions.renew(link, renew, lease_ns, now);
   replica_.sessions.raise_fence(epoch, now);
   replica_.network.send(link, Lane::kDemand,
-                        Grant{renew.id, replica_.options.entry.incarnation, lease_ns, epoch});
+                        Grant{renew.id, replica_.options.entry.incarnation, lease_ns, epoch, now});
   replica_.maps.notice(link, renew.map_epoch, now);
 }
 
@@ -225,7 +236,7 @@ void Server::on_map(const MapPtr& map, Nanos now) {
   replica_.sessions.raise_fence(map->epoch, now);
   replica_.scheduler->set_weights(map->weights);
   replica_.relays.on_map(*map);
-  writes_.on_map(now);
+  writes_.on_map(*old, now);
   backup_.on_map(now);
   close_replaced_peers(*old, now);
   relay_.link_to_sources();
@@ -233,6 +244,7 @@ void Server::on_map(const MapPtr& map, Nanos now) {
   if (!replica_.is_member() || !map->servers[replica_.options.id].takes_copies())
     next_heartbeat_ = now;
   replica_.store.drop_deleted_regions(*map);
+  mender_.on_map(*old);
   if (take_roles(*old, now)) {
     // Refused one by one in their turns, they would leave the link idle for as long as their
     // blocks.
@@ -261,7 +273,6 @@ bool Server::take_roles(const ClusterMap& old, Nanos now) {
     const bool has_role = config.has_role(self);
     FF_ASSERT(config.epoch >= before.epoch && config.reset_epoch >= before.reset_epoch);
     const bool was_reset = config.reset_epoch > before.reset_epoch;
-    if (was_reset || (is_member && !has_role)) replica_.store.drop_shard(shard);
     if (before.primary == self && config.primary != self) ++replica_.counters.shards_given_up;
     // In any other merge, each agent's leases include one from the backup or from a base.
     const bool began_solo_merge = config.merging && config.solo && config.epoch != before.epoch;
@@ -310,13 +321,19 @@ void Server::resume(std::uint64_t incarnation, const MapPtr& saved_map,
     if (server.incarnation == incarnation) joined_ = server.joined;
   }
   replica_.maps.adopt(saved_map);
+  const ServerId self = replica_.options.id;
+  if (self < saved_map->servers.size() && saved_map->servers[self].incarnation == incarnation) {
+    mender_.note_roles(*saved_map);
+  }
   replica_.scheduler->set_weights(saved_map->weights);
 }
 
 bool Server::restore(ShardId shard, const BlockCopy& block) {
-  // One that was damaged before it was saved is counted, and reads as an error as it did then.
-  std::ignore = replica_.is_intact(block.key, block.crc, block.data);
-  return replica_.receive(shard, block);
+  if (!replica_.receive(shard, block)) return false;
+  if (!replica_.map().is_deleted(block.key.region)) {
+    mender_.is_sound(shard, block.key, replica_.store.at(shard, block.key));
+  }
+  return true;
 }
 
 }  // namespace ff

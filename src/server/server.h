@@ -83,12 +83,13 @@ class Server final : public Machine {
   [[nodiscard]] std::uint64_t incarnation_to_resume() const;
 
   Replica replica_;
+  Mender mender_{replica_};
   Relay relay_{replica_};
-  PrimaryWrites writes_{replica_, std::bind_front(&Server::serve, this)};
-  Primary primary_{replica_, relay_, writes_};
+  PrimaryWrites writes_{replica_, mender_, std::bind_front(&Server::serve, this)};
+  Primary primary_{replica_, mender_, relay_, writes_};
   PieceServer pieces_{replica_};
-  Backup backup_{replica_};
-  FillSource fill_source_{replica_};
+  Backup backup_{replica_, mender_};
+  FillSource fill_source_{replica_, mender_};
 
   std::uint64_t resumes_ = 0;
   std::vector<std::uint64_t> unjoined_;

@@ -32,9 +32,16 @@ void Sessions::on_closed(LinkId link) {
 void Sessions::renew(LinkId link, const Renew& request, Nanos lease_ns, Nanos now) {
   Session& session = sessions_[open(link, now)];
   session.map_epoch = request.map_epoch;
+  session.vouched_until = std::max(session.vouched_until, request.vouched_until);
   links_[request.node] = link;
   FF_ASSERT(lease_ns == 0 || session.lease_until <= now + lease_ns);
   if (lease_ns != 0) session.lease_until = now + lease_ns;
+}
+
+bool Sessions::vouches_for(LinkId link, const Write& write, Nanos now) const {
+  const SessionSlot* slot = find(link);
+  return slot != nullptr && now < write.term.expires_at &&
+         now < std::max(write.term.vouched_until, sessions_[*slot].vouched_until);
 }
 
 LinkId Sessions::link_of(NodeId node) const {

@@ -25,6 +25,8 @@ class Sessions {
 
   // Notes the agent's map, and extends its lease if lease_ns is nonzero.
   void renew(LinkId link, const Renew& request, Nanos lease_ns, Nanos now);
+  // Whether the link is open, and the write that came on it may be applied now.
+  [[nodiscard]] bool vouches_for(LinkId link, const Write& write, Nanos now) const;
   // The last on which that agent asked for a lease, which may have closed since. Or kNoLink.
   [[nodiscard]] LinkId link_of(NodeId node) const;
   void tell_leaseholders(const Message& message, Nanos now);
@@ -62,6 +64,7 @@ class Sessions {
   struct Session {
     LinkId link = kNoLink;  // kNoLink once closed.
     Nanos lease_until = 0;
+    Nanos vouched_until = 0;
     Epoch map_epoch = 0;
     std::uint64_t invalidations = 0;
     std::deque<Wait> waits;

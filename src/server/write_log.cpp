@@ -13,21 +13,40 @@ void remove_from(Vector& vector, Predicate doomed) {
 }  // namespace
 
 bool WriteLog::is_stale(const WriteId& write) const {
-  const auto slot = slots_.find(slot_of(write));
-  return slot != slots_.end() && std::ranges::any_of(slot->second, [&](const Record& record) {
-           return record.write.id > write.id;
-         });
+  const auto node = nodes_.find(write.node);
+  if (node == nodes_.end()) return false;
+  if (write.id < node->second.ended_below) return true;
+  const auto slot = node->second.slots.find(write.slot);
+  if (slot == node->second.slots.end()) return false;
+  return write.id < slot->second.ended_below ||
+         std::ranges::any_of(slot->second.records,
+                             [&](const Record& record) { return record.write.id > write.id; });
 }
 
 WriteLog::Record& WriteLog::open(const WriteId& write, RegionId region) {
-  auto& records = slots_[slot_of(write)];
+  auto& records = nodes_[write.node].slots[write.slot].records;
   auto* found = std::ranges::find(records, write, &Record::write);
   return found != records.end() ? *found : records.emplace_back(Record{write, region});
 }
 
 void WriteLog::retire_before(const WriteId& write) {
-  remove_from(slots_[slot_of(write)], [&](const Record& record) {
-    if (record.write.id >= write.id) return false;
+  retire(nodes_[write.node].slots[write.slot], write.id);
+}
+
+void WriteLog::end(const WritesEnded& ended, bool has_writers_map) {
+  NodeLog& node = nodes_[ended.node];
+  for (const WriteId& write : ended.abandoned) {
+    std::uint64_t& below = node.slots[write.slot].ended_below;
+    below = std::max(below, write.id + 1);
+  }
+  node.ended_below = std::max(node.ended_below, ended.below);
+  if (!has_writers_map) return;
+  for (auto& [number, slot] : node.slots) retire(slot, ended.below);
+}
+
+void WriteLog::retire(SlotLog& slot, std::uint64_t below) {
+  remove_from(slot.records, [&](const Record& record) {
+    if (record.write.id >= below) return false;
     for (const Noted& noted : std::span(record.blocks).first(record.indexed)) {
       const auto contents = index_.find({record.region, noted.block});
       if (contents == index_.end()) continue;
@@ -49,8 +68,8 @@ void WriteLog::index(Record& record) {
 }
 
 std::span<const WriteId> WriteLog::look_up(ShardId shard, BlockKey key) {
-  for (const Slot& slot : unindexed_) {
-    for (Record& record : slots_.at(slot)) index(record);
+  for (const auto& [node, slot] : unindexed_) {
+    for (Record& record : nodes_.at(node).slots.at(slot).records) index(record);
   }
   unindexed_.clear();
   const auto contents = index_.find(key);

@@ -38,6 +38,8 @@ class WriteLog {
   // Forgets the earlier writes of its slot, before `open`. The server's map must be as new as the
   // writer's was: tries that are still under way then can't reach a copy made from this one.
   void retire_before(const WriteId& write);
+  // Their node has finished with them. The same holds of the map, or else they are only stale.
+  void end(const WritesEnded& ended, bool has_writers_map);
   void note(Record& record, ShardId shard, std::uint32_t block) {
     if (record.indexed == record.blocks.size()) unindexed_.insert(slot_of(record.write));
     record.blocks.push_back({block, shard, drops_of(shard)});
@@ -50,6 +52,14 @@ class WriteLog {
 
  private:
   using Slot = std::pair<NodeId, std::uint32_t>;
+  struct SlotLog {
+    std::uint64_t ended_below = 0;
+    absl::InlinedVector<Record, 1> records;
+  };
+  struct NodeLog {
+    std::uint64_t ended_below = 0;
+    absl::flat_hash_map<std::uint32_t, SlotLog> slots;
+  };
   struct Contents {
     std::uint32_t drops = 0;
     absl::InlinedVector<WriteId, 1> writes;
@@ -61,8 +71,9 @@ class WriteLog {
   }
   std::span<const WriteId> look_up(ShardId shard, BlockKey key);
   void index(Record& record);
+  void retire(SlotLog& slot, std::uint64_t below);
 
-  absl::flat_hash_map<Slot, absl::InlinedVector<Record, 1>> slots_;
+  absl::flat_hash_map<NodeId, NodeLog> nodes_;
   absl::flat_hash_map<BlockKey, Contents> index_;
   absl::flat_hash_set<Slot> unindexed_;
   std::vector<std::uint32_t> drops_;  // By shard.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "sim/scripted_cluster.h"
 
@@ -60,6 +61,7 @@ class ScriptedJob : JobPort {
     return last_;
   }
 
+  void give_up(Ticket write) { given_up_.insert(write); }
   [[nodiscard]] bool is_done(Ticket ticket) const { return answers_.contains(ticket); }
   Answer await(Ticket ticket) {
     cluster_.await([&] { return is_done(ticket); });
@@ -81,6 +83,9 @@ class ScriptedJob : JobPort {
     Answer& answer = answers_[token] = {status};
     std::ranges::copy(data, std::as_writable_bytes(std::span(answer.row)).begin());
   }
+  [[nodiscard]] bool is_given_up(std::uint64_t token) const override {
+    return given_up_.contains(token);
+  }
 
   ScriptedCluster& cluster_;
   Host& host_;
@@ -88,6 +93,7 @@ class ScriptedJob : JobPort {
   Attachment job_;
   Ticket last_ = 0;
   std::map<Ticket, Answer> answers_;
+  std::set<Ticket> given_up_;
 };
 
 // As failing memory would.

@@ -1,0 +1,218 @@
+#include "server/mender.h"
+
+namespace ff {
+namespace {
+
+constexpr std::size_t kBlocksPerRequest = 64;
+
+}  // namespace
+
+bool Mender::is_sound(ShardId shard, BlockKey key, Block& block) {
+  if (block.is_damaged) return false;
+  if (!block.written() ||
+      replica_.is_intact(key, block.crc, replica_.store.frames().at(block.frame))) {
+    return true;
+  }
+  block.is_damaged = true;
+  if (!is_mending(shard)) next_round_ = 0;
+  damage_[shard].blocks[++last_number_] = key;
+  return false;
+}
+
+std::optional<Reason> Mender::objection_to(ShardId shard, BlockKey key, Block& block) {
+  if (is_sound(shard, key, block)) return std::nullopt;
+  return is_mending(shard) ? Reason::kRetry : Reason::kCorrupt;
+}
+
+bool Mender::holds(ShardId shard) const {
+  if (!replica_.is_member()) return false;
+  const ShardConfig& config = replica_.map().shards[shard];
+  const ServerId self = replica_.options.id;
+  return !config.merging && (config.primary == self || config.backup == self);
+}
+
+std::vector<ServerId> Mender::unasked(ShardId shard, const Damage& damage) const {
+  if (damage.blocks.empty() || !holds(shard)) return {};
+  const ShardConfig& config = replica_.map().shards[shard];
+  std::vector<ServerId> servers = config.bases;
+  const ServerId other = config.primary == replica_.options.id ? config.backup : config.primary;
+  if (other != kNoServer && !config.is_base(other)) servers.push_back(other);
+  std::erase_if(servers, [&](ServerId server) {
+    const auto supplied = damage.supplied.find(server);
+    return server == replica_.options.id || !replica_.map().servers[server].up ||
+           (supplied != damage.supplied.end() && supplied->second >= damage.blocks.rbegin()->first);
+  });
+  return servers;
+}
+
+bool Mender::is_mending(ShardId shard) const {
+  const auto found = damage_.find(shard);
+  return found != damage_.end() && !unasked(shard, found->second).empty();
+}
+
+// A former full copy's block may be older only by writes that were never acknowledged.
+bool Mender::receive_damaged(ShardId shard, const BlockCopy& copy) {
+  if (replica_.map().is_deleted(copy.key.region)) return true;
+  Block& block = replica_.store.at(shard, copy.key);
+  const Epoch epoch = copy.version.epoch;
+  if (block.written() && epoch <= full_epoch(shard) && epoch < replica_.map().shards[shard].epoch &&
+      is_sound(shard, copy.key, block)) {
+    return true;
+  }
+  if (!replica_.receive(shard, copy)) return false;
+  is_sound(shard, copy.key, block);
+  return true;
+}
+
+Wanted Mender::next_wanted(ShardId shard, Damage& damage, ServerId server) {
+  Wanted wanted{.epoch = replica_.map().shards[shard].epoch, .shard = shard};
+  auto next = damage.blocks.upper_bound(damage.supplied[server]);
+  while (next != damage.blocks.end() && wanted.keys.size() < kBlocksPerRequest) {
+    const auto [number, key] = *next;
+    if (replica_.map().is_deleted(key.region) || !replica_.store.at(shard, key).is_damaged) {
+      next = damage.blocks.erase(next);
+      continue;
+    }
+    wanted.cursor = number;
+    wanted.keys.push_back(key);
+    ++next;
+  }
+  return wanted;
+}
+
+void Mender::on_wanted(LinkId link, const Wanted& wanted, Nanos now) {
+  const ShardId shard = wanted.shard;
+  replica_.maps.notice(link, wanted.epoch, now);
+  if (replica_.config(shard, wanted.epoch) == nullptr) return;
+  if (const auto leaving = leaving_.find(shard); leaving != leaving_.end()) {
+    if (wanted.keys.empty()) return drop(shard);
+    leaving->second = now + replica_.options.timing.heartbeat_ns;
+  }
+  if (wanted.keys.empty()) return;
+  for (const BlockKey key : wanted.keys) {
+    if (replica_.map().is_deleted(key.region)) continue;
+    Block& block = replica_.store.at(shard, key);
+    if (!block.written() || !is_sound(shard, key, block)) continue;
+    replica_.network.send(link, Lane::kBulk,
+                          Mend{wanted.epoch, full_epoch(shard), shard,
+                               replica_.store.copy_with_writes(shard, key, block)});
+  }
+  replica_.network.send(link, Lane::kBulk,
+                        Offer{wanted.cursor, wanted.epoch, shard, replica_.options.id});
+}
+
+void Mender::on_offer(LinkId link, const Offer& offer, Nanos now) {
+  replica_.maps.notice(link, offer.epoch, now);
+  const ShardConfig* config = replica_.config(offer.shard, offer.epoch);
+  if (config == nullptr || !holds(offer.shard)) return;
+  Wanted wanted{.epoch = offer.epoch, .shard = offer.shard};
+  if (const auto found = damage_.find(offer.shard); found != damage_.end()) {
+    std::uint64_t& supplied = found->second.supplied[offer.from];
+    if (offer.cursor != 0 && offer.cursor <= supplied) return;  // It was asked twice.
+    supplied = offer.cursor;
+    wanted = next_wanted(offer.shard, found->second, offer.from);
+  }
+  const bool releases = config->primary == replica_.options.id && !config->has_role(offer.from);
+  if (!wanted.keys.empty() || releases) replica_.network.send(link, Lane::kBulk, std::move(wanted));
+}
+
+Block* Mender::target_of(const Mend& mend) {
+  const BlockCopy& copy = mend.block;
+  if (replica_.config(mend.shard, mend.epoch) == nullptr || !holds(mend.shard) ||
+      replica_.map().is_deleted(copy.key.region) ||
+      !replica_.is_intact(copy.key, copy.crc, copy.data)) {
+    return nullptr;
+  }
+  Block& block = replica_.store.at(mend.shard, copy.key);
+  return block.is_damaged ? &block : nullptr;
+}
+
+bool Mender::take(const Mend& mend, Block& block) {
+  BlockCopy copy = mend.block;
+  const bool is_primary = replica_.map().shards[mend.shard].primary == replica_.options.id;
+  if (is_primary && copy.version != block.version()) {
+    // In the present epoch, a write that the copy lacks may be acknowledged yet.
+    if (block.epoch == mend.epoch || block.epoch > mend.full_epoch) return false;
+    // The two differ only by unfinished writes, and the copy lists those that it has.
+    copy.version = {mend.epoch, std::max(block.sequence, copy.version.sequence) + 1};
+    copy.doubtful = true;
+  }
+  if (copy.version == block.version()) {
+    replica_.store.mend(mend.shard, copy);
+  } else if (is_primary || mend.full_epoch == mend.epoch) {
+    replica_.store.apply(mend.shard, copy);
+  }
+  return !block.is_damaged;
+}
+
+void Mender::note_roles(const ClusterMap& map) {
+  full_epochs_.resize(map.shards.size());
+  for (std::size_t shard = 0; shard < map.shards.size(); ++shard) {
+    const ShardConfig& config = map.shards[shard];
+    Epoch& full = full_epochs_[shard];
+    if (config.is_full_copy(replica_.options.id)) full = config.epoch;
+    if (config.base_with(config.base_epoch) == replica_.options.id) {
+      full = std::max(full, config.base_epoch);
+    }
+  }
+}
+
+void Mender::on_map(const ClusterMap& old) {
+  const ClusterMap& map = replica_.map();
+  const ShardConfig unknown;
+  for (std::size_t index = 0; index < map.shards.size(); ++index) {
+    const auto shard = static_cast<ShardId>(index);
+    const ShardConfig& config = map.shards[shard];
+    const ShardConfig& before = old.shards.empty() ? unknown : old.shards[shard];
+    if (config.reset_epoch > before.reset_epoch) drop(shard);
+    if (config.epoch != before.epoch) {
+      if (const auto found = damage_.find(shard); found != damage_.end()) {
+        found->second.supplied.clear();
+      }
+    }
+    if (!replica_.is_member() || config.has_role(replica_.options.id)) {
+      leaving_.erase(shard);
+    } else if (replica_.store.has_blocks(shard)) {
+      leaving_[shard] = 0;
+    } else {
+      drop(shard);
+    }
+  }
+  if (replica_.is_member()) note_roles(map);
+  if (!damage_.empty() || !leaving_.empty()) next_round_ = 0;
+}
+
+void Mender::drop(ShardId shard) {
+  replica_.store.drop_shard(shard);
+  damage_.erase(shard);
+  leaving_.erase(shard);
+  if (shard < full_epochs_.size()) full_epochs_[shard] = 0;
+}
+
+// The primary knows of all its damage once a fill has read every block. But room comes first.
+void Mender::offer(ShardId shard) {
+  const ShardConfig& config = replica_.map().shards[shard];
+  const bool awaits_fill = config.filling && full_epoch(shard) != 0 && !replica_.is_nearly_full();
+  if (awaits_fill || !replica_.map().servers[config.primary].up) return;
+  replica_.network.send(replica_.link_to(config.primary), Lane::kBulk,
+                        Offer{0, config.epoch, shard, replica_.options.id});
+}
+
+void Mender::advance(Nanos now) {
+  if (now < next_round_) return;
+  const Nanos later = now + replica_.options.timing.heartbeat_ns;
+  next_round_ = leaving_.empty() ? kNever : later;
+  for (auto& [shard, not_before] : leaving_) {
+    if (not_before <= now) offer(shard);
+  }
+  for (auto& [shard, damage] : damage_) {
+    for (const ServerId server : unasked(shard, damage)) {
+      Wanted wanted = next_wanted(shard, damage, server);
+      if (wanted.keys.empty()) continue;
+      replica_.network.send(replica_.peer(server, now), Lane::kBulk, std::move(wanted));
+      next_round_ = later;
+    }
+  }
+}
+
+}  // namespace ff
