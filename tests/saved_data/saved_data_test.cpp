@@ -95,10 +95,15 @@ TEST_F(SavedData, FormatTwoStillOpens) {
   expect_sample(*load());
 }
 
-TEST_F(SavedData, ADamagedFileIsSetAsideAndNoneOfItIsUsed) {
+TEST_F(SavedData, FormatThreeStillOpens) {
+  fs::copy_file(FIXTURES "/format-3.data", file_);
+  expect_sample(*load());
+}
+
+TEST_F(SavedData, AFileWithNoWholeListOfBlocksIsSetAsideAndNoneOfItIsUsed) {
   save_sample();
   const std::string whole = text_of(file_);
-  overwrite(whole.substr(0, whole.size() - 1));
+  overwrite(whole.substr(0, whole.find(std::string(kBlockBytes, 'a')) - 1));
   const auto server = load();
   EXPECT_EQ(server->saved_incarnation(), 0);
   EXPECT_EQ(server->store().frames().used(), 0);
@@ -121,7 +126,9 @@ TEST_F(SavedData, AReadErrorAnywhereIsNotDamage) {
   };
   save_sample();
   const std::string whole = text_of(file_);
-  for (std::size_t at = 0; at < whole.size(); at += 13) {
+  // Nothing after the blocks is read from a sound file.
+  const std::size_t end = whole.find(std::string(kBlockBytes, 'b')) + kBlockBytes;
+  for (std::size_t at = 0; at < end; at += 13) {
     FailingDisk disk(whole.substr(0, at));
     std::istream in(&disk);
     Server server(options_, network_);
@@ -145,8 +152,7 @@ TEST_F(SavedData, AFileThatCannotBeReadIsRefusedAndLeftInPlace) {
 }
 
 TEST_F(SavedData, ASectionThatIsIntactButNotUnderstoodIsRefusedAndKept) {
-  save_sample();
-  std::string bytes = text_of(file_);
+  std::string bytes = text_of(FIXTURES "/format-2.data");
   constexpr std::uint32_t kUnknownKind = 9;
   constexpr std::uint32_t kLastSection = 4;
   const std::array<std::uint32_t, 3> header{kUnknownKind, 0,
@@ -156,9 +162,38 @@ TEST_F(SavedData, ASectionThatIsIntactButNotUnderstoodIsRefusedAndKept) {
   expect_refused();
 }
 
-TEST_F(SavedData, AnyChangedByteOrCutIsDamage) {
+TEST_F(SavedData, AChangedByteCostsOnlyTheBlockThatItIsIn) {
   save_sample();
   const std::string whole = text_of(file_);
+  const std::size_t first = whole.find(std::string(kBlockBytes, 'a'));
+  for (std::size_t at = 0; at < whole.size(); ++at) {
+    std::string changed = whole;
+    changed[at] ^= 2;
+    std::istringstream in(changed);
+    Server server(options_, network_);
+    read_saved_data(in, kId, server);
+    const bool is_in_a_block = at >= first && at < first + 2 * kBlockBytes;
+    ASSERT_EQ(server.counters().corrupt_blocks, is_in_a_block ? 1 : 0) << at;
+    ASSERT_EQ(server.store().size(), 2) << at;
+    if (is_in_a_block) {
+      at += 96;
+    } else {
+      expect_sample(server);
+    }
+  }
+}
+
+TEST_F(SavedData, BlocksThatAreCutOffAreDamagedAndNotUnwritten) {
+  save_sample();
+  const std::string whole = text_of(file_);
+  overwrite(whole.substr(0, whole.find(std::string(kBlockBytes, 'b')) + 1));
+  const auto server = load();
+  EXPECT_EQ(server->store().size(), 2);
+  EXPECT_EQ(server->counters().corrupt_blocks, 1);
+}
+
+TEST_F(SavedData, InFormatTwoAnyChangedByteOrCutIsDamage) {
+  const std::string whole = text_of(FIXTURES "/format-2.data");
   const auto status_of = [&](const std::string& bytes) {
     std::istringstream in(bytes);
     Server server(options_, network_);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <cstring>
 #include <fstream>
 
 #include "base/checksum.h"
@@ -15,8 +16,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The file is a run of sections. Every version starts with the same first one.
-enum class Kind : std::uint32_t { kFormat = 0x61646666, kServer = 1, kBlock, kRecord, kEnd };
+// The file starts with its head, a run of sections. Every format has the same first one. From
+// format 3 on, the blocks' bytes follow, then the head again, and then the layout's section once
+// more.
+enum class Kind : std::uint32_t {
+  kFormat = 0x61646666,
+  kServer = 1,
+  kBlock,   // Formats 1 and 2.
+  kRecord,  // Format 1.
+  kEnd,
+  kLayout,
+  kIndex,
+};
 
 struct SectionHeader {
   Kind kind{};
@@ -25,6 +36,20 @@ struct SectionHeader {
 };
 
 constexpr std::size_t kMaxSectionBytes = std::size_t{16} << 20;
+
+constexpr std::uint32_t kLayoutPlace = 1;
+// An index section ends with this many blocks and records of writes.
+constexpr std::size_t kIndexEntries = 256;
+
+// Not packed, so that its size is known.
+struct Layout {
+  std::uint64_t head_bytes = 0;
+  std::uint64_t blocks = 0;
+
+  [[nodiscard]] std::uint64_t place_of(std::uint64_t block) const {
+    return head_bytes + block * kBlockBytes;
+  }
+};
 
 struct SavedServer {
   ServerId id = 0;
@@ -35,7 +60,7 @@ struct SavedServer {
   FF_FIELDS(id, incarnation, map, unjoined)
 };
 
-// The block's content comes first in its section, and then this.
+// In formats 1 and 2 the block's content comes first in its section, and then this.
 struct SavedBlock {
   ShardId shard = 0;
   BlockCopy copy;
@@ -58,37 +83,45 @@ std::uint32_t section_crc(Kind kind, std::uint32_t index, std::string_view body)
   return checksum({static_cast<std::uint32_t>(kind), index}, std::as_bytes(std::span(body)));
 }
 
+void write_bytes(std::ostream& out, Bytes bytes) {
+  out.write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes));
+  if (!out) check_system(-1, "write", FF_FULL);
+}
+
 class SectionWriter {
  public:
-  explicit SectionWriter(std::ostream& out) : out_(out) {}
+  explicit SectionWriter(std::ostream& out, std::uint32_t index = 0) : out_(out), index_(index) {}
 
   void write(Kind kind, std::string_view body) {
     const SectionHeader header{kind, static_cast<std::uint32_t>(body.size()),
                                section_crc(kind, index_++, body)};
-    frame_.assign(reinterpret_cast<const char*>(&header), sizeof header).append(body);
-    out_ << frame_;
-    if (!out_) check_system(-1, "write", FF_FULL);
+    write_bytes(out_, std::as_bytes(std::span(&header, 1)));
+    write_bytes(out_, std::as_bytes(std::span(body)));
+  }
+  void write(const Layout& layout) {
+    write(Kind::kLayout, {reinterpret_cast<const char*>(&layout), sizeof layout});
   }
 
  private:
   std::ostream& out_;
-  std::string frame_;
-  std::uint32_t index_ = 0;
+  std::uint32_t index_;
 };
 
+// Takes a section that is damaged from the head's second copy, if the file has one.
 class SectionReader {
  public:
   explicit SectionReader(std::istream& in) : in_(in) {}
 
   Kind next() {
-    SectionHeader header;
-    read(reinterpret_cast<char*>(&header), sizeof header);
-    require_intact(header.bytes <= kMaxSectionBytes, "is too long");
-    body_.resize(header.bytes);
-    read(body_.data(), body_.size());
-    require_intact(header.crc == section_crc(header.kind, index_, body_), "fails its checksum");
+    const char* flaw = read_section(at_, index_);
+    if (flaw != nullptr && (layout_ || find_last_layout())) {
+      flaw = read_section(layout_->place_of(layout_->blocks) + at_, index_);
+    }
+    if (flaw != nullptr) fail(FF_CORRUPT, "section {} {}", index_, flaw);
+    if (index_ == kLayoutPlace) note_layout();
+    at_ += sizeof header_ + body_.size();
     ++index_;
-    return header.kind;
+    return header_.kind;
   }
   template <typename T>
   [[nodiscard]] T body(std::size_t offset = 0) const {
@@ -100,24 +133,58 @@ class SectionReader {
     }
   }
   [[nodiscard]] Bytes block() const { return std::as_bytes(std::span(body_)).first(kBlockBytes); }
+  // The bytes of the block that is listed next, with zeros for what is cut off. Its own checksum
+  // tells whether they are sound.
+  Bytes next_listed_block() {
+    require(layout_ && blocks_ < layout_->blocks, "lists too many blocks");
+    body_.assign(kBlockBytes, '\0');
+    read(layout_->place_of(blocks_++), body_.data(), body_.size());
+    return block();
+  }
   // For a section that has passed its checksum: someone wrote it so, and may be able to read it.
   void require(bool condition, std::string_view otherwise) const {
     if (!condition) fail(FF_INVALID, "section {} {}", index_, otherwise);
   }
-  void require_intact(bool condition, std::string_view otherwise) const {
-    if (!condition) fail(FF_CORRUPT, "section {} {}", index_, otherwise);
-  }
 
  private:
-  void read(char* bytes, std::size_t count) {
+  // Returns what is wrong with it, or null.
+  const char* read_section(std::uint64_t at, std::uint32_t index) {
+    if (!read(at, reinterpret_cast<char*>(&header_), sizeof header_)) return "is cut short";
+    if (header_.bytes > kMaxSectionBytes) return "is too long";
+    body_.resize(header_.bytes);
+    if (!read(at + sizeof header_, body_.data(), body_.size())) return "is cut short";
+    return header_.crc == section_crc(header_.kind, index, body_) ? nullptr : "fails its checksum";
+  }
+  void note_layout() {
+    if (header_.kind != Kind::kLayout || body_.size() != sizeof(Layout)) return;
+    std::memcpy(&layout_.emplace(), body_.data(), body_.size());
+  }
+  bool find_last_layout() {
+    constexpr std::streamoff kBytes = sizeof(SectionHeader) + sizeof(Layout);
+    in_.clear();
+    position_.reset();
+    const std::streamoff size = in_.seekg(0, std::ios::end).tellg();
+    if (size >= kBytes && read_section(size - kBytes, kLayoutPlace) == nullptr) note_layout();
+    return layout_.has_value();
+  }
+  // False if the file ends first.
+  bool read(std::uint64_t at, char* bytes, std::size_t count) {
+    in_.clear();
+    if (at != position_) in_.seekg(static_cast<std::streamoff>(at));  // That empties the buffer.
     in_.read(bytes, static_cast<std::streamsize>(count));
     if (in_.bad()) check_system(-1, "read", FF_UNAVAILABLE);
-    require_intact(in_.good(), "is cut short");
+    position_ = in_.good() ? std::optional(at + count) : std::nullopt;
+    return in_.good();
   }
 
   std::istream& in_;
+  std::optional<std::uint64_t> position_ = 0;  // The stream's.
+  std::optional<Layout> layout_;
+  SectionHeader header_;
   std::string body_;
+  std::uint64_t at_ = 0;  // Of the next section, in its copy of the head.
   std::uint32_t index_ = 0;
+  std::uint64_t blocks_ = 0;
 };
 
 // Returns the file's format.
@@ -128,6 +195,7 @@ std::uint32_t read_start(SectionReader& reader, ServerId id, Server& server) {
     fail(FF_INVALID, "it has format {}, and this release reads formats up to {}", version,
          kSavedDataVersion);
   }
+  reader.require(version < 3 || reader.next() == Kind::kLayout, "is not a layout");
   reader.require(reader.next() == Kind::kServer, "does not describe a server");
   auto saved = reader.body<SavedServer>();
   if (saved.id != id) fail(FF_INVALID, "it belongs to server {}", saved.id);
@@ -137,13 +205,42 @@ std::uint32_t read_start(SectionReader& reader, ServerId id, Server& server) {
   return version;
 }
 
-void read_block(const SectionReader& reader, std::uint32_t version, Server& server) {
-  auto [shard, copy] = version == 1 ? reader.body<SavedBlockOfFormatOne>(kBlockBytes).block
-                                    : reader.body<SavedBlock>(kBlockBytes);
-  copy.data = reader.block();
-  reader.require(shard < server.map()->shards.size(), "names an unknown shard");
-  if (server.restore(shard, copy)) return;
+void restore(const SectionReader& reader, SavedBlock block, Bytes data, Server& server) {
+  block.copy.data = data;
+  reader.require(block.shard < server.map()->shards.size(), "names an unknown shard");
+  if (server.restore(block.shard, block.copy)) return;
   fail(FF_FULL, "it holds more blocks than the server's capacity");
+}
+
+void for_each_block(const Server& server, const std::function<void(const SavedBlock&)>& visit) {
+  for (std::size_t index = 0; index < server.map()->shards.size(); ++index) {
+    const auto shard = static_cast<ShardId>(index);
+    server.for_each_block(shard, [&](const BlockCopy& copy) { visit({shard, copy}); });
+  }
+}
+
+// Returns the number of blocks.
+std::uint64_t write_head(const Server& server, ServerId id, const Layout& layout,
+                         std::ostream& out) {
+  SectionWriter writer(out);
+  writer.write(Kind::kFormat, pack(kSavedDataVersion));
+  writer.write(layout);
+  writer.write(Kind::kServer, pack(SavedServer{id, server.saved_incarnation(), *server.map(),
+                                               server.unjoined_incarnations()}));
+  std::uint64_t blocks = 0;
+  std::size_t entries = 0;
+  std::vector<SavedBlock> index;
+  for_each_block(server, [&](const SavedBlock& block) {
+    ++blocks;
+    index.push_back(block);
+    entries += 1 + block.copy.writes.size();
+    if (entries < kIndexEntries) return;
+    writer.write(Kind::kIndex, pack(std::exchange(index, {})));
+    entries = 0;
+  });
+  if (!index.empty()) writer.write(Kind::kIndex, pack(index));
+  writer.write(Kind::kEnd, "");
+  return blocks;
 }
 
 fs::path partial_of(const fs::path& file) { return file.string() + ".partial"; }
@@ -161,44 +258,51 @@ FileDescriptor write_synced(const Server& server, ServerId id, const fs::path& p
   return created;
 }
 
-fs::path set_aside(const fs::path& file) {
-  fs::path place = file.string() + ".damaged";
-  for (int number = 2; fs::exists(place); ++number) {
-    place = fmt::format("{}.damaged-{}", file.string(), number);
-  }
-  fs::rename(file, place);
-  return place;
-}
-
 }  // namespace
 
 void write_saved_data(const Server& server, ServerId id, std::ostream& out) {
-  SectionWriter writer(out);
-  const ClusterMap& map = *server.map();
-  writer.write(Kind::kFormat, pack(kSavedDataVersion));
-  writer.write(Kind::kServer, pack(SavedServer{id, server.saved_incarnation(), map,
-                                               server.unjoined_incarnations()}));
-  std::string body;
-  for (std::size_t index = 0; index < map.shards.size(); ++index) {
-    const auto shard = static_cast<ShardId>(index);
-    server.for_each_block(shard, [&](const BlockCopy& copy) {
-      body.assign(reinterpret_cast<const char*>(copy.data.data()), copy.data.size());
-      writer.write(Kind::kBlock, body += pack(SavedBlock{shard, copy}));
-    });
-  }
-  writer.write(Kind::kEnd, "");
+  Layout layout;
+  layout.blocks = write_head(server, id, layout, out);
+  layout.head_bytes = static_cast<std::uint64_t>(out.tellp());
+  for_each_block(server, [&](const SavedBlock& block) { write_bytes(out, block.copy.data); });
+  write_head(server, id, layout, out);
+  SectionWriter(out, kLayoutPlace).write(layout);
+  // The first head was written before the layout was known.
+  SectionWriter start(out.seekp(0));
+  start.write(Kind::kFormat, pack(kSavedDataVersion));
+  start.write(layout);
 }
 
 void read_saved_data(std::istream& in, ServerId id, Server& server) {
   SectionReader reader(in);
   const std::uint32_t version = read_start(reader, id, server);
   for (Kind kind = reader.next(); kind != Kind::kEnd; kind = reader.next()) {
-    if (kind == Kind::kBlock) {
-      read_block(reader, version, server);
+    if (kind == Kind::kIndex && version >= 3) {
+      for (SavedBlock& block : reader.body<std::vector<SavedBlock>>()) {
+        restore(reader, std::move(block), reader.next_listed_block(), server);
+      }
+    } else if (kind == Kind::kBlock && version < 3) {
+      SavedBlock block = version == 1 ? reader.body<SavedBlockOfFormatOne>(kBlockBytes).block
+                                      : reader.body<SavedBlock>(kBlockBytes);
+      restore(reader, std::move(block), reader.block(), server);
     } else {
       reader.require(kind == Kind::kRecord && version == 1, "is of an unknown kind");
     }
   }
+}
+
+fs::path free_name(const fs::path& file, std::string_view ending) {
+  fs::path name = fmt::format("{}.{}", file.string(), ending);
+  for (int number = 2; fs::exists(fs::symlink_status(name)); ++number) {
+    name = fmt::format("{}.{}-{}", file.string(), ending, number);
+  }
+  return name;
+}
+
+fs::path set_aside(const fs::path& file, std::string_view ending) {
+  fs::path place = free_name(file, ending);
+  fs::rename(file, place);
+  return place;
 }
 
 void save_server(const Server& server, ServerId id, const fs::path& file) {
@@ -233,13 +337,16 @@ std::unique_ptr<Server> load_server(const ServerOptions& options, Network& netwo
     check_system(in ? 0 : -1, "open");
     read_saved_data(in, options.id, *server);
     spdlog::info("loaded {} blocks from {}", server->store().frames().used(), file.string());
+    if (const std::uint64_t damaged = server->counters().corrupt_blocks; damaged != 0) {
+      spdlog::warn("{} of them are damaged, and will be mended from their other copies", damaged);
+    }
     return server;
   } catch (const Error& error) {
     if (error.status() != FF_CORRUPT) {
       fail(error.status(), "can't load {}: {}", file.string(), error.what());
     }
     spdlog::warn("starting empty: {} is damaged, and now {}: {}", file.string(),
-                 set_aside(file).filename().string(), error.what());
+                 set_aside(file, "damaged").filename().string(), error.what());
   }
   server.reset();
   return std::make_unique<Server>(options, network);

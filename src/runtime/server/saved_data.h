@@ -9,12 +9,14 @@
 
 namespace ff {
 
-inline constexpr std::uint32_t kSavedDataVersion = 2;
+inline constexpr std::uint32_t kSavedDataVersion = 3;
 
+// Both streams are at their start, and can seek.
 void write_saved_data(const Server& server, ServerId id, std::ostream& out);
-// `server` is new. Throws FF_CORRUPT if bytes that were read prove the data damaged, and another
-// status if it may be sound but can't be used: it can't be read, is another server's, has a newer
-// format or doesn't fit. Either way the server must be discarded.
+// `server` is new. Blocks with damaged bytes are restored as such. Throws FF_CORRUPT if it is not
+// known which blocks there were, and another status if it may be sound but can't be used: it can't
+// be read, is another server's, has a newer format or doesn't fit. Either way the server must be
+// discarded.
 void read_saved_data(std::istream& in, ServerId id, Server& server);
 
 // Replaces the file in one step, and returns once it is on the disk. Throws FF_WRITE_UNKNOWN if the
@@ -22,10 +24,15 @@ void read_saved_data(std::istream& in, ServerId id, Server& server);
 void save_server(const Server& server, ServerId id, const std::filesystem::path& file);
 // For when the file can never be resumed from again. Takes what an unfinished save left too.
 void discard_saved_data(const std::filesystem::path& file);
-// A server with all of the file's data, or with none if the file is missing or damaged. A damaged
-// file is set aside as FILE.damaged, or FILE.damaged-N. Throws, and changes nothing, on any other
+// A server with all of the file's data, or with none if the file is missing or too damaged. Such a
+// file is set aside as "damaged". Throws, and changes nothing, on any other
 // problem.
 std::unique_ptr<Server> load_server(const ServerOptions& options, Network& network,
                                     const std::filesystem::path& file);
+
+// FILE.ENDING, or FILE.ENDING-N if that is taken.
+std::filesystem::path free_name(const std::filesystem::path& file, std::string_view ending);
+// Gives the file such a name, and returns it.
+std::filesystem::path set_aside(const std::filesystem::path& file, std::string_view ending);
 
 }  // namespace ff

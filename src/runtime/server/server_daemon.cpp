@@ -11,7 +11,7 @@
 #include "runtime/net/knock.h"
 #include "runtime/server/page_warmer.h"
 #include "runtime/server/save_state.h"
-#include "runtime/server/saved_data.h"
+#include "runtime/server/saved_file.h"
 #include "runtime/server/server_stats.h"
 #include "runtime/stop_signal.h"
 #include "runtime/tally_recorder.h"
@@ -42,11 +42,11 @@ class ServerDaemon {
   ServerDaemon(const ClusterConfig& config, ServerId id)
       : config_(config),
         id_(id),
-        file_(config.directory / fmt::format("server-{}.data", id)),
+        file_(config.directory, server_options(config, id, incarnation_)),
         host_(make_host(host_options(config, id, incarnation_))),
         admin_(std::make_unique<AdminServer>(
             AdminOptions{config.servers[id].admin, config.secret, "server"})),
-        server_(load_server(server_options(config, id, incarnation_), *host_, file_)),
+        server_(file_.load(*host_)),
         recorder_(tally_file(config, Role::kServer, id), [this] { return tally(); }) {
     // A crowd's first blocks would otherwise each wait for a page, under the lock.
     if (config.servers.size() > 2) {
@@ -71,7 +71,7 @@ class ServerDaemon {
     while (!has_joined_) {
       if (is_ready()) {
         has_joined_ = true;
-        discard_saved_data(file_);  // The map now names this incarnation.
+        file_.settle(has_resumed());
         spdlog::info("server {} has joined", id_);
       } else if (stop_signal.wait_for(has_rival() ? kSecond : 10 * kMillisecond)) {
         return;
@@ -104,10 +104,10 @@ class ServerDaemon {
     host_->pause();
     if (server_->saved_incarnation() == 0) return true;
     const std::uint64_t blocks = server_->store().frames().used();
-    spdlog::info("saving {} blocks to {}", blocks, file_.string());
+    spdlog::info("saving {} blocks to {}", blocks, file_.path().string());
     try {
-      save_server(*server_, id_, file_);
-      spdlog::info("saved {} blocks", blocks);
+      const std::filesystem::path place = file_.save(*server_);
+      spdlog::info("saved {} blocks in {}", blocks, place.filename().string());
       return true;
     } catch (const Error& error) {
       // A file that may be there would lack any further write, and still be believed.
@@ -151,6 +151,10 @@ class ServerDaemon {
     while (!stop_signal.wait_for(warmer.warm(look(), clock_now()))) {
     }
   }
+  bool has_resumed() {
+    const Host::Guard guard(*host_);
+    return server_->has_resumed();
+  }
   bool is_ready() {
     const Host::Guard guard(*host_);
     return server_->is_member() && !save_state_.is_saving && !is_frozen_;
@@ -174,7 +178,7 @@ class ServerDaemon {
   const ClusterConfig& config_;
   const ServerId id_;
   const std::uint64_t incarnation_ = random_id();
-  const std::filesystem::path file_;
+  SavedFile file_;
   const std::unique_ptr<Host> host_;
   std::unique_ptr<AdminServer> admin_;
   const std::unique_ptr<Server> server_;

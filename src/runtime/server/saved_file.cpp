@@ -1,0 +1,103 @@
+#include "runtime/server/saved_file.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/files.h"
+#include "base/pack.h"
+
+namespace ff {
+
+namespace fs = std::filesystem;
+
+SavedFile::SavedFile(const fs::path& directory, ServerOptions options)
+    : options_(std::move(options)),
+      file_(directory / fmt::format("server-{}.data", options_.id)),
+      note_file_(directory / fmt::format("server-{}.owner", options_.id)) {}
+
+std::unique_ptr<Server> SavedFile::load(Network& network) {
+  std::unique_ptr<Server> server = load_server(options_, network, file_);
+  if (server->saved_incarnation() != 0) own_ = stamp();
+  Note note = read_note();
+  if (own_ && note.resumes == server->saved_incarnation()) server->set_unjoined(note.unjoined);
+  const std::uint64_t last_owner = std::exchange(note.owner, options_.entry.incarnation);
+  try {
+    write_private_file(note_file_, pack(note));
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());  // A full disk must not keep a server from starting.
+    noted_owner_ = last_owner;
+  }
+  return server;
+}
+
+void SavedFile::settle(bool has_resumed) {
+  if (std::exchange(is_settled_, true) || has_lost_its_place()) return;
+  try {
+    if (is_in_place() && !has_resumed) {
+      spdlog::warn("the cluster has gone on without the data in {}, which is now {}",
+                   file_.string(), set_aside(file_, "unused").filename().string());
+    }
+    if (is_in_place() || !stamp()) discard_saved_data(file_);
+  } catch (const fs::filesystem_error& error) {
+    spdlog::warn("{}", error.what());
+  }
+  own_.reset();
+}
+
+fs::path SavedFile::save(const Server& server) {
+  if (server.has_joined()) settle(server.has_resumed());
+  try {
+    if (has_lost_its_place()) {
+      fs::path aside = free_name(file_, "stray");
+      spdlog::warn("{} is another server's now", file_.string());
+      save_server(server, options_.id, aside);
+      return aside;
+    }
+    if (!server.has_joined() && is_in_place()) {
+      write_private_file(note_file_,
+                         pack(Note{options_.entry.incarnation, server.saved_incarnation(),
+                                   server.unjoined_incarnations()}));
+      return file_;
+    }
+    if (stamp() && !is_in_place()) {
+      spdlog::warn("{} was put there after this server started, and is now {}", file_.string(),
+                   set_aside(file_, "unused").filename().string());
+    }
+    save_server(server, options_.id, file_);
+    return file_;
+  } catch (const fs::filesystem_error& error) {
+    fail(FF_UNAVAILABLE, "can't save {}: {}", file_.string(), error.code().message());
+  } catch (const Error& error) {
+    if (error.status() == FF_WRITE_UNKNOWN && !has_lost_its_place()) own_ = stamp();
+    throw;
+  }
+}
+
+SavedFile::Note SavedFile::read_note() const {
+  std::ostringstream bytes;
+  bytes << std::ifstream(note_file_, std::ios::binary).rdbuf();
+  try {
+    return unpack<Note>(bytes.str());
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+std::optional<SavedFile::Stamp> SavedFile::stamp() const {
+  struct stat found {};
+  if (lstat(file_.c_str(), &found) < 0) return std::nullopt;
+  return Stamp{static_cast<std::int64_t>(found.st_ino), found.st_size,
+               found.st_mtim.tv_sec * kSecond + found.st_mtim.tv_nsec};
+}
+
+// With no note, as on a new disk, the place is free unless there is data in it.
+bool SavedFile::has_lost_its_place() const {
+  const std::uint64_t owner = read_note().owner;
+  if (owner == 0) return stamp() && !is_in_place();
+  return owner != options_.entry.incarnation && owner != noted_owner_;
+}
+
+}  // namespace ff

@@ -1,0 +1,104 @@
+// Whose file a server may delete or replace.
+#include "runtime/server/saved_file.h"
+
+#include <gtest/gtest.h>
+
+#include "base/files.h"
+#include "base/scratch_directory.h"
+#include "saved_data/no_network.h"
+
+namespace ff {
+namespace {
+
+namespace fs = std::filesystem;
+
+// One process of server 1. The sample is that server's, from incarnation 77, which 78 followed
+// without joining.
+struct Start {
+  Start(const fs::path& directory, std::uint64_t its_incarnation)
+      : incarnation(its_incarnation),
+        file(directory, {.id = 1, .entry = {.incarnation = incarnation, .capacity_blocks = 100}}),
+        server(file.load(network)) {}
+
+  void join(bool came_empty = false) {
+    ClusterMap map = *server->map();
+    ++map.epoch;
+    map.servers[1].incarnation = incarnation;
+    map.servers[1].came_empty = came_empty;
+    server->on_message(1, Lane::kDemand, MapUpdate{std::make_shared<ClusterMap>(map)}, 0);
+    file.settle(server->has_resumed());
+  }
+  fs::path save() { return file.save(*server); }
+
+  NoNetwork network;
+  std::uint64_t incarnation;
+  SavedFile file;
+  std::unique_ptr<Server> server;
+};
+
+class SavedFiles : public testing::Test {
+ protected:
+  SavedFiles() { put_sample(); }
+  void put_sample() { fs::copy_file(FIXTURES "/format-2.data", file_); }
+  static bool is_sample(const fs::path& file) {
+    return fs::exists(file) && fs::file_size(file) == fs::file_size(FIXTURES "/format-2.data");
+  }
+
+  ScratchDirectory scratch_;
+  const fs::path directory_ = scratch_.path();
+  const fs::path file_ = directory_ / "server-1.data";
+};
+
+TEST_F(SavedFiles, AStopBeforeJoiningWritesNoSecondCopyAndIsRemembered) {
+  fs::create_hard_link(file_, directory_ / "same");
+  for (const std::uint64_t incarnation : {88, 89}) Start(directory_, incarnation).save();
+  EXPECT_TRUE(fs::equivalent(file_, directory_ / "same"));
+  // One that dies may have joined and taken writes, so it must not pass for holding this data.
+  std::ignore = Start(directory_, 80);
+  EXPECT_EQ(Start(directory_, 81).server->unjoined_incarnations(),
+            (std::vector<std::uint64_t>{78, 88, 89, 81}));
+}
+
+TEST_F(SavedFiles, OnlyDataThatWasTakenOverIsDeleted) {
+  Start(directory_, 78).join();
+  EXPECT_FALSE(fs::exists(file_) || fs::exists(directory_ / "server-1.data.unused"));
+  put_sample();
+  Start(directory_, 79).join(/*came_empty=*/true);
+  EXPECT_FALSE(fs::exists(file_));
+  EXPECT_TRUE(is_sample(directory_ / "server-1.data.unused"));
+}
+
+TEST_F(SavedFiles, AServerWhoseFolderWentToAnotherSavesBesideIt) {
+  Start stray(directory_, 78);
+  stray.join();
+  fs::remove_all(directory_);
+  fs::create_directory(directory_);
+  put_sample();
+  EXPECT_EQ(stray.save(), directory_ / "server-1.data.stray");
+  Start owner(directory_, 79);
+  owner.join();
+  EXPECT_EQ(stray.save(), directory_ / "server-1.data.stray-2");
+  owner.save();
+  EXPECT_EQ(stray.save(), directory_ / "server-1.data.stray-3");
+  EXPECT_EQ(Start(directory_, 80).server->saved_incarnation(), 79);
+}
+
+TEST_F(SavedFiles, AFileThatAppearsUnderARunningServerIsSetAside) {
+  Start start(directory_, 78);
+  start.join();
+  put_sample();
+  EXPECT_EQ(start.save(), file_);
+  EXPECT_TRUE(is_sample(directory_ / "server-1.data.unused"));
+}
+
+TEST_F(SavedFiles, AnEmptiedFolderIsSavedToEvenBeforeJoining) {
+  Start start(directory_, 78);
+  fs::remove_all(directory_);
+  EXPECT_THROW(start.save(), Error);
+  fs::create_directory(directory_);
+  start.save();
+  EXPECT_EQ(Start(directory_, 79).server->store().size(), 2);
+}
+
+}  // namespace
+}  // namespace ff
