@@ -294,6 +294,10 @@ void Cursor::submit(ff_ticket ticket) {
   if (limbo_) return channel_->tickets[ticket].store(FF_UNAVAILABLE);
   Ticket& details = tickets_[ticket];
   channel_->tickets[ticket].store(FF_PENDING, std::memory_order_relaxed);
+  if (details.is_write() && channel_->given_up.load(std::memory_order_relaxed) != 0) {
+    channel_->given_up &= ~(std::uint64_t{1} << ticket);
+  }
+  details.harmless_at = 0;
   RequestRecord& request = channel_->requests[requests_sent_ % kTickets];
   request.ticket.store(ticket, std::memory_order_relaxed);
   request.key.store(details.key.bits(), std::memory_order_relaxed);
@@ -347,6 +351,9 @@ bool Cursor::poll(ff_ticket ticket, Nanos patience_ns) {
   } else if (state == FF_UNAVAILABLE && awaits_agent(ticket, patience_ns)) {
     return false;
   }
+  if (state == FF_WRITE_UNKNOWN && !is_harmless(ticket, patience_ns)) {
+    return false;
+  }
   free_tickets_ |= std::uint64_t{1} << ticket;
   finish(ticket, static_cast<Status>(state));
   return true;
@@ -396,10 +403,32 @@ void Cursor::check_agent(ff_ticket ticket, Nanos now) {
   details.next_check = now + kAgentCheckPeriod;
   if (agent_->is_lost()) return enter_limbo();
   if (now < details.give_up_at || extend(ticket, now)) return agent_->ring_anyway();
+  if (details.is_write() && now < give_up_write(ticket)) return;
   // The caller read the state before the clock, perhaps long before.
   if (!is_pending(channel_->tickets[ticket].load(std::memory_order_relaxed))) return;
   abandoned_tickets_ |= std::uint64_t{1} << ticket;
   finish(ticket, details.is_write() ? FF_WRITE_UNKNOWN : FF_TIMEOUT);
+}
+
+// Were it reported as unknown any sooner, it could still replace a write that is made afterwards.
+Nanos Cursor::give_up_write(ff_ticket ticket) {
+  Nanos& harmless_at = tickets_[ticket].harmless_at;
+  if (harmless_at != 0) return harmless_at;
+  channel_->given_up |= std::uint64_t{1} << ticket;
+  const Nanos end = agent_->leases().writes_end;
+  const Nanos now = clock_now();
+  clock_.check(now);
+  return harmless_at = now + std::max<Nanos>(end - clock_.convert(now), 0);
+}
+
+// The servers know the agent's deadline. Before it, the agent has stopped or closed the region.
+bool Cursor::is_harmless(ff_ticket ticket, Nanos patience_ns) {
+  const Ticket& details = tickets_[ticket];
+  const Nanos now = clock_now();
+  if (details.harmless_at == 0 && now >= details.deadline) return true;
+  const Nanos left_ns = give_up_write(ticket) - now;
+  std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(left_ns, patience_ns)));
+  return left_ns <= patience_ns;
 }
 
 // For a ticket whose time is up: makes up for a stall of the thread, once. An agent that had the

@@ -138,6 +138,7 @@ class Cursor {
     Nanos deadline = kNever;
     Nanos give_up_at = 0;  // If the agent has said nothing by then.
     Nanos next_check = 0;
+    Nanos harmless_at = 0;  // Of a write that is given up: no server applies it after that.
     // Until then the thread watches the cache for a prefetch that is due. 0 once it asks the agent.
     Nanos watch_until = 0;
     std::uint32_t crc = 0;
@@ -170,6 +171,10 @@ class Cursor {
   void spin_while_pending(const std::atomic<std::uint32_t>& state, bool is_agent_elsewhere);
   void check_agent(ff_ticket ticket, Nanos now);
   bool extend(ff_ticket ticket, Nanos now);
+  // Tells the agent, unless it has done so. Returns Ticket::harmless_at.
+  Nanos give_up_write(ff_ticket ticket);
+  // For a write that has ended as unknown. Waits that long at most, and is false if it must go on.
+  bool is_harmless(ff_ticket ticket, Nanos patience_ns);
   void note(EventKind kind, const RegionHandle& region, BlockKey key, Nanos now);
   void tally(std::size_t reads, std::size_t misses);
   bool push_event(EventKind kind, BlockKey key, Nanos now);

@@ -29,6 +29,7 @@ void Cursor::change_channel(Channel& next) {
   for (ff_ticket ticket = 0; ticket < kTickets; ++ticket) {
     if (!tickets_[ticket].is_submitted()) continue;
     next.tickets[ticket] = withdraw(ticket);
+    if (next.tickets[ticket] == FF_WRITE_UNKNOWN) give_up_write(ticket);
     tickets_[ticket].was_stranded = next.tickets[ticket] == FF_UNAVAILABLE;
     next.blocks[ticket] = channel_->blocks[ticket];
     if (tickets_[ticket].kind != RequestKind::kPatch) continue;

@@ -62,6 +62,7 @@ class AttachedJob final : public JobPort {
   // A group is left to the planner, whose core has the job's tables.
   void start_group(Agent& agent, Nanos now);
   void complete(std::uint64_t token, ff_status status, Bytes data) override;
+  [[nodiscard]] bool is_given_up(std::uint64_t token) const override;
 
   [[nodiscard]] bool can_start() const {
     return outstanding_.load(std::memory_order_relaxed) <

@@ -39,6 +39,9 @@ class RingReader {
   // Takes the channels in turn.
   std::optional<RingRequest> take_request();
   void complete(std::uint32_t token, ff_status status, Bytes data);
+  [[nodiscard]] bool is_given_up(std::uint32_t token) const {
+    return (channels_[token / kTickets].given_up >> token % kTickets & 1) != 0;
+  }
 
   [[nodiscard]] bool has_event() const;
   // Replaces `events` with up to `limit` of one channel's. An access counts twice, since it goes to

@@ -1,0 +1,45 @@
+// Writes that the library itself reports as unknown, since their agent says nothing.
+#include <csignal>
+
+#include "base/clock.h"
+#include "client/cluster_fixture.h"
+#include "runtime/control/wait_until.h"
+
+namespace ff {
+namespace {
+
+using UnknownWriteTest = ClusterTest;
+
+TEST_F(UnknownWriteTest, InAPausedAgentsRingNeverReplacesALaterOne) {
+  const auto other = attach(1);
+  const auto theirs = create(other, "data", 1);
+  const auto job = attach(0, {.timeout_ms = 1000});
+  const auto region = job.open("data");
+  cluster.signal(Role::kAgent, 0, SIGSTOP);
+  const Stamped first(1);
+  EXPECT_NE(ff_write(region.get(), 0, &first), FF_OK);
+  write(theirs, 0, 2);
+  cluster.signal(Role::kAgent, 0, SIGCONT);
+  const Channel& channel = attachment_of(job).channel(0);
+  ASSERT_TRUE(
+      wait_until(30 * kSecond, [&] { return std::ranges::none_of(channel.tickets, is_pending); }));
+  EXPECT_EQ(read(theirs, 0), 2);
+}
+
+TEST_F(UnknownWriteTest, OfADeadAgentIsReportedOnlyOnceNoServerWouldApplyIt) {
+  const auto job = attach(0, {.timeout_ms = 60'000});
+  const auto region = create(job, "data", 1);
+  const auto agent = job.get()->client.link().attachment();
+  for (const ServerId server : {0, 1, 2}) cluster.signal(Role::kServer, server, SIGSTOP);
+  const Stamped block(1);
+  ff_ticket ticket = 0;
+  ASSERT_EQ(ff_write_start(region.get(), 0, &block, &ticket), FF_PENDING);
+  ASSERT_TRUE(wait_until(30 * kSecond, [&] { return agent->leases().writes_end != 0; }));
+  cluster.signal(Role::kAgent, 0, SIGKILL);
+  EXPECT_EQ(ff_wait(job.get(), ticket), FF_WRITE_UNKNOWN);
+  EXPECT_GE(clock_now() + 10 * kMillisecond, agent->leases().writes_end);
+  for (const ServerId server : {0, 1, 2}) cluster.signal(Role::kServer, server, SIGCONT);
+}
+
+}  // namespace
+}  // namespace ff
