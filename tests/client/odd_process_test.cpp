@@ -48,6 +48,7 @@ TEST_F(OddProcessTest, ClosedStandardStreamsStayClosed) {
   EXPECT_TRUE(program.passes());
 }
 
+#ifndef __SANITIZE_THREAD__  // It lets no forked child start a thread.
 TEST_F(OddProcessTest, AThreadAttachesAfterTheFirstHasEnded) {
   const std::string long_path = cluster.directory() / std::string(120, 'x');
   std::filesystem::create_directory_symlink(cluster.directory(), long_path);
@@ -64,6 +65,7 @@ TEST_F(OddProcessTest, AThreadAttachesAfterTheFirstHasEnded) {
                 syscall(SYS_exit, 0);  // As pthread_exit, without unwinding the test.
               }).passes());
 }
+#endif
 
 TEST_F(OddProcessTest, ACancellationWaitsForTheProgramsOwnPoint) {
   const ff_job_options options{.directory = cluster.directory().c_str()};
@@ -83,7 +85,7 @@ TEST_F(OddProcessTest, ACancellationWaitsForTheProgramsOwnPoint) {
     EXPECT_EQ(out.value(), 1001);
     EXPECT_EQ(state, PTHREAD_CANCEL_ENABLE);
   };
-  EXPECT_TRUE(Child([&] { std::jthread(cancelled).join(); }).passes());
+  std::jthread(cancelled).join();
 }
 
 #ifndef __SANITIZE_ADDRESS__  // Its checks of virtual calls open pipes.

@@ -129,24 +129,22 @@ TEST_F(ThreadEndTest, ASealWaitsForTheWriteOfAnEndedThread) {
   EXPECT_EQ(read(loading, 0), 7);
 }
 
-TEST_F(ThreadEndTest, TheChannelsOfEndedThreadsGoToOtherProcesses) {
+TEST_F(ThreadEndTest, TheChannelsOfEndedThreadsGoToOtherWorkers) {
   constexpr int kThreads = 40;
-  const auto burst = [&] {
+  const auto burst = [&](const fairfetch::Region& from) {
     std::latch all_have_read(kThreads);
     std::vector<std::jthread> threads(kThreads);
     for (std::uint64_t block = 0; std::jthread & thread : threads) {
       thread = std::jthread([&, at = block++] {
-        EXPECT_EQ(read(region, at), 1000 + at);
+        EXPECT_EQ(read(from, at), 1000 + at);
         all_have_read.arrive_and_wait();
       });
     }
   };
-  burst();
-  EXPECT_TRUE(Child([&] {
-                job.inherit();
-                burst();
-                EXPECT_EQ(job.stats().reads, kThreads);
-              }).passes());
+  burst(region);
+  const auto worker = fairfetch::Job::join(job.token());
+  burst(worker.open("data"));
+  EXPECT_EQ(worker.stats().reads, kThreads);
   EXPECT_EQ(attachment_of(job).rings().channels_used, kThreads + 1);
 }
 
