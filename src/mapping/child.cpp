@@ -1,12 +1,12 @@
 #include "mapping/child.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
-#include <array>
 #include <filesystem>
 #include <fstream>
 
@@ -15,18 +15,45 @@
 namespace ff::paging {
 namespace {
 
-constexpr std::array kForwarded{SIGHUP,  SIGINT,  SIGQUIT, SIGTERM, SIGUSR1,   SIGUSR2,
-                                SIGALRM, SIGPIPE, SIGPWR,  SIGIO,   SIGVTALRM, SIGPROF};
+bool stops(int signal) { return signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU; }
+
+// Zero if it has gone.
+pid_t parent_of(pid_t process) {
+  std::ifstream status(fmt::format("/proc/{}/status", process));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("PPid:")) return std::stoi(line.substr(5));
+  }
+  return 0;
+}
 
 bool is_ours(pid_t process) {
-  while (process > 0 && process != ::getpid()) {
-    std::ifstream status(fmt::format("/proc/{}/status", process));
-    process = 0;
-    for (std::string line; std::getline(status, line);) {
-      if (line.starts_with("PPid:")) process = std::stoi(line.substr(5));
+  while (process > 0 && process != ::getpid()) process = parent_of(process);
+  return process > 0;
+}
+
+std::vector<pid_t> children() {
+  std::vector<pid_t> found;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
+    pid_t process = 0;
+    if (absl::SimpleAtoi(entry.path().filename().native(), &process) &&
+        parent_of(process) == ::getpid()) {
+      found.push_back(process);
     }
   }
-  return process > 0;
+  return found;
+}
+
+// As the signal would have, unless SIGCONT has come since.
+void stop_self(int signal) {
+  sigset_t signals;
+  ::sigpending(&signals);
+  if (sigismember(&signals, SIGCONT) == 1) return;
+  sigemptyset(&signals);
+  sigaddset(&signals, signal);
+  std::raise(signal);
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
 // A pipe must see its end when the program closes it.
@@ -44,10 +71,8 @@ void let_go_of_inherited_descriptors() {
 
 Child::Child() {
   sigset_t watched;
-  sigemptyset(&watched);
-  sigaddset(&watched, SIGCHLD);
-  for (const int signal : kForwarded) sigaddset(&watched, signal);
-  for (int signal = SIGRTMIN; signal <= SIGRTMAX; ++signal) sigaddset(&watched, signal);
+  sigfillset(&watched);
+  for (const int own_fault : {SIGSEGV, SIGBUS}) sigdelset(&watched, own_fault);
   std::signal(SIGCHLD, SIG_DFL);
   ::pthread_sigmask(SIG_BLOCK, &watched, &mask_);
   signals_ = FileDescriptor(check_system(::signalfd(-1, &watched, SFD_CLOEXEC), "signalfd"));
@@ -64,6 +89,7 @@ void Child::start(std::vector<std::string> command) {
   ::posix_spawnattr_init(&attributes);
   ::posix_spawnattr_setsigmask(&attributes, &mask_);
   ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+  witness_.forget_pending();  // The program was not in the group for those.
   errno = ::posix_spawnp(&pid_, arguments[0], nullptr, &attributes, arguments.data(), environ);
   check_system(errno == 0 ? 0 : -1, "can't run " + command[0], FF_INVALID);
   let_go_of_inherited_descriptors();
@@ -72,22 +98,39 @@ void Child::start(std::vector<std::string> command) {
 bool Child::on_signal() {
   signalfd_siginfo info{};
   check_system(::read(signals_.get(), &info, sizeof info), "can't read a signal");
-  if (info.ssi_signo != SIGCHLD) {
-    // One from the program itself was meant for its process group, or for whoever started it.
-    if (is_ours(static_cast<pid_t>(info.ssi_pid))) return true;
-    if (status_) return false;
-    // The terminal's signals have reached the program already.
-    const auto signal = static_cast<int>(info.ssi_signo);
-    const bool is_terminals = signal == SIGHUP || signal == SIGINT || signal == SIGQUIT;
-    if (info.ssi_code != SI_KERNEL || !is_terminals) ::kill(pid_, signal);
-    return true;
-  }
+  const auto number = static_cast<int>(info.ssi_signo);
+  if (number != SIGCHLD) pass_on(info);
+  if (stops(number) || number == SIGCONT) to_stop_by_ = number == SIGCONT ? 0 : number;
   int status = 0;
-  pid_t ended = 0;
-  while ((ended = ::waitpid(-1, &status, WNOHANG | __WALL)) > 0) {
-    if (ended == pid_) status_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+  pid_t changed = 0;
+  while ((changed = ::waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED)) > 0) {
+    if (changed != pid_) continue;
+    stopped_by_ = WIFSTOPPED(status) ? WSTOPSIG(status) : 0;
+    if (WIFEXITED(status)) status_ = WEXITSTATUS(status);
+    if (WIFSIGNALED(status)) status_ = 128 + WTERMSIG(status);
   }
-  return ended == 0;
+  if (changed != 0) return false;
+  // Until the program has stopped, its handler may need pages. It may also not stop at all.
+  if (to_stop_by_ == SIGTSTP ? stopped_by_ != 0 || status_
+                             : to_stop_by_ != 0 && stops(stopped_by_)) {
+    stop_self(std::exchange(to_stop_by_, 0));
+  }
+  return true;
+}
+
+// Once the program has ended, the processes that it has left behind stand for it.
+void Child::pass_on(const signalfd_siginfo& signal) const {
+  const bool was_for_group = witness_.also_got(signal);
+  // One from the program itself was meant for its process group, or for whoever started it.
+  if (is_ours(static_cast<pid_t>(signal.ssi_pid))) return;
+  const auto number = static_cast<int>(signal.ssi_signo);
+  // A daemon has left the group to be spared these.
+  const bool is_terminals = number == SIGHUP || number == SIGWINCH || stops(number);
+  for (const pid_t child : status_ ? children() : std::vector{pid_}) {
+    const bool is_spared =
+        was_for_group && (::getpgid(child) == ::getpgrp() || (status_ && is_terminals));
+    if (child != witness_.pid() && !is_spared) ::kill(child, number);
+  }
 }
 
 }  // namespace ff::paging

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/file_descriptor.h"
+#include "mapping/witness.h"
 
 namespace ff::paging {
 
@@ -25,10 +25,16 @@ class Child {
   [[nodiscard]] int status() const { return status_.value_or(1); }
 
  private:
+  void pass_on(const signalfd_siginfo& signal) const;
+
+  Witness witness_;
   sigset_t mask_{};
   FileDescriptor signals_;
   pid_t pid_ = 0;
   std::optional<int> status_;
+  // Signals, or zero: the one that has stopped the program, and one that is to stop this process.
+  int stopped_by_ = 0;
+  int to_stop_by_ = 0;
 };
 
 }  // namespace ff::paging

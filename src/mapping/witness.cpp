@@ -1,0 +1,102 @@
+#include "mapping/witness.h"
+
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <iterator>
+
+#include "base/error.h"
+#include "mapping/signal_block.h"
+
+namespace ff::paging {
+namespace {
+
+// A service manager signals its processes one by one.
+constexpr timespec kPatience{.tv_nsec = 20'000'000};
+
+std::size_t command_line_bytes() {
+  std::ifstream file("/proc/self/cmdline");
+  return std::distance(std::istreambuf_iterator<char>(file), {});
+}
+
+// Whoever signals `fairfetch` by name must not hit the witness.
+void take_another_name(std::span<char> command_line) {
+  constexpr std::string_view kName = "ff-witness";
+  ::prctl(PR_SET_NAME, kName.data());  // NOLINT(bugprone-suspicious-stringview-data-usage)
+  std::ranges::fill(command_line, 0);
+  if (command_line.size() > kName.size()) std::ranges::copy(kName, command_line.begin());
+}
+
+[[noreturn]] void answer(int socket) {
+  if (socket > 0) ::close_range(0, socket - 1, 0);
+  ::close_range(socket + 1, ~0U, 0);
+  for (signalfd_siginfo asked{}; ::recv(socket, &asked, sizeof asked, 0) > 0;) {
+    const auto number = static_cast<int>(asked.ssi_signo);
+    sigset_t only;
+    sigemptyset(&only);
+    sigaddset(&only, number);
+    // Those that queue may come by the thousand, and paging waits meanwhile.
+    const timespec patience = number < SIGRTMIN ? kPatience : timespec{};
+    siginfo_t got{};
+    const bool is_same = TEMP_FAILURE_RETRY(::sigtimedwait(&only, &got, &patience)) == number &&
+                         std::cmp_equal(got.si_pid, asked.ssi_pid);
+    ::send(socket, &is_same, sizeof is_same, MSG_NOSIGNAL);
+  }
+  ::syscall(SYS_exit_group, 0);
+  __builtin_unreachable();
+}
+
+}  // namespace
+
+Witness::Witness() {
+  std::array<int, 2> ends{};
+  check_system(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()),
+               "can't open a socket");
+  socket_ = FileDescriptor(ends[0]);
+  const FileDescriptor far_end(ends[1]);
+  const std::span command_line(program_invocation_name, command_line_bytes());
+  const SignalBlock block;
+  pid_ = static_cast<pid_t>(
+      check_system(::syscall(SYS_clone, 0L, 0L, 0L, 0L, 0L), "can't start a process", FF_LIMIT));
+  if (pid_ != 0) return;
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);  // It may be stopped.
+  ::close(socket_.get());
+  take_another_name(command_line);
+  answer(far_end.get());
+}
+
+Witness::~Witness() {
+  ::kill(pid_, SIGKILL);
+  ::waitpid(pid_, nullptr, __WALL);
+}
+
+void Witness::forget_pending() const {
+  sigset_t pending;
+  ::sigpending(&pending);
+  for (int number = 1; number < NSIG; ++number) {
+    if (sigismember(&pending, number) != 1 || number == SIGCHLD) continue;
+    std::ignore = also_got({.ssi_signo = static_cast<std::uint32_t>(number)});
+  }
+}
+
+// It may have been stopped with its group, and this process continued alone.
+bool Witness::also_got(const signalfd_siginfo& signal) const {
+  constexpr timeval kLookPeriod{.tv_usec = 100'000};
+  ::setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &kLookPeriod, sizeof kLookPeriod);
+  ::send(socket_.get(), &signal, sizeof signal, MSG_NOSIGNAL);
+  bool is_same = false;
+  while (::recv(socket_.get(), &is_same, sizeof is_same, 0) < 0 &&
+         (errno == EAGAIN || errno == EINTR)) {
+    siginfo_t state{};
+    ::waitid(P_PID, pid_, &state, WSTOPPED | WNOHANG | __WALL);
+    if (state.si_pid != 0) ::kill(pid_, SIGCONT);
+  }
+  return is_same;
+}
+
+}  // namespace ff::paging
