@@ -1,6 +1,5 @@
 #include "mapping/annex.h"
 
-#include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -9,7 +8,7 @@
 
 #include "mapping/areas.h"
 
-// The calls go straight to the kernel: the preloaded library replaces the C library's.
+// The calls go by `syscall`, which in the preloaded library leads straight to the kernel.
 namespace ff::paging {
 namespace {
 
@@ -17,10 +16,6 @@ namespace {
 constexpr std::uintptr_t kZone = std::uintptr_t{85} << 40;
 constexpr std::size_t kZoneBytes = std::size_t{1} << 38;
 constexpr std::size_t kBytes = kBatchPages * kBlockBytes;
-
-// Bits of /proc/PID/pagemap.
-constexpr std::uint64_t kPresentOrSwapped = std::uint64_t{3} << 62;
-constexpr std::uint64_t kWriteProtected = std::uint64_t{1} << 57;
 
 void lock_mapping_around(const std::byte* page) {
   const auto address = reinterpret_cast<std::uintptr_t>(page);
@@ -39,13 +34,11 @@ bool is_locked(std::span<std::byte> pages) {
 
 Annex::Annex(std::uintptr_t own) : address_(kZone + own % kZoneBytes) {}
 
-void Annex::open() {
-  page_map_ = FileDescriptor(::open("/proc/thread-self/pagemap", O_RDONLY | O_CLOEXEC));
-}
+void Annex::open() { page_map_ = PageMap::open(); }
 
 bool Annex::is_usable() const {
   constexpr int kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE;
-  return page_map_.get() >= 0 &&
+  return page_map_.is_open() &&
          ::syscall(SYS_mmap, address_, kBytes, PROT_NONE, kFlags, -1, 0L) != -1 &&
          ::syscall(SYS_munmap, address_, kBytes) == 0;
 }
@@ -70,10 +63,8 @@ void Annex::give_back(std::span<std::byte> pages) const {
 }
 
 void Annex::read(std::span<Page> pages, std::span<PageContent> contents) const {
-  std::array<std::uint64_t, kBatchPages> entries{};
-  const ssize_t wanted = std::ssize(pages) * ssize_t{sizeof entries[0]};
-  const auto offset = static_cast<off_t>(address_ / kBlockBytes * sizeof entries[0]);
-  if (::pread(page_map_.get(), entries.data(), wanted, offset) != wanted) {
+  std::array<PageMap::Entry, kBatchPages> entries{};
+  if (!page_map_.read(address_, std::span(entries).first(pages.size()))) {
     fail(FF_INTERNAL, "can't read the map of pages");
   }
   ::syscall(SYS_mprotect, address_, contents.size_bytes(), PROT_READ);
@@ -81,12 +72,12 @@ void Annex::read(std::span<Page> pages, std::span<PageContent> contents) const {
   std::array<iovec, kBatchPages> to;
   std::size_t present = 0;
   for (std::size_t i = 0; i < pages.size(); ++i) {
-    if ((entries[i] & kPresentOrSwapped) == 0) {
+    if (entries[i].is_missing()) {
       pages[i] = Page::kMissing;
       contents[i] = {};
       continue;
     }
-    pages[i] = (entries[i] & kWriteProtected) != 0 ? Page::kProtected : Page::kUnprotected;
+    pages[i] = entries[i].is_protected() ? Page::kProtected : Page::kUnprotected;
     from[present] = {reinterpret_cast<void*>(address_ + i * kBlockBytes), kBlockBytes};
     to[present++] = {contents[i].data(), kBlockBytes};
   }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "mapping/exchange.h"
+#include "mapping/page_map.h"
 
 namespace ff::paging {
 
@@ -34,7 +35,7 @@ class Annex {
 
  private:
   std::uintptr_t address_;
-  FileDescriptor page_map_;
+  PageMap page_map_;
 };
 
 // By mlock.

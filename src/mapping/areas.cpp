@@ -18,10 +18,14 @@ void parse(std::string_view line, std::vector<Area>& areas) {
     areas.back().is_watched = has(" um");
     areas.back().is_random = has(" rr");
     areas.back().is_wiped = has(" wf");
+    areas.back().is_guarded |= has(" gu");
+  } else if (line.starts_with("ProtectionKey:") && !areas.empty()) {
+    areas.back().is_guarded = !line.ends_with(" 0");
   } else if (!line.empty() && (line[0] < 'A' || line[0] > 'Z')) {
     Area& area = areas.emplace_back();
     const char* dash = std::from_chars(line.begin(), line.end(), area.start, 16).ptr;
     std::from_chars(dash + 1, line.end(), area.end, 16);
+    area.is_anonymous = has("p 00000000 00:00 0 ");
     area.is_plain = has(" rw-p 00000000 00:00 0 ");
   }
 }

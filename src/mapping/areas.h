@@ -17,11 +17,13 @@ struct Area {
 
   std::uintptr_t start = 0;
   std::uintptr_t end = 0;
-  bool is_plain = false;  // Private, anonymous, readable and writable.
+  bool is_anonymous = false;  // And private.
+  bool is_plain = false;      // The same, readable and writable.
   // Only with the flags:
   bool is_watched = false;  // By some userfaultfd.
   bool is_random = false;   // MADV_RANDOM
   bool is_wiped = false;    // MADV_WIPEONFORK
+  bool is_guarded = false;  // By a protection key or, as far as Linux says, guard pages.
 };
 
 // In order of address, or empty if /proc can't be read. The flags cost a walk over the page tables.

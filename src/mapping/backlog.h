@@ -7,10 +7,12 @@
 #include <thread>
 #include <vector>
 
+#include "mapping/last_thread.h"
+
 namespace ff::paging {
 
 // The worker calls Task::start on up to Task::kAtOnce tasks, and Task::finish on the oldest when it
-// can start no more.
+// can start no more, until that returns true.
 template <typename Task>
 class Backlog {
  public:
@@ -22,7 +24,7 @@ class Backlog {
 
   // Starts the worker, under the caller's signal mask.
   void start() {
-    thread_ = std::thread([this] { work(); });
+    start_uncounted([this] { thread_ = std::thread([this] { work(); }); });
   }
 
   [[nodiscard]] std::size_t size() const { return pushed_ - collected_; }
@@ -60,6 +62,7 @@ class Backlog {
   Task& at(std::uint32_t number) { return tasks_[number & (tasks_.size() - 1)]; }
 
   void work() try {
+    const Uncounted uncounted;
     ::pthread_setname_np(::pthread_self(), name_);
     for (std::uint32_t started = 0, finished = 0;;) {
       const std::uint32_t published = published_;
@@ -67,7 +70,7 @@ class Backlog {
       if (started != published && started - finished < Task::kAtOnce) {
         at(started++).start();
       } else if (finished != started) {
-        at(finished).finish();
+        if (!at(finished).finish()) continue;
         finished_.store(++finished, std::memory_order_release);
       } else {
         published_.wait(published);

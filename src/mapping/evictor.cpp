@@ -69,14 +69,14 @@ Evictor::Evictor(FileDescriptor link, std::span<std::byte> memory, const Options
   // The pager gives it its size, which a limit on this process's files might forbid.
   exchange_ = map_exchange(shared);
   exchange_.advise(MADV_DONTFORK);
-  extractor_.emplace(
-      Extractor::Parts{memory, options.writable, userfault_, exchange(), link_, lifeline_});
+  extractor_.emplace(Extractor::Parts{memory, options.writable, userfault_, exchange(), lifeline_});
 
   FileDescriptor far_end = options.transparent ? lifeline_.connect() : FileDescriptor();
   const std::array descriptors{userfault_.descriptor(), shared.get(), witness_.descriptor(),
                                far_end.get()};
   const Note hello{.kind = Note::Kind::kHello,
                    .descriptors = options.transparent ? 4U : 3U,
+                   .reports_forks = reports_forks_,
                    .base = userfault_.address(0),
                    .staging = extractor_->staging(),
                    .annex = extractor_->annex().address(),
@@ -116,6 +116,7 @@ void Evictor::watch(std::span<std::byte> pages) const {
 void Evictor::start() {
   const SignalBlock block;
   const auto body = [](void* self) -> void* {
+    const Uncounted uncounted;
     static_cast<Evictor*>(self)->run();
     return nullptr;
   };
@@ -126,17 +127,17 @@ void Evictor::start() {
   ::pthread_attr_init(&attributes);
   ::pthread_attr_getstacksize(&attributes, &stack_bytes);
   ::pthread_attr_setstacksize(&attributes, stack_bytes + 5 * kBlockBytes);
-  errno = ::pthread_create(&thread_, &attributes, body, this);
-  ::pthread_attr_destroy(&attributes);
-  check_system(errno == 0 ? 0 : -1, "can't start a thread", FF_LIMIT);
+  start_uncounted([&] {
+    errno = ::pthread_create(&thread_, &attributes, body, this);
+    ::pthread_attr_destroy(&attributes);
+    check_system(errno == 0 ? 0 : -1, "can't start a thread", FF_LIMIT);
+  });
   stage_.wait(Stage::kUnstarted);
   if (stage_ == Stage::kFailed) {
     ::pthread_join(thread_, nullptr);
     fail(FF_DENIED, "close_range is refused");
   }
-  if (!options_.transparent) return;
-  close_descriptors();
-  count_threads(-1);
+  if (options_.transparent) close_descriptors();
 }
 
 void Evictor::ask(Request request, std::span<std::byte> pages) {
@@ -163,7 +164,6 @@ void Evictor::leave() {
     close_descriptors();  // The pager then lets go of the memory too.
     return;
   }
-  count_threads(1);
   ask(Request::kLeave);
   ::pthread_join(thread_, nullptr);
   // The kernel counts the thread a little longer.
@@ -176,8 +176,8 @@ void Evictor::run() try {
   const bool is_ready = !options_.transparent || hide_descriptors();
   if (is_ready) {
     lifeline_.disarm();
-    extractor_->annex().open();
     exchange().evictor_thread = ::gettid();
+    extractor_->open();
   }
   stage_ = is_ready ? Stage::kRunning : Stage::kFailed;
   stage_.notify_one();

@@ -40,6 +40,7 @@ struct Note {
   Kind kind = Kind::kFatal;
   std::uint32_t space = 0;
   std::uint32_t descriptors = 0;  // How many it was sent with.
+  bool reports_forks = false;     // Of kHello.
   std::uint64_t base = 0;
   std::uint64_t staging = 0;  // Of kHello: the address of the Extractor's own pages.
   std::uint64_t annex = 0;    // And that of its Annex.
@@ -56,6 +57,8 @@ enum class Request : std::uint8_t {
   kNone,
   kSettle,  // They are about to be replaced. Leave them alone for a while.
   kWatch,   // They are new anonymous memory.
+  kForget,  // They have been replaced.
+  kSurvey,  // Fill in Exchange::survey.
   kKeep,    // Never evict them, until they are dropped.
   kLend,    // Bring them back and leave them alone, for another userfaultfd.
   kGather,  // Bring them back, and evict nothing until kResume.
@@ -81,6 +84,10 @@ enum class Take : std::uint8_t {
   kLooking,
 };
 
+// Which pages of a range the pager doesn't take for zeros.
+inline constexpr std::size_t kSurveyPages = 32768;
+using Survey = std::bitset<kSurveyPages>;
+
 struct Exchange {
   using Batch = std::array<PageContent, kBatchPages>;
 
@@ -95,6 +102,7 @@ struct Exchange {
   std::atomic<PageIndex> request_first;
   std::atomic<std::uint32_t> request_pages;
   std::atomic<Request> request;  // The pager clears it when it has done.
+  Survey survey;
 
   // For the allocator: within an epoch only a small part of local memory is evicted, and it may
   // keep so many freed bytes for reuse.

@@ -22,6 +22,7 @@ bool Extents::take_at(std::size_t start, std::size_t size) {
 }
 
 void Extents::remove(std::size_t start, std::size_t size) {
+  if (!overlaps(start, size)) return;
   give_back(start, size);
   const auto around = std::prev(free_.upper_bound(start));
   const auto [first, end] = *around;
@@ -37,7 +38,13 @@ bool Extents::covers(std::size_t start, std::size_t size) const {
   return start <= end && size <= end - start;
 }
 
+bool Extents::overlaps(std::size_t start, std::size_t size) const {
+  const auto next = free_.lower_bound(start + size);
+  return size != 0 && next != free_.begin() && std::prev(next)->second > start;
+}
+
 void Extents::give_back(std::size_t start, std::size_t size) {
+  if (size == 0) return;
   std::size_t end = start + size;
   auto next = free_.upper_bound(start);
   if (next != free_.begin() && std::prev(next)->second >= start) --next;

@@ -22,6 +22,7 @@ class Extents {
   void give_back(std::size_t start, std::size_t size);
 
   [[nodiscard]] bool covers(std::size_t start, std::size_t size) const;
+  [[nodiscard]] bool overlaps(std::size_t start, std::size_t size) const;
   // From start to end. None touches another.
   [[nodiscard]] const std::map<std::size_t, std::size_t>& ranges() const { return free_; }
   [[nodiscard]] std::size_t free_size() const;

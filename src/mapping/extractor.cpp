@@ -21,16 +21,6 @@ bool drop_at_once(std::span<const iovec> runs) {
       bytes);
 }
 
-// Whether the kernel keeps hold of any page for long, as for io_uring or RDMA. It doesn't say
-// which.
-bool has_held_pages() {
-  const FileDescriptor file(::open("/proc/thread-self/status", O_RDONLY | O_CLOEXEC));
-  std::array<char, 4096> text{};
-  std::ignore = ::read(file.get(), text.data(), text.size() - 1);
-  const char* field = std::strstr(text.data(), "VmPin:");
-  return field != nullptr && std::strtoull(std::strchr(field, ':') + 1, nullptr, 10) != 0;
-}
-
 }  // namespace
 
 bool advise(std::span<std::byte> pages, int advice) {
@@ -39,6 +29,44 @@ bool advise(std::span<std::byte> pages, int advice) {
 
 Extractor::Extractor(const Parts& parts) : parts_(parts) {
   advise(staging_.bytes(), MADV_DONTFORK);
+}
+
+// A kernel that has no moves takes the request for nonsense, and one that has misses the page.
+void Extractor::open() {
+  annex_.open();
+  if (!parts_.writable) return;
+  status_ = FileDescriptor(::open("/proc/thread-self/status", O_RDONLY | O_CLOEXEC));
+  const Userfault& userfault = parts_.userfault;
+  const Place staging = userfault.place(this->staging());
+  if (!open_staging()) return;
+  has_moves_ = userfault.move(staging, 1, staging + 1) != 0 || errno != EINVAL;
+  userfault.unwatch(staging, kBatchPages);
+}
+
+// Whether the kernel keeps hold of any page for long, as for io_uring or RDMA. It doesn't say
+// which.
+bool Extractor::has_held_pages() const {
+  std::array<char, 4096> text{};
+  std::ignore = ::pread(status_.get(), text.data(), text.size() - 1, 0);
+  const char* field = std::strstr(text.data(), "VmPin:");
+  return field != nullptr && std::strtoull(std::strchr(field, ':') + 1, nullptr, 10) != 0;
+}
+
+// They are known to the userfaultfd only for a while, so that dropping them is no news.
+bool Extractor::open_staging() const {
+  if (!advise(staging_.bytes(), MADV_DONTNEED)) {  // The program has locked all its memory.
+    ::syscall(SYS_munlock, staging_.data(), staging_.size());
+    if (!advise(staging_.bytes(), MADV_DONTNEED)) return false;
+  }
+  return parts_.userfault.accept_moves(parts_.userfault.place(staging()), kBatchPages);
+}
+
+// False if they are not writable. It also ends any sharing since a fork.
+bool Extractor::ready_for_writing(std::span<std::byte> pages) const {
+  parts_.lifeline.arm();
+  const bool is_writable = advise(pages, MADV_POPULATE_WRITE);
+  parts_.lifeline.disarm();
+  return is_writable;
 }
 
 void Extractor::evict(Note& order) const {
@@ -53,14 +81,10 @@ void Extractor::evict(Note& order) const {
   }
 }
 
-// The staging pages are known to the userfaultfd only meanwhile, so that dropping them is no news.
 void Extractor::move_out(Note& order) const {
   const Userfault& userfault = parts_.userfault;
   const Place staging = userfault.place(this->staging());
-  // The first fails if all memory is locked.
-  if (!advise(staging_.bytes(), MADV_DONTNEED) || !userfault.accept_moves(staging, kBatchPages)) {
-    return;
-  }
+  if (!open_staging()) return;
   std::size_t most = kMostMovedPages;
   std::size_t unshared_end = 0;
   for (std::size_t i = 0; i < order.count;) {
@@ -78,9 +102,7 @@ void Extractor::move_out(Note& order) const {
       give_way();
     } else if (errno == EBUSY && i >= unshared_end) {
       pass.reset();
-      parts_.lifeline.arm();
-      advise(pages_at(order.pages[i], run), MADV_POPULATE_WRITE);  // Ends any sharing since a fork.
-      parts_.lifeline.disarm();
+      std::ignore = ready_for_writing(pages_at(order.pages[i], run));
       unshared_end = i + run;
     } else if (errno != EBUSY && run > 1) {
       most = 1;  // The run may lie in several mappings.
@@ -92,7 +114,12 @@ void Extractor::move_out(Note& order) const {
   advise(staging_.bytes(), MADV_DONTNEED);
 }
 
+// The Annex doesn't see a device's short hold of a page, so it gets none that a device could write
+// to unless there is no other way.
 void Extractor::remap_out(Note& order) const {
+  for (std::size_t i = 0; has_moves_ && i < order.count; ++i) {
+    if (run_at(order, i, 1) != 0) order.kept[i] = ready_for_writing(pages_at(order.pages[i], 1));
+  }
   std::size_t i = 0;
   while (i < order.count && run_at(order, i, 1) == 0) ++i;
   if (i == order.count) return;
@@ -201,7 +228,7 @@ Gate::Pass Extractor::enter_gate() const {
 }
 
 void Extractor::give_way() const {
-  if (has_hung_up(parts_.link)) fail(FF_UNAVAILABLE, "the pager has gone");
+  if (parts_.lifeline.is_cut()) fail(FF_UNAVAILABLE, "the pager has gone");
   ::sched_yield();
 }
 

@@ -12,7 +12,7 @@
 
 namespace ff::paging {
 
-// madvise, straight to the kernel: the preloaded library replaces the C library's.
+// madvise, which in the preloaded library goes straight to the kernel.
 bool advise(std::span<std::byte> pages, int advice);
 
 class Extractor {
@@ -22,7 +22,6 @@ class Extractor {
     bool writable = true;  // If not, pages are only dropped.
     const Userfault& userfault;
     Exchange& exchange;
-    const FileDescriptor& link;
     const Lifeline& lifeline;
   };
 
@@ -31,11 +30,16 @@ class Extractor {
   [[nodiscard]] std::uintptr_t staging() const {
     return reinterpret_cast<std::uintptr_t>(staging_.data());
   }
-  Annex& annex() { return annex_; }
+  [[nodiscard]] const Annex& annex() const { return annex_; }
+  // In the thread that will evict.
+  void open();
   // Turns a kEvict into its kEvicted. Throws if the pager goes meanwhile.
   void evict(Note& order) const;
 
  private:
+  [[nodiscard]] bool has_held_pages() const;
+  [[nodiscard]] bool open_staging() const;
+  [[nodiscard]] bool ready_for_writing(std::span<std::byte> pages) const;
   void move_out(Note& order) const;
   void remap_out(Note& order) const;
   void remap_or_keep(Note& order, std::size_t first, std::size_t count) const;
@@ -54,6 +58,8 @@ class Extractor {
   Parts parts_;
   MemoryMap staging_{kBatchPages * kBlockBytes};  // Where pages are moved to.
   Annex annex_{staging()};
+  FileDescriptor status_;
+  bool has_moves_ = false;
 };
 
 }  // namespace ff::paging

@@ -2,18 +2,20 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <atomic>
 #include <charconv>
 #include <string_view>
+#include <thread>
+
+#include "mapping/readable.h"
 
 namespace ff::paging {
 namespace {
 
-constexpr int kLookPeriodMs = 250;
+constexpr timespec kLookPeriod{.tv_nsec = 250'000'000};
 
 // Numbered as in proc(5), in what follows the name.
 int field(std::string_view fields, int number) {
@@ -31,12 +33,29 @@ unsigned count_threads(int change) {
   return count != nullptr ? std::atomic_ref(*count) += change : 0;
 }
 
+// The caller may be uncounted itself, and the program's last thread may end meanwhile.
+void start_uncounted(const std::function<void()>& start) {
+  const bool was_running = count_threads(1) > 1;
+  try {
+    start();
+  } catch (const std::exception&) {
+    count_threads(-1);
+    throw;
+  }
+  if (count_threads(-2) == 0 && was_running) std::thread([] {}).detach();  // That one calls exit.
+}
+
+// If the count was zero, this thread ends during exit, and must not call that again.
+Uncounted::~Uncounted() {
+  if (count_threads(1) == 1) count_threads(1);
+}
+
 LastThreadWatch::LastThreadWatch() : stat_(::open("/proc/self/stat", O_RDONLY | O_CLOEXEC)) {}
 
 void LastThreadWatch::await(const FileDescriptor& descriptor) const {
   constexpr int kThreads = 20;
   constexpr int kExitCode = 52;
-  for (pollfd awaited{descriptor.get(), POLLIN}; ::poll(&awaited, 1, kLookPeriodMs) <= 0;) {
+  for (pollfd awaited{descriptor.get(), POLLIN}; !await_readable({&awaited, 1}, &kLookPeriod);) {
     std::array<char, 2048> line;
     const ssize_t length = ::pread(stat_.get(), line.data(), line.size(), 0);
     if (length <= 0) return;

@@ -2,6 +2,8 @@
 // count.
 #pragma once
 
+#include <functional>
+
 #include "base/file_descriptor.h"
 
 namespace ff::paging {
@@ -9,6 +11,16 @@ namespace ff::paging {
 // Changes the C library's count of threads, and returns it. The one that takes it to zero calls
 // exit(0).
 unsigned count_threads(int change);
+
+// `start` starts one thread, or throws. That thread must hold an Uncounted from start to end.
+void start_uncounted(const std::function<void()>& start);
+
+struct Uncounted {
+  Uncounted() = default;
+  Uncounted(const Uncounted&) = delete;
+  Uncounted& operator=(const Uncounted&) = delete;
+  ~Uncounted();
+};
 
 // For threads that end without the C library: by the exit system call, or killed by a filter.
 class LastThreadWatch {

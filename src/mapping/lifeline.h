@@ -4,21 +4,15 @@
 #pragma once
 
 #include <fcntl.h>
-#include <poll.h>
 
 #include <array>
 #include <csignal>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "mapping/readable.h"
 
 namespace ff::paging {
-
-// Whether the other end of a pipe or a socket has been closed.
-inline bool has_hung_up(const FileDescriptor& end) {
-  pollfd state{end.get(), 0};
-  return ::poll(&state, 1, 0) > 0;
-}
 
 // It does nothing until it is connected.
 class Lifeline {
@@ -37,9 +31,16 @@ class Lifeline {
     const f_owner_ex owner{F_OWNER_TID, ::gettid()};
     ::fcntl(end_.get(), F_SETOWN_EX, &owner);
     ::fcntl(end_.get(), F_SETFL, O_ASYNC);
-    if (has_hung_up(end_)) std::raise(SIGKILL);
+    if (is_cut()) std::raise(SIGKILL);
   }
   void disarm() const { ::fcntl(end_.get(), F_SETFL, 0); }
+
+  // Nothing is ever written to it.
+  [[nodiscard]] bool is_cut() const {
+    const timespec at_once{};
+    pollfd end{end_.get(), POLLIN};
+    return await_readable({&end, 1}, &at_once);
+  }
 
   [[nodiscard]] int descriptor() const { return end_.get(); }
 

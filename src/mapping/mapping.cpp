@@ -9,6 +9,7 @@
 
 #include "client/c_api.h"
 #include "mapping/evictor.h"
+#include "mapping/mapped_range.h"
 #include "mapping/pager.h"
 #include "mapping/signal_block.h"
 
@@ -17,8 +18,7 @@ struct ff_mapping {
   ff_mapping(ff::paging::Swap swap, const ff::paging::PagerOptions& options,
              std::uint64_t size_bytes)
       : size_bytes_(size_bytes),
-        memory_(ff::paging::round_up(size_bytes, ff::kBlockBytes) + ff::kBlockBytes,
-                options.writable ? PROT_READ | PROT_WRITE : PROT_READ),
+        memory_(ff::paging::round_up(size_bytes, ff::kBlockBytes) + ff::kBlockBytes),
         writable_(options.writable),
         pager_(std::move(swap), options) {
     std::array<int, 2> ends{};
@@ -30,20 +30,20 @@ struct ff_mapping {
     pager_.serve_once();  // The evictor's greeting. A failure here is still only an error.
     evictor_->start();
     const ff::paging::SignalBlock block;
-    thread_ = std::jthread([this](const std::stop_token& stop) { serve(stop); });
+    ff::paging::start_uncounted(
+        [this] { thread_ = std::jthread([this](const std::stop_token& stop) { serve(stop); }); });
     evictor_->watch(memory_.bytes());
+    memory_.open(writable_ ? PROT_READ | PROT_WRITE : PROT_READ);
   }
   // Unmapping the pages, and dropping them, both wait for the pager.
   ~ff_mapping() {
-    // By the system call, which also under `fairfetch run` leaves them unwatched.
-    ::syscall(SYS_mmap, memory_.data(), memory_.size(), PROT_NONE,
-              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0);
+    memory_.close();
     evictor_.reset();
   }
   ff_mapping(const ff_mapping&) = delete;
   ff_mapping& operator=(const ff_mapping&) = delete;
 
-  [[nodiscard]] void* data() const { return memory_.data(); }
+  [[nodiscard]] void* data() const { return memory_.bytes().data(); }
   [[nodiscard]] std::uint64_t size() const { return size_bytes_; }
   [[nodiscard]] bool inherited() const { return ::getpid() != owner_; }
 
@@ -52,11 +52,14 @@ struct ff_mapping {
     std::future<ff_mapping_stats> answer = (question_ = {}).get_future();
     asked_ = true;
     ::eventfd_write(bell_.get(), 1);
-    return answer.get();
+    ff_mapping_stats stats = answer.get();
+    fairfetch::check(ff_stats(pager_.job(), &stats.job));  // Here, since it may wait for the agent.
+    return stats;
   }
 
  private:
   void serve(const std::stop_token& stop) try {
+    const ff::paging::Uncounted uncounted;
     ::pthread_setname_np(::pthread_self(), "ff-pager");
     const std::stop_callback ring(stop, [this] { ::eventfd_write(bell_.get(), 1); });
     while (!stop.stop_requested()) {
@@ -71,7 +74,7 @@ struct ff_mapping {
 
   pid_t owner_ = ::getpid();
   std::uint64_t size_bytes_;
-  ff::MemoryMap memory_;
+  ff::paging::MappedRange memory_;
   bool writable_;
   ff::paging::Pager pager_;  // Only its thread may use it.
   std::optional<ff::paging::Evictor> evictor_;

@@ -63,7 +63,10 @@ void MovedPages::fill(Place place) {
   }
   const Filled filled = userfault_.copy(place, content);
   if (filled.pages == 0) userfault_.wake(place);
-  if (paging_.writable && (filled.pages != 0 || filled.present)) forget(place, place + 1);
+  // With no change to come, what isn't watched was replaced unseen.
+  const bool is_gone = filled.is_unwatched && !userfault_.is_changing();
+  if (paging_.writable && (filled.pages != 0 || filled.present || is_gone))
+    forget(place, place + 1);
 }
 
 bool MovedPages::fill_some(bool is_still) {

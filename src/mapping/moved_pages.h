@@ -15,6 +15,15 @@ class MovedPages {
 
   [[nodiscard]] bool contains(Place place) const { return sources_.contains(place); }
 
+  // Calls visit(place) for each that is owed.
+  template <typename Visit>
+  void for_each(Place first, Place end, const Visit& visit) const {
+    for (auto next = sources_.lower_bound(first); next != sources_.end() && next->first < end;
+         ++next) {
+      visit(next->first);
+    }
+  }
+
   void add(Place place, PageIndex page, Plane plane);
   void add(Place place, const PageContent& content);
   void add_all(const MovedPages& others);

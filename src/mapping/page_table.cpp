@@ -50,6 +50,11 @@ void PageTable::settle(PageIndex index, PageState state, Swap& swap) {
   if (get(index).is_stale != 0) forget(index, index + 1, swap);
 }
 
+void PageTable::keep(PageIndex index) {
+  at(index).is_kept = 1;
+  if (get(index).state == PageState::kMapped) set_state(index, PageState::kPinned);
+}
+
 void PageTable::note_pinned(PageIndex index) {
   if (pinned_.size() > 2 * pages_in(PageState::kPinned) + kLeastQueue) {
     std::ranges::sort(pinned_);
@@ -181,6 +186,12 @@ void PageTable::forget(PageIndex first, PageIndex end, Swap& swap) {
     swap.release(index, page.plane);
     set_state(index, initial_.state);
     page = initial_;
+  });
+}
+
+void PageTable::release_all(Swap& swap) {
+  pages_.for_each(0, kEnd, [&](PageIndex index, Page& page) {
+    swap.release(index, std::exchange(page.plane, kNoPlane));
   });
 }
 

@@ -58,6 +58,8 @@ class PageTable {
   void set_state(PageIndex index, PageState state);
   // Ends a page's being busy.
   void settle(PageIndex index, PageState state, Swap& swap);
+  // Never evicts it, until it is forgotten. It must not be leaving.
+  void keep(PageIndex index);
   // For a page that a thread waits for: one that was evicted a moment ago will stay longer.
   void note_demand(PageIndex index);
   // Marks up to `count` mapped pages as kEvicting, and returns them in order of address.
@@ -75,6 +77,8 @@ class PageTable {
   bool busy(PageIndex first, PageIndex end);
   // Makes the pages as they started: at once, or else when they settle.
   void forget(PageIndex first, PageIndex end, Swap& swap);
+  // Gives up every stored page, also those that were leaving. No write may be under way.
+  void release_all(Swap& swap);
   // The table of a child. No page may be leaving.
   PageTable fork(Swap& swap);
 

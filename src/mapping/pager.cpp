@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include "base/clock.h"
+#include "mapping/readable.h"
 #include "mapping/signal_block.h"
 #include "protocol/job_control.h"
 
@@ -50,12 +51,6 @@ void Pager::add(FileDescriptor socket) {
   }
 }
 
-ff_mapping_stats Pager::stats() const {
-  ff_mapping_stats stats = paging_.stats;
-  ff_stats(paging_.swap.job().get(), &stats.job);  // With the agent gone, these stay zero.
-  return stats;
-}
-
 int Pager::serve_until(std::span<const int> descriptors) {
   bool progress = true;
   while (true) {
@@ -96,10 +91,7 @@ int Pager::wait(std::span<const int> descriptors, Nanos timeout_ns) {
   }
   for (const int descriptor : descriptors) watched_.push_back({descriptor, POLLIN});
   const timespec timeout{timeout_ns / kSecond, timeout_ns % kSecond};
-  if (::ppoll(watched_.data(), watched_.size(), timeout_ns == kNever ? nullptr : &timeout,
-              nullptr) <= 0) {
-    return -1;
-  }
+  if (!await_readable(watched_, timeout_ns == kNever ? nullptr : &timeout)) return -1;
 
   auto event = watched_.begin();
   for (auto& [id, link] : links_) {
@@ -134,11 +126,11 @@ void Pager::receive(Id id, Link& link) {
   } else if (note->kind == Note::Kind::kHello && !link.space) {
     if (descriptors.size() != note->descriptors)
       fail(FF_LIMIT, "the pager has run out of file descriptors");
+    thaw_parent(link);
     PageTable table = std::exchange(link.table, {}).value_or(PageTable(!paging_.writable));
     limit_pages_ += table.local_pages();
     link.space = std::make_unique<Space>(paging_, std::move(table), *note, std::move(descriptors));
     send_note(link.socket, {.kind = Note::Kind::kWelcome, .space = id});
-    thaw_parent(link);
   }
 }
 
@@ -150,7 +142,9 @@ void Pager::hang_up(Link& link) {
 
 void Pager::thaw_parent(Link& child) {
   child.wants_table = false;
-  if (Space* parent = find_space(std::exchange(child.frozen_parent, 0))) parent->thaw();
+  if (Space* parent = find_space(std::exchange(child.frozen_parent, 0))) {
+    parent->thaw(child.table ? &*child.table : nullptr);
+  }
 }
 
 void Pager::copy_table(Link& child) {
@@ -159,6 +153,7 @@ void Pager::copy_table(Link& child) {
     child = {};
   } else if (parent->settle()) {
     child.table = parent->table().fork(paging_.swap);
+    parent->await_fork(*child.table);
     child.wants_table = false;
     send_note(child.socket, {.kind = Note::Kind::kForkReady});
   }
@@ -177,9 +172,8 @@ bool Pager::advance(Nanos now) {
       ++entry;
       continue;
     }
-    constexpr PageIndex kAll = std::numeric_limits<PageIndex>::max();
-    if (link.table) link.table->forget(0, kAll, paging_.swap);
-    if (link.space && paging_.writable) link.space->table().forget(0, kAll, paging_.swap);
+    if (link.table) link.table->release_all(paging_.swap);
+    if (link.space) link.space->table().release_all(paging_.swap);
     entry = links_.erase(entry);
   }
   paging_.fills.flush();

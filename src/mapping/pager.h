@@ -32,7 +32,10 @@ class Pager {
   // Ends every process, and any that comes later.
   void give_up();
 
-  [[nodiscard]] ff_mapping_stats stats() const;
+  // Without the job's.
+  [[nodiscard]] const ff_mapping_stats& stats() const { return paging_.stats; }
+  // Any thread may use it.
+  [[nodiscard]] ff_job* job() const { return paging_.swap.job().get(); }
 
  private:
   using Id = std::uint32_t;

@@ -82,7 +82,9 @@ RunResult run_in_far_memory(const std::vector<std::string>& command,
   }
   // A process that can't end itself is killed.
   const bool was_killed = has_failed && child.status() == 128 + SIGKILL;
-  return {was_killed ? 128 + SIGBUS : child.status(), pager.stats()};
+  ff_mapping_stats stats = pager.stats();
+  ff_stats(pager.job(), &stats.job);  // With the agent gone, these stay zero.
+  return {was_killed ? 128 + SIGBUS : child.status(), stats};
 }
 
 }  // namespace ff::paging

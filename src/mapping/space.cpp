@@ -14,6 +14,7 @@ Space::Space(Paging& paging, PageTable table, const Note& hello,
              std::vector<FileDescriptor> descriptors)
     : paging_(paging),
       pages_(hello.count),
+      reports_forks_(hello.reports_forks),
       userfault_(std::move(descriptors.at(0)), hello.base),
       witness_(std::move(descriptors.at(2)), hello.base),
       annex_(userfault_.place(hello.annex)),
@@ -26,6 +27,7 @@ Space::Space(Paging& paging, PageTable table, const Note& hello,
       fresh_runs_(paging.budget.mapped_pages) {
   exchange().spare_bytes =
       std::min(paging.budget.mapped_pages / kSparePart * kBlockBytes, kMostSpareBytes);
+  if (!paging.writable) userfault_.protect_copies();
   // The kernel may have put them in a hole of the memory, where they must not be filled.
   const Place staging = userfault_.place(hello.staging);
   if (staging >= 0) lent_.give_back(staging, kBatchPages);
@@ -58,6 +60,7 @@ void Space::set_state(PageIndex index, PageState state) {
 bool Space::advance(Nanos now) {
   bool progress = has_news_ && read_news();
   if (!changes_.empty()) return false;  // The table is behind.
+  if (!vacated_.empty() && !userfault_.is_changing()) vacated_.clear();
   progress |=
       std::erase_if(waiting_, [&](const Fault& fault) { return serve(fault, true, now); }) > 0;
   for (const Fault& fault : faults_) {
@@ -98,7 +101,8 @@ bool Space::serve(const Fault& fault, bool has_waited, Nanos now) {
   if (fault.place == pages_) return answer_doorbell();
   const bool is_inside = fault.place >= 0 && fault.place < pages_;
   if (fault.is_protected && !(is_inside && table_.get(fault.page).state == PageState::kEvicting)) {
-    // Its eviction is over, or was cancelled.
+    // The program has made a sealed page writable, or else its eviction is over or was cancelled.
+    if (is_inside && !paging_.writable) table_.keep(fault.page);
     if (!userfault_.protect(fault.place, 1, false)) userfault_.wake(fault.place);
     return true;
   }
@@ -254,6 +258,9 @@ void Space::map(const Fault& fault, const PageContent& content) {
   }
   const Filled filled = waker_.copy(fault.page, content, fault.thread);
   set_state(fault.page, filled.pages > 0 || filled.present ? PageState::kMapped : PageState::kFar);
+  if (filled.is_unwatched && !userfault_.is_changing()) {  // It was replaced unseen.
+    table_.forget(fault.page, fault.page + 1, paging_.swap);
+  }
 }
 
 }  // namespace ff::paging

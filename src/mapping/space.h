@@ -39,7 +39,12 @@ class Space final : private Residency {
 
   // While frozen the process loses no page, and may map more than its share.
   void freeze() { ++freezes_; }
-  void thaw() { --freezes_; }
+  void thaw(const PageTable* child) {
+    --freezes_;
+    if (unborn_ == child) unborn_ = nullptr;
+  }
+  // Until the fork is reported, or `thaw`, pages that go from here go from the child's table too.
+  void await_fork(PageTable& child) { unborn_ = reports_forks_ ? &child : nullptr; }
   [[nodiscard]] bool frozen() const {
     return freezes_ > 0 || is_gathered_ || exchange().evictor_thread == 0;
   }
@@ -75,6 +80,7 @@ class Space final : private Residency {
   void let_evictor_go_on();
   bool act_on_changes();
   void apply(const Change& change);
+  bool ends_a_move(const Change& change);
   void provide_for(FileDescriptor child);
   void carry_along(PageIndex index, Place to, MovedPages& owed);
 
@@ -82,6 +88,8 @@ class Space final : private Residency {
   bool serve(const Fault& fault, bool has_waited, Nanos now);
   bool answer_doorbell();
   bool grant(Request request, PageIndex first, PageIndex end);
+  bool forget(PageIndex first, PageIndex end);
+  void survey(PageIndex first, PageIndex end);
   bool gather(PageIndex first, PageIndex end);
   bool fill_zeros(const Fault& fault);
   bool fetch(const Fault& fault, Nanos now);
@@ -96,6 +104,7 @@ class Space final : private Residency {
 
   Paging& paging_;
   PageIndex pages_;
+  bool reports_forks_;
   Userfault userfault_;
   Userfault witness_;  // Tells whether the other watches the Annex, and holds forks back.
   Place annex_;
@@ -121,8 +130,11 @@ class Space final : private Residency {
   FreshRuns::Run late_zeros_;    // Those that wait for room.
   std::vector<Change> changes_;  // Read, and not yet acted on.
   std::set<Place> marked_;       // Moved while the evictor may have had them protected.
-  std::vector<Fault> faults_;    // New ones.
-  std::vector<Fault> waiting_;   // With those, one a thread, but for signals.
+  // Where pages have been moved from, whose unmapping may still be reported.
+  std::vector<std::pair<Place, Place>> vacated_;
+  PageTable* unborn_ = nullptr;
+  std::vector<Fault> faults_;   // New ones.
+  std::vector<Fault> waiting_;  // With those, one a thread, but for signals.
   std::list<Read> reads_;
 };
 

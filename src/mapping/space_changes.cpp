@@ -36,6 +36,7 @@ bool Space::act_on_changes() {
   for (Change& change : std::exchange(changes_, {})) {
     if (change.kind == Change::Kind::kForked) {
       if (!exchange().is_fork_prepared.exchange(false)) provide_for(std::move(change.child));
+      unborn_ = nullptr;
     } else if (change.kind != Change::Kind::kMoved || change.to != annex_) {
       apply(change);
     }
@@ -62,9 +63,11 @@ void Space::apply(const Change& change) {
       if (is_leaving && paging_.writable) marked_.insert(index + distance);
     }
     moved_.claim_strays(change.to, change.end + distance);
-  } else {
+    vacated_.emplace_back(change.first, change.end);
+  } else if (!ends_a_move(change)) {
     moved_.forget(change.first, change.end);
   }
+  if (unborn_ != nullptr) unborn_->forget(first, end, paging_.swap);
   if (change.kind != Change::Kind::kDropped) late_zeros_ = {};  // A new mapping starts empty.
   table_.for_each(first, end, [&](PageIndex index, const Page& page) {
     if (page.state == PageState::kEvicting) write_back_.cancel(index);
@@ -72,6 +75,15 @@ void Space::apply(const Change& change) {
     late_zeros_ = {};  // They may be among these pages.
     table_.forget(index, index + 1, paging_.swap);
   });
+}
+
+// Linux reports a move, and once that is read, the unmapping of the old place. Another thread may
+// have moved its pages there meanwhile.
+bool Space::ends_a_move(const Change& change) {
+  const auto found = std::ranges::find(vacated_, std::pair(change.first, change.end));
+  if (change.kind != Change::Kind::kUnmapped || found == vacated_.end()) return false;
+  vacated_.erase(found);
+  return true;
 }
 
 void Space::provide_for(FileDescriptor child) {
@@ -119,7 +131,13 @@ bool Space::grant(Request request, PageIndex first, PageIndex end) {
         if (page.state == PageState::kMapped) table_.set_state(index, PageState::kPinned);
       });
       return true;
+    case Request::kForget:
+      return forget(first, end);
+    case Request::kSurvey:
+      survey(first, std::min<PageIndex>(end, first + kSurveyPages));
+      return true;
     case Request::kWatch:
+      if (!forget(first, end)) return false;
       lent_.remove(first, end - first);
       try {
         userfault_.watch(first, end - first);
@@ -129,11 +147,7 @@ bool Space::grant(Request request, PageIndex first, PageIndex end) {
       return true;
     case Request::kKeep:
       if (table_.busy(first, end)) return false;
-      for (PageIndex index = first; index < end; ++index) {
-        table_.at(index).is_kept = 1;
-        const bool is_mapped = table_.get(index).state == PageState::kMapped;
-        if (is_mapped) table_.set_state(index, PageState::kPinned);
-      }
+      for (PageIndex index = first; index < end; ++index) table_.keep(index);
       return true;
     case Request::kLend:
       if (lent_.covers(first, end - first)) return true;
@@ -152,6 +166,22 @@ bool Space::grant(Request request, PageIndex first, PageIndex end) {
       return has_left_ = true;
   }
   return true;
+}
+
+bool Space::forget(PageIndex first, PageIndex end) {
+  late_zeros_ = {};
+  if (table_.busy(first, end)) return false;
+  table_.forget(first, end, paging_.swap);
+  moved_.forget(first, end);
+  return true;
+}
+
+void Space::survey(PageIndex first, PageIndex end) {
+  Survey& is_used = exchange().survey.reset();
+  table_.for_each(first, end, [&](PageIndex index, const Page& page) {
+    is_used[index - first] = page.state != PageState::kZero;
+  });
+  moved_.for_each(first, end, [&](Place place) { is_used[place - first] = true; });
 }
 
 bool Space::gather(PageIndex first, PageIndex end) {

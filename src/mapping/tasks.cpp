@@ -3,6 +3,9 @@
 #include <sched.h>
 
 #include <array>
+#include <cstdio>
+
+#include "base/error.h"
 
 namespace ff::paging {
 
@@ -45,6 +48,20 @@ void FillTask::start() {
 
 void WriteTask::start() { finished(ff_write_start(to.region, to.block, content, &ticket)); }
 
-void WriteTask::finish() const { fairfetch::check(ff_wait(job, ticket)); }
+// A cluster that is down to one server takes no write until another is back. While it still answers
+// reads nothing is lost, so the program waits.
+bool WriteTask::finish() {
+  const ff_status status = ff_wait(job, ticket);
+  if (status != FF_TIMEOUT) return finished(status);
+  const std::string reason = ff_last_error();
+  PageContent stored;
+  if (ff_read(to.region, to.block, stored.data()) != FF_OK) fail(status, "{}", reason);
+  if (++failures == 2) {
+    ::dprintf(STDERR_FILENO, "fairfetch: paging waits until the cluster takes writes again: %s\n",
+              reason.c_str());
+  }
+  start();
+  return false;
+}
 
 }  // namespace ff::paging

@@ -17,7 +17,7 @@ struct FillTask {
 
   [[nodiscard]] FillTask as_of_now() const;
   void start();
-  void finish() const {}
+  [[nodiscard]] static bool finish() { return true; }
   void map(Bytes content);
 
   Space* owner = nullptr;
@@ -38,7 +38,7 @@ struct WriteTask {
   static constexpr std::uint32_t kAtOnce = FF_MAX_PENDING;
 
   void start();
-  void finish() const;
+  [[nodiscard]] bool finish();
 
   WriteBack* owner = nullptr;
   std::uint32_t batch = 0;
@@ -47,6 +47,7 @@ struct WriteTask {
   Location to;
   const std::byte* content = nullptr;
   ff_ticket ticket = 0;
+  std::uint32_t failures = 0;
 };
 
 // Whether an asynchronous operation has succeeded. Throws if it has failed.

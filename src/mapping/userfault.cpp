@@ -41,7 +41,7 @@ Filled filled(std::int64_t done) {
   if (errno == EAGAIN) return {.must_wait = true};
   // ENOENT: the range is in two mappings, as after mprotect. The caller goes on from one page.
   if (errno != ESRCH && errno != ENOENT) check_system(-1, "can't map a page");
-  return {};
+  return {.is_unwatched = errno == ENOENT};
 }
 
 }  // namespace
@@ -138,6 +138,7 @@ Filled Userfault::copy(Place first, std::span<const std::byte> data, Then then) 
                       .src = reinterpret_cast<std::uintptr_t>(data.data()),
                       .len = data.size(),
                       .mode = then == Then::kLetSleep ? UFFDIO_COPY_MODE_DONTWAKE : 0};
+  if (protects_copies_) request.mode |= UFFDIO_COPY_MODE_WP;
   ::ioctl(descriptor(), UFFDIO_COPY, &request);
   return filled(request.copy);
 }
@@ -165,6 +166,12 @@ Filled Userfault::zero(Place first, std::size_t pages) const {
 void Userfault::wake(Place page) const {
   uffdio_range range{address(page), kBlockBytes};
   ::ioctl(descriptor(), UFFDIO_WAKE, &range);
+}
+
+// Linux looks for changes before it finds that nothing is there.
+bool Userfault::is_changing() const {
+  constexpr std::uintptr_t kNowhere = 1 << 16;  // The lowest address that it takes.
+  return !protect(place(kNowhere), 1, false) && errno == EAGAIN;
 }
 
 bool Userfault::protect(Place first, std::size_t pages, bool on) const {

@@ -45,8 +45,9 @@ struct Change {
 // What a call that fills missing pages did. It stops at the first page that it can't fill.
 struct Filled {
   std::size_t pages = 0;
-  bool present = false;    // It filled none, because the first was there already.
-  bool must_wait = false;  // It filled none, because a change is unread.
+  bool present = false;       // It filled none, because the first was there already.
+  bool must_wait = false;     // It filled none, because a change is unread.
+  bool is_unwatched = false;  // It filled none, because they are in no one mapping that it watches.
 };
 
 // What became of each page of a run.
@@ -78,6 +79,8 @@ class Userfault {
       : descriptor_(std::move(descriptor)), base_(base) {}
 
   [[nodiscard]] Userfault duplicate() const;
+  // From now on, the first write to a page that `copy` has filled is a fault too.
+  void protect_copies() { protects_copies_ = true; }
 
   // From now on, a thread that touches a missing or protected page waits for it.
   void watch(Place first, std::size_t pages) const;
@@ -96,6 +99,9 @@ class Userfault {
   Filled zero(Place first, std::size_t pages) const;
   void wake(Place page) const;
 
+  // Whether a change is unread, or was a moment ago.
+  [[nodiscard]] bool is_changing() const;
+
   // These fail with errno set, to EAGAIN while a change is unread.
   // Makes writers of present pages wait, or lets them go on.
   [[nodiscard]] bool protect(Place first, std::size_t pages, bool on) const;
@@ -110,6 +116,7 @@ class Userfault {
  private:
   FileDescriptor descriptor_;
   std::uintptr_t base_;
+  bool protects_copies_ = false;
 };
 
 }  // namespace ff::paging

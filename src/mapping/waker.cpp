@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "base/relax_cpu.h"
+#include "mapping/last_thread.h"
 
 namespace ff::paging {
 namespace {
@@ -49,6 +50,7 @@ struct Waker::Helper {
   explicit Helper(const Userfault& original) : userfault(original.duplicate()) {}
 
   void run() {
+    const Uncounted uncounted;
     ::pthread_setname_np(::pthread_self(), "ff-waker");
     const sched_param none{};
     const int polls = ::sched_setscheduler(0, SCHED_IDLE, &none) == 0 ? kPollsBeforeSleep : 0;
@@ -96,7 +98,7 @@ void Waker::follow(std::uint32_t thread, Nanos now) {
   if (!helper_) {
     try {
       auto helper = std::make_shared<Helper>(userfault_);
-      thread_ = std::thread([helper] { helper->run(); });
+      start_uncounted([&] { thread_ = std::thread([helper] { helper->run(); }); });
       helper_ = std::move(helper);
     } catch (const std::system_error&) {
       return;  // No more threads are allowed. Faults only take longer.

@@ -1,42 +1,41 @@
 #include "preload/arena.h"
 
-#include <sys/random.h>
+#include <sys/syscall.h>
 
+#include <cstring>
+
+#include "mapping/page_map.h"
 #include "mapping/pager_socket.h"
+#include "mapping/secluded.h"
 #include "preload/next.h"
 
 namespace ff::paging {
 namespace {
 
+constexpr int kReadWrite = PROT_READ | PROT_WRITE;
+constexpr int kRemoveGuard = 103;  // MADV_GUARD_REMOVE, of Linux 6.13.
 constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
 // Tells far memory from what another userfaultfd watches, wherever it is moved.
 constexpr int kOwnMark = MADV_RANDOM;
 
-// Far from where Linux puts mappings unasked. So no other thread's lands in a hole while munmap is
-// still making that, and the evictor may not have heard.
-void* secluded_address() {
-  constexpr std::uintptr_t kZone = std::uintptr_t{65} << 40;  // Programs ask for rounder ones.
-  constexpr std::uintptr_t kPlaces = 8192;
-  std::uintptr_t random = 0;
-  std::ignore = ::getrandom(&random, sizeof random, GRND_NONBLOCK);
-  return reinterpret_cast<void*>(kZone + random % kPlaces * Arena::kMaxAlignment);
-}
-
 std::byte* reserve_addresses() {
   constexpr std::size_t kKept =
       Arena::kBytes + 2 * kBlockBytes;  // With the doorbell and the brake.
-  void* mapped =
-      next().mmap(secluded_address(), kKept + Arena::kMaxAlignment, PROT_NONE, kAnonymous, -1, 0);
+  void* mapped = next().mmap(secluded_address(Zone::kArenas), kKept + Arena::kMaxAlignment,
+                             PROT_NONE, kAnonymous, -1, 0);
   if (mapped == MAP_FAILED) fail(FF_LIMIT, "can't reserve 1 TiB of addresses");
   const auto start = reinterpret_cast<std::uintptr_t>(mapped);
   const std::size_t lead = round_up(start, Arena::kMaxAlignment) - start;
   std::byte* base = static_cast<std::byte*>(mapped) + lead;
   next().munmap(mapped, lead);
   next().munmap(base + kKept, Arena::kMaxAlignment - lead);
-  check_system(::mprotect(base + Arena::kBytes, kBlockBytes, PROT_READ), "mprotect");
+  check_system(next().mprotect(base + Arena::kBytes, kBlockBytes, PROT_READ), "mprotect");
   return base;
 }
+
+// Another allocator's munmap may call `syscall`, whose replacement would wait for the lock.
+void unmap_directly(Arena::Pages pages) { ::syscall(SYS_munmap, pages.data(), pages.size()); }
 
 }  // namespace
 
@@ -101,7 +100,8 @@ bool Arena::open_up(std::size_t start, std::size_t size) {
       after != free_.ranges().begin() && std::prev(after)->second == start) {
     first = std::prev(after)->first;
   }
-  if (::mprotect(address(first), start + size - first, PROT_READ | PROT_WRITE) == 0) return true;
+  if (next().mprotect(address(first), start + size - first, PROT_READ | PROT_WRITE) == 0)
+    return true;
   free_.give_back(start, size);
   return false;
 }
@@ -123,24 +123,70 @@ void Arena::give_back(Pages pages) {
   const Lock lock(mutex_);
   last_kept_ = {};
   const std::size_t start = offset(pages.data());
-  if (is_far_ && ours_.covers(start, pages.size()) && advise(pages, MADV_DONTNEED)) {
+  if (is_far_ && reset(pages) && advise(pages, MADV_DONTNEED)) {
     free_.give_back(start, pages.size());
     return;
   }
-  // They are locked, or something has been mapped over them.
   if (is_far_) ask(Request::kSettle, pages);
   if (is_far_ && renew(pages, PROT_NONE, MAP_FIXED)) return free_.give_back(start, pages.size());
-  next().munmap(pages.data(), pages.size());
+  unmap_directly(pages);
+}
+
+bool Arena::make_plain(Pages pages) {
+  const Lock lock(mutex_);
+  if (reset(pages)) return true;
+  last_kept_ = {};
+  if (is_far_) ask(Request::kSettle, pages);
+  return renew(pages, kReadWrite, MAP_FIXED);
+}
+
+// False if they are locked, or something has been mapped over them. It asks the kernel, since the
+// program can do either unseen: only private anonymous pages take MADV_WIPEONFORK.
+bool Arena::reset(Pages pages) {
+  if ((is_far_ && !ours_.covers(offset(pages.data()), pages.size())) || is_locked(pages) ||
+      !advise(pages, MADV_WIPEONFORK) || !advise(pages, MADV_KEEPONFORK)) {
+    return false;
+  }
+  if (!is_far_ || reports_forks()) advise(pages, MADV_DOFORK);
+  advise(pages, kRemoveGuard);
+  // The first fails where there are no protection keys.
+  return (is_altered() && next().pkey_mprotect(pages.data(), pages.size(), kReadWrite, 0) == 0) ||
+         next().mprotect(pages.data(), pages.size(), kReadWrite) == 0;
+}
+
+// A page is zeros if the pager has nothing of it, and the kernel has nothing either.
+void Arena::copy(Pages from, std::byte* to) {
+  const SignalBlock block;
+  const PageMap page_map = PageMap::open();
+  std::vector<PageMap::Entry> entries;
+  while (!from.empty()) {
+    const Pages part = from.first(std::min(from.size(), kSurveyPages * kBlockBytes));
+    entries.resize(part.size() / kBlockBytes);
+    const bool is_read = page_map.read(reinterpret_cast<std::uintptr_t>(part.data()), entries);
+    const auto is_used = std::make_unique<Survey>(Survey().set());
+    if (const Lock lock(mutex_); is_far_ && is_read) {
+      ask(Request::kSurvey, part);
+      *is_used = evictor_->exchange().survey;
+    }
+    for (std::size_t page = 0; page < entries.size(); ++page) {
+      if (!(*is_used)[page] && entries[page].is_missing()) continue;
+      std::memcpy(to + page * kBlockBytes, &part[page * kBlockBytes], kBlockBytes);
+    }
+    from = from.subspan(part.size());
+    to += part.size();
+  }
 }
 
 // ---- For mappings ----
 
 // A new mapping has none of the locks, protections or advice of what was there.
 bool Arena::renew(Pages pages, int protection, int placement) {
-  if (next().mmap(pages.data(), pages.size(), protection, kAnonymous | placement, -1, 0) ==
-      MAP_FAILED) {
+  if (::syscall(SYS_mmap, pages.data(), pages.size(), long{protection},
+                long{kAnonymous | placement}, -1L, 0L) == -1) {
     return false;
   }
+  if (!is_far_) return true;
+  lent_.remove(offset(pages.data()), pages.size());
   evictor_->mark(pages);
   advise(pages, kOwnMark);
   ask(Request::kWatch, pages);
@@ -203,33 +249,13 @@ bool Arena::is_plain(Pages pages) {
   if (!is_far_ || !ours_.covers(offset(pages.data()), pages.size())) return false;
   auto reached = reinterpret_cast<std::uintptr_t>(pages.data());
   const std::uintptr_t end = reached + pages.size();
-  for (const Area& area : read_areas(/*with_flags=*/false)) {
-    if (area.start <= reached && reached < area.end && area.is_plain) reached = area.end;
+  for (const Area& area : read_areas(/*with_flags=*/is_altered())) {
+    if (area.start <= reached && reached < area.end && area.is_plain && !area.is_wiped &&
+        !area.is_guarded) {
+      reached = area.end;
+    }
   }
-  return reached >= end;
-}
-
-void Arena::give_up(Pages pages) {
-  const Lock lock(mutex_);
-  const std::size_t start = offset(pages.data());
-  const std::size_t before = ours_.free_size();
-  for (Extents* each : {&free_, &ours_, &holes_}) each->remove(start, pages.size());
-  last_kept_ = {};
-  if (is_far_ && ours_.free_size() != before) ask(Request::kSettle, pages);
-}
-
-void Arena::note_hole(Pages pages) {
-  const Lock lock(mutex_);
-  holes_.give_back(offset(pages.data()), pages.size());
-}
-
-// The lock keeps it from falling between a fork and the copy of the page table.
-int Arena::drop(Pages pages, int advice) {
-  const Lock lock(mutex_);
-  last_kept_ = {};
-  // Freed pages would stay, and the pager would no longer count them.
-  const bool is_lazy = advice == MADV_FREE && ours_.covers(offset(pages.data()), pages.size());
-  return next().madvise(pages.data(), pages.size(), is_lazy ? MADV_DONTNEED : advice);
+  return reached >= end && !is_locked(pages);
 }
 
 // ---- For what can't be done on far memory ----
@@ -252,12 +278,12 @@ void Arena::lend(Pages pages) {
     for (const int advice : {MADV_DOFORK, MADV_NORMAL}) advise(pages, advice);
   }
   ours_.remove(offset(pages.data()), pages.size());
+  lent_.give_back(offset(pages.data()), pages.size());
 }
 
 void Arena::leave() {
   const Lock lock(mutex_);
-  // The child of a vfork shares this memory with its parent, and has no evictor of its own.
-  if (!is_far_ || ::getpid() != process_) return;
+  if (!is_far_ || !is_own_process()) return;
   const int saved = errno;
   ask(Request::kGather, whole());
   unguard(far_areas());
@@ -267,12 +293,10 @@ void Arena::leave() {
   errno = saved;
 }
 
-// It frees nothing: after a bare clone, a thread that is gone may hold malloc's lock.
 void Arena::become_local() {
   is_far_ = false;
-  for (const auto& [start, end] : free_.ranges()) next().munmap(address(start), end - start);
-  std::construct_at(&free_);
-  std::construct_at(&holes_);
+  for (const auto& [start, end] : free_.ranges()) unmap_directly({address(start), end - start});
+  free_ = holes_ = {};
 }
 
 }  // namespace ff::paging

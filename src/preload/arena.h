@@ -4,6 +4,7 @@
 // address in the arena need not be far.
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <string>
 
@@ -36,9 +37,11 @@ class Arena {
   [[nodiscard]] std::byte* address(std::size_t offset) const { return base_ + offset; }
   // Empty unless the range is one that the kernel would take, and lies in the arena.
   [[nodiscard]] Pages pages_at(void* start, std::size_t size) const;
-  [[nodiscard]] bool is_evictor() const {
-    return std::cmp_equal(::gettid(), evictor_->exchange().evictor_thread.load());
+  [[nodiscard]] pid_t evictor_thread() const {
+    return static_cast<pid_t>(evictor_->exchange().evictor_thread.load());
   }
+  // False in the child of a vfork, which shares this memory and has no evictor of its own.
+  [[nodiscard]] bool is_own_process() const { return ::getpid() == process_; }
   [[nodiscard]] bool reports_forks() const { return evictor_->reports_forks(); }
   // As in Exchange.
   [[nodiscard]] std::uint32_t epoch() const {
@@ -54,21 +57,40 @@ class Arena {
   // False unless the pages are free.
   bool take_at(Pages pages);
   void give_back(Pages pages);
+  // For pages that will be handed out again: undoes whatever the program has done to them, as
+  // unmapping would. Their bytes may stay. False if they can't be used.
+  bool make_plain(Pages pages);
+  // The program may be about to protect some pages, advise them or map over them.
+  void note_altered() { is_altered_.store(true, std::memory_order_relaxed); }
+  [[nodiscard]] bool is_altered() const { return is_altered_.load(std::memory_order_relaxed); }
+  // From plain pages to new ones. It touches none that is known to be zeros.
+  void copy(Pages from, std::byte* to);
 
   // ---- For mappings ----
   // These make new far pages. They give null or false if the kernel should be asked instead.
   std::byte* map(std::size_t size, int protection);
   bool map_if_free(Pages pages, int protection);
   bool map_over(Pages pages, int protection);
+  // Lets a mapping grow where it is, into addresses that the arena has to spare.
+  bool grow(Pages old, std::size_t size);
   bool is_ours(Pages pages);
-  // Whether they are all far, readable and writable.
+  // Whether they are all far, readable and writable, with no lock or advice that a copy would lack.
   bool is_plain(Pages pages);
-  // Before the kernel replaces or unmaps them.
-  void give_up(Pages pages);
-  // After it has unmapped them.
-  void note_hole(Pages pages);
-  // Gives advice that drops pages, as madvise does.
-  int drop(Pages pages, int advice);
+
+  // ---- For the program's own changes ----
+  // Linux reports a change after making it, so two that overlap in time can be reported in the
+  // wrong order, and one beside a fork can miss the child. These make the system call under the
+  // lock, and return its result. The pages may lie anywhere.
+  using Call = std::function<long()>;
+  // Whether far pages may be among them.
+  bool may_be_far(Pages pages);
+  long unmap(Pages pages, const Call& call);
+  // The call puts a mapping of another kind there.
+  long replace(Pages pages, const Call& call);
+  long remap(Pages old, std::size_t size, int flags, void* target);
+  // For advice that drops pages, or that concerns a fork.
+  long give_advice(Pages pages, int advice);
+  long apart_from_forks(const Call& call);
 
   // ---- For what can't be done on far memory ----
   // The pages around these bytes stay once they have been touched.
@@ -93,7 +115,7 @@ class Arena {
     explicit Lock(std::mutex& mutex) : guard(mutex) {}
 
     SignalBlock block;
-    std::lock_guard<std::mutex> guard;
+    std::unique_lock<std::mutex> guard;
   };
   struct Fork {
     explicit Fork(std::mutex& mutex) : lock(mutex) {}
@@ -106,9 +128,18 @@ class Arena {
 
   void connect(FileDescriptor link);
   void watch(Pages pages) const;
+  void watch_inherited(const Area& area) const;
   bool open_up(std::size_t start, std::size_t size);
   bool renew(Pages pages, int protection, int placement);
+  bool reset(Pages pages);
   void find_holes();
+  [[nodiscard]] bool is_lent(Pages pages) const;
+  long change(Lock& lock, Pages replaced, Pages others, const Call& call);
+  void give_up(Pages pages);
+  void note_hole(Pages pages);
+  void note_move(Pages from, Pages to);
+  // The part that lies in the arena.
+  [[nodiscard]] Pages inside(Pages pages) const;
   void ask(Request request, Pages pages = {});
   void become_local();
   bool prepare_far_child();
@@ -126,6 +157,10 @@ class Arena {
   Extents free_{kBytes};  // Reserved and watched.
   Extents ours_{kBytes};  // Those, and what has been handed out.
   Extents holes_;         // Unmapped when last seen.
+  Extents lent_;          // To another userfaultfd.
+  Extents moved_out_;     // Where far pages have been moved to outside the arena, by address.
+  std::atomic<bool> has_moved_out_ = false;
+  std::atomic<bool> is_altered_ = false;
   Pages last_kept_;
   Evictor* evictor_ = nullptr;  // Never destroyed. A child abandons its parent's.
   std::unique_ptr<Fork> fork_;

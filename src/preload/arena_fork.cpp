@@ -3,12 +3,27 @@
 #include "preload/arena.h"
 
 namespace ff::paging {
+namespace {
 
-// Empty if /proc can't be read. Some may have been moved out of the arena.
+// What another thread prints to a closed stream must not reach the pager. It still gets EBADF.
+std::vector<FileDescriptor> hold_closed_streams() {
+  std::vector<FileDescriptor> held;
+  while (true) {
+    FileDescriptor lowest(::open("/", O_PATH | O_CLOEXEC));
+    if (lowest.get() < 0 || lowest.get() > STDERR_FILENO) return held;
+    held.push_back(std::move(lowest));
+  }
+}
+
+}  // namespace
+
+// Empty if /proc can't be read. Those that were moved out of the arena unseen still have the mark.
 std::vector<Area> Arena::far_areas() const {
   std::vector<Area> areas = read_areas(/*with_flags=*/true);
   std::erase_if(areas, [&](const Area& area) {
-    return !area.is_watched || !(area.is_random || ours_.covers(offset(area.pages().data()), 1));
+    const Pages pages = area.pages();
+    return !area.is_watched || !(area.is_random || (!inside(pages).empty() && !is_lent(pages)) ||
+                                 moved_out_.overlaps(area.start, pages.size()));
   });
   return areas;
 }
@@ -31,6 +46,7 @@ void Arena::before_fork(bool child_stays_far) {
 
 // A handler can't make fork fail, so whatever the child will need is tried here.
 bool Arena::prepare_far_child() try {
+  const std::vector<FileDescriptor> closed_streams = hold_closed_streams();
   FileDescriptor link = pager_socket(pager_name_, ::connect);
   std::vector<FileDescriptor> spare;
   while (spare.size() < Evictor::kDescriptors) {
@@ -63,10 +79,23 @@ void Arena::after_fork_in_parent() {
   send_note(fork->child_link, {.kind = Note::Kind::kForked});
 }
 
+// Another thread of the parent may have unmapped or replaced some of it by a call that nobody saw.
+void Arena::watch_inherited(const Area& area) const try {
+  watch(area.pages());
+} catch (const Error&) {
+  const std::vector<Area> present = read_areas(/*with_flags=*/false);
+  if (present.empty()) throw;
+  for (Area part : present) {
+    part.start = std::max(part.start, area.start);
+    part.end = std::min(part.end, area.end);
+    if (part.start < part.end && part.is_anonymous) watch(part.pages());
+  }
+}
+
 void Arena::after_fork_in_child() {
   if (fork_->child_link.get() < 0) {
     become_local();
-    return std::destroy_at(&fork_.release()->lock);
+    return fork_.reset();
   }
   const std::unique_ptr<Fork> fork = std::move(fork_);
   fork->spare.clear();
@@ -78,7 +107,7 @@ void Arena::after_fork_in_child() {
       area.start = std::max(area.start, base);
       area.end = std::min(area.end, base + whole().size());
       if (area.start >= area.end) continue;
-      watch(area.pages());
+      watch_inherited(area);
       if (area.is_wiped) advise(area.pages(), MADV_DONTNEED);
     }
   } catch (const std::exception& error) {

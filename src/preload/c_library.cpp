@@ -36,20 +36,9 @@ int protection_at(const link_map& library, std::uintptr_t address) {
   fail(FF_INTERNAL, "the C library's symbols are in none of its segments");
 }
 
-struct Allocator {
-  decltype(&::malloc) malloc = reinterpret_cast<decltype(malloc)>(c_library_function("malloc"));
-  decltype(&::realloc) realloc = reinterpret_cast<decltype(realloc)>(c_library_function("realloc"));
-  decltype(&::free) free = reinterpret_cast<decltype(free)>(c_library_function("free"));
-};
-
-const Allocator& allocator() {
-  static const Allocator functions;
-  return functions;
-}
-
 }  // namespace
 
-void* c_library_function(const char* name) { return ::dlsym(handle(), name); }
+void* c_library_symbol(const char* name) { return ::dlsym(handle(), name); }
 
 void redirect_c_library(const void* function, const void* replacement) {
   const link_map* library = nullptr;
@@ -66,14 +55,6 @@ void redirect_c_library(const void* function, const void* replacement) {
     symbol.st_value = reinterpret_cast<std::uintptr_t>(replacement) - library->l_addr;
     ::mprotect(page, kBlockBytes, protection);
   }
-}
-
-// The linker sends this library's own calls here, those of its C++ runtime included. Its objects
-// must not come from an allocator that may be calling it.
-extern "C" {
-void* __wrap_malloc(std::size_t size) { return allocator().malloc(size); }
-void* __wrap_realloc(void* object, std::size_t size) { return allocator().realloc(object, size); }
-void __wrap_free(void* object) { allocator().free(object); }
 }
 
 }  // namespace ff::paging

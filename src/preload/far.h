@@ -19,10 +19,16 @@ struct Far {
 extern Far* far;
 
 // Null also in a process that has left far memory.
-inline Arena* far_arena() { return far != nullptr && far->arena.is_far() ? &far->arena : nullptr; }
+inline Arena* far_arena() noexcept {
+  return far != nullptr && far->arena.is_far() ? &far->arena : nullptr;
+}
 
 // Parts of the start, in the files of their replacements.
 void start_heap();
 void register_fork_handlers();
+void find_fork_flag();
+void redirect_mapping_calls();
+// Whenever the evictor has taken on the calling thread's ids.
+void note_evictors_ids();
 
 }  // namespace ff::paging

@@ -55,6 +55,9 @@ bool Heap::owns(const void* object) {
 
 void Heap::free(void* object) {
   if (const std::size_t tag = slab_tag(object); tag != 0) {
+    const Arena::Pages pages(static_cast<std::byte*>(object), size_of(tag - 1));
+    if (arena_.is_altered() && pages.size() >= kLeastMappedBytes && !arena_.make_plain(pages))
+      return;
     SizeClass& to = classes_[tag - 1];
     const std::lock_guard lock(to.mutex);
     to.freed.push_back(object);
@@ -73,6 +76,11 @@ bool Heap::resize(void* object, std::size_t size) {
   if (slab_tag(object) != 0) return size <= before && size > before / 2;
   return size > kMaxSlabObjectBytes && size <= Arena::kBytes &&
          large_.resize(object, round_up(size, kBlockBytes));
+}
+
+void* Heap::move_sparse(void* object, std::size_t size) {
+  if (slab_tag(object) != 0 || size > Arena::kBytes) return nullptr;
+  return large_.move_sparse(object, round_up(size, kBlockBytes));
 }
 
 void Heap::lock_all() {

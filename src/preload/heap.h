@@ -25,6 +25,8 @@ class Heap {
   std::size_t usable_size(const void* object);
   // False if the object would have to move.
   bool resize(void* object, std::size_t size);
+  // Moves a very large object without touching its unused pages. Null if it hasn't.
+  void* move_sparse(void* object, std::size_t size);
 
   // Around a fork.
   void lock_all();
@@ -32,6 +34,8 @@ class Heap {
 
  private:
   static constexpr std::size_t kMaxSlabObjectBytes = 1 << 20;
+  // From this size the C library may map an object by itself, and unmap it when it is freed.
+  static constexpr std::size_t kLeastMappedBytes = 128 << 10;
   static constexpr std::size_t kSlabBytes = 4 << 20;
   static constexpr std::size_t kStepsInDoubling = 16;
   static constexpr std::size_t kClasses =

@@ -49,6 +49,17 @@ bool LargeObjects::resize(void* object, std::size_t size) {
   return true;
 }
 
+// Only a block that is too large to be cleared is sure to be new.
+void* LargeObjects::move_sparse(void* object, std::size_t size) {
+  const Arena::Pages old(static_cast<std::byte*>(object), std::min(size_of(object), size));
+  if (old.size() <= kMostClearedBytes || !arena_.is_plain(old)) return nullptr;
+  void* moved = allocate(size, kBlockBytes, /*zeroed=*/true);
+  if (moved == nullptr) return nullptr;
+  arena_.copy(old, static_cast<std::byte*>(moved));
+  free(object);
+  return moved;
+}
+
 void LargeObjects::follow_epoch() {
   if (const std::uint32_t now = arena_.epoch(); std::exchange(epoch_, now) != now) {
     drop_spare();
@@ -60,7 +71,7 @@ void LargeObjects::release(Arena::Pages pages, std::uint32_t epoch) {
   const std::size_t most = arena_.spare_bytes();
   if (epoch != epoch_ || pages.size() > most) return arena_.give_back(pages);
   if (spare_.free_size() + pages.size() > most) drop_spare();
-  ::mprotect(pages.data(), pages.size(), PROT_READ | PROT_WRITE);
+  if (!arena_.make_plain(pages)) return arena_.give_back(pages);
   spare_.give_back(arena_.offset(pages.data()), pages.size());
 }
 

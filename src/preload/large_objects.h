@@ -21,6 +21,8 @@ class LargeObjects {
   std::size_t size_of(const void* object);
   // False if the object would have to move.
   bool resize(void* object, std::size_t size);
+  // Moves a very large object without touching its unused pages. Null if it hasn't.
+  void* move_sparse(void* object, std::size_t size);
 
   // Around a fork.
   void lock() { mutex_.lock(); }

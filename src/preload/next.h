@@ -4,6 +4,7 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <grp.h>
 #include <malloc.h>
 #include <pthread.h>
 #include <sys/ioctl.h>
@@ -11,6 +12,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <cstdlib>
 
 // Exports a replacement. Everything else is hidden, operator new included.
@@ -39,15 +41,30 @@ struct Next {
   FF_NEXT(munmap);
   FF_NEXT(mremap);
   FF_NEXT(madvise);
+  FF_NEXT(mprotect);
+  FF_NEXT(pkey_mprotect);
   FF_NEXT(mlockall);
   FF_NEXT(openat);
+  FF_NEXT(fopen);
+  FF_NEXT(freopen);
   FF_NEXT(fcntl);
   FF_NEXT(ioctl);
   FF_NEXT(syscall);
   FF_NEXT(__register_atfork);
+  FF_NEXT(fork);
   FF_NEXT(_Fork);
   FF_NEXT(clone);
   FF_NEXT(prlimit);
+  FF_NEXT(setuid);
+  FF_NEXT(seteuid);
+  FF_NEXT(setreuid);
+  FF_NEXT(setresuid);
+  FF_NEXT(setgid);
+  FF_NEXT(setegid);
+  FF_NEXT(setregid);
+  FF_NEXT(setresgid);
+  FF_NEXT(setgroups);
+  FF_NEXT(initgroups);
   FF_NEXT(pthread_attr_setstack);
   FF_NEXT(pthread_mutex_init);
   FF_NEXT(pthread_key_create);
@@ -56,7 +73,7 @@ struct Next {
 
 // All are looked up at the first call, which is before there are threads. A later look-up would
 // take the loader's lock, perhaps under an allocator's.
-inline const Next& next() {
+inline const Next& next() noexcept {
   static const Next functions;
   return functions;
 }

@@ -1,9 +1,12 @@
 // Carries far memory across fork, and across the ways to copy a process that run no handlers.
 #include "preload/replace_fork.h"
 
+#include <sys/stat.h>
+
 #include <cstdarg>
 #include <cstdio>
 
+#include "preload/c_library.h"
 #include "preload/far.h"
 
 extern "C" {
@@ -28,6 +31,30 @@ std::atomic<bool> has_later_keys = false;
 std::atomic<int> other_handlers = 0;
 int handlers_to_come = 0;
 
+// The C library's own copy of __libc_single_threaded.
+char* takes_no_locks = nullptr;
+// The program has one thread, and that is in `fork`.
+[[gnu::tls_model("initial-exec")]] thread_local bool forks_alone = false;
+
+bool has_one_thread() {
+  constexpr nlink_t kOtherLinks = 2;
+  struct stat threads {};
+  const nlink_t evictors = far->arena.is_far() ? 1 : 0;
+  return ::stat("/proc/self/task", &threads) == 0 && threads.st_nlink == kOtherLinks + evictors + 1;
+}
+
+// A program with one thread may fork in a signal handler, since its fork then takes no lock that
+// the interrupted call could hold. The evictor must not change that, and it uses none of those
+// locks.
+pid_t fork_as_alone() {
+  const bool was_alone = std::exchange(forks_alone, true);
+  const bool took_locks = std::exchange(*takes_no_locks, 1) == 0;
+  const pid_t child = next().fork();
+  if (took_locks) *takes_no_locks = 0;
+  forks_alone = was_alone;
+  return child;
+}
+
 void touch_what_the_child_will() {
   const Arena& arena = far->arena;
   const auto* frame = static_cast<const std::byte*>(__builtin_frame_address(0));
@@ -43,8 +70,10 @@ void touch_what_the_child_will() {
 // The streams come before the heap, as in the C library: a thread may allocate while it has one.
 void before_fork() {
   if (far == nullptr) return;
-  _IO_list_lock();
-  far->heap.lock_all();
+  if (!forks_alone) {
+    _IO_list_lock();
+    far->heap.lock_all();
+  }
   far->arena.before_fork(far->has_heap || !has_later_keys);
   touch_what_the_child_will();
   handlers_to_come = other_handlers;
@@ -54,19 +83,25 @@ void after_fork_in_parent() {
   if (far == nullptr) return;
   const int saved = errno;
   far->arena.after_fork_in_parent();
-  far->heap.unlock_all();
-  _IO_list_unlock();
+  if (!forks_alone) {
+    far->heap.unlock_all();
+    _IO_list_unlock();
+  }
   errno = saved;
 }
 
 void after_other_handler_in_child() {
-  if (far != nullptr && handlers_to_come-- == 0) far->arena.start_evictor();
+  if (far == nullptr || handlers_to_come-- != 0) return;
+  far->arena.start_evictor();
+  note_evictors_ids();
 }
 
 void after_fork_in_child() {
   if (far == nullptr) return;
-  _IO_list_resetlock();
-  far->heap.unlock_all();
+  if (!forks_alone) {
+    _IO_list_resetlock();
+    far->heap.unlock_all();
+  }
   far->arena.after_fork_in_child();
   if (far->has_heap) handlers_to_come = 0;
   after_other_handler_in_child();
@@ -102,6 +137,10 @@ void register_fork_handlers() {
       next().__register_atfork(before_fork, after_fork_in_parent, after_fork_in_child, nullptr);
 }
 
+void find_fork_flag() {
+  takes_no_locks = static_cast<char*>(c_library_symbol("__libc_single_threaded"));
+}
+
 long copy_process(const std::function<long()>& call) {
   if (far_arena() == nullptr) return call();
   far->arena.before_fork(/*child_stays_far=*/false);
@@ -133,6 +172,10 @@ FF_REPLACE int pthread_key_create(pthread_key_t* key, void (*destructor)(void*))
   const int error = next().pthread_key_create(key, destructor);
   if (error == 0 && *key >= kKeysInDescriptor) has_later_keys = true;
   return error;
+}
+
+FF_REPLACE pid_t fork() noexcept {
+  return takes_no_locks != nullptr && has_one_thread() ? fork_as_alone() : next().fork();
 }
 
 FF_REPLACE pid_t _Fork() noexcept { return static_cast<pid_t>(copy_process(next()._Fork)); }

@@ -53,6 +53,7 @@ void* reallocate(void* object, std::size_t size) {
     return nullptr;
   }
   if (was_far && far->heap.resize(object, with_gap(size))) return object;
+  if (void* moved = was_far ? far->heap.move_sparse(object, with_gap(size)) : nullptr) return moved;
   void* moved = allocate(size);
   if (moved == nullptr) return nullptr;
   std::memcpy(moved, object, std::min(size, usable_size(object)));
@@ -60,16 +61,11 @@ void* reallocate(void* object, std::size_t size) {
   return moved;
 }
 
-template <typename Function>
-const void* address_of(Function* function) {
-  return reinterpret_cast<const void*>(function);
-}
-
 }  // namespace
 
 // An allocator in a library comes after this one, and one in the program itself comes before.
 void start_heap() {
-  if (address_of(next().malloc) != c_library_function("malloc")) return;
+  if (address_of(next().malloc) != c_library_symbol("malloc")) return;
   auto* const programs_malloc =
       reinterpret_cast<decltype(&::malloc)>(::dlsym(RTLD_DEFAULT, "malloc"));
   auto* const programs_free = reinterpret_cast<decltype(&::free)>(::dlsym(RTLD_DEFAULT, "free"));

@@ -1,8 +1,15 @@
 // Sends large private anonymous mappings to the arena, for programs with allocators of their own.
 // Whatever the arena doesn't take goes to the kernel, which tells the pager what it needs to know.
-#include <cstdarg>
-#include <cstring>
+#include "preload/replace_mmap.h"
 
+#include <link.h>
+#include <sys/shm.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <cstdarg>
+
+#include "preload/c_library.h"
 #include "preload/far.h"
 
 namespace ff::paging {
@@ -17,12 +24,23 @@ Arena::Pages pages_at(void* start, std::size_t size) {
   return far_arena() != nullptr ? far->arena.pages_at(start, size) : Arena::Pages();
 }
 
+// Java's virtual machine would like its heap low, and does as well with any address.
+bool is_java_heap(std::size_t size, int protection) {
+  constexpr std::size_t kLeastBytes = 16 << 20;
+  if (protection != PROT_NONE || size < kLeastBytes || !far->has_heap) return false;
+  const auto is_java = [](dl_phdr_info* library, std::size_t, void*) {
+    return std::string_view(library->dlpi_name).ends_with("/libjvm.so") ? 1 : 0;
+  };
+  return ::dl_iterate_phdr(is_java, nullptr) != 0;
+}
+
 // Null if it is for the kernel.
 void* map_far(void* start, std::size_t size, int protection, int flags) {
   constexpr int kFree = MAP_NORESERVE | MAP_POPULATE | MAP_FIXED | MAP_FIXED_NOREPLACE;
   if (far_arena() == nullptr || (flags & ~kFree) != (MAP_PRIVATE | MAP_ANONYMOUS)) return nullptr;
   const Arena::Pages pages = pages_at(start, size);
   if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == MAP_FIXED) {
+    if (!pages.empty()) far->arena.note_altered();
     return !pages.empty() && far->arena.map_over(pages, protection) ? start : nullptr;
   }
   if (size < kMinMappingBytes || size > Arena::kBytes || (protection & ~kReadWrite) != 0)
@@ -32,47 +50,178 @@ void* map_far(void* start, std::size_t size, int protection, int flags) {
   // ones.
   const bool is_allocators =
       !far->has_heap && reinterpret_cast<std::uintptr_t>(start) >= Arena::kBytes;
-  if ((flags & MAP_FIXED_NOREPLACE) != 0 || (start != nullptr && !is_allocators)) return nullptr;
+  if ((flags & MAP_FIXED_NOREPLACE) != 0 ||
+      (start != nullptr && !is_allocators && !is_java_heap(size, protection))) {
+    return nullptr;
+  }
   return far->arena.map(round_up(size, kBlockBytes), protection);
 }
 
+// Empty unless the kernel would take the range.
+Arena::Pages range(long start, long size) {
+  constexpr std::size_t kAllAddresses = std::size_t{1} << 57;
+  const auto first = static_cast<std::size_t>(start);
+  const auto bytes = static_cast<std::size_t>(size);
+  if (first % kBlockBytes != 0 || first >= kAllAddresses || bytes >= kAllAddresses) return {};
+  return {reinterpret_cast<std::byte*>(first), round_up(bytes, kBlockBytes)};
+}
+
+bool drops(int advice) {
+  return advice == MADV_DONTNEED || advice == MADV_DONTNEED_LOCKED || advice == MADV_FREE;
+}
+
+std::optional<long> advise_far(Arena& arena, Arena::Pages pages, int advice) {
+  if (drops(advice)) return arena.give_advice(pages, advice);
+  switch (advice) {
+    case kInstallGuard:  // It drops the pages, and doesn't report that.
+      arena.note_altered();
+      if (arena.give_advice({pages.data(), 0}, advice) != 0) return -1;  // Linux may be too old.
+      arena.give_advice(pages, MADV_DONTNEED);
+      return arena.give_advice(pages, advice);
+    case MADV_WIPEONFORK:
+    case MADV_KEEPONFORK:
+    case MADV_DONTFORK:
+      arena.note_altered();
+      return arena.give_advice(pages, advice);
+    case MADV_DOFORK:
+      if (arena.reports_forks()) break;
+      [[fallthrough]];
+    case MADV_NORMAL:  // These would undo the marks of far memory.
+    case MADV_SEQUENTIAL:
+    case MADV_HUGEPAGE:
+      if (arena.contains(pages.data()) && arena.is_ours(pages)) return 0;
+      break;
+    default:
+      break;
+  }
+  return std::nullopt;
+}
+
+// The pages that shmat would replace.
+Arena::Pages replaced_by_segment(int segment, long start, int flags) {
+  shmid_ds state{};
+  if ((flags & SHM_REMAP) == 0 || ::shmctl(segment, IPC_STAT, &state) != 0) return {};
+  return range((flags & SHM_RND) != 0 ? start / SHMLBA * SHMLBA : start,
+               static_cast<long>(state.shm_segsz));
+}
+
+template <typename... Words>
+Arguments arguments(Words... words) {
+  return {(long)words...};  // NOLINT(*-casting): pointers and integers.
+}
+
 int unmap(void* start, std::size_t size) {
-  const Arena::Pages pages = pages_at(start, size);
-  if (!pages.empty()) far->arena.give_up(pages);
-  const int result = next().munmap(start, size);
-  if (!pages.empty() && result == 0) far->arena.note_hole(pages);
-  return result;
+  const std::optional<long> result = change_mappings(SYS_munmap, arguments(start, size));
+  return result ? static_cast<int>(*result) : next().munmap(start, size);
 }
 
 // What the kernel moves stays local. Null if it must.
 void* grow_far(Arena::Pages old, std::size_t size, int flags) {
-  if (old.empty() || size <= old.size() || size > Arena::kBytes || (flags & ~MREMAP_MAYMOVE) != 0 ||
-      !far->arena.is_plain(old)) {
+  if (old.empty() || size <= old.size() || size > Arena::kBytes || (flags & ~MREMAP_MAYMOVE) != 0) {
     return nullptr;
   }
-  const Arena::Pages added = pages_at(old.data() + old.size(), size - old.size());
-  if (!added.empty() && far->arena.map_if_free(added, kReadWrite)) return old.data();
-  if (flags != MREMAP_MAYMOVE) return nullptr;
+  if (far->arena.grow(old, size)) return old.data();
+  if (flags != MREMAP_MAYMOVE || !far->arena.is_plain(old)) return nullptr;
   void* moved = far->arena.map(round_up(size, kBlockBytes), kReadWrite);
   if (moved == nullptr) return nullptr;
-  std::memcpy(moved, old.data(), old.size());
+  far->arena.copy(old, static_cast<std::byte*>(moved));
   unmap(old.data(), old.size());
   return moved;
 }
 
+// This one makes no new far memory either.
+void* map_locally(void* start, std::size_t size, int protection, int flags, int file,
+                  off_t offset) {
+  const std::optional<long> result =
+      change_mappings(SYS_mmap, arguments(start, size, protection, flags, file, offset));
+  return result ? reinterpret_cast<void*>(*result)
+                : next().mmap(start, size, protection, flags, file, offset);
+}
+
+void* remap(void* start, std::size_t old_size, std::size_t size, int flags, void* target) {
+  if (void* grown = grow_far(pages_at(start, old_size), size, flags)) return grown;
+  if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) target = nullptr;
+  const std::optional<long> result =
+      change_mappings(SYS_mremap, arguments(start, old_size, size, flags, target));
+  return result ? reinterpret_cast<void*>(*result)
+                : next().mremap(start, old_size, size, flags, target);
+}
+
+int take_advice(void* start, std::size_t size, int advice) {
+  const std::optional<long> result = change_mappings(SYS_madvise, arguments(start, size, advice));
+  return result ? static_cast<int>(*result) : next().madvise(start, size, advice);
+}
+
+void note_protection(void* start) {
+  if (far != nullptr && far->arena.contains(start)) far->arena.note_altered();
+}
+
 }  // namespace
+
+std::optional<long> change_mappings(long call, const Arguments& words) {
+  if (far == nullptr) return std::nullopt;
+  Arena& arena = far->arena;
+  const auto make = [&] {
+    return ::syscall(call, words[0], words[1], words[2], words[3], words[4], words[5]);
+  };
+  const auto is_far = [&](Arena::Pages pages) {
+    if (arena.is_far()) return arena.may_be_far(pages);
+    if (arena.contains(pages.data())) arena.note_altered();  // The heap is still in use.
+    return false;
+  };
+  const auto number = [&](std::size_t index) { return static_cast<int>(words[index]); };
+  const Arena::Pages pages = call == SYS_shmat ? replaced_by_segment(number(0), words[1], number(2))
+                                               : range(words[0], words[1]);
+  switch (call) {
+    case SYS_munmap:
+      if (is_far(pages)) return arena.unmap(pages, make);
+      break;
+    case SYS_mmap:
+      if ((number(3) & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != MAP_FIXED) break;
+      [[fallthrough]];
+    case SYS_shmat:
+      if (is_far(pages)) return arena.replace(pages, make);
+      break;
+    case SYS_mremap:
+      if (pages.data() != nullptr && (is_far(pages) || ((number(3) & MREMAP_FIXED) != 0 &&
+                                                        is_far(range(words[4], words[2]))))) {
+        return arena.remap(pages, words[2], number(3), reinterpret_cast<void*>(words[4]));
+      }
+      break;
+    case SYS_madvise:
+      if (is_far(pages)) return advise_far(arena, pages, number(2));
+      break;
+    case SYS_process_madvise:
+      if (arena.is_far() && drops(number(3))) return arena.apart_from_forks(make);
+      break;
+    case SYS_mprotect:
+    case SYS_pkey_mprotect:
+      note_protection(pages.data());
+      break;
+    default:
+      break;
+  }
+  return std::nullopt;
+}
+
+// Where another library replaces one too, it may yet look for the C library's.
+void redirect_mapping_calls() {
+  const auto redirect = [](const char* name, auto* hidden, auto* replacement) {
+    if (address_of(hidden) != c_library_symbol(name)) return;
+    redirect_c_library(address_of(hidden), address_of(replacement));
+  };
+  redirect("mmap", next().mmap, map_locally);
+  redirect("munmap", next().munmap, unmap);
+  redirect("mremap", next().mremap, remap);
+  redirect("madvise", next().madvise, take_advice);
+}
 
 FF_REPLACE void* mmap(void* start, std::size_t size, int protection, int flags, int file,
                       off_t offset) noexcept {
   const int saved = errno;
   void* mapped = map_far(start, size, protection, flags);
   errno = saved;
-  if (mapped != nullptr) return mapped;
-  const bool replaces = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == MAP_FIXED;
-  if (const Arena::Pages pages = pages_at(start, size); replaces && !pages.empty()) {
-    far->arena.give_up(pages);
-  }
-  return next().mmap(start, size, protection, flags, file, offset);
+  return mapped != nullptr ? mapped : map_locally(start, size, protection, flags, file, offset);
 }
 
 FF_REPLACE void* mmap64(void* start, std::size_t size, int protection, int flags, int file,
@@ -86,44 +235,35 @@ FF_REPLACE void* mremap(void* start, std::size_t old_size, std::size_t size, int
                         ...) noexcept {
   va_list rest;
   va_start(rest, flags);
-  void* target = (flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) != 0 ? va_arg(rest, void*) : nullptr;
+  void* target = va_arg(rest, void*);
   va_end(rest);
-  const Arena::Pages old = pages_at(start, old_size);
-  if (void* grown = grow_far(old, size, flags)) return grown;
-  if (const Arena::Pages replaced = pages_at(target, size);
-      (flags & MREMAP_FIXED) != 0 && !replaced.empty()) {
-    far->arena.give_up(replaced);
-  }
-  void* result = next().mremap(start, old_size, size, flags, target);
-  if (old.empty() || result == MAP_FAILED || (flags & MREMAP_DONTUNMAP) != 0) return result;
-  const std::size_t left = result == start ? std::min(round_up(size, kBlockBytes), old.size()) : 0;
-  if (left < old.size()) far->arena.note_hole(old.subspan(left));
-  return result;
+  return remap(start, old_size, size, flags, target);
 }
 
 FF_REPLACE int madvise(void* start, std::size_t size, int advice) noexcept {
-  const Arena::Pages pages = pages_at(start, size);
-  if (pages.empty()) return next().madvise(start, size, advice);
-  switch (advice) {
-    case MADV_DONTNEED:
-    case MADV_DONTNEED_LOCKED:
-    case MADV_FREE:
-      return far->arena.drop(pages, advice);
-    case kInstallGuard:  // It drops the pages, and doesn't report that.
-      far->arena.drop(pages, MADV_DONTNEED);
-      break;
-    case MADV_DOFORK:
-      if (far->arena.reports_forks()) break;
-      [[fallthrough]];
-    case MADV_NORMAL:  // These would undo the marks of far memory.
-    case MADV_SEQUENTIAL:
-    case MADV_HUGEPAGE:
-      if (far->arena.is_ours(pages)) return 0;
-      break;
-    default:
-      break;
-  }
-  return next().madvise(start, size, advice);
+  return take_advice(start, size, advice);
+}
+
+FF_REPLACE ssize_t process_madvise(int process, const iovec* ranges, std::size_t count, int advice,
+                                   unsigned flags) noexcept {
+  const std::optional<long> result =
+      change_mappings(SYS_process_madvise, arguments(process, ranges, count, advice, flags));
+  return result ? *result : ::syscall(SYS_process_madvise, process, ranges, count, advice, flags);
+}
+
+FF_REPLACE void* shmat(int segment, const void* start, int flags) noexcept {
+  const std::optional<long> result = change_mappings(SYS_shmat, arguments(segment, start, flags));
+  return reinterpret_cast<void*>(result ? *result : ::syscall(SYS_shmat, segment, start, flags));
+}
+
+FF_REPLACE int mprotect(void* start, std::size_t size, int protection) noexcept {
+  note_protection(start);
+  return next().mprotect(start, size, protection);
+}
+
+FF_REPLACE int pkey_mprotect(void* start, std::size_t size, int protection, int key) noexcept {
+  note_protection(start);
+  return next().pkey_mprotect(start, size, protection, key);
 }
 
 }  // namespace ff::paging

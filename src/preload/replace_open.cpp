@@ -1,8 +1,13 @@
 // Turns O_DIRECT into ordinary I/O. A device writes straight to a page's frame, unseen by
 // userfaultfd, so before Linux 6.8 what it read into a page that was being evicted would be lost.
 #undef _FORTIFY_SOURCE  // It would define these functions inline.
-#include <fcntl.h>
+#include "preload/replace_open.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <charconv>
+#include <csignal>
 #include <cstdarg>
 
 #include "preload/far.h"
@@ -12,20 +17,58 @@ namespace {
 
 int buffered(int flags) { return far_arena() != nullptr ? flags & ~O_DIRECT : flags; }
 
-// This file fails on a missing page, where a system call would wait.
-bool is_own_memory(std::string_view path) {
-  return path.starts_with("/proc/") && path.ends_with("/mem") &&
-         (path.ends_with("self/mem") || path == fmt::format("/proc/{}/mem", ::getpid()));
+// On a pipe the flag means packets, and a file that came with it keeps it.
+int buffered(int file, int flags) {
+  struct stat state {};
+  if ((flags & O_DIRECT) == 0 || ::fstat(file, &state) != 0 ||
+      !(S_ISREG(state.st_mode) || S_ISBLK(state.st_mode)) ||
+      (next().fcntl(file, F_GETFL) & O_DIRECT) != 0) {
+    return flags;
+  }
+  return buffered(flags);
+}
+
+// Whatever it was opened as, the kernel names it by the number of a thread.
+bool is_own_memory(long file, std::string_view path) {
+  constexpr std::string_view kName = "/mem";
+  if (!path.ends_with(kName) && path != kName.substr(1)) return false;
+  std::array<char, 256> text;
+  const std::string link = fmt::format("/proc/thread-self/fd/{}", file);
+  std::string_view name(text.data(),
+                        std::max<ssize_t>(::readlink(link.c_str(), text.data(), text.size()), 0));
+  if (!name.starts_with("/proc/") || !name.ends_with(kName)) return false;
+  name.remove_suffix(kName.size());
+  pid_t thread = 0;
+  std::from_chars(name.begin() + name.rfind('/') + 1, name.end(), thread);
+  return path.ends_with("self/mem") || ::tgkill(::getpid(), thread, 0) == 0;
+}
+
+FILE* noted(FILE* stream, const char* path) {
+  if (stream != nullptr && path != nullptr) note_opened(::fileno(stream), path);
+  return stream;
 }
 
 int open_buffered(int folder, const char* path, int flags, va_list rest) {
   const bool creates = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
   const int file = next().openat(folder, path, buffered(flags), creates ? va_arg(rest, mode_t) : 0);
-  if (file >= 0 && far_arena() != nullptr && is_own_memory(path)) far->arena.leave();
+  note_opened(file, path);
   return file;
 }
 
 }  // namespace
+
+// That file fails on a missing page, where a system call would wait.
+void note_opened(long file, const char* path) noexcept {
+  if (file >= 0 && far_arena() != nullptr && is_own_memory(file, path)) far->arena.leave();
+}
+
+FF_REPLACE FILE* fopen(const char* path, const char* mode) {
+  return noted(next().fopen(path, mode), path);
+}
+
+FF_REPLACE FILE* freopen(const char* path, const char* mode, FILE* stream) {
+  return noted(next().freopen(path, mode, stream), path);
+}
 
 FF_REPLACE int open(const char* path, int flags, ...) {
   va_list rest;
@@ -49,7 +92,7 @@ FF_REPLACE int fcntl(int file, int command, ...) {
   const auto argument = va_arg(rest, std::intptr_t);
   va_end(rest);
   return next().fcntl(file, command,
-                      command == F_SETFL ? buffered(static_cast<int>(argument)) : argument);
+                      command == F_SETFL ? buffered(file, static_cast<int>(argument)) : argument);
 }
 
 // What _FORTIFY_SOURCE calls when the flags are not constant.
@@ -61,6 +104,9 @@ FF_REPLACE int __openat_2(int folder, const char* path, int flags) {
 FF_REPLACE int open64(const char* path, int flags, ...) __attribute__((alias("open")));
 FF_REPLACE int openat64(int folder, const char* path, int flags, ...)
     __attribute__((alias("openat")));
+FF_REPLACE FILE* fopen64(const char* path, const char* mode) __attribute__((alias("fopen")));
+FF_REPLACE FILE* freopen64(const char* path, const char* mode, FILE* stream)
+    __attribute__((alias("freopen")));
 FF_REPLACE int fcntl64(int file, int command, ...) __attribute__((alias("fcntl")));
 FF_REPLACE int __open64_2(const char* path, int flags) __attribute__((alias("__open_2")));
 FF_REPLACE int __openat64_2(int folder, const char* path, int flags)

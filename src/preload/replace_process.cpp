@@ -1,5 +1,6 @@
 // Calls that can't work on far memory, or beside the evictor's thread. Before each, the pages that
 // it concerns become ordinary memory.
+#include <linux/futex.h>
 #include <linux/sched.h>
 #include <linux/userfaultfd.h>
 #include <sys/syscall.h>
@@ -10,6 +11,8 @@
 #include "mapping/pager_socket.h"
 #include "preload/far.h"
 #include "preload/replace_fork.h"
+#include "preload/replace_mmap.h"
+#include "preload/replace_open.h"
 
 namespace ff::paging {
 namespace {
@@ -35,7 +38,73 @@ bool copies_process(long call, long first) {
   return call == SYS_clone && (first & CLONE_VM) == 0;
 }
 
+// For these operations the kernel writes to the word, and doesn't wait for a missing page.
+void keep_futex(const Arguments& words) {
+  const auto keep = [](long word) {
+    far->arena.keep(reinterpret_cast<const void*>(word), sizeof(std::uint32_t));
+    far->arena.touch(reinterpret_cast<const void*>(word), sizeof(std::uint32_t));
+  };
+  switch (static_cast<int>(words[1]) & FUTEX_CMD_MASK) {
+    case FUTEX_LOCK_PI:
+    case FUTEX_LOCK_PI2:
+    case FUTEX_TRYLOCK_PI:
+    case FUTEX_UNLOCK_PI:
+      return keep(words[0]);
+    case FUTEX_WAIT_REQUEUE_PI:
+    case FUTEX_CMP_REQUEUE_PI:
+    case FUTEX_WAKE_OP:
+      return keep(words[4]);
+    default:
+      return;
+  }
+}
+
+long make(long call, const Arguments& words) noexcept {
+  return next().syscall(call, words[0], words[1], words[2], words[3], words[4], words[5]);
+}
+
+Arguments arguments_in(va_list rest) noexcept {
+  Arguments words{};
+  for (long& word : words) word = va_arg(rest, long);
+  return words;
+}
+
+// A thread may be cancelled, or left by a signal handler's exception, while it waits in `syscall`
+// or `ioctl`. Unwinding passes through those only if they call nothing that may throw, so these two
+// stay apart from them.
+
+// Gives the result, if it has made the call.
+[[gnu::noinline]] std::optional<long> before_call(long call, const Arguments& words) noexcept {
+  if (far_arena() != nullptr) {
+    if (call == SYS_unshare || call == SYS_setns) return change_namespace(call, words[0], words[1]);
+    if (copies_process(call, words[0])) return copy_process([&] { return make(call, words); });
+    if (call == SYS_futex) keep_futex(words);
+    if (call == SYS_mlockall) far->arena.leave();
+  }
+  return change_mappings(call, words);
+}
+
+// A page has one userfaultfd at most.
+[[gnu::noinline]] void before_ioctl(unsigned long request, const void* argument) noexcept {
+  if (static_cast<unsigned>(request) != UFFDIO_REGISTER || argument == nullptr ||
+      far_arena() == nullptr || ::gettid() == far->arena.evictor_thread()) {
+    return;
+  }
+  const uffdio_range& range = static_cast<const uffdio_register*>(argument)->range;
+  const Arena::Pages pages = far->arena.pages_at(reinterpret_cast<void*>(range.start), range.len);
+  if (!pages.empty()) far->arena.lend(pages);
+}
+
 }  // namespace
+
+// The linker sends this library's own calls here.
+extern "C" long __wrap_syscall(long call, ...) noexcept {
+  va_list rest;
+  va_start(rest, call);
+  const Arguments words = arguments_in(rest);
+  va_end(rest);
+  return make(call, words);
+}
 
 FF_REPLACE int unshare(int flags) noexcept {
   return static_cast<int>(change_namespace(SYS_unshare, flags, 0));
@@ -48,14 +117,17 @@ FF_REPLACE int setns(int file, int kind) noexcept {
 FF_REPLACE long syscall(long call, ...) noexcept {
   va_list rest;
   va_start(rest, call);
-  std::array<long, 6> words{};
-  for (long& word : words) word = va_arg(rest, long);
+  const Arguments words = arguments_in(rest);
   va_end(rest);
-  const auto make = [&] {
-    return next().syscall(call, words[0], words[1], words[2], words[3], words[4], words[5]);
-  };
-  if (call == SYS_unshare || call == SYS_setns) return change_namespace(call, words[0], words[1]);
-  return copies_process(call, words[0]) ? copy_process(std::ref(make)) : make();
+  if (const std::optional<long> result = before_call(call, words)) return *result;
+  const long result = make(call, words);
+#ifdef SYS_open
+  if (call == SYS_open) note_opened(result, reinterpret_cast<const char*>(words[0]));
+#endif
+  if (call == SYS_openat || call == SYS_openat2) {
+    note_opened(result, reinterpret_cast<const char*>(words[1]));
+  }
+  return result;
 }
 
 // The arena's unused addresses would count against the limit.
@@ -87,18 +159,12 @@ FF_REPLACE int mlockall(int flags) noexcept {
   return next().mlockall(flags);
 }
 
-// A page has one userfaultfd at most.
 FF_REPLACE int ioctl(int file, unsigned long request, ...) noexcept {
   va_list rest;
   va_start(rest, request);
   void* argument = va_arg(rest, void*);
   va_end(rest);
-  if (static_cast<unsigned>(request) == UFFDIO_REGISTER && argument != nullptr &&
-      far_arena() != nullptr && !far->arena.is_evictor()) {
-    const uffdio_range& range = static_cast<const uffdio_register*>(argument)->range;
-    const Arena::Pages pages = far->arena.pages_at(reinterpret_cast<void*>(range.start), range.len);
-    if (!pages.empty()) far->arena.lend(pages);
-  }
+  before_ioctl(request, argument);
   return next().ioctl(file, request, argument);
 }
 

@@ -1,6 +1,6 @@
 // As a thread ends, the kernel writes to its descriptor, which wakes pthread_join, and to the
 // robust mutexes that it holds. It no longer waits for a missing page then, so these are never
-// evicted.
+// evicted. Nor does it wait when it takes a mutex that inherits priority.
 #include "preload/far.h"
 
 namespace ff::paging {
@@ -19,8 +19,13 @@ FF_REPLACE int pthread_attr_setstack(pthread_attr_t* attributes, void* stack,
 FF_REPLACE int pthread_mutex_init(pthread_mutex_t* mutex,
                                   const pthread_mutexattr_t* attributes) noexcept {
   int robustness = PTHREAD_MUTEX_STALLED;
-  if (attributes != nullptr) ::pthread_mutexattr_getrobust(attributes, &robustness);
-  if (robustness == PTHREAD_MUTEX_ROBUST && far_arena() != nullptr) {
+  int protocol = PTHREAD_PRIO_NONE;
+  if (attributes != nullptr) {
+    ::pthread_mutexattr_getrobust(attributes, &robustness);
+    ::pthread_mutexattr_getprotocol(attributes, &protocol);
+  }
+  if ((robustness == PTHREAD_MUTEX_ROBUST || protocol == PTHREAD_PRIO_INHERIT) &&
+      far_arena() != nullptr) {
     far->arena.keep(mutex, sizeof *mutex);
   }
   return next().pthread_mutex_init(mutex, attributes);

@@ -22,7 +22,10 @@ __attribute__((constructor)) void start() {
     try {
       far = new Far(pager_name);
       far->arena.start_evictor();
+      note_evictors_ids();
+      find_fork_flag();
       start_heap();
+      redirect_mapping_calls();
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
     }
   }

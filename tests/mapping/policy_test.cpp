@@ -315,7 +315,10 @@ struct Square {
   void start() const {
     if (value < 0) throw std::runtime_error("negative");
   }
-  void finish() { value *= value; }
+  bool finish() {
+    value *= value;
+    return true;
+  }
 
   int value = 0;
 };

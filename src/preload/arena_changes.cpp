@@ -1,0 +1,160 @@
+// The part of Arena that makes the program's own calls to unmap, replace, move and drop pages.
+#include <sys/syscall.h>
+
+#include "preload/arena.h"
+
+namespace ff::paging {
+namespace {
+
+std::uintptr_t start_of(Arena::Pages pages) {
+  return reinterpret_cast<std::uintptr_t>(pages.data());
+}
+
+// Linux 6.17 moves several mappings in one call, but none that a userfaultfd watches.
+long move_one_by_one(Arena::Pages old, int flags, Arena::Pages target) {
+  bool has_begun = false;
+  for (const Area& area : read_areas(/*with_flags=*/false)) {
+    const std::uintptr_t first = std::max(area.start, start_of(old));
+    const std::uintptr_t end = std::min(area.end, start_of(old) + old.size());
+    if (first >= end) continue;
+    if (!has_begun && first != start_of(old)) break;
+    has_begun = true;
+    std::byte* to = &target[first - start_of(old)];
+    if (::syscall(SYS_mremap, first, end - first, end - first, long{flags}, to) == -1) return -1;
+  }
+  if (!has_begun) errno = EFAULT;
+  return has_begun ? reinterpret_cast<long>(target.data()) : -1;
+}
+
+}  // namespace
+
+Arena::Pages Arena::inside(Pages pages) const {
+  const auto base = reinterpret_cast<std::uintptr_t>(base_);
+  const std::uintptr_t first = std::clamp(start_of(pages), base, base + kBytes);
+  const std::uintptr_t end = std::clamp(start_of(pages) + pages.size(), base, base + kBytes);
+  return {address(first - base), end - first};
+}
+
+bool Arena::may_be_far(Pages pages) {
+  if (!inside(pages).empty()) return true;
+  if (!has_moved_out_) return false;
+  const Lock lock(mutex_);
+  return moved_out_.overlaps(start_of(pages), pages.size());
+}
+
+bool Arena::is_lent(Pages pages) const {
+  const Pages part = inside(pages);
+  return lent_.overlaps(offset(part.data()), part.size());
+}
+
+// A change of lent pages waits for whoever serves those, who may need the lock.
+long Arena::change(Lock& lock, Pages replaced, Pages others, const Call& call) {
+  last_kept_ = {};
+  if (const Pages part = inside(replaced); is_far_ && !part.empty() && !is_lent(part)) {
+    ask(Request::kSettle, part);
+  }
+  if (!is_lent(replaced) && !is_lent(others)) return call();
+  lock.guard.unlock();
+  const long result = call();
+  lock.guard.lock();
+  return result;
+}
+
+void Arena::give_up(Pages pages) {
+  moved_out_.remove(start_of(pages), pages.size());
+  const Pages part = inside(pages);
+  for (Extents* each : {&free_, &ours_, &holes_, &lent_}) {
+    each->remove(offset(part.data()), part.size());
+  }
+}
+
+void Arena::note_hole(Pages pages) {
+  give_up(pages);
+  const Pages part = inside(pages);
+  holes_.give_back(offset(part.data()), part.size());
+}
+
+// A mapping stays what it is wherever it goes.
+void Arena::note_move(Pages from, Pages to) {
+  const bool was_lent = is_lent(from);
+  const bool was_ours = moved_out_.overlaps(start_of(from), from.size()) ||
+                        ours_.overlaps(offset(inside(from).data()), inside(from).size());
+  give_up(to);
+  const Pages part = inside(to);
+  if (was_lent) return lent_.give_back(offset(part.data()), part.size());
+  if (!was_ours) return;
+  ours_.give_back(offset(part.data()), part.size());
+  if (part.size() == to.size()) return;
+  moved_out_.give_back(start_of(to), to.size());
+  has_moved_out_ = true;
+}
+
+long Arena::unmap(Pages pages, const Call& call) {
+  Lock lock(mutex_);
+  const long result = change(lock, pages, {}, call);
+  if (result != -1) note_hole(pages);
+  return result;
+}
+
+// Linux doesn't report every kind of replacement: shmat's, for one.
+long Arena::replace(Pages pages, const Call& call) {
+  note_altered();
+  Lock lock(mutex_);
+  const long result = change(lock, pages, {}, call);
+  if (result == -1) return result;
+  give_up(pages);
+  if (is_far_ && !inside(pages).empty()) ask(Request::kForget, inside(pages));
+  return result;
+}
+
+long Arena::remap(Pages old, std::size_t size, int flags, void* target) {
+  const auto pages_from = [&](void* start) {
+    return Pages(static_cast<std::byte*>(start), round_up(size, kBlockBytes));
+  };
+  const Pages replaced = (flags & MREMAP_FIXED) != 0 ? pages_from(target) : Pages();
+  if (!replaced.empty()) note_altered();
+  Lock lock(mutex_);
+  const long result = change(lock, replaced, old, [&] {
+    const long moved = ::syscall(SYS_mremap, old.data(), old.size(), size, long{flags}, target);
+    const bool may_be_several = moved == -1 && errno == EFAULT && replaced.size() == old.size();
+    return may_be_several ? move_one_by_one(old, flags, replaced) : moved;
+  });
+  if (result == -1) return result;
+  const Pages now = pages_from(reinterpret_cast<void*>(result));
+  note_move(old, now);
+  if ((flags & MREMAP_DONTUNMAP) != 0) return result;
+  note_hole(old.subspan(now.data() == old.data() ? std::min(now.size(), old.size()) : 0));
+  return result;
+}
+
+// The kernel does it, so that it stays one mapping, with its locks and advice.
+bool Arena::grow(Pages old, std::size_t size) {
+  const Pages added = pages_at(old.data() + old.size(), size - old.size());
+  const Lock lock(mutex_);
+  const std::size_t start = offset(added.data());
+  if (!is_far_ || added.empty() || !ours_.covers(offset(old.data()), old.size())) return false;
+  if (free_.covers(start, added.size())) {
+    if (::syscall(SYS_munmap, added.data(), added.size()) != 0) return false;
+    note_hole(added);
+  }
+  if (!holes_.covers(start, added.size())) return false;
+  if (::syscall(SYS_mremap, old.data(), old.size(), size, 0L) == -1) return false;
+  note_move(old, added);
+  return true;
+}
+
+long Arena::give_advice(Pages pages, int advice) {
+  Lock lock(mutex_);
+  // Freed pages would stay, and the pager would no longer count them.
+  const bool is_lazy = advice == MADV_FREE && contains(pages.data()) &&
+                       ours_.covers(offset(pages.data()), pages.size());
+  return change(lock, {}, pages,
+                [&] { return advise(pages, is_lazy ? MADV_DONTNEED : advice) ? 0 : -1; });
+}
+
+long Arena::apart_from_forks(const Call& call) {
+  Lock lock(mutex_);
+  return change(lock, {}, {}, call);
+}
+
+}  // namespace ff::paging

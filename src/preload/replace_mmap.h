@@ -1,0 +1,14 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+namespace ff::paging {
+
+using Arguments = std::array<long, 6>;
+
+// For a system call that changes mappings. Gives its result if it concerned far memory, and has
+// been made. It makes no new far memory.
+std::optional<long> change_mappings(long call, const Arguments& words);
+
+}  // namespace ff::paging
