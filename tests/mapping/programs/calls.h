@@ -15,20 +15,27 @@ long direct(long call, Arguments... arguments) {
   return function(call, (long)arguments...);  // NOLINT(*-casting): pointers and integers.
 }
 
-struct Direct {
+template <auto kCall>
+struct SystemCalls {
   static void* map(void* at, std::size_t bytes, int protection, int flags, int file = -1) {
-    return reinterpret_cast<void*>(direct(SYS_mmap, at, bytes, protection, flags, file, 0));
+    return reinterpret_cast<void*>(kCall(SYS_mmap, at, bytes, protection, flags, file, 0));
   }
   static void* remap(void* at, std::size_t before, std::size_t bytes, int flags, void* to) {
-    return reinterpret_cast<void*>(direct(SYS_mremap, at, before, bytes, flags, to));
+    return reinterpret_cast<void*>(kCall(SYS_mremap, at, before, bytes, flags, to));
   }
   static void unmap(Words memory) {
-    expect(direct(SYS_munmap, memory.data(), memory.size_bytes()) == 0);
+    expect(kCall(SYS_munmap, memory.data(), memory.size_bytes()) == 0);
   }
   static void advise(Words memory, int advice) {
-    expect(direct(SYS_madvise, memory.data(), memory.size_bytes(), advice) == 0);
+    expect(kCall(SYS_madvise, memory.data(), memory.size_bytes(), advice) == 0);
   }
 };
+
+inline constexpr auto kUnseen = [](auto... words) { return direct(words...); };
+// NOLINTNEXTLINE(*-casting): pointers and integers.
+inline constexpr auto kByNumber = [](auto... words) { return ::syscall((long)words...); };
+using Direct = SystemCalls<kUnseen>;
+using Numbered = SystemCalls<kByNumber>;
 
 struct Library {
   static void* map(void* at, std::size_t bytes, int protection, int flags, int file = -1) {

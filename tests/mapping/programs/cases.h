@@ -19,6 +19,9 @@ Cases memory_cases();
 Cases kernel_cases();
 Cases process_cases();
 Cases race_cases();
+Cases reuse_cases();
+Cases overlap_cases();
+Cases call_cases();
 
 inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 inline constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS;

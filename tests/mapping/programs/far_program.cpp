@@ -207,7 +207,8 @@ int main(int argc, char** argv) {
               {"mappings", mappings},
               {"awkward_pages", awkward_pages},
               {"wait_and_read", wait_and_read}};
-  for (Cases more : {memory_cases(), kernel_cases(), process_cases(), race_cases()})
+  for (Cases more : {memory_cases(), kernel_cases(), process_cases(), race_cases(), reuse_cases(),
+                     overlap_cases(), call_cases()})
     cases.merge(more);
   expect(argc == 2 && cases.contains(argv[1]));
   cases.at(argv[1])();

@@ -1,0 +1,176 @@
+// Calls that the preloaded library, or the evictor's thread, could disturb.
+#include <fcntl.h>
+#include <linux/capability.h>
+#include <linux/futex.h>
+#include <pthread.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/time.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <cstdlib>
+#include <fstream>
+#include <string>
+#include <thread>
+
+#include "calls.h"
+
+namespace {
+
+constexpr uid_t kNobody = 65534;
+
+void packet_pipe() {
+  std::array<int, 2> ends{};
+  std::array<char, 16> message{};
+  expect(::pipe(ends.data()) == 0 && ::fcntl(ends[1], F_SETFL, O_DIRECT | O_NONBLOCK) == 0);
+  expect(::write(ends[1], "one", 3) == 3 && ::write(ends[1], "two", 3) == 3);
+  expect(::read(ends[0], message.data(), message.size()) == 3);
+}
+
+void no_descriptors() {
+  const rlimit none{};
+  expect(::setrlimit(RLIMIT_NOFILE, &none) == 0 && holds(filled(1), 1));
+}
+
+// These need root.
+void own_rights() {
+  const Words memory = filled(1);
+  join(in_child([&] {
+    __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3};
+    std::array<__user_cap_data_struct, 2> sets{};
+    expect(::prctl(PR_SET_KEEPCAPS, 1) == 0 && direct(SYS_capget, &header, sets.data()) == 0);
+    expect(::setuid(kNobody) == 0 && direct(SYS_capset, &header, sets.data()) == 0);
+    expect(::setgid(kNobody) == 0 && holds(memory, 1));
+  }));
+  join(in_child([&] {
+    expect(direct(SYS_setresuid, kNobody, kNobody, kNobody) == 0);
+    expect(::setuid(0) != 0 && holds(memory, 1));
+  }));
+}
+
+// Returns once the thread sleeps.
+void await_sleep(const std::atomic<pid_t>& thread) {
+  for (std::string line; line.find(") S ") == std::string::npos; ::usleep(1000)) {
+    std::getline(std::ifstream("/proc/self/task/" + std::to_string(thread) + "/stat"), line);
+  }
+}
+
+// A signal makes the kernel look at the mutex again.
+void priority_mutex() {
+  auto* mutex = static_cast<pthread_mutex_t*>(std::malloc(kPage));
+  pthread_mutexattr_t attributes;
+  ::pthread_mutexattr_init(&attributes);
+  ::pthread_mutexattr_setprotocol(&attributes, PTHREAD_PRIO_INHERIT);
+  expect(::pthread_mutex_init(mutex, &attributes) == 0 && ::pthread_mutex_lock(mutex) == 0);
+  static std::atomic<pid_t> waiter;
+  std::signal(SIGUSR1, [](int) { waiter = ::gettid(); });
+  std::jthread thread([&] {
+    waiter = ::gettid();
+    expect(::pthread_mutex_lock(mutex) == 0 && ::pthread_mutex_unlock(mutex) == 0);
+  });
+  await_sleep(waiter);
+  for (int i = 0; i < 3; ++i) evict_everything();
+  waiter = 0;
+  ::pthread_kill(thread.native_handle(), SIGUSR1);
+  await_sleep(waiter);
+  expect(::pthread_mutex_unlock(mutex) == 0);
+}
+
+void futex_operations() {
+  const Words memory = filled(1);
+  evict_everything();
+  expect(::syscall(SYS_futex, &memory[1], FUTEX_WAKE_OP_PRIVATE, 1, 1L, &memory[kWordsInPage],
+                   FUTEX_OP(FUTEX_OP_SET, 5, FUTEX_OP_CMP_EQ, 0)) == 0);
+  expect(::syscall(SYS_futex, memory.data(), FUTEX_LOCK_PI_PRIVATE, 0, nullptr) == 0);
+}
+
+// The signal comes inside the far heap, or inside the C library's.
+void calls_in_handlers() {
+  static std::atomic<int> forks;
+  static constexpr itimerval kSoon{.it_value{.tv_usec = 500}};
+  std::signal(SIGALRM, [](int) {
+    join(in_child([] {}));
+    Library::unmap(map_words(kBytes));
+    if (++forks < 60) ::setitimer(ITIMER_REAL, &kSoon, nullptr);
+  });
+  ::setitimer(ITIMER_REAL, &kSoon, nullptr);
+  std::array<void*, 32> objects{};
+  while (forks < 60) {
+    for (void*& object : objects) object = std::malloc(forks % 2 == 0 ? 500 : 2000);
+    for (void* object : objects) std::free(object);
+  }
+}
+
+void cancelled_in_call() {
+  static std::atomic<pid_t> waiter;
+  const auto wait = [](void*) -> void* {
+    static int word;
+    ::pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, nullptr);  // NOLINT(*-asynchronous,cert-*)
+    waiter = ::gettid();
+    while (true) ::syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, 0, nullptr);
+  };
+  pthread_t thread{};
+  void* result = nullptr;
+  expect(::pthread_create(&thread, nullptr, wait, nullptr) == 0);
+  await_sleep(waiter);
+  expect(::pthread_cancel(thread) == 0 && ::pthread_join(thread, &result) == 0);
+  expect(result == PTHREAD_CANCELED);
+}
+
+void memory_file_by_other_names() {
+  const auto read_by = [](const auto& open) {
+    join(in_child([&] {
+      const Words memory = filled(1);
+      std::uint64_t word = 0;
+      const auto address = reinterpret_cast<off_t>(&memory[1]);
+      expect(::pread(static_cast<int>(open()), &word, 8, address) == 8 && word == memory[1]);
+    }));
+  };
+  read_by([] { return ::fileno(std::fopen("/proc/self/mem", "r")); });
+  read_by([] { return ::openat(::open("/proc/self", O_PATH), "mem", O_RDONLY); });
+  read_by([] {
+    const std::string path = "/proc/self/task/" + std::to_string(::gettid()) + "/mem";
+    return ::syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY);
+  });
+}
+
+// Prints each signal that it gets, until SIGTERM.
+void print_signals() {
+  sigset_t all;
+  sigfillset(&all);
+  ::sigprocmask(SIG_BLOCK, &all, nullptr);
+  const Words memory = filled(1);
+  for (int number = 0; number != SIGTERM;
+       number = TEMP_FAILURE_RETRY(::sigwaitinfo(&all, nullptr))) {
+    ::dprintf(STDOUT_FILENO, "%d\n", number);
+    if (number == SIGTSTP && holds(memory, 1)) std::raise(SIGSTOP);
+  }
+  expect(holds(memory, 1));
+  std::puts("saved");
+}
+
+// It begins once `run` has seen the first process end.
+void daemon_prints_signals() {
+  const pid_t first = ::getpid();
+  expect(::daemon(1, 1) == 0);
+  while (::kill(first, 0) == 0) ::usleep(1000);
+  print_signals();
+}
+
+}  // namespace
+
+Cases call_cases() {
+  return {{"packet_pipe", packet_pipe},
+          {"no_descriptors", no_descriptors},
+          {"own_rights", own_rights},
+          {"priority_mutex", priority_mutex},
+          {"futex_operations", futex_operations},
+          {"calls_in_handlers", calls_in_handlers},
+          {"cancelled_in_call", cancelled_in_call},
+          {"memory_file_by_other_names", memory_file_by_other_names},
+          {"print_signals", print_signals},
+          {"daemon_prints_signals", daemon_prints_signals}};
+}

@@ -1,0 +1,174 @@
+// mapping_program CASE: uses a mapping in a process that locks, forks, confines or ends itself.
+#include <fcntl.h>
+#include <poll.h>
+#include <pthread.h>
+#include <sys/resource.h>
+
+#include <cstdlib>
+#include <numeric>
+#include <thread>
+#include <vector>
+
+#include "cases.h"
+#include "fairfetch/mapping.hpp"
+
+namespace {
+
+constexpr ff_job_options kOptions{.cache_blocks = 512};
+
+ff_mapping* new_mapping() {
+  ff_mapping* mapping = nullptr;
+  expect(ff_map_private(&kOptions, kBytes, &mapping) == FF_OK);
+  return mapping;
+}
+
+Words words_of(const ff_mapping* mapping) { return words(ff_mapping_data(mapping), kBytes); }
+
+std::size_t resident_pages(Words memory) {
+  std::vector<unsigned char> present(memory.size() / kWordsInPage);
+  expect(::mincore(memory.data(), memory.size_bytes(), present.data()) == 0);
+  return std::ranges::count(present, 1);
+}
+
+void store_sealed(const char* name, std::uint64_t seed) {
+  std::vector<std::uint64_t> content(kBytes / 8);
+  std::vector<std::uint64_t> blocks(kBytes / kPage);
+  std::iota(blocks.begin(), blocks.end(), 0);
+  const fairfetch::Job job(kOptions);
+  const auto region = job.create(name, {.size_bytes = kBytes, .kind = FF_REGION_SEALED});
+  region.write(blocks, std::as_bytes(fill(content, seed)));
+  region.seal();
+}
+
+Words map_sealed(const char* name) {
+  ff_mapping* mapping = nullptr;
+  expect(ff_map_sealed(&kOptions, name, &mapping) == FF_OK);
+  return words_of(mapping);
+}
+
+// As in a private mapping of a file, what is written stays in this process.
+void patched_sealed_pages() {
+  store_sealed("patched", 1);
+  const Words memory = map_sealed("patched");
+  const Words patch = memory.last(8 * kWordsInPage);
+  const Words rest = memory.first(memory.size() - patch.size());
+  expect(::mprotect(patch.data(), patch.size_bytes(), kReadWrite) == 0);
+  fill(patch, 2);
+  for (int round = 0; round < 3; ++round) expect(holds(rest, 1));
+  expect(holds(patch, 2) && holds(map_sealed("patched"), 1));
+}
+
+void locked_memory() {
+  store_sealed("locked", 1);
+  expect(::mlockall(MCL_FUTURE) == 0 && holds(map_sealed("locked"), 1));
+  const Words scratch = fill(words_of(new_mapping()), 2);
+  expect(holds(scratch, 2) && resident_pages(scratch) <= kOptions.cache_blocks);
+}
+
+// A system call tells what a read would. Not even a child that asks gets those addresses.
+void expect_out_of_childs_reach(Words memory) {
+  join(in_child([&] {
+    expect(::mmap(memory.data(), kPage, kReadWrite, kAnonymous, -1, 0) != memory.data());
+    expect(::madvise(memory.data(), kPage, MADV_POPULATE_READ) != 0);
+  }));
+}
+
+void forked_children() {
+  const Words memory = fill(words_of(new_mapping()), 1);
+  expect_out_of_childs_reach(memory);
+  expect(::madvise(memory.data(), kBytes, MADV_DOFORK) == 0);
+  expect_out_of_childs_reach(memory);
+
+  const Words own = memory.last(kWordsInPage);
+  expect(::mmap(own.data(), kPage, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == own.data());
+  fill(own, 2);
+  expect_out_of_childs_reach(memory);
+  join(in_child([&] { expect(holds(own, 2)); }));
+
+  void* moved = ::mremap(memory.data(), kPage, kPage, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, nullptr);
+  expect_out_of_childs_reach(words(moved, kPage));
+}
+
+// The exit handler runs on the last thread, and the mapping still works there.
+void last_thread_ends() {
+  static ff_mapping* const mapping = new_mapping();
+  new_mapping();
+  std::atexit([] {
+    expect(holds(words_of(mapping), 1));
+    ff_unmap(mapping);
+    std::puts("ended");
+  });
+  std::thread([first = ::pthread_self()] {
+    ::pthread_join(first, nullptr);
+    expect(holds(fill(words_of(mapping), 1), 1));
+  }).detach();
+  ::pthread_exit(nullptr);
+}
+
+void no_descriptors() {
+  const Words memory = fill(words_of(new_mapping()), 1);
+  const rlimit none{};
+  expect(::setrlimit(RLIMIT_NOFILE, &none) == 0 && holds(memory, 1) && holds(fill(memory, 2), 2));
+}
+
+// A device's write to such a page could be lost in an eviction, so it must stay.
+void executable_pages() {
+  const Words memory = words_of(new_mapping());
+  const Words code = memory.first(64 * kWordsInPage);
+  expect(::mprotect(code.data(), code.size_bytes(), kReadWrite | PROT_EXEC) == 0);
+  for (int round = 0; round < 3; ++round)
+    fill(round == 0 ? memory : memory.subspan(code.size()), 1);
+  expect(resident_pages(code) == code.size() / kWordsInPage && holds(code, 1));
+}
+
+// As a thread ends, the kernel marks the mutexes that it holds, but only if they are present.
+void robust_mutex() {
+  const Words memory = words_of(new_mapping());
+  auto* mutex = reinterpret_cast<pthread_mutex_t*>(memory.data());
+  pthread_mutexattr_t attributes;
+  ::pthread_mutexattr_init(&attributes);
+  ::pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  ::pthread_mutex_init(mutex, &attributes);
+  std::jthread([&] {
+    ::pthread_mutex_lock(mutex);
+    for (int round = 0; round < 3; ++round) fill(memory.subspan(kWordsInPage), 1);
+  }).join();
+  expect(::pthread_mutex_trylock(mutex) == EOWNERDEAD);
+}
+
+// Nothing has been evicted. The page is only untouched.
+void unprivileged_call() {
+  const int zeros = ::open("/dev/zero", O_RDONLY);
+  expect(::setuid(65534) == 0);
+  const Words memory = words_of(new_mapping());
+  ::dprintf(STDOUT_FILENO, "%zd", ::read(zeros, memory.data(), 1));
+}
+
+// Until its input ends.
+void rewrites() {
+  constexpr ff_job_options kImpatient{.cache_blocks = 512, .timeout_ms = 5000};
+  const auto mapping = fairfetch::map_private(kBytes, kImpatient);
+  const Words memory = fill(mapping.as<std::uint64_t>(), 0);
+  ::dprintf(STDOUT_FILENO, "filled\n");
+  pollfd input{STDIN_FILENO, POLLIN};
+  for (std::uint64_t seed = 1; ::poll(&input, 1, 0) == 0; ++seed) {
+    expect(holds(fill(memory, seed), seed));
+  }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  static const Cases cases{{"locked_memory", locked_memory},
+                           {"forked_children", forked_children},
+                           {"last_thread_ends", last_thread_ends},
+                           {"no_descriptors", no_descriptors},
+                           {"executable_pages", executable_pages},
+                           {"unprivileged_call", unprivileged_call},
+                           {"rewrites", rewrites},
+                           {"patched_sealed_pages", patched_sealed_pages},
+                           {"robust_mutex", robust_mutex}};
+  expect(argc == 2 && cases.contains(argv[1]));
+  cases.at(argv[1])();
+  ::_exit(0);
+}

@@ -1,0 +1,110 @@
+// Threads that change their own pages while others change theirs, or fork.
+#include <atomic>
+#include <barrier>
+#include <thread>
+#include <vector>
+
+#include "calls.h"
+
+namespace {
+
+constexpr std::size_t kStep = 1 << 20;
+
+// Read-only pages are moved by the kernel, often to where another thread's have just been.
+template <typename Calls>
+void moves_together() {
+  constexpr int kThreads = 8;
+  std::barrier together(kThreads);
+  const auto work = [&](std::uint64_t seed) {
+    for (int round = 0; round < 6; ++round) {
+      void* start = fill(map_words(kStep), seed).data();
+      expect(::mprotect(start, kStep, PROT_READ) == 0);
+      together.arrive_and_wait();
+      std::size_t bytes = kStep;
+      for (; bytes < 24 * kStep; bytes += kStep) {
+        start = Calls::remap(start, bytes, bytes + kStep, MREMAP_MAYMOVE, nullptr);
+      }
+      expect(holds(words(start, kStep), seed));
+      Calls::unmap(words(start, bytes));
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (std::uint64_t seed = 1; seed <= kThreads; ++seed) threads.emplace_back(work, seed);
+}
+
+template <typename Calls>
+void forks_beside_unmapping() {
+  const auto churn = [](const std::stop_token& stop) {
+    for (std::size_t turn = 0; !stop.stop_requested(); ::usleep(turn++ % 200)) {
+      const Words memory = map_words(2 * kStep);
+      memory[0] = 1;
+      ::usleep(turn % 100);
+      Calls::unmap(memory);
+    }
+  };
+  const std::array threads{std::jthread(churn), std::jthread(churn), std::jthread(churn)};
+  for (int i = 0; i < 200; ++i) join(in_child([] {}));
+}
+
+// Each child finds zeros wherever the call had returned before it was made.
+template <typename Calls>
+void forks_beside_dropping() {
+  const Words memory = filled(1);
+  evict_everything();
+  std::atomic<std::size_t> dropped = 0;
+  const std::jthread dropper([&] {
+    for (; dropped < memory.size(); dropped += kWordsInPage, ::usleep(50)) {
+      Calls::advise(memory.subspan(dropped, kWordsInPage), MADV_DONTNEED);
+    }
+  });
+  for (int i = 0; i < 100 && dropped < memory.size(); ++i) {
+    join(in_child([&] {
+      expect(is_zero(memory.first(dropped).last(std::min(dropped.load(), 64 * kWordsInPage))));
+    }));
+  }
+}
+
+// Each worker ends while its pages are being evicted, and the parent then changes its own.
+void short_workers() {
+  const Words memory = map_words(kBytes);
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    fill(memory, seed);
+    join(in_child([&] { expect(holds(memory.first(64 * kWordsInPage), seed)); }));
+  }
+}
+
+// They are found in the C library first, as by a plug-in with RTLD_DEEPBIND.
+struct LookedUp {
+  static void advise(Words memory, int advice) {
+    static auto* const function =
+        reinterpret_cast<decltype(&::madvise)>(::dlsym(::dlopen(LIBC_SO, RTLD_LAZY), "madvise"));
+    expect(function(memory.data(), memory.size_bytes(), advice) == 0);
+  }
+};
+
+template <typename Calls>
+void guards() {
+  constexpr int kInstallGuard = 102;
+  constexpr int kRemoveGuard = 103;
+  const Words memory = filled(1);
+  if (direct(SYS_madvise, memory.data(), 0, kInstallGuard) != 0) ::_exit(77);
+  Calls::advise(memory, kInstallGuard);
+  Calls::advise(memory, kRemoveGuard);
+  expect(is_zero(memory));
+}
+
+}  // namespace
+
+Cases overlap_cases() {
+  return {{"moves_together", moves_together<Library>},
+          {"numbered_moves_together", moves_together<Numbered>},
+          {"direct_moves_together", moves_together<Direct>},
+          {"forks_beside_unmapping", forks_beside_unmapping<Library>},
+          {"forks_beside_direct_unmapping", forks_beside_unmapping<Direct>},
+          {"forks_beside_numbered_dropping", forks_beside_dropping<Numbered>},
+          {"forks_beside_looked_up_dropping", forks_beside_dropping<LookedUp>},
+          {"forks_beside_direct_dropping", forks_beside_dropping<Direct>},
+          {"short_workers", short_workers},
+          {"numbered_guards", guards<Numbered>},
+          {"direct_guards", guards<Direct>}};
+}

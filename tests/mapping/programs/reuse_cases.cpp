@@ -1,0 +1,151 @@
+// What a program has done to pages goes with them when they move, and ends when they are given up.
+#include <malloc.h>
+#include <sys/shm.h>
+
+#include <cstdlib>
+#include <functional>
+
+#include "calls.h"
+
+namespace {
+
+constexpr std::size_t kPart = 16 * kPage;
+constexpr int kOver = MREMAP_MAYMOVE | MREMAP_FIXED;
+constexpr int kInstallGuard = 102;
+
+// For blocks from a slab, blocks that are kept when they are freed, and blocks that are not.
+void alter_free_and_reuse(const std::function<void(Words)>& alter) {
+  ::mallopt(M_MMAP_THRESHOLD, 128 << 10);  // The C library then unmaps each.
+  for (const std::size_t bytes : {512 << 10, 2 << 20, 20 << 20}) {
+    const Words first = words(std::aligned_alloc(kPage, bytes), bytes);
+    alter(fill(first.first(kPart / 8), 1));
+    std::free(first.data());
+    const Words next = words(std::aligned_alloc(kPage, bytes), bytes);
+    const Words part = fill(next.first(kPart / 8), 2);
+    join(in_child([&] { expect(holds(part, 2)); }));
+    Library::advise(part.last(kWordsInPage), MADV_DONTNEED);  // It fails if they are locked.
+    std::free(next.data());
+  }
+}
+
+template <typename Calls>
+void freed_files() {
+  const int file = ::memfd_create("records", 0);
+  expect(::ftruncate(file, kPart) == 0);
+  const Words records = words(Calls::map(nullptr, kPart, kReadWrite, MAP_SHARED, file), kPart);
+  // Blocks from slabs are looked at once any call of this kind has been seen.
+  Library::advise(words(std::aligned_alloc(kPage, kPart), kPart), MADV_KEEPONFORK);
+  alter_free_and_reuse([&](Words part) {
+    expect(Calls::map(part.data(), kPart, kReadWrite, MAP_SHARED | MAP_FIXED, file) == part.data());
+  });
+  expect(is_zero(records));
+}
+
+void freed_advice() {
+  alter_free_and_reuse([](Words part) { Library::advise(part, MADV_WIPEONFORK); });
+  alter_free_and_reuse([](Words part) { Direct::advise(part, MADV_WIPEONFORK); });
+  alter_free_and_reuse([](Words part) { ::madvise(part.data(), kPage, kInstallGuard); });
+  alter_free_and_reuse([](Words part) { ::mprotect(part.data(), kPage, PROT_NONE); });
+  alter_free_and_reuse([](Words part) { ::mlock(part.data(), kPart); });
+}
+
+template <auto kCall>
+void shared_memory() {
+  const auto attach_over = [](Words memory) {
+    const int segment = ::shmget(IPC_PRIVATE, kBytes, 0600);
+    const long attached = kCall(SYS_shmat, segment, memory.data(), SHM_REMAP);
+    ::shmctl(segment, IPC_RMID, nullptr);
+    expect(attached != -1 && is_zero(memory));
+    return memory;
+  };
+  const Words memory = attach_over(filled(1));
+  Library::map(memory.data(), kBytes, kReadWrite, kAnonymous | MAP_FIXED);
+  expect(is_zero(memory));
+
+  attach_over(filled(2));
+  const pid_t child = ::_Fork();  // Every page is brought back for it.
+  if (child == 0) ::_exit(0);
+  join(child);
+}
+
+template <typename Calls>
+void advised_moves() {
+  const Words memory = words(
+      Calls::remap(map_words(kBytes).data(), kBytes, kBytes, kOver, map_words(2 * kBytes).data()),
+      kBytes);
+  Calls::advise(memory, MADV_SEQUENTIAL);
+  expect(::posix_madvise(memory.data(), kBytes / 2, POSIX_MADV_NORMAL) == 0);
+  fill(memory, 1);
+  join(in_child([&] { expect(holds(memory, 1)); }));
+}
+
+void grown_advice() {
+  const Words old = filled(1);
+  map_words(kBytes);
+  Library::advise(old, MADV_WIPEONFORK);
+  const Words grown = words(::mremap(old.data(), kBytes, 2 * kBytes, MREMAP_MAYMOVE), kBytes);
+  join(in_child([&] { expect(is_zero(grown)); }));
+  expect(holds(grown, 1));
+}
+
+// Growing an inherited mapping must not make two of it.
+void grown_and_moved() {
+  const Words place = map_words(2 * kBytes);
+  const Words old = filled(1);
+  join(in_child([&] {
+    void* grown = ::mremap(old.data(), kBytes, 2 * kBytes, MREMAP_MAYMOVE);
+    fill(words(grown, 2 * kBytes), 2);
+    expect(::mprotect(grown, 2 * kBytes, PROT_READ) == 0);
+    grown = ::mremap(grown, 2 * kBytes, 3 * kBytes, MREMAP_MAYMOVE);
+    expect(::mremap(grown, 2 * kBytes, 2 * kBytes, kOver, place.data()) == place.data());
+    expect(holds(place, 2));
+  }));
+}
+
+void several_moved() {
+  const Words old = filled(1);
+  expect(::mprotect(old.data(), kPart, PROT_READ) == 0);
+  void* moved = ::mremap(old.data(), kBytes, kBytes, kOver, map_words(kBytes).data());
+  if (moved == MAP_FAILED) ::_exit(77);  // It takes Linux 6.17.
+  expect(holds(words(moved, kBytes), 1));
+}
+
+// Of the pages in use, some are evicted, some mapped, and some present without the pager's knowing.
+void sparse_growth() {
+  constexpr std::size_t kTableBytes = 512 << 20;
+  const auto check = [](void* start, const auto& grow) {
+    const auto part = [&](std::size_t number) {
+      return words(start, kTableBytes).subspan(number * (kTableBytes - kPart) / 8 / 2, kPart / 8);
+    };
+    map_words(kBytes);
+    fill(part(0), 1);
+    evict_everything();
+    Direct::advise(fill(part(1), 2), MADV_FREE);
+    fill(part(1), 3);
+    fill(part(2), 4);
+    start = grow(start);
+    expect(holds(part(0), 1) && holds(part(1), 3) && holds(part(2), 4));
+  };
+  check(map_words(kTableBytes).data(),
+        [](void* old) { return ::mremap(old, kTableBytes, 2 * kTableBytes, MREMAP_MAYMOVE); });
+  check(std::aligned_alloc(kPage, kTableBytes), [](void* old) {
+    expect(std::malloc(kTableBytes) != nullptr);
+    return std::realloc(old, 2 * kTableBytes);
+  });
+}
+
+}  // namespace
+
+Cases reuse_cases() {
+  return {{"freed_files", freed_files<Library>},
+          {"direct_freed_files", freed_files<Direct>},
+          {"freed_advice", freed_advice},
+          {"shared_memory", shared_memory<kByNumber>},
+          {"direct_shared_memory", shared_memory<kUnseen>},
+          {"advised_moves", advised_moves<Library>},
+          {"direct_advised_moves", advised_moves<Direct>},
+          {"grown_advice", grown_advice},
+          {"grown_and_moved", grown_and_moved},
+          {"several_moved", several_moved},
+          {"sparse_growth", sparse_growth}};
+}

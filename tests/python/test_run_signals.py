@@ -1,0 +1,67 @@
+"""How `fairfetch run` passes signals on."""
+
+import contextlib
+import os
+import signal
+import subprocess
+from signal import SIGCONT, SIGHUP, SIGINT, SIGRTMAX, SIGTSTP, SIGUSR1
+from typing import Iterator
+
+import pytest
+from test_run import FAR_PROGRAM, RUN, pytestmark  # noqa: F401
+
+
+class Job:
+    def __init__(self, process: "subprocess.Popen[str]") -> None:
+        self.process = process
+        self.pid = process.pid
+
+    def next(self) -> int:
+        return int(self.process.stdout.readline())
+
+    def has_no_more(self) -> bool:
+        """The highest signal is passed on last, and taken last."""
+        os.kill(self.pid, SIGRTMAX)
+        return self.next() == SIGRTMAX
+
+
+@contextlib.contextmanager
+def job(case: str) -> Iterator[Job]:
+    """In a process group of its own. At the end it must save its data."""
+    command = [*map(str, RUN), "--", str(FAR_PROGRAM), case]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, process_group=0) as process:
+        try:
+            started = Job(process)
+            assert started.next() == 0
+            yield started
+            process.terminate()
+            assert (process.stdout.read(), process.wait(60)) == ("saved\n", 0)
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("case", ["print_signals", "daemon_prints_signals"])
+def test_each_signal_comes_once(case: str) -> None:
+    with job(case) as running:
+        for number in (SIGHUP, SIGINT, signal.SIGWINCH, signal.SIGABRT, signal.SIGTTIN):
+            os.kill(running.pid, number)
+            assert running.next() == number and running.has_no_more()
+        for number in (SIGINT, SIGUSR1) * 10:
+            os.killpg(running.pid, number)
+            assert running.next() == number and running.has_no_more()
+
+
+def test_a_daemon_is_spared_its_old_groups_hangup() -> None:
+    with job("daemon_prints_signals") as running:
+        os.killpg(running.pid, SIGHUP)
+        assert running.has_no_more()
+
+
+@pytest.mark.parametrize("send", [os.kill, os.killpg])
+def test_the_job_stops_after_its_program(send) -> None:
+    with job("print_signals") as running:
+        send(running.pid, SIGTSTP)
+        assert running.next() == SIGTSTP
+        assert os.WSTOPSIG(os.waitpid(running.pid, os.WUNTRACED)[1]) == SIGTSTP
+        send(running.pid, SIGCONT)
+        assert running.next() == SIGCONT and running.has_no_more()

@@ -1,0 +1,118 @@
+"""Programs that change their memory or their process in unusual ways, with far memory."""
+
+import json
+import os
+import platform
+import re
+from pathlib import Path
+
+import pytest
+from harness import BIN, FAIRFETCH, attempt, local_cluster, output
+from test_run import FAR_PROGRAM, needs_ptrace, needs_root, pytestmark  # noqa: F401
+
+HAS_MOVES = [int(part) for part in re.findall(r"\d+", platform.release())[:2]] >= [6, 8]
+IS_SANITIZED = re.search("lib[at]san", output("ldd", BIN / "mapping_program")) is not None
+needs_plain_build = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer doesn't allow it")
+
+
+def known_issue(case: str, reason: str, *marks, strict: bool = False):
+    return pytest.param(case, marks=[pytest.mark.xfail(reason=reason, strict=strict), *marks])
+
+
+def expect_the_same(case: str, local: str, folder: Path, *prefix: object) -> dict[str, int]:
+    plain = attempt(FAR_PROGRAM, case)
+    if plain.returncode == 77:
+        pytest.skip("this kernel lacks it")
+    assert plain.returncode == 0, plain.stderr
+    counts = folder / "counts.json"
+    output(FAIRFETCH, "run", "--local", local, "--json", counts, "--", *prefix, FAR_PROGRAM, case)
+    return json.loads(counts.read_text())
+
+
+@pytest.mark.parametrize("case", ["freed_files", "direct_freed_files", "freed_advice"])
+def test_reused_blocks_are_plain(case: str, tmp_path: Path) -> None:
+    expect_the_same(case, "32M", tmp_path)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        *"shared_memory direct_shared_memory advised_moves direct_advised_moves".split(),
+        *"grown_advice grown_and_moved several_moved numbered_guards".split(),
+        known_issue("direct_guards", "Linux doesn't report it", strict=True),
+    ],
+)
+def test_replaced_and_moved_pages_are_followed(case: str, tmp_path: Path) -> None:
+    assert expect_the_same(case, "4M", tmp_path)["written_pages"] > 200
+
+
+def test_growth_leaves_unused_pages_alone(tmp_path: Path) -> None:
+    assert expect_the_same("sparse_growth", "4M", tmp_path)["evicted_pages"] < 20_000
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        *"moves_together numbered_moves_together".split(),
+        *"forks_beside_unmapping forks_beside_direct_unmapping".split(),
+        *"forks_beside_numbered_dropping forks_beside_looked_up_dropping".split(),
+        pytest.param("forks_beside_direct_dropping", marks=needs_ptrace),
+        known_issue("direct_moves_together", "Linux may report them in the wrong order"),
+    ],
+)
+def test_changes_may_overlap(case: str, tmp_path: Path) -> None:
+    expect_the_same(case, "2M", tmp_path)
+
+
+def test_ended_workers_keep_no_room(tmp_path: Path) -> None:
+    with local_cluster("--capacity", "480M"):  # For three regions of 128 MiB.
+        expect_the_same("short_workers", "4M", tmp_path)
+
+
+@pytest.mark.xfail(reason="without CAP_SYS_PTRACE, Linux doesn't say when the fork came")
+@pytest.mark.skipif(not os.access("/dev/userfaultfd", os.W_OK), reason="needs the device")
+def test_unseen_drops_may_overlap_forks_in_a_container(tmp_path: Path) -> None:
+    expect_the_same("forks_beside_direct_dropping", "2M", tmp_path, BIN / "confine", "container")
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        *"packet_pipe no_descriptors priority_mutex futex_operations".split(),
+        *"calls_in_handlers cancelled_in_call memory_file_by_other_names".split(),
+        pytest.param("own_rights", marks=needs_root),
+    ],
+)
+def test_other_calls_are_undisturbed(case: str, tmp_path: Path) -> None:
+    expect_the_same(case, "2M", tmp_path)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        *"forked_children patched_sealed_pages".split(),
+        pytest.param("locked_memory", marks=needs_root),
+        pytest.param("last_thread_ends", marks=needs_plain_build),
+        pytest.param("no_descriptors", marks=needs_plain_build),
+        pytest.param("executable_pages", marks=pytest.mark.skipif(not HAS_MOVES, reason="too old")),
+        known_issue("robust_mutex", "a mapping can't know where its mutexes are"),
+    ],
+)
+def test_mappings_work_in_unusual_processes(case: str) -> None:
+    assert output(BIN / "mapping_program", case) == ("ended\n" if case == "last_thread_ends" else "")
+
+
+@needs_root
+@pytest.mark.xfail(reason="Linux reports no fault in its system calls to such a user")
+def test_any_user_may_read_a_file_into_a_new_mapping() -> None:
+    with local_cluster():
+        folder = Path(os.environ["FAIRFETCH_DIR"])
+        folder.chmod(0o755)
+        (folder / "credential").chmod(0o644)
+        assert output(BIN / "mapping_program", "unprivileged_call") == "1"
+
+
+@needs_plain_build
+@pytest.mark.parametrize("case", ["forked_children", "last_thread_ends"])
+def test_mappings_work_under_run(case: str) -> None:
+    output(FAIRFETCH, "run", "--local", "4M", "--", BIN / "mapping_program", case)
