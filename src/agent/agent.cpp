@@ -130,8 +130,7 @@ void Agent::drop_deleted_regions(const ClusterMap& old, Nanos now) {
   for (const RegionId region : deleted) {
     for (Job* job : node_.readers.at(region)) {
       if (!job->regions.contains(region)) continue;  // Closed, and being reclaimed already.
-      cancel(*job, region, now);
-      reclaimer_.review(*job, now);
+      cut_off(*job, region, FF_NOT_FOUND, now);
     }
   }
 }

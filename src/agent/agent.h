@@ -88,10 +88,10 @@ class Agent final : public Machine {
   [[nodiscard]] const AgentCounters& counters() const { return node_.counters; }
 
  private:
-  [[nodiscard]] Status check(Job& job, BlockKey key) const;
-  [[nodiscard]] Status check_write(Job& job, BlockKey key) const;
+  [[nodiscard]] static Status check(Job& job, BlockKey key);
+  [[nodiscard]] static Status check_write(Job& job, BlockKey key);
   // Also notes that the job uses pieces of that region.
-  [[nodiscard]] Status admit(Job& job, RegionId region, std::span<const Piece> pieces) const;
+  [[nodiscard]] static Status admit(Job& job, RegionId region, std::span<const Piece> pieces);
   void invalidate(BlockKey key, Nanos now);
   // Asks for as many waiting batches and prefetches as admission allows.
   void dispatch(std::size_t most_bytes, Nanos now);

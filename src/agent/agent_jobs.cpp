@@ -118,10 +118,10 @@ void Agent::update(Job& job, const RegionInfo& region, Nanos now) {
   update_needs(now);
 }
 
-Status Agent::check(Job& job, BlockKey key) const {
-  if (!job.regions.contains(key.region) || node_.map().is_deleted(key.region)) return FF_NOT_FOUND;
-  const OpenRegion* region = job.region_of(key);
-  return region == nullptr ? FF_OUT_OF_RANGE : region->refusal;
+Status Agent::check(Job& job, BlockKey key) {
+  const auto open = job.regions.find(key.region);
+  if (open == job.regions.end()) return FF_NOT_FOUND;
+  return key.block < open->second.info.blocks() ? open->second.refusal : FF_OUT_OF_RANGE;
 }
 
 void Agent::read(Job& job, const Operation& operation, Nanos now) {
@@ -138,7 +138,7 @@ void Agent::read_group(Job& job, const Operation& operation, std::span<const std
   fetches_.read_group(job, operation, blocks, now);
 }
 
-Status Agent::admit(Job& job, RegionId region, std::span<const Piece> pieces) const {
+Status Agent::admit(Job& job, RegionId region, std::span<const Piece> pieces) {
   std::uint32_t last_block = 0;
   for (const Piece piece : pieces) {
     if (!piece.fits(job.cache.layout().block_bytes())) return FF_INVALID;
@@ -179,7 +179,7 @@ void Agent::hint(Job& job, RegionId region, std::span<const Piece> pieces, Nanos
   if (admit(job, region, pieces) == FF_OK) pieces_.hint(job, region, pieces, now);
 }
 
-Status Agent::check_write(Job& job, BlockKey key) const {
+Status Agent::check_write(Job& job, BlockKey key) {
   const Status status = check(job, key);
   return status == FF_OK && !job.region_of(key)->info.writable ? FF_READ_ONLY : status;
 }

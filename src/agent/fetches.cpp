@@ -367,7 +367,7 @@ void Fetches::cancel(Job& job, RegionId region, Nanos now) {
     if (fetch.state == State::kFree || fetch.job != &job || fetch.key.region != region) continue;
     // The link carries it all the same, so leaving is no way to hide waste.
     if (fetch.state == State::kPrefetch) caches_.settle(job, job.slots[fetch.entry], false, now);
-    answer(index, node_.why_cancelled(region), {});
+    answer(index, Node::why_cancelled(job, region), {});
     discard(index, now);
   }
 }

@@ -75,8 +75,9 @@ struct Node {
 
   [[nodiscard]] const ClusterMap& map() const { return maps.map(); }
   // What a job is told of an operation that ends because its region or the job is going away.
-  [[nodiscard]] ff_status why_cancelled(RegionId region) const {
-    return map().is_deleted(region) ? FF_NOT_FOUND : FF_UNAVAILABLE;
+  [[nodiscard]] static ff_status why_cancelled(const Job& job, RegionId region) {
+    const ff_status refusal = job.regions.at(region).refusal;
+    return refusal != FF_OK ? refusal : FF_UNAVAILABLE;
   }
 
   AgentOptions options;

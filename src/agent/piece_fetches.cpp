@@ -269,7 +269,7 @@ void PieceFetches::cancel(Job& job, RegionId region, Nanos now) {
   for (auto entry = batches_.begin(); entry != batches_.end();) {
     Batch& batch = (entry++)->second;
     if (batch.job == &job && batch.read.region == region)
-      finish(batch, node_.why_cancelled(region));
+      finish(batch, Node::why_cancelled(job, region));
   }
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     const Request& request = *(entry++)->second;

@@ -81,8 +81,7 @@ void Reclaimer::step(Sweep& sweep, Nanos now) {
 
 bool Reclaimer::is_dead(Job& job, EntryId entry) const {
   const OpenRegion* region = job.region_of(job.cache.key(entry));
-  if (region == nullptr || region->refusal != FF_OK || node_.map().is_deleted(region->info.id))
-    return true;
+  if (region == nullptr || region->refusal != FF_OK) return true;
   // What a job cached while it loaded a region needs leases, which sealing lets run out.
   const Lessors lessors = job.cache.lessors(entry);
   return lessors.any() && (region->is_sealed() || !node_.servers.leases().is_current(lessors));

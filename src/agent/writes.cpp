@@ -420,7 +420,7 @@ void Writes::cancel(Job& job, RegionId region) {
   for (auto write = pending_.begin(); write != pending_.end();) {
     const bool matches = write->second.job == &job && write->second.operation.key.region == region;
     if (matches) abandon(write->second);
-    write = matches ? give_up(write, node_.why_cancelled(region)) : std::next(write);
+    write = matches ? give_up(write, Node::why_cancelled(job, region)) : std::next(write);
   }
 }
 

@@ -174,6 +174,29 @@ void Catalog::grant(const TenantRecord& owner, const RegionGrant& grant, Edit& e
     fail(FF_LIMIT, "a tenant gives {} grants at most", kMaxGrantsPerTenant);
   }
   update_tenant(changed, edit);
+  if (grant.permission != Permission::kWrite) note_revocation(edit);
+}
+
+void Catalog::note_revocation(Edit& edit) const {
+  Counters counters = counters_;
+  ++counters.revocations;
+  edit[std::string(kCountersKey)] = pack(counters);
+}
+
+std::optional<std::vector<Permission>> Catalog::rights(const std::string& credential_hash,
+                                                       const std::vector<RegionId>& regions) const {
+  if (!credentials_.contains(credential_hash)) return std::nullopt;
+  const TenantId asker = credentials_.at(credential_hash);
+  std::vector<Permission> allowed;
+  for (const RegionId id : regions) {
+    // A deletion reaches the job with the map, and gives another error.
+    const auto found = regions_.find(id);
+    const bool is_deleted = found == regions_.end() || is_orphan(found->second);
+    allowed.push_back(is_deleted
+                          ? Permission::kWrite
+                          : permission(asker, found->second.tenant, found->second.spec.name));
+  }
+  return allowed;
 }
 
 // ---- Regions ----
@@ -528,11 +551,12 @@ bool Catalog::is_reflected_in(const ClusterMap& map) const {
   // Ids start at 1 and regions never come back, so it is enough to count the deleted ones.
   const std::size_t deleted = counters_.next_region - 1 - regions_.size();
   const std::size_t known = std::max<RegionId>(map.region_horizon, 1) - 1 - map.live_regions.size();
-  return deleted == known && map.weights == weights();
+  return deleted == known && map.revocations == counters_.revocations && map.weights == weights();
 }
 
 void Catalog::reflect_in(ClusterMap& map) const {
   map.weights = weights();
+  map.revocations = counters_.revocations;
   map.region_horizon = counters_.next_region;
   map.live_regions.clear();
   for (const auto& [id, region] : regions_) map.live_regions.push_back(id);

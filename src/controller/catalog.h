@@ -137,6 +137,11 @@ class Catalog {
   // Its regions become orphans.
   static void remove_tenant(TenantId tenant, Edit& edit);
   void grant(const TenantRecord& owner, const RegionGrant& grant, Edit& edit) const;
+  // For an edit that may take a right away: has the agents check their jobs' rights again.
+  void note_revocation(Edit& edit) const;
+  // What the credential allows on each of the regions. Nothing if no tenant has it.
+  [[nodiscard]] std::optional<std::vector<Permission>> rights(
+      const std::string& credential_hash, const std::vector<RegionId>& regions) const;
 
   // ---- Regions ----
 
@@ -172,6 +177,7 @@ class Catalog {
   // ---- Agents ----
 
   [[nodiscard]] std::uint32_t incarnation(NodeId node) const;
+  [[nodiscard]] const std::map<NodeId, AgentRecord>& agents() const { return agents_; }
   // Takes `agent` only if its incarnation is higher. Returns whether it is the current one.
   bool register_agent(const AgentRecord& agent, Edit& edit) const;
   // Throws unless this is the node's latest start.
@@ -202,8 +208,9 @@ class Catalog {
   struct Counters {
     TenantId next_tenant = 1;
     RegionId next_region = 1;
+    std::uint64_t revocations = 0;
 
-    FF_FIELDS(next_tenant, next_region)
+    FF_FIELDS(next_tenant, next_region, revocations)
   };
   struct Holdings {
     std::uint64_t blocks = 0;

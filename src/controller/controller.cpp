@@ -34,6 +34,7 @@ class ControllerMachine final : public Controller {
       if (peer.node && peer.confirmed < epoch() && query->map_epoch == epoch())
         spread_ns_ = now - stored_at_;
       peer.node = query->node;
+      peer.heard_at = now;
       peer.confirmed = query->map_epoch;
       update(link, peer, query->map_epoch);
     } else if (const auto* complaint = std::get_if<Complaint>(&message)) {
@@ -109,6 +110,23 @@ class ControllerMachine final : public Controller {
     return std::ranges::any_of(peers_, [&](const auto& peer) { return peer.second.node == node; });
   }
 
+  [[nodiscard]] bool servers_have(Epoch epoch) const override {
+    return all_report(&Heartbeat::map_epoch, epoch);
+  }
+
+  [[nodiscard]] bool agents_have(Epoch epoch, std::set<NodeId> nodes, Nanos now) const override {
+    bool is_any_unheard = false;
+    for (const auto& [link, peer] : peers_) {
+      if (!peer.node) continue;
+      nodes.erase(*peer.node);
+      if (peer.confirmed >= epoch) continue;
+      // An agent speaks once a lease.
+      if (now - peer.heard_at < 2 * options_.timing.lease_ns) return false;
+      is_any_unheard = true;
+    }
+    return (nodes.empty() && !is_any_unheard) || all_report(&Heartbeat::fenced_epoch, epoch);
+  }
+
   [[nodiscard]] Nanos spread_ns() const override { return spread_ns_; }
 
   [[nodiscard]] bool store_is_wiped() const override {
@@ -121,6 +139,7 @@ class ControllerMachine final : public Controller {
   struct Peer {
     ServerId server = kNoServer;
     std::optional<NodeId> node;
+    Nanos heard_at = 0;
     Epoch confirmed = 0;
     Epoch has = 0;  // The newest map that it reported or was sent.
   };
@@ -137,6 +156,13 @@ class ControllerMachine final : public Controller {
 
   [[nodiscard]] bool is_foreign(std::uint64_t cluster_id) const {
     return map_ && cluster_id != 0 && cluster_id != map_->cluster_id;
+  }
+
+  [[nodiscard]] bool all_report(Epoch Heartbeat::*reported, Epoch least) const {
+    for (std::size_t id = 0; map_ && id < map_->servers.size(); ++id) {
+      if (map_->servers[id].up && servers_[id].last.*reported < least) return false;
+    }
+    return true;
   }
 
   void update(LinkId link, Peer& peer, Epoch reported) {

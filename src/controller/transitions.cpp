@@ -176,6 +176,23 @@ ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdi
   return next.servers == map.servers && next.shards == map.shards ? map : next;
 }
 
+ClusterMap renumbered(ClusterMap next, Epoch epoch) {
+  const Epoch planned = std::exchange(next.epoch, epoch);
+  const auto move = [&](Epoch& stamp) {
+    if (stamp == planned) stamp = epoch;
+  };
+  for (ServerEntry& server : next.servers) {
+    move(server.unconfirmed_since);
+    move(server.joined);
+  }
+  for (ShardConfig& shard : next.shards) {
+    move(shard.epoch);
+    move(shard.reset_epoch);
+    if (shard.base_epoch == planned - 1) shard.base_epoch = epoch - 1;
+  }
+  return next;
+}
+
 Nanos longest_lease_in_use(const ClusterMap& map) {
   Nanos longest = 0;
   for (std::size_t id = 0; id < map.servers.size(); ++id) {

@@ -37,6 +37,10 @@ ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdi
 // repaired or moved.
 ClusterMap rebalance(const ClusterMap& map, const Holdings& holdings = {});
 
+// What `next` would have been with a higher epoch, had maps with the same servers and shards come
+// between it and the one that it was made from.
+ClusterMap renumbered(ClusterMap next, Epoch epoch);
+
 // Of the leases that the present incarnations grant. The map's longest_lease_ns may come down to
 // this once the servers have been the same for that long.
 Nanos longest_lease_in_use(const ClusterMap& map);

@@ -97,6 +97,8 @@ struct ClusterMap {
   std::vector<TenantWeight> weights;   // A tenant that is not listed has weight 1.
   // No lease that may still be running is longer, whichever incarnation granted it.
   Nanos longest_lease_ns = 0;
+  // How often a tenant may have lost a right. When it changes, agents check their jobs' again.
+  std::uint64_t revocations = 0;
 
   [[nodiscard]] bool is_deleted(RegionId region) const {
     return region < region_horizon && !std::ranges::binary_search(live_regions, region);
@@ -105,7 +107,7 @@ struct ClusterMap {
   [[nodiscard]] bool is_well_formed() const;
 
   FF_FIELDS(cluster_id, epoch, copies, servers, shards, region_horizon, live_regions, weights,
-            longest_lease_ns)
+            longest_lease_ns, revocations)
   bool operator==(const ClusterMap&) const = default;
 };
 

@@ -49,6 +49,9 @@ class CatalogClient {
                       const std::optional<HoldRecord>& holds) = 0;
   // What `open` or `create` gave the job before, with the rights that the tenant has now.
   virtual RegionInfo reopen(TenantId tenant, const JobRef& job, FullRegionId region) = 0;
+  // What the credential allows now on each of the regions. Nothing if it no longer counts.
+  virtual std::optional<std::vector<Permission>> rights(const std::string& credential,
+                                                        const std::vector<RegionId>& regions) = 0;
   // The tenant's next published regions by name, as many as fit in one reply to a job.
   virtual std::vector<ListedRegion> list(TenantId tenant, const std::string& after) = 0;
   // Gives a hidden region its name. A sealed one gets a sealed_epoch of at least map_epoch.

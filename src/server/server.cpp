@@ -187,7 +187,8 @@ void Server::send_heartbeat(Nanos now) {
                                            .used_blocks = replica_.store.size(),
                                            .filled = backup_.finished(now),
                                            .holdings = replica_.store.holdings(),
-                                           .last_region = replica_.store.last_region()});
+                                           .last_region = replica_.store.last_region(),
+                                           .fenced_epoch = replica_.sessions.fenced_epoch()});
 }
 
 std::uint64_t Server::incarnation_to_resume() const {
@@ -242,6 +243,9 @@ void Server::on_map(const MapPtr& map, Nanos now) {
   relay_.link_to_sources();
   // The controller admits and confirms a server only once it has seen the current map.
   if (!replica_.is_member() || !map->servers[replica_.options.id].takes_copies())
+    next_heartbeat_ = now;
+  // A deletion returns once the servers have it.
+  if (map->region_horizon != old->region_horizon || map->live_regions != old->live_regions)
     next_heartbeat_ = now;
   replica_.store.drop_deleted_regions(*map);
   mender_.on_map(*old);

@@ -107,7 +107,8 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   NodeClaims claims(*catalog, *registration);
   const Roll roll(config.directory, id, registration->incarnation);
   JobTable jobs(runtime, config.nodes[id]);
-  const JobServices node{runtime, *catalog, claims, jobs, roll};
+  Warden warden(*catalog);
+  const JobServices node{runtime, *catalog, claims, jobs, roll, warden};
   const Reception reception(agent_socket(config.directory, id), node);
   TallyRecorder recorder(tally_file(config, Role::kAgent, id), [&] { return runtime.tally(); });
   const auto admin = std::move(bound_admin);  // Its handlers must end before all of the above.
@@ -116,6 +117,7 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   spdlog::info("agent {} is serving", id);
   const Nanos started = clock_now();
   while (!stop_signal.wait_for(kSecond)) {
+    warden.look(runtime.revocations());
     // The roll may have been deleted while no agent ran, so its jobs get time to come back.
     if (clock_now() - started >= config.reap_after_ns) claims.end_earlier_jobs(roll);
     claims.end_unsure_jobs(roll);

@@ -75,6 +75,11 @@ Epoch AgentRuntime::epoch() {
   return oldest;
 }
 
+std::uint64_t AgentRuntime::revocations() {
+  return partitions().front()->locked(
+      [](Agent& agent, Nanos /*now*/) { return agent.map()->revocations; });
+}
+
 void AgentRuntime::reserve_cache(TenantId tenant, std::uint64_t blocks) {
   const std::scoped_lock lock(mutex_);
   cache_blocks_ += blocks;

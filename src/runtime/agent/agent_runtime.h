@@ -30,6 +30,8 @@ class AgentRuntime {
   [[nodiscard]] std::uint32_t incarnation() const { return incarnation_; }
   [[nodiscard]] bool spins() const { return config_.agent_cpu.spin; }
   [[nodiscard]] Epoch epoch();
+  // As the node's map counts them.
+  [[nodiscard]] std::uint64_t revocations();
   nlohmann::json stats();
   Tally tally();
 

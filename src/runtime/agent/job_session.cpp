@@ -30,7 +30,8 @@ class JobSession {
         member_(node.jobs, tenant_, call),
         job_(*member_.entry().job),
         state_(*job_.state),
-        name_(member_.entry().name) {}
+        name_(member_.entry().name),
+        ward_(node.warden, call.credential, job_) {}
   JobSession(const JobSession&) = delete;
   JobSession& operator=(const JobSession&) = delete;
   ~JobSession() {
@@ -56,6 +57,8 @@ class JobSession {
   void vacate_channels() const { member_.vacate_channels(); }
 
   JobReply answer(const JobCall& call) {
+    const Warden::Asking asking(node_.warden);
+    if (call.verb != JobVerb::kClose && call.verb != JobVerb::kStats) check_not_expelled();
     switch (call.verb) {
       case JobVerb::kCreate:
         return create(call);
@@ -102,6 +105,13 @@ class JobSession {
     const auto found = handles_.find(id);
     if (found == handles_.end()) fail(FF_INVALID, "the region is not open");
     return found->second;
+  }
+
+  void check_not_expelled() const {
+    if (job_.partition->locked(
+            [&](Agent& /*agent*/, Nanos /*now*/) { return state_.is_expelled; })) {
+      fail(FF_DENIED, "the job's credential has been replaced, or its tenant removed");
+    }
   }
 
   void check_room(HandleId id) const {
@@ -208,6 +218,7 @@ class JobSession {
   AttachedJob& job_;
   Job& state_;
   const JobRef name_;
+  const Warden::Ward ward_;
   std::map<HandleId, Handle> handles_;
 };
 
@@ -224,7 +235,9 @@ void converse(const LocalSocket& socket, const JobServices& node) {
     fail(FF_INVALID, "the library speaks version {} and the agent version {}: use one release",
          call.version, kJobProtocolVersion);
   }
+  std::optional<Warden::Asking> asking(node.warden);
   JobSession session(node, call);
+  asking.reset();
   if (!session.greet(socket)) return;
   while (const auto packet = socket.receive(kNever)) {
     JobReply reply;

@@ -3,6 +3,7 @@
 #include "base/local_socket.h"
 #include "runtime/agent/job_table.h"
 #include "runtime/agent/node_claims.h"
+#include "runtime/agent/warden.h"
 
 namespace ff {
 
@@ -13,6 +14,7 @@ struct JobServices {
   NodeClaims& claims;
   JobTable& jobs;
   const Roll& roll;
+  Warden& warden;
 };
 
 // Answers one process's calls until it hangs up, and then frees all that it held.

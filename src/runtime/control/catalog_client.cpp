@@ -60,6 +60,13 @@ class RemoteCatalog final : public CatalogClient {
         call("/region/reopen", {{"tenant", tenant}, {"job", pack(job)}, {"id", region}}));
   }
 
+  std::optional<std::vector<Permission>> rights(const std::string& credential,
+                                                const std::vector<RegionId>& regions) override {
+    const Json reply =
+        call("/tenant/rights", {{"credential_hash", hash_token(credential)}, {"regions", regions}});
+    return unpack<std::optional<std::vector<Permission>>>(reply.get<std::string>());
+  }
+
   std::vector<ListedRegion> list(TenantId tenant, const std::string& after) override {
     const Json reply = call("/region/page", {{"tenant", tenant}, {"after", after}});
     return unpack<std::vector<ListedRegion>>(reply.get<std::string>());

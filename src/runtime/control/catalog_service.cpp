@@ -57,6 +57,10 @@ Json authenticate(const Json& request, const State& state, Edit& /*edit*/) {
   return {{"id", tenant.id}, {"name", tenant.name}};
 }
 
+Json tenant_rights(const Json& request, const State& state, Edit& /*edit*/) {
+  return pack(state.catalog.rights(request.at("credential_hash"), request.at("regions")));
+}
+
 Json create_region(const Json& request, const State& state, Edit& edit) {
   return pack(state.catalog.create(packed<RegionRecord>(request, "draft"), *state.map, edit));
 }
@@ -130,6 +134,7 @@ Json add_tenant(const Json& request, const State& state, Edit& edit) {
 
 Json set_tenant(const Json& request, const State& state, Edit& edit) {
   Catalog::update_tenant(with_settings(named_tenant(request, "name", state), request), edit);
+  if (request.contains("credential_hash")) state.catalog.note_revocation(edit);
   return {};
 }
 
@@ -146,6 +151,7 @@ Json remove_tenant(const Json& request, const State& state, Edit& edit) {
          found->second.name);
   }
   Catalog::remove_tenant(found->first, edit);
+  state.catalog.note_revocation(edit);
   return {};
 }
 
@@ -224,7 +230,17 @@ void check_caller(const Json& request, const State& state) {
   }
 }
 
-constexpr std::array<std::pair<const char*, Call>, 21> kCalls{{
+// It is the same for a repeated call, which changes nothing.
+Audience audience_of(Call call, const Json& request, const State& state) {
+  // A new region may need the room of deleted ones.
+  if (call == create_region) return Audience::kServers;
+  const bool deletes = call == publish_region
+                           ? state.catalog.regions().at(request.at("id")).spec.replace
+                           : call == remove_region || call == remove_tenant;
+  return deletes ? Audience::kEveryone : Audience::kNobody;
+}
+
+constexpr std::array<std::pair<const char*, Call>, 22> kCalls{{
     {"/agent/hold", hold_regions},
     {"/agent/register", register_agent},
     {"/job/end", end_job},
@@ -245,37 +261,49 @@ constexpr std::array<std::pair<const char*, Call>, 21> kCalls{{
     {"/tenant/list", list_tenants},
     {"/tenant/remove", remove_tenant},
     {"/tenant/resolve", resolve_tenant},
+    {"/tenant/rights", tenant_rights},
     {"/tenant/set", set_tenant},
 }};
 
 }  // namespace
 
-void serve_catalog(AdminServer& admin, Ledger& ledger, MapKeeper& keeper) {
+void serve_catalog(AdminServer& admin, Ledger& ledger, MapKeeper& keeper,
+                   const AwaitMap& await_map) {
   for (const auto& [path, call] : kCalls) {
-    admin.handle(path, [&ledger, &keeper, call = call](const Json& request, Nanos deadline) {
-      Json reply;
-      try {
-        // A caller that waited for a failing etcd would give up first, and never learn the cause.
-        if (const std::string problem = ledger.read_problem(); !problem.empty()) {
-          throw Error(FF_UNAVAILABLE, problem);
-        }
-        const bool changed = ledger.update([&](const State& state, Edit& edit) {
-          if (!state.map) fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
-          check_caller(request, state);
-          reply = call(request, state, edit);
-          // The state was read before this. So however long the commit is held up, it takes effect
-          // only if nothing has been committed since the caller's time ran out.
-          if (!edit.empty() && clock_now() >= deadline) {
-            fail(FF_UNAVAILABLE, "the call expired while it waited for etcd");
-          }
-        });
-        if (changed) keeper.catalog_changed();
-      } catch (const Error&) {
-        if (!ledger.problem().empty()) keeper.check_etcd();
-        throw;
-      }
-      return reply;
-    });
+    admin.handle(path,
+                 [&ledger, &keeper, await_map, call = call](const Json& request, Nanos deadline) {
+                   Json reply;
+                   Audience audience = Audience::kNobody;
+                   try {
+                     // A caller that waited for a failing etcd would give up first, and never learn
+                     // the cause.
+                     if (const std::string problem = ledger.read_problem(); !problem.empty()) {
+                       throw Error(FF_UNAVAILABLE, problem);
+                     }
+                     const bool changed = ledger.update([&](const State& state, Edit& edit) {
+                       if (!state.map)
+                         fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
+                       check_caller(request, state);
+                       reply = call(request, state, edit);
+                       audience = audience_of(call, request, state);
+                       // The state was read before this. So however long the commit is held up, it
+                       // takes effect only if nothing has been committed since the caller's time
+                       // ran out.
+                       if (!edit.empty() && clock_now() >= deadline) {
+                         fail(FF_UNAVAILABLE, "the call expired while it waited for etcd");
+                       }
+                     });
+                     if (changed) keeper.catalog_changed();
+                     if (audience != Audience::kNobody) {
+                       keeper.reflect_catalog();
+                       await_map(audience);
+                     }
+                   } catch (const Error&) {
+                     if (!ledger.problem().empty()) keeper.check_etcd();
+                     throw;
+                   }
+                   return reply;
+                 });
   }
 }
 

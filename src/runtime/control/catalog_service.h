@@ -6,7 +6,13 @@
 
 namespace ff {
 
+// Who must act on the catalog's deletions before a call may return.
+enum class Audience : std::uint8_t { kNobody, kServers, kEveryone };
+// Returns once they act on the stored map, or have had time enough to.
+using AwaitMap = std::function<void(Audience audience)>;
+
 // Registers the calls of agents and operators.
-void serve_catalog(AdminServer& admin, Ledger& ledger, MapKeeper& keeper);
+void serve_catalog(AdminServer& admin, Ledger& ledger, MapKeeper& keeper,
+                   const AwaitMap& await_map);
 
 }  // namespace ff

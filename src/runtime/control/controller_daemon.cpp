@@ -12,6 +12,7 @@
 #include "runtime/control/map_keeper.h"
 #include "runtime/control/mark_exchange.h"
 #include "runtime/control/reaper.h"
+#include "runtime/control/wait_until.h"
 #include "runtime/daemons.h"
 #include "runtime/host.h"
 #include "runtime/http/metrics.h"
@@ -44,7 +45,7 @@ class ControllerDaemon {
                  [this] { return hears_most_servers(); }}) {
     admin_.emplace(
         AdminOptions{config.controllers[id].admin, config.secret, "controller", kAdminThreads});
-    serve_catalog(*admin_, ledger_, keeper_);
+    serve_catalog(*admin_, ledger_, keeper_, [this](Audience audience) { await_map(audience); });
     admin_->handle("/status", [this](const Json&) { return status(); });
     admin_->handle("/agent/linked", [this](const Json&) { return linked_holders(); });
     marks_.serve(*admin_);
@@ -70,6 +71,22 @@ class ControllerDaemon {
   bool is_linked(NodeId node) {
     const Host::Guard guard(*host_);
     return controller_->is_linked(node);
+  }
+
+  // A server that stays silent is replaced, and an agent's leases run out, within the time allowed.
+  void await_map(Audience audience) {
+    Epoch epoch = 0;
+    std::set<NodeId> nodes;
+    ledger_.peek([&](const Ledger::State& state) {
+      epoch = state.map ? state.map->epoch : 0;
+      for (const auto& [node, agent] : state.catalog.agents()) nodes.insert(node);
+    });
+    std::ignore = wait_until(config_.timing.suspect_ns + config_.timing.lease_ns, [&] {
+      const Host::Guard guard(*host_);
+      return controller_->servers_have(epoch) &&
+             (audience == Audience::kServers ||
+              controller_->agents_have(epoch, nodes, guard.now()));
+    });
   }
 
   Json linked_holders() {

@@ -13,6 +13,10 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Nanos kMostStretch = 8;
+constexpr std::string_view kNoSpace = "space exceeded";
+// Every cluster's prefix begins with one of these.
+constexpr const char* kUnnamedPrefix = "/fairfetch/";
+constexpr const char* kNamedPrefix = "/fairfetch-";
 
 std::string encode(std::string_view bytes) { return absl::Base64Escape(std::string(bytes)); }
 
@@ -27,6 +31,21 @@ std::int64_t number(const Json& object, const char* key) {
   return std::stoll(object.value(key, "0"));
 }
 
+Json keys_under(const std::string& prefix) {
+  std::string past = prefix;
+  ++past.back();
+  return {{"key", encode(prefix)}, {"range_end", encode(past)}};
+}
+
+Json count_of(Json keys) {
+  keys["count_only"] = true;
+  return {{"request_range", std::move(keys)}};
+}
+
+std::int64_t count_in(const Json& reply, std::size_t response) {
+  return number(reply.at("responses").at(response).at("response_range"), "count");
+}
+
 // What follows "etcd at ENDPOINT".
 std::string describe_failure(httplib::Error error, int status, const std::string& body) {
   constexpr std::size_t kMostQuoted = 200;
@@ -39,7 +58,7 @@ std::string describe_failure(httplib::Error error, int status, const std::string
             ? said.get<std::string>()
             : fmt::format("HTTP status {}: {}", status,
                           absl::CHexEscape(body.substr(0, std::min(body.find('\n'), kMostQuoted))));
-    const bool is_full = cause.find("space exceeded") != std::string::npos;
+    const bool is_full = cause.find(kNoSpace) != std::string::npos;
     return is_full ? fmt::format(
                          "has used up its quota ({}): compact and defragment it, then "
                          "`etcdctl alarm disarm`",
@@ -80,7 +99,7 @@ std::unique_ptr<httplib::Client> make_client(const std::string& endpoint, const 
 }  // namespace
 
 EtcdClient::EtcdClient(const ClusterConfig& config)
-    : prefix_(config.name.empty() ? "/fairfetch/" : fmt::format("/fairfetch-{}/", config.name)),
+    : prefix_(config.name.empty() ? kUnnamedPrefix : kNamedPrefix + config.name + "/"),
       endpoints_(config.etcd),
       timeout_ns_(std::max(config.timing.suspect_ns, Timing{}.suspect_ns)) {
   for (const std::string& endpoint : endpoints_) {
@@ -109,6 +128,7 @@ Json EtcdClient::call(const std::string& path, const Json& request) {
   if (is_whole && response.status == 200 && reply.is_object()) {
     // Only a write shows that the disk is quick again.
     if (request.contains("success")) failures_ = 0;
+    revision_ = number(reply.value("header", Json::object()), "revision");
     return reply;
   }
   const std::string& endpoint = endpoints_[current_];
@@ -128,6 +148,25 @@ Json EtcdClient::comparison(const Expectation& expected) const {
   return Json::array({compare});
 }
 
+// etcd checks its quota before the condition, which never holds.
+std::string EtcdClient::check_room() {
+  try {
+    commit_if({"room", ""}, {{"room", ""}});
+  } catch (const Error& error) {
+    if (std::string_view(error.what()).find(kNoSpace) != std::string::npos) return error.what();
+  }
+  return "";
+}
+
+EtcdClient::Neighbours EtcdClient::count_neighbours() {
+  const std::string zero = encode(std::string(1, '\0'));  // As a range's end, it means no end.
+  const Json counts{count_of({{"key", zero}, {"range_end", zero}}), count_of(keys_under(prefix_)),
+                    count_of(keys_under(kUnnamedPrefix)), count_of(keys_under(kNamedPrefix))};
+  const Json reply = call("kv/txn", {{"success", counts}});
+  const std::int64_t all = count_in(reply, 0);
+  return {all - count_in(reply, 1), all - count_in(reply, 2) - count_in(reply, 3)};
+}
+
 void EtcdClient::compact(std::int64_t revision) {
   try {
     call("kv/compaction", {{"revision", revision}});
@@ -139,22 +178,18 @@ void EtcdClient::compact(std::int64_t revision) {
 
 std::optional<EtcdClient::Listing> EtcdClient::list_unless(const Expectation& expected,
                                                            std::int64_t after_revision) {
-  std::string past_prefix = prefix_;
-  ++past_prefix.back();
-  Json changed{{"key", encode(prefix_)}, {"range_end", encode(past_prefix)}};
-  Json counted = changed;
+  Json changed = keys_under(prefix_);
   changed["min_mod_revision"] = after_revision + 1;
-  counted["count_only"] = true;
   const Json reply =
       call("kv/txn", {{"compare", comparison(expected)},
-                      {"failure", {{{"request_range", changed}}, {{"request_range", counted}}}}});
+                      {"failure", {{{"request_range", changed}}, count_of(keys_under(prefix_))}}});
   if (reply.value("succeeded", false)) return std::nullopt;
 
-  const Json& responses = reply.at("responses");
   Listing listing;
-  listing.revision = number(reply.at("header"), "revision");
-  listing.count = static_cast<std::size_t>(number(responses.at(1).at("response_range"), "count"));
-  for (const Json& entry : responses.at(0).at("response_range").value("kvs", Json::array())) {
+  listing.revision = revision_;
+  listing.count = static_cast<std::size_t>(count_in(reply, 1));
+  for (const Json& entry :
+       reply.at("responses").at(0).at("response_range").value("kvs", Json::array())) {
     listing.values[decode(entry.at("key")).substr(prefix_.size())] =
         decode(entry.value("value", ""));
   }
@@ -171,7 +206,7 @@ std::optional<std::int64_t> EtcdClient::commit_if(
   }
   const Json reply = call("kv/txn", {{"compare", comparison(expected)}, {"success", writes}});
   if (!reply.value("succeeded", false)) return std::nullopt;
-  return number(reply.at("header"), "revision");
+  return revision_;
 }
 
 }  // namespace ff

@@ -41,12 +41,23 @@ class EtcdClient {
   // Sets the keys, and erases those with no value, if the expectation holds. Returns the revision.
   std::optional<std::int64_t> commit_if(
       const Expectation& expected, const std::map<std::string, std::optional<std::string>>& edit);
+  // Why etcd would refuse a commit for lack of room, or empty. It changes nothing, and never
+  // throws.
+  std::string check_room();
+  // Keys outside the prefix: all of them, and those that are no other cluster's either.
+  struct Neighbours {
+    std::int64_t keys = 0;
+    std::int64_t foreign_keys = 0;
+  };
+  Neighbours count_neighbours();
   // Drops the values that were overwritten before this revision, under every prefix.
   void compact(std::int64_t revision);
 
   nlohmann::json call(const std::string& path, const nlohmann::json& request);
 
   [[nodiscard]] std::size_t members() const { return clients_.size(); }
+  // Of all of etcd, at its last answer. Each write raises it by one, whoever makes it.
+  [[nodiscard]] std::int64_t revision() const { return revision_; }
 
  private:
   [[nodiscard]] nlohmann::json comparison(const Expectation& expected) const;
@@ -57,6 +68,7 @@ class EtcdClient {
   std::size_t current_ = 0;
   Nanos timeout_ns_;
   Nanos failures_ = 0;  // In a row.
+  std::int64_t revision_ = 0;
 };
 
 }  // namespace ff

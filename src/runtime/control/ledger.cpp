@@ -1,7 +1,5 @@
 #include "runtime/control/ledger.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/clock.h"
 #include "runtime/control/crypto.h"
 #include "runtime/http/admin_client.h"
@@ -14,10 +12,6 @@ constexpr const char* kHeadKey = "head";
 constexpr std::size_t kBatchKeys = 120 - Catalog::kMaxEdit;
 constexpr std::size_t kBatchBytes = 128 << 10;
 
-// etcd keeps every old value until it is told not to. Nothing here reads them.
-constexpr std::uint64_t kCommitsBetweenCompactions = 256;
-constexpr std::int64_t kRevisionsKept = 1000;
-
 std::uint64_t digest_of(const std::string& key, const std::string& value) {
   return key == kHeadKey ? 0 : hash_number(key + '\n' + value);
 }
@@ -27,6 +21,7 @@ std::uint64_t digest_of(const std::string& key, const std::string& value) {
 Ledger::Ledger(const ClusterConfig& config, std::size_t controller,
                std::function<void(MapPtr)> on_map)
     : timeout_ns_(call_timeout_ns(config.timing)),
+      check_period_ns_(2 * config.timing.lease_ns),
       on_map_(std::move(on_map)),
       provenance_(config, controller),
       etcd_(config) {}
@@ -68,6 +63,7 @@ std::size_t Ledger::serve(const Calls& calls) {
       const std::size_t count = decide_all(calls, edit);
       while (settled < count && !calls[settled]->changed) ++settled;
       at_stake = &commit_problem_;
+      if (std::exchange(is_room_check_due_, false) && edit.empty()) check_room();
       if (edit.empty() || commit(std::move(edit))) return count;
     } while (clock_now() < deadline);
     at_stake = nullptr;
@@ -132,7 +128,8 @@ std::string Ledger::read_problem() const {
 
 std::string Ledger::problem() const {
   const std::lock_guard lock(peek_);
-  return read_problem_.empty() ? commit_problem_ : read_problem_;
+  if (!read_problem_.empty()) return read_problem_;
+  return commit_problem_.empty() ? room_problem_ : commit_problem_;
 }
 
 LatencyBuckets Ledger::commit_times() const {
@@ -140,8 +137,14 @@ LatencyBuckets Ledger::commit_times() const {
   return commit_times_;
 }
 
-void Ledger::probe(Edit& edit) const {
+void Ledger::probe(Edit& edit) {
   if (!commit_problem_.empty()) touch(edit);
+  is_room_check_due_ = clock_now() >= next_room_check_;
+}
+
+void Ledger::check_room() {
+  next_room_check_ = clock_now() + check_period_ns_;
+  note_problem(room_problem_, etcd_.check_room().c_str());
 }
 
 void Ledger::note_problem(std::string& problem, const char* text) {
@@ -149,11 +152,29 @@ void Ledger::note_problem(std::string& problem, const char* text) {
   problem = text;
 }
 
+// Nothing if the records are as they were.
+std::optional<EtcdClient::Listing> Ledger::list_changes() {
+  if (auto listing = etcd_.list_unless({kHeadKey, head_}, revision_)) return listing;
+  // With no head, there must be no other record either.
+  if (!head_) return etcd_.list_unless({kHeadKey, ""}, 0);
+  // Another program's write leaves the head alone. One that is busy in its own keys must not cost
+  // every call a listing.
+  if (etcd_.revision() == revision_ || clock_now() < next_audit_) return std::nullopt;
+  auto listing = etcd_.list_unless({kHeadKey, ""}, revision_);
+  const auto is_known = [&](const auto& entry) {
+    return values_.contains(entry.first) && values_.at(entry.first) == entry.second;
+  };
+  if (!listing || listing->count != values_.size() ||
+      !std::ranges::all_of(listing->values, is_known))
+    return listing;
+  revision_ = listing->revision;
+  next_audit_ = clock_now() + check_period_ns_;
+  return std::nullopt;
+}
+
 void Ledger::refresh() {
   const Provenance::Testimony testimony = provenance_.testimony();
-  auto listing = etcd_.list_unless({kHeadKey, head_}, revision_);
-  // With no head, there must be no other record either.
-  if (!listing && !head_) listing = etcd_.list_unless({kHeadKey, ""}, 0);
+  auto listing = list_changes();
   if (listing) {
     // A listing shows no deletions. If there were any, start afresh.
     const auto is_new = [&](const auto& entry) { return !values_.contains(entry.first); };
@@ -187,21 +208,14 @@ bool Ledger::commit(Edit edit) {
   {
     const std::lock_guard lock(peek_);
     commit_problem_.clear();
+    room_problem_.clear();
     commit_times_.record(clock_now() - sent);
   }
   if (!revision) return false;
-  adopt(edit, digest, *revision, false);
+  adopt(edit, digest, *revision == revision_ + 1 ? *revision : revision_, false);
   on_map_(state_.map);
-  if (head.sequence % kCommitsBetweenCompactions == 0) compact();
+  compactor_.on_commit(head.sequence, clock_now());
   return true;
-}
-
-void Ledger::compact() {
-  try {
-    if (revision_ > kRevisionsKept) etcd_.compact(revision_ - kRevisionsKept);
-  } catch (const Error& error) {
-    spdlog::warn("can't drop etcd's old revisions: {}", error.what());
-  }
 }
 
 // A sum, so that it does not depend on the order of the changes.

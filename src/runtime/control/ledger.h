@@ -10,7 +10,7 @@
 
 #include "base/latency_buckets.h"
 #include "controller/catalog.h"
-#include "runtime/control/etcd_client.h"
+#include "runtime/control/compactor.h"
 #include "runtime/control/provenance.h"
 #include "runtime/control/stored_map.h"
 
@@ -49,11 +49,12 @@ class Ledger {
 
   // Why the last read of etcd failed. Empty if it didn't.
   [[nodiscard]] std::string read_problem() const;
-  // The same, or else why the last commit failed.
+  // The same, or else why the last commit failed or the next will.
   [[nodiscard]] std::string problem() const;
   [[nodiscard]] LatencyBuckets commit_times() const;
   // For a Decision: if the last commit failed, makes an empty one, to learn when that is over.
-  void probe(Edit& edit) const;
+  // Otherwise has etcd asked, now and then, whether it has room for one.
+  void probe(Edit& edit);
 
  private:
   struct Call {
@@ -67,14 +68,16 @@ class Ledger {
   std::size_t serve(const Calls& calls);
   std::size_t decide_all(const Calls& calls, Edit& merged);
   void refresh();
+  std::optional<EtcdClient::Listing> list_changes();
+  void check_room();
   bool commit(Edit edit);
-  void compact();
   [[nodiscard]] std::uint64_t digest_after(const Edit& edit, bool from_scratch) const;
   void adopt(const Edit& edit, std::uint64_t digest, std::int64_t revision, bool from_scratch);
   void note_problem(std::string& problem, const char* text);
   void apply(const std::string& key, const std::optional<std::string>& value);
 
   const Nanos timeout_ns_;
+  const Nanos check_period_ns_;
   const std::function<void(MapPtr)> on_map_;
   Provenance provenance_;
 
@@ -85,8 +88,12 @@ class Ledger {
 
   // These belong to the one caller that is serving.
   EtcdClient etcd_;
+  Compactor compactor_{etcd_};
   std::optional<std::string> head_;
-  std::int64_t revision_ = 0;
+  std::int64_t revision_ = 0;  // Every write to the records is known up to here, whoever made it.
+  Nanos next_audit_ = 0;
+  Nanos next_room_check_ = 0;
+  bool is_room_check_due_ = false;
   std::map<std::string, std::string> values_;
   std::uint64_t digest_ = 0;
 
@@ -94,6 +101,7 @@ class Ledger {
   State state_;
   std::string read_problem_ = "etcd has not answered yet";
   std::string commit_problem_;
+  std::string room_problem_;
   LatencyBuckets commit_times_;
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/clock.h"
+#include "controller/transitions.h"
 
 namespace ff {
 
@@ -28,6 +29,16 @@ void MapKeeper::catalog_changed() {
   // timeouts are no reason for a weight to take effect later.
   const std::lock_guard lock(mutex_);
   wake_by(clock_now() + timing_.brisk_heartbeat_ns() / 2);
+}
+
+void MapKeeper::reflect_catalog() {
+  bool is_behind = false;
+  ledger_.peek([&](const Ledger::State& state) {
+    Edit orphans;
+    state.catalog.sweep_orphans(orphans);
+    is_behind = state.map && !(orphans.empty() && state.catalog.is_reflected_in(*state.map));
+  });
+  while (is_behind) is_behind = exchange(nullptr);
 }
 
 // Each member of etcd may fail in its own words, in turn.
@@ -58,7 +69,7 @@ void MapKeeper::run(const std::stop_token& stop) {
     lock.unlock();
     std::string problem;
     try {
-      exchange(proposal);
+      if (exchange(proposal)) catalog_changed();
     } catch (const std::exception& error) {
       problem = error.what();
     }
@@ -69,11 +80,14 @@ void MapKeeper::run(const std::stop_token& stop) {
   }
 }
 
-void MapKeeper::exchange(const MapPtr& proposal) {
+bool MapKeeper::exchange(const MapPtr& proposal) {
   bool swept = false;
   ledger_.update([&](const Ledger::State& state, Edit& edit) {
-    if (proposal && proposal->epoch == (state.map ? state.map->epoch : 0) + 1) {
-      Ledger::put_map(state, *proposal, edit);
+    // Maps that only follow the catalog can come one after another, and must not starve a failover.
+    if (proposal && (state.map ? state.stored_map.has_same_servers_as(proposal->epoch - 1)
+                               : proposal->epoch == 1)) {
+      Ledger::put_map(state, state.map ? renumbered(*proposal, state.map->epoch + 1) : *proposal,
+                      edit);
     } else if (state.map && !state.catalog.is_reflected_in(*state.map)) {
       Ledger::put_map(state, *state.map, edit);
     }
@@ -83,7 +97,7 @@ void MapKeeper::exchange(const MapPtr& proposal) {
     edit.merge(orphans);
     if (state.map) ledger_.probe(edit);
   });
-  if (swept) catalog_changed();
+  return swept;
 }
 
 }  // namespace ff

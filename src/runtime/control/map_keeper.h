@@ -22,12 +22,15 @@ class MapKeeper final : public MapStore {
   void seen(Epoch /*epoch*/) override { check_etcd(); }
   // The catalog has changed, and the map may have to follow.
   void catalog_changed();
+  // Returns once the stored map has followed. Throws if etcd fails.
+  void reflect_catalog();
   // Asks etcd at once, unless it is failing and so is being asked often.
   void check_etcd();
 
  private:
   void run(const std::stop_token& stop);
-  void exchange(const MapPtr& proposal);
+  // True if it has deleted regions, which the map has yet to show.
+  bool exchange(const MapPtr& proposal);
   void log(const std::string& problem);
   void wake_by(Nanos time);
 

@@ -15,6 +15,11 @@ class StoredMap {
   // Adds what makes `next` the stored map.
   void put(const ClusterMap& next, Edit& edit) const;
 
+  // Whether the map of this epoch differs from the stored one only in regions and revocations.
+  [[nodiscard]] bool has_same_servers_as(Epoch epoch) const {
+    return whole_ && whole_->epoch <= epoch && epoch <= map_->epoch;
+  }
+
   // Null until the cluster is founded.
   [[nodiscard]] const MapPtr& get() const { return map_; }
 
@@ -24,8 +29,9 @@ class StoredMap {
     Epoch epoch = 0;
     RegionId region_horizon = 0;
     std::vector<RegionId> toggled_regions;  // Live in one and not in the other.
+    std::uint64_t revocations = 0;
 
-    FF_FIELDS(epoch, region_horizon, toggled_regions)
+    FF_FIELDS(epoch, region_horizon, toggled_regions, revocations)
   };
 
   [[nodiscard]] ClusterMap with(const Difference& difference) const;

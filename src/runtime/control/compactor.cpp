@@ -1,0 +1,42 @@
+#include "runtime/control/compactor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+
+namespace ff {
+namespace {
+
+constexpr std::uint64_t kCommitsBetweenCompactions = 256;
+constexpr std::int64_t kRevisionsKept = 1000;
+// A program that has deleted its last key is taken to have left after this long.
+constexpr Nanos kRecent = 3600 * kSecond;
+
+}  // namespace
+
+void Compactor::on_commit(std::uint64_t sequence, Nanos now) {
+  const std::int64_t revision = etcd_.revision();
+  const std::int64_t others = revision - static_cast<std::int64_t>(sequence);
+  if (others > std::exchange(others_writes_, others).value_or(others))
+    recent_until_ = now + kRecent;
+  if (sequence % kCommitsBetweenCompactions != 0 || revision <= kRevisionsKept) return;
+  try {
+    if (!is_shared(now)) etcd_.compact(revision - kRevisionsKept);
+  } catch (const Error& error) {
+    spdlog::warn("can't drop etcd's old revisions: {}", error.what());
+  }
+}
+
+bool Compactor::is_shared(Nanos now) {
+  const auto [keys, foreign_keys] = etcd_.count_neighbours();
+  // Beside another cluster, a write shows nothing.
+  const bool shared = foreign_keys != 0 || (keys == 0 && now < recent_until_);
+  if (shared && !was_shared_) {
+    spdlog::warn(
+        "another program uses etcd, so no controller compacts it: etcd needs its own "
+        "--auto-compaction-retention");
+  }
+  return was_shared_ = shared;
+}
+
+}  // namespace ff

@@ -1,0 +1,27 @@
+// Keeps etcd small, if no other program uses it.
+//
+// etcd keeps every old value until it is told not to, and can only drop them for all keys at once.
+// No controller reads them, but another program may.
+#pragma once
+
+#include "runtime/control/etcd_client.h"
+
+namespace ff {
+
+class Compactor {
+ public:
+  explicit Compactor(EtcdClient& etcd) : etcd_(etcd) {}
+
+  // Straight after each of this controller's commits, with its number among the cluster's.
+  void on_commit(std::uint64_t sequence, Nanos now);
+
+ private:
+  bool is_shared(Nanos now);
+
+  EtcdClient& etcd_;
+  std::optional<std::int64_t> others_writes_;  // Ever, as of the last commit.
+  Nanos recent_until_ = 0;                     // The last of them counts as recent until then.
+  bool was_shared_ = false;
+};
+
+}  // namespace ff

@@ -1,0 +1,186 @@
+// What becomes of open handles when their regions, grants or credentials end.
+#include <csignal>
+
+#include "control/control_fixture.h"
+#include "runtime/control/crypto.h"
+#include "runtime/control/operator_client.h"
+
+namespace ff {
+namespace {
+
+namespace fs = std::filesystem;
+
+class CutOffTest : public ControlTest {
+ protected:
+  // With time enough for a map to reach a daemon that waits for a core.
+  void SetUp() override {
+    LocalOptions slow = options(directory);
+    slow.slowdown = 4;
+    cluster.emplace(slow);
+    guest = cluster->add_tenant("guest");
+  }
+  fairfetch::Job attach_as(const std::string& credential) {
+    return fairfetch::Job({.directory = directory.c_str(),
+                           .node = 1,
+                           .credential = credential.c_str(),
+                           .cache_blocks = 256,
+                           .timeout_ms = 30'000});
+  }
+  [[nodiscard]] OperatorClient operators() const { return OperatorClient(cluster->config()); }
+  static void seal(const fairfetch::Job& job, std::uint64_t base) {
+    const auto region = job.create("table", {16 * kBlockBytes, FF_REGION_SEALED, 1});
+    load(region, base);
+    region.seal();
+  }
+  static Status try_read(const fairfetch::Region& region) {
+    return ff_read(region.get(), 0, Stamped().words.data());
+  }
+  static Status try_gather(const fairfetch::Region& region) {
+    const std::array<std::uint64_t, 2> offsets{3 * kBlockBytes, 7 * kBlockBytes};
+    return ff_gather(region.get(), offsets.data(), offsets.size(), 8, Stamped().words.data());
+  }
+  static Status try_write(const fairfetch::Region& region) {
+    return ff_write(region.get(), 1, Stamped().words.data());
+  }
+  // Leaves a block and some rows in the cache.
+  static fairfetch::Region warm(fairfetch::Region region) {
+    for (int round = 0; round < 3; ++round) {
+      EXPECT_EQ(try_read(region), FF_OK);
+      EXPECT_EQ(try_gather(region), FF_OK);
+    }
+    return region;
+  }
+  static void expect_refused(const fairfetch::Region& region, Status status) {
+    EXPECT_EQ(try_read(region), status);
+    EXPECT_EQ(try_gather(region), status);
+    if (region.info().writable != 0) {
+      EXPECT_EQ(try_write(region), status);
+    }
+  }
+  static void expect_denied_soon(const fairfetch::Region& region) {
+    ASSERT_TRUE(wait_until(kPatience / 3, [&] { return try_read(region) == FF_DENIED; }));
+    expect_refused(region, FF_DENIED);
+  }
+
+  std::string guest;
+};
+
+TEST_F(CutOffTest, NoCallSucceedsOnceADeletionOrAReplacementHasReturned) {
+  const fairfetch::Job owner = attach();
+  const fairfetch::Job other = attach(1);
+  for (int round = 0; round < 10; ++round) {
+    const auto own = warm(owner.create("data", {.size_bytes = 16 * kBlockBytes}));
+    const auto shared = warm(other.open("data"));
+    if (round % 2 == 0) owner.create("data", {.size_bytes = 1, .replace = 1}).publish();
+    if (round % 2 == 1) operators().remove_region("default", "data");
+    expect_refused(shared, FF_NOT_FOUND);
+    expect_refused(own, FF_NOT_FOUND);
+    ff_delete(owner.get(), "data");
+  }
+}
+
+TEST_F(CutOffTest, ADeletedRegionsBlocksDoNotWaitForASweepOfTheCache) {
+  constexpr std::uint64_t kMany = 8192;
+  const fairfetch::Job job(
+      {.directory = directory.c_str(), .cache_blocks = 2 * kMany, .timeout_ms = 30'000});
+  const auto kept = warm(job.create("kept", {.size_bytes = 16 * kBlockBytes}));
+  const auto region = warm(job.create("data", {.size_bytes = kMany * kBlockBytes}));
+  load(region, 0);
+  ASSERT_EQ(ff_delete(job.get(), "data"), FF_OK);
+  EXPECT_EQ(ff_peek(region.get(), 0, nullptr), FF_PENDING);
+  expect_refused(region, FF_NOT_FOUND);
+  EXPECT_EQ(try_read(kept), FF_OK);
+}
+
+TEST_F(CutOffTest, RemovingATenantEndsItsRegionsAtOnce) {
+  const fairfetch::Job owner = attach_as(guest);
+  std::ignore = owner.create("data", {.size_bytes = 16 * kBlockBytes});
+  cluster->grant("guest", "data", "default", true);
+  const fairfetch::Job job = attach();
+  const auto region = warm(job.open("guest/data"));
+  operators().remove_tenant("guest", true);
+  expect_refused(region, FF_NOT_FOUND);
+}
+
+TEST_F(CutOffTest, ARevocationEndsTheHandlesOfEveryVersionAndNoOthers) {
+  const fairfetch::Job owner = attach(1);
+  const fairfetch::Job job = attach_as(guest);
+  cluster->grant("default", "*", "guest", true);
+  seal(owner, 100);
+  const auto old = warm(job.open("default/table"));
+  seal(owner, 200);
+  const auto latest = warm(job.open("default/table"));
+  const auto owners = warm(owner.open("table"));
+  store("data", 300);
+  const auto other = warm(job.open("default/data"));
+
+  operators().grant("default", "table", "guest", Permission::kNone);
+  expect_denied_soon(old);
+  expect_denied_soon(latest);
+  EXPECT_EQ(read(owners, 0), 200);
+  EXPECT_EQ(try_write(other), FF_OK);
+
+  cluster->grant("default", "table", "guest", false);
+  EXPECT_EQ(read(job.open("default/table"), 0), 200);
+}
+
+TEST_F(CutOffTest, AGrantThatIsNarrowedEndsWritesHoweverOftenTheRegionIsOpened) {
+  store("data", 100);
+  cluster->grant("default", "data", "guest", true);
+  const fairfetch::Job job = attach_as(guest);
+  const auto region = warm(job.open("default/data"));
+  cluster->grant("default", "data", "guest", false);
+  EXPECT_TRUE(wait_until(kPatience / 3, [&] {
+    std::ignore = job.open("default/data");
+    return try_write(region) == FF_READ_ONLY;
+  }));
+  EXPECT_EQ(read(region, 0), 100);
+}
+
+TEST_F(CutOffTest, ANewCredentialEndsTheJobsOfTheOldOneAlsoOnAPausedNode) {
+  const fairfetch::Job job = attach_as(guest);
+  seal(job, 100);
+  const auto table = warm(job.open("table"));
+  const std::string next = random_token();
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
+  operators().set_tenant("guest", {.credential = next});
+  cluster->signal(Role::kAgent, 1, SIGCONT);
+  const fairfetch::Job successor = attach_as(next);
+  const auto again = warm(successor.open("table"));
+
+  expect_denied_soon(table);
+  EXPECT_THAT([&] { return job.open("table"); }, Fails(FF_DENIED, "credential"));
+  EXPECT_EQ(ff_delete(job.get(), "table"), FF_DENIED);
+  EXPECT_EQ(read(again, 0), 100);
+}
+
+TEST_F(CutOffTest, AHandleNeverReachesTheRegionThatHasItsIdAfterARestore) {
+  const ScratchDirectory backup;
+  const auto copy = [](const fs::path& from, const fs::path& to) {
+    fs::remove_all(to);
+    fs::create_directory(to, from);
+    for (const auto& entry : fs::recursive_directory_iterator(from)) {
+      const fs::path target = to / entry.path().lexically_relative(from);
+      if (entry.is_directory()) fs::create_directory(target, entry.path());
+      if (entry.is_regular_file()) fs::copy_file(entry.path(), target);
+    }
+  };
+  cluster->down();
+  copy(directory, backup.path());
+  up();
+  const fairfetch::Job job = attach();
+  const auto mine = job.create("mine", {.size_bytes = 16 * kBlockBytes});
+  cluster->down();
+  cluster.reset();
+  copy(backup.path(), directory);
+  up();
+  store("other", 200);
+  const auto other = warm(job.open("other"));
+  ASSERT_EQ(static_cast<RegionId>(other.id()), static_cast<RegionId>(mine.id()));
+  expect_refused(mine, FF_NOT_FOUND);
+  EXPECT_THAT([&] { return job.reopen(mine.id(), "mine"); }, Fails(FF_NOT_FOUND, "deleted"));
+  expect_stored("other", 200);
+}
+
+}  // namespace
+}  // namespace ff

@@ -1,0 +1,105 @@
+// Another program in the cluster's etcd.
+#include <absl/strings/escaping.h>
+
+#include "control/control_fixture.h"
+#include "runtime/control/compactor.h"
+
+namespace ff {
+namespace {
+
+class EtcdNeighbourTest : public ControlTest {
+ protected:
+  void SetUp() override {
+    up();
+    etcd.emplace(cluster->config());
+  }
+  Json call(const std::string& path, const Json& request) {
+    Json reply;
+    EXPECT_TRUE(wait_until(kPatience, [&] {
+      try {
+        reply = etcd->call(path, request);
+      } catch (const Error& error) {
+        reply = error.what();
+      }
+      return reply.dump().find("does not answer") == std::string::npos;
+    }));
+    return reply;
+  }
+  static Json key(const std::string& name) { return {{"key", absl::Base64Escape(name)}}; }
+  void put(const std::string& name) { call("kv/put", key(name)); }
+  bool has_first_revision() {
+    Json request = key("/other");
+    request["revision"] = 2;
+    return call("kv/range", request).is_object();
+  }
+  bool comes_to_say(const std::string& words) {
+    return wait_until(kPatience / 3, [&] {
+      return cluster->status()["problems"].dump().find(words) != std::string::npos;
+    });
+  }
+
+  std::optional<EtcdClient> etcd;
+};
+
+TEST_F(EtcdNeighbourTest, ARecordThatIsDeletedIsNoticedWithNoRestart) {
+  store("data", 100);
+  call("kv/deleterange", key("/fairfetch/region/1"));
+  EXPECT_TRUE(comes_to_say("by another program"));
+  EXPECT_THAT(
+      [&] {
+        cluster->call(Role::kController, 0, "/tenant/add", {{"name", "t"}});
+      },
+      Fails(FF_UNAVAILABLE, "by another program"));
+}
+
+TEST_F(EtcdNeighbourTest, ARecordThatIsChangedIsNoticedUntilItIsPutBack) {
+  store("data", 100);
+  put("/other");
+  const Json record = call("kv/range", key("/fairfetch/region/1"))["kvs"][0];
+  put("/fairfetch/region/1");
+  EXPECT_TRUE(comes_to_say("by another program"));
+  call("kv/put", {{"key", record["key"]}, {"value", record["value"]}});
+  EXPECT_TRUE(comes_to_say("[]"));
+  expect_stored("data", 100);
+}
+
+TEST_F(EtcdNeighbourTest, AnIdleControllerNoticesAFullEtcdAndCommitsNothingToLearnIt) {
+  const Json head = call("kv/range", key("/fairfetch/head"));
+  Json alarm{
+      {"action", "ACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", head["header"]["member_id"]}};
+  call("maintenance/alarm", alarm);
+  EXPECT_TRUE(comes_to_say("quota"));
+  alarm["action"] = "DEACTIVATE";
+  call("maintenance/alarm", alarm);
+  EXPECT_TRUE(comes_to_say("[]"));
+  EXPECT_EQ(call("kv/range", key("/fairfetch/room")).count("kvs"), 0);
+}
+
+TEST_F(EtcdNeighbourTest, HistoryIsDroppedOnlyWhileNoOtherProgramUsesEtcd) {
+  Compactor compactor(*etcd);
+  // Others have written whenever the revision has gained on the sequence.
+  const auto commit = [&](std::uint64_t sequence, Nanos now) {
+    EXPECT_TRUE(wait_until(kPatience, [&] { return call("kv/range", key("/other")).is_object(); }));
+    compactor.on_commit(sequence, now);
+  };
+  commit(1, 0);
+  for (int count = 0; count < 1010; ++count) put("/other");
+  commit(256, 0);
+  EXPECT_TRUE(has_first_revision());
+  commit(512, 7200 * kSecond);
+  EXPECT_TRUE(has_first_revision()) << "it has a key";
+
+  for (int count = 0; count < 260; ++count) put("/other");
+  call("kv/deleterange", key("/other"));
+  commit(768, 7200 * kSecond);
+  EXPECT_TRUE(has_first_revision()) << "it has written lately";
+
+  put("/fairfetch-second/head");
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    commit(1024, 14400 * kSecond);
+    return !has_first_revision();
+  }));
+}
+
+}  // namespace
+}  // namespace ff
