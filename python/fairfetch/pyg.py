@@ -68,11 +68,12 @@ class FeatureStore(data.FeatureStore):  # type: ignore[misc]
         return [data.TensorAttr(*key) for key in self._features]
 
     def _put_tensor(self, tensor: Any, attr: data.TensorAttr) -> bool:
-        rows = _numpy(tensor)
         if attr.index is not None:
-            self._features[_key(attr)][_index(attr)] = rows
+            rows = _numpy(self._features[_key(attr)])
+            rows[_index(attr)] = _numpy(tensor)
             return True
         self._remove_tensor(attr)
+        rows = tensor if getattr(tensor, "requires_grad", False) else _numpy(tensor)
         self._features[_key(attr)] = rows
         if hasattr(rows, "hint"):
             self._stages[_key(attr)] = Stage(rows, merges=False)
@@ -80,6 +81,8 @@ class FeatureStore(data.FeatureStore):  # type: ignore[misc]
 
     def _get_tensor(self, attr: data.TensorAttr) -> torch.Tensor:
         rows, index = self._features[_key(attr)], _index(attr)
+        if isinstance(rows, torch.Tensor):  # It is being learned.
+            return rows[index]
         if not isinstance(index, np.ndarray) or index.dtype == bool:
             return as_tensor(rows[index])
         ids, stage = checked_ids(index, rows.shape[0], "node"), self._stages.get(_key(attr))

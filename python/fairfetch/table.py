@@ -9,10 +9,14 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from ._abi import NUMPY_API, Rows, check
 from ._elements import as_rows, element_of
-from ._layout import Shape, find_layout
+from ._layout import Layout, Shape, find_layout
 from .region import Region, as_integers
 
 _REPLACE = 0  # In place of an ff_element.
+
+
+def _blank(kind: "type[Table]") -> "Table":
+    return kind.__new__(kind)
 
 
 class Table(Rows):
@@ -38,8 +42,12 @@ class Table(Rows):
                 f"region '{region.name}' is stored by column: map it with map_sealed, or copy "
                 "the array with store, which lays it out by row"
             )
-        self.region = region
-        self._arguments = (region, dtype, row_shape)
+        self.__setstate__((region, layout))
+
+    def __setstate__(self, state: tuple[Region, Layout]) -> None:
+        """A copy is given the layout, since the region's first bytes may suggest another by now."""
+        region, layout = state
+        self.region, self._layout = region, layout
         self.dtype = layout.dtype
         self.shape = layout.shape
         self.ndim = len(self.shape)
@@ -66,19 +74,20 @@ class Table(Rows):
         return np.asarray(self[:], dtype)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return type(self), self._arguments
+        return _blank, (type(self),), (self.region, self._layout)
 
     def __copy__(self) -> "Table":
         return self  # It is a handle, and its base class can't be copied.
 
     def __deepcopy__(self, memo: dict[int, Any]) -> "Table":
         """Unless it is sealed, its rows are copied to a private region."""
-        if self.region._is_frozen:
-            return type(self)(*copy.deepcopy(self._arguments, memo))
         key = -self.region._id  # No object's. Tables of one region go on sharing its copy.
         if key not in memo:
-            memo[key] = self.region._private_copy()
-        return type(self)(memo[key], *self._arguments[1:])
+            region = self.region
+            memo[key] = copy.copy(region) if region._is_frozen else region._private_copy()
+        twin = _blank(type(self))
+        twin.__setstate__((memo[key], self._layout))
+        return twin
 
     def _look_up_slowly(self, ids: Union[ArrayLike, slice]) -> NDArray[Any]:
         """For the ids that the base class doesn't take as they are, or a closed region."""

@@ -101,10 +101,25 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
                 raise ValueError(f"padding_idx {padding_idx} is outside {table!r}")
             padding_idx %= self.num_embeddings
         _check_training(table, lr, adagrad)
-        self.table, self.padding_idx, self.lr, self.adagrad = table, padding_idx, lr, adagrad
-        self.persistent = persistent
+        self.padding_idx, self.lr, self.adagrad = padding_idx, lr, adagrad
+        self.persistent, self._learns = persistent, True
         self._stage = Stage(table, merges=True)
         self._dtype = as_tensor(np.empty(0, table.dtype)).dtype
+
+    @property
+    def table(self) -> Table:
+        return self._stage.table
+
+    @table.setter
+    def table(self, table: Table) -> None:
+        if (table.shape[1:], table.dtype) != (self.table.shape[1:], self.table.dtype):
+            raise ValueError(f"the rows of {table!r} are not like those of {self.table!r}")
+        _check_training(table, self.lr, None)
+        self._stage, self.num_embeddings = Stage(table, merges=True), len(table)
+
+    def requires_grad_(self, requires_grad: bool = True) -> "_Lookup":
+        self._learns = requires_grad
+        return self
 
     def hint(self, ids: Any) -> None:
         """Says that these ids will be looked up soon."""
@@ -124,12 +139,14 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         self, ids: torch.Tensor, widen: bool = False
     ) -> tuple[torch.Tensor, torch.Tensor, Optional[int]]:
         """The distinct rows, each id's place among them, and the padding's if it is there."""
+        if torch.jit.is_tracing():
+            raise RuntimeError("a lookup can't be traced: the trace would keep the example's rows")
         _passes.note_lookup()
         found, distinct, places = self._stage.read(self._checked(ids))
         rows = as_tensor(found).to(ids.device)
         if widen:
             rows = _widened(rows)
-        if self.lr is not None and self.training and torch.is_grad_enabled():
+        if self.lr is not None and self.training and self._learns and torch.is_grad_enabled():
             rows.requires_grad_().register_hook(functools.partial(self._defer, distinct))
         padding = None
         if self.padding_idx is not None and self.padding_idx in distinct:

@@ -1,6 +1,7 @@
 """Handles last for as long as anything can reach them, and closing one loses no signal."""
 
 import copy
+import io
 import os
 import pickle
 import sys
@@ -99,3 +100,13 @@ def test_a_deep_copy_of_a_writable_table_has_rows_of_its_own():
         assert same[5].tolist() == [1, 1, 1] and not table[:].any()
     with pytest.raises(ValueError, match="closed"):
         twin[0]
+
+
+def test_a_copy_of_bare_rows_keeps_their_layout():
+    file = io.BytesIO()
+    np.save(file, np.ones(64, np.uint8))
+    with fairfetch.Job() as job:
+        log = fairfetch.Table(job.create("", 4096, "private"), np.uint8)
+        log[:file.tell()] = np.frombuffer(file.getvalue(), np.uint8)
+        for twin in pickle.loads(pickle.dumps(log)), copy.deepcopy(log):
+            assert np.array_equal(twin[:], log[:])

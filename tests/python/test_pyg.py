@@ -133,3 +133,10 @@ def test_passes_side_by_side_follow_the_seed(far: Far) -> None:
         return [batch.n_id.tolist() for batch in second]
 
     assert samples(True) == samples(False)
+
+
+def test_a_local_feature_may_be_learned() -> None:
+    learned = torch.nn.Parameter(torch.zeros(5, 2))
+    store = FeatureStore({"x": learned})
+    store.get_tensor(None, "x", torch.tensor([3])).sum().backward()
+    assert learned.grad.sum(1).tolist() == [0, 0, 0, 2, 0]

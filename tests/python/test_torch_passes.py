@@ -135,3 +135,21 @@ def test_a_loader_may_reuse_its_tensors(job):
     far = Embedding(store(job, torch.arange(ROWS).float()[:, None], writable=False))
     found = [int(far(ids)[0]) for ids, _ in fairfetch.Lookahead(batches(), {far: 0})]
     assert found == [1, 2, 3, 4, 5, 6]
+
+
+def test_a_trace_is_refused(job):
+    far = Embedding(store(job, torch.randn(ROWS, WIDTH)))
+    with pytest.raises(RuntimeError, match="can't be traced"):
+        torch.jit.trace(far, torch.tensor([1, 2]))
+
+
+def test_a_frozen_module_learns_nothing(job):
+    far = Embedding(store(job, torch.zeros(ROWS, WIDTH)), lr=1).requires_grad_(False)
+    (far(torch.tensor([1])) * torch.ones(WIDTH, requires_grad=True)).sum().backward()
+    assert not far.table[:].any()
+
+
+def test_a_module_reads_the_table_that_it_is_given_later(job):
+    far = Embedding(store(job, torch.zeros(ROWS, WIDTH)))
+    far.table = store(job, torch.ones(2 * ROWS, WIDTH), "other")
+    assert far(torch.tensor([1, ROWS])).all()
