@@ -141,9 +141,11 @@ typedef struct ff_region_info {
 FF_API ff_status ff_create(ff_job* job, const char* name, const ff_region_options* options,
                            ff_region** region);
 /* The same, but a shared region too stays hidden until ff_publish. Without `replace`, both calls
- * give FF_EXISTS if the name is taken. */
+ * give FF_EXISTS if the name is taken. If `row_bytes` is from 1 to FF_BLOCK_SIZE, each block after
+ * the first, which is for a header, holds a whole number of such rows, so that none spans two: see
+ * ff_block_bytes. Such a region can't be sealed. */
 FF_API ff_status ff_create_hidden(ff_job* job, const char* name, const ff_region_options* options,
-                                  ff_region** region);
+                                  size_t row_bytes, ff_region** region);
 /* Another tenant's region is named "TENANT/NAME", and needs a grant. */
 FF_API ff_status ff_open(ff_job* job, const char* name, ff_region** region);
 /* With the id of a region that one of the job's processes has open, opens that very region, even
@@ -159,6 +161,9 @@ FF_API ff_status ff_publish(ff_region* region);
 FF_API ff_status ff_delete(ff_job* job, const char* name);
 FF_API void ff_close(ff_region* region);
 FF_API void ff_describe(const ff_region* region, ff_region_info* info);
+/* How many of the region's bytes each block but the first holds: FF_BLOCK_SIZE, unless it was made
+ * for rows that don't fill a block. The rest is padding, which sizes and byte offsets leave out. */
+FF_API size_t ff_block_bytes(const ff_region* region);
 
 typedef struct ff_region_entry {
   char name[256];

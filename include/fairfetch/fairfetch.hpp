@@ -46,6 +46,7 @@ class Region {
     ff_describe(get(), &result);
     return result;
   }
+  [[nodiscard]] std::size_t block_bytes() const { return ff_block_bytes(get()); }
   [[nodiscard]] std::uint64_t id() const { return ff_region_id(get()); }
   void read(std::uint64_t block, std::span<std::byte> out) const {
     check(ff_read(get(), block, sized(out, kBlockSize)));

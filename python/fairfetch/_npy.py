@@ -63,10 +63,11 @@ def _has_metadata(dtype: "np.dtype[Any]") -> bool:
     return bool(dtype.metadata) or any(map(_has_metadata, parts))
 
 
-def compose(dtype: "np.dtype[Any]", shape: tuple[int, ...]) -> bytes:
+def compose(dtype: "np.dtype[Any]", shape: tuple[int, ...], block_bytes: int = BLOCK_SIZE) -> bytes:
     """For an array in C order. Raises TypeError unless it reads back as the same dtype.
 
-    It is padded to whole blocks, so that rows straddle as few as they can.
+    It is padded to whole blocks, so that rows straddle as few as they can. Those after the first
+    hold `block_bytes`.
     """
     if _has_metadata(dtype):
         raise TypeError("a .npy file can't keep a dtype's metadata: store a view without it")
@@ -76,7 +77,8 @@ def compose(dtype: "np.dtype[Any]", shape: tuple[int, ...]) -> bytes:
         version = b"\1\0" if len(text) < (1 << 16) - 2 * BLOCK_SIZE else b"\2\0"
         width = _VERSIONS[version][0]
         length = len(text) + 1
-        length += -(len(MAGIC) + 2 + width + length) % BLOCK_SIZE
+        beyond = len(MAGIC) + 2 + width + length - BLOCK_SIZE
+        length += -beyond % block_bytes if beyond > 0 else -beyond
         header = MAGIC + version + length.to_bytes(width, "little") + text.ljust(length - 1) + b"\n"
         kept = parse(lambda end: header[:end]).dtype
     except ValueError as error:

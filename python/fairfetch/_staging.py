@@ -153,7 +153,8 @@ class Stage:
 
     def _hint_apart(self, ids: Ids, updated: Ids) -> None:
         def blocks(rows: Ids) -> Ids:
-            return (rows * self.table._row_bytes + self.table._offset) // BLOCK_SIZE
+            starts = rows * self.table._row_bytes + self.table._offset
+            return (starts - BLOCK_SIZE) // self.table.region.block_bytes  # Less one.
 
         self._try_hint(ids[number_ids(blocks(ids), blocks(updated))[1] >= updated.size])
 

@@ -109,16 +109,22 @@ def _pieces(array: NDArray[Any], most_bytes: int) -> Iterator[NDArray[Any]]:
         yield from (array[start:start + step] for start in range(0, len(array), step))
 
 
-def whole_blocks(array: NDArray[Any], step_bytes: int) -> Iterator[NDArray[np.uint8]]:
-    """The array's bytes in C order, padded to a block, without a copy of them all at once."""
+def whole_blocks(
+    array: NDArray[Any], step_bytes: int, block_bytes: int
+) -> Iterator[NDArray[np.uint8]]:
+    """Blocks that each hold so many of the array's bytes, in C order, a few at a time."""
+    def padded(content: NDArray[np.uint8], width: int) -> NDArray[np.uint8]:
+        rows = content.reshape(-1, width)
+        return rows if width == BLOCK_SIZE else np.pad(rows, ((0, 0), (0, BLOCK_SIZE - width)))
+
     rest = np.empty(0, np.uint8)
     for piece in _pieces(array, step_bytes) if array.nbytes else ():
         part = bytes_of(piece)
-        missing = -rest.size % BLOCK_SIZE
+        missing = -rest.size % block_bytes
         rest, part = np.concatenate([rest, part[:missing]]), part[missing:]
-        if rest.size % BLOCK_SIZE == 0:
-            end = part.size - part.size % BLOCK_SIZE
-            yield from (blocks for blocks in (rest, part[:end]) if blocks.size)
+        if rest.size % block_bytes == 0:
+            end = part.size - part.size % block_bytes
+            yield from (padded(each, block_bytes) for each in (rest, part[:end]) if each.size)
             rest = part[end:]
     if rest.size:
-        yield np.pad(rest, (0, BLOCK_SIZE - rest.size))
+        yield padded(rest, rest.size)

@@ -1,8 +1,9 @@
 """Jobs: one local cache and one set of predictors each."""
 
 import ctypes
+import math
 import os
-from typing import TYPE_CHECKING, Any, NamedTuple, Optional, get_args
+from typing import TYPE_CHECKING, NamedTuple, Optional, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -64,15 +65,7 @@ class Job:
         self, name: str, size_bytes: int, kind: Kind = "shared", *, replace: bool = False
     ) -> Region:
         """With `replace` it stays hidden until published or sealed, and then takes the name."""
-        return self._create(lib.ff_create, name, size_bytes, kind, replace)
-
-    def _create(self, call: Any, name: str, size_bytes: int, kind: Kind, replace: bool) -> Region:
-        if kind not in get_args(Kind):
-            raise ValueError(f"kind must be one of {', '.join(get_args(Kind))}")
-        options = _abi.RegionOptions(
-            _abi.unsigned("size_bytes", size_bytes, 64), get_args(Kind).index(kind), bool(replace)
-        )
-        return self._adopt(create(self._handle, name, options, call))
+        return self._adopt(create(self._handle, name, size_bytes, kind, replace))
 
     def open(self, name: str) -> Region:
         """Another tenant's region is named "TENANT/NAME", and needs a grant."""
@@ -107,16 +100,21 @@ class Job:
         values = exact_array(array)
         if values.ndim == 0:
             raise ValueError("a table needs rows")
-        header = _npy.compose(values.dtype, values.shape)
+        # A row that spanned blocks could be read, or left, half written.
+        row_bytes = values.itemsize * math.prod(values.shape[1:]) if writable else 0
+        row_bytes = row_bytes if row_bytes <= BLOCK_SIZE else 0
+        block_bytes = BLOCK_SIZE - BLOCK_SIZE % (row_bytes or 1)
+        header = _npy.compose(values.dtype, values.shape, block_bytes)
         kind: Kind = "shared" if writable else "sealed"
         size_bytes = len(header) + values.nbytes
-        region = self._create(lib.ff_create_hidden, name, size_bytes, kind, replace)
+        region = self._adopt(create(self._handle, name, size_bytes, kind, replace, row_bytes))
         try:
-            block = len(header) // BLOCK_SIZE
-            region.write(np.arange(block), header)
-            for part in whole_blocks(values, STEP_BYTES):
-                region.write(block + np.arange(part.size // BLOCK_SIZE), part)
-                block += part.size // BLOCK_SIZE
+            region.write(0, header[:BLOCK_SIZE])
+            block = 1
+            for content in np.frombuffer(header, np.uint8)[BLOCK_SIZE:], values:
+                for part in whole_blocks(content, STEP_BYTES, block_bytes):
+                    region.write(block + np.arange(len(part)), part)
+                    block += len(part)
             table = Table(region)
             region.publish() if writable else region.seal()
         except BaseException:

@@ -50,22 +50,38 @@ def _reopen(job: Membership, number: int, name: str, is_sealed: bool = False) ->
     return region
 
 
-def create(job: Membership, name: str, options: RegionOptions, call: Any) -> "Region":
+def create(
+    job: Membership,
+    name: str,
+    size_bytes: int,
+    kind: Kind,
+    replace: bool = False,
+    row_bytes: Optional[int] = None,
+) -> "Region":
+    """With `row_bytes`, even 0, it is ff_create_hidden's."""
+    if kind not in get_args(Kind):
+        raise ValueError(f"kind must be one of {', '.join(get_args(Kind))}")
+    size = unsigned("size_bytes", size_bytes, 64)
+    options = ctypes.byref(RegionOptions(size, get_args(Kind).index(kind), bool(replace)))
     handle = Handle(lib.ff_close, job)
-    check(call(job, text(name), ctypes.byref(options), handle.out()))
-    return Region(name, handle, is_published=False)
+    if row_bytes is None:
+        check(lib.ff_create(job, text(name), options, handle.out()))
+    else:
+        check(lib.ff_create_hidden(job, text(name), options, row_bytes, handle.out()))
+    return Region(name, handle)
 
 
 class Region:
     """An open region, from Job.create or Job.open. Thread-safe."""
 
-    def __init__(self, name: str, handle: Handle, is_published: bool) -> None:
+    def __init__(self, name: str, handle: Handle, is_published: bool = False) -> None:
         self._open_handle: Optional[Handle] = handle
         info = RegionInfo()
         lib.ff_describe(handle, ctypes.byref(info))
         self.name = name
         self.size_bytes: int = info.size_bytes
         self.blocks: int = info.blocks
+        self.block_bytes: int = lib.ff_block_bytes(handle)  # See fairfetch.h.
         self.kind: Kind = get_args(Kind)[info.kind]
         # Known to be sealed. That this process can't write it is no proof: another may load it.
         self._is_frozen = is_published and self.kind == "sealed"
@@ -92,8 +108,8 @@ class Region:
 
     def _private_copy(self) -> "Region":
         job = self._job
-        options = RegionOptions(self.size_bytes, get_args(Kind).index("private"))
-        twin = create(job, self.name.rpartition("/")[2], options, lib.ff_create)
+        name = self.name.rpartition("/")[2]
+        twin = create(job, name, self.size_bytes, "private", row_bytes=self.block_bytes)
         job.copies.add(twin)
         for start in range(0, self.blocks, STEP_BYTES // BLOCK_SIZE):
             blocks = np.arange(start, min(start + STEP_BYTES // BLOCK_SIZE, self.blocks))

@@ -4,9 +4,11 @@
 #include <sys/uio.h>
 
 #include <csignal>
+#include <cstring>
 #include <numeric>
 #include <optional>
 
+#include "base/byte_layout.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/files.h"
@@ -20,7 +22,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kBatchBytes = 256 * kBlockBytes;
+constexpr std::size_t kBatchBlocks = 256;
+constexpr std::size_t kBatchBytes = kBatchBlocks * kBlockBytes;
 constexpr std::uint64_t kCacheBlocks = 4096;
 constexpr std::uint64_t kHintedBlocks = 1024;  // Ahead of the batch that is being read.
 // One thread has too few writes in flight, and none while it reads the file.
@@ -81,16 +84,49 @@ void write_fully(int fd, Bytes bytes, const std::string& name) {
     bytes = bytes.subspan(check_system(write(fd, bytes.data(), bytes.size()), name));
 }
 
-// Calls copy(blocks, buffer, length) for each batch. Only `length` bytes are within the region.
+// Some of a region's blocks, and the part of the file that they hold.
+struct Batch {
+  std::vector<std::uint64_t> blocks;
+  std::span<std::byte> buffer;  // As large as the blocks.
+  std::span<std::byte> bytes;   // Its start, as large as that part.
+  std::uint64_t offset = 0;
+  ByteLayout layout;
+
+  // Turns the bytes into blocks.
+  void add_padding() const {
+    std::ranges::fill(buffer.subspan(bytes.size()), std::byte{0});
+    for (std::size_t i = blocks.size(); layout.is_padded() && i-- > 0;) {
+      const auto block = buffer.subspan(i * kBlockBytes, kBlockBytes);
+      std::memmove(block.data(), part(i).data(), part(i).size());
+      std::ranges::fill(block.subspan(part(i).size()), std::byte{0});
+    }
+  }
+  void drop_padding() const {
+    for (std::size_t i = 0; layout.is_padded() && i < blocks.size(); ++i) {
+      std::memmove(part(i).data(), &buffer[i * kBlockBytes], part(i).size());
+    }
+  }
+  // Where a block's bytes lie while there is no padding.
+  [[nodiscard]] std::span<std::byte> part(std::size_t i) const {
+    const std::uint64_t start = layout.start_of(blocks[i]);
+    return buffer.subspan(start - offset, layout.start_of(blocks[i] + 1) - start);
+  }
+};
+
 template <typename Copy>
-void for_each_batch(std::uint64_t size_bytes, std::size_t threads, const Copy& copy) {
-  parallel_for((size_bytes + kBatchBytes - 1) / kBatchBytes, threads, [&](std::size_t batch) {
+void for_each_batch(const fairfetch::Region& region, std::size_t threads, const Copy& copy) {
+  const ff_region_info info = region.info();
+  const ByteLayout layout(region.block_bytes());
+  parallel_for((info.blocks + kBatchBlocks - 1) / kBatchBlocks, threads, [&](std::size_t number) {
     thread_local std::vector<std::byte> buffer(kBatchBytes);
-    const std::uint64_t offset = batch * kBatchBytes;
-    const std::size_t length = std::min<std::uint64_t>(kBatchBytes, size_bytes - offset);
-    std::vector<std::uint64_t> blocks((length + kBlockBytes - 1) / kBlockBytes);
-    std::iota(blocks.begin(), blocks.end(), offset / kBlockBytes);
-    copy(blocks, std::span(buffer).first(blocks.size() * kBlockBytes), length);
+    const std::uint64_t first = number * kBatchBlocks;
+    Batch batch{.offset = layout.start_of(first), .layout = layout};
+    batch.blocks.resize(std::min(kBatchBlocks, info.blocks - first));
+    std::iota(batch.blocks.begin(), batch.blocks.end(), first);
+    batch.buffer = std::span(buffer).first(batch.blocks.size() * kBlockBytes);
+    batch.bytes = batch.buffer.first(
+        std::min(layout.start_of(first + kBatchBlocks), info.size_bytes) - batch.offset);
+    copy(batch);
   });
 }
 
@@ -111,15 +147,14 @@ class Input {
   void copy_to(const fairfetch::Region& region) const {
     const std::size_t threads =
         std::clamp<std::size_t>(usable_cores() / kCoresPerWriter, 1, kMaxWriters);
-    for_each_batch(size_bytes_, threads,
-                   [&](const auto& blocks, std::span<std::byte> buffer, std::size_t length) {
-                     const auto offset = static_cast<off_t>(blocks.front() * kBlockBytes);
-                     if (read_fully(file_.get(), buffer.first(length), name_, offset) != length) {
-                       fail(FF_INVALID, "{} got shorter while it was being read", name_);
-                     }
-                     std::ranges::fill(buffer.subspan(length), std::byte{0});
-                     region.write(blocks, buffer);
-                   });
+    for_each_batch(region, threads, [&](const Batch& batch) {
+      const auto offset = static_cast<off_t>(batch.offset);
+      if (read_fully(file_.get(), batch.bytes, name_, offset) != batch.bytes.size()) {
+        fail(FF_INVALID, "{} got shorter while it was being read", name_);
+      }
+      batch.add_padding();
+      region.write(batch.blocks, batch.buffer);
+    });
   }
 
  private:
@@ -229,17 +264,17 @@ void get(const CopyArguments& arguments) {
   std::signal(SIGXFSZ, SIG_IGN);
   Output output(std::move(place));
   const ff_region_info info = region.info();
-  std::uint64_t hinted = kBatchBytes / kBlockBytes;
-  for_each_batch(info.size_bytes, 1,
-                 [&](const auto& blocks, std::span<std::byte> buffer, std::size_t length) {
-                   throw_if_interrupted();
-                   std::vector<std::uint64_t> ahead;
-                   while (hinted < std::min(blocks.back() + kHintedBlocks, info.blocks))
-                     ahead.push_back(hinted++);
-                   region.hint(ahead);
-                   region.read(blocks, buffer);
-                   output.append(buffer.first(length));
-                 });
+  std::uint64_t hinted = kBatchBlocks;
+  for_each_batch(region, 1, [&](const Batch& batch) {
+    throw_if_interrupted();
+    std::vector<std::uint64_t> ahead;
+    while (hinted < std::min(batch.blocks.back() + kHintedBlocks, info.blocks))
+      ahead.push_back(hinted++);
+    region.hint(ahead);
+    region.read(batch.blocks, batch.buffer);
+    batch.drop_padding();
+    output.append(batch.bytes);
+  });
   output.commit();
 }
 

@@ -44,12 +44,9 @@ class Gather {
   }
 
   void read(std::uint64_t start, std::byte* out) {
-    for (std::uint64_t at = start; at < start + length_;) {
-      const std::size_t within = at % kBlockBytes;
-      const std::size_t size = std::min(kBlockBytes - within, start + length_ - at);
-      reads_.add(at / kBlockBytes, within, size, out + (at - start));
-      at += size;
-    }
+    ByteLayout().for_each_part(start, length_, [&](auto block, auto within, auto size) {
+      reads_.add(block, within, size, std::exchange(out, out + size));
+    });
   }
 
   void stage(Numbers offsets, std::byte* out) {

@@ -18,10 +18,13 @@ ff_region* add_region(ff_job* job, const ff::JobCall& call) {
 }
 
 ff_status create(ff_job* job, const char* name, const ff_region_options* options, bool hidden,
-                 ff_region** region) {
+                 std::size_t row_bytes, ff_region** region) {
   return guarded([&] {
     require(job, name, options, region);
     if (options->kind > FF_REGION_PRIVATE) fail(FF_INVALID, "unknown kind of region");
+    if (options->kind == FF_REGION_SEALED && row_bytes != 0) {
+      fail(FF_INVALID, "a region that is to be sealed takes no size of rows");
+    }
     const bool pinned = options->pinned != 0;
     if (pinned && options->server >= ff::kMaxServers) {
       fail(FF_INVALID, "there is no server {}", options->server);
@@ -33,7 +36,9 @@ ff_status create(ff_job* job, const char* name, const ff_region_options* options
               .kind = static_cast<RegionKind>(options->kind),
               .replace = options->replace != 0,
               .pinned_server = pinned ? static_cast<ff::ServerId>(options->server) : ff::kNoServer,
-              .hidden = hidden});
+              .hidden = hidden,
+              .block_bytes =
+                  static_cast<std::uint32_t>(ff::ByteLayout::for_rows(row_bytes).block_bytes())});
   });
 }
 
@@ -138,12 +143,12 @@ ff_status ff_stats(ff_job* job, ff_job_stats* stats) {
 
 ff_status ff_create(ff_job* job, const char* name, const ff_region_options* options,
                     ff_region** region) {
-  return create(job, name, options, /*hidden=*/false, region);
+  return create(job, name, options, /*hidden=*/false, /*row_bytes=*/0, region);
 }
 
 ff_status ff_create_hidden(ff_job* job, const char* name, const ff_region_options* options,
-                           ff_region** region) {
-  return create(job, name, options, /*hidden=*/true, region);
+                           size_t row_bytes, ff_region** region) {
+  return create(job, name, options, /*hidden=*/true, row_bytes, region);
 }
 
 ff_status ff_open(ff_job* job, const char* name, ff_region** region) {
@@ -200,3 +205,5 @@ void ff_describe(const ff_region* region, ff_region_info* info) {
   *info = {handle.size_bytes, handle.blocks, static_cast<ff_region_kind>(handle.kind),
            handle.writable ? 1 : 0};
 }
+
+size_t ff_block_bytes(const ff_region* region) { return region->handle->layout.block_bytes(); }

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "client/block_reads.h"
 #include "client/piece_reads.h"
 
 namespace ff {
@@ -39,14 +40,22 @@ bool has_been_dense(Cursor& cursor, const RegionHandle& region, Numbers offsets)
   return offsets.size() <= kFewRanges && cursor.density().is_dense(region.id);
 }
 
-}  // namespace
+// The offsets with the padding before them counted in, as the readers below take them. Nothing if a
+// range has padding within it.
+std::optional<std::vector<std::uint64_t>> with_padding(ByteLayout layout, Numbers offsets,
+                                                       std::size_t length) {
+  std::vector<std::uint64_t> placed;
+  placed.reserve(offsets.size());
+  for (const std::uint64_t offset : offsets) {
+    const std::uint64_t block = layout.block_of(offset);
+    if (offset + length > layout.start_of(block + 1)) return std::nullopt;
+    placed.push_back(block * kBlockBytes + offset - layout.start_of(block));
+  }
+  return placed;
+}
 
-void gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
-            std::size_t length, std::byte* out) {
-  if (offsets.empty()) return;
-  region->check(offsets, length);
-  cursor.begin_gather();
-  const absl::Cleanup count = [&] { cursor.end_gather(offsets.size()); };
+void gather_placed(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
+                   std::size_t length, std::byte* out) {
   if (offsets.size() <= kFewRanges && length < kBlockBytes) {
     for (const std::uint64_t offset : offsets) {
       for_each_piece({offset, offset + length},
@@ -72,17 +81,49 @@ void gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers
   }
 }
 
+bool hints_as_pieces(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers placed,
+                     std::size_t length) {
+  if (needs_blocks(cursor, placed, length) || has_been_dense(cursor, *region, placed)) return false;
+  hint_pieces(cursor, region, placed, length);
+  return true;
+}
+
+}  // namespace
+
+void gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
+            std::size_t length, std::byte* out) {
+  if (offsets.empty()) return;
+  region->check(offsets, length);
+  cursor.begin_gather();
+  const absl::Cleanup count = [&] { cursor.end_gather(offsets.size()); };
+  const ByteLayout layout = region->layout;
+  if (!layout.is_padded()) return gather_placed(cursor, region, offsets, length, out);
+  if (const auto placed = with_padding(layout, offsets, length)) {
+    return gather_placed(cursor, region, *placed, length, out);
+  }
+  BlockReads reads(cursor, region);
+  for (const std::uint64_t offset : offsets) {
+    layout.for_each_part(offset, length, [&](auto block, auto within, auto size) {
+      reads.add(block, within, size, std::exchange(out, out + size));
+    });
+  }
+  reads.finish();
+}
+
 void hint_ranges(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
                  std::size_t length) {
   if (offsets.empty()) return cursor.hint(*region, {});
   region->check(offsets, length);
-  if (!needs_blocks(cursor, offsets, length) && !has_been_dense(cursor, *region, offsets)) {
-    return hint_pieces(cursor, region, offsets, length);
+  const ByteLayout layout = region->layout;
+  if (!layout.is_padded()) {
+    if (hints_as_pieces(cursor, region, offsets, length)) return;
+  } else if (const auto placed = with_padding(layout, offsets, length)) {
+    if (hints_as_pieces(cursor, region, *placed, length)) return;
   }
   std::vector<std::uint64_t> blocks;
   for (const std::uint64_t offset : offsets) {
-    for_each_piece({offset, offset + length}, [&](Piece piece) {
-      if (blocks.empty() || blocks.back() != piece.block) blocks.push_back(piece.block);
+    layout.for_each_part(offset, length, [&](auto block, auto /*within*/, auto /*size*/) {
+      if (blocks.empty() || blocks.back() != block) blocks.push_back(block);
     });
   }
   cursor.hint(*region, blocks);

@@ -6,7 +6,6 @@
 #include <string>
 
 #include "base/error.h"
-#include "client/byte_layout.h"
 #include "protocol/job_control.h"
 
 namespace ff {

@@ -53,6 +53,7 @@ class Scatter {
       : cursor_(cursor),
         region_(region),
         window_(window),
+        layout_(is_blocks ? ByteLayout() : region->layout),
         length_(length),
         op_(op),
         is_blocks_(is_blocks) {}
@@ -63,8 +64,8 @@ class Scatter {
     std::vector<Cut> cuts;
     cuts.reserve(offsets.size());
     for (std::uint32_t range = 0; range < offsets.size(); ++range) {
-      const std::uint64_t last = (offsets[range] + length_ - 1) / kBlockBytes;
-      for (std::uint64_t block = offsets[range] / kBlockBytes; block <= last; ++block) {
+      const std::uint64_t last = layout_.block_of(offsets[range] + length_ - 1);
+      for (std::uint64_t block = layout_.block_of(offsets[range]); block <= last; ++block) {
         cuts.push_back({range, static_cast<std::uint32_t>(block)});
       }
     }
@@ -85,9 +86,10 @@ class Scatter {
 
   [[nodiscard]] Place place_of(Cut cut) const {
     const std::uint64_t start = offsets_[cut.range];
-    const std::uint64_t block_start = std::uint64_t{cut.block} * kBlockBytes;
+    const std::uint64_t block_start = layout_.start_of(cut.block);
     const std::uint64_t from = std::max(start, block_start);
-    const std::uint64_t to = std::min(start + length_, block_start + kBlockBytes);
+    const std::uint64_t to =
+        std::min(start + length_, layout_.start_of(cut.block + std::uint64_t{1}));
     return {from - block_start, {data_ + cut.range * length_ + (from - start), to - from}};
   }
 
@@ -107,9 +109,10 @@ class Scatter {
         *kept++ = block[0];
         continue;
       }
-      for (const Cut cut : block) last_range_at[offsets_[cut.range] % kBlockBytes] = cut.range;
+      for (const Cut cut : block)
+        last_range_at[layout_.within_block(offsets_[cut.range])] = cut.range;
       for (const Cut cut : block) {
-        const std::uint32_t last = last_range_at[offsets_[cut.range] % kBlockBytes];
+        const std::uint32_t last = last_range_at[layout_.within_block(offsets_[cut.range])];
         if (last == cut.range || offsets_[last] != offsets_[cut.range]) *kept++ = cut;
       }
     }
@@ -182,6 +185,7 @@ class Scatter {
   Cursor& cursor_;
   const std::shared_ptr<RegionHandle>& region_;
   Window& window_;
+  ByteLayout layout_;
   std::size_t length_;
   PatchOp op_;
   bool is_blocks_;
@@ -191,12 +195,14 @@ class Scatter {
 };
 
 // Each block is changed by itself, so no server could carry from one to the next.
-void check_elements(Numbers offsets, std::size_t length, std::size_t size) {
+void check_elements(ByteLayout layout, Numbers offsets, std::size_t length, std::size_t size) {
   if (length % size != 0) {
     fail(FF_INVALID, "{} bytes are no whole number of {}-byte elements", length, size);
   }
   for (const std::uint64_t offset : offsets) {
-    if ((offset & (size - 1)) != 0 && offset % kBlockBytes + length > kBlockBytes) {
+    const std::size_t first = layout.start_of(layout.block_of(offset) + 1) - offset;
+    const auto splits = [&](std::size_t at) { return at < length && (at & (size - 1)) != 0; };
+    if (splits(first) || splits(first + layout.block_bytes())) {
       fail(FF_INVALID, "can't add at offset {}: an element of {} bytes would lie in two blocks",
            offset, size);
     }
@@ -209,7 +215,7 @@ void scatter(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Number
              std::size_t length, const std::byte* data, PatchOp op) {
   region->check_writable();
   region->check(offsets, length);
-  if (op != PatchOp::kSet) check_elements(offsets, length, element_bytes(op));
+  if (op != PatchOp::kSet) check_elements(region->layout, offsets, length, element_bytes(op));
   const std::size_t step = std::max<std::size_t>(kSegmentPieces / (length / kBlockBytes + 1), 1);
   write_together(cursor, *region, kMaxWriteBytes, [&](Window& window) {
     Scatter scatter(cursor, region, window, length, op);

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/byte_layout.h"
 #include "base/fields.h"
 #include "base/types.h"
 
@@ -24,14 +25,13 @@ struct RegionInfo {
   bool writable = false;
   // Nonzero once sealed: any full copy under a map at least this new has every block.
   Epoch sealed_epoch = 0;
-  std::vector<ShardId> shards;  // The shards that it is pinned to. Empty: all.
-  std::uint32_t key = 0;        // Random, and known only to those who have opened it.
-  // How many of its bytes each block holds. Less than all keeps rows from spanning blocks.
-  std::uint32_t block_bytes = kBlockBytes;
+  std::vector<ShardId> shards;              // The shards that it is pinned to. Empty: all.
+  std::uint32_t key = 0;                    // Random, and known only to those who have opened it.
+  std::uint32_t block_bytes = kBlockBytes;  // Of its ByteLayout.
 
   [[nodiscard]] FullRegionId full_id() const { return FullRegionId{key} << 32 | id; }
   [[nodiscard]] std::uint64_t blocks() const {
-    return (size_bytes + block_bytes - 1) / block_bytes;
+    return ByteLayout(block_bytes).blocks_for(size_bytes);
   }
   [[nodiscard]] ShardId shard_of(std::uint32_t block, std::size_t shard_count) const {
     const std::uint64_t hash = mix(BlockKey{id, block / kExtentBlocks}.bits());

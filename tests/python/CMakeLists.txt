@@ -14,6 +14,8 @@ python_test(run_old_kernels test_run.py -k old_kernels)
 python_test(run_processes test_run.py -k processes_may)
 python_test(run_command test_run.py
   -k "not (calls or real_programs or memory_may or old_kernels or processes_may)")
+python_test(same_result test_same_result.py)
+python_test(run_signals test_run_signals.py)
 if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(package test_package.py)
   python_test(formats test_formats.py)
@@ -29,5 +31,6 @@ if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(copying test_copying.py)
   python_test(recipe test_recipe.py)
   python_test(commands test_commands.py)
+  python_test(whole_rows test_whole_rows.py)
   python_test(examples test_examples.py)
 endif()

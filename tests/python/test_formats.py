@@ -160,7 +160,7 @@ def test_store_keeps_what_an_array_means(job: fairfetch.Job, array: Any, tmp_pat
 @pytest.mark.parametrize("step_bytes", [1, 100, 4096, 10_000, 1 << 20])
 def test_any_order_is_cut_into_blocks_in_c_order(step_bytes: int) -> None:
     for array in (MATRIX, MATRIX.T, MATRIX.astype("S7").reshape(2, 100, 30).T[::-1], OLD):
-        parts = [part.tobytes() for part in whole_blocks(array, step_bytes)]
+        parts = [part.tobytes() for part in whole_blocks(array, step_bytes, 4096)]
         assert all(0 < len(part) <= max(step_bytes, 4096) for part in parts)
         assert not any(len(part) % 4096 for part in parts)
         assert b"".join(parts) == array.tobytes() + bytes(-array.nbytes % 4096)

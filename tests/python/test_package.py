@@ -142,12 +142,13 @@ def test_hinted_rows_are_fetched(table: fairfetch.Table, row: int) -> None:
         assert job.stats().demand_reads == before
 
 
-def test_rows_that_share_a_block_are_one_read(job: fairfetch.Job) -> None:
+def test_rows_that_share_a_block_are_one_request(job: fairfetch.Job) -> None:
     values = np.arange(1_500_000)
     table = job.store("column", values, replace=True)
-    before = job.stats().reads
+    before = job.stats()
     assert_array_equal(table[::-3], values[::-3])
-    assert job.stats().reads - before == -(-values.nbytes // fairfetch.BLOCK_SIZE)
+    assert job.stats().reads - before.reads == len(values[::-3])
+    assert job.stats().demand_reads - before.demand_reads <= table.region.blocks - 1
 
 
 def test_a_table_is_a_sequence_until_its_region_is_closed(job: fairfetch.Job) -> None:

@@ -101,7 +101,9 @@ class Table:
     def __init__(self, values: Values, like: NDArray[Any], cache_bytes: int, kind: str) -> None:
         self.shape, self.dtype, self._values = like.shape, like.dtype, values
         # "sealed" lets a thread read ahead.
-        self.region = types.SimpleNamespace(kind=kind, _is_frozen=kind == "sealed")
+        self.region = types.SimpleNamespace(
+            kind=kind, _is_frozen=kind == "sealed", _id=id(self), block_bytes=4096
+        )
         self._row_bytes, self._offset = like[:1].nbytes, 0
         self._rows_a_value = values.length // like[:1].nbytes
         self._cache = np.empty((cache_bytes // values.length, values.length), np.uint8)

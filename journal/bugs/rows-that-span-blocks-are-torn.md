@@ -1,0 +1,26 @@
+# Rows that spanned blocks could be torn
+
+**Found by.** The developers, who had put it in the manual as a caveat.
+
+**How it showed.** With rows of 3,000 bytes and no fault, a reader saw halves of two writers' rows.
+
+**Cause.** Only a block is atomic, and a table's rows lay back to back.
+
+**Fix.** A region's record says how many of its bytes each block holds. `store(writable=True)` chooses the most that are whole rows, from the second block on. The library maps byte offsets past the padding, and `put` and `get` add and drop it, so the table is still the same plain .npy file to
+all but calls on whole blocks. Older regions hold 4,096, and are unchanged. **Rows still span blocks** if they are longer than a block, or if their
+region was made by `put`, `create` or an earlier release.
+
+**Test.** tests/python/test_whole_rows.py. Its tests of placement and of two writers fail with the package of c4b46dc.
+
+**Cost.** Room: none for rows that are a power of two, 1.6% for 96 bytes, 14% for 1,200, and nearly double at 2,049. Such tables take a division for
+each row, and a copy of the offsets for each gather. A program that reads such a table by whole blocks must use `ff_block_bytes`.
+
+The first version padded the first block too, which moved the rows from byte 4,096. An existing test that wrote there caught it, and programs may do the same.
+
+These were weighed, and not built:
+
+| option | why not |
+|---|---|
+| Pad each row in the .npy file, with a structured dtype | `numpy.load` would give another dtype than was stored, and rows of 1,200 bytes would take 70% more. |
+| Pad in Python alone, and have `get` know the header | `put` of a saved table would bring the tearing back, and C programs' offsets would be wrong. |
+| Make a write atomic across neighbouring blocks | Extents end somewhere, so it would need a commit across shards. |
