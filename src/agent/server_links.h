@@ -64,7 +64,10 @@ class ServerLinks {
   // No later than its clock will show at this time. It has granted a lease on its present link.
   [[nodiscard]] Nanos by_clock_of(ServerId server, Nanos time) const;
   // Renewals tell the servers.
-  void put_off_writes_end(Nanos until) { leases_.writes_end = until; }
+  void put_off_writes_end(Nanos until) {
+    leases_.write_term_ns = timing_.lease_ns;
+    leases_.writes_end = until;
+  }
   // On the demand lane of each link that there is.
   void tell_all(const Message& message);
   // Drops the shard's blocks from every cache.

@@ -30,6 +30,7 @@ class LeaseTable {
   // No server applies a write of this agent's after this time. The agent puts it off only for the
   // writes that it then finds not given up, so a program that gives one up need wait no longer.
   std::atomic<Nanos> writes_end;
+  std::atomic<Nanos> write_term_ns;  // How far ahead it is put.
 
   // Drops every block of the shard from every cache, however many there are.
   void begin_term(ShardId shard, ServerId primary, ServerId backup) {

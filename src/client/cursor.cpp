@@ -417,8 +417,10 @@ Nanos Cursor::give_up_write(ff_ticket ticket) {
   channel_->given_up |= std::uint64_t{1} << ticket;
   const Nanos end = agent_->leases().writes_end;
   const Nanos now = clock_now();
+  const Nanos term_ns = agent_->leases().write_term_ns;
+  if (agent_->is_lost()) return harmless_at = now + term_ns;  // Its clock can't be read any more.
   clock_.check(now);
-  return harmless_at = now + std::max<Nanos>(end - clock_.convert(now), 0);
+  return harmless_at = now + std::clamp<Nanos>(end - clock_.convert(now), 0, term_ns);
 }
 
 // The servers know the agent's deadline. Before it, the agent has stopped or closed the region.
