@@ -41,6 +41,7 @@ struct AgentCounters {
   std::uint64_t invalidations = 0;
   std::uint64_t voided_prefetches = 0;
   std::uint64_t write_retries = 0;
+  std::uint64_t routed_write_bytes = 0;  // Counted again each time.
   std::uint64_t writes_by_receipts = 0;
   std::uint64_t rerouted_reads = 0;
   std::uint64_t relays_given_up = 0;  // Reads that went to a copy after all.
@@ -56,9 +57,9 @@ struct AgentCounters {
       }
     }
     for (const auto count : {&AgentCounters::invalidations, &AgentCounters::voided_prefetches,
-                             &AgentCounters::write_retries, &AgentCounters::writes_by_receipts,
-                             &AgentCounters::rerouted_reads, &AgentCounters::relays_given_up,
-                             &AgentCounters::corrupt_blocks}) {
+                             &AgentCounters::write_retries, &AgentCounters::routed_write_bytes,
+                             &AgentCounters::writes_by_receipts, &AgentCounters::rerouted_reads,
+                             &AgentCounters::relays_given_up, &AgentCounters::corrupt_blocks}) {
       this->*count += other.*count;
     }
   }

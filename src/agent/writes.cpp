@@ -106,6 +106,7 @@ ServerId Writes::address(const RegionInfo& region, BlockHead& head, Nanos now) c
 ff_status Writes::route(Pending& write, Bytes patches, bool is_retry, Nanos now) {
   const RegionInfo& region = write.job->region_of(write.operation.key)->info;
   const std::size_t servers = node_.map().servers.size();
+  node_.counters.routed_write_bytes += patches.size();
   routed_.clear();
   PatchReader reader(patches);
   while (auto block = reader.next()) {
