@@ -1,0 +1,28 @@
+"""A parent may close a region as soon as it has forked the worker that reads it."""
+
+import subprocess
+import sys
+
+PROGRAM = """
+import os, time
+os.register_at_fork(after_in_child=lambda: time.sleep(0.5))  # Runs before the package's hook.
+import fairfetch
+import numpy as np
+
+job = fairfetch.Job()
+fairfetch.Job().store("fork-order", np.ones((4, 4)))
+table = job.table("fork-order")
+reader, writer = os.pipe()
+if os.fork() == 0:
+    os.close(writer)
+    os.read(reader, 1)
+    os._exit(0 if table[0][0] == 1 else 1)
+table.region.close()
+fairfetch.Job().store("fork-order", np.zeros((4, 4)), replace=True)
+os.close(writer)
+assert os.wait()[1] == 0
+"""
+
+
+def test_a_worker_keeps_a_version_that_its_parent_closes_at_once() -> None:
+    subprocess.run([sys.executable, "-c", PROGRAM], check=True, timeout=60)
