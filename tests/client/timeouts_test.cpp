@@ -1,11 +1,11 @@
 // When a timeout is declared, and what it says. Most play the part of a paused agent.
 #include <csignal>
-#include <future>
 #include <thread>
 
 #include "base/clock.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
+#include "known_issue.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
@@ -24,8 +24,13 @@ class TimeoutsTest : public ClusterTest {
   // Of the first thread to use the job.
   Channel& channel() { return attachment_of(job).channel(0); }
   std::ptrdiff_t pending() { return std::ranges::count_if(channel().tickets, is_pending); }
-  void await_pending(std::ptrdiff_t count) {
-    EXPECT_TRUE(wait_until(kPatience, [&] { return pending() >= count; }));
+  // Tickets with slots are taken from the last one down.
+  void await_request(ff_ticket ticket) {
+    const auto is_sent = [&](const RequestRecord& request) {
+      return request.position != 0 && request.ticket == ticket;
+    };
+    EXPECT_TRUE(
+        wait_until(kPatience, [&] { return std::ranges::any_of(channel().requests, is_sent); }));
   }
   // A busy machine can only add to a time, so the least of a few counts.
   static bool ever_takes_less(Nanos limit_ns, const std::function<Nanos()>& timed) {
@@ -49,9 +54,9 @@ TEST_P(RefusedPart, KeepsABatchFromSayingThatNothingWasWritten) {
   const std::vector<Stamped> rows(offsets.size(), Stamped(1));
   pause_agent();
   const std::jthread agent([&] {
-    await_pending(2);
-    channel().tickets[channel().requests[1].ticket] = GetParam();
-    channel().tickets[channel().requests[0].ticket] = FF_TIMEOUT;
+    await_request(kTickets - 2);
+    channel().tickets[kTickets - 2] = GetParam();
+    channel().tickets[kTickets - 1] = FF_TIMEOUT;
   });
   EXPECT_EQ(
       ff_scatter_add(region.get(), offsets.data(), rows.size(), kBlockBytes, rows.data(), FF_INT64),
@@ -102,6 +107,14 @@ TEST_F(TimeoutsTest, ATicketThatIsPolledLateReachesTheNextAgent) {
   EXPECT_EQ(out.value(), 1001);
 }
 
+TEST_F(TimeoutsTest, TheFirstHintAfterALongAbsenceSaysThatTheAgentHasGone) {
+  const auto region = job.open("data");
+  cluster.kill(Role::kAgent, 0);
+  sleep(kTimeout + kSecond / 2);
+  const std::uint64_t block = 0;
+  expect_known_issue([&] { EXPECT_EQ(ff_hint(region.get(), &block, 1), FF_UNAVAILABLE); });
+}
+
 TEST_F(TimeoutsTest, NoMoreRowsAreUnderWayThanOneTimeoutAllows) {
   const auto region = create(job, "rows", 8192);
   const auto offsets = row_offsets(8192);
@@ -123,8 +136,9 @@ TEST_F(TimeoutsTest, AGatherHasOneTimeoutAcrossItsFallbackToBlocks) {
   pause_agent();
   const auto timed = [&] {
     for (auto& ticket : channel().tickets) ticket = FF_OK;
+    for (RequestRecord& request : channel().requests) request.position = 0;
     const std::jthread agent([&] {
-      await_pending(1);
+      await_request(kTickets - 1);
       sleep(kTimeout * 8 / 10);
       channel().slots.back().skipped.fill(1);
       channel().tickets.back() = FF_OK;
