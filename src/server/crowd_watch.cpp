@@ -95,7 +95,7 @@ bool CrowdWatch::is_line_long() const {
 }
 
 bool CrowdWatch::is_link_full(Nanos now) const {
-  const Nanos room_at = replica_.scheduler->next_due(Lane::kBulk);
+  const Nanos room_at = replica_.scheduler->bulk_due();
   return room_at > now && room_at != kNever;
 }
 

@@ -111,6 +111,10 @@ class FairScheduler final : public LinkScheduler {
   [[nodiscard]] Nanos next_due(Lane lane) const override {
     if (lane == Lane::kDemand)
       return demand_.order.empty() ? kNever : pacer_.demand_due(demand_batch_bytes());
+    if (!is_demand_in_line() || is_batch_overdue()) return bulk_due();
+    return rebuild_.empty() ? kNever : rebuild_floor_at_;
+  }
+  [[nodiscard]] Nanos bulk_due() const override {
     if (is_batch_overdue()) return 0;
     const Nanos due = std::min(pacer_.bulk_due(), batch_floor_due());
     if (!rebuild_.empty()) return std::min(due, rebuild_floor_at_);
@@ -174,11 +178,19 @@ class FairScheduler final : public LinkScheduler {
     if (demand_.order.empty()) light_demand_ = 0;
   }
 
-  // Waiting demand keeps the pacer's level above the bulk limit, so it needs no check here.
+  // Bulk traffic leaves room for one read. More may need more room than a bulk turn does, and would
+  // never get it, so only the floors pass them.
+  [[nodiscard]] bool is_demand_in_line() const { return all_demand_ > 1; }
+
   void pick_bulk(Nanos now, std::vector<Transfer>& send, std::vector<Transfer>& dropped) {
+    if (is_batch_overdue()) batch_turn(kDemandBatchBlocks * kWireBlockBytes, now, send);
+    if (!is_demand_in_line()) fill_room(now, send, dropped);
+    keep_rebuild_floor(now, send);
+  }
+
+  void fill_room(Nanos now, std::vector<Transfer>& send, std::vector<Transfer>& dropped) {
     const std::size_t drop_limit = dropped.size() + kDropsPerPick;
     LinkId link = kNoLink;  // Of the last prefetch.
-    if (is_batch_overdue()) batch_turn(kDemandBatchBlocks * kWireBlockBytes, now, send);
     while (!batch_.order.empty() && pacer_.bulk_room() > 0)
       batch_turn(pacer_.bulk_room(), now, send);
     if (batch_floor_due() <= now) batch_turn(kWireBlockBytes, now, send);
@@ -194,6 +206,9 @@ class FairScheduler final : public LinkScheduler {
         return;
       }
     }
+  }
+
+  void keep_rebuild_floor(Nanos now, std::vector<Transfer>& send) {
     if (rebuild_.empty() || now < rebuild_floor_at_) return;
     // Like demand, the floor waits for no limit, and is no part of what bulk traffic always keeps.
     const Nanos owed = 1 + (now - rebuild_floor_at_) / (1 + floor_time_for(1));

@@ -55,6 +55,8 @@ class LinkScheduler {
                                        std::vector<Transfer>& send,
                                        std::vector<Transfer>& dropped) = 0;
   [[nodiscard]] virtual Nanos next_due(Lane lane) const = 0;
+  // When the bulk lane would be due if no single read waited.
+  [[nodiscard]] virtual Nanos bulk_due() const { return next_due(Lane::kBulk); }
   // A peer's answer to a question.
   virtual void answered(LinkId /*link*/, const Echo& /*echo*/, Nanos /*now*/) {}
   // Also ends the patience of the link's prefetches.
