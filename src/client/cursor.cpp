@@ -33,7 +33,7 @@ std::string_view explain(Status status) {
     case FF_UNAVAILABLE:
       return "the agent has stopped, and is not back yet";
     case FF_DENIED:
-      return "its grant had ended when the agent started again";
+      return "its grant or the job's credential has ended";
     case FF_READ_ONLY:
       return "the region is read-only";
     case FF_FULL:

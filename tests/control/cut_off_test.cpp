@@ -92,6 +92,16 @@ TEST_F(CutOffTest, ADeletedRegionsBlocksDoNotWaitForASweepOfTheCache) {
   EXPECT_EQ(try_read(kept), FF_OK);
 }
 
+TEST_F(CutOffTest, ANewRegionWaitsUntilTheServersKnowOfEarlierDeletions) {
+  const fairfetch::Job job = attach();
+  for (int round = 0; round < 5; ++round) {
+    const Epoch before = cluster->status()["epoch"];
+    std::ignore = job.create("", {1, FF_REGION_PRIVATE});
+    std::ignore = job.create(std::to_string(round), {1});
+    EXPECT_GT(cluster->status()["epoch"], before);
+  }
+}
+
 TEST_F(CutOffTest, RemovingATenantEndsItsRegionsAtOnce) {
   const fairfetch::Job owner = attach_as(guest);
   std::ignore = owner.create("data", {.size_bytes = 16 * kBlockBytes});

@@ -75,12 +75,22 @@ TEST_F(EtcdNeighbourTest, AnIdleControllerNoticesAFullEtcdAndCommitsNothingToLea
   EXPECT_EQ(call("kv/range", key("/fairfetch/room")).count("kvs"), 0);
 }
 
+TEST_F(EtcdNeighbourTest, LargeRecordsLeaveNoLongHistory) {
+  Compactor compactor(*etcd);
+  put("/fairfetch-second/head");
+  EXPECT_TRUE(wait_until(kPatience / 3, [&] {
+    const bool is_kept = has_first_revision();
+    compactor.on_commit(1, 1 << 20, 0);
+    return !is_kept;
+  }));
+}
+
 TEST_F(EtcdNeighbourTest, HistoryIsDroppedOnlyWhileNoOtherProgramUsesEtcd) {
   Compactor compactor(*etcd);
   // Others have written whenever the revision has gained on the sequence.
   const auto commit = [&](std::uint64_t sequence, Nanos now) {
     EXPECT_TRUE(wait_until(kPatience, [&] { return call("kv/range", key("/other")).is_object(); }));
-    compactor.on_commit(sequence, now);
+    compactor.on_commit(sequence, 0, now);
   };
   commit(1, 0);
   for (int count = 0; count < 1010; ++count) put("/other");

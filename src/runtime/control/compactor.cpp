@@ -9,19 +9,25 @@ namespace {
 
 constexpr std::uint64_t kCommitsBetweenCompactions = 256;
 constexpr std::int64_t kRevisionsKept = 1000;
+// One record can be large, such as a tenant's with all its grants. Then no history is kept.
+constexpr std::size_t kBytesBetweenCompactions = 4 << 20;
 // A program that has deleted its last key is taken to have left after this long.
 constexpr Nanos kRecent = 3600 * kSecond;
 
 }  // namespace
 
-void Compactor::on_commit(std::uint64_t sequence, Nanos now) {
+void Compactor::on_commit(std::uint64_t sequence, std::size_t bytes, Nanos now) {
   const std::int64_t revision = etcd_.revision();
   const std::int64_t others = revision - static_cast<std::int64_t>(sequence);
   if (others > std::exchange(others_writes_, others).value_or(others))
     recent_until_ = now + kRecent;
-  if (sequence % kCommitsBetweenCompactions != 0 || revision <= kRevisionsKept) return;
+  bytes_since_compaction_ += bytes;
+  const bool is_bulky = bytes_since_compaction_ >= kBytesBetweenCompactions;
+  if (!is_bulky && (sequence % kCommitsBetweenCompactions != 0 || revision <= kRevisionsKept))
+    return;
+  bytes_since_compaction_ = 0;
   try {
-    if (!is_shared(now)) etcd_.compact(revision - kRevisionsKept);
+    if (!is_shared(now)) etcd_.compact(is_bulky ? revision : revision - kRevisionsKept);
   } catch (const Error& error) {
     spdlog::warn("can't drop etcd's old revisions: {}", error.what());
   }

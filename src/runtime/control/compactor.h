@@ -12,8 +12,9 @@ class Compactor {
  public:
   explicit Compactor(EtcdClient& etcd) : etcd_(etcd) {}
 
-  // Straight after each of this controller's commits, with its number among the cluster's.
-  void on_commit(std::uint64_t sequence, Nanos now);
+  // Straight after each of this controller's commits, with its number among the cluster's and
+  // the bytes that it wrote.
+  void on_commit(std::uint64_t sequence, std::size_t bytes, Nanos now);
 
  private:
   bool is_shared(Nanos now);
@@ -21,6 +22,7 @@ class Compactor {
   EtcdClient& etcd_;
   std::optional<std::int64_t> others_writes_;  // Ever, as of the last commit.
   Nanos recent_until_ = 0;                     // The last of them counts as recent until then.
+  std::size_t bytes_since_compaction_ = 0;
   bool was_shared_ = false;
 };
 

@@ -214,7 +214,9 @@ bool Ledger::commit(Edit edit) {
   if (!revision) return false;
   adopt(edit, digest, *revision == revision_ + 1 ? *revision : revision_, false);
   on_map_(state_.map);
-  compactor_.on_commit(head.sequence, clock_now());
+  std::size_t bytes = 0;
+  for (const auto& [key, value] : edit) bytes += value ? value->size() : 0;
+  compactor_.on_commit(head.sequence, bytes, clock_now());
   return true;
 }
 
