@@ -6,6 +6,7 @@
 
 #include <variant>
 
+#include "base/byte_layout.h"
 #include "protocol/patches.h"
 #include "protocol/relay_tree.h"
 
@@ -93,7 +94,8 @@ struct RegionShape {
 
   // The rest of the block is padding.
   [[nodiscard]] std::uint64_t bytes_in(std::uint32_t block) const {
-    return std::min<std::uint64_t>(block_bytes, size_bytes - std::uint64_t{block} * block_bytes);
+    const ByteLayout layout(block_bytes);
+    return std::min(layout.start_of(std::uint64_t{block} + 1), size_bytes) - layout.start_of(block);
   }
 };
 

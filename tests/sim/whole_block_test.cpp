@@ -61,6 +61,13 @@ TEST_P(RuinedBlock, IsNotMendedByLess) {
 
 INSTANTIATE_TEST_SUITE_P(LostOrDamaged, RuinedBlock, testing::Bool());
 
+TEST(RegionShape, HasAFullFirstBlockAndAShortLastOne) {
+  const RegionShape shape{.size_bytes = kBlockBytes + 4000 + 300, .block_bytes = 4000};
+  EXPECT_EQ(shape.bytes_in(0), kBlockBytes);
+  EXPECT_EQ(shape.bytes_in(1), 4000);
+  EXPECT_EQ(shape.bytes_in(2), 300);
+}
+
 TEST(UnwrittenBlock, IsZerosThoughItsServersZerosAreDamaged) {
   ScriptedCluster cluster({.servers = 2, .nodes = 1, .shards = 1});
   ScriptedJob job(cluster, 0, ScriptedJob::shared_region(cluster, 2));
