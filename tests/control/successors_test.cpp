@@ -95,7 +95,8 @@ TEST_F(Successors, AnIdIsNotServedByAProcessThatIsCutOffWithItsReaders) {
   cluster->stop(Role::kAgent, 1);
   cluster->stop(Role::kController, 0);
   write_private_file(directory / "secret", random_token());
-  restart(Role::kController, 0);
+  cluster->start(Role::kController, 0);
+  LocalCluster::attach(directory).wait_ready(Role::kController, 0);
   start_elsewhere(0);
   restart(Role::kAgent, 1);
   write(attach(1).open("a"), 0, 200);
