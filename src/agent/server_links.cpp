@@ -62,6 +62,15 @@ std::optional<ServerId> ServerLinks::on_closed(LinkId link, Nanos now) {
   return closed.mapped();
 }
 
+void ServerLinks::on_map() {
+  servers_.resize(maps_.map().servers.size());
+  shortest_lease_ns_ = timing_.lease_ns;
+  for (const ServerEntry& server : maps_.map().servers) {
+    if (!server.up || server.lease_ns == 0) continue;
+    shortest_lease_ns_ = std::min(shortest_lease_ns_, server.lease_ns);
+  }
+}
+
 void ServerLinks::set_needs(bool links, bool leases, Nanos now) {
   const bool needs_more = (links && !wants_links_) || (leases && !wants_leases_);
   wants_links_ = links;
@@ -162,7 +171,7 @@ void ServerLinks::advance(Nanos now) {
   if (now >= next_round_) {
     const std::size_t count = std::min(kServersPerStep, servers_.size());
     visit(count, now);
-    const Nanos round_ns = timing_.lease_ns / kRenewalsPerLease;
+    const Nanos round_ns = shortest_lease_ns_ / kRenewalsPerLease;
     next_round_ = now + (count == 0 ? timing_.retry_ns
                                     : round_ns * static_cast<Nanos>(count) /
                                           static_cast<Nanos>(servers_.size()));

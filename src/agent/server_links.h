@@ -44,7 +44,7 @@ class ServerLinks {
   std::optional<ServerId> heard(LinkId link, Nanos now);
   // Ends the lease, and returns whose link it was.
   std::optional<ServerId> on_closed(LinkId link, Nanos now);
-  void on_map() { servers_.resize(maps_.map().servers.size()); }
+  void on_map();
 
   // Links are kept while any region is open, and leases while any of them is writable.
   void set_needs(bool links, bool leases, Nanos now);
@@ -100,6 +100,7 @@ class ServerLinks {
   bool wants_leases_ = false;
   Nanos leased_until_ = 0;  // The end of the last lease that it asked for.
   std::size_t cursor_ = 0;
+  Nanos shortest_lease_ns_ = timing_.lease_ns;  // A server's may differ from this agent's.
   Nanos next_round_ = kNever;
   Nanos next_report_ = kNever;
 };

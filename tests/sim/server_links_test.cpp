@@ -17,6 +17,7 @@ class UsageReports : public testing::Test, public Network {
   void close(LinkId /*link*/) override {}
   void send(LinkId /*link*/, Lane /*lane*/, const Message& message) override {
     reports_ += std::holds_alternative<Usage>(message) ? 1 : 0;
+    renewals_ += std::holds_alternative<Renew>(message) ? 1 : 0;
   }
   WireLoad wire(Nanos /*now*/) override { return {}; }
 
@@ -37,7 +38,20 @@ class UsageReports : public testing::Test, public Network {
   ServerLinks links_{0, *this, maps_, leases_, timing_};
   Nanos now_ = kSecond;
   std::size_t reports_ = 0;
+  std::size_t renewals_ = 0;
 };
+
+using Renewals = UsageReports;
+
+TEST_F(Renewals, KeepUpWithAServerWhoseLeaseIsShorterThanTheAgents) {
+  const ServerEntry server{.incarnation = 1, .up = true, .lease_ns = kSecond};
+  maps_.adopt(std::make_shared<ClusterMap>(ClusterMap{.epoch = 2, .servers = {server}}));
+  links_.on_map();
+  links_.set_needs(true, true, now_);
+  renewals_ = 0;
+  for (const Nanos end = now_ + 10 * kSecond; now_ < end;) links_.advance(now_ = links_.next_due());
+  EXPECT_GE(renewals_, 30);
+}
 
 TEST_F(UsageReports, GoAtOnceToAServerThatKeepsRequestsWaiting) {
   links_[0].fetches = 1;
