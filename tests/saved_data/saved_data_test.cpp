@@ -192,22 +192,29 @@ TEST_F(SavedData, BlocksThatAreCutOffAreDamagedAndNotUnwritten) {
   EXPECT_EQ(server->counters().corrupt_blocks, 1);
 }
 
-TEST_F(SavedData, InFormatTwoAnyChangedByteOrCutIsDamage) {
+TEST_F(SavedData, InFormatTwoOnlyABlocksOwnBytesMayChange) {
   const std::string whole = text_of(FIXTURES "/format-2.data");
   const auto status_of = [&](const std::string& bytes) {
     std::istringstream in(bytes);
     Server server(options_, network_);
     try {
       read_saved_data(in, kId, server);
+      EXPECT_EQ(server.store().size(), 2);
+      EXPECT_EQ(server.counters().corrupt_blocks, 1);
       return FF_OK;
     } catch (const Error& error) {
       return error.status();
     }
   };
-  for (std::size_t at = 0; at < whole.size(); at += at < 200 || at + 200 > whole.size() ? 1 : 97) {
+  const auto is_in = [&](char letter, std::size_t at) {
+    return at - whole.find(std::string(kBlockBytes, letter)) < kBlockBytes;
+  };
+  for (std::size_t at = 0; at < whole.size(); ++at) {
+    const bool is_in_a_block = is_in('a', at) || is_in('b', at);
+    if (is_in_a_block && at % 97 != 0) continue;
     std::string changed = whole;
     changed[at] ^= 2;
-    ASSERT_EQ(status_of(changed), FF_CORRUPT) << at;
+    ASSERT_EQ(status_of(changed), is_in_a_block ? FF_OK : FF_CORRUPT) << at;
     ASSERT_EQ(status_of(whole.substr(0, at)), FF_CORRUPT) << at;
   }
 }

@@ -153,7 +153,23 @@ class SectionReader {
     if (header_.bytes > kMaxSectionBytes) return "is too long";
     body_.resize(header_.bytes);
     if (!read(at + sizeof header_, body_.data(), body_.size())) return "is cut short";
-    return header_.crc == section_crc(header_.kind, index, body_) ? nullptr : "fails its checksum";
+    const bool is_usable =
+        header_.crc == section_crc(header_.kind, index, body_) || has_sound_entry(index);
+    return is_usable ? nullptr : "fails its checksum";
+  }
+  // For a block's section in formats 1 and 2. Checksums are linear, so the one in the entry tells
+  // what the block's true bytes added to the section's, and the rest can be checked without them.
+  [[nodiscard]] bool has_sound_entry(std::uint32_t index) const {
+    if (header_.kind != Kind::kBlock || body_.size() <= kBlockBytes) return false;
+    try {
+      const BlockCopy copy = body<SavedBlockOfFormatOne>(kBlockBytes).block.copy;
+      const std::uint32_t seeds = section_crc(Kind::kBlock, index, "") ^ checksum_seed(copy.key);
+      const std::uint32_t after_bytes = copy.crc ^ shift_checksum(seeds, kBlockBytes);
+      const Bytes entry = std::as_bytes(std::span(body_)).subspan(kBlockBytes);
+      return extend_checksum(after_bytes, entry) == header_.crc;
+    } catch (const Error&) {
+      return false;
+    }
   }
   void note_layout() {
     if (header_.kind != Kind::kLayout || body_.size() != sizeof(Layout)) return;
