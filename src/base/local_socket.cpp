@@ -117,6 +117,12 @@ bool LocalSocket::has_hung_up() const {
   return ready >= 0 ? ready > 0 : peek(fd_.get()) == 0;
 }
 
+pid_t LocalSocket::peer() const {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return getsockopt(fd_.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 ? peer.pid : 0;
+}
+
 void LocalSocket::shut_down() const { shutdown(fd_.get(), SHUT_RDWR); }
 
 }  // namespace ff

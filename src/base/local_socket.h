@@ -38,6 +38,8 @@ class LocalSocket {
   // Empty if the peer has gone, or the time runs out.
   [[nodiscard]] std::optional<Packet> receive(Nanos timeout_ns) const;
   [[nodiscard]] bool has_hung_up() const;
+  // The process that connected, or 0 if it is in a PID namespace that this one can't see into.
+  [[nodiscard]] pid_t peer() const;
   [[nodiscard]] int fd() const { return fd_.get(); }
   // Wakes any thread that waits on it.
   void shut_down() const;

@@ -13,7 +13,7 @@ namespace {
 constexpr Nanos kRetryPeriod = 5 * kMillisecond;
 
 // Whether it may be sent again, when the last agent may or may not have done it. A hidden region
-// that is made twice leaves one behind, which goes with the job.
+// that is made twice leaves one behind, which the next agent deletes.
 bool is_repeatable(const JobCall& call) {
   return call.verb != JobVerb::kDelete && (call.verb != JobVerb::kCreate || call.makes_hidden());
 }
@@ -129,6 +129,7 @@ JobReply AgentLink::exchange(const JobCall& request, Nanos deadline,
       throw;
     }
     if (!socket.is_lost()) fail_silent();
+    is_sent &= !socket.was_dismissed();
     if (is_sent && !is_repeatable(request)) fail_in_doubt();
     may_have_published |= is_sent && request.verb == JobVerb::kPublish;
   }

@@ -48,6 +48,10 @@ bool AgentSocket::await_reply(Nanos deadline) {
 
 std::optional<LocalSocket::Packet> AgentSocket::receive() {
   auto packet = socket_->receive(0);
+  if (packet && packet->bytes == kFarewell) {
+    is_lost_ = was_dismissed_ = true;
+    return std::nullopt;
+  }
   if (packet) --owed_;
   return packet;
 }

@@ -30,6 +30,8 @@ class AgentSocket {
 
   [[nodiscard]] bool is_owed_a_reply() const { return owed_ != 0; }
   [[nodiscard]] bool is_lost() const;
+  // The agent has stopped, and has said that it took up none of the calls that are owed a reply.
+  [[nodiscard]] bool was_dismissed() const { return was_dismissed_; }
   // Whether is_lost has been true. It makes no system call.
   [[nodiscard]] bool is_known_lost() const { return is_lost_.load(std::memory_order_relaxed); }
 
@@ -38,6 +40,7 @@ class AgentSocket {
 
   std::optional<LocalSocket> socket_;  // Optional, to be closed under a ForkGuard.
   std::size_t owed_ = 0;
+  bool was_dismissed_ = false;
   mutable std::atomic<bool> is_lost_ = false;
 };
 

@@ -57,10 +57,10 @@ JobIdentity JobIdentity::from_options(const ff_job_options& options) {
 }
 
 std::string JobIdentity::token() const {
-  return fmt::format("{} {} {} {} {} {} {} {} {}", kTokenMark, node, attach.job.incarnation,
+  return fmt::format("{} {} {} {} {} {} {} {} {} {}", kTokenMark, node, attach.job.incarnation,
                      attach.job.number, attach.cache_blocks, attach.prefetch,
                      has_own_timeout ? attach.timeout_ms : 0, fingerprint(attach.credential),
-                     directory.string());
+                     attach.job.key, directory.string());
 }
 
 JobIdentity JobIdentity::from_token(const std::string& token, const char* credential) {
@@ -73,7 +73,7 @@ JobIdentity JobIdentity::from_token(const std::string& token, const char* creden
   std::uint32_t print = 0;
   std::string directory;
   fields >> mark >> options.node >> name.incarnation >> name.number >> options.cache_blocks >>
-      prefetch >> options.timeout_ms >> print >> std::ws;
+      prefetch >> options.timeout_ms >> print >> name.key >> std::ws;
   if (!std::getline(fields, directory, '\0') || mark != kTokenMark || name.incarnation == 0) {
     fail(FF_INVALID, "this is not a job's token");
   }

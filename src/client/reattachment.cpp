@@ -8,14 +8,17 @@ Reattachment::Reattachment(std::unique_ptr<AgentSocket> socket, const AttachCall
                            const Handles& handles, const std::vector<JobCall>& declarations)
     : call_(call), socket_(std::move(socket)) {
   for (const auto& handle : handles) {
-    steps_.push_back({{.verb = JobVerb::kReopen,
-                       .handle = handle->number,
-                       .region = handle->full_id,
-                       .writable = handle->writable,
-                       .is_owner = handle->is_owner},
-                      handle});
+    if (steps_.empty() || steps_.back().handles.size() == kMaxRestorations) {
+      steps_.push_back({{.verb = JobVerb::kRestore}});
+    }
+    steps_.back().call.restorations.push_back(
+        {handle->number, handle->full_id, handle->writable, handle->is_owner});
+    steps_.back().handles.push_back(handle);
   }
   for (const JobCall& declaration : declarations) steps_.push_back({declaration});
+  if (std::ranges::any_of(handles, [](const auto& handle) -> bool { return handle->is_owner; })) {
+    steps_.push_back({{.verb = JobVerb::kReturned}});
+  }
   socket_->greet(call);
 }
 
@@ -42,18 +45,24 @@ bool Reattachment::take_greeting(Nanos until) {
 bool Reattachment::take(const Step& step, Nanos until) {
   if (!socket().is_owed_a_reply() && !socket().send(step.call)) return false;
   if (!socket().await_reply(until)) return false;
+  std::optional<JobReply> reply;
   try {
-    const auto reply = socket().take_reply();
-    if (!reply || !step.handle) return reply.has_value();
-    step.handle->writable = reply->region.writable;
-    step.handle->id = reply->region.id;
-    step.handle->was_reopened = true;
-    step.handle->refusal = FF_OK;
+    reply = socket().take_reply();
   } catch (const Error& error) {
-    if (!step.handle && error.status() != FF_UNAVAILABLE) return true;
-    if (error.status() != FF_NOT_FOUND && error.status() != FF_DENIED) throw;
-    step.handle->refusal = error.status();
-    step.handle->id = 0;
+    if (step.call.verb != JobVerb::kDeclareIndex || error.status() == FF_UNAVAILABLE) throw;
+    return true;
+  }
+  if (!reply) return false;
+  for (std::size_t at = 0; at < step.handles.size(); ++at) {
+    RegionHandle& handle = *step.handles[at];
+    const auto [status, writable] = reply->restored.at(at);
+    if (status == FF_OK) {
+      handle.writable = writable;
+      handle.id = static_cast<RegionId>(handle.full_id);
+      handle.was_reopened = true;
+    }
+    handle.refusal = static_cast<Status>(status);
+    if (status != FF_OK) handle.id = 0;
   }
   return true;
 }

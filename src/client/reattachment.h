@@ -24,7 +24,7 @@ class Reattachment {
  private:
   struct Step {
     JobCall call;
-    std::shared_ptr<RegionHandle> handle;  // Null for a declaration.
+    Handles handles;  // Those that it restores.
   };
 
   [[nodiscard]] AgentSocket& socket() const { return socket_ ? *socket_ : attachment_->socket(); }

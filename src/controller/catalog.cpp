@@ -474,12 +474,13 @@ void Catalog::require_current(NodeId node, std::uint32_t incarnation) const {
   }
 }
 
-std::set<JobRef> Catalog::owners(NodeId node) const {
-  std::set<JobRef> jobs;
+std::vector<HiddenRegion> Catalog::hidden_regions(NodeId node) const {
+  std::vector<HiddenRegion> found;
   for (const auto& [id, region] : regions_) {
-    if (!region.published && region.creator.node == node) jobs.insert(region.creator);
+    if (region.published || region.creator.node != node) continue;
+    found.push_back({region.info.full_id(), region.creator, region.spec.owner});
   }
-  return jobs;
+  return found;
 }
 
 void Catalog::hold(const HoldRecord& record, Edit& edit) const {
@@ -515,11 +516,6 @@ void Catalog::remove_if(const Test& is_doomed, Edit& edit) const {
   for (const auto& [id, region] : regions_) {
     if (edit.size() < kMaxEdit && is_doomed(region)) remove(id, edit);
   }
-}
-
-void Catalog::end_job(const JobRef& job, Edit& edit) const {
-  remove_if([&](const RegionRecord& region) { return !region.published && region.creator == job; },
-            edit);
 }
 
 void Catalog::abandon(NodeId node, std::uint32_t incarnation, Edit& edit) const {

@@ -32,9 +32,39 @@ struct JobRef {
   NodeId node = 0;
   std::uint32_t incarnation = 0;
   JobId job = 0;
+  std::uint64_t key = 0;  // Random. 0 if release 0.1 named it.
 
-  FF_FIELDS(node, incarnation, job)
+  FF_FIELDS(node, incarnation, job, key)
   auto operator<=>(const JobRef&) const = default;
+};
+
+struct FileId {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  Nanos made_at = 0;
+
+  FF_FIELDS(device, inode, made_at)
+  auto operator<=>(const FileId&) const = default;
+};
+
+// The process that made a region, as far as any start of its agent needs to tell that it has ended.
+// See runtime/agent/roll.h. Release 0.1 left it empty.
+struct Owner {
+  FileId roll;
+  std::string boot;  // The kernel's id for this start of the machine.
+  FileId pid_space;
+  std::int32_t pid = 0;
+
+  FF_FIELDS(roll, boot, pid_space, pid)
+};
+
+// One that is private, or not yet published.
+struct HiddenRegion {
+  FullRegionId id = 0;
+  JobRef job;
+  Owner owner;
+
+  FF_FIELDS(id, job, owner)
 };
 
 struct NewRegion {
@@ -45,8 +75,9 @@ struct NewRegion {
   ServerId pinned_server = kNoServer;
   bool hidden = false;  // Until it is published, even if it is shared and replaces nothing.
   std::uint32_t block_bytes = kBlockBytes;
+  Owner owner;
 
-  FF_FIELDS(name, size_bytes, kind, replace, pinned_server, hidden, block_bytes)
+  FF_FIELDS(name, size_bytes, kind, replace, pinned_server, hidden, block_bytes, owner)
 };
 
 enum class Permission : std::uint8_t { kNone, kRead, kWrite };
@@ -182,18 +213,15 @@ class Catalog {
   bool register_agent(const AgentRecord& agent, Edit& edit) const;
   // Throws unless this is the node's latest start.
   void require_current(NodeId node, std::uint32_t incarnation) const;
-  // The node's jobs that have private or unpublished regions.
-  [[nodiscard]] std::set<JobRef> owners(NodeId node) const;
+  [[nodiscard]] std::vector<HiddenRegion> hidden_regions(NodeId node) const;
   [[nodiscard]] const std::map<NodeId, HoldRecord>& holds() const { return holds_; }
   // Replaces the node's holds. Deletes the replaced regions that lose their last holder.
   void hold(const HoldRecord& record, Edit& edit) const;
   // Gives up the node's holds on replaced regions, unless its agent has started again.
   void lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit) const;
 
-  // These three remove as many regions as fit in an edit: repeat them until it stays empty.
-  // The job's private and unpublished regions.
-  void end_job(const JobRef& job, Edit& edit) const;
-  // Those of all the node's jobs, unless its agent has started again.
+  // These two remove as many regions as fit in an edit: repeat them until it stays empty.
+  // The private and unpublished regions of all the node's jobs, unless its agent has started again.
   void abandon(NodeId node, std::uint32_t incarnation, Edit& edit) const;
   // Regions of removed tenants, and replaced ones that no node holds or whose lineage is deleted.
   void sweep_orphans(Edit& edit) const;

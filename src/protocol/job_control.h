@@ -22,8 +22,9 @@ inline std::filesystem::path agent_socket(const std::filesystem::path& directory
 struct JobName {
   std::uint32_t incarnation = 0;
   JobId number = 0;
+  std::uint64_t key = 0;  // Random, since the counters can be guessed, and go back with a backup.
 
-  FF_FIELDS(incarnation, number)
+  FF_FIELDS(incarnation, number, key)
 };
 
 // The first message.
@@ -61,11 +62,32 @@ enum class JobVerb : std::uint8_t {
   kDelete,
   kStats,
   kList,  // The next regions after `name`.
-  kDeclareIndex
+  kDeclareIndex,
+  kRestore,  // Opens again what the process had open with an earlier agent, or inherited.
+  kReturned  // It has restored all. From now on, what it owns goes when it hangs up.
 };
 
 // Names one opening of a region, with the rights that it was given then. The program chooses it.
 using HandleId = std::uint64_t;
+
+// As many fit in a call, and in its reply.
+inline constexpr std::size_t kMaxRestorations = 256;
+
+struct Restoration {
+  HandleId handle = 0;
+  FullRegionId region = 0;
+  bool writable = false;
+  bool is_owner = false;  // It is private or unpublished, and goes with this handle.
+
+  FF_FIELDS(handle, region, writable, is_owner)
+};
+
+struct Restored {
+  std::uint32_t status = FF_OK;  // Or FF_NOT_FOUND, or FF_DENIED.
+  bool writable = false;
+
+  FF_FIELDS(status, writable)
+};
 
 struct JobCall {
   JobVerb verb = JobVerb::kStats;
@@ -80,8 +102,8 @@ struct JobCall {
   std::uint64_t row_bytes = 0;
   FullRegionId region = 0;
   bool writable = false;
-  bool is_owner = false;  // It is private or unpublished, and goes with this handle.
   bool hidden = false;
+  std::vector<Restoration> restorations;
   std::uint32_t block_bytes = kBlockBytes;
   Nanos deadline = kNever;  // By the agent's clock. Nobody waits for the answer after that.
 
@@ -89,7 +111,7 @@ struct JobCall {
     return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace || hidden);
   }
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
-            row_bytes, region, writable, is_owner, hidden, block_bytes, deadline)
+            row_bytes, region, writable, hidden, restorations, block_bytes, deadline)
 };
 
 // The part of ff_job_stats that the agent counts.
@@ -115,9 +137,13 @@ struct JobReply {
   std::uint64_t predictor_ns = 0;
   std::uint64_t predictor_bytes = 0;
   std::vector<ListedRegion> listed;
+  std::vector<Restored> restored;
 
   FF_FIELDS(status, message, spin, job, member, start, region, stats, predictor_ns, predictor_bytes,
-            listed)
+            listed, restored)
 };
+
+// What a stopping agent sends last. It has answered each call that it took up.
+inline constexpr std::string_view kFarewell = "farewell";
 
 }  // namespace ff

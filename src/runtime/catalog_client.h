@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "base/error.h"
 #include "controller/catalog.h"
 #include "runtime/config.h"
 
@@ -18,11 +19,10 @@ struct TenantInfo {
 struct Registration {
   NodeId node = 0;
   std::uint32_t incarnation = 0;  // Below 2^24, and higher than for any earlier start.
-  std::set<JobRef> owners;        // Jobs that have private or unpublished regions.
   std::vector<RegionId> held;
   std::uint64_t cluster_id = 0;  // No other cluster takes this start's calls.
 
-  FF_FIELDS(node, incarnation, owners, held, cluster_id)
+  FF_FIELDS(node, incarnation, held, cluster_id)
 };
 
 struct Opened {
@@ -30,6 +30,14 @@ struct Opened {
   bool is_held = false;  // The record has been stored, with this region added.
 
   FF_FIELDS(region, is_held)
+};
+
+struct Reopened {
+  Status status = FF_OK;  // Or FF_NOT_FOUND, or FF_DENIED.
+  std::string refusal;
+  RegionInfo region;
+
+  FF_FIELDS(status, refusal, region)
 };
 
 // Thread-safe. A call tries every controller until its deadline, takes effect at most once, sees
@@ -48,7 +56,8 @@ class CatalogClient {
   virtual Opened open(TenantId tenant, const std::string& name,
                       const std::optional<HoldRecord>& holds) = 0;
   // What `open` or `create` gave the job before, with the rights that the tenant has now.
-  virtual RegionInfo reopen(TenantId tenant, const JobRef& job, FullRegionId region) = 0;
+  virtual std::vector<Reopened> reopen(TenantId tenant, const JobRef& job,
+                                       const std::vector<FullRegionId>& regions) = 0;
   // What the credential allows now on each of the regions. Nothing if it no longer counts.
   virtual std::optional<std::vector<Permission>> rights(const std::string& credential,
                                                         const std::vector<RegionId>& regions) = 0;
@@ -60,8 +69,8 @@ class CatalogClient {
   virtual void remove(TenantId tenant, const std::string& name, Nanos deadline) = 0;
   // Deletes one of the job's private or unpublished regions. Does nothing to any other region.
   virtual void discard(const JobRef& job, RegionId region) = 0;
-  // Deletes all of them.
-  virtual void end_job(const JobRef& job) = 0;
+  // All that the node's jobs have. If it `settles`, no create that has failed takes effect later.
+  virtual std::vector<HiddenRegion> hidden_regions(bool settles) = 0;
   // Returns those of the regions that have been deleted.
   virtual std::vector<RegionId> hold(const HoldRecord& record) = 0;
   // The same, but it asks each controller only once.

@@ -61,7 +61,7 @@ class PausedAgent : public testing::Test, public Host {
   TenantMeter meter_;
   const std::shared_ptr<AttachedJob> job_ = std::make_shared<AttachedJob>(
       AttachCall{.cache_blocks = 16, .timeout_ms = kPauseNs / 2 / kMillisecond},
-      std::make_unique<MemoryCharge>(allowance_, 1, 0));
+      std::make_unique<MemoryCharge>(allowance_, allowance_, 1));
   ChannelTable channels_{job_->ring_file.get()};
   Channel& channel_ = channels_[0];
   Agent agent_{{}, *this, *leases_};

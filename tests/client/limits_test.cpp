@@ -78,37 +78,51 @@ TEST(Limits, OneTenantLeavesCacheForOthersAndItsWorkersTakeNone) {
   node.expect_room_for_others_and_later(std::move(jobs), 512);
 }
 
-// Each thread's first scatter takes a new slot of its channel, and keeps it while the thread lives.
-TEST(Limits, ThreadsBuffersCountAsTheirTenantsCache) {
-  constexpr std::uint64_t kRoom = 3072;
-  constexpr std::uint64_t kSpare = 1024;
-  constexpr std::size_t kFit =
-      (MemoryCharge::kFreeBlocks + kSpare) / (sizeof(PieceSlot) / kBlockBytes);
-  Node node(4096);
-  std::vector<fairfetch::Job> jobs{node.attach(kRoom - kSpare)};
-  {
-    const fairfetch::Region region = jobs.front().create("rows", {.size_bytes = kBlockBytes});
-    std::latch has_ended(1);
-    std::vector<std::jthread> threads;
-    std::vector<ff_status> statuses;
-    while (threads.size() <= kFit) {
-      std::promise<ff_status> status;
-      auto outcome = status.get_future();
-      threads.emplace_back([&, status = std::move(status)]() mutable {
-        const std::uint64_t offset = 0;
-        status.set_value(ff_scatter(region.get(), &offset, 1, sizeof offset, &offset));
-        has_ended.wait();
-      });
-      statuses.push_back(outcome.get());
-    }
-    EXPECT_EQ(std::ranges::count(statuses, FF_OK), kFit);
-    EXPECT_EQ(statuses.back(), FF_LIMIT);
-    EXPECT_THAT([&] { node.attach(kSpare); }, Fails(FF_FULL, "cache_limit"));
-    has_ended.count_down();
-  }
-  jobs.clear();
-  node.expect_room_again(kRoom);
+TEST(MemoryCharge, TakesRoomForBuffersThenWhatCachesLeaveAndGivesBackAll) {
+  constexpr std::uint64_t kSlotBlocks = sizeof(PieceSlot) / kBlockBytes;
+  Allowance buffers(4 * kSlotBlocks, 0.75);
+  Allowance caches(8 * kSlotBlocks, 0.75);
+  const Allowance::Part cache = caches.take_part(1, 4 * kSlotBlocks, false);
+  const auto slot = std::make_unique<PieceSlot>();
+  auto charge = std::make_unique<MemoryCharge>(buffers, caches, 1);
+  RingRequest request{.kind = RequestKind::kPatch, .slot = slot.get()};
+  while (charge->admit(request)) ++request.token;
+  EXPECT_EQ(request.token, MemoryCharge::kFreeBlocks / kSlotBlocks + 3 + 2);
+  EXPECT_GT(caches.held(1), 5 * kSlotBlocks);
+  request.token = 0;
+  EXPECT_TRUE(charge->admit(request)) << "it is paid for";
+  charge.reset();
+  EXPECT_EQ(buffers.held(1), 0);
+  EXPECT_EQ(caches.held(1), 4 * kSlotBlocks);
 }
+
+#ifndef __SANITIZE_THREAD__  // Each of 1,400 threads would take it megabytes.
+// Each thread's first scatter takes a new slot of its channel.
+TEST(Limits, AJobThatTakesAllOfItsTenantsCacheStillHasBuffersUpToALimit) {
+  constexpr std::uint64_t kRoom = 3072;
+  constexpr std::uint64_t kBufferRoom = (384 << 20) / kBlockBytes;
+  constexpr std::size_t kFit =
+      (MemoryCharge::kFreeBlocks + kBufferRoom) / (sizeof(PieceSlot) / kBlockBytes);
+  Node node(4096);
+  const fairfetch::Region region = node.attach(kRoom).create("rows", {.size_bytes = kBlockBytes});
+  std::latch has_ended(1);
+  std::vector<std::jthread> threads;
+  std::vector<ff_status> statuses;
+  while (threads.size() <= kFit) {
+    std::promise<ff_status> status;
+    auto outcome = status.get_future();
+    threads.emplace_back([&, status = std::move(status)]() mutable {
+      const std::uint64_t offset = 0;
+      status.set_value(ff_scatter(region.get(), &offset, 1, sizeof offset, &offset));
+      has_ended.wait();
+    });
+    statuses.push_back(outcome.get());
+  }
+  EXPECT_EQ(std::ranges::count(statuses, FF_OK), kFit);
+  EXPECT_EQ(statuses.back(), FF_LIMIT);
+  has_ended.count_down();
+}
+#endif
 
 // The agent has as many places as its limit on open files allows.
 TEST(Limits, LeakedJobsLeavePlacesForOthers) {

@@ -38,12 +38,13 @@ class MockCatalog : public CatalogClient {
   MOCK_METHOD(RegionInfo, create, (TenantId, const JobRef&, const NewRegion&, Nanos), (override));
   MOCK_METHOD(Opened, open, (TenantId, const std::string&, const std::optional<HoldRecord>&),
               (override));
-  MOCK_METHOD(RegionInfo, reopen, (TenantId, const JobRef&, FullRegionId), (override));
+  MOCK_METHOD(std::vector<Reopened>, reopen,
+              (TenantId, const JobRef&, const std::vector<FullRegionId>&), (override));
   MOCK_METHOD(std::vector<ListedRegion>, list, (TenantId, const std::string&), (override));
   MOCK_METHOD(RegionInfo, publish, (const JobRef&, RegionId, Epoch, Nanos), (override));
   MOCK_METHOD(void, remove, (TenantId, const std::string&, Nanos), (override));
   MOCK_METHOD(void, discard, (const JobRef&, RegionId), (override));
-  MOCK_METHOD(void, end_job, (const JobRef&), (override));
+  MOCK_METHOD(std::vector<HiddenRegion>, hidden_regions, (bool), (override));
   MOCK_METHOD(std::vector<RegionId>, hold, (const HoldRecord&), (override));
   MOCK_METHOD(void, try_hold, (const HoldRecord&), (override));
   MOCK_METHOD(std::optional<std::vector<Permission>>, rights,
@@ -51,21 +52,28 @@ class MockCatalog : public CatalogClient {
   MOCK_METHOD(void, settle, (), (override));
 };
 
-TEST(NodeClaims, ACreateWithNoAnswerIsCleanedUpWhenItsJobEnds) {
+TEST(NodeClaims, WhatACreateWithNoAnswerLeftGoesAndNothingElseOfItsJob) {
   constexpr JobRef kJob{0, 1, 5};
   testing::StrictMock<MockCatalog> catalog;
-  NodeClaims claims(catalog, {0, 1});
-  EXPECT_CALL(catalog, create).WillOnce(testing::Throw(Error(FF_UNAVAILABLE, "silence")));
-  EXPECT_THAT([&] { claims.create(1, kJob, {}, kNever); }, Fails(FF_UNAVAILABLE, "silence"));
   const ScratchDirectory host;
-  const Roll roll(host.path(), 0, 1);
-  const FileDescriptor neighbour = roll.sign({0, 1, 6});
-  std::optional process = roll.sign(kJob);
-  claims.end_unsure_jobs(roll);
-  claims.retry();
-  EXPECT_CALL(catalog, end_job(kJob));
-  process.reset();
-  claims.end_unsure_jobs(roll);
+  Roll roll(host.path(), 0, 1);
+  NodeClaims claims(catalog, {0, 1}, roll, 1);
+  const Signature process = roll.sign(getpid(), 0);
+  const std::vector<HiddenRegion> both{{7, kJob, process.owner()}, {8, kJob, process.owner()}};
+  EXPECT_CALL(catalog, create).WillOnce(testing::Throw(Error(FF_UNAVAILABLE, "silence")));
+  EXPECT_THAT([&] { claims.create(1, kJob, {}, kNever, process); },
+              Fails(FF_UNAVAILABLE, "silence"));
+
+  // The catalog lists the second region before its creator has heard of it.
+  EXPECT_CALL(catalog, hidden_regions(true)).WillOnce(testing::Return(both));
+  EXPECT_CALL(catalog, create).WillOnce([&] {
+    claims.sweep();
+    claims.retry();
+    return RegionInfo{8, 1, RegionKind::kPrivate};
+  });
+  claims.create(1, kJob, {}, kNever, process);
+  EXPECT_CALL(catalog, discard(kJob, 7));
+  claims.sweep();
   claims.retry();
 }
 
@@ -73,29 +81,53 @@ TEST(NodeClaims, OnlyWhatNoReturningJobWantsIsGivenUp) {
   constexpr JobRef kBack{0, 1, 5};
   constexpr JobRef kGone{0, 1, 6};
   testing::StrictMock<MockCatalog> catalog;
-  NodeClaims claims(catalog, {0, 2, {kBack, kGone}, {7, 8}});
-  const auto lists = [](const std::vector<RegionId>& ids) {
-    return testing::Field(&HoldRecord::regions, ids);
-  };
-  EXPECT_CALL(catalog, reopen).WillOnce(testing::Return(RegionInfo{7, 1, RegionKind::kSealed}));
-  EXPECT_CALL(catalog, hold(lists({7, 8})));
   const ScratchDirectory host;
-  std::optional absentee = Roll(host.path(), 0, 1).sign(kGone);
-  const Roll roll(host.path(), 0, 2);
-  const FileDescriptor back = roll.sign(kBack);
-  claims.reopen(1, kBack, 7);
-  claims.end_earlier_jobs(roll);
+  Roll earlier(host.path(), 0, 1);
+  std::optional absentee = earlier.sign(getpid(), 0);
+  absentee->own(10);
+  Roll roll(host.path(), 0, 2);
+  NodeClaims claims(catalog, {0, 2, {7, 8}}, roll, 1);
+  const Signature back = roll.sign(getpid(), 1);
+  back.own(9);
+  EXPECT_CALL(catalog, reopen)
+      .WillOnce(testing::Return(std::vector<Reopened>{{.region = {7, 1, RegionKind::kSealed}}}));
+  claims.reopen(1, kBack, {7});
+  EXPECT_CALL(catalog, hidden_regions(false))
+      .WillOnce(testing::Return(
+          std::vector<HiddenRegion>{{9, kBack, back.owner()}, {10, kGone, absentee->owner()}}));
+  claims.sweep();
   claims.retry();
-  EXPECT_CALL(catalog, end_job(kGone));
-  EXPECT_CALL(catalog, try_hold(lists({7})));
+  EXPECT_CALL(catalog, discard(kGone, 10));
+  EXPECT_CALL(catalog, try_hold(testing::Field(&HoldRecord::regions, testing::ElementsAre(7))));
   absentee.reset();
-  claims.end_earlier_jobs(roll);
+  claims.sweep();
+  claims.retry();
+}
+
+TEST(NodeClaims, JobsTimeToComeBackPassesOnlyWhileAControllerAnswers) {
+  testing::StrictMock<MockCatalog> catalog;
+  const ScratchDirectory host;
+  const Roll roll(host.path(), 0, 2);
+  NodeClaims claims(catalog, {0, 2, {7}}, roll, 2);
+  EXPECT_CALL(catalog, hidden_regions)
+      .Times(5)
+      .WillOnce(testing::Return(std::vector<HiddenRegion>{}))
+      .WillRepeatedly(testing::Throw(Error(FF_UNAVAILABLE, "silence")));
+  for (int turn = 0; turn < 5; ++turn) {
+    claims.sweep();
+    claims.retry();
+  }
+  EXPECT_CALL(catalog, hidden_regions);
+  EXPECT_CALL(catalog, try_hold);
+  claims.sweep();
   claims.retry();
 }
 
 TEST(NodeClaims, AnOpenHoldsInOneCallUnlessAnotherRecordOvertakesIt) {
   testing::StrictMock<MockCatalog> catalog;
-  NodeClaims claims(catalog, {0, 1});
+  const ScratchDirectory host;
+  const Roll roll(host.path(), 0, 1);
+  NodeClaims claims(catalog, {0, 1}, roll, 1);
   const auto held = [](RegionId id) { return Opened{{id, 1, RegionKind::kSealed}, true}; };
   const auto lists = [](const std::vector<RegionId>& ids) {
     return testing::Field(&HoldRecord::regions, ids);

@@ -258,11 +258,12 @@ TEST_F(CatalogTest, APrivateRegionOutlivesARestartForItsJobAlone) {
   commit();
   catalog.abandon(0, 1, edit);  // Decided before the restart.
   sweep();
-  EXPECT_THAT(catalog.owners(0), testing::ElementsAre(kJob));
+  EXPECT_THAT(catalog.hidden_regions(0),
+              testing::ElementsAre(testing::Field(&HiddenRegion::job, kJob)));
   EXPECT_TRUE(catalog.reopen(kAnn, kJob, id).writable);
   EXPECT_THAT([&] { return catalog.reopen(kAnn, {0, 2, 1}, id); }, Fails(FF_DENIED, "no grant"));
   EXPECT_THAT([&] { return catalog.reopen(kBob, kJob, id); }, Fails(FF_DENIED, "no grant"));
-  catalog.end_job(kJob, edit);
+  catalog.discard(kJob, id, edit);
   commit();
   EXPECT_THAT([&] { return catalog.reopen(kAnn, kJob, id); }, Fails(FF_NOT_FOUND, "deleted"));
 }

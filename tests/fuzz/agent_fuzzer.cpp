@@ -203,7 +203,8 @@ class Neighbour final : JobPort {
 // Does for one job what the agent's threads do.
 class Rig {
  public:
-  explicit Rig(const AttachCall& call) : job_(call, std::make_unique<MemoryCharge>(room_, 2, 0)) {
+  explicit Rig(const AttachCall& call)
+      : job_(call, std::make_unique<MemoryCharge>(room_, room_, 2)) {
     for (RegionId id = kForeign; id <= kLargest; ++id) require(cluster_.create_region() == id);
     neighbour_.emplace(cluster_).write(0);
     job_.meter = &meter_;

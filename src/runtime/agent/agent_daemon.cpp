@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/clock.h"
 #include "runtime/agent/job_session.h"
+#include "runtime/control/wait_until.h"
 #include "runtime/daemons.h"
 #include "runtime/http/admin_server.h"
 #include "runtime/life_sign.h"
@@ -18,6 +18,9 @@ namespace {
 
 // Beyond its places: those that have yet to say who they are.
 constexpr std::size_t kMaxStrangers = 256;
+// For a call that is under way at a stop. It gives up on the controllers sooner.
+constexpr Nanos kLastCallLimit = 20 * kSecond;
+constexpr Nanos kSweepPeriod = kSecond;
 
 std::pair<dev_t, ino_t> identity_of(const std::filesystem::path& path) {
   struct stat status {};
@@ -29,16 +32,15 @@ std::pair<dev_t, ino_t> identity_of(const std::filesystem::path& path) {
 class Reception {
  public:
   Reception(std::filesystem::path path, const JobServices& node)
-      : path_(std::move(path)), listener_(LocalSocket::listen(path_)), thread_([&] {
-          while (auto socket = listener_.accept()) {
-            admit(std::move(*socket), node);
-          }
-          for (const Guest& guest : guests_) guest.socket.shut_down();
-          guests_.clear();
+      : node_(node), path_(std::move(path)), listener_(LocalSocket::listen(path_)), thread_([this] {
+          while (auto socket = listener_.accept()) admit(std::move(*socket));
+          dismiss_all();
         }) {}
   Reception(const Reception&) = delete;
   Reception& operator=(const Reception&) = delete;
   ~Reception() {
+    node_.jobs.wind_down();
+    node_.claims.freeze();
     // The folder may have been deleted, and given to another cluster.
     if (identity_of(path_) == identity_) unlink(path_.c_str());
     listener_.shut_down();
@@ -46,26 +48,42 @@ class Reception {
 
  private:
   struct Guest {
-    explicit Guest(LocalSocket connected) : socket(std::move(connected)) {}
+    explicit Guest(LocalSocket connected) : visit(std::move(connected)) {}
 
-    LocalSocket socket;
+    Visit visit;
     std::atomic<bool> has_left = false;
     std::jthread thread;
   };
 
-  void admit(LocalSocket socket, const JobServices& node) {
+  void admit(LocalSocket socket) {
     guests_.remove_if([](const Guest& guest) { return guest.has_left.load(); });
-    if (guests_.size() >= node.jobs.places() + kMaxStrangers) {
+    if (guests_.size() >= node_.jobs.places() + kMaxStrangers) {
       return refuse_job(socket, Error(FF_LIMIT, "too many programs are attaching at once"));
     }
-    Guest& guest = guests_.emplace_back(std::move(socket));
-    guest.thread = std::jthread([&] {
-      serve_job(guest.socket, node);
-      guest.socket.shut_down();
-      guest.has_left = true;
-    });
+    std::list<Guest> arrival;
+    try {
+      Guest& guest = arrival.emplace_back(std::move(socket));
+      guest.thread = std::jthread([this, &guest] {
+        serve_job(guest.visit, node_);
+        guest.visit.socket().shut_down();
+        guest.has_left = true;
+      });
+      guests_.splice(guests_.end(), arrival);
+    } catch (const std::exception& error) {
+      if (!arrival.empty()) refuse_job(arrival.front().visit.socket(), error);
+    }
   }
 
+  void dismiss_all() {
+    for (Guest& guest : guests_) guest.visit.dismiss();
+    std::ignore = wait_until(kLastCallLimit, [&] {
+      return std::ranges::all_of(guests_, [](const Guest& guest) { return guest.has_left.load(); });
+    });
+    for (const Guest& guest : guests_) guest.visit.socket().shut_down();
+    guests_.clear();
+  }
+
+  const JobServices& node_;
   const std::filesystem::path path_;
   const LocalSocket listener_;
   const std::pair<dev_t, ino_t> identity_ = identity_of(path_);
@@ -104,9 +122,10 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   if (!registration) return;
 
   AgentRuntime runtime(config, id, registration->incarnation);
-  NodeClaims claims(*catalog, *registration);
-  const Roll roll(config.directory, id, registration->incarnation);
-  JobTable jobs(runtime, config.nodes[id]);
+  Roll roll(config.directory, id, registration->incarnation);
+  NodeClaims claims(*catalog, *registration, roll,
+                    (config.reap_after_ns + kSweepPeriod - 1) / kSweepPeriod);
+  JobTable jobs(runtime, config.nodes[id], roll, {config.directory, id, registration->cluster_id});
   Warden warden(*catalog);
   const JobServices node{runtime, *catalog, claims, jobs, roll, warden};
   const Reception reception(agent_socket(config.directory, id), node);
@@ -115,17 +134,18 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   recorder.serve(*admin);
   admin->start([&] { return runtime.epoch() != 0; }, [&] { return runtime.stats(); });
   spdlog::info("agent {} is serving", id);
-  const Nanos started = clock_now();
-  while (!stop_signal.wait_for(kSecond)) {
-    warden.look(runtime.revocations());
-    // The roll may have been deleted while no agent ran, so its jobs get time to come back.
-    if (clock_now() - started >= config.reap_after_ns) claims.end_earlier_jobs(roll);
-    claims.end_unsure_jobs(roll);
-    catalog->settle();
-    claims.retry();
+  while (!stop_signal.wait_for(kSweepPeriod)) {
+    try {
+      warden.look(runtime.revocations());
+      catalog->settle();
+      claims.sweep();
+      if (!claims.is_in_grace()) jobs.end_grace();
+      jobs.forget_ended();
+      claims.retry();
+    } catch (const std::exception& error) {
+      spdlog::warn("can't tidy up after jobs yet: {}", error.what());
+    }
   }
-  claims.freeze();
-  jobs.wind_down();
 }
 
 }  // namespace ff

@@ -1,5 +1,7 @@
 #include "runtime/agent/agent_runtime.h"
 
+#include <spdlog/spdlog.h>
+
 #include <random>
 
 #include "base/parallel.h"
@@ -50,8 +52,13 @@ Partition& AgentRuntime::choose_partition() {
   // Once a crowd has left, the few that come next gather in one again.
   auto chosen = std::ranges::find_if(started, [](auto jobs) { return jobs < kJobsPerPartition; });
   if (chosen == started.end() && started.size() < most_partitions(config_.agent_cpu)) {
-    add_partition();
-  } else if (chosen == started.end()) {
+    try {
+      add_partition();
+    } catch (const std::exception& error) {
+      spdlog::warn("can't add a partition: {}", error.what());
+    }
+  }
+  if (chosen == started.end() && started.size() == partitions_.size()) {
     chosen = std::ranges::min_element(started);
   }
   const std::size_t index = chosen - started.begin();

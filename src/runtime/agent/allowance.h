@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <mutex>
 
 #include "base/types.h"
@@ -12,6 +13,9 @@ namespace ff {
 // there is always some left for the next. Thread-safe.
 class Allowance {
  public:
+  // An amount that is given back with the last copy of this, which the allowance must outlive.
+  using Part = std::shared_ptr<void>;
+
   Allowance(std::uint64_t total, double share) : total_(total), share_(share) {}
 
   // How much more the tenant may take. Jobs that return after a restart come in any order, so each
@@ -38,6 +42,11 @@ class Allowance {
     held_[tenant] += amount;
     taken_ += amount;
     return true;
+  }
+  // Null if there is no room.
+  [[nodiscard]] Part take_part(TenantId tenant, std::uint64_t amount, bool is_returning) {
+    if (!take(tenant, amount, is_returning)) return nullptr;
+    return {this, [=](Allowance* self) { self->give_back(tenant, amount); }};
   }
   void give_back(TenantId tenant, std::uint64_t amount) {
     const std::lock_guard lock(mutex_);

@@ -64,6 +64,7 @@ void AttachedJob::warm_piece_tables() {
 
 void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
   meter->reads += request.unseen_reads;
+  if (request.is_abandoned) return rings.complete(request.token, FF_UNAVAILABLE, {});
   if (!charge->admit(request)) {
     ++meter->errors;
     return rings.complete(request.token, FF_LIMIT, {});
@@ -77,6 +78,7 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
   }
   outstanding_.fetch_add(1, std::memory_order_relaxed);
   const bool is_write = changes_data(request.kind);
+  if (is_write) writes_.fetch_add(1, std::memory_order_relaxed);
   const std::uint64_t token = static_cast<std::uint64_t>(now) << kTimeShift |
                               (is_write ? 1U << kWriteBit : 0) | request.token;
   const Operation operation{token, request.key, now + timeout_ns_};
@@ -125,7 +127,10 @@ void AttachedJob::complete(std::uint64_t token, ff_status status, Bytes data) {
   const auto elapsed =
       static_cast<std::uint64_t>(clock_now() - static_cast<Nanos>(token >> kTimeShift));
   const auto elapsed_ns = static_cast<Nanos>(elapsed << kTimeShift >> kTimeShift);
-  if ((token >> kWriteBit & 1) != 0) return meter->write_times.record(elapsed_ns);
+  if ((token >> kWriteBit & 1) != 0) {
+    writes_.fetch_sub(1, std::memory_order_release);
+    return meter->write_times.record(elapsed_ns);
+  }
   meter->miss_times.record(elapsed_ns);
   meter->demand_ns.record(elapsed_ns);
 }

@@ -70,7 +70,9 @@ class AttachedJob final : public JobPort {
   }
   // The program's further requests stay in their rings.
   void stop_starting() { most_operations_ = 0; }
+  void resume_starting() { most_operations_ = kMaxJobOperations; }
   [[nodiscard]] bool is_idle() const { return outstanding_ == 0; }
+  [[nodiscard]] bool has_writes() const { return writes_ != 0; }
   [[nodiscard]] Nanos timeout_ns() const { return timeout_ns_; }
   [[nodiscard]] bool awaits_several() const {
     return outstanding_.load(std::memory_order_relaxed) > 1;
@@ -121,6 +123,7 @@ class AttachedJob final : public JobPort {
   std::atomic<std::size_t> most_operations_ = kMaxJobOperations;
   std::uint32_t warm_buckets_ = 0;
   std::atomic<std::size_t> outstanding_ = 0;
+  std::atomic<std::size_t> writes_ = 0;  // Among those.
   std::deque<Group> groups_;
   alignas(kCacheLine) std::atomic<bool> has_groups_ = false;
 };

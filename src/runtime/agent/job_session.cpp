@@ -24,37 +24,49 @@ Nanos deadline_of(const JobCall& call) {
 
 class JobSession {
  public:
-  JobSession(const JobServices& node, const AttachCall& call)
+  JobSession(const JobServices& node, const AttachCall& call, pid_t pid)
       : node_(node),
         tenant_(node.catalog.authenticate(call.credential)),
         member_(node.jobs, tenant_, call),
         job_(*member_.entry().job),
         state_(*job_.state),
         name_(member_.entry().name),
+        signature_(node.roll.sign(pid, member_.booking())),
         ward_(node.warden, call.credential, job_) {}
   JobSession(const JobSession&) = delete;
   JobSession& operator=(const JobSession&) = delete;
   ~JobSession() {
-    while (!handles_.empty()) close(handles_.begin()->first);
+    while (!handles_.empty()) {
+      auto& [id, last] = *handles_.begin();
+      // A connection may fail, or be given up half way through a return, while its process lives.
+      if (last.is_owner && (!has_left_ || last.is_returning)) {
+        if (!last.is_returning) node_.claims.watch({last.full_id, name_, signature_.owner()});
+        last.is_owner = false;
+      }
+      close(id);
+    }
   }
 
   [[nodiscard]] bool greet(const LocalSocket& socket) const {
     const FileDescriptor beacon = make_beacon();
-    const FileDescriptor signature = node_.roll.sign(name_);
     const std::array<int, kJobFiles> files{job_.partition->leases_file(),
                                            job_.cache_memory.file.get(),
                                            job_.ring_file.get(),
                                            job_.demand_bell.file.get(),
                                            job_.planner_bell.file.get(),
                                            beacon.get(),
-                                           signature.get(),
+                                           signature_.fd(),
                                            node_.claims.heirs_file(tenant_.id)};
     const JobReply greeting{.spin = node_.runtime.spins(),
-                            .job = {name_.incarnation, name_.job},
+                            .job = {name_.incarnation, name_.job, name_.key},
                             .member = member_.id()};
     return socket.send(pack(greeting), files);
   }
-  void vacate_channels() const { member_.vacate_channels(); }
+  // The process has hung up.
+  void note_leaving() {
+    has_left_ = true;
+    member_.abandon_channels();
+  }
 
   JobReply answer(const JobCall& call) {
     const Warden::Asking asking(node_.warden);
@@ -67,6 +79,10 @@ class JobSession {
         return opened(call.handle, node_.claims.open(tenant_.id, call.name), false);
       case JobVerb::kReopen:
         return reopen(call);
+      case JobVerb::kRestore:
+        return restore(call.restorations);
+      case JobVerb::kReturned:
+        return note_return();
       case JobVerb::kPublish:
         return publish(handle(call.handle), deadline_of(call));
       case JobVerb::kClose:
@@ -91,8 +107,10 @@ class JobSession {
  private:
   struct Handle {
     RegionId region = 0;
+    FullRegionId full_id = 0;
     bool writable = false;
     bool is_owner = false;
+    bool is_returning = false;   // Its process has yet to rely on this connection.
     bool has_published = false;  // Its process may not have heard of that, and ask again.
   };
 
@@ -114,9 +132,9 @@ class JobSession {
     }
   }
 
-  void check_room(HandleId id) const {
+  void check_room(HandleId id, std::size_t count = 1) const {
     if (handles_.contains(id)) fail(FF_INVALID, "the handle is in use");
-    if (handles_.size() >= kMaxOpenHandles) {
+    if (handles_.size() + count > kMaxOpenHandles) {
       fail(FF_LIMIT, "a process may have {} of a job's regions open at once", kMaxOpenHandles);
     }
   }
@@ -128,16 +146,51 @@ class JobSession {
         node_.claims.create(tenant_.id, name_,
                             {call.name, call.size_bytes, call.kind, call.replace,
                              call.pinned_server, call.hidden, call.block_bytes},
-                            deadline_of(call));
+                            deadline_of(call), signature_);
+    if (!call.makes_hidden()) signature_.disown(region.full_id());
     return opened(call.handle, region, call.makes_hidden());
   }
 
   JobReply reopen(const JobCall& call) {
     check_room(call.handle);
-    RegionInfo region = node_.claims.reopen(tenant_.id, name_, call.region);
+    const Reopened found = node_.claims.reopen(tenant_.id, name_, {call.region}).at(0);
+    if (found.status != FF_OK) throw Error(found.status, found.refusal);
+    return reopened({call.handle, call.region, call.writable}, found.region);
+  }
+
+  JobReply restore(const std::vector<Restoration>& wanted) {
+    if (wanted.size() > kMaxRestorations) fail(FF_INVALID, "too many handles for one call");
+    std::vector<FullRegionId> regions;
+    std::set<HandleId> seen;
+    for (const Restoration& each : wanted) {
+      check_room(each.handle, wanted.size());
+      if (!seen.insert(each.handle).second) fail(FF_INVALID, "the handle is in use");
+      if (each.is_owner) signature_.own(each.region);
+      regions.push_back(each.region);
+    }
+    JobReply reply;
+    for (const Reopened& found : node_.claims.reopen(tenant_.id, name_, regions)) {
+      const Restoration& asked = wanted.at(reply.restored.size());
+      Restored& restored = reply.restored.emplace_back(Restored{found.status});
+      if (found.status != FF_OK) continue;
+      restored.writable = reopened(asked, found.region).region.writable;
+      handle(asked.handle).is_returning = true;
+    }
+    return reply;
+  }
+
+  JobReply reopened(const Restoration& asked, RegionInfo region) {
     // Whoever seals a region must know of every write to it, also after a restart.
-    region.writable &= call.writable && (call.is_owner || region.kind != RegionKind::kSealed);
-    return opened(call.handle, region, call.is_owner);
+    region.writable &= asked.writable && (asked.is_owner || region.kind != RegionKind::kSealed);
+    return opened(asked.handle, region, asked.is_owner);
+  }
+
+  JobReply note_return() {
+    for (auto& [id, each] : handles_) {
+      each.is_returning = false;
+      if (each.is_owner) node_.claims.stop_watching(each.full_id);
+    }
+    return {};
   }
 
   JobReply opened(HandleId id, const RegionInfo& region, bool is_owner) {
@@ -145,7 +198,7 @@ class JobSession {
       agent.open(state_, region, now);
       if (region.writable) ++member_.entry().writers[region.id];
     });
-    handles_[id] = {region.id, region.writable, is_owner};
+    handles_[id] = {region.id, region.full_id(), region.writable, is_owner};
     return describe(region);
   }
 
@@ -168,6 +221,7 @@ class JobSession {
       }
       throw;
     }
+    signature_.disown(own.full_id);
     own.is_owner = false;
     own.has_published = true;
     job_.partition->locked([&](Agent& agent, Nanos now) { agent.update(state_, region, now); });
@@ -208,18 +262,23 @@ class JobSession {
       agent.close(state_, closed.region, now);
     });
     node_.claims.release_after_heirs(tenant_.id, closed.region);
-    if (closed.is_owner) node_.claims.discard(name_, closed.region);
+    if (closed.is_owner) {
+      signature_.disown(closed.full_id);
+      node_.claims.discard(name_, closed.region);
+    }
     return {};
   }
 
   const JobServices& node_;
   const TenantInfo tenant_;
-  const JobTable::Member member_;
+  JobTable::Member member_;
   AttachedJob& job_;
   Job& state_;
   const JobRef name_;
+  const Signature signature_;
   const Warden::Ward ward_;
   std::map<HandleId, Handle> handles_;
+  bool has_left_ = false;
 };
 
 JobReply refusal(const Error& error) {
@@ -227,7 +286,19 @@ JobReply refusal(const Error& error) {
           .message = std::string(error.what()).substr(0, 2 * kMaxTextBytes)};
 }
 
-void converse(const LocalSocket& socket, const JobServices& node) {
+// The agent may be short of threads or memory, which is no fault of the program.
+Error as_error(const std::exception& error) {
+  if (const auto* known = dynamic_cast<const Error*>(&error)) return *known;
+  if (dynamic_cast<const std::system_error*>(&error) != nullptr ||
+      dynamic_cast<const std::bad_alloc*>(&error) != nullptr) {
+    return {FF_LIMIT, fmt::format("the agent is short of threads or memory: {}", error.what())};
+  }
+  spdlog::error("a job failed: {}", error.what());
+  return {FF_INTERNAL, error.what()};
+}
+
+void converse(Visit& visit, const JobServices& node, bool& is_greeted) {
+  const LocalSocket& socket = visit.socket();
   const auto greeting = socket.receive(kGreetingTimeout);
   if (!greeting) return;
   const auto call = unpack<AttachCall>(greeting->bytes);
@@ -235,11 +306,13 @@ void converse(const LocalSocket& socket, const JobServices& node) {
     fail(FF_INVALID, "the library speaks version {} and the agent version {}: use one release",
          call.version, kJobProtocolVersion);
   }
-  std::optional<Warden::Asking> asking(node.warden);
-  JobSession session(node, call);
+  auto asking = std::make_unique<Warden::Asking>(node.warden);
+  JobSession session(node, call, socket.peer());
   asking.reset();
-  if (!session.greet(socket)) return;
+  is_greeted = session.greet(socket);
+  if (!is_greeted) return;
   while (const auto packet = socket.receive(kNever)) {
+    if (!visit.begin_call()) break;
     JobReply reply;
     try {
       auto next = unpack<JobCall>(packet->bytes);
@@ -249,24 +322,26 @@ void converse(const LocalSocket& socket, const JobServices& node) {
       reply = refusal(error);
     }
     if (!socket.send_patiently(pack(reply))) break;
+    visit.end_call();
   }
-  session.vacate_channels();
+  if (visit.has_left()) session.note_leaving();
 }
 
 }  // namespace
 
-void serve_job(const LocalSocket& socket, const JobServices& node) {
+void serve_job(Visit& visit, const JobServices& node) {
+  bool is_greeted = false;
   try {
-    converse(socket, node);
-  } catch (const Error& error) {
-    refuse_job(socket, error);
+    converse(visit, node, is_greeted);
   } catch (const std::exception& error) {
-    spdlog::error("a job failed: {}", error.what());
-    refuse_job(socket, Error(FF_INTERNAL, error.what()));
+    if (!is_greeted) return refuse_job(visit.socket(), error);
+    // A refusal would say that the call had no effect. The process attaches again instead.
+    spdlog::error("a job's connection failed: {}", error.what());
   }
 }
 
-void refuse_job(const LocalSocket& socket, const Error& error) {
+void refuse_job(const LocalSocket& socket, const std::exception& cause) {
+  const Error error = as_error(cause);
   static LogTopic refusals(spdlog::level::warn);
   refusals.write(fmt::format("refused a job: {}", error.what()), clock_now());
   // Only the fields that every release's reply starts with, so that any library can show it.

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "base/local_socket.h"
 #include "runtime/agent/job_table.h"
 #include "runtime/agent/node_claims.h"
+#include "runtime/agent/visit.h"
 #include "runtime/agent/warden.h"
 
 namespace ff {
@@ -13,13 +13,13 @@ struct JobServices {
   CatalogClient& catalog;
   NodeClaims& claims;
   JobTable& jobs;
-  const Roll& roll;
+  Roll& roll;
   Warden& warden;
 };
 
 // Answers one process's calls until it hangs up, and then frees all that it held.
-void serve_job(const LocalSocket& socket, const JobServices& node);
+void serve_job(Visit& visit, const JobServices& node);
 // Tells a program why it won't be served.
-void refuse_job(const LocalSocket& socket, const Error& error);
+void refuse_job(const LocalSocket& socket, const std::exception& cause);
 
 }  // namespace ff

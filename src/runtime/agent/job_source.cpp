@@ -1,5 +1,7 @@
 #include "runtime/agent/job_source.h"
 
+#include <thread>
+
 namespace ff {
 namespace {
 
@@ -19,6 +21,11 @@ void JobSource::post(Change change) {
     has_changes_ = true;
   }
   host_.wake(thread_);
+}
+
+void JobSource::await_turn(const JobPtr& job) {
+  post({Change::kRouse, job});
+  while (has_changes_) std::this_thread::sleep_for(std::chrono::microseconds(50));
 }
 
 void JobSource::take_changes() {

@@ -18,6 +18,8 @@ class JobSource : public WorkSource {
   // Thread-safe. A removed job is let go of on the thread's next turn.
   virtual void add(const JobPtr& job) { post({Change::kAdd, job}); }
   virtual void remove(const JobPtr& job) { post({Change::kRemove, job}); }
+  // Thread-safe. Returns once the thread has begun a new turn.
+  void await_turn(const JobPtr& job);
   [[nodiscard]] bool serves_programs() const override { return true; }
 
  protected:

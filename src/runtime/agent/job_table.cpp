@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "runtime/control/crypto.h"
 
 namespace ff {
 namespace {
@@ -12,7 +13,11 @@ namespace {
 constexpr std::uint64_t kMaxPlaces = 2048;
 // Twice what a job keeps open, which leaves the rest for links.
 constexpr std::uint64_t kFilesPerPlace = 12;
-constexpr Nanos kWindDownLimit = 500 * kMillisecond;
+constexpr std::uint64_t kLeastBufferBlocks = (std::uint64_t{512} << 20) / kBlockBytes;
+// For reads, which the next agent can make instead, and for writes that nothing holds up.
+constexpr Nanos kQuietingLimit = 500 * kMillisecond;
+// Within the 90 s that the service's unit gives a stop.
+constexpr Nanos kWindDownLimit = 60 * kSecond;
 
 std::uint64_t count_places() {
   rlimit files{};
@@ -32,98 +37,192 @@ void check_limits(const AttachCall& call) {
   }
 }
 
+void check_fit(std::uint64_t cache_blocks, std::uint64_t in_token) {
+  if (cache_blocks != in_token) fail(FF_INVALID, "the token does not fit the job");
+}
+
+bool is_vacant(const Allowance::Part& kept_place) { return kept_place.use_count() == 1; }
+
 void nap() { std::this_thread::sleep_for(std::chrono::milliseconds(1)); }
 
 }  // namespace
 
-JobTable::JobTable(AgentRuntime& runtime, const NodeConfig& limits)
+JobTable::JobTable(AgentRuntime& runtime, const NodeConfig& limits, const Roll& roll,
+                   Bookings bookings)
     : runtime_(runtime),
+      roll_(roll),
+      is_in_grace_(roll.is_new()),
       places_(count_places(), limits.tenant_share),
-      cache_blocks_(limits.cache_limit_blocks, limits.tenant_share) {}
+      cache_blocks_(limits.cache_limit_blocks, limits.tenant_share),
+      buffer_blocks_(std::max(limits.cache_limit_blocks / 4, kLeastBufferBlocks),
+                     limits.tenant_share),
+      bookings_(std::move(bookings)) {
+  for (const auto& [number, booking] : bookings_.all()) {
+    Kept& kept = kept_[{booking.tenant, booking.job}];
+    kept.cache_blocks = booking.cache_blocks;
+    kept.bookings.push_back(number);
+  }
+  drop_ended();
+  // They all fitted before, unless the limits have been lowered.
+  for (auto& [key, kept] : kept_) {
+    kept.cache = cache_blocks_.take_part(key.first, kept.cache_blocks, true);
+    while (kept.places.size() < kept.bookings.size()) {
+      Allowance::Part place = places_.take_part(key.first, 1, true);
+      if (!place) break;
+      kept.places.push_back(std::move(place));
+    }
+  }
+}
+
+void JobTable::forget_ended() {
+  const std::lock_guard lock(mutex_);
+  drop_ended();
+}
+
+void JobTable::drop_ended() {
+  for (auto& [key, kept] : kept_) {
+    std::erase_if(kept.bookings, [&](std::uint32_t number) {
+      if (roll_.is_absent(number)) return false;
+      bookings_.remove(number);
+      return true;
+    });
+    // The places that nobody has come back to are the last to go.
+    std::ranges::partition(kept.places, is_vacant);
+    kept.places.resize(std::min(kept.places.size(), kept.bookings.size()));
+  }
+  std::erase_if(kept_, [](const auto& each) { return each.second.bookings.empty(); });
+}
+
+// A token proves nothing, so it counts only while the roll can't say.
+bool JobTable::may_be_returning(const JobRef& name) const {
+  return is_in_grace_ && name.incarnation != 0 && name.incarnation < runtime_.incarnation();
+}
+
+Allowance::Part JobTable::take_place(const TenantInfo& tenant, const JobRef& name) {
+  if (const auto kept = kept_.find({tenant.id, name}); kept != kept_.end()) {
+    const auto vacant = std::ranges::find_if(kept->second.places, is_vacant);
+    if (vacant != kept->second.places.end()) return *vacant;
+  }
+  if (places_.room(tenant.id, false) == 0) drop_ended();
+  if (auto place = places_.take_part(tenant.id, 1, may_be_returning(name))) return place;
+  fail(FF_LIMIT,
+       "tenant '{}' has {} jobs and workers attached on node {}, which is all of its share of {}",
+       tenant.name, places_.held(tenant.id), name.node, places());
+}
+
+Allowance::Part JobTable::take_cache(const TenantInfo& tenant, const JobRef& name,
+                                     std::uint64_t blocks) {
+  const auto kept = kept_.find({tenant.id, name});
+  if (kept != kept_.end() && kept->second.cache) {
+    check_fit(kept->second.cache_blocks, blocks);
+    return kept->second.cache;
+  }
+  if (cache_blocks_.room(tenant.id, false) < blocks) drop_ended();
+  const bool is_returning = may_be_returning(name);
+  if (auto cache = cache_blocks_.take_part(tenant.id, blocks, is_returning)) return cache;
+  fail(FF_FULL,
+       "tenant '{}' has room for {} more cached blocks on node {}, not {}: see the node's "
+       "cache_limit and tenant_share",
+       tenant.name, cache_blocks_.room(tenant.id, is_returning), name.node, blocks);
+}
 
 JobTable::Member::Member(JobTable& table, const TenantInfo& tenant, const AttachCall& call)
     : table_(table), tenant_(tenant.id) {
   check_limits(call);
-  const JobRef now{table.runtime_.node(), table.runtime_.incarnation()};
-  if (call.job.incarnation > now.incarnation) fail(FF_INVALID, "the node has had no such job");
-  const bool is_returning = call.job.incarnation != 0 && call.job.incarnation < now.incarnation;
+  const JobRef name{table.runtime_.node(), call.job.incarnation, call.job.number, call.job.key};
+  if (name.incarnation > table.runtime_.incarnation()) {
+    fail(FF_INVALID, "the node has had no such job");
+  }
 
   const std::lock_guard lock(table.mutex_);
   if (table.is_winding_down_) fail(FF_UNAVAILABLE, "the agent is stopping");
-  if (table.places_.room(tenant_, is_returning) == 0) {
-    fail(FF_LIMIT,
-         "tenant '{}' has {} jobs and workers attached on node {}, which is all of its share of {}",
-         tenant.name, table.places_.held(tenant_), now.node, table.places());
-  }
-  const auto found =
-      table.entries_.find({tenant_, {now.node, call.job.incarnation, call.job.number}});
-  if (found != table.entries_.end()) {
-    entry_ = &found->second;
-    if (entry_->job->layout.capacity() != call.cache_blocks) {
-      fail(FF_INVALID, "the token does not fit the job");
-    }
-  } else if (!table.cache_blocks_.take(tenant_, call.cache_blocks, is_returning)) {
-    fail(FF_FULL,
-         "tenant '{}' has room for {} more cached blocks on node {}, not {}: see the node's "
-         "cache_limit and tenant_share",
-         tenant.name, table.cache_blocks_.room(tenant_, is_returning), now.node, call.cache_blocks);
-  } else {
-    entry_ = &table.start_job(tenant, call);
-  }
-  table.places_.take(tenant_, 1, is_returning);
+  Allowance::Part place = table.take_place(tenant, name);
+  const auto found = table.entries_.find({tenant_, name});
+  entry_ = found != table.entries_.end() ? &found->second : &table.start_job(tenant, name, call);
+  check_fit(entry_->job->layout.capacity(), call.cache_blocks);
+  booking_ = table.bookings_.add({tenant_, entry_->name, call.cache_blocks});
+  place_ = std::move(place);
   ++entry_->members;
   id_ = ++entry_->last_member;
 }
 
-JobTable::Entry& JobTable::start_job(const TenantInfo& tenant, const AttachCall& call) {
+JobTable::Entry& JobTable::start_job(const TenantInfo& tenant, JobRef name,
+                                     const AttachCall& call) {
+  Allowance::Part cache = take_cache(tenant, name, call.cache_blocks);
+  const std::uint64_t key = random_id();
   std::shared_ptr<AttachedJob> job = runtime_.attach(
-      tenant, call, std::make_unique<MemoryCharge>(cache_blocks_, tenant.id, call.cache_blocks));
-  JobRef name = runtime_.name_of(*job);
-  if (call.job.incarnation != 0) name = {name.node, call.job.incarnation, call.job.number};
-  const auto [entry, is_new] = entries_.try_emplace({tenant.id, name}, Entry{name, job});
-  if (!is_new) {  // The tenant has made up a token with this name.
-    runtime_.detach(std::move(job));
-    fail(FF_EXISTS, "the job's name is taken");
+      tenant, call, std::make_unique<MemoryCharge>(buffer_blocks_, cache_blocks_, tenant.id));
+  if (name.incarnation == 0) {
+    name = runtime_.name_of(*job);
+    name.key = key;
   }
-  return entry->second;
+  return entries_[{tenant.id, name}] = {name, std::move(cache), std::move(job)};
 }
 
+// The channels are freed in the same hold of the lock as the member is, so nobody joins between.
 JobTable::Member::~Member() {
   std::unique_lock lock(table_.mutex_);
+  if (has_abandoned_channels_) vacate_channels(lock);
+  if (!table_.is_winding_down_) table_.bookings_.remove(booking_);
   if (--entry_->members == 0) {
-    std::shared_ptr<AttachedJob> job = std::move(entry_->job);
-    table_.entries_.erase({tenant_, entry_->name});
+    auto last = table_.entries_.extract({tenant_, entry_->name});
     lock.unlock();
-    table_.runtime_.detach(std::move(job));
+    table_.runtime_.detach(std::move(last.mapped().job));
     lock.lock();
   }
-  table_.places_.give_back(tenant_, 1);
+  place_.reset();
 }
 
-bool JobTable::Member::is_needed_by_others() const {
-  const std::lock_guard lock(table_.mutex_);
-  return entry_->members > 1 && !table_.is_winding_down_;
+void JobTable::Member::abandon_channels() {
+  has_abandoned_channels_ = true;
+  entry_->job->rings.abandon(id_);
 }
 
 // The process may have been killed anywhere: between a request and its announcement, or between
 // taking it upon itself to ring a doorbell and ringing it, which the others count on.
-void JobTable::Member::vacate_channels() const {
+//
+// What it had under way ends within a timeout, and the others may hold up the rest for one more.
+// Naps are counted, so that a pause of the agent takes none of that time.
+void JobTable::Member::vacate_channels(std::unique_lock<std::mutex>& lock) const {
   AttachedJob& job = *entry_->job;
-  const Nanos deadline = clock_now() + job.timeout_ns() + kSecond;
-  for (bool is_done = false; !is_done && is_needed_by_others() && clock_now() < deadline;) {
-    is_done = job.rings.vacate(id_);
+  for (Nanos left = 2 * job.timeout_ns() + kSecond;
+       left > 0 && entry_->members > 1 && !table_.is_winding_down_; left -= kMillisecond) {
+    lock.unlock();
+    const bool is_done = job.rings.vacate(id_);
     job.partition->rouse(entry_->job);
     if (!is_done) nap();
+    lock.lock();
+    if (is_done) return;
   }
 }
 
+// A write may have to wait for a server. The jobs that have no such write work on meanwhile.
 void JobTable::wind_down() {
-  const std::lock_guard lock(mutex_);
-  is_winding_down_ = true;
-  for (auto& [key, entry] : entries_) entry.job->stop_starting();
   const Nanos deadline = clock_now() + kWindDownLimit;
-  for (auto& [key, entry] : entries_) {
-    while (!entry.job->is_idle() && clock_now() < deadline) nap();
+  std::unique_lock lock(mutex_);
+  is_winding_down_ = true;
+  std::set<Key> held_up;
+  const auto is_busy = [](const auto& each) { return !each.second.job->is_idle(); };
+  const auto is_writing = [](const auto& each) { return each.second.job->has_writes(); };
+  const auto is_held_up = [&](const auto& each) {
+    return held_up.contains(each.first) && is_writing(each);
+  };
+  const auto wait_while = [&](const auto& holds, Nanos until) {
+    while (std::ranges::any_of(entries_, holds) && clock_now() < until) {
+      lock.unlock();
+      nap();
+      lock.lock();
+    }
+  };
+  while (true) {
+    for (auto& [key, entry] : entries_) entry.job->partition->stop_starting(entry.job);
+    wait_while(is_busy, clock_now() + kQuietingLimit);
+    if (std::ranges::none_of(entries_, is_writing) || clock_now() >= deadline) return;
+    for (const auto& each : entries_) {
+      if (is_writing(each)) held_up.insert(each.first);
+      if (!held_up.contains(each.first)) each.second.job->resume_starting();
+    }
+    wait_while(is_held_up, deadline);
   }
 }
 

@@ -1,10 +1,12 @@
-// A node's jobs, each of which lasts while it has a member: a process that is attached to it.
+// A node's jobs, each of which lasts while it has a member: a process that is attached to it. It
+// keeps room for the processes of earlier starts, for as long as they live.
 #pragma once
 
 #include <mutex>
 
 #include "runtime/agent/agent_runtime.h"
 #include "runtime/agent/allowance.h"
+#include "runtime/agent/bookings.h"
 
 namespace ff {
 
@@ -14,6 +16,7 @@ class JobTable {
   // What a job's members share.
   struct Entry {
     JobRef name;
+    Allowance::Part cache;
     std::shared_ptr<AttachedJob> job;
     std::map<RegionId, std::uint32_t> writers;  // Handles. The host's lock guards it.
     // The table's lock guards these.
@@ -32,34 +35,62 @@ class JobTable {
 
     [[nodiscard]] Entry& entry() const { return *entry_; }
     [[nodiscard]] MemberId id() const { return id_; }
-    // Lets other members have its channels. The process must be known to have done with them.
-    void vacate_channels() const;
+    [[nodiscard]] std::uint32_t booking() const { return booking_; }
+    // The process is known to have done with its channels. What is left in them is not started,
+    // and other members get them.
+    void abandon_channels();
 
    private:
-    [[nodiscard]] bool is_needed_by_others() const;
+    void vacate_channels(std::unique_lock<std::mutex>& lock) const;
 
     JobTable& table_;
     TenantId tenant_;
+    Allowance::Part place_;
     Entry* entry_ = nullptr;
     MemberId id_ = 0;
+    std::uint32_t booking_ = 0;
+    bool has_abandoned_channels_ = false;
   };
 
-  JobTable(AgentRuntime& runtime, const NodeConfig& limits);
+  JobTable(AgentRuntime& runtime, const NodeConfig& limits, const Roll& roll, Bookings bookings);
 
   [[nodiscard]] std::uint64_t places() const { return places_.total(); }
-  // Before the agent stops: starts no more reads and writes, and gives those under way a moment to
-  // end, so that no write is left in doubt.
+  // Jobs that the roll knew nothing of have had their time to come back.
+  void end_grace() { is_in_grace_ = false; }
+  // Frees the room of absent processes that have ended or come back.
+  void forget_ended();
+  // Before the agent stops: starts no more reads and writes, and lets those under way end, so that
+  // no write is left in doubt.
   void wind_down();
 
  private:
-  Entry& start_job(const TenantInfo& tenant, const AttachCall& call);
+  // A name counts only within its tenant.
+  using Key = std::pair<TenantId, JobRef>;
+  // What is kept for a job's absent processes. Those that come back share it.
+  struct Kept {
+    std::uint64_t cache_blocks = 0;
+    Allowance::Part cache;
+    std::vector<std::uint32_t> bookings;
+    std::vector<Allowance::Part> places;
+  };
+
+  // These need the lock.
+  void drop_ended();
+  Allowance::Part take_place(const TenantInfo& tenant, const JobRef& name);
+  Allowance::Part take_cache(const TenantInfo& tenant, const JobRef& name, std::uint64_t blocks);
+  [[nodiscard]] bool may_be_returning(const JobRef& name) const;
+  Entry& start_job(const TenantInfo& tenant, JobRef name, const AttachCall& call);
 
   AgentRuntime& runtime_;
+  const Roll& roll_;
+  std::atomic<bool> is_in_grace_;
   std::mutex mutex_;
   Allowance places_;
   Allowance cache_blocks_;
-  // A name is no secret, so it counts only within its tenant.
-  std::map<std::pair<TenantId, JobRef>, Entry> entries_;
+  Allowance buffer_blocks_;
+  Bookings bookings_;
+  std::map<Key, Kept> kept_;
+  std::map<Key, Entry> entries_;
   bool is_winding_down_ = false;
 };
 

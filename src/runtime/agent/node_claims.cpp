@@ -12,28 +12,43 @@ constexpr int kOpenAttempts = 100;
 
 }  // namespace
 
-NodeClaims::NodeClaims(CatalogClient& catalog, const Registration& registration)
+NodeClaims::NodeClaims(CatalogClient& catalog, const Registration& registration, const Roll& roll,
+                       std::uint64_t grace)
     : catalog_(catalog),
+      roll_(roll),
       node_(registration.node),
       incarnation_(registration.incarnation),
       inherited_holds_(registration.held.begin(), registration.held.end()),
-      earlier_jobs_(registration.owners) {}
+      grace_(incarnation_ > 1 ? std::max<std::uint64_t>(grace, 1) : 0) {}
 
-RegionInfo NodeClaims::create(TenantId tenant, const JobRef& job, const NewRegion& region,
-                              Nanos deadline) {
+RegionInfo NodeClaims::create(TenantId tenant, const JobRef& job, NewRegion region, Nanos deadline,
+                              const Signature& process) {
+  region.owner = process.owner();
+  std::unique_lock lock(mutex_);
+  const auto creating = creating_.insert(job);
+  lock.unlock();
   RegionInfo info;
+  const auto give_up = [&](bool is_in_doubt) {
+    lock.lock();
+    creating_.erase(creating);
+    is_unsure_ |= is_in_doubt;
+    if (info.id == 0) return;
+    process.disown(info.full_id());
+    discards_.emplace_back(job, info.id);
+  };
   try {
     info = catalog_.create(tenant, job, region, deadline);
+    process.own(info.full_id());
     if (!hold(info)) fail(FF_NOT_FOUND, "the region has been deleted");
   } catch (const Error& error) {
-    const std::lock_guard lock(mutex_);
-    if (info.id != 0) {
-      discards_.emplace_back(job, info.id);
-    } else if (error.status() == FF_UNAVAILABLE) {
-      unsure_jobs_.insert(job);
-    }
+    give_up(info.id == 0 && error.status() == FF_UNAVAILABLE);
+    throw;
+  } catch (...) {
+    give_up(true);
     throw;
   }
+  lock.lock();
+  creating_.erase(creating);
   return info;
 }
 
@@ -68,10 +83,24 @@ std::optional<RegionInfo> NodeClaims::try_open(TenantId tenant, const std::strin
   return hold(opened.region) ? std::optional(opened.region) : std::nullopt;
 }
 
-RegionInfo NodeClaims::reopen(TenantId tenant, const JobRef& job, FullRegionId region) {
-  RegionInfo info = catalog_.reopen(tenant, job, region);
-  if (!hold(info)) fail(FF_NOT_FOUND, "the region has been deleted");
-  return info;
+std::vector<Reopened> NodeClaims::reopen(TenantId tenant, const JobRef& job,
+                                         const std::vector<FullRegionId>& regions) {
+  std::vector<Reopened> all = catalog_.reopen(tenant, job, regions);
+  std::vector<RegionId> held;
+  try {
+    for (Reopened& each : all) {
+      if (each.status != FF_OK) continue;
+      if (hold(each.region)) {
+        held.push_back(each.region.id);
+      } else {
+        each = {FF_NOT_FOUND, "the region has been deleted"};
+      }
+    }
+  } catch (...) {
+    for (const RegionId region : held) release(region);
+    throw;
+  }
+  return all;
 }
 
 // Every record made from now on lists the region, so it does not matter which of them counts.
@@ -80,6 +109,7 @@ bool NodeClaims::hold(const RegionInfo& region) {
   std::unique_lock lock(mutex_);
   Hold& hold = holds_[region.id];
   ++hold.handles;
+  hold.is_stored |= inherited_holds_.contains(region.id);
   if (hold.is_stored) return true;
   const HoldRecord record = next_record();
   const auto undo = [&] {
@@ -172,7 +202,7 @@ void NodeClaims::discard(const JobRef& job, RegionId region) {
 bool NodeClaims::attempt(const Discard& discard) {
   const auto& [job, region] = discard;
   try {
-    region == kAllRegions ? catalog_.end_job(job) : catalog_.discard(job, region);
+    catalog_.discard(job, region);
   } catch (const Error& error) {
     spdlog::warn("can't delete a job's private regions yet: {}", error.what());
     return false;
@@ -180,25 +210,52 @@ bool NodeClaims::attempt(const Discard& discard) {
   return true;
 }
 
-void NodeClaims::end_gone(std::set<JobRef>& jobs, const Roll& roll) {
-  std::erase_if(jobs, [&](const JobRef& job) {
-    if (roll.has(job)) return false;
-    spdlog::info("job {} of start {} is gone: deleting its private regions", job.job,
-                 job.incarnation);
-    discards_.emplace_back(job, kAllRegions);
+void NodeClaims::watch(const HiddenRegion& region) {
+  const std::lock_guard lock(mutex_);
+  watched_[region.id] = region;
+}
+
+void NodeClaims::stop_watching(FullRegionId region) {
+  const std::lock_guard lock(mutex_);
+  watched_.erase(region);
+}
+
+bool NodeClaims::is_in_grace() {
+  const std::lock_guard lock(mutex_);
+  return grace_ > 0;
+}
+
+// A job can come back only while the agent runs and a controller answers, so only that counts.
+void NodeClaims::list_hidden() {
+  std::unique_lock lock(mutex_);
+  const bool was_unsure = std::exchange(is_unsure_, false);
+  if (!was_unsure && grace_ == 0) return;
+  lock.unlock();
+  try {
+    const std::vector<HiddenRegion> listed = catalog_.hidden_regions(was_unsure);
+    lock.lock();
+    for (const HiddenRegion& region : listed) watched_.try_emplace(region.id, region);
+    if (grace_ > 0) --grace_;
+  } catch (const std::exception& error) {
+    spdlog::warn("can't look for what jobs have left yet: {}", error.what());
+    if (!lock) lock.lock();
+    is_unsure_ |= was_unsure;
+  }
+}
+
+// Each verdict is about one region and the process that made it, so it stays true however late it
+// is carried out.
+void NodeClaims::sweep() {
+  list_hidden();
+  const std::lock_guard lock(mutex_);
+  std::erase_if(watched_, [&](const auto& watched) {
+    const auto& [id, job, owner] = watched.second;
+    if (grace_ > 0 && job.incarnation < incarnation_) return false;
+    if (creating_.contains(job) || !roll_.has_ended(owner, id)) return false;
+    discards_.emplace_back(job, static_cast<RegionId>(id));
     return true;
   });
-}
-
-void NodeClaims::end_unsure_jobs(const Roll& roll) {
-  const std::lock_guard lock(mutex_);
-  end_gone(unsure_jobs_, roll);
-}
-
-void NodeClaims::end_earlier_jobs(const Roll& roll) {
-  const std::lock_guard lock(mutex_);
-  end_gone(earlier_jobs_, roll);
-  if (inherited_holds_.empty() || roll.has_absentees()) return;
+  if (grace_ > 0 || inherited_holds_.empty() || roll_.has_absentees()) return;
   inherited_holds_.clear();
   holds_are_stale_ = true;
 }

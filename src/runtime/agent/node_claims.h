@@ -16,12 +16,17 @@ namespace ff {
 // Thread-safe.
 class NodeClaims {
  public:
-  NodeClaims(CatalogClient& catalog, const Registration& registration);
+  // What earlier starts have left stays for `grace` sweeps that reach a controller, at least.
+  NodeClaims(CatalogClient& catalog, const Registration& registration, const Roll& roll,
+             std::uint64_t grace);
 
   // Each of these three holds a sealed region's version, until one `release`.
-  RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region, Nanos deadline);
+  // The process owns the new region on the roll.
+  RegionInfo create(TenantId tenant, const JobRef& job, NewRegion region, Nanos deadline,
+                    const Signature& process);
   RegionInfo open(TenantId tenant, const std::string& name);
-  RegionInfo reopen(TenantId tenant, const JobRef& job, FullRegionId region);
+  std::vector<Reopened> reopen(TenantId tenant, const JobRef& job,
+                               const std::vector<FullRegionId>& regions);
   // Does nothing to a region of another kind.
   void release(RegionId region);
   // The same, once no worker of the tenant has the region only by inheritance.
@@ -31,10 +36,15 @@ class NodeClaims {
   // Deletes one of the job's private or unpublished regions.
   void discard(const JobRef& job, RegionId region);
 
-  // For jobs with no process left: deletes what their failed `create` calls may have left.
-  void end_unsure_jobs(const Roll& roll);
-  // The same for all that jobs of earlier starts have left, and the versions that they held.
-  void end_earlier_jobs(const Roll& roll);
+  // Has it deleted once its owner has ended: the agent has lost touch with that.
+  void watch(const HiddenRegion& region);
+  // Its owner is attached again, and its session will discard it.
+  void stop_watching(FullRegionId region);
+
+  // Gives up what processes that are known to have ended have left: hidden regions, and versions
+  // that an earlier start held for them. From the thread that calls `retry`, which does the work.
+  void sweep();
+  [[nodiscard]] bool is_in_grace();
 
   // The agent is stopping, and its jobs are not. Nothing is given back from now on.
   void freeze();
@@ -42,7 +52,6 @@ class NodeClaims {
   void retry();
 
  private:
-  static constexpr RegionId kAllRegions = 0;
   using Discard = std::pair<JobRef, RegionId>;
   struct Hold {
     std::size_t handles = 0;
@@ -54,11 +63,12 @@ class NodeClaims {
   std::optional<RegionInfo> try_open(TenantId tenant, const std::string& name);
   HoldRecord next_record();
   void store_holds(std::unique_lock<std::mutex>& lock);
-  void end_gone(std::set<JobRef>& jobs, const Roll& roll);
+  void list_hidden();
   void release_what_heirs_left();
   bool attempt(const Discard& discard);
 
   CatalogClient& catalog_;
+  const Roll& roll_;
   const NodeId node_;
   const std::uint32_t incarnation_;
 
@@ -67,8 +77,10 @@ class NodeClaims {
   std::set<RegionId> inherited_holds_;
   Heirs heirs_;
   std::set<std::pair<TenantId, RegionId>> left_to_heirs_;  // Each counts as one handle.
-  std::set<JobRef> earlier_jobs_;
-  std::set<JobRef> unsure_jobs_;  // They may own regions that they never learned of.
+  std::uint64_t grace_;
+  std::map<FullRegionId, HiddenRegion> watched_;
+  std::multiset<JobRef> creating_;  // Their new regions may not be on the roll yet.
+  bool is_unsure_ = false;          // A create has failed, and may have left a region.
   std::uint64_t sequence_ = 0;
   bool holds_are_stale_ = false;  // The catalog may list more than the node holds.
   std::deque<Discard> discards_;

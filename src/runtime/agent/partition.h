@@ -26,6 +26,11 @@ class Partition {
   void attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job, BlockCache cache);
   // Frees the job's memory on the calling thread.
   void detach(std::shared_ptr<AttachedJob> job);
+  // Once it returns, each request that was taken from the job's rings counts as under way.
+  void stop_starting(const std::shared_ptr<AttachedJob>& job) {
+    job->stop_starting();
+    demand_.await_turn(job);
+  }
   // Does what both of the job's doorbells do.
   void rouse(const std::shared_ptr<AttachedJob>& job) {
     demand_.wake_for(job);

@@ -66,6 +66,7 @@ std::optional<RingRequest> RingReader::take_request() {
       .kind = kind,
       .crc = record.crc.load(std::memory_order_relaxed),
       .unseen_reads = record.unseen_reads.load(std::memory_order_relaxed),
+      .is_abandoned = is_abandoned_[*number].load(std::memory_order_relaxed),
       .data = channel.blocks[ticket],
       .slot = ticket < kFirstSlotTicket ? nullptr : &channel.slots[ticket - kFirstSlotTicket]};
 }
@@ -116,6 +117,12 @@ void RingReader::release_events() {
                                                std::memory_order_release);
 }
 
+void RingReader::abandon(MemberId member) {
+  for (std::uint32_t number = 0; number < kMaxChannels; ++number) {
+    if (rings().owners[number] == member) is_abandoned_[number] = true;
+  }
+}
+
 bool RingReader::vacate(MemberId member) {
   channels_.cover(rings().channels_used);
   bool is_done = true;
@@ -134,6 +141,7 @@ bool RingReader::vacate(MemberId member) {
     channel.requests_taken = answered;
     channel.events_sent = channel.events_taken.load();
     for (auto& ticket : channel.tickets) ticket.store(FF_OK, std::memory_order_relaxed);
+    is_abandoned_[number] = false;
     rings().owners[number] = 0;
   }
   return is_done;

@@ -15,6 +15,7 @@ struct RingRequest {
   RequestKind kind = RequestKind::kRead;
   std::uint32_t crc = 0;
   std::uint32_t unseen_reads = 0;
+  bool is_abandoned = false;  // Its process has gone.
   // These two are still shared: copy from them once, and trust only the copy.
   Bytes data;
   PieceSlot* slot = nullptr;  // Null if the ticket has none.
@@ -50,6 +51,8 @@ class RingReader {
   // Gives back the room of the events last taken, which also tells the program that they count.
   void release_events();
 
+  // Marks what is left in the channels of a process that has gone. Any thread may call it.
+  void abandon(MemberId member);
   // Frees those channels of a process that has gone in which nothing is left to do. False if
   // others remain, which it has announced. Any thread may call it.
   bool vacate(MemberId member);
@@ -70,6 +73,7 @@ class RingReader {
   alignas(kCacheLine) ChannelRound request_round_{channels_, rings().requests};
   Positions requests_taken_{};
   Positions requests_answered_{};
+  std::array<std::atomic<bool>, kMaxChannels> is_abandoned_{};
   alignas(kCacheLine) ChannelRound event_round_{channels_, rings().events};
   std::uint32_t event_channel_ = 0;
   std::array<std::uint32_t, kMaxChannels> events_taken_{};

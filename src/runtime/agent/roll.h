@@ -1,4 +1,5 @@
-// Which of a node's jobs still have a live process, whichever start of the agent they attached to.
+// Which of a node's processes still live, and what they own, whichever start of the agent they
+// attached to.
 //
 // A program need make no call for hours, so a new agent can't go by who has come back. Each process
 // is given a descriptor that locks bytes of one file, and the kernel ends the locks with the
@@ -6,29 +7,57 @@
 #pragma once
 
 #include <filesystem>
+#include <mutex>
 
 #include "base/file_descriptor.h"
 #include "controller/catalog.h"
 
 namespace ff {
 
+// The agent's copy of one process's descriptor. With that, it can keep a lock but not break one.
+class Signature {
+ public:
+  Signature(FileDescriptor file, Owner owner) : file_(std::move(file)), owner_(std::move(owner)) {}
+
+  [[nodiscard]] int fd() const { return file_.get(); }
+  [[nodiscard]] const Owner& owner() const { return owner_; }
+  void own(FullRegionId region) const;
+  void disown(FullRegionId region) const;
+
+ private:
+  FileDescriptor file_;
+  Owner owner_;
+};
+
 // Thread-safe.
 class Roll {
  public:
   Roll(const std::filesystem::path& directory, NodeId node, std::uint32_t incarnation);
 
-  // For one process of the job. With it, that can keep a lock but not break one.
-  [[nodiscard]] FileDescriptor sign(const JobRef& job) const;
-  [[nodiscard]] bool has(const JobRef& job) const;
-  // Whether any process that attached to an earlier start has yet to come back or end.
+  // `pid` is 0 if the agent can't see the process. `booking` is its number in Bookings.
+  [[nodiscard]] Signature sign(pid_t pid, std::uint32_t booking);
+  // Whether it is certain that the process has ended, or has let go of the region.
+  [[nodiscard]] bool has_ended(const Owner& owner, FullRegionId region) const;
+  // Of a process that attached to an earlier start: whether it has yet to come back or end.
+  [[nodiscard]] bool is_absent(std::uint32_t booking) const;
+  // Whether any such process has.
   [[nodiscard]] bool has_absentees() const;
+  // Earlier starts left no file, so it may know nothing of their processes.
+  [[nodiscard]] bool is_new() const { return is_new_; }
 
  private:
-  [[nodiscard]] bool is_locked(off_t first, off_t count) const;
+  [[nodiscard]] FileDescriptor open_file() const;
 
-  std::filesystem::path path_;
-  std::uint32_t incarnation_;
-  FileDescriptor file_;
+  const std::filesystem::path path_;
+  const std::uint32_t incarnation_;
+  const bool is_new_;
+  const FileDescriptor inherited_;
+  const std::string boot_;
+  const FileId pid_space_;
+
+  mutable std::mutex mutex_;
+  // Each that has had the name: a file that is deleted keeps its locks.
+  std::map<FileId, FileDescriptor> files_;
 };
 
 }  // namespace ff

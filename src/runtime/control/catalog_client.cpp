@@ -55,9 +55,11 @@ class RemoteCatalog final : public CatalogClient {
     return unpack<Opened>(call("/region/open", request).get<std::string>());
   }
 
-  RegionInfo reopen(TenantId tenant, const JobRef& job, FullRegionId region) override {
-    return region_in(
-        call("/region/reopen", {{"tenant", tenant}, {"job", pack(job)}, {"id", region}}));
+  std::vector<Reopened> reopen(TenantId tenant, const JobRef& job,
+                               const std::vector<FullRegionId>& regions) override {
+    const Json reply =
+        call("/region/reopen", {{"tenant", tenant}, {"job", pack(job)}, {"ids", regions}});
+    return unpack<std::vector<Reopened>>(reply.get<std::string>());
   }
 
   std::optional<std::vector<Permission>> rights(const std::string& credential,
@@ -86,9 +88,10 @@ class RemoteCatalog final : public CatalogClient {
     call("/region/discard", {{"job", pack(job)}, {"id", region}});
   }
 
-  void end_job(const JobRef& job) override {
-    while (change("/job/end", {{"job", pack(job)}}, kNever).get<bool>()) {
-    }
+  std::vector<HiddenRegion> hidden_regions(bool settles) override {
+    const Json request{{"node", start_.node}, {"settles", settles}};
+    const Json reply = controllers_.call("/agent/hidden", addressed(request), 0);
+    return unpack<std::vector<HiddenRegion>>(reply.get<std::string>());
   }
 
   std::vector<RegionId> hold(const HoldRecord& record) override {

@@ -32,7 +32,7 @@ Json register_agent(const Json& request, const State& state, Edit& edit) {
   const Catalog& catalog = state.catalog;
   if (!catalog.register_agent(agent, edit))
     return {{"incarnation", catalog.incarnation(agent.node)}};
-  Registration registration{agent.node, agent.incarnation, catalog.owners(agent.node)};
+  Registration registration{agent.node, agent.incarnation};
   registration.cluster_id = state.map->cluster_id;
   if (catalog.holds().contains(agent.node))
     registration.held = catalog.holds().at(agent.node).regions;
@@ -46,10 +46,9 @@ Json hold_regions(const Json& request, const State& state, Edit& edit) {
   return record.regions;
 }
 
-// Says whether there may be more to delete.
-Json end_job(const Json& request, const State& state, Edit& edit) {
-  state.catalog.end_job(packed<JobRef>(request, "job"), edit);
-  return edit.size() >= Catalog::kMaxEdit;
+Json hidden_regions(const Json& request, const State& state, Edit& edit) {
+  if (request.at("settles")) Ledger::touch(edit);
+  return pack(state.catalog.hidden_regions(request.at("node")));
 }
 
 Json authenticate(const Json& request, const State& state, Edit& /*edit*/) {
@@ -77,9 +76,17 @@ Json open_region(const Json& request, const State& state, Edit& edit) {
   return pack(Opened{region, !edit.empty()});
 }
 
-Json reopen_region(const Json& request, const State& state, Edit& /*edit*/) {
-  return pack(
-      state.catalog.reopen(request.at("tenant"), packed<JobRef>(request, "job"), request.at("id")));
+Json reopen_regions(const Json& request, const State& state, Edit& /*edit*/) {
+  const auto job = packed<JobRef>(request, "job");
+  std::vector<Reopened> all;
+  for (const FullRegionId id : request.at("ids")) {
+    try {
+      all.push_back({.region = state.catalog.reopen(request.at("tenant"), job, id)});
+    } catch (const Error& error) {
+      all.push_back({error.status(), error.what()});
+    }
+  }
+  return pack(all);
 }
 
 Json page_of_regions(const Json& request, const State& state, Edit& /*edit*/) {
@@ -241,9 +248,9 @@ Audience audience_of(Call call, const Json& request, const State& state) {
 }
 
 constexpr std::array<std::pair<const char*, Call>, 22> kCalls{{
+    {"/agent/hidden", hidden_regions},
     {"/agent/hold", hold_regions},
     {"/agent/register", register_agent},
-    {"/job/end", end_job},
     {"/region/create", create_region},
     {"/region/discard", discard_region},
     {"/region/grant", grant},
@@ -252,7 +259,7 @@ constexpr std::array<std::pair<const char*, Call>, 22> kCalls{{
     {"/region/page", page_of_regions},
     {"/region/publish", publish_region},
     {"/region/remove", remove_region},
-    {"/region/reopen", reopen_region},
+    {"/region/reopen", reopen_regions},
     {"/region/resolve", resolve_region},
     {"/server/drain", drain},
     {"/settle", settle},

@@ -63,8 +63,13 @@ class TcpHost final : public Host {
       const Guard guard(*this);
       board_.set_machine(&machine);
     }
-    for (const auto& worker : workers_) worker->start();
-    connector_.start();
+    try {
+      for (const auto& worker : workers_) worker->start();
+      connector_.start();
+    } catch (...) {
+      stop();  // The threads that did start must not outlive the machine.
+      throw;
+    }
   }
   void stop() override {
     connector_.stop();
