@@ -20,6 +20,9 @@ TEST_P(TrialsFrom, Hold) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, TrialsFrom, testing::Range<std::uint64_t>(1, 301, kSeedsPerTest));
 
+INSTANTIATE_TEST_SUITE_P(DamagingSeed, TrialsFrom,
+                         testing::Values(kFirstDamagingSeed, kFirstDamagingSeed + kSeedsPerTest));
+
 // second_loss_test.cpp scripts the case that this seed found, since seeds shift with the code.
 TEST(Trials, ASeedThatOnceFailedHolds) { EXPECT_EQ(run_trial(23576).failure, ""); }
 

@@ -68,6 +68,7 @@ void Faults::run_for(Nanos duration_ns) {
       mend.mapped()();
     }
     world.run_until(next_fault);
+    if (stage_.flips_bits && one_in(random_, 2)) flip_a_bit();
     (this->*mix_[random_.below(mix_.size())])();
   }
 }
@@ -157,6 +158,25 @@ void Faults::restart_server_cleanly() {
     stage_.note(cluster_.world.now(), "start {} as saved", server.host().options().address);
     server.start(&disk.back());
   });
+}
+
+void Faults::flip_a_bit() {
+  const ServerHost& host = cluster_.servers[any_server()];
+  if (host.server() == nullptr) return;
+  std::vector<BlockCopy> blocks;
+  for (std::size_t shard = 0; shard < cluster_.map().shards.size(); ++shard) {
+    host.server()->for_each_block(static_cast<ShardId>(shard),
+                                  [&](const BlockCopy& block) { blocks.push_back(block); });
+  }
+  if (blocks.empty()) return;
+  const BlockCopy& block = blocks[random_.below(blocks.size())];
+  // A second flip could undo the first, after an update has been made from the wrong bytes.
+  if (checksum(block.key, block.data) != block.crc) return;
+  note("flip a bit",
+       fmt::format("{} {}:{}", host.host().options().address, block.key.region, block.key.block));
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): as failing memory would.
+  const_cast<std::byte&>(block.data[random_.below(block.data.size())]) ^= std::byte{1}
+                                                                          << random_.below(8);
 }
 
 void Faults::start_spare() {

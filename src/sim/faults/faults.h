@@ -39,6 +39,7 @@ class Faults {
   void swap_copies();
   void strand_writes();
   void replace_region();
+  void flip_a_bit();
 
   void pause(Host& host, Nanos duration_ns = 0);  // 0: as long as any fault lasts.
   void suspect(ServerId id);
@@ -64,7 +65,7 @@ class Faults {
 };
 
 // Adds to the trial's marks what a daemon has counted.
-// No fault damages a block, so this mark shows a bug that a checksum caught and a retry hid.
+// Unless bits are flipped, this mark shows a bug that a checksum caught and a retry hid.
 inline constexpr const char* kDamagedBlocks = "damaged blocks";
 
 void add_marks(const Server& server, Marks& marks);

@@ -61,6 +61,7 @@ struct Stage {
   // Whether an operation may fail so.
   [[nodiscard]] bool excuses(ff_status status, bool must_succeed) const {
     const bool is_scant = cluster.options.capacity_blocks == kScantBlocks;
+    if (flips_bits && (status == FF_CORRUPT || status == FF_WRITE_UNKNOWN)) return true;
     if (status == FF_DATA_LOST) return is_beyond_limits;
     // A retry that finds no room is reported as unknown.
     if (status == FF_FULL || (status == FF_WRITE_UNKNOWN && is_scant)) return is_scant;
@@ -72,6 +73,7 @@ struct Stage {
   Habits habits;
   // Whether a server may lose its data before the last such loss has been repaired.
   bool is_beyond_limits = false;
+  bool flips_bits = false;
   std::vector<RegionInfo> regions;  // Those that can be opened.
   RegionInfo row_region;            // Only for RowPrograms.
   std::optional<RowTable> rows;

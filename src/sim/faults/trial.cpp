@@ -67,10 +67,11 @@ std::string describe(const ShardConfig& shard) {
 
 class Trial {
  public:
-  Trial(Random& random, bool packs_writes, std::ostream* log)
+  Trial(Random& random, bool packs_writes, bool flips_bits, std::ostream* log)
       : stage_(draw_cluster(random), log), faults_(stage_, random()) {
     stage_.habits = draw_habits(random);
     stage_.habits.packs_writes = packs_writes;
+    stage_.flips_bits = flips_bits;
     stage_.is_beyond_limits = one_in(random, 4) || cluster_.options.servers == 1;
     stage_.regions.push_back(stage_.create_region(RegionKind::kShared));
     for (NodeHost& node : cluster_.nodes) programs_.emplace_back(stage_, node, random());
@@ -116,7 +117,9 @@ class Trial {
       if (host.server() != nullptr) add_marks(*host.server(), stage_.marks);
     }
     for (const NodeHost& node : cluster_.nodes) add_marks(*node.agent(), stage_.marks);
-    if (stage_.marks[kDamagedBlocks] != 0) fail(FF_CORRUPT, "a block failed its checksum");
+    if (!stage_.flips_bits && stage_.marks[kDamagedBlocks] != 0) {
+      fail(FF_CORRUPT, "a block failed its checksum");
+    }
   }
 
   void await(const std::function<bool()>& condition, const char* what) {
@@ -223,7 +226,7 @@ class Trial {
 TrialResult run_trial(std::uint64_t seed, std::ostream* log) {
   invariants = Invariants::kThrow;
   Random random(seed);
-  return Trial(random, /*packs_writes=*/seed % 3 == 1, log).run();
+  return Trial(random, /*packs_writes=*/seed % 3 == 1, seed >= kFirstDamagingSeed, log).run();
 }
 
 }  // namespace ff::sim

@@ -16,6 +16,9 @@ struct TrialResult {
   Marks marks;
 };
 
+// From this seed on, bits also flip in the servers' blocks. Any operation may then fail for that.
+inline constexpr std::uint64_t kFirstDamagingSeed = 1'000'000'000;
+
 // The same seed gives the same result. `log`, if set, gets each fault, map and operation.
 TrialResult run_trial(std::uint64_t seed, std::ostream* log = nullptr);
 
