@@ -49,10 +49,11 @@ void FillTask::start() {
 void WriteTask::start() { finished(ff_write_start(to.region, to.block, content, &ticket)); }
 
 // A cluster that is down to one server takes no write until another is back. While it still answers
-// reads nothing is lost, so the program waits.
+// reads nothing is lost, so the program waits. A write in doubt can no longer take effect, and may
+// be repeated.
 bool WriteTask::finish() {
   const ff_status status = ff_wait(job, ticket);
-  if (status != FF_TIMEOUT) return finished(status);
+  if (status != FF_TIMEOUT && status != FF_WRITE_UNKNOWN) return finished(status);
   const std::string reason = ff_last_error();
   PageContent stored;
   if (ff_read(to.region, to.block, stored.data()) != FF_OK) fail(status, "{}", reason);

@@ -89,6 +89,16 @@ void forked_children() {
   expect_out_of_childs_reach(words(moved, kPage));
 }
 
+// It runs no handler.
+void bare_child_after_advice() {
+  const Words memory = fill(words_of(new_mapping()), 1);
+  expect(::madvise(memory.data(), kBytes, MADV_DOFORK) == 0);
+  const pid_t child = ::_Fork();
+  if (child == 0)
+    ::_exit(::madvise(memory.data(), kPage, MADV_POPULATE_READ) != 0 || holds(memory, 1) ? 0 : 1);
+  join(child);
+}
+
 // The exit handler runs on the last thread, and the mapping still works there.
 void last_thread_ends() {
   static ff_mapping* const mapping = new_mapping();
@@ -146,14 +156,21 @@ void unprivileged_call() {
 
 // Until its input ends.
 void rewrites() {
-  constexpr ff_job_options kImpatient{.cache_blocks = 512, .timeout_ms = 5000};
-  const auto mapping = fairfetch::map_private(kBytes, kImpatient);
-  const Words memory = fill(mapping.as<std::uint64_t>(), 0);
-  ::dprintf(STDOUT_FILENO, "filled\n");
+  const Words memory = fill(words_of(new_mapping()), 0);
+  ::dprintf(STDOUT_FILENO, "ready\n");
   pollfd input{STDIN_FILENO, POLLIN};
   for (std::uint64_t seed = 1; ::poll(&input, 1, 0) == 0; ++seed) {
     expect(holds(fill(memory, seed), seed));
   }
+}
+
+// The agent goes before its input ends.
+void counts_without_agent() {
+  ff_mapping* mapping = new_mapping();
+  ::dprintf(STDOUT_FILENO, "ready\n");
+  while (std::getchar() != EOF) continue;
+  ff_mapping_stats stats{};
+  expect(ff_mapping_get_stats(mapping, &stats) == FF_UNAVAILABLE);
 }
 
 }  // namespace
@@ -166,6 +183,8 @@ int main(int argc, char** argv) {
                            {"executable_pages", executable_pages},
                            {"unprivileged_call", unprivileged_call},
                            {"rewrites", rewrites},
+                           {"bare_child_after_advice", bare_child_after_advice},
+                           {"counts_without_agent", counts_without_agent},
                            {"patched_sealed_pages", patched_sealed_pages},
                            {"robust_mutex", robust_mutex}};
   expect(argc == 2 && cases.contains(argv[1]));

@@ -1,0 +1,55 @@
+"""A paged program while part of its cluster is down."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+from typing import Iterator
+
+from harness import BIN, FAIRFETCH, attempt, local_cluster, output
+
+
+@contextlib.contextmanager
+def mapping_program(case: str) -> "Iterator[subprocess.Popen[bytes]]":
+    """It must end well once its input has."""
+    pipe = subprocess.PIPE
+    command = [BIN / "mapping_program", case]
+    with local_cluster(), subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe) as run:
+        try:
+            assert run.stdout.readline() == b"ready\n"
+            yield run
+            _, errors = run.communicate(timeout=150)
+            assert run.returncode == 0, errors
+        finally:
+            run.kill()
+
+
+def first(role: str) -> int:
+    processes = json.loads(output(FAIRFETCH, "status", "--json"))["processes"]
+    (process,) = [each for each in processes if (each["role"], each["id"]) == (role, 0)]
+    return process["pid"]
+
+
+def test_the_loss_of_one_of_two_servers_only_delays_it() -> None:
+    with mapping_program("rewrites") as program:
+        os.kill(first("server"), signal.SIGKILL)
+        assert b"waits until the cluster takes writes again" in program.stderr.readline()
+        output(FAIRFETCH, "cluster", "start", "server", 0)
+
+
+def test_an_agents_crash_only_delays_it() -> None:
+    with mapping_program("rewrites") as program:
+        server, agent = first("server"), first("agent")
+        os.kill(server, signal.SIGSTOP)
+        time.sleep(0.1)  # Writes pile up, and are then in doubt.
+        os.kill(agent, signal.SIGKILL)
+        os.kill(server, signal.SIGCONT)
+        while attempt(FAIRFETCH, "cluster", "start", "agent", 0).returncode != 0:
+            assert program.poll() is None  # The old one may not have gone yet.
+
+
+def test_counts_are_not_made_up_without_an_agent() -> None:
+    with mapping_program("counts_without_agent"):
+        os.kill(first("agent"), signal.SIGKILL)
