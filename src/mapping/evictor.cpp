@@ -154,7 +154,6 @@ void Evictor::ask(Request request, std::span<std::byte> pages) {
 void Evictor::prepare_fork(const FileDescriptor& child_link) const {
   send_note(child_link, {.kind = Note::Kind::kFork, .space = space_});
   receive_answer(child_link);
-  exchange().is_fork_prepared = true;
 }
 
 void Evictor::leave() {

@@ -94,8 +94,6 @@ struct Exchange {
   std::atomic<std::uint32_t> evictor_thread;  // Zero until it runs.
   Gate gate;
   std::atomic<Take> take;
-  // The next fork's child will ask for its own pages.
-  std::atomic<bool> is_fork_prepared;
 
   // A program may close any descriptor, so its own threads hold none. To make a request, one fills
   // these in and touches the doorbell: the page after the last.

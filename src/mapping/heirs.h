@@ -22,6 +22,7 @@ class Heirs {
   void note_brake() { is_braked_ = true; }
   // Only while every first report that has been read has been acted on.
   bool advance();
+  [[nodiscard]] bool empty() const { return heirs_.empty(); }
   [[nodiscard]] bool idle() const { return heirs_.empty() && !is_braked_; }
   void abandon();
 
@@ -32,6 +33,8 @@ class Heirs {
     Userfault userfault;
     MovedPages owed;
   };
+
+  void follow(Heir& heir);
 
   Paging& paging_;
   const Userfault& brake_;

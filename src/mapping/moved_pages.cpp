@@ -64,18 +64,13 @@ void MovedPages::fill(Place place) {
   const Filled filled = userfault_.copy(place, content);
   if (filled.pages == 0) userfault_.wake(place);
   // With no change to come, what isn't watched was replaced unseen.
-  const bool is_gone = filled.is_unwatched && !userfault_.is_changing();
-  if (paging_.writable && (filled.pages != 0 || filled.present || is_gone))
-    forget(place, place + 1);
+  const bool may_work_later = filled.must_wait || (filled.is_unwatched && userfault_.is_changing());
+  if (paging_.writable && !may_work_later) forget(place, place + 1);
 }
 
-bool MovedPages::fill_some(bool is_still) {
+bool MovedPages::fill_some() {
   constexpr int kAtOnce = 32;  // Every other fault waits meanwhile.
-  for (int i = 0; i < kAtOnce && !sources_.empty(); ++i) {
-    const Place place = sources_.begin()->first;
-    fill(place);
-    if (is_still) forget(place, place + 1);
-  }
+  for (int i = 0; i < kAtOnce && !sources_.empty(); ++i) fill(sources_.begin()->first);
   return sources_.empty();
 }
 

@@ -38,9 +38,8 @@ class MovedPages {
 
   // Answers a fault, with zeros if nothing is owed there. It waits for the cluster.
   void fill(Place place);
-  // Maps a few, and returns whether none is left. If the process `is_still`, a page that can't be
-  // mapped is not being moved: it isn't there.
-  bool fill_some(bool is_still = false);
+  // Maps a few, and returns whether none is left.
+  bool fill_some();
 
  private:
   struct Source {

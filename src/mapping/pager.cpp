@@ -72,7 +72,7 @@ Nanos Pager::pause() {
   }
   const bool idle = std::ranges::all_of(links_, [](const auto& entry) {
     const Link& link = entry.second;
-    return !link.wants_table && (!link.space || link.space->idle());
+    return !link.wants_table && !link.wants_welcome && (!link.space || link.space->idle());
   });
   if (!idle) return kNap;
   for (const auto& [id, link] : links_) {
@@ -119,7 +119,7 @@ void Pager::receive(Id id, Link& link) {
     link.space->write_back().on_evicted(*note);
   } else if (note->kind == Note::Kind::kFork) {
     link.wants_table = true;
-    link.frozen_parent = note->space;
+    link.parent = link.frozen_parent = note->space;
     if (Space* parent = find_space(note->space)) parent->freeze();
   } else if (note->kind == Note::Kind::kForked) {
     thaw_parent(link);
@@ -130,8 +130,17 @@ void Pager::receive(Id id, Link& link) {
     PageTable table = std::exchange(link.table, {}).value_or(PageTable(!paging_.writable));
     limit_pages_ += table.local_pages();
     link.space = std::make_unique<Space>(paging_, std::move(table), *note, std::move(descriptors));
-    send_note(link.socket, {.kind = Note::Kind::kWelcome, .space = id});
+    link.wants_welcome = true;
+    welcome(id, link);
   }
+}
+
+// A child can't watch its pages while it is being given them as an heir.
+void Pager::welcome(Id id, Link& link) {
+  if (Space* parent = find_space(link.parent); parent != nullptr && !parent->heirs().empty())
+    return;
+  link.wants_welcome = false;
+  send_note(link.socket, {.kind = Note::Kind::kWelcome, .space = id});
 }
 
 void Pager::hang_up(Link& link) {
@@ -166,6 +175,7 @@ bool Pager::advance(Nanos now) {
   for (auto entry = links_.begin(); entry != links_.end();) {
     Link& link = entry->second;
     if (link.wants_table) copy_table(link);
+    if (link.wants_welcome) welcome(entry->first, link);
     if (link.space) progress |= link.space->advance(now);
     if (link.space && link.space->has_left()) hang_up(link);
     if (link.socket.get() >= 0 || (link.space && !link.space->idle())) {

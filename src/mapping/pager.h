@@ -45,7 +45,9 @@ class Pager {
     std::unique_ptr<Space> space;
     // For a child that is being forked:
     Id frozen_parent = 0;
+    Id parent = 0;
     bool wants_table = false;
+    bool wants_welcome = false;
     std::optional<PageTable> table;
   };
 
@@ -54,6 +56,7 @@ class Pager {
   void receive(Id id, Link& link);
   void hang_up(Link& link);
   void thaw_parent(Link& child);
+  void welcome(Id id, Link& link);
   void copy_table(Link& child);
   bool advance(Nanos now);
   void keep_to_budget(Nanos now);

@@ -41,10 +41,10 @@ class Space final : private Residency {
   void freeze() { ++freezes_; }
   void thaw(const PageTable* child) {
     --freezes_;
-    if (unborn_ == child) unborn_ = nullptr;
+    if (fork_.table == child) fork_ = {};
   }
-  // Until the fork is reported, or `thaw`, pages that go from here go from the child's table too.
-  void await_fork(PageTable& child) { unborn_ = reports_forks_ ? &child : nullptr; }
+  // The table is that of a child that is about to be made, and lasts until `thaw`.
+  void await_fork(PageTable& child) { fork_ = {.table = reports_forks_ ? &child : nullptr}; }
   [[nodiscard]] bool frozen() const {
     return freezes_ > 0 || is_gathered_ || exchange().evictor_thread == 0;
   }
@@ -71,6 +71,14 @@ class Space final : private Residency {
     PageContent content;
   };
 
+  // One that the preloaded library is making.
+  struct Fork {
+    PageTable* table = nullptr;
+    bool needs_pages = false;  // Some have been moved, which the table can't say.
+    bool is_reported = false;
+    FileDescriptor child;  // Of that report, which may yet turn out to be another thread's.
+  };
+
   [[nodiscard]] bool contains(BlockKey key) const override;
   [[nodiscard]] std::size_t room() const;
   void set_state(PageIndex index, PageState state);
@@ -81,8 +89,9 @@ class Space final : private Residency {
   bool act_on_changes();
   void apply(const Change& change);
   bool ends_a_move(const Change& change);
-  void provide_for(FileDescriptor child);
-  void carry_along(PageIndex index, Place to, MovedPages& owed);
+  void on_fork(FileDescriptor child);
+  void provide_for(FileDescriptor child, PageTable& table);
+  void carry_along(PageIndex index, const Page& page, Place to, MovedPages& owed);
 
   // These return false if the fault must wait.
   bool serve(const Fault& fault, bool has_waited, Nanos now);
@@ -132,7 +141,7 @@ class Space final : private Residency {
   std::set<Place> marked_;       // Moved while the evictor may have had them protected.
   // Where pages have been moved from, whose unmapping may still be reported.
   std::vector<std::pair<Place, Place>> vacated_;
-  PageTable* unborn_ = nullptr;
+  Fork fork_;
   std::vector<Fault> faults_;   // New ones.
   std::vector<Fault> waiting_;  // With those, one a thread, but for signals.
   std::list<Read> reads_;

@@ -35,8 +35,7 @@ bool Space::act_on_changes() {
   }
   for (Change& change : std::exchange(changes_, {})) {
     if (change.kind == Change::Kind::kForked) {
-      if (!exchange().is_fork_prepared.exchange(false)) provide_for(std::move(change.child));
-      unborn_ = nullptr;
+      on_fork(std::move(change.child));
     } else if (change.kind != Change::Kind::kMoved || change.to != annex_) {
       apply(change);
     }
@@ -58,7 +57,7 @@ void Space::apply(const Change& change) {
     const std::vector marked(marked_.lower_bound(change.first), marked_.lower_bound(change.end));
     for (const Place place : marked) marked_.insert(place + distance);
     for (PageIndex index = first; index < end; ++index) {
-      carry_along(index, index + distance, moved_);
+      carry_along(index, table_.get(index), index + distance, moved_);
       const bool is_leaving = table_.get(index).state == PageState::kEvicting;
       if (is_leaving && paging_.writable) marked_.insert(index + distance);
     }
@@ -67,7 +66,10 @@ void Space::apply(const Change& change) {
   } else if (!ends_a_move(change)) {
     moved_.forget(change.first, change.end);
   }
-  if (unborn_ != nullptr) unborn_->forget(first, end, paging_.swap);
+  if (fork_.table != nullptr && !fork_.is_reported) {  // A call that the library didn't see.
+    fork_.table->forget(first, end, paging_.swap);
+    if (change.kind == Change::Kind::kMoved) fork_.needs_pages = true;
+  }
   if (change.kind != Change::Kind::kDropped) late_zeros_ = {};  // A new mapping starts empty.
   table_.for_each(first, end, [&](PageIndex index, const Page& page) {
     if (page.state == PageState::kEvicting) write_back_.cancel(index);
@@ -86,11 +88,23 @@ bool Space::ends_a_move(const Change& change) {
   return true;
 }
 
-void Space::provide_for(FileDescriptor child) {
+// A report names no thread. The library's child asks for its own pages, so it needs none now, but
+// only if no other is made meanwhile is it certain which one that is.
+void Space::on_fork(FileDescriptor child) {
+  const bool is_first = fork_.table != nullptr && !std::exchange(fork_.is_reported, true);
+  if (is_first && !fork_.needs_pages) {
+    fork_.child = std::move(child);
+    return;
+  }
+  if (fork_.child.get() >= 0) provide_for(std::exchange(fork_.child, {}), *fork_.table);
+  provide_for(std::move(child), table_);
+}
+
+void Space::provide_for(FileDescriptor child, PageTable& table) {
   MovedPages& owed = heirs_.add(Userfault(std::move(child), userfault_.address(0)));
   owed.add_all(moved_);
-  table_.for_each(0, pages_,
-                  [&](PageIndex index, const Page&) { carry_along(index, index, owed); });
+  table.for_each(0, pages_,
+                 [&](PageIndex index, const Page& page) { carry_along(index, page, index, owed); });
   const std::string thread = std::to_string(exchange().evictor_thread);
   for (const Area& area : read_areas(/*with_flags=*/true, thread)) {
     if (area.is_wiped) owed.forget(userfault_.place(area.start), userfault_.place(area.end));
@@ -98,9 +112,8 @@ void Space::provide_for(FileDescriptor child) {
 }
 
 // The kernel has moved or copied the page if it was present.
-void Space::carry_along(PageIndex index, Place to, MovedPages& owed) {
+void Space::carry_along(PageIndex index, const Page& page, Place to, MovedPages& owed) {
   using enum PageState;
-  const Page& page = table_.get(index);
   if (page.is_stale != 0) return;
   if (paging_.writable && (page.state == kEvicting || page.state == kWriting)) {
     if (const PageContent* content = write_back_.taken(index)) owed.add(to, *content);

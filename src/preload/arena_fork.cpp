@@ -71,7 +71,6 @@ void Arena::touch(const void* start, std::size_t size) const {
 void Arena::after_fork_in_parent() {
   const std::unique_ptr<Fork> fork = std::move(fork_);
   if (!is_far_) return;
-  evictor_->exchange().is_fork_prepared = false;  // The fork may have failed.
   for (const Area& area : fork->areas) {
     if (!reports_forks()) advise(area.pages(), MADV_DONTFORK);
   }

@@ -8,8 +8,13 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, FAIRFETCH, attempt, local_cluster, output
-from test_run import FAR_PROGRAM, needs_ptrace, needs_root, pytestmark  # noqa: F401
+from test_run import FAR_PROGRAM, needs_ptrace, needs_root, pytestmark, run_far  # noqa: F401
 
+UNSEEN_BESIDE_FORKS = [
+    "forks_beside_direct_dropping",
+    "forks_beside_direct_moves",
+    "forks_of_both_kinds",
+]
 HAS_MOVES = [int(part) for part in re.findall(r"\d+", platform.release())[:2]] >= [6, 8]
 IS_SANITIZED = re.search("lib[at]san", output("ldd", BIN / "mapping_program")) is not None
 needs_plain_build = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer doesn't allow it")
@@ -56,12 +61,16 @@ def test_growth_leaves_unused_pages_alone(tmp_path: Path) -> None:
         *"moves_together numbered_moves_together".split(),
         *"forks_beside_unmapping forks_beside_direct_unmapping".split(),
         *"forks_beside_numbered_dropping forks_beside_looked_up_dropping".split(),
-        pytest.param("forks_beside_direct_dropping", marks=needs_ptrace),
+        *[pytest.param(case, marks=needs_ptrace) for case in UNSEEN_BESIDE_FORKS],
         known_issue("direct_moves_together", "Linux may report them in the wrong order"),
     ],
 )
 def test_changes_may_overlap(case: str, tmp_path: Path) -> None:
     expect_the_same(case, "2M", tmp_path)
+
+
+def test_javas_heap_goes_far(tmp_path: Path) -> None:
+    run_far(tmp_path, FAR_PROGRAM, "java_heap", fetches=False)
 
 
 def test_ended_workers_keep_no_room(tmp_path: Path) -> None:
@@ -71,8 +80,9 @@ def test_ended_workers_keep_no_room(tmp_path: Path) -> None:
 
 @pytest.mark.xfail(reason="without CAP_SYS_PTRACE, Linux doesn't say when the fork came")
 @pytest.mark.skipif(not os.access("/dev/userfaultfd", os.W_OK), reason="needs the device")
-def test_unseen_drops_may_overlap_forks_in_a_container(tmp_path: Path) -> None:
-    expect_the_same("forks_beside_direct_dropping", "2M", tmp_path, BIN / "confine", "container")
+@pytest.mark.parametrize("case", UNSEEN_BESIDE_FORKS)
+def test_unseen_calls_may_overlap_forks_in_a_container(case: str, tmp_path: Path) -> None:
+    expect_the_same(case, "2M", tmp_path, BIN / "confine", "container")
 
 
 @pytest.mark.parametrize(
@@ -80,6 +90,7 @@ def test_unseen_drops_may_overlap_forks_in_a_container(tmp_path: Path) -> None:
     [
         *"packet_pipe no_descriptors priority_mutex futex_operations".split(),
         *"calls_in_handlers cancelled_in_call memory_file_by_other_names".split(),
+        "forks_beside_closed_stream",
         pytest.param("own_rights", marks=needs_root),
     ],
 )
@@ -95,11 +106,13 @@ def test_other_calls_are_undisturbed(case: str, tmp_path: Path) -> None:
         pytest.param("last_thread_ends", marks=needs_plain_build),
         pytest.param("no_descriptors", marks=needs_plain_build),
         pytest.param("executable_pages", marks=pytest.mark.skipif(not HAS_MOVES, reason="too old")),
+        known_issue("bare_child_after_advice", "nothing runs at such a fork", strict=True),
         known_issue("robust_mutex", "a mapping can't know where its mutexes are"),
     ],
 )
 def test_mappings_work_in_unusual_processes(case: str) -> None:
-    assert output(BIN / "mapping_program", case) == ("ended\n" if case == "last_thread_ends" else "")
+    printed = output(BIN / "mapping_program", case)
+    assert printed == ("ended\n" if case == "last_thread_ends" else "")
 
 
 @needs_root

@@ -137,6 +137,24 @@ void memory_file_by_other_names() {
   });
 }
 
+// As Java's virtual machine does: it tries for a low address, takes any, and then commits pages.
+void java_heap() {
+  expect(::symlink(PLUGIN, "libjvm.so") == 0 && ::dlopen("./libjvm.so", RTLD_NOW) != nullptr);
+  void* start =
+      Library::map(reinterpret_cast<void*>(0xc000'0000), 4 * kBytes, PROT_NONE, kAnonymous);
+  const Words heap = words(Library::map(start, kBytes, kReadWrite, kAnonymous | MAP_FIXED), kBytes);
+  expect(holds(fill(heap, 1), 1));
+}
+
+void forks_beside_closed_stream() {
+  const Words memory = filled(1);
+  ::close(STDERR_FILENO);
+  const std::jthread printer([](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ::usleep(10)) expect(::write(STDERR_FILENO, "warning", 7) < 0);
+  });
+  for (int i = 0; i < 20; ++i) join(in_child([&] { expect(memory[0] == 1ULL << 32); }));
+}
+
 // Prints each signal that it gets, until SIGTERM.
 void print_signals() {
   sigset_t all;
@@ -171,6 +189,8 @@ Cases call_cases() {
           {"calls_in_handlers", calls_in_handlers},
           {"cancelled_in_call", cancelled_in_call},
           {"memory_file_by_other_names", memory_file_by_other_names},
+          {"java_heap", java_heap},
+          {"forks_beside_closed_stream", forks_beside_closed_stream},
           {"print_signals", print_signals},
           {"daemon_prints_signals", daemon_prints_signals}};
 }

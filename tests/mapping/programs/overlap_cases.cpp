@@ -1,6 +1,7 @@
 // Threads that change their own pages while others change theirs, or fork.
 #include <atomic>
 #include <barrier>
+#include <csignal>
 #include <thread>
 #include <vector>
 
@@ -64,6 +65,41 @@ void forks_beside_dropping() {
   }
 }
 
+// One thread forks by the C library, and another past it.
+void forks_of_both_kinds() {
+  const Words memory = fill(map_words(kStep), 1);
+  evict_everything();
+  const auto check = [&] { expect(holds(memory, 1)); };
+  const std::jthread unseen([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const long child = direct(SYS_clone, SIGCHLD, 0, 0, 0, 0);
+      if (child == 0) ::_exit(holds(memory, 1) ? 0 : 1);
+      join(static_cast<pid_t>(child));
+    }
+  });
+  for (int i = 0; i < 40; ++i) join(in_child(check));
+}
+
+// Each child finds the pages that had been moved before it was made.
+void forks_beside_direct_moves() {
+  constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP;
+  constexpr std::size_t kPages = 1024;
+  const Words from = fill(map_words(kPages * kPage), 1);
+  const Words to = map_words(kPages * kPage);
+  evict_everything();
+  std::atomic<std::size_t> moved = 0;
+  const std::jthread mover([&] {
+    for (; moved < from.size(); moved += kWordsInPage, ::usleep(200)) {
+      expect(Direct::remap(&from[moved], kPage, kPage, kFlags, &to[moved]) == &to[moved]);
+    }
+  });
+  for (int i = 0; i < 40 && moved < from.size(); ++i) {
+    join(in_child([&] {
+      for (std::size_t at = 0; at < moved; at += kWordsInPage) expect(to[at] == (1ULL << 32 | at));
+    }));
+  }
+}
+
 // Each worker ends while its pages are being evicted, and the parent then changes its own.
 void short_workers() {
   const Words memory = map_words(kBytes);
@@ -104,6 +140,8 @@ Cases overlap_cases() {
           {"forks_beside_numbered_dropping", forks_beside_dropping<Numbered>},
           {"forks_beside_looked_up_dropping", forks_beside_dropping<LookedUp>},
           {"forks_beside_direct_dropping", forks_beside_dropping<Direct>},
+          {"forks_of_both_kinds", forks_of_both_kinds},
+          {"forks_beside_direct_moves", forks_beside_direct_moves},
           {"short_workers", short_workers},
           {"numbered_guards", guards<Numbered>},
           {"direct_guards", guards<Direct>}};

@@ -129,7 +129,8 @@ void sparse_growth() {
   check(map_words(kTableBytes).data(),
         [](void* old) { return ::mremap(old, kTableBytes, 2 * kTableBytes, MREMAP_MAYMOVE); });
   check(std::aligned_alloc(kPage, kTableBytes), [](void* old) {
-    expect(std::malloc(kTableBytes) != nullptr);
+    static const void* const obstacle = std::malloc(kTableBytes);
+    expect(obstacle != nullptr);
     return std::realloc(old, 2 * kTableBytes);
   });
 }
