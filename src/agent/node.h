@@ -7,6 +7,7 @@
 
 #include "agent/crowds.h"
 #include "agent/job.h"
+#include "agent/prefetchers.h"
 #include "agent/request_batcher.h"
 #include "link/admission/admission.h"
 
@@ -36,7 +37,7 @@ struct TenantSkips {
 };
 
 struct AgentCounters {
-  // Prefetches as they arrived and settled, by tenant and by the server that sent them.
+  // Prefetches as they were counted and settled, by tenant and by the server that sent them.
   absl::flat_hash_map<std::pair<TenantId, ServerId>, Usage> use;
   std::uint64_t invalidations = 0;
   std::uint64_t voided_prefetches = 0;
@@ -75,6 +76,13 @@ struct Node {
                                     : make_admission(options.link, options.seed)) {}
 
   [[nodiscard]] const ClusterMap& map() const { return maps.map(); }
+  // On the bulk lane, reads would follow other tenants' prefetches through the sockets at both
+  // ends.
+  [[nodiscard]] std::size_t single_reads(const Job& job, Nanos now) const {
+    constexpr std::size_t kTimesBesidePrefetches = 8;
+    return options.single_reads *
+           (prefetchers.has_other_than(job.tenant, now) ? kTimesBesidePrefetches : 1);
+  }
   // What a job is told of an operation that ends because its region or the job is going away.
   [[nodiscard]] static ff_status why_cancelled(const Job& job, RegionId region) {
     const ff_status refusal = job.regions.at(region).refusal;
@@ -89,6 +97,7 @@ struct Node {
   Crowds crowds{options.timing.lease_ns};
   RequestBatcher batcher{network, servers};
   std::shared_ptr<Admission> admission;
+  Prefetchers prefetchers;
   std::map<TenantId, TenantLoad> loads;
   std::map<JobId, Job> jobs;
   absl::flat_hash_map<RegionId, absl::InlinedVector<Job*, 2>> readers;  // See Reclaimer.
