@@ -57,10 +57,12 @@ bool Fetches::is_present(Job& job, BlockKey key, Nanos now) {
   return false;
 }
 
-// Hints run only so far ahead of the reader that they can't push each other out.
+// Hints run only so far ahead of the reader that they can't push each other out. Those on their
+// way take no frame yet, and a job needs many of them at its servers to get its share.
 bool Fetches::is_hint_window_full(const Job& job) const {
-  return node_.options.link.protect &&
-         job.hint_window.is_full(std::max<std::uint64_t>(job.cache.probation_blocks(), 1));
+  const std::size_t room = std::min(job.cache.probation_blocks() + job.prefetches_in_flight,
+                                    job.cache.most_wanted_blocks());
+  return node_.options.link.protect && job.hint_window.is_full(std::max<std::size_t>(room, 1));
 }
 
 void Fetches::note_overtaken(const Fetch& hint, Nanos now) {

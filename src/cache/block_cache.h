@@ -23,6 +23,7 @@ class BlockCache {
   [[nodiscard]] const CacheLayout& layout() const { return layout_; }
   [[nodiscard]] const CacheReader& reader() const { return reader_; }
   [[nodiscard]] std::size_t probation_blocks() const { return eviction_->probation_blocks(); }
+  [[nodiscard]] std::size_t most_wanted_blocks() const { return eviction_->most_wanted_blocks(); }
 
   // Adds an absent key, with no frame. The caller keeps within the layout's number of entries.
   EntryId reserve(BlockKey key);

@@ -37,6 +37,8 @@ class Eviction {
   virtual void take_due(std::vector<BlockKey>& /*keys*/) {}
   // How many prefetched blocks can wait for their first use without pushing each other out.
   [[nodiscard]] virtual std::size_t probation_blocks() const = 0;
+  // The same, for blocks that `evict_sparing` is told are wanted.
+  [[nodiscard]] virtual std::size_t most_wanted_blocks() const { return probation_blocks(); }
 };
 
 // With `protect` off, for drills, prefetched blocks go straight into one LRU list.

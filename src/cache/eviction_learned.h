@@ -28,6 +28,7 @@ class LearnedEviction final : public Eviction {
   Frame evict_sparing(Origin incoming, absl::FunctionRef<bool(Frame)> is_wanted) override;
   void take_due(std::vector<BlockKey>& keys) override;
   [[nodiscard]] std::size_t probation_blocks() const override { return probation_limit_; }
+  [[nodiscard]] std::size_t most_wanted_blocks() const override { return probation_most_; }
 
  private:
   // For UseHistory::state.
