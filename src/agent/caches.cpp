@@ -8,9 +8,13 @@ namespace {
 // Waste is settled in small batches, to keep each hold of the lock short.
 constexpr Nanos kExpiryStep = 2 * kMillisecond;
 constexpr int kExpiryBatch = 32;
+// More than a tenant at the floor of accuracy leaves behind for each block that it reads.
+constexpr int kCountedAtOnce = 32;
 
 void unlist(Job& job, Slot& slot) {
-  slot.unsettled = false;
+  slot.unsettled = slot.uncounted = false;
+  if (job.oldest_uncounted != kNoEntry && &job.slots[job.oldest_uncounted] == &slot)
+    job.oldest_uncounted = slot.newer;
   (slot.older == kNoEntry ? job.oldest_unsettled : job.slots[slot.older].newer) = slot.newer;
   (slot.newer == kNoEntry ? job.newest_unsettled : job.slots[slot.newer].older) = slot.older;
 }
@@ -63,9 +67,9 @@ void Caches::fill(Job& job, EntryId entry, Content content, Lessors lessors, Ori
   job.kept_blocks += slot.kept ? 1 : 0;
   if (origin != Origin::kPrefetch) return;
 
-  slot.unused = slot.unsettled = true;
+  slot.unused = slot.unsettled = slot.uncounted = true;
   slot.arrived = now;
-  report(slot.server, {.tenant = job.tenant, .arrived_bytes = kWireBlockBytes}, now);
+  if (job.oldest_uncounted == kNoEntry) job.oldest_uncounted = entry;
   slot.newer = kNoEntry;
   slot.older = std::exchange(job.newest_unsettled, entry);
   (slot.older == kNoEntry ? job.oldest_unsettled : job.slots[slot.older].newer) = entry;
@@ -110,13 +114,31 @@ Outcome Caches::note_access(Job& job, const Access& access, Nanos now) {
   return hit ? Outcome::kPrefetchHit : Outcome::kPrefetchLate;
 }
 
+// A block that the program has yet to come to is no waste. One that it has gone past probably is,
+// and waiting to be sure would call every newcomer accurate.
+void Caches::count_passed(Job& job, const Slot* last, Nanos now) {
+  for (int left = kCountedAtOnce; left > 0 && job.oldest_uncounted != kNoEntry; --left) {
+    if (last != nullptr && !last->uncounted) return;
+    Slot& slot = job.slots[job.oldest_uncounted];
+    slot.uncounted = false;
+    job.oldest_uncounted = slot.newer;
+    report(slot.server, {.tenant = job.tenant, .arrived_bytes = kWireBlockBytes}, now);
+  }
+}
+
+void Caches::conclude(Job& job, Slot& slot, bool used, Nanos now) {
+  if (used && slot.uncounted && slot.older != kNoEntry)
+    count_passed(job, &job.slots[slot.older], now);
+  Usage usage = outcome(job, used);
+  if (slot.uncounted) usage.arrived_bytes = kWireBlockBytes;
+  unlist(job, slot);
+  report(slot.server, usage, now);
+}
+
 void Caches::settle_waiting(Job& job, Slot& slot, bool used, Nanos now) {
   FF_ASSERT(!slot.kept || job.kept_blocks != 0);
   if (std::exchange(slot.kept, false)) --job.kept_blocks;
-  if (slot.unsettled) {
-    unlist(job, slot);
-    report(slot.server, outcome(job, used), now);
-  }
+  if (slot.unsettled) conclude(job, slot, used, now);
   pass_hint(job, slot, now);
 }
 
@@ -127,10 +149,12 @@ void Caches::pass(Job& job, EntryId entry, Nanos now) {
     return settle_waiting(job, slot, true, now);
   }
   job.hint_window.note_heeded(now);
+  count_passed(job, &slot, now);
   pass_hint(job, slot, now);
 }
 
 void Caches::settle(Job& job, Slot& slot, bool used, Nanos now) {
+  if (used) count_passed(job, nullptr, now);
   Usage usage = outcome(job, used);
   usage.arrived_bytes = kWireBlockBytes;
   report(slot.server, usage, now);
@@ -168,8 +192,7 @@ void Caches::advance(Nanos now) {
         next_expiry_ = now;
         return;
       }
-      unlist(job, slot);
-      report(slot.server, outcome(job, false), now);
+      conclude(job, slot, false, now);
       // A slow reader will get to it, unless later hints push it out. So will one that is waiting
       // for an earlier hint.
       if (!job.hint_window.is_heeded(now) && job.prefetches_in_flight == 0)

@@ -36,6 +36,9 @@ class Caches {
 
  private:
   void make_room(Job& job, Origin incoming, Nanos now);
+  // Counts the blocks that the program has left behind: up to this one, or any if it is null.
+  void count_passed(Job& job, const Slot* last, Nanos now);
+  void conclude(Job& job, Slot& slot, bool used, Nanos now);
   void settle_waiting(Job& job, Slot& slot, bool used, Nanos now);
 
   Node& node_;

@@ -64,6 +64,8 @@ struct Slot {
   bool kept = false;
   // Unused and within kUseWindow. Such slots form a list, in order of arrival.
   bool unsettled = false;
+  bool uncounted =
+      false;  // Unsettled, and no part of its tenant's accuracy yet. These are the newest.
   EntryId older = kNoEntry;
   EntryId newer = kNoEntry;
   Nanos arrived = 0;
@@ -135,6 +137,7 @@ struct Job {
   std::deque<QueuedFetch> hints;
   HintWindow hint_window;
   EntryId oldest_unsettled = kNoEntry;
+  EntryId oldest_uncounted = kNoEntry;
   EntryId newest_unsettled = kNoEntry;
   bool is_expiring = false;  // It is in the list of jobs that may have such entries.
   Nanos queueing_until = 0;  // Its prefetches are taken to be waiting at a server.

@@ -79,7 +79,8 @@ struct JobPieces {
   std::size_t grouped_hints = 0;  // So many of the first are in the order of their servers.
   std::deque<UnsettledPiece> unsettled;
   std::size_t ahead_bytes = 0;  // On the wire, of prefetches that are in flight or unsettled.
-  std::size_t passed = 0;       // The unsettled ones up to the last that was seen to be used.
+  std::size_t passed =
+      0;  // The unsettled ones up to the last seen used. Accuracy counts only these.
   Nanos used_at = 0;
   bool is_heedless = false;  // A piece has waited too long, and none was used meanwhile.
 

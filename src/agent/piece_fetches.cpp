@@ -129,7 +129,7 @@ void PieceFetches::cache(const Request& request, std::uint64_t chosen, Bytes dat
   Job& job = *request.job;
   PieceCache& log = job.pieces.cache;
   const bool is_leased = request.sealed_epoch == 0;
-  Usage usage{.tenant = job.tenant};
+  std::uint32_t arrived_bytes = 0;
   for_each_bit(chosen, [&](int index) {
     const Piece piece = request.pieces[index];
     Position position = kNoPosition;
@@ -140,16 +140,12 @@ void PieceFetches::cache(const Request& request, std::uint64_t chosen, Bytes dat
                          [&] { return caches_.lend_page(job, now); });
     }
     if (request.traffic != TrafficClass::kPrefetch) return;
-    const std::uint32_t share =
-        usage.arrived_bytes == 0 ? wire_piece_bytes(piece.length) : piece.length;
-    usage.arrived_bytes += share;
+    const std::uint32_t share = arrived_bytes == 0 ? wire_piece_bytes(piece.length) : piece.length;
+    arrived_bytes += share;
     hints_.await_use(job, {position, now, static_cast<std::uint16_t>(share), request.server});
   });
   job.pieces.share.note_piece_regrets(log.take_regrets());
-  if (usage.arrived_bytes != 0) {
-    job.pieces.prefetched.add(usage.arrived_bytes, job.stats.prefetched_blocks);
-    caches_.report(request.server, usage, now);
-  }
+  job.pieces.prefetched.add(arrived_bytes, job.stats.prefetched_blocks);
   hints_.settle(job, now);
 }
 

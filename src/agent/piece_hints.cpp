@@ -100,16 +100,18 @@ void PieceHints::settle(Job& job, Nanos now) {
 void PieceHints::follow_reader(Job& job, Nanos now) {
   JobPieces& state = job.pieces;
   const std::size_t first = state.passed;
-  const std::size_t end = std::min(first + kSettledAtOnce, state.unsettled.size());
+  std::size_t end = std::min(first + kSettledAtOnce, state.unsettled.size());
+  while (end > first && !state.cache.is_marked(state.unsettled[end - 1].position)) --end;
+  state.passed = end;
   for (std::size_t at = first; at < end;) {
     const ServerId server = state.unsettled[at].server;
     Usage usage{.tenant = job.tenant};
     for (; at < end && state.unsettled[at].server == server; ++at) {
       UnsettledPiece& piece = state.unsettled[at];
+      usage.arrived_bytes += piece.wire_bytes;
       if (!state.cache.is_marked(piece.position)) continue;
       state.cache.unmark(std::exchange(piece.position, kNoPosition));
       usage.used_bytes += std::exchange(piece.wire_bytes, 0);
-      state.passed = at + 1;
     }
     report(job, server, usage, now);
   }
@@ -119,7 +121,7 @@ void PieceHints::follow_reader(Job& job, Nanos now) {
 
 void PieceHints::report(Job& job, ServerId server, const Usage& usage, Nanos now) {
   JobPieces& state = job.pieces;
-  if (usage.used_bytes + usage.wasted_bytes == 0) return;
+  if (usage.arrived_bytes + usage.used_bytes + usage.wasted_bytes == 0) return;
   if (usage.used_bytes != 0) state.used_at = now;
   state.ahead_bytes -= usage.used_bytes + usage.wasted_bytes;
   state.used.add(usage.used_bytes, job.stats.used_prefetches);
@@ -133,7 +135,6 @@ void PieceHints::settle_all(Job& job, Nanos now) {
 // Pieces came a message at a time, so a run of them makes one report.
 void PieceHints::settle_oldest(Job& job, std::size_t count, Nanos now) {
   JobPieces& state = job.pieces;
-  state.passed -= std::min(state.passed, count);
   while (count > 0) {
     const ServerId server = state.unsettled.front().server;
     Usage usage{.tenant = job.tenant};
@@ -142,6 +143,8 @@ void PieceHints::settle_oldest(Job& job, std::size_t count, Nanos now) {
       const bool is_used = state.cache.is_marked(piece.position);
       if (is_used) state.cache.unmark(piece.position);
       (is_used ? usage.used_bytes : usage.wasted_bytes) += piece.wire_bytes;
+      if (state.passed == 0) usage.arrived_bytes += piece.wire_bytes;
+      state.passed -= std::min<std::size_t>(state.passed, 1);
       state.unsettled.pop_front();
     }
     report(job, server, usage, now);

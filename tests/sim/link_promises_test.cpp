@@ -1,0 +1,150 @@
+// Shares and demand's precedence, for programs that hint and read as real ones do.
+#include <gtest/gtest.h>
+
+#include "sim/replay/data.h"
+
+namespace ff::sim {
+namespace {
+
+constexpr std::uint32_t kBlocks = 1 << 17;
+
+// Always has hints waiting, and reads a part of the blocks, each some time after it came.
+class Hinter : JobPort {
+ public:
+  struct Habits {
+    std::size_t cache_blocks = 4096;
+    double accuracy = 1;
+    Nanos lag_ns = 0;
+  };
+
+  Hinter(NodeHost& node, TenantId tenant, const RegionInfo& region, const Habits& habits)
+      : node_(node),
+        habits_(habits),
+        job_(node, tenant, habits.cache_blocks, FF_PREFETCH_OFF, *this) {
+    job_.open(region);
+  }
+
+  void step() {
+    const Nanos now = node_.host().clock();
+    for (ShortBlock out; job_.copy(key(arrived), out); ++arrived) unread_.push_back(now);
+    for (; !unread_.empty() && unread_.front() + habits_.lag_ns <= now; unread_.pop_front()) {
+      Access access{.key = key(arrived - unread_.size()), .outcome = Outcome::kHit};
+      if ((owed_ += habits_.accuracy) >= 1) {
+        owed_ -= 1;
+        job_.observe({&access, 1});
+      } else {
+        job_.agent().pass(job_.job(), {&access.key, 1}, now);
+      }
+    }
+    std::vector<BlockKey> hints;
+    while (hinted_ - arrived < habits_.cache_blocks / 8) hints.push_back(key(hinted_++));
+    job_.prefetch(hints, PrefetchKind::kHint);
+  }
+
+  std::size_t arrived = 0;
+
+ private:
+  static BlockKey key(std::size_t count) {
+    return {1, static_cast<std::uint32_t>(count % kBlocks)};
+  }
+  void complete(std::uint64_t /*token*/, ff_status /*status*/, Bytes /*data*/) override {}
+
+  NodeHost& node_;
+  Habits habits_;
+  Attachment job_;
+  std::deque<Nanos> unread_;
+  std::size_t hinted_ = 0;
+  double owed_ = 0;
+};
+
+class OneServer : public Cluster {
+ public:
+  OneServer(double gbps, Nanos delay_ns, std::optional<DaemonCosts> agent_costs = {})
+      : Cluster({.world = {.delay_ns = delay_ns},
+                 .servers = 1,
+                 .capacity_blocks = kBlocks,
+                 .link = {gbps},
+                 .agent_costs = agent_costs}),
+        region(load_regions(*this, {{"data", kBlocks, true}}).front()) {}
+
+  Hinter& add(std::size_t node, TenantId tenant, const Hinter::Habits& habits) {
+    return hinters_.emplace_back(nodes[node], tenant, region, habits);
+  }
+  void run_for(Nanos period) {
+    for (const Nanos end = world.now() + period; world.now() < end;) {
+      for (Hinter& hinter : hinters_) hinter.step();
+      world.run_until(world.now() + 100 * kMicrosecond);
+    }
+  }
+  // The second's part of what both get in the next second.
+  double part_of(const Hinter& first, const Hinter& second) {
+    const std::size_t all = first.arrived + second.arrived;
+    const std::size_t own = second.arrived;
+    run_for(kSecond);
+    return static_cast<double>(second.arrived - own) /
+           static_cast<double>(first.arrived + second.arrived - all);
+  }
+
+  const RegionInfo region;
+
+ private:
+  std::deque<Hinter> hinters_;
+};
+
+// Each has about as many blocks on the way as waste leaves of its probation.
+TEST(HintWindow, DoesNotCapTheShareOfAPromptReader) {
+  OneServer cluster(2.5, 1000 * kMicrosecond);
+  const Hinter& wasteful = cluster.add(0, 1, {.accuracy = 0.25});
+  const Hinter& roomy = cluster.add(1, 2, {.cache_blocks = 32768, .accuracy = 0.25});
+  cluster.run_for(500 * kMillisecond);
+  EXPECT_NEAR(cluster.part_of(roomy, wasteful), 0.5, 0.025);
+}
+
+TEST(Newcomer, ThatReadsEachBlockLateGetsItsShareFromTheStart) {
+  OneServer cluster(0.5, 10 * kMicrosecond);
+  const Hinter& old = cluster.add(0, 1, {.cache_blocks = 65536});
+  cluster.run_for(300 * kMillisecond);
+  const Hinter& late = cluster.add(1, 2, {.cache_blocks = 65536, .lag_ns = 150 * kMillisecond});
+  EXPECT_NEAR(cluster.part_of(old, late), 0.5, 0.05);
+}
+
+TEST(Newcomer, ThatWastesMostBlocksGetsNoMoreThanItsShareFromTheStart) {
+  OneServer cluster(0.5, 10 * kMicrosecond);
+  const Hinter& old = cluster.add(0, 1, {.cache_blocks = 65536});
+  cluster.run_for(300 * kMillisecond);
+  const Hinter& flooder = cluster.add(1, 2, {.cache_blocks = 65536, .accuracy = 0.15});
+  EXPECT_NEAR(cluster.part_of(old, flooder), 0.15 / 1.15, 0.013);
+}
+
+class ManyReadsAtOnce : public testing::Test, public JobPort {
+ protected:
+  void complete(std::uint64_t /*token*/, ff_status status, Bytes /*data*/) override {
+    EXPECT_EQ(status, FF_OK);
+    ++answers_;
+  }
+  // How many of these reads are answered while the bulk lane stands still.
+  int answered_of(std::uint32_t reads) {
+    cluster_.run_for(10 * kMillisecond);
+    cluster_.nodes[0].host().stall(cluster_.servers[0].host().id(), Lane::kBulk);
+    for (std::uint32_t block = 0; block < reads; ++block) reader_.read(block, {1, block}, kSecond);
+    cluster_.run_for(10 * kMillisecond);
+    return answers_;
+  }
+  void SetUp() override { reader_.open(cluster_.region); }
+
+  OneServer cluster_{2.5, 10 * kMicrosecond};
+  Attachment reader_{cluster_.nodes[0], 1, 1024, FF_PREFETCH_OFF, *this};
+  int answers_ = 0;
+};
+
+TEST_F(ManyReadsAtOnce, WaitBehindNoOtherTenantsPrefetches) {
+  cluster_.add(0, 2, {});
+  EXPECT_EQ(answered_of(64), 64);
+}
+
+TEST_F(ManyReadsAtOnce, LeaveTheDemandLaneToOthersWhileTheBulkLaneIsClear) {
+  EXPECT_EQ(answered_of(64), 8);
+}
+
+}  // namespace
+}  // namespace ff::sim
