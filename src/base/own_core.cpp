@@ -3,18 +3,35 @@
 #include <fmt/core.h>
 #include <sys/socket.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 namespace ff {
 namespace {
 
-// The name is abstract, and nothing listens on it.
-bool bind_name(const FileDescriptor& holder, int core) {
+FileDescriptor make_socket() {
+  return FileDescriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+}
+
+// `call` is bind or connect. The name is abstract, and nothing is sent to it.
+bool use_name(int (*call)(int, const sockaddr*, socklen_t), const FileDescriptor& holder,
+              int core) {
   sockaddr_un name{.sun_family = AF_UNIX};
   fmt::format_to(&name.sun_path[1], "fairfetch-core-{}", core);
-  return bind(holder.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
+  return call(holder.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
 }
 
 }  // namespace
+
+void avoid_claimed_cores() {
+  cpu_set_t allowed{};
+  if (sched_getaffinity(getpid(), sizeof allowed, &allowed) != 0) return;
+  const FileDescriptor asker = make_socket();
+  cpu_set_t unclaimed = allowed;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed) && use_name(connect, asker, core)) CPU_CLR(core, &unclaimed);
+  }
+  sched_setaffinity(0, sizeof allowed, CPU_COUNT(&unclaimed) != 0 ? &unclaimed : &allowed);
+}
 
 void OwnCore::move_on() {
   if (!is_held()) return;
@@ -24,11 +41,11 @@ void OwnCore::move_on() {
 }
 
 void OwnCore::claim(int first) {
-  FileDescriptor holder(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  FileDescriptor holder = make_socket();
   if (sched_getaffinity(0, sizeof allowed_, &allowed_) != 0) return;
   for (int step = 0; step < CPU_SETSIZE; ++step) {
     const int core = (std::max(first, 0) + step) % CPU_SETSIZE;
-    if (!CPU_ISSET(core, &allowed_) || !bind_name(holder, core)) continue;
+    if (!CPU_ISSET(core, &allowed_) || !use_name(bind, holder, core)) continue;
     only_ = {};
     CPU_SET(core, &only_);
     if (sched_setaffinity(0, sizeof only_, &only_) != 0) return;

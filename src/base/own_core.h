@@ -16,6 +16,10 @@ inline thread_local int claimed_core = kNoCore;
 // This thread has woken another that waits for its core, and should sleep instead of polling.
 inline thread_local bool owes_its_core = false;
 
+// Confines this thread to those of its process's cores that no thread has claimed, if there are
+// any.
+void avoid_claimed_cores();
+
 // For the thread that made it.
 class OwnCore {
  public:

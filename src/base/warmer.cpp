@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/own_core.h"
 #include "base/shared_memory.h"
 
 namespace ff {
@@ -17,6 +18,36 @@ thread_local Warmer* collecting = nullptr;
 constexpr std::size_t kSharedStep = 16 * kHugePage;
 // Populating holds up those that change the address space, so it must be short.
 constexpr std::size_t kPrivateStep = kHugePage;
+
+// A process's warmers take their steps one at a time, in the order in which they came. Jobs that
+// start together would otherwise take every core from the programs that are running.
+class Turn {
+ public:
+  explicit Turn(const std::stop_token& stop) {
+    std::unique_lock lock(line().mutex);
+    line().turns.push_back(this);
+    moved_.wait(lock, stop, [&] { return line().turns.front() == this; });
+  }
+  Turn(const Turn&) = delete;
+  Turn& operator=(const Turn&) = delete;
+  ~Turn() {
+    const std::lock_guard lock(line().mutex);
+    std::erase(line().turns, this);
+    if (!line().turns.empty()) line().turns.front()->moved_.notify_one();
+  }
+
+ private:
+  struct Line {
+    std::mutex mutex;
+    std::deque<Turn*> turns;
+  };
+  static Line& line() {
+    static Line line;
+    return line;
+  }
+
+  std::condition_variable_any moved_;
+};
 
 bool is_resident(std::byte* page) {
   unsigned char state = 0;
@@ -75,6 +106,11 @@ void Warmer::run(const std::stop_token& stop, bool stays) {
     Part part = std::move(parts_.front());
     parts_.pop_front();
     lock.unlock();
+    const Turn turn(stop);
+    if (stop.stop_requested()) return;
+    // A poller can't leave its core, and would wait out this thread's time slices. A low priority
+    // would instead make it wait for the address space's lock, whenever all cores are busy.
+    avoid_claimed_cores();
     const std::size_t step = std::min(part.owner ? kPrivateStep : kSharedStep, part.bytes.size());
     const auto bytes = part.bytes.first(step);
     part.bytes = part.bytes.subspan(step);
