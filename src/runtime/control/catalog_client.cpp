@@ -107,7 +107,7 @@ class RemoteCatalog final : public CatalogClient {
  private:
   // A cluster that is founded anew, with the same file, gives the same ids to other things.
   [[nodiscard]] Json addressed(Json request) const {
-    request["cluster"] = start_.cluster_id;
+    if (start_.cluster_id != 0) request["cluster"] = start_.cluster_id;  // A tool has joined none.
     return request;
   }
 
