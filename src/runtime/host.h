@@ -5,6 +5,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 
 #include "protocol/machine.h"
@@ -93,6 +94,8 @@ class Host : public Network {
   virtual void watch(Thread thread, int fd) = 0;
   virtual void unwatch(Thread thread, int fd) = 0;
   virtual void throttle(double gbps) = 0;
+  // Of its open links: the names that callers gave, and the addresses that it dialled.
+  [[nodiscard]] virtual std::set<std::string> peers() { return {}; }
 
  protected:
   virtual Nanos enter() = 0;

@@ -2,27 +2,50 @@
 
 #include <spdlog/spdlog.h>
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/parallel.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/life_sign.h"
 
 namespace ff {
 
+namespace {
+
+constexpr std::size_t kAskers = 8;
+constexpr Nanos kLongestStepInLeases = 4;
+
+// An agent's partitions call themselves "agent 3", "agent 3.1" and so on.
+std::optional<NodeId> node_named(std::string_view peer) {
+  constexpr std::string_view kAgent = "agent ";
+  if (!peer.starts_with(kAgent)) return std::nullopt;
+  peer.remove_prefix(kAgent.size());
+  NodeId node = 0;
+  const bool is_number = std::from_chars(peer.begin(), peer.end(), node).ec == std::errc{};
+  return is_number ? std::optional(node) : std::nullopt;
+}
+
+}  // namespace
+
 bool Reaper::look(Nanos now) {
-  const Times ended_before = std::exchange(ended_since_, {});
-  const Times unlinked_before = std::exchange(unlinked_since_, {});
-  const auto has_lasted = [&](const Start& agent, const Times& before, Times& since) {
-    since[agent] = before.contains(agent) ? before.at(agent) : now;
-    return now - since[agent] >= config_.reap_after_ns;
+  // A controller saw nothing while it was paused.
+  const Nanos step = std::min(now - std::exchange(last_look_, now),
+                              kLongestStepInLeases * config_.timing.lease_ns);
+  const Times ended_before = std::exchange(ended_for_, {});
+  const Times unlinked_before = std::exchange(unlinked_for_, {});
+  const auto has_lasted = [&](const Start& agent, const Times& before, Times& times) {
+    times[agent] = before.contains(agent) ? before.at(agent) + step : 0;
+    return times[agent] >= config_.reap_after_ns;
   };
   // A controller that is cut off itself knows nothing about links.
   const bool hears_well = hearing_.hears_most_servers();
+  bool has_asked = false;
   std::optional<std::set<NodeId>> elsewhere;
-  const auto is_linked_elsewhere = [&](NodeId node) {
-    if (!elsewhere) elsewhere = linked_elsewhere();
-    return elsewhere->contains(node);
+  const auto may_be_linked = [&](NodeId node) {
+    if (!std::exchange(has_asked, true)) elsewhere = linked_elsewhere();
+    return !elsewhere || elsewhere->contains(node);
   };
   bool changed = false;
   for (const auto& [agent, stake] : stakes()) {
@@ -31,13 +54,12 @@ bool Reaper::look(Nanos now) {
     const Life life = LifeSign::of(config_.directory, node, incarnation);
     bool has_lapsed = false;
     if (life == Life::kEnded) {
-      has_lapsed = has_lasted(agent, ended_before, ended_since_);
+      has_lapsed = has_lasted(agent, ended_before, ended_for_);
       if (has_lapsed && stake.has_private) {
         changed |= reap(agent, "is dead: deleting its jobs' private regions", &Catalog::abandon);
       }
     } else if (life == Life::kUnknown && hears_well && stake.has_replaced) {
-      has_lapsed =
-          !is_linked_elsewhere(node) && has_lasted(agent, unlinked_before, unlinked_since_);
+      has_lapsed = !may_be_linked(node) && has_lasted(agent, unlinked_before, unlinked_for_);
     }
     if (has_lapsed && stake.has_replaced) {
       changed |= reap(agent, "is gone: it no longer holds replaced regions", &Catalog::lapse_holds);
@@ -65,14 +87,47 @@ std::map<Reaper::Start, Reaper::Stake> Reaper::stakes() const {
   return found;
 }
 
-std::set<NodeId> Reaper::linked_elsewhere() const {
+// An agent keeps its links to the servers for as long as any of its jobs has a region open.
+std::optional<std::set<NodeId>> Reaper::linked_to_servers() const {
+  std::vector<std::size_t> servers;
+  ledger_.peek([&](const Ledger::State& state) {
+    const std::size_t known = state.map ? state.map->servers.size() : 0;
+    for (std::size_t id = 0; id < std::min(known, config_.servers.size()); ++id) {
+      if (state.map->servers[id].up) servers.push_back(id);
+    }
+  });
+  std::vector<Json> answers(servers.size());
+  try {
+    parallel_for(servers.size(), kAskers, [&](std::size_t at) {
+      try {
+        answers[at] = admin_call(config_.servers[servers[at]].admin, config_.secret, "/peers", {},
+                                 call_timeout_ns(config_.timing));
+      } catch (const Error& error) {
+        spdlog::debug("{}", error.what());
+      }
+    });
+  } catch (const std::system_error& error) {
+    spdlog::warn("can't ask the servers which agents they hear: {}", error.what());
+  }
+  if (2 * std::ranges::count_if(answers, &Json::is_array) <= std::ssize(servers))
+    return std::nullopt;
   std::set<NodeId> nodes;
-  for (std::size_t id = 0; id < config_.controllers.size(); ++id) {
+  for (const Json& peers : answers) {
+    for (const Json& peer : peers) {
+      if (const auto node = node_named(peer.get<std::string>())) nodes.insert(*node);
+    }
+  }
+  return nodes;
+}
+
+std::optional<std::set<NodeId>> Reaper::linked_elsewhere() const {
+  std::optional<std::set<NodeId>> nodes = linked_to_servers();
+  for (std::size_t id = 0; nodes && id < config_.controllers.size(); ++id) {
     if (id == controller_) continue;
     try {
-      nodes.merge(admin_call(config_.controllers[id].admin, config_.secret, "/agent/linked", {},
-                             call_timeout_ns(config_.timing))
-                      .get<std::set<NodeId>>());
+      nodes->merge(admin_call(config_.controllers[id].admin, config_.secret, "/agent/linked", {},
+                              call_timeout_ns(config_.timing))
+                       .get<std::set<NodeId>>());
     } catch (const Error& error) {
       spdlog::debug("{}", error.what());
     }

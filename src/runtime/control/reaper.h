@@ -1,7 +1,8 @@
 // Frees what the jobs of a dead agent had, once it has been gone for reap_after_ms.
 //
 // Private regions can't be replaced, so they go only when the agent's own host proves its death.
-// A replaced version has a successor, and goes too when no controller has a link to its holders.
+// A replaced version has a successor, and goes too when no controller or server has a link to its
+// holders.
 #pragma once
 
 #include "runtime/control/ledger.h"
@@ -33,7 +34,9 @@ class Reaper {
   };
 
   [[nodiscard]] std::map<Start, Stake> stakes() const;
-  [[nodiscard]] std::set<NodeId> linked_elsewhere() const;
+  // Empty if too few servers answer to tell.
+  [[nodiscard]] std::optional<std::set<NodeId>> linked_elsewhere() const;
+  [[nodiscard]] std::optional<std::set<NodeId>> linked_to_servers() const;
   bool reap(const Start& agent, const char* what,
             void (Catalog::*edit)(NodeId, std::uint32_t, Edit&) const);
 
@@ -41,8 +44,9 @@ class Reaper {
   const std::size_t controller_;
   Ledger& ledger_;
   const Hearing hearing_;
-  Times ended_since_;
-  Times unlinked_since_;
+  Nanos last_look_ = 0;
+  Times ended_for_;
+  Times unlinked_for_;
 };
 
 }  // namespace ff

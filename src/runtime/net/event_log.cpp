@@ -98,9 +98,19 @@ void EventLog::add(Event event) {
 
 void EventLog::on_linked(LinkId link, const std::string& peer, Nanos now) {
   if (name_.empty()) return;
-  peers_[link] = peer;
+  {
+    const std::lock_guard lock(peers_mutex_);
+    peers_[link] = peer;
+  }
   unreachable_.erase(peer);
   links_made_.write("linked with " + describe(peer), now);
+}
+
+std::set<std::string> EventLog::peers() {
+  const std::lock_guard lock(peers_mutex_);
+  std::set<std::string> names;
+  for (const auto& [link, peer] : peers_) names.insert(peer);
+  return names;
 }
 
 void EventLog::on_unreachable(const std::string& address, std::string_view cause, Nanos now) {
@@ -136,6 +146,7 @@ void EventLog::write(const Event& event, Nanos now) {
   const std::string peer = describe(found->second);
   if (event.change == Change::kClosed) {
     links_lost_.write("lost the link with " + peer, now);
+    const std::lock_guard lock(peers_mutex_);
     peers_.erase(found);
   } else if (event.change == Change::kLeaseWaitedOut) {
     lease_changes_.write(fmt::format("writes waited until the lease of {} lapsed", peer), now);

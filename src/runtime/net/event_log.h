@@ -36,6 +36,9 @@ class EventLog {
   // Returns when to call it again at the latest.
   Nanos flush(Nanos now);
 
+  // On any thread: the peers of the open links, as of the last flush.
+  [[nodiscard]] std::set<std::string> peers();
+
  private:
   enum class Change : std::uint8_t { kClosed, kLeaseLapsed, kLeaseRegained, kLeaseWaitedOut, kMap };
   struct Event {
@@ -77,6 +80,7 @@ class EventLog {
   std::vector<Event> events_;
   Refusals refusals_;
 
+  std::mutex peers_mutex_;  // To change them, or to read them on another thread.
   absl::flat_hash_map<LinkId, std::string> peers_;
   std::set<std::string> unreachable_;
   MapPtr map_;

@@ -90,6 +90,7 @@ class TcpHost final : public Host {
   void wake(Thread thread) override { workers_.at(thread)->wake(); }
   void watch(Thread thread, int fd) override { workers_.at(thread)->poller().add_bell(fd); }
   void unwatch(Thread thread, int fd) override { workers_.at(thread)->poller().remove(fd); }
+  std::set<std::string> peers() override { return connector_.log().peers(); }
   void throttle(double gbps) override { wire_.throttle(gbps, clock_now()); }
 
   LinkId connect(const std::string& address) override { return board_.connect(address, 0); }

@@ -133,6 +133,7 @@ class ServerDaemon {
   }
   void start_admin() {
     admin_->handle(kSaveStatePath, [this](const Json&) { return Json(save_state()); });
+    admin_->handle("/peers", [this](const Json&) { return Json(host_->peers()); });
     admin_->handle("/throttle", [this](const Json& request) {
       host_->throttle(request.at("gbps").get<double>());
       return Json::object();
