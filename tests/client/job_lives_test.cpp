@@ -1,9 +1,9 @@
 // What a job has goes only when its processes are known to have ended.
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <csignal>
 #include <fstream>
-#include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -55,7 +55,11 @@ class JobLivesTest : public testing::Test {
     cluster.stop(Role::kAgent, 0);
     start_agent();
   }
-  void lose_roll() { ASSERT_TRUE(remove(cluster.directory() / "agent-0.roll")); }
+  void lose_roll() {
+    for (const char* name : {"agent-0.roll", "agent-0.roll-1"}) {
+      ASSERT_TRUE(remove(cluster.directory() / name));
+    }
+  }
   bool comes_to_regions(int count) {
     return wait_until(kPatience, [&] { return cluster.status().at("regions") <= count; });
   }
@@ -178,6 +182,19 @@ TEST_F(JobLivesTest, AnAbsentJobsRoomIsKeptUntilItEnds) {
     restart_agent();
   }
   EXPECT_TRUE(finds_room(kCacheLimit * 3 / 4, other));
+}
+
+TEST_F(JobLivesTest, ATenantsLocksKeepNothingOfAnothersAlive) {
+  const std::string other = cluster.add_tenant("other");
+  const auto locker = attach(1, other.c_str());
+  const FileDescriptor file(open((cluster.directory() / "agent-0.roll-2").c_str(), O_RDONLY));
+  const flock all{.l_type = F_RDLCK};
+  ASSERT_EQ(fcntl(file.get(), F_OFD_SETLK, &all), 0);
+  auto worker = start_worker(attach(kCacheLimit / 2));
+  restart_agent();
+  worker.reset();
+  EXPECT_TRUE(comes_to_regions(0));
+  EXPECT_TRUE(finds_room(kCacheLimit / 2, other));
 }
 
 TEST_F(JobLivesTest, TheTokenOfAJobThatHasEndedGetsNoMoreThanANewJob) {

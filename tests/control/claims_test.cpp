@@ -58,7 +58,7 @@ TEST(NodeClaims, WhatACreateWithNoAnswerLeftGoesAndNothingElseOfItsJob) {
   const ScratchDirectory host;
   Roll roll(host.path(), 0, 1);
   NodeClaims claims(catalog, {0, 1}, roll, 1);
-  const Signature process = roll.sign(getpid(), 0);
+  const Signature process = roll.sign(1, getpid(), 0);
   const std::vector<HiddenRegion> both{{7, kJob, process.owner()}, {8, kJob, process.owner()}};
   EXPECT_CALL(catalog, create).WillOnce(testing::Throw(Error(FF_UNAVAILABLE, "silence")));
   EXPECT_THAT([&] { claims.create(1, kJob, {}, kNever, process); },
@@ -83,11 +83,11 @@ TEST(NodeClaims, OnlyWhatNoReturningJobWantsIsGivenUp) {
   testing::StrictMock<MockCatalog> catalog;
   const ScratchDirectory host;
   Roll earlier(host.path(), 0, 1);
-  std::optional absentee = earlier.sign(getpid(), 0);
+  std::optional absentee = earlier.sign(1, getpid(), 0);
   absentee->own(10);
   Roll roll(host.path(), 0, 2);
   NodeClaims claims(catalog, {0, 2, {7, 8}}, roll, 1);
-  const Signature back = roll.sign(getpid(), 1);
+  const Signature back = roll.sign(1, getpid(), 1);
   back.own(9);
   EXPECT_CALL(catalog, reopen)
       .WillOnce(testing::Return(std::vector<Reopened>{{.region = {7, 1, RegionKind::kSealed}}}));
@@ -243,6 +243,23 @@ TEST_F(ClaimsTest, AVersionStaysWithAPausedNodeAndGoesWithOneThatHasVanished) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return regions() < 3; }));
   let_reapers_look();
   EXPECT_EQ(regions(), 2);
+}
+
+TEST_F(ClaimsTest, AVersionStaysWithANodeThatOnlyTheServersHear) {
+  up();
+  publish(attach(), 100);
+  const fairfetch::Region reader = attach(1).open("table");
+  EXPECT_EQ(read(reader, 0), 100);
+  publish(attach(), 200);
+  set_reap_after(kMillisecond);
+  fs::remove(directory / "run" / "agent-1.life");  // As from another host.
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
+  restart_controller();
+  let_reapers_look();
+  let_reapers_look();
+  cluster->signal(Role::kAgent, 1, SIGCONT);
+  EXPECT_EQ(regions(), 2);
+  EXPECT_EQ(read(reader, 5), 105);
 }
 
 TEST_F(ClaimsTest, AnAgentsRestartKeepsItsJobsRegionsAndVersions) {

@@ -17,7 +17,8 @@ struct Bookings::Record {
 
 Bookings::Bookings(const std::filesystem::path& directory, NodeId node, std::uint64_t cluster_id)
     : cluster_id_(cluster_id) {
-  const std::filesystem::path path = directory / fmt::format("agent-{}.bookings", node);
+  const std::filesystem::path path = directory / fmt::format("agent-{}.roll", node);
+  is_new_ = !exists(path);
   file_ = FileDescriptor(check_system(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600),
                                       "can't open " + path.string()));
   Record record;

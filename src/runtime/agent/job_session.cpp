@@ -31,7 +31,7 @@ class JobSession {
         job_(*member_.entry().job),
         state_(*job_.state),
         name_(member_.entry().name),
-        signature_(node.roll.sign(pid, member_.booking())),
+        signature_(node.roll.sign(tenant_.id, pid, member_.booking())),
         ward_(node.warden, call.credential, job_) {}
   JobSession(const JobSession&) = delete;
   JobSession& operator=(const JobSession&) = delete;
@@ -312,7 +312,8 @@ void converse(Visit& visit, const JobServices& node, bool& is_greeted) {
   is_greeted = session.greet(socket);
   if (!is_greeted) return;
   while (const auto packet = socket.receive(kNever)) {
-    if (!visit.begin_call()) break;
+    // A socket that is closed with calls unread is reset, which would hide the farewell.
+    if (!visit.begin_call()) continue;
     JobReply reply;
     try {
       auto next = unpack<JobCall>(packet->bytes);

@@ -11,7 +11,7 @@ namespace ff {
 namespace {
 
 constexpr std::uint64_t kMaxPlaces = 2048;
-// Twice what a job keeps open, which leaves the rest for links.
+// A job keeps seven open, which leaves the rest for links.
 constexpr std::uint64_t kFilesPerPlace = 12;
 constexpr std::uint64_t kLeastBufferBlocks = (std::uint64_t{512} << 20) / kBlockBytes;
 // For reads, which the next agent can make instead, and for writes that nothing holds up.
@@ -51,7 +51,7 @@ JobTable::JobTable(AgentRuntime& runtime, const NodeConfig& limits, const Roll& 
                    Bookings bookings)
     : runtime_(runtime),
       roll_(roll),
-      is_in_grace_(roll.is_new()),
+      is_in_grace_(bookings.is_new()),
       places_(count_places(), limits.tenant_share),
       cache_blocks_(limits.cache_limit_blocks, limits.tenant_share),
       buffer_blocks_(std::max(limits.cache_limit_blocks / 4, kLeastBufferBlocks),
@@ -81,8 +81,8 @@ void JobTable::forget_ended() {
 
 void JobTable::drop_ended() {
   for (auto& [key, kept] : kept_) {
-    std::erase_if(kept.bookings, [&](std::uint32_t number) {
-      if (roll_.is_absent(number)) return false;
+    std::erase_if(kept.bookings, [&, tenant = key.first](std::uint32_t number) {
+      if (roll_.is_absent(tenant, number)) return false;
       bookings_.remove(number);
       return true;
     });

@@ -32,6 +32,15 @@ bool is_locked(const FileDescriptor& file, off_t first, off_t count = 1) {
   return fcntl(file.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type != F_UNLCK;
 }
 
+FileDescriptor open_file(const std::filesystem::path& path, int flags = 0) {
+  return FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC | flags, 0600));
+}
+
+bool may_be_locked(const std::filesystem::path& path, off_t first, off_t count) {
+  const FileDescriptor file = open_file(path);
+  return file.get() >= 0 ? is_locked(file, first, count) : errno != ENOENT;
+}
+
 // A later file may get the same inode. None is ever written, so its time is that of its making.
 FileId id_of(const FileDescriptor& file) {
   struct stat status {};
@@ -61,52 +70,55 @@ void Signature::disown(FullRegionId region) const {
 }
 
 Roll::Roll(const std::filesystem::path& directory, NodeId node, std::uint32_t incarnation)
-    : path_(directory / fmt::format("agent-{}.roll", node)),
+    : stem_(directory / fmt::format("agent-{}.roll-", node)),
       incarnation_(incarnation),
-      is_new_(!exists(path_)),
-      inherited_(open_file()),
       boot_(read_boot()),
       pid_space_(read_pid_space()) {
-  files_[id_of(inherited_)] = FileDescriptor(
-      check_system(fcntl(inherited_.get(), F_DUPFD_CLOEXEC, 0), "can't open " + path_.string()));
-}
-
-FileDescriptor Roll::open_file() const {
-  return FileDescriptor(check_system(open(path_.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600),
-                                     "can't open " + path_.string()));
-}
-
-Signature Roll::sign(pid_t pid, std::uint32_t booking) {
-  const std::lock_guard lock(mutex_);
-  FileDescriptor file = open_file();
-  // A descriptor doesn't see its own locks, so the one that tests a new file must be another.
-  while (!files_.contains(id_of(file))) {
-    const FileId id = id_of(file);
-    files_[id] = std::exchange(file, open_file());
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
+    if (!path.filename().string().starts_with(stem_.filename().string())) continue;
+    const FileDescriptor file = open_file(path);
+    if (file.get() < 0) continue;
+    inherited_.push_back(path);
+    paths_[id_of(file)] = path;
   }
+}
+
+std::filesystem::path Roll::path_of(TenantId tenant) const {
+  return stem_.string() + std::to_string(tenant);
+}
+
+Signature Roll::sign(TenantId tenant, pid_t pid, std::uint32_t booking) {
+  const std::filesystem::path path = path_of(tenant);
+  FileDescriptor file = open_file(path, O_CREAT);
+  check_system(file.get(), "can't open the agent's roll");
   lock_byte(file, incarnation_);
   lock_byte(file, kBookings + booking);
   Owner owner{id_of(file), boot_, pid_space_, pid};
+  const std::lock_guard lock(mutex_);
+  paths_[owner.roll] = path;
   return {std::move(file), std::move(owner)};
 }
 
 bool Roll::has_ended(const Owner& owner, FullRegionId region) const {
   if (owner.roll == FileId{}) return true;  // Processes of release 0.1 can't come back.
   const std::lock_guard lock(mutex_);
-  const bool is_locked_anywhere = std::ranges::any_of(
-      files_, [&](const auto& file) { return is_locked(file.second, byte_of(region)); });
-  if (is_locked_anywhere) return false;
-  if (files_.contains(owner.roll)) return true;
+  if (const auto path = paths_.find(owner.roll); path != paths_.end()) {
+    const FileDescriptor file = open_file(path->second);
+    if (file.get() >= 0 && id_of(file) == owner.roll) return !is_locked(file, byte_of(region));
+  }
   // The file that it signed was deleted, or is on another machine.
   if (owner.boot != boot_) return !owner.boot.empty() && !boot_.empty();
   const bool can_see = owner.pid > 0 && pid_space_ != FileId{} && owner.pid_space == pid_space_;
   return can_see && kill(owner.pid, 0) != 0 && errno == ESRCH;
 }
 
-bool Roll::is_absent(std::uint32_t booking) const {
-  return is_locked(inherited_, kBookings + booking);
+bool Roll::is_absent(TenantId tenant, std::uint32_t booking) const {
+  return may_be_locked(path_of(tenant), kBookings + booking, 1);
 }
 
-bool Roll::has_absentees() const { return is_locked(inherited_, 0, incarnation_); }
+bool Roll::has_absentees() const {
+  return std::ranges::any_of(
+      inherited_, [&](const auto& path) { return may_be_locked(path, 0, incarnation_); });
+}
 
 }  // namespace ff

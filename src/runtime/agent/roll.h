@@ -2,8 +2,8 @@
 // attached to.
 //
 // A program need make no call for hours, so a new agent can't go by who has come back. Each process
-// is given a descriptor that locks bytes of one file, and the kernel ends the locks with the
-// process.
+// is given a descriptor that locks bytes of a file, and the kernel ends the locks with the process.
+// It could lock any byte, so each tenant has a file of its own.
 #pragma once
 
 #include <filesystem>
@@ -35,29 +35,25 @@ class Roll {
   Roll(const std::filesystem::path& directory, NodeId node, std::uint32_t incarnation);
 
   // `pid` is 0 if the agent can't see the process. `booking` is its number in Bookings.
-  [[nodiscard]] Signature sign(pid_t pid, std::uint32_t booking);
+  [[nodiscard]] Signature sign(TenantId tenant, pid_t pid, std::uint32_t booking);
   // Whether it is certain that the process has ended, or has let go of the region.
   [[nodiscard]] bool has_ended(const Owner& owner, FullRegionId region) const;
   // Of a process that attached to an earlier start: whether it has yet to come back or end.
-  [[nodiscard]] bool is_absent(std::uint32_t booking) const;
+  [[nodiscard]] bool is_absent(TenantId tenant, std::uint32_t booking) const;
   // Whether any such process has.
   [[nodiscard]] bool has_absentees() const;
-  // Earlier starts left no file, so it may know nothing of their processes.
-  [[nodiscard]] bool is_new() const { return is_new_; }
 
  private:
-  [[nodiscard]] FileDescriptor open_file() const;
+  [[nodiscard]] std::filesystem::path path_of(TenantId tenant) const;
 
-  const std::filesystem::path path_;
+  const std::filesystem::path stem_;
   const std::uint32_t incarnation_;
-  const bool is_new_;
-  const FileDescriptor inherited_;
   const std::string boot_;
   const FileId pid_space_;
+  std::vector<std::filesystem::path> inherited_;
 
   mutable std::mutex mutex_;
-  // Each that has had the name: a file that is deleted keeps its locks.
-  std::map<FileId, FileDescriptor> files_;
+  std::map<FileId, std::filesystem::path> paths_;  // Where each file was found.
 };
 
 }  // namespace ff
