@@ -165,8 +165,8 @@ TEST_F(Folders, AnEtcdMemberThatWasLeftWithoutAVoteGetsIt) {
        "--listen-client-urls=unix://2:0", "--advertise-client-urls=unix://2:0",
        "--listen-peer-urls=unix://peer-2:0", "--initial-advertise-peer-urls=unix://peer-2:0",
        "--initial-cluster-state=existing",
-       "--initial-cluster=member-0=unix://peer-0:0,member-1=unix://peer-1:0,member-2=unix://"
-       "peer-2:0"},
+       fmt::format("--initial-cluster={0}0={1}0:0,{0}1={1}1:0,{0}2={1}2:0", "member-",
+                   "unix://peer-")},
       directory / "etcd");
   EXPECT_NO_THROW(cluster->wait_ready(Role::kEtcd, 2));
 }

@@ -33,7 +33,7 @@ TEST_P(SavedCluster, OpensWhole) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, SavedCluster, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Formats, SavedCluster, testing::Values(1, 2, 3));
 
 using Formats = DeploymentTest;
 

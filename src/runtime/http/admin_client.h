@@ -29,9 +29,11 @@ Json admin_call(const std::string& address, const std::string& secret, const std
 enum class Readiness : std::uint8_t { kSilent, kStarting, kReady };
 Readiness probe(const std::string& address, Nanos timeout_ns);
 
-// How long one control call is waited for. It grows with the cluster's other timeouts.
+// How long one control call is waited for. It grows with the cluster's other timeouts, and
+// outlasts a controller's wait for a silent server to be suspected and its leases to run out.
 inline Nanos call_timeout_ns(const Timing& timing) {
-  return 3 * std::max(timing.lease_ns, Timing{}.lease_ns);
+  const Nanos lease_ns = std::max(timing.lease_ns, Timing{}.lease_ns);
+  return 2 * lease_ns + std::max(lease_ns, timing.suspect_ns);
 }
 
 // Calls whichever controller answers, starting with the last that did. Thread-safe.

@@ -1,0 +1,27 @@
+#include <csignal>
+
+#include "control/deployment_fixture.h"
+#include "runtime/control/operator_client.h"
+
+namespace ff {
+namespace {
+
+using SlowSuspicion = DeploymentTest;
+
+// The controller waits that long for the servers before it answers.
+TEST_F(SlowSuspicion, ARegionCanBeDeletedWhileEveryServerIsPaused) {
+  up();
+  store("a", 100);
+  cluster->stop(Role::kController, 0);
+  for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
+  change_config([](ClusterConfig& config) { config.timing.suspect_ns = 2 * kSecond; });
+  const ClusterConfig patient = load_config(directory / "cluster.toml");
+  cluster->revive();
+  for (const ServerId id : {0, 1, 2}) cluster->signal(Role::kServer, id, SIGSTOP);
+  const OperatorClient operators(patient);
+  operators.remove_region("default", "a");
+  EXPECT_TRUE(operators.regions().empty());
+}
+
+}  // namespace
+}  // namespace ff
