@@ -130,9 +130,17 @@ JobReply AgentLink::exchange(const JobCall& request, Nanos deadline,
     }
     if (!socket.is_lost()) fail_silent();
     is_sent &= !socket.was_dismissed();
-    if (is_sent && !is_repeatable(request)) fail_in_doubt();
+    if (is_sent && !is_repeatable(request)) {
+      outwait_last_agent(deadline);
+      fail_in_doubt();
+    }
     may_have_published |= is_sent && request.verb == JobVerb::kPublish;
   }
+}
+
+// A controller may still take up its call, until that expires or the next agent has started.
+void AgentLink::outwait_last_agent(Nanos deadline) try { restore(deadline); } catch (const Error&) {
+  return;  // The next agent is there and turns the job away, or has been waited for already.
 }
 
 std::shared_ptr<RegionHandle> AgentLink::open(JobCall request) {

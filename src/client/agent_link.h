@@ -60,6 +60,7 @@ class AgentLink {
   // These need the turn.
   JobReply exchange(const JobCall& request, Nanos deadline, const std::function<void()>& check);
   bool restore(Nanos until);
+  void outwait_last_agent(Nanos deadline);
   bool connect();
   bool advance(Nanos until);
   bool send_closes();

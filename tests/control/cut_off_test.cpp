@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "control/control_fixture.h"
+#include "known_issue.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/operator_client.h"
 
@@ -162,6 +163,18 @@ TEST_F(CutOffTest, ANewCredentialEndsTheJobsOfTheOldOneAlsoOnAPausedNode) {
   EXPECT_THAT([&] { return job.open("table"); }, Fails(FF_DENIED, "credential"));
   EXPECT_EQ(ff_delete(job.get(), "table"), FF_DENIED);
   EXPECT_EQ(read(again, 0), 100);
+}
+
+// Sealed blocks need no lease, so that they can be read through any outage.
+TEST_F(CutOffTest, CachedSealedBlocksEndWhileTheirAgentIsPaused) {
+  const fairfetch::Job job = attach(1);
+  seal(job, 100);
+  const auto table = warm(job.open("table"));
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
+  operators().remove_region("default", "table");
+  expect_known_issue([&] { EXPECT_NE(ff_peek(table.get(), 0, nullptr), FF_OK); });
+  cluster->signal(Role::kAgent, 1, SIGCONT);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(table) == FF_NOT_FOUND; }));
 }
 
 TEST_F(CutOffTest, AHandleNeverReachesTheRegionThatHasItsIdAfterARestore) {

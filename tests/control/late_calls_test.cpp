@@ -72,6 +72,19 @@ TEST_F(LateCallTest, APublishThatHasFailedSparesALaterRegion) {
   expect_stored("data", 200);
 }
 
+TEST_F(LateCallTest, ADeleteWhoseAgentIsKilledDoesNotReturnWhileAControllerMayHaveIt) {
+  up();
+  const fairfetch::Job job = impatient_job();
+  cluster->signal(Role::kAgent, 0, SIGSTOP);
+  const Nanos deadline = clock_now() + kSecond;
+  const std::jthread killer([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    cluster->kill(Role::kAgent, 0);
+  });
+  EXPECT_EQ(ff_delete(job.get(), "data"), FF_UNAVAILABLE);
+  EXPECT_GE(clock_now(), deadline);
+}
+
 TEST_F(LateCallTest, AControllerChangesNothingForACallThatHasExpired) {
   up();
   store("data", 100);
