@@ -1,0 +1,20 @@
+# Writes were acknowledged after a delete had returned
+
+**Found by.** Independent testing of the core.
+
+**How it showed.** After `ff_delete` had returned, another node's write to the region was acknowledged about 199 times in 200, and then thrown away.
+
+**Cause.** The call returned once etcd had the change. The map followed 25 ms later.
+
+**Fix.** A delete, a replacing publish and a tenant's removal commit the map themselves, and wait until the servers and agents have it (25074e1).
+Servers say so at once. For an agent that the controller does not hear, heartbeats now carry the oldest map under which any lease is held. Waiting a
+whole lease for such agents would have been simpler, but one retired node would slow every delete for ever.
+
+**Test.** `NoCallSucceedsOnceADeletionOrAReplacementHasReturned` and `RemovingATenantEndsItsRegionsAtOnce`, in tests/control/cut_off_test.cpp. They
+were written first, and failed.
+
+**Cost.** On a busy machine, with three servers and three nodes, the median of 40 deletes went from 12 to 21 ms. With one node's agent stopped it went
+from 11 to 534 ms: a node that has closed its last writable region keeps its lease, and tells no server of the new map.
+
+**What remains.** The wait ends after `suspect_ms` and a lease, so that a partition can't block deletions. A node that is cut off from the controllers
+together with both copies of a shard goes on until it hears.
