@@ -163,7 +163,9 @@ void Caches::settle(Job& job, Slot& slot, bool used, Nanos now) {
 
 void Caches::report(ServerId source, const Usage& usage, Nanos now) {
   node_.admission->settle(usage, now);
-  node_.servers.note_usage(source, usage, now);
+  Usage told = usage;
+  told.allowed_bytes_per_second = node_.admission->allowed_bytes_per_second({source});
+  node_.servers.note_usage(source, told, now);
   node_.counters.use[{usage.tenant, source}].add(usage);
 }
 

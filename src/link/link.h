@@ -19,6 +19,9 @@ inline constexpr std::uint32_t kWireBurstBytes = 64 * 1024;
 // A prefetched block that is not read this soon after it arrives settles as waste.
 inline constexpr Nanos kUseWindow = 200 * kMillisecond;
 
+// What a node allows a server to send it lapses after this long.
+inline constexpr Nanos kAllowanceLifeNs = 50 * kMillisecond;
+
 // kBatch is demand on the bulk lane, from a tenant that waits for many blocks or rows at once.
 enum class TrafficClass : std::uint8_t { kDemand, kBatch, kRebuild, kPrefetch };
 

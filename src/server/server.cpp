@@ -16,7 +16,7 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
             replica_.store.log().end(ended, replica_.maps.epoch() >= ended.map_epoch);
           },
           [&](const Renew& renew) { on_renew(link, renew, now); },
-          [&](const Usage& usage) { on_usage(usage, now); },
+          [&](const Usage& usage) { on_usage(link, usage, now); },
           [&](const Invalidated& confirmation) {
             released_.clear();
             replica_.sessions.confirm(link, confirmation.sequence, released_);
@@ -225,7 +225,8 @@ void Server::on_renew(LinkId link, const Renew& renew, Nanos now) {
   replica_.maps.notice(link, renew.map_epoch, now);
 }
 
-void Server::on_usage(const Usage& usage, Nanos now) {
+void Server::on_usage(LinkId link, const Usage& usage, Nanos now) {
+  replica_.scheduler->allow(link, usage.allowed_bytes_per_second, now);
   replica_.scheduler->settle(usage, now);
   replica_.counters.tenants[usage.tenant].usage.add(usage);
 }

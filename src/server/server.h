@@ -67,7 +67,7 @@ class Server final : public Machine {
 
  private:
   void on_renew(LinkId link, const Renew& renew, Nanos now);
-  void on_usage(const Usage& usage, Nanos now);
+  void on_usage(LinkId link, const Usage& usage, Nanos now);
   void on_map(const MapPtr& map, Nanos now);
   // True if this server has a part in a shard whose epoch changed.
   bool take_roles(const ClusterMap& old, Nanos now);

@@ -86,7 +86,8 @@ Nanos LinkRig::next_due() const {
     due = std::min(
         {due, server.scheduler->next_due(Lane::kDemand), server.scheduler->next_due(Lane::kBulk)});
   }
-  for (const Node& node : nodes_) due = std::min(due, node.admission->next_due());
+  for (const Node& node : nodes_)
+    due = std::min(due, std::max(node.admission->next_due(), node.asks_from));
   return due;
 }
 
@@ -184,6 +185,10 @@ void LinkRig::answer(const Event& event) {
   const Usage usage{job.spec.tenant, kFrameBytes, used ? kFrameBytes : 0};
   admission.settle(usage, now_);
   for (const Server& server : servers_) server.scheduler->settle(usage, now_);
+  // Each job has a link of its own here, so this binds only a node's one job at that server.
+  servers_[event.server].scheduler->allow(
+      link_of(event.job), admission.allowed_bytes_per_second({static_cast<ServerId>(event.server)}),
+      now_);
 }
 
 void LinkRig::advance(Server& server, Lane lane) {
@@ -220,7 +225,7 @@ void LinkRig::transmit(Server& server, const Transfer& transfer) {
 }
 
 void LinkRig::advance(Node& node) {
-  if (node.admission->next_due() > now_) return;
+  if (std::max(node.admission->next_due(), node.asks_from) > now_) return;
   while (const auto turn = node.admission->next(now_)) {
     Job& job = jobs_[turn->job];
     const std::uint32_t blocks = job.spec.active ? turn->bytes / kWireBlockBytes : 0;

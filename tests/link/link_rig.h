@@ -58,6 +58,8 @@ class LinkRig {
   void delay_requests(Nanos delay_ns) { request_delay_ns_ = delay_ns; }
   // The node answers echoes this much later. kNever: not at all.
   void delay_echoes(std::size_t node, Nanos delay_ns) { nodes_[node].echo_delay_ns = delay_ns; }
+  // The node's thread comes this late for its next turn.
+  void make_late(std::size_t node, Nanos late_ns) { nodes_[node].asks_from = now_ + late_ns; }
   // Reads from server 0 at random times.
   void start_probe(std::size_t node, Nanos mean_gap_ns = 50 * kMicrosecond);
   // Keeps this many transfers of the class at server 0.
@@ -120,6 +122,7 @@ class LinkRig {
     Nanos thread_free_at = 0;
     Nanos echo_delay_ns = 0;
     HiddenHop hop;
+    Nanos asks_from = 0;
   };
   struct Job {
     RigJob spec;

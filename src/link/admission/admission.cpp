@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/invariant.h"
+#include "link/admission/allowances.h"
 #include "link/admission/arrivals.h"
 #include "link/admission/job_window.h"
 #include "link/admission/unprotected.h"
@@ -72,7 +73,7 @@ class FairAdmission final : public Admission {
 
   void asked(const Turn& turn, std::uint32_t bytes, Nanos now) override {
     now_ = std::max(now_, now);
-    pacer_.spend(Lane::kBulk, static_cast<double>(bytes) - turn.bytes);
+    pacer_.spend(Lane::kBulk, price(turn.traffic) * bytes - turn.bytes);
     Job* job = find(turn.job);
     if (job == nullptr) return;
     Asker& asker = job->askers[index_of(turn.traffic)];
@@ -94,7 +95,10 @@ class FairAdmission final : public Admission {
       pacer_.advance(now_);
       pacer_.spend(Lane::kDemand, answer.bytes);
     }
-    if (!answer.dropped) arrivals_.add(answer, jobs_asking_.is_shared(now), pacer_, now);
+    if (!answer.dropped) {
+      arrivals_.add(answer, jobs_asking_.is_shared(now), pacer_, now);
+      allowances_.add(answer, pacer_.control().bytes_per_ns(), now_);
+    }
     Job* job = answer.traffic == TrafficClass::kPrefetch ? find(answer.job) : nullptr;
     if (job == nullptr) return;
     if (!answer.dropped) {
@@ -129,6 +133,9 @@ class FairAdmission final : public Admission {
   [[nodiscard]] float pressure(JobId id) const override {
     const auto found = jobs_.find(id);
     return found == jobs_.end() ? 0 : found->second.window.pressure(now_);
+  }
+  [[nodiscard]] std::uint64_t allowed_bytes_per_second(Source source) const override {
+    return static_cast<std::uint64_t>(allowances_.of(source, now_) * kSecond);
   }
   [[nodiscard]] double limit_bytes_per_ns() const override { return pacer_.control().limit(); }
 
@@ -174,6 +181,12 @@ class FairAdmission final : public Admission {
   // prefetches are no company: they must not make a batch slower than it is without them.
   [[nodiscard]] Nanos batch_due() const {
     return tenants_.is_shared(now_) ? pacer_.wire_due() : now_;
+  }
+
+  // No server knows of a slow hop before this node.
+  [[nodiscard]] double price(TrafficClass traffic) const {
+    if (traffic != TrafficClass::kPrefetch) return 1;
+    return std::max(allowances_.price(now_), pacer_.control().limit() > 0 ? 1.0 : 0.0);
   }
 
   void wake(Flow flow, TrafficClass traffic) {
@@ -244,6 +257,7 @@ class FairAdmission final : public Admission {
   Shares shares_;
   Pacer pacer_;
   Arrivals arrivals_;
+  Allowances allowances_;
   Company jobs_asking_;
   Company tenants_;
   std::array<Line, 2> lines_;

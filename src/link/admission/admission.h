@@ -17,6 +17,14 @@ struct Turn {
   std::uint32_t bytes = 0;  // The turn's last request may overdraw this.
 };
 
+// Each of an agent's partitions has its own link to a server.
+struct Source {
+  ServerId server = kNoServer;
+  std::size_t partition = 0;
+
+  auto operator<=>(const Source&) const = default;
+};
+
 // The end of a request that was asked for in a turn, or of a single read (kDemand), which needs
 // none.
 struct Answer {
@@ -27,6 +35,7 @@ struct Answer {
   Nanos round_trip_ns = 0;
   Nanos waited_ns = 0;          // The part of that which it spent in its server's scheduler.
   ServerId server = kNoServer;  // Who answered, if these times are those of the request's own lane.
+  std::size_t partition = 0;
 };
 
 class Admission {
@@ -49,6 +58,10 @@ class Admission {
   virtual void settle(const Usage& usage, Nanos now) = 0;
   // From 0, idle links, to 1, the job's prefetches being held back or dropped.
   [[nodiscard]] virtual float pressure(JobId job) const = 0;
+  // How fast a server may send the prefetches that it holds. 0: there is no limit.
+  [[nodiscard]] virtual std::uint64_t allowed_bytes_per_second(Source /*source*/) const {
+    return 0;
+  }
   // What the node's path has been found to carry. 0: at least the configured rate.
   [[nodiscard]] virtual double limit_bytes_per_ns() const { return 0; }
 };

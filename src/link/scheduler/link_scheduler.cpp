@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "link/scheduler/echoes.h"
+#include "link/scheduler/link_paces.h"
 #include "link/scheduler/tenant_queues.h"
 #include "link/scheduler/unprotected.h"
 #include "link/shares.h"
@@ -36,6 +37,8 @@ constexpr double kLongestLeadBlocks = 32;
 constexpr double kUnsentBytes = 32 * kWireBlockBytes;
 // Bounds the time for which one pick holds the machine's lock.
 constexpr std::size_t kDropsPerPick = 64;
+// How far a tenant's queue is searched for a prefetch whose node can take it.
+constexpr std::size_t kSearchedPrefetches = 64;
 
 class FairScheduler final : public LinkScheduler {
  public:
@@ -102,7 +105,11 @@ class FairScheduler final : public LinkScheduler {
   void answered(LinkId link, const Echo& echo, Nanos now) override {
     echoes_.answered(link, echo, pacer_, now);
   }
+  void allow(LinkId link, std::uint64_t bytes_per_second, Nanos now) override {
+    paces_.allow(link, bytes_per_second, now);
+  }
   void closed(LinkId link) override {
+    paces_.forget(link);
     echoes_.closed(link);
     expire_if([&](const Transfer& transfer) { return transfer.link == link; });
   }
@@ -118,7 +125,8 @@ class FairScheduler final : public LinkScheduler {
     if (is_batch_overdue()) return 0;
     const Nanos due = std::min(pacer_.bulk_due(), batch_floor_due());
     if (!rebuild_.empty()) return std::min(due, rebuild_floor_at_);
-    return batch_.order.empty() && prefetch_.order.empty() ? kNever : due;
+    if (!batch_.order.empty() || !prefetch_.order.empty()) return due;
+    return prefetch_.resting.empty() ? kNever : std::max(due, prefetch_.resting.begin()->first);
   }
 
   void set_weights(const std::vector<TenantWeight>& weights) override {
@@ -138,12 +146,16 @@ class FairScheduler final : public LinkScheduler {
   bool push_prefetch(Flow flow, const Transfer& transfer) {
     TransferQueue& queue = prefetch_.of(flow);
     if (!queue.push(transfer, kPrefetchQueueBytes)) return false;
-    if (queue.size() > 1) return true;
+    if (queue.size() == 1) wake_prefetcher(flow);
+    return true;
+  }
+
+  void wake_prefetcher(Flow flow) {
+    if (prefetch_.waiting[flow].empty()) return;
     next_links_.resize(prefetch_.waiting.size());
-    next_links_[flow] = transfer.link;
+    next_links_[flow] = prefetch_.waiting[flow].front().link;
     prefetch_.order.wake(flow, shares_.weight(flow, TrafficClass::kPrefetch),
                          pacer_.credit_bytes());
-    return true;
   }
 
   bool push_rebuild(const Transfer& transfer, Nanos now) {
@@ -191,6 +203,8 @@ class FairScheduler final : public LinkScheduler {
   void fill_room(Nanos now, std::vector<Transfer>& send, std::vector<Transfer>& dropped) {
     const std::size_t drop_limit = dropped.size() + kDropsPerPick;
     LinkId link = kNoLink;  // Of the last prefetch.
+    for (auto& rests = prefetch_.resting; !rests.empty() && rests.begin()->first <= now;)
+      wake_prefetcher(rests.extract(rests.begin()).value().second);
     while (!batch_.order.empty() && pacer_.bulk_room() > 0)
       batch_turn(pacer_.bulk_room(), now, send);
     if (batch_floor_due() <= now) batch_turn(kWireBlockBytes, now, send);
@@ -267,16 +281,32 @@ class FairScheduler final : public LinkScheduler {
     TransferQueue& queue = prefetch_.waiting[flow];
     const std::uint32_t turn = pacer_.turn_bytes(prefetch_.order.share(flow), pacer_.bulk_room());
     std::uint32_t sent = 0;
-    while (sent < turn && !queue.empty() && dropped.size() < drop_limit) {
+    bool rests = false;
+    while (sent < turn && !queue.empty() && dropped.size() < drop_limit && !rests) {
       if (queue.front().deadline < now) {
         dropped.push_back(queue.pop());
-      } else {
+      } else if (paces_.has_room(queue.front().link, now)) {
+        paces_.spend(queue.front().link, queue.front().bytes, now);
         sent += send_front(queue, send);
+      } else if (!bring_forward_one_with_room(queue, now)) {
+        rests = true;
+        prefetch_.resting.emplace(paces_.rest_until(queue.front().link), flow);
       }
     }
     if (!queue.empty()) next_links_[flow] = queue.front().link;
-    prefetch_.order.served(flow, sent, !queue.empty());
+    prefetch_.order.served(flow, sent, !queue.empty() && !rests);
     add_rebuild_lead(-kRebuiltPerPrefetch * sent / kWireBlockBytes);
+  }
+
+  // One of a tenant's nodes must not hold up its others.
+  bool bring_forward_one_with_room(TransferQueue& queue, Nanos now) const {
+    const auto end =
+        queue.begin() + static_cast<std::ptrdiff_t>(std::min(queue.size(), kSearchedPrefetches));
+    const auto found = std::find_if(queue.begin(), end, [&](const Transfer& transfer) {
+      return paces_.has_room(transfer.link, now);
+    });
+    if (found != end) queue.advance(found);
+    return found != end;
   }
 
   std::uint32_t send_front(TransferQueue& queue, std::vector<Transfer>& send,
@@ -290,6 +320,7 @@ class FairScheduler final : public LinkScheduler {
   Shares shares_;
   Pacer pacer_;
   Echoes echoes_;
+  LinkPaces paces_;
   std::uint64_t offered_bytes_ = 0;
   // On the wire, though never picked. Negative while what was picked has yet to be sent.
   double unspent_bytes_ = 0;

@@ -59,6 +59,8 @@ class LinkScheduler {
   [[nodiscard]] virtual Nanos bulk_due() const { return next_due(Lane::kBulk); }
   // A peer's answer to a question.
   virtual void answered(LinkId /*link*/, const Echo& /*echo*/, Nanos /*now*/) {}
+  // How fast the link's node can take prefetches, for the next kAllowanceLifeNs. 0: at any rate.
+  virtual void allow(LinkId /*link*/, std::uint64_t /*bytes_per_second*/, Nanos /*now*/) {}
   // Also ends the patience of the link's prefetches.
   virtual void closed(LinkId /*link*/) {}
   // What the path has been found to carry. 0: at least the configured rate.

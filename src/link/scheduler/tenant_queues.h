@@ -1,6 +1,9 @@
 // Where transfers wait for a server's link.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
 #include <deque>
 
 #include "link/fair_queue.h"
@@ -25,6 +28,8 @@ class TransferQueue {
     transfers_.pop_front();
     return transfer;
   }
+  // Moves a transfer to the front. The others keep their order.
+  void advance(const Iterator& at) { std::rotate(begin(), at, std::next(at)); }
   void erase(const Iterator& at) {
     bytes_ -= at->bytes;
     transfers_.erase(at);
@@ -47,6 +52,8 @@ class TransferQueue {
 struct TenantQueues {
   FairQueue order;
   std::vector<TransferQueue> waiting;  // By flow.
+  // Tenants that are out of the order until then, since their nodes can take nothing.
+  absl::btree_set<std::pair<Nanos, Flow>> resting;
 
   TransferQueue& of(Flow flow) {
     if (flow >= waiting.size()) waiting.resize(flow + 1);
@@ -56,7 +63,8 @@ struct TenantQueues {
   [[nodiscard]] bool is_in_order(std::uint64_t turn) const {
     if (waiting.empty()) return order.empty();
     const auto flow = static_cast<Flow>(mix(turn) % waiting.size());
-    return waiting[flow].empty() || order.is_waiting(flow);
+    return waiting[flow].empty() || order.is_waiting(flow) ||
+           std::ranges::any_of(resting, [&](const auto& rest) { return rest.second == flow; });
   }
 };
 

@@ -11,7 +11,7 @@ namespace ff {
 namespace {
 
 constexpr std::size_t kMostSavedUsages = 64;
-constexpr Nanos kPressureLifeNs = kMillisecond;
+constexpr Nanos kKnownLifeNs = kMillisecond;
 
 }  // namespace
 
@@ -49,8 +49,9 @@ class SharedAdmission::Seat final : public Admission, public WorkSource {
     save(Asked{widen(turn), bytes}, now, true);
   }
   void answered(const Answer& answer, Nanos now) override {
-    save(widen(answer), now,
-         answer.traffic != TrafficClass::kDemand || saved_.size() >= kMostSavedUsages);
+    Answer wide = widen(answer);
+    wide.partition = partition_;
+    save(wide, now, answer.traffic != TrafficClass::kDemand || saved_.size() >= kMostSavedUsages);
   }
   void settle(const Usage& usage, Nanos now) override {
     save(usage, now, saved_.size() >= kMostSavedUsages);
@@ -91,7 +92,16 @@ class SharedAdmission::Seat final : public Admission, public WorkSource {
     Pressure& known = pressures_[job];
     if (now_ >= known.until) {
       const std::scoped_lock lock(shared_.mutex_);
-      known = {inner().pressure(widen(job)), now_ + kPressureLifeNs};
+      known = {inner().pressure(widen(job)), now_ + kKnownLifeNs};
+    }
+    return known.value;
+  }
+
+  [[nodiscard]] std::uint64_t allowed_bytes_per_second(Source source) const override {
+    Allowance& known = allowances_[source.server];
+    if (now_ >= known.until) {
+      const std::scoped_lock lock(shared_.mutex_);
+      known = {inner().allowed_bytes_per_second({source.server, partition_}), now_ + kKnownLifeNs};
     }
     return known.value;
   }
@@ -120,10 +130,14 @@ class SharedAdmission::Seat final : public Admission, public WorkSource {
     std::uint32_t bytes;
   };
   using Report = std::variant<Offer, Asked, Answer, Usage>;
-  struct Pressure {
-    float value = 0;
+  // What was last learnt under the shared lock.
+  template <typename Value>
+  struct Known {
+    Value value = 0;
     Nanos until = 0;
   };
+  using Pressure = Known<float>;
+  using Allowance = Known<std::uint64_t>;
 
   [[nodiscard]] Admission& inner() const { return *shared_.admission_; }
   [[nodiscard]] JobId widen(JobId job) const { return node_wide_id(job, partition_); }
@@ -161,6 +175,7 @@ class SharedAdmission::Seat final : public Admission, public WorkSource {
   const Host::Thread thread_;
   std::vector<Report> saved_;
   mutable absl::flat_hash_map<JobId, Pressure> pressures_;
+  mutable absl::flat_hash_map<ServerId, Allowance> allowances_;
   Nanos now_ = 0;
   Nanos due_ = kNever;
   bool must_look_ = false;

@@ -1,0 +1,65 @@
+// Requests that wait at servers: enough of them to keep a share, and never answered all at once.
+#include <gtest/gtest.h>
+
+#include "link/gates.h"
+
+namespace ff {
+namespace {
+
+RigOptions three_nodes(double gbps, std::size_t servers) {
+  return {.servers = servers,
+          .nodes = 3,
+          .wire_gbps = gbps,
+          .server_link = {gbps},
+          .node_link = {gbps},
+          .delay_ns = 25 * kMicrosecond,
+          .patience_ns = kUseWindow};
+}
+
+class HeldRequests : public testing::TestWithParam<double> {};
+
+INSTANTIATE_TEST_SUITE_P(Gbps, HeldRequests, testing::Values(2, 25));
+
+TEST_P(HeldRequests, DoNotBuryTheirNodeWhenARivalRests) {
+  const auto play = [](LinkRig& rig, bool prefetches) {
+    rig.set_weights({{1, 2}});
+    std::vector<JobId> rivals;
+    for (const std::size_t server : {0, 1}) {
+      rig.add_job({0, 0, 1, prefetches, server});
+      rivals.push_back(rig.add_job({1, 1 + server, 1, false, server}));
+    }
+    rig.start_probe(0, static_cast<Nanos>(660 * kMicrosecond / GetParam()));
+    for (int phase = 0; phase < 10; ++phase) {
+      for (const JobId rival : rivals) rig.set_active(rival, prefetches && phase % 2 == 0);
+      rig.run_for((phase % 2 == 0 ? 140 : 60) * kMillisecond);
+    }
+    return rig.take_waits();
+  };
+  LinkRig loaded(three_nodes(GetParam(), 2));
+  LinkRig idle(three_nodes(GetParam(), 2));
+  const std::vector<Nanos> on = play(loaded, true);
+  const std::vector<Nanos> off = play(idle, false);
+  std::cout << "p99, p99.9, longest: " << ratio_at(0.99, on, off) << ", "
+            << ratio_at(0.999, on, off) << ", " << on.back()
+            << " ns; full: " << loaded.utilization(kSecond, 2 * GetParam()) << '\n';
+  EXPECT_LE(ratio_at(0.99, on, off), 1.5);
+  // While the rival rests, one node's link is all that two servers can fill.
+  EXPECT_GE(loaded.utilization(kSecond, 2 * GetParam()), 0.8);
+}
+
+TEST_P(HeldRequests, KeepALightFlooderFromTheMomentsThatANodeComesLate) {
+  LinkRig rig(three_nodes(GetParam(), 1));
+  rig.set_weights({{0, 100}, {1, 1}});
+  rig.add_job({0, 0, 1});
+  rig.add_job({1, 1, 0.15});
+  const Nanos start = rig.now();
+  for (int round = 0; round < 30; ++round) {
+    rig.run_for(50 * kMillisecond);
+    rig.make_late(0, 2 * kMillisecond);
+  }
+  EXPECT_LE(rig.ledger({{0, 100}, {1, 1}}).errors(start + 300 * kMillisecond).promised, 0.1);
+  EXPECT_GE(rig.utilization(kSecond, GetParam()), 0.95);
+}
+
+}  // namespace
+}  // namespace ff
