@@ -1,7 +1,8 @@
 // fairfetch server, agent and controller, and the secret that they share.
 #include "runtime/daemons.h"
 
-#include <spdlog/spdlog.h>
+#include <fcntl.h>
+#include <poll.h>
 
 #include <csignal>
 
@@ -10,10 +11,17 @@
 #include "cli/command.h"
 #include "cli/operator_options.h"
 #include "runtime/control/crypto.h"
+#include "runtime/daemon_log.h"
 #include "runtime/local/processes.h"
 
 namespace ff {
 namespace {
+
+// A daemon that has failed must end, also if the reason would go to a log that has stalled.
+void silence_stalled_errors() {
+  pollfd errors{STDERR_FILENO, POLLOUT};
+  if (poll(&errors, 1, 0) == 0) dup2(open("/dev/null", O_WRONLY | O_CLOEXEC), STDERR_FILENO);
+}
 
 template <typename Id>
 void add_daemon(CLI::App& app, Role role, const std::string& description,
@@ -26,8 +34,13 @@ void add_daemon(CLI::App& app, Role role, const std::string& description,
     Process(config.directory, role, *id).become();
     // A log or a save that can't be written is an error, and must not end the daemon.
     for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
-    spdlog::flush_on(spdlog::level::info);
-    run(config, static_cast<Id>(*id));
+    try {
+      const DaemonLog log(STDOUT_FILENO);
+      run(config, static_cast<Id>(*id));
+    } catch (const std::exception&) {
+      silence_stalled_errors();
+      throw;
+    }
   };
   add_cluster_command(app, std::string(role_name(role)), description, start)
       ->add_option("--id", *id, "Its place among its kind in the cluster file, from 0")
