@@ -12,6 +12,7 @@ namespace {
 // A listener that has just started is older at each.
 constexpr int kMaxDials = 16;
 constexpr int kAcceptsPerTurn = 32;
+constexpr Nanos kLookUpPollNs = 2 * kMillisecond;
 
 // A new socket always has room for a handshake's few bytes.
 template <typename Part>
@@ -65,14 +66,15 @@ void Connector::stop() {
 
 void Connector::request(LinkId link, std::string address, std::uint64_t incarnation) {
   const std::lock_guard lock(mutex_);
-  requests_.emplace_back(link, std::move(address), incarnation);
+  requests_.push_back({link, std::move(address), incarnation});
 }
 
 void Connector::run() {
   pthread_setname_np(pthread_self(), "ff-connector");
   while (!stopping_) {
-    dial_requested();
-    const Nanos deadline = std::min({sweep(dialled_), sweep(accepted_), log_.flush(clock_now())});
+    const Nanos next_dial = dial_requested();
+    const Nanos deadline =
+        std::min({next_dial, sweep(dialled_), sweep(accepted_), log_.flush(clock_now())});
     for (const epoll_event& event :
          poller_.wait(deadline == kNever ? kNever : deadline - clock_now())) {
       if (event.data.ptr == &listener_) {
@@ -89,31 +91,49 @@ void Connector::run() {
   }
 }
 
-void Connector::dial_requested() {
+Nanos Connector::dial_requested() {
+  std::vector<Request> requests = std::exchange(unresolved_, {});
   std::unique_lock lock(mutex_);
-  const auto requests = std::exchange(requests_, {});
+  std::ranges::move(std::exchange(requests_, {}), std::back_inserter(requests));
   lock.unlock();
-  for (const auto& [link, address, incarnation] : requests) {
+  const Nanos now = clock_now();
+  for (Request& request : requests) {
+    std::optional<SocketAddress> peer;
     try {
-      const Nonce nonce = random_nonce();
-      for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
-        Handshake& handshake = begin(dialled_);
-        handshake.link = link;
-        handshake.address = address;
-        handshake.hello = make_hello(nonce, lane, name_, address, incarnation);
-        dial_peer(handshake);
+      request.deadline = std::min(request.deadline, now + kDeadlineNs);
+      peer = resolver_.find(request.address);
+      if (peer) {
+        dial_lanes(request, *peer);
+      } else if (now < request.deadline) {
+        unresolved_.push_back(request);
+      } else {
+        fail(FF_UNAVAILABLE, "the name server does not answer");
       }
     } catch (const Error& error) {
-      report(address, error);
-      callbacks_.on_failed(link);
+      if (peer) resolver_.failed(request.address, *peer);
+      report(request.address, error);
+      callbacks_.on_failed(request.link);
     }
+  }
+  return unresolved_.empty() ? kNever : now + kLookUpPollNs;
+}
+
+void Connector::dial_lanes(const Request& request, const SocketAddress& peer) {
+  const Nonce nonce = random_nonce();
+  for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
+    Handshake& handshake = begin(dialled_);
+    handshake.link = request.link;
+    handshake.address = request.address;
+    handshake.dialled = peer;
+    handshake.hello = make_hello(nonce, lane, name_, request.address, request.incarnation);
+    dial_peer(handshake);
   }
 }
 
 void Connector::dial_peer(Handshake& handshake) {
   if (++handshake.dials > kMaxDials) fail(FF_UNAVAILABLE, "it has only just begun to listen");
   handshake.dialled_at = clock_now();
-  await(handshake, dial(handshake.address), Awaiting::kGreeting);
+  await(handshake, dial(handshake.dialled), Awaiting::kGreeting);
 }
 
 void Connector::accept_waiting() {
@@ -204,7 +224,9 @@ void Connector::abandon(Handshake& handshake) {
   handshake.awaiting = Awaiting::kNothing;
   poller_.remove(handshake.socket.get());
   handshake.socket = {};
-  if (handshake.link != kNoLink) callbacks_.on_failed(handshake.link);
+  if (handshake.link == kNoLink) return;
+  resolver_.failed(handshake.address, handshake.dialled);
+  callbacks_.on_failed(handshake.link);
 }
 
 Nanos Connector::sweep(std::list<Handshake>& list) {

@@ -1,5 +1,5 @@
-// Makes and accepts links on a thread of its own, so that name lookups, handshakes, strangers and
-// the log never hold up a lane.
+// Makes and accepts links on a thread of its own, so that handshakes and strangers never hold up a
+// lane.
 #pragma once
 
 #include <atomic>
@@ -14,6 +14,7 @@
 #include "runtime/net/event_log.h"
 #include "runtime/net/handshake.h"
 #include "runtime/net/poller.h"
+#include "runtime/net/resolver.h"
 
 namespace ff::net {
 
@@ -55,14 +56,24 @@ class Connector {
     int dials = 0;
     LinkId link = kNoLink;
     std::string address;  // Empty if the peer dialled.
+    SocketAddress dialled;
     Greeting greeting;
     Hello hello;
     Proof proof{};
     std::size_t received_bytes = 0;  // Of the awaited part.
   };
 
+  struct Request {
+    LinkId link = kNoLink;
+    std::string address;
+    std::uint64_t incarnation = 0;
+    Nanos deadline = kNever;  // For finding the address.
+  };
+
   void run();
-  void dial_requested();
+  // Returns when to try again for those whose names are being looked up.
+  Nanos dial_requested();
+  void dial_lanes(const Request& request, const SocketAddress& peer);
   void dial_peer(Handshake& handshake);
   void accept_waiting();
   static Handshake& begin(std::list<Handshake>& list);
@@ -83,12 +94,14 @@ class Connector {
   FileDescriptor listener_;
   Nanos listening_since_ = 0;
   Poller poller_;
+  Resolver resolver_;
+  std::vector<Request> unresolved_;
   std::list<Handshake> dialled_;  // Both oldest first.
   std::list<Handshake> accepted_;
   std::map<std::pair<LinkId, Nonce>, Handshake*> unpaired_;
 
   std::mutex mutex_;
-  std::vector<std::tuple<LinkId, std::string, std::uint64_t>> requests_;
+  std::vector<Request> requests_;
   std::atomic<bool> is_turning_away_ = false;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;

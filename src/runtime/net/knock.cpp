@@ -16,11 +16,10 @@ bool becomes(const FileDescriptor& socket, short event) {
   return TEMP_FAILURE_RETRY(poll(&wanted, 1, kPatienceMs)) > 0;
 }
 
-}  // namespace
-
-bool may_be_running(const ServerEntry& server, std::string_view secret) {
+bool may_listen_at(const SocketAddress& address, const ServerEntry& server,
+                   std::string_view secret) {
   try {
-    const FileDescriptor socket = dial(server.address);
+    const FileDescriptor socket = dial(address);
     if (!becomes(socket, POLLOUT)) return false;
     const bool has_spoken = becomes(socket, POLLIN);
     if (!has_spoken) {
@@ -38,6 +37,18 @@ bool may_be_running(const ServerEntry& server, std::string_view secret) {
     send(socket.get(), &answer, sizeof answer, MSG_NOSIGNAL);
     Proof proof{};
     return !becomes(socket, POLLIN) || recv(socket.get(), &proof, sizeof proof, 0) > 0;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+bool may_be_running(const ServerEntry& server, std::string_view secret) {
+  try {
+    return std::ranges::any_of(resolve(server.address), [&](const SocketAddress& address) {
+      return may_listen_at(address, server, secret);
+    });
   } catch (const Error&) {
     return false;
   }

@@ -22,17 +22,23 @@ constexpr Nanos kShortestSilenceNs = 4 * kSecond;
 constexpr Nanos kLongestSilenceNs = 3600 * kSecond;
 constexpr Nanos kProbesPerSilence = 4;
 
-using AddressInfo = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
-
-AddressInfo resolve(const std::string& address) {
+// Returns getaddrinfo's error.
+int look_up(const std::string& address, int flags, std::vector<SocketAddress>& addresses) {
   const auto [host, port] =
       address == "127.0.0.1:0" ? Address{"127.0.0.1"} : Address::parse(address);
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV | flags, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &found)) {
-    fail(FF_INVALID, "can't resolve '{}': {}", address, gai_strerror(error));
+  const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &found);
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
+  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) {
+    const SocketAddress next{{reinterpret_cast<const char*>(each->ai_addr), each->ai_addrlen}};
+    if (std::ranges::count(addresses, next) == 0) addresses.push_back(next);
   }
-  return {found, freeaddrinfo};
+  return error;
+}
+
+const sockaddr* native(const SocketAddress& address) {
+  return reinterpret_cast<const sockaddr*>(address.bytes.data());
 }
 
 void set_option(int socket, int level, int name, int value) {
@@ -51,9 +57,9 @@ void avoid_bbr(int socket) {
 }
 
 // Accepted sockets inherit these options from their listener.
-FileDescriptor open_socket(const addrinfo& address) {
+FileDescriptor open_socket(const SocketAddress& address) {
   FileDescriptor result(check_system(
-      socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+      socket(native(address)->sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
   // On dialling sockets too, or one that borrowed a stopped daemon's port would block its restart.
   set_option(result.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(result.get(), IPPROTO_TCP, TCP_NODELAY, 1);
@@ -80,19 +86,36 @@ Endpoint endpoint(int socket, decltype(getsockname) query) {
 
 }  // namespace
 
-FileDescriptor listen_on(const std::string& address) {
-  const AddressInfo info = resolve(address);
-  FileDescriptor listener = open_socket(*info);
-  const std::string what = "can't listen on " + address;
-  check_system(bind(listener.get(), info->ai_addr, info->ai_addrlen), what, FF_UNAVAILABLE);
-  check_system(listen(listener.get(), SOMAXCONN), what, FF_UNAVAILABLE);
-  return listener;
+std::vector<SocketAddress> resolve(const std::string& address) {
+  std::vector<SocketAddress> addresses;
+  if (const int error = look_up(address, 0, addresses)) {
+    fail(FF_INVALID, "can't resolve '{}': {}", address, gai_strerror(error));
+  }
+  return addresses;
 }
 
-FileDescriptor dial(const std::string& address) {
-  const AddressInfo info = resolve(address);
-  FileDescriptor result = open_socket(*info);
-  const int outcome = connect(result.get(), info->ai_addr, info->ai_addrlen);
+std::optional<SocketAddress> parse_numeric(const std::string& address) {
+  std::vector<SocketAddress> addresses;
+  if (look_up(address, AI_NUMERICHOST, addresses) != 0) return std::nullopt;
+  return addresses.front();
+}
+
+FileDescriptor listen_on(const std::string& address) {
+  const std::vector<SocketAddress> addresses = resolve(address);
+  const std::string what = "can't listen on " + address;
+  for (auto each = addresses.begin();; ++each) {
+    FileDescriptor listener = open_socket(*each);
+    const int outcome = bind(listener.get(), native(*each), each->bytes.size());
+    if (outcome < 0 && errno == EADDRNOTAVAIL && each + 1 != addresses.end()) continue;
+    check_system(outcome, what, FF_UNAVAILABLE);
+    check_system(listen(listener.get(), SOMAXCONN), what, FF_UNAVAILABLE);
+    return listener;
+  }
+}
+
+FileDescriptor dial(const SocketAddress& address) {
+  FileDescriptor result = open_socket(address);
+  const int outcome = connect(result.get(), native(address), address.bytes.size());
   if (errno != EINPROGRESS) check_system(outcome, "connect", FF_UNAVAILABLE);
   return result;
 }

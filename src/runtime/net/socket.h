@@ -1,17 +1,32 @@
 // Non-blocking TCP sockets. Addresses are "HOST:PORT". Failures throw.
 #pragma once
 
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/types.h"
 
 namespace ff::net {
 
-// "127.0.0.1:0" takes any free port.
+// A sockaddr of any family.
+struct SocketAddress {
+  std::string bytes;
+
+  bool operator==(const SocketAddress&) const = default;
+};
+
+// One at least, the preferred first. It may wait long for a name server.
+std::vector<SocketAddress> resolve(const std::string& address);
+// Nothing if the host is a name.
+std::optional<SocketAddress> parse_numeric(const std::string& address);
+
+// On the first of a name's addresses that this host has. "127.0.0.1:0" takes any free port.
 FileDescriptor listen_on(const std::string& address);
 // Starts to connect. The socket turns readable if that fails.
-FileDescriptor dial(const std::string& address);
+FileDescriptor dial(const SocketAddress& address);
+inline FileDescriptor dial(const std::string& address) { return dial(resolve(address).front()); }
 // Holds no socket if none is waiting.
 FileDescriptor accept_from(int listener);
 
