@@ -3,11 +3,12 @@
 #include <absl/strings/str_join.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
+#include <thread>
 
 #include "base/clock.h"
-#include "runtime/address.h"
 #include "runtime/control/crypto.h"
-#include "runtime/http/http.h"
+#include "runtime/http/http_client.h"
 
 namespace ff {
 namespace {
@@ -17,29 +18,21 @@ constexpr Nanos kTimeoutsInACall = 4;
 constexpr Nanos kDriftMarginDivisor = 50;
 constexpr Nanos kRetryPause = 50 * kMillisecond;
 
-httplib::Client connect_to(const std::string& address, Nanos timeout_ns) {
-  const Address parsed = Address::parse(address);
-  httplib::Client client(parsed.host, parsed.port);
-  configure(client, timeout_ns);
-  client.set_tcp_nodelay(true);
-  return client;
-}
-
-const httplib::Response& require_answer(const httplib::Result& result, const std::string& address) {
-  if (!result) fail(FF_UNAVAILABLE, "{} does not answer", address);
-  if (result->status != 200) {
-    fail(FF_UNAVAILABLE, "{} answered with HTTP status {}", address, result->status);
+std::string body_of(HttpReply reply, const std::string& address) {
+  if (reply.status != 200) {
+    fail(FF_UNAVAILABLE, "{} answered with HTTP status {}", address, reply.status);
   }
-  return *result;
+  return std::move(reply.body);
 }
 
 // Has the listener prove itself, and returns the nonce for one call to it.
-std::string get_nonce(httplib::Client& client, const std::string& address,
-                      const std::string& secret) {
+std::string get_nonce(HttpClient& client, const std::string& address, const std::string& secret,
+                      Nanos timeout_ns) {
   const std::string own = random_token();
-  const httplib::Result result = client.Get("/challenge", {{kNonceHeader, own}});
+  const HttpRequest request{.path = "/challenge", .nonce = own};
   const std::optional<std::string> proof =
-      decrypt(secret, proof_context(own), require_answer(result, address).body);
+      decrypt(secret, proof_context(own),
+              body_of(client.send(request, kMaxStrangerBytes, timeout_ns), address));
   if (!proof) throw Stranger(address + " has another cluster secret, or runs another version");
   const std::size_t end = proof->find('\n');
   if (const std::string proved = proof->substr(0, end); proved != address) {
@@ -67,24 +60,31 @@ struct Attempt {
 
 Json Attempt::run(const std::string& address, const std::string& secret, const std::string& path,
                   const Json& request, Nanos timeout_ns) {
-  httplib::Client client = connect_to(address, time_left(timeout_ns));
-  std::string nonce = get_nonce(client, address, secret);
+  HttpClient client(address);
+  std::string nonce = get_nonce(client, address, secret, time_left(timeout_ns));
   // The daemon counts this from its challenge, which it issued before now.
   const Nanos patience_ns = time_left(timeout_ns);
   const Nanos expiry = clock_now() + patience_ns;
   nonce += fmt::format("{}{}", kPatienceMark, patience_ns - patience_ns / kDriftMarginDivisor);
-  configure(client, patience_ns);
-  // The proof is not enough: the port may change hands before the POST, which then dials again.
+  // The proof is not enough: another listener may have passed it on.
   std::string body;
   Json::to_msgpack(request, body);
   body = encrypt(secret, request_context(address, path, nonce), body);
   if (body.size() > kMaxRequestBytes) fail(FF_LIMIT, "the request is too large");
-  const httplib::Result result =
-      client.Post(path, {{kNonceHeader, nonce}, {"Connection", "close"}}, body, kBinary);
-  is_sent = result.error() != httplib::Error::Connection;
-  if (is_sent) unanswered_until = expiry;
+  const auto note_sending = [&] {
+    is_sent = client.has_sent();
+    if (is_sent) unanswered_until = expiry;
+  };
+  HttpReply result;
+  try {
+    result = client.send({true, path, nonce, std::move(body)}, kMaxReplyBytes, patience_ns);
+    note_sending();
+  } catch (const Error&) {
+    note_sending();
+    throw;
+  }
   const std::optional<std::string> answer =
-      decrypt(secret, reply_context(nonce), require_answer(result, address).body);
+      decrypt(secret, reply_context(nonce), body_of(std::move(result), address));
   if (!answer) fail(FF_UNAVAILABLE, "{} is not a daemon of this cluster", address);
   unanswered_until = 0;
   Json reply = Json::from_msgpack(*answer);
@@ -100,10 +100,13 @@ Json admin_call(const std::string& address, const std::string& secret, const std
 }
 
 Readiness probe(const std::string& address, Nanos timeout_ns) {
-  httplib::Client client = connect_to(address, timeout_ns);
-  const httplib::Result result = client.Get("/ready");
-  if (!result) return Readiness::kSilent;
-  return result->status == 200 ? Readiness::kReady : Readiness::kStarting;
+  try {
+    const HttpReply reply =
+        HttpClient(address).send({.path = "/ready"}, kMaxStrangerBytes, timeout_ns);
+    return reply.status == 200 ? Readiness::kReady : Readiness::kStarting;
+  } catch (const Error&) {
+    return Readiness::kSilent;
+  }
 }
 
 Json ControllerClient::call(const std::string& path, const Json& request) const {

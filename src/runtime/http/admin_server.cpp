@@ -1,30 +1,32 @@
 #include "runtime/http/admin_server.h"
 
+#include <map>
+#include <mutex>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/clock.h"
-#include "runtime/address.h"
+#include "base/error.h"
 #include "runtime/control/crypto.h"
-#include "runtime/http/http.h"
+#include "runtime/http/http_server.h"
 #include "runtime/http/metrics.h"
 
 namespace ff {
 namespace {
 
-constexpr int kBacklog = 4096;
-constexpr std::size_t kMaxConnections = 128;
 constexpr Nanos kChallengeLife = 10 * kSecond;
-// How long a client that has gone quiet can hold a thread.
-constexpr std::time_t kPatienceSeconds = 1;
 
 // Hands out challenges, and accepts each nonce once, while its challenge is fresh.
 class Challenges {
  public:
   [[nodiscard]] std::string issue() const { return prefix_ + std::to_string(clock_now()); }
 
+  // Challenges are sent encrypted, so a stranger who can't watch the network has none.
+  [[nodiscard]] bool is_own(const std::string& nonce) const { return nonce.starts_with(prefix_); }
+
   // Gives the call's deadline, or nothing if the nonce is not accepted.
   std::optional<Nanos> redeem(const std::string& nonce) {
-    if (!nonce.starts_with(prefix_)) return std::nullopt;
+    if (!is_own(nonce)) return std::nullopt;
     const Nanos issued = std::strtoll(nonce.c_str() + prefix_.size(), nullptr, 10);
     const std::lock_guard lock(mutex_);
     const Nanos oldest = clock_now() - kChallengeLife;
@@ -41,44 +43,6 @@ class Challenges {
   std::set<std::pair<Nanos, std::string>> used_;
 };
 
-// Stops accepting connections while many wait, which leaves the rest in the kernel's backlog.
-class BoundedPool final : public httplib::TaskQueue {
- public:
-  explicit BoundedPool(std::size_t threads) : pool_(threads) {}
-
-  void enqueue(std::function<void()> serve) override {
-    {
-      std::unique_lock lock(mutex_);
-      has_room_.wait(lock, [this] { return open_ < kMaxConnections; });
-      ++open_;
-    }
-    pool_.enqueue([this, serve = std::move(serve)] {
-      serve();
-      const std::lock_guard lock(mutex_);
-      --open_;
-      has_room_.notify_one();
-    });
-  }
-  void shutdown() override { pool_.shutdown(); }
-
- private:
-  std::mutex mutex_;
-  std::condition_variable has_room_;
-  std::size_t open_ = 0;
-  httplib::ThreadPool pool_;
-};
-
-// The library limits only a body whose length is declared, and reads it before it is authenticated.
-httplib::Server::HandlerResponse refuse_unsized(const httplib::Request& request,
-                                                httplib::Response& response) {
-  const bool sized = request.has_header("Content-Length") &&
-                     !request.has_header("Transfer-Encoding") &&
-                     !request.has_header("Content-Encoding");
-  if (request.method == "GET" || sized) return httplib::Server::HandlerResponse::Unhandled;
-  response.status = 411;
-  return httplib::Server::HandlerResponse::Handled;
-}
-
 Json run(const AdminServer::TimedHandler& handler, const std::string& body, Nanos deadline) {
   try {
     return {{"result", handler(Json::from_msgpack(body), deadline)}};
@@ -93,85 +57,67 @@ Json run(const AdminServer::TimedHandler& handler, const std::string& body, Nano
 
 class AdminServer::Impl {
  public:
-  explicit Impl(const AdminOptions& options) : options_(options) {
-    server_.new_task_queue = [this] { return new BoundedPool(options_.threads); };
-    server_.set_pre_routing_handler(refuse_unsized);
-    server_.set_tcp_nodelay(true);
-    server_.set_payload_max_length(kMaxRequestBytes);
-    server_.set_keep_alive_timeout(kPatienceSeconds);
-    server_.set_read_timeout(kPatienceSeconds);
-    server_.set_write_timeout(kPatienceSeconds);
-    // The library's default is SO_REUSEPORT, with which a second daemon would share the port.
-    server_.set_socket_options([this](int fd) {
-      const int on = 1;
-      setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-      listener_ = fd;
-    });
-    const Address address = Address::parse(options.address);
-    errno = EADDRNOTAVAIL;
-    if (!server_.bind_to_port(address.host, address.port)) {
-      check_system(-1, "can't listen on " + options.address, FF_UNAVAILABLE);
-    }
-    // The library's backlog is 5, and hundreds of agents may call at once.
-    check_system(listen(listener_, kBacklog), "listen");
-  }
-
-  ~Impl() {
-    if (!thread_.joinable()) {
-      close(listener_);
-      return;
-    }
-    while (!server_.is_running() && !ended_) std::this_thread::yield();
-    server_.stop();
-    thread_.join();
-  }
+  explicit Impl(const AdminOptions& options) : options_(options), server_(options.address) {}
 
   void handle(const std::string& path, TimedHandler handler) {
-    server_.Post(path, [this, handler = std::move(handler)](const httplib::Request& request,
-                                                            httplib::Response& response) {
-      const std::string nonce = request.get_header_value(kNonceHeader);
-      const std::optional<std::string> call = decrypt(
-          options_.secret, request_context(options_.address, request.path, nonce), request.body);
-      if (!call) {
-        response.status = 401;
-      } else if (const auto deadline = challenges_.redeem(nonce); !deadline) {
-        response.status = 408;
-      } else {
-        std::string reply;
-        Json::to_msgpack(run(handler, *call, *deadline), reply);
-        response.set_content(encrypt(options_.secret, reply_context(nonce), reply), kBinary);
-      }
-    });
+    handlers_.emplace(path, std::move(handler));
   }
 
   void start(std::function<bool()> ready, const std::function<Json()>& stats) {
-    server_.Get("/challenge", [this](const httplib::Request& request, httplib::Response& response) {
-      const std::string context = proof_context(request.get_header_value(kNonceHeader));
-      const std::string proof = options_.address + "\n" + challenges_.issue();
-      response.set_content(encrypt(options_.secret, context, proof), kBinary);
-    });
-    server_.Get("/ready",
-                [ready = std::move(ready)](const httplib::Request&, httplib::Response& response) {
-                  response.status = ready() ? 200 : 503;
-                });
-    server_.Get("/metrics", [this, stats](const httplib::Request&, httplib::Response& response) {
-      response.set_content(render_metrics("fairfetch_" + options_.role, stats()),
-                           "text/plain; version=0.0.4");
-    });
+    ready_ = std::move(ready);
+    stats_ = stats;
     handle("/stats", [stats](const Json&, Nanos /*deadline*/) { return stats(); });
-    thread_ = std::thread([this] {
-      server_.listen_after_bind();
-      ended_ = true;
-    });
+    server_.start({[this](const HttpRequest& head) {
+                     return challenges_.is_own(head.nonce) ? kMaxRequestBytes : kMaxStrangerBytes;
+                   },
+                   [this](const HttpRequest& request) {
+                     return request.is_post ? answer_post(request) : answer_get(request);
+                   }},
+                  options_.threads);
   }
 
  private:
+  using Answer = HttpServer::Answer;
+  using Kind = HttpServer::Task::Kind;
+
+  Answer answer_get(const HttpRequest& request) {
+    if (request.path == "/challenge") {
+      const std::string proof = options_.address + "\n" + challenges_.issue();
+      return {{200, encrypt(options_.secret, proof_context(request.nonce), proof)}};
+    }
+    if (request.path == "/ready") {
+      return {.task = {Kind::kProbe, [this] { return HttpReply{ready_() ? 200 : 503}; }}};
+    }
+    if (request.path != "/metrics") return {{404}};
+    return {.task = {Kind::kPage, [this] {
+                       return HttpReply{200, render_metrics("fairfetch_" + options_.role, stats_()),
+                                        "text/plain; version=0.0.4"};
+                     }}};
+  }
+
+  Answer answer_post(const HttpRequest& request) {
+    const auto handler = handlers_.find(request.path);
+    if (handler == handlers_.end()) return {{404}};
+    const std::string& nonce = request.nonce;
+    std::optional<std::string> call = decrypt(
+        options_.secret, request_context(options_.address, request.path, nonce), request.body);
+    if (!call) return {{401}};
+    const std::optional<Nanos> deadline = challenges_.redeem(nonce);
+    if (!deadline) return {{408}};
+    return {
+        .task = {Kind::kCall, [this, handler, nonce, call = *std::move(call), until = *deadline] {
+                   std::string reply;
+                   Json::to_msgpack(run(handler->second, call, until), reply);
+                   return HttpReply{200, encrypt(options_.secret, reply_context(nonce), reply)};
+                 }}};
+  }
+
   AdminOptions options_;
   Challenges challenges_;
-  httplib::Server server_;
-  int listener_ = -1;
-  std::atomic<bool> ended_ = false;
-  std::thread thread_;
+  std::map<std::string, TimedHandler> handlers_;
+  std::function<bool()> ready_;
+  std::function<Json()> stats_;
+  HttpServer server_;  // Last, so that it stops first.
 };
 
 AdminServer::AdminServer(const AdminOptions& options) : impl_(std::make_unique<Impl>(options)) {}
