@@ -1,10 +1,12 @@
 #include "runtime/control/etcd_client.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/clock.h"
+#include "runtime/address.h"
 #include "runtime/http/http.h"
 
 namespace ff {
@@ -58,6 +60,15 @@ std::string describe_failure(httplib::Error error, int status, const std::string
             ? said.get<std::string>()
             : fmt::format("HTTP status {}: {}", status,
                           absl::CHexEscape(body.substr(0, std::min(body.find('\n'), kMostQuoted))));
+    if (status == 404 && !said.is_string()) {
+      return fmt::format("has no JSON gateway ({}): set enable-grpc-gateway to true", cause);
+    }
+    if (absl::StrContains(cause, "user name is empty") || absl::StrContains(cause, "CommonName")) {
+      return fmt::format(
+          "wants a user ({}): fairfetch needs an etcd without users and roles, which certificates "
+          "guard",
+          cause);
+    }
     const bool is_full = cause.find(kNoSpace) != std::string::npos;
     return is_full ? fmt::format(
                          "has used up its quota ({}): compact and defragment it, then "
@@ -74,22 +85,27 @@ std::string describe_failure(httplib::Error error, int status, const std::string
       return "fails the TLS handshake";
     case httplib::Error::SSLLoadingCerts:
       return "can't be verified: etcd_tls.authority does not load";
-    case httplib::Error::SSLServerVerification:
-      return "has a certificate that is not from etcd_tls.authority, or not for that address";
     default:
-      return "does not answer";
+      // Versions of the library differ in how many errors they have for this.
+      return absl::StrContains(httplib::to_string(error), "erification")
+                 ? "has a certificate that is not from etcd_tls.authority, or not for that address"
+                 : "does not answer";
   }
 }
 
-std::unique_ptr<httplib::Client> make_client(const std::string& endpoint, const EtcdTls& tls) {
-  std::unique_ptr<httplib::Client> client;
+std::unique_ptr<httplib::ClientImpl> make_client(const std::string& endpoint, const EtcdTls& tls) {
+  std::unique_ptr<httplib::ClientImpl> client;
   if (endpoint.starts_with(kUnixScheme)) {
-    client = std::make_unique<httplib::Client>(endpoint.substr(kUnixScheme.size()), 0);
+    client = std::make_unique<httplib::ClientImpl>(endpoint.substr(kUnixScheme.size()), 0);
     client->set_address_family(AF_UNIX);
     client->set_default_headers({{"Host", "localhost"}});
     return client;
   }
-  client = std::make_unique<httplib::Client>(endpoint, tls.certificate, tls.key);
+  // The library's own reading of URLs fails on IPv6 addresses with letters.
+  const auto [host, port] = Address::parse(endpoint.substr(endpoint.find("//") + 2));
+  client = endpoint.starts_with("https:")
+               ? std::make_unique<httplib::SSLClient>(host, port, tls.certificate, tls.key)
+               : std::make_unique<httplib::ClientImpl>(host, port);
   if (!client->is_valid()) fail(FF_INVALID, "can't load the certificate and key for {}", endpoint);
   if (!tls.authority.empty()) client->set_ca_cert_path(tls.authority);
   client->set_tcp_nodelay(true);
@@ -110,7 +126,7 @@ EtcdClient::EtcdClient(const ClusterConfig& config)
 EtcdClient::~EtcdClient() = default;
 
 Json EtcdClient::call(const std::string& path, const Json& request) {
-  httplib::Client& client = *clients_[current_];
+  httplib::ClientImpl& client = *clients_[current_];
   // A request that is sent as etcd's leader dies hangs for seconds, so the first wait is short. It
   // grows once every member has failed, in case etcd is only slow.
   const auto rounds = failures_ / static_cast<Nanos>(clients_.size());

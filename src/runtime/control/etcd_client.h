@@ -9,7 +9,7 @@
 #include "runtime/config.h"
 
 namespace httplib {
-class Client;
+class ClientImpl;
 }
 
 namespace ff {
@@ -64,7 +64,7 @@ class EtcdClient {
 
   std::string prefix_;
   std::vector<std::string> endpoints_;
-  std::vector<std::unique_ptr<httplib::Client>> clients_;
+  std::vector<std::unique_ptr<httplib::ClientImpl>> clients_;
   std::size_t current_ = 0;
   Nanos timeout_ns_;
   Nanos failures_ = 0;  // In a row.
