@@ -1,4 +1,5 @@
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/error.h"
 #include "cli/command.h"
@@ -13,10 +14,14 @@ namespace {
 constexpr Nanos kStallTimeout = 600 * kSecond;
 
 void wait_drained(const OperatorClient& cluster, ServerId id) {
+  std::set<std::string> told;
   for (Json epoch;;) {
     Json status;
     const bool moved = wait_until(kStallTimeout, [&] {
       status = cluster.status();
+      for (const std::string problem : status["problems"]) {
+        if (told.insert(problem).second) fmt::print(stderr, "Problem: {}\n", problem);
+      }
       return status.contains("epoch") && status["epoch"] != epoch;
     });
     if (!moved)

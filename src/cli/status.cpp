@@ -23,6 +23,8 @@ void print_shards(const Json& status) {
         "server, or delete regions\n",
         status["shards_without_room"].dump());
   }
+  if (status["shards_on_one_host"] != 0)
+    fmt::print("{} shards have both copies on one host\n", status["shards_on_one_host"].dump());
   if (status["lost_shards"] != 0) {
     fmt::print("{} shards lost every copy: older regions' blocks in them read as errors\n",
                status["lost_shards"].dump());
@@ -59,7 +61,7 @@ void add_status(CLI::App& app) {
   auto json = std::make_shared<bool>(false);
   const auto show = [json](const ClusterConfig& config) {
     const Json status = OperatorClient(config).status();
-    if (!status.contains("epoch") && status["processes"].empty()) {
+    if (!OperatorClient::has_answer(status) && status["processes"].empty()) {
       fail(FF_UNAVAILABLE, "the cluster is not running: {}",
            status["problems"][0].get<std::string>());
     }

@@ -12,15 +12,19 @@ constexpr std::size_t kMinShards = 256;
 constexpr std::size_t kMaxShards = 16384;
 // Copies that one server takes on in a round.
 constexpr int kMovesPerRound = 32;
+constexpr double kUsable = kUsableTenths / 10.0;
 
 // Each move or swap lessens the imbalance, so the rounds come to an end.
 class Balancer {
  public:
-  Balancer(const ClusterMap& map, const Holdings& holdings)
+  Balancer(const ClusterMap& map, const Holdings& holdings, std::uint64_t reserved_blocks)
       : epoch_(map.epoch),
         servers_(map.servers),
         placement_(map.servers, map.shards, holdings),
-        taken_(map.servers.size()) {
+        taken_(map.servers.size()),
+        hosts_have_room_(room_for_two_copies(map.servers) >= reserved_blocks),
+        reserved_per_shard_(static_cast<double>(reserved_blocks) /
+                            static_cast<double>(map.shards.size())) {
     for (std::size_t id = 0; id < servers_.size(); ++id) {
       emptying_ |= servers_[id].draining && placement_.load(static_cast<ServerId>(id)) > 0;
     }
@@ -36,20 +40,33 @@ class Balancer {
   }
 
  private:
-  bool is_better(ShardId id, ServerId to, ServerId from, ServerId keeper) const {
+  bool is_better(ShardId id, ServerId to, ServerId from, ServerId keeper, bool from_leads) const {
     if (servers_[to].draining) return false;
     // Loads shift while a server empties, so evening them out meanwhile would move copies twice.
     if (emptying_) return servers_[from].draining;
     const bool together = placement_.share_host(from, keeper);
-    if (together != placement_.share_host(to, keeper)) return together;
-    return placement_.room().fit(id, to) == Room::Fit::kEasy &&
+    if (together != placement_.share_host(to, keeper)) return together && can_keep_promises(to);
+    const Room& room = placement_.room();
+    // A primary stays while it has no more than can be promised, since regions may be pinned to it.
+    const double limit = from_leads ? kUsable : Room::kCrowded;
+    const double fullness = room.lasting_fullness_with(id, from);
+    if (fullness > limit && !room.is_empty(id)) return room.fullness_with(id, to) < fullness;
+    return room.fullness_with(id, to) <= Room::kCrowded &&
            placement_.load(to, 2) < placement_.load(from, 1);
+  }
+
+  // A host that is too small for a copy of everything takes only shards that have room to grow.
+  bool can_keep_promises(ServerId to) const {
+    return hosts_have_room_ ||
+           (placement_.copies(to) + 1) * reserved_per_shard_ <=
+               Room::kCrowded * static_cast<double>(servers_[to].capacity_blocks);
   }
 
   bool move(ShardId id, ShardConfig& shard, ServerId from, ServerId keeper) {
     const ServerId to = placement_.partner_for(id, keeper);
     if (to == kNoServer || to == from) return false;
-    if (!is_better(id, to, from, keeper) || taken_[to] == kMovesPerRound) return false;
+    if (!is_better(id, to, from, keeper, from == shard.primary) || taken_[to] == kMovesPerRound)
+      return false;
     ++taken_[to];
     shard.primary = keeper;
     shard.backup = to;
@@ -72,19 +89,22 @@ class Balancer {
   const std::vector<ServerEntry>& servers_;
   Placement placement_;
   std::vector<int> taken_;
+  bool hosts_have_room_;
+  double reserved_per_shard_;
   bool emptying_ = false;
 };
 
 }  // namespace
 
-ClusterMap rebalance(const ClusterMap& map, const Holdings& holdings) {
+ClusterMap rebalance(const ClusterMap& map, const Holdings& holdings,
+                     std::uint64_t reserved_blocks) {
   // A shard that found no backup is no reason to wait: moving others may make room for it.
   const auto is_steady = [&](const ShardConfig& shard) {
     return shard.backup == kNoServer ? map.servers[shard.primary].up : is_whole(map, shard);
   };
   ClusterMap next = map;
   if (map.copies == 1 || !std::ranges::all_of(map.shards, is_steady)) return next;
-  Balancer balancer(map, holdings);
+  Balancer balancer(map, holdings, reserved_blocks);
   for (std::size_t id = 0; id < next.shards.size(); ++id) {
     ShardConfig& shard = next.shards[id];
     if (shard.backup != kNoServer && balancer.improve(static_cast<ShardId>(id), shard)) {

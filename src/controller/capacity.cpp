@@ -1,20 +1,133 @@
 #include "controller/capacity.h"
 
-#include <numeric>
+#include <map>
+
+#include "base/error.h"
+#include "base/size.h"
 
 namespace ff {
+namespace {
 
-std::uint64_t room_blocks(const ClusterMap& map, std::size_t failures) {
-  std::vector<std::uint64_t> sizes;
-  for (const ServerEntry& server : map.servers) {
-    if (server.up && !server.draining) sizes.push_back(usable_blocks(server));
+std::string format_blocks(std::uint64_t blocks) { return format_size(blocks * kBlockBytes); }
+
+// The servers that stay, by host.
+class Hosts {
+ public:
+  explicit Hosts(const std::vector<ServerEntry>& servers) {
+    std::map<std::string_view, std::size_t> named;
+    for (const ServerEntry& server : servers) {
+      if (!stays(server)) continue;
+      const std::size_t host =
+          server.host.empty() ? count_ : named.try_emplace(server.host, count_).first->second;
+      count_ = std::max(count_, host + 1);
+      members_.push_back({host, usable_blocks(server)});
+    }
   }
-  std::ranges::sort(sizes);
-  for (; failures > 0 && sizes.size() > map.copies; --failures) sizes.pop_back();
-  const std::uint64_t total = std::accumulate(sizes.begin(), sizes.end(), std::uint64_t{0});
-  if (map.copies == 1 || sizes.size() < 2) return total;
-  // No server holds both copies of a block.
-  return std::min(total / 2, total - sizes.back());
+
+  [[nodiscard]] std::size_t count() const { return count_; }
+  [[nodiscard]] std::size_t servers() const { return members_.size(); }
+
+  // Without the server in this place, if there is one.
+  [[nodiscard]] std::uint64_t room_for_two_copies(std::size_t dead = SIZE_MAX) const {
+    std::vector<std::uint64_t> by_host(count_);
+    std::uint64_t total = 0;
+    std::uint64_t largest = 0;
+    for (std::size_t place = 0; place < members_.size(); ++place) {
+      if (place == dead) continue;
+      const auto [host, blocks] = members_[place];
+      by_host[host] += blocks;
+      total += blocks;
+      largest = std::max(largest, blocks);
+    }
+    if (std::ranges::count(by_host, total) == 0) largest = std::ranges::max(by_host);
+    // No host holds both copies of a block, or on a lone host, no server.
+    return std::min(total / 2, total - largest);
+  }
+
+ private:
+  std::vector<std::pair<std::size_t, std::uint64_t>> members_;  // Host and usable blocks.
+  std::size_t count_ = 0;
+};
+
+}  // namespace
+
+bool spans_hosts(const ClusterMap& map) { return Hosts(map.servers).count() > 1; }
+
+std::uint64_t room_for_two_copies(const std::vector<ServerEntry>& servers) {
+  const Hosts hosts(servers);
+  return hosts.servers() < 2 ? 0 : hosts.room_for_two_copies();
+}
+
+std::uint64_t room_blocks(const ClusterMap& map) {
+  if (map.copies == 1) {
+    // Lone copies never move.
+    const ServerEntry& founder = map.servers.front();
+    return stays(founder) ? usable_blocks(founder) : 0;
+  }
+  const Hosts hosts(map.servers);
+  if (hosts.servers() < 2) {
+    const auto last = std::ranges::find_if(map.servers, stays);
+    return last == map.servers.end() ? 0 : usable_blocks(*last);
+  }
+  std::uint64_t room = hosts.room_for_two_copies();
+  for (std::size_t dead = 0; hosts.servers() > 2 && dead < hosts.servers(); ++dead) {
+    room = std::min(room, hosts.room_for_two_copies(dead));
+  }
+  return room;
+}
+
+bool can_add_second_copies(const ClusterMap& map, std::uint64_t reserved_blocks) {
+  return std::ranges::count_if(map.servers, stays) > 1 &&
+         room_for_two_copies(map.servers) >= reserved_blocks;
+}
+
+void require_room_to_drain(const ClusterMap& map, ServerId server, std::uint64_t reserved_blocks) {
+  if (map.copies == 1 && !map.shards.front().has_role(server)) return;
+  if (std::ranges::count_if(map.servers, stays) < 2) {
+    fail(FF_FULL, "draining server {} needs two other servers, to keep two copies", server);
+  }
+  if (const std::uint64_t room = room_for_two_copies(map.servers); room < reserved_blocks) {
+    fail(FF_FULL, "the other servers have room for {}, and the regions need {}",
+         format_blocks(room), format_blocks(reserved_blocks));
+  }
+}
+
+std::vector<std::uint64_t> ServerShares::spread(std::uint64_t blocks,
+                                                const std::vector<ShardId>& shards) const {
+  std::vector<std::uint64_t> shares(map_.servers.size());
+  const std::size_t count = shards.empty() ? map_.shards.size() : shards.size();
+  for (std::size_t index = 0; index < count; ++index) {
+    const ShardConfig& shard = map_.shards[shards.empty() ? index : shards[index]];
+    shares[shard.primary] += blocks;
+    if (shard.backup != kNoServer) shares[shard.backup] += blocks;
+  }
+  for (std::uint64_t& share : shares) share /= count;
+  return shares;
+}
+
+void ServerShares::add(const RegionInfo& region) {
+  if (region.shards.empty()) {
+    unpinned_ += region.blocks();
+  } else {
+    std::ranges::transform(pinned_, spread(region.blocks(), region.shards), pinned_.begin(),
+                           std::plus());
+  }
+}
+
+void ServerShares::require_room(const RegionInfo& region) const {
+  const std::vector<std::uint64_t> needed = spread(region.blocks(), region.shards);
+  const std::vector<std::uint64_t> unpinned = spread(unpinned_, {});
+  for (std::size_t id = 0; id < map_.servers.size(); ++id) {
+    // Shards are shared out by capacity, so elsewhere the cluster's room decides.
+    if (pinned_[id] == 0 && region.shards.empty()) continue;
+    const std::uint64_t room = usable_blocks(map_.servers[id]);
+    const std::uint64_t free = room - std::min(room, pinned_[id] + unpinned[id]);
+    if (needed[id] > free) {
+      fail(FF_FULL, "server {} is full: the region needs {} of it, and {} is free{}", id,
+           format_blocks(needed[id]), format_blocks(free),
+           pinned_[id] == 0 ? "" : " beside pinned regions");
+    }
+  }
 }
 
 }  // namespace ff

@@ -16,10 +16,6 @@ std::string region_key(RegionId id) { return fmt::format("region/{}", id); }
 std::string agent_key(NodeId id) { return fmt::format("agent/{}", id); }
 std::string holds_key(NodeId id) { return fmt::format("holds/{}", id); }
 
-std::uint64_t whole_extents(const RegionInfo& info) {
-  return (info.blocks() + kExtentBlocks - 1) / kExtentBlocks * kExtentBlocks;
-}
-
 // The request's id is random, and every release has stored it.
 std::uint32_t key_of(const RegionRecord& region) {
   return static_cast<std::uint32_t>(region.request >> 32);
@@ -81,7 +77,7 @@ void Catalog::apply_region(RegionId id, const std::optional<std::string>& value)
     const RegionRecord& region = old.mapped();
     unindex(region_names_, {region.tenant, region.spec.name}, id);
     unindex(requests_, region.request, id);
-    reserved_blocks_ -= whole_extents(region.info);
+    reserved_blocks_ -= region.info.blocks();
     Holdings& held = holdings_[region.tenant];
     held.blocks -= region.info.blocks();
     if (--held.regions == 0) holdings_.erase(region.tenant);
@@ -91,7 +87,7 @@ void Catalog::apply_region(RegionId id, const std::optional<std::string>& value)
   region.info.key = key_of(region);
   if (region.published && !region.replaced) region_names_[{region.tenant, region.spec.name}] = id;
   requests_[region.request] = id;
-  reserved_blocks_ += whole_extents(region.info);
+  reserved_blocks_ += region.info.blocks();
   holdings_[region.tenant].blocks += region.info.blocks();
   ++holdings_[region.tenant].regions;
 }
@@ -318,8 +314,11 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
   admit(draft, map);
   if (spec.pinned_server != kNoServer) {
     draft.info.shards = shards_led_by(spec.pinned_server, map);
-    admit_pinned(draft, map);
+    if (draft.info.shards.empty()) fail(FF_INVALID, "server {} leads no shard", spec.pinned_server);
   }
+  ServerShares shares(map);
+  for (const auto& [id, other] : regions_) shares.add(other.info);
+  shares.require_room(draft.info);
   edit[region_key(draft.info.id)] = pack(draft);
   edit[std::string(kCountersKey)] = pack(counters);
   return draft.info;
@@ -347,39 +346,16 @@ void Catalog::admit(const RegionRecord& region, const ClusterMap& map) const {
          format_blocks(blocks), owner.name, format_blocks(held.blocks),
          format_size(owner.quota_bytes));
   }
-  const std::uint64_t room = room_blocks(map, 1);
+  const std::uint64_t room = room_blocks(map);
   const std::uint64_t free = room - std::min(room, reserved_blocks_);
-  const std::uint64_t needed = whole_extents(region.info);
-  if (needed <= free) return;
+  if (blocks <= free) return;
   ClusterMap mended{.copies = map.copies, .servers = map.servers};
   for (ServerEntry& server : mended.servers) server.up = server.incarnation != 0;
-  if (reserved_blocks_ + needed <= room_blocks(mended, 1)) {
+  if (reserved_blocks_ + blocks <= room_blocks(mended)) {
     fail(FF_UNAVAILABLE, "servers are down, and the rest have no room for the region");
   }
-  fail(FF_FULL, "the cluster is full: the region needs {}, and {} is free", format_blocks(needed),
+  fail(FF_FULL, "the cluster is full: the region needs {}, and {} is free", format_blocks(blocks),
        format_blocks(free));
-}
-
-void Catalog::admit_pinned(const RegionRecord& region, const ClusterMap& map) const {
-  const ServerId server = region.spec.pinned_server;
-  if (region.info.shards.empty()) fail(FF_INVALID, "server {} leads no shard", server);
-  const auto holds = [&](const ShardConfig& shard) {
-    return shard.primary == server || shard.backup == server;
-  };
-  const auto everywhere = static_cast<std::uint64_t>(std::ranges::count_if(map.shards, holds));
-  std::uint64_t taken = 0;
-  for (const auto& [id, other] : regions_) {
-    const std::vector<ShardId>& shards = other.info.shards;
-    const auto here = static_cast<std::uint64_t>(
-        std::ranges::count_if(shards, [&](ShardId shard) { return holds(map.shards[shard]); }));
-    taken += shards.empty() ? other.info.blocks() * everywhere / map.shards.size()
-                            : other.info.blocks() * here / shards.size();
-  }
-  const std::uint64_t room = usable_blocks(map.servers[server]);
-  if (taken + region.info.blocks() > room) {
-    fail(FF_FULL, "server {} is full: the region needs {}, and {} is free", server,
-         format_blocks(region.info.blocks()), format_blocks(room - std::min(room, taken)));
-  }
 }
 
 RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edit& edit) const {

@@ -193,7 +193,7 @@ class Catalog {
   }
   // Every region that there has ever been has a lower id.
   [[nodiscard]] RegionId next_region() const { return counters_.next_region; }
-  // What the regions take of the servers' room: whole extents.
+  // What the regions take of the servers' room, which is what their tenants' quotas count.
   [[nodiscard]] std::uint64_t reserved_blocks() const { return reserved_blocks_; }
 
   // `draft` has all but its info. Its name may begin with its own "TENANT/". It starts unpublished.
@@ -259,7 +259,6 @@ class Catalog {
   template <typename Test>
   void remove_if(const Test& is_doomed, Edit& edit) const;
   void admit(const RegionRecord& region, const ClusterMap& map) const;
-  void admit_pinned(const RegionRecord& region, const ClusterMap& map) const;
   void require_free_name(const RegionRecord& region) const;
   [[nodiscard]] Holdings holdings(TenantId tenant) const;
   [[nodiscard]] std::vector<TenantWeight> weights() const;

@@ -189,7 +189,7 @@ class ControllerMachine final : public Controller {
     const bool named = is_named(heartbeat);
     if (!named && (heartbeat.map_epoch < server.settled || is_stray(heartbeat))) return;
     server.last = heartbeat;
-    note_holdings(id, named ? heartbeat.holdings : std::vector<Holding>{});
+    note_holdings(id, named ? heartbeat.holdings : std::vector<Holding>{}, now);
     server.link = link;
     if (map_ && !detector_.is_heard(id)) complaints_.woke(id, now);
     detector_.heard(id);
@@ -198,9 +198,15 @@ class ControllerMachine final : public Controller {
     }
   }
 
-  void note_holdings(ServerId id, std::vector<Holding> holdings) {
+  void note_holdings(ServerId id, std::vector<Holding> holdings, Nanos now) {
     if (holdings == holdings_[id]) return;
     if (awaits_room_ || std::ranges::any_of(holdings, &Holding::is_short)) repaired_ = false;
+    const Heartbeat& last = servers_[id].last;
+    const bool is_crowded = static_cast<double>(last.used_blocks) >
+                            Room::kCrowded * static_cast<double>(last.entry.capacity_blocks);
+    if (is_crowded && std::exchange(balanced_, false)) {
+      balance_at_ = std::max(balance_at_, now + options_.timing.suspect_ns);
+    }
     holdings_[id] = std::move(holdings);
   }
 
@@ -281,14 +287,16 @@ class ControllerMachine final : public Controller {
   // Null if the map needs no change. Remembers that, so that an idle cluster costs nothing.
   MapPtr next_map(Nanos now) {
     const News news = gather_news(now);
+    const std::uint64_t reserved = store_.reserved_blocks();
+    if (std::exchange(reserved_, reserved) > reserved) repaired_ = balanced_ = false;
     if (!repaired_ || !news.empty()) {
-      auto next = std::make_shared<ClusterMap>(repair(*map_, news, holdings_));
+      auto next = std::make_shared<ClusterMap>(repair(*map_, news, holdings_, reserved));
       if (next->epoch != epoch()) return next;
       repaired_ = true;
       awaits_room_ = count_without_room(*map_, holdings_) != 0;
     }
     if (!balanced_ && now >= balance_at_) {
-      auto next = std::make_shared<ClusterMap>(rebalance(*map_, holdings_));
+      auto next = std::make_shared<ClusterMap>(rebalance(*map_, holdings_, reserved));
       if (next->epoch != epoch()) return next;
       // Moves that only lack room are tried again.
       balanced_ = rebalance(*map_).epoch == epoch();
@@ -313,6 +321,7 @@ class ControllerMachine final : public Controller {
   Holdings holdings_{kMaxServers};
   MapPtr map_;
   Epoch newest_seen_ = 0;  // No map is proposed until the store has caught up with it.
+  std::uint64_t reserved_ = 0;
   bool store_is_read_ = false;
   bool repaired_ = false;
   bool awaits_room_ = false;

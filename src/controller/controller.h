@@ -23,6 +23,8 @@ class MapStore {
   virtual void propose(MapPtr next) = 0;
   // A server has a map of this epoch, and the controller's is older.
   virtual void seen(Epoch /*epoch*/) {}
+  // What regions have been promised, as lately known. Does not block.
+  [[nodiscard]] virtual std::uint64_t reserved_blocks() const { return 0; }
   // Every heartbeat, of whichever cluster.
   virtual void heard(const Heartbeat& /*heartbeat*/) {}
 };

@@ -36,17 +36,16 @@ void Placement::count(ShardId id, const ShardConfig& shard, int change) {
 
 ServerId Placement::partner_for(ShardId id, ServerId keeper) const {
   ServerId best = kNoServer;
-  std::tuple<bool, bool, Room::Fit, double> best_cost;
+  std::tuple<bool, bool, double, double> best_cost;
   // Measured against the usual number in common, sharing can't outweigh load by more than a copy or
   // two.
   const double usual = std::max(1.0, copies_[keeper] / static_cast<double>(servers_.size()));
   // Starting after the keeper breaks ties differently for each one.
   for (std::size_t step = 1; step < servers_.size(); ++step) {
     const auto server = static_cast<ServerId>((keeper + step) % servers_.size());
-    if (!servers_[server].takes_copies()) continue;
-    const Room::Fit fit = room_.fit(id, server);
-    if (fit == Room::Fit::kNone) continue;
-    const std::tuple cost{servers_[server].draining, share_host(keeper, server), fit,
+    if (!servers_[server].takes_copies() || !room_.fits(id, server)) continue;
+    const std::tuple cost{servers_[server].draining, share_host(keeper, server),
+                          std::max(room_.fullness_with(id, server), Room::kCrowded),
                           load(server, 1) + shared_[keeper * servers_.size() + server] / usual};
     if (best == kNoServer || cost < best_cost) {
       best = server;

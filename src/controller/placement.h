@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "controller/capacity.h"
 #include "controller/room.h"
 
 namespace ff {
@@ -19,9 +20,9 @@ class Placement {
   void remove(ShardId id, const ShardConfig& shard) { count(id, shard, -1); }
 
   // The best server for the other copy of a shard that `keeper` holds, or kNoServer if no other is
-  // up and has room. It prefers one that is not draining, then one on another host, then one with
-  // room to spare, then one that is lightly loaded and shares few shards with `keeper`, so that a
-  // dead server's load spreads over all.
+  // up and has room. It prefers one that is not draining, then one on another host, then one that
+  // is least crowded, then one that is lightly loaded and shares few shards with `keeper`, so that
+  // a dead server's load spreads over all.
   [[nodiscard]] ServerId partner_for(ShardId id, ServerId keeper) const;
   [[nodiscard]] const Room& room() const { return room_; }
 
@@ -29,9 +30,10 @@ class Placement {
   [[nodiscard]] double load(ServerId server, int more = 0) const {
     return (copies_[server] + more) * scale_[server];
   }
+  [[nodiscard]] int copies(ServerId server) const { return copies_[server]; }
   [[nodiscard]] int primaries(ServerId server) const { return primaries_[server]; }
   [[nodiscard]] bool share_host(ServerId one, ServerId other) const {
-    return !servers_[one].host.empty() && servers_[one].host == servers_[other].host;
+    return ff::share_host(servers_[one], servers_[other]);
   }
 
  private:

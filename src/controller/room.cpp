@@ -6,7 +6,7 @@ namespace ff {
 
 Room::Room(const std::vector<ServerEntry>& servers, const std::vector<ShardConfig>& shards,
            const Holdings& holdings)
-    : servers_(servers), shards_(shards.size()), taken_(servers.size()) {
+    : servers_(servers), shards_(shards.size()), taken_(servers.size()), leaving_(servers.size()) {
   for (std::size_t index = 0; index < holdings.size(); ++index) {
     const auto server = static_cast<ServerId>(index);
     for (const Holding& holding : holdings[server]) {
@@ -30,17 +30,27 @@ void Room::count(ShardId id, const ShardConfig& shard, int change) {
   if (!shard.primary_gone) taken_[shard.primary] += whole;
   if (shard.backup != kNoServer) taken_[shard.backup] += whole;
   for (const ServerId base : shard.bases) {
-    if (base != shard.backup) taken_[base] += change * std::int64_t{holding(id, base).blocks};
+    if (base != shard.backup) leaving_[base] += change * std::int64_t{holding(id, base).blocks};
   }
 }
 
-Room::Fit Room::fit(ShardId id, ServerId server) const {
+bool Room::fits(ShardId id, ServerId server) const {
   const Holding held = holding(id, server);
-  if (held.is_short) return Fit::kNone;
-  const auto needed = static_cast<std::uint64_t>(taken_[server] + shards_[id].blocks);
-  if (needed <= usable_blocks(servers_[server])) return Fit::kEasy;
   const bool has_all = held.blocks == shards_[id].blocks;
-  return has_all || needed <= servers_[server].capacity_blocks ? Fit::kTight : Fit::kNone;
+  return !held.is_short && (has_all || fullness_with(id, server) <= 1);
+}
+
+double Room::fullness_with(ShardId id, ServerId server) const {
+  return part_of(server, taken_[server] + leaving_[server] + shards_[id].blocks);
+}
+
+double Room::lasting_fullness_with(ShardId id, ServerId server) const {
+  return part_of(server, taken_[server] + shards_[id].blocks);
+}
+
+double Room::part_of(ServerId server, std::int64_t blocks) const {
+  return static_cast<double>(blocks) /
+         static_cast<double>(std::max<std::uint64_t>(servers_[server].capacity_blocks, 1));
 }
 
 std::size_t count_without_room(const ClusterMap& map, const Holdings& holdings) {
@@ -53,6 +63,11 @@ std::size_t count_without_room(const ClusterMap& map, const Holdings& holdings) 
     count += is_alone || room.is_short(static_cast<ShardId>(id), shard.backup) ? 1 : 0;
   }
   return count;
+}
+
+bool is_on_one_host(const ClusterMap& map, const ShardConfig& shard) {
+  const ServerId other = shard.filling && !shard.bases.empty() ? shard.bases.front() : shard.backup;
+  return other != kNoServer && share_host(map.servers[shard.primary], map.servers[other]);
 }
 
 }  // namespace ff

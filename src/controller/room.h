@@ -14,7 +14,9 @@ using Holdings = std::vector<std::vector<Holding>>;
 // A copy counts at its shard's whole size from when it is named, so fills don't compete for room.
 class Room {
  public:
-  enum class Fit : std::uint8_t { kEasy, kTight, kNone };
+  // Up to this fullness copies are shared out by number, and beyond it by size: hashing is uneven,
+  // and a server must not fill up while others have room.
+  static constexpr double kCrowded = 0.75;
 
   // Starts with no shard counted. `servers` must outlive it. Reports count only for those who have
   // a part in the shard as `shards` has it, since the others delete what they have.
@@ -23,7 +25,12 @@ class Room {
 
   void count(ShardId id, const ShardConfig& shard, int change);
   // For a shard that is not counted.
-  [[nodiscard]] Fit fit(ShardId id, ServerId server) const;
+  [[nodiscard]] bool fits(ShardId id, ServerId server) const;
+  // The part of the server's capacity that would then be taken.
+  [[nodiscard]] double fullness_with(ShardId id, ServerId server) const;
+  // The same, once the copies that are leaving the server have gone.
+  [[nodiscard]] double lasting_fullness_with(ShardId id, ServerId server) const;
+  [[nodiscard]] bool is_empty(ShardId id) const { return shards_[id].blocks == 0; }
   [[nodiscard]] bool is_short(ShardId id, ServerId server) const {
     return holding(id, server).is_short;
   }
@@ -36,12 +43,18 @@ class Room {
 
   [[nodiscard]] Holding holding(ShardId id, ServerId server) const;
 
+  [[nodiscard]] double part_of(ServerId server, std::int64_t blocks) const;
+
   const std::vector<ServerEntry>& servers_;
   std::vector<Reports> shards_;
-  std::vector<std::int64_t> taken_;  // By server.
+  std::vector<std::int64_t> taken_;    // By server.
+  std::vector<std::int64_t> leaving_;  // What bases take, besides.
 };
 
 // The shards that lack a second copy, or can't complete one, only because no server has room.
 std::size_t count_without_room(const ClusterMap& map, const Holdings& holdings);
+
+// Whether the shard's full copies are both on one host.
+bool is_on_one_host(const ClusterMap& map, const ShardConfig& shard);
 
 }  // namespace ff

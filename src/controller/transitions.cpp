@@ -157,16 +157,19 @@ std::vector<Return> admit(ClusterMap& map, const News& news) {
     server.came_empty = returns[id] == Return::kGone;
     map.longest_lease_ns = std::max(map.longest_lease_ns, server.lease_ns);
   }
-  if (std::ranges::count_if(map.servers, &ServerEntry::up) > 1) map.copies = 2;
   return returns;
 }
 
 }  // namespace
 
-ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdings) {
+ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdings,
+                  std::uint64_t reserved_blocks) {
   ClusterMap next = map;
   next.epoch = map.epoch + 1;
-  Repairer repairer(next, admit(next, news), holdings);
+  std::vector<Return> returns = admit(next, news);
+  // There is no way back, and writes wait wherever a second copy doesn't fit.
+  if (next.copies == 1 && can_add_second_copies(next, reserved_blocks)) next.copies = 2;
+  Repairer repairer(next, std::move(returns), holdings);
   for (std::size_t id = 0; id < next.shards.size(); ++id) {
     const auto report = news.filled.find(static_cast<ShardId>(id));
     const bool filled = report != news.filled.end() && report->second == map.shards[id].epoch;

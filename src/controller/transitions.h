@@ -29,13 +29,15 @@ ClusterMap first_map(std::uint64_t cluster_id, std::vector<ServerEntry> servers,
                      std::size_t shards);
 
 // The map with the news applied, and every shard repaired as far as it can be. Its epoch is one
-// higher, unless nothing changed.
-ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdings = {});
+// higher, unless nothing changed. Second copies begin once there is room for all that is reserved.
+ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdings = {},
+                  std::uint64_t reserved_blocks = 0);
 
 // The map with one round of moves that empty draining servers, part copies that share a host, and
-// even out the load. Its epoch is one higher, unless there is nothing to do or a shard is being
-// repaired or moved.
-ClusterMap rebalance(const ClusterMap& map, const Holdings& holdings = {});
+// even out the load and the crowding. Its epoch is one higher, unless there is nothing to do or a
+// shard is being repaired or moved.
+ClusterMap rebalance(const ClusterMap& map, const Holdings& holdings = {},
+                     std::uint64_t reserved_blocks = 0);
 
 // What `next` would have been with a higher epoch, had maps with the same servers and shards come
 // between it and the one that it was made from.

@@ -16,6 +16,7 @@ python_test(run_command test_run.py
   -k "not (calls or real_programs or memory_may or old_kernels or processes_may)")
 python_test(same_result test_same_result.py)
 python_test(run_signals test_run_signals.py)
+python_test(troubled_daemons test_troubled_daemons.py)
 if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(package test_package.py)
   python_test(formats test_formats.py)

@@ -214,14 +214,8 @@ Json drain(const Json& request, const State& state, Edit& edit) {
   ClusterMap map = *state.map;
   if (id >= map.servers.size()) fail(FF_NOT_FOUND, "there is no server {}", id);
   if (std::exchange(map.servers[id].draining, draining) == draining) return {};
-  const auto stays = [](const ServerEntry& server) { return server.up && !server.draining; };
-  if (draining && std::ranges::count_if(map.servers, stays) < 2) {
-    fail(FF_FULL, "draining server {} needs two other servers, to keep two copies", id);
-  }
-  if (draining && room_blocks(map, 0) < state.catalog.reserved_blocks()) {
-    fail(FF_FULL, "the other servers have room for {}, and the regions need {}",
-         format_size(room_blocks(map, 0) * kBlockBytes),
-         format_size(state.catalog.reserved_blocks() * kBlockBytes));
+  if (draining) {
+    require_room_to_drain(map, static_cast<ServerId>(id), state.catalog.reserved_blocks());
   }
   Ledger::put_map(state, std::move(map), edit);
   return {};

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
+#include "base/size.h"
 #include "controller/capacity.h"
 #include "controller/transitions.h"
 
@@ -39,14 +41,46 @@ Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& re
   return rows;
 }
 
+// Whether the servers that it hears are all on one host, and others are up elsewhere.
+bool hears_one_host(const ClusterMap& map, const std::vector<ServerReport>& reports) {
+  std::set<std::string> heard;
+  std::set<std::string> up;
+  for (std::size_t id = 0; id < map.servers.size(); ++id) {
+    const ServerEntry& server = map.servers[id];
+    if (reports[id].heard) heard.insert(server.host);
+    if (reports[id].heard || server.up) up.insert(server.host);
+  }
+  return heard.size() == 1 && up.size() > 1;
+}
+
+// What only more room would mend.
+Json describe_want_of_room(const ClusterMap& map, std::uint64_t reserved_blocks,
+                           std::ptrdiff_t stuck_on_one_host) {
+  Json problems = Json::array();
+  if (stuck_on_one_host > 0) {
+    problems.push_back(fmt::format(
+        "{} shards have both copies on one host, since no other has room: start or add a server "
+        "elsewhere, or delete regions",
+        stuck_on_one_host));
+  }
+  if (map.copies == 1 && std::ranges::count_if(map.servers, stays) > 1 &&
+      !can_add_second_copies(map, reserved_blocks)) {
+    problems.push_back(fmt::format(
+        "shards still have one copy: the servers have room for two of {}, and the regions need {}",
+        format_size(room_for_two_copies(map.servers) * kBlockBytes),
+        format_size(reserved_blocks * kBlockBytes)));
+  }
+  return problems;
+}
+
 }  // namespace
 
 std::string describe_cut(std::size_t controller, const ClusterMap& map,
                          const std::vector<ServerReport>& reports, bool reads_etcd) {
   const auto heard = std::ranges::count_if(reports, &ServerReport::heard);
   const auto up = std::ranges::count_if(map.servers, &ServerEntry::up);
-  // A host that is cut off still hears its own server.
-  if (!reads_etcd && 2 * heard <= up) {
+  // A host that is cut off still hears its own servers.
+  if (!reads_etcd && (2 * heard <= up || hears_one_host(map, reports))) {
     return fmt::format("controller {} is cut off: it can't use etcd, and hears {} of {} servers",
                        controller, heard, up);
   }
@@ -67,25 +101,38 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
   const auto is_lost = [&](const ShardConfig& shard) {
     return !regions.empty() && regions.begin()->first < shard.lost_below;
   };
-  const auto degraded = std::ranges::count_if(
-      map.shards, [&](const ShardConfig& shard) { return is_degraded(map, shard); });
-  const auto whole = std::ranges::count_if(
-      map.shards, [&](const ShardConfig& shard) { return is_whole(map, shard); });
-  const auto moving = std::ssize(map.shards) - whole - degraded;
+  const bool has_two_hosts = spans_hosts(map);
+  std::ptrdiff_t degraded = 0;
+  std::ptrdiff_t on_one_host = 0;
+  std::ptrdiff_t moving = 0;
+  for (const ShardConfig& shard : map.shards) {
+    if (is_degraded(map, shard)) {
+      ++degraded;
+    } else if (has_two_hosts && is_on_one_host(map, shard)) {
+      ++on_one_host;
+    } else if (shard.filling) {
+      ++moving;
+    }
+  }
   Holdings holdings;
   for (const ServerReport& report : reports) holdings.push_back(report.holdings);
   const bool is_arriving = std::ranges::any_of(map.servers, &ServerEntry::unconfirmed_since);
-  return {{"epoch", map.epoch},
+  const std::uint64_t reserved = state.catalog.reserved_blocks();
+  const bool is_at_rest = !is_cut_off && degraded == 0 && !is_arriving &&
+                          std::ranges::none_of(map.shards, &ShardConfig::filling) &&
+                          rebalance(map, holdings, reserved).epoch == map.epoch;
+  return {{"problems", describe_want_of_room(map, reserved, is_at_rest ? on_one_host : 0)},
+          {"epoch", map.epoch},
           {"copies", map.copies},
           {"shards", map.shards.size()},
-          {"degraded_shards", is_cut_off ? Json() : Json(degraded)},
+          {"degraded_shards", is_cut_off ? Json() : Json(degraded + on_one_host)},
+          {"shards_on_one_host", on_one_host},
           {"shards_without_room", count_without_room(*state.map, holdings)},
           {"moving_shards", moving},
           {"lost_shards", std::ranges::count_if(map.shards, is_lost)},
-          {"balanced", !is_cut_off && degraded + moving == 0 && !is_arriving &&
-                           rebalance(map, holdings).epoch == map.epoch},
-          {"room_bytes", room_blocks(*state.map, 1) * kBlockBytes},
-          {"reserved_bytes", state.catalog.reserved_blocks() * kBlockBytes},
+          {"balanced", is_at_rest && on_one_host == 0},
+          {"room_bytes", room_blocks(*state.map) * kBlockBytes},
+          {"reserved_bytes", reserved * kBlockBytes},
           {"regions", regions.size()},
           {"tenants", state.catalog.tenants().size()},
           {"servers", describe_servers(map, reports)}};

@@ -171,6 +171,7 @@ class ControllerDaemon {
         problems.push_back(fmt::format("server {} has another cluster's data, and is ignored", id));
       }
       status = describe_cluster(state, heard, !cut.empty());
+      problems.insert(problems.end(), status["problems"].begin(), status["problems"].end());
     });
     if (const std::string problem = ledger_.problem(); !problem.empty()) {
       problems.push_back(problem);

@@ -3,9 +3,22 @@
 #include <spdlog/spdlog.h>
 
 #include "base/clock.h"
+#include "controller/capacity.h"
 #include "controller/transitions.h"
 
 namespace ff {
+namespace {
+
+bool still_applies(const ClusterMap& proposal, const Ledger::State& state) {
+  if (!state.map) return proposal.epoch == 1;
+  // Maps that only follow the catalog can come one after another, and must not starve a failover.
+  if (!state.stored_map.has_same_servers_as(proposal.epoch - 1)) return false;
+  // A region may have been admitted since.
+  return proposal.copies == state.map->copies ||
+         can_add_second_copies(proposal, state.catalog.reserved_blocks());
+}
+
+}  // namespace
 
 void MapKeeper::start() {
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
@@ -83,9 +96,8 @@ void MapKeeper::run(const std::stop_token& stop) {
 bool MapKeeper::exchange(const MapPtr& proposal) {
   bool swept = false;
   ledger_.update([&](const Ledger::State& state, Edit& edit) {
-    // Maps that only follow the catalog can come one after another, and must not starve a failover.
-    if (proposal && (state.map ? state.stored_map.has_same_servers_as(proposal->epoch - 1)
-                               : proposal->epoch == 1)) {
+    reserved_blocks_ = state.catalog.reserved_blocks();
+    if (proposal && still_applies(*proposal, state)) {
       Ledger::put_map(state, state.map ? renumbered(*proposal, state.map->epoch + 1) : *proposal,
                       edit);
     } else if (state.map && !state.catalog.is_reflected_in(*state.map)) {

@@ -1,6 +1,7 @@
 // The thread that commits a controller's maps, and keeps its ledger up to date.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <thread>
 
@@ -20,6 +21,7 @@ class MapKeeper final : public MapStore {
   void propose(MapPtr next) override;
   void heard(const Heartbeat& heartbeat) override { ledger_.heard(heartbeat); }
   void seen(Epoch /*epoch*/) override { check_etcd(); }
+  [[nodiscard]] std::uint64_t reserved_blocks() const override { return reserved_blocks_; }
   // The catalog has changed, and the map may have to follow.
   void catalog_changed();
   // Returns once the stored map has followed. Throws if etcd fails.
@@ -36,6 +38,7 @@ class MapKeeper final : public MapStore {
 
   Ledger& ledger_;
   const Timing timing_;
+  std::atomic<std::uint64_t> reserved_blocks_ = 0;
 
   mutable std::mutex mutex_;
   std::condition_variable_any wakeup_;

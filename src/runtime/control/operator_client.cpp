@@ -9,6 +9,8 @@
 namespace ff {
 namespace {
 
+constexpr const char* kNoAnswer = "no controller answers";
+
 Json tenant_request(const std::string& name, const TenantSettings& settings) {
   Json request{{"name", name}};
   if (settings.weight) request["weight"] = *settings.weight;
@@ -22,13 +24,14 @@ int count_doubts(const Json& status) {
   const Json servers = status.value("servers", Json::array());
   const auto heard = std::ranges::count_if(
       servers, [](const Json& server) { return server.value("heard", false); });
-  return static_cast<int>(status.at("problems").size()) + (2 * heard < std::ssize(servers) ? 1 : 0);
+  return static_cast<int>(status.at("problems").size()) +
+         (servers.empty() || 2 * heard < std::ssize(servers) ? 1 : 0);
 }
 
 }  // namespace
 
 Json OperatorClient::status() const {
-  Json status{{"degraded_shards", nullptr}, {"problems", {"no controller answers"}}};
+  Json status{{"degraded_shards", nullptr}, {"problems", {kNoAnswer}}};
   std::optional<int> best;
   std::exception_ptr stranger;
   for (const ControllerConfig& controller : config_.controllers) {
@@ -54,6 +57,10 @@ Json OperatorClient::status() const {
     }
   }
   return status;
+}
+
+bool OperatorClient::has_answer(const Json& status) {
+  return status.at("problems") != Json{kNoAnswer};
 }
 
 std::string OperatorClient::add_tenant(const std::string& name, TenantSettings settings) const {

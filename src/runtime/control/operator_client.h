@@ -26,6 +26,8 @@ class OperatorClient {
   // The view of the controller that has the fewest problems, with this host's `processes`. If no
   // controller answers, `problems` says so and `degraded_shards` is null.
   [[nodiscard]] Json status() const;
+  // Whether a controller gave this status, be it one that has no map.
+  static bool has_answer(const Json& status);
 
   // Returns the credential, which is a new one unless the settings have it.
   std::string add_tenant(const std::string& name, TenantSettings settings) const;

@@ -66,6 +66,7 @@ constexpr auto kHelp = std::to_array<Help>({
      "1 if the server is up in the map, and heard unless this controller is cut off."},
     {"controller_servers_used_bytes", "Memory that the server's blocks take."},
     {"controller_shards", "Shards in the cluster."},
+    {"controller_shards_on_one_host", "Degraded shards that have both copies, but on one host."},
     {"controller_shards_without_room", "Degraded shards for whose second copy no server has room."},
     {"controller_suspicions_total", "Times that it saw a server marked down."},
     {"controller_tenants_quota_bytes",

@@ -1,0 +1,80 @@
+// What `status` says where room or hosts are short.
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "controller/maps.h"
+#include "runtime/control/cluster_status.h"
+
+namespace ff {
+namespace {
+
+using Json = nlohmann::json;
+using testing::HasSubstr;
+
+class RoomStatusTest : public testing::Test {
+ protected:
+  void found(std::string_view hosts) {
+    std::vector<ServerEntry> servers = entries(hosts.size());
+    for (std::size_t id = 0; id < hosts.size(); ++id) servers[id].host = hosts[id];
+    map = first_map(7, servers, 0);
+  }
+  void join(std::uint64_t capacity_blocks) {
+    map.servers.push_back(entry_of(map.servers.size()));
+    map.servers.back().host = "b";
+    map.servers.back().capacity_blocks = capacity_blocks;
+    map.servers.back().up = true;
+  }
+  void reserve(std::uint64_t blocks) {
+    Edit edit;
+    state.catalog.add_tenant({.name = "ann"}, edit);
+    for (const auto& [key, value] : std::exchange(edit, {})) state.catalog.apply(key, value);
+    state.catalog.create({{}, {"data", blocks * kBlockBytes}, 1, {}, 1}, map, edit);
+    for (const auto& [key, value] : edit) state.catalog.apply(key, value);
+  }
+  [[nodiscard]] std::vector<ServerReport> reports() const {
+    std::vector<ServerReport> all;
+    all.reserve(map.servers.size());
+    for (const ServerEntry& server : map.servers) {
+      all.push_back({.heard = true, .incarnation = server.incarnation});
+    }
+    return all;
+  }
+  Json status() {
+    state.map = std::make_shared<ClusterMap>(map);
+    return describe_cluster(state, reports(), false);
+  }
+
+  ClusterMap map;
+  Ledger::State state;
+};
+
+TEST_F(RoomStatusTest, CopiesThatShareAHostAreDegradedOnceThereIsAnother) {
+  found("aa");
+  reserve(kCapacityBlocks / 2);
+  EXPECT_EQ(status()["degraded_shards"], 0);
+  EXPECT_EQ(status()["balanced"], true);
+  join(100);
+  EXPECT_EQ(status()["degraded_shards"], map.shards.size());
+  EXPECT_EQ(status()["balanced"], false);
+  EXPECT_THAT(status()["problems"].dump(), HasSubstr("both copies on one host"));
+}
+
+TEST_F(RoomStatusTest, ASecondCopyThatIsWithheldIsAProblem) {
+  found("a");
+  reserve(kCapacityBlocks / 2);
+  join(kCapacityBlocks / 8);
+  EXPECT_THAT(status()["problems"].dump(), HasSubstr("still have one copy"));
+}
+
+TEST_F(RoomStatusTest, AHostWithMostOfTheServersCanBeCutOff) {
+  found("aaab");
+  std::vector<ServerReport> heard = reports();
+  EXPECT_EQ(describe_cut(0, map, heard, false), "");
+  heard[3].heard = false;
+  EXPECT_EQ(describe_cut(0, map, heard, true), "");
+  EXPECT_THAT(describe_cut(0, map, heard, false), HasSubstr("cut off"));
+}
+
+}  // namespace
+}  // namespace ff
