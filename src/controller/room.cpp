@@ -54,7 +54,9 @@ double Room::part_of(ServerId server, std::int64_t blocks) const {
 }
 
 std::size_t count_without_room(const ClusterMap& map, const Holdings& holdings) {
-  if (std::ranges::count_if(map.servers, &ServerEntry::takes_copies) < 2) return 0;
+  if (map.copies == 1 || std::ranges::count_if(map.servers, &ServerEntry::takes_copies) < 2) {
+    return 0;
+  }
   const Room room(map.servers, map.shards, holdings);
   std::size_t count = 0;
   for (std::size_t id = 0; id < map.shards.size(); ++id) {

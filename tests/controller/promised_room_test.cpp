@@ -99,6 +99,7 @@ TEST(PromisedRoom, ASecondCopyWaitsForAServerThatCanHoldIt) {
   map = settle(map, joining(1, "b", kCapacityBlocks / 8), unwritten, kReserved);
   EXPECT_EQ(map.copies, 1);
   EXPECT_EQ(room_blocks(map), kUsable);
+  EXPECT_EQ(count_without_room(map, {}), 0);
 
   ClusterMap draining = map;
   draining.servers[1].draining = true;
