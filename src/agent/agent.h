@@ -72,6 +72,9 @@ class Agent final : public Machine {
   void pass(Job& job, std::span<const BlockKey> keys, Nanos now);
   // The recent round trip of a demand read.
   [[nodiscard]] Nanos miss_ns() const { return fetches_.miss_ns(); }
+  [[nodiscard]] bool is_beside_prefetches(const Job& job, Nanos now) const {
+    return node_.prefetchers.has_other_than(job.tenant, now);
+  }
   // advance(Lane::kBulk) sends them.
   void prefetch(Job& job, std::span<const BlockKey> keys, PrefetchKind kind, Nanos now) {
     fetches_.queue(job, keys, kind, now);

@@ -13,6 +13,9 @@ constexpr int kLoneReadsPerTurn = 128;
 // Nothing says when a job at its limit of operations has room again.
 constexpr Nanos kFullJobNap = 100 * kMicrosecond;
 
+// A longer miss hardly notices a step of bulk work.
+constexpr Nanos kLongestRightOfWayNs = 200 * kMicrosecond;
+
 // In reads of one block.
 int cost_of(RequestKind kind) {
   if (kind == RequestKind::kRead || kind == RequestKind::kReadGroup) return 1;
@@ -46,6 +49,11 @@ bool DemandSource::poll(Nanos now) {
     }
   }
   if (!guard) return false;
+  const bool is_beside_prefetches = std::ranges::any_of(started_, [&](const JobPtr* job) {
+    return (*job)->state != nullptr && agent().is_beside_prefetches(*(*job)->state, now);
+  });
+  const Nanos read_ns = agent().miss_ns() * 5 / 4;
+  right_of_way_ns_ = is_beside_prefetches && read_ns <= kLongestRightOfWayNs ? read_ns : 0;
   guard.reset();  // Sends the requests first: waking a planner takes several microseconds.
   std::atomic_thread_fence(std::memory_order_seq_cst);
   for (const JobPtr* job : started_) (*job)->planner_source->wake_for(*job);

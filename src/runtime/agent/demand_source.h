@@ -11,11 +11,13 @@ class DemandSource final : public RingSource {
 
   bool poll(Nanos now) override;
   Nanos before_sleep(Nanos now) override;
+  [[nodiscard]] Nanos right_of_way_ns() const override { return right_of_way_ns_; }
 
  private:
   [[nodiscard]] bool has_work(AttachedJob& job) const override { return job.rings.has_request(); }
 
   std::vector<const JobPtr*> started_;  // The jobs that had requests in this poll.
+  Nanos right_of_way_ns_ = 0;
 };
 
 }  // namespace ff

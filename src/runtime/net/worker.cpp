@@ -16,6 +16,7 @@ namespace {
 // Timers fire up to this late, so a thread polls through the last part of an emulated delay.
 constexpr Nanos kTimerErrorNs = 40 * kMicrosecond;
 constexpr std::size_t kMessagesPerHold = 32;
+constexpr std::size_t kShortStepFrames = 4;
 // A delay this long is dated. Real transit is too small a part of it to be missed.
 constexpr Nanos kLongDelayNs = 200 * kMicrosecond;
 // A thread with no connections has only doorbells to look for, which jobs ring after a rest.
@@ -135,9 +136,11 @@ void Worker::run() {
     if (crowding_.take_rival()) core.move_on();
     precedence.want(is_crowded && stands_ground_);
     spin_limit_ns = core.is_held() && !is_crowded ? kOwnCoreSpinNs : kSharedCoreSpinNs;
+    if (!right_of_way_.is_expected(now)) reads_ = nullptr;
     for (WorkSource* source : sources_) {
-      if (source->poll(now)) window_.note_work(now = clock_now());
+      if (source == reads_ || !gives_way()) poll_source(*source, now);
     }
+    look_for_reads();
     release_held(now);
     send_due(now);
     if (should_poll(now)) {
@@ -150,8 +153,27 @@ void Worker::run() {
   }
 }
 
+void Worker::poll_source(WorkSource& source, Nanos& now) {
+  if (!source.poll(now)) return;
+  window_.note_work(now = clock_now());
+  if (!options_.spin || options_.hands_over_bulk || source.right_of_way_ns() == 0) return;
+  right_of_way_.give(source.right_of_way_ns(), now);
+  reads_ = &source;
+}
+
+// Between steps of bulk work.
+void Worker::look_for_reads() {
+  if (reads_ == nullptr) return;
+  Nanos now = clock_now();
+  poll_source(*reads_, now);
+}
+
+bool Worker::gives_way() const { return reads_ != nullptr && right_of_way_.is_given(clock_now()); }
+
+std::size_t Worker::step_frames() const { return reads_ != nullptr ? kShortStepFrames : SIZE_MAX; }
+
 void Worker::send_due(Nanos now) {
-  if (machine_due() <= now) {
+  if ((gives_way() ? board_.due(Lane::kDemand) : machine_due()) <= now) {
     enter();
     advance_and_leave();
   } else if (!errands_.flushes.empty() || taking_since_ != kNever) {
@@ -217,6 +239,8 @@ void Worker::handle(std::span<const epoll_event> events) {
 void Worker::receive(Connection& connection, bool more_follow) {
   // The kernel would put this thread to sleep until that write ends. The next poll comes back.
   if (options_.spin && connection.outbox.is_writing() && !crowding_.is_crowded(clock_now())) return;
+  if (connection.lane == Lane::kBulk) look_for_reads();
+  if (connection.lane == Lane::kBulk && gives_way()) return;
   Inbox& inbox = connection.inbox;
   std::size_t ready = 0;
   try {
@@ -238,7 +262,7 @@ void Worker::receive(Connection& connection, bool more_follow) {
 
 void Worker::release_held(Nanos now) {
   while (delay_line_.next_due() <= now) {
-    const DelayLine::Release run = delay_line_.release(now);
+    const DelayLine::Release run = delay_line_.release(now, step_frames());
     if (run.frames > 0) deliver(*run.connection, run.frames, delay_line_.next_due() <= now);
     take_flushes();
   }
@@ -251,7 +275,7 @@ void Worker::deliver(Connection& connection, std::size_t frames, bool more_follo
   while (frames > 0 && !connection.has_ended) {
     messages_.clear();
     try {
-      for (; frames > 0 && messages_.size() < kMessagesPerHold; --frames) {
+      for (; frames > 0 && messages_.size() < std::min(kMessagesPerHold, step_frames()); --frames) {
         const Inbox::Frame frame = connection.inbox.take();
         Message message = decode(frame.bytes, frame.detached_block);
         if (!is_taken(connection, message)) messages_.push_back(std::move(message));
@@ -271,11 +295,14 @@ void Worker::deliver(Connection& connection, std::size_t frames, bool more_follo
         enter();
       }
     }
-    if (!options_.is_urgent && (more_follow || frames > 0) && now - taking_since_ < kTakingNs) {
+    const bool may_put_off =
+        !options_.is_urgent || (reads_ != nullptr && connection.lane == Lane::kBulk);
+    if (may_put_off && (more_follow || frames > 0) && now - taking_since_ < kTakingNs) {
       board_.unlock(errands_);
     } else {
       advance_and_leave();
     }
+    look_for_reads();
   }
   connection.inbox.trim();
 }
@@ -287,7 +314,9 @@ bool Worker::is_taken(const Connection& connection, const Message& message) {
 
 void Worker::advance_and_leave() {
   const auto advance = [&] {
-    for (const Lane lane : options_.lanes) board_.advance_if_due(lane);
+    for (const Lane lane : options_.lanes) {
+      if (lane == Lane::kDemand || !gives_way()) board_.advance_if_due(lane);
+    }
   };
   advance();
   if (board_.is_wanted()) {  // Work that stopped for the demand thread still shares one send.
@@ -349,7 +378,7 @@ Nanos Worker::machine_due() const {
 }
 
 bool Worker::should_poll(Nanos now) const {
-  if (!errands_.flushes.empty()) return true;
+  if (!errands_.flushes.empty() || gives_way()) return true;
   if (owes_its_core || may_doze_) return false;
   if (crowding_.is_crowded(now)) return stands_ground_ && window_.is_fresh(now);
   return window_.is_open(now) || delay_line_.next_due() - now < timer_margin_ns(now);

@@ -7,6 +7,7 @@
 #include "base/crowding.h"
 #include "runtime/net/delay_line.h"
 #include "runtime/net/poll_window.h"
+#include "runtime/net/right_of_way.h"
 #include "runtime/net/switchboard.h"
 
 namespace ff::net {
@@ -50,6 +51,8 @@ class Worker {
 
  private:
   void run();
+  void poll_source(WorkSource& source, Nanos& now);
+  void look_for_reads();
   void send_due(Nanos now);
   void poll(Nanos now);
   void flush_idly(bool is_idle, Nanos now);
@@ -66,6 +69,8 @@ class Worker {
   void end(Connection& connection, const std::exception& error);
   void forget_ended();
 
+  [[nodiscard]] bool gives_way() const;
+  [[nodiscard]] std::size_t step_frames() const;
   [[nodiscard]] Nanos machine_due() const;
   [[nodiscard]] bool should_poll(Nanos now) const;
   [[nodiscard]] Nanos timer_margin_ns(Nanos now) const;
@@ -88,6 +93,8 @@ class Worker {
   Errands errands_;
   PollWindow window_;
   Crowding crowding_;
+  RightOfWay right_of_way_;
+  WorkSource* reads_ = nullptr;  // The source that asks for that, while it is expected to.
   // When programs crowd it, it keeps its core, takes precedence, and still polls for a moment.
   bool stands_ground_ = false;
 
