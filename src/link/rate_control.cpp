@@ -43,9 +43,6 @@ constexpr Nanos kLaterHold = 1600;
 constexpr double kUsualHoldNs = 800 * kMillisecond;
 constexpr double kLongestHoldNs = 3 * kSecond;
 constexpr Nanos kHoldsToForget = 8;
-// A hop that was there may well come back. For this long, less is left to chance.
-constexpr Nanos kWaryNs = 10 * kSecond;
-constexpr Nanos kWarySlackNs = 250 * kMicrosecond;
 constexpr Nanos kLongestPauseNs = 100 * kMillisecond;
 
 bool are_alike(double rate, double other) { return rate < kAlike * other && other < kAlike * rate; }
@@ -92,8 +89,7 @@ Nanos RateControl::tolerance_ns() const {
 // more.
 Nanos RateControl::slack_ns() const {
   const Nanos noise_ns = tolerance_ns();
-  return std::clamp(noise_ns * 5 / 2, former_.rate > 0 ? kWarySlackNs : kHiccupNs,
-                    3 * kHiccupNs + noise_ns / 2);
+  return std::clamp(noise_ns * 5 / 2, kHiccupNs, 3 * kHiccupNs + noise_ns / 2);
 }
 
 Nanos RateControl::sample_gap_ns() const {
@@ -110,7 +106,7 @@ void RateControl::add(const PathSample& sample, double sent_bytes, Nanos now) {
   if (round_trip_ns_ == 0) {
     round_trip_ns_ = static_cast<double>(sample.idle_round_trip_ns);
   } else if (last_.sent_at >= paused_until_) {
-    if (!is_in_queue) learn_noise(sample);
+    learn_noise(sample);
     pass_time(sample);
   }
   if (!is_in_queue && last_.sent_at <= queue_.believed_at) late_.clear();
@@ -140,7 +136,6 @@ void RateControl::learn_noise(const PathSample& sample) {
 void RateControl::pass_time(const PathSample& sample) {
   const Nanos busy_ns = std::min(sample.sent_at - last_.sent_at, kLongestSampleNs);
   hop_.calm_ns += busy_ns;
-  if ((former_.calm_ns += busy_ns) > kWaryNs) former_ = {};
   stall_ns_ *= 1 - static_cast<double>(busy_ns) / kStallMemoryNs;
   if (!hop_.is_tried()) return;
   const auto gap_ns = static_cast<double>(sample.sent_at - last_.sent_at);
@@ -209,10 +204,7 @@ void RateControl::measure_queue(double sent_bytes, Nanos now) {
   const double least = hop_.is_tried() ? hop_.rate * kTrialCut : kDeepestCut * limit_of(hop_);
   const double served = std::max(train.served(), least);
   if (train.is_clearing() || served > kAlike * limit_of(hop_)) return;
-  const bool confirms =
-      hop_.is_tried() && are_alike(served, hop_.rate) && !are_alike(served, ceiling_);
   hop_ = revised(hop_, std::min(served, ceiling_));
-  if (confirms) former_ = hop_;
 
   const auto drained_at = train.to.sent_at + train.to.lag_ns +
                           static_cast<Nanos>((sent_bytes - train.to.bytes) / served);

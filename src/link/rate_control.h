@@ -103,7 +103,6 @@ class RateControl {
   std::vector<PathSample> late_;  // The newest of an unbroken run.
 
   Hop hop_;
-  Hop former_;  // The last that a try confirmed. Its `calm_ns` is the time with traffic since.
   Queue queue_;
 };
 
