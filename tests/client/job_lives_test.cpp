@@ -159,6 +159,19 @@ TEST_F(JobLivesTest, ARollThatIsDeletedUnderItsAgentCostsNoJobItsRegion) {
   EXPECT_EQ(read(region, 3), 103);
 }
 
+TEST_F(JobLivesTest, ACreateThatFailsAfterTheRollIsDeletedCostsItsJobNothing) {
+  std::filesystem::remove(cluster.directory() / "agent-0.roll");
+  std::filesystem::remove(cluster.directory() / "agent-0.roll-1");
+  const auto job = attach();
+  const auto region = scratch(job);
+  cluster.kill(Role::kController, 0);
+  EXPECT_THAT([&] { scratch(job); }, Fails(FF_UNAVAILABLE, ""));
+  cluster.start(Role::kController, 0);
+  cluster.wait_ready(Role::kController, 0);
+  EXPECT_FALSE(wait_until(3 * kSecond, [&] { return cluster.status().at("regions") == 0; }));
+  EXPECT_EQ(read(region, 3), 103);
+}
+
 // So would a token from before a restored backup, whose counters have been given out again.
 TEST_F(JobLivesTest, ATokenWithAnotherJobsNumbersIsNotThatJobs) {
   const auto job = attach();

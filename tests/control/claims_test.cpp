@@ -5,6 +5,7 @@
 #include "base/files.h"
 #include "base/parallel.h"
 #include "control/control_fixture.h"
+#include "known_issue.h"
 #include "runtime/agent/node_claims.h"
 #include "runtime/control/operator_client.h"
 #include "runtime/life_sign.h"
@@ -260,6 +261,38 @@ TEST_F(ClaimsTest, AVersionStaysWithANodeThatOnlyTheServersHear) {
   cluster->signal(Role::kAgent, 1, SIGCONT);
   EXPECT_EQ(regions(), 2);
   EXPECT_EQ(read(reader, 5), 105);
+}
+
+TEST_F(ClaimsTest, AProgramKeepsAllItHasHoweverLongItsAgentIsDead) {
+  up();
+  publish(attach(), 100);
+  const fairfetch::Job job = attach(1);
+  const fairfetch::Region reader = job.open("table");
+  const fairfetch::Region own = job.create("", {1, FF_REGION_PRIVATE});
+  write(own, 0, 7);
+  std::optional ending = attach(1).create("", {1, FF_REGION_PRIVATE});
+  publish(attach(), 200);
+  set_reap_after(kMillisecond);
+  restart_controller();
+  cluster->kill(Role::kAgent, 1);
+  ending.reset();
+  EXPECT_TRUE(wait_until(kPatience, [&] { return regions() < 4; }));
+  let_reapers_look();
+  restart(Role::kAgent, 1);
+  EXPECT_EQ(read(own, 0), 7);
+  EXPECT_EQ(read(reader, 5), 105);
+}
+
+TEST_F(ClaimsTest, KnownIssueAnIdleReaderKeepsItsVersionWhenTheRollIsLost) {
+  up();
+  publish(attach(), 100);
+  const fairfetch::Region reader = attach(1).open("table");
+  publish(attach(), 200);
+  set_reap_after(kMillisecond);
+  cluster->stop(Role::kAgent, 1);
+  fs::remove(directory / "agent-1.roll-1");
+  restart(Role::kAgent, 1);
+  expect_known_issue([&] { EXPECT_FALSE(wait_until(kPatience, [&] { return regions() < 2; })); });
 }
 
 TEST_F(ClaimsTest, AnAgentsRestartKeepsItsJobsRegionsAndVersions) {

@@ -290,7 +290,7 @@ TEST_F(ControlTest, OfManyJobsThatCreateAtOnceOneGetsEachName) {
   EXPECT_EQ(OperatorClient(cluster->config()).regions(), regions);
 }
 
-TEST_F(ControlTest, PrivateRegionsSurviveAPausedAgentAndGoWithADeadOne) {
+TEST_F(ControlTest, PrivateRegionsSurviveAPausedAgentAndGoWithADeadOneAndTheirOwner) {
   up();
   ClusterConfig hasty = cluster->config();
   hasty.reap_after_ns = kMillisecond;
@@ -303,12 +303,13 @@ TEST_F(ControlTest, PrivateRegionsSurviveAPausedAgentAndGoWithADeadOne) {
     return region;
   };
 
-  const fairfetch::Region first = scratch_region();
+  std::optional first = scratch_region();
   cluster->signal(Role::kAgent, 0, SIGSTOP);
   std::this_thread::sleep_for(std::chrono::nanoseconds(3 * hasty.timing.lease_ns));
   cluster->signal(Role::kAgent, 0, SIGCONT);
-  EXPECT_EQ(read(first, 7), 107);
+  EXPECT_EQ(read(*first, 7), 107);
   cluster->kill(Role::kAgent, 0);
+  first.reset();
   EXPECT_TRUE(memory_is_freed());
 
   restart(Role::kAgent, 0);

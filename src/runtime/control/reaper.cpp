@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "runtime/agent/roll.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/life_sign.h"
 
@@ -52,20 +53,47 @@ bool Reaper::look(Nanos now) {
     const auto& [node, incarnation] = agent;
     if (hearing_.is_linked(node)) continue;
     const Life life = LifeSign::of(config_.directory, node, incarnation);
-    bool has_lapsed = false;
     if (life == Life::kEnded) {
-      has_lapsed = has_lasted(agent, ended_before, ended_for_);
-      if (has_lapsed && stake.has_private) {
-        changed |= reap(agent, "is dead: deleting its jobs' private regions", &Catalog::abandon);
-      }
-    } else if (life == Life::kUnknown && hears_well && stake.has_replaced) {
-      has_lapsed = !may_be_linked(node) && has_lasted(agent, unlinked_before, unlinked_for_);
-    }
-    if (has_lapsed && stake.has_replaced) {
-      changed |= reap(agent, "is gone: it no longer holds replaced regions", &Catalog::lapse_holds);
+      if (has_lasted(agent, ended_before, ended_for_)) changed |= reap_dead(agent, stake);
+    } else if (life == Life::kUnknown && hears_well && stake.has_replaced && !may_be_linked(node) &&
+               has_lasted(agent, unlinked_before, unlinked_for_)) {
+      changed |= lapse_holds(agent);
     }
   }
   return changed;
+}
+
+// Its programs may live on, and wait for the next agent however long that takes.
+bool Reaper::reap_dead(const Start& agent, const Stake& stake) try {
+  if (!stake.has_private && !stake.has_replaced) return false;
+  const Roll roll(config_.directory, agent.first, agent.second + 1);
+  std::vector<HiddenRegion> left;
+  ledger_.peek([&](const Ledger::State& state) {
+    // A later start's regions may not be on the roll yet.
+    if (state.catalog.incarnation(agent.first) != agent.second) return;
+    left = state.catalog.hidden_regions(agent.first);
+  });
+  std::erase_if(left, [&](const auto& region) { return !roll.has_ended(region.owner, region.id); });
+  left.resize(std::min(left.size(), Catalog::kMaxEdit));
+  const auto discard = [&](const Catalog& catalog, Edit& edit) {
+    for (const HiddenRegion& region : left) {
+      catalog.discard(region.job, static_cast<RegionId>(region.id), edit);
+    }
+  };
+  const bool changed =
+      !left.empty() &&
+      reap(agent, "is dead: deleting the private regions of ended processes", discard);
+  return (stake.has_replaced && !roll.has_absentees() && lapse_holds(agent)) || changed;
+} catch (const std::runtime_error& error) {
+  spdlog::debug("can't read the roll of agent {}: {}", agent.first, error.what());
+  return false;
+}
+
+bool Reaper::lapse_holds(const Start& agent) {
+  return reap(agent, "is gone: it no longer holds replaced regions",
+              [&](const Catalog& catalog, Edit& edit) {
+                catalog.lapse_holds(agent.first, agent.second, edit);
+              });
 }
 
 std::map<Reaper::Start, Reaper::Stake> Reaper::stakes() const {
@@ -136,11 +164,10 @@ std::optional<std::set<NodeId>> Reaper::linked_elsewhere() const {
 }
 
 bool Reaper::reap(const Start& agent, const char* what,
-                  void (Catalog::*edit)(NodeId, std::uint32_t, Edit&) const) {
+                  const std::function<void(const Catalog&, Edit&)>& edit) {
   try {
-    const bool changed = ledger_.update([&](const Ledger::State& state, Edit& changes) {
-      (state.catalog.*edit)(agent.first, agent.second, changes);
-    });
+    const bool changed = ledger_.update(
+        [&](const Ledger::State& state, Edit& changes) { edit(state.catalog, changes); });
     if (changed) spdlog::info("agent {} {}", agent.first, what);
     return changed;
   } catch (const Error& error) {

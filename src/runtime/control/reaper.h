@@ -1,6 +1,7 @@
 // Frees what the jobs of a dead agent had, once it has been gone for reap_after_ms.
 //
-// Private regions can't be replaced, so they go only when the agent's own host proves its death.
+// Private regions can't be replaced, so they go only when the agent's own host proves its death,
+// and that of their owners.
 // A replaced version has a successor, and goes too when no controller or server has a link to its
 // holders.
 #pragma once
@@ -37,8 +38,10 @@ class Reaper {
   // Empty if too few servers answer to tell.
   [[nodiscard]] std::optional<std::set<NodeId>> linked_elsewhere() const;
   [[nodiscard]] std::optional<std::set<NodeId>> linked_to_servers() const;
+  bool reap_dead(const Start& agent, const Stake& stake);
+  bool lapse_holds(const Start& agent);
   bool reap(const Start& agent, const char* what,
-            void (Catalog::*edit)(NodeId, std::uint32_t, Edit&) const);
+            const std::function<void(const Catalog&, Edit&)>& edit);
 
   const ClusterConfig& config_;
   const std::size_t controller_;
