@@ -19,3 +19,7 @@ refuses a format above its own.
 
 **Not chosen.** Appending a format number would have fenced nobody, since old releases skip it. A new key for the head would have let an old
 controller start a history of its own.
+
+**A second hole.** With c4b46dc as the release that was missed, a new agent registered at the old controller before the fence was up, and died on its
+reply: admin calls had no version. A challenge now has one, and the catalog's callers pass over a controller with another. Other calls don't, so that
+`cluster down` can still stop an earlier cluster. `AdminTest.AControllerOfAnEarlierReleaseGetsNoCallToTheCatalog` failed before that change.

@@ -193,5 +193,16 @@ TEST_F(AdminTest, AStrangerAtOneControllersPortDoesNotHideTheOthers) {
   EXPECT_THAT([&] { (void)OperatorClient(config).status(); }, Fails(FF_DENIED, "secret"));
 }
 
+TEST_F(AdminTest, AControllerOfAnEarlierReleaseGetsNoCallToTheCatalog) {
+  Squatter earlier(stopped, [&](const std::string& nonce) {
+    return encrypt("secret", proof_context(nonce), stopped + "\n1f-100");
+  });
+  ClusterConfig config;
+  config.secret = "secret";
+  config.controllers = {{.admin = stopped}, {.admin = address}};
+  EXPECT_EQ(ControllerClient(config).call("/echo", kCredential), kCredential);
+  EXPECT_THAT(earlier.calls(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace ff

@@ -45,6 +45,8 @@ std::string get_nonce(HttpClient& client, const std::string& address, const std:
 // One copy of a call, to one daemon.
 struct Attempt {
   Nanos deadline = kNever;
+  // The catalog's calls do. The rest must also serve to stop a cluster of the release before.
+  bool needs_same_version = false;
   bool is_sent = false;
   Nanos unanswered_until = 0;  // Until then the daemon may still take it up.
 
@@ -62,6 +64,9 @@ Json Attempt::run(const std::string& address, const std::string& secret, const s
                   const Json& request, Nanos timeout_ns) {
   HttpClient client(address);
   std::string nonce = get_nonce(client, address, secret, time_left(timeout_ns));
+  if (needs_same_version && !nonce.starts_with(version_mark())) {
+    throw Stranger(address + " runs another version");
+  }
   // The daemon counts this from its challenge, which it issued before now.
   const Nanos patience_ns = time_left(timeout_ns);
   const Nanos expiry = clock_now() + patience_ns;
@@ -145,7 +150,7 @@ Json ControllerClient::go_round(const std::string& path, const Json& request, Na
   const Nanos patient_until = clock_now() + patience_ns;
   std::set<std::size_t> strangers;
   for (std::size_t next = preferred_, tries = 0;;) {
-    Attempt attempt{deadline.value_or(kNever)};
+    Attempt attempt{.deadline = deadline.value_or(kNever), .needs_same_version = true};
     try {
       Json reply = attempt.run(controllers_[next].admin, secret_, path, request, timeout_ns_);
       preferred_ = next;

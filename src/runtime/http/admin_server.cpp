@@ -38,7 +38,7 @@ class Challenges {
   }
 
  private:
-  const std::string prefix_ = fmt::format("{:x}-", random_id());
+  const std::string prefix_ = fmt::format("{}{:x}-", version_mark(), random_id());
   std::mutex mutex_;
   std::set<std::pair<Nanos, std::string>> used_;
 };

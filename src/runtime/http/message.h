@@ -31,6 +31,9 @@ struct HttpReply {
   const char* type = kBinary;
 };
 
+// How a challenge begins.
+std::string version_mark();
+
 // The contexts in which a call's three messages are encrypted.
 
 // The daemon's answer to the caller's nonce: its address, a line feed and a challenge.
