@@ -7,14 +7,21 @@
 **Cause.** The call returned once etcd had the change. The map followed 25 ms later.
 
 **Fix.** A delete, a replacing publish and a tenant's removal commit the map themselves, and wait until the servers and agents have it (25074e1).
-Servers say so at once. For an agent that the controller does not hear, heartbeats now carry the oldest map under which any lease is held. Waiting a
-whole lease for such agents would have been simpler, but one retired node would slow every delete for ever.
+Servers say so at once. For an agent that the controller does not hear, heartbeats now list the agents that hold a lease under an older map, and the
+controller waits unless it has heard from each of them. Waiting a whole lease for such agents would have been simpler, but one retired node would slow
+every delete for ever.
 
 **Test.** `NoCallSucceedsOnceADeletionOrAReplacementHasReturned` and `RemovingATenantEndsItsRegionsAtOnce`, in tests/control/cut_off_test.cpp. They
 were written first, and failed.
 
-**Cost.** On a busy machine, with three servers and three nodes, the median of 40 deletes went from 12 to 21 ms. With one node's agent stopped it went
-from 11 to 534 ms: a node that has closed its last writable region keeps its lease, and tells no server of the new map.
+**Cost.** The median of 40 deletes, in ms, on a busy machine with three servers and three nodes. Each row has its own run of c4b46dc.
+
+| heartbeats carry | all up | c4b46dc | one agent stopped | c4b46dc |
+|---|---|---|---|---|
+| the oldest map under which any lease is held (25074e1) | 21 | 12 | 534 | 11 |
+| the agents that lag | 14 | 7 | 14 | 10 |
+
+The first lost because a node that has closed its last writable region keeps its lease, and tells no server of the new map.
 
 **What remains.** The wait ends after `suspect_ms` and a lease, so that a partition can't block deletions. A node that is cut off from the controllers
 together with both copies of a shard goes on until it hears.

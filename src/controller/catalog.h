@@ -208,7 +208,6 @@ class Catalog {
   // ---- Agents ----
 
   [[nodiscard]] std::uint32_t incarnation(NodeId node) const;
-  [[nodiscard]] const std::map<NodeId, AgentRecord>& agents() const { return agents_; }
   // Takes `agent` only if its incarnation is higher. Returns whether it is the current one.
   bool register_agent(const AgentRecord& agent, Edit& edit) const;
   // Throws unless this is the node's latest start.

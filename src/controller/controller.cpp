@@ -1,5 +1,6 @@
 #include "controller/controller.h"
 
+#include <bitset>
 #include <map>
 #include <optional>
 
@@ -111,20 +112,24 @@ class ControllerMachine final : public Controller {
   }
 
   [[nodiscard]] bool servers_have(Epoch epoch) const override {
-    return all_report(&Heartbeat::map_epoch, epoch);
+    return all_that_are_up([&](const Heartbeat& last) { return last.map_epoch >= epoch; });
   }
 
-  [[nodiscard]] bool agents_have(Epoch epoch, std::set<NodeId> nodes, Nanos now) const override {
-    bool is_any_unheard = false;
+  [[nodiscard]] bool agents_have(Epoch epoch, Nanos now) const override {
+    std::bitset<std::size_t{1} << std::numeric_limits<NodeId>::digits> has_confirmed;
     for (const auto& [link, peer] : peers_) {
       if (!peer.node) continue;
-      nodes.erase(*peer.node);
-      if (peer.confirmed >= epoch) continue;
-      // An agent speaks once a lease.
-      if (now - peer.heard_at < 2 * options_.timing.lease_ns) return false;
-      is_any_unheard = true;
+      if (peer.confirmed >= epoch) {
+        has_confirmed.set(*peer.node);
+      } else if (now - peer.heard_at < 2 * options_.timing.lease_ns) {
+        return false;  // An agent speaks once a lease, so this one is still heard.
+      }
     }
-    return (nodes.empty() && !is_any_unheard) || all_report(&Heartbeat::fenced_epoch, epoch);
+    return all_that_are_up([&](const Heartbeat& last) {
+      return last.map_epoch >= epoch && std::ranges::all_of(last.laggards, [&](NodeId node) {
+               return has_confirmed.test(node);
+             });
+    });
   }
 
   [[nodiscard]] Nanos spread_ns() const override { return spread_ns_; }
@@ -158,9 +163,10 @@ class ControllerMachine final : public Controller {
     return map_ && cluster_id != 0 && cluster_id != map_->cluster_id;
   }
 
-  [[nodiscard]] bool all_report(Epoch Heartbeat::*reported, Epoch least) const {
+  template <typename Test>
+  [[nodiscard]] bool all_that_are_up(const Test& passes) const {
     for (std::size_t id = 0; map_ && id < map_->servers.size(); ++id) {
-      if (map_->servers[id].up && servers_[id].last.*reported < least) return false;
+      if (map_->servers[id].up && !passes(servers_[id].last)) return false;
     }
     return true;
   }

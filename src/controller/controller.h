@@ -3,7 +3,6 @@
 #pragma once
 
 #include <memory>
-#include <set>
 
 #include "protocol/machine.h"
 
@@ -61,9 +60,9 @@ class Controller : public Machine {
   [[nodiscard]] virtual bool is_linked(NodeId node) const = 0;
   // Whether every server that is up has said that it has a map this new.
   [[nodiscard]] virtual bool servers_have(Epoch epoch) const = 0;
-  // Whether no job on these nodes is served under an older map. An agent that this controller does
+  // Whether no job is served under an older map. An agent that this controller does
   // not hear counts once it has no lease under one, though it may still serve sealed blocks.
-  [[nodiscard]] virtual bool agents_have(Epoch epoch, std::set<NodeId> nodes, Nanos now) const = 0;
+  [[nodiscard]] virtual bool agents_have(Epoch epoch, Nanos now) const = 0;
   // From when the map was stored until the latest agent said that it had it. Servers are sent it
   // first.
   [[nodiscard]] virtual Nanos spread_ns() const = 0;

@@ -391,10 +391,11 @@ struct Heartbeat {
   std::vector<ShardEpoch> filled;  // Finished fills that its map still lists as filling.
   std::vector<Holding> holdings;
   RegionId last_region = 0;  // The highest that it has blocks of. The catalog must know it.
-  Epoch fenced_epoch = 0;    // No agent with a lease from it has an older map.
+  std::vector<NodeId>
+      laggards;  // Agents with a lease from it, and an older map as far as it knows.
 
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,
-            last_region, fenced_epoch)
+            last_region, laggards)
 };
 
 // ---- Broken paths ----

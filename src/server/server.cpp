@@ -179,16 +179,17 @@ void Server::send_heartbeat(Nanos now) {
   ServerEntry entry = replica_.options.entry;
   entry.joined = joined_;
   entry.lease_ns = timing.lease_ns;
-  replica_.maps.tell_controllers(Heartbeat{.server = replica_.options.id,
-                                           .entry = std::move(entry),
-                                           .resumes = incarnation_to_resume(),
-                                           .cluster_id = replica_.map().cluster_id,
-                                           .map_epoch = replica_.maps.epoch(),
-                                           .used_blocks = replica_.store.size(),
-                                           .filled = backup_.finished(now),
-                                           .holdings = replica_.store.holdings(),
-                                           .last_region = replica_.store.last_region(),
-                                           .fenced_epoch = replica_.sessions.fenced_epoch()});
+  replica_.maps.tell_controllers(
+      Heartbeat{.server = replica_.options.id,
+                .entry = std::move(entry),
+                .resumes = incarnation_to_resume(),
+                .cluster_id = replica_.map().cluster_id,
+                .map_epoch = replica_.maps.epoch(),
+                .used_blocks = replica_.store.size(),
+                .filled = backup_.finished(now),
+                .holdings = replica_.store.holdings(),
+                .last_region = replica_.store.last_region(),
+                .laggards = replica_.sessions.laggards(replica_.maps.epoch(), now)});
 }
 
 std::uint64_t Server::incarnation_to_resume() const {

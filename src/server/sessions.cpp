@@ -31,6 +31,7 @@ void Sessions::on_closed(LinkId link) {
 
 void Sessions::renew(LinkId link, const Renew& request, Nanos lease_ns, Nanos now) {
   Session& session = sessions_[open(link, now)];
+  session.node = request.node;
   session.map_epoch = request.map_epoch;
   session.vouched_until = std::max(session.vouched_until, request.vouched_until);
   links_[request.node] = link;
@@ -55,6 +56,14 @@ void Sessions::tell_leaseholders(const Message& message, Nanos now) {
       network_.send(session.link, Lane::kDemand, message);
     }
   }
+}
+
+std::vector<NodeId> Sessions::laggards(Epoch map_epoch, Nanos now) const {
+  std::vector<NodeId> nodes;
+  for (const Session& session : sessions_) {
+    if (session.lease_until > now && session.map_epoch < map_epoch) nodes.push_back(session.node);
+  }
+  return nodes;
 }
 
 void Sessions::raise_fence(Epoch map_epoch, Nanos now) {

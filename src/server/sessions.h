@@ -33,6 +33,8 @@ class Sessions {
 
   // No agent with a live lease has a map older than this.
   [[nodiscard]] Epoch fenced_epoch() const { return fenced_epoch_; }
+  // The agents with a live lease and a map older than this.
+  [[nodiscard]] std::vector<NodeId> laggards(Epoch map_epoch, Nanos now) const;
   void raise_fence(Epoch map_epoch, Nanos now);
 
   void note_changed(Sharers sharers, std::uint32_t block);
@@ -63,6 +65,7 @@ class Sessions {
   };
   struct Session {
     LinkId link = kNoLink;  // kNoLink once closed.
+    NodeId node = 0;
     Nanos lease_until = 0;
     Nanos vouched_until = 0;
     Epoch map_epoch = 0;

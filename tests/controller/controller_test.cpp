@@ -71,6 +71,25 @@ TEST_F(ControllerTest, ASilentServerIsSuspectedInTimeAndEveryoneIsTold) {
   EXPECT_TRUE(stored->servers[1].up);
 }
 
+TEST_F(ControllerTest, AMapIsInForceOnceNoAgentCanServeUnderAnOlderOne) {
+  const auto report = [&](std::vector<NodeId> laggards) {
+    const Heartbeat last{
+        .entry = servers[0], .cluster_id = 1, .map_epoch = 1, .laggards = std::move(laggards)};
+    controller->on_message(1, Lane::kDemand, last, now);
+  };
+  EXPECT_FALSE(controller->servers_have(2));
+  EXPECT_FALSE(controller->agents_have(2, now));
+  EXPECT_TRUE(controller->agents_have(1, now));
+  controller->on_message(9, Lane::kDemand, MapQuery{0, 4}, now);
+  EXPECT_FALSE(controller->agents_have(1, now));
+  EXPECT_TRUE(controller->agents_have(1, now + 2 * kTiming.lease_ns));
+  controller->on_message(9, Lane::kDemand, MapQuery{1, 4}, now);
+  report({4, 5});
+  EXPECT_FALSE(controller->agents_have(1, now)) << "only a server hears node 5";
+  report({4});
+  EXPECT_TRUE(controller->agents_have(1, now));
+}
+
 TEST_F(ControllerTest, AClosedLinkIsActedOnAtOnce) {
   silent = {1};
   controller->on_closed(2, now);

@@ -266,45 +266,44 @@ constexpr std::array<std::pair<const char*, Call>, 22> kCalls{{
     {"/tenant/set", set_tenant},
 }};
 
+Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKeeper& keeper,
+           const AwaitMap& await_map) try {
+  // A caller that waited for a failing etcd would give up first, and never learn the cause.
+  if (const std::string problem = ledger.read_problem(); !problem.empty()) {
+    throw Error(FF_UNAVAILABLE, problem);
+  }
+  Json reply;
+  Audience audience = Audience::kNobody;
+  const bool changed = ledger.update([&](const State& state, Edit& edit) {
+    if (!state.map) fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
+    check_caller(request, state);
+    reply = call(request, state, edit);
+    audience = audience_of(call, request, state);
+    // The state was read before this. So however long the commit is held up, it takes effect only
+    // if nothing has been committed since the caller's time ran out.
+    if (!edit.empty() && clock_now() >= deadline) {
+      fail(FF_UNAVAILABLE, "the call expired while it waited for etcd");
+    }
+  });
+  if (changed) keeper.catalog_changed();
+  if (audience != Audience::kNobody) {
+    keeper.reflect_catalog();
+    await_map(audience);
+  }
+  return reply;
+} catch (const Error&) {
+  if (!ledger.problem().empty()) keeper.check_etcd();
+  throw;
+}
+
 }  // namespace
 
 void serve_catalog(AdminServer& admin, Ledger& ledger, MapKeeper& keeper,
                    const AwaitMap& await_map) {
   for (const auto& [path, call] : kCalls) {
-    admin.handle(path,
-                 [&ledger, &keeper, await_map, call = call](const Json& request, Nanos deadline) {
-                   Json reply;
-                   Audience audience = Audience::kNobody;
-                   try {
-                     // A caller that waited for a failing etcd would give up first, and never learn
-                     // the cause.
-                     if (const std::string problem = ledger.read_problem(); !problem.empty()) {
-                       throw Error(FF_UNAVAILABLE, problem);
-                     }
-                     const bool changed = ledger.update([&](const State& state, Edit& edit) {
-                       if (!state.map)
-                         fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
-                       check_caller(request, state);
-                       reply = call(request, state, edit);
-                       audience = audience_of(call, request, state);
-                       // The state was read before this. So however long the commit is held up, it
-                       // takes effect only if nothing has been committed since the caller's time
-                       // ran out.
-                       if (!edit.empty() && clock_now() >= deadline) {
-                         fail(FF_UNAVAILABLE, "the call expired while it waited for etcd");
-                       }
-                     });
-                     if (changed) keeper.catalog_changed();
-                     if (audience != Audience::kNobody) {
-                       keeper.reflect_catalog();
-                       await_map(audience);
-                     }
-                   } catch (const Error&) {
-                     if (!ledger.problem().empty()) keeper.check_etcd();
-                     throw;
-                   }
-                   return reply;
-                 });
+    admin.handle(path, [&, await_map, call = call](const Json& request, Nanos deadline) {
+      return serve(call, request, deadline, ledger, keeper, await_map);
+    });
   }
 }
 

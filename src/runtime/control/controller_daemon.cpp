@@ -75,17 +75,12 @@ class ControllerDaemon {
 
   // A server that stays silent is replaced, and an agent's leases run out, within the time allowed.
   void await_map(Audience audience) {
-    Epoch epoch = 0;
-    std::set<NodeId> nodes;
-    ledger_.peek([&](const Ledger::State& state) {
-      epoch = state.map ? state.map->epoch : 0;
-      for (const auto& [node, agent] : state.catalog.agents()) nodes.insert(node);
-    });
+    const MapPtr map = stored_map();
+    if (!map) return;
     std::ignore = wait_until(config_.timing.suspect_ns + config_.timing.lease_ns, [&] {
       const Host::Guard guard(*host_);
-      return controller_->servers_have(epoch) &&
-             (audience == Audience::kServers ||
-              controller_->agents_have(epoch, nodes, guard.now()));
+      return audience == Audience::kServers ? controller_->servers_have(map->epoch)
+                                            : controller_->agents_have(map->epoch, guard.now());
     });
   }
 
