@@ -487,26 +487,11 @@ void Catalog::store_holds(const HoldRecord& record, Edit& edit) const {
   }
 }
 
-template <typename Test>
-void Catalog::remove_if(const Test& is_doomed, Edit& edit) const {
-  for (const auto& [id, region] : regions_) {
-    if (edit.size() < kMaxEdit && is_doomed(region)) remove(id, edit);
-  }
-}
-
-void Catalog::abandon(NodeId node, std::uint32_t incarnation, Edit& edit) const {
-  if (incarnation != this->incarnation(node)) return;
-  remove_if(
-      [&](const RegionRecord& region) { return !region.published && region.creator.node == node; },
-      edit);
-}
-
 void Catalog::sweep_orphans(Edit& edit) const {
-  remove_if(
-      [&](const RegionRecord& region) {
-        return is_orphan(region) || (region.replaced && !holders_.contains(region.info.id));
-      },
-      edit);
+  for (const auto& [id, region] : regions_) {
+    const bool is_doomed = is_orphan(region) || (region.replaced && !holders_.contains(id));
+    if (is_doomed && edit.size() < kMaxEdit) remove(id, edit);
+  }
 }
 
 // ---- The catalog's part of the map ----

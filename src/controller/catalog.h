@@ -219,10 +219,8 @@ class Catalog {
   // Gives up the node's holds on replaced regions, unless its agent has started again.
   void lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit) const;
 
-  // These two remove as many regions as fit in an edit: repeat them until it stays empty.
-  // The private and unpublished regions of all the node's jobs, unless its agent has started again.
-  void abandon(NodeId node, std::uint32_t incarnation, Edit& edit) const;
-  // Regions of removed tenants, and replaced ones that no node holds or whose lineage is deleted.
+  // Removes regions of removed tenants, and replaced ones that no node holds or whose lineage is
+  // deleted, as many as fit in an edit: repeat it until that stays empty.
   void sweep_orphans(Edit& edit) const;
 
   // ---- The catalog's part of the map ----
@@ -255,8 +253,6 @@ class Catalog {
   [[nodiscard]] bool is_orphan(const RegionRecord& region) const;
   void end_grants(const RegionRecord& region, Edit& edit) const;
   void store_holds(const HoldRecord& record, Edit& edit) const;
-  template <typename Test>
-  void remove_if(const Test& is_doomed, Edit& edit) const;
   void admit(const RegionRecord& region, const ClusterMap& map) const;
   void require_free_name(const RegionRecord& region) const;
   [[nodiscard]] Holdings holdings(TenantId tenant) const;

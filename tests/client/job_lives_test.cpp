@@ -39,7 +39,8 @@ class JobLivesTest : public testing::Test {
   // Returns once a worker of the job has a private region.
   static std::unique_ptr<Child> start_worker(const fairfetch::Job& job) {
     const Signpost created;
-    auto worker = std::make_unique<Child>([&, token = job.token()] {
+    const std::string token = job.token();
+    auto worker = std::make_unique<Child>([&] {
       const auto own = scratch(fairfetch::Job::join(token));
       created.reach();
       pause();
@@ -276,7 +277,8 @@ TEST_F(JobLivesTest, WritesThatAKilledWorkerLeftInItsRingsAreNotStarted) {
   const Signpost paused;
   const Signpost started;
   {
-    const Child worker([&, token = job.token()] {
+    const std::string token = job.token();
+    const Child worker([&] {
       std::vector<fairfetch::Region> handles;
       std::vector<fairfetch::Region>
           markers;  // Each goes once the agent has seen its member leave.

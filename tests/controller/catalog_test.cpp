@@ -256,7 +256,6 @@ TEST_F(CatalogTest, APrivateRegionOutlivesARestartForItsJobAlone) {
   grant("*", Permission::kWrite);
   catalog.register_agent({0, 2, 12}, edit);
   commit();
-  catalog.abandon(0, 1, edit);  // Decided before the restart.
   sweep();
   EXPECT_THAT(catalog.hidden_regions(0),
               testing::ElementsAre(testing::Field(&HiddenRegion::job, kJob)));
@@ -373,7 +372,7 @@ TEST_F(CatalogTest, OrphansAreSweptAndTheMapFollows) {
   const RegionId scratch = stage({"", 1, RegionKind::kPrivate});
   EXPECT_TRUE(catalog.is_reflected_in(map)) << "creating a region needs no new map";
 
-  catalog.abandon(0, 1, edit);
+  catalog.discard(kJob, scratch, edit);
   Catalog::remove_tenant(kBob, edit);
   commit();
   catalog.sweep_orphans(edit);
