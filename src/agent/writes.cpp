@@ -12,6 +12,8 @@ constexpr std::size_t kResentBytesAtOnce = std::size_t{256} << 10;
 constexpr Nanos kResendGapNs = 50 * kMicrosecond;
 constexpr std::uint8_t kMostRetriesApart = 16;
 constexpr Nanos kStepsPerLease = 4;
+// Time for the controllers to notice a crowded server, and to move some of its shards.
+constexpr Nanos kLeasesToMakeRoom = 4;
 // What the agent knows of a server's clock is off by up to a hundredth of a lease.
 constexpr Nanos kLeastTimeoutsPerLease = 50;
 // A server takes under a millisecond to index so many.
@@ -206,6 +208,19 @@ void Writes::resend_later(Pending& write, Part part, Nanos now) const {
   write.parts.push_back(std::move(part));
 }
 
+bool Writes::awaits_room(Pending& write, Nanos now) {
+  const ClusterMap& map = node_.map();
+  if (map.copies == 1 || map.servers.size() <= map.copies) return false;  // No shard can move.
+  const Nanos patience_ns = kLeasesToMakeRoom * node_.options.timing.lease_ns;
+  // If the map stays as it is for so long, no room is being made, and later writes needn't wait.
+  if (std::exchange(full_in_, map.epoch) != map.epoch) room_due_by_ = now + patience_ns;
+  // The refusal must still reach the program before its timeout.
+  if (write.awaits_room_until == kNever) {
+    write.awaits_room_until = now + std::min(patience_ns, (write.operation.deadline - now) / 2);
+  }
+  return now < std::min(write.awaits_room_until, room_due_by_);
+}
+
 Writes::Table::iterator Writes::finish(Table::iterator write) {
   Pending& ended = write->second;
   for (Part& part : ended.parts) leave_window(ended, part);
@@ -312,6 +327,8 @@ void Writes::on_written(LinkId link, const Written& answer, Nanos now) {
   if (write.wants_cache && part->sent_on == link) cache_blocks(write, *part, answer, now);
 
   Part again{.is_retry = true};
+  Part without_room{.is_retry = part->is_retry,
+                    .resend_at = now + node_.options.timing.heartbeat_ns};
   auto refusal = answer.refusals.begin();
   for (PatchReader reader(part->patches); const auto block = reader.next();) {
     if (refusal == answer.refusals.end() || refusal->block != block->head.block) {
@@ -319,11 +336,14 @@ void Writes::on_written(LinkId link, const Written& answer, Nanos now) {
       if (refusal == answer.refusals.end()) break;
     } else if (const Reason reason = refusal++->reason; reason == Reason::kRetry) {
       block->append_to(again.patches);
+    } else if (reason == Reason::kFull && awaits_room(write, now)) {
+      block->append_to(without_room.patches);
     } else {
       note_failure(write, *part, reason);
     }
   }
   if (!again.patches.empty()) resend_later(write, std::move(again), now);
+  if (!without_room.patches.empty()) write.parts.push_back(std::move(without_room));
   finish_if_answered(found);
 }
 

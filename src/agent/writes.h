@@ -64,6 +64,7 @@ class Writes {
     std::uint8_t refusals = 0;
     ff_status status = FF_OK;  // Of the blocks that have failed.
     std::uint32_t last_part = 0;
+    Nanos awaits_room_until = kNever;  // Set when a server first has none.
     absl::InlinedVector<Part, 1> parts;
     absl::InlinedVector<std::uint32_t, 1> watched;  // Its blocks in `watches_`.
 
@@ -88,6 +89,8 @@ class Writes {
   // Stops waiting for the answer to its message.
   void take_back(Pending& write, Part& part);
   void resend_later(Pending& write, Part part, Nanos now) const;
+  // Whether a block that a full server has refused is worth sending again.
+  bool awaits_room(Pending& write, Nanos now);
   // Routes some of the blocked parts again.
   void resend_due(Nanos now);
   // Takes the part out of the write. Empty if that message has been given up on.
@@ -108,6 +111,8 @@ class Writes {
   void report_ended(Nanos now);
 
   Node& node_;
+  Epoch full_in_ = 0;  // The last map under which a server was found full.
+  Nanos room_due_by_ = 0;
   Caches& caches_;
   Table pending_;  // By id.
   // Blocks that writes want cached, if an invalidation can overtake the answer: that is on the bulk

@@ -20,7 +20,7 @@ class Hosts {
       const std::size_t host =
           server.host.empty() ? count_ : named.try_emplace(server.host, count_).first->second;
       count_ = std::max(count_, host + 1);
-      members_.push_back({host, usable_blocks(server)});
+      members_.emplace_back(host, usable_blocks(server));
     }
   }
 
@@ -101,7 +101,7 @@ std::vector<std::uint64_t> ServerShares::spread(std::uint64_t blocks,
     shares[shard.primary] += blocks;
     if (shard.backup != kNoServer) shares[shard.backup] += blocks;
   }
-  for (std::uint64_t& share : shares) share /= count;
+  for (std::uint64_t& share : shares) share /= std::max<std::size_t>(count, 1);
   return shares;
 }
 

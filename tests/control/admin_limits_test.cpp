@@ -111,9 +111,9 @@ TEST_F(AdminLimitsTest, OnlyACallerWithAChallengeMaySendMuch) {
 TEST_F(AdminLimitsTest, IdleConnectionsHoldUpNoCall) {
   net::raise_descriptor_limit();
   start();
-  std::vector<FileDescriptor> idle;
-  for (std::size_t count = 0; count < HttpServer::kMaxStrangers + 50; ++count) {
-    idle.push_back(ask(count % 2 == 0 ? "" : "GET /rea"));
+  std::vector<FileDescriptor> idle(HttpServer::kMaxStrangers + 50);
+  for (std::size_t count = 0; count < idle.size(); ++count) {
+    idle[count] = ask(count % 2 == 0 ? "" : "GET /rea");
   }
   EXPECT_TRUE(echoes());
   EXPECT_EQ(receive_all(idle.front()), "");
@@ -168,7 +168,8 @@ TEST_F(AdminLimitsTest, AFailedAcceptLeavesThePortOpen) {
 class StrangerTest : public testing::Test {
  protected:
   // Runs `answer` on the connection of a call, which must fail with these words.
-  void expect_refusal(const std::function<void(const FileDescriptor&)>& answer, const char* words) {
+  void expect_refusal(const std::function<void(const FileDescriptor&)>& answer,
+                      const char* words) const {
     const FileDescriptor listener = net::listen_on("127.0.0.1:0");
     const std::jthread stranger([&] {
       ASSERT_TRUE(becomes(listener, POLLIN));

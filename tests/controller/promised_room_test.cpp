@@ -123,6 +123,7 @@ TEST(PromisedRoom, ASmallSecondHostTakesOnlyShardsThatCanGrow) {
 TEST(PromisedRoom, ACrowdedServerSheds) {
   ClusterMap map = on_hosts("abcdef");
   std::vector<std::uint32_t> sizes;
+  sizes.reserve(map.shards.size());
   for (const ShardConfig& shard : map.shards) sizes.push_back(shard.has_role(0) ? 1150 : 500);
   ASSERT_GT(most_held(map, sizes), kUsable);
   EXPECT_LE(most_held(settle(map, {}, sizes, 0), sizes), kCapacityBlocks * 3 / 4);
