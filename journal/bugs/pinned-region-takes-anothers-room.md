@@ -1,0 +1,19 @@
+# A pinned region took the room of a later, plain one
+
+**Found by.** Independent testing of the control plane.
+
+**How it showed.** One tenant pinned 110 MiB to a server of 128 MiB. Another's plain region was admitted afterwards, and its first write gave
+`FF_FULL`.
+
+**Cause.** Only a pinned region was checked against a single server, and only against the one that leads it.
+
+**Fix.** `ServerShares` spreads each region over the servers of its shards, backups included. Every new region must fit on each server that pinned
+regions use.
+
+**Test.** `APlainRegionMustFitBesidePinnedOnes` and `APinnedRegionMustFitItsBackups` in tests/controller/promised_room_test.cpp. The first failed
+before the catalog was changed. The second was rewritten after that, and has not been run without the fix.
+
+**Cost.** Creating a region walks all regions. A server that pinned regions nearly fill limits the plain regions of the whole cluster, since each has
+a share there, and the quota counts only the pinned bytes.
+
+**What failed.** The second test first took a server's backups to be spread evenly over the others. Only their sum with its primaries is.

@@ -1,0 +1,26 @@
+# One small server filled up while the others had room
+
+**Found by.** Independent testing of the core.
+
+**How it showed.** Twelve servers of 16 MiB. The seventh region of `room_bytes` gave `FF_FULL`, also 3 s later, while `status` was balanced.
+
+**Cause.** A server's share of so few hashed extents varies by more than the tenth that is kept back, and the balancer evened out only the numbers of
+shards.
+
+**Fix.** A server that is over 75% full sheds backups to emptier ones, and primaries too once it is over 90%: below that, regions may be pinned to it.
+Moves by number go only to servers that stay within 75%, so they don't undo this. A load outruns those moves, so an agent sends a block that was
+refused as full again, for up to four leases or half of the write's remaining time. Keeping back more of small servers would have broken the promise
+of 90%.
+
+**Test.** `ACrowdedServerSheds` in tests/controller/promised_room_test.cpp failed with the shedding disabled. tests/sim/uneven_hashing_test.cpp failed
+at its eighth region with the shedding but without the agent's patience.
+
+**Cost.** In a cluster of three or more servers that really is full, the first `FF_FULL` under each map comes up to 2 s later. Clusters that are over
+75% full move more shards.
+
+**What failed.** The first version counted a leaving copy against its server until the move ended, so a server shed too much in one round and got
+shards back in the next. The simulator's `FullCluster` tests showed a map that never rested. Then every refused write waited for itself, so a full
+cluster took 2 s for each: 10 of 1,231 simulated trials ran out of time. An agent now waits only once under each map.
+
+**Left open.** A shard is the smallest thing that moves. With only a few `shards` for each server, or a move that takes longer than the agent waits,
+an admitted region can still meet a full server.
