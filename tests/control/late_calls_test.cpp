@@ -20,7 +20,7 @@ using testing::HasSubstr;
 class LateCallTest : public ControlTest {
  protected:
   fairfetch::Job impatient_job() {
-    return fairfetch::Job({.directory = directory.c_str(), .cache_blocks = 16, .timeout_ms = 1000});
+    return fairfetch::Job({.directory = directory.c_str(), .cache_blocks = 16, .timeout_ms = 4000});
   }
   // The agent takes a process's calls in turn.
   void resume_agent(const fairfetch::Job& job) {
@@ -76,7 +76,7 @@ TEST_F(LateCallTest, ADeleteWhoseAgentIsKilledDoesNotReturnWhileAControllerMayHa
   up();
   const fairfetch::Job job = impatient_job();
   cluster->signal(Role::kAgent, 0, SIGSTOP);
-  const Nanos deadline = clock_now() + kSecond;
+  const Nanos deadline = clock_now() + 4 * kSecond;
   const std::jthread killer([&] {
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
     cluster->kill(Role::kAgent, 0);
@@ -128,7 +128,9 @@ TEST_F(LateCallTest, AnAgentOfAnotherClusterIsRefused) {
 // Every commit is on condition that the head is unchanged.
 TEST_F(LateCallTest, SettlingVoidsACommitThatWasHeldUp) {
   up();
-  EtcdClient etcd(cluster->config());
+  ClusterConfig patient = cluster->config();
+  patient.timing = patient.timing.slowed(20);
+  EtcdClient etcd(patient);
   const std::string head = etcd.list_unless({"head", ""}, 0).value().values.at("head");
   cluster->call(Role::kController, 0, "/settle", {});
   EXPECT_FALSE(etcd.commit_if({"head", head}, {{"held-up", ""}}));

@@ -147,6 +147,7 @@ void ControllerClient::settle() const {
 
 Json ControllerClient::go_round(const std::string& path, const Json& request, Nanos patience_ns,
                                 std::optional<Nanos> deadline, Attempts& attempts) const {
+  // NOLINTNEXTLINE(clang-analyzer-deadcode.DeadStores): it is read after a catch.
   const Nanos patient_until = clock_now() + patience_ns;
   std::set<std::size_t> strangers;
   for (std::size_t next = preferred_, tries = 0;;) {
