@@ -16,4 +16,7 @@ before the catalog was changed. The second was rewritten after that, and has not
 **Cost.** Creating a region walks all regions. A server that pinned regions nearly fill limits the plain regions of the whole cluster, since each has
 a share there, and the quota counts only the pinned bytes.
 
+**Left open.** That is the known issue of `APinnedRegionKeepsNoMoreFromOthersThanItsSize`. Charging a pinned region's quota for all the room that it keeps from
+others would refuse regions that tenants may make today. The fix is to place shards by what is reserved, which only the catalog knows.
+
 **What failed.** The second test first took a server's backups to be spread evenly over the others. Only their sum with its primaries is.

@@ -22,5 +22,8 @@ at its eighth region with the shedding but without the agent's patience.
 shards back in the next. The simulator's `FullCluster` tests showed a map that never rested. Then every refused write waited for itself, so a full
 cluster took 2 s for each: 10 of 1,231 simulated trials ran out of time. An agent now waits only once under each map.
 
-**Left open.** A shard is the smallest thing that moves. With only a few `shards` for each server, or a move that takes longer than the agent waits,
-an admitted region can still meet a full server.
+**Few shards.** Reading showed the same mistake where each server has few shards: room was counted as if a shard could be split. It is now also bounded by the whole
+shards that fit. `FitsWhereEachServerHasFewShards` failed without that.
+
+**Left open.** If the moves take longer than the agent waits, a write still gets `FF_FULL`, and succeeds when it is tried again
+(`SoDoesEveryOneWhileShardsAreSlowToMove`). The bound on whole shards takes no account of hosts, and `drain` doesn't use it: it then waits for a server.

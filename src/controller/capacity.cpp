@@ -1,6 +1,8 @@
 #include "controller/capacity.h"
 
+#include <bit>
 #include <map>
+#include <numeric>
 
 #include "base/error.h"
 #include "base/size.h"
@@ -49,6 +51,30 @@ class Hosts {
   std::size_t count_ = 0;
 };
 
+// A server holds whole shards, so with few of them it has room that none fits in. Rounding may use
+// half of the part that is kept back.
+std::uint64_t room_in_whole_shards(const ClusterMap& map) {
+  std::vector<std::uint64_t> sizes;
+  for (const ServerEntry& server : map.servers) {
+    if (stays(server))
+      sizes.push_back(std::midpoint(usable_blocks(server), server.capacity_blocks));
+  }
+  std::ranges::sort(sizes);
+  if (sizes.size() > 2) sizes.pop_back();
+  const std::uint64_t shards = map.shards.size();
+  const auto all_fit = [&](std::uint64_t shard_blocks) {
+    std::uint64_t copies = 0;
+    for (const std::uint64_t size : sizes) copies += std::min(size / shard_blocks, shards);
+    return copies >= 2 * shards;
+  };
+  std::uint64_t largest = 0;
+  for (std::uint64_t step = std::bit_floor(sizes.back()); step > 0; step /= 2) {
+    if (all_fit(largest + step)) largest += step;
+  }
+  // Shards differ by a block where the room doesn't divide evenly.
+  return (largest + 1) * shards - 1;
+}
+
 }  // namespace
 
 bool spans_hosts(const ClusterMap& map) { return Hosts(map.servers).count() > 1; }
@@ -69,7 +95,7 @@ std::uint64_t room_blocks(const ClusterMap& map) {
     const auto last = std::ranges::find_if(map.servers, stays);
     return last == map.servers.end() ? 0 : usable_blocks(*last);
   }
-  std::uint64_t room = hosts.room_for_two_copies();
+  std::uint64_t room = std::min(hosts.room_for_two_copies(), room_in_whole_shards(map));
   for (std::size_t dead = 0; hosts.servers() > 2 && dead < hosts.servers(); ++dead) {
     room = std::min(room, hosts.room_for_two_copies(dead));
   }

@@ -349,7 +349,7 @@ void Catalog::admit(const RegionRecord& region, const ClusterMap& map) const {
   const std::uint64_t room = room_blocks(map);
   const std::uint64_t free = room - std::min(room, reserved_blocks_);
   if (blocks <= free) return;
-  ClusterMap mended{.copies = map.copies, .servers = map.servers};
+  ClusterMap mended = map;
   for (ServerEntry& server : mended.servers) server.up = server.incarnation != 0;
   if (reserved_blocks_ + blocks <= room_blocks(mended)) {
     fail(FF_UNAVAILABLE, "servers are down, and the rest have no room for the region");

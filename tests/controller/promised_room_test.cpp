@@ -3,6 +3,7 @@
 #include "controller/catalog.h"
 #include "controller/maps.h"
 #include "fails.h"
+#include "known_issue.h"
 
 namespace ff {
 namespace {
@@ -92,6 +93,18 @@ TEST(PromisedRoom, FitsOnTwoHostsBeforeAndAfterAnyDeath) {
   }
 }
 
+TEST(PromisedRoom, FitsWhereEachServerHasFewShards) {
+  for (const std::size_t shards : {1, 4, 13, 26}) {
+    const ClusterMap first = first_map(7, entries(12), shards);
+    const std::uint64_t room = room_blocks(first);
+    EXPECT_GE(room, kUsable) << shards;
+    const auto sizes = evenly(first, room);
+    const ClusterMap map = settle(first, {.up = {{0, false}}}, sizes, room);
+    EXPECT_LE(most_held(map, sizes), kCapacityBlocks / 32 * 31) << shards;
+    EXPECT_EQ(count_without_room(map, holdings_of(map, sizes)), 0) << shards;
+  }
+}
+
 TEST(PromisedRoom, ASecondCopyWaitsForAServerThatCanHoldIt) {
   constexpr std::uint64_t kReserved = kCapacityBlocks / 2;
   ClusterMap map = on_hosts("a");
@@ -162,6 +175,11 @@ TEST_F(AdmissionTest, APinnedRegionMustFitItsBackups) {
   }
   create(60'000, 0);
   EXPECT_THAT([&] { create(60'000, 1); }, Fails(FF_FULL, "server 2"));
+}
+
+TEST_F(AdmissionTest, APinnedRegionKeepsNoMoreFromOthersThanItsSize) {
+  create(85'000, 0);
+  expect_known_issue([&] { EXPECT_NO_THROW(create(room_blocks(map) - 85'000)); });
 }
 
 TEST_F(AdmissionTest, ATenantTakesNoMoreRoomThanItsQuotaCounts) {

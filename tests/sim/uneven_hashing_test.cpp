@@ -2,13 +2,16 @@
 #include <gtest/gtest.h>
 
 #include "controller/capacity.h"
+#include "known_issue.h"
 #include "sim/scripted_cluster.h"
 
 namespace ff::sim {
 namespace {
 
-TEST(UnevenHashing, EveryFirstWriteToTheRoomThatCanBePromisedSucceeds) {
-  ScriptedCluster cluster({.servers = 12, .nodes = 1, .shards = 384, .capacity_blocks = 130});
+void fill_all_the_room(Nanos commit_ns) {
+  ClusterOptions options{.servers = 12, .nodes = 1, .shards = 384, .capacity_blocks = 130};
+  options.store_delay_ns = commit_ns;
+  ScriptedCluster cluster(options);
   const auto extents = static_cast<std::uint32_t>(room_blocks(cluster.map()));
   for (int round = 0; round < 8; ++round) {
     // One block stands for each extent.
@@ -20,6 +23,14 @@ TEST(UnevenHashing, EveryFirstWriteToTheRoomThatCanBePromisedSucceeds) {
     cluster.delete_region(region);
     cluster.wait(3 * kSecond);
   }
+}
+
+TEST(UnevenHashing, EveryFirstWriteToTheRoomThatCanBePromisedSucceeds) {
+  fill_all_the_room(kMillisecond);
+}
+
+TEST(UnevenHashing, SoDoesEveryOneWhileShardsAreSlowToMove) {
+  expect_known_issue([] { fill_all_the_room(2 * kSecond); });
 }
 
 }  // namespace
