@@ -14,5 +14,8 @@ to those outside the group. It has another name, so that `pkill fairfetch` misse
 **Cost.** One more process. A signal to `run` alone is passed on 20 ms later, in case a service manager is signalling its processes one by one, and
 paging waits meanwhile.
 
+**What failed.** At first every such signal waited, so 50 a second stopped paging altogether: `test_paging_goes_on_under_a_storm_of_signals`. Now a wait
+in vain is followed by 200 ms without one, and the pager takes a step between any two signals.
+
 **Not chosen.** Taking `run` out of the group is not allowed to a session's leader, as under a service manager. Giving the program a group of its own
 would mean managing the terminal, and still not tell whether a signal was meant for its children.

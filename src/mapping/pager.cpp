@@ -55,10 +55,10 @@ int Pager::serve_until(std::span<const int> descriptors) {
   bool progress = true;
   while (true) {
     const int ready = wait(descriptors, progress ? 0 : pause());
-    if (ready >= 0) return ready;
     const Nanos now = clock_now();
     progress = advance(now);
     if (progress) last_work_ = now;
+    if (ready >= 0) return ready;
   }
 }
 

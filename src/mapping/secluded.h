@@ -11,7 +11,7 @@
 namespace ff::paging {
 
 // Where each begins, in TiB. Programs ask for rounder addresses.
-enum class Zone : std::uint8_t { kArenas = 65, kMappings = 75 };
+enum class Zone : std::uint8_t { kMappings = 47, kArenas = 65 };
 
 // A hint for mmap, aligned to 1 GiB.
 inline void* secluded_address(Zone zone) {

@@ -10,14 +10,17 @@
 #include <fstream>
 #include <iterator>
 
+#include "base/clock.h"
 #include "base/error.h"
 #include "mapping/signal_block.h"
 
 namespace ff::paging {
 namespace {
 
-// A service manager signals its processes one by one.
-constexpr timespec kPatience{.tv_nsec = 20'000'000};
+// A service manager signals its processes one by one. Paging stands still for such a wait, so after
+// one that was in vain there is none for a while.
+constexpr timespec kPatience{.tv_nsec = 20 * kMillisecond};
+constexpr Nanos kRest = 200 * kMillisecond;
 
 std::size_t command_line_bytes() {
   std::ifstream file("/proc/self/cmdline");
@@ -35,16 +38,18 @@ void take_another_name(std::span<char> command_line) {
 [[noreturn]] void answer(int socket) {
   if (socket > 0) ::close_range(0, socket - 1, 0);
   ::close_range(socket + 1, ~0U, 0);
+  Nanos next_wait = 0;
   for (signalfd_siginfo asked{}; ::recv(socket, &asked, sizeof asked, 0) > 0;) {
     const auto number = static_cast<int>(asked.ssi_signo);
     sigset_t only;
     sigemptyset(&only);
     sigaddset(&only, number);
-    // Those that queue may come by the thousand, and paging waits meanwhile.
-    const timespec patience = number < SIGRTMIN ? kPatience : timespec{};
+    const bool waits = clock_now() >= next_wait;
+    const timespec patience = waits ? kPatience : timespec{};
     siginfo_t got{};
     const bool is_same = TEMP_FAILURE_RETRY(::sigtimedwait(&only, &got, &patience)) == number &&
                          std::cmp_equal(got.si_pid, asked.ssi_pid);
+    if (waits && !is_same) next_wait = clock_now() + kRest;
     ::send(socket, &is_same, sizeof is_same, MSG_NOSIGNAL);
   }
   ::syscall(SYS_exit_group, 0);

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "base/no_cancellation.h"
 #include "mapping/page_map.h"
 #include "mapping/pager_socket.h"
 #include "mapping/secluded.h"
@@ -156,7 +157,7 @@ bool Arena::reset(Pages pages) {
 
 // A page is zeros if the pager has nothing of it, and the kernel has nothing either.
 void Arena::copy(Pages from, std::byte* to) {
-  const SignalBlock block;
+  const NoCancellation no_cancellation;
   const PageMap page_map = PageMap::open();
   std::vector<PageMap::Entry> entries;
   while (!from.empty()) {

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 from signal import SIGCONT, SIGHUP, SIGINT, SIGRTMAX, SIGTSTP, SIGUSR1
 from typing import Iterator
 
@@ -65,3 +66,16 @@ def test_the_job_stops_after_its_program(send) -> None:
         assert os.WSTOPSIG(os.waitpid(running.pid, os.WUNTRACED)[1]) == SIGTSTP
         send(running.pid, SIGCONT)
         assert running.next() == SIGCONT and running.has_no_more()
+
+
+def test_paging_goes_on_under_a_storm_of_signals() -> None:
+    script = 'echo; exec "$0" mappings'
+    command = [*map(str, RUN), "--", "sh", "-c", script, str(FAR_PROGRAM)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        deadline = time.monotonic() + 100
+        while process.poll() is None and time.monotonic() < deadline:
+            process.send_signal(signal.SIGWINCH)
+            time.sleep(0.001)
+        process.kill()
+    assert process.returncode == 0
