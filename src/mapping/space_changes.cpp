@@ -96,7 +96,9 @@ void Space::on_fork(FileDescriptor child) {
     fork_.child = std::move(child);
     return;
   }
-  if (fork_.child.get() >= 0) provide_for(std::exchange(fork_.child, {}), *fork_.table);
+  if (fork_.table != nullptr && fork_.child.get() >= 0) {
+    provide_for(std::exchange(fork_.child, {}), *fork_.table);
+  }
   provide_for(std::move(child), table_);
 }
 

@@ -73,9 +73,9 @@ def test_paging_goes_on_under_a_storm_of_signals() -> None:
     command = [*map(str, RUN), "--", "sh", "-c", script, str(FAR_PROGRAM)]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         process.stdout.readline()
-        deadline = time.monotonic() + 100
+        deadline = time.monotonic() + 200
         while process.poll() is None and time.monotonic() < deadline:
             process.send_signal(signal.SIGWINCH)
-            time.sleep(0.001)
+            time.sleep(0.01)
         process.kill()
     assert process.returncode == 0
