@@ -14,7 +14,10 @@ python_test(run_old_kernels test_run.py -k old_kernels)
 python_test(run_processes test_run.py -k processes_may)
 python_test(run_command test_run.py
   -k "not (calls or real_programs or memory_may or old_kernels or processes_may)")
-python_test(same_result test_same_result.py)
+python_test(same_result test_same_result.py -k "not (overlap or workers)")
+python_test(same_result_moves test_same_result.py -k "workers or (overlap and not fork)")
+python_test(same_result_forks test_same_result.py -k "overlap and fork")
+python_test(paging_outages test_paging_outages.py)
 python_test(run_signals test_run_signals.py)
 python_test(troubled_daemons test_troubled_daemons.py)
 if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
