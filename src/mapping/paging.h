@@ -41,6 +41,7 @@ struct Paging : PagerOptions {
     std::random_device random;
     return std::uniform_int_distribution<std::uint64_t>()(random);
   }();
+  LatestWrites latest_writes;
   Backlog<FillTask> fills{"ff-filler", kMaxFills};
   Backlog<WriteTask> writes{"ff-writer", 512};
 };

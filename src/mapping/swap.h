@@ -38,6 +38,7 @@ class Swap {
   void share(PageIndex page, Plane plane);
   void release(PageIndex page, Plane plane);
 
+  [[nodiscard]] std::uint64_t region_blocks() const { return chunk_pages_; }
   [[nodiscard]] const fairfetch::Job& job() const { return job_; }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdio>
 
@@ -46,7 +47,28 @@ void FillTask::start() {
   map(std::span(buffer).first(found * kBlockBytes));
 }
 
-void WriteTask::start() { finished(ff_write_start(to.region, to.block, content, &ticket)); }
+bool LatestWrites::contains(Location block) const {
+  return std::ranges::any_of(blocks_, [&](Location each) {
+    return each.region == block.region && each.block == block.block;
+  });
+}
+
+void WriteTask::start() {
+  if (failures == 0) latest->add(to);
+  finished(ff_write_start(to.region, to.block, content, &ticket));
+}
+
+// A block with a write in doubt may not be read until that is settled, and one in the cache says
+// nothing of the servers.
+bool WriteTask::cluster_answers() const {
+  Location other = to;
+  do {
+    other.block = (other.block + 1) % region_blocks;
+  } while (other.block != to.block &&
+           (latest->contains(other) || ff_peek(other.region, other.block, nullptr) == FF_OK));
+  PageContent stored;
+  return ff_read(other.region, other.block, stored.data()) == FF_OK;
+}
 
 // A cluster that is down to one server takes no write until another is back. While it still answers
 // reads nothing is lost, so the program waits. A write in doubt can no longer take effect, and may
@@ -55,8 +77,7 @@ bool WriteTask::finish() {
   const ff_status status = ff_wait(job, ticket);
   if (status != FF_TIMEOUT && status != FF_WRITE_UNKNOWN) return finished(status);
   const std::string reason = ff_last_error();
-  PageContent stored;
-  if (ff_read(to.region, to.block, stored.data()) != FF_OK) fail(status, "{}", reason);
+  if (!cluster_answers()) fail(status, "{}", reason);
   if (++failures == 2) {
     ::dprintf(STDERR_FILENO, "fairfetch: paging waits until the cluster takes writes again: %s\n",
               reason.c_str());

@@ -1,6 +1,8 @@
 // The copying that the pager leaves to other threads, so that a fault never waits behind it.
 #pragma once
 
+#include <array>
+
 #include "base/types.h"
 #include "mapping/gate.h"
 #include "mapping/swap.h"
@@ -33,18 +35,32 @@ struct FillTask {
   Mapped mapped;           // The outcome. A block may have left the cache meanwhile.
 };
 
+// The blocks whose writes may not have ended. Only the writer's thread uses it.
+class LatestWrites {
+ public:
+  void add(Location block) { blocks_[count_++ % blocks_.size()] = block; }
+  [[nodiscard]] bool contains(Location block) const;
+
+ private:
+  std::array<Location, FF_MAX_PENDING> blocks_;
+  std::size_t count_ = 0;
+};
+
 // Stores one evicted page.
 struct WriteTask {
   static constexpr std::uint32_t kAtOnce = FF_MAX_PENDING;
 
   void start();
   [[nodiscard]] bool finish();
+  [[nodiscard]] bool cluster_answers() const;
 
   WriteBack* owner = nullptr;
   std::uint32_t batch = 0;
   PageIndex page = 0;
   ff_job* job = nullptr;
+  LatestWrites* latest = nullptr;
   Location to;
+  std::uint64_t region_blocks = 0;
   const std::byte* content = nullptr;
   ff_ticket ticket = 0;
   std::uint32_t failures = 0;

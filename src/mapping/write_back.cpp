@@ -72,7 +72,9 @@ bool WriteBack::store(std::uint32_t number, std::size_t slot) {
                        .batch = number,
                        .page = index,
                        .job = paging_.swap.job().get(),
+                       .latest = &paging_.latest_writes,
                        .to = paging_.swap.locate(index, page.plane),
+                       .region_blocks = swap.region_blocks(),
                        .content = exchange_.batches[number][slot].data()});
   ++batches_[number].writes;
   ++paging_.stats.written_pages;
