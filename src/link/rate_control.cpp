@@ -43,6 +43,8 @@ constexpr Nanos kLaterHold = 1600;
 constexpr double kUsualHoldNs = 800 * kMillisecond;
 constexpr double kLongestHoldNs = 3 * kSecond;
 constexpr Nanos kHoldsToForget = 8;
+constexpr Nanos kWaryNs = 10 * kSecond;
+constexpr Nanos kWarySlackNs = 200 * kMicrosecond;
 constexpr Nanos kLongestPauseNs = 100 * kMillisecond;
 
 bool are_alike(double rate, double other) { return rate < kAlike * other && other < kAlike * rate; }
@@ -89,14 +91,17 @@ Nanos RateControl::tolerance_ns() const {
 // more.
 Nanos RateControl::slack_ns() const {
   const Nanos noise_ns = tolerance_ns();
-  return std::clamp(noise_ns * 5 / 2, kHiccupNs, 3 * kHiccupNs + noise_ns / 2);
+  return std::clamp(noise_ns * 5 / 2, is_wary() ? kWarySlackNs : kHiccupNs,
+                    3 * kHiccupNs + noise_ns / 2);
 }
+
+bool RateControl::is_wary() const { return former_.rate > 0 && limit_ > 2 * former_.rate; }
 
 Nanos RateControl::sample_gap_ns() const {
   const Nanos tried_ns = hop_.calm_ns - hop_.hold_ns;
   const bool is_watching = hop_.rate > 0 && tried_ns >= -2 * kCalmGapNs &&
                            (is_limiting() || tried_ns < kFirstHold * tolerance_ns());
-  return std::max(tolerance_ns() / 3, is_watching ? 0 : kCalmGapNs);
+  return std::max(tolerance_ns() / 3, is_watching ? 0 : is_wary() ? kWarySlackNs / 4 : kCalmGapNs);
 }
 
 void RateControl::add(const PathSample& sample, double sent_bytes, Nanos now) {
@@ -136,6 +141,7 @@ void RateControl::learn_noise(const PathSample& sample) {
 void RateControl::pass_time(const PathSample& sample) {
   const Nanos busy_ns = std::min(sample.sent_at - last_.sent_at, kLongestSampleNs);
   hop_.calm_ns += busy_ns;
+  if ((former_.calm_ns += busy_ns) > kWaryNs) former_ = {};
   stall_ns_ *= 1 - static_cast<double>(busy_ns) / kStallMemoryNs;
   if (!hop_.is_tried()) return;
   const auto gap_ns = static_cast<double>(sample.sent_at - last_.sent_at);
@@ -181,7 +187,8 @@ bool RateControl::is_queue() {
   const bool has_grown = 2 * (train.to.lag_ns - train.from.lag_ns) > tolerance_ns();
   const bool has_stood = run.size() == kMostLateSamples;
   const bool holds_own_bytes = served * static_cast<double>(train.to.lag_ns) >= 2 * kWireBlockBytes;
-  const bool is_new = is_long && holds_own_bytes && (has_grown || has_stood);
+  const bool is_back = is_wary() && are_alike(served, former_.rate);
+  const bool is_new = (is_long || is_back) && holds_own_bytes && (has_grown || has_stood);
   const bool is_expected = hop_.rate > 0 && ((has_grown && hop_.is_tried()) || has_stood) &&
                            served * kAlike > hop_.rate &&
                            (is_limiting() || are_alike(ceiling_, hop_.rate));
@@ -204,7 +211,9 @@ void RateControl::measure_queue(double sent_bytes, Nanos now) {
   const double least = hop_.is_tried() ? hop_.rate * kTrialCut : kDeepestCut * limit_of(hop_);
   const double served = std::max(train.served(), least);
   if (train.is_clearing() || served > kAlike * limit_of(hop_)) return;
+  const bool confirms = hop_.is_tried() && are_alike(served, hop_.rate);
   hop_ = revised(hop_, std::min(served, ceiling_));
+  if (confirms && hop_.last_hold_ns == 0) former_ = hop_;
 
   const auto drained_at = train.to.sent_at + train.to.lag_ns +
                           static_cast<Nanos>((sent_bytes - train.to.bytes) / served);
@@ -229,6 +238,9 @@ Nanos RateControl::refill_ns(double rate) const {
 RateControl::Hop RateControl::revised(Hop hop, double served) const {
   const double limit = limit_of(hop);
   if (hop.rate == 0 || !are_alike(served, hop.rate)) {
+    // One that is back is no mistake, and a try would only queue again.
+    if (former_.rate > 0 && are_alike(served, former_.rate))
+      return {std::min(served, former_.rate), hop.burst_bytes, former_.hold_ns};
     return {served, hop.burst_bytes, first_hold_ns()};
   }
   if (hop.is_tried() && 2 * served > hop.rate + limit) {  // It nearly got through.

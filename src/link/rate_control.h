@@ -81,6 +81,8 @@ class RateControl {
   [[nodiscard]] Nanos first_hold_ns() const;
   [[nodiscard]] Nanos hold_after_try_ns() const;
   [[nodiscard]] bool is_limiting() const { return limit_ < ceiling_; }
+  // It sends much faster than a hop that was lately there, and may well come back.
+  [[nodiscard]] bool is_wary() const;
   [[nodiscard]] bool is_narrow(double rate) const {
     return 2 * rate * round_trip_ns_ < kWireBlockBytes;
   }
@@ -103,6 +105,7 @@ class RateControl {
   std::vector<PathSample> late_;  // The newest of an unbroken run.
 
   Hop hop_;
+  Hop former_;  // The last that a try confirmed. Its `calm_ns` is the time with traffic since.
   Queue queue_;
 };
 

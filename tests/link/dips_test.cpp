@@ -1,0 +1,45 @@
+// A hop that keeps dropping to a third of the configured rate, and coming back.
+#include <gtest/gtest.h>
+
+#include "known_issue.h"
+#include "link/gates.h"
+
+namespace ff {
+namespace {
+
+constexpr Path kPath{"", 2, 35 * kMicrosecond, 0, 0, 0.08};
+constexpr Nanos kDipNs = 400 * kMillisecond;
+constexpr Nanos kGapNs = 800 * kMillisecond;
+
+// Returns how much of the link was used once the dip was over.
+double dip(RivalRig& rig) {
+  rig.server_hop(0).limit(0.32 * kPath.gbps, 2 * kWireBurstBytes);
+  rig.run_for(kDipNs);
+  rig.server_hop(0).limit(1.15 * kPath.gbps, 2 * kWireBurstBytes);
+  rig.run_for(kGapNs);
+  return rig.utilization(kGapNs, kPath.gbps);
+}
+
+TEST(Dips, AfterTheFirstMakeAQueueThatIsUnderHalfAsLong) {
+  RivalRig rig(kPath);
+  rig.run_for(kGapNs);
+  dip(rig);
+  const Nanos first_ns = rig.take_waits().back();
+  for (int round = 0; round < 4; ++round) {
+    rig.run_for(2 * kSecond);
+    ASSERT_GE(rig.utilization(kGapNs, kPath.gbps), 0.95);
+    dip(rig);
+    EXPECT_LT(rig.take_waits().back(), first_ns / 2);
+  }
+}
+
+TEST(Dips, LeaveTheLinkFullOnceTheyAreOver) {
+  expect_known_issue([] {
+    RivalRig rig(kPath);
+    rig.run_for(kGapNs);
+    for (int round = 0; round < 4; ++round) EXPECT_GE(dip(rig), 0.8);
+  });
+}
+
+}  // namespace
+}  // namespace ff
