@@ -43,6 +43,8 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
   if (fetch.state == State::kPrefetch) {
     hurry(fetch, now);
+    // Else a scan would wait for a check at each of the prefetches that hang there.
+    if (fetch.is_sealed() && node_.servers[fetch.server].silent) reroute_if_overdue(index, now);
   } else {
     if (fetch.state == State::kQueued && fetch.hint != 0) note_overtaken(fetch, now);
     if (fetch.lane == Lane::kDemand) return demand(index, now);

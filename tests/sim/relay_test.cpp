@@ -207,6 +207,22 @@ TEST_F(Relays, ALongScanStaysWithTheRelays) {
   EXPECT_LT(from_primary() - before, kScanners * kLongBlocks / 10);
 }
 
+TEST_F(Relays, ALoneReaderWaitsOnlyOnceForASilentRelay) {
+  start({});
+  cluster_->servers[inner_relay(kBlocks / 4)].host().set_paused(true);
+  hint();
+  wait(3 * kMillisecond);
+  for (Scanner& scanner : scanners_) scanner.end = 0;
+  // One whose prefetches hang, whichever copy placed it.
+  const auto stuck = std::ranges::find_if(
+      scanners_, [](Scanner& each) { return each.job.job().prefetches_in_flight != 0; });
+  ASSERT_NE(stuck, scanners_.end());
+  stuck->end = kBlocks;
+  scan();
+  EXPECT_EQ(errors(), 0);
+  EXPECT_LE(reads_over(kMillisecond), 1);
+}
+
 TEST_F(Relays, AReaderIsNotSentAwayFromAShortLine) {
   start({.nodes = 22});
   // Out of step, they nearly fill the link, and never line up.
