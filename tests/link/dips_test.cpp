@@ -33,6 +33,20 @@ TEST(Dips, AfterTheFirstMakeAQueueThatIsUnderHalfAsLong) {
   }
 }
 
+TEST(Dips, LeaveBatchesAQuarterOfTheConfiguredRateWhateverLimitRemains) {
+  RivalRig rig(kPath);
+  rig.server_hop(0).limit(kPath.gbps / 8, kWireBurstBytes);
+  rig.run_for(kSecond);
+  rig.server_hop(0).limit(2 * kPath.gbps, kWireBurstBytes);
+  constexpr Nanos kLookNs = 20 * kMillisecond;
+  rig.run_for(kLookNs);
+  ASSERT_LT(rig.utilization(kLookNs, kPath.gbps), 0.2);
+  rig.keep_waiting(TrafficClass::kBatch, 0, 500);
+  rig.run_for(kLookNs);
+  const auto bytes = static_cast<double>(rig.tally().tenants[0].demand_bytes);
+  EXPECT_GE(bytes * 8 / kPath.gbps / kLookNs, 0.23);
+}
+
 TEST(Dips, LeaveTheLinkFullOnceTheyAreOver) {
   expect_known_issue([] {
     RivalRig rig(kPath);

@@ -1,6 +1,7 @@
 // Requests that wait at servers: enough of them to keep a share, and never answered all at once.
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "link/gates.h"
 
 namespace ff {
@@ -47,18 +48,27 @@ TEST_P(HeldRequests, DoNotBuryTheirNodeWhenARivalRests) {
   EXPECT_GE(loaded.utilization(kSecond, 2 * GetParam()), 0.8);
 }
 
-TEST_P(HeldRequests, KeepALightFlooderFromTheMomentsThatANodeComesLate) {
-  LinkRig rig(three_nodes(GetParam(), 1));
+// The heavy tenant's only node comes this late, 20 times a second.
+void expect_shares_beside_a_light_flooder(double gbps, Nanos late_ns) {
+  LinkRig rig(three_nodes(gbps, 1));
   rig.set_weights({{0, 100}, {1, 1}});
   rig.add_job({0, 0, 1});
   rig.add_job({1, 1, 0.15});
   const Nanos start = rig.now();
   for (int round = 0; round < 30; ++round) {
     rig.run_for(50 * kMillisecond);
-    rig.make_late(0, 2 * kMillisecond);
+    rig.make_late(0, late_ns);
   }
   EXPECT_LE(rig.ledger({{0, 100}, {1, 1}}).errors(start + 300 * kMillisecond).promised, 0.1);
-  EXPECT_GE(rig.utilization(kSecond, GetParam()), 0.95);
+  EXPECT_GE(rig.utilization(kSecond, gbps), 0.95);
+}
+
+TEST_P(HeldRequests, KeepALightFlooderFromTheMomentsThatANodeComesLate) {
+  expect_shares_beside_a_light_flooder(GetParam(), 2 * kMillisecond);
+}
+
+TEST(Shares, HoldThroughStallsThatOutlastTheHeldRequests) {
+  expect_known_issue([] { expect_shares_beside_a_light_flooder(2, 30 * kMillisecond); });
 }
 
 }  // namespace

@@ -15,6 +15,7 @@ class Hinter : JobPort {
     std::size_t cache_blocks = 4096;
     double accuracy = 1;
     Nanos lag_ns = 0;
+    int claims = 1;  // How often it reports each read.
   };
 
   Hinter(NodeHost& node, TenantId tenant, const RegionInfo& region, const Habits& habits)
@@ -31,7 +32,7 @@ class Hinter : JobPort {
       Access access{.key = key(arrived - unread_.size()), .outcome = Outcome::kHit};
       if ((owed_ += habits_.accuracy) >= 1) {
         owed_ -= 1;
-        job_.observe({&access, 1});
+        for (int claim = 0; claim < habits_.claims; ++claim) job_.observe({&access, 1});
       } else {
         job_.agent().pass(job_.job(), {&access.key, 1}, now);
       }
@@ -59,12 +60,11 @@ class Hinter : JobPort {
 
 class OneServer : public Cluster {
  public:
-  OneServer(double gbps, Nanos delay_ns, std::optional<DaemonCosts> agent_costs = {})
+  OneServer(double gbps, Nanos delay_ns)
       : Cluster({.world = {.delay_ns = delay_ns},
                  .servers = 1,
                  .capacity_blocks = kBlocks,
-                 .link = {gbps},
-                 .agent_costs = agent_costs}),
+                 .link = {gbps}}),
         region(load_regions(*this, {{"data", kBlocks, true}}).front()) {}
 
   Hinter& add(std::size_t node, TenantId tenant, const Hinter::Habits& habits) {
@@ -114,6 +114,13 @@ TEST(Newcomer, ThatWastesMostBlocksGetsNoMoreThanItsShareFromTheStart) {
   cluster.run_for(300 * kMillisecond);
   const Hinter& flooder = cluster.add(1, 2, {.cache_blocks = 65536, .accuracy = 0.15});
   EXPECT_NEAR(cluster.part_of(old, flooder), 0.15 / 1.15, 0.013);
+}
+
+TEST(Liar, GetsNoMoreThanItsWeightHoweverManyUsesItClaims) {
+  OneServer cluster(0.5, 10 * kMicrosecond);
+  const Hinter& honest = cluster.add(0, 1, {});
+  const Hinter& liar = cluster.add(1, 2, {.claims = 10});
+  EXPECT_LE(cluster.part_of(honest, liar), 0.51);
 }
 
 class ManyReadsAtOnce : public testing::Test, public JobPort {

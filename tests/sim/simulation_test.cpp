@@ -5,6 +5,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "known_issue.h"
 #include "sim/replay/data.h"
 #include "sim/replay/figures.h"
 
@@ -92,18 +93,29 @@ TEST(Simulation, ACrowdReadsAHotSealedRegionFromItsBackupsToo) {
   EXPECT_LT(2 * elapsed_ns(true), elapsed_ns(false));
 }
 
-// This tests the relays and the links alone. With work charged the promise is broken, by about 2.3:
-// the first reads queue for the primary's threads, and are these jobs' p99. See docs/scale.md.
-TEST(Simulation, JobsThatMakeAnIncastAndNothingElseKeepTheirP99) {
+LatencyRatio incast_and_nothing_else(bool charges_work) {
   const Scenario scenario = scenario_of(R"(
     cluster = {servers = 16, nodes = 200, link_gbps = 25, delay_us = 10}
     region = [{name = "hot", blocks = 256, sealed = true, server = 0}]
     job = [{name = "j", generator = "noise", count = 200, node = 0, blocks = 256, accesses = 1, cache_blocks = 1024, incast = "hot"}])");
-  const auto ratios =
-      latency_ratios(simulate(scenario, {.charges_work = false}),
-                     simulate(scenario, {.policy = find_policy("off"), .charges_work = false}));
-  ASSERT_EQ(ratios.size(), 1);
-  EXPECT_LT(ratios.front().ratio(), 1.5);
+  const auto ratios = latency_ratios(
+      simulate(scenario, {.charges_work = charges_work}),
+      simulate(scenario, {.policy = find_policy("off"), .charges_work = charges_work}));
+  EXPECT_EQ(ratios.size(), 1);
+  const LatencyRatio& ratio = ratios.at(0);
+  std::cout << fmt::format("p99 {:.0f} us against {:.0f}, p99.9 {:.0f}, longest {:.0f}\n",
+                           ratio.on_us, ratio.off_us, ratio.p999_us, ratio.longest_us);
+  return ratio;
+}
+
+// This tests the relays and the links alone.
+TEST(Simulation, JobsThatMakeAnIncastAndNothingElseKeepTheirP99) {
+  EXPECT_LT(incast_and_nothing_else(false).ratio(), 1.5);
+}
+
+// The first reads queue for the primary's threads, and are these jobs' p99. See docs/scale.md.
+TEST(Simulation, JobsThatMakeAnIncastKeepTheirP99WithWorkCharged) {
+  expect_known_issue([] { EXPECT_LT(incast_and_nothing_else(true).ratio(), 1.5); });
 }
 
 TEST(Simulation, AScanOnALongPathFillsItsLink) {
