@@ -13,4 +13,4 @@ that came before the request. Undoing the write was dropped on paper: a whole co
 **Cost.** None on other paths.
 
 **Left.** The primary must know that nobody else has served the block. Reads still wait for room if the backup's answer was lost with its link,
-if the primary has restarted, or if it missed a map in which the shard changed.
+if the primary has restarted, or if it missed a map in which the shard changed. `RefusedBlock.CanBeReadAfterItsPrimaryHasRestarted` is the expected failure.

@@ -20,7 +20,7 @@ queue and be sent again without end. A deadline in the ring's record fails for b
 
 **Tests.** `UnknownWrite.*` in the simulator, with drifting clocks and the later write on either node. On the code before, seven of the eight
 cases of a replaced write failed. The eighth, a restarted agent's own write, reused the slot. `UnknownWriteTest.*` in tests/client has a paused
-and a killed agent.
+and a killed agent. The first showed the replaced write on the code before. The second needs the new term, so it could not show anything there.
 
 **Cost.** 28 more bytes in a write, with the region's shape. After an agent's death, or when the library gives up first, the status comes up to
 one lease later. A write's timeout is at least a fiftieth of a lease. The speed was not measured.

@@ -270,8 +270,7 @@ void Commits::on_map(const ClusterMap& old,
     return map.is_deleted(each.second.region) || config.primary != replica_.options.id ||
            config.epoch > old.epoch + 1;
   });
-  for (std::size_t index = 0; index < commits_.size(); ++index) {
-    Commit& commit = commits_[index];
+  for (Commit& commit : commits_) {
     const bool is_deleted = commit.serial != 0 && map.is_deleted(commit.region);
     for (Entry& entry : commit.entries) {
       if (entry.block == nullptr) continue;

@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "known_issue.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -61,6 +62,17 @@ TEST_F(RefusedBlock, ReadsAsUnwrittenUntilThereIsRoom) {
   backup.start(&saved);
   ASSERT_TRUE(cluster_.await_whole());
   EXPECT_EQ(other_.read(kRefused), (Answer{FF_OK, {2}}));
+}
+
+TEST_F(RefusedBlock, CanBeReadAfterItsPrimaryHasRestarted) {
+  EXPECT_EQ(job_.await(batch_).status, FF_WRITE_UNKNOWN);
+  ServerHost& primary = cluster_.servers[cluster_.map().shards[0].primary];
+  const SavedData saved = primary.save();
+  primary.stop(true);
+  primary.start(&saved);
+  cluster_.wait(3 * kSecond);
+  EXPECT_EQ(other_.read(0), (Answer{FF_OK, {2}}));
+  expect_known_issue([&] { EXPECT_EQ(other_.read(kRefused).status, FF_OK); });
 }
 
 TEST_F(RefusedBlock, GathersNoCommitsThatOtherWritesWouldLack) {

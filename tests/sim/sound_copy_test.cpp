@@ -53,10 +53,10 @@ class SoundCopy : public testing::TestWithParam<Case> {
     EXPECT_GE(answer.row[0], least_);
     EXPECT_LE(answer.row[0], most_);
     EXPECT_EQ(answer.row[1], 77);
-    for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
+    for (std::size_t id = 0; id < cluster_.servers.size(); ++id) {
       const Server* server = cluster_.servers[id].server();
       if (server == nullptr) continue;
-      EXPECT_EQ(server->store().size(), shard().has_role(id) ? 1 : 0);
+      EXPECT_EQ(server->store().size(), shard().has_role(static_cast<ServerId>(id)) ? 1 : 0);
       server->for_each_block(0, [&](const BlockCopy& copy) {
         EXPECT_TRUE(std::ranges::equal(copy.data, std::as_bytes(std::span(answer.row)))) << id;
         EXPECT_EQ(checksum(copy.key, copy.data), copy.crc) << id;
