@@ -19,7 +19,7 @@ docs/protocol.md has the rules, under "Damaged blocks".
 
 **Tests.** `SoundCopy.OutlivesItsServers*` in the simulator: a pause, with and without adds, and a clean restart, for either copy, on two and
 three servers. All 24 cases failed on the code before. Seeds from 1,000,000,000 on flip bits among all the other faults, and their histories
-must be linearizable.
+must be linearizable. 7,500 of them held, as did 8,400 without flips. Nobody has planted a bug in the mending to see them catch it.
 
 **Cost.** A fill's source checks each block's checksum. A server that leaves a shard holds its room for a round trip longer, or until the
 primary is up. Neither was measured.

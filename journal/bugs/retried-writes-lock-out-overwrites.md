@@ -10,6 +10,7 @@ Adds did not wait but took a commit each, and after 65,535 of them the server tu
 primary drops the patches whose [term](unknown-write-replaces-a-later-one.md) has ended, and sends old reads back. Applied patches never expire.
 
 **Tests.** `RefusedBlock.GathersNoWritesThatWouldFillItsTenantsRoomAtTheServer` and `GathersNoCommitsThatOtherWritesWouldLack`. Both failed on
-the code before, and do so every time, where the original case failed in two runs of six.
+the code before, and do so every time, where the original case failed in two runs of six. With the fix, that case passed in both of the eight runs in
+which any block raced for the last room. It often misses that race on the old code too.
 
 **Cost.** A read that has waited for over a quarter of a lease is asked for again, which can add 5 ms.

@@ -13,6 +13,7 @@ TEST(HintedRanges, KeepToTheirLimitWhenTheirRequestsStartAgain) {
   ScriptedJob program(cluster, 0, region);
   Attachment& job = program.attachment();
   std::vector<Piece> pieces;
+  pieces.reserve(std::size_t{2} * kLimit);
   for (std::uint32_t block = 0; block < 2 * kLimit; ++block) pieces.push_back({block, 0, 8});
   const auto hint = [&] { job.agent().hint(job.job(), region.id, pieces, cluster.world.now()); };
 
