@@ -4,7 +4,8 @@ namespace ff {
 namespace {
 
 constexpr std::size_t kSingleReads = 8;  // As many as the agent sends on the demand lane.
-constexpr std::size_t kMostGroups = kTickets / 2;
+constexpr std::size_t kMostGroups = kMostReadBytesAhead / kBlockBytes / kGroupBlocks;
+static_assert(kMostGroups <= kTickets / 2);
 
 }  // namespace
 
@@ -68,6 +69,7 @@ void BlockReads::send_group() {
   Group& group = groups_.back();
   window_.make_room();
   const auto places = std::span(group.places).first(group.count);
+  cursor_.set_next_queued(window_.exceeds_timeout(places.size()));
   window_.add(cursor_.start_group(region_, places), places.front().key, places.size());
   group.ends_at = window_.begun();
 }
@@ -81,6 +83,7 @@ void BlockReads::collect_groups() {
       const auto& [key, offset, size] = group.places[at];
       if (cursor_.collect(key, offset, {group.outs[at], size})) continue;
       window_.make_room();
+      cursor_.set_next_queued(window_.exceeds_timeout(1));
       window_.add(cursor_.read_again(region_, key, offset, {group.outs[at], size}), key);
     }
     groups_.pop_front();

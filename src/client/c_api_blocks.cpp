@@ -9,7 +9,11 @@ using ff::require;
 
 namespace {
 
-ff::Cursor& cursor_of(ff_region* region) { return region->job->client.cursor(); }
+ff::Cursor& cursor_of(ff_region* region) {
+  ff::Cursor& cursor = region->job->client.cursor();
+  cursor.follow_if_replaced();
+  return cursor;
+}
 
 std::span<std::byte> block_at(void* memory) {
   return {static_cast<std::byte*>(memory), kBlockBytes};

@@ -264,6 +264,7 @@ bool Cursor::has_free_ticket() {
 
 ff_ticket Cursor::take_ticket(Ticket details) {
   details.latest = std::exchange(call_deadline_, kNever);
+  details.is_queued = std::exchange(is_next_queued_, false);
   // Abandoned tickets come back as the agent ends their operations. The wait counts as this one's.
   while (details.needs_slot() ? !has_free_slot() : !has_free_ticket()) {
     if (abandoned_tickets_ == 0) {
@@ -303,6 +304,7 @@ void Cursor::submit(ff_ticket ticket) {
   request.key.store(details.key.bits(), std::memory_order_relaxed);
   request.kind.store(details.kind, std::memory_order_relaxed);
   request.unseen_reads.store(std::exchange(unseen_reads_, 0), std::memory_order_relaxed);
+  request.is_queued.store(details.is_queued ? 1 : 0, std::memory_order_relaxed);
   request.crc.store(details.crc, std::memory_order_relaxed);
   request.position.store(details.position = ++requests_sent_, std::memory_order_release);
   agent_->rings().requests.add_surely(number_);
@@ -320,7 +322,7 @@ void Cursor::begin(ff_ticket ticket, Nanos now) {
 void Cursor::set_deadlines(ff_ticket ticket, Nanos now) {
   Ticket& details = tickets_[ticket];
   stalls_.look(now);
-  details.deadline = std::min(details.latest, now + timeout_ns());
+  details.deadline = std::min(details.latest, now + (details.is_queued ? 2 : 1) * timeout_ns());
   details.give_up_at = details.deadline + kDeadlineGrace;
   details.next_check = now + kAgentCheckPeriod;
 }

@@ -33,10 +33,14 @@ class Cursor {
   // because a seal must know how they end.
   bool wind_up();
 
+  // Comes before a public call that starts something. One that awaits a ticket leaves it to `poll`,
+  // which must end the ticket if the move fails.
+  void follow_if_replaced() {
+    if (agent_->is_retired()) follow(0);
+  }
   // Comes before each public call. `stream` is the program's label for the thread, if it has one.
   // The call has a deadline if it has already had to wait.
   void prepare(std::optional<std::uint32_t> stream, Nanos call_deadline) {
-    if (agent_->is_retired()) follow(0);
     if (const Nanos period = read_clock(CLOCK_MONOTONIC_COARSE) / kAgentCheckPeriod;
         std::exchange(checked_period_, period) != period) {
       check_for_successor();
@@ -82,6 +86,8 @@ class Cursor {
 
   // Tells the predictor that the accesses from now on are not the last of their batch.
   void set_more_follow(bool more_follow) { more_follow_ = more_follow; }
+  // The next read queues behind its batch's others. See RequestRecord::is_queued.
+  void set_next_queued(bool is_queued) { is_next_queued_ = is_queued; }
   bool try_hit(const RegionHandle& region, BlockKey key, std::size_t offset,
                std::span<std::byte> out);
   // None of these three counts an access.
@@ -145,6 +151,7 @@ class Cursor {
     std::uint32_t position = 0;  // Of its request.
     bool was_stranded = false;   // Its agent went without doing it.
     bool was_extended = false;
+    bool is_queued = false;
 
     [[nodiscard]] bool is_submitted() const { return region && watch_until == 0; }
     [[nodiscard]] bool is_loading() const {
@@ -206,6 +213,7 @@ class Cursor {
   Nanos call_deadline_ = kNever;
   std::uint32_t stream_ = 0;
   bool more_follow_ = false;
+  bool is_next_queued_ = false;
   bool is_gathering_ = false;
   std::size_t missed_parts_ = 0;
   std::uint32_t requests_sent_ = 0;

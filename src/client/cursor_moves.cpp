@@ -97,10 +97,10 @@ bool Cursor::awaits_agent(ff_ticket ticket, Nanos patience_ns) try {
 void Cursor::check_for_successor() {
   if (agent_->has_dropped_cache() || !agent_->is_lost()) return;
   try {
-    if (!AgentSocket::connect(link_.identity().socket())) return;
-  } catch (const Error&) {  // With no descriptor to spare, it can't rule one out.
+    if (AgentSocket::connect(link_.identity().socket())) agent_->drop_cache();
+  } catch (const Error&) {
+    agent_->drop_cache();  // With no descriptor to spare, it can't rule one out.
   }
-  agent_->drop_cache();
 }
 
 bool Cursor::has_agent(Nanos now) {

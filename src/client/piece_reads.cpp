@@ -242,10 +242,11 @@ class Gather {
   void send() {
     if (open_ == nullptr) return;
     // Each leg's own timeout runs from its start, so none may queue behind more than that allows.
-    while (flying_bytes_ + open_->bytes > kBytesPerTimeout) receive();
+    while (flying_bytes_ + open_->bytes > kMostReadBytesAhead) receive();
     Leg& full = *std::exchange(open_, nullptr);
     flying_bytes_ += full.bytes;
     if (!is_observed_) cursor_.count_reads(full.parts.size(), full.parts.size());
+    cursor_.set_next_queued(flying_bytes_ > kBytesPerTimeout);
     full.ticket = cursor_.start_pieces(region_, full.pieces);
     if (next_++ == 0) deadline_ = std::min(deadline_, cursor_.deadline(full.ticket));
     if (!is_observed_) return;

@@ -8,8 +8,9 @@
 
 namespace ff {
 
-inline bool says_none_was_written(const Error& error) {
-  return error.status() == FF_TIMEOUT || error.status() == FF_UNAVAILABLE;
+inline bool says_none_was_written(const std::exception& thrown) {
+  const auto* error = dynamic_cast<const Error*>(&thrown);
+  return error != nullptr && (error->status() == FF_TIMEOUT || error->status() == FF_UNAVAILABLE);
 }
 
 // A batch's pending operations, oldest first. If one fails, the rest are abandoned.
@@ -38,10 +39,15 @@ class Window {
   void keep_within_timeout() {
     if (next_ - oldest_ >= operations_per_timeout_) wait_until(oldest_ + 1);
   }
+  // Whether so many more would be more than that.
+  [[nodiscard]] bool exceeds_timeout(std::size_t operations) const {
+    return flying_ + operations > operations_per_timeout_;
+  }
   void add(std::optional<ff_ticket> ticket, BlockKey key, std::size_t operations = 1) {
     if (!ticket) return;
     if (next_ == 0) deadline_ = std::min(deadline_, cursor_.deadline(*ticket));
     pending_[next_++ % kTickets] = {*ticket, key, operations};
+    flying_ += operations;
   }
   void wait_for(BlockKey key) {
     for (std::size_t at = next_; at > oldest_; --at) {
@@ -54,6 +60,7 @@ class Window {
   void wait_until(std::size_t end) {
     while (oldest_ < end) {
       const auto [ticket, key, operations] = pending_[oldest_++ % kTickets];
+      flying_ -= operations;
       awaited_deadline_ = cursor_.limit(ticket, deadline_);
       cursor_.wait(ticket);
       awaited_deadline_ = kNever;
@@ -97,6 +104,7 @@ class Window {
   std::array<Pending, kTickets> pending_{};
   std::size_t oldest_ = 0;
   std::size_t next_ = 0;
+  std::size_t flying_ = 0;
   std::size_t progress_ = 0;  // Operations that have ended since the deadline was set.
   Nanos deadline_;
   Nanos awaited_deadline_ = kNever;
@@ -116,7 +124,7 @@ void write_together(Cursor& cursor, RegionHandle& region, std::size_t operation_
   try {
     start(window);
     window.finish();
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     const bool has_unknown = window.drain();
     if (!has_unknown && !(says_none_was_written(error) && window.may_have_written())) throw;
     fail(FF_WRITE_UNKNOWN, "{}. Other blocks of the batch may be written", error.what());

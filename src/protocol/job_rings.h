@@ -61,6 +61,8 @@ struct alignas(32) RequestRecord {
   std::atomic<RequestKind> kind;
   std::atomic<std::uint32_t> crc;
   std::atomic<std::uint32_t> unseen_reads;  // Since the last request, of pieces that had no event.
+  // A read that queues behind as much of its batch as one timeout allows, and so gets two.
+  std::atomic<std::uint32_t> is_queued;
 };
 
 // The last tickets each have a slot. Together they fill 25 Gb/s at a round trip of 2 ms.

@@ -1,8 +1,10 @@
 // A forked worker has the sealed regions that it inherits open, also before its first call.
 #include <nlohmann/json.hpp>
 
+#include "base/files.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
+#include "known_issue.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
@@ -60,6 +62,25 @@ TEST_F(HeirsTest, AVersionGoesOnceAWorkerThatNeverJoinedHasClosedIt) {
     region.reset();
     EXPECT_TRUE(comes_to_versions(1));
   });
+}
+
+TEST_F(HeirsTest, AWorkerKeepsAVersionAcrossTheAgentsRestart) {
+  const Signpost inherited;
+  const Child worker([&] {
+    job->inherit();
+    inherited.reach();
+    pause();
+  });
+  inherited.await();
+  region.reset();
+  job.reset();
+  publish(2000);
+  ClusterConfig config = cluster.config();
+  config.reap_after_ns = kSecond;
+  write_private_file(cluster.directory() / "cluster.toml", config_text(config));
+  cluster.kill(Role::kAgent, 0);
+  cluster.start(Role::kAgent, 0);
+  expect_known_issue([&] { EXPECT_FALSE(comes_to_versions(1)); });
 }
 
 TEST_F(HeirsTest, AChildThatDoesNotInheritHoldsNoVersion) {

@@ -24,6 +24,10 @@ class TimeoutsTest : public ClusterTest {
   // Of the first thread to use the job.
   Channel& channel() { return attachment_of(job).channel(0); }
   std::ptrdiff_t pending() { return std::ranges::count_if(channel().tickets, is_pending); }
+  std::ptrdiff_t queued() {
+    return std::ranges::count_if(channel().requests,
+                                 [](const auto& each) { return each.is_queued != 0; });
+  }
   // Tickets with slots are taken from the last one down.
   void await_request(ff_ticket ticket) {
     const auto is_sent = [&](const RequestRecord& request) {
@@ -34,7 +38,10 @@ class TimeoutsTest : public ClusterTest {
   }
   // A busy machine can only add to a time, so the least of a few counts.
   static bool ever_takes_less(Nanos limit_ns, const std::function<Nanos()>& timed) {
-    return timed() < limit_ns || timed() < limit_ns || timed() < limit_ns;
+    for (int tries = 0; tries < 3; ++tries) {
+      if (timed() < limit_ns) return true;
+    }
+    return false;
   }
   static std::vector<std::uint64_t> row_offsets(std::size_t count) {
     std::vector<std::uint64_t> offsets = first_blocks(count);
@@ -115,7 +122,7 @@ TEST_F(TimeoutsTest, TheFirstHintAfterALongAbsenceSaysThatTheAgentHasGone) {
   expect_known_issue([&] { EXPECT_EQ(ff_hint(region.get(), &block, 1), FF_UNAVAILABLE); });
 }
 
-TEST_F(TimeoutsTest, NoMoreRowsAreUnderWayThanOneTimeoutAllows) {
+TEST_F(TimeoutsTest, NoMoreRowsAreUnderWayThanTheirTimeoutsAllow) {
   const auto region = create(job, "rows", 8192);
   const auto offsets = row_offsets(8192);
   constexpr std::size_t kRowBytes = 1024;
@@ -123,11 +130,54 @@ TEST_F(TimeoutsTest, NoMoreRowsAreUnderWayThanOneTimeoutAllows) {
   pause_agent();
   EXPECT_EQ(ff_gather(region.get(), offsets.data(), offsets.size(), kRowBytes, rows.data()),
             FF_TIMEOUT);
-  EXPECT_EQ(pending() * kSlotBytes, 256 * kBlockBytes);
+  EXPECT_EQ(pending() * kSlotBytes, 512 * kBlockBytes);
+  EXPECT_EQ(queued() * kSlotBytes, 256 * kBlockBytes);
   for (auto& ticket : channel().tickets) ticket = FF_OK;
   EXPECT_EQ(ff_scatter(region.get(), offsets.data(), offsets.size(), kRowBytes, rows.data()),
             FF_WRITE_UNKNOWN);
   EXPECT_EQ(pending() * kMaxWriteBytes, 256 * kBlockBytes);
+}
+
+TEST_F(TimeoutsTest, BlocksThatQueueBehindATimeoutsWorthOutlastIt) {
+  const auto wide =
+      attach(0, {.cache_blocks = 4096, .prefetch = FF_PREFETCH_OFF, .timeout_ms = 1000});
+  const auto region = create(wide, "blocks", 512);
+  std::vector<Stamped> out(512);
+  pause_agent();
+  EXPECT_EQ(ff_read_batch(region.get(), first_blocks(512).data(), 512, out.data()), FF_TIMEOUT);
+  for (std::size_t server = 0; server < 3; ++server) cluster.signal(Role::kServer, server, SIGSTOP);
+  std::size_t blocks = 0;
+  for (const RequestRecord& request : attachment_of(wide).channel(0).requests) {
+    if (request.position == 0) break;
+    blocks += request.kind == RequestKind::kReadGroup ? request.crc.load() : 1;
+    EXPECT_EQ(request.is_queued != 0, blocks > 256) << blocks;
+  }
+  EXPECT_EQ(blocks, 512);
+
+  // The agent's clock starts no sooner, so this bound holds on any machine.
+  const Nanos start = clock_now();
+  cluster.signal(Role::kAgent, 0, SIGCONT);
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    return std::ranges::none_of(attachment_of(wide).channel(0).tickets, is_pending);
+  }));
+  EXPECT_GE(clock_now() - start, 2 * kSecond);
+}
+
+TEST_F(TimeoutsTest, AWriteWhoseWaitFailedIsNotSentLater) {
+  const auto patient = attach(0, {.timeout_ms = 30'000});
+  const auto region = patient.open("data");
+  EXPECT_EQ(read(region, 0), 1000);
+  cluster.kill(Role::kAgent, 0);
+  ff_ticket ticket = 0;
+  ASSERT_EQ(ff_write_start(region.get(), 1, Stamped(7).words.data(), &ticket), FF_PENDING);
+  cluster.start(Role::kAgent, 0);
+  static_cast<void>(patient.open("data"));
+  auto& owners = attachment_of(patient).rings().owners;
+  for (auto& owner : owners) owner = 99;
+  EXPECT_EQ(ff_wait(patient.get(), ticket), FF_LIMIT);
+  for (auto& owner : owners) owner = 0;
+  EXPECT_EQ(ff_wait(patient.get(), ticket), FF_INVALID);
+  EXPECT_EQ(read(region, 1), 1001);
 }
 
 TEST_F(TimeoutsTest, AGatherHasOneTimeoutAcrossItsFallbackToBlocks) {

@@ -81,7 +81,8 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
   if (is_write) writes_.fetch_add(1, std::memory_order_relaxed);
   const std::uint64_t token = static_cast<std::uint64_t>(now) << kTimeShift |
                               (is_write ? 1U << kWriteBit : 0) | request.token;
-  const Operation operation{token, request.key, now + timeout_ns_};
+  const Nanos timeouts = request.is_queued && !is_write ? 2 : 1;
+  const Operation operation{token, request.key, now + timeouts * timeout_ns_};
   if (request.kind == RequestKind::kPatch) {
     const auto [bytes, op, is_blocks] = std::bit_cast<PatchRequest>(request.crc);
     if (request.slot == nullptr || bytes > kMaxWriteBytes || PatchOp(op) > PatchOp::kAddFloat64) {

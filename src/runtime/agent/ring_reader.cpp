@@ -66,6 +66,7 @@ std::optional<RingRequest> RingReader::take_request() {
       .kind = kind,
       .crc = record.crc.load(std::memory_order_relaxed),
       .unseen_reads = record.unseen_reads.load(std::memory_order_relaxed),
+      .is_queued = record.is_queued.load(std::memory_order_relaxed) != 0,
       .is_abandoned = is_abandoned_[*number].load(std::memory_order_relaxed),
       .data = channel.blocks[ticket],
       .slot = ticket < kFirstSlotTicket ? nullptr : &channel.slots[ticket - kFirstSlotTicket]};

@@ -15,6 +15,7 @@ struct RingRequest {
   RequestKind kind = RequestKind::kRead;
   std::uint32_t crc = 0;
   std::uint32_t unseen_reads = 0;
+  bool is_queued = false;
   bool is_abandoned = false;  // Its process has gone.
   // These two are still shared: copy from them once, and trust only the copy.
   Bytes data;
