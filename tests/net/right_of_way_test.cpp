@@ -19,7 +19,7 @@ TEST(RightOfWay, LastsForOneReadAndLeavesBulkWorkHalfTheTime) {
     if (now % (10 * kMicrosecond) == 0) way.give(kReadNs, now);
     given_ns += way.is_given(now) ? kMicrosecond : 0;
   }
-  EXPECT_NEAR(given_ns, kSecond / 2, 2 * kMillisecond);
+  EXPECT_NEAR(static_cast<double>(given_ns) / kSecond, 0.5, 0.002);
 }
 
 }  // namespace

@@ -136,11 +136,7 @@ void Worker::run() {
     if (crowding_.take_rival()) core.move_on();
     precedence.want(is_crowded && stands_ground_);
     spin_limit_ns = core.is_held() && !is_crowded ? kOwnCoreSpinNs : kSharedCoreSpinNs;
-    if (!right_of_way_.is_expected(now)) reads_ = nullptr;
-    for (WorkSource* source : sources_) {
-      if (source == reads_ || !gives_way()) poll_source(*source, now);
-    }
-    look_for_reads();
+    poll_sources(now);
     release_held(now);
     send_due(now);
     if (should_poll(now)) {
@@ -151,6 +147,14 @@ void Worker::run() {
     }
     if (!ended_.empty()) forget_ended();
   }
+}
+
+void Worker::poll_sources(Nanos& now) {
+  if (!right_of_way_.is_expected(now)) reads_ = nullptr;
+  for (WorkSource* source : sources_) {
+    if (source == reads_ || !gives_way()) poll_source(*source, now);
+  }
+  look_for_reads();
 }
 
 void Worker::poll_source(WorkSource& source, Nanos& now) {
@@ -169,6 +173,10 @@ void Worker::look_for_reads() {
 }
 
 bool Worker::gives_way() const { return reads_ != nullptr && right_of_way_.is_given(clock_now()); }
+
+bool Worker::takes_short_steps(const Connection& connection) const {
+  return reads_ != nullptr && connection.lane == Lane::kBulk;
+}
 
 std::size_t Worker::step_frames() const { return reads_ != nullptr ? kShortStepFrames : SIZE_MAX; }
 
@@ -272,6 +280,7 @@ void Worker::release_held(Nanos now) {
 // many sends as there are prefetch requests in front of it, though the scheduler would put it
 // first.
 void Worker::deliver(Connection& connection, std::size_t frames, bool more_follow) {
+  const bool may_put_off = !options_.is_urgent || takes_short_steps(connection);
   while (frames > 0 && !connection.has_ended) {
     messages_.clear();
     try {
@@ -295,8 +304,6 @@ void Worker::deliver(Connection& connection, std::size_t frames, bool more_follo
         enter();
       }
     }
-    const bool may_put_off =
-        !options_.is_urgent || (reads_ != nullptr && connection.lane == Lane::kBulk);
     if (may_put_off && (more_follow || frames > 0) && now - taking_since_ < kTakingNs) {
       board_.unlock(errands_);
     } else {

@@ -51,6 +51,7 @@ class Worker {
 
  private:
   void run();
+  void poll_sources(Nanos& now);
   void poll_source(WorkSource& source, Nanos& now);
   void look_for_reads();
   void send_due(Nanos now);
@@ -70,6 +71,7 @@ class Worker {
   void forget_ended();
 
   [[nodiscard]] bool gives_way() const;
+  [[nodiscard]] bool takes_short_steps(const Connection& connection) const;
   [[nodiscard]] std::size_t step_frames() const;
   [[nodiscard]] Nanos machine_due() const;
   [[nodiscard]] bool should_poll(Nanos now) const;
