@@ -141,6 +141,7 @@ void RateControl::learn_noise(const PathSample& sample) {
 void RateControl::pass_time(const PathSample& sample) {
   const Nanos busy_ns = std::min(sample.sent_at - last_.sent_at, kLongestSampleNs);
   hop_.calm_ns += busy_ns;
+  hop_.age_ns += busy_ns;
   if ((former_.calm_ns += busy_ns) > kWaryNs) former_ = {};
   stall_ns_ *= 1 - static_cast<double>(busy_ns) / kStallMemoryNs;
   if (!hop_.is_tried()) return;
@@ -211,9 +212,16 @@ void RateControl::measure_queue(double sent_bytes, Nanos now) {
   const double least = hop_.is_tried() ? hop_.rate * kTrialCut : kDeepestCut * limit_of(hop_);
   const double served = std::max(train.served(), least);
   if (train.is_clearing() || served > kAlike * limit_of(hop_)) return;
-  const bool confirms = hop_.is_tried() && are_alike(served, hop_.rate);
+  const bool is_same = hop_.rate > 0 && are_alike(served, hop_.rate);
+  const bool confirms = is_same && hop_.is_tried();
   hop_ = revised(hop_, std::min(served, ceiling_));
-  if (confirms && hop_.last_hold_ns == 0) former_ = hop_;
+  if (is_same) hop_.age_ns = queue_.before.age_ns;
+  if (confirms && hop_.last_hold_ns == 0) {
+    const Nanos lasted_ns = are_alike(hop_.rate, former_.rate) ? former_.age_ns : 0;
+    former_ = hop_;
+    former_.age_ns = std::max(former_.age_ns, lasted_ns);
+  }
+  if (are_alike(served, former_.rate)) former_.calm_ns = 0;
 
   const auto drained_at = train.to.sent_at + train.to.lag_ns +
                           static_cast<Nanos>((sent_bytes - train.to.bytes) / served);
@@ -238,9 +246,12 @@ Nanos RateControl::refill_ns(double rate) const {
 RateControl::Hop RateControl::revised(Hop hop, double served) const {
   const double limit = limit_of(hop);
   if (hop.rate == 0 || !are_alike(served, hop.rate)) {
-    // One that is back is no mistake, and a try would only queue again.
-    if (former_.rate > 0 && are_alike(served, former_.rate))
-      return {std::min(served, former_.rate), hop.burst_bytes, former_.hold_ns};
+    // One that is back is no mistake, and a try would only queue again while it lasts as before.
+    if (are_alike(served, former_.rate)) {
+      const Nanos lasted_ns = std::min(former_.age_ns, static_cast<Nanos>(kUsualHoldNs));
+      return {std::min(served, former_.rate), hop.burst_bytes,
+              std::max(former_.hold_ns, lasted_ns)};
+    }
     return {served, hop.burst_bytes, first_hold_ns()};
   }
   if (hop.is_tried() && 2 * served > hop.rate + limit) {  // It nearly got through.

@@ -61,6 +61,7 @@ class RateControl {
     Nanos last_hold_ns = 0;   // A rate that was long held is not soon forgotten.
     Nanos calm_ns = 0;        // Time with traffic since that queue.
     double excess_bytes = 0;  // What a try has got through beyond that rate.
+    Nanos age_ns = 0;         // Time with traffic since it was found.
 
     [[nodiscard]] bool is_tried() const { return rate > 0 && calm_ns >= hold_ns; }
   };

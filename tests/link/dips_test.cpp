@@ -33,6 +33,31 @@ TEST(Dips, AfterTheFirstMakeAQueueThatIsUnderHalfAsLong) {
   }
 }
 
+TEST(Dips, AfterTheFirstAreNotTriedUntilTheyHaveLastedAsLong) {
+  const Path& path = kPaths.front();
+  RivalRig rig(path);
+  for (int round = 0; round < 2; ++round) {
+    rig.server_hop(0).limit(2 * path.gbps, kWireBurstBytes);
+    rig.run_for(200 * kMillisecond);
+    rig.server_hop(0).limit(0.32 * path.gbps, kWireBurstBytes);
+    rig.run_for(round == 0 ? kDipNs : 20 * kMillisecond);
+  }
+  rig.server_hop(0).limit(2 * path.gbps, kWireBurstBytes);  // So a try would get through.
+  rig.run_for(kDipNs / 2);
+  EXPECT_LT(rig.utilization(kDipNs / 2, path.gbps), 0.33);
+  rig.run_for(kDipNs);
+  EXPECT_GT(rig.utilization(kDipNs / 4, path.gbps), 0.95);
+}
+
+TEST(Dips, OnANarrowPathKeepP99AtTwelveOtherSeeds) {
+  expect_known_issue([] {
+    for (std::uint64_t seed = 2; seed < 14; ++seed) {
+      for (const double burst_bytes : {Trial().burst_bytes, 0.0})
+        EXPECT_LE(judge({kPaths.back(), Hop::kDrops, burst_bytes, seed}).p99_ratio, 1.5) << seed;
+    }
+  });
+}
+
 TEST(Dips, LeaveBatchesAQuarterOfTheConfiguredRateWhateverLimitRemains) {
   RivalRig rig(kPath);
   rig.server_hop(0).limit(kPath.gbps / 8, kWireBurstBytes);
