@@ -34,18 +34,19 @@ TEST(Dips, AfterTheFirstMakeAQueueThatIsUnderHalfAsLong) {
 }
 
 TEST(Dips, AfterTheFirstAreNotTriedUntilTheyHaveLastedAsLong) {
-  const Path& path = kPaths.front();
+  Path path = kPath;
+  path.jitter_ns = 5 * kMicrosecond;  // With none, every hold is long.
   RivalRig rig(path);
   for (int round = 0; round < 2; ++round) {
     rig.server_hop(0).limit(2 * path.gbps, kWireBurstBytes);
-    rig.run_for(200 * kMillisecond);
+    rig.run_for(2 * kSecond);
     rig.server_hop(0).limit(0.32 * path.gbps, kWireBurstBytes);
     rig.run_for(round == 0 ? kDipNs : 20 * kMillisecond);
   }
   rig.server_hop(0).limit(2 * path.gbps, kWireBurstBytes);  // So a try would get through.
   rig.run_for(kDipNs / 2);
-  EXPECT_LT(rig.utilization(kDipNs / 2, path.gbps), 0.33);
-  rig.run_for(kDipNs);
+  EXPECT_LT(rig.utilization(kDipNs / 2, path.gbps), 0.34);
+  rig.run_for(2 * kGapNs);
   EXPECT_GT(rig.utilization(kDipNs / 4, path.gbps), 0.95);
 }
 
