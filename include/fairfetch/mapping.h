@@ -2,8 +2,8 @@
  * evicted to keep within a cap. A mapping is a job of its own, with up to five threads.
  *
  * If a page can't be fetched or stored, the process prints why and ends with SIGBUS. A forked child
- * doesn't inherit a mapping, and gets SIGSEGV there. A system call that meets an evicted or untouched
- * page fails with EFAULT, unless the user is root or may open /dev/userfaultfd. */
+ * doesn't inherit a mapping, and gets SIGSEGV there. A system call that meets an evicted or
+ * untouched page fails with EFAULT, unless the user is root or may open /dev/userfaultfd. */
 #ifndef FAIRFETCH_MAPPING_H
 #define FAIRFETCH_MAPPING_H
 
