@@ -18,3 +18,4 @@ The watch for crowds asks `bulk_due`, which is the old answer.
 With real processes on a busy machine, readers then made 1,793 reads a second against 1,812.
 
 **Cost.** None measured.
+On idle cores no reader was stuck in 4 runs of 4, and the longest read of the one in which I noted it took 3.7 ms, of which 3 were the pause.
