@@ -23,7 +23,3 @@ place and keep its dead parent's job. A file for the whole node would let one te
 **What is left.** A new start of the agent does not know the old file. It keeps the versions of the last start for `reap_after_ms`, or while a process
 of that start has not come back. A worker that makes its first call only after that, with the version replaced and closed by all others, still gets
 `FF_NOT_FOUND`. So does one whose parent closes before `ff_inherit` has run.
-`AWorkerKeepsAVersionAcrossTheAgentsRestart` is an expected failure for the first.
-
-**In Python** the program can't order its close after the child's hook, so a fork returns to the parent only once the child has inherited, or after 5 s.
-tests/python/test_fork_order.py failed without that. The wait was not timed.

@@ -7,7 +7,8 @@
 **Cause.** It holds batches while it asks for the next ones.
 
 **Fix.** It takes a snapshot of each batch that waits: arrays, tensors and buffers, in containers or as attributes. It gives the batch itself while
-that is unchanged, and copies from the first change on. Lists, tuples and arrays of batches need none.
+that is unchanged, and copies from the first change on,
+[which was wrong](lookahead-drops-the-loops-writes.md). Lists, tuples and arrays of batches need none.
 
 **Test.** `test_an_iterator_may_reuse_its_memory` and `_its_containers` in tests/python/test_lookahead.py, and `test_a_loader_may_reuse_its_tensors`.
 All fail with the package of c4b46dc.

@@ -5,7 +5,7 @@ import copy
 import dataclasses
 import operator
 import types
-from typing import Any, Callable, NamedTuple
+from typing import Any, Callable
 
 import numpy as np
 
@@ -16,17 +16,34 @@ from .table import Table
 _LEFT_ALONE = (int, float, str, bytes, np.number, types.ModuleType, Job, Region, Table)
 
 
-class _Snapshot(NamedTuple):
-    is_current: Callable[[], bool]
-    rebuild: Callable[[], Any]
+# Gives what it was taken of, if that is unchanged, and else a copy of that as it was.
+Snapshot = Callable[[], Any]
 
 
 def _have_same_bytes(one: Any, other: Any) -> bool:
     return (one.shape, one.tobytes()) == (other.shape, other.tobytes())
 
 
-def _of_values(part: Any, kept: Any, are_equal: Callable[[Any, Any], Any]) -> _Snapshot:
-    return _Snapshot(lambda: bool(are_equal(part, kept)), lambda: kept)
+def _have_same_values(one: Any, other: Any) -> bool:
+    """Of tensors. A NaN is the same as another."""
+    if one.shape != other.shape:
+        return False
+    return bool(one.equal(other) or (one.eq(other) | one.isnan() & other.isnan()).all())
+
+
+def _of_values(part: Any, kept: Any, are_equal: Callable[[Any, Any], Any]) -> Snapshot:
+    return lambda: part if are_equal(part, kept) else kept
+
+
+def _of_tensor(part: Any) -> Snapshot:
+    if str(part.layout) == "torch.strided" and not (part.is_nested or part.is_meta):
+        return _of_values(part, part.clone(), _have_same_values)
+
+    def changes() -> int:  # PyTorch can't compare the others, but counts writes outside inference.
+        return 0 if part.is_inference() else int(part._version)
+
+    before = changes()
+    return _of_values(part, part.clone(), lambda *_: changes() == before)
 
 
 def _members(part: Any) -> dict[Any, Any]:
@@ -52,8 +69,11 @@ def _with_members(part: Any, members: dict[Any, Any]) -> Any:
     return twin
 
 
-def _take(part: Any, around: frozenset[int]) -> _Snapshot:
-    """`around` names the containers that hold the part, one of which it may refer back to."""
+def snapshot(part: Any, around: frozenset[int] = frozenset()) -> Snapshot:
+    """Of arrays and tensors, in containers or as attributes. A copy shares what has not changed.
+
+    `around` names the containers that hold the part, one of which it may refer back to.
+    """
     if isinstance(part, (np.ndarray, np.void)):
         return _of_values(part, part.copy("K"), _have_same_bytes)
     if isinstance(part, memoryview):
@@ -61,44 +81,22 @@ def _take(part: Any, around: frozenset[int]) -> _Snapshot:
     if isinstance(part, (bytearray, array.array, set)):
         return _of_values(part, copy.copy(part), operator.eq)
     kind: Any = type(part)
-    if hasattr(kind, "equal") and hasattr(kind, "clone") and not part.is_sparse:  # A tensor.
-        return _of_values(part, part.clone(), kind.equal)
+    if hasattr(kind, "is_inference"):
+        return _of_tensor(part)
     if hasattr(kind, "equals") and hasattr(kind, "copy"):  # Of pandas.
         return _of_values(part, part.copy(), kind.equals)
 
     members = _members(part)
     around |= {id(part)}
     inner = {
-        key: _take(member, around)
+        key: snapshot(member, around)
         for key, member in members.items()
         if not (isinstance(member, _LEFT_ALONE) or callable(member) or id(member) in around)
     }
 
-    def is_current() -> bool:
-        now = _members(part)
-        is_same = now.keys() == members.keys() and all(now[key] is members[key] for key in now)
-        return is_same and all(snapshot.is_current() for snapshot in inner.values())
+    def give() -> Any:
+        old, now = members | {key: each() for key, each in inner.items()}, _members(part)
+        is_same = now.keys() == old.keys() and all(now[key] is old[key] for key in now)
+        return part if is_same else _with_members(part, old)
 
-    def rebuild() -> Any:
-        rebuilt = {key: snapshot.rebuild() for key, snapshot in inner.items()}
-        is_same = all(rebuilt[key] is members[key] for key in inner) and is_current()
-        return part if is_same else _with_members(part, members | rebuilt)
-
-    return _Snapshot(is_current, rebuild)
-
-
-class Snapshots:
-    """Of one iterator's batches: arrays and tensors, in containers or as objects' attributes."""
-
-    def __init__(self) -> None:
-        self._has_seen_reuse = False
-
-    def keep(self, batch: Any) -> Callable[[], Any]:
-        """Gives a function that gives the batch itself, or a copy once any has been overwritten."""
-        snapshot = _take(batch, frozenset())
-
-        def give() -> Any:
-            self._has_seen_reuse = self._has_seen_reuse or not snapshot.is_current()
-            return snapshot.rebuild() if self._has_seen_reuse else batch
-
-        return give
+    return give

@@ -2,12 +2,12 @@
 
 import collections
 import contextlib
-from typing import Any, Callable, Generic, Iterable, Iterator, Mapping, Protocol, TypeVar, Union
+from typing import Any, Generic, Iterable, Iterator, Mapping, Protocol, TypeVar, Union
 
 import numpy as np
 
 from ._abi import Error, unsigned
-from ._snapshots import Snapshots
+from ._snapshots import snapshot
 
 Batch = TypeVar("Batch")
 
@@ -16,22 +16,15 @@ class Hintable(Protocol):
     def hint(self, ids: Any) -> None: ...
 
 
-def _until_failure(source: Iterator[Batch], failures: list[Exception]) -> Iterator[Batch]:
-    try:
-        for batch in source:  # `yield from` would close the source along with this.
-            yield batch
-    except Exception as error:
-        failures.append(error)
-
-
 class Lookahead(Generic[Batch]):
     """Gives the same batches, each once the rows of the `depth` batches after it are hinted.
 
     `targets` is a table, or anything else with `hint`, if each batch is its ids. Otherwise it maps
     each target to where its ids are in a batch: an index, a key or a function.
 
-    It keeps a copy of each batch that waits, and gives that if the iterator has overwritten the
-    batch meanwhile. `reuses_memory=False` vouches that it never does, and saves the copying.
+    While the iterator runs, it keeps copies of the batches that wait, and those take the place of
+    any part that the iterator overwrites. `reuses_memory=False` vouches that it never does, and
+    saves the copying.
     """
 
     def __init__(
@@ -46,7 +39,7 @@ class Lookahead(Generic[Batch]):
         self._targets = dict(targets) if isinstance(targets, Mapping) else {targets: lambda b: b}
         self._depth = unsigned("depth", depth, 31)
         is_stored = type(batches) in (list, tuple, np.ndarray)
-        self._copies = reuses_memory and not is_stored and self._depth > 0
+        self._copies = reuses_memory and not is_stored
         for target in self._targets:
             if not hasattr(target, "hint"):
                 raise TypeError(f"a {type(target).__name__} takes no hints")
@@ -56,18 +49,24 @@ class Lookahead(Generic[Batch]):
 
     def __iter__(self) -> Iterator[Batch]:
         source = iter(self.batches)
-        keep = Snapshots().keep if self._copies else lambda batch: lambda: batch
-        waiting: collections.deque[Callable[[], Batch]] = collections.deque()
-        failures: list[Exception] = []
-        for batch in _until_failure(source, failures):
-            self._hint(batch)
-            waiting.append(keep(batch))
-            if len(waiting) > self._depth:
-                yield waiting.popleft()()
-        while waiting:
-            yield waiting.popleft()()
-        if failures:  # It comes in its turn, after the batches before it.
+        waiting: collections.deque[Batch] = collections.deque()
+        failures: list[Exception] = []  # A variable would make a cycle with the traceback.
+        while not failures:
+            # Only the iterator's changes are undone: the program may write to its batches too.
+            snapshots = list(map(snapshot, waiting)) if self._copies else []
+            try:
+                waiting.append(next(source))
+            except Exception as error:  # It comes in its turn, after the batches before it.
+                failures.append(error)
+            else:
+                self._hint(waiting[-1])
+            for place, give in enumerate(snapshots):
+                waiting[place] = give()
+            while len(waiting) > (0 if failures else self._depth):
+                yield waiting.popleft()
+        if not isinstance(failures[0], StopIteration):
             raise failures.pop()
+        failures.clear()
 
     def _hint(self, batch: Any) -> None:
         for target, place in self._targets.items():

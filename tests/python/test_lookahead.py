@@ -104,3 +104,11 @@ def test_an_iterator_may_reuse_its_containers() -> None:
 
     found = [repr(batch) for batch in fairfetch.Lookahead(batches(), Recorder())]
     assert found == [repr(batch) for batch in batches()]
+
+
+def test_the_programs_own_writes_to_its_batches_last() -> None:
+    shared, places, ids = np.zeros(6), np.full((6, 1), np.nan), np.zeros(1, int)
+    batches = ((np.add(ids, n > 0, out=ids), shared, places[n]) for n in range(6))
+    for (number,), whole, place in fairfetch.Lookahead(batches, Recorder()):
+        whole[number] = place[0] = number + 1
+    assert shared.tolist() == places.ravel().tolist() == [1, 2, 3, 4, 5, 6]

@@ -153,3 +153,19 @@ def test_a_module_reads_the_table_that_it_is_given_later(job):
     far = Embedding(store(job, torch.zeros(ROWS, WIDTH)))
     far.table = store(job, torch.ones(2 * ROWS, WIDTH), "other")
     assert far(torch.tensor([1, ROWS])).all()
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: torch.full((2,), torch.nan),
+        lambda: torch.eye(2).to_sparse(),
+        lambda: torch.eye(2).to_sparse_csr(),
+        lambda: torch.nested.nested_tensor([torch.ones(1), torch.ones(2)]),
+        lambda: torch.nested.nested_tensor([torch.ones(1), torch.ones(2)], layout=torch.jagged),
+    ],
+)
+def test_any_tensor_that_is_left_alone_is_given_itself(job, make):
+    table, tensors = store(job, torch.zeros(ROWS, WIDTH)), [make() for _ in range(4)]
+    batches = fairfetch.Lookahead((([1], each) for each in tensors), {table: 0})
+    assert [id(each) for _, each in batches] == list(map(id, tensors))
