@@ -44,8 +44,7 @@ void Writes::start_block(Job& job, const Operation& operation, Bytes data, std::
   block_.clear();
   append_patch(block_, operation.key.block, 0, data, crc);
   // A write costs the servers two reads' work.
-  const Lane lane =
-      2 * job.load.writes < node_.single_reads(job, now) ? Lane::kDemand : Lane::kBulk;
+  const Lane lane = 2 * job.load.writes < node_.options.single_reads ? Lane::kDemand : Lane::kBulk;
   start({.job = &job, .operation = operation, .lane = lane, .wants_cache = true}, block_, now);
 }
 
