@@ -22,7 +22,8 @@ class Membership(Handle):
     ) -> None:
         super().__init__(lib.ff_detach)
         check(attach(*arguments, self.out()))
-        self.copies: "WeakSet[Region]" = WeakSet()  # Unpickled or copied, so no Job opened them.
+        self.regions: "WeakSet[Region]" = WeakSet()  # All but those that an unpickled Job opened.
+        self.sent_copies: "set[Region]" = set()
         self._credential, self.read_ahead_bytes = credential, read_ahead_bytes
         self._token: bytes = lib.ff_job_token(self)
         _all.add(self)

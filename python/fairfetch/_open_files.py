@@ -17,10 +17,21 @@ _numbers = itertools.count()
 
 
 class OpenedFile(File):
-    def __init__(self, region: Region) -> None:
+    def __init__(self, region: Region, by_url: bool) -> None:
         super().__init__(region)
         self.version, self.number, self.thread = region._id, next(_numbers), threading.get_ident()
-        self.is_queried = False
+        self.by_url, self.is_queried = by_url, False
+
+
+def _are_ambiguous(files: list[OpenedFile]) -> bool:
+    """Threads share their files, so only one that has opened all of them knows which it means."""
+    versions, threads = {file.version for file in files}, {file.thread for file in files}
+    return len(versions) > 1 and threads != {threading.get_ident()}
+
+
+def _replaced(name: str) -> OSError:
+    advice = "finish or close that query and try again, or open the region by its bare name"
+    return OSError(errno.ESTALE, f"it was replaced while a query was reading it: {advice}", name)
 
 
 class OpenFiles:
@@ -39,14 +50,14 @@ class OpenFiles:
 
     def add(self, region: Region, by_url: bool) -> OpenedFile:
         """Refuses what would make one query read two versions."""
-        file = OpenedFile(region)
+        file = OpenedFile(region, by_url)
         listers = self._listers.get(file.name, set())
-        if by_url and file.thread not in listers:
-            queried = {other.version for other in self._named(file.name) if other.is_queried}
-            if queried and file.version not in queried:
-                file.close()
-                message = "the region was replaced while a query was reading it: run that again"
-                raise OSError(errno.ESTALE, message, file.name)
+        queried = [other for other in self._named(file.name) if by_url and other.is_queried]
+        is_new_query = file.thread in listers
+        is_stray = queried and not is_new_query and all(o.version != file.version for o in queried)
+        if is_stray or _are_ambiguous([*queried, file]):
+            file.close()
+            raise _replaced(file.name)
         if by_url:
             listers.clear()
         self._files.add(file)
@@ -54,8 +65,12 @@ class OpenFiles:
 
     def size(self, name: str, by_url: bool) -> Optional[int]:
         """Of the open file that this thread opened last, or else any thread."""
-        thread = threading.get_ident()
-        file = max(self._named(name), key=lambda f: (f.thread == thread, f.number), default=None)
+        thread, files = threading.get_ident(), self._named(name)
+        if by_url and name in self._listers:
+            files = [file for file in files if file.by_url] or files
+            if _are_ambiguous(files):
+                raise _replaced(name)
+        file = max(files, key=lambda f: (f.thread == thread, f.number), default=None)
         if file is None:
             return None
         file.is_queried |= by_url and name in self._listers and file.thread == thread

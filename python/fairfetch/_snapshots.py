@@ -1,8 +1,9 @@
 """Keeps batches as they were, though whoever made them may write the next ones in their memory."""
 
 import array
+import collections
 import copy
-import dataclasses
+import functools
 import operator
 import types
 from typing import Any, Callable
@@ -13,6 +14,8 @@ from .job import Job
 from .region import Region
 from .table import Table
 
+_MOST_LEVELS = 16
+_SEQUENCES = (list, tuple, collections.deque)
 _LEFT_ALONE = (int, float, str, bytes, np.number, types.ModuleType, Job, Region, Table)
 
 
@@ -49,15 +52,19 @@ def _of_tensor(part: Any) -> Snapshot:
 def _members(part: Any) -> dict[Any, Any]:
     if isinstance(part, dict):
         return dict(part)
-    if isinstance(part, (list, tuple)):
+    if isinstance(part, _SEQUENCES):
         return dict(enumerate(part))
-    if dataclasses.is_dataclass(part) and not hasattr(part, "__dict__"):
-        return {field.name: getattr(part, field.name) for field in dataclasses.fields(part)}
-    return dict(getattr(part, "__dict__", {}))
+    slots = {
+        name: getattr(part, name)
+        for kind in type(part).__mro__ if "__slots__" in vars(kind)
+        for name, slot in vars(kind).items()
+        if isinstance(slot, types.MemberDescriptorType) and hasattr(part, name)
+    }
+    return slots | dict(getattr(part, "__dict__", {}))
 
 
 def _with_members(part: Any, members: dict[Any, Any]) -> Any:
-    if isinstance(part, (list, tuple)):
+    if isinstance(part, _SEQUENCES):
         return getattr(part, "_make", type(part))(members.values())
     twin = copy.copy(part)
     if isinstance(twin, dict):
@@ -69,11 +76,19 @@ def _with_members(part: Any, members: dict[Any, Any]) -> Any:
     return twin
 
 
-def snapshot(part: Any, around: frozenset[int] = frozenset()) -> Snapshot:
-    """Of arrays and tensors, in containers or as attributes. A copy shares what has not changed.
+def snapshot(batch: Any) -> Snapshot:
+    """Of arrays and tensors, in containers or as attributes. A copy shares what has not changed."""
+    return _take_once(batch, {}, 0)
 
-    `around` names the containers that hold the part, one of which it may refer back to.
-    """
+
+def _take_once(part: Any, taken: dict[int, Snapshot], level: int) -> Snapshot:
+    if id(part) not in taken:
+        taken[id(part)] = lambda: part  # For members that refer back to it.
+        taken[id(part)] = functools.cache(_take(part, taken, level))
+    return taken[id(part)]
+
+
+def _take(part: Any, taken: dict[int, Snapshot], level: int) -> Snapshot:
     if isinstance(part, (np.ndarray, np.void)):
         return _of_values(part, part.copy("K"), _have_same_bytes)
     if isinstance(part, memoryview):
@@ -85,13 +100,14 @@ def snapshot(part: Any, around: frozenset[int] = frozenset()) -> Snapshot:
         return _of_tensor(part)
     if hasattr(kind, "equals") and hasattr(kind, "copy"):  # Of pandas.
         return _of_values(part, part.copy(), kind.equals)
+    if hasattr(kind, "equals") and hasattr(kind, "take"):  # Of Arrow.
+        return _of_values(part, part.take(np.arange(len(part))), kind.equals)
 
     members = _members(part)
-    around |= {id(part)}
     inner = {
-        key: snapshot(member, around)
+        key: _take_once(member, taken, level + 1)
         for key, member in members.items()
-        if not (isinstance(member, _LEFT_ALONE) or callable(member) or id(member) in around)
+        if level < _MOST_LEVELS and not (isinstance(member, _LEFT_ALONE) or callable(member))
     }
 
     def give() -> Any:

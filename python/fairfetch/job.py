@@ -46,6 +46,7 @@ class Job:
         self.__setstate__(
             Membership(keywords.get("credential"), ahead, lib.ff_attach, ctypes.byref(options))
         )
+        self._regions = self._handle.regions  # With those that are unpickled or copied.
 
     def __getstate__(self) -> Membership:
         return self._handle
@@ -135,8 +136,8 @@ class Job:
 
     def close(self) -> None:
         """Closes the job's regions too, and deletes its private and unpublished ones."""
-        handle, self._open_handle = self._open_handle, None
-        for region in [*self._regions, *handle.copies] if handle else []:
+        self._open_handle = None
+        for region in self._regions:
             region.close()
 
     def __enter__(self) -> "Job":

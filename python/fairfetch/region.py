@@ -46,7 +46,7 @@ def _reopen(job: Membership, number: int, name: str, is_sealed: bool = False) ->
     handle = Handle(lib.ff_close, job)
     check(lib.ff_reopen(job, number, text(name), handle.out()))
     region = Region(name, handle, is_sealed)
-    job.copies.add(region)
+    job.regions.add(region)
     return region
 
 
@@ -85,8 +85,11 @@ class Region:
         self.kind: Kind = get_args(Kind)[info.kind]
         # Known to be sealed. That this process can't write it is no proof: another may load it.
         self._is_frozen = is_published and self.kind == "sealed"
+        self._is_copy = False
 
     def __reduce__(self) -> tuple[Any, ...]:
+        if self._is_copy:  # Whoever sends one may drop it before it arrives.
+            self._job.sent_copies.add(self)
         return _reopen, (self._job, self._id, self.name, self._is_frozen)
 
     @property
@@ -110,7 +113,8 @@ class Region:
         job = self._job
         name = self.name.rpartition("/")[2]
         twin = create(job, name, self.size_bytes, "private", row_bytes=self.block_bytes)
-        job.copies.add(twin)
+        job.regions.add(twin)
+        twin._is_copy = True
         for start in range(0, self.blocks, STEP_BYTES // BLOCK_SIZE):
             blocks = np.arange(start, min(start + STEP_BYTES // BLOCK_SIZE, self.blocks))
             twin.write(blocks, self.read(blocks))

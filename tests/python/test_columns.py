@@ -40,3 +40,9 @@ def test_columns_that_would_change_are_refused(job, source):
 def test_columns_that_keep_their_values_are_stored(job):
     for source in pyarrow.table({"a": [BIG], "b": [2]}), pyarrow.array([0.5]), pandas.Index([BIG]):
         assert np.array_equal(job.store("columns", source, replace=True)[:], np.asarray(source))
+
+
+def test_a_loader_may_reuse_memory_that_arrow_wraps(job):
+    table, ids = job.store("ten", np.arange(10), replace=True), np.zeros(1, int)
+    batches = (pyarrow.array(np.add(ids, 1, out=ids)) for _ in range(5))
+    assert [each[0].as_py() for each in fairfetch.Lookahead(batches, table)] == [1, 2, 3, 4, 5]

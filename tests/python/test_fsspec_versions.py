@@ -1,6 +1,7 @@
 """A query reads one version of a region."""
 
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import pytest
@@ -53,17 +54,29 @@ def test_a_query_is_right_or_fails_when_its_file_is_replaced(job):
         assert database.execute(query).fetchall() == [(4_000_000, 8_000_000)]
 
 
+def start_query(files):
+    """As DuckDB does."""
+    file = files.open(files.unstrip_protocol(*files.glob(URL)), "rb")
+    files.size(URL)
+    return file
+
+
+def test_no_other_thread_is_left_to_guess_between_versions(job):
+    files = FileSystem(job=job)
+    publish(job, "old one")
+    with start_query(files), ThreadPoolExecutor(1) as other:
+        publish(job, "new")
+        with pytest.raises(OSError, match="replaced while a query"):
+            other.submit(start_query, files).result()
+        with start_query(files), pytest.raises(OSError, match="replaced while a query"):
+            other.submit(files.size, URL).result()
+
+
 @pytest.mark.xfail(strict=True, reason="nothing says which query opens a file again")
 def test_two_queries_each_keep_their_version(job):
-    def start_query():
-        """As DuckDB does."""
-        file = files.open(files.unstrip_protocol(*files.glob(URL)), "rb")
-        files.size(URL)
-        return file
-
     files = FileSystem(job=job)
     publish(job, "old")
-    with start_query():
+    with start_query(files):
         publish(job, "new")
-        with start_query(), files.open(URL, "rb") as again:  # By a thread of the first.
+        with start_query(files), files.open(URL, "rb") as again:  # For the first.
             assert again.read() == b"old"

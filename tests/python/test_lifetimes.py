@@ -2,6 +2,7 @@
 
 import copy
 import io
+import multiprocessing
 import os
 import pickle
 import sys
@@ -84,6 +85,7 @@ def test_ctrl_c_during_a_close_is_raised(close):
 def test_closing_a_job_closes_its_unpickled_regions():
     with fairfetch.Job() as job:
         twin = pickle.loads(pickle.dumps(table := job.store("unpickled", np.arange(9))))
+        pickle.loads(pickle.dumps(job)).close()
         assert twin[3] == table[3]
     with pytest.raises(ValueError, match="closed"):
         twin[0]
@@ -110,3 +112,26 @@ def test_a_copy_of_bare_rows_keeps_their_layout():
         log[:file.tell()] = np.frombuffer(file.getvalue(), np.uint8)
         for twin in pickle.loads(pickle.dumps(log)), copy.deepcopy(log):
             assert np.array_equal(twin[:], log[:])
+
+
+def test_a_deep_copy_lasts_until_its_pickle_is_opened():
+    with fairfetch.Job() as job:
+        table = job.store("sent", np.arange(9), replace=True, writable=True)
+        assert pickle.loads(pickle.dumps(copy.deepcopy(table)))[8] == 8
+
+
+@pytest.mark.xfail(strict=False, reason="a private region goes when its creator drops it")
+def test_a_deep_copy_lasts_for_a_forked_worker():
+    def work(twin):
+        dropped.wait(60)
+        assert twin[8] == 8
+
+    context = multiprocessing.get_context("fork")
+    dropped = context.Event()
+    with fairfetch.Job() as job:
+        table = job.store("forked", np.arange(9), replace=True, writable=True)
+        worker = context.Process(target=work, args=(copy.deepcopy(table),))
+        worker.start()
+        dropped.set()
+        worker.join()
+    assert worker.exitcode == 0

@@ -69,6 +69,13 @@ class Labelled:
     labels: Any
 
 
+class Slotted:
+    __slots__ = ("ids",)
+
+    def __init__(self, ids: Any) -> None:
+        self.ids = ids
+
+
 Pair = collections.namedtuple("Pair", "ids labels")
 
 
@@ -81,6 +88,8 @@ Pair = collections.namedtuple("Pair", "ids labels")
         (lambda ids: ("text", [ids]), lambda batch: batch[1][0]),
         (lambda ids: {"ids": ids}, lambda batch: batch["ids"]),
         (lambda ids: Pair(ids.copy(), ids), lambda batch: batch.labels),
+        (Slotted, lambda batch: batch.ids),
+        (lambda ids: collections.deque([ids]), lambda batch: batch[0]),
         (lambda ids: Labelled(ids, None), lambda batch: batch.ids),
     ],
 )
@@ -112,3 +121,10 @@ def test_the_programs_own_writes_to_its_batches_last() -> None:
     for (number,), whole, place in fairfetch.Lookahead(batches, Recorder()):
         whole[number] = place[0] = number + 1
     assert shared.tolist() == places.ravel().tolist() == [1, 2, 3, 4, 5, 6]
+
+
+def test_objects_that_refer_to_each_other_are_visited_once() -> None:
+    linked = [Labelled(np.zeros(1), []) for _ in range(14)]
+    for each in linked:
+        each.labels.extend(linked)
+    assert len(list(fairfetch.Lookahead(iter(linked), Recorder()))) == len(linked)
