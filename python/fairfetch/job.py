@@ -46,14 +46,14 @@ class Job:
         self.__setstate__(
             Membership(keywords.get("credential"), ahead, lib.ff_attach, ctypes.byref(options))
         )
-        self._regions = self._handle.regions  # With those that are unpickled or copied.
+        self._regions: WeakSet[Region] = self._handle.regions  # Copies included.
 
     def __getstate__(self) -> Membership:
         return self._handle
 
     def __setstate__(self, handle: Membership) -> None:
         self._open_handle: Optional[Membership] = handle
-        self._regions: WeakSet[Region] = WeakSet()
+        self._regions = WeakSet()
 
     @property
     def _handle(self) -> Membership:
