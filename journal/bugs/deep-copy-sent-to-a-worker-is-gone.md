@@ -13,6 +13,6 @@ region's holders across processes. The same testing saw that closing an unpickle
 that now.
 
 **Test.** `test_a_deep_copy_lasts_until_its_pickle_is_opened` in tests/python/test_lifetimes.py, and the expected failure
-`test_a_deep_copy_lasts_for_a_forked_worker`. The tester's script was seen to fail by spawn and queue without the fix.
+`test_a_deep_copy_lasts_for_a_forked_worker`. The reproduction was seen to fail by spawn and queue without the fix.
 
 **Cost.** A pickled copy keeps its room until the job closes.

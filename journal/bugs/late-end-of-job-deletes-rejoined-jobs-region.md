@@ -12,6 +12,6 @@ locked. A job's regions are passed over while it has a create under way. What a 
 [private-region-lost-when-reattach-is-cut-short.md](private-region-lost-when-reattach-is-cut-short.md).
 
 **Test.** `NodeClaims.WhatACreateWithNoAnswerLeftGoesAndNothingElseOfItsJob`. It uses the new interface, so I did not see it fail on the old code. The
-tester's script passes.
+reproduction passes.
 
 **Cost.** One empty commit after a failed create.

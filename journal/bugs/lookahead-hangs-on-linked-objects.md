@@ -9,7 +9,7 @@
 
 **Fix.** One memo for each snapshot, and 16 levels at most.
 
-**Test.** `test_objects_that_refer_to_each_other_are_visited_once`, in tests/python/test_lookahead.py. The tester's script was seen to fail without
+**Test.** `test_objects_that_refer_to_each_other_are_visited_once`, in tests/python/test_lookahead.py. The reproduction was seen to fail without
 the fix.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 **Fix.** They take deques as sequences, read slots through their descriptors, and copy Arrow's arrays and tables with `take`. Memory within any other
 compiled type is still not seen.
 
-**Test.** Two more cases of `test_an_iterator_may_reuse_its_memory`, and `test_a_loader_may_reuse_memory_that_arrow_wraps`. The tester's script was
+**Test.** Two more cases of `test_an_iterator_may_reuse_its_memory`, and `test_a_loader_may_reuse_memory_that_arrow_wraps`. The reproduction was
 seen to fail without the fix, and these were not run without it.
 
 **Cost.** Arrow batches are copied while they wait.
