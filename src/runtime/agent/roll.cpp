@@ -104,7 +104,13 @@ bool Roll::has_ended(const Owner& owner, FullRegionId region) const {
   const std::lock_guard lock(mutex_);
   if (const auto path = paths_.find(owner.roll); path != paths_.end()) {
     const FileDescriptor file = open_file(path->second);
-    if (file.get() >= 0 && id_of(file) == owner.roll) return !is_locked(file, byte_of(region));
+    if (file.get() >= 0 && id_of(file) == owner.roll) {
+      // If that file was moved aside for a time, the process has signed another since.
+      return !is_locked(file, byte_of(region)) &&
+             std::ranges::none_of(paths_, [&](const auto& other) {
+               return may_be_locked(other.second, byte_of(region), 1);
+             });
+    }
   }
   // The file that it signed was deleted, or is on another machine.
   if (owner.boot != boot_) return !owner.boot.empty() && !boot_.empty();
