@@ -3,6 +3,8 @@
 One file for each design decision: the problem, the options that were tried, their numbers, and the wrong guesses. Entries are history. Their figures
 and names are those of their day, and [the manual](../README.md) describes the present.
 
+[bugs/](bugs) has one file for each bug: who found it, how it showed, its cause, its fix and what that cost. [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
+
 ## Safety
 
 - [coherence-protocol](coherence-protocol.md): Leases, invalidation and reconfiguration

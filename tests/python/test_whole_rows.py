@@ -93,3 +93,12 @@ def test_a_header_of_several_blocks(job):
     table = store(job, rows)
     assert table.region.block_bytes == 3500 and (table._offset - 4096) % 3500 == 0
     assert_array_equal(job.table("rows")[[0, 49]], rows[:2])
+
+
+@pytest.mark.xfail(strict=True, reason="put knows nothing of rows, so it pads no block")
+def test_a_table_from_put_has_whole_rows(job, tmp_path):
+    np.save(tmp_path / "rows.npy", np.zeros((10, 3000), np.uint8))
+    output(FAIRFETCH, "put", "saved", tmp_path / "rows.npy")
+    table = job.table("saved")
+    table[1] = 1
+    assert set((table.region.read(range(table.region.blocks)) == 1).sum(1)) >= {3000}
