@@ -9,6 +9,6 @@ fresh one and let go of the old, which was taken as proof that it had ended.
 
 **Fix.** A process has ended only if no roll has its region's byte locked. Taking only rolls with the exact name would have missed one that is moved away and back.
 
-**Test.** `Roll.AProcessThatHasSignedAnotherFileHasNotEnded`. The tester's script was seen to fail without the fix.
+**Test.** `Roll.AProcessThatHasSignedAnotherFileHasNotEnded`. The reproduction was seen to fail without the fix.
 
 **Cost.** One look at each tenant's roll before a region is given up.
