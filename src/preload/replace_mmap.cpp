@@ -24,9 +24,15 @@ Arena::Pages pages_at(void* start, std::size_t size) {
   return far_arena() != nullptr ? far->arena.pages_at(start, size) : Arena::Pages();
 }
 
-// Java's virtual machine would like its heap low, and does as well with any address.
-bool is_java_heap(std::size_t size, int protection) {
+// Java's ZGC keeps state in its pointers' high bits, and so takes no address but those it asks for.
+bool is_zgc_address(std::uintptr_t address) {
+  return address >= std::uintptr_t{1} << 42 && address < std::uintptr_t{1} << 47;
+}
+
+// Its other collectors suggest addresses that suit compressed pointers, and do as well with any.
+bool is_java_heap(void* start, std::size_t size, int protection) {
   constexpr std::size_t kLeastBytes = 16 << 20;
+  if (is_zgc_address(reinterpret_cast<std::uintptr_t>(start))) return false;
   if (protection != PROT_NONE || size < kLeastBytes || !far->has_heap) return false;
   const auto is_java = [](dl_phdr_info* library, std::size_t, void*) {
     return std::string_view(library->dlpi_name).ends_with("/libjvm.so") ? 1 : 0;
@@ -51,7 +57,7 @@ void* map_far(void* start, std::size_t size, int protection, int flags) {
   const bool is_allocators =
       !far->has_heap && reinterpret_cast<std::uintptr_t>(start) >= Arena::kBytes;
   if ((flags & MAP_FIXED_NOREPLACE) != 0 ||
-      (start != nullptr && !is_allocators && !is_java_heap(size, protection))) {
+      (start != nullptr && !is_allocators && !is_java_heap(start, size, protection))) {
     return nullptr;
   }
   return far->arena.map(round_up(size, kBlockBytes), protection);

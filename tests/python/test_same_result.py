@@ -73,6 +73,10 @@ def test_javas_heap_goes_far(tmp_path: Path) -> None:
     run_far(tmp_path, FAR_PROGRAM, "java_heap", fetches=False)
 
 
+def test_javas_zgc_gets_its_addresses(tmp_path: Path) -> None:
+    run_far(tmp_path, FAR_PROGRAM, "java_high_addresses", fetches=False)
+
+
 def test_ended_workers_keep_no_room(tmp_path: Path) -> None:
     with local_cluster("--capacity", "480M"):  # For three regions of 128 MiB.
         expect_the_same("short_workers", "4M", tmp_path)

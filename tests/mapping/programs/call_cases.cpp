@@ -137,13 +137,36 @@ void memory_file_by_other_names() {
   });
 }
 
-// As Java's virtual machine does: it tries for a low address, takes any, and then commits pages.
-void java_heap() {
+void load_java() {
   expect(::symlink(PLUGIN, "libjvm.so") == 0 && ::dlopen("./libjvm.so", RTLD_NOW) != nullptr);
-  void* start =
-      Library::map(reinterpret_cast<void*>(0xc000'0000), 4 * kBytes, PROT_NONE, kAnonymous);
+}
+
+void* reserve_for_java(std::uintptr_t address) {
+  return Library::map(reinterpret_cast<void*>(address), 4 * kBytes, PROT_NONE, kAnonymous);
+}
+
+// As Java's virtual machine does: it tries for an address, takes any, and then commits pages.
+void fill_java_heap(std::uintptr_t address) {
+  void* start = reserve_for_java(address);
   const Words heap = words(Library::map(start, kBytes, kReadWrite, kAnonymous | MAP_FIXED), kBytes);
   expect(holds(fill(heap, 1), 1));
+}
+
+void java_heap() {
+  load_java();
+  fill_java_heap(0xc000'0000);
+}
+
+// ZGC must get its addresses if they are free. The other collectors' last tries are higher still.
+void java_high_addresses() {
+  load_java();
+  for (const int bit : {42, 43, 44, 45, 46}) {
+    const std::uintptr_t address = std::uintptr_t{1} << bit;
+    void* plain = Direct::map(reinterpret_cast<void*>(address), 4 * kBytes, PROT_NONE, kAnonymous);
+    Direct::unmap(words(plain, 4 * kBytes));
+    if (plain == reinterpret_cast<void*>(address)) expect(reserve_for_java(address) == plain);
+  }
+  fill_java_heap(std::uintptr_t{1} << 51);
 }
 
 void forks_beside_closed_stream() {
@@ -190,6 +213,7 @@ Cases call_cases() {
           {"cancelled_in_call", cancelled_in_call},
           {"memory_file_by_other_names", memory_file_by_other_names},
           {"java_heap", java_heap},
+          {"java_high_addresses", java_high_addresses},
           {"forks_beside_closed_stream", forks_beside_closed_stream},
           {"print_signals", print_signals},
           {"daemon_prints_signals", daemon_prints_signals}};
