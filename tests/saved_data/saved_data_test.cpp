@@ -183,6 +183,15 @@ TEST_F(SavedData, AChangedByteCostsOnlyTheBlockThatItIsIn) {
   }
 }
 
+TEST_F(SavedData, AZeroedStartIsDamageLikeAnyOther) {
+  save_sample();
+  std::string text = text_of(file_);
+  std::istringstream in(text.replace(0, 64, 64, '\0'));
+  Server server(options_, network_);
+  read_saved_data(in, kId, server);
+  expect_sample(server);
+}
+
 TEST_F(SavedData, BlocksThatAreCutOffAreDamagedAndNotUnwritten) {
   save_sample();
   const std::string whole = text_of(file_);

@@ -114,13 +114,18 @@ class LocalCluster::Impl {
     directory_.require_local(config);
     // A stop that was cut short leaves daemons that are about to end.
     parallel_for(config.servers.size(), kStoppers, [&](std::size_t id) { await_save(id, 0); });
+    // One that has yet to take its signal may end later, and is then started too.
+    const std::vector<pid_t> first = pids();
+    const auto started = [&] {
+      return static_cast<std::size_t>(std::ranges::count_if(
+          pids(), [&](pid_t pid) { return pid != 0 && std::ranges::count(first, pid) == 0; }));
+    };
     while (true) {
       const auto before = running();
-      const std::size_t missing = all_daemons(config).size() - before.size();
-      if (before.empty() || missing == 0) return 0;
+      if (before.empty() || before.size() == first.size()) return started();
       try {
         start_all();
-        if (std::ranges::includes(running(), before)) return missing;
+        if (std::ranges::includes(running(), before)) return started();
       } catch (const Error&) {
         if (std::ranges::includes(running(), before)) throw;
       }
@@ -242,6 +247,13 @@ class LocalCluster::Impl {
     std::erase_if(daemons,
                   [&](auto each) { return !process(each.first, each.second).is_running(); });
     return daemons;
+  }
+
+  // Of each daemon, or 0.
+  [[nodiscard]] std::vector<pid_t> pids() const {
+    std::vector<pid_t> found;
+    for (const auto& [role, id] : all_daemons(config)) found.push_back(process(role, id).pid());
+    return found;
   }
 
   // Empty if it does not answer, as while it loads.

@@ -150,6 +150,7 @@ class SectionReader {
   // Returns what is wrong with it, or null.
   const char* read_section(std::uint64_t at, std::uint32_t index) {
     if (!read(at, reinterpret_cast<char*>(&header_), sizeof header_)) return "is cut short";
+    if (header_.kind == Kind{}) return "is blank";  // At the start, zeros would pass the checksum.
     if (header_.bytes > kMaxSectionBytes) return "is too long";
     body_.resize(header_.bytes);
     if (!read(at + sizeof header_, body_.data(), body_.size())) return "is cut short";
