@@ -8,6 +8,6 @@
 
 **Fix.** No format has a section of kind 0, so one is damage.
 
-**Test.** `SavedData.AZeroedStartIsDamageLikeAnyOther`. The tester's script was seen to fail without the fix. Earlier tests changed only single bits.
+**Test.** `SavedData.AZeroedStartIsDamageLikeAnyOther`. The reproduction was seen to fail without the fix. Earlier tests changed only single bits.
 
 **Cost.** None.
