@@ -210,6 +210,11 @@ TEST_F(Folders, AClusterInTheEarlierDefaultOneIsFoundAndMoved) {
   write(attach_there().create("a", {.size_bytes = 1}), 0, 7);
   EXPECT_FALSE(cluster->move_to(folders.make_lasting()));
   cluster->down();
+  fs::rename(folders.earlier / "etcd", directory / "disk");
+  fs::create_directory_symlink(directory / "disk", folders.earlier / "etcd");
+  ASSERT_FALSE(cluster->move_to(folders.make_lasting()));
+  fs::remove(folders.earlier / "etcd");
+  fs::rename(directory / "disk", folders.earlier / "etcd");
   write_private_file(directory / "home/mine", "");
   EXPECT_THAT([&] { cluster->move_to(folders.make_lasting()); },
               Fails(FF_UNAVAILABLE, "can't move"));

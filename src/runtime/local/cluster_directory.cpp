@@ -93,7 +93,7 @@ void ClusterDirectory::erase() const {
   const std::string daemon = "@(etcd|controller|server|agent)-+([0-9])";
   remove_matches(path_, daemon +
                             ".@(mark|sock|roll?(-+([0-9]))|tally|owner|data?(.partial|.@(damaged|"
-                            "unused)?(-+([0-9]))))");
+                            "unused|stray)?(-+([0-9]))))");
   for (const auto& [name, pattern] :
        {std::pair<const char*, std::string>{"etcd",
                                             "@(member-+([0-9])?(.stamp*)|?(peer-)+([0-9]):0)"},

@@ -104,7 +104,12 @@ class LocalCluster::Impl {
   bool move_to(const fs::path& target) {
     const FileDescriptor lock = directory_.lock();
     directory_.require_local(config);
-    if (is_running()) return false;
+    // What a link leads to would be erased with the old folder, or be lost to the new one.
+    const auto is_link = [](const fs::directory_entry& entry) { return entry.is_symlink(); };
+    if (is_running() ||
+        std::ranges::any_of(fs::recursive_directory_iterator(directory_.path()), is_link)) {
+      return false;
+    }
     directory_.move_to(target);
     return true;
   }

@@ -87,7 +87,8 @@ class LocalCluster {
   void down();
   // Kills everything, and deletes the regions, the tenants and the rest of the cluster's files.
   void erase();
-  // To a folder that is missing or empty, where it must be started anew. False if it is running.
+  // To a folder that is missing or empty, where it must be started anew. False if it is running,
+  // or its folder holds a link.
   bool move_to(const std::filesystem::path& target);
 
   // ---- Tenants ----
