@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <condition_variable>
 #include <list>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -107,6 +108,24 @@ std::optional<Registration> register_agent(CatalogClient& catalog, NodeId id, co
   }
 }
 
+void tidy_up(const JobServices& node, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any pause;
+  const std::chrono::nanoseconds gap(kSweepPeriod);
+  while (!pause.wait_for(lock, stop, gap, [&] { return stop.stop_requested(); })) {
+    try {
+      node.catalog.settle();
+      node.claims.sweep();
+      if (!node.claims.is_in_grace()) node.jobs.end_grace();
+      node.jobs.forget_ended();
+      node.claims.retry(stop);
+    } catch (const std::exception& error) {
+      spdlog::warn("can't tidy up after jobs yet: {}", error.what());
+    }
+  }
+}
+
 }  // namespace
 
 void run_agent(const ClusterConfig& config, NodeId id) {
@@ -134,16 +153,13 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   recorder.serve(*admin);
   admin->start([&] { return runtime.epoch() != 0; }, [&] { return runtime.stats(); });
   spdlog::info("agent {} is serving", id);
+  // Tidying up may take minutes, and a revocation must not wait for it.
+  const std::jthread tidier([&](const std::stop_token& stop) { tidy_up(node, stop); });
   while (!stop_signal.wait_for(kSweepPeriod)) {
     try {
       warden.look(runtime.revocations());
-      catalog->settle();
-      claims.sweep();
-      if (!claims.is_in_grace()) jobs.end_grace();
-      jobs.forget_ended();
-      claims.retry();
     } catch (const std::exception& error) {
-      spdlog::warn("can't tidy up after jobs yet: {}", error.what());
+      spdlog::warn("can't check the jobs' rights: {}", error.what());
     }
   }
 }

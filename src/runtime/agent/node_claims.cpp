@@ -265,11 +265,11 @@ void NodeClaims::freeze() {
   is_frozen_ = true;
 }
 
-void NodeClaims::retry() {
+void NodeClaims::retry(const std::stop_token& stop) {
   release_what_heirs_left();
   std::unique_lock lock(mutex_);
   if (holds_are_stale_) store_holds(lock);
-  for (; !discards_.empty(); discards_.pop_front()) {
+  for (; !discards_.empty() && !stop.stop_requested(); discards_.pop_front()) {
     const Discard oldest = discards_.front();
     lock.unlock();
     if (!attempt(oldest)) return;

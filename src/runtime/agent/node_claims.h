@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <mutex>
+#include <stop_token>
 
 #include "runtime/agent/heirs.h"
 #include "runtime/agent/roll.h"
@@ -49,7 +50,8 @@ class NodeClaims {
   // The agent is stopping, and its jobs are not. Nothing is given back from now on.
   void freeze();
   // Tries again what the controllers have missed. From one thread only.
-  void retry();
+  // A stop ends it after the deletion that is under way.
+  void retry(const std::stop_token& stop = {});
 
  private:
   using Discard = std::pair<JobRef, RegionId>;
