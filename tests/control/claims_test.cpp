@@ -124,6 +124,23 @@ TEST(NodeClaims, JobsTimeToComeBackPassesOnlyWhileAControllerAnswers) {
   claims.retry();
 }
 
+TEST(NodeClaims, AStopDoesNotWaitForTheRestOfABacklog) {
+  constexpr JobRef kJob{0, 1, 5};
+  testing::StrictMock<MockCatalog> catalog;
+  const ScratchDirectory host;
+  const Roll roll(host.path(), 0, 1);
+  NodeClaims claims(catalog, {0, 1}, roll, 1);
+  std::stop_source stop;
+  EXPECT_CALL(catalog, discard(kJob, 7))
+      .WillOnce(testing::Throw(Error(FF_UNAVAILABLE, "silence")))
+      .WillOnce([&] { stop.request_stop(); });
+  claims.discard(kJob, 7);
+  claims.discard(kJob, 8);
+  claims.retry(stop.get_token());
+  EXPECT_CALL(catalog, discard(kJob, 8));
+  claims.retry();
+}
+
 TEST(NodeClaims, AnOpenHoldsInOneCallUnlessAnotherRecordOvertakesIt) {
   testing::StrictMock<MockCatalog> catalog;
   const ScratchDirectory host;
@@ -293,6 +310,28 @@ TEST_F(ClaimsTest, KnownIssueAnIdleReaderKeepsItsVersionWhenTheRollIsLost) {
   fs::remove(directory / "agent-1.roll-1");
   restart(Role::kAgent, 1);
   expect_known_issue([&] { EXPECT_FALSE(wait_until(kPatience, [&] { return regions() < 2; })); });
+}
+
+TEST_F(ClaimsTest, KnownIssueAnIdleProgramKeepsNoVersionOfAnotherTenant) {
+  up();
+  const std::string guest = cluster->add_tenant("guest");
+  const fairfetch::Job idle({.directory = directory.c_str(),
+                             .node = 1,
+                             .credential = guest.c_str(),
+                             .cache_blocks = 256,
+                             .timeout_ms = 30'000});
+  publish(attach(), 100);
+  std::optional reader = attach(1).open("table");
+  publish(attach(), 200);
+  set_reap_after(kMillisecond);
+  cluster->stop(Role::kAgent, 1);
+  restart(Role::kAgent, 1);
+  EXPECT_EQ(read(*reader, 5), 105);
+  reader.reset();
+  const auto has_gone = [&] { return regions() == 1; };
+  expect_known_issue([&] { EXPECT_TRUE(wait_until(5 * kSecond, has_gone)); });
+  std::ignore = idle.regions();
+  EXPECT_TRUE(wait_until(kPatience, has_gone));
 }
 
 TEST_F(ClaimsTest, AnAgentsRestartKeepsItsJobsRegionsAndVersions) {
