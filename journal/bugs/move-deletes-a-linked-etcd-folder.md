@@ -8,6 +8,6 @@
 
 **Fix.** A folder that holds any link stays where it is, and is used there. Keeping the links would leave relative ones dangling.
 
-**Test.** The test of the move in tests/control/folders_test.cpp. The tester's script was seen to fail without the fix.
+**Test.** The test of the move in tests/control/folders_test.cpp. The reproduction was seen to fail without the fix.
 
 **Cost.** Such a cluster stays under /tmp until its user moves it.
