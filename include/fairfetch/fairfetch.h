@@ -118,7 +118,7 @@ typedef struct ff_region ff_region;
 typedef enum ff_region_kind {
   FF_REGION_SHARED = 0, /* Read and written from any node. */
   FF_REGION_SEALED = 1, /* Loaded by its creator, published by ff_seal, then never written. */
-  FF_REGION_PRIVATE = 2 /* Seen by this job alone, and gone with it. */
+  FF_REGION_PRIVATE = 2 /* Seen by this job alone, and gone with the process that made it. */
 } ff_region_kind;
 
 typedef struct ff_region_options {
@@ -157,7 +157,7 @@ FF_API ff_status ff_reopen(ff_job* job, uint64_t id, const char* name, ff_region
 FF_API ff_status ff_seal(ff_region* region);
 /* Lets others open a shared region that was created with `replace`, or hidden. */
 FF_API ff_status ff_publish(ff_region* region);
-/* Deletes the region, and its replaced versions, whoever has them open. */
+/* Deletes the region and its replaced versions. Calls on any of them then give FF_NOT_FOUND. */
 FF_API ff_status ff_delete(ff_job* job, const char* name);
 FF_API void ff_close(ff_region* region);
 FF_API void ff_describe(const ff_region* region, ff_region_info* info);

@@ -3,7 +3,7 @@
  *
  * If a page can't be fetched or stored, the process prints why and ends with SIGBUS. A forked child
  * doesn't inherit a mapping, and gets SIGSEGV there. A system call that meets an evicted or
- * untouched page fails with EFAULT, unless the user is root or may open /dev/userfaultfd. */
+ * untouched page fails with EFAULT, unless the user has the privilege of docs/unmodified.md. */
 #ifndef FAIRFETCH_MAPPING_H
 #define FAIRFETCH_MAPPING_H
 

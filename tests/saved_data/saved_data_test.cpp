@@ -162,6 +162,16 @@ TEST_F(SavedData, ASectionThatIsIntactButNotUnderstoodIsRefusedAndKept) {
   expect_refused();
 }
 
+TEST_F(SavedData, AFirstSectionOfAnUnknownKindIsRefusedAndKept) {
+  save_sample();
+  std::string bytes = text_of(file_);
+  constexpr std::uint32_t kUnknownKind = 9;
+  const std::array<std::uint32_t, 3> header{kUnknownKind, 0, checksum({kUnknownKind, 0}, {})};
+  std::memcpy(bytes.data(), header.data(), sizeof header);
+  overwrite(bytes);
+  expect_refused();
+}
+
 TEST_F(SavedData, AChangedByteCostsOnlyTheBlockThatItIsIn) {
   save_sample();
   const std::string whole = text_of(file_);

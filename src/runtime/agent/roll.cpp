@@ -105,10 +105,15 @@ bool Roll::has_ended(const Owner& owner, FullRegionId region) const {
   if (const auto path = paths_.find(owner.roll); path != paths_.end()) {
     const FileDescriptor file = open_file(path->second);
     if (file.get() >= 0 && id_of(file) == owner.roll) {
-      // If that file was moved aside for a time, the process has signed another since.
+      // If that file was moved aside for a time, the process has signed another since. Other
+      // tenants' locks mean nothing.
+      const auto tenant_of = [&](const std::string& name) {
+        return name.substr(0, name.find_first_not_of("0123456789", stem_.string().size()));
+      };
       return !is_locked(file, byte_of(region)) &&
              std::ranges::none_of(paths_, [&](const auto& other) {
-               return may_be_locked(other.second, byte_of(region), 1);
+               return tenant_of(other.second) == tenant_of(path->second) &&
+                      may_be_locked(other.second, byte_of(region), 1);
              });
     }
   }
