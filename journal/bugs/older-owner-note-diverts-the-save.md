@@ -10,4 +10,4 @@
 **Fix.** Only of `--erase`, which now deletes them. The rest was not tried: give the note a counter that rises at each start. The fix that caused it stays,
 since a stray server's overwriting of saved data was worse: here the bytes are kept, and `down` says that something is wrong.
 
-**Test.** None yet.
+**Test.** The expected failure `test_older_notes_of_owners_divert_no_save`.

@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import FAIRFETCH, attempt, output
+from harness import FAIRFETCH, attempt, local_cluster, output
 
 
 def regions():
@@ -45,3 +45,16 @@ def test_the_whole_file_is_the_secret(tmp_path, form, is_right):
     secret = Path(shutil.copy(folder / "secret", tmp_path))
     secret.write_bytes(form.format(secret.read_text().strip()).encode())
     assert (attempt(FAIRFETCH, "tenant", "list", "--config", config).returncode == 0) == is_right
+
+
+@pytest.mark.xfail(strict=True, reason="a server takes its own predecessor for a successor")
+def test_older_notes_of_owners_divert_no_save():
+    with local_cluster():
+        output(FAIRFETCH, "put", "word", "-", input="word")
+        folder = Path(os.environ["FAIRFETCH_DIR"])
+        notes = {file: file.read_bytes() for file in folder.glob("server-*.owner")}
+        for verb in "down", "up":
+            output(FAIRFETCH, "cluster", verb)
+        for file, note in notes.items():
+            file.write_bytes(note)
+        output(FAIRFETCH, "cluster", "down")

@@ -151,6 +151,17 @@ def test_rows_that_share_a_block_are_one_request(job: fairfetch.Job) -> None:
     assert job.stats().demand_reads - before.demand_reads <= table.region.blocks - 1
 
 
+def test_rows_that_share_a_block_are_one_access(job: fairfetch.Job, tmp_path: Path) -> None:
+    def accesses(lookup: str) -> int:
+        trace = tmp_path / f"{len(lookup)}.csv"
+        script = f"import fairfetch; fairfetch.Job().table('column'){lookup}"
+        output(sys.executable, "-c", script, env={**os.environ, "FAIRFETCH_TRACE": str(trace)})
+        return trace.read_text().count("\n")
+
+    table = job.store("column", np.arange(1_500_000), replace=True)
+    assert accesses("[::-3]") - accesses("") == -(-table.nbytes // fairfetch.BLOCK_SIZE)
+
+
 def test_a_table_is_a_sequence_until_its_region_is_closed(job: fairfetch.Job) -> None:
     array = np.arange(6).reshape(3, 2)
     table: Any = copy.copy(job.store("small", array, replace=True))
