@@ -16,6 +16,11 @@ Room::Room(const std::vector<ServerEntry>& servers, const std::vector<ShardConfi
       reports.holders.emplace_back(server, holding);
     }
   }
+  for (std::size_t id = 0; id < shards.size(); ++id) {
+    const ShardConfig& shard = shards[id];
+    const std::int64_t served = holding(static_cast<ShardId>(id), shard.primary).blocks;
+    if (served != 0 && !shard.merging && !shard.primary_gone) shards_[id].blocks = served;
+  }
 }
 
 Holding Room::holding(ShardId id, ServerId server) const {
@@ -25,10 +30,13 @@ Holding Room::holding(ShardId id, ServerId server) const {
   return {};
 }
 
+std::int64_t Room::size_on(ShardId id, ServerId server) const {
+  return std::max<std::int64_t>(shards_[id].blocks, holding(id, server).blocks);
+}
+
 void Room::count(ShardId id, const ShardConfig& shard, int change) {
-  const std::int64_t whole = change * shards_[id].blocks;
-  if (!shard.primary_gone) taken_[shard.primary] += whole;
-  if (shard.backup != kNoServer) taken_[shard.backup] += whole;
+  if (!shard.primary_gone) taken_[shard.primary] += change * size_on(id, shard.primary);
+  if (shard.backup != kNoServer) taken_[shard.backup] += change * size_on(id, shard.backup);
   for (const ServerId base : shard.bases) {
     if (base != shard.backup) leaving_[base] += change * std::int64_t{holding(id, base).blocks};
   }
@@ -36,16 +44,16 @@ void Room::count(ShardId id, const ShardConfig& shard, int change) {
 
 bool Room::fits(ShardId id, ServerId server) const {
   const Holding held = holding(id, server);
-  const bool has_all = held.blocks == shards_[id].blocks;
+  const bool has_all = held.blocks >= shards_[id].blocks;
   return !held.is_short && (has_all || fullness_with(id, server) <= 1);
 }
 
 double Room::fullness_with(ShardId id, ServerId server) const {
-  return part_of(server, taken_[server] + leaving_[server] + shards_[id].blocks);
+  return part_of(server, taken_[server] + leaving_[server] + size_on(id, server));
 }
 
 double Room::lasting_fullness_with(ShardId id, ServerId server) const {
-  return part_of(server, taken_[server] + shards_[id].blocks);
+  return part_of(server, taken_[server] + size_on(id, server));
 }
 
 double Room::part_of(ServerId server, std::int64_t blocks) const {

@@ -37,12 +37,14 @@ class Room {
 
  private:
   struct Reports {
-    std::int64_t blocks = 0;  // The most that any server has.
+    // What a fill would copy: the primary's, or for a merge the most that any server has. Another
+    // copy may have more, from writes that it applied as the primary and never replicated.
+    std::int64_t blocks = 0;
     std::vector<std::pair<ServerId, Holding>> holders;
   };
 
   [[nodiscard]] Holding holding(ShardId id, ServerId server) const;
-
+  [[nodiscard]] std::int64_t size_on(ShardId id, ServerId server) const;
   [[nodiscard]] double part_of(ServerId server, std::int64_t blocks) const;
 
   const std::vector<ServerEntry>& servers_;

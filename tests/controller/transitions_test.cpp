@@ -161,6 +161,24 @@ TEST_F(ShardTest, ACopyIsNotNamedWhereItWouldNotFit) {
   EXPECT_EQ(count_without_room(map, reports), 0);
 }
 
+// A former primary keeps the blocks of writes that it never replicated, and no fill copies those.
+TEST_F(ShardTest, ACopyNeedsRoomOnlyForWhatThePrimaryHas) {
+  map.servers[2].capacity_blocks = 50;
+  reports[0] = {{.blocks = 50}};
+  reports[1] = {{.blocks = 52}};
+  suspect(1);
+  EXPECT_EQ(roles(), "0, filling 2");
+}
+
+TEST_F(ShardTest, AnotherCopysSpareBlocksTakeOnlyItsOwnRoom) {
+  map.shards.push_back({.epoch = 1, .primary = 2, .backup = 0});
+  map.servers[2].capacity_blocks = 50;
+  reports[0] = {{.blocks = 30}, {.shard = 1, .blocks = 22}};
+  reports[2] = {{.shard = 1, .blocks = 20}};
+  suspect(1);
+  EXPECT_EQ(roles(), "0, filling 2");
+}
+
 TEST_F(ShardTest, AFillThatFallsShortIsGivenUpAndItsWritesAreKept) {
   suspect(1);
   reports[2] = {{.is_short = true}};
