@@ -1,0 +1,22 @@
+// Where the catalog's records are stored.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "controller/catalog.h"
+
+namespace ff {
+
+inline constexpr std::string_view kCountersKey = "counters";
+
+inline std::string tenant_key(TenantId id) { return fmt::format("tenant/{}", id); }
+inline std::string region_key(RegionId id) { return fmt::format("region/{}", id); }
+inline std::string agent_key(NodeId id) { return fmt::format("agent/{}", id); }
+inline std::string holds_key(NodeId id) { return fmt::format("holds/{}", id); }
+
+// The request's id is random, and every release has stored it.
+inline std::uint32_t key_of(const RegionRecord& region) {
+  return static_cast<std::uint32_t>(region.request >> 32);
+}
+
+}  // namespace ff

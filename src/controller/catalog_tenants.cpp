@@ -1,0 +1,98 @@
+// The catalog's rules for tenants and their grants.
+#include "base/pack.h"
+#include "controller/catalog_keys.h"
+#include "controller/names.h"
+
+namespace ff {
+
+const TenantRecord& Catalog::tenant(TenantId id) const {
+  const auto found = tenants_.find(id);
+  if (found == tenants_.end()) fail(FF_DENIED, "the tenant has been removed");
+  return found->second;
+}
+
+const TenantRecord& Catalog::tenant(const std::string& name) const {
+  check_tenant_name(name);
+  const auto found = tenant_names_.find(name);
+  if (found == tenant_names_.end()) fail(FF_NOT_FOUND, "there is no tenant '{}'", name);
+  return tenant(found->second);
+}
+
+const TenantRecord& Catalog::authenticate(const std::string& credential_hash) const {
+  const auto found = credentials_.find(credential_hash);
+  if (found == credentials_.end()) fail(FF_DENIED, "no tenant has this credential");
+  return tenant(found->second);
+}
+
+Catalog::Holdings Catalog::holdings(TenantId tenant) const {
+  const auto found = holdings_.find(tenant);
+  return found == holdings_.end() ? Holdings{} : found->second;
+}
+
+std::uint64_t Catalog::used_bytes(TenantId tenant) const {
+  return holdings(tenant).blocks * kBlockBytes;
+}
+
+void Catalog::add_tenant(TenantRecord tenant, Edit& edit) const {
+  check_tenant_name(tenant.name);
+  if (credentials_.contains(tenant.credential_hash)) return;
+  if (tenant_names_.contains(tenant.name)) fail(FF_EXISTS, "tenant '{}' exists", tenant.name);
+  check_new_name("tenant", tenant.name);
+  if (tenants_.size() >= kMaxTenants)
+    fail(FF_LIMIT, "a cluster has {} tenants at most", kMaxTenants);
+  Counters counters = counters_;
+  tenant.id = counters.next_tenant++;
+  update_tenant(tenant, edit);
+  edit[std::string(kCountersKey)] = pack(counters);
+}
+
+void Catalog::update_tenant(const TenantRecord& tenant, Edit& edit) {
+  if (!(tenant.weight >= kMinWeight && tenant.weight <= kMaxWeight)) {
+    fail(FF_INVALID, "a weight must be from {} to {}", kMinWeight, kMaxWeight);
+  }
+  edit[tenant_key(tenant.id)] = pack(tenant);
+}
+
+void Catalog::remove_tenant(TenantId tenant, Edit& edit) { edit[tenant_key(tenant)].reset(); }
+
+void Catalog::grant(const TenantRecord& owner, const RegionGrant& grant, Edit& edit) const {
+  if (grant.grantee == owner.id) return;
+  const bool revoking = grant.permission == Permission::kNone;
+  if (grant.region != kEveryRegion) std::ignore = region(owner.id, grant.region);
+  TenantRecord changed = owner;
+  std::erase_if(changed.grants, [&](const RegionGrant& old) {
+    const bool covered = old.region == grant.region || (revoking && grant.region == kEveryRegion);
+    return !tenants_.contains(old.grantee) || (old.grantee == grant.grantee && covered);
+  });
+  // A grant that names the region overrides one on all of them, so a refusal is recorded too.
+  if (!revoking || grant.region != kEveryRegion) changed.grants.push_back(grant);
+  if (changed.grants.size() > kMaxGrantsPerTenant) {
+    fail(FF_LIMIT, "a tenant gives {} grants at most", kMaxGrantsPerTenant);
+  }
+  update_tenant(changed, edit);
+  if (grant.permission != Permission::kWrite) note_revocation(edit);
+}
+
+void Catalog::note_revocation(Edit& edit) const {
+  Counters counters = counters_;
+  ++counters.revocations;
+  edit[std::string(kCountersKey)] = pack(counters);
+}
+
+std::optional<std::vector<Permission>> Catalog::rights(const std::string& credential_hash,
+                                                       const std::vector<RegionId>& regions) const {
+  if (!credentials_.contains(credential_hash)) return std::nullopt;
+  const TenantId asker = credentials_.at(credential_hash);
+  std::vector<Permission> allowed;
+  for (const RegionId id : regions) {
+    // A deletion reaches the job with the map, and gives another error.
+    const auto found = regions_.find(id);
+    const bool is_deleted = found == regions_.end() || is_orphan(found->second);
+    allowed.push_back(is_deleted
+                          ? Permission::kWrite
+                          : permission(asker, found->second.tenant, found->second.spec.name));
+  }
+  return allowed;
+}
+
+}  // namespace ff
