@@ -20,6 +20,9 @@ replaced versions until it closes them or ends.
 **Passed over.** Joining in `ff_inherit` without waiting still races with the parent's close, and would make each child of a Python program take a
 place and keep its dead parent's job. A file for the whole node would let one tenant hold another's versions.
 
-**What is left.** A new start of the agent does not know the old file. It keeps the versions of the last start for `reap_after_ms`, or while a process
-of that start has not come back. A worker that makes its first call only after that, with the version replaced and closed by all others, still gets
-`FF_NOT_FOUND`. So does one whose parent closes before `ff_inherit` has run.
+**Across a restart.** At first the file was in memory, so the agent's next start did not know it, and let the version go after `reap_after_ms`. It is now in the folder
+`heirs`. A worker of any user must be able to open it anew through its descriptor, so the file is readable by all and the folder by none. The node's record names the file while
+heirs hold a version. If it is then deleted and the agent restarts, nothing can show that they have ended, and the version stays until it is deleted by id.
+`AWorkerKeepsAVersionAcrossTheAgentsRestart` was an expected failure, and `AWorkerKeepsAVersionWhenItsRollIsLost` is new.
+
+A worker whose parent closes before `ff_inherit` has run holds nothing yet, as the manual says.

@@ -17,5 +17,6 @@ tests/client/job_lives_test.cpp. Both fail on the commit before 626f8f8.
 **Cost.** With the roll deleted and the process in another PID namespace, a region whose process ends while no agent runs, or before it comes back,
 must be deleted by hand.
 
-**Still open.** Holds on replaced versions are the node's, and name no process. With the roll deleted between two starts, a reader that stays idle for
-`reap_after_ms` loses its version: `KnownIssueAnIdleReaderKeepsItsVersionWhenTheRollIsLost`. I did not try a fix. It would store the holders' processes in the node's record.
+**Replaced versions** went in the same way, since holds named no process. [They now do](idle-program-pins-other-tenants-versions.md), and the same rule applies. A process
+has a random number for each membership, by which the next agent knows that it has come back. Its id would not do, since one process may have several jobs.
+`ClaimsTest.AnIdleReaderKeepsItsVersionWhenTheRollIsLost` was an expected failure. `/proc/locks` shows locks on deleted files too, but a read of it can skip some.

@@ -1,5 +1,6 @@
 #include "client/agent_link.h"
 
+#include <random>
 #include <thread>
 
 #include "base/beacon.h"
@@ -13,7 +14,7 @@ namespace {
 constexpr Nanos kRetryPeriod = 5 * kMillisecond;
 
 // Whether it may be sent again, when the last agent may or may not have done it. A hidden region
-// that is made twice leaves one behind, which the next agent deletes.
+// that is made twice leaves one behind, which the next agent deletes, at once if it needs the room.
 bool is_repeatable(const JobCall& call) {
   return call.verb != JobVerb::kDelete && (call.verb != JobVerb::kCreate || call.makes_hidden());
 }
@@ -23,6 +24,12 @@ JobCall with_deadline(JobCall call, Nanos deadline, const Attachment& agent) {
   call.deadline = read_beacon(agent.beacon());
   call.deadline += deadline - clock_now();
   return call;
+}
+
+JobIdentity with_new_link(JobIdentity identity) {
+  std::random_device random;
+  identity.attach.link = std::uniform_int_distribution<std::uint64_t>(1)(random);
+  return identity;
 }
 
 }  // namespace
@@ -54,7 +61,7 @@ class AgentLink::Turn {
   bool is_held_ = false;
 };
 
-AgentLink::AgentLink(JobIdentity identity) : identity_(std::move(identity)) {
+AgentLink::AgentLink(JobIdentity identity) : identity_(with_new_link(std::move(identity))) {
   const Nanos deadline = call_deadline();
   // A job that has a name had an agent, which may be restarting.
   const bool is_new = identity_.attach.job.incarnation == 0;
@@ -75,7 +82,7 @@ AgentLink::AgentLink(JobIdentity identity) : identity_(std::move(identity)) {
 
 AgentLink::AgentLink(JobIdentity identity, Reattachment::Handles handles,
                      std::vector<JobCall> declarations)
-    : identity_(std::move(identity)),
+    : identity_(with_new_link(std::move(identity))),
       handles_(std::move(handles)),
       declarations_(std::move(declarations)) {}
 
@@ -197,6 +204,7 @@ void AgentLink::close(RegionHandle& handle, Nanos deadline) try {
     });
   }
   const bool is_away = !latest() || latest()->is_lost();
+  if (is_away) let_go(handle);
   const Turn turn(*this, is_away && !handle.is_owner ? 0 : deadline);
   if (!turn) return;
   if (!attachment_ || attachment_->is_lost()) {
@@ -209,6 +217,17 @@ void AgentLink::close(RegionHandle& handle, Nanos deadline) try {
   if (send_closes() && socket.await_reply(is_behind ? 0 : deadline)) socket.take_reply();
 } catch (const Error&) {
   return;  // The agent never had it open, or turns the job away.
+}
+
+// The process may never come back to the next agent, and say so there.
+void AgentLink::let_go(const RegionHandle& closed) const {
+  const auto last = latest();
+  if (closed.kind != RegionKind::kSealed || !last || !last->is_lost()) return;
+  const ForkGuard guard;
+  const auto has_it = [&](const auto& other) {
+    return other->full_id == closed.full_id && !other->is_closed;
+  };
+  if (std::ranges::none_of(handles_, has_it)) last->let_go(static_cast<RegionId>(closed.full_id));
 }
 
 bool AgentLink::send_closes() {

@@ -57,6 +57,7 @@ class AgentLink {
   AgentLink(JobIdentity identity, Reattachment::Handles handles, std::vector<JobCall> declarations);
 
   [[nodiscard]] std::shared_ptr<Attachment> latest() const;
+  void let_go(const RegionHandle& closed) const;
   // These need the turn.
   JobReply exchange(const JobCall& request, Nanos deadline, const std::function<void()>& check);
   bool restore(Nanos until);

@@ -1,5 +1,6 @@
 #include "client/attachment.h"
 
+#include <fcntl.h>
 #include <sys/eventfd.h>
 #include <sys/syscall.h>
 
@@ -41,6 +42,13 @@ void Attachment::close(JobFile file) {
   const ForkGuard guard;
   stop_closing_in_children(files_[file].get());
   files_[file] = {};
+}
+
+void Attachment::let_go(RegionId region) const {
+  const ForkGuard guard;
+  const flock byte{
+      .l_type = F_UNLCK, .l_whence = SEEK_SET, .l_start = hold_byte(region), .l_len = 1};
+  fcntl(files_[kRollFile].get(), F_OFD_SETLK, &byte);
 }
 
 void Attachment::retire() {

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "protocol/job_control.h"
+
 namespace ff {
 
 HeirsFile::HeirsFile(FileDescriptor file) : file_(std::move(file)) {
@@ -19,7 +21,8 @@ MemoryMap HeirsFile::lock(RegionId region) const {
   if (!is_intact()) return {};
   const std::string path = fmt::format("/proc/thread-self/fd/{}", file_.get());
   const FileDescriptor own(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  const flock byte{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = region, .l_len = 1};
+  const flock byte{
+      .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = hold_byte(region), .l_len = 1};
   if (fcntl(own.get(), F_OFD_SETLK, &byte) != 0) return {};
   MemoryMap keeper = MemoryMap::of_file(own.get(), 1, PROT_NONE, MemoryMap::page_bytes());
   keeper.advise(MADV_DONTFORK);

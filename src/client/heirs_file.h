@@ -1,7 +1,7 @@
 // How a forked child holds the versions of sealed regions that it has inherited, before it joins.
 //
 // It can't ask the agent, since ff_inherit never waits and most children never join. So it locks
-// the region's byte of an empty file, and the agent looks there before it lets go of a version.
+// the region's byte of an empty file, where each start of the agent looks before it lets one go.
 // That is the one descriptor of a job that stays open in a child, where it holds nothing by itself.
 #pragma once
 

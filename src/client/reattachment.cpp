@@ -16,9 +16,7 @@ Reattachment::Reattachment(std::unique_ptr<AgentSocket> socket, const AttachCall
     steps_.back().handles.push_back(handle);
   }
   for (const JobCall& declaration : declarations) steps_.push_back({declaration});
-  if (std::ranges::any_of(handles, [](const auto& handle) -> bool { return handle->is_owner; })) {
-    steps_.push_back({{.verb = JobVerb::kReturned}});
-  }
+  if (call.job.incarnation != 0) steps_.push_back({{.verb = JobVerb::kReturned}});
   socket_->greet(call);
 }
 

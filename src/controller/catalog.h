@@ -47,15 +47,17 @@ struct FileId {
   auto operator<=>(const FileId&) const = default;
 };
 
-// The process that made a region, as far as any start of its agent needs to tell that it has ended.
-// See runtime/agent/roll.h. Release 0.1 left it empty.
+// The process that made or holds a region, as far as any start of its agent needs to tell that it
+// has ended. See runtime/agent/roll.h. Release 0.1 left it empty.
 struct Owner {
   FileId roll;
   std::string boot;  // The kernel's id for this start of the machine.
   FileId pid_space;
   std::int32_t pid = 0;
+  std::uint64_t link = 0;  // See AttachCall.
 
-  FF_FIELDS(roll, boot, pid_space, pid)
+  FF_FIELDS(roll, boot, pid_space, pid, link)
+  auto operator<=>(const Owner&) const = default;
 };
 
 // One that is private, or not yet published.
@@ -133,6 +135,15 @@ struct AgentRecord {
   FF_FIELDS(node, incarnation, request)
 };
 
+// The sealed regions that one process has open. With no process: that some of the tenant's have.
+struct Holder {
+  TenantId tenant = 0;
+  Owner process;
+  std::vector<RegionId> regions;
+
+  FF_FIELDS(tenant, process, regions)
+};
+
 // The sealed regions that are open on a node. A new version does not delete these.
 struct HoldRecord {
   NodeId node = 0;
@@ -140,8 +151,9 @@ struct HoldRecord {
   std::uint32_t incarnation = 0;
   std::uint64_t sequence = 0;
   std::vector<RegionId> regions;
+  std::vector<Holder> holders;  // A region that none of them has is held for whoever may return.
 
-  FF_FIELDS(node, incarnation, sequence, regions)
+  FF_FIELDS(node, incarnation, sequence, regions, holders)
 };
 
 // Values for keys. No value erases the key.
@@ -217,7 +229,10 @@ class Catalog {
   // Replaces the node's holds. Deletes the replaced regions that lose their last holder.
   void hold(const HoldRecord& record, Edit& edit) const;
   // Gives up the node's holds on replaced regions, unless its agent has started again.
-  void lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit) const;
+  void lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit,
+                   const std::set<RegionId>& spared = {}) const;
+  // The replaced regions that are held only for tenants that may no longer read them.
+  [[nodiscard]] std::set<RegionId> unreadable_versions() const;
 
   // Removes regions of removed tenants, and replaced ones that no node holds or whose lineage is
   // deleted, as many as fit in an edit: repeat it until that stays empty.

@@ -49,11 +49,13 @@ void Catalog::hold(const HoldRecord& record, Edit& edit) const {
   }
 }
 
-void Catalog::lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit) const {
+void Catalog::lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit,
+                          const std::set<RegionId>& spared) const {
   if (incarnation != this->incarnation(node) || !holds_.contains(node)) return;
   HoldRecord record = holds_.at(node);
-  if (std::erase_if(record.regions, [&](RegionId id) { return is_replaced(id); }) > 0)
-    store_holds(record, edit);
+  const auto lapses = [&](RegionId id) { return is_replaced(id) && !spared.contains(id); };
+  for (Holder& holder : record.holders) std::erase_if(holder.regions, lapses);
+  if (std::erase_if(record.regions, lapses) > 0) store_holds(record, edit);
 }
 
 void Catalog::store_holds(const HoldRecord& record, Edit& edit) const {
@@ -66,6 +68,29 @@ void Catalog::store_holds(const HoldRecord& record, Edit& edit) const {
       remove(id, edit);
     }
   }
+}
+
+std::set<RegionId> Catalog::unreadable_versions() const {
+  std::set<RegionId> wanted;
+  std::set<RegionId> unreadable;
+  for (const auto& [node, record] : holds_) {
+    std::set<RegionId> denied;
+    for (const Holder& holder : record.holders) {
+      for (const RegionId id : holder.regions) {
+        if (!is_replaced(id)) continue;
+        const RegionRecord& region = regions_.at(id);
+        const bool may_read =
+            !is_orphan(region) && tenants_.contains(holder.tenant) &&
+            permission(holder.tenant, region.tenant, region.spec.name) != Permission::kNone;
+        (may_read ? wanted : denied).insert(id);
+      }
+    }
+    for (const RegionId id : record.regions) {
+      if (is_replaced(id)) (denied.contains(id) ? unreadable : wanted).insert(id);
+    }
+  }
+  for (const RegionId id : wanted) unreadable.erase(id);
+  return unreadable;
 }
 
 void Catalog::sweep_orphans(Edit& edit) const {

@@ -36,8 +36,10 @@ struct AttachCall {
   std::uint32_t prefetch = 0;
   std::uint32_t timeout_ms = 0;
   JobName job;  // To join, or to start again if it has no process left. Zero for a new one.
+  // Random. It names this membership of this process, at every start of the agent.
+  std::uint64_t link = 0;
 
-  FF_FIELDS(version, credential, name, cache_blocks, prefetch, timeout_ms, job)
+  FF_FIELDS(version, credential, name, cache_blocks, prefetch, timeout_ms, job, link)
 };
 
 // The descriptors that come with its reply, in order.
@@ -48,10 +50,13 @@ enum JobFile : std::uint8_t {
   kDemandBell,
   kPlannerBell,
   kBeaconFile,
-  kRollFile,  // Only to be held.
+  kRollFile,
   kHeirsFile,
   kJobFiles
 };
+
+// The byte of those last two that is locked by whoever has the sealed region open.
+constexpr std::int64_t hold_byte(RegionId region) { return (std::int64_t{1} << 59) + region; }
 
 enum class JobVerb : std::uint8_t {
   kCreate,

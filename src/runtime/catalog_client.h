@@ -21,8 +21,9 @@ struct Registration {
   std::uint32_t incarnation = 0;  // Below 2^24, and higher than for any earlier start.
   std::vector<RegionId> held;
   std::uint64_t cluster_id = 0;  // No other cluster takes this start's calls.
+  std::vector<Holder> holders;
 
-  FF_FIELDS(node, incarnation, held, cluster_id)
+  FF_FIELDS(node, incarnation, held, cluster_id, holders)
 };
 
 struct Opened {
@@ -52,7 +53,8 @@ class CatalogClient {
   virtual TenantInfo authenticate(const std::string& credential) = 0;
   virtual RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region,
                             Nanos deadline) = 0;
-  // A sealed region that `holds` lacks is added to it, and held in the same step.
+  // A sealed region that the tenant lacks in `holds` is added to the last holder there, and held
+  // in the same step.
   virtual Opened open(TenantId tenant, const std::string& name,
                       const std::optional<HoldRecord>& holds) = 0;
   // What `open` or `create` gave the job before, with the rights that the tenant has now.

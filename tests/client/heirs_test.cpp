@@ -4,7 +4,6 @@
 #include "base/files.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
-#include "known_issue.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
@@ -29,8 +28,20 @@ class HeirsTest : public ClusterTest {
   bool comes_to_versions(int count) {
     return wait_until(kPatience, [&] { return cluster.status().at("regions") == count; });
   }
+  // Gives the next one time to let the old version go.
+  void restart_agent(const std::function<void()>& between) {
+    ClusterConfig config = cluster.config();
+    config.reap_after_ns = kMillisecond;
+    write_private_file(cluster.directory() / "cluster.toml", config_text(config));
+    cluster.kill(Role::kAgent, 0);
+    between();
+    cluster.start(Role::kAgent, 0);
+    cluster.wait_ready(Role::kAgent, 0);
+    EXPECT_FALSE(wait_until(4 * kSecond, [&] { return cluster.status().at("regions") == 1; }));
+  }
   // Runs `then` in a worker, once its parent has detached and the region has been replaced.
-  void outlive_parent(const std::function<void()>& then) {
+  void outlive_parent(
+      const std::function<void()>& then, const std::function<void()>& meanwhile = [] {}) {
     const Signpost inherited;
     const Signpost replaced;
     Child worker([&] {
@@ -43,6 +54,7 @@ class HeirsTest : public ClusterTest {
     region.reset();
     job.reset();
     publish(2000);
+    meanwhile();
     replaced.reach();
     EXPECT_TRUE(worker.passes());
   }
@@ -65,22 +77,14 @@ TEST_F(HeirsTest, AVersionGoesOnceAWorkerThatNeverJoinedHasClosedIt) {
 }
 
 TEST_F(HeirsTest, AWorkerKeepsAVersionAcrossTheAgentsRestart) {
-  const Signpost inherited;
-  const Child worker([&] {
-    job->inherit();
-    inherited.reach();
-    pause();
-  });
-  inherited.await();
-  region.reset();
-  job.reset();
-  publish(2000);
-  ClusterConfig config = cluster.config();
-  config.reap_after_ns = kSecond;
-  write_private_file(cluster.directory() / "cluster.toml", config_text(config));
-  cluster.kill(Role::kAgent, 0);
-  cluster.start(Role::kAgent, 0);
-  expect_known_issue([&] { EXPECT_FALSE(comes_to_versions(1)); });
+  outlive_parent([&] { EXPECT_EQ(read(*region, 7), 1007); }, [&] { restart_agent([] {}); });
+  EXPECT_TRUE(comes_to_versions(1));
+}
+
+TEST_F(HeirsTest, AWorkerKeepsAVersionWhenItsRollIsLost) {
+  outlive_parent(
+      [&] { EXPECT_EQ(read(*region, 7), 1007); },
+      [&] { restart_agent([&] { EXPECT_GT(remove_all(cluster.directory() / "heirs"), 0); }); });
 }
 
 TEST_F(HeirsTest, AChildThatDoesNotInheritHoldsNoVersion) {

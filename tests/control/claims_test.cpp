@@ -5,7 +5,6 @@
 #include "base/files.h"
 #include "base/parallel.h"
 #include "control/control_fixture.h"
-#include "known_issue.h"
 #include "runtime/agent/node_claims.h"
 #include "runtime/control/operator_client.h"
 #include "runtime/life_sign.h"
@@ -57,7 +56,7 @@ TEST(NodeClaims, WhatACreateWithNoAnswerLeftGoesAndNothingElseOfItsJob) {
   constexpr JobRef kJob{0, 1, 5};
   testing::StrictMock<MockCatalog> catalog;
   const ScratchDirectory host;
-  Roll roll(host.path(), 0, 1);
+  Roll roll(host.path(), 0);
   NodeClaims claims(catalog, {0, 1}, roll, 1);
   const Signature process = roll.sign(1, getpid(), 0);
   const std::vector<HiddenRegion> both{{7, kJob, process.owner()}, {8, kJob, process.owner()}};
@@ -83,16 +82,20 @@ TEST(NodeClaims, OnlyWhatNoReturningJobWantsIsGivenUp) {
   constexpr JobRef kGone{0, 1, 6};
   testing::StrictMock<MockCatalog> catalog;
   const ScratchDirectory host;
-  Roll earlier(host.path(), 0, 1);
+  Roll earlier(host.path(), 0);
   std::optional absentee = earlier.sign(1, getpid(), 0);
   absentee->own(10);
-  Roll roll(host.path(), 0, 2);
-  NodeClaims claims(catalog, {0, 2, {7, 8}}, roll, 1);
+  absentee->hold(8);
+  Roll roll(host.path(), 0);
+  NodeClaims claims(catalog, {0, 2, {7, 8}, 0, {{1, {}, {7}}, {1, absentee->owner(), {8}}}}, roll,
+                    1);
   const Signature back = roll.sign(1, getpid(), 1);
   back.own(9);
   EXPECT_CALL(catalog, reopen)
       .WillOnce(testing::Return(std::vector<Reopened>{{.region = {7, 1, RegionKind::kSealed}}}));
-  claims.reopen(1, kBack, {7});
+  EXPECT_CALL(catalog, try_hold(testing::Field(&HoldRecord::regions, testing::ElementsAre(7, 8))))
+      .Times(2);
+  claims.reopen(1, kBack, {7}, back.owner());
   EXPECT_CALL(catalog, hidden_regions(false))
       .WillOnce(testing::Return(
           std::vector<HiddenRegion>{{9, kBack, back.owner()}, {10, kGone, absentee->owner()}}));
@@ -108,7 +111,7 @@ TEST(NodeClaims, OnlyWhatNoReturningJobWantsIsGivenUp) {
 TEST(NodeClaims, JobsTimeToComeBackPassesOnlyWhileAControllerAnswers) {
   testing::StrictMock<MockCatalog> catalog;
   const ScratchDirectory host;
-  const Roll roll(host.path(), 0, 2);
+  const Roll roll(host.path(), 0);
   NodeClaims claims(catalog, {0, 2, {7}}, roll, 2);
   EXPECT_CALL(catalog, hidden_regions)
       .Times(5)
@@ -128,7 +131,7 @@ TEST(NodeClaims, AStopDoesNotWaitForTheRestOfABacklog) {
   constexpr JobRef kJob{0, 1, 5};
   testing::StrictMock<MockCatalog> catalog;
   const ScratchDirectory host;
-  const Roll roll(host.path(), 0, 1);
+  const Roll roll(host.path(), 0);
   NodeClaims claims(catalog, {0, 1}, roll, 1);
   std::stop_source stop;
   EXPECT_CALL(catalog, discard(kJob, 7))
@@ -144,22 +147,22 @@ TEST(NodeClaims, AStopDoesNotWaitForTheRestOfABacklog) {
 TEST(NodeClaims, AnOpenHoldsInOneCallUnlessAnotherRecordOvertakesIt) {
   testing::StrictMock<MockCatalog> catalog;
   const ScratchDirectory host;
-  const Roll roll(host.path(), 0, 1);
+  const Roll roll(host.path(), 0);
   NodeClaims claims(catalog, {0, 1}, roll, 1);
   const auto held = [](RegionId id) { return Opened{{id, 1, RegionKind::kSealed}, true}; };
   const auto lists = [](const std::vector<RegionId>& ids) {
     return testing::Field(&HoldRecord::regions, ids);
   };
   EXPECT_CALL(catalog, open(1, "first", testing::_)).WillOnce(testing::Return(held(7)));
-  EXPECT_EQ(claims.open(1, "first").id, 7);
+  EXPECT_EQ(claims.open(1, "first", {}).id, 7);
 
   EXPECT_CALL(catalog, open(1, "second", testing::Optional(lists({7})))).WillOnce([&] {
-    claims.release(7);
+    claims.release(1, 7, {});
     return held(8);
   });
   EXPECT_CALL(catalog, try_hold(lists({})));
   EXPECT_CALL(catalog, hold(lists({8})));
-  EXPECT_EQ(claims.open(1, "second").id, 8);
+  EXPECT_EQ(claims.open(1, "second", {}).id, 8);
 }
 
 class ClaimsTest : public ControlTest {
@@ -300,19 +303,64 @@ TEST_F(ClaimsTest, AProgramKeepsAllItHasHoweverLongItsAgentIsDead) {
   EXPECT_EQ(read(reader, 5), 105);
 }
 
-TEST_F(ClaimsTest, KnownIssueAnIdleReaderKeepsItsVersionWhenTheRollIsLost) {
+TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheRollIsLost) {
   up();
   publish(attach(), 100);
-  const fairfetch::Region reader = attach(1).open("table");
+  std::optional first = attach(1).open("table");
+  std::optional reader = attach(1).open("table");
+  first.reset();
   publish(attach(), 200);
   set_reap_after(kMillisecond);
-  cluster->stop(Role::kAgent, 1);
+  restart_controller();
+  cluster->kill(Role::kAgent, 1);
   fs::remove(directory / "agent-1.roll-1");
+  let_reapers_look();
   restart(Role::kAgent, 1);
-  expect_known_issue([&] { EXPECT_FALSE(wait_until(kPatience, [&] { return regions() < 2; })); });
+  EXPECT_FALSE(wait_until(4 * kSecond, [&] { return regions() < 2; }));
+  EXPECT_EQ(read(*reader, 5), 105);
+  reader.reset();
+  EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
 }
 
-TEST_F(ClaimsTest, KnownIssueAnIdleProgramKeepsNoVersionOfAnotherTenant) {
+TEST_F(ClaimsTest, AVersionGoesThatIsClosedByAProgramWhichNeverComesBack) {
+  up();
+  publish(attach(), 100);
+  const fairfetch::Job job = attach(1);
+  std::optional reader = job.open("table");
+  std::optional twin = job.open("table");
+  publish(attach(), 200);
+  set_reap_after(kMillisecond);
+  restart_controller();
+  cluster->kill(Role::kAgent, 1);
+  twin.reset();
+  let_reapers_look();
+  EXPECT_EQ(regions(), 2);
+  reader.reset();
+  EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
+}
+
+TEST_F(ClaimsTest, ARevokedReaderKeepsNoReplacedVersion) {
+  up();
+  const std::string guest = cluster->add_tenant("guest");
+  publish(attach(), 100);
+  cluster->grant("default", "table", "guest", false);
+  std::optional own = attach().open("table");
+  const fairfetch::Job job({.directory = directory.c_str(),
+                            .credential = guest.c_str(),
+                            .cache_blocks = 256,
+                            .timeout_ms = 30'000});
+  const fairfetch::Region reader = job.open("default/table");
+  publish(attach(), 200);
+  set_reap_after(kMillisecond);
+  restart_controller();
+  OperatorClient(cluster->config()).grant("default", "table", "guest", Permission::kNone);
+  let_reapers_look();
+  EXPECT_EQ(read(*own, 5), 105);
+  own.reset();
+  EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
+}
+
+TEST_F(ClaimsTest, AnIdleProgramKeepsNoVersionOfAnotherTenant) {
   up();
   const std::string guest = cluster->add_tenant("guest");
   const fairfetch::Job idle({.directory = directory.c_str(),
@@ -328,10 +376,30 @@ TEST_F(ClaimsTest, KnownIssueAnIdleProgramKeepsNoVersionOfAnotherTenant) {
   restart(Role::kAgent, 1);
   EXPECT_EQ(read(*reader, 5), 105);
   reader.reset();
-  const auto has_gone = [&] { return regions() == 1; };
-  expect_known_issue([&] { EXPECT_TRUE(wait_until(5 * kSecond, has_gone)); });
-  std::ignore = idle.regions();
-  EXPECT_TRUE(wait_until(kPatience, has_gone));
+  EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
+}
+
+TEST_F(ClaimsTest, ARepeatedCreateGetsTheRoomOfItsOwnFirstTryAndOfNothingElse) {
+  up();
+  OperatorClient(cluster->config())
+      .set_tenant("default", {.quota_bytes = (kFew + 2) * kBlockBytes});
+  const fairfetch::Job job = attach(1);
+  const auto own = job.create("", {1, FF_REGION_PRIVATE});
+  const auto workers = fairfetch::Job::join(job.token()).create("", {1, FF_REGION_PRIVATE});
+  cluster->kill(Role::kAgent, 1);
+  // What an agent leaves that is killed between the commit and its reply.
+  const AttachCall& call = job.get()->client.link().identity().attach;
+  NewRegion first{"", kFew * kBlockBytes, RegionKind::kPrivate};
+  first.owner.link = call.link;
+  const auto catalog = make_catalog_client(cluster->config());
+  catalog->register_agent(9, 0);
+  catalog->create(1, {1, call.job.incarnation, call.job.number, call.job.key}, first, kNever);
+  restart(Role::kAgent, 1);
+
+  const auto repeat = [&] { return job.create("", {kFew * kBlockBytes, FF_REGION_PRIVATE}); };
+  const auto second = repeat();
+  EXPECT_THAT(repeat, Fails(FF_FULL, "quota"));
+  for (const auto* region : {&own, &workers, &second}) write(*region, 0, 1);
 }
 
 TEST_F(ClaimsTest, AnAgentsRestartKeepsItsJobsRegionsAndVersions) {

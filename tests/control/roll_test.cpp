@@ -9,12 +9,12 @@ namespace {
 
 TEST(Roll, AProcessThatHasSignedAnotherFileHasNotEnded) {
   const ScratchDirectory host;
-  std::optional first = Roll(host.path(), 0, 1).sign(1, getpid(), 0);
+  std::optional first = Roll(host.path(), 0).sign(1, getpid(), 0);
   first->own(7);
   const Owner owner = first->owner();
   std::filesystem::rename(host.path() / "agent-0.roll-1", host.path() / "agent-0.roll-1.old");
 
-  Roll roll(host.path(), 0, 2);
+  Roll roll(host.path(), 0);
   std::optional second = roll.sign(1, getpid(), 0);
   second->own(7);
   first.reset();

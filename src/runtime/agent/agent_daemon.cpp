@@ -141,7 +141,7 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   if (!registration) return;
 
   AgentRuntime runtime(config, id, registration->incarnation);
-  Roll roll(config.directory, id, registration->incarnation);
+  Roll roll(config.directory, id);
   NodeClaims claims(*catalog, *registration, roll,
                     (config.reap_after_ns + kSweepPeriod - 1) / kSweepPeriod);
   JobTable jobs(runtime, config.nodes[id], roll, {config.directory, id, registration->cluster_id});

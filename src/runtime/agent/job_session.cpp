@@ -31,7 +31,7 @@ class JobSession {
         job_(*member_.entry().job),
         state_(*job_.state),
         name_(member_.entry().name),
-        signature_(node.roll.sign(tenant_.id, pid, member_.booking())),
+        signature_(node.roll.sign(tenant_.id, pid, member_.booking(), call.link)),
         ward_(node.warden, call.credential, job_) {}
   JobSession(const JobSession&) = delete;
   JobSession& operator=(const JobSession&) = delete;
@@ -43,7 +43,7 @@ class JobSession {
         if (!last.is_returning) node_.claims.watch({last.full_id, name_, signature_.owner()});
         last.is_owner = false;
       }
-      close(id);
+      close(id, has_left_);
     }
   }
 
@@ -56,7 +56,7 @@ class JobSession {
                                            job_.planner_bell.file.get(),
                                            beacon.get(),
                                            signature_.fd(),
-                                           node_.claims.heirs_file(tenant_.id)};
+                                           node_.roll.heirs_file(tenant_.id)};
     const JobReply greeting{.spin = node_.runtime.spins(),
                             .job = {name_.incarnation, name_.job, name_.key},
                             .member = member_.id()};
@@ -76,7 +76,8 @@ class JobSession {
         return create(call);
       case JobVerb::kOpen:
         check_room(call.handle);
-        return opened(call.handle, node_.claims.open(tenant_.id, call.name), false);
+        return opened(call.handle, node_.claims.open(tenant_.id, call.name, signature_.owner()),
+                      false);
       case JobVerb::kReopen:
         return reopen(call);
       case JobVerb::kRestore:
@@ -86,7 +87,7 @@ class JobSession {
       case JobVerb::kPublish:
         return publish(handle(call.handle), deadline_of(call));
       case JobVerb::kClose:
-        return close(call.handle);
+        return close(call.handle, true);
       case JobVerb::kDelete:
         node_.catalog.remove(tenant_.id, call.name, deadline_of(call));
         return {};
@@ -139,21 +140,37 @@ class JobSession {
     }
   }
 
+  // An earlier try may have made a region, and its answer been lost.
+  bool discard_leftovers() {
+    std::set<FullRegionId> known;
+    for (const auto& [id, each] : handles_) known.insert(each.full_id);
+    return node_.claims.discard_leftovers(name_, signature_.owner(), known);
+  }
+
   JobReply create(const JobCall& call) {
     check_room(call.handle);
     if (call.kind > RegionKind::kPrivate) fail(FF_INVALID, "unknown kind of region");
-    const RegionInfo region =
-        node_.claims.create(tenant_.id, name_,
-                            {call.name, call.size_bytes, call.kind, call.replace,
-                             call.pinned_server, call.hidden, call.block_bytes},
-                            deadline_of(call), signature_);
+    const auto attempt = [&] {
+      return node_.claims.create(tenant_.id, name_,
+                                 {call.name, call.size_bytes, call.kind, call.replace,
+                                  call.pinned_server, call.hidden, call.block_bytes},
+                                 deadline_of(call), signature_);
+    };
+    RegionInfo region;
+    try {
+      region = attempt();
+    } catch (const Error& error) {
+      if ((error.status() != FF_FULL && error.status() != FF_LIMIT) || !discard_leftovers()) throw;
+      region = attempt();
+    }
     if (!call.makes_hidden()) signature_.disown(region.full_id());
     return opened(call.handle, region, call.makes_hidden());
   }
 
   JobReply reopen(const JobCall& call) {
     check_room(call.handle);
-    const Reopened found = node_.claims.reopen(tenant_.id, name_, {call.region}).at(0);
+    const Reopened found =
+        node_.claims.reopen(tenant_.id, name_, {call.region}, signature_.owner()).at(0);
     if (found.status != FF_OK) throw Error(found.status, found.refusal);
     return reopened({call.handle, call.region, call.writable}, found.region);
   }
@@ -169,7 +186,8 @@ class JobSession {
       regions.push_back(each.region);
     }
     JobReply reply;
-    for (const Reopened& found : node_.claims.reopen(tenant_.id, name_, regions)) {
+    for (const Reopened& found :
+         node_.claims.reopen(tenant_.id, name_, regions, signature_.owner())) {
       const Restoration& asked = wanted.at(reply.restored.size());
       Restored& restored = reply.restored.emplace_back(Restored{found.status});
       if (found.status != FF_OK) continue;
@@ -186,6 +204,7 @@ class JobSession {
   }
 
   JobReply note_return() {
+    node_.claims.note_return(tenant_.id, signature_.owner());
     for (auto& [id, each] : handles_) {
       each.is_returning = false;
       if (each.is_owner) node_.claims.stop_watching(each.full_id);
@@ -199,6 +218,7 @@ class JobSession {
       if (region.writable) ++member_.entry().writers[region.id];
     });
     handles_[id] = {region.id, region.full_id(), region.writable, is_owner};
+    if (region.kind == RegionKind::kSealed) signature_.hold(region.id);
     return describe(region);
   }
 
@@ -250,7 +270,8 @@ class JobSession {
     return {};
   }
 
-  JobReply close(HandleId id) {
+  // Unless the process is done with it, it stays on the roll.
+  JobReply close(HandleId id, bool is_done) {
     const Handle closed = handle(id);
     handles_.erase(id);
     job_.partition->locked([&](Agent& agent, Nanos now) {
@@ -261,7 +282,9 @@ class JobSession {
       }
       agent.close(state_, closed.region, now);
     });
-    node_.claims.release_after_heirs(tenant_.id, closed.region);
+    const auto has_it = [&](const auto& other) { return other.second.region == closed.region; };
+    if (is_done && std::ranges::none_of(handles_, has_it)) signature_.let_go(closed.region);
+    node_.claims.release(tenant_.id, closed.region, signature_.owner());
     if (closed.is_owner) {
       signature_.disown(closed.full_id);
       node_.claims.discard(name_, closed.region);

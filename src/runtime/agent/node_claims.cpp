@@ -19,7 +19,15 @@ NodeClaims::NodeClaims(CatalogClient& catalog, const Registration& registration,
       node_(registration.node),
       incarnation_(registration.incarnation),
       inherited_holds_(registration.held.begin(), registration.held.end()),
-      grace_(incarnation_ > 1 ? std::max<std::uint64_t>(grace, 1) : 0) {}
+      grace_(incarnation_ > 1 ? std::max<std::uint64_t>(grace, 1) : 0) {
+  for (const auto& [tenant, process, regions] : registration.holders) {
+    for (const RegionId region : regions) {
+      Hold& hold = holds_[{tenant, region}];
+      hold.absent.insert(process);
+      hold.is_stored = true;
+    }
+  }
+}
 
 RegionInfo NodeClaims::create(TenantId tenant, const JobRef& job, NewRegion region, Nanos deadline,
                               const Signature& process) {
@@ -39,7 +47,7 @@ RegionInfo NodeClaims::create(TenantId tenant, const JobRef& job, NewRegion regi
   try {
     info = catalog_.create(tenant, job, region, deadline);
     process.own(info.full_id());
-    if (!hold(info)) fail(FF_NOT_FOUND, "the region has been deleted");
+    if (!hold(tenant, info, process.owner())) fail(FF_NOT_FOUND, "the region has been deleted");
   } catch (const Error& error) {
     give_up(info.id == 0 && error.status() == FF_UNAVAILABLE);
     throw;
@@ -52,18 +60,23 @@ RegionInfo NodeClaims::create(TenantId tenant, const JobRef& job, NewRegion regi
   return info;
 }
 
-RegionInfo NodeClaims::open(TenantId tenant, const std::string& name) {
+RegionInfo NodeClaims::open(TenantId tenant, const std::string& name, const Owner& process) {
   for (int attempt = 0; attempt < kOpenAttempts; ++attempt) {
-    if (auto info = try_open(tenant, name)) return std::move(*info);
+    if (auto info = try_open(tenant, name, process)) {
+      if (info->kind == RegionKind::kSealed) store_changes();
+      return std::move(*info);
+    }
   }
   fail(FF_UNAVAILABLE, "region '{}' is replaced faster than it can be opened", name);
 }
 
 // A record that is made meanwhile lacks the region, and counts instead. The hold then takes a call
 // of its own.
-std::optional<RegionInfo> NodeClaims::try_open(TenantId tenant, const std::string& name) {
+std::optional<RegionInfo> NodeClaims::try_open(TenantId tenant, const std::string& name,
+                                               const Owner& process) {
   std::unique_lock lock(mutex_);
-  const HoldRecord record = next_record();
+  HoldRecord record = next_record();
+  record.holders.push_back({tenant, process});
   lock.unlock();
   Opened opened;
   try {
@@ -75,45 +88,54 @@ std::optional<RegionInfo> NodeClaims::try_open(TenantId tenant, const std::strin
   }
   lock.lock();
   if (opened.is_held && record.sequence == sequence_) {
-    Hold& hold = holds_[opened.region.id];
-    hold = {hold.handles + 1, true};
+    Hold& hold = holds_[{tenant, opened.region.id}];
+    hold.attached.insert(process);
+    hold.is_stored = true;
     return opened.region;
   }
   lock.unlock();
-  return hold(opened.region) ? std::optional(opened.region) : std::nullopt;
+  return hold(tenant, opened.region, process) ? std::optional(opened.region) : std::nullopt;
 }
 
 std::vector<Reopened> NodeClaims::reopen(TenantId tenant, const JobRef& job,
-                                         const std::vector<FullRegionId>& regions) {
+                                         const std::vector<FullRegionId>& regions,
+                                         const Owner& process) {
   std::vector<Reopened> all = catalog_.reopen(tenant, job, regions);
   std::vector<RegionId> held;
   try {
     for (Reopened& each : all) {
       if (each.status != FF_OK) continue;
-      if (hold(each.region)) {
+      if (hold(tenant, each.region, process)) {
         held.push_back(each.region.id);
       } else {
         each = {FF_NOT_FOUND, "the region has been deleted"};
       }
     }
   } catch (...) {
-    for (const RegionId region : held) release(region);
+    for (const RegionId region : held) release(tenant, region, process);
     throw;
   }
+  store_changes();
   return all;
 }
 
 // Every record made from now on lists the region, so it does not matter which of them counts.
-bool NodeClaims::hold(const RegionInfo& region) {
+// Which of the tenant's processes have it matters only if the roll is lost, and fails no call.
+bool NodeClaims::hold(TenantId tenant, const RegionInfo& region, const Owner& process) {
   if (region.kind != RegionKind::kSealed) return true;
   std::unique_lock lock(mutex_);
-  Hold& hold = holds_[region.id];
-  ++hold.handles;
-  hold.is_stored |= inherited_holds_.contains(region.id);
-  if (hold.is_stored) return true;
+  const Version version{tenant, region.id};
+  Hold& hold = holds_[version];
+  const bool is_known = hold.attached.contains(process) || hold.absent.contains(process);
+  hold.attached.insert(process);
+  if (hold.is_stored) {
+    holds_have_changed_ |= !is_known;
+    return true;
+  }
   const HoldRecord record = next_record();
   const auto undo = [&] {
-    if (--hold.handles == 0) holds_.erase(region.id);
+    hold.attached.erase(hold.attached.find(process));
+    review(version);
   };
   lock.unlock();
   std::vector<RegionId> deleted;
@@ -131,52 +153,60 @@ bool NodeClaims::hold(const RegionInfo& region) {
   return false;
 }
 
-void NodeClaims::release(RegionId region) {
+void NodeClaims::release(TenantId tenant, RegionId region, const Owner& process) {
   std::unique_lock lock(mutex_);
-  const auto hold = holds_.find(region);
-  if (is_frozen_ || hold == holds_.end() || --hold->second.handles > 0) return;
-  holds_.erase(hold);
+  const auto hold = holds_.find({tenant, region});
+  if (is_frozen_ || hold == holds_.end() || !hold->second.attached.extract(process)) return;
+  if (hold->second.attached.contains(process)) return;
+  holds_have_changed_ = true;
+  review({tenant, region});
   // The room is free when the close returns, unless the controllers are away.
   if (!holds_are_stale_) store_holds(lock);
 }
 
-void NodeClaims::release_after_heirs(TenantId tenant, RegionId region) {
-  std::unique_lock lock(mutex_);
-  if (holds_.contains(region) && heirs_.hold(tenant, region) &&
-      left_to_heirs_.emplace(tenant, region).second) {
-    return;
+void NodeClaims::note_return(TenantId tenant, const Owner& process) {
+  const std::lock_guard lock(mutex_);
+  for (auto& [version, hold] : holds_) {
+    if (version.first != tenant || process.link == 0) continue;
+    std::erase_if(hold.absent, [&](const Owner& earlier) { return earlier.link == process.link; });
   }
-  lock.unlock();
-  release(region);
 }
 
-void NodeClaims::release_what_heirs_left() {
-  const std::lock_guard lock(mutex_);
-  std::erase_if(left_to_heirs_, [&](const auto& left) {
-    const auto [tenant, region] = left;
-    if (heirs_.hold(tenant, region)) return false;
-    if (--holds_.at(region).handles == 0) {
-      holds_.erase(region);
-      holds_are_stale_ = true;
-    }
-    return true;
-  });
-}
-
-int NodeClaims::heirs_file(TenantId tenant) {
-  const std::lock_guard lock(mutex_);
-  return heirs_.file_of(tenant);
+void NodeClaims::review(const Version& version) {
+  Hold& hold = holds_.at(version);
+  const std::set<Owner> before = hold.absent;
+  const bool is_held = roll_.is_held(version.first, version.second, hold.absent);
+  holds_have_changed_ |= hold.absent != before;
+  if (is_held || !hold.attached.empty()) return;
+  holds_.erase(version);
+  holds_have_changed_ = true;
 }
 
 HoldRecord NodeClaims::next_record() {
   std::set<RegionId> all = inherited_holds_;
-  for (const auto& [region, hold] : holds_) all.insert(region);
-  return {node_, incarnation_, ++sequence_, {all.begin(), all.end()}};
+  std::map<std::pair<TenantId, Owner>, std::vector<RegionId>> by_process;
+  for (const auto& [version, hold] : holds_) {
+    all.insert(version.second);
+    std::set<Owner> processes = hold.absent;
+    processes.insert(hold.attached.begin(), hold.attached.end());
+    if (processes.empty()) processes.emplace();
+    for (const Owner& each : processes) by_process[{version.first, each}].push_back(version.second);
+  }
+  HoldRecord record{node_, incarnation_, ++sequence_, {all.begin(), all.end()}};
+  for (auto& [holder, regions] : by_process) {
+    record.holders.push_back({holder.first, holder.second, std::move(regions)});
+  }
+  return record;
+}
+
+void NodeClaims::store_changes() {
+  std::unique_lock lock(mutex_);
+  if (holds_have_changed_ && !holds_are_stale_) store_holds(lock);
 }
 
 void NodeClaims::store_holds(std::unique_lock<std::mutex>& lock) {
   const HoldRecord record = next_record();
-  holds_are_stale_ = false;
+  holds_have_changed_ = holds_are_stale_ = false;
   lock.unlock();
   try {
     catalog_.try_hold(record);
@@ -197,6 +227,19 @@ void NodeClaims::discard(const JobRef& job, RegionId region) {
     lock.lock();
   }
   discards_.emplace_back(job, region);
+}
+
+// No earlier start's create takes effect any more, and the process makes one call at a time.
+bool NodeClaims::discard_leftovers(const JobRef& job, const Owner& process,
+                                   const std::set<FullRegionId>& knows) {
+  bool has_found = false;
+  for (const HiddenRegion& region : catalog_.hidden_regions(false)) {
+    const bool is_its = region.job == job && process.link != 0 && region.owner.link == process.link;
+    if (!is_its || knows.contains(region.id)) continue;
+    catalog_.discard(job, static_cast<RegionId>(region.id));
+    has_found = true;
+  }
+  return has_found;
 }
 
 bool NodeClaims::attempt(const Discard& discard) {
@@ -255,9 +298,10 @@ void NodeClaims::sweep() {
     discards_.emplace_back(job, static_cast<RegionId>(id));
     return true;
   });
-  if (grace_ > 0 || inherited_holds_.empty() || roll_.has_absentees()) return;
+  for (auto hold = holds_.begin(); hold != holds_.end();) review(Version((hold++)->first));
+  if (grace_ > 0 || inherited_holds_.empty()) return;
   inherited_holds_.clear();
-  holds_are_stale_ = true;
+  holds_have_changed_ = true;
 }
 
 void NodeClaims::freeze() {
@@ -266,9 +310,8 @@ void NodeClaims::freeze() {
 }
 
 void NodeClaims::retry(const std::stop_token& stop) {
-  release_what_heirs_left();
   std::unique_lock lock(mutex_);
-  if (holds_are_stale_) store_holds(lock);
+  if (holds_have_changed_ || holds_are_stale_) store_holds(lock);
   for (; !discards_.empty() && !stop.stop_requested(); discards_.pop_front()) {
     const Discard oldest = discards_.front();
     lock.unlock();

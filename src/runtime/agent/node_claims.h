@@ -8,7 +8,6 @@
 #include <mutex>
 #include <stop_token>
 
-#include "runtime/agent/heirs.h"
 #include "runtime/agent/roll.h"
 #include "runtime/catalog_client.h"
 
@@ -25,17 +24,21 @@ class NodeClaims {
   // The process owns the new region on the roll.
   RegionInfo create(TenantId tenant, const JobRef& job, NewRegion region, Nanos deadline,
                     const Signature& process);
-  RegionInfo open(TenantId tenant, const std::string& name);
+  RegionInfo open(TenantId tenant, const std::string& name, const Owner& process);
   std::vector<Reopened> reopen(TenantId tenant, const JobRef& job,
-                               const std::vector<FullRegionId>& regions);
-  // Does nothing to a region of another kind.
-  void release(RegionId region);
-  // The same, once no worker of the tenant has the region only by inheritance.
-  void release_after_heirs(TenantId tenant, RegionId region);
-  int heirs_file(TenantId tenant);
+                               const std::vector<FullRegionId>& regions, const Owner& process);
+  // The version stays for as long as the roll shows it. Does nothing to a region of another kind.
+  void release(TenantId tenant, RegionId region, const Owner& process);
+  // It has opened again all that it had open at earlier starts.
+  void note_return(TenantId tenant, const Owner& process);
 
   // Deletes one of the job's private or unpublished regions.
   void discard(const JobRef& job, RegionId region);
+
+  // Deletes the job's hidden regions that the process made and never heard of: all but those that
+  // it `knows`. Returns whether there were any.
+  bool discard_leftovers(const JobRef& job, const Owner& process,
+                         const std::set<FullRegionId>& knows);
 
   // Has it deleted once its owner has ended: the agent has lost touch with that.
   void watch(const HiddenRegion& region);
@@ -43,7 +46,7 @@ class NodeClaims {
   void stop_watching(FullRegionId region);
 
   // Gives up what processes that are known to have ended have left: hidden regions, and versions
-  // that an earlier start held for them. From the thread that calls `retry`, which does the work.
+  // that were held for them. From the thread that calls `retry`, which does the work.
   void sweep();
   [[nodiscard]] bool is_in_grace();
 
@@ -55,18 +58,23 @@ class NodeClaims {
 
  private:
   using Discard = std::pair<JobRef, RegionId>;
+  using Version = std::pair<TenantId, RegionId>;  // By the tenant that has it open.
   struct Hold {
-    std::size_t handles = 0;
+    std::multiset<Owner> attached;  // One for each handle.
+    std::set<Owner> absent;         // Of earlier starts, and heirs.
     bool is_stored = false;
   };
 
   // False if the region has been deleted.
-  bool hold(const RegionInfo& region);
-  std::optional<RegionInfo> try_open(TenantId tenant, const std::string& name);
+  bool hold(TenantId tenant, const RegionInfo& region, const Owner& process);
+  std::optional<RegionInfo> try_open(TenantId tenant, const std::string& name,
+                                     const Owner& process);
+  // Drops the hold if nobody needs it.
+  void review(const Version& version);
   HoldRecord next_record();
   void store_holds(std::unique_lock<std::mutex>& lock);
+  void store_changes();
   void list_hidden();
-  void release_what_heirs_left();
   bool attempt(const Discard& discard);
 
   CatalogClient& catalog_;
@@ -75,16 +83,15 @@ class NodeClaims {
   const std::uint32_t incarnation_;
 
   std::mutex mutex_;
-  std::map<RegionId, Hold> holds_;
-  std::set<RegionId> inherited_holds_;
-  Heirs heirs_;
-  std::set<std::pair<TenantId, RegionId>> left_to_heirs_;  // Each counts as one handle.
+  std::map<Version, Hold> holds_;
+  std::set<RegionId> inherited_holds_;  // Until the grace is over.
   std::uint64_t grace_;
   std::map<FullRegionId, HiddenRegion> watched_;
   std::multiset<JobRef> creating_;  // Their new regions may not be on the roll yet.
   bool is_unsure_ = false;          // A create has failed, and may have left a region.
   std::uint64_t sequence_ = 0;
-  bool holds_are_stale_ = false;  // The catalog may list more than the node holds.
+  bool holds_have_changed_ = false;  // Since they were last stored.
+  bool holds_are_stale_ = false;     // An attempt to store them has failed.
   std::deque<Discard> discards_;
   bool is_frozen_ = false;
 };

@@ -7,28 +7,35 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "protocol/job_control.h"
 
 namespace ff {
 namespace {
 
-// Byte n stands for the agent's start n. Bookings and regions lie beyond.
+// Both lie beyond every hold_byte.
 constexpr off_t kBookings = off_t{1} << 60;
 constexpr off_t kRegions = off_t{1} << 61;
 
 off_t byte_of(FullRegionId region) { return kRegions + static_cast<off_t>(region % kRegions); }
 
-flock range(short type, off_t first, off_t count) {
-  return {.l_type = type, .l_whence = SEEK_SET, .l_start = first, .l_len = count};
+flock range(short type, off_t byte) {
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
 }
 
 void lock_byte(const FileDescriptor& file, off_t byte) {
-  const flock lock = range(F_RDLCK, byte, 1);
+  const flock lock = range(F_RDLCK, byte);
   check_system(fcntl(file.get(), F_OFD_SETLK, &lock), "can't lock the agent's roll");
 }
 
+// If this fails, the lock ends with the process.
+void unlock_byte(const FileDescriptor& file, off_t byte) {
+  const flock lock = range(F_UNLCK, byte);
+  fcntl(file.get(), F_OFD_SETLK, &lock);
+}
+
 // An error is no proof that a process has ended.
-bool is_locked(const FileDescriptor& file, off_t first, off_t count = 1) {
-  flock lock = range(F_WRLCK, first, count);
+bool is_locked(const FileDescriptor& file, off_t byte) {
+  flock lock = range(F_WRLCK, byte);
   return fcntl(file.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type != F_UNLCK;
 }
 
@@ -36,9 +43,9 @@ FileDescriptor open_file(const std::filesystem::path& path, int flags = 0) {
   return FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC | flags, 0600));
 }
 
-bool may_be_locked(const std::filesystem::path& path, off_t first, off_t count) {
+bool may_be_locked(const std::filesystem::path& path, off_t byte) {
   const FileDescriptor file = open_file(path);
-  return file.get() >= 0 ? is_locked(file, first, count) : errno != ENOENT;
+  return file.get() >= 0 ? is_locked(file, byte) : errno != ENOENT;
 }
 
 // A later file may get the same inode. None is ever written, so its time is that of its making.
@@ -63,23 +70,23 @@ FileId read_pid_space() {
 
 void Signature::own(FullRegionId region) const { lock_byte(file_, byte_of(region)); }
 
-// If this fails, the lock ends with the process.
-void Signature::disown(FullRegionId region) const {
-  const flock lock = range(F_UNLCK, byte_of(region), 1);
-  fcntl(file_.get(), F_OFD_SETLK, &lock);
-}
+void Signature::disown(FullRegionId region) const { unlock_byte(file_, byte_of(region)); }
+void Signature::hold(RegionId region) const { lock_byte(file_, hold_byte(region)); }
+void Signature::let_go(RegionId region) const { unlock_byte(file_, hold_byte(region)); }
 
-Roll::Roll(const std::filesystem::path& directory, NodeId node, std::uint32_t incarnation)
+Roll::Roll(const std::filesystem::path& directory, NodeId node)
     : stem_(directory / fmt::format("agent-{}.roll-", node)),
-      incarnation_(incarnation),
+      heirs_stem_(directory / "heirs" / fmt::format("agent-{}.", node)),
       boot_(read_boot()),
       pid_space_(read_pid_space()) {
-  for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
-    if (!path.filename().string().starts_with(stem_.filename().string())) continue;
-    const FileDescriptor file = open_file(path);
-    if (file.get() < 0) continue;
-    inherited_.push_back(path);
-    paths_[id_of(file)] = path;
+  for (const std::filesystem::path& stem : {stem_, heirs_stem_}) {
+    if (!exists(stem.parent_path())) continue;
+    for (const std::filesystem::path& path :
+         std::filesystem::directory_iterator(stem.parent_path())) {
+      if (!path.filename().string().starts_with(stem.filename().string())) continue;
+      const FileDescriptor file = open_file(path);
+      if (file.get() >= 0) paths_[id_of(file)] = path;
+    }
   }
 }
 
@@ -87,49 +94,94 @@ std::filesystem::path Roll::path_of(TenantId tenant) const {
   return stem_.string() + std::to_string(tenant);
 }
 
-Signature Roll::sign(TenantId tenant, pid_t pid, std::uint32_t booking) {
+std::filesystem::path Roll::heirs_path_of(TenantId tenant) const {
+  return heirs_stem_.string() + std::to_string(tenant);
+}
+
+Signature Roll::sign(TenantId tenant, pid_t pid, std::uint32_t booking, std::uint64_t link) {
   const std::filesystem::path path = path_of(tenant);
   FileDescriptor file = open_file(path, O_CREAT);
   check_system(file.get(), "can't open the agent's roll");
-  lock_byte(file, incarnation_);
   lock_byte(file, kBookings + booking);
-  Owner owner{id_of(file), boot_, pid_space_, pid};
+  Owner owner{id_of(file), boot_, pid_space_, pid, link};
   const std::lock_guard lock(mutex_);
   paths_[owner.roll] = path;
   return {std::move(file), std::move(owner)};
 }
 
-bool Roll::has_ended(const Owner& owner, FullRegionId region) const {
-  if (owner.roll == FileId{}) return true;  // Processes of release 0.1 can't come back.
+// An heir of any user opens it anew, through the descriptor. Only its folder keeps others out.
+int Roll::heirs_file(TenantId tenant) {
+  mkdir(heirs_stem_.parent_path().c_str(), 0700);
+  FileDescriptor file = open_file(heirs_path_of(tenant), O_CREAT);
+  check_system(file.get(), "can't open the agent's roll of heirs");
+  check_system(fchmod(file.get(), 0444), "can't share the agent's roll of heirs");
+  const FileId id = id_of(file);
   const std::lock_guard lock(mutex_);
-  if (const auto path = paths_.find(owner.roll); path != paths_.end()) {
-    const FileDescriptor file = open_file(path->second);
-    if (file.get() >= 0 && id_of(file) == owner.roll) {
-      // If that file was moved aside for a time, the process has signed another since. Other
-      // tenants' locks mean nothing.
-      const auto tenant_of = [&](const std::string& name) {
-        return name.substr(0, name.find_first_not_of("0123456789", stem_.string().size()));
-      };
-      return !is_locked(file, byte_of(region)) &&
-             std::ranges::none_of(paths_, [&](const auto& other) {
-               return tenant_of(other.second) == tenant_of(path->second) &&
-                      may_be_locked(other.second, byte_of(region), 1);
-             });
+  paths_[id] = heirs_path_of(tenant);
+  return heirs_files_[tenant].try_emplace(id, std::move(file)).first->second.get();
+}
+
+FileDescriptor Roll::file_of(const Owner& owner) const {
+  const auto path = paths_.find(owner.roll);
+  if (path == paths_.end()) return {};
+  FileDescriptor file = open_file(path->second);
+  return file.get() >= 0 && id_of(file) == owner.roll ? std::move(file) : FileDescriptor();
+}
+
+// A roll may have been moved aside, and another signed since. Other tenants' locks mean nothing.
+bool Roll::is_on_roll(const std::filesystem::path& roll, off_t byte) const {
+  const auto tenant_of = [&](const std::string& name) {
+    return name.substr(0, name.find_first_not_of("0123456789", stem_.string().size()));
+  };
+  return may_be_locked(roll, byte) || std::ranges::any_of(paths_, [&](const auto& other) {
+           return other.second != roll && tenant_of(other.second) == tenant_of(roll) &&
+                  may_be_locked(other.second, byte);
+         });
+}
+
+std::optional<Owner> Roll::find_heirs(TenantId tenant, off_t byte) const {
+  if (const auto own = heirs_files_.find(tenant); own != heirs_files_.end()) {
+    for (const auto& [id, file] : own->second) {
+      if (is_locked(file, byte)) return Owner{id, boot_};
     }
   }
-  // The file that it signed was deleted, or is on another machine.
+  const FileDescriptor file = open_file(heirs_path_of(tenant));
+  if (file.get() < 0) return errno == ENOENT ? std::nullopt : std::optional(Owner{});
+  return is_locked(file, byte) ? std::optional(Owner{id_of(file), boot_}) : std::nullopt;
+}
+
+// This needs no roll, which may have been deleted, or be on another machine.
+bool Roll::is_gone(const Owner& owner) const {
+  if (owner.roll == FileId{}) return true;  // Processes of release 0.1 can't come back.
   if (owner.boot != boot_) return !owner.boot.empty() && !boot_.empty();
   const bool can_see = owner.pid > 0 && pid_space_ != FileId{} && owner.pid_space == pid_space_;
   return can_see && kill(owner.pid, 0) != 0 && errno == ESRCH;
 }
 
-bool Roll::is_absent(TenantId tenant, std::uint32_t booking) const {
-  return may_be_locked(path_of(tenant), kBookings + booking, 1);
+bool Roll::has_ended(const Owner& owner, FullRegionId region) const {
+  const std::lock_guard lock(mutex_);
+  const FileDescriptor file = file_of(owner);
+  if (file.get() < 0) return is_gone(owner);
+  return !is_locked(file, byte_of(region)) && !is_on_roll(paths_.at(owner.roll), byte_of(region));
 }
 
-bool Roll::has_absentees() const {
-  return std::ranges::any_of(
-      inherited_, [&](const auto& path) { return may_be_locked(path, 0, incarnation_); });
+bool Roll::is_absent(TenantId tenant, std::uint32_t booking) const {
+  return may_be_locked(path_of(tenant), kBookings + booking);
+}
+
+// Heirs come last, since one takes its lock while its parent still has its own.
+bool Roll::is_held(TenantId tenant, RegionId region, std::set<Owner>& processes) const {
+  const off_t byte = hold_byte(region);
+  const std::lock_guard lock(mutex_);
+  const bool is_open = is_on_roll(path_of(tenant), byte);
+  const auto own = heirs_files_.find(tenant);
+  std::erase_if(processes, [&](const Owner& process) {
+    if (own != heirs_files_.end() && own->second.contains(process.roll)) return true;  // See below.
+    const FileDescriptor file = file_of(process);
+    return is_gone(process) || (file.get() >= 0 && !is_locked(file, byte));
+  });
+  if (const auto heirs = find_heirs(tenant, byte)) processes.insert(*heirs);
+  return is_open || !processes.empty();
 }
 
 }  // namespace ff

@@ -1,9 +1,10 @@
-// Which of a node's processes still live, and what they own, whichever start of the agent they
-// attached to.
+// Which of a node's processes still live, and what they own and have open, whichever start of the
+// agent they attached to.
 //
 // A program need make no call for hours, so a new agent can't go by who has come back. Each process
 // is given a descriptor that locks bytes of a file, and the kernel ends the locks with the process.
-// It could lock any byte, so each tenant has a file of its own.
+// It could lock any byte, so each tenant has a file of its own. A second one is for its *heirs*:
+// forked workers that have not yet joined. See client/heirs_file.h.
 #pragma once
 
 #include <filesystem>
@@ -23,6 +24,9 @@ class Signature {
   [[nodiscard]] const Owner& owner() const { return owner_; }
   void own(FullRegionId region) const;
   void disown(FullRegionId region) const;
+  // For a sealed region that the process has open.
+  void hold(RegionId region) const;
+  void let_go(RegionId region) const;
 
  private:
   FileDescriptor file_;
@@ -32,28 +36,39 @@ class Signature {
 // Thread-safe.
 class Roll {
  public:
-  Roll(const std::filesystem::path& directory, NodeId node, std::uint32_t incarnation);
+  Roll(const std::filesystem::path& directory, NodeId node);
 
   // `pid` is 0 if the agent can't see the process. `booking` is its number in Bookings.
-  [[nodiscard]] Signature sign(TenantId tenant, pid_t pid, std::uint32_t booking);
+  [[nodiscard]] Signature sign(TenantId tenant, pid_t pid, std::uint32_t booking,
+                               std::uint64_t link = 0);
+  // It stays open for as long as the roll lasts.
+  [[nodiscard]] int heirs_file(TenantId tenant);
   // Whether it is certain that the process has ended, or has let go of the region.
   [[nodiscard]] bool has_ended(const Owner& owner, FullRegionId region) const;
   // Of a process that attached to an earlier start: whether it has yet to come back or end.
   [[nodiscard]] bool is_absent(TenantId tenant, std::uint32_t booking) const;
-  // Whether any such process has.
-  [[nodiscard]] bool has_absentees() const;
+  // Whether a process or an heir of the tenant may have the sealed region open. `processes` had it
+  // when last known, which counts if their files are lost. It is brought up to date.
+  [[nodiscard]] bool is_held(TenantId tenant, RegionId region, std::set<Owner>& processes) const;
 
  private:
   [[nodiscard]] std::filesystem::path path_of(TenantId tenant) const;
+  [[nodiscard]] std::filesystem::path heirs_path_of(TenantId tenant) const;
+  [[nodiscard]] bool is_gone(const Owner& owner) const;
+  // These three need the lock. The first gives no file if the one that it signed is lost.
+  [[nodiscard]] FileDescriptor file_of(const Owner& owner) const;
+  [[nodiscard]] bool is_on_roll(const std::filesystem::path& roll, off_t byte) const;
+  // Nothing if the tenant's heirs have not locked it.
+  [[nodiscard]] std::optional<Owner> find_heirs(TenantId tenant, off_t byte) const;
 
   const std::filesystem::path stem_;
-  const std::uint32_t incarnation_;
+  const std::filesystem::path heirs_stem_;
   const std::string boot_;
   const FileId pid_space_;
-  std::vector<std::filesystem::path> inherited_;
 
   mutable std::mutex mutex_;
-  std::map<FileId, std::filesystem::path> paths_;  // Where each file was found.
+  std::map<FileId, std::filesystem::path> paths_;                     // Where each file was found.
+  std::map<TenantId, std::map<FileId, FileDescriptor>> heirs_files_;  // Those handed out.
 };
 
 }  // namespace ff

@@ -34,8 +34,10 @@ Json register_agent(const Json& request, const State& state, Edit& edit) {
     return {{"incarnation", catalog.incarnation(agent.node)}};
   Registration registration{agent.node, agent.incarnation};
   registration.cluster_id = state.map->cluster_id;
-  if (catalog.holds().contains(agent.node))
-    registration.held = catalog.holds().at(agent.node).regions;
+  if (const auto holds = catalog.holds().find(agent.node); holds != catalog.holds().end()) {
+    registration.held = holds->second.regions;
+    registration.holders = holds->second.holders;
+  }
   return {{"registration", pack(registration)}};
 }
 
@@ -68,8 +70,13 @@ Json open_region(const Json& request, const State& state, Edit& edit) {
   const RegionInfo region = state.catalog.open(request.at("tenant"), request.at("name"));
   if (region.kind == RegionKind::kSealed && request.contains("holds")) {
     auto record = packed<HoldRecord>(request, "holds");
-    if (std::ranges::count(record.regions, region.id) == 0) {
-      record.regions.push_back(region.id);
+    const auto has_it = [&](const Holder& holder) {
+      return holder.tenant == request.at("tenant") &&
+             std::ranges::count(holder.regions, region.id) > 0;
+    };
+    if (std::ranges::none_of(record.holders, has_it)) {
+      if (std::ranges::count(record.regions, region.id) == 0) record.regions.push_back(region.id);
+      if (!record.holders.empty()) record.holders.back().regions.push_back(region.id);
       state.catalog.hold(record, edit);
     }
   }

@@ -48,7 +48,7 @@ bool Reaper::look(Nanos now) {
     if (!std::exchange(has_asked, true)) elsewhere = linked_elsewhere();
     return !elsewhere || elsewhere->contains(node);
   };
-  bool changed = false;
+  bool changed = reap_unreadable(step);
   for (const auto& [agent, stake] : stakes()) {
     const auto& [node, incarnation] = agent;
     if (hearing_.is_linked(node)) continue;
@@ -63,15 +63,37 @@ bool Reaper::look(Nanos now) {
   return changed;
 }
 
+// Not at once: their readers are first to be told that they are denied.
+bool Reaper::reap_unreadable(Nanos step) {
+  const auto before = std::exchange(unreadable_for_, {});
+  std::set<RegionId> due;
+  ledger_.peek([&](const Ledger::State& state) {
+    for (const RegionId id : state.catalog.unreadable_versions()) {
+      unreadable_for_[id] = before.contains(id) ? before.at(id) + step : 0;
+      if (unreadable_for_[id] >= config_.reap_after_ns) due.insert(id);
+    }
+  });
+  const auto remove = [&](const Catalog& catalog, Edit& edit) {
+    for (const RegionId id : catalog.unreadable_versions()) {
+      if (due.contains(id) && edit.size() < Catalog::kMaxEdit) catalog.remove(id, edit);
+    }
+  };
+  return !due.empty() &&
+         reap("deleting replaced regions whose readers have lost their grants", remove);
+}
+
 // Its programs may live on, and wait for the next agent however long that takes.
 bool Reaper::reap_dead(const Start& agent, const Stake& stake) try {
   if (!stake.has_private && !stake.has_replaced) return false;
-  const Roll roll(config_.directory, agent.first, agent.second + 1);
+  const Roll roll(config_.directory, agent.first);
   std::vector<HiddenRegion> left;
+  std::vector<Holder> holders;
   ledger_.peek([&](const Ledger::State& state) {
     // A later start's regions may not be on the roll yet.
     if (state.catalog.incarnation(agent.first) != agent.second) return;
     left = state.catalog.hidden_regions(agent.first);
+    const auto& holds = state.catalog.holds();
+    if (holds.contains(agent.first)) holders = holds.at(agent.first).holders;
   });
   std::erase_if(left, [&](const auto& region) { return !roll.has_ended(region.owner, region.id); });
   left.resize(std::min(left.size(), Catalog::kMaxEdit));
@@ -82,17 +104,26 @@ bool Reaper::reap_dead(const Start& agent, const Stake& stake) try {
   };
   const bool changed =
       !left.empty() &&
-      reap(agent, "is dead: deleting the private regions of ended processes", discard);
-  return (stake.has_replaced && !roll.has_absentees() && lapse_holds(agent)) || changed;
+      reap(fmt::format("agent {} is dead: deleting the private regions of ended processes",
+                       agent.first),
+           discard);
+  if (!stake.has_replaced) return changed;
+  std::set<RegionId> spared;
+  for (const auto& [tenant, process, regions] : holders) {
+    for (const RegionId id : regions) {
+      if (std::set processes{process}; roll.is_held(tenant, id, processes)) spared.insert(id);
+    }
+  }
+  return lapse_holds(agent, spared) || changed;
 } catch (const std::runtime_error& error) {
   spdlog::debug("can't read the roll of agent {}: {}", agent.first, error.what());
   return false;
 }
 
-bool Reaper::lapse_holds(const Start& agent) {
-  return reap(agent, "is gone: it no longer holds replaced regions",
+bool Reaper::lapse_holds(const Start& agent, const std::set<RegionId>& spared) {
+  return reap(fmt::format("agent {} is gone: letting go of replaced regions", agent.first),
               [&](const Catalog& catalog, Edit& edit) {
-                catalog.lapse_holds(agent.first, agent.second, edit);
+                catalog.lapse_holds(agent.first, agent.second, edit, spared);
               });
 }
 
@@ -163,12 +194,11 @@ std::optional<std::set<NodeId>> Reaper::linked_elsewhere() const {
   return nodes;
 }
 
-bool Reaper::reap(const Start& agent, const char* what,
-                  const std::function<void(const Catalog&, Edit&)>& edit) {
+bool Reaper::reap(const std::string& what, const std::function<void(const Catalog&, Edit&)>& edit) {
   try {
     const bool changed = ledger_.update(
         [&](const Ledger::State& state, Edit& changes) { edit(state.catalog, changes); });
-    if (changed) spdlog::info("agent {} {}", agent.first, what);
+    if (changed) spdlog::info("{}", what);
     return changed;
   } catch (const Error& error) {
     spdlog::debug("{}", error.what());  // The map's keeper reports what is wrong with etcd.

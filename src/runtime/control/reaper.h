@@ -3,7 +3,7 @@
 // Private regions can't be replaced, so they go only when the agent's own host proves its death,
 // and that of their owners.
 // A replaced version has a successor, and goes too when no controller or server has a link to its
-// holders.
+// holders, or none of them has been allowed to read it for as long.
 #pragma once
 
 #include "runtime/control/ledger.h"
@@ -38,10 +38,10 @@ class Reaper {
   // Empty if too few servers answer to tell.
   [[nodiscard]] std::optional<std::set<NodeId>> linked_elsewhere() const;
   [[nodiscard]] std::optional<std::set<NodeId>> linked_to_servers() const;
+  bool reap_unreadable(Nanos step);
   bool reap_dead(const Start& agent, const Stake& stake);
-  bool lapse_holds(const Start& agent);
-  bool reap(const Start& agent, const char* what,
-            const std::function<void(const Catalog&, Edit&)>& edit);
+  bool lapse_holds(const Start& agent, const std::set<RegionId>& spared = {});
+  bool reap(const std::string& what, const std::function<void(const Catalog&, Edit&)>& edit);
 
   const ClusterConfig& config_;
   const std::size_t controller_;
@@ -50,6 +50,7 @@ class Reaper {
   Nanos last_look_ = 0;
   Times ended_for_;
   Times unlinked_for_;
+  std::map<RegionId, Nanos> unreadable_for_;
 };
 
 }  // namespace ff

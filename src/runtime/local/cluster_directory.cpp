@@ -97,6 +97,7 @@ void ClusterDirectory::erase() const {
   for (const auto& [name, pattern] :
        {std::pair<const char*, std::string>{"etcd",
                                             "@(member-+([0-9])?(.stamp*)|?(peer-)+([0-9]):0)"},
+        {"heirs", daemon + ".+([0-9])"},
         {"logs", daemon + ".log"},
         {"run", daemon + "?(.life)"}}) {
     remove_matches(path_ / name, pattern);
