@@ -15,4 +15,5 @@ a real name server.
 
 **Cost.** A name that has moved is dialled once more at its old address.
 
-**Left open.** Admin calls and calls to etcd still look names up on the calling thread, beyond their timeouts.
+**Admin calls and calls to etcd** at first still looked names up on the calling thread, beyond their timeouts. They now share one resolver in each process, and
+wait for a first look-up only until their deadline. etcd's HTTP library is given the addresses. tests/control/name_server_test.cpp stands in for `getaddrinfo`.

@@ -2,12 +2,14 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <netdb.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/clock.h"
 #include "runtime/address.h"
 #include "runtime/http/http.h"
+#include "runtime/net/resolver.h"
 
 namespace ff {
 namespace {
@@ -93,6 +95,27 @@ std::string describe_failure(httplib::Error error, int status, const std::string
   }
 }
 
+std::string address_in(const std::string& url) { return url.substr(url.find("//") + 2); }
+
+// The library would look a name up by itself, with no limit on the time.
+bool send(httplib::ClientImpl& client, const std::string& endpoint, Nanos deadline,
+          httplib::Request& request, httplib::Response& response, httplib::Error& error) {
+  if (endpoint.starts_with(kUnixScheme) || client.is_socket_open() != 0) {
+    return client.send(request, response, error);
+  }
+  const std::string named = address_in(endpoint);
+  for (const net::SocketAddress& address : net::shared_resolver().find_all(named, deadline)) {
+    std::array<char, NI_MAXHOST> numeric{};
+    getnameinfo(reinterpret_cast<const sockaddr*>(address.bytes.data()), address.bytes.size(),
+                numeric.data(), numeric.size(), nullptr, 0, NI_NUMERICHOST);
+    client.set_hostname_addr_map({{Address::parse(named).host, numeric.data()}});
+    error = {};
+    if (client.send(request, response, error)) return true;
+    if (error != httplib::Error::Connection && error != httplib::Error::ConnectionTimeout) break;
+  }
+  return false;
+}
+
 std::unique_ptr<httplib::ClientImpl> make_client(const std::string& endpoint, const EtcdTls& tls) {
   std::unique_ptr<httplib::ClientImpl> client;
   if (endpoint.starts_with(kUnixScheme)) {
@@ -102,7 +125,7 @@ std::unique_ptr<httplib::ClientImpl> make_client(const std::string& endpoint, co
     return client;
   }
   // The library's own reading of URLs fails on IPv6 addresses with letters.
-  const auto [host, port] = Address::parse(endpoint.substr(endpoint.find("//") + 2));
+  const auto [host, port] = Address::parse(address_in(endpoint));
   client = endpoint.starts_with("https:")
                ? std::make_unique<httplib::SSLClient>(host, port, tls.certificate, tls.key)
                : std::make_unique<httplib::ClientImpl>(host, port);
@@ -130,7 +153,8 @@ Json EtcdClient::call(const std::string& path, const Json& request) {
   // A request that is sent as etcd's leader dies hangs for seconds, so the first wait is short. It
   // grows once every member has failed, in case etcd is only slow.
   const auto rounds = failures_ / static_cast<Nanos>(clients_.size());
-  configure(client, timeout_ns_ * std::min(1 + rounds, kMostStretch));
+  const Nanos timeout_ns = timeout_ns_ * std::min(1 + rounds, kMostStretch);
+  configure(client, timeout_ns);
   httplib::Request post{.method = "POST",
                         .path = "/v3/" + path,
                         .headers = {{"Content-Type", "application/json"}},
@@ -139,7 +163,18 @@ Json EtcdClient::call(const std::string& path, const Json& request) {
   httplib::Response response;
   httplib::Error error{};
   const Nanos sent = clock_now();
-  const bool is_whole = client.send(post, response, error);
+  const std::string& endpoint = endpoints_[current_];
+  const auto give_up = [&](std::string_view cause) {
+    current_ = (current_ + 1) % clients_.size();
+    ++failures_;
+    return Error(FF_UNAVAILABLE, fmt::format("etcd at {} {}", endpoint, cause));
+  };
+  bool is_whole = false;
+  try {
+    is_whole = send(client, endpoint, sent + timeout_ns, post, response, error);
+  } catch (const Error& unknown) {
+    throw give_up(fmt::format("can't be connected to ({})", unknown.what()));
+  }
   Json reply = Json::parse(response.body, nullptr, false);
   if (is_whole && response.status == 200 && reply.is_object()) {
     // Only a write shows that the disk is quick again.
@@ -147,14 +182,11 @@ Json EtcdClient::call(const std::string& path, const Json& request) {
     revision_ = number(reply.value("header", Json::object()), "revision");
     return reply;
   }
-  const std::string& endpoint = endpoints_[current_];
-  current_ = (current_ + 1) % clients_.size();
-  ++failures_;
   const bool hung_up = response.status < 0 && clock_now() - sent < timeout_ns_ &&
                        (error == httplib::Error::Read || error == httplib::Error::Write);
-  fail(FF_UNAVAILABLE, "etcd at {} {}", endpoint,
-       hung_up ? "closes the connection: it is stopping, or wants TLS with another certificate"
-               : describe_failure(error, response.status, response.body));
+  throw give_up(hung_up
+                    ? "closes the connection: it is stopping, or wants TLS with another certificate"
+                    : describe_failure(error, response.status, response.body));
 }
 
 Json EtcdClient::comparison(const Expectation& expected) const {

@@ -5,7 +5,7 @@
 #include "base/clock.h"
 #include "base/error.h"
 #include "runtime/http/beast.h"
-#include "runtime/net/socket.h"
+#include "runtime/net/resolver.h"
 
 namespace ff {
 
@@ -56,12 +56,7 @@ class HttpClient::Impl {
  private:
   // A name's addresses share the time.
   void connect(Nanos deadline) {
-    std::vector<net::SocketAddress> addresses;
-    try {
-      addresses = net::resolve(address_);
-    } catch (const Error& error) {
-      throw Error(FF_UNAVAILABLE, error.what());
-    }
+    const auto addresses = net::shared_resolver().find_all(address_, deadline);
     Nanos untried = std::ssize(addresses);
     for (const net::SocketAddress& address : addresses) {
       const Nanos now = clock_now();
