@@ -15,5 +15,16 @@ programs.
 
 **Cost.** None.
 
-**Left.** A backup that is taken while a server keeps running names its live incarnation. A copy with the same secret can still reach that one, so
-give a copy a secret of its own.
+## A backup of a running cluster
+
+Such a backup names the live incarnations, so a program on the copy could write to the live servers if the secret was the same.
+
+**Fix.** A hello lists the dialler's controllers, and a server refuses one that has none of its own. A copy with its own addresses has none.
+
+**Test.** `TrialCopy.ReachesNoLiveServer`.
+
+**Cost.** A hello is 64 bytes longer. If every controller moves at once, daemons with the old file and the new can't link until all are restarted.
+
+**Not chosen.** Dialling only the addresses in the daemon's own cluster file: a server could then not be added or moved without restarting all others.
+
+**Left.** With the same secret, a copy's server that has no saved data finds the live one at its id's old address, and waits for it to end. That harms nothing.

@@ -45,6 +45,7 @@ struct HostOptions {
   std::string address;            // Where others call it, as they spell it. Empty: `listen`.
   std::uint64_t incarnation = 0;  // A server's. Calls for any other are refused.
   std::string secret;
+  std::vector<std::string> controllers;  // A caller that names only others is refused.
   CpuOptions cpu;
   // Which direction Network::wire reports, and the emulator limits.
   enum class Contended : std::uint8_t { kNeither, kSending, kReceiving };
@@ -109,6 +110,7 @@ inline HostOptions data_host_options(const ClusterConfig& config, const CpuOptio
                                      HostOptions::Contended contended, std::string name) {
   return {.name = std::move(name),
           .secret = config.secret,
+          .controllers = config.controller_addresses(),
           .cpu = cpu,
           .contended = contended,
           .emulated_gbps = config.emulate ? config.link.gbps : 0,

@@ -39,6 +39,7 @@ bool receive_part(int socket, Part& part, std::size_t& received_bytes) {
 
 Connector::Connector(const HostOptions& options, Callbacks callbacks)
     : secret_(options.secret),
+      controllers_(options.controllers),
       name_(options.name),
       address_(options.address.empty() ? options.listen : options.address),
       incarnation_(options.incarnation),
@@ -125,7 +126,8 @@ void Connector::dial_lanes(const Request& request, const SocketAddress& peer) {
     handshake.link = request.link;
     handshake.address = request.address;
     handshake.dialled = peer;
-    handshake.hello = make_hello(nonce, lane, name_, request.address, request.incarnation);
+    handshake.hello =
+        make_hello(nonce, lane, name_, request.address, request.incarnation, controllers_);
     dial_peer(handshake);
   }
 }
@@ -184,7 +186,8 @@ void Connector::step(Handshake& handshake) {
       return dial_peer(handshake);
     case Awaiting::kHello:
       if (!receive_part(socket, hello, handshake.received_bytes)) return;
-      send_part(socket, answer_hello(secret_, address_, handshake.greeting, hello, incarnation_));
+      send_part(socket, answer_hello(secret_, address_, handshake.greeting, hello, incarnation_,
+                                     controllers_));
       return pair_up(handshake);
     case Awaiting::kProof:
       if (!receive_part(socket, handshake.proof, handshake.received_bytes)) return;

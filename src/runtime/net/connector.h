@@ -86,6 +86,7 @@ class Connector {
   void report(const std::string& address, const Error& error);
 
   const std::string secret_;
+  const std::vector<std::string> controllers_;
   const std::string name_;
   const std::string address_;
   const std::uint64_t incarnation_;

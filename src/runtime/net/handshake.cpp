@@ -52,6 +52,20 @@ Proof hash_of(std::string_view address) {
   return hash;
 }
 
+std::uint64_t short_hash_of(std::string_view address) {
+  std::uint64_t hash = 0;
+  std::memcpy(&hash, hash_of(address).data(), sizeof hash);
+  return hash;
+}
+
+// A successor's knock names none.
+bool has_other_controllers(const Hello& hello, std::span<const std::string> controllers) {
+  return hello.controllers.front() != 0 && !controllers.empty() &&
+         std::ranges::none_of(controllers, [&](const std::string& address) {
+           return std::ranges::count(hello.controllers, short_hash_of(address)) != 0;
+         });
+}
+
 }  // namespace
 
 Nonce random_nonce() {
@@ -68,9 +82,11 @@ Greeting make_greeting(Nanos listened_ns) {
 }
 
 Hello make_hello(const Nonce& link, Lane lane, std::string_view caller, std::string_view address,
-                 std::uint64_t incarnation) {
+                 std::uint64_t incarnation, std::span<const std::string> controllers) {
   Hello hello{.link = link, .lane = lane, .callee = hash_of(address), .incarnation = incarnation};
   caller.copy(hello.caller.data(), hello.caller.size());
+  const std::size_t named = std::min(controllers.size(), hello.controllers.size());
+  std::ranges::transform(controllers.first(named), hello.controllers.begin(), short_hash_of);
   return hello;
 }
 
@@ -90,7 +106,8 @@ std::optional<Hello> answer_greeting(std::string_view secret, const Greeting& gr
 }
 
 Proof answer_hello(std::string_view secret, std::string_view address, const Greeting& greeting,
-                   const Hello& hello, std::uint64_t incarnation) {
+                   const Hello& hello, std::uint64_t incarnation,
+                   std::span<const std::string> controllers) {
   require_same(hello.proof, sign(secret, Signer::kDialler, greeting, hello));
   if (hello.callee != hash_of(address)) {
     fail(FF_DENIED,
@@ -99,6 +116,10 @@ Proof answer_hello(std::string_view secret, std::string_view address, const Gree
   }
   if (hello.incarnation != 0 && hello.incarnation != incarnation) {
     fail(FF_UNAVAILABLE, "{} dialled another process that had this address", caller_of(hello));
+  }
+  if (has_other_controllers(hello, controllers)) {
+    fail(FF_DENIED, "{} has none of this cluster's controllers: it may belong to a copy of it",
+         caller_of(hello));
   }
   if (hello.lane > Lane::kBulk) fail(FF_DENIED, "the peer asked for an unknown lane");
   return sign(secret, Signer::kAcceptor, greeting, hello);

@@ -5,10 +5,12 @@
 // The proofs cover who calls, at which address, and how long its owner has listened there. So
 // whoever binds a stopped daemon's port can't pass them on, to another daemon or to its successor.
 // A server is called by its incarnation too, so it hears nobody whose map does not name it.
+// Nor does it hear a daemon with none of its controllers, such as one of a copy of the cluster.
 #pragma once
 
 #include <array>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "protocol/machine.h"
@@ -31,6 +33,7 @@ struct Hello {
   std::array<char, 15> caller{};  // Such as "agent 7", padded with zeros.
   Proof callee{};                 // A hash of the address that was dialled.
   std::uint64_t incarnation = 0;  // The server's that is wanted. 0: whoever has the address.
+  std::array<std::uint64_t, 8> controllers{};  // Hashes of the first ones' addresses, then zeros.
   Proof proof{};
 };
 
@@ -38,7 +41,7 @@ Nonce random_nonce();
 Greeting make_greeting(Nanos listened_ns);
 // With no proof yet.
 Hello make_hello(const Nonce& link, Lane lane, std::string_view caller, std::string_view address,
-                 std::uint64_t incarnation = 0);
+                 std::uint64_t incarnation = 0, std::span<const std::string> controllers = {});
 std::string caller_of(const Hello& hello);
 
 // Each of these throws if what it is given is not genuine.
@@ -47,7 +50,8 @@ std::optional<Hello> answer_greeting(std::string_view secret, const Greeting& gr
                                      Nanos since_dial_ns);
 // `address` is where others call this daemon, and `incarnation` its own if it is a server.
 Proof answer_hello(std::string_view secret, std::string_view address, const Greeting& greeting,
-                   const Hello& hello, std::uint64_t incarnation = 0);
+                   const Hello& hello, std::uint64_t incarnation = 0,
+                   std::span<const std::string> controllers = {});
 void check_proof(std::string_view secret, const Greeting& greeting, const Hello& hello,
                  const Proof& proof);
 
