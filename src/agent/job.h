@@ -21,6 +21,8 @@ class JobPort {
   virtual void complete(std::uint64_t token, ff_status status, Bytes data) = 0;
   // Whether the program has stopped waiting for this write. See LeaseTable::writes_end.
   [[nodiscard]] virtual bool is_given_up(std::uint64_t /*token*/) const { return false; }
+  // The write is about to end, though servers may apply it until LeaseTable::writes_end.
+  virtual void cut_short(std::uint64_t /*token*/) {}
 };
 
 struct Operation {

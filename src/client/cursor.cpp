@@ -4,54 +4,18 @@
 
 #include "base/checksum.h"
 #include "base/clock.h"
-#include "base/futex.h"
-#include "base/own_core.h"
-#include "base/relax_cpu.h"
 
 namespace ff {
 namespace {
 
 static_assert(kTickets == 64, "tickets are bits of a word");
 
-constexpr Nanos kSpinLimit = 500 * kMicrosecond;
 constexpr Nanos kWatchLimit = 12 * kMicrosecond;
-// The agent enforces the deadline. This is for when it is paused.
-constexpr Nanos kDeadlineGrace = 250 * kMillisecond;
 constexpr Nanos kHintPatience = 10 * kMillisecond;
 
 // Only one thread writes a count, so it needs no locked instruction.
 void bump(std::atomic<std::uint64_t>& count, std::size_t by = 1) {
   count.store(count.load(std::memory_order_relaxed) + by, std::memory_order_relaxed);
-}
-
-std::string_view explain(Status status) {
-  switch (status) {
-    case FF_NOT_FOUND:
-      return "the region was deleted";
-    case FF_INVALID:
-      return "the region was closed meanwhile";
-    case FF_UNAVAILABLE:
-      return "the agent has stopped, and is not back yet";
-    case FF_DENIED:
-      return "its grant or the job's credential has ended";
-    case FF_READ_ONLY:
-      return "the region is read-only";
-    case FF_FULL:
-      return "its server is full";
-    case FF_LIMIT:
-      return "the node has too many reads outstanding, or its cache_limit leaves the tenant no "
-             "room for more threads' buffers";
-    case FF_TIMEOUT:
-      return "its servers or the agent did not answer in time";
-    case FF_WRITE_UNKNOWN:
-      return "no answer came, so the write may or may not take effect";
-    case FF_DATA_LOST:
-      return "every copy of it was lost";
-    case FF_CORRUPT:
-      return "it does not match its checksum";
-    default:
-      return "the agent refused it";
-  }
 }
 
 }  // namespace
@@ -262,29 +226,6 @@ bool Cursor::has_free_ticket() {
   return free_tickets_ != 0;
 }
 
-ff_ticket Cursor::take_ticket(Ticket details) {
-  details.latest = std::exchange(call_deadline_, kNever);
-  details.is_queued = std::exchange(is_next_queued_, false);
-  // Abandoned tickets come back as the agent ends their operations. The wait counts as this one's.
-  while (details.needs_slot() ? !has_free_slot() : !has_free_ticket()) {
-    if (abandoned_tickets_ == 0) {
-      fail(FF_LIMIT, "this thread has {} operations pending", std::popcount(~free_tickets_));
-    }
-    if (agent_->is_lost()) enter_limbo();
-    const Nanos now = clock_now();
-    stalls_.look(now);
-    details.latest = std::max(std::min(details.latest, now + timeout_ns()), stalls_.made_up_at());
-    if (now > details.latest) fail(FF_TIMEOUT, "{}", explain(FF_TIMEOUT));
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
-  const ff_ticket ticket =
-      details.needs_slot() ? std::bit_width(free_tickets_) - 1 : std::countr_zero(free_tickets_);
-  free_tickets_ &= ~(std::uint64_t{1} << ticket);
-  if (details.is_loading()) ++details.region->loading_writes;
-  tickets_[ticket] = std::move(details);
-  return ticket;
-}
-
 Cursor::Ticket Cursor::release(ff_ticket ticket) {
   Ticket details = std::exchange(tickets_[ticket], {});
   if (details.is_loading()) --details.region->loading_writes;
@@ -317,163 +258,6 @@ void Cursor::begin(ff_ticket ticket, Nanos now) {
   note(details.is_write() ? EventKind::kWrite : EventKind::kMiss, *details.region, details.key,
        now);
   set_deadlines(ticket, now);
-}
-
-void Cursor::set_deadlines(ff_ticket ticket, Nanos now) {
-  Ticket& details = tickets_[ticket];
-  stalls_.look(now);
-  details.deadline = std::min(details.latest, now + (details.is_queued ? 2 : 1) * timeout_ns());
-  details.give_up_at = details.deadline + kDeadlineGrace;
-  details.next_check = now + kAgentCheckPeriod;
-}
-
-// True once the block is there. Asking the agent would cost it a send, and often a second copy,
-// just when it is behind.
-bool Cursor::watch(ff_ticket ticket) {
-  Ticket& details = tickets_[ticket];
-  if (look_up(details.key, details.offset, details.out)) return true;
-  if (clock_now() >= details.watch_until) {
-    details.watch_until = 0;
-    submit(ticket);
-    set_deadlines(ticket, clock_now());
-  }
-  return false;
-}
-
-bool Cursor::poll(ff_ticket ticket, Nanos patience_ns) {
-  if (ticket >= kTickets || !tickets_[ticket].region) {
-    fail(FF_INVALID, "this thread has no operation pending with ticket {}", ticket);
-  }
-  std::uint32_t state = FF_OK;
-  if (tickets_[ticket].watch_until != 0) {
-    if (!watch(ticket)) return false;
-  } else if (state = channel_->tickets[ticket].load(std::memory_order_acquire); is_pending(state)) {
-    check_agent(ticket, clock_now());
-    return false;
-  } else if (state == FF_UNAVAILABLE && awaits_agent(ticket, patience_ns)) {
-    return false;
-  }
-  if (state == FF_WRITE_UNKNOWN && !is_harmless(ticket, patience_ns)) {
-    return false;
-  }
-  free_tickets_ |= std::uint64_t{1} << ticket;
-  finish(ticket, static_cast<Status>(state));
-  return true;
-}
-
-void Cursor::wait(ff_ticket ticket) {
-  do {
-    if (poll(ticket)) return;
-    relax_cpu();
-  } while (tickets_[ticket].watch_until != 0);
-  const int agent_core = agent_->rings().demand_core.load(std::memory_order_relaxed) - 1;
-  const bool is_in_the_way = agent_core != kNoCore && agent_core == sched_getcpu();
-  const Waiter waiter(link_.waiters());
-  if (!is_in_the_way && waiter.may_spin()) {
-    spin_while_pending(channel_->tickets[ticket], agent_core != kNoCore);
-  }
-  const std::uint32_t asleep = is_in_the_way ? kTicketMakingWay : kTicketAsleep;
-  while (!poll(ticket, kAgentCheckPeriod)) {
-    std::atomic<std::uint32_t>& state = channel_->tickets[ticket];
-    std::uint32_t pending = FF_PENDING;
-    state.compare_exchange_strong(pending, asleep, std::memory_order_relaxed);
-    futex_wait(state, asleep, kAgentCheckPeriod);
-  }
-}
-
-// If the agent is on another core, spinning holds nothing up. A crowded thread that slept would
-// then wait for its core again after each miss, and not only at the end of a time slice.
-void Cursor::spin_while_pending(const std::atomic<std::uint32_t>& state, bool is_agent_elsewhere) {
-  Nanos now = clock_now();
-  const Nanos until = now + kSpinLimit;
-  while (state.load(std::memory_order_relaxed) == FF_PENDING && now < until &&
-         (is_agent_elsewhere || !crowding_.is_crowded(now))) {
-    if (agent_->may_spin()) {
-      relax_cpu();
-    } else {
-      std::this_thread::yield();
-    }
-    const Nanos before = std::exchange(now, clock_now());
-    crowding_.note_step(before, now);
-  }
-}
-
-void Cursor::check_agent(ff_ticket ticket, Nanos now) {
-  Ticket& details = tickets_[ticket];
-  stalls_.look(now);
-  if (now < details.next_check && !agent_->socket().is_known_lost()) return;
-  details.next_check = now + kAgentCheckPeriod;
-  if (agent_->is_lost()) return enter_limbo();
-  if (now < details.give_up_at || extend(ticket, now)) return agent_->ring_anyway();
-  if (details.is_write() && now < give_up_write(ticket)) return;
-  // The caller read the state before the clock, perhaps long before.
-  if (!is_pending(channel_->tickets[ticket].load(std::memory_order_relaxed))) return;
-  abandoned_tickets_ |= std::uint64_t{1} << ticket;
-  finish(ticket, details.is_write() ? FF_WRITE_UNKNOWN : FF_TIMEOUT);
-}
-
-// Were it reported as unknown any sooner, it could still replace a write that is made afterwards.
-Nanos Cursor::give_up_write(ff_ticket ticket) {
-  Nanos& harmless_at = tickets_[ticket].harmless_at;
-  if (harmless_at != 0) return harmless_at;
-  channel_->given_up |= std::uint64_t{1} << ticket;
-  const Nanos end = agent_->leases().writes_end;
-  const Nanos now = clock_now();
-  const Nanos term_ns = agent_->leases().write_term_ns;
-  if (agent_->is_lost()) return harmless_at = now + term_ns;  // Its clock can't be read any more.
-  clock_.check(now);
-  return harmless_at = now + std::clamp<Nanos>(end - clock_.convert(now), 0, term_ns);
-}
-
-// The servers know the agent's deadline. Before it, the agent has stopped or closed the region.
-bool Cursor::is_harmless(ff_ticket ticket, Nanos patience_ns) {
-  const Ticket& details = tickets_[ticket];
-  const Nanos now = clock_now();
-  if (details.harmless_at == 0 && now >= details.deadline) return true;
-  const Nanos left_ns = give_up_write(ticket) - now;
-  std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(left_ns, patience_ns)));
-  return left_ns <= patience_ns;
-}
-
-// For a ticket whose time is up: makes up for a stall of the thread, once. An agent that had the
-// request all along needs only a moment, in case the stall also held up its doorbell.
-bool Cursor::extend(ff_ticket ticket, Nanos now) {
-  Ticket& details = tickets_[ticket];
-  if (stalls_.made_up_at() <= now || std::exchange(details.was_extended, true)) return false;
-  details.deadline = details.was_stranded ? stalls_.made_up_at() : now;
-  details.give_up_at = details.deadline + kDeadlineGrace;
-  return true;
-}
-
-void Cursor::finish(ff_ticket ticket, Status status) {
-  if (status == FF_WRITE_UNKNOWN) tickets_[ticket].region->has_unknown_write = true;
-  const Ticket details = release(ticket);
-  if (status == FF_OK && details.kind == RequestKind::kRead && details.watch_until == 0) {
-    std::memcpy(details.out.data(), &channel_->blocks[ticket][details.offset], details.out.size());
-  }
-  if (trace_ != nullptr) thinking_since_ = clock_now();
-  if (status == FF_OK) return;
-  const bool is_cancelled = status == FF_NOT_FOUND || status == FF_UNAVAILABLE;
-  if (is_cancelled && details.region->is_closed) status = FF_INVALID;
-  if (status == FF_NOT_FOUND && details.region->refusal == FF_DENIED) status = FF_DENIED;
-  const std::string what =
-      details.needs_slot() ? "ranges" : fmt::format("block {}", details.key.block);
-  fail(status, "can't {} {} of region '{}': {}{}", details.is_write() ? "write" : "read", what,
-       details.region->name, explain(status),
-       status == FF_WRITE_UNKNOWN && agent_->is_lost() ? " (the agent has stopped)" : "");
-}
-
-Nanos Cursor::limit(ff_ticket ticket, Nanos deadline) {
-  Ticket& details = tickets_[ticket];
-  details.latest = std::min(details.latest, std::max(deadline, stalls_.made_up_at()));
-  details.give_up_at =
-      std::min(details.give_up_at - kDeadlineGrace, details.latest) + kDeadlineGrace;
-  return std::min(details.deadline, details.latest);
-}
-
-void Cursor::hurry(ff_ticket ticket, Nanos deadline) {
-  Nanos& give_up_at = tickets_[ticket].give_up_at;
-  give_up_at = std::min(give_up_at, std::max(deadline, clock_now()) + kAgentCheckPeriod);
 }
 
 void Cursor::abandon(ff_ticket ticket) {

@@ -94,7 +94,7 @@ struct alignas(kBlockBytes) Channel {
   std::array<RequestRecord, kTickets> requests;
   alignas(kCacheLine) std::array<std::atomic<std::uint32_t>, kTickets> tickets;
   std::atomic<std::uint32_t> requests_taken;  // When it last lost its owner.
-  // A bit for each ticket whose write the thread no longer waits for. See LeaseTable::writes_end.
+  // A bit for each ticket whose write either side has given up. See LeaseTable::writes_end.
   alignas(kCacheLine) std::atomic<std::uint64_t> given_up;
   // Accesses and hints, for the predictors. The program drops those that find it full.
   alignas(kCacheLine) std::atomic<std::uint32_t> events_taken;

@@ -121,6 +121,8 @@ bool AttachedJob::is_given_up(std::uint64_t token) const {
   return rings.is_given_up(token % (1U << kWriteBit));
 }
 
+void AttachedJob::cut_short(std::uint64_t token) { rings.give_up(token % (1U << kWriteBit)); }
+
 void AttachedJob::complete(std::uint64_t token, ff_status status, Bytes data) {
   rings.complete(token % (1U << kWriteBit), status, data);
   outstanding_.fetch_sub(1, std::memory_order_relaxed);

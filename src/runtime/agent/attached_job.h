@@ -63,6 +63,7 @@ class AttachedJob final : public JobPort {
   void start_group(Agent& agent, Nanos now);
   void complete(std::uint64_t token, ff_status status, Bytes data) override;
   [[nodiscard]] bool is_given_up(std::uint64_t token) const override;
+  void cut_short(std::uint64_t token) override;
 
   [[nodiscard]] bool can_start() const {
     return outstanding_.load(std::memory_order_relaxed) <

@@ -44,6 +44,9 @@ class RingReader {
   [[nodiscard]] bool is_given_up(std::uint32_t token) const {
     return (channels_[token / kTickets].given_up >> token % kTickets & 1) != 0;
   }
+  void give_up(std::uint32_t token) {
+    channels_[token / kTickets].given_up |= std::uint64_t{1} << token % kTickets;
+  }
 
   [[nodiscard]] bool has_event() const;
   // Replaces `events` with up to `limit` of one channel's. An access counts twice, since it goes to
