@@ -12,5 +12,12 @@ that came before the request. Undoing the write was dropped on paper: a whole co
 
 **Cost.** None on other paths.
 
-**Left.** The primary must know that nobody else has served the block. Reads still wait for room if the backup's answer was lost with its link,
-if the primary has restarted, or if it missed a map in which the shard changed. `RefusedBlock.CanBeReadAfterItsPrimaryHasRestarted` is the expected failure.
+**After a restart.** The primary knew this only from its own memory. So reads still waited if it had restarted, or had missed a map or the backup's answer.
+A full backup has every write that was acknowledged or read. When it turns down a whole block of which it has no version, it now says so, and the primary needs
+no memory. Saving the primary's knowledge was dropped on paper: it covers only the restart.
+
+The first design had a hole, seen before it was built. Patches that were held up on a closed link could reach the backup later, find room, and earn the
+writer a receipt while the primary still served the block as unwritten. So the backup gives no receipt for that block again, which costs its writes one hop.
+`RefusedBlock.CanBeReadAfterItsPrimaryHasRestarted` and `CanBeReadThoughTheRefusalWasLost` fail without the fix. `UnseenBlock.*` has the backup's side.
+
+A backup that is still filling can't say it. If that one has no room, the shard has no second copy, and the guarantees say that such reads wait.

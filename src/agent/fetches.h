@@ -33,7 +33,7 @@ class Fetches {
     std::uint8_t reroutes = 0;     // Moves between the copies. Each doubles its patience.
     std::uint8_t requeues = 0;
     ServerId server = kNoServer;
-    ServerId damaged_at = kNoServer;  // A copy that sent a sealed block with a wrong checksum.
+    ServerId damaged_at = kNoServer;  // A copy that sent the block with a wrong checksum.
     Place place = kRootPlace;         // Of that server, in the block's tree of relays.
     ShardId shard = 0;
     Epoch sealed_epoch = 0;
@@ -101,7 +101,7 @@ class Fetches {
   // False if no server can be asked now.
   bool ask(FetchIndex index, ReadKind kind, Nanos now);
   [[nodiscard]] std::optional<ServerId> choose_server(const Fetch& fetch, Nanos now);
-  // Steers the fetch away from its server, or fails its readers if no other copy is left to try.
+  // Tells its server, and prefers the other copy if it may. The second time, its readers fail.
   void on_damaged(FetchIndex index);
   // Sets the fetch's place. Empty if that is the root.
   std::optional<ServerId> choose_relay(Fetch& fetch, Lane lane, Nanos now);

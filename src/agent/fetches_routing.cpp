@@ -24,8 +24,10 @@ void Fetches::on_damaged(FetchIndex index) {
   ++node_.counters.corrupt_blocks;
   fetch.shuns_relays = true;
   if (fetch.place != kRootPlace) return;
+  node_.network.send(node_.servers[fetch.server].link, Lane::kDemand,
+                     Damaged{fetch.key, fetch.shard});
   const bool is_first = std::exchange(fetch.damaged_at, fetch.server) == kNoServer;
-  if (!is_first || !fetch.is_sealed()) answer_early_readers(index, FF_CORRUPT);
+  if (!is_first) answer_early_readers(index, FF_CORRUPT);
 }
 
 std::optional<ServerId> Fetches::choose_relay(Fetch& fetch, Lane lane, Nanos now) {

@@ -5,15 +5,10 @@
 namespace ff {
 namespace {
 
-// A longer write takes the bulk lane, so that it holds up nobody's reads.
-constexpr std::size_t kDemandLaneBytes = 4 * kBlockBytes;
 // Bounds one hold of the lock, and leaves it free half the time.
 constexpr std::size_t kResentBytesAtOnce = std::size_t{256} << 10;
 constexpr Nanos kResendGapNs = 50 * kMicrosecond;
-constexpr std::uint8_t kMostRetriesApart = 16;
 constexpr Nanos kStepsPerLease = 4;
-// Time for the controllers to notice a crowded server, and to move some of its shards.
-constexpr Nanos kLeasesToMakeRoom = 4;
 // What the agent knows of a server's clock is off by up to a hundredth of a lease.
 constexpr Nanos kLeastTimeoutsPerLease = 50;
 // A server takes under a millisecond to index so many.
@@ -22,19 +17,6 @@ constexpr std::size_t kReportedBlocks = 4096;
 // After FF_UNAVAILABLE the library even sends the write again, to the next agent.
 bool says_nothing_was_written(ff_status status) {
   return status == FF_TIMEOUT || status == FF_UNAVAILABLE;
-}
-
-ff_status status_of(Reason reason) {
-  switch (reason) {
-    case Reason::kDeleted:
-      return FF_NOT_FOUND;
-    case Reason::kLost:
-      return FF_DATA_LOST;
-    case Reason::kFull:
-      return FF_FULL;
-    default:
-      return FF_CORRUPT;
-  }
 }
 
 }  // namespace
@@ -198,28 +180,6 @@ void Writes::take_back(Pending& write, Part& part) {
   part.is_retry = write.has_strays = true;
 }
 
-// A long part costs both ends so much that it waits longer each time.
-void Writes::resend_later(Pending& write, Part part, Nanos now) const {
-  if (part.patches.size() > kDemandLaneBytes) {
-    part.resend_at = now + write.refusals * node_.options.timing.retry_ns;
-    write.refusals = std::min<std::uint8_t>(write.refusals + 1, kMostRetriesApart);
-  }
-  write.parts.push_back(std::move(part));
-}
-
-bool Writes::awaits_room(Pending& write, Nanos now) {
-  const ClusterMap& map = node_.map();
-  if (map.copies == 1 || map.servers.size() <= map.copies) return false;  // No shard can move.
-  const Nanos patience_ns = kLeasesToMakeRoom * node_.options.timing.lease_ns;
-  // If the map stays as it is for so long, no room is being made, and later writes needn't wait.
-  if (std::exchange(full_in_, map.epoch) != map.epoch) room_due_by_ = now + patience_ns;
-  // The refusal must still reach the program before its timeout.
-  if (write.awaits_room_until == kNever) {
-    write.awaits_room_until = now + std::min(patience_ns, (write.operation.deadline - now) / 2);
-  }
-  return now < std::min(write.awaits_room_until, room_due_by_);
-}
-
 Writes::Table::iterator Writes::finish(Table::iterator write) {
   Pending& ended = write->second;
   for (Part& part : ended.parts) leave_window(ended, part);
@@ -302,116 +262,6 @@ void Writes::report_ended(Nanos now) {
                      : now + node_.options.timing.lease_ns / kStepsPerLease;
 }
 
-std::optional<Writes::Part> Writes::take_part(Pending& write, std::uint32_t number) {
-  auto* found = std::ranges::find(write.parts, number, &Part::number);
-  if (found == write.parts.end()) return std::nullopt;
-  leave_window(write, *found);
-  Part part = std::move(*found);
-  write.parts.erase(found);
-  return part;
-}
-
-void Writes::note_failure(Pending& write, const Part& part, Reason reason) {
-  if (write.status == FF_OK) write.status = status_of(reason);
-  if (part.is_retry) write.status = FF_WRITE_UNKNOWN;
-}
-
-void Writes::on_written(LinkId link, const Written& answer, Nanos now) {
-  const auto found = pending_.find(answer.id);
-  if (found == pending_.end()) return;
-  Pending& write = found->second;
-  const auto part = take_part(write, answer.part);
-  if (!part) return;
-  // Once it has been taken back, the answer may be from an earlier configuration.
-  if (write.wants_cache && part->sent_on == link) cache_blocks(write, *part, answer, now);
-
-  Part again{.is_retry = true};
-  Part without_room{.is_retry = part->is_retry,
-                    .resend_at = now + node_.options.timing.heartbeat_ns};
-  auto refusal = answer.refusals.begin();
-  for (PatchReader reader(part->patches); const auto block = reader.next();) {
-    if (refusal == answer.refusals.end() || refusal->block != block->head.block) {
-      write.has_effect = true;
-      if (refusal == answer.refusals.end()) break;
-    } else if (const Reason reason = refusal++->reason; reason == Reason::kRetry) {
-      block->append_to(again.patches);
-    } else if (reason == Reason::kFull && awaits_room(write, now)) {
-      block->append_to(without_room.patches);
-    } else {
-      note_failure(write, *part, reason);
-    }
-  }
-  if (!again.patches.empty()) resend_later(write, std::move(again), now);
-  if (!without_room.patches.empty()) write.parts.push_back(std::move(without_room));
-  finish_if_answered(found);
-}
-
-void Writes::on_receipt(LinkId link, const Receipt& receipt, Nanos now) {
-  const auto found = pending_.find(receipt.id);
-  if (found == pending_.end()) return;
-  auto& parts = found->second.parts;
-  auto* part = std::ranges::find(parts, receipt.part, &Part::number);
-  if (part == parts.end() || part->sent_on == kNoLink) return;
-  if (!receipt.is_from_primary) part->backup_has_it = true;
-  if (receipt.is_from_primary && link == part->sent_on)
-    part->primary_invalidations = receipt.invalidations;
-  if (!part->backup_has_it || !part->primary_invalidations) return;
-  ++node_.counters.writes_by_receipts;
-  on_written(part->sent_on,
-             {.id = receipt.id,
-              .part = receipt.part,
-              .cacheable = {PatchReader(part->patches).next()->head.block},
-              .invalidations = *part->primary_invalidations},
-             now);
-}
-
-void Writes::cache_blocks(const Pending& write, const Part& part, const Written& answer,
-                          Nanos now) {
-  Job& job = *write.job;
-  auto cacheable = answer.cacheable.begin();
-  for (PatchReader reader(part.patches); const auto block = reader.next();) {
-    if (cacheable == answer.cacheable.end() || *cacheable != block->head.block) continue;
-    const BlockKey key{write.operation.key.region, *cacheable++};
-    const auto watch = watches_.find(key);
-    if (watch != watches_.end() && watch->second.invalidation > answer.invalidations) continue;
-    // The program may have packed anything.
-    const std::size_t bytes = job.cache.layout().block_bytes();
-    const Bytes data = block->patches.subspan(sizeof(PatchHead));
-    if (data.size() != bytes || !block->replaces_block(write.op, bytes)) continue;
-    const auto lessors = node_.servers.lessors(block->head.shard, now);
-    if (!lessors || job.cache.reader().find(key) != kNoEntry) continue;
-    caches_.fill(job, job.reserve(key, {}), {data}, *lessors, Origin::kDemand, now);
-  }
-}
-
-void Writes::invalidate(BlockKey key, std::uint64_t sequence) {
-  const auto watch = watches_.find(key);
-  if (watch == watches_.end()) return;
-  watch->second.invalidation = std::max(watch->second.invalidation, sequence);
-}
-
-void Writes::on_refused(const WriteRefused& refusal, Nanos now) {
-  const auto found = pending_.find(refusal.id);
-  if (found == pending_.end()) return;
-  Pending& write = found->second;
-  auto part = take_part(write, refusal.part);
-  if (!part) return;
-  if (refusal.reason == Reason::kRetry) {
-    resend_later(write, {.patches = std::move(part->patches), .is_retry = part->is_retry}, now);
-  } else {
-    note_failure(write, *part, refusal.reason);
-  }
-  finish_if_answered(found);
-}
-
-void Writes::on_held(const WriteHeld& notice) {
-  const auto found = pending_.find(notice.id);
-  if (found == pending_.end()) return;
-  for (Part& part : found->second.parts) {
-    if (part.number == notice.part && part.sent_on != kNoLink) leave_window(found->second, part);
-  }
-}
-
 void Writes::on_closed(LinkId link) {
   for (auto& [id, write] : pending_) {
     for (Part& part : write.parts) {
@@ -440,8 +290,13 @@ void Writes::on_map(const ClusterMap& old) {
 void Writes::cancel(Job& job, RegionId region) {
   for (auto write = pending_.begin(); write != pending_.end();) {
     const bool matches = write->second.job == &job && write->second.operation.key.region == region;
-    if (matches) abandon(write->second);
-    write = matches ? give_up(write, Node::why_cancelled(job, region)) : std::next(write);
+    if (!matches) {
+      ++write;
+      continue;
+    }
+    abandon(write->second);
+    job.port.cut_short(write->second.operation.token);
+    write = give_up(write, Node::why_cancelled(job, region));
   }
 }
 

@@ -35,6 +35,9 @@ class Writes {
   }
 
  private:
+  // A longer write takes the bulk lane, so that it holds up nobody's reads.
+  static constexpr std::size_t kDemandLaneBytes = 4 * kBlockBytes;
+
   // Blocks of a write that share their fate so far.
   struct Part {
     std::vector<std::byte> patches;

@@ -142,6 +142,13 @@ struct Invalidated {
   std::uint64_t sequence = 0;
 };
 
+// Demand lane: this block failed its checksum when it arrived. The server checks its own copy, and
+// mends that before it answers another read of it.
+struct Damaged {
+  BlockKey key;
+  ShardId shard = 0;
+};
+
 // What became of prefetches that this server sent, since the last report, in bytes on the link.
 struct Usage {
   TenantId tenant = 0;
@@ -183,6 +190,7 @@ enum class Reason : std::uint8_t {
   kCorrupt,
   kCrowded,    // Ask the relay at the place that is given.
   kUnwritten,  // The block reads as zeros, but the asker is no sharer.
+  kInDoubt,    // The block's shard changed after the write was applied to it.
 };
 
 struct ReadRefused {
@@ -209,7 +217,7 @@ struct PiecesRefused {
 
 struct BlockRefusal {
   std::uint32_t block = 0;
-  Reason reason = Reason::kRetry;  // With kRetry, it may have been applied all the same.
+  Reason reason = Reason::kRetry;  // Only with kInDoubt has this message been applied to it.
 };
 
 // Acknowledges all the blocks of a Write but those that it lists.
@@ -290,6 +298,9 @@ struct Replicated {
   std::uint64_t id = 0;
   Epoch map_epoch = 0;
   std::vector<std::uint32_t> missed;  // The places in the message of the blocks that it lacks.
+  // For a Replicate that a full backup can't take: it has no version of the block at all, so no
+  // write of it has been acknowledged or read. It will give no Receipt for one.
+  bool is_unseen = false;
 };
 
 // From a backup to the primaries that replicate to it, when it is nearly full and when it no longer
@@ -428,6 +439,6 @@ using Message =
                  Grant, Invalidate, Replicate, Replicated, Pull, Fill, Pulled, MapQuery, MapUpdate,
                  Heartbeat, Ping, Complaint, Echo, RoomNotice, ReadPieces, PromotePieces, PieceData,
                  PiecesRefused, ReplicatePatches, Receipt, WritesEnded, WriteHeld, Wanted, Mend,
-                 Offer>;
+                 Offer, Damaged>;
 
 }  // namespace ff

@@ -23,6 +23,7 @@ void Backup::on_patches(LinkId link, Lane lane, const ReplicatePatches& message,
   const bool is_deleted = replica_.map().is_deleted(message.region);
   std::vector<std::uint32_t> missed;
   std::uint32_t place = 0;
+  bool gives_receipt = message.receipt_part != 0;
   walk_.run(
       replica_, message.region, message.patches,
       [&](const BlockHead& head) { return !is_deleted && backs(head.shard, head.epoch); },
@@ -31,15 +32,17 @@ void Backup::on_patches(LinkId link, Lane lane, const ReplicatePatches& message,
         if (block == nullptr ||
             !take_patches(*block, patches, message.op, message.bases[place], record)) {
           missed.push_back(place);
+        } else if (block->was_unseen) {
+          gives_receipt = false;
         }
         ++place;
       });
   while (place < message.bases.size()) missed.push_back(place++);
-  if (message.receipt_part != 0 && missed.empty()) {
+  if (gives_receipt && missed.empty()) {
     replica_.network.send(replica_.sessions.link_of(message.write.node), Lane::kDemand,
                           Receipt{message.write.id, message.receipt_part});
   }
-  answer(link, lane, message.id, std::move(missed));
+  answer(link, lane, {.id = message.id, .missed = std::move(missed)});
 }
 
 // A filling backup may lack the block, and a former primary may hold an unfinished write of it.
@@ -55,9 +58,17 @@ bool Backup::take_patches(Block& block, const BlockPatches& patches, PatchOp op,
 
 void Backup::on_replicate(LinkId link, const Replicate& message, Nanos now) {
   replica_.maps.notice(link, message.epoch, now);
-  const bool accepted = backs(message.shard, message.epoch) &&
-                        take_copy(message.shard, message.block, message.is_damaged);
-  answer(link, Lane::kDemand, message.id, std::vector<std::uint32_t>(accepted ? 0 : 1));
+  const bool is_backup = backs(message.shard, message.epoch);
+  if (is_backup && take_copy(message.shard, message.block, message.is_damaged)) {
+    return answer(link, Lane::kDemand, {.id = message.id});
+  }
+  Replicated refusal{.id = message.id, .missed = {0}};
+  if (is_backup && !replica_.map().shards[message.shard].filling &&
+      !replica_.map().is_deleted(message.block.key.region)) {
+    Block& block = replica_.store.at(message.shard, message.block.key);
+    if (!block.written()) refusal.is_unseen = block.was_unseen = true;
+  }
+  answer(link, Lane::kDemand, std::move(refusal));
 }
 
 // One that is damaged at its source reads as an error here too, where refusing it would keep the
@@ -67,11 +78,12 @@ bool Backup::take_copy(ShardId shard, const BlockCopy& copy, bool is_damaged_at_
   return replica_.is_intact(copy.key, copy.crc, copy.data) && replica_.receive(shard, copy);
 }
 
-void Backup::answer(LinkId link, Lane lane, std::uint64_t id, std::vector<std::uint32_t> missed) {
+void Backup::answer(LinkId link, Lane lane, Replicated reply) {
   if (replica_.is_nearly_full() && told_nearly_full_.insert(link).second) {
     replica_.network.send(link, Lane::kDemand, RoomNotice{.is_nearly_full = true});
   }
-  replica_.network.send(link, lane, Replicated{id, replica_.maps.epoch(), std::move(missed)});
+  reply.map_epoch = replica_.maps.epoch();
+  replica_.network.send(link, lane, std::move(reply));
 }
 
 void Backup::withdraw_notices() {

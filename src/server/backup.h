@@ -46,7 +46,7 @@ class Backup {
   // False if it still lacks the version that they make.
   bool take_patches(Block& block, const BlockPatches& patches, PatchOp op, Version base,
                     WriteLog::Record& record);
-  void answer(LinkId link, Lane lane, std::uint64_t id, std::vector<std::uint32_t> missed);
+  void answer(LinkId link, Lane lane, Replicated reply);
   Filling* find(LinkId link, ShardId shard, Epoch epoch);
   // False if it was damaged on the way, or finds no room.
   bool take_copy(ShardId shard, const BlockCopy& copy, bool is_damaged_at_source);

@@ -29,6 +29,7 @@ struct Block {
   bool is_damaged : 1 = false;       // It is known to fail its checksum.
   bool is_refused : 1 = false;       // The backup has turned down its unfinished write.
   bool has_sums : 1 = false;         // SectorSums has those of its frame's present bytes.
+  bool was_unseen : 1 = false;       // This backup has said so: see Replicated.
 
   [[nodiscard]] Version version() const { return {epoch, sequence}; }
   [[nodiscard]] bool written() const { return epoch != 0; }

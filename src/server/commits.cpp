@@ -204,10 +204,9 @@ void Commits::land(const Shipment& shipment) {
 }
 
 // A backup that has missed patches gives no receipt for them.
-void Commits::note_miss(const Shipment& shipment, Entry& entry) {
-  if (shipment.is_whole) {
-    entry.block->is_refused = true;
-  } else if (entry.base == Version{}) {
+void Commits::note_miss(const Shipment& shipment, Entry& entry, const Replicated& reply) {
+  if (shipment.is_whole) entry.block->is_refused = true;
+  if (shipment.is_whole ? reply.is_unseen : entry.base == Version{}) {
     unseen_.insert({entry.shard, {commits_[shipment.commit].region, entry.number}});
   }
 }
@@ -227,7 +226,7 @@ void Commits::on_replicated(const Replicated& reply, Nanos now) {
     Entry* entry = uncopied(shipment, index);
     if (entry == nullptr) continue;
     if (is_missed) {
-      note_miss(shipment, *entry);
+      note_miss(shipment, *entry, reply);
       queue_whole(shipment, index);
     } else {
       entry->is_copied = true;

@@ -117,7 +117,7 @@ class Commits {
   // Null if it needs no copying any more.
   Entry* uncopied(const Shipment& shipment, std::uint32_t entry);
   void land(const Shipment& shipment);
-  void note_miss(const Shipment& shipment, Entry& entry);
+  void note_miss(const Shipment& shipment, Entry& entry, const Replicated& reply);
   void release(CommitId id);
   // Takes the block out of this commit and the later ones, as far as they wait for nothing else.
   void settle(CommitId id, Entry& first);

@@ -80,6 +80,11 @@ Wanted Mender::next_wanted(ShardId shard, Damage& damage, ServerId server) {
   return wanted;
 }
 
+void Mender::on_damaged(const Damaged& report) {
+  if (replica_.store.next_key(report.shard, report.key) != report.key) return;
+  is_sound(report.shard, report.key, replica_.store.at(report.shard, report.key));
+}
+
 void Mender::on_wanted(LinkId link, const Wanted& wanted, Nanos now) {
   const ShardId shard = wanted.shard;
   replica_.maps.notice(link, wanted.epoch, now);

@@ -21,6 +21,7 @@ class Mender {
   // As Replica::receive, for one that fails its checksum at its source.
   bool receive_damaged(ShardId shard, const BlockCopy& copy);
 
+  void on_damaged(const Damaged& report);
   void on_wanted(LinkId link, const Wanted& wanted, Nanos now);
   void on_offer(LinkId link, const Offer& offer, Nanos now);
   // The damaged block that a sound copy is for, or null.

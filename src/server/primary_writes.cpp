@@ -280,7 +280,7 @@ void PrimaryWrites::on_map(const ClusterMap& old, Nanos now) {
   }
   commits_.on_map(old, [&](const Commits::Commit& commit, const Commits::Entry& entry) {
     if (commit.task == 0) return;
-    staged_.at(commit.task).answer.refusals.push_back({entry.number, Reason::kRetry});
+    staged_.at(commit.task).answer.refusals.push_back({entry.number, Reason::kInDoubt});
   });
   conclude(now);
 }

@@ -15,6 +15,7 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
           [&](const WritesEnded& ended) {
             replica_.store.log().end(ended, replica_.maps.epoch() >= ended.map_epoch);
           },
+          [&](const Damaged& report) { mender_.on_damaged(report); },
           [&](const Renew& renew) { on_renew(link, renew, now); },
           [&](const Usage& usage) { on_usage(link, usage, now); },
           [&](const Invalidated& confirmation) {

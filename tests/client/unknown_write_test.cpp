@@ -41,5 +41,32 @@ TEST_F(UnknownWriteTest, OfADeadAgentIsReportedOnlyOnceNoServerWouldApplyIt) {
   for (const ServerId server : {0, 1, 2}) cluster.signal(Role::kServer, server, SIGCONT);
 }
 
+// The agent counts its timeout from when it takes the write, so the program's may be long over.
+TEST_F(UnknownWriteTest, ThatTheAgentTookLateAndCutShortIsNotReportedAtOnce) {
+  constexpr std::chrono::milliseconds kTimeout(150);
+  const auto owner = attach(0);
+  const auto kept = create(owner, "data", 1);
+  write(kept, 0, 1);  // So the node has its leases.
+  const auto job = attach(0, {.timeout_ms = kTimeout.count()});
+  std::optional region = job.open("data");
+  const auto agent = job.get()->client.link().attachment();
+  const Nanos vouched = agent->leases().writes_end;
+  cluster.signal(Role::kAgent, 0, SIGSTOP);
+  for (const ServerId server : {0, 1, 2}) cluster.signal(Role::kServer, server, SIGSTOP);
+  const Stamped block(2);
+  ff_ticket ticket = 0;
+  ASSERT_EQ(ff_write_start(region->get(), 0, &block, &ticket), FF_PENDING);
+  std::this_thread::sleep_for(kTimeout);
+  const Nanos earliest_deadline = clock_now() + std::chrono::nanoseconds(kTimeout).count();
+  cluster.signal(Role::kAgent, 0, SIGCONT);
+  ASSERT_TRUE(wait_until(30 * kSecond, [&] { return agent->leases().writes_end != vouched; }));
+  region.reset();
+  // On a slow machine the leases may have run out first, and then nothing was sent.
+  if (ff_wait(job.get(), ticket) == FF_WRITE_UNKNOWN) {
+    EXPECT_GE(clock_now(), earliest_deadline);
+  }
+  for (const ServerId server : {0, 1, 2}) cluster.signal(Role::kServer, server, SIGCONT);
+}
+
 }  // namespace
 }  // namespace ff

@@ -1,23 +1,50 @@
 // A read is the first to meet damage in a primary's copy.
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
 namespace {
 
-TEST(DamagedRead, IsAnsweredFromTheSoundBackup) {
-  ScriptedCluster cluster({.servers = 3, .nodes = 2, .shards = 1});
-  const RegionInfo region = ScriptedJob::shared_region(cluster, 1);
-  ScriptedJob writer(cluster, 0, region);
-  ASSERT_EQ(writer.write(0, {0, 77}), FF_OK);
-  flip_a_bit(cluster.servers[cluster.map().shards[0].primary], 0, {region.id, 0}, 8);
+using Answer = ScriptedJob::Answer;
 
-  ScriptedJob reader(cluster, 1, region);
-  const ScriptedJob::Answer answer = reader.read(0);
-  EXPECT_TRUE(answer.status == FF_CORRUPT || answer.row[1] == 77) << answer.status;
-  expect_known_issue([&] { EXPECT_EQ(answer.status, FF_OK); });
+class DamagedRead : public testing::Test {
+ protected:
+  DamagedRead() {
+    EXPECT_EQ(writer_.write(0, {0, 77}), FF_OK);
+    damage(&ShardConfig::primary);
+  }
+
+  ServerHost& host_of(ServerId ShardConfig::*copy) {
+    return cluster_.servers[cluster_.map().shards[0].*copy];
+  }
+  void damage(ServerId ShardConfig::*copy) { flip_a_bit(host_of(copy), 0, {region_.id, 0}, 8); }
+
+  ScriptedCluster cluster_{{.servers = 3, .nodes = 2, .shards = 1}};
+  RegionInfo region_ = ScriptedJob::shared_region(cluster_, 1);
+  ScriptedJob writer_{cluster_, 0, region_};
+  ScriptedJob reader_{cluster_, 1, region_};
+};
+
+TEST_F(DamagedRead, IsAnsweredFromTheSoundBackup) {
+  EXPECT_EQ(reader_.read(0), (Answer{FF_OK, {0, 77}}));
+}
+
+TEST_F(DamagedRead, HasTheUpdatesThatWereMadeSinceTheDamage) {
+  EXPECT_EQ(writer_.add(0, 5), FF_OK);
+  EXPECT_EQ(reader_.read(0), (Answer{FF_OK, {5, 77}}));
+}
+
+TEST_F(DamagedRead, MendsThePrimary) {
+  reader_.read(0);
+  host_of(&ShardConfig::backup).stop(true);
+  ASSERT_TRUE(cluster_.await_whole());
+  EXPECT_EQ(writer_.read(0), (Answer{FF_OK, {0, 77}}));
+}
+
+TEST_F(DamagedRead, FailsIfTheBackupIsDamagedToo) {
+  damage(&ShardConfig::backup);
+  EXPECT_EQ(reader_.read(0).status, FF_CORRUPT);
 }
 
 }  // namespace

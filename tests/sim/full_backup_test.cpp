@@ -3,7 +3,6 @@
 
 #include <numeric>
 
-#include "known_issue.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -72,7 +71,24 @@ TEST_F(RefusedBlock, CanBeReadAfterItsPrimaryHasRestarted) {
   primary.start(&saved);
   cluster_.wait(3 * kSecond);
   EXPECT_EQ(other_.read(0), (Answer{FF_OK, {2}}));
-  expect_known_issue([&] { EXPECT_EQ(other_.read(kRefused).status, FF_OK); });
+  EXPECT_EQ(other_.read(kRefused), (Answer{FF_OK, {}}));
+}
+
+TEST_F(RefusedBlock, CanBeReadThoughTheRefusalWasLost) {
+  constexpr std::uint32_t kNew = 3 * kRoom;
+  Host& primary = cluster_.servers[cluster_.map().shards[0].primary].host();
+  Host& backup = cluster_.servers[cluster_.map().shards[0].backup].host();
+  const auto reset_links = [&] {
+    while (primary.open_links() != 0) primary.reset_a_link();
+  };
+  primary.stall(backup.id(), Lane::kDemand);
+  reset_links();  // So it forgets that the backup is full.
+  const auto write = job_.start_write({kNew}, {3});
+  cluster_.wait(200 * kMillisecond);
+  reset_links();
+  primary.release(backup.id(), Lane::kDemand);
+  EXPECT_EQ(other_.read(kNew), (Answer{FF_OK, {}}));
+  EXPECT_EQ(job_.await(write).status, FF_WRITE_UNKNOWN);
 }
 
 TEST_F(RefusedBlock, GathersNoCommitsThatOtherWritesWouldLack) {

@@ -41,7 +41,8 @@ TEST_F(LateReader, OfALostBlock) {
 }
 
 TEST_F(LateReader, OfADamagedBlock) {
-  flip_a_bit(primary(), 0, {region_.id, 0}, 0);
+  for (ServerHost& server : cluster_.servers) flip_a_bit(server, 0, {region_.id, 0}, 0);
+  ASSERT_EQ(reader_.read(0).status, FF_CORRUPT);
   const auto [early, late] = read_before_and_after_a_write();
   EXPECT_EQ(early.status, FF_CORRUPT);
   EXPECT_EQ(late, (Answer{FF_OK, {2}}));

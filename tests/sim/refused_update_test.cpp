@@ -1,7 +1,6 @@
-// An update is what makes a primary find that a block has no sound copy.
+// A write that no server has applied ends with the reason, and not as unknown.
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -23,12 +22,18 @@ TEST(RefusedUpdate, OfADamagedBlockIsKnownNotToBeApplied) {
     flip_a_bit(cluster.servers[copy], 0, {region.id, 0}, 8);
   }
 
-  const ff_status first = job.add(0, 1);
-  EXPECT_TRUE(first == FF_CORRUPT || first == FF_WRITE_UNKNOWN) << first;
-  expect_known_issue([&] { EXPECT_EQ(first, FF_CORRUPT); });
+  EXPECT_EQ(job.add(0, 1), FF_CORRUPT);
   EXPECT_EQ(job.add(0, 1), FF_CORRUPT);
   EXPECT_EQ(job.write(0, {0, 77}), FF_OK);
   EXPECT_EQ(job.add(0, 1), FF_OK);
+}
+
+TEST(RefusedUpdate, ForWantOfRoomSaysSoWithinAShortTimeout) {
+  ScriptedCluster cluster({.servers = 3, .nodes = 1, .shards = 1, .capacity_blocks = 8});
+  ScriptedJob job(cluster, 0, ScriptedJob::shared_region(cluster, 32));
+  job.timeout_ns = 20 * kMillisecond;
+  for (std::uint32_t block = 0; block < 8; ++block) ASSERT_EQ(job.write(block, {1}), FF_OK);
+  EXPECT_EQ(job.write(8, {1}), FF_FULL);
 }
 
 }  // namespace
