@@ -104,23 +104,36 @@ TEST(Limits, AJobThatTakesAllOfItsTenantsCacheStillHasBuffersUpToALimit) {
   constexpr std::size_t kFit =
       (MemoryCharge::kFreeBlocks + kBufferRoom) / (sizeof(PieceSlot) / kBlockBytes);
   Node node(4096);
-  const fairfetch::Region region = node.attach(kRoom).create("rows", {.size_bytes = kBlockBytes});
-  std::latch has_ended(1);
-  std::vector<std::jthread> threads;
-  std::vector<ff_status> statuses;
-  while (threads.size() <= kFit) {
-    std::promise<ff_status> status;
-    auto outcome = status.get_future();
-    threads.emplace_back([&, status = std::move(status)]() mutable {
-      const std::uint64_t offset = 0;
-      status.set_value(ff_scatter(region.get(), &offset, 1, sizeof offset, &offset));
-      has_ended.wait();
-    });
-    statuses.push_back(outcome.get());
-  }
+  const auto fill_buffers = [&] {
+    const fairfetch::Region region =
+        node.attach(kRoom).create("", {kBlockBytes, FF_REGION_PRIVATE});
+    std::latch has_ended(1);
+    std::vector<std::jthread> threads;
+    std::vector<ff_status> statuses;
+    while (threads.size() <= kFit) {
+      std::promise<ff_status> status;
+      auto outcome = status.get_future();
+      threads.emplace_back([&, status = std::move(status)]() mutable {
+        const std::uint64_t offset = 0;
+        status.set_value(ff_scatter(region.get(), &offset, 1, sizeof offset, &offset));
+        has_ended.wait();
+      });
+      statuses.push_back(outcome.get());
+    }
+    has_ended.count_down();
+    return statuses;
+  };
+  const std::vector<ff_status> statuses = fill_buffers();
   EXPECT_EQ(std::ranges::count(statuses, FF_OK), kFit);
   EXPECT_EQ(statuses.back(), FF_LIMIT);
-  has_ended.count_down();
+  // The agent gives it all back some time after the detach.
+  EXPECT_TRUE(wait_until(60 * kSecond, [&] {
+    try {
+      return fill_buffers() == statuses;
+    } catch (const Error&) {
+      return false;
+    }
+  }));
 }
 #endif
 
