@@ -13,10 +13,11 @@ regions use.
 **Test.** `APlainRegionMustFitBesidePinnedOnes` and `APinnedRegionMustFitItsBackups` in tests/controller/promised_room_test.cpp. The first failed
 before the catalog was changed. The second was rewritten after that, and has not been run without the fix.
 
-**Cost.** Creating a region walks all regions. A server that pinned regions nearly fill limits the plain regions of the whole cluster, since each has
-a share there, and the quota counts only the pinned bytes.
+**Cost.** Creating a region walks all regions.
 
-**Left open.** That is the known issue of `APinnedRegionKeepsNoMoreFromOthersThanItsSize`. Charging a pinned region's quota for all the room that it keeps from
-others would refuse regions that tenants may make today. The fix is to place shards by what is reserved, which only the catalog knows.
+**The fix's own bug.** A server that pinned regions nearly filled then kept plain regions out of the whole cluster, since each has a share there. Such a region
+is now given only the shards that have no copy on a full server, in the list that pinned regions have. Charging a pinned region's quota for all the room that it keeps from
+others would have refused regions that tenants may make today. `APinnedRegionKeepsNoMoreFromOthersThanItsSize` was an expected failure.
+`APlainRegionMustFitBesidePinnedOnes` demanded the refusal, and now counts each server's blocks. The cost is that list in the region's record, and that its reads use fewer servers.
 
 **What failed.** The second test first took a server's backups to be spread evenly over the others. Only their sum with its primaries is.

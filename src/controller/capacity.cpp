@@ -140,20 +140,37 @@ void ServerShares::add(const RegionInfo& region) {
   }
 }
 
-void ServerShares::require_room(const RegionInfo& region) const {
-  const std::vector<std::uint64_t> needed = spread(region.blocks(), region.shards);
+std::optional<ServerShares::Shortage> ServerShares::find_shortage(
+    std::uint64_t blocks, const std::vector<ShardId>& shards) const {
+  const std::vector<std::uint64_t> needed = spread(blocks, shards);
   const std::vector<std::uint64_t> unpinned = spread(unpinned_, {});
   for (std::size_t id = 0; id < map_.servers.size(); ++id) {
     // Shards are shared out by capacity, so elsewhere the cluster's room decides.
-    if (pinned_[id] == 0 && region.shards.empty()) continue;
+    if (pinned_[id] == 0 && shards.empty()) continue;
     const std::uint64_t room = usable_blocks(map_.servers[id]);
     const std::uint64_t free = room - std::min(room, pinned_[id] + unpinned[id]);
-    if (needed[id] > free) {
-      fail(FF_FULL, "server {} is full: the region needs {} of it, and {} is free{}", id,
-           format_blocks(needed[id]), format_blocks(free),
-           pinned_[id] == 0 ? "" : " beside pinned regions");
-    }
+    if (needed[id] > free) return Shortage{static_cast<ServerId>(id), needed[id], free};
   }
+  return std::nullopt;
+}
+
+void ServerShares::place(RegionInfo& region) const {
+  const std::optional<Shortage> first = find_shortage(region.blocks(), region.shards);
+  if (!first) return;
+  std::vector<ShardId> shards(region.shards.empty() ? map_.shards.size() : 0);
+  std::iota(shards.begin(), shards.end(), 0);
+  for (std::optional<Shortage> shortage = first; shortage;
+       shortage = find_shortage(region.blocks(), shards)) {
+    std::erase_if(shards, [&](ShardId id) {
+      return map_.shards[id].primary == shortage->server ||
+             map_.shards[id].backup == shortage->server;
+    });
+    if (!shards.empty()) continue;
+    fail(FF_FULL, "server {} is full: the region needs {} of it, and {} is free{}", first->server,
+         format_blocks(first->needed), format_blocks(first->free),
+         pinned_[first->server] == 0 ? "" : " beside pinned regions");
+  }
+  region.shards = std::move(shards);
 }
 
 }  // namespace ff

@@ -1,6 +1,8 @@
 // How much regions may be promised. It counts as Placement places: by hosts, and by pinned shards.
 #pragma once
 
+#include <optional>
+
 #include "protocol/cluster_map.h"
 #include "protocol/region.h"
 
@@ -38,10 +40,19 @@ class ServerShares {
   explicit ServerShares(const ClusterMap& map) : map_(map), pinned_(map.servers.size()) {}
 
   void add(const RegionInfo& region);
-  // Throws FF_FULL unless this one fits too.
-  void require_room(const RegionInfo& region) const;
+  // Throws FF_FULL unless this one fits too. If it is not pinned, and must keep off the servers
+  // that pinned ones fill, it is given the shards of the rest.
+  void place(RegionInfo& region) const;
 
  private:
+  struct Shortage {
+    ServerId server = kNoServer;
+    std::uint64_t needed = 0;
+    std::uint64_t free = 0;
+  };
+
+  [[nodiscard]] std::optional<Shortage> find_shortage(std::uint64_t blocks,
+                                                      const std::vector<ShardId>& shards) const;
   // By server, of this many blocks that are spread over these shards, or over all if none is given.
   [[nodiscard]] std::vector<std::uint64_t> spread(std::uint64_t blocks,
                                                   const std::vector<ShardId>& shards) const;

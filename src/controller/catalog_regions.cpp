@@ -145,7 +145,7 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
   }
   ServerShares shares(map);
   for (const auto& [id, other] : regions_) shares.add(other.info);
-  shares.require_room(draft.info);
+  shares.place(draft.info);
   edit[region_key(draft.info.id)] = pack(draft);
   edit[std::string(kCountersKey)] = pack(counters);
   return draft.info;

@@ -3,7 +3,6 @@
 #include "controller/catalog.h"
 #include "controller/maps.h"
 #include "fails.h"
-#include "known_issue.h"
 
 namespace ff {
 namespace {
@@ -156,6 +155,16 @@ class AdmissionTest : public testing::Test {
     catalog.create({{}, spec, 1, {0, 1, 1}, ++request}, map, edit);
     commit();
   }
+  // Where the blocks really go, which hashing makes a little uneven.
+  void expect_room_on_each_server() const {
+    std::vector<std::uint32_t> sizes(map.shards.size());
+    for (const auto& [id, region] : catalog.regions()) {
+      for (std::uint32_t block = 0; block < region.info.blocks(); ++block) {
+        ++sizes[region.info.shard_of(block, sizes.size())];
+      }
+    }
+    EXPECT_LE(most_held(map, sizes), kUsable + kUsable / 100);
+  }
 
   ClusterMap map = on_hosts("abcdef");
   Catalog catalog;
@@ -165,8 +174,18 @@ class AdmissionTest : public testing::Test {
 
 TEST_F(AdmissionTest, APlainRegionMustFitBesidePinnedOnes) {
   create(85'000, 0);
-  EXPECT_THAT([&] { create(60'000); }, Fails(FF_FULL, "server 0"));
+  create(60'000);
   create(10'000);
+  expect_room_on_each_server();
+}
+
+TEST_F(AdmissionTest, APlainRegionIsRefusedIfEveryShardHasAFullServer) {
+  for (ShardConfig& shard : map.shards) {
+    if (shard.primary != 0) shard.backup = 0;
+  }
+  create(85'000, 0);
+  EXPECT_THAT([&] { create(6'000); }, Fails(FF_FULL, "server 0"));
+  create(4'000);
 }
 
 TEST_F(AdmissionTest, APinnedRegionMustFitItsBackups) {
@@ -179,7 +198,8 @@ TEST_F(AdmissionTest, APinnedRegionMustFitItsBackups) {
 
 TEST_F(AdmissionTest, APinnedRegionKeepsNoMoreFromOthersThanItsSize) {
   create(85'000, 0);
-  expect_known_issue([&] { EXPECT_NO_THROW(create(room_blocks(map) - 85'000)); });
+  create(room_blocks(map) - 85'000);
+  expect_room_on_each_server();
 }
 
 TEST_F(AdmissionTest, ATenantTakesNoMoreRoomThanItsQuotaCounts) {
