@@ -175,6 +175,25 @@ TEST(ControllerClient, AChangeWithNoAnswerHasExpiredAndIsSettledElsewhere) {
   EXPECT_EQ(first.settlings + second.settlings, 1);
 }
 
+TEST(ControllerClient, ARepeatThatFindsItsRegionDeletedLeavesTheChangeInDoubt) {
+  PortReservations ports;
+  ClusterConfig config;
+  config.secret = "secret";
+  config.timing = config.timing.slowed(20);
+  config.controllers = {{.admin = ports.reserve()}};
+  std::atomic<int> calls = 0;
+  AdminServer controller({config.controllers[0].admin, config.secret, "test"});
+  controller.handle("/change", [&](const Json&) -> Json {
+    throw ++calls == 1 ? Error(FF_UNAVAILABLE, "etcd did not answer the commit")
+                       : Error(FF_NOT_FOUND, "it is deleted");
+  });
+  controller.start([] { return true; }, [] { return Json(); });
+  const ControllerClient client(config);
+  EXPECT_THAT([&] { client.change("/change", {}); },
+              Fails(FF_UNAVAILABLE, "may have taken effect"));
+  EXPECT_THAT([&] { client.change("/change", {}); }, Fails(FF_NOT_FOUND, "deleted"));
+}
+
 TEST(ControllerClient, ACallReachesTheLastControllerHoweverLongTheOthersTake) {
   PortReservations ports;
   ClusterConfig config;

@@ -128,6 +128,12 @@ Json ControllerClient::change(const std::string& path, const Json& request, Nano
   try {
     return go_round(path, request, kTimeoutsInACall * timeout_ns_, deadline, attempts);
   } catch (const Error& error) {
+    // An earlier copy may have taken effect, and what it changed been deleted since.
+    if (error.status() == FF_NOT_FOUND && attempts.is_any_sent) {
+      fail(FF_UNAVAILABLE,
+           "a controller failed during the call, which may have taken effect, and by now {}",
+           error.what());
+    }
     if (error.status() == FF_UNAVAILABLE && attempts.is_any_sent) {
       is_in_doubt_ = true;
       if (attempts.causes.size() < controllers_.size()) settle();
