@@ -15,6 +15,7 @@
 #include <numeric>
 #include <utility>
 
+#include "forks.h"
 #include "numpy_abi.h"
 #include "owner.h"
 
@@ -292,7 +293,8 @@ int add_types(PyObject* module) {
 }
 
 std::array<PyModuleDef_Slot, 2> steps{{{Py_mod_exec, reinterpret_cast<void*>(add_types)}}};
-PyModuleDef definition{PyModuleDef_HEAD_INIT, "_rows", nullptr, 0, nullptr, steps.data()};
+PyModuleDef definition{PyModuleDef_HEAD_INIT, "_rows",     nullptr, 0,
+                       fork_functions.data(), steps.data()};
 
 }  // namespace
 

@@ -147,9 +147,15 @@ if TYPE_CHECKING:
         def __init__(self, free: Optional[int], parent: Optional["Owner"]) -> None: ...
         def place(self) -> int: ...
 
+    def prepare_fork(jobs: object) -> None: ...  # See forks.cpp.
+    def await_child() -> None: ...
+    def answer_parent() -> None: ...
+
 else:
     _rows = _load_rows()
     Rows, Owner = _rows.Rows, _rows.Owner
+    prepare_fork, await_child = _rows.prepare_fork, _rows.await_child
+    answer_parent = _rows.answer_parent
 
 _NUMPY_CORE = "numpy.core" if np.__version__.startswith("1.") else "numpy._core"
 NUMPY_API = importlib.import_module(f"{_NUMPY_CORE}._multiarray_umath")._ARRAY_API

@@ -9,8 +9,7 @@ import functools
 import os
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
-from typing import Callable, Optional
+from typing import Any, Callable, Optional
 
 import numpy as np
 
@@ -27,14 +26,21 @@ _STALE_SECONDS = 1.0
 _LATER, _NOW, _NEVER = range(3)
 
 _lock = threading.Lock()
-_new_threads = functools.partial(ThreadPoolExecutor, 4, "fairfetch")
-_threads = _new_threads()
 _all: "WeakSet[ReadAhead]" = WeakSet()
 
 
+@functools.cache
+def _threads() -> Any:
+    """The import brings in `logging`, whose hooks swallow a Ctrl-C that comes during a fork."""
+    from concurrent.futures import ThreadPoolExecutor
+
+    return ThreadPoolExecutor(4, "fairfetch")
+
+
 def _start_afresh() -> None:
-    global _lock, _threads
-    _lock, _threads = threading.Lock(), _new_threads()
+    global _lock
+    _lock = threading.Lock()
+    _threads.cache_clear()
     for each in _all:
         each._coming = {}
 
@@ -53,7 +59,7 @@ class _Guess:
     def __init__(self, region: Region, extent: Extent) -> None:
         self.made_at, self._wish = time.monotonic(), ctypes.c_uint8(_LATER)
         region.hint(np.arange(extent.start // BLOCK_SIZE, -(-sum(extent) // BLOCK_SIZE)))
-        self._content = _threads.submit(_read, region._handle, extent, self._wish)
+        self._content = _threads().submit(_read, region._handle, extent, self._wish)
 
     def take(self) -> Optional[bytes]:
         self._wish.value = _NOW

@@ -26,3 +26,24 @@ assert os.wait()[1] == 0
 
 def test_a_worker_keeps_a_version_that_its_parent_closes_at_once() -> None:
     subprocess.run([sys.executable, "-c", PROGRAM], check=True, timeout=60)
+
+
+INTERRUPTED = """
+import os, signal, time
+signal.signal(signal.SIGINT, signal.default_int_handler)
+os.register_at_fork(after_in_child=lambda: os.kill(os.getppid(), signal.SIGINT))
+import fairfetch
+
+job = fairfetch.Job()
+try:
+    if os.fork() == 0:
+        os._exit(0)
+    for _ in range(300):
+        time.sleep(0.01)
+except KeyboardInterrupt:
+    print("interrupted")
+"""
+
+
+def test_ctrl_c_during_a_fork_is_raised() -> None:
+    assert subprocess.check_output([sys.executable, "-c", INTERRUPTED]) == b"interrupted\n"

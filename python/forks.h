@@ -1,0 +1,7 @@
+#pragma once
+
+#include "owner.h"
+// Python's header comes first.
+#include <array>
+
+extern std::array<PyMethodDef, 4> fork_functions;
