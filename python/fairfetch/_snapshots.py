@@ -3,10 +3,12 @@
 import array
 import collections
 import copy
-import functools
+import ctypes
+import inspect
 import operator
 import types
-from typing import Any, Callable
+import weakref
+from typing import Any, Callable, Optional
 
 import numpy as np
 
@@ -16,11 +18,11 @@ from .table import Table
 
 _MOST_LEVELS = 16
 _SEQUENCES = (list, tuple, collections.deque)
-_LEFT_ALONE = (int, float, str, bytes, np.number, types.ModuleType, Job, Region, Table)
+_C_DATA = (ctypes.Array, ctypes.Structure, ctypes.Union, ctypes._SimpleCData)
+_LEFT_ALONE = (int, float, str, bytes, np.number, type, types.ModuleType, Job, Region, Table)
 
-
-# Gives what it was taken of, if that is unchanged, and else a copy of that as it was.
-Snapshot = Callable[[], Any]
+Place = tuple[Any, ...]  # The keys that lead from a batch to one of its parts.
+Values = tuple[Any, Callable[[Any, Any], Any]]  # A copy of a part, and what compares the two.
 
 
 def _have_same_bytes(one: Any, other: Any) -> bool:
@@ -34,19 +36,52 @@ def _have_same_values(one: Any, other: Any) -> bool:
     return bool(one.equal(other) or (one.eq(other) | one.isnan() & other.isnan()).all())
 
 
-def _of_values(part: Any, kept: Any, are_equal: Callable[[Any, Any], Any]) -> Snapshot:
-    return lambda: part if are_equal(part, kept) else kept
-
-
-def _of_tensor(part: Any) -> Snapshot:
+def _of_tensor(part: Any) -> Values:
     if str(part.layout) == "torch.strided" and not (part.is_nested or part.is_meta):
-        return _of_values(part, part.clone(), _have_same_values)
+        return part.clone(), _have_same_values
 
     def changes() -> int:  # PyTorch can't compare the others, but counts writes outside inference.
         return 0 if part.is_inference() else int(part._version)
 
     before = changes()
-    return _of_values(part, part.clone(), lambda *_: changes() == before)
+    return part.clone(), lambda *_: changes() == before
+
+
+def _of_arrow(part: Any) -> Any:
+    """`take` copies only a slice's own rows, but not of every type."""
+    try:
+        return part.take(np.arange(len(part)))
+    except NotImplementedError:
+        return copy.deepcopy(part)
+
+
+def _holds_objects(part: Any) -> bool:
+    return isinstance(part, np.ndarray) and part.dtype == object
+
+
+def _values(part: Any) -> Optional[Values]:
+    """None for a container."""
+    kind: Any = type(part)
+    if isinstance(part, (np.ndarray, np.void)) and not _holds_objects(part):
+        return part.copy("K"), _have_same_bytes
+    if isinstance(part, memoryview):
+        return np.array(part).data, _have_same_bytes
+    if isinstance(part, (bytearray, array.array, set)):
+        return copy.copy(part), operator.eq
+    if isinstance(part, _C_DATA):
+        return kind.from_buffer_copy(part), lambda one, other: bytes(one) == bytes(other)
+    if hasattr(kind, "is_inference"):
+        return _of_tensor(part)
+    if hasattr(kind, "equals") and hasattr(kind, "copy"):  # Of pandas.
+        return part.copy(), kind.equals
+    if hasattr(kind, "equals") and hasattr(kind, "take"):
+        return _of_arrow(part), kind.equals
+    return None
+
+
+def _is_data(member: Any) -> bool:
+    is_model = callable(member) and hasattr(type(member), "forward")
+    return not (isinstance(member, _LEFT_ALONE) or is_model or inspect.isroutine(member))
 
 
 def _members(part: Any) -> dict[Any, Any]:
@@ -54,6 +89,8 @@ def _members(part: Any) -> dict[Any, Any]:
         return dict(part)
     if isinstance(part, _SEQUENCES):
         return dict(enumerate(part))
+    if _holds_objects(part):
+        return dict(enumerate(part.flat))
     slots = {
         name: getattr(part, name)
         for kind in type(part).__mro__ if "__slots__" in vars(kind)
@@ -63,56 +100,79 @@ def _members(part: Any) -> dict[Any, Any]:
     return slots | dict(getattr(part, "__dict__", {}))
 
 
-def _with_members(part: Any, members: dict[Any, Any]) -> Any:
-    if isinstance(part, _SEQUENCES):
-        return getattr(part, "_make", type(part))(members.values())
-    twin = copy.copy(part)
+def _set_members(twin: Any, members: dict[Any, Any]) -> None:
     if isinstance(twin, dict):
         twin.clear()
         twin.update(members)
+        return
+    for key, member in members.items():
+        if _holds_objects(twin):
+            twin[np.unravel_index(key, twin.shape)] = member
+        elif isinstance(getattr(type(twin), key, None), types.MemberDescriptorType):
+            object.__setattr__(twin, key, member)
+        else:
+            vars(twin)[key] = member
+
+
+class _Part:
+    def __init__(self, thing: Any, place: Place, taken: dict[int, "_Part"]) -> None:
+        taken[id(thing)] = self
+        self.thing, self.place, self.values = thing, place, _values(thing)
+        self.members = {} if self.values else _members(thing)
+        self.inner = {
+            key: taken.get(id(member)) or _Part(member, (*place, key), taken)
+            for key, member in self.members.items()
+            if len(place) < _MOST_LEVELS and _is_data(member)
+        }
+
+    def has_changed(self) -> bool:
+        """Its members' own changes don't count."""
+        if self.values:
+            kept, are_equal = self.values
+            return not are_equal(self.thing, kept)
+        now, old = _members(self.thing), self.members
+        return now.keys() != old.keys() or any(now[key] is not old[key] for key in now)
+
+
+class Snapshot:
+    """Of arrays and tensors, in containers or as attributes."""
+
+    def __init__(self, batch: Any) -> None:
+        self._parts: dict[int, _Part] = {}
+        self._root = _Part(batch, (), self._parts)
+
+    def changed_places(self) -> set[Place]:
+        return {part.place for part in self._parts.values() if part.has_changed()}
+
+    def restored(self, places: set[Place]) -> Any:
+        """The batch or, if it has changed at these places, a copy in which those are as they were.
+
+        A copy shares all other parts.
+        """
+        copied = {p for p in self._parts.values() if p.place in places and p.has_changed()}
+        while copied and (holders := {
+            p for p in self._parts.values()
+            if p not in copied and not copied.isdisjoint(p.inner.values())
+        }):
+            copied |= holders
+        return _rebuilt(self._root, copied, {})
+
+
+def _rebuilt(part: _Part, copied: set[_Part], twins: dict[int, Any]) -> Any:
+    thing = part.thing
+    if id(thing) in twins:
+        return twins[id(thing)]
+    if isinstance(thing, weakref.ref) and id(thing()) in twins:  # As from PyG's stores to a graph.
+        return weakref.ref(twins[id(thing())])
+    if part not in copied:
+        return thing
+    if part.values:
+        return part.values[0]
+    is_sequence = isinstance(thing, _SEQUENCES)
+    twins[id(thing)] = thing if is_sequence else copy.copy(thing)  # For members that refer back.
+    members = part.members | {k: _rebuilt(each, copied, twins) for k, each in part.inner.items()}
+    if is_sequence:
+        twins[id(thing)] = getattr(thing, "_make", type(thing))(members.values())
     else:
-        for name, member in members.items():
-            object.__setattr__(twin, name, member)
-    return twin
-
-
-def snapshot(batch: Any) -> Snapshot:
-    """Of arrays and tensors, in containers or as attributes. A copy shares what has not changed."""
-    return _take_once(batch, {}, 0)
-
-
-def _take_once(part: Any, taken: dict[int, Snapshot], level: int) -> Snapshot:
-    if id(part) not in taken:
-        taken[id(part)] = lambda: part  # For members that refer back to it.
-        taken[id(part)] = functools.cache(_take(part, taken, level))
-    return taken[id(part)]
-
-
-def _take(part: Any, taken: dict[int, Snapshot], level: int) -> Snapshot:
-    if isinstance(part, (np.ndarray, np.void)):
-        return _of_values(part, part.copy("K"), _have_same_bytes)
-    if isinstance(part, memoryview):
-        return _of_values(part, np.array(part).data, _have_same_bytes)
-    if isinstance(part, (bytearray, array.array, set)):
-        return _of_values(part, copy.copy(part), operator.eq)
-    kind: Any = type(part)
-    if hasattr(kind, "is_inference"):
-        return _of_tensor(part)
-    if hasattr(kind, "equals") and hasattr(kind, "copy"):  # Of pandas.
-        return _of_values(part, part.copy(), kind.equals)
-    if hasattr(kind, "equals") and hasattr(kind, "take"):  # Of Arrow.
-        return _of_values(part, part.take(np.arange(len(part))), kind.equals)
-
-    members = _members(part)
-    inner = {
-        key: _take_once(member, taken, level + 1)
-        for key, member in members.items()
-        if level < _MOST_LEVELS and not (isinstance(member, _LEFT_ALONE) or callable(member))
-    }
-
-    def give() -> Any:
-        old, now = members | {key: each() for key, each in inner.items()}, _members(part)
-        is_same = now.keys() == old.keys() and all(now[key] is old[key] for key in now)
-        return part if is_same else _with_members(part, old)
-
-    return give
+        _set_members(twins[id(thing)], members)
+    return twins[id(thing)]

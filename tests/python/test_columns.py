@@ -46,3 +46,10 @@ def test_a_loader_may_reuse_memory_that_arrow_wraps(job):
     table, ids = job.store("ten", np.arange(10), replace=True), np.zeros(1, int)
     batches = (pyarrow.array(np.add(ids, 1, out=ids)) for _ in range(5))
     assert [each[0].as_py() for each in fairfetch.Lookahead(batches, table)] == [1, 2, 3, 4, 5]
+
+
+def test_a_loader_may_give_any_type_of_arrow(job):
+    table = job.store("ten", np.arange(10), replace=True)
+    texts = [pyarrow.array([str(n)], pyarrow.string_view()) for n in range(5)]
+    batches = fairfetch.Lookahead((([1], each) for each in texts), {table: 0})
+    assert [each for _, each in batches] == texts

@@ -1,6 +1,7 @@
 """Lookahead gives an iterator's batches as they are, and has their rows fetched before."""
 
 import collections
+import ctypes
 import dataclasses
 import time
 from typing import Any, Iterator
@@ -76,6 +77,11 @@ class Slotted:
         self.ids = ids
 
 
+class Calling(Slotted):
+    def __call__(self) -> Any:
+        return self.ids
+
+
 Pair = collections.namedtuple("Pair", "ids labels")
 
 
@@ -89,6 +95,9 @@ Pair = collections.namedtuple("Pair", "ids labels")
         (lambda ids: {"ids": ids}, lambda batch: batch["ids"]),
         (lambda ids: Pair(ids.copy(), ids), lambda batch: batch.labels),
         (Slotted, lambda batch: batch.ids),
+        (lambda ids: [Calling(ids)], lambda batch: batch[0]()),
+        (lambda ids: np.array([ids, None], object), lambda batch: batch[0]),
+        (lambda ids: (ctypes.c_long * 3).from_buffer(ids), lambda batch: batch),
         (lambda ids: collections.deque([ids]), lambda batch: batch[0]),
         (lambda ids: Labelled(ids, None), lambda batch: batch.ids),
     ],
@@ -121,6 +130,29 @@ def test_the_programs_own_writes_to_its_batches_last() -> None:
     for (number,), whole, place in fairfetch.Lookahead(batches, Recorder()):
         whole[number] = place[0] = number + 1
     assert shared.tolist() == places.ravel().tolist() == [1, 2, 3, 4, 5, 6]
+
+
+def shifted(labels: list[int]) -> list[int]:
+    def batches() -> Iterator[Any]:
+        buffer = np.zeros(1, int)
+        for label in labels:
+            buffer[:] = label
+            yield (buffer[:],)
+
+    found = []
+    for (batch,) in fairfetch.Lookahead(batches(), Recorder()):
+        batch -= 1
+        found.append(int(batch[0]))
+    return found
+
+
+def test_a_write_to_a_refilled_buffer_reaches_no_other_batch() -> None:
+    assert shifted([1, 1, 1, 1, 2, 2]) == [0, 0, 0, 0, 1, 1]
+
+
+@pytest.mark.xfail(strict=True, reason="the buffer can't be told from one that is never refilled")
+def test_nor_does_it_if_no_refill_was_seen() -> None:
+    assert shifted([1, 1, 1]) == [0, 0, 0]
 
 
 def test_objects_that_refer_to_each_other_are_visited_once() -> None:

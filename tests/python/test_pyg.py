@@ -140,3 +140,17 @@ def test_a_local_feature_may_be_learned() -> None:
     store = FeatureStore({"x": learned})
     store.get_tensor(None, "x", torch.tensor([3])).sum().backward()
     assert learned.grad.sum(1).tolist() == [0, 0, 0, 2, 0]
+
+
+def test_a_loader_may_reuse_a_graph() -> None:
+    def batches() -> Iterator[Any]:
+        plain, mixed = torch_geometric.data.Data(x=Y[:1] * 0), torch_geometric.data.HeteroData()
+        mixed["user"].x = plain.x
+        for step in range(6):
+            plain.x.fill_(step)
+            yield [1], plain, mixed
+
+    with fairfetch.Job() as job:
+        ahead = fairfetch.Lookahead(batches(), {job.store("two", np.arange(2), replace=True): 0})
+        found = [(int(one.x), int(two["user"].x), two["user"].num_nodes) for _, one, two in ahead]
+    assert found == [(step, step, 1) for step in range(6)]
