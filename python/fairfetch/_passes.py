@@ -7,6 +7,9 @@ from typing import Any, Callable, Hashable, Optional
 import torch
 
 Step = Callable[[list[Any]], None]
+Parts = dict[Hashable, tuple[Step, list[Any]]]
+
+_running_node = getattr(torch._C, "_current_autograd_node", lambda: None)  # Since PyTorch 2.0.
 
 # Only PyTorch holds a pass, as its last callback. So one that fails goes, with its gradients.
 _by_task: "weakref.WeakValueDictionary[int, _Pass]" = weakref.WeakValueDictionary()
@@ -15,14 +18,27 @@ _thread = threading.local()
 
 class _Pass:
     def __init__(self) -> None:
-        self.parts: dict[Hashable, tuple[Step, list[Any]]] = {}
+        self.parts: Parts = {}
         self.has_ended = False
 
     def __call__(self) -> None:
         self.has_ended = True
         parts, self.parts = self.parts, {}
+        if (node := _running_node()) is not None:
+            return _hand_over(node, parts)
         for step, gradients in parts.values():
             step(gradients)
+
+
+def _hand_over(node: Any, parts: Parts) -> None:
+    """From a pass that this node has nested in its own, as a reentrant checkpoint's does."""
+    def join(*_: object) -> None:
+        while parts:
+            key, (step, gradients) = parts.popitem()
+            for gradient in gradients:
+                defer(key, step, gradient)
+
+    node.register_hook(join)
 
 
 def _recomputing() -> Optional[_Pass]:

@@ -1,12 +1,17 @@
 """Moves a table's rows to and from a checkpoint, a part at a time."""
 
+import contextlib
+import pickle
 import tempfile
-from typing import Any, Callable, Iterator
+from typing import Any, Callable, Iterator, Optional
 
 import numpy as np
 from numpy.typing import NDArray
 
-from .region import STEP_BYTES
+from ._abi import Error
+from ._layout import Layout
+from .job import Job
+from .region import STEP_BYTES, blank_copy
 from .table import Table
 
 
@@ -34,3 +39,43 @@ def restore_rows(table: Table, rows_of: Callable[[slice], NDArray[Any]]) -> None
             table[part] = rows
         elif table[part].tobytes() != rows.tobytes():
             raise ValueError(f"{table!r} is sealed, and has other rows")
+
+
+class SavedTable:
+    """Its pickle holds the table's rows, and loads as a table that has them.
+
+    `packed` turns them into what the pickler stores best, and `unpacked` turns them back.
+    """
+
+    def __init__(
+        self, table: Table, packed: Callable[[Any], Any], unpacked: Callable[[Any], Any]
+    ) -> None:
+        self._table, self._packed, self._unpacked = table, packed, unpacked
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        table, region = self._table, self._table.region
+        handles = pickle.dumps(region._job), pickle.dumps(table) if region._is_frozen else None
+        rows = self._packed(saved_rows(table).reshape(-1).view(np.uint8))
+        return _load, (*handles, region.name, table._layout, self._unpacked, rows)
+
+
+def _load(
+    job: bytes,
+    sealed: Optional[bytes],
+    name: str,
+    layout: Layout,
+    unpacked: Callable[[Any], Any],
+    rows: Any,
+) -> Any:
+    """A checkpoint may outlive its version, and its cluster too."""
+    if sealed is not None:
+        with contextlib.suppress(Error):
+            return pickle.loads(sealed)
+    try:
+        membership = pickle.loads(job)
+    except Error:
+        membership = Job()._handle
+    region = blank_copy(membership, name, layout.size_bytes, layout.row_bytes)
+    table = Table._laid_out(region, layout)
+    restore_rows(table, unpacked(rows).view(layout.dtype).reshape(layout.shape).__getitem__)
+    return table

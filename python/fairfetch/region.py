@@ -71,6 +71,14 @@ def create(
     return Region(name, handle)
 
 
+def blank_copy(job: Membership, name: str, size_bytes: int, row_bytes: int) -> "Region":
+    """A private region, for a copy of the one that has this name."""
+    twin = create(job, name.rpartition("/")[2], size_bytes, "private", row_bytes=row_bytes)
+    job.regions.add(twin)
+    twin._is_copy = True
+    return twin
+
+
 class Region:
     """An open region, from Job.create or Job.open. Thread-safe."""
 
@@ -110,11 +118,7 @@ class Region:
         return int(lib.ff_region_id(self._handle))
 
     def _private_copy(self) -> "Region":
-        job = self._job
-        name = self.name.rpartition("/")[2]
-        twin = create(job, name, self.size_bytes, "private", row_bytes=self.block_bytes)
-        job.regions.add(twin)
-        twin._is_copy = True
+        twin = blank_copy(self._job, self.name, self.size_bytes, self.block_bytes)
         for start in range(0, self.blocks, STEP_BYTES // BLOCK_SIZE):
             blocks = np.arange(start, min(start + STEP_BYTES // BLOCK_SIZE, self.blocks))
             twin.write(blocks, self.read(blocks))

@@ -85,9 +85,13 @@ class Table(Rows):
         if key not in memo:
             region = self.region
             memo[key] = copy.copy(region) if region._is_frozen else region._private_copy()
-        twin = _blank(type(self))
-        twin.__setstate__((memo[key], self._layout))
-        return twin
+        return self._laid_out(memo[key], self._layout)
+
+    @classmethod
+    def _laid_out(cls, region: Region, layout: Layout) -> "Table":
+        table = _blank(cls)
+        table.__setstate__((region, layout))
+        return table
 
     def _look_up_slowly(self, ids: Union[ArrayLike, slice]) -> NDArray[Any]:
         """For the ids that the base class doesn't take as they are, or a closed region."""

@@ -1,6 +1,9 @@
 """PyTorch embeddings whose weights are a table."""
 
 import functools
+import inspect
+import threading
+import weakref
 from typing import Any, Optional
 
 import numpy as np
@@ -12,10 +15,13 @@ from . import _passes
 from ._elements import BFLOAT16
 from ._kernels import Ids, checked_ids, number_ids
 from ._staging import Stage
-from ._state import restore_rows, saved_rows
+from ._state import SavedTable, restore_rows, saved_rows
 from .table import Table
 
 _ADAGRAD_EPSILON = 1e-10
+
+# A pickler holds them until it has finished, so modules that share a table still do once loaded.
+_being_saved: "weakref.WeakValueDictionary[object, SavedTable]" = weakref.WeakValueDictionary()
 
 
 def as_array(tensor: torch.Tensor) -> NDArray[Any]:
@@ -69,6 +75,24 @@ def _restore(table: Table, saved: torch.Tensor) -> None:
     restore_rows(table, lambda part: as_array(saved[part].to(dtype)))
 
 
+def _save_under_way() -> Optional[dict[str, Any]]:
+    """The arguments of torch.save, if this thread is in it. Nothing else tells its pickle from one
+    for a worker, which is to share the table."""
+    frame, code = inspect.currentframe(), inspect.unwrap(torch.save).__code__
+    while frame is not None and frame.f_code is not code:
+        frame = frame.f_back
+    return None if frame is None else frame.f_locals
+
+
+def _for_checkpoint(table: Table, save: dict[str, Any]) -> SavedTable:
+    # The older format fills its tensors only after everything is unpickled.
+    if save.get("_use_new_zipfile_serialization", True):
+        saved = SavedTable(table, as_tensor, as_array)
+    else:
+        saved = SavedTable(table, np.array, np.asarray)
+    return _being_saved.setdefault((threading.get_ident(), _identity(table)), saved)
+
+
 def _check_training(table: Table, lr: Optional[float], adagrad: Optional[Table]) -> None:
     if lr is not None and not lr >= 0:
         raise ValueError(f"lr must be 0 or more, not {lr}")
@@ -116,6 +140,20 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
             raise ValueError(f"the rows of {table!r} are not like those of {self.table!r}")
         _check_training(table, self.lr, None)
         self._stage, self.num_embeddings = Stage(table, merges=True), len(table)
+
+    def __getstate__(self) -> dict[str, Any]:
+        state = dict(vars(self))
+        state.pop("_compiled_call_impl", None)  # As Module does, in releases that have it.
+        if self.persistent and (save := _save_under_way()) is not None:
+            state["_stage"] = _for_checkpoint(self.table, save)
+            if self.adagrad is not None:
+                state["adagrad"] = _for_checkpoint(self.adagrad, save)
+        return state
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        super().__setstate__({"persistent": True, "_learns": True, **state})
+        if isinstance(state["_stage"], Table):
+            self._stage = Stage(state["_stage"], merges=True)
 
     def requires_grad_(self, requires_grad: bool = True) -> "_Lookup":
         self._learns = requires_grad
@@ -210,7 +248,7 @@ class Embedding(_Lookup):
     returns once that is stored. Given `adagrad` too, a writable float32 table of the same shape or
     of one column, the step is Adagrad's, whose sums of squares are kept there.
 
-    state_dict has copies of both tables, unless `persistent` is false.
+    state_dict and torch.save take copies of both tables, unless `persistent` is false.
     """
 
     def __init__(

@@ -64,6 +64,15 @@ def test_lookups_of_one_pass_make_one_step(job, call, adagrad):
         torch.testing.assert_close(as_tensor(table[:]), near.weight.data)
 
 
+@pytest.mark.parametrize("call", [reentrant, nested])
+def test_a_lookup_that_a_checkpoint_only_uses_is_part_of_the_step(job, call):
+    sums = store(job, torch.zeros(ROWS, WIDTH), "sums")
+    far = Embedding(store(job, torch.ones(ROWS, WIDTH)), lr=0.25, adagrad=sums)
+    outside = far(torch.tensor([1]))
+    call(lambda x: x * outside, far(torch.tensor([1]))).sum().backward()
+    assert (far.table[1][0], sums[1][0]) == (0.75, 4)
+
+
 @pytest.mark.parametrize("call", [plainly, reentrant])
 def test_a_pass_that_fails_leaves_no_gradient(job, call):
     far = Embedding(store(job, torch.zeros(ROWS, WIDTH)), lr=1)
@@ -101,6 +110,23 @@ def test_a_checkpoint_brings_the_weights_back(job, monkeypatch, dtype, step_byte
     assert table[:].tobytes() != before[0]
     model.load_state_dict(torch.load(io.BytesIO(file.getvalue())))
     assert (table[:].tobytes(), sums[:].tobytes()) == before
+
+
+@pytest.mark.parametrize("writable", [False, True])
+@pytest.mark.parametrize("zipped", [False, True])
+def test_a_saved_model_has_its_weights(job, monkeypatch, writable, zipped):
+    monkeypatch.setattr(_state, "STEP_BYTES", 100)
+    weights, file = torch.randn(ROWS, 70).bfloat16(), io.BytesIO()
+    with fairfetch.Job() as trainer:
+        tables = store(trainer, weights, writable=writable), trainer.table("weights")
+        model = torch.nn.ModuleList(map(Embedding, tables))
+        torch.save(model, file, _use_new_zipfile_serialization=zipped)
+        if writable:
+            tables[0][:] = as_array(0 * weights)
+        else:
+            trainer.delete("weights")
+    one, other = torch.load(io.BytesIO(file.getvalue()), weights_only=False)
+    assert torch.equal(one(torch.arange(ROWS)), weights) and one.table is other.table
 
 
 def test_checkpoints_that_do_not_fit(job):
