@@ -6,8 +6,8 @@
 
 **Cause.** With two versions open, `size` guessed by the asking thread, but DuckDB's threads read files that others opened.
 
-**Fix.** While two versions are open by URL, only a thread that opened all of them gets an answer or another file. Others get `ESTALE`. That leaves
-[the open case](duckdb-reads-two-versions.md) to one thread that alternates between two unfinished queries. The reproduction then gave no wrong
+**Fix.** While two versions are open by URL, only a thread that opened all of them gets an answer or another file. Others get `ESTALE`. One thread that
+alternates between two unfinished queries needed [another rule](duckdb-reads-two-versions.md). The reproduction then gave no wrong
 answer in 187.
 
 **Test.** `test_no_other_thread_is_left_to_guess_between_versions`, in tests/python/test_fsspec_versions.py. The reproduction was seen to fail

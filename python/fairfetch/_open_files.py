@@ -2,9 +2,11 @@
 
 DuckDB names a file by its URL alone. A query lists it, opens it and asks for its size. Its threads
 may then open it again, and ask again before each read, with nothing that tells whose they are.
+So while queries read two versions, whatever could mislead one of them makes one fail.
 """
 
 import errno
+import inspect
 import itertools
 import threading
 from typing import Optional
@@ -20,7 +22,20 @@ class OpenedFile(File):
     def __init__(self, region: Region, by_url: bool) -> None:
         super().__init__(region)
         self.version, self.number, self.thread = region._id, next(_numbers), threading.get_ident()
-        self.by_url, self.is_queried = by_url, False
+        self.by_url, self.is_queried, self.may_be_misled = by_url, False, False
+
+    def _length_at(self, position: int, size: Optional[int]) -> int:
+        if self.may_be_misled:
+            raise _replaced(self.name)
+        return super()._length_at(position, size)
+
+
+def _calling_line() -> object:
+    """The program's. DuckDB's own threads have none."""
+    frame = inspect.currentframe()
+    while frame and frame.f_globals.get("__package__") in ("fairfetch", "fsspec"):
+        frame = frame.f_back
+    return frame and (frame.f_code, frame.f_lineno)
 
 
 def _are_ambiguous(files: list[OpenedFile]) -> bool:
@@ -39,39 +54,46 @@ class OpenFiles:
 
     def __init__(self) -> None:
         self._files: WeakSet[OpenedFile] = WeakSet()
-        # By name, the threads that have listed it since it was last opened.
-        self._listers: dict[str, set[int]] = {}
+        self._listed: set[str] = set()
+        self._thread = threading.local()  # `listed_at` is where, if it has opened nothing since.
 
     def _named(self, name: str) -> list[OpenedFile]:
         return [file for file in self._files if file.name == name and not file.closed]
 
     def note_listed(self, name: str) -> None:
-        self._listers.setdefault(name, set()).add(threading.get_ident())
+        self._listed.add(name)
+        self._thread.listed_at = _calling_line()
 
     def add(self, region: Region, by_url: bool) -> OpenedFile:
         """Refuses what would make one query read two versions."""
         file = OpenedFile(region, by_url)
-        listers = self._listers.get(file.name, set())
         queried = [other for other in self._named(file.name) if by_url and other.is_queried]
-        is_new_query = file.thread in listers
-        is_stray = queried and not is_new_query and all(o.version != file.version for o in queried)
+        listed_at = vars(self._thread).pop("listed_at", None)
+        is_new_query = listed_at is not None and listed_at == _calling_line()
+        is_stray = not is_new_query and any(o.version != file.version for o in queried)
         if is_stray or _are_ambiguous([*queried, file]):
             file.close()
             raise _replaced(file.name)
-        if by_url:
-            listers.clear()
         self._files.add(file)
         return file
 
     def size(self, name: str, by_url: bool) -> Optional[int]:
         """Of the open file that this thread opened last, or else any thread."""
         thread, files = threading.get_ident(), self._named(name)
-        if by_url and name in self._listers:
+        may_be_query = by_url and name in self._listed
+        if may_be_query:
             files = [file for file in files if file.by_url] or files
             if _are_ambiguous(files):
                 raise _replaced(name)
         file = max(files, key=lambda f: (f.thread == thread, f.number), default=None)
         if file is None:
             return None
-        file.is_queried |= by_url and name in self._listers and file.thread == thread
+        if may_be_query and file.may_be_misled:
+            raise _replaced(name)
+        # Only the first time is it sure who asks. DuckDB may also go on to fill its cache, which
+        # gives the bytes to any query on this URL.
+        if may_be_query and file.is_queried:
+            for other in files:
+                other.may_be_misled |= other.is_queried and other.version != file.version
+        file.is_queried |= may_be_query and file.thread == thread
         return file.size

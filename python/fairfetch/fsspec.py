@@ -67,7 +67,8 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
             raise OSError(_ERRNOS[error.status], str(error), name) from None
 
     def open(self, path: Any, *arguments: Any, **options: Any) -> Any:
-        options.setdefault("by_url", _is_url(path))  # The base class drops the protocol.
+        # Only such a call can be DuckDB's. The base class drops the protocol.
+        options.setdefault("by_url", _is_url(path) and arguments == ("rb",) and not options)
         return super().open(path, *arguments, **options)
 
     def _open(self, path: str, mode: str = "rb", by_url: bool = False, **options: object) -> File:

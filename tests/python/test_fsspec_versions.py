@@ -1,9 +1,12 @@
 """A query reads one version of a region."""
 
+import contextlib
+import io
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
+import pyarrow.parquet
 import pytest
 from regions import put
 
@@ -72,11 +75,59 @@ def test_no_other_thread_is_left_to_guess_between_versions(job):
             other.submit(files.size, URL).result()
 
 
-@pytest.mark.xfail(strict=True, reason="nothing says which query opens a file again")
-def test_two_queries_each_keep_their_version(job):
+@pytest.mark.parametrize("other", [start_query, lambda files: files.unstrip_protocol("rows.json")])
+def test_a_query_cannot_open_anothers_version(job, other):
     files = FileSystem(job=job)
     publish(job, "old")
     with start_query(files):
         publish(job, "new")
-        with start_query(files), files.open(URL, "rb") as again:  # For the first.
-            assert again.read() == b"old"
+        started = other(files)
+        with pytest.raises(OSError, match="replaced while a query"):
+            files.open(URL, "rb")
+        assert started
+
+
+def test_a_query_that_may_have_got_anothers_size_reads_no_more(job):
+    files = FileSystem(job=job)
+    publish(job, "old one")
+    with start_query(files) as first:
+        publish(job, "new")
+        with start_query(files) as second:
+            assert first.read(1) == b"o" and files.size(URL) == 3 and second.read() == b"new"
+            with pytest.raises(OSError, match="replaced while a query"):
+                first.read(1)
+
+
+def test_a_program_opens_the_url_beside_a_query(job):
+    files = FileSystem(job=job)
+    publish(job, "old one")
+    with start_query(files):
+        publish(job, "new")
+        with files.open(URL) as file:
+            assert file.read() == files.cat(URL) == b"new" and files.size(URL) == 7
+
+
+def test_a_result_that_was_read_in_part_holds_up_no_later_query(job):
+    with duckdb.connect(config={"threads": 1}) as database:
+        database.register_filesystem(FileSystem(job=job))
+        for n, ask in enumerate(2 * [database.execute] + 2 * [database.sql]):
+            publish(job, f'{{"n": {n}}}\n' * 500_000)
+            assert ask(f"select n from '{URL}'").fetchone() == (n,)
+
+
+@pytest.mark.parametrize("scans", [1, 2])
+def test_two_unfinished_queries_are_each_right_or_fail(job, scans):
+    query = " union all ".join(scans * ["select n from 'fairfetch://rows.parquet'"])
+    with duckdb.connect(config={"threads": 1}) as database:
+        database.register_filesystem(FileSystem(job=job))
+        results = {}
+        for n in 1, 2:
+            file, rows = io.BytesIO(), pyarrow.table({"n": [n] * 300_000})
+            pyarrow.parquet.write_table(rows, file, row_group_size=100_000)
+            put(job, file.getvalue(), "rows.parquet")
+            with contextlib.suppress(duckdb.Error):
+                results[n] = database.cursor().execute(query)
+        assert 1 in results
+        for n, result in results.items():
+            with contextlib.suppress(duckdb.Error):
+                assert set(result.fetchall()) == {(n,)}
