@@ -3,6 +3,7 @@
 
 #include <fmt/os.h>
 
+#include <csignal>
 #include <filesystem>
 
 #include "base/types.h"
@@ -37,6 +38,16 @@ std::string to_json(const ff_mapping_stats& stats) {
       stats.job.fetched_blocks, stats.job.prefetched_blocks, stats.job.used_prefetches);
 }
 
+// A shell takes an exit, with any status, to mean that Ctrl-C was handled, and runs its script on.
+void end_by_interrupt() {
+  sigset_t only;
+  sigemptyset(&only);
+  sigaddset(&only, SIGINT);
+  std::signal(SIGINT, SIG_DFL);
+  ::pthread_sigmask(SIG_UNBLOCK, &only, nullptr);
+  std::raise(SIGINT);
+}
+
 // `words` are those that no option took: "--", and the program's arguments.
 int run(const RunArguments& arguments, std::vector<std::string> words) {
   if (words.empty()) words.emplace_back("--");
@@ -55,6 +66,8 @@ int run(const RunArguments& arguments, std::vector<std::string> words) {
                                         .cache_blocks = *arguments.local_bytes / kBlockBytes,
                                         .prefetch = policy.prefetch});
   if (json) json->print("{}\n", to_json(result.stats));
+  json.reset();
+  if (result.was_interrupted) end_by_interrupt();
   return result.status;
 }
 

@@ -56,6 +56,11 @@ void stop_self(int signal) {
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
+bool is_in_foreground() {
+  const FileDescriptor terminal(::open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  return ::tcgetpgrp(terminal.get()) == ::getpgrp();
+}
+
 // A pipe must see its end when the program closes it.
 void let_go_of_inherited_descriptors() {
   const FileDescriptor null(::open("/dev/null", O_RDWR | O_CLOEXEC));
@@ -106,8 +111,11 @@ bool Child::on_signal() {
   while ((changed = ::waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED)) > 0) {
     if (changed != pid_) continue;
     stopped_by_ = WIFSTOPPED(status) ? WSTOPSIG(status) : 0;
+    // It may have stopped itself alone, and a shell waits for this process.
+    if (stops(stopped_by_) && to_stop_by_ == 0 && is_in_foreground()) to_stop_by_ = stopped_by_;
     if (WIFEXITED(status)) status_ = WEXITSTATUS(status);
     if (WIFSIGNALED(status)) status_ = 128 + WTERMSIG(status);
+    was_interrupted_ = WIFSIGNALED(status) && WTERMSIG(status) == SIGINT;
   }
   if (changed != 0) return false;
   // Until the program has stopped, its handler may need pages. It may also not stop at all.

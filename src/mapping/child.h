@@ -23,6 +23,7 @@ class Child {
   [[nodiscard]] int signals() const { return signals_.get(); }
   // As a shell reports it.
   [[nodiscard]] int status() const { return status_.value_or(1); }
+  [[nodiscard]] bool was_interrupted() const { return was_interrupted_; }
 
  private:
   void pass_on(const signalfd_siginfo& signal) const;
@@ -32,6 +33,7 @@ class Child {
   FileDescriptor signals_;
   pid_t pid_ = 0;
   std::optional<int> status_;
+  bool was_interrupted_ = false;
   // Signals, or zero: the one that has stopped the program, and one that is to stop this process.
   int stopped_by_ = 0;
   int to_stop_by_ = 0;

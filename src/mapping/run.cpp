@@ -84,7 +84,7 @@ RunResult run_in_far_memory(const std::vector<std::string>& command,
   const bool was_killed = has_failed && child.status() == 128 + SIGKILL;
   ff_mapping_stats stats = pager.stats();
   ff_stats(pager.job(), &stats.job);  // With the agent gone, these stay zero.
-  return {was_killed ? 128 + SIGBUS : child.status(), stats};
+  return {was_killed ? 128 + SIGBUS : child.status(), stats, child.was_interrupted()};
 }
 
 }  // namespace ff::paging

@@ -11,6 +11,7 @@ namespace ff::paging {
 struct RunResult {
   int status = 0;  // As a shell reports it: 128 + N if signal N ended the program.
   ff_mapping_stats stats{};
+  bool was_interrupted = false;  // That signal was SIGINT.
 };
 
 // This process becomes the pager, and returns once the program and all its descendants have ended.

@@ -1,9 +1,11 @@
 """How `fairfetch run` passes signals on."""
 
 import contextlib
+import fcntl
 import os
 import signal
 import subprocess
+import termios
 import time
 from signal import SIGCONT, SIGHUP, SIGINT, SIGRTMAX, SIGTSTP, SIGUSR1
 from typing import Iterator
@@ -66,6 +68,26 @@ def test_the_job_stops_after_its_program(send) -> None:
         assert os.WSTOPSIG(os.waitpid(running.pid, os.WUNTRACED)[1]) == SIGTSTP
         send(running.pid, SIGCONT)
         assert running.next() == SIGCONT and running.has_no_more()
+
+
+def test_the_job_stops_when_its_program_stops_itself_at_a_terminal() -> None:
+    """The outer shell leads the session, as a user's does, and gives `run` the terminal."""
+    script = 'set -m; "$@"; echo "stopped: $?"; fg >/dev/null'
+    program = ["sh", "-c", "kill -TSTP $$; echo resumed"]
+    terminal, device = os.openpty()
+    with open(terminal), open(device):
+        said = subprocess.check_output(
+            ["bash", "-c", script, "bash", *map(str, RUN), "--", *program],
+            stdin=device, stderr=device, text=True, timeout=60, start_new_session=True,
+            preexec_fn=lambda: fcntl.ioctl(0, termios.TIOCSCTTY, 0),
+        )
+    assert said == f"stopped: {128 + SIGTSTP}\nresumed\n"
+
+
+@pytest.mark.parametrize("script, status", [("kill -INT $$", -SIGINT), ("exit 130", 130)])
+def test_run_dies_of_the_interrupt_that_its_program_died_of(script: str, status: int) -> None:
+    command = [*map(str, RUN), "--", "env", "--default-signal=INT", "sh", "-c", script]
+    assert subprocess.call(command, timeout=60) == status
 
 
 def test_paging_goes_on_under_a_storm_of_signals() -> None:
