@@ -1,13 +1,17 @@
-# An older owner's note diverts a server's save (open)
+# An older owner's note diverted a server's save
 
 **Found by.** Independent testing of the fixes to deployments, before they were released.
 
 **How it showed.** Older `server-N.owner` files were copied into a running cluster's folder. `down` reported a failure, and each server saved to
 `server-N.data.stray`. The next `up` started empty, so reads gave `FF_DATA_LOST`. `down --erase` left those files behind.
 
-**Cause.** A server takes any other owner for its successor, even its own predecessor.
+**Cause.** A server took any other owner for its successor, even its own predecessor.
 
-**Fix.** Only of `--erase`, which now deletes them. The rest was not tried: give the note a counter that rises at each start. The fix that caused it stays,
-since a stray server's overwriting of saved data was worse: here the bytes are kept, and `down` says that something is wrong.
+**Fix.** The note lists the last 1,000 owners, and a server keeps its place against any of them. `--erase` deletes stray files. One that a foreign note has
+diverted is [taken back](start-without-the-disk-deletes-saved-data.md) if its shards were reset for want of it.
 
-**Test.** The expected failure `test_older_notes_of_owners_divert_no_save`.
+**Test.** `test_older_notes_of_owners_divert_no_save`, which was an expected failure.
+
+**Cost.** A note grows by 9 bytes a start, to 9 KB.
+
+**Not chosen.** A counter of starts. A new cluster in an emptied folder begins at 1, so a stray server would take it for older, and displace its data.

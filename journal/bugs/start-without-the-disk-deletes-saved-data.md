@@ -1,18 +1,29 @@
-# A start without the disk led to the deletion of sound saved data
+# A start without the disks lost sound saved data
 
 **Found by.** Independent testing of the operators' tools.
 
 **How it showed.** Two servers started once with empty folders, and their shards were reset. Started again with their disks, each loaded its file,
-joined as gone, and deleted it.
+joined as gone, and deleted it. After a first fix the files were kept as `server-N.data.unused`, but the blocks still read as lost.
 
-**Cause.** The file was deleted whenever the map named the new incarnation, whether or not the map had taken the data.
+**Cause.** A reset forgot who had held the shard, so nothing could tell whether a file that turned up later was current.
 
-**Fix.** The map says which it was, and a file that it did not take becomes `server-N.data.unused`, with a line in the log.
+**Fix.** The map keeps a shard's *eras*: for each reset, the last full copies' incarnations and the regions that may have been written (src/controller/eras.cpp).
+A server looks through its folder while an era is missing, and sends the blocks of a matching file to the primaries (src/runtime/server/salvager.cpp). They take only
+those that they lack, as writes. When all are back the era goes, and unwritten blocks read as zeros again. `cluster up` waits for the blocks.
 
-**Test.** `OldState.DataThatTheClusterWentOnWithoutIsKept` and `SavedFiles.OnlyDataThatWasTakenOverIsDeleted`. It fails with the fix's lines reverted.
+The hard case is the usual one: the servers are stopped, the disks are mounted over what they saved meanwhile, and the shards are reset a second time. A write from
+between the resets is then missing too, and its block must not come back with the older value. So the map notes a region before its first write in a reset shard.
+Those regions' blocks in that shard stay lost until the file from between is found as well.
 
-**Cost.** Such a file takes disk until the operator deletes it.
+**Wrong guess.** With three servers the test still lost blocks. Balancing had moved sound shards to the two empty servers, whose saves the disks then hid.
+While data is missing, load alone now moves no such shard to two servers that came empty.
 
-**Still open.** The blocks still read as lost, which the first test holds as an expected failure. An unmounted disk looks just like a new one, on
-which an id must be able to start empty. Taking the data back needs the map to remember which incarnations were a reset shard's last full copies, and
-a fill that brings only blocks that are still lost. That was not tried.
+**Test.** tests/control/missing_disks_test.cpp. Its first test was the expected failure `OldState.DataThatTheClusterWentOnWithoutIsKept`.
+
+**Cost.** After a reset, the first write of each older region in each such shard waits for a new map, and so needs a controller. A map has a byte more for each
+shard, and about 30 for each missing era. Blocks come back 128 at a time, outside the link's scheduler, and read as lost until they have.
+
+**Not chosen.** Refusing to start on an empty folder: it looks just like a new disk, on which an id must be able to start. Undoing the reset: one new
+region or write in the shard would rule that out. Noting single blocks in the map: a region's rewrite would take a map for each.
+
+**Left.** Only the last full copy's file counts. If the other copy was replaced a map earlier, nothing says that no write came between.

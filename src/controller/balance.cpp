@@ -14,6 +14,8 @@ constexpr std::size_t kMaxShards = 16384;
 constexpr int kMovesPerRound = 32;
 constexpr double kUsable = kUsableTenths / 10.0;
 
+bool misses_data(const ShardConfig& shard) { return shard.eras.size() > 1; }
+
 // Each move or swap lessens the imbalance, so the rounds come to an end.
 class Balancer {
  public:
@@ -23,6 +25,7 @@ class Balancer {
         placement_(map.servers, map.shards, holdings),
         taken_(map.servers.size()),
         hosts_have_room_(room_for_two_copies(map.servers) >= reserved_blocks),
+        misses_data_(std::ranges::any_of(map.shards, misses_data)),
         reserved_per_shard_(static_cast<double>(reserved_blocks) /
                             static_cast<double>(map.shards.size())) {
     for (std::size_t id = 0; id < servers_.size(); ++id) {
@@ -40,7 +43,8 @@ class Balancer {
   }
 
  private:
-  bool is_better(ShardId id, ServerId to, ServerId from, ServerId keeper, bool from_leads) const {
+  bool is_better(ShardId id, const ShardConfig& shard, ServerId to, ServerId from,
+                 ServerId keeper) const {
     if (servers_[to].draining) return false;
     // Loads shift while a server empties, so evening them out meanwhile would move copies twice.
     if (emptying_) return servers_[from].draining;
@@ -48,9 +52,14 @@ class Balancer {
     if (together != placement_.share_host(to, keeper)) return together && can_keep_promises(to);
     const Room& room = placement_.room();
     // A primary stays while it has no more than can be promised, since regions may be pinned to it.
-    const double limit = from_leads ? kUsable : Room::kCrowded;
+    const double limit = from == shard.primary ? kUsable : Room::kCrowded;
     const double fullness = room.lasting_fullness_with(id, from);
     if (fullness > limit && !room.is_empty(id)) return room.fullness_with(id, to) < fullness;
+    // Servers that came without their disks may be started again together, with them.
+    if (misses_data_ && !misses_data(shard) && !servers_[from].came_empty &&
+        servers_[to].came_empty && servers_[keeper].came_empty) {
+      return false;
+    }
     return room.fullness_with(id, to) <= Room::kCrowded &&
            placement_.load(to, 2) < placement_.load(from, 1);
   }
@@ -65,8 +74,7 @@ class Balancer {
   bool move(ShardId id, ShardConfig& shard, ServerId from, ServerId keeper) {
     const ServerId to = placement_.partner_for(id, keeper);
     if (to == kNoServer || to == from) return false;
-    if (!is_better(id, to, from, keeper, from == shard.primary) || taken_[to] == kMovesPerRound)
-      return false;
+    if (!is_better(id, shard, to, from, keeper) || taken_[to] == kMovesPerRound) return false;
     ++taken_[to];
     shard.primary = keeper;
     shard.backup = to;
@@ -90,6 +98,7 @@ class Balancer {
   Placement placement_;
   std::vector<int> taken_;
   bool hosts_have_room_;
+  bool misses_data_;
   double reserved_per_shard_;
   bool emptying_ = false;
 };

@@ -199,7 +199,8 @@ class ControllerMachine final : public Controller {
     server.link = link;
     if (map_ && !detector_.is_heard(id)) complaints_.woke(id, now);
     detector_.heard(id);
-    if (!named || !map_->servers[id].takes_copies() || !heartbeat.filled.empty()) {
+    if (!named || !map_->servers[id].takes_copies() || !heartbeat.filled.empty() ||
+        !heartbeat.rewrites.empty() || !heartbeat.recoveries.empty()) {
       due_ = std::min(due_, now + options_.timing.retry_ns);
     }
   }
@@ -280,6 +281,11 @@ class ControllerMachine final : public Controller {
       for (const ShardEpoch& fill : last.filled) {
         if (is_pending(fill, id)) news.filled[fill.shard] = fill.epoch;
       }
+      const auto is_new = [&](const auto& report) { return is_news(report, *map_); };
+      std::ranges::copy_if(last.rewrites, std::inserter(news.rewrites, news.rewrites.end()),
+                           is_new);
+      std::ranges::copy_if(last.recoveries, std::inserter(news.recoveries, news.recoveries.end()),
+                           is_new);
     }
     return news;
   }

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "controller/eras.h"
 #include "controller/invariants.h"
 #include "controller/placement.h"
 
@@ -14,8 +15,10 @@ enum class Return : std::uint8_t { kNone, kResumed, kGone };
 // Applies the table to shards, given the servers as the next map has them.
 class Repairer {
  public:
-  Repairer(const ClusterMap& next, std::vector<Return> returns, const Holdings& holdings)
-      : next_(next),
+  Repairer(const ClusterMap& map, const ClusterMap& next, std::vector<Return> returns,
+           const Holdings& holdings)
+      : map_(map),
+        next_(next),
         returns_(std::move(returns)),
         placement_(next.servers, next.shards, holdings) {}
 
@@ -28,6 +31,7 @@ class Repairer {
     if (!shard.merging) replace_copies(id, shard);
     if (placement_.room().is_short(id, shard.backup)) relieve_backup(id, shard);
     if (shard.bases.empty()) shard.base_epoch = 0;
+    if (!shard.primary_gone) forget_holders(shard);
     if (shard.primary != old.primary || shard.backup != old.backup ||
         shard.merging != old.merging || restarted(shard.primary) || restarted(shard.backup) ||
         shard.reset_epoch != old.reset_epoch) {
@@ -62,9 +66,13 @@ class Repairer {
     shard.primary = std::exchange(shard.backup, kNoServer);
     shard.merging = false;
     shard.primary_gone = false;
+    forget_holders(shard);
   }
 
   void forget_gone_copies(ShardConfig& shard) const {
+    for (const ServerId id : {shard.primary, shard.backup}) {
+      if (gone(id) && shard.is_full_copy(id)) note_holder(shard, map_.servers[id]);
+    }
     shard.primary_gone |= gone(shard.primary);
     const bool base_gone = std::ranges::any_of(shard.bases, [&](ServerId id) { return gone(id); });
     if (base_gone || gone(shard.backup)) shard.bases.clear();
@@ -128,9 +136,11 @@ class Repairer {
     shard = {.epoch = shard.epoch,
              .primary = shard.primary,
              .reset_epoch = next_.epoch,
-             .lost_below = std::numeric_limits<RegionId>::max()};
+             .lost_below = std::numeric_limits<RegionId>::max(),
+             .eras = eras_after_reset(shard, next_)};
   }
 
+  const ClusterMap& map_;
   const ClusterMap& next_;
   std::vector<Return> returns_;
   Placement placement_;
@@ -160,7 +170,25 @@ std::vector<Return> admit(ClusterMap& map, const News& news) {
   return returns;
 }
 
+void note_eras(ClusterMap& map, const News& news) {
+  for (const ShardRegion& rewrite : news.rewrites) {
+    if (is_news(rewrite, map)) allow_writes(map.shards[rewrite.shard], rewrite.region);
+  }
+  for (const Recovery& recovery : news.recoveries) {
+    if (is_news(recovery, map)) recover_era(map.shards[recovery.shard], recovery.era_end, map);
+  }
+}
+
 }  // namespace
+
+bool is_news(const ShardRegion& rewrite, const ClusterMap& map) {
+  return rewrite.shard < map.shards.size() && !map.shards[rewrite.shard].may_write(rewrite.region);
+}
+
+// A base may lack the blocks, and would serve a sealed one as zeros.
+bool is_news(const Recovery& recovery, const ClusterMap& map) {
+  return recovery.is_open_in(map) && map.shards[recovery.shard].bases.empty();
+}
 
 ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdings,
                   std::uint64_t reserved_blocks) {
@@ -169,11 +197,12 @@ ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdi
   std::vector<Return> returns = admit(next, news);
   // There is no way back, and writes wait wherever a second copy doesn't fit.
   if (next.copies == 1 && can_add_second_copies(next, reserved_blocks)) next.copies = 2;
-  Repairer repairer(next, std::move(returns), holdings);
+  note_eras(next, news);
+  Repairer repairer(map, next, std::move(returns), holdings);
   for (std::size_t id = 0; id < next.shards.size(); ++id) {
     const auto report = news.filled.find(static_cast<ShardId>(id));
     const bool filled = report != news.filled.end() && report->second == map.shards[id].epoch;
-    next.shards[id] = repairer.repair(static_cast<ShardId>(id), map.shards[id], filled);
+    next.shards[id] = repairer.repair(static_cast<ShardId>(id), next.shards[id], filled);
   }
   check_step(map, news, next);
   return next.servers == map.servers && next.shards == map.shards ? map : next;
@@ -191,6 +220,7 @@ ClusterMap renumbered(ClusterMap next, Epoch epoch) {
   for (ShardConfig& shard : next.shards) {
     move(shard.epoch);
     move(shard.reset_epoch);
+    for (Era& era : shard.eras) move(era.end);
     if (shard.base_epoch == planned - 1) shard.base_epoch = epoch - 1;
   }
   return next;

@@ -18,11 +18,18 @@ struct News {
   std::map<ServerId, bool> up;     // Servers newly suspected, or heard again.
   std::map<ShardId, Epoch> filled;
   std::set<ServerId> confirmed;  // They have seen the map that marked them up.
+  std::set<ShardRegion> rewrites;
+  std::set<Recovery> recoveries;
 
   [[nodiscard]] bool empty() const {
-    return joins.empty() && up.empty() && filled.empty() && confirmed.empty();
+    return joins.empty() && up.empty() && filled.empty() && confirmed.empty() && rewrites.empty() &&
+           recoveries.empty();
   }
 };
+
+// Whether the next map would act on the report.
+bool is_news(const ShardRegion& rewrite, const ClusterMap& map);
+bool is_news(const Recovery& recovery, const ClusterMap& map);
 
 // The first map, with both copies of each shard full. `shards` may be 0 for a number that suits.
 ClusterMap first_map(std::uint64_t cluster_id, std::vector<ServerEntry> servers,

@@ -2,6 +2,17 @@
 
 namespace ff {
 
+bool Era::covers(RegionId region, RegionId lost_below) const {
+  const bool is_in_range =
+      region >= std::min(from, lost_below) && (end == 0 || region < std::min(below, lost_below));
+  return is_in_range || std::ranges::binary_search(also, region);
+}
+
+bool ShardConfig::is_lost_since(Epoch since, RegionId region) const {
+  return std::ranges::any_of(
+      eras, [&](const Era& era) { return era.end > since && era.covers(region, lost_below); });
+}
+
 bool ClusterMap::is_well_formed() const {
   const auto listed = [&](ServerId server) { return server < servers.size(); };
   const auto sound = [&](const ShardConfig& shard) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <limits>
 #include <memory>
 #include <string>
 #include <vector>
@@ -33,6 +34,24 @@ struct ServerEntry {
   bool operator==(const ServerEntry&) const = default;
 };
 
+// A shard's life from one reset to the next. The blocks of an era that has ended are lost, unless
+// the saved data of one of its last full copies turns up.
+struct Era {
+  // It may have written the regions from `from` to `below`, and those in `also`. Neither bound
+  // counts as higher than the shard's lost_below, but the present era has no upper one.
+  RegionId from = 0;
+  RegionId below = std::numeric_limits<RegionId>::max();
+  std::vector<RegionId> also;  // Sorted.
+  Epoch end = 0;               // The reset that ended it. 0 for the present one.
+  // Its last full copies: the incarnations that came empty, and the others.
+  std::vector<std::uint64_t> founders;
+  std::vector<std::uint64_t> heirs;
+
+  [[nodiscard]] bool covers(RegionId region, RegionId lost_below) const;
+  FF_FIELDS(from, below, also, end, founders, heirs)
+  bool operator==(const Era&) const = default;
+};
+
 struct ShardConfig {
   // The map epoch in which primary, backup, merging or either copy's incarnation last changed.
   Epoch epoch = 0;
@@ -55,7 +74,22 @@ struct ShardConfig {
   bool solo = false;
   // The last map under which the first base was a full copy. 0 if there is none.
   Epoch base_epoch = 0;
+  // Those whose blocks are missing, oldest first, and then the present one. Usually empty.
+  std::vector<Era> eras;
 
+  // Whether a missing block of the region is an error, not zeros.
+  [[nodiscard]] bool is_lost(RegionId region) const {
+    return region < lost_below && (eras.size() < 2 || is_lost_since(0, region));
+  }
+  // Whether an era that ended after this epoch may have written the region.
+  [[nodiscard]] bool is_lost_since(Epoch since, RegionId region) const;
+  // Until it may, no write is taken: if that were lost too, an older block could come back.
+  [[nodiscard]] bool may_write(RegionId region) const {
+    return eras.empty() || eras.back().covers(region, lost_below);
+  }
+  [[nodiscard]] bool misses_era(Epoch end) const {
+    return end != 0 && std::ranges::count(eras, end, &Era::end) != 0;
+  }
   [[nodiscard]] bool is_base(ServerId server) const {
     return std::ranges::find(bases, server) != bases.end();
   }
@@ -71,7 +105,7 @@ struct ShardConfig {
     return has_all ? bases.front() : kNoServer;
   }
   FF_FIELDS(epoch, primary, backup, filling, merging, bases, reset_epoch, lost_below, primary_gone,
-            solo, base_epoch)
+            solo, base_epoch, eras)
   bool operator==(const ShardConfig&) const = default;
 };
 

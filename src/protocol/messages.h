@@ -361,6 +361,20 @@ struct Offer {
   ServerId from = kNoServer;
 };
 
+// A block from the saved data of an era that has ended, for a primary that may lack it. Bulk lane.
+struct Salvage {
+  std::uint64_t id = 0;
+  Epoch reset_epoch = 0;  // The shard's latest.
+  Epoch era_end = 0;
+  ShardId shard = 0;
+  BlockCopy block;
+};
+
+// Both copies have that block, or a later one. Until then a Salvage gets no answer.
+struct Salvaged {
+  std::uint64_t id = 0;
+};
+
 // ---- Maps ----
 
 // Says which map the sender has. Whoever has a newer one answers with it. Agents also send this to
@@ -391,6 +405,29 @@ struct Holding {
   bool operator==(const Holding&) const = default;
 };
 
+// A region that a primary has been asked to write, and may not yet.
+struct ShardRegion {
+  ShardId shard = 0;
+  RegionId region = 0;
+
+  FF_FIELDS(shard, region)
+  auto operator<=>(const ShardRegion&) const = default;
+};
+
+// All the blocks of an era are back, in the copies that the shard has had since this reset.
+struct Recovery {
+  ShardId shard = 0;
+  Epoch reset_epoch = 0;
+  Epoch era_end = 0;
+
+  [[nodiscard]] bool is_open_in(const ClusterMap& map) const {
+    return shard < map.shards.size() && map.shards[shard].reset_epoch == reset_epoch &&
+           map.shards[shard].misses_era(era_end);
+  }
+  FF_FIELDS(shard, reset_epoch, era_end)
+  auto operator<=>(const Recovery&) const = default;
+};
+
 // From each server to every controller.
 struct Heartbeat {
   ServerId server = 0;
@@ -404,9 +441,11 @@ struct Heartbeat {
   RegionId last_region = 0;  // The highest that it has blocks of. The catalog must know it.
   std::vector<NodeId>
       laggards;  // Agents with a lease from it, and an older map as far as it knows.
+  std::vector<ShardRegion> rewrites;
+  std::vector<Recovery> recoveries;
 
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,
-            last_region, laggards)
+            last_region, laggards, rewrites, recoveries)
 };
 
 // ---- Broken paths ----
@@ -439,6 +478,6 @@ using Message =
                  Grant, Invalidate, Replicate, Replicated, Pull, Fill, Pulled, MapQuery, MapUpdate,
                  Heartbeat, Ping, Complaint, Echo, RoomNotice, ReadPieces, PromotePieces, PieceData,
                  PiecesRefused, ReplicatePatches, Receipt, WritesEnded, WriteHeld, Wanted, Mend,
-                 Offer, Damaged>;
+                 Offer, Damaged, Salvage, Salvaged>;
 
 }  // namespace ff

@@ -158,7 +158,7 @@ PieceServer::Blocks PieceServer::find_all(const Request& request, SessionSlot se
     Block* block = blocks[at];
     if (block == nullptr) continue;
     const bool is_lost =
-        !block->written() && region < replica_.map().shards[pieces.shard(at)].lost_below;
+        !block->written() && replica_.map().shards[pieces.shard(at)].is_lost(region);
     if (is_lost || (is_leased && block->doubtful)) {
       blocks[at] = nullptr;
     } else if (is_leased) {

@@ -62,7 +62,7 @@ void Primary::serve(Lane lane, const Transfer& transfer, Nanos now) {
 
   Block& block = replica_.store.at(read.shard, read.key);
   const ShardConfig& config = replica_.map().shards[read.shard];
-  const bool is_lost_if_unwritten = read.key.region < config.lost_below;
+  const bool is_lost_if_unwritten = config.is_lost(read.key.region);
   if (!block.written() && is_lost_if_unwritten) return refuse(lane, transfer, Reason::kLost);
   if (read.is_sealed()) return send_block(lane, transfer, block, now);
   // A base may have a sound copy, which settling this one would outrank.

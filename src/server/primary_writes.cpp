@@ -203,6 +203,7 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
       effective = as_whole_block(key, patches, block_bytes, buffer_);
     }
   }
+  if (!salvaging_.clears_write(head.shard, key.region)) return Reason::kRetry;
   if (!block.written()) {
     if (const auto refusal = replica_.refusal_of_new_block(head.shard)) return refusal;
   }
@@ -218,7 +219,7 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
 std::optional<Reason> PrimaryWrites::objection_to(BlockKey key, const BlockHead& head, Block& block,
                                                   bool always_checks) {
   if (!block.written()) {
-    const bool is_lost = key.region < replica_.map().shards[head.shard].lost_below;
+    const bool is_lost = replica_.map().shards[head.shard].is_lost(key.region);
     return is_lost ? std::optional(Reason::kLost) : std::nullopt;
   }
   const bool checks = always_checks || block.is_damaged || block.epoch != head.epoch;
@@ -257,6 +258,22 @@ void PrimaryWrites::on_mend(Mend mend, Nanos now) {
   if (!mender_.take(mend, *block) || block->commit != kNoCommit) return;
   commit_again(mend.block.key, mend.shard, *block, now);  // The backup may have the damage too.
   conclude(now);
+}
+
+bool PrimaryWrites::on_salvage(const Salvage& salvage, Nanos now) {
+  const ShardId shard = salvage.shard;
+  const BlockKey key = salvage.block.key;
+  if (!salvaging_.is_current(salvage)) return false;
+  if (replica_.map().is_deleted(key.region)) return true;
+  const Epoch epoch = replica_.map().shards[shard].epoch;
+  if (!can_commit(shard, epoch, now)) return false;
+  Block& block = replica_.store.at(shard, key);
+  if (!block.written() && !salvaging_.store(salvage)) return false;
+  if (block.doubtful && block.commit == kNoCommit && !mender_.objection_to(shard, key, block)) {
+    commit_again(key, shard, block, now);
+    conclude(now);
+  }
+  return !block.doubtful;
 }
 
 void PrimaryWrites::on_closed(LinkId link, Nanos now) {

@@ -5,6 +5,7 @@
 
 #include "server/commits.h"
 #include "server/patch_walk.h"
+#include "server/salvaging.h"
 
 namespace ff {
 
@@ -13,9 +14,10 @@ class PrimaryWrites {
   // Serves a read again that has waited for a block.
   using Resume = std::function<void(Lane, const Transfer&, Nanos)>;
 
-  PrimaryWrites(Replica& replica, Mender& mender, Resume resume)
+  PrimaryWrites(Replica& replica, Mender& mender, Salvaging& salvaging, Resume resume)
       : replica_(replica),
         mender_(mender),
+        salvaging_(salvaging),
         resume_(std::move(resume)),
         commits_(replica, mender, std::bind_front(&PrimaryWrites::wake, this)) {}
 
@@ -35,6 +37,8 @@ class PrimaryWrites {
   }
 
   void on_mend(Mend mend, Nanos now);
+  // True once both copies have the block, or a later one.
+  bool on_salvage(const Salvage& salvage, Nanos now);
   void on_replicated(const Replicated& reply, Nanos now);
   void on_released(std::span<const CommitId> commits, Nanos now);
   void on_closed(LinkId link, Nanos now);
@@ -105,6 +109,7 @@ class PrimaryWrites {
 
   Replica& replica_;
   Mender& mender_;
+  Salvaging& salvaging_;
   Resume resume_;
   Commits commits_;
   absl::flat_hash_map<std::uint64_t, Staged> staged_;  // By Transfer::task.

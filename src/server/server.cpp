@@ -47,6 +47,11 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
             replica_.note_answer(link);
             mender_.on_offer(link, offer, now);
           },
+          [&](const Salvage& salvage) {
+            if (!writes_.on_salvage(salvage, now)) return;
+            replica_.network.send(link, Lane::kBulk, Salvaged{salvage.id});
+          },
+          [&](const Salvaged& answer) { salvaging_.on_salvaged(answer.id); },
           [&](const Data& data) {
             replica_.note_answer(link);
             relay_.on_data(data, now);
@@ -139,6 +144,7 @@ Nanos Server::next_due(Lane lane) const {
   if (lane == Lane::kBulk)
     return std::min(
         {link_due, pieces_.next_due(), replica_.store.is_sweeping() ? next_sweep_ : kNever});
+  if (salvaging_.has_news()) return 0;
   return std::min({link_due, next_heartbeat_, replica_.sessions.next_due(), writes_.next_due(),
                    backup_.next_due(), mender_.next_due(), relay_.next_due(),
                    replica_.watch.next_due()});
@@ -164,6 +170,7 @@ void Server::run_timers(Nanos now) {
   mender_.advance(now);
   relay_.advance(now);
   replica_.watch.advance(now);
+  if (salvaging_.take_news()) report_soon(now);
   if (now >= next_heartbeat_) send_heartbeat(now);
 }
 
@@ -180,17 +187,27 @@ void Server::send_heartbeat(Nanos now) {
   ServerEntry entry = replica_.options.entry;
   entry.joined = joined_;
   entry.lease_ns = timing.lease_ns;
-  replica_.maps.tell_controllers(
-      Heartbeat{.server = replica_.options.id,
-                .entry = std::move(entry),
-                .resumes = incarnation_to_resume(),
-                .cluster_id = replica_.map().cluster_id,
-                .map_epoch = replica_.maps.epoch(),
-                .used_blocks = replica_.store.size(),
-                .filled = backup_.finished(now),
-                .holdings = replica_.store.holdings(),
-                .last_region = replica_.store.last_region(),
-                .laggards = replica_.sessions.laggards(replica_.maps.epoch(), now)});
+  Heartbeat heartbeat{.server = replica_.options.id,
+                      .entry = std::move(entry),
+                      .resumes = incarnation_to_resume(),
+                      .cluster_id = replica_.map().cluster_id,
+                      .map_epoch = replica_.maps.epoch(),
+                      .used_blocks = replica_.store.size(),
+                      .filled = backup_.finished(now),
+                      .holdings = replica_.store.holdings(),
+                      .last_region = replica_.store.last_region(),
+                      .laggards = replica_.sessions.laggards(replica_.maps.epoch(), now)};
+  salvaging_.add_to(heartbeat);
+  replica_.maps.tell_controllers(std::move(heartbeat));
+}
+
+void Server::give_back(const Salvage& salvage, Nanos now) {
+  const ServerId primary = replica_.map().shards[salvage.shard].primary;
+  if (primary != replica_.options.id) {
+    replica_.network.send(replica_.link_to(primary), Lane::kBulk, salvage);
+  } else if (writes_.on_salvage(salvage, now)) {
+    salvaging_.on_salvaged(salvage.id);
+  }
 }
 
 std::uint64_t Server::incarnation_to_resume() const {

@@ -54,6 +54,12 @@ class Server final : public Machine {
   // False if the block finds no room.
   bool restore(ShardId shard, const BlockCopy& block);
 
+  // ---- Giving back saved data that the cluster has gone on without ----
+
+  // To the shard's primary. It must be sent again until `salvaging` has an answer with its id.
+  void give_back(const Salvage& salvage, Nanos now);
+  Salvaging& salvaging() { return salvaging_; }
+
   // ---- Inspection ----
 
   // Of epoch 0 until the first one arrives.
@@ -85,7 +91,8 @@ class Server final : public Machine {
   Replica replica_;
   Mender mender_{replica_};
   Relay relay_{replica_};
-  PrimaryWrites writes_{replica_, mender_, std::bind_front(&Server::serve, this)};
+  Salvaging salvaging_{replica_};
+  PrimaryWrites writes_{replica_, mender_, salvaging_, std::bind_front(&Server::serve, this)};
   Primary primary_{replica_, mender_, relay_, writes_};
   PieceServer pieces_{replica_};
   Backup backup_{replica_, mender_};

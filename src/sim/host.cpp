@@ -20,6 +20,7 @@ Bytes* block_of(Message& message) {
   if (auto* replicate = std::get_if<Replicate>(&message)) return &replicate->block.data;
   if (auto* fill = std::get_if<Fill>(&message)) return &fill->block.data;
   if (auto* mend = std::get_if<Mend>(&message)) return &mend->block.data;
+  if (auto* salvage = std::get_if<Salvage>(&message)) return &salvage->block.data;
   return nullptr;
 }
 

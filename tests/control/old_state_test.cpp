@@ -1,6 +1,5 @@
 // Parts of a cluster that come back from a backup, while others have gone on.
 #include "control/deployment_fixture.h"
-#include "known_issue.h"
 
 namespace ff {
 namespace {
@@ -73,24 +72,6 @@ TEST_F(OldState, ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns) {
   EXPECT_TRUE(has_problem(*cluster, "does not know that server 2 joined"));
   cluster->stop(Role::kServer, 2);
   EXPECT_TRUE(text_of(saved(2)) == newer);
-}
-
-TEST_F(OldState, DataThatTheClusterWentOnWithoutIsKept) {
-  up();
-  store("a", 100);
-  cluster->down();
-  const std::array before{text_of(saved(0)), text_of(saved(1))};
-  // As if two disks were not mounted yet.
-  for (const ServerId id : {0, 1}) fs::remove(saved(id));
-  up();
-  cluster->down();
-  for (const ServerId id : {0, 1}) write_private_file(saved(id), before.at(id));
-  up();
-  for (const ServerId id : {0, 1}) {
-    ASSERT_TRUE(logs(fmt::format("logs/server-{}.log", id), "has gone on without the data"));
-    EXPECT_TRUE(text_of(saved(id).concat(".unused")) == before.at(id));
-  }
-  expect_known_issue([&] { EXPECT_NO_THROW(expect_stored("a", 100)); });
 }
 
 class OldMarks : public OldState {

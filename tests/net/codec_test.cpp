@@ -43,6 +43,7 @@ std::vector<Message> samples() {
           Grant{.id = 1, .lease_ns = kSecond},
           Replicate{.epoch = 8, .block = copy},
           Fill{.shard = 8, .block = copy},
+          Salvage{.id = 1, .era_end = 2, .block = copy},
           Pulled{.cursor = {1, 2}},
           Heartbeat{.server = 2, .filled = {{1, 2}}},
           Ping{.is_answer = true},

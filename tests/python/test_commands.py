@@ -47,7 +47,6 @@ def test_the_whole_file_is_the_secret(tmp_path, form, is_right):
     assert (attempt(FAIRFETCH, "tenant", "list", "--config", config).returncode == 0) == is_right
 
 
-@pytest.mark.xfail(strict=True, reason="a server takes its own predecessor for a successor")
 def test_older_notes_of_owners_divert_no_save():
     with local_cluster():
         output(FAIRFETCH, "put", "word", "-", input="word")
@@ -58,3 +57,4 @@ def test_older_notes_of_owners_divert_no_save():
         for file, note in notes.items():
             file.write_bytes(note)
         output(FAIRFETCH, "cluster", "down")
+        assert not list(folder.glob("*.stray"))

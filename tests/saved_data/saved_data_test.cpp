@@ -211,6 +211,31 @@ TEST_F(SavedData, BlocksThatAreCutOffAreDamagedAndNotUnwritten) {
   EXPECT_EQ(server->counters().corrupt_blocks, 1);
 }
 
+TEST_F(SavedData, WhereverFormatThreeIsCutNoBlockIsWrongOrUnwritten) {
+  save_sample();
+  const std::string whole = text_of(file_);
+  const std::size_t head_bytes = whole.find(std::string(kBlockBytes, 'a'));
+  for (std::size_t length = 0; length <= whole.size(); ++length) {
+    SCOPED_TRACE(length);
+    std::istringstream in(whole.substr(0, length));
+    Server server(options_, network_);
+    try {
+      read_saved_data(in, kId, server);
+    } catch (const Error& error) {
+      ASSERT_EQ(error.status(), FF_CORRUPT);
+      ASSERT_LT(length, head_bytes);
+      continue;
+    }
+    ASSERT_GE(length, head_bytes);
+    const std::size_t sound = std::min<std::size_t>((length - head_bytes) / kBlockBytes, 2);
+    ASSERT_EQ(server.store().size(), 2);
+    ASSERT_EQ(server.counters().corrupt_blocks, 2 - sound);
+    server.for_each_block(1, [&](const BlockCopy& copy) {
+      EXPECT_EQ(std::ranges::equal(copy.data, content(copy.key.block)), copy.key.block < sound);
+    });
+  }
+}
+
 TEST_F(SavedData, InFormatTwoOnlyABlocksOwnBytesMayChange) {
   const std::string whole = text_of(FIXTURES "/format-2.data");
   const auto status_of = [&](const std::string& bytes) {

@@ -99,7 +99,8 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
   }
   const auto& regions = state.catalog.regions();
   const auto is_lost = [&](const ShardConfig& shard) {
-    return !regions.empty() && regions.begin()->first < shard.lost_below;
+    return std::any_of(regions.begin(), regions.lower_bound(shard.lost_below),
+                       [&](const auto& region) { return shard.is_lost(region.first); });
   };
   const bool has_two_hosts = spans_hosts(map);
   std::ptrdiff_t degraded = 0;

@@ -12,8 +12,10 @@ struct SaveState {
   bool is_saving = false;
   std::uint64_t failures = 0;
   std::string last_failure;
+  bool is_salvaging = false;  // It may be giving back the blocks of lost shards.
 
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(SaveState, has_data, is_saving, failures, last_failure)
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(SaveState, has_data, is_saving, failures,
+                                              last_failure, is_salvaging)
 };
 
 }  // namespace ff

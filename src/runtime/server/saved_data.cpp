@@ -141,6 +141,7 @@ class SectionReader {
     read(layout_->place_of(blocks_++), body_.data(), body_.size());
     return block();
   }
+  void skip_listed_block() { ++blocks_; }
   // For a section that has passed its checksum: someone wrote it so, and may be able to read it.
   void require(bool condition, std::string_view otherwise) const {
     if (!condition) fail(FF_INVALID, "section {} {}", index_, otherwise);
@@ -204,8 +205,12 @@ class SectionReader {
   std::uint64_t blocks_ = 0;
 };
 
-// Returns the file's format.
-std::uint32_t read_start(SectionReader& reader, ServerId id, Server& server) {
+struct Start {
+  std::uint32_t version = 0;
+  SavedServer server;
+};
+
+Start read_start(SectionReader& reader, ServerId id) {
   reader.require(reader.next() == Kind::kFormat, "is not a format number");
   const auto version = reader.body<std::uint32_t>();
   if (version == 0 || version > kSavedDataVersion) {
@@ -217,16 +222,29 @@ std::uint32_t read_start(SectionReader& reader, ServerId id, Server& server) {
   auto saved = reader.body<SavedServer>();
   if (saved.id != id) fail(FF_INVALID, "it belongs to server {}", saved.id);
   reader.require(saved.map.is_well_formed() && saved.map.epoch > 0, "has an unsound map");
-  server.resume(saved.incarnation, std::make_shared<ClusterMap>(std::move(saved.map)),
-                std::move(saved.unjoined));
-  return version;
+  return {version, std::move(saved)};
 }
 
-void restore(const SectionReader& reader, SavedBlock block, Bytes data, Server& server) {
-  block.copy.data = data;
-  reader.require(block.shard < server.map()->shards.size(), "names an unknown shard");
-  if (server.restore(block.shard, block.copy)) return;
-  fail(FF_FULL, "it holds more blocks than the server's capacity");
+void read_blocks(SectionReader& reader, const Start& start,
+                 const std::function<bool(ShardId, BlockKey)>& is_wanted,
+                 const std::function<void(ShardId, const BlockCopy&)>& visit) {
+  const std::uint32_t version = start.version;
+  const auto offer = [&](SavedBlock block) {
+    reader.require(block.shard < start.server.map.shards.size(), "names an unknown shard");
+    if (!is_wanted(block.shard, block.copy.key)) return reader.skip_listed_block();
+    block.copy.data = version >= 3 ? reader.next_listed_block() : reader.block();
+    visit(block.shard, block.copy);
+  };
+  for (Kind kind = reader.next(); kind != Kind::kEnd; kind = reader.next()) {
+    if (kind == Kind::kIndex && version >= 3) {
+      for (SavedBlock& block : reader.body<std::vector<SavedBlock>>()) offer(std::move(block));
+    } else if (kind == Kind::kBlock && version < 3) {
+      offer(version == 1 ? reader.body<SavedBlockOfFormatOne>(kBlockBytes).block
+                         : reader.body<SavedBlock>(kBlockBytes));
+    } else {
+      reader.require(kind == Kind::kRecord && version == 1, "is of an unknown kind");
+    }
+  }
 }
 
 void for_each_block(const Server& server, const std::function<void(const SavedBlock&)>& visit) {
@@ -292,20 +310,28 @@ void write_saved_data(const Server& server, ServerId id, std::ostream& out) {
 
 void read_saved_data(std::istream& in, ServerId id, Server& server) {
   SectionReader reader(in);
-  const std::uint32_t version = read_start(reader, id, server);
-  for (Kind kind = reader.next(); kind != Kind::kEnd; kind = reader.next()) {
-    if (kind == Kind::kIndex && version >= 3) {
-      for (SavedBlock& block : reader.body<std::vector<SavedBlock>>()) {
-        restore(reader, std::move(block), reader.next_listed_block(), server);
-      }
-    } else if (kind == Kind::kBlock && version < 3) {
-      SavedBlock block = version == 1 ? reader.body<SavedBlockOfFormatOne>(kBlockBytes).block
-                                      : reader.body<SavedBlock>(kBlockBytes);
-      restore(reader, std::move(block), reader.block(), server);
-    } else {
-      reader.require(kind == Kind::kRecord && version == 1, "is of an unknown kind");
-    }
-  }
+  const Start start = read_start(reader, id);
+  server.resume(start.server.incarnation, std::make_shared<ClusterMap>(start.server.map),
+                start.server.unjoined);
+  read_blocks(
+      reader, start, [](ShardId, BlockKey) { return true; },
+      [&](ShardId shard, const BlockCopy& block) {
+        if (!server.restore(shard, block))
+          fail(FF_FULL, "it holds more blocks than the server's capacity");
+      });
+}
+
+SavedOrigin read_origin(std::istream& in, ServerId id) {
+  SectionReader reader(in);
+  SavedServer saved = read_start(reader, id).server;
+  return {saved.incarnation, std::move(saved.unjoined)};
+}
+
+void for_each_saved_block(std::istream& in, ServerId id,
+                          const std::function<bool(ShardId, BlockKey)>& is_wanted,
+                          const std::function<void(ShardId, const BlockCopy&)>& visit) {
+  SectionReader reader(in);
+  read_blocks(reader, read_start(reader, id), is_wanted, visit);
 }
 
 fs::path free_name(const fs::path& file, std::string_view ending) {

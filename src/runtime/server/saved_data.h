@@ -19,6 +19,17 @@ void write_saved_data(const Server& server, ServerId id, std::ostream& out);
 // discarded.
 void read_saved_data(std::istream& in, ServerId id, Server& server);
 
+// For saved data that no server resumes from. Both throw as read_saved_data does.
+struct SavedOrigin {
+  std::uint64_t incarnation = 0;
+  std::vector<std::uint64_t> unjoined;
+};
+SavedOrigin read_origin(std::istream& in, ServerId id);
+// Reads the bytes only of the blocks that are wanted. They may fail their checksums.
+void for_each_saved_block(std::istream& in, ServerId id,
+                          const std::function<bool(ShardId, BlockKey)>& is_wanted,
+                          const std::function<void(ShardId, const BlockCopy&)>& visit);
+
 // Replaces the file in one step, and returns once it is on the disk. Throws FF_WRITE_UNKNOWN if the
 // new file may be in place, and another status if nothing has changed.
 void save_server(const Server& server, ServerId id, const std::filesystem::path& file);

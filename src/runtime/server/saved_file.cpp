@@ -13,6 +13,8 @@ namespace ff {
 
 namespace fs = std::filesystem;
 
+constexpr std::size_t kMostPredecessors = 1000;
+
 SavedFile::SavedFile(const fs::path& directory, ServerOptions options)
     : options_(std::move(options)),
       file_(directory / fmt::format("server-{}.data", options_.id)),
@@ -23,12 +25,15 @@ std::unique_ptr<Server> SavedFile::load(Network& network) {
   if (server->saved_incarnation() != 0) own_ = stamp();
   Note note = read_note();
   if (own_ && note.resumes == server->saved_incarnation()) server->set_unjoined(note.unjoined);
-  const std::uint64_t last_owner = std::exchange(note.owner, options_.entry.incarnation);
+  if (note.owner != 0) note.predecessors.push_back(note.owner);
+  if (note.predecessors.size() > kMostPredecessors)
+    note.predecessors.erase(note.predecessors.begin());
+  predecessors_ = note.predecessors;
+  note.owner = options_.entry.incarnation;
   try {
     write_private_file(note_file_, pack(note));
   } catch (const Error& error) {
     spdlog::warn("{}", error.what());  // A full disk must not keep a server from starting.
-    noted_owner_ = last_owner;
   }
   return server;
 }
@@ -59,7 +64,7 @@ fs::path SavedFile::save(const Server& server) {
     if (!server.has_joined() && is_in_place()) {
       write_private_file(note_file_,
                          pack(Note{options_.entry.incarnation, server.saved_incarnation(),
-                                   server.unjoined_incarnations()}));
+                                   server.unjoined_incarnations(), predecessors_}));
       return file_;
     }
     if (stamp() && !is_in_place()) {
@@ -76,6 +81,25 @@ fs::path SavedFile::save(const Server& server) {
   }
 }
 
+std::vector<fs::path> SavedFile::all_saves() const {
+  const std::string own = file_.filename();
+  std::vector<fs::path> saves;
+  for (const fs::directory_entry& entry : fs::directory_iterator(file_.parent_path())) {
+    const std::string name = entry.path().filename();
+    const bool is_save =
+        name == own || name.starts_with(own + ".unused") || name.starts_with(own + ".stray");
+    if (is_save && entry.is_regular_file()) saves.push_back(entry.path());
+  }
+  return saves;
+}
+
+SavedOrigin SavedFile::origin_of(std::istream& save) const {
+  SavedOrigin origin = read_origin(save, options_.id);
+  if (Note note = read_note(); note.resumes == origin.incarnation)
+    origin.unjoined = std::move(note.unjoined);
+  return origin;
+}
+
 SavedFile::Note SavedFile::read_note() const {
   std::ostringstream bytes;
   bytes << std::ifstream(note_file_, std::ios::binary).rdbuf();
@@ -86,18 +110,19 @@ SavedFile::Note SavedFile::read_note() const {
   }
 }
 
-std::optional<SavedFile::Stamp> SavedFile::stamp() const {
+std::optional<SavedFile::Stamp> SavedFile::stamp_of(const fs::path& file) {
   struct stat found {};
-  if (lstat(file_.c_str(), &found) < 0) return std::nullopt;
+  if (lstat(file.c_str(), &found) < 0) return std::nullopt;
   return Stamp{static_cast<std::int64_t>(found.st_ino), found.st_size,
                found.st_mtim.tv_sec * kSecond + found.st_mtim.tv_nsec};
 }
 
-// With no note, as on a new disk, the place is free unless there is data in it.
+// With no note, as on a new disk, the place is free unless there is data in it. A predecessor's
+// note is a copy, or one that could not be replaced.
 bool SavedFile::has_lost_its_place() const {
   const std::uint64_t owner = read_note().owner;
   if (owner == 0) return stamp() && !is_in_place();
-  return owner != options_.entry.incarnation && owner != noted_owner_;
+  return owner != options_.entry.incarnation && std::ranges::count(predecessors_, owner) == 0;
 }
 
 }  // namespace ff

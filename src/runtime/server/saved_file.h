@@ -22,6 +22,15 @@ class SavedFile {
   // For a server that gets no calls. Returns where its data is. Throws as save_server does.
   std::filesystem::path save(const Server& server);
 
+  // Thread-safe, as are the next two. Every file in the folder that holds a finished save of this
+  // id.
+  [[nodiscard]] std::vector<std::filesystem::path> all_saves() const;
+  // Adds the incarnations that only the note knows of.
+  [[nodiscard]] SavedOrigin origin_of(std::istream& save) const;
+  // Tells a file from a later one with its name.
+  using Stamp = std::array<std::int64_t, 3>;
+  static std::optional<Stamp> stamp_of(const std::filesystem::path& file);
+
  private:
   // DIRECTORY/server-N.owner.
   struct Note {
@@ -29,23 +38,22 @@ class SavedFile {
     // The data that it found, and the later incarnations that held that and stopped before joining.
     std::uint64_t resumes = 0;
     std::vector<std::uint64_t> unjoined;
+    std::vector<std::uint64_t> predecessors;  // The owners before, oldest first.
 
-    FF_FIELDS(owner, resumes, unjoined)
+    FF_FIELDS(owner, resumes, unjoined, predecessors)
   };
-  // Tells a file from a later one with its name.
-  using Stamp = std::array<std::int64_t, 3>;
 
   // Empty if it is missing or can't be read.
   [[nodiscard]] Note read_note() const;
-  [[nodiscard]] std::optional<Stamp> stamp() const;
+  [[nodiscard]] std::optional<Stamp> stamp() const { return stamp_of(file_); }
   [[nodiscard]] bool is_in_place() const { return own_ && own_ == stamp(); }
   [[nodiscard]] bool has_lost_its_place() const;
 
   const ServerOptions options_;
   const std::filesystem::path file_;
   const std::filesystem::path note_file_;
-  std::uint64_t noted_owner_ = 0;  // The one before, if the note could not be written.
-  std::optional<Stamp> own_;       // Of the file that it loaded or wrote.
+  std::vector<std::uint64_t> predecessors_;
+  std::optional<Stamp> own_;  // Of the file that it loaded or wrote.
   bool is_settled_ = false;
 };
 

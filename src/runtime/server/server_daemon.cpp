@@ -10,6 +10,7 @@
 #include "runtime/http/admin_server.h"
 #include "runtime/net/knock.h"
 #include "runtime/server/page_warmer.h"
+#include "runtime/server/salvager.h"
 #include "runtime/server/save_state.h"
 #include "runtime/server/saved_file.h"
 #include "runtime/server/server_stats.h"
@@ -77,7 +78,9 @@ class ServerDaemon {
         return;
       }
     }
+    if (!is_frozen_) salvager_.start();
     warm_pages_until(stop_signal);
+    salvager_.stop();
   }
 
   // Two processes with one id could each serve the agents that reach it.
@@ -129,6 +132,7 @@ class ServerDaemon {
   SaveState save_state() {
     const Host::Guard guard(*host_);
     save_state_.has_data = server_->saved_incarnation() != 0;
+    save_state_.is_salvaging = salvager_.is_behind();
     return save_state_;
   }
   void start_admin() {
@@ -172,6 +176,7 @@ class ServerDaemon {
     return tally;
   }
   void stop() {
+    salvager_.stop();
     host_->stop();
     admin_.reset();
   }
@@ -184,6 +189,7 @@ class ServerDaemon {
   std::unique_ptr<AdminServer> admin_;
   const std::unique_ptr<Server> server_;
   TallyRecorder recorder_;
+  Salvager salvager_{file_, id_, *host_, *server_, config_.timing};
   SaveState save_state_;  // Under the host's lock.
   bool has_joined_ = false;
   std::uint64_t logged_rival_ = 0;

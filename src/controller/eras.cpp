@@ -1,0 +1,86 @@
+#include "controller/eras.h"
+
+namespace ff {
+namespace {
+
+// Past these the map says more roughly what was written, so less may come back.
+constexpr std::size_t kMostListedRegions = 8;
+constexpr std::size_t kMostEndedEras = 8;
+
+void list_region(Era& era, RegionId region) {
+  if (!std::ranges::binary_search(era.also, region)) {
+    era.also.insert(std::ranges::upper_bound(era.also, region), region);
+  }
+  if (era.also.size() <= kMostListedRegions) return;
+  era.from = std::min(era.from, era.also.front());
+  era.also.clear();
+}
+
+// `era` is the later one.
+void absorb(Era& era, const Era& earlier) {
+  era.from = std::min(era.from, earlier.from);
+  for (const RegionId region : earlier.also) list_region(era, region);
+}
+
+void drop_eras_of_deleted_regions(std::vector<Era>& eras, RegionId lost_below,
+                                  const ClusterMap& map) {
+  std::erase_if(eras, [&](const Era& era) {
+    const auto is_covered = [&](RegionId region) { return era.covers(region, lost_below); };
+    return era.end != 0 && lost_below <= map.region_horizon &&
+           std::ranges::none_of(map.live_regions, is_covered);
+  });
+}
+
+}  // namespace
+
+void note_holder(ShardConfig& shard, const ServerEntry& gone) {
+  if (shard.eras.empty()) shard.eras.emplace_back();
+  Era& present = shard.eras.back();
+  (gone.came_empty ? present.founders : present.heirs).push_back(gone.incarnation);
+}
+
+void forget_holders(ShardConfig& shard) {
+  if (shard.eras.size() < 2) return shard.eras.clear();
+  shard.eras.back().founders.clear();
+  shard.eras.back().heirs.clear();
+}
+
+std::vector<Era> eras_after_reset(const ShardConfig& shard, const ClusterMap& next) {
+  std::vector<Era> eras = shard.eras;
+  if (eras.empty()) eras.emplace_back();
+  // Earlier releases kept no eras.
+  if (eras.size() == 1 && shard.lost_below != 0)
+    eras.insert(eras.begin(), {.end = shard.reset_epoch});
+  drop_eras_of_deleted_regions(eras, shard.lost_below, next);
+  for (Era& era : eras) {
+    era.from = std::min(era.from, shard.lost_below);
+    if (era.end != 0) era.below = std::min(era.below, shard.lost_below);
+  }
+  eras.back().end = next.epoch;
+  // The oldest is the likeliest to have the bulk of the data, and the newest to be found.
+  if (eras.size() > kMostEndedEras) {
+    absorb(eras[2], eras[1]);
+    eras[2].founders.clear();
+    eras[2].heirs.clear();
+    eras.erase(eras.begin() + 1);
+  }
+  eras.push_back({.from = std::numeric_limits<RegionId>::max()});
+  return eras;
+}
+
+void allow_writes(ShardConfig& shard, RegionId region) {
+  if (!shard.may_write(region)) list_region(shard.eras.back(), region);
+}
+
+void recover_era(ShardConfig& shard, Epoch end, const ClusterMap& map) {
+  const auto era = std::ranges::find(shard.eras, end, &Era::end);
+  if (era == shard.eras.end()) return;
+  absorb(shard.eras.back(), *era);
+  shard.eras.erase(era);
+  drop_eras_of_deleted_regions(shard.eras, shard.lost_below, map);
+  if (shard.eras.size() > 1) return;
+  shard.eras.clear();
+  shard.lost_below = 0;
+}
+
+}  // namespace ff

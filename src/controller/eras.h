@@ -1,0 +1,19 @@
+// What the map remembers of a shard's resets, so that saved data that turns up later can be taken
+// back, and never brings back a block that has been overwritten.
+#pragma once
+
+#include "protocol/cluster_map.h"
+
+namespace ff {
+
+// A full copy's id has joined again without its data. That is remembered until `forget_holders`.
+void note_holder(ShardConfig& shard, const ServerEntry& gone);
+// The shard has a full copy, which will take writes that those lack.
+void forget_holders(ShardConfig& shard);
+// The shard's eras once `next` has reset it.
+std::vector<Era> eras_after_reset(const ShardConfig& shard, const ClusterMap& next);
+void allow_writes(ShardConfig& shard, RegionId region);
+// All of that era's blocks are in the present copies.
+void recover_era(ShardConfig& shard, Epoch end, const ClusterMap& map);
+
+}  // namespace ff

@@ -1,0 +1,212 @@
+#include "runtime/server/salvager.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <fstream>
+
+#include "base/checksum.h"
+#include "base/clock.h"
+#include "base/error.h"
+
+namespace ff {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kBlocksAtOnce = 128;
+constexpr Nanos kPatientLeases = 4;
+
+// False if it is to stop.
+bool pause(const std::stop_token& stop, Nanos pause_ns) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  return !std::condition_variable_any().wait_for(lock, stop, std::chrono::nanoseconds(pause_ns),
+                                                 [&] { return stop.stop_requested(); });
+}
+
+// Of the shards that miss an era. 0 if there are none.
+Epoch latest_change(const ClusterMap& map) {
+  Epoch latest = 0;
+  for (const ShardConfig& shard : map.shards) {
+    if (shard.eras.size() > 1) latest = std::max(latest, shard.epoch);
+  }
+  return latest;
+}
+
+// One that came empty and stopped before it knew had this data, but was no copy by it.
+bool holds(const SavedOrigin& origin, const Era& era) {
+  return era.end != 0 &&
+         (std::ranges::count(era.founders, origin.incarnation) != 0 ||
+          std::ranges::count(era.heirs, origin.incarnation) != 0 ||
+          std::ranges::find_first_of(era.heirs, origin.unjoined) != era.heirs.end());
+}
+
+bool takes_writes(const ClusterMap& map, const ShardConfig& shard) {
+  const auto up = [&](ServerId id) { return id != kNoServer && map.servers[id].up; };
+  return up(shard.primary) && (map.copies == 1 || up(shard.backup));
+}
+
+// Sends blocks until they are answered. A shard that takes none for long is put off.
+class Courier {
+ public:
+  Courier(Host& host, Server& server, const Timing& timing, const std::stop_token& stop)
+      : host_(host), server_(server), timing_(timing), stop_(stop) {}
+
+  [[nodiscard]] bool has_put_off(ShardId shard) const { return put_off_.contains(shard); }
+
+  void add(const Salvage& salvage) {
+    const Bytes bytes = salvage.block.data;
+    parcels_[salvage.id] = {salvage, {bytes.begin(), bytes.end()}};
+    if (parcels_.size() == kBlocksAtOnce) flush();
+  }
+
+  void flush() {
+    const Nanos deadline = clock_now() + kPatientLeases * timing_.lease_ns;
+    for (Nanos gap_ns = kMillisecond; !parcels_.empty() && clock_now() < deadline;
+         gap_ns = std::min(2 * gap_ns, timing_.lease_ns / 4)) {
+      for (auto& [id, parcel] : parcels_) {
+        parcel.salvage.block.data = parcel.bytes;
+        const Host::Guard guard(host_);
+        server_.give_back(parcel.salvage, guard.now());
+      }
+      if (!pause(stop_, gap_ns)) break;
+      const Host::Guard guard(host_);
+      for (const std::uint64_t id : server_.salvaging().take_answers()) parcels_.erase(id);
+    }
+    for (const auto& [id, parcel] : std::exchange(parcels_, {}))
+      put_off_.insert(parcel.salvage.shard);
+  }
+
+ private:
+  struct Parcel {
+    Salvage salvage;
+    std::vector<std::byte> bytes;
+  };
+
+  Host& host_;
+  Server& server_;
+  const Timing& timing_;
+  const std::stop_token& stop_;
+  std::map<std::uint64_t, Parcel> parcels_;
+  std::set<ShardId> put_off_;
+};
+
+struct Stopped {};
+
+}  // namespace
+
+void Salvager::start() try {
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    try {
+      do {
+        look_for_saves(stop);
+      } while (pause(stop, Timing{}.lease_ns / 4));
+    } catch (const Stopped&) {
+      spdlog::info("stopped giving back saved blocks");
+    }
+  });
+} catch (const std::system_error& error) {
+  spdlog::warn("can't look for the blocks of lost shards: {}", error.what());
+  tried_under_ = std::numeric_limits<Epoch>::max();
+}
+
+bool Salvager::is_behind() const {
+  return server_.is_member() && tried_under_ < latest_change(*server_.map());
+}
+
+MapPtr Salvager::map() const {
+  const Host::Guard guard(host_);
+  return server_.map();
+}
+
+void Salvager::look_for_saves(const std::stop_token& stop) {
+  const MapPtr first = map();
+  if (latest_change(*first) == 0) return;
+  try {
+    for (const fs::path& path : file_.all_saves()) {
+      const auto stamp = SavedFile::stamp_of(path);
+      if (!stamp) continue;
+      Save& save = saves_[*stamp];
+      try {
+        salvage(path, save, stop);
+      } catch (const Error& error) {
+        if (!std::exchange(save.is_unreadable, true)) {
+          spdlog::warn("can't give back the blocks in {}: {}", path.string(), error.what());
+        }
+        // Anything else may pass, and is tried again.
+        if (error.status() != FF_UNAVAILABLE) save.origin.emplace();
+      }
+    }
+  } catch (const std::exception& error) {
+    spdlog::debug("{}", error.what());
+  }
+  tried_under_ = first->epoch;
+}
+
+std::map<ShardId, Recovery> Salvager::Save::wanted_by(const ClusterMap& map) {
+  std::map<ShardId, Recovery> wanted;
+  for (std::size_t index = 0; index < map.shards.size(); ++index) {
+    const ShardConfig& shard = map.shards[index];
+    for (const Era& era : shard.eras) {
+      const Recovery recovery{static_cast<ShardId>(index), shard.reset_epoch, era.end};
+      if (holds(origin.value(), era) && spent[recovery] != shard.eras.size() &&
+          takes_writes(map, shard)) {
+        wanted[recovery.shard] = recovery;
+      }
+    }
+  }
+  return wanted;
+}
+
+void Salvager::salvage(const fs::path& path, Save& save, const std::stop_token& stop) {
+  std::ifstream in(path, std::ios::binary);
+  check_system(in ? 0 : -1, "open", FF_UNAVAILABLE);
+  if (!save.origin) save.origin = file_.origin_of(in);
+  const MapPtr map = this->map();
+  std::map<ShardId, Recovery> wanted = save.wanted_by(*map);
+  if (wanted.empty()) return;
+  // The name may have gone to another file.
+  if (read_origin(in.seekg(0), id_).incarnation != save.origin->incarnation)
+    return save.origin.reset();
+
+  Courier courier(host_, server_, timing_, stop);
+  std::set<ShardId> incomplete;
+  const auto is_wanted = [&](ShardId shard, BlockKey key) {
+    if (stop.stop_requested()) throw Stopped{};
+    const auto found = wanted.find(shard);
+    if (found == wanted.end() || courier.has_put_off(shard) || map->is_deleted(key.region))
+      return false;
+    if (!map->shards[shard].is_lost_since(found->second.era_end, key.region)) return true;
+    incomplete.insert(shard);
+    return false;
+  };
+  for_each_saved_block(in.seekg(0), id_, is_wanted, [&](ShardId shard, const BlockCopy& block) {
+    const Recovery& recovery = wanted.at(shard);
+    if (checksum(block.key, block.data) == block.crc) {
+      courier.add({++last_id_, recovery.reset_epoch, recovery.era_end, shard, block});
+    } else {
+      incomplete.insert(shard);
+    }
+  });
+  courier.flush();
+
+  std::erase_if(wanted, [&](const auto& each) { return courier.has_put_off(each.first); });
+  if (wanted.empty()) return;
+  std::size_t whole = 0;
+  for (const auto& [shard, recovery] : wanted) {
+    save.spent[recovery] = map->shards[shard].eras.size();
+    if (incomplete.contains(shard)) continue;
+    ++whole;
+    const Host::Guard guard(host_);
+    server_.salvaging().report(recovery);
+  }
+  spdlog::info("gave back {} lost shards from {}", whole, path.string());
+  if (whole == wanted.size()) return;
+  spdlog::warn(
+      "{} more are back only in part: blocks are damaged, or may have been overwritten "
+      "in data that is missing too",
+      wanted.size() - whole);
+}
+
+}  // namespace ff
