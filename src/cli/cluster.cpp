@@ -120,7 +120,13 @@ void add_down(CLI::App& cluster) {
       cluster.add_subcommand("down", "Save the regions to disk, and stop everything");
   command->add_flag("--erase", *erase, "Delete the regions, the tenants and the logs instead");
   command->callback([erase] {
-    if (has_cluster()) *erase ? attach().erase() : attach().down();
+    if (has_cluster()) return *erase ? attach().erase() : attach().down();
+    if (has_running_daemon(default_directory())) {
+      fail(FF_NOT_FOUND,
+           "{} has running daemons and no cluster.toml, so nothing was saved or stopped: put that "
+           "file back, or send them SIGTERM, the servers after the controllers",
+           default_directory().string());
+    }
   });
 }
 

@@ -13,6 +13,12 @@ bool ShardConfig::is_lost_since(Epoch since, RegionId region) const {
       eras, [&](const Era& era) { return era.end > since && era.covers(region, lost_below); });
 }
 
+bool ClusterMap::disowns(Epoch other_epoch, std::uint64_t other_term) const {
+  const auto next =
+      std::ranges::find_if(terms, [&](const Term& each) { return each.first > other_epoch; });
+  return other_epoch <= epoch && next != terms.begin() && std::prev(next)->id != other_term;
+}
+
 bool ClusterMap::is_well_formed() const {
   const auto listed = [&](ServerId server) { return server < servers.size(); };
   const auto sound = [&](const ShardConfig& shard) {

@@ -117,6 +117,16 @@ struct TenantWeight {
   bool operator==(const TenantWeight&) const = default;
 };
 
+// The maps from one controller process's first until the next one's. A cluster that is restored
+// from a backup gives out epochs and ids again, but in a new term.
+struct Term {
+  Epoch first = 0;
+  std::uint64_t id = 0;  // Random.
+
+  FF_FIELDS(first, id)
+  bool operator==(const Term&) const = default;
+};
+
 struct ClusterMap {
   static constexpr std::size_t kMaxShards = 16384;
 
@@ -133,7 +143,13 @@ struct ClusterMap {
   Nanos longest_lease_ns = 0;
   // How often a tenant may have lost a right. When it changes, agents check their jobs' again.
   std::uint64_t revocations = 0;
+  std::vector<Term> terms;  // The latest ones, in order.
 
+  // 0 if an earlier release made it.
+  [[nodiscard]] std::uint64_t term() const { return terms.empty() ? 0 : terms.back().id; }
+  // Whether a map of that epoch and term is known not to be this one or an ancestor. False of a
+  // later epoch.
+  [[nodiscard]] bool disowns(Epoch other_epoch, std::uint64_t other_term) const;
   [[nodiscard]] bool is_deleted(RegionId region) const {
     return region < region_horizon && !std::ranges::binary_search(live_regions, region);
   }
@@ -141,7 +157,7 @@ struct ClusterMap {
   [[nodiscard]] bool is_well_formed() const;
 
   FF_FIELDS(cluster_id, epoch, copies, servers, shards, region_horizon, live_regions, weights,
-            longest_lease_ns, revocations)
+            longest_lease_ns, revocations, terms)
   bool operator==(const ClusterMap&) const = default;
 };
 

@@ -12,10 +12,12 @@ MapFollower::MapFollower(Network& network, std::vector<std::string> controllers,
       links_(controllers_.size(), kNoLink),
       retry_ns_(retry_ns) {}
 
-MapPtr MapFollower::adopt(const MapPtr& map) {
-  const bool same_cluster = epoch() == 0 || (map->cluster_id == map_->cluster_id &&
-                                             map->shards.size() == map_->shards.size() &&
-                                             map->servers.size() >= map_->servers.size());
+MapPtr MapFollower::adopt(const MapPtr& map, bool follows_a_restore) {
+  const bool same_cluster =
+      epoch() == 0 ||
+      (map->cluster_id == map_->cluster_id && map->shards.size() == map_->shards.size() &&
+       map->servers.size() >= map_->servers.size() &&
+       (follows_a_restore || !map->disowns(epoch(), map_->term())));
   return same_cluster && map->epoch > epoch() ? std::exchange(map_, map) : nullptr;
 }
 

@@ -18,7 +18,9 @@ class MapFollower {
   [[nodiscard]] Epoch epoch() const { return map_->epoch; }
 
   // Takes a newer map of the same cluster, and returns the one that it replaces. Otherwise null.
-  MapPtr adopt(const MapPtr& map);
+  // Only a server may follow a cluster that has been restored: it is not named there, or is
+  // emptied.
+  MapPtr adopt(const MapPtr& map, bool follows_a_restore = false);
   // A peer has a map at least this new.
   void notice(LinkId link, Epoch epoch, Nanos now) {
     if (epoch > map_->epoch) ask(link, now);

@@ -251,7 +251,7 @@ void Server::on_usage(LinkId link, const Usage& usage, Nanos now) {
 }
 
 void Server::on_map(const MapPtr& map, Nanos now) {
-  const MapPtr old = replica_.maps.adopt(map);
+  const MapPtr old = replica_.maps.adopt(map, /*follows_a_restore=*/true);
   if (!old) return;
   replica_.peers.resize(map->servers.size(), kNoLink);
   replica_.sessions.raise_fence(map->epoch, now);
@@ -268,6 +268,12 @@ void Server::on_map(const MapPtr& map, Nanos now) {
   if (map->region_horizon != old->region_horizon || map->live_regions != old->live_regions)
     next_heartbeat_ = now;
   replica_.store.drop_deleted_regions(*map);
+  // What it has loaded may be from before a restore, and outrank what a fill brings.
+  if (!has_joined_ && replica_.is_member() && map->servers[replica_.options.id].came_empty) {
+    for (std::size_t shard = 0; shard < map->shards.size(); ++shard) {
+      replica_.store.drop_shard(static_cast<ShardId>(shard));
+    }
+  }
   mender_.on_map(*old);
   if (take_roles(*old, now)) {
     // Refused one by one in their turns, they would leave the link idle for as long as their

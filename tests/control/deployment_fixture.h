@@ -20,6 +20,17 @@ inline testing::AssertionResult has_problem(const LocalCluster& cluster, const s
   return testing::AssertionResult(found) << problems;
 }
 
+inline bool succeeds_in_time(const std::function<void()>& call) {
+  return wait_until(kPatience, [&] {
+    try {
+      call();
+    } catch (const Error&) {
+      return false;
+    }
+    return true;
+  });
+}
+
 inline void kill_daemons(LocalCluster& cluster) {
   for (const auto& [role, id] : all_daemons(cluster.config())) {
     if (role != Role::kEtcd) cluster.kill(role, id);

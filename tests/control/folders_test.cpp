@@ -226,5 +226,19 @@ TEST_F(Folders, AClusterInTheEarlierDefaultOneIsFoundAndMoved) {
   EXPECT_EQ(read(attach_there().open("a"), 0), 7);
 }
 
+TEST_F(Folders, AnEraseFinishesAMoveThatWasCutShort) {
+  const DefaultFolders folders{{directory / "home"}, directory / "tmp"};
+  cluster.emplace(options(folders.earlier));
+  cluster->down();
+  // The old folder's erase fails at this, before it comes to the cluster file.
+  fs::create_directories(folders.earlier / "founding/obstacle");
+  EXPECT_ANY_THROW(cluster->move_to(folders.make_lasting()));
+  ASSERT_TRUE(fs::exists(folders.earlier / "cluster.toml"));
+  for (const fs::path& folder : {folders.earlier, folders.choose()})
+    fs::remove_all(folder / "founding");
+  LocalCluster::attach(folders.choose()).erase();
+  EXPECT_FALSE(fs::exists(folders.choose() / "cluster.toml"));
+}
+
 }  // namespace
 }  // namespace ff

@@ -103,6 +103,26 @@ TEST_F(MissingDisks, ABlockWhoseNewerValueIsMissingTooStaysLostUntilThatIsBack) 
   expect_stored("meanwhile", 5000);
 }
 
+TEST_F(MissingDisks, AServerSavesToADiskThatWasMountedLate) {
+  shape.servers = 2;
+  cluster.emplace(shape);
+  store("a", 100);
+  cluster->stop(Role::kServer, 0);
+  for (const char* name : {"server-0.data", "server-0.owner"}) {
+    disks[directory / name] = text_of(directory / name);
+    fs::remove(directory / name);
+  }
+  restart(Role::kServer, 0);
+  cluster->wait_healthy();
+  mount(disks);
+  load(attach().open("a"), 7000);
+  cluster->stop(Role::kServer, 0);
+  EXPECT_FALSE(fs::exists(directory / "server-0.data.stray"));
+  cluster->kill(Role::kServer, 1);
+  for (const ServerId id : {0, 1}) restart(Role::kServer, id);
+  expect_stored("a", 7000);
+}
+
 TEST_F(MissingDisks, AnOlderSaveGivesNothingBack) {
   start_without_disks(2);
   restart_with_disks();

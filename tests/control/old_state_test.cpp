@@ -74,6 +74,43 @@ TEST_F(OldState, ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns) {
   EXPECT_TRUE(text_of(saved(2)) == newer);
 }
 
+// A cold backup of all but the agents. Node 0's runs throughout.
+TEST_F(OldState, AnAgentThatMissedARestoreReachesNothingOfIt) {
+  const auto stop_rest = [&] {
+    cluster->stop(Role::kAgent, 1);
+    cluster->stop(Role::kController, 0);
+    for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
+  };
+  const auto epoch = [&] { return cluster->status().value("epoch", 0); };
+  up();
+  stop_rest();
+  const Json records = back_up();
+  std::map<fs::path, std::string> files;
+  for (const fs::path& path : {directory / "controller-0.mark", saved(0), saved(1), saved(2)}) {
+    files[path] = text_of(path);
+  }
+  cluster->revive();
+  const fairfetch::Job job(
+      {.directory = directory.c_str(), .cache_blocks = 256, .timeout_ms = 3000});
+  std::optional<fairfetch::Region> mine;
+  ASSERT_TRUE(succeeds_in_time(
+      [&] { mine.emplace(job.create("mine", {.size_bytes = kBlocks * kBlockBytes})); }));
+  ASSERT_TRUE(succeeds_in_time([&] { write(*mine, 0, 1); }));
+  const int lost_epoch = epoch();
+  stop_rest();
+
+  restore(records);
+  for (const auto& [path, text] : files) write_private_file(path, text);
+  cluster->revive();
+  const auto theirs = attach(1).create("theirs", {.size_bytes = kBlocks * kBlockBytes});
+  ASSERT_EQ(static_cast<RegionId>(theirs.id()), static_cast<RegionId>(mine->id()));
+  load(theirs, 100);
+  for (int weight = 2; epoch() < lost_epoch + 3; ++weight)
+    cluster->set_weight("default", weight % 100 + 1);
+  EXPECT_THROW(write(*mine, 0, 2), Error);
+  expect_stored("theirs", 100);
+}
+
 class OldMarks : public OldState {
  protected:
   // Leaves the controllers stopped. Only 0 and 1 know of a commit that etcd has lost.

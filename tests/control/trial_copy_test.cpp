@@ -29,14 +29,7 @@ TEST_F(TrialCopy, ReachesNoLiveServer) {
   const fairfetch::Job job(
       {.directory = other.path().c_str(), .cache_blocks = 256, .timeout_ms = 2000});
   std::optional<fairfetch::Region> region;
-  ASSERT_TRUE(wait_until(kPatience, [&] {
-    try {
-      region.emplace(job.open("a"));
-    } catch (const Error&) {
-      return false;
-    }
-    return true;
-  }));
+  ASSERT_TRUE(succeeds_in_time([&] { region.emplace(job.open("a")); }));
   EXPECT_THROW(write(*region, 0, 200), Error);
   EXPECT_TRUE(logs("logs/server-1.log", "has none of this cluster's controllers"));
   expect_stored("a", 100);

@@ -58,3 +58,24 @@ def test_older_notes_of_owners_divert_no_save():
             file.write_bytes(note)
         output(FAIRFETCH, "cluster", "down")
         assert not list(folder.glob("*.stray"))
+
+
+def test_down_fails_if_running_daemons_have_lost_their_cluster_file(tmp_path):
+    with local_cluster():
+        config = Path(os.environ["FAIRFETCH_DIR"]) / "cluster.toml"
+        shutil.move(config, tmp_path / "away")
+        status = attempt(FAIRFETCH, "cluster", "down").returncode
+        shutil.move(tmp_path / "away", config)
+        assert status != 0
+
+
+@pytest.mark.xfail(strict=False, reason="a put in place keeps no other out")
+def test_two_puts_in_place_leave_one_file(tmp_path):
+    size = 16 << 20
+    for letter in "ab":
+        (tmp_path / letter).write_text(letter * size)
+    output(FAIRFETCH, "put", "contested", str(tmp_path / "a"))
+    for _ in range(12):
+        puts = [subprocess.Popen([FAIRFETCH, "put", "contested", tmp_path / name]) for name in "ab"]
+        assert [put.wait() for put in puts] == [0, 0]
+        assert len(set(output(FAIRFETCH, "get", "contested", "-"))) == 1

@@ -84,6 +84,18 @@ TEST_F(SavedData, ComesBackWholeAndIsPrivate) {
   EXPECT_EQ(fs::status(file_).permissions(), fs::perms::owner_read | fs::perms::owner_write);
 }
 
+// After a restore its versions mean nothing, and its regions' ids may be others'.
+TEST_F(SavedData, IsDroppedByAServerThatIsAdmittedAsEmpty) {
+  save_sample();
+  const auto server = load();
+  auto map = std::make_shared<ClusterMap>(*server->map());
+  map->epoch = 9;
+  map->servers[kId] = {.incarnation = options_.entry.incarnation, .up = true, .came_empty = true};
+  map->shards[1] = {.epoch = 9, .primary = 0, .backup = kId, .filling = true};
+  server->on_message(1, Lane::kDemand, MapUpdate{map}, 0);
+  EXPECT_FALSE(server->store().has_blocks(1));
+}
+
 // Never regenerate the fixture: add one for each new format.
 TEST_F(SavedData, FormatOneStillOpens) {
   fs::copy_file(FIXTURES "/format-1.data", file_);

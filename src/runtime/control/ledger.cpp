@@ -16,6 +16,14 @@ std::uint64_t digest_of(const std::string& key, const std::string& value) {
   return key == kHeadKey ? 0 : hash_number(key + '\n' + value);
 }
 
+void begin_term_if_new(ClusterMap& map) {
+  constexpr std::size_t kMostTerms = 32;
+  static const std::uint64_t own = random_id();
+  if (std::ranges::count(map.terms, own, &Term::id) != 0) return;
+  if (map.terms.size() == kMostTerms) map.terms.erase(map.terms.begin());
+  map.terms.push_back({map.epoch, own});
+}
+
 }  // namespace
 
 Ledger::Ledger(const ClusterConfig& config, std::size_t controller,
@@ -115,6 +123,8 @@ void Ledger::peek(const std::function<void(const State&)>& look) const {
 
 void Ledger::put_map(const State& state, ClusterMap map, Edit& edit) {
   map.epoch = state.map ? state.map->epoch + 1 : 1;
+  if (state.map) map.terms = state.map->terms;
+  begin_term_if_new(map);
   state.catalog.reflect_in(map);
   state.stored_map.put(map, edit);
 }

@@ -35,7 +35,8 @@ bool StoredMap::apply(const std::string& key, const std::optional<std::string>& 
 void StoredMap::put(const ClusterMap& next, Edit& edit) const {
   if (whole_) {
     const Difference difference{next.epoch, next.region_horizon,
-                                toggle(whole_->live_regions, next.live_regions), next.revocations};
+                                toggle(whole_->live_regions, next.live_regions), next.revocations,
+                                next.terms};
     if (difference.toggled_regions.size() <= kMostToggled && with(difference) == next) {
       edit[kDifferenceKey] = pack(difference);
       return;
@@ -48,6 +49,7 @@ ClusterMap StoredMap::with(const Difference& difference) const {
   ClusterMap map = *whole_;
   map.epoch = difference.epoch;
   map.region_horizon = difference.region_horizon;
+  map.terms = difference.terms;
   map.revocations = difference.revocations;
   map.live_regions = toggle(whole_->live_regions, difference.toggled_regions);
   return map;

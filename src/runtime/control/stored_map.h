@@ -30,8 +30,9 @@ class StoredMap {
     RegionId region_horizon = 0;
     std::vector<RegionId> toggled_regions;  // Live in one and not in the other.
     std::uint64_t revocations = 0;
+    std::vector<Term> terms;
 
-    FF_FIELDS(epoch, region_horizon, toggled_regions, revocations)
+    FF_FIELDS(epoch, region_horizon, toggled_regions, revocations, terms)
   };
 
   [[nodiscard]] ClusterMap with(const Difference& difference) const;

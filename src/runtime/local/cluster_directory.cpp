@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include <fstream>
+
 #include "base/files.h"
 #include "runtime/local/local_etcd.h"
 
@@ -15,6 +17,14 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLockName = "cluster.lock";
+// Until a move has erased the old folder: the path of that, and the cluster file that it had.
+constexpr const char* kOriginName = "moved-from";
+constexpr const char* kOriginFileName = "moved-from.toml";
+
+std::string text_of(const fs::path& file) {
+  std::ifstream in(file, std::ios::binary);
+  return {std::istreambuf_iterator(in), {}};
+}
 
 std::vector<fs::path> find_matches(const fs::path& folder, const std::string& pattern) {
   if (!fs::exists(folder)) return {};
@@ -39,6 +49,26 @@ void copy_folder(const fs::path& from, const fs::path& to) {
     } else if (!fs::is_other(entry.symlink_status())) {
       fs::copy(entry, copy, fs::copy_options::copy_symlinks);
     }
+  }
+}
+
+void erase_files(const fs::path& folder) {
+  const std::string daemon = "@(etcd|controller|server|agent)-+([0-9])";
+  remove_matches(folder, daemon +
+                             ".@(mark|sock|roll?(-+([0-9]))|tally|owner|data?(.partial|.@(damaged|"
+                             "unused|stray)?(-+([0-9]))))");
+  for (const auto& [name, pattern] :
+       {std::pair<const char*, std::string>{"etcd",
+                                            "@(member-+([0-9])?(.stamp*)|?(peer-)+([0-9]):0)"},
+        {"heirs", daemon + ".+([0-9])"},
+        {"logs", daemon + ".log"},
+        {"run", daemon + "?(.life)"}}) {
+    remove_matches(folder / name, pattern);
+    rmdir((folder / name).c_str());  // Unless it holds something else.
+  }
+  for (const char* name : {kOriginName, kOriginFileName, "founding", "credential", "secret",
+                           "cluster.toml", kLockName}) {
+    fs::remove(folder / name);
   }
 }
 
@@ -90,22 +120,14 @@ void ClusterDirectory::require_local(const ClusterConfig& config) const {
 }
 
 void ClusterDirectory::erase() const {
-  const std::string daemon = "@(etcd|controller|server|agent)-+([0-9])";
-  remove_matches(path_, daemon +
-                            ".@(mark|sock|roll?(-+([0-9]))|tally|owner|data?(.partial|.@(damaged|"
-                            "unused|stray)?(-+([0-9]))))");
-  for (const auto& [name, pattern] :
-       {std::pair<const char*, std::string>{"etcd",
-                                            "@(member-+([0-9])?(.stamp*)|?(peer-)+([0-9]):0)"},
-        {"heirs", daemon + ".+([0-9])"},
-        {"logs", daemon + ".log"},
-        {"run", daemon + "?(.life)"}}) {
-    remove_matches(path_ / name, pattern);
-    rmdir((path_ / name).c_str());  // Unless it holds something else.
+  // It would be found again, unless it has been started since and is a cluster of its own.
+  const fs::path origin = text_of(path_ / kOriginName);
+  if (!origin.empty() &&
+      text_of(origin / config_file().filename()) == text_of(path_ / kOriginFileName) &&
+      !has_running_daemon(origin)) {
+    erase_files(origin);
   }
-  for (const char* name : {"founding", "credential", "secret", "cluster.toml", kLockName}) {
-    fs::remove(path_ / name);
-  }
+  erase_files(path_);
 }
 
 void ClusterDirectory::move_to(const fs::path& target) const {
@@ -113,6 +135,8 @@ void ClusterDirectory::move_to(const fs::path& target) const {
   try {
     fs::remove_all(draft);
     copy_folder(path_, draft);
+    write_private_file(draft / kOriginName, path_.string());
+    write_private_file(draft / kOriginFileName, text_of(config_file()));
     const FileDescriptor copy(open(draft.c_str(), O_RDONLY | O_CLOEXEC));
     check_system(syncfs(copy.get()), "can't sync " + draft.string());
     fs::rename(draft, target);
@@ -123,6 +147,7 @@ void ClusterDirectory::move_to(const fs::path& target) const {
     fail(FF_UNAVAILABLE, "can't move the cluster to {}: {}", target.string(), error.what());
   }
   erase();
+  for (const char* name : {kOriginName, kOriginFileName}) fs::remove(target / name);
 }
 
 }  // namespace ff

@@ -324,7 +324,7 @@ void read_saved_data(std::istream& in, ServerId id, Server& server) {
 SavedOrigin read_origin(std::istream& in, ServerId id) {
   SectionReader reader(in);
   SavedServer saved = read_start(reader, id).server;
-  return {saved.incarnation, std::move(saved.unjoined)};
+  return {saved.incarnation, std::move(saved.unjoined), MapName::of(saved.map)};
 }
 
 void for_each_saved_block(std::istream& in, ServerId id,

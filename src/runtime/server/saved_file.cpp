@@ -30,12 +30,24 @@ std::unique_ptr<Server> SavedFile::load(Network& network) {
     note.predecessors.erase(note.predecessors.begin());
   predecessors_ = note.predecessors;
   note.owner = options_.entry.incarnation;
+  try_to_write(note);
+  return server;
+}
+
+void SavedFile::try_to_write(const Note& note) const {
   try {
     write_private_file(note_file_, pack(note));
   } catch (const Error& error) {
     spdlog::warn("{}", error.what());  // A full disk must not keep a server from starting.
   }
-  return server;
+}
+
+void SavedFile::note_joining(MapPtr map) {
+  joined_ = std::move(map);
+  Note note = read_note();
+  if (note.owner != options_.entry.incarnation) return;
+  note.joined = MapName::of(*joined_);
+  try_to_write(note);
 }
 
 void SavedFile::settle(bool has_resumed) {
@@ -62,9 +74,10 @@ fs::path SavedFile::save(const Server& server) {
       return aside;
     }
     if (!server.has_joined() && is_in_place()) {
-      write_private_file(note_file_,
-                         pack(Note{options_.entry.incarnation, server.saved_incarnation(),
-                                   server.unjoined_incarnations(), predecessors_}));
+      write_private_file(
+          note_file_,
+          pack(Note{options_.entry.incarnation, server.saved_incarnation(),
+                    server.unjoined_incarnations(), predecessors_, read_note().joined}));
       return file_;
     }
     if (stamp() && !is_in_place()) {
@@ -117,12 +130,27 @@ std::optional<SavedFile::Stamp> SavedFile::stamp_of(const fs::path& file) {
                found.st_mtim.tv_sec * kSecond + found.st_mtim.tv_nsec};
 }
 
+bool SavedFile::holds_an_earlier_save() const {
+  std::error_code unknown;
+  if (!joined_ || !fs::is_regular_file(file_, unknown)) return false;
+  try {
+    std::ifstream in(file_, std::ios::binary);
+    return read_origin(in, options_.id).map.precedes(*joined_);
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 // With no note, as on a new disk, the place is free unless there is data in it. A predecessor's
-// note is a copy, or one that could not be replaced.
+// note is a copy, or could not be replaced, or is on a disk that was mounted late.
 bool SavedFile::has_lost_its_place() const {
-  const std::uint64_t owner = read_note().owner;
-  if (owner == 0) return stamp() && !is_in_place();
-  return owner != options_.entry.incarnation && std::ranges::count(predecessors_, owner) == 0;
+  const Note note = read_note();
+  if (note.owner == options_.entry.incarnation ||
+      std::ranges::count(predecessors_, note.owner) != 0)
+    return false;
+  if (note.owner == 0 && (!stamp() || is_in_place())) return false;
+  if (note.joined.epoch == 0) return !holds_an_earlier_save();
+  return !joined_ || !note.joined.precedes(*joined_);
 }
 
 }  // namespace ff

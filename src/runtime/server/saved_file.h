@@ -19,6 +19,8 @@ class SavedFile {
   // The map names this incarnation, so the file that was loaded can never be resumed from again. It
   // is deleted if the map gave the server its roles, and otherwise set aside. Failures are logged.
   void settle(bool has_resumed);
+  // The first map that named it. A disk that is mounted late is its own if it was last used before.
+  void note_joining(MapPtr map);
   // For a server that gets no calls. Returns where its data is. Throws as save_server does.
   std::filesystem::path save(const Server& server);
 
@@ -39,20 +41,24 @@ class SavedFile {
     std::uint64_t resumes = 0;
     std::vector<std::uint64_t> unjoined;
     std::vector<std::uint64_t> predecessors;  // The owners before, oldest first.
+    MapName joined;                           // Of the last owner that has joined.
 
-    FF_FIELDS(owner, resumes, unjoined, predecessors)
+    FF_FIELDS(owner, resumes, unjoined, predecessors, joined)
   };
 
   // Empty if it is missing or can't be read.
   [[nodiscard]] Note read_note() const;
+  void try_to_write(const Note& note) const;
   [[nodiscard]] std::optional<Stamp> stamp() const { return stamp_of(file_); }
   [[nodiscard]] bool is_in_place() const { return own_ && own_ == stamp(); }
+  [[nodiscard]] bool holds_an_earlier_save() const;
   [[nodiscard]] bool has_lost_its_place() const;
 
   const ServerOptions options_;
   const std::filesystem::path file_;
   const std::filesystem::path note_file_;
   std::vector<std::uint64_t> predecessors_;
+  MapPtr joined_;
   std::optional<Stamp> own_;  // Of the file that it loaded or wrote.
   bool is_settled_ = false;
 };

@@ -72,6 +72,7 @@ class ServerDaemon {
     while (!has_joined_) {
       if (is_ready()) {
         has_joined_ = true;
+        file_.note_joining(map());
         file_.settle(has_resumed());
         spdlog::info("server {} has joined", id_);
       } else if (stop_signal.wait_for(has_rival() ? kSecond : 10 * kMillisecond)) {
@@ -155,6 +156,10 @@ class ServerDaemon {
     };
     while (!stop_signal.wait_for(warmer.warm(look(), clock_now()))) {
     }
+  }
+  MapPtr map() {
+    const Host::Guard guard(*host_);
+    return server_->map();
   }
   bool has_resumed() {
     const Host::Guard guard(*host_);
