@@ -15,4 +15,4 @@ again.
 ignores a limit on threads. It fails on the commit before 626f8f8. By hand, I attached 100 jobs to an agent under rising limits on its descriptors and
 its address space, and six each beside a server and a controller so limited. All daemons served afterwards, and one partition's start failed cleanly.
 
-**Cost.** None. An allocation that fails on a thread that moves data still ends the daemon.
+**Cost.** None.

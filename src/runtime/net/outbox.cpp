@@ -108,25 +108,37 @@ class Outbox::Batch {
 Outbox::Outbox() = default;
 Outbox::~Outbox() = default;
 
+// A batch may need far more than a thread's reserve. The peer then gets only what came before it.
+template <typename Change>
+void Outbox::grow(std::unique_ptr<Batch>& batch, const Change& change) try {
+  change();
+} catch (const std::bad_alloc&) {
+  batch.reset();
+  queued_.reset();
+  closed_ = true;
+}
+
 void Outbox::push(std::string_view head, Bytes block, Custody custody) {
   const std::lock_guard lock(mutex_);
   closed_ |= waiting_bytes_ > kMaxBytes;
   if (closed_) return;
-  if (!queued_) queued_ = Pool<Batch>::take();
-  waiting_bytes_ += head.size() + block.size();
-  queued_->add(head, {reinterpret_cast<const char*>(block.data()), block.size()},
-               block.empty() ? Custody::kCopied : custody);
+  grow(queued_, [&] {
+    if (!queued_) queued_ = Pool<Batch>::take();
+    waiting_bytes_ += head.size() + block.size();
+    queued_->add(head, {reinterpret_cast<const char*>(block.data()), block.size()},
+                 block.empty() ? Custody::kCopied : custody);
+  });
 }
 
 void Outbox::recall() {
   std::unique_lock lock(mutex_);
-  if (queued_) queued_->copy_loans();
+  if (queued_) grow(queued_, [&] { queued_->copy_loans(); });
   while (writing_) {
     lock.unlock();
     if (!spin_briefly([this] { return !writing_; })) std::this_thread::yield();
     lock.lock();
   }
-  if (sending_) sending_->copy_loans();
+  if (sending_) grow(sending_, [&] { sending_->copy_loans(); });
 }
 
 void Outbox::close() {

@@ -43,6 +43,8 @@ class Outbox {
  private:
   class Batch;
 
+  template <typename Change>
+  void grow(std::unique_ptr<Batch>& batch, const Change& change);
   Flushed write_some(std::unique_lock<SpinMutex>& lock);
 
   SpinMutex mutex_;

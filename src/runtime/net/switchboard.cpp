@@ -56,6 +56,7 @@ void Switchboard::unlock(Errands& errands) {
 
 void Switchboard::deliver(Connection& connection, const Message& message) {
   if (machine_ == nullptr || !connection.is_open) return;
+  if (shortages_ != 0) return lose(connection.link);
   errands_.moved_data |= !is_upkeep(message);
   connector_.log().on_received(connection.link, message, now_);
   if (const auto answer = answer_to_echo(message, now_)) {
@@ -110,6 +111,14 @@ void Switchboard::resume(Machine& machine) {
   for (const LinkId link : std::exchange(lost_in_pause_, {})) machine.on_closed(link, now_);
 }
 
+void Switchboard::begin_shortage() {
+  ++shortages_;
+  for (const auto& [link, lanes] : links_) {
+    lanes[0]->outbox.close();
+    list_for_flush(lanes[0]);
+  }
+}
+
 LinkId Switchboard::connect(const std::string& address, std::uint64_t incarnation) {
   const LinkId link = find_or_add(kNoLink)[0]->link;
   connector_.request(link, address, incarnation);
@@ -144,6 +153,7 @@ void Switchboard::queue(LinkId link, Lane lane, const Message& message, Custody 
   const auto found = links_.find(link);
   if (found == links_.end()) return;
   const ConnectionPtr& connection = found->second[static_cast<std::size_t>(lane)];
+  if (shortages_ != 0) connection->outbox.close();
   push(*connection, message, custody);
   const auto* pieces = std::get_if<ReadPieces>(&message);
   if (pieces != nullptr && pieces->is_batch && lane == Lane::kDemand) {

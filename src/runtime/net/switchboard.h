@@ -49,6 +49,9 @@ class Switchboard {
   // Closes every link, and makes no call to the machine until resume.
   void pause();
   void resume(Machine& machine);
+  // While any thread is short of memory, each link is lost as soon as it is used.
+  void begin_shortage();
+  void end_shortage() { --shortages_; }
 
   // As in Network.
   LinkId connect(const std::string& address, std::uint64_t incarnation);
@@ -67,6 +70,7 @@ class Switchboard {
   PriorityLock lock_;
 
   Machine* machine_ = nullptr;
+  int shortages_ = 0;
   Nanos now_ = 0;
   Nanos said_busy_at_ = 0;
   std::uint64_t turn_ = 1;

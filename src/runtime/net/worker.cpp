@@ -24,6 +24,7 @@ constexpr Nanos kBellGapNs = 5 * kMicrosecond;
 // A bulk thread takes in what is at hand for up to this long before it sends again.
 constexpr Nanos kTakingNs = 15 * kMicrosecond;
 constexpr Nanos kLongestIdleFlushNs = 100 * kMicrosecond;
+constexpr Nanos kRefillGapNs = 100 * kMillisecond;
 
 thread_local Worker* this_worker = nullptr;
 
@@ -126,10 +127,12 @@ void Worker::run() {
   prctl(PR_SET_TIMERSLACK, kMicrosecond);
   OwnCore core;
   Precedence precedence;
+  MemoryReserve reserve;
   while (!stopping_) {
     if (has_adopted_) take_adopted();
     take_flushes();
     Nanos now = clock_now();
+    if (reserve.is_spent()) mind_memory(reserve, now);
     if (expects_work_ && expects_work_.exchange(false)) window_.note_work(now);
     const bool is_crowded = crowding_.is_crowded(now);
     core.want(window_.needs_core(now) && (!is_crowded || stands_ground_));
@@ -147,6 +150,24 @@ void Worker::run() {
     }
     if (!ended_.empty()) forget_ended();
   }
+}
+
+// Closing the links frees what waits on them, and their requests are repeated elsewhere or later.
+void Worker::mind_memory(MemoryReserve& reserve, Nanos now) {
+  const bool was_short = next_refill_ != kNever;
+  if (was_short && now < next_refill_) return;
+  reserve.refill();
+  const bool is_short = reserve.is_spent();
+  next_refill_ = is_short ? now + kRefillGapNs : kNever;
+  if (is_short == was_short) return;
+  if (is_short) {
+    spdlog::error("out of memory: keeping all data, and hanging up on peers until there is more");
+  } else {
+    spdlog::warn("there is memory again");
+  }
+  enter();
+  is_short ? board_.begin_shortage() : board_.end_shortage();
+  leave();
 }
 
 void Worker::poll_sources(Nanos& now) {
@@ -262,7 +283,7 @@ void Worker::receive(Connection& connection, bool more_follow) {
     while (const auto header = inbox.scan()) {
       if (!delay_line_.hold(connection, *header, now)) ++ready;
     }
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     return end(connection, error);
   }
   deliver(connection, ready, more_follow);
@@ -402,7 +423,7 @@ std::span<const epoll_event> Worker::sleep(Nanos now) {
   owes_its_core = false;
   // Until the time is settled, any sooner work must count as a reason to wake.
   asleep_until_ = kNever;
-  Nanos until = options_.only_helps ? kNever : machine_due();
+  Nanos until = std::min(next_refill_, options_.only_helps ? kNever : machine_due());
   if (const Nanos due = delay_line_.next_due(); due != kNever) {
     until = std::min(until, due - timer_margin_ns(now));
   }
