@@ -31,6 +31,8 @@ def bounds(servers: int, changes: int, writes: int, crashes: int, *options: str)
     )
 
 
+# These have their bounds in their files.
+FIXED = ["coherence", "unknown_write", "regions"]
 # Each set of bounds, with the rules whose absence it exposes.
 RECONFIGURATION = {
     bounds(3, 3, 1, 2, "caching"): "BACKUP_LEASE BASES DOUBT EPOCH_CHECK FENCE WAITING_FOR_BACKUP "
@@ -68,7 +70,8 @@ def plan(deep: bool) -> list[Run]:
         for each, rules in (DEEP | RECONFIGURATION if deep else RECONFIGURATION).items()
         for rule in ["", *rules.split()]
     ]
-    return runs + [Run("coherence", "", rule) for rule in ["", *rules_of("coherence")]]
+    runs.append(Run("coherence", "THROUGH_AGENT"))
+    return runs + [Run(model, "", rule) for model in FIXED for rule in ["", *rules_of(model)]]
 
 
 def check(run: Run) -> bool:

@@ -150,9 +150,17 @@ end:
   od
 }
 
-active proctype program() {
-  byte oldest_allowed, copy;
-  bool leased;
+/* A miss that finds the block cached by the time that the agent takes it. The agent may be paused. */
+inline read_through_agent() {
+#ifdef WITHOUT_READING_THE_CLOCK_AFTER_THE_REQUEST
+  clock = agent_expired; oldest_allowed = acknowledged;
+#else
+  oldest_allowed = acknowledged; clock = agent_expired;
+#endif
+  assert(slot == EMPTY || held <= clock || slot >= oldest_allowed)
+}
+
+inline hit() {
 #ifdef WITHOUT_CHECKING_AFTER_COPY
   leased = held > agent_expired;
 #endif
@@ -169,5 +177,15 @@ end:
   assert(!leased || copy >= oldest_allowed)
 #else
   assert(!leased || slot_changes || copy >= oldest_allowed)
+#endif
+}
+
+active proctype program() {
+  byte oldest_allowed, copy, clock;
+  bool leased;
+#if defined(THROUGH_AGENT) || defined(WITHOUT_READING_THE_CLOCK_AFTER_THE_REQUEST)
+  read_through_agent()
+#else
+  hit()
 #endif
 }
