@@ -13,4 +13,4 @@ Two options were dropped on paper. Checking at the server costs every read a che
 
 **Test.** `DamagedRead.*` in the simulator. The first was an expected failure. `LateReader.OfADamagedBlock` needs a read that fails, so it now damages both copies.
 
-**Cost.** None for a sound block. A damaged one takes about 5 ms to read. While the backup is down it still gives `FF_CORRUPT`.
+**Cost.** None for a sound block. A damaged one takes about 5 ms to read.

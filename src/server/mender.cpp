@@ -7,6 +7,12 @@ constexpr std::size_t kBlocksPerRequest = 64;
 
 }  // namespace
 
+// A version is first held by its epoch's two copies, which both take every write that is
+// acknowledged in it. Others get it from them, and only once the epoch has ended.
+Epoch Coverage::epoch_of(BlockKey key, const Block& block) const {
+  return std::max({full_epoch, key < filled ? fill_epoch : 0, block.epoch});
+}
+
 bool Mender::is_sound(ShardId shard, BlockKey key, Block& block) {
   if (block.is_damaged) return false;
   if (!block.written() ||
@@ -21,7 +27,7 @@ bool Mender::is_sound(ShardId shard, BlockKey key, Block& block) {
 
 std::optional<Reason> Mender::objection_to(ShardId shard, BlockKey key, Block& block) {
   if (is_sound(shard, key, block)) return std::nullopt;
-  return is_mending(shard) ? Reason::kRetry : Reason::kCorrupt;
+  return awaits_copy(shard) ? Reason::kRetry : Reason::kCorrupt;
 }
 
 bool Mender::holds(ShardId shard) const {
@@ -31,18 +37,30 @@ bool Mender::holds(ShardId shard) const {
   return !config.merging && (config.primary == self || config.backup == self);
 }
 
-std::vector<ServerId> Mender::unasked(ShardId shard, const Damage& damage) const {
-  if (damage.blocks.empty() || !holds(shard)) return {};
+std::vector<ServerId> Mender::unanswered(ShardId shard, const Damage& damage) const {
+  if (damage.blocks.empty()) return {};
   const ShardConfig& config = replica_.map().shards[shard];
   std::vector<ServerId> servers = config.bases;
   const ServerId other = config.primary == replica_.options.id ? config.backup : config.primary;
   if (other != kNoServer && !config.is_base(other)) servers.push_back(other);
   std::erase_if(servers, [&](ServerId server) {
     const auto supplied = damage.supplied.find(server);
-    return server == replica_.options.id || !replica_.map().servers[server].up ||
+    return server == replica_.options.id ||
            (supplied != damage.supplied.end() && supplied->second >= damage.blocks.rbegin()->first);
   });
   return servers;
+}
+
+std::vector<ServerId> Mender::unasked(ShardId shard, const Damage& damage) const {
+  if (!holds(shard)) return {};
+  std::vector<ServerId> servers = unanswered(shard, damage);
+  std::erase_if(servers, [&](ServerId server) { return !replica_.map().servers[server].up; });
+  return servers;
+}
+
+bool Mender::awaits_copy(ShardId shard) const {
+  const auto found = damage_.find(shard);
+  return found != damage_.end() && !unanswered(shard, found->second).empty();
 }
 
 bool Mender::is_mending(ShardId shard) const {
@@ -50,13 +68,13 @@ bool Mender::is_mending(ShardId shard) const {
   return found != damage_.end() && !unasked(shard, found->second).empty();
 }
 
-// A former full copy's block may be older only by writes that were never acknowledged.
+// Its own block may be older only by writes that were never acknowledged.
 bool Mender::receive_damaged(ShardId shard, const BlockCopy& copy) {
   if (replica_.map().is_deleted(copy.key.region)) return true;
   Block& block = replica_.store.at(shard, copy.key);
   const Epoch epoch = copy.version.epoch;
-  if (block.written() && epoch <= full_epoch(shard) && epoch < replica_.map().shards[shard].epoch &&
-      is_sound(shard, copy.key, block)) {
+  if (block.written() && epoch <= coverage_of(shard).epoch_of(copy.key, block) &&
+      epoch < replica_.map().shards[shard].epoch && is_sound(shard, copy.key, block)) {
     return true;
   }
   if (!replica_.receive(shard, copy)) return false;
@@ -99,7 +117,7 @@ void Mender::on_wanted(LinkId link, const Wanted& wanted, Nanos now) {
     Block& block = replica_.store.at(shard, key);
     if (!block.written() || !is_sound(shard, key, block)) continue;
     replica_.network.send(link, Lane::kBulk,
-                          Mend{wanted.epoch, full_epoch(shard), shard,
+                          Mend{wanted.epoch, coverage_of(shard).epoch_of(key, block), shard,
                                replica_.store.copy_with_writes(shard, key, block)});
   }
   replica_.network.send(link, Lane::kBulk,
@@ -135,6 +153,13 @@ Block* Mender::target_of(const Mend& mend) {
 bool Mender::take(const Mend& mend, Block& block) {
   BlockCopy copy = mend.block;
   const bool is_primary = replica_.map().shards[mend.shard].primary == replica_.options.id;
+  // Patches overtake it on the other lane, so the other copy may have this version by now.
+  if (mend.full_epoch == mend.epoch && copy.version < block.version()) {
+    Damage& damage = damage_[mend.shard];
+    if (std::exchange(damage.outdated[copy.key], copy.version) != copy.version) {
+      damage.blocks[++last_number_] = copy.key;
+    }
+  }
   if (is_primary && copy.version != block.version()) {
     // In the present epoch, a write that the copy lacks may be acknowledged yet.
     if (block.epoch == mend.epoch || block.epoch > mend.full_epoch) return false;
@@ -151,15 +176,20 @@ bool Mender::take(const Mend& mend, Block& block) {
 }
 
 void Mender::note_roles(const ClusterMap& map) {
-  full_epochs_.resize(map.shards.size());
+  coverage_.resize(map.shards.size());
   for (std::size_t shard = 0; shard < map.shards.size(); ++shard) {
     const ShardConfig& config = map.shards[shard];
-    Epoch& full = full_epochs_[shard];
+    Epoch& full = coverage_[shard].full_epoch;
     if (config.is_full_copy(replica_.options.id)) full = config.epoch;
     if (config.base_with(config.base_epoch) == replica_.options.id) {
       full = std::max(full, config.base_epoch);
     }
   }
+}
+
+void Mender::note_filled(ShardId shard, Epoch epoch, BlockKey end) {
+  coverage_[shard].fill_epoch = epoch;
+  coverage_[shard].filled = end;
 }
 
 void Mender::on_map(const ClusterMap& old) {
@@ -173,6 +203,7 @@ void Mender::on_map(const ClusterMap& old) {
     if (config.epoch != before.epoch) {
       if (const auto found = damage_.find(shard); found != damage_.end()) {
         found->second.supplied.clear();
+        found->second.outdated.clear();
       }
     }
     if (!replica_.is_member() || config.has_role(replica_.options.id)) {
@@ -191,13 +222,13 @@ void Mender::drop(ShardId shard) {
   replica_.store.drop_shard(shard);
   damage_.erase(shard);
   leaving_.erase(shard);
-  if (shard < full_epochs_.size()) full_epochs_[shard] = 0;
+  if (shard < coverage_.size()) coverage_[shard] = {};
 }
 
 // The primary knows of all its damage once a fill has read every block. But room comes first.
 void Mender::offer(ShardId shard) {
   const ShardConfig& config = replica_.map().shards[shard];
-  const bool awaits_fill = config.filling && full_epoch(shard) != 0 && !replica_.is_nearly_full();
+  const bool awaits_fill = config.filling && !replica_.is_nearly_full();
   if (awaits_fill || !replica_.map().servers[config.primary].up) return;
   replica_.network.send(replica_.link_to(config.primary), Lane::kBulk,
                         Offer{0, config.epoch, shard, replica_.options.id});

@@ -8,15 +8,27 @@
 
 namespace ff {
 
+// How far a server's blocks of one shard are known to have every acknowledged write.
+struct Coverage {
+  Epoch full_epoch = 0;  // All have those up to this epoch,
+  Epoch fill_epoch = 0;  // and those below `filled` up to this one.
+  BlockKey filled;
+
+  [[nodiscard]] Epoch epoch_of(BlockKey key, const Block& block) const;
+  FF_FIELDS(full_epoch, fill_epoch, filled.region, filled.block)
+};
+
 class Mender {
  public:
   explicit Mender(Replica& replica) : replica_(replica) {}
 
   // Checks a block, and asks for a sound copy if it fails.
   bool is_sound(ShardId shard, BlockKey key, Block& block);
-  // Empty if it is sound. Else kRetry while that may be about to change, and then kCorrupt.
+  // Empty if it is sound. Else kRetry while it awaits a copy, and then kCorrupt.
   std::optional<Reason> objection_to(ShardId shard, BlockKey key, Block& block);
-  // Whether a server that is up has yet to answer for a damaged block.
+  // Whether another of the shard's servers has yet to answer for a damaged block.
+  [[nodiscard]] bool awaits_copy(ShardId shard) const;
+  // The same, of those that can be asked now.
   [[nodiscard]] bool is_mending(ShardId shard) const;
   // As Replica::receive, for one that fails its checksum at its source.
   bool receive_damaged(ShardId shard, const BlockCopy& copy);
@@ -31,6 +43,11 @@ class Mender {
 
   // For a map under which the data in the store was this id's.
   void note_roles(const ClusterMap& map);
+  // This filling backup has pulled the primary's blocks below that key.
+  void note_filled(ShardId shard, Epoch epoch, BlockKey end);
+  // By shard. It is saved with the blocks.
+  [[nodiscard]] const std::vector<Coverage>& coverage() const { return coverage_; }
+  void set_coverage(std::vector<Coverage> coverage) { coverage_ = std::move(coverage); }
   // Frees the shards that were reset, and begins to leave those in which it has no part.
   void on_map(const ClusterMap& old);
   void advance(Nanos now);
@@ -41,15 +58,18 @@ class Mender {
   struct Damage {
     std::map<std::uint64_t, BlockKey> blocks;    // By a rising number. Some may be sound by now.
     std::map<ServerId, std::uint64_t> supplied;  // The last that each has answered for.
+    std::map<BlockKey, Version> outdated;        // The last of the other copy's that came too late.
   };
 
   // Whether it is a copy that serves or backs the shard.
   [[nodiscard]] bool holds(ShardId shard) const;
+  [[nodiscard]] std::vector<ServerId> unanswered(ShardId shard, const Damage& damage) const;
+  // Those of them that can be asked now.
   [[nodiscard]] std::vector<ServerId> unasked(ShardId shard, const Damage& damage) const;
   // The next blocks to ask that server for. None if it has answered for all.
   Wanted next_wanted(ShardId shard, Damage& damage, ServerId server);
-  [[nodiscard]] Epoch full_epoch(ShardId shard) const {
-    return shard < full_epochs_.size() ? full_epochs_[shard] : 0;
+  [[nodiscard]] Coverage coverage_of(ShardId shard) const {
+    return shard < coverage_.size() ? coverage_[shard] : Coverage{};
   }
   void offer(ShardId shard);
   void drop(ShardId shard);
@@ -58,7 +78,7 @@ class Mender {
   std::map<ShardId, Damage> damage_;
   std::uint64_t last_number_ = 0;
   std::map<ShardId, Nanos> leaving_;  // With the time of its next offer.
-  std::vector<Epoch> full_epochs_;    // By shard: see Mend.
+  std::vector<Coverage> coverage_;
   Nanos next_round_ = kNever;
 };
 

@@ -42,6 +42,21 @@ TEST_F(DamagedRead, MendsThePrimary) {
   EXPECT_EQ(writer_.read(0), (Answer{FF_OK, {0, 77}}));
 }
 
+TEST(DamagedReadOfTwoServers, WaitsWhileTheBackupIsDown) {
+  ScriptedCluster cluster({.servers = 2, .nodes = 1, .shards = 1});
+  const RegionInfo region = ScriptedJob::shared_region(cluster, 1);
+  ScriptedJob job(cluster, 0, region);
+  ASSERT_EQ(job.add(0, 77), FF_OK);
+  const ShardConfig shard = cluster.map().shards[0];
+  flip_a_bit(cluster.servers[shard.primary], 0, {region.id, 0}, 8);
+  cluster.servers[shard.backup].host().set_paused(true);
+  cluster.wait(kSecond);
+  const auto read = job.start_read(0);
+  cluster.wait(kSecond / 2);
+  cluster.servers[shard.backup].host().set_paused(false);
+  EXPECT_EQ(job.await(read), (Answer{FF_OK, {77}}));
+}
+
 TEST_F(DamagedRead, FailsIfTheBackupIsDamagedToo) {
   damage(&ShardConfig::backup);
   EXPECT_EQ(reader_.read(0).status, FF_CORRUPT);

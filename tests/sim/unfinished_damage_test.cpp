@@ -1,0 +1,94 @@
+// A primary's block is damaged while it has a write that no other copy has yet.
+#include <gtest/gtest.h>
+
+#include "sim/scripted_job.h"
+
+namespace ff::sim {
+namespace {
+
+class DamageUnderAWrite : public testing::Test {
+ protected:
+  DamageUnderAWrite() { EXPECT_EQ(job_.write(0, {0, 77}), FF_OK); }
+
+  [[nodiscard]] const ShardConfig& shard() const { return cluster_.map().shards[0]; }
+  ServerHost& backup() { return cluster_.servers[shard().backup]; }
+  void damage() { flip_a_bit(primary_, 0, {region_.id, 0}, 8); }
+  // The fill stalls.
+  void begin_move() {
+    const ServerId drained = shard().backup;
+    cluster_.control.edit([&](ClusterMap& next) { next.servers[drained].draining = true; });
+    ASSERT_TRUE(cluster_.await([&] { return shard().filling; }));
+    backup().host().stall(primary_.host().id(), Lane::kBulk);
+    cluster_.wait(100 * kMillisecond);
+    cluster_.control.set_store_down(true);  // So the fill is never recorded.
+  }
+  // The backup misses an add, and is replaced.
+  ServerHost& strand_an_add() {
+    ServerHost& sound = backup();
+    sound.host().stall(primary_.host().id(), Lane::kDemand);
+    const auto add = job_.start_add({0}, 1);
+    cluster_.wait(kMillisecond);
+    damage();
+    sound.host().set_paused(true);
+    cluster_.wait(400 * kMillisecond);
+    cluster_.control.set_store_down(false);
+    EXPECT_NE(job_.await(add).status, FF_OK);
+    cluster_.wait(3 * kSecond);
+    while (primary_.host().open_links() != 0) primary_.host().reset_a_link();
+    return sound;
+  }
+  void bring_back(ServerHost& sound) {
+    sound.host().set_paused(false);
+    cluster_.wait(100 * kMillisecond);
+    sound.host().release(primary_.host().id(), Lane::kDemand);
+  }
+  void expect_mended(std::uint64_t counter) {
+    cluster_.wait(3 * kSecond);
+    EXPECT_EQ(job_.read(0), (ScriptedJob::Answer{FF_OK, {counter, 77}}));
+  }
+
+  ScriptedCluster cluster_{{.servers = 4, .shards = 1}};
+  RegionInfo region_ = ScriptedJob::shared_region(cluster_, 1);
+  ScriptedJob job_{cluster_, 0, region_};
+  ServerHost& primary_ = cluster_.servers[shard().primary];
+};
+
+TEST_F(DamageUnderAWrite, IsMendedFromAFillingBackupThatTookAnEarlierOne) {
+  begin_move();
+  ASSERT_EQ(job_.add(0, 5), FF_OK);
+  ServerHost& sound = strand_an_add();
+  bring_back(sound);
+  sound.host().release(primary_.host().id(), Lane::kBulk);
+  expect_mended(5);
+}
+
+TEST_F(DamageUnderAWrite, IsMendedFromAFillingBackupThatHadPulledTheBlock) {
+  begin_move();
+  backup().host().release(primary_.host().id(), Lane::kBulk);
+  cluster_.wait(100 * kMillisecond);
+  bring_back(strand_an_add());
+  expect_mended(0);
+}
+
+TEST_F(DamageUnderAWrite, IsMendedThoughThatWriteOvertakesTheSoundCopy) {
+  ScriptedJob reader(cluster_, 1, region_);
+  Host& node = cluster_.nodes[1].host();
+  const HostId primary = primary_.host().id();
+  damage();
+  node.stall(primary, Lane::kDemand);
+  const auto read = reader.start_read(0);
+  cluster_.wait(kMillisecond);
+  backup().host().stall(primary, Lane::kDemand);
+  const auto add = job_.start_add({0}, 1);
+  cluster_.wait(kMillisecond);
+  primary_.host().stall(backup().host().id(), Lane::kBulk);
+  node.release(primary, Lane::kDemand);
+  cluster_.wait(kMillisecond);
+  backup().host().release(primary, Lane::kDemand);
+  EXPECT_EQ(job_.await(add).status, FF_OK);
+  primary_.host().release(backup().host().id(), Lane::kBulk);
+  EXPECT_EQ(reader.await(read), (ScriptedJob::Answer{FF_OK, {1, 77}}));
+}
+
+}  // namespace
+}  // namespace ff::sim
