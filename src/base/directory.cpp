@@ -20,13 +20,33 @@ std::optional<fs::path> named_directory() {
   return fs::absolute(chosen);
 }
 
+// A link counts by its own owner.
+bool is_own(const fs::path& path) {
+  struct stat found {};
+  return lstat(path.c_str(), &found) == 0 && found.st_uid == geteuid();
+}
+
 bool is_private(const fs::path& folder) {
   struct stat found {};
-  return lstat(folder.c_str(), &found) == 0 && S_ISDIR(found.st_mode) &&
+  return is_own(folder) && stat(folder.c_str(), &found) == 0 && S_ISDIR(found.st_mode) &&
          found.st_uid == geteuid() && (found.st_mode & (S_IWGRP | S_IWOTH)) == 0;
 }
 
+// Passing over this user's cluster would make its regions seem lost.
+void require_usable_if_own(const fs::path& folder) {
+  if (!is_own(folder) || is_private(folder)) return;
+  std::error_code unknown;
+  if (!fs::exists(folder, unknown))
+    fail(FF_NOT_FOUND, "{} is a link that leads nowhere", folder.string());
+  if (is_own(folder / "run")) {
+    fail(FF_DENIED,
+         "{} holds your cluster, but others can write there: use chmod go-w, or set FAIRFETCH_DIR",
+         folder.string());
+  }
+}
+
 bool is_used(const fs::path& folder) {
+  require_usable_if_own(folder);
   std::error_code unknown;
   return is_private(folder) &&
          (fs::exists(folder / "cluster.toml", unknown) || fs::exists(folder / "run", unknown));

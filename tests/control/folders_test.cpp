@@ -201,6 +201,17 @@ TEST_F(Folders, TheDefaultOneIsNotTemporary) {
   EXPECT_EQ(folders.choose(), directory / "home/state");
 }
 
+TEST_F(Folders, TheUsersOwnClusterIsNeverPassedOver) {
+  const DefaultFolders folders{{directory / "home", directory / "var"}, directory / "tmp"};
+  fs::create_directory_symlink(directory / "disk", directory / "home");
+  EXPECT_THAT([&] { return folders.choose(); }, Fails(FF_NOT_FOUND, "leads nowhere"));
+  fs::create_directories(directory / "disk/run");
+  fs::permissions(directory / "disk", fs::perms::owner_all);
+  EXPECT_EQ(folders.choose(), directory / "home");
+  fs::permissions(directory / "disk", fs::perms::group_write, fs::perm_options::add);
+  EXPECT_THAT([&] { return folders.choose(); }, Fails(FF_DENIED, "others can write"));
+}
+
 TEST_F(Folders, AClusterInTheEarlierDefaultOneIsFoundAndMoved) {
   const DefaultFolders folders{{directory / "home"}, directory / "tmp"};
   const auto attach_there = [&] {
