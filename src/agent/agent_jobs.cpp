@@ -44,8 +44,10 @@ void Agent::open(Job& job, const RegionInfo& region, Nanos now) {
 void Agent::revoke(Job& job, RegionId region, bool reading_too, Nanos since, Nanos now) {
   const auto open = job.regions.find(region);
   if (open == job.regions.end()) return;
-  if (open->second.opened_writable_at < since) open->second.info.writable = false;
   if (reading_too && open->second.opened_at < since) cut_off(job, region, FF_DENIED, now);
+  if (open->second.opened_writable_at >= since) return;
+  open->second.info.writable = false;
+  writes_.forbid(job, region, FF_READ_ONLY);
 }
 
 void Agent::expel(Job& job, Nanos now) {
@@ -58,7 +60,9 @@ void Agent::cut_off(Job& job, RegionId region, Status refusal, Nanos now) {
   if (current == refusal || current == FF_NOT_FOUND) return;
   current = refusal;
   job.cache.bar(region);
-  cancel(job, region, now);
+  fetches_.cancel(job, region, now);
+  pieces_.cancel(job, region, now);
+  refusal == FF_DENIED ? writes_.forbid(job, region, refusal) : writes_.cancel(job, region);
   reclaimer_.review(job, now);
 }
 

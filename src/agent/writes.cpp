@@ -287,6 +287,14 @@ void Writes::on_map(const ClusterMap& old) {
   }
 }
 
+void Writes::forbid(Job& job, RegionId region, ff_status status) {
+  for (auto write = pending_.begin(); write != pending_.end();) {
+    const Pending& each = write->second;
+    const bool matches = each.job == &job && each.operation.key.region == region;
+    write = matches && !each.parts.empty() ? wind_up(write, status) : std::next(write);
+  }
+}
+
 void Writes::cancel(Job& job, RegionId region) {
   for (auto write = pending_.begin(); write != pending_.end();) {
     const bool matches = write->second.job == &job && write->second.operation.key.region == region;

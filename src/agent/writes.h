@@ -25,6 +25,8 @@ class Writes {
   void on_held(const WriteHeld& notice);
   void on_closed(LinkId link);
   void on_map(const ClusterMap& old);
+  // The job has lost its right to write the region, which others go on using.
+  void forbid(Job& job, RegionId region, ff_status status);
   void cancel(Job& job, RegionId region);
 
   // After a new lease or map.
