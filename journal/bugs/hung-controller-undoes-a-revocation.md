@@ -24,5 +24,5 @@ commit itself.
 election. A commit for every read would close the last gap, but nothing could be opened while etcd is full, and no backup would stay good.
 
 **What remains.** A change that failed in doubt can still land later if its controller stopped between the check and the commit, nothing at all has
-been committed since, and the caller could reach no other controller. It can't undo a later change to the catalog. This was reasoned out, and not
-reproduced.
+been committed since, and the caller could reach no other controller. It can't undo a later change to the catalog. The expected failure
+`ACommitThatIsHeldUpIsVoidOnceItsCallHasFailed` holds the commit up on its way to etcd. The caller is told that the change may take effect, and etcd can't put a deadline on a commit.

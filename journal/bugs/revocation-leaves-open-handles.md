@@ -17,5 +17,7 @@ with one time, a tenant could keep its write access by opening the region for re
 
 **Cost.** Each revocation costs a map, and one call for each credential on each node. A new credential now ends the tenant's running jobs.
 
-**What remains.** The bound of 2 s needs an agent that runs and reaches a controller. Failing closed would stop every granted job in a controllers'
-outage. Bytes that are in a program's own memory, such as a mapping's resident pages, can't be taken back.
+**A node that reaches only the servers** heard the new count, could not ask what it meant, and let a revoked job read and write for as long as that lasted. A server now passes the
+question on. Failing closed would have stopped every granted job. The test is `PartitionTest.ARevocationReachesANodeThatHearsOnlyTheServers`.
+
+**What remains.** An agent that is paused, dead or hears nobody who knows can't act. Bytes that are in a program's own memory, such as a mapping's resident pages, can't be taken back.

@@ -23,5 +23,7 @@ were written first, and failed.
 
 The first lost because a node that has closed its last writable region keeps its lease, and tells no server of the new map.
 
-**What remains.** The wait ends after `suspect_ms` and a lease, so that a partition can't block deletions. A node that is cut off from the controllers
-together with both copies of a shard goes on until it hears.
+**Behind a partition.** The wait ends after `suspect_ms` and a lease, and the call then succeeded. A node that was cut off together with both copies of a shard
+went on reading and writing. Only a lease from the controllers could stop it, and that would end all reads in their outages. So the call now fails in doubt, and says why, if
+some shard has no full copy that enforces the new map and some agent has neither confirmed it nor ended. The region is deleted all the same. The cost: with a shard's
+servers and a remote node all down, each delete takes some seconds and gives `FF_UNAVAILABLE`. The test is `PartitionTest.ADeletionDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt`.

@@ -219,6 +219,7 @@ class Catalog {
 
   // ---- Agents ----
 
+  [[nodiscard]] const std::map<NodeId, AgentRecord>& agents() const { return agents_; }
   [[nodiscard]] std::uint32_t incarnation(NodeId node) const;
   // Takes `agent` only if its incarnation is higher. Returns whether it is the current one.
   bool register_agent(const AgentRecord& agent, Edit& edit) const;

@@ -116,20 +116,29 @@ class ControllerMachine final : public Controller {
   }
 
   [[nodiscard]] bool agents_have(Epoch epoch, Nanos now) const override {
-    std::bitset<std::size_t{1} << std::numeric_limits<NodeId>::digits> has_confirmed;
-    for (const auto& [link, peer] : peers_) {
-      if (!peer.node) continue;
-      if (peer.confirmed >= epoch) {
-        has_confirmed.set(*peer.node);
-      } else if (now - peer.heard_at < 2 * options_.timing.lease_ns) {
-        return false;  // An agent speaks once a lease, so this one is still heard.
-      }
-    }
-    return all_that_are_up([&](const Heartbeat& last) {
-      return last.map_epoch >= epoch && std::ranges::all_of(last.laggards, [&](NodeId node) {
-               return has_confirmed.test(node);
-             });
-    });
+    // An agent speaks once a lease, so such a one is still heard.
+    const auto is_awaited = [&](const auto& entry) {
+      const Peer& peer = entry.second;
+      return peer.node && peer.confirmed < epoch &&
+             now - peer.heard_at < 2 * options_.timing.lease_ns;
+    };
+    const Nodes confirmed = nodes_that_have(epoch);
+    return std::ranges::none_of(peers_, is_awaited) &&
+           all_that_are_up([&](const Heartbeat& last) { return enforces(last, epoch, confirmed); });
+  }
+
+  // A backup that is filling may be unknown to an agent with an older map.
+  [[nodiscard]] std::vector<NodeId> out_of_reach(std::vector<NodeId> nodes,
+                                                 Epoch epoch) const override {
+    const Nodes confirmed = nodes_that_have(epoch);
+    const auto is_fenced = [&](const ShardConfig& shard) {
+      return enforces(servers_[shard.primary].last, epoch, confirmed) ||
+             (shard.backup != kNoServer && !shard.filling &&
+              enforces(servers_[shard.backup].last, epoch, confirmed));
+    };
+    if (map_ && std::ranges::all_of(map_->shards, is_fenced)) return {};
+    std::erase_if(nodes, [&](NodeId node) { return confirmed.test(node); });
+    return nodes;
   }
 
   [[nodiscard]] Nanos spread_ns() const override { return spread_ns_; }
@@ -161,6 +170,22 @@ class ControllerMachine final : public Controller {
 
   [[nodiscard]] bool is_foreign(std::uint64_t cluster_id) const {
     return map_ && cluster_id != 0 && cluster_id != map_->cluster_id;
+  }
+
+  using Nodes = std::bitset<std::size_t{1} << std::numeric_limits<NodeId>::digits>;
+
+  [[nodiscard]] Nodes nodes_that_have(Epoch epoch) const {
+    Nodes confirmed;
+    for (const auto& [link, peer] : peers_) {
+      if (peer.node && peer.confirmed >= epoch) confirmed.set(*peer.node);
+    }
+    return confirmed;
+  }
+
+  // Whether nobody has a lease from this server under an older map.
+  static bool enforces(const Heartbeat& last, Epoch epoch, const Nodes& confirmed) {
+    return last.map_epoch >= epoch &&
+           std::ranges::all_of(last.laggards, [&](NodeId node) { return confirmed.test(node); });
   }
 
   template <typename Test>

@@ -1,7 +1,7 @@
 // What becomes of open handles when their regions, grants or credentials end.
 #include <csignal>
 
-#include "control/control_fixture.h"
+#include "control/deployment_fixture.h"
 #include "known_issue.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/operator_client.h"
@@ -11,11 +11,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-class CutOffTest : public ControlTest {
+class CutOffTest : public DeploymentTest {
  protected:
   // With time enough for a map to reach a daemon that waits for a core.
   void SetUp() override {
-    LocalOptions slow = options(directory);
+    LocalOptions slow = options(directory, controllers);
     slow.slowdown = 4;
     cluster.emplace(slow);
     guest = cluster->add_tenant("guest");
@@ -63,6 +63,7 @@ class CutOffTest : public ControlTest {
     expect_refused(region, FF_DENIED);
   }
 
+  std::size_t controllers = 1;
   std::string guest;
 };
 
@@ -175,6 +176,44 @@ TEST_F(CutOffTest, CachedSealedBlocksEndWhileTheirAgentIsPaused) {
   expect_known_issue([&] { EXPECT_NE(ff_peek(table.get(), 0, nullptr), FF_OK); });
   cluster->signal(Role::kAgent, 1, SIGCONT);
   EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(table) == FF_NOT_FOUND; }));
+}
+
+// Stopping controller 1 cuts some daemons off from the controllers.
+class PartitionTest : public CutOffTest {
+ protected:
+  PartitionTest() { controllers = 3; }
+  void show_only_controller_1_to(const std::vector<std::pair<Role, std::size_t>>& daemons) {
+    change_config([](ClusterConfig& config) { config.controllers = {config.controllers[1]}; });
+    for (const auto& [role, id] : daemons) cluster->stop(role, id);
+    for (const auto& [role, id] : daemons) cluster->start(role, id);
+    for (const auto& [role, id] : daemons) cluster->wait_ready(role, id);
+    change_config(
+        [&](ClusterConfig& config) { config.controllers = cluster->config().controllers; });
+  }
+};
+
+TEST_F(PartitionTest, ARevocationReachesANodeThatHearsOnlyTheServers) {
+  show_only_controller_1_to({{Role::kAgent, 1}});
+  store("data", 100);
+  cluster->grant("default", "data", "guest", true);
+  const auto region = warm(attach_as(guest).open("default/data"));
+  cluster->stop(Role::kController, 1);
+  ASSERT_EQ(try_write(region), FF_OK);
+  operators().grant("default", "data", "guest", Permission::kNone);
+  expect_denied_soon(region);
+}
+
+TEST_F(PartitionTest, ADeletionDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt) {
+  store("data", 100);
+  show_only_controller_1_to(
+      {{Role::kAgent, 1}, {Role::kServer, 0}, {Role::kServer, 1}, {Role::kServer, 2}});
+  const auto region = warm(attach(1).open("data"));
+  cluster->stop(Role::kController, 1);
+  const Json request{{"id", static_cast<RegionId>(region.id())}};
+  EXPECT_THAT([&] { cluster->call(Role::kController, 0, "/region/remove", request); },
+              Fails(FF_UNAVAILABLE, "until they hear"));
+  restart(Role::kController, 1);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(region) == FF_NOT_FOUND; }));
 }
 
 TEST_F(CutOffTest, AHandleNeverReachesTheRegionThatHasItsIdAfterARestore) {

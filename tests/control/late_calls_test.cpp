@@ -2,7 +2,8 @@
 #include <csignal>
 #include <latch>
 
-#include "control/control_fixture.h"
+#include "control/deployment_fixture.h"
+#include "known_issue.h"
 #include "runtime/address.h"
 #include "runtime/catalog_client.h"
 #include "runtime/control/crypto.h"
@@ -17,7 +18,7 @@ namespace {
 
 using testing::HasSubstr;
 
-class LateCallTest : public ControlTest {
+class LateCallTest : public DeploymentTest {
  protected:
   fairfetch::Job impatient_job() {
     return fairfetch::Job({.directory = directory.c_str(), .cache_blocks = 16, .timeout_ms = 4000});
@@ -134,6 +135,43 @@ TEST_F(LateCallTest, SettlingVoidsACommitThatWasHeldUp) {
   const std::string head = etcd.list_unless({"head", ""}, 0).value().values.at("head");
   cluster->call(Role::kController, 0, "/settle", {});
   EXPECT_FALSE(etcd.commit_if({"head", head}, {{"held-up", ""}}));
+}
+
+// The path to etcd fails with the commit on it, and delivers that later.
+TEST_F(LateCallTest, ACommitThatIsHeldUpIsVoidOnceItsCallHasFailed) {
+  up();
+  ClusterConfig patient = cluster->config();
+  patient.timing = patient.timing.slowed(20);
+  EtcdClient store(patient);
+  std::mutex mutex;
+  Json held;
+  httplib::Server path;
+  path.Post("/v3/(.*)", [&](const httplib::Request& request, httplib::Response& reply) {
+    const std::lock_guard lock(mutex);
+    const bool adds_tenant =
+        request.body.find(absl::Base64Escape("/fairfetch/tenant/2")) != std::string::npos;
+    if (held.is_null() && adds_tenant) held = Json::parse(request.body);
+    if (held.is_null())
+      reply.set_content(store.call(request.matches[1], Json::parse(request.body)).dump(),
+                        "application/json");
+    if (!held.is_null()) reply.status = 503;
+  });
+  const int port = path.bind_to_any_port("127.0.0.1");
+  const std::jthread listener([&](const std::stop_token& stop) {
+    const std::stop_callback on_stop(stop, [&] { path.stop(); });
+    path.listen_after_bind();
+  });
+  ASSERT_TRUE(wait_until(kPatience, [&] { return path.is_running(); }));
+  cluster->stop(Role::kController, 0);
+  change_config(
+      [&](ClusterConfig& config) { config.etcd = {fmt::format("http://127.0.0.1:{}", port)}; });
+  restart(Role::kController, 0);
+  EXPECT_THAT([&] { cluster->add_tenant("late"); }, Fails(FF_UNAVAILABLE, ""));
+  cluster->kill(Role::kController, 0);
+  const std::lock_guard lock(mutex);
+  ASSERT_FALSE(held.is_null());
+  const bool has_landed = store.call("kv/txn", held).value("succeeded", false);
+  expect_known_issue([&] { EXPECT_FALSE(has_landed); });
 }
 
 // Answers no "/change" until it is destroyed.

@@ -23,5 +23,22 @@ TEST_F(SlowSuspicion, ARegionCanBeDeletedWhileEveryServerIsPaused) {
   EXPECT_TRUE(operators.regions().empty());
 }
 
+TEST_F(SlowSuspicion, ARegionCanBeCreatedBeforeASilentServerIsSuspected) {
+  LocalOptions pair = options(directory);
+  pair.servers = 2;  // Of more, one is also replaced on complaints.
+  cluster.emplace(pair);
+  cluster->stop(Role::kController, 0);
+  change_config([](ClusterConfig& config) { config.timing.suspect_ns = 60 * kSecond; });
+  restart(Role::kController, 0);
+  cluster->stop(Role::kAgent, 0);
+  restart(Role::kAgent, 0);
+  const fairfetch::Job job = attach();
+  std::optional scratch_region = job.create("", {1, FF_REGION_PRIVATE});
+  cluster->signal(Role::kServer, 1, SIGSTOP);
+  scratch_region.reset();
+  EXPECT_NO_THROW(std::ignore = job.create("data", {.size_bytes = 1}));
+  cluster->signal(Role::kServer, 1, SIGCONT);
+}
+
 }  // namespace
 }  // namespace ff

@@ -90,6 +90,19 @@ TEST_F(ControllerTest, AMapIsInForceOnceNoAgentCanServeUnderAnOlderOne) {
   EXPECT_TRUE(controller->agents_have(1, now));
 }
 
+TEST_F(ControllerTest, ANodeIsOutOfReachOnlyIfSomeShardIsToo) {
+  const auto lags_at = [&](ServerId id) {
+    const Heartbeat last{
+        .server = id, .entry = servers[id], .cluster_id = 1, .map_epoch = 1, .laggards = {5}};
+    controller->on_message(id + 1, Lane::kDemand, last, now);
+  };
+  controller->on_message(9, Lane::kDemand, MapQuery{1, 4}, now);
+  lags_at(stored->shards[0].primary);
+  EXPECT_TRUE(controller->out_of_reach({4, 5}, 1).empty());
+  lags_at(stored->shards[0].backup);
+  EXPECT_EQ(controller->out_of_reach({4, 5}, 1), std::vector<NodeId>{5});
+}
+
 TEST_F(ControllerTest, AClosedLinkIsActedOnAtOnce) {
   silent = {1};
   controller->on_closed(2, now);

@@ -14,7 +14,7 @@ RegionInfo region_in(const Json& reply) { return unpack<RegionInfo>(reply.get<st
 
 class RemoteCatalog final : public CatalogClient {
  public:
-  explicit RemoteCatalog(const ClusterConfig& config) : controllers_(config) {}
+  explicit RemoteCatalog(const ClusterConfig& config) : config_(config), controllers_(config) {}
 
   Registration register_agent(NodeId node, std::uint32_t previous) override {
     // No agent is ever given 0, so the first answer only says which number is next.
@@ -65,7 +65,7 @@ class RemoteCatalog final : public CatalogClient {
   std::optional<std::vector<Permission>> rights(const std::string& credential,
                                                 const std::vector<RegionId>& regions) override {
     const Json reply =
-        call("/tenant/rights", {{"credential_hash", hash_token(credential)}, {"regions", regions}});
+        ask_rights(addressed({{"credential_hash", hash_token(credential)}, {"regions", regions}}));
     return unpack<std::optional<std::vector<Permission>>>(reply.get<std::string>());
   }
 
@@ -115,6 +115,25 @@ class RemoteCatalog final : public CatalogClient {
     return controllers_.call(path, addressed(std::move(request)));
   }
 
+  // The servers bring news of a revocation also to a node that reaches no controller, and they pass
+  // this question on. Whichever way last worked comes first. The caller asks again after a failure.
+  Json ask_rights(const Json& request) {
+    constexpr const char* kPath = "/tenant/rights";
+    for (bool is_last = false;; is_last = true) {
+      try {
+        if (!asks_servers_) return controllers_.call(kPath, request, 0);
+        const ServerConfig& server =
+            config_.servers.at((start_.node + failed_servers_) % config_.servers.size());
+        return admin_call(server.admin, config_.secret, kPath, request,
+                          call_timeout_ns(config_.timing));
+      } catch (const Error&) {
+        if (asks_servers_) ++failed_servers_;
+        asks_servers_ = !asks_servers_ && !config_.servers.empty();
+        if (is_last) throw;
+      }
+    }
+  }
+
   // The agent's next start knows nothing of its changes, so they end with this one.
   Json change(const std::string& path, Json request, Nanos deadline) const {
     request["node"] = start_.node;
@@ -122,8 +141,11 @@ class RemoteCatalog final : public CatalogClient {
     return controllers_.change(path, addressed(std::move(request)), deadline);
   }
 
+  const ClusterConfig config_;
   ControllerClient controllers_;
   Registration start_;
+  std::atomic<bool> asks_servers_ = false;
+  std::atomic<std::size_t> failed_servers_ = 0;
 };
 
 }  // namespace

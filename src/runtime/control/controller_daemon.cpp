@@ -16,6 +16,7 @@
 #include "runtime/daemons.h"
 #include "runtime/host.h"
 #include "runtime/http/metrics.h"
+#include "runtime/life_sign.h"
 #include "runtime/stop_signal.h"
 
 namespace ff {
@@ -77,11 +78,38 @@ class ControllerDaemon {
   void await_map(Audience audience) {
     const MapPtr map = stored_map();
     if (!map) return;
-    std::ignore = wait_until(config_.timing.suspect_ns + config_.timing.lease_ns, [&] {
+    const Timing& timing = config_.timing;
+    // A silent server takes no writes, so a new region need not wait until it is replaced.
+    const Nanos suspect_ns = audience == Audience::kServers
+                                 ? std::min(timing.suspect_ns, timing.lease_ns)
+                                 : timing.suspect_ns;
+    std::ignore = wait_until(suspect_ns + timing.lease_ns, [&] {
       const Host::Guard guard(*host_);
       return audience == Audience::kServers ? controller_->servers_have(map->epoch)
                                             : controller_->agents_have(map->epoch, guard.now());
     });
+    if (audience == Audience::kEveryone) require_in_reach(map->epoch);
+  }
+
+  // Reads and writes need no controller, so nothing can stop a node that has a shard to itself.
+  void require_in_reach(Epoch epoch) {
+    std::map<NodeId, AgentRecord> agents;
+    ledger_.peek([&](const Ledger::State& state) { agents = state.catalog.agents(); });
+    std::vector<NodeId> nodes;
+    nodes.reserve(agents.size());
+    for (const auto& [node, agent] : agents) nodes.push_back(node);
+    {
+      const Host::Guard guard(*host_);
+      nodes = controller_->out_of_reach(std::move(nodes), epoch);
+    }
+    std::erase_if(nodes, [&](NodeId node) {
+      return LifeSign::of(config_.directory, node, agents.at(node).incarnation) == Life::kEnded;
+    });
+    if (nodes.empty()) return;
+    fail(FF_UNAVAILABLE,
+         "the change is made, but node {} and some shard's servers can't be told: jobs that are "
+         "cut off with them may use what it deleted until they hear",
+         nodes.front());
   }
 
   Json linked_holders() {
