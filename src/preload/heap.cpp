@@ -1,8 +1,20 @@
 #include "preload/heap.h"
 
+#include <sys/resource.h>
+
 #include <cstring>
 
+#include "preload/next.h"
+
 namespace ff::paging {
+namespace {
+
+bool has_data_limit() {
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_DATA, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
+}
+
+}  // namespace
 
 // Sizes rise from kMinBytes in steps of a sixteenth of the last power of two.
 std::size_t Heap::size_of(std::size_t size_class) {
@@ -45,8 +57,30 @@ void* Heap::allocate_from_slab(std::size_t size_class, bool zeroed) {
     if (slab == nullptr) return nullptr;
     slab_tag(slab) = size_class + 1;
     from.unused = {slab, kSlabBytes};
+    from.closed = {};
+    if (has_data_limit()) close_unused(from);
+  }
+  if (const std::size_t open = from.unused.size() - from.closed.size(); open < size) {
+    const std::size_t more = round_up(size - open, kBlockBytes);
+    if (next().mprotect(from.closed.data(), more, PROT_READ | PROT_WRITE) != 0) return nullptr;
+    from.closed = from.closed.subspan(more);
   }
   return std::exchange(from.unused, from.unused.subspan(size)).data();
+}
+
+void Heap::close_unused(SizeClass& size_class) {
+  const Arena::Pages rest =
+      size_class.unused.last(size_class.unused.size() / kBlockBytes * kBlockBytes);
+  if (rest.empty()) return;
+  next().mprotect(rest.data(), rest.size(), PROT_NONE);
+  size_class.closed = rest;
+}
+
+// It doesn't wait, since a signal's handler may set a limit.
+void Heap::close_unused() {
+  for (SizeClass& size_class : classes_) {
+    if (const std::unique_lock lock{size_class.mutex, std::try_to_lock}) close_unused(size_class);
+  }
 }
 
 bool Heap::owns(const void* object) {

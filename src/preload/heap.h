@@ -28,6 +28,9 @@ class Heap {
   // Moves a very large object without touching its unused pages. Null if it hasn't.
   void* move_sparse(void* object, std::size_t size);
 
+  // Before a limit on data is set, which counts every page that could be written.
+  void close_unused();
+
   // Around a fork.
   void lock_all();
   void unlock_all();
@@ -45,10 +48,12 @@ class Heap {
     std::mutex mutex;
     std::vector<void*> freed;  // Not a list through the objects, which would fetch them.
     Arena::Pages unused;       // What is left of the newest slab.
+    Arena::Pages closed;       // The end of that, which is inaccessible.
   };
 
   static std::size_t class_of(std::size_t size);
   static std::size_t size_of(std::size_t size_class);
+  static void close_unused(SizeClass& size_class);
   void* allocate_from_slab(std::size_t size_class, bool zeroed);
   // Zero for a large object, else its class and one.
   std::uint8_t& slab_tag(const void* object);

@@ -130,12 +130,12 @@ FF_REPLACE long syscall(long call, ...) noexcept {
   return result;
 }
 
-// The arena's unused addresses would count against the limit.
+// Unused addresses would count against these limits.
 FF_REPLACE int prlimit(pid_t process, __rlimit_resource resource, const rlimit* limit,
                        rlimit* before) noexcept {
-  if (resource == RLIMIT_AS && limit != nullptr && limit->rlim_cur < kLeastAddressLimit &&
-      (process == 0 || process == ::getpid()) && far_arena() != nullptr) {
-    far->arena.leave();
+  if (limit != nullptr && (process == 0 || process == ::getpid()) && far_arena() != nullptr) {
+    if (resource == RLIMIT_AS && limit->rlim_cur < kLeastAddressLimit) far->arena.leave();
+    if (resource == RLIMIT_DATA && limit->rlim_cur != RLIM_INFINITY) far->heap.close_unused();
   }
   return next().prlimit(process, resource, limit, before);
 }

@@ -189,6 +189,17 @@ void limits() {
   after([] { limit(RLIMIT_AS, 1 << 30); });
   after([] { limit(RLIMIT_NOFILE, 5); });
   after([] { limit(RLIMIT_FSIZE, 0); });
+  after([] {
+    const auto take_every_size = [](std::size_t least, std::size_t most) {
+      for (std::size_t size = least; size < most; size += size / 32) {
+        void* object = std::malloc(size);
+        expect(object != nullptr && holds(fill(words(object, size), 4), 4));
+      }
+    };
+    take_every_size(1024, 20'000);
+    limit(RLIMIT_DATA, 200 << 20);
+    take_every_size(1024, 200'000);
+  });
 }
 
 // These need root.
