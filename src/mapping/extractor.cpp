@@ -1,6 +1,7 @@
 #include "mapping/extractor.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -19,6 +20,16 @@ bool drop_at_once(std::span<const iovec> runs) {
   return std::cmp_equal(
       ::syscall(SYS_process_madvise, kOwnThread, runs.data(), runs.size(), MADV_DONTNEED, 0),
       bytes);
+}
+
+// Among this thread's descriptors, which under `fairfetch run` are not the program's.
+bool has_direct_file(long descriptors) {
+  for (int file = 0; file < descriptors; ++file) {
+    const long flags = ::syscall(SYS_fcntl, file, F_GETFL);
+    if (flags == -1 || (flags & O_DIRECT) == 0 || (flags & O_ACCMODE) == O_WRONLY) continue;
+    if (struct stat found{}; ::fstat(file, &found) != 0 || !S_ISFIFO(found.st_mode)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -43,13 +54,16 @@ void Extractor::open() {
   userfault.unwatch(staging, kBatchPages);
 }
 
-// Whether the kernel keeps hold of any page for long, as for io_uring or RDMA. It doesn't say
-// which.
+// Whether the kernel keeps hold of any page for long, as for io_uring or RDMA, or a direct read may
+// be filling one that a move would have refused. It doesn't say which.
 bool Extractor::has_held_pages() const {
   std::array<char, 4096> text{};
   std::ignore = ::pread(status_.get(), text.data(), text.size() - 1, 0);
-  const char* field = std::strstr(text.data(), "VmPin:");
-  return field != nullptr && std::strtoull(std::strchr(field, ':') + 1, nullptr, 10) != 0;
+  const auto number = [&](const char* name) {
+    const char* field = std::strstr(text.data(), name);
+    return field != nullptr ? std::strtol(field + std::strlen(name), nullptr, 10) : 0;
+  };
+  return number("\nVmPin:") != 0 || (!has_moves_ && has_direct_file(number("\nFDSize:")));
 }
 
 // They are known to the userfaultfd only for a while, so that dropping them is no news.

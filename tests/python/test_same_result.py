@@ -69,6 +69,18 @@ def test_changes_may_overlap(case: str, tmp_path: Path) -> None:
     expect_the_same(case, "2M", tmp_path)
 
 
+@needs_root
+@pytest.mark.parametrize("paged_by", ["mapping", known_issue("run", "it can't see the descriptor")])
+def test_old_kernels_lose_no_direct_read(paged_by: str, tmp_path: Path) -> None:
+    old = BIN / "confine", "no_moves"
+    if attempt(FAR_PROGRAM, "direct_reads").returncode == 77:
+        pytest.skip("this file system has no direct I/O")
+    if paged_by == "mapping":
+        output(*old, BIN / "mapping_program", "direct_reads")
+    else:
+        expect_the_same("direct_reads", "2M", tmp_path, *old)
+
+
 def test_javas_heap_goes_far(tmp_path: Path) -> None:
     run_far(tmp_path, FAR_PROGRAM, "java_heap", fetches=False)
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <gnu/lib-names.h>
 #include <sys/syscall.h>
 
@@ -49,3 +50,14 @@ struct Library {
     expect(::madvise(memory.data(), memory.size_bytes(), advice) == 0);
   }
 };
+
+// A device fills the pages while they are being evicted. `open` would lose its flag under `run`.
+inline void read_directly(Words to) {
+  const auto file =
+      static_cast<int>(direct(SYS_openat, AT_FDCWD, ".", O_TMPFILE | O_RDWR | O_DIRECT, 0600));
+  if (file < 0) ::_exit(77);
+  expect(::write(file, filled(1).data(), kBytes) == kBytes);
+  for (int round = 0; round < 4; ++round) {
+    expect(::pread(file, fill(to, 2).data(), kBytes, 0) == kBytes && holds(to, 1));
+  }
+}

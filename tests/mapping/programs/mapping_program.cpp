@@ -9,7 +9,7 @@
 #include <thread>
 #include <vector>
 
-#include "cases.h"
+#include "calls.h"
 #include "fairfetch/mapping.hpp"
 
 namespace {
@@ -183,6 +183,7 @@ int main(int argc, char** argv) {
                            {"executable_pages", executable_pages},
                            {"unprivileged_call", unprivileged_call},
                            {"rewrites", rewrites},
+                           {"direct_reads", [] { read_directly(words_of(new_mapping())); }},
                            {"bare_child_after_advice", bare_child_after_advice},
                            {"counts_without_agent", counts_without_agent},
                            {"patched_sealed_pages", patched_sealed_pages},

@@ -142,6 +142,7 @@ Cases overlap_cases() {
           {"forks_beside_direct_dropping", forks_beside_dropping<Direct>},
           {"forks_of_both_kinds", forks_of_both_kinds},
           {"forks_beside_direct_moves", forks_beside_direct_moves},
+          {"direct_reads", [] { read_directly(map_words(kBytes)); }},
           {"short_workers", short_workers},
           {"numbered_guards", guards<Numbered>},
           {"direct_guards", guards<Direct>}};
