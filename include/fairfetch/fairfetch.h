@@ -78,8 +78,6 @@ FF_API ff_status ff_attach(const ff_job_options* options, ff_job** job);
  * one timeout it returns, and the agent finishes later. */
 FF_API void ff_detach(ff_job* job);
 
-/* A range of ff_gather is one read. Ranges that move by themselves count as the blocks that their
- * bytes would fill. */
 /* Worker processes on the job's node may join it, and then share its cache, its predictors and its
  * private regions. The job lasts while any process is attached, and each detaches for itself. A
  * private or unpublished region goes when the process that created it closes it or ends, and only
@@ -94,6 +92,8 @@ FF_API const char* ff_job_token(const ff_job* job);
  * attached any more, it starts the job again with an empty cache. */
 FF_API ff_status ff_join(const char* token, const char* credential, ff_job** job);
 
+/* A range of ff_gather is one read. Ranges that move by themselves count as the blocks that their
+ * bytes would fill. */
 typedef struct ff_job_stats {
   uint64_t reads;
   uint64_t writes;
@@ -141,19 +141,22 @@ typedef struct ff_region_info {
 FF_API ff_status ff_create(ff_job* job, const char* name, const ff_region_options* options,
                            ff_region** region);
 /* The same, but a shared region too stays hidden until ff_publish. Without `replace`, both calls
- * give FF_EXISTS if the name is taken. If `row_bytes` is from 1 to FF_BLOCK_SIZE, each block after
- * the first, which is for a header, holds a whole number of such rows, so that none spans two: see
- * ff_block_bytes. Such a region can't be sealed. */
+ * give FF_EXISTS if the name is taken. If `row_bytes` is from 1 to FF_BLOCK_SIZE, the region is
+ * taken to end with such rows, after a header of any length. Its blocks are padded so that no row
+ * spans two: see ff_block_bytes. Such a region can't be sealed. */
 FF_API ff_status ff_create_hidden(ff_job* job, const char* name, const ff_region_options* options,
                                   size_t row_bytes, ff_region** region);
 /* Another tenant's region is named "TENANT/NAME", and needs a grant. */
 FF_API ff_status ff_open(ff_job* job, const char* name, ff_region** region);
+/* Names one version of a region. Keep all 64 bits: `region list` shows only the lower 32. */
+FF_API uint64_t ff_region_id(const ff_region* region);
 /* With the id of a region that one of the job's processes has open, opens that very region, even
  * if it is private or has been replaced. `name` is only for messages and traces. */
-FF_API uint64_t ff_region_id(const ff_region* region);
 FF_API ff_status ff_reopen(ff_job* job, uint64_t id, const char* name, ff_region** region);
 /* Ends the loading of a sealed region, and lets others open it. Whoever has a sealed region open
- * when another replaces it keeps reading the old one, which takes its room until they close it. */
+ * when another replaces it keeps reading the old one, which takes its room until they close it.
+ * It gives FF_INVALID while a write's ticket is outstanding, and FF_WRITE_UNKNOWN if a write did.
+ */
 FF_API ff_status ff_seal(ff_region* region);
 /* Lets others open a shared region that was created with `replace`, or hidden. */
 FF_API ff_status ff_publish(ff_region* region);
@@ -161,8 +164,10 @@ FF_API ff_status ff_publish(ff_region* region);
 FF_API ff_status ff_delete(ff_job* job, const char* name);
 FF_API void ff_close(ff_region* region);
 FF_API void ff_describe(const ff_region* region, ff_region_info* info);
-/* How many of the region's bytes each block but the first holds: FF_BLOCK_SIZE, unless it was made
- * for rows that don't fill a block. The rest is padding, which sizes and byte offsets leave out. */
+/* How many of the region's bytes its first block holds, and each of the others: FF_BLOCK_SIZE,
+ * unless it was made for rows, as tables are. The rest is padding, which sizes and byte offsets
+ * leave out. */
+FF_API size_t ff_first_block_bytes(const ff_region* region);
 FF_API size_t ff_block_bytes(const ff_region* region);
 
 typedef struct ff_region_entry {
@@ -179,7 +184,10 @@ FF_API void ff_free_list(ff_region_entry* entries);
 /* ---- Reads and writes: each block is a linearizable register ---- */
 
 FF_API ff_status ff_read(ff_region* region, uint64_t block, void* out);
-/* Returns once two servers hold the block and no cache can serve an older one. */
+/* Returns once two servers hold the block and no cache can serve an older one. At its deadline it
+ * gives FF_TIMEOUT if the block is sure to stay as it was, and else FF_WRITE_UNKNOWN, which may
+ * come up to a lease later. Such a write may yet show, but never replaces one that begins
+ * afterwards. */
 FF_API ff_status ff_write(ff_region* region, uint64_t block, const void* data);
 
 /* The buffer holds `count` blocks. They travel together, but are not one atomic operation. A block

@@ -46,6 +46,7 @@ class Region {
     ff_describe(get(), &result);
     return result;
   }
+  [[nodiscard]] std::size_t first_block_bytes() const { return ff_first_block_bytes(get()); }
   [[nodiscard]] std::size_t block_bytes() const { return ff_block_bytes(get()); }
   [[nodiscard]] std::uint64_t id() const { return ff_region_id(get()); }
   void read(std::uint64_t block, std::span<std::byte> out) const {
@@ -124,6 +125,12 @@ class Job {
   [[nodiscard]] Region create(const std::string& name, const ff_region_options& options) const {
     ff_region* region = nullptr;
     check(ff_create(get(), name.c_str(), &options, &region));
+    return {job_, region};
+  }
+  [[nodiscard]] Region create_hidden(const std::string& name, const ff_region_options& options,
+                                     std::size_t row_bytes) const {
+    ff_region* region = nullptr;
+    check(ff_create_hidden(get(), name.c_str(), &options, row_bytes, &region));
     return {job_, region};
   }
   [[nodiscard]] Region open(const std::string& name) const {

@@ -7,13 +7,21 @@
 **Cause.** Only a block is atomic, and a table's rows lay back to back.
 
 **Fix.** A region's record says how many of its bytes each block holds. `store(writable=True)` chooses the most that are whole rows, from the second block on. The library maps byte offsets past the padding, and `put` and `get` add and drop it, so the table is still the same plain .npy file to
-all but calls on whole blocks. Older regions hold 4,096, and are unchanged. **Rows still span blocks** if they are longer than a block, or if their
-region was made by `put`, `create` or an earlier release.
+all but calls on whole blocks. Older regions hold 4,096, and are unchanged.
 
-**Test.** tests/python/test_whole_rows.py. Its tests of placement and of two writers fail with the package of c4b46dc.
+`put` does the same for a .npy file that it doesn't seal. NumPy's header is usually 128 bytes, so even rows of 256 spanned blocks. The record therefore also says how
+much the first block holds, which follows from the rule that the last row ends the region. The file keeps every byte. A row's size is the data's over the number
+of rows, so `put` needs no parser of dtypes.
+
+**Left.** Rows still span blocks if they are longer than a block, or if their region was made without knowing them: by `create`, from bare rows, or by an earlier
+release. Such a region can't be laid out again under the programs that have it open, and the last option below is the only other way.
+`test_bare_rows_and_long_ones_are_written_whole` is the expected failure.
+
+**Test.** tests/python/test_whole_rows.py. Its tests of placement and of two writers fail with the package of c4b46dc. For `put`, the test of placement was
+an expected failure until the second fix.
 
 **Cost.** Room: none for rows that are a power of two, 1.6% for 96 bytes, 14% for 1,200, and nearly double at 2,049. Such tables take a division for
-each row, and a copy of the offsets for each gather. A program that reads such a table by whole blocks must use `ff_block_bytes`.
+each row, and a copy of the offsets for each gather. A program that reads such a table by whole blocks must use `ff_first_block_bytes` and `ff_block_bytes`. A write has 4 more bytes.
 
 The first version padded the first block too, which moved the rows from byte 4,096. An existing test that wrote there caught it, and programs may do the same.
 

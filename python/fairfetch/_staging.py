@@ -15,7 +15,7 @@ from typing import Any, Callable, Iterator, Optional, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from ._abi import BLOCK_SIZE, Error
+from ._abi import Error
 from ._kernels import Ids, number_ids
 from ._weak import WeakSet
 from .table import Table
@@ -152,9 +152,11 @@ class Stage:
             self.table.hint(ids)
 
     def _hint_apart(self, ids: Ids, updated: Ids) -> None:
+        region = self.table.region
+
         def blocks(rows: Ids) -> Ids:
             starts = rows * self.table._row_bytes + self.table._offset
-            return (starts - BLOCK_SIZE) // self.table.region.block_bytes  # Less one.
+            return (starts - region.first_block_bytes) // region.block_bytes  # Less one.
 
         self._try_hint(ids[number_ids(blocks(ids), blocks(updated))[1] >= updated.size])
 

@@ -1,6 +1,7 @@
 """Regions: named arrays of 4 KB blocks."""
 
 import ctypes
+import math
 from typing import Any, Literal, Optional, Union, get_args
 
 import numpy as np
@@ -90,6 +91,7 @@ class Region:
         self.size_bytes: int = info.size_bytes
         self.blocks: int = info.blocks
         self.block_bytes: int = lib.ff_block_bytes(handle)  # See fairfetch.h.
+        self.first_block_bytes: int = lib.ff_first_block_bytes(handle)
         self.kind: Kind = get_args(Kind)[info.kind]
         # Known to be sealed. That this process can't write it is no proof: another may load it.
         self._is_frozen = is_published and self.kind == "sealed"
@@ -118,7 +120,9 @@ class Region:
         return int(lib.ff_region_id(self._handle))
 
     def _private_copy(self) -> "Region":
-        twin = blank_copy(self._job, self.name, self.size_bytes, self.block_bytes)
+        # Rows of this size get the same padding.
+        row_bytes = math.gcd(self.block_bytes, self.size_bytes - self.first_block_bytes)
+        twin = blank_copy(self._job, self.name, self.size_bytes, row_bytes)
         for start in range(0, self.blocks, STEP_BYTES // BLOCK_SIZE):
             blocks = np.arange(start, min(start + STEP_BYTES // BLOCK_SIZE, self.blocks))
             twin.write(blocks, self.read(blocks))

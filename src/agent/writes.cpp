@@ -150,20 +150,21 @@ void Writes::send(Pending& write, Part& part) {
   FF_ASSERT(part.sent_on == kNoLink && !part.patches.empty());
   part.number = ++write.last_part;
   part.sent_on = node_.servers[server].link;
-  node_.network.send(part.sent_on, write.lane,
-                     Write{.write = write.id,
-                           .part = part.number,
-                           .map_epoch = node_.maps.epoch(),
-                           .tenant = write.job->tenant,
-                           .region = write.operation.key.region,
-                           .shape = {region.size_bytes, region.block_bytes},
-                           .term = {servers.by_clock_of(server, write.operation.deadline),
-                                    servers.by_clock_of(server, servers.leases().writes_end)},
-                           .op = write.op,
-                           .is_retry = part.is_retry,
-                           .wants_cache = write.wants_cache && !part.is_retry,
-                           .wants_receipts = write.wants_receipts && !part.is_retry,
-                           .patches = Payload{part.patches}});
+  node_.network.send(
+      part.sent_on, write.lane,
+      Write{.write = write.id,
+            .part = part.number,
+            .map_epoch = node_.maps.epoch(),
+            .tenant = write.job->tenant,
+            .region = write.operation.key.region,
+            .shape = {region.size_bytes, region.block_bytes, region.first_block_bytes},
+            .term = {servers.by_clock_of(server, write.operation.deadline),
+                     servers.by_clock_of(server, servers.leases().writes_end)},
+            .op = write.op,
+            .is_retry = part.is_retry,
+            .wants_cache = write.wants_cache && !part.is_retry,
+            .wants_receipts = write.wants_receipts && !part.is_retry,
+            .patches = Payload{part.patches}});
 }
 
 void Writes::leave_window(const Pending& write, Part& part) {

@@ -16,6 +16,7 @@
 #include "base/parallel.h"
 #include "base/types.h"
 #include "cli/command.h"
+#include "cli/npy_rows.h"
 
 namespace ff {
 namespace {
@@ -116,7 +117,7 @@ struct Batch {
 template <typename Copy>
 void for_each_batch(const fairfetch::Region& region, std::size_t threads, const Copy& copy) {
   const ff_region_info info = region.info();
-  const ByteLayout layout(region.block_bytes());
+  const ByteLayout layout(region.block_bytes(), region.first_block_bytes());
   parallel_for((info.blocks + kBatchBlocks - 1) / kBatchBlocks, threads, [&](std::size_t number) {
     thread_local std::vector<std::byte> buffer(kBatchBytes);
     const std::uint64_t first = number * kBatchBlocks;
@@ -143,6 +144,12 @@ class Input {
   }
 
   [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
+  // 0 unless it is a table.
+  [[nodiscard]] std::size_t row_bytes() const {
+    std::string start(kMaxNpyHeaderBytes, '\0');
+    start.resize(read_fully(file_.get(), std::as_writable_bytes(std::span(start)), name_, 0));
+    return npy_row_bytes(start, size_bytes_);
+  }
 
   void copy_to(const fairfetch::Region& region) const {
     const std::size_t threads =
@@ -249,9 +256,11 @@ void put(const CopyArguments& arguments) {
     return;
   }
   const fairfetch::Region region =
-      job.create(arguments.region, {.size_bytes = input.size_bytes(),
-                                    .kind = arguments.seal ? FF_REGION_SEALED : FF_REGION_SHARED,
-                                    .replace = 1});
+      job.create_hidden(arguments.region,
+                        {.size_bytes = input.size_bytes(),
+                         .kind = arguments.seal ? FF_REGION_SEALED : FF_REGION_SHARED,
+                         .replace = 1},
+                        arguments.seal ? 0 : input.row_bytes());
   input.copy_to(region);
   arguments.seal ? region.seal() : region.publish();
 }

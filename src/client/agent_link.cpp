@@ -177,7 +177,7 @@ std::shared_ptr<RegionHandle> AgentLink::open(JobCall request) {
   handle->id = reply.region.id;
   handle->size_bytes = reply.region.size_bytes;
   handle->blocks = reply.region.blocks();
-  handle->layout = ByteLayout(reply.region.block_bytes);
+  handle->layout = reply.region.layout();
   handle->kind = reply.region.kind;
   handle->writable = reply.region.writable;
   handle->is_owner = request.makes_hidden();

@@ -29,6 +29,7 @@ ff_status create(ff_job* job, const char* name, const ff_region_options* options
     if (pinned && options->server >= ff::kMaxServers) {
       fail(FF_INVALID, "there is no server {}", options->server);
     }
+    const auto layout = ff::ByteLayout::for_rows(row_bytes, options->size_bytes);
     *region = add_region(
         job, {.verb = JobVerb::kCreate,
               .name = name,
@@ -37,8 +38,8 @@ ff_status create(ff_job* job, const char* name, const ff_region_options* options
               .replace = options->replace != 0,
               .pinned_server = pinned ? static_cast<ff::ServerId>(options->server) : ff::kNoServer,
               .hidden = hidden,
-              .block_bytes =
-                  static_cast<std::uint32_t>(ff::ByteLayout::for_rows(row_bytes).block_bytes())});
+              .block_bytes = static_cast<std::uint32_t>(layout.block_bytes()),
+              .first_block_bytes = static_cast<std::uint32_t>(layout.first_block_bytes())});
   });
 }
 
@@ -207,3 +208,7 @@ void ff_describe(const ff_region* region, ff_region_info* info) {
 }
 
 size_t ff_block_bytes(const ff_region* region) { return region->handle->layout.block_bytes(); }
+
+size_t ff_first_block_bytes(const ff_region* region) {
+  return region->handle->layout.first_block_bytes();
+}

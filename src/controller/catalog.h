@@ -78,8 +78,10 @@ struct NewRegion {
   bool hidden = false;  // Until it is published, even if it is shared and replaces nothing.
   std::uint32_t block_bytes = kBlockBytes;
   Owner owner;
+  std::uint32_t first_block_bytes = kBlockBytes;
 
-  FF_FIELDS(name, size_bytes, kind, replace, pinned_server, hidden, block_bytes, owner)
+  FF_FIELDS(name, size_bytes, kind, replace, pinned_server, hidden, block_bytes, owner,
+            first_block_bytes)
 };
 
 enum class Permission : std::uint8_t { kNone, kRead, kWrite };

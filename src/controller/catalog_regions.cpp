@@ -129,7 +129,11 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
     fail(FF_INVALID, "a block holds from {} to {} of a region's bytes", kBlockBytes / 2 + 1,
          kBlockBytes);
   }
-  if (const std::uint64_t most = kMaxRegionBlocks * spec.block_bytes; spec.size_bytes > most) {
+  if (spec.first_block_bytes == 0 || spec.first_block_bytes > kBlockBytes) {
+    fail(FF_INVALID, "the first block holds from 1 to {} of a region's bytes", kBlockBytes);
+  }
+  const ByteLayout layout(spec.block_bytes, spec.first_block_bytes);
+  if (const std::uint64_t most = layout.start_of(kMaxRegionBlocks); spec.size_bytes > most) {
     fail(FF_LIMIT, "a region holds {} at most", format_size(most));
   }
   if (spec.kind != RegionKind::kPrivate) require_free_name(draft);
@@ -138,6 +142,7 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
   draft.info = {counters.next_region++, spec.size_bytes, spec.kind, true};
   draft.info.key = key_of(draft);
   draft.info.block_bytes = spec.block_bytes;
+  draft.info.first_block_bytes = spec.first_block_bytes;
   admit(draft, map);
   if (spec.pinned_server != kNoServer) {
     draft.info.shards = shards_led_by(spec.pinned_server, map);

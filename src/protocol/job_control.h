@@ -111,12 +111,14 @@ struct JobCall {
   std::vector<Restoration> restorations;
   std::uint32_t block_bytes = kBlockBytes;
   Nanos deadline = kNever;  // By the agent's clock. Nobody waits for the answer after that.
+  std::uint32_t first_block_bytes = kBlockBytes;
 
   [[nodiscard]] bool makes_hidden() const {
     return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace || hidden);
   }
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
-            row_bytes, region, writable, hidden, restorations, block_bytes, deadline)
+            row_bytes, region, writable, hidden, restorations, block_bytes, deadline,
+            first_block_bytes)
 };
 
 // The part of ff_job_stats that the agent counts.

@@ -91,10 +91,11 @@ struct PromotePieces {
 struct RegionShape {
   std::uint64_t size_bytes = 0;
   std::uint32_t block_bytes = kBlockBytes;
+  std::uint32_t first_block_bytes = kBlockBytes;
 
   // The rest of the block is padding.
   [[nodiscard]] std::uint64_t bytes_in(std::uint32_t block) const {
-    const ByteLayout layout(block_bytes);
+    const ByteLayout layout(block_bytes, first_block_bytes);
     return std::min(layout.start_of(std::uint64_t{block} + 1), size_bytes) - layout.start_of(block);
   }
 };

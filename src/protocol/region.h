@@ -25,19 +25,20 @@ struct RegionInfo {
   bool writable = false;
   // Nonzero once sealed: any full copy under a map at least this new has every block.
   Epoch sealed_epoch = 0;
-  std::vector<ShardId> shards;              // The shards that it is pinned to. Empty: all.
-  std::uint32_t key = 0;                    // Random, and known only to those who have opened it.
-  std::uint32_t block_bytes = kBlockBytes;  // Of its ByteLayout.
+  std::vector<ShardId> shards;  // The shards that it is pinned to. Empty: all.
+  std::uint32_t key = 0;        // Random, and known only to those who have opened it.
+  std::uint32_t block_bytes = kBlockBytes;
+  std::uint32_t first_block_bytes = kBlockBytes;
 
+  [[nodiscard]] ByteLayout layout() const { return {block_bytes, first_block_bytes}; }
   [[nodiscard]] FullRegionId full_id() const { return FullRegionId{key} << 32 | id; }
-  [[nodiscard]] std::uint64_t blocks() const {
-    return ByteLayout(block_bytes).blocks_for(size_bytes);
-  }
+  [[nodiscard]] std::uint64_t blocks() const { return layout().blocks_for(size_bytes); }
   [[nodiscard]] ShardId shard_of(std::uint32_t block, std::size_t shard_count) const {
     const std::uint64_t hash = mix(BlockKey{id, block / kExtentBlocks}.bits());
     return shards.empty() ? static_cast<ShardId>(hash % shard_count) : shards[hash % shards.size()];
   }
-  FF_FIELDS(id, size_bytes, kind, writable, sealed_epoch, shards, key, block_bytes)
+  FF_FIELDS(id, size_bytes, kind, writable, sealed_epoch, shards, key, block_bytes,
+            first_block_bytes)
 };
 
 // One of a tenant's published regions.

@@ -20,12 +20,22 @@ def job():
         yield attached
 
 
-def store(job, rows):
-    return job.store("rows", rows, replace=True, writable=True)
+@pytest.fixture(params=["store", "put"])
+def store(request, tmp_path):
+    def make(job, rows):
+        if request.param == "store":
+            return job.store("rows", rows, replace=True, writable=True)
+        np.save(tmp_path / "given.npy", rows)
+        output(FAIRFETCH, "put", "rows", "/dev/null")  # So that it is not overwritten in place.
+        output(FAIRFETCH, "put", "rows", tmp_path / "given.npy")
+        assert fairfetch.File(job.open("rows")).read() == (tmp_path / "given.npy").read_bytes()
+        return job.table("rows")
+
+    return make
 
 
-@pytest.mark.parametrize("row_bytes", [3, 96, 400, 1200, 2049, 4095, 4096])
-def test_each_row_lies_in_one_block(job, row_bytes):
+@pytest.mark.parametrize("row_bytes", [3, 96, 256, 400, 1200, 2049, 4095, 4096])
+def test_each_row_lies_in_one_block(job, store, row_bytes):
     table = store(job, np.zeros((3000, row_bytes), np.uint8))
     before = table.region.read(range(table.region.blocks))
     for row in range(0, 3000, 7)[:200]:
@@ -34,7 +44,7 @@ def test_each_row_lies_in_one_block(job, row_bytes):
     assert changed.sum() == 200 * row_bytes and not (changed % row_bytes).any()
 
 
-def test_two_writers_never_mix_a_row(job):
+def test_two_writers_never_mix_a_row(job, store):
     def write(node):
         with fairfetch.Job(node=node) as own:
             table = own.table("rows")
@@ -49,7 +59,7 @@ def test_two_writers_never_mix_a_row(job):
 
 
 @pytest.mark.parametrize("width", [3, 25, 700])
-def test_the_padding_is_never_seen(job, tmp_path, width):
+def test_the_padding_is_never_seen(job, store, tmp_path, width):
     rows = RANDOM.integers(1 << 30, size=(900_000 // width, width), dtype=np.int32)
     table = store(job, rows)
     for count in 1, 40, 3000:
@@ -75,7 +85,7 @@ def test_the_padding_is_never_seen(job, tmp_path, width):
     assert_array_equal(table[:], rows + 1)
 
 
-def test_ranges_of_any_length_cross_the_padding(job):
+def test_ranges_of_any_length_cross_the_padding(job, store):
     region = store(job, np.zeros((200, 1001), np.uint8)).region
     model = region.gather(0, region.size_bytes)
     for length in 1, 700, 4004, 9000:
@@ -88,17 +98,30 @@ def test_ranges_of_any_length_cross_the_padding(job):
         assert_array_equal(region.gather(0, region.size_bytes), model)
 
 
-def test_a_header_of_several_blocks(job):
+def test_a_header_of_several_blocks(job, store):
     rows = np.ones(50, [(f"field number {number}", "u1") for number in range(700)])
     table = store(job, rows)
-    assert table.region.block_bytes == 3500 and (table._offset - 4096) % 3500 == 0
+    region = table.region
+    assert region.block_bytes == 3500 and (table._offset - region.first_block_bytes) % 700 == 0
+    assert (table._offset - 4096) % 3500 == 0 or region.first_block_bytes < 4096
     assert_array_equal(job.table("rows")[[0, 49]], rows[:2])
 
 
-@pytest.mark.xfail(strict=True, reason="put knows nothing of rows, so it pads no block")
-def test_a_table_from_put_has_whole_rows(job, tmp_path):
-    np.save(tmp_path / "rows.npy", np.zeros((10, 3000), np.uint8))
-    output(FAIRFETCH, "put", "saved", tmp_path / "rows.npy")
-    table = job.table("saved")
+@pytest.mark.parametrize("change", [lambda file: file[:-1], lambda file: file[:11], bytes.upper])
+def test_put_pads_no_file_that_only_begins_like_a_table(job, tmp_path, change):
+    file = tmp_path / "rows.npy"
+    np.save(file, np.zeros((10, 3000), np.uint8))
+    file.write_bytes(change(file.read_bytes()))
+    output(FAIRFETCH, "put", "other", file)
+    region = job.open("other")
+    assert region.read(range(region.blocks)).tobytes().startswith(file.read_bytes())
+    assert region.block_bytes == region.first_block_bytes == 4096
+
+
+@pytest.mark.xfail(strict=True, reason="no write is atomic across blocks")
+@pytest.mark.parametrize("row_bytes", [3000, 5000])
+def test_bare_rows_and_long_ones_are_written_whole(job, row_bytes):
+    job.create("bare", 10 * row_bytes, replace=True).publish()
+    table = job.table("bare", np.uint8, row_bytes)
     table[1] = 1
-    assert set((table.region.read(range(table.region.blocks)) == 1).sum(1)) >= {3000}
+    assert table.region.read(range(table.region.blocks)).any(1).sum() == 1

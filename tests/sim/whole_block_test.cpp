@@ -68,6 +68,13 @@ TEST(RegionShape, HasAFullFirstBlockAndAShortLastOne) {
   EXPECT_EQ(shape.bytes_in(2), 300);
 }
 
+TEST(RegionShape, MayHaveAShortFirstBlock) {
+  const RegionShape shape{
+      .size_bytes = 3128 + 3000, .block_bytes = 3000, .first_block_bytes = 3128};
+  EXPECT_EQ(shape.bytes_in(0), 3128);
+  EXPECT_EQ(shape.bytes_in(1), 3000);
+}
+
 TEST(UnwrittenBlock, IsZerosThoughItsServersZerosAreDamaged) {
   ScriptedCluster cluster({.servers = 2, .nodes = 1, .shards = 1});
   ScriptedJob job(cluster, 0, ScriptedJob::shared_region(cluster, 2));

@@ -151,10 +151,11 @@ class JobSession {
     check_room(call.handle);
     if (call.kind > RegionKind::kPrivate) fail(FF_INVALID, "unknown kind of region");
     const auto attempt = [&] {
-      return node_.claims.create(tenant_.id, name_,
-                                 {call.name, call.size_bytes, call.kind, call.replace,
-                                  call.pinned_server, call.hidden, call.block_bytes},
-                                 deadline_of(call), signature_);
+      return node_.claims.create(
+          tenant_.id, name_,
+          {call.name, call.size_bytes, call.kind, call.replace, call.pinned_server, call.hidden,
+           call.block_bytes, Owner{}, call.first_block_bytes},
+          deadline_of(call), signature_);
     };
     RegionInfo region;
     try {
