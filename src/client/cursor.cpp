@@ -96,7 +96,9 @@ std::optional<ff_ticket> Cursor::start_read(const std::shared_ptr<RegionHandle>&
   if (!watches) submit(ticket);
   const Nanos now = clock_now();
   if (watches) tickets_[ticket].watch_until = now + kWatchLimit;
-  begin(ticket, now);
+  clock_.check(now);
+  note(EventKind::kMiss, *region, key, now);
+  set_deadlines(ticket, now);
   return ticket;
 }
 
@@ -138,8 +140,10 @@ ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, Block
   std::ranges::copy(data, block.begin());
   copy_for_other_core(channel_->blocks[ticket].data(), block);
   tickets_[ticket].crc = checksum(key, block);
-  submit(ticket);
-  begin(ticket, clock_now());
+  const Nanos now = clock_now();
+  set_deadlines(ticket, now);
+  submit_write(ticket, now);
+  note(EventKind::kWrite, *region, key, now);
   return ticket;
 }
 
@@ -150,8 +154,9 @@ ff_ticket Cursor::start_patches(const std::shared_ptr<RegionHandle>& region, Blo
   PatchRequest request{.op = static_cast<std::uint32_t>(op), .is_blocks = is_blocks};
   request.bytes = pack(std::span(slot(ticket).bytes).first(kMaxWriteBytes));
   tickets_[ticket].crc = std::bit_cast<std::uint32_t>(request);
-  submit(ticket);
-  set_deadlines(ticket, clock_now());
+  const Nanos now = clock_now();
+  set_deadlines(ticket, now);
+  submit_write(ticket, now);
   return ticket;
 }
 
@@ -236,10 +241,6 @@ void Cursor::submit(ff_ticket ticket) {
   if (limbo_) return channel_->tickets[ticket].store(FF_UNAVAILABLE);
   Ticket& details = tickets_[ticket];
   channel_->tickets[ticket].store(FF_PENDING, std::memory_order_relaxed);
-  if (details.is_write() && channel_->given_up.load(std::memory_order_relaxed) != 0) {
-    channel_->given_up &= ~(std::uint64_t{1} << ticket);
-  }
-  details.harmless_at = 0;
   RequestRecord& request = channel_->requests[requests_sent_ % kTickets];
   request.ticket.store(ticket, std::memory_order_relaxed);
   request.key.store(details.key.bits(), std::memory_order_relaxed);
@@ -252,12 +253,15 @@ void Cursor::submit(ff_ticket ticket) {
   agent_->wake_demand();
 }
 
-void Cursor::begin(ff_ticket ticket, Nanos now) {
+void Cursor::submit_write(ff_ticket ticket, Nanos now) {
   Ticket& details = tickets_[ticket];
+  if (channel_->given_up.load(std::memory_order_relaxed) != 0) {
+    channel_->given_up &= ~(std::uint64_t{1} << ticket);
+  }
+  details.harmless_at = 0;
   clock_.check(now);
-  note(details.is_write() ? EventKind::kWrite : EventKind::kMiss, *details.region, details.key,
-       now);
-  set_deadlines(ticket, now);
+  channel_->write_ends[ticket].store(clock_.convert(details.give_up_at), std::memory_order_relaxed);
+  submit(ticket);
 }
 
 void Cursor::abandon(ff_ticket ticket) {

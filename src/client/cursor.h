@@ -169,15 +169,20 @@ class Cursor {
   ff_ticket take_ticket(Ticket details);
   Ticket release(ff_ticket ticket);
   void submit(ff_ticket ticket);
+  // Its deadlines must be set.
+  void submit_write(ff_ticket ticket, Nanos now);
   // If the agent has gone, it waits so long for the next.
   bool poll(ff_ticket ticket, Nanos patience_ns);
-  void begin(ff_ticket ticket, Nanos now);
   void set_deadlines(ff_ticket ticket, Nanos now);
   bool watch(ff_ticket ticket);
   void finish(ff_ticket ticket, Status status);
   void spin_while_pending(const std::atomic<std::uint32_t>& state, bool is_agent_elsewhere);
   void check_agent(ff_ticket ticket, Nanos now);
   bool extend(ff_ticket ticket, Nanos now);
+  // Whether the agent has turned it down for having come too late. See Channel::write_ends.
+  bool came_late(ff_ticket ticket);
+  // False unless the thread has a stall to make up for.
+  bool write_again(ff_ticket ticket);
   // Tells the agent, unless it has done so. Returns Ticket::harmless_at.
   Nanos give_up_write(ff_ticket ticket);
   // For a write that has ended as unknown. Waits that long at most, and is false if it must go on.

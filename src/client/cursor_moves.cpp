@@ -61,6 +61,8 @@ void Cursor::move_to(std::shared_ptr<Attachment> next) {
     if (!tickets_[ticket].is_submitted() || channel_->tickets[ticket] != FF_UNAVAILABLE) continue;
     if (tickets_[ticket].kind == RequestKind::kReadPieces) {
       channel_->tickets[ticket] = FF_OK;  // Its reader starts over.
+    } else if (tickets_[ticket].is_write()) {
+      submit_write(ticket, clock_now());
     } else {
       submit(ticket);
     }

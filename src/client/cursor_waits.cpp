@@ -100,6 +100,9 @@ bool Cursor::poll(ff_ticket ticket, Nanos patience_ns) {
   } else if (state = channel_->tickets[ticket].load(std::memory_order_acquire); is_pending(state)) {
     check_agent(ticket, clock_now());
     return false;
+  } else if (state == FF_UNAVAILABLE && came_late(ticket)) {
+    if (write_again(ticket)) return false;
+    state = FF_TIMEOUT;
   } else if (state == FF_UNAVAILABLE && awaits_agent(ticket, patience_ns)) {
     return false;
   }
@@ -191,6 +194,22 @@ bool Cursor::extend(ff_ticket ticket, Nanos now) {
   if (stalls_.made_up_at() <= now || std::exchange(details.was_extended, true)) return false;
   details.deadline = details.was_stranded ? stalls_.made_up_at() : now;
   details.give_up_at = details.deadline + kDeadlineGrace;
+  return true;
+}
+
+bool Cursor::came_late(ff_ticket ticket) {
+  const Ticket& details = tickets_[ticket];
+  return details.is_write() && !details.region->is_closed && !agent_->is_lost() &&
+         lease_time() >= channel_->write_ends[ticket];
+}
+
+bool Cursor::write_again(ff_ticket ticket) {
+  Ticket& details = tickets_[ticket];
+  const Nanos now = clock_now();
+  stalls_.look(now);
+  details.was_stranded = true;
+  if (now >= details.deadline && !extend(ticket, now)) return false;
+  submit_write(ticket, now);
   return true;
 }
 

@@ -96,6 +96,9 @@ struct alignas(kBlockBytes) Channel {
   std::atomic<std::uint32_t> requests_taken;  // When it last lost its owner.
   // A bit for each ticket whose write either side has given up. See LeaseTable::writes_end.
   alignas(kCacheLine) std::atomic<std::uint64_t> given_up;
+  // By ticket and the agent's clock: when the program stops waiting for a write, if it is still
+  // there. The agent answers FF_UNAVAILABLE to one that it takes later.
+  alignas(kCacheLine) std::array<std::atomic<Nanos>, kTickets> write_ends;
   // Accesses and hints, for the predictors. The program drops those that find it full.
   alignas(kCacheLine) std::atomic<std::uint32_t> events_taken;
   alignas(kCacheLine) std::atomic<std::uint32_t> events_sent;  // For its owners.

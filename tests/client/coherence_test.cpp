@@ -192,6 +192,7 @@ TEST_F(CoherenceTest, ScribblingOnItsRingsHarmsOnlyThatJob) {
   // Well-formed writes to every low region id, between records of noise.
   Random random(1);
   Channel& channel = agent.channel(0);
+  for (auto& end : channel.write_ends) end = kNever;
   for (std::uint32_t position = 0; position < kTickets; ++position) {
     const BlockKey key{position % 4, position};
     RequestRecord& request = channel.requests[position];

@@ -26,6 +26,43 @@ TEST_F(UnknownWriteTest, InAPausedAgentsRingNeverReplacesALaterOne) {
   EXPECT_EQ(read(theirs, 0), 2);
 }
 
+class LateWriteTest : public ClusterTest {
+ protected:
+  // Has the paused agent find a write of 1 in its ring, well past the timeout.
+  void strand(const std::function<void()>& start, const std::function<void()>& meanwhile) {
+    cluster.signal(Role::kAgent, 0, SIGSTOP);
+    start();
+    std::this_thread::sleep_for(std::chrono::seconds(3));
+    meanwhile();
+    cluster.signal(Role::kAgent, 0, SIGCONT);
+    const Attachment& agent = attachment_of(job);
+    for (std::uint32_t number = 0; number < agent.rings().channels_used; ++number) {
+      ASSERT_TRUE(wait_until(30 * kSecond, [&] {
+        return std::ranges::none_of(agent.channel(number).tickets, is_pending);
+      }));
+    }
+  }
+  void start_write() { EXPECT_EQ(ff_write_start(region.get(), 0, &first, &ticket), FF_PENDING); }
+
+  const fairfetch::Job other = attach(1);
+  const fairfetch::Region theirs = create(other, "data", 1);
+  const fairfetch::Job job = attach(0, {.timeout_ms = 2500});
+  const fairfetch::Region region = job.open("data");
+  const Stamped first{1};
+  ff_ticket ticket = 0;
+};
+
+TEST_F(LateWriteTest, OfAThreadThatHasEndedNeverReplacesALaterOne) {
+  strand([&] { std::thread([&] { start_write(); }).join(); }, [&] { write(theirs, 0, 2); });
+  EXPECT_EQ(read(theirs, 0), 2);
+}
+
+TEST_F(LateWriteTest, OfAThreadThatWasAwayIsSentAgain) {
+  strand([&] { start_write(); }, [] {});
+  EXPECT_EQ(ff_wait(job.get(), ticket), FF_OK);
+  EXPECT_EQ(read(theirs, 0), 1);
+}
+
 TEST_F(UnknownWriteTest, OfADeadAgentIsReportedOnlyOnceNoServerWouldApplyIt) {
   const auto job = attach(0, {.timeout_ms = 60'000});
   const auto region = create(job, "data", 1);
@@ -59,7 +96,9 @@ TEST_F(UnknownWriteTest, ThatTheAgentTookLateAndCutShortIsNotReportedAtOnce) {
   std::this_thread::sleep_for(kTimeout);
   const Nanos earliest_deadline = clock_now() + std::chrono::nanoseconds(kTimeout).count();
   cluster.signal(Role::kAgent, 0, SIGCONT);
-  ASSERT_TRUE(wait_until(30 * kSecond, [&] { return agent->leases().writes_end != vouched; }));
+  ASSERT_TRUE(wait_until(30 * kSecond, [&] {
+    return agent->leases().writes_end != vouched || !is_pending(agent->channel(0).tickets[ticket]);
+  }));
   region.reset();
   // On a slow machine the leases may have run out first, and then nothing was sent.
   if (ff_wait(job.get(), ticket) == FF_WRITE_UNKNOWN) {

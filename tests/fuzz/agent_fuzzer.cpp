@@ -80,6 +80,7 @@ class Program {
     record.kind = kind;
     record.crc = crc;
     record.unseen_reads = block();
+    channel().write_ends[number % kTickets] = rarely() ? any<Nanos>() : kNever;
     record.position = ++requests_;
   }
 

@@ -64,7 +64,9 @@ void AttachedJob::warm_piece_tables() {
 
 void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
   meter->reads += request.unseen_reads;
-  if (request.is_abandoned) return rings.complete(request.token, FF_UNAVAILABLE, {});
+  if (request.is_abandoned || request.end <= now) {
+    return rings.complete(request.token, FF_UNAVAILABLE, {});
+  }
   if (!charge->admit(request)) {
     ++meter->errors;
     return rings.complete(request.token, FF_LIMIT, {});
@@ -82,7 +84,8 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
   const std::uint64_t token = static_cast<std::uint64_t>(now) << kTimeShift |
                               (is_write ? 1U << kWriteBit : 0) | request.token;
   const Nanos timeouts = request.is_queued && !is_write ? 2 : 1;
-  const Operation operation{token, request.key, now + timeouts * timeout_ns_};
+  const Operation operation{token, request.key,
+                            std::min(now + timeouts * timeout_ns_, request.end)};
   if (request.kind == RequestKind::kPatch) {
     const auto [bytes, op, is_blocks] = std::bit_cast<PatchRequest>(request.crc);
     if (request.slot == nullptr || bytes > kMaxWriteBytes || PatchOp(op) > PatchOp::kAddFloat64) {

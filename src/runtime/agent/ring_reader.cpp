@@ -68,6 +68,8 @@ std::optional<RingRequest> RingReader::take_request() {
       .unseen_reads = record.unseen_reads.load(std::memory_order_relaxed),
       .is_queued = record.is_queued.load(std::memory_order_relaxed) != 0,
       .is_abandoned = is_abandoned_[*number].load(std::memory_order_relaxed),
+      .end =
+          changes_data(kind) ? channel.write_ends[ticket].load(std::memory_order_relaxed) : kNever,
       .data = channel.blocks[ticket],
       .slot = ticket < kFirstSlotTicket ? nullptr : &channel.slots[ticket - kFirstSlotTicket]};
 }

@@ -17,6 +17,7 @@ struct RingRequest {
   std::uint32_t unseen_reads = 0;
   bool is_queued = false;
   bool is_abandoned = false;  // Its process has gone.
+  Nanos end = kNever;         // See Channel::write_ends.
   // These two are still shared: copy from them once, and trust only the copy.
   Bytes data;
   PieceSlot* slot = nullptr;  // Null if the ticket has none.
