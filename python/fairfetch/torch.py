@@ -2,6 +2,7 @@
 
 import functools
 import inspect
+import sys
 import threading
 import weakref
 from typing import Any, Optional
@@ -13,6 +14,7 @@ from torch.nn import functional
 
 from . import _passes
 from ._elements import BFLOAT16
+from ._given_copies import GivenCopies
 from ._kernels import Ids, checked_ids, number_ids
 from ._staging import Stage
 from ._state import SavedTable, restore_rows, saved_rows
@@ -93,6 +95,12 @@ def _for_checkpoint(table: Table, save: dict[str, Any]) -> SavedTable:
     return _being_saved.setdefault((threading.get_ident(), _identity(table)), saved)
 
 
+def _is_tracing() -> bool:
+    fx = sys.modules.get("torch.fx.experimental.proxy_tensor")
+    fx_mode = getattr(fx, "get_innermost_proxy_mode", lambda: None)  # Since PyTorch 2.0.
+    return bool(torch.jit.is_tracing()) or fx_mode() is not None
+
+
 def _check_training(table: Table, lr: Optional[float], adagrad: Optional[Table]) -> None:
     if lr is not None and not lr >= 0:
         raise ValueError(f"lr must be 0 or more, not {lr}")
@@ -127,7 +135,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         _check_training(table, lr, adagrad)
         self.padding_idx, self.lr, self.adagrad = padding_idx, lr, adagrad
         self.persistent, self._learns = persistent, True
-        self._stage = Stage(table, merges=True)
+        self._stage, self._given = Stage(table, merges=True), GivenCopies()
         self._dtype = as_tensor(np.empty(0, table.dtype)).dtype
 
     @property
@@ -151,7 +159,8 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         return state
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        super().__setstate__({"persistent": True, "_learns": True, **state})
+        added = {"persistent": True, "_learns": True, "_given": GivenCopies()}  # Since 0.1.
+        super().__setstate__(added | state)
         if isinstance(state["_stage"], Table):
             self._stage = Stage(state["_stage"], merges=True)
 
@@ -177,36 +186,45 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         self, ids: torch.Tensor, widen: bool = False
     ) -> tuple[torch.Tensor, torch.Tensor, Optional[int]]:
         """The distinct rows, each id's place among them, and the padding's if it is there."""
-        if torch.jit.is_tracing():
+        if _is_tracing():
             raise RuntimeError("a lookup can't be traced: the trace would keep the example's rows")
+        if self.persistent and ("weight" in vars(self) or "weight" in self._parameters):
+            raise RuntimeError("the weights are a table's: set `table`, and not `weight`")
+        self._given.check()
         _passes.note_lookup()
         found, distinct, places = self._stage.read(self._checked(ids))
         rows = as_tensor(found).to(ids.device)
         if widen:
             rows = _widened(rows)
         if self.lr is not None and self.training and self._learns and torch.is_grad_enabled():
-            rows.requires_grad_().register_hook(functools.partial(self._defer, distinct))
+            defer = functools.partial(self._defer, self.table, self.adagrad, distinct)
+            rows.requires_grad_().register_hook(defer)
         padding = None
         if self.padding_idx is not None and self.padding_idx in distinct:
             padding = int(np.argmax(distinct == self.padding_idx))
         return rows, torch.from_numpy(places).to(ids.device), padding
 
-    def _defer(self, ids: Ids, gradient: torch.Tensor) -> None:
+    def _defer(
+        self, table: Table, adagrad: Optional[Table], ids: Ids, gradient: torch.Tensor
+    ) -> None:
         """The pass may yet look these rows up again, or find more of their gradient."""
-        key = _identity(self.table), _identity(self.adagrad), self.lr
-        _passes.defer(key, self._update, (ids, _dense(gradient.detach()).cpu()))
+        key = _identity(table), _identity(adagrad), self.lr
+        update = functools.partial(self._update, table, adagrad)
+        _passes.defer(key, update, (ids, _dense(gradient.detach()).cpu()))
 
-    def _update(self, lookups: list[tuple[Ids, torch.Tensor]]) -> None:
+    def _update(
+        self, table: Table, adagrad: Optional[Table], lookups: list[tuple[Ids, torch.Tensor]]
+    ) -> None:
         assert self.lr is not None
         ids, change = _summed(lookups)
-        if self.adagrad is not None:
+        if adagrad is not None:
             squares = change.float().square()
-            if self.adagrad.shape[1] == 1:
+            if adagrad.shape[1] == 1:
                 squares = squares.mean(1, keepdim=True)
-            sums = as_tensor(self.adagrad[ids]).add_(squares)
-            self.adagrad.add(ids, as_array(squares))
+            sums = as_tensor(adagrad[ids]).add_(squares)
+            adagrad.add(ids, as_array(squares))
             change = change / sums.sqrt_().add_(_ADAGRAD_EPSILON)
-        self.table.add(ids, as_array((change * -self.lr).to(self._dtype)))
+        table.add(ids, as_array((change * -self.lr).to(self._dtype)))
 
     def _tables(self, prefix: str) -> dict[str, Table]:
         """By their keys in a state_dict."""
@@ -215,8 +233,10 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
 
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, *rest: Any) -> None:
         super()._save_to_state_dict(destination, prefix, *rest)
+        self._given.check()
         for key, table in self._tables(prefix).items():
             destination[key] = as_tensor(saved_rows(table))
+            self._given.add(key, destination[key])
 
     def _load_from_state_dict(
         self,
@@ -228,6 +248,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         unexpected: list[str],
         errors: list[str],
     ) -> None:
+        self._given.forget_changed()
         tables = self._tables(prefix)
         rest = {key: value for key, value in state.items() if key not in tables}
         super()._load_from_state_dict(rest, prefix, metadata, strict, missing, unexpected, errors)

@@ -5,6 +5,7 @@ import io
 
 import pytest
 import torch
+from torch.fx.experimental.proxy_tensor import make_fx
 from torch.utils.checkpoint import checkpoint
 
 import fairfetch
@@ -163,10 +164,42 @@ def test_a_loader_may_reuse_its_tensors(job):
     assert found == [1, 2, 3, 4, 5, 6]
 
 
-def test_a_trace_is_refused(job):
+@pytest.mark.parametrize("trace", [torch.jit.trace, lambda module, ids: make_fx(module)(ids)])
+def test_a_trace_is_refused(job, trace):
     far = Embedding(store(job, torch.randn(ROWS, WIDTH)))
     with pytest.raises(RuntimeError, match="can't be traced"):
-        torch.jit.trace(far, torch.tensor([1, 2]))
+        trace(far, torch.tensor([1, 2]))
+
+
+def test_other_weights_are_not_ignored(job):
+    far, ids = Embedding(store(job, torch.zeros(ROWS, WIDTH))), torch.tensor([1])
+    with pytest.raises(RuntimeError, match="not `weight`"):
+        torch.func.functional_call(far, {"weight": torch.ones(ROWS, WIDTH)}, ids)
+    assert not far(ids).any()
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_a_change_to_a_state_dict_is_not_lost_in_silence(job, dtype):
+    far, ids = Embedding(store(job, torch.zeros(ROWS, WIDTH, dtype=dtype))), torch.tensor([1])
+    for use in far.state_dict, lambda: far(ids):
+        far.state_dict()["weight"].add_(1)
+        with pytest.raises(RuntimeError, match="changed in place"):
+            use()
+    state = far.state_dict()
+    state["weight"].clone().add_(1)
+    assert not far(ids).any()
+    state["weight"].add_(1)
+    far.load_state_dict(state)
+    assert far(ids).all()
+
+
+def test_a_step_goes_to_the_table_that_was_looked_up(job):
+    first, second = (store(job, torch.zeros(ROWS, WIDTH), name) for name in ("first", "second"))
+    far = Embedding(first, lr=1)
+    loss = far(torch.tensor([1])).sum()
+    far.table = second
+    loss.backward()
+    assert first[1].all() and not second[:].any()
 
 
 def test_a_frozen_module_learns_nothing(job):
