@@ -343,7 +343,7 @@ TEST(JobWindow, KeepsATinyShareFromWaitingUntilItIsDropped) {
   Nanos waiting = 0;
   for (Nanos now = 0; now < 30 * kSecond; now += kGapNs) {
     const std::uint32_t room = window.room();
-    window.asked(room, false, 0, 0);
+    window.asked(room, 0);
     waiting += room / kWireBlockBytes;
     const Nanos waited_ns = waiting-- * kGapNs;
     window.arrived({.round_trip_ns = waited_ns, .waited_ns = waited_ns}, now);

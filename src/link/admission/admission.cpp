@@ -80,8 +80,7 @@ class FairAdmission final : public Admission {
     FF_ASSERT(asker.place == Place::kInTurn);
     asker.place = Place::kNowhere;
     asker.has_more |= bytes >= turn.bytes;
-    if (turn.traffic == TrafficClass::kPrefetch)
-      job->window.asked(bytes, bytes >= turn.bytes, now_ - asker.since, now_);
+    if (turn.traffic == TrafficClass::kPrefetch) job->window.asked(bytes, now_ - asker.since);
     jobs_asking_.note(turn.job, now_);
     if (turn.traffic == TrafficClass::kBatch) tenants_.note(job->flow, now_);
     Line& line = lines_[index_of(turn.traffic)];

@@ -13,7 +13,6 @@ constexpr float kMostBlocks = 16384;
 constexpr std::uint32_t kBatchBlocks = 16;
 constexpr Nanos kQueueTargetNs = 10 * kMillisecond;
 constexpr Nanos kQueueTargetTrips = 16;  // Longer paths stall for longer.
-constexpr Nanos kStallMemoryNs = 10 * kSecond;
 constexpr Nanos kFirstPauseNs = 100 * kMicrosecond;
 constexpr Nanos kLongestPauseNs = 2 * kMillisecond;
 // A wait this long is full pressure. It is many round trips, so guesses would come too late.
@@ -31,23 +30,17 @@ std::uint32_t JobWindow::room() const {
   return in_flight_bytes_ + batch_bytes > bytes ? 0 : bytes - in_flight_bytes_;
 }
 
-void JobWindow::asked(std::uint32_t bytes, bool has_more, Nanos held_ns, Nanos now) {
+void JobWindow::asked(std::uint32_t bytes, Nanos held_ns) {
   in_flight_bytes_ += bytes;
   held_ns_ = held_ns;
-  const Nanos gap_ns = now - std::min(std::exchange(wanting_since_, has_more ? now : kNever), now);
-  if (gap_ns >= stall_ns_ || now - stalled_at_ > kStallMemoryNs) {
-    stall_ns_ = gap_ns;
-    stalled_at_ = now;
-  }
 }
 
 void JobWindow::arrived(const Answer& answer, Nanos now) {
   const float blocks = static_cast<float>(answer.bytes) / kWireBlockBytes;
   least_round_trip_ns_ = std::min(least_round_trip_ns_, answer.round_trip_ns);
   const Nanos queued_ns = answer.round_trip_ns - least_round_trip_ns_;
-  const Nanos target_ns = std::min(
-      std::max(kQueueTargetNs + kQueueTargetTrips * least_round_trip_ns_, stall_ns_ * 3 / 2),
-      kLongestQueueNs);
+  const Nanos target_ns =
+      std::min(kQueueTargetNs + kQueueTargetTrips * least_round_trip_ns_, kLongestQueueNs);
   const bool is_used = 2 * static_cast<float>(in_flight_bytes_) >= limit_ * kWireBlockBytes ||
                        limit_ < JobWindow().limit_;
   // What has been asked for can't be called back from a path that turns out to be slow.

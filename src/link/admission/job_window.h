@@ -13,8 +13,7 @@ class JobWindow {
  public:
   // How many more bytes may be asked for. 0 until that is enough for a batch.
   [[nodiscard]] std::uint32_t room() const;
-  // `has_more`: it used its whole turn.
-  void asked(std::uint32_t bytes, bool has_more, Nanos held_ns, Nanos now);
+  void asked(std::uint32_t bytes, Nanos held_ns);
   void arrived(const Answer& answer, Nanos now);
   // Returns how long to pause on average: 0 if this drop is one of a bunch that has had its pause.
   Nanos dropped(const Answer& answer, Nanos now);
@@ -28,10 +27,7 @@ class JobWindow {
   float limit_ = 128;  // In blocks.
   std::uint32_t in_flight_bytes_ = 0;
   Nanos least_round_trip_ns_ = kSecond;
-  Nanos held_ns_ = 0;             // How long its last turn was in coming.
-  Nanos wanting_since_ = kNever;  // Its last turn, if that left more to ask for.
-  Nanos stall_ns_ = 0;            // The longest that it has lately gone without a turn.
-  Nanos stalled_at_ = 0;
+  Nanos held_ns_ = 0;  // How long its last turn was in coming.
   Nanos pause_ns_ = 0;
   Nanos paused_at_ = 0;
   float pressure_ = 0;
