@@ -53,7 +53,8 @@ ServerId Commits::add(Block& block, const BlockHead& head, Version base, bool ne
   ++commits_[making_].undone;
   block.commit = making_;
   block.doubtful = true;
-  replica_.sessions.note_changed(std::exchange(block.sharers, {}), head.block);
+  replica_.sessions.note_changed(std::exchange(block.sharers, {}),
+                                 {commits_[making_].region, head.block});
   return backup;
 }
 

@@ -162,7 +162,7 @@ PieceServer::Blocks PieceServer::find_all(const Request& request, SessionSlot se
     if (is_lost || (is_leased && block->doubtful)) {
       blocks[at] = nullptr;
     } else if (is_leased) {
-      block->sharers.add(session);
+      replica_.sessions.add_sharer(session, region, *block);
     }
   }
   for (std::size_t at = 0; at < count; ++at) {

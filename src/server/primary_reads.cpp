@@ -72,7 +72,7 @@ void Primary::serve(Lane lane, const Transfer& transfer, Nanos now) {
     }
   }
   if (!block.doubtful) {
-    block.sharers.add(*session);
+    replica_.sessions.add_sharer(*session, read.key.region, block);
     return send_block(lane, transfer, block, now);
   }
 

@@ -118,7 +118,7 @@ void PrimaryWrites::launch(Staged& staged, std::vector<std::byte> patches, Lane 
   write.wants_receipts = block != nullptr && !sessions.would_wait_for_others(*writer, now);
   commits_.launch(write, std::move(patches), lane, now);
   if (!write.wants_receipts) return;
-  if (write.wants_cache) block->sharers.add(*writer);
+  if (write.wants_cache) sessions.add_sharer(*writer, write.region, *block);
   replica_.network.send(
       staged.link, Lane::kDemand,
       Receipt{write.write.id, write.part, true, sessions.last_invalidation(*writer)});
@@ -292,6 +292,8 @@ void PrimaryWrites::on_released(std::span<const CommitId> commits, Nanos now) {
 }
 
 void PrimaryWrites::on_map(const ClusterMap& old, Nanos now) {
+  if (replica_.map().live_regions != old.live_regions)
+    replica_.sessions.forget_deleted_regions(replica_.map());
   for (const auto& [backup, tasks] : std::exchange(backed_up_, {})) {
     woken_writes_.insert(woken_writes_.end(), tasks.begin(), tasks.end());
   }
@@ -365,7 +367,7 @@ void PrimaryWrites::finish(const Commits::Commit& commit) {
     staged.answer.invalidations = replica_.sessions.last_invalidation(*session);
     for (const Commits::Entry& entry : commit.entries) {
       if (!entry.is_settled()) continue;
-      entry.block->sharers.add(*session);
+      replica_.sessions.add_sharer(*session, commit.region, *entry.block);
       staged.answer.cacheable.push_back(entry.number);
     }
   }

@@ -9,7 +9,7 @@ namespace ff {
 
 SessionSlot Sessions::open(LinkId link, Nanos now) {
   if (const SessionSlot* slot = find(link)) return *slot;
-  // A reused slot inherits sharer marks, which costs only a needless invalidation.
+  // A reused slot inherits sharer marks, which cost at most a needless invalidation.
   const auto spare = std::ranges::find_if(sessions_, [&](const Session& session) {
     return session.link == kNoLink && session.lease_until <= now && session.waits.empty();
   });
@@ -79,10 +79,19 @@ void Sessions::raise_fence(Epoch map_epoch, Nanos now) {
   }
 }
 
-void Sessions::note_changed(Sharers sharers, std::uint32_t block) {
+void Sessions::forget_deleted_regions(const ClusterMap& map) {
+  for (Session& session : sessions_) {
+    absl::erase_if(session.regions, [&](RegionId region) { return map.is_deleted(region); });
+    session.last_region.reset();
+  }
+}
+
+void Sessions::note_changed(Sharers sharers, BlockKey key) {
   sharers.for_each(sessions_.size(), [&](SessionSlot slot) {
-    if (sessions_[slot].changed.empty()) untold_.push_back(slot);
-    sessions_[slot].changed.push_back(block);
+    Session& session = sessions_[slot];
+    if (!session.regions.contains(key.region)) return;
+    if (session.changed.empty()) untold_.push_back(slot);
+    session.changed.push_back(key.block);
   });
 }
 

@@ -5,6 +5,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "protocol/machine.h"
@@ -37,7 +39,14 @@ class Sessions {
   [[nodiscard]] std::vector<NodeId> laggards(Epoch map_epoch, Nanos now) const;
   void raise_fence(Epoch map_epoch, Nanos now);
 
-  void note_changed(Sharers sharers, std::uint32_t block);
+  // The session may cache the block from now on.
+  void add_sharer(SessionSlot slot, RegionId region, Block& block) {
+    Session& session = sessions_[slot];
+    if (std::exchange(session.last_region, region) != region) session.regions.insert(region);
+    block.sharers.add(slot);
+  }
+  void forget_deleted_regions(const ClusterMap& map);
+  void note_changed(Sharers sharers, BlockKey key);
   // Whether `invalidate` would now wait for any session but this one.
   [[nodiscard]] bool would_wait_for_others(SessionSlot slot, Nanos now) const;
   // Tells each sharer of the blocks noted since the last call, which are of this region. Returns
@@ -70,6 +79,10 @@ class Sessions {
     Nanos vouched_until = 0;
     Epoch map_epoch = 0;
     std::uint64_t invalidations = 0;
+    // Where it has been a sharer. Sharers names several times too many in a large cluster, and
+    // those have mostly never touched the region.
+    absl::flat_hash_set<RegionId> regions;
+    std::optional<RegionId> last_region;  // Saves a look-up.
     std::deque<Wait> waits;
     std::vector<std::uint32_t> changed;  // Blocks that it has yet to be told of.
     std::uint64_t last_prefetch = 0;

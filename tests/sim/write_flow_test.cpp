@@ -35,6 +35,24 @@ class WriteFlow : public testing::Test {
   std::vector<std::uint32_t> blocks_ = std::vector<std::uint32_t>(kBlocks);
 };
 
+// A block's sharers are kept in one word, which in a large cluster stands for many more.
+TEST(Invalidations, GoToNoNodeThatNeverReadTheRegion) {
+  constexpr std::size_t kNodes = 200;
+  constexpr std::size_t kSharers = 20;
+  ScriptedCluster cluster({.servers = 2, .nodes = kNodes, .shards = 1});
+  const RegionInfo written = ScriptedJob::shared_region(cluster, 1);
+  const RegionInfo other = ScriptedJob::shared_region(cluster, 1);
+  std::deque<ScriptedJob> jobs;
+  for (std::size_t node = 0; node < kNodes; ++node) {
+    ScriptedJob& job = jobs.emplace_back(cluster, node, node < kSharers ? written : other);
+    ASSERT_EQ(job.read(0).status, FF_OK);
+  }
+  ASSERT_EQ(jobs[0].await(jobs[0].start_add({0}, 1)).status, FF_OK);
+  const Host& primary = cluster.servers[cluster.map().shards[0].primary].host();
+  EXPECT_EQ(primary.traffic().messages[Message(Invalidate{}).index()], kSharers);
+  for (std::size_t node = 0; node < kSharers; ++node) EXPECT_EQ(jobs[node].read(0).row[0], 1);
+}
+
 TEST_F(WriteFlow, ATenantHasAWindowThatHoldsUpNoOther) {
   ScriptedJob neighbour(cluster_, 0, region_, 2);
   primary_.host().stall(node_.id(), Lane::kBulk);
