@@ -37,6 +37,7 @@ class FairQueue {
     }
     return best.flow;
   }
+  [[nodiscard]] double waiting_weight() const { return waiting_weight_; }
   // A waiting flow's part of the weight of all waiting flows.
   [[nodiscard]] double share(Flow flow) const { return flows_[flow].weight / waiting_weight_; }
 

@@ -1,7 +1,6 @@
 // Requests that wait at servers: enough of them to keep a share, and never answered all at once.
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "link/gates.h"
 
 namespace ff {
@@ -68,7 +67,46 @@ TEST_P(HeldRequests, KeepALightFlooderFromTheMomentsThatANodeComesLate) {
 }
 
 TEST(Shares, HoldThroughStallsThatOutlastTheHeldRequests) {
-  expect_known_issue([] { expect_shares_beside_a_light_flooder(2, 30 * kMillisecond); });
+  expect_shares_beside_a_light_flooder(2, 30 * kMillisecond);
+}
+
+// A heavy tenant on node 0 and a flooder on node 1, with nothing yet gone wrong.
+class HeavyAndLight : public testing::Test {
+ protected:
+  static constexpr double kGbps = 2;
+
+  void SetUp() override {
+    rig_.set_weights({{0, 100}, {1, 1}});
+    rig_.add_job({1, 1, 0.15});
+    rig_.run_for(1500 * kMillisecond);
+  }
+
+  LinkRig rig_{three_nodes(kGbps, 1)};
+  JobId heavy_ = rig_.add_job({0, 0, 1});
+};
+
+TEST_F(HeavyAndLight, KeepTheirSharesThroughAFirstStall) {
+  const Nanos from = rig_.now() - kSecond;
+  rig_.make_late(0, 40 * kMillisecond);
+  rig_.delay_echoes(0, kNever);
+  rig_.run_for(40 * kMillisecond);
+  rig_.delay_echoes(0, 0);
+  rig_.run_for(kSecond);
+  EXPECT_LE(rig_.ledger({{0, 100}, {1, 1}}).errors(from).promised, 0.1);
+  EXPECT_GE(rig_.utilization(1100 * kMillisecond, kGbps), 0.93);
+}
+
+TEST_F(HeavyAndLight, LeaveNoIdleLinkWhenOneFinishes) {
+  rig_.set_active(heavy_, false);
+  rig_.run_for(100 * kMillisecond);
+  EXPECT_GE(rig_.utilization(100 * kMillisecond, kGbps), 0.9);
+}
+
+TEST_F(HeavyAndLight, WaitOnlyBrieflyForANodeThatStaysSilent) {
+  rig_.make_late(0, 10 * kSecond);
+  rig_.delay_echoes(0, kNever);
+  rig_.run_for(200 * kMillisecond);
+  EXPECT_GE(rig_.utilization(90 * kMillisecond, kGbps), 0.9);
 }
 
 }  // namespace

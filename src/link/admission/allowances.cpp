@@ -18,8 +18,9 @@ constexpr double kAloneBytes = 4096 * kWireBlockBytes;
 // The node asks for less than it allows, so that a server which is due more can get to it.
 constexpr double kBoundPrice = 1.05;
 // One server paces its answers by itself. Asked at that same pace it would never hold any request,
-// and would give another tenant each moment by which the node came late.
-constexpr double kAlonePrice = 2.0 / 3;
+// and would give another tenant each moment by which the node came late. A node that stalls for
+// much of the time must ask for all of it in the rest.
+constexpr double kAlonePrice = 1.0 / 3;
 // However much the node's other traffic takes.
 constexpr double kLeastPart = 1.0 / 9;
 

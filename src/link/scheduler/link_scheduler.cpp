@@ -1,6 +1,7 @@
 #include "link/scheduler/link_scheduler.h"
 
 #include "base/invariant.h"
+#include "link/scheduler/absences.h"
 #include "link/scheduler/echoes.h"
 #include "link/scheduler/link_paces.h"
 #include "link/scheduler/tenant_queues.h"
@@ -99,11 +100,15 @@ class FairScheduler final : public LinkScheduler {
     const double bytes_before = pacer_.all_bytes();
     pick_bulk(now, send, dropped);
     if (send.size() == first) return std::nullopt;
-    return echoes_.ask(send[first].link, pacer_.all_bytes() - bytes_before, pacer_, now);
+    const auto question =
+        echoes_.ask(send[first].link, pacer_.all_bytes() - bytes_before, pacer_, now);
+    if (question) absences_.asked(question->link, now);
+    return question;
   }
 
   void answered(LinkId link, const Echo& echo, Nanos now) override {
     echoes_.answered(link, echo, pacer_, now);
+    absences_.answered(link, now);
   }
   void allow(LinkId link, std::uint64_t bytes_per_second, Nanos now) override {
     paces_.allow(link, bytes_per_second, now);
@@ -111,6 +116,7 @@ class FairScheduler final : public LinkScheduler {
   void closed(LinkId link) override {
     paces_.forget(link);
     echoes_.closed(link);
+    absences_.closed(link);
     expire_if([&](const Transfer& transfer) { return transfer.link == link; });
   }
   [[nodiscard]] double limit_bytes_per_ns() const override { return pacer_.control().limit(); }
@@ -125,7 +131,8 @@ class FairScheduler final : public LinkScheduler {
     if (is_batch_overdue()) return 0;
     const Nanos due = std::min(pacer_.bulk_due(), batch_floor_due());
     if (!rebuild_.empty()) return std::min(due, rebuild_floor_at_);
-    if (!batch_.order.empty() || !prefetch_.order.empty()) return due;
+    if (!batch_.order.empty()) return due;
+    if (!prefetch_.order.empty()) return std::max(due, absences_.idle_until());
     return prefetch_.resting.empty() ? kNever : std::max(due, prefetch_.resting.begin()->first);
   }
 
@@ -146,7 +153,9 @@ class FairScheduler final : public LinkScheduler {
   bool push_prefetch(Flow flow, const Transfer& transfer) {
     TransferQueue& queue = prefetch_.of(flow);
     if (!queue.push(transfer, kPrefetchQueueBytes)) return false;
-    if (queue.size() == 1) wake_prefetcher(flow);
+    if (queue.size() > 1) return true;
+    absences_.returned(flow);
+    wake_prefetcher(flow);
     return true;
   }
 
@@ -210,9 +219,11 @@ class FairScheduler final : public LinkScheduler {
     if (batch_floor_due() <= now) batch_turn(kWireBlockBytes, now, send);
     while (pacer_.bulk_room() > 0 && dropped.size() < drop_limit) {
       const bool is_rebuilds_turn = now >= rebuild_cap_at_ && rebuild_lead_ <= 0;
-      if (!rebuild_.empty() && (is_rebuilds_turn || prefetch_.order.empty())) {
+      const bool may_prefetch =
+          !prefetch_.order.empty() && !absences_.holds(prefetch_.order.waiting_weight(), now);
+      if (!rebuild_.empty() && (is_rebuilds_turn || !may_prefetch)) {
         rebuild_turn(pacer_.bulk_room(), now, send);
-      } else if (!prefetch_.order.empty()) {
+      } else if (may_prefetch) {
         const Flow flow = next_prefetcher(link);
         link = next_links_[flow];
         prefetch_turn(flow, now, send, dropped, drop_limit);
@@ -279,7 +290,9 @@ class FairScheduler final : public LinkScheduler {
   void prefetch_turn(Flow flow, Nanos now, std::vector<Transfer>& send,
                      std::vector<Transfer>& dropped, std::size_t drop_limit) {
     TransferQueue& queue = prefetch_.waiting[flow];
-    const std::uint32_t turn = pacer_.turn_bytes(prefetch_.order.share(flow), pacer_.bulk_room());
+    const double share =
+        prefetch_.order.share(flow) / (1 + absences_.weight() / prefetch_.order.waiting_weight());
+    const std::uint32_t turn = pacer_.turn_bytes(share, pacer_.bulk_room());
     std::uint32_t sent = 0;
     bool rests = false;
     while (sent < turn && !queue.empty() && dropped.size() < drop_limit && !rests) {
@@ -293,7 +306,12 @@ class FairScheduler final : public LinkScheduler {
         prefetch_.resting.emplace(paces_.rest_until(queue.front().link), flow);
       }
     }
-    if (!queue.empty()) next_links_[flow] = queue.front().link;
+    if (!queue.empty()) {
+      next_links_[flow] = queue.front().link;
+    } else if (sent != 0) {
+      absences_.ran_out(flow, shares_.weight(flow, TrafficClass::kPrefetch), send.back().link,
+                        pacer_.control().round_trip_ns() + pacer_.control().slack_ns(), now);
+    }
     prefetch_.order.served(flow, sent, !queue.empty() && !rests);
     add_rebuild_lead(-kRebuiltPerPrefetch * sent / kWireBlockBytes);
   }
@@ -321,6 +339,7 @@ class FairScheduler final : public LinkScheduler {
   Pacer pacer_;
   Echoes echoes_;
   LinkPaces paces_;
+  Absences absences_;
   std::uint64_t offered_bytes_ = 0;
   // On the wire, though never picked. Negative while what was picked has yet to be sent.
   double unspent_bytes_ = 0;
