@@ -1,6 +1,7 @@
 // Asks the controllers about tenants and regions.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -81,6 +82,9 @@ class CatalogClient {
   virtual void settle() = 0;
 };
 
-std::unique_ptr<CatalogClient> make_catalog_client(const ClusterConfig& config);
+// `node_map` gives the agent's map, or null. Calls are refused unless the catalog's descends from
+// it.
+std::unique_ptr<CatalogClient> make_catalog_client(
+    const ClusterConfig& config, std::function<MapPtr()> node_map = [] { return nullptr; });
 
 }  // namespace ff

@@ -108,6 +108,7 @@ TEST_F(OldState, AnAgentThatMissedARestoreReachesNothingOfIt) {
   for (int weight = 2; epoch() < lost_epoch + 3; ++weight)
     cluster->set_weight("default", weight % 100 + 1);
   EXPECT_THROW(write(*mine, 0, 2), Error);
+  EXPECT_THROW(std::ignore = job.open("theirs"), Error);
   expect_stored("theirs", 100);
 }
 

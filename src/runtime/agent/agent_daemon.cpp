@@ -135,12 +135,15 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   // The port comes first: a second agent for this node must fail before it registers.
   auto bound_admin =
       std::make_unique<AdminServer>(AdminOptions{config.nodes[id].admin, config.secret, "agent"});
-  const auto catalog = make_catalog_client(config);
+  AgentRuntime* started = nullptr;
+  const auto catalog =
+      make_catalog_client(config, [&] { return started != nullptr ? started->map() : nullptr; });
   const LifeSign life(config.directory, id);
   const auto registration = register_agent(*catalog, id, life, stop_signal);
   if (!registration) return;
 
   AgentRuntime runtime(config, id, registration->incarnation);
+  started = &runtime;
   Roll roll(config.directory, id);
   NodeClaims claims(*catalog, *registration, roll,
                     (config.reap_after_ns + kSweepPeriod - 1) / kSweepPeriod);
@@ -157,7 +160,7 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   const std::jthread tidier([&](const std::stop_token& stop) { tidy_up(node, stop); });
   while (!stop_signal.wait_for(kSweepPeriod)) {
     try {
-      warden.look(runtime.revocations());
+      warden.look(runtime.map()->revocations);
     } catch (const std::exception& error) {
       spdlog::warn("can't check the jobs' rights: {}", error.what());
     }

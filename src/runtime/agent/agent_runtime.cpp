@@ -82,9 +82,8 @@ Epoch AgentRuntime::epoch() {
   return oldest;
 }
 
-std::uint64_t AgentRuntime::revocations() {
-  return partitions().front()->locked(
-      [](Agent& agent, Nanos /*now*/) { return agent.map()->revocations; });
+MapPtr AgentRuntime::map() {
+  return partitions().front()->locked([](Agent& agent, Nanos /*now*/) { return agent.map(); });
 }
 
 void AgentRuntime::reserve_cache(TenantId tenant, std::uint64_t blocks) {

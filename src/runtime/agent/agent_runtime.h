@@ -30,8 +30,7 @@ class AgentRuntime {
   [[nodiscard]] std::uint32_t incarnation() const { return incarnation_; }
   [[nodiscard]] bool spins() const { return config_.agent_cpu.spin; }
   [[nodiscard]] Epoch epoch();
-  // As the node's map counts them.
-  [[nodiscard]] std::uint64_t revocations();
+  [[nodiscard]] MapPtr map();
   nlohmann::json stats();
   Tally tally();
 

@@ -14,7 +14,8 @@ RegionInfo region_in(const Json& reply) { return unpack<RegionInfo>(reply.get<st
 
 class RemoteCatalog final : public CatalogClient {
  public:
-  explicit RemoteCatalog(const ClusterConfig& config) : config_(config), controllers_(config) {}
+  RemoteCatalog(const ClusterConfig& config, std::function<MapPtr()> node_map)
+      : config_(config), controllers_(config), node_map_(std::move(node_map)) {}
 
   Registration register_agent(NodeId node, std::uint32_t previous) override {
     // No agent is ever given 0, so the first answer only says which number is next.
@@ -105,9 +106,12 @@ class RemoteCatalog final : public CatalogClient {
   void settle() override { controllers_.settle(); }
 
  private:
-  // A cluster that is founded anew, with the same file, gives the same ids to other things.
+  // A cluster that is founded anew with the same file, or restored, gives the same ids to other
+  // things.
   [[nodiscard]] Json addressed(Json request) const {
     if (start_.cluster_id != 0) request["cluster"] = start_.cluster_id;  // A tool has joined none.
+    if (const MapPtr map = node_map_())
+      request.update({{"map_epoch", map->epoch}, {"term", map->term()}});
     return request;
   }
 
@@ -143,6 +147,7 @@ class RemoteCatalog final : public CatalogClient {
 
   const ClusterConfig config_;
   ControllerClient controllers_;
+  const std::function<MapPtr()> node_map_;
   Registration start_;
   std::atomic<bool> asks_servers_ = false;
   std::atomic<std::size_t> failed_servers_ = 0;
@@ -150,8 +155,9 @@ class RemoteCatalog final : public CatalogClient {
 
 }  // namespace
 
-std::unique_ptr<CatalogClient> make_catalog_client(const ClusterConfig& config) {
-  return std::make_unique<RemoteCatalog>(config);
+std::unique_ptr<CatalogClient> make_catalog_client(const ClusterConfig& config,
+                                                   std::function<MapPtr()> node_map) {
+  return std::make_unique<RemoteCatalog>(config, std::move(node_map));
 }
 
 }  // namespace ff

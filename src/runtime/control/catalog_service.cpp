@@ -233,6 +233,12 @@ void check_caller(const Json& request, const State& state) {
   if (request.contains("cluster") && request.at("cluster") != state.map->cluster_id) {
     fail(FF_UNAVAILABLE, "the node's agent belongs to an earlier cluster: restart it");
   }
+  if (request.contains("term") &&
+      (request.at("map_epoch") > state.map->epoch ||
+       state.map->disowns(request.at("map_epoch"), request.at("term")))) {
+    fail(FF_UNAVAILABLE,
+         "the cluster has been restored since the node's agent started: restart it");
+  }
   if (request.contains("incarnation")) {
     state.catalog.require_current(request.at("node"), request.at("incarnation"));
   }
