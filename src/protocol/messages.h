@@ -338,7 +338,8 @@ struct Pulled {
 };
 
 // Asks for sound copies of blocks that are damaged at the sender. Bulk lane, as are the next two.
-// With no keys, it tells a server that has left the shard to free it.
+// With no keys, it tells a server that has left the shard to free it. With keys and a cursor of 0,
+// calls wait for them: they go first, and no Offer follows.
 struct Wanted {
   std::uint64_t cursor = 0;
   Epoch epoch = 0;
@@ -400,9 +401,10 @@ struct ShardEpoch {
 struct Holding {
   ShardId shard = 0;
   std::uint32_t blocks = 0;
-  bool is_short = false;  // It had no room for a block of the shard, and has freed none since.
+  bool is_short = false;    // It had no room for a block of the shard, and has freed none since.
+  bool is_damaged = false;  // It has damaged blocks that another server may yet mend.
 
-  FF_FIELDS(shard, blocks, is_short)
+  FF_FIELDS(shard, blocks, is_short, is_damaged)
   bool operator==(const Holding&) const = default;
 };
 

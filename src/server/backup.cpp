@@ -49,7 +49,9 @@ void Backup::on_patches(LinkId link, Lane lane, const ReplicatePatches& message,
 bool Backup::take_patches(Block& block, const BlockPatches& patches, PatchOp op, Version base,
                           WriteLog::Record& record) {
   const Version made{patches.head.epoch, base.sequence + 1};
-  if (block.version() == base && base < made && replica_.is_intact(record.region, op, patches)) {
+  const bool is_sound = !block.is_damaged;  // Else it is sent whole, and so mended.
+  if (block.version() == base && base < made && is_sound &&
+      replica_.is_intact(record.region, op, patches)) {
     replica_.patch(block, patches, op, record);
   }
   if (block.version() == made) block.doubtful = false;

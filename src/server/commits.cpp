@@ -180,7 +180,7 @@ void Commits::send_wholes(ServerId backup, Nanos now) {
     const BlockKey key{commits_[shipment.commit].region, entry->number};
     // The backup's own copy may be the sound one.
     const auto objection = mender_.objection_to(entry->shard, key, *entry->block);
-    if (objection == Reason::kRetry) return pause(backup, now);
+    if (objection && mender_.is_mending(entry->shard)) return pause(backup, now);
     BlockCopy copy = replica_.store.copy_with_writes(entry->shard, key, *entry->block);
     copy.doubtful = false;  // Once the backup has it, two copies do.
     const LinkId link = replica_.peer(backup, now);

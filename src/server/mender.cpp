@@ -4,6 +4,7 @@ namespace ff {
 namespace {
 
 constexpr std::size_t kBlocksPerRequest = 64;
+constexpr int kRequestsPerServer = 8;
 
 }  // namespace
 
@@ -21,13 +22,18 @@ bool Mender::is_sound(ShardId shard, BlockKey key, Block& block) {
   }
   block.is_damaged = true;
   if (!is_mending(shard)) next_round_ = 0;
-  damage_[shard].blocks[++last_number_] = key;
+  ask_again(shard, key);
   return false;
 }
 
 std::optional<Reason> Mender::objection_to(ShardId shard, BlockKey key, Block& block) {
   if (is_sound(shard, key, block)) return std::nullopt;
-  return awaits_copy(shard) ? Reason::kRetry : Reason::kCorrupt;
+  if (!awaits_copy(shard)) return Reason::kCorrupt;
+  if (Damage& damage = damage_.at(shard); damage.urged.insert(key).second) {
+    damage.urgent.push_back(key);
+    next_round_ = 0;
+  }
+  return Reason::kRetry;
 }
 
 bool Mender::holds(ShardId shard) const {
@@ -84,9 +90,11 @@ bool Mender::receive_damaged(ShardId shard, const BlockCopy& copy) {
 
 Wanted Mender::next_wanted(ShardId shard, Damage& damage, ServerId server) {
   Wanted wanted{.epoch = replica_.map().shards[shard].epoch, .shard = shard};
+  std::uint64_t& asked = damage.asked[server];
   auto next = damage.blocks.upper_bound(damage.supplied[server]);
   while (next != damage.blocks.end() && wanted.keys.size() < kBlocksPerRequest) {
     const auto [number, key] = *next;
+    if (wanted.cursor != 0 && wanted.cursor <= asked && number > asked) break;
     if (replica_.map().is_deleted(key.region) || !replica_.store.at(shard, key).is_damaged) {
       next = damage.blocks.erase(next);
       continue;
@@ -95,6 +103,7 @@ Wanted Mender::next_wanted(ShardId shard, Damage& damage, ServerId server) {
     wanted.keys.push_back(key);
     ++next;
   }
+  if (!wanted.keys.empty()) wanted.cursor = asked = std::max(asked, wanted.cursor);
   return wanted;
 }
 
@@ -103,25 +112,27 @@ void Mender::on_damaged(const Damaged& report) {
   is_sound(report.shard, report.key, replica_.store.at(report.shard, report.key));
 }
 
-void Mender::on_wanted(LinkId link, const Wanted& wanted, Nanos now) {
-  const ShardId shard = wanted.shard;
-  replica_.maps.notice(link, wanted.epoch, now);
-  if (replica_.config(shard, wanted.epoch) == nullptr) return;
-  if (const auto leaving = leaving_.find(shard); leaving != leaving_.end()) {
-    if (wanted.keys.empty()) return drop(shard);
-    leaving->second = now + replica_.options.timing.heartbeat_ns;
-  }
-  if (wanted.keys.empty()) return;
-  for (const BlockKey key : wanted.keys) {
-    if (replica_.map().is_deleted(key.region)) continue;
-    Block& block = replica_.store.at(shard, key);
-    if (!block.written() || !is_sound(shard, key, block)) continue;
-    replica_.network.send(link, Lane::kBulk,
-                          Mend{wanted.epoch, coverage_of(shard).epoch_of(key, block), shard,
-                               replica_.store.copy_with_writes(shard, key, block)});
-  }
-  replica_.network.send(link, Lane::kBulk,
-                        Offer{wanted.cursor, wanted.epoch, shard, replica_.options.id});
+std::optional<Mend> Mender::sound_copy(ShardId shard, BlockKey key) {
+  if (replica_.store.next_key(shard, key) != key) return std::nullopt;
+  Block& block = replica_.store.at(shard, key);
+  if (!is_sound(shard, key, block)) return std::nullopt;
+  return Mend{replica_.map().shards[shard].epoch, coverage_of(shard).epoch_of(key, block), shard,
+              replica_.store.copy_with_writes(shard, key, block)};
+}
+
+void Mender::put_off_offer(ShardId shard, Nanos now) {
+  const auto leaving = leaving_.find(shard);
+  if (leaving != leaving_.end()) leaving->second = now + replica_.options.timing.heartbeat_ns;
+}
+
+void Mender::on_released(ShardId shard) {
+  if (leaving_.contains(shard)) drop(shard);
+}
+
+// A primary must be able to pass a sound copy on, since its backup may have the damage too.
+bool Mender::may_ask(ShardId shard, Nanos now) const {
+  return replica_.map().shards[shard].primary != replica_.options.id ||
+         replica_.is_fenced(shard, now);
 }
 
 void Mender::on_offer(LinkId link, const Offer& offer, Nanos now) {
@@ -130,10 +141,13 @@ void Mender::on_offer(LinkId link, const Offer& offer, Nanos now) {
   if (config == nullptr || !holds(offer.shard)) return;
   Wanted wanted{.epoch = offer.epoch, .shard = offer.shard};
   if (const auto found = damage_.find(offer.shard); found != damage_.end()) {
+    if (!may_ask(offer.shard, now)) return;
     std::uint64_t& supplied = found->second.supplied[offer.from];
     if (offer.cursor != 0 && offer.cursor <= supplied) return;  // It was asked twice.
     supplied = offer.cursor;
+    if (offer.cursor == 0) found->second.asked.erase(offer.from);
     wanted = next_wanted(offer.shard, found->second, offer.from);
+    if (wanted.keys.empty()) next_round_ = 0;  // Another shard may have its turn.
   }
   const bool releases = config->primary == replica_.options.id && !config->has_role(offer.from);
   if (!wanted.keys.empty() || releases) replica_.network.send(link, Lane::kBulk, std::move(wanted));
@@ -155,10 +169,8 @@ bool Mender::take(const Mend& mend, Block& block) {
   const bool is_primary = replica_.map().shards[mend.shard].primary == replica_.options.id;
   // Patches overtake it on the other lane, so the other copy may have this version by now.
   if (mend.full_epoch == mend.epoch && copy.version < block.version()) {
-    Damage& damage = damage_[mend.shard];
-    if (std::exchange(damage.outdated[copy.key], copy.version) != copy.version) {
-      damage.blocks[++last_number_] = copy.key;
-    }
+    Version& last = damage_[mend.shard].outdated[copy.key];
+    if (std::exchange(last, copy.version) != copy.version) ask_again(mend.shard, copy.key);
   }
   if (is_primary && copy.version != block.version()) {
     // In the present epoch, a write that the copy lacks may be acknowledged yet.
@@ -202,8 +214,7 @@ void Mender::on_map(const ClusterMap& old) {
     if (config.reset_epoch > before.reset_epoch) drop(shard);
     if (config.epoch != before.epoch) {
       if (const auto found = damage_.find(shard); found != damage_.end()) {
-        found->second.supplied.clear();
-        found->second.outdated.clear();
+        found->second = {.blocks = std::move(found->second.blocks)};
       }
     }
     if (!replica_.is_member() || config.has_role(replica_.options.id)) {
@@ -234,6 +245,16 @@ void Mender::offer(ShardId shard) {
                         Offer{0, config.epoch, shard, replica_.options.id});
 }
 
+// The rest of a damaged saved file can take minutes.
+void Mender::ask_urgently(ShardId shard, Damage& damage, Nanos now) {
+  if (damage.urgent.empty()) return;
+  const Wanted wanted{0, replica_.map().shards[shard].epoch, shard,
+                      std::exchange(damage.urgent, {})};
+  for (const ServerId server : unasked(shard, damage)) {
+    replica_.network.send(replica_.peer(server, now), Lane::kBulk, wanted);
+  }
+}
+
 void Mender::advance(Nanos now) {
   if (now < next_round_) return;
   const Nanos later = now + replica_.options.timing.heartbeat_ns;
@@ -241,10 +262,18 @@ void Mender::advance(Nanos now) {
   for (auto& [shard, not_before] : leaving_) {
     if (not_before <= now) offer(shard);
   }
+  std::map<ServerId, int> requests;
   for (auto& [shard, damage] : damage_) {
+    if (!may_ask(shard, now)) {
+      next_round_ = later;
+      continue;
+    }
+    ask_urgently(shard, damage, now);
     for (const ServerId server : unasked(shard, damage)) {
+      if (requests[server] == kRequestsPerServer) continue;
       Wanted wanted = next_wanted(shard, damage, server);
       if (wanted.keys.empty()) continue;
+      ++requests[server];
       replica_.network.send(replica_.peer(server, now), Lane::kBulk, std::move(wanted));
       next_round_ = later;
     }

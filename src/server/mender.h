@@ -1,8 +1,9 @@
-// Replaces a server's damaged blocks with other servers' sound copies, and supplies its own. A
+// Replaces a server's damaged blocks with other servers' sound copies. A
 // server that has lost its part in a shard keeps the blocks until the primary wants none of them.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "server/replica.h"
 
@@ -34,12 +35,20 @@ class Mender {
   bool receive_damaged(ShardId shard, const BlockCopy& copy);
 
   void on_damaged(const Damaged& report);
-  void on_wanted(LinkId link, const Wanted& wanted, Nanos now);
   void on_offer(LinkId link, const Offer& offer, Nanos now);
   // The damaged block that a sound copy is for, or null.
   Block* target_of(const Mend& mend);
   // False if the copy might lack an acknowledged write.
   bool take(const Mend& mend, Block& block);
+
+  // For a copy that could not be used when it came.
+  void ask_again(ShardId shard, BlockKey key) { damage_[shard].blocks[++last_number_] = key; }
+
+  // Empty unless this server has one.
+  std::optional<Mend> sound_copy(ShardId shard, BlockKey key);
+  // Both concern a shard that it is leaving: the primary wants blocks of it, or wants no more.
+  void put_off_offer(ShardId shard, Nanos now);
+  void on_released(ShardId shard);
 
   // For a map under which the data in the store was this id's.
   void note_roles(const ClusterMap& map);
@@ -58,7 +67,10 @@ class Mender {
   struct Damage {
     std::map<std::uint64_t, BlockKey> blocks;    // By a rising number. Some may be sound by now.
     std::map<ServerId, std::uint64_t> supplied;  // The last that each has answered for.
+    std::map<ServerId, std::uint64_t> asked;     // And been asked for.
     std::map<BlockKey, Version> outdated;        // The last of the other copy's that came too late.
+    std::set<BlockKey> urged;                    // Calls have waited for these.
+    std::vector<BlockKey> urgent;                // Those of them that are still to be asked for.
   };
 
   // Whether it is a copy that serves or backs the shard.
@@ -66,11 +78,13 @@ class Mender {
   [[nodiscard]] std::vector<ServerId> unanswered(ShardId shard, const Damage& damage) const;
   // Those of them that can be asked now.
   [[nodiscard]] std::vector<ServerId> unasked(ShardId shard, const Damage& damage) const;
-  // The next blocks to ask that server for. None if it has answered for all.
+  // The blocks to ask that server for, again or next. None if it has answered for all.
   Wanted next_wanted(ShardId shard, Damage& damage, ServerId server);
   [[nodiscard]] Coverage coverage_of(ShardId shard) const {
     return shard < coverage_.size() ? coverage_[shard] : Coverage{};
   }
+  [[nodiscard]] bool may_ask(ShardId shard, Nanos now) const;
+  void ask_urgently(ShardId shard, Damage& damage, Nanos now);
   void offer(ShardId shard);
   void drop(ShardId shard);
 

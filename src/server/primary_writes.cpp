@@ -254,8 +254,11 @@ bool PrimaryWrites::await_commit(Lane lane, const Transfer& read, BlockKey key, 
 void PrimaryWrites::on_mend(Mend mend, Nanos now) {
   Block* block = mender_.target_of(mend);
   if (block == nullptr) return;
+  const bool is_from_copy = mend.full_epoch == mend.epoch;
+  if (!is_from_copy && !commits_.has_room()) return mender_.ask_again(mend.shard, mend.block.key);
   if (block->commit != kNoCommit) commits_.bring_up_to_date(mend.block, *block, buffer_);
   if (!mender_.take(mend, *block) || block->commit != kNoCommit) return;
+  if (is_from_copy && !block->doubtful) return;
   commit_again(mend.block.key, mend.shard, *block, now);  // The backup may have the damage too.
   conclude(now);
 }

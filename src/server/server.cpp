@@ -41,7 +41,7 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
             replica_.maps.notice(link, reply.map_epoch, now);
             if (backup_.on_pulled(link, reply, now)) report_soon(now);
           },
-          [&](const Wanted& wanted) { mender_.on_wanted(link, wanted, now); },
+          [&](const Wanted& wanted) { mend_source_.on_wanted(link, wanted, now); },
           [&](const Mend& mend) { writes_.on_mend(mend, now); },
           [&](const Offer& offer) {
             replica_.note_answer(link);
@@ -93,6 +93,7 @@ void Server::on_closed(LinkId link, Nanos now) {
   replica_.scheduler->closed(link);
   writes_.on_closed(link, now);
   backup_.on_closed(link, now);
+  mend_source_.on_closed(link);
   relay_.on_closed(link);
 }
 
@@ -107,6 +108,7 @@ void Server::advance(Lane lane, Nanos now) {
 void Server::serve(Lane lane, const Transfer& transfer, Nanos now) {
   if (PieceServer::owns(transfer)) return pieces_.serve(lane, transfer, now);
   if (PrimaryWrites::is_write(transfer)) return writes_.serve(transfer, now);
+  if (MendSource::owns(transfer)) return mend_source_.serve(transfer, now);
   if (transfer.task != 0) return fill_source_.serve(transfer, now);
   primary_.serve(lane, transfer, now);
 }
@@ -197,6 +199,7 @@ void Server::send_heartbeat(Nanos now) {
                       .holdings = replica_.store.holdings(),
                       .last_region = replica_.store.last_region(),
                       .laggards = replica_.sessions.laggards(replica_.maps.epoch(), now)};
+  for (Holding& each : heartbeat.holdings) each.is_damaged = mender_.awaits_copy(each.shard);
   salvaging_.add_to(heartbeat);
   replica_.maps.tell_controllers(std::move(heartbeat));
 }
@@ -344,8 +347,9 @@ void Server::for_each_block(ShardId shard,
 }
 
 void Server::resume(std::uint64_t incarnation, const MapPtr& saved_map,
-                    std::vector<std::uint64_t> unjoined) {
+                    std::vector<std::uint64_t> unjoined, std::vector<Coverage> coverage) {
   unjoined_ = std::move(unjoined);
+  mender_.set_coverage(std::move(coverage));
   resumes_ = incarnation;
   for (const ServerEntry& server : saved_map->servers) {
     if (server.incarnation == incarnation) joined_ = server.joined;

@@ -5,6 +5,7 @@
 
 #include "server/backup.h"
 #include "server/fill_source.h"
+#include "server/mend_source.h"
 #include "server/piece_server.h"
 #include "server/primary.h"
 
@@ -43,12 +44,13 @@ class Server final : public Machine {
   // Later ones that held the same data, and stopped before they saw a map that named them. The
   // controller may have admitted any of them.
   [[nodiscard]] std::vector<std::uint64_t> unjoined_incarnations() const;
+  [[nodiscard]] const std::vector<Coverage>& coverage() const { return mender_.coverage(); }
   void for_each_block(ShardId shard, const std::function<void(const BlockCopy&)>& visit) const;
 
   // ---- Loading, before any other call, `resume` first. Discard the server if any part fails. ----
 
   void resume(std::uint64_t incarnation, const MapPtr& saved_map,
-              std::vector<std::uint64_t> unjoined = {});
+              std::vector<std::uint64_t> unjoined = {}, std::vector<Coverage> coverage = {});
   // Replaces the list that `resume` was given.
   void set_unjoined(std::vector<std::uint64_t> unjoined) { unjoined_ = std::move(unjoined); }
   // False if the block finds no room.
@@ -97,6 +99,7 @@ class Server final : public Machine {
   PieceServer pieces_{replica_};
   Backup backup_{replica_, mender_};
   FillSource fill_source_{replica_, mender_};
+  MendSource mend_source_{replica_, mender_};
 
   std::uint64_t resumes_ = 0;
   std::vector<std::uint64_t> unjoined_;

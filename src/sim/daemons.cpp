@@ -8,7 +8,7 @@ void ServerHost::start(const SavedData* saved) {
   options_.entry.incarnation = mix(std::uint64_t{host_.id()} << 32 | host_.life()) | 1;
   server_ = std::make_unique<Server>(options_, host_);
   if (saved != nullptr && saved->incarnation != 0) {
-    server_->resume(saved->incarnation, saved->map, saved->unjoined);
+    server_->resume(saved->incarnation, saved->map, saved->unjoined, saved->coverage);
     for (auto [shard, copy, data] : saved->blocks) {
       copy.data = data;
       if (!server_->restore(shard, copy)) fail(FF_INTERNAL, "a saved block was refused");
@@ -18,7 +18,8 @@ void ServerHost::start(const SavedData* saved) {
 }
 
 SavedData ServerHost::save() const {
-  SavedData saved{server_->saved_incarnation(), server_->map(), server_->unjoined_incarnations()};
+  SavedData saved{server_->saved_incarnation(), server_->map(), server_->unjoined_incarnations(),
+                  server_->coverage()};
   for (std::size_t index = 0; index < saved.map->shards.size(); ++index) {
     const auto shard = static_cast<ShardId>(index);
     server_->for_each_block(shard, [&](BlockCopy copy) {

@@ -19,6 +19,7 @@ struct SavedData {
   std::uint64_t incarnation = 0;
   MapPtr map;
   std::vector<std::uint64_t> unjoined;
+  std::vector<Coverage> coverage;
   std::vector<Block> blocks;
 };
 

@@ -60,6 +60,16 @@ TEST_F(RoomStatusTest, CopiesThatShareAHostAreDegradedOnceThereIsAnother) {
   EXPECT_THAT(status()["problems"].dump(), HasSubstr("both copies on one host"));
 }
 
+TEST_F(RoomStatusTest, ACopyThatIsStillBeingMendedIsDegraded) {
+  found("abc");
+  state.map = std::make_shared<ClusterMap>(map);
+  std::vector<ServerReport> all = reports();
+  all[map.shards[0].backup].holdings = {{.shard = 0, .blocks = 1, .is_damaged = true}};
+  const Json described = describe_cluster(state, all, false);
+  EXPECT_EQ(described["degraded_shards"], 1);
+  EXPECT_EQ(described["balanced"], false);
+}
+
 TEST_F(RoomStatusTest, ASecondCopyThatIsWithheldIsAProblem) {
   found("a");
   reserve(kCapacityBlocks / 2);

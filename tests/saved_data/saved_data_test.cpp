@@ -41,7 +41,7 @@ class SavedData : public testing::Test {
                          .epoch = 4,
                          .servers = {{1, "a:1"}, {kIncarnation, "b:1"}},
                          .shards = {{2, 0, 1}, {3, 1, 0}}};
-    server.resume(kIncarnation, std::make_shared<ClusterMap>(map));
+    server.resume(kIncarnation, std::make_shared<ClusterMap>(map), {}, {{1, 2, {5, 1}}});
     for (std::uint32_t block = 0; block < 2; ++block) {
       const auto data = content(block);
       const BlockKey key{5, block};
@@ -94,6 +94,13 @@ TEST_F(SavedData, IsDroppedByAServerThatIsAdmittedAsEmpty) {
   map->shards[1] = {.epoch = 9, .primary = 0, .backup = kId, .filling = true};
   server->on_message(1, Lane::kDemand, MapUpdate{map}, 0);
   EXPECT_FALSE(server->store().has_blocks(1));
+}
+
+TEST_F(SavedData, KeepsHowFarItsBlocksHaveEveryWrite) {
+  save_sample();
+  const Coverage coverage = load()->coverage().at(0);
+  EXPECT_EQ(coverage.fill_epoch, 2);
+  EXPECT_EQ(coverage.filled, (BlockKey{5, 1}));
 }
 
 // Never regenerate the fixture: add one for each new format.

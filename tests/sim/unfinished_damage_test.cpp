@@ -70,6 +70,20 @@ TEST_F(DamageUnderAWrite, IsMendedFromAFillingBackupThatHadPulledTheBlock) {
   expect_mended(0);
 }
 
+TEST_F(DamageUnderAWrite, IsMendedFromAReplacedBackupThatHasRestarted) {
+  cluster_.control.edit([](ClusterMap& next) { next.shards[0].epoch = next.epoch; });
+  cluster_.wait(kSecond);
+  ServerHost& sound = strand_an_add();
+  sound.host().stall(primary_.host().id(), Lane::kBulk);
+  bring_back(sound);
+  const SavedData saved = sound.save();
+  ASSERT_EQ(saved.map->shards, cluster_.map().shards);
+  sound.stop(true);
+  sound.host().release(primary_.host().id(), Lane::kBulk);
+  sound.start(&saved);
+  expect_mended(0);
+}
+
 TEST_F(DamageUnderAWrite, IsMendedThoughThatWriteOvertakesTheSoundCopy) {
   ScriptedJob reader(cluster_, 1, region_);
   Host& node = cluster_.nodes[1].host();

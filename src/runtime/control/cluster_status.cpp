@@ -73,6 +73,19 @@ Json describe_want_of_room(const ClusterMap& map, std::uint64_t reserved_blocks,
   return problems;
 }
 
+// By shard: whether one of its copies has blocks that are still to be mended.
+std::vector<bool> damaged_shards(const ClusterMap& map, const std::vector<ServerReport>& reports) {
+  std::vector<bool> damaged(map.shards.size());
+  for (std::size_t server = 0; server < reports.size(); ++server) {
+    for (const Holding& holding : reports[server].holdings) {
+      if (!holding.is_damaged || holding.shard >= damaged.size()) continue;
+      const ShardConfig& shard = map.shards[holding.shard];
+      if (shard.primary == server || shard.backup == server) damaged[holding.shard] = true;
+    }
+  }
+  return damaged;
+}
+
 }  // namespace
 
 std::string describe_cut(std::size_t controller, const ClusterMap& map,
@@ -106,8 +119,10 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
   std::ptrdiff_t degraded = 0;
   std::ptrdiff_t on_one_host = 0;
   std::ptrdiff_t moving = 0;
-  for (const ShardConfig& shard : map.shards) {
-    if (is_degraded(map, shard)) {
+  const std::vector<bool> is_damaged = damaged_shards(map, reports);
+  for (std::size_t id = 0; id < map.shards.size(); ++id) {
+    const ShardConfig& shard = map.shards[id];
+    if (is_degraded(map, shard) || is_damaged[id]) {
       ++degraded;
     } else if (has_two_hosts && is_on_one_host(map, shard)) {
       ++on_one_host;

@@ -89,10 +89,12 @@ void LocalDaemons::wait_for(Role role, std::size_t id, Readiness wanted) const {
 void LocalDaemons::wait_healthy() const {
   Json status;
   const Nanos timeout_ns = kStartTimeout + 20 * config_.timing.suspect_ns;
-  for (Epoch epoch = 0;; epoch = status.value("epoch", 0)) {
+  // Mending makes no new map.
+  const auto progress = [&] { return Json{status["epoch"], status["degraded_shards"]}; };
+  for (Json before = progress();; before = progress()) {
     const bool moved = wait_until(timeout_ns, [&] {
       status = operators_->status();
-      return is_healthy(status) || status.value("epoch", epoch) != epoch;
+      return is_healthy(status) || (status.contains("epoch") && progress() != before);
     });
     if (is_healthy(status)) return;
     if (!moved) {

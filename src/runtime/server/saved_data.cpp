@@ -56,8 +56,9 @@ struct SavedServer {
   std::uint64_t incarnation = 0;
   ClusterMap map;
   std::vector<std::uint64_t> unjoined;
+  std::vector<Coverage> coverage;
 
-  FF_FIELDS(id, incarnation, map, unjoined)
+  FF_FIELDS(id, incarnation, map, unjoined, coverage)
 };
 
 // In formats 1 and 2 the block's content comes first in its section, and then this.
@@ -261,7 +262,7 @@ std::uint64_t write_head(const Server& server, ServerId id, const Layout& layout
   writer.write(Kind::kFormat, pack(kSavedDataVersion));
   writer.write(layout);
   writer.write(Kind::kServer, pack(SavedServer{id, server.saved_incarnation(), *server.map(),
-                                               server.unjoined_incarnations()}));
+                                               server.unjoined_incarnations(), server.coverage()}));
   std::uint64_t blocks = 0;
   std::size_t entries = 0;
   std::vector<SavedBlock> index;
@@ -312,7 +313,7 @@ void read_saved_data(std::istream& in, ServerId id, Server& server) {
   SectionReader reader(in);
   const Start start = read_start(reader, id);
   server.resume(start.server.incarnation, std::make_shared<ClusterMap>(start.server.map),
-                start.server.unjoined);
+                start.server.unjoined, start.server.coverage);
   read_blocks(
       reader, start, [](ShardId, BlockKey) { return true; },
       [&](ShardId shard, const BlockCopy& block) {

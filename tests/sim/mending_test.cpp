@@ -1,0 +1,123 @@
+// A server starts from a saved file in which every block is damaged.
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "base/checksum.h"
+#include "sim/scripted_job.h"
+
+namespace ff::sim {
+namespace {
+
+using Answer = ScriptedJob::Answer;
+
+class Mending : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kBlocks = 8192;
+
+  void found(std::size_t servers, std::size_t shards, double gbps) {
+    ClusterOptions options{
+        .servers = servers, .nodes = 1, .shards = shards, .capacity_blocks = 2 * kBlocks};
+    options.link.gbps = gbps;
+    cluster_.emplace(options);
+    job_.emplace(*cluster_, 0, ScriptedJob::shared_region(*cluster_, kBlocks));
+    std::vector<std::uint32_t> blocks(128);
+    for (std::uint32_t first = 0; first < kBlocks; first += blocks.size()) {
+      std::iota(blocks.begin(), blocks.end(), first);
+      ASSERT_EQ(job_->await(job_->start_write(blocks, {0, 77})).status, FF_OK);
+    }
+  }
+  SavedData stop(ServerId id) {
+    const SavedData saved = cluster_->servers[id].save();
+    cluster_->servers[id].stop(true);
+    return saved;
+  }
+  void restart_damaged(ServerId id) {
+    SavedData saved = stop(id);
+    for (SavedData::Block& block : saved.blocks) block.data.fill(std::byte{});
+    cluster_->servers[id].start(&saved);
+  }
+  std::size_t damaged_blocks(ServerId id) {
+    std::size_t count = 0;
+    for (std::size_t shard = 0; shard < cluster_->map().shards.size(); ++shard) {
+      cluster_->servers[id].server()->for_each_block(
+          static_cast<ShardId>(shard),
+          [&](const BlockCopy& copy) { count += checksum(copy.key, copy.data) != copy.crc; });
+    }
+    return count;
+  }
+  template <typename Type>
+  std::uint64_t sent_by(ServerId id) {
+    return cluster_->servers[id].host().traffic().messages[Message(Type{}).index()];
+  }
+
+  std::optional<ScriptedCluster> cluster_;
+  std::optional<ScriptedJob> job_;
+};
+
+// It takes the link nearly three seconds.
+TEST_F(Mending, SendsEachBlockOnceAndHoldsUpNoRead) {
+  found(2, 64, 0.1);
+  restart_damaged(0);
+  cluster_->wait(700 * kMillisecond);
+  const Epoch epoch = cluster_->map().epoch;
+  job_->timeout_ns = 100 * kMillisecond;
+  constexpr std::uint32_t kReads = 64;
+  for (std::uint32_t read = 0; read < kReads; ++read) {
+    EXPECT_EQ(job_->read(read * (kBlocks / kReads)), (Answer{FF_OK, {0, 77}}));
+  }
+  EXPECT_GT(damaged_blocks(0), 0);
+  cluster_->wait(5 * kSecond);
+  EXPECT_EQ(damaged_blocks(0), 0);
+  EXPECT_LE(sent_by<Mend>(1), kBlocks + kReads);
+  EXPECT_EQ(cluster_->map().epoch, epoch);
+}
+
+TEST_F(Mending, ABackupConfirmsNoUpdateOfADamagedBlock) {
+  found(2, 1, 25);
+  const ShardConfig shard = cluster_->map().shards[0];
+  cluster_->servers[shard.backup].host().stall(cluster_->servers[shard.primary].host().id(),
+                                               Lane::kBulk);
+  restart_damaged(shard.backup);
+  cluster_->wait(kSecond);
+  ASSERT_EQ(job_->add(0, 1), FF_OK);
+  EXPECT_EQ(damaged_blocks(shard.backup), kBlocks - 1);
+}
+
+TEST_F(Mending, APrimaryThatHasJustRestartedPassesSoundCopiesOn) {
+  found(3, 1, 25);
+  const ShardConfig first = cluster_->map().shards[0];
+  const SavedData sound = stop(first.backup);
+  restart_damaged(first.primary);
+  cluster_->wait(3 * kSecond);
+  const ShardConfig second = cluster_->map().shards[0];
+  ASSERT_EQ(damaged_blocks(second.backup), kBlocks);
+  const SavedData damaged = stop(second.primary);
+  cluster_->servers[second.primary].start(&damaged);
+  cluster_->wait(100 * kMillisecond);
+  cluster_->servers[first.backup].start(&sound);
+  cluster_->wait(3 * kSecond);
+  for (ServerId id = 0; id < 3; ++id) EXPECT_EQ(damaged_blocks(id), 0) << id;
+}
+
+// A whole block that waits for a sound copy holds up all others to its backup.
+TEST_F(Mending, WaitsForNoServerThatIsDownBeforeItReplicates) {
+  found(3, 1, 0.1);
+  const ShardConfig first = cluster_->map().shards[0];
+  stop(first.backup);
+  ASSERT_TRUE(cluster_->await([&] { return cluster_->map().shards[0].filling; }));
+  cluster_->wait(50 * kMillisecond);
+  job_->timeout_ns = 200 * kMillisecond;
+  const auto damaged = job_->start_add({kBlocks - 1}, 1);
+  ServerHost& primary = cluster_->servers[first.primary];
+  const std::uint64_t sent = sent_by<ReplicatePatches>(first.primary);
+  cluster_->run_until([&] { return sent_by<ReplicatePatches>(first.primary) > sent; }, kMicrosecond,
+                      kSecond);
+  flip_a_bit(primary, 0, {1, kBlocks - 1}, 8);
+  job_->await(damaged);
+  EXPECT_EQ(job_->add(kBlocks - 2, 1), FF_OK);
+  EXPECT_TRUE(cluster_->map().shards[0].filling);
+}
+
+}  // namespace
+}  // namespace ff::sim
