@@ -25,6 +25,7 @@ void parse(std::string_view line, std::vector<Area>& areas) {
     Area& area = areas.emplace_back();
     const char* dash = std::from_chars(line.begin(), line.end(), area.start, 16).ptr;
     std::from_chars(dash + 1, line.end(), area.end, 16);
+    line.copy(area.protection.data(), area.protection.size(), line.find(' ') + 1);
     area.is_anonymous = has("p 00000000 00:00 0 ");
     area.is_plain = has(" rw-p 00000000 00:00 0 ");
   }

@@ -2,6 +2,7 @@
 // no library sees.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -17,8 +18,9 @@ struct Area {
 
   std::uintptr_t start = 0;
   std::uintptr_t end = 0;
-  bool is_anonymous = false;  // And private.
-  bool is_plain = false;      // The same, readable and writable.
+  std::array<char, 3> protection{};  // Such as "rw-".
+  bool is_anonymous = false;         // And private.
+  bool is_plain = false;             // The same, readable and writable.
   // Only with the flags:
   bool is_watched = false;  // By some userfaultfd.
   bool is_random = false;   // MADV_RANDOM

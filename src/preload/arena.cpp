@@ -247,7 +247,8 @@ bool Arena::is_ours(Pages pages) {
 
 bool Arena::is_plain(Pages pages) {
   const Lock lock(mutex_);
-  if (!is_far_ || !ours_.covers(offset(pages.data()), pages.size())) return false;
+  if (!is_far_ || !ours_.overlaps(offset(pages.data()), pages.size()) || is_lent(pages))
+    return false;
   auto reached = reinterpret_cast<std::uintptr_t>(pages.data());
   const std::uintptr_t end = reached + pages.size();
   for (const Area& area : read_areas(/*with_flags=*/is_altered())) {

@@ -74,7 +74,8 @@ class Arena {
   // Lets a mapping grow where it is, into addresses that the arena has to spare.
   bool grow(Pages old, std::size_t size);
   bool is_ours(Pages pages);
-  // Whether they are all far, readable and writable, with no lock or advice that a copy would lack.
+  // Whether some are far, and all are private, readable and writable, with no lock or advice that a
+  // copy would lack.
   bool is_plain(Pages pages);
 
   // ---- For the program's own changes ----

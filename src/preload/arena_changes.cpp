@@ -10,22 +10,6 @@ std::uintptr_t start_of(Arena::Pages pages) {
   return reinterpret_cast<std::uintptr_t>(pages.data());
 }
 
-// Linux 6.17 moves several mappings in one call, but none that a userfaultfd watches.
-long move_one_by_one(Arena::Pages old, int flags, Arena::Pages target) {
-  bool has_begun = false;
-  for (const Area& area : read_areas(/*with_flags=*/false)) {
-    const std::uintptr_t first = std::max(area.start, start_of(old));
-    const std::uintptr_t end = std::min(area.end, start_of(old) + old.size());
-    if (first >= end) continue;
-    if (!has_begun && first != start_of(old)) break;
-    has_begun = true;
-    std::byte* to = &target[first - start_of(old)];
-    if (::syscall(SYS_mremap, first, end - first, end - first, long{flags}, to) == -1) return -1;
-  }
-  if (!has_begun) errno = EFAULT;
-  return has_begun ? reinterpret_cast<long>(target.data()) : -1;
-}
-
 }  // namespace
 
 Arena::Pages Arena::inside(Pages pages) const {
@@ -115,9 +99,7 @@ long Arena::remap(Pages old, std::size_t size, int flags, void* target) {
   if (!replaced.empty()) note_altered();
   Lock lock(mutex_);
   const long result = change(lock, replaced, old, [&] {
-    const long moved = ::syscall(SYS_mremap, old.data(), old.size(), size, long{flags}, target);
-    const bool may_be_several = moved == -1 && errno == EFAULT && replaced.size() == old.size();
-    return may_be_several ? move_one_by_one(old, flags, replaced) : moved;
+    return ::syscall(SYS_mremap, old.data(), old.size(), size, long{flags}, target);
   });
   if (result == -1) return result;
   const Pages now = pages_from(reinterpret_cast<void*>(result));

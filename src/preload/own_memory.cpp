@@ -54,11 +54,21 @@ constinit std::array<FreeList, std::countr_zero(kChunkBytes)> free_lists;
 
 FreeList& list_for(std::size_t size) { return free_lists[std::countr_zero(size)]; }
 
+// Not where Linux would put it, which may be a hole that the program has made and will map over.
+// These addresses lie between the Annex's and the program's file.
+std::uintptr_t next_address(std::size_t size) {
+  constexpr std::uintptr_t kZone = (std::uintptr_t{85} << 40) + (std::uintptr_t{257} << 30);
+  constexpr std::size_t kZoneBytes = std::size_t{64} << 30;
+  static constinit std::atomic<std::size_t> used = 0;
+  const std::size_t at = std::bit_cast<std::uintptr_t>(&used) + used.fetch_add(size);
+  return kZone + at % kZoneBytes / kChunkBytes * kChunkBytes;
+}
+
 Block* take(std::size_t size) {
   if (Block* block = size < kChunkBytes ? list_for(size).pop() : nullptr) return block;
-  const long chunk =
-      ::syscall(SYS_mmap, nullptr, std::max(size, kChunkBytes), long{PROT_READ | PROT_WRITE},
-                long{MAP_PRIVATE | MAP_ANONYMOUS}, -1L, 0L);
+  const std::size_t bytes = std::max(size, kChunkBytes);
+  const long chunk = ::syscall(SYS_mmap, next_address(bytes), bytes, long{PROT_READ | PROT_WRITE},
+                               long{MAP_PRIVATE | MAP_ANONYMOUS}, -1L, 0L);
   if (chunk == -1) return nullptr;
   auto* start = reinterpret_cast<std::byte*>(chunk);
   for (std::size_t at = size; at < kChunkBytes; at += size) {

@@ -11,6 +11,7 @@
 
 #include "preload/c_library.h"
 #include "preload/far.h"
+#include "preload/split_mappings.h"
 
 namespace ff::paging {
 namespace {
@@ -103,6 +104,29 @@ std::optional<long> advise_far(Arena& arena, Arena::Pages pages, int advice) {
   return std::nullopt;
 }
 
+// For pages that are about to be changed.
+bool is_far(Arena& arena, Arena::Pages pages) {
+  if (arena.is_far()) return arena.may_be_far(pages);
+  if (arena.contains(pages.data())) arena.note_altered();  // The heap is still in use.
+  return false;
+}
+
+// Mappings stay split after the process has left far memory.
+std::optional<long> remap_far(Arena& arena, Arena::Pages pages, const Arguments& words) {
+  const auto flags = static_cast<int>(words[3]);
+  const bool is_fixed = (flags & MREMAP_FIXED) != 0;
+  const Arena::Pages to = range(is_fixed ? words[4] : 0, words[2]);
+  if (pages.data() == nullptr || to.empty()) return std::nullopt;
+  const bool replaces_far = is_fixed && is_far(arena, to);
+  if (!is_far(arena, pages) && !replaces_far && !arena.contains(pages.data())) return std::nullopt;
+  const Remap whole{pages, to.size(), flags, reinterpret_cast<std::byte*>(words[4])};
+  return remap_in_parts(whole, [&](const Remap& part) {
+    if (arena.is_far()) return arena.remap(part.old, part.size, part.flags, part.target);
+    return ::syscall(SYS_mremap, part.old.data(), part.old.size(), part.size, long{part.flags},
+                     part.target);
+  });
+}
+
 // The pages that shmat would replace.
 Arena::Pages replaced_by_segment(int segment, long start, int flags) {
   shmid_ds state{};
@@ -170,32 +194,23 @@ std::optional<long> change_mappings(long call, const Arguments& words) {
   const auto make = [&] {
     return ::syscall(call, words[0], words[1], words[2], words[3], words[4], words[5]);
   };
-  const auto is_far = [&](Arena::Pages pages) {
-    if (arena.is_far()) return arena.may_be_far(pages);
-    if (arena.contains(pages.data())) arena.note_altered();  // The heap is still in use.
-    return false;
-  };
   const auto number = [&](std::size_t index) { return static_cast<int>(words[index]); };
   const Arena::Pages pages = call == SYS_shmat ? replaced_by_segment(number(0), words[1], number(2))
                                                : range(words[0], words[1]);
   switch (call) {
     case SYS_munmap:
-      if (is_far(pages)) return arena.unmap(pages, make);
+      if (is_far(arena, pages)) return arena.unmap(pages, make);
       break;
     case SYS_mmap:
       if ((number(3) & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != MAP_FIXED) break;
       [[fallthrough]];
     case SYS_shmat:
-      if (is_far(pages)) return arena.replace(pages, make);
+      if (is_far(arena, pages)) return arena.replace(pages, make);
       break;
     case SYS_mremap:
-      if (pages.data() != nullptr && (is_far(pages) || ((number(3) & MREMAP_FIXED) != 0 &&
-                                                        is_far(range(words[4], words[2]))))) {
-        return arena.remap(pages, words[2], number(3), reinterpret_cast<void*>(words[4]));
-      }
-      break;
+      return remap_far(arena, pages, words);
     case SYS_madvise:
-      if (is_far(pages)) return advise_far(arena, pages, number(2));
+      if (is_far(arena, pages)) return advise_far(arena, pages, number(2));
       break;
     case SYS_process_madvise:
       if (arena.is_far() && drops(number(3))) return arena.apart_from_forks(make);

@@ -2,6 +2,7 @@
 #include <malloc.h>
 #include <sys/shm.h>
 
+#include <cerrno>
 #include <cstdlib>
 #include <functional>
 
@@ -102,6 +103,71 @@ void grown_and_moved() {
   }));
 }
 
+// The first page is local, and there is a gap.
+void mixed_moved() {
+  const Words old = map_words(kBytes + 2 * kPage);
+  const Words target = fill(map_words(kBytes + 2 * kPage), 2);
+  words(Library::map(old.data(), kPage, kReadWrite, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED), kPage);
+  const std::size_t gap = fill(old.first(kBytes / 8), 1).size();
+  Library::unmap(old.subspan(gap, kWordsInPage));
+  old.back() = 3;
+  if (::mremap(old.data(), old.size_bytes(), old.size_bytes(), kOver, target.data()) ==
+      MAP_FAILED) {
+    ::_exit(77);  // It takes Linux 6.17.
+  }
+  expect(holds(target.first(gap), 1) && target[gap] == (2ULL << 32 | gap) && target.back() == 3);
+}
+
+// One mapping in a plain run. Its middle has been unmapped and mapped again, and so is local.
+template <typename Calls>
+Words refilled(int protection, int placement) {
+  const Words all = map_words(2 * kBytes);
+  const Words middle = all.subspan(kBytes / 16, kPart / 8);
+  Library::unmap(middle);
+  expect(Calls::map(middle.data(), kPart, kReadWrite, kAnonymous | placement) == middle.data());
+  const Words memory = fill(all.first(kBytes / 8), 1);
+  expect(::mprotect(all.data(), 2 * kBytes, protection) == 0);
+  return memory;
+}
+
+template <typename Calls>
+void refilled_remaps() {
+  for (const int protection : {kReadWrite, PROT_READ}) {
+    const auto remap = [&](int placement, std::size_t bytes, int flags, void* to = nullptr) {
+      const Words old = refilled<Calls>(protection, placement);
+      if (flags == 0) Library::unmap({old.end(), old.size()});
+      const Words now = words(Calls::remap(old.data(), kBytes, bytes, flags, to), bytes);
+      const std::size_t kept = std::min(now.size(), old.size());
+      expect(holds(now.first(kept), 1) && is_zero(now.subspan(kept)));
+      expect(flags == 0 ? now.data() == old.data() : to == nullptr || now.data() == to);
+      const bool stays = flags == 0 || (flags & MREMAP_DONTUNMAP) != 0;
+      expect((::msync(&old.back() + 1 - kWordsInPage, kPage, MS_ASYNC) == 0) == stays);
+      Library::unmap(now);
+    };
+    remap(MAP_FIXED, kBytes + kPart, 0);
+    remap(MAP_FIXED_NOREPLACE, kBytes + kPart, MREMAP_MAYMOVE);
+    remap(0, kBytes, MREMAP_MAYMOVE | MREMAP_DONTUNMAP);
+    remap(MAP_FIXED, kBytes + kPart, kOver, map_words(2 * kBytes).data());
+    remap(MAP_FIXED, kBytes - kPart, kOver, map_words(kBytes).data());
+  }
+  const Words two = refilled<Calls>(kReadWrite, MAP_FIXED);
+  expect(::mprotect(two.data(), kPart, PROT_READ) == 0);
+  expect(Calls::remap(two.data(), kBytes, 2 * kBytes, MREMAP_MAYMOVE, nullptr) == MAP_FAILED);
+  expect(errno == EFAULT && holds(two, 1));
+}
+
+// What the preloaded library needs for itself meanwhile must not go into the hole.
+void hole_stays_empty() {
+  const Words memory = filled(1);
+  const Words hole = words(Direct::map(nullptr, kPart, PROT_NONE, kAnonymous), kPart);
+  Library::unmap(hole);
+  for (std::size_t word = 0; word < memory.size(); word += 2 * kWordsInPage) {
+    Library::unmap(memory.subspan(word, kWordsInPage));
+  }
+  expect(Direct::map(hole.data(), kPart, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE) ==
+         hole.data());
+}
+
 void several_moved() {
   const Words old = filled(1);
   expect(::mprotect(old.data(), kPart, PROT_READ) == 0);
@@ -147,6 +213,10 @@ Cases reuse_cases() {
           {"direct_advised_moves", advised_moves<Direct>},
           {"grown_advice", grown_advice},
           {"grown_and_moved", grown_and_moved},
+          {"mixed_moved", mixed_moved},
+          {"refilled_remaps", refilled_remaps<Library>},
+          {"numbered_refilled_remaps", refilled_remaps<Numbered>},
+          {"hole_stays_empty", hole_stays_empty},
           {"several_moved", several_moved},
           {"sparse_growth", sparse_growth}};
 }
