@@ -18,6 +18,7 @@ has finished.
 **Left.** Without `CAP_SYS_PTRACE`, far memory is open to any child for the length of a `fork`, and nothing is reported. That is an expected failure.
 So is a direct `MADV_GUARD_INSTALL` (`direct_guards`): it changes only page tables, where an evicted page has nothing, and sends no report. Through
 `syscall` it now works (`numbered_guards`). I did nothing new about direct I/O or a direct `MAP_FIXED` before Linux 6.8:
-[same-result](../same-result.md) has the options that were weighed.
+[same-result](../same-result.md) has the options that were weighed. `reads_beside_replacement` shows the second, on read-only pages, as an expected failure.
+Only `mremap` can take those, and it can't be told to take them only if they are still watched. Never evicting them would break the cap.
 
 **Not chosen.** Asking `/proc` which threads are inside `clone` needs the right to trace them, and a wait for each to block.

@@ -1,6 +1,8 @@
 // The program that `fairfetch run` starts, and the signals that concern it.
 #pragma once
 
+#include <sys/resource.h>
+
 #include <csignal>
 #include <optional>
 #include <string>
@@ -12,7 +14,8 @@ namespace ff::paging {
 
 class Child {
  public:
-  // Blocks the signals, so it comes before any thread is started.
+  // Blocks the signals, so it comes before any thread is started. It also raises this process's
+  // limits on files, which the program will get as they were.
   Child();
 
   // The program gets the descriptors that this process inherited. Of those, only stderr stays here.
@@ -26,12 +29,19 @@ class Child {
   [[nodiscard]] bool was_interrupted() const { return was_interrupted_; }
 
  private:
+  [[noreturn]] void become_program(char* const* arguments, int report) const;
   void pass_on(const signalfd_siginfo& signal) const;
+  [[nodiscard]] bool has_own_group() const;
+  [[nodiscard]] int stop_for_terminal() const;
+  void stop_with_program(int signal) const;
 
   Witness witness_;
   sigset_t mask_{};
   FileDescriptor signals_;
+  rlimit descriptor_limit_;
+  rlimit size_limit_;
   pid_t pid_ = 0;
+  bool is_leader_ = false;  // Whether in a plain run it would have a process group to itself.
   std::optional<int> status_;
   bool was_interrupted_ = false;
   // Signals, or zero: the one that has stopped the program, and one that is to stop this process.

@@ -1,6 +1,7 @@
 #include "mapping/pager.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 
 #include "base/clock.h"
 #include "mapping/readable.h"
@@ -16,6 +17,16 @@ constexpr Nanos kNap = 50 * kMicrosecond;  // Between polls, after that, while r
 constexpr std::size_t kPagingThreads =
     5;  // A program's, the pager, the evictor, filler and writer.
 
+// Linux counts shared memory as a file, and would send SIGXFSZ.
+void check_size_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_FSIZE, &limit);
+  if (limit.rlim_cur < sizeof(Exchange)) {
+    fail(FF_LIMIT, "paging needs files of {} KiB in shared memory: raise ulimit -f",
+         sizeof(Exchange) >> 10);
+  }
+}
+
 }  // namespace
 
 Budget::Budget(std::uint64_t local_pages)
@@ -29,6 +40,7 @@ Budget::Budget(std::uint64_t local_pages)
 
 fairfetch::Job attach_for_paging(ff_job_options options, const Budget& budget) {
   if (options.prefetch > FF_PREFETCH_LEAP64) fail(FF_INVALID, "no such prefetch policy");
+  check_size_limit();
   options.cache_blocks = budget.cache_blocks;
   options.prefetch = FF_PREFETCH_OFF;
   // A failed read ends the program, so it waits out the whole timeout for a stopped agent too.

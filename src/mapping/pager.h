@@ -32,6 +32,7 @@ class Pager {
   // Ends every process, and any that comes later.
   void give_up();
 
+  [[nodiscard]] std::size_t processes() const { return links_.size(); }
   // Without the job's.
   [[nodiscard]] const ff_mapping_stats& stats() const { return paging_.stats; }
   // Any thread may use it.

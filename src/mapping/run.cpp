@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <filesystem>
 #include <random>
 
 #include "mapping/child.h"
@@ -19,12 +20,15 @@ void add_preload(const std::string& library) {
   ::setenv("LD_PRELOAD", (others == nullptr ? library : library + ":" + others).c_str(), 1);
 }
 
-// The pager holds four descriptors for each process.
-void raise_descriptor_limit() {
+// The pager holds four descriptors for each process, and some more during a fork.
+std::size_t most_processes() {
+  constexpr std::size_t kForEach = 4;
+  constexpr std::size_t kSparePart = 8;
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
+  const std::size_t open = std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  const std::size_t usable = limit.rlim_cur - limit.rlim_cur / kSparePart;
+  return (usable - std::min(usable, open)) / kForEach;
 }
 
 void check_address_limit() {
@@ -35,14 +39,21 @@ void check_address_limit() {
   }
 }
 
-// Anyone on the host can connect to an abstract socket. Others are turned away.
-void admit(const FileDescriptor& listener, Pager& pager) {
+// Anyone on the host can connect to an abstract socket. Others are turned away. So is a process
+// that there are no descriptors for, which then keeps its memory local.
+void admit(const FileDescriptor& listener, Pager& pager, std::size_t most) {
   FileDescriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
   ucred peer{};
   socklen_t size = sizeof peer;
   check_system(socket.get(), "the pager can't take another process", FF_LIMIT);
   ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
-  if (peer.uid == ::geteuid()) pager.add(std::move(socket));
+  if (peer.uid != ::geteuid()) return;
+  if (pager.processes() < most) return pager.add(std::move(socket));
+  static bool has_said = false;
+  if (std::exchange(has_said, true)) return;
+  fmt::print(stderr,
+             "fairfetch: processes beyond {} keep all their memory local: raise ulimit -Hn\n",
+             most);
 }
 
 }  // namespace
@@ -65,12 +76,12 @@ RunResult run_in_far_memory(const std::vector<std::string>& command,
   add_preload(library);
   ::setenv("TCMALLOC_SKIP_SBRK", "true", 0);  // It then maps its heap, which can go far.
   child.start(command);
-  raise_descriptor_limit();
+  const std::size_t most = most_processes();
   bool has_failed = false;
   while (true) {
     try {
       if (pager.serve_until(std::array{listener.get(), child.signals()}) == listener.get()) {
-        admit(listener, pager);
+        admit(listener, pager, most);
       } else if (!child.on_signal()) {
         break;
       }

@@ -29,18 +29,17 @@ int buffered(int file, int flags) {
 }
 
 // Whatever it was opened as, the kernel names it by the number of a thread.
-bool is_own_memory(long file, std::string_view path) {
-  constexpr std::string_view kName = "/mem";
-  if (!path.ends_with(kName) && path != kName.substr(1)) return false;
+bool is_own(std::string_view entry, long file, std::string_view path) {
+  if (!path.ends_with(entry) && path != entry.substr(1)) return false;
   std::array<char, 256> text;
   const std::string link = fmt::format("/proc/thread-self/fd/{}", file);
   std::string_view name(text.data(),
                         std::max<ssize_t>(::readlink(link.c_str(), text.data(), text.size()), 0));
-  if (!name.starts_with("/proc/") || !name.ends_with(kName)) return false;
-  name.remove_suffix(kName.size());
+  if (!name.starts_with("/proc/") || !name.ends_with(entry)) return false;
+  name.remove_suffix(entry.size());
   pid_t thread = 0;
   std::from_chars(name.begin() + name.rfind('/') + 1, name.end(), thread);
-  return path.ends_with("self/mem") || ::tgkill(::getpid(), thread, 0) == 0;
+  return path.ends_with(fmt::format("self{}", entry)) || ::tgkill(::getpid(), thread, 0) == 0;
 }
 
 FILE* noted(FILE* stream, const char* path) {
@@ -57,9 +56,11 @@ int open_buffered(int folder, const char* path, int flags, va_list rest) {
 
 }  // namespace
 
-// That file fails on a missing page, where a system call would wait.
+// The first fails on a missing page, where a system call would wait. With the second a collector
+// has Linux mark the pages that are written, and an evicted page loses its mark.
 void note_opened(long file, const char* path) noexcept {
-  if (file >= 0 && far_arena() != nullptr && is_own_memory(file, path)) far->arena.leave();
+  if (file < 0 || far_arena() == nullptr) return;
+  if (is_own("/mem", file, path) || is_own("/clear_refs", file, path)) far->arena.leave();
 }
 
 FF_REPLACE FILE* fopen(const char* path, const char* mode) {

@@ -218,6 +218,43 @@ def test_refusals_come_before_the_program_starts(arguments: list[str], message: 
     assert message in result.stderr and result.stderr.count("\n") == 1
 
 
+def limited(limits: str) -> list[object]:
+    return ["bash", "-c", f'{limits}; exec "$@"', "bash", *RUN, "--"]
+
+
+def test_a_hard_limit_on_files_is_refused_first() -> None:
+    result = attempt(*limited("ulimit -f 100"), "echo")
+    assert (result.returncode, result.stdout) == (1, "") and "ulimit -f" in result.stderr
+
+
+def test_soft_limits_are_the_programs_alone() -> None:
+    script = 'ulimit -Sf; ulimit -Sn; "$0" mappings'
+    run = limited("ulimit -S -f 100 -n 99")
+    assert output(*run, "bash", "-c", script, FAR_PROGRAM) == "100\n99\n"
+
+
+@pytest.mark.parametrize("reader", ["read line", "cat"])
+def test_processes_past_the_limit_on_descriptors_stay_local(reader: str, tmp_path: Path) -> None:
+    """Each holds its place until the shell closes the pipe."""
+    os.mkfifo(tmp_path / "pipe")
+    script = f"""exec 3<>pipe 4<pipe
+        for i in $(seq 40); do {reader} <&4 3>&- & done
+        "$0" forks && exec 3>&- && wait && echo done"""
+    result = attempt(*limited("ulimit -n 128"), "bash", "-c", script, FAR_PROGRAM, cwd=tmp_path)
+    assert (result.returncode, result.stdout) == (0, "done\n")
+    assert "ulimit -Hn" in result.stderr and result.stderr.count("\n") == 1
+
+
+def test_a_script_needs_no_first_line(tmp_path: Path) -> None:
+    script = tmp_path / "script"
+    script.write_text('echo "$1"\n')
+    script.chmod(0o755)
+    assert output(*RUN, "--", script, "word") == "word\n"
+    script.write_text("#!/no/such/shell\n")
+    result = attempt(*RUN, "--", script)
+    assert result.returncode != 0 and "can't run" in result.stderr
+
+
 def test_a_limit_on_addresses_is_refused_first() -> None:
     result = attempt("sh", "-c", 'ulimit -v 900000000; exec "$@"', "sh", *RUN, "--", "echo")
     if "Sanitizer" in result.stderr:

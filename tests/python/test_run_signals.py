@@ -5,6 +5,7 @@ import fcntl
 import os
 import signal
 import subprocess
+import tempfile
 import termios
 import time
 from signal import SIGCONT, SIGHUP, SIGINT, SIGRTMAX, SIGTSTP, SIGUSR1
@@ -70,18 +71,47 @@ def test_the_job_stops_after_its_program(send) -> None:
         assert running.next() == SIGCONT and running.has_no_more()
 
 
-def test_the_job_stops_when_its_program_stops_itself_at_a_terminal() -> None:
-    """The outer shell leads the session, as a user's does, and gives `run` the terminal."""
-    script = 'set -m; "$@"; echo "stopped: $?"; fg >/dev/null'
-    program = ["sh", "-c", "kill -TSTP $$; echo resumed"]
+def at_a_terminal(script: str, *program: object, typed: bytes = b"") -> str:
+    """The shell leads the session, as a user's does, and gives `run`, in "$@", the terminal."""
     terminal, device = os.openpty()
-    with open(terminal), open(device):
-        said = subprocess.check_output(
-            ["bash", "-c", script, "bash", *map(str, RUN), "--", *program],
-            stdin=device, stderr=device, text=True, timeout=60, start_new_session=True,
+    with open(terminal), open(device), tempfile.TemporaryFile("w+") as said:
+        os.write(terminal, typed)
+        subprocess.check_call(
+            ["bash", "-c", f"set -m; {script}", "bash", *map(str, [*RUN, "--", *program])],
+            stdin=device, stdout=said, stderr=device, timeout=60, start_new_session=True,
             preexec_fn=lambda: fcntl.ioctl(0, termios.TIOCSCTTY, 0),
         )
+        said.seek(0)
+        return said.read()
+
+
+RESUME = '"$@"; echo "stopped: $?"; fg >/dev/null'
+# It fails at once, instead of being stopped, if its group doesn't have the terminal.
+READ = ["env", "--ignore-signal=TTIN", "head", "-1"]
+
+
+def test_the_job_stops_when_its_program_stops_itself_at_a_terminal() -> None:
+    said = at_a_terminal(RESUME, "sh", "-c", "kill -TSTP $$; echo resumed")
     assert said == f"stopped: {128 + SIGTSTP}\nresumed\n"
+
+
+IN_A_PIPELINE = pytest.mark.xfail(reason="the terminal can't serve two groups", strict=True)
+
+
+@pytest.mark.parametrize("script", ['"$@"', pytest.param('"$@" | cat', marks=IN_A_PIPELINE)])
+def test_a_program_that_leads_a_group_keeps_the_terminal(script: str) -> None:
+    assert at_a_terminal(f"{script}; true", "timeout", 60, *READ, typed=b"line\n") == "line\n"
+
+
+@pytest.mark.parametrize("name", ["TSTP", "STOP"])
+def test_it_has_the_terminal_again_after_a_stop(name: str) -> None:
+    program = ["timeout", 60, "sh", "-c", f'kill -{name} 0; "$@"', "sh", *READ]
+    assert at_a_terminal(RESUME, *program, typed=b"line\n") == f"stopped: {128 + SIGTSTP}\nline\n"
+
+
+def test_it_is_not_left_stopped_where_no_shell_could_continue_it() -> None:
+    program = ["timeout", 60, "sh", "-c", "kill -TSTP 0; echo on"]
+    assert at_a_terminal('set +m; exec "$@"', *program) == "on\n"
 
 
 @pytest.mark.parametrize("script, status", [("kill -INT $$", -SIGINT), ("exit 130", 130)])

@@ -44,6 +44,7 @@ def test_reused_blocks_are_plain(case: str, tmp_path: Path) -> None:
     [
         *"shared_memory direct_shared_memory advised_moves direct_advised_moves".split(),
         *"grown_advice grown_and_moved several_moved numbered_guards".split(),
+        *"mixed_moved refilled_remaps numbered_refilled_remaps hole_stays_empty".split(),
         known_issue("direct_guards", "Linux doesn't report it", strict=True),
     ],
 )
@@ -63,6 +64,7 @@ def test_growth_leaves_unused_pages_alone(tmp_path: Path) -> None:
         *"forks_beside_numbered_dropping forks_beside_looked_up_dropping".split(),
         *[pytest.param(case, marks=needs_ptrace) for case in UNSEEN_BESIDE_FORKS],
         known_issue("direct_moves_together", "Linux may report them in the wrong order"),
+        known_issue("reads_beside_replacement", "the evictor takes the new pages for a moment"),
     ],
 )
 def test_changes_may_overlap(case: str, tmp_path: Path) -> None:
@@ -106,7 +108,7 @@ def test_unseen_calls_may_overlap_forks_in_a_container(case: str, tmp_path: Path
     [
         *"packet_pipe no_descriptors priority_mutex futex_operations".split(),
         *"calls_in_handlers cancelled_in_call memory_file_by_other_names".split(),
-        "forks_beside_closed_stream",
+        *"forks_beside_closed_stream soft_dirty_pages".split(),
         pytest.param("own_rights", marks=needs_root),
     ],
 )

@@ -137,6 +137,22 @@ void memory_file_by_other_names() {
   });
 }
 
+// A page that Linux doesn't have can't be soft-dirty.
+void soft_dirty_pages() {
+  const Words memory = map_words(kBytes);
+  const std::string clear_refs = "/proc/" + std::to_string(::getpid()) + "/clear_refs";
+  expect(::write(::open(clear_refs.c_str(), O_WRONLY), "4", 1) == 1);
+  fill(memory, 1);
+  evict_everything();
+  constexpr std::uint64_t kPresentOrSwapped = 3ULL << 62;
+  const int page_map = ::open("/proc/self/pagemap", O_RDONLY);
+  for (std::size_t word = 0; word < memory.size(); word += kWordsInPage) {
+    std::uint64_t entry = 0;
+    const off_t at = reinterpret_cast<off_t>(&memory[word]) / off_t{kWordsInPage};
+    expect(::pread(page_map, &entry, sizeof entry, at) == 8 && (entry & kPresentOrSwapped) != 0);
+  }
+}
+
 void load_java() {
   expect(::symlink(PLUGIN, "libjvm.so") == 0 && ::dlopen("./libjvm.so", RTLD_NOW) != nullptr);
 }
@@ -212,6 +228,7 @@ Cases call_cases() {
           {"calls_in_handlers", calls_in_handlers},
           {"cancelled_in_call", cancelled_in_call},
           {"memory_file_by_other_names", memory_file_by_other_names},
+          {"soft_dirty_pages", soft_dirty_pages},
           {"java_heap", java_heap},
           {"java_high_addresses", java_high_addresses},
           {"forks_beside_closed_stream", forks_beside_closed_stream},

@@ -105,6 +105,21 @@ void changes_at_eviction() {
   }
 }
 
+// The same bytes take the pages' place, so another thread must never see any others.
+void reads_beside_replacement() {
+  std::thread(answer_calls, hold_back_evictions()).detach();
+  for (int round = 0; round < 10; ++round) {
+    const Words same =
+        fill(words(Direct::map(nullptr, kLength, kReadWrite, kAnonymous), kLength), 1);
+    race(PROT_READ, 1, [&](Words old, Words) {
+      const std::jthread reader([&](const std::stop_token& stop) {
+        while (!stop.stop_requested()) expect(holds(old, 1));
+      });
+      return move_over(old, same);
+    });
+  }
+}
+
 // The mapping stays locked, which msync tells.
 void locks_at_eviction() {
   std::thread(answer_calls, hold_back_evictions()).detach();
@@ -121,5 +136,7 @@ void locks_at_eviction() {
 }  // namespace
 
 Cases race_cases() {
-  return {{"changes_at_eviction", changes_at_eviction}, {"locks_at_eviction", locks_at_eviction}};
+  return {{"changes_at_eviction", changes_at_eviction},
+          {"reads_beside_replacement", reads_beside_replacement},
+          {"locks_at_eviction", locks_at_eviction}};
 }
