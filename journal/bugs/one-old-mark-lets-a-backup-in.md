@@ -16,5 +16,17 @@ reverted.
 
 **Cost.** A controller's start waits 1.5 s for each other one that hangs. Each makes one admin call a lease to each other.
 
-**Left.** While every controller that saw the lost commit is down, the backup is believed. Waiting for them would end the promise that one controller
-is enough.
+## While every controller that saw the commit is down
+
+The backup was then believed, unless the lost commits had changed the map or a server had blocks of a lost region. A new tenant, a grant, a seal or a name could go unseen.
+
+**Fix.** Servers are witnesses too. A controller sends its mark to three of them before it answers its caller, and to the rest at their next heartbeats. They report the latest in each heartbeat,
+and save it.
+
+**Test.** `OldMarks.ServersRememberACommitThatChangedNoMap`. The two older tests now first restart the servers empty, so that they still show what the controllers' marks do alone.
+
+**Cost.** Three small messages for each commit, one for each other server and heartbeat while commits go on, and about 25 bytes in a heartbeat.
+
+**Not chosen.** Waiting for the absent controllers would end the promise that one is enough.
+
+**Left.** A controller that has just started answers lookups from the backup until the first heartbeat, though it commits nothing. If no server keeps its memory or its save, no witness is left.

@@ -21,4 +21,5 @@ empty, as `status` says.
 **Options.** The epoch of joining alone would serve old bytes until the newer server returned. Waiting for every server lets one dead host of a
 hundred block a start. A restored host can't be told from a restarted one whose peer is dead, so some wait is the price of any full fix.
 
-**Left.** If two hosts are restored together with etcd, old bytes are served until a newer server is heard.
+**Left.** If two hosts are restored together with etcd, old bytes are served until a newer server is heard. All that is running then is exactly what ran after a clean stop at the time of the backup,
+with the third server dead, and that must serve. So no rule can tell the two apart. `OldState.TwoServersThatAreRestoredWithEtcdServeNothingOld` shows it, as an expected failure.

@@ -59,6 +59,7 @@ class ControllerMachine final : public Controller {
     detector_.tick(now);
     store_is_read_ = true;
     due_ = now;
+    if (map) tell_witnesses();
     if (!map || map->epoch <= epoch()) return;
     note_server_changes(*map, now);
     // A map that only lists other regions or weights must not put off this controller's turn.
@@ -203,6 +204,20 @@ class ControllerMachine final : public Controller {
     network_.send(link, Lane::kDemand, MapUpdate{map_});
   }
 
+  // A few servers hear of a commit before its caller does, and the rest at their next heartbeats.
+  void tell_witnesses() {
+    constexpr int kPromptWitnesses = 3;
+    const CommitMark mark = store_.mark();
+    if (!mark.replaces(mark_)) return;
+    mark_ = mark;
+    int told = 0;
+    for (ServerId id = 0; id < kMaxServers && told < kPromptWitnesses; ++id) {
+      if (!detector_.is_heard(id) || !is_named(servers_[id].last)) continue;
+      network_.send(servers_[id].link, Lane::kDemand, mark_);
+      ++told;
+    }
+  }
+
   void on_heartbeat(LinkId link, const Heartbeat& heartbeat, Nanos now) {
     const ServerId id = heartbeat.server;
     if (id >= kMaxServers || heartbeat.entry.incarnation == 0) return;
@@ -211,6 +226,7 @@ class ControllerMachine final : public Controller {
     Peer& peer = peers_[link];
     peer.server = id;
     update(link, peer, heartbeat.map_epoch);
+    if (mark_.replaces(heartbeat.mark)) network_.send(link, Lane::kDemand, mark_);
     if (heartbeat.map_epoch > epoch()) {
       if (map_) newest_seen_ = std::max(newest_seen_, heartbeat.map_epoch);
       store_.seen(heartbeat.map_epoch);
@@ -357,6 +373,7 @@ class ControllerMachine final : public Controller {
   std::vector<Server> servers_{kMaxServers};
   Holdings holdings_{kMaxServers};
   MapPtr map_;
+  CommitMark mark_;
   Epoch newest_seen_ = 0;  // No map is proposed until the store has caught up with it.
   std::uint64_t reserved_ = 0;
   bool store_is_read_ = false;

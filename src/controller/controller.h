@@ -24,6 +24,8 @@ class MapStore {
   virtual void seen(Epoch /*epoch*/) {}
   // What regions have been promised, as lately known. Does not block.
   [[nodiscard]] virtual std::uint64_t reserved_blocks() const { return 0; }
+  // Of the commit that gave on_stored its map. Does not block.
+  [[nodiscard]] virtual CommitMark mark() const { return {}; }
   // Every heartbeat, of whichever cluster.
   virtual void heard(const Heartbeat& /*heartbeat*/) {}
 };

@@ -431,6 +431,19 @@ struct Recovery {
   auto operator<=>(const Recovery&) const = default;
 };
 
+// From a controller to a server, which keeps the latest: the last commit to etcd that it has seen.
+struct CommitMark {
+  std::uint64_t history = 0;
+  std::uint64_t sequence = 0;
+  std::uint64_t token = 0;
+  std::uint64_t author = 0;  // One more than the id of the controller that committed it, or 0.
+
+  [[nodiscard]] bool replaces(const CommitMark& other) const {
+    return sequence != 0 && (history != other.history || sequence > other.sequence);
+  }
+  FF_FIELDS(history, sequence, token, author)
+};
+
 // From each server to every controller.
 struct Heartbeat {
   ServerId server = 0;
@@ -446,9 +459,10 @@ struct Heartbeat {
       laggards;  // Agents with a lease from it, and an older map as far as it knows.
   std::vector<ShardRegion> rewrites;
   std::vector<Recovery> recoveries;
+  CommitMark mark;
 
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,
-            last_region, laggards, rewrites, recoveries)
+            last_region, laggards, rewrites, recoveries, mark)
 };
 
 // ---- Broken paths ----
@@ -481,6 +495,6 @@ using Message =
                  Grant, Invalidate, Replicate, Replicated, Pull, Fill, Pulled, MapQuery, MapUpdate,
                  Heartbeat, Ping, Complaint, Echo, RoomNotice, ReadPieces, PromotePieces, PieceData,
                  PiecesRefused, ReplicatePatches, Receipt, WritesEnded, WriteHeld, Wanted, Mend,
-                 Offer, Damaged, Salvage, Salvaged>;
+                 Offer, Damaged, Salvage, Salvaged, CommitMark>;
 
 }  // namespace ff

@@ -67,6 +67,7 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
           },
           [&](const Echo& echo) { replica_.scheduler->answered(link, echo, now); },
           [&](const MapQuery& query) { on_map_query(link, query, now); },
+          [&](const CommitMark& mark) { witness(mark); },
           [&](const MapUpdate& update) { on_map(update.map, now); },
           [](const auto& /*not for a server*/) {},
       },
@@ -198,7 +199,8 @@ void Server::send_heartbeat(Nanos now) {
                       .filled = backup_.finished(now),
                       .holdings = replica_.store.holdings(),
                       .last_region = replica_.store.last_region(),
-                      .laggards = replica_.sessions.laggards(replica_.maps.epoch(), now)};
+                      .laggards = replica_.sessions.laggards(replica_.maps.epoch(), now),
+                      .mark = mark_};
   for (Holding& each : heartbeat.holdings) each.is_damaged = mender_.awaits_copy(each.shard);
   salvaging_.add_to(heartbeat);
   replica_.maps.tell_controllers(std::move(heartbeat));

@@ -53,6 +53,9 @@ class Server final : public Machine {
               std::vector<std::uint64_t> unjoined = {}, std::vector<Coverage> coverage = {});
   // Replaces the list that `resume` was given.
   void set_unjoined(std::vector<std::uint64_t> unjoined) { unjoined_ = std::move(unjoined); }
+  void witness(const CommitMark& mark) {
+    if (mark.replaces(mark_)) mark_ = mark;
+  }
   // False if the block finds no room.
   bool restore(ShardId shard, const BlockCopy& block);
 
@@ -66,6 +69,7 @@ class Server final : public Machine {
 
   // Of epoch 0 until the first one arrives.
   [[nodiscard]] const MapPtr& map() const { return replica_.maps.shared(); }
+  [[nodiscard]] const CommitMark& mark() const { return mark_; }
   [[nodiscard]] bool is_member() const { return replica_.is_member(); }
   [[nodiscard]] const ServerCounters& counters() const { return replica_.counters; }
   [[nodiscard]] const LinkScheduler& scheduler() const { return *replica_.scheduler; }
@@ -103,6 +107,7 @@ class Server final : public Machine {
 
   std::uint64_t resumes_ = 0;
   std::vector<std::uint64_t> unjoined_;
+  CommitMark mark_;
   std::uint64_t ruled_out_ = 0;
   Epoch joined_ = 0;  // Of the incarnation whose data it has.
   bool has_joined_ = false;

@@ -1,5 +1,6 @@
 // Parts of a cluster that come back from a backup, while others have gone on.
 #include "control/deployment_fixture.h"
+#include "known_issue.h"
 
 namespace ff {
 namespace {
@@ -74,6 +75,14 @@ TEST_F(OldState, ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns) {
   EXPECT_TRUE(text_of(saved(2)) == newer);
 }
 
+TEST_F(OldState, TwoServersThatAreRestoredWithEtcdServeNothingOld) {
+  roll_back({0, 1});
+  for (const ServerId id : {0, 1}) cluster->start(Role::kServer, id);
+  restart(Role::kController, 0);
+  restart(Role::kAgent, 0);
+  expect_known_issue([&] { EXPECT_NE(read(attach().open("a"), 0), 100); });
+}
+
 // A cold backup of all but the agents. Node 0's runs throughout.
 TEST_F(OldState, AnAgentThatMissedARestoreReachesNothingOfIt) {
   const auto stop_rest = [&] {
@@ -121,12 +130,20 @@ class OldMarks : public OldState {
     const Json records = back_up();
     add_tenant();
     std::ignore = cluster->call(Role::kController, 1, "/tenant/list", {});
+    // A server that was not heard at the commit is told at its next heartbeat.
+    ASSERT_TRUE(status_comes_to([](const Json& status) { return status["servers"][0]["heard"]; }));
     for (const std::size_t id : {0, 1}) cluster->kill(Role::kController, id);
     restore(records);
+  }
+  // Leaves the controllers' marks as the only evidence.
+  void forget_in_servers() {
+    for (const ServerId id : {0, 1, 2}) cluster->kill(Role::kServer, id);
+    for (const ServerId id : {0, 1, 2}) cluster->start(Role::kServer, id);
   }
 };
 
 TEST_F(OldMarks, AControllerThatMissedACommitAsksTheOthers) {
+  forget_in_servers();
   cluster->start(Role::kController, 0);
   ASSERT_TRUE(is_refused_by(0));
   cluster->start(Role::kController, 2);
@@ -134,7 +151,18 @@ TEST_F(OldMarks, AControllerThatMissedACommitAsksTheOthers) {
   EXPECT_THAT(cluster->status()["problems"].dump(), HasSubstr("not believed"));
 }
 
+TEST_F(OldMarks, ServersRememberACommitThatChangedNoMap) {
+  cluster->start(Role::kController, 2);
+  EXPECT_TRUE(has_problem(*cluster, "says that it has"));
+  cluster->kill(Role::kController, 2);
+  for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
+  for (const ServerId id : {0, 1, 2}) cluster->start(Role::kServer, id);
+  cluster->start(Role::kController, 2);
+  EXPECT_TRUE(has_problem(*cluster, "says that it has"));
+}
+
 TEST_F(OldMarks, ABackupIsRefusedEvenAfterItHasMoreCommits) {
+  forget_in_servers();
   restart(Role::kController, 2);
   for (int tenant = 0; tenant < 5; ++tenant) cluster->add_tenant(fmt::format("t{}", tenant));
   cluster->start(Role::kController, 1);

@@ -79,6 +79,8 @@ void Provenance::heard(const Heartbeat& heartbeat) {
   extent.region = std::max(extent.region, heartbeat.last_region);
   Epoch& joined = extent.joined[heartbeat.server];
   joined = std::max(joined, heartbeat.entry.joined);
+  Mark& mark = extent.marks[heartbeat.server];
+  if (heartbeat.mark.replaces(mark)) mark = heartbeat.mark;
 }
 
 void Provenance::heard(const Marks& marks) {
@@ -160,6 +162,12 @@ void Provenance::check_testimony(const Testimony& testimony, const MapPtr& map,
   for (const auto& [id, joined] : seen.joined) {
     if (joined > (id < map->servers.size() ? map->servers[id].joined : 0)) {
       refuse("it does not know that server {} joined in map {}", id, joined);
+    }
+  }
+  for (const auto& [id, mark] : seen.marks) {
+    if (const std::string why = contradiction(head_, mark);
+        mark.history == head_.history && !why.empty()) {
+      refuse("server {} says that {}", id, why);
     }
   }
 }

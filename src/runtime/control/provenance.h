@@ -47,18 +47,14 @@ Head unpack_head(std::string_view bytes);
 // the rest are for one thread at a time.
 class Provenance {
  public:
+  // The last head that a controller saw. A file keeps it across restarts.
+  using Mark = CommitMark;
   // The most that any server has seen of one cluster.
   struct Extent {
     Epoch epoch = 0;
     RegionId region = 0;
     std::map<ServerId, Epoch> joined;
-  };
-  // The last head that a controller saw. A file keeps it across restarts.
-  struct Mark {
-    std::uint64_t history = 0;
-    std::uint64_t sequence = 0;
-    std::uint64_t token = 0;
-    std::uint64_t author = 0;  // One more than the id of the controller that committed it, or 0.
+    std::map<ServerId, Mark> marks;
   };
   using Marks = std::map<std::size_t, Mark>;  // By controller.
   struct Testimony {

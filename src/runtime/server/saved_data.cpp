@@ -57,8 +57,9 @@ struct SavedServer {
   ClusterMap map;
   std::vector<std::uint64_t> unjoined;
   std::vector<Coverage> coverage;
+  CommitMark mark;
 
-  FF_FIELDS(id, incarnation, map, unjoined, coverage)
+  FF_FIELDS(id, incarnation, map, unjoined, coverage, mark)
 };
 
 // In formats 1 and 2 the block's content comes first in its section, and then this.
@@ -261,8 +262,9 @@ std::uint64_t write_head(const Server& server, ServerId id, const Layout& layout
   SectionWriter writer(out);
   writer.write(Kind::kFormat, pack(kSavedDataVersion));
   writer.write(layout);
-  writer.write(Kind::kServer, pack(SavedServer{id, server.saved_incarnation(), *server.map(),
-                                               server.unjoined_incarnations(), server.coverage()}));
+  writer.write(Kind::kServer,
+               pack(SavedServer{id, server.saved_incarnation(), *server.map(),
+                                server.unjoined_incarnations(), server.coverage(), server.mark()}));
   std::uint64_t blocks = 0;
   std::size_t entries = 0;
   std::vector<SavedBlock> index;
@@ -314,6 +316,7 @@ void read_saved_data(std::istream& in, ServerId id, Server& server) {
   const Start start = read_start(reader, id);
   server.resume(start.server.incarnation, std::make_shared<ClusterMap>(start.server.map),
                 start.server.unjoined, start.server.coverage);
+  server.witness(start.server.mark);
   read_blocks(
       reader, start, [](ShardId, BlockKey) { return true; },
       [&](ShardId shard, const BlockCopy& block) {
