@@ -160,6 +160,9 @@ FF_API ff_status ff_reopen(ff_job* job, uint64_t id, const char* name, ff_region
 FF_API ff_status ff_seal(ff_region* region);
 /* Lets others open a shared region that was created with `replace`, or hidden. */
 FF_API ff_status ff_publish(ff_region* region);
+/* Lets a private region outlast its creator's handle: while any process has it open, or with
+ * `to_end_of_job`, until the job's last process has left. It never shortens a region's life. */
+FF_API ff_status ff_prolong(ff_region* region, int to_end_of_job);
 /* Deletes the region and its replaced versions. Calls on any of them then give FF_NOT_FOUND. */
 FF_API ff_status ff_delete(ff_job* job, const char* name);
 FF_API void ff_close(ff_region* region);

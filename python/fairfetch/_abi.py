@@ -178,6 +178,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_reopen": (c_int, c_void_p, c_uint64, c_char_p, c_void_p),
     "ff_seal": (c_int, c_void_p),
     "ff_publish": (c_int, c_void_p),
+    "ff_prolong": (c_int, c_void_p, c_int),
     "ff_delete": (c_int, c_void_p, c_char_p),
     "ff_list": (c_int, c_void_p, c_void_p, c_void_p),
     "ff_free_list": (None, c_void_p),

@@ -23,6 +23,7 @@ class Membership(Handle):
         check(attach(*arguments, self.out()))
         self.regions: "WeakSet[Region]" = WeakSet()  # All but those that an unpickled Job opened.
         self.sent_copies: "set[Region]" = set()
+        self.attached_in = None if attach is lib.ff_join else os.getpid()
         self._credential, self.read_ahead_bytes = credential, read_ahead_bytes
         self._token: bytes = lib.ff_job_token(self)
         _all.add(self)

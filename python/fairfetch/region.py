@@ -1,6 +1,7 @@
 """Regions: named arrays of 4 KB blocks."""
 
 import ctypes
+import os
 import math
 from typing import Any, Literal, Optional, Union, get_args
 
@@ -75,6 +76,7 @@ def create(
 def blank_copy(job: Membership, name: str, size_bytes: int, row_bytes: int) -> "Region":
     """A private region, for a copy of the one that has this name."""
     twin = create(job, name.rpartition("/")[2], size_bytes, "private", row_bytes=row_bytes)
+    check(lib.ff_prolong(twin._handle, False))  # Forked workers may outlast this reference.
     job.regions.add(twin)
     twin._is_copy = True
     return twin
@@ -99,7 +101,10 @@ class Region:
 
     def __reduce__(self) -> tuple[Any, ...]:
         if self._is_copy:  # Whoever sends one may drop it before it arrives.
-            self._job.sent_copies.add(self)
+            if self._job.attached_in == os.getpid():
+                self._job.sent_copies.add(self)
+            else:  # A worker may even end.
+                check(lib.ff_prolong(self._handle, True))
         return _reopen, (self._job, self._id, self.name, self._is_frozen)
 
     @property

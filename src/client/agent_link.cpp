@@ -94,7 +94,7 @@ std::unique_ptr<AgentLink> AgentLink::inherit(const AgentLink& parents) {
   const ForkGuard guard;
   for (const auto& handle : link->handles_) {
     handle->is_owner = false;
-    if (handle->kind != RegionKind::kSealed || handle->is_closed) continue;
+    if (handle->kind == RegionKind::kShared || handle->is_closed) continue;
     link->inherited_locks_[handle->number] = link->heirs_->lock(handle->id);
   }
   return link;
@@ -222,7 +222,7 @@ void AgentLink::close(RegionHandle& handle, Nanos deadline) try {
 // The process may never come back to the next agent, and say so there.
 void AgentLink::let_go(const RegionHandle& closed) const {
   const auto last = latest();
-  if (closed.kind != RegionKind::kSealed || !last || !last->is_lost()) return;
+  if (closed.kind == RegionKind::kShared || !last || !last->is_lost()) return;
   const ForkGuard guard;
   const auto has_it = [&](const auto& other) {
     return other->full_id == closed.full_id && !other->is_closed;

@@ -29,7 +29,7 @@ class Attachment {
   [[nodiscard]] bool has_dropped_cache() const {
     return has_dropped_cache_.load(std::memory_order_relaxed);
   }
-  // For a sealed region that was closed when the agent had gone: tells the next one.
+  // For a region that was closed when the agent had gone: tells the next one.
   void let_go(RegionId region) const;
   // Once another has taken its place: drops the cache, which idle threads would otherwise keep.
   void retire();

@@ -177,6 +177,20 @@ ff_status ff_publish(ff_region* region) {
   return guarded([&] { publish(region, RegionKind::kShared, "is not a shared region"); });
 }
 
+ff_status ff_prolong(ff_region* region, int to_end_of_job) {
+  return guarded([&] {
+    require(region);
+    ff::RegionHandle& handle = *region->handle;
+    if (handle.kind != RegionKind::kPrivate)
+      fail(FF_INVALID, "region '{}' is not private", handle.name);
+    const ff::JobCall call{
+        .verb = JobVerb::kProlong,
+        .handle = handle.number,
+        .lifetime = to_end_of_job != 0 ? ff::Lifetime::kJob : ff::Lifetime::kHolders};
+    region->job->client.link().call(call, region->job->client.call_deadline());
+  });
+}
+
 ff_status ff_delete(ff_job* job, const char* name) {
   return guarded([&] {
     require(job, name);

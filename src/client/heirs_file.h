@@ -1,4 +1,4 @@
-// How a forked child holds the versions of sealed regions that it has inherited, before it joins.
+// How a forked child holds the sealed and prolonged regions that it has inherited, before it joins.
 //
 // It can't ask the agent, since ff_inherit never waits and most children never join. So it locks
 // the region's byte of an empty file, where each start of the agent looks before it lets one go.

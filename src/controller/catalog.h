@@ -65,8 +65,10 @@ struct HiddenRegion {
   FullRegionId id = 0;
   JobRef job;
   Owner owner;
+  TenantId tenant = 0;
+  Lifetime lifetime = Lifetime::kCreator;
 
-  FF_FIELDS(id, job, owner)
+  FF_FIELDS(id, job, owner, tenant, lifetime)
 };
 
 struct NewRegion {
@@ -116,8 +118,12 @@ struct RegionRecord {
   // The id of the first of the versions that have replaced each other under its name. 0 if release
   // 0.1 published that one.
   RegionId lineage = 0;
+  Lifetime lifetime = Lifetime::kCreator;
 
-  FF_FIELDS(info, spec, tenant, creator, request, published, replaced, lineage)
+  FF_FIELDS(info, spec, tenant, creator, request, published, replaced, lineage, lifetime)
+  [[nodiscard]] HiddenRegion as_hidden() const {
+    return {info.full_id(), creator, spec.owner, tenant, lifetime};
+  }
 };
 
 // A name from its first version until it is deleted.
@@ -213,7 +219,10 @@ class Catalog {
   // `draft` has all but its info. Its name may begin with its own "TENANT/". It starts unpublished.
   RegionInfo create(RegionRecord draft, const ClusterMap& map, Edit& edit) const;
   RegionInfo publish(const JobRef& job, RegionId id, Epoch map_epoch, Edit& edit) const;
-  void discard(const JobRef& job, RegionId id, Edit& edit) const;
+  HiddenRegion prolong(const JobRef& job, RegionId id, Lifetime lifetime, Edit& edit) const;
+  // Does nothing to a region whose lifetime is longer than the one that has `ended`.
+  void discard(const JobRef& job, RegionId id, Edit& edit,
+               Lifetime ended = Lifetime::kCreator) const;
   // With a name go the versions that it had before, held or not.
   void remove(RegionId id, Edit& edit) const;
   // Removes whichever of its versions has the name by now.

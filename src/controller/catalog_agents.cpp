@@ -35,7 +35,7 @@ std::vector<HiddenRegion> Catalog::hidden_regions(NodeId node) const {
   std::vector<HiddenRegion> found;
   for (const auto& [id, region] : regions_) {
     if (region.published || region.creator.node != node) continue;
-    found.push_back({region.info.full_id(), region.creator, region.spec.owner});
+    found.push_back(region.as_hidden());
   }
   return found;
 }

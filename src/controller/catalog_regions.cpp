@@ -219,9 +219,26 @@ RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edi
   return region.info;
 }
 
-void Catalog::discard(const JobRef& job, RegionId id, Edit& edit) const {
+HiddenRegion Catalog::prolong(const JobRef& job, RegionId id, Lifetime lifetime, Edit& edit) const {
   const auto found = regions_.find(id);
-  if (found != regions_.end() && !found->second.published && found->second.creator == job) {
+  if (found == regions_.end() || found->second.creator != job) {
+    fail(FF_NOT_FOUND, "the region has been deleted");
+  }
+  RegionRecord region = found->second;
+  if (region.info.kind != RegionKind::kPrivate || lifetime > Lifetime::kJob) {
+    fail(FF_INVALID, "only a private region can be prolonged, to the end of its job at most");
+  }
+  if (lifetime > region.lifetime) {
+    region.lifetime = lifetime;
+    edit[region_key(id)] = pack(region);
+  }
+  return region.as_hidden();
+}
+
+void Catalog::discard(const JobRef& job, RegionId id, Edit& edit, Lifetime ended) const {
+  const auto found = regions_.find(id);
+  if (found != regions_.end() && !found->second.published && found->second.creator == job &&
+      found->second.lifetime <= ended) {
     remove(id, edit);
   }
 }

@@ -55,7 +55,7 @@ enum JobFile : std::uint8_t {
   kJobFiles
 };
 
-// The byte of those last two that is locked by whoever has the sealed region open.
+// The byte of those last two that is locked by whoever has the sealed or private region open.
 constexpr std::int64_t hold_byte(RegionId region) { return (std::int64_t{1} << 59) + region; }
 
 enum class JobVerb : std::uint8_t {
@@ -68,8 +68,9 @@ enum class JobVerb : std::uint8_t {
   kStats,
   kList,  // The next regions after `name`.
   kDeclareIndex,
-  kRestore,  // Opens again what the process had open with an earlier agent, or inherited.
-  kReturned  // It has restored all. From now on, what it owns goes when it hangs up.
+  kRestore,   // Opens again what the process had open with an earlier agent, or inherited.
+  kReturned,  // It has restored all. From now on, what it owns goes when it hangs up.
+  kProlong
 };
 
 // Names one opening of a region, with the rights that it was given then. The program chooses it.
@@ -112,13 +113,14 @@ struct JobCall {
   std::uint32_t block_bytes = kBlockBytes;
   Nanos deadline = kNever;  // By the agent's clock. Nobody waits for the answer after that.
   std::uint32_t first_block_bytes = kBlockBytes;
+  Lifetime lifetime = Lifetime::kCreator;
 
   [[nodiscard]] bool makes_hidden() const {
     return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace || hidden);
   }
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
             row_bytes, region, writable, hidden, restorations, block_bytes, deadline,
-            first_block_bytes)
+            first_block_bytes, lifetime)
 };
 
 // The part of ff_job_stats that the agent counts.

@@ -11,6 +11,10 @@ namespace ff {
 
 enum class RegionKind : std::uint8_t { kShared, kSealed, kPrivate };
 
+// A private region goes once its creator has closed it, or all that have it open, or once its job
+// has no process left.
+enum class Lifetime : std::uint8_t { kCreator, kHolders, kJob };
+
 inline constexpr std::uint64_t kMaxRegionBlocks = (std::uint64_t{1} << 32) - kExtentBlocks;
 
 // Names one region for all time: its key above its id. An id alone can be guessed, and is given out

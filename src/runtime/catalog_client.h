@@ -71,7 +71,9 @@ class CatalogClient {
                              Nanos deadline) = 0;
   virtual void remove(TenantId tenant, const std::string& name, Nanos deadline) = 0;
   // Deletes one of the job's private or unpublished regions. Does nothing to any other region.
-  virtual void discard(const JobRef& job, RegionId region) = 0;
+  // Nor to one whose lifetime is longer than the one that has `ended`.
+  virtual void discard(const JobRef& job, RegionId region, Lifetime ended) = 0;
+  virtual HiddenRegion prolong(const JobRef& job, RegionId region, Lifetime lifetime) = 0;
   // All that the node's jobs have. If it `settles`, no create that has failed takes effect later.
   virtual std::vector<HiddenRegion> hidden_regions(bool settles) = 0;
   // Returns those of the regions that have been deleted.

@@ -112,6 +112,33 @@ TEST_F(JobLivesTest, AWorkersRegionGoesWithItAfterARestartWhileItsJobLives) {
   EXPECT_EQ(read(region, 3), 103);
 }
 
+TEST_F(JobLivesTest, AProlongedRegionGoesWithItsLastHolderOrWithItsJob) {
+  std::optional job = attach();
+  std::optional member = fairfetch::Job::join(job->token());
+  std::optional held = scratch(*job);
+  ASSERT_EQ(ff_prolong(held->get(), 0), FF_OK);
+  std::optional holder = member->reopen(held->id(), "held");
+  std::uint64_t left = 0;
+  {
+    const auto region = scratch(fairfetch::Job::join(job->token()));
+    for (const int to_end_of_job : {1, 0})
+      ASSERT_EQ(ff_prolong(region.get(), to_end_of_job), FF_OK);
+    left = region.id();
+  }
+  held.reset();
+  job.reset();
+  auto worker = start_worker(attach());
+  restart_agent();
+  worker.reset();
+  ASSERT_TRUE(comes_to_regions(2));
+  EXPECT_EQ(read(*holder, 3), 103);
+  holder.reset();
+  ASSERT_TRUE(comes_to_regions(1));
+  EXPECT_EQ(read(member->reopen(left, "left"), 3), 103);
+  member.reset();
+  EXPECT_TRUE(comes_to_regions(0));
+}
+
 TEST_F(JobLivesTest, ARegionGoesWhenAProcessThatHasComeBackIsKilled) {
   const Signpost created;
   const Signpost restarted;

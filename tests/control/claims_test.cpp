@@ -43,7 +43,8 @@ class MockCatalog : public CatalogClient {
   MOCK_METHOD(std::vector<ListedRegion>, list, (TenantId, const std::string&), (override));
   MOCK_METHOD(RegionInfo, publish, (const JobRef&, RegionId, Epoch, Nanos), (override));
   MOCK_METHOD(void, remove, (TenantId, const std::string&, Nanos), (override));
-  MOCK_METHOD(void, discard, (const JobRef&, RegionId), (override));
+  MOCK_METHOD(void, discard, (const JobRef&, RegionId, Lifetime), (override));
+  MOCK_METHOD(HiddenRegion, prolong, (const JobRef&, RegionId, Lifetime), (override));
   MOCK_METHOD(std::vector<HiddenRegion>, hidden_regions, (bool), (override));
   MOCK_METHOD(std::vector<RegionId>, hold, (const HoldRecord&), (override));
   MOCK_METHOD(void, try_hold, (const HoldRecord&), (override));
@@ -72,7 +73,7 @@ TEST(NodeClaims, WhatACreateWithNoAnswerLeftGoesAndNothingElseOfItsJob) {
     return RegionInfo{8, 1, RegionKind::kPrivate};
   });
   claims.create(1, kJob, {}, kNever, process);
-  EXPECT_CALL(catalog, discard(kJob, 7));
+  EXPECT_CALL(catalog, discard(kJob, 7, Lifetime::kCreator));
   claims.sweep();
   claims.retry();
 }
@@ -101,7 +102,7 @@ TEST(NodeClaims, OnlyWhatNoReturningJobWantsIsGivenUp) {
           std::vector<HiddenRegion>{{9, kBack, back.owner()}, {10, kGone, absentee->owner()}}));
   claims.sweep();
   claims.retry();
-  EXPECT_CALL(catalog, discard(kGone, 10));
+  EXPECT_CALL(catalog, discard(kGone, 10, Lifetime::kCreator));
   EXPECT_CALL(catalog, try_hold(testing::Field(&HoldRecord::regions, testing::ElementsAre(7))));
   absentee.reset();
   claims.sweep();
@@ -134,13 +135,13 @@ TEST(NodeClaims, AStopDoesNotWaitForTheRestOfABacklog) {
   const Roll roll(host.path(), 0);
   NodeClaims claims(catalog, {0, 1}, roll, 1);
   std::stop_source stop;
-  EXPECT_CALL(catalog, discard(kJob, 7))
+  EXPECT_CALL(catalog, discard(kJob, 7, Lifetime::kCreator))
       .WillOnce(testing::Throw(Error(FF_UNAVAILABLE, "silence")))
       .WillOnce([&] { stop.request_stop(); });
   claims.discard(kJob, 7);
   claims.discard(kJob, 8);
   claims.retry(stop.get_token());
-  EXPECT_CALL(catalog, discard(kJob, 8));
+  EXPECT_CALL(catalog, discard(kJob, 8, Lifetime::kCreator));
   claims.retry();
 }
 

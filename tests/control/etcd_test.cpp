@@ -195,7 +195,8 @@ TEST_F(EtcdTest, JobsThatComeAndGoLeaveNoHistoryAndRewriteNoMap) {
   const auto catalog = make_catalog_client(cluster->config());
   const JobRef job{9, catalog->register_agent(9, 0).incarnation, 1};
   for (int round = 0; round < 650; ++round) {
-    catalog->discard(job, catalog->create(1, job, {"", 1, RegionKind::kPrivate}, kNever).id);
+    catalog->discard(job, catalog->create(1, job, {"", 1, RegionKind::kPrivate}, kNever).id,
+                     Lifetime::kCreator);
   }
   EXPECT_EQ(map_writes(), writes_before);
   Json first_revision = every_key;

@@ -6,6 +6,7 @@ import multiprocessing
 import os
 import pickle
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -120,7 +121,25 @@ def test_a_deep_copy_lasts_until_its_pickle_is_opened():
         assert pickle.loads(pickle.dumps(copy.deepcopy(table)))[8] == 8
 
 
-@pytest.mark.xfail(strict=False, reason="a private region goes when its creator drops it")
+@pytest.mark.parametrize("is_copied_by_worker", [True, False])
+def test_a_deep_copy_outlasts_the_worker_that_sends_it(is_copied_by_worker):
+    def work(given):
+        twin = copy.deepcopy(given) if is_copied_by_worker else given
+        twin[8] = 80
+        results.put(twin)
+
+    context = multiprocessing.get_context("fork")
+    results = context.SimpleQueue()
+    with fairfetch.Job() as job:
+        table = job.store("returned", np.arange(9), replace=True, writable=True)
+        worker = context.Process(target=work, args=(copy.deepcopy(table),))
+        worker.start()
+        worker.join()
+        assert worker.exitcode == 0
+        time.sleep(2.5)  # The agent looks each second for what has been left.
+        assert results.get()[8] == 80
+
+
 def test_a_deep_copy_lasts_for_a_forked_worker():
     def work(twin):
         dropped.wait(60)

@@ -32,7 +32,9 @@ class JobSession {
         state_(*job_.state),
         name_(member_.entry().name),
         signature_(node.roll.sign(tenant_.id, pid, member_.booking(), call.link)),
-        ward_(node.warden, call.credential, job_) {}
+        ward_(node.warden, call.credential, job_) {
+    signature_.join(name_);
+  }
   JobSession(const JobSession&) = delete;
   JobSession& operator=(const JobSession&) = delete;
   ~JobSession() {
@@ -86,6 +88,9 @@ class JobSession {
         return note_return();
       case JobVerb::kPublish:
         return publish(handle(call.handle), deadline_of(call));
+      case JobVerb::kProlong:
+        node_.claims.prolong(name_, handle(call.handle).region, call.lifetime);
+        return {};
       case JobVerb::kClose:
         return close(call.handle, true);
       case JobVerb::kDelete:
@@ -219,7 +224,7 @@ class JobSession {
       if (region.writable) ++member_.entry().writers[region.id];
     });
     handles_[id] = {region.id, region.full_id(), region.writable, is_owner};
-    if (region.kind == RegionKind::kSealed) signature_.hold(region.id);
+    if (region.kind != RegionKind::kShared) signature_.hold(region.id);
     return describe(region);
   }
 
@@ -288,7 +293,9 @@ class JobSession {
     node_.claims.release(tenant_.id, closed.region, signature_.owner());
     if (closed.is_owner) {
       signature_.disown(closed.full_id);
-      node_.claims.discard(name_, closed.region);
+      std::set<Owner> unknown;
+      const bool is_held = node_.roll.is_held(tenant_.id, closed.region, unknown);
+      node_.claims.discard(name_, closed.region, is_held ? Lifetime::kCreator : Lifetime::kHolders);
     }
     return {};
   }

@@ -42,7 +42,7 @@ RegionInfo NodeClaims::create(TenantId tenant, const JobRef& job, NewRegion regi
     is_unsure_ |= is_in_doubt;
     if (info.id == 0) return;
     process.disown(info.full_id());
-    discards_.emplace_back(job, info.id);
+    discards_.emplace_back(job, info.id, Lifetime::kCreator);
   };
   try {
     info = catalog_.create(tenant, job, region, deadline);
@@ -218,15 +218,23 @@ void NodeClaims::store_holds(std::unique_lock<std::mutex>& lock) {
   }
 }
 
-void NodeClaims::discard(const JobRef& job, RegionId region) {
+void NodeClaims::discard(const JobRef& job, RegionId region, Lifetime ended) {
   std::unique_lock lock(mutex_);
   if (is_frozen_) return;
   if (discards_.empty()) {
     lock.unlock();
-    if (attempt({job, region})) return;
+    if (attempt({job, region, ended})) return;
     lock.lock();
   }
-  discards_.emplace_back(job, region);
+  discards_.emplace_back(job, region, ended);
+}
+
+void NodeClaims::prolong(const JobRef& job, RegionId region, Lifetime lifetime) try {
+  watch(catalog_.prolong(job, region, lifetime));
+} catch (const Error& error) {
+  const std::lock_guard lock(mutex_);
+  is_unsure_ |= error.status() == FF_UNAVAILABLE;
+  throw;
 }
 
 // No earlier start's create takes effect any more, and the process makes one call at a time.
@@ -235,17 +243,17 @@ bool NodeClaims::discard_leftovers(const JobRef& job, const Owner& process,
   bool has_found = false;
   for (const HiddenRegion& region : catalog_.hidden_regions(false)) {
     const bool is_its = region.job == job && process.link != 0 && region.owner.link == process.link;
-    if (!is_its || knows.contains(region.id)) continue;
-    catalog_.discard(job, static_cast<RegionId>(region.id));
+    if (!is_its || region.lifetime != Lifetime::kCreator || knows.contains(region.id)) continue;
+    catalog_.discard(job, static_cast<RegionId>(region.id), Lifetime::kCreator);
     has_found = true;
   }
   return has_found;
 }
 
 bool NodeClaims::attempt(const Discard& discard) {
-  const auto& [job, region] = discard;
+  const auto& [job, region, ended] = discard;
   try {
-    catalog_.discard(job, region);
+    catalog_.discard(job, region, ended);
   } catch (const Error& error) {
     spdlog::warn("can't delete a job's private regions yet: {}", error.what());
     return false;
@@ -255,12 +263,22 @@ bool NodeClaims::attempt(const Discard& discard) {
 
 void NodeClaims::watch(const HiddenRegion& region) {
   const std::lock_guard lock(mutex_);
-  watched_[region.id] = region;
+  if (watched_.contains(region.id) && watched_.at(region.id).lifetime == Lifetime::kCreator)
+    watched_.erase(region.id);
+  note_hidden(region);
+}
+
+// A lifetime only grows, so the longest is the latest.
+void NodeClaims::note_hidden(const HiddenRegion& region) {
+  HiddenRegion& known = watched_.try_emplace(region.id, region).first->second;
+  if (region.lifetime > known.lifetime) known = region;
 }
 
 void NodeClaims::stop_watching(FullRegionId region) {
   const std::lock_guard lock(mutex_);
-  watched_.erase(region);
+  const auto found = watched_.find(region);
+  if (found != watched_.end() && found->second.lifetime == Lifetime::kCreator)
+    watched_.erase(found);
 }
 
 bool NodeClaims::is_in_grace() {
@@ -277,7 +295,7 @@ void NodeClaims::list_hidden() {
   try {
     const std::vector<HiddenRegion> listed = catalog_.hidden_regions(was_unsure);
     lock.lock();
-    for (const HiddenRegion& region : listed) watched_.try_emplace(region.id, region);
+    for (const HiddenRegion& region : listed) note_hidden(region);
     if (grace_ > 0) --grace_;
   } catch (const std::exception& error) {
     spdlog::warn("can't look for what jobs have left yet: {}", error.what());
@@ -292,10 +310,10 @@ void NodeClaims::sweep() {
   list_hidden();
   const std::lock_guard lock(mutex_);
   std::erase_if(watched_, [&](const auto& watched) {
-    const auto& [id, job, owner] = watched.second;
+    const auto& [id, job, owner, tenant, lifetime] = watched.second;
     if (grace_ > 0 && job.incarnation < incarnation_) return false;
-    if (creating_.contains(job) || !roll_.has_ended(owner, id)) return false;
-    discards_.emplace_back(job, static_cast<RegionId>(id));
+    if (creating_.contains(job) || !roll_.has_ended(watched.second)) return false;
+    discards_.emplace_back(job, static_cast<RegionId>(id), lifetime);
     return true;
   });
   for (auto hold = holds_.begin(); hold != holds_.end();) review(Version((hold++)->first));

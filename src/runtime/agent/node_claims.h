@@ -32,8 +32,9 @@ class NodeClaims {
   // It has opened again all that it had open at earlier starts.
   void note_return(TenantId tenant, const Owner& process);
 
-  // Deletes one of the job's private or unpublished regions.
-  void discard(const JobRef& job, RegionId region);
+  // Deletes one of the job's private or unpublished regions, unless it lasts longer than `ended`.
+  void discard(const JobRef& job, RegionId region, Lifetime ended = Lifetime::kCreator);
+  void prolong(const JobRef& job, RegionId region, Lifetime lifetime);
 
   // Deletes the job's hidden regions that the process made and never heard of: all but those that
   // it `knows`. Returns whether there were any.
@@ -57,7 +58,7 @@ class NodeClaims {
   void retry(const std::stop_token& stop = {});
 
  private:
-  using Discard = std::pair<JobRef, RegionId>;
+  using Discard = std::tuple<JobRef, RegionId, Lifetime>;
   using Version = std::pair<TenantId, RegionId>;  // By the tenant that has it open.
   struct Hold {
     std::multiset<Owner> attached;  // One for each handle.
@@ -74,6 +75,7 @@ class NodeClaims {
   HoldRecord next_record();
   void store_holds(std::unique_lock<std::mutex>& lock);
   void store_changes();
+  void note_hidden(const HiddenRegion& region);
   void list_hidden();
   bool attempt(const Discard& discard);
 

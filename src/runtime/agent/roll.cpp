@@ -12,11 +12,13 @@
 namespace ff {
 namespace {
 
-// Both lie beyond every hold_byte.
+// All lie beyond every hold_byte.
 constexpr off_t kBookings = off_t{1} << 60;
 constexpr off_t kRegions = off_t{1} << 61;
+constexpr off_t kJobs = off_t{1} << 62;
 
 off_t byte_of(FullRegionId region) { return kRegions + static_cast<off_t>(region % kRegions); }
+off_t byte_of(const JobRef& job) { return kJobs + static_cast<off_t>(job.key % kRegions); }
 
 flock range(short type, off_t byte) {
   return {.l_type = type, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
@@ -71,6 +73,7 @@ FileId read_pid_space() {
 void Signature::own(FullRegionId region) const { lock_byte(file_, byte_of(region)); }
 
 void Signature::disown(FullRegionId region) const { unlock_byte(file_, byte_of(region)); }
+void Signature::join(const JobRef& job) const { lock_byte(file_, byte_of(job)); }
 void Signature::hold(RegionId region) const { lock_byte(file_, hold_byte(region)); }
 void Signature::let_go(RegionId region) const { unlock_byte(file_, hold_byte(region)); }
 
@@ -163,6 +166,16 @@ bool Roll::has_ended(const Owner& owner, FullRegionId region) const {
   const FileDescriptor file = file_of(owner);
   if (file.get() < 0) return is_gone(owner);
   return !is_locked(file, byte_of(region)) && !is_on_roll(paths_.at(owner.roll), byte_of(region));
+}
+
+bool Roll::has_ended(const HiddenRegion& region) const {
+  if (region.lifetime == Lifetime::kCreator) return has_ended(region.owner, region.id);
+  const off_t held = hold_byte(static_cast<RegionId>(region.id));
+  const std::lock_guard lock(mutex_);
+  // Nothing says who else had signed a file that is lost.
+  if (file_of(region.owner).get() < 0) return is_gone({region.owner.roll, region.owner.boot});
+  const off_t byte = region.lifetime == Lifetime::kJob ? byte_of(region.job) : held;
+  return !is_on_roll(path_of(region.tenant), byte) && !find_heirs(region.tenant, held);
 }
 
 bool Roll::is_absent(TenantId tenant, std::uint32_t booking) const {

@@ -24,7 +24,8 @@ class Signature {
   [[nodiscard]] const Owner& owner() const { return owner_; }
   void own(FullRegionId region) const;
   void disown(FullRegionId region) const;
-  // For a sealed region that the process has open.
+  void join(const JobRef& job) const;
+  // For a sealed or private region that the process has open.
   void hold(RegionId region) const;
   void let_go(RegionId region) const;
 
@@ -45,9 +46,11 @@ class Roll {
   [[nodiscard]] int heirs_file(TenantId tenant);
   // Whether it is certain that the process has ended, or has let go of the region.
   [[nodiscard]] bool has_ended(const Owner& owner, FullRegionId region) const;
+  // The same, of all those whom its lifetime makes it wait for.
+  [[nodiscard]] bool has_ended(const HiddenRegion& region) const;
   // Of a process that attached to an earlier start: whether it has yet to come back or end.
   [[nodiscard]] bool is_absent(TenantId tenant, std::uint32_t booking) const;
-  // Whether a process or an heir of the tenant may have the sealed region open. `processes` had it
+  // Whether a process or an heir of the tenant may have the region open. `processes` had it
   // when last known, which counts if their files are lost. It is brought up to date.
   [[nodiscard]] bool is_held(TenantId tenant, RegionId region, std::set<Owner>& processes) const;
 

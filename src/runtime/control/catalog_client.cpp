@@ -44,7 +44,7 @@ class RemoteCatalog final : public CatalogClient {
     try {
       return publish(job, info.id, 0, deadline);
     } catch (const Error& error) {
-      if (error.status() == FF_EXISTS) discard(job, info.id);
+      if (error.status() == FF_EXISTS) discard(job, info.id, Lifetime::kCreator);
       throw;
     }
   }
@@ -85,8 +85,14 @@ class RemoteCatalog final : public CatalogClient {
     change("/region/remove", {{"lineage", lineage}}, deadline);
   }
 
-  void discard(const JobRef& job, RegionId region) override {
-    call("/region/discard", {{"job", pack(job)}, {"id", region}});
+  void discard(const JobRef& job, RegionId region, Lifetime ended) override {
+    call("/region/discard", {{"job", pack(job)}, {"id", region}, {"ended", ended}});
+  }
+
+  HiddenRegion prolong(const JobRef& job, RegionId region, Lifetime lifetime) override {
+    const Json reply = change("/region/prolong",
+                              {{"job", pack(job)}, {"id", region}, {"lifetime", lifetime}}, kNever);
+    return unpack<HiddenRegion>(reply.get<std::string>());
   }
 
   std::vector<HiddenRegion> hidden_regions(bool settles) override {

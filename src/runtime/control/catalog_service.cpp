@@ -123,8 +123,14 @@ Json remove_region(const Json& request, const State& state, Edit& edit) {
 }
 
 Json discard_region(const Json& request, const State& state, Edit& edit) {
-  state.catalog.discard(packed<JobRef>(request, "job"), request.at("id"), edit);
+  state.catalog.discard(packed<JobRef>(request, "job"), request.at("id"), edit,
+                        request.value("ended", Lifetime::kCreator));
   return {};
+}
+
+Json prolong_region(const Json& request, const State& state, Edit& edit) {
+  return pack(state.catalog.prolong(packed<JobRef>(request, "job"), request.at("id"),
+                                    request.at("lifetime"), edit));
 }
 
 Json settle(const Json& /*request*/, const State& /*state*/, Edit& edit) {
@@ -254,7 +260,7 @@ Audience audience_of(Call call, const Json& request, const State& state) {
   return deletes ? Audience::kEveryone : Audience::kNobody;
 }
 
-constexpr std::array<std::pair<const char*, Call>, 22> kCalls{{
+constexpr std::array<std::pair<const char*, Call>, 23> kCalls{{
     {"/agent/hidden", hidden_regions},
     {"/agent/hold", hold_regions},
     {"/agent/register", register_agent},
@@ -264,6 +270,7 @@ constexpr std::array<std::pair<const char*, Call>, 22> kCalls{{
     {"/region/list", list_regions},
     {"/region/open", open_region},
     {"/region/page", page_of_regions},
+    {"/region/prolong", prolong_region},
     {"/region/publish", publish_region},
     {"/region/remove", remove_region},
     {"/region/reopen", reopen_regions},

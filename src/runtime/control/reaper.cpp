@@ -95,11 +95,11 @@ bool Reaper::reap_dead(const Start& agent, const Stake& stake) try {
     const auto& holds = state.catalog.holds();
     if (holds.contains(agent.first)) holders = holds.at(agent.first).holders;
   });
-  std::erase_if(left, [&](const auto& region) { return !roll.has_ended(region.owner, region.id); });
+  std::erase_if(left, [&](const auto& region) { return !roll.has_ended(region); });
   left.resize(std::min(left.size(), Catalog::kMaxEdit));
   const auto discard = [&](const Catalog& catalog, Edit& edit) {
     for (const HiddenRegion& region : left) {
-      catalog.discard(region.job, static_cast<RegionId>(region.id), edit);
+      catalog.discard(region.job, static_cast<RegionId>(region.id), edit, region.lifetime);
     }
   };
   const bool changed =
