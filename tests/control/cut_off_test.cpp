@@ -169,8 +169,9 @@ TEST_F(CutOffTest, ANewCredentialEndsTheJobsOfTheOldOneAlsoOnAPausedNode) {
 // Sealed blocks need no lease, so that they can be read through any outage.
 TEST_F(CutOffTest, CachedSealedBlocksEndWhileTheirAgentIsPaused) {
   const fairfetch::Job job = attach(1);
-  seal(job, 100);
+  seal(attach(), 100);
   const auto table = warm(job.open("table"));
+  ASSERT_TRUE(wait_until(kPatience, [&] { return ff_peek(table.get(), 0, nullptr) == FF_OK; }));
   cluster->signal(Role::kAgent, 1, SIGSTOP);
   operators().remove_region("default", "table");
   expect_known_issue([&] { EXPECT_NE(ff_peek(table.get(), 0, nullptr), FF_OK); });
