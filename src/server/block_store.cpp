@@ -118,7 +118,11 @@ bool BlockStore::apply(ShardId shard, const BlockCopy& copy) {
     block.doubtful = block.doubtful && copy.doubtful;
     mend(shard, copy);
   }
-  if (copy.version <= block.version()) return true;
+  return copy.version <= block.version() || replace(shard, copy);
+}
+
+bool BlockStore::replace(ShardId shard, const BlockCopy& copy) {
+  Block& block = at(shard, copy.key);
   FF_ASSERT(block.commit == kNoCommit);
   if (!renew_frame(shard, block)) return false;
   std::ranges::copy(copy.data, frames_.resize(block.frame, copy.data.size()).begin());

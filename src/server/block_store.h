@@ -59,6 +59,8 @@ class BlockStore {
   bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record);
   // Takes the copy if it is newer. False only if there is no room for it.
   bool apply(ShardId shard, const BlockCopy& copy);
+  // The same, whatever its version.
+  bool replace(ShardId shard, const BlockCopy& copy);
   // Takes the copy only in place of a damaged one of the same version.
   void mend(ShardId shard, const BlockCopy& copy);
 

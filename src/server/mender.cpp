@@ -167,8 +167,17 @@ Block* Mender::target_of(const Mend& mend) {
 bool Mender::take(const Mend& mend, Block& block) {
   BlockCopy copy = mend.block;
   const bool is_primary = replica_.map().shards[mend.shard].primary == replica_.options.id;
+  const bool is_from_copy = mend.full_epoch == mend.epoch;
+  // What a backup has from an earlier epoch, and its primary lacks, was never acknowledged.
+  if (!is_primary && is_from_copy && block.epoch < mend.epoch) {
+    return replica_.store.replace(mend.shard, copy);
+  }
+  // A block that is settled again gets a new epoch, and keeps its sequence and its bytes.
+  if (copy.version.sequence == block.sequence && copy.crc == block.crc) {
+    copy.version = block.version();
+  }
   // Patches overtake it on the other lane, so the other copy may have this version by now.
-  if (mend.full_epoch == mend.epoch && copy.version < block.version()) {
+  if (is_from_copy && copy.version < block.version()) {
     Version& last = damage_[mend.shard].outdated[copy.key];
     if (std::exchange(last, copy.version) != copy.version) ask_again(mend.shard, copy.key);
   }
@@ -181,7 +190,7 @@ bool Mender::take(const Mend& mend, Block& block) {
   }
   if (copy.version == block.version()) {
     replica_.store.mend(mend.shard, copy);
-  } else if (is_primary || mend.full_epoch == mend.epoch) {
+  } else if (is_primary || is_from_copy) {
     replica_.store.apply(mend.shard, copy);
   }
   return !block.is_damaged;

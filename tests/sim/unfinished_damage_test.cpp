@@ -104,5 +104,45 @@ TEST_F(DamageUnderAWrite, IsMendedThoughThatWriteOvertakesTheSoundCopy) {
   EXPECT_EQ(reader.await(read), (ScriptedJob::Answer{FF_OK, {1, 77}}));
 }
 
+// The primary has given the block a new epoch, and the whole copy is lost with its link.
+TEST_F(DamageUnderAWrite, IsMendedFromABackupThatHasTheSameBytesUnderAnOlderEpoch) {
+  Host& primary = primary_.host();
+  primary.stall(backup().host().id(), Lane::kDemand);
+  const std::array adds{job_.start_add({0}, 1), job_.start_add({0}, 1)};
+  cluster_.wait(kMillisecond);
+  backup().host().stall(primary.id(), Lane::kDemand);
+  cluster_.control.edit([](ClusterMap& next) { next.shards[0].epoch = next.epoch; });
+  cluster_.wait(100 * kMillisecond);
+  damage();
+  while (backup().host().open_links() != 0) backup().host().reset_a_link();
+  while (primary.open_links() != 0) primary.reset_a_link();
+  backup().host().release(primary.id(), Lane::kDemand);
+  primary.release(backup().host().id(), Lane::kDemand);
+  for (const auto add : adds) EXPECT_EQ(job_.await(add).status, FF_OK);
+  expect_mended(2);
+}
+
+TEST_F(DamageUnderAWrite, ThatWasNeverFinishedGivesWayToTheNewPrimarysCopy) {
+  ServerHost& sound = backup();
+  sound.host().stall(primary_.host().id(), Lane::kDemand);
+  job_.timeout_ns = 20 * kMillisecond;
+  EXPECT_EQ(job_.add(0, 1), FF_WRITE_UNKNOWN);
+  job_.timeout_ns = 2 * kSecond;
+  cluster_.control.edit([](ClusterMap& next) {
+    std::swap(next.shards[0].primary, next.shards[0].backup);
+    next.shards[0].epoch = next.epoch;
+  });
+  cluster_.wait(100 * kMillisecond);
+  sound.host().release(primary_.host().id(), Lane::kDemand);
+  damage();
+  const SavedData saved = primary_.save();
+  primary_.stop(true);
+  primary_.start(&saved);
+  cluster_.wait(3 * kSecond);
+  ASSERT_TRUE(shard().is_full_copy(saved.map->shards[0].backup));
+  sound.stop(true);
+  expect_mended(0);
+}
+
 }  // namespace
 }  // namespace ff::sim
