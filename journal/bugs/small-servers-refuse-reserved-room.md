@@ -26,4 +26,5 @@ cluster took 2 s for each: 10 of 1,231 simulated trials ran out of time. An agen
 shards that fit. `FitsWhereEachServerHasFewShards` failed without that.
 
 **Left open.** If the moves take longer than the agent waits, a write still gets `FF_FULL`, and succeeds when it is tried again
-(`SoDoesEveryOneWhileShardsAreSlowToMove`). The bound on whole shards takes no account of hosts, and `drain` doesn't use it: it then waits for a server.
+(`SoDoesEveryOneWhileShardsAreSlowToMove`). Longer patience can't pass that test, where one commit takes the write's whole timeout. Two ideas were not built: balancing
+by what regions have reserved before a create returns, and dealing each run of extents out evenly, which changes the layout and does nothing for many small regions. The bound on whole shards takes no account of hosts, and `drain` doesn't use it: it then waits for a server.

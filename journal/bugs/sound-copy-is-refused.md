@@ -13,6 +13,12 @@ all that was acknowledged in it. A copy that comes too late is asked for again. 
 
 A read now also waits, and does not give `FF_CORRUPT`, while one of the shard's servers that might have a sound copy is down.
 
-**Test.** `DamageUnderAWrite.*` and `DamagedReadOfTwoServers.WaitsWhileTheBackupIsDown` in the simulator. All five failed before.
+Review found two more of the kind. A block that is settled again gets a new epoch, so its backup's copy of the same bytes was refused: the checksum now tells.
+And a backup kept a damaged, unfinished write because it outranked the primary's block.
+
+**Test.** `DamageUnderAWrite.*` and `DamagedReadOfTwoServers.WaitsWhileTheBackupIsDown` in the simulator. All seven failed before. Counting versions and fills left
+2 of those 5,000 seeds failing, which showed the race between the lanes. With all of it, none of 16,000 did.
 
 **Cost.** Up to 21 bytes for each shard in a saved file. A replaced filling backup holds its room until the next fill ends, unless it is nearly full.
+
+**Left.** A block that is damaged before its only write has reached a second server has no sound copy, and gives `FF_CORRUPT` where it could read as unwritten.
