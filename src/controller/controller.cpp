@@ -142,10 +142,6 @@ class ControllerMachine final : public Controller {
     return nodes;
   }
 
-  [[nodiscard]] bool has_confirmed(NodeId node, Epoch epoch) const override {
-    return nodes_that_have(epoch).test(node);
-  }
-
   [[nodiscard]] Nanos spread_ns() const override { return spread_ns_; }
 
   [[nodiscard]] bool store_is_wiped() const override {

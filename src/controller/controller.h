@@ -69,7 +69,6 @@ class Controller : public Machine {
   // have this one, and no server can end their leases for some shard.
   [[nodiscard]] virtual std::vector<NodeId> out_of_reach(std::vector<NodeId> nodes,
                                                          Epoch epoch) const = 0;
-  [[nodiscard]] virtual bool has_confirmed(NodeId node, Epoch epoch) const = 0;
   // From when the map was stored until the latest agent said that it had it. Servers are sent it
   // first.
   [[nodiscard]] virtual Nanos spread_ns() const = 0;

@@ -93,18 +93,6 @@ class ControllerDaemon {
 
   // Reads and writes need no controller, so nothing can stop a node that has a shard to itself.
   void require_in_reach(Epoch epoch) {
-    std::vector<NodeId> holders;
-    ledger_.peek([&](const Ledger::State& state) {
-      const auto is_deleted = [&](RegionId id) { return !state.catalog.regions().contains(id); };
-      for (const auto& [node, record] : state.catalog.holds()) {
-        if (std::ranges::any_of(record.regions, is_deleted)) holders.push_back(node);
-      }
-    });
-    for (const NodeId node : holders) {
-      const Host::Guard guard(*host_);
-      if (controller_->has_confirmed(node, epoch)) continue;
-      fail(FF_UNAVAILABLE, "the change is made, but node {} may have cached blocks", node);
-    }
     std::map<NodeId, AgentRecord> agents;
     ledger_.peek([&](const Ledger::State& state) { agents = state.catalog.agents(); });
     std::vector<NodeId> nodes;
