@@ -21,3 +21,10 @@ with one time, a tenant could keep its write access by opening the region for re
 question on. Failing closed would have stopped every granted job. The test is `PartitionTest.ARevocationReachesANodeThatHearsOnlyTheServers`.
 
 **What remains.** An agent that is paused, dead or hears nobody who knows can't act. Bytes that are in a program's own memory, such as a mapping's resident pages, can't be taken back.
+So its jobs go on reading cached blocks of a sealed region that is deleted or revoked: the expected failure `CutOffTest.CachedSealedBlocksEndWhileTheirAgentIsPaused`. The bytes are that version's own.
+A program that hears nothing can't tell a deletion from an outage, so either its reads or the deletion must fail.
+
+| option | outcome |
+|---|---|
+| A delete fails in doubt unless each node that holds the region confirms (5c683eb, reverted) | The answer is true, but with one agent paused the test's delete retried for most of a minute and failed. A dead host would do that to every region that it had open. |
+| A lease on sealed hits | Not built. It ends the promise that they outlast an agent's crash, and would stop them in any outage. |
