@@ -100,6 +100,7 @@ TEST_F(EtcdTest, ABackupThatLacksARegionIsRefusedUnderLiveOrSavedServers) {
   up();
   const Json backup = back_up();
   store("a", 100);
+  forget_mark();
   const Json current = back_up();
   for (const bool saved : {false, true}) {
     forget_mark();
@@ -142,6 +143,7 @@ TEST_F(EtcdTest, AnOldBackupDoesNotMoveOnBeforeTheSavedServersHaveSpoken) {
 TEST_F(EtcdTest, AMissingRecordIsNotTakenForADeletion) {
   up();
   store("a", 100);
+  forget_mark();
   const Json whole = back_up();
   for (const char* key : {"/fairfetch/region/1", "/fairfetch/tenant/1", "/fairfetch/head"}) {
     forget_mark();
