@@ -1,6 +1,7 @@
 // Requests that wait at servers: enough of them to keep a share, and never answered all at once.
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "link/gates.h"
 
 namespace ff {
@@ -81,19 +82,28 @@ class HeavyAndLight : public testing::Test {
     rig_.run_for(1500 * kMillisecond);
   }
 
+  // Returns the worst share error in any second around it.
+  double stall_heavy_node(Nanos period) {
+    const Nanos from = rig_.now() - kSecond;
+    rig_.make_late(0, period);
+    rig_.delay_echoes(0, kNever);
+    rig_.run_for(period);
+    rig_.delay_echoes(0, 0);
+    rig_.run_for(kSecond);
+    return rig_.ledger({{0, 100}, {1, 1}}).errors(from).promised;
+  }
+
   LinkRig rig_{three_nodes(kGbps, 1)};
   JobId heavy_ = rig_.add_job({0, 0, 1});
 };
 
 TEST_F(HeavyAndLight, KeepTheirSharesThroughAFirstStall) {
-  const Nanos from = rig_.now() - kSecond;
-  rig_.make_late(0, 40 * kMillisecond);
-  rig_.delay_echoes(0, kNever);
-  rig_.run_for(40 * kMillisecond);
-  rig_.delay_echoes(0, 0);
-  rig_.run_for(kSecond);
-  EXPECT_LE(rig_.ledger({{0, 100}, {1, 1}}).errors(from).promised, 0.1);
+  EXPECT_LE(stall_heavy_node(40 * kMillisecond), 0.1);
   EXPECT_GE(rig_.utilization(1100 * kMillisecond, kGbps), 0.93);
+}
+
+TEST_F(HeavyAndLight, KeepTheirSharesThroughALongStall) {
+  expect_known_issue([&] { EXPECT_LE(stall_heavy_node(150 * kMillisecond), 0.1); });
 }
 
 TEST_F(HeavyAndLight, LeaveNoIdleLinkWhenOneFinishes) {

@@ -26,10 +26,15 @@ class Hinter : JobPort {
   }
 
   void step() {
+    if (!node_.host().is_running()) return;
     const Nanos now = node_.host().clock();
-    for (ShortBlock out; job_.copy(key(arrived), out); ++arrived) unread_.push_back(now);
-    for (; !unread_.empty() && unread_.front() + habits_.lag_ns <= now; unread_.pop_front()) {
-      Access access{.key = key(arrived - unread_.size()), .outcome = Outcome::kHit};
+    if (now >= gives_up_at_) skip_dropped(now);
+    for (; is_cached(next_); ++next_, ++arrived) {
+      unread_.emplace_back(now, key(next_));
+      gives_up_at_ = now + kPatienceNs;
+    }
+    for (; !unread_.empty() && unread_.front().first + habits_.lag_ns <= now; unread_.pop_front()) {
+      Access access{.key = unread_.front().second, .outcome = Outcome::kHit};
       if ((owed_ += habits_.accuracy) >= 1) {
         owed_ -= 1;
         for (int claim = 0; claim < habits_.claims; ++claim) job_.observe({&access, 1});
@@ -38,13 +43,25 @@ class Hinter : JobPort {
       }
     }
     std::vector<BlockKey> hints;
-    while (hinted_ - arrived < habits_.cache_blocks / 8) hints.push_back(key(hinted_++));
+    while (hinted_ - next_ < habits_.cache_blocks / 8) hints.push_back(key(hinted_++));
     job_.prefetch(hints, PrefetchKind::kHint);
   }
 
   std::size_t arrived = 0;
 
  private:
+  static constexpr Nanos kPatienceNs = 50 * kMillisecond;
+
+  bool is_cached(std::size_t count) {
+    ShortBlock out;
+    return job_.copy(key(count), out).has_value();
+  }
+  void skip_dropped(Nanos now) {
+    gives_up_at_ = now + kPatienceNs;
+    std::size_t later = next_;
+    while (later < hinted_ && !is_cached(later)) ++later;
+    if (later < hinted_) next_ = later;
+  }
   static BlockKey key(std::size_t count) {
     return {1, static_cast<std::uint32_t>(count % kBlocks)};
   }
@@ -53,16 +70,18 @@ class Hinter : JobPort {
   NodeHost& node_;
   Habits habits_;
   Attachment job_;
-  std::deque<Nanos> unread_;
+  std::deque<std::pair<Nanos, BlockKey>> unread_;
+  std::size_t next_ = 0;
+  Nanos gives_up_at_ = 0;
   std::size_t hinted_ = 0;
   double owed_ = 0;
 };
 
-class OneServer : public Cluster {
+class HintedCluster : public Cluster {
  public:
-  OneServer(double gbps, Nanos delay_ns)
+  HintedCluster(double gbps, Nanos delay_ns, std::size_t server_count = 1)
       : Cluster({.world = {.delay_ns = delay_ns},
-                 .servers = 1,
+                 .servers = server_count,
                  .capacity_blocks = kBlocks,
                  .link = {gbps}}),
         region(load_regions(*this, {{"data", kBlocks, true}}).front()) {}
@@ -75,6 +94,11 @@ class OneServer : public Cluster {
       for (Hinter& hinter : hinters_) hinter.step();
       world.run_until(world.now() + 100 * kMicrosecond);
     }
+  }
+  void pause(std::size_t node, Nanos period) {
+    nodes[node].host().set_paused(true);
+    run_for(period);
+    nodes[node].host().set_paused(false);
   }
   // The second's part of what both get in the next second.
   double part_of(const Hinter& first, const Hinter& second) {
@@ -93,7 +117,7 @@ class OneServer : public Cluster {
 
 // Each has about as many blocks on the way as waste leaves of its probation.
 TEST(HintWindow, DoesNotCapTheShareOfAPromptReader) {
-  OneServer cluster(2.5, 1000 * kMicrosecond);
+  HintedCluster cluster(2.5, 1000 * kMicrosecond);
   const Hinter& wasteful = cluster.add(0, 1, {.accuracy = 0.25});
   const Hinter& roomy = cluster.add(1, 2, {.cache_blocks = 32768, .accuracy = 0.25});
   cluster.run_for(500 * kMillisecond);
@@ -101,7 +125,7 @@ TEST(HintWindow, DoesNotCapTheShareOfAPromptReader) {
 }
 
 TEST(Newcomer, ThatReadsEachBlockLateGetsItsShareFromTheStart) {
-  OneServer cluster(0.5, 10 * kMicrosecond);
+  HintedCluster cluster(0.5, 10 * kMicrosecond);
   const Hinter& old = cluster.add(0, 1, {.cache_blocks = 65536});
   cluster.run_for(300 * kMillisecond);
   const Hinter& late = cluster.add(1, 2, {.cache_blocks = 65536, .lag_ns = 150 * kMillisecond});
@@ -109,7 +133,7 @@ TEST(Newcomer, ThatReadsEachBlockLateGetsItsShareFromTheStart) {
 }
 
 TEST(Newcomer, ThatWastesMostBlocksGetsNoMoreThanItsShareFromTheStart) {
-  OneServer cluster(0.5, 10 * kMicrosecond);
+  HintedCluster cluster(0.5, 10 * kMicrosecond);
   const Hinter& old = cluster.add(0, 1, {.cache_blocks = 65536});
   cluster.run_for(300 * kMillisecond);
   const Hinter& flooder = cluster.add(1, 2, {.cache_blocks = 65536, .accuracy = 0.15});
@@ -117,10 +141,55 @@ TEST(Newcomer, ThatWastesMostBlocksGetsNoMoreThanItsShareFromTheStart) {
 }
 
 TEST(Liar, GetsNoMoreThanItsWeightHoweverManyUsesItClaims) {
-  OneServer cluster(0.5, 10 * kMicrosecond);
+  HintedCluster cluster(0.5, 10 * kMicrosecond);
   const Hinter& honest = cluster.add(0, 1, {});
   const Hinter& liar = cluster.add(1, 2, {.claims = 10});
   EXPECT_LE(cluster.part_of(honest, liar), 0.51);
+}
+
+// Judged by what the programs got and meant to use, with nothing from the daemons' counts.
+class ProgramsShares : public testing::TestWithParam<Nanos> {};
+
+INSTANTIATE_TEST_SUITE_P(Pause, ProgramsShares,
+                         testing::Values(0, 30 * kMillisecond, 60 * kMillisecond));
+
+TEST_P(ProgramsShares, HoldInEverySecondWhileTheHeavyNodePauses) {
+  constexpr double kLightPart = 0.15 / (0.15 + 16);
+  constexpr std::size_t kStepsASecond = 10;
+  HintedCluster cluster(0.5, 20 * kMicrosecond);
+  cluster.control.edit([](ClusterMap& next) { next.weights = {{1, 16}, {2, 1}}; });
+  const Hinter& heavy = cluster.add(0, 1, {.cache_blocks = 16384});
+  const Hinter& light = cluster.add(1, 2, {.accuracy = 0.15});
+  cluster.run_for(kSecond);
+  std::vector<std::array<double, 2>> totals;
+  for (std::size_t step = 0; step < 25; ++step) {
+    const Nanos pause_ns = step % 5 == 4 ? GetParam() : 0;
+    cluster.pause(0, pause_ns);
+    cluster.run_for(kSecond / kStepsASecond - pause_ns);
+    totals.push_back(
+        {static_cast<double>(light.arrived), static_cast<double>(light.arrived + heavy.arrived)});
+    if (step < kStepsASecond) continue;
+    const auto [light_before, all_before] = totals[step - kStepsASecond];
+    const double all = totals[step][1] - all_before;
+    EXPECT_NEAR((totals[step][0] - light_before) / all / kLightPart, 1, 0.1) << step;
+    EXPECT_GE(all * kWireBlockBytes * 8 / 0.5e9, 0.8) << step;
+  }
+}
+
+TEST(Drain, LeavesPrefetchesHalfTheirRate) {
+  HintedCluster cluster(0.25, 1500 * kMicrosecond, 4);
+  const Hinter& first = cluster.add(0, 1, {});
+  const Hinter& second = cluster.add(1, 2, {});
+  const auto arrivals = [&] {
+    const std::size_t before = first.arrived + second.arrived;
+    cluster.run_for(500 * kMillisecond);
+    return first.arrived + second.arrived - before;
+  };
+  arrivals();
+  const std::size_t usual = arrivals();
+  cluster.control.edit([](ClusterMap& next) { next.servers[0].draining = true; });
+  for (int step = 0; step < 8; ++step) EXPECT_GE(arrivals(), usual / 2) << step;
+  EXPECT_FALSE(cluster.is_whole()) << "the shards had stopped moving";
 }
 
 class ManyReadsAtOnce : public testing::Test, public JobPort {
@@ -139,7 +208,7 @@ class ManyReadsAtOnce : public testing::Test, public JobPort {
   }
   void SetUp() override { reader_.open(cluster_.region); }
 
-  OneServer cluster_{2.5, 10 * kMicrosecond};
+  HintedCluster cluster_{2.5, 10 * kMicrosecond};
   Attachment reader_{cluster_.nodes[0], 1, 1024, FF_PREFETCH_OFF, *this};
   int answers_ = 0;
 };

@@ -76,9 +76,25 @@ TEST(Simulation, ThePromisesOnTheLinkHoldOnlyWithItsProtection) {
   ASSERT_TRUE(fair.shares && unfair.shares);
   EXPECT_LT(fair.shares->promised, 0.1);
   EXPECT_GT(unfair.shares->promised, 0.1);
+  EXPECT_LE(latency_ratios(fair, off).front().ratio(), 1.5);
   EXPECT_GT(latency_ratios(unfair, off).front().ratio(),
             10 * latency_ratios(fair, off).front().ratio());
   EXPECT_EQ(judge(unfair, latency_ratios(unfair, off), false)[2].held, false);
+}
+
+TEST(Simulation, ThePromisesOnTheLinkHoldBesideFloodsOfRows) {
+  const Scenario scenario = scenario_of(R"(
+    cluster = {servers = 2, nodes = 3, link_gbps = 1}
+    region = [{name = "rows", blocks = 16384, row_bytes = 512, server = 0}]
+    job = [{name = "idle", generator = "noise", node = 2, accesses = 100, think_scale = 10000, local = 0.25, start_ms = 500}]
+    flooder = [{tenant = "a", node = 0, region = "rows", accuracy = 0.15, weight = 4},
+               {tenant = "b", node = 1, region = "rows", accuracy = 1.0}])");
+  const Outcomes on = simulate(scenario, {.probes = true});
+  const auto ratios =
+      latency_ratios(on, simulate(scenario, {.policy = find_policy("off"), .probes = true}));
+  ASSERT_TRUE(on.shares && !ratios.empty());
+  EXPECT_LT(on.shares->promised, 0.1);
+  EXPECT_LE(ratios.front().ratio(), 1.5);
 }
 
 TEST(Simulation, ACrowdReadsAHotSealedRegionFromItsBackupsToo) {

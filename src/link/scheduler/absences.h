@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "link/fair_queue.h"
@@ -21,14 +22,24 @@ class Absences {
 
   // The tenant's last waiting prefetch went on this link, whose answers take up to `usual_ns`.
   void ran_out(Flow flow, double weight, LinkId link, Nanos usual_ns, Nanos now) {
+    std::erase_if(absences_, [&](const Absence& each) { return each.until <= now; });
+    // A node that has just woken asks in fits.
+    if (const auto known = std::ranges::find(absences_, flow, &Absence::flow);
+        known != absences_.end()) {
+      known->weight = weight;
+      return;
+    }
     const auto silence = silent_since_.find(link);
     if (silence == silent_since_.end() || now - silence->second <= usual_ns) return;
     const Nanos until = silence->second + kLongestStallNs;
     if (now < until) absences_.push_back({flow, link, weight, now, until});
   }
-  void returned(Flow flow) {
-    std::erase_if(absences_, [&](const Absence& each) { return each.flow == flow; });
+  void returned(Flow flow, Nanos now) {
     idle_until_ = 0;
+    const auto known = std::ranges::find(absences_, flow, &Absence::flow);
+    if (known == absences_.end()) return;
+    known->weight = 0;
+    if (now - known->since < kReturnNs) absences_.erase(known);  // Its node is only slow.
   }
 
   // Whether the tenants that wait, with this weight in all, must go on waiting.
@@ -53,16 +64,16 @@ class Absences {
   [[nodiscard]] Nanos idle_until() const { return idle_until_; }
 
  private:
-  static constexpr double kLeadNs = 30 * kMillisecond;  // Of the others' shares: 3% of a second.
+  static constexpr double kLeadNs = 15 * kMillisecond;  // Of the others' shares, in each stall.
   // A node that is silent for longer may be dead.
   static constexpr Nanos kLongestStallNs = 100 * kMillisecond;
   // A node that wakes first takes in what has come, and then asks for more.
-  static constexpr Nanos kReturnNs = 10 * kMillisecond;
+  static constexpr Nanos kReturnNs = 20 * kMillisecond;
 
   struct Absence {
     Flow flow = 0;
     LinkId link = kNoLink;
-    double weight = 0;
+    double weight = 0;  // 0 while it has prefetches waiting.
     Nanos since = 0;
     Nanos until = 0;
   };

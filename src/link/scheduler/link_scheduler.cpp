@@ -49,7 +49,7 @@ class FairScheduler final : public LinkScheduler {
     FF_ASSERT(transfer.bytes > 0);
     if (traffic == TrafficClass::kRebuild) return push_rebuild(transfer, now);
     const Flow flow = shares_.flow_of(transfer.read.tenant);
-    if (traffic == TrafficClass::kPrefetch) return push_prefetch(flow, transfer);
+    if (traffic == TrafficClass::kPrefetch) return push_prefetch(flow, transfer, now);
     TenantQueues& queues = traffic == TrafficClass::kDemand ? demand_ : batch_;
     TransferQueue& queue = queues.of(flow);
     if (!queue.push(transfer, kDemandQueueBytes)) return false;
@@ -150,11 +150,11 @@ class FairScheduler final : public LinkScheduler {
   [[nodiscard]] double accuracy(TenantId tenant) const override { return shares_.accuracy(tenant); }
 
  private:
-  bool push_prefetch(Flow flow, const Transfer& transfer) {
+  bool push_prefetch(Flow flow, const Transfer& transfer, Nanos now) {
     TransferQueue& queue = prefetch_.of(flow);
     if (!queue.push(transfer, kPrefetchQueueBytes)) return false;
     if (queue.size() > 1) return true;
-    absences_.returned(flow);
+    absences_.returned(flow, now);
     wake_prefetcher(flow);
     return true;
   }
