@@ -16,5 +16,5 @@ With the other cores busy compiling: +55% and -1%.
 
 **Cost.** Such a node's prefetches wait at the server in place of the node, where a tenant's jobs are served in order of asking.
 
-**Left.** What a tenant misses in a stall longer than its 10 ms of waiting requests goes to the others for good: `Shares.HoldThroughStallsThatOutlastTheHeldRequests` is an expected failure.
+**Left.** Longer stalls were [a bug of their own](stalled-nodes-share-goes-to-others.md).
 A node that also uses a second server keeps the old pace.
