@@ -9,14 +9,16 @@ Their confirmations came together, and held the server's demand threads for 50 t
 
 **Wrong guess.** [The earlier trace](../simulated-threads.md#tarnwell) blamed the 19 true sharers, and proposed invalidations on the bulk lane. Listing the messages of each long round showed 50 to 135 confirmations, and invalidations that arrived at servers.
 
-**Fix.** A session remembers the regions in which it has been a sharer, until they are deleted. A session that the word names is told only of those.
+**Fix** (a2c243e). A session remembers the regions in which it has been a sharer, until they are deleted. A session that the word names is told only of those.
 
 | worst p99 ratio | median | over 1.5 | the worst one's p99.9 and longest read |
 |---|---|---|---|
 | 1.74 before | 1.18 | 16 of 142 | 415, 905 µs |
 | 1.26 after | 0.95 | 0 | 621, 1,982 µs, for another class |
 
-**Test.** `Invalidations.GoToNoNodeThatNeverReadTheRegion` has 20 sharers among 200 nodes.
+At full length the worst ratio is 1.39, and none of 380 is over, for 1.57 and three at c4b46dc. Jobs use 39.5 million blocks a second, for 37.8.
+
+**Test.** `Invalidations.GoToNoNodeThatNeverReadTheRegion` has 20 sharers among 200 nodes. Without the fix 71 are told.
 
 **Cost.** A comparison for each leased block that is read, a hash look-up when the region changes, and one for each session that a write names.
 
