@@ -26,4 +26,7 @@ The first lost because a node that has closed its last writable region keeps its
 **Behind a partition.** The wait ends after `suspect_ms` and a lease, and the call then succeeded. A node that was cut off together with both copies of a shard
 went on reading and writing. Only a lease from the controllers could stop it, and that would end all reads in their outages. So the call now fails in doubt, and says why, if
 some shard has no full copy that enforces the new map and some agent has neither confirmed it nor ended. The region is deleted all the same. The cost: with a shard's
-servers and a remote node all down, each delete takes some seconds and gives `FF_UNAVAILABLE`. The test is `PartitionTest.ADeletionDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt`.
+servers and a node all silent, as when their hosts are off, each delete takes some seconds and gives `FF_UNAVAILABLE`. The test is `PartitionTest.ADeletionDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt`.
+
+At first only a lock on the controller's own host showed that an agent had ended, so a delete also failed once the daemons of other hosts had stopped cleanly. Rerunning an earlier
+reproduction showed that. A refused connection now shows it too, for agents and servers: the two `ADeletionNeedsNoWordFrom` tests.

@@ -217,6 +217,25 @@ TEST_F(PartitionTest, ADeletionDoesNotSucceedWhileANodeAndItsServersCanGoOnWitho
   EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(region) == FF_NOT_FOUND; }));
 }
 
+TEST_F(CutOffTest, ADeletionNeedsNoWordFromAgentsThatHaveStopped) {
+  store("data", 100);
+  for (std::size_t node = 0; node < cluster->config().nodes.size(); ++node) {
+    cluster->stop(Role::kAgent, node);
+    fs::remove(directory / "run" / fmt::format("agent-{}.life", node));  // As from another host.
+  }
+  for (const ServerId id : {0, 1, 2}) cluster->signal(Role::kServer, id, SIGSTOP);
+  EXPECT_NO_THROW(operators().remove_region("default", "data"));
+  for (const ServerId id : {0, 1, 2}) cluster->signal(Role::kServer, id, SIGCONT);
+}
+
+TEST_F(CutOffTest, ADeletionNeedsNoWordFromServersThatHaveStopped) {
+  store("data", 100);
+  cluster->signal(Role::kAgent, 0, SIGSTOP);
+  for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
+  EXPECT_NO_THROW(operators().remove_region("default", "data"));
+  cluster->signal(Role::kAgent, 0, SIGCONT);
+}
+
 TEST_F(CutOffTest, AHandleNeverReachesTheRegionThatHasItsIdAfterARestore) {
   const ScratchDirectory backup;
   const auto copy = [](const fs::path& from, const fs::path& to) {

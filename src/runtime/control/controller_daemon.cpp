@@ -15,6 +15,7 @@
 #include "runtime/control/wait_until.h"
 #include "runtime/daemons.h"
 #include "runtime/host.h"
+#include "runtime/http/http_client.h"
 #include "runtime/http/metrics.h"
 #include "runtime/life_sign.h"
 #include "runtime/stop_signal.h"
@@ -102,14 +103,36 @@ class ControllerDaemon {
       const Host::Guard guard(*host_);
       nodes = controller_->out_of_reach(std::move(nodes), epoch);
     }
-    std::erase_if(nodes, [&](NodeId node) {
-      return LifeSign::of(config_.directory, node, agents.at(node).incarnation) == Life::kEnded;
-    });
-    if (nodes.empty()) return;
-    fail(FF_UNAVAILABLE,
-         "the change is made, but node {} and some shard's servers can't be told: jobs that are "
-         "cut off with them may use what it deleted until they hear",
-         nodes.front());
+    if (nodes.empty() || have_lagging_servers_ended(epoch)) return;
+    for (const NodeId node : nodes) {
+      if (LifeSign::of(config_.directory, node, agents.at(node).incarnation) == Life::kEnded)
+        continue;
+      if (node < config_.nodes.size() && has_ended(config_.nodes[node].admin)) continue;
+      fail(FF_UNAVAILABLE,
+           "node {} and some shard's servers can't be reached. The change is made, but jobs that "
+           "are cut off with them may use what it deleted until they hear",
+           node);
+    }
+  }
+
+  bool have_lagging_servers_ended(Epoch epoch) {
+    const MapPtr map = stored_map();
+    const std::vector<ServerReport> heard = reports();
+    for (std::size_t id = 0; id < map->servers.size(); ++id) {
+      const auto has_role = [&](const ShardConfig& shard) {
+        return shard.has_role(static_cast<ServerId>(id));
+      };
+      if (heard[id].map_epoch >= epoch || std::ranges::none_of(map->shards, has_role)) continue;
+      if (id >= config_.servers.size() || !has_ended(config_.servers[id].admin)) return false;
+    }
+    return true;
+  }
+
+  // A daemon has its admin port for as long as it serves.
+  [[nodiscard]] bool has_ended(const std::string& admin) const try {
+    return HttpClient(admin).is_refused(config_.timing.lease_ns / 4);
+  } catch (const Error&) {
+    return false;
   }
 
   Json linked_holders() {

@@ -53,6 +53,19 @@ class HttpClient::Impl {
 
   [[nodiscard]] bool has_sent() const { return has_sent_; }
 
+  bool is_refused(Nanos deadline) {
+    is_reusable_ = false;
+    const auto addresses = net::shared_resolver().find_all(address_, deadline);
+    return !addresses.empty() &&
+           std::ranges::all_of(addresses, [&](const net::SocketAddress& address) {
+             int error = 0;
+             socklen_t size = sizeof error;
+             return !connect(address, deadline) &&
+                    getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error, &size) == 0 &&
+                    error == ECONNREFUSED;
+           });
+  }
+
  private:
   // A name's addresses share the time.
   void connect(Nanos deadline) {
@@ -129,5 +142,9 @@ HttpReply HttpClient::send(const HttpRequest& request, std::size_t body_limit, N
 }
 
 bool HttpClient::has_sent() const { return impl_->has_sent(); }
+
+bool HttpClient::is_refused(Nanos timeout_ns) {
+  return impl_->is_refused(clock_now() + timeout_ns);
+}
 
 }  // namespace ff

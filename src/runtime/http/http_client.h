@@ -21,6 +21,9 @@ class HttpClient {
   // Whether any of the last request may have left.
   [[nodiscard]] bool has_sent() const;
 
+  // Whether each of its addresses says that nothing listens there.
+  [[nodiscard]] bool is_refused(Nanos timeout_ns);
+
  private:
   class Impl;
   std::unique_ptr<Impl> impl_;
