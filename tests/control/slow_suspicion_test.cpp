@@ -33,9 +33,10 @@ TEST_F(SlowSuspicion, ARegionCanBeCreatedBeforeASilentServerIsSuspected) {
   cluster->stop(Role::kAgent, 0);
   restart(Role::kAgent, 0);
   const fairfetch::Job job = attach();
-  std::optional scratch_region = job.create("", {1, FF_REGION_PRIVATE});
-  cluster->signal(Role::kServer, 1, SIGSTOP);
-  scratch_region.reset();
+  {
+    const auto scratch_region = job.create("", {1, FF_REGION_PRIVATE});
+    cluster->signal(Role::kServer, 1, SIGSTOP);
+  }
   EXPECT_NO_THROW(std::ignore = job.create("data", {.size_bytes = 1}));
   cluster->signal(Role::kServer, 1, SIGCONT);
 }
