@@ -11,3 +11,5 @@
 **Test.** `Folders.TheUsersOwnClusterIsNeverPassedOver`.
 
 **Cost.** None.
+
+**Caused by the fix.** A cluster in /tmp could not be renamed onto such a link, and stayed. The move now goes to where the link leads. `Folders.AClusterMovesToWhereTheDefaultOneIsLinked`.

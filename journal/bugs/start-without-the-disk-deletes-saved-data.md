@@ -26,4 +26,9 @@ shard, and about 30 for each missing era. Blocks come back 128 at a time, outsid
 **Not chosen.** Refusing to start on an empty folder: it looks just like a new disk, on which an id must be able to start. Undoing the reset: one new
 region or write in the shard would rule that out. Noting single blocks in the map: a region's rewrite would take a map for each.
 
-**Left.** Only the last full copy's file counts. If the other copy was replaced a map earlier, nothing says that no write came between.
+**The copy that went first.** Independent testing then stopped both servers, started one without its disk and the other with a dead one. Only the later one's save counted.
+A gone copy now stays listed while the shard's primary is down, and that primary commits nothing until the map has it up again. `ShardTest.AGoneCopysSaveCountsUntilTheOtherIsUpAgain`.
+That alone did not mend the case. The first guess was that the servers had been suspected one map apart, so a base now counts too if its primary has had no backup since.
+Two runs of three still failed: a controller that hears no server suspects none. So the primary must also be heard.
+
+**Left.** If the map had the other copy up with a new backup in between, nothing says that it took no write, so only its own save counts.

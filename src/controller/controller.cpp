@@ -309,7 +309,10 @@ class ControllerMachine final : public Controller {
         *map_, [this](ServerId id) { return may_be_up(id); }, now);
     for (const ServerId id : detector_.suspects(map_->servers)) news.up[id] = false;
     for (ServerId id = 0; id < kMaxServers; ++id) {
-      if (!detector_.is_heard(id)) continue;
+      if (!detector_.is_heard(id)) {
+        if (id < map_->servers.size() && map_->servers[id].up) news.silent.insert(id);
+        continue;
+      }
       const Heartbeat& last = servers_[id].last;
       if (!is_named(last)) {
         if (last.map_epoch >= servers_[id].settled) news.joins[id] = {last.entry, last.resumes};
@@ -342,6 +345,7 @@ class ControllerMachine final : public Controller {
     const News news = gather_news(now);
     const std::uint64_t reserved = store_.reserved_blocks();
     if (std::exchange(reserved_, reserved) > reserved) repaired_ = balanced_ = false;
+    if (std::exchange(silent_, news.silent) != news.silent) repaired_ = false;
     if (!repaired_ || !news.empty()) {
       auto next = std::make_shared<ClusterMap>(repair(*map_, news, holdings_, reserved));
       if (next->epoch != epoch()) return next;
@@ -374,6 +378,7 @@ class ControllerMachine final : public Controller {
   Holdings holdings_{kMaxServers};
   MapPtr map_;
   CommitMark mark_;
+  std::set<ServerId> silent_;
   Epoch newest_seen_ = 0;  // No map is proposed until the store has caught up with it.
   std::uint64_t reserved_ = 0;
   bool store_is_read_ = false;

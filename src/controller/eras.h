@@ -8,7 +8,7 @@ namespace ff {
 
 // A full copy's id has joined again without its data. That is remembered until `forget_holders`.
 void note_holder(ShardConfig& shard, const ServerEntry& gone);
-// The shard has a full copy, which will take writes that those lack.
+// The shard has a primary that is up and heard, which will take writes that those lack.
 void forget_holders(ShardConfig& shard);
 // The shard's eras once `next` has reset it.
 std::vector<Era> eras_after_reset(const ShardConfig& shard, const ClusterMap& next);

@@ -31,7 +31,6 @@ class Repairer {
     if (!shard.merging) replace_copies(id, shard);
     if (placement_.room().is_short(id, shard.backup)) relieve_backup(id, shard);
     if (shard.bases.empty()) shard.base_epoch = 0;
-    if (!shard.primary_gone) forget_holders(shard);
     if (shard.primary != old.primary || shard.backup != old.backup ||
         shard.merging != old.merging || restarted(shard.primary) || restarted(shard.backup) ||
         shard.reset_epoch != old.reset_epoch) {
@@ -66,12 +65,16 @@ class Repairer {
     shard.primary = std::exchange(shard.backup, kNoServer);
     shard.merging = false;
     shard.primary_gone = false;
-    forget_holders(shard);
   }
 
   void forget_gone_copies(ShardConfig& shard) const {
     for (const ServerId id : {shard.primary, shard.backup}) {
       if (gone(id) && shard.is_full_copy(id)) note_holder(shard, map_.servers[id]);
+    }
+    // A primary that has had no backup since it lost this copy has taken no write.
+    const ServerId base = shard.base_with(shard.base_epoch);
+    if (gone(base) && shard.backup == kNoServer && shard.epoch == shard.base_epoch + 1) {
+      note_holder(shard, map_.servers[base]);
     }
     shard.primary_gone |= gone(shard.primary);
     const bool base_gone = std::ranges::any_of(shard.bases, [&](ServerId id) { return gone(id); });
@@ -203,6 +206,10 @@ ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdi
     const auto report = news.filled.find(static_cast<ShardId>(id));
     const bool filled = report != news.filled.end() && report->second == map.shards[id].epoch;
     next.shards[id] = repairer.repair(static_cast<ShardId>(id), next.shards[id], filled);
+    ShardConfig& shard = next.shards[id];
+    if (!shard.primary_gone && next.servers[shard.primary].up &&
+        !news.silent.contains(shard.primary))
+      forget_holders(shard);
   }
   check_step(map, news, next);
   return next.servers == map.servers && next.shards == map.shards ? map : next;

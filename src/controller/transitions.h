@@ -20,6 +20,7 @@ struct News {
   std::set<ServerId> confirmed;  // They have seen the map that marked them up.
   std::set<ShardRegion> rewrites;
   std::set<Recovery> recoveries;
+  std::set<ServerId> silent;  // Up in the map, and not heard. That is no news by itself.
 
   [[nodiscard]] bool empty() const {
     return joins.empty() && up.empty() && filled.empty() && confirmed.empty() && rewrites.empty() &&

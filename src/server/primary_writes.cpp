@@ -19,6 +19,13 @@ std::size_t count_blocks(Bytes write) {
   return reader.has_read_all() ? blocks : 0;
 }
 
+// A copy went while the primary was silent. The map takes that one's save for current until the
+// primary is heard again.
+bool counts_on_a_save(const ShardConfig& shard) {
+  return !shard.eras.empty() &&
+         !(shard.eras.back().founders.empty() && shard.eras.back().heirs.empty());
+}
+
 }  // namespace
 
 void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos now) {
@@ -70,7 +77,7 @@ bool PrimaryWrites::is_wanted(const Staged& staged, Nanos now) const {
 }
 
 bool PrimaryWrites::can_commit(ShardId shard, Epoch epoch, Nanos now) const {
-  return replica_.leads(shard, epoch, now) &&
+  return replica_.leads(shard, epoch, now) && !counts_on_a_save(replica_.map().shards[shard]) &&
          (replica_.map().shards[shard].backup != kNoServer || replica_.map().copies == 1);
 }
 

@@ -237,6 +237,17 @@ TEST_F(Folders, AClusterInTheEarlierDefaultOneIsFoundAndMoved) {
   EXPECT_EQ(read(attach_there().open("a"), 0), 7);
 }
 
+TEST_F(Folders, AClusterMovesToWhereTheDefaultOneIsLinked) {
+  const DefaultFolders folders{{directory / "home"}, directory / "tmp"};
+  cluster.emplace(options(folders.earlier));
+  cluster->down();
+  fs::create_directory(directory / "disk", folders.earlier);
+  fs::create_directory_symlink(directory / "disk", directory / "home");
+  EXPECT_TRUE(cluster->move_to(folders.make_lasting()));
+  EXPECT_EQ(folders.choose(), directory / "home");
+  EXPECT_TRUE(fs::exists(directory / "disk/server-0.data"));
+}
+
 TEST_F(Folders, AnEraseFinishesAMoveThatWasCutShort) {
   const DefaultFolders folders{{directory / "home"}, directory / "tmp"};
   cluster.emplace(options(folders.earlier));

@@ -73,6 +73,11 @@ TEST_F(OldState, ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns) {
   EXPECT_TRUE(has_problem(*cluster, "does not know that server 2 joined"));
   cluster->stop(Role::kServer, 2);
   EXPECT_TRUE(text_of(saved(2)) == newer);
+
+  // The operator gives the newer history up.
+  fs::remove(saved(2));
+  cluster->start(Role::kServer, 2);
+  EXPECT_TRUE(succeeds_in_time([&] { cluster->set_weight("default", 1); }));
 }
 
 TEST_F(OldState, TwoServersThatAreRestoredWithEtcdServeNothingOld) {

@@ -111,6 +111,41 @@ TEST_F(ShardTest, TheLastFullCopyIsWaitedForAndItsLossIsRecorded) {
   EXPECT_GT(shard().lost_below, 1'000'000);
 }
 
+TEST_F(ShardTest, AGoneCopysSaveCountsUntilTheOtherIsUpAgain) {
+  const std::array first{map.servers[0].incarnation, map.servers[1].incarnation};
+  apply({.up = {{0, false}, {1, false}}});
+  lose(0);
+  const ClusterMap halfway = map;
+  lose(1);
+  EXPECT_THAT(shard().eras.at(0).heirs, ElementsAre(first[0], first[1]));
+
+  map = halfway;
+  hear(1);
+  lose(1);
+  EXPECT_THAT(shard().eras.at(0).heirs, ElementsAre(first[1]));
+}
+
+TEST_F(ShardTest, AGoneCopysSaveCountsWhileTheOtherIsSilentAndNotYetSuspected) {
+  const std::uint64_t first = map.servers[0].incarnation;
+  map = repair(map, {.joins = {{0, restart(0, false)}}, .silent = {1}});
+  EXPECT_THAT(shard().eras.at(0).heirs, ElementsAre(first));
+  map = repair(map, {});
+  EXPECT_THAT(shard().eras, IsEmpty());
+}
+
+TEST_F(ShardTest, ABasesSaveCountsOnlyIfThePrimaryHadNoBackupToWriteWith) {
+  for (const std::size_t servers : {2, 3}) {
+    start(servers);
+    const std::uint64_t base = map.servers[0].incarnation;
+    suspect(0);
+    if (servers == 3) lose(2);
+    apply({.up = {{1, false}}});
+    lose(0);
+    lose(1);
+    EXPECT_EQ(std::ranges::count(shard().eras.at(0).heirs, base), servers == 2 ? 1 : 0);
+  }
+}
+
 TEST_F(ShardTest, APrimaryThatServedAloneIsNotMergedAwayWhileItMayLive) {
   start(2);
   suspect(1);

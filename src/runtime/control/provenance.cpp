@@ -71,16 +71,18 @@ Provenance::Provenance(const ClusterConfig& config, std::size_t controller)
 
 void Provenance::heard(const Heartbeat& heartbeat) {
   const std::lock_guard lock(mutex_);
+  // A server of a history that has been given up is emptied, and its word must then end.
+  if (is_vouched_for_ && witnesses_[heartbeat.server].incarnation != heartbeat.entry.incarnation) {
+    for (auto& [cluster, servers] : testimony_.clusters) servers.erase(heartbeat.server);
+  }
   witnesses_[heartbeat.server] = {heartbeat.entry.incarnation, heartbeat.cluster_id,
                                   heartbeat.resumes != 0, clock_now()};
   if (heartbeat.cluster_id == 0) return;
-  Extent& extent = testimony_.clusters[heartbeat.cluster_id];
+  Extent& extent = testimony_.clusters[heartbeat.cluster_id][heartbeat.server];
   extent.epoch = std::max(extent.epoch, heartbeat.map_epoch);
   extent.region = std::max(extent.region, heartbeat.last_region);
-  Epoch& joined = extent.joined[heartbeat.server];
-  joined = std::max(joined, heartbeat.entry.joined);
-  Mark& mark = extent.marks[heartbeat.server];
-  if (heartbeat.mark.replaces(mark)) mark = heartbeat.mark;
+  extent.joined = std::max(extent.joined, heartbeat.entry.joined);
+  if (heartbeat.mark.replaces(extent.mark)) extent.mark = heartbeat.mark;
 }
 
 void Provenance::heard(const Marks& marks) {
@@ -151,24 +153,24 @@ void Provenance::check_testimony(const Testimony& testimony, const MapPtr& map,
   }
   if (!map && !testimony.clusters.empty()) refuse("it has none, and servers remember them");
   if (!map || !testimony.clusters.contains(map->cluster_id)) return;
-  const Extent& seen = testimony.clusters.at(map->cluster_id);
-  if (map->epoch < seen.epoch) {
-    refuse("it is at map {}, and a server at map {}", map->epoch, seen.epoch);
-  }
-  if (next_region <= seen.region) {
-    refuse("it knows of {} regions, and a server has region {}", next_region - 1, seen.region);
-  }
-  // This holds however far a restored backup has gone on without that server.
-  for (const auto& [id, joined] : seen.joined) {
-    if (joined > (id < map->servers.size() ? map->servers[id].joined : 0)) {
-      refuse("it does not know that server {} joined in map {}", id, joined);
+  const auto& servers = testimony.clusters.at(map->cluster_id);
+  for (const auto& [id, seen] : servers) {
+    if (map->epoch < seen.epoch) {
+      refuse("it is at map {}, and a server at map {}: server {}", map->epoch, seen.epoch, id);
+    }
+    if (next_region <= seen.region) {
+      refuse("it knows of {} regions, and a server has region {}: server {}", next_region - 1,
+             seen.region, id);
+    }
+    // This holds however far a restored backup has gone on without that server.
+    if (seen.joined > (id < map->servers.size() ? map->servers[id].joined : 0)) {
+      refuse("it does not know that server {} joined in map {}", id, seen.joined);
     }
   }
-  for (const auto& [id, mark] : seen.marks) {
-    if (const std::string why = contradiction(head_, mark);
-        mark.history == head_.history && !why.empty()) {
+  for (const auto& [id, seen] : servers) {
+    const std::string why = contradiction(head_, seen.mark);
+    if (seen.mark.history == head_.history && !why.empty())
       refuse("server {} says that {}", id, why);
-    }
   }
 }
 

@@ -49,17 +49,17 @@ class Provenance {
  public:
   // The last head that a controller saw. A file keeps it across restarts.
   using Mark = CommitMark;
-  // The most that any server has seen of one cluster.
+  // The most that a server has seen of one cluster.
   struct Extent {
     Epoch epoch = 0;
     RegionId region = 0;
-    std::map<ServerId, Epoch> joined;
-    std::map<ServerId, Mark> marks;
+    Epoch joined = 0;
+    Mark mark;
   };
   using Marks = std::map<std::size_t, Mark>;  // By controller.
   struct Testimony {
-    std::map<std::uint64_t, Extent> clusters;  // By cluster id.
-    std::optional<Marks> marks;                // Empty until the other controllers have been asked.
+    std::map<std::uint64_t, std::map<ServerId, Extent>> clusters;  // By cluster id.
+    std::optional<Marks> marks;  // Empty until the other controllers have been asked.
   };
 
   // `config` must outlive it.

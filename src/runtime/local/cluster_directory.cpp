@@ -130,7 +130,8 @@ void ClusterDirectory::erase() const {
   erase_files(path_);
 }
 
-void ClusterDirectory::move_to(const fs::path& target) const {
+void ClusterDirectory::move_to(const fs::path& wanted) const {
+  const fs::path target = fs::weakly_canonical(wanted);
   const fs::path draft = target.string() + ".partial";
   try {
     fs::remove_all(draft);

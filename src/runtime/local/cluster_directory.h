@@ -26,7 +26,7 @@ class ClusterDirectory {
   // Deletes the files that the cluster made, and no others.
   void erase() const;
   // Moves a stopped cluster to a folder that is missing or empty. A failure leaves it here.
-  void move_to(const std::filesystem::path& target) const;
+  void move_to(const std::filesystem::path& wanted) const;
 
  private:
   std::optional<ScratchDirectory> scratch_;
