@@ -12,6 +12,19 @@ One run of `shrink --case throttle` before the fix for dips gave 1.39 and a link
 | The rig's path tests at seeds 2 to 13 | 11 seeds miss some bound, 5 of them on p99 | Most misses are a link 0.1 to 0.4 points under its bound. The worst is 8.8, behind a slow hop on `Tunnel` with one peer deaf to echoes. `Dips.OnANarrowPathKeepP99AtTwelveOtherSeeds` is an expected failure, for 1.90 at seed 9, with a p99.9 ratio of 7.2. That is 1 of 120 trials over 60 seeds. Holding for 200, 300 and 500 times the hop's refill gave 4, 2 and 1, and the last left a recovered path 44% full. |
 | `slices` between network namespaces | 14, 53 and 63% for the lightest tenant, due 15 to 90 blocks a second | In the runs that I looked into, it is a new job's first second. Steady rivals were within 0.9%. Its first window of 128 requests is more than it can get in 200 ms, and the report goes by nominal accuracy. I did not separate the two. |
 
+**On 8 cores, with the other 24 overloaded**, before the fix for stalls and after it:
+
+| load | before | after |
+|---|---|---|
+| A real hop that keeps dipping: p99 ratio | 1.93, 1.43, 1.10, 1.25, 1.34, 1.27, 1.20, 2.06 | 1.69, 1.06, 1.25, 1.71, 1.75, 1.91, 1.17, 1.17, 1.11, 1.31 |
+| Nine jobs that start: p99 ratio | 37, 1.45 | 2.33, 30, 1.12, 6.4, 1.19, 1.32 |
+| `shrink --case throttle`: link | 67, 66% | 68, 69, 67% |
+
+The first run after had two of its ten cores shared, and other work was seen on the eight at times. So I can't tell these from noise, nor the two builds apart.
+
+**The demo's `sampling-rows`** prefetches nothing. Alone it has 1.02 times its speed without prefetching, and 1.00 in the simulated demo. In the real demo on 8 cores it had 0.66 to 0.75:
+nine busy threads share those cores, and its neighbours run 2 to 6 times as fast. The block jobs' p99 was about twice its baseline there.
+
 **A drain** no longer showed. With four servers at 0.25 Gb/s and a round trip of 3 ms, three floods kept 67% of their rate in the worst half second, for sealed and for shared regions, and as much with a restart after 3 s of the drain.
 The cause of the one earlier run was never found. `Drain.LeavesPrefetchesHalfTheirRate` passed from the start.
 
