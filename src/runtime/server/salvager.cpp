@@ -73,6 +73,7 @@ class Courier {
       if (!pause(stop_, gap_ns)) break;
       const Host::Guard guard(host_);
       for (const std::uint64_t id : server_.salvaging().take_answers()) parcels_.erase(id);
+      put_off_hopeless(*server_.map());
     }
     for (const auto& [id, parcel] : std::exchange(parcels_, {}))
       put_off_.insert(parcel.salvage.shard);
@@ -83,6 +84,17 @@ class Courier {
     Salvage salvage;
     std::vector<std::byte> bytes;
   };
+
+  // Another server may have given the shard back, or it may have lost a copy.
+  void put_off_hopeless(const ClusterMap& map) {
+    std::erase_if(parcels_, [&](const auto& each) {
+      const Salvage& salvage = each.second.salvage;
+      const Recovery recovery{salvage.shard, salvage.reset_epoch, salvage.era_end};
+      if (recovery.is_open_in(map) && takes_writes(map, map.shards[salvage.shard])) return false;
+      put_off_.insert(salvage.shard);
+      return true;
+    });
+  }
 
   Host& host_;
   Server& server_;
