@@ -14,11 +14,14 @@ form, `open(URL, "rb")`, is held to that. When a newer query's file is asked for
 That last rule came later. Two unfinished Parquet queries in one thread mixed their rows in 2 of 4 cases, and in 1 even once no `open` could get the wrong
 version. The likely way is DuckDB's cache of file ranges, which goes by URL. DuckDB asks for the size before each read, so that is where it is stopped.
 
+A query that named a CSV file twice listed it twice, and so passed for two: 9 of 40 self-joins were wrong. So a scan is also refused, once, if the same thread opened the
+older version from the same instruction of the program. `test_a_query_that_names_a_file_twice_reads_one_version` shows that.
+
 **Test.** `test_a_query_is_right_or_fails_when_its_file_is_replaced` and `test_two_unfinished_queries_are_each_right_or_fail`, in
 tests/python/test_fsspec_versions.py. Each failed before its fix.
 
 **Cost.** A query whose file is replaced before all its threads have opened it must be run again. So must an unfinished one on JSON or Parquet, once
-another has begun on a newer version. On Parquet that other fails too.
+another has begun on a newer version. On Parquet that other fails too. So does, once, a query that is started by the very call that started an unfinished one.
 
 These were weighed against the trace, and not built:
 

@@ -12,3 +12,6 @@ Queueing another callback would not do: PyTorch gives it to the pass that is end
 **Test.** `test_a_lookup_that_a_checkpoint_only_uses_is_part_of_the_step`, in tests/python/test_torch_passes.py, which failed before the fix.
 
 **Cost.** None. It needs PyTorch 2.
+
+The first version also handed over a pass that one of the node's hooks had started. That was too late for another hook, so the step was lost, as independent testing
+found. Now the node's own `backward` must be on the stack: `test_a_pass_that_a_hook_starts_takes_its_step`.

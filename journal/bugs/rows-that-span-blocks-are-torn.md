@@ -11,7 +11,7 @@ all but calls on whole blocks. Older regions hold 4,096, and are unchanged.
 
 `put` does the same for a .npy file that it doesn't seal. NumPy's header is usually 128 bytes, so even rows of 256 spanned blocks. The record therefore also says how
 much the first block holds, which follows from the rule that the last row ends the region. The file keeps every byte. A row's size is the data's over the number
-of rows, so `put` needs no parser of dtypes.
+of rows, so `put` needs no parser of dtypes. It replaces a region of the same size whose padding is for other rows, which at first it overwrote in place.
 
 **Left.** Rows still span blocks if they are longer than a block, or if their region was made without knowing them: by `create`, from bare rows, or by an earlier
 release. Such a region can't be laid out again under the programs that have it open, and the last option below is the only other way.

@@ -6,7 +6,7 @@
 
 **Cause.** A table pickles as a handle, which is right for a worker. `torch.save` is a pickle too.
 
-**Fix.** A module that is pickled within `torch.save` stores its tables' rows. They load into a private region, as a deep copy's do. A sealed version
+**Fix.** Within `torch.save`, a table whose region belongs to a module stores its rows. They load into a private region, as a deep copy's do. A sealed version
 that still exists is opened instead. Nothing but the stack says that `torch.save` is the caller.
 
 **Test.** `test_a_saved_model_has_its_weights`, in tests/python/test_torch_passes.py, which failed before the fix.
@@ -15,3 +15,5 @@ that still exists is opened instead. Nothing but the stack says that `torch.save
 
 PyTorch's older format fills its tensors only after all is unpickled, so there the rows are an array in the pickle. Copying in every pickle would
 have stopped workers from training one table, which the manual promises.
+
+The first version changed only the module's own references, so a model that also kept the table as an attribute loaded with two. Independent testing found that.

@@ -9,7 +9,8 @@ import errno
 import inspect
 import itertools
 import threading
-from typing import Optional
+import types
+from typing import NamedTuple, Optional
 
 from ._weak import WeakSet
 from .file import File
@@ -23,6 +24,7 @@ class OpenedFile(File):
         super().__init__(region)
         self.version, self.number, self.thread = region._id, next(_numbers), threading.get_ident()
         self.by_url, self.is_queried, self.may_be_misled = by_url, False, False
+        self.call = _programs_call()
 
     def _length_at(self, position: int, size: Optional[int]) -> int:
         if self.may_be_misled:
@@ -30,12 +32,18 @@ class OpenedFile(File):
         return super()._length_at(position, size)
 
 
-def _calling_line() -> object:
-    """The program's. DuckDB's own threads have none."""
+class _Call(NamedTuple):
+    code: types.CodeType
+    line: int
+    instruction: int
+
+
+def _programs_call() -> Optional[_Call]:
+    """DuckDB's own threads are in none."""
     frame = inspect.currentframe()
     while frame and frame.f_globals.get("__package__") in ("fairfetch", "fsspec"):
         frame = frame.f_back
-    return frame and (frame.f_code, frame.f_lineno)
+    return None if frame is None else _Call(frame.f_code, frame.f_lineno, frame.f_lasti)
 
 
 def _are_ambiguous(files: list[OpenedFile]) -> bool:
@@ -62,16 +70,21 @@ class OpenFiles:
 
     def note_listed(self, name: str) -> None:
         self._listed.add(name)
-        self._thread.listed_at = _calling_line()
+        self._thread.listed_at = _programs_call()
 
     def add(self, region: Region, by_url: bool) -> OpenedFile:
         """Refuses what would make one query read two versions."""
         file = OpenedFile(region, by_url)
         queried = [other for other in self._named(file.name) if by_url and other.is_queried]
         listed_at = vars(self._thread).pop("listed_at", None)
-        is_new_query = listed_at is not None and listed_at == _calling_line()
-        is_stray = not is_new_query and any(o.version != file.version for o in queried)
-        if is_stray or _are_ambiguous([*queried, file]):
+        is_new_scan = listed_at and file.call and listed_at[:2] == file.call[:2]
+        others = [other for other in queried if other.version != file.version]
+        # A query may have several scans of one name. If this one's is refused and these stay open,
+        # they were another's.
+        siblings = [o for o in others if (o.thread, o.call) == (file.thread, file.call)]
+        for sibling in siblings:
+            sibling.call = None
+        if siblings or (others and not is_new_scan) or _are_ambiguous([*queried, file]):
             file.close()
             raise _replaced(file.name)
         self._files.add(file)

@@ -6,6 +6,8 @@ from typing import Any, Callable, Hashable, Optional
 
 import torch
 
+from ._calls import arguments_of
+
 Step = Callable[[list[Any]], None]
 Parts = dict[Hashable, tuple[Step, list[Any]]]
 
@@ -24,10 +26,19 @@ class _Pass:
     def __call__(self) -> None:
         self.has_ended = True
         parts, self.parts = self.parts, {}
-        if (node := _running_node()) is not None:
+        if (node := _nesting_node()) is not None:
             return _hand_over(node, parts)
         for step, gradients in parts.values():
             step(gradients)
+
+
+def _nesting_node() -> Any:
+    """The running node, if its own `backward` has started this pass, and not one of its hooks."""
+    node = _running_node()
+    if node is None:
+        return None
+    call = arguments_of(torch.autograd.function.BackwardCFunction.apply)
+    return node if call is not None and call["self"] is node else None
 
 
 def _hand_over(node: Any, parts: Parts) -> None:

@@ -26,6 +26,8 @@ Values = tuple[Any, Callable[[Any, Any], Any]]  # A copy of a part, and what com
 
 
 def _have_same_bytes(one: Any, other: Any) -> bool:
+    if isinstance(one, np.ndarray) and one.dtype.kind == "T":  # Its strings lie elsewhere.
+        return bool(one.tolist() == other.tolist())
     return (one.shape, one.tobytes()) == (other.shape, other.tobytes())
 
 

@@ -42,7 +42,7 @@ def restore_rows(table: Table, rows_of: Callable[[slice], NDArray[Any]]) -> None
 
 
 class SavedTable:
-    """Its pickle holds the table's rows, and loads as a table that has them.
+    """Its pickle holds the table's rows, and loads as a region that has them.
 
     `packed` turns them into what the pickler stores best, and `unpacked` turns them back.
     """
@@ -54,7 +54,7 @@ class SavedTable:
 
     def __reduce__(self) -> tuple[Any, ...]:
         table, region = self._table, self._table.region
-        handles = pickle.dumps(region._job), pickle.dumps(table) if region._is_frozen else None
+        handles = pickle.dumps(region._job), pickle.dumps(region) if region._is_frozen else None
         rows = self._packed(saved_rows(table).reshape(-1).view(np.uint8))
         return _load, (*handles, region.name, table._layout, self._unpacked, rows)
 
@@ -78,4 +78,4 @@ def _load(
     region = blank_copy(membership, name, layout.size_bytes, layout.row_bytes)
     table = Table._laid_out(region, layout)
     restore_rows(table, unpacked(rows).view(layout.dtype).reshape(layout.shape).__getitem__)
-    return table
+    return region

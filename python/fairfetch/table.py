@@ -2,7 +2,7 @@
 
 import copy
 import math
-from typing import Any, Optional, Union
+from typing import Any, Callable, Optional, Union
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
@@ -13,6 +13,9 @@ from ._layout import Layout, Shape, find_layout
 from .region import Region, as_integers
 
 _REPLACE = 0  # In place of an ff_element.
+
+# Each may give something to be pickled in place of a table's region.
+stand_ins: list[Callable[["Table"], Any]] = []
 
 
 def _blank(kind: "type[Table]") -> "Table":
@@ -74,7 +77,8 @@ class Table(Rows):
         return np.asarray(self[:], dtype)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _blank, (type(self),), (self.region, self._layout)
+        region = next(filter(None, (each(self) for each in stand_ins)), self.region)
+        return _blank, (type(self),), (region, self._layout)
 
     def __copy__(self) -> "Table":
         return self  # It is a handle, and its base class can't be copied.

@@ -1,7 +1,6 @@
 """PyTorch embeddings whose weights are a table."""
 
 import functools
-import inspect
 import sys
 import threading
 import weakref
@@ -13,16 +12,19 @@ from numpy.typing import NDArray
 from torch.nn import functional
 
 from . import _passes
+from ._calls import arguments_of
 from ._elements import BFLOAT16
 from ._given_copies import GivenCopies
 from ._kernels import Ids, checked_ids, number_ids
 from ._staging import Stage
 from ._state import SavedTable, restore_rows, saved_rows
-from .table import Table
+from ._weak import WeakSet
+from .table import Table, stand_ins
 
 _ADAGRAD_EPSILON = 1e-10
 
-# A pickler holds them until it has finished, so modules that share a table still do once loaded.
+_modules: "WeakSet[_Lookup]" = WeakSet()
+# A pickler holds them until it has finished, so all that share a region still do once loaded.
 _being_saved: "weakref.WeakValueDictionary[object, SavedTable]" = weakref.WeakValueDictionary()
 
 
@@ -77,22 +79,25 @@ def _restore(table: Table, saved: torch.Tensor) -> None:
     restore_rows(table, lambda part: as_array(saved[part].to(dtype)))
 
 
-def _save_under_way() -> Optional[dict[str, Any]]:
-    """The arguments of torch.save, if this thread is in it. Nothing else tells its pickle from one
-    for a worker, which is to share the table."""
-    frame, code = inspect.currentframe(), inspect.unwrap(torch.save).__code__
-    while frame is not None and frame.f_code is not code:
-        frame = frame.f_back
-    return None if frame is None else frame.f_locals
-
-
-def _for_checkpoint(table: Table, save: dict[str, Any]) -> SavedTable:
+def _for_checkpoint(table: Table) -> Optional[SavedTable]:
+    """What stands for a module's region within torch.save. Any other pickle is to share it."""
+    save = arguments_of(torch.save)
+    if save is None:
+        return None
+    tables = (each for module in _modules for each in module._tables("").values())
+    still_open = (each for each in tables if each.region._open_handle is not None)
+    owned = next((each for each in still_open if each.region._id == table.region._id), None)
+    if owned is None:
+        return None
     # The older format fills its tensors only after everything is unpickled.
     if save.get("_use_new_zipfile_serialization", True):
-        saved = SavedTable(table, as_tensor, as_array)
+        saved = SavedTable(owned, as_tensor, as_array)
     else:
-        saved = SavedTable(table, np.array, np.asarray)
-    return _being_saved.setdefault((threading.get_ident(), _identity(table)), saved)
+        saved = SavedTable(owned, np.array, np.asarray)
+    return _being_saved.setdefault((threading.get_ident(), table.region._id), saved)
+
+
+stand_ins.append(_for_checkpoint)
 
 
 def _is_tracing() -> bool:
@@ -137,6 +142,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         self.persistent, self._learns = persistent, True
         self._stage, self._given = Stage(table, merges=True), GivenCopies()
         self._dtype = as_tensor(np.empty(0, table.dtype)).dtype
+        _modules.add(self)
 
     @property
     def table(self) -> Table:
@@ -149,20 +155,10 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         _check_training(table, self.lr, None)
         self._stage, self.num_embeddings = Stage(table, merges=True), len(table)
 
-    def __getstate__(self) -> dict[str, Any]:
-        state = dict(vars(self))
-        state.pop("_compiled_call_impl", None)  # As Module does, in releases that have it.
-        if self.persistent and (save := _save_under_way()) is not None:
-            state["_stage"] = _for_checkpoint(self.table, save)
-            if self.adagrad is not None:
-                state["adagrad"] = _for_checkpoint(self.adagrad, save)
-        return state
-
     def __setstate__(self, state: dict[str, Any]) -> None:
         added = {"persistent": True, "_learns": True, "_given": GivenCopies()}  # Since 0.1.
         super().__setstate__(added | state)
-        if isinstance(state["_stage"], Table):
-            self._stage = Stage(state["_stage"], merges=True)
+        _modules.add(self)
 
     def requires_grad_(self, requires_grad: bool = True) -> "_Lookup":
         self._learns = requires_grad

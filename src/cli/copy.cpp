@@ -246,12 +246,24 @@ std::optional<fairfetch::Region> open_if_there(const fairfetch::Job& job, const 
   }
 }
 
+// Padding for other rows would cut these. Without padding a region is just bytes, and takes any.
+bool fits_in_place(const Input& input, const fairfetch::Region& region) {
+  const ff_region_info info = region.info();
+  if (info.kind != FF_REGION_SHARED || info.size_bytes != input.size_bytes()) return false;
+  const ByteLayout layout(region.block_bytes(), region.first_block_bytes());
+  const std::size_t row_bytes = input.row_bytes();
+  if (!layout.is_padded() || row_bytes == 0 || row_bytes > kBlockBytes || info.blocks < 2)
+    return true;
+  return layout.block_bytes() % row_bytes == 0 &&
+         (info.size_bytes - layout.first_block_bytes()) % row_bytes == 0;
+}
+
 void put(const CopyArguments& arguments) {
   const Input input(find_place(arguments.file, STDIN_FILENO));
   const fairfetch::Job job = attach(arguments, "put");
   // In place where it can be, so that programs that have the region open see the new bytes.
   const auto old = arguments.seal ? std::nullopt : open_if_there(job, arguments.region);
-  if (old && old->info().kind == FF_REGION_SHARED && old->info().size_bytes == input.size_bytes()) {
+  if (old && fits_in_place(input, *old)) {
     input.copy_to(*old);
     return;
   }

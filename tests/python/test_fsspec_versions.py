@@ -64,6 +64,13 @@ def start_query(files):
     return file
 
 
+def start_other_query(files):
+    """From another place in the program."""
+    file = files.open(files.unstrip_protocol(*files.glob(URL)), "rb")
+    assert files.size(URL) == file.size
+    return file
+
+
 def test_no_other_thread_is_left_to_guess_between_versions(job):
     files = FileSystem(job=job)
     publish(job, "old one")
@@ -71,11 +78,11 @@ def test_no_other_thread_is_left_to_guess_between_versions(job):
         publish(job, "new")
         with pytest.raises(OSError, match="replaced while a query"):
             other.submit(start_query, files).result()
-        with start_query(files), pytest.raises(OSError, match="replaced while a query"):
+        with start_other_query(files), pytest.raises(OSError, match="replaced while a query"):
             other.submit(files.size, URL).result()
 
 
-@pytest.mark.parametrize("other", [start_query, lambda files: files.unstrip_protocol("rows.json")])
+@pytest.mark.parametrize("other", [start_other_query, lambda fs: fs.unstrip_protocol("rows.json")])
 def test_a_query_cannot_open_anothers_version(job, other):
     files = FileSystem(job=job)
     publish(job, "old")
@@ -92,7 +99,7 @@ def test_a_query_that_may_have_got_anothers_size_reads_no_more(job):
     publish(job, "old one")
     with start_query(files) as first:
         publish(job, "new")
-        with start_query(files) as second:
+        with start_other_query(files) as second:
             assert first.read(1) == b"o" and files.size(URL) == 3 and second.read() == b"new"
             with pytest.raises(OSError, match="replaced while a query"):
                 first.read(1)
@@ -110,9 +117,11 @@ def test_a_program_opens_the_url_beside_a_query(job):
 def test_a_result_that_was_read_in_part_holds_up_no_later_query(job):
     with duckdb.connect(config={"threads": 1}) as database:
         database.register_filesystem(FileSystem(job=job))
-        for n, ask in enumerate(2 * [database.execute] + 2 * [database.sql]):
+        query = f"select n from '{URL}'"
+        for n in range(4):
             publish(job, f'{{"n": {n}}}\n' * 500_000)
-            assert ask(f"select n from '{URL}'").fetchone() == (n,)
+            row = database.execute(query).fetchone() if n < 2 else database.sql(query).fetchone()
+            assert row == (n,)
 
 
 @pytest.mark.parametrize("scans", [1, 2])
@@ -131,3 +140,20 @@ def test_two_unfinished_queries_are_each_right_or_fail(job, scans):
         for n, result in results.items():
             with contextlib.suppress(duckdb.Error):
                 assert set(result.fetchall()) == {(n,)}
+
+
+@pytest.mark.parametrize("query", ["from {0} a join {0} b using (i)", "from {0} union from {0}"])
+def test_a_query_that_names_a_file_twice_reads_one_version(job, query):
+    class Replacing(FileSystem):
+        def glob(self, path):
+            if versions:
+                put(job, f"i,n\n0,{versions.pop()}\n".encode(), "rows.csv")
+            return super().glob(path)
+
+    versions = [2, 1]
+    with duckdb.connect() as database:
+        database.register_filesystem(Replacing(job=job))
+        text = query.format("'fairfetch://rows.csv'")
+        with pytest.raises(duckdb.Error, match="replaced while a query"):
+            database.execute(text).fetchall()
+        assert {n for row in database.execute(text).fetchall() for n in row} == {0, 2}

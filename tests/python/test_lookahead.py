@@ -155,6 +155,22 @@ def test_nor_does_it_if_no_refill_was_seen() -> None:
     assert shifted([1, 1, 1]) == [0, 0, 0]
 
 
+@pytest.mark.xfail(strict=True, reason="its write can't be told from the program's own")
+def test_a_loader_may_refill_a_buffer_while_the_program_works() -> None:
+    def batches() -> Iterator[Any]:
+        for n in range(6):
+            yield (buffer := np.full(1, n))
+            taken_back.append(buffer)
+
+    taken_back: list[Any] = []
+    found = []
+    for batch in fairfetch.Lookahead(batches(), Recorder()):
+        while taken_back:  # As the loader's thread would.
+            taken_back.pop()[:] = -1
+        found.append(int(batch[0]))
+    assert found == list(range(6))
+
+
 def test_objects_that_refer_to_each_other_are_visited_once() -> None:
     linked = [Labelled(np.zeros(1), []) for _ in range(14)]
     for each in linked:

@@ -86,6 +86,14 @@ def test_a_pass_that_fails_leaves_no_gradient(job, call):
     assert kept and far.table[:3][:, 0].tolist() == [0, 0, -1]
 
 
+def test_a_pass_that_a_hook_starts_takes_its_step(job):
+    far, head = Embedding(store(job, torch.zeros(ROWS, WIDTH)), lr=1), torch.nn.Linear(1, 1)
+    loss = far(torch.tensor([1])).sum()
+    head.register_full_backward_hook(lambda *_: loss.backward())
+    head(torch.ones(1, requires_grad=True)).sum().backward()
+    assert far.table[1][0] == -1
+
+
 def test_one_id_with_padding(job):
     far = Embedding(store(job, torch.zeros(ROWS, WIDTH)), lr=1, padding_idx=0)
     for number in 0, 1:
@@ -121,13 +129,15 @@ def test_a_saved_model_has_its_weights(job, monkeypatch, writable, zipped):
     with fairfetch.Job() as trainer:
         tables = store(trainer, weights, writable=writable), trainer.table("weights")
         model = torch.nn.ModuleList(map(Embedding, tables))
-        torch.save(model, file, _use_new_zipfile_serialization=zipped)
+        saved = [trainer.table("weights"), *model]
+        torch.save(saved, file, _use_new_zipfile_serialization=zipped)
         if writable:
             tables[0][:] = as_array(0 * weights)
         else:
             trainer.delete("weights")
-    one, other = torch.load(io.BytesIO(file.getvalue()), weights_only=False)
-    assert torch.equal(one(torch.arange(ROWS)), weights) and one.table is other.table
+    table, one, other = torch.load(io.BytesIO(file.getvalue()), weights_only=False)
+    assert torch.equal(one(torch.arange(ROWS)), weights)
+    assert table.region is one.table.region is other.table.region
 
 
 def test_checkpoints_that_do_not_fit(job):

@@ -107,6 +107,14 @@ def test_a_header_of_several_blocks(job, store):
     assert_array_equal(job.table("rows")[[0, 49]], rows[:2])
 
 
+def test_put_pads_anew_for_other_rows_of_the_same_total(job, tmp_path):
+    for shape in (30, 512), (10, 1536):
+        np.save(tmp_path / "rows.npy", np.zeros(shape, np.uint8))
+        output(FAIRFETCH, "put", "reshaped", tmp_path / "rows.npy")
+    region = job.open("reshaped")
+    assert (region.first_block_bytes, region.block_bytes) == (128 + 2 * 1536, 2 * 1536)
+
+
 @pytest.mark.parametrize("change", [lambda file: file[:-1], lambda file: file[:11], bytes.upper])
 def test_put_pads_no_file_that_only_begins_like_a_table(job, tmp_path, change):
     file = tmp_path / "rows.npy"
