@@ -12,4 +12,9 @@
 
 **Cost.** Those pages stay local.
 
-**Left.** A mapping replaces no function, so it can't know where its mutexes are. Their pages must be locked. `robust_mutex` is an expected failure.
+**In a mapping.** A mapping replaces no function, so its evictor looks through each page that it has just taken for such a mutex that a live thread holds
+(src/mapping/held_mutex.h). It moves that page straight back, and the page stays for good. The cases `robust_mutex` and `priority_mutex` of `mapping_program`
+show it, and fail without. The look costs about 0.5 µs for each evicted page.
+
+**Left.** The page is away for a few microseconds, once, and the owner may die just then. A look before the take would leave as long a gap after it, and could
+fault. The look also misses a mutex that spans two pages, and needs the moves of Linux 6.8: `test_a_mappings_robust_mutex_works_on_old_kernels` is an expected failure.

@@ -50,6 +50,7 @@ struct Note {
   std::array<PageIndex, kBatchPages> pages{};
   std::bitset<kBatchPages> kept;
   std::bitset<kBatchPages> has_pointers;
+  std::bitset<kBatchPages> has_mutex;  // These must stay for good.
 };
 
 // What a program's own threads ask of the pager, about a range of pages.

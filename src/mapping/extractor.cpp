@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "mapping/held_mutex.h"
+
 namespace ff::paging {
 namespace {
 
@@ -110,6 +112,7 @@ void Extractor::move_out(Note& order) const {
       std::memcpy(&parts_.exchange.batches[order.batch][i], staging_.data() + i * kBlockBytes,
                   moved * kBlockBytes);
       std::fill_n(&parts_.exchange.slots[order.batch][i], moved, Slot::kTaken);
+      if (parts_.looks_for_mutexes) put_back_mutexes(order, i, moved);
       i += moved;
     } else if (errno == EAGAIN) {
       pass.reset();
@@ -126,6 +129,18 @@ void Extractor::move_out(Note& order) const {
   }
   userfault.unwatch(staging, kBatchPages);
   advise(staging_.bytes(), MADV_DONTNEED);
+}
+
+// Until it has been taken, a page can't be read safely.
+void Extractor::put_back_mutexes(Note& order, std::size_t first, std::size_t count) const {
+  const Userfault& userfault = parts_.userfault;
+  for (std::size_t i = first; i < first + count; ++i) {
+    if (!has_held_mutex(parts_.exchange.batches[order.batch][i])) continue;
+    order.has_mutex[i] = true;
+    if (userfault.move(userfault.place(staging()) + Place(i), 1, order.pages[i]) == 0) continue;
+    order.kept[i] = true;
+    parts_.exchange.slots[order.batch][i] = Slot::kWanted;
+  }
 }
 
 // The Annex doesn't see a device's short hold of a page, so it gets none that a device could write

@@ -23,6 +23,7 @@ class Extractor {
     const Userfault& userfault;
     Exchange& exchange;
     const Lifeline& lifeline;
+    bool looks_for_mutexes = false;  // The preloaded library knows where they are.
   };
 
   explicit Extractor(const Parts& parts);
@@ -41,6 +42,7 @@ class Extractor {
   [[nodiscard]] bool open_staging() const;
   [[nodiscard]] bool ready_for_writing(std::span<std::byte> pages) const;
   void move_out(Note& order) const;
+  void put_back_mutexes(Note& order, std::size_t first, std::size_t count) const;
   void remap_out(Note& order) const;
   void remap_or_keep(Note& order, std::size_t first, std::size_t count) const;
   [[nodiscard]] bool remap(Note& order, std::size_t first, std::size_t count) const;

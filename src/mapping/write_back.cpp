@@ -30,6 +30,7 @@ void WriteBack::on_evicted(const Note& answer) {
   for (std::size_t i = 0; i < batch.pages.size(); ++i) {
     Page& page = table_.at(batch.pages[i]);
     page.has_pointers = answer.has_pointers[i] ? 1 : 0;
+    if (answer.has_mutex[i]) table_.keep(batch.pages[i]);
     batch.kept[i] = answer.kept[i] || page.is_stale != 0;
     table_.settle(batch.pages[i], batch.kept[i] ? PageState::kPinned : gone, paging_.swap);
   }

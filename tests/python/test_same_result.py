@@ -18,6 +18,7 @@ UNSEEN_BESIDE_FORKS = [
 HAS_MOVES = [int(part) for part in re.findall(r"\d+", platform.release())[:2]] >= [6, 8]
 IS_SANITIZED = re.search("lib[at]san", output("ldd", BIN / "mapping_program")) is not None
 needs_plain_build = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer doesn't allow it")
+needs_moves = pytest.mark.skipif(not HAS_MOVES, reason="too old")
 
 
 def known_issue(case: str, reason: str, *marks, strict: bool = False):
@@ -123,14 +124,20 @@ def test_other_calls_are_undisturbed(case: str, tmp_path: Path) -> None:
         pytest.param("locked_memory", marks=needs_root),
         pytest.param("last_thread_ends", marks=needs_plain_build),
         pytest.param("no_descriptors", marks=needs_plain_build),
-        pytest.param("executable_pages", marks=pytest.mark.skipif(not HAS_MOVES, reason="too old")),
+        pytest.param("executable_pages", marks=needs_moves),
         known_issue("bare_child_after_advice", "nothing runs at such a fork", strict=True),
-        known_issue("robust_mutex", "a mapping can't know where its mutexes are"),
+        pytest.param("robust_mutex", marks=needs_moves),
+        pytest.param("priority_mutex", marks=needs_moves),
     ],
 )
 def test_mappings_work_in_unusual_processes(case: str) -> None:
     printed = output(BIN / "mapping_program", case)
     assert printed == ("ended\n" if case == "last_thread_ends" else "")
+
+
+@pytest.mark.xfail(reason="its page is evicted, and the kernel doesn't wait for it")
+def test_a_mappings_robust_mutex_works_on_old_kernels() -> None:
+    output(BIN / "confine", "no_moves", BIN / "mapping_program", "robust_mutex")
 
 
 @needs_root

@@ -132,12 +132,14 @@ void executable_pages() {
 }
 
 // As a thread ends, the kernel marks the mutexes that it holds, but only if they are present.
+template <int kProtocol>
 void robust_mutex() {
   const Words memory = words_of(new_mapping());
   auto* mutex = reinterpret_cast<pthread_mutex_t*>(memory.data());
   pthread_mutexattr_t attributes;
   ::pthread_mutexattr_init(&attributes);
   ::pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  ::pthread_mutexattr_setprotocol(&attributes, kProtocol);
   ::pthread_mutex_init(mutex, &attributes);
   std::jthread([&] {
     ::pthread_mutex_lock(mutex);
@@ -187,7 +189,8 @@ int main(int argc, char** argv) {
                            {"bare_child_after_advice", bare_child_after_advice},
                            {"counts_without_agent", counts_without_agent},
                            {"patched_sealed_pages", patched_sealed_pages},
-                           {"robust_mutex", robust_mutex}};
+                           {"robust_mutex", robust_mutex<PTHREAD_PRIO_NONE>},
+                           {"priority_mutex", robust_mutex<PTHREAD_PRIO_INHERIT>}};
   expect(argc == 2 && cases.contains(argv[1]));
   cases.at(argv[1])();
   ::_exit(0);
