@@ -1,5 +1,6 @@
 """A backward pass takes one step, and a checkpoint or a copy of a model has its weights."""
 
+import contextlib
 import copy
 import io
 
@@ -201,6 +202,24 @@ def test_a_change_to_a_state_dict_is_not_lost_in_silence(job, dtype):
     state["weight"].add_(1)
     far.load_state_dict(state)
     assert far(ids).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch counts no change by .data")
+def test_nor_is_a_change_through_data(job):
+    far = Embedding(store(job, torch.zeros(ROWS, WIDTH)))
+    far.state_dict()["weight"].data.add_(1)
+    with contextlib.suppress(RuntimeError):
+        assert far(torch.tensor([1])).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table is no parameter")
+def test_an_averaged_model_follows_the_table(job):
+    far, ids = Embedding(store(job, torch.zeros(ROWS, WIDTH)), lr=1), torch.tensor([1])
+    averaged = torch.optim.swa_utils.AveragedModel(far)
+    far(ids).sum().backward()
+    with contextlib.suppress(RuntimeError):
+        averaged.update_parameters(far)
+        assert torch.equal(averaged(ids), far(ids))
 
 
 def test_a_step_goes_to_the_table_that_was_looked_up(job):
