@@ -1,6 +1,24 @@
 # What the fixes of 0.2.0 cost in time
 
-c4b46dc against b4097df, alternately, four runs each, on an idle 32-core AMD EPYC VM. Each cell is the median and the range.
+c4b46dc against b366d63, alternately, three runs each, on an idle 32-core AMD EPYC VM. The method is that of the earlier timing below, with its script written again.
+
+| what | c4b46dc | b366d63 | ratio of medians |
+|---|---|---|---|
+| the demo's jobs, s | 0.753, 0.789, 0.820 | 0.701, 0.798, 0.855 | 1.01 |
+| read 512 rows, sealed | 183, 194, 198 | 209, 226, 197 | 1.08 |
+| read 512 rows, writable | 196, 198, 202 | 193, 226, 187 | 0.97 |
+| read 8,192 rows, sealed | 1794, 1411, 1762 | 1827, 1984, 1685 | 1.04 |
+| read 1 row, writable | 18.1, 22.1, 21.5 | 19.8, 23.7, 18.8 | 0.92 |
+| set 1 row | 42.7, 43.6, 48.1 | 46.2, 44.1, 43.4 | 1.01 |
+| set 512 rows | 378, 358, 365 | 318, 426, 363 | 0.99 |
+| set 65,536 rows | 13941, 14754, 16436 | 14148, 19159, 18746 | 1.27 |
+| add to 512 rows | 395, 384, 378 | 299, 445, 452 | 1.16 |
+
+The runs of the last two spread too widely to say which fix costs what.
+
+## Earlier
+
+c4b46dc against b4097df, alternately, four runs each, on the same kind of machine. Each cell is the median and the range.
 
 The demo's figure is the geometric mean of its jobs' seconds, from `fairfetch bench scenarios/demo.toml --prefetch auto`. No read was wrong. The others are
 µs a call, from one Python thread with 64 MiB of cache, on `cluster up --servers 4 --nodes 2`. The tables have 2^20 rows of 256 bytes, or of 96 where
