@@ -7,6 +7,7 @@ namespace ff::sim {
 namespace {
 
 constexpr std::uint32_t kBlocks = 1 << 17;
+constexpr Nanos kPatienceNs = 50 * kMillisecond;
 
 // Always has hints waiting, and reads a part of the blocks, each some time after it came.
 class Hinter : JobPort {
@@ -16,6 +17,8 @@ class Hinter : JobPort {
     double accuracy = 1;
     Nanos lag_ns = 0;
     int claims = 1;  // How often it reports each read.
+    // After this long with no block it goes on from a later one that has come.
+    std::optional<Nanos> patience_ns;
   };
 
   Hinter(NodeHost& node, TenantId tenant, const RegionInfo& region, const Habits& habits)
@@ -28,10 +31,10 @@ class Hinter : JobPort {
   void step() {
     if (!node_.host().is_running()) return;
     const Nanos now = node_.host().clock();
-    if (now >= gives_up_at_) skip_dropped(now);
+    if (habits_.patience_ns && now >= waits_since_ + *habits_.patience_ns) skip_dropped(now);
     for (; is_cached(next_); ++next_, ++arrived) {
       unread_.emplace_back(now, key(next_));
-      gives_up_at_ = now + kPatienceNs;
+      waits_since_ = now;
     }
     for (; !unread_.empty() && unread_.front().first + habits_.lag_ns <= now; unread_.pop_front()) {
       Access access{.key = unread_.front().second, .outcome = Outcome::kHit};
@@ -50,14 +53,12 @@ class Hinter : JobPort {
   std::size_t arrived = 0;
 
  private:
-  static constexpr Nanos kPatienceNs = 50 * kMillisecond;
-
   bool is_cached(std::size_t count) {
     ShortBlock out;
     return job_.copy(key(count), out).has_value();
   }
   void skip_dropped(Nanos now) {
-    gives_up_at_ = now + kPatienceNs;
+    waits_since_ = now;
     std::size_t later = next_;
     while (later < hinted_ && !is_cached(later)) ++later;
     if (later < hinted_) next_ = later;
@@ -72,7 +73,7 @@ class Hinter : JobPort {
   Attachment job_;
   std::deque<std::pair<Nanos, BlockKey>> unread_;
   std::size_t next_ = 0;
-  Nanos gives_up_at_ = 0;
+  Nanos waits_since_ = 0;
   std::size_t hinted_ = 0;
   double owed_ = 0;
 };
@@ -158,8 +159,8 @@ TEST_P(ProgramsShares, HoldInEverySecondWhileTheHeavyNodePauses) {
   constexpr std::size_t kStepsASecond = 10;
   HintedCluster cluster(0.5, 20 * kMicrosecond);
   cluster.control.edit([](ClusterMap& next) { next.weights = {{1, 16}, {2, 1}}; });
-  const Hinter& heavy = cluster.add(0, 1, {.cache_blocks = 16384});
-  const Hinter& light = cluster.add(1, 2, {.accuracy = 0.15});
+  const Hinter& heavy = cluster.add(0, 1, {.cache_blocks = 16384, .patience_ns = kPatienceNs});
+  const Hinter& light = cluster.add(1, 2, {.accuracy = 0.15, .patience_ns = kPatienceNs});
   cluster.run_for(kSecond);
   std::vector<std::array<double, 2>> totals;
   for (std::size_t step = 0; step < 25; ++step) {
@@ -178,8 +179,8 @@ TEST_P(ProgramsShares, HoldInEverySecondWhileTheHeavyNodePauses) {
 
 TEST(Drain, LeavesPrefetchesHalfTheirRate) {
   HintedCluster cluster(0.25, 1500 * kMicrosecond, 4);
-  const Hinter& first = cluster.add(0, 1, {});
-  const Hinter& second = cluster.add(1, 2, {});
+  const Hinter& first = cluster.add(0, 1, {.patience_ns = kPatienceNs});
+  const Hinter& second = cluster.add(1, 2, {.patience_ns = kPatienceNs});
   const auto arrivals = [&] {
     const std::size_t before = first.arrived + second.arrived;
     cluster.run_for(500 * kMillisecond);
