@@ -98,12 +98,13 @@ def test_ranges_of_any_length_cross_the_padding(job, store):
         assert_array_equal(region.gather(0, region.size_bytes), model)
 
 
-def test_a_header_of_several_blocks(job, store):
+def test_a_header_of_several_blocks(job, store, request):
     rows = np.ones(50, [(f"field number {number}", "u1") for number in range(700)])
     table = store(job, rows)
     region = table.region
     assert region.block_bytes == 3500 and (table._offset - region.first_block_bytes) % 700 == 0
-    assert (table._offset - 4096) % 3500 == 0 or region.first_block_bytes < 4096
+    if request.node.callspec.params["store"] == "store":  # Only `put` must keep NumPy's header.
+        assert (table._offset - 4096) % 3500 == 0
     assert_array_equal(job.table("rows")[[0, 49]], rows[:2])
 
 
