@@ -3,10 +3,12 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
+#include <chrono>
 #include <csignal>
 #include <cstring>
 #include <numeric>
 #include <optional>
+#include <thread>
 
 #include "base/byte_layout.h"
 #include "base/error.h"
@@ -17,6 +19,7 @@
 #include "base/types.h"
 #include "cli/command.h"
 #include "cli/npy_rows.h"
+#include "controller/names.h"
 
 namespace ff {
 namespace {
@@ -30,6 +33,8 @@ constexpr std::uint64_t kHintedBlocks = 1024;  // Ahead of the batch that is bei
 // One thread has too few writes in flight, and none while it reads the file.
 constexpr std::size_t kMaxWriters = 4;
 constexpr std::size_t kCoresPerWriter = 4;
+constexpr std::chrono::seconds kLockPatience{60};
+constexpr std::chrono::milliseconds kLockRetry{50};
 constexpr int kMaxLinks = 40;  // As in Linux.
 
 struct CopyArguments {
@@ -258,12 +263,26 @@ bool fits_in_place(const Input& input, const fairfetch::Region& region) {
          (info.size_bytes - layout.first_block_bytes()) % row_bytes == 0;
 }
 
+// Two puts in place at once would leave blocks of each file, so one waits for the other.
+fairfetch::Region lock(const fairfetch::Job& job, const fairfetch::Region& region) {
+  const auto deadline = std::chrono::steady_clock::now() + kLockPatience;
+  for (;; std::this_thread::sleep_for(kLockRetry)) {
+    try {
+      return job.create(lock_name(region.id()), {.kind = FF_REGION_PRIVATE});
+    } catch (const Error& error) {
+      if (error.status() != FF_EXISTS || std::chrono::steady_clock::now() > deadline) throw;
+    }
+  }
+}
+
 void put(const CopyArguments& arguments) {
   const Input input(find_place(arguments.file, STDIN_FILENO));
   const fairfetch::Job job = attach(arguments, "put");
   // In place where it can be, so that programs that have the region open see the new bytes.
   const auto old = arguments.seal ? std::nullopt : open_if_there(job, arguments.region);
   if (old && fits_in_place(input, *old)) {
+    // A write to a region that is only for reading says what is wrong.
+    const auto held = old->info().writable != 0 ? std::optional(lock(job, *old)) : std::nullopt;
     input.copy_to(*old);
     return;
   }

@@ -38,4 +38,6 @@ void check_new_name(std::string_view what, const std::string& name) {
   if (printable(name) != name) fail(FF_INVALID, "a {} name can't hold a control character", what);
 }
 
+std::string lock_name(FullRegionId locked) { return fmt::format("{}{}", kLockPrefix, locked); }
+
 }  // namespace ff

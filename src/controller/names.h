@@ -3,6 +3,8 @@
 #include <string>
 #include <string_view>
 
+#include "protocol/region.h"
+
 namespace ff {
 
 // These throw FF_INVALID unless the name is 1 to kMaxNameBytes of UTF-8 with no ASCII control.
@@ -12,5 +14,10 @@ void check_region_name(const std::string& name);
 // A new name has no other control character either. Release 0.1 took those, and its names still
 // work.
 void check_new_name(std::string_view what, const std::string& name);
+
+// A private region with such a name is a lock on another region: the cluster has one at a time,
+// and like any private region it goes with its process. It keeps out only others that ask for it.
+inline constexpr std::string_view kLockPrefix = "/lock/";
+std::string lock_name(FullRegionId locked);
 
 }  // namespace ff

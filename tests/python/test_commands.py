@@ -4,7 +4,9 @@ import json
 import os
 import shutil
 import subprocess
+import sys
 from pathlib import Path
+from subprocess import PIPE
 
 import pytest
 from harness import FAIRFETCH, attempt, local_cluster, output
@@ -69,7 +71,6 @@ def test_down_fails_if_running_daemons_have_lost_their_cluster_file(tmp_path):
         assert status != 0
 
 
-@pytest.mark.xfail(strict=False, reason="a put in place keeps no other out")
 def test_two_puts_in_place_leave_one_file(tmp_path):
     size = 16 << 20
     for letter in "ab":
@@ -79,3 +80,21 @@ def test_two_puts_in_place_leave_one_file(tmp_path):
         puts = [subprocess.Popen([FAIRFETCH, "put", "contested", tmp_path / name]) for name in "ab"]
         assert [put.wait() for put in puts] == [0, 0]
         assert len(set(output(FAIRFETCH, "get", "contested", "-"))) == 1
+
+
+def test_a_put_waits_for_the_lock_until_its_holder_is_killed(tmp_path):
+    hold = (
+        "import fairfetch, sys; job = fairfetch.Job();"
+        "lock = job.create(f'/lock/{job.open(\"locked\")._id}', 0, 'private');"
+        "print(flush=True); sys.stdin.read()"
+    )
+    output(FAIRFETCH, "put", "locked", "-", input="old")
+    (tmp_path / "new").write_text("new")
+    with subprocess.Popen([sys.executable, "-c", hold], stdin=PIPE, stdout=PIPE) as holder:
+        assert holder.stdout.readline()
+        with subprocess.Popen([FAIRFETCH, "put", "locked", tmp_path / "new"]) as put:
+            with pytest.raises(subprocess.TimeoutExpired):
+                put.wait(1)
+            assert output(FAIRFETCH, "get", "locked", "-") == "old"
+            holder.kill()
+    assert put.returncode == 0 and output(FAIRFETCH, "get", "locked", "-") == "new"
