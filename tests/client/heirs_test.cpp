@@ -37,7 +37,7 @@ class HeirsTest : public ClusterTest {
     between();
     cluster.start(Role::kAgent, 0);
     cluster.wait_ready(Role::kAgent, 0);
-    EXPECT_FALSE(wait_until(4 * kSecond, [&] { return cluster.status().at("regions") == 1; }));
+    EXPECT_FALSE(wait_until(kPatience, [&] { return cluster.status().at("regions") == 1; }));
   }
   // Runs `then` in a worker, once its parent has detached and the region has been replaced.
   void outlive_parent(

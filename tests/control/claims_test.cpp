@@ -317,7 +317,7 @@ TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheRollIsLost) {
   fs::remove(directory / "agent-1.roll-1");
   let_reapers_look();
   restart(Role::kAgent, 1);
-  EXPECT_FALSE(wait_until(4 * kSecond, [&] { return regions() < 2; }));
+  EXPECT_FALSE(wait_until(kPatience, [&] { return regions() < 2; }));
   EXPECT_EQ(read(*reader, 5), 105);
   reader.reset();
   EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
