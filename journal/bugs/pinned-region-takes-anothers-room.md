@@ -20,4 +20,8 @@ is now given only the shards that have no copy on a full server, in the list tha
 others would have refused regions that tenants may make today. `APinnedRegionKeepsNoMoreFromOthersThanItsSize` was an expected failure.
 `APlainRegionMustFitBesidePinnedOnes` demanded the refusal, and now counts each server's blocks. The cost is that list in the region's record, and that its reads use fewer servers.
 
+That count at first allowed a server 1% more than it may be promised. With the exact limit it failed, at 90,536 blocks of 90,000: a server's share was
+counted as if hashing were even. Shares now include three standard deviations. That alone refused the region, since a server that was a little short lost all
+of its shards, and so did each next one. A server now keeps those that it has room for. The cost: where pinned regions nearly fill servers, a region is refused a little sooner.
+
 **What failed.** The second test first took a server's backups to be spread evenly over the others. Only their sum with its primaries is.

@@ -1,6 +1,7 @@
 #include "controller/capacity.h"
 
 #include <bit>
+#include <cmath>
 #include <map>
 #include <numeric>
 
@@ -75,6 +76,14 @@ std::uint64_t room_in_whole_shards(const ClusterMap& map) {
   return (largest + 1) * shards - 1;
 }
 
+// How far hashing may take a server past its share of so many blocks: three standard deviations.
+std::uint64_t unevenness(std::uint64_t share, std::uint64_t blocks) {
+  if (share >= blocks) return 0;
+  const double part = static_cast<double>(share) / static_cast<double>(blocks);
+  return static_cast<std::uint64_t>(
+      3 * std::sqrt(static_cast<double>(share * kExtentBlocks) * (1 - part)));
+}
+
 }  // namespace
 
 bool spans_hosts(const ClusterMap& map) { return Hosts(map.servers).count() > 1; }
@@ -127,7 +136,10 @@ std::vector<std::uint64_t> ServerShares::spread(std::uint64_t blocks,
     shares[shard.primary] += blocks;
     if (shard.backup != kNoServer) shares[shard.backup] += blocks;
   }
-  for (std::uint64_t& share : shares) share /= std::max<std::size_t>(count, 1);
+  for (std::uint64_t& share : shares) {
+    share /= std::max<std::size_t>(count, 1);
+    share = std::min(share + unevenness(share, blocks), blocks);
+  }
   return shares;
 }
 
@@ -161,10 +173,17 @@ void ServerShares::place(RegionInfo& region) const {
   std::iota(shards.begin(), shards.end(), 0);
   for (std::optional<Shortage> shortage = first; shortage;
        shortage = find_shortage(region.blocks(), shards)) {
-    std::erase_if(shards, [&](ShardId id) {
+    const auto is_its = [&](ShardId id) {
       return map_.shards[id].primary == shortage->server ||
              map_.shards[id].backup == shortage->server;
-    });
+    };
+    // The server keeps the shards that it has room for. A least step bounds the number of rounds.
+    constexpr std::uint64_t kLeastStep = 16;
+    const std::uint64_t had = std::ranges::count_if(shards, is_its);
+    const std::uint64_t kept =
+        std::min(had * shortage->free / shortage->needed, had - had / kLeastStep);
+    std::uint64_t seen = 0;
+    std::erase_if(shards, [&](ShardId id) { return is_its(id) && ++seen > kept; });
     if (!shards.empty()) continue;
     fail(FF_FULL, "server {} is full: the region needs {} of it, and {} is free{}", first->server,
          format_blocks(first->needed), format_blocks(first->free),

@@ -40,8 +40,8 @@ class ServerShares {
   explicit ServerShares(const ClusterMap& map) : map_(map), pinned_(map.servers.size()) {}
 
   void add(const RegionInfo& region);
-  // Throws FF_FULL unless this one fits too. If it is not pinned, and must keep off the servers
-  // that pinned ones fill, it is given the shards of the rest.
+  // Throws FF_FULL unless this one fits too. If it is not pinned, and must spare the servers
+  // that pinned ones fill, it is given fewer of their shards.
   void place(RegionInfo& region) const;
 
  private:
@@ -54,6 +54,7 @@ class ServerShares {
   [[nodiscard]] std::optional<Shortage> find_shortage(std::uint64_t blocks,
                                                       const std::vector<ShardId>& shards) const;
   // By server, of this many blocks that are spread over these shards, or over all if none is given.
+  // It allows for uneven hashing.
   [[nodiscard]] std::vector<std::uint64_t> spread(std::uint64_t blocks,
                                                   const std::vector<ShardId>& shards) const;
 

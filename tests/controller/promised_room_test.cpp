@@ -163,7 +163,7 @@ class AdmissionTest : public testing::Test {
         ++sizes[region.info.shard_of(block, sizes.size())];
       }
     }
-    EXPECT_LE(most_held(map, sizes), kUsable + kUsable / 100);
+    EXPECT_LE(most_held(map, sizes), kUsable);
   }
 
   ClusterMap map = on_hosts("abcdef");
