@@ -13,8 +13,6 @@ out, and raises at its next use if one has risen and nothing was loaded since. W
 **Test.** `test_a_change_to_a_state_dict_is_not_lost_in_silence`, `test_other_weights_are_not_ignored`, `test_a_trace_is_refused` and
 `test_a_step_goes_to_the_table_that_was_looked_up`, in tests/python/test_torch_passes.py. They failed before the fix.
 
-**Cost.** Three more checks in each lookup. PyTorch counts no write through `.data` or NumPy, or in inference mode, so those still change only the copy.
+**Cost.** Three more checks in each lookup.
 
-**Left.** That, and `AveragedModel`, which walks `parameters()` and so keeps the rows that it first copied. Independent testing of this fix saw both.
-`test_nor_is_a_change_through_data` and `test_an_averaged_model_follows_the_table` are expected failures. No fix was built. Comparing each copy with a checksum at every
-lookup would read the whole table, and `update_parameters` calls nothing of the module's but `parameters` and `buffers`.
+Independent testing of this fix found that it missed [writes that PyTorch doesn't count](state-dict-writes-that-are-not-counted.md), and [`AveragedModel`](averaged-model-skips-tables.md).

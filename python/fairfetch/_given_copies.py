@@ -1,15 +1,50 @@
 """In PyTorch, a change to a tensor of a state_dict changes the module. A table's is only a copy."""
 
+import functools
+import math
 import weakref
-from typing import Any, NamedTuple
+from typing import Any, Optional
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
+
+from ._kernels import Ids
+from ._state import gathered, parts
 
 
-class _Given(NamedTuple):
-    key: str
-    tensor: "weakref.ref[torch.Tensor]"
-    counter: torch.Tensor  # Shares the tensor's count of writes, and none of its memory.
+@functools.cache
+def _factors(count: int) -> NDArray[np.uint64]:
+    return np.random.default_rng(0).integers(1 << 64, size=count, dtype=np.uint64)
+
+
+def _digests(rows: NDArray[np.uint8]) -> NDArray[np.uint64]:
+    """One for each row. Two rows that differ get the same with a chance of 2^-33 at most."""
+    words = rows.view(f"u{math.gcd(rows.shape[1], 4)}")
+    digests: NDArray[np.uint64] = np.einsum("ij,j->i", words, _factors(words.shape[1]))
+    return digests
+
+
+class _Given:
+    """PyTorch counts writes, but none through `.data` or NumPy. Those show only in the bytes."""
+
+    def __init__(self, key: str, rows: NDArray[np.uint8], lent: Any, tensor: torch.Tensor) -> None:
+        self.key, self._rows, self._users = key, rows, (weakref.ref(lent), weakref.ref(tensor))
+        self._digests = gathered(
+            (_digests(rows[part]) for part in parts(rows)), np.dtype(np.uint64), (len(rows),)
+        )
+        self._counter = tensor.detach()  # Shares the count of writes, and none of the memory.
+        self._counter.data = tensor.new_empty(0)
+
+    def is_in_use(self) -> bool:
+        return any(user() is not None for user in self._users)
+
+    def has_changed(self, ids: Optional[Ids]) -> bool:
+        """It may miss a change to other rows than these."""
+        chosen: Any = parts(self._rows) if ids is None else [ids[ids < len(self._rows)]]
+        return self._counter._version != 0 or any(
+            not np.array_equal(_digests(self._rows[each]), self._digests[each]) for each in chosen
+        )
 
 
 class GivenCopies:
@@ -19,28 +54,34 @@ class GivenCopies:
         self._given: list[_Given] = []
 
     def __reduce__(self) -> tuple[Any, ...]:
+        self.check()
         return GivenCopies, ()
 
-    def add(self, key: str, tensor: torch.Tensor) -> None:
-        if not tensor.is_inference():
-            counter = tensor.detach()
-            counter.data = tensor.new_empty(0)
-            self._given.append(_Given(key, weakref.ref(tensor), counter))
+    def watched(self, key: str, copy: torch.Tensor) -> torch.Tensor:
+        """The tensor to give out in place of this one, whose memory it shares."""
+        if copy.numel() == 0:
+            return copy
+        rows = copy.view(torch.uint8).numpy()
+        lent = rows[:]  # It goes with the last tensor or array that the program has of it.
+        with torch.inference_mode(False):
+            tensor = torch.from_numpy(lent).view(copy.dtype)
+            self._given.append(_Given(key, rows, lent, tensor))
+        return tensor
 
-    def forget_changed(self) -> list[str]:
-        """Gives their keys."""
-        given, self._given = self._given, []
+    def forget_changed(self, ids: Optional[Ids] = None) -> list[str]:
+        """Gives their keys. One that the program has dropped is checked whole, a last time."""
         changed = []
-        for each in given:
-            if each.counter._version != 0:
+        for each in self._given.copy():
+            is_in_use = each.is_in_use()
+            if has_changed := each.has_changed(ids if is_in_use else None):
                 changed.append(each.key)
-            elif each.tensor() is not None:
-                self._given.append(each)
+            if has_changed or not is_in_use:
+                self._given = [other for other in self._given if other is not each]
         return changed
 
-    def check(self) -> None:
-        """Raises once for each copy that has been changed."""
-        if self._given and (keys := self.forget_changed()):
+    def check(self, ids: Optional[Ids] = None) -> None:
+        """Raises once for each copy that has been changed, at least if in these rows."""
+        if self._given and (keys := self.forget_changed(ids)):
             raise RuntimeError(
                 f"state_dict()[{keys[0]!r}] was changed in place, but it is a copy, and the table "
                 "has not changed: pass it to load_state_dict, or change a clone of it"

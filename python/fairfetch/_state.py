@@ -1,9 +1,10 @@
 """Moves a table's rows to and from a checkpoint, a part at a time."""
 
 import contextlib
+import math
 import pickle
 import tempfile
-from typing import Any, Callable, Iterator, Optional
+from typing import Any, Callable, Iterable, Iterator, Optional, Union
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,25 +16,32 @@ from .region import STEP_BYTES, blank_copy
 from .table import Table
 
 
-def _parts(table: Table) -> Iterator[slice]:
-    step = max(STEP_BYTES // max(table._row_bytes, 1), 1)
-    return (slice(start, start + step) for start in range(0, len(table), step))
+def parts(rows: Union[Table, NDArray[Any]]) -> Iterator[slice]:
+    step = max(STEP_BYTES * len(rows) // max(rows.nbytes, 1), 1)
+    return (slice(start, start + step) for start in range(0, len(rows), step))
+
+
+def gathered(
+    pieces: Iterable[NDArray[Any]], dtype: "np.dtype[Any]", shape: tuple[int, ...]
+) -> NDArray[Any]:
+    """One array of them. A large one lies in a temporary file: it may not fit in local memory."""
+    if math.prod(shape) * dtype.itemsize <= STEP_BYTES:
+        return np.concatenate([np.empty((0, *shape[1:]), dtype), *pieces], dtype=dtype)
+    with tempfile.TemporaryFile(prefix="fairfetch-state-") as file:
+        for piece in pieces:
+            file.write(piece.view(np.uint8).data)
+        file.flush()
+        return np.memmap(file, dtype, "r+", shape=shape)
 
 
 def saved_rows(table: Table) -> NDArray[Any]:
-    """A copy. A large one lies in a temporary file, since it may not fit in local memory."""
-    if table.nbytes <= STEP_BYTES:
-        return table[:]
-    with tempfile.TemporaryFile(prefix="fairfetch-state-") as file:
-        for part in _parts(table):
-            file.write(table[part].view(np.uint8).data)
-        file.flush()
-        return np.memmap(file, table.dtype, "r+", shape=table.shape)
+    """A copy."""
+    return gathered((table[part] for part in parts(table)), table.dtype, table.shape)
 
 
 def restore_rows(table: Table, rows_of: Callable[[slice], NDArray[Any]]) -> None:
     """`rows_of(slice)` gives the saved rows. Raises ValueError if a sealed table has others."""
-    for part in _parts(table):
+    for part in parts(table):
         rows = np.asarray(rows_of(part), table.dtype)
         if not table.region._is_frozen:
             table[part] = rows

@@ -11,13 +11,13 @@ import torch
 from numpy.typing import NDArray
 from torch.nn import functional
 
-from . import _passes
+from . import _averaging, _passes
 from ._calls import arguments_of
 from ._elements import BFLOAT16
 from ._given_copies import GivenCopies
 from ._kernels import Ids, checked_ids, number_ids
 from ._staging import Stage
-from ._state import SavedTable, restore_rows, saved_rows
+from ._state import SavedTable, parts, restore_rows, saved_rows
 from ._weak import WeakSet
 from .table import Table, stand_ins
 
@@ -186,9 +186,9 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
             raise RuntimeError("a lookup can't be traced: the trace would keep the example's rows")
         if self.persistent and ("weight" in vars(self) or "weight" in self._parameters):
             raise RuntimeError("the weights are a table's: set `table`, and not `weight`")
-        self._given.check()
         _passes.note_lookup()
         found, distinct, places = self._stage.read(self._checked(ids))
+        self._given.check(distinct)
         rows = as_tensor(found).to(ids.device)
         if widen:
             rows = _widened(rows)
@@ -231,8 +231,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         super()._save_to_state_dict(destination, prefix, *rest)
         self._given.check()
         for key, table in self._tables(prefix).items():
-            destination[key] = as_tensor(saved_rows(table))
-            self._given.add(key, destination[key])
+            destination[key] = self._given.watched(key, as_tensor(saved_rows(table)))
 
     def _load_from_state_dict(
         self,
@@ -256,6 +255,31 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
                 _restore(table, state[key])
             except ValueError as error:
                 errors.append(f"can't load {key}: {error}")
+
+
+def _average_tables(averaged: Any, model: torch.nn.Module) -> bool:
+    """Pairs the modules by their order, as PyTorch does parameters."""
+    means, sources = (
+        [each for each in whole.modules() if isinstance(each, _Lookup)]
+        for whole in (averaged.module, model)
+    )
+    if [each.table.shape for each in means] != [each.table.shape for each in sources]:
+        raise RuntimeError("the averaged model's tables don't have the shapes of this model's")
+    for each in means + sources:
+        each._given.check()
+    pairs = {_identity(mean.table): (mean.table, each.table) for mean, each in zip(means, sources)}
+    for mean, table in pairs.values():
+        if _identity(mean) == _identity(table):
+            continue
+        if mean.region._is_frozen:
+            raise RuntimeError(f"{mean!r} is sealed, so it can't take the average of {table!r}")
+        for part in parts(mean):
+            rows = as_tensor(mean[part]), as_tensor(table[part])
+            mean[part] = as_array(_averaging.next_mean(averaged, *rows))
+    return bool(pairs)
+
+
+_averaging.before_each_update(_average_tables)
 
 
 class Embedding(_Lookup):

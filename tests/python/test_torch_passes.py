@@ -4,9 +4,11 @@ import contextlib
 import copy
 import io
 
+import numpy as np
 import pytest
 import torch
 from torch.fx.experimental.proxy_tensor import make_fx
+from torch.optim import swa_utils
 from torch.utils.checkpoint import checkpoint
 
 import fairfetch
@@ -204,7 +206,6 @@ def test_a_change_to_a_state_dict_is_not_lost_in_silence(job, dtype):
     assert far(ids).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch counts no change by .data")
 def test_nor_is_a_change_through_data(job):
     far = Embedding(store(job, torch.zeros(ROWS, WIDTH)))
     far.state_dict()["weight"].data.add_(1)
@@ -212,14 +213,76 @@ def test_nor_is_a_change_through_data(job):
         assert far(torch.tensor([1])).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table is no parameter")
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("step_bytes", [100, 1 << 20])
+@pytest.mark.parametrize("alias", [lambda t: t.data, lambda t: as_array(t).view(np.uint8)])
+@pytest.mark.parametrize("mode", [contextlib.nullcontext, torch.inference_mode])
+def test_nor_is_a_late_change_to_one_row(job, monkeypatch, dtype, step_bytes, alias, mode):
+    monkeypatch.setattr(_state, "STEP_BYTES", step_bytes)
+    far, ids = Embedding(store(job, torch.zeros(ROWS, 7, dtype=dtype)), lr=1), torch.tensor([40])
+    for use in far.state_dict, lambda: far(ids), lambda: copy.deepcopy(far):
+        with mode():
+            kept = alias(far.state_dict()["weight"])
+        far(ids).sum().backward()
+        use()
+        with mode():
+            kept[40, -1] = 9
+        with pytest.raises(RuntimeError, match="changed in place"):
+            use()
+    state = far.state_dict()
+    alias(state["weight"])[40] = 0
+    far.load_state_dict(state)
+    assert not far(ids).any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no count or byte shows the write")
+def test_nor_is_a_write_of_the_bytes_that_the_copy_has(job):
+    far, ids = Embedding(store(job, torch.zeros(ROWS, WIDTH)), lr=1), torch.tensor([1])
+    state = far.state_dict()
+    far(ids).sum().backward()
+    state["weight"].data.zero_()
+    with contextlib.suppress(RuntimeError):
+        assert not far(ids).any()
+
+
 def test_an_averaged_model_follows_the_table(job):
     far, ids = Embedding(store(job, torch.zeros(ROWS, WIDTH)), lr=1), torch.tensor([1])
-    averaged = torch.optim.swa_utils.AveragedModel(far)
+    averaged = swa_utils.AveragedModel(far)
     far(ids).sum().backward()
-    with contextlib.suppress(RuntimeError):
+    averaged.update_parameters(far)
+    assert torch.equal(averaged(ids), far(ids))
+    for mean in -1.5, -2:
+        far(ids).sum().backward()
         averaged.update_parameters(far)
-        assert torch.equal(averaged(ids), far(ids))
+        assert torch.all(averaged(ids) == mean)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"avg_fn": lambda mean, new, count: mean + new * count},
+        {"multi_avg_fn": swa_utils.get_ema_multi_avg_fn(0.75), "use_buffers": True},
+    ],
+)
+def test_a_table_is_averaged_as_a_parameter_is(job, monkeypatch, dtype, options):
+    monkeypatch.setattr(_state, "STEP_BYTES", 100)
+    near = torch.nn.Embedding(ROWS, WIDTH, dtype=dtype)
+    table, sealed = store(job, near.weight), store(job, near.weight, "sealed", writable=False)
+    tables = table, job.table("weights"), sealed
+    model = torch.nn.ModuleList([near, *map(Embedding, tables)])
+    averaged = swa_utils.AveragedModel(model, **options)
+    for _ in range(3):
+        table[:] = as_array(near.weight.data.normal_())
+        averaged.update_parameters(model)
+        for far in averaged.module[1:3]:
+            torch.testing.assert_close(far(torch.arange(ROWS)), averaged.module[0].weight)
+    assert averaged.n_averaged == 3 and torch.equal(as_tensor(table[:]), near.weight)
+    for other, message in (table, "is sealed"), (store(job, near.weight[1:], "less"), "shapes"):
+        model[3].table = other
+        with pytest.raises(RuntimeError, match=message):
+            averaged.update_parameters(model)
 
 
 def test_a_step_goes_to_the_table_that_was_looked_up(job):
