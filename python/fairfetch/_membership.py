@@ -22,8 +22,6 @@ class Membership(Handle):
         super().__init__(lib.ff_detach)
         check(attach(*arguments, self.out()))
         self.regions: "WeakSet[Region]" = WeakSet()  # All but those that an unpickled Job opened.
-        self.sent_copies: "set[Region]" = set()
-        self.attached_in = None if attach is lib.ff_join else os.getpid()
         self._credential, self.read_ahead_bytes = credential, read_ahead_bytes
         self._token: bytes = lib.ff_job_token(self)
         _all.add(self)

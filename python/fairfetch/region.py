@@ -1,7 +1,6 @@
 """Regions: named arrays of 4 KB blocks."""
 
 import ctypes
-import os
 import math
 from typing import Any, Literal, Optional, Union, get_args
 
@@ -78,7 +77,7 @@ def blank_copy(job: Membership, name: str, size_bytes: int, row_bytes: int) -> "
     twin = create(job, name.rpartition("/")[2], size_bytes, "private", row_bytes=row_bytes)
     check(lib.ff_prolong(twin._handle, False))  # Forked workers may outlast this reference.
     job.regions.add(twin)
-    twin._is_copy = True
+    twin._is_unsent_copy = True
     return twin
 
 
@@ -97,14 +96,12 @@ class Region:
         self.kind: Kind = get_args(Kind)[info.kind]
         # Known to be sealed. That this process can't write it is no proof: another may load it.
         self._is_frozen = is_published and self.kind == "sealed"
-        self._is_copy = False
+        self._is_unsent_copy = False
 
     def __reduce__(self) -> tuple[Any, ...]:
-        if self._is_copy:  # Whoever sends one may drop it before it arrives.
-            if self._job.attached_in == os.getpid():
-                self._job.sent_copies.add(self)
-            else:  # A worker may even end.
-                check(lib.ff_prolong(self._handle, True))
+        if self._is_unsent_copy:  # Whoever sends one may drop it, or end, before it arrives.
+            check(lib.ff_prolong(self._handle, True))
+            self._is_unsent_copy = False
         return _reopen, (self._job, self._id, self.name, self._is_frozen)
 
     @property

@@ -5,6 +5,7 @@ import io
 import multiprocessing
 import os
 import pickle
+import subprocess
 import sys
 import time
 
@@ -138,6 +139,24 @@ def test_a_deep_copy_outlasts_the_worker_that_sends_it(is_copied_by_worker):
         assert worker.exitcode == 0
         time.sleep(2.5)  # The agent looks each second for what has been left.
         assert results.get()[8] == 80
+
+
+@pytest.mark.parametrize("ending", ["job.close()", "os.kill(os.getpid(), signal.SIGKILL)"])
+def test_a_deep_copy_outlasts_the_process_that_attached(ending):
+    program = START + f"""
+    import copy, pickle, sys
+    job = fairfetch.Job()
+    table = job.store("left", np.arange(9), replace=True, writable=True)
+    for thing in job, copy.deepcopy(table):
+        print(pickle.dumps(thing).hex(), flush=True)
+    sys.stdin.read()
+    {ending}"""
+    with subprocess.Popen([sys.executable, "-c", program], stdin=-1, stdout=-1, text=True) as first:
+        job, twin = (bytes.fromhex(first.stdout.readline()) for _ in range(2))
+        joined = pickle.loads(job)
+    with joined:
+        time.sleep(2.5)  # The agent looks each second for what has been left.
+        assert pickle.loads(twin)[8] == 8
 
 
 def test_a_deep_copy_lasts_for_a_forked_worker():
