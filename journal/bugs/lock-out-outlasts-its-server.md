@@ -11,3 +11,10 @@
 **Test.** The end of `OldState.ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns`.
 
 **Cost.** None: a restart of the controller forgot as much.
+
+**Two gaps in that fix**, found by independent testing of restores. `MissedHost.IsMendedByEmptyingItsServer` has a case for each, and both failed before the change.
+
+- If the server spoke before the controller's first commit, etcd was never vouched for, so its word never ended. A word now belongs to an incarnation. It ends once another has the id and
+  it has been silent for `suspect_ms`, so a second process of the id can't talk over a live witness.
+- The state machine kept its own note of the newest map that any server had shown, and proposed nothing below it. After the repair no server was replaced, and `status` showed no problem. That note
+  is now each server's, and ends with its incarnation.

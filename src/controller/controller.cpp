@@ -83,7 +83,7 @@ class ControllerMachine final : public Controller {
     detector_.tick(now);
     if (now < due_) return;
     due_ = now + (map_ ? options_.timing.heartbeat_ns : options_.timing.brisk_heartbeat_ns());
-    if (!store_is_read_ || newest_seen_ > epoch()) return;
+    if (!store_is_read_ || is_behind()) return;
     MapPtr next = map_ ? next_map(now) : found_cluster();
     if (!next) {
       propose_at_ = kNever;
@@ -165,9 +165,17 @@ class ControllerMachine final : public Controller {
     // The first map seen here with the server's present incarnation and state. Incarnations have
     // no order and heartbeats can be old, so only one that was sent after this map can overturn it.
     Epoch settled = 0;
+    // The newest map that the latest incarnation to speak has had ahead of this controller.
+    Epoch claimed = 0;
+    std::uint64_t claimant = 0;
   };
 
   [[nodiscard]] Epoch epoch() const { return map_ ? map_->epoch : 0; }
+
+  // No map is proposed until the store has caught up with the servers.
+  [[nodiscard]] bool is_behind() const {
+    return std::ranges::any_of(servers_, [&](const Server& one) { return one.claimed > epoch(); });
+  }
 
   [[nodiscard]] bool is_foreign(std::uint64_t cluster_id) const {
     return map_ && cluster_id != 0 && cluster_id != map_->cluster_id;
@@ -227,12 +235,15 @@ class ControllerMachine final : public Controller {
     peer.server = id;
     update(link, peer, heartbeat.map_epoch);
     if (mark_.replaces(heartbeat.mark)) network_.send(link, Lane::kDemand, mark_);
+    Server& server = servers_[id];
+    // A server that is emptied takes its claim back.
+    if (std::exchange(server.claimant, heartbeat.entry.incarnation) != heartbeat.entry.incarnation)
+      server.claimed = 0;
     if (heartbeat.map_epoch > epoch()) {
-      if (map_) newest_seen_ = std::max(newest_seen_, heartbeat.map_epoch);
+      if (map_) server.claimed = std::max(server.claimed, heartbeat.map_epoch);
       store_.seen(heartbeat.map_epoch);
     }
 
-    Server& server = servers_[id];
     const bool named = is_named(heartbeat);
     if (!named && (heartbeat.map_epoch < server.settled || is_stray(heartbeat))) return;
     server.last = heartbeat;
@@ -379,7 +390,6 @@ class ControllerMachine final : public Controller {
   MapPtr map_;
   CommitMark mark_;
   std::set<ServerId> silent_;
-  Epoch newest_seen_ = 0;  // No map is proposed until the store has caught up with it.
   std::uint64_t reserved_ = 0;
   bool store_is_read_ = false;
   bool repaired_ = false;

@@ -80,6 +80,57 @@ TEST_F(OldState, ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns) {
   EXPECT_TRUE(succeeds_in_time([&] { cluster->set_weight("default", 1); }));
 }
 
+// The host of a server that was added after the backup is missed at the restore.
+class MissedHost : public OldState, public testing::WithParamInterface<bool> {};
+
+TEST_P(MissedHost, IsMendedByEmptyingItsServer) {
+  const bool is_heard_first = GetParam();
+  up();
+  store("a", 100);
+  stop_daemons();
+  const Json records = back_up();
+  std::map<fs::path, std::string> files;
+  for (const fs::path& path : {directory / "controller-0.mark", saved(0), saved(1), saved(2)}) {
+    files[path] = text_of(path);
+  }
+  cluster->revive();
+  const ServerId added = cluster->add_server();
+  cluster->wait_healthy();
+  // More maps than the rest of the test makes.
+  const int last = cluster->status().value("epoch", 0) + 150;
+  for (int weight = 2; cluster->status().value("epoch", 0) < last; ++weight) {
+    cluster->set_weight("default", weight % 100 + 1);
+  }
+  stop_daemons();
+  cluster->stop(Role::kServer, added);
+  restore(records);
+  for (const auto& [path, text] : files) write_private_file(path, text);
+
+  const auto start_rest = [&] {
+    for (const ServerId id : {0, 1, 2}) cluster->start(Role::kServer, id);
+  };
+  cluster->start(Role::kController, 0);
+  if (!is_heard_first) {
+    start_rest();
+    ASSERT_TRUE(succeeds_in_time([&] { cluster->set_weight("default", 2); }));
+  }
+  cluster->start(Role::kServer, added);
+  ASSERT_TRUE(has_problem(*cluster, "server 3), so it is not believed"));
+  if (is_heard_first) start_rest();
+  cluster->stop(Role::kServer, added);
+  fs::remove(saved(added));
+  cluster->start(Role::kServer, added);
+  ASSERT_TRUE(status_comes_to([](const Json& status) {
+    return status["problems"].empty() && status["servers"].size() == 4 &&
+           status["degraded_shards"] == 0;
+  }));
+  restart(Role::kAgent, 1);
+  cluster->kill(Role::kServer, 1);
+  expect_stored("a", 100);
+}
+
+INSTANTIATE_TEST_SUITE_P(BeforeTheOthersOrAfter, MissedHost, testing::Bool());
+
 TEST_F(OldState, TwoServersThatAreRestoredWithEtcdServeNothingOld) {
   roll_back({0, 1});
   for (const ServerId id : {0, 1}) cluster->start(Role::kServer, id);

@@ -71,14 +71,21 @@ Provenance::Provenance(const ClusterConfig& config, std::size_t controller)
 
 void Provenance::heard(const Heartbeat& heartbeat) {
   const std::lock_guard lock(mutex_);
-  // A server of a history that has been given up is emptied, and its word must then end.
-  if (is_vouched_for_ && witnesses_[heartbeat.server].incarnation != heartbeat.entry.incarnation) {
-    for (auto& [cluster, servers] : testimony_.clusters) servers.erase(heartbeat.server);
+  const Nanos now = clock_now();
+  const std::uint64_t incarnation = heartbeat.entry.incarnation;
+  witnesses_[heartbeat.server] = {incarnation, heartbeat.cluster_id, heartbeat.resumes != 0, now};
+  // A server of a history that has been given up is emptied, and its word must then end. That of a
+  // process which is still heard stands, whoever else has its id.
+  for (auto& [cluster, servers] : testimony_.clusters) {
+    std::erase_if(servers, [&](const auto& entry) {
+      const auto& [speaker, extent] = entry;
+      return speaker.first == heartbeat.server && speaker.second != incarnation &&
+             now - extent.heard_at > config_.timing.suspect_ns;
+    });
   }
-  witnesses_[heartbeat.server] = {heartbeat.entry.incarnation, heartbeat.cluster_id,
-                                  heartbeat.resumes != 0, clock_now()};
   if (heartbeat.cluster_id == 0) return;
-  Extent& extent = testimony_.clusters[heartbeat.cluster_id][heartbeat.server];
+  Extent& extent = testimony_.clusters[heartbeat.cluster_id][{heartbeat.server, incarnation}];
+  extent.heard_at = now;
   extent.epoch = std::max(extent.epoch, heartbeat.map_epoch);
   extent.region = std::max(extent.region, heartbeat.last_region);
   extent.joined = std::max(extent.joined, heartbeat.entry.joined);
@@ -154,7 +161,8 @@ void Provenance::check_testimony(const Testimony& testimony, const MapPtr& map,
   if (!map && !testimony.clusters.empty()) refuse("it has none, and servers remember them");
   if (!map || !testimony.clusters.contains(map->cluster_id)) return;
   const auto& servers = testimony.clusters.at(map->cluster_id);
-  for (const auto& [id, seen] : servers) {
+  for (const auto& [speaker, seen] : servers) {
+    const ServerId id = speaker.first;
     if (map->epoch < seen.epoch) {
       refuse("it is at map {}, and a server at map {}: server {}", map->epoch, seen.epoch, id);
     }
@@ -167,7 +175,8 @@ void Provenance::check_testimony(const Testimony& testimony, const MapPtr& map,
       refuse("it does not know that server {} joined in map {}", id, seen.joined);
     }
   }
-  for (const auto& [id, seen] : servers) {
+  for (const auto& [speaker, seen] : servers) {
+    const ServerId id = speaker.first;
     const std::string why = contradiction(head_, seen.mark);
     if (seen.mark.history == head_.history && !why.empty())
       refuse("server {} says that {}", id, why);

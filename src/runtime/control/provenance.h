@@ -55,10 +55,12 @@ class Provenance {
     RegionId region = 0;
     Epoch joined = 0;
     Mark mark;
+    Nanos heard_at = 0;
   };
-  using Marks = std::map<std::size_t, Mark>;  // By controller.
+  using Speaker = std::pair<ServerId, std::uint64_t>;  // With its incarnation.
+  using Marks = std::map<std::size_t, Mark>;           // By controller.
   struct Testimony {
-    std::map<std::uint64_t, std::map<ServerId, Extent>> clusters;  // By cluster id.
+    std::map<std::uint64_t, std::map<Speaker, Extent>> clusters;  // By cluster id.
     std::optional<Marks> marks;  // Empty until the other controllers have been asked.
   };
 
