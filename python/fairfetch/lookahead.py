@@ -2,12 +2,12 @@
 
 import collections
 import contextlib
-import copy
-from typing import Any, Generic, Iterable, Iterator, Mapping, Protocol, TypeVar, Union
+from typing import Any, Generic, Iterable, Iterator, Mapping, Optional, Protocol, TypeVar, Union
 
 import numpy as np
 
 from ._abi import Error, unsigned
+from ._snapshots import Place, Snapshot
 
 Batch = TypeVar("Batch")
 
@@ -49,18 +49,24 @@ class Lookahead(Generic[Batch]):
 
     def __iter__(self) -> Iterator[Batch]:
         source = iter(self.batches)
-        waiting: collections.deque[Batch] = collections.deque()
+        waiting: collections.deque[tuple[Batch, Optional[Snapshot]]] = collections.deque()
+        # Where the iterator overwrites its batches. Elsewhere, the program's own writes must last.
+        reused: set[Place] = set()
         failures: list[Exception] = []  # A variable would make a cycle with the traceback.
         while not failures:
+            before = [Snapshot(batch) for batch, _ in waiting] if self._copies else []
             try:
                 batch = next(source)
             except Exception as error:  # It comes in its turn, after the batches before it.
                 failures.append(error)
             else:
-                waiting.append(copy.deepcopy(batch) if self._copies and self._depth else batch)
+                waiting.append((batch, Snapshot(batch) if self._copies and self._depth else None))
                 self._hint(batch)
+            while before:
+                reused |= before.pop().changed_places()
             while len(waiting) > (0 if failures else self._depth):
-                yield waiting.popleft()
+                batch, as_made = waiting.popleft()
+                yield batch if as_made is None else as_made.restored(reused)
         if not isinstance(failures[0], StopIteration):
             raise failures.pop()
         failures.clear()
