@@ -38,8 +38,12 @@ def _have_same_values(one: Any, other: Any) -> bool:
     return bool(one.equal(other) or (one.eq(other) | one.isnan() & other.isnan()).all())
 
 
+def _is_dense(tensor: Any) -> bool:
+    return str(tensor.layout) == "torch.strided" and not (tensor.is_nested or tensor.is_meta)
+
+
 def _of_tensor(part: Any) -> Values:
-    if str(part.layout) == "torch.strided" and not (part.is_nested or part.is_meta):
+    if _is_dense(part):
         return part.clone(), _have_same_values
 
     def changes() -> int:  # PyTorch can't compare the others, but counts writes outside inference.
@@ -81,6 +85,22 @@ def _values(part: Any) -> Optional[Values]:
     return None
 
 
+def address_of(part: Any) -> Optional[int]:
+    """Where an array's values start, or None if it is no array."""
+    if hasattr(type(part), "is_inference"):
+        return int(part.data_ptr()) if _is_dense(part) else None
+    if isinstance(part, (np.ndarray, memoryview)):
+        return int(np.asarray(part).ctypes.data)
+    return id(part) if isinstance(part, (bytearray, array.array, *_C_DATA)) else None
+
+
+def size_of(part: Any) -> int:
+    """In bytes, of one that has an address."""
+    if hasattr(type(part), "is_inference"):
+        return int(part.numel() * part.element_size())
+    return part.nbytes if isinstance(part, np.ndarray) else memoryview(part).nbytes
+
+
 def _is_data(member: Any) -> bool:
     is_model = callable(member) and hasattr(type(member), "forward")
     return not (isinstance(member, _LEFT_ALONE) or is_model or inspect.isroutine(member))
@@ -116,13 +136,14 @@ def _set_members(twin: Any, members: dict[Any, Any]) -> None:
             vars(twin)[key] = member
 
 
-class _Part:
-    def __init__(self, thing: Any, place: Place, taken: dict[int, "_Part"]) -> None:
+class Part:
+    def __init__(self, thing: Any, place: Place, taken: dict[int, "Part"]) -> None:
         taken[id(thing)] = self
         self.thing, self.place, self.values = thing, place, _values(thing)
+        self.address = address_of(thing) if self.values else None
         self.members = {} if self.values else _members(thing)
         self.inner = {
-            key: taken.get(id(member)) or _Part(member, (*place, key), taken)
+            key: taken.get(id(member)) or Part(member, (*place, key), taken)
             for key, member in self.members.items()
             if len(place) < _MOST_LEVELS and _is_data(member)
         }
@@ -140,18 +161,22 @@ class Snapshot:
     """Of arrays and tensors, in containers or as attributes."""
 
     def __init__(self, batch: Any) -> None:
-        self._parts: dict[int, _Part] = {}
-        self._root = _Part(batch, (), self._parts)
+        self._parts: dict[int, Part] = {}
+        self._root = Part(batch, (), self._parts)
+        self.batch = batch
+        self.arrays = [part for part in self._parts.values() if part.address]
+        self._by_address = {part.address: part for part in self.arrays}
+
+    def array_at(self, address: Optional[int]) -> Optional[Part]:
+        return self._by_address.get(address)
 
     def changed_places(self) -> set[Place]:
         return {part.place for part in self._parts.values() if part.has_changed()}
 
-    def restored(self, places: set[Place]) -> Any:
-        """The batch or, if it has changed at these places, a copy in which those are as they were.
-
-        A copy shares all other parts.
-        """
-        copied = {p for p in self._parts.values() if p.place in places and p.has_changed()}
+    def restored(self, places: set[Place], parts: set[Part]) -> Any:
+        """The batch, with copies as they were of `parts` and of what has changed at `places`."""
+        suspects = (p for p in self._parts.values() if p.place in places and p not in parts)
+        copied = parts | {p for p in suspects if p.has_changed()}
         while copied and (holders := {
             p for p in self._parts.values()
             if p not in copied and not copied.isdisjoint(p.inner.values())
@@ -160,7 +185,7 @@ class Snapshot:
         return _rebuilt(self._root, copied, {})
 
 
-def _rebuilt(part: _Part, copied: set[_Part], twins: dict[int, Any]) -> Any:
+def _rebuilt(part: Part, copied: set[Part], twins: dict[int, Any]) -> Any:
     thing = part.thing
     if id(thing) in twins:
         return twins[id(thing)]

@@ -2,18 +2,27 @@
 
 import collections
 import contextlib
-from typing import Any, Generic, Iterable, Iterator, Mapping, Optional, Protocol, TypeVar, Union
+from typing import Any, Generic, Iterable, Iterator, Mapping, Protocol, TypeVar, Union
 
 import numpy as np
 
 from ._abi import Error, unsigned
-from ._snapshots import Place, Snapshot
+from ._waiting import Waiting
 
 Batch = TypeVar("Batch")
 
 
 class Hintable(Protocol):
     def hint(self, ids: Any) -> None: ...
+
+
+class _Unwatched(collections.deque[Any]):
+    """Like Waiting, for batches that nothing but the program changes."""
+
+    iterating, add = contextlib.nullcontext, collections.deque.append
+
+    def give(self) -> Iterator[Any]:
+        yield self.popleft()
 
 
 class Lookahead(Generic[Batch]):
@@ -23,8 +32,9 @@ class Lookahead(Generic[Batch]):
     each target to where its ids are in a batch: an index, a key or a function.
 
     While the iterator runs, it keeps copies of the batches that wait, and those take the place of
-    any part that the iterator overwrites. `reuses_memory=False` vouches that it never does, and
-    saves the copying.
+    any part that the iterator overwrites. It raises RuntimeError if it can't tell who overwrote an
+    array, as when a loader's thread refills a ring of buffers. `reuses_memory=False` vouches that
+    the iterator never does, and saves the copying.
     """
 
     def __init__(
@@ -49,24 +59,20 @@ class Lookahead(Generic[Batch]):
 
     def __iter__(self) -> Iterator[Batch]:
         source = iter(self.batches)
-        waiting: collections.deque[tuple[Batch, Optional[Snapshot]]] = collections.deque()
-        # Where the iterator overwrites its batches. Elsewhere, the program's own writes must last.
-        reused: set[Place] = set()
+        is_watched = self._copies and self._depth > 0
+        waiting: Union[Waiting, _Unwatched] = Waiting() if is_watched else _Unwatched()
         failures: list[Exception] = []  # A variable would make a cycle with the traceback.
         while not failures:
-            before = [Snapshot(batch) for batch, _ in waiting] if self._copies else []
-            try:
-                batch = next(source)
-            except Exception as error:  # It comes in its turn, after the batches before it.
-                failures.append(error)
-            else:
-                waiting.append((batch, Snapshot(batch) if self._copies and self._depth else None))
-                self._hint(batch)
-            while before:
-                reused |= before.pop().changed_places()
+            with waiting.iterating():
+                try:
+                    batch = next(source)
+                except Exception as error:  # It comes in its turn, after the batches before it.
+                    failures.append(error)
+                else:
+                    waiting.add(batch)
+                    self._hint(batch)
             while len(waiting) > (0 if failures else self._depth):
-                batch, as_made = waiting.popleft()
-                yield batch if as_made is None else as_made.restored(reused)
+                yield from waiting.give()
         if not isinstance(failures[0], StopIteration):
             raise failures.pop()
         failures.clear()

@@ -1,6 +1,7 @@
 """Lookahead gives an iterator's batches as they are, and has their rows fetched before."""
 
 import collections
+import contextlib
 import ctypes
 import dataclasses
 import time
@@ -150,9 +151,54 @@ def test_a_write_to_a_refilled_buffer_reaches_no_other_batch() -> None:
     assert shifted([1, 1, 1, 1, 2, 2]) == [0, 0, 0, 0, 1, 1]
 
 
-@pytest.mark.xfail(strict=True, reason="the buffer can't be told from one that is never refilled")
 def test_nor_does_it_if_no_refill_was_seen() -> None:
-    assert shifted([1, 1, 1]) == [0, 0, 0]
+    with contextlib.suppress(RuntimeError):
+        assert shifted([1, 1, 1]) == [0, 0, 0]
+
+
+def test_nor_if_a_refill_brings_what_the_program_wrote() -> None:
+    with contextlib.suppress(RuntimeError):
+        assert shifted([1, 1, 1, 0, 0, 0]) == [0, 0, 0, -1, -1, -1]
+
+
+def over_a_ring(size: int, depth: int, delay: int, wrap: Any = lambda buffer: buffer) -> None:
+    """The loader's thread refills a buffer in the `delay`th step after it has got it back."""
+    ring, count = np.arange(size)[:, None].copy(), 3 * size + 6
+    due: dict[int, int] = {}
+
+    def batches() -> Iterator[Any]:
+        for n in range(count):
+            if due.pop(n, None) is not None:  # It has to be waited for.
+                ring[n % size] = n
+            yield wrap(ring[n % size])
+            if n + size < count:
+                due[n + size] = len(found) + delay
+
+    found: list[int] = []
+    with contextlib.suppress(RuntimeError):
+        for batch in fairfetch.Lookahead(batches(), Recorder(), depth):
+            for n in [n for n, step in due.items() if step <= len(found)]:
+                ring[n % size] = n
+                del due[n]
+            found.append(int(batch[0]))
+        assert found == list(range(count))
+
+
+@pytest.mark.parametrize("size", [1, 2, 3, 4, 8, 40, 100])
+@pytest.mark.parametrize("depth", [1, 2, 4])
+def test_a_ring_of_buffers_gives_the_right_batches_or_an_error(size: int, depth: int) -> None:
+    for delay in range(6):
+        over_a_ring(size, depth, delay)
+        over_a_ring(size, depth, delay, memoryview)
+
+
+def test_the_program_may_change_new_batches_and_slices() -> None:
+    scores = np.zeros((200, 2))
+    batches = ((np.full(3, n), scores[n]) for n in range(200))
+    for labels, score in fairfetch.Lookahead(batches, Recorder()):
+        labels -= 1
+        score[:] = labels[0]
+    assert scores[:, 1].tolist() == list(range(-1, 199))
 
 
 @pytest.mark.xfail(strict=True, reason="its write can't be told from the program's own")
