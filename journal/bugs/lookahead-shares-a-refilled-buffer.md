@@ -16,12 +16,6 @@ tests/python/test_lookahead.py, `test_a_loader_may_reuse_a_graph` and `test_a_lo
 
 **Cost.** One more copy of each batch, unless `reuses_memory=False`.
 
-**Left.** If no refill ever changes a byte, as with three equal batches, the iterator does just what one does that hands out a shared array and never
-writes to it. There the program's writes [must last](lookahead-drops-the-loops-writes.md), so no rule suits both without giving up reading ahead.
-`test_nor_does_it_if_no_refill_was_seen` is the expected failure.
-
-The same holds for a loader whose thread refills a ring of three or more buffers while the program works: that write looks like the program's own. Always giving
-copies would suit it, and silently drop the program's writes. Writing those back could damage the loader's next batch.
-`test_a_loader_may_refill_a_buffer_while_the_program_works` is the expected failure.
+A buffer that no refill changes, and a ring that a thread refills, have [their own entry](lookahead-over-a-ring-of-buffers.md).
 
 Later testing also found that NumPy 2's strings were compared by their offsets. They now go by value: `test_a_loader_may_refill_long_strings`.
