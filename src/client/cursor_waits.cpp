@@ -158,7 +158,10 @@ void Cursor::check_agent(ff_ticket ticket, Nanos now) {
   details.next_check = now + kAgentCheckPeriod;
   if (agent_->is_lost()) return enter_limbo();
   if (now < details.give_up_at || extend(ticket, now)) return agent_->ring_anyway();
-  if (details.is_write() && now < give_up_write(ticket)) return;
+  if (details.is_write()) {
+    const Nanos harmless_at = give_up_write(ticket);
+    if (clock_now() < harmless_at) return;
+  }
   // The caller read the state before the clock, perhaps long before.
   if (!is_pending(channel_->tickets[ticket].load(std::memory_order_relaxed))) return;
   abandoned_tickets_ |= std::uint64_t{1} << ticket;

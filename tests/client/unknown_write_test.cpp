@@ -26,6 +26,27 @@ TEST_F(UnknownWriteTest, InAPausedAgentsRingNeverReplacesALaterOne) {
   EXPECT_EQ(read(theirs, 0), 2);
 }
 
+TEST_F(UnknownWriteTest, ThatAreOverdueTogetherNeedNoWaitEach) {
+  const auto job = attach(0, {.timeout_ms = 1000});
+  const auto kept = create(attach(1), "data", 32);
+  const auto region = job.open("data");
+  cluster.signal(Role::kAgent, 0, SIGSTOP);
+  const Stamped block(1);
+  std::vector<ff_ticket> tickets(32);
+  for (std::size_t i = 0; i < tickets.size(); ++i) {
+    ASSERT_EQ(ff_write_start(region.get(), i, &block, &tickets[i]), FF_PENDING);
+  }
+  int ended_at_once = 0;
+  for (const ff_ticket ticket : tickets) {
+    ff_status status = ff_poll(job.get(), ticket);
+    if (status != FF_PENDING) ++ended_at_once;
+    if (status == FF_PENDING) status = ff_wait(job.get(), ticket);
+    EXPECT_EQ(status, FF_WRITE_UNKNOWN);
+  }
+  EXPECT_GT(ended_at_once, 0);  // A stall of this thread gives a few of them more time.
+  cluster.signal(Role::kAgent, 0, SIGCONT);
+}
+
 class LateWriteTest : public ClusterTest {
  protected:
   // Has the paused agent find a write of 1 in its ring, well past the timeout.
