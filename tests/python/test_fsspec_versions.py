@@ -71,18 +71,27 @@ def start_other_query(files):
     return file
 
 
-def test_no_other_thread_is_left_to_guess_between_versions(job):
+def refused(error):
+    reason = "a second query from one call can't be told from the first one's second scan"
+    return pytest.mark.xfail(strict=True, raises=error, reason=reason)
+
+
+SECOND_QUERIES = [start_other_query, pytest.param(start_query, marks=refused(OSError))]
+
+
+@pytest.mark.parametrize("start_second", SECOND_QUERIES)
+def test_no_other_thread_is_left_to_guess_between_versions(job, start_second):
     files = FileSystem(job=job)
     publish(job, "old one")
     with start_query(files), ThreadPoolExecutor(1) as other:
         publish(job, "new")
         with pytest.raises(OSError, match="replaced while a query"):
             other.submit(start_query, files).result()
-        with start_other_query(files), pytest.raises(OSError, match="replaced while a query"):
+        with start_second(files), pytest.raises(OSError, match="replaced while a query"):
             other.submit(files.size, URL).result()
 
 
-@pytest.mark.parametrize("other", [start_other_query, lambda fs: fs.unstrip_protocol("rows.json")])
+@pytest.mark.parametrize("other", [*SECOND_QUERIES, lambda fs: fs.unstrip_protocol("rows.json")])
 def test_a_query_cannot_open_anothers_version(job, other):
     files = FileSystem(job=job)
     publish(job, "old")
@@ -94,12 +103,13 @@ def test_a_query_cannot_open_anothers_version(job, other):
         assert started
 
 
-def test_a_query_that_may_have_got_anothers_size_reads_no_more(job):
+@pytest.mark.parametrize("start_second", SECOND_QUERIES)
+def test_a_query_that_may_have_got_anothers_size_reads_no_more(job, start_second):
     files = FileSystem(job=job)
     publish(job, "old one")
     with start_query(files) as first:
         publish(job, "new")
-        with start_other_query(files) as second:
+        with start_second(files) as second:
             assert first.read(1) == b"o" and files.size(URL) == 3 and second.read() == b"new"
             with pytest.raises(OSError, match="replaced while a query"):
                 first.read(1)
@@ -122,6 +132,15 @@ def test_a_result_that_was_read_in_part_holds_up_no_later_query(job):
             publish(job, f'{{"n": {n}}}\n' * 500_000)
             row = database.execute(query).fetchone() if n < 2 else database.sql(query).fetchone()
             assert row == (n,)
+
+
+@refused(duckdb.Error)
+def test_nor_one_from_the_same_line(job):
+    with duckdb.connect(config={"threads": 1}) as database:
+        database.register_filesystem(FileSystem(job=job))
+        for n, ask in enumerate(2 * [database.execute] + 2 * [database.sql]):
+            publish(job, f'{{"n": {n}}}\n' * 500_000)
+            assert ask(f"select n from '{URL}'").fetchone() == (n,)
 
 
 @pytest.mark.parametrize("scans", [1, 2])
