@@ -35,6 +35,7 @@ LocalOptions last_options() {
   options.link = last.link;
   options.emulate = last.emulate;
   options.delay_ns = last.delay_ns;
+  options.jitter_ns = last.jitter_ns;
   options.slowdown = slowdown_of(last.timing);
   options.capacity_blocks = last.servers.front().capacity_blocks;
   return options;

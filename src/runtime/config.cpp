@@ -67,6 +67,7 @@ class Loader {
     read_cpu("agent_cpu", 1, config_.agent_cpu);
     config_.secret = parse_key(
         root_, "secret_file", [&](const std::string& name) { return read_secret(folder_ / name); });
+    config_.secret_file = root_.text("secret_file");
     return config_;
   }
 
@@ -239,7 +240,7 @@ ClusterConfig load_config(const fs::path& file) { return Loader(file).load(); }
 
 std::string config_text(const ClusterConfig& config) {
   toml::table root{
-      {"secret_file", "secret"},
+      {"secret_file", config.secret_file},
       {"timing", toml::table{{"lease_ms", config.timing.lease_ns / kMillisecond},
                              {"heartbeat_ms", config.timing.heartbeat_ns / kMillisecond},
                              {"suspect_ms", config.timing.suspect_ns / kMillisecond},

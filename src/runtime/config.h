@@ -67,6 +67,7 @@ inline constexpr double kMaxDelayUs = 1e6;
 struct ClusterConfig {
   std::filesystem::path directory;  // This host's sockets and saved data.
   std::string secret;
+  std::string secret_file = "secret";  // As the cluster file spells it.
   std::string name;  // Keeps its records apart from other clusters' in one etcd. May be empty.
   std::vector<std::string> etcd;
   EtcdTls etcd_tls;
@@ -94,8 +95,8 @@ struct ClusterConfig {
 
 // Relative paths in the file start from its folder. Throws FF_INVALID with the file and line.
 ClusterConfig load_config(const std::filesystem::path& file);
-// The text of a file that loads as `config`, if it is put in config.directory beside a file
-// "secret".
+// The text of a file that loads as `config`, if it is put in config.directory. It has no
+// `etcd_tls`.
 std::string config_text(const ClusterConfig& config);
 
 }  // namespace ff

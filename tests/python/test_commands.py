@@ -71,6 +71,35 @@ def test_down_fails_if_running_daemons_have_lost_their_cluster_file(tmp_path):
         assert status != 0
 
 
+def test_up_keeps_an_edited_secret_file_and_jitter():
+    with local_cluster("--delay-us", 5):
+        config = Path(os.environ["FAIRFETCH_DIR"]) / "cluster.toml"
+        output(FAIRFETCH, "put", "kept", "-", input="text")
+        output(FAIRFETCH, "cluster", "down")
+        output(FAIRFETCH, "secret", config.with_name("new"))
+        config.with_name("secret").unlink()
+        edits = {'file = "secret"': 'file = "new"', "jitter_us = 0.0": "jitter_us = 2.0"}
+        for old, new in edits.items():
+            config.write_text(config.read_text().replace(old, new))
+        output(FAIRFETCH, "cluster", "up")
+        output(FAIRFETCH, "cluster", "start", "server", 2)
+        assert all(new in config.read_text() for new in edits.values())
+        assert output(FAIRFETCH, "get", "kept", "-") == "text"
+
+
+@pytest.mark.parametrize("verb", ["up", "down"])
+def test_a_local_cluster_refuses_another_directory(tmp_path, verb):
+    with local_cluster():
+        config = Path(os.environ["FAIRFETCH_DIR"]) / "cluster.toml"
+        if verb == "up":
+            output(FAIRFETCH, "cluster", "down")
+        text = config.read_text()
+        config.write_text(f'directory = "{tmp_path}"\n{text}')
+        result = attempt(FAIRFETCH, "cluster", verb)
+        config.write_text(text)
+        assert result.returncode == 1 and "`directory`" in result.stderr
+
+
 def test_two_puts_in_place_leave_one_file(tmp_path):
     size = 16 << 20
     for letter in "ab":

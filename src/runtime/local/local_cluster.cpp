@@ -34,6 +34,7 @@ class LocalCluster::Impl {
 
   void load() {
     config = load_config(config_file());
+    require_own_folder();
     operators.emplace(config);
   }
 
@@ -48,7 +49,7 @@ class LocalCluster::Impl {
       last = config;
     }
     if (!fs::exists(directory_.path() / "etcd")) write_private_file(founding_file(), "");
-    make_token("secret");
+    if (!last) make_token("secret");
     for (int plans = 1;; ++plans) {
       if (last) keep_settings(*last, options, planned);
       write_private_file(config_file(), config_text(planned));
@@ -153,6 +154,18 @@ class LocalCluster::Impl {
   void make_token(const char* name) const {
     const fs::path file = directory_.path() / name;
     if (!fs::exists(file)) write_private_file(file, random_token() + "\n");
+  }
+
+  // Programs look for the agents where the file is, and etcd's data is there too.
+  void require_own_folder() const {
+    const bool has_run_here = fs::exists(Process(directory_.path(), Role::kEtcd, 0).lock_file());
+    if (std::error_code missing;
+        has_run_here && !fs::equivalent(config.directory, directory_.path(), missing)) {
+      fail(FF_INVALID,
+           "a local cluster can't have another `directory`: take that out of {}. To move the "
+           "cluster, stop it, move its whole folder, and set FAIRFETCH_DIR",
+           config_file().string());
+    }
   }
 
   // After a failed start, so that the next need not be as large. Servers that hold data stay.

@@ -129,6 +129,7 @@ ClusterConfig plan_cluster(const LocalOptions& options, const std::filesystem::p
 
 void keep_settings(const ClusterConfig& last, const LocalOptions& options, ClusterConfig& planned) {
   planned.name = last.name;
+  planned.secret_file = last.secret_file;
   planned.shards = last.shards;
   planned.reap_after_ns = last.reap_after_ns;
   if (options.slowdown == slowdown_of(last.timing)) planned.timing = last.timing;
