@@ -32,6 +32,12 @@ bool is_locked(std::span<std::byte> pages) {
   return ::syscall(SYS_msync, pages.data(), pages.size(), MS_INVALIDATE) != 0 && errno == EBUSY;
 }
 
+std::size_t read_own(std::span<std::byte> pages, std::span<PageContent> copies) {
+  const iovec from{pages.data(), pages.size()};
+  const iovec to{copies.data(), copies.size_bytes()};
+  return std::max<ssize_t>(::process_vm_readv(::gettid(), &to, 1, &from, 1, 0), 0) / kBlockBytes;
+}
+
 Annex::Annex(std::uintptr_t own) : address_(kZone + own % kZoneBytes) {}
 
 void Annex::open() { page_map_ = PageMap::open(); }

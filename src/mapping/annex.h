@@ -40,5 +40,7 @@ class Annex {
 
 // By mlock.
 bool is_locked(std::span<std::byte> pages);
+// Copies pages of the calling process up to the first that can't be read, and returns how many.
+std::size_t read_own(std::span<std::byte> pages, std::span<PageContent> copies);
 
 }  // namespace ff::paging

@@ -70,7 +70,7 @@ Evictor::Evictor(FileDescriptor link, std::span<std::byte> memory, const Options
   exchange_ = map_exchange(shared);
   exchange_.advise(MADV_DONTFORK);
   extractor_.emplace(Extractor::Parts{memory, options.writable, userfault_, exchange(), lifeline_,
-                                      !options.transparent});
+                                      options.transparent});
 
   FileDescriptor far_end = options.transparent ? lifeline_.connect() : FileDescriptor();
   const std::array descriptors{userfault_.descriptor(), shared.get(), witness_.descriptor(),

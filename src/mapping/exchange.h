@@ -71,6 +71,7 @@ enum class Request : std::uint8_t {
 // the evictor inside the gate or during a Take.
 enum class Slot : std::uint8_t {
   kWanted,
+  kMarked,     // The same, and it is present and protected.
   kTaken,      // Its bytes are in the batch.
   kStray,      // Those of another page are, which the program was moving to its place.
   kCancelled,  // The program has dropped, unmapped or moved it.

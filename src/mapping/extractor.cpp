@@ -1,7 +1,5 @@
 #include "mapping/extractor.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -14,6 +12,8 @@ namespace {
 
 constexpr std::size_t kMostMovedPages = 32;  // At once. A new fault waits for them.
 
+bool is_wanted(Slot slot) { return slot == Slot::kWanted || slot == Slot::kMarked; }
+
 // Each call interrupts the program's cores. Since Linux 6.16 one call and one interrupt can do.
 bool drop_at_once(std::span<const iovec> runs) {
   constexpr int kOwnThread = -10000;  // PIDFD_SELF
@@ -22,16 +22,6 @@ bool drop_at_once(std::span<const iovec> runs) {
   return std::cmp_equal(
       ::syscall(SYS_process_madvise, kOwnThread, runs.data(), runs.size(), MADV_DONTNEED, 0),
       bytes);
-}
-
-// Among this thread's descriptors, which under `fairfetch run` are not the program's.
-bool has_direct_file(long descriptors) {
-  for (int file = 0; file < descriptors; ++file) {
-    const long flags = ::syscall(SYS_fcntl, file, F_GETFL);
-    if (flags == -1 || (flags & O_DIRECT) == 0 || (flags & O_ACCMODE) == O_WRONLY) continue;
-    if (struct stat found{}; ::fstat(file, &found) != 0 || !S_ISFIFO(found.st_mode)) return true;
-  }
-  return false;
 }
 
 }  // namespace
@@ -48,24 +38,12 @@ Extractor::Extractor(const Parts& parts) : parts_(parts) {
 void Extractor::open() {
   annex_.open();
   if (!parts_.writable) return;
-  status_ = FileDescriptor(::open("/proc/thread-self/status", O_RDONLY | O_CLOEXEC));
+  holds_.open(parts_.is_transparent);
   const Userfault& userfault = parts_.userfault;
   const Place staging = userfault.place(this->staging());
   if (!open_staging()) return;
   has_moves_ = userfault.move(staging, 1, staging + 1) != 0 || errno != EINVAL;
   userfault.unwatch(staging, kBatchPages);
-}
-
-// Whether the kernel keeps hold of any page for long, as for io_uring or RDMA, or a direct read may
-// be filling one that a move would have refused. It doesn't say which.
-bool Extractor::has_held_pages() const {
-  std::array<char, 4096> text{};
-  std::ignore = ::pread(status_.get(), text.data(), text.size() - 1, 0);
-  const auto number = [&](const char* name) {
-    const char* field = std::strstr(text.data(), name);
-    return field != nullptr ? std::strtol(field + std::strlen(name), nullptr, 10) : 0;
-  };
-  return number("\nVmPin:") != 0 || (!has_moves_ && has_direct_file(number("\nFDSize:")));
 }
 
 // They are known to the userfaultfd only for a while, so that dropping them is no news.
@@ -85,7 +63,7 @@ bool Extractor::ready_for_writing(std::span<std::byte> pages) const {
   return is_writable;
 }
 
-void Extractor::evict(Note& order) const {
+void Extractor::evict(Note& order) {
   order.kind = Note::Kind::kEvicted;
   if (!parts_.writable) return drop_sealed(order);
   move_out(order);
@@ -112,7 +90,7 @@ void Extractor::move_out(Note& order) const {
       std::memcpy(&parts_.exchange.batches[order.batch][i], staging_.data() + i * kBlockBytes,
                   moved * kBlockBytes);
       std::fill_n(&parts_.exchange.slots[order.batch][i], moved, Slot::kTaken);
-      if (parts_.looks_for_mutexes) put_back_mutexes(order, i, moved);
+      if (!parts_.is_transparent) put_back_mutexes(order, i, moved);
       i += moved;
     } else if (errno == EAGAIN) {
       pass.reset();
@@ -145,53 +123,95 @@ void Extractor::put_back_mutexes(Note& order, std::size_t first, std::size_t cou
 
 // The Annex doesn't see a device's short hold of a page, so it gets none that a device could write
 // to unless there is no other way.
-void Extractor::remap_out(Note& order) const {
-  for (std::size_t i = 0; has_moves_ && i < order.count; ++i) {
-    if (run_at(order, i, 1) != 0) order.kept[i] = ready_for_writing(pages_at(order.pages[i], 1));
+void Extractor::remap_out(Note& order) {
+  bool has_any = false;
+  for (std::size_t i = 0; i < order.count; ++i) {
+    if (run_at(order, i, 1) == 0) continue;
+    order.kept[i] = has_moves_ && ready_for_writing(pages_at(order.pages[i], 1));
+    has_any |= !order.kept[i];
   }
-  std::size_t i = 0;
-  while (i < order.count && run_at(order, i, 1) == 0) ++i;
-  if (i == order.count) return;
-  const bool is_possible = annex_.is_usable() && !has_held_pages();
+  if (!has_any) return;
   parts_.lifeline.arm();
-  while (i < order.count) {
-    const std::size_t run = run_at(order, i, is_possible ? kBatchPages : 1);
-    if (run != 0 && is_possible) remap_or_keep(order, i, run);
-    if (run != 0 && !is_possible) order.kept[i] = true;
-    i += std::max<std::size_t>(run, 1);
+  if (annex_.is_usable() && !holds_.has_pinned_pages() && !(had_direct_file_ && may_be_filled())) {
+    for_each_run(order, &Extractor::mark);
+    if (!may_be_filled()) for_each_run(order, &Extractor::remap);
+  }
+  for (std::size_t i = 0; i < order.count; ++i) {
+    if (run_at(order, i, 1) != 0) keep(order, i);
   }
   parts_.lifeline.disarm();
 }
 
-// They may lie in several mappings. Those that are locked or unreadable stay.
-void Extractor::remap_or_keep(Note& order, std::size_t first, std::size_t count) const {
-  if (remap(order, first, count)) return;
-  if (count == 1) {
-    order.kept[first] = true;
-  } else {
-    remap_or_keep(order, first, count / 2);
-    remap_or_keep(order, first + count / 2, count - count / 2);
+// Whether a direct read may be filling a page that a move would have refused.
+bool Extractor::may_be_filled() {
+  had_direct_file_ = !has_moves_ && holds_.has_direct_file();
+  return had_direct_file_;
+}
+
+void Extractor::for_each_run(Note& order, Step step) const {
+  for (std::size_t i = 0; i < order.count;) {
+    const std::size_t run = run_at(order, i, kBatchPages);
+    if (run != 0) step_or_keep(order, i, run, step);
+    i += std::max<std::size_t>(run, 1);
   }
+}
+
+// They may lie in several mappings. Those that are locked or unreadable stay.
+void Extractor::step_or_keep(Note& order, std::size_t first, std::size_t count, Step step) const {
+  if ((this->*step)(order, first, count)) return;
+  if (count == 1) return keep(order, first);
+  step_or_keep(order, first, count / 2, step);
+  step_or_keep(order, first + count / 2, count - count / 2, step);
+}
+
+void Extractor::keep(Note& order, std::size_t slot) const {
+  if (parts_.exchange.slots[order.batch][slot] == Slot::kMarked) {
+    std::ignore = protect(order, slot, 1, false);
+  }
+  order.kept[slot] = true;
 }
 
 // The protection marks the pages that are meant. It also holds back a thread that locks them, or
 // hands them to a device, after the look for that.
+bool Extractor::mark(Note& order, std::size_t first, std::size_t count) const {
+  const std::span<std::byte> pages = pages_at(order.pages[first], count);
+  if (is_locked(pages) || !advise(pages, MADV_POPULATE_READ)) return false;
+  Gate::Pass pass = protect(order, first, count, true);
+  if (!pass) {  // It may have protected some.
+    for (std::size_t i = first; i < first + count; ++i) std::ignore = protect(order, i, 1, false);
+    return false;
+  }
+  std::fill_n(&parts_.exchange.slots[order.batch][first], count, Slot::kMarked);
+  pass.reset();
+  if (!parts_.is_transparent) keep_mutexes(order, first, count);
+  return true;
+}
+
+// The kernel reads them, since the program may unmap them meanwhile.
+void Extractor::keep_mutexes(Note& order, std::size_t first, std::size_t count) const {
+  Exchange::Batch& copies = parts_.exchange.batches[order.batch];
+  const std::size_t copied =
+      read_own(pages_at(order.pages[first], count), std::span(copies).subspan(first, count));
+  for (std::size_t i = first; i < first + copied; ++i) {
+    order.has_mutex[i] = has_held_mutex(copies[i]);
+    if (order.has_mutex[i]) keep(order, i);
+  }
+}
+
+// Protecting them again fails if any change is unread.
 bool Extractor::remap(Note& order, std::size_t first, std::size_t count) const {
   const std::span<std::byte> pages = pages_at(order.pages[first], count);
-  if (!advise(pages, MADV_POPULATE_READ)) return false;
-  if (Gate::Pass pass = protect(order, first, count, true)) {
-    parts_.exchange.take = Take::kMoving;
-    const bool is_taken = !is_locked(pages) && !has_held_pages() && annex_.take(pages);
-    Take moving = Take::kMoving;
-    if (!parts_.exchange.take.compare_exchange_strong(moving, Take::kNone)) {
-      std::ignore = pass.release();
-      collect_from_annex(order, first, count);
-      return true;
-    }
-    if (is_taken) annex_.give_back(pages);  // The program has just put ordinary memory there.
+  Gate::Pass pass = protect(order, first, count, true);
+  if (!pass) return false;
+  parts_.exchange.take = Take::kMoving;
+  const bool is_taken = !is_locked(pages) && !holds_.has_pinned_pages() && annex_.take(pages);
+  Take moving = Take::kMoving;
+  if (!parts_.exchange.take.compare_exchange_strong(moving, Take::kNone)) {
+    std::ignore = pass.release();
+    collect_from_annex(order, first, count);
+    return true;
   }
-  if (protect(order, first, count, false)) return false;
-  for (std::size_t i = first; i < first + count; ++i) std::ignore = protect(order, i, 1, false);
+  if (is_taken) annex_.give_back(pages);  // The program has just put ordinary memory there.
   return false;
 }
 
@@ -243,7 +263,7 @@ Gate::Pass Extractor::protect(const Note& order, std::size_t first, std::size_t 
 std::size_t Extractor::run_at(const Note& order, std::size_t first, std::size_t most) const {
   std::size_t end = first;
   while (end < std::min<std::size_t>(order.count, first + most) && !order.kept[end] &&
-         parts_.exchange.slots[order.batch][end] == Slot::kWanted &&
+         is_wanted(parts_.exchange.slots[order.batch][end]) &&
          order.pages[end] - order.pages[first] == end - first) {
     ++end;
   }

@@ -8,6 +8,7 @@
 #include <sys/uio.h>
 
 #include "mapping/annex.h"
+#include "mapping/holds.h"
 #include "mapping/lifeline.h"
 
 namespace ff::paging {
@@ -23,7 +24,8 @@ class Extractor {
     const Userfault& userfault;
     Exchange& exchange;
     const Lifeline& lifeline;
-    bool looks_for_mutexes = false;  // The preloaded library knows where they are.
+    // As in Evictor::Options. The preloaded library then knows where the mutexes are.
+    bool is_transparent = false;
   };
 
   explicit Extractor(const Parts& parts);
@@ -35,16 +37,23 @@ class Extractor {
   // In the thread that will evict.
   void open();
   // Turns a kEvict into its kEvicted. Throws if the pager goes meanwhile.
-  void evict(Note& order) const;
+  void evict(Note& order);
 
  private:
-  [[nodiscard]] bool has_held_pages() const;
+  // For so many slots from the first on. False if it can't be done for them all at once.
+  using Step = bool (Extractor::*)(Note& order, std::size_t first, std::size_t count) const;
+
   [[nodiscard]] bool open_staging() const;
   [[nodiscard]] bool ready_for_writing(std::span<std::byte> pages) const;
   void move_out(Note& order) const;
   void put_back_mutexes(Note& order, std::size_t first, std::size_t count) const;
-  void remap_out(Note& order) const;
-  void remap_or_keep(Note& order, std::size_t first, std::size_t count) const;
+  void remap_out(Note& order);
+  [[nodiscard]] bool may_be_filled();
+  void for_each_run(Note& order, Step step) const;
+  void step_or_keep(Note& order, std::size_t first, std::size_t count, Step step) const;
+  void keep(Note& order, std::size_t slot) const;
+  [[nodiscard]] bool mark(Note& order, std::size_t first, std::size_t count) const;
+  void keep_mutexes(Note& order, std::size_t first, std::size_t count) const;
   [[nodiscard]] bool remap(Note& order, std::size_t first, std::size_t count) const;
   void collect_from_annex(Note& order, std::size_t first, std::size_t count) const;
   void drop_sealed(Note& order) const;
@@ -60,8 +69,9 @@ class Extractor {
   Parts parts_;
   MemoryMap staging_{kBatchPages * kBlockBytes};  // Where pages are moved to.
   Annex annex_{staging()};
-  FileDescriptor status_;
+  Holds holds_;
   bool has_moves_ = false;
+  bool had_direct_file_ = false;
 };
 
 }  // namespace ff::paging

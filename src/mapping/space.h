@@ -88,6 +88,7 @@ class Space final : private Residency {
   void let_evictor_go_on();
   bool act_on_changes();
   void apply(const Change& change);
+  void follow_mark(PageIndex index, Place to);
   bool ends_a_move(const Change& change);
   void on_fork(FileDescriptor child);
   void provide_for(FileDescriptor child, PageTable& table);

@@ -58,8 +58,9 @@ void Space::apply(const Change& change) {
     for (const Place place : marked) marked_.insert(place + distance);
     for (PageIndex index = first; index < end; ++index) {
       carry_along(index, table_.get(index), index + distance, moved_);
-      const bool is_leaving = table_.get(index).state == PageState::kEvicting;
-      if (is_leaving && paging_.writable) marked_.insert(index + distance);
+      if (table_.get(index).state == PageState::kEvicting && paging_.writable) {
+        follow_mark(index, index + distance);
+      }
     }
     moved_.claim_strays(change.to, change.end + distance);
     vacated_.emplace_back(change.first, change.end);
@@ -77,6 +78,14 @@ void Space::apply(const Change& change) {
     late_zeros_ = {};  // They may be among these pages.
     table_.forget(index, index + 1, paging_.swap);
   });
+}
+
+// If the evictor took the page that was there before, this one is present, and what is owed is
+// never used.
+void Space::follow_mark(PageIndex index, Place to) {
+  marked_.insert(to);
+  if (to < 0 || to >= pages_ || table_.get(to).state != PageState::kEvicting) return;
+  if (const PageContent* content = write_back_.mistaken(index, to)) moved_.add(to, *content);
 }
 
 // Linux reports a move, and once that is read, the unmapping of the old place. Another thread may

@@ -109,12 +109,23 @@ void WriteBack::hand_over_strays(const std::function<void(PageIndex, const PageC
 
 void WriteBack::cancel(PageIndex page) {
   const auto [number, slot] = locate(page);
-  exchange_.slots[number][slot] = Slot::kCancelled;
+  if (exchange_.slots[number][slot].exchange(Slot::kCancelled) == Slot::kTaken) {
+    batches_[number].taken_in_vain[slot] = true;
+  }
 }
 
 const PageContent* WriteBack::taken(PageIndex page) const {
   const auto [number, slot] = locate(page);
   return exchange_.slots[number][slot] == Slot::kTaken ? &exchange_.batches[number][slot] : nullptr;
+}
+
+// The replacement is reported first, and has cancelled the other.
+const PageContent* WriteBack::mistaken(PageIndex moved, PageIndex replaced) const {
+  const auto [number, slot] = locate(replaced);
+  const auto [moved_number, moved_slot] = locate(moved);
+  const bool may_be = moved_number == number && batches_[number].taken_in_vain[slot] &&
+                      exchange_.slots[number][moved_slot] == Slot::kMarked;
+  return may_be ? &exchange_.batches[number][slot] : nullptr;
 }
 
 void WriteBack::abandon() {

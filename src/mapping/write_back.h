@@ -31,6 +31,9 @@ class WriteBack {
   void cancel(PageIndex page);
   // For one that is kEvicting or kWriting: its bytes, for a moment, if it has been taken.
   [[nodiscard]] const PageContent* taken(PageIndex page) const;
+  // For two that are kEvicting, of which one has been moved over the other: the bytes that the
+  // evictor took from there, if it may have mistaken the one's mark for the other's.
+  [[nodiscard]] const PageContent* mistaken(PageIndex moved, PageIndex replaced) const;
   // The process has gone. Writes that have begun must still end before their blocks are reused.
   void abandon();
 
@@ -40,6 +43,7 @@ class WriteBack {
 
     std::vector<PageIndex> pages;
     std::bitset<kBatchPages> kept;
+    std::bitset<kBatchPages> taken_in_vain;  // Cancelled afterwards.
     std::size_t stored = 0;
     std::size_t writes = 0;  // They read the batch's part of the Exchange until they end.
     bool evicted = false;

@@ -2,7 +2,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(fairfetch_preload MODULE ${sources} ../base/packet.cpp
   ../mapping/annex.cpp ../mapping/areas.cpp ../mapping/evictor.cpp ../mapping/extents.cpp
-  ../mapping/extractor.cpp ../mapping/fingerprint.cpp
+  ../mapping/extractor.cpp ../mapping/fingerprint.cpp ../mapping/holds.cpp
   ../mapping/last_thread.cpp ../mapping/readable.cpp ../mapping/userfault.cpp)
 target_include_directories(fairfetch_preload PRIVATE .. ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(fairfetch_preload PRIVATE fmt::fmt-header-only)

@@ -60,7 +60,7 @@ def test_growth_leaves_unused_pages_alone(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     "case",
     [
-        *"moves_together numbered_moves_together".split(),
+        *"moves_together numbered_moves_together moves_within_a_batch".split(),
         *"forks_beside_unmapping forks_beside_direct_unmapping".split(),
         *"forks_beside_numbered_dropping forks_beside_looked_up_dropping".split(),
         *[pytest.param(case, marks=needs_ptrace) for case in UNSEEN_BESIDE_FORKS],
@@ -73,7 +73,7 @@ def test_changes_may_overlap(case: str, tmp_path: Path) -> None:
 
 
 @needs_root
-@pytest.mark.parametrize("paged_by", ["mapping", known_issue("run", "it can't see the descriptor")])
+@pytest.mark.parametrize("paged_by", ["mapping", "run"])
 def test_old_kernels_lose_no_direct_read(paged_by: str, tmp_path: Path) -> None:
     old = BIN / "confine", "no_moves"
     if attempt(FAR_PROGRAM, "direct_reads").returncode == 77:
@@ -135,7 +135,6 @@ def test_mappings_work_in_unusual_processes(case: str) -> None:
     assert printed == ("ended\n" if case == "last_thread_ends" else "")
 
 
-@pytest.mark.xfail(reason="its page is evicted, and the kernel doesn't wait for it")
 def test_a_mappings_robust_mutex_works_on_old_kernels() -> None:
     output(BIN / "confine", "no_moves", BIN / "mapping_program", "robust_mutex")
 

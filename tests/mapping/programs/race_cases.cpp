@@ -42,6 +42,7 @@ int hold_back_evictions() {
 }
 
 std::atomic<std::uintptr_t> aimed_at;  // The first call about these pages is held for a while.
+std::atomic<std::uintptr_t> held_at;
 std::atomic<bool> is_time;
 
 void give_signal() {
@@ -54,6 +55,7 @@ void answer_calls(int listener) {
     seccomp_notif call{};
     if (::ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &call) != 0) continue;
     if (call.data.args[0] - aimed_at < kLength && aimed_at.exchange(0) != 0) {
+      held_at = call.data.args[0];
       give_signal();
       ::usleep(20'000);
     }
@@ -62,19 +64,25 @@ void answer_calls(int listener) {
   }
 }
 
+// Returns when the first call about the pages is being held.
+std::jthread push_out(Words pages) {
+  is_time = false;
+  aimed_at = reinterpret_cast<std::uintptr_t>(pages.data());
+  std::jthread pusher([] {
+    Library::unmap(fill(map_words(4 * kLength), 9));
+    give_signal();  // A plain run evicts nothing.
+  });
+  is_time.wait(false);
+  return pusher;
+}
+
 // `change` is given the pages and newer far ones, and returns those that must then hold `wanted`.
 void race(int protection, std::uint64_t wanted, const std::function<Words(Words, Words)>& change) {
   const Words old = fill(map_words(kLength), 1);
   expect(::mprotect(old.data(), kLength, protection) == 0);
   const Words newer = map_words(kLength);
   if (wanted != 0) fill(newer, wanted);
-  is_time = false;
-  aimed_at = reinterpret_cast<std::uintptr_t>(old.data());
-  std::jthread pusher([] {
-    Library::unmap(fill(map_words(4 * kLength), 9));
-    give_signal();  // A plain run evicts nothing.
-  });
-  is_time.wait(false);
+  std::jthread pusher = push_out(old);
   const Words result = change(old, newer);
   const auto is_right = [&] { return wanted == 0 ? is_zero(result) : holds(result, wanted); };
   expect(is_right());
@@ -102,6 +110,25 @@ void changes_at_eviction() {
         return fill(words(fresh, kLength), 4);
       });
     }
+  }
+}
+
+// One page of a batch is moved over another. Every other page is read-only, so each goes by itself.
+void moves_within_a_batch() {
+  std::thread(answer_calls, hold_back_evictions()).detach();
+  for (int round = 0; round < 4; ++round) {
+    const Words memory = map_words(kLength);
+    for (std::size_t at = 0; at < memory.size(); at += kWordsInPage) {
+      fill(memory.subspan(at, kWordsInPage), at + 1);
+      if (at / kWordsInPage % 2 == 0) expect(::mprotect(&memory[at], kPage, PROT_READ) == 0);
+    }
+    held_at = reinterpret_cast<std::uintptr_t>(memory.data());
+    const std::jthread pusher = push_out(memory);
+    const std::size_t at = (held_at - reinterpret_cast<std::uintptr_t>(memory.data())) / 8;
+    const std::size_t from = (at + 2 * kWordsInPage) % memory.size();
+    const Words moved =
+        words(Direct::remap(&memory[from], kPage, kPage, kOver, &memory[at]), kPage);
+    expect(holds(moved, from + 1));
   }
 }
 
@@ -137,6 +164,7 @@ void locks_at_eviction() {
 
 Cases race_cases() {
   return {{"changes_at_eviction", changes_at_eviction},
+          {"moves_within_a_batch", moves_within_a_batch},
           {"reads_beside_replacement", reads_beside_replacement},
           {"locks_at_eviction", locks_at_eviction}};
 }
