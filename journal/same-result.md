@@ -77,7 +77,7 @@ that came in between is still waiting, and there are three outcomes.
 
 With the change, 1,000 runs of `direct_moves` and 1,300 of the other cases passed on overloaded cores, and the cases pass on Debian's Linux 6.1 under QEMU.
 Without the first row's undo, the third's, or the new lock, the new cases fail. What is left is a thread that uses pages *while* another's direct call replaces them with
-ordinary memory: it may see zeros for a moment. The library's own `mmap` and `mremap` first wait for the evictor.
+ordinary memory: it may see zeros for a moment, and [the process then ends](bugs/thread-misses-pages-in-a-replacement.md). The library's own `mmap` and `mremap` first wait for the evictor.
 
 ## Holes
 

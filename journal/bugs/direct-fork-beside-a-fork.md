@@ -1,6 +1,6 @@
 # The child of a direct fork read zeros if another thread was in `fork`
 
-**Found by.** The developers, who had listed it as a limit.
+**Found by.** Review of the code. It was listed as a limit.
 
 **How it showed.** With one thread forking each way, a child read zeros within 40 forks.
 
@@ -15,10 +15,9 @@ has finished.
 
 **Cost.** In such a race the library's child starts with all its pages local.
 
-**Left.** Without `CAP_SYS_PTRACE`, far memory is open to any child for the length of a `fork`, and nothing is reported. That is an expected failure.
-So is a direct `MADV_GUARD_INSTALL` (`direct_guards`): it changes only page tables, where an evicted page has nothing, and sends no report. Through
-`syscall` it now works (`numbered_guards`). I did nothing new about direct I/O or a direct `MAP_FIXED` before Linux 6.8:
-[same-result](../same-result.md) has the options that were weighed. `reads_beside_replacement` shows the second, on read-only pages, as an expected failure.
-Only `mremap` can take those, and it can't be told to take them only if they are still watched. Never evicting them would break the cap.
+**Left.** Without `CAP_SYS_PTRACE`, far memory is open to any child for the length of a `fork`, and nothing is reported: the last case of
+`test_unseen_calls_may_overlap_forks_in_a_container`. `MADV_DOFORK` belongs to the mapping and not to a thread, a direct fork waits for nothing that a pager can hold, and its child runs none of our code.
+So that child reads zeros for what is missing, unless nothing is. Bringing every page back for each `fork` of a program with threads would end the cap for all such programs in containers.
+A program with direct forks already fails there, with `SIGSEGV`, at any other moment.
 
 **Not chosen.** Asking `/proc` which threads are inside `clone` needs the right to trace them, and a wait for each to block.

@@ -16,5 +16,7 @@
 (src/mapping/held_mutex.h). It moves that page straight back, and the page stays for good. The cases `robust_mutex` and `priority_mutex` of `mapping_program`
 show it, and fail without. The look costs about 0.5 µs for each evicted page.
 
-**Left.** The page is away for a few microseconds, once, and the owner may die just then. A look before the take would leave as long a gap after it, and could
-fault. The look also misses a mutex that spans two pages, and needs the moves of Linux 6.8: `test_a_mappings_robust_mutex_works_on_old_kernels` is an expected failure.
+Before Linux 6.8 it looks once it has protected the page, and leaves it where it is: `test_a_mappings_robust_mutex_works_on_old_kernels` failed without that.
+
+**Left.** The page is away or protected for a few microseconds, once, and the owner may die just then. A look before the take would leave as long a gap after it, and could
+fault. The look also misses a mutex that spans two pages: `spanning_mutex` is an expected failure.

@@ -26,6 +26,12 @@ void lock_mapping_around(const std::byte* page) {
   }
 }
 
+bool is_zeros(std::uintptr_t page) {
+  PageContent content;
+  return read_own({reinterpret_cast<std::byte*>(page), kBlockBytes}, {&content, 1}) == 1 &&
+         content == PageContent{};
+}
+
 }  // namespace
 
 bool is_locked(std::span<std::byte> pages) {
@@ -62,17 +68,43 @@ bool Annex::take(std::span<std::byte> pages) const {
   return true;
 }
 
-void Annex::give_back(std::span<std::byte> pages) const {
-  const long given = ::syscall(SYS_mremap, address_, pages.size(), pages.size(),
-                               long{MREMAP_MAYMOVE | MREMAP_FIXED}, pages.data());
-  check_system(given == -1 ? -1 : 0, "can't put pages back");
+Annex::Entries Annex::look_at(std::uintptr_t address, std::size_t pages) const {
+  Entries entries{};
+  if (!page_map_.read(address, std::span(entries).first(pages))) {
+    fail(FF_INTERNAL, "can't read the map of pages");
+  }
+  return entries;
+}
+
+// Whoever has touched a page since has a new one, which is right only if the old one was as new.
+void Annex::give_back(std::span<std::byte> pages, const Userfault& spare) const {
+  const auto start = reinterpret_cast<std::uintptr_t>(pages.data());
+  const std::size_t count = pages.size() / kBlockBytes;
+  const bool is_watched = spare.try_watch(spare.place(start), count);
+  const Entries taken = look_at(address_, count);
+  const Entries touched = look_at(start, count);
+  for (std::size_t i = 0; i < count; ++i) {
+    if (touched[i].is_missing() || taken[i].is_missing() || taken[i].is_shared()) continue;
+    if (!is_zeros(address_ + i * kBlockBytes)) {
+      fail(FF_LIMIT, "a thread used pages while another replaced them by a direct system call");
+    }
+  }
+  for (std::size_t first = 0, end = 0; first < count; first = ++end) {
+    while (end < count && touched[end].is_missing()) ++end;
+    if (end == first) continue;
+    const std::size_t bytes = (end - first) * kBlockBytes;
+    const long given = ::syscall(SYS_mremap, address_ + first * kBlockBytes, bytes, bytes,
+                                 long{MREMAP_MAYMOVE | MREMAP_FIXED}, start + first * kBlockBytes);
+    check_system(given == -1 ? -1 : 0, "can't put pages back");
+  }
+  ::syscall(SYS_munmap, address_, kBytes);
+  if (!is_watched) return;
+  spare.unwatch(spare.place(start), count);
+  for (std::size_t i = 0; i < count; ++i) spare.wake(spare.place(start) + Place(i));
 }
 
 void Annex::read(std::span<Page> pages, std::span<PageContent> contents) const {
-  std::array<PageMap::Entry, kBatchPages> entries{};
-  if (!page_map_.read(address_, std::span(entries).first(pages.size()))) {
-    fail(FF_INTERNAL, "can't read the map of pages");
-  }
+  const Entries entries = look_at(address_, pages.size());
   ::syscall(SYS_mprotect, address_, contents.size_bytes(), PROT_READ);
   std::array<iovec, kBatchPages> from;
   std::array<iovec, kBatchPages> to;

@@ -27,13 +27,18 @@ class Annex {
   // Leaves their mapping in place and empty. It fails unless they are all in one. If a userfaultfd
   // watches that, it returns only once the move has been read of.
   [[nodiscard]] bool take(std::span<std::byte> pages) const;
-  // Undoes `take`, for pages that are not watched.
-  void give_back(std::span<std::byte> pages) const;
+  // Undoes `take`, for pages that are not watched. Throws if a thread has missed one meanwhile.
+  // `spare` holds back those that come while it looks.
+  void give_back(std::span<std::byte> pages, const Userfault& spare) const;
   // Says what `take` has brought, and copies it. A missing page is zeros.
   void read(std::span<Page> pages, std::span<PageContent> contents) const;
   void clear(const Userfault& userfault) const;
 
  private:
+  using Entries = std::array<PageMap::Entry, kBatchPages>;
+
+  [[nodiscard]] Entries look_at(std::uintptr_t address, std::size_t pages) const;
+
   std::uintptr_t address_;
   PageMap page_map_;
 };

@@ -69,8 +69,8 @@ Evictor::Evictor(FileDescriptor link, std::span<std::byte> memory, const Options
   // The pager gives it its size, which a limit on this process's files might forbid.
   exchange_ = map_exchange(shared);
   exchange_.advise(MADV_DONTFORK);
-  extractor_.emplace(Extractor::Parts{memory, options.writable, userfault_, exchange(), lifeline_,
-                                      options.transparent});
+  extractor_.emplace(Extractor::Parts{memory, options.writable, userfault_, witness_, exchange(),
+                                      lifeline_, options.transparent});
 
   FileDescriptor far_end = options.transparent ? lifeline_.connect() : FileDescriptor();
   const std::array descriptors{userfault_.descriptor(), shared.get(), witness_.descriptor(),
@@ -152,8 +152,12 @@ void Evictor::ask(Request request, std::span<std::byte> pages) {
   }
 }
 
-void Evictor::prepare_fork(const FileDescriptor& child_link) const {
+void Evictor::prepare_fork(const FileDescriptor& child_link, void (*bring_back)()) const {
   send_note(child_link, {.kind = Note::Kind::kFork, .space = space_});
+  receive_answer(child_link);
+  bring_back();
+  send_note(child_link,
+            {.kind = Note::Kind::kCopyTable, .thread = static_cast<std::uint32_t>(::gettid())});
   receive_answer(child_link);
 }
 

@@ -47,8 +47,9 @@ class Evictor {
 
   // The rest is for a transparent one, and for one thread at a time.
   void ask(Request request, std::span<std::byte> pages = {});
-  // Has the pager copy this process's page table for the child that will own `child_link`.
-  void prepare_fork(const FileDescriptor& child_link) const;
+  // Has the pager copy this process's page table for the child that will own `child_link`. It calls
+  // `bring_back` first, once nothing is evicted any more.
+  void prepare_fork(const FileDescriptor& child_link, void (*bring_back)()) const;
   // After kGather: ends the thread. The memory is then ordinary.
   void leave();
 

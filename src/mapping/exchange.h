@@ -23,9 +23,10 @@ inline constexpr std::size_t kBatches = 4;  // Being evicted or written back at 
 struct Note {
   enum class Kind : std::uint8_t {
     // A process that is about to fork opens a link for its child, and sends kFork with its own
-    // `space`. The pager stops evicting from it, copies its page table and answers kForkReady. The
-    // parent sends kForked once it has forked.
+    // `space`. The pager stops evicting from it. At kCopyTable, which names the `thread`, it copies
+    // its page table. It answers both with kForkReady. The parent sends kForked once it has forked.
     kFork,
+    kCopyTable,
     kForkReady,
     kForked,
     // Gives `base` and `count` pages. It carries the userfaultfd, the Exchange, a second
@@ -39,6 +40,7 @@ struct Note {
 
   Kind kind = Kind::kFatal;
   std::uint32_t space = 0;
+  std::uint32_t thread = 0;
   std::uint32_t descriptors = 0;  // How many it was sent with.
   bool reports_forks = false;     // Of kHello.
   std::uint64_t base = 0;

@@ -211,7 +211,8 @@ bool Extractor::remap(Note& order, std::size_t first, std::size_t count) const {
     collect_from_annex(order, first, count);
     return true;
   }
-  if (is_taken) annex_.give_back(pages);  // The program has just put ordinary memory there.
+  // The program has just put ordinary memory there.
+  if (is_taken) annex_.give_back(pages, parts_.witness);
   return false;
 }
 

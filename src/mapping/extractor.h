@@ -22,6 +22,7 @@ class Extractor {
     std::span<std::byte> memory;
     bool writable = true;  // If not, pages are only dropped.
     const Userfault& userfault;
+    const Userfault& witness;
     Exchange& exchange;
     const Lifeline& lifeline;
     // As in Evictor::Options. The preloaded library then knows where the mutexes are.

@@ -17,6 +17,8 @@ class PageMap {
   struct Entry {
     // Neither present nor swapped out.
     [[nodiscard]] bool is_missing() const { return bits >> 62 == 0; }
+    // It is a file's or shared, so a mapping that has lost it finds it again.
+    [[nodiscard]] bool is_shared() const { return (bits >> 61 & 1) != 0; }
     // By a userfaultfd.
     [[nodiscard]] bool is_protected() const { return (bits >> 57 & 1) != 0; }
 

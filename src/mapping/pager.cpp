@@ -84,7 +84,7 @@ Nanos Pager::pause() {
   }
   const bool idle = std::ranges::all_of(links_, [](const auto& entry) {
     const Link& link = entry.second;
-    return !link.wants_table && !link.wants_welcome && (!link.space || link.space->idle());
+    return !link.wants_answer && !link.wants_welcome && (!link.space || link.space->idle());
   });
   if (!idle) return kNap;
   for (const auto& [id, link] : links_) {
@@ -130,9 +130,12 @@ void Pager::receive(Id id, Link& link) {
   } else if (note->kind == Note::Kind::kEvicted && link.space) {
     link.space->write_back().on_evicted(*note);
   } else if (note->kind == Note::Kind::kFork) {
-    link.wants_table = true;
+    link.wants_answer = true;
     link.parent = link.frozen_parent = note->space;
     if (Space* parent = find_space(note->space)) parent->freeze();
+  } else if (note->kind == Note::Kind::kCopyTable) {
+    link.wants_answer = true;
+    link.forking_thread = note->thread;
   } else if (note->kind == Note::Kind::kForked) {
     thaw_parent(link);
   } else if (note->kind == Note::Kind::kHello && !link.space) {
@@ -152,7 +155,13 @@ void Pager::welcome(Id id, Link& link) {
   if (Space* parent = find_space(link.parent); parent != nullptr && !parent->heirs().empty())
     return;
   link.wants_welcome = false;
-  send_note(link.socket, {.kind = Note::Kind::kWelcome, .space = id});
+  if (!link.is_table_right) {
+    ::dprintf(STDERR_FILENO,
+              "fairfetch: a child ends, since a direct system call changed far memory during its "
+              "fork. Following that takes CAP_SYS_PTRACE\n");
+  }
+  send_note(link.socket,
+            {.kind = link.is_table_right ? Note::Kind::kWelcome : Note::Kind::kFatal, .space = id});
 }
 
 void Pager::hang_up(Link& link) {
@@ -162,20 +171,22 @@ void Pager::hang_up(Link& link) {
 }
 
 void Pager::thaw_parent(Link& child) {
-  child.wants_table = false;
+  child.wants_answer = false;
   if (Space* parent = find_space(std::exchange(child.frozen_parent, 0))) {
-    parent->thaw(child.table ? &*child.table : nullptr);
+    child.is_table_right = parent->thaw(child.table ? &*child.table : nullptr);
   }
 }
 
-void Pager::copy_table(Link& child) {
+void Pager::prepare_fork(Link& child) {
   Space* parent = find_space(child.frozen_parent);
   if (parent == nullptr) {
     child = {};
   } else if (parent->settle()) {
-    child.table = parent->table().fork(paging_.swap);
-    parent->await_fork(*child.table);
-    child.wants_table = false;
+    if (child.forking_thread != 0) {
+      child.table = parent->table().fork(paging_.swap);
+      parent->await_fork(*child.table, child.forking_thread, clock_now());
+    }
+    child.wants_answer = false;
     send_note(child.socket, {.kind = Note::Kind::kForkReady});
   }
 }
@@ -186,7 +197,7 @@ bool Pager::advance(Nanos now) {
   bool progress = false;
   for (auto entry = links_.begin(); entry != links_.end();) {
     Link& link = entry->second;
-    if (link.wants_table) copy_table(link);
+    if (link.wants_answer) prepare_fork(link);
     if (link.wants_welcome) welcome(entry->first, link);
     if (link.space) progress |= link.space->advance(now);
     if (link.space && link.space->has_left()) hang_up(link);

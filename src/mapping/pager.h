@@ -47,7 +47,9 @@ class Pager {
     // For a child that is being forked:
     Id frozen_parent = 0;
     Id parent = 0;
-    bool wants_table = false;
+    std::uint32_t forking_thread = 0;  // Zero until it asks for the table.
+    bool wants_answer = false;
+    bool is_table_right = true;
     bool wants_welcome = false;
     std::optional<PageTable> table;
   };
@@ -58,7 +60,7 @@ class Pager {
   void hang_up(Link& link);
   void thaw_parent(Link& child);
   void welcome(Id id, Link& link);
-  void copy_table(Link& child);
+  void prepare_fork(Link& child);
   bool advance(Nanos now);
   void keep_to_budget(Nanos now);
   Nanos pause();

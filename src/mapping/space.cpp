@@ -58,7 +58,7 @@ void Space::set_state(PageIndex index, PageState state) {
 }
 
 bool Space::advance(Nanos now) {
-  bool progress = has_news_ && read_news();
+  bool progress = has_news_ && read_news(now);
   if (!changes_.empty()) return false;  // The table is behind.
   if (!vacated_.empty() && !userfault_.is_changing()) vacated_.clear();
   progress |=

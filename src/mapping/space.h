@@ -39,12 +39,10 @@ class Space final : private Residency {
 
   // While frozen the process loses no page, and may map more than its share.
   void freeze() { ++freezes_; }
-  void thaw(const PageTable* child) {
-    --freezes_;
-    if (fork_.table == child) fork_ = {};
-  }
-  // The table is that of a child that is about to be made, and lasts until `thaw`.
-  void await_fork(PageTable& child) { fork_ = {.table = reports_forks_ ? &child : nullptr}; }
+  // Returns whether the child's table says what it has inherited.
+  bool thaw(const PageTable* child);
+  // The table is that of a child that this thread is about to make, and lasts until `thaw`.
+  void await_fork(PageTable& child, std::uint32_t thread, Nanos now);
   [[nodiscard]] bool frozen() const {
     return freezes_ > 0 || is_gathered_ || exchange().evictor_thread == 0;
   }
@@ -77,6 +75,12 @@ class Space final : private Residency {
     bool needs_pages = false;  // Some have been moved, which the table can't say.
     bool is_reported = false;
     FileDescriptor child;  // Of that report, which may yet turn out to be another thread's.
+    // Where it won't be reported:
+    bool holds_changes = false;
+    bool is_in_doubt = false;  // What was read last may have come before it or after.
+    std::uint32_t thread = 0;
+    int looks = 0;  // At a change that waits.
+    Nanos next_look = 0;
   };
 
   [[nodiscard]] bool contains(BlockKey key) const override;
@@ -84,7 +88,8 @@ class Space final : private Residency {
   void set_state(PageIndex index, PageState state);
   [[nodiscard]] FillTask blank_fill();
 
-  bool read_news();
+  bool read_news(Nanos now);
+  bool read_during_fork(Nanos now);
   void let_evictor_go_on();
   bool act_on_changes();
   void apply(const Change& change);

@@ -1,12 +1,12 @@
 // The part of Space that follows what a program does to its memory besides touching it: the system
 // calls that drop, unmap or move pages, and the preloaded library's requests.
-#include "mapping/areas.h"
 #include "mapping/space.h"
 
 namespace ff::paging {
 
 // False if it must be called again.
-bool Space::read_news() {
+bool Space::read_news(Nanos now) {
+  if (fork_.holds_changes) return read_during_fork(now);
   let_evictor_go_on();
   if (!exchange().gate.close()) return false;
   userfault_.read(faults_, changes_);
@@ -69,7 +69,7 @@ void Space::apply(const Change& change) {
   }
   if (fork_.table != nullptr && !fork_.is_reported) {  // A call that the library didn't see.
     fork_.table->forget(first, end, paging_.swap);
-    if (change.kind == Change::Kind::kMoved) fork_.needs_pages = true;
+    if (change.kind == Change::Kind::kMoved || fork_.is_in_doubt) fork_.needs_pages = true;
   }
   if (change.kind != Change::Kind::kDropped) late_zeros_ = {};  // A new mapping starts empty.
   table_.for_each(first, end, [&](PageIndex index, const Page& page) {
@@ -95,31 +95,6 @@ bool Space::ends_a_move(const Change& change) {
   if (change.kind != Change::Kind::kUnmapped || found == vacated_.end()) return false;
   vacated_.erase(found);
   return true;
-}
-
-// A report names no thread. The library's child asks for its own pages, so it needs none now, but
-// only if no other is made meanwhile is it certain which one that is.
-void Space::on_fork(FileDescriptor child) {
-  const bool is_first = fork_.table != nullptr && !std::exchange(fork_.is_reported, true);
-  if (is_first && !fork_.needs_pages) {
-    fork_.child = std::move(child);
-    return;
-  }
-  if (fork_.table != nullptr && fork_.child.get() >= 0) {
-    provide_for(std::exchange(fork_.child, {}), *fork_.table);
-  }
-  provide_for(std::move(child), table_);
-}
-
-void Space::provide_for(FileDescriptor child, PageTable& table) {
-  MovedPages& owed = heirs_.add(Userfault(std::move(child), userfault_.address(0)));
-  owed.add_all(moved_);
-  table.for_each(0, pages_,
-                 [&](PageIndex index, const Page& page) { carry_along(index, page, index, owed); });
-  const std::string thread = std::to_string(exchange().evictor_thread);
-  for (const Area& area : read_areas(/*with_flags=*/true, thread)) {
-    if (area.is_wiped) owed.forget(userfault_.place(area.start), userfault_.place(area.end));
-  }
 }
 
 // The kernel has moved or copied the page if it was present.

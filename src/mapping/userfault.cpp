@@ -6,6 +6,8 @@
 #include <sys/syscall.h>
 
 #include <array>
+#include <cstring>
+#include <utility>
 
 #include "base/error.h"
 #include "base/types.h"
@@ -14,6 +16,7 @@ namespace ff::paging {
 namespace {
 
 constexpr int kFlags = O_CLOEXEC | O_NONBLOCK;
+constexpr std::size_t kMostMessages = 64;  // In one read.
 
 // struct uffdio_move and UFFDIO_MOVE, which Debian 12's headers lack.
 struct MoveRequest {
@@ -85,9 +88,13 @@ Place Userfault::place(std::uintptr_t address) const {
 }
 
 void Userfault::watch(Place first, std::size_t pages) const {
+  check_system(try_watch(first, pages) ? 0 : -1, "can't watch for page faults");
+}
+
+bool Userfault::try_watch(Place first, std::size_t pages) const {
   uffdio_register request{.range = {address(first), pages * kBlockBytes},
                           .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
-  check_system(::ioctl(descriptor(), UFFDIO_REGISTER, &request), "can't watch for page faults");
+  return ::ioctl(descriptor(), UFFDIO_REGISTER, &request) == 0;
 }
 
 bool Userfault::accept_moves(Place first, std::size_t pages) const {
@@ -103,34 +110,50 @@ void Userfault::unwatch(Place first, std::size_t pages) const {
 
 // To the end, since faults come first, and none can be served while a change is unread.
 void Userfault::read(std::vector<Fault>& faults, std::vector<Change>& changes) const {
-  std::array<uffd_msg, 64> messages;
-  for (ssize_t bytes = sizeof messages; bytes == sizeof messages;) {
-    bytes = ::read(descriptor(), messages.data(), sizeof messages);
-    if (bytes < 0 && errno == EMFILE) fail(FF_LIMIT, "the pager has run out of file descriptors");
-    if (bytes <= 0) return;
-    for (const uffd_msg& message : std::span(messages).first(bytes / sizeof(uffd_msg))) {
-      if (message.event == UFFD_EVENT_PAGEFAULT) {
-        const auto& fault = message.arg.pagefault;
-        faults.push_back({.page = static_cast<PageIndex>(place(fault.address)),
-                          .thread = fault.feat.ptid,
-                          .offset = static_cast<std::uint32_t>(fault.address % kBlockBytes),
-                          .place = place(fault.address),
-                          .is_write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
-                          .is_protected = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0});
-      } else if (message.event == UFFD_EVENT_FORK) {
-        changes.push_back({.kind = Change::Kind::kForked,
-                           .child = FileDescriptor(static_cast<int>(message.arg.fork.ufd))});
-      } else if (message.event == UFFD_EVENT_REMAP) {
-        const auto& moved = message.arg.remap;
-        changes.push_back({Change::Kind::kMoved, place(moved.from), place(moved.from + moved.len),
-                           place(moved.to)});
-      } else {
-        const bool is_drop = message.event == UFFD_EVENT_REMOVE;
-        changes.push_back({is_drop ? Change::Kind::kDropped : Change::Kind::kUnmapped,
-                           place(message.arg.remove.start), place(message.arg.remove.end)});
-      }
+  while (read_some(kMostMessages, faults, changes)) continue;
+}
+
+void Userfault::read_faults(std::vector<Fault>& faults, std::vector<Change>& changes) const {
+  while (changes.empty() && has_unread_fault() && read_some(1, faults, changes)) continue;
+}
+
+bool Userfault::has_unread_fault() const {
+  const std::string path = fmt::format("/proc/thread-self/fdinfo/{}", descriptor());
+  const FileDescriptor about(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 512> text{};
+  check_system(::read(about.get(), text.data(), text.size() - 1), "can't count page faults");
+  return std::strstr(text.data(), "\npending:\t0\n") == nullptr;
+}
+
+bool Userfault::read_some(std::size_t count, std::vector<Fault>& faults,
+                          std::vector<Change>& changes) const {
+  std::array<uffd_msg, kMostMessages> messages;
+  const ssize_t bytes = ::read(descriptor(), messages.data(), count * sizeof(uffd_msg));
+  if (bytes < 0 && errno == EMFILE) fail(FF_LIMIT, "the pager has run out of file descriptors");
+  if (bytes <= 0) return false;
+  for (const uffd_msg& message : std::span(messages).first(bytes / sizeof(uffd_msg))) {
+    if (message.event == UFFD_EVENT_PAGEFAULT) {
+      const auto& fault = message.arg.pagefault;
+      faults.push_back({.page = static_cast<PageIndex>(place(fault.address)),
+                        .thread = fault.feat.ptid,
+                        .offset = static_cast<std::uint32_t>(fault.address % kBlockBytes),
+                        .place = place(fault.address),
+                        .is_write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
+                        .is_protected = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0});
+    } else if (message.event == UFFD_EVENT_FORK) {
+      changes.push_back({.kind = Change::Kind::kForked,
+                         .child = FileDescriptor(static_cast<int>(message.arg.fork.ufd))});
+    } else if (message.event == UFFD_EVENT_REMAP) {
+      const auto& moved = message.arg.remap;
+      changes.push_back({Change::Kind::kMoved, place(moved.from), place(moved.from + moved.len),
+                         place(moved.to)});
+    } else {
+      const bool is_drop = message.event == UFFD_EVENT_REMOVE;
+      changes.push_back({is_drop ? Change::Kind::kDropped : Change::Kind::kUnmapped,
+                         place(message.arg.remove.start), place(message.arg.remove.end)});
     }
   }
+  return std::cmp_equal(bytes, count * sizeof(uffd_msg));
 }
 
 Filled Userfault::copy(Place first, std::span<const std::byte> data, Then then) const {

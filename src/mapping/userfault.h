@@ -84,12 +84,15 @@ class Userfault {
 
   // From now on, a thread that touches a missing or protected page waits for it.
   void watch(Place first, std::size_t pages) const;
+  [[nodiscard]] bool try_watch(Place first, std::size_t pages) const;
   // Lets `move` fill the pages. No thread ever waits for them. EBUSY: another userfaultfd
   // watches some.
   [[nodiscard]] bool accept_moves(Place first, std::size_t pages) const;
   void unwatch(Place first, std::size_t pages) const;
   // Appends the faults and changes that are new. Never waits.
   void read(std::vector<Fault>& faults, std::vector<Change>& changes) const;
+  // Leaves the changes unread, unless a signal ends a fault at the last moment.
+  void read_faults(std::vector<Fault>& faults, std::vector<Change>& changes) const;
 
   // These wake the threads that wait for the pages. They fill nothing while a change is unread, or
   // if the pages or the process have gone, and throw on any other failure.
@@ -114,6 +117,10 @@ class Userfault {
   [[nodiscard]] Place place(std::uintptr_t address) const;
 
  private:
+  // Returns whether there were so many.
+  bool read_some(std::size_t count, std::vector<Fault>& faults, std::vector<Change>& changes) const;
+  [[nodiscard]] bool has_unread_fault() const;
+
   FileDescriptor descriptor_;
   std::uintptr_t base_;
   bool protects_copies_ = false;

@@ -103,8 +103,9 @@ class Arena {
 
   // ---- For forks ----
   // As for pthread_atfork. In between, nothing is evicted, and the child must touch no page that is
-  // missing. If the child is not to stay far, or can't, every page is brought back first.
-  void before_fork(bool child_stays_far);
+  // missing: `bring_back` touches those that it will. Without that, or if the child can't stay far,
+  // every page is brought back first.
+  void before_fork(void (*bring_back)());
   void after_fork_in_parent();
   void after_fork_in_child();
   // In between: brings back the pages around these bytes.
@@ -143,7 +144,7 @@ class Arena {
   [[nodiscard]] Pages inside(Pages pages) const;
   void ask(Request request, Pages pages = {});
   void become_local();
-  bool prepare_far_child();
+  void prepare_far_child(void (*bring_back)());
   [[nodiscard]] std::vector<Area> far_areas() const;
   void unguard(const std::vector<Area>& areas) const;
   [[nodiscard]] Pages whole() const { return {base_, kBytes + kBlockBytes}; }

@@ -33,31 +33,29 @@ void Arena::unguard(const std::vector<Area>& areas) const {
   for (const Area& area : areas) advise(area.pages(), MADV_DOFORK);
 }
 
-void Arena::before_fork(bool child_stays_far) {
+void Arena::before_fork(void (*bring_back)()) {
   auto fork = std::make_unique<Fork>(mutex_);
   fork_ = std::move(fork);
   if (!is_far_) return;
+  if (bring_back != nullptr) prepare_far_child(bring_back);
   fork_->areas = far_areas();
-  if (!child_stays_far || fork_->areas.empty() || !prepare_far_child()) {
-    ask(Request::kGather, whole());
-  }
+  if (fork_->areas.empty()) fork_->child_link = {};
+  if (fork_->child_link.get() < 0) ask(Request::kGather, whole());
   unguard(fork_->areas);
 }
 
 // A handler can't make fork fail, so whatever the child will need is tried here.
-bool Arena::prepare_far_child() try {
+void Arena::prepare_far_child(void (*bring_back)()) try {
   const std::vector<FileDescriptor> closed_streams = hold_closed_streams();
   FileDescriptor link = pager_socket(pager_name_, ::connect);
   std::vector<FileDescriptor> spare;
   while (spare.size() < Evictor::kDescriptors) {
     spare.push_back(Userfault::open(Userfault::Scope::kSystemCalls));
   }
-  evictor_->prepare_fork(link);
+  evictor_->prepare_fork(link, bring_back);
   fork_->child_link = std::move(link);
   fork_->spare = std::move(spare);
-  return true;
-} catch (const Error&) {
-  return false;
+} catch (const Error&) {  // NOLINT(bugprone-empty-catch): the child then has no link.
 }
 
 void Arena::touch(const void* start, std::size_t size) const {

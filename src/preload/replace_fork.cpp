@@ -74,8 +74,7 @@ void before_fork() {
     _IO_list_lock();
     far->heap.lock_all();
   }
-  far->arena.before_fork(far->has_heap || !has_later_keys);
-  touch_what_the_child_will();
+  far->arena.before_fork(far->has_heap || !has_later_keys ? touch_what_the_child_will : nullptr);
   handlers_to_come = other_handlers;
 }
 
@@ -143,7 +142,7 @@ void find_fork_flag() {
 
 long copy_process(const std::function<long()>& call) {
   if (far_arena() == nullptr) return call();
-  far->arena.before_fork(/*child_stays_far=*/false);
+  far->arena.before_fork(/*bring_back=*/nullptr);
   const long child = call();
   const int saved = errno;
   child == 0 ? far->arena.after_fork_in_child() : far->arena.after_fork_in_parent();

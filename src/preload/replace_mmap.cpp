@@ -213,6 +213,12 @@ std::optional<long> change_mappings(long call, const Arguments& words) {
       if (is_far(arena, pages)) return advise_far(arena, pages, number(2));
       break;
     case SYS_process_madvise:
+      if (arena.is_far() && number(3) == kInstallGuard) {
+        arena.note_altered();
+        arena.apart_from_forks([&] {
+          return ::syscall(call, words[0], words[1], words[2], long{MADV_DONTNEED}, words[4]);
+        });
+      }
       if (arena.is_far() && drops(number(3))) return arena.apart_from_forks(make);
       break;
     case SYS_mprotect:

@@ -4,6 +4,7 @@ import json
 import os
 import platform
 import re
+import signal
 from pathlib import Path
 
 import pytest
@@ -15,10 +16,12 @@ UNSEEN_BESIDE_FORKS = [
     "forks_beside_direct_moves",
     "forks_of_both_kinds",
 ]
+SMALL_RUN = [FAIRFETCH, "run", "--local", "2M", "--"]
 HAS_MOVES = [int(part) for part in re.findall(r"\d+", platform.release())[:2]] >= [6, 8]
 IS_SANITIZED = re.search("lib[at]san", output("ldd", BIN / "mapping_program")) is not None
 needs_plain_build = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer doesn't allow it")
 needs_moves = pytest.mark.skipif(not HAS_MOVES, reason="too old")
+needs_device = pytest.mark.skipif(not os.access("/dev/userfaultfd", os.W_OK), reason="no device")
 
 
 def known_issue(case: str, reason: str, *marks, strict: bool = False):
@@ -44,7 +47,7 @@ def test_reused_blocks_are_plain(case: str, tmp_path: Path) -> None:
     "case",
     [
         *"shared_memory direct_shared_memory advised_moves direct_advised_moves".split(),
-        *"grown_advice grown_and_moved several_moved numbered_guards".split(),
+        *"grown_advice grown_and_moved several_moved numbered_guards guards_by_process".split(),
         *"mixed_moved refilled_remaps numbered_refilled_remaps hole_stays_empty".split(),
         known_issue("direct_guards", "Linux doesn't report it", strict=True),
     ],
@@ -97,11 +100,33 @@ def test_ended_workers_keep_no_room(tmp_path: Path) -> None:
         expect_the_same("short_workers", "4M", tmp_path)
 
 
-@pytest.mark.xfail(reason="without CAP_SYS_PTRACE, Linux doesn't say when the fork came")
-@pytest.mark.skipif(not os.access("/dev/userfaultfd", os.W_OK), reason="needs the device")
-@pytest.mark.parametrize("case", UNSEEN_BESIDE_FORKS)
+@needs_device
+@pytest.mark.parametrize(
+    "case",
+    [
+        *"forks_beside_direct_dropping forks_beside_direct_moves".split(),
+        known_issue("forks_of_both_kinds", "without CAP_SYS_PTRACE, Linux reports no fork"),
+    ],
+)
 def test_unseen_calls_may_overlap_forks_in_a_container(case: str, tmp_path: Path) -> None:
     expect_the_same(case, "2M", tmp_path, BIN / "confine", "container")
+
+
+@needs_device
+def test_a_child_ends_if_nobody_can_tell_what_it_has_inherited() -> None:
+    assert attempt(FAR_PROGRAM, "fork_waits_for_a_drop").returncode == 0
+    result = attempt(*SMALL_RUN, BIN / "confine", "container", FAR_PROGRAM, "fork_waits_for_a_drop")
+    assert result.returncode == 128 + signal.SIGBUS and "CAP_SYS_PTRACE" in result.stderr
+
+
+def test_a_program_ends_if_it_has_missed_a_page() -> None:
+    result = attempt(*SMALL_RUN, FAR_PROGRAM, "writes_beside_replacement")
+    assert (result.returncode, result.stdout) == (128 + signal.SIGBUS, "")
+    assert "a thread used pages while another replaced them" in result.stderr
+
+
+def test_it_goes_on_if_that_page_was_untouched() -> None:
+    assert output(*SMALL_RUN, FAR_PROGRAM, "writes_beside_fresh_replacement") == "1"
 
 
 @pytest.mark.parametrize(
@@ -126,8 +151,8 @@ def test_other_calls_are_undisturbed(case: str, tmp_path: Path) -> None:
         pytest.param("no_descriptors", marks=needs_plain_build),
         pytest.param("executable_pages", marks=needs_moves),
         known_issue("bare_child_after_advice", "nothing runs at such a fork", strict=True),
-        pytest.param("robust_mutex", marks=needs_moves),
-        pytest.param("priority_mutex", marks=needs_moves),
+        *"robust_mutex priority_mutex".split(),
+        known_issue("spanning_mutex", "the evictor looks at one page at a time"),
     ],
 )
 def test_mappings_work_in_unusual_processes(case: str) -> None:

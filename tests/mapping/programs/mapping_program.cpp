@@ -132,10 +132,10 @@ void executable_pages() {
 }
 
 // As a thread ends, the kernel marks the mutexes that it holds, but only if they are present.
-template <int kProtocol>
+template <int kProtocol, std::size_t kWord = 0>
 void robust_mutex() {
   const Words memory = words_of(new_mapping());
-  auto* mutex = reinterpret_cast<pthread_mutex_t*>(memory.data());
+  auto* mutex = reinterpret_cast<pthread_mutex_t*>(&memory[kWord]);
   pthread_mutexattr_t attributes;
   ::pthread_mutexattr_init(&attributes);
   ::pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
@@ -143,7 +143,8 @@ void robust_mutex() {
   ::pthread_mutex_init(mutex, &attributes);
   std::jthread([&] {
     ::pthread_mutex_lock(mutex);
-    for (int round = 0; round < 3; ++round) fill(memory.subspan(kWordsInPage), 1);
+    for (int round = 0; round < 3; ++round)
+      fill(memory.subspan((kWord == 0 ? 1 : 2) * kWordsInPage), 1);
   }).join();
   expect(::pthread_mutex_trylock(mutex) == EOWNERDEAD);
 }
@@ -190,6 +191,7 @@ int main(int argc, char** argv) {
                            {"counts_without_agent", counts_without_agent},
                            {"patched_sealed_pages", patched_sealed_pages},
                            {"robust_mutex", robust_mutex<PTHREAD_PRIO_NONE>},
+                           {"spanning_mutex", robust_mutex<PTHREAD_PRIO_NONE, kWordsInPage - 1>},
                            {"priority_mutex", robust_mutex<PTHREAD_PRIO_INHERIT>}};
   expect(argc == 2 && cases.contains(argv[1]));
   cases.at(argv[1])();

@@ -3,6 +3,7 @@
 #include <barrier>
 #include <csignal>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "calls.h"
@@ -118,6 +119,14 @@ struct LookedUp {
   }
 };
 
+struct ByProcess {
+  static void advise(Words memory, int advice) {
+    const iovec range{memory.data(), memory.size_bytes()};
+    const auto process = static_cast<int>(::syscall(SYS_pidfd_open, ::getpid(), 0));
+    expect(std::cmp_equal(::process_madvise(process, &range, 1, advice, 0), range.iov_len));
+  }
+};
+
 template <typename Calls>
 void guards() {
   constexpr int kInstallGuard = 102;
@@ -145,5 +154,6 @@ Cases overlap_cases() {
           {"direct_reads", [] { read_directly(map_words(kBytes)); }},
           {"short_workers", short_workers},
           {"numbered_guards", guards<Numbered>},
+          {"guards_by_process", guards<ByProcess>},
           {"direct_guards", guards<Direct>}};
 }

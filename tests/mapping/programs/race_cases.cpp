@@ -17,7 +17,19 @@ namespace {
 constexpr std::size_t kLength = 1 << 20;
 constexpr int kOver = MREMAP_MAYMOVE | MREMAP_FIXED;
 
-// Every thread's calls that drop pages, or move them and leave the mapping, wait for an answer.
+// For every thread.
+int listen_to(std::span<sock_filter> rules) {
+  const sock_fprog filter{static_cast<unsigned short>(rules.size()), rules.data()};
+  ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  const long listener = ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                                  SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_TSYNC |
+                                      SECCOMP_FILTER_FLAG_TSYNC_ESRCH,
+                                  &filter);
+  expect(listener >= 0);
+  return static_cast<int>(listener);
+}
+
+// Calls that drop pages, or move them and leave the mapping, wait for an answer.
 int hold_back_evictions() {
   constexpr unsigned kArguments = offsetof(seccomp_data, args);
   auto rules = std::to_array<sock_filter>({
@@ -31,14 +43,29 @@ int hold_back_evictions() {
       BPF_STMT(BPF_RET, SECCOMP_RET_USER_NOTIF),
       BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
   });
-  const sock_fprog filter{rules.size(), rules.data()};
-  ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-  const long listener = ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
-                                  SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_TSYNC |
-                                      SECCOMP_FILTER_FLAG_TSYNC_ESRCH,
-                                  &filter);
-  expect(listener >= 0);
-  return static_cast<int>(listener);
+  return listen_to(rules);
+}
+
+int hold_back(unsigned one_call, unsigned another) {
+  auto rules = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, one_call, 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, another, 0, 1),
+      BPF_STMT(BPF_RET, SECCOMP_RET_USER_NOTIF),
+      BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+  });
+  return listen_to(rules);
+}
+
+// Each call goes on when `hold` has returned.
+void answer_with(int listener, const std::function<void(const seccomp_data&)>& hold) {
+  while (true) {
+    seccomp_notif call{};
+    if (::ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &call) != 0) continue;
+    hold(call.data);
+    seccomp_notif_resp answer{.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+    ::ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &answer);
+  }
 }
 
 std::atomic<std::uintptr_t> aimed_at;  // The first call about these pages is held for a while.
@@ -51,17 +78,12 @@ void give_signal() {
 }
 
 void answer_calls(int listener) {
-  while (true) {
-    seccomp_notif call{};
-    if (::ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &call) != 0) continue;
-    if (call.data.args[0] - aimed_at < kLength && aimed_at.exchange(0) != 0) {
-      held_at = call.data.args[0];
-      give_signal();
-      ::usleep(20'000);
-    }
-    seccomp_notif_resp answer{.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
-    ::ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &answer);
-  }
+  answer_with(listener, [](const seccomp_data& call) {
+    if (call.args[0] - aimed_at >= kLength || aimed_at.exchange(0) == 0) return;
+    held_at = call.args[0];
+    give_signal();
+    ::usleep(20'000);
+  });
 }
 
 // Returns when the first call about the pages is being held.
@@ -147,6 +169,51 @@ void reads_beside_replacement() {
   }
 }
 
+// The evictor takes ordinary memory by mistake, and then asks whether that is locked. Just then a
+// thread adds to its first word. It prints the sum.
+template <std::uint64_t kBefore>
+void writes_beside_replacement() {
+  static std::atomic<std::uint64_t*> word;
+  static std::atomic<bool> has_added;
+  const Words old = fill(map_words(kLength), 1);
+  const Words ordinary = words(Direct::map(nullptr, kLength, kReadWrite, kAnonymous), kLength);
+  if (kBefore != 0) std::ranges::fill(ordinary, kBefore);
+  expect(::mprotect(old.data(), kLength, PROT_READ) == 0);
+  Direct::advise(ordinary, MADV_NORMAL);  // The first call allocates.
+  const int listener = hold_back(SYS_mremap, SYS_msync);
+  const auto hold = [=](const seccomp_data& call) {
+    if (call.nr == SYS_msync && word != nullptr && !has_added.exchange(true)) ++*word;
+    if (call.nr != SYS_mremap || call.args[0] - aimed_at >= kLength) return;
+    aimed_at = 0;
+    give_signal();
+    while (direct(SYS_madvise, ordinary.data(), kLength, MADV_NORMAL) == 0) ::sched_yield();
+    word = reinterpret_cast<std::uint64_t*>(call.args[0]);
+  };
+  std::array answerers{std::thread(answer_with, listener, hold),
+                       std::thread(answer_with, listener, hold)};
+  for (std::thread& each : answerers) each.detach();
+  const std::jthread pusher = push_out(old);
+  move_over(old, ordinary);
+  ::dprintf(STDOUT_FILENO, "%lu", *word.load());
+}
+
+// The pager can't know on which side of the fork the drop comes.
+void fork_waits_for_a_drop() {
+  const Words memory = fill(map_words(kLength), 1);
+  evict_everything();
+  Direct::advise(memory.first(0), MADV_DONTNEED);  // The first call allocates.
+  std::atomic<int> listener = -1;
+  std::thread([&] {
+    listener.wait(-1);
+    answer_with(listener, [&](const seccomp_data&) { Direct::advise(memory, MADV_DONTNEED); });
+  }).detach();
+  listener = hold_back(SYS_clone, SYS_clone);
+  listener.notify_one();
+  int status = 0;
+  ::waitpid(in_child([&] { expect(is_zero(memory)); }), &status, 0);
+  ::_exit(WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status));
+}
+
 // The mapping stays locked, which msync tells.
 void locks_at_eviction() {
   std::thread(answer_calls, hold_back_evictions()).detach();
@@ -166,5 +233,8 @@ Cases race_cases() {
   return {{"changes_at_eviction", changes_at_eviction},
           {"moves_within_a_batch", moves_within_a_batch},
           {"reads_beside_replacement", reads_beside_replacement},
+          {"writes_beside_replacement", writes_beside_replacement<1>},
+          {"writes_beside_fresh_replacement", writes_beside_replacement<0>},
+          {"fork_waits_for_a_drop", fork_waits_for_a_drop},
           {"locks_at_eviction", locks_at_eviction}};
 }
