@@ -6,6 +6,8 @@ namespace {
 // Past these the map says more roughly what was written, so less may come back.
 constexpr std::size_t kMostListedRegions = 8;
 constexpr std::size_t kMostEndedEras = 8;
+// Ended eras that name their holders, over all shards. More would not fit in a request to etcd.
+constexpr std::size_t kMostNamedEras = 2 * ClusterMap::kMaxShards;
 
 void list_region(Era& era, RegionId region) {
   if (!std::ranges::binary_search(era.also, region)) {
@@ -58,7 +60,7 @@ std::vector<Era> eras_after_reset(const ShardConfig& shard, const ClusterMap& ne
   }
   eras.back().end = next.epoch;
   // The oldest is the likeliest to have the bulk of the data, and the newest to be found.
-  if (eras.size() > kMostEndedEras) {
+  while (eras.size() > std::min(kMostEndedEras, 1 + kMostNamedEras / next.shards.size())) {
     absorb(eras[2], eras[1]);
     eras[2].founders.clear();
     eras[2].heirs.clear();

@@ -1,5 +1,6 @@
 #include "runtime/control/stored_map.h"
 
+#include "base/deflate.h"
 #include "base/pack.h"
 
 namespace ff {
@@ -9,6 +10,22 @@ constexpr const char* kWholeKey = "map";
 constexpr const char* kDifferenceKey = "map-difference";
 // A difference is written again with every map, so a long one costs more than a new whole.
 constexpr std::size_t kMostToggled = 128;
+// etcd takes 1.5 MiB in a request. A larger map than this is deflated, behind a byte with which no
+// map begins.
+constexpr std::size_t kMostPlainBytes = 1 << 20;
+constexpr char kDeflated = 'z';
+
+std::string encode(const ClusterMap& map) {
+  std::string plain = pack(map);
+  if (plain.size() <= kMostPlainBytes) return plain;
+  return kDeflated + pack(std::pair(plain.size(), deflate(plain)));
+}
+
+ClusterMap decode(std::string_view value) {
+  if (!value.starts_with(kDeflated)) return unpack<ClusterMap>(value);
+  const auto [size, deflated] = unpack<std::pair<std::uint32_t, std::string>>(value.substr(1));
+  return unpack<ClusterMap>(inflate(deflated, size));
+}
 
 std::vector<RegionId> toggle(const std::vector<RegionId>& one, const std::vector<RegionId>& other) {
   std::vector<RegionId> result;
@@ -20,7 +37,7 @@ std::vector<RegionId> toggle(const std::vector<RegionId>& one, const std::vector
 
 bool StoredMap::apply(const std::string& key, const std::optional<std::string>& value) {
   if (key == kWholeKey) {
-    whole_ = std::make_shared<ClusterMap>(unpack<ClusterMap>(value.value()));
+    whole_ = std::make_shared<ClusterMap>(decode(value.value()));
   } else if (key == kDifferenceKey) {
     difference_ = unpack<Difference>(value.value());
   } else {
@@ -42,7 +59,7 @@ void StoredMap::put(const ClusterMap& next, Edit& edit) const {
       return;
     }
   }
-  edit[kWholeKey] = pack(next);
+  edit[kWholeKey] = encode(next);
 }
 
 ClusterMap StoredMap::with(const Difference& difference) const {
