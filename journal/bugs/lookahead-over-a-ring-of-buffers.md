@@ -40,3 +40,6 @@ and one more. Some sound programs now raise, and need `reuses_memory=False`: tho
 
 **Left.** The error comes after the first wrong batch, or after up to 7 in those runs. A ring that is longer than what is held raises only at the end of its pass.
 `test_a_loader_may_refill_a_buffer_while_the_program_works` is the expected failure.
+
+Only arrays, tensors, buffers and lists of numbers are watched in this way. A thread that puts new members in a ring of dicts or objects, or refills memory that Arrow or pandas wraps, still gives wrong batches
+with no error. To raise there would refuse a request that is cancelled while it waits, or a record that comes twice. `test_so_does_a_ring_of_containers` is the expected failure.

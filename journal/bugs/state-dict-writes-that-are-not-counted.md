@@ -9,6 +9,8 @@
 **Fix.** The module also keeps a digest of each row of the copy. A lookup can be wrong only in its own rows, so it checks just those, and raises if one has changed.
 The whole copy is checked when the program has dropped it, and by whatever reads the whole table: `state_dict`, a pickle, a deep copy or an average.
 
+Later testing found that any `load_state_dict` made the module forget a change, even one that lacked the table. Now only a table that has been loaded does: `test_nor_if_something_else_is_loaded`.
+
 **Test.** `test_nor_is_a_change_through_data`, which was an expected failure, and `test_nor_is_a_late_change_to_one_row`, in tests/python/test_torch_passes.py.
 Both fail without the fix.
 

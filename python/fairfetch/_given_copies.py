@@ -68,21 +68,26 @@ class GivenCopies:
             self._given.append(_Given(key, rows, lent, tensor))
         return tensor
 
-    def forget_changed(self, ids: Optional[Ids] = None) -> list[str]:
+    def note_loaded(self, key: str) -> None:
+        """That has undone or stored any change to the copies of this table."""
+        name = key.rpartition(".")[2]
+        self._forget_changed([g for g in self._given if g.key.rpartition(".")[2] == name], None)
+
+    def check(self, ids: Optional[Ids] = None) -> None:
+        """Raises once for each copy that has been changed, at least if in these rows."""
+        if self._given and (keys := self._forget_changed(self._given.copy(), ids)):
+            raise RuntimeError(
+                f"state_dict()[{keys[0]!r}] was changed in place, but it is a copy, and the table "
+                "has not changed: pass it to load_state_dict, or change a clone of it"
+            )
+
+    def _forget_changed(self, among: list[_Given], ids: Optional[Ids]) -> list[str]:
         """Gives their keys. One that the program has dropped is checked whole, a last time."""
         changed = []
-        for each in self._given.copy():
+        for each in among:
             is_in_use = each.is_in_use()
             if has_changed := each.has_changed(ids if is_in_use else None):
                 changed.append(each.key)
             if has_changed or not is_in_use:
                 self._given = [other for other in self._given if other is not each]
         return changed
-
-    def check(self, ids: Optional[Ids] = None) -> None:
-        """Raises once for each copy that has been changed, at least if in these rows."""
-        if self._given and (keys := self.forget_changed(ids)):
-            raise RuntimeError(
-                f"state_dict()[{keys[0]!r}] was changed in place, but it is a copy, and the table "
-                "has not changed: pass it to load_state_dict, or change a clone of it"
-            )

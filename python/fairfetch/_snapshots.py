@@ -6,6 +6,7 @@ import copy
 import ctypes
 import inspect
 import operator
+import sys
 import types
 import weakref
 from typing import Any, Callable, Optional
@@ -86,18 +87,21 @@ def _values(part: Any) -> Optional[Values]:
 
 
 def address_of(part: Any) -> Optional[int]:
-    """Where an array's values start, or None if it is no array."""
+    """Where an array's values start, or None if it is no array. A list of numbers counts as one."""
     if hasattr(type(part), "is_inference"):
         return int(part.data_ptr()) if _is_dense(part) else None
-    if isinstance(part, (np.ndarray, memoryview)):
+    if isinstance(part, (np.ndarray, memoryview)) and not _holds_objects(part):
         return int(np.asarray(part).ctypes.data)
-    return id(part) if isinstance(part, (bytearray, array.array, *_C_DATA)) else None
+    is_numbers = isinstance(part, list) and part and isinstance(part[0], (int, float, np.number))
+    return id(part) if is_numbers or isinstance(part, (bytearray, array.array, *_C_DATA)) else None
 
 
 def size_of(part: Any) -> int:
     """In bytes, of one that has an address."""
     if hasattr(type(part), "is_inference"):
         return int(part.numel() * part.element_size())
+    if isinstance(part, list):
+        return sys.getsizeof(part)
     return part.nbytes if isinstance(part, np.ndarray) else memoryview(part).nbytes
 
 
@@ -137,16 +141,13 @@ def _set_members(twin: Any, members: dict[Any, Any]) -> None:
 
 
 class Part:
-    def __init__(self, thing: Any, place: Place, taken: dict[int, "Part"]) -> None:
-        taken[id(thing)] = self
+    """As it was when this was made."""
+
+    def __init__(self, thing: Any, place: Place) -> None:
         self.thing, self.place, self.values = thing, place, _values(thing)
-        self.address = address_of(thing) if self.values else None
+        self.address = address_of(thing)
         self.members = {} if self.values else _members(thing)
-        self.inner = {
-            key: taken.get(id(member)) or Part(member, (*place, key), taken)
-            for key, member in self.members.items()
-            if len(place) < _MOST_LEVELS and _is_data(member)
-        }
+        self.inner: dict[Any, Part] = {}
 
     def has_changed(self) -> bool:
         """Its members' own changes don't count."""
@@ -162,16 +163,25 @@ class Snapshot:
 
     def __init__(self, batch: Any) -> None:
         self._parts: dict[int, Part] = {}
-        self._root = Part(batch, (), self._parts)
-        self.batch = batch
+        self._root = self._take(batch, ())
         self.arrays = [part for part in self._parts.values() if part.address]
         self._by_address = {part.address: part for part in self.arrays}
+
+    def _take(self, thing: Any, place: Place) -> Part:
+        part = self._parts[id(thing)] = Part(thing, place)
+        part.inner = {
+            key: self._parts.get(id(member)) or self._take(member, (*place, key))
+            for key, member in part.members.items()
+            if len(place) < _MOST_LEVELS and _is_data(member)
+        }
+        return part
 
     def array_at(self, address: Optional[int]) -> Optional[Part]:
         return self._by_address.get(address)
 
-    def changed_places(self) -> set[Place]:
-        return {part.place for part in self._parts.values() if part.has_changed()}
+    def parts_now(self) -> list[Part]:
+        """The same ones, whether or not the batch's containers still hold them."""
+        return [Part(part.thing, part.place) for part in self._parts.values()]
 
     def restored(self, places: set[Place], parts: set[Part]) -> Any:
         """The batch, with copies as they were of `parts` and of what has changed at `places`."""

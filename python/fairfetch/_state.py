@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import mmap
 import pickle
 import tempfile
 from typing import Any, Callable, Iterable, Iterator, Optional, Union
@@ -14,6 +15,8 @@ from ._layout import Layout
 from .job import Job
 from .region import STEP_BYTES, blank_copy
 from .table import Table
+
+_MAP_NORESERVE = getattr(mmap, "MAP_NORESERVE", 0x4000)  # Python names it since 3.13.
 
 
 def parts(rows: Union[Table, NDArray[Any]]) -> Iterator[slice]:
@@ -31,7 +34,9 @@ def gathered(
         for piece in pieces:
             file.write(piece.view(np.uint8).data)
         file.flush()
-        return np.memmap(file, dtype, "r+", shape=shape)
+        # Private, as any array is after a fork. Only the pages that are changed take memory.
+        mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE | _MAP_NORESERVE)
+    return np.ndarray(shape, dtype, mapping)
 
 
 def saved_rows(table: Table) -> NDArray[Any]:

@@ -44,10 +44,9 @@ class Waiting:
 
     @contextlib.contextmanager
     def iterating(self) -> Iterator[None]:
-        before = [Snapshot(each.batch) for each in self._batches]
+        before = [part for each in self._batches for part in each.parts_now()]
         yield
-        for each in before:
-            self._by_iterator |= each.changed_places()
+        self._by_iterator.update(part.place for part in before if part.has_changed())
         if self._by_iterator & self._by_program:
             raise _refusal()
 

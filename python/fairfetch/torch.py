@@ -243,7 +243,6 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         unexpected: list[str],
         errors: list[str],
     ) -> None:
-        self._given.forget_changed()
         tables = self._tables(prefix)
         rest = {key: value for key, value in state.items() if key not in tables}
         super()._load_from_state_dict(rest, prefix, metadata, strict, missing, unexpected, errors)
@@ -253,6 +252,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
                 continue
             try:
                 _restore(table, state[key])
+                self._given.note_loaded(key)
             except ValueError as error:
                 errors.append(f"can't load {key}: {error}")
 

@@ -125,6 +125,20 @@ def test_an_iterator_may_reuse_its_containers() -> None:
     assert found == [repr(batch) for batch in batches()]
 
 
+@pytest.mark.parametrize("size", [2, 3, 5])
+@pytest.mark.parametrize("depth", [1, 2, 4])
+def test_it_may_reuse_one_container_for_several_buffers(size: int, depth: int) -> None:
+    def batches() -> Iterator[Any]:
+        buffers, batch = np.zeros((size, 1), int), {}
+        for n in range(12):
+            batch["ids"] = buffers[n % size]
+            batch["ids"][:] = n
+            yield batch
+
+    found = [batch["ids"][0] for batch in fairfetch.Lookahead(batches(), Recorder(), depth)]
+    assert found == list(range(12))
+
+
 def test_the_programs_own_writes_to_its_batches_last() -> None:
     shared, places, ids = np.zeros(6), np.full((6, 1), np.nan), np.zeros(1, int)
     batches = ((np.add(ids, n > 0, out=ids), shared, places[n]) for n in range(6))
@@ -161,15 +175,15 @@ def test_nor_if_a_refill_brings_what_the_program_wrote() -> None:
         assert shifted([1, 1, 1, 0, 0, 0]) == [0, 0, 0, -1, -1, -1]
 
 
-def over_a_ring(size: int, depth: int, delay: int, wrap: Any = lambda buffer: buffer) -> None:
+def over_a_ring(ring: Any, depth: int, delay: int, wrap: Any = lambda buffer: buffer) -> None:
     """The loader's thread refills a buffer in the `delay`th step after it has got it back."""
-    ring, count = np.arange(size)[:, None].copy(), 3 * size + 6
-    due: dict[int, int] = {}
+    size, count = len(ring), 3 * len(ring) + 6
+    due = dict.fromkeys(range(size), count)
 
     def batches() -> Iterator[Any]:
         for n in range(count):
             if due.pop(n, None) is not None:  # It has to be waited for.
-                ring[n % size] = n
+                ring[n % size][0] = n
             yield wrap(ring[n % size])
             if n + size < count:
                 due[n + size] = len(found) + delay
@@ -178,7 +192,7 @@ def over_a_ring(size: int, depth: int, delay: int, wrap: Any = lambda buffer: bu
     with contextlib.suppress(RuntimeError):
         for batch in fairfetch.Lookahead(batches(), Recorder(), depth):
             for n in [n for n, step in due.items() if step <= len(found)]:
-                ring[n % size] = n
+                ring[n % size][0] = n
                 del due[n]
             found.append(int(batch[0]))
         assert found == list(range(count))
@@ -188,8 +202,14 @@ def over_a_ring(size: int, depth: int, delay: int, wrap: Any = lambda buffer: bu
 @pytest.mark.parametrize("depth", [1, 2, 4])
 def test_a_ring_of_buffers_gives_the_right_batches_or_an_error(size: int, depth: int) -> None:
     for delay in range(6):
-        over_a_ring(size, depth, delay)
-        over_a_ring(size, depth, delay, memoryview)
+        over_a_ring(np.zeros((size, 1), int), depth, delay)
+        over_a_ring(np.zeros((size, 1), int), depth, delay, memoryview)
+        over_a_ring([[0] for _ in range(size)], depth, delay)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="programs and threads change those")
+def test_so_does_a_ring_of_containers() -> None:
+    over_a_ring([{} for _ in range(3)], 2, 0)
 
 
 def test_the_program_may_change_new_batches_and_slices() -> None:

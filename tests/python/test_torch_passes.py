@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import io
+import os
 
 import numpy as np
 import pytest
@@ -143,6 +144,15 @@ def test_a_saved_model_has_its_weights(job, monkeypatch, writable, zipped):
     assert table.region is one.table.region is other.table.region
 
 
+def test_a_forked_worker_has_a_state_dict_of_its_own(job, monkeypatch):
+    monkeypatch.setattr(_state, "STEP_BYTES", 100)
+    state = Embedding(store(job, torch.ones(ROWS, WIDTH))).state_dict()
+    if (worker := os.fork()) == 0:
+        state["weight"].numpy()[:] = 0
+        os._exit(0)
+    assert os.waitpid(worker, 0)[1] == 0 and state["weight"].all()
+
+
 def test_checkpoints_that_do_not_fit(job):
     weights = torch.randn(ROWS, WIDTH)
     far = Embedding(store(job, weights, writable=False))
@@ -204,6 +214,17 @@ def test_a_change_to_a_state_dict_is_not_lost_in_silence(job, dtype):
     state["weight"].add_(1)
     far.load_state_dict(state)
     assert far(ids).all()
+
+
+def test_nor_if_something_else_is_loaded(job):
+    sums = store(job, torch.zeros(ROWS, 1), "sums")
+    far = Embedding(store(job, torch.zeros(ROWS, WIDTH)), lr=1, adagrad=sums)
+    for loaded in {}, {"adagrad": torch.ones(ROWS, 1)}, {"weight": torch.ones(1)}:
+        far.state_dict()["weight"].add_(1)
+        with contextlib.suppress(RuntimeError):
+            far.load_state_dict(loaded, strict=False)
+        with pytest.raises(RuntimeError, match="changed in place"):
+            far(torch.tensor([1]))
 
 
 def test_nor_is_a_change_through_data(job):
