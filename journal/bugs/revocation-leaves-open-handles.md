@@ -20,11 +20,25 @@ with one time, a tenant could keep its write access by opening the region for re
 **A node that reaches only the servers** heard the new count, could not ask what it meant, and let a revoked job read and write for as long as that lasted. A server now passes the
 question on. Failing closed would have stopped every granted job. The test is `PartitionTest.ARevocationReachesANodeThatHearsOnlyTheServers`.
 
-**What remains.** An agent that is paused, dead or hears nobody who knows can't act. Bytes that are in a program's own memory, such as a mapping's resident pages, can't be taken back.
-So its jobs go on reading cached blocks of a sealed region that is deleted or revoked: the expected failure `CutOffTest.CachedSealedBlocksEndWhileTheirAgentIsPaused`. The bytes are that version's own.
-A program that hears nothing can't tell a deletion from an outage, so either its reads or the deletion must fail.
+**An agent that is paused, dead or cut off** could not act, so its jobs went on reading cached sealed blocks for any time, and a server that was cut off with it served them more.
+A program that hears nothing can't tell a deletion from an outage, so either its reads or the deletion must fail. Its reads now do, after 5 s.
+
+The node has a *clearance*, a time in the table of leases that every hit and every request needs. The agent puts it off when half of the servers have granted it a lease, which they do only if
+it has their map, and the jobs' rights have been checked as of that map. If too few answer it asks a controller, which reads etcd. So it outlasts an outage of the controllers, or of the servers, but not of both.
+A revocation now waits for the map to spread as a deletion does, and fails in doubt if a node and enough servers to clear it are out of reach. A deletion also waits out the clearance of a silent node that had the region open.
 
 | option | outcome |
 |---|---|
 | A delete fails in doubt unless each node that holds the region confirms (5c683eb, reverted) | The answer is true, but with one agent paused the test's delete retried for most of a minute and failed. A dead host would do that to every region that it had open. |
-| A lease on sealed hits | Not built. It ends the promise that they outlast an agent's crash, and would stop them in any outage. |
+| The shards' own leases on sealed hits | Not built. Sealed readers would wait 287 ms for a paused server, and not 10. |
+| The agent's mere pulse | Not built. It ends nothing on a node that is cut off. |
+| Word from any one daemon | Not built. A host that is cut off often has a server and a controller of its own. |
+| Word from a controller alone | Not built. Open regions must outlast the controllers. |
+
+The tests are `CachedSealedBlocksEndWhileTheirAgentIsPaused`, which was an expected failure, `RevocationsAndDeletionsEndCachedBlocksWhileTheirAgentIsDead`, `AServerThatIsCutOffWithANodeStopsServingARevokedJob` and
+`ARevocationDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt`. `CachedSealedBlocksOutlastTheControllersOrTheServers` guards what must go on working.
+
+Its cost is availability. Cached sealed blocks outlast their agent by 4 to 5 s, where they lasted until the next one. A node serves nothing from 5 s after it has lost both the controllers and more than half of the servers, or has heard of a revocation
+and can't ask what it means, as when all controllers die just after one. A node that has only sealed regions open now asks each server for a lease twice a second, so a failover can wait a lease for it if it is paused. A hit has one more load, and a busy thread one more system call in each 50 ms.
+
+**What remains.** Bytes that are in a program's own memory, such as a mapping's resident pages, can't be taken back. A node that is cut off with half of the servers sees just what it would if all controllers were down, so it goes on, and the command says so.

@@ -233,6 +233,7 @@ std::uint32_t PieceFetches::ask_for_hints(Job& job, std::uint32_t most_bytes, Na
 bool PieceFetches::add(Asking& asking, Piece piece, Index place) {
   const RegionInfo& region = asking.region.info;
   if (node_.maps.epoch() < std::max<Epoch>(region.sealed_epoch, 1)) return false;
+  if (!node_.servers.leases().is_cleared(asking.now)) return false;
   const ShardId shard = region.shard_of(piece.block, node_.map().shards.size());
   const ServerId server = route(asking, shard);
   if (server == kNoServer) return false;

@@ -1,6 +1,7 @@
 #include "agent/server_links.h"
 
 #include "base/invariant.h"
+#include "protocol/clearance.h"
 
 namespace ff {
 namespace {
@@ -92,6 +93,23 @@ void ServerLinks::renew(ServerId server, Nanos now) {
                 Renew{static_cast<std::uint64_t>(now), maps_.epoch(), node_, vouched_until});
 }
 
+void ServerLinks::ask_around(Nanos now) {
+  if (!wants_links_ || wants_leases_) return;
+  for (std::size_t id = 0; id < servers_.size(); ++id) {
+    if (counts_for_clearance(maps_.map().servers[id])) renew(static_cast<ServerId>(id), now);
+  }
+}
+
+Nanos ServerLinks::last_in_touch() const {
+  std::vector<Nanos> times;
+  for (std::size_t id = 0; id < servers_.size(); ++id) {
+    if (counts_for_clearance(maps_.map().servers[id])) times.push_back(servers_[id].granted_at);
+  }
+  if (times.empty()) return 0;
+  std::ranges::sort(times, std::greater());
+  return times[servers_for_clearance(maps_.map()) - 1];
+}
+
 Nanos ServerLinks::by_clock_of(ServerId server, Nanos time) const {
   const Server& state = servers_[server];
   const Nanos span = std::min(time - state.clock_read_at, kNever / 2);
@@ -111,8 +129,9 @@ bool ServerLinks::on_grant(ServerId server, const Grant& grant, Nanos now) {
   }
   const Nanos until =
       static_cast<Nanos>(grant.id) + grant.lease_ns - grant.lease_ns / kDriftMarginDivisor;
-  // A grant that was slow to come says less about the clock than the one before.
   Server& state = servers_[server];
+  state.granted_at = static_cast<Nanos>(grant.id);
+  // A grant that was slow to come says less about the clock than the one before.
   if (!std::exchange(state.has_granted, true) || grant.clock >= by_clock_of(server, now)) {
     state.clock = grant.clock;
     state.clock_read_at = now;

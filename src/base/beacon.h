@@ -7,6 +7,8 @@
 
 #include <sys/timerfd.h>
 
+#include <ctime>
+
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/types.h"

@@ -9,7 +9,7 @@
 namespace ff {
 
 // Whose leases a cached block needs: those of its shard's copies, within one *term* of the shard.
-// A sealed block needs none.
+// A sealed block needs none, but only the node's clearance.
 struct Lessors {
   // Terms wrap, and skip 0. A term takes a round trip to begin, and an ended one's blocks are
   // reclaimed within seconds.
@@ -46,11 +46,20 @@ class LeaseTable {
   }
   // The term is checked last, so a lease that was granted after it ended can't vouch for a block.
   [[nodiscard]] bool covers(Lessors held, Nanos now) const {
+    if (!is_cleared(now)) return false;
     if (!held.any()) return true;
     const Term term = terms_[held.shard].load(std::memory_order_acquire);
     return now < until[term.primary].load(std::memory_order_acquire) &&
            now < until[term.backup].load(std::memory_order_acquire) && is_current(held);
   }
+
+  // See protocol/clearance.h. It has no end until one is set: the simulator has no catalog.
+  [[nodiscard]] Nanos cleared_until() const {
+    const Nanos end = cleared_until_.load(std::memory_order_acquire);
+    return end == 0 ? kNever : end;
+  }
+  [[nodiscard]] bool is_cleared(Nanos now) const { return now < cleared_until(); }
+  void clear_until(Nanos end) { cleared_until_.store(end, std::memory_order_release); }
 
  private:
   struct alignas(8) Term {
@@ -60,6 +69,7 @@ class LeaseTable {
   };
 
   std::array<std::atomic<Term>, ClusterMap::kMaxShards> terms_;
+  std::atomic<Nanos> cleared_until_;  // Last, since job protocol 3 began without it.
 };
 
 }  // namespace ff

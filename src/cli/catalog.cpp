@@ -35,8 +35,16 @@ void set_tenant(const OperatorClient& cluster, const CatalogArguments& arguments
   if (!settings.weight && !settings.quota_bytes && !settings.credential) {
     fail(FF_INVALID, "say what to change: --weight, --quota or --new-credential");
   }
-  cluster.set_tenant(arguments.tenant, settings);
-  if (settings.credential) fmt::print("{}\n", *settings.credential);
+  const auto print_credential = [&] {
+    if (settings.credential) fmt::print("{}\n", *settings.credential);
+  };
+  try {
+    cluster.set_tenant(arguments.tenant, settings);
+  } catch (const Error& error) {
+    if (std::string_view(error.what()).starts_with(kChangeIsMade)) print_credential();
+    throw;
+  }
+  print_credential();
 }
 
 void remove_tenant(const OperatorClient& cluster, const CatalogArguments& arguments) {

@@ -53,7 +53,7 @@ std::optional<Nanos> Cursor::look_up(BlockKey key, std::size_t offset, std::span
   auto sighting = agent_->cache().copy(key, offset, out);
   if (!sighting) return std::nullopt;
   const Nanos now = clock_now();
-  const Nanos lease_time = sighting->lessors().any() ? clock_.lease_time(now) : 0;
+  const Nanos lease_time = sighting->lessors().any() ? clock_.lease_time(now) : sealed_time();
   if (!agent_->cache().confirm(*sighting, agent_->leases(), lease_time) ||
       agent_->has_dropped_cache())
     return std::nullopt;

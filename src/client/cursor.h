@@ -42,8 +42,9 @@ class Cursor {
   // The call has a deadline if it has already had to wait.
   void prepare(std::optional<std::uint32_t> stream, Nanos call_deadline) {
     if (const Nanos period = read_clock(CLOCK_MONOTONIC_COARSE) / kAgentCheckPeriod;
-        std::exchange(checked_period_, period) != period) {
+        std::exchange(checked_period_, period) != period || !is_cleared_) {
       check_for_successor();
+      check_clearance();
     }
     call_deadline_ = call_deadline;
     stream_ = stream ? *stream ^ (agent_->member() - 1) << kMemberShift : kThreadStreams + number_;
@@ -104,6 +105,8 @@ class Cursor {
   [[nodiscard]] std::uint32_t moves() const { return moves_; }
   // For LeaseTable::covers.
   [[nodiscard]] Nanos lease_time() { return clock_.lease_time(clock_now()); }
+  // In its place for sealed blocks, whose hits go by the last look at the node's clearance.
+  [[nodiscard]] Nanos sealed_time() const { return is_cleared_ ? 0 : kNever; }
   [[nodiscard]] Density& density();
   [[nodiscard]] bool has_free_slot() {
     return has_free_ticket() && free_tickets_ >> kFirstSlotTicket != 0;
@@ -194,6 +197,7 @@ class Cursor {
 
   // cursor_moves.cpp
   void check_for_successor();
+  void check_clearance();
   // For calls that never wait. False if the agent has gone, and the next is not ready.
   bool has_agent(Nanos now);
   // Whether a ticket that no agent has done may yet be.
@@ -220,6 +224,7 @@ class Cursor {
   bool more_follow_ = false;
   bool is_next_queued_ = false;
   bool is_gathering_ = false;
+  bool is_cleared_ = false;
   std::size_t missed_parts_ = 0;
   std::uint32_t requests_sent_ = 0;
   std::uint32_t events_taken_ = 0;  // As last seen.

@@ -2,6 +2,7 @@
 //
 // In between, its channel is in *limbo*: private memory that no agent reads or writes. There, a
 // ticket that has yet to be done has the state FF_UNAVAILABLE.
+#include "base/beacon.h"
 #include "client/cursor.h"
 
 namespace ff {
@@ -55,6 +56,7 @@ void Cursor::move_to(std::shared_ptr<Attachment> next) {
   limbo_.reset();
   agent_ = std::move(next);
   clock_ = AgentClock(*agent_);
+  check_clearance();
   for (ff_ticket ticket = 0; ticket < kTickets; ++ticket) {
     // If this agent refused the region, its id may be another's by now.
     if (tickets_[ticket].region) tickets_[ticket].key.region = tickets_[ticket].region->id;
@@ -94,8 +96,8 @@ bool Cursor::awaits_agent(ff_ticket ticket, Nanos patience_ns) try {
   throw;
 }
 
-// Sealed blocks need no lease, so a crashed agent's cache serves them through the outage. But only
-// the next agent knows whether the job may still read them.
+// Sealed blocks need no lease, so a crashed agent's cache serves them while its clearance
+// lasts. But only the next agent knows whether the job may still read them.
 void Cursor::check_for_successor() {
   if (agent_->has_dropped_cache() || !agent_->is_lost()) return;
   try {
@@ -103,6 +105,13 @@ void Cursor::check_for_successor() {
   } catch (const Error&) {
     agent_->drop_cache();  // With no descriptor to spare, it can't rule one out.
   }
+}
+
+// The beacon outlives the agent, as the clearance does.
+void Cursor::check_clearance() try {
+  is_cleared_ = agent_->leases().is_cleared(read_beacon(agent_->beacon()));
+} catch (const Error&) {
+  is_cleared_ = false;  // The program has closed the descriptor.
 }
 
 bool Cursor::has_agent(Nanos now) {

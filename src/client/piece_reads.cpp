@@ -316,9 +316,10 @@ class Gather {
       lowest = std::min(lowest, hit.position);
     }
     std::atomic_thread_fence(std::memory_order_acquire);
-    const Nanos now = needs_leases ? cursor_.lease_time() : 0;
+    const Nanos now = needs_leases ? cursor_.lease_time() : cursor_.sealed_time();
     const Position floor = std::max(cache.floor(region_->id), kNoPosition + 1);
-    if (!needs_leases && lowest >= floor && !cursor_.agent().has_dropped_cache() && !is_observed_) {
+    if (!needs_leases && now != kNever && lowest >= floor && !cursor_.agent().has_dropped_cache() &&
+        !is_observed_) {
       return cursor_.count_reads(hits.size(), 0);
     }
     std::size_t confirmed = 0;

@@ -107,6 +107,9 @@ struct TenantRecord {
   FF_FIELDS(id, name, credential_hash, weight, quota_bytes, grants)
 };
 
+// Whether the grant may leave its grantee with less. If so, then so may a repeat of it.
+bool may_take_a_right(const TenantRecord& owner, const RegionGrant& grant);
+
 struct RegionRecord {
   RegionInfo info;
   NewRegion spec;

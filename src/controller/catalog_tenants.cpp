@@ -5,6 +5,14 @@
 
 namespace ff {
 
+bool may_take_a_right(const TenantRecord& owner, const RegionGrant& grant) {
+  if (grant.permission != Permission::kRead) return grant.permission == Permission::kNone;
+  return std::ranges::any_of(owner.grants, [&](const RegionGrant& old) {
+    return old.grantee == grant.grantee &&
+           (old.region == grant.region || old.region == kEveryRegion);
+  });
+}
+
 const TenantRecord& Catalog::tenant(TenantId id) const {
   const auto found = tenants_.find(id);
   if (found == tenants_.end()) fail(FF_DENIED, "the tenant has been removed");
@@ -58,19 +66,37 @@ void Catalog::remove_tenant(TenantId tenant, Edit& edit) { edit[tenant_key(tenan
 void Catalog::grant(const TenantRecord& owner, const RegionGrant& grant, Edit& edit) const {
   if (grant.grantee == owner.id) return;
   const bool revoking = grant.permission == Permission::kNone;
-  if (grant.region != kEveryRegion) std::ignore = region(owner.id, grant.region);
+  const auto find = [&](std::string_view name) {
+    return std::ranges::find_if(owner.grants, [&](const RegionGrant& old) {
+      return old.grantee == grant.grantee && old.region == name;
+    });
+  };
+  const auto has_outlasted = [&](const RegionGrant& entry) {
+    return entry.region != kEveryRegion && !region_names_.contains({owner.id, entry.region});
+  };
+  // An entry that has outlasted its region can still be changed.
+  if (has_outlasted(grant) && find(grant.region) == owner.grants.end()) {
+    std::ignore = region(owner.id, grant.region);
+  }
   TenantRecord changed = owner;
   std::erase_if(changed.grants, [&](const RegionGrant& old) {
     const bool covered = old.region == grant.region || (revoking && grant.region == kEveryRegion);
     return !tenants_.contains(old.grantee) || (old.grantee == grant.grantee && covered);
   });
   // A grant that names the region overrides one on all of them, so a refusal is recorded too.
-  if (!revoking || grant.region != kEveryRegion) changed.grants.push_back(grant);
+  const auto on_all = find(kEveryRegion);
+  const bool is_kept = has_outlasted(grant)
+                           ? on_all != owner.grants.end() && grant.permission < on_all->permission
+                           : !revoking || grant.region != kEveryRegion;
+  if (is_kept) changed.grants.push_back(grant);
   if (changed.grants.size() > kMaxGrantsPerTenant) {
-    fail(FF_LIMIT, "a tenant gives {} grants at most", kMaxGrantsPerTenant);
+    fail(FF_LIMIT,
+         "nothing has changed: a tenant has {} grants and revocations at most. {} of these are of "
+         "deleted regions: to drop one, grant that name what '*' grants. Revoking '*' always works",
+         kMaxGrantsPerTenant, std::ranges::count_if(changed.grants, has_outlasted));
   }
   update_tenant(changed, edit);
-  if (grant.permission != Permission::kWrite) note_revocation(edit);
+  if (may_take_a_right(owner, grant)) note_revocation(edit);
 }
 
 void Catalog::note_revocation(Edit& edit) const {

@@ -128,6 +128,13 @@ class ControllerMachine final : public Controller {
            all_that_are_up([&](const Heartbeat& last) { return enforces(last, epoch, confirmed); });
   }
 
+  [[nodiscard]] std::vector<NodeId> unconfirmed(std::vector<NodeId> nodes,
+                                                Epoch epoch) const override {
+    const Nodes confirmed = nodes_that_have(epoch);
+    std::erase_if(nodes, [&](NodeId node) { return confirmed.test(node); });
+    return nodes;
+  }
+
   // A backup that is filling may be unknown to an agent with an older map.
   [[nodiscard]] std::vector<NodeId> out_of_reach(std::vector<NodeId> nodes,
                                                  Epoch epoch) const override {
@@ -138,8 +145,7 @@ class ControllerMachine final : public Controller {
               enforces(servers_[shard.backup].last, epoch, confirmed));
     };
     if (map_ && std::ranges::all_of(map_->shards, is_fenced)) return {};
-    std::erase_if(nodes, [&](NodeId node) { return confirmed.test(node); });
-    return nodes;
+    return unconfirmed(std::move(nodes), epoch);
   }
 
   [[nodiscard]] Nanos spread_ns() const override { return spread_ns_; }

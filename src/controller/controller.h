@@ -65,6 +65,9 @@ class Controller : public Machine {
   // Whether no job is served under an older map. An agent that this controller does
   // not hear counts once it has no lease under one, though it may still serve sealed blocks.
   [[nodiscard]] virtual bool agents_have(Epoch epoch, Nanos now) const = 0;
+  // Those of the nodes that have not said that they have a map this new.
+  [[nodiscard]] virtual std::vector<NodeId> unconfirmed(std::vector<NodeId> nodes,
+                                                        Epoch epoch) const = 0;
   // Those of the nodes that may go on under an older map for any time: they have not said that they
   // have this one, and no server can end their leases for some shard.
   [[nodiscard]] virtual std::vector<NodeId> out_of_reach(std::vector<NodeId> nodes,

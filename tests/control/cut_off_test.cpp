@@ -2,7 +2,7 @@
 #include <csignal>
 
 #include "control/deployment_fixture.h"
-#include "known_issue.h"
+#include "protocol/clearance.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/operator_client.h"
 
@@ -20,12 +20,12 @@ class CutOffTest : public DeploymentTest {
     cluster.emplace(slow);
     guest = cluster->add_tenant("guest");
   }
-  fairfetch::Job attach_as(const std::string& credential) {
+  fairfetch::Job attach_as(const std::string& credential, std::uint32_t timeout_ms = 30'000) {
     return fairfetch::Job({.directory = directory.c_str(),
                            .node = 1,
                            .credential = credential.c_str(),
                            .cache_blocks = 256,
-                           .timeout_ms = 30'000});
+                           .timeout_ms = timeout_ms});
   }
   [[nodiscard]] OperatorClient operators() const { return OperatorClient(cluster->config()); }
   static void seal(const fairfetch::Job& job, std::uint64_t base) {
@@ -62,7 +62,25 @@ class CutOffTest : public DeploymentTest {
     ASSERT_TRUE(wait_until(kPatience / 3, [&] { return try_read(region) == FF_DENIED; }));
     expect_refused(region, FF_DENIED);
   }
+  // For a job that gives up soon, and so may have to try again on a busy machine.
+  static fairfetch::Region warm_patiently(fairfetch::Region region) {
+    EXPECT_TRUE(wait_until(kPatience, [&] {
+      return try_gather(region) == FF_OK && try_read(region) == FF_OK &&
+             ff_peek(region.get(), 0, nullptr) == FF_OK;
+    }));
+    return region;
+  }
+  static void outwait_clearance() {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(kClearanceNs));
+  }
+  static void expect_nothing_served(const fairfetch::Region& region) {
+    EXPECT_NE(ff_peek(region.get(), 0, nullptr), FF_OK);
+    EXPECT_NE(try_gather(region), FF_OK);
+    EXPECT_NE(try_read(region), FF_OK);
+    EXPECT_NE(ff_read(region.get(), 9, Stamped().words.data()), FF_OK);
+  }
 
+  static constexpr std::uint32_t kImpatientMs = 3000;
   std::size_t controllers = 1;
   std::string guest;
 };
@@ -166,7 +184,6 @@ TEST_F(CutOffTest, ANewCredentialEndsTheJobsOfTheOldOneAlsoOnAPausedNode) {
   EXPECT_EQ(read(again, 0), 100);
 }
 
-// Sealed blocks need no lease, so that they can be read through any outage.
 TEST_F(CutOffTest, CachedSealedBlocksEndWhileTheirAgentIsPaused) {
   const fairfetch::Job job = attach(1);
   seal(attach(), 100);
@@ -174,9 +191,42 @@ TEST_F(CutOffTest, CachedSealedBlocksEndWhileTheirAgentIsPaused) {
   ASSERT_TRUE(wait_until(kPatience, [&] { return ff_peek(table.get(), 0, nullptr) == FF_OK; }));
   cluster->signal(Role::kAgent, 1, SIGSTOP);
   operators().remove_region("default", "table");
-  expect_known_issue([&] { EXPECT_NE(ff_peek(table.get(), 0, nullptr), FF_OK); });
+  EXPECT_NE(ff_peek(table.get(), 0, nullptr), FF_OK);
   cluster->signal(Role::kAgent, 1, SIGCONT);
   EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(table) == FF_NOT_FOUND; }));
+}
+
+TEST_F(CutOffTest, RevocationsAndDeletionsEndCachedBlocksWhileTheirAgentIsDead) {
+  seal(attach(), 100);
+  const std::string other = cluster->add_tenant("other");
+  for (const char* tenant : {"guest", "other"}) cluster->grant("default", "table", tenant, false);
+  const auto revoked = warm_patiently(attach_as(guest, kImpatientMs).open("default/table"));
+  const auto expelled = warm_patiently(attach_as(other, kImpatientMs).open("default/table"));
+  const auto deleted = warm(attach(1).open("table"));
+  cluster->kill(Role::kAgent, 1);
+  operators().grant("default", "table", "guest", Permission::kNone);
+  operators().set_tenant("other", {.credential = random_token()});
+  attach().remove("table");
+  EXPECT_NE(ff_peek(deleted.get(), 0, nullptr), FF_OK);
+  std::jthread([&] { expect_nothing_served(expelled); }).join();
+  expect_nothing_served(revoked);
+}
+
+TEST_F(CutOffTest, CachedSealedBlocksOutlastTheControllersOrTheServers) {
+  seal(attach(), 100);
+  const auto table = warm(attach(1).open("table"));
+  const auto expect_served = [&] {
+    outwait_clearance();
+    EXPECT_EQ(read(table, 0), 100);
+    EXPECT_EQ(try_gather(table), FF_OK);
+  };
+  cluster->signal(Role::kController, 0, SIGSTOP);
+  cluster->signal(Role::kServer, 0, SIGSTOP);
+  expect_served();
+  cluster->signal(Role::kController, 0, SIGCONT);
+  for (const ServerId id : {1, 2}) cluster->signal(Role::kServer, id, SIGSTOP);
+  expect_served();
+  for (const ServerId id : {0, 1, 2}) cluster->signal(Role::kServer, id, SIGCONT);
 }
 
 // Stopping controller 1 cuts some daemons off from the controllers.
@@ -215,6 +265,51 @@ TEST_F(PartitionTest, ADeletionDoesNotSucceedWhileANodeAndItsServersCanGoOnWitho
               Fails(FF_UNAVAILABLE, "until they hear"));
   restart(Role::kController, 1);
   EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(region) == FF_NOT_FOUND; }));
+}
+
+// A new secret for all the rest cuts node 1 and server 0 off, as a partition would.
+TEST_F(CutOffTest, AServerThatIsCutOffWithANodeStopsServingARevokedJob) {
+  seal(attach(), 100);
+  cluster->grant("default", "table", "guest", false);
+  const auto table = warm_patiently(attach_as(guest, kImpatientMs).open("default/table"));
+  const auto wide = attach().create("wide", {kBlocks * kBlockBytes, FF_REGION_SEALED});
+  wide.seal();
+  cluster->grant("default", "wide", "guest", false);
+  const auto uncached = attach_as(guest, kImpatientMs).open("default/wide");
+  const std::array<ServerId, 2> rest{1, 2};
+  cluster->stop(Role::kController, 0);
+  for (const ServerId id : rest) cluster->stop(Role::kServer, id);
+  write_private_file(directory / "secret", random_token());
+  cluster->start(Role::kController, 0);
+  for (const ServerId id : rest) cluster->start(Role::kServer, id);
+  const OperatorClient operators(load_config(directory / "cluster.toml"));
+  ASSERT_TRUE(
+      succeeds_in_time([&] { operators.grant("default", "*", "guest", Permission::kNone); }));
+  outwait_clearance();
+  expect_nothing_served(table);
+  // Server 0 has some of these.
+  std::array<ff_ticket, kBlocks / kExtentBlocks> tickets{};
+  std::array<Stamped, tickets.size()> out;
+  for (std::size_t at = 0; at < tickets.size(); ++at) {
+    ASSERT_EQ(ff_read_start(uncached.get(), at * kExtentBlocks, &out[at], &tickets[at]),
+              FF_PENDING);
+  }
+  for (const ff_ticket ticket : tickets)
+    EXPECT_EQ(ff_wait(uncached.get()->job, ticket), FF_TIMEOUT);
+}
+
+TEST_F(PartitionTest, ARevocationDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt) {
+  store("data", 100);
+  cluster->grant("default", "data", "guest", true);
+  show_only_controller_1_to(
+      {{Role::kAgent, 1}, {Role::kServer, 0}, {Role::kServer, 1}, {Role::kServer, 2}});
+  const auto region = warm(attach_as(guest).open("default/data"));
+  cluster->stop(Role::kController, 1);
+  EXPECT_THAT([&] { operators().grant("default", "data", "guest", Permission::kNone); },
+              testing::ThrowsMessage<Error>(testing::StartsWith(
+                  "the change is made, but node 1 and servers 0, 1, 2 can't be reached")));
+  restart(Role::kController, 1);
+  expect_denied_soon(region);
 }
 
 TEST_F(CutOffTest, ADeletionNeedsNoWordFromAgentsThatHaveStopped) {

@@ -359,6 +359,29 @@ TEST_F(CatalogTest, ADeletionGivesNobodyMoreRightsToTheNextRegionOfThatName) {
   EXPECT_EQ(catalog.tenant(kAnn).grants.size(), 1);
 }
 
+TEST_F(CatalogTest, RevocationsOfDeletedRegionsCanBeDroppedOnceTheyFillTheTable) {
+  TenantRecord ann = catalog.tenant(kAnn);
+  ann.grants = {{"*", kBob, Permission::kRead}};
+  while (ann.grants.size() < kMaxGrantsPerTenant) {
+    ann.grants.push_back({std::to_string(ann.grants.size()), kBob, Permission::kNone});
+  }
+  Catalog::update_tenant(ann, edit);
+  commit();
+  publish(stage({"r"}));
+  EXPECT_THAT([&] { grant("r", Permission::kNone); }, Fails(FF_LIMIT, "4095 of these"));
+  EXPECT_THAT([&] { grant("never", Permission::kRead); }, Fails(FF_NOT_FOUND, "no region"));
+  grant("1", Permission::kNone);
+  grant("2", Permission::kWrite);
+  grant("r", Permission::kNone);
+  for (const char* name : {"1", "2"}) publish(stage({name}));
+  for (const char* name : {"ann/1", "ann/r"}) {
+    EXPECT_THAT([&] { return catalog.open(kBob, name); }, Fails(FF_DENIED, "no grant"));
+  }
+  EXPECT_FALSE(catalog.open(kBob, "ann/2").writable);
+  grant("*", Permission::kNone);
+  EXPECT_THAT(catalog.tenant(kAnn).grants, testing::IsEmpty());
+}
+
 TEST_F(CatalogTest, AVersionIsReopenedOnlyByWhoeverHasItsKey) {
   request = std::uint64_t{7} << 32;
   const RegionId old = new_version();

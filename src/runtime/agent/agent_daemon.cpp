@@ -108,22 +108,22 @@ std::optional<Registration> register_agent(CatalogClient& catalog, NodeId id, co
   }
 }
 
-void tidy_up(const JobServices& node, const std::stop_token& stop) {
+void repeat(Nanos period_ns, const std::stop_token& stop, const std::function<void()>& step) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any pause;
-  const std::chrono::nanoseconds gap(kSweepPeriod);
-  while (!pause.wait_for(lock, stop, gap, [&] { return stop.stop_requested(); })) {
-    try {
-      node.catalog.settle();
-      node.claims.sweep();
-      if (!node.claims.is_in_grace()) node.jobs.end_grace();
-      node.jobs.forget_ended();
-      node.claims.retry(stop);
-    } catch (const std::exception& error) {
-      spdlog::warn("can't tidy up after jobs yet: {}", error.what());
-    }
-  }
+  const std::chrono::nanoseconds gap(period_ns);
+  while (!pause.wait_for(lock, stop, gap, [&] { return stop.stop_requested(); })) step();
+}
+
+void tidy_up(const JobServices& node, const std::stop_token& stop) try {
+  node.catalog.settle();
+  node.claims.sweep();
+  if (!node.claims.is_in_grace()) node.jobs.end_grace();
+  node.jobs.forget_ended();
+  node.claims.retry(stop);
+} catch (const std::exception& error) {
+  spdlog::warn("can't tidy up after jobs yet: {}", error.what());
 }
 
 }  // namespace
@@ -148,7 +148,7 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   NodeClaims claims(*catalog, *registration, roll,
                     (config.reap_after_ns + kSweepPeriod - 1) / kSweepPeriod);
   JobTable jobs(runtime, config.nodes[id], roll, {config.directory, id, registration->cluster_id});
-  Warden warden(*catalog);
+  Warden warden(*catalog, runtime);
   const JobServices node{runtime, *catalog, claims, jobs, roll, warden};
   const Reception reception(agent_socket(config.directory, id), node);
   TallyRecorder recorder(tally_file(config, Role::kAgent, id), [&] { return runtime.tally(); });
@@ -157,12 +157,16 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   admin->start([&] { return runtime.epoch() != 0; }, [&] { return runtime.stats(); });
   spdlog::info("agent {} is serving", id);
   // Tidying up may take minutes, and a revocation must not wait for it.
-  const std::jthread tidier([&](const std::stop_token& stop) { tidy_up(node, stop); });
-  while (!stop_signal.wait_for(kSweepPeriod)) {
+  const std::jthread tidier([&](const std::stop_token& stop) {
+    repeat(kSweepPeriod, stop, [&] { tidy_up(node, stop); });
+  });
+  const std::jthread checker(
+      [&](const std::stop_token& stop) { repeat(Warden::kPeriod, stop, [&] { warden.look(); }); });
+  while (!stop_signal.wait_for(Warden::kPeriod)) {
     try {
-      warden.look(runtime.map()->revocations);
+      warden.seek_clearance();
     } catch (const std::exception& error) {
-      spdlog::warn("can't check the jobs' rights: {}", error.what());
+      spdlog::warn("can't renew the node's clearance: {}", error.what());
     }
   }
 }

@@ -83,7 +83,12 @@ Epoch AgentRuntime::epoch() {
 }
 
 MapPtr AgentRuntime::map() {
-  return partitions().front()->locked([](Agent& agent, Nanos /*now*/) { return agent.map(); });
+  MapPtr newest;
+  for (Partition* partition : partitions()) {
+    MapPtr map = partition->locked([](Agent& agent, Nanos /*now*/) { return agent.map(); });
+    if (!newest || map->epoch > newest->epoch) newest = std::move(map);
+  }
+  return newest;
 }
 
 void AgentRuntime::reserve_cache(TenantId tenant, std::uint64_t blocks) {

@@ -30,7 +30,9 @@ class AgentRuntime {
   [[nodiscard]] std::uint32_t incarnation() const { return incarnation_; }
   [[nodiscard]] bool spins() const { return config_.agent_cpu.spin; }
   [[nodiscard]] Epoch epoch();
+  // The newest that any partition has.
   [[nodiscard]] MapPtr map();
+  std::vector<Partition*> partitions();
   nlohmann::json stats();
   Tally tally();
 
@@ -45,7 +47,6 @@ class AgentRuntime {
   // Counts one more job there.
   Partition& choose_partition();
   void add_partition();
-  std::vector<Partition*> partitions();
   AgentCounters counters();
 
   const ClusterConfig& config_;

@@ -70,6 +70,8 @@ class RemoteCatalog final : public CatalogClient {
     return unpack<std::optional<std::vector<Permission>>>(reply.get<std::string>());
   }
 
+  Epoch newest_epoch() override { return controllers_.call("/map/epoch", addressed({}), 0); }
+
   std::vector<ListedRegion> list(TenantId tenant, const std::string& after) override {
     const Json reply = call("/region/page", {{"tenant", tenant}, {"after", after}});
     return unpack<std::vector<ListedRegion>>(reply.get<std::string>());
@@ -82,7 +84,7 @@ class RemoteCatalog final : public CatalogClient {
 
   void remove(TenantId tenant, const std::string& name, Nanos deadline) override {
     const Json lineage = call("/region/resolve", {{"tenant", tenant}, {"name", name}});
-    change("/region/remove", {{"lineage", lineage}}, deadline);
+    await_silent_nodes(change("/region/remove", {{"lineage", lineage}}, deadline), deadline);
   }
 
   void discard(const JobRef& job, RegionId region, Lifetime ended) override {

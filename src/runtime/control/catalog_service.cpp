@@ -7,6 +7,8 @@
 #include "base/pack.h"
 #include "base/size.h"
 #include "controller/capacity.h"
+#include "controller/catalog_keys.h"
+#include "protocol/clearance.h"
 #include "runtime/catalog_client.h"
 
 namespace ff {
@@ -60,6 +62,10 @@ Json authenticate(const Json& request, const State& state, Edit& /*edit*/) {
 
 Json tenant_rights(const Json& request, const State& state, Edit& /*edit*/) {
   return pack(state.catalog.rights(request.at("credential_hash"), request.at("regions")));
+}
+
+Json map_epoch(const Json& /*request*/, const State& state, Edit& /*edit*/) {
+  return state.map->epoch;
 }
 
 Json create_region(const Json& request, const State& state, Edit& edit) {
@@ -175,11 +181,13 @@ Json remove_tenant(const Json& request, const State& state, Edit& edit) {
   return {};
 }
 
+RegionGrant grant_in(const Json& request, const State& state) {
+  return {request.at("region"), named_tenant(request, "grantee", state).id,
+          request.at("permission")};
+}
+
 Json grant(const Json& request, const State& state, Edit& edit) {
-  state.catalog.grant(
-      named_tenant(request, "owner", state),
-      {request.at("region"), named_tenant(request, "grantee", state).id, request.at("permission")},
-      edit);
+  state.catalog.grant(named_tenant(request, "owner", state), grant_in(request, state), edit);
   return {};
 }
 
@@ -250,6 +258,52 @@ void check_caller(const Json& request, const State& state) {
   }
 }
 
+// The tenant that the call may take a right from, also if it is repeated.
+std::optional<TenantId> loser_of(Call call, const Json& request, const State& state) {
+  if (call == remove_tenant) return request.at("id").get<TenantId>();
+  if (call == set_tenant && request.contains("credential_hash")) {
+    return named_tenant(request, "name", state).id;
+  }
+  if (call != grant) return std::nullopt;
+  const RegionGrant given = grant_in(request, state);
+  return may_take_a_right(named_tenant(request, "owner", state), given)
+             ? std::optional(given.grantee)
+             : std::nullopt;
+}
+
+// The nodes that have a sealed region open which the call deletes, or any for a tenant that loses.
+std::vector<NodeId> holders_of(Call call, const Json& request, const State& state,
+                               const Edit& edit) {
+  const auto& regions = state.catalog.regions();
+  const std::optional<TenantId> loser = loser_of(call, request, state);
+  const auto named = request.contains("lineage")
+                         ? std::optional(packed<Lineage>(request, "lineage"))
+                         : std::nullopt;
+  const auto is_deleted = [&](RegionId id) {
+    const auto found = regions.find(id);
+    // A repeated call no longer knows which regions it has deleted.
+    if (found == regions.end()) return edit.empty();
+    if (call == remove_tenant) return found->second.tenant == loser;
+    if (edit.contains(region_key(id))) return true;
+    // A name may have more versions than fit in the edit.
+    const RegionRecord& version = found->second;
+    return version.replaced && !edit.empty() && named && version.tenant == named->owner &&
+           version.spec.name == named->name;
+  };
+  const auto loses = [&](const Holder& holder) {
+    return holder.tenant == loser && !holder.regions.empty();
+  };
+  const bool deletes = call == remove_region || call == remove_tenant;
+  std::vector<NodeId> nodes;
+  for (const auto& [node, record] : state.catalog.holds()) {
+    if ((deletes && std::ranges::any_of(record.regions, is_deleted)) ||
+        std::ranges::any_of(record.holders, loses)) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
 // It is the same for a repeated call, which changes nothing.
 Audience audience_of(Call call, const Json& request, const State& state) {
   // A new region may need the room of deleted ones.
@@ -257,13 +311,14 @@ Audience audience_of(Call call, const Json& request, const State& state) {
   const bool deletes = call == publish_region
                            ? state.catalog.regions().at(request.at("id")).spec.replace
                            : call == remove_region || call == remove_tenant;
-  return deletes ? Audience::kEveryone : Audience::kNobody;
+  return deletes || loser_of(call, request, state) ? Audience::kEveryone : Audience::kNobody;
 }
 
-constexpr std::array<std::pair<const char*, Call>, 23> kCalls{{
+constexpr std::array<std::pair<const char*, Call>, 24> kCalls{{
     {"/agent/hidden", hidden_regions},
     {"/agent/hold", hold_regions},
     {"/agent/register", register_agent},
+    {"/map/epoch", map_epoch},
     {"/region/create", create_region},
     {"/region/discard", discard_region},
     {"/region/grant", grant},
@@ -294,11 +349,13 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
   }
   Json reply;
   Audience audience = Audience::kNobody;
+  std::vector<NodeId> holders;
   const bool changed = ledger.update([&](const State& state, Edit& edit) {
     if (!state.map) fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
     check_caller(request, state);
     reply = call(request, state, edit);
     audience = audience_of(call, request, state);
+    if (audience == Audience::kEveryone) holders = holders_of(call, request, state, edit);
     // The state was read before this. So however long the commit is held up, it takes effect only
     // if nothing has been committed since the caller's time ran out.
     if (!edit.empty() && clock_now() >= deadline) {
@@ -308,7 +365,10 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
   if (changed) keeper.catalog_changed();
   if (audience != Audience::kNobody) {
     keeper.reflect_catalog();
-    await_map(audience);
+    const std::vector<NodeId> silent = await_map(audience, std::move(holders));
+    if (!silent.empty() && (call == remove_region || call == remove_tenant)) {
+      return {{"node", silent.front()}, {"wait_ns", kClearanceNs}};
+    }
   }
   return reply;
 } catch (const Error&) {

@@ -1,11 +1,14 @@
 // Runs a controller: its machine on a host, its ledger on etcd, and the admin endpoint.
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "base/parallel.h"
 #include "controller/transitions.h"
+#include "protocol/clearance.h"
 #include "runtime/control/catalog_service.h"
 #include "runtime/control/cluster_status.h"
 #include "runtime/control/crypto.h"
@@ -15,6 +18,7 @@
 #include "runtime/control/wait_until.h"
 #include "runtime/daemons.h"
 #include "runtime/host.h"
+#include "runtime/http/admin_client.h"
 #include "runtime/http/http_client.h"
 #include "runtime/http/metrics.h"
 #include "runtime/life_sign.h"
@@ -47,7 +51,10 @@ class ControllerDaemon {
                  [this] { return hears_most_servers(); }}) {
     admin_.emplace(
         AdminOptions{config.controllers[id].admin, config.secret, "controller", kAdminThreads});
-    serve_catalog(*admin_, ledger_, keeper_, [this](Audience audience) { await_map(audience); });
+    serve_catalog(*admin_, ledger_, keeper_,
+                  [this](Audience audience, std::vector<NodeId> holders) {
+                    return await_map(audience, std::move(holders));
+                  });
     admin_->handle("/status", [this](const Json&) { return status(); });
     admin_->handle("/agent/linked", [this](const Json&) { return linked_holders(); });
     marks_.serve(*admin_);
@@ -76,9 +83,9 @@ class ControllerDaemon {
   }
 
   // A server that stays silent is replaced, and an agent's leases run out, within the time allowed.
-  void await_map(Audience audience) {
+  std::vector<NodeId> await_map(Audience audience, std::vector<NodeId> holders) {
     const MapPtr map = stored_map();
-    if (!map) return;
+    if (!map) return {};
     const Timing& timing = config_.timing;
     // A silent server takes no writes, so a new region need not wait until it is replaced.
     const Nanos suspect_ns = audience == Audience::kServers
@@ -89,11 +96,18 @@ class ControllerDaemon {
       return audience == Audience::kServers ? controller_->servers_have(map->epoch)
                                             : controller_->agents_have(map->epoch, guard.now());
     });
-    if (audience == Audience::kEveryone) require_in_reach(map->epoch);
+    if (audience != Audience::kEveryone) return {};
+    {
+      const Host::Guard guard(*host_);
+      holders = controller_->unconfirmed(std::move(holders), map->epoch);
+    }
+    require_in_reach(*map, holders);
+    return holders;
   }
 
-  // Reads and writes need no controller, so nothing can stop a node that has a shard to itself.
-  void require_in_reach(Epoch epoch) {
+  // Reads and writes need no controller. So a node goes on under an older map for as long as its
+  // servers do: both of a shard's, or for sealed regions, enough for a clearance.
+  void require_in_reach(const ClusterMap& map, const std::vector<NodeId>& silent_holders) {
     std::map<NodeId, AgentRecord> agents;
     ledger_.peek([&](const Ledger::State& state) { agents = state.catalog.agents(); });
     std::vector<NodeId> nodes;
@@ -101,31 +115,43 @@ class ControllerDaemon {
     for (const auto& [node, agent] : agents) nodes.push_back(node);
     {
       const Host::Guard guard(*host_);
-      nodes = controller_->out_of_reach(std::move(nodes), epoch);
+      nodes = controller_->out_of_reach(std::move(nodes), map.epoch);
     }
-    if (nodes.empty() || have_lagging_servers_ended(epoch)) return;
+    if (nodes.empty() && silent_holders.empty()) return;
+    const std::vector<ServerId> lagging = lagging_servers(map);
+    const auto has_role = [&](ServerId id) {
+      return std::ranges::any_of(map.shards, [&](const auto& shard) { return shard.has_role(id); });
+    };
+    const auto counts = [&](ServerId id) { return counts_for_clearance(map.servers[id]); };
+    if (std::ranges::none_of(lagging, has_role)) nodes.clear();
+    if (std::cmp_greater_equal(std::ranges::count_if(lagging, counts),
+                               servers_for_clearance(map))) {
+      nodes.insert(nodes.end(), silent_holders.begin(), silent_holders.end());
+    }
     for (const NodeId node : nodes) {
       if (LifeSign::of(config_.directory, node, agents.at(node).incarnation) == Life::kEnded)
         continue;
       if (node < config_.nodes.size() && has_ended(config_.nodes[node].admin)) continue;
       fail(FF_UNAVAILABLE,
-           "node {} and some shard's servers can't be reached. The change is made, but jobs that "
-           "are cut off with them may use what it deleted until they hear",
-           node);
+           "{}, but node {} and server{} {} can't be reached: jobs that are cut off with them may "
+           "use what it took away until they hear",
+           kChangeIsMade, node, lagging.size() == 1 ? "" : "s", fmt::join(lagging, ", "));
     }
   }
 
-  bool have_lagging_servers_ended(Epoch epoch) {
-    const MapPtr map = stored_map();
+  // Those that lack the map, and may be running.
+  std::vector<ServerId> lagging_servers(const ClusterMap& map) {
     const std::vector<ServerReport> heard = reports();
-    for (std::size_t id = 0; id < map->servers.size(); ++id) {
-      const auto has_role = [&](const ShardConfig& shard) {
-        return shard.has_role(static_cast<ServerId>(id));
-      };
-      if (heard[id].map_epoch >= epoch || std::ranges::none_of(map->shards, has_role)) continue;
-      if (id >= config_.servers.size() || !has_ended(config_.servers[id].admin)) return false;
+    std::vector<char> lags(map.servers.size());
+    parallel_for(lags.size(), kAdminThreads, [&](std::size_t id) {
+      lags[id] = map.servers[id].incarnation != 0 && heard[id].map_epoch < map.epoch &&
+                 (id >= config_.servers.size() || !has_ended(config_.servers[id].admin));
+    });
+    std::vector<ServerId> ids;
+    for (std::size_t id = 0; id < lags.size(); ++id) {
+      if (lags[id]) ids.push_back(static_cast<ServerId>(id));
     }
-    return true;
+    return ids;
   }
 
   // A daemon has its admin port for as long as it serves.

@@ -75,7 +75,8 @@ void OperatorClient::set_tenant(const std::string& name, const TenantSettings& s
 
 void OperatorClient::remove_tenant(const std::string& name, bool delete_regions) const {
   const Json id = controllers_.call("/tenant/resolve", {{"name", name}});
-  controllers_.change("/tenant/remove", {{"id", id}, {"delete_regions", delete_regions}});
+  await_silent_nodes(
+      controllers_.change("/tenant/remove", {{"id", id}, {"delete_regions", delete_regions}}));
 }
 
 Json OperatorClient::tenants() const { return controllers_.call("/tenant/list", {}); }
@@ -84,11 +85,11 @@ Json OperatorClient::regions() const { return controllers_.call("/region/list", 
 
 void OperatorClient::remove_region(const std::string& owner, const std::string& name) const {
   const Json lineage = controllers_.call("/region/resolve", {{"tenant", owner}, {"name", name}});
-  controllers_.change("/region/remove", {{"lineage", lineage}});
+  await_silent_nodes(controllers_.change("/region/remove", {{"lineage", lineage}}));
 }
 
 void OperatorClient::remove_region(RegionId id) const {
-  controllers_.change("/region/remove", {{"id", id}});
+  await_silent_nodes(controllers_.change("/region/remove", {{"id", id}}));
 }
 
 void OperatorClient::grant(const std::string& owner, const std::string& region,

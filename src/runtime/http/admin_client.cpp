@@ -104,6 +104,18 @@ Json admin_call(const std::string& address, const std::string& secret, const std
   return Attempt().run(address, secret, path, request, timeout_ns);
 }
 
+void await_silent_nodes(const Json& reply, Nanos deadline) {
+  if (!reply.contains("wait_ns")) return;
+  const Nanos wait_ns = reply.at("wait_ns");
+  if (clock_now() + wait_ns > deadline) {
+    fail(FF_UNAVAILABLE,
+         "{}, but node {} can't be reached, and its jobs may read what they have cached for {} s "
+         "more",
+         kChangeIsMade, reply.at("node").get<NodeId>(), wait_ns / kSecond);
+  }
+  std::this_thread::sleep_for(std::chrono::nanoseconds(wait_ns));
+}
+
 Readiness probe(const std::string& address, Nanos timeout_ns) {
   try {
     const HttpReply reply =
@@ -156,6 +168,7 @@ Json ControllerClient::go_round(const std::string& path, const Json& request, Na
   // NOLINTNEXTLINE(clang-analyzer-deadcode.DeadStores): it is read after a catch.
   const Nanos patient_until = clock_now() + patience_ns;
   std::set<std::size_t> strangers;
+  std::string made;  // It says more than any other controller's failure.
   for (std::size_t next = preferred_, tries = 0;;) {
     Attempt attempt{.deadline = deadline.value_or(kNever), .needs_same_version = true};
     try {
@@ -171,6 +184,7 @@ Json ControllerClient::go_round(const std::string& path, const Json& request, Na
         throw;
       }
       attempts.causes[next] = error.what();
+      if (attempts.causes[next].starts_with(kChangeIsMade)) made = error.what();
     }
     attempts.is_any_sent |= attempt.is_sent;
     preferred_ = next = (next + 1) % controllers_.size();
@@ -184,6 +198,7 @@ Json ControllerClient::go_round(const std::string& path, const Json& request, Na
     if (now >= patient_until && tries >= controllers_.size()) break;
     std::this_thread::sleep_for(std::chrono::nanoseconds(pause_ns));
   }
+  if (!made.empty()) throw Error(FF_UNAVAILABLE, made);
   std::set<std::string> distinct;
   for (const auto& [controller, cause] : attempts.causes) distinct.insert(cause);
   fail(FF_UNAVAILABLE, "no controller can help: {}", absl::StrJoin(distinct, "; "));

@@ -26,6 +26,13 @@ class Stranger : public Error {
 Json admin_call(const std::string& address, const std::string& secret, const std::string& path,
                 const Json& request, Nanos timeout_ns);
 
+// How the message of an FF_UNAVAILABLE begins if the change is committed, and not known to be in
+// force everywhere.
+inline constexpr std::string_view kChangeIsMade = "the change is made";
+// A deletion's reply may say how long nodes that can't be told go on serving their caches. That is
+// longer than a controller may take, so the caller waits. Throws if the deadline comes first.
+void await_silent_nodes(const Json& reply, Nanos deadline = kNever);
+
 enum class Readiness : std::uint8_t { kSilent, kStarting, kReady };
 Readiness probe(const std::string& address, Nanos timeout_ns);
 
