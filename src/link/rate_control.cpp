@@ -36,6 +36,7 @@ constexpr double kMostGain = 0.4;
 constexpr double kTrialWeight = 0.25;  // Of one try's measure of a rate that is known.
 constexpr double kTrialCut = 0.88;
 constexpr double kLargestBurstBytes = 512 << 10;
+constexpr double kHopGoneBytes = 4 * kLargestBurstBytes;  // Beyond its rate.
 constexpr double kCheapRefillNs = 100 * kMicrosecond;
 // In tolerances. A try queues for about three. A new rate may be a mistake, so it is soon tried.
 constexpr Nanos kFirstHold = 40;
@@ -212,6 +213,10 @@ void RateControl::measure_queue(double sent_bytes, Nanos now) {
   const double least = hop_.is_tried() ? hop_.rate * kTrialCut : kDeepestCut * limit_of(hop_);
   const double served = std::max(train.served(), least);
   if (train.is_clearing() || served > kAlike * limit_of(hop_)) return;
+  // The try got through long ago, so this queue is the hop's return, and no measure of a try's
+  // cost.
+  const bool was_gone = hop_.excess_bytes > kHopGoneBytes && limit_of(hop_) > 2 * former_.rate;
+  if (was_gone && are_alike(served, former_.rate)) hop_ = {.burst_bytes = hop_.burst_bytes};
   const bool is_same = hop_.rate > 0 && are_alike(served, hop_.rate);
   const bool confirms = is_same && hop_.is_tried();
   hop_ = revised(hop_, std::min(served, ceiling_));

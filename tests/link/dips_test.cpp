@@ -74,11 +74,9 @@ TEST(Dips, LeaveBatchesAQuarterOfTheConfiguredRateWhateverLimitRemains) {
 }
 
 TEST(Dips, LeaveTheLinkFullOnceTheyAreOver) {
-  expect_known_issue([] {
-    RivalRig rig(kPath);
-    rig.run_for(kGapNs);
-    for (int round = 0; round < 4; ++round) EXPECT_GE(dip(rig), 0.8);
-  });
+  RivalRig rig(kPath);
+  rig.run_for(kGapNs);
+  for (int round = 0; round < 4; ++round) EXPECT_GE(dip(rig), 0.8);
 }
 
 }  // namespace
