@@ -1,6 +1,7 @@
 // Shares and demand's precedence, for programs that hint and read as real ones do.
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "sim/replay/data.h"
 
 namespace ff::sim {
@@ -139,6 +140,19 @@ TEST(Newcomer, ThatWastesMostBlocksGetsNoMoreThanItsShareFromTheStart) {
   cluster.run_for(300 * kMillisecond);
   const Hinter& flooder = cluster.add(1, 2, {.cache_blocks = 65536, .accuracy = 0.15});
   EXPECT_NEAR(cluster.part_of(old, flooder), 0.15 / 1.15, 0.013);
+}
+
+// It is due about 40 blocks a second, and is trusted until its first ones have been judged.
+TEST(Newcomer, NorDoesOneThatIsDueFewBlocks) {
+  constexpr double kLightPart = 0.15 / (0.15 + 8);
+  HintedCluster cluster(0.08, 200 * kMicrosecond);
+  cluster.control.edit([](ClusterMap& next) { next.weights = {{1, 8}, {2, 1}}; });
+  const Hinter& old = cluster.add(0, 1, {.patience_ns = kPatienceNs});
+  cluster.run_for(300 * kMillisecond);
+  const Hinter& light = cluster.add(1, 2, {.accuracy = 0.15, .patience_ns = kPatienceNs});
+  expect_known_issue([&] { EXPECT_NEAR(cluster.part_of(old, light) / kLightPart, 1, 0.1); });
+  cluster.run_for(kSecond);
+  EXPECT_NEAR(cluster.part_of(old, light) / kLightPart, 1, 0.1);
 }
 
 TEST(Liar, GetsNoMoreThanItsWeightHoweverManyUsesItClaims) {
