@@ -221,9 +221,6 @@ void RateControl::measure_queue(double sent_bytes, Nanos now) {
   const bool confirms = is_same && hop_.is_tried();
   hop_ = revised(hop_, std::min(served, ceiling_));
   if (is_same) hop_.age_ns = queue_.before.age_ns;
-  if (confirms && hop_.last_hold_ns == 0 && is_narrow(hop_.rate))
-    hop_.hold_ns =
-        std::max(hop_.hold_ns, std::min(2 * hop_.age_ns, static_cast<Nanos>(kLongestHoldNs)));
   if (confirms && hop_.last_hold_ns == 0) {
     const Nanos lasted_ns = are_alike(hop_.rate, former_.rate) ? former_.age_ns : 0;
     former_ = hop_;
