@@ -18,6 +18,7 @@ void parse(std::string_view line, std::vector<Area>& areas) {
     areas.back().is_watched = has(" um");
     areas.back().is_random = has(" rr");
     areas.back().is_wiped = has(" wf");
+    areas.back().is_withheld = has(" dc");
     areas.back().is_guarded |= has(" gu");
   } else if (line.starts_with("ProtectionKey:") && !areas.empty()) {
     areas.back().is_guarded = !line.ends_with(" 0");

@@ -22,10 +22,11 @@ struct Area {
   bool is_anonymous = false;         // And private.
   bool is_plain = false;             // The same, readable and writable.
   // Only with the flags:
-  bool is_watched = false;  // By some userfaultfd.
-  bool is_random = false;   // MADV_RANDOM
-  bool is_wiped = false;    // MADV_WIPEONFORK
-  bool is_guarded = false;  // By a protection key or, as far as Linux says, guard pages.
+  bool is_watched = false;   // By some userfaultfd.
+  bool is_random = false;    // MADV_RANDOM
+  bool is_wiped = false;     // MADV_WIPEONFORK
+  bool is_withheld = false;  // MADV_DONTFORK
+  bool is_guarded = false;   // By a protection key or, as far as Linux says, guard pages.
 };
 
 // In order of address, or empty if /proc can't be read. The flags cost a walk over the page tables.

@@ -38,7 +38,7 @@ Extractor::Extractor(const Parts& parts) : parts_(parts) {
 void Extractor::open() {
   annex_.open();
   if (!parts_.writable) return;
-  holds_.open(parts_.is_transparent);
+  holds_.open(parts_.has_own_descriptors);
   const Userfault& userfault = parts_.userfault;
   const Place staging = userfault.place(this->staging());
   if (!open_staging()) return;
@@ -90,7 +90,7 @@ void Extractor::move_out(Note& order) const {
       std::memcpy(&parts_.exchange.batches[order.batch][i], staging_.data() + i * kBlockBytes,
                   moved * kBlockBytes);
       std::fill_n(&parts_.exchange.slots[order.batch][i], moved, Slot::kTaken);
-      if (!parts_.is_transparent) put_back_mutexes(order, i, moved);
+      put_back_mutexes(order, i, moved);
       i += moved;
     } else if (errno == EAGAIN) {
       pass.reset();
@@ -183,7 +183,7 @@ bool Extractor::mark(Note& order, std::size_t first, std::size_t count) const {
   }
   std::fill_n(&parts_.exchange.slots[order.batch][first], count, Slot::kMarked);
   pass.reset();
-  if (!parts_.is_transparent) keep_mutexes(order, first, count);
+  keep_mutexes(order, first, count);
   return true;
 }
 

@@ -25,8 +25,7 @@ class Extractor {
     const Userfault& witness;
     Exchange& exchange;
     const Lifeline& lifeline;
-    // As in Evictor::Options. The preloaded library then knows where the mutexes are.
-    bool is_transparent = false;
+    bool has_own_descriptors = false;  // The evictor's table is not the program's.
   };
 
   explicit Extractor(const Parts& parts);

@@ -58,6 +58,15 @@ void Holds::open(bool has_own_descriptors) {
 
 bool Holds::has_pinned_pages() const { return number_in(status_, "\nVmPin:", 10) != 0; }
 
+bool Holds::has_ring() {
+  const FileDescriptor files = open_in(AT_FDCWD, "/proc/thread-self/fd");
+  return any_entry(files, [&](const char* file) {
+    std::array<char, 32> name{};
+    std::ignore = ::readlinkat(files.get(), file, name.data(), name.size() - 1);
+    return std::strcmp(name.data(), "anon_inode:[io_uring]") == 0;
+  });
+}
+
 bool Holds::has_direct_file() const {
   return has_own_descriptors_ ? has_direct_file_elsewhere() : has_direct_file_here();
 }

@@ -15,6 +15,8 @@ class Holds {
 
   // Whether the kernel keeps hold of any page for long, as for io_uring or RDMA.
   [[nodiscard]] bool has_pinned_pages() const;
+  // Whether this thread has a descriptor of io_uring, whose holds Linux doesn't always count.
+  [[nodiscard]] static bool has_ring();
   // Whether the program can read a file with O_DIRECT, or there is no telling. It looks at each
   // descriptor.
   [[nodiscard]] bool has_direct_file() const;

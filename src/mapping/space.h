@@ -8,6 +8,7 @@
 #include "mapping/arrivals.h"
 #include "mapping/extents.h"
 #include "mapping/fresh_runs.h"
+#include "mapping/growth.h"
 #include "mapping/heirs.h"
 #include "mapping/moved_pages.h"
 #include "mapping/prefetcher.h"
@@ -129,6 +130,7 @@ class Space final : private Residency {
   std::atomic<std::uint32_t> fill_cancellations_ = 0;
   PageTable table_;
   MovedPages moved_{paging_, userfault_};
+  Growth growth_{userfault_};
   Heirs heirs_{paging_, witness_};
   WriteBack write_back_;
   Arrivals arrivals_;

@@ -9,8 +9,10 @@ bool Space::read_news(Nanos now) {
   if (fork_.holds_changes) return read_during_fork(now);
   let_evictor_go_on();
   if (!exchange().gate.close()) return false;
+  growth_.watch_again();
   userfault_.read(faults_, changes_);
   if (exchange().take == Take::kLooking || !act_on_changes()) return false;
+  growth_.let_through(faults_);
   has_news_ = false;
   exchange().gate.open();
   return true;
@@ -53,6 +55,7 @@ void Space::apply(const Change& change) {
   if (change.kind == Change::Kind::kMoved) {
     ++fill_cancellations_;  // Zeros may be on their way to the new place.
     const Place distance = change.to - change.first;
+    growth_.note_move(change);
     moved_.shift(change.first, change.end, distance);
     const std::vector marked(marked_.lower_bound(change.first), marked_.lower_bound(change.end));
     for (const Place place : marked) marked_.insert(place + distance);

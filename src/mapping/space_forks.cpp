@@ -31,11 +31,13 @@ bool Space::read_during_fork(Nanos now) {
   if (is_changing && now < fork_.next_look) return false;
   if (!exchange().gate.close()) return false;  // A fill would take a fault out of the queue.
   fork_.next_look = now + kLookPeriod;
+  growth_.watch_again();
   userfault_.read_faults(faults_, changes_);
   fork_.is_in_doubt = std::ranges::find(faults_, fork_.thread, &Fault::thread) == faults_.end();
   const bool may_be_stuck = is_changing && ++fork_.looks > kMostLooks;
   if (!fork_.is_in_doubt || may_be_stuck) userfault_.read(faults_, changes_);
   act_on_changes();
+  growth_.let_through(faults_);
   exchange().gate.open();
   return false;
 }

@@ -1,10 +1,12 @@
 #include "preload/arena.h"
 
+#include <linux/mempolicy.h>
 #include <sys/syscall.h>
 
 #include <cstring>
 
 #include "base/no_cancellation.h"
+#include "mapping/holds.h"
 #include "mapping/page_map.h"
 #include "mapping/pager_socket.h"
 #include "mapping/secluded.h"
@@ -149,6 +151,7 @@ bool Arena::reset(Pages pages) {
     return false;
   }
   if (!is_far_ || reports_forks()) advise(pages, MADV_DOFORK);
+  withheld_.remove(reinterpret_cast<std::uintptr_t>(pages.data()), pages.size());
   advise(pages, kRemoveGuard);
   // The first fails where there are no protection keys.
   return (is_altered() && next().pkey_mprotect(pages.data(), pages.size(), kReadWrite, 0) == 0) ||
@@ -187,6 +190,7 @@ bool Arena::renew(Pages pages, int protection, int placement) {
     return false;
   }
   if (!is_far_) return true;
+  withheld_.remove(reinterpret_cast<std::uintptr_t>(pages.data()), pages.size());
   lent_.remove(offset(pages.data()), pages.size());
   evictor_->mark(pages);
   advise(pages, kOwnMark);
@@ -251,13 +255,26 @@ bool Arena::is_plain(Pages pages) {
     return false;
   auto reached = reinterpret_cast<std::uintptr_t>(pages.data());
   const std::uintptr_t end = reached + pages.size();
+  if (withheld_.overlaps(reached, pages.size())) return false;
   for (const Area& area : read_areas(/*with_flags=*/is_altered())) {
     if (area.start <= reached && reached < area.end && area.is_plain && !area.is_wiped &&
-        !area.is_guarded) {
+        !area.is_guarded && !(area.is_withheld && reports_forks())) {
       reached = area.end;
     }
   }
   return reached >= end && !is_locked(pages);
+}
+
+// A seal refuses even an mremap that changes nothing.
+bool Arena::has_ties(Pages pages) {
+  const NoCancellation no_cancellation;
+  Holds holds;
+  holds.open(/*has_own_descriptors=*/false);
+  int policy = MPOL_DEFAULT;
+  ::syscall(SYS_get_mempolicy, &policy, nullptr, 0L, pages.data(), long{MPOL_F_ADDR});
+  return holds.has_pinned_pages() || Holds::has_ring() || policy != MPOL_DEFAULT ||
+         (::syscall(SYS_mremap, pages.data(), kBlockBytes, kBlockBytes, 0L) == -1 &&
+          errno == EPERM);
 }
 
 // ---- For what can't be done on far memory ----

@@ -77,6 +77,9 @@ class Arena {
   // Whether some are far, and all are private, readable and writable, with no lock or advice that a
   // copy would lack.
   bool is_plain(Pages pages);
+  // Whether the kernel may know these pages by more than their bytes: it holds some page of the
+  // process, or they are sealed or have a memory policy.
+  static bool has_ties(Pages pages);
 
   // ---- For the program's own changes ----
   // Linux reports a change after making it, so two that overlap in time can be reported in the
@@ -130,7 +133,7 @@ class Arena {
 
   void connect(FileDescriptor link);
   void watch(Pages pages) const;
-  void watch_inherited(const Area& area) const;
+  void watch_inherited(const Area& area, Extents& gaps) const;
   bool open_up(std::size_t start, std::size_t size);
   bool renew(Pages pages, int protection, int placement);
   bool reset(Pages pages);
@@ -161,6 +164,9 @@ class Arena {
   Extents holes_;         // Unmapped when last seen.
   Extents lent_;          // To another userfaultfd.
   Extents moved_out_;     // Where far pages have been moved to outside the arena, by address.
+  // What the program has advised MADV_DONTFORK, by address. Where forks aren't reported, all far
+  // memory has that advice.
+  Extents withheld_;
   std::atomic<bool> has_moved_out_ = false;
   std::atomic<bool> is_altered_ = false;
   Pages last_kept_;

@@ -46,6 +46,7 @@ long Arena::change(Lock& lock, Pages replaced, Pages others, const Call& call) {
 
 void Arena::give_up(Pages pages) {
   moved_out_.remove(start_of(pages), pages.size());
+  withheld_.remove(start_of(pages), pages.size());
   const Pages part = inside(pages);
   for (Extents* each : {&free_, &ours_, &holes_, &lent_}) {
     each->remove(offset(part.data()), part.size());
@@ -63,7 +64,9 @@ void Arena::note_move(Pages from, Pages to) {
   const bool was_lent = is_lent(from);
   const bool was_ours = moved_out_.overlaps(start_of(from), from.size()) ||
                         ours_.overlaps(offset(inside(from).data()), inside(from).size());
+  const bool was_withheld = withheld_.covers(start_of(from), from.size());
   give_up(to);
+  if (was_withheld) withheld_.give_back(start_of(to), to.size());
   const Pages part = inside(to);
   if (was_lent) return lent_.give_back(offset(part.data()), part.size());
   if (!was_ours) return;
@@ -127,11 +130,16 @@ bool Arena::grow(Pages old, std::size_t size) {
 
 long Arena::give_advice(Pages pages, int advice) {
   Lock lock(mutex_);
+  const bool are_ours = contains(pages.data()) && ours_.covers(offset(pages.data()), pages.size());
+  if (advice == MADV_DOFORK) withheld_.remove(start_of(pages), pages.size());
+  if (advice == MADV_DOFORK && are_ours && !reports_forks()) return 0;
   // Freed pages would stay, and the pager would no longer count them.
-  const bool is_lazy = advice == MADV_FREE && contains(pages.data()) &&
-                       ours_.covers(offset(pages.data()), pages.size());
-  return change(lock, {}, pages,
-                [&] { return advise(pages, is_lazy ? MADV_DONTNEED : advice) ? 0 : -1; });
+  const int given = advice == MADV_FREE && are_ours ? MADV_DONTNEED : advice;
+  const long result = change(lock, {}, pages, [&] { return advise(pages, given) ? 0 : -1; });
+  if (advice == MADV_DONTFORK && result == 0 && !reports_forks()) {
+    withheld_.give_back(start_of(pages), pages.size());
+  }
+  return result;
 }
 
 long Arena::apart_from_forks(const Call& call) {

@@ -29,8 +29,12 @@ std::vector<Area> Arena::far_areas() const {
 }
 
 void Arena::unguard(const std::vector<Area>& areas) const {
+  if (reports_forks()) return;
   if (areas.empty()) advise(whole(), MADV_DOFORK);
   for (const Area& area : areas) advise(area.pages(), MADV_DOFORK);
+  for (const auto& [start, end] : withheld_.ranges()) {
+    advise(Area{start, end}.pages(), MADV_DONTFORK);
+  }
 }
 
 void Arena::before_fork(void (*bring_back)()) {
@@ -76,16 +80,20 @@ void Arena::after_fork_in_parent() {
   send_note(fork->child_link, {.kind = Note::Kind::kForked});
 }
 
-// Another thread of the parent may have unmapped or replaced some of it by a call that nobody saw.
-void Arena::watch_inherited(const Area& area) const try {
+// The parent may have withheld some of it. Another thread may have unmapped or replaced some by a
+// call that nobody saw.
+void Arena::watch_inherited(const Area& area, Extents& gaps) const try {
   watch(area.pages());
 } catch (const Error&) {
   const std::vector<Area> present = read_areas(/*with_flags=*/false);
   if (present.empty()) throw;
+  gaps.give_back(area.start, area.end - area.start);
   for (Area part : present) {
     part.start = std::max(part.start, area.start);
     part.end = std::min(part.end, area.end);
-    if (part.start < part.end && part.is_anonymous) watch(part.pages());
+    if (part.start >= part.end || !part.is_anonymous) continue;
+    watch(part.pages());
+    gaps.remove(part.start, part.end - part.start);
   }
 }
 
@@ -100,12 +108,18 @@ void Arena::after_fork_in_child() {
   try {
     connect(std::move(fork->child_link));
     const auto base = reinterpret_cast<std::uintptr_t>(base_);
+    Extents gaps = withheld_;
     for (Area area : fork->areas) {
       area.start = std::max(area.start, base);
       area.end = std::min(area.end, base + whole().size());
       if (area.start >= area.end) continue;
-      watch_inherited(area);
+      watch_inherited(area, gaps);
       if (area.is_wiped) advise(area.pages(), MADV_DONTNEED);
+    }
+    for (const auto& [start, end] : gaps.ranges()) {
+      const Pages gap = Area{start, end}.pages();
+      give_up(gap);
+      if (!inside(gap).empty()) ask(Request::kForget, inside(gap));
     }
   } catch (const std::exception& error) {
     die_of_lost_memory(error.what());

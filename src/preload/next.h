@@ -49,6 +49,7 @@ struct Next {
   FF_NEXT(freopen);
   FF_NEXT(fcntl);
   FF_NEXT(ioctl);
+  FF_NEXT(vmsplice);
   FF_NEXT(syscall);
   FF_NEXT(__register_atfork);
   FF_NEXT(fork);

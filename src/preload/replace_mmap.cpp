@@ -91,8 +91,7 @@ std::optional<long> advise_far(Arena& arena, Arena::Pages pages, int advice) {
       arena.note_altered();
       return arena.give_advice(pages, advice);
     case MADV_DOFORK:
-      if (arena.reports_forks()) break;
-      [[fallthrough]];
+      return arena.give_advice(pages, advice);
     case MADV_NORMAL:  // These would undo the marks of far memory.
     case MADV_SEQUENTIAL:
     case MADV_HUGEPAGE:
@@ -151,7 +150,7 @@ void* grow_far(Arena::Pages old, std::size_t size, int flags) {
     return nullptr;
   }
   if (far->arena.grow(old, size)) return old.data();
-  if (flags != MREMAP_MAYMOVE || !far->arena.is_plain(old)) return nullptr;
+  if (flags != MREMAP_MAYMOVE || !far->arena.is_plain(old) || Arena::has_ties(old)) return nullptr;
   void* moved = far->arena.map(round_up(size, kBlockBytes), kReadWrite);
   if (moved == nullptr) return nullptr;
   far->arena.copy(old, static_cast<std::byte*>(moved));

@@ -4,7 +4,9 @@
 #include <linux/sched.h>
 #include <linux/userfaultfd.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 
+#include <climits>
 #include <cstdarg>
 
 #include "mapping/last_thread.h"
@@ -59,6 +61,21 @@ void keep_futex(const Arguments& words) {
   }
 }
 
+// A pipe refers to their frames, unknown to the evictor. One call gives it no more than it holds.
+void keep_spliced(int pipe, const iovec* parts, std::size_t count) {
+  const int capacity = next().fcntl(pipe, F_GETPIPE_SZ);
+  if (parts == nullptr || count > IOV_MAX || capacity <= 0 ||
+      (next().fcntl(pipe, F_GETFL) & O_ACCMODE) == O_RDONLY) {
+    return;
+  }
+  std::size_t room = capacity;
+  for (const iovec& part : std::span(parts, count)) {
+    const std::size_t bytes = std::min(room, part.iov_len);
+    if (bytes != 0) far->arena.keep(part.iov_base, bytes);
+    room -= bytes;
+  }
+}
+
 long make(long call, const Arguments& words) noexcept {
   return next().syscall(call, words[0], words[1], words[2], words[3], words[4], words[5]);
 }
@@ -79,6 +96,9 @@ Arguments arguments_in(va_list rest) noexcept {
     if (call == SYS_unshare || call == SYS_setns) return change_namespace(call, words[0], words[1]);
     if (copies_process(call, words[0])) return copy_process([&] { return make(call, words); });
     if (call == SYS_futex) keep_futex(words);
+    if (call == SYS_vmsplice) {
+      keep_spliced(static_cast<int>(words[0]), reinterpret_cast<const iovec*>(words[1]), words[2]);
+    }
     if (call == SYS_mlockall) far->arena.leave();
   }
   return change_mappings(call, words);
@@ -152,6 +172,11 @@ FF_REPLACE int prlimit64(pid_t process, __rlimit_resource resource, const rlimit
 
 FF_REPLACE int setrlimit64(__rlimit_resource_t resource, const rlimit64* limit) noexcept {
   return setrlimit(resource, reinterpret_cast<const rlimit*>(limit));
+}
+
+FF_REPLACE ssize_t vmsplice(int pipe, const iovec* parts, std::size_t count, unsigned flags) {
+  if (far_arena() != nullptr) keep_spliced(pipe, parts, count);
+  return next().vmsplice(pipe, parts, count, flags);
 }
 
 FF_REPLACE int mlockall(int flags) noexcept {

@@ -56,6 +56,21 @@ def test_replaced_and_moved_pages_are_followed(case: str, tmp_path: Path) -> Non
     assert expect_the_same(case, "4M", tmp_path)["written_pages"] > 200
 
 
+@pytest.mark.parametrize(
+    "case",
+    "grown_policy grown_seal grown_registered_buffer grown_robust_mutex locked_growth".split(),
+)
+def test_growth_keeps_what_pages_are_tied_to(case: str, tmp_path: Path) -> None:
+    expect_the_same(case, "4M", tmp_path)
+
+
+@pytest.mark.parametrize(
+    "prefix", [[], pytest.param([BIN / "confine", "container"], marks=needs_device)]
+)
+def test_a_child_lacks_what_is_withheld(prefix: list[object], tmp_path: Path) -> None:
+    expect_the_same("withheld_pages", "4M", tmp_path, *prefix)
+
+
 def test_growth_leaves_unused_pages_alone(tmp_path: Path) -> None:
     assert expect_the_same("sparse_growth", "4M", tmp_path)["evicted_pages"] < 20_000
 
@@ -134,7 +149,7 @@ def test_it_goes_on_if_that_page_was_untouched() -> None:
     [
         *"packet_pipe no_descriptors priority_mutex futex_operations".split(),
         *"calls_in_handlers cancelled_in_call memory_file_by_other_names".split(),
-        *"forks_beside_closed_stream soft_dirty_pages".split(),
+        *"forks_beside_closed_stream soft_dirty_pages spliced_pages".split(),
         pytest.param("own_rights", marks=needs_root),
     ],
 )
@@ -145,7 +160,7 @@ def test_other_calls_are_undisturbed(case: str, tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     "case",
     [
-        *"forked_children patched_sealed_pages".split(),
+        *"forked_children patched_sealed_pages locked_growth".split(),
         pytest.param("locked_memory", marks=needs_root),
         pytest.param("last_thread_ends", marks=needs_plain_build),
         pytest.param("no_descriptors", marks=needs_plain_build),

@@ -63,6 +63,21 @@ inline Words map_words(std::size_t bytes) {
 
 inline Words filled(std::uint64_t seed) { return fill(map_words(kBytes), seed); }
 
+// Doubles a mapping whose last page is left in its way.
+inline Words grow_elsewhere(Words memory) {
+  const std::size_t bytes = memory.size_bytes() - kPage;
+  return words(::mremap(memory.data(), bytes, 2 * bytes, MREMAP_MAYMOVE), 2 * bytes);
+}
+
+// Linux fills the new pages of a locked mapping before the call returns. It stays one mapping.
+inline void grow_locked(Words memory) {
+  const Words old = fill(memory.first(65 * kWordsInPage), 1);
+  expect(::mlock(old.data(), old.size_bytes()) == 0);
+  const Words grown = grow_elsewhere(grow_elsewhere(old));
+  const std::size_t kept = old.size() - kWordsInPage;
+  expect(holds(grown.first(kept), 1) && is_zero(grown.subspan(kept)));
+}
+
 template <typename Body>
 pid_t in_child(Body body) {
   const pid_t child = ::fork();

@@ -14,15 +14,22 @@
 
 namespace {
 
+Words evict_others(Words memory) {
+  evict_everything();
+  return memory;
+}
+
 // io_uring keeps hold of a registered buffer's frames, and writes to those.
+template <Words (*kMeanwhile)(Words)>
 void registered_buffer() {
-  const Words buffer = fill(map_words(kBytes).first(4 * kWordsInPage), 1);
+  const Words memory = map_words(kBytes);
+  const Words buffer = fill(memory.first(4 * kWordsInPage), 1);
   io_uring_params layout{};
   const long ring = ::syscall(SYS_io_uring_setup, 1, &layout);
   if (ring < 0) ::_exit(77);  // This machine forbids it.
   const iovec range{buffer.data(), buffer.size_bytes()};
   expect(::syscall(SYS_io_uring_register, ring, IORING_REGISTER_BUFFERS, &range, 1) == 0);
-  evict_everything();
+  const Words now = kMeanwhile(memory).first(buffer.size());
 
   const auto map = [&](off_t part) {
     return words(::mmap(nullptr, kPage, kReadWrite, MAP_SHARED, int(ring), part), kPage).data();
@@ -35,20 +42,36 @@ void registered_buffer() {
   read.len = buffer.size_bytes();
   reinterpret_cast<std::uint32_t*>(map(IORING_OFF_SQ_RING))[layout.sq_off.tail / 4] = 1;
   expect(::syscall(SYS_io_uring_enter, ring, 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0) == 1);
-  expect(is_zero(buffer));
+  expect(is_zero(now));
 }
 
+template <std::size_t kGrownBytes>
 void robust_mutex() {
   auto* mutex = static_cast<pthread_mutex_t*>(std::malloc(kPage));
   pthread_mutexattr_t attributes;
   ::pthread_mutexattr_init(&attributes);
   ::pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
   ::pthread_mutex_init(mutex, &attributes);
+  if (kGrownBytes != 0) {
+    mutex = reinterpret_cast<pthread_mutex_t*>(words(std::realloc(mutex, kGrownBytes), 0).data());
+  }
   std::jthread([&] {
     ::pthread_mutex_lock(mutex);
     evict_everything();
   }).join();
   expect(::pthread_mutex_trylock(mutex) == EOWNERDEAD);
+}
+
+// The reader gets what the pages hold by then.
+void spliced_pages() {
+  const Words memory = fill(map_words(kBytes).first(2 * kWordsInPage), 1);
+  std::array<int, 2> ends{};
+  const iovec range{memory.data(), memory.size_bytes()};
+  expect(::pipe(ends.data()) == 0 && ::vmsplice(ends[1], &range, 1, 0) == 2 * kPage);
+  evict_everything();
+  fill(memory, 2);
+  std::array<std::uint64_t, 2 * kWordsInPage> got{};
+  expect(::read(ends[0], got.data(), sizeof got) == sizeof got && holds(got, 2));
 }
 
 // The thread forks there too, and ends without having touched its descriptor for a while.
@@ -97,8 +120,11 @@ void own_userfaultfd() {
 }  // namespace
 
 Cases kernel_cases() {
-  return {{"registered_buffer", registered_buffer},
-          {"robust_mutex", robust_mutex},
+  return {{"registered_buffer", registered_buffer<evict_others>},
+          {"grown_registered_buffer", registered_buffer<grow_elsewhere>},
+          {"spliced_pages", spliced_pages},
+          {"robust_mutex", robust_mutex<0>},
+          {"grown_robust_mutex", robust_mutex<kBytes>},
           {"own_stack", own_stack},
           {"memory_file", memory_file},
           {"own_userfaultfd", own_userfaultfd}};

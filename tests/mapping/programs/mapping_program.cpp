@@ -186,6 +186,7 @@ int main(int argc, char** argv) {
                            {"executable_pages", executable_pages},
                            {"unprivileged_call", unprivileged_call},
                            {"rewrites", rewrites},
+                           {"locked_growth", [] { grow_locked(words_of(new_mapping())); }},
                            {"direct_reads", [] { read_directly(words_of(new_mapping())); }},
                            {"bare_child_after_advice", bare_child_after_advice},
                            {"counts_without_agent", counts_without_agent},

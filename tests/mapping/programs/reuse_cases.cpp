@@ -1,4 +1,5 @@
 // What a program has done to pages goes with them when they move, and ends when they are given up.
+#include <linux/mempolicy.h>
 #include <malloc.h>
 #include <sys/shm.h>
 
@@ -87,6 +88,43 @@ void grown_advice() {
   const Words grown = words(::mremap(old.data(), kBytes, 2 * kBytes, MREMAP_MAYMOVE), kBytes);
   join(in_child([&] { expect(is_zero(grown)); }));
   expect(holds(grown, 1));
+}
+
+void grown_policy() {
+  const Words old = filled(1);
+  const unsigned long nodes = ~0UL;
+  if (::syscall(SYS_mbind, old.data(), kBytes, MPOL_BIND, &nodes, 64, 0) != 0) ::_exit(77);
+  int policy = MPOL_DEFAULT;
+  ::syscall(SYS_get_mempolicy, &policy, nullptr, 0, grow_elsewhere(old).data(), MPOL_F_ADDR);
+  expect(policy == MPOL_BIND);
+}
+
+void grown_seal() {
+  constexpr long kSeal = 462;
+  const Words old = filled(1);
+  if (::syscall(kSeal, old.data(), kBytes, 0) != 0) ::_exit(77);  // It takes Linux 6.10.
+  expect(::mremap(old.data(), kPart, kBytes, MREMAP_MAYMOVE) == MAP_FAILED && errno == EPERM);
+}
+
+// The child has nothing there, and may put what it likes.
+void withheld_pages() {
+  const auto expect_withheld = [](Words part) {
+    join(in_child([&] {
+      const int flags = kAnonymous | MAP_FIXED_NOREPLACE;
+      expect(Direct::map(part.data(), part.size_bytes(), kReadWrite, flags) == part.data());
+      fill(part, 2);
+      evict_everything();
+      expect(holds(part, 2));
+    }));
+  };
+  const Words memory = filled(1);
+  const Words part = memory.last(4 * kPart / 8);
+  Library::advise(part, MADV_DONTFORK);
+  for (int round = 0; round < 2; ++round) expect_withheld(part);
+  Library::advise(part, MADV_DOFORK);
+  join(in_child([&] { expect(holds(memory, 1)); }));
+  Library::advise(memory, MADV_DONTFORK);
+  expect_withheld(grow_elsewhere(memory).first(kPart / 8));
 }
 
 // Growing an inherited mapping must not make two of it.
@@ -212,6 +250,10 @@ Cases reuse_cases() {
           {"advised_moves", advised_moves<Library>},
           {"direct_advised_moves", advised_moves<Direct>},
           {"grown_advice", grown_advice},
+          {"grown_policy", grown_policy},
+          {"grown_seal", grown_seal},
+          {"locked_growth", [] { grow_locked(map_words(kBytes)); }},
+          {"withheld_pages", withheld_pages},
           {"grown_and_moved", grown_and_moved},
           {"mixed_moved", mixed_moved},
           {"refilled_remaps", refilled_remaps<Library>},

@@ -1,0 +1,34 @@
+// When mremap grows a locked mapping, Linux faults the new pages in before it reports the move, and
+// until then lets none be filled. So they are left unwatched for that moment.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "mapping/userfault.h"
+
+namespace ff::paging {
+
+class Growth {
+ public:
+  explicit Growth(const Userfault& userfault) : userfault_(userfault) {}
+
+  // Takes such faults out of the list, and lets their threads go on.
+  void let_through(std::vector<Fault>& faults);
+  // Before any report is read, so that the caller finds one mapping. One that hasn't finished
+  // faults again.
+  void watch_again();
+  void note_move(const Change& move);
+
+ private:
+  struct Part {
+    Place first = 0;
+    Place end = 0;
+    bool is_watched = true;
+  };
+
+  const Userfault& userfault_;
+  std::map<std::uint32_t, Part> added_;  // By thread, until its move is reported.
+};
+
+}  // namespace ff::paging
