@@ -27,6 +27,7 @@ inline Arena* far_arena() noexcept {
 void start_heap();
 void register_fork_handlers();
 void find_fork_flag();
+void redirect_fork_handlers();
 void redirect_mapping_calls();
 // Whenever the evictor has taken on the calling thread's ids.
 void note_evictors_ids();

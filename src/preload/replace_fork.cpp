@@ -31,6 +31,13 @@ std::atomic<bool> has_later_keys = false;
 std::atomic<int> other_handlers = 0;
 int handlers_to_come = 0;
 
+// The list has room for so many before it needs malloc.
+constexpr int kHandlersInPlace = 48;
+std::atomic<int> handlers = 0;
+// Null if an allocator in the program itself has given it.
+std::atomic<void*> handler_list = nullptr;
+std::atomic<std::size_t> handler_list_bytes = 0;
+
 // The C library's own copy of __libc_single_threaded.
 char* takes_no_locks = nullptr;
 // The program has one thread, and that is in `fork`.
@@ -61,6 +68,7 @@ void touch_what_the_child_will() {
   const std::size_t below = std::min(kStackInUseBytes, arena.offset(frame));
   if (arena.contains(frame)) arena.touch(frame - below, below + kStackInUseBytes);
   arena.touch(&errno, sizeof errno);
+  arena.touch(handler_list, handler_list_bytes);
   for (const FILE* stream = _IO_iter_begin(); stream != nullptr; stream = stream->_chain) {
     arena.touch(stream, sizeof *stream);
     arena.touch(stream->_lock, 2 * sizeof(void*));
@@ -74,7 +82,9 @@ void before_fork() {
     _IO_list_lock();
     far->heap.lock_all();
   }
-  far->arena.before_fork(far->has_heap || !has_later_keys ? touch_what_the_child_will : nullptr);
+  const bool is_list_known = handlers <= kHandlersInPlace || handler_list != nullptr;
+  const bool is_all_known = far->has_heap || (!has_later_keys && is_list_known);
+  far->arena.before_fork(is_all_known ? touch_what_the_child_will : nullptr);
   handlers_to_come = other_handlers;
 }
 
@@ -106,6 +116,14 @@ void after_fork_in_child() {
   after_other_handler_in_child();
 }
 
+int add_handlers(void (*before)(), void (*parent)(), void (*child)(), void* library) {
+  ++handlers;
+  is_adding_handler = true;
+  const int error = next().__register_atfork(before, parent, child, library);
+  is_adding_handler = false;
+  return error;
+}
+
 struct Start {
   int (*function)(void*);
   void* argument;
@@ -133,7 +151,15 @@ void prepare_to_share_memory(int flags, const void* cleared_at_end) {
 // handlers may touch far memory, and their constructors run before this one's.
 void register_fork_handlers() {
   [[maybe_unused]] static const int once =
-      next().__register_atfork(before_fork, after_fork_in_parent, after_fork_in_child, nullptr);
+      add_handlers(before_fork, after_fork_in_parent, after_fork_in_child, nullptr);
+}
+
+void* resize_handler_list(void* list, std::size_t size) {
+  void* resized = next().realloc(list, size);
+  if (resized == nullptr) return nullptr;
+  handler_list = resized;
+  handler_list_bytes = size;
+  return resized;
 }
 
 void find_fork_flag() {
@@ -154,12 +180,19 @@ long copy_process(const std::function<long()>& call) {
 FF_REPLACE int __register_atfork(void (*before)(), void (*parent)(), void (*child)(),
                                  void* library) {
   register_fork_handlers();
-  const int error = next().__register_atfork(before, parent, child, library);
+  const int error = add_handlers(before, parent, child, library);
   if ((far == nullptr || !far->has_heap) &&
-      next().__register_atfork(nullptr, nullptr, after_other_handler_in_child, nullptr) == 0) {
+      add_handlers(nullptr, nullptr, after_other_handler_in_child, nullptr) == 0) {
     ++other_handlers;
   }
   return error;
+}
+
+void redirect_fork_handlers() {
+  const void* const own = address_of(next().__register_atfork);
+  if (own == c_library_symbol("__register_atfork")) {
+    redirect_c_library(own, address_of(__register_atfork));
+  }
 }
 
 // An older library calls the C library's own, which goes past the replacement above.

@@ -6,6 +6,7 @@
 
 #include "preload/c_library.h"
 #include "preload/far.h"
+#include "preload/replace_fork.h"
 
 namespace ff::paging {
 namespace {
@@ -29,6 +30,7 @@ void* allocate_far(std::size_t size, std::size_t alignment, bool zeroed = false)
 }
 
 void* allocate(std::size_t size) {
+  if (is_adding_handler) return resize_handler_list(nullptr, size);
   void* object = allocate_far(with_gap(size), 1);
   return object != nullptr ? object : next().malloc(size);
 }
@@ -47,6 +49,7 @@ std::size_t usable_size(void* object) {
 void* reallocate(void* object, std::size_t size) {
   if (object == nullptr) return allocate(size);
   const bool was_far = is_far(object);
+  if (!was_far && is_adding_handler) return resize_handler_list(object, size);
   if (!was_far && !goes_far(size)) return next().realloc(object, size);
   if (size == 0) {
     release(object);

@@ -24,6 +24,7 @@ __attribute__((constructor)) void start() {
       far->arena.start_evictor();
       note_evictors_ids();
       find_fork_flag();
+      redirect_fork_handlers();
       start_heap();
       redirect_mapping_calls();
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)

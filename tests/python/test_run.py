@@ -97,7 +97,7 @@ def test_processes_may_have_another_allocator(
     script = "import os; a = bytearray(b'x') * (48 << 20); os.fork() and os.wait(); a.count(1)"
     preloaded = ["sh", "-c", f'LD_PRELOAD=$LD_PRELOAD:{library} exec "$@"', "sh"]
     run_far(tmp_path, *preloaded, sys.executable, "-c", script)
-    for case in ("reallocs", "copies_streams", "fork_while_paging"):
+    for case in ("reallocs", "copies_streams", "fork_while_paging", "many_fork_handlers"):
         run_far(tmp_path, *preloaded, FAR_PROGRAM, case, fetches=False)
 
 

@@ -149,7 +149,7 @@ def test_it_goes_on_if_that_page_was_untouched() -> None:
     [
         *"packet_pipe no_descriptors priority_mutex futex_operations".split(),
         *"calls_in_handlers cancelled_in_call memory_file_by_other_names".split(),
-        *"forks_beside_closed_stream soft_dirty_pages spliced_pages".split(),
+        *"many_fork_handlers forks_beside_closed_stream soft_dirty_pages spliced_pages".split(),
         pytest.param("own_rights", marks=needs_root),
     ],
 )

@@ -214,6 +214,20 @@ void fork_waits_for_a_drop() {
   ::_exit(WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status));
 }
 
+// There are more than the C library has room for. Its list of them is evicted at the last moment,
+// as the child's link to the pager is made.
+void many_fork_handlers() {
+  constexpr int kHandlers = 60;
+  static int handlers_run = 0;
+  const Words memory = fill(map_words(kLength), 1);
+  const Words others = map_words(kBytes);
+  for (int i = 0; i < kHandlers; ++i) ::pthread_atfork(nullptr, nullptr, [] { ++handlers_run; });
+  std::thread(answer_with, hold_back(SYS_connect, SYS_connect), [=](const seccomp_data&) {
+    for (int round = 0; round < 8; ++round) fill(others, 2);
+  }).detach();
+  join(in_child([&] { expect(handlers_run == kHandlers && holds(memory, 1)); }));
+}
+
 // The mapping stays locked, which msync tells.
 void locks_at_eviction() {
   std::thread(answer_calls, hold_back_evictions()).detach();
@@ -236,5 +250,6 @@ Cases race_cases() {
           {"writes_beside_replacement", writes_beside_replacement<1>},
           {"writes_beside_fresh_replacement", writes_beside_replacement<0>},
           {"fork_waits_for_a_drop", fork_waits_for_a_drop},
+          {"many_fork_handlers", many_fork_handlers},
           {"locks_at_eviction", locks_at_eviction}};
 }
