@@ -1,8 +1,12 @@
 #include "client/absences.h"
 
+#include <sys/stat.h>
+
 #include <map>
 
+#include "base/clock.h"
 #include "client/forks.h"
+#include "protocol/agent_pulse.h"
 
 namespace ff {
 namespace {
@@ -26,6 +30,17 @@ bool has_given_up_on_agent(const std::filesystem::path& socket, Nanos now, Nanos
   if (found == last_missed().end() || now - found->second > memory_ns) return false;
   found->second = now;
   return true;
+}
+
+// The wall clock is the one that all time namespaces share.
+Nanos time_without_pulse(const std::filesystem::path& directory, unsigned node) {
+  const Nanos now = read_clock(CLOCK_REALTIME);
+  struct stat file {};
+  if (stat(agent_pulse(directory, node).c_str(), &file) != 0) return 0;
+  const Nanos last = file.st_mtim.tv_sec * kSecond + file.st_mtim.tv_nsec;
+  // Some file systems keep only whole seconds.
+  const Nanos slack_ns = kAgentPulsePeriod + (file.st_mtim.tv_nsec == 0 ? kSecond : 0);
+  return std::max<Nanos>(now - last - slack_ns, 0);
 }
 
 }  // namespace ff

@@ -14,4 +14,7 @@ void give_up_on_agent(const std::filesystem::path& socket, Nanos now);
 // For a call that finds it missing. That holds until none has for `memory_ns`.
 bool has_given_up_on_agent(const std::filesystem::path& socket, Nanos now, Nanos memory_ns);
 
+// For how long, at least, the node's pulse has stood still. 0 if it has none.
+Nanos time_without_pulse(const std::filesystem::path& directory, unsigned node);
+
 }  // namespace ff

@@ -326,7 +326,10 @@ void AgentLink::note_vain_wait() const {
 }
 
 void AgentLink::fail_if_long_absent() const {
-  if (clock_now() - identity_.timeout_ns() > absent_since_) fail_lost();
+  const Nanos since = absent_since_;
+  if (since == kNever) return;
+  const Nanos unseen_ns = time_without_pulse(identity_.directory, identity_.node);
+  if (std::max(clock_now() - since, unseen_ns) > identity_.timeout_ns()) fail_lost();
 }
 
 void AgentLink::fail_silent() const {
