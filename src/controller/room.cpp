@@ -76,8 +76,10 @@ std::size_t count_without_room(const ClusterMap& map, const Holdings& holdings) 
 }
 
 bool is_on_one_host(const ClusterMap& map, const ShardConfig& shard) {
-  const ServerId other = shard.filling && !shard.bases.empty() ? shard.bases.front() : shard.backup;
-  return other != kNoServer && share_host(map.servers[shard.primary], map.servers[other]);
+  const auto is_beside_primary = [&](ServerId other) {
+    return other != kNoServer && share_host(map.servers[shard.primary], map.servers[other]);
+  };
+  return is_beside_primary(shard.backup) || std::ranges::any_of(shard.bases, is_beside_primary);
 }
 
 }  // namespace ff

@@ -56,7 +56,7 @@ class Room {
 // The shards that lack a second copy, or can't complete one, only because no server has room.
 std::size_t count_without_room(const ClusterMap& map, const Holdings& holdings);
 
-// Whether the shard's full copies are both on one host.
+// Whether the primary's host has a part of the second copy, which is the backup and the bases.
 bool is_on_one_host(const ClusterMap& map, const ShardConfig& shard);
 
 }  // namespace ff

@@ -4,6 +4,7 @@
 
 #include "controller/invariants.h"
 #include "controller/maps.h"
+#include "controller/room.h"
 
 namespace ff {
 namespace {
@@ -33,6 +34,15 @@ class ShardTest : public testing::Test {
     return {entry, with_data ? map.servers[server].incarnation : 0};
   }
   void lose(ServerId server) { apply({.joins = {{server, restart(server, false)}}}); }
+  bool outlasts_any_host() {
+    std::map<std::string, News> losses;
+    for (std::size_t id = 0; id < map.servers.size(); ++id) {
+      losses[map.servers[id].host].joins[id] = restart(id, false);
+    }
+    return std::ranges::all_of(losses, [&](const auto& loss) {
+      return repair(map, loss.second, reports).shards[0].reset_epoch == 0;
+    });
+  }
 
   [[nodiscard]] const ShardConfig& shard() const { return map.shards[0]; }
   // Such as "0, filling 2".
@@ -174,6 +184,28 @@ TEST_F(ShardTest, AServerThatIsBackGetsNoCopyUntilItHasSeenThatItIs) {
     map = repair(map, {.confirmed = {1}});
     EXPECT_EQ(roles(), "0, filling 1");
   }
+}
+
+// Each layout of four servers on hosts, after each series of three short pauses.
+TEST_F(ShardTest, ThatCountsAsSafeOutlastsTheLossOfAnyHost) {
+  constexpr int kServers = 4;
+  const auto digit = [](int number, int place) { return number >> (2 * place) & 3; };
+  int safe_moves = 0;
+  for (int layout = 0; layout < 1 << 6; ++layout) {
+    for (int pauses = 0; pauses < 1 << 6; ++pauses) {
+      std::vector<ServerEntry> servers = entries(kServers);
+      for (int id = 0; id < kServers; ++id) servers[id].host = std::to_string(digit(layout, id));
+      map = first_map(7, servers, 1);
+      for (int step = 0; step < 3; ++step) {
+        suspect(digit(pauses, step));
+        hear(digit(pauses, step));
+        if (is_degraded(map, shard()) || is_on_one_host(map, shard())) continue;
+        safe_moves += shard().filling ? 1 : 0;
+        ASSERT_TRUE(outlasts_any_host()) << layout << " " << pauses;
+      }
+    }
+  }
+  EXPECT_GT(safe_moves, 0);
 }
 
 TEST_F(ShardTest, ALoneServerKeepsOneCopyUntilAnotherJoins) {
