@@ -126,6 +126,30 @@ TEST_F(Folders, UpKeepsWhatWasEditedInTheClusterFile) {
   EXPECT_EQ(config.nodes[1].cache_limit_blocks, 1 << 16);
 }
 
+// As when it has read the file, and then waited for an `up` that added a server.
+TEST_F(Folders, ACommandActsOnTheClusterAsItIsOnceItHasItsTurn) {
+  up();
+  LocalCluster stopper = LocalCluster::attach(directory);
+  LocalCluster eraser = LocalCluster::attach(directory);
+  const ServerId added = cluster->add_server();
+  cluster->wait_ready(Role::kServer, added);
+  stopper.down();
+  EXPECT_FALSE(cluster->is_running());
+  cluster->start(Role::kServer, added);
+  eraser.erase();
+  EXPECT_FALSE(has_running_daemon(directory));
+}
+
+TEST_F(Folders, DownFailsIfTheClusterFileLeavesOutARunningServer) {
+  up();
+  const ClusterConfig whole = cluster->config();
+  change_config([](ClusterConfig& config) { config.servers.pop_back(); });
+  EXPECT_THAT([&] { LocalCluster::attach(directory).down(); }, Fails(FF_NOT_FOUND, "not list"));
+  change_config([&](ClusterConfig& config) { config = whole; });
+  LocalCluster::attach(directory).down();
+  EXPECT_FALSE(cluster->is_running());
+}
+
 TEST_F(Folders, UpDoesNotBringBackARemovedTenant) {
   up();
   OperatorClient(cluster->config()).remove_tenant("default", false);

@@ -72,9 +72,13 @@ class LocalCluster::Impl {
   }
 
   void down() {
-    const FileDescriptor lock = directory_.lock();
+    const FileDescriptor lock = take_turn();
     if (daemons.is_running()) daemons.require_room_to_save();
     const std::vector<std::string> failures = daemons.stop_all();
+    if (failures.empty() && has_running_daemon(directory_.path())) {
+      fail(FF_NOT_FOUND, "daemons that {} does not list still run, and have saved nothing",
+           config_file().string());
+    }
     if (failures.empty()) return;
     if (!daemons.is_running()) fail(FF_DATA_LOST, "{}", failures.front());
     fail(FF_UNAVAILABLE, "{}. `fairfetch cluster down` tries again, and `up` starts the rest",
@@ -83,13 +87,13 @@ class LocalCluster::Impl {
 
   void erase() {
     directory_.require_local(config);
-    const FileDescriptor lock = directory_.lock();
+    const FileDescriptor lock = take_turn();
     for (const auto& [role, id] : all_daemons(config)) daemons.kill(role, id);
     directory_.erase();
   }
 
   bool move_to(const fs::path& target) {
-    const FileDescriptor lock = directory_.lock();
+    const FileDescriptor lock = take_turn();
     directory_.require_local(config);
     // What a link leads to would be erased with the old folder, or be lost to the new one.
     const auto is_link = [](const fs::directory_entry& entry) { return entry.is_symlink(); };
@@ -102,7 +106,7 @@ class LocalCluster::Impl {
   }
 
   std::size_t revive() {
-    const FileDescriptor lock = directory_.lock();
+    const FileDescriptor lock = take_turn();
     directory_.require_local(config);
     // A stop that was cut short leaves daemons that are about to end.
     daemons.await_saves();
@@ -129,9 +133,8 @@ class LocalCluster::Impl {
     if (config.servers.size() == kMaxServers)
       fail(FF_LIMIT, "a cluster has {} servers at most", kMaxServers);
     directory_.require_local(config);
-    const FileDescriptor lock = directory_.lock();
     const std::size_t id = config.servers.size();
-    load();
+    const FileDescriptor lock = take_turn();
     if (config.servers.size() != id) fail(FF_EXISTS, "server {} has just been added", id);
     ports_.adopt(config);
     const std::string listen = ports_.reserve();
@@ -149,6 +152,12 @@ class LocalCluster::Impl {
 
  private:
   [[nodiscard]] fs::path config_file() const { return directory_.config_file(); }
+  // The command that had the lock may have changed the cluster.
+  [[nodiscard]] FileDescriptor take_turn() {
+    FileDescriptor lock = directory_.lock();
+    load();
+    return lock;
+  }
   // It exists until the cluster has been given its first tenant.
   [[nodiscard]] fs::path founding_file() const { return directory_.path() / "founding"; }
   void make_token(const char* name) const {
