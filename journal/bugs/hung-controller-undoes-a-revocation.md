@@ -23,6 +23,13 @@ commit itself.
 **Considered, and not built.** A check on arrival misses the queue. An etcd lease as the commit's own deadline is coarse, and is renewed at each
 election. A commit for every read would close the last gap, but nothing could be opened while etcd is full, and no backup would stay good.
 
-**What remains.** A change that failed in doubt can still land later if its controller stopped between the check and the commit, nothing at all has
-been committed since, and the caller could reach no other controller. It can't undo a later change to the catalog. The expected failure
-`ACommitThatIsHeldUpIsVoidOnceItsCallHasFailed` holds the commit up on its way to etcd. The caller is told that the change may take effect, and etcd can't put a deadline on a commit.
+**A commit that is held up.** A change that failed in doubt could still land later if its controller stopped between the check and the commit, nothing at all was committed
+since, and the caller could reach no other controller. An operator could list the grants, see that it had not happened, and have it happen afterwards.
+
+Such a change now takes two commits. The first only *announces* it, and the second is on condition of that head. A controller that finds an announcement waits up to 100 ms for the head to change, and otherwise makes an empty commit,
+before it answers anything. So only the reads that could be wrong pay for a commit, and a backup stays good. `ACommitThatIsHeldUpIsVoidOnceTheCatalogIsSeenWithoutIt` fails without the announcement.
+The cost is one more commit for each publish, delete, grant, drain and change of a tenant, so etcd must be twice as quick to finish one within a call's time. A failover waits up to 100 ms for a controller that died in between. A full etcd takes no empty commit, so reads go on there without one.
+
+**What remains.** The commit can still land after its call has failed if no controller has read etcd since: the expected failure `ACommitThatIsHeldUpIsVoidOnceItsCallHasFailed`. No user can tell that from a commit that landed at once and whose answer was lost, which
+"may have taken effect" allows. Nor can it be closed. Some message to etcd makes the change, and the caller and its controller can be cut off from then on. The caller must give up in the end, and etcd acts alike whenever the message arrives, unless its
+condition has changed. Only a clock in etcd could change that unasked. Its leases are the only one, and each election renews them, so they bound nothing.

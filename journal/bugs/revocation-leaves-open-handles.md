@@ -41,4 +41,7 @@ The tests are `CachedSealedBlocksEndWhileTheirAgentIsPaused`, which was an expec
 Its cost is availability. Cached sealed blocks outlast their agent by 4 to 5 s, where they lasted until the next one. A node serves nothing from 5 s after it has lost both the controllers and more than half of the servers, or has heard of a revocation
 and can't ask what it means, as when all controllers die just after one. A node that has only sealed regions open now asks each server for a lease twice a second, so a failover can wait a lease for it if it is paused. A hit has one more load, and a busy thread one more system call in each 50 ms.
 
+Independent testing of the catalog found two more ways at the same time, and the same change ends both. A node with only sealed regions open asked no server anything, so without the controllers it never heard of a revocation:
+`ARevocationReachesANodeThatHasOnlySealedRegionsOpen`. And a controller that had just started knew of no agent to wait for, so a delete returned before a healthy node had it: `ADeletionWaitsForANodeThatANewControllerHasNotHeardYet`.
+
 **What remains.** Bytes that are in a program's own memory, such as a mapping's resident pages, can't be taken back. A node that is cut off with half of the servers sees just what it would if all controllers were down, so it goes on, and the command says so.

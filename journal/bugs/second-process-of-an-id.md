@@ -16,8 +16,18 @@ lines reverted.
 
 **Cost.** A server that moves without its data waits up to 2 s for a dead host's silence, and for as long as a hung process holds the old port.
 
-**Still open.** The old process may be cut off, with some agents, from both the controllers and its successor. To it that looks just like all
-controllers being down, when open regions must work. To the rest it looks just like a dead host, whose id must be able to start empty. No rule can
-keep both promises and be right here: one would have to go, through leases from the controllers or an operator's confirmation. It takes a shard whose
+**Still open.** The old process may be cut off, with some agents, from both the controllers and its successor. It takes a shard whose
 every copy is replaced so. `Successors.AnIdIsNotServedByAProcessThatIsCutOffWithItsReaders` shows the stale read, as an expected failure. At first it
 failed by chance for a reason of its own: it asked for the status with the secret that it had just replaced.
+
+A node's [clearance](revocation-leaves-open-handles.md) now ends those reads 5 s after the cut, unless half of the servers or more are on its side.
+
+**Why no fix for the rest keeps every promise.** Call the old servers and their agents side A, and the controllers, etcd and the successors side B. Take three histories that are the same up to time T.
+
+1. At T all of side B loses power. Open regions must work with all controllers down, so A serves its cached and stored blocks for any time.
+2. At T all of side A loses power for good, and its ids are started empty on B. Writes must succeed again once faults end, so after some time B acknowledges one.
+3. At T the network parts A from B, and the ids are started empty on B.
+
+In the third, A gets just the messages that it gets in the first, and B those of the second. So B acknowledges a write, and A later serves the older bytes. No timeout helps, since A must go on for ever.
+Leases from the controllers give up the first promise. Refusing an id whose last address is silent gives up the second, and a flag that overrides the refusal only moves the operator's word from the start of the process to the flag.
+A majority of servers can't decide either, since B's are new processes with no memory. So the guarantees assume one process for each id.

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <string>
 
+#include "protocol/cluster_map.h"
 #include "protocol/region.h"
 
 namespace ff {
@@ -84,8 +85,9 @@ struct Restoration {
   FullRegionId region = 0;
   bool writable = false;
   bool is_owner = false;  // It is private or unpublished, and goes with this handle.
+  Term term;              // As the last agent that opened it gave it.
 
-  FF_FIELDS(handle, region, writable, is_owner)
+  FF_FIELDS(handle, region, writable, is_owner, term)
 };
 
 struct Restored {
@@ -147,9 +149,10 @@ struct JobReply {
   std::uint64_t predictor_bytes = 0;
   std::vector<ListedRegion> listed;
   std::vector<Restored> restored;
+  Term term;  // Of the agent's Registration, with an opening.
 
   FF_FIELDS(status, message, spin, job, member, start, region, stats, predictor_ns, predictor_bytes,
-            listed, restored)
+            listed, restored, term)
 };
 
 // What a stopping agent sends last. It has answered each call that it took up.

@@ -23,8 +23,17 @@ struct Registration {
   std::vector<RegionId> held;
   std::uint64_t cluster_id = 0;  // No other cluster takes this start's calls.
   std::vector<Holder> holders;
+  // That of the controller which took it. A backup stops every daemon, so none that is older than
+  // this start has that term.
+  Term term;
+  std::vector<Term> terms;  // The map's until then.
 
-  FF_FIELDS(node, incarnation, held, cluster_id, holders)
+  // Whether the cluster has been restored from a backup that is older than a start with that term.
+  [[nodiscard]] bool has_lost(const Term& other) const {
+    if (other.id == 0 || terms.empty() || other == term) return false;
+    return other.first >= terms.front().first && std::ranges::count(terms, other) == 0;
+  }
+  FF_FIELDS(node, incarnation, held, cluster_id, holders, term, terms)
 };
 
 struct Opened {

@@ -254,6 +254,27 @@ TEST_F(PartitionTest, ARevocationReachesANodeThatHearsOnlyTheServers) {
   expect_denied_soon(region);
 }
 
+TEST_F(PartitionTest, ARevocationReachesANodeThatHasOnlySealedRegionsOpen) {
+  show_only_controller_1_to({{Role::kAgent, 1}});
+  seal(attach(), 100);
+  cluster->grant("default", "table", "guest", false);
+  const auto table = warm(attach_as(guest).open("default/table"));
+  cluster->stop(Role::kController, 1);
+  operators().grant("default", "table", "guest", Permission::kNone);
+  expect_denied_soon(table);
+}
+
+TEST_F(CutOffTest, ADeletionWaitsForANodeThatANewControllerHasNotHeardYet) {
+  for (int round = 0; round < 3; ++round) {
+    seal(attach(), 100);
+    const auto table = warm(attach(1).open("table"));
+    cluster->stop(Role::kController, 0);
+    restart(Role::kController, 0);
+    operators().remove_region("default", "table");
+    EXPECT_NE(try_read(table), FF_OK);
+  }
+}
+
 TEST_F(PartitionTest, ADeletionDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt) {
   store("data", 100);
   show_only_controller_1_to(

@@ -49,6 +49,43 @@ class LateCallTest : public DeploymentTest {
     body = client.Post(path, {{kNonceHeader, nonce}}, body, kBinary)->body;
     return Json::from_msgpack(decrypt(secret, reply_context(nonce), body).value_or(""));
   }
+  // The path to etcd fails with the commit on it. Leaves the controller dead.
+  void hold_up_a_commit() {
+    up();
+    patient = cluster->config();
+    patient.timing = patient.timing.slowed(20);
+    EtcdClient store(patient);
+    std::mutex mutex;
+    httplib::Server path;
+    path.Post("/v3/(.*)", [&](const httplib::Request& request, httplib::Response& reply) {
+      const std::lock_guard lock(mutex);
+      const bool adds_tenant =
+          request.body.find(absl::Base64Escape("/fairfetch/tenant/2")) != std::string::npos;
+      if (held.is_null() && adds_tenant) held = Json::parse(request.body);
+      if (held.is_null())
+        reply.set_content(store.call(request.matches[1], Json::parse(request.body)).dump(),
+                          "application/json");
+      if (!held.is_null()) reply.status = 503;
+    });
+    const int port = path.bind_to_any_port("127.0.0.1");
+    const std::jthread listener([&](const std::stop_token& stop) {
+      const std::stop_callback on_stop(stop, [&] { path.stop(); });
+      path.listen_after_bind();
+    });
+    ASSERT_TRUE(wait_until(kPatience, [&] { return path.is_running(); }));
+    cluster->stop(Role::kController, 0);
+    change_config(
+        [&](ClusterConfig& config) { config.etcd = {fmt::format("http://127.0.0.1:{}", port)}; });
+    restart(Role::kController, 0);
+    EXPECT_THAT([&] { cluster->add_tenant("late"); }, Fails(FF_UNAVAILABLE, ""));
+    cluster->kill(Role::kController, 0);
+    const std::lock_guard lock(mutex);
+    ASSERT_FALSE(held.is_null());
+  }
+  bool lands() { return EtcdClient(patient).call("kv/txn", held).value("succeeded", false); }
+
+  ClusterConfig patient;
+  Json held;
 };
 
 TEST_F(LateCallTest, ADeleteThatHasFailedSparesALaterRegion) {
@@ -129,7 +166,7 @@ TEST_F(LateCallTest, AnAgentOfAnotherClusterIsRefused) {
 // Every commit is on condition that the head is unchanged.
 TEST_F(LateCallTest, SettlingVoidsACommitThatWasHeldUp) {
   up();
-  ClusterConfig patient = cluster->config();
+  patient = cluster->config();
   patient.timing = patient.timing.slowed(20);
   EtcdClient etcd(patient);
   const std::string head = etcd.list_unless({"head", ""}, 0).value().values.at("head");
@@ -137,41 +174,18 @@ TEST_F(LateCallTest, SettlingVoidsACommitThatWasHeldUp) {
   EXPECT_FALSE(etcd.commit_if({"head", head}, {{"held-up", ""}}));
 }
 
-// The path to etcd fails with the commit on it, and delivers that later.
 TEST_F(LateCallTest, ACommitThatIsHeldUpIsVoidOnceItsCallHasFailed) {
-  up();
-  ClusterConfig patient = cluster->config();
-  patient.timing = patient.timing.slowed(20);
-  EtcdClient store(patient);
-  std::mutex mutex;
-  Json held;
-  httplib::Server path;
-  path.Post("/v3/(.*)", [&](const httplib::Request& request, httplib::Response& reply) {
-    const std::lock_guard lock(mutex);
-    const bool adds_tenant =
-        request.body.find(absl::Base64Escape("/fairfetch/tenant/2")) != std::string::npos;
-    if (held.is_null() && adds_tenant) held = Json::parse(request.body);
-    if (held.is_null())
-      reply.set_content(store.call(request.matches[1], Json::parse(request.body)).dump(),
-                        "application/json");
-    if (!held.is_null()) reply.status = 503;
-  });
-  const int port = path.bind_to_any_port("127.0.0.1");
-  const std::jthread listener([&](const std::stop_token& stop) {
-    const std::stop_callback on_stop(stop, [&] { path.stop(); });
-    path.listen_after_bind();
-  });
-  ASSERT_TRUE(wait_until(kPatience, [&] { return path.is_running(); }));
-  cluster->stop(Role::kController, 0);
-  change_config(
-      [&](ClusterConfig& config) { config.etcd = {fmt::format("http://127.0.0.1:{}", port)}; });
-  restart(Role::kController, 0);
-  EXPECT_THAT([&] { cluster->add_tenant("late"); }, Fails(FF_UNAVAILABLE, ""));
-  cluster->kill(Role::kController, 0);
-  const std::lock_guard lock(mutex);
-  ASSERT_FALSE(held.is_null());
-  const bool has_landed = store.call("kv/txn", held).value("succeeded", false);
+  hold_up_a_commit();
+  const bool has_landed = lands();
   expect_known_issue([&] { EXPECT_FALSE(has_landed); });
+}
+
+TEST_F(LateCallTest, ACommitThatIsHeldUpIsVoidOnceTheCatalogIsSeenWithoutIt) {
+  hold_up_a_commit();
+  change_config([&](ClusterConfig& config) { config.etcd = patient.etcd; });
+  restart(Role::kController, 0);
+  EXPECT_EQ(OperatorClient(patient).tenants().size(), 1);
+  EXPECT_FALSE(lands());
 }
 
 // Answers no "/change" until it is destroyed.

@@ -33,6 +33,18 @@ class OldState : public DeploymentTest {
     restore(records);
     for (const auto& [path, text] : files) write_private_file(path, text);
   }
+  // Of a stopped cluster. Returns what restores it.
+  std::function<void()> back_up_hosts() {
+    const Json records = back_up();
+    std::map<fs::path, std::string> files;
+    for (const fs::path& path : {directory / "controller-0.mark", saved(0), saved(1), saved(2)}) {
+      files[path] = text_of(path);
+    }
+    return [this, records, files] {
+      restore(records);
+      for (const auto& [path, text] : files) write_private_file(path, text);
+    };
+  }
   bool is_refused_by(std::size_t controller) {
     return wait_until(kPatience, [&] {
       try {
@@ -88,11 +100,7 @@ TEST_P(MissedHost, IsMendedByEmptyingItsServer) {
   up();
   store("a", 100);
   stop_daemons();
-  const Json records = back_up();
-  std::map<fs::path, std::string> files;
-  for (const fs::path& path : {directory / "controller-0.mark", saved(0), saved(1), saved(2)}) {
-    files[path] = text_of(path);
-  }
+  const auto put_back = back_up_hosts();
   cluster->revive();
   const ServerId added = cluster->add_server();
   cluster->wait_healthy();
@@ -103,8 +111,7 @@ TEST_P(MissedHost, IsMendedByEmptyingItsServer) {
   }
   stop_daemons();
   cluster->stop(Role::kServer, added);
-  restore(records);
-  for (const auto& [path, text] : files) write_private_file(path, text);
+  put_back();
 
   const auto start_rest = [&] {
     for (const ServerId id : {0, 1, 2}) cluster->start(Role::kServer, id);
@@ -149,11 +156,7 @@ TEST_F(OldState, AnAgentThatMissedARestoreReachesNothingOfIt) {
   const auto epoch = [&] { return cluster->status().value("epoch", 0); };
   up();
   stop_rest();
-  const Json records = back_up();
-  std::map<fs::path, std::string> files;
-  for (const fs::path& path : {directory / "controller-0.mark", saved(0), saved(1), saved(2)}) {
-    files[path] = text_of(path);
-  }
+  const auto put_back = back_up_hosts();
   cluster->revive();
   const fairfetch::Job job(
       {.directory = directory.c_str(), .cache_blocks = 256, .timeout_ms = 3000});
@@ -164,8 +167,7 @@ TEST_F(OldState, AnAgentThatMissedARestoreReachesNothingOfIt) {
   const int lost_epoch = epoch();
   stop_rest();
 
-  restore(records);
-  for (const auto& [path, text] : files) write_private_file(path, text);
+  put_back();
   cluster->revive();
   const auto theirs = attach(1).create("theirs", {.size_bytes = kBlocks * kBlockBytes});
   ASSERT_EQ(static_cast<RegionId>(theirs.id()), static_cast<RegionId>(mine->id()));
@@ -175,6 +177,28 @@ TEST_F(OldState, AnAgentThatMissedARestoreReachesNothingOfIt) {
   EXPECT_THROW(write(*mine, 0, 2), Error);
   EXPECT_THROW(std::ignore = job.open("theirs"), Error);
   expect_stored("theirs", 100);
+}
+
+TEST_F(OldState, AProgramThatOutlivesARestoreGetsNoOldBytesOfItsOwn) {
+  up();
+  store("a", 100);
+  const fairfetch::Job job = attach();
+  const fairfetch::Region own = job.create("", {1, FF_REGION_PRIVATE});
+  const fairfetch::Region named = job.open("a");
+  write(own, 0, 1);
+  stop_daemons();
+  const auto put_back = back_up_hosts();
+  cluster->revive();
+  EXPECT_EQ(read(own, 0), 1);
+  write(own, 0, 2);
+  stop_daemons();
+  put_back();
+  for (int start = 0; start < 2; ++start) {
+    cluster->revive();
+    EXPECT_THAT([&] { read(own, 0); }, Fails(FF_NOT_FOUND, ""));
+    EXPECT_EQ(read(named, 0), 100);
+    stop_daemons();
+  }
 }
 
 class OldMarks : public OldState {

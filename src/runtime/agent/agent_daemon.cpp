@@ -149,7 +149,7 @@ void run_agent(const ClusterConfig& config, NodeId id) {
                     (config.reap_after_ns + kSweepPeriod - 1) / kSweepPeriod);
   JobTable jobs(runtime, config.nodes[id], roll, {config.directory, id, registration->cluster_id});
   Warden warden(*catalog, runtime);
-  const JobServices node{runtime, *catalog, claims, jobs, roll, warden};
+  const JobServices node{runtime, *catalog, claims, jobs, roll, warden, *registration};
   const Reception reception(agent_socket(config.directory, id), node);
   TallyRecorder recorder(tally_file(config, Role::kAgent, id), [&] { return runtime.tally(); });
   const auto admin = std::move(bound_admin);  // Its handlers must end before all of the above.

@@ -120,9 +120,9 @@ class JobSession {
     bool has_published = false;  // Its process may not have heard of that, and ask again.
   };
 
-  static JobReply describe(RegionInfo region) {
+  [[nodiscard]] JobReply describe(RegionInfo region) const {
     region.shards.clear();
-    return {.region = std::move(region)};
+    return {.region = std::move(region), .term = node_.registration.term};
   }
 
   Handle& handle(HandleId id) {
@@ -191,16 +191,28 @@ class JobSession {
       if (each.is_owner) signature_.own(each.region);
       regions.push_back(each.region);
     }
-    JobReply reply;
+    JobReply reply{.term = node_.registration.term};
     for (const Reopened& found :
          node_.claims.reopen(tenant_.id, name_, regions, signature_.owner())) {
       const Restoration& asked = wanted.at(reply.restored.size());
       Restored& restored = reply.restored.emplace_back(Restored{found.status});
       if (found.status != FF_OK) continue;
+      if (is_rolled_back(asked, found.region)) {
+        restored.status = FF_NOT_FOUND;
+        node_.claims.release(tenant_.id, found.region.id, signature_.owner());
+        continue;
+      }
       restored.writable = reopened(asked, found.region).region.writable;
       handle(asked.handle).is_returning = true;
     }
     return reply;
+  }
+
+  // A restore is meant to take named regions back, but not what a running program has to itself.
+  [[nodiscard]] bool is_rolled_back(const Restoration& asked, const RegionInfo& region) const {
+    const bool is_named =
+        region.kind == RegionKind::kShared ? !asked.is_owner : region.sealed_epoch != 0;
+    return !is_named && node_.registration.has_lost(asked.term);
   }
 
   JobReply reopened(const Restoration& asked, RegionInfo region) {

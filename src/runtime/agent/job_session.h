@@ -15,6 +15,7 @@ struct JobServices {
   JobTable& jobs;
   Roll& roll;
   Warden& warden;
+  const Registration& registration;
 };
 
 // Answers one process's calls until it hangs up, and then frees all that it held.

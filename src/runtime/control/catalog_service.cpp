@@ -36,6 +36,8 @@ Json register_agent(const Json& request, const State& state, Edit& edit) {
     return {{"incarnation", catalog.incarnation(agent.node)}};
   Registration registration{agent.node, agent.incarnation};
   registration.cluster_id = state.map->cluster_id;
+  registration.terms = state.map->terms;
+  registration.term = Ledger::own_term(state, edit);
   if (const auto holds = catalog.holds().find(agent.node); holds != catalog.holds().end()) {
     registration.held = holds->second.regions;
     registration.holders = holds->second.holders;
@@ -314,6 +316,13 @@ Audience audience_of(Call call, const Json& request, const State& state) {
   return deletes || loser_of(call, request, state) ? Audience::kEveryone : Audience::kNobody;
 }
 
+// The other changes concern only an agent's own records, and it settles those.
+bool does_harm_if_late(Call call) {
+  constexpr std::array kChanges{add_tenant, set_tenant,     remove_tenant, grant,
+                                drain,      publish_region, remove_region};
+  return std::ranges::count(kChanges, call) != 0;
+}
+
 constexpr std::array<std::pair<const char*, Call>, 24> kCalls{{
     {"/agent/hidden", hidden_regions},
     {"/agent/hold", hold_regions},
@@ -350,7 +359,7 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
   Json reply;
   Audience audience = Audience::kNobody;
   std::vector<NodeId> holders;
-  const bool changed = ledger.update([&](const State& state, Edit& edit) {
+  const auto decide = [&](const State& state, Edit& edit) {
     if (!state.map) fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
     check_caller(request, state);
     reply = call(request, state, edit);
@@ -361,8 +370,8 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
     if (!edit.empty() && clock_now() >= deadline) {
       fail(FF_UNAVAILABLE, "the call expired while it waited for etcd");
     }
-  });
-  if (changed) keeper.catalog_changed();
+  };
+  if (ledger.update(decide, does_harm_if_late(call))) keeper.catalog_changed();
   if (audience != Audience::kNobody) {
     keeper.reflect_catalog();
     const std::vector<NodeId> silent = await_map(audience, std::move(holders));

@@ -93,14 +93,12 @@ class ControllerDaemon {
                                  : timing.suspect_ns;
     std::ignore = wait_until(suspect_ns + timing.lease_ns, [&] {
       const Host::Guard guard(*host_);
-      return audience == Audience::kServers ? controller_->servers_have(map->epoch)
-                                            : controller_->agents_have(map->epoch, guard.now());
+      if (audience == Audience::kServers) return controller_->servers_have(map->epoch);
+      // One that has no link to this controller just now dials it again within a lease.
+      holders = controller_->unconfirmed(std::move(holders), map->epoch);
+      return holders.empty() && controller_->agents_have(map->epoch, guard.now());
     });
     if (audience != Audience::kEveryone) return {};
-    {
-      const Host::Guard guard(*host_);
-      holders = controller_->unconfirmed(std::move(holders), map->epoch);
-    }
     require_in_reach(*map, holders);
     return holders;
   }

@@ -2,12 +2,17 @@
 
 #include "base/clock.h"
 #include "runtime/control/crypto.h"
+#include "runtime/control/wait_until.h"
 #include "runtime/http/admin_client.h"
 
 namespace ff {
 namespace {
 
 constexpr const char* kHeadKey = "head";
+// "1" or "0". It is never erased, since an erasure makes the other controllers list all records.
+constexpr const char* kAnnouncementKey = "announcement";
+// For another controller's commit to follow its announcement.
+constexpr Nanos kAnnouncementPatience = 100 * kMillisecond;
 // A batch ends once it is this large. One more edit still fits in etcd's 128 keys and 1.5 MiB.
 constexpr std::size_t kBatchKeys = 120 - Catalog::kMaxEdit;
 constexpr std::size_t kBatchBytes = 128 << 10;
@@ -16,9 +21,14 @@ std::uint64_t digest_of(const std::string& key, const std::string& value) {
   return key == kHeadKey ? 0 : hash_number(key + '\n' + value);
 }
 
+std::uint64_t own_term_id() {
+  static const std::uint64_t own = random_id();
+  return own;
+}
+
 void begin_term_if_new(ClusterMap& map) {
   constexpr std::size_t kMostTerms = 32;
-  static const std::uint64_t own = random_id();
+  const std::uint64_t own = own_term_id();
   if (std::ranges::count(map.terms, own, &Term::id) != 0) return;
   if (map.terms.size() == kMostTerms) map.terms.erase(map.terms.begin());
   map.terms.push_back({map.epoch, own});
@@ -34,8 +44,8 @@ Ledger::Ledger(const ClusterConfig& config, std::size_t controller,
       provenance_(config, controller),
       etcd_(config) {}
 
-bool Ledger::update(const Decision& decide) {
-  Call call{decide};
+bool Ledger::update(const Decision& decide, bool is_announced) {
+  Call call{decide, is_announced};
   std::unique_lock lock(queue_mutex_);
   waiting_.push_back(&call);
   while (true) {
@@ -62,18 +72,27 @@ std::size_t Ledger::serve(const Calls& calls) {
   std::string* at_stake = &read_problem_;
   try {
     const Nanos deadline = clock_now() + timeout_ns_;
+    bool has_announced = false;
     do {
       settled = 0;
       at_stake = &read_problem_;
       refresh();
+      const bool is_own = std::exchange(has_announced, false);
+      const bool must_commit = has_announcement() && (is_own || !outwait_announcement());
       note_problem(read_problem_, "");
       Edit edit;
       const std::size_t count = decide_all(calls, edit);
-      while (settled < count && !calls[settled]->changed) ++settled;
+      while (!must_commit && settled < count && !calls[settled]->changed) ++settled;
       at_stake = &commit_problem_;
+      const auto needs_one = [](const Call* call) { return call->is_announced && call->changed; };
+      if (!has_announcement() && std::ranges::any_of(std::span(calls).first(count), needs_one)) {
+        has_announced = commit({{kAnnouncementKey, "1"}});
+        continue;
+      }
+      if (must_commit) touch(edit);
       if (std::exchange(is_room_check_due_, false) && edit.empty()) check_room();
       if (edit.empty() || commit(std::move(edit))) return count;
-    } while (clock_now() < deadline);
+    } while (has_announced || clock_now() < deadline);
     at_stake = nullptr;
     fail(FF_UNAVAILABLE, "other controllers keep committing first");
   } catch (const std::exception& error) {
@@ -82,6 +101,22 @@ std::size_t Ledger::serve(const Calls& calls) {
       call->error = std::make_exception_ptr(Error(FF_UNAVAILABLE, error.what()));
     return calls.size();
   }
+}
+
+bool Ledger::has_announcement() const {
+  const auto found = values_.find(kAnnouncementKey);
+  return found != values_.end() && found->second == "1";
+}
+
+// False if the commit that it announces may still take effect.
+bool Ledger::outwait_announcement() {
+  // A full etcd takes no commit, and reads must go on.
+  if (!commit_problem_.empty() && !etcd_.check_room().empty()) return true;
+  const std::optional<std::string> announced = head_;
+  return wait_until(kAnnouncementPatience, [&] {
+    refresh();
+    return head_ != announced;
+  });
 }
 
 // Each decision sees the edits before it. They are undone again before anyone can peek.
@@ -127,6 +162,13 @@ void Ledger::put_map(const State& state, ClusterMap map, Edit& edit) {
   begin_term_if_new(map);
   state.catalog.reflect_in(map);
   state.stored_map.put(map, edit);
+}
+
+Term Ledger::own_term(const State& state, Edit& edit) {
+  const auto own = std::ranges::find(state.map->terms, own_term_id(), &Term::id);
+  if (own != state.map->terms.end()) return *own;
+  put_map(state, *state.map, edit);
+  return {state.map->epoch + 1, own_term_id()};
 }
 
 void Ledger::touch(Edit& edit) { edit.try_emplace(kHeadKey); }
@@ -210,6 +252,7 @@ void Ledger::refresh() {
 
 bool Ledger::commit(Edit edit) {
   if (!provenance_.check_vouched_for(state_.map)) return false;
+  if (has_announcement()) edit.try_emplace(kAnnouncementKey, "0");
   const std::uint64_t digest = digest_after(edit, false);
   const Head head = provenance_.next_head(digest);
   edit[kHeadKey] = pack_head(head);

@@ -2,6 +2,10 @@
 //
 // Every commit rewrites one key, the head, on condition that it is unchanged. So commits form one
 // sequence whichever controllers make them, and each was decided on the state just before it.
+//
+// A commit can be held up on its way, and takes effect whenever it arrives, unless the head has
+// changed. So one whose caller may go on without it is *announced* by an earlier one, and no
+// controller answers from an announcement before the head has changed.
 #pragma once
 
 #include <condition_variable>
@@ -32,12 +36,16 @@ class Ledger {
 
   // Commits the decision, made on the latest state. Returns whether it changed anything. Calls that
   // wait together share one exchange with etcd.
-  bool update(const Decision& decide);
+  // If it `is_announced`, it can't take effect after any later call has been answered without it.
+  bool update(const Decision& decide, bool is_announced = false);
   // Shows the last state known, and never waits for etcd.
   void peek(const std::function<void(const State&)>& look) const;
 
   // For a Decision: stores `map` as the next one, with the catalog's part brought up to date.
   static void put_map(const State& state, ClusterMap map, Edit& edit);
+
+  // For a Decision that adds no other map: gives this process's term, which it begins if need be.
+  static Term own_term(const State& state, Edit& edit);
 
   // For a Decision: commits even if nothing changes, which voids every commit that is on its way.
   static void touch(Edit& edit);
@@ -59,6 +67,7 @@ class Ledger {
  private:
   struct Call {
     const Decision& decide;
+    bool is_announced = false;
     std::exception_ptr error;
     bool changed = false;
     bool done = false;
@@ -68,6 +77,8 @@ class Ledger {
   std::size_t serve(const Calls& calls);
   std::size_t decide_all(const Calls& calls, Edit& merged);
   void refresh();
+  [[nodiscard]] bool has_announcement() const;
+  bool outwait_announcement();
   std::optional<EtcdClient::Listing> list_changes();
   void check_room();
   bool commit(Edit edit);
