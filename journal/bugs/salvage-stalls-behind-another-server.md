@@ -8,6 +8,6 @@
 
 **Fix.** After each round of sending, the present map decides which shards are still worth waiting for.
 
-**Test.** None in CI: the stall ended by itself, so only a clock shows it. The original sequence was rerun on the real programs.
+**Test.** `Salvager.DoesNotWaitForAShardThatAnotherServerHasGivenBack`, whose leases are so long that the stall would not end. It fails without the fix.
 
 **Cost.** None.

@@ -27,7 +27,7 @@ shard, and about 30 for each missing era. Blocks come back 128 at a time, outsid
 region or write in the shard would rule that out. Noting single blocks in the map: a region's rewrite would take a map for each.
 
 **The copy that went first.** Independent testing then stopped both servers, started one without its disk and the other with a dead one. Only the later one's save counted.
-A gone copy now stays listed while the shard's primary is down, and that primary commits nothing until the map has it up again. `ShardTest.AGoneCopysSaveCountsUntilTheOtherIsUpAgain`.
+A gone copy now stays listed while the shard's primary is down, and that primary commits nothing until the map has it up again. `ShardTest.AGoneCopysSaveCountsUntilTheOtherIsUpAgain`, and for the primary `TrustedSave.OfABackupThatWentWhileItsPrimaryWasSilentKeepsWritesOut`.
 That alone did not mend the case. The first guess was that the servers had been suspected one map apart, so a base now counts too if its primary has had no backup since.
 Two runs of three still failed: a controller that hears no server suspects none. So the primary must also be heard.
 
