@@ -24,4 +24,4 @@ must be linearizable. 7,500 of them held, as did 8,400 without flips. Nobody has
 **Cost.** A fill's source checks each block's checksum. A server that leaves a shard holds its room for a round trip longer, or until the
 primary is up. Neither was measured.
 
-**Left.** Damage that nothing has checked for is not mended. A nearly full server does not wait for a fill before it offers its blocks.
+**Left.** Damage that nothing has checked for is not mended.

@@ -21,4 +21,4 @@ And a backup kept a damaged, unfinished write because it outranked the primary's
 
 **Cost.** Up to 21 bytes for each shard in a saved file. A replaced filling backup holds its room until the next fill ends, unless it is nearly full.
 
-**Left.** A block that is damaged before its only write has reached a second server has no sound copy, and gives `FF_CORRUPT` where it could read as unwritten.
+**Left.** A block that is damaged before its only write has reached a second server has no sound copy, and gave `FF_CORRUPT` until [a later fix](unfinished-write-discards-the-sound-copy.md).

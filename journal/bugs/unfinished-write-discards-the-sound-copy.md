@@ -1,17 +1,40 @@
-# An unfinished write lets a damaged block outrank its sound copy
+# An unfinished write let a damaged block outrank its sound copy
 
-**Open.** No fix has been tried.
-
-**Found by.** Independent testing of the fixes to mending.
+**Found by.** Independent testing of the fixes to mending, three times over, and then by the simulator.
 
 **How it showed.** On three servers: write a block, pause its backup, start an update of a row in it, and pause the third server 0.18 s later. The update gives
-`FF_WRITE_UNKNOWN`. Flip a bit in the primary's copy, and resume both. Once the cluster had settled, the block gave `FF_CORRUPT` in 7 of 9 runs, and in 2 of 9 before e4d409d.
-With one pause, or with no flip, 3 of 3 passed.
+`FF_WRITE_UNKNOWN`. Flip a bit in the primary's copy, and resume both. The block gave `FF_CORRUPT` for good in 7 of 9 runs. So did a block whose only write had failed.
 
-**Cause, by reading.** The retry in the new epoch goes through `Commits::add_unchanged`, which raises the block's epoch, but the new backup never gets it. The old backup
-covers only the epoch before, so `Mender::take` refuses its copy, and the damaged one replaces it. The primary doesn't remember that nothing was acknowledged in the later epoch.
+**Cause.** A sound copy is used only if its server is known to have all that was acknowledged in the damaged version's epoch. But a primary gave a block a new epoch by itself,
+so there was a time when no other server was. The guess by reading was that `Mender::take` then refused the copy. A trace of the real daemons showed that it never got so far:
+the old backup had the very same bytes as version 1.2, was made the filling backup, and was sent the damaged 2.2 before it was asked.
 
-**Test.** None. The same steps in the simulator read the block correctly, at 54 choices of the second pause, the timeout and the order of resuming.
+The simulator had missed the whole kind, since it excused every `FF_CORRUPT` once bits flipped. Seeds from 2,000,000,000 on now flip one copy of a block at a time, mostly of
+unfinished writes, beside every fault but a loss of memory, and every block must be readable afterwards. 74 of the first 1,000 failed.
 
-**Perhaps related.** With bits flipped in one server only, a recorded load got 21 to 227 passing `FF_CORRUPT`s a run beside pauses, cuts and restarts, and 3 with no other
-fault. Its final reads were right. That was not traced.
+**Fix.** Every version now has a second server that can vouch for its epoch.
+
+| step | seeds that still failed |
+|---|---|
+| A primary seeds a backup that is filling, or may not have seen the epoch, before it raises a block's epoch. It replicates no damaged block, and asks for a new epoch if it can't mend one that is being written. A server answers with zeros for a block that it never had. | 37 of 2,000, all first writes |
+| Unwritten blocks are seeded too, and a server that can vouch for one keeps it unwritten when it is sent the damaged one. | 2 of 3,000 |
+| The audit waits for a suspicion that is on its way, as it does for the others. | 3 of 4,000 |
+| A server with no blocks of a shard still offers it, where it forgot that it had been a copy. | 0 of 12,000 |
+
+Dropped on paper:
+
+| option | why not |
+|---|---|
+| Note each block's last acknowledged epoch | It must be saved and travel with the block, so formats and the wire change. A primary also doesn't know of writes that ended on receipts. |
+| End no fill while a base is down | A dead base would leave the whole shard with one copy. |
+| Keep a second local copy of an unfinished block | 4 KB for each row in flight, and no help with a damaged saved file. |
+| Apply the unfinished patches to whatever the backup has | A whole block that is late on a closed link could be read, and then be changed. |
+| Skip the seed for blocks that the fill has passed | The backup keeps only one fill's progress, and loses it when the fill starts again. |
+
+**Test.** `StrandedWrite.*` and `MendableSeed/TrialsFrom.Hold`. Without seeds 8 cases of the first fail, without the zeros 4, and without the new epoch 2.
+`DamageUnderAWrite.IsMendedFromAFillingBackupThatHadPulledTheBlock` required its add to fail. That add now waits for its seed and succeeds, and the test requires that.
+
+**Cost.** During a fill, each block's first write takes a round trip for its seed. For a block that has yet to be pulled that replaces the whole copy that followed its patches.
+For others, and for unwritten ones, it is 4 KB more to the backup. After any other change of a shard only the first writes pay. Not timed. Heartbeats have one more list.
+
+**Left.** A block that is damaged again after it was mended, before a second server has it, has had two faults, and can be lost.

@@ -258,7 +258,8 @@ class ControllerMachine final : public Controller {
     if (map_ && !detector_.is_heard(id)) complaints_.woke(id, now);
     detector_.heard(id);
     if (!named || !map_->servers[id].takes_copies() || !heartbeat.filled.empty() ||
-        !heartbeat.rewrites.empty() || !heartbeat.recoveries.empty()) {
+        !heartbeat.rewrites.empty() || !heartbeat.recoveries.empty() ||
+        !heartbeat.given_up.empty()) {
       due_ = std::min(due_, now + options_.timing.retry_ns);
     }
   }
@@ -342,6 +343,7 @@ class ControllerMachine final : public Controller {
       for (const ShardEpoch& fill : last.filled) {
         if (is_pending(fill, id)) news.filled[fill.shard] = fill.epoch;
       }
+      note_given_up(last, news);
       const auto is_new = [&](const auto& report) { return is_news(report, *map_); };
       std::ranges::copy_if(last.rewrites, std::inserter(news.rewrites, news.rewrites.end()),
                            is_new);
@@ -355,6 +357,13 @@ class ControllerMachine final : public Controller {
     if (fill.shard >= map_->shards.size()) return false;
     const ShardConfig& shard = map_->shards[fill.shard];
     return shard.filling && shard.backup == reporter && shard.epoch == fill.epoch;
+  }
+
+  void note_given_up(const Heartbeat& heartbeat, News& news) const {
+    for (const auto& [shard, epoch] : heartbeat.given_up) {
+      if (shard < map_->shards.size() && map_->shards[shard].epoch == epoch)
+        news.given_up.insert(shard);
+    }
   }
 
   // Null if the map needs no change. Remembers that, so that an idle cluster costs nothing.

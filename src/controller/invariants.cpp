@@ -16,7 +16,7 @@ class Step {
     const auto report = news_.filled.find(id);
     const bool filled = old.filling && report != news_.filled.end() && report->second == old.epoch;
     check_shape(shard);
-    check_epoch(old, shard);
+    check_epoch(id, old, shard);
     if (shard.reset_epoch != old.reset_epoch) {
       FF_ASSERT(!has_every_write(old, old.primary, filled));
       FF_ASSERT(!has_every_write(old, old.backup, filled) && !can_merge(old));
@@ -34,11 +34,11 @@ class Step {
                                   : shard.filling || shard.backup == kNoServer);
   }
 
-  void check_epoch(const ShardConfig& old, const ShardConfig& shard) const {
+  void check_epoch(ShardId id, const ShardConfig& old, const ShardConfig& shard) const {
     const bool is_same = shard.primary == old.primary && shard.backup == old.backup &&
                          shard.merging == old.merging && shard.reset_epoch == old.reset_epoch &&
                          !news_.joins.contains(shard.primary) &&
-                         !news_.joins.contains(shard.backup);
+                         !news_.joins.contains(shard.backup) && !news_.given_up.contains(id);
     FF_ASSERT(shard.epoch == (is_same ? old.epoch : next_.epoch));
   }
 

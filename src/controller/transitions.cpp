@@ -207,6 +207,7 @@ ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdi
     const bool filled = report != news.filled.end() && report->second == map.shards[id].epoch;
     next.shards[id] = repairer.repair(static_cast<ShardId>(id), next.shards[id], filled);
     ShardConfig& shard = next.shards[id];
+    if (news.given_up.contains(static_cast<ShardId>(id))) shard.epoch = next.epoch;
     if (!shard.primary_gone && next.servers[shard.primary].up &&
         !news.silent.contains(shard.primary))
       forget_holders(shard);

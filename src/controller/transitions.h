@@ -17,6 +17,7 @@ struct News {
   std::map<ServerId, Join> joins;  // New incarnations.
   std::map<ServerId, bool> up;     // Servers newly suspected, or heard again.
   std::map<ShardId, Epoch> filled;
+  std::set<ShardId> given_up;    // Their primaries ask for a new epoch.
   std::set<ServerId> confirmed;  // They have seen the map that marked them up.
   std::set<ShardRegion> rewrites;
   std::set<Recovery> recoveries;
@@ -24,7 +25,7 @@ struct News {
 
   [[nodiscard]] bool empty() const {
     return joins.empty() && up.empty() && filled.empty() && confirmed.empty() && rewrites.empty() &&
-           recoveries.empty();
+           recoveries.empty() && given_up.empty();
   }
 };
 

@@ -285,12 +285,12 @@ struct ReplicatePatches {
   Payload patches;
 };
 
-// For a block whose patches the backup has missed, or that is in doubt from an earlier epoch.
+// For a seed, a block whose patches the backup has missed, or one in doubt from an earlier epoch.
 struct Replicate {
   std::uint64_t id = 0;
   Epoch epoch = 0;
   ShardId shard = 0;
-  bool is_damaged = false;  // It fails its checksum at the primary too.
+  bool is_damaged = false;  // It fails its checksum at the primary too. Only 0.2.0 sends such.
   BlockCopy block;
 };
 
@@ -460,9 +460,10 @@ struct Heartbeat {
   std::vector<ShardRegion> rewrites;
   std::vector<Recovery> recoveries;
   CommitMark mark;
+  std::vector<ShardEpoch> given_up;  // Epochs that it asks to have ended, as their primary.
 
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,
-            last_region, laggards, rewrites, recoveries, mark)
+            last_region, laggards, rewrites, recoveries, mark, given_up)
 };
 
 // ---- Broken paths ----

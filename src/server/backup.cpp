@@ -117,9 +117,7 @@ bool Backup::on_pulled(LinkId link, const Pulled& reply, Nanos now) {
     return false;
   }
   filling->cursor = reply.cursor;
-  if (!replica_.map().shards[reply.shard].merging) {
-    mender_.note_filled(reply.shard, reply.epoch, reply.cursor);
-  }
+  if (!replica_.map().shards[reply.shard].merging) mender_.note_filled(reply);
   if (reply.outcome == PullOutcome::kMore) {
     pull(reply.shard, *filling, now);
     return false;

@@ -126,16 +126,17 @@ void Commits::launch(const Write& write, std::vector<std::byte> patches, Lane la
 
 void Commits::bring_up_to_date(BlockCopy& copy, const Block& block,
                                std::vector<std::byte>& buffer) const {
+  const Version from = copy.version == replica_.blank(copy.key).version ? Version{} : copy.version;
   absl::btree_map<Version, const Commit*> missing;
   for (const Commit& commit : commits_) {
     const auto entry = std::ranges::lower_bound(commit.entries, copy.key.block, {}, &Entry::number);
-    if (entry != commit.entries.end() && entry->block == &block && entry->base >= copy.version &&
+    if (entry != commit.entries.end() && entry->block == &block && entry->base >= from &&
         entry->base.sequence != entry->sequence) {
       missing[entry->base] = &commit;
     }
   }
-  if (missing.empty() || missing.begin()->first != copy.version ||
-      copy.version.sequence + missing.size() != block.sequence) {
+  if (missing.empty() || missing.begin()->first != from ||
+      from.sequence + missing.size() != block.sequence) {
     return;
   }
   buffer.assign(copy.data.begin(), copy.data.end());
@@ -175,21 +176,32 @@ void Commits::send_wholes(ServerId backup, Nanos now) {
   for (; !outlet.wholes.empty() && outlet.wholes_in_flight < kWholesInFlight;
        outlet.wholes.pop_front()) {
     const Shipment& shipment = outlet.wholes.front();
+    if (shipment.seed) {
+      send_seed(shipment, *shipment.seed, now);
+      continue;
+    }
     const Entry* entry = uncopied(shipment, shipment.entries.front());
     if (entry == nullptr) continue;
     const BlockKey key{commits_[shipment.commit].region, entry->number};
     // The backup's own copy may be the sound one.
-    const auto objection = mender_.objection_to(entry->shard, key, *entry->block);
-    if (objection && mender_.is_mending(entry->shard)) return pause(backup, now);
+    if (mender_.objection_to(entry->shard, key, *entry->block)) {
+      if (mender_.is_mending(entry->shard)) return pause(backup, now);
+      mender_.give_up_epoch(entry->shard);
+      continue;
+    }
     BlockCopy copy = replica_.store.copy_with_writes(entry->shard, key, *entry->block);
     copy.doubtful = false;  // Once the backup has it, two copies do.
-    const LinkId link = replica_.peer(backup, now);
-    ++outlet.wholes_in_flight;
-    ++replica_.counters.whole_blocks_replicated;
-    replica_.network.lend(link, Lane::kDemand,
-                          Replicate{dispatch(shipment, link), entry->epoch, entry->shard,
-                                    objection.has_value(), std::move(copy)});
+    send_whole(shipment, {.epoch = entry->epoch, .shard = entry->shard, .block = std::move(copy)},
+               now);
   }
+}
+
+void Commits::send_whole(const Shipment& shipment, Replicate message, Nanos now) {
+  const LinkId link = replica_.peer(shipment.backup, now);
+  ++outlets_[shipment.backup].wholes_in_flight;
+  ++replica_.counters.whole_blocks_replicated;
+  message.id = dispatch(shipment, link);
+  replica_.network.lend(link, Lane::kDemand, std::move(message));
 }
 
 void Commits::pause(ServerId backup, Nanos now) {
@@ -218,6 +230,7 @@ void Commits::on_replicated(const Replicated& reply, Nanos now) {
   const Shipment& shipment = found.mapped();
   land(shipment);
   if (shipment.is_whole && !reply.missed.empty()) pause(shipment.backup, now);
+  if (shipment.seed) on_seeded(shipment, *shipment.seed, reply);
 
   auto missed = reply.missed.begin();
   for (std::uint32_t position = 0; position < shipment.entries.size(); ++position) {
@@ -246,6 +259,7 @@ void Commits::on_closed(LinkId link, Nanos now) {
     const Shipment& shipment = each.second;
     if (shipment.link != link) return false;
     land(shipment);
+    if (shipment.seed) outlets_[shipment.backup].wholes.push_back(shipment);
     for (const std::uint32_t entry : shipment.entries) queue_whole(shipment, entry);
     pause(shipment.backup, now);
     return true;
@@ -270,6 +284,7 @@ void Commits::on_map(const ClusterMap& old,
     return map.is_deleted(each.second.region) || config.primary != replica_.options.id ||
            config.epoch > old.epoch + 1;
   });
+  end_outdated_seeds();
   for (Commit& commit : commits_) {
     const bool is_deleted = commit.serial != 0 && map.is_deleted(commit.region);
     for (Entry& entry : commit.entries) {

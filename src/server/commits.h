@@ -6,6 +6,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <deque>
 
@@ -57,6 +58,10 @@ class Commits {
   [[nodiscard]] bool is_unseen(ShardId shard, BlockKey key) const {
     return unseen_.contains({shard, key});
   }
+  // Whether the block must be seeded before it gets a new version: see commits_seeds.cpp.
+  [[nodiscard]] bool needs_seed(ShardId shard, RegionId region, const Block& block) const;
+  // The block is woken when that has ended.
+  void seed(ShardId shard, BlockKey key, Nanos now);
   // Blocks are then added, each once and in rising order, with no other call before `launch`.
   void begin(RegionId region, std::uint64_t task);
   // A block that these patches have just changed from version `base`.
@@ -86,7 +91,14 @@ class Commits {
   [[nodiscard]] Nanos next_due() const { return resend_at_; }
 
  private:
-  // Entries of one commit, in one message to their backup.
+  struct Seed {
+    ShardId shard = 0;
+    BlockKey key;
+    Epoch epoch = 0;
+
+    auto operator<=>(const Seed&) const = default;
+  };
+  // Entries of one commit, or else a seed, in one message to their backup.
   struct Shipment {
     CommitId commit = kNoCommit;
     std::uint64_t serial = 0;
@@ -95,6 +107,7 @@ class Commits {
     LinkId link = kNoLink;
     std::vector<std::uint32_t> entries;
     std::size_t patch_bytes = 0;
+    std::optional<Seed> seed;
   };
   // What is due to one backup.
   struct Outlet {
@@ -111,6 +124,11 @@ class Commits {
   ServerId add(Block& block, const BlockHead& head, Version base, bool needs_copying);
   Outlet& outlet_to(ServerId backup);
   void send_wholes(ServerId backup, Nanos now);
+  void send_whole(const Shipment& shipment, Replicate message, Nanos now);
+  void send_seed(const Shipment& shipment, const Seed& seed, Nanos now);
+  void on_seeded(const Shipment& shipment, const Seed& seed, const Replicated& reply);
+  void end_seed(Seed seed);
+  void end_outdated_seeds();
   std::uint64_t dispatch(Shipment shipment, LinkId link);
   void queue_whole(const Shipment& failed, std::uint32_t entry);
   void pause(ServerId backup, Nanos now);
@@ -134,6 +152,8 @@ class Commits {
   std::vector<ServerId> backups_;  // Of the commit that is being made.
   absl::btree_map<std::uint64_t, Shipment> shipments_;
   absl::flat_hash_set<std::pair<ShardId, BlockKey>> unseen_;
+  absl::btree_set<Seed> seeds_;  // Those under way.
+  std::vector<Epoch> seeded_;    // By shard: the last in which the backup has taken one.
   std::uint64_t last_serial_ = 0;
   Nanos resend_at_ = kNever;
 };

@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::size_t kBlocksPerRequest = 64;
 constexpr int kRequestsPerServer = 8;
+constexpr int kChecksAtOnce = 32;
+constexpr Nanos kCheckGapNs = 50 * kMicrosecond;  // Leaves the lock free most of the time.
 
 }  // namespace
 
@@ -12,6 +14,12 @@ constexpr int kRequestsPerServer = 8;
 // acknowledged in it. Others get it from them, and only once the epoch has ended.
 Epoch Coverage::epoch_of(BlockKey key, const Block& block) const {
   return std::max({full_epoch, key < filled ? fill_epoch : 0, block.epoch});
+}
+
+// A lost block is not zeros, though a write that replaces it whole can be applied to them.
+Epoch Mender::covered_epoch(ShardId shard, BlockKey key, const Block& block) const {
+  if (!block.written() && replica_.map().shards[shard].is_lost(key.region)) return 0;
+  return (shard < coverage_.size() ? coverage_[shard] : Coverage{}).epoch_of(key, block);
 }
 
 bool Mender::is_sound(ShardId shard, BlockKey key, Block& block) {
@@ -22,8 +30,18 @@ bool Mender::is_sound(ShardId shard, BlockKey key, Block& block) {
   }
   block.is_damaged = true;
   if (!is_mending(shard)) next_round_ = 0;
+  if (damage_[shard].blocks.empty()) note_down_servers(damage_[shard]);
   ask_again(shard, key);
   return false;
+}
+
+// A fill does not wait for a base that is down, and the map then forgets that it was one.
+void Mender::note_down_servers(Damage& damage) const {
+  const auto& servers = replica_.map().servers;
+  for (std::size_t id = 0; id < servers.size(); ++id) {
+    if (!servers[id].up && servers[id].incarnation != 0)
+      damage.others.insert(static_cast<ServerId>(id));
+  }
 }
 
 std::optional<Reason> Mender::objection_to(ShardId shard, BlockKey key, Block& block) {
@@ -49,12 +67,35 @@ std::vector<ServerId> Mender::unanswered(ShardId shard, const Damage& damage) co
   std::vector<ServerId> servers = config.bases;
   const ServerId other = config.primary == replica_.options.id ? config.backup : config.primary;
   if (other != kNoServer && !config.is_base(other)) servers.push_back(other);
+  std::ranges::copy_if(damage.others, std::back_inserter(servers), [&](ServerId server) {
+    return replica_.map().servers[server].up && !config.has_role(server);
+  });
   std::erase_if(servers, [&](ServerId server) {
-    const auto supplied = damage.supplied.find(server);
-    return server == replica_.options.id ||
-           (supplied != damage.supplied.end() && supplied->second >= damage.blocks.rbegin()->first);
+    return server == replica_.options.id || has_answered(damage, server);
   });
   return servers;
+}
+
+bool Mender::has_answered(const Damage& damage, ServerId server) {
+  const auto supplied = damage.supplied.find(server);
+  return supplied != damage.supplied.end() && supplied->second >= damage.blocks.rbegin()->first;
+}
+
+bool Mender::may_yet_mend(ShardId shard) {
+  const auto found = damage_.find(shard);
+  if (found == damage_.end()) return false;
+  Damage& damage = found->second;
+  while (!damage.blocks.empty()) {
+    const BlockKey key = damage.blocks.begin()->second;
+    if (!replica_.map().is_deleted(key.region) && replica_.store.at(shard, key).is_damaged) {
+      return awaits_copy(shard) || std::ranges::any_of(damage.others, [&](ServerId server) {
+               return server != replica_.options.id && !has_answered(damage, server);
+             });
+    }
+    damage.blocks.erase(damage.blocks.begin());
+  }
+  damage.others.clear();
+  return false;
 }
 
 std::vector<ServerId> Mender::unasked(ShardId shard, const Damage& damage) const {
@@ -74,13 +115,14 @@ bool Mender::is_mending(ShardId shard) const {
   return found != damage_.end() && !unasked(shard, found->second).empty();
 }
 
-// Its own block may be older only by writes that were never acknowledged.
+// Its own block may be older only by writes that were never acknowledged. One of the present epoch
+// may be acknowledged yet, so the primary must first mend that or give it up.
 bool Mender::receive_damaged(ShardId shard, const BlockCopy& copy) {
   if (replica_.map().is_deleted(copy.key.region)) return true;
   Block& block = replica_.store.at(shard, copy.key);
   const Epoch epoch = copy.version.epoch;
-  if (block.written() && epoch <= coverage_of(shard).epoch_of(copy.key, block) &&
-      epoch < replica_.map().shards[shard].epoch && is_sound(shard, copy.key, block)) {
+  if (copy.version > block.version() && epoch == replica_.map().shards[shard].epoch) return false;
+  if (epoch <= covered_epoch(shard, copy.key, block) && is_sound(shard, copy.key, block)) {
     return true;
   }
   if (!replica_.receive(shard, copy)) return false;
@@ -113,11 +155,24 @@ void Mender::on_damaged(const Damaged& report) {
 }
 
 std::optional<Mend> Mender::sound_copy(ShardId shard, BlockKey key) {
-  if (replica_.store.next_key(shard, key) != key) return std::nullopt;
+  const ShardConfig& config = replica_.map().shards[shard];
+  if (replica_.map().is_deleted(key.region)) return std::nullopt;
+  if (replica_.store.next_key(shard, key) != key) {
+    const Epoch covered = covered_epoch(shard, key, {});
+    if (covered == 0 && config.backup != replica_.options.id) return std::nullopt;
+    return Mend{config.epoch, covered, shard, replica_.blank(key)};
+  }
   Block& block = replica_.store.at(shard, key);
   if (!is_sound(shard, key, block)) return std::nullopt;
-  return Mend{replica_.map().shards[shard].epoch, coverage_of(shard).epoch_of(key, block), shard,
+  return Mend{config.epoch, covered_epoch(shard, key, block), shard,
               replica_.store.copy_with_writes(shard, key, block)};
+}
+
+void Mender::add_to(Heartbeat& heartbeat) {
+  for (Holding& each : heartbeat.holdings) each.is_damaged = may_yet_mend(each.shard);
+  for (const auto& [shard, epoch] : given_up_) {
+    if (replica_.config(shard, epoch) != nullptr) heartbeat.given_up.push_back({shard, epoch});
+  }
 }
 
 void Mender::put_off_offer(ShardId shard, Nanos now) {
@@ -126,7 +181,7 @@ void Mender::put_off_offer(ShardId shard, Nanos now) {
 }
 
 void Mender::on_released(ShardId shard) {
-  if (leaving_.contains(shard)) drop(shard);
+  if (leaving_.contains(shard) && !awaits_fill(shard)) drop(shard);
 }
 
 // A primary must be able to pass a sound copy on, since its backup may have the damage too.
@@ -142,15 +197,40 @@ void Mender::on_offer(LinkId link, const Offer& offer, Nanos now) {
   Wanted wanted{.epoch = offer.epoch, .shard = offer.shard};
   if (const auto found = damage_.find(offer.shard); found != damage_.end()) {
     if (!may_ask(offer.shard, now)) return;
+    if (!config->has_role(offer.from)) found->second.others.insert(offer.from);
     std::uint64_t& supplied = found->second.supplied[offer.from];
     if (offer.cursor != 0 && offer.cursor <= supplied) return;  // It was asked twice.
-    supplied = offer.cursor;
+    supplied = std::max(supplied, offer.cursor);
     if (offer.cursor == 0) found->second.asked.erase(offer.from);
     wanted = next_wanted(offer.shard, found->second, offer.from);
     if (wanted.keys.empty()) next_round_ = 0;  // Another shard may have its turn.
   }
   const bool releases = config->primary == replica_.options.id && !config->has_role(offer.from);
-  if (!wanted.keys.empty() || releases) replica_.network.send(link, Lane::kBulk, std::move(wanted));
+  if (!wanted.keys.empty() || (releases && may_release(offer.shard))) {
+    replica_.network.send(link, Lane::kBulk, std::move(wanted));
+  }
+}
+
+bool Mender::may_release(ShardId shard) {
+  const ShardConfig& config = replica_.map().shards[shard];
+  const bool is_alone = config.bases.empty() && (config.filling || config.backup == kNoServer);
+  if (!is_alone || checked_.erase(shard) != 0) return true;
+  if (checking_.try_emplace(shard).second) next_check_ = 0;
+  return false;
+}
+
+void Mender::check_blocks(Nanos now) {
+  for (int count = 0; count < kChecksAtOnce && !checking_.empty(); ++count) {
+    auto& [shard, from] = *checking_.begin();
+    if (const auto key = replica_.store.next_key(shard, from)) {
+      is_sound(shard, *key, replica_.store.at(shard, *key));
+      from = BlockKey::from_bits(key->bits() + 1);
+    } else {
+      checked_.insert(shard);
+      checking_.erase(checking_.begin());
+    }
+  }
+  next_check_ = checking_.empty() ? kNever : now + kCheckGapNs;
 }
 
 Block* Mender::target_of(const Mend& mend) {
@@ -208,9 +288,12 @@ void Mender::note_roles(const ClusterMap& map) {
   }
 }
 
-void Mender::note_filled(ShardId shard, Epoch epoch, BlockKey end) {
-  coverage_[shard].fill_epoch = epoch;
-  coverage_[shard].filled = end;
+// It may never see the map that records the end of its fill.
+void Mender::note_filled(const Pulled& pulled) {
+  Coverage& coverage = coverage_[pulled.shard];
+  coverage.fill_epoch = pulled.epoch;
+  coverage.filled = pulled.cursor;
+  if (pulled.outcome == PullOutcome::kDone) coverage.full_epoch = pulled.epoch;
 }
 
 void Mender::on_map(const ClusterMap& old) {
@@ -222,19 +305,28 @@ void Mender::on_map(const ClusterMap& old) {
     const ShardConfig& before = old.shards.empty() ? unknown : old.shards[shard];
     if (config.reset_epoch > before.reset_epoch) drop(shard);
     if (config.epoch != before.epoch) {
+      checking_.erase(shard);
+      checked_.erase(shard);
       if (const auto found = damage_.find(shard); found != damage_.end()) {
-        found->second = {.blocks = std::move(found->second.blocks)};
+        Damage& damage = found->second;
+        damage = {.blocks = std::move(damage.blocks), .others = std::move(damage.others)};
       }
     }
     if (!replica_.is_member() || config.has_role(replica_.options.id)) {
       leaving_.erase(shard);
-    } else if (replica_.store.has_blocks(shard)) {
+    } else if (replica_.store.has_blocks(shard) ||
+               (shard < coverage_.size() && coverage_[shard].full_epoch != 0)) {
+      // With no blocks, it can still tell that a damaged one was never written.
       leaving_[shard] = 0;
     } else {
       drop(shard);
     }
   }
   if (replica_.is_member()) note_roles(map);
+  for (auto& [shard, damage] : damage_) {
+    std::erase_if(damage.others, [&](ServerId server) { return server >= map.servers.size(); });
+    if (!damage.blocks.empty()) note_down_servers(damage);
+  }
   if (!damage_.empty() || !leaving_.empty()) next_round_ = 0;
 }
 
@@ -246,10 +338,13 @@ void Mender::drop(ShardId shard) {
 }
 
 // The primary knows of all its damage once a fill has read every block. But room comes first.
+bool Mender::awaits_fill(ShardId shard) const {
+  return replica_.map().shards[shard].filling && !replica_.is_nearly_full();
+}
+
 void Mender::offer(ShardId shard) {
   const ShardConfig& config = replica_.map().shards[shard];
-  const bool awaits_fill = config.filling && !replica_.is_nearly_full();
-  if (awaits_fill || !replica_.map().servers[config.primary].up) return;
+  if (awaits_fill(shard) || !replica_.map().servers[config.primary].up) return;
   replica_.network.send(replica_.link_to(config.primary), Lane::kBulk,
                         Offer{0, config.epoch, shard, replica_.options.id});
 }
@@ -265,6 +360,7 @@ void Mender::ask_urgently(ShardId shard, Damage& damage, Nanos now) {
 }
 
 void Mender::advance(Nanos now) {
+  if (now >= next_check_) check_blocks(now);
   if (now < next_round_) return;
   const Nanos later = now + replica_.options.timing.heartbeat_ns;
   next_round_ = leaving_.empty() ? kNever : later;

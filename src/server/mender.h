@@ -44,7 +44,12 @@ class Mender {
   // For a copy that could not be used when it came.
   void ask_again(ShardId shard, BlockKey key) { damage_[shard].blocks[++last_number_] = key; }
 
-  // Empty unless this server has one.
+  // No copy can be brought up to date with a damaged block's unfinished writes. They can be undone
+  // only under a new epoch, which the controller is asked for.
+  void give_up_epoch(ShardId shard) { given_up_[shard] = replica_.map().shards[shard].epoch; }
+  void add_to(Heartbeat& heartbeat);
+
+  // Empty if its own is damaged too.
   std::optional<Mend> sound_copy(ShardId shard, BlockKey key);
   // Both concern a shard that it is leaving: the primary wants blocks of it, or wants no more.
   void put_off_offer(ShardId shard, Nanos now);
@@ -52,15 +57,15 @@ class Mender {
 
   // For a map under which the data in the store was this id's.
   void note_roles(const ClusterMap& map);
-  // This filling backup has pulled the primary's blocks below that key.
-  void note_filled(ShardId shard, Epoch epoch, BlockKey end);
+  // For an answer from the primary, all of whose blocks this filling backup has taken.
+  void note_filled(const Pulled& pulled);
   // By shard. It is saved with the blocks.
   [[nodiscard]] const std::vector<Coverage>& coverage() const { return coverage_; }
   void set_coverage(std::vector<Coverage> coverage) { coverage_ = std::move(coverage); }
   // Frees the shards that were reset, and begins to leave those in which it has no part.
   void on_map(const ClusterMap& old);
   void advance(Nanos now);
-  [[nodiscard]] Nanos next_due() const { return next_round_; }
+  [[nodiscard]] Nanos next_due() const { return std::min(next_round_, next_check_); }
 
  private:
   // Of one shard.
@@ -68,23 +73,32 @@ class Mender {
     std::map<std::uint64_t, BlockKey> blocks;    // By a rising number. Some may be sound by now.
     std::map<ServerId, std::uint64_t> supplied;  // The last that each has answered for.
     std::map<ServerId, std::uint64_t> asked;     // And been asked for.
-    std::map<BlockKey, Version> outdated;        // The last of the other copy's that came too late.
-    std::set<BlockKey> urged;                    // Calls have waited for these.
-    std::vector<BlockKey> urgent;                // Those of them that are still to be asked for.
+    std::set<ServerId> others;  // Seen down, or leaving. They may have copies, with no part.
+    std::map<BlockKey, Version> outdated;  // The last of the other copy's that came too late.
+    std::set<BlockKey> urged;              // Calls have waited for these.
+    std::vector<BlockKey> urgent;          // Those of them that are still to be asked for.
   };
 
   // Whether it is a copy that serves or backs the shard.
   [[nodiscard]] bool holds(ShardId shard) const;
   [[nodiscard]] std::vector<ServerId> unanswered(ShardId shard, const Damage& damage) const;
+  [[nodiscard]] static bool has_answered(const Damage& damage, ServerId server);
   // Those of them that can be asked now.
   [[nodiscard]] std::vector<ServerId> unasked(ShardId shard, const Damage& damage) const;
   // The blocks to ask that server for, again or next. None if it has answered for all.
   Wanted next_wanted(ShardId shard, Damage& damage, ServerId server);
-  [[nodiscard]] Coverage coverage_of(ShardId shard) const {
-    return shard < coverage_.size() ? coverage_[shard] : Coverage{};
-  }
+  // Up to which this server's block has every acknowledged write.
+  [[nodiscard]] Epoch covered_epoch(ShardId shard, BlockKey key, const Block& block) const;
   [[nodiscard]] bool may_ask(ShardId shard, Nanos now) const;
   void ask_urgently(ShardId shard, Damage& damage, Nanos now);
+  void note_down_servers(Damage& damage) const;
+  // Whether a block is still damaged that some server, up or down, has not answered for.
+  bool may_yet_mend(ShardId shard);
+  // Whether a server that is leaving the shard must keep it for now.
+  [[nodiscard]] bool awaits_fill(ShardId shard) const;
+  // False while the shard has no other whole copy, and this primary is still checking its own.
+  bool may_release(ShardId shard);
+  void check_blocks(Nanos now);
   void offer(ShardId shard);
   void drop(ShardId shard);
 
@@ -92,8 +106,12 @@ class Mender {
   std::map<ShardId, Damage> damage_;
   std::uint64_t last_number_ = 0;
   std::map<ShardId, Nanos> leaving_;  // With the time of its next offer.
+  std::map<ShardId, Epoch> given_up_;
   std::vector<Coverage> coverage_;
+  std::map<ShardId, BlockKey> checking_;  // With the next key.
+  std::set<ShardId> checked_;
   Nanos next_round_ = kNever;
+  Nanos next_check_ = kNever;
 };
 
 }  // namespace ff

@@ -140,7 +140,7 @@ bool PrimaryWrites::must_wait(const Block& block, const BlockPatches& patches,
 }
 
 bool PrimaryWrites::defer(std::uint64_t task, Staged& staged, Block& block,
-                          const BlockPatches& patches, bool is_first) {
+                          const BlockPatches& patches, bool is_first, Nanos now) {
   const ServerId backup = replica_.map().shards[patches.head.shard].backup;
   if (staged.lane == Lane::kBulk && commits_.is_backed_up(backup)) {
     if (!is_first) return true;
@@ -148,10 +148,16 @@ bool PrimaryWrites::defer(std::uint64_t task, Staged& staged, Block& block,
     if (staged.stage != Stage::kHeld) staged.stage = Stage::kQueued;
     return true;
   }
-  if (!must_wait(block, patches, staged.write)) return false;
+  const BlockKey key{staged.write.region, patches.head.block};
+  if (block.epoch != patches.head.epoch &&
+      commits_.needs_seed(patches.head.shard, key.region, block)) {
+    commits_.seed(patches.head.shard, key, now);
+  } else if (!must_wait(block, patches, staged.write)) {
+    return false;
+  }
   if (!is_first) return true;
   block.is_awaited = true;
-  waiting_[{staged.write.region, patches.head.block}].push_back({Lane::kDemand, {.task = task}});
+  waiting_[key].push_back({Lane::kDemand, {.task = task}});
   return true;
 }
 
@@ -167,7 +173,7 @@ bool PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
   const auto visit = [&](const BlockPatches& patches, Block* block) {
     // Writes would pile up behind one that the backup has turned down.
     const bool is_open = block != nullptr && !block->is_refused;
-    if (is_open && defer(task, staged, *block, patches, deferred.empty())) {
+    if (is_open && defer(task, staged, *block, patches, deferred.empty(), now)) {
       return patches.append_to(deferred);
     }
     is_whole =
@@ -236,6 +242,10 @@ std::optional<Reason> PrimaryWrites::objection_to(BlockKey key, const BlockHead&
 bool PrimaryWrites::commit_again(BlockKey key, ShardId shard, Block& block, Nanos now) {
   const Epoch epoch = replica_.map().shards[shard].epoch;
   if (!can_commit(shard, epoch, now) || !commits_.has_room()) return false;
+  if (commits_.needs_seed(shard, key.region, block)) {
+    commits_.seed(shard, key, now);
+    return true;
+  }
   ++replica_.counters.doubts_settled;
   commits_.begin(key.region, 0);
   commits_.add_unchanged(block, {key.block, epoch, shard});
@@ -391,7 +401,10 @@ void PrimaryWrites::review_soon(Nanos now) {
 }
 
 void PrimaryWrites::advance(Nanos now) {
-  commits_.advance(now);
+  if (now >= commits_.next_due()) {
+    commits_.advance(now);
+    conclude(now);
+  }
   if (now < next_review_) return;
   next_review_ = kNever;
   review_writes(now);

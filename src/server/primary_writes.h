@@ -83,14 +83,14 @@ class PrimaryWrites {
   bool apply_blocks(std::uint64_t task, Staged& staged, Bytes all, Nanos now);
   // False if the block can be patched now. Else the write lines up, if it is its first such block.
   bool defer(std::uint64_t task, Staged& staged, Block& block, const BlockPatches& patches,
-             bool is_first);
+             bool is_first, Nanos now);
   // Empty unless it is refused.
   std::optional<Reason> apply_block(Staged& staged, WriteLog::Record& record, Block& block,
                                     const BlockPatches& patches);
   // Why the bytes that the block has can't be built on.
   std::optional<Reason> objection_to(BlockKey key, const BlockHead& head, Block& block,
                                      bool always_checks);
-  // Replicates the block as it stands. False if that can't be done now.
+  // Replicates the block as it stands, or begins with its seed. False if that can't be done now.
   bool commit_again(BlockKey key, ShardId shard, Block& block, Nanos now);
   // Returns the patches that were left before.
   std::vector<std::byte> set_left(Staged& staged, std::vector<std::byte> left);

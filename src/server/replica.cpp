@@ -87,6 +87,11 @@ bool Replica::patch(Block& block, const BlockPatches& patches, PatchOp op,
   return true;
 }
 
+BlockCopy Replica::blank(BlockKey key, Epoch epoch) const {
+  const Bytes zeros = store.frames().zeros().first(options.block_bytes_of(key.region));
+  return {.key = key, .version = {epoch, 0}, .crc = checksum(key, zeros), .data = zeros};
+}
+
 bool Replica::receive(ShardId shard, const BlockCopy& copy) {
   if (map().is_deleted(copy.key.region)) return true;
   return copy.data.size() == options.block_bytes_of(copy.key.region) && store.apply(shard, copy);

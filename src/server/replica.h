@@ -98,6 +98,8 @@ class Replica {
   WriteLog::Record& open_record(const WriteId& write, RegionId region, Epoch writer_map_epoch);
   // As BlockStore::patch, and keeps the block's sums if it has any.
   bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record);
+  // The zeros that stand for an unwritten block, under a version that no write makes.
+  [[nodiscard]] BlockCopy blank(BlockKey key, Epoch epoch = 1) const;
   // Takes a block from another copy. False if it has the wrong size or finds no room.
   bool receive(ShardId shard, const BlockCopy& copy);
   // What is left is for the writes that the primaries have taken before they hear of it.

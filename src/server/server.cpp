@@ -201,7 +201,7 @@ void Server::send_heartbeat(Nanos now) {
                       .last_region = replica_.store.last_region(),
                       .laggards = replica_.sessions.laggards(replica_.maps.epoch(), now),
                       .mark = mark_};
-  for (Holding& each : heartbeat.holdings) each.is_damaged = mender_.awaits_copy(each.shard);
+  mender_.add_to(heartbeat);
   salvaging_.add_to(heartbeat);
   replica_.maps.tell_controllers(std::move(heartbeat));
 }
@@ -278,6 +278,7 @@ void Server::on_map(const MapPtr& map, Nanos now) {
     for (std::size_t shard = 0; shard < map->shards.size(); ++shard) {
       replica_.store.drop_shard(static_cast<ShardId>(shard));
     }
+    mender_.set_coverage({});
   }
   mender_.on_map(*old);
   if (take_roles(*old, now)) {

@@ -15,6 +15,7 @@ class ControlPlane::Daemon final : public MapStore, public Occupant {
   }
 
   Host& host() { return host_; }
+  [[nodiscard]] const Controller& controller() const { return *controller_; }
 
   void start() {
     controller_ = make_controller(options_, host_, *this);
@@ -90,6 +91,10 @@ std::vector<std::string> ControlPlane::addresses() const {
 Host& ControlPlane::host(std::size_t controller) { return daemons_[controller]->host(); }
 
 void ControlPlane::start(std::size_t controller) { daemons_[controller]->start(); }
+
+ServerReport ControlPlane::report(ServerId server) const {
+  return daemons_.front()->controller().report(server);
+}
 
 void ControlPlane::edit(const std::function<void(ClusterMap&)>& change) {
   ClusterMap next = *map_;

@@ -23,6 +23,8 @@ class ControlPlane {
 
   // Null until the cluster is founded.
   [[nodiscard]] const MapPtr& map() const { return map_; }
+  // What the first controller has heard.
+  [[nodiscard]] ServerReport report(ServerId server) const;
   // Commits a change as the catalog or an operator would.
   void edit(const std::function<void(ClusterMap&)>& change);
   // While the store is down, requests to it are lost.

@@ -70,6 +70,20 @@ TEST_F(RoomStatusTest, ACopyThatIsStillBeingMendedIsDegraded) {
   EXPECT_EQ(described["balanced"], false);
 }
 
+// A merge would have nothing else for the blocks that the new backup has yet to pull.
+TEST_F(RoomStatusTest, SoIsAMovingShardWhoseBaseIsDamaged) {
+  found("abc");
+  ShardConfig& shard = map.shards[0];
+  shard.bases = {shard.backup};
+  shard.backup = 3 - shard.primary - shard.backup;
+  shard.filling = true;
+  state.map = std::make_shared<ClusterMap>(map);
+  std::vector<ServerReport> all = reports();
+  EXPECT_EQ(describe_cluster(state, all, false)["degraded_shards"], 0);
+  all[shard.bases[0]].holdings = {{.shard = 0, .blocks = 1, .is_damaged = true}};
+  EXPECT_EQ(describe_cluster(state, all, false)["degraded_shards"], 1);
+}
+
 TEST_F(RoomStatusTest, ASecondCopyThatIsWithheldIsAProblem) {
   found("a");
   reserve(kCapacityBlocks / 2);

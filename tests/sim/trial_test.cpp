@@ -23,6 +23,10 @@ INSTANTIATE_TEST_SUITE_P(Seed, TrialsFrom, testing::Range<std::uint64_t>(1, 301,
 INSTANTIATE_TEST_SUITE_P(DamagingSeed, TrialsFrom,
                          testing::Values(kFirstDamagingSeed, kFirstDamagingSeed + kSeedsPerTest));
 
+INSTANTIATE_TEST_SUITE_P(MendableSeed, TrialsFrom,
+                         testing::Range(kFirstMendableSeed, kFirstMendableSeed + 4 * kSeedsPerTest,
+                                        kSeedsPerTest));
+
 // second_loss_test.cpp scripts the case that this seed found, since seeds shift with the code.
 TEST(Trials, ASeedThatOnceFailedHolds) { EXPECT_EQ(run_trial(23576).failure, ""); }
 

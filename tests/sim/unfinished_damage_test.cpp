@@ -22,8 +22,8 @@ class DamageUnderAWrite : public testing::Test {
     cluster_.wait(100 * kMillisecond);
     cluster_.control.set_store_down(true);  // So the fill is never recorded.
   }
-  // The backup misses an add, and is replaced.
-  ServerHost& strand_an_add() {
+  // The backup misses an add, and is replaced. One that still waits for its seed is applied later.
+  ServerHost& strand_an_add(bool is_held = false) {
     ServerHost& sound = backup();
     sound.host().stall(primary_.host().id(), Lane::kDemand);
     const auto add = job_.start_add({0}, 1);
@@ -32,7 +32,7 @@ class DamageUnderAWrite : public testing::Test {
     sound.host().set_paused(true);
     cluster_.wait(400 * kMillisecond);
     cluster_.control.set_store_down(false);
-    EXPECT_NE(job_.await(add).status, FF_OK);
+    EXPECT_EQ(job_.await(add).status == FF_OK, is_held);
     cluster_.wait(3 * kSecond);
     while (primary_.host().open_links() != 0) primary_.host().reset_a_link();
     return sound;
@@ -62,12 +62,12 @@ TEST_F(DamageUnderAWrite, IsMendedFromAFillingBackupThatTookAnEarlierOne) {
   expect_mended(5);
 }
 
-TEST_F(DamageUnderAWrite, IsMendedFromAFillingBackupThatHadPulledTheBlock) {
+TEST_F(DamageUnderAWrite, IsMendedThoughAFillingBackupThatHadPulledTheBlockIsReplaced) {
   begin_move();
   backup().host().release(primary_.host().id(), Lane::kBulk);
   cluster_.wait(100 * kMillisecond);
-  bring_back(strand_an_add());
-  expect_mended(0);
+  bring_back(strand_an_add(/*is_held=*/true));
+  expect_mended(1);
 }
 
 TEST_F(DamageUnderAWrite, IsMendedFromAReplacedBackupThatHasRestarted) {

@@ -73,14 +73,14 @@ Json describe_want_of_room(const ClusterMap& map, std::uint64_t reserved_blocks,
   return problems;
 }
 
-// By shard: whether one of its copies has blocks that are still to be mended.
+// By shard: whether a copy or a base has damaged blocks that are still to be replaced.
 std::vector<bool> damaged_shards(const ClusterMap& map, const std::vector<ServerReport>& reports) {
   std::vector<bool> damaged(map.shards.size());
   for (std::size_t server = 0; server < reports.size(); ++server) {
     for (const Holding& holding : reports[server].holdings) {
       if (!holding.is_damaged || holding.shard >= damaged.size()) continue;
-      const ShardConfig& shard = map.shards[holding.shard];
-      if (shard.primary == server || shard.backup == server) damaged[holding.shard] = true;
+      if (map.shards[holding.shard].has_role(static_cast<ServerId>(server)))
+        damaged[holding.shard] = true;
     }
   }
   return damaged;

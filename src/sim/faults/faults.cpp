@@ -7,6 +7,8 @@ namespace {
 
 constexpr auto kBothLanes = {Lane::kDemand, Lane::kBulk};
 
+bool is_sound(const BlockCopy& block) { return checksum(block.key, block.data) == block.crc; }
+
 }  // namespace
 
 void add_marks(const Server& server, Marks& marks) {
@@ -68,7 +70,11 @@ void Faults::run_for(Nanos duration_ns) {
       mend.mapped()();
     }
     world.run_until(next_fault);
-    if (stage_.flips_bits && one_in(random_, 2)) flip_a_bit();
+    if (stage_.is_mendable) {
+      mend_after(duration(), [this] { flip_a_mendable_bit(); });
+    } else if (stage_.flips_bits && one_in(random_, 2)) {
+      flip_a_bit();
+    }
     (this->*mix_[random_.below(mix_.size())])();
   }
 }
@@ -120,6 +126,7 @@ void Faults::stop(ServerHost& server, bool host_stays_up) {
 
 // The promise covers one loss at a time, whatever else is paused or cut off meanwhile.
 bool Faults::may_lose_data() {
+  if (stage_.is_mendable) return false;
   if (!stage_.is_beyond_limits && is_repairing_loss_ && !cluster_.can_take_a_loss()) return false;
   is_repairing_loss_ = true;
   return true;
@@ -171,9 +178,38 @@ void Faults::flip_a_bit() {
   if (blocks.empty()) return;
   const BlockCopy& block = blocks[random_.below(blocks.size())];
   // A second flip could undo the first, after an update has been made from the wrong bytes.
-  if (checksum(block.key, block.data) != block.crc) return;
+  if (is_sound(block)) flip(host, block);
+}
+
+// Blocks with unfinished writes are few, and the hardest to mend.
+void Faults::flip_a_mendable_bit() {
+  const bool only_doubtful = !one_in(random_, 4);
+  std::vector<std::pair<const ServerHost*, BlockCopy>> targets;
+  std::map<BlockKey, Version> seen;  // Sound, at a full copy.
+  const auto look_at = [&](ServerId id, ShardId shard, const BlockCopy& block) {
+    if (!is_sound(block)) return;
+    if (block.doubtful || !only_doubtful) targets.emplace_back(&cluster_.servers[id], block);
+    if (!cluster_.map().shards[shard].is_full_copy(id)) return;
+    const auto [other, is_first] = seen.emplace(block.key, block.version);
+    if (!is_first && other->second == block.version) unmended_.erase(block.key);
+  };
+  for (std::size_t shard = 0; shard < cluster_.map().shards.size(); ++shard) {
+    for (std::size_t id = 0; id < started_servers_; ++id) {
+      if (const Server* server = cluster_.servers[id].server())
+        server->for_each_block(shard, std::bind_front(look_at, id, shard));
+    }
+  }
+  std::erase_if(targets, [&](const auto& each) { return unmended_.contains(each.second.key); });
+  if (targets.empty()) return;
+  const auto& [host, block] = targets[random_.below(targets.size())];
+  unmended_.insert(block.key);
+  flip(*host, block);
+}
+
+void Faults::flip(const ServerHost& host, const BlockCopy& block) {
   note("flip a bit",
-       fmt::format("{} {}:{}", host.host().options().address, block.key.region, block.key.block));
+       fmt::format("{} {}:{} version {}.{}", host.host().options().address, block.key.region,
+                   block.key.block, block.version.epoch, block.version.sequence));
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): as failing memory would.
   const_cast<std::byte&>(block.data[random_.below(block.data.size())]) ^= std::byte{1}
                                                                           << random_.below(8);

@@ -40,7 +40,9 @@ class Faults {
   void strand_writes();
   void replace_region();
   void flip_a_bit();
+  void flip_a_mendable_bit();
 
+  void flip(const ServerHost& host, const BlockCopy& block);
   void pause(Host& host, Nanos duration_ns = 0);  // 0: as long as any fault lasts.
   void suspect(ServerId id);
   void cut(Host& from, Host& to, std::initializer_list<Lane> lanes, Nanos duration_ns);
@@ -61,6 +63,7 @@ class Faults {
   std::multimap<Nanos, std::function<void()>> mends_;
   std::vector<std::vector<SavedData>> disks_;  // All that each server has ever saved.
   std::size_t started_servers_;
+  std::set<BlockKey> unmended_;  // Flipped, and not since seen with two sound copies.
   bool is_repairing_loss_ = false;
 };
 

@@ -61,6 +61,7 @@ struct Stage {
   // Whether an operation may fail so.
   [[nodiscard]] bool excuses(ff_status status, bool must_succeed) const {
     const bool is_scant = cluster.options.capacity_blocks == kScantBlocks;
+    if (status == FF_CORRUPT && must_be_mended) return false;
     if (flips_bits && (status == FF_CORRUPT || status == FF_WRITE_UNKNOWN)) return true;
     if (status == FF_DATA_LOST) return is_beyond_limits;
     // A retry that finds no room is reported as unknown.
@@ -74,6 +75,8 @@ struct Stage {
   // Whether a server may lose its data before the last such loss has been repaired.
   bool is_beyond_limits = false;
   bool flips_bits = false;
+  bool is_mendable = false;         // See kFirstMendableSeed.
+  bool must_be_mended = false;      // By now.
   std::vector<RegionInfo> regions;  // Those that can be opened.
   RegionInfo row_region;            // Only for RowPrograms.
   std::optional<RowTable> rows;

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "base/invariant.h"
 #include "sim/faults/faults.h"
 #include "sim/faults/programs.h"
@@ -67,11 +69,12 @@ std::string describe(const ShardConfig& shard) {
 
 class Trial {
  public:
-  Trial(Random& random, bool packs_writes, bool flips_bits, std::ostream* log)
+  Trial(Random& random, std::uint64_t seed, std::ostream* log)
       : stage_(draw_cluster(random), log), faults_(stage_, random()) {
     stage_.habits = draw_habits(random);
-    stage_.habits.packs_writes = packs_writes;
-    stage_.flips_bits = flips_bits;
+    stage_.habits.packs_writes = seed % 3 == 1;
+    stage_.flips_bits = seed >= kFirstDamagingSeed;
+    stage_.is_mendable = seed >= kFirstMendableSeed && cluster_.options.servers > 1;
     stage_.is_beyond_limits = one_in(random, 4) || cluster_.options.servers == 1;
     stage_.regions.push_back(stage_.create_region(RegionKind::kShared));
     for (NodeHost& node : cluster_.nodes) programs_.emplace_back(stage_, node, random());
@@ -103,7 +106,10 @@ class Trial {
     faults_.mend_all();
     for (Programs& programs : programs_) programs.wind_down();
     await_recovery();
+    if (stage_.is_mendable) await_offers();
+    stage_.must_be_mended = stage_.is_mendable;
     demand_of_every_block(OperationKind::kAudit);
+    stage_.must_be_mended = false;  // Damage that nothing has found may outlive the next loss.
     // Both copies must be right, and not only the one that serves.
     faults_.wipe_a_server();
     await_recovery();
@@ -183,6 +189,22 @@ class Trial {
     await_programs();
   }
 
+  // Until a server has freed the shards that it has left, it may have a block's only sound copy.
+  void await_offers() {
+    cluster_.world.run_until(cluster_.world.now() + kSecond);  // For suspicions on their way.
+    await_recovery();
+    const auto has_freed = [&](std::size_t id) {
+      const Server* server = cluster_.servers[id].server();
+      return server == nullptr ||
+             std::ranges::all_of(server->store().holdings(), [&](const Holding& holding) {
+               return holding.blocks == 0 ||
+                      cluster_.map().shards[holding.shard].has_role(static_cast<ServerId>(id));
+             });
+    };
+    const auto ids = std::views::iota(std::size_t{0}, cluster_.servers.size());
+    await([&] { return std::ranges::all_of(ids, has_freed); }, "a shard was not freed");
+  }
+
   void demand_of_every_block(OperationKind kind, bool only_writable = false) {
     for (const RegionInfo& region : stage_.regions) {
       if (!region.writable && (only_writable || kind == OperationKind::kWrite)) continue;
@@ -226,7 +248,7 @@ class Trial {
 TrialResult run_trial(std::uint64_t seed, std::ostream* log) {
   invariants = Invariants::kThrow;
   Random random(seed);
-  return Trial(random, /*packs_writes=*/seed % 3 == 1, seed >= kFirstDamagingSeed, log).run();
+  return Trial(random, seed, log).run();
 }
 
 }  // namespace ff::sim

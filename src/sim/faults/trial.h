@@ -18,6 +18,9 @@ struct TrialResult {
 
 // From this seed on, bits also flip in the servers' blocks. Any operation may then fail for that.
 inline constexpr std::uint64_t kFirstDamagingSeed = 1'000'000'000;
+// From this one on, no server loses its memory, and a block has one damaged copy at a time. Every
+// block must then be readable once the faults have ended.
+inline constexpr std::uint64_t kFirstMendableSeed = 2'000'000'000;
 
 // The same seed gives the same result. `log`, if set, gets each fault, map and operation.
 TrialResult run_trial(std::uint64_t seed, std::ostream* log = nullptr);
