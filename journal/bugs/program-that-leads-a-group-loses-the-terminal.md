@@ -1,4 +1,4 @@
-# Under `run`, a program that made its own process group lost the terminal (open in a pipeline)
+# Under `run`, a program that made its own process group lost the terminal (open after `fg` of a running job)
 
 **Found by.** Independent testing of `fairfetch run`.
 
@@ -13,9 +13,12 @@ along. `run` stops when that group does, gives it the terminal again at `SIGCONT
 
 **Cost.** One more variable in the program's environment.
 
-**Left.** At the head of a pipeline the other commands are in `run`'s group and need the terminal too, so it stays there: an expected failure of the same test.
-So it does for a program that makes the call by an instruction of its own. A shell's `fg` of a job that is still running sends no signal, so such a program
-gets the terminal only after Ctrl-Z and another `fg`.
+**In a pipeline.** The other commands are in `run`'s group and need the terminal too. So at a terminal the call changes nothing, as in a plain run, and
+[the program's id stands for the group](script-cannot-signal-its-group.md), which shells need. The same test's second case failed before that.
 
-**Not chosen.** These were reasoned, and not built. Ignoring the call breaks whoever then uses the group's number, as shells do. Giving the program `run`'s
+**Left.** A shell's `fg` of a job that is still running sends no signal, so a program with a new group gets the terminal only after Ctrl-Z and another `fg`:
+`test_it_has_the_terminal_when_its_running_job_is_brought_forward`. Ignoring the call there too would mend that, but then every shell and `timeout` at a prompt would depend on the stand-in
+number, which static descendants and raw `ioctl`s don't know. A program that makes the call by an instruction of its own loses the terminal too.
+
+**Not chosen.** This was reasoned, and not built. Giving the program `run`'s
 own process would mend every case, but the command would then end before the descendants do, and couldn't write its counts first.

@@ -74,10 +74,10 @@ rlimit raise_limit(__rlimit_resource resource) {
 }
 
 // The later commands of a pipeline are in the group too, and need the terminal.
-bool is_alone_in_group() {
+bool writes_to_pipe() {
   struct stat output {};
   ::fstat(STDOUT_FILENO, &output);
-  return ::getpgrp() == ::getpid() && !S_ISFIFO(output.st_mode);
+  return S_ISFIFO(output.st_mode);
 }
 
 // Has room for the program to put its number in.
@@ -113,9 +113,10 @@ void Child::start(std::vector<std::string> command) {
   arguments.reserve(command.size() + 1);
   for (std::string& word : command) arguments.push_back(word.data());
   arguments.push_back(nullptr);
-  is_leader_ = is_alone_in_group();
-  fmt::format_to(leader_entry.data(), "{}=", kLeaderVariable);
-  if (is_leader_) ::putenv(leader_entry.data());
+  const bool leads = ::getpgrp() == ::getpid();
+  is_leader_ = leads && !writes_to_pipe();
+  fmt::format_to(leader_entry.data(), "{}={} {:d} ", kLeaderVariable, ::getpid(), is_leader_);
+  if (leads) ::putenv(leader_entry.data());
   std::array<int, 2> ends{};
   check_system(::pipe2(ends.data(), O_CLOEXEC), "can't open a pipe");
   const FileDescriptor report(ends[0]);
@@ -133,7 +134,7 @@ void Child::start(std::vector<std::string> command) {
 
 // Like a shell, execvp takes a file that Linux can't run for a script.
 void Child::become_program(char* const* arguments, int report) const {
-  if (is_leader_) std::to_chars(std::ranges::find(leader_entry, 0), leader_entry.end(), ::getpid());
+  std::to_chars(std::ranges::find(leader_entry, 0), leader_entry.end(), ::getpid());
   ::setrlimit(RLIMIT_NOFILE, &descriptor_limit_);
   ::setrlimit(RLIMIT_FSIZE, &size_limit_);
   ::sigprocmask(SIG_SETMASK, &mask_, nullptr);
@@ -150,7 +151,7 @@ bool Child::has_own_group() const {
 // The signal with which to follow a stop of the program's, or zero.
 int Child::stop_for_terminal() const {
   const pid_t owner = foreground_group();
-  if (owner == ::getpgrp()) return stops(stopped_by_) ? stopped_by_ : 0;
+  if (owner == ::getpgrp()) return stops(stopped_by_) ? stopped_by_ : SIGTSTP;
   if (!has_own_group()) return 0;
   // Nothing typed could reach this process, so it follows a shell's `suspend` too.
   if (owner == pid_) return SIGTSTP;
@@ -158,6 +159,7 @@ int Child::stop_for_terminal() const {
 }
 
 void Child::stop_with_program(int signal) const {
+  if (!status_) witness_.wake_with(pid_);  // Somebody may continue or kill it alone.
   stop_self(signal);
   // Linux doesn't stop a group that no shell could continue, and the program's only seems
   // otherwise.

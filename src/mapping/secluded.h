@@ -13,6 +13,11 @@ namespace ff::paging {
 // Where each begins, in TiB. Programs ask for rounder addresses.
 enum class Zone : std::uint8_t { kMappings = 47, kArenas = 65 };
 
+inline bool is_among_mappings(std::uintptr_t address) {
+  return address >> 40 >= static_cast<std::uintptr_t>(Zone::kMappings) &&
+         address >> 40 < static_cast<std::uintptr_t>(Zone::kArenas);
+}
+
 // A hint for mmap, aligned to 1 GiB.
 inline void* secluded_address(Zone zone) {
   constexpr std::uintptr_t kPlaces = 8192;

@@ -10,7 +10,8 @@
 
 namespace ff::paging {
 
-// Holds the program's process id, if it would have had a group to itself.
+// Only if `run` leads its group: that group, 1 if no pipeline shares it or else 0, and the
+// program's process id.
 inline constexpr const char* kLeaderVariable = "FAIRFETCH_LEADER";
 
 inline FileDescriptor open_terminal() {

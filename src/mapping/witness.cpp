@@ -1,5 +1,6 @@
 #include "mapping/witness.h"
 
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -7,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 #include <fstream>
 #include <iterator>
 
@@ -35,12 +37,36 @@ void take_another_name(std::span<char> command_line) {
   if (command_line.size() > kName.size()) std::ranges::copy(kName, command_line.begin());
 }
 
+// Its first thread may have ended.
+bool is_stopped(pid_t process) {
+  std::error_code error;
+  std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), error);
+  for (; !error && thread != end(thread); thread.increment(error)) {
+    std::string line;
+    std::getline(std::ifstream(thread->path() / "stat"), line, '\0');
+    const std::size_t state = line.rfind(')') + 2;
+    if (state < line.size() && line[state] == 'T') return true;
+  }
+  return false;
+}
+
+void wake_parent_with(pid_t process, int socket) {
+  constexpr int kLookPeriodMs = 100;
+  for (pollfd question{socket, POLLIN}; ::poll(&question, 1, kLookPeriodMs) <= 0;) {
+    if (!is_stopped(process)) ::kill(::getppid(), SIGCONT);
+  }
+}
+
 [[noreturn]] void answer(int socket) {
   if (socket > 0) ::close_range(0, socket - 1, 0);
   ::close_range(socket + 1, ~0U, 0);
   Nanos next_wait = 0;
   for (signalfd_siginfo asked{}; ::recv(socket, &asked, sizeof asked, 0) > 0;) {
     const auto number = static_cast<int>(asked.ssi_signo);
+    if (number == 0) {
+      wake_parent_with(static_cast<pid_t>(asked.ssi_pid), socket);
+      continue;
+    }
     sigset_t only;
     sigemptyset(&only);
     sigaddset(&only, number);
@@ -78,6 +104,11 @@ Witness::Witness() {
 Witness::~Witness() {
   ::kill(pid_, SIGKILL);
   ::waitpid(pid_, nullptr, __WALL);
+}
+
+void Witness::wake_with(pid_t process) const {
+  const signalfd_siginfo order{.ssi_pid = static_cast<std::uint32_t>(process)};
+  ::send(socket_.get(), &order, sizeof order, MSG_NOSIGNAL);
 }
 
 void Witness::forget_pending() const {

@@ -19,6 +19,8 @@ class Witness {
 
   // Ask once for each signal.
   [[nodiscard]] bool also_got(const signalfd_siginfo& signal) const;
+  // Until the next question, it continues this process if that other one is no longer stopped.
+  void wake_with(pid_t process) const;
   // Makes it forget those that this process has yet to read.
   void forget_pending() const;
   [[nodiscard]] pid_t pid() const { return pid_; }

@@ -149,6 +149,7 @@ class Arena {
   void become_local();
   void prepare_far_child(void (*bring_back)());
   [[nodiscard]] std::vector<Area> far_areas() const;
+  void advise_far_areas(const std::vector<Area>& areas, int advice) const;
   void unguard(const std::vector<Area>& areas) const;
   [[nodiscard]] Pages whole() const { return {base_, kBytes + kBlockBytes}; }
   [[nodiscard]] Pages around(const void* start, std::size_t size) const;

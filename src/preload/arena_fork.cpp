@@ -1,5 +1,6 @@
 // The part of Arena that carries far memory across a fork.
 #include "mapping/pager_socket.h"
+#include "mapping/secluded.h"
 #include "preload/arena.h"
 
 namespace ff::paging {
@@ -17,21 +18,31 @@ std::vector<FileDescriptor> hold_closed_streams() {
 
 }  // namespace
 
-// Empty if /proc can't be read. Those that were moved out of the arena unseen still have the mark.
+// Empty if /proc can't be read. Those that were moved out of the arena unseen still have the mark,
+// which a program may give to a mapping too.
 std::vector<Area> Arena::far_areas() const {
   std::vector<Area> areas = read_areas(/*with_flags=*/true);
   std::erase_if(areas, [&](const Area& area) {
     const Pages pages = area.pages();
-    return !area.is_watched || !(area.is_random || (!inside(pages).empty() && !is_lent(pages)) ||
-                                 moved_out_.overlaps(area.start, pages.size()));
+    if (!area.is_watched || is_lent(pages)) return true;
+    return inside(pages).empty() && !moved_out_.overlaps(area.start, pages.size()) &&
+           (!area.is_random || is_among_mappings(area.start));
   });
   return areas;
+}
+
+// Without their list, it goes by what the library has seen.
+void Arena::advise_far_areas(const std::vector<Area>& areas, int advice) const {
+  for (const Area& area : areas) advise(area.pages(), advice);
+  if (!areas.empty()) return;
+  for (const auto& [start, end] : ours_.ranges()) advise({address(start), end - start}, advice);
+  for (const auto& [start, end] : moved_out_.ranges()) advise(Area{start, end}.pages(), advice);
 }
 
 void Arena::unguard(const std::vector<Area>& areas) const {
   if (reports_forks()) return;
   if (areas.empty()) advise(whole(), MADV_DOFORK);
-  for (const Area& area : areas) advise(area.pages(), MADV_DOFORK);
+  advise_far_areas(areas, MADV_DOFORK);
   for (const auto& [start, end] : withheld_.ranges()) {
     advise(Area{start, end}.pages(), MADV_DONTFORK);
   }
@@ -73,9 +84,7 @@ void Arena::touch(const void* start, std::size_t size) const {
 void Arena::after_fork_in_parent() {
   const std::unique_ptr<Fork> fork = std::move(fork_);
   if (!is_far_) return;
-  for (const Area& area : fork->areas) {
-    if (!reports_forks()) advise(area.pages(), MADV_DONTFORK);
-  }
+  if (!reports_forks()) advise_far_areas(fork->areas, MADV_DONTFORK);
   if (fork->child_link.get() < 0) return ask(Request::kResume);
   send_note(fork->child_link, {.kind = Note::Kind::kForked});
 }

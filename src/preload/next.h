@@ -12,6 +12,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 
@@ -55,6 +56,9 @@ struct Next {
   FF_NEXT(fork);
   FF_NEXT(_Fork);
   FF_NEXT(clone);
+  FF_NEXT(kill);
+  FF_NEXT(killpg);
+  FF_NEXT(tcsetpgrp);
   FF_NEXT(prlimit);
   FF_NEXT(setuid);
   FF_NEXT(seteuid);

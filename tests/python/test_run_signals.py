@@ -8,6 +8,7 @@ import subprocess
 import tempfile
 import termios
 import time
+from pathlib import Path
 from signal import SIGCONT, SIGHUP, SIGINT, SIGRTMAX, SIGTSTP, SIGUSR1
 from typing import Iterator
 
@@ -90,17 +91,42 @@ RESUME = '"$@"; echo "stopped: $?"; fg >/dev/null'
 READ = ["env", "--ignore-signal=TTIN", "head", "-1"]
 
 
-def test_the_job_stops_when_its_program_stops_itself_at_a_terminal() -> None:
-    said = at_a_terminal(RESUME, "sh", "-c", "kill -TSTP $$; echo resumed")
+@pytest.mark.parametrize("name", ["TSTP", "STOP"])
+def test_the_job_stops_when_its_program_stops_itself_at_a_terminal(name: str) -> None:
+    said = at_a_terminal(RESUME, "sh", "-c", f"kill -{name} $$; echo resumed")
     assert said == f"stopped: {128 + SIGTSTP}\nresumed\n"
 
 
-IN_A_PIPELINE = pytest.mark.xfail(reason="the terminal can't serve two groups", strict=True)
+def test_it_goes_on_if_its_program_is_continued_alone(tmp_path: Path) -> None:
+    note = tmp_path / "program"
+    script = f'"$@"; kill -CONT $(cat {note}); while [ -e {note} ]; do sleep 0.1; done'
+    program = f'echo $$ > {note}; kill -TSTP $$; "$0" mappings && echo paged; rm {note}'
+    assert at_a_terminal(f"{script}; wait", "sh", "-c", program, FAR_PROGRAM) == "paged\n"
 
 
-@pytest.mark.parametrize("script", ['"$@"', pytest.param('"$@" | cat', marks=IN_A_PIPELINE)])
+@pytest.mark.parametrize("script", ['"$@"', '"$@" | cat'])
+def test_a_script_may_signal_its_group_by_its_own_id(script: str) -> None:
+    program = "trap 'echo caught' WINCH; kill -WINCH -$$"
+    assert at_a_terminal(f"{script}; true", "sh", "-c", program) == "caught\n"
+
+
+def test_a_shell_at_the_head_of_a_pipeline_has_job_control() -> None:
+    program = ["bash", "-mc", '"$@"; read -r next; echo $next', "bash", *READ]
+    assert at_a_terminal('"$@" | cat', *program, typed=b"one\ntwo\n") == "one\ntwo\n"
+
+
+@pytest.mark.parametrize("script", ['"$@"', '"$@" | cat'])
 def test_a_program_that_leads_a_group_keeps_the_terminal(script: str) -> None:
     assert at_a_terminal(f"{script}; true", "timeout", 60, *READ, typed=b"line\n") == "line\n"
+
+
+@pytest.mark.xfail(reason="no signal tells `run`", strict=True)
+def test_it_has_the_terminal_when_its_running_job_is_brought_forward(tmp_path: Path) -> None:
+    script = f'"$@" & until [ -e {tmp_path}/started ]; do :; done; fg >/dev/null; true'
+    has_left_shell = '[ $(cut -d" " -f8 /proc/$$/stat) != $(cut -d" " -f6 /proc/$$/stat) ]'
+    wait = f'touch {tmp_path}/started; until {has_left_shell}; do sleep 0.1; done; "$@"'
+    program = ["timeout", 60, "sh", "-c", wait, "sh", *READ]
+    assert at_a_terminal(script, *program, typed=b"line\n") == "line\n"
 
 
 @pytest.mark.parametrize("name", ["TSTP", "STOP"])

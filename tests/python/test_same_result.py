@@ -71,6 +71,11 @@ def test_a_child_lacks_what_is_withheld(prefix: list[object], tmp_path: Path) ->
     expect_the_same("withheld_pages", "4M", tmp_path, *prefix)
 
 
+@needs_device
+def test_a_child_in_a_container_has_moved_pages(tmp_path: Path) -> None:
+    expect_the_same("grown_and_forked_blindly", "4M", tmp_path, BIN / "confine", "container")
+
+
 def test_growth_leaves_unused_pages_alone(tmp_path: Path) -> None:
     assert expect_the_same("sparse_growth", "4M", tmp_path)["evicted_pages"] < 20_000
 
@@ -193,3 +198,10 @@ def test_any_user_may_read_a_file_into_a_new_mapping() -> None:
 @pytest.mark.parametrize("case", ["forked_children", "last_thread_ends"])
 def test_mappings_work_under_run(case: str) -> None:
     output(FAIRFETCH, "run", "--local", "4M", "--", BIN / "mapping_program", case)
+
+
+@needs_plain_build
+@needs_device
+def test_no_child_in_a_container_inherits_a_mapping() -> None:
+    program = BIN / "mapping_program", "child_after_random_advice"
+    output(*SMALL_RUN, BIN / "confine", "container", *program)

@@ -89,6 +89,13 @@ void forked_children() {
   expect_out_of_childs_reach(words(moved, kPage));
 }
 
+// `run` gives its own memory that advice.
+void child_after_random_advice() {
+  const Words memory = fill(words_of(new_mapping()), 1);
+  expect(::madvise(memory.data(), kBytes, MADV_RANDOM) == 0);
+  expect_out_of_childs_reach(memory);
+}
+
 // It runs no handler.
 void bare_child_after_advice() {
   const Words memory = fill(words_of(new_mapping()), 1);
@@ -186,6 +193,7 @@ int main(int argc, char** argv) {
                            {"executable_pages", executable_pages},
                            {"unprivileged_call", unprivileged_call},
                            {"rewrites", rewrites},
+                           {"child_after_random_advice", child_after_random_advice},
                            {"locked_growth", [] { grow_locked(words_of(new_mapping())); }},
                            {"direct_reads", [] { read_directly(words_of(new_mapping())); }},
                            {"bare_child_after_advice", bare_child_after_advice},

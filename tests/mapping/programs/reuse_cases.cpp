@@ -1,6 +1,7 @@
 // What a program has done to pages goes with them when they move, and ends when they are given up.
 #include <linux/mempolicy.h>
 #include <malloc.h>
+#include <sys/resource.h>
 #include <sys/shm.h>
 
 #include <cerrno>
@@ -125,6 +126,15 @@ void withheld_pages() {
   join(in_child([&] { expect(holds(memory, 1)); }));
   Library::advise(memory, MADV_DONTFORK);
   expect_withheld(grow_elsewhere(memory).first(kPart / 8));
+}
+
+// With no descriptor to spare, nobody can ask the kernel where the pages are.
+void grown_and_forked_blindly() {
+  const Words old = filled(1);
+  const rlimit none{};
+  expect(::setrlimit(RLIMIT_NOFILE, &none) == 0);
+  const Words grown = grow_elsewhere(old).first(old.size() - kWordsInPage);
+  for (int round = 0; round < 2; ++round) join(in_child([&] { expect(holds(grown, 1)); }));
 }
 
 // Growing an inherited mapping must not make two of it.
@@ -254,6 +264,7 @@ Cases reuse_cases() {
           {"grown_seal", grown_seal},
           {"locked_growth", [] { grow_locked(map_words(kBytes)); }},
           {"withheld_pages", withheld_pages},
+          {"grown_and_forked_blindly", grown_and_forked_blindly},
           {"grown_and_moved", grown_and_moved},
           {"mixed_moved", mixed_moved},
           {"refilled_remaps", refilled_remaps<Library>},
