@@ -17,6 +17,10 @@ unmapping of just those for the end of that move.
 
 **Cost.** Such calls no longer run side by side, and each `munmap` in the arena asks the pager first.
 
-**Left.** A direct call can still be overtaken between making its change and queueing its first report. Telling that from a move followed by the
-mover's own `munmap` needs to know which places are watched, and Linux doesn't report growth. So the direct case is marked as an expected failure that
-is not strict.
+**A late first report.** A direct call can also be overtaken between making its change and queueing its first report. The pager now sees that a move lands on pages that
+have not been reported gone, and waits until every report is in (src/mapping/space_order.cpp). If one concerns that place, it goes first. If several do, `run` or the process ends with `SIGBUS` and the cause.
+No order can be known then: with the reports S→X, X→Y and X→Z, either Y or Z has the pages from S, and the kernel's state is the same. A second userfaultfd in the program holds a report back, so the tests
+need no luck: `overtaken_move` and `test_a_program_ends_if_nobody_can_tell_whose_pages_were_moved`. Before, both read wrong bytes in 3 runs of 3.
+
+**Left.** Linux doesn't report growth, so a move can land where the pager knows of no mapping, and the late report then takes the newcomer's pages. The mover's own `munmap`, followed by its neighbour's
+growth, gives the same reports and the same mappings, and needs zeros there. So `direct_moves_together` stays an expected failure that is not strict.

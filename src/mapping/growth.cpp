@@ -41,7 +41,9 @@ void Growth::let_through(std::vector<Fault>& faults) {
     if (fault.offset != 0 || !userfault_.is_changing()) return false;
     const auto pages = Place(pages_being_added(fault.thread, userfault_.address(fault.place)));
     if (pages == 0) return false;
-    Part& part = added_.try_emplace(fault.thread, fault.place, fault.place + pages).first->second;
+    Part& part = added_[fault.thread];
+    if (fault.place < part.first || fault.place >= part.end)
+      part = {fault.place, fault.place + pages};
     userfault_.unwatch(part.first, part.end - part.first);
     part.is_watched = false;
     return true;

@@ -93,6 +93,9 @@ class Space final : private Residency {
   bool read_during_fork(Nanos now);
   void let_evictor_go_on();
   bool act_on_changes();
+  bool has_pages(Place first, Place end, bool only_stored);
+  bool has_overtaken(const Change& move);
+  bool put_first_behind();
   void apply(const Change& change);
   void follow_mark(PageIndex index, Place to);
   bool ends_a_move(const Change& change);
@@ -149,6 +152,7 @@ class Space final : private Residency {
   std::set<Place> marked_;       // Moved while the evictor may have had them protected.
   // Where pages have been moved from, whose unmapping may still be reported.
   std::vector<std::pair<Place, Place>> vacated_;
+  Extents landed_;  // The addresses that moved pages have now.
   Fork fork_;
   std::vector<Fault> faults_;   // New ones.
   std::vector<Fault> waiting_;  // With those, one a thread, but for signals.

@@ -11,8 +11,10 @@ bool Space::read_news(Nanos now) {
   if (!exchange().gate.close()) return false;
   growth_.watch_again();
   userfault_.read(faults_, changes_);
-  if (exchange().take == Take::kLooking || !act_on_changes()) return false;
+  if (exchange().take == Take::kLooking) return false;
+  const bool is_done = act_on_changes();
   growth_.let_through(faults_);
+  if (!is_done) return false;
   has_news_ = false;
   exchange().gate.open();
   return true;
@@ -29,13 +31,20 @@ void Space::let_evictor_go_on() {
   }
 }
 
-// False while a page is left protected, which the evictor would take for its own mark.
+// False while a report is missing, or a page is left protected, which the evictor would take for
+// its own mark.
 bool Space::act_on_changes() {
   if (!changes_.empty()) {
     write_back_.hand_over_strays(
         [&](PageIndex page, const PageContent& content) { moved_.add_stray(page, content); });
   }
-  for (Change& change : std::exchange(changes_, {})) {
+  while (!changes_.empty()) {
+    if (has_overtaken(changes_.front())) {
+      if (userfault_.is_changing()) return false;
+      if (put_first_behind()) continue;
+    }
+    Change change = std::move(changes_.front());
+    changes_.erase(changes_.begin());
     if (change.kind == Change::Kind::kForked) {
       on_fork(std::move(change.child));
     } else if (change.kind != Change::Kind::kMoved || change.to != annex_) {
@@ -52,6 +61,7 @@ bool Space::act_on_changes() {
 void Space::apply(const Change& change) {
   const auto first = static_cast<PageIndex>(std::clamp<Place>(change.first, 0, pages_));
   const auto end = static_cast<PageIndex>(std::clamp<Place>(change.end, 0, pages_));
+  const std::size_t bytes = (change.end - change.first) * kBlockBytes;
   if (change.kind == Change::Kind::kMoved) {
     ++fill_cancellations_;  // Zeros may be on their way to the new place.
     const Place distance = change.to - change.first;
@@ -67,7 +77,11 @@ void Space::apply(const Change& change) {
     }
     moved_.claim_strays(change.to, change.end + distance);
     vacated_.emplace_back(change.first, change.end);
+    landed_.remove(userfault_.address(change.first), bytes);
+    landed_.give_back(userfault_.address(change.to), bytes);
   } else if (!ends_a_move(change)) {
+    if (change.kind == Change::Kind::kUnmapped)
+      landed_.remove(userfault_.address(change.first), bytes);
     moved_.forget(change.first, change.end);
   }
   if (fork_.table != nullptr && !fork_.is_reported) {  // A call that the library didn't see.

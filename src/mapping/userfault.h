@@ -39,7 +39,8 @@ struct Change {
   Place first = 0;
   Place end = 0;
   Place to = 0;
-  FileDescriptor child;  // Of kForked. It watches the child's copy of the pages.
+  FileDescriptor child;    // Of kForked. It watches the child's copy of the pages.
+  std::size_t delays = 0;  // How often it has been put behind another.
 };
 
 // What a call that fills missing pages did. It stops at the first page that it can't fill.

@@ -83,7 +83,7 @@ def test_growth_leaves_unused_pages_alone(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     "case",
     [
-        *"moves_together numbered_moves_together moves_within_a_batch".split(),
+        *"moves_together numbered_moves_together moves_within_a_batch overtaken_move".split(),
         *"forks_beside_unmapping forks_beside_direct_unmapping".split(),
         *"forks_beside_numbered_dropping forks_beside_looked_up_dropping".split(),
         *[pytest.param(case, marks=needs_ptrace) for case in UNSEEN_BESIDE_FORKS],
@@ -137,6 +137,13 @@ def test_a_child_ends_if_nobody_can_tell_what_it_has_inherited() -> None:
     assert attempt(FAR_PROGRAM, "fork_waits_for_a_drop").returncode == 0
     result = attempt(*SMALL_RUN, BIN / "confine", "container", FAR_PROGRAM, "fork_waits_for_a_drop")
     assert result.returncode == 128 + signal.SIGBUS and "CAP_SYS_PTRACE" in result.stderr
+
+
+def test_a_program_ends_if_nobody_can_tell_whose_pages_were_moved() -> None:
+    if attempt(FAR_PROGRAM, "twice_overtaken_move").returncode == 77:
+        pytest.skip("it may have no userfaultfd")
+    result = attempt(*SMALL_RUN, FAR_PROGRAM, "twice_overtaken_move")
+    assert result.returncode == 128 + signal.SIGBUS and "out of order" in result.stderr
 
 
 def test_a_program_ends_if_it_has_missed_a_page() -> None:

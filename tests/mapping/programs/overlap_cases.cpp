@@ -1,4 +1,8 @@
 // Threads that change their own pages while others change theirs, or fork.
+#include <linux/userfaultfd.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+
 #include <atomic>
 #include <barrier>
 #include <csignal>
@@ -32,6 +36,41 @@ void moves_together() {
   };
   std::vector<std::jthread> threads;
   for (std::uint64_t seed = 1; seed <= kThreads; ++seed) threads.emplace_back(work, seed);
+}
+
+// One thread's move has been made, and its report waits behind another to the program's own
+// userfaultfd. Meanwhile a second thread moves its pages to the old place, and perhaps on.
+template <bool kMovesOn>
+void overtaken_move() {
+  const auto move = [](Words from, Words to) {
+    constexpr int kOver = MREMAP_MAYMOVE | MREMAP_FIXED;
+    return words(Direct::remap(from.data(), kStep, kStep, kOver, to.data()), kStep);
+  };
+  const auto ordinary = [] {
+    return words(Direct::map(nullptr, kStep, kReadWrite, kAnonymous), kStep);
+  };
+  const Words first = fill(map_words(kStep), 1);
+  const Words second = fill(map_words(kStep), 2);
+  const Words target = ordinary();
+  const Words further = ordinary();
+  evict_everything();
+  const Words place = move(first, ordinary());
+
+  const auto own = static_cast<int>(::syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY | O_NONBLOCK));
+  uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_EVENT_UNMAP};
+  uffdio_register watch{.range = {reinterpret_cast<std::uintptr_t>(target.data()), kStep},
+                        .mode = UFFDIO_REGISTER_MODE_MISSING};
+  if (::ioctl(own, UFFDIO_API, &api) != 0) ::_exit(77);
+  expect(::ioctl(own, UFFDIO_REGISTER, &watch) == 0);
+  std::jthread overtaken([&] { move(place, target); });
+  pollfd reported{own, POLLIN};
+  expect(::poll(&reported, 1, -1) == 1);
+  Words now = move(second, place);
+  if (kMovesOn) now = move(now, further);
+  uffd_msg report{};
+  expect(::read(own, &report, sizeof report) == sizeof report);
+  overtaken.join();
+  expect(holds(target, 1) && holds(now, 2));
 }
 
 template <typename Calls>
@@ -144,6 +183,8 @@ Cases overlap_cases() {
   return {{"moves_together", moves_together<Library>},
           {"numbered_moves_together", moves_together<Numbered>},
           {"direct_moves_together", moves_together<Direct>},
+          {"overtaken_move", overtaken_move<false>},
+          {"twice_overtaken_move", overtaken_move<true>},
           {"forks_beside_unmapping", forks_beside_unmapping<Library>},
           {"forks_beside_direct_unmapping", forks_beside_unmapping<Direct>},
           {"forks_beside_numbered_dropping", forks_beside_dropping<Numbered>},
