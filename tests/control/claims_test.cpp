@@ -3,10 +3,12 @@
 #include <thread>
 
 #include "base/files.h"
+#include "base/pack.h"
 #include "base/parallel.h"
 #include "control/control_fixture.h"
 #include "runtime/agent/node_claims.h"
 #include "runtime/control/operator_client.h"
+#include "runtime/http/message.h"
 #include "runtime/life_sign.h"
 
 namespace ff {
@@ -108,6 +110,23 @@ TEST(NodeClaims, OnlyWhatNoReturningJobWantsIsGivenUp) {
   absentee.reset();
   claims.sweep();
   claims.retry();
+}
+
+TEST(NodeClaims, ManyProcessesWithManyRegionsKeepNobodyFromOpeningOne) {
+  Registration start{0, 2};
+  for (RegionId id = 0; id < kMaxRegionsPerTenant; ++id) start.held.push_back(100'000 + id);
+  for (pid_t pid = 1; pid <= 64; ++pid) start.holders.push_back({1, {.pid = pid}, start.held});
+  testing::StrictMock<MockCatalog> catalog;
+  const ScratchDirectory host;
+  const Roll roll(host.path(), 0);
+  NodeClaims claims(catalog, start, roll, 1);
+  EXPECT_CALL(catalog, open).WillOnce([&](TenantId, const std::string&, const auto& record) {
+    EXPECT_LT(pack(*record).size(), kMaxRequestBytes);
+    EXPECT_TRUE(record->regions == start.held);
+    EXPECT_TRUE(record->holders.at(0).tenant == 1 && record->holders.at(0).regions == start.held);
+    return Opened{};
+  });
+  claims.open(2, "another tenant's", {});
 }
 
 TEST(NodeClaims, JobsTimeToComeBackPassesOnlyWhileAControllerAnswers) {

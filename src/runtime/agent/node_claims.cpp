@@ -2,13 +2,26 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/error.h"
+#include "runtime/http/message.h"
 
 namespace ff {
 namespace {
 
 // Each failed attempt means that a whole new version was published meanwhile.
 constexpr int kOpenAttempts = 100;
+
+// Whether they take at most half of what a controller accepts in a call.
+bool fit_in_a_call(const std::vector<Holder>& holders) {
+  constexpr std::size_t kHolderBytes = 128;
+  std::size_t bytes = 0;
+  for (const Holder& holder : holders) {
+    bytes += kHolderBytes + holder.regions.size() * (1 + sizeof(RegionId));
+  }
+  return bytes <= kMaxRequestBytes / 2;
+}
 
 }  // namespace
 
@@ -195,6 +208,15 @@ HoldRecord NodeClaims::next_record() {
   HoldRecord record{node_, incarnation_, ++sequence_, {all.begin(), all.end()}};
   for (auto& [holder, regions] : by_process) {
     record.holders.push_back({holder.first, holder.second, std::move(regions)});
+  }
+  if (fit_in_a_call(record.holders)) return record;
+  // The roll alone then tells which processes have them.
+  record.holders.clear();
+  for (const auto& [tenant, region] : holds_ | std::views::keys) {
+    if (record.holders.empty() || record.holders.back().tenant != tenant) {
+      record.holders.push_back({tenant});
+    }
+    record.holders.back().regions.push_back(region);
   }
   return record;
 }
