@@ -183,8 +183,15 @@ Nanos Cursor::give_up_write(ff_ticket ticket) {
 
 // The agent has waited for that itself, unless it has stopped or closed the region.
 bool Cursor::is_harmless(ff_ticket ticket, Nanos patience_ns) {
-  const bool was_cut_short = (channel_->given_up >> ticket & 1) != 0;
-  if (tickets_[ticket].harmless_at == 0 && !was_cut_short) return true;
+  const auto was_cut_short = [&](ff_ticket each) {
+    return tickets_[each].is_submitted() && channel_->tickets[each] == FF_WRITE_UNKNOWN &&
+           (channel_->given_up >> each & 1) != 0;
+  };
+  if (tickets_[ticket].harmless_at == 0 && !was_cut_short(ticket)) return true;
+  // Otherwise the wait for each would begin only when the one before had ended.
+  for (ff_ticket other = 0; other < kTickets; ++other) {
+    if (other != ticket && was_cut_short(other)) give_up_write(other);
+  }
   const Nanos left_ns = give_up_write(ticket) - clock_now();
   std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(left_ns, patience_ns)));
   return left_ns <= patience_ns;

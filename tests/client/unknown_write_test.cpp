@@ -47,6 +47,28 @@ TEST_F(UnknownWriteTest, ThatAreOverdueTogetherNeedNoWaitEach) {
   cluster.signal(Role::kAgent, 0, SIGCONT);
 }
 
+// This plays an agent that cuts them short, as for a deletion, and then dies.
+TEST_F(UnknownWriteTest, ThatAreCutShortTogetherWaitOnce) {
+  const auto job = attach(0, {.timeout_ms = 60'000});
+  const auto region = create(job, "data", 4);
+  write(region, 0, 1);
+  Channel& channel = attachment_of(job).channel(0);
+  cluster.signal(Role::kAgent, 0, SIGSTOP);
+  const Stamped block(2);
+  std::vector<ff_ticket> tickets(4);
+  for (std::size_t i = 0; i < tickets.size(); ++i) {
+    ASSERT_EQ(ff_write_start(region.get(), i, &block, &tickets[i]), FF_PENDING);
+    channel.given_up |= std::uint64_t{1} << tickets[i];
+    channel.tickets[tickets[i]] = FF_WRITE_UNKNOWN;
+  }
+  cluster.kill(Role::kAgent, 0);
+  // The first is the last to be given up, so no other's wait ends later.
+  EXPECT_EQ(ff_wait(job.get(), tickets[0]), FF_WRITE_UNKNOWN);
+  for (const ff_ticket ticket : std::span(tickets).subspan(1)) {
+    EXPECT_EQ(ff_poll(job.get(), ticket), FF_WRITE_UNKNOWN);
+  }
+}
+
 class LateWriteTest : public ClusterTest {
  protected:
   // Has the paused agent find a write of 1 in its ring, well past the timeout.
