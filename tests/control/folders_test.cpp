@@ -150,6 +150,20 @@ TEST_F(Folders, DownFailsIfTheClusterFileLeavesOutARunningServer) {
   EXPECT_FALSE(cluster->is_running());
 }
 
+// Everything was killed once etcd had the first map, and before anybody had heard of that.
+TEST_F(Folders, UpFinishesAFoundingThatWasCutShort) {
+  up();
+  for (const auto& [role, id] : all_daemons(cluster->config())) cluster->kill(role, id);
+  for (const std::size_t bytes : {sizeof(CommitMark::history), sizeof(CommitMark)}) {
+    fs::resize_file(directory / "controller-0.mark", bytes);
+  }
+  for (const ServerId id : {0, 1, 2}) fs::remove(directory / fmt::format("server-{}.owner", id));
+  write_private_file(directory / "founding", "");
+  up();
+  store("a", 100);
+  expect_stored("a", 100);
+}
+
 TEST_F(Folders, UpDoesNotBringBackARemovedTenant) {
   up();
   OperatorClient(cluster->config()).remove_tenant("default", false);

@@ -135,7 +135,7 @@ void Provenance::check_owner(const Head& head, const ClusterMap& map) const {
   // No server can have the map from this controller yet.
   if (testimony().clusters.contains(map.cluster_id)) return;
   const bool has_secret = head.seal.empty() || head.seal == seal(head.history);
-  const bool has_mark = mark_.sequence != 0;
+  const bool has_mark = mark_.history == head.history;
   bool has_address = false;
   for (std::size_t id = 0; id < std::min(map.servers.size(), config_.servers.size()); ++id) {
     has_address |= map.servers[id].address == config_.servers[id].address;
@@ -224,8 +224,10 @@ bool Provenance::are_enough(const ClusterMap& map, const std::set<ServerId>& sav
          (saved.size() > 1 && std::ranges::none_of(missing, is_elsewhere));
 }
 
-Head Provenance::next_head(std::uint64_t digest) const {
-  const std::uint64_t history = mark_.sequence == 0 ? random_id() : mark_.history;
+Head Provenance::next_head(std::uint64_t digest) {
+  // The first commit may land though this process never hears of it, and the next must know it.
+  if (mark_.sequence == 0) set_mark({.history = random_id()}, /*syncs=*/true);
+  const std::uint64_t history = mark_.history;
   Head head{history, mark_.sequence + 1, random_id(), digest, seal(history), head_.last_commits};
   head.last_commits.resize(std::max(head.last_commits.size(), controller_ + 1));
   head.last_commits[controller_] = head.sequence;
@@ -238,10 +240,14 @@ void Provenance::adopt(const Head& head) {
   for (std::size_t id = 0; id < head.last_commits.size(); ++id) {
     if (head.last_commits[id] == head.sequence) mark.author = id + 1;
   }
-  // The mark only adds evidence, so a failure to write it must not stop the cluster.
-  std::ignore = pwrite(mark_file_.get(), &mark, sizeof mark, 0);
   // An older mark is a weaker witness, and none at all is no sign of ownership.
-  if (!std::exchange(has_adopted_, true)) fsync(mark_file_.get());
+  set_mark(mark, /*syncs=*/!std::exchange(has_adopted_, true));
+}
+
+// The mark only adds evidence, so a failure to write it must not stop the cluster.
+void Provenance::set_mark(const Mark& mark, bool syncs) {
+  std::ignore = pwrite(mark_file_.get(), &mark, sizeof mark, 0);
+  if (syncs) fsync(mark_file_.get());
   const std::lock_guard lock(mutex_);
   mark_ = mark;
 }

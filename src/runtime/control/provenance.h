@@ -86,7 +86,7 @@ class Provenance {
   // because the last testimony may be older than the server's word.
   [[nodiscard]] bool check_vouched_for(const MapPtr& map);
 
-  [[nodiscard]] Head next_head(std::uint64_t digest) const;
+  [[nodiscard]] Head next_head(std::uint64_t digest);
   void adopt(const Head& head);
 
  private:
@@ -100,6 +100,7 @@ class Provenance {
   void check_owner(const Head& head, const ClusterMap& map) const;
   [[nodiscard]] bool are_enough(const ClusterMap& map, const std::set<ServerId>& saved,
                                 const std::set<ServerId>& missing) const;
+  void set_mark(const Mark& mark, bool syncs);
   [[nodiscard]] std::string seal(std::uint64_t history) const;
 
   const ClusterConfig& config_;
