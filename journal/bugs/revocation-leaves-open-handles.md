@@ -44,4 +44,8 @@ and can't ask what it means, as when all controllers die just after one. A node 
 Independent testing of the catalog found two more ways at the same time, and the same change ends both. A node with only sealed regions open asked no server anything, so without the controllers it never heard of a revocation:
 `ARevocationReachesANodeThatHasOnlySealedRegionsOpen`. And a controller that had just started knew of no agent to wait for, so a delete returned before a healthy node had it: `ADeletionWaitsForANodeThatANewControllerHasNotHeardYet`.
 
+**The fix's own bug**, found by independent testing of it. The controller counted the servers of the newest map, and a node that is cut off counts those of its own. After a server was added or drained, the commands succeeded while the node
+read on. The catalog now keeps each earlier set until more than half of its servers have a later map, and the commands check them all: `AnAddedServerDoesNotHideThatANodeCanGoOnWithHalfOfTheOldOnes`. Working the old sets out from the ids would miss a drain
+that was cancelled, and counting drained servers for ever would make an old cluster need its controllers.
+
 **What remains.** Bytes that are in a program's own memory, such as a mapping's resident pages, can't be taken back. A node that is cut off with half of the servers sees just what it would if all controllers were down, so it goes on, and the command says so.

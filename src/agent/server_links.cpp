@@ -95,19 +95,17 @@ void ServerLinks::renew(ServerId server, Nanos now) {
 
 void ServerLinks::ask_around(Nanos now) {
   if (!wants_links_ || wants_leases_) return;
-  for (std::size_t id = 0; id < servers_.size(); ++id) {
-    if (counts_for_clearance(maps_.map().servers[id])) renew(static_cast<ServerId>(id), now);
-  }
+  for (const ServerId id : Quorum::of(maps_.map()).servers) renew(id, now);
 }
 
 Nanos ServerLinks::last_in_touch() const {
-  std::vector<Nanos> times;
-  for (std::size_t id = 0; id < servers_.size(); ++id) {
-    if (counts_for_clearance(maps_.map().servers[id])) times.push_back(servers_[id].granted_at);
-  }
-  if (times.empty()) return 0;
+  const Quorum quorum = Quorum::of(maps_.map());
+  if (quorum.servers.empty()) return 0;
+  std::vector<Nanos> times(quorum.servers.size());
+  std::ranges::transform(quorum.servers, times.begin(),
+                         [&](ServerId id) { return servers_[id].granted_at; });
   std::ranges::sort(times, std::greater());
-  return times[servers_for_clearance(maps_.map()) - 1];
+  return times[quorum.needed() - 1];
 }
 
 Nanos ServerLinks::by_clock_of(ServerId server, Nanos time) const {

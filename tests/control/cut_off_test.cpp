@@ -17,6 +17,7 @@ class CutOffTest : public DeploymentTest {
   void SetUp() override {
     LocalOptions slow = options(directory, controllers);
     slow.slowdown = 4;
+    slow.servers = servers;
     cluster.emplace(slow);
     guest = cluster->add_tenant("guest");
   }
@@ -82,6 +83,7 @@ class CutOffTest : public DeploymentTest {
 
   static constexpr std::uint32_t kImpatientMs = 3000;
   std::size_t controllers = 1;
+  std::size_t servers = 3;
   std::string guest;
 };
 
@@ -331,6 +333,45 @@ TEST_F(PartitionTest, ARevocationDoesNotSucceedWhileANodeAndItsServersCanGoOnWit
                   "the change is made, but node 1 and servers 0, 1, 2 can't be reached")));
   restart(Role::kController, 1);
   expect_denied_soon(region);
+}
+
+class PairTest : public CutOffTest {
+ protected:
+  PairTest() { servers = 2; }
+};
+
+// To the controller, daemons that are paused might be cut off together.
+TEST_F(PairTest, AnAddedServerDoesNotHideThatANodeCanGoOnWithHalfOfTheOldOnes) {
+  seal(attach(), 100);
+  cluster->grant("default", "table", "guest", false);
+  const auto table = warm(attach_as(guest).open("default/table"));
+  const auto signal_both = [&](int number) {
+    cluster->signal(Role::kAgent, 1, number);
+    cluster->signal(Role::kServer, 1, number);
+  };
+  const auto revoke = [&] {
+    const Json request{
+        {"owner", "default"}, {"region", "*"}, {"grantee", "guest"}, {"permission", 0}};
+    cluster->call(Role::kController, 0, "/region/grant", request);
+  };
+  const auto is_whole = [](const Json& status) {
+    return status["servers"].size() == 3 && status["degraded_shards"] == 0;
+  };
+  signal_both(SIGSTOP);
+  cluster->add_server();
+  ASSERT_TRUE(status_comes_to(is_whole));
+  EXPECT_THAT(revoke, Fails(FF_UNAVAILABLE, "node 1 and server 1 can't be reached"));
+
+  // Once the server has heard, it is one of three.
+  cluster->signal(Role::kServer, 1, SIGCONT);
+  cluster->wait_healthy();
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    return back_up()["/fairfetch/past-quorums"] == absl::Base64Escape("\x90");  // An empty array.
+  }));
+  signal_both(SIGSTOP);
+  EXPECT_TRUE(succeeds_in_time(revoke));
+  signal_both(SIGCONT);
+  expect_denied_soon(table);
 }
 
 TEST_F(CutOffTest, ADeletionNeedsNoWordFromAgentsThatHaveStopped) {

@@ -73,6 +73,7 @@ class ControllerDaemon {
 
   void look_around() {
     log_cut();
+    forget_quorums();
     if (reaper_.look(clock_now())) keeper_.catalog_changed();
   }
 
@@ -107,7 +108,11 @@ class ControllerDaemon {
   // servers do: both of a shard's, or for sealed regions, enough for a clearance.
   void require_in_reach(const ClusterMap& map, const std::vector<NodeId>& silent_holders) {
     std::map<NodeId, AgentRecord> agents;
-    ledger_.peek([&](const Ledger::State& state) { agents = state.catalog.agents(); });
+    std::vector<Quorum> past_quorums;
+    ledger_.peek([&](const Ledger::State& state) {
+      agents = state.catalog.agents();
+      past_quorums = state.catalog.past_quorums();
+    });
     std::vector<NodeId> nodes;
     nodes.reserve(agents.size());
     for (const auto& [node, agent] : agents) nodes.push_back(node);
@@ -120,10 +125,11 @@ class ControllerDaemon {
     const auto has_role = [&](ServerId id) {
       return std::ranges::any_of(map.shards, [&](const auto& shard) { return shard.has_role(id); });
     };
-    const auto counts = [&](ServerId id) { return counts_for_clearance(map.servers[id]); };
+    const auto can_clear = [&](const Quorum& quorum) {
+      return quorum.is_met_by([&](ServerId id) { return std::ranges::binary_search(lagging, id); });
+    };
     if (std::ranges::none_of(lagging, has_role)) nodes.clear();
-    if (std::cmp_greater_equal(std::ranges::count_if(lagging, counts),
-                               servers_for_clearance(map))) {
+    if (can_clear(Quorum::of(map)) || std::ranges::any_of(past_quorums, can_clear)) {
       nodes.insert(nodes.end(), silent_holders.begin(), silent_holders.end());
     }
     for (const NodeId node : nodes) {
@@ -135,6 +141,18 @@ class ControllerDaemon {
            "use what it took away until they hear",
            kChangeIsMade, node, lagging.size() == 1 ? "" : "s", fmt::join(lagging, ", "));
     }
+  }
+
+  void forget_quorums() try {
+    const std::vector<ServerReport> heard = reports();
+    const auto forget = [&](const Ledger::State& state, Edit& edit) {
+      state.catalog.forget_quorums([&](ServerId id) { return heard[id].map_epoch; }, edit);
+    };
+    Edit trial;
+    ledger_.peek([&](const Ledger::State& state) { forget(state, trial); });
+    if (!trial.empty()) ledger_.update(forget);
+  } catch (const Error&) {
+    return;  // The keeper reports what is wrong with etcd.
   }
 
   // Those that lack the map, and may be running.
