@@ -1,11 +1,18 @@
-# The first hint after an agent's long absence gives `FF_OK`
+# The first hint after an agent's long absence gave `FF_OK`
 
 **Found by.** Independent testing of the client library, as a lead from reading.
 
-**How it shows.** `ff_hint` is to give `FF_UNAVAILABLE` once the agent has been gone for as long as a read would wait. It counts from the process's
-first failed try to connect, so a program that made no call during the absence gets `FF_OK` for one more timeout.
+**How it showed.** `ff_hint` is to give `FF_UNAVAILABLE` once the agent has been gone for as long as a read would wait. A program that made no call during the absence got `FF_OK` for one more timeout.
 
-**Why it is open.** The agent could stamp the memory that it shares with the time. But an idle process has only its own agent's memory, and others may have come and
-gone since. It would then fail a hint during a short restart, and a pager ends its process on that. `FF_OK` for a hint that is dropped does no such harm.
+**Cause.** It counted from the process's first failed try to connect.
 
-**Test.** `TimeoutsTest.TheFirstHintAfterALongAbsenceSaysThatTheAgentHasGone` is an expected failure.
+**Fix.** Every start of a node's agent sets the time of one file, `agent-N.pulse`, four times a second. A hint that finds no agent also counts from that time. A stamp in shared memory would not do:
+an idle process has only its own agent's, and others may have come and gone since.
+
+That alone ended an idle program with a mapping at its next fault, since the pager took a failed hint as fatal. It now leaves that to the read, which waits in full.
+
+**Test.** `TimeoutsTest.TheFirstHintAfterALongAbsenceSaysThatTheAgentHasGone`, which was an expected failure, and `ButNotIfAnotherAgentHasJustBeenThere`.
+`MappingTest.WaitsInFullForAnAgentThatWentWhileItWasIdle` fails without the change to the pager.
+
+**Cost.** One sleeping thread in each agent, and four changes a second to an inode. A pause just before the agent's end counts as absence, and so does a forward step of the wall clock after it.
+Then a hint can fail early, though no read or write does.

@@ -19,7 +19,10 @@ void Arrivals::request(const Plan& plan, Nanos now) {
   std::vector<std::uint64_t> blocks;
   ff_region* region = nullptr;
   const auto send = [&] {
-    if (!blocks.empty()) fairfetch::check(ff_hint(region, blocks.data(), blocks.size()));
+    if (blocks.empty()) return;
+    // The agent may have gone while the program was idle. A read will wait for the next.
+    const ff_status status = ff_hint(region, blocks.data(), blocks.size());
+    if (status != FF_UNAVAILABLE) fairfetch::check(status);
     blocks.clear();
   };
   for (const auto& [page, stands_for] : plan) {

@@ -50,6 +50,7 @@ LifeSign::LifeSign(const fs::path& directory, NodeId node) : path_(path_of(direc
   };
   check_system(fcntl(file_.get(), F_OFD_SETLK, &lock), "can't lock " + path_.string());
   for (const fs::path& name : {path_, path_.parent_path()}) sync_name(file_.get(), name);
+  pulse_.emplace(directory, node);
 }
 
 std::uint32_t LifeSign::previous_incarnation() const {

@@ -5,9 +5,11 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "base/file_descriptor.h"
 #include "base/types.h"
+#include "runtime/pulse.h"
 
 namespace ff {
 
@@ -28,6 +30,7 @@ class LifeSign {
  private:
   std::filesystem::path path_;
   FileDescriptor file_;
+  std::optional<Pulse> pulse_;  // The same news for programs, which may not open that file.
 };
 
 }  // namespace ff

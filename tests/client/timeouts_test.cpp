@@ -5,7 +5,6 @@
 #include "base/clock.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
-#include "known_issue.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
@@ -119,7 +118,21 @@ TEST_F(TimeoutsTest, TheFirstHintAfterALongAbsenceSaysThatTheAgentHasGone) {
   cluster.kill(Role::kAgent, 0);
   sleep(kTimeout + kSecond / 2);
   const std::uint64_t block = 0;
-  expect_known_issue([&] { EXPECT_EQ(ff_hint(region.get(), &block, 1), FF_UNAVAILABLE); });
+  EXPECT_EQ(ff_hint(region.get(), &block, 1), FF_UNAVAILABLE);
+}
+
+TEST_F(TimeoutsTest, ButNotIfAnotherAgentHasJustBeenThere) {
+  const auto region = job.open("data");
+  cluster.kill(Role::kAgent, 0);
+  cluster.start(Role::kAgent, 0);
+  cluster.wait_ready(Role::kAgent, 0);
+  sleep(kTimeout + kSecond / 2);
+  const Nanos killed_at = clock_now();
+  cluster.kill(Role::kAgent, 0);
+  const std::uint64_t block = 0;
+  const ff_status status = ff_hint(region.get(), &block, 1);
+  if (clock_now() > killed_at + kTimeout / 2) GTEST_SKIP() << "the absence has not been short";
+  EXPECT_EQ(status, FF_OK);
 }
 
 TEST_F(TimeoutsTest, NoMoreRowsAreUnderWayThanTheirTimeoutsAllow) {

@@ -13,6 +13,7 @@
 
 #include "base/clock.h"
 #include "mapping/pager.h"
+#include "protocol/agent_pulse.h"
 #include "runtime/local/local_cluster.h"
 
 namespace {
@@ -234,6 +235,21 @@ TEST_F(MappingTest, RefusesASharedRegionAndTooSmallACap) {
   options_.cache_blocks = 16;
   EXPECT_THAT([&] { fairfetch::map_private(1, options_); },
               ThrowsMessage<fairfetch::Error>(HasSubstr("2 MiB or more")));
+}
+
+TEST_F(MappingTest, WaitsInFullForAnAgentThatWentWhileItWasIdle) {
+  create("words", FF_REGION_SEALED);
+  options_.prefetch = FF_PREFETCH_READAHEAD;
+  options_.timeout_ms = 60'000;
+  const auto mapping = fairfetch::map_sealed("words", options_);
+  cluster_.kill(Role::kAgent, 0);
+  const std::filesystem::path pulse = agent_pulse(cluster_.directory(), 0);
+  last_write_time(pulse, last_write_time(pulse) - std::chrono::hours(1));
+  const std::jthread restart([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    cluster_.start(Role::kAgent, 0);
+  });
+  EXPECT_TRUE(counts_up(mapping.as<const std::uint64_t>(), 0));
 }
 
 TEST_F(MappingTest, EndsTheProgramWithASignalOnceTheAgentIsDead) {

@@ -1,0 +1,23 @@
+// Keeps the time of the agent's pulse file current. See protocol/agent_pulse.h.
+#pragma once
+
+#include <thread>
+
+#include "base/file_descriptor.h"
+#include "protocol/agent_pulse.h"
+
+namespace ff {
+
+// It has a thread of its own, since the disk may stall.
+class Pulse {
+ public:
+  Pulse(const std::filesystem::path& directory, NodeId node);
+
+ private:
+  void beat(const std::stop_token& stop) const;
+
+  const FileDescriptor file_;
+  std::jthread thread_;
+};
+
+}  // namespace ff
