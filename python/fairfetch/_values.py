@@ -23,6 +23,8 @@ def plain(dtype: DTypeLike) -> "np.dtype[Any]":
 
 
 def _has_nulls(source: Any) -> bool:
+    if hasattr(getattr(source, "type", None), "index_type"):  # Arrow counts only its indexes'.
+        source = source.cast(source.type.value_type)
     count = getattr(source, "null_count", 0)  # Arrow's is a number, and Polars' a method.
     count = count() if callable(count) else count
     return isinstance(count, int) and count > 0
@@ -50,6 +52,9 @@ def _loss(source: Any, values: NDArray[Any]) -> str:
     if _has_nulls(source):
         return "its nulls"
     declared = getattr(source, "dtype", getattr(source, "type", ""))
+    zoned = getattr(declared, "value_type", declared)
+    if getattr(zoned, "tz", None) or getattr(zoned, "time_zone", None):  # Of Arrow, or Polars.
+        return "its time zone"
     if values.dtype.kind == "f" and _INTEGERS.search(str(declared)):
         return f"its integers, which would become {values.dtype}"
     return "its units" if hasattr(kind, "units") else ""
@@ -76,7 +81,15 @@ def _survives(part: Any, common: "np.dtype[Any]") -> bool:
         return all(_survives(each, common) for each in part)
     if common.kind in "fc" and type(part) in _NUMBERS:
         return type(part) is not int or float(part) == part
+    if isinstance(part, (bytes, str)) and part and ord(part[-1:]) == 0:
+        return False  # NumPy takes that for padding.
     given = np.asarray(part)
+    if given.dtype.kind in "mM" and given.dtype.kind == common.kind and given.dtype != common:
+        try:
+            back = given.astype(common).astype(given.dtype)
+        except OverflowError:  # Older releases of NumPy wrap round instead.
+            return False
+        return bool(np.all((back == given) | np.isnat(given)))
     if given.dtype.kind in "iu" and common.kind in "fc":
         with np.errstate(invalid="ignore"):
             return bool(np.array_equal(given.astype(common).real.astype(given.dtype), given))

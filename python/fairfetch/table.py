@@ -23,7 +23,7 @@ def _blank(kind: "type[Table]") -> "Table":
 
 
 class Table(Rows):
-    """`table[ids]` is what NumPy would give, fetched in one batch without the GIL.
+    """`table[ids]` is a copy of what NumPy would give, fetched in one batch without the GIL.
 
     The region holds a .npy file or, if `dtype` is given, bare rows of `row_shape`.
     """
@@ -158,7 +158,10 @@ class Table(Rows):
         if isinstance(ids, slice):
             return np.arange(*ids.indices(self._rows), dtype=np.int64)
         if isinstance(ids, tuple):
-            raise TypeError("a table is indexed by row alone: use table[ids][..., columns]")
+            raise TypeError(
+                "a table is indexed by row alone: take columns from `rows = table[ids]`, which is "
+                "a copy, and store any change with `table[ids] = rows`"
+            )
         given = np.asarray(ids)
         if given.dtype == bool and given.ndim > 0:
             if given.shape != (self._rows,):

@@ -22,6 +22,10 @@ def job():
         pyarrow.table({"id": [BIG], "score": [0.5]}),
         pyarrow.record_batch({"id": [BIG, None]}),
         pyarrow.DictionaryArray.from_arrays([0, 1], [BIG, None]),
+        pyarrow.DictionaryArray.from_arrays([0, 1], [0.5, None]),
+        pyarrow.chunked_array([pyarrow.DictionaryArray.from_arrays([0, 1], [0.5, None])]),
+        pyarrow.array([0], pyarrow.timestamp("s", "Asia/Tokyo")),
+        pyarrow.table({"at": pyarrow.array([0], pyarrow.timestamp("s", "Asia/Tokyo"))}),
         pandas.array([BIG, None]),
         pandas.array([0.5, None]),
         pandas.Index([BIG, None], "Int64"),
@@ -35,6 +39,21 @@ def test_columns_that_would_change_are_refused(job, source):
     table = job.store("columns", np.zeros(np.shape(source), int), replace=True, writable=True)
     with pytest.raises(TypeError, match="would lose"):
         table[:] = source
+
+
+@pytest.mark.parametrize(
+    "lossy, sound",
+    [
+        ([b"a\0", b"bc"], [b"\0a", b"b"]),
+        (["a\0"], ["\0a"]),
+        ([np.datetime64(year) for year in ("3000-01-01", "2000-01-01T00:00:00.000000001")],
+         [np.datetime64(year) for year in ("2001", "2000-01-01T00:00:00.000000001")]),
+    ],
+)
+def test_so_are_lists(job, lossy, sound):
+    with pytest.raises(TypeError, match="would lose"):
+        job.store("lists", lossy, replace=True)
+    assert list(job.store("lists", sound, replace=True)[:]) == sound
 
 
 def test_columns_that_keep_their_values_are_stored(job):

@@ -1,5 +1,6 @@
 """Writable tables, each checked against NumPy."""
 
+import contextlib
 import subprocess
 import sys
 from typing import Any, Iterator
@@ -131,3 +132,16 @@ for _ in range(300):
     workers = [subprocess.Popen([sys.executable, "-c", program, own]) for own in "01"]
     assert [worker.wait() for worker in workers] == [0, 0]
     assert_array_equal(table[:], [[300] * 4, [300] * 4, [600] * 4])
+
+
+def test_the_advice_for_a_column_stores_it(job: fairfetch.Job) -> None:
+    with pytest.raises(TypeError, match=r"a copy.*table\[ids\] = rows"):
+        writable(job, np.zeros((4, 2)))[3, 0] = 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row that is read is a copy")
+def test_a_write_through_a_row_is_stored_or_refused(job: fairfetch.Job) -> None:
+    table = writable(job, np.zeros((4, 2)))
+    with contextlib.suppress(ValueError):
+        table[3][0] = 5
+        assert table[3][0] == 5
