@@ -59,7 +59,7 @@ Evictor::Evictor(FileDescriptor link, std::span<std::byte> memory, const Options
                  reinterpret_cast<std::uintptr_t>(memory.data())),
       witness_(Userfault::open(scope_for(options), Userfault::Reports::kNoChanges, reports_forks_),
                userfault_.address(0)) {
-  if (reports_forks_ && options.transparent) {
+  if (reports_forks_) {
     // A new page, as the pager may not yet have let go of a child's copy.
     ::syscall(SYS_mmap, options.brake.data(), kBlockBytes, PROT_READ,
               MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0L);
@@ -105,7 +105,7 @@ Exchange& Evictor::exchange() const { return *reinterpret_cast<Exchange*>(exchan
 
 void Evictor::mark(std::span<std::byte> pages) const {
   for (const int advice : {MADV_NOHUGEPAGE, MADV_DONTDUMP}) advise(pages, advice);
-  if (!reports_forks_ || !options_.transparent) advise(pages, MADV_DONTFORK);
+  if (!reports_forks_) advise(pages, MADV_DONTFORK);
 }
 
 void Evictor::watch(std::span<std::byte> pages) const {

@@ -65,7 +65,7 @@ class Evictor {
   FileDescriptor link_;
   std::span<std::byte> memory_;
   Options options_;
-  bool reports_forks_ = Userfault::may_report_forks();
+  bool reports_forks_ = options_.transparent && Userfault::may_report_forks();
   // Kept open for life: once every copy is closed, missing pages read as zeros.
   Userfault userfault_;
   Userfault witness_;  // Likewise, or a fork would go on.
