@@ -2,12 +2,9 @@
 
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
-#include <linux/filter.h>
-#include <linux/seccomp.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -83,27 +80,6 @@ bool writes_to_pipe() {
   return S_ISFIFO(output.st_mode);
 }
 
-// Among the arenas' addresses, unless its fourth argument is the preloaded library's mark. It takes
-// CAP_SYS_ADMIN, or no_new_privs.
-void refuse_direct_guards() {
-  constexpr unsigned kArguments = offsetof(seccomp_data, args);
-  auto rules = std::to_array<sock_filter>({
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_madvise, 0, 8),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kArguments + 2 * 8),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, 102, 0, 6),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kArguments + 4),
-      BPF_JUMP(BPF_JMP | BPF_JGE, 65 << 8, 0, 4),
-      BPF_JUMP(BPF_JMP | BPF_JGE, 75 << 8, 3, 0),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kArguments + 3 * 8),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, 0xfa17fe7c, 1, 0),
-      BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | EINVAL),
-      BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
-  });
-  const sock_fprog filter{rules.size(), rules.data()};
-  ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter);
-}
-
 // Has room for the program to put its number in.
 std::array<char, 64> leader_entry{};
 
@@ -162,7 +138,6 @@ void Child::become_program(char* const* arguments, int report) const {
   ::setrlimit(RLIMIT_NOFILE, &descriptor_limit_);
   ::setrlimit(RLIMIT_FSIZE, &size_limit_);
   ::sigprocmask(SIG_SETMASK, &mask_, nullptr);
-  refuse_direct_guards();
   ::execvp(arguments[0], arguments);
   std::ignore = ::write(report, &errno, sizeof errno);
   ::_exit(1);

@@ -27,7 +27,7 @@ bool drop_at_once(std::span<const iovec> runs) {
 }  // namespace
 
 bool advise(std::span<std::byte> pages, int advice) {
-  return ::syscall(SYS_madvise, pages.data(), pages.size(), advice, 0xfa17fe7cL) == 0;
+  return ::syscall(SYS_madvise, pages.data(), pages.size(), advice) == 0;
 }
 
 Extractor::Extractor(const Parts& parts) : parts_(parts) {
