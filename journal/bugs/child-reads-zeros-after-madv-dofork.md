@@ -17,7 +17,15 @@ mapping that are still watched.
 The same advice still takes effect for a fork that runs no handler, and on pages that were moved out of the mapping. I saw no way to tell
 those from what another userfaultfd watches, short of registering them, which can catch memory that another thread has just mapped.
 
-**Why a bare fork is not fixed.** Between the advice and the child's read, no code of ours runs, and Linux gives the child unwatched memory, where a missing page is
-zeros. The one exception is a report of the fork, which needs `CAP_SYS_PTRACE`. Even then, reading the report lets both processes run, and a parent that exits
-takes the pager with it. `run` holds them back with a second page that every fork copies. In a mapping that would make every `fork` wait, with the allocator's
-locks held, for a pager thread that allocates. This was reasoned, and not built.
+**Why a bare fork is not fixed.** Between the advice and the child's read, no code of ours runs, and Linux gives the child unwatched memory, where a missing page is zeros. It refuses that advice only
+for a device's mapping. The markers that a fork copies into a child, of guards and poison, end the parent too. The one exception is a report of the fork, which needs `CAP_SYS_PTRACE`.
+I built that (1846d2e, reverted): the pager gives the child all its pages, as under `run`.
+
+| a child of `_Fork` reads 2,048 pages | wrong |
+|---|---|
+| the parent waits for it | 0, in 3 runs |
+| the parent exits, and takes the pager with it | 1,640 to 1,648, in 3 runs |
+| without the capability | 1,640 |
+
+It passed the test, and mended only the first row. The fork then also waits for a pager thread that allocates, so by reading it hangs where the forking thread holds an allocator's lock: in a signal's
+handler, or in any `_Fork` under `run`. The second row needs a page that every fork copies, as `run` has, and that would spread the hang to programs that never gave the advice.

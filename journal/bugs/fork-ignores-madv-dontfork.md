@@ -13,4 +13,4 @@ or the evictor would take what the child puts there. Growth by `mremap` keeps th
 
 **Cost.** None.
 
-**Left.** Without `CAP_SYS_PTRACE`, a direct `MADV_DONTFORK` changes nothing that could be seen, since far memory has that advice already. The child then inherits the pages, with the right bytes.
+**Left.** Without `CAP_SYS_PTRACE`, a direct `MADV_DONTFORK` changes nothing that could be seen, since far memory has that advice already. The child then inherits the pages, with the right bytes: `direct_withheld_pages` is an expected failure.

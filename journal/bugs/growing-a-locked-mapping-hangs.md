@@ -13,4 +13,5 @@ before it reads any report, so that the caller finds one mapping (src/mapping/gr
 
 **Cost.** One more `ioctl` for a fault on the first byte of a page.
 
-**Left.** By reading: it still hangs where Linux doesn't let the pager read the thread's system call, as in a process that has made itself undumpable, unless the pager has `CAP_SYS_PTRACE`.
+**Left.** Linux may not let the pager read the thread's system call, as in a process that has made itself undumpable, unless the pager has `CAP_SYS_PTRACE`. Nothing else tells that fault from one that
+must wait, so after 10 s with no report the program ends with the cause: `test_growth_that_the_pager_may_not_follow_ends_the_program`.

@@ -6,7 +6,7 @@
 
 **Cause.** A pipe refers to a page without pinning it, so `UFFDIO_MOVE` takes it.
 
-**Fix.** `vmsplice`, also through `syscall`, keeps local what one call can give to the pipe. A direct call is not seen, and Linux shows such a reference nowhere.
+**Fix.** `vmsplice`, also through `syscall`, keeps local what one call can give to the pipe. A direct call is not seen, and Linux shows such a reference nowhere: `direct_spliced_pages` is an expected failure.
 
 **Test.** The case `spliced_pages` of tests/python/test_same_result.py. It failed before the fix.
 

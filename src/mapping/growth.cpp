@@ -7,21 +7,23 @@
 
 #include <array>
 #include <cstdlib>
+#include <optional>
 #include <tuple>
 #include <utility>
 
-#include "base/types.h"
+#include "base/clock.h"
+#include "base/error.h"
 
 namespace ff::paging {
 namespace {
 
 // Zero unless the thread waits in an mremap that has moved its mapping. That touches no pages but
-// those that it adds.
-std::size_t pages_being_added(std::uint32_t thread, std::uintptr_t touched) {
+// those that it adds. Empty if Linux doesn't say.
+std::optional<std::size_t> pages_being_added(std::uint32_t thread, std::uintptr_t touched) {
   const std::string path = fmt::format("/proc/{}/syscall", thread);
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::array<char, 256> text{};
-  if (::read(file.get(), text.data(), text.size() - 1) <= 0) return 0;
+  if (::read(file.get(), text.data(), text.size() - 1) <= 0) return std::nullopt;
   char* rest = nullptr;
   if (std::strtol(text.data(), &rest, 10) != SYS_mremap) return 0;
   const auto argument = [&] { return std::strtoul(rest, &rest, 16); };
@@ -39,7 +41,9 @@ std::size_t pages_being_added(std::uint32_t thread, std::uintptr_t touched) {
 void Growth::let_through(std::vector<Fault>& faults) {
   std::erase_if(faults, [&](const Fault& fault) {
     if (fault.offset != 0 || !userfault_.is_changing()) return false;
-    const auto pages = Place(pages_being_added(fault.thread, userfault_.address(fault.place)));
+    const auto added = pages_being_added(fault.thread, userfault_.address(fault.place));
+    if (!added) note_doubt();
+    const auto pages = Place(added.value_or(0));
     if (pages == 0) return false;
     Part& part = added_[fault.thread];
     if (fault.place < part.first || fault.place >= part.end)
@@ -50,6 +54,18 @@ void Growth::let_through(std::vector<Fault>& faults) {
   });
 }
 
+// The looks are counted, since the whole job may be stopped between two.
+void Growth::note_doubt() {
+  constexpr Nanos kLookPeriod = 20 * kMillisecond;
+  constexpr int kMostLooks = 500;
+  const Nanos now = clock_now();
+  if (now < next_look_) return;
+  next_look_ = now + kLookPeriod;
+  if (++doubts_ > kMostLooks) {
+    fail(FF_DENIED, "a locked mapping can't grow in a process that the pager may not trace");
+  }
+}
+
 void Growth::watch_again() {
   for (auto& [thread, part] : added_) {
     if (std::exchange(part.is_watched, true)) continue;
@@ -57,8 +73,10 @@ void Growth::watch_again() {
   }
 }
 
-void Growth::note_move(const Change& move) {
-  const Place end = move.to + move.end - move.first;
+void Growth::note(const Change& change) {
+  doubts_ = 0;
+  if (change.kind != Change::Kind::kMoved) return;
+  const Place end = change.to + change.end - change.first;
   std::erase_if(added_, [&](const auto& entry) { return entry.second.first == end; });
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "base/types.h"
 #include "mapping/userfault.h"
 
 namespace ff::paging {
@@ -13,12 +14,13 @@ class Growth {
  public:
   explicit Growth(const Userfault& userfault) : userfault_(userfault) {}
 
-  // Takes such faults out of the list, and lets their threads go on.
+  // Takes such faults out of the list, and lets their threads go on. Throws if it can't tell them,
+  // and no report comes for long.
   void let_through(std::vector<Fault>& faults);
   // Before any report is read, so that the caller finds one mapping. One that hasn't finished
   // faults again.
   void watch_again();
-  void note_move(const Change& move);
+  void note(const Change& change);
 
  private:
   struct Part {
@@ -27,7 +29,11 @@ class Growth {
     bool is_watched = true;
   };
 
+  void note_doubt();
+
   const Userfault& userfault_;
+  int doubts_ = 0;  // Since the last report.
+  Nanos next_look_ = 0;
   std::map<std::uint32_t, Part> added_;  // By thread, until its move is reported.
 };
 

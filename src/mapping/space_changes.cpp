@@ -45,6 +45,7 @@ bool Space::act_on_changes() {
     }
     Change change = std::move(changes_.front());
     changes_.erase(changes_.begin());
+    growth_.note(change);
     if (change.kind == Change::Kind::kForked) {
       on_fork(std::move(change.child));
     } else if (change.kind != Change::Kind::kMoved || change.to != annex_) {
@@ -65,7 +66,6 @@ void Space::apply(const Change& change) {
   if (change.kind == Change::Kind::kMoved) {
     ++fill_cancellations_;  // Zeros may be on their way to the new place.
     const Place distance = change.to - change.first;
-    growth_.note_move(change);
     moved_.shift(change.first, change.end, distance);
     const std::vector marked(marked_.lower_bound(change.first), marked_.lower_bound(change.end));
     for (const Place place : marked) marked_.insert(place + distance);

@@ -76,6 +76,12 @@ def test_a_child_in_a_container_has_moved_pages(tmp_path: Path) -> None:
     expect_the_same("grown_and_forked_blindly", "4M", tmp_path, BIN / "confine", "container")
 
 
+@needs_device
+def test_growth_that_the_pager_may_not_follow_ends_the_program() -> None:
+    result = attempt(BIN / "confine", "container", *SMALL_RUN, FAR_PROGRAM, "secret_locked_growth")
+    assert result.returncode == 128 + signal.SIGBUS and "locked mapping" in result.stderr
+
+
 def test_growth_leaves_unused_pages_alone(tmp_path: Path) -> None:
     assert expect_the_same("sparse_growth", "4M", tmp_path)["evicted_pages"] < 20_000
 
@@ -125,6 +131,7 @@ def test_ended_workers_keep_no_room(tmp_path: Path) -> None:
     "case",
     [
         *"forks_beside_direct_dropping forks_beside_direct_moves".split(),
+        known_issue("direct_withheld_pages", "far memory has that advice already", strict=True),
         known_issue("forks_of_both_kinds", "without CAP_SYS_PTRACE, Linux reports no fork"),
     ],
 )
@@ -162,6 +169,8 @@ def test_it_goes_on_if_that_page_was_untouched() -> None:
         *"packet_pipe no_descriptors priority_mutex futex_operations".split(),
         *"calls_in_handlers cancelled_in_call memory_file_by_other_names".split(),
         *"many_fork_handlers forks_beside_closed_stream soft_dirty_pages spliced_pages".split(),
+        "numbered_spliced_pages",
+        known_issue("direct_spliced_pages", "Linux shows no pipe's hold of a page"),
         pytest.param("own_rights", marks=needs_root),
     ],
 )

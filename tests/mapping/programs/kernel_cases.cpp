@@ -10,7 +10,7 @@
 #include <cstdlib>
 #include <thread>
 
-#include "cases.h"
+#include "calls.h"
 
 namespace {
 
@@ -62,12 +62,15 @@ void robust_mutex() {
   expect(::pthread_mutex_trylock(mutex) == EOWNERDEAD);
 }
 
+constexpr auto kByName = [](long, auto... words) { return ::vmsplice(words...); };
+
 // The reader gets what the pages hold by then.
+template <auto kCall>
 void spliced_pages() {
   const Words memory = fill(map_words(kBytes).first(2 * kWordsInPage), 1);
   std::array<int, 2> ends{};
   const iovec range{memory.data(), memory.size_bytes()};
-  expect(::pipe(ends.data()) == 0 && ::vmsplice(ends[1], &range, 1, 0) == 2 * kPage);
+  expect(::pipe(ends.data()) == 0 && kCall(SYS_vmsplice, ends[1], &range, 1, 0) == 2 * kPage);
   evict_everything();
   fill(memory, 2);
   std::array<std::uint64_t, 2 * kWordsInPage> got{};
@@ -122,7 +125,9 @@ void own_userfaultfd() {
 Cases kernel_cases() {
   return {{"registered_buffer", registered_buffer<evict_others>},
           {"grown_registered_buffer", registered_buffer<grow_elsewhere>},
-          {"spliced_pages", spliced_pages},
+          {"spliced_pages", spliced_pages<kByName>},
+          {"numbered_spliced_pages", spliced_pages<kByNumber>},
+          {"direct_spliced_pages", spliced_pages<kUnseen>},
           {"robust_mutex", robust_mutex<0>},
           {"grown_robust_mutex", robust_mutex<kBytes>},
           {"own_stack", own_stack},

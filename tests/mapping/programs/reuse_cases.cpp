@@ -1,6 +1,7 @@
 // What a program has done to pages goes with them when they move, and ends when they are given up.
 #include <linux/mempolicy.h>
 #include <malloc.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
 
@@ -108,6 +109,7 @@ void grown_seal() {
 }
 
 // The child has nothing there, and may put what it likes.
+template <typename Calls>
 void withheld_pages() {
   const auto expect_withheld = [](Words part) {
     join(in_child([&] {
@@ -120,12 +122,17 @@ void withheld_pages() {
   };
   const Words memory = filled(1);
   const Words part = memory.last(4 * kPart / 8);
-  Library::advise(part, MADV_DONTFORK);
+  Calls::advise(part, MADV_DONTFORK);
   for (int round = 0; round < 2; ++round) expect_withheld(part);
   Library::advise(part, MADV_DOFORK);
   join(in_child([&] { expect(holds(memory, 1)); }));
   Library::advise(memory, MADV_DONTFORK);
   expect_withheld(grow_elsewhere(memory).first(kPart / 8));
+}
+
+void secret_locked_growth() {
+  expect(::prctl(PR_SET_DUMPABLE, 0) == 0);
+  grow_locked(map_words(kBytes));
 }
 
 // With no descriptor to spare, nobody can ask the kernel where the pages are.
@@ -263,7 +270,9 @@ Cases reuse_cases() {
           {"grown_policy", grown_policy},
           {"grown_seal", grown_seal},
           {"locked_growth", [] { grow_locked(map_words(kBytes)); }},
-          {"withheld_pages", withheld_pages},
+          {"secret_locked_growth", secret_locked_growth},
+          {"withheld_pages", withheld_pages<Library>},
+          {"direct_withheld_pages", withheld_pages<Direct>},
           {"grown_and_forked_blindly", grown_and_forked_blindly},
           {"grown_and_moved", grown_and_moved},
           {"mixed_moved", mixed_moved},
