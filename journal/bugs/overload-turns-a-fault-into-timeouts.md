@@ -10,6 +10,7 @@
 then loses its primary must be merged, which puts it out of use for as long as it takes to copy, and overloaded servers copy slowly.
 
 **Not tried.** A merge could fetch the blocks that calls wait for first, from every base, and serve them before it ends. That is a new state of a shard, for the
-models and the simulator to check. A longer `suspect_ms` avoids the moves.
+models and the simulator to check. Or the first base, which has nearly everything, could be the one that merges, and pull only the blocks of later epochs from the others. That takes time for the
+writes since the move began, not for the shard, but needs a new transition and a new kind of pull. A longer `suspect_ms` avoids the moves.
 
 **Test.** `Overload.NorDoesItAfterAnotherWasSuspected` is an expected failure in the simulator: 15 of 128 reads time out. Without the suspicion, none does.

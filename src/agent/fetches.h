@@ -33,8 +33,9 @@ class Fetches {
     std::uint8_t reroutes = 0;     // Moves between the copies. Each doubles its patience.
     std::uint8_t requeues = 0;
     ServerId server = kNoServer;
-    ServerId damaged_at = kNoServer;  // A copy that sent the block with a wrong checksum.
-    Place place = kRootPlace;         // Of that server, in the block's tree of relays.
+    ServerId damaged_at = kNoServer;   // A copy that sent the block with a wrong checksum.
+    std::uint8_t damaged_answers = 0;  // Only while there is one.
+    Place place = kRootPlace;          // Of that server, in the block's tree of relays.
     ShardId shard = 0;
     Epoch sealed_epoch = 0;
     EntryId entry = kNoEntry;

@@ -6,17 +6,19 @@ namespace ff {
 namespace {
 
 constexpr int kMostRelaysTried = 2;
+// A server says when it has no sound copy. This ends a read whose answers are damaged on the way.
+constexpr int kMostDamagedAnswers = 8;
 
 }  // namespace
 
 std::optional<ServerId> Fetches::choose_server(const Fetch& fetch, Nanos now) {
-  if (fetch.damaged_at == kNoServer || !fetch.is_sealed()) {
-    return choose_copy(node_, fetch.shard, fetch.sealed_epoch, fetch.key.block / kExtentBlocks,
-                       now);
+  if (fetch.damaged_at != kNoServer && fetch.is_sealed()) {
+    const ServerId primary = node_.map().shards[fetch.shard].primary;
+    const ServerId second = second_copy(node_, fetch.shard, fetch.sealed_epoch);
+    const ServerId other = fetch.damaged_at == primary ? second : primary;
+    if (other != kNoServer && !node_.servers[other].silent) return other;
   }
-  const ServerId primary = node_.map().shards[fetch.shard].primary;
-  const ServerId second = second_copy(node_, fetch.shard, fetch.sealed_epoch);
-  return fetch.damaged_at == primary && second != kNoServer ? second : primary;
+  return choose_copy(node_, fetch.shard, fetch.sealed_epoch, fetch.key.block / kExtentBlocks, now);
 }
 
 void Fetches::on_damaged(FetchIndex index) {
@@ -26,8 +28,9 @@ void Fetches::on_damaged(FetchIndex index) {
   if (fetch.place != kRootPlace) return;
   node_.network.send(node_.servers[fetch.server].link, Lane::kDemand,
                      Damaged{fetch.key, fetch.shard});
-  const bool is_first = std::exchange(fetch.damaged_at, fetch.server) == kNoServer;
-  if (!is_first) answer_early_readers(index, FF_CORRUPT);
+  if (std::exchange(fetch.damaged_at, fetch.server) == kNoServer) fetch.damaged_answers = 0;
+  if (fetch.damaged_answers < kMostDamagedAnswers) ++fetch.damaged_answers;
+  if (fetch.damaged_answers == kMostDamagedAnswers) answer_early_readers(index, FF_CORRUPT);
 }
 
 std::optional<ServerId> Fetches::choose_relay(Fetch& fetch, Lane lane, Nanos now) {

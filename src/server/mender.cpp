@@ -193,7 +193,8 @@ bool Mender::may_ask(ShardId shard, Nanos now) const {
 void Mender::on_offer(LinkId link, const Offer& offer, Nanos now) {
   replica_.maps.notice(link, offer.epoch, now);
   const ShardConfig* config = replica_.config(offer.shard, offer.epoch);
-  if (config == nullptr || !holds(offer.shard)) return;
+  if (config == nullptr || !holds(offer.shard) || offer.from >= replica_.map().servers.size())
+    return;
   Wanted wanted{.epoch = offer.epoch, .shard = offer.shard};
   if (const auto found = damage_.find(offer.shard); found != damage_.end()) {
     if (!may_ask(offer.shard, now)) return;

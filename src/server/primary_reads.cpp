@@ -64,7 +64,7 @@ void Primary::serve(Lane lane, const Transfer& transfer, Nanos now) {
   const ShardConfig& config = replica_.map().shards[read.shard];
   const bool is_lost_if_unwritten = config.is_lost(read.key.region);
   if (!block.written() && is_lost_if_unwritten) return refuse(lane, transfer, Reason::kLost);
-  if (read.is_sealed()) return send_block(lane, transfer, block, now);
+  if (read.is_sealed() && !block.is_damaged) return send_block(lane, transfer, block, now);
   // A base may have a sound copy, which settling this one would outrank.
   if (block.is_damaged || !config.bases.empty() || (block.doubtful && block.commit == kNoCommit)) {
     if (const auto objection = mender_.objection_to(read.shard, read.key, block)) {

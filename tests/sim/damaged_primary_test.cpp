@@ -1,6 +1,7 @@
 // A read is the first to meet damage in a primary's copy.
 #include <gtest/gtest.h>
 
+#include "base/checksum.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -60,6 +61,55 @@ TEST(DamagedReadOfTwoServers, WaitsWhileTheBackupIsDown) {
 TEST_F(DamagedRead, FailsIfTheBackupIsDamagedToo) {
   damage(&ShardConfig::backup);
   EXPECT_EQ(reader_.read(0).status, FF_CORRUPT);
+}
+
+// The second answer is damaged on its own account, as in memory that keeps failing.
+TEST_F(DamagedRead, OutlastsMoreDamageJustAfterTheMend) {
+  const auto is_sound = [&] {
+    const auto block = host_of(&ShardConfig::primary).server()->store().next(0, {region_.id, 0});
+    return block && checksum(block->key, block->data) == block->crc;
+  };
+  const auto read = reader_.start_read(0);
+  ASSERT_TRUE(cluster_.run_until(is_sound, kMicrosecond, kSecond));
+  damage(&ShardConfig::primary);
+  EXPECT_EQ(reader_.await(read), (Answer{FF_OK, {0, 77}}));
+}
+
+// Of two servers, so that the backup is not replaced.
+class DamagedSealedRead : public testing::Test {
+ protected:
+  DamagedSealedRead() {
+    RegionInfo region = ScriptedJob::shared_region(cluster_, 1);
+    EXPECT_EQ(ScriptedJob(cluster_, 0, region).write(0, {0, 77}), FF_OK);
+    cluster_.nodes[0].stop(true);
+    region.kind = RegionKind::kSealed;
+    region.writable = false;
+    region.sealed_epoch = cluster_.map().epoch;
+    key_ = {region.id, 0};
+    reader_.emplace(cluster_, 1, region);
+    flip_a_bit(cluster_.servers[shard_.primary], 0, key_, 8);
+  }
+
+  ScriptedCluster cluster_{{.servers = 2, .nodes = 2, .shards = 1}};
+  ShardConfig shard_ = cluster_.map().shards[0];
+  ServerHost& backup_ = cluster_.servers[shard_.backup];
+  BlockKey key_;
+  std::optional<ScriptedJob> reader_;
+};
+
+TEST_F(DamagedSealedRead, WaitsWhileTheBackupIsDown) {
+  const SavedData saved = backup_.save();
+  backup_.stop(true);
+  cluster_.wait(kSecond);
+  const auto read = reader_->start_read(0);
+  cluster_.wait(kSecond / 2);
+  backup_.start(&saved);
+  EXPECT_EQ(reader_->await(read), (Answer{FF_OK, {0, 77}}));
+}
+
+TEST_F(DamagedSealedRead, FailsIfTheBackupIsDamagedToo) {
+  flip_a_bit(backup_, 0, key_, 8);
+  EXPECT_EQ(reader_->read(0).status, FF_CORRUPT);
 }
 
 }  // namespace
