@@ -13,6 +13,7 @@ using State = Fetches::Fetch::State;
 constexpr int kIndexBits = 22;
 // A promotion that finds a prefetch this many misses old still at its server shows a queue there.
 constexpr Nanos kMissesToQueueing = 6;
+constexpr Nanos kMissesToAnswer = 10;
 constexpr Nanos kSmoothing = 16;
 
 }  // namespace
@@ -44,7 +45,12 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
   if (fetch.state == State::kPrefetch) {
     hurry(fetch, now);
     // Else a scan would wait for a check at each of the prefetches that hang there.
-    if (fetch.is_sealed() && node_.servers[fetch.server].silent) reroute_if_overdue(index, now);
+    if (fetch.is_sealed() && node_.servers[fetch.server].silent) {
+      reroute_if_overdue(index, now);
+    } else if (fetch.is_sealed() && is_quiet(node_, fetch.server, fetch.since, 0, now)) {
+      // One that is only busy has answered the promotion by then.
+      next_check_ = std::min(next_check_, now + kMissesToAnswer * miss_ns());
+    }
   } else {
     if (fetch.state == State::kQueued && fetch.hint != 0) note_overtaken(fetch, now);
     if (fetch.lane == Lane::kDemand) return demand(index, now);
