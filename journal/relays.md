@@ -114,7 +114,7 @@ A crowd that is spread over many extents from the start is never noticed. A run 
 ## The rules
 
 When a crowd reads one sealed extent, other servers pass its blocks on. Each *stripe* of 8 blocks has a tree of the
-servers that are up, worked out from the map. The shard's two copies are its root, with one child each, and every other
+servers that are up, worked out from the map so that any run of stripes loads them evenly. The shard's two copies are its root, with one child each, and every other
 *place* has four children. A few dead servers' places go to stand-ins, and the others keep theirs. Servers link to each other
 as soon as they are in the map. A cluster of one or two servers has no relays.
 

@@ -32,26 +32,30 @@ std::optional<ServerId> choose_copy(Node& node, ShardId shard, Epoch sealed_epoc
     const bool is_needed = node.servers[config.primary].silent && !node.servers[base].silent;
     return is_needed || config.primary_gone ? base : config.primary;
   }
-  const ServerLinks::Server& primary = node.servers[config.primary];
-  const ServerLinks::Server& backup = node.servers[config.backup];
-  if (primary.silent != backup.silent) return primary.silent ? config.backup : config.primary;
+  // Half the nodes begin with backups, so a crowd's first reads have both copies' threads.
+  const bool begins_with_backup = node.options.id % 2 != 0;
+  const ServerId first_id = begins_with_backup ? config.backup : config.primary;
+  const ServerId other_id = begins_with_backup ? config.primary : config.backup;
+  const ServerLinks::Server& first = node.servers[first_id];
+  const ServerLinks::Server& other = node.servers[other_id];
+  if (first.silent != other.silent) return first.silent ? other_id : first_id;
   // A crowd of nodes can fill a link while each has little in flight, so the servers' word counts.
   // If both are as full, half the nodes take a group from each, which keeps their runs whole.
-  const bool tosses_backup = mix(group + mix(node.options.id)) % 2 != 0;
-  if (const int fullness = primary.fullness(now); fullness > 0) {
-    const bool takes_backup =
-        backup.fullness(now) == fullness ? tosses_backup : backup.fullness(now) < fullness;
-    return takes_backup ? config.backup : config.primary;
+  const bool tosses_other = mix(group + mix(node.options.id)) % 2 != 0;
+  if (const int fullness = first.fullness(now); fullness > 0) {
+    const bool takes_other =
+        other.fullness(now) == fullness ? tosses_other : other.fullness(now) < fullness;
+    return takes_other ? other_id : first_id;
   }
   // A request that joins others saves a system call at each of four ends.
   const auto has_company = [&](ServerId id) {
     return node.servers[id].demanded_at == now || node.batcher.is_gathering(id);
   };
-  const bool joins_backup = has_company(config.backup) && !has_company(config.primary) &&
-                            backup.queueing_until <= now &&
-                            backup.fetches < primary.fetches + kSpillMargin;
-  const bool spills = primary.fetches > backup.fetches + kSpillMargin;
-  return joins_backup || spills ? config.backup : config.primary;
+  const bool joins_other = has_company(other_id) && !has_company(first_id) &&
+                           other.queueing_until <= now &&
+                           other.fetches < first.fetches + kSpillMargin;
+  const bool spills = first.fetches > other.fetches + kSpillMargin;
+  return joins_other || spills ? other_id : first_id;
 }
 
 void note_wait(Node& node, ServerId server, Lane lane, std::uint32_t waited_us, Nanos now) {

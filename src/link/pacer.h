@@ -38,6 +38,7 @@ class Pacer {
   // When that room will be above 0, or this much.
   [[nodiscard]] Nanos bulk_due() const;
   [[nodiscard]] Nanos wire_due() const;  // Like bulk_due, at the configured rate.
+  [[nodiscard]] Nanos wire_idle_at() const { return wire_drained_to(0); }
   [[nodiscard]] Nanos demand_due(std::uint32_t bytes) const;
   // How long a turn may be for a flow with this share of the link: at least a block.
   [[nodiscard]] std::uint32_t turn_bytes(double share, std::uint32_t most) const;

@@ -46,15 +46,7 @@ class RelayTree {
     return servers_.size() <= 2 ? 0 : ring_.size() - (spares_primary() ? 1 : 0);
   }
   // kNoServer if there are no places.
-  [[nodiscard]] ServerId server_at(BlockKey key, Place place, const ShardConfig& shard) const {
-    if (places() == 0) return kNoServer;
-    const bool is_spot = place == kSpotPlace;
-    const std::uint64_t hash = mix((is_spot ? extent_of(key) : stripe_of(key)).bits());
-    const std::size_t step = is_spot ? key.block % kExtentBlocks : place;
-    ServerId server = ring_[(hash % places() + step) % places()];
-    if (server == shard.primary && spares_primary()) server = ring_.back();
-    return server != kNoServer ? server : servers_[mix(hash) % servers_.size()];
-  }
+  [[nodiscard]] ServerId server_at(BlockKey key, Place place, const ShardConfig& shard) const;
 
   static Place parent_of(Place place) {
     if (place <= kRootChildren || place == kSpotPlace) return kRootPlace;

@@ -1,4 +1,4 @@
-// Nothing but the floors of batches and of rebuild passes a single read that waits at a server.
+// Nothing but the floors of batches and of rebuild passes a single read that waits for the wire.
 #include <gtest/gtest.h>
 
 #include "link/scheduler/link_scheduler.h"
@@ -49,6 +49,17 @@ TEST_P(DemandFirst, AfterALateTurnHasFilledTheWiresBurst) {
   EXPECT_LE(now_ - start, (kReads + passed) * kBlockNs);
   now_ += 20 * kBlockNs;
   EXPECT_GT(pick(Lane::kBulk), 0);
+}
+
+TEST_P(DemandFirst, ButAWireThatItsThreadsLeaveIdleIsUsed) {
+  push(GetParam(), 0, 5000);
+  push(TrafficClass::kDemand, kReader, 200);
+  pick(Lane::kDemand);
+  for (int round = 0; round < 2; ++round) {
+    now_ += 20 * kBlockNs;
+    EXPECT_GE(pick(Lane::kBulk), 2);
+    EXPECT_GE(pick(Lane::kDemand), 8);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Rivals, DemandFirst,

@@ -324,6 +324,23 @@ TEST(RelayTree, ADeathMovesOnlyTheDeadServersPlaces) {
   }
 }
 
+TEST(RelayTree, AnyRunOfStripesLoadsTheServersEvenly) {
+  constexpr std::uint32_t kStripes = 32;
+  constexpr Place kPlaces = 10;
+  ClusterMap map;
+  map.servers.assign(16, {.up = true});
+  RelayTree tree;
+  tree.on_map(map);
+  for (std::uint32_t first = 0; first < 100; ++first) {
+    std::vector<std::uint32_t> load(map.servers.size());
+    for (std::uint32_t stripe = first; stripe < first + kStripes; ++stripe) {
+      for (Place place = 1; place <= kPlaces; ++place)
+        ++load.at(tree.server_at({kRegion, stripe * kStripeBlocks}, place, {.primary = 0}));
+    }
+    EXPECT_LE(std::ranges::max(load), kStripes * kPlaces / tree.places() + 2) << first;
+  }
+}
+
 TEST_F(Relays, ReadsGoRoundARelayThatDies) {
   start({});
   hint();

@@ -109,11 +109,12 @@ TEST(Simulation, ACrowdReadsAHotSealedRegionFromItsBackupsToo) {
   EXPECT_LT(2 * elapsed_ns(true), elapsed_ns(false));
 }
 
-LatencyRatio incast_and_nothing_else(bool charges_work) {
-  const Scenario scenario = scenario_of(R"(
-    cluster = {servers = 16, nodes = 200, link_gbps = 25, delay_us = 10}
-    region = [{name = "hot", blocks = 256, sealed = true, server = 0}]
-    job = [{name = "j", generator = "noise", count = 200, node = 0, blocks = 256, accesses = 1, cache_blocks = 1024, incast = "hot"}])");
+LatencyRatio incast_and_nothing_else(bool charges_work, int jobs = 200) {
+  const Scenario scenario = scenario_of(fmt::format(R"(
+    cluster = {{servers = 16, nodes = {0}, link_gbps = 25, delay_us = 10}}
+    region = [{{name = "hot", blocks = 256, sealed = true, server = 0}}]
+    job = [{{name = "j", generator = "noise", count = {0}, node = 0, blocks = 256, accesses = 1, cache_blocks = 1024, incast = "hot"}}])",
+                                                    jobs));
   const auto ratios = latency_ratios(
       simulate(scenario, {.charges_work = charges_work}),
       simulate(scenario, {.policy = find_policy("off"), .charges_work = charges_work}));
@@ -129,9 +130,13 @@ TEST(Simulation, JobsThatMakeAnIncastAndNothingElseKeepTheirP99) {
   EXPECT_LT(incast_and_nothing_else(false).ratio(), 1.5);
 }
 
-// The first reads queue for the primary's threads, and are these jobs' p99. See docs/scale.md.
 TEST(Simulation, JobsThatMakeAnIncastKeepTheirP99WithWorkCharged) {
-  expect_known_issue([] { EXPECT_LT(incast_and_nothing_else(true).ratio(), 1.5); });
+  EXPECT_LT(incast_and_nothing_else(true).ratio(), 1.5);
+}
+
+// The first reads queue for the copies' threads, and are these jobs' p99. See docs/scale.md.
+TEST(Simulation, SoDoThreeHundredOfThem) {
+  expect_known_issue([] { EXPECT_LT(incast_and_nothing_else(true, 300).ratio(), 1.5); });
 }
 
 TEST(Simulation, AScanOnALongPathFillsItsLink) {
