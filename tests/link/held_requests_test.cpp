@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "known_issue.h"
+#include "link/admission/allowances.h"
 #include "link/gates.h"
 
 namespace ff {
@@ -46,6 +47,27 @@ TEST_P(HeldRequests, DoNotBuryTheirNodeWhenARivalRests) {
   EXPECT_LE(ratio_at(0.99, on, off), 1.5);
   // While the rival rests, one node's link is all that two servers can fill.
   EXPECT_GE(loaded.utilization(kSecond, 2 * GetParam()), 0.8);
+}
+
+// A server whose link is free only in moments must send far faster in those than on average.
+TEST(Allowances, GoMostlyToTheServerThatHoldsTheMost) {
+  constexpr double kLinkBytesPerNs = 3;
+  constexpr ServerId kServers = 25;
+  Allowances allowances;
+  Nanos now = kSecond;
+  for (std::size_t step = 0; step < 4000; ++step) {
+    now += 10 * kMicrosecond;
+    const auto server = static_cast<ServerId>(step % 2 == 0 ? 0 : 1 + step / 2 % (kServers - 1));
+    allowances.add({.waited_ns = (server == 0 ? 10 : 1) * kMillisecond, .server = server},
+                   kLinkBytesPerNs, now);
+  }
+  EXPECT_GT(allowances.of({0}, now), kLinkBytesPerNs / 2);
+  double all = 0;
+  for (ServerId server = 0; server < kServers; ++server) {
+    EXPECT_GT(allowances.of({server}, now), kLinkBytesPerNs / kServers / 4);
+    all += allowances.of({server}, now);
+  }
+  EXPECT_NEAR(all, kLinkBytesPerNs, 0.01);
 }
 
 // The heavy tenant's only node comes this late, 20 times a second.

@@ -21,6 +21,8 @@ constexpr double kBoundPrice = 1.05;
 // and would give another tenant each moment by which the node came late. A node that stalls for
 // much of the time must ask for all of it in the rest.
 constexpr double kAlonePrice = 1.0 / 3;
+// Of what is spare. A server that could send nothing in a round has shown no queue.
+constexpr double kEvenPart = 0.25;
 // However much the node's other traffic takes.
 constexpr double kLeastPart = 1.0 / 9;
 
@@ -40,8 +42,10 @@ void Allowances::add(const Answer& answer, double link_bytes_per_ns, Nanos now) 
     const Source source{answer.server, answer.partition};
     if (static_cast<double>(answer.waited_ns) > std::max(kHeldNs, kHeldBytes / link_bytes_per_ns))
       holders_[source].holds_until = now + kAllowanceLifeNs;
-    if (const auto holder = holders_.find(source); holder != holders_.end())
+    if (const auto holder = holders_.find(source); holder != holders_.end()) {
       holder->second.bytes += answer.bytes;
+      holder->second.held += answer.bytes * static_cast<double>(answer.waited_ns);
+    }
   }
   const Nanos round_ns = now - round_from_;
   if (round_ns >= kLeastRoundNs &&
@@ -54,8 +58,13 @@ void Allowances::end_round(double link_bytes_per_ns, Nanos now) {
   absl::erase_if(holders_, [&](const auto& holder) { return holder.second.holds_until <= now; });
   const double spare = link_bytes_per_ns - std::exchange(bytes_, 0) / round_ns;
   const auto count = static_cast<double>(holders_.size());
+  double held = 0;
+  for (const auto& [source, holder] : holders_) held += holder.held;
   for (auto& [source, holder] : holders_) {
-    holder.allowed = std::max(std::exchange(holder.bytes, 0) / round_ns + spare / count,
+    const double own = std::exchange(holder.held, 0);
+    const double part =
+        spare > 0 && held > 0 ? kEvenPart / count + (1 - kEvenPart) * own / held : 1 / count;
+    holder.allowed = std::max(std::exchange(holder.bytes, 0) / round_ns + spare * part,
                               kLeastPart * link_bytes_per_ns / count);
   }
   binding_until_ = holders_.empty() || now >= has_several_until_ ? 0 : now + kAllowanceLifeNs;

@@ -9,7 +9,8 @@ namespace ff {
 
 // A node paces what it asks for, but requests that have waited at several servers could all be
 // answered at once, and reads would queue behind them on the node's link. So each such server is
-// allowed what it lately sent, and a part of what the link has to spare.
+// allowed what it lately sent, and a part of what the link has to spare. One whose own link is
+// free only in moments needs far more than it sends, so that part goes mostly by how much it holds.
 class Allowances {
  public:
   // `link_bytes_per_ns` is what the node's link carries.
@@ -22,6 +23,7 @@ class Allowances {
  private:
   struct Sender {
     double bytes = 0;  // Of prefetches, in this round.
+    double held = 0;   // Those bytes times their waits, which goes as the server's queue.
     Nanos holds_until = 0;
     double allowed = 0;
   };
