@@ -20,6 +20,6 @@ A queue at that rate is believed with no witness, and held for as long as the ho
 **Tests.** `Dips.AfterTheFirstMakeAQueueThatIsUnderHalfAsLong` gave 3.4 to 4.3 ms before the fix, for under 1.9. `Dips.AfterTheFirstAreNotTriedUntilTheyHaveLastedAsLong` fails at 6ca9c98.
 My first versions of that one were wrong: on a path with no jitter every hold is long, and 200 ms between dips didn't end the first.
 
-**Cost.** After a dip the link was 54 to 76% full for 0.8 s, and 89% in the control. `Dips.LeaveTheLinkFullOnceTheyAreOver` is an expected failure: shorter holds mean more tries, and p99 comes first.
+**Cost.** After a dip the link was 54 to 76% full for 0.8 s, and 89% in the control. Much of that had [another cause](returning-hop-passes-for-a-try.md).
 
 **Left.** The first dip, and one after 10 s without any, still queue for 6 ms.

@@ -8,9 +8,9 @@ One run of `shrink --case throttle` before the fix for dips gave 1.39 and a link
 | `drill path` at full rate | 1.35 to 1.76, for up to 49 | The median itself rises by up to 27 µs of about 46, in the whole run. I did not trace it. Pacing at 88% in a patched build gave 1.42 beside 1.41, so an idler link is no remedy. |
 | `drill incast --case one-server` | 1.16 to 1.69, for up to 121 | Pacing at 88% gave 1.21 in one run, which is within the spread. |
 | `slice.toml` | 3.09, 1.47, 1.38, 1.18 | Not traced. |
-| Jobs that only make an incast, with work charged | 829 µs against 345; p99.9 911, longest 1,435 | Their first read is as slow without prefetching, and becomes their p99 once the other misses are gone. Beginning half the nodes at backups (59bfad7) cut that read from 756 to 402 µs, but p99 only to 776, and took the free-work case to 1.67. A second cause then showed: the readers gather at one relay, where their waiting reads keep its prefetches back, so each reader needs eight slow reads to leave a stripe. Ending that means sending guesses ahead of waiting reads, so I left it. `Simulation.JobsThatMakeAnIncastKeepTheirP99WithWorkCharged` is an expected failure. |
-| The rig's path tests at seeds 2 to 13 | 11 seeds miss some bound, 5 of them on p99 | Most misses are a link 0.1 to 0.4 points under its bound. The worst is 8.8, behind a slow hop on `Tunnel` with one peer deaf to echoes. `Dips.OnANarrowPathKeepP99AtTwelveOtherSeeds` is an expected failure, for 1.90 at seed 9, with a p99.9 ratio of 7.2. That is 1 of 120 trials over 60 seeds. Holding for 200, 300 and 500 times the hop's refill gave 4, 2 and 1, and the last left a recovered path 44% full. |
-| `slices` between network namespaces | 14, 53 and 63% for the lightest tenant, due 15 to 90 blocks a second | In the runs that I looked into, it is a new job's first second. Steady rivals were within 0.9%. Its first window of 128 requests is more than it can get in 200 ms, and the report goes by nominal accuracy. I did not separate the two. |
+| Jobs that only make an incast, with work charged | 1.46 with 200 jobs, and 1.68 with 300 | [Three causes are mended](incast-stays-in-line-at-a-relay.md). |
+| The rig's path tests at seeds 2 to 13 | 11 seeds miss some bound, 5 of them on p99 | Most misses are a link 0.1 to 0.4 points under its bound. The worst is 8.8, behind a slow hop on `Tunnel` with one peer deaf to echoes. `Dips.OnANarrowPathKeepP99AtTwelveOtherSeeds` is an expected failure, for 1.90 at seed 9, with a p99.9 ratio of 7.2. That is 1 of 120 trials over 60 seeds. Holding for 200, 300 and 500 times the hop's refill gave 4, 2 and 1, and the last left a recovered path 44% full. At seed 9 the probe happens to make 11 of its 2,160 reads in the first queue's 10 ms, and 7 in the first try, where 21 may be late. Of 240 trials, 3 break. With a steeper try 5 or 12 did, with a gentler one 14, with belief after two samples 4, and with no early try 8. Holds of twice the hop's age (aa7a140) gave 1, still at seed 9, and left a recovered path 66% full. |
+| `slices` between network namespaces | 14, 53 and 63% for the lightest tenant, due 15 to 90 blocks a second | [It is the trust in a newcomer](light-newcomer-gets-too-much.md). |
 
 **On 8 cores, with the other 24 overloaded**, before the fix for stalls and after it:
 
@@ -24,6 +24,7 @@ The first run after had two of its ten cores shared, and other work was seen on 
 
 **The demo's `sampling-rows`** prefetches nothing. Alone it has 1.02 times its speed without prefetching, and 1.00 in the simulated demo. In the real demo on 8 cores it had 0.66 to 0.75:
 nine busy threads share those cores, and its neighbours run 2 to 6 times as fast. The block jobs' p99 was about twice its baseline there.
+It is no regression. In six alternating runs each, c4b46dc had 0.64 to 0.91 and 638201e had 0.60 to 0.96.
 
 **A drain** no longer showed. With four servers at 0.25 Gb/s and a round trip of 3 ms, three floods kept 67% of their rate in the worst half second, for sealed and for shared regions, and as much with a restart after 3 s of the drain.
 The cause of the one earlier run was never found. `Drain.LeavesPrefetchesHalfTheirRate` passed from the start.

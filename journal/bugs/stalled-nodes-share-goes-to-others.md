@@ -33,4 +33,6 @@ Real processes at 1 Gb/s on 8 cores, one run of about 3 s each, with two pauses 
 **Cost.** The link idles for the rest of a heavy tenant's stall, up to 100 ms. Demand, batches and rebuild never wait for that.
 
 **Left.** A node that is silent for over 100 ms counts as gone: `HeavyAndLight.KeepTheirSharesThroughALongStall` is an expected failure.
+No rule can pass both it and `WaitOnlyBrieflyForANodeThatStaysSilent`. A server sees the same in both for 150 ms. One wants the link full from 110 ms on, and those 40 ms are 27 times the light tenant's second.
+A longer wait only moves that line, and stops a link's prefetches for as long whenever a heavy node dies.
 At 100 to 1 the light tenant's second is 1.5 ms of the link, so the gaps while a real agent wakes still show.

@@ -79,5 +79,15 @@ TEST(Dips, LeaveTheLinkFullOnceTheyAreOver) {
   for (int round = 0; round < 4; ++round) EXPECT_GE(dip(rig), 0.8);
 }
 
+TEST(Dips, SoDoThoseOnANoisyPath) {
+  Path path = kPath;
+  path.jitter_ns = 40 * kMicrosecond;
+  RivalRig rig(path);
+  rig.run_for(kGapNs);
+  expect_known_issue([&] {
+    for (int round = 0; round < 4; ++round) EXPECT_GE(dip(rig), 0.8);
+  });
+}
+
 }  // namespace
 }  // namespace ff
