@@ -1,15 +1,36 @@
 #include "mapping/swap.h"
 
 #include <random>
+#include <thread>
 
+#include "base/clock.h"
 #include "base/error.h"
 #include "base/types.h"
+#include "protocol/job_control.h"
 
 namespace ff::paging {
 namespace {
 
 // Creating a region stalls the pager for milliseconds, and reserves all of its room.
 constexpr std::uint64_t kChunkPages = (128 << 20) / kBlockBytes;
+
+// A failure ends the program, and the agent waits for a controller for less than the timeout. A try
+// that has taken all of that has waited for the agent itself.
+fairfetch::Region create_chunk(const fairfetch::Job& job) {
+  constexpr Nanos kTimeout = kDefaultTimeoutMs * kMillisecond;
+  for (const Nanos start = clock_now();;
+       std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
+    const Nanos tried_at = clock_now();
+    try {
+      return create_scratch_region(job, kChunkPages * kBlockBytes);
+    } catch (const fairfetch::Error& error) {
+      const Nanos now = clock_now();
+      if (error.status() != FF_UNAVAILABLE || now - tried_at >= kTimeout ||
+          now - start >= 2 * kTimeout)
+        throw;
+    }
+  }
+}
 
 }  // namespace
 
@@ -61,8 +82,7 @@ Plane Swap::claim(PageIndex page, Plane held, const Fingerprint& content) {
   Plane plane = 1;
   while (plane <= planes.size() && block(page, plane).holders != 0) ++plane;
   if (plane > planes.size()) {
-    planes.push_back(
-        {create_scratch_region(job_, chunk_pages_ * kBlockBytes), SparseArray<Block>()});
+    planes.push_back({create_chunk(job_), SparseArray<Block>()});
   }
   block(page, plane) = {.content = content, .holders = 1};
   return plane;

@@ -9,6 +9,8 @@ import time
 from typing import Iterator
 
 from harness import BIN, FAIRFETCH, attempt, local_cluster, output
+from test_run import FAR_PROGRAM, RUN
+from test_run import pytestmark as needs_privilege
 
 
 @contextlib.contextmanager
@@ -48,6 +50,21 @@ def test_an_agents_crash_only_delays_it() -> None:
         os.kill(server, signal.SIGCONT)
         while attempt(FAIRFETCH, "cluster", "start", "agent", 0).returncode != 0:
             assert program.poll() is None  # The old one may not have gone yet.
+
+
+@needs_privilege
+def test_a_program_that_grows_outwaits_the_agents_patience_with_a_controller() -> None:
+    command = [*map(str, RUN), "--", "sh", "-c", 'echo; read go; exec "$0" mappings', FAR_PROGRAM]
+    pipe = subprocess.PIPE
+    # A slowdown would stretch that patience past the timeout.
+    with local_cluster(slowdown=1), subprocess.Popen(command, stdin=pipe, stdout=pipe) as run:
+        assert run.stdout.readline() == b"\n"
+        output(FAIRFETCH, "cluster", "stop", "controller", 0)
+        run.stdin.close()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            run.wait(8)
+        output(FAIRFETCH, "cluster", "start", "controller", 0)
+        assert run.wait(150) == 0
 
 
 def test_counts_are_not_made_up_without_an_agent() -> None:
