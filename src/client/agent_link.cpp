@@ -26,6 +26,12 @@ JobCall with_deadline(JobCall call, Nanos deadline, const Attachment& agent) {
   return call;
 }
 
+// Empty if the time is up, or the agent has gone. Throws its refusal.
+std::optional<JobReply> await_reply(AgentSocket& socket, CallDeadline& deadline) {
+  deadline.persist([&](Nanos until) { return socket.await_reply(until) || socket.is_lost(); });
+  return socket.await_reply(0) ? socket.take_reply() : std::nullopt;
+}
+
 JobIdentity with_new_link(JobIdentity identity) {
   std::random_device random;
   identity.attach.link = std::uniform_int_distribution<std::uint64_t>(1)(random);
@@ -37,14 +43,9 @@ JobIdentity with_new_link(JobIdentity identity) {
 // The sole use of the socket. ThreadSanitizer follows a timed_mutex only on the wall clock.
 class AgentLink::Turn {
  public:
-  Turn(AgentLink& link, Nanos deadline) : link_(link) {
-    std::unique_lock lock(link.mutex_);
-    const auto is_free = [&] { return !link.is_turn_taken_; };
-    const std::chrono::nanoseconds patience(deadline - clock_now());
-    is_held_ =
-        patience.count() > 0 ? link.turn_ended_.wait_for(lock, patience, is_free) : is_free();
-    link.is_turn_taken_ = true;
-  }
+  Turn(AgentLink& link, Nanos deadline) : link_(link), is_held_(take(deadline)) {}
+  Turn(AgentLink& link, CallDeadline& deadline)
+      : link_(link), is_held_(deadline.persist([&](Nanos until) { return take(until); })) {}
   ~Turn() {
     if (!is_held_) return;
     const std::lock_guard lock(link_.mutex_);
@@ -57,27 +58,34 @@ class AgentLink::Turn {
   explicit operator bool() const { return is_held_; }
 
  private:
+  [[nodiscard]] bool take(Nanos deadline) const {
+    std::unique_lock lock(link_.mutex_);
+    const auto is_free = [&] { return !link_.is_turn_taken_; };
+    const std::chrono::nanoseconds patience(deadline - clock_now());
+    if (patience.count() > 0) link_.turn_ended_.wait_for(lock, patience, is_free);
+    return !std::exchange(link_.is_turn_taken_, true);
+  }
+
   AgentLink& link_;
   bool is_held_ = false;
 };
 
 AgentLink::AgentLink(JobIdentity identity) : identity_(with_new_link(std::move(identity))) {
-  const Nanos deadline = call_deadline();
+  CallDeadline deadline(call_deadline(), identity_.call_timeout_ns());
   // A job that has a name had an agent, which may be restarting.
   const bool is_new = identity_.attach.job.incarnation == 0;
-  do {
+  const auto attach = [&](Nanos until) {
     if (!attempt_ && !connect() && is_new) identity_.fail_no_agent();
     try {
-      if (attempt_ && advance(deadline)) {
-        identity_.attach.job = attachment_->job_name();
-        return;
-      }
+      if (attempt_ && advance(until)) return true;
     } catch (const Error& error) {
       if (is_new || error.status() != FF_UNAVAILABLE) throw;
     }
     std::this_thread::sleep_for(std::chrono::nanoseconds(kRetryPeriod));
-  } while (clock_now() < deadline);
-  attempt_ ? fail_silent() : fail_lost();
+    return false;
+  };
+  if (!deadline.persist(attach)) attempt_ ? fail_silent() : fail_lost();
+  identity_.attach.job = attachment_->job_name();
 }
 
 AgentLink::AgentLink(JobIdentity identity, Reattachment::Handles handles,
@@ -106,12 +114,13 @@ Nanos AgentLink::call_deadline() const { return clock_now() + identity_.call_tim
 
 JobReply AgentLink::call(const JobCall& request, Nanos deadline,
                          const std::function<void()>& check) {
-  const Turn turn(*this, deadline);
+  CallDeadline limit(deadline, identity_.call_timeout_ns());
+  const Turn turn(*this, limit);
   if (!turn) fail_silent();
-  return exchange(request, deadline, check);
+  return exchange(request, limit, check);
 }
 
-JobReply AgentLink::exchange(const JobCall& request, Nanos deadline,
+JobReply AgentLink::exchange(const JobCall& request, CallDeadline& deadline,
                              const std::function<void()>& check) {
   check_length(request.name, "region's name");
   const auto fail_in_doubt = [&] {
@@ -120,29 +129,39 @@ JobReply AgentLink::exchange(const JobCall& request, Nanos deadline,
   };
   // A refusal of the repeat doesn't show that the first try had no effect.
   for (bool may_have_published = false;;) {
-    const bool is_attached = attachment_ && !attachment_->is_lost();
-    if (!is_attached && !restore(deadline)) attempt_ ? fail_silent() : fail_lost();
-    AgentSocket& socket = attachment_->socket();
+    AgentSocket& socket = await_agent(deadline);
     send_closes();
+    const Nanos expiry = deadline.at();
     bool is_sent = false;
     try {
       if (check) check();
-      is_sent = socket.send(with_deadline(request, deadline, *attachment_), deadline);
-      if (is_sent && socket.await_reply(deadline)) {
-        if (auto reply = socket.take_reply()) return std::move(*reply);
+      is_sent = socket.send(with_deadline(request, expiry, *attachment_), expiry);
+      if (auto reply = is_sent ? await_reply(socket, deadline) : std::nullopt)
+        return std::move(*reply);
+      if (!socket.is_lost()) fail_silent();
+    } catch (const Error& error) {
+      // It may have expired only because this thread was stopped.
+      const bool has_more_time = deadline.at() > std::max(expiry, clock_now());
+      if (error.status() != FF_UNAVAILABLE || !has_more_time || !is_repeatable(request)) {
+        if (may_have_published) fail_in_doubt();
+        throw;
       }
-    } catch (const Error&) {
-      if (may_have_published) fail_in_doubt();
-      throw;
     }
-    if (!socket.is_lost()) fail_silent();
     is_sent &= !socket.was_dismissed();
     if (is_sent && !is_repeatable(request)) {
-      outwait_last_agent(deadline);
+      outwait_last_agent(expiry);
       fail_in_doubt();
     }
     may_have_published |= is_sent && request.verb == JobVerb::kPublish;
   }
+}
+
+AgentSocket& AgentLink::await_agent(CallDeadline& deadline) {
+  const bool is_attached = attachment_ && !attachment_->is_lost();
+  if (!is_attached && !deadline.persist([&](Nanos until) { return restore(until); })) {
+    attempt_ ? fail_silent() : fail_lost();
+  }
+  return attachment_->socket();
 }
 
 // A controller may still take up its call, until that expires or the next agent has started.
@@ -151,7 +170,7 @@ void AgentLink::outwait_last_agent(Nanos deadline) try { restore(deadline); } ca
 }
 
 std::shared_ptr<RegionHandle> AgentLink::open(JobCall request) {
-  const Nanos deadline = call_deadline();
+  CallDeadline deadline(call_deadline(), identity_.call_timeout_ns());
   const Turn turn(*this, deadline);
   if (!turn) fail_silent();
   auto handle = std::make_shared<RegionHandle>();

@@ -10,6 +10,7 @@
 
 #include "client/job_identity.h"
 #include "client/reattachment.h"
+#include "client/stalls.h"
 #include "client/waiter.h"
 
 namespace ff {
@@ -59,7 +60,9 @@ class AgentLink {
   [[nodiscard]] std::shared_ptr<Attachment> latest() const;
   void let_go(const RegionHandle& closed) const;
   // These need the turn.
-  JobReply exchange(const JobCall& request, Nanos deadline, const std::function<void()>& check);
+  JobReply exchange(const JobCall& request, CallDeadline& deadline,
+                    const std::function<void()>& check);
+  AgentSocket& await_agent(CallDeadline& deadline);
   bool restore(Nanos until);
   void outwait_last_agent(Nanos deadline);
   bool connect();

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/types.h"
+#include "base/clock.h"
 
 namespace ff {
 
@@ -27,6 +27,36 @@ class Stalls {
   Nanos most_ns_;
   Nanos last_look_;
   Nanos made_up_at_ = 0;
+};
+
+// The deadline of a call on the agent's socket. Stalls that begin before it put it off.
+class CallDeadline {
+ public:
+  CallDeadline(Nanos at, Nanos timeout_ns)
+      : first_(at), stalls_(clock_now(), 2 * kStepNs, timeout_ns) {}
+
+  [[nodiscard]] Nanos at() {
+    if (!is_final_) {
+      const Nanos now = clock_now();
+      stalls_.look(now);
+      is_final_ = now >= first_;
+    }
+    return std::max(first_, stalls_.made_up_at());
+  }
+  // Repeats `wait`, which is given a time to wait until. False if that was never true in time.
+  bool persist(const auto& wait) {
+    while (!wait(std::min(at(), clock_now() + kStepNs))) {
+      if (const Nanos now = clock_now(); now >= at()) return false;
+    }
+    return true;
+  }
+
+ private:
+  static constexpr Nanos kStepNs = 50 * kMillisecond;
+
+  Nanos first_;
+  Stalls stalls_;
+  bool is_final_ = false;
 };
 
 }  // namespace ff
