@@ -18,6 +18,7 @@ from .region import Region
 from .table import Table
 
 _MOST_LEVELS = 16
+_DESCRIPTOR_BYTES = 4 << 20  # What a shared tensor counts for at least, as it keeps a file open.
 _SEQUENCES = (list, tuple, collections.deque)
 _C_DATA = (ctypes.Array, ctypes.Structure, ctypes.Union, ctypes._SimpleCData)
 _LEFT_ALONE = (int, float, str, bytes, np.number, type, types.ModuleType, Job, Region, Table)
@@ -96,13 +97,17 @@ def address_of(part: Any) -> Optional[int]:
     return id(part) if is_numbers or isinstance(part, (bytearray, array.array, *_C_DATA)) else None
 
 
-def size_of(part: Any) -> int:
-    """In bytes, of one that has an address."""
+def memory_of(part: Any) -> tuple[Optional[int], int]:
+    """The address and the bytes of all that an array keeps alive."""
+    while isinstance(part, np.ndarray) and address_of(part.base):
+        part = part.base
     if hasattr(type(part), "is_inference"):
-        return int(part.numel() * part.element_size())
+        storage = part.untyped_storage()
+        return storage.data_ptr(), max(storage.nbytes(), _DESCRIPTOR_BYTES * storage.is_shared())
     if isinstance(part, list):
-        return sys.getsizeof(part)
-    return part.nbytes if isinstance(part, np.ndarray) else memoryview(part).nbytes
+        return id(part), sys.getsizeof(part)
+    size_bytes = part.nbytes if isinstance(part, np.ndarray) else memoryview(part).nbytes
+    return address_of(part), size_bytes
 
 
 def _is_data(member: Any) -> bool:

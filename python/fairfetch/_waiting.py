@@ -6,9 +6,10 @@ that of a loader's thread. See journal/bugs/lookahead-over-a-ring-of-buffers.md.
 
 import collections
 import contextlib
-from typing import Any, Iterator, NamedTuple
+import threading
+from typing import Any, Iterator, NamedTuple, Optional
 
-from ._snapshots import Part, Place, Snapshot, address_of, size_of
+from ._snapshots import Part, Place, Snapshot, memory_of
 
 _MOST_HELD_STEPS = 64
 _MOST_HELD_BYTES = 64 << 20
@@ -25,8 +26,8 @@ def _refusal() -> RuntimeError:
 class _Written(NamedTuple):
     """Arrays that changed during one step of the program. Held, so no other gets their memory."""
 
-    arrays: dict[Place, Any]
-    size_bytes: int
+    arrays: list[Part]  # As they were after it.
+    memory: dict[Optional[int], int]
 
 
 class Waiting:
@@ -52,10 +53,13 @@ class Waiting:
 
     def add(self, batch: Any) -> None:
         self._batches.append(made := Snapshot(batch))
-        self._by_iterator.update(
-            place for step in self._written for place, array in step.arrays.items()
-            if made.array_at(address_of(array))
-        )
+        again = [
+            part for step in self._written for part in step.arrays
+            if part.place not in self._by_iterator and made.array_at(part.address)
+        ]
+        self._by_iterator.update(part.place for part in again)
+        # With no write since, the change in that step may have been this very refill.
+        self._by_program.update(part.place for part in again if not part.has_changed())
 
     def give(self) -> Iterator[Any]:
         """The oldest. It is to be resumed when the program asks for the next."""
@@ -81,8 +85,14 @@ class Waiting:
 
     def _note_written(self, parts: list[Part]) -> None:
         """If their memory comes again, a loader may have been filling it."""
-        while sum(step.size_bytes for step in self._written) > _MOST_HELD_BYTES:
+        while self._held_bytes() > _MOST_HELD_BYTES:
             self._written.popleft()
-        if arrays := {part.place: part.thing for part in parts}:
-            self._written.append(_Written(arrays, sum(map(size_of, arrays.values()))))
-            self._by_program.update(arrays)
+        if parts:
+            arrays = [Part(part.thing, part.place) for part in parts]
+            self._written.append(_Written(arrays, dict(memory_of(part.thing) for part in parts)))
+        if threading.active_count() > 1:  # Another may have begun a refill, and finish it later.
+            self._by_program.update(part.place for part in parts)
+
+    def _held_bytes(self) -> int:
+        memory = {address: size for step in self._written for address, size in step.memory.items()}
+        return sum(memory.values())

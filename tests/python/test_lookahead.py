@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import dataclasses
 import time
+import weakref
 from typing import Any, Iterator
 
 import numpy as np
@@ -173,6 +174,34 @@ def test_nor_does_it_if_no_refill_was_seen() -> None:
 def test_nor_if_a_refill_brings_what_the_program_wrote() -> None:
     with contextlib.suppress(RuntimeError):
         assert shifted([1, 1, 1, 0, 0, 0]) == [0, 0, 0, -1, -1, -1]
+
+
+@pytest.mark.parametrize("size", [3, 4, 9])
+def test_a_program_may_write_to_a_ring_that_no_thread_refills(size: int) -> None:
+    def batches() -> Iterator[Any]:
+        ring = [np.zeros(2, int) for _ in range(size)]
+        for n in range(30):
+            ring[n % size][:] = n
+            yield ring[n % size]
+
+    found = []
+    for batch in fairfetch.Lookahead(batches(), Recorder()):
+        batch += 100
+        found.append(batch[0])
+    assert found == list(range(100, 130))
+
+
+def test_a_written_view_counts_as_all_that_it_keeps_alive() -> None:
+    chunks: Any = weakref.WeakValueDictionary()
+
+    def batches() -> Iterator[Any]:
+        for n in range(20):
+            chunks[n] = chunk = np.zeros((4, 1 << 20))
+            yield chunk[:, 0]
+
+    for batch in fairfetch.Lookahead(batches(), Recorder()):
+        batch -= 1
+        assert len(chunks) <= 10
 
 
 def over_a_ring(ring: Any, depth: int, delay: int, wrap: Any = lambda buffer: buffer) -> None:

@@ -2,6 +2,7 @@
 
 import functools
 import multiprocessing
+import os
 import pickle
 import queue
 import sys
@@ -244,3 +245,16 @@ def test_what_is_refused(job: fairfetch.Job) -> None:
 def test_the_example() -> None:
     printed = output(sys.executable, SOURCE / "examples" / "train_embeddings.py")
     assert float(printed.removeprefix("accuracy ")) > 0.9
+
+
+def test_lookahead_keeps_few_descriptors_of_a_workers_batches(job):
+    def descriptors():
+        return len(os.listdir("/proc/self/fd"))
+
+    table = job.store("columns", torch.zeros(4, 2).numpy(), replace=True)
+    loader = torch.utils.data.DataLoader([[1] * 10] * 40, num_workers=1)
+    before = descriptors()
+    for columns in fairfetch.Lookahead(loader, {table: 0}):
+        for ids in columns:
+            ids += 1
+        assert descriptors() < before + 150
