@@ -20,5 +20,8 @@ which is the stronger rule: a lease would let a paused `put` write on after it h
 
 **Test.** `test_two_puts_in_place_leave_one_file`, `test_a_put_waits_for_the_lock_until_its_holder_is_killed` and `CatalogTest.ARegionHasOneLockAmongThoseWhoMayWriteIt`.
 
+**A killed holder.** Independent testing then ended a `put` while its path to the servers was down for 0.2 s. Its lock went at once, and its writes landed on the next `put`'s, in 2 of 10 tries.
+An agent now keeps the lock of a process that has ended for a lease after it has cancelled the writes, which is as long as it can have vouched for them. The second test above requires that wait, and failed without it.
+
 **Cost.** Two commits for each `put` in place, so it now fails while etcd is full or its tenant is at the limit of regions. If a node is lost for good in the middle of one,
 others fail until an operator deletes the lock, and their message gives the command.

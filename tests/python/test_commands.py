@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 from subprocess import PIPE
 
@@ -125,5 +126,8 @@ def test_a_put_waits_for_the_lock_until_its_holder_is_killed(tmp_path):
             with pytest.raises(subprocess.TimeoutExpired):
                 put.wait(1)
             assert output(FAIRFETCH, "get", "locked", "-") == "old"
+            killed = time.monotonic()
             holder.kill()
     assert put.returncode == 0 and output(FAIRFETCH, "get", "locked", "-") == "new"
+    # Servers may apply the holder's writes for a lease, which is 2 s here.
+    assert time.monotonic() - killed >= 2

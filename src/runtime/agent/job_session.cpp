@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/beacon.h"
 #include "base/clock.h"
 #include "base/pack.h"
@@ -38,6 +40,7 @@ class JobSession {
   JobSession(const JobSession&) = delete;
   JobSession& operator=(const JobSession&) = delete;
   ~JobSession() {
+    if (has_left_) outwait_writes();
     while (!handles_.empty()) {
       auto& [id, last] = *handles_.begin();
       // A connection may fail, or be given up half way through a return, while its process lives.
@@ -118,7 +121,19 @@ class JobSession {
     bool is_owner = false;
     bool is_returning = false;   // Its process has yet to rely on this connection.
     bool has_published = false;  // Its process may not have heard of that, and ask again.
+    bool is_lock = false;        // An empty private region, which keeps other writers out.
   };
+
+  // Servers may apply the writes of a process that has ended for a lease after they are cancelled.
+  // Its lock lasts as long, or they could land on those of the next holder.
+  void outwait_writes() {
+    const auto is_lock = [](const auto& each) { return each.second.is_lock; };
+    if (std::ranges::none_of(handles_, is_lock)) return;
+    for (const auto& [id, each] : std::map(handles_)) {
+      if (!each.is_owner) close(id, true);
+    }
+    std::this_thread::sleep_for(std::chrono::nanoseconds(node_.runtime.lease_ns()));
+  }
 
   [[nodiscard]] JobReply describe(RegionInfo region) const {
     region.shards.clear();
@@ -236,6 +251,8 @@ class JobSession {
       if (region.writable) ++member_.entry().writers[region.id];
     });
     handles_[id] = {region.id, region.full_id(), region.writable, is_owner};
+    handles_[id].is_lock =
+        is_owner && region.kind == RegionKind::kPrivate && region.size_bytes == 0;
     if (region.kind != RegionKind::kShared) signature_.hold(region.id);
     return describe(region);
   }
