@@ -34,13 +34,13 @@ bool is_ours(pid_t process) {
   return process > 0;
 }
 
-std::vector<pid_t> children() {
+std::vector<pid_t> children_of(pid_t parent) {
   std::vector<pid_t> found;
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
     pid_t process = 0;
     if (absl::SimpleAtoi(entry.path().filename().native(), &process) &&
-        parent_of(process) == ::getpid()) {
+        parent_of(process) == parent) {
       found.push_back(process);
     }
   }
@@ -151,7 +151,12 @@ bool Child::has_own_group() const {
 // The signal with which to follow a stop of the program's, or zero.
 int Child::stop_for_terminal() const {
   const pid_t owner = foreground_group();
-  if (owner == ::getpgrp()) return stops(stopped_by_) ? stopped_by_ : SIGTSTP;
+  if (owner == ::getpgrp()) {
+    if (stops(stopped_by_)) return stopped_by_;
+    // After SIGSTOP its descendants run on and need pages. One may be about to continue it.
+    const bool is_alone = children_of(pid_).empty() && children_of(::getpid()).size() <= 2;
+    return is_alone ? SIGTSTP : 0;  // The second child is the witness.
+  }
   if (!has_own_group()) return 0;
   // Nothing typed could reach this process, so it follows a shell's `suspend` too.
   if (owner == pid_) return SIGTSTP;
@@ -206,7 +211,7 @@ void Child::pass_on(const signalfd_siginfo& signal) const {
   }
   // A daemon has left the group to be spared these.
   const bool is_terminals = number == SIGHUP || number == SIGWINCH || stops(number);
-  for (const pid_t child : status_ ? children() : std::vector{pid_}) {
+  for (const pid_t child : status_ ? children_of(::getpid()) : std::vector{pid_}) {
     const bool is_spared =
         was_for_group && (::getpgid(child) == ::getpgrp() || (status_ && is_terminals));
     if (child != witness_.pid() && !is_spared) ::kill(child, number);

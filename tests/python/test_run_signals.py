@@ -97,6 +97,20 @@ def test_the_job_stops_when_its_program_stops_itself_at_a_terminal(name: str) ->
     assert said == f"stopped: {128 + SIGTSTP}\nresumed\n"
 
 
+UNTIL_STOPPED = 'until [ $(cut -d" " -f3 /proc/$$/stat) = T ]; do sleep 0.1; done'
+
+
+@pytest.mark.xfail(reason="`run` must go on paging for the descendant")
+def test_the_shell_sees_the_stop_of_a_program_with_a_descendant() -> None:
+    program = f"({UNTIL_STOPPED}; sleep 1; kill -CONT $$) & kill -STOP $$"
+    assert at_a_terminal('"$@"; echo $(($? > 128)); wait', "sh", "-c", program) == "1\n"
+
+
+def test_a_descendant_runs_on_while_the_program_is_stopped() -> None:
+    program = f'({UNTIL_STOPPED}; "$0" mappings; kill -CONT $$) & kill -STOP $$; echo resumed'
+    assert at_a_terminal('set +m; "$@"; true', "sh", "-c", program, FAR_PROGRAM) == "resumed\n"
+
+
 def test_it_goes_on_if_its_program_is_continued_alone(tmp_path: Path) -> None:
     note = tmp_path / "program"
     script = f'"$@"; kill -CONT $(cat {note}); while [ -e {note} ]; do sleep 0.1; done'
