@@ -50,7 +50,7 @@ TEST_P(HeldRequests, DoNotBuryTheirNodeWhenARivalRests) {
 }
 
 // A server whose link is free only in moments must send far faster in those than on average.
-TEST(Allowances, GoMostlyToTheServerThatHoldsTheMost) {
+TEST(Allowances, FavourTheServerThatHoldsTheMostAndLeaveTheOthersRoom) {
   constexpr double kLinkBytesPerNs = 3;
   constexpr ServerId kServers = 25;
   Allowances allowances;
@@ -61,10 +61,10 @@ TEST(Allowances, GoMostlyToTheServerThatHoldsTheMost) {
     allowances.add({.waited_ns = (server == 0 ? 10 : 1) * kMillisecond, .server = server},
                    kLinkBytesPerNs, now);
   }
-  EXPECT_GT(allowances.of({0}, now), kLinkBytesPerNs / 2);
+  EXPECT_GT(allowances.of({0}, now), kLinkBytesPerNs / 4);
   double all = 0;
   for (ServerId server = 0; server < kServers; ++server) {
-    EXPECT_GT(allowances.of({server}, now), kLinkBytesPerNs / kServers / 4);
+    EXPECT_GT(allowances.of({server}, now), 0.7 * kLinkBytesPerNs / kServers);
     all += allowances.of({server}, now);
   }
   EXPECT_NEAR(all, kLinkBytesPerNs, 0.01);

@@ -21,8 +21,8 @@ constexpr double kBoundPrice = 1.05;
 // and would give another tenant each moment by which the node came late. A node that stalls for
 // much of the time must ask for all of it in the rest.
 constexpr double kAlonePrice = 1.0 / 3;
-// Of what is spare. A server that could send nothing in a round has shown no queue.
-constexpr double kEvenPart = 0.25;
+// Of what is spare. With less, scans that share a node with one long queue get their blocks late.
+constexpr double kEvenPart = 0.75;
 // However much the node's other traffic takes.
 constexpr double kLeastPart = 1.0 / 9;
 

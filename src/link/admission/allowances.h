@@ -10,7 +10,7 @@ namespace ff {
 // A node paces what it asks for, but requests that have waited at several servers could all be
 // answered at once, and reads would queue behind them on the node's link. So each such server is
 // allowed what it lately sent, and a part of what the link has to spare. One whose own link is
-// free only in moments needs far more than it sends, so that part goes mostly by how much it holds.
+// free only in moments needs far more than it sends, so that part grows with what it holds.
 class Allowances {
  public:
   // `link_bytes_per_ns` is what the node's link carries.
