@@ -1,4 +1,4 @@
-# Under `run`, a program that made its own process group lost the terminal (open after `fg` of a running job)
+# Under `run`, a program that made its own process group lost the terminal (open in a pipeline, and after `fg`)
 
 **Found by.** Independent testing of `fairfetch run`.
 
@@ -13,12 +13,13 @@ along. `run` stops when that group does, gives it the terminal again at `SIGCONT
 
 **Cost.** One more variable in the program's environment.
 
-**In a pipeline.** The other commands are in `run`'s group and need the terminal too. So at a terminal the call changes nothing, as in a plain run, and
-[the program's id stands for the group](script-cannot-signal-its-group.md), which shells need. The same test's second case failed before that.
+**Left.** At the head of a pipeline the other commands are in `run`'s group and need the terminal too, so it stays there: an expected failure of the same test. So it does for a program that makes
+the call by an instruction of its own. A shell's `fg` of a job that is still running sends no signal, so a program with a new group gets the terminal only after Ctrl-Z and another `fg`:
+`test_it_has_the_terminal_when_its_running_job_is_brought_forward`.
 
-**Left.** A shell's `fg` of a job that is still running sends no signal, so a program with a new group gets the terminal only after Ctrl-Z and another `fg`:
-`test_it_has_the_terminal_when_its_running_job_is_brought_forward`. Ignoring the call there too would mend that, but then every shell and `timeout` at a prompt would depend on the stand-in
-number, which static descendants and raw `ioctl`s don't know. A program that makes the call by an instruction of its own loses the terminal too.
+**Tried.** In a pipeline I made the call change nothing, with [the program's id standing for the group](script-cannot-signal-its-group.md) (37c4847). `timeout` then read its line. But independent testing found
+that `bash -i | tee log` lost its job control, since `tcgetpgrp` gave another number, and that `pgrep -g $$` found nothing, which no library can mend. That is worse, so it was undone:
+`test_a_program_at_the_head_of_a_pipeline_gets_the_group_that_it_asks_for`.
 
 **Not chosen.** This was reasoned, and not built. Giving the program `run`'s
 own process would mend every case, but the command would then end before the descendants do, and couldn't write its counts first.

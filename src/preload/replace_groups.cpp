@@ -1,6 +1,6 @@
 // Where `run` leads the job's process group, the program would have, and may take its own id for
-// the group's. If it asks for that group, it gets a new one and takes the terminal along. In a
-// pipeline, whose other commands need the terminal too, it stays where it is.
+// the group's. If it asks for that group, it gets a new one and takes the terminal along, unless
+// the other commands of a pipeline need that too.
 #include <sys/syscall.h>
 
 #include <cerrno>
@@ -42,7 +42,6 @@ FF_REPLACE int setpgid(pid_t process, pid_t group) noexcept {
   const int saved = errno;
   const bool takes_lead = moved == leader && ::getpid() == leader &&
                           (group == 0 || group == leader) && before == job_group;
-  if (takes_lead && !is_alone && foreground_group() != -1) return 0;
   if (::syscall(SYS_setpgid, process, group) != 0) return -1;
   if (takes_lead && is_alone) pass_terminal(before, leader);
   errno = saved;

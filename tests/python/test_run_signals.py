@@ -129,7 +129,15 @@ def test_a_shell_at_the_head_of_a_pipeline_has_job_control() -> None:
     assert at_a_terminal('"$@" | cat', *program, typed=b"one\ntwo\n") == "one\ntwo\n"
 
 
-@pytest.mark.parametrize("script", ['"$@"', '"$@" | cat'])
+def test_a_program_at_the_head_of_a_pipeline_gets_the_group_that_it_asks_for() -> None:
+    program = ["timeout", 60, "sh", "-c", 'echo $(($(cut -d" " -f5 /proc/$$/stat) == PPID))']
+    assert at_a_terminal('"$@" | cat', *program) == "1\n"
+
+
+IN_A_PIPELINE = pytest.mark.xfail(reason="the terminal can't serve two groups", strict=True)
+
+
+@pytest.mark.parametrize("script", ['"$@"', pytest.param('"$@" | cat', marks=IN_A_PIPELINE)])
 def test_a_program_that_leads_a_group_keeps_the_terminal(script: str) -> None:
     assert at_a_terminal(f"{script}; true", "timeout", 60, *READ, typed=b"line\n") == "line\n"
 
