@@ -45,8 +45,9 @@ class Agent final : public Machine {
   // Every region that the job has open, or opens later, gives FF_DENIED.
   void expel(Job& job, Nanos now);
   // These keep up the node's clearance, once its LeaseTable has one. See protocol/clearance.h.
-  // The jobs' rights have been checked as of this count of revocations, or a check is overdue.
-  void on_rights_checked(std::optional<std::uint64_t> revocations, Nanos now);
+  // The jobs' rights are as the catalog had them at `since`, and stay so while the map has this
+  // count of revocations. With no count, another check is due anyway.
+  void on_rights_checked(Nanos since, std::optional<std::uint64_t> revocations, Nanos now);
   // Call it a few times a second. True if the servers' word is overdue.
   bool seek_clearance(Nanos now);
   // At `asked_at` or later, etcd had no map newer than this.
@@ -134,6 +135,7 @@ class Agent final : public Machine {
   std::uint32_t term_changes_ = 0;
   Nanos next_heartbeat_ = 0;
   std::optional<std::uint64_t> checked_revocations_;
+  Nanos checked_since_ = 0;
   Nanos next_ask_around_ = 0;
 };
 

@@ -9,7 +9,7 @@
 namespace ff {
 
 // Whose leases a cached block needs: those of its shard's copies, within one *term* of the shard.
-// A sealed block needs none, but only the node's clearance.
+// A sealed block needs none.
 struct Lessors {
   // Terms wrap, and skip 0. A term takes a round trip to begin, and an ended one's blocks are
   // reclaimed within seconds.
@@ -46,7 +46,6 @@ class LeaseTable {
   }
   // The term is checked last, so a lease that was granted after it ended can't vouch for a block.
   [[nodiscard]] bool covers(Lessors held, Nanos now) const {
-    if (!is_cleared(now)) return false;
     if (!held.any()) return true;
     const Term term = terms_[held.shard].load(std::memory_order_acquire);
     return now < until[term.primary].load(std::memory_order_acquire) &&

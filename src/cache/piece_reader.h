@@ -120,8 +120,7 @@ class PieceReader {
   // lease that was granted after an invalidation or a drop can't vouch for the piece.
   [[nodiscard]] bool is_current(Position position, BlockKey key, Lessors lessors,
                                 const LeaseTable& leases, Nanos now) const {
-    if (!leases.covers(lessors, now)) return false;
-    return !lessors.any() || (!is_invalidated(position, key) &&
+    return !lessors.any() || (leases.covers(lessors, now) && !is_invalidated(position, key) &&
                               position >= floor_of(key.region).load(std::memory_order_acquire));
   }
 

@@ -142,7 +142,8 @@ ff_status ff_peek(ff_region* region, uint64_t block, void* out) {
     require(region);
     std::byte unused{};
     const auto into = out != nullptr ? block_at(out) : std::span(&unused, 0);
-    return cursor_of(region).peek(region->handle->key(block), into) ? FF_OK : FF_PENDING;
+    const ff::RegionHandle& handle = *region->handle;
+    return cursor_of(region).peek(handle, handle.key(block), into) ? FF_OK : FF_PENDING;
   });
 }
 

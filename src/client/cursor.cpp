@@ -53,15 +53,15 @@ std::optional<Nanos> Cursor::look_up(BlockKey key, std::size_t offset, std::span
   auto sighting = agent_->cache().copy(key, offset, out);
   if (!sighting) return std::nullopt;
   const Nanos now = clock_now();
-  const Nanos lease_time = sighting->lessors().any() ? clock_.lease_time(now) : sealed_time();
+  const Nanos lease_time = sighting->lessors().any() ? clock_.lease_time(now) : 0;
   if (!agent_->cache().confirm(*sighting, agent_->leases(), lease_time) ||
       agent_->has_dropped_cache())
     return std::nullopt;
   return now;
 }
 
-bool Cursor::peek(BlockKey key, std::span<std::byte> out) {
-  if (look_up(key, 0, out)) return true;
+bool Cursor::peek(const RegionHandle& region, BlockKey key, std::span<std::byte> out) {
+  if (may_hit(region) && look_up(key, 0, out)) return true;
   has_agent(clock_now());
   return false;
 }
@@ -82,6 +82,7 @@ void Cursor::touch(const RegionHandle& region, BlockKey key) {
 // is inlined, and no optional is const, which keeps g++ from holding it in registers.
 [[gnu::flatten]] bool Cursor::try_hit(const RegionHandle& region, BlockKey key, std::size_t offset,
                                       std::span<std::byte> out) {
+  if (!may_hit(region)) return false;
   auto now = look_up(key, offset, out);
   if (now) note(EventKind::kHit, region, key, *now);
   return now.has_value();

@@ -11,6 +11,7 @@
 #include "client/density.h"
 #include "client/stalls.h"
 #include "client/trace_recorder.h"
+#include "protocol/clearance.h"
 
 namespace ff {
 
@@ -78,7 +79,7 @@ class Cursor {
 
   void expect(std::span<const CacheReader::Place> places) const { agent_->cache().expect(places); }
   // Copies a cached block without counting an access.
-  bool peek(BlockKey key, std::span<std::byte> out);
+  bool peek(const RegionHandle& region, BlockKey key, std::span<std::byte> out);
   void touch(const RegionHandle& region, BlockKey key);
   void pass(BlockKey key);
   void hint(const RegionHandle& region, std::span<const std::uint64_t> blocks);
@@ -105,8 +106,10 @@ class Cursor {
   [[nodiscard]] std::uint32_t moves() const { return moves_; }
   // For LeaseTable::covers.
   [[nodiscard]] Nanos lease_time() { return clock_.lease_time(clock_now()); }
-  // In its place for sealed blocks, whose hits go by the last look at the node's clearance.
-  [[nodiscard]] Nanos sealed_time() const { return is_cleared_ ? 0 : kNever; }
+  // Whether the region may be read from the cache, by the last look at the node's clearance.
+  [[nodiscard]] bool may_hit(const RegionHandle& region) const {
+    return is_cleared_ || !needs_clearance(region.kind);
+  }
   [[nodiscard]] Density& density();
   [[nodiscard]] bool has_free_slot() {
     return has_free_ticket() && free_tickets_ >> kFirstSlotTicket != 0;

@@ -316,15 +316,16 @@ class Gather {
       lowest = std::min(lowest, hit.position);
     }
     std::atomic_thread_fence(std::memory_order_acquire);
-    const Nanos now = needs_leases ? cursor_.lease_time() : cursor_.sealed_time();
+    const Nanos now = needs_leases ? cursor_.lease_time() : 0;
     const Position floor = std::max(cache.floor(region_->id), kNoPosition + 1);
-    if (!needs_leases && now != kNever && lowest >= floor && !cursor_.agent().has_dropped_cache() &&
+    const bool may_hit = cursor_.may_hit(*region_);
+    if (may_hit && !needs_leases && lowest >= floor && !cursor_.agent().has_dropped_cache() &&
         !is_observed_) {
       return cursor_.count_reads(hits.size(), 0);
     }
     std::size_t confirmed = 0;
     for (const Part& hit : hits) {
-      if (hit.position < floor ||
+      if (!may_hit || hit.position < floor ||
           !cache.is_current(hit.position, key(hit), hit.lessors, cursor_.agent().leases(), now) ||
           cursor_.agent().has_dropped_cache()) {
         look_again(hit, is_last_try);

@@ -1,14 +1,22 @@
-// How long a node may serve its jobs without word that no deletion or revocation has passed it by.
+// How long a node may serve named regions without word that no deletion or revocation has passed it
+// by.
 //
 // The word comes from half of the servers that count, or from a controller that has just read etcd.
-// So once more than half have a map, every node acts on it within this time, or serves nothing.
+// So once more than half have a map, every node acts on it within this time, or serves none.
 #pragma once
 
-#include "protocol/cluster_map.h"
+#include "protocol/machine.h"
+#include "protocol/region.h"
 
 namespace ff {
 
-inline constexpr Nanos kClearanceNs = 5 * kSecond;
+// It outlasts three calls to controllers that hang.
+inline Nanos clearance_ns(const Timing& timing) {
+  return std::max({10 * Timing{}.lease_ns, 10 * timing.lease_ns, 5 * timing.suspect_ns});
+}
+
+// A private region has nobody's bytes but its job's own.
+constexpr bool needs_clearance(RegionKind kind) { return kind != RegionKind::kPrivate; }
 
 // The servers that count under some maps.
 struct Quorum {

@@ -71,8 +71,8 @@ class CutOffTest : public DeploymentTest {
     }));
     return region;
   }
-  static void outwait_clearance() {
-    std::this_thread::sleep_for(std::chrono::nanoseconds(kClearanceNs));
+  void outwait_clearance() const {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(clearance_ns(cluster->config().timing)));
   }
   static void expect_nothing_served(const fairfetch::Region& region) {
     EXPECT_NE(ff_peek(region.get(), 0, nullptr), FF_OK);
@@ -208,7 +208,7 @@ TEST_F(CutOffTest, RevocationsAndDeletionsEndCachedBlocksWhileTheirAgentIsDead) 
   cluster->kill(Role::kAgent, 1);
   operators().grant("default", "table", "guest", Permission::kNone);
   operators().set_tenant("other", {.credential = random_token()});
-  attach().remove("table");
+  fairfetch::Job({.directory = directory.c_str(), .timeout_ms = 120'000}).remove("table");
   EXPECT_NE(ff_peek(deleted.get(), 0, nullptr), FF_OK);
   std::jthread([&] { expect_nothing_served(expelled); }).join();
   expect_nothing_served(revoked);

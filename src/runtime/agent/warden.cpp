@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "base/clock.h"
+#include "base/parallel.h"
 
 namespace ff {
 namespace {
 
 constexpr Nanos kRetryPause = 500 * kMillisecond;
+// Calls that wait together share one read of etcd.
+constexpr std::size_t kChecksAtOnce = 8;
 
 }  // namespace
 
@@ -45,7 +48,8 @@ void Warden::seek_clearance() {
 void Warden::check_rights() {
   const auto tell_partitions = [&](std::optional<std::uint64_t> checked) {
     for (Partition* partition : runtime_.partitions()) {
-      partition->locked([&](Agent& agent, Nanos now) { agent.on_rights_checked(checked, now); });
+      partition->locked(
+          [&](Agent& agent, Nanos now) { agent.on_rights_checked(checked_since_, checked, now); });
     }
   };
   const std::uint64_t revocations = runtime_.map()->revocations;
@@ -53,9 +57,13 @@ void Warden::check_rights() {
   if (is_due_.exchange(false) || has_changed) {
     const Nanos since = clock_now();
     try {
-      for (const auto& [credential, regions] : regions_by_credential()) {
+      const auto found = regions_by_credential();
+      const std::vector<std::pair<std::string, std::set<RegionId>>> all(found.begin(), found.end());
+      parallel_for(all.size(), kChecksAtOnce, [&](std::size_t at) {
+        const auto& [credential, regions] = all[at];
         check(credential, {regions.begin(), regions.end()}, since);
-      }
+      });
+      checked_since_ = since;
     } catch (...) {
       is_due_ = true;
       tell_partitions(std::nullopt);

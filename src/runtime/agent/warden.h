@@ -68,6 +68,7 @@ class Warden {
   std::atomic<std::uint64_t> revocations_ = 0;  // As of the latest check.
   std::atomic<bool> is_due_ = false;
   std::atomic<bool> are_servers_overdue_ = false;
+  Nanos checked_since_ = 0;  // When the last check began that succeeded.
   Nanos next_try_ = 0;
 
   std::mutex mutex_;

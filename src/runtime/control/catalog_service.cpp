@@ -8,7 +8,6 @@
 #include "base/size.h"
 #include "controller/capacity.h"
 #include "controller/catalog_keys.h"
-#include "protocol/clearance.h"
 #include "runtime/catalog_client.h"
 
 namespace ff {
@@ -374,9 +373,9 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
   if (ledger.update(decide, does_harm_if_late(call))) keeper.catalog_changed();
   if (audience != Audience::kNobody) {
     keeper.reflect_catalog();
-    const std::vector<NodeId> silent = await_map(audience, std::move(holders));
-    if (!silent.empty() && (call == remove_region || call == remove_tenant)) {
-      return {{"node", silent.front()}, {"wait_ns", kClearanceNs}};
+    const auto silent = await_map(audience, std::move(holders));
+    if (silent && (call == remove_region || call == remove_tenant)) {
+      return {{"node", silent->node}, {"wait_ns", silent->clearance_ns}};
     }
   }
   return reply;

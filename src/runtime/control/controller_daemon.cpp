@@ -84,7 +84,7 @@ class ControllerDaemon {
   }
 
   // A server that stays silent is replaced, and an agent's leases run out, within the time allowed.
-  std::vector<NodeId> await_map(Audience audience, std::vector<NodeId> holders) {
+  std::optional<SilentHolder> await_map(Audience audience, std::vector<NodeId> holders) {
     const MapPtr map = stored_map();
     if (!map) return {};
     const Timing& timing = config_.timing;
@@ -101,7 +101,8 @@ class ControllerDaemon {
     });
     if (audience != Audience::kEveryone) return {};
     require_in_reach(*map, holders);
-    return holders;
+    if (holders.empty()) return {};
+    return SilentHolder{holders.front(), clearance_ns(timing)};
   }
 
   // Reads and writes need no controller. So a node goes on under an older map for as long as its
