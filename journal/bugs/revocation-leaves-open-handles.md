@@ -20,32 +20,24 @@ with one time, a tenant could keep its write access by opening the region for re
 **A node that reaches only the servers** heard the new count, could not ask what it meant, and let a revoked job read and write for as long as that lasted. A server now passes the
 question on. Failing closed would have stopped every granted job. The test is `PartitionTest.ARevocationReachesANodeThatHearsOnlyTheServers`.
 
-**An agent that is paused, dead or cut off** could not act, so its jobs went on reading cached sealed blocks for any time, and a server that was cut off with it served them more.
-A program that hears nothing can't tell a deletion from an outage, so either its reads or the deletion must fail. Its reads now do, after 5 s.
+**An agent that is paused or dead** could not act, so its jobs went on reading cached sealed blocks for any time. A running agent now keeps putting off its *vigil*, a time in the table of leases, and programs take no sealed hit after that.
+A deletion waits out the vigil of a silent node that had the region open. The tests are `CachedSealedBlocksEndWhileTheirAgentIsPaused`, which was an expected failure, and `RevocationsAndDeletionsEndCachedBlocksWhileTheirAgentIsDead`.
+`CachedSealedBlocksOutlastEveryDaemonButTheirAgent` guards what must go on working. The cost: cached sealed blocks outlast their agent by under 5 s, where they lasted until the next one, and such a delete takes 5 s. A hit has one more test, and a busy thread one more system call in each 50 ms.
 
-The node has a *clearance*, a time in the table of leases that every hit and every request needs. The agent puts it off when half of the servers have granted it a lease, which they do only if
-it has their map, and the jobs' rights have been checked as of that map. If too few answer it asks a controller, which reads etcd. So it outlasts an outage of the controllers, or of the servers, but not of both.
-A revocation now waits for the map to spread as a deletion does, and fails in doubt if a node and enough servers to clear it are out of reach. A deletion also waits out the clearance of a silent node that had the region open.
+**Two more ways**, found by independent testing of the catalog. A node with only sealed regions open asked no server anything, so without the controllers it never heard of a revocation. It now asks each for a lease twice a second, so a failover can wait a lease for it if it is paused:
+`ARevocationReachesANodeThatHasOnlySealedRegionsOpen`. And a controller that had just started knew of no agent to wait for, so a delete returned before a healthy node had it. It now waits for the nodes that hold the region: `ADeletionWaitsForANodeThatANewControllerHasNotHeardYet`.
+
+**A node that is cut off with servers.** A revocation now waits for its map to spread, as a deletion does, and fails in doubt if the node and a shard's servers are out of reach, or any server for sealed regions:
+`ARevocationDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt` and `AnAddedServerDoesNotHideThatANodeCanGoOnWithAnOldOne`.
+
+**What remains.** A running agent that can't learn of a change goes on serving: the expected failure `ANodeThatIsCutOffWithAServerStopsServingARevokedJob`. It can't tell a revocation from an outage, in which open regions must work.
+If it is cut off alone, or a firewall refuses the controller's connections as a stopped daemon's host would, the command succeeds too. Bytes that are in a program's own memory, such as a mapping's resident pages, can't be taken back.
 
 | option | outcome |
 |---|---|
 | A delete fails in doubt unless each node that holds the region confirms (5c683eb, reverted) | The answer is true, but with one agent paused the test's delete retried for most of a minute and failed. A dead host would do that to every region that it had open. |
+| A *clearance*: a node serves nothing from 5 s after half of the servers, or a controller, last showed its map and its jobs' rights to be current (4117cef, taken out) | It ended every such read, but independent testing found six faults in it within half an hour. Twelve revocations a second, a hung controller with long timing, and a long lease each stopped bystanders, and the first two ended programs under `run`. So did 7 of 10 outages that came just after a revocation. An added server, and a firewall that refuses, hid a node that read on. |
+| The same, counting the servers of earlier maps (b223f4e, taken out) | It mended the added server. |
+| The same, stretched with the timing and sparing private regions (NARROWED, taken out, not tested) | A node that has heard of a revocation and can't ask whose it is must still stop every tenant. That breaks the promise for outages, which is worse than the bug: a tenant could have copied what it had cached. |
+| The map names the tenants that lost a right | Not built. It would spare bystanders of a known revocation, but changes the wire, and a node that hears nothing must still stop all or none. |
 | The shards' own leases on sealed hits | Not built. Sealed readers would wait 287 ms for a paused server, and not 10. |
-| The agent's mere pulse | Not built. It ends nothing on a node that is cut off. |
-| Word from any one daemon | Not built. A host that is cut off often has a server and a controller of its own. |
-| Word from a controller alone | Not built. Open regions must outlast the controllers. |
-
-The tests are `CachedSealedBlocksEndWhileTheirAgentIsPaused`, which was an expected failure, `RevocationsAndDeletionsEndCachedBlocksWhileTheirAgentIsDead`, `AServerThatIsCutOffWithANodeStopsServingARevokedJob` and
-`ARevocationDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt`. `CachedSealedBlocksOutlastTheControllersOrTheServers` guards what must go on working.
-
-Its cost is availability. Cached sealed blocks outlast their agent by 4 to 5 s, where they lasted until the next one. A node serves nothing from 5 s after it has lost both the controllers and more than half of the servers, or has heard of a revocation
-and can't ask what it means, as when all controllers die just after one. A node that has only sealed regions open now asks each server for a lease twice a second, so a failover can wait a lease for it if it is paused. A hit has one more load, and a busy thread one more system call in each 50 ms.
-
-Independent testing of the catalog found two more ways at the same time, and the same change ends both. A node with only sealed regions open asked no server anything, so without the controllers it never heard of a revocation:
-`ARevocationReachesANodeThatHasOnlySealedRegionsOpen`. And a controller that had just started knew of no agent to wait for, so a delete returned before a healthy node had it: `ADeletionWaitsForANodeThatANewControllerHasNotHeardYet`.
-
-**The fix's own bug**, found by independent testing of it. The controller counted the servers of the newest map, and a node that is cut off counts those of its own. After a server was added or drained, the commands succeeded while the node
-read on. The catalog now keeps each earlier set until more than half of its servers have a later map, and the commands check them all: `AnAddedServerDoesNotHideThatANodeCanGoOnWithHalfOfTheOldOnes`. Working the old sets out from the ids would miss a drain
-that was cancelled, and counting drained servers for ever would make an old cluster need its controllers.
-
-**What remains.** Bytes that are in a program's own memory, such as a mapping's resident pages, can't be taken back. A node that is cut off with half of the servers sees just what it would if all controllers were down, so it goes on, and the command says so.

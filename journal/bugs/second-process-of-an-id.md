@@ -20,9 +20,7 @@ lines reverted.
 every copy is replaced so. `Successors.AnIdIsNotServedByAProcessThatIsCutOffWithItsReaders` shows the stale read, as an expected failure. At first it
 failed by chance for a reason of its own: it asked for the status with the secret that it had just replaced.
 
-A node's [clearance](revocation-leaves-open-handles.md) now ends those reads 5 s after the cut, unless half of the servers or more are on its side.
-
-**Why no fix for the rest keeps every promise.** Call the old servers and their agents side A, and the controllers, etcd and the successors side B. Take three histories that are the same up to time T.
+**Why no fix keeps every promise.** Call the old servers and their agents side A, and the controllers, etcd and the successors side B. Take three histories that are the same up to time T.
 
 1. At T all of side B loses power. Open regions must work with all controllers down, so A serves its cached and stored blocks for any time.
 2. At T all of side A loses power for good, and its ids are started empty on B. Writes must succeed again once faults end, so after some time B acknowledges one.

@@ -63,9 +63,7 @@ void Agent::retry_blocked(Nanos now) {
 
 void Agent::on_grant(ServerId server, LinkId link, const Grant& grant, Nanos now) {
   node_.maps.notice(link, grant.map_epoch, now);
-  const bool revives = node_.servers.on_grant(server, grant, now);
-  if (!node_.servers.leases().is_cleared(now)) clear_from(node_.servers.last_in_touch(), now);
-  if (revives) {
+  if (node_.servers.on_grant(server, grant, now)) {
     retry_blocked(now);
   } else if (grant.id != 0 && grant.lease_ns == 0 && grant.map_epoch == node_.maps.epoch() &&
              grant.incarnation == node_.map().servers[server].incarnation) {

@@ -44,14 +44,9 @@ class Agent final : public Machine {
   void revoke(Job& job, RegionId region, bool reading_too, Nanos since, Nanos now);
   // Every region that the job has open, or opens later, gives FF_DENIED.
   void expel(Job& job, Nanos now);
-  // These keep up the node's clearance, once its LeaseTable has one. See protocol/clearance.h.
-  // The jobs' rights are as the catalog had them at `since`, and stay so while the map has this
-  // count of revocations. With no count, another check is due anyway.
-  void on_rights_checked(Nanos since, std::optional<std::uint64_t> revocations, Nanos now);
-  // Call it a few times a second. True if the servers' word is overdue.
-  bool seek_clearance(Nanos now);
-  // At `asked_at` or later, etcd had no map newer than this.
-  void on_newest_epoch(Epoch epoch, Nanos asked_at, Nanos now);
+  // Call it a few times a second. It keeps the vigil, and has the servers say if there is a new
+  // map.
+  void keep_watch(Nanos now) { node_.servers.keep_watch(now); }
   // Stops writes to a region that is being loaded, and returns a map epoch under which both copies
   // had them all. Throws if one is pending or ended unknown.
   Epoch end_loading(Job& job, RegionId region) const;
@@ -111,9 +106,6 @@ class Agent final : public Machine {
   // From now on its calls on the region fail, also for blocks that it has cached.
   void cut_off(Job& job, RegionId region, Status refusal, Nanos now);
   void update_needs(Nanos now);
-  // The node's map was the newest at that time.
-  void clear_from(Nanos in_touch_at, Nanos now);
-  void extend_clearance(Nanos from, Nanos now);
   void on_grant(ServerId server, LinkId link, const Grant& grant, Nanos now);
   void on_map(const MapPtr& map, Nanos now);
   void drop_deleted_regions(const ClusterMap& old, Nanos now);
@@ -134,9 +126,6 @@ class Agent final : public Machine {
   JobId last_job_ = 0;
   std::uint32_t term_changes_ = 0;
   Nanos next_heartbeat_ = 0;
-  std::optional<std::uint64_t> checked_revocations_;
-  Nanos checked_since_ = 0;
-  Nanos next_ask_around_ = 0;
 };
 
 }  // namespace ff

@@ -31,8 +31,7 @@ void Agent::open(Job& job, const RegionInfo& region, Nanos now) {
   if (region.writable) open->second.opened_writable_at = now;
   if (is_new) {
     reclaimer_.on_opened(job, region.id);
-    // A controller has just allowed all that is open.
-    if (++open_regions_ == 1) extend_clearance(now, now);
+    ++open_regions_;
     leased_regions_ += open->second.is_sealed() ? 0 : 1;
     update_needs(now);
   } else {

@@ -197,7 +197,6 @@ bool Fetches::ask(FetchIndex index, ReadKind kind, Nanos now) {
   Fetch& fetch = table_[index];
   const OpenRegion& region = *fetch.job->region_of(fetch.key);
   if (node_.maps.epoch() < std::max<Epoch>(region.info.sealed_epoch, 1)) return false;
-  if (!node_.servers.leases().is_cleared(now)) return false;
   fetch.sealed_epoch = region.info.sealed_epoch;
   fetch.shard = region.info.shard_of(fetch.key.block, node_.map().shards.size());
   auto server = choose_relay(fetch, kind == ReadKind::kPrefetch ? Lane::kBulk : fetch.lane, now);

@@ -10,7 +10,6 @@
 #include "agent/prefetchers.h"
 #include "agent/request_batcher.h"
 #include "link/admission/admission.h"
-#include "protocol/clearance.h"
 
 namespace ff {
 
@@ -77,9 +76,6 @@ struct Node {
                                     : make_admission(options.link, options.seed)) {}
 
   [[nodiscard]] const ClusterMap& map() const { return maps.map(); }
-  [[nodiscard]] bool may_serve(const RegionInfo& region, Nanos now) const {
-    return servers.leases().is_cleared(now) || !needs_clearance(region.kind);
-  }
   // On the bulk lane, reads would follow other tenants' prefetches through the sockets at both
   // ends.
   [[nodiscard]] std::size_t single_reads(const Job& job, Nanos now) const {

@@ -119,9 +119,7 @@ std::uint32_t PieceFetches::ask_for_batch(Batch& batch, std::uint32_t most_bytes
     }
     const Index index = unasked.back();
     unasked.pop_back();
-    if (batch.looks_again && node_.may_serve(asking.region.info, now) &&
-        serve_from_cache(batch, view, index, now))
-      continue;
+    if (batch.looks_again && serve_from_cache(batch, view, index, now)) continue;
     if (Request* other = batch.looks_again ? request_for(job, {region, pieces[index]}) : nullptr) {
       ++other->wanted;
       on_their_way.emplace_back(other, index);
@@ -235,7 +233,6 @@ std::uint32_t PieceFetches::ask_for_hints(Job& job, std::uint32_t most_bytes, Na
 bool PieceFetches::add(Asking& asking, Piece piece, Index place) {
   const RegionInfo& region = asking.region.info;
   if (node_.maps.epoch() < std::max<Epoch>(region.sealed_epoch, 1)) return false;
-  if (!node_.may_serve(region, asking.now)) return false;
   const ShardId shard = region.shard_of(piece.block, node_.map().shards.size());
   const ServerId server = route(asking, shard);
   if (server == kNoServer) return false;

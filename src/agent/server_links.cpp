@@ -1,7 +1,7 @@
 #include "agent/server_links.h"
 
 #include "base/invariant.h"
-#include "protocol/clearance.h"
+#include "protocol/vigil.h"
 
 namespace ff {
 namespace {
@@ -93,19 +93,14 @@ void ServerLinks::renew(ServerId server, Nanos now) {
                 Renew{static_cast<std::uint64_t>(now), maps_.epoch(), node_, vouched_until});
 }
 
-void ServerLinks::ask_around(Nanos now) {
-  if (!wants_links_ || wants_leases_) return;
-  for (const ServerId id : Quorum::of(maps_.map()).servers) renew(id, now);
-}
-
-Nanos ServerLinks::last_in_touch() const {
-  const Quorum quorum = Quorum::of(maps_.map());
-  if (quorum.servers.empty()) return 0;
-  std::vector<Nanos> times(quorum.servers.size());
-  std::ranges::transform(quorum.servers, times.begin(),
-                         [&](ServerId id) { return servers_[id].granted_at; });
-  std::ranges::sort(times, std::greater());
-  return times[quorum.needed() - 1];
+// Answers to sealed reads name no map, so a node that has lost the controllers must ask.
+void ServerLinks::keep_watch(Nanos now) {
+  leases_.keep_vigil_until(now + kVigilTermNs);
+  if (!wants_links_ || wants_leases_ || now < next_ask_around_) return;
+  next_ask_around_ = now + Timing{}.lease_ns;
+  for (std::size_t id = 0; id < servers_.size(); ++id) {
+    if (maps_.map().servers[id].up) renew(static_cast<ServerId>(id), now);
+  }
 }
 
 Nanos ServerLinks::by_clock_of(ServerId server, Nanos time) const {
@@ -128,7 +123,6 @@ bool ServerLinks::on_grant(ServerId server, const Grant& grant, Nanos now) {
   const Nanos until =
       static_cast<Nanos>(grant.id) + grant.lease_ns - grant.lease_ns / kDriftMarginDivisor;
   Server& state = servers_[server];
-  state.granted_at = static_cast<Nanos>(grant.id);
   // A grant that was slow to come says less about the clock than the one before.
   if (!std::exchange(state.has_granted, true) || grant.clock >= by_clock_of(server, now)) {
     state.clock = grant.clock;

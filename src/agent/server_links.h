@@ -21,7 +21,6 @@ class ServerLinks {
     bool has_granted = false;  // On this link.
     Nanos clock = 0;           // Its clock showed at least this,
     Nanos clock_read_at = 0;   // at this time.
-    Nanos granted_at = 0;      // When it was asked for the last lease that it granted.
     std::uint32_t fetches = 0;
     Nanos demanded_at = 0;            // When it was last sent a read that has readers.
     Nanos queueing_until = 0;         // One of its answers lately waited long for its link.
@@ -54,11 +53,7 @@ class ServerLinks {
   [[nodiscard]] bool may_hold_leases(Nanos now) const {
     return wants_leases_ || now < leased_until_;
   }
-  // Asks each server for a lease, unless that is done anyway or no region is open.
-  void ask_around(Nanos now);
-  // The latest time at which enough servers for a clearance had no newer map, or 0.
-  [[nodiscard]] Nanos last_in_touch() const;
-  void clear_until(Nanos end) { leases_.clear_until(end); }
+  void keep_watch(Nanos now);
   // True if this revives a lease that had run out.
   bool on_grant(ServerId server, const Grant& grant, Nanos now);
   // Empty unless the shard is served and both leases are live.
@@ -108,6 +103,7 @@ class ServerLinks {
   std::size_t cursor_ = 0;
   Nanos shortest_lease_ns_ = timing_.lease_ns;  // A server's may differ from this agent's.
   Nanos next_round_ = kNever;
+  Nanos next_ask_around_ = 0;
   Nanos next_report_ = kNever;
 };
 

@@ -78,7 +78,7 @@ void Writes::start(Pending write, Bytes patches, Nanos now) {
 // Without both leases a write would seldom be acknowledged. Unsent, it can end as not written.
 ServerId Writes::address(const RegionInfo& region, BlockHead& head, Nanos now) const {
   const ClusterMap& map = node_.map();
-  if (map.epoch == 0 || !node_.may_serve(region, now)) return kNoServer;
+  if (map.epoch == 0) return kNoServer;
   head.shard = region.shard_of(head.block, map.shards.size());
   const ShardConfig& config = map.shards[head.shard];
   head.epoch = config.epoch;

@@ -52,13 +52,12 @@ class LeaseTable {
            now < until[term.backup].load(std::memory_order_acquire) && is_current(held);
   }
 
-  // See protocol/clearance.h. It has no end until one is set: the simulator has no catalog.
-  [[nodiscard]] Nanos cleared_until() const {
-    const Nanos end = cleared_until_.load(std::memory_order_acquire);
-    return end == 0 ? kNever : end;
+  // See protocol/vigil.h. An agent of release 0.2.0 sets none.
+  [[nodiscard]] bool keeps_vigil(Nanos now) const {
+    const Nanos end = vigil_until_.load(std::memory_order_acquire);
+    return end == 0 || now < end;
   }
-  [[nodiscard]] bool is_cleared(Nanos now) const { return now < cleared_until(); }
-  void clear_until(Nanos end) { cleared_until_.store(end, std::memory_order_release); }
+  void keep_vigil_until(Nanos end) { vigil_until_.store(end, std::memory_order_release); }
 
  private:
   struct alignas(8) Term {
@@ -68,7 +67,7 @@ class LeaseTable {
   };
 
   std::array<std::atomic<Term>, ClusterMap::kMaxShards> terms_;
-  std::atomic<Nanos> cleared_until_;  // Last, since job protocol 3 began without it.
+  std::atomic<Nanos> vigil_until_;  // Last, since job protocol 3 began without it.
 };
 
 }  // namespace ff

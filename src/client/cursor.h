@@ -11,7 +11,6 @@
 #include "client/density.h"
 #include "client/stalls.h"
 #include "client/trace_recorder.h"
-#include "protocol/clearance.h"
 
 namespace ff {
 
@@ -43,9 +42,9 @@ class Cursor {
   // The call has a deadline if it has already had to wait.
   void prepare(std::optional<std::uint32_t> stream, Nanos call_deadline) {
     if (const Nanos period = read_clock(CLOCK_MONOTONIC_COARSE) / kAgentCheckPeriod;
-        std::exchange(checked_period_, period) != period || !is_cleared_) {
+        std::exchange(checked_period_, period) != period || !has_vigil_) {
       check_for_successor();
-      check_clearance();
+      check_vigil();
     }
     call_deadline_ = call_deadline;
     stream_ = stream ? *stream ^ (agent_->member() - 1) << kMemberShift : kThreadStreams + number_;
@@ -106,9 +105,9 @@ class Cursor {
   [[nodiscard]] std::uint32_t moves() const { return moves_; }
   // For LeaseTable::covers.
   [[nodiscard]] Nanos lease_time() { return clock_.lease_time(clock_now()); }
-  // Whether the region may be read from the cache, by the last look at the node's clearance.
+  // Whether the region may be read from the cache, by the last look at the agent's vigil.
   [[nodiscard]] bool may_hit(const RegionHandle& region) const {
-    return is_cleared_ || !needs_clearance(region.kind);
+    return has_vigil_ || region.kind != RegionKind::kSealed;
   }
   [[nodiscard]] Density& density();
   [[nodiscard]] bool has_free_slot() {
@@ -200,7 +199,7 @@ class Cursor {
 
   // cursor_moves.cpp
   void check_for_successor();
-  void check_clearance();
+  void check_vigil();
   // For calls that never wait. False if the agent has gone, and the next is not ready.
   bool has_agent(Nanos now);
   // Whether a ticket that no agent has done may yet be.
@@ -227,7 +226,7 @@ class Cursor {
   bool more_follow_ = false;
   bool is_next_queued_ = false;
   bool is_gathering_ = false;
-  bool is_cleared_ = false;
+  bool has_vigil_ = false;
   std::size_t missed_parts_ = 0;
   std::uint32_t requests_sent_ = 0;
   std::uint32_t events_taken_ = 0;  // As last seen.

@@ -56,7 +56,7 @@ void Cursor::move_to(std::shared_ptr<Attachment> next) {
   limbo_.reset();
   agent_ = std::move(next);
   clock_ = AgentClock(*agent_);
-  check_clearance();
+  check_vigil();
   for (ff_ticket ticket = 0; ticket < kTickets; ++ticket) {
     // If this agent refused the region, its id may be another's by now.
     if (tickets_[ticket].region) tickets_[ticket].key.region = tickets_[ticket].region->id;
@@ -96,7 +96,7 @@ bool Cursor::awaits_agent(ff_ticket ticket, Nanos patience_ns) try {
   throw;
 }
 
-// Sealed blocks need no lease, so a crashed agent's cache serves them while its clearance
+// Sealed blocks need no lease, so a crashed agent's cache serves them while its vigil
 // lasts. But only the next agent knows whether the job may still read them.
 void Cursor::check_for_successor() {
   if (agent_->has_dropped_cache() || !agent_->is_lost()) return;
@@ -107,11 +107,11 @@ void Cursor::check_for_successor() {
   }
 }
 
-// The beacon outlives the agent, as the clearance does.
-void Cursor::check_clearance() try {
-  is_cleared_ = agent_->leases().is_cleared(read_beacon(agent_->beacon()));
+// The beacon outlives the agent, as the vigil does.
+void Cursor::check_vigil() try {
+  has_vigil_ = agent_->leases().keeps_vigil(read_beacon(agent_->beacon()));
 } catch (const Error&) {
-  is_cleared_ = false;  // The program has closed the descriptor.
+  has_vigil_ = false;  // The program has closed the descriptor.
 }
 
 bool Cursor::has_agent(Nanos now) {

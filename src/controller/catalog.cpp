@@ -29,8 +29,6 @@ void Catalog::apply(const std::string& key, const std::optional<std::string>& va
     apply_holds(static_cast<NodeId>(id()), value);
   } else if (key == kCountersKey) {
     counters_ = value ? unpack<Counters>(*value) : Counters{};
-  } else if (key == kQuorumsKey) {
-    past_quorums_ = value ? unpack<std::vector<Quorum>>(*value) : std::vector<Quorum>{};
   }
 }
 

@@ -5,14 +5,13 @@
 // lets a client try another controller. A late copy could undo a later operation, so calls expire.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <string_view>
 
-#include "protocol/clearance.h"
+#include "protocol/cluster_map.h"
 #include "protocol/region.h"
 
 namespace ff {
@@ -254,13 +253,6 @@ class Catalog {
   // deleted, as many as fit in an edit: repeat it until that stays empty.
   void sweep_orphans(Edit& edit) const;
 
-  // A node that is cut off counts the servers of its own map. These are the earlier maps' quorums
-  // that may still be met.
-  [[nodiscard]] const std::vector<Quorum>& past_quorums() const { return past_quorums_; }
-  void note_quorum(const ClusterMap& old, const ClusterMap& next, Edit& edit) const;
-  // `epoch_of` gives a map that the server has, or has gone beyond.
-  void forget_quorums(const std::function<Epoch(ServerId)>& epoch_of, Edit& edit) const;
-
   // ---- The catalog's part of the map ----
 
   [[nodiscard]] bool is_reflected_in(const ClusterMap& map) const;
@@ -298,7 +290,6 @@ class Catalog {
   [[nodiscard]] std::vector<TenantWeight> weights() const;
 
   Counters counters_;
-  std::vector<Quorum> past_quorums_;
   std::map<TenantId, TenantRecord> tenants_;
   std::map<RegionId, RegionRecord> regions_;
   std::map<NodeId, AgentRecord> agents_;

@@ -93,24 +93,6 @@ std::set<RegionId> Catalog::unreadable_versions() const {
   return unreadable;
 }
 
-void Catalog::note_quorum(const ClusterMap& old, const ClusterMap& next, Edit& edit) const {
-  const Quorum ending = Quorum::of(old);
-  if (ending.servers == Quorum::of(next).servers) return;
-  std::vector<Quorum> past = past_quorums_;
-  std::erase_if(past, [&](const Quorum& other) { return other.servers == ending.servers; });
-  past.push_back(ending);
-  edit[std::string(kQuorumsKey)] = pack(past);
-}
-
-void Catalog::forget_quorums(const std::function<Epoch(ServerId)>& epoch_of, Edit& edit) const {
-  std::vector<Quorum> past = past_quorums_;
-  const auto is_over = [&](const Quorum& quorum) {
-    return quorum.servers.empty() ||
-           !quorum.is_met_by([&](ServerId id) { return epoch_of(id) <= quorum.last; });
-  };
-  if (std::erase_if(past, is_over) > 0) edit[std::string(kQuorumsKey)] = pack(past);
-}
-
 void Catalog::sweep_orphans(Edit& edit) const {
   for (const auto& [id, region] : regions_) {
     const bool is_doomed = is_orphan(region) || (region.replaced && !holders_.contains(id));

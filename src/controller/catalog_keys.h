@@ -8,7 +8,6 @@
 namespace ff {
 
 inline constexpr std::string_view kCountersKey = "counters";
-inline constexpr std::string_view kQuorumsKey = "past-quorums";
 
 inline std::string tenant_key(TenantId id) { return fmt::format("tenant/{}", id); }
 inline std::string region_key(RegionId id) { return fmt::format("region/{}", id); }

@@ -73,8 +73,6 @@ class CatalogClient {
   // What the credential allows now on each of the regions. Nothing if it no longer counts.
   virtual std::optional<std::vector<Permission>> rights(const std::string& credential,
                                                         const std::vector<RegionId>& regions) = 0;
-  // Of the map that etcd has. It asks each controller only once.
-  virtual Epoch newest_epoch() = 0;
   // The tenant's next published regions by name, as many as fit in one reply to a job.
   virtual std::vector<ListedRegion> list(TenantId tenant, const std::string& after) = 0;
   // Gives a hidden region its name. A sealed one gets a sealed_epoch of at least map_epoch.

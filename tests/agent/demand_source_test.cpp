@@ -102,17 +102,5 @@ TEST_F(PausedAgent, GivesARequestItsWholeTimeout) {
   EXPECT_EQ(channel_.tickets[0], FF_PENDING);
 }
 
-TEST_F(PausedAgent, ACheckOfRightsCountsThoughMoreRevocationsHaveCome) {
-  leases_->clear_until(1);
-  auto map = std::make_shared<ClusterMap>(*agent_.map());
-  map->epoch = 2;
-  map->revocations = 2;
-  receive(MapUpdate{map});
-  const Nanos since = locked_at_ - kSecond;
-  agent_.on_rights_checked(since, 1, locked_at_);
-  EXPECT_TRUE(leases_->is_cleared(locked_at_));
-  EXPECT_FALSE(leases_->is_cleared(since + clearance_ns({})));
-}
-
 }  // namespace
 }  // namespace ff

@@ -2,7 +2,8 @@
 #include <csignal>
 
 #include "control/deployment_fixture.h"
-#include "protocol/clearance.h"
+#include "known_issue.h"
+#include "protocol/vigil.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/operator_client.h"
 
@@ -71,9 +72,7 @@ class CutOffTest : public DeploymentTest {
     }));
     return region;
   }
-  void outwait_clearance() const {
-    std::this_thread::sleep_for(std::chrono::nanoseconds(clearance_ns(cluster->config().timing)));
-  }
+  static void outwait_vigil() { std::this_thread::sleep_for(std::chrono::nanoseconds(kVigilNs)); }
   static void expect_nothing_served(const fairfetch::Region& region) {
     EXPECT_NE(ff_peek(region.get(), 0, nullptr), FF_OK);
     EXPECT_NE(try_gather(region), FF_OK);
@@ -208,27 +207,21 @@ TEST_F(CutOffTest, RevocationsAndDeletionsEndCachedBlocksWhileTheirAgentIsDead) 
   cluster->kill(Role::kAgent, 1);
   operators().grant("default", "table", "guest", Permission::kNone);
   operators().set_tenant("other", {.credential = random_token()});
-  fairfetch::Job({.directory = directory.c_str(), .timeout_ms = 120'000}).remove("table");
+  attach().remove("table");
   EXPECT_NE(ff_peek(deleted.get(), 0, nullptr), FF_OK);
   std::jthread([&] { expect_nothing_served(expelled); }).join();
   expect_nothing_served(revoked);
 }
 
-TEST_F(CutOffTest, CachedSealedBlocksOutlastTheControllersOrTheServers) {
+TEST_F(CutOffTest, CachedSealedBlocksOutlastEveryDaemonButTheirAgent) {
   seal(attach(), 100);
-  const auto table = warm(attach(1).open("table"));
-  const auto expect_served = [&] {
-    outwait_clearance();
-    EXPECT_EQ(read(table, 0), 100);
-    EXPECT_EQ(try_gather(table), FF_OK);
-  };
-  cluster->signal(Role::kController, 0, SIGSTOP);
-  cluster->signal(Role::kServer, 0, SIGSTOP);
-  expect_served();
-  cluster->signal(Role::kController, 0, SIGCONT);
-  for (const ServerId id : {1, 2}) cluster->signal(Role::kServer, id, SIGSTOP);
-  expect_served();
-  for (const ServerId id : {0, 1, 2}) cluster->signal(Role::kServer, id, SIGCONT);
+  const auto table = warm_patiently(attach(1).open("table"));
+  operators().grant("default", "*", "guest", Permission::kNone);
+  cluster->kill(Role::kController, 0);
+  for (const ServerId id : {0, 1, 2}) cluster->kill(Role::kServer, id);
+  outwait_vigil();
+  EXPECT_EQ(read(table, 0), 100);
+  EXPECT_EQ(try_gather(table), FF_OK);
 }
 
 // Stopping controller 1 cuts some daemons off from the controllers.
@@ -267,14 +260,14 @@ TEST_F(PartitionTest, ARevocationReachesANodeThatHasOnlySealedRegionsOpen) {
 }
 
 TEST_F(CutOffTest, ADeletionWaitsForANodeThatANewControllerHasNotHeardYet) {
-  for (int round = 0; round < 3; ++round) {
-    seal(attach(), 100);
-    const auto table = warm(attach(1).open("table"));
-    cluster->stop(Role::kController, 0);
-    restart(Role::kController, 0);
-    operators().remove_region("default", "table");
-    EXPECT_NE(try_read(table), FF_OK);
-  }
+  seal(attach(), 100);
+  const auto table = warm_patiently(attach(1).open("table"));
+  cluster->stop(Role::kController, 0);
+  cluster->signal(Role::kAgent, 1, SIGSTOP);  // So that it does not dial the next one.
+  restart(Role::kController, 0);
+  operators().remove_region("default", "table");
+  EXPECT_NE(ff_peek(table.get(), 0, nullptr), FF_OK);
+  cluster->signal(Role::kAgent, 1, SIGCONT);
 }
 
 TEST_F(PartitionTest, ADeletionDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt) {
@@ -291,14 +284,10 @@ TEST_F(PartitionTest, ADeletionDoesNotSucceedWhileANodeAndItsServersCanGoOnWitho
 }
 
 // A new secret for all the rest cuts node 1 and server 0 off, as a partition would.
-TEST_F(CutOffTest, AServerThatIsCutOffWithANodeStopsServingARevokedJob) {
+TEST_F(CutOffTest, ANodeThatIsCutOffWithAServerStopsServingARevokedJob) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
-  const auto table = warm_patiently(attach_as(guest, kImpatientMs).open("default/table"));
-  const auto wide = attach().create("wide", {kBlocks * kBlockBytes, FF_REGION_SEALED});
-  wide.seal();
-  cluster->grant("default", "wide", "guest", false);
-  const auto uncached = attach_as(guest, kImpatientMs).open("default/wide");
+  const auto table = warm_patiently(attach_as(guest).open("default/table"));
   const std::array<ServerId, 2> rest{1, 2};
   cluster->stop(Role::kController, 0);
   for (const ServerId id : rest) cluster->stop(Role::kServer, id);
@@ -306,19 +295,11 @@ TEST_F(CutOffTest, AServerThatIsCutOffWithANodeStopsServingARevokedJob) {
   cluster->start(Role::kController, 0);
   for (const ServerId id : rest) cluster->start(Role::kServer, id);
   const OperatorClient operators(load_config(directory / "cluster.toml"));
-  ASSERT_TRUE(
-      succeeds_in_time([&] { operators.grant("default", "*", "guest", Permission::kNone); }));
-  outwait_clearance();
-  expect_nothing_served(table);
-  // Server 0 has some of these.
-  std::array<ff_ticket, kBlocks / kExtentBlocks> tickets{};
-  std::array<Stamped, tickets.size()> out;
-  for (std::size_t at = 0; at < tickets.size(); ++at) {
-    ASSERT_EQ(ff_read_start(uncached.get(), at * kExtentBlocks, &out[at], &tickets[at]),
-              FF_PENDING);
-  }
-  for (const ff_ticket ticket : tickets)
-    EXPECT_EQ(ff_wait(uncached.get()->job, ticket), FF_TIMEOUT);
+  ASSERT_TRUE(succeeds_in_time([&] { operators.set_tenant("guest", {.weight = 2}); }));
+  EXPECT_THAT([&] { operators.grant("default", "*", "guest", Permission::kNone); },
+              Fails(FF_UNAVAILABLE, "the change is made, but node 1 and server"));
+  outwait_vigil();
+  expect_known_issue([&] { EXPECT_NE(try_read(table), FF_OK); });
 }
 
 TEST_F(PartitionTest, ARevocationDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt) {
@@ -341,7 +322,7 @@ class PairTest : public CutOffTest {
 };
 
 // To the controller, daemons that are paused might be cut off together.
-TEST_F(PairTest, AnAddedServerDoesNotHideThatANodeCanGoOnWithHalfOfTheOldOnes) {
+TEST_F(PairTest, AnAddedServerDoesNotHideThatANodeCanGoOnWithAnOldOne) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
   const auto table = warm(attach_as(guest).open("default/table"));
@@ -362,13 +343,10 @@ TEST_F(PairTest, AnAddedServerDoesNotHideThatANodeCanGoOnWithHalfOfTheOldOnes) {
   ASSERT_TRUE(status_comes_to(is_whole));
   EXPECT_THAT(revoke, Fails(FF_UNAVAILABLE, "node 1 and server 1 can't be reached"));
 
-  // Once the server has heard, it is one of three.
+  // Once the server has heard, the node has no way to go on but its cache, which ends with its
+  // vigil.
   cluster->signal(Role::kServer, 1, SIGCONT);
   cluster->wait_healthy();
-  ASSERT_TRUE(wait_until(kPatience, [&] {
-    return back_up()["/fairfetch/past-quorums"] == absl::Base64Escape("\x90");  // An empty array.
-  }));
-  signal_both(SIGSTOP);
   EXPECT_TRUE(succeeds_in_time(revoke));
   signal_both(SIGCONT);
   expect_denied_soon(table);

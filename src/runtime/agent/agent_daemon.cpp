@@ -22,6 +22,7 @@ constexpr std::size_t kMaxStrangers = 256;
 // For a call that is under way at a stop. It gives up on the controllers sooner.
 constexpr Nanos kLastCallLimit = 20 * kSecond;
 constexpr Nanos kSweepPeriod = kSecond;
+constexpr Nanos kWatchPeriod = 100 * kMillisecond;
 
 std::pair<dev_t, ino_t> identity_of(const std::filesystem::path& path) {
   struct stat status {};
@@ -148,7 +149,7 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   NodeClaims claims(*catalog, *registration, roll,
                     (config.reap_after_ns + kSweepPeriod - 1) / kSweepPeriod);
   JobTable jobs(runtime, config.nodes[id], roll, {config.directory, id, registration->cluster_id});
-  Warden warden(*catalog, runtime);
+  Warden warden(*catalog);
   const JobServices node{runtime, *catalog, claims, jobs, roll, warden, *registration};
   const Reception reception(agent_socket(config.directory, id), node);
   TallyRecorder recorder(tally_file(config, Role::kAgent, id), [&] { return runtime.tally(); });
@@ -160,13 +161,21 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   const std::jthread tidier([&](const std::stop_token& stop) {
     repeat(kSweepPeriod, stop, [&] { tidy_up(node, stop); });
   });
-  const std::jthread checker(
-      [&](const std::stop_token& stop) { repeat(Warden::kPeriod, stop, [&] { warden.look(); }); });
-  while (!stop_signal.wait_for(Warden::kPeriod)) {
+  // Nor must the vigil wait for a controller that hangs.
+  const std::jthread checker([&](const std::stop_token& stop) {
+    repeat(kSweepPeriod, stop, [&] {
+      try {
+        warden.look(runtime.map()->revocations);
+      } catch (const std::exception& error) {
+        spdlog::warn("can't check the jobs' rights: {}", error.what());
+      }
+    });
+  });
+  while (!stop_signal.wait_for(kWatchPeriod)) {
     try {
-      warden.seek_clearance();
+      for (Partition* partition : runtime.partitions()) partition->keep_watch();
     } catch (const std::exception& error) {
-      spdlog::warn("can't renew the node's clearance: {}", error.what());
+      spdlog::warn("can't keep watch: {}", error.what());
     }
   }
 }

@@ -48,8 +48,8 @@ Partition::Partition(const ClusterConfig& config, const AgentOptions& options,
   for (int thread = 0; cpu.planner_threads == 0 && thread <= cpu.bulk_threads; ++thread) {
     planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
   }
-  reinterpret_cast<LeaseTable*>(leases_.memory.data())->clear_until(1);
   host_->start(agent_);
+  keep_watch();
   if (first == nullptr) return;
   // So that it can serve at once, even while the controllers are away.
   const MapPtr map = first->locked([](Agent& agent, Nanos /*now*/) { return agent.map(); });

@@ -3,16 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/clock.h"
-#include "base/parallel.h"
 
 namespace ff {
-namespace {
-
-constexpr Nanos kRetryPause = 500 * kMillisecond;
-// Calls that wait together share one read of etcd.
-constexpr std::size_t kChecksAtOnce = 8;
-
-}  // namespace
 
 Warden::Ward::Ward(Warden& warden, std::string credential, AttachedJob& job)
     : warden_(warden), credential_(std::move(credential)), job_(job) {
@@ -25,60 +17,17 @@ Warden::Ward::~Ward() {
   warden_.wards_.erase(this);
 }
 
-void Warden::look() {
-  if (clock_now() < next_try_) return;
-  try {
-    check_rights();
-    if (are_servers_overdue_) ask_controllers();
-  } catch (const std::exception& error) {
-    spdlog::warn("can't check the jobs' rights yet: {}", error.what());
-    next_try_ = clock_now() + kRetryPause;
-  }
-}
-
-void Warden::seek_clearance() {
-  bool is_overdue = false;
-  for (Partition* partition : runtime_.partitions()) {
-    is_overdue |=
-        partition->locked([](Agent& agent, Nanos now) { return agent.seek_clearance(now); });
-  }
-  are_servers_overdue_ = is_overdue;
-}
-
-void Warden::check_rights() {
-  const auto tell_partitions = [&](std::optional<std::uint64_t> checked) {
-    for (Partition* partition : runtime_.partitions()) {
-      partition->locked(
-          [&](Agent& agent, Nanos now) { agent.on_rights_checked(checked_since_, checked, now); });
-    }
-  };
-  const std::uint64_t revocations = runtime_.map()->revocations;
+void Warden::look(std::uint64_t revocations) {
   const bool has_changed = revocations_.exchange(revocations) != revocations;
-  if (is_due_.exchange(false) || has_changed) {
-    const Nanos since = clock_now();
-    try {
-      const auto found = regions_by_credential();
-      const std::vector<std::pair<std::string, std::set<RegionId>>> all(found.begin(), found.end());
-      parallel_for(all.size(), kChecksAtOnce, [&](std::size_t at) {
-        const auto& [credential, regions] = all[at];
-        check(credential, {regions.begin(), regions.end()}, since);
-      });
-      checked_since_ = since;
-    } catch (...) {
-      is_due_ = true;
-      tell_partitions(std::nullopt);
-      throw;
+  if (!is_due_.exchange(false) && !has_changed) return;
+  const Nanos since = clock_now();
+  try {
+    for (const auto& [credential, regions] : regions_by_credential()) {
+      check(credential, {regions.begin(), regions.end()}, since);
     }
-  }
-  tell_partitions(revocations);
-}
-
-void Warden::ask_controllers() {
-  const Nanos asked_at = clock_now();
-  const Epoch epoch = catalog_.newest_epoch();
-  for (Partition* partition : runtime_.partitions()) {
-    partition->locked(
-        [&](Agent& agent, Nanos now) { agent.on_newest_epoch(epoch, asked_at, now); });
+  } catch (const Error& error) {
+    spdlog::warn("can't check the jobs' rights yet: {}", error.what());
+    is_due_ = true;
   }
 }
 

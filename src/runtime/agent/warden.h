@@ -1,8 +1,7 @@
 // Cuts jobs off once their credentials or grants have ended.
 //
 // The map counts the catalog's revocations. When that count changes, the warden asks the catalog
-// what each attached credential still allows. It also keeps up the node's clearance, which runs out
-// if that can't be learnt.
+// what each attached credential still allows.
 #pragma once
 
 #include <mutex>
@@ -47,29 +46,18 @@ class Warden {
     const std::uint64_t revocations_;
   };
 
-  // For both of the calls below.
-  static constexpr Nanos kPeriod = 100 * kMillisecond;
+  explicit Warden(CatalogClient& catalog) : catalog_(catalog) {}
 
-  Warden(CatalogClient& catalog, AgentRuntime& runtime) : catalog_(catalog), runtime_(runtime) {}
-
-  // From one thread only, which may have to wait for the controllers. A check that fails stays due.
-  void look();
-  // From another thread, since a controller that hangs must not cost the clearance.
-  void seek_clearance();
+  // Given the count of the node's map. From one thread only. A check that fails stays due.
+  void look(std::uint64_t revocations);
 
  private:
-  void check_rights();
-  void ask_controllers();
   std::map<std::string, std::set<RegionId>> regions_by_credential();
   void check(const std::string& credential, const std::vector<RegionId>& regions, Nanos since);
 
   CatalogClient& catalog_;
-  AgentRuntime& runtime_;
   std::atomic<std::uint64_t> revocations_ = 0;  // As of the latest check.
   std::atomic<bool> is_due_ = false;
-  std::atomic<bool> are_servers_overdue_ = false;
-  Nanos checked_since_ = 0;  // When the last check began that succeeded.
-  Nanos next_try_ = 0;
 
   std::mutex mutex_;
   std::set<const Ward*> wards_;

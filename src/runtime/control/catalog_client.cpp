@@ -70,8 +70,6 @@ class RemoteCatalog final : public CatalogClient {
     return unpack<std::optional<std::vector<Permission>>>(reply.get<std::string>());
   }
 
-  Epoch newest_epoch() override { return controllers_.call("/map/epoch", addressed({}), 0); }
-
   std::vector<ListedRegion> list(TenantId tenant, const std::string& after) override {
     const Json reply = call("/region/page", {{"tenant", tenant}, {"after", after}});
     return unpack<std::vector<ListedRegion>>(reply.get<std::string>());

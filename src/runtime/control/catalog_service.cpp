@@ -8,6 +8,7 @@
 #include "base/size.h"
 #include "controller/capacity.h"
 #include "controller/catalog_keys.h"
+#include "protocol/vigil.h"
 #include "runtime/catalog_client.h"
 
 namespace ff {
@@ -63,10 +64,6 @@ Json authenticate(const Json& request, const State& state, Edit& /*edit*/) {
 
 Json tenant_rights(const Json& request, const State& state, Edit& /*edit*/) {
   return pack(state.catalog.rights(request.at("credential_hash"), request.at("regions")));
-}
-
-Json map_epoch(const Json& /*request*/, const State& state, Edit& /*edit*/) {
-  return state.map->epoch;
 }
 
 Json create_region(const Json& request, const State& state, Edit& edit) {
@@ -322,11 +319,10 @@ bool does_harm_if_late(Call call) {
   return std::ranges::count(kChanges, call) != 0;
 }
 
-constexpr std::array<std::pair<const char*, Call>, 24> kCalls{{
+constexpr std::array<std::pair<const char*, Call>, 23> kCalls{{
     {"/agent/hidden", hidden_regions},
     {"/agent/hold", hold_regions},
     {"/agent/register", register_agent},
-    {"/map/epoch", map_epoch},
     {"/region/create", create_region},
     {"/region/discard", discard_region},
     {"/region/grant", grant},
@@ -373,9 +369,9 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
   if (ledger.update(decide, does_harm_if_late(call))) keeper.catalog_changed();
   if (audience != Audience::kNobody) {
     keeper.reflect_catalog();
-    const auto silent = await_map(audience, std::move(holders));
-    if (silent && (call == remove_region || call == remove_tenant)) {
-      return {{"node", silent->node}, {"wait_ns", silent->clearance_ns}};
+    const std::vector<NodeId> silent = await_map(audience, std::move(holders));
+    if (!silent.empty() && (call == remove_region || call == remove_tenant)) {
+      return {{"node", silent.front()}, {"wait_ns", kVigilNs}};
     }
   }
   return reply;

@@ -8,7 +8,6 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "controller/transitions.h"
-#include "protocol/clearance.h"
 #include "runtime/control/catalog_service.h"
 #include "runtime/control/cluster_status.h"
 #include "runtime/control/crypto.h"
@@ -73,7 +72,6 @@ class ControllerDaemon {
 
   void look_around() {
     log_cut();
-    forget_quorums();
     if (reaper_.look(clock_now())) keeper_.catalog_changed();
   }
 
@@ -84,7 +82,7 @@ class ControllerDaemon {
   }
 
   // A server that stays silent is replaced, and an agent's leases run out, within the time allowed.
-  std::optional<SilentHolder> await_map(Audience audience, std::vector<NodeId> holders) {
+  std::vector<NodeId> await_map(Audience audience, std::vector<NodeId> holders) {
     const MapPtr map = stored_map();
     if (!map) return {};
     const Timing& timing = config_.timing;
@@ -101,19 +99,14 @@ class ControllerDaemon {
     });
     if (audience != Audience::kEveryone) return {};
     require_in_reach(*map, holders);
-    if (holders.empty()) return {};
-    return SilentHolder{holders.front(), clearance_ns(timing)};
+    return holders;
   }
 
   // Reads and writes need no controller. So a node goes on under an older map for as long as its
-  // servers do: both of a shard's, or for sealed regions, enough for a clearance.
+  // servers do: both of a shard's, or for sealed regions, any one.
   void require_in_reach(const ClusterMap& map, const std::vector<NodeId>& silent_holders) {
     std::map<NodeId, AgentRecord> agents;
-    std::vector<Quorum> past_quorums;
-    ledger_.peek([&](const Ledger::State& state) {
-      agents = state.catalog.agents();
-      past_quorums = state.catalog.past_quorums();
-    });
+    ledger_.peek([&](const Ledger::State& state) { agents = state.catalog.agents(); });
     std::vector<NodeId> nodes;
     nodes.reserve(agents.size());
     for (const auto& [node, agent] : agents) nodes.push_back(node);
@@ -126,11 +119,8 @@ class ControllerDaemon {
     const auto has_role = [&](ServerId id) {
       return std::ranges::any_of(map.shards, [&](const auto& shard) { return shard.has_role(id); });
     };
-    const auto can_clear = [&](const Quorum& quorum) {
-      return quorum.is_met_by([&](ServerId id) { return std::ranges::binary_search(lagging, id); });
-    };
     if (std::ranges::none_of(lagging, has_role)) nodes.clear();
-    if (can_clear(Quorum::of(map)) || std::ranges::any_of(past_quorums, can_clear)) {
+    if (!lagging.empty()) {
       nodes.insert(nodes.end(), silent_holders.begin(), silent_holders.end());
     }
     for (const NodeId node : nodes) {
@@ -142,18 +132,6 @@ class ControllerDaemon {
            "use what it took away until they hear",
            kChangeIsMade, node, lagging.size() == 1 ? "" : "s", fmt::join(lagging, ", "));
     }
-  }
-
-  void forget_quorums() try {
-    const std::vector<ServerReport> heard = reports();
-    const auto forget = [&](const Ledger::State& state, Edit& edit) {
-      state.catalog.forget_quorums([&](ServerId id) { return heard[id].map_epoch; }, edit);
-    };
-    Edit trial;
-    ledger_.peek([&](const Ledger::State& state) { forget(state, trial); });
-    if (!trial.empty()) ledger_.update(forget);
-  } catch (const Error&) {
-    return;  // The keeper reports what is wrong with etcd.
   }
 
   // Those that lack the map, and may be running.

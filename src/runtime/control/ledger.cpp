@@ -161,7 +161,6 @@ void Ledger::put_map(const State& state, ClusterMap map, Edit& edit) {
   if (state.map) map.terms = state.map->terms;
   begin_term_if_new(map);
   state.catalog.reflect_in(map);
-  if (state.map) state.catalog.note_quorum(*state.map, map, edit);
   state.stored_map.put(map, edit);
 }
 
