@@ -12,6 +12,12 @@ One run of `shrink --case throttle` before the fix for dips gave 1.39 and a link
 | The rig's path tests at seeds 2 to 13 | 11 seeds miss some bound, 5 of them on p99 | Most misses are a link 0.1 to 0.4 points under its bound. The worst is 8.8, behind a slow hop on `Tunnel` with one peer deaf to echoes. `Dips.OnANarrowPathKeepP99AtTwelveOtherSeeds` is an expected failure, for 1.90 at seed 9, with a p99.9 ratio of 7.2. That is 1 of 120 trials over 60 seeds. Holding for 200, 300 and 500 times the hop's refill gave 4, 2 and 1, and the last left a recovered path 44% full. At seed 9 the probe happens to make 11 of its 2,160 reads in the first queue's 10 ms, and 7 in the first try, where 21 may be late. Of 240 trials, 3 break. With a steeper try 5 or 12 did, with a gentler one 14, with belief after two samples 4, and with no early try 8. Holds of twice the hop's age (aa7a140) gave 1, still at seed 9, and left a recovered path 66% full. |
 | `slices` between network namespaces | 14, 53 and 63% for the lightest tenant, due 15 to 90 blocks a second | [It is the trust in a newcomer](light-newcomer-gets-too-much.md). |
 
+**A quarter of Tarnwell with 1.5 times its jobs** has 2.29, for 20 of 150 tenants, and had 2.22 before the fixes for the incast. Those that I looked up share a node with a trainer of rows.
+At each of its steps the agent's demand thread is busy for 650 µs: it takes about 108 invalidations, confirms them in 43 sends, and sends its own update to 27 servers.
+`rank-0` had 490 reads of over 260 µs with prefetching and 492 without, one for each step. They are 1.5% of its misses with prefetching, and under 1% without. Their median was 409 µs and 340.
+So prefetching less would not help. Invalidations on the bulk lane would, and need a new wire version. The simulator also charges the 27 sends to the demand thread, where a real agent with a bulk thread hands them over. That is a quarter of the time, and I left the model alone.
+This run also showed [a share that was capped](even-allowances-cap-a-share.md).
+
 **On 8 cores, with the other 24 overloaded**, before the fix for stalls and after it:
 
 | load | before | after |
