@@ -35,6 +35,17 @@ Dropped on paper:
 `DamageUnderAWrite.IsMendedFromAFillingBackupThatHadPulledTheBlock` required its add to fail. That add now waits for its seed and succeeds, and the test requires that.
 
 **Cost.** During a fill, each block's first write takes a round trip for its seed. For a block that has yet to be pulled that replaces the whole copy that followed its patches.
-For others, and for unwritten ones, it is 4 KB more to the backup. After any other change of a shard only the first writes pay. Not timed. Heartbeats have one more list.
+For others, and for unwritten ones, it is 4 KB more to the backup. After any other change of a shard only the first writes pay. Heartbeats have one more list.
 
-**Left.** A block that is damaged again after it was mended, before a second server has it, has had two faults, and can be lost.
+**Caused by the fix.** Independent testing found two bugs in the first version.
+
+| how it showed | cause | fix |
+|---|---|---|
+| During a fill, four scatters of 32,768 rows, one to a block, failed after 10 s, and so did another job's write. | A write awaited its first seed, and each waking walked all the blocks that were left. All seeds stood in one line. | It awaits its last, and a small write's seeds go first. The scatters took 1.6 to 2 s on a busy machine, and 0.2 to 0.7 s before there were seeds. |
+| Blocks that a primary had mended stayed damaged on a slow backup. | They were passed on as seeds, and those still in line were dropped once the backup had taken one. | Those are always sent. |
+
+The tests are `Mending.ABatchThatWaitsForSeedsStaysOneAndHoldsUpNoSmallWrite` and `Mending.ABackupThatIsSlowGetsEveryBlockThatItsPrimaryHasMended`. Seeds are charged to no tenant.
+
+**Left open.** A damaged block can't be seeded, so a whole write of it, or its mending from an earlier epoch, still raises its epoch on the primary alone. If it is damaged again before a second server has it,
+the old copy is refused. `StrandedRepair.LeavesTheOldBackupsCopyGoodIfTheBlockIsDamagedAgain` is an expected failure. No fix was built. A whole write could wait for the mend, but not for a base that may be dead.
+A mend could keep the sound copy's own version, but then two seeds of one epoch need versions that differ.

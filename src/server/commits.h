@@ -60,8 +60,13 @@ class Commits {
   }
   // Whether the block must be seeded before it gets a new version: see commits_seeds.cpp.
   [[nodiscard]] bool needs_seed(ShardId shard, RegionId region, const Block& block) const;
+  enum class SeedFor : std::uint8_t {
+    kBatch,
+    kSmallWrite,  // It goes ahead of the others.
+    kItself,      // It is sent even if the backup has taken another by then.
+  };
   // The block is woken when that has ended.
-  void seed(ShardId shard, BlockKey key, Nanos now);
+  void seed(ShardId shard, BlockKey key, SeedFor purpose, Nanos now);
   // Blocks are then added, each once and in rising order, with no other call before `launch`.
   void begin(RegionId region, std::uint64_t task);
   // A block that these patches have just changed from version `base`.
@@ -108,6 +113,7 @@ class Commits {
     std::vector<std::uint32_t> entries;
     std::size_t patch_bytes = 0;
     std::optional<Seed> seed;
+    SeedFor purpose = SeedFor::kBatch;
   };
   // What is due to one backup.
   struct Outlet {

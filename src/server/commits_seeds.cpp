@@ -22,20 +22,24 @@ bool Commits::needs_seed(ShardId shard, RegionId region, const Block& block) con
                              !replica_.refusal_of_new_block(shard));
 }
 
-void Commits::seed(ShardId shard, BlockKey key, Nanos now) {
+void Commits::seed(ShardId shard, BlockKey key, SeedFor purpose, Nanos now) {
   const ShardConfig& config = replica_.map().shards[shard];
-  if (!seeds_.insert({shard, key, config.epoch}).second) return;
+  const Seed seed{shard, key, config.epoch};
+  if (!seeds_.insert(seed).second) return;
   if (config.backup >= outlets_.size()) outlets_.resize(config.backup + 1);
-  outlets_[config.backup].wholes.push_back(
-      {.backup = config.backup, .is_whole = true, .seed = Seed{shard, key, config.epoch}});
+  std::deque<Shipment>& line = outlets_[config.backup].wholes;
+  line.insert(purpose == SeedFor::kSmallWrite ? line.begin() : line.end(),
+              {.backup = config.backup, .is_whole = true, .seed = seed, .purpose = purpose});
   resend_at_ = std::min(resend_at_, now);
 }
 
 void Commits::send_seed(const Shipment& shipment, const Seed& seed, Nanos now) {
   if (!seeds_.contains(seed)) return;
   Block& block = replica_.store.at(seed.shard, seed.key);
-  if (!needs_seed(seed.shard, seed.key.region, block) ||
-      !mender_.is_sound(seed.shard, seed.key, block)) {
+  const bool is_due = shipment.purpose == SeedFor::kItself
+                          ? block.epoch != seed.epoch
+                          : needs_seed(seed.shard, seed.key.region, block);
+  if (!is_due || !mender_.is_sound(seed.shard, seed.key, block)) {
     return end_seed(seed);
   }
   BlockCopy copy = block.written() ? replica_.store.copy_with_writes(seed.shard, seed.key, block)

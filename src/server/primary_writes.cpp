@@ -140,7 +140,7 @@ bool PrimaryWrites::must_wait(const Block& block, const BlockPatches& patches,
 }
 
 bool PrimaryWrites::defer(std::uint64_t task, Staged& staged, Block& block,
-                          const BlockPatches& patches, bool is_first, Nanos now) {
+                          const BlockPatches& patches, bool is_first) {
   const ServerId backup = replica_.map().shards[patches.head.shard].backup;
   if (staged.lane == Lane::kBulk && commits_.is_backed_up(backup)) {
     if (!is_first) return true;
@@ -148,17 +148,14 @@ bool PrimaryWrites::defer(std::uint64_t task, Staged& staged, Block& block,
     if (staged.stage != Stage::kHeld) staged.stage = Stage::kQueued;
     return true;
   }
-  const BlockKey key{staged.write.region, patches.head.block};
-  if (block.epoch != patches.head.epoch &&
-      commits_.needs_seed(patches.head.shard, key.region, block)) {
-    commits_.seed(patches.head.shard, key, now);
-  } else if (!must_wait(block, patches, staged.write)) {
-    return false;
-  }
-  if (!is_first) return true;
+  if (!must_wait(block, patches, staged.write)) return false;
+  if (is_first) line_up(task, {staged.write.region, patches.head.block}, block);
+  return true;
+}
+
+void PrimaryWrites::line_up(std::uint64_t task, BlockKey key, Block& block) {
   block.is_awaited = true;
   waiting_[key].push_back({Lane::kDemand, {.task = task}});
-  return true;
 }
 
 bool PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, Nanos now) {
@@ -167,13 +164,25 @@ bool PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
   record.was_retried |= write.is_retry;  // The first try may yet come after this one.
   std::vector<std::byte> deferred;
   bool is_whole = true;
+  // Seeds end in order, and each waking walks all the blocks that are left. So it awaits the last.
+  std::pair<BlockKey, Block*> awaited{};
+  const auto purpose =
+      all.size() < 2 * kBlockBytes ? Commits::SeedFor::kSmallWrite : Commits::SeedFor::kBatch;
   const auto admits = [&](const BlockHead& head) {
     return can_commit(head.shard, head.epoch, now);
   };
   const auto visit = [&](const BlockPatches& patches, Block* block) {
     // Writes would pile up behind one that the backup has turned down.
     const bool is_open = block != nullptr && !block->is_refused;
-    if (is_open && defer(task, staged, *block, patches, deferred.empty(), now)) {
+    const BlockHead& head = patches.head;
+    if (is_open && block->epoch != head.epoch &&
+        commits_.needs_seed(head.shard, write.region, *block)) {
+      const BlockKey key{write.region, head.block};
+      commits_.seed(head.shard, key, purpose, now);
+      if (deferred.empty() || awaited.second != nullptr) awaited = {key, block};
+      return patches.append_to(deferred);
+    }
+    if (is_open && defer(task, staged, *block, patches, deferred.empty())) {
       return patches.append_to(deferred);
     }
     is_whole =
@@ -183,6 +192,7 @@ bool PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
   };
   const std::size_t noted = record.blocks.size();
   walk_.run(replica_, write.region, all, admits, visit);
+  if (awaited.second != nullptr) line_up(task, awaited.first, *awaited.second);
   replica_.counters.tenants[write.tenant].writes += record.blocks.size() - noted;
   set_left(staged, std::move(deferred));
   return is_whole;
@@ -243,7 +253,7 @@ bool PrimaryWrites::commit_again(BlockKey key, ShardId shard, Block& block, Nano
   const Epoch epoch = replica_.map().shards[shard].epoch;
   if (!can_commit(shard, epoch, now) || !commits_.has_room()) return false;
   if (commits_.needs_seed(shard, key.region, block)) {
-    commits_.seed(shard, key, now);
+    commits_.seed(shard, key, Commits::SeedFor::kItself, now);
     return true;
   }
   ++replica_.counters.doubts_settled;

@@ -83,7 +83,8 @@ class PrimaryWrites {
   bool apply_blocks(std::uint64_t task, Staged& staged, Bytes all, Nanos now);
   // False if the block can be patched now. Else the write lines up, if it is its first such block.
   bool defer(std::uint64_t task, Staged& staged, Block& block, const BlockPatches& patches,
-             bool is_first, Nanos now);
+             bool is_first);
+  void line_up(std::uint64_t task, BlockKey key, Block& block);
   // Empty unless it is refused.
   std::optional<Reason> apply_block(Staged& staged, WriteLog::Record& record, Block& block,
                                     const BlockPatches& patches);

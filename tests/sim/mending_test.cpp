@@ -119,5 +119,42 @@ TEST_F(Mending, WaitsForNoServerThatIsDownBeforeItReplicates) {
   EXPECT_TRUE(cluster_->map().shards[0].filling);
 }
 
+// More blocks are mended than may be on their way to the backup at once.
+TEST_F(Mending, ABackupThatIsSlowGetsEveryBlockThatItsPrimaryHasMended) {
+  found(3, 1, 25);
+  const ShardConfig first = cluster_->map().shards[0];
+  const SavedData sound = stop(first.backup);
+  restart_damaged(first.primary);
+  cluster_->wait(3 * kSecond);
+  const ServerId id = cluster_->map().shards[0].backup;
+  ASSERT_EQ(damaged_blocks(id), kBlocks);
+  cluster_->servers[id].host().set_paused(true);
+  cluster_->servers[first.backup].start(&sound);
+  cluster_->wait(200 * kMillisecond);
+  ASSERT_EQ(damaged_blocks(first.primary), 0);
+  cluster_->servers[id].host().set_paused(false);
+  cluster_->wait(3 * kSecond);
+  EXPECT_EQ(damaged_blocks(id), 0);
+}
+
+// Each part that goes on by itself costs a walk of all that is left.
+TEST_F(Mending, ABatchThatWaitsForSeedsStaysOneAndHoldsUpNoSmallWrite) {
+  found(3, 1, 0.1);
+  const ShardConfig first = cluster_->map().shards[0];
+  stop(first.backup);
+  ASSERT_TRUE(cluster_->await([&] { return cluster_->map().shards[0].filling; }));
+  cluster_->wait(50 * kMillisecond);
+  std::vector<std::uint32_t> blocks(2048);
+  std::iota(blocks.begin(), blocks.end(), 1);
+  const std::uint64_t sent = sent_by<ReplicatePatches>(first.primary);
+  const std::uint64_t seeds = sent_by<Replicate>(first.primary);
+  const auto batch = job_->start_add(blocks, 1);
+  ASSERT_TRUE(cluster_->await([&] { return sent_by<Replicate>(first.primary) > seeds; }));
+  EXPECT_EQ(job_->add(0, 1), FF_OK);
+  EXPECT_LT(sent_by<Replicate>(first.primary) - seeds, blocks.size());
+  EXPECT_EQ(job_->await(batch).status, FF_OK);
+  EXPECT_LT(sent_by<ReplicatePatches>(first.primary) - sent, 16);
+}
+
 }  // namespace
 }  // namespace ff::sim

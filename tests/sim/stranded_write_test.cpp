@@ -2,6 +2,7 @@
 // what the others had before.
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -122,6 +123,27 @@ TEST_P(StrandedWrite, IsMadeAgainFromItsPatches) {
   expect_mended();
 }
 
+using StrandedRepair = StrandedWrite;
+
+// A damaged block can't be seeded.
+TEST_P(StrandedRepair, LeavesTheOldBackupsCopyGoodIfTheBlockIsDamagedAgain) {
+  cut_primary();
+  const ServerId drained = shard().backup;
+  cluster_.control.edit([&](ClusterMap& next) { next.servers[drained].draining = true; });
+  ASSERT_TRUE(cluster_.await([&] { return shard().filling; }));
+  cluster_.wait(20 * kMillisecond);
+  damage();
+  job_.timeout_ns = 20 * kMillisecond;
+  EXPECT_NE(job_.write(0, {1, 77}), FF_OK);
+  job_.timeout_ns = 2 * kSecond;
+  new_epoch();
+  cluster_.wait(20 * kMillisecond);
+  damage();
+  reconnect();
+  expect_known_issue([&] { expect_mended(); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Written, StrandedRepair, testing::Values(std::tuple(true, false)));
 INSTANTIATE_TEST_SUITE_P(Any, StrandedWrite, testing::Combine(testing::Bool(), testing::Bool()));
 
 }  // namespace
