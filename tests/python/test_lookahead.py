@@ -199,9 +199,9 @@ def test_a_written_view_counts_as_all_that_it_keeps_alive() -> None:
             chunks[n] = chunk = np.zeros((4, 1 << 20))
             yield chunk[:, 0]
 
-    for batch in fairfetch.Lookahead(batches(), Recorder()):
+    for batch in fairfetch.Lookahead(batches(), {}):
         batch -= 1
-        assert len(chunks) <= 10
+        assert len(chunks) <= 8
 
 
 def over_a_ring(ring: Any, depth: int, delay: int, wrap: Any = lambda buffer: buffer) -> None:
