@@ -272,6 +272,8 @@ def _average_tables(averaged: Any, model: torch.nn.Module) -> bool:
         if _identity(mean) == _identity(table):
             continue
         if mean.region._is_frozen:
+            if all(mean[part].tobytes() == table[part].tobytes() for part in parts(mean)):
+                continue
             raise RuntimeError(f"{mean!r} is sealed, so it can't take the average of {table!r}")
         for part in parts(mean):
             rows = as_tensor(mean[part]), as_tensor(table[part])

@@ -6,6 +6,7 @@ import ctypes
 import dataclasses
 import time
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Iterator
 
 import numpy as np
@@ -166,9 +167,9 @@ def test_a_write_to_a_refilled_buffer_reaches_no_other_batch() -> None:
     assert shifted([1, 1, 1, 1, 2, 2]) == [0, 0, 0, 0, 1, 1]
 
 
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="it looks like a shared array")
 def test_nor_does_it_if_no_refill_was_seen() -> None:
-    with contextlib.suppress(RuntimeError):
-        assert shifted([1, 1, 1]) == [0, 0, 0]
+    assert shifted([1, 1, 1]) == [0, 0, 0]
 
 
 def test_nor_if_a_refill_brings_what_the_program_wrote() -> None:
@@ -189,6 +190,13 @@ def test_a_program_may_write_to_a_ring_that_no_thread_refills(size: int) -> None
         batch += 100
         found.append(batch[0])
     assert found == list(range(100, 130))
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="that thread may be the loader's")
+def test_so_may_one_that_has_another_thread() -> None:
+    with ThreadPoolExecutor() as other:
+        other.submit(int).result()
+        test_a_program_may_write_to_a_ring_that_no_thread_refills(3)
 
 
 def test_a_written_view_counts_as_all_that_it_keeps_alive() -> None:

@@ -278,6 +278,27 @@ def test_an_averaged_model_follows_the_table(job):
         assert torch.all(averaged(ids) == mean)
 
 
+def test_a_sealed_table_is_its_own_average_with_an_equal_one(job):
+    def model(value):
+        return Embedding(store(job, torch.full((ROWS, WIDTH), value), writable=False))
+
+    averaged = swa_utils.AveragedModel(model(1.0))
+    averaged.update_parameters(model(1.0))
+    assert torch.all(averaged(torch.tensor([1])) == 1)
+    with pytest.raises(RuntimeError, match="is sealed"):
+        averaged.update_parameters(model(2.0))
+
+
+@pytest.mark.xfail(strict=True, reason="it is called for each part of each table too")
+def test_an_average_may_count_its_own_calls(job):
+    calls = []
+    model = torch.nn.Sequential(Embedding(store(job, torch.zeros(ROWS, WIDTH))), torch.nn.PReLU())
+    averaged = swa_utils.AveragedModel(model, multi_avg_fn=lambda *_: calls.append(1))
+    for _ in range(2):
+        averaged.update_parameters(model)
+    assert len(calls) == 1
+
+
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 @pytest.mark.parametrize(
     "options",
