@@ -38,6 +38,6 @@ If it is cut off alone, or a firewall refuses the controller's connections as a 
 | A delete fails in doubt unless each node that holds the region confirms (5c683eb, reverted) | The answer is true, but with one agent paused the test's delete retried for most of a minute and failed. A dead host would do that to every region that it had open. |
 | A *clearance*: a node serves nothing from 5 s after half of the servers, or a controller, last showed its map and its jobs' rights to be current (4117cef, taken out) | It ended every such read, but independent testing found six faults in it within half an hour. Twelve revocations a second, a hung controller with long timing, and a long lease each stopped bystanders, and the first two ended programs under `run`. So did 7 of 10 outages that came just after a revocation. An added server, and a firewall that refuses, hid a node that read on. |
 | The same, counting the servers of earlier maps (b223f4e, taken out) | It mended the added server. |
-| The same, stretched with the timing and sparing private regions (NARROWED, taken out, not tested) | A node that has heard of a revocation and can't ask whose it is must still stop every tenant. That breaks the promise for outages, which is worse than the bug: a tenant could have copied what it had cached. |
+| The same, stretched with the timing and sparing private regions (8864de5, taken out, not tested) | A node that has heard of a revocation and can't ask whose it is must still stop every tenant. That breaks the promise for outages, which is worse than the bug: a tenant could have copied what it had cached. |
 | The map names the tenants that lost a right | Not built. It would spare bystanders of a known revocation, but changes the wire, and a node that hears nothing must still stop all or none. |
 | The shards' own leases on sealed hits | Not built. Sealed readers would wait 287 ms for a paused server, and not 10. |

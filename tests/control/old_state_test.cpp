@@ -201,6 +201,23 @@ TEST_F(OldState, AProgramThatOutlivesARestoreGetsNoOldBytesOfItsOwn) {
   }
 }
 
+TEST_F(OldState, NorOfWhatAWorkerHasWritten) {
+  up();
+  const fairfetch::Job job = attach();
+  const fairfetch::Region own = job.create("", {1, FF_REGION_PRIVATE});
+  write(own, 0, 1);
+  stop_daemons();
+  const auto put_back = back_up_hosts();
+  cluster->revive();
+  write(fairfetch::Job::join(job.token()).reopen(own.id(), ""), 0, 2);
+  stop_daemons();
+  put_back();
+  cluster->revive();
+  Stamped out;
+  const Status status = ff_read(own.get(), 0, out.words.data());
+  expect_known_issue([&] { EXPECT_FALSE(status == FF_OK && out.value() == 1); });
+}
+
 class OldMarks : public OldState {
  protected:
   // Leaves the controllers stopped. Only 0 and 1 know of a commit that etcd has lost.
