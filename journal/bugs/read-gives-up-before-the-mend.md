@@ -17,6 +17,9 @@
 The last row stays. Nobody can tell a paused server from a dead one, and reads would otherwise time out for ever where the block should be written again. It breaks no promise: the block is mended when the server returns,
 and [the shard now counts as degraded](status-ignores-the-only-sound-copy.md) until then.
 
+**Caused by the fix.** Independent testing cut the two copies apart, and later sealed reads timed out. The refusal marked the server as silent, and its next answer undid that. The read itself now remembers who refused it.
+On the real programs the slowest read then took 7 ms. `DamagedSealedRead.GoesToTheBackupWhileThePrimaryCantBeMended` has the same steps, but also passes without this fix, for a reason that was not found.
+
 **Test.** `DamagedRead.OutlastsMoreDamageJustAfterTheMend` and `DamagedSealedRead.WaitsWhileTheBackupIsDown`, which both failed.
 
-**Cost.** None for a sound block. A server that refuses a damaged sealed block is passed over for sealed reads until it next grants a lease.
+**Cost.** None for a sound block. A server that refuses a damaged sealed block is passed over for sealed reads until it is next heard.

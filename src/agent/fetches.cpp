@@ -329,6 +329,9 @@ void Fetches::on_refused(Lane lane, const ReadRefused& refusal, Nanos now) {
     // It may have restarted: try the other copy.
     if (is_requeued || fetch.is_sealed()) node_.servers[fetch.server].silent = true;
     if (is_requeued) return;
+    // Or it is mending this block, and goes on answering for others.
+    if (fetch.is_sealed() && std::exchange(fetch.damaged_at, fetch.server) == kNoServer)
+      fetch.damaged_answers = 0;
   }
   if (refusal.reason == Reason::kDeleted) answer(*index, FF_NOT_FOUND, {});
   if (refusal.reason == Reason::kLost) answer_early_readers(*index, FF_DATA_LOST);

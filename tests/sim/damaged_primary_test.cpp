@@ -86,6 +86,7 @@ class DamagedSealedRead : public testing::Test {
     region.writable = false;
     region.sealed_epoch = cluster_.map().epoch;
     key_ = {region.id, 0};
+    region_ = region;
     reader_.emplace(cluster_, 1, region);
     flip_a_bit(cluster_.servers[shard_.primary], 0, key_, 8);
   }
@@ -94,6 +95,7 @@ class DamagedSealedRead : public testing::Test {
   ShardConfig shard_ = cluster_.map().shards[0];
   ServerHost& backup_ = cluster_.servers[shard_.backup];
   BlockKey key_;
+  RegionInfo region_;
   std::optional<ScriptedJob> reader_;
 };
 
@@ -105,6 +107,23 @@ TEST_F(DamagedSealedRead, WaitsWhileTheBackupIsDown) {
   cluster_.wait(kSecond / 2);
   backup_.start(&saved);
   EXPECT_EQ(reader_->await(read), (Answer{FF_OK, {0, 77}}));
+}
+
+// The primary refuses the block, and its other answers show that it is not silent.
+TEST_F(DamagedSealedRead, GoesToTheBackupWhileThePrimaryCantBeMended) {
+  ServerHost& primary = cluster_.servers[shard_.primary];
+  cluster_.control.set_store_down(true);
+  primary.host().stall(backup_.host().id(), Lane::kBulk);
+  ASSERT_EQ(reader_->read(0), (Answer{FF_OK, {0, 77}}));
+  ScriptedJob busy(cluster_, 1, ScriptedJob::shared_region(cluster_, 4096));
+  ScriptedJob second(cluster_, 1, region_);
+  const auto read = second.start_read(0);
+  for (std::uint32_t block = 0; block < 4096 && !second.is_done(read); ++block) {
+    busy.start_read(block);
+    cluster_.wait(7 * kMicrosecond);
+  }
+  EXPECT_TRUE(second.is_done(read));
+  EXPECT_EQ(second.await(read), (Answer{FF_OK, {0, 77}}));
 }
 
 TEST_F(DamagedSealedRead, FailsIfTheBackupIsDamagedToo) {
