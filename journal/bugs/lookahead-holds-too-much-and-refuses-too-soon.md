@@ -7,9 +7,11 @@ A generator that filled three buffers in turn raised if the program also wrote t
 
 **Cause.** Written arrays were held by their own size, though a view keeps its base and a worker's tensor an open file. And any written memory that came again counted as a refill by a thread.
 
-**Fix.** What is held counts by the memory that it keeps alive, and a shared tensor as 4 MiB at least. If memory comes again with other bytes than the program's step left, and the process has no other Python thread,
+**Fix.** What is held counts by the memory that it keeps alive, and a shared tensor as 4 MiB at least. If memory comes again with other bytes than the program's step left, the array owns it, and the process has no other Python thread,
 both writes are known: the program then gets copies. Weak references would hold nothing, but a loader that wraps its ring anew with `from_numpy` would go unseen.
 
-**Test.** `test_a_program_may_write_to_a_ring_that_no_thread_refills`, `test_a_written_view_counts_as_all_that_it_keeps_alive` and `test_lookahead_keeps_few_descriptors_of_a_workers_batches`.
+The first version counted only threads, and testing then got a wrong batch in silence from a ring that a process refilled.
 
-**Cost.** One more copy of each array that the program writes. With any other thread, that generator still raises. A native thread that fills a buffer across the end of a step goes unseen for that batch.
+**Test.** `test_a_refill_of_shared_memory_may_span_the_end_of_a_step`, `test_a_program_may_write_to_a_ring_that_no_thread_refills`, `test_a_written_view_counts_as_all_that_it_keeps_alive` and `test_lookahead_keeps_few_descriptors_of_a_workers_batches`.
+
+**Cost.** One more copy of each array that the program writes. With any other thread, that generator still raises. A native thread that fills one of NumPy's own arrays across the end of a step goes unseen for that batch.

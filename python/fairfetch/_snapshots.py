@@ -97,10 +97,25 @@ def address_of(part: Any) -> Optional[int]:
     return id(part) if is_numbers or isinstance(part, (bytearray, array.array, *_C_DATA)) else None
 
 
-def memory_of(part: Any) -> tuple[Optional[int], int]:
-    """The address and the bytes of all that an array keeps alive."""
+def _base_of(part: Any) -> Any:
     while isinstance(part, np.ndarray) and address_of(part.base):
         part = part.base
+    return part
+
+
+def owns_its_memory(part: Any) -> bool:
+    """If an array doesn't, another process or a library's thread may write to it."""
+    part = _base_of(part)
+    if hasattr(type(part), "is_inference"):
+        return bool(part.untyped_storage().resizable() and not part.is_shared())
+    if isinstance(part, np.ndarray):
+        return part.base is None
+    return isinstance(part, (list, bytearray, array.array))
+
+
+def memory_of(part: Any) -> tuple[Optional[int], int]:
+    """The address and the bytes of all that an array keeps alive."""
+    part = _base_of(part)
     if hasattr(type(part), "is_inference"):
         storage = part.untyped_storage()
         return storage.data_ptr(), max(storage.nbytes(), _DESCRIPTOR_BYTES * storage.is_shared())

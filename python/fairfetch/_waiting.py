@@ -9,7 +9,7 @@ import contextlib
 import threading
 from typing import Any, Iterator, NamedTuple, Optional
 
-from ._snapshots import Part, Place, Snapshot, memory_of
+from ._snapshots import Part, Place, Snapshot, memory_of, owns_its_memory
 
 _MOST_HELD_STEPS = 64
 _MOST_HELD_BYTES = 64 << 20
@@ -90,8 +90,11 @@ class Waiting:
         if parts:
             arrays = [Part(part.thing, part.place) for part in parts]
             self._written.append(_Written(arrays, dict(memory_of(part.thing) for part in parts)))
-        if threading.active_count() > 1:  # Another may have begun a refill, and finish it later.
-            self._by_program.update(part.place for part in parts)
+        # Another thread or process may have begun a refill, and finish it later.
+        self._by_program.update(
+            part.place for part in parts
+            if threading.active_count() > 1 or not owns_its_memory(part.thing)
+        )
 
     def _held_bytes(self) -> int:
         memory = {address: size for step in self._written for address, size in step.memory.items()}

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import ctypes
 import dataclasses
+import mmap
 import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
@@ -197,6 +198,19 @@ def test_so_may_one_that_has_another_thread() -> None:
     with ThreadPoolExecutor() as other:
         other.submit(int).result()
         test_a_program_may_write_to_a_ring_that_no_thread_refills(3)
+
+
+def test_a_refill_of_shared_memory_may_span_the_end_of_a_step() -> None:
+    ring = np.frombuffer(mmap.mmap(-1, 48), np.int64).reshape(3, 2)
+
+    def batches() -> Iterator[Any]:
+        for n in range(9):
+            ring[n % 3] = n
+            yield ring[n % 3]
+
+    with pytest.raises(RuntimeError, match="can't tell"):
+        for n, _ in enumerate(fairfetch.Lookahead(batches(), Recorder())):
+            ring[n % 3, 0] = n + 3  # As the loader's process would.
 
 
 def test_a_written_view_counts_as_all_that_it_keeps_alive() -> None:
