@@ -268,6 +268,14 @@ TEST_F(Relays, AFewNodesAreNoCrowd) {
   EXPECT_EQ(total(&ServerCounters::sent_to_relays), 0);
 }
 
+// Half of them begin at each copy.
+TEST_F(Relays, TwentyAreOne) {
+  start({.nodes = 20});
+  hint();
+  scan();
+  EXPECT_GT(total(&ServerCounters::sent_to_relays), 0);
+}
+
 TEST_F(Relays, ManyNodesThatReadDifferentExtentsAreNoCrowd) {
   start({.blocks = kNodes * kExtentBlocks});
   std::uint32_t block = 0;
