@@ -12,6 +12,10 @@ both writes are known: the program then gets copies. Weak references would hold 
 
 The first version counted only threads, and testing then got a wrong batch in silence from a ring that a process refilled.
 
-**Test.** `test_a_refill_of_shared_memory_may_span_the_end_of_a_step`, `test_a_program_may_write_to_a_ring_that_no_thread_refills`, `test_a_written_view_counts_as_all_that_it_keeps_alive` and `test_lookahead_keeps_few_descriptors_of_a_workers_batches`.
+Testing then crashed Python with `queue.put(tensor)`: the queue's thread moves a tensor to shared memory and frees the old, while `Lookahead` was comparing it. The freed address also passed for a refill.
+Whether a given tensor was written now goes by PyTorch's count of writes, and it is read only while the process has one thread. The count alone would not do: slices share it, so a write to one looked like a refill of another.
+A ring of tensors that a thread refills through NumPy or from C is therefore seen only if a waiting batch changes.
+
+**Test.** `test_lookahead_never_reads_a_tensor_that_a_thread_may_have` and the three after it, `test_a_refill_of_shared_memory_may_span_the_end_of_a_step`, `test_a_program_may_write_to_a_ring_that_no_thread_refills`, `test_a_written_view_counts_as_all_that_it_keeps_alive` and `test_lookahead_keeps_few_descriptors_of_a_workers_batches`.
 
 **Cost.** One more copy of each array that the program writes. With any other thread, that generator still raises. A native thread that fills one of NumPy's own arrays across the end of a step goes unseen for that batch.

@@ -44,15 +44,18 @@ def _is_dense(tensor: Any) -> bool:
     return str(tensor.layout) == "torch.strided" and not (tensor.is_nested or tensor.is_meta)
 
 
+def _is_unwritten(tensor: Any) -> Callable[[Any, Any], bool]:
+    """From now on, by PyTorch's own count. It keeps none in inference."""
+    def writes() -> int:
+        return 0 if tensor.is_inference() else int(tensor._version)
+
+    before = writes()
+    return lambda *_: writes() == before
+
+
 def _of_tensor(part: Any) -> Values:
-    if _is_dense(part):
-        return part.clone(), _have_same_values
-
-    def changes() -> int:  # PyTorch can't compare the others, but counts writes outside inference.
-        return 0 if part.is_inference() else int(part._version)
-
-    before = changes()
-    return part.clone(), lambda *_: changes() == before
+    """PyTorch compares only dense ones."""
+    return part.clone(), _have_same_values if _is_dense(part) else _is_unwritten(part)
 
 
 def _of_arrow(part: Any) -> Any:
@@ -163,11 +166,20 @@ def _set_members(twin: Any, members: dict[Any, Any]) -> None:
 class Part:
     """As it was when this was made."""
 
-    def __init__(self, thing: Any, place: Place) -> None:
-        self.thing, self.place, self.values = thing, place, _values(thing)
+    def __init__(self, thing: Any, place: Place, is_lent: bool = False) -> None:
+        """A lent tensor is never read, since a queue's thread may free its memory meanwhile."""
+        self.thing, self.place = thing, place
+        self.is_tensor = hasattr(type(thing), "is_inference")
+        self.values: Optional[Values] = (
+            (None, _is_unwritten(thing)) if is_lent and self.is_tensor else _values(thing)
+        )
         self.address = address_of(thing)
         self.members = {} if self.values else _members(thing)
         self.inner: dict[Any, Part] = {}
+
+    def lent(self) -> "Part":
+        """The same, for as long as the program has it."""
+        return Part(self.thing, self.place, is_lent=True) if self.is_tensor else self
 
     def has_changed(self) -> bool:
         """Its members' own changes don't count."""

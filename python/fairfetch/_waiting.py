@@ -9,7 +9,7 @@ import contextlib
 import threading
 from typing import Any, Iterator, NamedTuple, Optional
 
-from ._snapshots import Part, Place, Snapshot, memory_of, owns_its_memory
+from ._snapshots import Part, Place, Snapshot, address_of, memory_of, owns_its_memory
 
 _MOST_HELD_STEPS = 64
 _MOST_HELD_BYTES = 64 << 20
@@ -55,7 +55,7 @@ class Waiting:
         self._batches.append(made := Snapshot(batch))
         again = [
             part for step in self._written for part in step.arrays
-            if part.place not in self._by_iterator and made.array_at(part.address)
+            if part.place not in self._by_iterator and made.array_at(address_of(part.thing))
         ]
         self._by_iterator.update(part.place for part in again)
         # With no write since, the change in that step may have been this very refill.
@@ -79,7 +79,7 @@ class Waiting:
                 self._shared.add(part.place)  # The iterator has since handed it out untouched.
                 self._by_program.add(part.place)
             elif not is_in_all:
-                lent.append(part)
+                lent.append(part.lent())
         yield made.restored(self._by_iterator, copied)
         self._note_written([part for part in lent if part.has_changed()])
 
@@ -87,13 +87,13 @@ class Waiting:
         """If their memory comes again, a loader may have been filling it."""
         while self._held_bytes() > _MOST_HELD_BYTES:
             self._written.popleft()
+        has_threads = threading.active_count() > 1
         if parts:
-            arrays = [Part(part.thing, part.place) for part in parts]
+            arrays = [Part(part.thing, part.place, is_lent=has_threads) for part in parts]
             self._written.append(_Written(arrays, dict(memory_of(part.thing) for part in parts)))
         # Another thread or process may have begun a refill, and finish it later.
         self._by_program.update(
-            part.place for part in parts
-            if threading.active_count() > 1 or not owns_its_memory(part.thing)
+            part.place for part in parts if has_threads or not owns_its_memory(part.thing)
         )
 
     def _held_bytes(self) -> int:

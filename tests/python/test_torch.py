@@ -258,3 +258,45 @@ def test_lookahead_keeps_few_descriptors_of_a_workers_batches(job):
         for ids in columns:
             ids += 1
         assert descriptors() < before + 150
+
+
+def test_lookahead_never_reads_a_tensor_that_a_thread_may_have():
+    """A queue's thread may move one to shared memory at any moment, and free the old."""
+    class Watched(torch.Tensor):
+        @classmethod
+        def __torch_function__(cls, function, types, arguments=(), options=None):
+            is_read = function.__name__ in ("equal", "eq", "clone")
+            assert not (is_read and any(arguments[0] is each for each in given))
+            return super().__torch_function__(function, types, arguments, options)
+
+    given = []
+    batches = (torch.ones(4).as_subclass(Watched) for _ in range(9))
+    with ThreadPoolExecutor() as other:
+        for batch in fairfetch.Lookahead(batches, {}):
+            batch -= 1
+            other.submit(given.append, batch).result()
+    assert len(given) == 9
+
+
+def test_a_tensor_that_moved_does_not_come_again_where_it_was():
+    memory, given = torch.zeros(3, 2), []
+    for batch in fairfetch.Lookahead((memory[n % 3] for n in range(4)), {}, depth=1):
+        batch += 1
+        if len(given) == 1:
+            given[0].set_(given[0].clone())
+        given.append(batch)
+    assert memory[:, 0].tolist() == [2, 1, 1]
+
+
+def test_a_thread_that_refills_a_ring_of_tensors_is_noticed():
+    ring = [torch.full([2], n) for n in range(3)]
+    with pytest.raises(RuntimeError, match="can't tell"):
+        for n, _ in enumerate(fairfetch.Lookahead((ring[n % 3] for n in range(9)), {})):
+            ring[n % 3][:] = n + 3  # As that thread would.
+
+
+def test_a_write_to_another_slice_is_no_refill():
+    memory = torch.zeros(6, 2)
+    with pytest.raises(RuntimeError, match="can't tell"):
+        for batch in fairfetch.Lookahead((memory[n % 6] for n in range(18)), {}):
+            batch += 1
