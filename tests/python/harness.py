@@ -41,6 +41,13 @@ def local_cluster(*options: object, slowdown: int = 4) -> Iterator[None]:
             os.environ.update(before)
 
 
+def first(role: str) -> int:
+    """The pid of the one with id 0."""
+    processes = json.loads(output(FAIRFETCH, "status", "--json"))["processes"]
+    (process,) = [each for each in processes if (each["role"], each["id"]) == (role, 0)]
+    return process["pid"]
+
+
 def kill_all(role: str) -> None:
     """Kills this cluster's processes of one role."""
     for process in json.loads(output(FAIRFETCH, "status", "--json"))["processes"]:

@@ -1,14 +1,13 @@
 """A paged program while part of its cluster is down."""
 
 import contextlib
-import json
 import os
 import signal
 import subprocess
 import time
 from typing import Iterator
 
-from harness import BIN, FAIRFETCH, attempt, local_cluster, output
+from harness import BIN, FAIRFETCH, attempt, first, local_cluster, output
 from test_run import FAR_PROGRAM, RUN
 from test_run import pytestmark as needs_privilege
 
@@ -26,12 +25,6 @@ def mapping_program(case: str) -> "Iterator[subprocess.Popen[bytes]]":
             assert run.returncode == 0, errors
         finally:
             run.kill()
-
-
-def first(role: str) -> int:
-    processes = json.loads(output(FAIRFETCH, "status", "--json"))["processes"]
-    (process,) = [each for each in processes if (each["role"], each["id"]) == (role, 0)]
-    return process["pid"]
 
 
 def test_the_loss_of_one_of_two_servers_only_delays_it() -> None:
