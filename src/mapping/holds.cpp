@@ -3,28 +3,44 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <array>
 #include <cerrno>
 #include <cstring>
+#include <optional>
 
 // The calls go by `syscall`, which in the preloaded library leads straight to the kernel.
 namespace ff::paging {
 namespace {
+
+// A kept fdinfo has this number plus its subject's, which leaves the low ones free under any limit.
+constexpr long kFirstInfo = 64;
 
 FileDescriptor open_in(int folder, const std::string& name) {
   return FileDescriptor(
       static_cast<int>(::syscall(SYS_openat, folder, name.c_str(), O_RDONLY | O_CLOEXEC)));
 }
 
+std::optional<long> number_in(int file, const char* name, int base) {
+  std::array<char, 4096> text{};
+  std::ignore = ::pread(file, text.data(), text.size() - 1, 0);
+  const char* field = std::strstr(text.data(), name);
+  if (field == nullptr) return std::nullopt;
+  return std::strtol(field + std::strlen(name), nullptr, base);
+}
+
 // Zero if the file lacks it.
 long number_in(const FileDescriptor& file, const char* name, int base) {
-  std::array<char, 4096> text{};
-  std::ignore = ::pread(file.get(), text.data(), text.size() - 1, 0);
-  const char* field = std::strstr(text.data(), name);
-  return field != nullptr ? std::strtol(field + std::strlen(name), nullptr, base) : 0;
+  return number_in(file.get(), name, base).value_or(0);
+}
+
+bool is_socket(int file) {
+  int type = 0;
+  socklen_t size = sizeof type;
+  return ::syscall(SYS_getsockopt, file, SOL_SOCKET, SO_TYPE, &type, &size) == 0;
 }
 
 bool reads_directly(long flags) {
@@ -58,16 +74,22 @@ void Holds::open(bool has_own_descriptors) {
 
 bool Holds::has_pinned_pages() const { return number_in(status_, "\nVmPin:", 10) != 0; }
 
-bool Holds::has_ring() {
+// A link is slow to read, so most descriptors are ruled out first.
+bool Holds::has_ring() const {
   const FileDescriptor files = open_in(AT_FDCWD, "/proc/thread-self/fd");
-  return any_entry(files, [&](const char* file) {
+  const long descriptors = number_in(status_, "\nFDSize:", 10);
+  for (int file = 0; file < descriptors; ++file) {
+    const long flags = ::syscall(SYS_fcntl, file, F_GETFL);
+    if (flags == -1 || (flags & O_ACCMODE) != O_RDWR || is_socket(file)) continue;
     std::array<char, 32> name{};
-    std::ignore = ::readlinkat(files.get(), file, name.data(), name.size() - 1);
-    return std::strcmp(name.data(), "anon_inode:[io_uring]") == 0;
-  });
+    std::ignore =
+        ::readlinkat(files.get(), fmt::format_int(file).c_str(), name.data(), name.size() - 1);
+    if (std::strcmp(name.data(), "anon_inode:[io_uring]") == 0) return true;
+  }
+  return false;
 }
 
-bool Holds::has_direct_file() const {
+bool Holds::has_direct_file() {
   return has_own_descriptors_ ? has_direct_file_elsewhere() : has_direct_file_here();
 }
 
@@ -83,21 +105,40 @@ bool Holds::has_direct_file_here() const {
 }
 
 // Any thread of the program shows them, unless it has ended by the time that they are all seen.
-bool Holds::has_direct_file_elsewhere() const {
+bool Holds::has_direct_file_elsewhere() {
   bool may_have = threads_.get() < 0;
   any_entry(threads_, [&](const char* thread) {
     if (thread == own_thread_) return false;
     const FileDescriptor files = open_in(threads_.get(), fmt::format("{}/fd", thread));
     if (files.get() < 0) return may_have = errno != ENOENT;
-    may_have = any_entry(files, [&](const char* file) {
-      char first = 0;  // A socket or a pipe has no path.
-      if (::readlinkat(files.get(), file, &first, 1) == 1 && first != '/') return false;
-      const FileDescriptor about = open_in(files.get(), fmt::format("../fdinfo/{}", file));
-      return about.get() < 0 ? errno != ENOENT : reads_directly(number_in(about, "\nflags:", 8));
-    });
+    may_have = any_entry(files, [&](const char* file) { return may_be_direct(files, file); });
     return may_have || any_entry(files, [](const char*) { return true; });
   });
   return may_have;
+}
+
+// An open fdinfo tells of whichever file has the number now, and costs far less than a new one.
+bool Holds::may_be_direct(const FileDescriptor& files, const char* file) {
+  const std::size_t number = std::strtoul(file, nullptr, 10);
+  const long kept = kFirstInfo + static_cast<long>(number);
+  const bool has_room = number < has_info_.size();
+  if (has_room && has_info_[number]) {
+    const std::optional<long> flags = number_in(static_cast<int>(kept), "\nflags:", 8);
+    if (flags && !reads_directly(*flags)) return false;
+    has_info_[number] = false;
+    ::syscall(SYS_close, kept);
+  }
+  char first = 0;  // A socket or a pipe has no path.
+  if (::readlinkat(files.get(), file, &first, 1) == 1 && first != '/') return false;
+  const FileDescriptor about = open_in(files.get(), fmt::format("../fdinfo/{}", file));
+  if (about.get() < 0) return errno != ENOENT;
+  if (reads_directly(number_in(about, "\nflags:", 8))) return true;
+  if (has_room) {
+    const long copy = ::syscall(SYS_fcntl, about.get(), F_DUPFD_CLOEXEC, kept);
+    has_info_[number] = copy == kept;
+    if (copy != kept && copy != -1) ::syscall(SYS_close, copy);
+  }
+  return false;
 }
 
 }  // namespace ff::paging

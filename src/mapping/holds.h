@@ -2,6 +2,7 @@
 // page tables. Linux doesn't say which page.
 #pragma once
 
+#include <bitset>
 #include <string>
 
 #include "base/file_descriptor.h"
@@ -16,19 +17,22 @@ class Holds {
   // Whether the kernel keeps hold of any page for long, as for io_uring or RDMA.
   [[nodiscard]] bool has_pinned_pages() const;
   // Whether this thread has a descriptor of io_uring, whose holds Linux doesn't always count.
-  [[nodiscard]] static bool has_ring();
+  [[nodiscard]] bool has_ring() const;
   // Whether the program can read a file with O_DIRECT, or there is no telling. It looks at each
   // descriptor.
-  [[nodiscard]] bool has_direct_file() const;
+  [[nodiscard]] bool has_direct_file();
 
  private:
   [[nodiscard]] bool has_direct_file_here() const;
-  [[nodiscard]] bool has_direct_file_elsewhere() const;
+  [[nodiscard]] bool has_direct_file_elsewhere();
+  [[nodiscard]] bool may_be_direct(const FileDescriptor& files, const char* file);
 
   bool has_own_descriptors_ = false;
   FileDescriptor status_;
   FileDescriptor threads_;
   std::string own_thread_;  // Its name among those.
+  // The program's descriptors whose fdinfo stays open, until this thread's own table ends with it.
+  std::bitset<2048> has_info_;
 };
 
 }  // namespace ff::paging

@@ -272,7 +272,7 @@ bool Arena::has_ties(Pages pages) {
   holds.open(/*has_own_descriptors=*/false);
   int policy = MPOL_DEFAULT;
   ::syscall(SYS_get_mempolicy, &policy, nullptr, 0L, pages.data(), long{MPOL_F_ADDR});
-  return holds.has_pinned_pages() || Holds::has_ring() || policy != MPOL_DEFAULT ||
+  return holds.has_pinned_pages() || holds.has_ring() || policy != MPOL_DEFAULT ||
          (::syscall(SYS_mremap, pages.data(), kBlockBytes, kBlockBytes, 0L) == -1 &&
           errno == EPERM);
 }

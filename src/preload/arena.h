@@ -143,6 +143,7 @@ class Arena {
   void give_up(Pages pages);
   void note_hole(Pages pages);
   void note_move(Pages from, Pages to);
+  void note_withheld(Pages pages);
   // The part that lies in the arena.
   [[nodiscard]] Pages inside(Pages pages) const;
   void ask(Request request, Pages pages = {});

@@ -66,14 +66,28 @@ void Arena::note_move(Pages from, Pages to) {
                         ours_.overlaps(offset(inside(from).data()), inside(from).size());
   const bool was_withheld = withheld_.covers(start_of(from), from.size());
   give_up(to);
-  if (was_withheld) withheld_.give_back(start_of(to), to.size());
   const Pages part = inside(to);
-  if (was_lent) return lent_.give_back(offset(part.data()), part.size());
-  if (!was_ours) return;
-  ours_.give_back(offset(part.data()), part.size());
-  if (part.size() == to.size()) return;
-  moved_out_.give_back(start_of(to), to.size());
-  has_moved_out_ = true;
+  if (was_lent) {
+    lent_.give_back(offset(part.data()), part.size());
+  } else if (was_ours) {
+    ours_.give_back(offset(part.data()), part.size());
+    if (part.size() != to.size()) {
+      moved_out_.give_back(start_of(to), to.size());
+      has_moved_out_ = true;
+    }
+  }
+  if (was_withheld) note_withheld(to);
+}
+
+// Only where far pages may be, since no later change to the others is seen.
+void Arena::note_withheld(Pages pages) {
+  const Pages part = inside(pages);
+  withheld_.give_back(start_of(part), part.size());
+  for (const auto& [start, end] : moved_out_.ranges()) {
+    const std::uintptr_t first = std::max(start, start_of(pages));
+    const std::uintptr_t last = std::min(end, start_of(pages) + pages.size());
+    if (first < last) withheld_.give_back(first, last - first);
+  }
 }
 
 long Arena::unmap(Pages pages, const Call& call) {
@@ -136,9 +150,7 @@ long Arena::give_advice(Pages pages, int advice) {
   // Freed pages would stay, and the pager would no longer count them.
   const int given = advice == MADV_FREE && are_ours ? MADV_DONTNEED : advice;
   const long result = change(lock, {}, pages, [&] { return advise(pages, given) ? 0 : -1; });
-  if (advice == MADV_DONTFORK && result == 0 && !reports_forks()) {
-    withheld_.give_back(start_of(pages), pages.size());
-  }
+  if (advice == MADV_DONTFORK && result == 0 && !reports_forks()) note_withheld(pages);
   return result;
 }
 

@@ -44,7 +44,12 @@ void Arena::unguard(const std::vector<Area>& areas) const {
   if (areas.empty()) advise(whole(), MADV_DOFORK);
   advise_far_areas(areas, MADV_DOFORK);
   for (const auto& [start, end] : withheld_.ranges()) {
-    advise(Area{start, end}.pages(), MADV_DONTFORK);
+    if (areas.empty()) advise(Area{start, end}.pages(), MADV_DONTFORK);
+    // An unseen call may have put an ordinary mapping there since.
+    for (const Area& area : areas) {
+      const Area both{std::max(start, area.start), std::min(end, area.end)};
+      if (both.start < both.end) advise(both.pages(), MADV_DONTFORK);
+    }
   }
 }
 

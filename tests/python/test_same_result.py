@@ -72,6 +72,12 @@ def test_a_child_lacks_what_is_withheld(prefix: list[object], tmp_path: Path) ->
 
 
 @needs_device
+@pytest.mark.parametrize("case", ["withheld_neighbour", "direct_withheld_neighbour"])
+def test_advice_about_forks_ends_with_its_mapping(case: str, tmp_path: Path) -> None:
+    expect_the_same(case, "4M", tmp_path, BIN / "confine", "container")
+
+
+@needs_device
 def test_a_child_in_a_container_has_moved_pages(tmp_path: Path) -> None:
     expect_the_same("grown_and_forked_blindly", "4M", tmp_path, BIN / "confine", "container")
 
@@ -111,6 +117,16 @@ def test_old_kernels_lose_no_direct_read(paged_by: str, tmp_path: Path) -> None:
         output(*old, BIN / "mapping_program", "direct_reads")
     else:
         expect_the_same("direct_reads", "2M", tmp_path, *old)
+        expect_the_same("direct_reads_by_an_old_number", "2M", tmp_path, *old)
+
+
+def test_old_kernels_look_up_no_open_file_for_each_batch() -> None:
+    old = BIN / "confine", "no_moves"
+    assert int(output(*SMALL_RUN, *old, FAR_PROGRAM, "links_in_eviction")) < 50
+
+
+def test_growth_reads_no_link_of_a_file_that_is_no_ring() -> None:
+    assert output(FAIRFETCH, "run", "--local", "64M", "--", FAR_PROGRAM, "links_in_growth") == "0"
 
 
 def test_javas_heap_goes_far(tmp_path: Path) -> None:

@@ -177,6 +177,14 @@ void guards() {
   expect(is_zero(memory));
 }
 
+// The evictor has seen an ordinary file under the descriptor's number.
+void direct_reads_by_an_old_number() {
+  const int ordinary = ::open("/dev/null", O_RDONLY);
+  evict_everything();
+  expect(::close(ordinary) == 0);
+  read_directly(map_words(kBytes));
+}
+
 }  // namespace
 
 Cases overlap_cases() {
@@ -193,6 +201,7 @@ Cases overlap_cases() {
           {"forks_of_both_kinds", forks_of_both_kinds},
           {"forks_beside_direct_moves", forks_beside_direct_moves},
           {"direct_reads", [] { read_directly(map_words(kBytes)); }},
+          {"direct_reads_by_an_old_number", direct_reads_by_an_old_number},
           {"short_workers", short_workers},
           {"numbered_guards", guards<Numbered>},
           {"guards_by_process", guards<ByProcess>},

@@ -192,9 +192,28 @@ void writes_beside_replacement() {
   std::array answerers{std::thread(answer_with, listener, hold),
                        std::thread(answer_with, listener, hold)};
   for (std::thread& each : answerers) each.detach();
-  const std::jthread pusher = push_out(old);
+  std::jthread pusher = push_out(old);
   move_over(old, ordinary);
+  pusher.join();
+  evict_everything();  // The evictor has then dealt with its mistake.
   ::dprintf(STDOUT_FILENO, "%lu", *word.load());
+}
+
+// Prints how many links are read for each of many open files, which is slow.
+void count_links(void (*work)()) {
+  constexpr int kFiles = 300;
+  static std::atomic<int> links;
+  for (int i = 0; i < kFiles; ++i) expect(::open("/dev/null", O_RDONLY) >= 0);
+  const auto count = [](const seccomp_data&) { ++links; };
+  std::thread(answer_with, hold_back(SYS_readlinkat, SYS_readlinkat), count).detach();
+  work();
+  ::dprintf(STDOUT_FILENO, "%d", links / kFiles);
+}
+
+void links_in_eviction() { count_links(evict_everything); }
+
+void links_in_growth() {
+  count_links([] { grow_elsewhere(map_words(kLength)); });
 }
 
 // The pager can't know on which side of the fork the drop comes.
@@ -249,6 +268,8 @@ Cases race_cases() {
           {"reads_beside_replacement", reads_beside_replacement},
           {"writes_beside_replacement", writes_beside_replacement<1>},
           {"writes_beside_fresh_replacement", writes_beside_replacement<0>},
+          {"links_in_eviction", links_in_eviction},
+          {"links_in_growth", links_in_growth},
           {"fork_waits_for_a_drop", fork_waits_for_a_drop},
           {"many_fork_handlers", many_fork_handlers},
           {"locks_at_eviction", locks_at_eviction}};

@@ -130,6 +130,27 @@ void withheld_pages() {
   expect_withheld(grow_elsewhere(memory).first(kPart / 8));
 }
 
+// The advice covers far pages outside the arena, and ordinary ones beside them. It ends with each.
+template <typename Calls>
+void withheld_neighbour() {
+  constexpr std::size_t kHalf = 1 << 20;
+  const Words both = words(Direct::map(nullptr, 2 * kHalf, kReadWrite, kAnonymous), 2 * kHalf);
+  const Words neighbour = fill(both.last(kHalf / 8), 1);
+  expect(Library::remap(map_words(kHalf).data(), kHalf, kHalf, MREMAP_MAYMOVE | MREMAP_FIXED,
+                        both.data()) == both.data());
+  Library::advise(both, MADV_DONTFORK);
+  Calls::advise(neighbour, MADV_DOFORK);
+  join(in_child([&] { expect(holds(neighbour, 1)); }));
+  Library::advise(both, MADV_DONTFORK);
+  for (const Words part : {neighbour, both.first(kHalf / 8)}) {
+    Calls::unmap(part);
+    const int flags = kAnonymous | MAP_FIXED_NOREPLACE;
+    expect(Direct::map(part.data(), kHalf, kReadWrite, flags) == part.data());
+    fill(part, 2);
+    join(in_child([&] { expect(holds(part, 2)); }));
+  }
+}
+
 void secret_locked_growth() {
   expect(::prctl(PR_SET_DUMPABLE, 0) == 0);
   grow_locked(map_words(kBytes));
@@ -272,6 +293,8 @@ Cases reuse_cases() {
           {"locked_growth", [] { grow_locked(map_words(kBytes)); }},
           {"secret_locked_growth", secret_locked_growth},
           {"withheld_pages", withheld_pages<Library>},
+          {"withheld_neighbour", withheld_neighbour<Library>},
+          {"direct_withheld_neighbour", withheld_neighbour<Direct>},
           {"direct_withheld_pages", withheld_pages<Direct>},
           {"grown_and_forked_blindly", grown_and_forked_blindly},
           {"grown_and_moved", grown_and_moved},
