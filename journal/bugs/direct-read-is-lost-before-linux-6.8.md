@@ -14,7 +14,7 @@ just moved over the one that was meant. The pager now owes what was taken at tha
 
 **Test.** `test_old_kernels_lose_no_direct_read` in tests/python/test_same_result.py. Each of its cases failed before its fix. `moves_within_a_batch` failed 5 of 5 without the debt.
 
-**Cost.** On those kernels nothing is evicted while such a file is open. Each batch takes a system call for each descriptor and, under `run`, three more for each that has a path.
+**Cost.** On those kernels nothing is evicted while such a file is open. Each batch takes a system call for each descriptor, which under `run` is [a slow one](open-files-slow-paging-before-linux-6.8.md).
 
 **Left.** By reading: a file that is closed while an asynchronous read of it goes on, or that only io_uring still has, is not seen.
 

@@ -11,6 +11,7 @@ came in between read zeros, what it wrote was lost, and the program went on.
 the new one is right, and stays. If not, the process ends with `SIGBUS` and the cause.
 
 **Test.** `test_a_program_ends_if_it_has_missed_a_page` and `test_it_goes_on_if_that_page_was_untouched`, in tests/python/test_same_result.py. Before the fix they printed 1 for 2, and 0 for 1.
+The first failed once in CI under load, since its program printed within the gap below. It now prints only after further evictions, by which the evictor has made its look.
 
 **Cost.** None unless it happens.
 
