@@ -1,4 +1,4 @@
-# Before Linux 6.8, many open files slowed paging under `run`
+# Before Linux 6.8, many open files slowed paging under `run` (open in part)
 
 **Found by.** Independent testing of `fairfetch run`, before the fault was released.
 
@@ -18,6 +18,8 @@
 | 32M, from which batches are full | 0.5 | 3.0 | 1.6 |
 
 Each kept `fdinfo` holds a page of kernel memory. Descriptors from 2048 up, or within 64 of the process's limit, take the full look.
+
+**Left.** The case `reads_in_eviction` of that test counts the calls that remain, and is an expected failure.
 
 | not chosen | why |
 |---|---|

@@ -120,9 +120,13 @@ def test_old_kernels_lose_no_direct_read(paged_by: str, tmp_path: Path) -> None:
         expect_the_same("direct_reads_by_an_old_number", "2M", tmp_path, *old)
 
 
-def test_old_kernels_look_up_no_open_file_for_each_batch() -> None:
+@pytest.mark.parametrize(
+    "case",
+    ["links_in_eviction", known_issue("reads_in_eviction", "any may have become direct unseen")],
+)
+def test_old_kernels_look_up_no_open_file_for_each_batch(case: str) -> None:
     old = BIN / "confine", "no_moves"
-    assert int(output(*SMALL_RUN, *old, FAR_PROGRAM, "links_in_eviction")) < 50
+    assert int(output(*SMALL_RUN, *old, FAR_PROGRAM, case)) < 50
 
 
 def test_growth_reads_no_link_of_a_file_that_is_no_ring() -> None:

@@ -199,21 +199,23 @@ void writes_beside_replacement() {
   ::dprintf(STDOUT_FILENO, "%lu", *word.load());
 }
 
-// Prints how many links are read for each of many open files, which is slow.
-void count_links(void (*work)()) {
+// Prints how often the call is made for each of many open files.
+void count_calls(unsigned call, void (*work)()) {
   constexpr int kFiles = 300;
-  static std::atomic<int> links;
+  static std::atomic<int> calls;
   for (int i = 0; i < kFiles; ++i) expect(::open("/dev/null", O_RDONLY) >= 0);
-  const auto count = [](const seccomp_data&) { ++links; };
-  std::thread(answer_with, hold_back(SYS_readlinkat, SYS_readlinkat), count).detach();
+  const auto count = [](const seccomp_data&) { ++calls; };
+  std::thread(answer_with, hold_back(call, call), count).detach();
   work();
-  ::dprintf(STDOUT_FILENO, "%d", links / kFiles);
+  ::dprintf(STDOUT_FILENO, "%d", calls / kFiles);
 }
 
-void links_in_eviction() { count_links(evict_everything); }
+void links_in_eviction() { count_calls(SYS_readlinkat, evict_everything); }
+
+void reads_in_eviction() { count_calls(SYS_pread64, evict_everything); }
 
 void links_in_growth() {
-  count_links([] { grow_elsewhere(map_words(kLength)); });
+  count_calls(SYS_readlinkat, [] { grow_elsewhere(map_words(kLength)); });
 }
 
 // The pager can't know on which side of the fork the drop comes.
@@ -269,6 +271,7 @@ Cases race_cases() {
           {"writes_beside_replacement", writes_beside_replacement<1>},
           {"writes_beside_fresh_replacement", writes_beside_replacement<0>},
           {"links_in_eviction", links_in_eviction},
+          {"reads_in_eviction", reads_in_eviction},
           {"links_in_growth", links_in_growth},
           {"fork_waits_for_a_drop", fork_waits_for_a_drop},
           {"many_fork_handlers", many_fork_handlers},
