@@ -1,4 +1,28 @@
-# What the fixes of 0.2.0 cost in time
+# What the fixes of 0.2 cost in time
+
+## 0.2.1
+
+c4b46dc against 7fd69ce, alternately, on an idle 32-core AMD EPYC VM with Linux 6.18. The method is that of the earliest timing below, with its script written again. There were two benchmarks of three
+runs each, after a warm-up: the second because the read of one row gave 1.19 in the first. A semicolon parts them. Figures are µs a call, unless marked.
+
+| what | c4b46dc | 7fd69ce | ratio of medians | in each benchmark |
+|---|---|---|---|---|
+| the demo's jobs, s | 0.767, 0.674, 0.759; 0.809, 0.756, 0.763 | 0.753, 0.805, 0.742; 0.759, 0.764, 0.771 | 1.00 | 0.99; 1.00 |
+| read 512 rows, sealed | 205.5, 157.5, 189.2; 188.1, 162.5, 163.6 | 209.6, 172.7, 174.4; 178.3, 172.9, 176.9 | 1.00 | 0.92; 1.08 |
+| read 512 rows, writable | 200.1, 187.9, 199.4; 217.0, 178.6, 188.1 | 233.1, 194.1, 193.2; 190.3, 192.6, 195.3 | 1.00 | 0.97; 1.02 |
+| read 8,192 rows, sealed | 1541, 1551, 1566; 1550, 1389, 1411 | 1612, 1189, 1462; 1569, 1618, 1556 | 1.01 | 0.94; 1.11 |
+| read 512 cached rows | 17.8, 17.1, 18.7; 17.0, 17.4, 17.0 | 20.2, 19.3, 16.8; 16.9, 17.2, 17.4 | 1.00 | 1.08; 1.01 |
+| read 1 row, writable | 21.5, 21.2, 20.6; 20.7, 19.7, 18.1 | 19.4, 26.2, 25.3; 20.9, 21.8, 21.5 | 1.05 | 1.19; 1.09 |
+| set 1 row | 41.4, 42.5, 44.3; 43.9, 40.5, 42.3 | 41.9, 44.4, 45.0; 40.2, 43.6, 43.2 | 1.02 | 1.04; 1.02 |
+| set 512 rows | 484.9, 387.3, 318.8; 323.8, 315.6, 315.9 | 330.5, 391.3, 287.7; 380.4, 319.5, 325.9 | 1.02 | 0.85; 1.03 |
+| set 65,536 rows | 16576, 16008, 12523; 15712, 12696, 14369 | 16597, 17636, 14980; 17018, 16309, 17704 | 1.12 | 1.04; 1.18 |
+| add to 512 rows | 374.0, 398.8, 314.4; 311.0, 321.9, 345.5 | 348.3, 401.1, 367.8; 357.2, 341.4, 397.6 | 1.09 | 0.98; 1.11 |
+| paging, s | 1.308, 1.355, 1.116; 1.187, 1.240, 1.249 | 1.117, 1.355, 1.108; 1.426, 1.412, 1.315 | 1.07 | 0.85; 1.14 |
+
+Paging is `fairfetch run --local 64M` of a Python program that fills 256 MiB and sums it twice. Runs of one commit differ by up to half, so only the largest write is clearly slower.
+No shard was being filled, and later commits to mending and to eviction on old kernels are not timed.
+
+## 0.2.0
 
 c4b46dc against b366d63, alternately, three runs each, on an idle 32-core AMD EPYC VM. The method is that of the earlier timing below, with its script written again.
 
