@@ -91,7 +91,7 @@ class DamagedSealedRead : public testing::Test {
     flip_a_bit(cluster_.servers[shard_.primary], 0, key_, 8);
   }
 
-  ScriptedCluster cluster_{{.servers = 2, .nodes = 2, .shards = 1}};
+  ScriptedCluster cluster_{{.servers = 2, .nodes = 3, .shards = 1}};
   ShardConfig shard_ = cluster_.map().shards[0];
   ServerHost& backup_ = cluster_.servers[shard_.backup];
   BlockKey key_;
@@ -114,10 +114,16 @@ TEST_F(DamagedSealedRead, GoesToTheBackupWhileThePrimaryCantBeMended) {
   ServerHost& primary = cluster_.servers[shard_.primary];
   cluster_.control.set_store_down(true);
   primary.host().stall(backup_.host().id(), Lane::kBulk);
-  ASSERT_EQ(reader_->read(0), (Answer{FF_OK, {0, 77}}));
-  ScriptedJob busy(cluster_, 1, ScriptedJob::shared_region(cluster_, 4096));
-  ScriptedJob second(cluster_, 1, region_);
+  constexpr std::size_t kNode = 2;  // Odd ones begin with the backup.
+  ASSERT_EQ(ScriptedJob(cluster_, kNode, region_).read(0), (Answer{FF_OK, {0, 77}}));
+  ScriptedJob busy(cluster_, kNode, ScriptedJob::shared_region(cluster_, 4096));
+  ScriptedJob second(cluster_, kNode, region_);
+  const auto refusals = [&] {
+    return primary.host().traffic().messages[Message(ReadRefused{}).index()];
+  };
+  ASSERT_EQ(refusals(), 0);
   const auto read = second.start_read(0);
+  ASSERT_TRUE(cluster_.run_until([&] { return refusals() != 0; }, kMicrosecond, kSecond));
   for (std::uint32_t block = 0; block < 4096 && !second.is_done(read); ++block) {
     busy.start_read(block);
     cluster_.wait(7 * kMicrosecond);
