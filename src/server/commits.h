@@ -6,7 +6,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <deque>
 
@@ -113,7 +112,6 @@ class Commits {
     std::vector<std::uint32_t> entries;
     std::size_t patch_bytes = 0;
     std::optional<Seed> seed;
-    SeedFor purpose = SeedFor::kBatch;
   };
   // What is due to one backup.
   struct Outlet {
@@ -158,8 +156,8 @@ class Commits {
   std::vector<ServerId> backups_;  // Of the commit that is being made.
   absl::btree_map<std::uint64_t, Shipment> shipments_;
   absl::flat_hash_set<std::pair<ShardId, BlockKey>> unseen_;
-  absl::btree_set<Seed> seeds_;  // Those under way.
-  std::vector<Epoch> seeded_;    // By shard: the last in which the backup has taken one.
+  absl::btree_map<Seed, bool> seeds_;  // Those under way, and whether each is for itself.
+  std::vector<Epoch> seeded_;          // By shard: the last in which the backup has taken one.
   std::uint64_t last_serial_ = 0;
   Nanos resend_at_ = kNever;
 };

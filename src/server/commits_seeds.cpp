@@ -25,20 +25,21 @@ bool Commits::needs_seed(ShardId shard, RegionId region, const Block& block) con
 void Commits::seed(ShardId shard, BlockKey key, SeedFor purpose, Nanos now) {
   const ShardConfig& config = replica_.map().shards[shard];
   const Seed seed{shard, key, config.epoch};
-  if (!seeds_.insert(seed).second) return;
+  const auto [entry, is_new] = seeds_.try_emplace(seed, false);
+  if (purpose == SeedFor::kItself) entry->second = true;
+  if (!is_new) return;
   if (config.backup >= outlets_.size()) outlets_.resize(config.backup + 1);
   std::deque<Shipment>& line = outlets_[config.backup].wholes;
   line.insert(purpose == SeedFor::kSmallWrite ? line.begin() : line.end(),
-              {.backup = config.backup, .is_whole = true, .seed = seed, .purpose = purpose});
+              {.backup = config.backup, .is_whole = true, .seed = seed});
   resend_at_ = std::min(resend_at_, now);
 }
 
 void Commits::send_seed(const Shipment& shipment, const Seed& seed, Nanos now) {
   if (!seeds_.contains(seed)) return;
   Block& block = replica_.store.at(seed.shard, seed.key);
-  const bool is_due = shipment.purpose == SeedFor::kItself
-                          ? block.epoch != seed.epoch
-                          : needs_seed(seed.shard, seed.key.region, block);
+  const bool is_due =
+      seeds_.at(seed) ? block.epoch != seed.epoch : needs_seed(seed.shard, seed.key.region, block);
   if (!is_due || !mender_.is_sound(seed.shard, seed.key, block)) {
     return end_seed(seed);
   }
@@ -77,7 +78,7 @@ void Commits::end_seed(Seed seed) {
 }
 
 void Commits::end_outdated_seeds() {
-  for (const Seed& seed : std::vector(seeds_.begin(), seeds_.end())) {
+  for (const auto& [seed, is_for_itself] : std::vector(seeds_.begin(), seeds_.end())) {
     if (replica_.map().is_deleted(seed.key.region) ||
         replica_.config(seed.shard, seed.epoch) == nullptr) {
       end_seed(seed);

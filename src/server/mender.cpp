@@ -212,7 +212,21 @@ void Mender::on_offer(LinkId link, const Offer& offer, Nanos now) {
   }
 }
 
+bool Mender::is_passing_on(ShardId shard) {
+  const auto found = passed_on_.find(shard);
+  if (found == passed_on_.end()) return false;
+  for (auto& keys = found->second; !keys.empty(); keys.erase(keys.begin())) {
+    if (replica_.map().is_deleted(keys.begin()->region)) continue;
+    const Block& block = replica_.store.at(shard, *keys.begin());
+    const bool is_seeding = block.epoch != replica_.map().shards[shard].epoch;
+    if (!block.is_damaged && (is_seeding || block.commit != kNoCommit)) return true;
+  }
+  passed_on_.erase(found);
+  return false;
+}
+
 bool Mender::may_release(ShardId shard) {
+  if (is_passing_on(shard)) return false;
   const ShardConfig& config = replica_.map().shards[shard];
   const bool is_alone = config.bases.empty() && (config.filling || config.backup == kNoServer);
   if (!is_alone || checked_.erase(shard) != 0) return true;
@@ -308,6 +322,7 @@ void Mender::on_map(const ClusterMap& old) {
     if (config.epoch != before.epoch) {
       checking_.erase(shard);
       checked_.erase(shard);
+      passed_on_.erase(shard);
       if (const auto found = damage_.find(shard); found != damage_.end()) {
         Damage& damage = found->second;
         damage = {.blocks = std::move(damage.blocks), .others = std::move(damage.others)};

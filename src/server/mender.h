@@ -41,6 +41,8 @@ class Mender {
   // False if the copy might lack an acknowledged write.
   bool take(const Mend& mend, Block& block);
 
+  // The backup may have the damage too, so no server is released until it has confirmed the block.
+  void note_passed_on(ShardId shard, BlockKey key) { passed_on_[shard].insert(key); }
   // For a copy that could not be used when it came.
   void ask_again(ShardId shard, BlockKey key) { damage_[shard].blocks[++last_number_] = key; }
 
@@ -96,7 +98,10 @@ class Mender {
   bool may_yet_mend(ShardId shard);
   // Whether a server that is leaving the shard must keep it for now.
   [[nodiscard]] bool awaits_fill(ShardId shard) const;
-  // False while the shard has no other whole copy, and this primary is still checking its own.
+  // Whether the backup has yet to confirm a block that was mended in this epoch.
+  bool is_passing_on(ShardId shard);
+  // False until then, and while the shard has no other whole copy, and this primary is still
+  // checking its own.
   bool may_release(ShardId shard);
   void check_blocks(Nanos now);
   void offer(ShardId shard);
@@ -107,6 +112,7 @@ class Mender {
   std::uint64_t last_number_ = 0;
   std::map<ShardId, Nanos> leaving_;  // With the time of its next offer.
   std::map<ShardId, Epoch> given_up_;
+  std::map<ShardId, std::set<BlockKey>> passed_on_;  // Some may be confirmed by now.
   std::vector<Coverage> coverage_;
   std::map<ShardId, BlockKey> checking_;  // With the next key.
   std::set<ShardId> checked_;

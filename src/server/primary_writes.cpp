@@ -284,9 +284,11 @@ void PrimaryWrites::on_mend(Mend mend, Nanos now) {
   const bool is_from_copy = mend.full_epoch == mend.epoch;
   if (!is_from_copy && !commits_.has_room()) return mender_.ask_again(mend.shard, mend.block.key);
   if (block->commit != kNoCommit) commits_.bring_up_to_date(mend.block, *block, buffer_);
-  if (!mender_.take(mend, *block) || block->commit != kNoCommit) return;
-  if (is_from_copy && !block->doubtful) return;
-  commit_again(mend.block.key, mend.shard, *block, now);  // The backup may have the damage too.
+  if (!mender_.take(mend, *block) || (is_from_copy && !block->doubtful)) return;
+  // The backup may have the damage too.
+  if (block->commit != kNoCommit || commit_again(mend.block.key, mend.shard, *block, now)) {
+    mender_.note_passed_on(mend.shard, mend.block.key);
+  }
   conclude(now);
 }
 

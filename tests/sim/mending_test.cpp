@@ -137,6 +137,25 @@ TEST_F(Mending, ABackupThatIsSlowGetsEveryBlockThatItsPrimaryHasMended) {
   EXPECT_EQ(damaged_blocks(id), 0);
 }
 
+TEST_F(Mending, KeepsTheSoundCopiesUntilTheBackupHasThem) {
+  found(3, 1, 25);
+  const ShardConfig first = cluster_->map().shards[0];
+  const SavedData sound = stop(first.backup);
+  restart_damaged(first.primary);
+  cluster_->wait(3 * kSecond);
+  const ServerId id = cluster_->map().shards[0].backup;
+  ASSERT_EQ(damaged_blocks(id), kBlocks);
+  cluster_->servers[id].host().set_paused(true);
+  cluster_->servers[first.backup].start(&sound);
+  cluster_->wait(200 * kMillisecond);
+  ASSERT_EQ(damaged_blocks(first.primary), 0);
+  cluster_->servers[first.primary].stop(false);
+  cluster_->servers[id].host().set_paused(false);
+  cluster_->wait(5 * kSecond);
+  EXPECT_EQ(damaged_blocks(id), 0);
+  EXPECT_EQ(job_->read(kBlocks - 1), (Answer{FF_OK, {0, 77}}));
+}
+
 // Each part that goes on by itself costs a walk of all that is left.
 TEST_F(Mending, ABatchThatWaitsForSeedsStaysOneAndHoldsUpNoSmallWrite) {
   found(3, 1, 0.1);
