@@ -17,6 +17,12 @@ bool Backup::backs(ShardId shard, Epoch epoch) const {
 }
 
 void Backup::on_patches(LinkId link, Lane lane, const ReplicatePatches& message, Nanos now) {
+  if (message.patches.size() == sizeof(BlockHead)) {  // The seed of an unwritten block.
+    const auto head = read_head<BlockHead>(message.patches);
+    const BlockCopy zeros = replica_.blank({message.region, head.block}, head.epoch);
+    return on_replicate(
+        link, {.id = message.id, .epoch = head.epoch, .shard = head.shard, .block = zeros}, now);
+  }
   replica_.maps.notice(link, message.writer_map_epoch, now);
   WriteLog::Record& record =
       replica_.open_record(message.write, message.region, message.writer_map_epoch);

@@ -229,7 +229,7 @@ void Commits::on_replicated(const Replicated& reply, Nanos now) {
   if (!found) return;
   const Shipment& shipment = found.mapped();
   land(shipment);
-  if (shipment.is_whole && !reply.missed.empty()) pause(shipment.backup, now);
+  if (shipment.is_whole && !shipment.is_bare && !reply.missed.empty()) pause(shipment.backup, now);
   if (shipment.seed) on_seeded(shipment, *shipment.seed, reply);
 
   auto missed = reply.missed.begin();

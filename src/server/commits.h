@@ -112,6 +112,7 @@ class Commits {
     std::vector<std::uint32_t> entries;
     std::size_t patch_bytes = 0;
     std::optional<Seed> seed;
+    bool is_bare = false;  // The seed goes without its zeros, if the block is unwritten.
   };
   // What is due to one backup.
   struct Outlet {
@@ -129,8 +130,8 @@ class Commits {
   Outlet& outlet_to(ServerId backup);
   void send_wholes(ServerId backup, Nanos now);
   void send_whole(const Shipment& shipment, Replicate message, Nanos now);
-  void send_seed(const Shipment& shipment, const Seed& seed, Nanos now);
-  void on_seeded(const Shipment& shipment, const Seed& seed, const Replicated& reply);
+  void send_seed(Shipment shipment, const Seed& seed, Nanos now);
+  void on_seeded(Shipment shipment, const Seed& seed, const Replicated& reply);
   void end_seed(Seed seed);
   void end_outdated_seeds();
   std::uint64_t dispatch(Shipment shipment, LinkId link);

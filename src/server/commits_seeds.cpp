@@ -31,11 +31,11 @@ void Commits::seed(ShardId shard, BlockKey key, SeedFor purpose, Nanos now) {
   if (config.backup >= outlets_.size()) outlets_.resize(config.backup + 1);
   std::deque<Shipment>& line = outlets_[config.backup].wholes;
   line.insert(purpose == SeedFor::kSmallWrite ? line.begin() : line.end(),
-              {.backup = config.backup, .is_whole = true, .seed = seed});
+              {.backup = config.backup, .is_whole = true, .seed = seed, .is_bare = true});
   resend_at_ = std::min(resend_at_, now);
 }
 
-void Commits::send_seed(const Shipment& shipment, const Seed& seed, Nanos now) {
+void Commits::send_seed(Shipment shipment, const Seed& seed, Nanos now) {
   if (!seeds_.contains(seed)) return;
   Block& block = replica_.store.at(seed.shard, seed.key);
   const bool is_due =
@@ -43,13 +43,26 @@ void Commits::send_seed(const Shipment& shipment, const Seed& seed, Nanos now) {
   if (!is_due || !mender_.is_sound(seed.shard, seed.key, block)) {
     return end_seed(seed);
   }
+  if (block.written()) shipment.is_bare = false;
+  if (shipment.is_bare) {
+    const BlockHead head{seed.key.block, seed.epoch, seed.shard};
+    const LinkId link = replica_.peer(shipment.backup, now);
+    ++outlets_[shipment.backup].wholes_in_flight;
+    return replica_.network.send(
+        link, Lane::kDemand,
+        ReplicatePatches{.id = dispatch(shipment, link),
+                         .writer_map_epoch = seed.epoch,
+                         .region = seed.key.region,
+                         .bases = {Version{}},
+                         .patches = Payload{std::as_bytes(std::span(&head, 1))}});
+  }
   BlockCopy copy = block.written() ? replica_.store.copy_with_writes(seed.shard, seed.key, block)
                                    : replica_.blank(seed.key);
   copy.version.epoch = seed.epoch;
   send_whole(shipment, {.epoch = seed.epoch, .shard = seed.shard, .block = std::move(copy)}, now);
 }
 
-void Commits::on_seeded(const Shipment& shipment, const Seed& seed, const Replicated& reply) {
+void Commits::on_seeded(Shipment shipment, const Seed& seed, const Replicated& reply) {
   if (!seeds_.contains(seed)) return;
   Block& block = replica_.store.at(seed.shard, seed.key);
   if (reply.missed.empty()) {
@@ -62,7 +75,8 @@ void Commits::on_seeded(const Shipment& shipment, const Seed& seed, const Replic
     }
     return end_seed(seed);
   }
-  if (block.epoch != seed.epoch) {
+  // A backup of 0.2.0 takes a seed only with its bytes.
+  if (!std::exchange(shipment.is_bare, false) && block.epoch != seed.epoch) {
     block.is_refused = true;
     if (reply.is_unseen && block.doubtful) unseen_.insert({seed.shard, seed.key});
   }

@@ -156,6 +156,22 @@ TEST_F(Mending, KeepsTheSoundCopiesUntilTheBackupHasThem) {
   EXPECT_EQ(job_->read(kBlocks - 1), (Answer{FF_OK, {0, 77}}));
 }
 
+// The link would take 0.7 s for their zeros.
+TEST_F(Mending, SeedsUnwrittenBlocksWithoutTheirBytes) {
+  found(3, 1, 0.1);
+  ScriptedJob fresh(*cluster_, 0, ScriptedJob::shared_region(*cluster_, 2048));
+  stop(cluster_->map().shards[0].backup);
+  ASSERT_TRUE(cluster_->await([&] { return cluster_->map().shards[0].filling; }));
+  cluster_->wait(50 * kMillisecond);
+  std::vector<std::uint32_t> blocks(2048);
+  std::iota(blocks.begin(), blocks.end(), 0);
+  const auto batch = fresh.start_add(blocks, 1);
+  cluster_->wait(300 * kMillisecond);
+  EXPECT_TRUE(fresh.is_done(batch));
+  EXPECT_EQ(fresh.await(batch).status, FF_OK);
+  EXPECT_EQ(fresh.read(2047), (Answer{FF_OK, {1}}));
+}
+
 // Each part that goes on by itself costs a walk of all that is left.
 TEST_F(Mending, ABatchThatWaitsForSeedsStaysOneAndHoldsUpNoSmallWrite) {
   found(3, 1, 0.1);
