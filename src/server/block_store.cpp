@@ -138,7 +138,7 @@ bool BlockStore::replace(ShardId shard, const BlockCopy& copy) {
 void BlockStore::mend(ShardId shard, const BlockCopy& copy) {
   Block& block = at(shard, copy.key);
   if (!block.written() || copy.version != block.version() ||
-      checksum(copy.key, frames_.at(block.frame)) == block.crc ||
+      (!block.is_damaged && checksum(copy.key, frames_.at(block.frame)) == block.crc) ||
       copy.data.size() != frames_.at(block.frame).size() ||
       checksum(copy.key, copy.data) != copy.crc) {
     return;

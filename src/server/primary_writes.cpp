@@ -226,6 +226,10 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
       effective = as_whole_block(key, patches, block_bytes, buffer_);
     }
   }
+  // A damaged block can't be seeded, so it is first mended, if a server that is up can do that.
+  if (block.is_damaged && block.epoch != head.epoch && mender_.is_mending(head.shard)) {
+    return mender_.objection_to(head.shard, key, block);
+  }
   if (!salvaging_.clears_write(head.shard, key.region)) return Reason::kRetry;
   if (!block.written()) {
     if (const auto refusal = replica_.refusal_of_new_block(head.shard)) return refusal;

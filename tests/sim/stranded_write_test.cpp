@@ -123,7 +123,18 @@ TEST_P(StrandedWrite, IsMadeAgainFromItsPatches) {
   expect_mended();
 }
 
-using StrandedRepair = StrandedWrite;
+class StrandedRepair : public StrandedWrite {
+ protected:
+  void fail_to_write_and_damage() {
+    job_.timeout_ns = 20 * kMillisecond;
+    EXPECT_NE(job_.write(0, {1, 77}), FF_OK);
+    job_.timeout_ns = 2 * kSecond;
+    new_epoch();
+    cluster_.wait(20 * kMillisecond);
+    damage();
+    reconnect();
+  }
+};
 
 // A damaged block can't be seeded.
 TEST_P(StrandedRepair, LeavesTheOldBackupsCopyGoodIfTheBlockIsDamagedAgain) {
@@ -133,13 +144,32 @@ TEST_P(StrandedRepair, LeavesTheOldBackupsCopyGoodIfTheBlockIsDamagedAgain) {
   ASSERT_TRUE(cluster_.await([&] { return shard().filling; }));
   cluster_.wait(20 * kMillisecond);
   damage();
-  job_.timeout_ns = 20 * kMillisecond;
-  EXPECT_NE(job_.write(0, {1, 77}), FF_OK);
-  job_.timeout_ns = 2 * kSecond;
-  new_epoch();
+  fail_to_write_and_damage();
+  expect_mended();
+}
+
+// Here the second flip can't undo the first.
+TEST_P(StrandedRepair, LeavesItGoodIfAnotherBitIsDamaged) {
+  cut_primary();
+  const ServerId drained = shard().backup;
+  cluster_.control.edit([&](ClusterMap& next) { next.servers[drained].draining = true; });
+  ASSERT_TRUE(cluster_.await([&] { return shard().filling; }));
   cluster_.wait(20 * kMillisecond);
-  damage();
-  reconnect();
+  flip_a_bit(primary_, 0, {region_.id, 0}, 9);
+  fail_to_write_and_damage();
+  expect_mended();
+}
+
+// The write can't wait for a server that may be dead.
+TEST_P(StrandedRepair, LeavesItGoodIfTheOldBackupIsDown) {
+  ServerHost& backup = cluster_.servers[shard().backup];
+  const SavedData saved = backup.save();
+  flip_a_bit(primary_, 0, {region_.id, 0}, 9);
+  backup.stop(true);
+  cluster_.wait(3 * kSecond);
+  cut_primary();
+  fail_to_write_and_damage();
+  backup.start(&saved);
   expect_known_issue([&] { expect_mended(); });
 }
 
