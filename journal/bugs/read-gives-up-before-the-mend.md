@@ -18,7 +18,8 @@ The last row stays. Nobody can tell a paused server from a dead one, and reads w
 and [the shard now counts as degraded](status-ignores-the-only-sound-copy.md) until then.
 
 **Caused by the fix.** Independent testing cut the two copies apart, and later sealed reads timed out. The refusal marked the server as silent, and its next answer undid that. The read itself now remembers who refused it.
-On the real programs the slowest read then took 7 ms. `DamagedSealedRead.GoesToTheBackupWhileThePrimaryCantBeMended` has the same steps, but also passes without this fix, for a reason that was not found.
+On the real programs the slowest read then took 7 ms. `DamagedSealedRead.GoesToTheBackupWhileThePrimaryCantBeMended` shows it, and fails without this fix.
+Its first version passed either way: it read from an odd node, and those begin with the backup. It now reads from an even one, and requires the primary's refusal.
 
 **Test.** `DamagedRead.OutlastsMoreDamageJustAfterTheMend` and `DamagedSealedRead.WaitsWhileTheBackupIsDown`, which both failed.
 

@@ -14,3 +14,5 @@ A copy can't tell which of the servers that are down was a base: it may have res
 **Test.** `LeavingCopy.KeepsItsShardDegradedWhileItIsDown` and the two after it, and `RoomStatusTest.SoIsAMovingShardWhoseBaseIsDamaged`.
 
 **Cost.** A shard with a block that has no sound copy stays degraded while any server is down, until that is started, if only empty, or the block is written whole or deleted.
+That includes a server that was killed, since the others can't tell it from one that stopped with a saved file. An older reproduction flips a bit in a busy block, kills its backup and waits for no shard to be degraded, so it now fails.
+Its fill does end: the third server has the block, and the count goes to 0 once the killed server is started or the block is written whole.

@@ -35,17 +35,23 @@ Dropped on paper:
 `DamageUnderAWrite.IsMendedFromAFillingBackupThatHadPulledTheBlock` required its add to fail. That add now waits for its seed and succeeds, and the test requires that.
 
 **Cost.** During a fill, each block's first write takes a round trip for its seed. For a block that has yet to be pulled that replaces the whole copy that followed its patches.
-For others, and for unwritten ones, it is 4 KB more to the backup. After any other change of a shard only the first writes pay. Heartbeats have one more list.
+For other written ones it is 4 KB more to the backup. After any other change of a shard only the first writes pay. Heartbeats have one more list.
 
-**Caused by the fix.** Independent testing found two bugs in the first version.
+**Caused by the fix.** Independent testing found three bugs in the first version.
 
 | how it showed | cause | fix |
 |---|---|---|
 | During a fill, four scatters of 32,768 rows, one to a block, failed after 10 s, and so did another job's write. | A write awaited its first seed, and each waking walked all the blocks that were left. All seeds stood in one line. | It awaits its last, and a small write's seeds go first. The scatters took 1.6 to 2 s on a busy machine, and 0.2 to 0.7 s before there were seeds. |
-| Blocks that a primary had mended stayed damaged on a slow backup. | They were passed on as seeds, and those still in line were dropped once the backup had taken one. | Those are always sent. |
+| Blocks that a primary had mended stayed damaged on a slow backup. | They were passed on as seeds, and those still in line were dropped once the backup had taken one. | Those are always sent. So is one that was in line for a write when its block was mended, which was found by reading and has no test. |
+| At 0.5 Gb/s, four to seven of eight such scatters to unwritten blocks still failed after 10 s. | Each row of 8 bytes sent 4 KB of zeros first. | Such a seed is a `ReplicatePatches` with no patch. The scatters take 3.2 s, and 2.5 s in 0.2.0. A new message would have ended upgrades of one server at a time. A 0.2.0 backup misses this one and is sent the zeros, and smaller scatters succeeded beside one. |
 
-The tests are `Mending.ABatchThatWaitsForSeedsStaysOneAndHoldsUpNoSmallWrite` and `Mending.ABackupThatIsSlowGetsEveryBlockThatItsPrimaryHasMended`. Seeds are charged to no tenant.
+The tests are `Mending.SeedsUnwrittenBlocksWithoutTheirBytes`, `Mending.ABatchThatWaitsForSeedsStaysOneAndHoldsUpNoSmallWrite` and `Mending.ABackupThatIsSlowGetsEveryBlockThatItsPrimaryHasMended`. Seeds are charged to no tenant.
+A written block's seed still has all its bytes, even if the backup has pulled it, so scatters to that many written blocks may time out in the same way.
 
-**Left open.** A damaged block can't be seeded, so a whole write of it, or its mending from an earlier epoch, still raises its epoch on the primary alone. If it is damaged again before a second server has it,
-the old copy is refused. `StrandedRepair.LeavesTheOldBackupsCopyGoodIfTheBlockIsDamagedAgain` is an expected failure. No fix was built. A whole write could wait for the mend, but not for a base that may be dead.
-A mend could keep the sound copy's own version, but then two seeds of one epoch need versions that differ.
+**Whole writes of damaged blocks.** A damaged block can't be seeded, so a whole write of it raised its epoch on the primary alone, and after more damage there the old copy was refused. Independent testing showed it in 3 of 3 runs.
+Such a write now waits until the servers that are up have answered, and the mended block is seeded. In 2 of 2 runs the write timed out and the block was kept. The cost is that wait, in which the write can time out if one of them is cut off.
+`StrandedRepair.LeavesTheOldBackupsCopyGoodIfTheBlockIsDamagedAgain` still failed then, for another bug: its second flip undid the first, and a block that was marked as damaged but had the right bytes was never mended. It now is.
+`StrandedRepair.LeavesItGoodIfAnotherBitIsDamaged` flips two different bits. Both fail without the wait.
+
+**Left open.** The write can't wait for a server that is down, which may be dead: `StrandedRepair.LeavesItGoodIfTheOldBackupIsDown` is an expected failure.
+By reading, a mend from an earlier epoch with another version also raises the epoch on the primary alone. It could keep the sound copy's own version, but then two seeds of one epoch need versions that differ. That was not built.
