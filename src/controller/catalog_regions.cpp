@@ -1,6 +1,4 @@
 // The catalog's rules for regions and their names.
-#include <ranges>
-
 #include "base/pack.h"
 #include "base/size.h"
 #include "controller/capacity.h"
@@ -176,24 +174,25 @@ void Catalog::require_free_name(const RegionRecord& region) const {
 
 // Only those who may write a region can lock it, or go on keeping others out.
 void Catalog::require_free_lock(const RegionRecord& lock) const {
-  const auto all = regions_ | std::views::values;
-  const auto locked = std::ranges::find(all, lock.spec.name, [](const RegionRecord& region) {
-    return region.published ? lock_name(region.info.full_id()) : "";
+  const auto locked = std::ranges::find_if(regions_, [&](const auto& each) {
+    return each.second.published && lock_name(each.second.info.full_id()) == lock.spec.name;
   });
-  if (locked == all.end() || is_orphan(*locked)) fail(FF_NOT_FOUND, "the region has been deleted");
-  const RegionRecord& region = *locked;
+  if (locked == regions_.end() || is_orphan(locked->second)) {
+    fail(FF_NOT_FOUND, "the region has been deleted");
+  }
+  const RegionRecord& region = locked->second;
   const auto may_write = [&](const RegionRecord& other) {
     return permission(other.tenant, region.tenant, region.spec.name) == Permission::kWrite;
   };
   if (!may_write(lock)) {
     fail(FF_DENIED, "tenant '{}' may not write the region", tenant(lock.tenant).name);
   }
-  for (const RegionRecord& other : all) {
+  for (const auto& [id, other] : regions_) {
     if (other.spec.name != lock.spec.name || !may_write(other)) continue;
     fail(FF_EXISTS,
          "a put on node {} is overwriting '{}'. If that node is gone for good, an operator can "
          "end its lock with `fairfetch region delete --id {}`",
-         other.creator.node, region.spec.name, other.info.id);
+         other.creator.node, region.spec.name, id);
   }
 }
 
