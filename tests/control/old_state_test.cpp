@@ -196,6 +196,7 @@ TEST_F(OldState, AProgramThatOutlivesARestoreGetsNoOldBytesOfItsOwn) {
   for (int start = 0; start < 2; ++start) {
     cluster->revive();
     EXPECT_THAT([&] { read(own, 0); }, Fails(FF_NOT_FOUND, ""));
+    EXPECT_THAT([&] { return job.reopen(own.id(), ""); }, Fails(FF_NOT_FOUND, ""));
     EXPECT_EQ(read(named, 0), 100);
     stop_daemons();
   }

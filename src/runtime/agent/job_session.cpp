@@ -215,6 +215,8 @@ class JobSession {
       if (is_rolled_back(asked, found.region)) {
         restored.status = FF_NOT_FOUND;
         node_.claims.release(tenant_.id, found.region.id, signature_.owner());
+        // Or another of the job's processes could still open it.
+        node_.claims.discard(name_, found.region.id, Lifetime::kJob);
         continue;
       }
       restored.writable = reopened(asked, found.region).region.writable;

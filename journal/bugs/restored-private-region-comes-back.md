@@ -1,0 +1,15 @@
+# After a restore, a private region that had been refused still gave the backup's bytes
+
+**Found by.** Independent testing of the fix that refuses such regions.
+
+**How it showed.** The owner got `FF_NOT_FOUND`, and handed the region to a worker, which read the old bytes. After 33 more starts of the controller the owner's own handle worked again.
+
+**Cause.** Only that handle was refused. The region stayed in the catalog, where an open by id makes no such check, and the map remembers only 32 terms.
+
+**Fix.** The agent discards the region when it refuses the handle.
+
+**Test.** `OldState.AProgramThatOutlivesARestoreGetsNoOldBytesOfItsOwn` now also opens it by id.
+
+**Cost.** None.
+
+**Left.** Until some process is refused, another can read it: `OldState.NorOfWhatAWorkerHasWritten`. So can anyone, if it was hidden at the backup and published afterwards.
