@@ -1,8 +1,10 @@
-"""What an agent serves when it is continued."""
+"""What an agent serves when it is continued, or as it stops."""
 
+import contextlib
 import os
 import signal
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -24,3 +26,34 @@ def test_a_continued_agent_serves_nothing_that_was_deleted_meanwhile():
             threading.Timer(0.5, os.kill, (agent, signal.SIGCONT)).start()
         with pytest.raises(fairfetch.Error):
             region.read(0)
+
+
+def test_an_agent_that_waits_for_a_write_as_it_stops_still_enforces_a_revocation():
+    credential = output(FAIRFETCH, "tenant", "add", "guest").split()[-1]
+    job = fairfetch.Job(timeout_ms=600_000)
+    job.store("lent", np.ones(9))
+    output(FAIRFETCH, "region", "grant", "default/lent", "guest")
+    lent = fairfetch.Job(credential=credential).open("default/lent")
+    own = job.store("own", np.ones(9), writable=True)
+
+    def write():
+        with contextlib.suppress(fairfetch.Error):
+            own[0] = 2
+
+    agent, server = first("agent"), first("server")
+    os.kill(server, signal.SIGSTOP)  # With one of two, writes wait.
+    writer = threading.Thread(target=write)
+    try:
+        lent.read(0)
+        writer.start()
+        time.sleep(1)
+        os.kill(agent, signal.SIGTERM)
+        time.sleep(1)
+        output(FAIRFETCH, "region", "revoke", "default/lent", "guest")
+        with pytest.raises(fairfetch.Error):
+            for _ in range(300):
+                lent.read(0)
+                time.sleep(0.1)
+    finally:
+        os.kill(server, signal.SIGCONT)
+        writer.join()

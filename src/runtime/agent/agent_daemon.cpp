@@ -151,6 +151,26 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   JobTable jobs(runtime, config.nodes[id], roll, {config.directory, id, registration->cluster_id});
   Warden warden(*catalog);
   const JobServices node{runtime, *catalog, claims, jobs, roll, warden, *registration};
+  // These outlast the reception, which serves jobs for as long as it waits for their writes.
+  const std::jthread checker([&](const std::stop_token& stop) {
+    repeat(kSweepPeriod, stop, [&] {
+      try {
+        warden.look(runtime.map()->revocations);
+      } catch (const std::exception& error) {
+        spdlog::warn("can't check the jobs' rights: {}", error.what());
+      }
+    });
+  });
+  // The vigil must not wait for a controller that hangs.
+  const std::jthread watcher([&](const std::stop_token& stop) {
+    repeat(kWatchPeriod, stop, [&] {
+      try {
+        for (Partition* partition : runtime.partitions()) partition->keep_watch();
+      } catch (const std::exception& error) {
+        spdlog::warn("can't keep watch: {}", error.what());
+      }
+    });
+  });
   const Reception reception(agent_socket(config.directory, id), node);
   TallyRecorder recorder(tally_file(config, Role::kAgent, id), [&] { return runtime.tally(); });
   const auto admin = std::move(bound_admin);  // Its handlers must end before all of the above.
@@ -161,23 +181,7 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   const std::jthread tidier([&](const std::stop_token& stop) {
     repeat(kSweepPeriod, stop, [&] { tidy_up(node, stop); });
   });
-  // Nor must the vigil wait for a controller that hangs.
-  const std::jthread checker([&](const std::stop_token& stop) {
-    repeat(kSweepPeriod, stop, [&] {
-      try {
-        warden.look(runtime.map()->revocations);
-      } catch (const std::exception& error) {
-        spdlog::warn("can't check the jobs' rights: {}", error.what());
-      }
-    });
-  });
-  while (!stop_signal.wait_for(kWatchPeriod)) {
-    try {
-      for (Partition* partition : runtime.partitions()) partition->keep_watch();
-    } catch (const std::exception& error) {
-      spdlog::warn("can't keep watch: {}", error.what());
-    }
-  }
+  stop_signal.wait();
 }
 
 }  // namespace ff
