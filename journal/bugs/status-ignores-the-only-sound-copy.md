@@ -14,5 +14,8 @@ A copy can't tell which of the servers that are down was a base: it may have res
 **Test.** `LeavingCopy.KeepsItsShardDegradedWhileItIsDown` and the two after it, and `RoomStatusTest.SoIsAMovingShardWhoseBaseIsDamaged`.
 
 **Cost.** A shard with a block that has no sound copy stays degraded while any server is down, until that is started, if only empty, or the block is written whole or deleted.
-That includes a server that was killed, since the others can't tell it from one that stopped with a saved file. An older reproduction flips a bit in a busy block, kills its backup and waits for no shard to be degraded, so it now fails.
-Its fill does end: the third server has the block, and the count goes to 0 once the killed server is started or the block is written whole.
+
+**Also caused by the fix.** That included a server that was killed, which has nothing to give. An older reproduction flips a bit in a busy block, kills its backup and waits for no shard to be degraded, and it failed.
+Nobody could tell a crash from a clean stop. A server now tells the controllers before it saves, and one that hangs up while it is heard, with no such word, has crashed. Damage that waits only for such servers doesn't count.
+A controller that has restarted knows of no crash, and so counts it. If the last word is lost, a stop passes for a crash, as in 0.2.0. Each stop takes 20 ms longer.
+The tests are `ControllerTest.AServerHasCrashedIfItHangsUpWithNoWordOfASave` and `RoomStatusTest.DamageWaitsForAServerThatIsDownUnlessThatHasCrashed`. Only the two reproductions cover the server's part, and both pass.

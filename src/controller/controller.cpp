@@ -51,6 +51,7 @@ class ControllerMachine final : public Controller {
     const ServerId id = peer->second.server;
     peers_.erase(peer);
     if (id == kNoServer || servers_[id].link != link) return;
+    servers_[id].has_crashed = detector_.is_heard(id) && !servers_[id].last.is_saving;
     detector_.link_closed(id);
     due_ = std::min(due_, now + detector_.reconnect_ns());
   }
@@ -104,8 +105,8 @@ class ControllerMachine final : public Controller {
 
   [[nodiscard]] ServerReport report(ServerId server) const override {
     const Heartbeat& last = servers_[server].last;
-    return {detector_.is_heard(server), last.map_epoch, last.used_blocks, last.entry.incarnation,
-            holdings_[server]};
+    return {detector_.is_heard(server), last.map_epoch,    last.used_blocks,
+            last.entry.incarnation,     holdings_[server], servers_[server].has_crashed};
   }
 
   [[nodiscard]] bool is_linked(NodeId node) const override {
@@ -168,6 +169,7 @@ class ControllerMachine final : public Controller {
   struct Server {
     Heartbeat last;
     LinkId link = kNoLink;
+    bool has_crashed = false;
     // The first map seen here with the server's present incarnation and state. Incarnations have
     // no order and heartbeats can be old, so only one that was sent after this map can overturn it.
     Epoch settled = 0;
@@ -242,6 +244,7 @@ class ControllerMachine final : public Controller {
     update(link, peer, heartbeat.map_epoch);
     if (mark_.replaces(heartbeat.mark)) network_.send(link, Lane::kDemand, mark_);
     Server& server = servers_[id];
+    server.has_crashed = false;
     // A server that is emptied takes its claim back.
     if (std::exchange(server.claimant, heartbeat.entry.incarnation) != heartbeat.entry.incarnation)
       server.claimed = 0;

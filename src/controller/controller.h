@@ -47,6 +47,7 @@ struct ServerReport {
   std::uint64_t used_blocks = 0;
   std::uint64_t incarnation = 0;
   std::vector<Holding> holdings;
+  bool has_crashed = false;  // Its link closed while it was heard, with no word of a save.
 };
 
 // Servers send it Heartbeats and agents MapQuerys, on links that they open. It sends each new map

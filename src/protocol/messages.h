@@ -403,8 +403,9 @@ struct Holding {
   std::uint32_t blocks = 0;
   bool is_short = false;    // It had no room for a block of the shard, and has freed none since.
   bool is_damaged = false;  // It has damaged blocks that another server may yet mend.
+  bool awaits_only_absent = false;  // Of those servers, none is up.
 
-  FF_FIELDS(shard, blocks, is_short, is_damaged)
+  FF_FIELDS(shard, blocks, is_short, is_damaged, awaits_only_absent)
   bool operator==(const Holding&) const = default;
 };
 
@@ -461,9 +462,10 @@ struct Heartbeat {
   std::vector<Recovery> recoveries;
   CommitMark mark;
   std::vector<ShardEpoch> given_up;  // Epochs that it asks to have ended, as their primary.
+  bool is_saving = false;            // It is about to stop, so the end of its link is no crash.
 
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,
-            last_region, laggards, rewrites, recoveries, mark, given_up)
+            last_region, laggards, rewrites, recoveries, mark, given_up, is_saving)
 };
 
 // ---- Broken paths ----

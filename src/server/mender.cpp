@@ -169,7 +169,10 @@ std::optional<Mend> Mender::sound_copy(ShardId shard, BlockKey key) {
 }
 
 void Mender::add_to(Heartbeat& heartbeat) {
-  for (Holding& each : heartbeat.holdings) each.is_damaged = may_yet_mend(each.shard);
+  for (Holding& each : heartbeat.holdings) {
+    each.is_damaged = may_yet_mend(each.shard);
+    each.awaits_only_absent = each.is_damaged && holds(each.shard) && !is_mending(each.shard);
+  }
   for (const auto& [shard, epoch] : given_up_) {
     if (replica_.config(shard, epoch) != nullptr) heartbeat.given_up.push_back({shard, epoch});
   }

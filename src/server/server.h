@@ -37,6 +37,12 @@ class Server final : public Machine {
   [[nodiscard]] bool has_joined() const { return has_joined_; }
   [[nodiscard]] bool has_resumed() const { return has_resumed_; }
 
+  // Tells the controllers that it is about to save and stop, or that it goes on after all.
+  void announce_saving(bool is_saving, Nanos now) {
+    is_saving_ = is_saving;
+    send_heartbeat(now);
+  }
+
   // ---- Saving. Nothing else may be called from the first of these on. ----
 
   // The incarnation whose roles the data can take up again. 0 if it never had any.
@@ -113,6 +119,7 @@ class Server final : public Machine {
   bool has_joined_ = false;
   bool has_resumed_ = false;
   Nanos next_heartbeat_ = 0;
+  bool is_saving_ = false;
   Nanos maps_paid_at_ = 0;
   Nanos next_sweep_ = 0;
   std::vector<Transfer> batch_;  // The last pick for the bulk lane.

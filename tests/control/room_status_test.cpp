@@ -84,6 +84,22 @@ TEST_F(RoomStatusTest, SoIsAMovingShardWhoseBaseIsDamaged) {
   EXPECT_EQ(describe_cluster(state, all, false)["degraded_shards"], 1);
 }
 
+TEST_F(RoomStatusTest, DamageWaitsForAServerThatIsDownUnlessThatHasCrashed) {
+  found("abc");
+  join(kCapacityBlocks);
+  map.servers[3].up = false;
+  state.map = std::make_shared<ClusterMap>(map);
+  std::vector<ServerReport> all = reports();
+  Holding& holding = all[map.shards[0].primary].holdings.emplace_back(
+      Holding{.blocks = 1, .is_damaged = true, .awaits_only_absent = true});
+  const auto degraded = [&] { return describe_cluster(state, all, false)["degraded_shards"]; };
+  EXPECT_EQ(degraded(), 1);
+  all[3].has_crashed = true;
+  EXPECT_EQ(degraded(), 0);
+  holding.awaits_only_absent = false;
+  EXPECT_EQ(degraded(), 1);
+}
+
 TEST_F(RoomStatusTest, ASecondCopyThatIsWithheldIsAProblem) {
   found("a");
   reserve(kCapacityBlocks / 2);

@@ -71,6 +71,24 @@ TEST_F(ControllerTest, ASilentServerIsSuspectedInTimeAndEveryoneIsTold) {
   EXPECT_TRUE(stored->servers[1].up);
 }
 
+TEST_F(ControllerTest, AServerHasCrashedIfItHangsUpWithNoWordOfASave) {
+  silent = {2};
+  run(2 * kTiming.suspect_ns);
+  controller->on_message(2, Lane::kDemand,
+                         Heartbeat{.server = 1,
+                                   .entry = servers[1],
+                                   .cluster_id = 1,
+                                   .map_epoch = stored->epoch,
+                                   .is_saving = true},
+                         now);
+  for (const LinkId link : {1, 2, 3}) controller->on_closed(link, now);
+  EXPECT_TRUE(controller->report(0).has_crashed);
+  EXPECT_FALSE(controller->report(1).has_crashed);
+  EXPECT_FALSE(controller->report(2).has_crashed) << "it may have been cut off";
+  run(kTiming.heartbeat_ns);
+  EXPECT_FALSE(controller->report(0).has_crashed);
+}
+
 TEST_F(ControllerTest, AMapIsInForceOnceNoAgentCanServeUnderAnOlderOne) {
   const auto report = [&](std::vector<NodeId> laggards) {
     const Heartbeat last{

@@ -73,12 +73,25 @@ Json describe_want_of_room(const ClusterMap& map, std::uint64_t reserved_blocks,
   return problems;
 }
 
+// Whether some servers are down, and none of them can come back with its data.
+bool have_all_absent_crashed(const ClusterMap& map, const std::vector<ServerReport>& reports) {
+  bool is_any_down = false;
+  for (std::size_t id = 0; id < map.servers.size(); ++id) {
+    if (map.servers[id].up) continue;
+    if (!reports[id].has_crashed) return false;
+    is_any_down = true;
+  }
+  return is_any_down;
+}
+
 // By shard: whether a copy or a base has damaged blocks that are still to be replaced.
 std::vector<bool> damaged_shards(const ClusterMap& map, const std::vector<ServerReport>& reports) {
   std::vector<bool> damaged(map.shards.size());
+  const bool is_waiting_in_vain = have_all_absent_crashed(map, reports);
   for (std::size_t server = 0; server < reports.size(); ++server) {
     for (const Holding& holding : reports[server].holdings) {
       if (!holding.is_damaged || holding.shard >= damaged.size()) continue;
+      if (holding.awaits_only_absent && is_waiting_in_vain) continue;
       if (map.shards[holding.shard].has_role(static_cast<ServerId>(server)))
         damaged[holding.shard] = true;
     }

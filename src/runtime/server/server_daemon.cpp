@@ -21,6 +21,9 @@
 namespace ff {
 namespace {
 
+// Closing a link may drop what was last sent on it.
+constexpr std::chrono::milliseconds kTimeForLastWord{20};
+
 ServerOptions server_options(const ClusterConfig& config, ServerId id, std::uint64_t incarnation) {
   const ServerConfig& own = config.servers[id];
   return {.id = id,
@@ -106,6 +109,8 @@ class ServerDaemon {
   // To its peers, a server that fails here was paused and lost its links.
   bool try_to_save() {
     change_state([](SaveState& state) { state.is_saving = true; });
+    announce_saving(true);
+    std::this_thread::sleep_for(kTimeForLastWord);
     host_->pause();
     if (server_->saved_incarnation() == 0) return true;
     const std::uint64_t blocks = server_->store().frames().used();
@@ -120,11 +125,18 @@ class ServerDaemon {
       spdlog::error("{}. The server keeps its blocks{}: stop it again once that is mended",
                     error.what(), is_frozen_ ? "" : " and serves them");
       if (!is_frozen_) host_->resume(*server_);
+      announce_saving(false);
       change_state([&](SaveState& state) {
         state = {.failures = state.failures + 1, .last_failure = error.what()};
       });
       return false;
     }
+  }
+
+  void announce_saving(bool is_saving) {
+    if (is_frozen_) return;
+    const Host::Guard guard(*host_);
+    server_->announce_saving(is_saving, guard.now());
   }
 
   void change_state(const std::function<void(SaveState&)>& change) {
