@@ -79,6 +79,20 @@ class CutOffTest : public DeploymentTest {
     EXPECT_NE(try_read(region), FF_OK);
     EXPECT_NE(ff_read(region.get(), 9, Stamped().words.data()), FF_OK);
   }
+  static void expect_cache_still_served(const fairfetch::Region& region) {
+    expect_known_issue([&] { EXPECT_NE(ff_peek(region.get(), 0, nullptr), FF_OK); });
+    expect_known_issue([&] { EXPECT_NE(try_gather(region), FF_OK); });
+    expect_known_issue([&] { EXPECT_NE(try_read(region), FF_OK); });
+  }
+  // A new secret for the controller and these servers cuts the others off, as a partition would.
+  ClusterConfig cut_off_all_but(const std::vector<ServerId>& rest) {
+    cluster->stop(Role::kController, 0);
+    for (const ServerId id : rest) cluster->stop(Role::kServer, id);
+    write_private_file(directory / "secret", random_token());
+    cluster->start(Role::kController, 0);
+    for (const ServerId id : rest) cluster->start(Role::kServer, id);
+    return load_config(directory / "cluster.toml");
+  }
 
   static constexpr std::uint32_t kImpatientMs = 3000;
   std::size_t controllers = 1;
@@ -270,6 +284,18 @@ TEST_F(CutOffTest, ADeletionWaitsForANodeThatANewControllerHasNotHeardYet) {
   cluster->signal(Role::kAgent, 1, SIGCONT);
 }
 
+// The agent runs, but dials again only at its next heartbeat.
+TEST_F(CutOffTest, ADeletionWaitsForARunningNodeThatHasYetToDialANewController) {
+  for (int round = 0; round < 3; ++round) {
+    seal(attach(), 100);
+    const auto table = warm(attach(1).open("table"));
+    cluster->stop(Role::kController, 0);
+    restart(Role::kController, 0);
+    operators().remove_region("default", "table");
+    EXPECT_NE(try_read(table), FF_OK);
+  }
+}
+
 TEST_F(PartitionTest, ADeletionDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt) {
   store("data", 100);
   show_only_controller_1_to(
@@ -283,23 +309,45 @@ TEST_F(PartitionTest, ADeletionDoesNotSucceedWhileANodeAndItsServersCanGoOnWitho
   EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(region) == FF_NOT_FOUND; }));
 }
 
-// A new secret for all the rest cuts node 1 and server 0 off, as a partition would.
 TEST_F(CutOffTest, ANodeThatIsCutOffWithAServerStopsServingARevokedJob) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
   const auto table = warm_patiently(attach_as(guest).open("default/table"));
-  const std::array<ServerId, 2> rest{1, 2};
-  cluster->stop(Role::kController, 0);
-  for (const ServerId id : rest) cluster->stop(Role::kServer, id);
-  write_private_file(directory / "secret", random_token());
-  cluster->start(Role::kController, 0);
-  for (const ServerId id : rest) cluster->start(Role::kServer, id);
-  const OperatorClient operators(load_config(directory / "cluster.toml"));
+  attach().create("wide", {kBlocks * kBlockBytes, FF_REGION_SEALED}).seal();
+  cluster->grant("default", "wide", "guest", false);
+  const auto uncached = attach_as(guest, kImpatientMs).open("default/wide");
+  const ClusterConfig config = cut_off_all_but({1, 2});
+  const OperatorClient operators(config);
   ASSERT_TRUE(succeeds_in_time([&] { operators.set_tenant("guest", {.weight = 2}); }));
   EXPECT_THAT([&] { operators.grant("default", "*", "guest", Permission::kNone); },
               Fails(FF_UNAVAILABLE, "the change is made, but node 1 and server"));
   outwait_vigil();
-  expect_known_issue([&] { EXPECT_NE(try_read(table), FF_OK); });
+  expect_cache_still_served(table);
+  // Server 0 has some of these.
+  const auto reads_any = [&] {
+    std::array<ff_ticket, kBlocks / kExtentBlocks> tickets{};
+    std::array<Status, tickets.size()> statuses{};
+    std::array<Stamped, tickets.size()> out;
+    for (std::size_t at = 0; at < tickets.size(); ++at)
+      statuses[at] = ff_read_start(uncached.get(), at * kExtentBlocks, &out[at], &tickets[at]);
+    for (std::size_t at = 0; at < tickets.size(); ++at) {
+      if (statuses[at] == FF_PENDING) statuses[at] = ff_wait(uncached.get()->job, tickets[at]);
+    }
+    return std::ranges::count(statuses, FF_OK) > 0;
+  };
+  expect_known_issue([&] { EXPECT_FALSE(wait_until(kPatience, reads_any)); });
+}
+
+TEST_F(CutOffTest, ANodeThatIsCutOffAloneServesNothingOnceARevocationHasSucceeded) {
+  seal(attach(), 100);
+  cluster->grant("default", "table", "guest", false);
+  const auto table = warm_patiently(attach_as(guest).open("default/table"));
+  const ClusterConfig config = cut_off_all_but({0, 1, 2});
+  const OperatorClient operators(config);
+  ASSERT_TRUE(
+      succeeds_in_time([&] { operators.grant("default", "table", "guest", Permission::kNone); }));
+  outwait_vigil();
+  expect_cache_still_served(table);
 }
 
 TEST_F(PartitionTest, ARevocationDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt) {
@@ -348,6 +396,10 @@ TEST_F(PairTest, AnAddedServerDoesNotHideThatANodeCanGoOnWithAnOldOne) {
   cluster->signal(Role::kServer, 1, SIGCONT);
   cluster->wait_healthy();
   EXPECT_TRUE(succeeds_in_time(revoke));
+
+  // One server of three is enough for a node to go on with.
+  signal_both(SIGSTOP);
+  EXPECT_THAT(revoke, Fails(FF_UNAVAILABLE, "node 1 and server 1 can't be reached"));
   signal_both(SIGCONT);
   expect_denied_soon(table);
 }

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/checksum.h"
+#include "known_issue.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -170,6 +171,21 @@ TEST_F(Mending, SeedsUnwrittenBlocksWithoutTheirBytes) {
   EXPECT_TRUE(fresh.is_done(batch));
   EXPECT_EQ(fresh.await(batch).status, FF_OK);
   EXPECT_EQ(fresh.read(2047), (Answer{FF_OK, {1}}));
+}
+
+// The link takes 0.7 s for their seeds.
+TEST_F(Mending, AScatterToWrittenBlocksDoesNotTimeOutDuringAFill) {
+  found(3, 1, 0.1);
+  job_->timeout_ns = 300 * kMillisecond;
+  std::vector<std::uint32_t> blocks(2048);
+  std::iota(blocks.begin(), blocks.end(), 0);
+  ASSERT_EQ(job_->await(job_->start_add(blocks, 1)).status, FF_OK);
+  stop(cluster_->map().shards[0].backup);
+  ASSERT_TRUE(cluster_->await([&] { return cluster_->map().shards[0].filling; }));
+  cluster_->wait(50 * kMillisecond);
+  const Status status = job_->await(job_->start_add(blocks, 1)).status;
+  EXPECT_TRUE(status == FF_OK || status == FF_WRITE_UNKNOWN) << status;
+  expect_known_issue([&] { EXPECT_EQ(status, FF_OK); });
 }
 
 // Each part that goes on by itself costs a walk of all that is left.
