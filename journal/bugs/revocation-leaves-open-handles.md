@@ -25,13 +25,13 @@ A deletion waits out the vigil of a silent node that had the region open. The te
 `CachedSealedBlocksOutlastEveryDaemonButTheirAgent` guards what must go on working. The cost: cached sealed blocks outlast their agent by under 5 s, where they lasted until the next one, and such a delete takes 5 s. A hit has one more test, and a busy thread one more system call in each 50 ms.
 
 **Two more ways**, found by independent testing of the catalog. A node with only sealed regions open asked no server anything, so without the controllers it never heard of a revocation. It now asks each for a lease twice a second, so a failover can wait a lease for it if it is paused:
-`ARevocationReachesANodeThatHasOnlySealedRegionsOpen`. And a controller that had just started knew of no agent to wait for, so a delete returned before a healthy node had it. It now waits for the nodes that hold the region: `ADeletionWaitsForANodeThatANewControllerHasNotHeardYet`.
+`ARevocationReachesANodeThatHasOnlySealedRegionsOpen`. And a controller that had just started knew of no agent to wait for, so a delete returned before a healthy node had it. It now waits for the nodes that hold the region: `ADeletionWaitsForANodeThatANewControllerHasNotHeardYet` pauses the agent, and `ADeletionWaitsForARunningNodeThatHasYetToDialANewController` leaves it running.
 
 **A node that is cut off with servers.** A revocation now waits for its map to spread, as a deletion does, and fails in doubt if the node and a shard's servers are out of reach, or any server for sealed regions:
 `ARevocationDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt` and `AnAddedServerDoesNotHideThatANodeCanGoOnWithAnOldOne`.
 
 **What remains.** A running agent that can't learn of a change goes on serving: the expected failure `ANodeThatIsCutOffWithAServerStopsServingARevokedJob`. It can't tell a revocation from an outage, in which open regions must work.
-If it is cut off alone, or a firewall refuses the controller's connections as a stopped daemon's host would, the command succeeds too. Bytes that are in a program's own memory, such as a mapping's resident pages, can't be taken back.
+If it is cut off alone, or a firewall refuses the controller's connections as a stopped daemon's host would, the command succeeds too. The first is the expected failure `ANodeThatIsCutOffAloneServesNothingOnceARevocationHasSucceeded`, and the second has no test. Bytes that are in a program's own memory, such as a mapping's resident pages, can't be taken back.
 
 | option | outcome |
 |---|---|

@@ -46,7 +46,7 @@ For other written ones it is 4 KB more to the backup. After any other change of 
 | At 0.5 Gb/s, four to seven of eight such scatters to unwritten blocks still failed after 10 s. | Each row of 8 bytes sent 4 KB of zeros first. | Such a seed is a `ReplicatePatches` with no patch. The scatters take 3.2 s, and 2.5 s in 0.2.0. A new message would have ended upgrades of one server at a time. A 0.2.0 backup misses this one and is sent the zeros, and smaller scatters succeeded beside one. |
 
 The tests are `Mending.SeedsUnwrittenBlocksWithoutTheirBytes`, `Mending.ABatchThatWaitsForSeedsStaysOneAndHoldsUpNoSmallWrite` and `Mending.ABackupThatIsSlowGetsEveryBlockThatItsPrimaryHasMended`. Seeds are charged to no tenant.
-A written block's seed still has all its bytes, even if the backup has pulled it, so scatters to that many written blocks may time out in the same way.
+A written block's seed still has all its bytes, even if the backup has pulled it, so scatters to that many written blocks time out in the same way. That is open: in the expected failure `Mending.AScatterToWrittenBlocksDoesNotTimeOutDuringAFill`, a scatter that succeeds before the fill gives `FF_WRITE_UNKNOWN` during it.
 
 **Whole writes of damaged blocks.** A damaged block can't be seeded, so a whole write of it raised its epoch on the primary alone, and after more damage there the old copy was refused. Independent testing showed it in 3 of 3 runs.
 Such a write now waits until the servers that are up have answered, and the mended block is seeded. In 2 of 2 runs the write timed out and the block was kept. The cost is that wait, in which the write can time out if one of them is cut off.
