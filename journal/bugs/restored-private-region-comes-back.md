@@ -8,7 +8,10 @@
 
 **Fix.** The agent discards the region when it refuses the handle.
 
-**Test.** `OldState.AProgramThatOutlivesARestoreGetsNoOldBytesOfItsOwn` now also opens it by id.
+The first version always discarded it. Independent testing then had a late worker delete what its parent had written since the restore, so a region that another process has been given back now stays.
+If the agent restarts in between, and the worker comes back first, it still goes.
+
+**Test.** `OldState.AWorkerThatIsRefusedTakesNothingFromAProcessThatHasGoneOn`. `OldState.AProgramThatOutlivesARestoreGetsNoOldBytesOfItsOwn` now also opens it by id.
 
 **Cost.** None.
 

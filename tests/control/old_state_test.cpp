@@ -202,6 +202,23 @@ TEST_F(OldState, AProgramThatOutlivesARestoreGetsNoOldBytesOfItsOwn) {
   }
 }
 
+TEST_F(OldState, AWorkerThatIsRefusedTakesNothingFromAProcessThatHasGoneOn) {
+  up();
+  const fairfetch::Job job = attach();
+  const fairfetch::Region own = job.create("", {1, FF_REGION_PRIVATE});
+  write(own, 0, 1);
+  stop_daemons();
+  const auto put_back = back_up_hosts();
+  cluster->revive();
+  const fairfetch::Region workers = fairfetch::Job::join(job.token()).reopen(own.id(), "");
+  stop_daemons();
+  put_back();
+  cluster->revive();
+  write(own, 0, 3);
+  EXPECT_THAT([&] { read(workers, 0); }, Fails(FF_NOT_FOUND, ""));
+  EXPECT_EQ(read(job.reopen(own.id(), ""), 0), 3);
+}
+
 TEST_F(OldState, NorOfWhatAWorkerHasWritten) {
   up();
   const fairfetch::Job job = attach();

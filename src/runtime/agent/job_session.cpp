@@ -215,8 +215,11 @@ class JobSession {
       if (is_rolled_back(asked, found.region)) {
         restored.status = FF_NOT_FOUND;
         node_.claims.release(tenant_.id, found.region.id, signature_.owner());
-        // Or another of the job's processes could still open it.
-        node_.claims.discard(name_, found.region.id, Lifetime::kJob);
+        // Or another of the job's processes could still open it. One that has may have written.
+        const bool is_open = job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
+          return state_.regions.contains(found.region.id);
+        });
+        if (!is_open) node_.claims.discard(name_, found.region.id, Lifetime::kJob);
         continue;
       }
       restored.writable = reopened(asked, found.region).region.writable;
