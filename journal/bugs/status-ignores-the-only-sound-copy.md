@@ -17,5 +17,6 @@ A copy can't tell which of the servers that are down was a base: it may have res
 
 **Also caused by the fix.** That included a server that was killed, which has nothing to give. An older reproduction flips a bit in a busy block, kills its backup and waits for no shard to be degraded, and it failed.
 Nobody could tell a crash from a clean stop. A server now tells the controllers before it saves, and one that hangs up while it is heard, with no such word, has crashed. Damage that waits only for such servers doesn't count.
-A controller that has restarted knows of no crash, and so counts it. If the last word is lost, a stop passes for a crash, as in 0.2.0. Each stop takes 20 ms longer.
+A controller that has restarted knows of no crash, and so counts it. A server of 0.2.0 says no such word, which independent testing showed at once, so heartbeats now say that the server goes on, until it takes that back.
+If that last word is lost, a stop still passes for a crash, and `status` is as silent as in 0.2.0: `ControllerTest.ButNotIfThatWordWasLost`. Undoing this would end that, and keep a shard degraded after every crash beside damage. Each stop takes 20 ms longer.
 The tests are `ControllerTest.AServerHasCrashedIfItHangsUpWithNoWordOfASave` and `RoomStatusTest.DamageWaitsForAServerThatIsDownUnlessThatHasCrashed`. Only the two reproductions cover the server's part, and both pass.

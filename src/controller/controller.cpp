@@ -51,7 +51,7 @@ class ControllerMachine final : public Controller {
     const ServerId id = peer->second.server;
     peers_.erase(peer);
     if (id == kNoServer || servers_[id].link != link) return;
-    servers_[id].has_crashed = detector_.is_heard(id) && !servers_[id].last.is_saving;
+    servers_[id].has_crashed = detector_.is_heard(id) && servers_[id].last.goes_on;
     detector_.link_closed(id);
     due_ = std::min(due_, now + detector_.reconnect_ns());
   }

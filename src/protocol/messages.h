@@ -462,10 +462,10 @@ struct Heartbeat {
   std::vector<Recovery> recoveries;
   CommitMark mark;
   std::vector<ShardEpoch> given_up;  // Epochs that it asks to have ended, as their primary.
-  bool is_saving = false;            // It is about to stop, so the end of its link is no crash.
+  bool goes_on = false;              // It takes this back before it saves. 0.2.0 never says it.
 
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,
-            last_region, laggards, rewrites, recoveries, mark, given_up, is_saving)
+            last_region, laggards, rewrites, recoveries, mark, given_up, goes_on)
 };
 
 // ---- Broken paths ----

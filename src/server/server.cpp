@@ -201,7 +201,7 @@ void Server::send_heartbeat(Nanos now) {
                       .last_region = replica_.store.last_region(),
                       .laggards = replica_.sessions.laggards(replica_.maps.epoch(), now),
                       .mark = mark_,
-                      .is_saving = is_saving_};
+                      .goes_on = !is_saving_};
   mender_.add_to(heartbeat);
   salvaging_.add_to(heartbeat);
   replica_.maps.tell_controllers(std::move(heartbeat));

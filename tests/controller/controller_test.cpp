@@ -5,6 +5,7 @@
 #include <set>
 
 #include "controller/maps.h"
+#include "known_issue.h"
 
 namespace ff {
 namespace {
@@ -26,6 +27,12 @@ class ControllerTest : public testing::Test, Network, MapStore {
   void heartbeat(ServerId id, const ServerEntry& entry, Epoch epoch) {
     controller->on_message(id + 1, Lane::kDemand,
                            Heartbeat{id, entry, 0, epoch == 0 ? 0U : 1U, epoch}, now);
+  }
+
+  void say_that_it_goes_on(ServerId id) {
+    Heartbeat word{id, servers[id], 0, 1, stored->epoch};
+    word.goes_on = true;
+    controller->on_message(id + 1, Lane::kDemand, word, now);
   }
 
   void run(Nanos duration_ns) {
@@ -73,20 +80,22 @@ TEST_F(ControllerTest, ASilentServerIsSuspectedInTimeAndEveryoneIsTold) {
 
 TEST_F(ControllerTest, AServerHasCrashedIfItHangsUpWithNoWordOfASave) {
   silent = {2};
+  say_that_it_goes_on(2);
   run(2 * kTiming.suspect_ns);
-  controller->on_message(2, Lane::kDemand,
-                         Heartbeat{.server = 1,
-                                   .entry = servers[1],
-                                   .cluster_id = 1,
-                                   .map_epoch = stored->epoch,
-                                   .is_saving = true},
-                         now);
+  for (const ServerId id : {0, 1}) say_that_it_goes_on(id);
+  heartbeat(1, servers[1], stored->epoch);
   for (const LinkId link : {1, 2, 3}) controller->on_closed(link, now);
   EXPECT_TRUE(controller->report(0).has_crashed);
   EXPECT_FALSE(controller->report(1).has_crashed);
   EXPECT_FALSE(controller->report(2).has_crashed) << "it may have been cut off";
   run(kTiming.heartbeat_ns);
   EXPECT_FALSE(controller->report(0).has_crashed);
+}
+
+TEST_F(ControllerTest, ButNotIfThatWordWasLost) {
+  say_that_it_goes_on(0);
+  controller->on_closed(1, now);
+  expect_known_issue([&] { EXPECT_FALSE(controller->report(0).has_crashed); });
 }
 
 TEST_F(ControllerTest, AMapIsInForceOnceNoAgentCanServeUnderAnOlderOne) {
