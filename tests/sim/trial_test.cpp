@@ -5,6 +5,8 @@
 #include <set>
 #include <sstream>
 
+#include "known_issue.h"
+
 namespace ff::sim {
 namespace {
 
@@ -29,6 +31,10 @@ INSTANTIATE_TEST_SUITE_P(MendableSeed, TrialsFrom,
 
 // second_loss_test.cpp scripts the case that this seed found, since seeds shift with the code.
 TEST(Trials, ASeedThatOnceFailedHolds) { EXPECT_EQ(run_trial(23576).failure, ""); }
+
+TEST(Trials, NoMendableBlockStaysDamagedAtASeedThatFails) {
+  expect_known_issue([] { EXPECT_EQ(run_trial(kFirstMendableSeed + 6522).failure, ""); });
+}
 
 TEST(Trials, ReachTheRareBranches) {
   std::set<std::string> unseen{"merges completed",
