@@ -7,6 +7,7 @@ from typing import Any, Callable, Optional, Union
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
+from . import _lost_writes
 from ._abi import NUMPY_API, Rows, check
 from ._elements import as_rows, element_of
 from ._layout import Layout, Shape, find_layout
@@ -63,7 +64,9 @@ class Table(Rows):
         self._element = element_of(self.dtype)
         sizes = (self._rows, self._row_bytes, self._offset)
         handle = (region, "_open_handle", region._handle.address)
-        super().__init__(NUMPY_API, check, self.dtype, tuple(self._row_shape), *handle, *sizes)
+        callers = (_lost_writes.known, _lost_writes.check, "f_code", "f_lasti")
+        row_shape = tuple(self._row_shape)
+        super().__init__(NUMPY_API, check, self.dtype, row_shape, *handle, *sizes, *callers)
 
     def __len__(self) -> int:
         return self._rows

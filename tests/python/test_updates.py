@@ -139,9 +139,79 @@ def test_the_advice_for_a_column_stores_it(job: fairfetch.Job) -> None:
         writable(job, np.zeros((4, 2)))[3, 0] = 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row that is read is a copy")
 def test_a_write_through_a_row_is_stored_or_refused(job: fairfetch.Job) -> None:
     table = writable(job, np.zeros((4, 2)))
     with contextlib.suppress(ValueError):
         table[3][0] = 5
         assert table[3][0] == 5
+
+
+@pytest.mark.parametrize("is_writable", [True, False])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "table[3][0] = 5",
+        "table[np.int8(3)][:] = 5",
+        "table[3][0] += 5",
+        "table[3][one:] *= 5",
+        "table[1:3][:, 0] = 5",
+        "table[1:][0][one] = 5",
+        "table[[1, 2]][0] = 5",
+        "table[3][0 if one else len(table) - 3] = 5",
+        "table[3][[each for each in range(2) if each or one]] = 5",
+        "table[3][0], other = 5, 6",
+        "table[3].flat[0] = 5",
+        "table[3].real = 5",
+        "table[3].fill(5)",
+        "table[:].sort(axis=0)",
+        "; ".join(f"name{n} = {n}" for n in range(300)) + "; table[3][name1] = 5",
+    ],
+    ids=lambda statement: statement[-40:],
+)
+def test_a_write_to_a_copy_that_is_dropped_is_refused(
+    job: fairfetch.Job, statement: str, is_writable: bool
+) -> None:
+    table = job.store("updated", np.zeros((4, 2)), replace=True, writable=is_writable)
+    names = {"table": table, "np": np, "one": 1}
+    exec(f"def function(table, one): {statement}", names)
+    for code in compile(statement, "", "exec"), compile("function(table, 1)", "", "exec"):
+        for _ in range(100):  # Python rewrites instructions that are run often.
+            with pytest.raises(ValueError, match=r"only a copy.*table\[ids\] = rows"):
+                exec(code, names)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "row = table[3]; row += 1; table[3] = row",
+        "row = table[3]; row[0] = 0; row[1:] += 1; row.sort()",
+        "(row := table[3])[0] = 0; table[2] = row",
+        "table[3] += 1; table[:2] *= 2",
+        "table[0], table[1] = table[1] + 0, table[0] + 0",
+        "other[0] = table[3]; other[1][0] = table[3][1]; other[2] += table[1]",
+        "other[table[0]] = 9; other[table[1]] += 1; other[table[0][1]][0] = 7",
+        "other[table[0][0]:3] += 1; other[1:table[1][1]] = 5; other[table[0][1], 0] -= 1",
+        "other[0] = table[0][0] < table[1][0] < 9",
+        "other[0][0], other[1][1] = table[3]",
+        "[other, table[3]][0][0] = 9; dict(row=table[3], other=other)['other'][1] = 8",
+        "table[3].copy()[0] = 5; (table[3] + 1)[0] = 5; table[3].tolist().sort()",
+    ],
+)
+def test_other_uses_of_rows_are_as_with_a_copy(job: fairfetch.Job, statement: str) -> None:
+    class Copying(np.ndarray):
+        def __getitem__(self, ids: Any) -> Any:
+            return np.asarray(self)[ids].copy()
+
+        def __setitem__(self, ids: Any, rows: Any) -> None:
+            np.asarray(self)[ids] = rows
+
+    rows = np.arange(8).reshape(4, 2)
+    far, near = (
+        {"table": each, "other": np.zeros((4, 2))}
+        for each in (writable(job, rows), rows.view(Copying))
+    )
+    for names in far, near:
+        exec(statement, names)
+    assert_array_equal(far["table"][:], near["table"][:])
+    assert_array_equal(far["other"], near["other"])
+    assert type(far["table"][3]) is np.ndarray
