@@ -1,5 +1,6 @@
 """In PyTorch, a change to a tensor of a state_dict changes the module. A table's is only a copy."""
 
+import contextlib
 import functools
 import math
 import weakref
@@ -11,6 +12,9 @@ from numpy.typing import NDArray
 
 from ._kernels import Ids
 from ._state import gathered, parts
+from ._weak import WeakSet
+
+Tie = Optional[tuple[object, object]]  # What stands for a call of state_dict, and for a table.
 
 
 @functools.cache
@@ -28,8 +32,12 @@ def _digests(rows: NDArray[np.uint8]) -> NDArray[np.uint64]:
 class _Given:
     """PyTorch counts writes, but none through `.data` or NumPy. Those show only in the bytes."""
 
-    def __init__(self, key: str, rows: NDArray[np.uint8], lent: Any, tensor: torch.Tensor) -> None:
-        self.key, self._rows, self._users = key, rows, (weakref.ref(lent), weakref.ref(tensor))
+    def __init__(
+        self, key: str, tie: Tie, rows: NDArray[np.uint8], lent: Any, tensor: torch.Tensor
+    ) -> None:
+        self.key, self.tie, self.tensor = key, tie, weakref.ref(tensor)
+        self.watchers: WeakSet[GivenCopies] = WeakSet()
+        self._rows, self._users = rows, (weakref.ref(lent), self.tensor)
         self._digests = gathered(
             (_digests(rows[part]) for part in parts(rows)), np.dtype(np.uint64), (len(rows),)
         )
@@ -48,7 +56,7 @@ class _Given:
 
 
 class GivenCopies:
-    """Those that one module has given out. A copy or a pickle of this knows none."""
+    """Those of one module's tables. A copy or a pickle of this knows none."""
 
     def __init__(self) -> None:
         self._given: list[_Given] = []
@@ -57,21 +65,19 @@ class GivenCopies:
         self.check()
         return GivenCopies, ()
 
-    def watched(self, key: str, copy: torch.Tensor) -> torch.Tensor:
-        """The tensor to give out in place of this one, whose memory it shares."""
-        if copy.numel() == 0:
-            return copy
-        rows = copy.view(torch.uint8).numpy()
-        lent = rows[:]  # It goes with the last tensor or array that the program has of it.
-        with torch.inference_mode(False):
-            tensor = torch.from_numpy(lent).view(copy.dtype)
-            self._given.append(_Given(key, rows, lent, tensor))
-        return tensor
+    def tied(self, tie: Tie) -> Optional[torch.Tensor]:
+        """The tensor that this call has given out for this table already."""
+        for each in self._given.copy():
+            if tie and each.tie and each.tie[0] is tie[0] and each.tie[1] == tie[1]:
+                if (tensor := each.tensor()) is not None:
+                    return tensor
+        return None
 
     def note_loaded(self, key: str) -> None:
         """That has undone or stored any change to the copies of this table."""
         name = key.rpartition(".")[2]
-        self._forget_changed([g for g in self._given if g.key.rpartition(".")[2] == name], None)
+        among = [each for each in self._given.copy() if each.key.rpartition(".")[2] == name]
+        self._forget_changed(among, None)
 
     def check(self, ids: Optional[Ids] = None) -> None:
         """Raises once for each copy that has been changed, at least if in these rows."""
@@ -89,5 +95,22 @@ class GivenCopies:
             if has_changed := each.has_changed(ids if is_in_use else None):
                 changed.append(each.key)
             if has_changed or not is_in_use:
-                self._given = [other for other in self._given if other is not each]
+                for watcher in each.watchers:
+                    with contextlib.suppress(ValueError):  # Another thread may have done it.
+                        watcher._given.remove(each)
         return changed
+
+
+def watched(key: str, copy: torch.Tensor, tie: Tie, watchers: set[GivenCopies]) -> torch.Tensor:
+    """The tensor to give out in place of this one, whose memory it shares."""
+    if copy.numel() == 0:
+        return copy
+    rows = copy.view(torch.uint8).numpy()
+    lent = rows[:]  # It goes with the last tensor or array that the program has of it.
+    with torch.inference_mode(False):
+        tensor = torch.from_numpy(lent).view(copy.dtype)
+        given = _Given(key, tie, rows, lent, tensor)
+    for each in watchers:
+        given.watchers.add(each)
+        each._given.append(given)
+    return tensor

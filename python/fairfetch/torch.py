@@ -8,40 +8,25 @@ from typing import Any, Optional
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch.nn import functional
 
 from . import _averaging, _passes
-from ._calls import arguments_of
-from ._elements import BFLOAT16
-from ._given_copies import GivenCopies
+from ._calls import arguments_of, calls_of
+from ._given_copies import GivenCopies, watched
 from ._kernels import Ids, checked_ids, number_ids
 from ._staging import Stage
 from ._state import SavedTable, parts, restore_rows, saved_rows
+from ._tensors import as_array, as_tensor
 from ._weak import WeakSet
 from .table import Table, stand_ins
+
+__all__ = ["Embedding", "EmbeddingBag", "as_array", "as_tensor"]
 
 _ADAGRAD_EPSILON = 1e-10
 
 _modules: "WeakSet[_Lookup]" = WeakSet()
 # A pickler holds them until it has finished, so all that share a region still do once loaded.
 _being_saved: "weakref.WeakValueDictionary[object, SavedTable]" = weakref.WeakValueDictionary()
-
-
-def as_array(tensor: torch.Tensor) -> NDArray[Any]:
-    """Like tensor.numpy(force=True), and takes bfloat16 too."""
-    if tensor.dtype == torch.bfloat16:
-        return as_array(tensor.detach().view(torch.int16)).view(BFLOAT16)
-    array: NDArray[Any] = tensor.numpy(force=True)
-    return array
-
-
-def as_tensor(array: NDArray[Any]) -> torch.Tensor:
-    """The reverse of as_array. It shares the array's memory, if that is in native byte order."""
-    array = np.asarray(array)
-    if array.dtype == BFLOAT16:
-        return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
-    return torch.from_numpy(array.astype(array.dtype.newbyteorder("="), copy=False))
 
 
 def _widened(values: torch.Tensor) -> torch.Tensor:
@@ -69,7 +54,7 @@ def _summed(lookups: list[tuple[Ids, torch.Tensor]]) -> tuple[Ids, torch.Tensor]
 
 def _identity(table: Optional[Table]) -> object:
     """The same for every opening of a table."""
-    return None if table is None else (table.region._id, table.shape)
+    return None if table is None else (table.region._id, table.shape, table.dtype)
 
 
 def _restore(table: Table, saved: torch.Tensor) -> None:
@@ -230,8 +215,26 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, *rest: Any) -> None:
         super()._save_to_state_dict(destination, prefix, *rest)
         self._given.check()
+        # A call's dict of metadata is its own, though its destination may be an earlier one's.
+        calls = [each.get("local_metadata") for each in calls_of(torch.nn.Module.state_dict)]
+        call = calls[-1] if calls else None
         for key, table in self._tables(prefix).items():
-            destination[key] = self._given.watched(key, as_tensor(saved_rows(table)))
+            # Tied weights are one tensor, or to load the last would undo a change to the first.
+            tie = None if call is None or table.region._is_frozen else (call, _identity(table))
+            copy = self._given.tied(tie)
+            if copy is None:
+                copy = watched(key, as_tensor(saved_rows(table)), tie, self._sharers(table))
+            destination[key] = copy
+
+    def _sharers(self, table: Table) -> set[GivenCopies]:
+        """Those of the modules that a change to this table would change."""
+        others = [] if table.region._is_frozen else list(_modules)
+        return {self._given} | {each._given for each in others if each._uses(table)}
+
+    def _uses(self, table: Table) -> bool:
+        own = (each for each in (self.table, self.adagrad) if each is not None)
+        still_open = (each for each in own if each.region._open_handle is not None)
+        return _identity(table) in map(_identity, still_open)
 
     def _load_from_state_dict(
         self,
@@ -252,12 +255,13 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
                 continue
             try:
                 _restore(table, state[key])
-                self._given.note_loaded(key)
+                for each in self._sharers(table):
+                    each.note_loaded(key)
             except ValueError as error:
                 errors.append(f"can't load {key}: {error}")
 
 
-def _average_tables(averaged: Any, model: torch.nn.Module) -> bool:
+def _tables_to_average(averaged: Any, model: torch.nn.Module) -> Optional[_averaging.Pairs]:
     """Pairs the modules by their order, as PyTorch does parameters."""
     means, sources = (
         [each for each in whole.modules() if isinstance(each, _Lookup)]
@@ -268,20 +272,18 @@ def _average_tables(averaged: Any, model: torch.nn.Module) -> bool:
     for each in means + sources:
         each._given.check()
     pairs = {_identity(mean.table): (mean.table, each.table) for mean, each in zip(means, sources)}
+    changing = []
     for mean, table in pairs.values():
         if _identity(mean) == _identity(table):
             continue
-        if mean.region._is_frozen:
-            if all(mean[part].tobytes() == table[part].tobytes() for part in parts(mean)):
-                continue
+        if not mean.region._is_frozen:
+            changing.append((mean, table))
+        elif any(mean[part].tobytes() != table[part].tobytes() for part in parts(mean)):
             raise RuntimeError(f"{mean!r} is sealed, so it can't take the average of {table!r}")
-        for part in parts(mean):
-            rows = as_tensor(mean[part]), as_tensor(table[part])
-            mean[part] = as_array(_averaging.next_mean(averaged, *rows))
-    return bool(pairs)
+    return changing if pairs else None
 
 
-_averaging.before_each_update(_average_tables)
+_averaging.include_tables(_tables_to_average)
 
 
 class Embedding(_Lookup):

@@ -289,7 +289,6 @@ def test_a_sealed_table_is_its_own_average_with_an_equal_one(job):
         averaged.update_parameters(model(2.0))
 
 
-@pytest.mark.xfail(strict=True, reason="it is called for each part of each table too")
 def test_an_average_may_count_its_own_calls(job):
     calls = []
     model = torch.nn.Sequential(Embedding(store(job, torch.zeros(ROWS, WIDTH))), torch.nn.PReLU())
@@ -297,6 +296,36 @@ def test_an_average_may_count_its_own_calls(job):
     for _ in range(2):
         averaged.update_parameters(model)
     assert len(calls) == 1
+
+
+@pytest.mark.parametrize("step_bytes", [100, 1 << 20])
+def test_or_look_at_a_whole_table(job, monkeypatch, step_bytes):
+    monkeypatch.setattr(_state, "STEP_BYTES", step_bytes)
+    near = torch.nn.Embedding(ROWS, WIDTH)
+    table = store(job, near.weight)
+    model = torch.nn.ModuleList([near, Embedding(table)])
+    averaged = swa_utils.AveragedModel(model, avg_fn=lambda mean, new, _: mean + new / new.norm())
+    for _ in range(3):
+        table[:] = as_array(near.weight.data.normal_())
+        averaged.update_parameters(model)
+    assert torch.equal(averaged.module[1](torch.arange(ROWS)), averaged.module[0].weight)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"avg_fn": swa_utils.get_ema_avg_fn()},
+        {"multi_avg_fn": swa_utils.get_ema_multi_avg_fn()},
+    ],
+)
+def test_pytorchs_own_averages_need_no_whole_table(job, monkeypatch, options):
+    far = Embedding(store(job, torch.ones(ROWS, WIDTH)))
+    averaged = swa_utils.AveragedModel(far, **options)
+    monkeypatch.setattr(_state, "gathered", None)
+    for _ in range(2):
+        averaged.update_parameters(far)
+    assert torch.all(averaged(torch.arange(ROWS)) == 1)
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])

@@ -1,0 +1,15 @@
+# Loading a `state_dict` undid a change to one of two tied modules
+
+**Found by.** Review of the code.
+
+**How it showed.** Two modules had one table, or a model had one module twice. After `state["0.weight"] += 5` and `load_state_dict(state)` the table was as before, with no error.
+A change that was not loaded stopped only the module that had given the copy out, and raised there even once the other had loaded it.
+
+**Cause.** Each module made its own copy, and the last to be loaded won. In PyTorch tied weights are one tensor.
+
+**Fix.** One call of `state_dict` gives one tensor for each writable table, and every module of that table watches it. The call is known by the outermost frame's dict of metadata.
+Its `destination` would not do: a program may pass the same one again after training, and would get old rows. Sealed tables stay apart, since loading only compares them.
+
+**Test.** tests/python/test_torch_ties.py. Its first three tests fail without the fix.
+
+**Cost.** A tied table is now read and saved once. `safetensors.torch.save_file` refuses shared tensors, so the changelog has a step for it.
