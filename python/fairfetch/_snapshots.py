@@ -6,6 +6,7 @@ import copy
 import ctypes
 import inspect
 import operator
+import pickle
 import sys
 import types
 import weakref
@@ -18,6 +19,7 @@ from .region import Region
 from .table import Table
 
 _MOST_LEVELS = 16
+_SAMPLE_VALUES = 1024
 _DESCRIPTOR_BYTES = 4 << 20  # What a shared tensor counts for at least, as it keeps a file open.
 _SEQUENCES = (list, tuple, collections.deque)
 _C_DATA = (ctypes.Array, ctypes.Structure, ctypes.Union, ctypes._SimpleCData)
@@ -44,13 +46,22 @@ def _is_dense(tensor: Any) -> bool:
     return str(tensor.layout) == "torch.strided" and not (tensor.is_nested or tensor.is_meta)
 
 
-def _is_unwritten(tensor: Any) -> Callable[[Any, Any], bool]:
-    """From now on, by PyTorch's own count. It keeps none in inference."""
-    def writes() -> int:
-        return 0 if tensor.is_inference() else int(tensor._version)
+def _sample_of(tensor: Any) -> bytes:
+    """`tolist` alone reads with the GIL held, so that no thread frees the memory meanwhile."""
+    if not _is_dense(tensor) or tensor.is_quantized:
+        return b""
+    most = _SAMPLE_VALUES ** (1 / max(sum(size > 1 for size in tensor.shape), 1))
+    spread = tuple(slice(None, None, int(size / most) + 1) for size in tensor.shape)
+    return pickle.dumps(tensor[spread].tolist())  # In which a NaN is the same as another.
 
-    before = writes()
-    return lambda *_: writes() == before
+
+def _is_unwritten(tensor: Any) -> Callable[[Any, Any], bool]:
+    """From now on, by PyTorch's own count. It keeps none in inference, where a sample must do."""
+    def state() -> object:
+        return _sample_of(tensor) if tensor.is_inference() else tensor._version
+
+    before = state()
+    return lambda *_: state() == before
 
 
 def _of_tensor(part: Any) -> Values:
@@ -167,7 +178,7 @@ class Part:
     """As it was when this was made."""
 
     def __init__(self, thing: Any, place: Place, is_lent: bool = False) -> None:
-        """A lent tensor is never read, since a queue's thread may free its memory meanwhile."""
+        """A lent tensor is never copied, since a queue's thread may free its memory meanwhile."""
         self.thing, self.place = thing, place
         self.is_tensor = hasattr(type(thing), "is_inference")
         self.values: Optional[Values] = (

@@ -57,9 +57,10 @@ class Waiting:
             part for step in self._written for part in step.arrays
             if part.place not in self._by_iterator and made.array_at(address_of(part.thing))
         ]
-        self._by_iterator.update(part.place for part in again)
-        # With no write since, the change in that step may have been this very refill.
-        self._by_program.update(part.place for part in again if not part.has_changed())
+        # With no write since, the change in that step may have been this very refill. A later
+        # write shows nothing, as it may be the program's too.
+        if any(part.place in self._by_program or not part.has_changed() for part in again):
+            raise _refusal()
 
     def give(self) -> Iterator[Any]:
         """The oldest. It is to be resumed when the program asks for the next."""

@@ -193,6 +193,15 @@ def test_a_program_may_write_to_a_ring_that_no_thread_refills(size: int) -> None
     assert found == list(range(100, 130))
 
 
+def test_a_program_may_write_to_its_last_batch_too() -> None:
+    totals, last = np.zeros((8, 2)), np.zeros(2)
+    for total in fairfetch.Lookahead((totals[n % 8] for n in range(32)), Recorder()):
+        total += 1
+        last += 1
+        last = total
+    assert totals[:, 0].tolist() == 7 * [8] + [7]
+
+
 @pytest.mark.xfail(strict=True, raises=RuntimeError, reason="that thread may be the loader's")
 def test_so_may_one_that_has_another_thread() -> None:
     with ThreadPoolExecutor() as other:

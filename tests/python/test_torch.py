@@ -1,5 +1,6 @@
 """The embedding modules give, and learn, what PyTorch's own do."""
 
+import contextlib
 import functools
 import multiprocessing
 import os
@@ -276,6 +277,31 @@ def test_lookahead_never_reads_a_tensor_that_a_thread_may_have():
             batch -= 1
             other.submit(given.append, batch).result()
     assert len(given) == 9
+
+
+@pytest.mark.parametrize("shape", [(4,), (5000,), (70, 1, 70)])
+def test_a_ring_that_is_refilled_in_inference_gives_the_right_batches_or_an_error(shape):
+    def batches():
+        for n in range(9):
+            yield ring[n % 3]
+            due.append(n + 3)
+
+    found, due = [], []
+    with torch.inference_mode(), contextlib.suppress(RuntimeError):
+        ring = [torch.full(shape, n) for n in range(3)]
+        for batch in fairfetch.Lookahead(batches(), {}, depth=1):
+            for n in due[-1:]:  # As the loader's thread would.
+                ring[n % 3].fill_(n)
+            found.append(int(batch.max()))
+        assert found == list(range(9))
+
+
+def test_any_tensor_may_come_again_in_inference():
+    with torch.inference_mode(), ThreadPoolExecutor() as other:
+        other.submit(int).result()
+        for each in torch.tensor(torch.nan), torch.ones(0, 3), torch.ones(9, 9).bfloat16().T:
+            ring = [each.clone() for _ in range(4)]
+            assert len(list(fairfetch.Lookahead(iter(3 * ring), {}))) == 12
 
 
 def test_a_tensor_that_moved_does_not_come_again_where_it_was():
