@@ -14,5 +14,5 @@ That alone ended an idle program with a mapping at its next fault, since the pag
 **Test.** `TimeoutsTest.TheFirstHintAfterALongAbsenceSaysThatTheAgentHasGone`, which was an expected failure, and `ButNotIfAnotherAgentHasJustBeenThere`.
 `MappingTest.WaitsInFullForAnAgentThatWentWhileItWasIdle` fails without the change to the pager.
 
-**Cost.** One sleeping thread in each agent, and four changes a second to an inode. A pause just before the agent's end counts as absence, and so does a forward step of the wall clock after it.
+**Cost.** One sleeping thread in each agent, and four changes a second to an inode. A pause just before the agent's end counts as absence.
 Then a hint can fail early, though no read or write does.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <condition_variable>
 
@@ -18,7 +19,8 @@ void Pulse::beat(const std::stop_token& stop) const {
   std::condition_variable_any pause;
   const std::chrono::nanoseconds gap(kAgentPulsePeriod);
   do {
-    futimens(file_.get(), nullptr);
+    const Nanos boot = wall_time_of_boot();
+    if (pwrite(file_.get(), &boot, sizeof boot, 0) < 0) futimens(file_.get(), nullptr);
   } while (!pause.wait_for(lock, stop, gap, [&] { return stop.stop_requested(); }));
 }
 

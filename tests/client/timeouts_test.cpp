@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
+#include "protocol/agent_pulse.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
@@ -133,6 +134,22 @@ TEST_F(TimeoutsTest, ButNotIfAnotherAgentHasJustBeenThere) {
   const ff_status status = ff_hint(region.get(), &block, 1);
   if (clock_now() > killed_at + kTimeout / 2) GTEST_SKIP() << "the absence has not been short";
   EXPECT_EQ(status, FF_OK);
+}
+
+// The pulse is made to look as it does once the clock has been set an hour ahead.
+TEST_F(TimeoutsTest, NorIfTheWallClockHasStepped) {
+  const auto region = attach(0, {.timeout_ms = 600'000}).open("data");
+  const std::filesystem::path pulse = agent_pulse(cluster.directory(), 0);
+  cluster.kill(Role::kAgent, 0);
+  const auto set_back = [&](Nanos boot) {
+    std::ofstream(pulse).write(reinterpret_cast<const char*>(&boot), sizeof boot);
+    last_write_time(pulse, last_write_time(pulse) - std::chrono::hours(1));
+  };
+  const std::uint64_t block = 0;
+  set_back(wall_time_of_boot() - 3600 * kSecond);
+  EXPECT_EQ(ff_hint(region.get(), &block, 1), FF_OK);
+  set_back(wall_time_of_boot());
+  EXPECT_EQ(ff_hint(region.get(), &block, 1), FF_UNAVAILABLE);
 }
 
 TEST_F(TimeoutsTest, NoMoreRowsAreUnderWayThanTheirTimeoutsAllow) {
