@@ -12,6 +12,7 @@ the new one is right, and stays. If not, the process ends with `SIGBUS` and the 
 
 **Test.** `test_a_program_ends_if_it_has_missed_a_page` and `test_it_goes_on_if_that_page_was_untouched`, in tests/python/test_same_result.py. Before the fix they printed 1 for 2, and 0 for 1.
 The first failed once in CI under load, since its program printed within the gap below. It now prints only after further evictions, by which the evictor has made its look.
+Both tests also keep the form that prints at once, as expected failures. In 60 runs on a busy machine `prints_beside_replacement` printed the wrong sum once before it ended, and `prints_beside_fresh_replacement` never did.
 
 **Cost.** None unless it happens.
 

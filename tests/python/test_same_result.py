@@ -173,14 +173,28 @@ def test_a_program_ends_if_nobody_can_tell_whose_pages_were_moved() -> None:
     assert result.returncode == 128 + signal.SIGBUS and "out of order" in result.stderr
 
 
-def test_a_program_ends_if_it_has_missed_a_page() -> None:
-    result = attempt(*SMALL_RUN, FAR_PROGRAM, "writes_beside_replacement")
+@pytest.mark.parametrize(
+    "case",
+    [
+        "writes_beside_replacement",
+        known_issue("prints_beside_replacement", "it runs on until the evictor has looked"),
+    ],
+)
+def test_a_program_ends_if_it_has_missed_a_page(case: str) -> None:
+    result = attempt(*SMALL_RUN, FAR_PROGRAM, case)
     assert (result.returncode, result.stdout) == (128 + signal.SIGBUS, "")
     assert "a thread used pages while another replaced them" in result.stderr
 
 
-def test_it_goes_on_if_that_page_was_untouched() -> None:
-    assert output(*SMALL_RUN, FAR_PROGRAM, "writes_beside_fresh_replacement") == "1"
+@pytest.mark.parametrize(
+    "case",
+    [
+        "writes_beside_fresh_replacement",
+        known_issue("prints_beside_fresh_replacement", "it may print before the write"),
+    ],
+)
+def test_it_goes_on_if_that_page_was_untouched(case: str) -> None:
+    assert output(*SMALL_RUN, FAR_PROGRAM, case) == "1"
 
 
 @pytest.mark.parametrize(

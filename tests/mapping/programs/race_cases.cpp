@@ -170,8 +170,9 @@ void reads_beside_replacement() {
 }
 
 // The evictor takes ordinary memory by mistake, and then asks whether that is locked. Just then a
-// thread adds to its first word. It prints the sum.
-template <std::uint64_t kBefore>
+// thread adds to its first word. It prints the sum, at once or when the evictor has dealt with its
+// mistake.
+template <std::uint64_t kBefore, bool kPrintsAtOnce = false>
 void writes_beside_replacement() {
   static std::atomic<std::uint64_t*> word;
   static std::atomic<bool> has_added;
@@ -194,8 +195,10 @@ void writes_beside_replacement() {
   for (std::thread& each : answerers) each.detach();
   std::jthread pusher = push_out(old);
   move_over(old, ordinary);
-  pusher.join();
-  evict_everything();  // The evictor has then dealt with its mistake.
+  if (!kPrintsAtOnce) {
+    pusher.join();
+    evict_everything();
+  }
   ::dprintf(STDOUT_FILENO, "%lu", *word.load());
 }
 
@@ -270,6 +273,8 @@ Cases race_cases() {
           {"reads_beside_replacement", reads_beside_replacement},
           {"writes_beside_replacement", writes_beside_replacement<1>},
           {"writes_beside_fresh_replacement", writes_beside_replacement<0>},
+          {"prints_beside_replacement", writes_beside_replacement<1, true>},
+          {"prints_beside_fresh_replacement", writes_beside_replacement<0, true>},
           {"links_in_eviction", links_in_eviction},
           {"reads_in_eviction", reads_in_eviction},
           {"links_in_growth", links_in_growth},
