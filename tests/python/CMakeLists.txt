@@ -24,6 +24,7 @@ if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(package test_package.py)
   python_test(formats test_formats.py)
   python_test(updates test_updates.py)
+  python_test(entry_point test_entry_point.py)
   python_test(workers test_workers.py)
   python_test(fork_order test_fork_order.py)
   python_test(listing test_listing.py)
