@@ -3,9 +3,6 @@
 import contextlib
 import functools
 import math
-import mmap
-import os
-import tempfile
 import weakref
 from typing import Any, Optional
 
@@ -32,23 +29,6 @@ def _digests(rows: NDArray[np.uint8]) -> NDArray[np.uint64]:
     return digests
 
 
-def _in_a_file(rows: NDArray[np.uint8]) -> NDArray[np.uint8]:
-    """Privately mapped, so that a page which is written stops being the file's."""
-    with tempfile.TemporaryFile() as file:
-        file.write(rows.data)
-        file.flush()
-        return np.ndarray(rows.shape, np.uint8, mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE))
-
-
-def _has_written_pages(rows: NDArray[np.uint8], ids: Optional[Ids]) -> bool:
-    starts = np.arange(len(rows)) if ids is None else ids[ids < len(rows)]
-    pages = np.unique((rows.ctypes.data + starts * rows.shape[1]) // mmap.PAGESIZE)
-    with open("/proc/self/pagemap", "rb", 0) as file:
-        read = b"".join(os.pread(file.fileno(), 8, 8 * page) for page in pages.tolist())
-    kinds = np.frombuffer(read, np.uint64) >> np.uint64(61)  # Present, swapped, the file's.
-    return bool(np.isin(kinds, (2, 4)).any())
-
-
 class _Given:
     """PyTorch counts writes, but none through `.data` or NumPy. Those show only in the bytes."""
 
@@ -70,7 +50,7 @@ class _Given:
     def has_changed(self, ids: Optional[Ids]) -> bool:
         """It may miss a change to other rows than these."""
         chosen: Any = parts(self._rows) if ids is None else [ids[ids < len(self._rows)]]
-        return self._counter._version != 0 or _has_written_pages(self._rows, ids) or any(
+        return self._counter._version != 0 or any(
             not np.array_equal(_digests(self._rows[each]), self._digests[each]) for each in chosen
         )
 
@@ -125,7 +105,7 @@ def watched(key: str, copy: torch.Tensor, tie: Tie, watchers: set[GivenCopies]) 
     """The tensor to give out in place of this one, whose memory it shares."""
     if copy.numel() == 0:
         return copy
-    rows = _in_a_file(copy.view(torch.uint8).numpy())
+    rows = copy.view(torch.uint8).numpy()
     lent = rows[:]  # It goes with the last tensor or array that the program has of it.
     with torch.inference_mode(False):
         tensor = torch.from_numpy(lent).view(copy.dtype)
