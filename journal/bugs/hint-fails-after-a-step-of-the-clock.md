@@ -11,4 +11,4 @@ The boot clock's time alone would not do: on a full disk the bytes may stay old,
 
 **Test.** `TimeoutsTest.NorIfTheWallClockHasStepped`. It sets the file back, since a test can't set its machine's clock.
 
-**Cost.** Each beat reads a file of /proc and writes 8 bytes. With an agent of 0.2.1, whose file is empty, or after a backward step, the first hint can give `FF_OK` for one more timeout.
+**Cost.** The agent writes 8 bytes at its start and after each step. With an agent of 0.2.1, whose file is empty, or after a backward step, the first hint can give `FF_OK` for one more timeout.

@@ -17,14 +17,19 @@ inline std::filesystem::path agent_pulse(const std::filesystem::path& directory,
   return directory / ("agent-" + std::to_string(node) + ".pulse");
 }
 
-// The same in every time namespace.
-inline Nanos wall_time_of_boot() {
+// What this process's time namespace adds to clock_now.
+inline Nanos clock_shift() {
   std::ifstream offsets("/proc/self/timens_offsets");
   std::string clock;
   Nanos seconds = 0;
   Nanos rest_ns = 0;
   while (clock != "boottime" && offsets >> clock >> seconds >> rest_ns) continue;
-  return read_clock(CLOCK_REALTIME) - clock_now() + seconds * kSecond + rest_ns;
+  return seconds * kSecond + rest_ns;
+}
+
+// The same in every time namespace.
+inline Nanos wall_time_of_boot(Nanos shift_ns = clock_shift()) {
+  return read_clock(CLOCK_REALTIME) - clock_now() + shift_ns;
 }
 
 }  // namespace ff

@@ -17,6 +17,7 @@ class Pulse {
   void beat(const std::stop_token& stop) const;
 
   const FileDescriptor file_;
+  const Nanos shift_ns_ = clock_shift();  // Read once, so that a beat takes no descriptor.
   std::jthread thread_;
 };
 

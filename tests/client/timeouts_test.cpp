@@ -148,8 +148,9 @@ TEST_F(TimeoutsTest, NorIfTheWallClockHasStepped) {
   const std::uint64_t block = 0;
   set_back(wall_time_of_boot() - 3600 * kSecond);
   EXPECT_EQ(ff_hint(region.get(), &block, 1), FF_OK);
-  set_back(wall_time_of_boot());
-  EXPECT_EQ(ff_hint(region.get(), &block, 1), FF_UNAVAILABLE);
+  set_back(wall_time_of_boot());  // A real absence, which a hint looks for only now and then.
+  EXPECT_TRUE(
+      wait_until(kPatience, [&] { return ff_hint(region.get(), &block, 1) == FF_UNAVAILABLE; }));
 }
 
 TEST_F(TimeoutsTest, NoMoreRowsAreUnderWayThanTheirTimeoutsAllow) {
