@@ -21,5 +21,6 @@ the call by an instruction of its own. A shell's `fg` of a job that is still run
 that `bash -i | tee log` lost its job control, since `tcgetpgrp` gave another number, and that `pgrep -g $$` found nothing, which no library can mend. That is worse, so it was undone:
 `test_a_program_at_the_head_of_a_pipeline_gets_the_group_that_it_asks_for`.
 
-**Not chosen.** This was reasoned, and not built. Giving the program `run`'s
+**Not chosen.** These were reasoned, and not built. After such an `fg`, `run` could pass the terminal on when the program stops for it. But `timeout` ignores that signal, and its child's stop is not reported to `run`. Polling would race with the read.
+Giving the program `run`'s
 own process would mend every case, but the command would then end before the descendants do, and couldn't write its counts first.

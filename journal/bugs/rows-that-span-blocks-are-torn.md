@@ -32,3 +32,19 @@ These were weighed, and not built:
 | Pad each row in the .npy file, with a structured dtype | `numpy.load` would give another dtype than was stored, and rows of 1,200 bytes would take 70% more. |
 | Pad in Python alone, and have `get` know the header | `put` of a saved table would bring the tearing back, and C programs' offsets would be wrong. |
 | Make a write atomic across neighbouring blocks | Extents end somewhere, so it would need a commit across shards. |
+
+## Why the rest has no fix
+
+A row in two blocks is two updates, perhaps on two servers. A writer that is killed between them leaves half a row for good, and both blocks are then sound and still. So nothing that a reader or a living writer
+does can help. Either the row must lie in one block, or the servers must commit two blocks together, and readers' caches give them up together. The second is a transaction, which the protocol doesn't have, and is the only way for a row over 4 KB.
+
+| for what is left | why not |
+|---|---|
+| Read until two reads agree | They agree on the half row of a writer that is paused or dead. |
+| Lock the row | Blocks have no compare-and-swap, a lock in the catalog takes a commit to etcd for each row, and a dead holder still leaves half a row. |
+| Keep a version or a checksum with each row | Bare rows have no room for one, and programs write the same bytes by offset. It would show a torn row, but couldn't mend it. |
+| Pad bare rows in `put` or `create` | Neither is told a row's length. Each opening names its own, and two may differ. |
+| Pad them when a table is first opened | It moves bytes under programs that have the region open, and a region can't get the further blocks. |
+| Refuse to write a row that spans blocks | Most such programs are right: those that load and then read, give each row one user, or only add. For long rows they would have no other way. |
+
+A program that needs whole rows of up to 4 KB has them with `store(writable=True)`, `put` of a .npy file, or `ff_create_hidden` with `row_bytes`.

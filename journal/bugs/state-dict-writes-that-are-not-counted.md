@@ -18,10 +18,13 @@ Both fail without the fix.
 While the program keeps it, a lookup of 2,000 rows takes 0.52 ms for 0.36. The digests take 8 bytes a row.
 
 **Left.** An uncounted write of the very bytes that the copy has, after the table has changed, leaves no trace. That takes a `state_dict` that is kept through training and
-then reset through `.data`. `test_nor_is_a_write_of_the_bytes_that_the_copy_has` is the expected failure. These would see it, and were not built:
+then reset through `.data`. `test_nor_is_a_write_of_the_bytes_that_the_copy_has` is the expected failure.
+
+One fix was built (0fc78da) and undone. It kept the copy in a private mapping, and asked `/proc/self/pagemap` whether the pages of a lookup's rows were still the file's. That passed the test. But while a copy was kept,
+as a best checkpoint often is, a lookup of 2,000 rows took 8.0 ms for 0.42, on a busy machine. And `mlock` of the copy passed for a write, so a sound program raised. Asking for a few rows only would be quick,
+but would keep that false error and miss a write to one row. These would see it too, and were not built:
 
 | option | why not |
 |---|---|
 | A subclass of `Tensor` that counts `.data` and gives read-only arrays | Every saver and loader would meet a foreign type, and a change by NumPy that is then loaded would fail. |
-| A private mapping, and `/proc/self/pagemap` | Each lookup would scan the whole table's pages. |
 | The time of the copy's file | tmpfs doesn't note a write to a page that has been read. |
