@@ -6,7 +6,6 @@ import copy
 import ctypes
 import inspect
 import operator
-import pickle
 import sys
 import types
 import weakref
@@ -14,12 +13,12 @@ from typing import Any, Callable, Optional
 
 import numpy as np
 
+from ._tensor_moves import no_moves
 from .job import Job
 from .region import Region
 from .table import Table
 
 _MOST_LEVELS = 16
-_SAMPLE_VALUES = 1024
 _DESCRIPTOR_BYTES = 4 << 20  # What a shared tensor counts for at least, as it keeps a file open.
 _SEQUENCES = (list, tuple, collections.deque)
 _C_DATA = (ctypes.Array, ctypes.Structure, ctypes.Union, ctypes._SimpleCData)
@@ -39,34 +38,27 @@ def _have_same_values(one: Any, other: Any) -> bool:
     """Of tensors. A NaN is the same as another."""
     if one.shape != other.shape:
         return False
-    return bool(one.equal(other) or (one.eq(other) | one.isnan() & other.isnan()).all())
+    with no_moves():
+        return bool(one.equal(other) or (one.eq(other) | one.isnan() & other.isnan()).all())
 
 
 def _is_dense(tensor: Any) -> bool:
     return str(tensor.layout) == "torch.strided" and not (tensor.is_nested or tensor.is_meta)
 
 
-def _sample_of(tensor: Any) -> bytes:
-    """`tolist` alone reads with the GIL held, so that no thread frees the memory meanwhile."""
-    if not _is_dense(tensor) or tensor.is_quantized:
-        return b""
-    most = _SAMPLE_VALUES ** (1 / max(sum(size > 1 for size in tensor.shape), 1))
-    spread = tuple(slice(None, None, int(size / most) + 1) for size in tensor.shape)
-    return pickle.dumps(tensor[spread].tolist())  # In which a NaN is the same as another.
-
-
 def _is_unwritten(tensor: Any) -> Callable[[Any, Any], bool]:
-    """From now on, by PyTorch's own count. It keeps none in inference, where a sample must do."""
-    def state() -> object:
-        return _sample_of(tensor) if tensor.is_inference() else tensor._version
+    """From now on, by PyTorch's own count. It keeps none in inference."""
+    def writes() -> int:
+        return 0 if tensor.is_inference() else int(tensor._version)
 
-    before = state()
-    return lambda *_: state() == before
+    before = writes()
+    return lambda *_: writes() == before
 
 
 def _of_tensor(part: Any) -> Values:
     """PyTorch compares only dense ones."""
-    return part.clone(), _have_same_values if _is_dense(part) else _is_unwritten(part)
+    with no_moves():
+        return part.clone(), _have_same_values if _is_dense(part) else _is_unwritten(part)
 
 
 def _of_arrow(part: Any) -> Any:
@@ -178,11 +170,11 @@ class Part:
     """As it was when this was made."""
 
     def __init__(self, thing: Any, place: Place, is_lent: bool = False) -> None:
-        """A lent tensor is never copied, since a queue's thread may free its memory meanwhile."""
+        """A lent tensor is not read if it counts its writes, as another thread may have it."""
         self.thing, self.place = thing, place
-        self.is_tensor = hasattr(type(thing), "is_inference")
+        self.counts_writes = hasattr(type(thing), "is_inference") and not thing.is_inference()
         self.values: Optional[Values] = (
-            (None, _is_unwritten(thing)) if is_lent and self.is_tensor else _values(thing)
+            (None, _is_unwritten(thing)) if is_lent and self.counts_writes else _values(thing)
         )
         self.address = address_of(thing)
         self.members = {} if self.values else _members(thing)
@@ -190,7 +182,7 @@ class Part:
 
     def lent(self) -> "Part":
         """The same, for as long as the program has it."""
-        return Part(self.thing, self.place, is_lent=True) if self.is_tensor else self
+        return Part(self.thing, self.place, is_lent=True) if self.counts_writes else self
 
     def has_changed(self) -> bool:
         """Its members' own changes don't count."""

@@ -7,7 +7,7 @@ import os
 import pickle
 import queue
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any, Iterator
 
 import pytest
@@ -294,6 +294,26 @@ def test_a_ring_that_is_refilled_in_inference_gives_the_right_batches_or_an_erro
                 ring[n % 3].fill_(n)
             found.append(int(batch.max()))
         assert found == list(range(9))
+
+
+@pytest.mark.parametrize("read", ["clone", "equal"])
+@pytest.mark.parametrize("move", ["share_memory_", "_share_fd_cpu_"])
+def test_no_tensor_is_moved_while_lookahead_reads_it(read, move):
+    """A queue that sends one slice moves them all, and frees their old memory."""
+    class Watched(torch.Tensor):
+        @classmethod
+        def __torch_function__(cls, function, types, arguments=(), options=None):
+            if function.__name__ == read and not moves:
+                moves.append(other.submit(getattr(chunk.untyped_storage(), move)))
+                wait(moves, timeout=0.5)
+                assert not chunk.is_shared()
+            return super().__torch_function__(function, types, arguments, options)
+
+    chunk, moves = torch.arange(8.0).view(4, 2), []
+    with ThreadPoolExecutor() as other:
+        batches = fairfetch.Lookahead((row.as_subclass(Watched) for row in chunk), {})
+        assert [int(batch.tolist()[0]) for batch in batches] == [0, 2, 4, 6]
+    assert moves[0].exception() is None and chunk.is_shared()
 
 
 def test_any_tensor_may_come_again_in_inference():
