@@ -9,6 +9,8 @@
 #include "runtime/daemons.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/server/save_state.h"
+#include "runtime/server/saved_file.h"
+#include "saved_data/no_network.h"
 
 namespace {
 
@@ -67,6 +69,23 @@ TEST_F(Saving, AServerWhoseFileMayBeInPlaceTakesNoMoreWrites) {
   EXPECT_FALSE(fs::exists(directory / "server-1.data.unused"));
   restart(Role::kServer, 1);
   expect_stored("a", 100);
+}
+
+// Were it to go on and join, the note would vouch for a file that lacks its writes.
+TEST_F(Saving, SoDoesOneThatHasNotJoinedAndWhoseNoteMayBe) {
+  cluster.emplace(pair);
+  store("a", 100);
+  cluster->down();
+  NoNetwork network;
+  SavedFile file(directory,
+                 {.id = 1,
+                  .entry = {.incarnation = 7,
+                            .capacity_blocks = cluster->config().servers[1].capacity_blocks}});
+  const std::unique_ptr<Server> server = file.load(network);
+  folders_fail_to_sync = true;
+  EXPECT_THAT([&] { file.save(*server); }, Fails(FF_WRITE_UNKNOWN, "can't sync"));
+  folders_fail_to_sync = false;
+  EXPECT_EQ(file.save(*server), file.path());
 }
 
 TEST_F(Saving, DamageInEveryFileLosesNoBlockThatHasASoundCopy) {

@@ -90,6 +90,11 @@ fs::path SavedFile::save(const Server& server) {
     fail(FF_UNAVAILABLE, "can't save {}: {}", file_.string(), error.code().message());
   } catch (const Error& error) {
     if (error.status() == FF_WRITE_UNKNOWN && !has_lost_its_place()) own_ = stamp();
+    // A note that is in place, synced or not, vouches that this start has taken no write.
+    if (!server.has_joined() &&
+        std::ranges::count(read_note().unjoined, options_.entry.incarnation) != 0) {
+      throw Error(FF_WRITE_UNKNOWN, error.what());
+    }
     throw;
   }
 }
