@@ -10,6 +10,6 @@
 
 Having `up` erase such an etcd was rejected, since it can't be sure that nothing is in it. Keeping the old ports could clash with another cluster's.
 
-**Test.** `Folders.UpFinishesAFoundingThatWasCutShort` starts from the files that such a kill leaves. Nothing tests the order of the two writes.
+**Test.** `Folders.UpFinishesAFoundingThatWasCutShort` starts from the files that such a kill leaves. `Folders.TheMarkHasTheHistoryBeforeTheFoundingCommitCanBeSent` tests the order of the two writes.
 
 **Cost.** One more sync at the founding.

@@ -8,6 +8,7 @@
 #include "base/directory.h"
 #include "control/deployment_fixture.h"
 #include "runtime/control/operator_client.h"
+#include "runtime/control/provenance.h"
 #include "runtime/life_sign.h"
 
 namespace ff {
@@ -162,6 +163,31 @@ TEST_F(Folders, UpFinishesAFoundingThatWasCutShort) {
   up();
   store("a", 100);
   expect_stored("a", 100);
+}
+
+TEST_F(Folders, AndOneThatHadStartedOnlyOneMemberOfEtcd) {
+  up(3);
+  for (const auto& [role, id] : all_daemons(cluster->config())) cluster->kill(role, id);
+  for (const int id : {0, 1, 2}) {
+    fs::remove(directory / fmt::format("controller-{}.mark", id));
+    fs::remove(directory / fmt::format("server-{}.owner", id));
+    if (id > 0) fs::remove_all(directory / fmt::format("etcd/member-{}", id));
+  }
+  EXPECT_THAT([&] { up(3); }, Fails(FF_DATA_LOST, "most etcd members"));
+  write_private_file(directory / "founding", "");
+  up(3);
+  store("a", 100);
+  expect_stored("a", 100);
+}
+
+// The commit may land just after its controller has been killed.
+TEST_F(Folders, TheMarkHasTheHistoryBeforeTheFoundingCommitCanBeSent) {
+  ClusterConfig config;
+  config.directory = directory;
+  Provenance killed(config, 0);
+  const Head founding = killed.next_head(0);
+  ASSERT_NE(founding.history, 0);
+  EXPECT_EQ(Provenance(config, 0).mark().history, founding.history);
 }
 
 TEST_F(Folders, UpDoesNotBringBackARemovedTenant) {

@@ -206,9 +206,23 @@ class LocalCluster::Impl {
     }
   }
 
+  // Whether it is certain that nothing has been stored in etcd, whose own start may have been cut
+  // short. A controller makes its mark's file before it first asks etcd.
+  [[nodiscard]] bool is_untouched() const {
+    return fs::exists(founding_file()) &&
+           std::ranges::none_of(all_daemons(config), [&](const auto& daemon) {
+             const auto [role, id] = daemon;
+             if (role == Role::kServer) return daemons.has_saved_data(id);
+             return role == Role::kController &&
+                    (daemons.process(role, id).is_running() ||
+                     fs::exists(directory_.path() / fmt::format("controller-{}.mark", id)));
+           });
+  }
+
   // Starts what is not running. Controllers start once the servers have loaded their data, so that
   // none is taken for dead.
   void start_all() {
+    if (is_untouched()) daemons.empty_etcd();
     daemons.start_etcd();
     daemons.start_role(Role::kServer, Readiness::kStarting);
     daemons.wait_for_role(Role::kEtcd, Readiness::kReady);

@@ -66,6 +66,13 @@ void LocalDaemons::kill(Role role, std::size_t id) const {
   if (!daemon.end(SIGKILL, kStartTimeout)) fail(FF_TIMEOUT, "{} does not end", daemon.name());
 }
 
+void LocalDaemons::empty_etcd() const {
+  for (std::size_t id = 0; id < config_.etcd.size(); ++id) {
+    kill(Role::kEtcd, id);
+    etcd_.erase(id);
+  }
+}
+
 void LocalDaemons::stop(Role role, std::size_t id) const {
   if (role == Role::kServer) return stop_server(id);
   // etcd has synced all that it acknowledged, and a clean stop waits seconds for a new leader.

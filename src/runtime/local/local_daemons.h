@@ -29,6 +29,8 @@ class LocalDaemons {
 
   void start(Role role, std::size_t id);
   void start_etcd() { etcd_.start_all(); }
+  // Ends its members, and deletes their data.
+  void empty_etcd() const;
   void start_role(Role role, Readiness wanted);
   void kill(Role role, std::size_t id) const;
   void stop(Role role, std::size_t id) const;

@@ -126,6 +126,8 @@ void LocalEtcd::start(std::size_t id) {
   }
 }
 
+void LocalEtcd::erase(std::size_t id) const { fs::remove_all(folder() / member_name(id)); }
+
 bool LocalEtcd::answers(std::size_t id) const {
   try {
     EtcdClient({.etcd = {endpoint(config_.directory, id)}})
@@ -192,7 +194,7 @@ void LocalEtcd::replace(std::size_t id) {
     etcd.call("cluster/member/add", {{"peerURLs", {peer_url(id)}}, {"isLearner", true}});
   });
   // Only now is it sure that the others have a quorum, and all that this one held.
-  fs::remove_all(folder() / member_name(id));
+  erase(id);
   launch(id, "existing");
   keep_trying(id, [&] {
     if (!answers(id)) promote(etcd, id);

@@ -17,6 +17,8 @@ class LocalEtcd {
   // Those that are not running.
   void start_all();
   void start(std::size_t id);
+  // The data of a member that is not running.
+  void erase(std::size_t id) const;
   // Whether it answers. Gives it its vote, if its replacement was cut short.
   [[nodiscard]] bool is_ready(std::size_t id) const;
 
