@@ -14,7 +14,7 @@ namespace ff {
 
 class LocalSocket {
  public:
-  static constexpr std::size_t kMaxMessageBytes = 8192;
+  static constexpr std::size_t kMaxMessageBytes = 16384;
 
   struct Packet {
     std::string bytes;

@@ -2,13 +2,33 @@
 #include <csignal>
 #include <thread>
 
+#include "base/local_socket.h"
+#include "base/pack.h"
+#include "base/scratch_directory.h"
 #include "client/c_api.h"
 #include "client/cluster_fixture.h"
+#include "protocol/job_control.h"
 
 namespace ff {
 namespace {
 
 using HandlesTest = ClusterTest;
+
+// Small numbers take fewer bytes, and a busy process in an old cluster has none.
+TEST(Reattaching, TheLargestCallArrivesWhole) {
+  constexpr std::uint64_t kLarge = std::numeric_limits<std::uint64_t>::max();
+  const JobCall call{
+      .verb = JobVerb::kRestore,
+      .restorations = std::vector(
+          kMaxRestorations,
+          Restoration{kLarge, kLarge, true, true, {std::numeric_limits<Epoch>::max(), kLarge}})};
+  const ScratchDirectory scratch;
+  const LocalSocket listener = LocalSocket::listen(scratch.path() / "socket");
+  const auto program = LocalSocket::connect(scratch.path() / "socket");
+  ASSERT_TRUE(program && program->send(pack(call)));
+  const auto packet = listener.accept()->receive(kNever);
+  EXPECT_TRUE(packet && packet->bytes == pack(call));
+}
 
 TEST_F(HandlesTest, EachOpeningHasTheRightsOfItsOwnTime) {
   load(create(attach(0), "data", 4), 10);

@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/clock.h"
-#include "base/local_socket.h"
 #include "base/pack.h"
 #include "base/size.h"
 #include "controller/capacity.h"
@@ -101,7 +100,7 @@ Json reopen_regions(const Json& request, const State& state, Edit& /*edit*/) {
 }
 
 Json page_of_regions(const Json& request, const State& state, Edit& /*edit*/) {
-  constexpr std::size_t kPageBytes = LocalSocket::kMaxMessageBytes - 1024;
+  constexpr std::size_t kPageBytes = 7168;  // Libraries before release 0.2.2 take replies of 8 KiB.
   return pack(state.catalog.list(request.at("tenant"), request.at("after"), kPageBytes));
 }
 
