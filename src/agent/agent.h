@@ -45,8 +45,14 @@ class Agent final : public Machine {
   // Every region that the job has open, or opens later, gives FF_DENIED.
   void expel(Job& job, Nanos now);
   // Call it a few times a second. It keeps the vigil, and has the servers say if there is a new
-  // map.
-  void keep_watch(Nanos now) { node_.servers.keep_watch(now); }
+  // map. The jobs' rights have been checked as of this many revocations.
+  void keep_watch(std::uint64_t revocations, Nanos now) {
+    node_.servers.keep_watch(revocations, now);
+  }
+  // Start no operation while this is false. Any thread may call it.
+  [[nodiscard]] bool keeps_vigil(Nanos now) const {
+    return node_.servers.leases().keeps_vigil(now);
+  }
   // Stops writes to a region that is being loaded, and returns a map epoch under which both copies
   // had them all. Throws if one is pending or ended unknown.
   Epoch end_loading(Job& job, RegionId region) const;

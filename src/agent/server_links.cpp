@@ -93,10 +93,23 @@ void ServerLinks::renew(ServerId server, Nanos now) {
                 Renew{static_cast<std::uint64_t>(now), maps_.epoch(), node_, vouched_until});
 }
 
-// Answers to sealed reads name no map, so a node that has lost the controllers must ask.
-void ServerLinks::keep_watch(Nanos now) {
+void ServerLinks::keep_watch(std::uint64_t revocations, Nanos now) {
+  if (std::exchange(watched_at_, now) + kVigilTermNs <= now) waking_ = {.since = now};
+  const bool has_lapsed = !leases_.keeps_vigil(now);
+  if (has_lapsed && !has_caught_up(revocations)) return ask_around(now);
   leases_.keep_vigil_until(now + kVigilTermNs);
-  if (!wants_links_ || wants_leases_ || now < next_ask_around_) return;
+  // Answers to sealed reads name no map, so a node that has lost the controllers must ask.
+  if (wants_links_ && (has_lapsed || (!wants_leases_ && now >= next_ask_around_))) ask_around(now);
+}
+
+// Deletions and revocations have returned without this agent's word while it did not run. But it
+// can't wait for ever, since open regions outlast an outage.
+bool ServerLinks::has_caught_up(std::uint64_t revocations) {
+  return !wants_links_ || ++waking_.watches > kWatchesToCatchUp ||
+         (waking_.is_map_current && revocations >= maps_.map().revocations);
+}
+
+void ServerLinks::ask_around(Nanos now) {
   next_ask_around_ = now + Timing{}.lease_ns;
   for (std::size_t id = 0; id < servers_.size(); ++id) {
     if (maps_.map().servers[id].up) renew(static_cast<ServerId>(id), now);
@@ -120,6 +133,8 @@ bool ServerLinks::on_grant(ServerId server, const Grant& grant, Nanos now) {
   if (grant.lease_ns == 0 || grant.incarnation != maps_.map().servers[server].incarnation) {
     return false;
   }
+  waking_.is_map_current |= static_cast<Nanos>(grant.id) >= waking_.since;
+  if (!leases_.keeps_vigil(now)) return false;
   const Nanos until =
       static_cast<Nanos>(grant.id) + grant.lease_ns - grant.lease_ns / kDriftMarginDivisor;
   Server& state = servers_[server];

@@ -53,7 +53,7 @@ class ServerLinks {
   [[nodiscard]] bool may_hold_leases(Nanos now) const {
     return wants_leases_ || now < leased_until_;
   }
-  void keep_watch(Nanos now);
+  void keep_watch(std::uint64_t revocations, Nanos now);
   // True if this revives a lease that had run out.
   bool on_grant(ServerId server, const Grant& grant, Nanos now);
   // Empty unless the shard is served and both leases are live.
@@ -85,6 +85,15 @@ class ServerLinks {
   }
 
  private:
+  // Since the vigil was found to have lapsed.
+  struct Waking {
+    Nanos since = 0;
+    int watches = 0;
+    bool is_map_current = false;
+  };
+
+  bool has_caught_up(std::uint64_t revocations);
+  void ask_around(Nanos now);
   void visit(std::size_t count, Nanos now);
   void report_overdue_usage(Nanos now);
   void report_usage(Server& server, Nanos now);
@@ -104,6 +113,8 @@ class ServerLinks {
   Nanos shortest_lease_ns_ = timing_.lease_ns;  // A server's may differ from this agent's.
   Nanos next_round_ = kNever;
   Nanos next_ask_around_ = 0;
+  Nanos watched_at_ = 0;
+  Waking waking_;
   Nanos next_report_ = kNever;
 };
 

@@ -10,5 +10,9 @@ namespace ff {
 inline constexpr Nanos kVigilNs = 5 * kSecond;
 // Less the drift of clocks, and the time between two looks of a program.
 inline constexpr Nanos kVigilTermNs = kVigilNs - 200 * kMillisecond;
+inline constexpr Nanos kWatchPeriodNs = 100 * kMillisecond;
+// An agent whose vigil has lapsed serves nothing until it knows what it has missed, or for this
+// many periods. That outlasts a call to a controller that hangs.
+inline constexpr int kWatchesToCatchUp = 30;
 
 }  // namespace ff

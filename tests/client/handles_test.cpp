@@ -43,12 +43,19 @@ TEST_F(HandlesTest, EachOpeningHasTheRightsOfItsOwnTime) {
   write(*raised, 0, 1);
   EXPECT_THAT([&] { write(first, 0, 2); }, Fails(FF_READ_ONLY, "reading only"));
 
-  const auto lowered = open_with(false);
+  AgentLink& link = job.get()->client.link();
+  EXPECT_FALSE(link.open({.verb = JobVerb::kReopen, .region = first.id()})->writable);
   write(*raised, 0, 3);
-  EXPECT_THAT([&] { write(lowered, 0, 4); }, Fails(FF_READ_ONLY, "reading only"));
   raised.reset();
-  lowered.get()->handle->writable = true;  // The agent must not rely on the library.
-  EXPECT_THAT([&] { write(lowered, 0, 5); }, Fails(FF_READ_ONLY, "read-only"));
+  first.get()->handle->writable = true;  // The agent must not rely on the library.
+  EXPECT_THAT([&] { write(first, 0, 4); }, Fails(FF_READ_ONLY, "read-only"));
+
+  raised = open_with(true);
+  const auto lowered = open_with(false);
+  EXPECT_THAT([&] { write(lowered, 0, 5); }, Fails(FF_READ_ONLY, "reading only"));
+  raised.reset();
+  lowered.get()->handle->writable = true;
+  EXPECT_THAT([&] { write(lowered, 0, 6); }, Fails(FF_READ_ONLY, "read-only"));
   EXPECT_EQ(read(first, 0), 3);
 }
 

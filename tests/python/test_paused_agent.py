@@ -13,7 +13,6 @@ from harness import FAIRFETCH, first, output
 import fairfetch
 
 
-@pytest.mark.xfail(strict=False, reason="it answers before it reads the map that waits for it")
 def test_a_continued_agent_serves_nothing_that_was_deleted_meanwhile():
     agent = first("agent")
     with fairfetch.Job() as job:
@@ -26,6 +25,28 @@ def test_a_continued_agent_serves_nothing_that_was_deleted_meanwhile():
             threading.Timer(0.5, os.kill, (agent, signal.SIGCONT)).start()
         with pytest.raises(fairfetch.Error):
             region.read(0)
+
+
+@pytest.mark.parametrize("writable", [False, True])
+def test_nor_anything_that_was_revoked(writable):
+    name = f"revoked-{writable}"
+    credential = output(FAIRFETCH, "tenant", "add", name).split()[-1]
+    agent = first("agent")
+    with fairfetch.Job() as owner, fairfetch.Job(credential=credential) as guest:
+        kept = owner.store(name, np.ones(9), writable=writable)
+        output(FAIRFETCH, "region", "grant", f"default/{name}", name)
+        lent = guest.open(f"default/{name}")
+        lent.read(0)
+        os.kill(agent, signal.SIGSTOP)
+        try:
+            output(FAIRFETCH, "region", "revoke", f"default/{name}", name)
+            time.sleep(5)
+        finally:
+            threading.Timer(0.5, os.kill, (agent, signal.SIGCONT)).start()
+        with pytest.raises(fairfetch.Error) as refusal:
+            lent.read(0)
+        assert refusal.value.status.name == "DENIED"
+        assert kept[0] == 1
 
 
 def test_an_agent_that_waits_for_a_write_as_it_stops_still_enforces_a_revocation():

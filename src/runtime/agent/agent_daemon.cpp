@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "protocol/vigil.h"
 #include "runtime/agent/job_session.h"
 #include "runtime/control/wait_until.h"
 #include "runtime/daemons.h"
@@ -22,7 +23,6 @@ constexpr std::size_t kMaxStrangers = 256;
 // For a call that is under way at a stop. It gives up on the controllers sooner.
 constexpr Nanos kLastCallLimit = 20 * kSecond;
 constexpr Nanos kSweepPeriod = kSecond;
-constexpr Nanos kWatchPeriod = 100 * kMillisecond;
 
 std::pair<dev_t, ino_t> identity_of(const std::filesystem::path& path) {
   struct stat status {};
@@ -148,12 +148,13 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   Roll roll(config.directory, id);
   NodeClaims claims(*catalog, *registration, roll,
                     (config.reap_after_ns + kSweepPeriod - 1) / kSweepPeriod);
+  WriteNotes notes(config.directory, *registration);
   JobTable jobs(runtime, config.nodes[id], roll, {config.directory, id, registration->cluster_id});
   Warden warden(*catalog);
-  const JobServices node{runtime, *catalog, claims, jobs, roll, warden, *registration};
+  const JobServices node{runtime, *catalog, claims, jobs, roll, warden, *registration, notes};
   // These outlast the reception, which serves jobs for as long as it waits for their writes.
   const std::jthread checker([&](const std::stop_token& stop) {
-    repeat(kSweepPeriod, stop, [&] {
+    repeat(kWatchPeriodNs, stop, [&] {
       try {
         warden.look(runtime.map()->revocations);
       } catch (const std::exception& error) {
@@ -163,9 +164,9 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   });
   // The vigil must not wait for a controller that hangs.
   const std::jthread watcher([&](const std::stop_token& stop) {
-    repeat(kWatchPeriod, stop, [&] {
+    repeat(kWatchPeriodNs, stop, [&] {
       try {
-        for (Partition* partition : runtime.partitions()) partition->keep_watch();
+        for (Partition* partition : runtime.partitions()) partition->keep_watch(warden.enforced());
       } catch (const std::exception& error) {
         spdlog::warn("can't keep watch: {}", error.what());
       }

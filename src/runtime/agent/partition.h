@@ -44,8 +44,8 @@ class Partition {
     return body(agent_, guard.now());
   }
 
-  void keep_watch() {
-    locked([](Agent& agent, Nanos now) { agent.keep_watch(now); });
+  void keep_watch(std::uint64_t revocations) {
+    locked([&](Agent& agent, Nanos now) { agent.keep_watch(revocations, now); });
   }
 
   [[nodiscard]] std::size_t index() const { return index_; }

@@ -18,13 +18,16 @@ Warden::Ward::~Ward() {
 }
 
 void Warden::look(std::uint64_t revocations) {
+  if (clock_now() < next_check_) return;
   const bool has_changed = revocations_.exchange(revocations) != revocations;
   if (!is_due_.exchange(false) && !has_changed) return;
   const Nanos since = clock_now();
+  next_check_ = since + kSecond;
   try {
     for (const auto& [credential, regions] : regions_by_credential()) {
       check(credential, {regions.begin(), regions.end()}, since);
     }
+    enforced_ = revocations;
   } catch (const Error& error) {
     spdlog::warn("can't check the jobs' rights yet: {}", error.what());
     is_due_ = true;

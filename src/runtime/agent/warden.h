@@ -49,7 +49,10 @@ class Warden {
   explicit Warden(CatalogClient& catalog) : catalog_(catalog) {}
 
   // Given the count of the node's map. From one thread only. A check that fails stays due.
+  // Checks are a second apart at least.
   void look(std::uint64_t revocations);
+  // The count as of the latest check that was finished.
+  [[nodiscard]] std::uint64_t enforced() const { return enforced_; }
 
  private:
   std::map<std::string, std::set<RegionId>> regions_by_credential();
@@ -58,6 +61,8 @@ class Warden {
   CatalogClient& catalog_;
   std::atomic<std::uint64_t> revocations_ = 0;  // As of the latest check.
   std::atomic<bool> is_due_ = false;
+  std::atomic<std::uint64_t> enforced_ = 0;
+  Nanos next_check_ = 0;
 
   std::mutex mutex_;
   std::set<const Ward*> wards_;
