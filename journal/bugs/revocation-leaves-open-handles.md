@@ -31,7 +31,7 @@ A deletion waits out the vigil of a silent node that had the region open. The te
 `ARevocationDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt` and `AnAddedServerDoesNotHideThatANodeCanGoOnWithAnOldOne`.
 
 **What remains.** A running agent that can't learn of a change goes on serving: the expected failure `ANodeThatIsCutOffWithAServerStopsServingARevokedJob`. It can't tell a revocation from an outage, in which open regions must work.
-If it is cut off alone, or a firewall refuses the controller's connections as a stopped daemon's host would, the command succeeds too. The first is the expected failure `ANodeThatIsCutOffAloneServesNothingOnceARevocationHasSucceeded`, and the second has no test. Bytes that are in a program's own memory, such as a mapping's resident pages, can't be taken back.
+So does one that is cut off alone, but [the command now says so](command-succeeds-while-a-node-reads-on.md). Bytes that are in a program's own memory, such as a mapping's resident pages, can't be taken back.
 
 | option | outcome |
 |---|---|

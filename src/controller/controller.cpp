@@ -105,8 +105,13 @@ class ControllerMachine final : public Controller {
 
   [[nodiscard]] ServerReport report(ServerId server) const override {
     const Heartbeat& last = servers_[server].last;
-    return {detector_.is_heard(server), last.map_epoch,    last.used_blocks,
-            last.entry.incarnation,     holdings_[server], servers_[server].has_crashed};
+    return {detector_.is_heard(server),
+            last.map_epoch,
+            last.used_blocks,
+            last.entry.incarnation,
+            holdings_[server],
+            servers_[server].has_crashed,
+            last.goes_on};
   }
 
   [[nodiscard]] bool is_linked(NodeId node) const override {

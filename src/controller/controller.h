@@ -48,6 +48,7 @@ struct ServerReport {
   std::uint64_t incarnation = 0;
   std::vector<Holding> holdings;
   bool has_crashed = false;  // Its link closed while it was heard, with no word of a save.
+  bool goes_on = false;      // By its last heartbeat.
 };
 
 // Servers send it Heartbeats and agents MapQuerys, on links that they open. It sends each new map

@@ -1,4 +1,8 @@
 // What becomes of open handles when their regions, grants or credentials end.
+#include <arpa/inet.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+
 #include <csignal>
 
 #include "control/deployment_fixture.h"
@@ -338,16 +342,97 @@ TEST_F(CutOffTest, ANodeThatIsCutOffWithAServerStopsServingARevokedJob) {
   expect_known_issue([&] { EXPECT_FALSE(wait_until(kPatience, reads_any)); });
 }
 
-TEST_F(CutOffTest, ANodeThatIsCutOffAloneServesNothingOnceARevocationHasSucceeded) {
+TEST_F(CutOffTest, NoCommandSucceedsWhileANodeThatIsCutOffAloneMayServe) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
   const auto table = warm_patiently(attach_as(guest).open("default/table"));
+  store("other", 200);
   const ClusterConfig config = cut_off_all_but({0, 1, 2});
   const OperatorClient operators(config);
+  // One that takes nothing from that node needs no word from it.
   ASSERT_TRUE(
-      succeeds_in_time([&] { operators.grant("default", "table", "guest", Permission::kNone); }));
+      succeeds_in_time([&] { operators.grant("default", "other", "guest", Permission::kNone); }));
+  const auto is_in_doubt = Fails(FF_UNAVAILABLE, "the change is made, but node 1 ");
+  EXPECT_THAT([&] { operators.grant("default", "table", "guest", Permission::kNone); },
+              is_in_doubt);
   outwait_vigil();
   expect_cache_still_served(table);
+  EXPECT_THAT([&] { operators.set_tenant("guest", {.credential = random_token()}); }, is_in_doubt);
+  EXPECT_THAT([&] { operators.remove_region("default", "table"); }, is_in_doubt);
+}
+
+// An address of this host that is not loopback's.
+std::optional<sockaddr_in> outer_address() {
+  ifaddrs* all = nullptr;
+  check_system(getifaddrs(&all), "getifaddrs");
+  std::optional<sockaddr_in> found;
+  for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr != nullptr && each->ifa_addr->sa_family == AF_INET &&
+        (each->ifa_flags & (IFF_UP | IFF_LOOPBACK)) == IFF_UP) {
+      found = *reinterpret_cast<const sockaddr_in*>(each->ifa_addr);
+    }
+  }
+  freeifaddrs(all);
+  return found;
+}
+
+class FirewallTest : public CutOffTest {
+ protected:
+  // To the controller, and with `walled`, the admin ports of node 1 and of the servers refuse.
+  void SetUp() override {
+    const auto host = outer_address();
+    if (!host) GTEST_SKIP() << "it needs an address besides loopback's";
+    CutOffTest::SetUp();
+    store("data", 100);
+    cluster->stop(Role::kController, 0);
+    change_config([&](ClusterConfig& config) {
+      config.nodes[1].admin = closed_port(*host);
+      for (ServerConfig& server : config.servers) server.admin = closed_port(*host);
+      walled = config;
+    });
+    restart(Role::kController, 0);
+    cluster->wait_healthy();
+  }
+  std::string closed_port(sockaddr_in host) {
+    const int holder = holders.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)).get();
+    socklen_t size = sizeof host;
+    check_system(bind(holder, reinterpret_cast<sockaddr*>(&host), size), "bind");
+    check_system(getsockname(holder, reinterpret_cast<sockaddr*>(&host), &size), "getsockname");
+    std::array<char, INET_ADDRSTRLEN> text{};
+    return fmt::format("{}:{}", inet_ntop(AF_INET, &host.sin_addr, text.data(), text.size()),
+                       ntohs(host.sin_port));
+  }
+
+  std::vector<FileDescriptor> holders;
+  ClusterConfig walled;
+};
+
+// To the controller, daemons that are paused might be cut off together.
+TEST_F(FirewallTest, ARefusalIsNoSignThatANodeAndItsServersHaveStopped) {
+  const Json request{{"id", operators().regions()[0]["id"]}};
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
+  for (const ServerId id : {0, 1, 2}) cluster->signal(Role::kServer, id, SIGSTOP);
+  EXPECT_THAT([&] { cluster->call(Role::kController, 0, "/region/remove", request); },
+              Fails(FF_UNAVAILABLE, "node 1 and servers 0, 1, 2 can't be reached"));
+  for (const ServerId id : {0, 1, 2}) cluster->signal(Role::kServer, id, SIGCONT);
+  cluster->signal(Role::kAgent, 1, SIGCONT);
+}
+
+TEST_F(FirewallTest, NorThatANodeWithACacheHas) {
+  seal(attach(), 100);
+  cluster->grant("default", "table", "guest", false);
+  const auto table = warm(attach_as(guest).open("default/table"));
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
+  EXPECT_THAT([&] { OperatorClient(walled).grant("default", "table", "guest", Permission::kNone); },
+              Fails(FF_UNAVAILABLE, "the change is made, but node 1 "));
+  cluster->signal(Role::kAgent, 1, SIGCONT);
+}
+
+TEST_F(FirewallTest, ItIsForServersThatSaidTheyWouldStop) {
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
+  for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
+  EXPECT_NO_THROW(operators().remove_region("default", "data"));
+  cluster->signal(Role::kAgent, 1, SIGCONT);
 }
 
 TEST_F(PartitionTest, ARevocationDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt) {

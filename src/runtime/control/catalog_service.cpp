@@ -268,7 +268,7 @@ std::optional<TenantId> loser_of(Call call, const Json& request, const State& st
              : std::nullopt;
 }
 
-// The nodes that have a sealed region open which the call deletes, or any for a tenant that loses.
+// The nodes that have a sealed region open which the call deletes, or takes from their tenant.
 std::vector<NodeId> holders_of(Call call, const Json& request, const State& state,
                                const Edit& edit) {
   const auto& regions = state.catalog.regions();
@@ -287,8 +287,16 @@ std::vector<NodeId> holders_of(Call call, const Json& request, const State& stat
     return version.replaced && !edit.empty() && named && version.tenant == named->owner &&
            version.spec.name == named->name;
   };
+  const auto is_taken = [&](RegionId id) {
+    const auto found = regions.find(id);
+    if (found == regions.end()) return false;
+    if (call != grant) return true;
+    const std::string name = request.at("region");
+    return found->second.tenant == named_tenant(request, "owner", state).id &&
+           (name == kEveryRegion || name == found->second.spec.name);
+  };
   const auto loses = [&](const Holder& holder) {
-    return holder.tenant == loser && !holder.regions.empty();
+    return holder.tenant == loser && std::ranges::any_of(holder.regions, is_taken);
   };
   const bool deletes = call == remove_region || call == remove_tenant;
   std::vector<NodeId> nodes;
@@ -308,7 +316,8 @@ Audience audience_of(Call call, const Json& request, const State& state) {
   const bool deletes = call == publish_region
                            ? state.catalog.regions().at(request.at("id")).spec.replace
                            : call == remove_region || call == remove_tenant;
-  return deletes || loser_of(call, request, state) ? Audience::kEveryone : Audience::kNobody;
+  if (!deletes && !loser_of(call, request, state)) return Audience::kNobody;
+  return request.contains("node") ? Audience::kEveryone : Audience::kEveryoneForCertain;
 }
 
 // The other changes concern only an agent's own records, and it settles those.
@@ -358,7 +367,7 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
     check_caller(request, state);
     reply = call(request, state, edit);
     audience = audience_of(call, request, state);
-    if (audience == Audience::kEveryone) holders = holders_of(call, request, state, edit);
+    if (audience >= Audience::kEveryone) holders = holders_of(call, request, state, edit);
     // The state was read before this. So however long the commit is held up, it takes effect only
     // if nothing has been committed since the caller's time ran out.
     if (!edit.empty() && clock_now() >= deadline) {
@@ -368,9 +377,11 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
   if (ledger.update(decide, does_harm_if_late(call))) keeper.catalog_changed();
   if (audience != Audience::kNobody) {
     keeper.reflect_catalog();
-    const std::vector<NodeId> silent = await_map(audience, std::move(holders));
-    if (!silent.empty() && (call == remove_region || call == remove_tenant)) {
-      return {{"node", silent.front()}, {"wait_ns", kVigilNs}};
+    const Silence silence = await_map(audience, std::move(holders));
+    if (silence.nodes.empty()) return reply;
+    reply = {{"epoch", silence.epoch}, {"maybe_running", silence.maybe_running}};
+    if (call == remove_region || call == remove_tenant) {
+      reply.update({{"node", silence.nodes.front()}, {"wait_ns", kVigilNs}});
     }
   }
   return reply;

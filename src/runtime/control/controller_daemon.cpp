@@ -82,7 +82,7 @@ class ControllerDaemon {
   }
 
   // A server that stays silent is replaced, and an agent's leases run out, within the time allowed.
-  std::vector<NodeId> await_map(Audience audience, std::vector<NodeId> holders) {
+  Silence await_map(Audience audience, std::vector<NodeId> holders) {
     const MapPtr map = stored_map();
     if (!map) return {};
     const Timing& timing = config_.timing;
@@ -97,25 +97,35 @@ class ControllerDaemon {
       holders = controller_->unconfirmed(std::move(holders), map->epoch);
       return holders.empty() && controller_->agents_have(map->epoch, guard.now());
     });
-    if (audience != Audience::kEveryone) return {};
-    require_in_reach(*map, holders);
-    return holders;
+    if (audience == Audience::kServers) return {};
+    require_in_reach(audience, *map, holders);
+    Silence silence{map->epoch, holders, holders};
+    std::erase_if(silence.maybe_running, [&](NodeId node) { return has_ended_here(node); });
+    return silence;
+  }
+
+  bool has_ended_here(NodeId node) {
+    std::uint32_t incarnation = 0;
+    ledger_.peek(
+        [&](const Ledger::State& state) { incarnation = state.catalog.incarnation(node); });
+    return LifeSign::of(config_.directory, node, incarnation) == Life::kEnded;
   }
 
   // Reads and writes need no controller. So a node goes on under an older map for as long as its
   // servers do: both of a shard's, or for sealed regions, any one.
-  void require_in_reach(const ClusterMap& map, const std::vector<NodeId>& silent_holders) {
-    std::map<NodeId, AgentRecord> agents;
-    ledger_.peek([&](const Ledger::State& state) { agents = state.catalog.agents(); });
+  void require_in_reach(Audience audience, const ClusterMap& map,
+                        const std::vector<NodeId>& silent_holders) {
     std::vector<NodeId> nodes;
-    nodes.reserve(agents.size());
-    for (const auto& [node, agent] : agents) nodes.push_back(node);
+    ledger_.peek([&](const Ledger::State& state) {
+      for (const auto& [node, agent] : state.catalog.agents()) nodes.push_back(node);
+    });
     {
       const Host::Guard guard(*host_);
       nodes = controller_->out_of_reach(std::move(nodes), map.epoch);
     }
     if (nodes.empty() && silent_holders.empty()) return;
-    const std::vector<ServerId> lagging = lagging_servers(map);
+    const bool trusts_refusals = audience != Audience::kEveryoneForCertain;
+    const std::vector<ServerId> lagging = lagging_servers(map, trusts_refusals);
     const auto has_role = [&](ServerId id) {
       return std::ranges::any_of(map.shards, [&](const auto& shard) { return shard.has_role(id); });
     };
@@ -124,9 +134,9 @@ class ControllerDaemon {
       nodes.insert(nodes.end(), silent_holders.begin(), silent_holders.end());
     }
     for (const NodeId node : nodes) {
-      if (LifeSign::of(config_.directory, node, agents.at(node).incarnation) == Life::kEnded)
+      if (has_ended_here(node)) continue;
+      if (node < config_.nodes.size() && has_ended(config_.nodes[node].admin, trusts_refusals))
         continue;
-      if (node < config_.nodes.size() && has_ended(config_.nodes[node].admin)) continue;
       fail(FF_UNAVAILABLE,
            "{}, but node {} and server{} {} can't be reached: jobs that are cut off with them may "
            "use what it took away until they hear",
@@ -135,12 +145,15 @@ class ControllerDaemon {
   }
 
   // Those that lack the map, and may be running.
-  std::vector<ServerId> lagging_servers(const ClusterMap& map) {
+  std::vector<ServerId> lagging_servers(const ClusterMap& map, bool trusts_refusals) {
     const std::vector<ServerReport> heard = reports();
     std::vector<char> lags(map.servers.size());
     parallel_for(lags.size(), kAdminThreads, [&](std::size_t id) {
+      const bool has_said_so =
+          heard[id].incarnation == map.servers[id].incarnation && !heard[id].goes_on;
       lags[id] = map.servers[id].incarnation != 0 && heard[id].map_epoch < map.epoch &&
-                 (id >= config_.servers.size() || !has_ended(config_.servers[id].admin));
+                 (id >= config_.servers.size() ||
+                  !has_ended(config_.servers[id].admin, trusts_refusals || has_said_so));
     });
     std::vector<ServerId> ids;
     for (std::size_t id = 0; id < lags.size(); ++id) {
@@ -150,10 +163,9 @@ class ControllerDaemon {
   }
 
   // A daemon has its admin port for as long as it serves.
-  [[nodiscard]] bool has_ended(const std::string& admin) const try {
-    return HttpClient(admin).is_refused(config_.timing.lease_ns / 4);
-  } catch (const Error&) {
-    return false;
+  [[nodiscard]] bool has_ended(const std::string& admin, bool trusts_refusal) const {
+    const Knock knock = HttpClient::knock(admin, config_.timing.lease_ns / 4);
+    return knock == Knock::kRefusedHere || (knock == Knock::kRefused && trusts_refusal);
   }
 
   Json linked_holders() {

@@ -45,6 +45,9 @@ class OperatorClient {
   void set_draining(ServerId server, bool draining) const;
 
  private:
+  // A change that may end a right or a region. Throws unless it is in force everywhere.
+  void take_away(const std::string& path, const Json& request) const;
+
   const ClusterConfig& config_;
   ControllerClient controllers_;
 };

@@ -8,6 +8,15 @@
 #include "runtime/net/resolver.h"
 
 namespace ff {
+namespace {
+
+bool is_loopback(const net::SocketAddress& address) {
+  asio::ip::tcp::endpoint parsed;
+  address.bytes.copy(reinterpret_cast<char*>(parsed.data()), parsed.capacity());
+  return parsed.address().is_loopback();
+}
+
+}  // namespace
 
 class HttpClient::Impl {
  public:
@@ -53,17 +62,18 @@ class HttpClient::Impl {
 
   [[nodiscard]] bool has_sent() const { return has_sent_; }
 
-  bool is_refused(Nanos deadline) {
-    is_reusable_ = false;
+  Knock knock(Nanos deadline) {
     const auto addresses = net::shared_resolver().find_all(address_, deadline);
-    return !addresses.empty() &&
-           std::ranges::all_of(addresses, [&](const net::SocketAddress& address) {
-             int error = 0;
-             socklen_t size = sizeof error;
-             return !connect(address, deadline) &&
-                    getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error, &size) == 0 &&
-                    error == ECONNREFUSED;
-           });
+    Knock least_sure = addresses.empty() ? Knock::kUnanswered : Knock::kRefusedHere;
+    for (const net::SocketAddress& address : addresses) {
+      if (connect(address, deadline)) return Knock::kAccepted;
+      int error = 0;
+      socklen_t size = sizeof error;
+      getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error, &size);
+      const Knock refusal = is_loopback(address) ? Knock::kRefusedHere : Knock::kRefused;
+      least_sure = std::max(least_sure, error == ECONNREFUSED ? refusal : Knock::kUnanswered);
+    }
+    return least_sure;
   }
 
  private:
@@ -143,8 +153,10 @@ HttpReply HttpClient::send(const HttpRequest& request, std::size_t body_limit, N
 
 bool HttpClient::has_sent() const { return impl_->has_sent(); }
 
-bool HttpClient::is_refused(Nanos timeout_ns) {
-  return impl_->is_refused(clock_now() + timeout_ns);
+Knock HttpClient::knock(std::string address, Nanos timeout_ns) try {
+  return HttpClient(std::move(address)).impl_->knock(clock_now() + timeout_ns);
+} catch (const Error&) {
+  return Knock::kUnanswered;
 }
 
 }  // namespace ff

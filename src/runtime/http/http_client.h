@@ -8,6 +8,14 @@
 
 namespace ff {
 
+// What came of a connection.
+enum class Knock : std::uint8_t {
+  kAccepted,     // A process listens there, though it may be paused.
+  kRefusedHere,  // By loopback, so none does.
+  kRefused,      // By its host, or by a firewall.
+  kUnanswered,
+};
+
 class HttpClient {
  public:
   explicit HttpClient(std::string address);
@@ -21,8 +29,8 @@ class HttpClient {
   // Whether any of the last request may have left.
   [[nodiscard]] bool has_sent() const;
 
-  // Whether each of its addresses says that nothing listens there.
-  [[nodiscard]] bool is_refused(Nanos timeout_ns);
+  // Tries each of its addresses.
+  [[nodiscard]] static Knock knock(std::string address, Nanos timeout_ns);
 
  private:
   class Impl;

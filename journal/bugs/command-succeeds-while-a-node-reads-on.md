@@ -1,0 +1,26 @@
+# A revocation or a deletion succeeded while a cut-off node read on
+
+**Found by.** Independent testing of the fixes to revocation.
+
+**How it showed.** With a node cut off alone, or cut off with a server by a firewall that rejects, the commands ended with 0. Its jobs read the region for as long as that lasted.
+
+**Cause.** A silent node was taken for paused, so that its vigil would lapse, unless a server was silent too. And a refused connection was taken for a daemon's end.
+
+**Fix.** The controller names the silent nodes that have a sealed region open which the change concerns, and the command asks each at its admin port. It succeeds only if the agent has the map, is known to have ended, or takes the connection and says nothing, as a paused one does.
+The controller could not do that within a call's time. For an operator's call, a refusal shows an end only on loopback, or if the server's last heartbeat said that it would stop.
+
+A revocation used to concern every node on which the tenant had any sealed region open. It now concerns only those with the regions that it names.
+
+**Test.** `CutOffTest.NoCommandSucceedsWhileANodeThatIsCutOffAloneMayServe`, and the three of `FirewallTest`. The first replaces an expected failure that required the command to succeed, and keeps its expected failures for the node's reads.
+
+**Cost.** The commands fail, with the change made, if such a node is switched off, or its agent has stopped on another host with the region still open. A paused agent adds 1.5 s to a revocation.
+
+**Not chosen.**
+
+| option | why not |
+|---|---|
+| The same for a program's delete or publish | One dead host would fail every program that deletes what it had open, and a program can do nothing about that. |
+| An agent that hears nobody lets its vigil lapse | Cached sealed blocks must outlast all other daemons, and behind a firewall it can't tell their end from a cut. |
+| A stopping agent records that in the catalog | It would spare the commands a node that was stopped cleanly, but each stop would wait for etcd. |
+
+**Left.** The node itself still serves: [the attempts at that](revocation-leaves-open-handles.md) did more harm. A command also succeeds if the agent is paused as well as cut off, or has the map and then can't ask whose right has ended.
