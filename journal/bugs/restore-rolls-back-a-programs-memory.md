@@ -15,5 +15,4 @@ whose term the backup lacks. The next agent refuses such a handle with `FF_NOT_F
 
 **Not chosen.** The term of the agent's own map at the opening. An agent can be up before the servers have joined again, and then has the backup's.
 
-**What it doesn't cover.** A process that has made no call since the backup gets the backup's bytes, also if another of its job has written the region since: the expected failure `OldState.NorOfWhatAWorkerHasWritten`, from independent testing of the fix.
-The worker may have ended, and the agent's folder goes back too, so only the idle process is left to know. Not tried: a page that a job's processes share across the agent's starts, with the newest term. A worker that joins by token has no such page.
+A handle's term says nothing of [what other processes have written](restore-rolls-back-a-workers-writes.md).

@@ -9,10 +9,8 @@
 **Fix.** The agent discards the region when it refuses the handle.
 
 The first version always discarded it. Independent testing then had a late worker delete what its parent had written since the restore, so a region that another process has been given back now stays.
-If the agent restarts in between, and the worker comes back first, it still goes.
+That missed a restart of the agent in between. [Notes of writes](restore-rolls-back-a-workers-writes.md) now decide it.
 
 **Test.** `OldState.AWorkerThatIsRefusedTakesNothingFromAProcessThatHasGoneOn`. `OldState.AProgramThatOutlivesARestoreGetsNoOldBytesOfItsOwn` now also opens it by id.
 
 **Cost.** None.
-
-**Left.** Until some process is refused, another can read it: `OldState.NorOfWhatAWorkerHasWritten`. So can anyone, if it was hidden at the backup and published afterwards.

@@ -12,11 +12,6 @@ Lineage lineage_of(const RegionRecord& region) {
   return {region.tenant, region.spec.name, region.lineage};
 }
 
-bool is_lock(const NewRegion& spec) {
-  return spec.kind == RegionKind::kPrivate && spec.size_bytes == 0 &&
-         spec.name.starts_with(kLockPrefix);
-}
-
 std::string format_blocks(std::uint64_t blocks) { return format_size(blocks * kBlockBytes); }
 
 std::vector<ShardId> shards_led_by(ServerId server, const ClusterMap& map) {

@@ -4,10 +4,11 @@
 
 #include "base/error.h"
 #include "base/printable.h"
-#include "controller/catalog.h"
 
 namespace ff {
 namespace {
+
+constexpr std::string_view kLockPrefix = "/lock/";
 
 void check_name(std::string_view what, const std::string& name) {
   if (name.empty() || name.size() > kMaxNameBytes) {
@@ -39,5 +40,10 @@ void check_new_name(std::string_view what, const std::string& name) {
 }
 
 std::string lock_name(FullRegionId locked) { return fmt::format("{}{}", kLockPrefix, locked); }
+
+bool is_lock(const NewRegion& spec) {
+  return spec.kind == RegionKind::kPrivate && spec.size_bytes == 0 &&
+         spec.name.starts_with(kLockPrefix);
+}
 
 }  // namespace ff

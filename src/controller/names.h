@@ -3,7 +3,7 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/region.h"
+#include "controller/catalog.h"
 
 namespace ff {
 
@@ -15,9 +15,10 @@ void check_region_name(const std::string& name);
 // work.
 void check_new_name(std::string_view what, const std::string& name);
 
-// A private region with such a name is a lock on another region: the cluster has one at a time,
-// and like any private region it goes with its process. It keeps out only others that ask for it.
-inline constexpr std::string_view kLockPrefix = "/lock/";
+// An empty private region with such a name is a lock on another region: the cluster has one at a
+// time, and like any private region it goes with its process. It keeps out only others that ask for
+// it.
 std::string lock_name(FullRegionId locked);
+bool is_lock(const NewRegion& spec);
 
 }  // namespace ff

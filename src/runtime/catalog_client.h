@@ -26,14 +26,15 @@ struct Registration {
   // That of the controller which took it. A backup stops every daemon, so none that is older than
   // this start has that term.
   Term term;
-  std::vector<Term> terms;  // The map's until then.
+  std::vector<Term> terms;           // The map's until then.
+  std::vector<FullRegionId> hidden;  // The node's private and unpublished regions, sorted.
 
   // Whether the cluster has been restored from a backup that is older than a start with that term.
   [[nodiscard]] bool has_lost(const Term& other) const {
     if (other.id == 0 || terms.empty() || other == term) return false;
     return other.first >= terms.front().first && std::ranges::count(terms, other) == 0;
   }
-  FF_FIELDS(node, incarnation, held, cluster_id, holders, term, terms)
+  FF_FIELDS(node, incarnation, held, cluster_id, holders, term, terms, hidden)
 };
 
 struct Opened {
@@ -47,8 +48,9 @@ struct Reopened {
   Status status = FF_OK;  // Or FF_NOT_FOUND, or FF_DENIED.
   std::string refusal;
   RegionInfo region;
+  bool is_lock = false;
 
-  FF_FIELDS(status, refusal, region)
+  FF_FIELDS(status, refusal, region, is_lock)
 };
 
 // Thread-safe. A call tries every controller until its deadline, takes effect at most once, sees

@@ -45,6 +45,34 @@ class OldState : public DeploymentTest {
       for (const auto& [path, text] : files) write_private_file(path, text);
     };
   }
+  void stop_and_start(const std::function<void()>& meanwhile = [] {}) {
+    stop_daemons();
+    meanwhile();
+    cluster->revive();
+  }
+  // Leaves the cluster running. Returns what restores it again.
+  std::function<void()> back_up_and_restore_after(const std::function<void()>& undone) {
+    std::function<void()> put_back;
+    stop_and_start([&] { put_back = back_up_hosts(); });
+    undone();
+    stop_and_start(put_back);
+    return put_back;
+  }
+  // It has written 1 to a hidden region.
+  void start_program(const std::string& name = "",
+                     const ff_region_options& region = {1, FF_REGION_PRIVATE}) {
+    up();
+    program = std::make_unique<fairfetch::Job>(attach());
+    own = std::make_unique<fairfetch::Region>(program->create(name, region));
+    write(*own, 0, 1);
+  }
+  fairfetch::Region open_in_worker() {
+    return fairfetch::Job::join(program->token()).reopen(own->id(), "");
+  }
+  void expect_refused(const fairfetch::Region& region) {
+    EXPECT_THAT([&] { read(region, 0); }, Fails(FF_NOT_FOUND, ""));
+    EXPECT_THAT([&] { return program->reopen(region.id(), ""); }, Fails(FF_NOT_FOUND, ""));
+  }
   bool is_refused_by(std::size_t controller) {
     return wait_until(kPatience, [&] {
       try {
@@ -55,6 +83,9 @@ class OldState : public DeploymentTest {
       }
     });
   }
+
+  std::unique_ptr<fairfetch::Job> program;
+  std::unique_ptr<fairfetch::Region> own;
 };
 
 TEST_F(OldState, OneServersSavedDataDoesNotVouchForALoneEtcd) {
@@ -180,60 +211,92 @@ TEST_F(OldState, AnAgentThatMissedARestoreReachesNothingOfIt) {
 }
 
 TEST_F(OldState, AProgramThatOutlivesARestoreGetsNoOldBytesOfItsOwn) {
-  up();
+  start_program();
   store("a", 100);
-  const fairfetch::Job job = attach();
-  const fairfetch::Region own = job.create("", {1, FF_REGION_PRIVATE});
-  const fairfetch::Region named = job.open("a");
-  write(own, 0, 1);
-  stop_daemons();
-  const auto put_back = back_up_hosts();
-  cluster->revive();
-  EXPECT_EQ(read(own, 0), 1);
-  write(own, 0, 2);
-  stop_daemons();
-  put_back();
+  const fairfetch::Region named = program->open("a");
+  back_up_and_restore_after([&] {
+    EXPECT_EQ(read(*own, 0), 1);
+    write(*own, 0, 2);
+  });
   for (int start = 0; start < 2; ++start) {
-    cluster->revive();
-    EXPECT_THAT([&] { read(own, 0); }, Fails(FF_NOT_FOUND, ""));
-    EXPECT_THAT([&] { return job.reopen(own.id(), ""); }, Fails(FF_NOT_FOUND, ""));
+    if (start > 0) stop_and_start();
+    expect_refused(*own);
     EXPECT_EQ(read(named, 0), 100);
-    stop_daemons();
   }
 }
 
 TEST_F(OldState, AWorkerThatIsRefusedTakesNothingFromAProcessThatHasGoneOn) {
-  up();
-  const fairfetch::Job job = attach();
-  const fairfetch::Region own = job.create("", {1, FF_REGION_PRIVATE});
-  write(own, 0, 1);
-  stop_daemons();
-  const auto put_back = back_up_hosts();
-  cluster->revive();
-  const fairfetch::Region workers = fairfetch::Job::join(job.token()).reopen(own.id(), "");
-  stop_daemons();
-  put_back();
-  cluster->revive();
-  write(own, 0, 3);
-  EXPECT_THAT([&] { read(workers, 0); }, Fails(FF_NOT_FOUND, ""));
-  EXPECT_EQ(read(job.reopen(own.id(), ""), 0), 3);
+  start_program();
+  std::optional<fairfetch::Region> workers;
+  back_up_and_restore_after([&] { workers.emplace(open_in_worker()); });
+  write(*own, 0, 3);
+  EXPECT_THAT([&] { read(*workers, 0); }, Fails(FF_NOT_FOUND, ""));
+  EXPECT_EQ(read(program->reopen(own->id(), ""), 0), 3);
+}
+
+TEST_F(OldState, NorIfItIsTheFirstToComeBackToTheNextAgent) {
+  start_program();
+  std::optional<fairfetch::Region> workers;
+  back_up_and_restore_after([&] { workers.emplace(open_in_worker()); });
+  write(*own, 0, 3);
+  cluster->stop(Role::kAgent, 0);
+  restart(Role::kAgent, 0);
+  EXPECT_THAT([&] { read(*workers, 0); }, Fails(FF_NOT_FOUND, ""));
+  EXPECT_EQ(read(*own, 0), 3);
 }
 
 TEST_F(OldState, NorOfWhatAWorkerHasWritten) {
-  up();
-  const fairfetch::Job job = attach();
-  const fairfetch::Region own = job.create("", {1, FF_REGION_PRIVATE});
-  write(own, 0, 1);
-  stop_daemons();
-  const auto put_back = back_up_hosts();
-  cluster->revive();
-  write(fairfetch::Job::join(job.token()).reopen(own.id(), ""), 0, 2);
-  stop_daemons();
-  put_back();
-  cluster->revive();
+  start_program();
+  const auto put_back = back_up_and_restore_after([&] {
+    write(open_in_worker(), 0, 2);
+    cluster->kill(Role::kAgent, 0);
+  });
+  expect_refused(*own);
+  stop_and_start(put_back);
+  expect_refused(*own);
+}
+
+TEST_F(OldState, NorIfTheHostsSharedMemoryWasEmptied) {
+  start_program();
+  back_up_and_restore_after([&] {
+    write(open_in_worker(), 0, 2);
+    int removed = 0;
+    const fs::path open_files = fmt::format("/proc/{}/fd", cluster->pid(Role::kAgent, 0));
+    for (const fs::directory_entry& entry : fs::directory_iterator(open_files)) {
+      std::error_code closed;
+      const fs::path file = fs::read_symlink(entry, closed);
+      if (file.extension() == ".writes") removed += fs::remove(file) ? 1 : 0;
+    }
+    EXPECT_EQ(removed, 1);
+  });
   Stamped out;
-  const Status status = ff_read(own.get(), 0, out.words.data());
+  const Status status = ff_read(own->get(), 0, out.words.data());
   expect_known_issue([&] { EXPECT_FALSE(status == FF_OK && out.value() == 1); });
+}
+
+TEST_F(OldState, NorDoesANewWorkerThatIsTheFirstToAsk) {
+  start_program();
+  back_up_and_restore_after([&] { write(*own, 0, 2); });
+  EXPECT_THAT([&] { return open_in_worker(); }, Fails(FF_NOT_FOUND, "restore"));
+}
+
+TEST_F(OldState, NorOfARegionThatItHasPublishedSince) {
+  start_program("data", {.size_bytes = 1, .replace = 1});
+  const fairfetch::Region idle = open_in_worker();
+  back_up_and_restore_after([&] {
+    own->publish();
+    write(attach(1).open("data"), 0, 2);
+  });
+  EXPECT_THAT([&] { read(idle, 0); }, Fails(FF_NOT_FOUND, ""));
+  expect_refused(*own);
+}
+
+TEST_F(OldState, WhatWasWrittenBeforeTheBackupStays) {
+  start_program();
+  stop_and_start();
+  write(*own, 0, 2);
+  back_up_and_restore_after([&] { EXPECT_EQ(read(open_in_worker(), 0), 2); });
+  EXPECT_EQ(read(*own, 0), 2);
 }
 
 class OldMarks : public OldState {

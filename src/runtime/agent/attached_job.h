@@ -1,6 +1,9 @@
 // A program's job, as the agent's threads share it.
 #pragma once
 
+#include <functional>
+#include <map>
+
 #include "agent/agent.h"
 #include "agent/planner.h"
 #include "base/histogram.h"
@@ -99,9 +102,10 @@ class AttachedJob final : public JobPort {
   Partition* partition = nullptr;
   RingSource* planner_source = nullptr;
   TenantMeter* meter = nullptr;
-  // The host's lock guards these two.
+  // The host's lock guards these three.
   Job* state = nullptr;  // Null once detached.
   std::vector<IndexLink> index_links;
+  std::map<RegionId, std::function<void()>> before_first_write;
 
   // For its planner's thread.
   alignas(kCacheLine) Planner planner;

@@ -7,6 +7,7 @@
 #include "base/beacon.h"
 #include "base/clock.h"
 #include "base/pack.h"
+#include "controller/names.h"
 #include "runtime/log_topic.h"
 
 namespace ff {
@@ -121,7 +122,7 @@ class JobSession {
     bool is_owner = false;
     bool is_returning = false;   // Its process has yet to rely on this connection.
     bool has_published = false;  // Its process may not have heard of that, and ask again.
-    bool is_lock = false;        // An empty private region, which keeps other writers out.
+    bool is_lock = false;        // See controller/names.h.
   };
 
   // Servers may apply the writes of a process that has ended for a lease after they are cancelled.
@@ -170,12 +171,11 @@ class JobSession {
   JobReply create(const JobCall& call) {
     check_room(call.handle);
     if (call.kind > RegionKind::kPrivate) fail(FF_INVALID, "unknown kind of region");
+    const NewRegion spec{
+        call.name,   call.size_bytes,  call.kind, call.replace,          call.pinned_server,
+        call.hidden, call.block_bytes, Owner{},   call.first_block_bytes};
     const auto attempt = [&] {
-      return node_.claims.create(
-          tenant_.id, name_,
-          {call.name, call.size_bytes, call.kind, call.replace, call.pinned_server, call.hidden,
-           call.block_bytes, Owner{}, call.first_block_bytes},
-          deadline_of(call), signature_);
+      return node_.claims.create(tenant_.id, name_, spec, deadline_of(call), signature_);
     };
     RegionInfo region;
     try {
@@ -185,7 +185,7 @@ class JobSession {
       region = attempt();
     }
     if (!call.makes_hidden()) signature_.disown(region.full_id());
-    return opened(call.handle, region, call.makes_hidden());
+    return opened(call.handle, region, call.makes_hidden(), is_lock(spec));
   }
 
   JobReply reopen(const JobCall& call) {
@@ -193,7 +193,10 @@ class JobSession {
     const Reopened found =
         node_.claims.reopen(tenant_.id, name_, {call.region}, signature_.owner()).at(0);
     if (found.status != FF_OK) throw Error(found.status, found.refusal);
-    return reopened({call.handle, call.region, call.writable}, found.region);
+    if (!admit({.region = call.region}, found.region)) {
+      fail(FF_NOT_FOUND, "the region has been deleted, since a restore undid writes to it");
+    }
+    return reopened({call.handle, call.region, call.writable}, found);
   }
 
   JobReply restore(const std::vector<Restoration>& wanted) {
@@ -212,33 +215,40 @@ class JobSession {
       const Restoration& asked = wanted.at(reply.restored.size());
       Restored& restored = reply.restored.emplace_back(Restored{found.status});
       if (found.status != FF_OK) continue;
-      if (is_rolled_back(asked, found.region)) {
+      if (!admit(asked, found.region)) {
         restored.status = FF_NOT_FOUND;
-        node_.claims.release(tenant_.id, found.region.id, signature_.owner());
-        // Or another of the job's processes could still open it. One that has may have written.
-        const bool is_open = job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
-          return state_.regions.contains(found.region.id);
-        });
-        if (!is_open) node_.claims.discard(name_, found.region.id, Lifetime::kJob);
         continue;
       }
-      restored.writable = reopened(asked, found.region).region.writable;
+      restored.writable = reopened(asked, found).region.writable;
       handle(asked.handle).is_returning = true;
     }
     return reply;
   }
 
   // A restore is meant to take named regions back, but not what a running program has to itself.
-  [[nodiscard]] bool is_rolled_back(const Restoration& asked, const RegionInfo& region) const {
-    const bool is_named =
-        region.kind == RegionKind::kShared ? !asked.is_owner : region.sealed_epoch != 0;
-    return !is_named && node_.registration.has_lost(asked.term);
+  // Gives the region back if it refuses.
+  bool admit(const Restoration& asked, const RegionInfo& region) {
+    using Verdict = WriteNotes::Verdict;
+    const bool is_hidden =
+        node_.notes.covers(asked.region) ||
+        (region.kind == RegionKind::kShared ? asked.is_owner : region.sealed_epoch == 0);
+    const bool is_of_lost_term = is_hidden && node_.registration.has_lost(asked.term);
+    const Verdict verdict = node_.notes.verdict(asked.region);
+    if (!is_of_lost_term && verdict != Verdict::kRolledBack) {
+      node_.notes.note_opening(asked.region);
+      return true;
+    }
+    node_.claims.release(tenant_.id, region.id, signature_.owner());
+    // Other processes may have gone on with one that is whole.
+    if (verdict != Verdict::kWhole) node_.claims.discard(name_, region.id, Lifetime::kJob);
+    return false;
   }
 
-  JobReply reopened(const Restoration& asked, RegionInfo region) {
+  JobReply reopened(const Restoration& asked, const Reopened& found) {
+    RegionInfo region = found.region;
     // Whoever seals a region must know of every write to it, also after a restart.
     region.writable &= asked.writable && (asked.is_owner || region.kind != RegionKind::kSealed);
-    return opened(asked.handle, region, asked.is_owner);
+    return opened(asked.handle, region, asked.is_owner, found.is_lock);
   }
 
   JobReply note_return() {
@@ -250,20 +260,24 @@ class JobSession {
     return {};
   }
 
-  JobReply opened(HandleId id, const RegionInfo& region, bool is_owner) {
+  JobReply opened(HandleId id, const RegionInfo& region, bool is_owner, bool is_lock = false) {
     job_.partition->locked([&](Agent& agent, Nanos now) {
       agent.open(state_, region, now);
       if (region.writable) ++member_.entry().writers[region.id];
+      if (!node_.notes.covers(region.full_id())) return;
+      job_.before_first_write[region.id] = [&notes = node_.notes, noted = region.full_id()] {
+        notes.note_write(noted);
+      };
     });
     handles_[id] = {region.id, region.full_id(), region.writable, is_owner};
-    handles_[id].is_lock =
-        is_owner && region.kind == RegionKind::kPrivate && region.size_bytes == 0;
+    handles_[id].is_lock = is_owner && is_lock;
     if (region.kind != RegionKind::kShared) signature_.hold(region.id);
     return describe(region);
   }
 
   JobReply publish(Handle& own, Nanos deadline) {
     if (!own.is_owner && !own.has_published) fail(FF_INVALID, "the region is already published");
+    node_.notes.note_write(own.full_id);
     bool was_writable = false;
     const Epoch epoch = job_.partition->locked([&](Agent& agent, Nanos /*now*/) {
       was_writable = state_.regions.at(own.region).info.writable;

@@ -7,6 +7,7 @@
 #include "base/size.h"
 #include "controller/capacity.h"
 #include "controller/catalog_keys.h"
+#include "controller/names.h"
 #include "protocol/vigil.h"
 #include "runtime/catalog_client.h"
 
@@ -41,6 +42,10 @@ Json register_agent(const Json& request, const State& state, Edit& edit) {
     registration.held = holds->second.regions;
     registration.holders = holds->second.holders;
   }
+  for (const HiddenRegion& region : catalog.hidden_regions(agent.node)) {
+    registration.hidden.push_back(region.id);
+  }
+  std::ranges::sort(registration.hidden);
   return {{"registration", pack(registration)}};
 }
 
@@ -91,7 +96,9 @@ Json reopen_regions(const Json& request, const State& state, Edit& /*edit*/) {
   std::vector<Reopened> all;
   for (const FullRegionId id : request.at("ids")) {
     try {
-      all.push_back({.region = state.catalog.reopen(request.at("tenant"), job, id)});
+      const RegionInfo region = state.catalog.reopen(request.at("tenant"), job, id);
+      all.push_back(
+          {.region = region, .is_lock = is_lock(state.catalog.regions().at(region.id).spec)});
     } catch (const Error& error) {
       all.push_back({error.status(), error.what()});
     }

@@ -1,0 +1,83 @@
+#include "runtime/agent/write_notes.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include "runtime/control/crypto.h"
+
+namespace ff {
+namespace {
+
+// No map ever has it, whereas a term that was lost passes for an old one in the end.
+constexpr Term kLost{std::numeric_limits<Epoch>::max(), 1};
+
+// A copy of the cluster in another folder has notes of its own.
+std::string name_of(const std::filesystem::path& directory, const Registration& start) {
+  const std::string folder = (absolute(directory) / "").lexically_normal();
+  return fmt::format("/fairfetch-{:016x}.writes",
+                     hash_number(fmt::format("{} {} {}", start.cluster_id, start.node, folder)));
+}
+
+}  // namespace
+
+WriteNotes::WriteNotes(const std::filesystem::path& directory, const Registration& start)
+    : start_(start), name_(name_of(directory, start)) {
+  try {
+    open_file(0);
+  } catch (const Error& error) {
+    spdlog::warn("can't tell whether a restore has undone programs' writes: {}", error.what());
+  }
+  for (Note note; read(file_.get(), &note, sizeof note) == sizeof note;) {
+    if (covers(note.region)) latest_[note.region] = note.written_in;
+  }
+  for (const auto& [region, term] : latest_) {
+    if (term != kLost && start_.has_lost(term)) add({region, kLost});
+  }
+}
+
+// Any user can make a file there.
+void WriteNotes::open_file(int flags) {
+  FileDescriptor file(shm_open(name_.c_str(), O_RDWR | O_APPEND | flags, 0600));
+  if (file.get() < 0 && errno == ENOENT && flags == 0) return;
+  struct stat status {};
+  check_system(file.get() < 0 ? -1 : fstat(file.get(), &status), "/dev/shm" + name_);
+  if (status.st_uid != geteuid()) fail(FF_DENIED, "/dev/shm{} is another user's", name_);
+  file_ = std::move(file);
+}
+
+bool WriteNotes::covers(FullRegionId region) const {
+  return std::ranges::binary_search(start_.hidden, region);
+}
+
+WriteNotes::Verdict WriteNotes::verdict(FullRegionId region) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = latest_.find(region);
+  if (found == latest_.end()) return Verdict::kUnknown;
+  return found->second == kLost ? Verdict::kRolledBack : Verdict::kWhole;
+}
+
+void WriteNotes::note_opening(FullRegionId region) {
+  const std::lock_guard lock(mutex_);
+  if (covers(region) && !latest_.contains(region)) add({region});
+}
+
+void WriteNotes::note_write(FullRegionId region) {
+  const std::lock_guard lock(mutex_);
+  if (covers(region) && latest_[region] != start_.term) add({region, start_.term});
+}
+
+void WriteNotes::add(const Note& note) try {
+  static_assert(sizeof note == 24);
+  latest_[note.region] = note.written_in;
+  if (file_.get() < 0) open_file(O_CREAT);
+  if (write(file_.get(), &note, sizeof note) != sizeof note) fail(FF_FULL, "/dev/shm is full");
+} catch (const Error& error) {
+  // Notes with a gap would vouch for a region that has been written.
+  shm_unlink(name_.c_str());
+  file_ = {};
+  spdlog::warn("a restore may undo programs' writes unnoticed: {}", error.what());
+}
+
+}  // namespace ff
