@@ -101,9 +101,13 @@ void Server::on_closed(LinkId link, Nanos now) {
 void Server::advance(Lane lane, Nanos now) {
   if (lane == Lane::kBulk) return advance_bulk(now);
   run_timers(now);
+  serve_demand(now);
+}
+
+void Server::serve_demand(Nanos now) {
   picked_.clear();
-  replica_.scheduler->pick(lane, now, replica_.network.wire(now), picked_, dropped_);
-  for (const Transfer& transfer : picked_) serve(lane, transfer, now);
+  replica_.scheduler->pick(Lane::kDemand, now, replica_.network.wire(now), picked_, dropped_);
+  for (const Transfer& transfer : picked_) serve(Lane::kDemand, transfer, now);
 }
 
 void Server::serve(Lane lane, const Transfer& transfer, Nanos now) {
@@ -116,6 +120,8 @@ void Server::serve(Lane lane, const Transfer& transfer, Nanos now) {
 
 // A batch takes several microseconds to look up, which a demand read does not wait for.
 void Server::advance_bulk(Nanos now) {
+  // No prefetch may pass reads that are in line, so if their threads are behind, this one helps.
+  if (replica_.scheduler->demand_overdue_at() <= now) serve_demand(now);
   sweep(now);
   if (served_ == batch_.size()) pick_batch(now);
   while (served_ < batch_.size()) {
@@ -145,8 +151,8 @@ Nanos Server::next_due(Lane lane) const {
   if (lane == Lane::kBulk && served_ < batch_.size()) return 0;
   const Nanos link_due = replica_.scheduler->next_due(lane);
   if (lane == Lane::kBulk)
-    return std::min(
-        {link_due, pieces_.next_due(), replica_.store.is_sweeping() ? next_sweep_ : kNever});
+    return std::min({link_due, replica_.scheduler->demand_overdue_at(), pieces_.next_due(),
+                     replica_.store.is_sweeping() ? next_sweep_ : kNever});
   if (salvaging_.has_news()) return 0;
   return std::min({link_due, next_heartbeat_, replica_.sessions.next_due(), writes_.next_due(),
                    backup_.next_due(), mender_.next_due(), relay_.next_due(),

@@ -51,14 +51,17 @@ TEST_P(DemandFirst, AfterALateTurnHasFilledTheWiresBurst) {
   EXPECT_GT(pick(Lane::kBulk), 0);
 }
 
-TEST_P(DemandFirst, ButAWireThatItsThreadsLeaveIdleIsUsed) {
-  push(GetParam(), 0, 5000);
+// Whatever passed them would take a part of the burst in which they are about to go.
+TEST_F(DemandFirst, AlsoWhenItsThreadsLeaveTheWireIdle) {
+  push(TrafficClass::kPrefetch, 0, 5000);
   push(TrafficClass::kDemand, kReader, 200);
   pick(Lane::kDemand);
   for (int round = 0; round < 2; ++round) {
+    EXPECT_GT(scheduler_->demand_overdue_at(), now_);
     now_ += 20 * kBlockNs;
-    EXPECT_GE(pick(Lane::kBulk), 2);
-    EXPECT_GE(pick(Lane::kDemand), 8);
+    EXPECT_LE(scheduler_->demand_overdue_at(), now_);
+    EXPECT_EQ(pick(Lane::kBulk), 0);
+    EXPECT_GE(pick(Lane::kDemand), 15);
   }
 }
 

@@ -125,8 +125,10 @@ class FairScheduler final : public LinkScheduler {
     if (lane == Lane::kDemand)
       return demand_.order.empty() ? kNever : pacer_.demand_due(demand_batch_bytes());
     if (!is_demand_in_line() || is_batch_overdue()) return bulk_due();
-    return std::min(std::max(bulk_due(), pacer_.wire_idle_at()),
-                    rebuild_.empty() ? kNever : rebuild_floor_at_);
+    return rebuild_.empty() ? kNever : rebuild_floor_at_;
+  }
+  [[nodiscard]] Nanos demand_overdue_at() const override {
+    return is_demand_in_line() ? pacer_.wire_idle_at() : kNever;
   }
   [[nodiscard]] Nanos bulk_due() const override {
     if (is_batch_overdue()) return 0;
@@ -201,21 +203,12 @@ class FairScheduler final : public LinkScheduler {
   }
 
   // Bulk traffic leaves room for one read. More may need more room than a bulk turn does, and would
-  // never get it, so only the floors pass them. But if the wire has gone idle they wait for their
-  // threads, and stay that many for as long as their readers get no prefetches.
+  // never get it, so only the floors pass them.
   [[nodiscard]] bool is_demand_in_line() const { return all_demand_ > 1; }
-
-  // Reads in line keep the room for their next send.
-  [[nodiscard]] std::uint32_t bulk_room() const {
-    if (!is_demand_in_line()) return pacer_.bulk_room();
-    const std::uint32_t blocks = pacer_.demand_room() / kWireBlockBytes;
-    const std::uint32_t spare = blocks - std::min(blocks, kDemandBatchBlocks);
-    return std::min(pacer_.bulk_room(), spare * kWireBlockBytes);
-  }
 
   void pick_bulk(Nanos now, std::vector<Transfer>& send, std::vector<Transfer>& dropped) {
     if (is_batch_overdue()) batch_turn(kDemandBatchBlocks * kWireBlockBytes, now, send);
-    if (!is_demand_in_line() || pacer_.wire_idle_at() <= now) fill_room(now, send, dropped);
+    if (!is_demand_in_line()) fill_room(now, send, dropped);
     keep_rebuild_floor(now, send);
   }
 
@@ -224,14 +217,15 @@ class FairScheduler final : public LinkScheduler {
     LinkId link = kNoLink;  // Of the last prefetch.
     for (auto& rests = prefetch_.resting; !rests.empty() && rests.begin()->first <= now;)
       wake_prefetcher(rests.extract(rests.begin()).value().second);
-    while (!batch_.order.empty() && bulk_room() > 0) batch_turn(bulk_room(), now, send);
+    while (!batch_.order.empty() && pacer_.bulk_room() > 0)
+      batch_turn(pacer_.bulk_room(), now, send);
     if (batch_floor_due() <= now) batch_turn(kWireBlockBytes, now, send);
-    while (bulk_room() > 0 && dropped.size() < drop_limit) {
+    while (pacer_.bulk_room() > 0 && dropped.size() < drop_limit) {
       const bool is_rebuilds_turn = now >= rebuild_cap_at_ && rebuild_lead_ <= 0;
       const bool may_prefetch =
           !prefetch_.order.empty() && !absences_.holds(prefetch_.order.waiting_weight(), now);
       if (!rebuild_.empty() && (is_rebuilds_turn || !may_prefetch)) {
-        rebuild_turn(bulk_room(), now, send);
+        rebuild_turn(pacer_.bulk_room(), now, send);
       } else if (may_prefetch) {
         const Flow flow = next_prefetcher(link);
         link = next_links_[flow];
@@ -301,7 +295,7 @@ class FairScheduler final : public LinkScheduler {
     TransferQueue& queue = prefetch_.waiting[flow];
     const double share =
         prefetch_.order.share(flow) / (1 + absences_.weight() / prefetch_.order.waiting_weight());
-    const std::uint32_t turn = pacer_.turn_bytes(share, bulk_room());
+    const std::uint32_t turn = pacer_.turn_bytes(share, pacer_.bulk_room());
     std::uint32_t sent = 0;
     bool rests = false;
     while (sent < turn && !queue.empty() && dropped.size() < drop_limit && !rests) {

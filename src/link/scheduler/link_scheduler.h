@@ -55,6 +55,8 @@ class LinkScheduler {
                                        std::vector<Transfer>& send,
                                        std::vector<Transfer>& dropped) = 0;
   [[nodiscard]] virtual Nanos next_due(Lane lane) const = 0;
+  // When the wire will be idle though single reads are in line: they then wait only for a thread.
+  [[nodiscard]] virtual Nanos demand_overdue_at() const { return kNever; }
   // When the bulk lane would be due if no single read waited.
   [[nodiscard]] virtual Nanos bulk_due() const { return next_due(Lane::kBulk); }
   // A peer's answer to a question.
