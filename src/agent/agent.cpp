@@ -189,7 +189,7 @@ void Agent::dispatch(std::size_t most_bytes, Nanos now) {
       asked += fetches_.ask_batched(job, turn->bytes - asked, now);
     }
     if (turn->traffic == TrafficClass::kPrefetch && asked != 0)
-      node_.prefetchers.note_asked(job.tenant, now);
+      node_.prefetchers.note_asked(job, asked, now);
     node_.admission->asked(*turn, asked, now);
     if (has_more) node_.admission->offer(job.id, now, turn->traffic);
     total += std::max(asked, kWireBlockBytes);

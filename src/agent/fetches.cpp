@@ -40,7 +40,7 @@ void Fetches::read(Job& job, const Operation& operation, Nanos now) {
   fetch.awaited_at = static_cast<std::uint32_t>(awaited_.size());
   awaited_.push_back(index);
   ++job.load.awaited;
-  fetch.lane = operation.is_grouped ? Lane::kBulk : job.load.lane(node_.single_reads(job, now));
+  fetch.lane = operation.is_grouped ? Lane::kBulk : node_.choose_lane(job, now);
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
   if (fetch.state == State::kPrefetch) {
     hurry(fetch, now);

@@ -78,6 +78,9 @@ struct TenantLoad {
   std::size_t awaited = 0;  // Fetches that have readers.
   std::size_t awaited_piece_bytes = 0;
   std::size_t writes = 0;  // Pending.
+  // For Prefetchers: how far its reads are ahead of the others' prefetches, and as of which.
+  std::uint64_t lead_bytes = 0;
+  std::uint64_t prefetch_bytes_seen = 0;
 
   // For the read that was counted last. See AgentOptions::single_reads.
   [[nodiscard]] Lane lane(std::size_t single_reads) const {

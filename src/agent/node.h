@@ -76,12 +76,14 @@ struct Node {
                                     : make_admission(options.link, options.seed)) {}
 
   [[nodiscard]] const ClusterMap& map() const { return maps.map(); }
-  // On the bulk lane, reads would follow other tenants' prefetches through the sockets at both
-  // ends.
-  [[nodiscard]] std::size_t single_reads(const Job& job, Nanos now) const {
+  // For the read that was counted last. On the bulk lane, reads would follow other tenants'
+  // prefetches through the sockets at both ends. But a flood of them must leave the other free.
+  [[nodiscard]] Lane choose_lane(Job& job, Nanos now) const {
     constexpr std::size_t kTimesBesidePrefetches = 8;
-    return options.single_reads *
-           (prefetchers.has_other_than(job.tenant, now) ? kTimesBesidePrefetches : 1);
+    if (job.load.lane(options.single_reads) == Lane::kDemand) return Lane::kDemand;
+    if (!prefetchers.has_other_than(job.tenant, now) || prefetchers.is_flooding(job.load))
+      return Lane::kBulk;
+    return job.load.lane(kTimesBesidePrefetches * options.single_reads);
   }
   // What a job is told of an operation that ends because its region or the job is going away.
   [[nodiscard]] static ff_status why_cancelled(const Job& job, RegionId region) {

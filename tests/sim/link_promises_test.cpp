@@ -221,6 +221,17 @@ class ManyReadsAtOnce : public testing::Test, public JobPort {
     cluster_.run_for(10 * kMillisecond);
     return answers_;
   }
+  // Reads other blocks than those, 64 at once, at under half of the link's rate.
+  void keep_reading() {
+    constexpr std::uint32_t kFirst = 64;
+    constexpr std::uint32_t kReads = 640;
+    for (std::uint32_t block = kFirst; block < kFirst + kReads; ++block) {
+      reader_.read(block, {1, block}, kSecond);
+      if (block % 64 == 63) cluster_.run_for(2 * kMillisecond);
+    }
+    cluster_.run_for(10 * kMillisecond);
+    ASSERT_EQ(std::exchange(answers_, 0), kReads);
+  }
   void SetUp() override { reader_.open(cluster_.region); }
 
   HintedCluster cluster_{2.5, 10 * kMicrosecond};
@@ -231,6 +242,24 @@ class ManyReadsAtOnce : public testing::Test, public JobPort {
 TEST_F(ManyReadsAtOnce, WaitBehindNoOtherTenantsPrefetches) {
   cluster_.add(0, 2, {});
   EXPECT_EQ(answered_of(64), 64);
+}
+
+TEST_F(ManyReadsAtOnce, NorDoThoseThatKeepComing) {
+  cluster_.add(0, 2, {});
+  cluster_.run_for(10 * kMillisecond);
+  keep_reading();
+  EXPECT_EQ(answered_of(64), 64);
+}
+
+TEST_F(ManyReadsAtOnce, FloodNoDemandLaneBesideATrickleOfPrefetches) {
+  Attachment neighbour(cluster_.nodes[0], 2, 1024, FF_PREFETCH_OFF, *this);
+  neighbour.open(cluster_.region);
+  cluster_.run_for(10 * kMillisecond);
+  const std::vector<BlockKey> hints{{1, 0}, {1, 1}};
+  neighbour.prefetch(hints, PrefetchKind::kHint);
+  cluster_.run_for(kMillisecond);
+  keep_reading();
+  EXPECT_EQ(answered_of(64), 8);
 }
 
 TEST_F(ManyReadsAtOnce, LeaveTheDemandLaneToOthersWhileTheBulkLaneIsClear) {
