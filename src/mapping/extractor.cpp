@@ -132,7 +132,7 @@ void Extractor::remap_out(Note& order) {
   }
   if (!has_any) return;
   parts_.lifeline.arm();
-  if (annex_.is_usable() && !holds_.has_pinned_pages() && !(had_direct_file_ && may_be_filled())) {
+  if (annex_.is_usable() && !holds_.has_pinned_pages() && !(was_fillable_ && may_be_filled())) {
     for_each_run(order, &Extractor::mark);
     if (!may_be_filled()) for_each_run(order, &Extractor::remap);
   }
@@ -142,10 +142,11 @@ void Extractor::remap_out(Note& order) {
   parts_.lifeline.disarm();
 }
 
-// Whether a direct read may be filling a page that a move would have refused.
+// Whether the kernel may fill a page that a move would have refused. Kernels without moves count
+// io_uring's holds. On the others only read-only pages come here, which no direct read fills.
 bool Extractor::may_be_filled() {
-  had_direct_file_ = !has_moves_ && holds_.has_direct_file();
-  return had_direct_file_;
+  was_fillable_ = has_moves_ ? holds_.has_ring() : holds_.has_direct_file();
+  return was_fillable_;
 }
 
 void Extractor::for_each_run(Note& order, Step step) const {

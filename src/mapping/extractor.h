@@ -71,7 +71,7 @@ class Extractor {
   Annex annex_{staging()};
   Holds holds_;
   bool has_moves_ = false;
-  bool had_direct_file_ = false;
+  bool was_fillable_ = false;
 };
 
 }  // namespace ff::paging

@@ -16,7 +16,7 @@ class Holds {
 
   // Whether the kernel keeps hold of any page for long, as for io_uring or RDMA.
   [[nodiscard]] bool has_pinned_pages() const;
-  // Whether this thread has a descriptor of io_uring, whose holds Linux doesn't always count.
+  // Whether the program uses io_uring, whose holds Linux doesn't always count.
   [[nodiscard]] bool has_ring() const;
   // Whether the program can read a file with O_DIRECT, or there is no telling. It looks at each
   // descriptor.
@@ -24,7 +24,10 @@ class Holds {
 
  private:
   [[nodiscard]] bool has_direct_file_here() const;
-  [[nodiscard]] bool has_direct_file_elsewhere();
+  [[nodiscard]] bool has_ring_here() const;
+  // Also true if there is no telling.
+  template <typename Test>
+  [[nodiscard]] bool any_file_elsewhere(const Test& test) const;
   [[nodiscard]] bool may_be_direct(const FileDescriptor& files, const char* file);
 
   bool has_own_descriptors_ = false;

@@ -65,6 +65,27 @@ def test_growth_keeps_what_pages_are_tied_to(case: str, tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize(
+    "case",
+    [
+        "grown_buffer_of_closed_ring",
+        "read_only_registered_buffer",
+        "read_only_buffer_of_closed_ring",
+        known_issue("buffer_of_hidden_ring", "no descriptor, mapping or count shows the ring"),
+    ],
+)
+def test_a_hold_that_linux_does_not_count_is_kept(case: str, tmp_path: Path) -> None:
+    expect_the_same(case, "4M", tmp_path)
+
+
+def test_so_is_one_that_it_lists_after_many_groups(tmp_path: Path) -> None:
+    groups = ",".join(str(1_500_000_000 + n) for n in range(500))
+    member = "setpriv", "--groups", groups, "--bounding-set", "-ipc_lock"
+    if attempt(*member, "true").returncode != 0:
+        pytest.skip("it may not set its groups and capabilities")
+    expect_the_same("registered_buffer", "4M", tmp_path, *member, BIN / "confine", "no_moves")
+
+
+@pytest.mark.parametrize(
     "prefix", [[], pytest.param([BIN / "confine", "container"], marks=needs_device)]
 )
 def test_a_child_lacks_what_is_withheld(prefix: list[object], tmp_path: Path) -> None:

@@ -8,6 +8,7 @@
 #include <sys/uio.h>
 
 #include <cstdlib>
+#include <cstring>
 #include <thread>
 
 #include "calls.h"
@@ -19,29 +20,68 @@ Words evict_others(Words memory) {
   return memory;
 }
 
+Words evict_read_only(Words memory) {
+  expect(::mprotect(memory.data(), memory.size_bytes(), PROT_READ) == 0);
+  evict_everything();
+  expect(::mprotect(memory.data(), memory.size_bytes(), kReadWrite) == 0);
+  return memory;
+}
+
+// Gives the number by which the ring is known from then on.
+long register_and_close(long ring) {
+  io_uring_rsrc_update own{.offset = -1U, .data = static_cast<std::uint64_t>(ring)};
+  if (::syscall(SYS_io_uring_register, ring, IORING_REGISTER_RING_FDS, &own, 1) != 1) ::_exit(77);
+  ::close(static_cast<int>(ring));
+  return own.offset;
+}
+
+// Since Linux 6.5 its queues may lie in the program's own memory. Older headers lack the names.
+void put_in_own_memory(io_uring_params& layout, const std::uint64_t* entries,
+                       const std::uint64_t* rings) {
+  constexpr unsigned kNoMmap = 1U << 14;
+  layout.flags = kNoMmap;
+  std::memcpy(reinterpret_cast<char*>(&layout.sq_off + 1) - 8, static_cast<const void*>(&entries),
+              8);
+  std::memcpy(reinterpret_cast<char*>(&layout.cq_off + 1) - 8, static_cast<const void*>(&rings), 8);
+}
+
 // io_uring keeps hold of a registered buffer's frames, and writes to those.
-template <Words (*kMeanwhile)(Words)>
+template <Words (*kMeanwhile)(Words), bool kClosesRing = false, bool kMapsRing = true>
 void registered_buffer() {
   const Words memory = map_words(kBytes);
   const Words buffer = fill(memory.first(4 * kWordsInPage), 1);
   io_uring_params layout{};
-  const long ring = ::syscall(SYS_io_uring_setup, 1, &layout);
+  std::pair<std::uint64_t*, std::uint64_t*> queues;
+  if (!kMapsRing) {
+    const Words own =
+        words(::mmap(nullptr, 2 * kPage, kReadWrite, MAP_SHARED | MAP_ANONYMOUS, -1, 0), 2 * kPage);
+    queues = {own.data(), &own[kWordsInPage]};
+    put_in_own_memory(layout, queues.first, queues.second);
+  }
+  long ring = ::syscall(SYS_io_uring_setup, 1, &layout);
   if (ring < 0) ::_exit(77);  // This machine forbids it.
   const iovec range{buffer.data(), buffer.size_bytes()};
   expect(::syscall(SYS_io_uring_register, ring, IORING_REGISTER_BUFFERS, &range, 1) == 0);
-  const Words now = kMeanwhile(memory).first(buffer.size());
-
   const auto map = [&](off_t part) {
     return words(::mmap(nullptr, kPage, kReadWrite, MAP_SHARED, int(ring), part), kPage).data();
   };
-  io_uring_sqe& read = *reinterpret_cast<io_uring_sqe*>(map(IORING_OFF_SQES));
+  const auto map_queues = [&] { return std::pair(map(IORING_OFF_SQES), map(IORING_OFF_SQ_RING)); };
+  if (kClosesRing) {
+    if (kMapsRing) queues = map_queues();
+    ring = register_and_close(ring);
+  }
+  const Words now = kMeanwhile(memory).first(buffer.size());
+  if (!kClosesRing) queues = map_queues();
+
+  io_uring_sqe& read = *reinterpret_cast<io_uring_sqe*>(queues.first);
   read.opcode = IORING_OP_READ_FIXED;
   read.fd = ::memfd_create("zeros", 0);
   expect(::ftruncate(read.fd, kBytes) == 0);
   read.addr = reinterpret_cast<std::uintptr_t>(buffer.data());
   read.len = buffer.size_bytes();
-  reinterpret_cast<std::uint32_t*>(map(IORING_OFF_SQ_RING))[layout.sq_off.tail / 4] = 1;
-  expect(::syscall(SYS_io_uring_enter, ring, 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0) == 1);
+  reinterpret_cast<std::uint32_t*>(queues.second)[layout.sq_off.tail / 4] = 1;
+  const unsigned flags = IORING_ENTER_GETEVENTS | (kClosesRing ? IORING_ENTER_REGISTERED_RING : 0);
+  expect(::syscall(SYS_io_uring_enter, ring, 1, 1, flags, nullptr, 0) == 1);
   expect(is_zero(now));
 }
 
@@ -125,6 +165,10 @@ void own_userfaultfd() {
 Cases kernel_cases() {
   return {{"registered_buffer", registered_buffer<evict_others>},
           {"grown_registered_buffer", registered_buffer<grow_elsewhere>},
+          {"grown_buffer_of_closed_ring", registered_buffer<grow_elsewhere, true>},
+          {"read_only_registered_buffer", registered_buffer<evict_read_only>},
+          {"read_only_buffer_of_closed_ring", registered_buffer<evict_read_only, true>},
+          {"buffer_of_hidden_ring", registered_buffer<evict_read_only, true, false>},
           {"spliced_pages", spliced_pages<kByName>},
           {"numbered_spliced_pages", spliced_pages<kByNumber>},
           {"direct_spliced_pages", spliced_pages<kUnseen>},
