@@ -5,6 +5,8 @@
 // doesn't track this type, so it goes only after all that can reach it.
 #include "owner.h"
 
+#include <pthread.h>
+
 #include <array>
 
 namespace {
@@ -15,6 +17,16 @@ struct Owner {
   void (*free_handle)(void*);
   PyObject* parent;  // Must outlive the handle.
 };
+
+// How many threads are freeing a handle. The GIL guards it.
+long freeing = 0;
+__attribute__((constructor)) void forget_threads_at_forks() {
+  pthread_atfork(nullptr, nullptr, [] { freeing = 0; });
+}
+
+PyObject* is_any_being_freed(PyObject* /*type*/, PyObject* /*nothing*/) {
+  return PyBool_FromLong(freeing);
+}
 
 // Owner(address of the function that frees the handle, parent)
 PyObject* make(PyTypeObject* type, PyObject* arguments, PyObject* /*keywords*/) {
@@ -38,15 +50,19 @@ PyObject* place(PyObject* self, PyObject* /*nothing*/) {
 void destroy(PyObject* self) {
   const auto& owner = *reinterpret_cast<Owner*>(self);
   if (owner.handle != nullptr) {
+    ++freeing;
     PyThreadState* thread = PyEval_SaveThread();
     owner.free_handle(owner.handle);
     PyEval_RestoreThread(thread);
+    --freeing;
   }
   Py_DecRef(owner.parent);
   free_instance(self);
 }
 
-std::array<PyMethodDef, 2> methods{{{"place", place, METH_NOARGS, nullptr}}};
+std::array<PyMethodDef, 3> methods{
+    {{"place", place, METH_NOARGS, nullptr},
+     {"is_any_being_freed", is_any_being_freed, METH_NOARGS | METH_STATIC, nullptr}}};
 std::array<PyType_Slot, 4> slots{{{Py_tp_methods, methods.data()},
                                   {Py_tp_new, reinterpret_cast<void*>(make)},
                                   {Py_tp_dealloc, reinterpret_cast<void*>(destroy)}}};

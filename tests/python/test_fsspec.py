@@ -249,3 +249,37 @@ def test_the_example(job: fairfetch.Job, tmp_path: Path) -> None:
     example = SOURCE / "examples" / "parquet_query.py"
     lines = output(sys.executable, example, "sales", QUERY.format("data")).splitlines()
     assert lines == ["columns: city price day", *(" ".join(map(str, r)) for r in expected(SALES))]
+
+
+LATE_THREAD = """
+import atexit, ctypes, sys, threading, time
+atexit.register(lambda: print(steps))
+import fsspec, pyarrow
+from fairfetch import _abi, _exit_wait
+_exit_wait._MOST_SECONDS = 600
+steps, has_begun = [], threading.Event()
+
+def pause(*_):
+    has_begun.set()
+    time.sleep(0.5)
+    steps.append("done")
+
+def hold_a_file():
+    with fsspec.filesystem("fairfetch").open("sales.parquet"):
+        pause()
+
+def close_slowly():
+    handle = _abi.Handle(free := ctypes.CFUNCTYPE(None, ctypes.c_void_p)(pause))
+    handle._as_parameter_.value = 1
+    del handle
+
+threading.Thread(target=globals()[sys.argv[1]], daemon=True).start()
+has_begun.wait()
+"""
+
+
+@pytest.mark.parametrize("work", ["hold_a_file", "close_slowly"])
+def test_a_program_ends_only_when_other_threads_have_let_go(job, work):
+    """One of pyarrow's that is cut short there keeps the process from ever exiting."""
+    put(job, b"any", "sales.parquet")
+    assert output(sys.executable, "-c", LATE_THREAD, work) == "['done']\n"
