@@ -22,9 +22,13 @@
 | Who is out of reach; who has ended | Both `DoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt`; both `ADeletionNeedsNoWordFrom` |
 | Rights through a server; a create's shorter wait | `ARevocationReachesANodeThatHearsOnlyTheServers`; `ARegionCanBeCreatedBeforeASilentServerIsSuspected` |
 | Backups' room; revocations of deleted regions | `APinnedRegionMustFitItsBackups`; `RevocationsOfDeletedRegionsCanBeDroppedOnceTheyFillTheTable` |
+| One lock for a region; no quota for a lock | `ARegionHasOneLockAmongThoseWhoMayWriteIt`, for each |
+| The warden outlasts a stop's wait | `test_an_agent_that_waits_for_a_write_as_it_stops_still_enforces_a_revocation` |
+| The mark comes before the founding commit | `TheMarkHasTheHistoryBeforeTheFoundingCommitCanBeSent` |
 | The default folder, links in it, and a move that was cut short | `TheDefaultOneIsNotTemporary`, `TheUsersOwnClusterIsNeverPassedOver`, `AClusterInTheEarlierDefaultOneIsFoundAndMoved`, `AnEraseFinishesAMoveThatWasCutShort` |
 
 `ADeletionWaitsForANodeThatANewControllerHasNotHeardYet` passed, since the node heard through the servers in time. It now pauses the agent.
+`ADeletionWaitsForARunningNodeThatHasYetToDialANewController` has two fixes behind it: the wait for holders, and sealed readers' leases. It failed in 3 of 3 runs without both, and in none without either one.
 `AWorkerKeepsAVersionAcrossTheAgentsRestart` passed without the look at the heirs' file, since the node's record names that file too. It was an expected failure before either existed.
 tests/sim/revoked_write_test.cpp was not tried.
 
