@@ -1,6 +1,7 @@
 #include "server/backup.h"
 
 #include "base/invariant.h"
+#include "server/bare_seed.h"
 
 namespace ff {
 namespace {
@@ -24,6 +25,9 @@ void Backup::on_patches(LinkId link, Lane lane, const ReplicatePatches& message,
         link, {.id = message.id, .epoch = head.epoch, .shard = head.shard, .block = zeros}, now);
   }
   replica_.maps.notice(link, message.writer_map_epoch, now);
+  if (are_bare_seeds(message.patches)) {
+    return answer(link, lane, {.id = message.id, .missed = take_bare_seeds(message)});
+  }
   WriteLog::Record& record =
       replica_.open_record(message.write, message.region, message.writer_map_epoch);
   const bool is_deleted = replica_.map().is_deleted(message.region);
@@ -83,7 +87,32 @@ void Backup::on_replicate(LinkId link, const Replicate& message, Nanos now) {
 // whole shard from ever having two copies.
 bool Backup::take_copy(ShardId shard, const BlockCopy& copy, bool is_damaged_at_source) {
   if (is_damaged_at_source) return mender_.receive_damaged(shard, copy);
-  return replica_.is_intact(copy.key, copy.crc, copy.data) && replica_.receive(shard, copy);
+  return replica_.is_intact(copy.key, copy.crc, copy.data) && mender_.receive_sound(shard, copy);
+}
+
+std::vector<std::uint32_t> Backup::take_bare_seeds(const ReplicatePatches& message) {
+  const auto take = [&](const BareSeed& seed, Version base) {
+    const BlockHead& head = seed.head;
+    if (!backs(head.shard, head.epoch) || replica_.map().is_deleted(message.region)) return false;
+    const BlockKey key{message.region, head.block};
+    Block& block = replica_.store.at(head.shard, key);
+    if (!block.written() || block.version() != base || block.crc != seed.crc ||
+        !mender_.is_sound(head.shard, key, block)) {
+      return false;
+    }
+    block.epoch = head.epoch;
+    block.doubtful = false;
+    return true;
+  };
+  std::vector<std::uint32_t> missed;
+  for (std::uint32_t place = 0; place < message.bases.size(); ++place) {
+    const std::size_t at = place * sizeof(BareSeed);
+    if (at + sizeof(BareSeed) > message.patches.size() ||
+        !take(read_head<BareSeed>(message.patches.subspan(at)), message.bases[place])) {
+      missed.push_back(place);
+    }
+  }
+  return missed;
 }
 
 void Backup::answer(LinkId link, Lane lane, Replicated reply) {

@@ -50,6 +50,8 @@ class Backup {
   Filling* find(LinkId link, ShardId shard, Epoch epoch);
   // False if it was damaged on the way, or finds no room.
   bool take_copy(ShardId shard, const BlockCopy& copy, bool is_damaged_at_source);
+  // Gives the places of those for which it has no sound block of that very version.
+  std::vector<std::uint32_t> take_bare_seeds(const ReplicatePatches& message);
   void pull(ShardId shard, Filling& filling, Nanos now);
   void retry_later(Filling& filling, Nanos now);
 

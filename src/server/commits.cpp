@@ -81,7 +81,9 @@ void Commits::add_patched(Block& block, const BlockPatches& patches, Version bas
 // commit has seen to that already.
 void Commits::add_unchanged(Block& block, const BlockHead& head) {
   const bool needs_copying = block.commit == kNoCommit;
-  block.epoch = head.epoch;
+  if (!block.doubtful || replica_.map().shards[head.shard].backup == kNoServer) {
+    block.epoch = head.epoch;
+  }
   const ServerId backup = add(block, head, block.version(), needs_copying);
   if (backup == kNoServer) return;
   queue_whole(outlet_to(backup).shipment, commits_[making_].entries.size() - 1);
@@ -173,24 +175,28 @@ void Commits::send_wholes(ServerId backup, Nanos now) {
     resend_at_ = std::min(resend_at_, outlet.not_before);
     return;
   }
-  for (; !outlet.wholes.empty() && outlet.wholes_in_flight < kWholesInFlight;
-       outlet.wholes.pop_front()) {
-    const Shipment& shipment = outlet.wholes.front();
-    if (shipment.seed) {
-      send_seed(shipment, *shipment.seed, now);
+  while (!outlet.wholes.empty() && outlet.wholes_in_flight < kWholesInFlight) {
+    if (!outlet.wholes.front().seeds.empty()) {
+      send_seeds(backup, now);
       continue;
     }
+    Shipment shipment = std::move(outlet.wholes.front());
+    outlet.wholes.pop_front();
     const Entry* entry = uncopied(shipment, shipment.entries.front());
     if (entry == nullptr) continue;
     const BlockKey key{commits_[shipment.commit].region, entry->number};
     // The backup's own copy may be the sound one.
     if (mender_.objection_to(entry->shard, key, *entry->block)) {
-      if (mender_.is_mending(entry->shard)) return pause(backup, now);
+      if (mender_.is_mending(entry->shard)) {
+        outlet.wholes.push_front(std::move(shipment));
+        return pause(backup, now);
+      }
       mender_.give_up_epoch(entry->shard);
       continue;
     }
     BlockCopy copy = replica_.store.copy_with_writes(entry->shard, key, *entry->block);
-    copy.doubtful = false;  // Once the backup has it, two copies do.
+    // Once the backup has it, two copies do, unless this one has yet to take the epoch.
+    copy.doubtful = std::exchange(copy.version.epoch, entry->epoch) != entry->epoch;
     send_whole(shipment, {.epoch = entry->epoch, .shard = entry->shard, .block = std::move(copy)},
                now);
   }
@@ -212,7 +218,7 @@ void Commits::pause(ServerId backup, Nanos now) {
 
 void Commits::land(const Shipment& shipment) {
   Outlet& outlet = outlets_[shipment.backup];
-  if (shipment.is_whole) --outlet.wholes_in_flight;
+  if (shipment.is_whole) outlet.wholes_in_flight -= std::max<std::size_t>(shipment.seeds.size(), 1);
   outlet.patch_bytes_in_flight -= shipment.patch_bytes;
 }
 
@@ -229,8 +235,12 @@ void Commits::on_replicated(const Replicated& reply, Nanos now) {
   if (!found) return;
   const Shipment& shipment = found.mapped();
   land(shipment);
-  if (shipment.is_whole && !shipment.is_bare && !reply.missed.empty()) pause(shipment.backup, now);
-  if (shipment.seed) on_seeded(shipment, *shipment.seed, reply);
+  const bool is_bare = !shipment.seeds.empty() && shipment.seeds.front().is_bare;
+  if (shipment.is_whole && !is_bare && !reply.missed.empty()) pause(shipment.backup, now);
+  for (std::uint32_t place = 0; place < shipment.seeds.size(); ++place) {
+    on_seeded(shipment.backup, shipment.seeds[place],
+              !std::ranges::binary_search(reply.missed, place), reply.is_unseen);
+  }
 
   auto missed = reply.missed.begin();
   for (std::uint32_t position = 0; position < shipment.entries.size(); ++position) {
@@ -242,6 +252,8 @@ void Commits::on_replicated(const Replicated& reply, Nanos now) {
     if (is_missed) {
       note_miss(shipment, *entry, reply);
       queue_whole(shipment, index);
+    } else if (std::exchange(entry->block->epoch, entry->epoch) != entry->epoch) {
+      queue_whole(shipment, index);  // That was its seed.
     } else {
       entry->is_copied = true;
       settle(shipment.commit, *entry);
@@ -259,7 +271,7 @@ void Commits::on_closed(LinkId link, Nanos now) {
     const Shipment& shipment = each.second;
     if (shipment.link != link) return false;
     land(shipment);
-    if (shipment.seed) outlets_[shipment.backup].wholes.push_back(shipment);
+    for (const Sowing& sowing : shipment.seeds) queue_seed(shipment.backup, sowing);
     for (const std::uint32_t entry : shipment.entries) queue_whole(shipment, entry);
     pause(shipment.backup, now);
     return true;

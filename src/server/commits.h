@@ -70,7 +70,7 @@ class Commits {
   void begin(RegionId region, std::uint64_t task);
   // A block that these patches have just changed from version `base`.
   void add_patched(Block& block, const BlockPatches& patches, Version base);
-  // One that must be settled as it stands.
+  // One that must be settled as it stands. If it is doubtful, the commit seeds it too.
   void add_unchanged(Block& block, const BlockHead& head);
   // The commit's block, if it has one only, was patched, and waits for no earlier commit. Else
   // null.
@@ -102,7 +102,14 @@ class Commits {
 
     auto operator<=>(const Seed&) const = default;
   };
-  // Entries of one commit, or else a seed, in one message to their backup.
+  // A seed in line, or on its way.
+  struct Sowing {
+    Seed seed;
+    bool is_urgent = false;
+    bool is_bare = true;         // It goes without its bytes, unless the block is doubtful.
+    std::uint64_t sequence = 0;  // The block's, when it was sent.
+  };
+  // Entries of one commit, or else seeds, in one message to their backup.
   struct Shipment {
     CommitId commit = kNoCommit;
     std::uint64_t serial = 0;
@@ -111,8 +118,7 @@ class Commits {
     LinkId link = kNoLink;
     std::vector<std::uint32_t> entries;
     std::size_t patch_bytes = 0;
-    std::optional<Seed> seed;
-    bool is_bare = false;  // The seed goes without its zeros, if the block is unwritten.
+    std::vector<Sowing> seeds;  // Only one while it is in line.
   };
   // What is due to one backup.
   struct Outlet {
@@ -130,8 +136,13 @@ class Commits {
   Outlet& outlet_to(ServerId backup);
   void send_wholes(ServerId backup, Nanos now);
   void send_whole(const Shipment& shipment, Replicate message, Nanos now);
-  void send_seed(Shipment shipment, const Seed& seed, Nanos now);
-  void on_seeded(Shipment shipment, const Seed& seed, const Replicated& reply);
+  void queue_seed(ServerId backup, const Sowing& sowing);
+  // The block, if it still needs the seed. Else that ends.
+  const Block* to_be_seeded(const Seed& seed);
+  // Sends the first in line, and those behind it that can share its message.
+  void send_seeds(ServerId backup, Nanos now);
+  void send_bare(Shipment shipment, std::vector<Version> bases, Bytes patches, Nanos now);
+  void on_seeded(ServerId backup, Sowing sowing, bool is_taken, bool is_unseen);
   void end_seed(Seed seed);
   void end_outdated_seeds();
   std::uint64_t dispatch(Shipment shipment, LinkId link);

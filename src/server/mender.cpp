@@ -1,12 +1,16 @@
 #include "server/mender.h"
 
+#include "base/random.h"
+
 namespace ff {
 namespace {
 
 constexpr std::size_t kBlocksPerRequest = 64;
 constexpr int kRequestsPerServer = 8;
 constexpr int kChecksAtOnce = 32;
+constexpr int kPassedOnAtOnce = 256;
 constexpr Nanos kCheckGapNs = 50 * kMicrosecond;  // Leaves the lock free most of the time.
+constexpr Nanos kSuspicionsToReturn = 10;
 
 }  // namespace
 
@@ -46,7 +50,7 @@ void Mender::note_down_servers(Damage& damage) const {
 
 std::optional<Reason> Mender::objection_to(ShardId shard, BlockKey key, Block& block) {
   if (is_sound(shard, key, block)) return std::nullopt;
-  if (!awaits_copy(shard)) return Reason::kCorrupt;
+  if (!awaits_copy(shard) && !awaits_return(damage_[shard])) return Reason::kCorrupt;
   if (Damage& damage = damage_.at(shard); damage.urged.insert(key).second) {
     damage.urgent.push_back(key);
     next_round_ = 0;
@@ -79,6 +83,31 @@ std::vector<ServerId> Mender::unanswered(ShardId shard, const Damage& damage) co
 bool Mender::has_answered(const Damage& damage, ServerId server) {
   const auto supplied = damage.supplied.find(server);
   return supplied != damage.supplied.end() && supplied->second >= damage.blocks.rbegin()->first;
+}
+
+bool Mender::awaits_return(const Damage& damage) const {
+  return !damage.blocks.empty() && std::ranges::any_of(damage.others, [&](ServerId server) {
+    return departed_.contains(server) && !has_answered(damage, server);
+  });
+}
+
+void Mender::note_departures(const ClusterMap& old) {
+  const auto& servers = replica_.map().servers;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    const auto id = static_cast<ServerId>(index);
+    if (servers[id].up) {
+      departed_.erase(id);
+    } else if (id < old.servers.size() && old.servers[id].up) {
+      departed_[id] = 0;
+    }
+  }
+}
+
+void Mender::forget_departures(Nanos now) {
+  for (auto& [server, until] : departed_) {
+    if (until == 0) until = now + kSuspicionsToReturn * replica_.options.timing.suspect_ns;
+  }
+  std::erase_if(departed_, [&](const auto& each) { return each.second <= now; });
 }
 
 bool Mender::may_yet_mend(ShardId shard) {
@@ -128,6 +157,25 @@ bool Mender::receive_damaged(ShardId shard, const BlockCopy& copy) {
   if (!replica_.receive(shard, copy)) return false;
   is_sound(shard, copy.key, block);
   return true;
+}
+
+// What a backup has from an earlier epoch, and its primary lacks, was never acknowledged. In a
+// merge it may have been, so it must be mended.
+bool Mender::receive_sound(ShardId shard, const BlockCopy& copy) {
+  if (replica_.map().is_deleted(copy.key.region)) return true;
+  const ShardConfig& config = replica_.map().shards[shard];
+  Block& block = replica_.store.at(shard, copy.key);
+  const bool gives_way = copy.version < block.version() && block.epoch < config.epoch &&
+                         !is_sound(shard, copy.key, block) && !config.merging;
+  return gives_way ? replica_.store.replace(shard, copy) : replica_.receive(shard, copy);
+}
+
+// Other servers may have unfinished writes under the next sequences of that epoch, or provisional
+// versions of their own. So it leaps by a number that no other primary is likely to have drawn.
+Version Mender::provisional_version(Version damaged) const {
+  constexpr std::uint64_t kLeastLeap = std::uint64_t{1} << 32;
+  Random random(replica_.options.entry.incarnation + replica_.map().epoch);
+  return {damaged.epoch, damaged.sequence + kLeastLeap + random.below(kLeastLeap)};
 }
 
 Wanted Mender::next_wanted(ShardId shard, Damage& damage, ServerId server) {
@@ -218,14 +266,23 @@ void Mender::on_offer(LinkId link, const Offer& offer, Nanos now) {
 bool Mender::is_passing_on(ShardId shard) {
   const auto found = passed_on_.find(shard);
   if (found == passed_on_.end()) return false;
-  for (auto& keys = found->second; !keys.empty(); keys.erase(keys.begin())) {
-    if (replica_.map().is_deleted(keys.begin()->region)) continue;
-    const Block& block = replica_.store.at(shard, *keys.begin());
-    const bool is_seeding = block.epoch != replica_.map().shards[shard].epoch;
-    if (!block.is_damaged && (is_seeding || block.commit != kNoCommit)) return true;
+  std::set<BlockKey>& keys = found->second;
+  int unconfirmed = 0;
+  for (auto key = keys.begin(); key != keys.end() && unconfirmed < kPassedOnAtOnce;) {
+    const bool is_live = !replica_.map().is_deleted(key->region);
+    const Block block = is_live ? replica_.store.at(shard, *key) : Block{};
+    const bool is_stalled =
+        block.commit == kNoCommit && block.epoch != replica_.map().shards[shard].epoch;
+    if (!is_live || block.is_damaged || (!is_stalled && block.commit == kNoCommit)) {
+      key = keys.erase(key);
+      continue;
+    }
+    if (is_stalled) stalled_.emplace_back(shard, *key);
+    ++unconfirmed;
+    ++key;
   }
-  passed_on_.erase(found);
-  return false;
+  if (unconfirmed == 0) passed_on_.erase(found);
+  return unconfirmed != 0;
 }
 
 bool Mender::may_release(ShardId shard) {
@@ -281,9 +338,11 @@ bool Mender::take(const Mend& mend, Block& block) {
   }
   if (is_primary && copy.version != block.version()) {
     // In the present epoch, a write that the copy lacks may be acknowledged yet.
-    if (block.epoch == mend.epoch || block.epoch > mend.full_epoch) return false;
+    if (block.epoch == mend.epoch || block.commit != kNoCommit) return false;
+    if (block.epoch > mend.full_epoch) return false;
     // The two differ only by unfinished writes, and the copy lists those that it has.
-    copy.version = {mend.epoch, std::max(block.sequence, copy.version.sequence) + 1};
+    copy.version =
+        provisional_version({block.epoch, std::max(block.sequence, copy.version.sequence)});
     copy.doubtful = true;
   }
   if (copy.version == block.version()) {
@@ -314,7 +373,23 @@ void Mender::note_filled(const Pulled& pulled) {
   if (pulled.outcome == PullOutcome::kDone) coverage.full_epoch = pulled.epoch;
 }
 
+void Mender::begin_epoch(ShardId shard) {
+  const ShardConfig& config = replica_.map().shards[shard];
+  checking_.erase(shard);
+  checked_.erase(shard);
+  // A fill brings the backup every block.
+  if (config.primary != replica_.options.id || config.filling || config.backup == kNoServer) {
+    passed_on_.erase(shard);
+  }
+  if (const auto found = damage_.find(shard); found != damage_.end()) {
+    Damage& damage = found->second;
+    damage = {.blocks = std::move(damage.blocks), .others = std::move(damage.others)};
+  }
+}
+
 void Mender::on_map(const ClusterMap& old) {
+  note_departures(old);
+  stalled_.clear();
   const ClusterMap& map = replica_.map();
   const ShardConfig unknown;
   for (std::size_t index = 0; index < map.shards.size(); ++index) {
@@ -322,15 +397,7 @@ void Mender::on_map(const ClusterMap& old) {
     const ShardConfig& config = map.shards[shard];
     const ShardConfig& before = old.shards.empty() ? unknown : old.shards[shard];
     if (config.reset_epoch > before.reset_epoch) drop(shard);
-    if (config.epoch != before.epoch) {
-      checking_.erase(shard);
-      checked_.erase(shard);
-      passed_on_.erase(shard);
-      if (const auto found = damage_.find(shard); found != damage_.end()) {
-        Damage& damage = found->second;
-        damage = {.blocks = std::move(damage.blocks), .others = std::move(damage.others)};
-      }
-    }
+    if (config.epoch != before.epoch) begin_epoch(shard);
     if (!replica_.is_member() || config.has_role(replica_.options.id)) {
       leaving_.erase(shard);
     } else if (replica_.store.has_blocks(shard) ||
@@ -352,6 +419,7 @@ void Mender::on_map(const ClusterMap& old) {
 void Mender::drop(ShardId shard) {
   replica_.store.drop_shard(shard);
   damage_.erase(shard);
+  passed_on_.erase(shard);
   leaving_.erase(shard);
   if (shard < coverage_.size()) coverage_[shard] = {};
 }
@@ -380,6 +448,7 @@ void Mender::ask_urgently(ShardId shard, Damage& damage, Nanos now) {
 
 void Mender::advance(Nanos now) {
   if (now >= next_check_) check_blocks(now);
+  if (!departed_.empty()) forget_departures(now);
   if (now < next_round_) return;
   const Nanos later = now + replica_.options.timing.heartbeat_ns;
   next_round_ = leaving_.empty() ? kNever : later;

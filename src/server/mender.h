@@ -33,6 +33,11 @@ class Mender {
   [[nodiscard]] bool is_mending(ShardId shard) const;
   // As Replica::receive, for one that fails its checksum at its source.
   bool receive_damaged(ShardId shard, const BlockCopy& copy);
+  // And for one that passes it.
+  bool receive_sound(ShardId shard, const BlockCopy& copy);
+  // For the bytes that a primary puts in place of a damaged block of this version. It stays in that
+  // epoch until the backup has them, so that the servers that could mend the block still can.
+  [[nodiscard]] Version provisional_version(Version damaged) const;
 
   void on_damaged(const Damaged& report);
   void on_offer(LinkId link, const Offer& offer, Nanos now);
@@ -43,6 +48,8 @@ class Mender {
 
   // The backup may have the damage too, so no server is released until it has confirmed the block.
   void note_passed_on(ShardId shard, BlockKey key) { passed_on_[shard].insert(key); }
+  // Some of those that an earlier epoch left unconfirmed, if a server waits to be released.
+  std::vector<std::pair<ShardId, BlockKey>> take_stalled() { return std::exchange(stalled_, {}); }
   // For a copy that could not be used when it came.
   void ask_again(ShardId shard, BlockKey key) { damage_[shard].blocks[++last_number_] = key; }
 
@@ -94,17 +101,22 @@ class Mender {
   [[nodiscard]] bool may_ask(ShardId shard, Nanos now) const;
   void ask_urgently(ShardId shard, Damage& damage, Nanos now);
   void note_down_servers(Damage& damage) const;
+  // Whether one of those that have not answered went down only a moment ago.
+  [[nodiscard]] bool awaits_return(const Damage& damage) const;
+  void note_departures(const ClusterMap& old);
+  void forget_departures(Nanos now);
   // Whether a block is still damaged that some server, up or down, has not answered for.
   bool may_yet_mend(ShardId shard);
   // Whether a server that is leaving the shard must keep it for now.
   [[nodiscard]] bool awaits_fill(ShardId shard) const;
-  // Whether the backup has yet to confirm a block that was mended in this epoch.
+  // Whether the backup has yet to confirm a block that was put in place of a damaged one.
   bool is_passing_on(ShardId shard);
   // False until then, and while the shard has no other whole copy, and this primary is still
   // checking its own.
   bool may_release(ShardId shard);
   void check_blocks(Nanos now);
   void offer(ShardId shard);
+  void begin_epoch(ShardId shard);
   void drop(ShardId shard);
 
   Replica& replica_;
@@ -112,7 +124,9 @@ class Mender {
   std::uint64_t last_number_ = 0;
   std::map<ShardId, Nanos> leaving_;  // With the time of its next offer.
   std::map<ShardId, Epoch> given_up_;
+  std::map<ServerId, Nanos> departed_;  // Calls wait for each until then. 0: not set yet.
   std::map<ShardId, std::set<BlockKey>> passed_on_;  // Some may be confirmed by now.
+  std::vector<std::pair<ShardId, BlockKey>> stalled_;
   std::vector<Coverage> coverage_;
   std::map<ShardId, BlockKey> checking_;  // With the next key.
   std::set<ShardId> checked_;

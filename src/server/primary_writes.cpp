@@ -135,7 +135,7 @@ void PrimaryWrites::launch(Staged& staged, std::vector<std::byte> patches, Lane 
 bool PrimaryWrites::must_wait(const Block& block, const BlockPatches& patches,
                               const Write& write) const {
   return block.commit != kNoCommit &&
-         (block.is_awaited ||
+         (block.is_awaited || block.epoch != patches.head.epoch ||
           patches.replaces_block(write.op, replica_.options.block_bytes_of(write.region)));
 }
 
@@ -226,18 +226,24 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
       effective = as_whole_block(key, patches, block_bytes, buffer_);
     }
   }
-  // A damaged block can't be seeded, so it is first mended, if a server that is up can do that.
-  if (block.is_damaged && block.epoch != head.epoch && mender_.is_mending(head.shard)) {
-    return mender_.objection_to(head.shard, key, block);
-  }
   if (!salvaging_.clears_write(head.shard, key.region)) return Reason::kRetry;
   if (!block.written()) {
     if (const auto refusal = replica_.refusal_of_new_block(head.shard)) return refusal;
   }
   FF_ASSERT(block.version() < (Version{head.epoch, block.version().sequence + 1}));
   const Version base = block.version();
+  const bool is_unseeded = block.is_damaged && block.epoch != head.epoch;
   if (!replica_.patch(block, effective, op, record)) return Reason::kFull;
-  commits_.add_patched(block, effective, base);
+  if (is_unseeded) {
+    const Version provisional = mender_.provisional_version(base);
+    block.epoch = provisional.epoch;
+    block.sequence = provisional.sequence;
+    block.doubtful = true;
+    commits_.add_unchanged(block, head);
+    mender_.note_passed_on(head.shard, key);
+  } else {
+    commits_.add_patched(block, effective, base);
+  }
   return std::nullopt;
 }
 
@@ -256,7 +262,7 @@ std::optional<Reason> PrimaryWrites::objection_to(BlockKey key, const BlockHead&
 bool PrimaryWrites::commit_again(BlockKey key, ShardId shard, Block& block, Nanos now) {
   const Epoch epoch = replica_.map().shards[shard].epoch;
   if (!can_commit(shard, epoch, now) || !commits_.has_room()) return false;
-  if (commits_.needs_seed(shard, key.region, block)) {
+  if (!block.doubtful && commits_.needs_seed(shard, key.region, block)) {
     commits_.seed(shard, key, Commits::SeedFor::kItself, now);
     return true;
   }
@@ -417,6 +423,12 @@ void PrimaryWrites::review_soon(Nanos now) {
 }
 
 void PrimaryWrites::advance(Nanos now) {
+  for (const auto& [shard, key] : mender_.take_stalled()) {
+    Block& block = replica_.store.at(shard, key);
+    if (block.commit != kNoCommit || !mender_.is_sound(shard, key, block)) continue;
+    commit_again(key, shard, block, now);
+    conclude(now);
+  }
   if (now >= commits_.next_due()) {
     commits_.advance(now);
     conclude(now);

@@ -47,6 +47,22 @@ class Mending : public testing::Test {
     }
     return count;
   }
+  // The backup has all the damage too, and the primary has mended its own from a third server.
+  void mend_beside_a_paused_backup() {
+    found(3, 1, 25);
+    const ShardConfig first = cluster_->map().shards[0];
+    const SavedData sound = stop(first.backup);
+    restart_damaged(first.primary);
+    cluster_->wait(3 * kSecond);
+    const ShardConfig second = cluster_->map().shards[0];
+    ASSERT_EQ(damaged_blocks(second.backup), kBlocks);
+    cluster_->servers[second.backup].host().set_paused(true);
+    cluster_->servers[first.backup].start(&sound);
+    cluster_->wait(200 * kMillisecond);
+    ASSERT_EQ(damaged_blocks(first.primary), 0);
+    ASSERT_EQ(cluster_->map().shards[0].primary, first.primary);
+    ASSERT_EQ(cluster_->map().shards[0].backup, second.backup);
+  }
   template <typename Type>
   std::uint64_t sent_by(ServerId id) {
     return cluster_->servers[id].host().traffic().messages[Message(Type{}).index()];
@@ -122,35 +138,17 @@ TEST_F(Mending, WaitsForNoServerThatIsDownBeforeItReplicates) {
 
 // More blocks are mended than may be on their way to the backup at once.
 TEST_F(Mending, ABackupThatIsSlowGetsEveryBlockThatItsPrimaryHasMended) {
-  found(3, 1, 25);
-  const ShardConfig first = cluster_->map().shards[0];
-  const SavedData sound = stop(first.backup);
-  restart_damaged(first.primary);
-  cluster_->wait(3 * kSecond);
+  ASSERT_NO_FATAL_FAILURE(mend_beside_a_paused_backup());
   const ServerId id = cluster_->map().shards[0].backup;
-  ASSERT_EQ(damaged_blocks(id), kBlocks);
-  cluster_->servers[id].host().set_paused(true);
-  cluster_->servers[first.backup].start(&sound);
-  cluster_->wait(200 * kMillisecond);
-  ASSERT_EQ(damaged_blocks(first.primary), 0);
   cluster_->servers[id].host().set_paused(false);
   cluster_->wait(3 * kSecond);
   EXPECT_EQ(damaged_blocks(id), 0);
 }
 
 TEST_F(Mending, KeepsTheSoundCopiesUntilTheBackupHasThem) {
-  found(3, 1, 25);
-  const ShardConfig first = cluster_->map().shards[0];
-  const SavedData sound = stop(first.backup);
-  restart_damaged(first.primary);
-  cluster_->wait(3 * kSecond);
+  ASSERT_NO_FATAL_FAILURE(mend_beside_a_paused_backup());
   const ServerId id = cluster_->map().shards[0].backup;
-  ASSERT_EQ(damaged_blocks(id), kBlocks);
-  cluster_->servers[id].host().set_paused(true);
-  cluster_->servers[first.backup].start(&sound);
-  cluster_->wait(200 * kMillisecond);
-  ASSERT_EQ(damaged_blocks(first.primary), 0);
-  cluster_->servers[first.primary].stop(false);
+  cluster_->servers[cluster_->map().shards[0].primary].stop(false);
   cluster_->servers[id].host().set_paused(false);
   cluster_->wait(5 * kSecond);
   EXPECT_EQ(damaged_blocks(id), 0);
@@ -186,6 +184,36 @@ TEST_F(Mending, AScatterToWrittenBlocksDoesNotTimeOutDuringAFill) {
   const Status status = job_->await(job_->start_add(blocks, 1)).status;
   EXPECT_TRUE(status == FF_OK || status == FF_WRITE_UNKNOWN) << status;
   expect_known_issue([&] { EXPECT_EQ(status, FF_OK); });
+}
+
+TEST_F(Mending, NorDoesOneToBlocksThatTheNewBackupHasPulled) {
+  found(3, 1, 0.1);
+  job_->timeout_ns = 300 * kMillisecond;
+  std::vector<std::uint32_t> blocks(2048);
+  std::iota(blocks.begin(), blocks.end(), 0);
+  stop(cluster_->map().shards[0].backup);
+  ASSERT_TRUE(cluster_->await([&] { return cluster_->map().shards[0].filling; }));
+  const ShardConfig shard = cluster_->map().shards[0];
+  ASSERT_TRUE(cluster_->await([&] { return sent_by<Fill>(shard.primary) > blocks.size(); }));
+  EXPECT_EQ(job_->await(job_->start_add(blocks, 1)).status, FF_OK);
+  ASSERT_TRUE(cluster_->map().shards[0].filling);
+  ASSERT_TRUE(cluster_->await_whole());
+  stop(shard.primary);
+  job_->timeout_ns = 2 * kSecond;
+  EXPECT_EQ(job_->read(2047), (Answer{FF_OK, {1, 77}}));
+}
+
+// The fill of a third server ends meanwhile, and the map forgets the one with the sound copies.
+TEST_F(Mending, AReadWaitsForAServerThatIsAwayForAMoment) {
+  found(3, 1, 25);
+  const ShardConfig first = cluster_->map().shards[0];
+  flip_a_bit(cluster_->servers[first.primary], 0, {1, 0}, 8);
+  const SavedData sound = stop(first.backup);
+  const auto read = job_->start_read(0);
+  cluster_->wait(kSecond);
+  ASSERT_FALSE(cluster_->map().shards[0].has_role(first.backup));
+  cluster_->servers[first.backup].start(&sound);
+  EXPECT_EQ(job_->await(read), (Answer{FF_OK, {0, 77}}));
 }
 
 // Each part that goes on by itself costs a walk of all that is left.

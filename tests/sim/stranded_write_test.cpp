@@ -2,7 +2,7 @@
 // what the others had before.
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
+#include "base/checksum.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -125,6 +125,12 @@ TEST_P(StrandedWrite, IsMadeAgainFromItsPatches) {
 
 class StrandedRepair : public StrandedWrite {
  protected:
+  static bool is_sound_at(ServerHost& host) {
+    bool is_sound = true;
+    host.server()->for_each_block(
+        0, [&](const BlockCopy& copy) { is_sound &= checksum(copy.key, copy.data) == copy.crc; });
+    return is_sound;
+  }
   void fail_to_write_and_damage() {
     job_.timeout_ns = 20 * kMillisecond;
     EXPECT_NE(job_.write(0, {1, 77}), FF_OK);
@@ -170,7 +176,56 @@ TEST_P(StrandedRepair, LeavesItGoodIfTheOldBackupIsDown) {
   cut_primary();
   fail_to_write_and_damage();
   backup.start(&saved);
-  expect_known_issue([&] { expect_mended(); });
+  expect_mended();
+}
+
+// The primary's block has an unfinished write, which the mend undoes.
+TEST_P(StrandedRepair, LeavesItGoodIfTheBlockIsMendedDuringAMove) {
+  cut_primary();
+  fail_to_add();
+  const ServerId old_backup = shard().backup;
+  ServerHost& old_host = cluster_.servers[old_backup];
+  cluster_.control.edit([&](ClusterMap& next) {
+    ShardConfig& config = next.shards[0];
+    config.base_epoch = std::exchange(config.epoch, next.epoch);
+    config.bases = {old_backup};
+    config.backup = 3 - config.primary - old_backup;
+    config.filling = true;
+  });
+  const Epoch epoch = shard().epoch;
+  cluster_.wait(20 * kMillisecond);
+  flip_a_bit(primary_, 0, {region_.id, 0}, 9);
+  while (old_host.host().open_links() != 0) old_host.host().reset_a_link();
+  for (const Lane lane : {Lane::kDemand, Lane::kBulk})
+    old_host.host().release(primary_.host().id(), lane);
+  job_.start_read(0);
+  ASSERT_TRUE(cluster_.await([&] { return is_sound_at(primary_); }));
+  ASSERT_EQ(shard().epoch, epoch);
+  damage();
+  new_epoch();
+  cluster_.wait(20 * kMillisecond);
+  for (const Lane lane : {Lane::kDemand, Lane::kBulk})
+    old_host.host().stall(primary_.host().id(), lane);
+  reconnect();
+  expect_mended();
+}
+
+// The old primary's version is the higher one, and nothing but the fill looks at it.
+TEST_P(StrandedRepair, AnOldPrimaryThatIsFilledGivesUpItsDamagedBlock) {
+  cut_primary();
+  fail_to_add();
+  cluster_.control.edit([](ClusterMap& next) {
+    ShardConfig& config = next.shards[0];
+    config.epoch = next.epoch;
+    std::swap(config.primary, config.backup);
+    config.filling = true;
+  });
+  cluster_.wait(20 * kMillisecond);
+  damage();
+  reconnect();
+  ASSERT_TRUE(cluster_.await_whole());
+  cluster_.servers[shard().primary].stop(true);
+  expect_mended();
 }
 
 INSTANTIATE_TEST_SUITE_P(Written, StrandedRepair, testing::Values(std::tuple(true, false)));

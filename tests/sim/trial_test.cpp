@@ -5,8 +5,6 @@
 #include <set>
 #include <sstream>
 
-#include "known_issue.h"
-
 namespace ff::sim {
 namespace {
 
@@ -32,8 +30,9 @@ INSTANTIATE_TEST_SUITE_P(MendableSeed, TrialsFrom,
 // second_loss_test.cpp scripts the case that this seed found, since seeds shift with the code.
 TEST(Trials, ASeedThatOnceFailedHolds) { EXPECT_EQ(run_trial(23576).failure, ""); }
 
-TEST(Trials, NoMendableBlockStaysDamagedAtASeedThatFails) {
-  expect_known_issue([] { EXPECT_EQ(run_trial(kFirstMendableSeed + 6522).failure, ""); });
+// And stranded_write_test.cpp that of this one.
+TEST(Trials, SoDoesOneThatLeftAMendableBlockDamaged) {
+  EXPECT_EQ(run_trial(kFirstMendableSeed + 6522).failure, "");
 }
 
 TEST(Trials, ReachTheRareBranches) {
