@@ -13,6 +13,14 @@ namespace {
 // With no new map for this long, the drain is stuck.
 constexpr Nanos kStallTimeout = 600 * kSecond;
 
+// A server with no part in a shard may still have the only sound copy of a block. It frees such
+// blocks once their primary wants none. While it is down, their shard is degraded.
+bool is_drained(const Json& status, const Json& server) {
+  if (server["shards_held"] != 0) return false;
+  return server.value("heard", true) ? server.value("used_bytes", Json(0)) == 0
+                                     : status["degraded_shards"] == 0;
+}
+
 void wait_drained(const OperatorClient& cluster, ServerId id) {
   std::set<std::string> told;
   for (Json epoch;;) {
@@ -22,7 +30,8 @@ void wait_drained(const OperatorClient& cluster, ServerId id) {
       for (const std::string problem : status["problems"]) {
         if (told.insert(problem).second) fmt::print(stderr, "Problem: {}\n", problem);
       }
-      return status.contains("epoch") && status["epoch"] != epoch;
+      return status.contains("epoch") &&
+             (status["epoch"] != epoch || is_drained(status, status["servers"][id]));
     });
     if (!moved)
       fail(FF_TIMEOUT, "server {} is not draining any further: see `fairfetch status`", id);
@@ -30,7 +39,7 @@ void wait_drained(const OperatorClient& cluster, ServerId id) {
     const Json& server = status["servers"][id];
     if (!server["draining"])
       fail(FF_UNAVAILABLE, "server {} restarted, or its drain was cancelled", id);
-    if (server["shards_held"] == 0) return;
+    if (is_drained(status, server)) return;
     if (isatty(STDERR_FILENO) != 0)
       fmt::print(stderr, "{} shards to go  \r", server["shards_held"].dump());
   }

@@ -11,7 +11,8 @@
 namespace ff {
 namespace {
 
-TEST(DrainCommand, SaysOnceWhatItWaitsFor) {
+// Drains server 0. The controller gives the first status three times, and then the last.
+std::string output_of_drain(const std::string& first, const std::string& last) {
   const ScratchDirectory scratch;
   PortReservations ports;
   const ClusterConfig config = plan_cluster({.directory = scratch.path()}, scratch.path(), ports);
@@ -22,10 +23,8 @@ TEST(DrainCommand, SaysOnceWhatItWaitsFor) {
   std::atomic<int> looks = 0;
   AdminServer controller({config.controllers[0].admin, secret, "controller"});
   controller.handle("/server/drain", [](const Json& /*request*/) { return Json(); });
-  controller.handle("/status", [&](const Json& /*request*/) {
-    return Json::parse(++looks < 4 ? R"({"problems": ["etcd is away"]})" : R"({"problems": [],
-        "epoch": 2, "servers": [{"draining": true, "shards_held": 0}]})");
-  });
+  controller.handle(
+      "/status", [&](const Json& /*request*/) { return Json::parse(++looks < 4 ? first : last); });
   controller.start([] { return true; }, [] { return Json(); });
 
   const auto program = std::filesystem::read_symlink("/proc/self/exe").parent_path() / "fairfetch";
@@ -36,7 +35,35 @@ TEST(DrainCommand, SaysOnceWhatItWaitsFor) {
   std::string output;
   for (int letter = 0; (letter = std::fgetc(pipe)) != EOF;) output += static_cast<char>(letter);
   EXPECT_EQ(pclose(pipe), 0);
-  EXPECT_EQ(output, "Problem: etcd is away\nServer 0 holds nothing, and can be stopped.\n");
+  EXPECT_GE(looks, 4) << "it did not wait";
+  return output;
+}
+
+TEST(DrainCommand, SaysOnceWhatItWaitsFor) {
+  EXPECT_EQ(output_of_drain(R"({"problems": ["etcd is away"]})", R"({"problems": [],
+                "epoch": 2, "servers": [{"draining": true, "shards_held": 0}]})"),
+            "Problem: etcd is away\nServer 0 holds nothing, and can be stopped.\n");
+}
+
+// Of a cluster in which server 0 has no part in any shard.
+std::string status_with(bool is_heard, int used_bytes, int degraded_shards) {
+  const Json server{
+      {"draining", true}, {"shards_held", 0}, {"heard", is_heard}, {"used_bytes", used_bytes}};
+  return Json{{"problems", Json::array()},
+              {"epoch", 2},
+              {"degraded_shards", degraded_shards},
+              {"servers", Json::array({server})}}
+      .dump();
+}
+
+TEST(DrainCommand, WaitsUntilTheServerHasFreedItsBlocks) {
+  EXPECT_THAT(output_of_drain(status_with(true, 4096, 0), status_with(true, 0, 1)),
+              testing::HasSubstr("holds nothing"));
+}
+
+TEST(DrainCommand, WaitsWhileAServerThatIsDownMayHaveTheOnlySoundCopy) {
+  EXPECT_THAT(output_of_drain(status_with(false, 0, 1), status_with(false, 4096, 0)),
+              testing::HasSubstr("holds nothing"));
 }
 
 }  // namespace
