@@ -46,12 +46,34 @@ For other written ones it is 4 KB more to the backup. After any other change of 
 | At 0.5 Gb/s, four to seven of eight such scatters to unwritten blocks still failed after 10 s. | Each row of 8 bytes sent 4 KB of zeros first. | Such a seed is a `ReplicatePatches` with no patch. The scatters take 3.2 s, and 2.5 s in 0.2.0. A new message would have ended upgrades of one server at a time. A 0.2.0 backup misses this one and is sent the zeros, and smaller scatters succeeded beside one. |
 
 The tests are `Mending.SeedsUnwrittenBlocksWithoutTheirBytes`, `Mending.ABatchThatWaitsForSeedsStaysOneAndHoldsUpNoSmallWrite` and `Mending.ABackupThatIsSlowGetsEveryBlockThatItsPrimaryHasMended`. Seeds are charged to no tenant.
-A written block's seed still has all its bytes, even if the backup has pulled it, so scatters to that many written blocks time out in the same way. That is open: in the expected failure `Mending.AScatterToWrittenBlocksDoesNotTimeOutDuringAFill`, a scatter that succeeds before the fill gives `FF_WRITE_UNKNOWN` during it.
+
+**Seeds of written blocks.** In 0.2.1 they had all their bytes, even if the backup had pulled the block, so a scatter to 2,048 such blocks timed out at 0.1 Gb/s. They now go as versions and checksums, up to 256 to a message,
+and only those that the backup lacks are sent whole, a round trip later. `Mending.NorDoesOneToBlocksThatTheNewBackupHasPulled` failed without that.
+
+| option | why not |
+|---|---|
+| A `Replicate` with no bytes | Built. The wire has no such frame. |
+| The seed of an unwritten block, with another base | A backup of 0.2.1 would take it for zeros. |
+| One message for each | Built. A scatter sent 2,051 messages, where its test allows 16. |
+| A patch that adds 0 | If its answer is lost, the backup has the version that the next write will make. |
+
+Blocks that the backup has yet to pull stay open: `Mending.AScatterToWrittenBlocksDoesNotTimeOutDuringAFill`. A write must have two copies before it is acknowledged, and the 1,900 blocks of that test take its link 0.6 s, twice its timeout.
+Before there were seeds, they followed their missed patches whole.
 
 **Whole writes of damaged blocks.** A damaged block can't be seeded, so a whole write of it raised its epoch on the primary alone, and after more damage there the old copy was refused. Independent testing showed it in 3 of 3 runs.
-Such a write now waits until the servers that are up have answered, and the mended block is seeded. In 2 of 2 runs the write timed out and the block was kept. The cost is that wait, in which the write can time out if one of them is cut off.
+In 0.2.1 such a write waited until the servers that were up had answered, and the mended block was seeded.
 `StrandedRepair.LeavesTheOldBackupsCopyGoodIfTheBlockIsDamagedAgain` still failed then, for another bug: its second flip undid the first, and a block that was marked as damaged but had the right bytes was never mended. It now is.
-`StrandedRepair.LeavesItGoodIfAnotherBitIsDamaged` flips two different bits. Both fail without the wait.
+`StrandedRepair.LeavesItGoodIfAnotherBitIsDamaged` flips two different bits. Both failed without the wait.
 
-**Left open.** The write can't wait for a server that is down, which may be dead: `StrandedRepair.LeavesItGoodIfTheOldBackupIsDown` is an expected failure.
-By reading, a mend from an earlier epoch with another version also raises the epoch on the primary alone. It could keep the sound copy's own version, but then two seeds of one epoch need versions that differ. That was not built.
+**Provisional versions.** The write could not wait for a server that was down, and a mend to another version also raised the epoch on the primary alone. One rule now covers both, and the wait is gone:
+the new bytes stay in the damaged block's epoch, doubtful, until the backup has them. `StrandedRepair.LeavesItGoodIfTheOldBackupIsDown` and `StrandedRepair.LeavesItGoodIfTheBlockIsMendedDuringAMove` failed without it.
+The first needed one more thing. A new epoch made the primary forget which blocks its backup had yet to confirm, and it released the old backup. It now remembers them, and replicates them again.
+
+| dropped on paper | why |
+|---|---|
+| The next sequence of the old epoch | Another server may have an unfinished write of that version, with other bytes. |
+| Send the block once, and not as doubtful | A promoted backup would serve it, while the old primary's could still be undone by a mend. |
+| Send the write to the backup first | It could surface there after the primary had served the old bytes. |
+| Undo to the backup's damaged version, and mend that | A filling backup may have none. |
+
+It costs a second 4 KB and a round trip for each such block, and for a doubtful one that is settled beside a full backup.
