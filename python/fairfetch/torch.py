@@ -146,6 +146,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         _modules.add(self)
 
     def requires_grad_(self, requires_grad: bool = True) -> "_Lookup":
+        super().requires_grad_(requires_grad)
         self._learns = requires_grad
         return self
 

@@ -371,6 +371,14 @@ def test_a_frozen_module_learns_nothing(job):
     assert not far.table[:].any()
 
 
+def test_its_own_parameters_freeze_and_thaw_with_it(job):
+    far = Embedding(store(job, torch.zeros(ROWS, WIDTH)))
+    far.projection = torch.nn.Linear(WIDTH, 1)
+    for wanted in False, True:
+        far.requires_grad_(wanted)
+        assert [each.requires_grad for each in far.parameters()] == [wanted, wanted]
+
+
 def test_a_module_reads_the_table_that_it_is_given_later(job):
     far = Embedding(store(job, torch.zeros(ROWS, WIDTH)))
     far.table = store(job, torch.ones(2 * ROWS, WIDTH), "other")
