@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -110,6 +111,17 @@ def test_a_container_needs_only_the_device(case: str) -> None:
 def test_idle_children_store_nothing_again(tmp_path: Path) -> None:
     run_far(tmp_path, FAR_PROGRAM, "idle_children")
     assert json.loads((tmp_path / "counts.json").read_text())["written_pages"] < 4096 + 64
+
+
+@pytest.mark.xfail(raises=subprocess.TimeoutExpired, reason="a pager doesn't tell its release")
+def test_a_program_does_not_wait_for_a_pager_of_another_release() -> None:
+    """That of 0.2.0 takes the connection, and ignores a later library's first message."""
+    name, library = f"older-{os.getpid()}", BIN.parent / "lib/fairfetch/libfairfetch_preload.so"
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as pager:
+        pager.bind(f"\0{name}")
+        pager.listen()
+        variables = os.environ | {"FAIRFETCH_PAGER": name, "LD_PRELOAD": str(library)}
+        subprocess.run(["true"], env=variables, timeout=3)
 
 
 def test_a_full_cluster_ends_every_process() -> None:
