@@ -118,7 +118,7 @@ def test_a_program_does_not_wait_for_a_pager_of_another_release() -> None:
     """That of 0.2.0 takes the connection, and ignores a later library's first message."""
     name, library = f"older-{os.getpid()}", BIN.parent / "lib/fairfetch/libfairfetch_preload.so"
     with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as pager:
-        pager.bind(f"\0{name}")
+        pager.bind(f"\0{name}".ljust(108, "\0"))  # The whole address counts.
         pager.listen()
         variables = os.environ | {"FAIRFETCH_PAGER": name, "LD_PRELOAD": str(library)}
         subprocess.run(["true"], env=variables, timeout=3)
