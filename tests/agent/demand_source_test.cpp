@@ -5,14 +5,15 @@
 
 #include "base/checksum.h"
 #include "base/clock.h"
+#include "stub_host.h"
 
 namespace ff {
 namespace {
 
 // The lock was taken a second ago, by the time that it hands out.
-class PausedAgent : public testing::Test, public Host {
+class PausedAgent : public testing::Test, public StubHost {
  protected:
-  static constexpr LinkId kServer = 1;
+  static constexpr LinkId kServer = kOnlyLink;
   static constexpr BlockKey kKey{1, 0};
   static constexpr Nanos kPauseNs = kSecond;
 
@@ -73,18 +74,6 @@ class PausedAgent : public testing::Test, public Host {
   void send(LinkId /*link*/, Lane /*lane*/, const Message& message) override {
     if (const auto* read = std::get_if<Read>(&message)) last_read_ = *read;
   }
-  LinkId connect(const std::string& /*address*/) override { return kServer; }
-  void close(LinkId /*link*/) override {}
-  WireLoad wire(Nanos /*now*/) override { return {}; }
-  void add_source(Thread /*thread*/, WorkSource& /*source*/) override {}
-  void start(Machine& /*machine*/) override {}
-  void stop() override {}
-  void pause() override {}
-  void resume(Machine& /*machine*/) override {}
-  void wake(Thread /*thread*/) override {}
-  void watch(Thread /*thread*/, int /*fd*/) override {}
-  void unwatch(Thread /*thread*/, int /*fd*/) override {}
-  void throttle(double /*gbps*/) override {}
   void leave() override {}
 
   Read last_read_;

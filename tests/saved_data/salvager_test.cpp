@@ -5,28 +5,16 @@
 
 #include "base/clock.h"
 #include "base/scratch_directory.h"
+#include "stub_host.h"
 
 namespace ff {
 namespace {
 
-// It runs no threads, and loses everything.
-class SilentHost final : public Host {
+class SilentHost final : public StubHost {
  public:
-  LinkId connect(const std::string& /*address*/) override { return 1; }
-  void close(LinkId /*link*/) override {}
   void send(LinkId /*link*/, Lane /*lane*/, const Message& message) override {
     has_sent_a_block |= std::holds_alternative<Salvage>(message);
   }
-  WireLoad wire(Nanos /*now*/) override { return {}; }
-  void add_source(Thread /*thread*/, WorkSource& /*source*/) override {}
-  void start(Machine& /*machine*/) override {}
-  void stop() override {}
-  void pause() override {}
-  void resume(Machine& /*machine*/) override {}
-  void wake(Thread /*thread*/) override {}
-  void watch(Thread /*thread*/, int /*fd*/) override {}
-  void unwatch(Thread /*thread*/, int /*fd*/) override {}
-  void throttle(double /*gbps*/) override {}
 
   bool await(const std::function<bool()>& condition) {
     for (const Nanos end = clock_now() + 60 * kSecond; clock_now() < end;) {
