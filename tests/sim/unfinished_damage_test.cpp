@@ -144,5 +144,26 @@ TEST_F(DamageUnderAWrite, ThatWasNeverFinishedGivesWayToTheNewPrimarysCopy) {
   expect_mended(0);
 }
 
+// A primary of 0.2.0 seeded nothing, so its save can have a version of an epoch in which the backup
+// only pulled the block.
+TEST_F(DamageUnderAWrite, IsMendedFromAFillingBackupThatOnlyPulledTheBlock) {
+  constexpr std::uint32_t kBlocks = 128;  // Two pulls.
+  ScriptedJob later(cluster_, 0, ScriptedJob::shared_region(cluster_, kBlocks));
+  for (std::uint32_t block = 0; block < kBlocks; ++block) ASSERT_EQ(later.add(block, 1), FF_OK);
+  backup().stop(true);
+  ASSERT_TRUE(cluster_.run_until([&] { return shard().filling; }, kMicrosecond, kSecond));
+  const auto has_pulled = [&] { return backup().server()->coverage()[0].filled != BlockKey{}; };
+  ASSERT_TRUE(cluster_.run_until(has_pulled, kMicrosecond, kSecond));
+  SavedData saved = primary_.save();
+  primary_.stop(true);
+  SavedData::Block& block = saved.blocks.front();
+  ASSERT_EQ(block.copy.key, (BlockKey{region_.id, 0}));
+  block.copy.version = {shard().epoch, block.copy.version.sequence + 1};
+  block.copy.doubtful = true;
+  ++block.copy.crc;
+  primary_.start(&saved);
+  expect_mended(0);
+}
+
 }  // namespace
 }  // namespace ff::sim
