@@ -7,6 +7,7 @@
 #include "controller/complaints.h"
 #include "controller/failure_detector.h"
 #include "controller/transitions.h"
+#include "protocol/last_word.h"
 
 namespace ff {
 namespace {
@@ -40,6 +41,8 @@ class ControllerMachine final : public Controller {
       update(link, peer, query->map_epoch);
     } else if (const auto* complaint = std::get_if<Complaint>(&message)) {
       if (!is_foreign(complaint->cluster_id)) complaints_.add(link, *complaint, now);
+    } else if (std::holds_alternative<Ping>(message)) {
+      network_.send(link, Lane::kDemand, Ping{.is_answer = true});
     }
   }
 
@@ -51,7 +54,10 @@ class ControllerMachine final : public Controller {
     const ServerId id = peer->second.server;
     peers_.erase(peer);
     if (id == kNoServer || servers_[id].link != link) return;
-    servers_[id].has_crashed = detector_.is_heard(id) && servers_[id].last.goes_on;
+    // One that has not been admitted leaves its saved file good.
+    Server& server = servers_[id];
+    server.has_crashed = server.last.goes_on && is_named(server.last) &&
+                         now - server.heard_at < crash_silence_ns(options_.timing);
     detector_.link_closed(id);
     due_ = std::min(due_, now + detector_.reconnect_ns());
   }
@@ -174,6 +180,7 @@ class ControllerMachine final : public Controller {
   struct Server {
     Heartbeat last;
     LinkId link = kNoLink;
+    Nanos heard_at = 0;
     bool has_crashed = false;
     // The first map seen here with the server's present incarnation and state. Incarnations have
     // no order and heartbeats can be old, so only one that was sent after this map can overturn it.
@@ -263,6 +270,7 @@ class ControllerMachine final : public Controller {
     server.last = heartbeat;
     note_holdings(id, named ? heartbeat.holdings : std::vector<Holding>{}, now);
     server.link = link;
+    server.heard_at = now;
     if (map_ && !detector_.is_heard(id)) complaints_.woke(id, now);
     detector_.heard(id);
     if (!named || !map_->servers[id].takes_copies() || !heartbeat.filled.empty() ||

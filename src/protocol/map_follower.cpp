@@ -42,6 +42,14 @@ void MapFollower::tell_controllers(const Message& heartbeat) {
   }
 }
 
-void MapFollower::on_closed(LinkId link) { std::ranges::replace(links_, link, kNoLink); }
+void MapFollower::ping_controllers() {
+  tell_controllers(Ping{});
+  pinged_ = links_;
+}
+
+void MapFollower::on_closed(LinkId link) {
+  std::ranges::replace(links_, link, kNoLink);
+  std::erase(pinged_, link);
+}
 
 }  // namespace ff

@@ -30,6 +30,10 @@ class MapFollower {
 
   // Reconnects where needed.
   void tell_controllers(const Message& heartbeat);
+  // Asks each to answer once it has read what it has been told.
+  void ping_controllers();
+  void on_ping_answered(LinkId link) { std::erase(pinged_, link); }
+  [[nodiscard]] bool awaits_controller() const { return !pinged_.empty(); }
   void on_closed(LinkId link);
 
  private:
@@ -38,6 +42,7 @@ class MapFollower {
   Network& network_;
   std::vector<std::string> controllers_;
   std::vector<LinkId> links_;
+  std::vector<LinkId> pinged_;
   Nanos retry_ns_;
   Nanos next_query_ = 0;
   MapPtr map_ = std::make_shared<ClusterMap>();

@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "base/overloaded.h"
+#include "protocol/last_word.h"
 
 namespace ff {
 
@@ -62,8 +63,10 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
             relay_.on_refused(refusal);
           },
           [&](const Ping& ping) {
-            if (ping.is_answer) return replica_.note_answer(link);
-            replica_.network.send(link, Lane::kDemand, Ping{.is_answer = true});
+            if (!ping.is_answer)
+              return replica_.network.send(link, Lane::kDemand, Ping{.is_answer = true});
+            replica_.note_answer(link);
+            replica_.maps.on_ping_answered(link);
           },
           [&](const Echo& echo) { replica_.scheduler->answered(link, echo, now); },
           [&](const MapQuery& query) { on_map_query(link, query, now); },
@@ -211,6 +214,14 @@ void Server::send_heartbeat(Nanos now) {
   mender_.add_to(heartbeat);
   salvaging_.add_to(heartbeat);
   replica_.maps.tell_controllers(std::move(heartbeat));
+}
+
+void Server::announce_saving(bool is_saving, Nanos now) {
+  is_saving_ = is_saving;
+  send_heartbeat(now);
+  if (!is_saving) return;
+  replica_.maps.ping_controllers();
+  hang_up_at_ = now + last_word_wait_ns(replica_.options.timing);
 }
 
 void Server::give_back(const Salvage& salvage, Nanos now) {

@@ -38,9 +38,10 @@ class Server final : public Machine {
   [[nodiscard]] bool has_resumed() const { return has_resumed_; }
 
   // Tells the controllers that it is about to save and stop, or that it goes on after all.
-  void announce_saving(bool is_saving, Nanos now) {
-    is_saving_ = is_saving;
-    send_heartbeat(now);
+  void announce_saving(bool is_saving, Nanos now);
+  // Whether none of them would then take that for a crash.
+  [[nodiscard]] bool may_hang_up(Nanos now) const {
+    return !replica_.maps.awaits_controller() || now >= hang_up_at_;
   }
 
   // ---- Saving. Nothing else may be called from the first of these on. ----
@@ -121,6 +122,7 @@ class Server final : public Machine {
   bool has_resumed_ = false;
   Nanos next_heartbeat_ = 0;
   bool is_saving_ = false;
+  Nanos hang_up_at_ = 0;
   Nanos maps_paid_at_ = 0;
   Nanos next_sweep_ = 0;
   std::vector<Transfer> batch_;  // The last pick for the bulk lane.

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "controller/maps.h"
-#include "known_issue.h"
+#include "protocol/last_word.h"
 
 namespace ff {
 namespace {
@@ -92,10 +92,22 @@ TEST_F(ControllerTest, AServerHasCrashedIfItHangsUpWithNoWordOfASave) {
   EXPECT_FALSE(controller->report(0).has_crashed);
 }
 
+// The server then waits before it hangs up: see last_word_test.cpp.
 TEST_F(ControllerTest, ButNotIfThatWordWasLost) {
+  silent = {0};
   say_that_it_goes_on(0);
+  run(last_word_wait_ns(kTiming));
   controller->on_closed(1, now);
-  expect_known_issue([&] { EXPECT_FALSE(controller->report(0).has_crashed); });
+  EXPECT_FALSE(controller->report(0).has_crashed);
+}
+
+TEST_F(ControllerTest, NorIfItHadYetToBeAdmitted) {
+  Heartbeat word{0, servers[0], servers[0].incarnation, 1, stored->epoch};
+  ++word.entry.incarnation;
+  word.goes_on = true;
+  controller->on_message(1, Lane::kDemand, word, now);
+  controller->on_closed(1, now);
+  EXPECT_FALSE(controller->report(0).has_crashed);
 }
 
 TEST_F(ControllerTest, AMapIsInForceOnceNoAgentCanServeUnderAnOlderOne) {

@@ -21,9 +21,6 @@
 namespace ff {
 namespace {
 
-// Closing a link may drop what was last sent on it.
-constexpr std::chrono::milliseconds kTimeForLastWord{20};
-
 ServerOptions server_options(const ClusterConfig& config, ServerId id, std::uint64_t incarnation) {
   const ServerConfig& own = config.servers[id];
   return {.id = id,
@@ -110,7 +107,7 @@ class ServerDaemon {
   bool try_to_save() {
     change_state([](SaveState& state) { state.is_saving = true; });
     announce_saving(true);
-    std::this_thread::sleep_for(kTimeForLastWord);
+    while (!may_hang_up()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
     host_->pause();
     if (server_->saved_incarnation() == 0) return true;
     const std::uint64_t blocks = server_->store().frames().used();
@@ -137,6 +134,11 @@ class ServerDaemon {
     if (is_frozen_) return;
     const Host::Guard guard(*host_);
     server_->announce_saving(is_saving, guard.now());
+  }
+
+  bool may_hang_up() {
+    const Host::Guard guard(*host_);
+    return server_->may_hang_up(guard.now());
   }
 
   void change_state(const std::function<void(SaveState&)>& change) {
