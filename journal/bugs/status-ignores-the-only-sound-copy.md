@@ -18,5 +18,15 @@ A copy can't tell which of the servers that are down was a base: it may have res
 **Also caused by the fix.** That included a server that was killed, which has nothing to give. An older reproduction flips a bit in a busy block, kills its backup and waits for no shard to be degraded, and it failed.
 Nobody could tell a crash from a clean stop. A server now tells the controllers before it saves, and one that hangs up while it is heard, with no such word, has crashed. Damage that waits only for such servers doesn't count.
 A controller that has restarted knows of no crash, and so counts it. A server of 0.2.0 says no such word, which independent testing showed at once, so heartbeats now say that the server goes on, until it takes that back.
-If that last word is lost, a stop still passes for a crash, and `status` is as silent as in 0.2.0: `ControllerTest.ButNotIfThatWordWasLost`. Undoing this would end that, and keep a shard degraded after every crash beside damage. Each stop takes 20 ms longer.
-The tests are `ControllerTest.AServerHasCrashedIfItHangsUpWithNoWordOfASave` and `RoomStatusTest.DamageWaitsForAServerThatIsDownUnlessThatHasCrashed`. Only the two reproductions cover the server's part, and both pass.
+The tests are `ControllerTest.AServerHasCrashedIfItHangsUpWithNoWordOfASave` and `RoomStatusTest.DamageWaitsForAServerThatIsDownUnlessThatHasCrashed`. Each fails with its rule taken out.
+
+**False crashes.** Independent testing showed two more, each in 3 of 3 runs.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| Packets to the controller were dropped for a moment as a server stopped. | It hung up 20 ms after its last word, heard or not. | It pings the controllers behind that word, and hangs up once they have answered, or have heard nothing for too long to judge. | `LastWord.*`, and `ControllerTest.ButNotIfThatWordWasLost` for the controller's part |
+| A server was killed while it waited to be admitted. | It said that it would go on, though its file was still good. | Only an incarnation that the map names can have crashed. | `ControllerTest.NorIfItHadYetToBeAdmitted` |
+
+As an expected failure, `ButNotIfThatWordWasLost` closed the link at once, which is all that a controller sees of a crash too. It now has the server's wait.
+A stop takes a round trip where it took 20 ms, and 0.4 s if a controller is silent or of an earlier release. Telling a FIN from a reset was dropped on paper: a killed process with unread input sends a reset too.
+A server whose link is reset, and that is then cut off, still passes for crashed until it is heard again.
