@@ -31,6 +31,9 @@ class Room {
   // The same, once the copies that are leaving the server have gone.
   [[nodiscard]] double lasting_fullness_with(ShardId id, ServerId server) const;
   [[nodiscard]] bool is_empty(ShardId id) const { return shards_[id].blocks == 0; }
+  [[nodiscard]] std::uint32_t blocks_on(ShardId id, ServerId server) const {
+    return holding(id, server).blocks;
+  }
   [[nodiscard]] bool is_short(ShardId id, ServerId server) const {
     return holding(id, server).is_short;
   }

@@ -30,6 +30,7 @@ class Repairer {
     if (shard.merging) reconsider_merge(shard);
     if (!shard.merging) replace_copies(id, shard);
     if (placement_.room().is_short(id, shard.backup)) relieve_backup(id, shard);
+    if (shard.merging && !old.merging) shorten_merge(id, old, shard);
     if (shard.bases.empty()) shard.base_epoch = 0;
     if (shard.primary != old.primary || shard.backup != old.backup ||
         shard.merging != old.merging || restarted(shard.primary) || restarted(shard.backup) ||
@@ -118,6 +119,19 @@ class Repairer {
     drop_backup(shard);
     shard.primary = keeper;
     add_backup(id, shard);
+  }
+
+  // Nobody serves the shard until the backup has pulled all that the bases have. Early in a move it
+  // is much quicker for the old copy to pull what the new one has.
+  void shorten_merge(ShardId id, const ShardConfig& old, ShardConfig& shard) const {
+    const ServerId base = shard.bases.front();
+    const Room& room = placement_.room();
+    if (!next_.servers[base].takes_copies() || base == shard.primary || !up(shard.backup) ||
+        room.blocks_on(id, base) <= room.blocks_on(id, shard.backup) || !room.fits(id, base)) {
+      return;
+    }
+    if (shard.backup == old.backup) drop_backup(shard);
+    shard.backup = base;
   }
 
   void drop_backup(ShardConfig& shard) const {

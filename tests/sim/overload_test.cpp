@@ -3,7 +3,6 @@
 
 #include <numeric>
 
-#include "known_issue.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -45,8 +44,7 @@ TEST(Overload, AServersDeathFailsNoRead) { EXPECT_EQ(failed_reads(100 * kMillise
 
 // Its shards are then moving, and those that lose their primary must be merged.
 TEST(Overload, NorDoesItAfterAnotherWasSuspected) {
-  const int failed = failed_reads(400 * kMillisecond);
-  expect_known_issue([&] { EXPECT_EQ(failed, 0); });
+  EXPECT_EQ(failed_reads(400 * kMillisecond), 0);
 }
 
 }  // namespace
