@@ -1,7 +1,5 @@
 # On overloaded hosts, one server's fault makes calls time out
 
-**Open.** No answer is wrong.
-
 **Found by** the independent check, with a load of 99 on 20 cores.
 
 **How it shows.** A server stops, and calls on other shards than usual wait for longer than their timeout.
@@ -9,8 +7,10 @@
 **Cause.** A server that waits for a core for longer than `suspect_ms` is suspected, and its shards begin to move. That does not count as degraded. A shard that
 then loses its primary must be merged, which puts it out of use for as long as it takes to copy, and overloaded servers copy slowly.
 
-**Not tried.** A merge could fetch the blocks that calls wait for first, from every base, and serve them before it ends. That is a new state of a shard, for the
-models and the simulator to check. Or the first base, which has nearly everything, could be the one that merges, and pull only the blocks of later epochs from the others. That takes time for the
-writes since the move began, not for the shard, but needs a new transition and a new kind of pull. A longer `suspect_ms` avoids the moves.
+**Fix.** If the first base has more of the shard than the filling backup, the base merges, and the backup joins the bases. That is the step by which a merge already left a backup with no room, so the model covers it, and no message changes.
 
-**Test.** `Overload.NorDoesItAfterAnotherWasSuspected` is an expected failure in the simulator: 15 of 128 reads time out. Without the suspicion, none does.
+**Not tried.** A merge could fetch the blocks that calls wait for first, and serve them before it ends, which is a new state of a shard. Or the base could pull only the blocks of later epochs, which is a new kind of pull.
+
+**Test.** In `Overload.NorDoesItAfterAnotherWasSuspected`, 15 of 128 reads timed out, and now none does. The overload has not been run again on real processes.
+
+**Cost.** The old copy becomes the primary, so a move that was for a drain starts again. Late in a move, a merge still pulls nearly the whole shard, and calls wait for that.
