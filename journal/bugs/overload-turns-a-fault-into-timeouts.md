@@ -13,4 +13,6 @@ then loses its primary must be merged, which puts it out of use for as long as i
 
 **Test.** In `Overload.NorDoesItAfterAnotherWasSuspected`, 15 of 128 reads timed out, and now none does. The overload has not been run again on real processes.
 
-**Cost.** The old copy becomes the primary, so a move that was for a drain starts again. Late in a move, a merge still pulls nearly the whole shard, and calls wait for that.
+**Cost.** The old copy becomes the primary, so a move that was for a drain starts again.
+
+**Left open.** Late in a move, a merge still pulls much of the shard. No read times out if the server dies up to 3 s into that test's moves, 7 do at 4 s, and 21 at 6 s: `Overload.NorDoesItLateInTheMoves` is an expected failure.

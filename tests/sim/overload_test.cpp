@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "known_issue.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -11,7 +12,7 @@ namespace {
 constexpr std::uint32_t kBlocks = 16384;
 
 // Returns how many of the reads that follow a server's death fail.
-int failed_reads(Nanos wait_for_a_core_ns) {
+int failed_reads(Nanos wait_for_a_core_ns, Nanos moving_ns = 100 * kMillisecond) {
   ClusterOptions options{.servers = 4, .nodes = 1, .shards = 32, .capacity_blocks = 2 * kBlocks};
   options.server_costs = {.message_ns = kMillisecond};
   ScriptedCluster cluster(options);
@@ -25,7 +26,7 @@ int failed_reads(Nanos wait_for_a_core_ns) {
   cluster.servers[0].host().set_paused(true);
   cluster.wait(wait_for_a_core_ns);
   cluster.servers[0].host().set_paused(false);
-  cluster.wait(100 * kMillisecond);
+  cluster.wait(moving_ns);
   EXPECT_TRUE(cluster.can_take_a_loss());
   cluster.servers[1].stop(true);
 
@@ -45,6 +46,12 @@ TEST(Overload, AServersDeathFailsNoRead) { EXPECT_EQ(failed_reads(100 * kMillise
 // Its shards are then moving, and those that lose their primary must be merged.
 TEST(Overload, NorDoesItAfterAnotherWasSuspected) {
   EXPECT_EQ(failed_reads(400 * kMillisecond), 0);
+}
+
+// The new copies have much of their shards by then, which the old ones must pull.
+TEST(Overload, NorDoesItLateInTheMoves) {
+  const int failed = failed_reads(400 * kMillisecond, 6 * kSecond);
+  expect_known_issue([&] { EXPECT_EQ(failed, 0); });
 }
 
 }  // namespace
