@@ -18,8 +18,10 @@
 #include "base/parallel.h"
 #include "base/types.h"
 #include "cli/command.h"
+#include "cli/draft.h"
 #include "cli/npy_rows.h"
 #include "controller/names.h"
+#include "runtime/control/crypto.h"
 
 namespace ff {
 namespace {
@@ -203,15 +205,9 @@ class Output {
       return;
     }
     if (exists) check_system(access(name_.c_str(), W_OK), name_);
-    std::string draft = target_.parent_path() / ".fairfetch-get-XXXXXX";
-    file_ = FileDescriptor(check_system(mkstemp(draft.data()), name_));
+    const fs::path draft = target_.parent_path() / fmt::format(".fairfetch-get-{:x}", random_id());
+    file_ = make_draft(draft, target_, name_);
     draft_ = draft;
-    const mode_t mask = umask(0);
-    umask(mask);
-    // Only root can keep another's file theirs. Others can at most keep its group.
-    if (exists && fchown(file_.get(), old.st_uid, old.st_gid) != 0)
-      std::ignore = fchown(file_.get(), -1, old.st_gid);
-    fchmod(file_.get(), exists ? old.st_mode & ACCESSPERMS : 0666 & ~mask);
   }
   ~Output() {
     if (!draft_.empty()) unlink(draft_.c_str());
@@ -275,6 +271,18 @@ fairfetch::Region lock(const fairfetch::Job& job, const fairfetch::Region& regio
   }
 }
 
+// A restore takes back what has been written so far, and the lock too.
+void require_held(const fairfetch::Job& job, const fairfetch::Region& lock) {
+  try {
+    std::ignore = job.reopen(lock.id(), "the lock");
+  } catch (const Error& error) {
+    if (error.status() != FF_NOT_FOUND) return;  // The writes needed no controller.
+    fail(FF_NOT_FOUND,
+         "a restore or a deletion has ended the lock of this `put`, so the region may have only "
+         "part of the file");
+  }
+}
+
 void put(const CopyArguments& arguments) {
   const Input input(find_place(arguments.file, STDIN_FILENO));
   const fairfetch::Job job = attach(arguments, "put");
@@ -284,6 +292,7 @@ void put(const CopyArguments& arguments) {
     // A write to a region that is only for reading says what is wrong.
     const auto held = old->info().writable != 0 ? std::optional(lock(job, *old)) : std::nullopt;
     input.copy_to(*old);
+    if (held) require_held(job, *held);
     return;
   }
   const fairfetch::Region region =

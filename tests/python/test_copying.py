@@ -2,6 +2,7 @@
 
 import os
 import signal
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -47,6 +48,26 @@ def test_get_leaves_a_file_its_owner(shell):
     owner = "1:1" if os.geteuid() == 0 else f"{os.geteuid()}:{os.getegid()}"
     line = f"touch file; chown {owner} file; chmod 6750 file; fairfetch get word file"
     assert shell(line + "; stat -c '%u:%g %a' file") == owner + " 750\n"
+
+
+def acl_for(user):
+    """That user may read and write, and the file's group may do nothing."""
+    entries = [(1, 6, -1), (2, 6, user), (4, 0, -1), (16, 6, -1), (32, 0, -1)]
+    return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+
+
+def test_get_leaves_a_file_its_acl_and_gives_a_new_one_its_folders(shell, tmp_path):
+    access = "system.posix_acl_access"
+    shell("touch with without; chmod 660 without")
+    try:
+        os.setxattr(tmp_path / "with", access, acl_for(1))
+    except OSError as error:
+        pytest.skip(f"no ACLs here: {error}")
+    os.setxattr(tmp_path, "system.posix_acl_default", acl_for(2))
+    shell("for file in with without new; do fairfetch get word $file; done")
+    assert os.getxattr(tmp_path / "with", access) == acl_for(1)
+    assert access not in os.listxattr(tmp_path / "without")
+    assert os.getxattr(tmp_path / "new", access) == acl_for(2)
 
 
 def test_get_leaves_nothing_past_a_limit_on_sizes(shell):
