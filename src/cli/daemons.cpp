@@ -12,6 +12,7 @@
 #include "cli/operator_options.h"
 #include "runtime/control/crypto.h"
 #include "runtime/daemon_log.h"
+#include "runtime/local/own_addresses.h"
 #include "runtime/local/processes.h"
 
 namespace ff {
@@ -23,11 +24,18 @@ void silence_stalled_errors() {
   if (poll(&errors, 1, 0) == 0) dup2(open("/dev/null", O_WRONLY | O_CLOEXEC), STDERR_FILENO);
 }
 
-template <typename Id>
-void add_daemon(CLI::App& app, Role role, const std::string& description,
-                void (*run)(const ClusterConfig&, Id)) {
+void run(Role role, const ClusterConfig& config, std::size_t id,
+         const std::filesystem::path& file) {
+  if (role == Role::kServer) return run_server(config, static_cast<ServerId>(id));
+  if (role == Role::kAgent) return run_agent(config, static_cast<NodeId>(id));
+  run_controller(config, id, file);
+}
+
+void add_daemon(CLI::App& app, Role role, const std::string& description) {
   auto id = std::make_shared<std::size_t>(0);
-  const auto start = [=](const ClusterConfig& config) {
+  const auto start = [=](const std::filesystem::path& file) {
+    const ClusterConfig config = load_config(file);
+    require_no_copy(config);
     if (*id >= process_count(config, role)) {
       fail(FF_INVALID, "the cluster file lists no {} {}", role_name(role), *id);
     }
@@ -36,13 +44,13 @@ void add_daemon(CLI::App& app, Role role, const std::string& description,
     for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
     try {
       const DaemonLog log(STDOUT_FILENO);
-      run(config, static_cast<Id>(*id));
+      run(role, config, *id, file);
     } catch (const std::exception&) {
       silence_stalled_errors();
       throw;
     }
   };
-  add_cluster_command(app, std::string(role_name(role)), description, start)
+  add_config_command(app, std::string(role_name(role)), description, start)
       ->add_option("--id", *id, "Its place among its kind in the cluster file, from 0")
       ->required();
 }
@@ -58,9 +66,9 @@ void add_secret(CLI::App& app) {
 }
 
 void add_daemons(CLI::App& app) {
-  add_daemon(app, Role::kServer, "Run a memory server", run_server);
-  add_daemon(app, Role::kAgent, "Run a compute node's agent", run_agent);
-  add_daemon(app, Role::kController, "Run a controller", run_controller);
+  add_daemon(app, Role::kServer, "Run a memory server");
+  add_daemon(app, Role::kAgent, "Run a compute node's agent");
+  add_daemon(app, Role::kController, "Run a controller");
   add_secret(app);
 }
 

@@ -5,6 +5,7 @@
 #include "base/directory.h"
 #include "base/error.h"
 #include "base/size.h"
+#include "runtime/local/own_addresses.h"
 
 namespace ff {
 
@@ -17,9 +18,9 @@ std::filesystem::path local_cluster_file(std::string_view otherwise) {
   return file;
 }
 
-CLI::App* add_cluster_command(CLI::App& parent, const std::string& name,
-                              const std::string& description,
-                              std::function<void(const ClusterConfig&)> action) {
+CLI::App* add_config_command(CLI::App& parent, const std::string& name,
+                             const std::string& description,
+                             std::function<void(const std::filesystem::path&)> action) {
   CLI::App* command = parent.add_subcommand(name, description);
   auto file = std::make_shared<std::string>();
   command->add_option("--config", *file, "The cluster file. Default: $FAIRFETCH_DIR/cluster.toml")
@@ -28,10 +29,20 @@ CLI::App* add_cluster_command(CLI::App& parent, const std::string& name,
       ->type_name("FILE");
   command->callback([file, action = std::move(action)] {
     constexpr std::string_view kOtherwise = ", or name a cluster file with --config";
-    action(
-        load_config(file->empty() ? local_cluster_file(kOtherwise) : std::filesystem::path(*file)));
+    action(file->empty() ? local_cluster_file(kOtherwise) : std::filesystem::path(*file));
   });
   return command;
+}
+
+CLI::App* add_cluster_command(CLI::App& parent, const std::string& name,
+                              const std::string& description,
+                              std::function<void(const ClusterConfig&)> action) {
+  return add_config_command(parent, name, description,
+                            [action = std::move(action)](const std::filesystem::path& file) {
+                              const ClusterConfig config = load_config(file);
+                              require_own_addresses(config);
+                              action(config);
+                            });
 }
 
 CLI::Option* add_size_option(CLI::App& command, const std::string& name,

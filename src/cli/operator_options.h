@@ -13,7 +13,12 @@ namespace ff {
 // DIRECTORY/cluster.toml, for the default directory. Throws if there is none.
 std::filesystem::path local_cluster_file(std::string_view otherwise = {});
 
-// Adds a subcommand that takes --config FILE, and runs `action` on that cluster.
+// Adds a subcommand that takes --config FILE, and gives `action` the cluster file.
+CLI::App* add_config_command(CLI::App& parent, const std::string& name,
+                             const std::string& description,
+                             std::function<void(const std::filesystem::path&)> action);
+
+// The same, for an operator's `action` on that cluster.
 CLI::App* add_cluster_command(CLI::App& parent, const std::string& name,
                               const std::string& description,
                               std::function<void(const ClusterConfig&)> action);

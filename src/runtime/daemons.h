@@ -7,6 +7,7 @@ namespace ff {
 
 void run_server(const ClusterConfig& config, ServerId id);
 void run_agent(const ClusterConfig& config, NodeId id);
-void run_controller(const ClusterConfig& config, std::size_t id);
+// It looks in the cluster `file` for servers that are added later.
+void run_controller(const ClusterConfig& config, std::size_t id, const std::filesystem::path& file);
 
 }  // namespace ff

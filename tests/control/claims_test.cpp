@@ -303,6 +303,25 @@ TEST_F(ClaimsTest, AVersionStaysWithANodeThatOnlyTheServersHear) {
   EXPECT_EQ(read(reader, 5), 105);
 }
 
+TEST_F(ClaimsTest, AVanishedNodesVersionGoesThoughEveryServerIsNewerThanTheController) {
+  LocalOptions lone = options(directory);
+  lone.servers = 1;
+  cluster.emplace(lone);
+  set_reap_after(kMillisecond);
+  restart_controller();
+  cluster->wait_ready(Role::kServer, cluster->add_server());
+  cluster->wait_healthy();
+  publish(attach(), 100);
+  const fairfetch::Region reader = attach(1).open("table");
+  publish(attach(), 200);
+  cluster->kill(Role::kServer, 0);
+  ASSERT_TRUE(status_comes_to([](const Json& status) { return !status["servers"][0]["up"]; }));
+  ASSERT_EQ(regions(), 2);
+  fs::remove(directory / "run" / "agent-1.life");  // As from another host.
+  cluster->kill(Role::kAgent, 1);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
+}
+
 TEST_F(ClaimsTest, AProgramKeepsAllItHasHoweverLongItsAgentIsDead) {
   up();
   publish(attach(), 100);

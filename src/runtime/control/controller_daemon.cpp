@@ -31,7 +31,7 @@ constexpr std::size_t kAdminThreads = 32;
 
 class ControllerDaemon {
  public:
-  ControllerDaemon(const ClusterConfig& config, std::size_t id)
+  ControllerDaemon(const ClusterConfig& config, std::size_t id, const std::filesystem::path& file)
       : config_(config),
         id_(id),
         host_(make_host({.name = fmt::format("controller {}", id),
@@ -45,7 +45,7 @@ class ControllerDaemon {
         controller_(
             make_controller({config.timing, config.servers.size(), random_id(), config.shards, id},
                             *host_, keeper_)),
-        reaper_(config, id, ledger_,
+        reaper_(config, file, id, ledger_,
                 {[this](NodeId node) { return is_linked(node); },
                  [this] { return hears_most_servers(); }}) {
     admin_.emplace(
@@ -307,9 +307,10 @@ class ControllerDaemon {
 
 }  // namespace
 
-void run_controller(const ClusterConfig& config, std::size_t id) {
+void run_controller(const ClusterConfig& config, std::size_t id,
+                    const std::filesystem::path& file) {
   const StopSignal stop;
-  ControllerDaemon daemon(config, id);
+  ControllerDaemon daemon(config, id, file);
   while (!stop.wait_for(config.timing.lease_ns)) daemon.look_around();
 }
 

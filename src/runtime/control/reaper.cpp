@@ -146,20 +146,29 @@ std::map<Reaper::Start, Reaper::Stake> Reaper::stakes() const {
   return found;
 }
 
+std::vector<ServerConfig> Reaper::listed_servers(std::size_t count) const try {
+  return count <= config_.servers.size() ? config_.servers : load_config(file_).servers;
+} catch (const std::runtime_error& error) {
+  spdlog::debug("{}", error.what());
+  return config_.servers;
+}
+
 // An agent keeps its links to the servers for as long as any of its jobs has a region open.
 std::optional<std::set<NodeId>> Reaper::linked_to_servers() const {
   std::vector<std::size_t> servers;
   ledger_.peek([&](const Ledger::State& state) {
     const std::size_t known = state.map ? state.map->servers.size() : 0;
-    for (std::size_t id = 0; id < std::min(known, config_.servers.size()); ++id) {
+    for (std::size_t id = 0; id < known; ++id) {
       if (state.map->servers[id].up) servers.push_back(id);
     }
   });
+  const std::vector<ServerConfig> listed = listed_servers(servers.empty() ? 0 : servers.back() + 1);
   std::vector<Json> answers(servers.size());
   try {
     parallel_for(servers.size(), kAskers, [&](std::size_t at) {
+      if (servers[at] >= listed.size()) return;
       try {
-        answers[at] = admin_call(config_.servers[servers[at]].admin, config_.secret, "/peers", {},
+        answers[at] = admin_call(listed[servers[at]].admin, config_.secret, "/peers", {},
                                  call_timeout_ns(config_.timing));
       } catch (const Error& error) {
         spdlog::debug("{}", error.what());

@@ -20,8 +20,13 @@ class Reaper {
   };
 
   // `config` and `ledger` must outlive it.
-  Reaper(const ClusterConfig& config, std::size_t controller, Ledger& ledger, Hearing hearing)
-      : config_(config), controller_(controller), ledger_(ledger), hearing_(std::move(hearing)) {}
+  Reaper(const ClusterConfig& config, std::filesystem::path file, std::size_t controller,
+         Ledger& ledger, Hearing hearing)
+      : config_(config),
+        file_(std::move(file)),
+        controller_(controller),
+        ledger_(ledger),
+        hearing_(std::move(hearing)) {}
 
   // Call it every so often. Returns whether the catalog has changed.
   bool look(Nanos now);
@@ -35,6 +40,8 @@ class Reaper {
   };
 
   [[nodiscard]] std::map<Start, Stake> stakes() const;
+  // With those that have been added to the file since, if that is needed to have `count`.
+  [[nodiscard]] std::vector<ServerConfig> listed_servers(std::size_t count) const;
   // Empty if too few servers answer to tell.
   [[nodiscard]] std::optional<std::set<NodeId>> linked_elsewhere() const;
   [[nodiscard]] std::optional<std::set<NodeId>> linked_to_servers() const;
@@ -44,6 +51,7 @@ class Reaper {
   bool reap(const std::string& what, const std::function<void(const Catalog&, Edit&)>& edit);
 
   const ClusterConfig& config_;
+  const std::filesystem::path file_;  // Of `config_`.
   const std::size_t controller_;
   Ledger& ledger_;
   const Hearing hearing_;

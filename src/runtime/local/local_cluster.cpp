@@ -10,6 +10,7 @@
 #include "runtime/local/cluster_directory.h"
 #include "runtime/local/local_config.h"
 #include "runtime/local/local_daemons.h"
+#include "runtime/local/own_addresses.h"
 #include "runtime/net/socket.h"
 
 namespace ff {
@@ -35,6 +36,7 @@ class LocalCluster::Impl {
   void load() {
     config = load_config(config_file());
     require_own_folder();
+    require_own_files(config);
     operators.emplace(config);
   }
 
@@ -48,7 +50,7 @@ class LocalCluster::Impl {
       require_successor(planned);
       last = config;
     }
-    if (!fs::exists(directory_.path() / "etcd")) write_private_file(founding_file(), "");
+    if (is_new()) write_private_file(founding_file(), "");
     if (!last) make_token("secret");
     for (int plans = 1;; ++plans) {
       if (last) keep_settings(*last, options, planned);
@@ -119,7 +121,9 @@ class LocalCluster::Impl {
     };
     while (true) {
       const auto before = daemons.running();
-      if (before.empty() || before.size() == first.size()) return started();
+      if (before.empty()) return started();
+      require_no_copy(config);
+      if (before.size() == first.size() && !daemons.may_be_stopping()) return started();
       try {
         start_all();
         if (std::ranges::includes(daemons.running(), before)) return started();
@@ -136,6 +140,7 @@ class LocalCluster::Impl {
     const std::size_t id = config.servers.size();
     const FileDescriptor lock = take_turn();
     if (config.servers.size() != id) fail(FF_EXISTS, "server {} has just been added", id);
+    require_own_addresses(config);
     ports_.adopt(config);
     const std::string listen = ports_.reserve();
     config.servers.push_back(
@@ -160,6 +165,13 @@ class LocalCluster::Impl {
   }
   // It exists until the cluster has been given its first tenant.
   [[nodiscard]] fs::path founding_file() const { return directory_.path() / "founding"; }
+  // An empty `etcd` is a mount point, or a link to another disk.
+  [[nodiscard]] bool is_new() const {
+    return !fs::exists(directory_.path() / "etcd") ||
+           (!fs::exists(directory_.path() / "etcd/member-0") &&
+            !fs::exists(directory_.path() / "etcd/member-0.stamp") &&
+            !fs::exists(directory_.path() / "controller-0.mark"));
+  }
   void make_token(const char* name) const {
     const fs::path file = directory_.path() / name;
     if (!fs::exists(file)) write_private_file(file, random_token() + "\n");
@@ -268,7 +280,11 @@ void LocalCluster::signal(Role role, std::size_t id, int signal_number) {
 void LocalCluster::kill(Role role, std::size_t id) { impl_->daemons.kill(role, id); }
 
 void LocalCluster::stop(Role role, std::size_t id) { impl_->daemons.stop(role, id); }
-void LocalCluster::start(Role role, std::size_t id) { impl_->daemons.start(role, id); }
+
+void LocalCluster::start(Role role, std::size_t id) {
+  require_own_addresses(config());
+  impl_->daemons.start(role, id);
+}
 
 void LocalCluster::wait_ready(Role role, std::size_t id) const {
   impl_->daemons.wait_ready(role, id);

@@ -7,6 +7,7 @@
 #include "base/size.h"
 #include "runtime/control/provenance.h"
 #include "runtime/control/wait_until.h"
+#include "runtime/http/http_client.h"
 #include "runtime/server/save_state.h"
 
 namespace ff {
@@ -37,6 +38,14 @@ LocalDaemons::LocalDaemons(const ClusterConfig& config,
       launcher_(config, detached) {}
 
 bool LocalDaemons::is_running() const { return !running().empty(); }
+
+bool LocalDaemons::may_be_stopping() const {
+  return std::ranges::any_of(all_daemons(config_), [&](const auto& daemon) {
+    const auto [role, id] = daemon;
+    return (role == Role::kAgent || role == Role::kController) &&
+           HttpClient::knock(admin_address(config_, role, id), kSecond) == Knock::kRefusedHere;
+  });
+}
 
 void LocalDaemons::wait_ready(Role role, std::size_t id) const {
   if (role == Role::kServer) wait_for(role, id, Readiness::kStarting);
@@ -96,8 +105,15 @@ void LocalDaemons::wait_for(Role role, std::size_t id, Readiness wanted) const {
 void LocalDaemons::wait_healthy() const {
   Json status;
   const Nanos timeout_ns = kStartTimeout + 20 * config_.timing.suspect_ns;
-  // Mending makes no new map.
-  const auto progress = [&] { return Json{status["epoch"], status["degraded_shards"]}; };
+  // Mending makes no new map, and one shard's copy may take any time.
+  std::uint64_t most_bytes = 0;
+  const auto progress = [&] {
+    std::uint64_t bytes = 0;
+    for (const Json& server : status["servers"])
+      bytes += server.value("used_bytes", std::uint64_t{0});
+    most_bytes = std::max(most_bytes, bytes);
+    return Json{status["epoch"], status["degraded_shards"], most_bytes};
+  };
   for (Json before = progress();; before = progress()) {
     const bool moved = wait_until(timeout_ns, [&] {
       status = operators_->status();

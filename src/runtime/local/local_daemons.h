@@ -25,6 +25,8 @@ class LocalDaemons {
   // Of each daemon, or 0.
   [[nodiscard]] std::vector<pid_t> pids() const;
   [[nodiscard]] bool is_running() const;
+  // Whether an agent or a controller has no admin port, which it closes first when it stops.
+  [[nodiscard]] bool may_be_stopping() const;
   [[nodiscard]] bool has_saved_data(std::size_t server) const;
 
   void start(Role role, std::size_t id);
@@ -40,7 +42,7 @@ class LocalDaemons {
 
   void wait_ready(Role role, std::size_t id) const;
   void wait_for_role(Role role, Readiness wanted) const;
-  // Moving data takes as long as it takes, so the wait starts again with each new map.
+  // Moving data takes as long as it takes, so the wait starts again with each sign of progress.
   void wait_healthy() const;
   // Until no server is saving.
   void await_saves() const;
