@@ -6,7 +6,8 @@
 
 **Cause.** The cluster file has etcd's absolute path and the daemons' ports, and the copy has the secret. Only an `up` with nothing running writes the file anew. A relative path for etcd would have left the ports, and the files of earlier releases.
 
-**Fix.** The path in the file tells which folder it was written for. If that is another, daemons, `cluster start` and operators' commands refuse until `up` has written it anew. A stopped cluster's commands also refuse if another program has its controller's port, which a copy may get by chance. Every `cluster` command refuses a copy whose `etcd/` or locks are links to the original's: `--erase` would have deleted its records.
+**Fix.** The path in the file tells which folder it was written for. If that is another with the same founding, daemons, `cluster start` and operators' commands refuse until `up` has written it anew. A stopped cluster's commands also refuse if another program has its controller's port, which a copy may get by chance. Every `cluster` command refuses a copy whose `etcd/` or locks are links to the original's: `--erase` would have deleted its records.
+The first try went by the path alone, and refused two clusters that share an etcd on purpose, which two of `EtcdTest` showed.
 
 **Test.** The first four in tests/python/test_local_folders.py. Each fails without the fix.
 

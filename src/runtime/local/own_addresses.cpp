@@ -1,6 +1,9 @@
 #include "runtime/local/own_addresses.h"
 
+#include <fstream>
+
 #include "base/error.h"
+#include "runtime/control/provenance.h"
 #include "runtime/http/http_client.h"
 #include "runtime/local/local_etcd.h"
 
@@ -36,6 +39,19 @@ std::optional<fs::path> find_origin(const ClusterConfig& config) {
   return origin;
 }
 
+// Whether both have the same random bytes from their founding: a mark's history, or the first
+// credential. Another cluster may share an etcd on purpose.
+bool has_same_founding(const fs::path& one, const fs::path& other) {
+  return std::ranges::any_of(std::array{"controller-0.mark", "credential"}, [&](const char* name) {
+    const auto start_of = [&](const fs::path& folder) {
+      decltype(CommitMark::history) start{};
+      std::ifstream(folder / name).read(reinterpret_cast<char*>(&start), sizeof start);
+      return start;
+    };
+    return start_of(one) != 0 && start_of(one) == start_of(other);
+  });
+}
+
 [[noreturn]] void refuse(const ClusterConfig& config, const std::string& reason) {
   fail(FF_INVALID, "{} {}: `fairfetch cluster down` and `up` there give it addresses of its own",
        config.directory.string(), reason);
@@ -44,7 +60,8 @@ std::optional<fs::path> find_origin(const ClusterConfig& config) {
 }  // namespace
 
 void require_no_copy(const ClusterConfig& config) {
-  if (const auto origin = find_origin(config); origin && is_there(*origin / "cluster.toml")) {
+  const auto origin = find_origin(config);
+  if (origin && has_same_founding(*origin, config.directory)) {
     refuse(config, "is a copy of " + origin->string());
   }
 }
