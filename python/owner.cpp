@@ -8,6 +8,7 @@
 #include <pthread.h>
 
 #include <array>
+#include <utility>
 
 namespace {
 
@@ -18,14 +19,20 @@ struct Owner {
   PyObject* parent;  // Must outlive the handle.
 };
 
-// How many threads are freeing a handle. The GIL guards it.
+// How many threads are freeing a handle, and whether those that begin now count. The GIL guards
+// both.
 long freeing = 0;
+bool is_counting = true;
 __attribute__((constructor)) void forget_threads_at_forks() {
   pthread_atfork(nullptr, nullptr, [] { freeing = 0; });
 }
 
 PyObject* is_any_being_freed(PyObject* /*type*/, PyObject* /*nothing*/) {
   return PyBool_FromLong(freeing);
+}
+
+PyObject* stop_counting(PyObject* /*type*/, PyObject* /*nothing*/) {
+  return PyBool_FromLong(std::exchange(is_counting, false));
 }
 
 // Owner(address of the function that frees the handle, parent)
@@ -50,18 +57,20 @@ PyObject* place(PyObject* self, PyObject* /*nothing*/) {
 void destroy(PyObject* self) {
   const auto& owner = *reinterpret_cast<Owner*>(self);
   if (owner.handle != nullptr) {
-    ++freeing;
+    const long count = is_counting;
+    freeing += count;
     PyThreadState* thread = PyEval_SaveThread();
     owner.free_handle(owner.handle);
     PyEval_RestoreThread(thread);
-    --freeing;
+    freeing -= count;
   }
   Py_DecRef(owner.parent);
   free_instance(self);
 }
 
-std::array<PyMethodDef, 3> methods{
+std::array<PyMethodDef, 4> methods{
     {{"place", place, METH_NOARGS, nullptr},
+     {"stop_counting", stop_counting, METH_NOARGS | METH_STATIC, nullptr},
      {"is_any_being_freed", is_any_being_freed, METH_NOARGS | METH_STATIC, nullptr}}};
 std::array<PyType_Slot, 4> slots{{{Py_tp_methods, methods.data()},
                                   {Py_tp_new, reinterpret_cast<void*>(make)},

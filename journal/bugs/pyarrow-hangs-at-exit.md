@@ -13,3 +13,5 @@ Waiting for the files alone left 102 of 160 hung: a weak reference dies before t
 **Test.** `test_a_program_ends_only_when_other_threads_have_let_go`, in tests/python/test_fsspec.py. Both cases fail without the hook.
 
 **Cost.** Such a program ends 20 ms later, or 0.5 s if it keeps a file open. A thread of pyarrow's that is held up for longer than that still meets pyarrow's own window.
+
+**Missed at first.** Independent testing found that a `fairfetch.File` that no filesystem had opened still hung 4 of 25 runs. Every `File` now counts: `hold_a_plain_file`, in the same test.

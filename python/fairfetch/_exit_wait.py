@@ -5,17 +5,17 @@ end, and pyarrow then waits for that thread for ever. See journal/bugs/pyarrow-h
 """
 
 import atexit
+import io
 import sys
 import time
 
 from ._abi import Owner
 from ._weak import WeakSet
-from .file import File
 
 _MOST_SECONDS = 0.5  # The program itself may be keeping the file.
 _PAUSE_SECONDS = 0.01
 
-files: WeakSet[File] = WeakSet()
+files: WeakSet[io.RawIOBase] = WeakSet()
 
 
 @atexit.register
@@ -24,5 +24,7 @@ def _wait_for_files() -> None:
     deadline, quiet_looks = time.monotonic() + _MOST_SECONDS, 0
     while "pyarrow" in sys.modules and quiet_looks < 2:
         time.sleep(_PAUSE_SECONDS)
-        is_open = time.monotonic() < deadline and not all(each.closed for each in files)
+        if is_late := time.monotonic() >= deadline:
+            Owner.stop_counting()  # The program's daemon threads may go on closing for ever.
+        is_open = not is_late and not all(each.closed for each in files)
         quiet_looks = 0 if is_open or Owner.is_any_being_freed() else quiet_looks + 1

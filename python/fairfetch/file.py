@@ -8,6 +8,7 @@ import os
 import struct
 from typing import Any, Optional
 
+from . import _exit_wait
 from ._abi import check, lib, new_bytes
 from ._parquet import Extent
 from ._read_ahead import LEAST_BYTES, ReadAhead
@@ -31,6 +32,7 @@ class File(io.RawIOBase):
         self.size = region.size_bytes
         self._position = 0
         self._ahead = ReadAhead.of(region)
+        _exit_wait.files.add(self)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return File, (self.region,), self.tell()

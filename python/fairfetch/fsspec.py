@@ -9,7 +9,6 @@ from typing import TYPE_CHECKING, Any, Optional, Union
 
 from fsspec import AbstractFileSystem
 
-from . import _exit_wait
 from ._abi import Error, JobKeywords, Status
 from ._open_files import OpenFiles
 from .file import File
@@ -75,9 +74,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _open(self, path: str, mode: str = "rb", by_url: bool = False, **options: object) -> File:
         if mode != "rb":
             raise io.UnsupportedOperation(f"regions open for reading only, not with mode {mode!r}")
-        file = self._files.add(self._region(path), by_url)
-        _exit_wait.files.add(file)
-        return file
+        return self._files.add(self._region(path), by_url)
 
     def size(self, path: str) -> int:
         """Of the version that is open here, if one is. `info` always asks.

@@ -254,7 +254,7 @@ def test_the_example(job: fairfetch.Job, tmp_path: Path) -> None:
 LATE_THREAD = """
 import atexit, ctypes, sys, threading, time
 atexit.register(lambda: print(steps))
-import fsspec, pyarrow
+import fairfetch, fsspec, pyarrow
 from fairfetch import _abi, _exit_wait
 _exit_wait._MOST_SECONDS = 600
 steps, has_begun = [], threading.Event()
@@ -268,6 +268,10 @@ def hold_a_file():
     with fsspec.filesystem("fairfetch").open("sales.parquet"):
         pause()
 
+def hold_a_plain_file():
+    with fairfetch.File(fairfetch.Job().open("sales.parquet")):
+        pause()
+
 def close_slowly():
     handle = _abi.Handle(free := ctypes.CFUNCTYPE(None, ctypes.c_void_p)(pause))
     handle._as_parameter_.value = 1
@@ -278,8 +282,28 @@ has_begun.wait()
 """
 
 
-@pytest.mark.parametrize("work", ["hold_a_file", "close_slowly"])
+@pytest.mark.parametrize("work", ["hold_a_file", "hold_a_plain_file", "close_slowly"])
 def test_a_program_ends_only_when_other_threads_have_let_go(job, work):
     """One of pyarrow's that is cut short there keeps the process from ever exiting."""
     put(job, b"any", "sales.parquet")
     assert output(sys.executable, "-c", LATE_THREAD, work) == "['done']\n"
+
+
+ENDLESS_CLOSES = """
+import ctypes, pyarrow, threading, time
+from fairfetch import _abi, _exit_wait
+
+def close_for_ever():
+    while True:
+        handle = _abi.Handle(ctypes.CDLL(None).usleep)
+        handle._as_parameter_.value = 200_000
+        del handle
+
+for _ in range(8):
+    threading.Thread(target=close_for_ever, daemon=True).start()
+    time.sleep(0.025)
+"""
+
+
+def test_but_not_for_threads_that_never_stop_closing():
+    output(sys.executable, "-c", ENDLESS_CLOSES)
