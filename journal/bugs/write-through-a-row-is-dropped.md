@@ -1,4 +1,4 @@
-# A write through a row that was read changed only a copy
+# A write through a row that was read changed only a copy (open by way of a call or a loop)
 
 **Found by.** Independent testing of the Python package.
 
@@ -25,4 +25,7 @@ These were weighed, and not built:
 
 **Cost.** A cached `table[3]` took 0.62 and 0.86 µs for 0.47 and 0.45, in two runs on a busy machine. Up to 4,096 code objects are kept.
 
-A row that has a name, or is passed to a function such as `numpy.copyto`, is the program's own copy, as the manual says. So is one that compiled code has looked up.
+**Caused by the fix.** Independent testing found that `names[i].partition("/")` raised, though a string's method changes nothing. For a table that holds text, that name no longer counts: `test_a_string_may_be_partitioned`.
+
+**Left.** A row that has a name, or is passed to a function such as `numpy.copyto`, is the program's own copy. So is one that compiled code has looked up. A call may keep its argument, so the caller's instructions can't show that the
+write is lost, and the options that would are above. `test_a_write_by_way_of_a_call_is_stored_or_refused` is the expected failure.

@@ -5,16 +5,16 @@ See journal/bugs/write-through-a-row-is-dropped.md.
 """
 
 import dis
+import sys
 from types import CodeType, FrameType
+from typing import Any
+
+import numpy as np
 
 _MAX_KNOWN = 4096
 _IN_PLACE = {"fill", "itemset", "partition", "put", "setfield", "sort"}
 _INDEXES = {"STORE_SUBSCR": 1, "STORE_SLICE": 2}  # How many values lie above the array.
 _JUMPS = {*dis.hasjrel, *dis.hasjabs}
-
-# By a code object's id: the offsets of its lookups that lose a write, and it, to reserve the id.
-# rows.cpp reads this, and calls `check` only if the code is new or the lookup is one of those.
-known: dict[int, tuple[frozenset[int], CodeType]] = {}
 
 
 def _is_lookup(step: dis.Instruction) -> bool:
@@ -22,7 +22,7 @@ def _is_lookup(step: dis.Instruction) -> bool:
     return is_operator or step.opname in ("BINARY_SUBSCR", "BINARY_SLICE")
 
 
-def _is_only_written(steps: list[dis.Instruction], lookup: int) -> bool:
+def _is_only_written(steps: list[dis.Instruction], lookup: int, methods: set[str]) -> bool:
     """Follows the result, and any part or attribute taken of it, until it leaves the stack."""
     above, target = 0, 0
     for step in map(steps.__getitem__, range(lookup + 1, len(steps))):
@@ -33,7 +33,7 @@ def _is_only_written(steps: list[dis.Instruction], lookup: int) -> bool:
             target = step.argval
         effect = dis.stack_effect(step.opcode, step.arg, jump=target > step.offset)
         if above == 0 and name in ("LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR"):
-            if name == "STORE_ATTR" or step.argval in _IN_PLACE:
+            if name == "STORE_ATTR" or step.argval in methods:
                 return True
             if effect != 0:
                 return False
@@ -49,20 +49,44 @@ def _is_only_written(steps: list[dis.Instruction], lookup: int) -> bool:
     return False
 
 
-def lost_writes_in(code: CodeType) -> frozenset[int]:
+def lost_writes_in(code: CodeType, methods: set[str]) -> frozenset[int]:
     bare = code.replace(co_consts=(None,) * len(code.co_consts))  # dis would take their repr.
     steps = list(dis.get_instructions(bare))
     lookups = (number for number, step in enumerate(steps) if _is_lookup(step))
-    return frozenset(steps[each].offset for each in lookups if _is_only_written(steps, each))
+    return frozenset(steps[at].offset for at in lookups if _is_only_written(steps, at, methods))
 
 
-def check(caller: FrameType) -> None:
-    code = caller.f_code
-    if len(known) >= _MAX_KNOWN:
-        known.clear()
-    offsets, _ = known[id(code)] = known.get(id(code)) or (lost_writes_in(code), code)
-    if caller.f_lasti in offsets:
-        raise ValueError(
-            "this would change only a copy of the table's rows: take `rows = table[ids]`, change "
-            "that, and store it with `table[ids] = rows`"
-        )
+class Callers:
+    def __init__(self, methods: set[str]) -> None:
+        self._methods = methods  # Those that change a row in place.
+        # By a code object's id: the offsets of its lookups that lose a write, and it, to reserve
+        # the id. rows.cpp reads this, and calls `check` only for new code or one of those lookups.
+        self.known: dict[int, tuple[frozenset[int], CodeType]] = {}
+        self._is_ending = sys.is_finalizing
+
+    def check(self, caller: FrameType) -> None:
+        if self._is_ending():  # Python may have emptied any module, this one too.
+            return
+        code = caller.f_code
+        if len(self.known) >= _MAX_KNOWN:
+            self.known.clear()
+        found = self.known.get(id(code)) or (lost_writes_in(code, self._methods), code)
+        self.known[id(code)] = found
+        if caller.f_lasti in found[0]:
+            raise ValueError(
+                "this would change only a copy of the table's rows: take `rows = table[ids]`, "
+                "change that, and store it with `table[ids] = rows`"
+            )
+
+
+_OF_NUMBERS = Callers(_IN_PLACE)
+_OF_TEXT = Callers(_IN_PLACE - {"partition"})  # A string's changes nothing.
+
+
+def _has_text(dtype: "np.dtype[Any]") -> bool:
+    fields = dtype.base.names or ()
+    return dtype.base.kind in "SU" or any(_has_text(dtype.base[name]) for name in fields)
+
+
+def callers_of(dtype: "np.dtype[Any]") -> Callers:
+    return _OF_TEXT if _has_text(dtype) else _OF_NUMBERS

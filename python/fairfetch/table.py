@@ -64,7 +64,8 @@ class Table(Rows):
         self._element = element_of(self.dtype)
         sizes = (self._rows, self._row_bytes, self._offset)
         handle = (region, "_open_handle", region._handle.address)
-        callers = (_lost_writes.known, _lost_writes.check, "f_code", "f_lasti")
+        rule = _lost_writes.callers_of(self.dtype)
+        callers = (rule.known, rule.check, "f_code", "f_lasti")
         row_shape = tuple(self._row_shape)
         super().__init__(NUMPY_API, check, self.dtype, row_shape, *handle, *sizes, *callers)
 

@@ -173,3 +173,19 @@ def test_a_deep_copy_lasts_for_a_forked_worker():
         dropped.set()
         worker.join()
     assert worker.exitcode == 0
+
+
+def test_a_lookup_works_in_a_finalizer_that_runs_after_modules_are_emptied():
+    program = START + """
+    import logging
+    class Quiet(logging.Handler): pass
+    logging.getLogger().addHandler(Quiet())  # It keeps this module's globals until late.
+    class Counter:
+        def __del__(self):
+            self.table[self.ids] = self.table[self.ids] + 5
+    counter = Counter()
+    counter.table = fairfetch.Job().store("total", np.zeros(1, int), writable=True)
+    counter.ids = np.zeros(1, int)"""
+    output(sys.executable, "-c", program)
+    with fairfetch.Job() as job:
+        assert job.table("total")[0] == 5

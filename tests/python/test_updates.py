@@ -164,6 +164,7 @@ def test_a_write_through_a_row_is_stored_or_refused(job: fairfetch.Job) -> None:
         "table[3].real = 5",
         "table[3].fill(5)",
         "table[:].sort(axis=0)",
+        "table[3].partition(1)",
         "; ".join(f"name{n} = {n}" for n in range(300)) + "; table[3][name1] = 5",
     ],
     ids=lambda statement: statement[-40:],
@@ -215,3 +216,22 @@ def test_other_uses_of_rows_are_as_with_a_copy(job: fairfetch.Job, statement: st
     assert_array_equal(far["table"][:], near["table"][:])
     assert_array_equal(far["other"], near["other"])
     assert type(far["table"][3]) is np.ndarray
+
+
+def test_a_string_may_be_partitioned(job: fairfetch.Job) -> None:
+    names = writable(job, np.array(["a/b"]))
+    assert names[0].partition("/") == ("a", "/", "b")
+    records = writable(job, np.array([([b"a=b"],)], [("keys", "S3", (1,))]))
+    assert records[0]["keys"][0].partition(b"=") == (b"a", b"=", b"b")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row might be used again")
+@pytest.mark.parametrize(
+    "statement",
+    ["np.copyto(table[3], 5)", "table[3].reshape(2, 1)[0] = 5", "for row in table: row[0] = 5"],
+)
+def test_a_write_by_way_of_a_call_is_stored_or_refused(job: fairfetch.Job, statement: str) -> None:
+    table = writable(job, np.zeros((4, 2)))
+    with contextlib.suppress(ValueError):
+        exec(statement, {"table": table, "np": np})
+        assert table[3][0] == 5
