@@ -13,3 +13,7 @@ Its `destination` would not do: a program may pass the same one again after trai
 **Test.** tests/python/test_torch_ties.py. Its first three tests fail without the fix.
 
 **Cost.** A tied table is now read and saved once. `safetensors.torch.save_file` refuses shared tensors, so the changelog has a step for it.
+
+**Missed at first.** Independent testing found the same loss with `{"encoder": encoder.state_dict(), "decoder": decoder.state_dict()}`. A module now takes the table's latest copy from another call too, if it has not given that out
+itself and the table still has those rows, which costs a read to compare. Two calls on one module still give two copies, since a program may keep the first to go back to.
+`test_a_change_is_loaded_though_each_module_has_its_own_state`, and the test after it.

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import math
 import weakref
-from typing import Any, Optional
+from typing import Any, Callable, Optional
 
 import numpy as np
 import torch
@@ -37,6 +37,7 @@ class _Given:
     ) -> None:
         self.key, self.tie, self.tensor = key, tie, weakref.ref(tensor)
         self.watchers: WeakSet[GivenCopies] = WeakSet()
+        self.takers: WeakSet[GivenCopies] = WeakSet()  # Those whose modules have given it out.
         self._rows, self._users = rows, (weakref.ref(lent), self.tensor)
         self._digests = gathered(
             (_digests(rows[part]) for part in parts(rows)), np.dtype(np.uint64), (len(rows),)
@@ -65,13 +66,21 @@ class GivenCopies:
         self.check()
         return GivenCopies, ()
 
-    def tied(self, tie: Tie) -> Optional[torch.Tensor]:
-        """The tensor that this call has given out for this table already."""
-        for each in self._given.copy():
-            if tie and each.tie and each.tie[0] is tie[0] and each.tie[1] == tie[1]:
-                if (tensor := each.tensor()) is not None:
-                    return tensor
-        return None
+    def tied(self, tie: Tie, is_current: Callable[[torch.Tensor], bool]) -> Optional[torch.Tensor]:
+        """This call's tensor of the table, or the latest if it is current and others' alone."""
+        if tie is None:
+            return None
+        known = self._given.copy()
+        copies = [(each.tie[0], each) for each in known if each.tie and each.tie[1] == tie[1]]
+        own = [given for call, given in copies if call is tie[0]]
+        given = own[-1] if own else copies[-1][1] if copies else None
+        if given is None or (tensor := given.tensor()) is None:
+            return None
+        if not own and (self in given.takers or not is_current(tensor)):
+            return None
+        given.tie = tie
+        given.takers.add(self)
+        return tensor
 
     def note_loaded(self, key: str) -> None:
         """That has undone or stored any change to the copies of this table."""
@@ -101,7 +110,9 @@ class GivenCopies:
         return changed
 
 
-def watched(key: str, copy: torch.Tensor, tie: Tie, watchers: set[GivenCopies]) -> torch.Tensor:
+def watched(
+    key: str, copy: torch.Tensor, tie: Tie, taker: GivenCopies, watchers: set[GivenCopies]
+) -> torch.Tensor:
     """The tensor to give out in place of this one, whose memory it shares."""
     if copy.numel() == 0:
         return copy
@@ -110,6 +121,7 @@ def watched(key: str, copy: torch.Tensor, tie: Tie, watchers: set[GivenCopies]) 
     with torch.inference_mode(False):
         tensor = torch.from_numpy(lent).view(copy.dtype)
         given = _Given(key, tie, rows, lent, tensor)
+    given.takers.add(taker)
     for each in watchers:
         given.watchers.add(each)
         each._given.append(given)

@@ -64,6 +64,10 @@ def _restore(table: Table, saved: torch.Tensor) -> None:
     restore_rows(table, lambda part: as_array(saved[part].to(dtype)))
 
 
+def _has_rows(table: Table, saved: torch.Tensor) -> bool:
+    return all(table[part].tobytes() == as_array(saved[part]).tobytes() for part in parts(table))
+
+
 def _for_checkpoint(table: Table) -> Optional[SavedTable]:
     """What stands for a module's region within torch.save. Any other pickle is to share it."""
     save = arguments_of(torch.save)
@@ -222,9 +226,10 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         for key, table in self._tables(prefix).items():
             # Tied weights are one tensor, or to load the last would undo a change to the first.
             tie = None if call is None or table.region._is_frozen else (call, _identity(table))
-            copy = self._given.tied(tie)
+            copy = self._given.tied(tie, functools.partial(_has_rows, table))
             if copy is None:
-                copy = watched(key, as_tensor(saved_rows(table)), tie, self._sharers(table))
+                rows = as_tensor(saved_rows(table))
+                copy = watched(key, rows, tie, self._given, self._sharers(table))
             destination[key] = copy
 
     def _sharers(self, table: Table) -> set[GivenCopies]:

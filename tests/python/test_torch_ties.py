@@ -64,3 +64,25 @@ def test_a_module_whose_table_is_closed_is_no_obstacle(model, job):  # noqa: F81
     other.table.region.close()
     model.load_state_dict(model.state_dict())
     assert not model[0](IDS).any()
+
+
+@pytest.fixture
+def pair(job):  # noqa: F811
+    table = store(job, torch.zeros(ROWS, WIDTH))
+    return Embedding(table, lr=1), Embedding(table)
+
+
+def test_a_change_is_loaded_though_each_module_has_its_own_state(pair):
+    earlier = [each.state_dict() for each in pair]
+    states = [each.state_dict() for each in pair]
+    states[0]["weight"] += 5
+    for each, state in zip(pair, states):
+        each.load_state_dict(state)
+    assert all(torch.all(each(IDS) == 5) for each in pair)
+    assert not any(state["weight"].any() for state in earlier)
+
+
+def test_but_the_second_state_has_what_was_learnt_since_the_first(pair):
+    first = pair[0].state_dict()
+    pair[0](IDS).sum().backward()
+    assert pair[1].state_dict()["weight"][1].all() and not first["weight"].any()
