@@ -2,14 +2,16 @@
 
 import os
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
-from setuptools import Distribution, setup
+from setuptools import Command, Distribution, setup
 from setuptools.command.build_py import build_py
 from wheel.bdist_wheel import bdist_wheel
 
 SOURCE = Path(__file__).resolve().parent
+TREE = os.environ.get("FAIRFETCH_BUILD", str(SOURCE / "build" / "wheel"))
 
 
 class BuildWithCMake(build_py):  # type: ignore[misc]
@@ -17,15 +19,32 @@ class BuildWithCMake(build_py):  # type: ignore[misc]
 
     def run(self) -> None:
         super().run()
-        tree = os.environ.get("FAIRFETCH_BUILD", str(SOURCE / "build" / "wheel"))
         jobs = os.environ.get("JOBS", str(len(os.sched_getaffinity(0))))
         prefix = str(Path(self.build_lib).resolve() / "fairfetch" / "prefix")
         for arguments in (
-            ["-S", str(SOURCE), "-B", tree],
-            ["--build", tree, "-j", jobs, "--target", "fairfetch", "fairfetch_shared"],
-            ["--install", tree, "--component", "runtime", "--strip", "--prefix", prefix],
+            ["-S", str(SOURCE), "-B", TREE],
+            ["--build", TREE, "-j", jobs, "--target", "fairfetch", "fairfetch_shared"],
+            ["--install", TREE, "--component", "runtime", "--strip", "--prefix", prefix],
         ):
             subprocess.run(["cmake", *arguments], check=True)
+
+
+class BuildLauncher(Command):  # type: ignore[misc]
+    """In place of the command that copies scripts, which takes only text."""
+
+    def initialize_options(self) -> None:
+        self.build_dir = ""
+
+    def finalize_options(self) -> None:
+        self.build_dir = self.get_finalized_command("build").build_scripts
+
+    def get_source_files(self) -> list[str]:
+        return list(self.distribution.scripts)
+
+    def run(self) -> None:
+        self.run_command("build_py")
+        self.mkpath(self.build_dir)
+        shutil.copy(Path(TREE, "lib/fairfetch/launcher"), Path(self.build_dir, "fairfetch"))
 
 
 class Compiled(Distribution):  # type: ignore[misc]
@@ -41,5 +60,10 @@ class WheelForAnyPython(bdist_wheel):  # type: ignore[misc]
 setup(
     version=re.findall(r"fairfetch VERSION (\S+)", (SOURCE / "CMakeLists.txt").read_text())[0],
     distclass=Compiled,
-    cmdclass={"build_py": BuildWithCMake, "bdist_wheel": WheelForAnyPython},
+    scripts=["python/launcher.cpp"],
+    cmdclass={
+        "build_py": BuildWithCMake,
+        "build_scripts": BuildLauncher,
+        "bdist_wheel": WheelForAnyPython,
+    },
 )

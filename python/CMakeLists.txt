@@ -11,5 +11,10 @@ target_link_libraries(fairfetch_kernels PRIVATE fairfetch::fairfetch)
 set_target_properties(fairfetch_kernels PROPERTIES PREFIX "" OUTPUT_NAME _kernels
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/fairfetch INSTALL_RPATH $ORIGIN/..)
 
-add_dependencies(fairfetch fairfetch_rows fairfetch_kernels)
+# Only the wheel has it.
+add_executable(fairfetch_launcher launcher.cpp)
+set_target_properties(fairfetch_launcher PROPERTIES OUTPUT_NAME launcher
+  RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/fairfetch)
+
+add_dependencies(fairfetch fairfetch_rows fairfetch_kernels fairfetch_launcher)
 install(TARGETS fairfetch_rows fairfetch_kernels DESTINATION lib/fairfetch COMPONENT runtime)

@@ -1,4 +1,4 @@
-# The wheel's `fairfetch run` changed the program's locale (open for ignored signals)
+# The wheel's `fairfetch run` changed the program's locale
 
 **Found by.** Independent testing of `fairfetch run`.
 
@@ -11,12 +11,3 @@
 **Test.** `test_the_program_has_the_callers_locale`, in tests/python/test_entry_point.py. Three of its four cases fail without the fix.
 
 **Cost.** None.
-
-**Left.** Python ignores `SIGPIPE` and `SIGXFSZ` before any of the package runs, and keeps no record of what they were. They are set to the default, which is wrong if the caller ignored them:
-`test_it_ignores_sigpipe_if_the_caller_did` is the expected failure. These were weighed, and not built:
-
-| option | why not |
-|---|---|
-| Copy the parent's actions | A parent in Python, like systemd, gives its children others than its own. |
-| A shell script as the command | dash drops variables such as bash's exported functions, and an installer tells only a Python script where the package is. |
-| A compiled launcher | It too would have to ask a second, Python command where the package is. It would work, though not for `python -m fairfetch`. |

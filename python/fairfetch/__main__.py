@@ -20,10 +20,13 @@ def _first_environment() -> Mapping[bytes, bytes]:
 
 
 def main() -> None:
+    variables = dict(_first_environment())
+    ignored = variables.pop(b"FAIRFETCH_IGNORED_SIGNALS", b"").split()  # From launcher.cpp.
     for number in signal.SIGPIPE, signal.SIGXFSZ:  # Python ignores them, and exec would keep that.
-        signal.signal(number, signal.SIG_DFL)
+        if b"%d" % number not in ignored:
+            signal.signal(number, signal.SIG_DFL)
     program = PREFIX / "bin" / "fairfetch"
-    os.execve(program, [str(program), *sys.argv[1:]], _first_environment())
+    os.execve(program, [str(program), *sys.argv[1:]], variables)
 
 
 if __name__ == "__main__":

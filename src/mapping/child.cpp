@@ -97,11 +97,12 @@ void let_go_of_inherited_descriptors() {
 }  // namespace
 
 Child::Child()
-    : descriptor_limit_(raise_limit(RLIMIT_NOFILE)), size_limit_(raise_limit(RLIMIT_FSIZE)) {
+    : child_action_(std::signal(SIGCHLD, SIG_DFL)),
+      descriptor_limit_(raise_limit(RLIMIT_NOFILE)),
+      size_limit_(raise_limit(RLIMIT_FSIZE)) {
   sigset_t watched;
   sigfillset(&watched);
   for (const int own_fault : {SIGSEGV, SIGBUS}) sigdelset(&watched, own_fault);
-  std::signal(SIGCHLD, SIG_DFL);
   ::pthread_sigmask(SIG_BLOCK, &watched, &mask_);
   signals_ = FileDescriptor(check_system(::signalfd(-1, &watched, SFD_CLOEXEC), "signalfd"));
   // A descendant that outlives the program still needs the pager.
@@ -137,6 +138,7 @@ void Child::become_program(char* const* arguments, int report) const {
   std::to_chars(std::ranges::find(leader_entry, 0), leader_entry.end(), ::getpid());
   ::setrlimit(RLIMIT_NOFILE, &descriptor_limit_);
   ::setrlimit(RLIMIT_FSIZE, &size_limit_);
+  std::signal(SIGCHLD, child_action_);
   ::sigprocmask(SIG_SETMASK, &mask_, nullptr);
   ::execvp(arguments[0], arguments);
   std::ignore = ::write(report, &errno, sizeof errno);

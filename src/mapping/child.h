@@ -15,7 +15,7 @@ namespace ff::paging {
 class Child {
  public:
   // Blocks the signals, so it comes before any thread is started. It also raises this process's
-  // limits on files, which the program will get as they were.
+  // limits on files. The program will get all of these as they were.
   Child();
 
   // The program gets the descriptors that this process inherited. Of those, only stderr stays here.
@@ -37,6 +37,7 @@ class Child {
 
   Witness witness_;
   sigset_t mask_{};
+  sighandler_t child_action_;  // For SIGCHLD, which this process can't ignore.
   FileDescriptor signals_;
   rlimit descriptor_limit_;
   rlimit size_limit_;

@@ -24,6 +24,10 @@ expect "$version" "$(dpkg-deb --field "$source"/dist/fairfetch_*.deb Version)"
 test -d "wheel/fairfetch-$version.dist-info"
 
 PYTHONPATH=$work/wheel wheel/bin/fairfetch cluster up --servers 2 --nodes 1 --slowdown 4
+if ((EUID == 0)); then
+  expect survived "$(PYTHONPATH=$work/wheel env --ignore-signal=PIPE wheel/bin/fairfetch \
+    run --local 4M -- sh -c 'kill -PIPE $$; echo survived')"
+fi
 /usr/bin/python3 -c 'import numpy; numpy.arange(10000).tofile("column")'
 deb/usr/bin/fairfetch put column column --seal
 
