@@ -1,6 +1,7 @@
 // What passes between the pager and a process whose memory it pages: notes over a socket, and
 // pages through shared memory. Linux lets the pager fill another process's pages but not take them
 // away, so a thread in that process, the evictor, does that on its orders.
+// Any change here needs a new kPagerVersion.
 #pragma once
 
 #include <array>

@@ -9,7 +9,7 @@
 #include "mapping/child.h"
 #include "mapping/evictor.h"
 #include "mapping/pager.h"
-#include "mapping/pager_socket.h"
+#include "mapping/pager_version.h"
 #include "mapping/preloadable.h"
 
 namespace ff::paging {
@@ -68,7 +68,8 @@ RunResult run_in_far_memory(const std::vector<std::string>& command,
 
   Child child;
   Pager pager(Swap(attach_for_paging(options, budget)), {budget, options.prefetch});
-  const std::string name = fmt::format("fairfetch-{}-{:x}", ::getpid(), std::random_device()());
+  const std::string name =
+      fmt::format("fairfetch-{}-{:x}{}", ::getpid(), std::random_device()(), version_suffix());
   const FileDescriptor listener = pager_socket(name, ::bind);
   check_system(::listen(listener.get(), SOMAXCONN), "can't listen");
 

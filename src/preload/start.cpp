@@ -1,5 +1,5 @@
 // Starts far memory when the library is loaded.
-#include "mapping/pager_socket.h"
+#include "mapping/pager_version.h"
 #include "preload/c_library.h"
 #include "preload/far.h"
 
@@ -9,6 +9,22 @@ Far* far = nullptr;
 
 namespace {
 
+// Valgrind runs one thread at a time, so the evictor would stand still during a fault.
+bool is_under_valgrind() {
+  const char* libraries = std::getenv("LD_PRELOAD");
+  return libraries != nullptr &&
+         std::string_view(libraries).find("/vgpreload_core-") != std::string_view::npos;
+}
+
+void check_version(const char* pager_name) {
+  if (has_this_version(pager_name)) return;
+  ::dprintf(STDERR_FILENO,
+            "fairfetch: %s keeps all its memory local, since another release was installed after "
+            "its `fairfetch run` began\n",
+            program_invocation_short_name);
+  fail(FF_INVALID, "the pager has another version");
+}
+
 // `fairfetch run` has checked what it can for the first program. A descendant that can't reach the
 // pager or have a userfaultfd, as after a change of user, runs with all its memory local.
 __attribute__((constructor)) void start() {
@@ -17,9 +33,12 @@ __attribute__((constructor)) void start() {
   // A sanitizer with an allocator decides for itself where memory may lie.
   const bool is_sanitized = ::dlsym(RTLD_DEFAULT, "__sanitizer_get_allocated_size") != nullptr;
   ::dlerror();
-  if (pager_name != nullptr && !is_sanitized) {
+  if (pager_name != nullptr && !is_sanitized && !is_under_valgrind()) {
     register_fork_handlers();
     try {
+      // An emulator has none, and would take gigabytes to note the addresses that Far reserves.
+      Userfault::open(Userfault::Scope::kSystemCalls);
+      check_version(pager_name);
       far = new Far(pager_name);
       far->arena.start_evictor();
       note_evictors_ids();

@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,7 @@ from harness import BIN, FAIRFETCH, SOURCE, attempt, kill_all, local_cluster, ou
 
 RUN = [FAIRFETCH, "run", "--local", "4M"]
 FAR_PROGRAM = BIN / "far_program"
+PRELOAD = BIN.parent / "lib/fairfetch/libfairfetch_preload.so"
 OPEN_TO_ALL = Path("/proc/sys/vm/unprivileged_userfaultfd").read_text().strip() == "1"
 
 pytestmark = pytest.mark.skipif(
@@ -113,15 +115,50 @@ def test_idle_children_store_nothing_again(tmp_path: Path) -> None:
     assert json.loads((tmp_path / "counts.json").read_text())["written_pages"] < 4096 + 64
 
 
-@pytest.mark.xfail(raises=subprocess.TimeoutExpired, reason="a pager doesn't tell its release")
-def test_a_program_does_not_wait_for_a_pager_of_another_release() -> None:
-    """That of 0.2.0 takes the connection, and ignores a later library's first message."""
-    name, library = f"older-{os.getpid()}", BIN.parent / "lib/fairfetch/libfairfetch_preload.so"
+def ignore_notes(pager: socket.socket) -> None:
+    """As release 0.2.0 does with a later library's. It hangs up on a packet that is too short."""
+    with pager.accept()[0] as link:
+        while len(link.recv(616)) == 616:
+            pass
+
+
+@pytest.mark.parametrize("version", ["", "/11"])
+def test_a_program_does_not_wait_for_a_pager_of_another_release(version: str) -> None:
+    name = f"other-{os.getpid()}{version}"
     with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as pager:
-        pager.bind(f"\0{name}".ljust(108, "\0"))  # The whole address counts.
+        pager.bind(f"\0{name}".ljust(108, "\0"))
         pager.listen()
-        variables = os.environ | {"FAIRFETCH_PAGER": name, "LD_PRELOAD": str(library)}
-        subprocess.run(["true"], env=variables, timeout=3)
+        if not version:
+            threading.Thread(target=ignore_notes, args=[pager], daemon=True).start()
+        variables = os.environ | {"FAIRFETCH_PAGER": name, "LD_PRELOAD": str(PRELOAD)}
+        result = subprocess.run(["echo", "ran"], env=variables, timeout=30, capture_output=True)
+    assert (result.returncode, result.stdout) == (0, b"ran\n")
+    assert b"echo keeps all its memory local, since another release" in result.stderr
+
+
+def test_the_program_has_the_callers_signals_and_limits() -> None:
+    def inherited(*prefix: object) -> str:
+        signals = ["--ignore-signal=CHLD,PIPE,XFSZ,INT,HUP,TSTP", "--block-signal=CHLD,USR1,BUS"]
+        limits = ["prlimit", "--nofile=900:", f"--fsize={1 << 30}:"]
+        # Only the first 28 signals: the C library has its own among the later ones.
+        wanted = ["grep", "-hoP", r"^Sig(Ign|Blk):\t.{9}\K.*|^(Max|Umask).*", "/proc/self/status"]
+        return output(*limits, "env", *signals, *prefix, *wanted, "/proc/self/limits")
+
+    assert inherited(*RUN, "--") == inherited()
+
+
+def test_a_program_under_valgrind_stays_local() -> None:
+    program = "import os; held = [bytes(9000) * 2 for _ in range(999)]; print(os.listdir(%r))"
+    command = ["valgrind", "-q", "--tool=none", sys.executable, "-c", program % "/proc/self/task"]
+    result = attempt(*RUN, "--", *command)
+    assert (result.returncode, result.stderr) == (0, "") and "," not in result.stdout
+
+
+def test_so_does_the_library_that_an_emulated_program_loads(tmp_path: Path) -> None:
+    """The emulator's own memory goes far."""
+    command = [f"qemu-{os.uname().machine}", shutil.which("echo"), "ran"]
+    assert output(*RUN, "--json", tmp_path / "counts.json", "--", *command) == "ran\n"
+    assert json.loads((tmp_path / "counts.json").read_text())["written_pages"] < 25_000
 
 
 def test_a_full_cluster_ends_every_process() -> None:
