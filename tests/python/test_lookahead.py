@@ -193,6 +193,20 @@ def test_a_program_may_write_to_a_ring_that_no_thread_refills(size: int) -> None
     assert found == list(range(100, 130))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it was given out before any refill")
+def test_a_batch_of_a_ring_lasts_as_long_as_in_a_plain_loop() -> None:
+    def batches() -> Iterator[Any]:
+        ring = np.zeros((3, 1), int)
+        for n in range(9):
+            ring[n % 3] = n
+            yield ring[n % 3]
+
+    last = [-1]
+    for batch in fairfetch.Lookahead(batches(), Recorder()):
+        assert batch[0] == last[0] + 1
+        last = batch
+
+
 def test_a_program_may_write_to_its_last_batch_too() -> None:
     totals, last = np.zeros((8, 2)), np.zeros(2)
     for total in fairfetch.Lookahead((totals[n % 8] for n in range(32)), Recorder()):
