@@ -176,9 +176,10 @@ def test_a_deep_copy_lasts_for_a_forked_worker():
 
 
 def test_a_lookup_works_in_a_finalizer_that_runs_after_modules_are_emptied():
-    program = START + """
-    import logging
-    class Quiet(logging.Handler): pass
+    program = """if True:
+    import logging, fairfetch, numpy as np
+    class Quiet(logging.Handler):
+        def emit(self, record): pass
     logging.getLogger().addHandler(Quiet())  # It keeps this module's globals until late.
     class Counter:
         def __del__(self):

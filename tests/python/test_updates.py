@@ -220,9 +220,10 @@ def test_other_uses_of_rows_are_as_with_a_copy(job: fairfetch.Job, statement: st
 
 def test_a_string_may_be_partitioned(job: fairfetch.Job) -> None:
     names = writable(job, np.array(["a/b"]))
-    assert names[0].partition("/") == ("a", "/", "b")
+    parts = names[0].partition("/")  # Within an assertion, pytest would give the row a name.
     records = writable(job, np.array([([b"a=b"],)], [("keys", "S3", (1,))]))
-    assert records[0]["keys"][0].partition(b"=") == (b"a", b"=", b"b")
+    parts += records[0]["keys"][0].partition(b"=")
+    assert parts == ("a", "/", "b", b"a", b"=", b"b")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row might be used again")
