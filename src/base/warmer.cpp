@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/clock.h"
 #include "base/own_core.h"
 #include "base/shared_memory.h"
 
@@ -15,7 +16,9 @@ constexpr int kCollapseTries = 16;
 thread_local Warmer* collecting = nullptr;
 
 // Each call for a collapse waits for every core to run a kernel worker, so it should cover much.
-constexpr std::size_t kSharedStep = 16 * kHugePage;
+// But a poller that claims the warmer's core shares it until the step ends.
+constexpr Nanos kMostSharedPages = 16;
+constexpr Nanos kSharedStepNs = 4 * kMillisecond;
 // Populating holds up those that change the address space, so it must be short.
 constexpr std::size_t kPrivateStep = kHugePage;
 
@@ -73,6 +76,12 @@ void populate(std::span<std::byte> bytes) {
 
 }  // namespace
 
+std::size_t Warmer::step_after(std::size_t bytes, Nanos took_ns) {
+  const Nanos pages = static_cast<Nanos>(bytes / kHugePage);
+  const Nanos fitting = std::min(pages * kSharedStepNs / (took_ns + 1), 2 * pages);
+  return static_cast<std::size_t>(std::clamp<Nanos>(fitting, 1, kMostSharedPages)) * kHugePage;
+}
+
 Warmer::Scope::Scope(Warmer& warmer) { collecting = &warmer; }
 Warmer::Scope::~Scope() { collecting = nullptr; }
 
@@ -100,6 +109,7 @@ void Warmer::start(bool stays) {
 
 void Warmer::run(const std::stop_token& stop, bool stays) {
   std::deque<Part> overtaken;
+  std::size_t shared_step = kHugePage;
   std::unique_lock lock(mutex_);
   while (added_.wait(lock, stop, [&] { return !parts_.empty() || !stays; }) && !parts_.empty() &&
          !stop.stop_requested()) {
@@ -111,15 +121,19 @@ void Warmer::run(const std::stop_token& stop, bool stays) {
     // A poller can't leave its core, and would wait out this thread's time slices. A low priority
     // would instead make it wait for the address space's lock, whenever all cores are busy.
     avoid_claimed_cores();
-    const std::size_t step = std::min(part.owner ? kPrivateStep : kSharedStep, part.bytes.size());
+    const std::size_t step = std::min(part.owner ? kPrivateStep : shared_step, part.bytes.size());
     const auto bytes = part.bytes.first(step);
     part.bytes = part.bytes.subspan(step);
     // A user who got there first would wait for each collapse. The warmer gets ahead again instead.
     if (!part.owner && !part.bytes.empty() && is_resident(bytes.data())) {
       overtaken.push_back({bytes});
-    } else {
-      if (!part.owner) collapse(bytes);
+    } else if (part.owner) {
       populate(bytes);
+    } else {
+      const Nanos start = read_clock(CLOCK_THREAD_CPUTIME_ID);
+      collapse(bytes);
+      populate(bytes);
+      shared_step = step_after(step, read_clock(CLOCK_THREAD_CPUTIME_ID) - start);
     }
     lock.lock();
     if (!part.bytes.empty()) parts_.push_back(std::move(part));

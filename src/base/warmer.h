@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/memory_map.h"
+#include "base/types.h"
 
 namespace ff {
 
@@ -31,6 +32,9 @@ class Warmer {
   void add(const MemoryMap& shared, std::size_t begin, std::size_t end);
   // Its work slows the making of other memory. Unless it `stays`, later parts are ignored.
   void start(bool stays);
+
+  // The size of the next step in shared memory, after one that took so much of a core's time.
+  static std::size_t step_after(std::size_t bytes, Nanos took_ns);
 
  private:
   struct Part {

@@ -42,5 +42,17 @@ TEST(Warmer, KeepsOffTheCoresOfPollers) {
   }).join();
 }
 
+// Only between steps does it see that a poller has claimed its core.
+TEST(Warmer, KeepsItsStepsShortWhereMemoryIsSlowToCome) {
+  const auto pages_after = [](std::size_t pages, Nanos each_ns) {
+    return Warmer::step_after(pages * kHugePage, static_cast<Nanos>(pages) * each_ns) / kHugePage;
+  };
+  EXPECT_EQ(pages_after(16, 7 * kMillisecond), 1);
+  EXPECT_EQ(pages_after(1, 7 * kMillisecond), 1);
+  EXPECT_EQ(pages_after(16, 900 * kMicrosecond), 4);
+  EXPECT_EQ(pages_after(1, 200 * kMicrosecond), 2);
+  EXPECT_EQ(pages_after(16, 200 * kMicrosecond), 16);
+}
+
 }  // namespace
 }  // namespace ff
