@@ -3,6 +3,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/own_core.h"
 #include "base/pack.h"
 #include "runtime/http/admin_server.h"
 
@@ -24,7 +25,10 @@ void TallyRecorder::start() {
   if (!out) fail(FF_INTERNAL, "can't write {}", file_.string());
   thread_ = std::jthread([this, out = std::move(out)](const std::stop_token& stop) mutable {
     pthread_setname_np(pthread_self(), "ff-tally");
-    for (std::uint64_t bytes = 0; bytes < kMaxBytes && out;) {
+    constexpr std::uint64_t kTalliesPerLook = 8;
+    for (std::uint64_t bytes = 0, count = 0; bytes < kMaxBytes && out; ++count) {
+      // On a poller's core it would delay the reads that the record is there to judge.
+      if (count % kTalliesPerLook == 0) avoid_claimed_cores();
       const bool is_last = stop.stop_requested();
       const std::string record = pack(take_());
       out << record << std::flush;
