@@ -6,6 +6,7 @@
 #include "base/memory_map.h"
 #include "cache/block_cache.h"
 #include "cluster_fixture.h"
+#include "runtime/net/locks.h"
 
 namespace ff {
 namespace {
@@ -45,6 +46,22 @@ TEST_F(LandingRingTest, RefusesDamagedBlocksAndMoreThanItHasPagesFor) {
   EXPECT_FALSE(push(99));
   EXPECT_EQ(admit(*ring.front()).block, 0);
   EXPECT_TRUE(push(99));
+}
+
+TEST_F(LandingRingTest, AFullOneIsWaitedForButOnlyOnceIfNobodyEmptiesIt) {
+  for (std::uint32_t block = 0; !ring.is_full(); ++block) ASSERT_TRUE(push(block));
+  std::jthread lander([this] {
+    net::spin_limit_ns = kNever;
+    ring.await_room();
+    EXPECT_TRUE(push(99));
+    net::spin_limit_ns = 0;
+    ring.await_room();
+    net::spin_limit_ns = kNever;
+    ring.await_room();
+    EXPECT_TRUE(ring.is_full());
+  });
+  std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  admit(*ring.front());
 }
 
 TEST_F(LandingRingTest, BlocksFromSeveralThreadsNeverOverwriteCachedOnes) {

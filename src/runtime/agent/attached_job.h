@@ -101,6 +101,7 @@ class AttachedJob final : public JobPort {
   JobId id = 0;
   Partition* partition = nullptr;
   RingSource* planner_source = nullptr;
+  bool is_planned_by_lander = false;
   TenantMeter* meter = nullptr;
   // The host's lock guards these three.
   Job* state = nullptr;  // Null once detached.

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/expect.h"
+#include "runtime/net/locks.h"
 
 namespace ff {
 
@@ -29,6 +30,17 @@ LandingRing::Cell* LandingRing::store(LinkId link, const Data& data) {
   cell.waited_us = data.waited_us;
   start_copy_for_other_core(bytes(cell.page), data.data);
   return &cell;
+}
+
+bool LandingRing::is_full() {
+  const std::uint64_t position = pushed_.load(std::memory_order_relaxed);
+  return at(position).turn.load(std::memory_order_relaxed) < 2 * position;
+}
+
+void LandingRing::await_room() {
+  const std::uint64_t position = pushed_.load(std::memory_order_relaxed);
+  if (position != stuck_at_ && !net::spin_briefly([this] { return !is_full(); }))
+    stuck_at_ = position;
 }
 
 void LandingRing::publish(std::span<Cell* const> cells) {

@@ -29,6 +29,9 @@ class LandingRing {
   // Thread-safe. Stores the block, which holds up those behind it until its cell is published.
   // Null if the ring is full, or the block is damaged.
   [[nodiscard]] Cell* store(LinkId link, const Data& data);
+  [[nodiscard]] bool is_full();
+  // Spins briefly for the thread that empties it, unless that has just been in vain.
+  void await_room();
   // On the thread that stored them.
   static void publish(std::span<Cell* const> cells);
 
@@ -46,6 +49,7 @@ class LandingRing {
   std::byte* const memory_;
   std::vector<Cell> cells_;  // A power of two.
   alignas(kCacheLine) std::atomic<std::uint64_t> pushed_ = 0;
+  std::atomic<std::uint64_t> stuck_at_ = 0;  // The position for which no room came.
   alignas(kCacheLine) std::uint64_t popped_ = 0;
 };
 

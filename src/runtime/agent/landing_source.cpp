@@ -14,7 +14,17 @@ bool LandingSource::take(LinkId link, const Message& message) {
     return false;
   }
   const auto job = jobs_.find(data->job);
-  LandingRing::Cell* cell = job == jobs_.end() ? nullptr : job->second->landings.store(link, *data);
+  if (job == jobs_.end()) return false;
+  LandingRing& landings = job->second->landings;
+  // Without a cell it is copied under the lock, perhaps to a page that takes milliseconds to come.
+  // Every read waits for that, and so does the thread that would empty the ring.
+  if (!job->second->is_planned_by_lander && landings.is_full()) {
+    after_taking();
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    job->second->planner_source->wake_for(job->second);
+    landings.await_room();
+  }
+  LandingRing::Cell* cell = landings.store(link, *data);
   if (cell == nullptr) return false;
   stored_.push_back(cell);
   if (landed_.empty() || stored_.size() == kMostUnpublished) after_taking();

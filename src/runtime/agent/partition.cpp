@@ -66,6 +66,8 @@ void Partition::attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job,
   job->id = job->state->id;
   job->partition = this;
   job->planner_source = &choose_planner();
+  job->is_planned_by_lander =
+      !has_planner_threads_ && job->planner_source != planners_.front().get();
   job->planner_source->add(job);
   demand_.add(job);
   for (const auto& lander : landers_) lander->add(job);
