@@ -41,6 +41,8 @@ constexpr double kCheapRefillNs = 100 * kMicrosecond;
 // In tolerances. A try queues for about three. A new rate may be a mistake, so it is soon tried.
 constexpr Nanos kFirstHold = 40;
 constexpr Nanos kLaterHold = 1600;
+// Each try makes reads late, and a hop that has lasted will probably last.
+constexpr Nanos kHoldsPerAge = 8;
 constexpr double kUsualHoldNs = 800 * kMillisecond;
 constexpr double kLongestHoldNs = 3 * kSecond;
 constexpr Nanos kHoldsToForget = 8;
@@ -259,7 +261,8 @@ RateControl::Hop RateControl::revised(Hop hop, double served) const {
     }
     return {served, hop.burst_bytes, first_hold_ns()};
   }
-  if (hop.is_tried() && 2 * served > hop.rate + limit) {  // It nearly got through.
+  // It nearly got through. If it got little more than a burst through, that is only noise.
+  if (hop.is_tried() && 2 * served > hop.rate + limit && hop.excess_bytes > 2 * kWireBurstBytes) {
     return {.rate = (hop.rate + served) / 2,
             .burst_bytes = hop.burst_bytes,
             .hold_ns = first_hold_ns(),
@@ -268,7 +271,8 @@ RateControl::Hop RateControl::revised(Hop hop, double served) const {
   if (hop.is_tried()) {
     return {hop.rate + kTrialWeight * (served - hop.rate),
             std::clamp<double>(hop.excess_bytes, kWireBurstBytes, kLargestBurstBytes),
-            hold_after_try_ns()};
+            std::max(hold_after_try_ns(),
+                     std::min(hop.age_ns / kHoldsPerAge, static_cast<Nanos>(kUsualHoldNs)))};
   }
   // Either a stall left the queue behind, or the hold was too fast. It still ends on time, so that
   // noise can't wear it down for good.
