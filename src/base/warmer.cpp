@@ -77,7 +77,7 @@ void populate(std::span<std::byte> bytes) {
 }  // namespace
 
 std::size_t Warmer::step_after(std::size_t bytes, Nanos took_ns) {
-  const Nanos pages = static_cast<Nanos>(bytes / kHugePage);
+  const auto pages = static_cast<Nanos>(bytes / kHugePage);
   const Nanos fitting = std::min(pages * kSharedStepNs / (took_ns + 1), 2 * pages);
   return static_cast<std::size_t>(std::clamp<Nanos>(fitting, 1, kMostSharedPages)) * kHugePage;
 }
