@@ -32,8 +32,9 @@ class Prefetchers {
 
  private:
   static constexpr std::uint64_t kReadsPerPrefetch = 4;
-  static constexpr std::uint64_t kBurstBytes = 64UL * kWireBlockBytes;
-  static constexpr std::uint64_t kLongestLeadBytes = 8 * kBurstBytes;  // Outlasts one short run.
+  // A stall stops the prefetches too, and a steady reader then has a backlog to work off.
+  static constexpr std::uint64_t kBurstBytes = 512UL * kWireBlockBytes;
+  static constexpr std::uint64_t kLongestLeadBytes = 2 * kBurstBytes;  // Outlasts one short run.
 
   struct Asker {
     TenantId tenant = 0;

@@ -222,15 +222,21 @@ class ManyReadsAtOnce : public testing::Test, public JobPort {
     return answers_;
   }
   // Reads other blocks than those, 64 at once, at under half of the link's rate.
-  void keep_reading() {
+  void keep_reading(std::uint32_t reads = 640) {
     constexpr std::uint32_t kFirst = 64;
-    constexpr std::uint32_t kReads = 640;
-    for (std::uint32_t block = kFirst; block < kFirst + kReads; ++block) {
+    for (std::uint32_t block = kFirst; block < kFirst + reads; ++block) {
       reader_.read(block, {1, block}, kSecond);
       if (block % 64 == 63) cluster_.run_for(2 * kMillisecond);
     }
     cluster_.run_for(10 * kMillisecond);
-    ASSERT_EQ(std::exchange(answers_, 0), kReads);
+    ASSERT_EQ(std::exchange(answers_, 0), reads);
+  }
+  void prefetch_a_little(Attachment& neighbour) {
+    neighbour.open(cluster_.region);
+    cluster_.run_for(10 * kMillisecond);
+    const std::vector<BlockKey> hints{{1, 0}, {1, 1}};
+    neighbour.prefetch(hints, PrefetchKind::kHint);
+    cluster_.run_for(kMillisecond);
   }
   void SetUp() override { reader_.open(cluster_.region); }
 
@@ -253,13 +259,16 @@ TEST_F(ManyReadsAtOnce, NorDoThoseThatKeepComing) {
 
 TEST_F(ManyReadsAtOnce, FloodNoDemandLaneBesideATrickleOfPrefetches) {
   Attachment neighbour(cluster_.nodes[0], 2, 1024, FF_PREFETCH_OFF, *this);
-  neighbour.open(cluster_.region);
-  cluster_.run_for(10 * kMillisecond);
-  const std::vector<BlockKey> hints{{1, 0}, {1, 1}};
-  neighbour.prefetch(hints, PrefetchKind::kHint);
-  cluster_.run_for(kMillisecond);
+  prefetch_a_little(neighbour);
   keep_reading();
   EXPECT_EQ(answered_of(64), 8);
+}
+
+TEST_F(ManyReadsAtOnce, ButABacklogIsNoFlood) {
+  Attachment neighbour(cluster_.nodes[0], 2, 1024, FF_PREFETCH_OFF, *this);
+  prefetch_a_little(neighbour);
+  keep_reading(384);
+  EXPECT_EQ(answered_of(64), 64);
 }
 
 TEST_F(ManyReadsAtOnce, LeaveTheDemandLaneToOthersWhileTheBulkLaneIsClear) {
