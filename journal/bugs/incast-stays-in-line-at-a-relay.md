@@ -32,7 +32,7 @@ Steps of one server had the better ratios partly by slowing the baseline. And on
 A read that finds its prefetch at such a server now has it checked after ten misses' time. Leaving at once would also leave a server that is only busy, and answers the promotion.
 
 **Tests.** `Simulation.JobsThatMakeAnIncastKeepTheirP99WithWorkCharged` has 452 µs against 310, with a p99.9 of 739 and a longest read of 879, for 911 and 1,435.
-`DemandFirst.ButAWireThatItsThreadsLeaveIdleIsUsed` and `RelayTree.AnyRunOfStripesLoadsTheServersEvenly` test the parts.
+`RelayTree.AnyRunOfStripesLoadsTheServersEvenly` tests the steps. The use of the idle wire [has since been replaced](prefetches-passed-reads-in-line.md), which changed these figures.
 
 **Cost.** Without prefetching the incast takes 7% longer, since more readers stay with the two copies. Daemons of 0.2.0 place the trees differently, so a mixed cluster shares less.
 

@@ -1,6 +1,6 @@
 # Where the link's promises still break
 
-**Found by.** The project's drills and the simulator, run again after the link's fixes. [fairness.md](../../docs/fairness.md#results) has the drills' runs, from f3bca4f, bbd597b and 375d281.
+**Found by.** The project's drills and the simulator, run again after the link's fixes. The drills' runs in this table are from f3bca4f, bbd597b and 375d281. [Later ones were traced](#tracing-real-processes).
 One run of `shrink --case throttle` before the fix for dips gave 1.39 and a link of 67%.
 
 | what | now | what is known |
@@ -8,7 +8,7 @@ One run of `shrink --case throttle` before the fix for dips gave 1.39 and a link
 | `drill path` at full rate | 1.35 to 1.76, for up to 49 | The median itself rises by up to 27 µs of about 46, in the whole run. I did not trace it. Pacing at 88% in a patched build gave 1.42 beside 1.41, so an idler link is no remedy. |
 | `drill incast --case one-server` | 1.16 to 1.69, for up to 121 | Pacing at 88% gave 1.21 in one run, which is within the spread. |
 | `slice.toml` | 3.09, 1.47, 1.38, 1.18 | Not traced. |
-| Jobs that only make an incast, with work charged | 1.46 with 200 jobs, and 1.68 with 300 | [Three causes are mended](incast-stays-in-line-at-a-relay.md). |
+| Jobs that only make an incast, with work charged | 1.33 with 200 jobs, and 2.33 with 300 | [Three causes are mended](incast-stays-in-line-at-a-relay.md), and [the baseline got faster](prefetches-passed-reads-in-line.md). |
 | The rig's path tests at seeds 2 to 13 | 11 seeds miss some bound, 5 of them on p99 | Most misses are a link 0.1 to 0.4 points under its bound. The worst is 8.8, behind a slow hop on `Tunnel` with one peer deaf to echoes. `Dips.OnANarrowPathKeepP99AtTwelveOtherSeeds` is an expected failure, for 1.90 at seed 9, with a p99.9 ratio of 7.2. That is 1 of 120 trials over 60 seeds. Holding for 200, 300 and 500 times the hop's refill gave 4, 2 and 1, and the last left a recovered path 44% full. At seed 9 the probe happens to make 11 of its 2,160 reads in the first queue's 10 ms, and 7 in the first try, where 21 may be late. Of 240 trials, 3 break. With a steeper try 5 or 12 did, with a gentler one 14, with belief after two samples 4, and with no early try 8. Holds of twice the hop's age (aa7a140) gave 1, still at seed 9, and left a recovered path 66% full. |
 | `slices` between network namespaces | 14, 53 and 63% for the lightest tenant, due 15 to 90 blocks a second | [It is the trust in a newcomer](light-newcomer-gets-too-much.md). |
 
@@ -39,3 +39,41 @@ The cause of the one earlier run was never found. `Drain.LeavesPrefetchesHalfThe
 The drills' checker takes its counts of uses from the agents, so `ProgramsShares` judges by the programs' own.
 
 Not run again: separate machines, 520 daemons, and anything at full rate, real rivals that flood with rows included.
+
+## Tracing real processes
+
+A throwaway build stamped each of a probe's reads at twelve points, and logged every thread's long gaps, long holds of the lock and warming steps. `perf record --switch-events` said who took a core.
+0.2.1 had broken 7 of 15 cases in one round on 32 idle cores. [fairness.md](../../docs/fairness.md#results) has the runs since.
+
+| cause | whose | cases |
+|---|---|---|
+| [A flood on the demand lane](flood-of-reads-took-the-demand-lane.md) | The product's, mended. | `flood demand` |
+| [Cold caches](cold-caches-stall-reads.md) | The product's, mended in part. | `path` |
+| [Tries](tries-on-a-slow-hop-delay-reads.md) | The product's, mended. | `path slow`, `drops` |
+| [Planning on the demand thread](reads-wait-for-the-agents-prefetch-work.md) | The product's, mended: about 12% of p99. | `path`, `shrink throttle` |
+| The recorder's thread preempted pollers for about 70 µs, many times a second. | The drills'. It now keeps off claimed cores (49c6526). That has no test, and its gain was not measured. | All |
+| The host withheld 0.2 to 2.7 cores for minutes at a time. Threads then have gaps of 1 to 20 ms without being preempted. | The machine's. Controls reached 3.3 and 4.2, and one `kill` had a baseline of 5 ms and a ratio of 0.19. It may well hit loaded slices harder, since they keep more cores busy. | Any |
+| Another program on the machine took one poller's core for 30 to 55 ms, once a second. A pinned thread can't be moved off, and may hold the lock. | The machine's, and the price of pinning. It is the likely cause of the stall of 28 ms that was never explained. | Seen in `incast` |
+| A server's threads can't always send 25 Gb/s here. With 900 tenants its bulk threads spin for the lock a quarter to a third of the time. In `incast` and `kill` its demand threads are saturated without prefetching too. | The product's speed. Open. | `share 900`, `incast one-server`, `shrink kill`, and `path healthy` at 87% in both releases |
+
+The traced build, on 32 cores, in order:
+
+| case | p99 ratio | p99.9, longest read, ms | link | cores withheld |
+|---|---|---|---|---|
+| `incast one-server` | 10.8 | 121, 125 | 38% | 1.8 |
+| `path healthy` | 1.74 | 2.8, 5.6 | 87% | 0.12 |
+| `shrink kill`, whose shares were 86% off | 0.62 | 7.6, 21 | 48% | 0.32 |
+| `flood demand` | 1.19 | 0.4, 1.0 | 82% | 0.02 |
+
+**`share --case 900`** also loads each agent, with 128 jobs, to about its limit. Where agents hold their tenants back the link is not what is contended, and shares are far off. None of these was kept:
+
+| one run each | share error | link | cores withheld |
+|---|---|---|---|
+| As it is | 50% | 87% | 0 |
+| 64 blocks asked for in a hold, for 16 | 8.3, 9.7% | 80, 68% | 0 |
+| The same, with turns up to 1 ms early; 2.5 ms | 8.8; 12% | 71; 63% | 0.4; 1.4 |
+| 32 blocks | 13% | 49% | 2.7 |
+| A third of the jobs planned by the demand thread, for a quarter | 17% | 78% | 0 |
+
+Asking for more in a hold is the lead to follow: with many jobs, a demand thread's round takes so long that 16 blocks a round may be the agent's limit.
+`slice.toml` was not traced.

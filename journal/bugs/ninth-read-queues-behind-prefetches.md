@@ -19,6 +19,6 @@ its answers would still wait for the thread that takes in prefetches.
 | Blocks, rows and writes | 1.87 | 1.31 | 31 of 129 | 450, 942 µs |
 | Blocks alone: kept | 1.74 | 1.18 | 16 of 142 | 415, 905 µs |
 
-**Cost.** The demand threads have more to do. The last row has all of the link's fixes. The full run and the drills were not repeated after it.
+**Cost.** The demand threads have more to do. The last row has all of the link's fixes. The full run and the drills were not repeated after it, and [one drill broke](flood-of-reads-took-the-demand-lane.md).
 
 **Left.** Rows, writes, long batches, and reads beside their own tenant's prefetches, still share the bulk lane with them.

@@ -10,7 +10,7 @@ and a comment wrongly said that waiting demand keeps the pacer above the bulk li
 traffic took each block's room as it came. Batches and rebuild did the same.
 
 **Fix.** While two or more single reads wait, only the floors of batches (a fifth) and of rebuild (12%) get a turn, and the bulk lane is not due, so its thread doesn't spin.
-The watch for crowds asks `bulk_due`, which is the old answer. Since then, [a wire that the reads leave idle](incast-stays-in-line-at-a-relay.md) is used.
+The watch for crowds asks `bulk_due`, which is the old answer. If the reads leave the wire idle, [a bulk thread sends them](prefetches-passed-reads-in-line.md).
 
 **What failed.** Holding bulk traffic for even one read broke `SchedulerTest.AnIdleLinkDelaysNothing`. One read always fits in the room that bulk traffic leaves.
 
