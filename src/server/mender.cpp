@@ -154,6 +154,15 @@ bool Mender::receive_damaged(ShardId shard, const BlockCopy& copy) {
   if (epoch <= covered_epoch(shard, copy.key, block) && is_sound(shard, copy.key, block)) {
     return true;
   }
+  // A block that is seeded or settled again gets a new epoch, and keeps its sequence and its bytes.
+  if (block.written() && copy.version.sequence == block.sequence && copy.crc == block.crc &&
+      is_sound(shard, copy.key, block)) {
+    const auto own = replica_.store.frames().at(block.frame);
+    const std::vector<std::byte> bytes(own.begin(), own.end());
+    BlockCopy sound = copy;
+    sound.data = bytes;
+    return replica_.receive(shard, sound);
+  }
   if (!replica_.receive(shard, copy)) return false;
   is_sound(shard, copy.key, block);
   return true;

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/checksum.h"
+#include "controller/transitions.h"
 #include "known_issue.h"
 #include "sim/scripted_job.h"
 
@@ -21,7 +22,8 @@ class Mending : public testing::Test {
         .servers = servers, .nodes = 1, .shards = shards, .capacity_blocks = 2 * kBlocks};
     options.link.gbps = gbps;
     cluster_.emplace(options);
-    job_.emplace(*cluster_, 0, ScriptedJob::shared_region(*cluster_, kBlocks));
+    region_ = ScriptedJob::shared_region(*cluster_, kBlocks);
+    job_.emplace(*cluster_, 0, region_);
     std::vector<std::uint32_t> blocks(128);
     for (std::uint32_t first = 0; first < kBlocks; first += blocks.size()) {
       std::iota(blocks.begin(), blocks.end(), first);
@@ -69,8 +71,35 @@ class Mending : public testing::Test {
   }
 
   std::optional<ScriptedCluster> cluster_;
+  RegionInfo region_;
   std::optional<ScriptedJob> job_;
 };
+
+// The primary never hears that the old backup has the write, and so gives it to the new one too.
+TEST_F(Mending, AnOldCopyThatMergesKeepsItsSoundBytesOfTheSameWrite) {
+  found(3, 1, 0.1);
+  const ShardConfig first = cluster_->map().shards[0];
+  ServerHost& primary = cluster_->servers[first.primary];
+  primary.host().stall(cluster_->servers[first.backup].host().id(), Lane::kDemand);
+  const auto ticket = job_->start_write({kBlocks - 1}, {0, 78});
+  cluster_->wait(20 * kMillisecond);
+  cluster_->control.edit([&](ClusterMap& next) {
+    next = repair(cluster_->map(), {.up = {{first.backup, false}}});
+  });
+  ASSERT_EQ(job_->await(ticket).status, FF_OK);
+  ASSERT_TRUE(
+      cluster_->await([&] { return cluster_->map().servers[first.backup].takes_copies(); }));
+  cluster_->wait(20 * kMillisecond);
+  ASSERT_EQ(job_->read(kBlocks - 1), (Answer{FF_OK, {0, 78}}));
+  const ServerId added = cluster_->map().shards[0].backup;
+  ASSERT_NE(added, first.backup);
+  flip_a_bit(cluster_->servers[added], 0, {region_.id, kBlocks - 1}, 8);
+  ASSERT_EQ(damaged_blocks(added), 1);
+  primary.stop(false);
+  ASSERT_TRUE(cluster_->await([&] { return cluster_->map().shards[0].primary == first.backup; }));
+  cluster_->wait(5 * kSecond);
+  EXPECT_EQ(job_->read(kBlocks - 1), (Answer{FF_OK, {0, 78}}));
+}
 
 // It takes the link nearly three seconds.
 TEST_F(Mending, SendsEachBlockOnceAndHoldsUpNoRead) {
