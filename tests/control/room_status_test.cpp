@@ -3,8 +3,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/files.h"
+#include "base/scratch_directory.h"
 #include "controller/maps.h"
 #include "runtime/control/cluster_status.h"
+#include "runtime/http/admin_server.h"
+#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {
@@ -98,6 +102,29 @@ TEST_F(RoomStatusTest, DamageWaitsForAServerThatIsDownUnlessThatHasCrashed) {
   EXPECT_EQ(degraded(), 0);
   holding.awaits_only_absent = false;
   EXPECT_EQ(degraded(), 1);
+}
+
+TEST_F(RoomStatusTest, AServerWhoseLinkWasOnlyResetHasNotCrashed) {
+  found("abc");
+  const ScratchDirectory host;
+  PortReservations ports;
+  ClusterConfig config{.directory = host.path()};
+  config.servers.push_back({.admin = ports.reserve()});
+  const auto has_crashed = [&] {
+    std::vector<ServerReport> all = reports();
+    all[0].has_crashed = true;
+    all[1].holdings = {{.blocks = 1, .is_damaged = true, .awaits_only_absent = true}};
+    confirm_crashes(config, all);
+    return all[0].has_crashed;
+  };
+  EXPECT_TRUE(has_crashed());
+  {
+    const AdminServer admin({config.servers[0].admin, "secret", "server"});
+    EXPECT_FALSE(has_crashed()) << "it runs on";
+  }
+  EXPECT_TRUE(has_crashed());
+  write_private_file(host.path() / "server-0.data", "");
+  EXPECT_FALSE(has_crashed()) << "it has saved since";
 }
 
 TEST_F(RoomStatusTest, ASecondCopyThatIsWithheldIsAProblem) {

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "base/files.h"
 #include "base/scratch_directory.h"
 #include "saved_data/no_network.h"
@@ -57,6 +59,20 @@ TEST_F(SavedFiles, AStopBeforeJoiningWritesNoSecondCopyAndIsRemembered) {
   std::ignore = Start(directory_, 80);
   EXPECT_EQ(Start(directory_, 81).server->unjoined_incarnations(),
             (std::vector<std::uint64_t>{78, 88, 89, 81}));
+}
+
+TEST_F(SavedFiles, SoItIsAfterSuchAStopWithOtherData) {
+  Start(directory_, 88).save();
+  fs::copy_file(file_, directory_ / "away");
+  {
+    Start resumed(directory_, 90);
+    resumed.join();
+    resumed.save();
+  }
+  Start(directory_, 91).save();
+  std::ifstream save(directory_ / "away", std::ios::binary);
+  EXPECT_EQ(Start(directory_, 92).file.origin_of(save).unjoined,
+            (std::vector<std::uint64_t>{78, 88}));
 }
 
 TEST_F(SavedFiles, OnlyDataThatWasTakenOverIsDeleted) {

@@ -8,6 +8,8 @@
 #include "base/size.h"
 #include "controller/capacity.h"
 #include "controller/transitions.h"
+#include "runtime/http/http_client.h"
+#include "runtime/server/saved_file.h"
 
 namespace ff {
 namespace {
@@ -100,6 +102,26 @@ std::vector<bool> damaged_shards(const ClusterMap& map, const std::vector<Server
 }
 
 }  // namespace
+
+void confirm_crashes(const ClusterConfig& config, std::vector<ServerReport>& reports) {
+  // A knock may take time, and one server that may have a sound copy is enough to wait for.
+  bool matters = std::ranges::any_of(reports, [](const ServerReport& report) {
+    return std::ranges::any_of(report.holdings, [](const Holding& holding) {
+      return holding.is_damaged && holding.awaits_only_absent;
+    });
+  });
+  for (std::size_t id = 0; id < reports.size(); ++id) {
+    if (!reports[id].has_crashed) continue;
+    // It keeps its admin port until it has saved.
+    std::error_code error;
+    matters = matters && id < config.servers.size() &&
+              HttpClient::knock(config.servers[id].admin, config.timing.lease_ns / 4) ==
+                  Knock::kRefusedHere &&
+              !exists(SavedFile::path_in(config.directory, static_cast<ServerId>(id)), error) &&
+              !error;
+    reports[id].has_crashed = matters;
+  }
+}
 
 std::string describe_cut(std::size_t controller, const ClusterMap& map,
                          const std::vector<ServerReport>& reports, bool reads_etcd) {

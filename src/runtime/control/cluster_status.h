@@ -13,6 +13,10 @@ namespace ff {
 nlohmann::json describe_cluster(const Ledger::State& state,
                                 const std::vector<ServerReport>& reports, bool is_cut_off);
 
+// A link also closes when it is reset, and its server may then run on, cut off, or save and stop.
+// Leaves `has_crashed` set only where this host shows that the server has ended without a save.
+void confirm_crashes(const ClusterConfig& config, std::vector<ServerReport>& reports);
+
 // Why this controller's view of the servers is worth nothing, or an empty string.
 std::string describe_cut(std::size_t controller, const ClusterMap& map,
                          const std::vector<ServerReport>& reports, bool reads_etcd);

@@ -9,6 +9,7 @@
 #include "runtime/control/wait_until.h"
 #include "runtime/http/http_client.h"
 #include "runtime/server/save_state.h"
+#include "runtime/server/saved_file.h"
 
 namespace ff {
 namespace {
@@ -128,7 +129,7 @@ void LocalDaemons::wait_healthy() const {
 }
 
 bool LocalDaemons::has_saved_data(std::size_t server) const {
-  return fs::exists(directory_.path() / fmt::format("server-{}.data", server));
+  return fs::exists(SavedFile::path_in(directory_.path(), static_cast<ServerId>(server)));
 }
 
 std::vector<std::pair<Role, std::size_t>> LocalDaemons::running() const {

@@ -14,11 +14,16 @@ namespace ff {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kMostPredecessors = 1000;
+constexpr std::size_t kMostEarlier = 100;
 
 SavedFile::SavedFile(const fs::path& directory, ServerOptions options)
     : options_(std::move(options)),
-      file_(directory / fmt::format("server-{}.data", options_.id)),
+      file_(path_in(directory, options_.id)),
       note_file_(directory / fmt::format("server-{}.owner", options_.id)) {}
+
+fs::path SavedFile::path_in(const fs::path& directory, ServerId id) {
+  return directory / fmt::format("server-{}.data", id);
+}
 
 std::unique_ptr<Server> SavedFile::load(Network& network) {
   std::unique_ptr<Server> server = load_server(options_, network, file_);
@@ -74,10 +79,15 @@ fs::path SavedFile::save(const Server& server) {
       return aside;
     }
     if (!server.has_joined() && is_in_place()) {
+      Note last = read_note();
+      if (last.resumes != 0 && last.resumes != server.saved_incarnation()) {
+        if (last.earlier.size() >= kMostEarlier) last.earlier.erase(last.earlier.begin());
+        last.earlier.emplace_back(last.resumes, last.unjoined);
+      }
       write_private_file(
           note_file_,
           pack(Note{options_.entry.incarnation, server.saved_incarnation(),
-                    server.unjoined_incarnations(), predecessors_, read_note().joined}));
+                    server.unjoined_incarnations(), predecessors_, last.joined, last.earlier}));
       return file_;
     }
     if (stamp() && !is_in_place()) {
@@ -113,8 +123,11 @@ std::vector<fs::path> SavedFile::all_saves() const {
 
 SavedOrigin SavedFile::origin_of(std::istream& save) const {
   SavedOrigin origin = read_origin(save, options_.id);
-  if (Note note = read_note(); note.resumes == origin.incarnation)
-    origin.unjoined = std::move(note.unjoined);
+  Note note = read_note();
+  note.earlier.emplace_back(note.resumes, note.unjoined);
+  for (const auto& [resumes, unjoined] : note.earlier) {
+    if (resumes == origin.incarnation) origin.unjoined = unjoined;
+  }
   return origin;
 }
 

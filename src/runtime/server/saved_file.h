@@ -12,6 +12,7 @@ class SavedFile {
  public:
   SavedFile(const std::filesystem::path& directory, ServerOptions options);
 
+  static std::filesystem::path path_in(const std::filesystem::path& directory, ServerId id);
   [[nodiscard]] const std::filesystem::path& path() const { return file_; }
 
   // As load_server. It comes first.
@@ -42,8 +43,10 @@ class SavedFile {
     std::vector<std::uint64_t> unjoined;
     std::vector<std::uint64_t> predecessors;  // The owners before, oldest first.
     MapName joined;                           // Of the last owner that has joined.
+    // `resumes` and `unjoined` as they were for other data, whose files may turn up. Oldest first.
+    std::vector<std::pair<std::uint64_t, std::vector<std::uint64_t>>> earlier;
 
-    FF_FIELDS(owner, resumes, unjoined, predecessors, joined)
+    FF_FIELDS(owner, resumes, unjoined, predecessors, joined, earlier)
   };
 
   // Empty if it is missing or can't be read.
