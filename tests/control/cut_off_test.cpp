@@ -10,6 +10,7 @@
 #include "protocol/vigil.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/operator_client.h"
+#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {
@@ -359,6 +360,87 @@ TEST_F(CutOffTest, NoCommandSucceedsWhileANodeThatIsCutOffAloneMayServe) {
   expect_cache_still_served(table);
   EXPECT_THAT([&] { operators.set_tenant("guest", {.credential = random_token()}); }, is_in_doubt);
   EXPECT_THAT([&] { operators.remove_region("default", "table"); }, is_in_doubt);
+}
+
+TEST_F(CutOffTest, NorIfItIsPausedJustThen) {
+  seal(attach(), 100);
+  cluster->grant("default", "table", "guest", false);
+  const auto table = warm_patiently(attach_as(guest).open("default/table"));
+  const ClusterConfig config = cut_off_all_but({0, 1, 2});
+  const OperatorClient operators(config);
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
+  const bool has_succeeded =
+      succeeds_in_time([&] { operators.grant("default", "table", "guest", Permission::kNone); });
+  outwait_vigil();
+  cluster->signal(Role::kAgent, 1, SIGCONT);
+  const auto is_served = [&] { return ff_peek(table.get(), 0, nullptr) == FF_OK; };
+  expect_known_issue([&] { EXPECT_FALSE(has_succeeded && wait_until(kPatience, is_served)); });
+}
+
+// As on another host, if the cluster file gives that node's admin port with no host.
+TEST_F(CutOffTest, NorIfItsAdminPortIsTakenForOneOfThisHost) {
+  seal(attach(), 100);
+  cluster->grant("default", "table", "guest", false);
+  const auto table = warm_patiently(attach_as(guest).open("default/table"));
+  ClusterConfig config = cut_off_all_but({0, 1, 2});
+  PortReservations closed;
+  config.nodes[1].admin = closed.reserve();
+  const OperatorClient operators(config);
+  const bool has_succeeded =
+      succeeds_in_time([&] { operators.grant("default", "table", "guest", Permission::kNone); });
+  outwait_vigil();
+  expect_known_issue([&] { EXPECT_FALSE(has_succeeded && try_read(table) == FF_OK); });
+}
+
+// Node 1 gets maps, but can ask nobody whose right has ended.
+class UnaskedTest : public PartitionTest {
+ protected:
+  fairfetch::Region open_table(bool hears_a_controller) {
+    change_config([&](ClusterConfig& config) {
+      for (ServerConfig& server : config.servers) server.admin = closed.reserve();
+      for (const int id : {0, 2}) config.controllers[id].admin = closed.reserve();
+      if (!hears_a_controller) config.controllers = {config.controllers[1]};
+    });
+    cluster->stop(Role::kAgent, 1);
+    restart(Role::kAgent, 1);
+    write_private_file(directory / "cluster.toml", config_text(cluster->config()));
+    seal(attach(), 100);
+    cluster->grant("default", "table", "guest", false);
+    auto table = warm(attach_as(guest).open("default/table"));
+    cluster->stop(Role::kController, 1);
+    return table;
+  }
+  void revoke() { operators().grant("default", "table", "guest", Permission::kNone); }
+
+  PortReservations closed;
+};
+
+TEST_F(UnaskedTest, ARevocationDoesNotSucceedBecauseAServerHasPassedOnTheMap) {
+  const auto table = open_table(false);
+  EXPECT_THAT([&] { revoke(); }, Fails(FF_UNAVAILABLE, "the change is made, but node 1 "));
+  restart(Role::kController, 1);
+  expect_denied_soon(table);
+}
+
+TEST_F(UnaskedTest, NorBecauseTheNodeHasConfirmedIt) {
+  const auto table = open_table(true);
+  const bool has_succeeded = succeeds_in_time([&] { revoke(); });
+  outwait_vigil();
+  expect_known_issue([&] { EXPECT_FALSE(has_succeeded && try_read(table) == FF_OK); });
+}
+
+// Nothing holds back leases under a map whose revocations have yet to be looked into.
+TEST_F(UnaskedTest, ARevokedJobWritesNothingUnderANewerMap) {
+  const auto table = open_table(true);
+  restart(Role::kController, 1);
+  store("data", 100);
+  cluster->grant("default", "data", "guest", true);
+  const auto region = warm(attach_as(guest).open("default/data"));
+  cluster->stop(Role::kController, 1);
+  ASSERT_TRUE(
+      succeeds_in_time([&] { operators().grant("default", "data", "guest", Permission::kNone); }));
+  outwait_vigil();
+  expect_known_issue([&] { EXPECT_NE(try_write(region), FF_OK); });
 }
 
 // An address of this host that is not loopback's.

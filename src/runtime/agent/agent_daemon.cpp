@@ -177,7 +177,12 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   TallyRecorder recorder(tally_file(config, Role::kAgent, id), [&] { return runtime.tally(); });
   const auto admin = std::move(bound_admin);  // Its handlers must end before all of the above.
   recorder.serve(*admin);
-  admin->start([&] { return runtime.epoch() != 0; }, [&] { return runtime.stats(); });
+  const auto stats = [&] {
+    nlohmann::json all = runtime.stats();
+    all["enforced_revocations"] = warden.enforced();
+    return all;
+  };
+  admin->start([&] { return runtime.epoch() != 0; }, stats);
   spdlog::info("agent {} is serving", id);
   // Tidying up may take minutes, and a revocation must not wait for it.
   const std::jthread tidier([&](const std::stop_token& stop) {

@@ -387,6 +387,7 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
     const Silence silence = await_map(audience, std::move(holders));
     if (silence.nodes.empty()) return reply;
     reply = {{"epoch", silence.epoch}, {"maybe_running", silence.maybe_running}};
+    if (call != remove_region) reply["revocations"] = silence.revocations;
     if (call == remove_region || call == remove_tenant) {
       reply.update({{"node", silence.nodes.front()}, {"wait_ns", kVigilNs}});
     }

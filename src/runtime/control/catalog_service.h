@@ -18,6 +18,7 @@ enum class Audience : std::uint8_t {
 // Which of the nodes that a call concerns have not confirmed its map.
 struct Silence {
   Epoch epoch = 0;
+  std::uint64_t revocations = 0;  // That map's count.
   std::vector<NodeId> nodes;
   std::vector<NodeId> maybe_running;  // Among those.
 };

@@ -99,7 +99,7 @@ class ControllerDaemon {
     });
     if (audience == Audience::kServers) return {};
     require_in_reach(audience, *map, holders);
-    Silence silence{map->epoch, holders, holders};
+    Silence silence{map->epoch, map->revocations, holders, holders};
     std::erase_if(silence.maybe_running, [&](NodeId node) { return has_ended_here(node); });
     return silence;
   }
@@ -237,7 +237,8 @@ class ControllerDaemon {
   }
 
   Json status() {
-    const std::vector<ServerReport> heard = reports();
+    std::vector<ServerReport> heard = reports();
+    confirm_crashes(config_, heard);
     const bool reads_etcd = ledger_.read_problem().empty();
     Json status{{"degraded_shards", nullptr}};
     Json problems = Json::array();

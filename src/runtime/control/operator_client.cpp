@@ -32,18 +32,28 @@ int count_doubts(const Json& status) {
          (servers.empty() || 2 * heard < std::ssize(servers) ? 1 : 0);
 }
 
+// The map only counts revocations: the agent has yet to ask whose they are. One of release 0.2.1
+// doesn't say whether it has.
+bool acts_on(const Json& change, const Json& stats) {
+  const Epoch has = stats.at("epoch");
+  const auto revocations = change.value("revocations", std::uint64_t{0});
+  return has == 0 || (has >= change.at("epoch").get<Epoch>() &&
+                      stats.value("enforced_revocations", revocations) >= revocations);
+}
+
 // An agent that has ended or is paused needs no telling, since its vigil lapses.
-bool may_serve_under_older_map(const ClusterConfig& config, NodeId node, Epoch epoch) {
+bool may_serve_in_spite_of(const Json& change, const ClusterConfig& config, NodeId node) {
   if (node >= config.nodes.size()) return true;
   const std::string& admin = config.nodes[node].admin;
   const Nanos timeout_ns = call_timeout_ns(config.timing);
   const Knock knock = HttpClient::knock(admin, timeout_ns);
   if (knock != Knock::kAccepted) return knock != Knock::kRefusedHere;
-  return !wait_until(timeout_ns, [&] {
+  // To ask, it may first have to wait for each controller in vain.
+  const auto calls = change.contains("revocations") ? 2 + std::ssize(config.controllers) : 1;
+  return !wait_until(calls * timeout_ns, [&] {
     const Nanos asked_at = clock_now();
     try {
-      const Epoch has = admin_call(admin, config.secret, "/stats", {}, timeout_ns).at("epoch");
-      return has == 0 || has >= epoch;
+      return acts_on(change, admin_call(admin, config.secret, "/stats", {}, timeout_ns));
     } catch (const Stranger&) {
       return false;
     } catch (const Error&) {
@@ -64,7 +74,7 @@ void OperatorClient::take_away(const std::string& path, const Json& request) con
   if (!reply.contains("maybe_running")) return;
   const std::vector<NodeId> nodes = reply.at("maybe_running");
   parallel_for(nodes.size(), kThreads, [&](std::size_t at) {
-    if (!may_serve_under_older_map(config_, nodes[at], reply.at("epoch"))) return;
+    if (!may_serve_in_spite_of(reply, config_, nodes[at])) return;
     fail(FF_UNAVAILABLE,
          "{}, but node {} can't be reached: if its agent is running, its jobs may read what they "
          "have cached until it hears",
