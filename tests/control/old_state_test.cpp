@@ -1,6 +1,9 @@
 // Parts of a cluster that come back from a backup, while others have gone on.
+#include <numeric>
+
 #include "control/deployment_fixture.h"
 #include "known_issue.h"
+#include "runtime/agent/write_notes.h"
 
 namespace ff {
 namespace {
@@ -297,6 +300,54 @@ TEST_F(OldState, WhatWasWrittenBeforeTheBackupStays) {
   write(*own, 0, 2);
   back_up_and_restore_after([&] { EXPECT_EQ(read(open_in_worker(), 0), 2); });
   EXPECT_EQ(read(*own, 0), 2);
+}
+
+TEST_F(OldState, TheNotesOfWritesGoWithTheClusterUnlessAProgramLivesOn) {
+  start_program();
+  stop_and_start();
+  write(*own, 0, 2);
+  cluster->erase();
+  EXPECT_EQ(WriteNotes::files_of(directory).size(), 1);
+  own.reset();
+  program.reset();
+  up();
+  cluster->erase();
+  EXPECT_THAT(WriteNotes::files_of(directory), testing::IsEmpty());
+}
+
+TEST_F(OldState, TheyAlsoGoWithAClusterThatEndsWithItsOwner) {
+  start_program();
+  stop_and_start();
+  write(*own, 0, 2);
+  own.reset();
+  program.reset();
+  ASSERT_EQ(WriteNotes::files_of(directory).size(), 1);
+  cluster.reset();
+  EXPECT_THAT(WriteNotes::files_of(directory), testing::IsEmpty());
+}
+
+TEST_F(OldState, TheyStayWithinABoundAndKeepWhatMatters) {
+  constexpr FullRegionId kLasting = 1;
+  constexpr std::size_t kEach = 16'000;
+  const Term first{1, 11};
+  Registration start{.term = first, .terms = {first}, .hidden = {kLasting}};
+  WriteNotes(directory, start).note_write(kLasting);
+  for (int round = 0; round < 20; ++round) {
+    const FullRegionId last = start.hidden.back();
+    start.hidden.resize(1 + kEach);
+    std::iota(start.hidden.begin() + 1, start.hidden.end(), last + 1);
+    WriteNotes notes(directory, start);
+    for (std::size_t at = 1; at <= kEach; ++at) notes.note_write(start.hidden[at]);
+    EXPECT_LE(fs::file_size(WriteNotes::files_of(directory).at(0)),
+              24 * (2 * WriteNotes::kKeptNotes + kEach));
+  }
+  const FullRegionId gone = start.hidden[1] - 3 * kEach;
+  const Term other{1, 12};
+  const Registration restored{.term = other, .terms = {other}, .hidden = {kLasting, gone}};
+  const WriteNotes notes(directory, restored);
+  EXPECT_EQ(notes.verdict(kLasting), WriteNotes::Verdict::kRolledBack);
+  EXPECT_EQ(notes.verdict(gone), WriteNotes::Verdict::kRolledBack);
+  WriteNotes::erase(directory);
 }
 
 class OldMarks : public OldState {

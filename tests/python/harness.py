@@ -37,6 +37,7 @@ def local_cluster(*options: object, slowdown: int = 4) -> Iterator[None]:
             yield
         finally:
             attempt(FAIRFETCH, "cluster", "down")
+            attempt(FAIRFETCH, "cluster", "down", "--erase")  # Not all is in the folder.
             os.environ.clear()
             os.environ.update(before)
 

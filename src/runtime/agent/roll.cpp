@@ -1,6 +1,7 @@
 #include "runtime/agent/roll.h"
 
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -20,7 +21,10 @@ constexpr off_t kJobs = off_t{1} << 62;
 off_t byte_of(FullRegionId region) { return kRegions + static_cast<off_t>(region % kRegions); }
 off_t byte_of(const JobRef& job) { return kJobs + static_cast<off_t>(job.key % kRegions); }
 
+constexpr off_t kAnyByte = -1;
+
 flock range(short type, off_t byte) {
+  if (byte == kAnyByte) return {.l_type = type, .l_whence = SEEK_SET};
   return {.l_type = type, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
 }
 
@@ -76,6 +80,18 @@ void Signature::disown(FullRegionId region) const { unlock_byte(file_, byte_of(r
 void Signature::join(const JobRef& job) const { lock_byte(file_, byte_of(job)); }
 void Signature::hold(RegionId region) const { lock_byte(file_, hold_byte(region)); }
 void Signature::let_go(RegionId region) const { unlock_byte(file_, hold_byte(region)); }
+
+bool is_anyone_on_rolls(const std::filesystem::path& directory) {
+  const auto has_lock = [](const std::filesystem::path& folder, const char* pattern) {
+    std::error_code missing;
+    return std::ranges::any_of(std::filesystem::directory_iterator(folder, missing),
+                               [&](const auto& entry) {
+                                 return fnmatch(pattern, entry.path().filename().c_str(), 0) == 0 &&
+                                        may_be_locked(entry.path(), kAnyByte);
+                               });
+  };
+  return has_lock(directory, "agent-*.roll-*") || has_lock(directory / "heirs", "agent-*");
+}
 
 Roll::Roll(const std::filesystem::path& directory, NodeId node)
     : stem_(directory / fmt::format("agent-{}.roll-", node)),

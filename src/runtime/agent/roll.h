@@ -34,6 +34,9 @@ class Signature {
   Owner owner_;
 };
 
+// Whether a process that has attached to any agent of this folder may still live.
+[[nodiscard]] bool is_anyone_on_rolls(const std::filesystem::path& directory);
+
 // Thread-safe.
 class Roll {
  public:

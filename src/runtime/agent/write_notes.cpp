@@ -5,6 +5,8 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include "base/files.h"
+#include "runtime/agent/roll.h"
 #include "runtime/control/crypto.h"
 
 namespace ff {
@@ -13,25 +15,46 @@ namespace {
 // No map ever has it, whereas a term that was lost passes for an old one in the end.
 constexpr Term kLost{std::numeric_limits<Epoch>::max(), 1};
 
+constexpr const char* kSharedMemory = "/dev/shm";
+
 // A copy of the cluster in another folder has notes of its own.
-std::string name_of(const std::filesystem::path& directory, const Registration& start) {
+std::string prefix_of(const std::filesystem::path& directory) {
   const std::string folder = (absolute(directory) / "").lexically_normal();
-  return fmt::format("/fairfetch-{:016x}.writes",
-                     hash_number(fmt::format("{} {} {}", start.cluster_id, start.node, folder)));
+  return fmt::format("fairfetch-{:016x}-", hash_number(folder));
 }
 
 }  // namespace
 
+std::vector<std::filesystem::path> WriteNotes::files_of(const std::filesystem::path& directory) {
+  const std::string prefix = prefix_of(directory);
+  std::error_code missing;
+  std::vector<std::filesystem::path> files;
+  for (const auto& entry : std::filesystem::directory_iterator(kSharedMemory, missing)) {
+    if (entry.path().filename().string().starts_with(prefix)) files.push_back(entry);
+  }
+  return files;
+}
+
+void WriteNotes::erase(const std::filesystem::path& directory) {
+  if (is_anyone_on_rolls(directory)) return;
+  for (const std::filesystem::path& file : files_of(directory)) unlink(file.c_str());
+}
+
 WriteNotes::WriteNotes(const std::filesystem::path& directory, const Registration& start)
-    : start_(start), name_(name_of(directory, start)) {
+    : start_(start),
+      name_(
+          fmt::format("/{}{:016x}-{}.writes", prefix_of(directory), start.cluster_id, start.node)) {
   try {
     open_file(0);
   } catch (const Error& error) {
     spdlog::warn("can't tell whether a restore has undone programs' writes: {}", error.what());
   }
+  std::vector<Note> notes;
   for (Note note; read(file_.get(), &note, sizeof note) == sizeof note;) {
     if (covers(note.region)) latest_[note.region] = note.written_in;
+    notes.push_back(note);
   }
+  if (notes.size() > 2 * kKeptNotes) shorten(std::span(notes).last(kKeptNotes));
   for (const auto& [region, term] : latest_) {
     if (term != kLost && start_.has_lost(term)) add({region, kLost});
   }
@@ -45,6 +68,18 @@ void WriteNotes::open_file(int flags) {
   check_system(file.get() < 0 ? -1 : fstat(file.get(), &status), "/dev/shm" + name_);
   if (status.st_uid != geteuid()) fail(FF_DENIED, "/dev/shm{} is another user's", name_);
   file_ = std::move(file);
+}
+
+// A region that is gone may come back with a backup, so the newest of those stay too.
+void WriteNotes::shorten(std::span<const Note> newest) try {
+  std::vector<Note> kept(newest.begin(), newest.end());
+  for (const auto& [region, term] : latest_) kept.push_back({region, term});
+  write_private_file(kSharedMemory + name_,
+                     {reinterpret_cast<const char*>(kept.data()), kept.size() * sizeof(Note)});
+  file_ = {};
+} catch (const std::exception& error) {
+  spdlog::warn("can't shorten the notes of programs' writes: {}", error.what());
+  file_ = {};
 }
 
 bool WriteNotes::covers(FullRegionId region) const {

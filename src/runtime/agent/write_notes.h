@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <mutex>
+#include <span>
 
 #include "base/file_descriptor.h"
 #include "runtime/catalog_client.h"
@@ -20,6 +21,14 @@ class WriteNotes {
     kWhole,       // The cluster has every write.
     kRolledBack,  // A restore has undone some.
   };
+
+  // A start that finds over twice as many keeps the newest, and those of regions that it covers.
+  static constexpr std::size_t kKeptNotes = 65'536;
+
+  // Those of all the agents that have had this folder.
+  static std::vector<std::filesystem::path> files_of(const std::filesystem::path& directory);
+  // Deletes them, unless a program lives that a restore could give old bytes. No agent may run.
+  static void erase(const std::filesystem::path& directory);
 
   // `start` must outlast it.
   WriteNotes(const std::filesystem::path& directory, const Registration& start);
@@ -38,6 +47,7 @@ class WriteNotes {
   };
 
   void open_file(int flags);
+  void shorten(std::span<const Note> newest);
   void add(const Note& note);
 
   const Registration& start_;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fnmatch.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -9,6 +10,7 @@
 #include <fstream>
 
 #include "base/files.h"
+#include "runtime/agent/write_notes.h"
 #include "runtime/local/local_etcd.h"
 
 namespace ff {
@@ -53,6 +55,7 @@ void copy_folder(const fs::path& from, const fs::path& to) {
 }
 
 void erase_files(const fs::path& folder) {
+  WriteNotes::erase(folder);
   const std::string daemon = "@(etcd|controller|server|agent)-+([0-9])";
   remove_matches(folder, daemon +
                              ".@(mark|sock|pulse|roll?(-+([0-9]))|tally|owner|data?(.partial|.@("
@@ -74,8 +77,17 @@ void erase_files(const fs::path& folder) {
 
 }  // namespace
 
-ClusterDirectory::ClusterDirectory(const fs::path& wanted)
-    : path_(wanted.empty() ? scratch_.emplace().path() : fs::absolute(wanted)) {}
+ClusterDirectory::ClusterDirectory(const fs::path& wanted, bool detached)
+    : path_(wanted.empty() ? scratch_.emplace().path() : fs::absolute(wanted)),
+      detached_(detached) {}
+
+ClusterDirectory::~ClusterDirectory() {
+  try {
+    if (!detached_ && !has_running_daemon(path_)) WriteNotes::erase(path_);
+  } catch (const std::exception& error) {
+    spdlog::warn("can't delete the agents' notes: {}", error.what());
+  }
+}
 
 void ClusterDirectory::create() const {
   if ((path_ / "agent-4095.sock").string().size() >= sizeof(sockaddr_un::sun_path)) {

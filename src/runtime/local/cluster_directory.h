@@ -12,7 +12,11 @@ namespace ff {
 class ClusterDirectory {
  public:
   // Empty: a temporary one, which goes with this object.
-  explicit ClusterDirectory(const std::filesystem::path& wanted);
+  // Unless the cluster is `detached`, so does what its agents keep outside the folder.
+  ClusterDirectory(const std::filesystem::path& wanted, bool detached);
+  ClusterDirectory(const ClusterDirectory&) = delete;
+  ClusterDirectory& operator=(const ClusterDirectory&) = delete;
+  ~ClusterDirectory();
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] std::filesystem::path config_file() const { return path_ / "cluster.toml"; }
@@ -31,6 +35,7 @@ class ClusterDirectory {
  private:
   std::optional<ScratchDirectory> scratch_;
   std::filesystem::path path_;
+  bool detached_;
 };
 
 }  // namespace ff

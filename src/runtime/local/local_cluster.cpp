@@ -31,7 +31,8 @@ class LocalCluster::Impl {
 
  public:
   Impl(const fs::path& directory, const fs::path& program, bool detached)
-      : directory_(directory), daemons(config, operators, directory_, program, detached) {}
+      : directory_(directory, detached),
+        daemons(config, operators, directory_, program, detached) {}
 
   void load() {
     config = load_config(config_file());
