@@ -27,7 +27,8 @@ def bounds(servers: int, changes: int, writes: int, crashes: int, *options: str)
     return (
         f"SERVERS={servers} CHANGES={changes} WRITES={writes} CRASHES={crashes} "
         f"RESUMES={int(caching and crashes > 0)} CACHING={int(caching)} "
-        f"PATCHES={int('patches' in options)} RECEIPTS={int('receipts' in options)}"
+        f"PATCHES={int('patches' in options)} RECEIPTS={int('receipts' in options)} "
+        f"SEEDS={int('seeds' in options)}"
     )
 
 
@@ -43,6 +44,7 @@ RECONFIGURATION = {
     bounds(2, 3, 2, 0, "patches"): "NEW_VERSION_FOR_OLD_BLOCK RECORDS_TRAVELLING_WITH_BLOCK "
     "REPLACING_RECORDS",
     bounds(3, 2, 1, 2, "caching", "receipts"): "BACKUP_RECEIPT EPOCH_CHECK_FOR_RECEIPT",
+    bounds(3, 3, 1, 1, "seeds"): "",
 }
 DEEP = {
     bounds(3, 4, 1, 1): "KEEPING_THE_MERGING_BACKUP",
@@ -52,6 +54,7 @@ DEEP = {
     bounds(3, 3, 1, 2, "caching", "receipts"): "",
     bounds(3, 2, 2, 2, "receipts"): "",
     bounds(2, 3, 2, 1, "patches", "receipts"): "",
+    bounds(2, 3, 2, 0, "patches", "seeds"): "",
     bounds(2, 4, 2, 2): "",
     bounds(2, 4, 2, 2, "patches"): "",
 }

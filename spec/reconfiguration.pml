@@ -18,6 +18,7 @@
  *   PATCHES  0: write w, counted from 0, replaces the block with the value w + 1
  *            1: it adds BIT(w) to the block, so the value tells which writes it contains
  *   RECEIPTS 1: a write may end on its two copies' receipts
+ *   SEEDS    1: a primary may seed a block. Only mending needs that, but sound blocks get it too
  */
 #define NONE 3      /* No server. */
 #define EMPTY 4     /* No value. */
@@ -251,9 +252,20 @@ inline end_by_receipts() {
 #define PULLS(s, t) (BACKUP(s) == s && seen[s].filling && FENCED(t) && \
                      (SOURCES(s) & ~copy[s].pulled & BIT(t)) && AT(t, seen[s].epoch))
 
+#define MAY_SEED(s, t) (SEEDS && SERVES(s) && !CURRENT(s) && !LOST(s) && BACKUP(s) == t && \
+                        ACCEPTS(t, seen[s].epoch))
+/* The backup gets the block as it stands, in this epoch. So does the primary, if it hears back. */
+inline seed(s, t, is_heard) {
+  from = copy[s].version; copy[s].version = seen[s].epoch * 4 + SEQUENCE(s);
+  take_block(t, s, copy[s].doubtful);
+  if :: !is_heard -> copy[s].version = from :: else fi
+}
+
 /* s hands the block to t, with or without hearing back; s pulls it from t; s ends that pull. */
 #define PAIR_STEPS(s, t) \
   PATCH_STEPS(s, t, 0) PATCH_STEPS(s, t, WRITES - 1) \
+  :: d_step { MAY_SEED(s, t) -> seed(s, t, false) } \
+  :: d_step { MAY_SEED(s, t) -> seed(s, t, true) } \
   :: d_step { REPLICATES(s, t) -> take_block(t, s, 0) } \
   :: d_step { REPLICATES(s, t) -> take_block(t, s, 0); \
        EACH_WRITE { forget_patch(s, i) }; copy[s].doubtful = 0; invalidate(s) } \
@@ -303,13 +315,23 @@ inline promote(n) {
   set_backup(n)
 }
 
+#ifdef WITHOUT_KEEPING_THE_MERGING_BACKUP
+#define KEEP_BACKUP skip
+#else
+#define KEEP_BACKUP map.bases = map.bases | BIT(map.backup)
+#endif
 /* A merging backup with no room hands over to n, which may be a gone primary's successor. */
 inline hand_over_merge(n) {
-#ifndef WITHOUT_KEEPING_THE_MERGING_BACKUP
-  map.bases = map.bases | BIT(map.backup);
-#endif
+  KEEP_BACKUP;
   if :: map.primary_gone -> map.primary = map.backup :: else fi;
   set_backup(n)
+}
+
+#define MAY_BEGIN_MERGE (MAY_CHANGE && map.filling && map.bases && !map.merging && MAY_MERGE)
+#define IS_OLD_COPY(n) (n != NONE && (map.bases & BIT(n)) && n != map.backup && n != map.primary)
+/* A merge may begin on a base, which then pulls what the backup has. */
+inline merge_on(n) {
+  KEEP_BACKUP; map.merging = 1; set_backup(n)
 }
 
 /* Every change that picks a new backup n, which may be NONE. */
@@ -317,6 +339,7 @@ inline hand_over_merge(n) {
   :: d_step { MAY_CHANGE && n != map.backup && (FULL || (map.merging && FILLED)) -> promote(n) } \
   :: d_step { MAY_CHANGE && map.merging && n != NONE && n != map.backup && \
               (n != map.primary || map.primary_gone) -> hand_over_merge(n) } \
+  :: d_step { MAY_BEGIN_MERGE && IS_OLD_COPY(n) -> merge_on(n) } \
   :: d_step { MAY_CHANGE && n != map.backup && n != map.primary && !map.merging && \
               !map.primary_gone -> \
        if :: FULL || (map.backup != NONE && map.bases) -> \
@@ -327,9 +350,12 @@ inline hand_over_merge(n) {
 /* A server that has been silent restarts, with its saved data or none, and joins again. */
 #define JOIN_STEPS(s) \
   :: d_step { MAY_CHANGE && resumes < RESUMES -> resumes++; RESUME(s); map.epoch++; learn(s, map) } \
-  :: d_step { MAY_CHANGE && crashes < CRASHES -> crashes++; join(s) }
+  :: d_step { MAY_CHANGE && crashes < CRASHES -> crashes++; join(s, NONE) } \
+  :: d_step { MAY_CHANGE && crashes < CRASHES && !map.merging && map.filling && s == map.primary -> \
+       crashes++; join(s, (3 - s - map.backup)) }
 
-inline join(s) {
+/* If a merge begins, it does so on n if that is a base. */
+inline join(s, n) {
   wipe(s); orphaned = orphaned || (lessors & BIT(s)); lessors = lessors & ~BIT(s);
   if :: map.bases & BIT(s) -> map.bases = 0 :: else fi;
   if :: s == map.backup -> map.bases = 0; map.filling = 1 :: else fi;
@@ -341,7 +367,11 @@ inline join(s) {
        assert(crashes > 1);
        map.primary_gone = 0; map.solo = 0; map.reset = map.epoch + 1; set_backup((map.primary + 1) % SERVERS)
   :: else ->
-       if :: map.merging && map.backup == NONE -> set_backup((map.primary + 1) % SERVERS) :: else -> map.epoch++ fi
+       if
+       :: map.merging && map.backup == NONE -> set_backup((map.primary + 1) % SERVERS)
+       :: map.merging && map.backup != NONE && IS_OLD_COPY(n) -> from = n; merge_on(from)
+       :: else -> map.epoch++
+       fi
   fi;
   learn(s, map)
 }
@@ -363,8 +393,7 @@ active proctype cluster() {
   :: d_step { FILLED && !map.merging -> map.filling = 0; map.bases = 0; map.solo = 0 }
   :: d_step { MAY_CHANGE && FULL ->
        from = map.primary; map.primary = map.backup; map.backup = from; map.epoch++ }
-  :: d_step { MAY_CHANGE && map.filling && map.bases && !map.merging && MAY_MERGE ->
-       map.merging = 1; map.epoch++ }
+  :: d_step { MAY_BEGIN_MERGE -> map.merging = 1; map.epoch++ }
   :: d_step { MAY_CHANGE && map.merging && !map.primary_gone -> map.merging = 0; map.epoch++ }
   :: d_step { GIVES_RECEIPT -> end_by_receipts() }
   :: d_step { cached != EMPTY -> observe(cached) }
