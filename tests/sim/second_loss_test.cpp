@@ -2,7 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "controller/transitions.h"
-#include "sim/scripted_cluster.h"
+#include "known_issue.h"
+#include "sim/scripted_job.h"
 
 namespace ff::sim {
 namespace {
@@ -57,6 +58,17 @@ TEST_F(SecondLoss, IsSafeWhileTheFirstServersJoinIsOnItsWay) {
   cluster_.wait(kSecond);
   cluster_.servers[idle_].start(nullptr);
   crash_two_and_expect_no_loss();
+}
+
+// Here the first fault is a flipped bit.
+TEST_F(SecondLoss, IsSafeOnceNothingIsDegradedAfterDamageThatNobodyReads) {
+  flip_a_bit(cluster_.servers[shard_.backup], 0, key_, 0);
+  cluster_.wait(60 * kSecond);
+  ASSERT_TRUE(cluster_.await_whole());
+  cluster_.servers[shard_.primary].stop(false);
+  cluster_.servers[shard_.primary].start(nullptr);
+  cluster_.wait(5 * kSecond);
+  expect_known_issue([&] { EXPECT_EQ(cluster_.read(key_), (ScriptedCluster::Answer{FF_OK, 7})); });
 }
 
 }  // namespace
