@@ -23,4 +23,14 @@ A revocation used to concern every node on which the tenant had any sealed regio
 | An agent that hears nobody lets its vigil lapse | Cached sealed blocks must outlast all other daemons, and behind a firewall it can't tell their end from a cut. |
 | A stopping agent records that in the catalog | It would spare the commands a node that was stopped cleanly, but each stop would wait for etcd. |
 
-**Left.** The node itself still serves: [the attempts at that](revocation-leaves-open-handles.md) did more harm. A command also succeeds if the agent is paused as well as cut off, or has the map and then can't ask whose right has ended.
+**Left.** The node itself still serves: [the attempts at that](revocation-leaves-open-handles.md) did more harm. The command still succeeds in these cases. The first two are from review of the code, and the others from independent testing of the fix.
+
+| case | test | why it is left |
+|---|---|---|
+| The agent is paused as well as cut off. | `CutOffTest.NorIfItIsPausedJustThen` | The command can't tell it from one that is only paused, for which it must succeed. An agent that waited for news without end would stop open regions in an outage. |
+| It confirms the map to the controller, and then can't ask whose right has ended. | `UnaskedTest.NorBecauseTheNodeHasConfirmedIt` | Not tried: asking every holder, which would make each revocation wait up to a second, and need every admin port. |
+| Its admin port has no host in the cluster file, so the command knocks at its own loopback. | `CutOffTest.NorIfItsAdminPortIsTakenForOneOfThisHost` | Not tried: trusting loopback only if the node's life sign is in this host's folder. |
+| The job has a replaced version, whose hold lapses after `reap_after_ms` of silence. | None | Not tried: keeping a lapsed hold's name for the commands. |
+
+**A map that came through a server** also passed for a revocation in force. The agent now reports the count that it has enforced, and the command waits for that, for two calls' time and one more for each controller.
+The test is `UnaskedTest.ARevocationDoesNotSucceedBecauseAServerHasPassedOnTheMap`.

@@ -14,7 +14,11 @@ A handle with a lost term is still refused. Its region is deleted only if the no
 
 **Test.** `OldState.NorOfWhatAWorkerHasWritten`, which was an expected failure, `NorDoesANewWorkerThatIsTheFirstToAsk`, `NorOfARegionThatItHasPublishedSince` and `NorIfItIsTheFirstToComeBackToTheNextAgent`. `WhatWasWrittenBeforeTheBackupStays` guards the other side.
 
-**Cost.** Each write looks in a table that is empty unless the job has outlived an agent. The file grows by 24 bytes for each such region and start, and stays until the host restarts. A refused owner's region that is whole stays until that process ends.
+**Cost.** Each write looks in a table that is empty unless the job has outlived an agent. The file grows by 24 bytes for each such region and start. A refused owner's region that is whole stays until that process ends.
+
+**Caused by the fix.** Review showed that each erased cluster left its files, and that they had no bound. `cluster down --erase` now deletes them, unless a process holds a lock on a roll: an erase may be the first step of a restore.
+It can't see a process whose roll an earlier restore has replaced. A start cuts a file of over 131,072 records to the newest 65,536, and those of regions that are still hidden. Dropping all others would be wrong, since a backup brings a deleted region back.
+The tests are `OldState.TheNotesOfWritesGoWithTheClusterUnlessAProgramLivesOn` and the two after it.
 
 **Not chosen.**
 

@@ -28,3 +28,11 @@ shards that fit. `FitsWhereEachServerHasFewShards` failed without that.
 **Left open.** If the moves take longer than the agent waits, a write still gets `FF_FULL`, and succeeds when it is tried again
 (`SoDoesEveryOneWhileShardsAreSlowToMove`). Longer patience can't pass that test, where one commit takes the write's whole timeout. Two ideas were not built: balancing
 by what regions have reserved before a create returns, and dealing each run of extents out evenly, which changes the layout and does nothing for many small regions. The bound on whole shards takes no account of hosts, and `drain` doesn't use it: it then waits for a server.
+
+Two ways were then counted on that test's map, for 1,000 regions of 643 extents. A server refuses at about 126 of its 130 blocks. Neither was built into the product.
+
+| placement | regions that take a server past 126 | most on one | why not |
+|---|---|---|---|
+| Hashed, as now | 256 | 143 | |
+| Extents dealt out in turn, from a hashed start | 0 | 111 | Saved blocks are found by the hash. A mark on new regions changes the wire and etcd's format, and daemons of 0.2.1 could no longer run beside new ones. |
+| The catalog takes the most even of four ids | 4 | 128 | It doesn't end the bug, and costs a pass over the region's extents for each id. |

@@ -29,4 +29,7 @@ The tests are `ControllerTest.AServerHasCrashedIfItHangsUpWithNoWordOfASave` and
 
 As an expected failure, `ButNotIfThatWordWasLost` closed the link at once, which is all that a controller sees of a crash too. It now has the server's wait.
 A stop takes a round trip where it took 20 ms, and 0.4 s if a controller is silent or of an earlier release. Telling a FIN from a reset was dropped on paper: a killed process with unread input sends a reset too.
-A server whose link is reset, and that is then cut off, still passes for crashed until it is heard again.
+
+**Two more.** Review of the code showed that a server whose link is reset, and that is then cut off, passed for crashed. Independent testing showed the same of a clean stop while the controller was paused: it woke, read old heartbeats, and saw the link end before the last word.
+A closed link proves too little, so `status` now also needs the server's admin port to refuse on loopback, and no saved file in the folder. A refusal from another host was not trusted, since a firewall that rejects resets the link and refuses too.
+The test is `RoomStatusTest.AServerWhoseLinkWasOnlyResetHasNotCrashed`. The cost: after a crash on another host, a shard with a block that has no sound copy stays degraded until that server is started, as after a power loss.
