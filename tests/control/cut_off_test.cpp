@@ -392,6 +392,22 @@ TEST_F(CutOffTest, NorIfItsAdminPortIsTakenForOneOfThisHost) {
   expect_known_issue([&] { EXPECT_FALSE(has_succeeded && try_read(table) == FF_OK); });
 }
 
+TEST_F(CutOffTest, NorIfItsHoldOnAReplacedVersionHasLapsed) {
+  seal(attach(), 100);
+  cluster->grant("default", "table", "guest", false);
+  const auto table = warm_patiently(attach_as(guest).open("default/table"));
+  seal(attach(), 200);
+  change_config([](ClusterConfig& config) { config.reap_after_ns = 3 * kSecond; });
+  fs::remove(directory / "run" / "agent-1.life");  // As from another host.
+  const ClusterConfig config = cut_off_all_but({0, 1, 2});
+  const OperatorClient operators(config);
+  ASSERT_TRUE(wait_until(kPatience, [&] { return operators.status().value("regions", 0) == 1; }));
+  const bool has_succeeded =
+      succeeds_in_time([&] { operators.grant("default", "table", "guest", Permission::kNone); });
+  outwait_vigil();
+  expect_known_issue([&] { EXPECT_FALSE(has_succeeded && try_read(table) == FF_OK); });
+}
+
 // Node 1 gets maps, but can ask nobody whose right has ended.
 class UnaskedTest : public PartitionTest {
  protected:
