@@ -81,10 +81,6 @@ class Agent final : public Machine {
   void pass(Job& job, std::span<const BlockKey> keys, Nanos now);
   // The recent round trip of a demand read.
   [[nodiscard]] Nanos miss_ns() const { return fetches_.miss_ns(); }
-  // How many blocks' worth its jobs' reads wait for.
-  [[nodiscard]] std::size_t awaited_blocks() const {
-    return fetches_.awaited() + node_.awaited_piece_bytes / kBlockBytes;
-  }
   [[nodiscard]] bool is_beside_prefetches(const Job& job, Nanos now) const {
     return node_.prefetchers.has_other_than(job.tenant, now);
   }

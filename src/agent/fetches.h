@@ -67,7 +67,6 @@ class Fetches {
   void cancel(Job& job, RegionId region, Nanos now);
   void retry_blocked(Nanos now);
   void advance(Nanos now);
-  [[nodiscard]] std::size_t awaited() const { return awaited_.size(); }
   [[nodiscard]] Nanos miss_ns() const { return std::max(miss_ns_, least_miss_ns_); }
   [[nodiscard]] Nanos next_due() const { return has_new_batch_ ? 0 : next_check_; }
 

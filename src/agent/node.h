@@ -101,7 +101,6 @@ struct Node {
   std::shared_ptr<Admission> admission;
   Prefetchers prefetchers;
   std::map<TenantId, TenantLoad> loads;
-  std::size_t awaited_piece_bytes = 0;  // Of all those.
   std::map<JobId, Job> jobs;
   absl::flat_hash_map<RegionId, absl::InlinedVector<Job*, 2>> readers;  // See Reclaimer.
   AgentCounters counters;

@@ -177,7 +177,6 @@ void PieceFetches::finish_if_done(Batch& batch) {
 
 void PieceFetches::finish(Batch& batch, ff_status status) {
   batch.job->load.awaited_piece_bytes -= batch.load_bytes;
-  node_.awaited_piece_bytes -= batch.load_bytes;
   batch.job->port.complete(batch.read.token, status, {});
   if (std::ranges::find(unindexed_, batch.job) == unindexed_.end()) unindexed_.push_back(batch.job);
   const Id id = batch.id;  // The key must outlive its entry.

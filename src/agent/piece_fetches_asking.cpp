@@ -57,7 +57,6 @@ void PieceFetches::read(Job& job, PieceRead read, Nanos now) {
     batch.unasked[pieces.size() - 1 - index] = index;
   }
   job.load.awaited_piece_bytes += batch.load_bytes;
-  node_.awaited_piece_bytes += batch.load_bytes;
   batch.lane = job.load.lane(node_.options.single_reads);
   batch.looks_again = batch.lane == Lane::kDemand || job.pieces.is_hinting();
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);

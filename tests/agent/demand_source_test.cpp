@@ -67,7 +67,7 @@ class PausedAgent : public testing::Test, public StubHost {
   Channel& channel_ = channels_[0];
   Agent agent_{{}, *this, *leases_};
   PlannerSource planner_{*this, agent_, 0};
-  DemandSource demand_{*this, agent_, {}};
+  DemandSource demand_{*this, agent_};
 
  private:
   Nanos enter() override { return locked_at_; }

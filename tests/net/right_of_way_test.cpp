@@ -22,14 +22,5 @@ TEST(RightOfWay, LastsForOneReadAndLeavesBulkWorkHalfTheTime) {
   EXPECT_NEAR(static_cast<double>(given_ns) / kSecond, 0.5, 0.002);
 }
 
-TEST(RightOfWay, IsGivenWhereverTheDemandThreadDoesPrefetchWorkThatNoReaderNeeds) {
-  constexpr Nanos kMissNs = 40 * kMicrosecond;
-  EXPECT_GT(right_of_way_for({.bulk_threads = 0}, kMissNs, 64), kMissNs);
-  EXPECT_GT(right_of_way_for({.bulk_threads = 1}, kMissNs, 1), kMissNs);
-  EXPECT_EQ(right_of_way_for({.bulk_threads = 1}, kMissNs, 9), 0);
-  EXPECT_EQ(right_of_way_for({.bulk_threads = 1, .planner_threads = 1}, kMissNs, 1), 0);
-  EXPECT_EQ(right_of_way_for({.bulk_threads = 0}, kMillisecond, 1), 0);
-}
-
 }  // namespace
 }  // namespace ff::net

@@ -2,7 +2,6 @@
 
 #include "base/clock.h"
 #include "base/own_core.h"
-#include "runtime/net/right_of_way.h"
 
 namespace ff {
 namespace {
@@ -13,6 +12,9 @@ constexpr int kReadsPerTurn = 16;
 constexpr int kLoneReadsPerTurn = 128;
 // Nothing says when a job at its limit of operations has room again, or the vigil is kept again.
 constexpr Nanos kFullJobNap = 100 * kMicrosecond;
+
+// A longer miss hardly notices a step of bulk work.
+constexpr Nanos kLongestRightOfWayNs = 200 * kMicrosecond;
 
 // In reads of one block.
 int cost_of(RequestKind kind) {
@@ -52,9 +54,8 @@ bool DemandSource::poll(Nanos now) {
   const bool is_beside_prefetches = std::ranges::any_of(started_, [&](const JobPtr* job) {
     return (*job)->state != nullptr && agent().is_beside_prefetches(*(*job)->state, now);
   });
-  right_of_way_ns_ = is_beside_prefetches
-                         ? net::right_of_way_for(cpu_, agent().miss_ns(), agent().awaited_blocks())
-                         : 0;
+  const Nanos read_ns = agent().miss_ns() * 5 / 4;
+  right_of_way_ns_ = is_beside_prefetches && read_ns <= kLongestRightOfWayNs ? read_ns : 0;
   guard.reset();  // Sends the requests first: waking a planner takes several microseconds.
   std::atomic_thread_fence(std::memory_order_seq_cst);
   for (const JobPtr* job : started_) (*job)->planner_source->wake_for(*job);

@@ -7,8 +7,7 @@ namespace ff {
 
 class DemandSource final : public RingSource {
  public:
-  DemandSource(Host& host, Agent& agent, const CpuOptions& cpu)
-      : RingSource(host, agent, 0, &AttachedJob::demand_bell), cpu_(cpu) {}
+  DemandSource(Host& host, Agent& agent) : RingSource(host, agent, 0, &AttachedJob::demand_bell) {}
 
   bool poll(Nanos now) override;
   Nanos before_sleep(Nanos now) override;
@@ -17,7 +16,6 @@ class DemandSource final : public RingSource {
  private:
   [[nodiscard]] bool has_work(AttachedJob& job) const override { return job.rings.has_request(); }
 
-  const CpuOptions cpu_;
   std::vector<const JobPtr*> started_;  // The jobs that had requests in this poll.
   Nanos right_of_way_ns_ = 0;
 };

@@ -36,7 +36,7 @@ Partition::Partition(const ClusterConfig& config, const AgentOptions& options,
       agent_(with(options, admission.join(index_, *host_, asking_thread(config.agent_cpu))), *host_,
              *reinterpret_cast<LeaseTable*>(leases_.memory.data())),
       hinted_(*host_, agent_, asking_thread(config.agent_cpu)),
-      demand_(*host_, agent_, config.agent_cpu) {
+      demand_(*host_, agent_) {
   const CpuOptions& cpu = config.agent_cpu;
   for (int thread = 1; thread <= cpu.bulk_threads + cpu.planner_threads; ++thread) {
     if (thread <= cpu.bulk_threads) {

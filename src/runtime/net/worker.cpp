@@ -181,7 +181,7 @@ void Worker::poll_sources(Nanos& now) {
 void Worker::poll_source(WorkSource& source, Nanos& now) {
   if (!source.poll(now)) return;
   window_.note_work(now = clock_now());
-  if (!options_.spin || source.right_of_way_ns() == 0) return;
+  if (!options_.spin || options_.hands_over_bulk || source.right_of_way_ns() == 0) return;
   right_of_way_.give(source.right_of_way_ns(), now);
   reads_ = &source;
 }
@@ -199,9 +199,7 @@ bool Worker::takes_short_steps(const Connection& connection) const {
   return reads_ != nullptr && connection.lane == Lane::kBulk;
 }
 
-std::size_t Worker::step_frames() const {
-  return reads_ != nullptr && !options_.hands_over_bulk ? kShortStepFrames : SIZE_MAX;
-}
+std::size_t Worker::step_frames() const { return reads_ != nullptr ? kShortStepFrames : SIZE_MAX; }
 
 void Worker::send_due(Nanos now) {
   if ((gives_way() ? board_.due(Lane::kDemand) : machine_due()) <= now) {
