@@ -18,7 +18,7 @@ Figures are from two nodes on 12 cores, at a third of the rate and the full-rate
 | Short steps, one round | 4.19, 24.3, 1.58, 10.6 | 2,000 and 22,000 in the last two |
 | And waiting for a cell | 1.22, 1.28 | about 64, and none |
 
-On 32 idle cores at full rate, 0.2.1 gave 6.82, with a p99.9 of 6.9 ms and a longest read of 9.1. This gave 1.31, 0.60 and 2.8 in the next run.
+On 32 idle cores at full rate, 0.2.1 gave 6.82, with a p99.9 of 6.9 ms and a longest read of 9.1. This gave 1.31, 0.60 and 2.8 in the next run. That build, and the table's last two rows, also had [a right of way](reads-wait-for-the-agents-prefetch-work.md) that was later reverted, and that fills rings sooner. Without it one run gave 1.57, 0.83 and 1.8.
 
 **Not built.** Holding a job's prefetches until its cache is warm would cost it its share meanwhile. Letting a warmer claim a core would leave a poller without one.
 

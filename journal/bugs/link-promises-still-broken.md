@@ -50,13 +50,13 @@ A throwaway build stamped each of a probe's reads at twelve points, and logged e
 | [A flood on the demand lane](flood-of-reads-took-the-demand-lane.md) | The product's, mended. | `flood demand` |
 | [Cold caches](cold-caches-stall-reads.md) | The product's, mended in part. | `path` |
 | [Tries](tries-on-a-slow-hop-delay-reads.md) | The product's, mended. | `path slow`, `drops` |
-| [Planning on the demand thread](reads-wait-for-the-agents-prefetch-work.md) | The product's, mended: about 12% of p99. | `path`, `shrink throttle` |
+| [Planning on the demand thread](reads-wait-for-the-agents-prefetch-work.md) | The product's: about 12% of p99. Open, since the remedy cost too much. | `path`, `shrink throttle` |
 | The recorder's thread preempted pollers for about 70 µs, many times a second. | The drills'. It now keeps off claimed cores (49c6526). That has no test, and its gain was not measured. | All |
 | The host withheld 0.2 to 2.7 cores for minutes at a time. Threads then have gaps of 1 to 20 ms without being preempted. | The machine's. Controls reached 3.3 and 4.2, and one `kill` had a baseline of 5 ms and a ratio of 0.19. It may well hit loaded slices harder, since they keep more cores busy. | Any |
 | Another program on the machine took one poller's core for 30 to 55 ms, once a second. A pinned thread can't be moved off, and may hold the lock. | The machine's, and the price of pinning. It is the likely cause of the stall of 28 ms that was never explained. | Seen in `incast` |
 | A server's threads can't always send 25 Gb/s here. With 900 tenants its bulk threads spin for the lock a quarter to a third of the time. In `incast` and `kill` its demand threads are saturated without prefetching too. | The product's speed. Open. | `share 900`, `incast one-server`, `shrink kill`, and `path healthy` at 87% in both releases |
 
-The traced build, on 32 cores, in order:
+The traced build, with the right of way, on 32 cores, in order:
 
 | case | p99 ratio | p99.9, longest read, ms | link | cores withheld |
 |---|---|---|---|---|
@@ -64,6 +64,24 @@ The traced build, on 32 cores, in order:
 | `path healthy` | 1.74 | 2.8, 5.6 | 87% | 0.12 |
 | `shrink kill`, whose shares were 86% off | 0.62 | 7.6, 21 | 48% | 0.32 |
 | `flood demand` | 1.19 | 0.4, 1.0 | 82% | 0.02 |
+
+The untraced build at 13910ca, on 32 idle cores. It had the right of way that was later reverted, and took 64 reads for a flood. The last column is the cores that the host withheld.
+
+| drill and case | Gb/s | p99 ratio (control) | share error | link | p99.9, longest read, ms | withheld |
+|---|---|---|---|---|---|---|
+| `flood plain` | 25 | **2.61** (1.05) | | **88%** | 3.7, 5.0 | 0.3 |
+| `flood demand` | 12.5 | 1.22 (1.06) | | 96% | 0.52, 2.1 | 0 |
+| `share 900` | 25 | | 7.2% | 93% | | 0 |
+| | 8.3 | | **14%** | 91% | | 1.9 |
+| `shrink throttle` | 12.5 | **2.79** (3.31) | 0% | **83%** | 4.3, 5.7 | 0.8 |
+| `shrink kill` | 12.5 | 1.42 (0.69) | 0.1% | **88%** | 18, 27 | 0.5 |
+| `path healthy` | 25 | 1.31 (0.99) | 0.4% | **87%** | 0.60, 2.8 | 0 |
+| | 25 | 1.39 (1.26) | 1.2% | 95% | 0.23, 0.76 | 0 |
+| `path slow` | 25 | **849** (1.08) | 7.4% | 96% | 224, 230 | 0.4 |
+| `path drops` | 25 | **6.26** (4.21) | 1.6% | 93% | 7.6, 11 | 0.6 |
+| `incast one-server` | 25 | 1.16 (0.78) | | 60% | 1.5, 2.2 | 0 |
+| | 12.5 | 0.62 (1.10) | | 92% | 1.3, 1.8 | 0.2 |
+| `incast one-node` | 12.5 | 1.10 (0.82) | | 90% | 0.36, 0.46 | 0 |
 
 **`share --case 900`** also loads each agent, with 128 jobs, to about its limit. Where agents hold their tenants back the link is not what is contended, and shares are far off. None of these was kept:
 

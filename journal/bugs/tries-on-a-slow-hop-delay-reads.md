@@ -16,5 +16,6 @@
 **Tests.** `Tries.GrowRarerWhileTheHopLastsAndStillFindItGone` had 57 tries for at most 6. `Tries.ThatNoiseEndsEarlyLeaveTheLimitUnderTheHopsRate` had a limit 2% over the hop's rate.
 
 **Cost.** A path that has been slow for over 6 s takes up to 0.8 s to fill again, where a quiet one took about 60 ms.
+In alternating runs of `shrink --case throttle` on those 12 cores, the link was 94% full three times, against 93, 95 and 16%. One run at full rate had 82%, which I did not trace.
 
 **Left.** Stalls of a node's bulk thread pass for the path's noise, and widen the window. With cold caches the first queue was then up to 13 ms long.
