@@ -350,6 +350,19 @@ TEST_F(OldState, TheyStayWithinABoundAndKeepWhatMatters) {
   WriteNotes::erase(directory);
 }
 
+TEST_F(OldState, TheyAreTheSameThroughALinkToTheFolder) {
+  const Term first{1, 11};
+  const Registration start{.term = first, .terms = {first}, .hidden = {1}};
+  fs::create_directories(directory);
+  fs::create_directory_symlink(directory, directory / "link");
+  WriteNotes(directory / "link", start).note_write(1);
+  const Term other{1, 12};
+  const Registration restored{.term = other, .terms = {other}, .hidden = {1}};
+  EXPECT_EQ(WriteNotes(directory, restored).verdict(1), WriteNotes::Verdict::kRolledBack);
+  WriteNotes::erase(directory / "link");
+  WriteNotes::erase(directory);
+}
+
 class OldMarks : public OldState {
  protected:
   // Leaves the controllers stopped. Only 0 and 1 know of a commit that etcd has lost.

@@ -19,7 +19,7 @@ constexpr const char* kSharedMemory = "/dev/shm";
 
 // A copy of the cluster in another folder has notes of its own.
 std::string prefix_of(const std::filesystem::path& directory) {
-  const std::string folder = (absolute(directory) / "").lexically_normal();
+  const std::string folder = weakly_canonical(absolute(directory)) / "";
   return fmt::format("fairfetch-{:016x}-", hash_number(folder));
 }
 
