@@ -50,9 +50,9 @@ def test_get_leaves_a_file_its_owner(shell):
     assert shell(line + "; stat -c '%u:%g %a' file") == owner + " 750\n"
 
 
-def acl_for(user):
-    """That user may read and write, and the file's group may do nothing."""
-    entries = [(1, 6, -1), (2, 6, user), (4, 0, -1), (16, 6, -1), (32, 0, -1)]
+def acl_for(user, group_rights=0):
+    """That user may read and write, and others may do nothing."""
+    entries = [(1, 6, -1), (2, 6, user), (4, group_rights, -1), (16, 6, -1), (32, 0, -1)]
     return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
 
 
@@ -68,6 +68,19 @@ def test_get_leaves_a_file_its_acl_and_gives_a_new_one_its_folders(shell, tmp_pa
     assert os.getxattr(tmp_path / "with", access) == acl_for(1)
     assert access not in os.listxattr(tmp_path / "without")
     assert os.getxattr(tmp_path / "new", access) == acl_for(2)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another group")
+def test_a_group_that_get_cannot_keep_loses_only_its_own_entry(shell, tmp_path):
+    access = "system.posix_acl_access"
+    shell("touch file; chgrp 12345 file")
+    try:
+        os.setxattr(tmp_path / "file", access, acl_for(1, group_rights=6))
+    except OSError as error:
+        pytest.skip(f"no ACLs here: {error}")
+    shell("setpriv --bounding-set -chown --inh-caps -chown fairfetch get word file")
+    assert os.stat(tmp_path / "file").st_gid == os.getegid()
+    assert os.getxattr(tmp_path / "file", access) == acl_for(1)
 
 
 def test_get_leaves_nothing_past_a_limit_on_sizes(shell):
