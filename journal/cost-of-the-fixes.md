@@ -1,5 +1,30 @@
 # What the fixes of 0.2 cost in time
 
+## 0.2.2
+
+c4b46dc against d8e1c0e, alternately, three runs each after a warm-up, on an idle 32-core AMD EPYC VM with Linux 6.18. The method is that of the earliest timing below, with its script
+written again. Figures are µs a call, unless marked.
+
+| what | c4b46dc | d8e1c0e | ratio of medians |
+|---|---|---|---|
+| the demo's jobs, s | 0.809, 0.775, 0.729 | 0.809, 0.738, 0.801 | 1.03 |
+| read 512 rows, sealed | 224.2, 203.7, 180.7 | 200.3, 205.7, 213.1 | 1.01 |
+| read 512 rows, writable | 199.4, 192.2, 204.8 | 212.3, 240.0, 208.7 | **1.06** |
+| read 8,192 rows, sealed | 1992, 1590, 1717 | 1824, 1640, 1800 | 1.05 |
+| read 512 cached rows | 16.5, 18.5, 17.8 | 17.9, 19.6, 21.0 | 1.10 |
+| read 1 row, writable | 20.4, 20.6, 23.3 | 20.9, 19.4, 22.2 | 1.01 |
+| set 1 row | 44.4, 45.7, 45.2 | 42.4, 44.6, 48.3 | 0.99 |
+| set 512 rows | 385.4, 335.0, 365.1 | 405.5, 406.8, 396.3 | **1.11** |
+| set 65,536 rows | 15980, 13727, 16824 | 22487, 20057, 19021 | **1.26** |
+| add to 512 rows | 359.1, 323.9, 422.4 | 451.7, 424.7, 426.6 | **1.19** |
+| paging, s | 1.257, 1.023, 1.422 | 1.258, 1.395, 1.555 | 1.11 |
+
+A ratio is bold where every new run was slower than every old one: all writes of many rows, and reading 512 writable rows. Only for the largest write is the gap also
+wider than the old runs' range. Cached reads have a median above the old range, though the runs overlap. The other medians lie within it.
+
+Paging is `fairfetch run --local 64M` of a Python program that fills 256 MiB and sums it twice. No read in the demo was wrong. The fixes of 0.2 were timed together, with no faults,
+so this doesn't say which fix costs what. Commits after d8e1c0e are not timed.
+
 ## 0.2.1
 
 c4b46dc against 7fd69ce, alternately, on an idle 32-core AMD EPYC VM with Linux 6.18. The method is that of the earliest timing below, with its script written again. There were two benchmarks of three
