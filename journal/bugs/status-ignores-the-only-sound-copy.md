@@ -24,10 +24,12 @@ The tests are `ControllerTest.AServerHasCrashedIfItHangsUpWithNoWordOfASave` and
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
-| Packets to the controller were dropped for a moment as a server stopped. | It hung up 20 ms after its last word, heard or not. | It pings the controllers behind that word, and hangs up once they have answered, or have heard nothing for too long to judge. | `LastWord.*`, and `ControllerTest.ButNotIfThatWordWasLost` for the controller's part |
+| Packets to the controller were dropped for a moment as a server stopped. | It hung up 20 ms after its last word, heard or not. | It pings the controllers behind that word, and hangs up once they have answered, or have heard nothing for too long to judge. | `LostLastWord.AStopIsNotTakenForACrash`, `LastWord.*`, and `ControllerTest.NorIfItsWaitEndsBeforeItIsSuspected` for the controller's part |
 | A server was killed while it waited to be admitted. | It said that it would go on, though its file was still good. | Only an incarnation that the map names can have crashed. | `ControllerTest.NorIfItHadYetToBeAdmitted` |
 
 As an expected failure, `ButNotIfThatWordWasLost` closed the link at once, which is all that a controller sees of a crash too. It now has the server's wait.
+Review showed that it then passed without the fix, since that wait is longer than the default `suspect_ms`. So `NorIfItsWaitEndsBeforeItIsSuspected` has a longer `suspect_ms`, and fails with the controller's old rule.
+`LostLastWord` stops a real server whose messages are dropped, and fails with the 20 ms sleep (10 of 10 runs). It asks for the controller's verdict, since `status` would hide a wrong one by the check below.
 A stop takes a round trip where it took 20 ms, and 0.4 s if a controller is silent or of an earlier release. Telling a FIN from a reset was dropped on paper: a killed process with unread input sends a reset too.
 
 **Two more.** Review of the code showed that a server whose link is reset, and that is then cut off, passed for crashed. Independent testing showed the same of a clean stop while the controller was paused: it woke, read old heartbeats, and saw the link end before the last word.

@@ -18,8 +18,9 @@ class ControllerTest : public testing::Test, Network, MapStore {
  protected:
   void SetUp() override { boot(0); }
 
-  void boot(std::size_t rank) {
-    controller = make_controller({.founding_servers = 3, .rank = rank}, *this, *this);
+  void boot(std::size_t rank, const Timing& timing = kTiming) {
+    controller =
+        make_controller({.timing = timing, .founding_servers = 3, .rank = rank}, *this, *this);
     controller->on_stored(stored, now);
     run(kSecond);
   }
@@ -97,6 +98,20 @@ TEST_F(ControllerTest, ButNotIfThatWordWasLost) {
   silent = {0};
   say_that_it_goes_on(0);
   run(last_word_wait_ns(kTiming));
+  controller->on_closed(1, now);
+  EXPECT_FALSE(controller->report(0).has_crashed);
+}
+
+TEST_F(ControllerTest, NorIfItsWaitEndsBeforeItIsSuspected) {
+  constexpr Timing kPatient{.suspect_ns = 10 * kSecond};
+  boot(0, kPatient);
+  silent = {0, 1};
+  for (const ServerId id : {0, 1}) say_that_it_goes_on(id);
+  run(last_word_wait_ns(kPatient) / 2);
+  controller->on_closed(2, now);
+  EXPECT_TRUE(controller->report(1).has_crashed) << "it did not wait";
+  run(last_word_wait_ns(kPatient) / 2);
+  ASSERT_TRUE(controller->report(0).heard);
   controller->on_closed(1, now);
   EXPECT_FALSE(controller->report(0).has_crashed);
 }
