@@ -396,7 +396,7 @@ void Mender::begin_epoch(ShardId shard) {
   }
 }
 
-void Mender::on_map(const ClusterMap& old) {
+void Mender::on_map(const ClusterMap& old, bool is_replaced) {
   note_departures(old);
   stalled_.clear();
   const ClusterMap& map = replica_.map();
@@ -405,7 +405,7 @@ void Mender::on_map(const ClusterMap& old) {
     const auto shard = static_cast<ShardId>(index);
     const ShardConfig& config = map.shards[shard];
     const ShardConfig& before = old.shards.empty() ? unknown : old.shards[shard];
-    if (config.reset_epoch > before.reset_epoch) drop(shard);
+    if (config.reset_epoch > before.reset_epoch && !is_replaced) drop(shard);
     if (config.epoch != before.epoch) begin_epoch(shard);
     if (!replica_.is_member() || config.has_role(replica_.options.id)) {
       leaving_.erase(shard);

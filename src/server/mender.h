@@ -72,7 +72,8 @@ class Mender {
   [[nodiscard]] const std::vector<Coverage>& coverage() const { return coverage_; }
   void set_coverage(std::vector<Coverage> coverage) { coverage_ = std::move(coverage); }
   // Frees the shards that were reset, and begins to leave those in which it has no part.
-  void on_map(const ClusterMap& old);
+  // Data whose id has gone to another process stays: it may be the last copy of a reset shard.
+  void on_map(const ClusterMap& old, bool is_replaced);
   void advance(Nanos now);
   [[nodiscard]] Nanos next_due() const { return std::min(next_round_, next_check_); }
 

@@ -241,6 +241,12 @@ std::uint64_t Server::incarnation_to_resume() const {
   return had_this_data && !named.came_empty ? named.incarnation : resumes_;
 }
 
+bool Server::is_replaced() const {
+  const auto& servers = replica_.map().servers;
+  return replica_.options.id < servers.size() && !replica_.is_member() &&
+         servers[replica_.options.id].incarnation != incarnation_to_resume();
+}
+
 const ServerEntry* Server::rival() const {
   const auto& servers = replica_.map().servers;
   if (has_joined_ || replica_.options.id >= servers.size()) return nullptr;
@@ -298,7 +304,7 @@ void Server::on_map(const MapPtr& map, Nanos now) {
     }
     mender_.set_coverage({});
   }
-  mender_.on_map(*old);
+  mender_.on_map(*old, is_replaced());
   if (take_roles(*old, now)) {
     // Refused one by one in their turns, they would leave the link idle for as long as their
     // blocks.

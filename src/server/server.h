@@ -101,6 +101,8 @@ class Server final : public Machine {
   void report_soon(Nanos now);
   void send_heartbeat(Nanos now);
   [[nodiscard]] std::uint64_t incarnation_to_resume() const;
+  // The map names another process, so the data here can never take up its roles again.
+  [[nodiscard]] bool is_replaced() const;
 
   Replica replica_;
   Mender mender_{replica_};

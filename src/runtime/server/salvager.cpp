@@ -35,11 +35,23 @@ Epoch latest_change(const ClusterMap& map) {
 }
 
 // One that came empty and stopped before it knew had this data, but was no copy by it.
-bool holds(const SavedOrigin& origin, const Era& era) {
-  return era.end != 0 &&
-         (std::ranges::count(era.founders, origin.incarnation) != 0 ||
-          std::ranges::count(era.heirs, origin.incarnation) != 0 ||
-          std::ranges::find_first_of(era.heirs, origin.unjoined) != era.heirs.end());
+bool is_named_by(const SavedOrigin& origin, const Era& era) {
+  return std::ranges::count(era.founders, origin.incarnation) != 0 ||
+         std::ranges::count(era.heirs, origin.incarnation) != 0 ||
+         std::ranges::find_first_of(era.heirs, origin.unjoined) != era.heirs.end();
+}
+
+// The missing era that the save has all of, or null. Its process may have been a last copy of
+// others too, and have freed their blocks, or never heard of them.
+const Era* era_held(const SavedOrigin& origin, const ClusterMap& map, std::size_t shard) {
+  if (shard >= origin.shards.size()) return nullptr;
+  const auto [held_at, was_full] = origin.shards[shard];
+  for (const Era& era : map.shards[shard].eras) {
+    if (era.end <= held_at) continue;
+    if (is_named_by(origin, era)) return &era;
+    if (!was_full) break;  // What it has may be part of a merge that this reset cut short.
+  }
+  return nullptr;
 }
 
 bool takes_writes(const ClusterMap& map, const ShardConfig& shard) {
@@ -160,12 +172,11 @@ std::map<ShardId, Recovery> Salvager::Save::wanted_by(const ClusterMap& map) {
   std::map<ShardId, Recovery> wanted;
   for (std::size_t index = 0; index < map.shards.size(); ++index) {
     const ShardConfig& shard = map.shards[index];
-    for (const Era& era : shard.eras) {
-      const Recovery recovery{static_cast<ShardId>(index), shard.reset_epoch, era.end};
-      if (holds(origin.value(), era) && spent[recovery] != shard.eras.size() &&
-          takes_writes(map, shard)) {
-        wanted[recovery.shard] = recovery;
-      }
+    const Era* era = era_held(origin.value(), map, index);
+    if (era == nullptr) continue;
+    const Recovery recovery{static_cast<ShardId>(index), shard.reset_epoch, era->end};
+    if (spent[recovery] != shard.eras.size() && takes_writes(map, shard)) {
+      wanted[recovery.shard] = recovery;
     }
   }
   return wanted;

@@ -328,7 +328,15 @@ void read_saved_data(std::istream& in, ServerId id, Server& server) {
 SavedOrigin read_origin(std::istream& in, ServerId id) {
   SectionReader reader(in);
   SavedServer saved = read_start(reader, id).server;
-  return {saved.incarnation, std::move(saved.unjoined), MapName::of(saved.map)};
+  // A server that frees a shard forgets its coverage too. Formats 1 and 2 have none.
+  saved.coverage.resize(saved.map.shards.size());
+  std::vector<SavedOrigin::Shard> shards;
+  for (std::size_t shard = 0; shard < saved.coverage.size(); ++shard) {
+    const Epoch full = saved.coverage[shard].full_epoch;
+    const ShardConfig& config = saved.map.shards[shard];
+    shards.push_back({full != 0 ? full : config.reset_epoch, full != 0 || config.is_full_copy(id)});
+  }
+  return {saved.incarnation, std::move(saved.unjoined), MapName::of(saved.map), std::move(shards)};
 }
 
 void for_each_saved_block(std::istream& in, ServerId id,

@@ -37,6 +37,11 @@ struct SavedOrigin {
   std::uint64_t incarnation = 0;
   std::vector<std::uint64_t> unjoined;
   MapName map;
+  struct Shard {
+    Epoch held_at = 0;  // The era that its blocks are from ended after this.
+    bool was_full = false;
+  };
+  std::vector<Shard> shards;
 };
 SavedOrigin read_origin(std::istream& in, ServerId id);
 // Reads the bytes only of the blocks that are wanted. They may fail their checksums.
