@@ -78,6 +78,15 @@ TEST(Limits, OneTenantLeavesCacheForOthersAndItsWorkersTakeNone) {
   node.expect_room_for_others_and_later(std::move(jobs), 512);
 }
 
+TEST(Limits, AJobGetsTheCacheOfOneThatHasJustDetached) {
+  constexpr std::uint64_t kMost = 98304;
+  Node node(kMost / 3 * 4);
+  for (int round = 0; round < 20; ++round) {
+    const std::string token = node.attach(kMost).token();
+    fairfetch::Job::join(token);
+  }
+}
+
 TEST(MemoryCharge, TakesRoomForBuffersThenWhatCachesLeaveAndGivesBackAll) {
   constexpr std::uint64_t kSlotBlocks = sizeof(PieceSlot) / kBlockBytes;
   Allowance buffers(4 * kSlotBlocks, 0.75);

@@ -27,14 +27,14 @@ Nanos deadline_of(const JobCall& call) {
 
 class JobSession {
  public:
-  JobSession(const JobServices& node, const AttachCall& call, pid_t pid)
+  JobSession(const JobServices& node, const AttachCall& call, const LocalSocket& socket)
       : node_(node),
         tenant_(node.catalog.authenticate(call.credential)),
-        member_(node.jobs, tenant_, call),
+        member_(node.jobs, tenant_, call, socket),
         job_(*member_.entry().job),
         state_(*job_.state),
         name_(member_.entry().name),
-        signature_(node.roll.sign(tenant_.id, pid, member_.booking(), call.link)),
+        signature_(node.roll.sign(tenant_.id, socket.peer(), member_.booking(), call.link)),
         ward_(node.warden, call.credential, job_) {
     signature_.join(name_);
   }
@@ -386,7 +386,7 @@ void converse(Visit& visit, const JobServices& node, bool& is_greeted) {
          call.version, kJobProtocolVersion);
   }
   auto asking = std::make_unique<Warden::Asking>(node.warden);
-  JobSession session(node, call, socket.peer());
+  JobSession session(node, call, socket);
   asking.reset();
   is_greeted = session.greet(socket);
   if (!is_greeted) return;

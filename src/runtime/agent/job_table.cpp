@@ -93,6 +93,14 @@ void JobTable::drop_ended() {
   std::erase_if(kept_, [](const auto& each) { return each.second.bookings.empty(); });
 }
 
+std::vector<std::uint64_t> JobTable::leavers() const {
+  std::vector<std::uint64_t> found;
+  for (const auto& [serial, socket] : sockets_) {
+    if (socket->has_hung_up()) found.push_back(serial);
+  }
+  return found;
+}
+
 // A token proves nothing, so it counts only while the roll can't say.
 bool JobTable::may_be_returning(const JobRef& name) const {
   return is_in_grace_ && name.incarnation != 0 && name.incarnation < runtime_.incarnation();
@@ -126,7 +134,8 @@ Allowance::Part JobTable::take_cache(const TenantInfo& tenant, const JobRef& nam
        tenant.name, cache_blocks_.room(tenant.id, is_returning), name.node, blocks);
 }
 
-JobTable::Member::Member(JobTable& table, const TenantInfo& tenant, const AttachCall& call)
+JobTable::Member::Member(JobTable& table, const TenantInfo& tenant, const AttachCall& call,
+                         const LocalSocket& socket)
     : table_(table), tenant_(tenant.id) {
   check_limits(call);
   const JobRef name{table.runtime_.node(), call.job.incarnation, call.job.number, call.job.key};
@@ -134,13 +143,35 @@ JobTable::Member::Member(JobTable& table, const TenantInfo& tenant, const Attach
     fail(FF_INVALID, "the node has had no such job");
   }
 
-  const std::lock_guard lock(table.mutex_);
-  if (table.is_winding_down_) fail(FF_UNAVAILABLE, "the agent is stopping");
-  Allowance::Part place = table.take_place(tenant, name);
-  const auto found = table.entries_.find({tenant_, name});
-  entry_ = found != table.entries_.end() ? &found->second : &table.start_job(tenant, name, call);
+  // Half, so that the program hears why it is refused.
+  const Nanos deadline = clock_now() + call.timeout_ms * kMillisecond / 2;
+  std::optional<std::vector<std::uint64_t>> leavers;
+  const auto is_there = [&](std::uint64_t serial) { return table.sockets_.contains(serial); };
+  std::unique_lock lock(table.mutex_);
+  while (true) {
+    try {
+      enter(tenant, name, call);
+      break;
+    } catch (const Error& error) {
+      if (error.status() != FF_FULL && error.status() != FF_LIMIT) throw;
+      if (!leavers) leavers = table.leavers();
+      if (std::ranges::none_of(*leavers, is_there) || clock_now() >= deadline) throw;
+    }
+    lock.unlock();
+    nap();
+    lock.lock();
+  }
+  serial_ = ++table.last_serial_;
+  table.sockets_[serial_] = &socket;
+}
+
+void JobTable::Member::enter(const TenantInfo& tenant, const JobRef& name, const AttachCall& call) {
+  if (table_.is_winding_down_) fail(FF_UNAVAILABLE, "the agent is stopping");
+  Allowance::Part place = table_.take_place(tenant, name);
+  const auto found = table_.entries_.find({tenant_, name});
+  entry_ = found != table_.entries_.end() ? &found->second : &table_.start_job(tenant, name, call);
   check_fit(entry_->job->layout.capacity(), call.cache_blocks);
-  booking_ = table.bookings_.add({tenant_, entry_->name, call.cache_blocks});
+  booking_ = table_.bookings_.add({tenant_, entry_->name, call.cache_blocks});
   place_ = std::move(place);
   ++entry_->members;
   id_ = ++entry_->last_member;
@@ -171,6 +202,7 @@ JobTable::Member::~Member() {
     lock.lock();
   }
   place_.reset();
+  table_.sockets_.erase(serial_);
 }
 
 void JobTable::Member::abandon_channels() {

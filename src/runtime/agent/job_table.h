@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "base/local_socket.h"
 #include "runtime/agent/agent_runtime.h"
 #include "runtime/agent/allowance.h"
 #include "runtime/agent/bookings.h"
@@ -27,8 +28,10 @@ class JobTable {
   // One process's place in its job.
   class Member {
    public:
-    // Throws if the call is past a limit, or the tenant has no room on the node.
-    Member(JobTable& table, const TenantInfo& tenant, const AttachCall& call);
+    // Throws if the call is past a limit, or the tenant has no room on the node. It first waits for
+    // that of processes that have hung up. The process's socket must outlive it.
+    Member(JobTable& table, const TenantInfo& tenant, const AttachCall& call,
+           const LocalSocket& socket);
     Member(const Member&) = delete;
     Member& operator=(const Member&) = delete;
     ~Member();
@@ -41,6 +44,7 @@ class JobTable {
     void abandon_channels();
 
    private:
+    void enter(const TenantInfo& tenant, const JobRef& name, const AttachCall& call);
     void vacate_channels(std::unique_lock<std::mutex>& lock) const;
 
     JobTable& table_;
@@ -49,6 +53,7 @@ class JobTable {
     Entry* entry_ = nullptr;
     MemberId id_ = 0;
     std::uint32_t booking_ = 0;
+    std::uint64_t serial_ = 0;
     bool has_abandoned_channels_ = false;
   };
 
@@ -76,6 +81,8 @@ class JobTable {
 
   // These need the lock.
   void drop_ended();
+  // The serial numbers of members whose processes have hung up.
+  [[nodiscard]] std::vector<std::uint64_t> leavers() const;
   Allowance::Part take_place(const TenantInfo& tenant, const JobRef& name);
   Allowance::Part take_cache(const TenantInfo& tenant, const JobRef& name, std::uint64_t blocks);
   [[nodiscard]] bool may_be_returning(const JobRef& name) const;
@@ -91,6 +98,8 @@ class JobTable {
   Bookings bookings_;
   std::map<Key, Kept> kept_;
   std::map<Key, Entry> entries_;
+  std::map<std::uint64_t, const LocalSocket*> sockets_;  // Of the members, by serial number.
+  std::uint64_t last_serial_ = 0;
   bool is_winding_down_ = false;
 };
 
