@@ -6,7 +6,9 @@
 #include "base/error.h"
 #include "base/files.h"
 #include "base/pack.h"
+#include "base/parallel.h"
 #include "runtime/control/crypto.h"
+#include "runtime/net/knock.h"
 
 namespace ff {
 namespace {
@@ -73,7 +75,7 @@ void Provenance::heard(const Heartbeat& heartbeat) {
   const std::lock_guard lock(mutex_);
   const Nanos now = clock_now();
   const std::uint64_t incarnation = heartbeat.entry.incarnation;
-  witnesses_[heartbeat.server] = {incarnation, heartbeat.cluster_id, heartbeat.resumes != 0, now};
+  witnesses_[heartbeat.server] = {incarnation, heartbeat.cluster_id, heartbeat.resumes, now};
   // A server of a history that has been given up is emptied, and its word must then end. That of a
   // process which is still heard stands, whoever else has its id.
   for (auto& [cluster, servers] : testimony_.clusters) {
@@ -124,6 +126,11 @@ void Provenance::check_head(const Head& head, const std::function<MapPtr()>& map
   if (head.digest.value_or(digest) != digest || (head.sequence == 0 && digest != 0)) {
     refuse("some were changed or deleted by another program");
   }
+  if (has_adopted_ && head.seal != head_.seal && head.seal != seal(head.history)) {
+    fail(FF_UNAVAILABLE,
+         "a controller with another secret has written to etcd: give each cluster its own etcd, "
+         "and stop all daemons to change the secret");
+  }
   if (has_adopted_ || head.sequence == 0) return;
   const MapPtr stored = map();
   if (!stored) refuse("it has no map");
@@ -132,20 +139,49 @@ void Provenance::check_head(const Head& head, const std::function<MapPtr()>& map
 
 // Each sign can change in a cluster's life, and each can be copied to a second cluster by mistake.
 void Provenance::check_owner(const Head& head, const ClusterMap& map) const {
-  // No server can have the map from this controller yet.
-  if (testimony().clusters.contains(map.cluster_id)) return;
   const bool has_secret = head.seal.empty() || head.seal == seal(head.history);
+  // No server can have the map from this controller yet. A backup's servers remember the cluster
+  // too, so under a new secret they must be those that it stopped with.
+  if (has_secret ? testimony().clusters.contains(map.cluster_id) : has_a_server_of(map)) return;
   const bool has_mark = mark_.history == head.history;
-  bool has_address = false;
-  for (std::size_t id = 0; id < std::min(map.servers.size(), config_.servers.size()); ++id) {
-    has_address |= map.servers[id].address == config_.servers[id].address;
-  }
+  const bool has_address = has_an_address_of(map);
   if (has_secret ? has_mark || has_address : has_mark && has_address) return;
   fail(FF_UNAVAILABLE,
        "etcd holds another cluster{}, with {} (its server 0 is at {}). To share this etcd, give "
        "the new cluster its own `name` in the cluster file",
        config_.name.empty() ? "" : fmt::format(" named '{}'", config_.name),
        has_secret ? "other servers" : "another secret", map.servers.at(0).address);
+}
+
+bool Provenance::has_an_address_of(const ClusterMap& map) const {
+  for (std::size_t id = 0; id < std::min(map.servers.size(), config_.servers.size()); ++id) {
+    if (map.servers[id].address == config_.servers[id].address) return true;
+  }
+  return false;
+}
+
+bool Provenance::has_a_server_of(const ClusterMap& map) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(witnesses_, [&](const auto& each) {
+    const auto& [id, witness] = each;
+    if (id >= map.servers.size() || !map.servers[id].up) return false;
+    const std::uint64_t named = map.servers[id].incarnation;
+    return witness.incarnation == named || witness.resumes == named;
+  });
+}
+
+// With the same secret, a backup that is tried at other addresses looks like a cluster that has
+// moved and has only old saves, but for the servers that still run.
+void Provenance::check_is_no_copy(const ClusterMap& map) const {
+  constexpr std::size_t kKnocksAtOnce = 64;
+  if (has_an_address_of(map) || has_a_server_of(map)) return;
+  parallel_for(map.servers.size(), kKnocksAtOnce, [&](std::size_t id) {
+    if (!map.servers[id].up || !net::may_be_running(map.servers[id], config_.secret)) return;
+    fail(FF_UNAVAILABLE,
+         "etcd holds a cluster that still runs elsewhere (its server {} is at {}), and the servers "
+         "here have older data. To try a backup, give the copy its own etcd",
+         id, map.servers[id].address);
+  });
 }
 
 void Provenance::check_testimony(const Testimony& testimony, const MapPtr& map,
@@ -185,7 +221,8 @@ void Provenance::check_testimony(const Testimony& testimony, const MapPtr& map,
 
 bool Provenance::check_vouched_for(const MapPtr& map) {
   if (!map || is_vouched_for_) return true;
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  bool has_named = false;
   std::set<ServerId> missing;
   std::set<ServerId> saved;
   for (const ShardConfig& shard : map->shards) {
@@ -197,18 +234,20 @@ bool Provenance::check_vouched_for(const MapPtr& map) {
         continue;
       }
       const Witness& witness = found->second;
-      is_vouched_for_ |= witness.incarnation == map->servers[id].incarnation;
-      if (witness.has_saved_data && witness.cluster_id == map->cluster_id) saved.insert(id);
+      has_named |= witness.incarnation == map->servers[id].incarnation;
+      if (witness.resumes != 0 && witness.cluster_id == map->cluster_id) saved.insert(id);
     }
   }
+  lock.unlock();
   // If every copy has come back empty, nothing is left to protect.
-  is_vouched_for_ |= missing.empty() || are_enough(*map, saved, missing);
-  if (!is_vouched_for_) {
+  if (!has_named && !missing.empty() && !are_enough(*map, saved, missing)) {
     fail(FF_UNAVAILABLE,
          "waiting for server {} to confirm that etcd is current. If its data is lost, start it "
          "empty",
          *missing.begin());
   }
+  if (!saved.empty()) check_is_no_copy(*map);
+  is_vouched_for_ = true;
   return false;
 }
 

@@ -93,11 +93,15 @@ class Provenance {
   struct Witness {
     std::uint64_t incarnation = 0;
     std::uint64_t cluster_id = 0;
-    bool has_saved_data = false;
+    std::uint64_t resumes = 0;  // The incarnation whose saved data it has.
     Nanos heard_at = 0;
   };
 
   void check_owner(const Head& head, const ClusterMap& map) const;
+  [[nodiscard]] bool has_an_address_of(const ClusterMap& map) const;
+  // Whether a server has been heard that the map has up, or one with the data that it saved.
+  [[nodiscard]] bool has_a_server_of(const ClusterMap& map) const;
+  void check_is_no_copy(const ClusterMap& map) const;
   [[nodiscard]] bool are_enough(const ClusterMap& map, const std::set<ServerId>& saved,
                                 const std::set<ServerId>& missing) const;
   void set_mark(const Mark& mark, bool syncs);
