@@ -26,6 +26,7 @@ class Bug(NamedTuple):
     file: str
     old: str
     new: str
+    also: list[str] | None = None  # A second old text and its new one.
     compile: list[str] | None = None
     client_test: str = ""
     drill: bool = False
@@ -39,11 +40,13 @@ def with_option(words: list[str], option: str, value: Path) -> list[str]:
 def compile_with(bug: Bug, folder: Path) -> list[str]:
     """Returns the objects that hold the bug."""
     text = (ROOT / bug.file).read_text()
-    if text.count(bug.old) != 1:
-        sys.exit(f"plant_bugs: {bug.name}: {bug.file} must have {bug.old!r} exactly once")
+    for old, new in filter(None, [[bug.old, bug.new], bug.also]):
+        if text.count(old) != 1:
+            sys.exit(f"plant_bugs: {bug.name}: {bug.file} must have {old!r} exactly once")
+        text = text.replace(old, new)
     copy = folder / bug.file
     copy.parent.mkdir(parents=True)
-    copy.write_text(text.replace(bug.old, bug.new))
+    copy.write_text(text)
 
     entries = json.loads((BUILD / "compile_commands.json").read_text())
     commands = {Path(entry["file"]).resolve(): entry["command"] for entry in entries}
