@@ -8,7 +8,7 @@
 namespace ff {
 
 // Raise it whenever a message's layout changes. Peers with different versions refuse each other.
-inline constexpr std::uint16_t kWireVersion = 5;
+inline constexpr std::uint16_t kWireVersion = 6;
 
 inline constexpr std::size_t kFrameHeaderBytes = 12;
 // A run's heads and blocks then fit the 17 fragments of one kernel buffer, and its 64 KiB.
