@@ -36,7 +36,7 @@ struct Head {
 };
 
 // Of all the records. Raise it whenever an earlier release would misread them.
-inline constexpr std::uint32_t kRecordsFormat = 3;
+inline constexpr std::uint32_t kRecordsFormat = 4;
 
 // In a form that controllers of earlier formats can't read, so that they commit nothing more.
 std::string pack_head(const Head& head);

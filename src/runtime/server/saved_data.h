@@ -9,7 +9,7 @@
 
 namespace ff {
 
-inline constexpr std::uint32_t kSavedDataVersion = 3;
+inline constexpr std::uint32_t kSavedDataVersion = 4;
 
 // Both streams are at their start, and can seek.
 void write_saved_data(const Server& server, ServerId id, std::ostream& out);
