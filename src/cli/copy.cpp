@@ -3,12 +3,9 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
-#include <chrono>
 #include <csignal>
 #include <cstring>
 #include <numeric>
-#include <optional>
-#include <thread>
 
 #include "base/byte_layout.h"
 #include "base/error.h"
@@ -20,7 +17,6 @@
 #include "cli/command.h"
 #include "cli/draft.h"
 #include "cli/npy_rows.h"
-#include "controller/names.h"
 #include "runtime/control/crypto.h"
 
 namespace ff {
@@ -35,8 +31,6 @@ constexpr std::uint64_t kHintedBlocks = 1024;  // Ahead of the batch that is bei
 // One thread has too few writes in flight, and none while it reads the file.
 constexpr std::size_t kMaxWriters = 4;
 constexpr std::size_t kCoresPerWriter = 4;
-constexpr std::chrono::seconds kLockPatience{60};
-constexpr std::chrono::milliseconds kLockRetry{50};
 constexpr int kMaxLinks = 40;  // As in Linux.
 
 struct CopyArguments {
@@ -44,6 +38,7 @@ struct CopyArguments {
   std::string file;
   std::uint32_t node = 0;
   bool seal = false;
+  std::size_t row_bytes = 0;
 };
 
 // What a name on the command line leads to.
@@ -151,11 +146,20 @@ class Input {
   }
 
   [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
-  // 0 unless it is a table.
-  [[nodiscard]] std::size_t row_bytes() const {
+  // Those of a .npy file, or else of bare rows of the stated size. 0 if it is neither.
+  [[nodiscard]] std::size_t row_bytes(std::size_t stated) const {
     std::string start(kMaxNpyHeaderBytes, '\0');
     start.resize(read_fully(file_.get(), std::as_writable_bytes(std::span(start)), name_, 0));
-    return npy_row_bytes(start, size_bytes_);
+    const std::size_t found = npy_row_bytes(start, size_bytes_);
+    if (stated == 0 || stated == found) return found;
+    if (found != 0) {
+      fail(FF_INVALID, "{} is a .npy file with rows of {} bytes, not {}", name_, found, stated);
+    }
+    if (size_bytes_ % stated != 0) {
+      fail(FF_INVALID, "{} has {} bytes, which are not whole rows of {}", name_, size_bytes_,
+           stated);
+    }
+    return stated;
   }
 
   void copy_to(const fairfetch::Region& region) const {
@@ -238,69 +242,17 @@ fairfetch::Job attach(const CopyArguments& arguments, const char* name) {
                          .prefetch = FF_PREFETCH_OFF});
 }
 
-std::optional<fairfetch::Region> open_if_there(const fairfetch::Job& job, const std::string& name) {
-  try {
-    return job.open(name);
-  } catch (const Error& error) {
-    if (error.status() != FF_NOT_FOUND) throw;
-    return std::nullopt;
-  }
-}
-
-// Padding for other rows would cut these. Without padding a region is just bytes, and takes any.
-bool fits_in_place(const Input& input, const fairfetch::Region& region) {
-  const ff_region_info info = region.info();
-  if (info.kind != FF_REGION_SHARED || info.size_bytes != input.size_bytes()) return false;
-  const ByteLayout layout(region.block_bytes(), region.first_block_bytes());
-  const std::size_t row_bytes = input.row_bytes();
-  if (!layout.is_padded() || row_bytes == 0 || row_bytes > kBlockBytes || info.blocks < 2)
-    return true;
-  return layout.block_bytes() % row_bytes == 0 &&
-         (info.size_bytes - layout.first_block_bytes()) % row_bytes == 0;
-}
-
-// Two puts in place at once would leave blocks of each file, so one waits for the other.
-fairfetch::Region lock(const fairfetch::Job& job, const fairfetch::Region& region) {
-  const auto deadline = std::chrono::steady_clock::now() + kLockPatience;
-  for (;; std::this_thread::sleep_for(kLockRetry)) {
-    try {
-      return job.create(lock_name(region.id()), {.kind = FF_REGION_PRIVATE});
-    } catch (const Error& error) {
-      if (error.status() != FF_EXISTS || std::chrono::steady_clock::now() > deadline) throw;
-    }
-  }
-}
-
-// A restore takes back what has been written so far, and the lock too.
-void require_held(const fairfetch::Job& job, const fairfetch::Region& lock) {
-  try {
-    std::ignore = job.reopen(lock.id(), "the lock");
-  } catch (const Error& error) {
-    if (error.status() != FF_NOT_FOUND) return;  // The writes needed no controller.
-    fail(FF_NOT_FOUND,
-         "a restore or a deletion has ended the lock of this `put`, so the region may have only "
-         "part of the file");
-  }
-}
-
+// The name changes hands last, so whatever stops a `put`, readers find one whole file.
 void put(const CopyArguments& arguments) {
   const Input input(find_place(arguments.file, STDIN_FILENO));
+  const std::size_t row_bytes = input.row_bytes(arguments.row_bytes);
   const fairfetch::Job job = attach(arguments, "put");
-  // In place where it can be, so that programs that have the region open see the new bytes.
-  const auto old = arguments.seal ? std::nullopt : open_if_there(job, arguments.region);
-  if (old && fits_in_place(input, *old)) {
-    // A write to a region that is only for reading says what is wrong.
-    const auto held = old->info().writable != 0 ? std::optional(lock(job, *old)) : std::nullopt;
-    input.copy_to(*old);
-    if (held) require_held(job, *held);
-    return;
-  }
   const fairfetch::Region region =
       job.create_hidden(arguments.region,
                         {.size_bytes = input.size_bytes(),
                          .kind = arguments.seal ? FF_REGION_SEALED : FF_REGION_SHARED,
                          .replace = 1},
-                        arguments.seal ? 0 : input.row_bytes());
+                        arguments.seal ? 0 : row_bytes);
   input.copy_to(region);
   arguments.seal ? region.seal() : region.publish();
 }
@@ -338,8 +290,12 @@ void add_copy(CLI::App& app) {
     command->add_option("--node", arguments->node, "The agent to go through. Default: 0");
     return command->callback([arguments, run] { run(*arguments); });
   };
-  add("put", "Copy a file into a region, creating or overwriting it", put)
-      ->add_flag("--seal", arguments->seal, "Make it read-only, which makes it faster to read");
+  CLI::App* command = add("put", "Copy a file into a region, creating or replacing it", put);
+  command->add_flag("--seal", arguments->seal, "Make it read-only, which makes it faster to read");
+  command
+      ->add_option("--row-bytes", arguments->row_bytes,
+                   "The file is bare rows of this size: keep each within one block")
+      ->check(CLI::Range(std::size_t{1}, kBlockBytes));
   add("get", "Copy a region to a file", get);
 }
 

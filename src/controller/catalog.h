@@ -285,7 +285,6 @@ class Catalog {
   void store_holds(const HoldRecord& record, Edit& edit) const;
   void admit(const RegionRecord& region, const ClusterMap& map) const;
   void require_free_name(const RegionRecord& region) const;
-  void require_free_lock(const RegionRecord& lock) const;
   [[nodiscard]] Holdings holdings(TenantId tenant) const;
   [[nodiscard]] std::vector<TenantWeight> weights() const;
 

@@ -119,16 +119,11 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
     return regions_.at(done->second).info;
   }
   NewRegion& spec = draft.spec;
-  if (const std::string own = tenant(draft.tenant).name + "/";
-      spec.name.starts_with(own) && !is_lock(spec)) {
+  if (const std::string own = tenant(draft.tenant).name + "/"; spec.name.starts_with(own)) {
     spec.name.erase(0, own.size());
   }
   if (spec.kind > RegionKind::kPrivate) fail(FF_INVALID, "there is no such kind of region");
-  if (is_lock(spec)) {
-    require_free_lock(draft);
-  } else if (spec.kind != RegionKind::kPrivate || !spec.name.empty()) {
-    check_region_name(spec.name);
-  }
+  if (spec.kind != RegionKind::kPrivate || !spec.name.empty()) check_region_name(spec.name);
   if (!region_names_.contains({draft.tenant, spec.name})) check_new_name("region", spec.name);
   if (spec.block_bytes <= kBlockBytes / 2 || spec.block_bytes > kBlockBytes) {
     fail(FF_INVALID, "a block holds from {} to {} of a region's bytes", kBlockBytes / 2 + 1,
@@ -167,30 +162,6 @@ void Catalog::require_free_name(const RegionRecord& region) const {
   }
 }
 
-// Only those who may write a region can lock it, or go on keeping others out.
-void Catalog::require_free_lock(const RegionRecord& lock) const {
-  const auto locked = std::ranges::find_if(regions_, [&](const auto& each) {
-    return each.second.published && lock_name(each.second.info.full_id()) == lock.spec.name;
-  });
-  if (locked == regions_.end() || is_orphan(locked->second)) {
-    fail(FF_NOT_FOUND, "the region has been deleted");
-  }
-  const RegionRecord& region = locked->second;
-  const auto may_write = [&](const RegionRecord& other) {
-    return permission(other.tenant, region.tenant, region.spec.name) == Permission::kWrite;
-  };
-  if (!may_write(lock)) {
-    fail(FF_DENIED, "tenant '{}' may not write the region", tenant(lock.tenant).name);
-  }
-  for (const auto& [id, other] : regions_) {
-    if (other.spec.name != lock.spec.name || !may_write(other)) continue;
-    fail(FF_EXISTS,
-         "a put on node {} is overwriting '{}'. If that node is gone for good, an operator can "
-         "end its lock with `fairfetch region delete --id {}`",
-         other.creator.node, region.spec.name, id);
-  }
-}
-
 void Catalog::admit(const RegionRecord& region, const ClusterMap& map) const {
   const TenantRecord& owner = tenant(region.tenant);
   const Holdings held = holdings(owner.id);
@@ -201,7 +172,6 @@ void Catalog::admit(const RegionRecord& region, const ClusterMap& map) const {
   if (region.info.id == std::numeric_limits<RegionId>::max()) {
     fail(FF_LIMIT, "the cluster has used up its region ids");
   }
-  if (is_lock(region.spec)) return;
   const std::uint64_t blocks = region.info.blocks();
   if (owner.quota_bytes != 0 && (held.blocks + blocks) * kBlockBytes > owner.quota_bytes) {
     fail(FF_FULL, "{} would take tenant '{}' past its quota: it uses {} of {}",

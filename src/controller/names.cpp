@@ -8,8 +8,6 @@
 namespace ff {
 namespace {
 
-constexpr std::string_view kLockPrefix = "/lock/";
-
 void check_name(std::string_view what, const std::string& name) {
   if (name.empty() || name.size() > kMaxNameBytes) {
     fail(FF_INVALID, "a {} name must be 1 to {} bytes long", what, kMaxNameBytes);
@@ -31,19 +29,15 @@ void check_tenant_name(const std::string& name) { check_name("tenant", name); }
 void check_region_name(const std::string& name) {
   check_name("region", name);
   if (name == kEveryRegion || name.find('/') != std::string::npos) {
-    fail(FF_INVALID, "'{}' can't name a region: a name has no '/', and is not '*'", name);
+    fail(FF_INVALID,
+         "'{}' can't name a region: a name has no '/', and is not '*'. Only its owner can create "
+         "or replace TENANT/NAME",
+         name);
   }
 }
 
 void check_new_name(std::string_view what, const std::string& name) {
   if (printable(name) != name) fail(FF_INVALID, "a {} name can't hold a control character", what);
-}
-
-std::string lock_name(FullRegionId locked) { return fmt::format("{}{}", kLockPrefix, locked); }
-
-bool is_lock(const NewRegion& spec) {
-  return spec.kind == RegionKind::kPrivate && spec.size_bytes == 0 &&
-         spec.name.starts_with(kLockPrefix);
 }
 
 }  // namespace ff

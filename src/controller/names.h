@@ -15,10 +15,4 @@ void check_region_name(const std::string& name);
 // work.
 void check_new_name(std::string_view what, const std::string& name);
 
-// An empty private region with such a name is a lock on another region: the cluster has one at a
-// time, and like any private region it goes with its process. It keeps out only others that ask for
-// it.
-std::string lock_name(FullRegionId locked);
-bool is_lock(const NewRegion& spec);
-
 }  // namespace ff

@@ -48,9 +48,8 @@ struct Reopened {
   Status status = FF_OK;  // Or FF_NOT_FOUND, or FF_DENIED.
   std::string refusal;
   RegionInfo region;
-  bool is_lock = false;
 
-  FF_FIELDS(status, refusal, region, is_lock)
+  FF_FIELDS(status, refusal, region)
 };
 
 // Thread-safe. A call tries every controller until its deadline, takes effect at most once, sees

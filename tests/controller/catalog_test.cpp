@@ -79,32 +79,6 @@ TEST_F(CatalogTest, ARegionIsHiddenUntilPublishedAndThenReplacesTheOldOne) {
   EXPECT_EQ(catalog.regions().size(), 1);
 }
 
-TEST_F(CatalogTest, ARegionHasOneLockAmongThoseWhoMayWriteIt) {
-  const auto lock = [&](const char* name, TenantId tenant) {
-    return stage({lock_name(catalog.open(kAnn, name).full_id()), 0, RegionKind::kPrivate}, tenant);
-  };
-  publish(stage({"r", 2 * kBlockBytes}));
-  publish(stage({"other"}));
-  grant("r", Permission::kRead);
-  EXPECT_THAT([&] { lock("r", kBob); }, Fails(FF_DENIED, "may not write"));
-  grant("r", Permission::kWrite);
-  const RegionId first = lock("r", kAnn);
-  EXPECT_THAT([&] { lock("r", kBob); }, Fails(FF_EXISTS, fmt::format("--id {}`", first)));
-  lock("other", kAnn);
-  catalog.discard(kJob, first, edit);
-  commit();
-  lock("r", kBob);
-  EXPECT_THAT([&] { lock("r", kAnn); }, Fails(FF_EXISTS, "'r'"));
-
-  grant("r", Permission::kNone);
-  TenantRecord over_quota = catalog.tenant(kAnn);
-  over_quota.quota_bytes = kBlockBytes;
-  Catalog::update_tenant(over_quota, edit);
-  commit();
-  lock("r", kAnn);
-  EXPECT_THAT([&] { stage({lock_name(99), 0, RegionKind::kPrivate}); }, Fails(FF_NOT_FOUND, ""));
-}
-
 TEST_F(CatalogTest, RepeatedCallsChangeNothingMore) {
   const RegionId id = stage({"r"});
   EXPECT_EQ(catalog.create({{}, {"r"}, kAnn, kJob, request}, map, edit).id, id);

@@ -4,10 +4,8 @@ import json
 import os
 import shutil
 import subprocess
-import sys
 import time
 from pathlib import Path
-from subprocess import PIPE
 
 import pytest
 from harness import FAIRFETCH, attempt, local_cluster, output
@@ -101,7 +99,7 @@ def test_a_local_cluster_refuses_another_directory(tmp_path, verb):
         assert result.returncode == 1 and "`directory`" in result.stderr
 
 
-def test_two_puts_in_place_leave_one_file(tmp_path):
+def test_two_puts_at_once_leave_one_file(tmp_path):
     size = 16 << 20
     for letter in "ab":
         (tmp_path / letter).write_text(letter * size)
@@ -112,22 +110,12 @@ def test_two_puts_in_place_leave_one_file(tmp_path):
         assert len(set(output(FAIRFETCH, "get", "contested", "-"))) == 1
 
 
-def test_a_put_waits_for_the_lock_until_its_holder_is_killed(tmp_path):
-    hold = (
-        "import fairfetch, sys; job = fairfetch.Job();"
-        "lock = job.create(f'/lock/{job.open(\"locked\")._id}', 0, 'private');"
-        "print(flush=True); sys.stdin.read()"
-    )
-    output(FAIRFETCH, "put", "locked", "-", input="old")
-    (tmp_path / "new").write_text("new")
-    with subprocess.Popen([sys.executable, "-c", hold], stdin=PIPE, stdout=PIPE) as holder:
-        assert holder.stdout.readline()
-        with subprocess.Popen([FAIRFETCH, "put", "locked", tmp_path / "new"]) as put:
-            with pytest.raises(subprocess.TimeoutExpired):
-                put.wait(1)
-            assert output(FAIRFETCH, "get", "locked", "-") == "old"
-            killed = time.monotonic()
-            holder.kill()
-    assert put.returncode == 0 and output(FAIRFETCH, "get", "locked", "-") == "new"
-    # Servers may apply the holder's writes for a lease, which is 2 s here.
-    assert time.monotonic() - killed >= 2
+def test_a_put_that_is_killed_leaves_the_old_file(tmp_path):
+    for letter in "ab":
+        (tmp_path / letter).write_text(letter * (32 << 20))
+    with local_cluster("--link-gbps", 0.1):
+        output(FAIRFETCH, "put", "data", tmp_path / "a")
+        with subprocess.Popen([FAIRFETCH, "put", "data", tmp_path / "b"]) as put:
+            time.sleep(1)
+            put.kill()
+        assert len(set(output(FAIRFETCH, "get", "data", "-"))) == 1

@@ -116,30 +116,6 @@ def test_up_starts_an_agent_that_was_stopping(folder):
     assert output(FAIRFETCH, "get", "word", "-") == "word"
 
 
-def test_an_ended_puts_lock_goes_soon_after_its_agent_is_back(folder):
-    config = folder / "cluster.toml"
-    config.write_text(config.read_text().replace("after_ms = 60000", "after_ms = 3600000"))
-    hold = (
-        "import fairfetch, sys; job = fairfetch.Job(); own = job.create('', 1, 'private');"
-        "lock = job.create(f'/lock/{job.open(\"word\")._id}', 0, 'private');"
-        "print(flush=True); sys.stdin.read()"
-    )
-    with subprocess.Popen([sys.executable, "-c", hold], stdin=PIPE, stdout=PIPE) as holder:
-        assert holder.stdout.readline()
-        os.kill(first("agent"), signal.SIGKILL)
-        output(FAIRFETCH, "cluster", "stop", "agent", 0)
-        output(FAIRFETCH, "cluster", "start", "agent", 0)
-        holder.send_signal(signal.SIGSTOP)
-        with subprocess.Popen([FAIRFETCH, "put", "word", "-"], stdin=PIPE) as put:
-            put.stdin.write(b"next")
-            put.stdin.close()
-            time.sleep(5)
-            has_waited = put.poll() is None
-            holder.kill()
-    assert has_waited and put.returncode == 0
-    assert len(json.loads(output(FAIRFETCH, "region", "list", "--json"))) == 2
-
-
 def test_a_put_that_a_restore_has_partly_undone_fails(folder, tmp_path):
     for letter in "ab":
         (tmp_path / letter).write_text(letter * (64 << 20))
@@ -149,7 +125,7 @@ def test_a_put_that_a_restore_has_partly_undone_fails(folder, tmp_path):
     output(FAIRFETCH, "cluster", "up", "--link-gbps", 0.02)
     with subprocess.Popen([FAIRFETCH, "put", "large", tmp_path / "b"]) as put:
         try:
-            wait_for(lambda: "/lock/" in output(FAIRFETCH, "region", "list"))
+            wait_for(lambda: len(json.loads(output(FAIRFETCH, "region", "list", "--json"))) == 3)
             time.sleep(1)
             put.send_signal(signal.SIGSTOP)
             output(FAIRFETCH, "cluster", "down")

@@ -26,7 +26,6 @@ def store(request, tmp_path):
         if request.param == "store":
             return job.store("rows", rows, replace=True, writable=True)
         np.save(tmp_path / "given.npy", rows)
-        output(FAIRFETCH, "put", "rows", "/dev/null")  # So that it is not overwritten in place.
         output(FAIRFETCH, "put", "rows", tmp_path / "given.npy")
         assert fairfetch.File(job.open("rows")).read() == (tmp_path / "given.npy").read_bytes()
         return job.table("rows")
@@ -82,7 +81,7 @@ def test_the_padding_is_never_seen(job, store, tmp_path, width):
     assert_array_equal(np.load(file), rows + 1)
     table[:] = 0
     output(FAIRFETCH, "put", "rows", file)
-    assert_array_equal(table[:], rows + 1)
+    assert_array_equal(job.table("rows")[:], rows + 1)
 
 
 def test_ranges_of_any_length_cross_the_padding(job, store):

@@ -117,13 +117,12 @@ void repeat(Nanos period_ns, const std::stop_token& stop, const std::function<vo
   while (!pause.wait_for(lock, stop, gap, [&] { return stop.stop_requested(); })) step();
 }
 
-void tidy_up(const JobServices& node, Nanos started_at, const std::stop_token& stop) try {
+void tidy_up(const JobServices& node, const std::stop_token& stop) try {
   node.catalog.settle();
   node.claims.sweep();
   if (!node.claims.is_in_grace()) node.jobs.end_grace();
   node.jobs.forget_ended();
   node.claims.retry(stop);
-  if (clock_now() - started_at > node.runtime.lease_ns()) node.claims.sweep_locks(stop);
 } catch (const std::exception& error) {
   spdlog::warn("can't tidy up after jobs yet: {}", error.what());
 }
@@ -186,8 +185,7 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   spdlog::info("agent {} is serving", id);
   // Tidying up may take minutes, and a revocation must not wait for it.
   const std::jthread tidier([&](const std::stop_token& stop) {
-    const Nanos started_at = clock_now();
-    repeat(kSweepPeriod, stop, [&] { tidy_up(node, started_at, stop); });
+    repeat(kSweepPeriod, stop, [&] { tidy_up(node, stop); });
   });
   stop_signal.wait();
 }

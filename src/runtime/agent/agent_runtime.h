@@ -29,7 +29,6 @@ class AgentRuntime {
   [[nodiscard]] NodeId node() const { return id_; }
   [[nodiscard]] std::uint32_t incarnation() const { return incarnation_; }
   [[nodiscard]] bool spins() const { return config_.agent_cpu.spin; }
-  [[nodiscard]] Nanos lease_ns() const { return config_.timing.lease_ns; }
   [[nodiscard]] Epoch epoch();
   // The newest that any partition has.
   [[nodiscard]] MapPtr map();

@@ -7,7 +7,6 @@
 #include "base/beacon.h"
 #include "base/clock.h"
 #include "base/pack.h"
-#include "controller/names.h"
 #include "runtime/log_topic.h"
 
 namespace ff {
@@ -41,7 +40,6 @@ class JobSession {
   JobSession(const JobSession&) = delete;
   JobSession& operator=(const JobSession&) = delete;
   ~JobSession() {
-    if (has_left_) outwait_writes();
     while (!handles_.empty()) {
       auto& [id, last] = *handles_.begin();
       // A connection may fail, or be given up half way through a return, while its process lives.
@@ -122,19 +120,7 @@ class JobSession {
     bool is_owner = false;
     bool is_returning = false;   // Its process has yet to rely on this connection.
     bool has_published = false;  // Its process may not have heard of that, and ask again.
-    bool is_lock = false;        // See controller/names.h.
   };
-
-  // Servers may apply the writes of a process that has ended for a lease after they are cancelled.
-  // Its lock lasts as long, or they could land on those of the next holder.
-  void outwait_writes() {
-    const auto is_lock = [](const auto& each) { return each.second.is_lock; };
-    if (std::ranges::none_of(handles_, is_lock)) return;
-    for (const auto& [id, each] : std::map(handles_)) {
-      if (!each.is_owner) close(id, true);
-    }
-    std::this_thread::sleep_for(std::chrono::nanoseconds(node_.runtime.lease_ns()));
-  }
 
   [[nodiscard]] JobReply describe(RegionInfo region) const {
     region.shards.clear();
@@ -185,7 +171,7 @@ class JobSession {
       region = attempt();
     }
     if (!call.makes_hidden()) signature_.disown(region.full_id());
-    return opened(call.handle, region, call.makes_hidden(), is_lock(spec));
+    return opened(call.handle, region, call.makes_hidden());
   }
 
   JobReply reopen(const JobCall& call) {
@@ -248,7 +234,7 @@ class JobSession {
     RegionInfo region = found.region;
     // Whoever seals a region must know of every write to it, also after a restart.
     region.writable &= asked.writable && (asked.is_owner || region.kind != RegionKind::kSealed);
-    return opened(asked.handle, region, asked.is_owner, found.is_lock);
+    return opened(asked.handle, region, asked.is_owner);
   }
 
   JobReply note_return() {
@@ -260,7 +246,7 @@ class JobSession {
     return {};
   }
 
-  JobReply opened(HandleId id, const RegionInfo& region, bool is_owner, bool is_lock = false) {
+  JobReply opened(HandleId id, const RegionInfo& region, bool is_owner) {
     job_.partition->locked([&](Agent& agent, Nanos now) {
       agent.open(state_, region, now);
       if (region.writable) ++member_.entry().writers[region.id];
@@ -270,7 +256,6 @@ class JobSession {
       };
     });
     handles_[id] = {region.id, region.full_id(), region.writable, is_owner};
-    handles_[id].is_lock = is_owner && is_lock;
     if (region.kind != RegionKind::kShared) signature_.hold(region.id);
     return describe(region);
   }

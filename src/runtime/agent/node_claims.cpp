@@ -113,10 +113,6 @@ std::optional<RegionInfo> NodeClaims::try_open(TenantId tenant, const std::strin
 std::vector<Reopened> NodeClaims::reopen(TenantId tenant, const JobRef& job,
                                          const std::vector<FullRegionId>& regions,
                                          const Owner& process) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (grace_ > 0) spared_.insert(regions.begin(), regions.end());
-  }
   std::vector<Reopened> all = catalog_.reopen(tenant, job, regions);
   std::vector<RegionId> held;
   try {
@@ -346,25 +342,6 @@ void NodeClaims::sweep() {
   if (grace_ > 0 || inherited_holds_.empty()) return;
   inherited_holds_.clear();
   holds_have_changed_ = true;
-}
-
-void NodeClaims::sweep_locks(const std::stop_token& stop) {
-  std::vector<HiddenRegion> left;
-  std::unique_lock lock(mutex_);
-  if (grace_ == 0) return spared_.clear();
-  for (const auto& [id, region] : watched_) {
-    if (region.job.incarnation < incarnation_ && !spared_.contains(id) && roll_.has_ended(region)) {
-      left.push_back(region);
-    }
-  }
-  lock.unlock();
-  for (const auto& [id, job, owner, tenant, lifetime] : left) {
-    if (stop.stop_requested()) return;
-    const bool is_lock = catalog_.reopen(tenant, job, {id}).at(0).is_lock;
-    const std::lock_guard again(mutex_);
-    if (is_lock) discards_.emplace_back(job, static_cast<RegionId>(id), lifetime);
-    spared_.insert(id);
-  }
 }
 
 void NodeClaims::freeze() {

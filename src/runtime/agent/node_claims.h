@@ -50,9 +50,6 @@ class NodeClaims {
   // that were held for them. From the thread that calls `retry`, which does the work.
   void sweep();
   [[nodiscard]] bool is_in_grace();
-  // The locks of processes that have ended get no grace: they hold nothing, and keep others out.
-  // From the same thread, once no write of an earlier start can land any more.
-  void sweep_locks(const std::stop_token& stop);
 
   // The agent is stopping, and its jobs are not. Nothing is given back from now on.
   void freeze();
@@ -91,8 +88,6 @@ class NodeClaims {
   std::map<Version, Hold> holds_;
   std::set<RegionId> inherited_holds_;  // Until the grace is over.
   std::uint64_t grace_;
-  // In the grace: no locks, or ones whose owners have come back, and so may have written since.
-  std::set<FullRegionId> spared_;
   std::map<FullRegionId, HiddenRegion> watched_;
   std::multiset<JobRef> creating_;  // Their new regions may not be on the roll yet.
   bool is_unsure_ = false;          // A create has failed, and may have left a region.

@@ -7,7 +7,6 @@
 #include "base/size.h"
 #include "controller/capacity.h"
 #include "controller/catalog_keys.h"
-#include "controller/names.h"
 #include "protocol/vigil.h"
 #include "runtime/catalog_client.h"
 
@@ -96,9 +95,7 @@ Json reopen_regions(const Json& request, const State& state, Edit& /*edit*/) {
   std::vector<Reopened> all;
   for (const FullRegionId id : request.at("ids")) {
     try {
-      const RegionInfo region = state.catalog.reopen(request.at("tenant"), job, id);
-      all.push_back(
-          {.region = region, .is_lock = is_lock(state.catalog.regions().at(region.id).spec)});
+      all.push_back({.region = state.catalog.reopen(request.at("tenant"), job, id)});
     } catch (const Error& error) {
       all.push_back({error.status(), error.what()});
     }
