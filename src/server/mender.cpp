@@ -39,6 +39,14 @@ bool Mender::is_sound(ShardId shard, BlockKey key, Block& block) {
   return false;
 }
 
+bool Mender::check_next(ShardId shard, BlockKey& from) {
+  const auto key = replica_.store.next_key(shard, from);
+  if (!key) return false;
+  is_sound(shard, *key, replica_.store.at(shard, *key));
+  from = BlockKey::from_bits(key->bits() + 1);
+  return true;
+}
+
 // A fill does not wait for a base that is down, and the map then forgets that it was one.
 void Mender::note_down_servers(Damage& damage) const {
   const auto& servers = replica_.map().servers;
@@ -306,10 +314,7 @@ bool Mender::may_release(ShardId shard) {
 void Mender::check_blocks(Nanos now) {
   for (int count = 0; count < kChecksAtOnce && !checking_.empty(); ++count) {
     auto& [shard, from] = *checking_.begin();
-    if (const auto key = replica_.store.next_key(shard, from)) {
-      is_sound(shard, *key, replica_.store.at(shard, *key));
-      from = BlockKey::from_bits(key->bits() + 1);
-    } else {
+    if (!check_next(shard, from)) {
       checked_.insert(shard);
       checking_.erase(checking_.begin());
     }

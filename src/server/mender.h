@@ -25,6 +25,8 @@ class Mender {
 
   // Checks a block, and asks for a sound copy if it fails.
   bool is_sound(ShardId shard, BlockKey key, Block& block);
+  // The same for the shard's first block at or after `from`, which it moves on. False if none is.
+  bool check_next(ShardId shard, BlockKey& from);
   // Empty if it is sound. Else kRetry while it awaits a copy, and then kCorrupt.
   std::optional<Reason> objection_to(ShardId shard, BlockKey key, Block& block);
   // Whether another of the shard's servers has yet to answer for a damaged block.

@@ -132,6 +132,7 @@ void Server::advance_bulk(Nanos now) {
     if (replica_.network.is_demand_waiting()) return;
   }
   if (batch_.empty()) pieces_.work_ahead(now);
+  scrubber_.advance(now);
 }
 
 void Server::pick_batch(Nanos now) {
@@ -155,7 +156,7 @@ Nanos Server::next_due(Lane lane) const {
   const Nanos link_due = replica_.scheduler->next_due(lane);
   if (lane == Lane::kBulk)
     return std::min({link_due, replica_.scheduler->demand_overdue_at(), pieces_.next_due(),
-                     replica_.store.is_sweeping() ? next_sweep_ : kNever});
+                     replica_.store.is_sweeping() ? next_sweep_ : kNever, scrubber_.next_due()});
   if (salvaging_.has_news()) return 0;
   return std::min({link_due, next_heartbeat_, replica_.sessions.next_due(), writes_.next_due(),
                    backup_.next_due(), mender_.next_due(), relay_.next_due(),
@@ -211,6 +212,7 @@ void Server::send_heartbeat(Nanos now) {
                       .laggards = replica_.sessions.laggards(replica_.maps.epoch(), now),
                       .mark = mark_,
                       .goes_on = !is_saving_};
+  heartbeat.scrub_age_ns = scrubber_.age(now);
   mender_.add_to(heartbeat);
   salvaging_.add_to(heartbeat);
   replica_.maps.tell_controllers(std::move(heartbeat));

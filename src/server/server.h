@@ -8,6 +8,7 @@
 #include "server/mend_source.h"
 #include "server/piece_server.h"
 #include "server/primary.h"
+#include "server/scrubber.h"
 
 namespace ff {
 
@@ -80,6 +81,7 @@ class Server final : public Machine {
   [[nodiscard]] bool is_member() const { return replica_.is_member(); }
   [[nodiscard]] const ServerCounters& counters() const { return replica_.counters; }
   [[nodiscard]] const LinkScheduler& scheduler() const { return *replica_.scheduler; }
+  [[nodiscard]] const Scrubber& scrubber() const { return scrubber_; }
   [[nodiscard]] const MemoryMap& relay_memory() const { return relay_.memory(); }
   [[nodiscard]] const BlockStore& store() const { return replica_.store; }
   [[nodiscard]] std::size_t sessions() const { return replica_.sessions.count(); }
@@ -106,6 +108,7 @@ class Server final : public Machine {
 
   Replica replica_;
   Mender mender_{replica_};
+  Scrubber scrubber_{replica_, mender_};
   Relay relay_{replica_};
   Salvaging salvaging_{replica_};
   PrimaryWrites writes_{replica_, mender_, salvaging_, std::bind_front(&Server::serve, this)};

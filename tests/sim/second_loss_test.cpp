@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "controller/transitions.h"
-#include "known_issue.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -68,7 +67,7 @@ TEST_F(SecondLoss, IsSafeOnceNothingIsDegradedAfterDamageThatNobodyReads) {
   cluster_.servers[shard_.primary].stop(false);
   cluster_.servers[shard_.primary].start(nullptr);
   cluster_.wait(5 * kSecond);
-  expect_known_issue([&] { EXPECT_EQ(cluster_.read(key_), (ScriptedCluster::Answer{FF_OK, 7})); });
+  EXPECT_EQ(cluster_.read(key_), (ScriptedCluster::Answer{FF_OK, 7}));
 }
 
 }  // namespace
