@@ -13,7 +13,7 @@
 namespace ff {
 
 struct ServerEntry {
-  std::uint64_t incarnation = 0;  // Random for each start. 0: this id has never joined.
+  std::uint64_t incarnation = 0;  // Random for each start. 0: no process has this id.
   std::string address;
   std::string host;  // Empty: unnamed.
   std::uint64_t capacity_blocks = 0;
@@ -27,10 +27,13 @@ struct ServerEntry {
   Epoch joined = 0;
   bool came_empty = false;  // It was admitted in another's place, without that one's data.
   Nanos lease_ns = 0;       // What it grants.
+  // An operator has said that it is gone for good. Its incarnation becomes 0 in the map that takes
+  // its copies away.
+  bool forgotten = false;
 
   [[nodiscard]] bool takes_copies() const { return up && unconfirmed_since == 0; }
   FF_FIELDS(incarnation, address, host, capacity_blocks, up, draining, unconfirmed_since, joined,
-            came_empty, lease_ns)
+            came_empty, lease_ns, forgotten)
   bool operator==(const ServerEntry&) const = default;
 };
 
@@ -95,6 +98,10 @@ struct ShardConfig {
   }
   [[nodiscard]] bool has_role(ServerId server) const {
     return server == primary || server == backup || is_base(server);
+  }
+  // A gone primary's place is only a name.
+  [[nodiscard]] bool holds_blocks(ServerId server) const {
+    return (server == primary && !primary_gone) || server == backup || is_base(server);
   }
   [[nodiscard]] bool is_full_copy(ServerId server) const {
     return (server == primary && !primary_gone) || (server == backup && !filling);
