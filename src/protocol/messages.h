@@ -383,7 +383,21 @@ struct Salvaged {
 // the controllers as their heartbeat.
 struct MapQuery {
   Epoch map_epoch = 0;
-  NodeId node = 0;  // The sender, in an agent's heartbeat.
+  // The rest is for an agent's heartbeat.
+  NodeId node = 0;
+  Epoch enforced = 0;      // The node serves no job what this map has taken away.
+  std::uint64_t term = 0;  // Of the sender's map.
+  Nanos sent_at = 0;       // By the sender's clock.
+};
+
+// A controller's answer to an agent's heartbeat: under this map or a later one, the agent may serve
+// for so long after it asked. See protocol/permit.h.
+struct Permit {
+  Nanos asked_at = 0;
+  Nanos lasts_ns = 0;
+  std::uint64_t cluster_id = 0;
+  Epoch map_epoch = 0;
+  std::uint64_t term = 0;
 };
 
 struct MapUpdate {
@@ -499,6 +513,6 @@ using Message =
                  Grant, Invalidate, Replicate, Replicated, Pull, Fill, Pulled, MapQuery, MapUpdate,
                  Heartbeat, Ping, Complaint, Echo, RoomNotice, ReadPieces, PromotePieces, PieceData,
                  PiecesRefused, ReplicatePatches, Receipt, WritesEnded, WriteHeld, Wanted, Mend,
-                 Offer, Damaged, Salvage, Salvaged, CommitMark>;
+                 Offer, Damaged, Salvage, Salvaged, CommitMark, Permit>;
 
 }  // namespace ff
