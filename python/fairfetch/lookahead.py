@@ -1,28 +1,70 @@
-"""Hints the batches that an iterator is about to give."""
+"""Hints the batches that a loop is about to get.
+
+To run an iterator ahead of its loop is wrong if it refills a batch that it has given, or if its
+batches depend on what the loop does. Nothing in a batch shows that, so the iterable's type decides.
+"""
 
 import collections
 import contextlib
+import copy as copying
+import sys
+import warnings
 from typing import Any, Generic, Iterable, Iterator, Mapping, Protocol, TypeVar, Union
 
 import numpy as np
 
 from ._abi import Error, unsigned
-from ._waiting import Waiting
 
 Batch = TypeVar("Batch")
+
+_DICT_VIEWS: tuple[type, ...] = type({}.keys()), type({}.values()), type({}.items())
 
 
 class Hintable(Protocol):
     def hint(self, ids: Any) -> None: ...
 
 
-class _Unwatched(collections.deque[Any]):
-    """Like Waiting, for batches that nothing but the program changes."""
+def _iterates_as(batches: object, kind: Any) -> bool:
+    return isinstance(batches, kind) and getattr(type(batches), "__iter__") is kind.__iter__
 
-    iterating, add = contextlib.nullcontext, collections.deque.append
 
-    def give(self) -> Iterator[Any]:
-        yield self.popleft()
+def _container_type(batches: object) -> Any:
+    """The type whose methods can look at later batches with no effect on the loop, if one can."""
+    kinds = [list, tuple, range, collections.deque, np.ndarray, *_DICT_VIEWS]
+    if torch := sys.modules.get("torch"):
+        kinds.append(torch.Tensor)
+    return next((kind for kind in kinds if _iterates_as(batches, kind)), None)
+
+
+def _is_stock_loader(batches: Any) -> bool:
+    data = sys.modules.get("torch.utils.data")
+    if data is None or not _iterates_as(batches, data.DataLoader):
+        return False
+    return type(batches)._get_iterator is data.DataLoader._get_iterator
+
+
+def _makes_new_tensors(loader: Any) -> bool:
+    return loader.collate_fn is sys.modules["torch.utils.data"].default_collate
+
+
+def _has_fixed_order(loader: Any) -> bool:
+    """An iterable dataset, or a sampler of the program's own, may follow what the loop does."""
+    data = sys.modules["torch.utils.data"]
+    if isinstance(loader.dataset, data.IterableDataset):
+        return False
+    sampler = loader.batch_sampler
+    while type(sampler) is data.BatchSampler:
+        sampler = sampler.sampler
+    return type(sampler).__module__.startswith("torch.")
+
+
+def _deep_copy(batch: Batch) -> Batch:
+    if "torch" not in sys.modules:
+        return copying.deepcopy(batch)
+    from ._tensor_copies import CloningTensors
+
+    with CloningTensors():
+        return copying.deepcopy(batch)
 
 
 class Lookahead(Generic[Batch]):
@@ -31,10 +73,11 @@ class Lookahead(Generic[Batch]):
     `targets` is a table, or anything else with `hint`, if each batch is its ids. Otherwise it maps
     each target to where its ids are in a batch: an index, a key or a function.
 
-    While the iterator runs, it keeps copies of the batches that wait, and those take the place of
-    any part that the iterator overwrites. It raises RuntimeError if it can't tell who overwrote an
-    array, as when a loader's thread refills a ring of buffers. `reuses_memory=False` vouches that
-    the iterator never does, and saves the copying.
+    A list, tuple, array, tensor or the like is looped over as usual, and may change meanwhile. A
+    DataLoader is read ahead if it has workers, or PyTorch's own collator and sampler. Anything else
+    gets a plain loop and a warning, unless the caller vouches that its batches don't depend on what
+    the loop does: with `reuses_memory=False` if it never changes a batch that it has given, or else
+    with `copy=True`, which gives deep copies.
     """
 
     def __init__(
@@ -44,41 +87,77 @@ class Lookahead(Generic[Batch]):
         depth: int = 2,
         *,
         reuses_memory: bool = True,
+        copy: bool = False,
     ) -> None:
         self.batches = batches
         self._targets = dict(targets) if isinstance(targets, Mapping) else {targets: lambda b: b}
-        self._depth = unsigned("depth", depth, 31)
-        is_stored = type(batches) in (list, tuple, np.ndarray)
-        self._copies = reuses_memory and not is_stored
+        self._depth, self._copies = unsigned("depth", depth, 31), copy
         for target in self._targets:
             if not hasattr(target, "hint"):
                 raise TypeError(f"a {type(target).__name__} takes no hints")
+        is_vouched_for = copy or not reuses_memory
+        if self._depth > 0 and not is_vouched_for and _container_type(batches) is None:
+            self._judge(batches)
+
+    def _judge(self, loader: Any) -> None:
+        if _is_stock_loader(loader):
+            if loader.num_workers > 0:  # They run ahead as it is, but share their tensors' memory.
+                self._copies = not _makes_new_tensors(loader)
+                return
+            if _makes_new_tensors(loader) and _has_fixed_order(loader):
+                return
+        self._depth = 0
+        warnings.warn(
+            f"Lookahead doesn't read ahead in this {type(loader).__name__}. If its batches don't "
+            "depend on what the loop does, pass reuses_memory=False, or copy=True if it may "
+            "change a batch that it has given",
+            stacklevel=3,
+        )
 
     def __len__(self) -> int:
         return len(self.batches)  # type: ignore[arg-type]
 
     def __iter__(self) -> Iterator[Batch]:
-        source = iter(self.batches)
-        is_watched = self._copies and self._depth > 0
-        waiting: Union[Waiting, _Unwatched] = Waiting() if is_watched else _Unwatched()
+        kind = _container_type(self.batches)
+        if kind is None:
+            return self._read_ahead(self._copied(self.batches))
+        return self._copied(self._look_into(kind))
+
+    def _copied(self, batches: Iterable[Batch]) -> Iterator[Batch]:
+        return iter(map(_deep_copy, batches) if self._copies else batches)
+
+    def _look_into(self, kind: Any) -> Iterator[Batch]:
+        later, hinted = self.batches, 0
+        if kind in _DICT_VIEWS:  # They have no index, and can't grow during a loop.
+            later, kind = tuple(later), tuple
+        for place, batch in enumerate(self.batches):
+            while hinted < min(place + self._depth + 1, kind.__len__(later)):
+                self._hint(kind.__getitem__(later, hinted), is_first=hinted == 0)
+                hinted += 1
+            yield batch
+
+    def _read_ahead(self, source: Iterator[Batch]) -> Iterator[Batch]:
+        waiting: collections.deque[Batch] = collections.deque()
         failures: list[Exception] = []  # A variable would make a cycle with the traceback.
+        is_first = True
         while not failures:
-            with waiting.iterating():
-                try:
-                    batch = next(source)
-                except Exception as error:  # It comes in its turn, after the batches before it.
-                    failures.append(error)
-                else:
-                    waiting.add(batch)
-                    self._hint(batch)
+            try:
+                waiting.append(next(source))
+            except Exception as error:  # It comes in its turn, after the batches before it.
+                failures.append(error)
+            else:
+                self._hint(waiting[-1], is_first)
+                is_first = False
             while len(waiting) > (0 if failures else self._depth):
-                yield from waiting.give()
+                yield waiting.popleft()
         if not isinstance(failures[0], StopIteration):
             raise failures.pop()
         failures.clear()
 
-    def _hint(self, batch: Any) -> None:
+    def _hint(self, batch: Any, is_first: bool) -> None:
+        """The first batch shows a mistake in `targets`. The loop may yet fill or skip any other."""
         for target, place in self._targets.items():
-            ids = place(batch) if callable(place) else batch[place]
-            with contextlib.suppress(IndexError, Error):  # The lookup reports these, if it is made.
-                target.hint(ids)
+            with contextlib.suppress(*(() if is_first else [Exception])):
+                ids = place(batch) if callable(place) else batch[place]
+                with contextlib.suppress(IndexError, Error):  # The lookup reports these.
+                    target.hint(ids)

@@ -64,23 +64,5 @@ def test_columns_that_keep_their_values_are_stored(job):
 def test_a_loader_may_reuse_memory_that_arrow_wraps(job):
     table, ids = job.store("ten", np.arange(10), replace=True), np.zeros(1, int)
     batches = (pyarrow.array(np.add(ids, 1, out=ids)) for _ in range(5))
-    assert [each[0].as_py() for each in fairfetch.Lookahead(batches, table)] == [1, 2, 3, 4, 5]
-
-
-def test_a_loader_may_give_any_type_of_arrow(job):
-    table = job.store("ten", np.arange(10), replace=True)
-    texts = [pyarrow.array([str(n)], pyarrow.string_view()) for n in range(5)]
-    batches = fairfetch.Lookahead((([1], each) for each in texts), {table: 0})
-    assert [each for _, each in batches] == texts
-
-
-@pytest.mark.skipif(np.__version__.startswith("1."), reason="NumPy 2 brought the dtype")
-def test_a_loader_may_refill_long_strings(job):
-    def batches():
-        texts = np.array(["x" * 30], np.dtypes.StringDType())
-        for n in range(5):
-            texts[:] = str(n) * 30
-            yield [n], texts
-
-    ahead = fairfetch.Lookahead(batches(), {job.store("ten", np.arange(10), replace=True): 0})
-    assert "".join(texts[0][0] for _, texts in ahead) == "01234"
+    copies = fairfetch.Lookahead(batches, table, copy=True)
+    assert [each[0].as_py() for each in copies] == [1, 2, 3, 4, 5]

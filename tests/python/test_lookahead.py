@@ -1,19 +1,16 @@
-"""Lookahead gives an iterator's batches as they are, and has their rows fetched before."""
+"""Lookahead gives the batches that a plain loop would, and has their rows fetched before."""
 
 import collections
-import contextlib
-import ctypes
-import dataclasses
-import mmap
 import time
-import weakref
-from concurrent.futures import ThreadPoolExecutor
+import warnings
 from typing import Any, Iterator
 
 import numpy as np
 import pytest
 
 import fairfetch
+
+pytestmark = pytest.mark.filterwarnings("error:Lookahead")
 
 
 class Recorder:
@@ -28,7 +25,8 @@ class Recorder:
 def test_each_batch_is_hinted_once_and_ahead(depth: int) -> None:
     whole, keyed, computed = Recorder(), Recorder(), Recorder()
     batches = [{"ids": n} for n in range(5)]
-    for n, batch in enumerate(fairfetch.Lookahead(iter(batches), whole, depth)):
+    vouched_for = fairfetch.Lookahead(iter(batches), whole, depth, reuses_memory=False)
+    for n, batch in enumerate(vouched_for):
         assert batch is batches[n] and whole.hints == batches[:n + depth + 1]
 
     ahead = fairfetch.Lookahead(batches, {keyed: "ids", computed: lambda b: -b["ids"]}, depth)
@@ -43,7 +41,7 @@ def test_errors_come_in_their_turn() -> None:
 
     with fairfetch.Job() as job:
         table = job.store("few", np.arange(10))
-        ahead = iter(fairfetch.Lookahead(batches(), table))
+        ahead = iter(fairfetch.Lookahead(batches(), table, reuses_memory=False))
         assert (next(ahead), next(ahead)) == ([1], [99])
         with pytest.raises(KeyError, match="the third"):
             next(ahead)
@@ -68,251 +66,103 @@ def test_the_rows_are_fetched_before_they_are_read() -> None:
         assert job.stats().demand_reads - misses < 16
 
 
-@dataclasses.dataclass(frozen=True)
-class Labelled:
-    ids: Any
-    labels: Any
-
-
-class Slotted:
-    __slots__ = ("ids",)
-
-    def __init__(self, ids: Any) -> None:
-        self.ids = ids
-
-
-class Calling(Slotted):
-    def __call__(self) -> Any:
-        return self.ids
-
-
-Pair = collections.namedtuple("Pair", "ids labels")
+class Batches(list):
+    def __getitem__(self, index):
+        raise AssertionError("a plain loop doesn't call this")
 
 
 @pytest.mark.parametrize(
-    "wrap, unwrap",
+    "batches",
     [
-        (lambda ids: ids, lambda batch: batch),
-        (lambda ids: ids[:], lambda batch: batch),
-        (lambda ids: ids.data, lambda batch: batch),
-        (lambda ids: ("text", [ids]), lambda batch: batch[1][0]),
-        (lambda ids: {"ids": ids}, lambda batch: batch["ids"]),
-        (lambda ids: Pair(ids.copy(), ids), lambda batch: batch.labels),
-        (Slotted, lambda batch: batch.ids),
-        (lambda ids: [Calling(ids)], lambda batch: batch[0]()),
-        (lambda ids: np.array([ids, None], object), lambda batch: batch[0]),
-        (lambda ids: (ctypes.c_long * 3).from_buffer(ids), lambda batch: batch),
-        (lambda ids: collections.deque([ids]), lambda batch: batch[0]),
-        (lambda ids: Labelled(ids, None), lambda batch: batch.ids),
+        list(range(5)),
+        tuple(range(5)),
+        range(5),
+        Batches(range(5)),
+        collections.deque(range(5)),
+        np.arange(5),
+        np.arange(5).view(np.memmap),
+        dict.fromkeys(range(5)).keys(),
+        dict(enumerate(range(5))).values(),
     ],
 )
-def test_an_iterator_may_reuse_its_memory(wrap: Any, unwrap: Any) -> None:
-    def batches() -> Iterator[Any]:
-        ids = np.zeros(3, int)
-        for _ in range(6):
-            ids += 1
-            yield wrap(ids)
-
-    found = [list(unwrap(batch)) for batch in fairfetch.Lookahead(batches(), Recorder())]
-    assert found == [[n] * 3 for n in range(1, 7)]
+def test_a_container_is_hinted_with_no_keyword(batches):
+    target = Recorder()
+    seen = [(batch, len(target.hints)) for batch in fairfetch.Lookahead(batches, target)]
+    assert seen == [(0, 3), (1, 4), (2, 5), (3, 5), (4, 5)] and target.hints == list(range(5))
 
 
-def test_an_iterator_may_reuse_its_containers() -> None:
-    def batches() -> Iterator[Any]:
-        batch: dict[str, Any] = {"ids": []}
-        for n in range(6):
-            batch["ids"][:], batch["step"] = [n] * n, n
-            yield batch
-
-    found = [repr(batch) for batch in fairfetch.Lookahead(batches(), Recorder())]
-    assert found == [repr(batch) for batch in batches()]
+@pytest.mark.parametrize("keywords", [{}, {"reuses_memory": False}, {"copy": True}])
+def test_a_list_may_grow_during_the_loop(keywords):
+    work, target = [1], Recorder()
+    for vertex in fairfetch.Lookahead(work, target, **keywords):
+        if vertex < 8:
+            work += [2 * vertex, 2 * vertex + 1]
+    assert work == target.hints == list(range(1, 16))
 
 
-@pytest.mark.parametrize("size", [2, 3, 5])
+def test_a_list_may_be_filled_in_and_cut_short():
+    work, seen = [{"ids": 0}, *9 * [None]], []
+    for n, batch in enumerate(fairfetch.Lookahead(work, {Recorder(): "ids"})):
+        seen.append(batch["ids"])
+        work[n + 1] = {"ids": n + 1}
+        if n == 3:
+            del work[4:]
+    assert seen == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("source", [list, iter])
+def test_a_mistake_in_the_targets_is_raised(source):
+    with pytest.raises(KeyError, match="idz"):
+        list(fairfetch.Lookahead(source([{"ids": 0}]), {Recorder(): "idz"}, reuses_memory=False))
+
+
+class Iterated(list):
+    """A list by its type, but not by its iterator."""
+
+    def __init__(self, batches):
+        self.batches = batches
+
+    def __iter__(self):
+        return self.batches
+
+
+@pytest.mark.parametrize("wrap", [iter, Iterated])
+def test_any_other_iterable_stays_in_step_with_the_loop(wrap):
+    """So nothing that it or the loop does to a batch can differ from a plain loop."""
+    def batches():
+        for n in range(4):
+            events.append(("made", n))
+            yield n
+
+    events = []
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        for n in fairfetch.Lookahead(wrap(batches()), Recorder()):
+            events.append(("used", n))
+    assert events == [(event, n) for n in range(4) for event in ("made", "used")]
+    (warning,) = caught
+    assert "reuses_memory=False" in str(warning.message) and warning.filename == __file__
+
+
+def test_a_depth_of_0_needs_no_warning():
+    assert list(fairfetch.Lookahead(iter(range(3)), Recorder(), 0)) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("size", [1, 2, 3, 100])
 @pytest.mark.parametrize("depth", [1, 2, 4])
-def test_it_may_reuse_one_container_for_several_buffers(size: int, depth: int) -> None:
-    def batches() -> Iterator[Any]:
-        buffers, batch = np.zeros((size, 1), int), {}
-        for n in range(12):
-            batch["ids"] = buffers[n % size]
-            batch["ids"][:] = n
-            yield batch
-
-    found = [batch["ids"][0] for batch in fairfetch.Lookahead(batches(), Recorder(), depth)]
-    assert found == list(range(12))
-
-
-def test_the_programs_own_writes_to_its_batches_last() -> None:
-    shared, places, ids = np.zeros(6), np.full((6, 1), np.nan), np.zeros(1, int)
-    batches = ((np.add(ids, n > 0, out=ids), shared, places[n]) for n in range(6))
-    for (number,), whole, place in fairfetch.Lookahead(batches, Recorder()):
-        whole[number] = place[0] = number + 1
-    assert shared.tolist() == places.ravel().tolist() == [1, 2, 3, 4, 5, 6]
-
-
-def shifted(labels: list[int]) -> list[int]:
-    def batches() -> Iterator[Any]:
-        buffer = np.zeros(1, int)
-        for label in labels:
-            buffer[:] = label
-            yield (buffer[:],)
-
-    found = []
-    for (batch,) in fairfetch.Lookahead(batches(), Recorder()):
-        batch -= 1
-        found.append(int(batch[0]))
-    return found
-
-
-def test_a_write_to_a_refilled_buffer_reaches_no_other_batch() -> None:
-    assert shifted([1, 1, 1, 1, 2, 2]) == [0, 0, 0, 0, 1, 1]
-
-
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="it looks like a shared array")
-def test_nor_does_it_if_no_refill_was_seen() -> None:
-    assert shifted([1, 1, 1]) == [0, 0, 0]
-
-
-def test_nor_if_a_refill_brings_what_the_program_wrote() -> None:
-    with contextlib.suppress(RuntimeError):
-        assert shifted([1, 1, 1, 0, 0, 0]) == [0, 0, 0, -1, -1, -1]
-
-
-@pytest.mark.parametrize("size", [3, 4, 9])
-def test_a_program_may_write_to_a_ring_that_no_thread_refills(size: int) -> None:
-    def batches() -> Iterator[Any]:
-        ring = [np.zeros(2, int) for _ in range(size)]
-        for n in range(30):
-            ring[n % size][:] = n
+def test_copies_outlast_a_ring_that_is_refilled_at_any_time(size, depth):
+    def batches():
+        ring = [{"ids": np.zeros(1, int)} for _ in range(size)]
+        for n in range(2 * size + 6):
+            ring[n % size]["ids"][:] = n
             yield ring[n % size]
+            taken_back.append(ring[n % size])
 
-    found = []
-    for batch in fairfetch.Lookahead(batches(), Recorder()):
-        batch += 100
-        found.append(batch[0])
-    assert found == list(range(100, 130))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it was given out before any refill")
-def test_a_batch_of_a_ring_lasts_as_long_as_in_a_plain_loop() -> None:
-    def batches() -> Iterator[Any]:
-        ring = np.zeros((3, 1), int)
-        for n in range(9):
-            ring[n % 3] = n
-            yield ring[n % 3]
-
-    last = [-1]
-    for batch in fairfetch.Lookahead(batches(), Recorder()):
-        assert batch[0] == last[0] + 1
-        last = batch
-
-
-def test_a_program_may_write_to_its_last_batch_too() -> None:
-    totals, last = np.zeros((8, 2)), np.zeros(2)
-    for total in fairfetch.Lookahead((totals[n % 8] for n in range(32)), Recorder()):
-        total += 1
-        last += 1
-        last = total
-    assert totals[:, 0].tolist() == 7 * [8] + [7]
-
-
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="that thread may be the loader's")
-def test_so_may_one_that_has_another_thread() -> None:
-    with ThreadPoolExecutor() as other:
-        other.submit(int).result()
-        test_a_program_may_write_to_a_ring_that_no_thread_refills(3)
-
-
-def test_a_refill_of_shared_memory_may_span_the_end_of_a_step() -> None:
-    ring = np.frombuffer(mmap.mmap(-1, 48), np.int64).reshape(3, 2)
-
-    def batches() -> Iterator[Any]:
-        for n in range(9):
-            ring[n % 3] = n
-            yield ring[n % 3]
-
-    with pytest.raises(RuntimeError, match="can't tell"):
-        for n, _ in enumerate(fairfetch.Lookahead(batches(), Recorder())):
-            ring[n % 3, 0] = n + 3  # As the loader's process would.
-
-
-def test_a_written_view_counts_as_all_that_it_keeps_alive() -> None:
-    chunks: Any = weakref.WeakValueDictionary()
-
-    def batches() -> Iterator[Any]:
-        for n in range(20):
-            chunks[n] = chunk = np.zeros((4, 1 << 20))
-            yield chunk[:, 0]
-
-    for batch in fairfetch.Lookahead(batches(), {}):
-        batch -= 1
-        assert len(chunks) <= 8
-
-
-def over_a_ring(ring: Any, depth: int, delay: int, wrap: Any = lambda buffer: buffer) -> None:
-    """The loader's thread refills a buffer in the `delay`th step after it has got it back."""
-    size, count = len(ring), 3 * len(ring) + 6
-    due = dict.fromkeys(range(size), count)
-
-    def batches() -> Iterator[Any]:
-        for n in range(count):
-            if due.pop(n, None) is not None:  # It has to be waited for.
-                ring[n % size][0] = n
-            yield wrap(ring[n % size])
-            if n + size < count:
-                due[n + size] = len(found) + delay
-
-    found: list[int] = []
-    with contextlib.suppress(RuntimeError):
-        for batch in fairfetch.Lookahead(batches(), Recorder(), depth):
-            for n in [n for n, step in due.items() if step <= len(found)]:
-                ring[n % size][0] = n
-                del due[n]
-            found.append(int(batch[0]))
-        assert found == list(range(count))
-
-
-@pytest.mark.parametrize("size", [1, 2, 3, 4, 8, 40, 100])
-@pytest.mark.parametrize("depth", [1, 2, 4])
-def test_a_ring_of_buffers_gives_the_right_batches_or_an_error(size: int, depth: int) -> None:
-    for delay in range(6):
-        over_a_ring(np.zeros((size, 1), int), depth, delay)
-        over_a_ring(np.zeros((size, 1), int), depth, delay, memoryview)
-        over_a_ring([[0] for _ in range(size)], depth, delay)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="programs and threads change those")
-def test_so_does_a_ring_of_containers() -> None:
-    over_a_ring([{} for _ in range(3)], 2, 0)
-
-
-def test_the_program_may_change_new_batches_and_slices() -> None:
-    scores = np.zeros((200, 2))
-    batches = ((np.full(3, n), scores[n]) for n in range(200))
-    for labels, score in fairfetch.Lookahead(batches, Recorder()):
-        labels -= 1
-        score[:] = labels[0]
-    assert scores[:, 1].tolist() == list(range(-1, 199))
-
-
-@pytest.mark.xfail(strict=True, reason="its write can't be told from the program's own")
-def test_a_loader_may_refill_a_buffer_while_the_program_works() -> None:
-    def batches() -> Iterator[Any]:
-        for n in range(6):
-            yield (buffer := np.full(1, n))
-            taken_back.append(buffer)
-
-    taken_back: list[Any] = []
-    found = []
-    for batch in fairfetch.Lookahead(batches(), Recorder()):
+    taken_back, kept, target = [], [], Recorder()
+    for batch in fairfetch.Lookahead(batches(), {target: "ids"}, depth, copy=True):
         while taken_back:  # As the loader's thread would.
-            taken_back.pop()[:] = -1
-        found.append(int(batch[0]))
-    assert found == list(range(6))
-
-
-def test_objects_that_refer_to_each_other_are_visited_once() -> None:
-    linked = [Labelled(np.zeros(1), []) for _ in range(14)]
-    for each in linked:
-        each.labels.extend(linked)
-    assert len(list(fairfetch.Lookahead(iter(linked), Recorder()))) == len(linked)
+            taken_back.pop()["ids"] = np.full(1, -1)
+        batch["ids"] += 100
+        kept.append(batch)
+        assert len(target.hints) == min(len(kept) + depth, 2 * size + 6)
+    assert [batch["ids"][0] for batch in kept] == list(range(100, 2 * size + 106))

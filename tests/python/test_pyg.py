@@ -151,6 +151,7 @@ def test_a_loader_may_reuse_a_graph() -> None:
             yield [1], plain, mixed
 
     with fairfetch.Job() as job:
-        ahead = fairfetch.Lookahead(batches(), {job.store("two", np.arange(2), replace=True): 0})
+        table = job.store("two", np.arange(2), replace=True)
+        ahead = fairfetch.Lookahead(batches(), {table: 0}, copy=True)
         found = [(int(one.x), int(two["user"].x), two["user"].num_nodes) for _, one, two in ahead]
     assert found == [(step, step, 1) for step in range(6)]

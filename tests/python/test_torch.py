@@ -1,13 +1,11 @@
 """The embedding modules give, and learn, what PyTorch's own do."""
 
-import contextlib
 import functools
 import multiprocessing
-import os
 import pickle
 import queue
 import sys
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Iterator
 
 import pytest
@@ -246,103 +244,3 @@ def test_what_is_refused(job: fairfetch.Job) -> None:
 def test_the_example() -> None:
     printed = output(sys.executable, SOURCE / "examples" / "train_embeddings.py")
     assert float(printed.removeprefix("accuracy ")) > 0.9
-
-
-def test_lookahead_keeps_few_descriptors_of_a_workers_batches(job):
-    def descriptors():
-        return len(os.listdir("/proc/self/fd"))
-
-    table = job.store("columns", torch.zeros(4, 2).numpy(), replace=True)
-    loader = torch.utils.data.DataLoader([[1] * 10] * 40, num_workers=1)
-    before = descriptors()
-    for columns in fairfetch.Lookahead(loader, {table: 0}):
-        for ids in columns:
-            ids += 1
-        assert descriptors() < before + 150
-
-
-def test_lookahead_never_reads_a_tensor_that_a_thread_may_have():
-    """A queue's thread may move one to shared memory at any moment, and free the old."""
-    class Watched(torch.Tensor):
-        @classmethod
-        def __torch_function__(cls, function, types, arguments=(), options=None):
-            is_read = function.__name__ in ("equal", "eq", "clone")
-            assert not (is_read and any(arguments[0] is each for each in given))
-            return super().__torch_function__(function, types, arguments, options)
-
-    given = []
-    batches = (torch.ones(4).as_subclass(Watched) for _ in range(9))
-    with ThreadPoolExecutor() as other:
-        for batch in fairfetch.Lookahead(batches, {}):
-            batch -= 1
-            other.submit(given.append, batch).result()
-    assert len(given) == 9
-
-
-@pytest.mark.parametrize("shape", [(4,), (5000,), (70, 1, 70)])
-def test_a_ring_that_is_refilled_in_inference_gives_the_right_batches_or_an_error(shape):
-    def batches():
-        for n in range(9):
-            yield ring[n % 3]
-            due.append(n + 3)
-
-    found, due = [], []
-    with torch.inference_mode(), contextlib.suppress(RuntimeError):
-        ring = [torch.full(shape, n) for n in range(3)]
-        for batch in fairfetch.Lookahead(batches(), {}, depth=1):
-            for n in due[-1:]:  # As the loader's thread would.
-                ring[n % 3].fill_(n)
-            found.append(int(batch.max()))
-        assert found == list(range(9))
-
-
-@pytest.mark.parametrize("read", ["clone", "equal"])
-@pytest.mark.parametrize("move", ["share_memory_", "_share_fd_cpu_"])
-def test_no_tensor_is_moved_while_lookahead_reads_it(read, move):
-    """A queue that sends one slice moves them all, and frees their old memory."""
-    class Watched(torch.Tensor):
-        @classmethod
-        def __torch_function__(cls, function, types, arguments=(), options=None):
-            if function.__name__ == read and not moves:
-                moves.append(other.submit(getattr(chunk.untyped_storage(), move)))
-                wait(moves, timeout=0.5)
-                assert not chunk.is_shared()
-            return super().__torch_function__(function, types, arguments, options)
-
-    chunk, moves = torch.arange(8.0).view(4, 2), []
-    with ThreadPoolExecutor() as other:
-        batches = fairfetch.Lookahead((row.as_subclass(Watched) for row in chunk), {})
-        assert [int(batch.tolist()[0]) for batch in batches] == [0, 2, 4, 6]
-    assert moves[0].exception() is None and chunk.is_shared()
-
-
-def test_any_tensor_may_come_again_in_inference():
-    with torch.inference_mode(), ThreadPoolExecutor() as other:
-        other.submit(int).result()
-        for each in torch.tensor(torch.nan), torch.ones(0, 3), torch.ones(9, 9).bfloat16().T:
-            ring = [each.clone() for _ in range(4)]
-            assert len(list(fairfetch.Lookahead(iter(3 * ring), {}))) == 12
-
-
-def test_a_tensor_that_moved_does_not_come_again_where_it_was():
-    memory, given = torch.zeros(3, 2), []
-    for batch in fairfetch.Lookahead((memory[n % 3] for n in range(4)), {}, depth=1):
-        batch += 1
-        if len(given) == 1:
-            given[0].set_(given[0].clone())
-        given.append(batch)
-    assert memory[:, 0].tolist() == [2, 1, 1]
-
-
-def test_a_thread_that_refills_a_ring_of_tensors_is_noticed():
-    ring = [torch.full([2], n) for n in range(3)]
-    with pytest.raises(RuntimeError, match="can't tell"):
-        for n, _ in enumerate(fairfetch.Lookahead((ring[n % 3] for n in range(9)), {})):
-            ring[n % 3][:] = n + 3  # As that thread would.
-
-
-def test_a_write_to_another_slice_is_no_refill():
-    memory = torch.zeros(6, 2)
-    with pytest.raises(RuntimeError, match="can't tell"):
-        for batch in fairfetch.Lookahead((memory[n % 6] for n in range(18)), {}):
-            batch += 1
