@@ -19,6 +19,13 @@ bool ClusterMap::disowns(Epoch other_epoch, std::uint64_t other_term) const {
   return other_epoch <= epoch && next != terms.begin() && std::prev(next)->id != other_term;
 }
 
+TenantLosses ClusterMap::losses_of(TenantId tenant) const {
+  if (tenant >= tenant_horizon) return {tenant};
+  const auto found = std::ranges::lower_bound(losses, tenant, {}, &TenantLosses::tenant);
+  if (found != losses.end() && found->tenant == tenant) return *found;
+  return {tenant, std::numeric_limits<std::uint64_t>::max()};
+}
+
 bool ClusterMap::is_well_formed() const {
   const auto listed = [&](ServerId server) { return server < servers.size(); };
   const auto sound = [&](const ShardConfig& shard) {
@@ -27,6 +34,7 @@ bool ClusterMap::is_well_formed() const {
   };
   return servers.size() <= kMaxServers && !shards.empty() && shards.size() <= kMaxShards &&
          std::ranges::all_of(shards, sound) && std::ranges::is_sorted(live_regions) &&
+         std::ranges::is_sorted(losses) &&
          std::ranges::all_of(weights, [](const TenantWeight& entry) { return entry.weight > 0; });
 }
 

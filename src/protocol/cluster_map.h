@@ -124,6 +124,20 @@ struct TenantWeight {
   bool operator==(const TenantWeight&) const = default;
 };
 
+// How often a tenant has lost something. A job keeps the counts under which the catalog gave it its
+// rights, so its agent sees from the map alone which of them may have ended.
+struct TenantLosses {
+  TenantId tenant = 0;
+  std::uint64_t credentials = 0;  // That have been replaced.
+  std::uint64_t grants = 0;       // To it, that have been revoked or narrowed.
+
+  FF_FIELDS(tenant, credentials, grants)
+  auto operator<=>(const TenantLosses&) const = default;
+};
+
+// The incarnations whose grants renew an agent's permit. See protocol/permit.h.
+using Voters = std::vector<std::uint64_t>;
+
 // The maps from one controller process's first until the next one's. A cluster that is restored
 // from a backup gives out epochs and ids again, but in a new term.
 struct Term {
@@ -151,6 +165,12 @@ struct ClusterMap {
   // How often a tenant may have lost a right. When it changes, agents check their jobs' again.
   std::uint64_t revocations = 0;
   std::vector<Term> terms;  // The latest ones, in order.
+  // A tenant below the horizon that is not listed was removed, so adding one changes no map.
+  TenantId tenant_horizon = 0;
+  std::vector<TenantLosses> losses;  // Sorted.
+  Voters voters;
+  // Earlier sets, by which an agent with an older map may still be renewing its permit.
+  std::vector<Voters> past_voters;
 
   // 0 if an earlier release made it.
   [[nodiscard]] std::uint64_t term() const { return terms.empty() ? 0 : terms.back().id; }
@@ -160,11 +180,13 @@ struct ClusterMap {
   [[nodiscard]] bool is_deleted(RegionId region) const {
     return region < region_horizon && !std::ranges::binary_search(live_regions, region);
   }
+  // A tenant that was removed has lost every credential.
+  [[nodiscard]] TenantLosses losses_of(TenantId tenant) const;
   // Whether every shard names only servers that the map lists. Decoders refuse any other map.
   [[nodiscard]] bool is_well_formed() const;
 
   FF_FIELDS(cluster_id, epoch, copies, servers, shards, region_horizon, live_regions, weights,
-            longest_lease_ns, revocations, terms)
+            longest_lease_ns, revocations, terms, tenant_horizon, losses, voters, past_voters)
   bool operator==(const ClusterMap&) const = default;
 };
 
