@@ -57,12 +57,16 @@ class Numpy {
         kNewFromDescr)(table_[kArrayType], dtype, static_cast<int>(shape.size()), shape.data(),
                        nullptr, nullptr, 0, nullptr);
   }
+  static void make_read_only(PyObject* array) {
+    reinterpret_cast<Array*>(array)->flags &= ~kWritable;
+  }
   // Takes the array. One with no axes becomes a scalar.
   [[nodiscard]] PyObject* as_result(PyObject* array) const {
     return entry<PyObject*(PyObject*)>(kReturn)(array);
   }
 
  private:
+  static constexpr int kWritable = 0x400;
   enum Entry : std::uint8_t {
     kVersion = 0,
     kArrayType = 2,

@@ -48,10 +48,6 @@ struct Rows {
   PyObject* dtype;
   PyObject* region;
   PyObject* handle_name;  // The region's attribute that owns `address`, or is None once closed.
-  PyObject* known_code;   // These two are `known` and `check` of _lost_writes.py.
-  PyObject* check_caller;
-  PyObject* code_name;  // Two attributes of a frame.
-  PyObject* offset_name;
   ff_region* address;
   long long rows;
   long long row_bytes;
@@ -162,6 +158,8 @@ PyObject* gather(const Rows& table, const Offsets& offsets) {
   const bool succeeded = succeeds_without_gil(table, [&] {
     return ff_gather(table.address, all.data(), all.size(), table.row_bytes, rows);
   });
+  // NumPy would give a view of one row, and a write to this copy would be lost.
+  if (offsets.shape().empty()) Numpy::make_read_only(out);
   if (succeeded) return table.numpy.as_result(out);
   Py_DecRef(out);
   return nullptr;
@@ -188,27 +186,7 @@ PyObject* with_offsets(PyObject* self, PyObject* ids, const char* otherwise) {
   });
 }
 
-// False, with an exception set, if the caller is about to write to the result and drop it.
-bool accepts_caller(const Rows& table) {
-  auto* frame = reinterpret_cast<PyObject*>(PyEval_GetFrame());
-  if (frame == nullptr || table.arguments == nullptr) return true;
-  PyObject* result = with_reference(PyObject_GetAttr(frame, table.offset_name), [&](PyObject* at) {
-    PyObject* known = with_reference(PyObject_GetAttr(frame, table.code_name), [&](PyObject* code) {
-      return with_reference(PyLong_FromVoidPtr(code),
-                            std::bind_front(PyDict_GetItem, table.known_code));
-    });
-    if (known == nullptr && PyErr_Occurred() != nullptr) return known;
-    if (known != nullptr && PySet_Contains(PyTuple_GetItem(known, 0), at) == 0) {
-      return PyBool_FromLong(1);
-    }
-    return PyObject_CallFunctionObjArgs(table.check_caller, frame, nullptr);
-  });
-  Py_DecRef(result);
-  return result != nullptr;
-}
-
 PyObject* subscript(PyObject* self, PyObject* ids) {
-  if (!accepts_caller(*reinterpret_cast<Rows*>(self))) return nullptr;
   return with_offsets<gather>(self, ids, "_look_up_slowly");
 }
 
@@ -269,11 +247,9 @@ int initialize(PyObject* self, PyObject* arguments, PyObject* /*keywords*/) {
   PyObject* numpy = nullptr;
   PyObject* row_shape = nullptr;
   unsigned long long address = 0;
-  if (PyArg_ParseTuple(arguments, "OOOO!OUKLLLO!OUU", &numpy, &table.check, &table.dtype,
-                       &PyTuple_Type, &row_shape, &table.region, &table.handle_name, &address,
-                       &table.rows, &table.row_bytes, &table.offset, &PyDict_Type,
-                       &table.known_code, &table.check_caller, &table.code_name,
-                       &table.offset_name) == 0 ||
+  if (PyArg_ParseTuple(arguments, "OOOO!OUKLLL", &numpy, &table.check, &table.dtype, &PyTuple_Type,
+                       &row_shape, &table.region, &table.handle_name, &address, &table.rows,
+                       &table.row_bytes, &table.offset) == 0 ||
       !table.numpy.load(numpy)) {
     return -1;
   }

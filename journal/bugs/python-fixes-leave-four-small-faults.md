@@ -11,4 +11,4 @@
 
 **Cause.** In turn: the new state ties to the kept one (`_given_copies.py`); `note_loaded` ends the watch for good; `_lost_writes.py` lets `partition` pass for any type with text; `file.py` hashes each file.
 
-**Open.** No fix has been tried, and it has no test.
+**Fix.** The first three went with the code that caused them: see [copies and views](../copies-and-views.md).

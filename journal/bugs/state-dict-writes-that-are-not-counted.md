@@ -1,5 +1,7 @@
 # A write to a `state_dict` through `.data` or NumPy was lost in silence
 
+This fix has since been replaced by [states that store their writes](../copies-and-views.md).
+
 **Found by.** Independent testing of [another fix](embedding-ignores-other-weights.md) to the Python package.
 
 **How it showed.** After `model.state_dict()["weight"].data.copy_(rows)`, lookups gave the old rows and no error.

@@ -1,5 +1,7 @@
 # Loading a `state_dict` undid a change to one of two tied modules
 
+This fix has since been replaced by [states that store their writes](../copies-and-views.md).
+
 **Found by.** Review of the code.
 
 **How it showed.** Two modules had one table, or a model had one module twice. After `state["0.weight"] += 5` and `load_state_dict(state)` the table was as before, with no error.

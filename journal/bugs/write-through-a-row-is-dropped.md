@@ -1,4 +1,6 @@
-# A write through a row that was read changed only a copy (open by way of a call or a loop)
+# A write through a row that was read changed only a copy
+
+This fix has since been replaced by [read-only copies](../copies-and-views.md).
 
 **Found by.** Independent testing of the Python package.
 

@@ -69,7 +69,7 @@ def _update(averaged: AveragedModel, model: torch.nn.Module, pairs: Pairs) -> No
         return
     for mean, table in pairs:
         for part in parts(mean):
-            old = as_tensor(mean[part]), as_tensor(table[part])
+            old = as_tensor(mean[part].copy()), as_tensor(table[part].copy())
             mean[part] = as_array(_next_mean(averaged, *old))
     if list(model.parameters()):
         _update_parameters(averaged, model)

@@ -5,7 +5,7 @@ import math
 import mmap
 import pickle
 import tempfile
-from typing import Any, Callable, Iterable, Iterator, Optional, Union
+from typing import Any, Callable, Iterable, Iterator, Optional
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,25 +16,42 @@ from .job import Job
 from .region import STEP_BYTES, blank_copy
 from .table import Table
 
+RowsOf = Callable[[slice], NDArray[Any]]
+
 _MAP_NORESERVE = getattr(mmap, "MAP_NORESERVE", 0x4000)  # Python names it since 3.13.
 
 
-def parts(rows: Union[Table, NDArray[Any]]) -> Iterator[slice]:
-    step = max(STEP_BYTES * len(rows) // max(rows.nbytes, 1), 1)
-    return (slice(start, start + step) for start in range(0, len(rows), step))
+def parts(table: Table, span: slice = slice(None)) -> Iterator[slice]:
+    """Cuts these consecutive rows into parts that fit in local memory."""
+    step = max(STEP_BYTES * len(table) // max(table.nbytes, 1), 1)
+    first, end, _ = span.indices(len(table))
+    return (slice(start, min(start + step, end)) for start in range(first, end, step))
+
+
+def identity(table: Optional[Table]) -> object:
+    """The same for every opening of a table."""
+    return None if table is None else (table.region._id, table.shape, table.dtype)
+
+
+def has_rows(table: Table, rows_of: RowsOf, span: slice = slice(None)) -> bool:
+    return all(table[part].tobytes() == rows_of(part).tobytes() for part in parts(table, span))
 
 
 def gathered(
     pieces: Iterable[NDArray[Any]], dtype: "np.dtype[Any]", shape: tuple[int, ...]
 ) -> NDArray[Any]:
-    """One array of them. A large one lies in a temporary file: it may not fit in local memory."""
-    if math.prod(shape) * dtype.itemsize <= STEP_BYTES:
-        return np.concatenate([np.empty((0, *shape[1:]), dtype), *pieces], dtype=dtype)
+    """One array of them, in pages of its own. A large one lies in a temporary file, since it may
+    not fit in local memory. Either is private, as any array is after a fork.
+    """
+    size = math.prod(shape) * dtype.itemsize
+    if size <= STEP_BYTES:
+        rows: NDArray[Any] = np.ndarray(shape, dtype, mmap.mmap(-1, size or 1, mmap.MAP_PRIVATE))
+        return np.concatenate([rows[:0], *pieces], out=rows)
     with tempfile.TemporaryFile(prefix="fairfetch-state-") as file:
         for piece in pieces:
             file.write(piece.view(np.uint8).data)
         file.flush()
-        # Private, as any array is after a fork. Only the pages that are changed take memory.
+        # Only the pages that are changed take memory.
         mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE | _MAP_NORESERVE)
     return np.ndarray(shape, dtype, mapping)
 
@@ -44,7 +61,7 @@ def saved_rows(table: Table) -> NDArray[Any]:
     return gathered((table[part] for part in parts(table)), table.dtype, table.shape)
 
 
-def restore_rows(table: Table, rows_of: Callable[[slice], NDArray[Any]]) -> None:
+def restore_rows(table: Table, rows_of: RowsOf) -> None:
     """`rows_of(slice)` gives the saved rows. Raises ValueError if a sealed table has others."""
     for part in parts(table):
         rows = np.asarray(rows_of(part), table.dtype)

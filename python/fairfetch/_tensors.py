@@ -1,5 +1,6 @@
 """Converts between PyTorch's tensors and NumPy's arrays."""
 
+import types
 from typing import Any
 
 import numpy as np
@@ -7,6 +8,7 @@ import torch
 from numpy.typing import NDArray
 
 from ._elements import BFLOAT16
+from ._guarded import GuardedTensor
 
 
 def as_array(tensor: torch.Tensor) -> NDArray[Any]:
@@ -18,8 +20,19 @@ def as_array(tensor: torch.Tensor) -> NDArray[Any]:
 
 
 def as_tensor(array: NDArray[Any]) -> torch.Tensor:
-    """The reverse of as_array. It shares the array's memory, if that is in native byte order."""
+    """The reverse of as_array. It shares the array's memory, if that is in native byte order.
+
+    The tensor of a read-only array refuses writes too.
+    """
     array = np.asarray(array)
+    tensor = unguarded_tensor(array)
+    return tensor if array.flags.writeable else GuardedTensor(tensor)
+
+
+def unguarded_tensor(array: NDArray[Any]) -> torch.Tensor:
     if array.dtype == BFLOAT16:
-        return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
+        return unguarded_tensor(array.view(np.int16)).view(torch.bfloat16)
+    if not array.flags.writeable:  # PyTorch has no such flag, and would warn of it.
+        described = array.__array_interface__ | {"data": (array.ctypes.data, False)}
+        array = np.asarray(types.SimpleNamespace(__array_interface__=described, owner=array))
     return torch.from_numpy(array.astype(array.dtype.newbyteorder("="), copy=False))

@@ -7,7 +7,6 @@ from typing import Any, Callable, Optional, Union
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _lost_writes
 from ._abi import NUMPY_API, Rows, check
 from ._elements import as_rows, element_of
 from ._layout import Layout, Shape, find_layout
@@ -26,6 +25,7 @@ def _blank(kind: "type[Table]") -> "Table":
 class Table(Rows):
     """`table[ids]` is a copy of what NumPy would give, fetched in one batch without the GIL.
 
+    Where NumPy would give a view, the copy is read-only, since a write to it would be lost.
     The region holds a .npy file or, if `dtype` is given, bare rows of `row_shape`.
     """
 
@@ -64,10 +64,8 @@ class Table(Rows):
         self._element = element_of(self.dtype)
         sizes = (self._rows, self._row_bytes, self._offset)
         handle = (region, "_open_handle", region._handle.address)
-        rule = _lost_writes.callers_of(self.dtype)
-        callers = (rule.known, rule.check, "f_code", "f_lasti")
         row_shape = tuple(self._row_shape)
-        super().__init__(NUMPY_API, check, self.dtype, row_shape, *handle, *sizes, *callers)
+        super().__init__(NUMPY_API, check, self.dtype, row_shape, *handle, *sizes)
 
     def __len__(self) -> int:
         return self._rows
@@ -78,7 +76,9 @@ class Table(Rows):
     def __array__(self, dtype: DTypeLike = None, copy: Optional[bool] = None) -> NDArray[Any]:
         if copy is False:
             raise ValueError("a table's rows must be copied: use map_sealed for a view")
-        return np.asarray(self[:], dtype)
+        rows = self._read_range(range(self._rows))
+        rows.flags.writeable = bool(copy)
+        return np.asarray(rows, dtype)
 
     def __reduce__(self) -> tuple[Any, ...]:
         region = next(filter(None, (each(self) for each in stand_ins)), self.region)
@@ -104,9 +104,12 @@ class Table(Rows):
     def _look_up_slowly(self, ids: Union[ArrayLike, slice]) -> NDArray[Any]:
         """For the ids that the base class doesn't take as they are, or a closed region."""
         self.region._handle  # Raises if it is closed.
-        if isinstance(ids, slice) and ids.step in (None, 1):
-            return self._read_range(range(*ids.indices(self._rows)))
-        return self[self._converted(ids)]
+        if not isinstance(ids, slice):
+            return self[self._converted(ids)]
+        chosen = range(*ids.indices(self._rows))
+        rows = self._read_range(chosen) if chosen.step == 1 else self[self._row_numbers(ids)]
+        rows.flags.writeable = False
+        return rows
 
     def __setitem__(self, ids: Union[ArrayLike, slice], rows: ArrayLike) -> None:
         """Replaces rows, in one batch. Of repeated ids the later wins."""
@@ -163,8 +166,8 @@ class Table(Rows):
             return np.arange(*ids.indices(self._rows), dtype=np.int64)
         if isinstance(ids, tuple):
             raise TypeError(
-                "a table is indexed by row alone: take columns from `rows = table[ids]`, which is "
-                "a copy, and store any change with `table[ids] = rows`"
+                "a table is indexed by row alone: take columns from `table[ids]`. To change them, "
+                "make a copy, `rows = table[ids].copy()`, and store it with `table[ids] = rows`"
             )
         given = np.asarray(ids)
         if given.dtype == bool and given.ndim > 0:

@@ -3,6 +3,7 @@
 import functools
 import sys
 import threading
+import types
 import weakref
 from typing import Any, Optional
 
@@ -11,11 +12,11 @@ import torch
 from torch.nn import functional
 
 from . import _averaging, _passes
-from ._calls import arguments_of, calls_of
-from ._given_copies import GivenCopies, watched
+from ._calls import arguments_of
 from ._kernels import Ids, checked_ids, number_ids
 from ._staging import Stage
-from ._state import SavedTable, parts, restore_rows, saved_rows
+from ._state import SavedTable, has_rows, identity, restore_rows
+from ._state_tensors import state_tensor
 from ._tensors import as_array, as_tensor
 from ._weak import WeakSet
 from .table import Table, stand_ins
@@ -27,6 +28,10 @@ _ADAGRAD_EPSILON = 1e-10
 _modules: "WeakSet[_Lookup]" = WeakSet()
 # A pickler holds them until it has finished, so all that share a region still do once loaded.
 _being_saved: "weakref.WeakValueDictionary[object, SavedTable]" = weakref.WeakValueDictionary()
+
+# Models that release 0.2 saved whole name this class, for an attribute that is dropped on loading.
+_former: Any = types.SimpleNamespace(GivenCopies=tuple)
+sys.modules[f"{__package__}._given_copies"] = _former
 
 
 def _widened(values: torch.Tensor) -> torch.Tensor:
@@ -52,20 +57,11 @@ def _summed(lookups: list[tuple[Ids, torch.Tensor]]) -> tuple[Ids, torch.Tensor]
     return distinct, sums.index_add_(0, torch.from_numpy(places), gradients)
 
 
-def _identity(table: Optional[Table]) -> object:
-    """The same for every opening of a table."""
-    return None if table is None else (table.region._id, table.shape, table.dtype)
-
-
 def _restore(table: Table, saved: torch.Tensor) -> None:
     if tuple(saved.shape) != table.shape:
         raise ValueError(f"its shape {list(saved.shape)} doesn't fit {table!r}")
     dtype = as_tensor(np.empty(0, table.dtype)).dtype
     restore_rows(table, lambda part: as_array(saved[part].to(dtype)))
-
-
-def _has_rows(table: Table, saved: torch.Tensor) -> bool:
-    return all(table[part].tobytes() == as_array(saved[part]).tobytes() for part in parts(table))
 
 
 def _for_checkpoint(table: Table) -> Optional[SavedTable]:
@@ -129,7 +125,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         _check_training(table, lr, adagrad)
         self.padding_idx, self.lr, self.adagrad = padding_idx, lr, adagrad
         self.persistent, self._learns = persistent, True
-        self._stage, self._given = Stage(table, merges=True), GivenCopies()
+        self._stage = Stage(table, merges=True)
         self._dtype = as_tensor(np.empty(0, table.dtype)).dtype
         _modules.add(self)
 
@@ -145,7 +141,8 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         self._stage, self.num_embeddings = Stage(table, merges=True), len(table)
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        added = {"persistent": True, "_learns": True, "_given": GivenCopies()}  # Since 0.1.
+        added = {"persistent": True, "_learns": True}  # Since 0.1.
+        state.pop("_given", None)
         super().__setstate__(added | state)
         _modules.add(self)
 
@@ -178,7 +175,6 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
             raise RuntimeError("the weights are a table's: set `table`, and not `weight`")
         _passes.note_lookup()
         found, distinct, places = self._stage.read(self._checked(ids))
-        self._given.check(distinct)
         rows = as_tensor(found).to(ids.device)
         if widen:
             rows = _widened(rows)
@@ -194,7 +190,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
         self, table: Table, adagrad: Optional[Table], ids: Ids, gradient: torch.Tensor
     ) -> None:
         """The pass may yet look these rows up again, or find more of their gradient."""
-        key = _identity(table), _identity(adagrad), self.lr
+        key = identity(table), identity(adagrad), self.lr
         update = functools.partial(self._update, table, adagrad)
         _passes.defer(key, update, (ids, _dense(gradient.detach()).cpu()))
 
@@ -219,28 +215,8 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
 
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, *rest: Any) -> None:
         super()._save_to_state_dict(destination, prefix, *rest)
-        self._given.check()
-        # A call's dict of metadata is its own, though its destination may be an earlier one's.
-        calls = [each.get("local_metadata") for each in calls_of(torch.nn.Module.state_dict)]
-        call = calls[-1] if calls else None
         for key, table in self._tables(prefix).items():
-            # Tied weights are one tensor, or to load the last would undo a change to the first.
-            tie = None if call is None or table.region._is_frozen else (call, _identity(table))
-            copy = self._given.tied(tie, functools.partial(_has_rows, table))
-            if copy is None:
-                rows = as_tensor(saved_rows(table))
-                copy = watched(key, rows, tie, self._given, self._sharers(table))
-            destination[key] = copy
-
-    def _sharers(self, table: Table) -> set[GivenCopies]:
-        """Those of the modules that a change to this table would change."""
-        others = [] if table.region._is_frozen else list(_modules)
-        return {self._given} | {each._given for each in others if each._uses(table)}
-
-    def _uses(self, table: Table) -> bool:
-        own = (each for each in (self.table, self.adagrad) if each is not None)
-        still_open = (each for each in own if each.region._open_handle is not None)
-        return _identity(table) in map(_identity, still_open)
+            destination[key] = state_tensor(table)
 
     def _load_from_state_dict(
         self,
@@ -261,8 +237,6 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
                 continue
             try:
                 _restore(table, state[key])
-                for each in self._sharers(table):
-                    each.note_loaded(key)
             except ValueError as error:
                 errors.append(f"can't load {key}: {error}")
 
@@ -275,16 +249,14 @@ def _tables_to_average(averaged: Any, model: torch.nn.Module) -> Optional[_avera
     )
     if [each.table.shape for each in means] != [each.table.shape for each in sources]:
         raise RuntimeError("the averaged model's tables don't have the shapes of this model's")
-    for each in means + sources:
-        each._given.check()
-    pairs = {_identity(mean.table): (mean.table, each.table) for mean, each in zip(means, sources)}
+    pairs = {identity(mean.table): (mean.table, each.table) for mean, each in zip(means, sources)}
     changing = []
     for mean, table in pairs.values():
-        if _identity(mean) == _identity(table):
+        if identity(mean) == identity(table):
             continue
         if not mean.region._is_frozen:
             changing.append((mean, table))
-        elif any(mean[part].tobytes() != table[part].tobytes() for part in parts(mean)):
+        elif not has_rows(mean, table.__getitem__):
             raise RuntimeError(f"{mean!r} is sealed, so it can't take the average of {table!r}")
     return changing if pairs else None
 

@@ -1,11 +1,8 @@
 """A backward pass takes one step, and a checkpoint or a copy of a model has its weights."""
 
-import contextlib
 import copy
 import io
-import os
 
-import numpy as np
 import pytest
 import torch
 from torch.fx.experimental.proxy_tensor import make_fx
@@ -144,15 +141,6 @@ def test_a_saved_model_has_its_weights(job, monkeypatch, writable, zipped):
     assert table.region is one.table.region is other.table.region
 
 
-def test_a_forked_worker_has_a_state_dict_of_its_own(job, monkeypatch):
-    monkeypatch.setattr(_state, "STEP_BYTES", 100)
-    state = Embedding(store(job, torch.ones(ROWS, WIDTH))).state_dict()
-    if (worker := os.fork()) == 0:
-        state["weight"].numpy()[:] = 0
-        os._exit(0)
-    assert os.waitpid(worker, 0)[1] == 0 and state["weight"].all()
-
-
 def test_checkpoints_that_do_not_fit(job):
     weights = torch.randn(ROWS, WIDTH)
     far = Embedding(store(job, weights, writable=False))
@@ -183,7 +171,7 @@ def test_a_loader_may_reuse_its_tensors(job):
             yield ids.add_(1), None
 
     far = Embedding(store(job, torch.arange(ROWS).float()[:, None], writable=False))
-    found = [int(far(ids)[0]) for ids, _ in fairfetch.Lookahead(batches(), {far: 0})]
+    found = [int(far(ids)[0]) for ids, _ in fairfetch.Lookahead(batches(), {far: 0}, copy=True)]
     assert found == [1, 2, 3, 4, 5, 6]
 
 
@@ -199,71 +187,6 @@ def test_other_weights_are_not_ignored(job):
     with pytest.raises(RuntimeError, match="not `weight`"):
         torch.func.functional_call(far, {"weight": torch.ones(ROWS, WIDTH)}, ids)
     assert not far(ids).any()
-
-
-@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
-def test_a_change_to_a_state_dict_is_not_lost_in_silence(job, dtype):
-    far, ids = Embedding(store(job, torch.zeros(ROWS, WIDTH, dtype=dtype))), torch.tensor([1])
-    for use in far.state_dict, lambda: far(ids):
-        far.state_dict()["weight"].add_(1)
-        with pytest.raises(RuntimeError, match="changed in place"):
-            use()
-    state = far.state_dict()
-    state["weight"].clone().add_(1)
-    assert not far(ids).any()
-    state["weight"].add_(1)
-    far.load_state_dict(state)
-    assert far(ids).all()
-
-
-def test_nor_if_something_else_is_loaded(job):
-    sums = store(job, torch.zeros(ROWS, 1), "sums")
-    far = Embedding(store(job, torch.zeros(ROWS, WIDTH)), lr=1, adagrad=sums)
-    for loaded in {}, {"adagrad": torch.ones(ROWS, 1)}, {"weight": torch.ones(1)}:
-        far.state_dict()["weight"].add_(1)
-        with contextlib.suppress(RuntimeError):
-            far.load_state_dict(loaded, strict=False)
-        with pytest.raises(RuntimeError, match="changed in place"):
-            far(torch.tensor([1]))
-
-
-def test_nor_is_a_change_through_data(job):
-    far = Embedding(store(job, torch.zeros(ROWS, WIDTH)))
-    far.state_dict()["weight"].data.add_(1)
-    with contextlib.suppress(RuntimeError):
-        assert far(torch.tensor([1])).all()
-
-
-@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
-@pytest.mark.parametrize("step_bytes", [100, 1 << 20])
-@pytest.mark.parametrize("alias", [lambda t: t.data, lambda t: as_array(t).view(np.uint8)])
-@pytest.mark.parametrize("mode", [contextlib.nullcontext, torch.inference_mode])
-def test_nor_is_a_late_change_to_one_row(job, monkeypatch, dtype, step_bytes, alias, mode):
-    monkeypatch.setattr(_state, "STEP_BYTES", step_bytes)
-    far, ids = Embedding(store(job, torch.zeros(ROWS, 7, dtype=dtype)), lr=1), torch.tensor([40])
-    for use in far.state_dict, lambda: far(ids), lambda: copy.deepcopy(far):
-        with mode():
-            kept = alias(far.state_dict()["weight"])
-        far(ids).sum().backward()
-        use()
-        with mode():
-            kept[40, -1] = 9
-        with pytest.raises(RuntimeError, match="changed in place"):
-            use()
-    state = far.state_dict()
-    alias(state["weight"])[40] = 0
-    far.load_state_dict(state)
-    assert not far(ids).any()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no count or byte shows the write")
-def test_nor_is_a_write_of_the_bytes_that_the_copy_has(job):
-    far, ids = Embedding(store(job, torch.zeros(ROWS, WIDTH)), lr=1), torch.tensor([1])
-    state = far.state_dict()
-    far(ids).sum().backward()
-    state["weight"].data.zero_()
-    with contextlib.suppress(RuntimeError):
-        assert not far(ids).any()
 
 
 def test_an_averaged_model_follows_the_table(job):
@@ -383,19 +306,3 @@ def test_a_module_reads_the_table_that_it_is_given_later(job):
     far = Embedding(store(job, torch.zeros(ROWS, WIDTH)))
     far.table = store(job, torch.ones(2 * ROWS, WIDTH), "other")
     assert far(torch.tensor([1, ROWS])).all()
-
-
-@pytest.mark.parametrize(
-    "make",
-    [
-        lambda: torch.full((2,), torch.nan),
-        lambda: torch.eye(2).to_sparse(),
-        lambda: torch.eye(2).to_sparse_csr(),
-        lambda: torch.nested.nested_tensor([torch.ones(1), torch.ones(2)]),
-        lambda: torch.nested.nested_tensor([torch.ones(1), torch.ones(2)], layout=torch.jagged),
-    ],
-)
-def test_any_tensor_that_is_left_alone_is_given_itself(job, make):
-    table, tensors = store(job, torch.zeros(ROWS, WIDTH)), [make() for _ in range(4)]
-    batches = fairfetch.Lookahead((([1], each) for each in tensors), {table: 0})
-    assert [id(each) for _, each in batches] == list(map(id, tensors))

@@ -31,10 +31,9 @@ def test_a_change_to_either_weight_is_loaded(model, key, is_saved):
     assert all(torch.all(each(IDS) == 5) for each in model)
 
 
-def test_a_change_that_is_not_loaded_stops_the_other_module(model):
+def test_a_change_reaches_the_other_module(model):
     model[0].state_dict()["weight"].add_(5)
-    with pytest.raises(RuntimeError, match="changed in place"):
-        model[1](IDS)
+    assert torch.all(model[1](IDS) == 5)
 
 
 def test_the_other_module_may_load_it(model):
@@ -53,12 +52,6 @@ def test_a_later_call_gives_the_rows_of_its_time(model):
     assert len(state) == 4 and all(each[1].all() for each in state.values()) and not kept.any()
 
 
-def test_an_idle_module_keeps_no_dropped_copies(model):
-    for _ in range(3):
-        model[0].state_dict()
-    assert len(model[1][0]._given._given) == 1
-
-
 def test_a_module_whose_table_is_closed_is_no_obstacle(model, job):  # noqa: F811
     other = Embedding(store(job, torch.zeros(ROWS, WIDTH), "other"))
     other.table.region.close()
@@ -72,14 +65,22 @@ def pair(job):  # noqa: F811
     return Embedding(table, lr=1), Embedding(table)
 
 
-def test_a_change_is_loaded_though_each_module_has_its_own_state(pair):
-    earlier = [each.state_dict() for each in pair]
-    states = [each.state_dict() for each in pair]
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_change_is_loaded_though_each_module_has_its_own_state(pair, order):
+    kept, modules = pair[0].state_dict(), pair[::order]
+    states = [each.state_dict() for each in modules]
     states[0]["weight"] += 5
-    for each, state in zip(pair, states):
+    for each, state in zip(modules, states):
         each.load_state_dict(state)
-    assert all(torch.all(each(IDS) == 5) for each in pair)
-    assert not any(state["weight"].any() for state in earlier)
+    assert all(torch.all(each(IDS) == 5) for each in pair) and torch.all(kept["weight"] == 5)
+
+
+def test_or_the_states_are_of_different_times(pair):
+    first = pair[0].state_dict()
+    pair[0](IDS).sum().backward()
+    pair[1].state_dict()["weight"].add_(5)
+    pair[0].load_state_dict(first)
+    assert pair[0].table[:2][:, 0].tolist() == [5, 4]
 
 
 def test_but_the_second_state_has_what_was_learnt_since_the_first(pair):

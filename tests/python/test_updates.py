@@ -1,6 +1,5 @@
 """Writable tables, each checked against NumPy."""
 
-import contextlib
 import subprocess
 import sys
 from typing import Any, Iterator
@@ -135,15 +134,8 @@ for _ in range(300):
 
 
 def test_the_advice_for_a_column_stores_it(job: fairfetch.Job) -> None:
-    with pytest.raises(TypeError, match=r"a copy.*table\[ids\] = rows"):
+    with pytest.raises(TypeError, match=r"copy\(\).*table\[ids\] = rows"):
         writable(job, np.zeros((4, 2)))[3, 0] = 5
-
-
-def test_a_write_through_a_row_is_stored_or_refused(job: fairfetch.Job) -> None:
-    table = writable(job, np.zeros((4, 2)))
-    with contextlib.suppress(ValueError):
-        table[3][0] = 5
-        assert table[3][0] == 5
 
 
 @pytest.mark.parametrize("is_writable", [True, False])
@@ -152,87 +144,65 @@ def test_a_write_through_a_row_is_stored_or_refused(job: fairfetch.Job) -> None:
     [
         "table[3][0] = 5",
         "table[np.int8(3)][:] = 5",
-        "table[3][0] += 5",
-        "table[3][one:] *= 5",
+        "table[3] += 5",
         "table[1:3][:, 0] = 5",
-        "table[1:][0][one] = 5",
-        "table[[1, 2]][0] = 5",
-        "table[3][0 if one else len(table) - 3] = 5",
-        "table[3][[each for each in range(2) if each or one]] = 5",
-        "table[3][0], other = 5, 6",
+        "table[::-2][0] = 5",
         "table[3].flat[0] = 5",
-        "table[3].real = 5",
         "table[3].fill(5)",
         "table[:].sort(axis=0)",
-        "table[3].partition(1)",
-        "; ".join(f"name{n} = {n}" for n in range(300)) + "; table[3][name1] = 5",
+        "row = table[3]; row[0] = 5",
+        "np.copyto(table[3], 5)",
+        "np.add(table[2], 5, out=table[3])",
+        "table[3].reshape(2, 1)[0] = 5",
+        "for row in table: row[0] = 5",
+        "for row in reversed(table): row[0] = 5",
+        "np.asarray(table)[1] = 5",
+        "np.asarray(table, table.dtype)[1] = 5",
+        "np.fill_diagonal(np.transpose(table), 5)",
     ],
-    ids=lambda statement: statement[-40:],
 )
-def test_a_write_to_a_copy_that_is_dropped_is_refused(
+def test_a_write_that_numpy_would_make_through_a_view_is_refused(
     job: fairfetch.Job, statement: str, is_writable: bool
 ) -> None:
     table = job.store("updated", np.zeros((4, 2)), replace=True, writable=is_writable)
-    names = {"table": table, "np": np, "one": 1}
-    exec(f"def function(table, one): {statement}", names)
-    for code in compile(statement, "", "exec"), compile("function(table, 1)", "", "exec"):
-        for _ in range(100):  # Python rewrites instructions that are run often.
-            with pytest.raises(ValueError, match=r"only a copy.*table\[ids\] = rows"):
-                exec(code, names)
+    with pytest.raises(ValueError, match="read-only"):
+        exec(statement, {"table": table, "np": np})
 
 
 @pytest.mark.parametrize(
     "statement",
     [
-        "row = table[3]; row += 1; table[3] = row",
-        "row = table[3]; row[0] = 0; row[1:] += 1; row.sort()",
-        "(row := table[3])[0] = 0; table[2] = row",
-        "table[3] += 1; table[:2] *= 2",
-        "table[0], table[1] = table[1] + 0, table[0] + 0",
-        "other[0] = table[3]; other[1][0] = table[3][1]; other[2] += table[1]",
-        "other[table[0]] = 9; other[table[1]] += 1; other[table[0][1]][0] = 7",
-        "other[table[0][0]:3] += 1; other[1:table[1][1]] = 5; other[table[0][1], 0] -= 1",
-        "other[0] = table[0][0] < table[1][0] < 9",
-        "other[0][0], other[1][1] = table[3]",
-        "[other, table[3]][0][0] = 9; dict(row=table[3], other=other)['other'][1] = 8",
-        "table[3].copy()[0] = 5; (table[3] + 1)[0] = 5; table[3].tolist().sort()",
+        "table[0]['name'] = 'b'",
+        "table[0]['counts'].partition(0)",
+        "table[:]['counts'] = 0",
+        "for record in table: record[0] = 'b'",
     ],
 )
-def test_other_uses_of_rows_are_as_with_a_copy(job: fairfetch.Job, statement: str) -> None:
-    class Copying(np.ndarray):
-        def __getitem__(self, ids: Any) -> Any:
-            return np.asarray(self)[ids].copy()
+def test_so_is_one_to_a_record(job: fairfetch.Job, statement: str) -> None:
+    table = writable(job, np.array([("a/b", [3, 2, 1])], [("name", "U4"), ("counts", "i8", 3)]))
+    with pytest.raises((ValueError, RuntimeError), match="read-only"):
+        exec(statement, {"table": table})
+    assert table[0]["name"].partition("/") == ("a", "/", "b")
 
-        def __setitem__(self, ids: Any, rows: Any) -> None:
-            np.asarray(self)[ids] = rows
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "row = table[3].copy(); row += 1; table[3] = row",
+        "table[[3]] += 1; table[np.arange(4) < 2] *= 2; table[range(2)] -= 1",
+        "rows = table[[1, 2]]; rows[0] = 9; other[:2] = rows",
+        "table[3] = table[3] + 1; table[:2] = table[2:]",
+        "other = np.array(table); other += 1",
+        "other = np.asarray(table, 'f4'); other += 1",
+    ],
+)
+def test_what_numpy_would_copy_can_be_changed(job: fairfetch.Job, statement: str) -> None:
     rows = np.arange(8).reshape(4, 2)
     far, near = (
-        {"table": each, "other": np.zeros((4, 2))}
-        for each in (writable(job, rows), rows.view(Copying))
+        {"table": each, "other": np.zeros((4, 2)), "np": np} for each in (writable(job, rows), rows)
     )
     for names in far, near:
         exec(statement, names)
-    assert_array_equal(far["table"][:], near["table"][:])
+    assert_array_equal(far["table"][:], near["table"])
     assert_array_equal(far["other"], near["other"])
     assert type(far["table"][3]) is np.ndarray
-
-
-def test_a_string_may_be_partitioned(job: fairfetch.Job) -> None:
-    names = writable(job, np.array(["a/b"]))
-    parts = names[0].partition("/")  # Within an assertion, pytest would give the row a name.
-    records = writable(job, np.array([([b"a=b"],)], [("keys", "S3", (1,))]))
-    parts += records[0]["keys"][0].partition(b"=")
-    assert parts == ("a", "/", "b", b"a", b"=", b"b")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row might be used again")
-@pytest.mark.parametrize(
-    "statement",
-    ["np.copyto(table[3], 5)", "table[3].reshape(2, 1)[0] = 5", "for row in table: row[0] = 5"],
-)
-def test_a_write_by_way_of_a_call_is_stored_or_refused(job: fairfetch.Job, statement: str) -> None:
-    table = writable(job, np.zeros((4, 2)))
-    with contextlib.suppress(ValueError):
-        exec(statement, {"table": table, "np": np})
-        assert table[3][0] == 5

@@ -1,0 +1,121 @@
+"""A tensor that sees every write that PyTorch makes to it, or to a view of it.
+
+PyTorch has no read-only tensors, but each operator's schema says which arguments it writes.
+"""
+
+import contextlib
+from typing import Any, Callable, ContextManager, NoReturn, Optional
+
+import torch
+from numpy.typing import NDArray
+from torch.utils._pytree import tree_flatten, tree_map
+
+# Encloses an operator's write to a plain tensor. It stores the result, or refuses by raising.
+Writer = Callable[[Any, torch.Tensor], ContextManager[None]]
+
+# Makes a write raise in a tensor that has taken this one's storage by `.data =`. Since PyTorch 2.4.
+_forbid_pointers = getattr(torch._C, "_set_throw_on_mutable_data_ptr", lambda tensor: None)
+
+
+def _refuse(*_: object, **__: object) -> NoReturn:
+    raise RuntimeError(
+        "this tensor is read-only, or a copy of a table's rows that can't take this change to the "
+        "table: change a clone() of it, and store that with load_state_dict or `table[ids] = rows`"
+    )
+
+
+def _alias(plain: torch.Tensor) -> torch.Tensor:
+    """The same memory under another storage, which a queue may move without moving this one."""
+    with torch.inference_mode(False):
+        if plain.numel() == 0:
+            return plain.clone()
+        memory = plain.new_empty(0).set_(plain.untyped_storage())
+        whole = torch.from_numpy(memory.view(torch.uint8).numpy()).view(plain.dtype)
+        return whole.as_strided(plain.shape, plain.stride(), plain.storage_offset())
+
+
+def _guarded_in(values: Any) -> list["GuardedTensor"]:
+    return [each for each in tree_flatten(values)[0] if isinstance(each, GuardedTensor)]
+
+
+def _written(operator: Any, arguments: Any, keywords: dict[str, Any]) -> list["GuardedTensor"]:
+    schema = operator._schema
+    given = dict(zip((each.name for each in schema.arguments), arguments), **keywords)
+    if schema.name.startswith("c10d::") and schema.name.endswith("_"):
+        _refuse()  # A collective's schema hides its writes, which come later, from another thread.
+    targets = [each for each in schema.arguments if each.alias_info and each.alias_info.is_write]
+    written = _guarded_in([given.get(each.name) for each in targets])
+    if written and (torch.Tag.inplace_view in operator.tags or any(x.is_out for x in targets)):
+        _refuse()  # These may change its shape, as resize_ does.
+    return written
+
+
+class GuardedTensor(torch.Tensor):  # type: ignore[misc]
+    """Its views are guarded too. All else that is made of it, a pickle included, is plain."""
+
+    __torch_function__ = torch._C._disabled_torch_function_impl
+    _plain: torch.Tensor
+    _writer: Writer
+
+    @staticmethod
+    def __new__(cls: Any, plain: torch.Tensor, writer: Writer = _refuse) -> Any:
+        with torch.inference_mode(False):
+            self = torch.Tensor._make_subclass(cls, _alias(plain))
+        _forbid_pointers(self)
+        self._plain, self._writer = plain, writer
+        return self
+
+    @classmethod
+    def __torch_dispatch__(
+        cls, operator: Any, types: Any, arguments: Any = (), keywords: Optional[Any] = None
+    ) -> Any:
+        given = arguments, keywords or {}
+        guarded, written = _guarded_in(given), _written(operator, *given)
+        arguments, keywords = tree_map(lambda x: x._plain if isinstance(x, cls) else x, given)
+        with contextlib.ExitStack() as stack:
+            for each in written:
+                stack.enter_context(each._writer(operator, each._plain))
+            result = operator(*arguments, **keywords)
+
+        def guard(value: Any) -> Any:
+            for each in guarded if isinstance(value, torch.Tensor) else ():
+                if torch._C._is_alias_of(value, each._plain):
+                    return each if value is each._plain else cls(value, each._writer)
+            return value
+
+        return tree_map(guard, result)
+
+    # What follows would reach the memory without passing through an operator.
+    data = property(torch.Tensor.detach, _refuse)
+    apply_ = map_ = map2_ = __dlpack__ = _refuse
+
+    def numpy(self, *, force: bool = False) -> NDArray[Any]:
+        array: NDArray[Any] = self._plain.numpy(force=force)
+        array.flags.writeable = False
+        return array
+
+    def tolist(self) -> Any:
+        return self._plain.tolist()
+
+    def data_ptr(self) -> int:
+        return int(self._plain.data_ptr())
+
+    def untyped_storage(self) -> Any:
+        return _alias(self._plain).untyped_storage()
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        return _alias(self._plain).requires_grad_(self.requires_grad).__reduce_ex__(protocol)
+
+    def __copy__(self) -> torch.Tensor:
+        return self.detach()
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> torch.Tensor:
+        copy = self._plain.clone().requires_grad_(self.requires_grad)
+        is_parameter = isinstance(self, torch.nn.Parameter)
+        return torch.nn.Parameter(copy, self.requires_grad) if is_parameter else copy
+
+    def __repr__(self) -> str:
+        return repr(self._plain)
+
+    def __format__(self, form: str) -> str:
+        return format(self._plain, form)

@@ -1,0 +1,130 @@
+"""The tensors that stand for tables in a state_dict.
+
+Each is a copy. In PyTorch it would be the weights themselves, so a write to one goes to the table,
+and to every other copy of that table.
+"""
+
+import contextlib
+import ctypes
+import mmap
+import os
+import threading
+import weakref
+from typing import Any, Iterator, Optional
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from ._guarded import GuardedTensor
+from ._state import gathered, has_rows, identity, parts
+from ._tensors import unguarded_tensor
+from ._weak import WeakSet
+from .table import Table
+
+# Their result doesn't depend on what they overwrite.
+_OVERWRITING = {"aten::copy_", "aten::fill_", "aten::zero_"}
+
+_mprotect = ctypes.CDLL(None, use_errno=True).mprotect
+_mprotect.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+
+_copies: "WeakSet[_Copy]" = WeakSet()
+_writing = threading.RLock()
+os.register_at_fork(
+    before=_writing.acquire, after_in_parent=_writing.release, after_in_child=_writing.release
+)
+
+
+def _read(table: Table, span: slice, dtype: "np.dtype[Any]") -> NDArray[Any]:
+    pieces = (np.asarray(table[part], dtype) for part in parts(table, span))
+    return gathered(pieces, dtype, (span.stop - span.start, *table.shape[1:]))
+
+
+def _differing(left: NDArray[Any], right: NDArray[Any]) -> NDArray[np.intp]:
+    """The numbers of the rows whose bytes differ."""
+    return np.flatnonzero((left.view(np.uint8) != right.view(np.uint8)).any(1))
+
+
+class _Copy:
+    """Its memory is read-only between writes, so that no pointer can change it unnoticed."""
+
+    def __init__(self, table: Table) -> None:
+        self.table, self.identity = table, identity(table)
+        native = table.dtype.newbyteorder("=")
+        self.rows = _read(table, slice(0, len(table)), native)
+        self._given: Optional[weakref.ref[torch.Tensor]] = None
+        self._open_writes = 0
+        self._protect()
+        _copies.add(self)
+
+    def tensor(self) -> torch.Tensor:
+        tensor = None if self._given is None else self._given()
+        if tensor is None:
+            with torch.inference_mode(False):
+                tensor = GuardedTensor(unguarded_tensor(self.rows), self._write)
+            self._given = weakref.ref(tensor)
+        return tensor
+
+    def is_current(self, table: Table, span: slice = slice(None)) -> bool:
+        return has_rows(table, lambda part: np.asarray(self.rows[part], table.dtype), span)
+
+    def _protect(self) -> None:
+        access = mmap.PROT_READ | (mmap.PROT_WRITE if self._open_writes else 0)
+        if self.rows.size and _mprotect(self.rows.ctypes.data, self.rows.nbytes, access) != 0:
+            raise OSError(ctypes.get_errno(), "can't change the protection of a table's copy")
+
+    @contextlib.contextmanager
+    def _writable(self) -> Iterator[None]:
+        self._open_writes += 1
+        try:
+            self._protect()
+            yield
+        finally:
+            self._open_writes -= 1
+            self._protect()
+
+    def _span(self, view: torch.Tensor) -> slice:
+        """The rows from the first to the last that it touches."""
+        if view.numel() == 0:
+            return slice(0, 0)
+        first = view.data_ptr() - self.rows.ctypes.data
+        reach = sum((size - 1) * stride for size, stride in zip(view.shape, view.stride()))
+        last, row_bytes = first + (reach + 1) * view.element_size() - 1, self.rows[0].nbytes
+        return slice(first // row_bytes, last // row_bytes + 1)
+
+    @contextlib.contextmanager
+    def _write(self, operator: Any, view: torch.Tensor) -> Iterator[None]:
+        """Stores only the rows that change, since other processes may be training the rest."""
+        table, span = self.table, self._span(view)
+        if table.region.kind == "sealed":
+            raise RuntimeError(f"{table!r} is sealed: change a clone() of its state")
+        with _writing, self._writable():
+            rows = self.rows[span]
+            before = _read(table, span, rows.dtype)
+            pieces = list(parts(table, slice(0, len(rows))))
+            for part in pieces:
+                outdated = _differing(rows[part], before[part])
+                if outdated.size and operator._schema.name not in _OVERWRITING:
+                    raise RuntimeError(
+                        f"{table!r} has changed since this state was taken: change a new "
+                        "state_dict(), or a clone() of this one"
+                    )
+                rows[part][outdated] = before[part][outdated]
+            yield
+            for part in pieces:
+                changed = _differing(rows[part], before[part])
+                table[changed + span.start + part.start] = rows[part][changed]
+            for other in _copies:
+                if other is not self and other.identity == self.identity:
+                    with other._writable():
+                        other.rows[span] = rows
+
+
+def state_tensor(table: Table) -> torch.Tensor:
+    """While a writable table stays as it is, all its states are one tensor, as tied weights are."""
+    known = [] if table.region._is_frozen else list(_copies)
+    same = (each for each in known if each.identity == identity(table) and each.is_current(table))
+    if (copy := next(same, None)) is None:
+        return _Copy(table).tensor()
+    copy.table = table  # The earlier one may have been closed.
+    return copy.tensor()
