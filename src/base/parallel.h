@@ -6,6 +6,7 @@
 #include <atomic>
 #include <exception>
 #include <functional>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -18,8 +19,9 @@ inline std::size_t usable_cores() {
   return CPU_COUNT(&cores);
 }
 
-// Calls task(0) to task(count - 1) on up to `threads` threads. After a task throws no more begin,
-// and the exception with the lowest index is rethrown.
+// Calls task(0) to task(count - 1) on up to `threads` threads, of which the caller's is one if
+// the system has too few. After a task throws no more begin, and the exception with the lowest
+// index is rethrown.
 inline void parallel_for(std::size_t count, std::size_t threads,
                          const std::function<void(std::size_t)>& task) {
   std::vector<std::exception_ptr> errors(count);
@@ -35,7 +37,11 @@ inline void parallel_for(std::size_t count, std::size_t threads,
     }
   };
   std::vector<std::jthread> workers;
-  while (workers.size() < std::min(threads, count)) workers.emplace_back(work);
+  try {
+    while (workers.size() < std::min(threads, count)) workers.emplace_back(work);
+  } catch (const std::system_error&) {
+    work();
+  }
   workers.clear();
   for (const std::exception_ptr& error : errors) {
     if (error) std::rethrow_exception(error);

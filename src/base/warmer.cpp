@@ -85,10 +85,12 @@ std::size_t Warmer::step_after(std::size_t bytes, Nanos took_ns) {
 Warmer::Scope::Scope(Warmer& warmer) { collecting = &warmer; }
 Warmer::Scope::~Scope() { collecting = nullptr; }
 
-std::shared_ptr<const MemoryMap> Warmer::allocate(std::size_t bytes) {
+std::shared_ptr<const MemoryMap> Warmer::allocate(std::size_t bytes) try {
   auto memory = std::make_shared<const MemoryMap>(bytes);
   if (collecting != nullptr) collecting->add({memory->bytes(), memory});
   return memory;
+} catch (const Error&) {
+  return nullptr;
 }
 
 void Warmer::add(const MemoryMap& shared, std::size_t begin, std::size_t end) {

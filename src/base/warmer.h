@@ -25,7 +25,7 @@ class Warmer {
     ~Scope();
   };
 
-  // Private zeros.
+  // Private zeros. Null if they can't be mapped.
   static std::shared_ptr<const MemoryMap> allocate(std::size_t bytes);
 
   // The huge pages that cover this range of shared memory, which must outlive the warmer.

@@ -15,12 +15,14 @@ class ZeroedArray {
 
  public:
   explicit ZeroedArray(std::size_t size) {
-    if (size * sizeof(Value) < kLargeBytes || !is_default_zero()) {
+    if (size * sizeof(Value) >= kLargeBytes && is_default_zero()) {
+      large_ = Warmer::allocate(size * sizeof(Value));
+    }
+    if (large_) {
+      values_ = {reinterpret_cast<Value*>(large_->data()), size};
+    } else {  // Also if mapping has failed: a daemon's heap waits for memory, and never fails.
       small_.resize(size);
       values_ = small_;
-    } else {
-      large_ = Warmer::allocate(size * sizeof(Value));
-      values_ = {reinterpret_cast<Value*>(large_->data()), size};
     }
   }
   ZeroedArray(ZeroedArray&&) noexcept = default;

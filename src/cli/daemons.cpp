@@ -14,6 +14,7 @@
 #include "runtime/daemon_log.h"
 #include "runtime/local/own_addresses.h"
 #include "runtime/local/processes.h"
+#include "runtime/net/memory_reserve.h"
 
 namespace ff {
 namespace {
@@ -39,6 +40,7 @@ void add_daemon(CLI::App& app, Role role, const std::string& description) {
     if (*id >= process_count(config, role)) {
       fail(FF_INVALID, "the cluster file lists no {} {}", role_name(role), *id);
     }
+    net::keep_memory_reserve();
     Process(config.directory, role, *id).become();
     // A log or a save that can't be written is an error, and must not end the daemon.
     for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/parallel.h"
+#include "runtime/net/memory_reserve.h"
 
 namespace ff {
 namespace {
@@ -107,10 +108,13 @@ void AgentRuntime::release_cache(TenantId tenant, std::uint64_t blocks) {
 
 std::shared_ptr<AttachedJob> AgentRuntime::attach(const TenantInfo& tenant, const AttachCall& call,
                                                   std::unique_ptr<MemoryCharge> charge) {
+  if (net::is_short_of_memory()) fail(FF_LIMIT, "the agent is short of memory");
   reserve_cache(tenant.id, call.cache_blocks);
   try {
+    std::optional<net::Refusable> refusable(std::in_place);  // The job's tables are large.
     auto job = std::make_shared<AttachedJob>(call, std::move(charge));
     BlockCache cache = job->make_cache(config_.link.protect);
+    refusable.reset();
     choose_partition().attach(tenant.id, job, std::move(cache));
     return job;
   } catch (...) {

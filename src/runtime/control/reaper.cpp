@@ -164,19 +164,15 @@ std::optional<std::set<NodeId>> Reaper::linked_to_servers() const {
   });
   const std::vector<ServerConfig> listed = listed_servers(servers.empty() ? 0 : servers.back() + 1);
   std::vector<Json> answers(servers.size());
-  try {
-    parallel_for(servers.size(), kAskers, [&](std::size_t at) {
-      if (servers[at] >= listed.size()) return;
-      try {
-        answers[at] = admin_call(listed[servers[at]].admin, config_.secret, "/peers", {},
-                                 call_timeout_ns(config_.timing));
-      } catch (const Error& error) {
-        spdlog::debug("{}", error.what());
-      }
-    });
-  } catch (const std::system_error& error) {
-    spdlog::warn("can't ask the servers which agents they hear: {}", error.what());
-  }
+  parallel_for(servers.size(), kAskers, [&](std::size_t at) {
+    if (servers[at] >= listed.size()) return;
+    try {
+      answers[at] = admin_call(listed[servers[at]].admin, config_.secret, "/peers", {},
+                               call_timeout_ns(config_.timing));
+    } catch (const Error& error) {
+      spdlog::debug("{}", error.what());
+    }
+  });
   if (2 * std::ranges::count_if(answers, &Json::is_array) <= std::ssize(servers))
     return std::nullopt;
   std::set<NodeId> nodes;

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "protocol/codec.h"
+#include "runtime/net/memory_reserve.h"
 #include "runtime/net/pool.h"
 #include "runtime/net/splicer.h"
 
@@ -108,9 +109,10 @@ class Outbox::Batch {
 Outbox::Outbox() = default;
 Outbox::~Outbox() = default;
 
-// A batch may need far more than a thread's reserve. The peer then gets only what came before it.
+// A batch may need far more than the reserve has. The peer then gets only what came before it.
 template <typename Change>
 void Outbox::grow(std::unique_ptr<Batch>& batch, const Change& change) try {
+  const Refusable refusable;
   change();
 } catch (const std::bad_alloc&) {
   batch.reset();

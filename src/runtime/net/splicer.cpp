@@ -6,6 +6,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/clock.h"
+
 namespace ff::net {
 namespace {
 
@@ -14,11 +16,16 @@ constexpr std::size_t kKeptAreaBytes = std::size_t{1} << 20;
 }  // namespace
 
 Splicer* Splicer::of_this_thread() {
-  thread_local std::optional<Splicer> splicer = make();
+  thread_local std::optional<Splicer> splicer;
+  thread_local Nanos next_try = 0;
+  if (!splicer && clock_now() >= next_try) {
+    splicer = make();
+    next_try = clock_now() + kSecond;
+  }
   return splicer ? &*splicer : nullptr;
 }
 
-std::optional<Splicer> Splicer::make() {
+std::optional<Splicer> Splicer::make() try {
   Splicer splicer;
   splicer.kept_ = MemoryMap(kKeptAreaBytes);
   std::array<int, 2> ends{-1, -1};
@@ -36,6 +43,8 @@ std::optional<Splicer> Splicer::make() {
   sigaddset(&broken_pipe, SIGPIPE);
   pthread_sigmask(SIG_BLOCK, &broken_pipe, nullptr);
   return splicer;
+} catch (const Error&) {
+  return std::nullopt;
 }
 
 const char* Splicer::keep(std::string_view bytes) {

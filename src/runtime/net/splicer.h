@@ -20,7 +20,8 @@ class Splicer {
   static constexpr std::size_t kMaxPieces = 64;
   static constexpr std::size_t kMaxKeptBytes = kBlockBytes;
 
-  // The calling thread's. Null if the system doesn't allow splicing, as some sandboxes don't.
+  // The calling thread's. Null while there is no memory or descriptor for one, or if the system
+  // doesn't allow splicing, as some sandboxes don't.
   static Splicer* of_this_thread();
 
   // A copy of up to kMaxKeptBytes that can be spliced, until the next call.

@@ -1,6 +1,8 @@
 #include "runtime/net/switchboard.h"
 
 #include "link/echo.h"
+#include "runtime/log_topic.h"
+#include "runtime/net/memory_reserve.h"
 
 namespace ff::net {
 namespace {
@@ -56,7 +58,7 @@ void Switchboard::unlock(Errands& errands) {
 
 void Switchboard::deliver(Connection& connection, const Message& message) {
   if (machine_ == nullptr || !connection.is_open) return;
-  if (shortages_ != 0) return lose(connection.link);
+  if (is_hanging_up()) return lose(connection.link);
   errands_.moved_data |= !is_upkeep(message);
   connector_.log().on_received(connection.link, message, now_);
   if (const auto answer = answer_to_echo(message, now_)) {
@@ -111,12 +113,23 @@ void Switchboard::resume(Machine& machine) {
   for (const LinkId link : std::exchange(lost_in_pause_, {})) machine.on_closed(link, now_);
 }
 
-void Switchboard::begin_shortage() {
-  ++shortages_;
+// Closing the links frees what waits on them, and their requests are repeated elsewhere or later.
+bool Switchboard::is_hanging_up() {
+  if (is_short_ == is_short_of_memory()) return is_short_;
+  is_short_ = !is_short_;
+  static LogTopic shortages(spdlog::level::err);
+  static LogTopic recoveries(spdlog::level::warn);
+  if (!is_short_) {
+    recoveries.write("there is memory again", now_);
+    return false;
+  }
+  shortages.write("out of memory: keeping all data, and hanging up on peers until there is more",
+                  now_);
   for (const auto& [link, lanes] : links_) {
     lanes[0]->outbox.close();
     list_for_flush(lanes[0]);
   }
+  return true;
 }
 
 LinkId Switchboard::connect(const std::string& address, std::uint64_t incarnation) {
@@ -153,7 +166,7 @@ void Switchboard::queue(LinkId link, Lane lane, const Message& message, Custody 
   const auto found = links_.find(link);
   if (found == links_.end()) return;
   const ConnectionPtr& connection = found->second[static_cast<std::size_t>(lane)];
-  if (shortages_ != 0) connection->outbox.close();
+  if (is_hanging_up()) connection->outbox.close();
   push(*connection, message, custody);
   const auto* pieces = std::get_if<ReadPieces>(&message);
   if (pieces != nullptr && pieces->is_batch && lane == Lane::kDemand) {

@@ -20,7 +20,7 @@ struct Errands {
   bool still_busy = false;    // Set every half millisecond while any thread moves data.
 };
 
-// Makes no system call. Every call but lock() and due() needs the lock.
+// Makes no system call unless memory is short. Every call but lock() and due() needs the lock.
 class Switchboard {
  public:
   using Lanes = std::array<ConnectionPtr, 2>;
@@ -49,9 +49,6 @@ class Switchboard {
   // Closes every link, and makes no call to the machine until resume.
   void pause();
   void resume(Machine& machine);
-  // While any thread is short of memory, each link is lost as soon as it is used.
-  void begin_shortage();
-  void end_shortage() { --shortages_; }
 
   // As in Network.
   LinkId connect(const std::string& address, std::uint64_t incarnation);
@@ -60,6 +57,8 @@ class Switchboard {
   void recall();
 
  private:
+  // While the daemon is short of memory, each link is lost as soon as it is used.
+  bool is_hanging_up();
   void push(Connection& connection, const Message& message, Custody custody);
   void list_for_flush(const ConnectionPtr& connection);
 
@@ -70,7 +69,7 @@ class Switchboard {
   PriorityLock lock_;
 
   Machine* machine_ = nullptr;
-  int shortages_ = 0;
+  bool is_short_ = false;
   Nanos now_ = 0;
   Nanos said_busy_at_ = 0;
   std::uint64_t turn_ = 1;

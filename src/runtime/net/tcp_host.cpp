@@ -2,6 +2,7 @@
 #include <malloc.h>
 
 #include "runtime/host.h"
+#include "runtime/net/memory_reserve.h"
 #include "runtime/net/socket.h"
 #include "runtime/net/worker.h"
 
@@ -59,6 +60,7 @@ class TcpHost final : public Host {
     workers_.at(thread)->add_source(source);
   }
   void start(Machine& machine) override {
+    note_serving();
     {
       const Guard guard(*this);
       board_.set_machine(&machine);

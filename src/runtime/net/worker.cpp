@@ -8,6 +8,7 @@
 #include "base/own_core.h"
 #include "base/parallel.h"
 #include "base/precedence.h"
+#include "runtime/net/memory_reserve.h"
 #include "runtime/net/socket.h"
 
 namespace ff::net {
@@ -24,7 +25,6 @@ constexpr Nanos kBellGapNs = 5 * kMicrosecond;
 // A bulk thread takes in what is at hand for up to this long before it sends again.
 constexpr Nanos kTakingNs = 15 * kMicrosecond;
 constexpr Nanos kLongestIdleFlushNs = 100 * kMicrosecond;
-constexpr Nanos kRefillGapNs = 100 * kMillisecond;
 
 thread_local Worker* this_worker = nullptr;
 
@@ -127,12 +127,10 @@ void Worker::run() {
   prctl(PR_SET_TIMERSLACK, kMicrosecond);
   OwnCore core;
   Precedence precedence;
-  MemoryReserve reserve;
   while (!stopping_) {
     if (has_adopted_) take_adopted();
     take_flushes();
     Nanos now = clock_now();
-    if (reserve.is_spent()) mind_memory(reserve, now);
     if (expects_work_ && expects_work_.exchange(false)) window_.note_work(now);
     const bool is_crowded = crowding_.is_crowded(now);
     core.want(window_.needs_core(now) && (!is_crowded || stands_ground_));
@@ -150,24 +148,6 @@ void Worker::run() {
     }
     if (!ended_.empty()) forget_ended();
   }
-}
-
-// Closing the links frees what waits on them, and their requests are repeated elsewhere or later.
-void Worker::mind_memory(MemoryReserve& reserve, Nanos now) {
-  const bool was_short = next_refill_ != kNever;
-  if (was_short && now < next_refill_) return;
-  reserve.refill();
-  const bool is_short = reserve.is_spent();
-  next_refill_ = is_short ? now + kRefillGapNs : kNever;
-  if (is_short == was_short) return;
-  if (is_short) {
-    spdlog::error("out of memory: keeping all data, and hanging up on peers until there is more");
-  } else {
-    spdlog::warn("there is memory again");
-  }
-  enter();
-  is_short ? board_.begin_shortage() : board_.end_shortage();
-  leave();
 }
 
 void Worker::poll_sources(Nanos& now) {
@@ -235,14 +215,20 @@ void Worker::flush_idly(bool is_idle, Nanos now) {
 }
 
 void Worker::take_adopted() {
-  const std::lock_guard lock(adopted_mutex_);
+  std::unique_lock lock(adopted_mutex_);
   has_adopted_ = false;
-  for (const ConnectionPtr& connection : std::exchange(adopted_, {})) {
+  const std::vector<ConnectionPtr> adopted = std::exchange(adopted_, {});
+  lock.unlock();
+  for (const ConnectionPtr& connection : adopted) {
     connections_.emplace(connection.get(), connection);
     may_doze_ &= !connection->is_remote;
-    poller_.add(connection->socket.get(), EPOLLIN, connection.get());
     connection->outbox.open(connection->socket.get());
     errands_.flushes.push_back(connection);
+    try {
+      poller_.add(connection->socket.get(), EPOLLIN, connection.get());
+    } catch (const Error& error) {  // The kernel is short of memory.
+      end(*connection, error);
+    }
   }
 }
 
@@ -273,7 +259,10 @@ void Worker::receive(Connection& connection, bool more_follow) {
   Inbox& inbox = connection.inbox;
   std::size_t ready = 0;
   try {
-    const std::span<std::byte> room = inbox.room();
+    const std::span<std::byte> room = [&] {
+      const Refusable refusable;
+      return inbox.room();
+    }();
     const ssize_t bytes = recv(connection.socket.get(), room.data(), room.size(), 0);
     if (bytes < 0 && errno == EAGAIN) return inbox.trim();
     if (bytes <= 0) return end(connection);
@@ -423,7 +412,7 @@ std::span<const epoll_event> Worker::sleep(Nanos now) {
   owes_its_core = false;
   // Until the time is settled, any sooner work must count as a reason to wake.
   asleep_until_ = kNever;
-  Nanos until = std::min(next_refill_, options_.only_helps ? kNever : machine_due());
+  Nanos until = options_.only_helps ? kNever : machine_due();
   if (const Nanos due = delay_line_.next_due(); due != kNever) {
     until = std::min(until, due - timer_margin_ns(now));
   }

@@ -6,7 +6,6 @@
 
 #include "base/crowding.h"
 #include "runtime/net/delay_line.h"
-#include "runtime/net/memory_reserve.h"
 #include "runtime/net/poll_window.h"
 #include "runtime/net/right_of_way.h"
 #include "runtime/net/switchboard.h"
@@ -52,7 +51,6 @@ class Worker {
 
  private:
   void run();
-  void mind_memory(MemoryReserve& reserve, Nanos now);
   void poll_sources(Nanos& now);
   void poll_source(WorkSource& source, Nanos& now);
   void look_for_reads();
@@ -88,7 +86,6 @@ class Worker {
   Nanos looked_at_ = 0;   // When it last polled them or its doorbells.
   Nanos idle_flushed_at_ = 0;
   Nanos taking_since_ = kNever;  // Since when it has taken messages in and sent nothing.
-  Nanos next_refill_ = kNever;   // Set while it is short of memory.
   Poller poller_;
   DelayLine delay_line_;
   std::vector<WorkSource*> sources_;

@@ -1,0 +1,192 @@
+// Daemons that get no more memory, threads or descriptors.
+#include <absl/cleanup/cleanup.h>
+#include <sys/resource.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/files.h"
+#include "base/scratch_directory.h"
+#include "client/cluster_fixture.h"
+#include "runtime/control/wait_until.h"
+#include "runtime/http/http_client.h"
+
+namespace ff {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::uint64_t kBlocks = 1024;
+// Each extent that is read takes over 1 KB of a server's heap, and none of its capacity.
+constexpr std::uint64_t kExtents = 400'000;
+constexpr std::uint64_t kExtentBytes = kExtentBlocks * kBlockBytes;
+
+class DaemonMemory : public testing::Test {
+ protected:
+  void SetUp() override {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+    GTEST_SKIP() << "a sanitizer's allocator ends the process when it gets no memory";
+#endif
+  }
+
+  void start(std::size_t servers) {
+    const CpuOptions cpu{.bulk_threads = 1, .planner_threads = 0, .spin = false};
+    cluster.reset();
+    cluster.emplace(LocalOptions{.directory = folder.path() / "cluster",
+                                 .servers = servers,
+                                 .nodes = 1,
+                                 .capacity_blocks = capacity_blocks,
+                                 .server_cpu = cpu,
+                                 .agent_cpu = cpu});
+  }
+  fairfetch::Job attach(std::uint64_t cache_blocks = 256) {
+    return fairfetch::Job({.directory = cluster->directory().c_str(),
+                           .cache_blocks = cache_blocks,
+                           .timeout_ms = 3000});
+  }
+  static fairfetch::Region store(const fairfetch::Job& job, const std::string& name,
+                                 ff_region_kind kind) {
+    auto region = job.create(name, {.size_bytes = kBlocks * kBlockBytes, .kind = kind});
+    load(region, 100);
+    if (kind == FF_REGION_SEALED) region.seal();
+    return region;
+  }
+  static void expect_whole(const fairfetch::Region& region) {
+    std::vector<Stamped> blocks(kBlocks);
+    region.read(first_blocks(kBlocks), std::as_writable_bytes(std::span(blocks)));
+    for (std::uint64_t block = 0; block < kBlocks; ++block) {
+      ASSERT_EQ(blocks[block].value(), 100 + block);
+    }
+  }
+  void expect_saved(std::size_t servers, const std::string& name) {
+    cluster->down();
+    start(servers);
+    const fairfetch::Job job = attach();
+    expect_whole(job.open(name));
+  }
+
+  void limit(Role role, std::size_t id, __rlimit_resource resource, rlim_t most) {
+    rlimit limits{};
+    ASSERT_EQ(prlimit(cluster->pid(role, id), resource, nullptr, &limits), 0);
+    limits.rlim_cur = std::min(most, limits.rlim_max);
+    ASSERT_EQ(prlimit(cluster->pid(role, id), resource, &limits, nullptr), 0);
+  }
+  void limit_all(std::size_t servers, __rlimit_resource resource, rlim_t most) {
+    for (std::size_t id = 0; id < servers; ++id) limit(Role::kServer, id, resource, most);
+    for (const Role role : {Role::kAgent, Role::kController}) limit(role, 0, resource, most);
+  }
+  void scrape(const std::string& address) {
+    const HttpReply page = HttpClient(address).send({.path = "/metrics"}, 1 << 20, 10 * kSecond);
+    EXPECT_THAT(page.body, HasSubstr("fairfetch_"));
+  }
+  void scrape_all() {
+    for (const auto& server : cluster->config().servers) scrape(server.admin);
+    scrape(cluster->config().nodes[0].admin);
+    scrape(cluster->config().controllers[0].admin);
+  }
+
+  // Until the only server hangs up.
+  static void use_up_heap(const fairfetch::Region& sparse) {
+    std::vector<std::uint64_t> offsets(1000);
+    std::vector<std::uint64_t> out(offsets.size());
+    ff_status status = FF_OK;
+    for (std::uint64_t extent = 0; extent < kExtents && status == FF_OK;) {
+      for (std::uint64_t& offset : offsets) offset = extent++ * kExtentBytes;
+      status = ff_gather(sparse.get(), offsets.data(), offsets.size(), sizeof out[0], out.data());
+    }
+    EXPECT_EQ(status, FF_TIMEOUT);
+  }
+
+  std::uint64_t capacity_blocks = kExtents * kExtentBlocks * 9 / 8;
+  ScratchDirectory folder;
+  std::optional<LocalCluster> cluster;
+};
+
+// The reserve grows as far as it is needed, since nothing limits the mappings.
+TEST_F(DaemonMemory, EveryAllocationOfEveryDaemonMayFail) {
+  capacity_blocks = 64 * kBlocks;
+  setenv("LD_PRELOAD", NO_HEAP, 1);
+  const absl::Cleanup restore = [] { unsetenv("LD_PRELOAD"); };
+  start(3);
+  {
+    const fairfetch::Job job = attach();
+    expect_whole(store(job, "sealed", FF_REGION_SEALED));
+    const auto shared = store(job, "shared", FF_REGION_SHARED);
+    scrape_all();
+    cluster->kill(Role::kServer, 1);
+    cluster->revive();
+    expect_whole(shared);
+    job.remove("sealed");
+  }
+  expect_saved(3, "shared");
+}
+
+TEST_F(DaemonMemory, DaemonsWithNoDescriptorLeftGoOn) {
+  start(2);
+  {
+    const fairfetch::Job job = attach();
+    const auto sealed = store(job, "sealed", FF_REGION_SEALED);
+    limit_all(2, RLIMIT_NOFILE, 3);
+    expect_whole(sealed);
+    EXPECT_THROW(attach(), Error);
+    EXPECT_THROW(job.create("more", {.size_bytes = 1}), Error);
+    limit_all(2, RLIMIT_NOFILE, RLIM_INFINITY);
+    cluster->wait_healthy();
+    expect_whole(sealed);
+  }
+  expect_saved(2, "sealed");
+}
+
+class AtALimit : public DaemonMemory, public testing::WithParamInterface<__rlimit_resource> {};
+
+INSTANTIATE_TEST_SUITE_P(DaemonMemory, AtALimit, testing::Values(RLIMIT_DATA, RLIMIT_AS),
+                         [](const auto& each) { return each.index == 0 ? "Data" : "Addresses"; });
+
+TEST_P(AtALimit, DaemonsServeWhatNeedsNoMoreAndSave) {
+  start(3);
+  {
+    const fairfetch::Job job = attach();
+    const auto sealed = store(job, "sealed", FF_REGION_SEALED);
+    limit_all(3, GetParam(), kBlockBytes);
+    expect_whole(sealed);
+    scrape_all();
+    const auto shared = store(job, "shared", FF_REGION_SHARED);
+    EXPECT_THAT([&] { attach(); }, Fails(FF_LIMIT, "short of threads or memory"));
+    cluster->kill(Role::kServer, 1);
+    cluster->revive();
+    expect_whole(shared);
+    job.remove("sealed");
+  }
+  expect_saved(3, "shared");
+}
+
+TEST_P(AtALimit, AServerThatIsShortRefusesCallsUntilThereIsMore) {
+  start(1);
+  const fairfetch::Job job = attach();
+  const auto shared = store(job, "shared", FF_REGION_SHARED);
+  const auto sparse = job.create("sparse", {.size_bytes = kExtents * kExtentBytes});
+  limit(Role::kServer, 0, GetParam(), kBlockBytes);
+  use_up_heap(sparse);
+
+  limit(Role::kServer, 0, GetParam(), RLIM_INFINITY);
+  Stamped block;
+  ASSERT_TRUE(wait_until(30 * kSecond, [&] { return ff_read(shared.get(), 1, &block) == FF_OK; }));
+  expect_whole(shared);
+  write(shared, 1, 78);
+}
+
+TEST_P(AtALimit, AServerThatIsShortAnswersItsOperatorAndSaves) {
+  start(1);
+  {
+    const fairfetch::Job job = attach();
+    store(job, "shared", FF_REGION_SHARED);
+    const auto sparse = job.create("sparse", {.size_bytes = kExtents * kExtentBytes});
+    limit(Role::kServer, 0, GetParam(), kBlockBytes);
+    use_up_heap(sparse);
+  }
+  scrape_all();
+  EXPECT_THAT(read_lines(cluster->directory() / "logs/server-0.log"), HasSubstr("out of memory"));
+  expect_saved(1, "shared");
+}
+
+}  // namespace
+}  // namespace ff
