@@ -48,3 +48,5 @@ does can help. Either the row must lie in one block, or the servers must commit 
 | Refuse to write a row that spans blocks | Most such programs are right: those that load and then read, give each row one user, or only add. For long rows they would have no other way. |
 
 A program that needs whole rows of up to 4 KB has them with `store(writable=True)`, `put` of a .npy file, or `ff_create_hidden` with `row_bytes`.
+
+**Since then.** Such writes are refused: see [only-a-block-is-atomic](../only-a-block-is-atomic.md).

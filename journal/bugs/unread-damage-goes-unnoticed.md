@@ -11,3 +11,5 @@
 **Test.** The expected failure `SecondLoss.IsSafeOnceNothingIsDegradedAfterDamageThatNobodyReads`.
 
 **Cost.** None.
+
+**Since then.** A [scrubber](../scrubbing.md) checks every copy.

@@ -1,5 +1,6 @@
 """How an array lies in a region: as a .npy file, or as bare rows."""
 
+import bisect
 import math
 import re
 from typing import Any, NamedTuple, Optional, Sequence, Union
@@ -39,6 +40,7 @@ class Layout(NamedTuple):
     shape: tuple[int, ...]
     offset: int  # Of the first value, in bytes.
     by_column: bool = False
+    torn_rows: bool = False  # Its user accepts that rows which span blocks are not written whole.
 
     @property
     def row_bytes(self) -> int:
@@ -47,6 +49,12 @@ class Layout(NamedTuple):
     @property
     def size_bytes(self) -> int:
         return self.offset + self.dtype.itemsize * math.prod(self.shape)
+
+    def spans_blocks(self, first_block_bytes: int, block_bytes: int) -> bool:
+        """Whether a block ends inside a row. Ends are evenly spaced, so the first two tell."""
+        ends = range(first_block_bytes, self.size_bytes, block_bytes)
+        among_rows = ends[bisect.bisect_right(ends, self.offset):]
+        return any((end - self.offset) % self.row_bytes for end in among_rows[:2])
 
 
 def as_shape(shape: Shape) -> tuple[int, ...]:

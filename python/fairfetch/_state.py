@@ -106,6 +106,6 @@ def _load(
     except Error:
         membership = Job()._handle
     region = blank_copy(membership, name, layout.size_bytes, layout.row_bytes)
-    table = Table._laid_out(region, layout)
+    table = Table._laid_out(region, layout._replace(torn_rows=True))  # Nobody else has it yet.
     restore_rows(table, unpacked(rows).view(layout.dtype).reshape(layout.shape).__getitem__)
     return region

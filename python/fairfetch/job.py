@@ -1,9 +1,10 @@
 """Jobs: one local cache and one set of predictors each."""
 
+import contextlib
 import ctypes
 import math
 import os
-from typing import TYPE_CHECKING, NamedTuple, Optional, get_args
+from typing import TYPE_CHECKING, Iterator, NamedTuple, Optional, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -27,6 +28,16 @@ class RegionEntry(NamedTuple):
     name: str
     size_bytes: int
     kind: Kind
+
+
+@contextlib.contextmanager
+def _closing_on_error(region: Region) -> Iterator[None]:
+    """So that a hidden region's room is free at once, though the exception refers to it."""
+    try:
+        yield
+    except BaseException:
+        region.close()
+        raise
 
 
 class Job:
@@ -63,10 +74,28 @@ class Job:
         return handle
 
     def create(
-        self, name: str, size_bytes: int, kind: Kind = "shared", *, replace: bool = False
+        self,
+        name: str,
+        size_bytes: int,
+        kind: Kind = "shared",
+        *,
+        replace: bool = False,
+        row_bytes: Optional[int] = None,
     ) -> Region:
-        """With `replace` it stays hidden until published or sealed, and then takes the name."""
-        return self._adopt(create(self._handle, name, size_bytes, kind, replace))
+        """With `replace` it stays hidden until published or sealed, and then takes the name.
+
+        With `row_bytes` it holds bare rows of that size, and is padded so that none spans blocks.
+        """
+        if row_bytes is not None and not 0 < row_bytes <= BLOCK_SIZE:
+            raise ValueError(f"row_bytes must be from 1 to {BLOCK_SIZE}, not {row_bytes}")
+        if row_bytes is not None and size_bytes % row_bytes != 0:
+            raise ValueError(f"{size_bytes} bytes are not whole rows of {row_bytes}")
+        padded_for = None if kind == "sealed" else row_bytes
+        region = self._adopt(create(self._handle, name, size_bytes, kind, replace, padded_for))
+        if padded_for is not None and kind == "shared" and not replace:
+            with _closing_on_error(region):
+                region.publish()
+        return region
 
     def open(self, name: str) -> Region:
         """Another tenant's region is named "TENANT/NAME", and needs a grant."""
@@ -91,12 +120,18 @@ class Job:
         check(lib.ff_delete(self._handle, text(name)))
 
     def store(
-        self, name: str, array: ArrayLike, *, replace: bool = False, writable: bool = False
+        self,
+        name: str,
+        array: ArrayLike,
+        *,
+        replace: bool = False,
+        writable: bool = False,
+        torn_rows: bool = False,
     ) -> Table:
         """Copies an array into a new region, as a .npy file in C order.
 
         The region is shared if `writable`, and else sealed. Raises TypeError if it can't keep all
-        that the array means. The name changes hands last.
+        that the array means. The name changes hands last. `torn_rows` is as in Table.
         """
         values = exact_array(array)
         if values.ndim == 0:
@@ -109,25 +144,27 @@ class Job:
         kind: Kind = "shared" if writable else "sealed"
         size_bytes = len(header) + values.nbytes
         region = self._adopt(create(self._handle, name, size_bytes, kind, replace, row_bytes))
-        try:
+        with _closing_on_error(region):
             region.write(0, header[:BLOCK_SIZE])
             block = 1
             for content in np.frombuffer(header, np.uint8)[BLOCK_SIZE:], values:
                 for part in whole_blocks(content, STEP_BYTES, block_bytes):
                     region.write(block + np.arange(len(part)), part)
                     block += len(part)
-            table = Table(region)
+            table = Table(region, torn_rows=torn_rows)
             region.publish() if writable else region.seal()
-        except BaseException:
-            region.close()
-            raise
         return table
 
     def table(
-        self, name: str, dtype: Optional[DTypeLike] = None, row_shape: Shape = ()
+        self,
+        name: str,
+        dtype: Optional[DTypeLike] = None,
+        row_shape: Shape = (),
+        *,
+        torn_rows: bool = False,
     ) -> Table:
         """Opens a region that holds a .npy file or, if `dtype` is given, bare rows."""
-        return Table(self.open(name), dtype, row_shape)
+        return Table(self.open(name), dtype, row_shape, torn_rows=torn_rows)
 
     def stats(self) -> JobStats:
         counters = (ctypes.c_uint64 * len(JobStats._fields))()

@@ -7,7 +7,7 @@ from typing import Any, Callable, Optional, Union
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from ._abi import NUMPY_API, Rows, check
+from ._abi import BLOCK_SIZE, NUMPY_API, Rows, check
 from ._elements import as_rows, element_of
 from ._layout import Layout, Shape, find_layout
 from .region import Region, as_integers
@@ -27,10 +27,16 @@ class Table(Rows):
 
     Where NumPy would give a view, the copy is read-only, since a write to it would be lost.
     The region holds a .npy file or, if `dtype` is given, bare rows of `row_shape`.
+    Only a block is written atomically, so rows that span blocks are written only with `torn_rows`.
     """
 
     def __init__(
-        self, region: Region, dtype: Optional[DTypeLike] = None, row_shape: Shape = ()
+        self,
+        region: Region,
+        dtype: Optional[DTypeLike] = None,
+        row_shape: Shape = (),
+        *,
+        torn_rows: bool = False,
     ) -> None:
         layout = find_layout(
             region.name,
@@ -46,7 +52,7 @@ class Table(Rows):
                 f"region '{region.name}' is stored by column: map it with map_sealed, or copy "
                 "the array with store, which lays it out by row"
             )
-        self.__setstate__((region, layout))
+        self.__setstate__((region, layout._replace(torn_rows=torn_rows)))
 
     def __setstate__(self, state: tuple[Region, Layout]) -> None:
         """A copy is given the layout, since the region's first bytes may suggest another by now."""
@@ -62,6 +68,12 @@ class Table(Rows):
         self._row_bytes = layout.row_bytes
         self._offset = layout.offset
         self._element = element_of(self.dtype)
+        # Nobody else reads a region that is to be sealed, and a write in doubt prevents its seal.
+        self._refuses_writes = (
+            not layout.torn_rows
+            and region.kind != "sealed"
+            and layout.spans_blocks(region.first_block_bytes, region.block_bytes)
+        )
         sizes = (self._rows, self._row_bytes, self._offset)
         handle = (region, "_open_handle", region._handle.address)
         row_shape = tuple(self._row_shape)
@@ -113,7 +125,7 @@ class Table(Rows):
 
     def __setitem__(self, ids: Union[ArrayLike, slice], rows: ArrayLike) -> None:
         """Replaces rows, in one batch. Of repeated ids the later wins."""
-        if not self._update(ids, rows, _REPLACE):
+        if self._refuses_writes or not self._update(ids, rows, _REPLACE):
             self._update_slowly(ids, rows, _REPLACE)
 
     def add(self, ids: Union[ArrayLike, slice], rows: ArrayLike) -> None:
@@ -124,14 +136,28 @@ class Table(Rows):
         """
         if self._element is None:
             raise TypeError(f"add needs little-endian integers or floats, not {self.dtype}")
-        if not self._update(ids, rows, self._element):
+        if self._refuses_writes or not self._update(ids, rows, self._element):
             self._update_slowly(ids, rows, self._element)
 
     def _update_slowly(self, ids: Union[ArrayLike, slice], rows: ArrayLike, element: int) -> None:
+        self._require_whole_rows()
         numbers = self._row_numbers(ids)
         values = as_rows(rows, self.dtype, (*numbers.shape, *self._row_shape), element != _REPLACE)
         if not self._update(numbers, values, element):
             raise ValueError(f"region '{self.region.name}' is closed")
+
+    def _require_whole_rows(self) -> None:
+        if not self._refuses_writes:
+            return
+        remedy = (
+            "make it with `store`, or give `create` or `put` the rows' size"
+            if self._row_bytes <= BLOCK_SIZE
+            else f"use rows of at most {BLOCK_SIZE} bytes"
+        )
+        raise ValueError(
+            f"region '{self.region.name}' has rows of {self._row_bytes} bytes that span blocks, so "
+            f"one could be read or left half written: {remedy}, or open it with torn_rows=True"
+        )
 
     def hint(self, ids: Union[ArrayLike, slice]) -> None:
         """Says that these rows will be read soon, in this order."""

@@ -1,15 +1,17 @@
-"""No row of a writable table spans blocks, and the table is still a plain .npy file."""
+"""A row is written whole or refused, and a padded table is still a plain .npy file."""
 
 import copy
 import io
+import pickle
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from harness import FAIRFETCH, output
+from harness import FAIRFETCH, attempt, output
 from numpy.testing import assert_array_equal
 
 import fairfetch
+from fairfetch._layout import Layout
 
 RANDOM = np.random.default_rng(1)
 
@@ -71,7 +73,7 @@ def test_the_padding_is_never_seen(job, store, tmp_path, width):
     assert_array_equal(copy.deepcopy(table)[:], rows)
     assert_array_equal(np.load(io.BytesIO(fairfetch.File(job.open("rows")).read())), rows)
 
-    across = job.table("rows", np.int32, 2 * width if len(rows) % 2 == 0 else 1)
+    across = job.table("rows", np.int32, 2 * width if len(rows) % 2 == 0 else 1, torn_rows=True)
     across.hint([40, 41])
     across.add(slice(None), 1)
     assert_array_equal(across[np.arange(100)], (rows + 1).reshape(len(across), -1)[:100])
@@ -126,10 +128,69 @@ def test_put_pads_no_file_that_only_begins_like_a_table(job, tmp_path, change):
     assert region.block_bytes == region.first_block_bytes == 4096
 
 
-@pytest.mark.xfail(strict=True, reason="no write is atomic across blocks")
-@pytest.mark.parametrize("row_bytes", [3000, 5000])
-def test_bare_rows_and_long_ones_are_written_whole(job, row_bytes):
-    job.create("bare", 10 * row_bytes, replace=True).publish()
-    table = job.table("bare", np.uint8, row_bytes)
+@pytest.mark.parametrize("row_bytes", [3000, 5000, 8192])
+@pytest.mark.parametrize("kind", ["shared", "private"])
+def test_rows_that_span_blocks_are_written_only_on_request(job, row_bytes, kind):
+    region = job.create("bare", 10 * row_bytes, kind, replace=True)
+    table = fairfetch.Table(region, np.uint8, row_bytes)
+    row = np.ones((1, row_bytes), np.uint8)
+    for each in table, copy.deepcopy(table), pickle.loads(pickle.dumps(table)):
+        for write in each.__setitem__, each.add:
+            for ids, rows in (1, 1), (np.array([1]), row), (slice(None), 1):
+                with pytest.raises(ValueError, match="span blocks.*torn_rows=True"):
+                    write(ids, rows)
+        assert not each[:].any()
+
+    torn = fairfetch.Table(region, np.uint8, row_bytes, torn_rows=True)
+    for each in torn, copy.deepcopy(torn), pickle.loads(pickle.dumps(torn)):
+        each[1] = 1
+        each.add([1], row)
+        assert (each[1] == 2).all()
+
+
+def test_a_stored_table_of_long_rows_opens_and_reads(job):
+    rows = RANDOM.random((20, 1000))
+    with pytest.raises(ValueError, match="at most 4096 bytes"):
+        job.store("long", rows, replace=True, writable=True)[0] = 0
+    assert_array_equal(job.table("long")[:], rows)
+    job.table("long", torn_rows=True)[0] = 0
+    job.store("long", rows, replace=True, writable=True, torn_rows=True)[1] = 0
+
+
+def test_a_table_that_is_to_be_sealed_takes_any_rows(job):
+    region = job.create("loaded", 15000, "sealed", replace=True, row_bytes=3000)
+    fairfetch.Table(region, np.uint8, 3000)[:] = 3
+    region.seal()
+    assert (job.table("loaded", np.uint8, 3000)[:] == 3).all()
+
+
+@pytest.mark.parametrize("maker", ["create", "put"])
+def test_bare_rows_of_a_stated_size_are_written_whole(job, tmp_path, maker):
+    if maker == "create":
+        job.create(maker, 30000, row_bytes=3000)
+    else:
+        (tmp_path / "bare").write_bytes(bytes(30000))
+        output(FAIRFETCH, "put", maker, tmp_path / "bare", "--row-bytes", 3000)
+    table = job.table(maker, np.uint8, 3000)
     table[1] = 1
     assert table.region.read(range(table.region.blocks)).any(1).sum() == 1
+
+
+@pytest.mark.parametrize("row_bytes", [-1, 0, 7, 5000])
+def test_a_wrong_row_size_is_refused(job, tmp_path, row_bytes):
+    with pytest.raises(ValueError, match=str(row_bytes)):
+        job.create("refused", 30000, row_bytes=row_bytes)
+    (tmp_path / "bare").write_bytes(bytes(30000))
+    np.save(tmp_path / "table.npy", np.zeros((4, 3), np.uint8))  # 140 bytes.
+    for file in "bare", "table.npy":
+        result = attempt(FAIRFETCH, "put", "refused", tmp_path / file, f"--row-bytes={row_bytes}")
+        assert result.returncode != 0 and str(row_bytes) in result.stderr
+    assert "refused" not in [region.name for region in job.regions()]
+
+
+def test_spanning_is_judged_as_a_look_at_every_row_would():
+    for first, block, offset, rows, width in RANDOM.integers(1, 12, (20000, 5)).tolist():
+        starts = offset - 1 + np.arange(rows) * width
+        blocks = [np.maximum((at - first) // block, -1) for at in (starts, starts + width - 1)]
+        layout = Layout(np.dtype(np.uint8), (rows, width), offset - 1)
+        assert layout.spans_blocks(first, block) == (blocks[0] != blocks[1]).any()
