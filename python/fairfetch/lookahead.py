@@ -124,7 +124,9 @@ class Lookahead(Generic[Batch]):
         return self._copied(self._look_into(kind))
 
     def _copied(self, batches: Iterable[Batch]) -> Iterator[Batch]:
-        return iter(map(_deep_copy, batches) if self._copies else batches)
+        if self._copies:
+            return (_deep_copy(each) for each in batches)
+        return iter(batches)
 
     def _look_into(self, kind: Any) -> Iterator[Batch]:
         later, hinted = self.batches, 0
