@@ -2,11 +2,12 @@
 
 import contextvars
 import functools
-from typing import Any, Iterator, Mapping, Optional, Sequence, Union
+from typing import Any, Callable, Iterator, Mapping, Optional, Sequence, Union
 
 import numpy as np
 import torch
 from torch_geometric import data, loader, sampler
+from torch_geometric.data.storage import N_KEYS
 from torch_geometric.sampler.neighbor_sampler import edge_sample, node_sample
 
 from ._kernels import Rows, checked_ids
@@ -24,6 +25,19 @@ _pass_rng = contextvars.ContextVar("rng", default=None)
 
 def _key(attr: data.TensorAttr) -> Key:
     return attr.group_name, attr.attr_name
+
+
+def _label(key: Key) -> str:
+    return repr(key[1] if key[0] is None else key)
+
+
+def _names_edges(key: Key) -> bool:
+    group, name = key
+    return isinstance(group, tuple) or name.startswith("edge_") or name == "e_id"
+
+
+class _Listed(data.TensorAttr):  # type: ignore[misc]
+    """From `get_all_tensor_attrs`. PyG's loaders read all of those by the same ids of nodes."""
 
 
 def _numpy(values: Any) -> Any:
@@ -56,19 +70,47 @@ class FeatureStore(data.FeatureStore):  # type: ignore[misc]
 
     def hint(self, ids: Any, group_name: Any = None) -> None:
         """Says that the features of these nodes, of one type, will be read soon."""
-        for (group, _), stage in self._stages.items():
-            if group == group_name:
-                stage.hint(checked_ids(_numpy(ids), stage.table.shape[0], "node"))
+        for key in self._stages:
+            if key[0] == group_name and not _names_edges(key):
+                self._hint(key, ids)
+
+    def _hint(self, key: Key, ids: Any) -> None:
+        if stage := self._stages.get(key):
+            stage.hint(checked_ids(_numpy(ids), stage.table.shape[0], "node"))
+
+    def _count(self, key: Key) -> int:
+        return int(self._features[key].shape[0])
 
     def update_tensor(self, tensor: Any, *arguments: Any, **keywords: Any) -> bool:
         """The base class would first remove the whole feature."""
         return bool(self.put_tensor(tensor, *arguments, **keywords))
 
     def get_all_tensor_attrs(self) -> list[data.TensorAttr]:
-        return [data.TensorAttr(*key) for key in self._features]
+        return [_Listed(*key) for key in self._features]
+
+    def _multi_get_tensor(self, attrs: list[data.TensorAttr]) -> list[torch.Tensor]:
+        """Refuses PyG's loaders a feature whose rows aren't those of the nodes that they name."""
+        firsts: dict[int, Key] = {}
+        for attr in attrs:
+            if isinstance(attr, _Listed) and isinstance(attr.index, torch.Tensor):
+                key = _key(attr)
+                first = firsts.setdefault(id(attr.index), key)
+                advice = "use fairfetch.pyg.NeighborLoader, or read edges' features by batch.e_id"
+                if _names_edges(key):
+                    raise ValueError(f"PyG's loaders would read {_label(key)} by node: {advice}")
+                both = f"PyG's loaders would read {_label(first)} and {_label(key)} by the same ids"
+                if key[0] != first[0]:
+                    raise ValueError(f"{both}: give one with no node types a store of one type")
+                if self._count(key) != self._count(first):
+                    raise ValueError(f"{both}, though their lengths differ: {advice}")
+        return [self._get_tensor(attr) for attr in attrs]
 
     def _put_tensor(self, tensor: Any, attr: data.TensorAttr) -> bool:
-        if attr.index is not None:
+        if attr.index is not None and _key(attr) not in self._features:
+            every, index = np.arange(len(tensor)), _index(attr)
+            if not np.array_equal(every[index] if isinstance(index, slice) else index, every):
+                raise KeyError(f"there is no feature {_label(_key(attr))}: first put all its rows")
+        elif attr.index is not None:
             rows = _numpy(self._features[_key(attr)])
             rows[_index(attr)] = _numpy(tensor)
             return True
@@ -134,9 +176,58 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
         )
 
 
+class _GraphFeatures:
+    """A store as one graph's. PyG's loader sees the nodes' features, and `add_edges` the rest."""
+
+    def __init__(self, store: FeatureStore, graph: Graph) -> None:
+        self.store, self._graph = store, graph
+        self._keys(of_edges=True)  # Refuses a store that doesn't fit.
+
+    def _is_of_edges(self, key: Key) -> bool:
+        """By its length and, where that leaves a doubt, by its name, as in PyG's Data."""
+        nodes, edges = self._graph.vertex_count, self._graph.edge_count
+        count, is_named = self.store._count(key), _names_edges(key)
+        if key[1] == "edge_index":
+            raise ValueError("the graph gives a batch its edge_index: leave that out of the store")
+        if not is_named and key[1] in N_KEYS and count >= nodes:
+            return False
+        if count == edges and (is_named or count != nodes or "edge" in key[1]):
+            return True
+        if count == nodes and not is_named:
+            return False
+        wanted = f"{edges} edges" if is_named else f"{nodes} nodes and {edges} edges"
+        raise ValueError(f"{_label(key)} has {count} rows, but the graph has {wanted}")
+
+    def _keys(self, of_edges: bool) -> list[Key]:
+        keys = list(self.store._features)
+        relations = {group for group, _ in keys if isinstance(group, tuple)}
+        types = {group for group, _ in keys} - relations
+        types |= {end for relation in relations for end in (relation[0], relation[-1])}
+        if len(types) > 1 or len(relations) > 1 or len({name for _, name in keys}) < len(keys):
+            found = ", ".join(map(_label, keys))
+            raise ValueError(f"this loader knows one type of node and of edge, not all of {found}")
+        return [key for key in keys if self._is_of_edges(key) == of_edges]
+
+    def get_all_tensor_attrs(self) -> list[data.TensorAttr]:
+        return [data.TensorAttr(*key) for key in self._keys(of_edges=False)]
+
+    def multi_get_tensor(self, attrs: list[data.TensorAttr]) -> Any:
+        return self.store.multi_get_tensor(attrs)
+
+    def add_edges(self, transform: Optional[Callable[[data.Data], Any]], batch: data.Data) -> Any:
+        keys = self._keys(of_edges=True)
+        batch.update({key[1]: self.store.get_tensor(*key, batch.e_id) for key in keys})
+        return batch if transform is None else transform(batch)
+
+    def hint(self, sample: sampler.SamplerOutput) -> None:
+        for key in self.store._stages:
+            self.store._hint(key, sample.edge if self._is_of_edges(key) else sample.node)
+
+
 class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
     """Like PyG's, for a graph of one node type. The other keywords are NodeLoader's.
 
+    A feature has a row for each node, or for each edge in the order of the graph's `indices`.
     Workers, or else a thread, sample ahead, and the coming batches' features are hinted. With
     `filter_per_worker` the workers read those too. torch.manual_seed fixes the samples.
     """
@@ -150,13 +241,16 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
         *,
         replace: bool = False,
         filter_per_worker: bool = False,
+        transform: Optional[Callable[[data.Data], Any]] = None,
         **keywords: Any,
     ) -> None:
         nodes = torch.arange(graph.vertex_count) if input_nodes is None else input_nodes
+        self._features = _GraphFeatures(features, graph)
         super().__init__(
-            (features, None),
+            (self._features, None),
             NeighborSampler(graph, num_neighbors, replace),
             torch.as_tensor(nodes),
+            transform=functools.partial(self._features.add_edges, transform),
             filter_per_worker=filter_per_worker,
             **keywords,
         )
@@ -173,7 +267,4 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
             context = contextvars.copy_context()
             context.run(_pass_rng.set, _generator())  # The thread must not race for the model's.
             samples = in_background(iter(functools.partial(context.run, next, samples), None))
-        yield from map(self.filter_fn, Lookahead(samples, self, reuses_memory=False))
-
-    def hint(self, sample: sampler.SamplerOutput) -> None:
-        self.data[0].hint(sample.node)
+        yield from map(self.filter_fn, Lookahead(samples, self._features, reuses_memory=False))

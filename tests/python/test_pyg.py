@@ -99,6 +99,84 @@ def test_links(far: Far) -> None:
     assert torch.equal(batch.n_id[batch.edge_label_index[:, batch.edge_label == 1]], links)
 
 
+WEIGHTS = torch.arange(len(INDICES)) / 2
+CITES = ("paper", "cites", "paper")
+
+
+@pytest.mark.parametrize(
+    "node_type, edge_type, options",
+    [
+        (None, None, {}),
+        ("paper", CITES, {}),
+        ("paper", "paper", {"num_workers": 1, "filter_per_worker": True}),
+    ],
+)
+def test_edges_have_their_own_features(job, far, node_type, edge_type, options):
+    table = job.store("weights", WEIGHTS.numpy(), replace=True)
+    store = FeatureStore({(node_type, "time"): Y, (edge_type, "edge_attr"): table})
+    keywords = {"batch_size": 1000, "transform": lambda batch: (batch, batch.edge_attr), **options}
+    loader = NeighborLoader(store, far[1], [4, 3], **keywords)
+    store.put_tensor(-WEIGHTS, edge_type, "weight", None)
+    for batch, transformed in loader:
+        assert torch.equal(batch.n_id[batch.edge_index], EDGE_INDEX[:, batch.e_id])
+        assert torch.equal(transformed, WEIGHTS[batch.e_id])
+        assert torch.equal(batch.weight, -transformed) and torch.equal(batch.time, Y[batch.n_id])
+
+
+def test_names_decide_where_there_are_as_many_edges_as_nodes():
+    ring, rows = fairfetch.Graph(np.arange(4), np.array([1, 2, 0])), torch.arange(3)
+    store = FeatureStore(dict.fromkeys(["x", "y", "edge_time", "edge_label"], rows))
+    (batch,) = NeighborLoader(store, ring, [1], [2])
+    assert batch.x.tolist() == batch.y.tolist() == [2, 0]
+    assert batch.edge_time.tolist() == batch.edge_label.tolist() == [2]
+
+
+@pytest.mark.parametrize(
+    "features, cause",
+    [
+        ({("paper", "x"): X, ("author", "x"): X}, "one type"),
+        ({"x": X, ("author", "y"): Y}, "one type"),
+        ({("paper", "x"): X, (("author", "writes", "paper"), "weight"): WEIGHTS}, "one type"),
+        ({(CITES, "a"): WEIGHTS, (("paper", "quotes", "paper"), "b"): WEIGHTS}, "one type"),
+        ({"edge_label": Y}, "4000 rows"),
+        ({"weight": WEIGHTS[::2]}, "but the graph has 4000 nodes"),
+        ({"edge_index": EDGE_INDEX}, "leave that out"),
+    ],
+)
+def test_features_that_are_not_the_graphs_are_refused(far, features, cause):
+    with pytest.raises(ValueError, match=cause):
+        NeighborLoader(FeatureStore(features), far[1], [2])
+
+
+@pytest.mark.parametrize(
+    "features",
+    [{"edge_attr": WEIGHTS}, {"x": X, "weight": WEIGHTS}, {("a", "x"): X, ("b", "x"): X}],
+)
+def test_pygs_loaders_get_no_rows_of_the_wrong_kind(far, features):
+    stores, sampler = (FeatureStore(features), None), NeighborSampler(far[1], [3])
+    for loader in (
+        torch_geometric.loader.LinkLoader(stores, sampler, (None, EDGE_INDEX[:, :9])),
+        torch_geometric.loader.NodeLoader(stores, sampler, torch.arange(9)),
+    ):
+        with pytest.raises(ValueError, match="PyG's loaders would read"):
+            next(iter(loader))
+
+
+def test_pygs_loaders_of_typed_graphs_get_each_types_rows():
+    store, ids = FeatureStore({("a", "x"): X, ("b", "x"): Y[:9]}), torch.arange(5)
+    nodes, edges = {"a": ids, "b": ids + 1}, torch_geometric.data.HeteroData()
+    batch = torch_geometric.loader.utils.filter_custom_hetero_store(store, edges, nodes, {}, {}, {})
+    assert torch.equal(batch["a"].x, X[:5]) and torch.equal(batch["b"].x, Y[1:6])
+
+
+def test_a_new_feature_may_be_put_with_the_index_of_all_its_rows():
+    store = FeatureStore()
+    with pytest.raises(KeyError, match="first put all its rows"):
+        store.put_tensor(X[:2], "paper", "x", torch.tensor([1, 0]))
+    assert store.put_tensor(X[:2], "paper", "x", torch.arange(2))
+    assert torch.equal(store["paper", "x", None], X[:2])
+
+
 def test_the_store(job: fairfetch.Job) -> None:
     store = FeatureStore({("paper", "x"): job.store("papers", X.numpy(), writable=True)})
     for index in None, 7, slice(5, 50, 3), Y == 2, torch.tensor([9, 3, 9]), Y[:6].view(2, 3):
