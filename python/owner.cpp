@@ -5,10 +5,7 @@
 // doesn't track this type, so it goes only after all that can reach it.
 #include "owner.h"
 
-#include <pthread.h>
-
 #include <array>
-#include <utility>
 
 namespace {
 
@@ -18,22 +15,6 @@ struct Owner {
   void (*free_handle)(void*);
   PyObject* parent;  // Must outlive the handle.
 };
-
-// How many threads are freeing a handle, and whether those that begin now count. The GIL guards
-// both.
-long freeing = 0;
-bool is_counting = true;
-__attribute__((constructor)) void forget_threads_at_forks() {
-  pthread_atfork(nullptr, nullptr, [] { freeing = 0; });
-}
-
-PyObject* is_any_being_freed(PyObject* /*type*/, PyObject* /*nothing*/) {
-  return PyBool_FromLong(freeing);
-}
-
-PyObject* stop_counting(PyObject* /*type*/, PyObject* /*nothing*/) {
-  return PyBool_FromLong(std::exchange(is_counting, false));
-}
 
 // Owner(address of the function that frees the handle, parent)
 PyObject* make(PyTypeObject* type, PyObject* arguments, PyObject* /*keywords*/) {
@@ -57,21 +38,15 @@ PyObject* place(PyObject* self, PyObject* /*nothing*/) {
 void destroy(PyObject* self) {
   const auto& owner = *reinterpret_cast<Owner*>(self);
   if (owner.handle != nullptr) {
-    const long count = is_counting;
-    freeing += count;
     PyThreadState* thread = PyEval_SaveThread();
     owner.free_handle(owner.handle);
     PyEval_RestoreThread(thread);
-    freeing -= count;
   }
   Py_DecRef(owner.parent);
   free_instance(self);
 }
 
-std::array<PyMethodDef, 4> methods{
-    {{"place", place, METH_NOARGS, nullptr},
-     {"stop_counting", stop_counting, METH_NOARGS | METH_STATIC, nullptr},
-     {"is_any_being_freed", is_any_being_freed, METH_NOARGS | METH_STATIC, nullptr}}};
+std::array<PyMethodDef, 2> methods{{{"place", place, METH_NOARGS, nullptr}}};
 std::array<PyType_Slot, 4> slots{{{Py_tp_methods, methods.data()},
                                   {Py_tp_new, reinterpret_cast<void*>(make)},
                                   {Py_tp_dealloc, reinterpret_cast<void*>(destroy)}}};

@@ -32,7 +32,7 @@ class File(io.RawIOBase):
         self.size = region.size_bytes
         self._position = 0
         self._ahead = ReadAhead.of(region)
-        _exit_wait.files.add(self)
+        _exit_wait.arrange()
 
     def __reduce__(self) -> tuple[Any, ...]:
         return File, (self.region,), self.tell()
@@ -126,4 +126,5 @@ class File(io.RawIOBase):
 
     def _fill(self, position: int, length: int, target: object) -> None:
         if length > 0:
-            check(lib.ff_gather(self.region._handle, struct.pack("Q", position), 1, length, target))
+            handle, start = self.region._handle, struct.pack("Q", position)
+            check(_exit_wait.read(lambda: lib.ff_gather(handle, start, 1, length, target)))

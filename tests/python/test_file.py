@@ -1,5 +1,6 @@
 """A region as a file behaves as the same bytes do in io.BytesIO."""
 
+import dataclasses
 import io
 import os
 import tarfile
@@ -74,6 +75,14 @@ def test_each_read_sees_the_latest_write(job: fairfetch.Job) -> None:
 def test_a_dropped_file_leaves_its_region_open(job: fairfetch.Job) -> None:
     table = job.store("table", np.arange(5))
     assert np.load(fairfetch.File(table.region))[3] == table[3] == 3
+
+
+def test_a_subclass_needs_no_hash(job: fairfetch.Job) -> None:
+    @dataclasses.dataclass(init=False)
+    class Compared(fairfetch.File):
+        name: str
+
+    assert Compared(job.open(put(job, b"read"))).read() == b"read"
 
 
 def test_threads_share_a_file(job: fairfetch.Job) -> None:

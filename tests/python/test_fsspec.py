@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow.dataset
 import pyarrow.parquet
 import pytest
-from harness import FAIRFETCH, SOURCE, output
+from harness import FAIRFETCH, SOURCE, attempt, local_cluster, output
 from regions import put
 
 import fairfetch
@@ -67,6 +67,79 @@ def test_names_and_listing(job: fairfetch.Job, files: Any) -> None:
     assert files.cat_file("z.bin", 4000, -10) == contents["z.bin"][4000:-10]
     with pickle.loads(pickle.dumps(fsspec.open("fairfetch://a.csv", "rt"))) as text:
         assert text.read() == "1,2\n"
+
+
+def test_a_range_is_a_slice(job, files):
+    content, ends = b"0123456789", [None, 0, 1, 7, 10, 11, 1 << 70, -1, -7, -10, -11]
+    put(job, content)
+    for start in ends:
+        wanted = [content[start:end] for end in ends]
+        assert files.cat_ranges(len(ends) * ["file"], len(ends) * [start], ends) == wanted
+
+
+def test_a_name_may_begin_as_the_protocol_does(job, files):
+    put(job, b"other", "a")
+    assert files.cat_file(put(job, b"own", "fairfetch::a")) == b"own"
+
+
+@pytest.mark.parametrize("folder", ["", "/"])
+def test_pyarrow_reads_the_whole_folder(job, files, folder):
+    names = ["0.parquet", "a_b.parquet", "north.parquet"]
+    for name in [*names, "_ignored"]:
+        put(job, parquet(pyarrow.table({"name": [name]})), name)
+    assert pyarrow.parquet.read_table(folder, filesystem=files)["name"].to_pylist() == names
+
+
+def who():
+    with fsspec.open("fairfetch://who", "r") as file:
+        return file.read()
+
+
+def become(name):
+    with fairfetch.Job() as job:
+        put(job, name.encode(), "who")
+
+
+def test_a_url_follows_the_credential(monkeypatch):
+    made = {}
+    for tenant in "first", "second":
+        credential = output(FAIRFETCH, "tenant", "add", tenant).split()[-1]
+        monkeypatch.setenv("FAIRFETCH_CREDENTIAL", credential)
+        become(tenant)
+        assert who() == tenant
+        made[tenant] = fsspec.filesystem("fairfetch")
+    assert made["first"] != made["second"] and made["second"] == fsspec.filesystem("fairfetch")
+    assert pickle.loads(pickle.dumps(made["first"])).cat("who") == b"first"
+    load = "import pickle; print(pickle.loads({}).cat('who'))".format
+    assert output(sys.executable, "-c", load(pickle.dumps(made["second"]))) == "b'second'\n"
+    refusal = attempt(sys.executable, "-c", load(pickle.dumps(made["first"])))
+    assert "credential" in refusal.stderr and not refusal.stdout
+
+
+def test_a_url_follows_the_folder_and_its_credential(job, monkeypatch):
+    become("first")
+    assert who() == "first"
+    first = os.environ["FAIRFETCH_DIR"]
+    with local_cluster():
+        become("second")
+        assert who() == "second"
+        second = Path(os.environ["FAIRFETCH_DIR"])
+        with monkeypatch.context() as patch:
+            patch.setenv("FAIRFETCH_DIR", ".")
+            for folder, name in (first, "first"), (second, "second"):
+                patch.chdir(folder)
+                assert who() == name
+        (second / "credential").write_text(output(FAIRFETCH, "tenant", "add", "third").split()[-1])
+        become("third")
+        assert who() == "third"
+
+
+def test_filesystems_that_are_alike_share_a_job():
+    first, second = fsspec.filesystem("fairfetch"), fsspec.filesystem("fairfetch")
+    assert first.job is second.job
+    assert fsspec.filesystem("fairfetch", skip_instance_cache=True).job is not first.job
+    first.job.close()
+    assert not fsspec.filesystem("fairfetch").exists("absent")
 
 
 def test_workers(job: fairfetch.Job, files: Any) -> None:
@@ -239,6 +312,7 @@ def test_duckdb_sees_each_version(job: fairfetch.Job, files: Any) -> None:
     first = files.open("1.parquet")
     for version in SALES[::-1], SALES[:50_000], SALES:
         put(job, parquet(version), "1.parquet")
+        files.invalidate_cache("fairfetch://1.parquet")
         assert database.sql(QUERY.format("'fairfetch://1.parquet'")).fetchall() == expected(version)
     assert pyarrow.parquet.read_table(first).equals(SALES[:90_000])
 
@@ -251,59 +325,59 @@ def test_the_example(job: fairfetch.Job, tmp_path: Path) -> None:
     assert lines == ["columns: city price day", *(" ".join(map(str, r)) for r in expected(SALES))]
 
 
-LATE_THREAD = """
-import atexit, ctypes, sys, threading, time
-atexit.register(lambda: print(steps))
-import fairfetch, fsspec, pyarrow
-from fairfetch import _abi, _exit_wait
-_exit_wait._MOST_SECONDS = 600
-steps, has_begun = [], threading.Event()
+READING_AHEAD = """
+import atexit, sys, time
 
-def pause(*_):
+def head():
+    print(len(dataset.head(5)))
+
+atexit.register(head) if sys.argv[1] == "in_a_handler" else None
+import fsspec, pyarrow.dataset
+from fairfetch._abi import lib
+
+def read_slowly(region, start, count, length, target, gather=lib.ff_gather):
+    is_of_first_row_group = int.from_bytes(start, "little") < 1000
+    time.sleep(0.2 if is_of_first_row_group or length <= 64 << 10 else 1)
+    return gather(region, start, count, length, target)
+
+files = fsspec.filesystem("fairfetch", prefetch="off")
+ranges = pyarrow.CacheOptions(hole_size_limit=0, range_size_limit=1, lazy=False)
+by_row_group = pyarrow.dataset.ParquetFileFormat(cache_options=ranges)
+dataset = pyarrow.dataset.dataset("file", filesystem=files, format=by_row_group)
+lib.ff_gather = read_slowly
+head() if sys.argv[1] == "last" else None
+"""
+
+
+@pytest.mark.parametrize("when", ["last", "in_a_handler"])
+def test_a_program_may_end_while_pyarrow_reads_ahead(job, when):
+    content = io.BytesIO()
+    pyarrow.parquet.write_table(pyarrow.table({"x": RANDOM.random(3 << 19)}), content, 1 << 19)
+    put(job, content.getvalue())
+    assert output("timeout", 60, sys.executable, "-c", READING_AHEAD, when) == "5\n"
+
+
+BUSY_DAEMON = """
+import atexit, os, threading, time, fsspec, pyarrow.dataset
+
+class Last:
+    def __del__(self):
+        os._exit(0)  # pyarrow itself would wait for that thread.
+
+def batches():
     has_begun.set()
-    time.sleep(0.5)
-    steps.append("done")
+    yield time.sleep(1000)
 
-def hold_a_file():
-    with fsspec.filesystem("fairfetch").open("sales.parquet"):
-        pause()
-
-def hold_a_plain_file():
-    with fairfetch.File(fairfetch.Job().open("sales.parquet")):
-        pause()
-
-def close_slowly():
-    handle = _abi.Handle(free := ctypes.CFUNCTYPE(None, ctypes.c_void_p)(pause))
-    handle._as_parameter_.value = 1
-    del handle
-
-threading.Thread(target=globals()[sys.argv[1]], daemon=True).start()
+fsspec.open("fairfetch://file").open()
+atexit.register(id, Last())
+scanner = pyarrow.dataset.Scanner.from_batches(batches(), schema=pyarrow.schema([]))
+has_begun = threading.Event()
+threading.Thread(target=scanner.to_table, daemon=True).start()
 has_begun.wait()
+raise SystemExit(1)
 """
 
 
-@pytest.mark.parametrize("work", ["hold_a_file", "hold_a_plain_file", "close_slowly"])
-def test_a_program_ends_only_when_other_threads_have_let_go(job, work):
-    """One of pyarrow's that is cut short there keeps the process from ever exiting."""
-    put(job, b"any", "sales.parquet")
-    assert output(sys.executable, "-c", LATE_THREAD, work) == "['done']\n"
-
-
-ENDLESS_CLOSES = """
-import ctypes, pyarrow, threading, time
-from fairfetch import _abi, _exit_wait
-
-def close_for_ever():
-    while True:
-        handle = _abi.Handle(ctypes.CDLL(None).usleep)
-        handle._as_parameter_.value = 200_000
-        del handle
-
-for _ in range(8):
-    threading.Thread(target=close_for_ever, daemon=True).start()
-    time.sleep(0.025)
-"""
-
-
-def test_but_not_for_threads_that_never_stop_closing():
-    output(sys.executable, "-c", ENDLESS_CLOSES)
+def test_the_end_does_not_wait_for_ever_for_a_daemon_threads_work(job):
+    put(job, b"any")
+    output(sys.executable, "-c", BUSY_DAEMON)

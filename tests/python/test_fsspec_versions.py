@@ -1,11 +1,15 @@
-"""A query reads one version of a region."""
+"""A query or a dataset reads one version of a region."""
 
 import contextlib
+import errno
 import io
+import pickle
 import threading
-from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
+import fsspec
+import numpy as np
+import pyarrow.dataset
 import pyarrow.parquet
 import pytest
 from regions import put
@@ -26,17 +30,61 @@ def publish(job, text):
     put(job, text.encode(), "rows.json")
 
 
-def test_size_is_that_of_the_open_version(job):
+def publish_parquet(job, values):
+    file = io.BytesIO()
+    plain = {"compression": "none", "use_dictionary": False, "write_statistics": False}
+    pyarrow.parquet.write_table(pyarrow.table({"n": values}), file, 100_000, **plain)
+    put(job, file.getvalue(), "rows.parquet")
+
+
+@pytest.mark.parametrize("first_use", ["cat", "info", "size"])
+@pytest.mark.parametrize("path", [None, "/", URL, "rows.json"])
+def test_a_name_has_one_version_until_it_is_invalidated(job, first_use, path):
     files = FileSystem(job=job)
     publish(job, "old one")
-    with files.open("rows.json"):
+    getattr(files, first_use)(URL)
+    publish(job, "new")
+    files.invalidate_cache("another")
+    for use in files.cat, files.info, files.size, pickle.loads(pickle.dumps(files)).cat:
+        with pytest.raises(OSError, match="invalidate_cache") as refusal:
+            use(URL)
+        assert refusal.value.errno == errno.ESTALE
+    assert files.isfile(URL) and files.glob("*.json") == ["rows.json"]
+    files.invalidate_cache(path)
+    assert files.cat(URL) == b"new" and files.size(URL) == 3
+
+
+def test_a_url_alone_gives_the_latest_version(job):
+    for text in "old one", "new":
+        publish(job, text)
+        with fsspec.open(URL, "r") as file:
+            assert file.read() == text
+
+
+def test_an_open_file_keeps_its_version(job):
+    files = FileSystem(job=job)
+    publish(job, "old one")
+    with files.open("rows.json") as by_name, files.open(URL) as by_url:
         files.head("rows.json")
-        publish(job, "new")
-        assert files.size("rows.json") == 7
-        with files.open(URL) as newer:
-            assert newer.read() == b"new" and files.size(URL) == 3
+        files.invalidate_cache()
         assert files.size(URL) == 7
-    assert files.size(URL) == 3
+        publish(job, "new")
+        assert files.size(URL) == 7 and by_url.read(3) == b"old"
+        files.invalidate_cache()
+        assert files.size(URL) == 3 and by_name.read() == b"old one"
+        with pytest.raises(OSError, match="replaced"):  # DuckDB would take that size for its own.
+            by_url.read()
+
+
+def test_a_dataset_gives_no_rows_by_an_old_footer(job):
+    files = FileSystem(job=job)
+    publish_parquet(job, [0] * 100_000)
+    dataset = pyarrow.dataset.dataset("rows.parquet", filesystem=files)
+    assert len(dataset.to_table()) == 100_000
+    publish_parquet(job, [1] * 200_000)
+    assert len(pyarrow.parquet.read_table("rows.parquet", filesystem=FileSystem(job))) == 200_000
+    with pytest.raises(OSError, match="replaced"):
+        dataset.to_table()
 
 
 def test_a_query_is_right_or_fails_when_its_file_is_replaced(job):
@@ -50,112 +98,48 @@ def test_a_query_is_right_or_fails_when_its_file_is_replaced(job):
     is_replaced = threading.Event()
     publish(job, '{"n": 1}\n' * 5_000_000)
     with duckdb.connect(config={"threads": 2}) as database:
-        database.register_filesystem(Replacing(job=job))
+        database.register_filesystem(files := Replacing(job=job))
         query = f"select count(*), sum(n) from '{URL}'"
-        with pytest.raises(duckdb.Error, match="replaced while a query"):
+        with pytest.raises(duckdb.Error, match="it was replaced"):
             database.execute(query).fetchall()
+        files.invalidate_cache()
         assert database.execute(query).fetchall() == [(4_000_000, 8_000_000)]
 
 
-def start_query(files):
-    """As DuckDB does."""
-    file = files.open(files.unstrip_protocol(*files.glob(URL)), "rb")
-    files.size(URL)
-    return file
-
-
-def start_other_query(files):
-    """From another place in the program."""
-    file = files.open(files.unstrip_protocol(*files.glob(URL)), "rb")
-    assert files.size(URL) == file.size
-    return file
-
-
-def refused(error):
-    reason = "a second query from one call can't be told from the first one's second scan"
-    return pytest.mark.xfail(strict=True, raises=error, reason=reason)
-
-
-SECOND_QUERIES = [start_other_query, pytest.param(start_query, marks=refused(OSError))]
-
-
-@pytest.mark.parametrize("start_second", SECOND_QUERIES)
-def test_no_other_thread_is_left_to_guess_between_versions(job, start_second):
-    files = FileSystem(job=job)
-    publish(job, "old one")
-    with start_query(files), ThreadPoolExecutor(1) as other:
-        publish(job, "new")
-        with pytest.raises(OSError, match="replaced while a query"):
-            other.submit(start_query, files).result()
-        with start_second(files), pytest.raises(OSError, match="replaced while a query"):
-            other.submit(files.size, URL).result()
-
-
-@pytest.mark.parametrize("other", [*SECOND_QUERIES, lambda fs: fs.unstrip_protocol("rows.json")])
-def test_a_query_cannot_open_anothers_version(job, other):
-    files = FileSystem(job=job)
-    publish(job, "old")
-    with start_query(files):
-        publish(job, "new")
-        started = other(files)
-        with pytest.raises(OSError, match="replaced while a query"):
-            files.open(URL, "rb")
-        assert started
-
-
-@pytest.mark.parametrize("start_second", SECOND_QUERIES)
-def test_a_query_that_may_have_got_anothers_size_reads_no_more(job, start_second):
-    files = FileSystem(job=job)
-    publish(job, "old one")
-    with start_query(files) as first:
-        publish(job, "new")
-        with start_second(files) as second:
-            assert first.read(1) == b"o" and files.size(URL) == 3 and second.read() == b"new"
-            with pytest.raises(OSError, match="replaced while a query"):
-                first.read(1)
-
-
-def test_a_program_opens_the_url_beside_a_query(job):
-    files = FileSystem(job=job)
-    publish(job, "old one")
-    with start_query(files):
-        publish(job, "new")
-        with files.open(URL) as file:
-            assert file.read() == files.cat(URL) == b"new" and files.size(URL) == 7
+def test_a_running_query_keeps_its_version(job):
+    ids = np.random.default_rng(1).integers(1 << 40, size=3_000_000)
+    publish_parquet(job, ids)
+    with duckdb.connect(config={"threads": 1}) as database:
+        database.register_filesystem(FileSystem(job=job))
+        first = database.execute("from 'fairfetch://rows.parquet'").fetchmany(1)
+        database.cursor().sql("select count(*) from 'fairfetch://rows.parquet'").fetchall()
+        publish_parquet(job, ids[:1000])
+        assert [row[0] for row in first + database.fetchall()] == ids.tolist()
 
 
 def test_a_result_that_was_read_in_part_holds_up_no_later_query(job):
     with duckdb.connect(config={"threads": 1}) as database:
-        database.register_filesystem(FileSystem(job=job))
-        query = f"select n from '{URL}'"
-        for n in range(4):
-            publish(job, f'{{"n": {n}}}\n' * 500_000)
-            row = database.execute(query).fetchone() if n < 2 else database.sql(query).fetchone()
-            assert row == (n,)
-
-
-@refused(duckdb.Error)
-def test_nor_one_from_the_same_line(job):
-    with duckdb.connect(config={"threads": 1}) as database:
-        database.register_filesystem(FileSystem(job=job))
+        database.register_filesystem(files := FileSystem(job=job))
         for n, ask in enumerate(2 * [database.execute] + 2 * [database.sql]):
             publish(job, f'{{"n": {n}}}\n' * 500_000)
+            files.invalidate_cache()
             assert ask(f"select n from '{URL}'").fetchone() == (n,)
 
 
 @pytest.mark.parametrize("scans", [1, 2])
-def test_two_unfinished_queries_are_each_right_or_fail(job, scans):
+@pytest.mark.parametrize("invalidates", [False, True])
+def test_two_unfinished_queries_are_each_right_or_fail(job, scans, invalidates):
     query = " union all ".join(scans * ["select n from 'fairfetch://rows.parquet'"])
     with duckdb.connect(config={"threads": 1}) as database:
-        database.register_filesystem(FileSystem(job=job))
+        database.register_filesystem(files := FileSystem(job=job))
         results = {}
         for n in 1, 2:
-            file, rows = io.BytesIO(), pyarrow.table({"n": [n] * 300_000})
-            pyarrow.parquet.write_table(rows, file, row_group_size=100_000)
-            put(job, file.getvalue(), "rows.parquet")
+            publish_parquet(job, [n] * 300_000)
+            if invalidates:
+                files.invalidate_cache()
             with contextlib.suppress(duckdb.Error):
                 results[n] = database.cursor().execute(query)
-        assert 1 in results
+        assert list(results) == ([1, 2] if invalidates else [1])
         for n, result in results.items():
             with contextlib.suppress(duckdb.Error):
                 assert set(result.fetchall()) == {(n,)}
@@ -171,8 +155,9 @@ def test_a_query_that_names_a_file_twice_reads_one_version(job, query):
 
     versions = [2, 1]
     with duckdb.connect() as database:
-        database.register_filesystem(Replacing(job=job))
+        database.register_filesystem(files := Replacing(job=job))
         text = query.format("'fairfetch://rows.csv'")
-        with pytest.raises(duckdb.Error, match="replaced while a query"):
+        with pytest.raises(duckdb.Error, match="it was replaced"):
             database.execute(text).fetchall()
+        files.invalidate_cache()
         assert {n for row in database.execute(text).fetchall() for n in row} == {0, 2}
