@@ -21,8 +21,14 @@ same calls. That was wrong: they needn't both succeed.
 DuckDB asks for the size by URL before each read, so after `invalidate_cache()` an unfinished query would get the new size for its old file. A file that was opened by URL therefore fails once its name means another version.
 A file that was opened by its bare name keeps its version.
 
-**The cost.** A DuckDB connection needs `invalidate_cache()` after each replacement, where a new query used to see the new version by itself. That call is the program's word that it will make its datasets and queries again:
-an old dataset that is scanned after it applies its old footer, as with a local file.
+**The cost.** A DuckDB connection needs `invalidate_cache()` after each replacement, where a new query used to see the new version by itself.
+
+**Missed at first.** The obvious answer to the error is to call `invalidate_cache()` and scan the same dataset again, and that gave half the rows as before. pyarrow wraps the filesystem in a new `FSSpecHandler` for each dataset,
+so the versions that a dataset has read are kept on its handler too, which is found on the stack. A program may also share one handler of its own. That forgets a name when a new dataset asks about it, so an old dataset on it is unguarded from then on.
+A dataset of a list of files asks nothing, and is refused until the handler is made again.
+
+With DuckDB 1.5, on Parquet, JSON and CSV and with one and four threads, we left a query unfinished, replaced its file, and then did nothing, invalidated, or also ran a second query. Of those 18 cases 10 gave the old version whole,
+8 failed, and none was wrong. A prepared statement gave the new version in all 6.
 
 ## Whose data
 

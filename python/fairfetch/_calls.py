@@ -1,4 +1,4 @@
-"""What this thread is in the middle of, where PyTorch has no other way to tell."""
+"""What this thread is in the middle of, where a library has no other way to tell."""
 
 import inspect
 from typing import Any, Callable, Iterator, Optional

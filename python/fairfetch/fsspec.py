@@ -16,6 +16,7 @@ from fsspec.utils import stringify_path, tokenize
 
 from . import _shared_jobs
 from ._abi import Error, JobKeywords, Status
+from ._arrow_readers import versions_of_caller
 from ._weak import WeakSet
 from .file import File
 from .job import Job
@@ -127,9 +128,14 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     def _known_version(self, path: str) -> Region:
         region = self._region(path)
-        if self._versions.setdefault(region.name, region._id) != region._id:
+        name, version = region.name, region._id
+        if self._versions.setdefault(name, version) != version:
             region.close()
-            raise _replaced(region.name)
+            raise _replaced(name)
+        if versions_of_caller("open_input_file").setdefault(name, version) != version:
+            region.close()
+            advice = "make the dataset again, and any FSSpecHandler of your own"
+            raise OSError(errno.ESTALE, f"it was replaced after pyarrow read it: {advice}", name)
         return region
 
     def open(self, path: Any, *arguments: Any, **options: Any) -> Any:
@@ -173,6 +179,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             return {"name": "", "size": 0, "type": "directory"}
         region = self._known_version(path)
         self._linger(region)
+        versions_of_caller("get_file_info").pop(region.name, None)  # It is making a new dataset.
         return self._details(region.name, region.size_bytes)
 
     def _linger(self, region: Region) -> None:
@@ -204,6 +211,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     ) -> Union[dict[str, Details], list[str]]:
         """With `withdirs`, names begin with `path`, even "/". pyarrow cuts that much off each."""
         root = stringify_path(path) if withdirs and not self._strip_protocol(path) else ""
+        versions_of_caller("get_file_info_selector").clear()  # It is making a new dataset.
         found = super().find(path, maxdepth, withdirs, detail=True, **options)
         named = {root + name: {**each, "name": root + name} for name, each in found.items()}
         return named if detail else list(named)

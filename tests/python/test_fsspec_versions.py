@@ -10,6 +10,7 @@ import duckdb
 import fsspec
 import numpy as np
 import pyarrow.dataset
+import pyarrow.fs
 import pyarrow.parquet
 import pytest
 from regions import put
@@ -85,6 +86,20 @@ def test_a_dataset_gives_no_rows_by_an_old_footer(job):
     assert len(pyarrow.parquet.read_table("rows.parquet", filesystem=FileSystem(job))) == 200_000
     with pytest.raises(OSError, match="replaced"):
         dataset.to_table()
+    files.invalidate_cache()
+    assert len(pyarrow.parquet.read_table("rows.parquet", filesystem=files)) == 200_000
+    with pytest.raises(OSError, match="replaced"):
+        dataset.to_table()
+
+
+def test_a_handler_of_the_programs_own_may_serve_a_new_dataset(job):
+    files = FileSystem(job=job)
+    wrapped = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(files))
+    for rows, source in (1, "rows.parquet"), (2, "rows.parquet"), (3, "/"):
+        publish_parquet(job, [0] * rows)
+        files.invalidate_cache()
+        options = {"filesystem": wrapped, "exclude_invalid_files": source == "/"}
+        assert pyarrow.dataset.dataset(source, **options).count_rows() == rows
 
 
 def test_a_query_is_right_or_fails_when_its_file_is_replaced(job):
