@@ -37,6 +37,7 @@ void wait_drained(const OperatorClient& cluster, ServerId id) {
       fail(FF_TIMEOUT, "server {} is not draining any further: see `fairfetch status`", id);
     epoch = status["epoch"];
     const Json& server = status["servers"][id];
+    if (server.value("forgotten", false)) fail(FF_NOT_FOUND, "server {} has been forgotten", id);
     if (!server["draining"])
       fail(FF_UNAVAILABLE, "server {} restarted, or its drain was cancelled", id);
     if (is_drained(status, server)) return;

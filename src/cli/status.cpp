@@ -15,6 +15,8 @@ void print_shards(const Json& status) {
   fmt::print("Map {}: {} shards, {} degraded{}\n", status["epoch"].dump(), status["shards"].dump(),
              is_cut_off ? "an unknown number" : status["degraded_shards"].dump(),
              status["copies"] == 1 ? ", with one copy each, which a crash loses" : "");
+  if (!is_cut_off && status["unavailable_shards"] != 0)
+    fmt::print("{} shards have no copy that is up\n", status["unavailable_shards"].dump());
   if (status["moving_shards"] != 0)
     fmt::print("{} shards are being moved\n", status["moving_shards"].dump());
   if (status["shards_without_room"] != 0) {
@@ -37,6 +39,7 @@ void print_shards(const Json& status) {
   for (const Json& server : status["servers"]) {
     std::string state = server["up"] ? "up" : "down";
     if (is_cut_off && !server["heard"]) state = "unknown";
+    if (server["forgotten"]) state = "forgotten";
     table.rows.push_back(
         {server["id"].dump(), server["address"], server["draining"] ? state + ", draining" : state,
          server["shards_led"].dump(), server["shards_held"].dump(),

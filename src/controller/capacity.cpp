@@ -96,7 +96,7 @@ std::uint64_t room_for_two_copies(const std::vector<ServerEntry>& servers) {
 std::uint64_t room_blocks(const ClusterMap& map) {
   if (map.copies == 1) {
     // Lone copies never move.
-    const ServerEntry& founder = map.servers.front();
+    const ServerEntry& founder = map.servers[map.shards.front().primary];
     return stays(founder) ? usable_blocks(founder) : 0;
   }
   const Hosts hosts(map.servers);

@@ -6,7 +6,7 @@
 
 #include "controller/complaints.h"
 #include "controller/failure_detector.h"
-#include "controller/transitions.h"
+#include "controller/forgetting.h"
 #include "protocol/last_word.h"
 
 namespace ff {
@@ -117,7 +117,8 @@ class ControllerMachine final : public Controller {
             last.entry.incarnation,
             holdings_[server],
             servers_[server].has_crashed,
-            last.goes_on};
+            last.goes_on,
+            map_ && !is_named(last) && has_moved(*map_, server, {last.entry, last.resumes})};
   }
 
   [[nodiscard]] bool is_linked(NodeId node) const override {
@@ -333,7 +334,7 @@ class ControllerMachine final : public Controller {
   // Whether the server is heard, and is up or has seen the map that marks it down.
   [[nodiscard]] bool may_be_up(ServerId id) const {
     const Server& server = servers_[id];
-    return detector_.is_heard(id) && is_named(server.last) &&
+    return detector_.is_heard(id) && is_named(server.last) && !map_->servers[id].forgotten &&
            (map_->servers[id].up || server.last.map_epoch >= server.settled);
   }
 
@@ -384,7 +385,8 @@ class ControllerMachine final : public Controller {
 
   // Null if the map needs no change. Remembers that, so that an idle cluster costs nothing.
   MapPtr next_map(Nanos now) {
-    const News news = gather_news(now);
+    News news = gather_news(now);
+    withhold_successors(*map_, news);
     const std::uint64_t reserved = store_.reserved_blocks();
     if (std::exchange(reserved_, reserved) > reserved) repaired_ = balanced_ = false;
     if (std::exchange(silent_, news.silent) != news.silent) repaired_ = false;

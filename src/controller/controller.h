@@ -49,6 +49,8 @@ struct ServerReport {
   std::vector<Holding> holdings;
   bool has_crashed = false;  // Its link closed while it was heard, with no word of a save.
   bool goes_on = false;      // By its last heartbeat.
+  // It asks for the id at another address than the map's, and without that process's data.
+  bool has_moved = false;
 };
 
 // Servers send it Heartbeats and agents MapQuerys, on links that they open. It sends each new map

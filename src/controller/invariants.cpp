@@ -17,6 +17,10 @@ class Step {
     const bool filled = old.filling && report != news_.filled.end() && report->second == old.epoch;
     check_shape(shard);
     check_epoch(id, old, shard);
+    for (const ServerId server : {shard.primary, shard.backup}) {
+      FF_ASSERT(server == kNoServer || !shard.holds_blocks(server) ||
+                !next_.servers[server].forgotten || next_.servers[server].incarnation != 0);
+    }
     if (shard.reset_epoch != old.reset_epoch) {
       FF_ASSERT(!has_every_write(old, old.primary, filled));
       FF_ASSERT(!has_every_write(old, old.backup, filled) && !can_merge(old));
@@ -37,8 +41,8 @@ class Step {
   void check_epoch(ShardId id, const ShardConfig& old, const ShardConfig& shard) const {
     const bool is_same = shard.primary == old.primary && shard.backup == old.backup &&
                          shard.merging == old.merging && shard.reset_epoch == old.reset_epoch &&
-                         !news_.joins.contains(shard.primary) &&
-                         !news_.joins.contains(shard.backup) && !news_.given_up.contains(id);
+                         !is_replaced(shard.primary) && !is_replaced(shard.backup) &&
+                         !news_.given_up.contains(id);
     FF_ASSERT(shard.epoch == (is_same ? old.epoch : next_.epoch));
   }
 
@@ -60,13 +64,20 @@ class Step {
     }
   }
 
+  [[nodiscard]] bool is_expelled(ServerId id) const {
+    return id < map_.servers.size() && map_.servers[id].forgotten &&
+           map_.servers[id].incarnation != next_.servers[id].incarnation;
+  }
+  [[nodiscard]] bool is_replaced(ServerId id) const {
+    return news_.joins.contains(id) || is_expelled(id);
+  }
   [[nodiscard]] bool is_gone(ServerId id) const {
     const auto join = news_.joins.find(id);
-    return join != news_.joins.end() &&
-           (id >= map_.servers.size() || join->second.resumes != map_.servers[id].incarnation);
+    if (join == news_.joins.end() || is_expelled(id)) return is_expelled(id);
+    return id >= map_.servers.size() || join->second.resumes != map_.servers[id].incarnation;
   }
   [[nodiscard]] bool has_every_write(const ShardConfig& old, ServerId id, bool filled) const {
-    const bool has_filled = filled && id == old.backup && !news_.joins.contains(id);
+    const bool has_filled = filled && id == old.backup && !is_replaced(id);
     return id != kNoServer && !is_gone(id) && (old.is_full_copy(id) || has_filled);
   }
   [[nodiscard]] bool can_merge(const ShardConfig& old) const {

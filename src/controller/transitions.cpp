@@ -9,17 +9,19 @@
 namespace ff {
 namespace {
 
-// How a server's id came back, in the step from one map to the next.
+// How a server's id came back, in the step from one map to the next. One that is forgotten is gone
+// without coming back.
 enum class Return : std::uint8_t { kNone, kResumed, kGone };
 
 // Applies the table to shards, given the servers as the next map has them.
 class Repairer {
  public:
   Repairer(const ClusterMap& map, const ClusterMap& next, std::vector<Return> returns,
-           const Holdings& holdings)
+           std::vector<ServerId> present, const Holdings& holdings)
       : map_(map),
         next_(next),
         returns_(std::move(returns)),
+        present_(std::move(present)),
         placement_(next.servers, next.shards, holdings) {}
 
   ShardConfig repair(ShardId id, const ShardConfig& old, bool filled) {
@@ -149,9 +151,17 @@ class Repairer {
     shard.solo |= !shard.filling;
   }
 
+  // A forgotten primary has no successor. Lone copies stay together.
+  ServerId primary_after_reset(const ShardConfig& shard) const {
+    if (!next_.servers[shard.primary].forgotten) return shard.primary;
+    return std::ranges::min(present_, {}, [&](ServerId id) {
+      return std::pair(next_.servers[id].draining, next_.copies > 1 ? placement_.load(id, 1) : 0);
+    });
+  }
+
   void reset(ShardConfig& shard) const {
     shard = {.epoch = shard.epoch,
-             .primary = shard.primary,
+             .primary = primary_after_reset(shard),
              .reset_epoch = next_.epoch,
              .lost_below = std::numeric_limits<RegionId>::max(),
              .eras = eras_after_reset(shard, next_)};
@@ -160,6 +170,7 @@ class Repairer {
   const ClusterMap& map_;
   const ClusterMap& next_;
   std::vector<Return> returns_;
+  std::vector<ServerId> present_;
   Placement placement_;
 };
 
@@ -175,16 +186,35 @@ std::vector<Return> admit(ClusterMap& map, const News& news) {
   }
   for (const auto& [id, join] : news.joins) {
     ServerEntry& server = map.servers[id];
-    returns[id] = join.resumes == server.incarnation ? Return::kResumed : Return::kGone;
+    const bool resumes = join.resumes == server.incarnation && !server.forgotten;
+    returns[id] = resumes ? Return::kResumed : Return::kGone;
     server = join.entry;
     server.up = true;
-    server.draining = false;
+    server.draining = server.forgotten = false;
     server.unconfirmed_since = map.epoch;
     server.joined = map.epoch;
     server.came_empty = returns[id] == Return::kGone;
     map.longest_lease_ns = std::max(map.longest_lease_ns, server.lease_ns);
   }
   return returns;
+}
+
+// Those that are up and heard.
+std::vector<ServerId> present_servers(const ClusterMap& map, const News& news) {
+  std::vector<ServerId> ids;
+  for (std::size_t index = 0; index < map.servers.size(); ++index) {
+    const auto id = static_cast<ServerId>(index);
+    if (map.servers[id].up && !news.silent.contains(id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+// No process has their ids from here on, so one that turns up takes no part, and keeps its blocks.
+void expel_forgotten(ClusterMap& map, std::vector<Return>& returns) {
+  for (std::size_t id = 0; id < map.servers.size(); ++id) {
+    ServerEntry& server = map.servers[id];
+    if (server.forgotten && std::exchange(server.incarnation, 0) != 0) returns[id] = Return::kGone;
+  }
 }
 
 void note_eras(ClusterMap& map, const News& news) {
@@ -212,10 +242,13 @@ ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdi
   ClusterMap next = map;
   next.epoch = map.epoch + 1;
   std::vector<Return> returns = admit(next, news);
+  std::vector<ServerId> present = present_servers(next, news);
+  // The shards that they leave with no copy need a new primary.
+  if (!present.empty()) expel_forgotten(next, returns);
   // There is no way back, and writes wait wherever a second copy doesn't fit.
   if (next.copies == 1 && can_add_second_copies(next, reserved_blocks)) next.copies = 2;
   note_eras(next, news);
-  Repairer repairer(map, next, std::move(returns), holdings);
+  Repairer repairer(map, next, std::move(returns), std::move(present), holdings);
   for (std::size_t id = 0; id < next.shards.size(); ++id) {
     const auto report = news.filled.find(static_cast<ShardId>(id));
     const bool filled = report != news.filled.end() && report->second == map.shards[id].epoch;

@@ -246,14 +246,16 @@ std::uint64_t Server::incarnation_to_resume() const {
 bool Server::is_replaced() const {
   const auto& servers = replica_.map().servers;
   return replica_.options.id < servers.size() && !replica_.is_member() &&
-         servers[replica_.options.id].incarnation != incarnation_to_resume();
+         (servers[replica_.options.id].forgotten ||
+          servers[replica_.options.id].incarnation != incarnation_to_resume());
 }
 
 const ServerEntry* Server::rival() const {
   const auto& servers = replica_.map().servers;
   if (has_joined_ || replica_.options.id >= servers.size()) return nullptr;
   const ServerEntry& named = servers[replica_.options.id];
-  const bool has_ended = named.incarnation == 0 || named.incarnation == ruled_out_ ||
+  const bool has_ended = named.incarnation == 0 || named.forgotten ||
+                         named.incarnation == ruled_out_ ||
                          named.incarnation == incarnation_to_resume() ||
                          named.address == replica_.options.entry.address;
   return has_ended ? nullptr : &named;

@@ -134,7 +134,7 @@ TEST_F(EtcdTest, AnOldBackupDoesNotMoveOnBeforeTheSavedServersHaveSpoken) {
   restore(backup);
   cluster->start(Role::kController, 0);
   cluster->start(Role::kServer, 0);
-  EXPECT_TRUE(has_problem(*cluster, "waiting for server 1"));
+  EXPECT_TRUE(has_problem(*cluster, "waiting for servers 1, 2"));
   EXPECT_EQ(back_up(), backup);
   cluster->start(Role::kServer, 1);
   EXPECT_TRUE(has_problem(*cluster, "and a server at map"));

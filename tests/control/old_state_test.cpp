@@ -4,6 +4,7 @@
 #include "control/deployment_fixture.h"
 #include "known_issue.h"
 #include "runtime/agent/write_notes.h"
+#include "runtime/control/forget_call.h"
 
 namespace ff {
 namespace {
@@ -99,7 +100,7 @@ TEST_F(OldState, OneServersSavedDataDoesNotVouchForALoneEtcd) {
   ASSERT_TRUE(status_comes_to([](const Json& status) {
     return status.contains("servers") && status["servers"][0]["heard"];
   }));
-  EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "waiting for server 1"));
+  EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "waiting for servers 1, 2"));
   EXPECT_EQ(back_up(), records);
   cluster->start(Role::kServer, 1);
   EXPECT_TRUE(is_refused_by(0));
@@ -110,7 +111,9 @@ TEST_F(OldState, ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns) {
   roll_back({0, 1});
   const std::string newer = text_of(saved(2));
   for (const ServerId id : {0, 1}) cluster->start(Role::kServer, id);
-  restart(Role::kController, 0);
+  cluster->start(Role::kController, 0);
+  ASSERT_TRUE(has_problem(*cluster, "waiting for server 2 "));
+  forget_servers(cluster->config(), {2});
   // Far more maps than the lost history had.
   for (int weight = 2, last = epoch() + 30; epoch() < last; ++weight) {
     cluster->set_weight("default", weight % 100 + 1);
@@ -175,9 +178,16 @@ INSTANTIATE_TEST_SUITE_P(BeforeTheOthersOrAfter, MissedHost, testing::Bool());
 TEST_F(OldState, TwoServersThatAreRestoredWithEtcdServeNothingOld) {
   roll_back({0, 1});
   for (const ServerId id : {0, 1}) cluster->start(Role::kServer, id);
-  restart(Role::kController, 0);
-  restart(Role::kAgent, 0);
-  expect_known_issue([&] { EXPECT_NE(read(attach().open("a"), 0), 100); });
+  const Json records = back_up();
+  cluster->start(Role::kController, 0);
+  cluster->start(Role::kAgent, 0);
+  ASSERT_TRUE(has_problem(*cluster, "waiting for server 2 "));
+  EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "`fairfetch forget 2`"));
+  EXPECT_THROW(fairfetch::Job({.directory = directory.c_str(), .timeout_ms = 1000}), Error);
+  EXPECT_EQ(cluster->status()["unavailable_shards"], cluster->status()["shards"]);
+  EXPECT_EQ(back_up(), records);
+  cluster->start(Role::kServer, 2);
+  EXPECT_TRUE(is_refused_by(0));
 }
 
 // A cold backup of all but the agents. Node 0's runs throughout.

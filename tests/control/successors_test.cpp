@@ -2,8 +2,8 @@
 #include <csignal>
 
 #include "control/deployment_fixture.h"
-#include "known_issue.h"
 #include "runtime/control/crypto.h"
+#include "runtime/control/forget_call.h"
 #include "runtime/local/ports.h"
 
 namespace ff {
@@ -96,12 +96,25 @@ TEST_F(Successors, AnIdIsNotServedByAProcessThatIsCutOffWithItsReaders) {
   cluster->stop(Role::kController, 0);
   write_private_file(directory / "secret", random_token());
   cluster->start(Role::kController, 0);
-  LocalCluster::attach(directory).wait_ready(Role::kController, 0);
+  const LocalCluster rest = LocalCluster::attach(directory);
+  rest.wait_ready(Role::kController, 0);
   start_elsewhere(0);
   restart(Role::kAgent, 1);
-  write(attach(1).open("a"), 0, 200);
-  expect_known_issue(
-      [&] { EXPECT_FALSE(wait_until(kPatience, [&] { return try_to_read(cached) == 100; })); });
+  ASSERT_TRUE(has_problem(rest, "server 0 started empty at another address"));
+  EXPECT_TRUE(has_problem(rest, "`fairfetch forget 0`"));
+  const fairfetch::Job job({.directory = directory.c_str(), .node = 1, .timeout_ms = 2000});
+  EXPECT_THAT([&] { write(job.open("a"), 0, 200); }, Fails(FF_TIMEOUT, ""));
+  EXPECT_EQ(try_to_read(cached), 100);
+  const Json waiting = rest.status();
+  EXPECT_EQ(waiting["unavailable_shards"], waiting["shards"]);
+  EXPECT_EQ(waiting["lost_shards"], 0);
+
+  cluster->kill(Role::kServer, 0);
+  forget_servers(moved, {0});
+  const fairfetch::Region region = attach(1).open("a");
+  EXPECT_THAT([&] { read(region, 0); }, Fails(FF_DATA_LOST, ""));
+  write(region, 0, 200);
+  EXPECT_NE(try_to_read(cached), 100);
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 
 #include "base/size.h"
 #include "controller/capacity.h"
-#include "controller/transitions.h"
+#include "controller/forgetting.h"
 #include "runtime/http/http_client.h"
 #include "runtime/server/saved_file.h"
 
@@ -16,15 +16,26 @@ namespace {
 
 using Json = nlohmann::json;
 
+// With those servers up that are, or that will be without an operator's help.
+ClusterMap expected_map(ClusterMap map, const std::vector<ServerReport>& reports) {
+  for (std::size_t id = 0; id < map.servers.size(); ++id) {
+    map.servers[id].up = reports[id].heard && !reports[id].has_moved && !map.servers[id].forgotten;
+  }
+  return map;
+}
+
 Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& reports) {
   std::vector<std::size_t> led(map.servers.size());
   std::vector<std::size_t> held(map.servers.size());
   for (const ShardConfig& shard : map.shards) {
-    ++led[shard.primary];
-    ++held[shard.primary];
+    if (!shard.primary_gone) {
+      ++led[shard.primary];
+      ++held[shard.primary];
+    }
     if (shard.backup != kNoServer) ++held[shard.backup];
     for (const ServerId base : shard.bases) held[base] += base == shard.backup ? 0 : 1;
   }
+  const std::vector<ServerId> awaited = awaited_servers(expected_map(map, reports));
   Json rows = Json::array();
   for (std::size_t id = 0; id < map.servers.size(); ++id) {
     const ServerEntry& server = map.servers[id];
@@ -34,6 +45,8 @@ Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& re
                     {"up", server.up},
                     {"heard", reports[id].heard},
                     {"draining", server.draining},
+                    {"forgotten", server.forgotten},
+                    {"awaited", std::ranges::binary_search(awaited, id)},
                     {"map_epoch", reports[id].map_epoch},
                     {"shards_led", led[id]},
                     {"shards_held", held[id]},
@@ -80,7 +93,7 @@ bool have_all_absent_crashed(const ClusterMap& map, const std::vector<ServerRepo
   bool is_any_down = false;
   for (std::size_t id = 0; id < map.servers.size(); ++id) {
     if (map.servers[id].up) continue;
-    if (!reports[id].has_crashed) return false;
+    if (!reports[id].has_crashed && !map.servers[id].forgotten) return false;
     is_any_down = true;
   }
   return is_any_down;
@@ -137,6 +150,22 @@ std::string describe_cut(std::size_t controller, const ClusterMap& map,
                      controller);
 }
 
+std::string describe_outage(const ClusterMap& map, const std::vector<ServerReport>& reports) {
+  const std::vector<ServerId> awaited = awaited_servers(expected_map(map, reports));
+  if (awaited.empty()) return "";
+  std::vector<ServerId> moved;
+  std::ranges::copy_if(awaited, std::back_inserter(moved),
+                       [&](ServerId id) { return reports[id].heard; });
+  const std::string successors =
+      moved.empty() ? ""
+                    : fmt::format(
+                          " ({} started empty at another address, and the old process may still "
+                          "be serving)",
+                          name_servers(moved));
+  return fmt::format("some shards have no copy that is up, and wait for {}{}. {}",
+                     name_servers(awaited), successors, advice_on(awaited));
+}
+
 Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport>& reports,
                       bool is_cut_off) {
   // A failure shows as soon as it is noticed, so that nobody takes the next step on stale news.
@@ -165,6 +194,8 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
       ++moving;
     }
   }
+  const auto unavailable = std::ranges::count_if(
+      map.shards, [&](const ShardConfig& shard) { return is_unavailable(map, shard); });
   Holdings holdings;
   for (const ServerReport& report : reports) holdings.push_back(report.holdings);
   const bool is_arriving = std::ranges::any_of(map.servers, &ServerEntry::unconfirmed_since);
@@ -177,6 +208,7 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
           {"copies", map.copies},
           {"shards", map.shards.size()},
           {"degraded_shards", is_cut_off ? Json() : Json(degraded + on_one_host)},
+          {"unavailable_shards", is_cut_off ? Json() : Json(unavailable)},
           {"shards_on_one_host", on_one_host},
           {"shards_without_room", count_without_room(*state.map, holdings)},
           {"moving_shards", moving},

@@ -17,6 +17,9 @@ nlohmann::json describe_cluster(const Ledger::State& state,
 // Leaves `has_crashed` set only where this host shows that the server has ended without a save.
 void confirm_crashes(const ClusterConfig& config, std::vector<ServerReport>& reports);
 
+// Which servers the shards with no copy up wait for, and what to do. Empty if none waits.
+std::string describe_outage(const ClusterMap& map, const std::vector<ServerReport>& reports);
+
 // Why this controller's view of the servers is worth nothing, or an empty string.
 std::string describe_cut(std::size_t controller, const ClusterMap& map,
                          const std::vector<ServerReport>& reports, bool reads_etcd);

@@ -11,6 +11,7 @@
 #include "runtime/control/catalog_service.h"
 #include "runtime/control/cluster_status.h"
 #include "runtime/control/crypto.h"
+#include "runtime/control/forget_call.h"
 #include "runtime/control/map_keeper.h"
 #include "runtime/control/mark_exchange.h"
 #include "runtime/control/reaper.h"
@@ -54,6 +55,7 @@ class ControllerDaemon {
                   [this](Audience audience, std::vector<NodeId> holders) {
                     return await_map(audience, std::move(holders));
                   });
+    serve_forget(*admin_, ledger_, keeper_, [this] { return reports(); });
     admin_->handle("/status", [this](const Json&) { return status(); });
     admin_->handle("/agent/linked", [this](const Json&) { return linked_holders(); });
     marks_.serve(*admin_);
@@ -220,7 +222,9 @@ class ControllerDaemon {
     for (std::size_t id = 0; logged_ && id < map.servers.size(); ++id) {
       const ServerEntry& now = map.servers[id];
       const ServerEntry was = id < logged_->servers.size() ? logged_->servers[id] : ServerEntry{};
-      if (now.incarnation != was.incarnation) {
+      if (now.forgotten) {
+        if (!was.forgotten) spdlog::warn("map {}: server {} is forgotten", map.epoch, id);
+      } else if (now.incarnation != was.incarnation) {
         spdlog::info("map {}: server {} has joined", map.epoch, id);
       } else if (now.up != was.up) {
         spdlog::info("map {}: server {} is {}", map.epoch, id, now.up ? "back" : "suspected");
@@ -240,7 +244,8 @@ class ControllerDaemon {
     std::vector<ServerReport> heard = reports();
     confirm_crashes(config_, heard);
     const bool reads_etcd = ledger_.read_problem().empty();
-    Json status{{"degraded_shards", nullptr}};
+    Json status{{"degraded_shards", nullptr}, {"unavailable_shards", nullptr}};
+    std::string problem = ledger_.problem();
     Json problems = Json::array();
     ledger_.peek([&](const Ledger::State& state) {
       if (!state.map) return;
@@ -250,10 +255,14 @@ class ControllerDaemon {
       for (const ServerId id : ledger_.provenance().strangers(*state.map, lately)) {
         problems.push_back(fmt::format("server {} has another cluster's data, and is ignored", id));
       }
+      const std::string wait = ledger_.provenance().why_waiting(*state.map);
+      if (problem.empty()) problem = wait;
       status = describe_cluster(state, heard, !cut.empty());
+      const std::string outage = describe_outage(*state.map, heard);
+      if (cut.empty() && wait.empty() && !outage.empty()) problems.push_back(outage);
       problems.insert(problems.end(), status["problems"].begin(), status["problems"].end());
     });
-    if (const std::string problem = ledger_.problem(); !problem.empty()) {
+    if (!problem.empty()) {
       problems.push_back(problem);
     } else if (!founded_) {
       for (std::size_t id = 0; id < config_.servers.size(); ++id) {

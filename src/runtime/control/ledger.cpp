@@ -45,14 +45,24 @@ Ledger::Ledger(const ClusterConfig& config, std::size_t controller,
       etcd_(config) {}
 
 bool Ledger::update(const Decision& decide, bool is_announced) {
-  Call call{decide, is_announced};
+  return submit({decide, is_announced});
+}
+
+void Ledger::update_before_roll_call(const Decision& decide) {
+  submit({.decide = decide, .is_announced = true, .needs_roll_call = false});
+}
+
+bool Ledger::submit(Call call) {
   std::unique_lock lock(queue_mutex_);
   waiting_.push_back(&call);
   while (true) {
     served_.wait(lock, [&] { return call.done || !serving_; });
     if (call.done) break;
     serving_ = true;
-    const Calls calls = waiting_;
+    const auto differs = [&](const Call* other) {
+      return other->needs_roll_call != waiting_.front()->needs_roll_call;
+    };
+    const Calls calls(waiting_.begin(), std::ranges::find_if(waiting_, differs));
     lock.unlock();
     const std::size_t count = serve(calls);
     lock.lock();
@@ -70,6 +80,7 @@ bool Ledger::update(const Decision& decide, bool is_announced) {
 std::size_t Ledger::serve(const Calls& calls) {
   std::size_t settled = 0;  // These saw no edit, so a failed commit takes nothing from them.
   std::string* at_stake = &read_problem_;
+  const bool needs_roll_call = calls.front()->needs_roll_call;
   try {
     const Nanos deadline = clock_now() + timeout_ns_;
     bool has_announced = false;
@@ -86,12 +97,12 @@ std::size_t Ledger::serve(const Calls& calls) {
       at_stake = &commit_problem_;
       const auto needs_one = [](const Call* call) { return call->is_announced && call->changed; };
       if (!has_announcement() && std::ranges::any_of(std::span(calls).first(count), needs_one)) {
-        has_announced = commit({{kAnnouncementKey, "1"}});
+        has_announced = commit({{kAnnouncementKey, "1"}}, needs_roll_call);
         continue;
       }
       if (must_commit) touch(edit);
       if (std::exchange(is_room_check_due_, false) && edit.empty()) check_room();
-      if (edit.empty() || commit(std::move(edit))) return count;
+      if (edit.empty() || commit(std::move(edit), needs_roll_call)) return count;
     } while (has_announced || clock_now() < deadline);
     at_stake = nullptr;
     fail(FF_UNAVAILABLE, "other controllers keep committing first");
@@ -250,8 +261,8 @@ void Ledger::refresh() {
   provenance_.check_testimony(testimony, state_.map, state_.catalog.next_region());
 }
 
-bool Ledger::commit(Edit edit) {
-  if (!provenance_.check_vouched_for(state_.map)) return false;
+bool Ledger::commit(Edit edit, bool needs_roll_call) {
+  if (needs_roll_call && !provenance_.check_vouched_for(state_.map)) return false;
   if (has_announcement()) edit.try_emplace(kAnnouncementKey, "0");
   const std::uint64_t digest = digest_after(edit, false);
   const Head head = provenance_.next_head(digest);

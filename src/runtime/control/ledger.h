@@ -38,6 +38,9 @@ class Ledger {
   // wait together share one exchange with etcd.
   // If it `is_announced`, it can't take effect after any later call has been answered without it.
   bool update(const Decision& decide, bool is_announced = false);
+  // An announced update that does not wait for the servers that must answer after a full stop. It
+  // is for the operator's word that some never will.
+  void update_before_roll_call(const Decision& decide);
   // Shows the last state known, and never waits for etcd.
   void peek(const std::function<void(const State&)>& look) const;
 
@@ -68,12 +71,14 @@ class Ledger {
   struct Call {
     const Decision& decide;
     bool is_announced = false;
+    bool needs_roll_call = true;
     std::exception_ptr error;
     bool changed = false;
     bool done = false;
   };
   using Calls = std::vector<Call*>;
 
+  bool submit(Call call);
   std::size_t serve(const Calls& calls);
   std::size_t decide_all(const Calls& calls, Edit& merged);
   void refresh();
@@ -81,7 +86,7 @@ class Ledger {
   bool outwait_announcement();
   std::optional<EtcdClient::Listing> list_changes();
   void check_room();
-  bool commit(Edit edit);
+  bool commit(Edit edit, bool needs_roll_call);
   [[nodiscard]] std::uint64_t digest_after(const Edit& edit, bool from_scratch) const;
   void adopt(const Edit& edit, std::uint64_t digest, std::int64_t revision, bool from_scratch);
   void note_problem(std::string& problem, const char* text);

@@ -7,6 +7,7 @@
 #include "base/files.h"
 #include "base/pack.h"
 #include "base/parallel.h"
+#include "controller/forgetting.h"
 #include "runtime/control/crypto.h"
 #include "runtime/net/knock.h"
 
@@ -73,6 +74,7 @@ Provenance::Provenance(const ClusterConfig& config, std::size_t controller)
 
 void Provenance::heard(const Heartbeat& heartbeat) {
   const std::lock_guard lock(mutex_);
+  roll_call_.heard(heartbeat);
   const Nanos now = clock_now();
   const std::uint64_t incarnation = heartbeat.entry.incarnation;
   witnesses_[heartbeat.server] = {incarnation, heartbeat.cluster_id, heartbeat.resumes, now};
@@ -221,46 +223,19 @@ void Provenance::check_testimony(const Testimony& testimony, const MapPtr& map,
 
 bool Provenance::check_vouched_for(const MapPtr& map) {
   if (!map || is_vouched_for_) return true;
-  std::unique_lock lock(mutex_);
-  bool has_named = false;
-  std::set<ServerId> missing;
-  std::set<ServerId> saved;
-  for (const ShardConfig& shard : map->shards) {
-    for (const ServerId id : {shard.primary, shard.backup}) {
-      if (id == kNoServer) continue;
-      const auto found = witnesses_.find(id);
-      if (found == witnesses_.end()) {
-        missing.insert(id);
-        continue;
-      }
-      const Witness& witness = found->second;
-      has_named |= witness.incarnation == map->servers[id].incarnation;
-      if (witness.resumes != 0 && witness.cluster_id == map->cluster_id) saved.insert(id);
-    }
-  }
-  lock.unlock();
-  // If every copy has come back empty, nothing is left to protect.
-  if (!has_named && !missing.empty() && !are_enough(*map, saved, missing)) {
-    fail(FF_UNAVAILABLE,
-         "waiting for server {} to confirm that etcd is current. If its data is lost, start it "
-         "empty",
-         *missing.begin());
-  }
-  if (!saved.empty()) check_is_no_copy(*map);
+  if (const std::string why = why_waiting(*map); !why.empty()) throw Error(FF_UNAVAILABLE, why);
+  if (testimony().clusters.contains(map->cluster_id)) check_is_no_copy(*map);
   is_vouched_for_ = true;
   return false;
 }
 
-// A lone etcd may have come back from the same backup as its host's saved data.
-bool Provenance::are_enough(const ClusterMap& map, const std::set<ServerId>& saved,
-                            const std::set<ServerId>& missing) const {
-  if (saved.empty()) return false;
-  if (config_.etcd.size() > 1) return true;
-  const auto is_elsewhere = [&](ServerId id) {
-    return map.servers[id].host != map.servers[*saved.begin()].host;
-  };
-  return std::ranges::any_of(saved, is_elsewhere) ||
-         (saved.size() > 1 && std::ranges::none_of(missing, is_elsewhere));
+std::string Provenance::why_waiting(const ClusterMap& map) const {
+  if (is_vouched_for_) return "";
+  const std::lock_guard lock(mutex_);
+  const std::vector<ServerId> absent = roll_call_.absent(map);
+  if (absent.empty()) return "";
+  return fmt::format("waiting for {} to confirm that etcd is current after a full stop. {}",
+                     name_servers(absent), advice_on(absent));
 }
 
 Head Provenance::next_head(std::uint64_t digest) {

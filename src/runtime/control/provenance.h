@@ -5,14 +5,14 @@
 // file, and what the servers remember.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
-#include <set>
 
 #include "base/file_descriptor.h"
-#include "protocol/messages.h"
+#include "controller/roll_call.h"
 #include "runtime/config.h"
 
 namespace ff {
@@ -74,6 +74,9 @@ class Provenance {
   // Take it before etcd is asked, so that all it speaks of was committed before.
   [[nodiscard]] Testimony testimony() const;
 
+  // Which servers must answer before the first commit, for an operator. Empty if none must.
+  [[nodiscard]] std::string why_waiting(const ClusterMap& map) const;
+
   // Servers heard since this time that have another cluster's data, and so are ignored.
   [[nodiscard]] std::vector<ServerId> strangers(const ClusterMap& map, Nanos since) const;
 
@@ -102,8 +105,6 @@ class Provenance {
   // Whether a server has been heard that the map has up, or one with the data that it saved.
   [[nodiscard]] bool has_a_server_of(const ClusterMap& map) const;
   void check_is_no_copy(const ClusterMap& map) const;
-  [[nodiscard]] bool are_enough(const ClusterMap& map, const std::set<ServerId>& saved,
-                                const std::set<ServerId>& missing) const;
   void set_mark(const Mark& mark, bool syncs);
   [[nodiscard]] std::string seal(std::uint64_t history) const;
 
@@ -112,11 +113,12 @@ class Provenance {
   FileDescriptor mark_file_;
   Head head_;
   bool has_adopted_ = false;
-  bool is_vouched_for_ = false;
+  std::atomic<bool> is_vouched_for_ = false;
 
   mutable std::mutex mutex_;
   Mark mark_;
   Testimony testimony_;
+  RollCall roll_call_;
   std::map<ServerId, Witness> witnesses_;
 };
 

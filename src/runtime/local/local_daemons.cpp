@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "base/size.h"
+#include "runtime/control/forget_call.h"
 #include "runtime/control/provenance.h"
 #include "runtime/control/wait_until.h"
 #include "runtime/http/http_client.h"
@@ -98,6 +99,7 @@ void LocalDaemons::wait_for(Role role, std::size_t id, Readiness wanted) const {
     if (role == Role::kEtcd) return etcd_.is_ready(id);
     if (probe(admin_address(config_, role, id), kSecond) >= wanted) return true;
     if (role == Role::kController) require_etcd_intact();
+    if (role == Role::kServer && !loading) forget_predecessors();
     return false;
   });
   if (!ready) fail(FF_TIMEOUT, "{} is not ready: {}", daemon.name(), launcher_.explain(daemon));
@@ -221,6 +223,23 @@ void LocalDaemons::require_etcd_intact() const {
   const Json status = operators_->status();
   for (const std::string problem : status.at("problems")) {
     if (problem.starts_with(kEtcdLost)) fail(FF_DATA_LOST, "{}", problem);
+  }
+}
+
+// Each start of the cluster takes new ports. A server that runs has the lock that its predecessor
+// held for life, so that one has ended, and the operator need not be asked.
+void LocalDaemons::forget_predecessors() const {
+  std::set<ServerId> ids;
+  for (const Json& server : operators_->status().value("servers", Json::array())) {
+    const ServerId id = server["id"];
+    if (server["awaited"] && server["heard"] && id < config_.servers.size() &&
+        process(Role::kServer, id).is_running())
+      ids.insert(id);
+  }
+  try {
+    if (!ids.empty()) forget_servers(config_, ids);
+  } catch (const Error& error) {
+    if (error.status() != FF_INVALID) throw;  // One has been admitted meanwhile.
   }
 }
 

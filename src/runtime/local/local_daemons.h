@@ -58,6 +58,7 @@ class LocalDaemons {
   std::optional<std::string> await_save(std::size_t id, std::uint64_t failures) const;
   void stop_server(std::size_t id) const;
   void require_etcd_intact() const;
+  void forget_predecessors() const;
   [[nodiscard]] bool is_healthy(const Json& status) const;
 
   const ClusterConfig& config_;

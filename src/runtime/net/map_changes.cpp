@@ -15,6 +15,8 @@ std::string describe_roles(const ClusterMap& map, ServerId id) {
 }
 
 std::string_view describe_server(const ServerEntry& was, const ServerEntry& now) {
+  if (now.forgotten)
+    return was.forgotten ? "" : "is forgotten, and joins again only if it restarts";
   if (now.incarnation != was.incarnation) return "has joined";
   if (now.up != was.up) return now.up ? "is back" : "is down";
   return now.draining && !was.draining ? "is draining" : "";

@@ -1,0 +1,85 @@
+// fairfetch forget: the operator's word that servers are gone for good.
+#include <absl/strings/ascii.h>
+
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "cli/command.h"
+#include "cli/operator_options.h"
+#include "controller/forgetting.h"
+#include "runtime/control/forget_call.h"
+#include "runtime/control/operator_client.h"
+#include "runtime/control/wait_until.h"
+
+namespace ff {
+namespace {
+
+// The first of these servers whose row in the status passes the test.
+std::optional<ServerId> find_server(const Json& status, const std::set<ServerId>& ids,
+                                    const std::function<bool(const Json&)>& passes) {
+  for (const Json& server : status.value("servers", Json::array())) {
+    if (ids.contains(server["id"]) && passes(server)) return server["id"].get<ServerId>();
+  }
+  return std::nullopt;
+}
+
+// The controller that takes the call may hear less than the one that gives the status. A server
+// that has just stopped is given the time to fall silent.
+void require_down(const ClusterConfig& config, const std::set<ServerId>& ids) {
+  std::optional<ServerId> live;
+  std::ignore = wait_until(config.timing.suspect_ns + config.timing.heartbeat_ns, [&] {
+    live = find_server(OperatorClient(config).status(), ids,
+                       [](const Json& server) { return server["up"] && server["heard"]; });
+    return !live;
+  });
+  if (live) refuse_to_forget_live_server(*live);
+}
+
+void confirm(const std::string& servers) {
+  fmt::print(stderr,
+             "What no other server holds will be lost, and the old processes must have ended.\n"
+             "Forget {}? [y/N] ",
+             servers);
+  std::string answer;
+  std::getline(std::cin, answer);
+  answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
+  if (answer != "y" && answer != "yes") fail(FF_INVALID, "nothing was forgotten");
+}
+
+// Their copies are taken away by the next map, unless the controllers wait for other servers too.
+Json await_next_map(const ClusterConfig& config, const std::set<ServerId>& ids) {
+  Json status;
+  std::ignore = wait_until(2 * call_timeout_ns(config.timing), [&] {
+    status = OperatorClient(config).status();
+    return !find_server(status, ids, [](const Json& server) { return server["shards_held"] != 0; });
+  });
+  return status;
+}
+
+void forget_and_report(const ClusterConfig& config, const std::set<ServerId>& ids) {
+  const std::string servers = name_servers(std::vector(ids.begin(), ids.end()));
+  require_down(config, ids);
+  if (isatty(STDIN_FILENO) != 0) confirm(servers);
+  forget_servers(config, ids);
+  const Json status = await_next_map(config, ids);
+  fmt::print("Forgot {}.\n", servers);
+  if (const int lost = status.value("lost_shards", 0); lost != 0) {
+    fmt::print("{} shards have lost every copy: older regions' blocks in them read as errors.\n",
+               lost);
+  }
+  for (const std::string problem : status["problems"]) fmt::print(stderr, "Problem: {}\n", problem);
+}
+
+void add_forget(CLI::App& app) {
+  auto ids = std::make_shared<std::set<ServerId>>();
+  add_cluster_command(app, "forget", "Give up servers that are gone for good",
+                      [ids](const ClusterConfig& config) { forget_and_report(config, *ids); })
+      ->add_option("SERVER", *ids, "Their ids")
+      ->required();
+}
+
+const Command kForget(add_forget);
+
+}  // namespace
+}  // namespace ff

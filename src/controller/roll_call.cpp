@@ -1,0 +1,39 @@
+#include "controller/roll_call.h"
+
+#include <set>
+
+namespace ff {
+namespace {
+
+std::set<ServerId> holders(const ClusterMap& map) {
+  std::set<ServerId> ids;
+  for (const ShardConfig& shard : map.shards) {
+    ids.insert({shard.primary, shard.backup});
+    ids.insert(shard.bases.begin(), shard.bases.end());
+  }
+  std::erase_if(ids, [&](ServerId id) { return id == kNoServer || map.servers[id].forgotten; });
+  return ids;
+}
+
+}  // namespace
+
+void RollCall::heard(const Heartbeat& heartbeat) {
+  answers_[heartbeat.server] = {heartbeat.entry.incarnation, heartbeat.cluster_id};
+}
+
+std::vector<ServerId> RollCall::absent(const ClusterMap& map) const {
+  std::vector<ServerId> ids;
+  for (const ServerId id : holders(map)) {
+    const auto found = answers_.find(id);
+    // A process with another cluster's data knows nothing of this one's disk.
+    if (found == answers_.end() ||
+        (found->second.cluster_id != 0 && found->second.cluster_id != map.cluster_id)) {
+      ids.push_back(id);
+    } else if (found->second.incarnation == map.servers[id].incarnation) {
+      return {};
+    }
+  }
+  return ids;
+}
+
+}  // namespace ff

@@ -1,0 +1,31 @@
+// Decides when a controller that has just started may change what the store holds.
+//
+// The store may have come back from a backup, with the saved data of any number of servers. Nothing
+// in it shows that: only a server that was not restored can. So after a full stop every server that
+// holds a copy must answer first, unless an operator has forgotten it.
+#pragma once
+
+#include <map>
+
+#include "protocol/messages.h"
+
+namespace ff {
+
+class RollCall {
+ public:
+  void heard(const Heartbeat& heartbeat);
+
+  // The servers to wait for, in order. There are none if a holder still runs as the map names it:
+  // no backup brings a process back, so the cluster has not stopped since that map.
+  [[nodiscard]] std::vector<ServerId> absent(const ClusterMap& map) const;
+
+ private:
+  struct Answer {
+    std::uint64_t incarnation = 0;
+    std::uint64_t cluster_id = 0;
+  };
+
+  std::map<ServerId, Answer> answers_;
+};
+
+}  // namespace ff

@@ -1,0 +1,183 @@
+// `fairfetch forget`, on real processes.
+#include <pty.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "control/deployment_fixture.h"
+
+namespace ff {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class Forget : public DeploymentTest {
+ protected:
+  struct Outcome {
+    int code = 0;
+    std::string output;
+  };
+
+  void up_with(std::size_t servers) {
+    LocalOptions shape = options(directory);
+    shape.servers = servers;
+    cluster.emplace(shape);
+  }
+  Outcome run(const std::string& words, const std::string& input = "/dev/null") {
+    const fs::path program = fs::read_symlink("/proc/self/exe").replace_filename("fairfetch");
+    const fs::path log = directory / "output";
+    const int ending =
+        std::system(fmt::format("'{}' {} --config '{}/cluster.toml' <'{}' >'{}' 2>&1",
+                                program.string(), words, directory.string(), input, log.string())
+                        .c_str());
+    return {WEXITSTATUS(ending), text_of(log)};
+  }
+  void forget(const std::string& ids) {
+    const Outcome outcome = run("forget " + ids);
+    ASSERT_EQ(outcome.code, 0) << outcome.output;
+  }
+  void expect_refusal(const std::string& ids, const std::string& words) {
+    const Outcome outcome = run("forget " + ids);
+    EXPECT_NE(outcome.code, 0);
+    EXPECT_THAT(outcome.output, HasSubstr(words));
+  }
+  // Every other block must be right.
+  std::uint64_t count_lost_blocks(const std::string& name, std::uint64_t base) {
+    const fairfetch::Region region = attach(1).open(name);
+    std::uint64_t lost = 0;
+    for (std::uint64_t block = 0; block < kBlocks; ++block) {
+      try {
+        EXPECT_EQ(read(region, block), base + block);
+      } catch (const Error& error) {
+        EXPECT_EQ(error.status(), FF_DATA_LOST) << error.what();
+        ++lost;
+      }
+    }
+    return lost;
+  }
+  bool heals() {
+    return status_comes_to([](const Json& status) {
+      return status["problems"].empty() && status["degraded_shards"] == 0 &&
+             status["unavailable_shards"] == 0;
+    });
+  }
+};
+
+TEST_F(Forget, TheClusterGoesOnWithoutBothCopiesOfSomeShards) {
+  up_with(5);
+  store("a", 100);
+  cluster->signal(Role::kController, 0, SIGSTOP);
+  for (const ServerId id : {1, 3}) cluster->kill(Role::kServer, id);
+  cluster->signal(Role::kController, 0, SIGCONT);
+  ASSERT_TRUE(has_problem(*cluster, "`fairfetch forget 1 3`"));
+  EXPECT_GT(cluster->status()["unavailable_shards"], 0);
+  EXPECT_EQ(cluster->status()["lost_shards"], 0);
+
+  forget("1 3");
+  ASSERT_TRUE(heals());
+  const std::uint64_t lost = count_lost_blocks("a", 100);
+  EXPECT_GT(lost, 0);
+  EXPECT_LT(lost, kBlocks / 2);
+  EXPECT_THAT(run("status").output, HasSubstr("forgotten"));
+  forget("3");
+  store("b", 200);
+  EXPECT_THAT(run("drain 1").output, HasSubstr("has been forgotten"));
+  EXPECT_EQ(run("drain 0").code, 0);
+
+  cluster->down();
+  up_with(5);
+  EXPECT_EQ(count_lost_blocks("a", 100), lost);
+  expect_stored("b", 200);
+  load(attach().open("a"), 300);
+  expect_stored("a", 300);
+}
+
+TEST_F(Forget, EndsTheWaitAfterAFullStopOneServerAtATime) {
+  up_with(4);
+  store("a", 100);
+  for (const NodeId id : {0, 1}) cluster->stop(Role::kAgent, id);
+  cluster->stop(Role::kController, 0);
+  for (const ServerId id : {0, 1, 2, 3}) cluster->stop(Role::kServer, id);
+  for (const ServerId id : {0, 1}) cluster->start(Role::kServer, id);
+  cluster->start(Role::kController, 0);
+  for (const NodeId id : {0, 1}) cluster->start(Role::kAgent, id);
+  ASSERT_TRUE(has_problem(*cluster, "`fairfetch forget 2 3`"));
+  expect_refusal("1", "server 1 is up");
+  forget("2");
+  EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "waiting for server 3 "));
+  forget("3");
+  ASSERT_TRUE(heals());
+  for (const NodeId id : {0, 1}) cluster->wait_ready(Role::kAgent, id);
+  EXPECT_GT(count_lost_blocks("a", 100), 0);
+  store("b", 200);
+
+  // Its save has all that was lost.
+  restart(Role::kServer, 2);
+  ASSERT_TRUE(status_comes_to([](const Json& status) { return status["lost_shards"] == 0; }));
+  expect_stored("a", 100);
+  expect_stored("b", 200);
+}
+
+TEST_F(Forget, AServerThatWakesAfterAllUndoesNoWriteAndKeepsItsBlocks) {
+  up_with(4);
+  store("a", 100);
+  store("b", 200);
+  cluster->signal(Role::kController, 0, SIGSTOP);
+  cluster->signal(Role::kServer, 2, SIGSTOP);
+  cluster->kill(Role::kServer, 3);
+  cluster->signal(Role::kController, 0, SIGCONT);
+  ASSERT_TRUE(has_problem(*cluster, "`fairfetch forget 2 3`"));
+  forget("2 3");
+  load(attach().open("a"), 5000);
+
+  cluster->signal(Role::kServer, 2, SIGCONT);
+  ASSERT_TRUE(logs("logs/server-2.log", "server 2 is forgotten"));
+  expect_stored("a", 5000);
+  EXPECT_GT(count_lost_blocks("b", 200), 0);
+  EXPECT_FALSE(cluster->status()["servers"][2]["up"]);
+
+  cluster->stop(Role::kServer, 2);
+  restart(Role::kServer, 2);
+  ASSERT_TRUE(succeeds_in_time([&] { expect_stored("b", 200); }));
+  expect_stored("a", 5000);
+}
+
+TEST_F(Forget, RefusesAllIfOneIsUpOrUnknown) {
+  up();
+  cluster->kill(Role::kServer, 2);
+  expect_refusal("2 1", "server 1 is up, so nothing was forgotten");
+  expect_refusal("2 3", "no server 3 has ever joined");
+  expect_refusal("2 60000", "no server 60000 has ever joined");
+  EXPECT_FALSE(cluster->status()["servers"][2]["forgotten"]);
+}
+
+TEST_F(Forget, AsksOnATerminal) {
+  up();
+  cluster->kill(Role::kServer, 2);
+  int ends[2] = {};
+  std::array<char, PATH_MAX> terminal{};
+  ASSERT_EQ(openpty(&ends[0], &ends[1], terminal.data(), nullptr, nullptr), 0);
+  const FileDescriptor keyboard(ends[0]);
+  const FileDescriptor kept_open(ends[1]);
+  for (const std::string answer : {"\n", "y\n"}) {
+    ASSERT_EQ(::write(keyboard.get(), answer.data(), answer.size()), std::ssize(answer));
+    const Outcome outcome = run("forget 2", terminal.data());
+    EXPECT_THAT(outcome.output, HasSubstr("Forget server 2? [y/N]"));
+    EXPECT_EQ(outcome.code == 0, answer == "y\n");
+    EXPECT_EQ(cluster->status()["servers"][2]["forgotten"], answer == "y\n");
+  }
+}
+
+// It takes new ports, so every server comes empty at another address.
+TEST_F(Forget, ALocalClusterStartsAfterAPowerCutWithoutIt) {
+  up();
+  store("a", 100);
+  for (const auto& [role, id] : all_daemons(cluster->config())) cluster->kill(role, id);
+  up();
+  EXPECT_EQ(count_lost_blocks("a", 100), kBlocks);
+  store("b", 200);
+}
+
+}  // namespace
+}  // namespace ff
