@@ -97,6 +97,12 @@ bool Cluster::can_take_a_loss() const {
                               [&](const ShardConfig& shard) { return is_degraded(map(), shard); });
 }
 
+ServerHost Cluster::move_server(ServerId id) {
+  HostOptions host = servers[id].host().options();
+  host.address += "-moved";
+  return servers[id].move_to(world.add_host(host));
+}
+
 RegionId Cluster::create_region() { return next_region_++; }
 
 void Cluster::delete_region(RegionId region) {

@@ -43,6 +43,9 @@ class Cluster {
   [[nodiscard]] bool can_take_a_loss() const;
   [[nodiscard]] const ClusterMap& map() const { return *control.map(); }
 
+  // Gives the id a new host, at another address. Returns the old process, which runs on.
+  ServerHost move_server(ServerId id);
+
   // ---- The catalog ----
 
   RegionId create_region();

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "controller/roll_call.h"
 
 namespace ff::sim {
 
@@ -18,6 +19,7 @@ class ControlPlane::Daemon final : public MapStore, public Occupant {
   [[nodiscard]] const Controller& controller() const { return *controller_; }
 
   void start() {
+    roll_call_.emplace();
     controller_ = make_controller(options_, host_, *this);
     host_.start(*controller_);
     poll_now();
@@ -25,7 +27,15 @@ class ControlPlane::Daemon final : public MapStore, public Occupant {
 
   void poll_now() { next_poll_ = host_.now(); }
 
+  void drop_requests() { steps_.clear(); }
+
+  void heard(const Heartbeat& heartbeat) override {
+    if (roll_call_) roll_call_->heard(heartbeat);
+  }
+
   void propose(MapPtr next) override {
+    if (roll_call_ && plane_.map_ && !roll_call_->absent(*plane_.map_).empty()) return;
+    roll_call_.reset();
     later([this, next = std::move(next)] {
       const Epoch stored = plane_.map_ ? plane_.map_->epoch : 0;
       if (!plane_.store_down_ && next->epoch == stored + 1) plane_.commit(*next, host_.now());
@@ -65,6 +75,7 @@ class ControlPlane::Daemon final : public MapStore, public Occupant {
   Nanos store_delay_ns_;
   Random random_{host_.id()};
   std::unique_ptr<Controller> controller_;
+  std::optional<RollCall> roll_call_;  // Until its first proposal.
   std::multimap<Nanos, std::function<void()>> steps_;
   Nanos next_poll_ = kNever;
 };
@@ -102,6 +113,11 @@ void ControlPlane::edit(const std::function<void(ClusterMap&)>& change) {
   change(next);
   commit(std::move(next), world_.now());
   for (const auto& daemon : daemons_) daemon->poll_now();
+}
+
+void ControlPlane::restore(MapPtr map) {
+  for (const auto& daemon : daemons_) daemon->drop_requests();
+  map_ = std::move(map);
 }
 
 void ControlPlane::commit(ClusterMap next, Nanos now) {

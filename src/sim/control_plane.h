@@ -27,6 +27,8 @@ class ControlPlane {
   [[nodiscard]] ServerReport report(ServerId server) const;
   // Commits a change as the catalog or an operator would.
   void edit(const std::function<void(ClusterMap&)>& change);
+  // Puts the store back to this map, while the controllers are stopped.
+  void restore(MapPtr map);
   // While the store is down, requests to it are lost.
   void set_store_down(bool down) { store_down_ = down; }
 

@@ -5,8 +5,8 @@
 namespace ff::sim {
 
 void ServerHost::start(const SavedData* saved) {
-  options_.entry.incarnation = mix(std::uint64_t{host_.id()} << 32 | host_.life()) | 1;
-  server_ = std::make_unique<Server>(options_, host_);
+  options_.entry.incarnation = mix(std::uint64_t{host_->id()} << 32 | host_->life()) | 1;
+  server_ = std::make_unique<Server>(options_, *host_);
   if (saved != nullptr && saved->incarnation != 0) {
     server_->resume(saved->incarnation, saved->map, saved->unjoined, saved->coverage);
     for (auto [shard, copy, data] : saved->blocks) {
@@ -14,7 +14,7 @@ void ServerHost::start(const SavedData* saved) {
       if (!server_->restore(shard, copy)) fail(FF_INTERNAL, "a saved block was refused");
     }
   }
-  host_.start(*server_);
+  host_->start(*server_);
 }
 
 SavedData ServerHost::save() const {
@@ -32,8 +32,14 @@ SavedData ServerHost::save() const {
 }
 
 void ServerHost::stop(bool host_stays_up) {
-  host_.stop(host_stays_up);
+  host_->stop(host_stays_up);
   server_.reset();
+}
+
+ServerHost ServerHost::move_to(Host& host) {
+  ServerOptions options = options_;
+  options.entry.address = host.options().address;
+  return std::exchange(*this, ServerHost(host, std::move(options)));
 }
 
 void NodeHost::start() {

@@ -25,22 +25,24 @@ struct SavedData {
 
 class ServerHost {
  public:
-  ServerHost(Host& host, ServerOptions options) : host_(host), options_(std::move(options)) {}
+  ServerHost(Host& host, ServerOptions options) : host_(&host), options_(std::move(options)) {}
 
   // As a new incarnation. `saved` may be null.
   void start(const SavedData* saved);
   [[nodiscard]] SavedData save() const;
   void stop(bool host_stays_up);
+  // Its next start is on this host. Returns the process that it leaves behind, which runs on.
+  ServerHost move_to(Host& host);
   // From its next start on.
   void set_capacity(std::uint64_t blocks) { options_.entry.capacity_blocks = blocks; }
 
-  [[nodiscard]] Host& host() const { return host_; }
+  [[nodiscard]] Host& host() const { return *host_; }
   // Null while it is stopped.
   [[nodiscard]] Server* server() const { return server_.get(); }
   [[nodiscard]] std::uint64_t incarnation() const { return options_.entry.incarnation; }
 
  private:
-  Host& host_;
+  Host* host_;
   ServerOptions options_;
   std::unique_ptr<Server> server_;
 };

@@ -57,6 +57,11 @@ TEST(Trials, ReachTheRareBranches) {
                                "seals",
                                "reads of lost blocks",
                                "fault: start with old data",
+                               "fault: forget server",
+                               "fault: forget a live server",
+                               "recoveries without forgotten servers",
+                               "successors withheld",
+                               "disaster: restore all but one server",
                                "fault: join"};
   for (std::uint64_t seed = 1; seed <= 300 && !unseen.empty(); ++seed) {
     for (const auto& [name, times] : run_trial(seed).marks) {

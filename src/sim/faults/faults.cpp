@@ -1,6 +1,6 @@
 #include "sim/faults/faults.h"
 
-#include "controller/transitions.h"
+#include "controller/forgetting.h"
 
 namespace ff::sim {
 namespace {
@@ -57,6 +57,7 @@ Faults::Faults(Stage& stage, std::uint64_t seed)
     }
   }
   if (seed % 4 == 0) mix_.push_back(&Faults::strand_writes);
+  if (seed % 5 == 0) mix_.push_back(&Faults::forget_server);
 }
 
 void Faults::run_for(Nanos duration_ns) {
@@ -164,6 +165,30 @@ void Faults::restart_server_cleanly() {
   mend_after(duration(), [this, &server, &disk = disks_[id]] {
     stage_.note(cluster_.world.now(), "start {} as saved", server.host().options().address);
     server.start(&disk.back());
+  });
+}
+
+// A server that has stopped, or that has no shard's last copy and so may even run on. Its id is
+// started again later, with all that it had.
+void Faults::forget_server() {
+  const ServerId id = any_server();
+  ServerHost& server = cluster_.servers[id];
+  if (id >= cluster_.map().servers.size() || cluster_.map().servers[id].incarnation == 0) return;
+  const bool is_harmless = !stage_.is_beyond_limits && cluster_.can_take_a_loss();
+  const bool runs_on = is_harmless && one_in(random_, 2);
+  if (server.server() == nullptr || !may_lose_data()) return;
+  note(runs_on ? "forget a live server" : "forget server", server.host().options().address);
+  const auto save_and_stop = [this, &server, id] {
+    disks_[id].push_back(server.save());
+    stop(server, true);
+  };
+  if (!runs_on) save_and_stop();
+  cluster_.control.edit([id](ClusterMap& next) { forget(next, id); });
+  mend_after(duration(), [=, this, &server, life = server.host().life()] {
+    if (server.host().life() != life) return;
+    if (runs_on) save_and_stop();
+    stage_.note(cluster_.world.now(), "start {} as saved", server.host().options().address);
+    server.start(&disks_[id].back());
   });
 }
 

@@ -25,6 +25,7 @@ class Faults {
   void pause_server();
   void crash_server();
   void restart_server_cleanly();
+  void forget_server();
   void crash_agent();
   void crash_controller();
   void lose_store();

@@ -18,6 +18,8 @@ class Programs final : public Occupant, public JobPort {
     is_winding_down_ = true;
     rows_.wind_down();
   }
+  // Operations on blocks begin again.
+  void wind_up() { is_winding_down_ = false; }
   // Queues an operation that must succeed, unless the trial may lose data and it reports that.
   void demand(const RegionInfo& region, BlockKey key, OperationKind kind);
   void audit_rows() { rows_.audit(); }

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/invariant.h"
+#include "sim/faults/disasters.h"
 #include "sim/faults/faults.h"
 #include "sim/faults/programs.h"
 
@@ -70,7 +71,7 @@ std::string describe(const ShardConfig& shard) {
 class Trial {
  public:
   Trial(Random& random, std::uint64_t seed, std::ostream* log)
-      : stage_(draw_cluster(random), log), faults_(stage_, random()) {
+      : stage_(draw_cluster(random), log), faults_(stage_, random()), seed_(seed) {
     stage_.habits = draw_habits(random);
     stage_.habits.packs_writes = seed % 3 == 1;
     stage_.flips_bits = seed >= kFirstDamagingSeed;
@@ -104,8 +105,7 @@ class Trial {
   void play() {
     faults_.run_for(kFaultsNs);
     faults_.mend_all();
-    for (Programs& programs : programs_) programs.wind_down();
-    await_recovery();
+    end_load();
     if (stage_.is_mendable) await_offers();
     stage_.must_be_mended = stage_.is_mendable;
     demand_of_every_block(OperationKind::kAudit);
@@ -115,6 +115,7 @@ class Trial {
     await_recovery();
     demand_of_every_block(OperationKind::kAudit);
     demand_of_every_block(OperationKind::kWrite);
+    if (cluster_.options.capacity_blocks != kScantBlocks && mix(seed_) % 4 == 0) play_a_disaster();
     // Rewriting has brought lost blocks back, if there was room for it.
     if (cluster_.options.capacity_blocks != kScantBlocks) stage_.is_beyond_limits = false;
     demand_of_every_block(OperationKind::kAudit, /*only_writable=*/true);
@@ -126,6 +127,18 @@ class Trial {
     if (!stage_.flips_bits && stage_.marks[kDamagedBlocks] != 0) {
       fail(FF_CORRUPT, "a block failed its checksum");
     }
+  }
+
+  void end_load() {
+    for (Programs& programs : programs_) programs.wind_down();
+    await_recovery();
+  }
+
+  void play_a_disaster() {
+    const auto begin_load = [this] { std::ranges::for_each(programs_, &Programs::wind_up); };
+    Disasters(stage_, {begin_load, [this] { end_load(); }}, seed_).play();
+    demand_of_every_block(OperationKind::kAudit);
+    demand_of_every_block(OperationKind::kWrite);
   }
 
   void await(const std::function<bool()>& condition, const char* what) {
@@ -236,6 +249,7 @@ class Trial {
   Stage stage_;
   Cluster& cluster_ = stage_.cluster;
   Faults faults_;
+  std::uint64_t seed_;
   std::deque<Programs> programs_;
   std::size_t turn_ = 0;
   bool has_added_room_ = false;
