@@ -46,8 +46,6 @@ def _update_with(
     rows: list[torch.Tensor],
 ) -> None:
     """As if these were the two models' last parameters."""
-    if len(list(averaged.module.parameters())) != len(list(model.parameters())):
-        raise RuntimeError("the averaged model doesn't have as many parameters as this model")
     own = torch.nn.ModuleList([averaged.module, *map(_holding, means)])
     _update_parameters(_around(averaged, own), torch.nn.ModuleList([model, *map(_holding, rows)]))
 
@@ -61,6 +59,8 @@ def _next_mean(averaged: AveragedModel, mean: torch.Tensor, rows: torch.Tensor) 
 
 
 def _update(averaged: AveragedModel, model: torch.nn.Module, pairs: Pairs) -> None:
+    if len(list(averaged.module.parameters())) != len(list(model.parameters())):
+        raise RuntimeError("the averaged model doesn't have as many parameters as this model")
     if pairs and _has_foreign_function(averaged):
         means, rows = ([as_tensor(saved_rows(each)) for each in side] for side in zip(*pairs))
         _update_with(averaged, model, means, rows)

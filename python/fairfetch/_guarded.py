@@ -45,8 +45,8 @@ def _written(operator: Any, arguments: Any, keywords: dict[str, Any]) -> list["G
         _refuse()  # A collective's schema hides its writes, which come later, from another thread.
     targets = [each for each in schema.arguments if each.alias_info and each.alias_info.is_write]
     written = _guarded_in([given.get(each.name) for each in targets])
-    if written and (torch.Tag.inplace_view in operator.tags or any(x.is_out for x in targets)):
-        _refuse()  # These may change its shape, as resize_ does.
+    if torch.Tag.inplace_view in operator.tags or (written and any(x.is_out for x in targets)):
+        _refuse()  # These may change its shape, or give its memory to a plain tensor, as set_ does.
     return written
 
 

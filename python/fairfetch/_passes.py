@@ -58,6 +58,15 @@ def _recomputing() -> Optional[_Pass]:
     return None if found is None or found.has_ended else found
 
 
+def at_end(callback: Callable[[], None]) -> None:
+    """Runs it when the pass under way has ended, after the callbacks that it already has."""
+    torch.autograd.Variable._execution_engine.queue_callback(callback)
+
+
+def is_running() -> bool:
+    return bool(torch._C._current_graph_task_id() != -1)
+
+
 def _current() -> _Pass:
     task = torch._C._current_graph_task_id()
     if known := _by_task.get(task) or _recomputing():
@@ -65,7 +74,7 @@ def _current() -> _Pass:
     new = _Pass()
     found = _by_task.setdefault(task, new)
     if found is new:
-        torch.autograd.Variable._execution_engine.queue_callback(new)
+        at_end(new)
     return found
 
 
@@ -74,7 +83,7 @@ def note_lookup() -> None:
 
     Those that this thread nests from now on are parts of the outer one.
     """
-    if torch._C._current_graph_task_id() != -1:
+    if is_running():
         _thread.outer = weakref.ref(_current())
 
 

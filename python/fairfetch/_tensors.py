@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from ._elements import BFLOAT16
 from ._guarded import GuardedTensor
+from .table import Table
 
 
 def as_array(tensor: torch.Tensor) -> NDArray[Any]:
@@ -27,6 +28,10 @@ def as_tensor(array: NDArray[Any]) -> torch.Tensor:
     array = np.asarray(array)
     tensor = unguarded_tensor(array)
     return tensor if array.flags.writeable else GuardedTensor(tensor)
+
+
+def dtype_of(table: Table) -> torch.dtype:
+    return as_tensor(np.empty(0, table.dtype)).dtype
 
 
 def unguarded_tensor(array: NDArray[Any]) -> torch.Tensor:

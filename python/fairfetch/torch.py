@@ -5,25 +5,24 @@ import sys
 import threading
 import types
 import weakref
-from typing import Any, Optional
+from typing import Any, Callable, Optional
 
 import numpy as np
 import torch
 from torch.nn import functional
 
-from . import _averaging, _passes
+from . import _averaging, _passes, _ranks, _scaling
 from ._calls import arguments_of
-from ._kernels import Ids, checked_ids, number_ids
+from ._kernels import Ids, checked_ids
 from ._staging import Stage
 from ._state import SavedTable, has_rows, identity, restore_rows
 from ._state_tensors import state_tensor
-from ._tensors import as_array, as_tensor
+from ._steps import Gradient, Rule, dense, take_steps, widened
+from ._tensors import as_array, as_tensor, dtype_of
 from ._weak import WeakSet
 from .table import Table, stand_ins
 
 __all__ = ["Embedding", "EmbeddingBag", "as_array", "as_tensor"]
-
-_ADAGRAD_EPSILON = 1e-10
 
 _modules: "WeakSet[_Lookup]" = WeakSet()
 # A pickler holds them until it has finished, so all that share a region still do once loaded.
@@ -34,33 +33,10 @@ _former: Any = types.SimpleNamespace(GivenCopies=tuple)
 sys.modules[f"{__package__}._given_copies"] = _former
 
 
-def _widened(values: torch.Tensor) -> torch.Tensor:
-    """For sums, which lose too much in 16 bits."""
-    return values.float() if values.dtype in (torch.float16, torch.bfloat16) else values
-
-
-def _dense(gradient: torch.Tensor) -> torch.Tensor:
-    """A sparse backward pass and this take a quarter of a dense one's time."""
-    if not gradient.is_sparse:
-        return gradient
-    values = _widened(gradient._values())
-    return values.new_zeros(gradient.shape).index_add_(0, gradient._indices()[0], values)
-
-
-def _summed(lookups: list[tuple[Ids, torch.Tensor]]) -> tuple[Ids, torch.Tensor]:
-    """One gradient for each distinct row, from those of several lookups."""
-    if len(lookups) == 1:
-        return lookups[0]
-    distinct, places = number_ids(np.concatenate([ids for ids, _ in lookups]))
-    gradients = torch.cat([_widened(gradient) for _, gradient in lookups])
-    sums = gradients.new_zeros(len(distinct), gradients.shape[1])
-    return distinct, sums.index_add_(0, torch.from_numpy(places), gradients)
-
-
 def _restore(table: Table, saved: torch.Tensor) -> None:
     if tuple(saved.shape) != table.shape:
         raise ValueError(f"its shape {list(saved.shape)} doesn't fit {table!r}")
-    dtype = as_tensor(np.empty(0, table.dtype)).dtype
+    dtype = dtype_of(table)
     restore_rows(table, lambda part: as_array(saved[part].to(dtype)))
 
 
@@ -91,12 +67,19 @@ def _is_tracing() -> bool:
     return bool(torch.jit.is_tracing()) or fx_mode() is not None
 
 
+def _can_learn(table: Table) -> bool:
+    dtype = dtype_of(table)
+    return table.region.kind != "sealed" and (dtype.is_floating_point or dtype.is_complex)
+
+
 def _check_training(table: Table, lr: Optional[float], adagrad: Optional[Table]) -> None:
     if lr is not None and not lr >= 0:
         raise ValueError(f"lr must be 0 or more, not {lr}")
     for written in (table, adagrad) if lr is not None else ():
         if written is not None and written.region.kind == "sealed":
             raise ValueError(f"{written!r} is sealed: to train it, store it with writable=True")
+    if lr is not None and not _can_learn(table):
+        raise ValueError(f"{table!r} can't learn: its numbers have no gradient")
     if adagrad is None:
         return
     if lr is None:
@@ -105,7 +88,32 @@ def _check_training(table: Table, lr: Optional[float], adagrad: Optional[Table])
         raise ValueError(f"adagrad must be float32, in the shape of {table!r} or in one column")
 
 
-class _Lookup(torch.nn.Module):  # type: ignore[misc]
+class _FromSwitch(torch.autograd.Function):  # type: ignore[misc]
+    """Makes rows depend on a switch, so that they get a gradient exactly when a parameter would."""
+
+    @staticmethod
+    def forward(
+        context: Any, switch: torch.Tensor, rows: torch.Tensor, learn: Optional[Callable[..., None]]
+    ) -> torch.Tensor:
+        context.set_materialize_grads(False)
+        context.switch, context.learn = switch, learn
+        return rows
+
+    @staticmethod
+    def backward(context: Any, gradient: Optional[torch.Tensor]) -> tuple[Any, ...]:
+        if context.learn is not None and gradient is not None and context.switch.requires_grad:
+            try:
+                torch._C._will_engine_execute_node(context.next_functions[0][0])
+            except RuntimeError:  # It does so only if the gradient is to be returned.
+                raise RuntimeError(
+                    "torch.autograd.grad can't give a table's gradient: call backward, or leave "
+                    "`table_switch` out of the inputs"
+                ) from None
+            context.learn(gradient.detach())
+        return torch.full_like(context.switch, -0.0), None, None  # Adding it keeps Rank's mark.
+
+
+class _Lookup(_ranks.Learner):
     def __init__(
         self,
         table: Table,
@@ -124,9 +132,10 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
             padding_idx %= self.num_embeddings
         _check_training(table, lr, adagrad)
         self.padding_idx, self.lr, self.adagrad = padding_idx, lr, adagrad
-        self.persistent, self._learns = persistent, True
+        self.persistent, self._scalings = persistent, _scaling.scalings
         self._stage = Stage(table, merges=True)
-        self._dtype = as_tensor(np.empty(0, table.dtype)).dtype
+        self._dtype = dtype_of(table)
+        self._fit_switch()
         _modules.add(self)
 
     @property
@@ -139,23 +148,35 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
             raise ValueError(f"the rows of {table!r} are not like those of {self.table!r}")
         _check_training(table, self.lr, None)
         self._stage, self.num_embeddings = Stage(table, merges=True), len(table)
+        self._fit_switch()
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        added = {"persistent": True, "_learns": True}  # Since 0.1.
-        state.pop("_given", None)
-        super().__setstate__(added | state)
+        state.pop("_given", None)  # These two are of release 0.2.
+        learns = state.pop("_learns", True)
+        super().__setstate__({"persistent": True} | state | {"_scalings": _scaling.scalings})
+        if "table_switch" not in self._parameters:
+            self._fit_switch(learns)
         _modules.add(self)
 
-    def requires_grad_(self, requires_grad: bool = True) -> "_Lookup":
-        super().requires_grad_(requires_grad)
-        self._learns = requires_grad
-        return self
+    def _fit_switch(self, learns: bool = True) -> None:
+        """PyTorch's ways to freeze or to distribute a model reach a table by this parameter."""
+        if getattr(self, "table_switch", None) is None:
+            with torch.inference_mode(False):
+                switch = torch.nn.Parameter(torch.zeros(1), learns)
+            self.register_parameter("table_switch", switch if _can_learn(self.table) else None)
+
+    def _rule(self) -> Optional[Rule]:
+        return None if self.lr is None else Rule(self.table, self.adagrad, self.lr)
+
+    def _is_thawed(self) -> bool:
+        return self.table_switch is not None and bool(self.table_switch.requires_grad)
 
     def hint(self, ids: Any) -> None:
         """Says that these ids will be looked up soon."""
         rows = self._checked(ids)
-        self._stage.hint(rows, is_updated=self.lr is not None and self.training)
-        if self.adagrad is not None and self.training:
+        is_updated = self.lr is not None and self.training and self._is_thawed()
+        self._stage.hint(rows, is_updated)
+        if self.adagrad is not None and is_updated:
             self.adagrad.hint(rows)
 
     def extra_repr(self) -> str:
@@ -173,40 +194,68 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
             raise RuntimeError("a lookup can't be traced: the trace would keep the example's rows")
         if self.persistent and ("weight" in vars(self) or "weight" in self._parameters):
             raise RuntimeError("the weights are a table's: set `table`, and not `weight`")
+        if self.lr is not None and self.table_switch is None:  # It was set later.
+            _check_training(self.table, self.lr, self.adagrad)
+            self._fit_switch()
+        if not _passes.is_running():  # A checkpoint repeats a lookup after its loss was scaled.
+            self._scalings = _scaling.scalings
         _passes.note_lookup()
         found, distinct, places = self._stage.read(self._checked(ids))
         rows = as_tensor(found).to(ids.device)
         if widen:
-            rows = _widened(rows)
-        if self.lr is not None and self.training and self._learns and torch.is_grad_enabled():
-            defer = functools.partial(self._defer, self.table, self.adagrad, distinct)
-            rows.requires_grad_().register_hook(defer)
+            rows = widened(rows)
+        if torch.is_grad_enabled() and self._is_thawed():
+            rows = self._tracked(rows, distinct)
         padding = None
         if self.padding_idx is not None and self.padding_idx in distinct:
             padding = int(np.argmax(distinct == self.padding_idx))
         return rows, torch.from_numpy(places).to(ids.device), padding
 
-    def _defer(
-        self, table: Table, adagrad: Optional[Table], ids: Ids, gradient: torch.Tensor
-    ) -> None:
-        """The pass may yet look these rows up again, or find more of their gradient."""
-        key = identity(table), identity(adagrad), self.lr
-        update = functools.partial(self._update, table, adagrad)
-        _passes.defer(key, update, (ids, _dense(gradient.detach()).cpu()))
+    def _tracked(self, rows: torch.Tensor, ids: Ids) -> torch.Tensor:
+        rank, learn = _ranks.rank_of(self), None
+        if self.training and self.table.region.kind != "sealed":
+            is_shared = rank is not None and (rank.is_due or rank.is_holding)
+            known = self.table, self.adagrad, ids, self._scalings, is_shared
+            learn = functools.partial(self._learn, *known)
+        elif rank is None:  # DDP waits for the gradient of every parameter that isn't frozen.
+            return rows
+        return _FromSwitch.apply(self.table_switch, rows, learn)
 
-    def _update(
-        self, table: Table, adagrad: Optional[Table], lookups: list[tuple[Ids, torch.Tensor]]
+    def _learn(
+        self,
+        table: Table,
+        adagrad: Optional[Table],
+        ids: Ids,
+        scalings: int,
+        is_shared: bool,
+        values: torch.Tensor,
     ) -> None:
-        assert self.lr is not None
-        ids, change = _summed(lookups)
-        if adagrad is not None:
-            squares = change.float().square()
-            if adagrad.shape[1] == 1:
-                squares = squares.mean(1, keepdim=True)
-            sums = as_tensor(adagrad[ids]).add_(squares)
-            adagrad.add(ids, as_array(squares))
-            change = change / sums.sqrt_().add_(_ADAGRAD_EPSILON)
-        table.add(ids, as_array((change * -self.lr).to(self._dtype)))
+        """The step waits for the end of the pass, which may yet find more gradient for the rows."""
+        if self.lr is None:
+            raise RuntimeError(
+                f"nothing trains {table!r}, since optimizers can't: give its module an `lr`, or "
+                "freeze it with requires_grad_(False)"
+            )
+        if scalings != _scaling.scalings:
+            raise RuntimeError(
+                f"{table!r} takes its step in backward, before GradScaler unscales or skips it: "
+                "disable the scaler, which bfloat16 doesn't need, or freeze the table"
+            )
+        if _ranks.is_averaged_otherwise(self):
+            raise RuntimeError(
+                f"{table!r} can learn under DistributedDataParallel, not under FSDP or `replicate`"
+            )
+        gradient = Gradient(Rule(table, adagrad, self.lr), ids, dense(values).cpu())
+        rank = _ranks.rank_of(self)
+        if rank is not None and (rank.is_due or rank.is_holding):
+            rank.defer((self, gradient))
+        elif is_shared:
+            raise RuntimeError(
+                "DistributedDataParallel doesn't average this second backward pass, but the ranks "
+                f"share {table!r}: add the losses up, and call backward once"
+            )
+        else:
+            _passes.defer(take_steps, take_steps, gradient)
 
     def _tables(self, prefix: str) -> dict[str, Table]:
         """By their keys in a state_dict."""
@@ -215,6 +264,7 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
 
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, *rest: Any) -> None:
         super()._save_to_state_dict(destination, prefix, *rest)
+        destination.pop(prefix + "table_switch", None)
         for key, table in self._tables(prefix).items():
             destination[key] = state_tensor(table)
 
@@ -230,6 +280,8 @@ class _Lookup(torch.nn.Module):  # type: ignore[misc]
     ) -> None:
         tables = self._tables(prefix)
         rest = {key: value for key, value in state.items() if key not in tables}
+        if self.table_switch is not None:  # No state has it, so it is loaded from itself.
+            rest[prefix + "table_switch"] = self.table_switch
         super()._load_from_state_dict(rest, prefix, metadata, strict, missing, unexpected, errors)
         for key, table in tables.items():
             if key not in state:
@@ -265,11 +317,14 @@ _averaging.include_tables(_tables_to_average)
 
 
 class Embedding(_Lookup):
-    """Like torch.nn.Embedding. It has no parameters, so optimizers leave it out.
+    """Like torch.nn.Embedding. Its weights are no parameter, so optimizers leave them out.
 
     Given `lr`, each backward pass in training mode adds its step of SGD to the writable table, and
     returns once that is stored. Given `adagrad` too, a writable float32 table of the same shape or
     of one column, the step is Adagrad's, whose sums of squares are kept there.
+
+    A writable table has a parameter, `table_switch`, whose value means nothing. The table learns
+    only while that requires a gradient. If it does and there is no `lr`, a backward pass raises.
 
     state_dict and torch.save take copies of both tables, unless `persistent` is false.
     """
@@ -323,7 +378,7 @@ class EmbeddingBag(_Lookup):
             offsets,
             mode=self.mode,
             sparse=self.mode != "max",
-            per_sample_weights=None if per_sample_weights is None else _widened(per_sample_weights),
+            per_sample_weights=None if per_sample_weights is None else widened(per_sample_weights),
             include_last_offset=self.include_last_offset,
             padding_idx=padding,
         ).to(self._dtype)

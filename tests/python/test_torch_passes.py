@@ -299,7 +299,7 @@ def test_its_own_parameters_freeze_and_thaw_with_it(job):
     far.projection = torch.nn.Linear(WIDTH, 1)
     for wanted in False, True:
         far.requires_grad_(wanted)
-        assert [each.requires_grad for each in far.parameters()] == [wanted, wanted]
+        assert [each.requires_grad for each in far.parameters()] == [wanted] * 3
 
 
 def test_a_module_reads_the_table_that_it_is_given_later(job):

@@ -12,6 +12,7 @@ import pytest
 import torch
 from test_torch_passes import ROWS, WIDTH, job, store  # noqa: F401
 from torch.distributed import checkpoint
+from torch.distributed.checkpoint.state_dict import get_model_state_dict
 
 from fairfetch import _state
 from fairfetch.torch import Embedding, as_array, as_tensor
@@ -83,6 +84,7 @@ def test_an_old_state_may_overwrite_the_table_but_not_be_added_to(far):
     [
         "w.data = w + 1",
         "w.set_(w + 1)",
+        "torch.empty(0).set_(w).zero_()",
         "w.resize_(1)",
         "w.apply_(abs)",
         "w.numpy()[0] = 1",
@@ -148,6 +150,12 @@ def test_a_distributed_checkpoint_is_loaded_in_place(far, tmp_path):
     far(ALL).sum().backward()
     checkpoint.load(state, checkpoint_id=tmp_path)
     assert torch.equal(rows_of(far), before) and torch.equal(state["weight"], before)
+
+
+@pytest.mark.xfail(strict=True, raises=AttributeError, reason="it needs an attribute `weight`")
+def test_the_helper_of_distributed_checkpoints_gives_a_state(job):  # noqa: F811
+    model = torch.nn.Sequential(Embedding(store(job, torch.zeros(ROWS, WIDTH))))
+    assert "0.weight" in get_model_state_dict(model)
 
 
 def test_a_collective_does_not_write_a_state(far, tmp_path):

@@ -1,0 +1,220 @@
+"""Under DistributedDataParallel a shared table learns what PyTorch's weights would."""
+
+import copy
+import datetime
+import itertools
+import multiprocessing
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import torch
+from harness import FAIRFETCH, output
+from test_torch_passes import ROWS, WIDTH, checkpointed, plainly, reentrant, store
+from torch import distributed
+from torch.distributed._composable import replicate
+from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
+
+import fairfetch
+from fairfetch.torch import Embedding
+
+RANKS = 3
+names = map("table{}".format, itertools.count())
+
+
+def join(ranks, meeting):
+    global job
+    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+    rank, limit = ranks.get(), datetime.timedelta(seconds=100)
+    distributed.init_process_group("gloo", f"file://{meeting}", limit, RANKS, rank)
+    job = fairfetch.Job(node=rank % 2)
+
+
+def together(check, options):
+    distributed.barrier()  # So each process takes one of the calls.
+    check(distributed.get_rank(), **options)
+
+
+@pytest.fixture(scope="module")
+def in_each_rank(tmp_path_factory):
+    context = multiprocessing.get_context("spawn")
+    ranks = context.SimpleQueue()
+    for rank in range(RANKS):
+        ranks.put(rank)
+    with context.Pool(RANKS, join, (ranks, tmp_path_factory.mktemp("ranks") / "meeting")) as pool:
+        yield lambda check, **options: pool.starmap(together, [(check, options)] * RANKS, 1)
+
+
+def shared(weights):
+    name = next(names)
+    if distributed.get_rank() == 0:
+        store(job, weights, name)
+    distributed.barrier()
+    return job.table(name)
+
+
+class Model(torch.nn.Module):
+    def __init__(self, items, call=plainly):
+        super().__init__()
+        torch.manual_seed(2)
+        self.items, self.head, self.call = items, torch.nn.Linear(WIDTH, 1), call
+
+    def forward(self, ids):
+        def tower(x):
+            return x if ids is None else (self.items(ids) * x).tanh()
+
+        return self.head(self.call(tower, torch.ones(WIDTH, requires_grad=True))).square().mean()
+
+
+def train_beside_pytorch(
+    rank, adagrad=False, call=plainly, passes=1, idle=None, run=lambda model: model, **options
+):
+    torch.manual_seed(1)
+    weights = torch.randn(ROWS, WIDTH)
+    near = torch.nn.Embedding.from_pretrained(weights.clone(), freeze=False)
+    sums = shared(0 * weights) if adagrad else None
+    far = Embedding(shared(weights), lr=0.1, adagrad=sums)
+    models = [DistributedDataParallel(Model(each, call), **options) for each in (near, far)]
+    kind = torch.optim.Adagrad if adagrad else torch.optim.SGD
+    optimizers = [kind(each.parameters(), lr=0.1) for each in models]
+    torch.manual_seed(rank)
+    for step in range(4):
+        batches = [None if rank == idle else each for each in torch.randint(9, (passes, 3 + rank))]
+        for model, optimizer in zip(models, optimizers):
+            if passes > 1:  # As at the end of an epoch, a gradient is dropped.
+                with model.no_sync():
+                    model(batches[0]).backward()
+            optimizer.zero_grad(set_to_none=step % 2 == 0)
+            for ids in batches[1:]:
+                with model.no_sync():
+                    run(model)(ids).backward()
+            loss = run(model)(batches[0])
+            with torch.no_grad():
+                model(batches[0])
+            loss.backward()
+            optimizer.step()
+        torch.testing.assert_close(far(torch.arange(ROWS)), near.weight, rtol=1e-4, atol=1e-4)
+
+
+def by_forward(model):
+    return model.forward
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"adagrad": True},
+        {"adagrad": True, "passes": 3},
+        {"passes": 2, "gradient_as_bucket_view": True},
+        {"passes": 2, "run": by_forward},
+        {"call": checkpointed},
+        {"call": reentrant, "adagrad": True},
+        {"static_graph": True},
+        {"idle": 0, "find_unused_parameters": True},
+    ],
+    ids=lambda options: "-".join(options),
+)
+def test_a_table_takes_pytorchs_steps(in_each_rank, options):
+    in_each_rank(train_beside_pytorch, **options)
+
+
+def zeros(**options):
+    return Embedding(shared(torch.zeros(ROWS, WIDTH)), **options)
+
+
+def step(model):
+    model(torch.tensor([1])).sum().backward()
+
+
+def keep_frozen(rank):
+    for far in zeros(lr=1).requires_grad_(False), zeros().requires_grad_(False), zeros(lr=1).eval():
+        model = DistributedDataParallel(Model(far))
+        for _ in range(3):
+            step(model)
+        assert not far.table[:].any()
+
+
+def step_alone_or_in_a_group(rank):
+    far = zeros(lr=1)
+    step(model := DistributedDataParallel(far))
+    step(copy.copy(model))
+    group = distributed.new_group([1, 2])
+    step(far if rank == 0 else DistributedDataParallel(far, process_group=group))
+    distributed.barrier()
+    assert far.table[1][0] == pytest.approx(-4)
+
+
+def count_steps_while_a_server_restarts(rank):
+    def restart():
+        for verb in "stop", "start":
+            output(FAIRFETCH, "cluster", verb, "server", 1)
+
+    model, steps, goes_on = DistributedDataParallel(zeros(lr=RANKS)), 0, [True]
+    with ThreadPoolExecutor(1) as operator:
+        fault = operator.submit(restart if rank == 0 else int)
+        while goes_on[0]:
+            rows = model(torch.arange(ROWS))
+            assert torch.allclose(rows, torch.tensor(-1.0 * RANKS * steps), rtol=0, atol=0.5)
+            rows.sum().backward()
+            steps, goes_on = steps + 1, [not fault.done() or steps < 3]
+            distributed.broadcast_object_list(goes_on, 0)
+        fault.result()
+
+
+def keep_tables_of_their_own(rank):
+    far = copy.deepcopy(zeros(lr=1))
+    with pytest.raises(RuntimeError, match="same tables"):
+        step(DistributedDataParallel(Model(far)))
+    model = Model(far)
+    ignore = DistributedDataParallel._set_params_and_buffers_to_ignore_for_model
+    ignore(model, ["items.table_switch"])
+    step(DistributedDataParallel(model))
+    assert far.table[1].all()
+
+
+def fail_together(rank):
+    model = DistributedDataParallel(far := zeros(lr=1))
+    with pytest.raises(RuntimeError, match="isn't finite"):
+        (model(torch.tensor([rank])).sum() / rank).backward()
+    step(model)
+    assert far.table[:3][:, 0].tolist() == pytest.approx([0, -1, 0])
+    far.adagrad = shared(torch.zeros(ROWS, 1))
+    if rank == 1:
+        far.adagrad.add = None
+    with pytest.raises(TypeError) if rank == 1 else pytest.raises(RuntimeError, match="rank 1"):
+        step(model)
+
+
+def refuse_what_is_not_averaged(rank):
+    model = DistributedDataParallel(zeros(lr=1))
+    with model.no_sync():
+        step(model)
+    with pytest.raises(RuntimeError, match="under no_sync"):
+        torch.optim.SGD(model.parameters(), 1).step()
+    first, second = (model(torch.tensor([1])).sum() for _ in range(2))
+    first.backward()
+    with pytest.raises(RuntimeError, match="second backward pass"):
+        second.backward()
+    with pytest.raises(RuntimeError, match="under Join"), model.join():
+        step(model)
+    for spread in replicate, fully_shard:
+        spread(model := Model(zeros(lr=1)))
+        with pytest.raises(RuntimeError, match="not under FSDP"):
+            step(model)
+
+
+@pytest.mark.parametrize(
+    "check",
+    [
+        keep_frozen,
+        step_alone_or_in_a_group,
+        count_steps_while_a_server_restarts,
+        keep_tables_of_their_own,
+        fail_together,
+        refuse_what_is_not_averaged,
+    ],
+)
+def test_ranks(in_each_rank, check):
+    in_each_rank(check)
