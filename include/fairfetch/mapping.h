@@ -3,7 +3,9 @@
  *
  * If a page can't be fetched or stored, the process prints why and ends with SIGBUS. A forked child
  * doesn't inherit a mapping, and gets SIGSEGV there. A system call that meets an evicted or
- * untouched page fails with EFAULT, unless the user has the privilege of docs/unmodified.md. */
+ * untouched page fails with EFAULT, unless the user has the privilege of docs/unmodified.md.
+ * Don't move a mapping with mremap, or replace a sealed one's pages: where the process may have a
+ * seccomp filter, its first mapping installs one that refuses those calls, and vmsplice. */
 #ifndef FAIRFETCH_MAPPING_H
 #define FAIRFETCH_MAPPING_H
 
@@ -24,7 +26,8 @@ typedef struct ff_mapping ff_mapping;
  * because a mapped page can't check a lease. */
 FF_API ff_status ff_map_sealed(const ff_job_options* options, const char* name,
                                ff_mapping** mapping);
-/* Maps a new private region read-write. It starts as zeros, and is gone with the mapping. */
+/* Maps a new private region read-write. It starts as zeros, and is gone with the mapping.
+ * It needs Linux 6.8, and gives FF_LIMIT on older kernels. */
 FF_API ff_status ff_map_private(const ff_job_options* options, uint64_t size_bytes,
                                 ff_mapping** mapping);
 FF_API void ff_unmap(ff_mapping* mapping);

@@ -1,11 +1,12 @@
 // fairfetch run: an unmodified program, with its large allocations in far memory.
 #include "mapping/run.h"
 
-#include <fmt/os.h>
+#include <fcntl.h>
+#include <sys/file.h>
 
-#include <csignal>
 #include <filesystem>
 
+#include "base/file_descriptor.h"
 #include "base/types.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
@@ -38,37 +39,34 @@ std::string to_json(const ff_mapping_stats& stats) {
       stats.job.fetched_blocks, stats.job.prefetched_blocks, stats.job.used_prefetches);
 }
 
-// A shell takes an exit, with any status, to mean that Ctrl-C was handled, and runs its script on.
-void end_by_interrupt() {
-  sigset_t only;
-  sigemptyset(&only);
-  sigaddset(&only, SIGINT);
-  std::signal(SIGINT, SIG_DFL);
-  ::pthread_sigmask(SIG_UNBLOCK, &only, nullptr);
-  std::raise(SIGINT);
+// The pager writes it a moment after the last process has ended. Until then it is locked, so that a
+// script can wait for it.
+FileDescriptor open_counts(const std::string& path) {
+  FileDescriptor file(
+      check_system(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
+                   "can't write " + path, FF_INVALID));
+  ::flock(file.get(), LOCK_SH | LOCK_NB);
+  return file;
 }
 
 // `words` are those that no option took: "--", and the program's arguments.
-int run(const RunArguments& arguments, std::vector<std::string> words) {
+void run(const RunArguments& arguments, std::vector<std::string> words) {
   if (words.empty()) words.emplace_back("--");
   if (words[0] != "--") fail(FF_INVALID, "'{}' is unexpected: put -- before the program", words[0]);
   words[0] = arguments.program;
   const PrefetchPolicy policy = find_policy(arguments.prefetch);
   if (policy.oracle) fail(FF_INVALID, "the oracle needs a trace: use `fairfetch bench`");
-  std::optional<fmt::ostream> json;
-  if (!arguments.json.empty()) {
-    json.emplace(fmt::output_file(arguments.json, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC));
-  }
+  const FileDescriptor json =
+      arguments.json.empty() ? FileDescriptor() : open_counts(arguments.json);
   const std::string name = job_name(arguments.program);
-  const paging::RunResult result =
+  const ff_mapping_stats stats =
       paging::run_in_far_memory(words, {.node = arguments.node,
                                         .name = name.c_str(),
                                         .cache_blocks = *arguments.local_bytes / kBlockBytes,
                                         .prefetch = policy.prefetch});
-  if (json) json->print("{}\n", to_json(result.stats));
-  json.reset();
-  if (result.was_interrupted) end_by_interrupt();
-  return result.status;
+  if (json.get() < 0) return;
+  check_system(::dprintf(json.get(), "%s\n", to_json(stats).c_str()),
+               "can't write " + arguments.json);
 }
 
 void add_run(CLI::App& app) {
@@ -80,12 +78,13 @@ void add_run(CLI::App& app) {
       ->required();
   command->add_option("--prefetch", arguments->prefetch, "auto, off, readahead, leap or leap64");
   command->add_option("--node", arguments->node, "The agent to go through. Default: 0");
-  command->add_option("--json", arguments->json, "Write the paging counts to this file");
+  command->add_option("--json", arguments->json,
+                      "Write the paging counts to this file, which is locked until then");
   // The arguments are not an option of their own, which would split one such as [a,b].
   command->add_option("PROGRAM", arguments->program, "The program and its arguments, after --")
       ->required();
   command->prefix_command();
-  command->callback([arguments, command] { std::exit(run(*arguments, command->remaining())); });
+  command->callback([arguments, command] { run(*arguments, command->remaining()); });
 }
 
 const Command kRun(add_run);

@@ -1,8 +1,11 @@
 #include "mapping/areas.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <array>
+#include <cerrno>
 #include <charconv>
 #include <string>
 
@@ -16,7 +19,6 @@ void parse(std::string_view line, std::vector<Area>& areas) {
   const auto has = [&](std::string_view part) { return line.find(part) != std::string_view::npos; };
   if (line.starts_with("VmFlags:") && !areas.empty()) {
     areas.back().is_watched = has(" um");
-    areas.back().is_random = has(" rr");
     areas.back().is_wiped = has(" wf");
     areas.back().is_withheld = has(" dc");
     areas.back().is_guarded |= has(" gu");
@@ -51,6 +53,11 @@ std::vector<Area> read_areas(bool with_flags, std::string_view thread) {
     text.erase(0, start);
   }
   return areas;
+}
+
+// The C library's msync is a point of cancellation.
+bool is_locked(std::span<std::byte> pages) {
+  return ::syscall(SYS_msync, pages.data(), pages.size(), MS_INVALIDATE) != 0 && errno == EBUSY;
 }
 
 }  // namespace ff::paging

@@ -23,7 +23,6 @@ struct Area {
   bool is_plain = false;             // The same, readable and writable.
   // Only with the flags:
   bool is_watched = false;   // By some userfaultfd.
-  bool is_random = false;    // MADV_RANDOM
   bool is_wiped = false;     // MADV_WIPEONFORK
   bool is_withheld = false;  // MADV_DONTFORK
   bool is_guarded = false;   // By a protection key or, as far as Linux says, guard pages.
@@ -32,5 +31,8 @@ struct Area {
 // In order of address, or empty if /proc can't be read. The flags cost a walk over the page tables.
 // Those of /proc/self are empty once the first thread has ended, so it takes a thread.
 std::vector<Area> read_areas(bool with_flags, std::string_view thread = "thread-self");
+
+// By mlock.
+bool is_locked(std::span<std::byte> pages);
 
 }  // namespace ff::paging

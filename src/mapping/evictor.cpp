@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "mapping/last_thread.h"
+#include "mapping/rights.h"
 #include "mapping/signal_block.h"
 
 namespace ff::paging {
@@ -57,30 +58,29 @@ Evictor::Evictor(FileDescriptor link, std::span<std::byte> memory, const Options
                                                   : Userfault::Reports::kAllButDrops,
                                  reports_forks_),
                  reinterpret_cast<std::uintptr_t>(memory.data())),
-      witness_(Userfault::open(scope_for(options), Userfault::Reports::kNoChanges, reports_forks_),
-               userfault_.address(0)) {
+      brake_(options.transparent ? Userfault::open(Userfault::Scope::kSystemCalls,
+                                                   Userfault::Reports::kNoChanges, reports_forks_)
+                                 : FileDescriptor(),
+             userfault_.address(0)) {
   if (reports_forks_) {
     // A new page, as the pager may not yet have let go of a child's copy.
     ::syscall(SYS_mmap, options.brake.data(), kBlockBytes, PROT_READ,
               MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0L);
-    witness_.watch(witness_.place(reinterpret_cast<std::uintptr_t>(options.brake.data())), 1);
+    brake_.watch(brake_.place(reinterpret_cast<std::uintptr_t>(options.brake.data())), 1);
   }
   const FileDescriptor shared(check_system(::memfd_create("fairfetch", MFD_CLOEXEC), "memfd"));
   // The pager gives it its size, which a limit on this process's files might forbid.
   exchange_ = map_exchange(shared);
   exchange_.advise(MADV_DONTFORK);
-  extractor_.emplace(Extractor::Parts{memory, options.writable, userfault_, witness_, exchange(),
-                                      lifeline_, options.transparent});
+  extractor_.emplace(Extractor::Parts{memory, options.writable, userfault_, exchange(), lifeline_});
 
   FileDescriptor far_end = options.transparent ? lifeline_.connect() : FileDescriptor();
-  const std::array descriptors{userfault_.descriptor(), shared.get(), witness_.descriptor(),
+  const std::array descriptors{userfault_.descriptor(), shared.get(), brake_.descriptor(),
                                far_end.get()};
   const Note hello{.kind = Note::Kind::kHello,
-                   .descriptors = options.transparent ? 4U : 3U,
-                   .reports_forks = reports_forks_,
+                   .descriptors = options.transparent ? 4U : 2U,
                    .base = userfault_.address(0),
                    .staging = extractor_->staging(),
-                   .annex = extractor_->annex().address(),
                    .count = static_cast<std::uint32_t>(memory.size() / kBlockBytes - 1)};
   const bool is_sent = send_note(link_, hello, std::span(descriptors).first(hello.descriptors));
   if (!options.transparent) {
@@ -156,8 +156,7 @@ void Evictor::prepare_fork(const FileDescriptor& child_link, void (*bring_back)(
   send_note(child_link, {.kind = Note::Kind::kFork, .space = space_});
   receive_answer(child_link);
   bring_back();
-  send_note(child_link,
-            {.kind = Note::Kind::kCopyTable, .thread = static_cast<std::uint32_t>(::gettid())});
+  send_note(child_link, {.kind = Note::Kind::kCopyTable});
   receive_answer(child_link);
 }
 
@@ -181,7 +180,7 @@ void Evictor::run() try {
   if (is_ready) {
     lifeline_.disarm();
     exchange().evictor_thread = ::gettid();
-    extractor_->open();
+    if (options_.transparent) drop_capabilities();
   }
   stage_ = is_ready ? Stage::kRunning : Stage::kFailed;
   stage_.notify_one();
@@ -190,7 +189,9 @@ void Evictor::run() try {
   std::optional<LastThreadWatch> watch;
   if (options_.transparent) watch.emplace();
   while (true) {
-    if (watch) watch->await(link_);
+    for (bool has_note = !watch; !has_note; has_note = watch->await(link_)) {
+      follow_programs_rights();
+    }
     std::optional<Note> note = receive_note(link_);
     if (!note && stopping_) return;
     if (!note) fail(FF_UNAVAILABLE, "the pager has gone");
@@ -206,7 +207,7 @@ void Evictor::run() try {
 // Gives this thread a table of its own, without the program's files: a pipe must see its end.
 // Containers allow close_range, where they refuse unshare.
 bool Evictor::hide_descriptors() const {
-  std::array keep{link_.get(), userfault_.descriptor(), witness_.descriptor(),
+  std::array keep{link_.get(), userfault_.descriptor(), brake_.descriptor(),
                   lifeline_.descriptor()};
   std::ranges::sort(keep);
   if (::close_range(keep.back() + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
@@ -221,7 +222,7 @@ bool Evictor::hide_descriptors() const {
 // In the program's table.
 void Evictor::close_descriptors() const {
   for (const int each :
-       {link_.get(), userfault_.descriptor(), witness_.descriptor(), lifeline_.descriptor()})
+       {link_.get(), userfault_.descriptor(), brake_.descriptor(), lifeline_.descriptor()})
     ::close(each);
 }
 

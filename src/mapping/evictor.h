@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "mapping/extractor.h"
+#include "mapping/fence.h"
 
 namespace ff::paging {
 
@@ -68,7 +69,7 @@ class Evictor {
   bool reports_forks_ = options_.transparent && Userfault::may_report_forks();
   // Kept open for life: once every copy is closed, missing pages read as zeros.
   Userfault userfault_;
-  Userfault witness_;  // Likewise, or a fork would go on.
+  Userfault brake_;  // Likewise, or a fork would go on. Only a transparent one has it.
   Lifeline lifeline_;
   MemoryMap exchange_;
   std::optional<Extractor> extractor_;

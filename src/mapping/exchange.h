@@ -24,14 +24,14 @@ inline constexpr std::size_t kBatches = 4;  // Being evicted or written back at 
 struct Note {
   enum class Kind : std::uint8_t {
     // A process that is about to fork opens a link for its child, and sends kFork with its own
-    // `space`. The pager stops evicting from it. At kCopyTable, which names the `thread`, it copies
+    // `space`. The pager stops evicting from it. At kCopyTable it copies
     // its page table. It answers both with kForkReady. The parent sends kForked once it has forked.
     kFork,
     kCopyTable,
     kForkReady,
     kForked,
-    // Gives `base` and `count` pages. It carries the userfaultfd, the Exchange, a second
-    // userfaultfd and, from another process, a Lifeline's far end.
+    // Gives `base` and `count` pages. It carries the userfaultfd, the Exchange and, from another
+    // process, the userfaultfd that holds forks back and a Lifeline's far end.
     kHello,
     kWelcome,  // Gives the pager's number for the process, as `space`.
     kEvict,    // Copy the `count` `pages` into Exchange::batches[batch], and drop them.
@@ -41,12 +41,9 @@ struct Note {
 
   Kind kind = Kind::kFatal;
   std::uint32_t space = 0;
-  std::uint32_t thread = 0;
   std::uint32_t descriptors = 0;  // How many it was sent with.
-  bool reports_forks = false;     // Of kHello.
   std::uint64_t base = 0;
   std::uint64_t staging = 0;  // Of kHello: the address of the Extractor's own pages.
-  std::uint64_t annex = 0;    // And that of its Annex.
   std::uint64_t fingerprint_seed = 0;
   std::uint32_t batch = 0;
   std::uint32_t count = 0;
@@ -64,29 +61,18 @@ enum class Request : std::uint8_t {
   kForget,  // They have been replaced.
   kSurvey,  // Fill in Exchange::survey.
   kKeep,    // Never evict them, until they are dropped.
-  kLend,    // Bring them back and leave them alone, for another userfaultfd.
+  kLend,    // Bring them back and stop watching them.
   kGather,  // Bring them back, and evict nothing until kResume.
   kResume,
   kLeave,  // After kGather: close the link.
 };
 
 // How far the eviction of a page has come. The pager changes it only while the gate is closed, and
-// the evictor inside the gate or during a Take.
+// the evictor only inside it.
 enum class Slot : std::uint8_t {
   kWanted,
-  kMarked,     // The same, and it is present and protected.
   kTaken,      // Its bytes are in the batch.
-  kStray,      // Those of another page are, which the program was moving to its place.
-  kCancelled,  // The program has dropped, unmapped or moved it.
-};
-
-// The evictor moves pages to its Annex from inside the gate, so any call of the program's that has
-// changed them meanwhile is still waiting. But the move itself may wait to be read of.
-enum class Take : std::uint8_t {
-  kNone,
-  kMoving,
-  // The pager has seen it wait, and has left the gate for it. It reads, but acts on nothing.
-  kLooking,
+  kCancelled,  // The program has dropped or unmapped it.
 };
 
 // Which pages of a range the pager doesn't take for zeros.
@@ -98,7 +84,6 @@ struct Exchange {
 
   std::atomic<std::uint32_t> evictor_thread;  // Zero until it runs.
   Gate gate;
-  std::atomic<Take> take;
 
   // A program may close any descriptor, so its own threads hold none. To make a request, one fills
   // these in and touches the doorbell: the page after the last.

@@ -1,4 +1,4 @@
-// A thread that drops, unmaps or moves pages waits only until the pager has read of it, and the
+// A thread that drops or unmaps pages waits only until the pager has read of it, and the
 // pager can't tell such news from a fault before it has. So whoever else maps or takes pages does
 // it inside this gate, having checked that the work still stands, and the pager reads with it
 // closed.

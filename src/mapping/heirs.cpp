@@ -2,7 +2,7 @@
 
 namespace ff::paging {
 
-MovedPages& Heirs::add(Userfault child) {
+OwedPages& Heirs::add(Userfault child) {
   return heirs_.emplace_back(paging_, std::move(child)).owed;
 }
 
@@ -14,8 +14,6 @@ void Heirs::follow(Heir& heir) {
   for (Change& change : changes) {
     if (change.kind == Change::Kind::kForked) {
       add(Userfault(std::move(change.child), heir.userfault.address(0))).add_all(heir.owed);
-    } else if (change.kind == Change::Kind::kMoved) {
-      heir.owed.shift(change.first, change.end, change.to - change.first);
     } else {
       heir.owed.forget(change.first, change.end);
     }

@@ -6,7 +6,7 @@
 
 #include <list>
 
-#include "mapping/moved_pages.h"
+#include "mapping/owed_pages.h"
 
 namespace ff::paging {
 
@@ -16,7 +16,7 @@ class Heirs {
   Heirs(Paging& paging, const Userfault& brake) : paging_(paging), brake_(brake) {}
 
   // Gives the list of the pages that the child is owed, for the caller to fill in.
-  MovedPages& add(Userfault child);
+  OwedPages& add(Userfault child);
   // -1 unless it is worth waiting for.
   [[nodiscard]] int brake_descriptor() const { return idle() ? brake_.descriptor() : -1; }
   void note_brake() { is_braked_ = true; }
@@ -31,7 +31,7 @@ class Heirs {
     Heir(Paging& paging, Userfault child) : userfault(std::move(child)), owed(paging, userfault) {}
 
     Userfault userfault;
-    MovedPages owed;
+    OwedPages owed;
   };
 
   void follow(Heir& heir);

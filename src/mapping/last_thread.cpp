@@ -52,21 +52,22 @@ Uncounted::~Uncounted() {
 
 LastThreadWatch::LastThreadWatch() : stat_(::open("/proc/self/stat", O_RDONLY | O_CLOEXEC)) {}
 
-void LastThreadWatch::await(const FileDescriptor& descriptor) const {
+bool LastThreadWatch::await(const FileDescriptor& descriptor) const {
   constexpr int kThreads = 20;
   constexpr int kExitCode = 52;
-  for (pollfd awaited{descriptor.get(), POLLIN}; !await_readable({&awaited, 1}, &kLookPeriod);) {
-    std::array<char, 2048> line;
-    const ssize_t length = ::pread(stat_.get(), line.data(), line.size(), 0);
-    if (length <= 0) return;
-    std::string_view fields(line.data(), length);
-    fields.remove_prefix(fields.rfind(')') + 2);
-    // The first thread is counted until the process ends.
-    if (fields.starts_with('Z') && field(fields, kThreads) == 2) {
-      const int status = field(fields, kExitCode);
-      ::_exit(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
-    }
+  pollfd awaited{descriptor.get(), POLLIN};
+  if (await_readable({&awaited, 1}, &kLookPeriod)) return true;
+  std::array<char, 2048> line;
+  const ssize_t length = ::pread(stat_.get(), line.data(), line.size(), 0);
+  if (length <= 0) return false;
+  std::string_view fields(line.data(), length);
+  fields.remove_prefix(fields.rfind(')') + 2);
+  // The first thread is counted until the process ends.
+  if (fields.starts_with('Z') && field(fields, kThreads) == 2) {
+    const int status = field(fields, kExitCode);
+    ::_exit(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
   }
+  return false;
 }
 
 }  // namespace ff::paging

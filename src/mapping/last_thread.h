@@ -27,8 +27,9 @@ class LastThreadWatch {
  public:
   LastThreadWatch();
 
-  // Returns once the descriptor can be read. Ends the process if meanwhile every other thread has.
-  void await(const FileDescriptor& descriptor) const;
+  // Waits a quarter of a second at most, and returns whether the descriptor can be read. Ends the
+  // process if every other thread has.
+  [[nodiscard]] bool await(const FileDescriptor& descriptor) const;
 
  private:
   FileDescriptor stat_;

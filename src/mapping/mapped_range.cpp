@@ -1,15 +1,17 @@
 #include "mapping/mapped_range.h"
 
 #include <pthread.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <mutex>
 
+#include "base/error.h"
 #include "base/no_cancellation.h"
 #include "mapping/areas.h"
-#include "mapping/extractor.h"
-#include "mapping/secluded.h"
+#include "mapping/fence.h"
 
 namespace ff::paging {
 namespace {
@@ -18,10 +20,8 @@ using Pages = std::span<std::byte>;
 
 constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
-// By the system call, which also under `fairfetch run` leaves them unwatched.
 void cover(Pages pages, int placement) {
-  ::syscall(SYS_mmap, pages.data(), pages.size(), long{PROT_NONE}, long{kAnonymous | placement},
-            -1L, 0L);
+  own_call(SYS_mmap, pages.data(), pages.size(), PROT_NONE, kAnonymous | placement, -1);
 }
 
 // A child inherits no part of a mapping. The holes are covered, or it would find its own later
@@ -49,7 +49,7 @@ class OpenRanges {
                      [] { all().in_child(); });
   }
 
-  // The program may have replaced some pages, moved some, or advised MADV_DOFORK.
+  // The program may have replaced some pages or, without a fence, advised MADV_DOFORK.
   void before_fork() {
     const NoCancellation no_cancellation;
     mutex_.lock();
@@ -85,15 +85,15 @@ __attribute__((constructor)) void watch_forks() { OpenRanges::all(); }
 
 }  // namespace
 
-MappedRange::MappedRange(std::size_t bytes) {
-  void* start = ::mmap(secluded_address(Zone::kMappings), bytes, PROT_NONE, kAnonymous, -1, 0);
-  if (start == MAP_FAILED) check_system(-1, fmt::format("can't map {} bytes", bytes), FF_FULL);
-  bytes_ = {static_cast<std::byte*>(start), bytes};
+// A library call must not take `sudo` from its program, so no_new_privs is not set for the fence.
+MappedRange::MappedRange(const Zone& zone, std::size_t bytes) {
+  std::ignore = fence(zone);
+  bytes_ = reserve_in(zone, bytes);
 }
 
 MappedRange::~MappedRange() {
   OpenRanges::all().remove(bytes_);
-  ::munmap(bytes_.data(), bytes_.size());
+  own_call(SYS_munmap, bytes_.data(), bytes_.size());
 }
 
 // Locked pages would all be fetched, and never evicted.

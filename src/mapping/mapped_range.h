@@ -2,15 +2,14 @@
 // are watched, or in a forked child.
 #pragma once
 
-#include <cstddef>
-#include <span>
+#include "mapping/secluded.h"
 
 namespace ff::paging {
 
 class MappedRange {
  public:
   // They are inaccessible, so Linux fills none, even for a program that locks all its memory.
-  explicit MappedRange(std::size_t bytes);
+  MappedRange(const Zone& zone, std::size_t bytes);
   ~MappedRange();
   MappedRange(const MappedRange&) = delete;
   MappedRange& operator=(const MappedRange&) = delete;

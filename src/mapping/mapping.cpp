@@ -18,7 +18,8 @@ struct ff_mapping {
   ff_mapping(ff::paging::Swap swap, const ff::paging::PagerOptions& options,
              std::uint64_t size_bytes)
       : size_bytes_(size_bytes),
-        memory_(ff::paging::round_up(size_bytes, ff::kBlockBytes) + ff::kBlockBytes),
+        memory_(options.writable ? ff::paging::kPrivateZone : ff::paging::kSealedZone,
+                ff::paging::round_up(size_bytes, ff::kBlockBytes) + ff::kBlockBytes),
         writable_(options.writable),
         pager_(std::move(swap), options) {
     std::array<int, 2> ends{};

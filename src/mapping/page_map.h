@@ -17,10 +17,6 @@ class PageMap {
   struct Entry {
     // Neither present nor swapped out.
     [[nodiscard]] bool is_missing() const { return bits >> 62 == 0; }
-    // It is a file's or shared, so a mapping that has lost it finds it again.
-    [[nodiscard]] bool is_shared() const { return (bits >> 61 & 1) != 0; }
-    // By a userfaultfd.
-    [[nodiscard]] bool is_protected() const { return (bits >> 57 & 1) != 0; }
 
     std::uint64_t bits = 0;
   };
@@ -31,7 +27,6 @@ class PageMap {
     return map;
   }
 
-  [[nodiscard]] bool is_open() const { return file_.get() >= 0; }
   [[nodiscard]] bool read(std::uintptr_t address, std::span<Entry> entries) const {
     const auto offset = static_cast<off_t>(address / kBlockBytes * sizeof(Entry));
     return std::cmp_equal(::pread(file_.get(), entries.data(), entries.size_bytes(), offset),

@@ -66,11 +66,12 @@ void Pager::add(FileDescriptor socket) {
 int Pager::serve_until(std::span<const int> descriptors) {
   bool progress = true;
   while (true) {
+    const bool had_any = !links_.empty();
     const int ready = wait(descriptors, progress ? 0 : pause());
     const Nanos now = clock_now();
     progress = advance(now);
     if (progress) last_work_ = now;
-    if (ready >= 0) return ready;
+    if (ready >= 0 || (had_any && links_.empty())) return ready;
   }
 }
 
@@ -135,7 +136,7 @@ void Pager::receive(Id id, Link& link) {
     if (Space* parent = find_space(note->space)) parent->freeze();
   } else if (note->kind == Note::Kind::kCopyTable) {
     link.wants_answer = true;
-    link.forking_thread = note->thread;
+    link.wants_table = true;
   } else if (note->kind == Note::Kind::kForked) {
     thaw_parent(link);
   } else if (note->kind == Note::Kind::kHello && !link.space) {
@@ -155,13 +156,7 @@ void Pager::welcome(Id id, Link& link) {
   if (Space* parent = find_space(link.parent); parent != nullptr && !parent->heirs().empty())
     return;
   link.wants_welcome = false;
-  if (!link.is_table_right) {
-    ::dprintf(STDERR_FILENO,
-              "fairfetch: a child ends, since a direct system call changed far memory during its "
-              "fork. Following that takes CAP_SYS_PTRACE\n");
-  }
-  send_note(link.socket,
-            {.kind = link.is_table_right ? Note::Kind::kWelcome : Note::Kind::kFatal, .space = id});
+  send_note(link.socket, {.kind = Note::Kind::kWelcome, .space = id});
 }
 
 void Pager::hang_up(Link& link) {
@@ -173,7 +168,7 @@ void Pager::hang_up(Link& link) {
 void Pager::thaw_parent(Link& child) {
   child.wants_answer = false;
   if (Space* parent = find_space(std::exchange(child.frozen_parent, 0))) {
-    child.is_table_right = parent->thaw(child.table ? &*child.table : nullptr);
+    parent->thaw(child.table ? &*child.table : nullptr);
   }
 }
 
@@ -181,10 +176,10 @@ void Pager::prepare_fork(Link& child) {
   Space* parent = find_space(child.frozen_parent);
   if (parent == nullptr) {
     child = {};
-  } else if (parent->settle()) {
-    if (child.forking_thread != 0) {
+  } else if (parent->write_back().idle()) {
+    if (child.wants_table) {
       child.table = parent->table().fork(paging_.swap);
-      parent->await_fork(*child.table, child.forking_thread, clock_now());
+      parent->await_fork(*child.table);
     }
     child.wants_answer = false;
     send_note(child.socket, {.kind = Note::Kind::kForkReady});

@@ -26,8 +26,8 @@ class Pager {
   void add(FileDescriptor socket);
   // Waits for the next message, and handles it.
   void serve_once() { wait({}, kNever); }
-  // Pages until one of these descriptors can be read, and returns it. Throws if a page can't be
-  // read or stored, and must then be given up.
+  // Pages until one of these descriptors can be read, and returns it. Returns -1 when its last
+  // process goes. Throws if a page can't be read or stored, and must then be given up.
   int serve_until(std::span<const int> descriptors);
   // Ends every process, and any that comes later.
   void give_up();
@@ -47,9 +47,8 @@ class Pager {
     // For a child that is being forked:
     Id frozen_parent = 0;
     Id parent = 0;
-    std::uint32_t forking_thread = 0;  // Zero until it asks for the table.
+    bool wants_table = false;
     bool wants_answer = false;
-    bool is_table_right = true;
     bool wants_welcome = false;
     std::optional<PageTable> table;
   };

@@ -1,13 +1,14 @@
 #include "mapping/run.h"
 
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
-#include <csignal>
+#include <climits>
 #include <filesystem>
 #include <random>
 
-#include "mapping/child.h"
 #include "mapping/evictor.h"
+#include "mapping/launch.h"
 #include "mapping/pager.h"
 #include "mapping/pager_version.h"
 #include "mapping/preloadable.h"
@@ -51,52 +52,74 @@ void admit(const FileDescriptor& listener, Pager& pager, std::size_t most) {
   if (pager.processes() < most) return pager.add(std::move(socket));
   static bool has_said = false;
   if (std::exchange(has_said, true)) return;
-  fmt::print(stderr,
-             "fairfetch: processes beyond {} keep all their memory local: raise ulimit -Hn\n",
-             most);
+  ::dprintf(STDERR_FILENO,
+            "fairfetch: processes beyond %zu keep all their memory local: raise ulimit -Hn\n",
+            most);
+}
+
+// `awaited` watches the program, and later some process that it has left behind.
+void serve(Pager& pager, const FileDescriptor& listener, FileDescriptor awaited,
+           const std::string& name) {
+  const std::size_t most = most_processes();
+  for (bool has_failed = false; awaited.get() >= 0 || pager.processes() != 0;) {
+    try {
+      const int ready = pager.serve_until(std::array{listener.get(), awaited.get()});
+      if (ready == listener.get()) admit(listener, pager, most);
+      if (ready == awaited.get()) awaited = {};
+    } catch (const std::exception& error) {
+      if (std::exchange(has_failed, true)) throw;
+      ::dprintf(STDERR_FILENO, "%s: %s\n", std::string(kLostMemory).c_str(), error.what());
+      pager.give_up();
+    }
+    if (awaited.get() < 0 && pager.processes() == 0) {
+      awaited = watch_any_process_with(fmt::format("{}={}", kPagerVariable, name));
+    }
+  }
+}
+
+// The pager sends the library's path once it is ready. If it ends first, it has said why.
+[[noreturn]] void start_program(const FileDescriptor& pager, const std::string& name,
+                                const std::vector<std::string>& command) {
+  std::array<char, PATH_MAX + 1> library{};
+  if (TEMP_FAILURE_RETRY(::read(pager.get(), library.data(), PATH_MAX)) <= 0) ::_exit(1);
+  ::setenv(kPagerVariable, name.c_str(), 1);
+  add_preload(library.data());
+  ::setenv("TCMALLOC_SKIP_SBRK", "true", 0);  // It then maps its heap, which can go far.
+  if (!fence(kArenaZone) && (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 || !fence(kArenaZone))) {
+    check_system(-1, "far memory needs a seccomp filter, which is refused", FF_DENIED);
+  }
+  become(command);
 }
 
 }  // namespace
 
-RunResult run_in_far_memory(const std::vector<std::string>& command,
-                            const ff_job_options& options) {
+ff_mapping_stats run_in_far_memory(const std::vector<std::string>& command,
+                                   const ff_job_options& options) {
   const Budget budget(options.cache_blocks);
   Userfault::open(Userfault::Scope::kSystemCalls);
   check_preloadable(command.at(0));
   check_address_limit();
-  const std::string library = preload_library();
-
-  Child child;
-  Pager pager(Swap(attach_for_paging(options, budget)), {budget, options.prefetch});
   const std::string name =
       fmt::format("fairfetch-{}-{:x}{}", ::getpid(), std::random_device()(), version_suffix());
+  FileDescriptor program = watch_process(::getpid());
+  check_system(program.get(), "the pager can't watch the program", FF_LIMIT);
+  std::array<int, 2> ready{};  // The pager's end stays open until it ends.
+  check_system(::pipe2(ready.data(), O_CLOEXEC), "can't open a pipe", FF_LIMIT);
+  const FileDescriptor from_pager(ready[0]);
+  if (!detach()) {
+    ::close(ready[1]);
+    start_program(from_pager, name, command);
+  }
+
+  const std::string library = preload_library();
+  Pager pager(Swap(attach_for_paging(options, budget)), {budget, options.prefetch});
   const FileDescriptor listener = pager_socket(name, ::bind);
   check_system(::listen(listener.get(), SOMAXCONN), "can't listen");
-
-  ::setenv(kPagerVariable, name.c_str(), 1);
-  add_preload(library);
-  ::setenv("TCMALLOC_SKIP_SBRK", "true", 0);  // It then maps its heap, which can go far.
-  child.start(command);
-  const std::size_t most = most_processes();
-  bool has_failed = false;
-  while (true) {
-    try {
-      if (pager.serve_until(std::array{listener.get(), child.signals()}) == listener.get()) {
-        admit(listener, pager, most);
-      } else if (!child.on_signal()) {
-        break;
-      }
-    } catch (const std::exception& error) {
-      if (std::exchange(has_failed, true)) throw;
-      fmt::print(stderr, "{}: {}\n", kLostMemory, error.what());
-      pager.give_up();
-    }
-  }
-  // A process that can't end itself is killed.
-  const bool was_killed = has_failed && child.status() == 128 + SIGKILL;
+  check_system(::write(ready[1], library.data(), library.size()), "can't start the program");
+  serve(pager, listener, std::move(program), name);
   ff_mapping_stats stats = pager.stats();
   ff_stats(pager.job(), &stats.job);  // With the agent gone, these stay zero.
-  return {was_killed ? 128 + SIGBUS : child.status(), stats, child.was_interrupted()};
+  return stats;
 }
 
 }  // namespace ff::paging

@@ -14,10 +14,8 @@ Space::Space(Paging& paging, PageTable table, const Note& hello,
              std::vector<FileDescriptor> descriptors)
     : paging_(paging),
       pages_(hello.count),
-      reports_forks_(hello.reports_forks),
       userfault_(std::move(descriptors.at(0)), hello.base),
-      witness_(std::move(descriptors.at(2)), hello.base),
-      annex_(userfault_.place(hello.annex)),
+      brake_(descriptors.size() > 2 ? std::move(descriptors[2]) : FileDescriptor(), hello.base),
       exchange_(map_exchange(size_exchange(descriptors.at(1)))),
       lifeline_(descriptors.size() > 3 ? std::move(descriptors[3]) : FileDescriptor()),
       table_(std::move(table)),
@@ -58,9 +56,7 @@ void Space::set_state(PageIndex index, PageState state) {
 }
 
 bool Space::advance(Nanos now) {
-  bool progress = has_news_ && read_news(now);
-  if (!changes_.empty()) return false;  // The table is behind.
-  if (!vacated_.empty() && !userfault_.is_changing()) vacated_.clear();
+  bool progress = has_news_ && read_news();
   progress |=
       std::erase_if(waiting_, [&](const Fault& fault) { return serve(fault, true, now); }) > 0;
   for (const Fault& fault : faults_) {
@@ -87,9 +83,7 @@ bool Space::idle() const {
 
 void Space::abandon() {
   has_news_ = false;
-  changes_.clear();
   exchange().gate.open();
-  moved_.forget_all();
   heirs_.abandon();
   waiting_.clear();
   late_zeros_ = {};
@@ -99,15 +93,10 @@ void Space::abandon() {
 
 bool Space::serve(const Fault& fault, bool has_waited, Nanos now) {
   if (fault.place == pages_) return answer_doorbell();
-  const bool is_inside = fault.place >= 0 && fault.place < pages_;
-  if (fault.is_protected && !(is_inside && table_.get(fault.page).state == PageState::kEvicting)) {
-    // The program has made a sealed page writable, or else its eviction is over or was cancelled.
-    if (is_inside && !paging_.writable) table_.keep(fault.page);
-    if (!userfault_.protect(fault.place, 1, false)) userfault_.wake(fault.place);
-    return true;
-  }
-  if (!is_inside || moved_.contains(fault.place)) {
-    moved_.fill(fault.place);
+  if (fault.place != fault.page || fault.place > pages_) fail(FF_INVALID, "{}", kMovedUnseen);
+  if (fault.is_protected && table_.get(fault.page).state != PageState::kEvicting) {
+    table_.keep(fault.page);  // The program has made a sealed page writable.
+    if (!userfault_.protect(fault.page, 1, false)) userfault_.wake(fault.page);
     return true;
   }
   switch (table_.get(fault.page).state) {
@@ -170,9 +159,7 @@ std::vector<FillTask> Space::plan_zeros(const FreshRuns::Run& run) {
   const std::int64_t end = std::min<std::int64_t>(lowest + run.pages, pages_);
   for (auto page = std::max<std::int64_t>(lowest, 0); page < end && paging_.room_pages > 0;
        ++page) {
-    if (table_.get(page).state != PageState::kZero || moved_.contains(page) ||
-        lent_.covers(page, 1))
-      continue;
+    if (table_.get(page).state != PageState::kZero || lent_.covers(page, 1)) continue;
     if (fills.empty() || fills.back().first + fills.back().pages != page) {
       fills.emplace_back(blank_fill().as_of_now()).first = page;
     }

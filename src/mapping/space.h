@@ -2,15 +2,12 @@
 #pragma once
 
 #include <list>
-#include <set>
 
 #include "base/memory_map.h"
 #include "mapping/arrivals.h"
 #include "mapping/extents.h"
 #include "mapping/fresh_runs.h"
-#include "mapping/growth.h"
 #include "mapping/heirs.h"
-#include "mapping/moved_pages.h"
 #include "mapping/prefetcher.h"
 #include "mapping/process_view.h"
 #include "mapping/waker.h"
@@ -40,15 +37,12 @@ class Space final : private Residency {
 
   // While frozen the process loses no page, and may map more than its share.
   void freeze() { ++freezes_; }
-  // Returns whether the child's table says what it has inherited.
-  bool thaw(const PageTable* child);
-  // The table is that of a child that this thread is about to make, and lasts until `thaw`.
-  void await_fork(PageTable& child, std::uint32_t thread, Nanos now);
+  void thaw(const PageTable* child);
+  // The table is that of a child that the library is about to make, and lasts until `thaw`.
+  void await_fork(PageTable& child) { fork_ = {.table = &child}; }
   [[nodiscard]] bool frozen() const {
     return freezes_ > 0 || is_gathered_ || exchange().evictor_thread == 0;
   }
-  // Works towards a state that `table` says in full, and returns whether it is there.
-  bool settle() { return write_back_.idle() && moved_.fill_some(); }
   [[nodiscard]] bool has_left() const { return has_left_; }
 
   // The fault descriptor can be read.
@@ -73,15 +67,8 @@ class Space final : private Residency {
   // One that the preloaded library is making.
   struct Fork {
     PageTable* table = nullptr;
-    bool needs_pages = false;  // Some have been moved, which the table can't say.
     bool is_reported = false;
     FileDescriptor child;  // Of that report, which may yet turn out to be another thread's.
-    // Where it won't be reported:
-    bool holds_changes = false;
-    bool is_in_doubt = false;  // What was read last may have come before it or after.
-    std::uint32_t thread = 0;
-    int looks = 0;  // At a change that waits.
-    Nanos next_look = 0;
   };
 
   [[nodiscard]] bool contains(BlockKey key) const override;
@@ -89,19 +76,10 @@ class Space final : private Residency {
   void set_state(PageIndex index, PageState state);
   [[nodiscard]] FillTask blank_fill();
 
-  bool read_news(Nanos now);
-  bool read_during_fork(Nanos now);
-  void let_evictor_go_on();
-  bool act_on_changes();
-  bool has_pages(Place first, Place end, bool only_stored);
-  bool has_overtaken(const Change& move);
-  bool put_first_behind();
+  bool read_news();
   void apply(const Change& change);
-  void follow_mark(PageIndex index, Place to);
-  bool ends_a_move(const Change& change);
   void on_fork(FileDescriptor child);
   void provide_for(FileDescriptor child, PageTable& table);
-  void carry_along(PageIndex index, const Page& page, Place to, MovedPages& owed);
 
   // These return false if the fault must wait.
   bool serve(const Fault& fault, bool has_waited, Nanos now);
@@ -123,18 +101,14 @@ class Space final : private Residency {
 
   Paging& paging_;
   PageIndex pages_;
-  bool reports_forks_;
   Userfault userfault_;
-  Userfault witness_;  // Tells whether the other watches the Annex, and holds forks back.
-  Place annex_;
+  Userfault brake_;
   Waker waker_{userfault_};
   MemoryMap exchange_;
   FileDescriptor lifeline_;
   std::atomic<std::uint32_t> fill_cancellations_ = 0;
   PageTable table_;
-  MovedPages moved_{paging_, userfault_};
-  Growth growth_{userfault_};
-  Heirs heirs_{paging_, witness_};
+  Heirs heirs_{paging_, brake_};
   WriteBack write_back_;
   Arrivals arrivals_;
   ProcessView view_;
@@ -147,12 +121,7 @@ class Space final : private Residency {
   std::vector<PageIndex> to_gather_;
   Extents lent_;  // In pages.
   FreshRuns fresh_runs_;
-  FreshRuns::Run late_zeros_;    // Those that wait for room.
-  std::vector<Change> changes_;  // Read, and not yet acted on.
-  std::set<Place> marked_;       // Moved while the evictor may have had them protected.
-  // Where pages have been moved from, whose unmapping may still be reported.
-  std::vector<std::pair<Place, Place>> vacated_;
-  Extents landed_;  // The addresses that moved pages have now.
+  FreshRuns::Run late_zeros_;  // Those that wait for room.
   Fork fork_;
   std::vector<Fault> faults_;   // New ones.
   std::vector<Fault> waiting_;  // With those, one a thread, but for signals.

@@ -6,7 +6,6 @@
 #include <sys/syscall.h>
 
 #include <array>
-#include <cstring>
 #include <utility>
 
 #include "base/error.h"
@@ -68,6 +67,13 @@ FileDescriptor Userfault::open(Scope scope, Reports reports, bool and_forks) {
   if (and_forks) api.features |= UFFD_FEATURE_EVENT_FORK;
   check_system(::ioctl(descriptor.get(), UFFDIO_API, &api),
                "far memory needs the userfaultfd of Linux 5.18 or later", FF_LIMIT);
+  // A kernel that knows the request goes on to read its argument.
+  if (reports == Reports::kAllChanges &&
+      (::ioctl(descriptor.get(), kMove, nullptr) == 0 || errno != EFAULT)) {
+    fail(FF_LIMIT,
+         "writable far memory needs UFFDIO_MOVE, of Linux 6.8 or later, without which an eviction "
+         "can lose a write: install a newer kernel, such as Debian 12's from bookworm-backports");
+  }
   return descriptor;
 }
 
@@ -88,13 +94,9 @@ Place Userfault::place(std::uintptr_t address) const {
 }
 
 void Userfault::watch(Place first, std::size_t pages) const {
-  check_system(try_watch(first, pages) ? 0 : -1, "can't watch for page faults");
-}
-
-bool Userfault::try_watch(Place first, std::size_t pages) const {
   uffdio_register request{.range = {address(first), pages * kBlockBytes},
                           .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
-  return ::ioctl(descriptor(), UFFDIO_REGISTER, &request) == 0;
+  check_system(::ioctl(descriptor(), UFFDIO_REGISTER, &request), "can't watch for page faults");
 }
 
 bool Userfault::accept_moves(Place first, std::size_t pages) const {
@@ -105,30 +107,19 @@ bool Userfault::accept_moves(Place first, std::size_t pages) const {
 
 void Userfault::unwatch(Place first, std::size_t pages) const {
   uffdio_range range{address(first), pages * kBlockBytes};
-  ::ioctl(descriptor(), UFFDIO_UNREGISTER, &range);
+  if (::ioctl(descriptor(), UFFDIO_UNREGISTER, &range) == 0 || errno != EINVAL || pages < 2) return;
+  unwatch(first, pages / 2);
+  unwatch(first + Place(pages / 2), pages - pages / 2);
 }
 
 // To the end, since faults come first, and none can be served while a change is unread.
 void Userfault::read(std::vector<Fault>& faults, std::vector<Change>& changes) const {
-  while (read_some(kMostMessages, faults, changes)) continue;
+  while (read_some(faults, changes)) continue;
 }
 
-void Userfault::read_faults(std::vector<Fault>& faults, std::vector<Change>& changes) const {
-  while (changes.empty() && has_unread_fault() && read_some(1, faults, changes)) continue;
-}
-
-bool Userfault::has_unread_fault() const {
-  const std::string path = fmt::format("/proc/thread-self/fdinfo/{}", descriptor());
-  const FileDescriptor about(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  std::array<char, 512> text{};
-  check_system(::read(about.get(), text.data(), text.size() - 1), "can't count page faults");
-  return std::strstr(text.data(), "\npending:\t0\n") == nullptr;
-}
-
-bool Userfault::read_some(std::size_t count, std::vector<Fault>& faults,
-                          std::vector<Change>& changes) const {
+bool Userfault::read_some(std::vector<Fault>& faults, std::vector<Change>& changes) const {
   std::array<uffd_msg, kMostMessages> messages;
-  const ssize_t bytes = ::read(descriptor(), messages.data(), count * sizeof(uffd_msg));
+  const ssize_t bytes = ::read(descriptor(), messages.data(), sizeof messages);
   if (bytes < 0 && errno == EMFILE) fail(FF_LIMIT, "the pager has run out of file descriptors");
   if (bytes <= 0) return false;
   for (const uffd_msg& message : std::span(messages).first(bytes / sizeof(uffd_msg))) {
@@ -144,16 +135,14 @@ bool Userfault::read_some(std::size_t count, std::vector<Fault>& faults,
       changes.push_back({.kind = Change::Kind::kForked,
                          .child = FileDescriptor(static_cast<int>(message.arg.fork.ufd))});
     } else if (message.event == UFFD_EVENT_REMAP) {
-      const auto& moved = message.arg.remap;
-      changes.push_back({Change::Kind::kMoved, place(moved.from), place(moved.from + moved.len),
-                         place(moved.to)});
+      fail(FF_INVALID, "{}", kMovedUnseen);  // No fence has kept the program from it.
     } else {
       const bool is_drop = message.event == UFFD_EVENT_REMOVE;
       changes.push_back({is_drop ? Change::Kind::kDropped : Change::Kind::kUnmapped,
                          place(message.arg.remove.start), place(message.arg.remove.end)});
     }
   }
-  return std::cmp_equal(bytes, count * sizeof(uffd_msg));
+  return std::cmp_equal(bytes, sizeof messages);
 }
 
 Filled Userfault::copy(Place first, std::span<const std::byte> data, Then then) const {

@@ -11,7 +11,9 @@
 namespace ff::paging {
 
 using PageIndex = std::uint32_t;  // Counts 4 KB pages from the start of the range.
-using Place = std::int64_t;       // The same, for a page that may have been moved out of it.
+using Place = std::int64_t;       // The same, for a page that may lie outside it.
+
+inline constexpr const char* kMovedUnseen = "the program has moved or grown a mapping by mremap";
 
 constexpr std::size_t round_up(std::size_t size, std::size_t unit) {
   return (size + unit - 1) / unit * unit;
@@ -31,16 +33,13 @@ struct Change {
   enum class Kind : std::uint8_t {
     kDropped,  // They are about to go or, after MADV_FREE, may stay until they are next written.
     kUnmapped,
-    kMoved,
     kForked,
   };
 
   Kind kind = Kind::kDropped;
   Place first = 0;
   Place end = 0;
-  Place to = 0;
-  FileDescriptor child;    // Of kForked. It watches the child's copy of the pages.
-  std::size_t delays = 0;  // How often it has been put behind another.
+  FileDescriptor child;  // Of kForked. It watches the child's copy of the pages.
 };
 
 // What a call that fills missing pages did. It stops at the first page that it can't fill.
@@ -70,7 +69,8 @@ class Userfault {
   enum class Then : std::uint8_t { kWake, kLetSleep };
   enum class Reports : std::uint8_t { kAllChanges, kAllButDrops, kNoChanges };
 
-  // For the calling process. Throws FF_DENIED, saying what would grant the scope.
+  // For the calling process. Throws FF_DENIED, saying what would grant the scope. kAllChanges is
+  // for writable pages, so it throws FF_LIMIT if Linux has no `move`.
   static FileDescriptor open(Scope scope, Reports reports = Reports::kAllChanges,
                              bool and_forks = false);
   // It takes CAP_SYS_PTRACE.
@@ -85,15 +85,12 @@ class Userfault {
 
   // From now on, a thread that touches a missing or protected page waits for it.
   void watch(Place first, std::size_t pages) const;
-  [[nodiscard]] bool try_watch(Place first, std::size_t pages) const;
-  // Lets `move` fill the pages. No thread ever waits for them. EBUSY: another userfaultfd
-  // watches some.
+  // Lets `move` fill the pages. No thread ever waits for them.
   [[nodiscard]] bool accept_moves(Place first, std::size_t pages) const;
+  // It goes on past pages that are not its own.
   void unwatch(Place first, std::size_t pages) const;
-  // Appends the faults and changes that are new. Never waits.
+  // Appends the faults and changes that are new. Never waits. Throws if pages have been moved.
   void read(std::vector<Fault>& faults, std::vector<Change>& changes) const;
-  // Leaves the changes unread, unless a signal ends a fault at the last moment.
-  void read_faults(std::vector<Fault>& faults, std::vector<Change>& changes) const;
 
   // These wake the threads that wait for the pages. They fill nothing while a change is unread, or
   // if the pages or the process have gone, and throw on any other failure.
@@ -109,7 +106,7 @@ class Userfault {
   // These fail with errno set, to EAGAIN while a change is unread.
   // Makes writers of present pages wait, or lets them go on.
   [[nodiscard]] bool protect(Place first, std::size_t pages, bool on) const;
-  // Takes pages away, and returns how many. It needs Linux 6.8, and writable pages of the calling
+  // Takes pages away, and returns how many. It needs writable pages of the calling
   // process. EBUSY: the first is shared with another process, or the kernel keeps hold of it.
   [[nodiscard]] std::size_t move(Place first, std::size_t pages, Place to) const;
 
@@ -118,9 +115,8 @@ class Userfault {
   [[nodiscard]] Place place(std::uintptr_t address) const;
 
  private:
-  // Returns whether there were so many.
-  bool read_some(std::size_t count, std::vector<Fault>& faults, std::vector<Change>& changes) const;
-  [[nodiscard]] bool has_unread_fault() const;
+  // Returns whether there may be more.
+  bool read_some(std::vector<Fault>& faults, std::vector<Change>& changes) const;
 
   FileDescriptor descriptor_;
   std::uintptr_t base_;

@@ -96,36 +96,14 @@ std::pair<std::size_t, std::size_t> WriteBack::locate(PageIndex page) const {
           std::ranges::lower_bound(batch.pages, page) - batch.pages.begin()};
 }
 
-void WriteBack::hand_over_strays(const std::function<void(PageIndex, const PageContent&)>& keep) {
-  for (std::size_t number = 0; number < kBatches; ++number) {
-    const std::vector<PageIndex>& pages = batches_[number].pages;
-    for (std::size_t slot = 0; slot < pages.size(); ++slot) {
-      if (exchange_.slots[number][slot] != Slot::kStray) continue;
-      exchange_.slots[number][slot] = Slot::kCancelled;
-      keep(pages[slot], exchange_.batches[number][slot]);
-    }
-  }
-}
-
 void WriteBack::cancel(PageIndex page) {
   const auto [number, slot] = locate(page);
-  if (exchange_.slots[number][slot].exchange(Slot::kCancelled) == Slot::kTaken) {
-    batches_[number].taken_in_vain[slot] = true;
-  }
+  exchange_.slots[number][slot] = Slot::kCancelled;
 }
 
 const PageContent* WriteBack::taken(PageIndex page) const {
   const auto [number, slot] = locate(page);
   return exchange_.slots[number][slot] == Slot::kTaken ? &exchange_.batches[number][slot] : nullptr;
-}
-
-// The replacement is reported first, and has cancelled the other.
-const PageContent* WriteBack::mistaken(PageIndex moved, PageIndex replaced) const {
-  const auto [number, slot] = locate(replaced);
-  const auto [moved_number, moved_slot] = locate(moved);
-  const bool may_be = moved_number == number && batches_[number].taken_in_vain[slot] &&
-                      exchange_.slots[number][moved_slot] == Slot::kMarked;
-  return may_be ? &exchange_.batches[number][slot] : nullptr;
 }
 
 void WriteBack::abandon() {

@@ -1,8 +1,6 @@
 // Takes pages out of one process, a batch at a time, and stores those that have changed.
 #pragma once
 
-#include <functional>
-
 #include "mapping/exchange.h"
 #include "mapping/page_table.h"
 #include "mapping/paging.h"
@@ -25,15 +23,10 @@ class WriteBack {
   bool advance();
   void on_written(const WriteTask& write);
   // These need the gate closed.
-  // Calls `keep` once for each page that the evictor took in another's place.
-  void hand_over_strays(const std::function<void(PageIndex, const PageContent&)>& keep);
   // For a page that is kEvicting: keeps the evictor from it.
   void cancel(PageIndex page);
   // For one that is kEvicting or kWriting: its bytes, for a moment, if it has been taken.
   [[nodiscard]] const PageContent* taken(PageIndex page) const;
-  // For two that are kEvicting, of which one has been moved over the other: the bytes that the
-  // evictor took from there, if it may have mistaken the one's mark for the other's.
-  [[nodiscard]] const PageContent* mistaken(PageIndex moved, PageIndex replaced) const;
   // The process has gone. Writes that have begun must still end before their blocks are reused.
   void abandon();
 
@@ -43,7 +36,6 @@ class WriteBack {
 
     std::vector<PageIndex> pages;
     std::bitset<kBatchPages> kept;
-    std::bitset<kBatchPages> taken_in_vain;  // Cancelled afterwards.
     std::size_t stored = 0;
     std::size_t writes = 0;  // They read the batch's part of the Exchange until they end.
     bool evicted = false;

@@ -1,9 +1,10 @@
 # Loaded into other people's programs, so it needs only the C library, and is never sanitized.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(fairfetch_preload MODULE ${sources} ../base/packet.cpp
-  ../mapping/annex.cpp ../mapping/areas.cpp ../mapping/evictor.cpp ../mapping/extents.cpp
-  ../mapping/extractor.cpp ../mapping/fingerprint.cpp ../mapping/holds.cpp
-  ../mapping/last_thread.cpp ../mapping/readable.cpp ../mapping/userfault.cpp)
+  ../mapping/areas.cpp ../mapping/evictor.cpp ../mapping/extents.cpp ../mapping/extractor.cpp
+  ../mapping/fence.cpp ../mapping/fingerprint.cpp ../mapping/last_thread.cpp
+  ../mapping/readable.cpp ../mapping/secluded.cpp ../mapping/userfault.cpp)
+target_compile_definitions(fairfetch_preload PRIVATE FF_IN_PRELOAD)
 target_include_directories(fairfetch_preload PRIVATE .. ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(fairfetch_preload PRIVATE fmt::fmt-header-only)
 target_compile_options(fairfetch_preload PRIVATE -fno-sanitize=all -fno-builtin-malloc)

@@ -1,12 +1,10 @@
 #include "preload/arena.h"
 
-#include <linux/mempolicy.h>
 #include <sys/syscall.h>
 
 #include <cstring>
 
 #include "base/no_cancellation.h"
-#include "mapping/holds.h"
 #include "mapping/page_map.h"
 #include "mapping/pager_socket.h"
 #include "mapping/secluded.h"
@@ -19,20 +17,9 @@ constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 constexpr int kRemoveGuard = 103;  // MADV_GUARD_REMOVE, of Linux 6.13.
 constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
-// Tells far memory from what another userfaultfd watches, wherever it is moved.
-constexpr int kOwnMark = MADV_RANDOM;
-
 std::byte* reserve_addresses() {
-  constexpr std::size_t kKept =
-      Arena::kBytes + 2 * kBlockBytes;  // With the doorbell and the brake.
-  void* mapped = next().mmap(secluded_address(Zone::kArenas), kKept + Arena::kMaxAlignment,
-                             PROT_NONE, kAnonymous, -1, 0);
-  if (mapped == MAP_FAILED) fail(FF_LIMIT, "can't reserve 1 TiB of addresses");
-  const auto start = reinterpret_cast<std::uintptr_t>(mapped);
-  const std::size_t lead = round_up(start, Arena::kMaxAlignment) - start;
-  std::byte* base = static_cast<std::byte*>(mapped) + lead;
-  next().munmap(mapped, lead);
-  next().munmap(base + kKept, Arena::kMaxAlignment - lead);
+  // With the doorbell and the brake.
+  std::byte* base = reserve_in(kArenaZone, Arena::kBytes + 2 * kBlockBytes).data();
   check_system(next().mprotect(base + Arena::kBytes, kBlockBytes, PROT_READ), "mprotect");
   return base;
 }
@@ -47,10 +34,10 @@ Arena::Arena(std::string pager_name)
   wiped_in_children_.advise(MADV_WIPEONFORK);
   try {
     connect(pager_socket(pager_name_, ::connect));
-    watch(whole());
+    evictor_->watch(whole());
   } catch (const std::exception&) {
     delete evictor_;
-    next().munmap(base_, whole().size() + kBlockBytes);
+    unmap_directly({base_, whole().size() + kBlockBytes});
     throw;
   }
   is_far_ = true;
@@ -61,11 +48,6 @@ void Arena::connect(FileDescriptor link) {
       new Evictor(std::move(link), whole(),
                   {.transparent = true, .brake = {whole().data() + whole().size(), kBlockBytes}});
   process_ = ::getpid();
-}
-
-void Arena::watch(Pages pages) const {
-  evictor_->watch(pages);
-  advise(pages, kOwnMark);
 }
 
 // Without the lock, since a new thread may have the program's allocator map memory.
@@ -151,7 +133,7 @@ bool Arena::reset(Pages pages) {
     return false;
   }
   if (!is_far_ || reports_forks()) advise(pages, MADV_DOFORK);
-  withheld_.remove(reinterpret_cast<std::uintptr_t>(pages.data()), pages.size());
+  withheld_.remove(offset(pages.data()), pages.size());
   advise(pages, kRemoveGuard);
   // The first fails where there are no protection keys.
   return (is_altered() && next().pkey_mprotect(pages.data(), pages.size(), kReadWrite, 0) == 0) ||
@@ -190,10 +172,9 @@ bool Arena::renew(Pages pages, int protection, int placement) {
     return false;
   }
   if (!is_far_) return true;
-  withheld_.remove(reinterpret_cast<std::uintptr_t>(pages.data()), pages.size());
+  withheld_.remove(offset(pages.data()), pages.size());
   lent_.remove(offset(pages.data()), pages.size());
   evictor_->mark(pages);
-  advise(pages, kOwnMark);
   ask(Request::kWatch, pages);
   ours_.give_back(offset(pages.data()), pages.size());
   return true;
@@ -255,7 +236,7 @@ bool Arena::is_plain(Pages pages) {
     return false;
   auto reached = reinterpret_cast<std::uintptr_t>(pages.data());
   const std::uintptr_t end = reached + pages.size();
-  if (withheld_.overlaps(reached, pages.size())) return false;
+  if (withheld_.overlaps(offset(pages.data()), pages.size())) return false;
   for (const Area& area : read_areas(/*with_flags=*/is_altered())) {
     if (area.start <= reached && reached < area.end && area.is_plain && !area.is_wiped &&
         !area.is_guarded && !(area.is_withheld && reports_forks())) {
@@ -263,18 +244,6 @@ bool Arena::is_plain(Pages pages) {
     }
   }
   return reached >= end && !is_locked(pages);
-}
-
-// A seal refuses even an mremap that changes nothing.
-bool Arena::has_ties(Pages pages) {
-  const NoCancellation no_cancellation;
-  Holds holds;
-  holds.open(/*has_own_descriptors=*/false);
-  int policy = MPOL_DEFAULT;
-  ::syscall(SYS_get_mempolicy, &policy, nullptr, 0L, pages.data(), long{MPOL_F_ADDR});
-  return holds.has_pinned_pages() || holds.has_ring() || policy != MPOL_DEFAULT ||
-         (::syscall(SYS_mremap, pages.data(), kBlockBytes, kBlockBytes, 0L) == -1 &&
-          errno == EPERM);
 }
 
 // ---- For what can't be done on far memory ----
@@ -289,14 +258,22 @@ void Arena::keep(const void* start, std::size_t size) {
   }
 }
 
+// The kernel has every page afterwards, so the pager need not follow what becomes of them.
+void Arena::make_ordinary(Pages pages) {
+  const int saved = errno;
+  for (const Pages part : parts_in(ours_, pages)) {
+    ask(Request::kLend, part);
+    ours_.remove(offset(part.data()), part.size());
+    free_.remove(offset(part.data()), part.size());
+    if (!reports_forks()) let_children_have(part);
+  }
+  errno = saved;
+}
+
 void Arena::lend(Pages pages) {
   const Lock lock(mutex_);
   if (!is_far_) return;
-  ask(Request::kLend, pages);
-  if (ours_.covers(offset(pages.data()), pages.size())) {
-    for (const int advice : {MADV_DOFORK, MADV_NORMAL}) advise(pages, advice);
-  }
-  ours_.remove(offset(pages.data()), pages.size());
+  make_ordinary(pages);
   lent_.give_back(offset(pages.data()), pages.size());
 }
 

@@ -35,6 +35,8 @@ class Arena {
   }
   [[nodiscard]] bool contains(const void* address) const { return offset(address) < kBytes; }
   [[nodiscard]] std::byte* address(std::size_t offset) const { return base_ + offset; }
+  // The part that lies in the arena.
+  [[nodiscard]] Pages inside(Pages pages) const;
   // Empty unless the range is one that the kernel would take, and lies in the arena.
   [[nodiscard]] Pages pages_at(void* start, std::size_t size) const;
   [[nodiscard]] pid_t evictor_thread() const {
@@ -43,6 +45,8 @@ class Arena {
   // False in the child of a vfork, which shares this memory and has no evictor of its own.
   [[nodiscard]] bool is_own_process() const { return ::getpid() == process_; }
   [[nodiscard]] bool reports_forks() const { return evictor_->reports_forks(); }
+  // Besides the evictor. False if /proc can't tell.
+  [[nodiscard]] bool has_one_thread() const;
   // As in Exchange.
   [[nodiscard]] std::uint32_t epoch() const {
     return is_far_ ? evictor_->exchange().epoch.load() : 0;
@@ -71,26 +75,20 @@ class Arena {
   std::byte* map(std::size_t size, int protection);
   bool map_if_free(Pages pages, int protection);
   bool map_over(Pages pages, int protection);
-  // Lets a mapping grow where it is, into addresses that the arena has to spare.
-  bool grow(Pages old, std::size_t size);
   bool is_ours(Pages pages);
   // Whether some are far, and all are private, readable and writable, with no lock or advice that a
   // copy would lack.
   bool is_plain(Pages pages);
-  // Whether the kernel may know these pages by more than their bytes: it holds some page of the
-  // process, or they are sealed or have a memory policy.
-  static bool has_ties(Pages pages);
 
   // ---- For the program's own changes ----
   // Linux reports a change after making it, so two that overlap in time can be reported in the
   // wrong order, and one beside a fork can miss the child. These make the system call under the
   // lock, and return its result. The pages may lie anywhere.
   using Call = std::function<long()>;
-  // Whether far pages may be among them.
-  bool may_be_far(Pages pages);
   long unmap(Pages pages, const Call& call);
   // The call puts a mapping of another kind there.
   long replace(Pages pages, const Call& call);
+  // Far pages that would move become ordinary memory first.
   long remap(Pages old, std::size_t size, int flags, void* target);
   // For advice that drops pages, or that concerns a fork.
   long give_advice(Pages pages, int advice);
@@ -99,7 +97,7 @@ class Arena {
   // ---- For what can't be done on far memory ----
   // The pages around these bytes stay once they have been touched.
   void keep(const void* start, std::size_t size);
-  // Makes them ordinary memory.
+  // Makes them ordinary memory, for another userfaultfd.
   void lend(Pages pages);
   // Makes everything ordinary memory, ends the evictor and frees the unused addresses.
   void leave();
@@ -126,13 +124,13 @@ class Arena {
     explicit Fork(std::mutex& mutex) : lock(mutex) {}
 
     Lock lock;
+    bool is_alone = false;
     std::vector<Area> areas;            // The far ones.
     FileDescriptor child_link;          // None if the child leaves far memory.
     std::vector<FileDescriptor> spare;  // Room for the child's descriptors.
   };
 
   void connect(FileDescriptor link);
-  void watch(Pages pages) const;
   void watch_inherited(const Area& area, Extents& gaps) const;
   bool open_up(std::size_t start, std::size_t size);
   bool renew(Pages pages, int protection, int placement);
@@ -143,14 +141,16 @@ class Arena {
   void give_up(Pages pages);
   void note_hole(Pages pages);
   void note_move(Pages from, Pages to);
-  void note_withheld(Pages pages);
-  // The part that lies in the arena.
-  [[nodiscard]] Pages inside(Pages pages) const;
+  bool grow(Pages old, std::size_t size);
+  void make_ordinary(Pages pages);
   void ask(Request request, Pages pages = {});
   void become_local();
   void prepare_far_child(void (*bring_back)());
   [[nodiscard]] std::vector<Area> far_areas() const;
-  void advise_far_areas(const std::vector<Area>& areas, int advice) const;
+  [[nodiscard]] std::vector<Pages> parts_in(const Extents& ranges, Pages pages) const;
+  [[nodiscard]] long allow_forks_beside_ours(Pages pages) const;
+  void let_children_have(Pages pages) const;
+  [[nodiscard]] std::vector<Pages> far_parts(const std::vector<Area>& areas) const;
   void unguard(const std::vector<Area>& areas) const;
   [[nodiscard]] Pages whole() const { return {base_, kBytes + kBlockBytes}; }
   [[nodiscard]] Pages around(const void* start, std::size_t size) const;
@@ -165,11 +165,9 @@ class Arena {
   Extents ours_{kBytes};  // Those, and what has been handed out.
   Extents holes_;         // Unmapped when last seen.
   Extents lent_;          // To another userfaultfd.
-  Extents moved_out_;     // Where far pages have been moved to outside the arena, by address.
-  // What the program has advised MADV_DONTFORK, by address. Where forks aren't reported, all far
+  // What the program has advised MADV_DONTFORK. Where forks aren't reported, all far
   // memory has that advice.
   Extents withheld_;
-  std::atomic<bool> has_moved_out_ = false;
   std::atomic<bool> is_altered_ = false;
   Pages last_kept_;
   Evictor* evictor_ = nullptr;  // Never destroyed. A child abandons its parent's.

@@ -19,11 +19,15 @@ Arena::Pages Arena::inside(Pages pages) const {
   return {address(first - base), end - first};
 }
 
-bool Arena::may_be_far(Pages pages) {
-  if (!inside(pages).empty()) return true;
-  if (!has_moved_out_) return false;
-  const Lock lock(mutex_);
-  return moved_out_.overlaps(start_of(pages), pages.size());
+std::vector<Arena::Pages> Arena::parts_in(const Extents& ranges, Pages pages) const {
+  const Pages part = inside(pages);
+  std::vector<Pages> parts;
+  for (const auto& [start, end] : ranges.ranges()) {
+    const std::size_t first = std::max(start, offset(part.data()));
+    const std::size_t last = std::min(end, offset(part.data()) + part.size());
+    if (first < last) parts.emplace_back(address(first), last - first);
+  }
+  return parts;
 }
 
 bool Arena::is_lent(Pages pages) const {
@@ -45,10 +49,8 @@ long Arena::change(Lock& lock, Pages replaced, Pages others, const Call& call) {
 }
 
 void Arena::give_up(Pages pages) {
-  moved_out_.remove(start_of(pages), pages.size());
-  withheld_.remove(start_of(pages), pages.size());
   const Pages part = inside(pages);
-  for (Extents* each : {&free_, &ours_, &holes_, &lent_}) {
+  for (Extents* each : {&free_, &ours_, &holes_, &lent_, &withheld_}) {
     each->remove(offset(part.data()), part.size());
   }
 }
@@ -59,35 +61,18 @@ void Arena::note_hole(Pages pages) {
   holes_.give_back(offset(part.data()), part.size());
 }
 
-// A mapping stays what it is wherever it goes.
+// A mapping stays what it is, where it grows and wherever it goes.
 void Arena::note_move(Pages from, Pages to) {
-  const bool was_lent = is_lent(from);
-  const bool was_ours = moved_out_.overlaps(start_of(from), from.size()) ||
-                        ours_.overlaps(offset(inside(from).data()), inside(from).size());
-  const bool was_withheld = withheld_.covers(start_of(from), from.size());
+  const Pages old = inside(from);
+  const Pages now = inside(to);
+  std::vector<Extents*> kinds{&ours_, &lent_, &withheld_};
+  std::erase_if(kinds, [&](Extents* kind) {
+    const std::size_t start = offset(old.data());
+    return kind == &withheld_ ? !kind->covers(start, old.size())
+                              : !kind->overlaps(start, old.size());
+  });
   give_up(to);
-  const Pages part = inside(to);
-  if (was_lent) {
-    lent_.give_back(offset(part.data()), part.size());
-  } else if (was_ours) {
-    ours_.give_back(offset(part.data()), part.size());
-    if (part.size() != to.size()) {
-      moved_out_.give_back(start_of(to), to.size());
-      has_moved_out_ = true;
-    }
-  }
-  if (was_withheld) note_withheld(to);
-}
-
-// Only where far pages may be, since no later change to the others is seen.
-void Arena::note_withheld(Pages pages) {
-  const Pages part = inside(pages);
-  withheld_.give_back(start_of(part), part.size());
-  for (const auto& [start, end] : moved_out_.ranges()) {
-    const std::uintptr_t first = std::max(start, start_of(pages));
-    const std::uintptr_t last = std::min(end, start_of(pages) + pages.size());
-    if (first < last) withheld_.give_back(first, last - first);
-  }
+  for (Extents* kind : kinds) kind->give_back(offset(now.data()), now.size());
 }
 
 long Arena::unmap(Pages pages, const Call& call) {
@@ -114,7 +99,14 @@ long Arena::remap(Pages old, std::size_t size, int flags, void* target) {
   };
   const Pages replaced = (flags & MREMAP_FIXED) != 0 ? pages_from(target) : Pages();
   if (!replaced.empty()) note_altered();
+  const bool grows = size > old.size();
   Lock lock(mutex_);
+  if (grows && (flags & ~MREMAP_MAYMOVE) == 0 && grow(old, size)) {
+    return reinterpret_cast<long>(old.data());
+  }
+  if (is_far_ && (flags & MREMAP_MAYMOVE) != 0 && (grows || flags != MREMAP_MAYMOVE)) {
+    make_ordinary(old);
+  }
   const long result = change(lock, replaced, old, [&] {
     return ::syscall(SYS_mremap, old.data(), old.size(), size, long{flags}, target);
   });
@@ -126,12 +118,13 @@ long Arena::remap(Pages old, std::size_t size, int flags, void* target) {
   return result;
 }
 
-// The kernel does it, so that it stays one mapping, with its locks and advice.
+// Into addresses that the arena has to spare. The kernel does it, so that it stays one mapping,
+// with its locks and advice.
 bool Arena::grow(Pages old, std::size_t size) {
   const Pages added = pages_at(old.data() + old.size(), size - old.size());
-  const Lock lock(mutex_);
   const std::size_t start = offset(added.data());
-  if (!is_far_ || added.empty() || !ours_.covers(offset(old.data()), old.size())) return false;
+  if (!is_far_ || old.empty() || added.empty() || !ours_.covers(offset(old.data()), old.size()))
+    return false;
   if (free_.covers(start, added.size())) {
     if (::syscall(SYS_munmap, added.data(), added.size()) != 0) return false;
     note_hole(added);
@@ -142,15 +135,31 @@ bool Arena::grow(Pages old, std::size_t size) {
   return true;
 }
 
+// Far pages keep MADV_DONTFORK, or the child of a fork that nobody sees would read zeros.
+long Arena::allow_forks_beside_ours(Pages pages) const {
+  std::vector<Pages> skipped = parts_in(ours_, pages);
+  skipped.emplace_back(pages.last(0));
+  bool is_taken = true;
+  std::byte* next = pages.data();
+  for (const Pages part : skipped) {
+    is_taken &= advise({next, part.data()}, MADV_DOFORK);
+    next = part.data() + part.size();
+  }
+  return is_taken ? 0 : -1;
+}
+
 long Arena::give_advice(Pages pages, int advice) {
   Lock lock(mutex_);
   const bool are_ours = contains(pages.data()) && ours_.covers(offset(pages.data()), pages.size());
-  if (advice == MADV_DOFORK) withheld_.remove(start_of(pages), pages.size());
-  if (advice == MADV_DOFORK && are_ours && !reports_forks()) return 0;
+  const Pages part = inside(pages);
+  if (advice == MADV_DOFORK) withheld_.remove(offset(part.data()), part.size());
+  if (advice == MADV_DOFORK && !reports_forks()) return allow_forks_beside_ours(pages);
   // Freed pages would stay, and the pager would no longer count them.
   const int given = advice == MADV_FREE && are_ours ? MADV_DONTNEED : advice;
   const long result = change(lock, {}, pages, [&] { return advise(pages, given) ? 0 : -1; });
-  if (advice == MADV_DONTFORK && result == 0 && !reports_forks()) note_withheld(pages);
+  if (advice == MADV_DONTFORK && result == 0 && !reports_forks()) {
+    withheld_.give_back(offset(part.data()), part.size());
+  }
   return result;
 }
 

@@ -1,6 +1,7 @@
 // The part of Arena that carries far memory across a fork.
+#include <sys/stat.h>
+
 #include "mapping/pager_socket.h"
-#include "mapping/secluded.h"
 #include "preload/arena.h"
 
 namespace ff::paging {
@@ -18,46 +19,49 @@ std::vector<FileDescriptor> hold_closed_streams() {
 
 }  // namespace
 
-// Empty if /proc can't be read. Those that were moved out of the arena unseen still have the mark,
-// which a program may give to a mapping too.
+bool Arena::has_one_thread() const {
+  constexpr nlink_t kOtherLinks = 2;
+  struct stat threads {};
+  const nlink_t evictors = is_far_ ? 1 : 0;
+  return ::stat("/proc/self/task", &threads) == 0 && threads.st_nlink == kOtherLinks + evictors + 1;
+}
+
+// With the doorbell. Empty if /proc can't be read.
 std::vector<Area> Arena::far_areas() const {
   std::vector<Area> areas = read_areas(/*with_flags=*/true);
   std::erase_if(areas, [&](const Area& area) {
-    const Pages pages = area.pages();
-    if (!area.is_watched || is_lent(pages)) return true;
-    return inside(pages).empty() && !moved_out_.overlaps(area.start, pages.size()) &&
-           (!area.is_random || is_among_mappings(area.start));
+    return !area.is_watched || offset(area.pages().data()) > kBytes || is_lent(area.pages());
   });
   return areas;
 }
 
 // Without their list, it goes by what the library has seen.
-void Arena::advise_far_areas(const std::vector<Area>& areas, int advice) const {
-  for (const Area& area : areas) advise(area.pages(), advice);
-  if (!areas.empty()) return;
-  for (const auto& [start, end] : ours_.ranges()) advise({address(start), end - start}, advice);
-  for (const auto& [start, end] : moved_out_.ranges()) advise(Area{start, end}.pages(), advice);
+std::vector<Arena::Pages> Arena::far_parts(const std::vector<Area>& areas) const {
+  if (areas.empty()) return parts_in(ours_, whole());
+  std::vector<Pages> parts(areas.size());
+  std::ranges::transform(areas, parts.begin(), &Area::pages);
+  return parts;
+}
+
+// What the program has withheld stays so.
+void Arena::let_children_have(Pages pages) const {
+  advise(pages, MADV_DOFORK);
+  for (const Pages part : parts_in(withheld_, pages)) advise(part, MADV_DONTFORK);
 }
 
 void Arena::unguard(const std::vector<Area>& areas) const {
   if (reports_forks()) return;
-  if (areas.empty()) advise(whole(), MADV_DOFORK);
-  advise_far_areas(areas, MADV_DOFORK);
-  for (const auto& [start, end] : withheld_.ranges()) {
-    if (areas.empty()) advise(Area{start, end}.pages(), MADV_DONTFORK);
-    // An unseen call may have put an ordinary mapping there since.
-    for (const Area& area : areas) {
-      const Area both{std::max(start, area.start), std::min(end, area.end)};
-      if (both.start < both.end) advise(both.pages(), MADV_DONTFORK);
-    }
-  }
+  for (const Pages part : far_parts(areas)) let_children_have(part);
 }
 
+// Where forks aren't reported, another thread could fork or drop pages unseen while children may
+// have the memory. So every page is brought back, and the kernel alone decides what a child gets.
 void Arena::before_fork(void (*bring_back)()) {
   auto fork = std::make_unique<Fork>(mutex_);
   fork_ = std::move(fork);
   if (!is_far_) return;
-  if (bring_back != nullptr) prepare_far_child(bring_back);
+  fork_->is_alone = has_one_thread();
+  if (bring_back != nullptr && (reports_forks() || fork_->is_alone)) prepare_far_child(bring_back);
   fork_->areas = far_areas();
   if (fork_->areas.empty()) fork_->child_link = {};
   if (fork_->child_link.get() < 0) ask(Request::kGather, whole());
@@ -89,7 +93,9 @@ void Arena::touch(const void* start, std::size_t size) const {
 void Arena::after_fork_in_parent() {
   const std::unique_ptr<Fork> fork = std::move(fork_);
   if (!is_far_) return;
-  if (!reports_forks()) advise_far_areas(fork->areas, MADV_DONTFORK);
+  if (!reports_forks()) {
+    for (const Pages part : far_parts(fork->areas)) advise(part, MADV_DONTFORK);
+  }
   if (fork->child_link.get() < 0) return ask(Request::kResume);
   send_note(fork->child_link, {.kind = Note::Kind::kForked});
 }
@@ -97,17 +103,17 @@ void Arena::after_fork_in_parent() {
 // The parent may have withheld some of it. Another thread may have unmapped or replaced some by a
 // call that nobody saw.
 void Arena::watch_inherited(const Area& area, Extents& gaps) const try {
-  watch(area.pages());
+  evictor_->watch(area.pages());
 } catch (const Error&) {
   const std::vector<Area> present = read_areas(/*with_flags=*/false);
   if (present.empty()) throw;
-  gaps.give_back(area.start, area.end - area.start);
+  gaps.give_back(offset(area.pages().data()), area.end - area.start);
   for (Area part : present) {
     part.start = std::max(part.start, area.start);
     part.end = std::min(part.end, area.end);
     if (part.start >= part.end || !part.is_anonymous) continue;
-    watch(part.pages());
-    gaps.remove(part.start, part.end - part.start);
+    evictor_->watch(part.pages());
+    gaps.remove(offset(part.pages().data()), part.end - part.start);
   }
 }
 
@@ -121,19 +127,15 @@ void Arena::after_fork_in_child() {
   // It is not far yet, so the replacements leave the new evictor's calls alone.
   try {
     connect(std::move(fork->child_link));
-    const auto base = reinterpret_cast<std::uintptr_t>(base_);
     Extents gaps = withheld_;
-    for (Area area : fork->areas) {
-      area.start = std::max(area.start, base);
-      area.end = std::min(area.end, base + whole().size());
-      if (area.start >= area.end) continue;
-      watch_inherited(area, gaps);
+    for (const Area& area : fork->areas) watch_inherited(area, gaps);
+    // Another thread may have given that advice since the parent looked.
+    for (const Area& area : fork->is_alone ? fork->areas : far_areas()) {
       if (area.is_wiped) advise(area.pages(), MADV_DONTNEED);
     }
-    for (const auto& [start, end] : gaps.ranges()) {
-      const Pages gap = Area{start, end}.pages();
+    for (const Pages gap : parts_in(gaps, whole())) {
       give_up(gap);
-      if (!inside(gap).empty()) ask(Request::kForget, inside(gap));
+      ask(Request::kForget, gap);
     }
   } catch (const std::exception& error) {
     die_of_lost_memory(error.what());

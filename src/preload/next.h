@@ -50,15 +50,11 @@ struct Next {
   FF_NEXT(freopen);
   FF_NEXT(fcntl);
   FF_NEXT(ioctl);
-  FF_NEXT(vmsplice);
   FF_NEXT(syscall);
   FF_NEXT(__register_atfork);
   FF_NEXT(fork);
   FF_NEXT(_Fork);
   FF_NEXT(clone);
-  FF_NEXT(kill);
-  FF_NEXT(killpg);
-  FF_NEXT(tcsetpgrp);
   FF_NEXT(prlimit);
   FF_NEXT(setuid);
   FF_NEXT(seteuid);

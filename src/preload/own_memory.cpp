@@ -55,7 +55,7 @@ constinit std::array<FreeList, std::countr_zero(kChunkBytes)> free_lists;
 FreeList& list_for(std::size_t size) { return free_lists[std::countr_zero(size)]; }
 
 // Not where Linux would put it, which may be a hole that the program has made and will map over.
-// These addresses lie between the Annex's and the program's file.
+// These addresses lie just below the program's file, where sanitizers allow them.
 std::uintptr_t next_address(std::size_t size) {
   constexpr std::uintptr_t kZone = (std::uintptr_t{85} << 40) + (std::uintptr_t{257} << 30);
   constexpr std::size_t kZoneBytes = std::size_t{64} << 30;

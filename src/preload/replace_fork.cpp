@@ -1,8 +1,6 @@
 // Carries far memory across fork, and across the ways to copy a process that run no handlers.
 #include "preload/replace_fork.h"
 
-#include <sys/stat.h>
-
 #include <cstdarg>
 #include <cstdio>
 
@@ -42,13 +40,6 @@ std::atomic<std::size_t> handler_list_bytes = 0;
 char* takes_no_locks = nullptr;
 // The program has one thread, and that is in `fork`.
 [[gnu::tls_model("initial-exec")]] thread_local bool forks_alone = false;
-
-bool has_one_thread() {
-  constexpr nlink_t kOtherLinks = 2;
-  struct stat threads {};
-  const nlink_t evictors = far->arena.is_far() ? 1 : 0;
-  return ::stat("/proc/self/task", &threads) == 0 && threads.st_nlink == kOtherLinks + evictors + 1;
-}
 
 // A program with one thread may fork in a signal handler, since its fork then takes no lock that
 // the interrupted call could hold. The evictor must not change that, and it uses none of those
@@ -207,7 +198,7 @@ FF_REPLACE int pthread_key_create(pthread_key_t* key, void (*destructor)(void*))
 }
 
 FF_REPLACE pid_t fork() noexcept {
-  return takes_no_locks != nullptr && has_one_thread() ? fork_as_alone() : next().fork();
+  return takes_no_locks != nullptr && far->arena.has_one_thread() ? fork_as_alone() : next().fork();
 }
 
 FF_REPLACE pid_t _Fork() noexcept { return static_cast<pid_t>(copy_process(next()._Fork)); }

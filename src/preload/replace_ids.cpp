@@ -1,9 +1,7 @@
 // The C library repeats a change of user or group in every thread, and aborts if the results
 // differ. A program that has changed its own thread's rights knows nothing of the evictor's, so
 // that thread ends first.
-#include <linux/capability.h>
-#include <sys/syscall.h>
-
+#include "mapping/rights.h"
 #include "preload/far.h"
 
 namespace ff::paging {
@@ -21,20 +19,12 @@ Ids own_ids() {
   return ids;
 }
 
-// Of the calling thread, if it is 0.
-std::uint32_t rights_to_change_ids(pid_t thread) {
-  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, thread};
-  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
-  ::syscall(SYS_capget, &header, sets.data());
-  return sets[0].effective & (CAP_TO_MASK(CAP_SETUID) | CAP_TO_MASK(CAP_SETGID));
-}
-
 template <typename Function, typename... Words>
 int change_ids(Function* function, Words... words) {
   if (Arena* arena = far_arena();
       arena != nullptr &&
-      (own_ids() != evictors_ids ||
-       rights_to_change_ids(0) != rights_to_change_ids(arena->evictor_thread()))) {
+      (own_ids() != evictors_ids || rights_to_change_ids(0).effective !=
+                                        rights_to_change_ids(arena->evictor_thread()).effective)) {
     arena->leave();
   }
   const int result = function(words...);

@@ -92,12 +92,10 @@ std::optional<long> advise_far(Arena& arena, Arena::Pages pages, int advice) {
       return arena.give_advice(pages, advice);
     case MADV_DOFORK:
       return arena.give_advice(pages, advice);
-    case MADV_NORMAL:  // These would undo the marks of far memory.
-    case MADV_SEQUENTIAL:
-    case MADV_HUGEPAGE:
+    case MADV_HUGEPAGE:  // Far memory moves a page at a time.
       if (arena.contains(pages.data()) && arena.is_ours(pages)) return 0;
       break;
-    default:
+    default:  // The fence refuses it unless the pager can follow it.
       break;
   }
   return std::nullopt;
@@ -105,7 +103,7 @@ std::optional<long> advise_far(Arena& arena, Arena::Pages pages, int advice) {
 
 // For pages that are about to be changed.
 bool is_far(Arena& arena, Arena::Pages pages) {
-  if (arena.is_far()) return arena.may_be_far(pages);
+  if (arena.is_far()) return !arena.inside(pages).empty();
   if (arena.contains(pages.data())) arena.note_altered();  // The heap is still in use.
   return false;
 }
@@ -144,20 +142,6 @@ int unmap(void* start, std::size_t size) {
   return result ? static_cast<int>(*result) : next().munmap(start, size);
 }
 
-// What the kernel moves stays local. Null if it must.
-void* grow_far(Arena::Pages old, std::size_t size, int flags) {
-  if (old.empty() || size <= old.size() || size > Arena::kBytes || (flags & ~MREMAP_MAYMOVE) != 0) {
-    return nullptr;
-  }
-  if (far->arena.grow(old, size)) return old.data();
-  if (flags != MREMAP_MAYMOVE || !far->arena.is_plain(old) || Arena::has_ties(old)) return nullptr;
-  void* moved = far->arena.map(round_up(size, kBlockBytes), kReadWrite);
-  if (moved == nullptr) return nullptr;
-  far->arena.copy(old, static_cast<std::byte*>(moved));
-  unmap(old.data(), old.size());
-  return moved;
-}
-
 // This one makes no new far memory either.
 void* map_locally(void* start, std::size_t size, int protection, int flags, int file,
                   off_t offset) {
@@ -168,7 +152,6 @@ void* map_locally(void* start, std::size_t size, int protection, int flags, int 
 }
 
 void* remap(void* start, std::size_t old_size, std::size_t size, int flags, void* target) {
-  if (void* grown = grow_far(pages_at(start, old_size), size, flags)) return grown;
   if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) target = nullptr;
   const std::optional<long> result =
       change_mappings(SYS_mremap, arguments(start, old_size, size, flags, target));
@@ -185,17 +168,13 @@ void note_protection(void* start) {
   if (far != nullptr && far->arena.contains(start)) far->arena.note_altered();
 }
 
-}  // namespace
-
-std::optional<long> change_mappings(long call, const Arguments& words) {
-  if (far == nullptr) return std::nullopt;
-  Arena& arena = far->arena;
+// Gives the call's result if it concerned far memory.
+std::optional<long> change_far(Arena& arena, long call, const Arguments& words,
+                               Arena::Pages pages) {
   const auto make = [&] {
     return ::syscall(call, words[0], words[1], words[2], words[3], words[4], words[5]);
   };
   const auto number = [&](std::size_t index) { return static_cast<int>(words[index]); };
-  const Arena::Pages pages = call == SYS_shmat ? replaced_by_segment(number(0), words[1], number(2))
-                                               : range(words[0], words[1]);
   switch (call) {
     case SYS_munmap:
       if (is_far(arena, pages)) return arena.unmap(pages, make);
@@ -214,8 +193,11 @@ std::optional<long> change_mappings(long call, const Arguments& words) {
     case SYS_process_madvise:
       if (arena.is_far() && number(3) == kInstallGuard) {
         arena.note_altered();
-        arena.apart_from_forks([&] {
-          return ::syscall(call, words[0], words[1], words[2], long{MADV_DONTNEED}, words[4]);
+        // Linux may be too old, or a mapping's fence may refuse it.
+        if (own_call(call, words[0], words[1], 0, words[3], words[4]) != 0) return -1;
+        return arena.apart_from_forks([&] {
+          own_call(call, words[0], words[1], words[2], MADV_DONTNEED, words[4]);
+          return make();
         });
       }
       if (arena.is_far() && drops(number(3))) return arena.apart_from_forks(make);
@@ -228,6 +210,37 @@ std::optional<long> change_mappings(long call, const Arguments& words) {
       break;
   }
   return std::nullopt;
+}
+
+// The fence knows only addresses, so it would also refuse calls on ordinary memory in its zone.
+bool passes_fence(long call, const Arguments& words, Arena::Pages pages) {
+  const bool has_far = far_arena() != nullptr;
+  switch (call) {
+    case SYS_madvise:
+      return kArenaZone.overlaps(pages) && !(has_far && is_far(far->arena, pages));
+    case SYS_mremap:
+      return kArenaZone.overlaps(pages) ||
+             ((words[3] & MREMAP_FIXED) != 0 && kArenaZone.overlaps(range(words[4], words[2])));
+    case SYS_process_madvise:
+      return !has_far;
+    default:
+      return call == SYS_shmat;
+  }
+}
+
+}  // namespace
+
+std::optional<long> change_mappings(long call, const Arguments& words) {
+  const Arena::Pages pages =
+      call == SYS_shmat
+          ? replaced_by_segment(static_cast<int>(words[0]), words[1], static_cast<int>(words[2]))
+          : range(words[0], words[1]);
+  if (far != nullptr) {
+    if (const std::optional<long> result = change_far(far->arena, call, words, pages))
+      return result;
+  }
+  if (!passes_fence(call, words, pages)) return std::nullopt;
+  return own_call(call, words[0], words[1], words[2], words[3], words[4]);
 }
 
 // Where another library replaces one too, it may yet look for the C library's.
@@ -274,12 +287,13 @@ FF_REPLACE ssize_t process_madvise(int process, const iovec* ranges, std::size_t
                                    unsigned flags) noexcept {
   const std::optional<long> result =
       change_mappings(SYS_process_madvise, arguments(process, ranges, count, advice, flags));
-  return result ? *result : ::syscall(SYS_process_madvise, process, ranges, count, advice, flags);
+  return result ? *result
+                : next().syscall(SYS_process_madvise, process, ranges, count, advice, flags);
 }
 
 FF_REPLACE void* shmat(int segment, const void* start, int flags) noexcept {
-  const std::optional<long> result = change_mappings(SYS_shmat, arguments(segment, start, flags));
-  return reinterpret_cast<void*>(result ? *result : ::syscall(SYS_shmat, segment, start, flags));
+  return reinterpret_cast<void*>(
+      change_mappings(SYS_shmat, arguments(segment, start, flags)).value_or(-1));
 }
 
 FF_REPLACE int mprotect(void* start, std::size_t size, int protection) noexcept {

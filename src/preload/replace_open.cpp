@@ -1,5 +1,6 @@
-// Turns O_DIRECT into ordinary I/O. A device writes straight to a page's frame, unseen by
-// userfaultfd, so before Linux 6.8 what it read into a page that was being evicted would be lost.
+// Turns O_DIRECT into ordinary I/O. Linux refuses to move a page that it has pinned for a direct
+// read, but some file systems, such as NFS, only count a reference. What one of them read into a
+// page that was being evicted would be lost.
 #undef _FORTIFY_SOURCE  // It would define these functions inline.
 #include "preload/replace_open.h"
 

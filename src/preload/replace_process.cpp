@@ -77,6 +77,7 @@ void keep_spliced(int pipe, const iovec* parts, std::size_t count) {
 }
 
 long make(long call, const Arguments& words) noexcept {
+  if (call == SYS_vmsplice) return own_call(call, words[0], words[1], words[2], words[3]);
   return next().syscall(call, words[0], words[1], words[2], words[3], words[4], words[5]);
 }
 
@@ -117,13 +118,14 @@ Arguments arguments_in(va_list rest) noexcept {
 
 }  // namespace
 
-// The linker sends this library's own calls here.
+// The linker sends this library's own calls here, and they pass the fence.
 extern "C" long __wrap_syscall(long call, ...) noexcept {
   va_list rest;
   va_start(rest, call);
   const Arguments words = arguments_in(rest);
   va_end(rest);
-  return make(call, words);
+  if (call == SYS_mmap || call == SYS_futex) return make(call, words);  // These take six.
+  return own_call(call, words[0], words[1], words[2], words[3], words[4]);
 }
 
 FF_REPLACE int unshare(int flags) noexcept {
@@ -176,7 +178,11 @@ FF_REPLACE int setrlimit64(__rlimit_resource_t resource, const rlimit64* limit) 
 
 FF_REPLACE ssize_t vmsplice(int pipe, const iovec* parts, std::size_t count, unsigned flags) {
   if (far_arena() != nullptr) keep_spliced(pipe, parts, count);
-  return next().vmsplice(pipe, parts, count, flags);
+  int type = 0;                                                 // It is a point of cancellation.
+  ::pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &type);  // NOLINT(*-asynchronous,cert-*)
+  const long result = own_call(SYS_vmsplice, pipe, parts, count, flags);
+  ::pthread_setcanceltype(type, nullptr);
+  return result;
 }
 
 FF_REPLACE int mlockall(int flags) noexcept {

@@ -8,7 +8,6 @@
 #include <cerrno>
 
 #include "base/no_cancellation.h"
-#include "mapping/annex.h"
 #include "mapping/areas.h"
 
 namespace ff::paging {

@@ -17,7 +17,7 @@ bool is_under_valgrind() {
 }
 
 void check_version(const char* pager_name) {
-  if (has_this_version(pager_name)) return;
+  if (std::string_view(pager_name).ends_with(version_suffix())) return;
   ::dprintf(STDERR_FILENO,
             "fairfetch: %s keeps all its memory local, since another release was installed after "
             "its `fairfetch run` began\n",
@@ -30,15 +30,13 @@ void check_version(const char* pager_name) {
 __attribute__((constructor)) void start() {
   const int saved = errno;
   const char* pager_name = std::getenv(kPagerVariable);
-  // A sanitizer with an allocator decides for itself where memory may lie.
-  const bool is_sanitized = ::dlsym(RTLD_DEFAULT, "__sanitizer_get_allocated_size") != nullptr;
-  ::dlerror();
-  if (pager_name != nullptr && !is_sanitized && !is_under_valgrind()) {
+  if (pager_name != nullptr && !has_sanitizers_allocator() && !is_under_valgrind()) {
     register_fork_handlers();
     try {
       // An emulator has none, and would take gigabytes to note the addresses that Far reserves.
       Userfault::open(Userfault::Scope::kSystemCalls);
       check_version(pager_name);
+      if (!is_fenced(kArenaZone)) fail(FF_DENIED, "it was given only the environment of a job");
       far = new Far(pager_name);
       far->arena.start_evictor();
       note_evictors_ids();

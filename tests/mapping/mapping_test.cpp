@@ -142,26 +142,6 @@ TEST_F(MappingTest, PagesThatTheProgramDropsOrReplacesReadAsZeros) {
   EXPECT_TRUE(counts_up(words.last(2 * kPart), 2 * kPart + 1));
 }
 
-TEST_F(MappingTest, PagesKeepTheirBytesWhereTheProgramMovesThem) {
-  constexpr std::size_t kBytes = kPages * kBlockBytes;
-  const auto holds_after_move = [&](const void* start) {
-    const MemoryMap target(kBytes);
-    const int flags = MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP;
-    const void* moved = ::mremap(const_cast<void*>(start), kBytes, kBytes, flags, target.data());
-    return moved == target.data() &&
-           counts_up({static_cast<const std::uint64_t*>(moved), kBytes / 8}, 0);
-  };
-  const auto scratch = fairfetch::map_private(kBytes, options_);
-  const auto words = scratch.as<std::uint64_t>();
-  std::iota(words.begin(), words.end(), 0);
-  EXPECT_TRUE(holds_after_move(scratch.data()));
-
-  create("words", FF_REGION_SEALED);
-  const auto sealed = fairfetch::map_sealed("words", options_);
-  EXPECT_TRUE(counts_up(sealed.as<const std::uint64_t>().first(kWordsInPage), 0));
-  EXPECT_TRUE(holds_after_move(sealed.data()));
-}
-
 TEST_F(MappingTest, ALackOfDescriptorsIsAnErrorAtEveryStep) {
   create("words", FF_REGION_SEALED);
   rlimit before{};

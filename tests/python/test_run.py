@@ -1,6 +1,7 @@
 """`fairfetch run`."""
 
 import ctypes.util
+import fcntl
 import json
 import os
 import shutil
@@ -8,7 +9,6 @@ import signal
 import socket
 import subprocess
 import sys
-import threading
 from pathlib import Path
 
 import pytest
@@ -28,11 +28,27 @@ CAPABILITIES = int(Path("/proc/self/status").read_text().split("CapEff:")[1].spl
 needs_ptrace = pytest.mark.skipif(not CAPABILITIES >> 19 & 1, reason="needs CAP_SYS_PTRACE")
 
 
+def read_counts(path: Path) -> dict[str, int]:
+    with open(path) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        return json.load(file)
+
+
+def pager_of(process: "subprocess.Popen[bytes]") -> int:
+    """It is the one that listens at the socket that the program was given."""
+    environment = Path(f"/proc/{process.pid}/environ").read_bytes()
+    name = environment.split(b"FAIRFETCH_PAGER=")[1].split(b"\0")[0]
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as link:
+        link.connect((b"\0" + name).ljust(108, b"\0"))
+        peer = link.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+    return int.from_bytes(peer[:4], sys.byteorder)
+
+
 def run_far(folder: Path, *command: object, local: str = "4M", fetches: bool = True) -> str:
     """Also checks that pages went to far memory and, if it `fetches`, came back by faults."""
     options = ["--local", local, "--json", "counts.json"]
     printed = output(FAIRFETCH, "run", *options, "--", *command, cwd=folder)
-    counts = json.loads((folder / "counts.json").read_text())
+    counts = read_counts(folder / "counts.json")
     assert counts["written_pages"] > 200
     assert counts["faults"] + counts["mapped_ahead"] > 10 or not fetches
     return printed
@@ -54,7 +70,7 @@ def test_calls_work_on_far_memory(case: str, tmp_path: Path) -> None:
     run_far(tmp_path, FAR_PROGRAM, case)
 
 
-MEMORY_CASES = """drops direct_drops replacements direct_replacements moves direct_moves
+MEMORY_CASES = """drops direct_drops replacements direct_replacements moves
     changes_while_paging changes_at_eviction locks_at_eviction reservations
     robust_mutex own_stack""".split()
 
@@ -70,9 +86,31 @@ def test_memory_may_be_changed_in_any_way(case: str, tmp_path: Path) -> None:
     run_far(tmp_path, FAR_PROGRAM, case, fetches=False)
 
 
-@pytest.mark.parametrize("case", [*MEMORY_CASES, "threads", "awkward_pages", "forks"])
-def test_old_kernels_give_the_same(case: str, tmp_path: Path) -> None:
-    run_far(tmp_path, BIN / "confine", "no_moves", FAR_PROGRAM, case, fetches=False)
+def test_an_old_kernel_is_refused_first() -> None:
+    result = attempt(BIN / "confine", "no_moves", *RUN, "--", "echo")
+    assert (result.returncode, result.stdout) == (1, "") and "Linux 6.8" in result.stderr
+
+
+def test_a_descendant_that_may_not_move_pages_stays_local() -> None:
+    command = [BIN / "confine", "no_moves", "ls", "/proc/self/task"]
+    assert len(output(*RUN, "--", *command).split()) == 1
+
+
+def test_so_does_a_process_that_has_only_the_environment() -> None:
+    with start_waiting() as process:
+        given = Path(f"/proc/{process.pid}/environ").read_text().split("\0")[:-1]
+        variables = dict(entry.split("=", 1) for entry in given)
+        assert len(output("ls", "/proc/self/task", env=variables).split()) == 1
+
+
+@needs_root
+@pytest.mark.parametrize("lacked, flag", [("-sys_nice", "0"), ("-sys_admin", "1")])
+def test_only_a_user_who_needs_it_gets_no_new_privs(lacked: str, flag: str) -> None:
+    if not CAPABILITIES >> 21 & 1 or "NoNewPrivs:\t1" in Path("/proc/self/status").read_text():
+        pytest.skip("needs CAP_SYS_ADMIN, and no such flag")
+    prefix = ["setpriv", "--bounding-set", lacked, *RUN, "--"]
+    assert output(*prefix, "grep", "NoNewPrivs", "/proc/self/status").split()[1] == flag
+    output(*prefix, FAR_PROGRAM, "refusals")
 
 
 @pytest.mark.parametrize(
@@ -112,24 +150,15 @@ def test_a_container_needs_only_the_device(case: str) -> None:
 
 def test_idle_children_store_nothing_again(tmp_path: Path) -> None:
     run_far(tmp_path, FAR_PROGRAM, "idle_children")
-    assert json.loads((tmp_path / "counts.json").read_text())["written_pages"] < 4096 + 64
+    assert read_counts(tmp_path / "counts.json")["written_pages"] < 4096 + 64
 
 
-def ignore_notes(pager: socket.socket) -> None:
-    """As release 0.2.0 does with a later library's. It hangs up on a packet that is too short."""
-    with pager.accept()[0] as link:
-        while len(link.recv(616)) == 616:
-            pass
-
-
-@pytest.mark.parametrize("version", ["", "/11"])
+@pytest.mark.parametrize("version", ["", "/1"])
 def test_a_program_does_not_wait_for_a_pager_of_another_release(version: str) -> None:
     name = f"other-{os.getpid()}{version}"
     with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as pager:
         pager.bind(f"\0{name}".ljust(108, "\0"))
         pager.listen()
-        if not version:
-            threading.Thread(target=ignore_notes, args=[pager], daemon=True).start()
         variables = os.environ | {"FAIRFETCH_PAGER": name, "LD_PRELOAD": str(PRELOAD)}
         result = subprocess.run(["echo", "ran"], env=variables, timeout=30, capture_output=True)
     assert (result.returncode, result.stdout) == (0, b"ran\n")
@@ -158,13 +187,13 @@ def test_so_does_the_library_that_an_emulated_program_loads(tmp_path: Path) -> N
     """The emulator's own memory goes far."""
     command = [f"qemu-{os.uname().machine}", shutil.which("echo"), "ran"]
     assert output(*RUN, "--json", tmp_path / "counts.json", "--", *command) == "ran\n"
-    assert json.loads((tmp_path / "counts.json").read_text())["written_pages"] < 25_000
+    assert read_counts(tmp_path / "counts.json")["written_pages"] < 25_000
 
 
 def test_a_full_cluster_ends_every_process() -> None:
     with local_cluster("--capacity", "256M"):
         result = attempt(*RUN, "--", FAR_PROGRAM, "greedy_workers")
-    assert result.returncode == 128 + signal.SIGBUS
+    assert result.returncode == -signal.SIGBUS
     assert result.stderr.startswith("fairfetch: far memory is out of reach: ")
 
 
@@ -219,25 +248,51 @@ def test_an_installation_may_have_a_space_in_its_path(tmp_path: Path) -> None:
     assert "libfairfetch_preload" in output(program, *RUN[1:], "--", "cat", "/proc/self/maps")
 
 
-def test_a_signal_is_passed_on() -> None:
+def test_the_program_is_the_callers_child_and_has_none_of_its_own() -> None:
+    script = "import os; print(os.getpid(), open('/proc/thread-self/children').read())"
+    command = [*map(str, RUN), "--", sys.executable, "-c", script]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        assert process.communicate(timeout=60)[0].split() == [str(process.pid)]
+
+
+@needs_root
+def test_the_first_process_of_a_container_does_not_wait_for_its_pager() -> None:
+    first = ["unshare", "--pid", "--fork", "--mount-proc"]
+    if attempt(*first, "true").returncode != 0:
+        pytest.skip("it may have no namespace")
+    output(*first, *RUN, "--", FAR_PROGRAM, "idle_children")
+
+
+def test_the_pager_outlasts_a_signal_to_every_process_of_a_service() -> None:
     with start_waiting() as process:
-        process.terminate()
-        assert process.wait(60) == 128 + signal.SIGTERM
+        for number in (signal.SIGTERM, signal.SIGHUP, signal.SIGINT, signal.SIGTSTP):
+            os.kill(pager_of(process), number)
+        assert process.communicate(b"\n", timeout=100) == (b"", b"") and process.returncode == 0
+
+
+def test_the_pager_waits_for_a_descendant_that_has_no_link(tmp_path: Path) -> None:
+    """The shell between loads no library, and goes on when the program has ended."""
+    later = 'read line; sleep 0.3; LD_PRELOAD=$KEPT exec "$0" mappings'
+    script = 'exec 3<&0; KEPT=$LD_PRELOAD LD_PRELOAD= sh -c "$1" "$0" <&3 &'
+    counts = tmp_path / "counts.json"
+    command = [*RUN, "--json", counts, "--", "sh", "-c", script, FAR_PROGRAM, later]
+    with subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE) as process:
+        assert process.wait(60) == 0
+    assert read_counts(counts)["written_pages"] > 200
 
 
 def test_the_program_ends_with_the_pager() -> None:
     with start_waiting() as process:
-        process.kill()
+        os.kill(pager_of(process), signal.SIGKILL)
         assert process.stderr and b"the pager has gone" in process.stderr.read()
 
 
-@pytest.mark.parametrize("profile", ["container", "no_moves"])
-def test_busy_processes_all_end_with_the_pager(profile: str) -> None:
+def test_busy_processes_all_end_with_the_pager() -> None:
     script = 'for i in 1 2 3 4; do (while "$0" forks; do echo; done) & done; wait'
-    command = [*RUN, "--", BIN / "confine", profile, "sh", "-c", script, FAR_PROGRAM]
+    command = [*RUN, "--", BIN / "confine", "container", "sh", "-c", script, FAR_PROGRAM]
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as process:
         assert process.stdout and process.stdout.readline() == b"\n"
-        process.kill()
+        os.kill(pager_of(process), signal.SIGKILL)
         process.communicate(timeout=60)  # The pipe ends with the last of them.
 
 
@@ -246,7 +301,7 @@ def test_lost_memory_is_a_signal_and_a_message(role: str) -> None:
     with local_cluster(), start_waiting() as process:
         kill_all(role)
         _, message = process.communicate(b"\n", timeout=100)
-    assert process.returncode == 128 + signal.SIGBUS
+    assert process.returncode == -signal.SIGBUS
     assert b"far memory is out of reach: " in message
 
 

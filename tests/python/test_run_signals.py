@@ -1,4 +1,4 @@
-"""How `fairfetch run` passes signals on."""
+"""Signals, stops and terminals are as in a plain run."""
 
 import contextlib
 import fcntl
@@ -9,7 +9,7 @@ import tempfile
 import termios
 import time
 from pathlib import Path
-from signal import SIGCONT, SIGHUP, SIGINT, SIGRTMAX, SIGTSTP, SIGUSR1
+from signal import SIGCONT, SIGHUP, SIGINT, SIGRTMAX, SIGSTOP, SIGTSTP, SIGUSR1
 from typing import Iterator
 
 import pytest
@@ -25,15 +25,15 @@ class Job:
         return int(self.process.stdout.readline())
 
     def has_no_more(self) -> bool:
-        """The highest signal is passed on last, and taken last."""
+        """The highest signal is taken last."""
         os.kill(self.pid, SIGRTMAX)
         return self.next() == SIGRTMAX
 
 
 @contextlib.contextmanager
-def job(case: str) -> Iterator[Job]:
+def job() -> Iterator[Job]:
     """In a process group of its own. At the end it must save its data."""
-    command = [*map(str, RUN), "--", str(FAR_PROGRAM), case]
+    command = [*map(str, RUN), "--", str(FAR_PROGRAM), "print_signals"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, process_group=0) as process:
         try:
             started = Job(process)
@@ -45,9 +45,8 @@ def job(case: str) -> Iterator[Job]:
             process.kill()
 
 
-@pytest.mark.parametrize("case", ["print_signals", "daemon_prints_signals"])
-def test_each_signal_comes_once(case: str) -> None:
-    with job(case) as running:
+def test_each_signal_comes_once() -> None:
+    with job() as running:
         for number in (SIGHUP, SIGINT, signal.SIGWINCH, signal.SIGABRT, signal.SIGTTIN):
             os.kill(running.pid, number)
             assert running.next() == number and running.has_no_more()
@@ -56,18 +55,27 @@ def test_each_signal_comes_once(case: str) -> None:
             assert running.next() == number and running.has_no_more()
 
 
-def test_a_daemon_is_spared_its_old_groups_hangup() -> None:
-    with job("daemon_prints_signals") as running:
-        os.killpg(running.pid, SIGHUP)
-        assert running.has_no_more()
+def test_a_daemon_outlives_the_command_and_saves_its_data() -> None:
+    command = [*map(str, RUN), "--", str(FAR_PROGRAM), "daemon_prints_signals"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, process_group=0) as process:
+        daemon = Job(process)
+        daemon.pid = daemon.next()
+        try:
+            assert daemon.next() == 0 and process.wait(60) == 0
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, SIGHUP)  # As at a logout.
+            assert daemon.has_no_more()
+        finally:
+            os.kill(daemon.pid, signal.SIGTERM)
+        assert process.stdout.read() == "saved\n"
 
 
 @pytest.mark.parametrize("send", [os.kill, os.killpg])
 def test_the_job_stops_after_its_program(send) -> None:
-    with job("print_signals") as running:
+    with job() as running:
         send(running.pid, SIGTSTP)
         assert running.next() == SIGTSTP
-        assert os.WSTOPSIG(os.waitpid(running.pid, os.WUNTRACED)[1]) == SIGTSTP
+        assert os.WSTOPSIG(os.waitpid(running.pid, os.WUNTRACED)[1]) == SIGSTOP  # Its own.
         send(running.pid, SIGCONT)
         assert running.next() == SIGCONT and running.has_no_more()
 
@@ -94,13 +102,12 @@ READ = ["env", "--ignore-signal=TTIN", "head", "-1"]
 @pytest.mark.parametrize("name", ["TSTP", "STOP"])
 def test_the_job_stops_when_its_program_stops_itself_at_a_terminal(name: str) -> None:
     said = at_a_terminal(RESUME, "sh", "-c", f"kill -{name} $$; echo resumed")
-    assert said == f"stopped: {128 + SIGTSTP}\nresumed\n"
+    assert said == f"stopped: {128 + signal.Signals['SIG' + name]}\nresumed\n"
 
 
 UNTIL_STOPPED = 'until [ $(cut -d" " -f3 /proc/$$/stat) = T ]; do sleep 0.1; done'
 
 
-@pytest.mark.xfail(reason="`run` must go on paging for the descendant")
 def test_the_shell_sees_the_stop_of_a_program_with_a_descendant() -> None:
     program = f"({UNTIL_STOPPED}; sleep 1; kill -CONT $$) & kill -STOP $$"
     assert at_a_terminal('"$@"; echo $(($? > 128)); wait', "sh", "-c", program) == "1\n"
@@ -134,15 +141,11 @@ def test_a_program_at_the_head_of_a_pipeline_gets_the_group_that_it_asks_for() -
     assert at_a_terminal('"$@" | cat', *program) == "1\n"
 
 
-IN_A_PIPELINE = pytest.mark.xfail(reason="the terminal can't serve two groups", strict=True)
-
-
-@pytest.mark.parametrize("script", ['"$@"', pytest.param('"$@" | cat', marks=IN_A_PIPELINE)])
+@pytest.mark.parametrize("script", ['"$@"', '"$@" | cat'])
 def test_a_program_that_leads_a_group_keeps_the_terminal(script: str) -> None:
     assert at_a_terminal(f"{script}; true", "timeout", 60, *READ, typed=b"line\n") == "line\n"
 
 
-@pytest.mark.xfail(reason="no signal tells `run`", strict=True)
 def test_it_has_the_terminal_when_its_running_job_is_brought_forward(tmp_path: Path) -> None:
     script = f'"$@" & until [ -e {tmp_path}/started ]; do :; done; fg >/dev/null; true'
     has_left_shell = '[ $(cut -d" " -f8 /proc/$$/stat) != $(cut -d" " -f6 /proc/$$/stat) ]'
@@ -154,7 +157,8 @@ def test_it_has_the_terminal_when_its_running_job_is_brought_forward(tmp_path: P
 @pytest.mark.parametrize("name", ["TSTP", "STOP"])
 def test_it_has_the_terminal_again_after_a_stop(name: str) -> None:
     program = ["timeout", 60, "sh", "-c", f'kill -{name} 0; "$@"', "sh", *READ]
-    assert at_a_terminal(RESUME, *program, typed=b"line\n") == f"stopped: {128 + SIGTSTP}\nline\n"
+    said = at_a_terminal(RESUME, *program, typed=b"line\n")
+    assert said == f"stopped: {128 + signal.Signals['SIG' + name]}\nline\n"
 
 
 def test_it_is_not_left_stopped_where_no_shell_could_continue_it() -> None:

@@ -1,31 +1,26 @@
 """Programs that change their memory or their process in unusual ways, with far memory."""
 
-import json
 import os
-import platform
 import re
 import signal
 from pathlib import Path
 
 import pytest
 from harness import BIN, FAIRFETCH, attempt, local_cluster, output
-from test_run import FAR_PROGRAM, needs_ptrace, needs_root, pytestmark, run_far  # noqa: F401
+from test_run import pytestmark  # noqa: F401
+from test_run import FAR_PROGRAM, needs_ptrace, needs_root, read_counts, run_far
 
 UNSEEN_BESIDE_FORKS = [
     "forks_beside_direct_dropping",
-    "forks_beside_direct_moves",
     "forks_of_both_kinds",
 ]
 SMALL_RUN = [FAIRFETCH, "run", "--local", "2M", "--"]
-HAS_MOVES = [int(part) for part in re.findall(r"\d+", platform.release())[:2]] >= [6, 8]
+# A process may have a seccomp filter with the first, and may not with the second.
+FENCED = ["setpriv", "--no-new-privs"]
+UNFENCED = ["setpriv", "--bounding-set", "-sys_admin"] if os.geteuid() == 0 else []
 IS_SANITIZED = re.search("lib[at]san", output("ldd", BIN / "mapping_program")) is not None
 needs_plain_build = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer doesn't allow it")
-needs_moves = pytest.mark.skipif(not HAS_MOVES, reason="too old")
 needs_device = pytest.mark.skipif(not os.access("/dev/userfaultfd", os.W_OK), reason="no device")
-
-
-def known_issue(case: str, reason: str, *marks, strict: bool = False):
-    return pytest.param(case, marks=[pytest.mark.xfail(reason=reason, strict=strict), *marks])
 
 
 def expect_the_same(case: str, local: str, folder: Path, *prefix: object) -> dict[str, int]:
@@ -35,7 +30,7 @@ def expect_the_same(case: str, local: str, folder: Path, *prefix: object) -> dic
     assert plain.returncode == 0, plain.stderr
     counts = folder / "counts.json"
     output(FAIRFETCH, "run", "--local", local, "--json", counts, "--", *prefix, FAR_PROGRAM, case)
-    return json.loads(counts.read_text())
+    return read_counts(counts)
 
 
 @pytest.mark.parametrize("case", ["freed_files", "direct_freed_files", "freed_advice"])
@@ -46,10 +41,10 @@ def test_reused_blocks_are_plain(case: str, tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     "case",
     [
-        *"shared_memory direct_shared_memory advised_moves direct_advised_moves".split(),
+        "shared_memory",
         *"grown_advice grown_and_moved several_moved numbered_guards guards_by_process".split(),
         *"mixed_moved refilled_remaps numbered_refilled_remaps hole_stays_empty".split(),
-        known_issue("direct_guards", "Linux doesn't report it", strict=True),
+        "moved_and_changed_unseen",
     ],
 )
 def test_replaced_and_moved_pages_are_followed(case: str, tmp_path: Path) -> None:
@@ -70,19 +65,41 @@ def test_growth_keeps_what_pages_are_tied_to(case: str, tmp_path: Path) -> None:
         "grown_buffer_of_closed_ring",
         "read_only_registered_buffer",
         "read_only_buffer_of_closed_ring",
-        known_issue("buffer_of_hidden_ring", "no descriptor, mapping or count shows the ring"),
+        "buffer_of_hidden_ring",
     ],
 )
 def test_a_hold_that_linux_does_not_count_is_kept(case: str, tmp_path: Path) -> None:
     expect_the_same(case, "4M", tmp_path)
 
 
-def test_so_is_one_that_it_lists_after_many_groups(tmp_path: Path) -> None:
-    groups = ",".join(str(1_500_000_000 + n) for n in range(500))
-    member = "setpriv", "--groups", groups, "--bounding-set", "-ipc_lock"
-    if attempt(*member, "true").returncode != 0:
-        pytest.skip("it may not set its groups and capabilities")
-    expect_the_same("registered_buffer", "4M", tmp_path, *member, BIN / "confine", "no_moves")
+@pytest.mark.parametrize("case", ["advised_moves", "direct_advised_moves"])
+def test_moved_pages_take_any_advice(case: str, tmp_path: Path) -> None:
+    expect_the_same(case, "4M", tmp_path)
+
+
+def test_what_the_pager_cannot_follow_is_refused() -> None:
+    output(*SMALL_RUN, FAR_PROGRAM, "refusals")
+
+
+@needs_plain_build
+@pytest.mark.parametrize("case", ["refusals", "sealed_refusals", "bare_child_after_advice"])
+@pytest.mark.parametrize("prefix", [FENCED, SMALL_RUN], ids=["alone", "under_run"])
+def test_so_it_is_on_a_mapping(prefix: list[object], case: str) -> None:
+    output(*prefix, BIN / "mapping_program", case)
+
+
+@pytest.mark.parametrize("case", ["unfenced_move", "unfenced_locked_growth"])
+def test_without_a_filter_a_move_of_a_mapping_ends_the_program(case: str) -> None:
+    if "NoNewPrivs:\t1" in Path("/proc/self/status").read_text():
+        pytest.skip("every process here may have a filter")
+    if case == "unfenced_locked_growth" and IS_SANITIZED:
+        pytest.skip("a sanitizer locks nothing")
+    result = attempt(*UNFENCED, BIN / "mapping_program", case)
+    assert result.returncode == -signal.SIGBUS and "mremap" in result.stderr
+
+
+def test_and_a_forked_child_still_inherits_no_mapping() -> None:
+    output(*UNFENCED, BIN / "mapping_program", "forked_children")
 
 
 @pytest.mark.parametrize(
@@ -104,9 +121,8 @@ def test_a_child_in_a_container_has_moved_pages(tmp_path: Path) -> None:
 
 
 @needs_device
-def test_growth_that_the_pager_may_not_follow_ends_the_program() -> None:
-    result = attempt(BIN / "confine", "container", *SMALL_RUN, FAR_PROGRAM, "secret_locked_growth")
-    assert result.returncode == 128 + signal.SIGBUS and "locked mapping" in result.stderr
+def test_a_locked_mapping_grows_in_a_process_that_nobody_may_trace() -> None:
+    output(BIN / "confine", "container", *SMALL_RUN, FAR_PROGRAM, "secret_locked_growth")
 
 
 def test_growth_leaves_unused_pages_alone(tmp_path: Path) -> None:
@@ -116,42 +132,25 @@ def test_growth_leaves_unused_pages_alone(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     "case",
     [
-        *"moves_together numbered_moves_together moves_within_a_batch overtaken_move".split(),
+        *"moves_together numbered_moves_together forks_beside_moves".split(),
         *"forks_beside_unmapping forks_beside_direct_unmapping".split(),
         *"forks_beside_numbered_dropping forks_beside_looked_up_dropping".split(),
         *[pytest.param(case, marks=needs_ptrace) for case in UNSEEN_BESIDE_FORKS],
-        known_issue("direct_moves_together", "Linux may report them in the wrong order"),
-        known_issue("reads_beside_replacement", "the evictor takes the new pages for a moment"),
+        *"reads_beside_replacement writes_beside_replacement fork_waits_for_a_wipe".split(),
     ],
 )
 def test_changes_may_overlap(case: str, tmp_path: Path) -> None:
     expect_the_same(case, "2M", tmp_path)
 
 
-@needs_root
 @pytest.mark.parametrize("paged_by", ["mapping", "run"])
-def test_old_kernels_lose_no_direct_read(paged_by: str, tmp_path: Path) -> None:
-    old = BIN / "confine", "no_moves"
+def test_no_direct_read_is_lost(paged_by: str, tmp_path: Path) -> None:
     if attempt(FAR_PROGRAM, "direct_reads").returncode == 77:
         pytest.skip("this file system has no direct I/O")
     if paged_by == "mapping":
-        output(*old, BIN / "mapping_program", "direct_reads")
+        output(BIN / "mapping_program", "direct_reads")
     else:
-        expect_the_same("direct_reads", "2M", tmp_path, *old)
-        expect_the_same("direct_reads_by_an_old_number", "2M", tmp_path, *old)
-
-
-@pytest.mark.parametrize(
-    "case",
-    ["links_in_eviction", known_issue("reads_in_eviction", "any may have become direct unseen")],
-)
-def test_old_kernels_look_up_no_open_file_for_each_batch(case: str) -> None:
-    old = BIN / "confine", "no_moves"
-    assert int(output(*SMALL_RUN, *old, FAR_PROGRAM, case)) < 50
-
-
-def test_growth_reads_no_link_of_a_file_that_is_no_ring() -> None:
-    assert output(FAIRFETCH, "run", "--local", "64M", "--", FAR_PROGRAM, "links_in_growth") == "0"
+        expect_the_same("direct_reads", "2M", tmp_path)
 
 
 def test_javas_heap_goes_far(tmp_path: Path) -> None:
@@ -171,51 +170,12 @@ def test_ended_workers_keep_no_room(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     "case",
     [
-        *"forks_beside_direct_dropping forks_beside_direct_moves".split(),
-        known_issue("direct_withheld_pages", "far memory has that advice already", strict=True),
-        known_issue("forks_of_both_kinds", "without CAP_SYS_PTRACE, Linux reports no fork"),
+        *"forks_beside_direct_dropping forks_beside_moves unreported_forks_of_both_kinds".split(),
+        *"fork_waits_for_a_drop fork_waits_for_a_wipe".split(),
     ],
 )
 def test_unseen_calls_may_overlap_forks_in_a_container(case: str, tmp_path: Path) -> None:
     expect_the_same(case, "2M", tmp_path, BIN / "confine", "container")
-
-
-@needs_device
-def test_a_child_ends_if_nobody_can_tell_what_it_has_inherited() -> None:
-    assert attempt(FAR_PROGRAM, "fork_waits_for_a_drop").returncode == 0
-    result = attempt(*SMALL_RUN, BIN / "confine", "container", FAR_PROGRAM, "fork_waits_for_a_drop")
-    assert result.returncode == 128 + signal.SIGBUS and "CAP_SYS_PTRACE" in result.stderr
-
-
-def test_a_program_ends_if_nobody_can_tell_whose_pages_were_moved() -> None:
-    if attempt(FAR_PROGRAM, "twice_overtaken_move").returncode == 77:
-        pytest.skip("it may have no userfaultfd")
-    result = attempt(*SMALL_RUN, FAR_PROGRAM, "twice_overtaken_move")
-    assert result.returncode == 128 + signal.SIGBUS and "out of order" in result.stderr
-
-
-@pytest.mark.parametrize(
-    "case",
-    [
-        "writes_beside_replacement",
-        known_issue("prints_beside_replacement", "it runs on until the evictor has looked"),
-    ],
-)
-def test_a_program_ends_if_it_has_missed_a_page(case: str) -> None:
-    result = attempt(*SMALL_RUN, FAR_PROGRAM, case)
-    assert (result.returncode, result.stdout) == (128 + signal.SIGBUS, "")
-    assert "a thread used pages while another replaced them" in result.stderr
-
-
-@pytest.mark.parametrize(
-    "case",
-    [
-        "writes_beside_fresh_replacement",
-        known_issue("prints_beside_fresh_replacement", "it may print before the write"),
-    ],
-)
-def test_it_goes_on_if_that_page_was_untouched(case: str) -> None:
-    assert output(*SMALL_RUN, FAR_PROGRAM, case) == "1"
 
 
 @pytest.mark.parametrize(
@@ -225,7 +185,6 @@ def test_it_goes_on_if_that_page_was_untouched(case: str) -> None:
         *"calls_in_handlers cancelled_in_call memory_file_by_other_names".split(),
         *"many_fork_handlers forks_beside_closed_stream soft_dirty_pages spliced_pages".split(),
         "numbered_spliced_pages",
-        known_issue("direct_spliced_pages", "Linux shows no pipe's hold of a page"),
         pytest.param("own_rights", marks=needs_root),
     ],
 )
@@ -233,17 +192,21 @@ def test_other_calls_are_undisturbed(case: str, tmp_path: Path) -> None:
     expect_the_same(case, "2M", tmp_path)
 
 
+@needs_root
+@pytest.mark.parametrize("case", ["dropped_capabilities", "changed_user"])
+def test_paging_goes_on_with_no_right_that_the_program_gave_up(case: str, tmp_path: Path) -> None:
+    assert expect_the_same(case, "2M", tmp_path)["written_pages"] > 200
+
+
 @pytest.mark.parametrize(
     "case",
     [
-        *"forked_children patched_sealed_pages locked_growth".split(),
+        *"forked_children patched_sealed_pages executable_pages".split(),
         pytest.param("locked_memory", marks=needs_root),
         pytest.param("last_thread_ends", marks=needs_plain_build),
         pytest.param("no_descriptors", marks=needs_plain_build),
-        pytest.param("executable_pages", marks=needs_moves),
-        known_issue("bare_child_after_advice", "nothing runs at such a fork", strict=True),
         *"robust_mutex priority_mutex".split(),
-        known_issue("spanning_mutex", "the evictor looks at one page at a time"),
+        pytest.param("spanning_mutex", marks=pytest.mark.xfail(reason="it looks at one page")),
     ],
 )
 def test_mappings_work_in_unusual_processes(case: str) -> None:
@@ -251,8 +214,9 @@ def test_mappings_work_in_unusual_processes(case: str) -> None:
     assert printed == ("ended\n" if case == "last_thread_ends" else "")
 
 
-def test_a_mappings_robust_mutex_works_on_old_kernels() -> None:
-    output(BIN / "confine", "no_moves", BIN / "mapping_program", "robust_mutex")
+def test_an_old_kernel_maps_only_sealed_regions() -> None:
+    refusal = output(BIN / "confine", "no_moves", BIN / "mapping_program", "sealed_only")
+    assert "Linux 6.8" in refusal
 
 
 @needs_root
@@ -274,5 +238,5 @@ def test_mappings_work_under_run(case: str) -> None:
 @needs_plain_build
 @needs_device
 def test_no_child_in_a_container_inherits_a_mapping() -> None:
-    program = BIN / "mapping_program", "child_after_random_advice"
+    program = BIN / "mapping_program", "forked_children"
     output(*SMALL_RUN, BIN / "confine", "container", *program)

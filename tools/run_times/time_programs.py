@@ -5,6 +5,7 @@ turns, and each run must print what the plain run printed.
 """
 
 import argparse
+import fcntl
 import json
 import os
 import statistics
@@ -57,7 +58,9 @@ def measure(program: str, options: argparse.Namespace) -> None:
             if runs[policy][-1].printed != plain[0].printed:
                 raise SystemExit(f"{program} printed something else under {policy}")
         for policy in options.prefetch:
-            counts = json.loads(Path(f"{policy}.json").read_text())
+            with open(f"{policy}.json") as file:
+                fcntl.flock(file, fcntl.LOCK_EX)  # The pager writes it after the program's end.
+                counts = json.load(file)
             print(
                 f" {percent}% {policy}: {summary(runs[policy])} s, faults {counts['faults']},"
                 f" fetched {counts['fetched_blocks']}, written {counts['written_pages']},"

@@ -12,6 +12,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <string>
 #include <thread>
@@ -49,6 +50,33 @@ void own_rights() {
     expect(direct(SYS_setresuid, kNobody, kNobody, kNobody) == 0);
     expect(::setuid(0) != 0 && holds(memory, 1));
   }));
+}
+
+// Whether no other thread has any capability but these.
+bool others_have_only(std::uint32_t allowed) {
+  const std::filesystem::directory_iterator tasks("/proc/self/task");
+  return std::ranges::all_of(tasks, [&](const auto& task) {
+    __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, std::stoi(task.path().filename())};
+    std::array<__user_cap_data_struct, 2> sets{};
+    expect(direct(SYS_capget, &header, sets.data()) == 0);
+    return header.pid == ::gettid() || ((sets[0].permitted & ~allowed) | sets[1].permitted) == 0;
+  });
+}
+
+void dropped_capabilities() {
+  const Words memory = filled(1);
+  expect(others_have_only(CAP_TO_MASK(CAP_SETUID) | CAP_TO_MASK(CAP_SETGID)));
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3};
+  const std::array<__user_cap_data_struct, 2> none{};
+  expect(direct(SYS_capset, &header, none.data()) == 0);
+  ::alarm(100);
+  while (!others_have_only(0)) ::usleep(1000);
+  expect(holds(memory, 1));
+}
+
+// All its paging comes after the change.
+void changed_user() {
+  expect(::setgid(kNobody) == 0 && ::setuid(kNobody) == 0 && holds(filled(1), 1));
 }
 
 // Returns once the thread sleeps.
@@ -209,11 +237,10 @@ void print_signals() {
   std::puts("saved");
 }
 
-// It begins once `run` has seen the first process end.
+// The first line gives its id.
 void daemon_prints_signals() {
-  const pid_t first = ::getpid();
   expect(::daemon(1, 1) == 0);
-  while (::kill(first, 0) == 0) ::usleep(1000);
+  ::dprintf(STDOUT_FILENO, "%d\n", ::getpid());
   print_signals();
 }
 
@@ -223,6 +250,8 @@ Cases call_cases() {
   return {{"packet_pipe", packet_pipe},
           {"no_descriptors", no_descriptors},
           {"own_rights", own_rights},
+          {"dropped_capabilities", dropped_capabilities},
+          {"changed_user", changed_user},
           {"priority_mutex", priority_mutex},
           {"futex_operations", futex_operations},
           {"calls_in_handlers", calls_in_handlers},

@@ -168,6 +168,7 @@ void mappings() {
   memory = words(::mremap(memory.data(), kBytes, 2 * kBytes, MREMAP_MAYMOVE), 2 * kBytes);
   expect(holds(memory.first(memory.size() / 2), 1) && is_zero(memory.last(memory.size() / 2)));
 
+  expect(holds(obstacle, 2));
   expect(::madvise(obstacle.data(), kBytes, MADV_DONTNEED) == 0 && is_zero(obstacle));
   expect(::munmap(memory.data(), 2 * kBytes) == 0 && is_zero(map_words(2 * kBytes)));
 }

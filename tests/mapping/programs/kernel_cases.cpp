@@ -171,7 +171,6 @@ Cases kernel_cases() {
           {"buffer_of_hidden_ring", registered_buffer<evict_read_only, true, false>},
           {"spliced_pages", spliced_pages<kByName>},
           {"numbered_spliced_pages", spliced_pages<kByNumber>},
-          {"direct_spliced_pages", spliced_pages<kUnseen>},
           {"robust_mutex", robust_mutex<0>},
           {"grown_robust_mutex", robust_mutex<kBytes>},
           {"own_stack", own_stack},

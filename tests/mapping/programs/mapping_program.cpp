@@ -2,15 +2,18 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <cstdlib>
+#include <future>
 #include <numeric>
+#include <string>
 #include <thread>
 #include <vector>
 
-#include "calls.h"
 #include "fairfetch/mapping.hpp"
+#include "refusals.h"
 
 namespace {
 
@@ -76,7 +79,7 @@ void expect_out_of_childs_reach(Words memory) {
 void forked_children() {
   const Words memory = fill(words_of(new_mapping()), 1);
   expect_out_of_childs_reach(memory);
-  expect(::madvise(memory.data(), kBytes, MADV_DOFORK) == 0);
+  ::madvise(memory.data(), kBytes, MADV_DOFORK);  // Only a fence refuses it.
   expect_out_of_childs_reach(memory);
 
   const Words own = memory.last(kWordsInPage);
@@ -84,22 +87,47 @@ void forked_children() {
   fill(own, 2);
   expect_out_of_childs_reach(memory);
   join(in_child([&] { expect(holds(own, 2)); }));
-
-  void* moved = ::mremap(memory.data(), kPage, kPage, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, nullptr);
-  expect_out_of_childs_reach(words(moved, kPage));
 }
 
-// `run` gives its own memory that advice.
-void child_after_random_advice() {
+// A thread that is older than the mapping is held to it too.
+void refusals() {
+  std::promise<Words> made;
+  const std::jthread older([&] { expect_refusals(made.get_future().get()); });
+  made.set_value(fill(words_of(new_mapping()), 1));
+}
+
+void sealed_refusals() {
+  const std::string name = "guarded-" + std::to_string(::getpid());
+  store_sealed(name.c_str(), 1);
+  const Words memory = map_sealed(name.c_str());
+  expect(Library::map(memory.data(), kPage, kReadWrite, kAnonymous | MAP_FIXED) == MAP_FAILED);
+  expect_error(::munmap(memory.data(), kPage), ENOMEM);
+  expect_refusals(memory);
+}
+
+// Also where it is locked, and Linux touches the new pages before it reports the move.
+template <bool kIsLocked>
+void unfenced_move() {
   const Words memory = fill(words_of(new_mapping()), 1);
-  expect(::madvise(memory.data(), kBytes, MADV_RANDOM) == 0);
-  expect_out_of_childs_reach(memory);
+  expect(::prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0) == 0);
+  if (kIsLocked) return grow_locked(memory);
+  expect(holds(grow_elsewhere(memory).first(memory.size() / 2), 1));
+  ::pause();  // Its pages may all have been present.
+}
+
+void sealed_only() {
+  ff_mapping* mapping = nullptr;
+  expect(ff_map_private(&kOptions, kBytes, &mapping) == FF_LIMIT);
+  std::puts(ff_last_error());
+  std::fflush(stdout);
+  store_sealed("only", 1);
+  expect(holds(map_sealed("only"), 1));
 }
 
 // It runs no handler.
 void bare_child_after_advice() {
   const Words memory = fill(words_of(new_mapping()), 1);
-  expect(::madvise(memory.data(), kBytes, MADV_DOFORK) == 0);
+  ::madvise(memory.data(), kBytes, MADV_DOFORK);
   const pid_t child = ::_Fork();
   if (child == 0)
     ::_exit(::madvise(memory.data(), kPage, MADV_POPULATE_READ) != 0 || holds(memory, 1) ? 0 : 1);
@@ -193,8 +221,11 @@ int main(int argc, char** argv) {
                            {"executable_pages", executable_pages},
                            {"unprivileged_call", unprivileged_call},
                            {"rewrites", rewrites},
-                           {"child_after_random_advice", child_after_random_advice},
-                           {"locked_growth", [] { grow_locked(words_of(new_mapping())); }},
+                           {"refusals", refusals},
+                           {"sealed_refusals", sealed_refusals},
+                           {"sealed_only", sealed_only},
+                           {"unfenced_move", unfenced_move<false>},
+                           {"unfenced_locked_growth", unfenced_move<true>},
                            {"direct_reads", [] { read_directly(words_of(new_mapping())); }},
                            {"bare_child_after_advice", bare_child_after_advice},
                            {"counts_without_agent", counts_without_agent},

@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "calls.h"
+#include "refusals.h"
 
 namespace {
 
@@ -66,17 +66,16 @@ void replacements() {
          holds(half, 4));
 }
 
-template <typename Calls>
 void moves() {
   Words memory = filled(1);
   const Words obstacle = filled(2);
   const auto remap = [&](std::size_t bytes, int flags, void* to = nullptr) {
-    memory = words(Calls::remap(memory.data(), memory.size_bytes(), bytes, flags, to), bytes);
+    memory = words(Library::remap(memory.data(), memory.size_bytes(), bytes, flags, to), bytes);
   };
   remap(2 * kBytes, MREMAP_MAYMOVE);
   remap(kBytes + kBytes / 2, MREMAP_MAYMOVE | MREMAP_FIXED, map_words(2 * kBytes).data());
   const Words old = memory.first(obstacle.size());
-  Calls::advise(second_half(old), MADV_DONTNEED);
+  Direct::advise(second_half(old), MADV_DONTNEED);
   join(in_child([&] { expect(holds(first_half(old), 1)); }));
   expect(holds(first_half(old), 1) && is_zero(memory.subspan(old.size() / 2)));
 
@@ -90,6 +89,27 @@ void moves() {
   expect(::mprotect(memory.data(), kBytes, PROT_NONE) == 0);
   remap(2 * kBytes, MREMAP_MAYMOVE);
   expect(::mprotect(memory.data(), 2 * kBytes, PROT_READ) == 0 && holds(first_half(memory), 4));
+}
+
+void refusals() {
+  const Words memory = filled(1);
+  evict_everything();
+  expect_refusals(memory);
+  // The library's mark must not stay in its register, which the second call leaves as it is.
+  Library::advise(memory.first(kWordsInPage), MADV_KEEPONFORK);
+  expect(::posix_madvise(memory.data(), kBytes, MADV_DOFORK) == EINVAL);
+}
+
+// No filter guards the place that they are moved to.
+void moved_and_changed_unseen() {
+  const Words old = filled(1);
+  void* place = Direct::map(nullptr, kBytes, PROT_NONE, kAnonymous);
+  if (direct(SYS_madvise, place, 0, kInstallGuard) != 0) ::_exit(77);
+  evict_everything();
+  const Words moved = words(Library::remap(old.data(), kBytes, kBytes, kOver, place), kBytes);
+  Direct::advise(second_half(moved), kInstallGuard);
+  Direct::advise(second_half(moved), kRemoveGuard);
+  expect(holds(first_half(moved), 1) && is_zero(second_half(moved)));
 }
 
 // Each thread drops, frees and moves its own pages while those are being evicted and prefetched.
@@ -108,9 +128,10 @@ void churn(unsigned seed) {
       Direct::advise(part, kind == 0 ? MADV_FREE : MADV_DONTNEED);
       std::fill(&wanted[first], wanted.data() + end, kind == 0 ? kFreed : 0);
     } else if (kind == 3) {
-      memory = words(Direct::remap(memory.data(), kPages * kPage, kPages * kPage,
-                                   MREMAP_MAYMOVE | MREMAP_FIXED, map_words(kPages * kPage).data()),
-                     kPages * kPage);
+      memory =
+          words(Library::remap(memory.data(), kPages * kPage, kPages * kPage,
+                               MREMAP_MAYMOVE | MREMAP_FIXED, map_words(kPages * kPage).data()),
+                kPages * kPage);
     }
     for (std::size_t page = first; page < end; ++page) {
       std::uint64_t& word = memory[page * kWordsInPage + page];
@@ -165,8 +186,9 @@ Cases memory_cases() {
           {"direct_drops", drops<Direct>},
           {"replacements", replacements<Library>},
           {"direct_replacements", replacements<Direct>},
-          {"moves", moves<Library>},
-          {"direct_moves", moves<Direct>},
+          {"moves", moves},
+          {"refusals", refusals},
+          {"moved_and_changed_unseen", moved_and_changed_unseen},
           {"changes_while_paging", changes_while_paging},
           {"reservations", reservations},
           {"plugins", plugins}};

@@ -1,8 +1,4 @@
 // Threads that change their own pages while others change theirs, or fork.
-#include <linux/userfaultfd.h>
-#include <poll.h>
-#include <sys/ioctl.h>
-
 #include <atomic>
 #include <barrier>
 #include <csignal>
@@ -38,41 +34,6 @@ void moves_together() {
   for (std::uint64_t seed = 1; seed <= kThreads; ++seed) threads.emplace_back(work, seed);
 }
 
-// One thread's move has been made, and its report waits behind another to the program's own
-// userfaultfd. Meanwhile a second thread moves its pages to the old place, and perhaps on.
-template <bool kMovesOn>
-void overtaken_move() {
-  const auto move = [](Words from, Words to) {
-    constexpr int kOver = MREMAP_MAYMOVE | MREMAP_FIXED;
-    return words(Direct::remap(from.data(), kStep, kStep, kOver, to.data()), kStep);
-  };
-  const auto ordinary = [] {
-    return words(Direct::map(nullptr, kStep, kReadWrite, kAnonymous), kStep);
-  };
-  const Words first = fill(map_words(kStep), 1);
-  const Words second = fill(map_words(kStep), 2);
-  const Words target = ordinary();
-  const Words further = ordinary();
-  evict_everything();
-  const Words place = move(first, ordinary());
-
-  const auto own = static_cast<int>(::syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY | O_NONBLOCK));
-  uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_EVENT_UNMAP};
-  uffdio_register watch{.range = {reinterpret_cast<std::uintptr_t>(target.data()), kStep},
-                        .mode = UFFDIO_REGISTER_MODE_MISSING};
-  if (::ioctl(own, UFFDIO_API, &api) != 0) ::_exit(77);
-  expect(::ioctl(own, UFFDIO_REGISTER, &watch) == 0);
-  std::jthread overtaken([&] { move(place, target); });
-  pollfd reported{own, POLLIN};
-  expect(::poll(&reported, 1, -1) == 1);
-  Words now = move(second, place);
-  if (kMovesOn) now = move(now, further);
-  uffd_msg report{};
-  expect(::read(own, &report, sizeof report) == sizeof report);
-  overtaken.join();
-  expect(holds(target, 1) && holds(now, 2));
-}
-
 template <typename Calls>
 void forks_beside_unmapping() {
   const auto churn = [](const std::stop_token& stop) {
@@ -105,7 +66,9 @@ void forks_beside_dropping() {
   }
 }
 
-// One thread forks by the C library, and another past it.
+// One thread forks by the C library, and another past it. Where Linux reports no fork, the second's
+// child may lack the memory.
+template <bool kMayLack>
 void forks_of_both_kinds() {
   const Words memory = fill(map_words(kStep), 1);
   evict_everything();
@@ -114,14 +77,16 @@ void forks_of_both_kinds() {
     while (!stop.stop_requested()) {
       const long child = direct(SYS_clone, SIGCHLD, 0, 0, 0, 0);
       if (child == 0) ::_exit(holds(memory, 1) ? 0 : 1);
-      join(static_cast<pid_t>(child));
+      int status = 1;
+      ::waitpid(static_cast<pid_t>(child), &status, 0);
+      expect(status == 0 || (kMayLack && WIFSIGNALED(status) && WTERMSIG(status) == SIGSEGV));
     }
   });
   for (int i = 0; i < 40; ++i) join(in_child(check));
 }
 
 // Each child finds the pages that had been moved before it was made.
-void forks_beside_direct_moves() {
+void forks_beside_moves() {
   constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP;
   constexpr std::size_t kPages = 1024;
   const Words from = fill(map_words(kPages * kPage), 1);
@@ -130,7 +95,7 @@ void forks_beside_direct_moves() {
   std::atomic<std::size_t> moved = 0;
   const std::jthread mover([&] {
     for (; moved < from.size(); moved += kWordsInPage, ::usleep(200)) {
-      expect(Direct::remap(&from[moved], kPage, kPage, kFlags, &to[moved]) == &to[moved]);
+      expect(Numbered::remap(&from[moved], kPage, kPage, kFlags, &to[moved]) == &to[moved]);
     }
   });
   for (int i = 0; i < 40 && moved < from.size(); ++i) {
@@ -171,18 +136,10 @@ void guards() {
   constexpr int kInstallGuard = 102;
   constexpr int kRemoveGuard = 103;
   const Words memory = filled(1);
-  if (direct(SYS_madvise, memory.data(), 0, kInstallGuard) != 0) ::_exit(77);
+  if (direct(SYS_madvise, 0, 0, kInstallGuard) != 0) ::_exit(77);
   Calls::advise(memory, kInstallGuard);
   Calls::advise(memory, kRemoveGuard);
   expect(is_zero(memory));
-}
-
-// The evictor has seen an ordinary file under the descriptor's number.
-void direct_reads_by_an_old_number() {
-  const int ordinary = ::open("/dev/null", O_RDONLY);
-  evict_everything();
-  expect(::close(ordinary) == 0);
-  read_directly(map_words(kBytes));
 }
 
 }  // namespace
@@ -190,20 +147,16 @@ void direct_reads_by_an_old_number() {
 Cases overlap_cases() {
   return {{"moves_together", moves_together<Library>},
           {"numbered_moves_together", moves_together<Numbered>},
-          {"direct_moves_together", moves_together<Direct>},
-          {"overtaken_move", overtaken_move<false>},
-          {"twice_overtaken_move", overtaken_move<true>},
           {"forks_beside_unmapping", forks_beside_unmapping<Library>},
           {"forks_beside_direct_unmapping", forks_beside_unmapping<Direct>},
           {"forks_beside_numbered_dropping", forks_beside_dropping<Numbered>},
           {"forks_beside_looked_up_dropping", forks_beside_dropping<LookedUp>},
           {"forks_beside_direct_dropping", forks_beside_dropping<Direct>},
-          {"forks_of_both_kinds", forks_of_both_kinds},
-          {"forks_beside_direct_moves", forks_beside_direct_moves},
+          {"forks_of_both_kinds", forks_of_both_kinds<false>},
+          {"unreported_forks_of_both_kinds", forks_of_both_kinds<true>},
+          {"forks_beside_moves", forks_beside_moves},
           {"direct_reads", [] { read_directly(map_words(kBytes)); }},
-          {"direct_reads_by_an_old_number", direct_reads_by_an_old_number},
           {"short_workers", short_workers},
           {"numbered_guards", guards<Numbered>},
-          {"guards_by_process", guards<ByProcess>},
-          {"direct_guards", guards<Direct>}};
+          {"guards_by_process", guards<ByProcess>}};
 }

@@ -105,10 +105,10 @@ void unseen_copies() {
   const Words absent = part(3);
   const Words old = part(4);
   Direct::advise(wiped, MADV_WIPEONFORK);
-  Direct::advise(absent, MADV_DONTFORK);
+  Library::advise(absent, MADV_DONTFORK);
   evict_everything();
-  const Words moved = words(Direct::remap(old.data(), old.size_bytes(), old.size_bytes(),
-                                          MREMAP_MAYMOVE | MREMAP_DONTUNMAP, nullptr),
+  const Words moved = words(Library::remap(old.data(), old.size_bytes(), old.size_bytes(),
+                                           MREMAP_MAYMOVE | MREMAP_DONTUNMAP, nullptr),
                             old.size_bytes());
   const auto check = [&] { expect(holds(object, 1) && holds(moved, 4) && is_zero(wiped)); };
   in_copy([&] {

@@ -15,6 +15,7 @@
 namespace {
 
 constexpr std::size_t kLength = 1 << 20;
+constexpr unsigned kMove = 0xc028aa05;  // UFFDIO_MOVE
 constexpr int kOver = MREMAP_MAYMOVE | MREMAP_FIXED;
 
 // For every thread.
@@ -29,28 +30,15 @@ int listen_to(std::span<sock_filter> rules) {
   return static_cast<int>(listener);
 }
 
-// Calls that drop pages, or move them and leave the mapping, wait for an answer.
-int hold_back_evictions() {
-  constexpr unsigned kArguments = offsetof(seccomp_data, args);
-  auto rules = std::to_array<sock_filter>({
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_madvise, 0, 2),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kArguments + 2 * 8),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, MADV_DONTNEED, 3, 4),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_mremap, 0, 3),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kArguments + 3 * 8),
-      BPF_JUMP(BPF_JMP | BPF_JSET, MREMAP_DONTUNMAP, 0, 1),
-      BPF_STMT(BPF_RET, SECCOMP_RET_USER_NOTIF),
-      BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
-  });
-  return listen_to(rules);
-}
-
+// An ioctl waits only if it is UFFDIO_MOVE.
 int hold_back(unsigned one_call, unsigned another) {
   auto rules = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
       BPF_JUMP(BPF_JMP | BPF_JEQ, one_call, 1, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, another, 0, 1),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, another, 0, 4),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_ioctl, 0, 2),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args) + 8),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, kMove, 0, 1),
       BPF_STMT(BPF_RET, SECCOMP_RET_USER_NOTIF),
       BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
   });
@@ -69,7 +57,7 @@ void answer_with(int listener, const std::function<void(const seccomp_data&)>& h
 }
 
 std::atomic<std::uintptr_t> aimed_at;  // The first call about these pages is held for a while.
-std::atomic<std::uintptr_t> held_at;
+std::atomic<int> aimed_protection;
 std::atomic<bool> is_time;
 
 void give_signal() {
@@ -77,13 +65,21 @@ void give_signal() {
   is_time.notify_one();
 }
 
-void answer_calls(int listener) {
-  answer_with(listener, [](const seccomp_data& call) {
-    if (call.args[0] - aimed_at >= kLength || aimed_at.exchange(0) == 0) return;
-    held_at = call.args[0];
+// The pages that a call would take, by either way to move them, or zero. UFFDIO_MOVE takes no
+// read-only ones.
+std::uintptr_t taken_by(const seccomp_data& call, int protection) {
+  if (call.nr == SYS_mremap) return (call.args[3] & MREMAP_DONTUNMAP) != 0 ? call.args[0] : 0;
+  if (protection != kReadWrite) return 0;
+  return reinterpret_cast<const std::uint64_t*>(call.args[2])[1];
+}
+
+void hold_back_evictions() {
+  std::thread(answer_with, hold_back(SYS_ioctl, SYS_mremap), [](const seccomp_data& call) {
+    const std::uintptr_t taken = taken_by(call, aimed_protection);
+    if (taken == 0 || taken - aimed_at >= kLength || aimed_at.exchange(0) == 0) return;
     give_signal();
     ::usleep(20'000);
-  });
+  }).detach();
 }
 
 // Returns when the first call about the pages is being held.
@@ -104,6 +100,7 @@ void race(int protection, std::uint64_t wanted, const std::function<Words(Words,
   expect(::mprotect(old.data(), kLength, protection) == 0);
   const Words newer = map_words(kLength);
   if (wanted != 0) fill(newer, wanted);
+  aimed_protection = protection;
   std::jthread pusher = push_out(old);
   const Words result = change(old, newer);
   const auto is_right = [&] { return wanted == 0 ? is_zero(result) : holds(result, wanted); };
@@ -114,11 +111,11 @@ void race(int protection, std::uint64_t wanted, const std::function<Words(Words,
 }
 
 Words move_over(Words target, Words source) {
-  return words(Direct::remap(source.data(), kLength, kLength, kOver, target.data()), kLength);
+  return words(Library::remap(source.data(), kLength, kLength, kOver, target.data()), kLength);
 }
 
 void changes_at_eviction() {
-  std::thread(answer_calls, hold_back_evictions()).detach();
+  hold_back_evictions();
   for (const int protection : {kReadWrite, PROT_READ}) {
     for (const std::uint64_t wanted : {0, 1, 2}) race(protection, wanted, move_over);
     const Words ordinary = words(Direct::map(nullptr, kLength, kReadWrite, kAnonymous), kLength);
@@ -135,107 +132,55 @@ void changes_at_eviction() {
   }
 }
 
-// One page of a batch is moved over another. Every other page is read-only, so each goes by itself.
-void moves_within_a_batch() {
-  std::thread(answer_calls, hold_back_evictions()).detach();
-  for (int round = 0; round < 4; ++round) {
-    const Words memory = map_words(kLength);
-    for (std::size_t at = 0; at < memory.size(); at += kWordsInPage) {
-      fill(memory.subspan(at, kWordsInPage), at + 1);
-      if (at / kWordsInPage % 2 == 0) expect(::mprotect(&memory[at], kPage, PROT_READ) == 0);
-    }
-    held_at = reinterpret_cast<std::uintptr_t>(memory.data());
-    const std::jthread pusher = push_out(memory);
-    const std::size_t at = (held_at - reinterpret_cast<std::uintptr_t>(memory.data())) / 8;
-    const std::size_t from = (at + 2 * kWordsInPage) % memory.size();
-    const Words moved =
-        words(Direct::remap(&memory[from], kPage, kPage, kOver, &memory[at]), kPage);
-    expect(holds(moved, from + 1));
-  }
-}
-
 // The same bytes take the pages' place, so another thread must never see any others.
 void reads_beside_replacement() {
-  std::thread(answer_calls, hold_back_evictions()).detach();
+  hold_back_evictions();
+  const int file = ::memfd_create("same", 0);
+  expect(::write(file, fill(map_words(kLength), 1).data(), kLength) == kLength);
   for (int round = 0; round < 10; ++round) {
-    const Words same =
-        fill(words(Direct::map(nullptr, kLength, kReadWrite, kAnonymous), kLength), 1);
-    race(PROT_READ, 1, [&](Words old, Words) {
+    race(round % 2 == 0 ? PROT_READ : kReadWrite, 1, [&](Words old, Words) {
       const std::jthread reader([&](const std::stop_token& stop) {
         while (!stop.stop_requested()) expect(holds(old, 1));
       });
-      return move_over(old, same);
+      return words(Direct::map(old.data(), kLength, kReadWrite, MAP_PRIVATE | MAP_FIXED, file),
+                   kLength);
     });
   }
 }
 
-// The evictor takes ordinary memory by mistake, and then asks whether that is locked. Just then a
-// thread adds to its first word. It prints the sum, at once or when the evictor has dealt with its
-// mistake.
-template <std::uint64_t kBefore, bool kPrintsAtOnce = false>
+// A thread counts in the new pages as soon as they are there, before the call has returned.
 void writes_beside_replacement() {
-  static std::atomic<std::uint64_t*> word;
-  static std::atomic<bool> has_added;
-  const Words old = fill(map_words(kLength), 1);
-  const Words ordinary = words(Direct::map(nullptr, kLength, kReadWrite, kAnonymous), kLength);
-  if (kBefore != 0) std::ranges::fill(ordinary, kBefore);
-  expect(::mprotect(old.data(), kLength, PROT_READ) == 0);
-  Direct::advise(ordinary, MADV_NORMAL);  // The first call allocates.
-  const int listener = hold_back(SYS_mremap, SYS_msync);
-  const auto hold = [=](const seccomp_data& call) {
-    if (call.nr == SYS_msync && word != nullptr && !has_added.exchange(true)) ++*word;
-    if (call.nr != SYS_mremap || call.args[0] - aimed_at >= kLength) return;
-    aimed_at = 0;
-    give_signal();
-    while (direct(SYS_madvise, ordinary.data(), kLength, MADV_NORMAL) == 0) ::sched_yield();
-    word = reinterpret_cast<std::uint64_t*>(call.args[0]);
-  };
-  std::array answerers{std::thread(answer_with, listener, hold),
-                       std::thread(answer_with, listener, hold)};
-  for (std::thread& each : answerers) each.detach();
-  std::jthread pusher = push_out(old);
-  move_over(old, ordinary);
-  if (!kPrintsAtOnce) {
-    pusher.join();
-    evict_everything();
+  hold_back_evictions();
+  for (int round = 0; round < 10; ++round) {
+    race(round % 2 == 0 ? PROT_READ : kReadWrite, 4, [](Words old, Words) {
+      const std::jthread writer([&](const std::stop_token& stop) {
+        while (std::atomic_ref(old.back()) != 0) ::sched_yield();
+        for (std::uint64_t count = 0; !stop.stop_requested(); ++count) {
+          for (std::size_t at = 0; at < old.size(); at += kWordsInPage) {
+            expect(std::atomic_ref(old[at])++ == count);
+          }
+        }
+        fill(old, 4);
+      });
+      return words(Direct::map(old.data(), kLength, kReadWrite, kAnonymous | MAP_FIXED), kLength);
+    });
   }
-  ::dprintf(STDOUT_FILENO, "%lu", *word.load());
 }
 
-// Prints how often the call is made for each of many open files.
-void count_calls(unsigned call, void (*work)()) {
-  constexpr int kFiles = 300;
-  static std::atomic<int> calls;
-  for (int i = 0; i < kFiles; ++i) expect(::open("/dev/null", O_RDONLY) >= 0);
-  const auto count = [](const seccomp_data&) { ++calls; };
-  std::thread(answer_with, hold_back(call, call), count).detach();
-  work();
-  ::dprintf(STDOUT_FILENO, "%d", calls / kFiles);
-}
-
-void links_in_eviction() { count_calls(SYS_readlinkat, evict_everything); }
-
-void reads_in_eviction() { count_calls(SYS_pread64, evict_everything); }
-
-void links_in_growth() {
-  count_calls(SYS_readlinkat, [] { grow_elsewhere(map_words(kLength)); });
-}
-
-// The pager can't know on which side of the fork the drop comes.
-void fork_waits_for_a_drop() {
+// The advice comes once the library has made ready for the fork.
+template <int kAdvice>
+void fork_waits_for_advice() {
   const Words memory = fill(map_words(kLength), 1);
   evict_everything();
   Direct::advise(memory.first(0), MADV_DONTNEED);  // The first call allocates.
   std::atomic<int> listener = -1;
   std::thread([&] {
     listener.wait(-1);
-    answer_with(listener, [&](const seccomp_data&) { Direct::advise(memory, MADV_DONTNEED); });
+    answer_with(listener, [&](const seccomp_data&) { Direct::advise(memory, kAdvice); });
   }).detach();
   listener = hold_back(SYS_clone, SYS_clone);
   listener.notify_one();
-  int status = 0;
-  ::waitpid(in_child([&] { expect(is_zero(memory)); }), &status, 0);
-  ::_exit(WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status));
+  join(in_child([&] { expect(is_zero(memory)); }));
 }
 
 // There are more than the C library has room for. Its list of them is evicted at the last moment,
@@ -254,7 +199,7 @@ void many_fork_handlers() {
 
 // The mapping stays locked, which msync tells.
 void locks_at_eviction() {
-  std::thread(answer_calls, hold_back_evictions()).detach();
+  hold_back_evictions();
   race(kReadWrite, 1, [](Words old, Words) {
     expect(::mlock(old.data(), kLength) == 0);
     ::usleep(50'000);
@@ -269,16 +214,10 @@ void locks_at_eviction() {
 
 Cases race_cases() {
   return {{"changes_at_eviction", changes_at_eviction},
-          {"moves_within_a_batch", moves_within_a_batch},
           {"reads_beside_replacement", reads_beside_replacement},
-          {"writes_beside_replacement", writes_beside_replacement<1>},
-          {"writes_beside_fresh_replacement", writes_beside_replacement<0>},
-          {"prints_beside_replacement", writes_beside_replacement<1, true>},
-          {"prints_beside_fresh_replacement", writes_beside_replacement<0, true>},
-          {"links_in_eviction", links_in_eviction},
-          {"reads_in_eviction", reads_in_eviction},
-          {"links_in_growth", links_in_growth},
-          {"fork_waits_for_a_drop", fork_waits_for_a_drop},
+          {"writes_beside_replacement", writes_beside_replacement},
+          {"fork_waits_for_a_drop", fork_waits_for_advice<MADV_DONTNEED>},
+          {"fork_waits_for_a_wipe", fork_waits_for_advice<MADV_WIPEONFORK>},
           {"many_fork_handlers", many_fork_handlers},
           {"locks_at_eviction", locks_at_eviction}};
 }

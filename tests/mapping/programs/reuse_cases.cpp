@@ -53,11 +53,10 @@ void freed_advice() {
   alter_free_and_reuse([](Words part) { ::mlock(part.data(), kPart); });
 }
 
-template <auto kCall>
 void shared_memory() {
   const auto attach_over = [](Words memory) {
     const int segment = ::shmget(IPC_PRIVATE, kBytes, 0600);
-    const long attached = kCall(SYS_shmat, segment, memory.data(), SHM_REMAP);
+    const long attached = kByNumber(SYS_shmat, segment, memory.data(), SHM_REMAP);
     ::shmctl(segment, IPC_RMID, nullptr);
     expect(attached != -1 && is_zero(memory));
     return memory;
@@ -75,7 +74,7 @@ void shared_memory() {
 template <typename Calls>
 void advised_moves() {
   const Words memory = words(
-      Calls::remap(map_words(kBytes).data(), kBytes, kBytes, kOver, map_words(2 * kBytes).data()),
+      Library::remap(map_words(kBytes).data(), kBytes, kBytes, kOver, map_words(2 * kBytes).data()),
       kBytes);
   Calls::advise(memory, MADV_SEQUENTIAL);
   expect(::posix_madvise(memory.data(), kBytes / 2, POSIX_MADV_NORMAL) == 0);
@@ -109,7 +108,6 @@ void grown_seal() {
 }
 
 // The child has nothing there, and may put what it likes.
-template <typename Calls>
 void withheld_pages() {
   const auto expect_withheld = [](Words part) {
     join(in_child([&] {
@@ -122,7 +120,7 @@ void withheld_pages() {
   };
   const Words memory = filled(1);
   const Words part = memory.last(4 * kPart / 8);
-  Calls::advise(part, MADV_DONTFORK);
+  Library::advise(part, MADV_DONTFORK);
   for (int round = 0; round < 2; ++round) expect_withheld(part);
   Library::advise(part, MADV_DOFORK);
   join(in_child([&] { expect(holds(memory, 1)); }));
@@ -283,8 +281,7 @@ Cases reuse_cases() {
   return {{"freed_files", freed_files<Library>},
           {"direct_freed_files", freed_files<Direct>},
           {"freed_advice", freed_advice},
-          {"shared_memory", shared_memory<kByNumber>},
-          {"direct_shared_memory", shared_memory<kUnseen>},
+          {"shared_memory", shared_memory},
           {"advised_moves", advised_moves<Library>},
           {"direct_advised_moves", advised_moves<Direct>},
           {"grown_advice", grown_advice},
@@ -292,10 +289,9 @@ Cases reuse_cases() {
           {"grown_seal", grown_seal},
           {"locked_growth", [] { grow_locked(map_words(kBytes)); }},
           {"secret_locked_growth", secret_locked_growth},
-          {"withheld_pages", withheld_pages<Library>},
+          {"withheld_pages", withheld_pages},
           {"withheld_neighbour", withheld_neighbour<Library>},
           {"direct_withheld_neighbour", withheld_neighbour<Direct>},
-          {"direct_withheld_pages", withheld_pages<Direct>},
           {"grown_and_forked_blindly", grown_and_forked_blindly},
           {"grown_and_moved", grown_and_moved},
           {"mixed_moved", mixed_moved},

@@ -1,0 +1,28 @@
+# `run` becomes its program
+
+**Problem.** `run` was the pager and the program's parent, so it stood between the shell and the program. It forwarded signals, kept an idle process to tell a group's signal from its own, passed the terminal along,
+and the preloaded library translated process groups. Three expected failures remained: a program that stopped itself by `SIGSTOP` and had descendants hung the prompt, and one that led a group lost the terminal in two ways.
+
+**Rule.** `run` starts the pager in a session of its own, and then becomes the program by `exec`. Nothing about signals or terminals is left to imitate.
+
+## The pager must not be the program's child
+
+A program that waits until it has no children would wait for ever. Forking twice is enough, unless the program is a container's first process or a subreaper, which gets the orphan back. So the process in between is made
+with no signal for its end, which hides it from `wait`, and in those two cases it stays as the pager's parent.
+
+## When the pager ends
+
+It is no longer an ancestor, so `wait` can't tell it.
+
+| option | verdict |
+|---|---|
+| The program has ended, and no process has a link | A descendant has none during an exec, or while it is a static program. It would go on with all its memory local. |
+| A descriptor that all inherit | Programs see it, and daemons close it. |
+| The seccomp filter's listener, which Linux hangs up after its last user | Exact, but a process can have only one listener, and programs may want their own. |
+| Wait a second more | A guess, and it holds the job's room and the caller's stderr meanwhile. |
+| **The first, and then look in `/proc` for a filtered process that has the pager's name in its environment** | Chosen. Only such a process could still connect. If the look misses one, that stays local, and its result is the same. |
+
+Only the last was built. `--json` is now written after the command has ended, so the pager holds a lock on the file until then.
+
+## Tests
+

@@ -1,0 +1,36 @@
+# Refusing what the pager can't follow
+
+**Problem.** Six known issues gave wrong bytes under `run` or in a mapping: direct guards, splices and moves, a direct fork beside a `fork` in a container, a hidden io_uring,
+zeros during a replacement, and a bare child after `MADV_DOFORK`. Each had been narrowed by a guess. The evictor took read-only pages by `mremap` and put them back if they turned out
+to be someone else's. It searched `/proc` for signs of a device's hold. The pager sorted Linux's reports of moves into the order that it thought likely. All six expected failures stayed.
+
+## The rules
+
+| rule | what it replaced |
+|---|---|
+| A writable page leaves only by `UFFDIO_MOVE`. Whatever that refuses stays. | The annex, the search for holds, and three states of a slot |
+| A watched page never moves. Before the library's `mremap` moves a mapping, its pages are brought back and no longer watched. | The order of reports, the pages owed at a new address, the growth of locked mappings, and copying in place of a move |
+| A seccomp filter refuses the direct calls that Linux doesn't report, and every direct `mremap`. | Nothing: these were open |
+| Where forks aren't reported, a process with threads brings every page back before it forks. | Holding other threads' calls back, and ending a child that was in doubt |
+
+## Options
+
+| option | verdict |
+|---|---|
+| Keep `run` before Linux 6.8, behind a stricter filter | It would have to refuse io_uring, RDMA, `MAP_FIXED` and direct I/O on descriptors that are open already. A filter can't see the last. So `run` and private mappings refuse to start. Sealed mappings only drop pages, and still work. |
+| Let the library move far pages, and give them back when they are touched, as before | The first trial did. But the pages then lie outside the filter's addresses, where a direct guard still gave old bytes: `moved_and_changed_unseen`. Bringing them back costs local memory at the move, not at the touch. |
+| libseccomp | Not tried. It compares an argument only with a constant, and the filter adds a start to a length. It would also be loaded into every program that has a mapping. |
+| Know the library's calls by their address | Not tried. The filter outlasts an exec, and the library's address doesn't. |
+| **A mark in the sixth argument** | Chosen. A few lines of assembly clear the register afterwards, since a call with three arguments would inherit it. `run` and mappings have different marks, or the preloaded `madvise` would carry `MADV_DOFORK` past a mapping's filter. |
+| One filter for all three zones | Refusing `MAP_FIXED` is needed only for sealed pages, and would hit runtimes that reserve at random addresses below 2^46. So sealed mappings have a zone above that, and a filter of their own. |
+| Stop turning `O_DIRECT` into ordinary I/O | Planned, and not done. `UFFDIO_MOVE` refuses only pinned pages, and the NFS client's source takes them by `iov_iter_get_pages_alloc2`, which doesn't pin. It was read, not run. |
+
+The filter allows every call of the i386 and aarch32 ABIs, whose addresses can't reach a zone, and treats x32 calls and tagged addresses as plain ones. The test makes an x32 call and a tagged one.
+
+## What stays outside
+
+A library call can install a filter only with `CAP_SYS_ADMIN` or `no_new_privs`, and setting the latter would silently take `sudo` from the program and all its descendants, for good. Linux offers no other way to hear of a guard,
+a splice or advice about forks. So an unprivileged program must not make those calls on a mapping, or must set `no_new_privs` first. A move is reported, so that ends the process with the cause.
+
+## Tests
+
