@@ -26,3 +26,5 @@ Only the last was built. `--json` is now written after the command has ended, so
 
 ## Tests
 
+The three expected failures in tests/python/test_run_signals.py still fail against the release before, and are now plain tests. So does the test that the program is the caller's child.
+A daemon used to get the signals that were sent to `run`. Now `run` has ended by then, as the program would have, so the test signals the daemon itself, and checks that it still saves its far memory.

@@ -18,7 +18,7 @@ to be someone else's. It searched `/proc` for signs of a device's hold. The page
 | option | verdict |
 |---|---|
 | Keep `run` before Linux 6.8, behind a stricter filter | It would have to refuse io_uring, RDMA, `MAP_FIXED` and direct I/O on descriptors that are open already. A filter can't see the last. So `run` and private mappings refuse to start. Sealed mappings only drop pages, and still work. |
-| Let the library move far pages, and give them back when they are touched, as before | The first trial did. But the pages then lie outside the filter's addresses, where a direct guard still gave old bytes: `moved_and_changed_unseen`. Bringing them back costs local memory at the move, not at the touch. |
+| Let the library move far pages, and give them back when they are touched, as before | The pages then lie outside the filter's addresses, where a direct guard gives old bytes: `moved_and_changed_unseen`. Bringing them back costs local memory at the move, not at the touch. |
 | libseccomp | Not tried. It compares an argument only with a constant, and the filter adds a start to a length. It would also be loaded into every program that has a mapping. |
 | Know the library's calls by their address | Not tried. The filter outlasts an exec, and the library's address doesn't. |
 | **A mark in the sixth argument** | Chosen. A few lines of assembly clear the register afterwards, since a call with three arguments would inherit it. `run` and mappings have different marks, or the preloaded `madvise` would carry `MADV_DOFORK` past a mapping's filter. |
@@ -34,3 +34,8 @@ a splice or advice about forks. So an unprivileged program must not make those c
 
 ## Tests
 
+These failed against the release before, and pass now: `refusals` under `run` and on both kinds of mapping, `bare_child_after_advice`, `moved_and_changed_unseen`, `buffer_of_hidden_ring`, `writes_beside_replacement`,
+`unreported_forks_of_both_kinds`, `fork_waits_for_a_drop`, `secret_locked_growth`, and the refusals of an old kernel. So did `fork_waits_for_a_wipe`, which is new: a direct `MADV_WIPEONFORK` that came after the library had read
+the list of mappings left the child old bytes. The child now reads that list itself if its parent had threads.
+
+My first new form of `reads_beside_replacement` mapped a file over the pages, and passed on the old code too, since a file's pages are found again. It now also tries the direct move that the old form made.

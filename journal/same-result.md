@@ -1,5 +1,7 @@
 # The same result as a plain run
 
+Eviction without `UFFDIO_MOVE`, and the following of moves, were later replaced by [a fence](fence.md).
+
 **Problem.** Under `run`, a direct `madvise` left old bytes in evicted pages, and sound programs crashed or hung. I wrote 24 cases that pass in
 a plain run (`tests/mapping/programs`), and the released version failed 21. Nearly all had one of two causes: the library guessed what the kernel had
 done from the calls that it saw, or it had no way out when far memory couldn't work.

@@ -1,5 +1,7 @@
 # A child read zeros from a mapping after `MADV_DOFORK`
 
+What the fix below left open was ended later, and that fix replaced: see [fence](../fence.md).
+
 **Found by.** Independent testing of the client library.
 
 **How it showed.** About 3,690 of 4,096 pages were zeros in the child, with no signal.

@@ -1,5 +1,7 @@
 # The child of a direct fork read zeros if another thread was in `fork`
 
+What the fix below left open was ended later, and that fix replaced: see [fence](../fence.md).
+
 **Found by.** Review of the code. It was listed as a limit.
 
 **How it showed.** With one thread forking each way, a child read zeros within 40 forks.

@@ -1,4 +1,6 @@
-# Evicted pages keep their bytes behind a direct guard (open)
+# Evicted pages keep their bytes behind a direct guard
+
+What the fix below left open was ended later, and that fix replaced: see [fence](../fence.md).
 
 **Found by.** Review of the code.
 

@@ -1,5 +1,7 @@
 # Under `run`, a child inherited pages that were withheld from it
 
+What the fix below left open was ended later, and that fix replaced: see [fence](../fence.md).
+
 **Found by.** Independent testing of `fairfetch run` and mappings.
 
 **How it showed.** After `MADV_DONTFORK` and `fork`, the child read the parent's bytes, where it should have had no mapping.

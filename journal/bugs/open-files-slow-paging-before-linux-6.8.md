@@ -1,4 +1,6 @@
-# Before Linux 6.8, many open files slowed paging under `run` (open in part)
+# Before Linux 6.8, many open files slowed paging under `run`
+
+What the fix below left open was ended later, and that fix replaced: see [fence](../fence.md).
 
 **Found by.** Independent testing of `fairfetch run`, before the fault was released.
 

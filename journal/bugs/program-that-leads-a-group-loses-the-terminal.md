@@ -1,4 +1,6 @@
-# Under `run`, a program that made its own process group lost the terminal (open in a pipeline, and after `fg`)
+# Under `run`, a program that made its own process group lost the terminal
+
+What the fix below left open was ended later, and that fix replaced: see [detached-pager](../detached-pager.md).
 
 **Found by.** Independent testing of `fairfetch run`.
 

@@ -1,5 +1,7 @@
 # Under `run`, a program that stopped itself with `SIGSTOP` hung the terminal
 
+What the fix below left open was ended later, and that fix replaced: see [detached-pager](../detached-pager.md).
+
 **Found by.** Independent testing of `fairfetch run` and mappings.
 
 **How it showed.** The shell never gave its prompt back.

@@ -1,5 +1,7 @@
 # A signal to `run` killed a daemon unsaved
 
+What the fix below left open was ended later, and that fix replaced: see [detached-pager](../detached-pager.md).
+
 **Found by.** Independent testing of `fairfetch run` and mappings.
 
 **How it showed.** After `daemon()`, `SIGHUP` ended `run` with status 0, and the server died for want of its pager.

@@ -1,5 +1,7 @@
 # Under `run`, a pipe kept the old frames of pages from `vmsplice`
 
+What the fix below left open was ended later, and that fix replaced: see [fence](../fence.md).
+
 **Found by.** Independent testing of `fairfetch run` and mappings.
 
 **How it showed.** The program wrote to pages that it had given to a pipe, and the reader got the earlier bytes.

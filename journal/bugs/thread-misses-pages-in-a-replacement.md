@@ -1,4 +1,6 @@
-# A thread read zeros, or lost a write, during another's direct `MAP_FIXED` (open in part)
+# A thread read zeros, or lost a write, during another's direct `MAP_FIXED`
+
+What the fix below left open was ended later, and that fix replaced: see [fence](../fence.md).
 
 **Found by.** Review of the code.
 

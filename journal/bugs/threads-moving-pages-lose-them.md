@@ -1,5 +1,7 @@
 # Threads that moved their own pages lost them
 
+What the fix below left open was ended later, and that fix replaced: see [fence](../fence.md).
+
 **Found by.** Independent testing of `fairfetch run` and mappings.
 
 **How it showed.** Eight threads each grew a read-only mapping with `mremap`, and evicted pages turned to zeros.

@@ -1,4 +1,6 @@
-# Under `run`, io_uring's read into a registered buffer was lost in three cases (open for a ring that nothing shows)
+# Under `run`, io_uring's read into a registered buffer was lost in three cases
+
+What the fix below left open was ended later, and that fix replaced: see [fence](../fence.md).
 
 **Found by.** Independent testing of `fairfetch run`.
 

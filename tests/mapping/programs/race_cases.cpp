@@ -138,10 +138,14 @@ void reads_beside_replacement() {
   const int file = ::memfd_create("same", 0);
   expect(::write(file, fill(map_words(kLength), 1).data(), kLength) == kLength);
   for (int round = 0; round < 10; ++round) {
-    race(round % 2 == 0 ? PROT_READ : kReadWrite, 1, [&](Words old, Words) {
+    const Words same =
+        fill(words(Direct::map(nullptr, kLength, kReadWrite, kAnonymous), kLength), 1);
+    race(round % 3 == 0 ? kReadWrite : PROT_READ, 1, [&](Words old, Words) {
       const std::jthread reader([&](const std::stop_token& stop) {
         while (!stop.stop_requested()) expect(holds(old, 1));
       });
+      if (Direct::remap(same.data(), kLength, kLength, kOver, old.data()) == old.data()) return old;
+      expect(errno == ENOMEM);  // The fence has refused it.
       return words(Direct::map(old.data(), kLength, kReadWrite, MAP_PRIVATE | MAP_FIXED, file),
                    kLength);
     });
