@@ -15,13 +15,15 @@
 namespace {
 
 std::atomic<bool> folders_fail_to_sync = false;
+std::atomic<bool> files_fail_to_sync = false;
 
 }  // namespace
 
 // Takes the C library's place in this program.
 extern "C" int fsync(int fd) {
   struct stat status {};
-  if (folders_fail_to_sync && fstat(fd, &status) == 0 && S_ISDIR(status.st_mode)) {
+  if (fstat(fd, &status) == 0 &&
+      (S_ISDIR(status.st_mode) ? folders_fail_to_sync : files_fail_to_sync)) {
     errno = EIO;
     return -1;
   }
@@ -71,8 +73,8 @@ TEST_F(Saving, AServerWhoseFileMayBeInPlaceTakesNoMoreWrites) {
   expect_stored("a", 100);
 }
 
-// Were it to go on and join, the note would vouch for a file that lacks its writes.
-TEST_F(Saving, SoDoesOneThatHasNotJoinedAndWhoseNoteMayBe) {
+// Were it to go on and join, the postscript would vouch for a file that lacks its writes.
+TEST_F(Saving, SoDoesOneThatHasNotJoinedAndWhosePostscriptMayBe) {
   cluster.emplace(pair);
   store("a", 100);
   cluster->down();
@@ -82,10 +84,11 @@ TEST_F(Saving, SoDoesOneThatHasNotJoinedAndWhoseNoteMayBe) {
                   .entry = {.incarnation = 7,
                             .capacity_blocks = cluster->config().servers[1].capacity_blocks}});
   const std::unique_ptr<Server> server = file.load(network);
-  folders_fail_to_sync = true;
-  EXPECT_THAT([&] { file.save(*server); }, Fails(FF_WRITE_UNKNOWN, "can't sync"));
-  folders_fail_to_sync = false;
+  files_fail_to_sync = true;
+  EXPECT_THAT([&] { file.save(*server); }, Fails(FF_WRITE_UNKNOWN, "Input/output error"));
+  files_fail_to_sync = false;
   EXPECT_EQ(file.save(*server), file.path());
+  EXPECT_FALSE(fs::exists(directory / "server-1.data.unused"));
 }
 
 TEST_F(Saving, DamageInEveryFileLosesNoBlockThatHasASoundCopy) {

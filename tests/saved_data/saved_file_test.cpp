@@ -1,18 +1,22 @@
 // Whose file a server may delete or replace.
 #include "runtime/server/saved_file.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <fstream>
+#include <numeric>
+#include <sstream>
 
 #include "base/files.h"
 #include "base/scratch_directory.h"
+#include "runtime/server/postscripts.h"
 #include "saved_data/no_network.h"
 
 namespace ff {
 namespace {
 
 namespace fs = std::filesystem;
+using testing::ElementsAre;
 
 // One process of server 1. The sample is that server's, from incarnation 77, which 78 followed
 // without joining.
@@ -46,6 +50,16 @@ class SavedFiles : public testing::Test {
     return fs::exists(file) && fs::file_size(file) == fs::file_size(FIXTURES "/format-2.data");
   }
 
+  [[nodiscard]] std::vector<std::uint64_t> named_by_a_copy() const {
+    const ScratchDirectory other;
+    std::ifstream save(file_, std::ios::binary);
+    return Start(other.path(), 2000).file.origin_of(save).unjoined;
+  }
+  static std::string text_of(const fs::path& file) {
+    std::ifstream in(file, std::ios::binary);
+    return {std::istreambuf_iterator(in), {}};
+  }
+
   ScratchDirectory scratch_;
   const fs::path directory_ = scratch_.path();
   const fs::path file_ = directory_ / "server-1.data";
@@ -61,18 +75,63 @@ TEST_F(SavedFiles, AStopBeforeJoiningWritesNoSecondCopyAndIsRemembered) {
             (std::vector<std::uint64_t>{78, 88, 89, 81}));
 }
 
-TEST_F(SavedFiles, SoItIsAfterSuchAStopWithOtherData) {
+TEST_F(SavedFiles, TheSaveSaysSoInAnotherFolder) {
   Start(directory_, 88).save();
-  fs::copy_file(file_, directory_ / "away");
+  EXPECT_THAT(named_by_a_copy(), ElementsAre(78, 88));
+}
+
+TEST_F(SavedFiles, AlsoAfterVeryManySuchStops) {
+  std::vector<std::uint64_t> all(1000);
+  std::iota(all.begin(), all.end(), 78);
+  ASSERT_TRUE(Postscripts::append(file_, 77, std::span(all).subspan(1)));
+  EXPECT_EQ(named_by_a_copy(), all);
+}
+
+TEST_F(SavedFiles, AStopThatWasCutShortHidesNoOther) {
+  Start(directory_, 88).save();
+  Start(directory_, 89).save();
+  fs::resize_file(file_, fs::file_size(file_) - 31);
+  Start(directory_, 90).save();
+  EXPECT_THAT(named_by_a_copy(), ElementsAre(78, 88, 90));
+}
+
+TEST_F(SavedFiles, NoDamagedByteHidesAStopOrABlock) {
   {
-    Start resumed(directory_, 90);
+    Start resumed(directory_, 80);
     resumed.join();
     resumed.save();
   }
-  Start(directory_, 91).save();
-  std::ifstream save(directory_ / "away", std::ios::binary);
-  EXPECT_EQ(Start(directory_, 92).file.origin_of(save).unjoined,
-            (std::vector<std::uint64_t>{78, 88}));
+  const std::size_t size = fs::file_size(file_);
+  Start(directory_, 88).save();
+  const std::string whole = text_of(file_);
+  // The first layout is found again behind the postscripts.
+  for (std::size_t at = 0; at < whole.size(); at = at == 64 ? size : at + 1) {
+    std::string changed = whole;
+    changed[at] ^= 2;
+    std::istringstream save(changed);
+    ASSERT_THAT(read_origin(save, 1).unjoined, ElementsAre(88)) << at;
+  }
+}
+
+TEST_F(SavedFiles, WhatIsSaidOfOtherDataDoesNotCount) {
+  ASSERT_TRUE(Postscripts::append(file_, 76, std::array<std::uint64_t, 1>{88}));
+  EXPECT_THAT(named_by_a_copy(), ElementsAre(78));
+}
+
+// The release with format 3 wrote these, when 88 and 89 stopped before joining with the sample, and
+// when 91 later did so with other data. Never regenerate them.
+TEST_F(SavedFiles, ANoteOfFormatThreeStillTellsWhoHeldItsSave) {
+  for (const char* note : {FIXTURES "/format-3.owner", FIXTURES "/format-3-later.owner"}) {
+    fs::remove(file_);
+    put_sample();
+    fs::copy_file(note, directory_ / "server-1.owner", fs::copy_options::overwrite_existing);
+    std::ignore = Start(directory_, 92);
+    std::ifstream save(file_, std::ios::binary);
+    Start start(directory_, 93);
+    EXPECT_THAT(start.file.origin_of(save).unjoined, ElementsAre(78, 88, 89));
+    EXPECT_EQ(start.save(), file_);
+    EXPECT_THAT(named_by_a_copy(), ElementsAre(78, 88, 89, 93));
+  }
 }
 
 TEST_F(SavedFiles, OnlyDataThatWasTakenOverIsDeleted) {

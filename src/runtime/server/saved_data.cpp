@@ -10,6 +10,7 @@
 #include "base/file_descriptor.h"
 #include "base/files.h"
 #include "base/pack.h"
+#include "runtime/server/postscripts.h"
 
 namespace ff {
 namespace {
@@ -18,7 +19,7 @@ namespace fs = std::filesystem;
 
 // The file starts with its head, a run of sections. Every format has the same first one. From
 // format 3 on, the blocks' bytes follow, then the head again, and then the layout's section once
-// more.
+// more. Postscripts may follow any format.
 enum class Kind : std::uint32_t {
   kFormat = 0x61646666,
   kServer = 1,
@@ -112,7 +113,9 @@ class SectionWriter {
 // Takes a section that is damaged from the head's second copy, if the file has one.
 class SectionReader {
  public:
-  explicit SectionReader(std::istream& in) : in_(in) {}
+  explicit SectionReader(std::istream& in) : in_(in), postscripts_(in) {}
+
+  [[nodiscard]] const Postscripts& postscripts() const { return postscripts_; }
 
   Kind next() {
     const char* flaw = read_section(at_, index_);
@@ -180,11 +183,9 @@ class SectionReader {
     std::memcpy(&layout_.emplace(), body_.data(), body_.size());
   }
   bool find_last_layout() {
-    constexpr std::streamoff kBytes = sizeof(SectionHeader) + sizeof(Layout);
-    in_.clear();
-    position_.reset();
-    const std::streamoff size = in_.seekg(0, std::ios::end).tellg();
-    if (size >= kBytes && read_section(size - kBytes, kLayoutPlace) == nullptr) note_layout();
+    constexpr std::uint64_t kBytes = sizeof(SectionHeader) + sizeof(Layout);
+    const std::uint64_t end = postscripts_.start();
+    if (end >= kBytes && read_section(end - kBytes, kLayoutPlace) == nullptr) note_layout();
     return layout_.has_value();
   }
   // False if the file ends first.
@@ -198,7 +199,8 @@ class SectionReader {
   }
 
   std::istream& in_;
-  std::optional<std::uint64_t> position_ = 0;  // The stream's.
+  const Postscripts postscripts_;
+  std::optional<std::uint64_t> position_;  // The stream's.
   std::optional<Layout> layout_;
   SectionHeader header_;
   std::string body_;
@@ -224,6 +226,7 @@ Start read_start(SectionReader& reader, ServerId id) {
   auto saved = reader.body<SavedServer>();
   if (saved.id != id) fail(FF_INVALID, "it belongs to server {}", saved.id);
   reader.require(saved.map.is_well_formed() && saved.map.epoch > 0, "has an unsound map");
+  reader.postscripts().add_to(saved.unjoined, saved.incarnation);
   return {version, std::move(saved)};
 }
 

@@ -8,13 +8,38 @@
 
 #include "base/files.h"
 #include "base/pack.h"
+#include "runtime/server/postscripts.h"
 
 namespace ff {
 
 namespace fs = std::filesystem;
 
 constexpr std::size_t kMostPredecessors = 1000;
-constexpr std::size_t kMostEarlier = 100;
+
+struct SavedFile::NoteOfFormatThree {
+  Note note;
+  std::uint64_t resumes = 0;
+  std::vector<std::uint64_t> unjoined;
+
+  static Note read(std::string_view bytes);
+  FF_FIELDS(note.owner, resumes, unjoined, note.predecessors, note.joined, note.of_old_saves)
+};
+
+SavedFile::Note SavedFile::NoteOfFormatThree::read(std::string_view bytes) try {
+  auto old = unpack<NoteOfFormatThree>(bytes);
+  if (old.resumes != 0) old.note.of_old_saves.emplace_back(old.resumes, old.unjoined);
+  return old.note;
+} catch (const Error&) {
+  return {};
+}
+
+void SavedFile::Note::add_to(std::vector<std::uint64_t>& unjoined, std::uint64_t saved) const {
+  for (const auto& [whose, holders] : of_old_saves) {
+    for (const std::uint64_t holder : holders) {
+      if (whose == saved && std::ranges::count(unjoined, holder) == 0) unjoined.push_back(holder);
+    }
+  }
+}
 
 SavedFile::SavedFile(const fs::path& directory, ServerOptions options)
     : options_(std::move(options)),
@@ -29,7 +54,11 @@ std::unique_ptr<Server> SavedFile::load(Network& network) {
   std::unique_ptr<Server> server = load_server(options_, network, file_);
   if (server->saved_incarnation() != 0) own_ = stamp();
   Note note = read_note();
-  if (own_ && note.resumes == server->saved_incarnation()) server->set_unjoined(note.unjoined);
+  named_ = server->unjoined_incarnations();
+  std::erase(named_, options_.entry.incarnation);
+  std::vector<std::uint64_t> unjoined = named_;
+  note.add_to(unjoined, server->saved_incarnation());
+  server->set_unjoined(std::move(unjoined));
   if (note.owner != 0) note.predecessors.push_back(note.owner);
   if (note.predecessors.size() > kMostPredecessors)
     note.predecessors.erase(note.predecessors.begin());
@@ -78,18 +107,7 @@ fs::path SavedFile::save(const Server& server) {
       save_server(server, options_.id, aside);
       return aside;
     }
-    if (!server.has_joined() && is_in_place()) {
-      Note last = read_note();
-      if (last.resumes != 0 && last.resumes != server.saved_incarnation()) {
-        if (last.earlier.size() >= kMostEarlier) last.earlier.erase(last.earlier.begin());
-        last.earlier.emplace_back(last.resumes, last.unjoined);
-      }
-      write_private_file(
-          note_file_,
-          pack(Note{options_.entry.incarnation, server.saved_incarnation(),
-                    server.unjoined_incarnations(), predecessors_, last.joined, last.earlier}));
-      return file_;
-    }
+    if (!server.has_joined() && is_in_place() && append_unjoined(server)) return file_;
     if (stamp() && !is_in_place()) {
       spdlog::warn("{} was put there after this server started, and is now {}", file_.string(),
                    set_aside(file_, "unused").filename().string());
@@ -100,13 +118,18 @@ fs::path SavedFile::save(const Server& server) {
     fail(FF_UNAVAILABLE, "can't save {}: {}", file_.string(), error.code().message());
   } catch (const Error& error) {
     if (error.status() == FF_WRITE_UNKNOWN && !has_lost_its_place()) own_ = stamp();
-    // A note that is in place, synced or not, vouches that this start has taken no write.
-    if (!server.has_joined() &&
-        std::ranges::count(read_note().unjoined, options_.entry.incarnation) != 0) {
-      throw Error(FF_WRITE_UNKNOWN, error.what());
-    }
     throw;
   }
+}
+
+bool SavedFile::append_unjoined(const Server& server) try {
+  std::vector<std::uint64_t> unjoined = server.unjoined_incarnations();
+  std::erase_if(unjoined,
+                [&](std::uint64_t each) { return std::ranges::count(named_, each) != 0; });
+  return Postscripts::append(file_, server.saved_incarnation(), unjoined);
+} catch (const Error&) {
+  own_ = stamp();  // Even a write that fails may change it.
+  throw;
 }
 
 std::vector<fs::path> SavedFile::all_saves() const {
@@ -123,11 +146,7 @@ std::vector<fs::path> SavedFile::all_saves() const {
 
 SavedOrigin SavedFile::origin_of(std::istream& save) const {
   SavedOrigin origin = read_origin(save, options_.id);
-  Note note = read_note();
-  note.earlier.emplace_back(note.resumes, note.unjoined);
-  for (const auto& [resumes, unjoined] : note.earlier) {
-    if (resumes == origin.incarnation) origin.unjoined = unjoined;
-  }
+  read_note().add_to(origin.unjoined, origin.incarnation);
   return origin;
 }
 
@@ -137,7 +156,7 @@ SavedFile::Note SavedFile::read_note() const {
   try {
     return unpack<Note>(bytes.str());
   } catch (const Error&) {
-    return {};
+    return NoteOfFormatThree::read(bytes.str());
   }
 }
 

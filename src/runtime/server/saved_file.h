@@ -28,32 +28,35 @@ class SavedFile {
   // Thread-safe, as are the next two. Every file in the folder that holds a finished save of this
   // id.
   [[nodiscard]] std::vector<std::filesystem::path> all_saves() const;
-  // Adds the incarnations that only the note knows of.
+  // Adds the incarnations that an earlier release left only in the note.
   [[nodiscard]] SavedOrigin origin_of(std::istream& save) const;
   // Tells a file from a later one with its name.
   using Stamp = std::array<std::int64_t, 3>;
   static std::optional<Stamp> stamp_of(const std::filesystem::path& file);
 
  private:
+  // For each save, by its incarnation, the later ones that held it and stopped before joining.
+  using Unjoined = std::vector<std::pair<std::uint64_t, std::vector<std::uint64_t>>>;
   // DIRECTORY/server-N.owner.
   struct Note {
-    std::uint64_t owner = 0;  // The incarnation that last started here.
-    // The data that it found, and the later incarnations that held that and stopped before joining.
-    std::uint64_t resumes = 0;
-    std::vector<std::uint64_t> unjoined;
+    std::uint64_t owner = 0;                  // The incarnation that last started here.
     std::vector<std::uint64_t> predecessors;  // The owners before, oldest first.
     MapName joined;                           // Of the last owner that has joined.
-    // `resumes` and `unjoined` as they were for other data, whose files may turn up. Oldest first.
-    std::vector<std::pair<std::uint64_t, std::vector<std::uint64_t>>> earlier;
+    // Only ever taken over from a note of format 3, whose saves don't say this themselves.
+    Unjoined of_old_saves;
 
-    FF_FIELDS(owner, resumes, unjoined, predecessors, joined, earlier)
+    void add_to(std::vector<std::uint64_t>& unjoined, std::uint64_t saved) const;
+    FF_FIELDS(owner, predecessors, joined, of_old_saves)
   };
+  struct NoteOfFormatThree;
 
   // Empty if it is missing or can't be read.
   [[nodiscard]] Note read_note() const;
   void try_to_write(const Note& note) const;
   [[nodiscard]] std::optional<Stamp> stamp() const { return stamp_of(file_); }
   [[nodiscard]] bool is_in_place() const { return own_ && own_ == stamp(); }
+  // False if the file may not be written.
+  bool append_unjoined(const Server& server);
   [[nodiscard]] bool holds_an_earlier_save() const;
   [[nodiscard]] bool has_lost_its_place() const;
 
@@ -61,6 +64,7 @@ class SavedFile {
   const std::filesystem::path file_;
   const std::filesystem::path note_file_;
   std::vector<std::uint64_t> predecessors_;
+  std::vector<std::uint64_t> named_;  // The unjoined incarnations that the loaded file names.
   MapPtr joined_;
   std::optional<Stamp> own_;  // Of the file that it loaded or wrote.
   bool is_settled_ = false;
