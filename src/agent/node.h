@@ -26,6 +26,8 @@ struct AgentOptions {
   // Between the steps that free dead blocks, of a few microseconds each. 32 GiB take 3 to 13 s.
   Nanos reclaim_gap_ns = 50 * kMicrosecond;
   std::shared_ptr<Admission> admission;  // Null: it has the link to itself, and makes its own.
+  // Is given each new term before anything is served under it. See controller/restores.h.
+  std::function<void(const Term&)> note_term = [](const Term&) {};
 };
 
 // Why a tenant's prefetches were never answered.

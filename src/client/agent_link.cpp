@@ -193,7 +193,6 @@ std::shared_ptr<RegionHandle> AgentLink::open(JobCall request) {
   }
   handle->name = request.name;
   handle->full_id = reply.region.full_id();
-  handle->term = reply.term;
   handle->id = reply.region.id;
   handle->size_bytes = reply.region.size_bytes;
   handle->blocks = reply.region.blocks();

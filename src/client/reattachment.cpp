@@ -12,7 +12,7 @@ Reattachment::Reattachment(std::unique_ptr<AgentSocket> socket, const AttachCall
       steps_.push_back({{.verb = JobVerb::kRestore}});
     }
     steps_.back().call.restorations.push_back(
-        {handle->number, handle->full_id, handle->writable, handle->is_owner, handle->term});
+        {handle->number, handle->full_id, handle->writable, handle->is_owner});
     steps_.back().handles.push_back(handle);
   }
   for (const JobCall& declaration : declarations) steps_.push_back({declaration});
@@ -58,7 +58,6 @@ bool Reattachment::take(const Step& step, Nanos until) {
       handle.writable = writable;
       handle.id = static_cast<RegionId>(handle.full_id);
       handle.was_reopened = true;
-      handle.term = reply->term;
     }
     handle.refusal = static_cast<Status>(status);
     if (status != FF_OK) handle.id = 0;

@@ -15,7 +15,6 @@ struct RegionHandle {
   HandleId number = 0;
   std::string name;
   FullRegionId full_id = 0;
-  Term term;  // See Restoration. Only the thread that has the socket uses it.
   // For reads and writes. While it is refused this is 0, which no region has: in a restored cluster
   // its own may have passed to another.
   std::atomic<RegionId> id = 0;

@@ -11,7 +11,7 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/cluster_map.h"
+#include "controller/restores.h"
 #include "protocol/region.h"
 
 namespace ff {
@@ -138,14 +138,6 @@ struct Lineage {
   FF_FIELDS(owner, name, first)
 };
 
-struct AgentRecord {
-  NodeId node = 0;
-  std::uint32_t incarnation = 0;
-  std::uint64_t request = 0;
-
-  FF_FIELDS(node, incarnation, request)
-};
-
 // The sealed regions that one process has open. With no process: that some of the tenant's have.
 struct Holder {
   TenantId tenant = 0;
@@ -235,8 +227,13 @@ class Catalog {
 
   [[nodiscard]] const std::map<NodeId, AgentRecord>& agents() const { return agents_; }
   [[nodiscard]] std::uint32_t incarnation(NodeId node) const;
-  // Takes `agent` only if its incarnation is higher. Returns whether it is the current one.
-  bool register_agent(const AgentRecord& agent, Edit& edit) const;
+  // Takes `agent` only if its incarnation is higher. Returns whether it is the current one. Makes
+  // orphans of the node's hidden regions if a restore may have undone writes to them.
+  bool register_agent(AgentRecord agent, const std::vector<Term>& terms, Edit& edit) const;
+  // The latest start has noted its term, and is about to serve.
+  void confirm_agent(NodeId node, Edit& edit) const;
+  // Comes before any other change after the cluster has stopped.
+  void note_full_stop(Edit& edit) const;
   // Throws unless this is the node's latest start.
   void require_current(NodeId node, std::uint32_t incarnation) const;
   [[nodiscard]] std::vector<HiddenRegion> hidden_regions(NodeId node) const;
@@ -264,8 +261,9 @@ class Catalog {
     TenantId next_tenant = 1;
     RegionId next_region = 1;
     std::uint64_t revocations = 0;
+    std::uint64_t run = 1;  // See AgentRecord.
 
-    FF_FIELDS(next_tenant, next_region, revocations)
+    FF_FIELDS(next_tenant, next_region, revocations, run)
   };
   struct Holdings {
     std::uint64_t blocks = 0;
@@ -279,7 +277,8 @@ class Catalog {
                                       const std::string& name) const;
   // The version that has the name. Null once the lineage is deleted.
   [[nodiscard]] const RegionRecord* latest(const Lineage& lineage) const;
-  // It was deleted with its tenant or its lineage, and only has yet to be swept.
+  // It was deleted with its tenant or its lineage, or after a restore, and only has yet to be
+  // swept.
   [[nodiscard]] bool is_orphan(const RegionRecord& region) const;
   void end_grants(const RegionRecord& region, Edit& edit) const;
   void store_holds(const HoldRecord& record, Edit& edit) const;

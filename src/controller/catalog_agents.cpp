@@ -14,15 +14,31 @@ std::uint32_t Catalog::incarnation(NodeId node) const {
   return found == agents_.end() ? 0 : found->second.incarnation;
 }
 
-bool Catalog::register_agent(const AgentRecord& agent, Edit& edit) const {
+bool Catalog::register_agent(AgentRecord agent, const std::vector<Term>& terms, Edit& edit) const {
   if (agent.incarnation <= incarnation(agent.node)) {
     return agents_.contains(agent.node) && agents_.at(agent.node).request == agent.request;
   }
   if (agent.incarnation > kMaxIncarnation) {
     fail(FF_LIMIT, "node {} has started too often: give it another id", agent.node);
   }
+  const AgentRecord last = agents_.contains(agent.node) ? agents_.at(agent.node) : AgentRecord{};
+  agent.run = last.run;
+  agent.deleted_below = may_have_lost_writes(last, agent.served, terms, counters_.run)
+                            ? counters_.next_region
+                            : last.deleted_below;
   edit[agent_key(agent.node)] = pack(agent);
   return true;
+}
+
+void Catalog::confirm_agent(NodeId node, Edit& edit) const {
+  AgentRecord agent = agents_.at(node);
+  if (std::exchange(agent.run, counters_.run) != counters_.run) edit[agent_key(node)] = pack(agent);
+}
+
+void Catalog::note_full_stop(Edit& edit) const {
+  Counters next = counters_;
+  ++next.run;
+  edit[std::string(kCountersKey)] = pack(next);
 }
 
 void Catalog::require_current(NodeId node, std::uint32_t incarnation) const {

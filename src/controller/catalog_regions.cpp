@@ -110,7 +110,10 @@ const RegionRecord* Catalog::latest(const Lineage& lineage) const {
 }
 
 bool Catalog::is_orphan(const RegionRecord& region) const {
-  return !tenants_.contains(region.tenant) ||
+  const auto agent = agents_.find(region.creator.node);
+  const bool is_rolled_back =
+      !region.published && agent != agents_.end() && region.info.id < agent->second.deleted_below;
+  return is_rolled_back || !tenants_.contains(region.tenant) ||
          (region.replaced && latest(lineage_of(region)) == nullptr);
 }
 

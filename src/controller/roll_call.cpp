@@ -23,17 +23,22 @@ void RollCall::heard(const Heartbeat& heartbeat) {
 
 std::vector<ServerId> RollCall::absent(const ClusterMap& map) const {
   std::vector<ServerId> ids;
+  if (!follows_a_full_stop(map)) return ids;
   for (const ServerId id : holders(map)) {
     const auto found = answers_.find(id);
     // A process with another cluster's data knows nothing of this one's disk.
     if (found == answers_.end() ||
         (found->second.cluster_id != 0 && found->second.cluster_id != map.cluster_id)) {
       ids.push_back(id);
-    } else if (found->second.incarnation == map.servers[id].incarnation) {
-      return {};
     }
   }
   return ids;
+}
+
+bool RollCall::follows_a_full_stop(const ClusterMap& map) const {
+  return std::ranges::none_of(holders(map), [&](ServerId id) {
+    return answers_.contains(id) && answers_.at(id).incarnation == map.servers[id].incarnation;
+  });
 }
 
 }  // namespace ff

@@ -18,6 +18,8 @@ class RollCall {
   // The servers to wait for, in order. There are none if a holder still runs as the map names it:
   // no backup brings a process back, so the cluster has not stopped since that map.
   [[nodiscard]] std::vector<ServerId> absent(const ClusterMap& map) const;
+  // Whether no holder does.
+  [[nodiscard]] bool follows_a_full_stop(const ClusterMap& map) const;
 
  private:
   struct Answer {

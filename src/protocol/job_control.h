@@ -85,9 +85,8 @@ struct Restoration {
   FullRegionId region = 0;
   bool writable = false;
   bool is_owner = false;  // It is private or unpublished, and goes with this handle.
-  Term term;              // As the last agent that opened it gave it.
 
-  FF_FIELDS(handle, region, writable, is_owner, term)
+  FF_FIELDS(handle, region, writable, is_owner)
 };
 
 struct Restored {
@@ -149,10 +148,9 @@ struct JobReply {
   std::uint64_t predictor_bytes = 0;
   std::vector<ListedRegion> listed;
   std::vector<Restored> restored;
-  Term term;  // Of the agent's Registration, with an opening.
 
   FF_FIELDS(status, message, spin, job, member, start, region, stats, predictor_ns, predictor_bytes,
-            listed, restored, term)
+            listed, restored)
 };
 
 // What a stopping agent sends last. It has answered each call that it took up.

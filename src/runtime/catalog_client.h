@@ -26,15 +26,8 @@ struct Registration {
   // That of the controller which took it. A backup stops every daemon, so none that is older than
   // this start has that term.
   Term term;
-  std::vector<Term> terms;           // The map's until then.
-  std::vector<FullRegionId> hidden;  // The node's private and unpublished regions, sorted.
 
-  // Whether the cluster has been restored from a backup that is older than a start with that term.
-  [[nodiscard]] bool has_lost(const Term& other) const {
-    if (other.id == 0 || terms.empty() || other == term) return false;
-    return other.first >= terms.front().first && std::ranges::count(terms, other) == 0;
-  }
-  FF_FIELDS(node, incarnation, held, cluster_id, holders, term, terms, hidden)
+  FF_FIELDS(node, incarnation, held, cluster_id, holders, term)
 };
 
 struct Opened {
@@ -60,7 +53,10 @@ class CatalogClient {
   virtual ~CatalogClient() = default;
 
   // Comes before any other call. The incarnation is above `previous`, whatever the catalog recalls.
-  virtual Registration register_agent(NodeId node, std::uint32_t previous) = 0;
+  virtual Registration register_agent(NodeId node, std::uint32_t previous,
+                                      const ServedTerm& served) = 0;
+  // Comes once the host has noted the registration's term, and before any job is served.
+  virtual void confirm_agent() = 0;
   virtual TenantInfo authenticate(const std::string& credential) = 0;
   virtual RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region,
                             Nanos deadline) = 0;

@@ -19,9 +19,7 @@ TEST(Reattaching, TheLargestCallArrivesWhole) {
   constexpr std::uint64_t kLarge = std::numeric_limits<std::uint64_t>::max();
   const JobCall call{
       .verb = JobVerb::kRestore,
-      .restorations = std::vector(
-          kMaxRestorations,
-          Restoration{kLarge, kLarge, true, true, {std::numeric_limits<Epoch>::max(), kLarge}})};
+      .restorations = std::vector(kMaxRestorations, Restoration{kLarge, kLarge, true, true})};
   const ScratchDirectory scratch;
   const LocalSocket listener = LocalSocket::listen(scratch.path() / "socket");
   const auto program = LocalSocket::connect(scratch.path() / "socket");

@@ -35,7 +35,8 @@ TEST(LifeSign, OnlyAFreeLockOnThatStartsOwnFileProvesItsEnd) {
 
 class MockCatalog : public CatalogClient {
  public:
-  MOCK_METHOD(Registration, register_agent, (NodeId, std::uint32_t), (override));
+  MOCK_METHOD(void, confirm_agent, (), (override));
+  MOCK_METHOD(Registration, register_agent, (NodeId, std::uint32_t, const ServedTerm&), (override));
   MOCK_METHOD(TenantInfo, authenticate, (const std::string&), (override));
   MOCK_METHOD(RegionInfo, create, (TenantId, const JobRef&, const NewRegion&, Nanos), (override));
   MOCK_METHOD(Opened, open, (TenantId, const std::string&, const std::optional<HoldRecord>&),
@@ -431,7 +432,7 @@ TEST_F(ClaimsTest, ARepeatedCreateGetsTheRoomOfItsOwnFirstTryAndOfNothingElse) {
   NewRegion first{"", kFew * kBlockBytes, RegionKind::kPrivate};
   first.owner.link = call.link;
   const auto catalog = make_catalog_client(cluster->config());
-  catalog->register_agent(9, 0);
+  catalog->register_agent(9, 0, {});
   catalog->create(1, {1, call.job.incarnation, call.job.number, call.job.key}, first, kNever);
   restart(Role::kAgent, 1);
 

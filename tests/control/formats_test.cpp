@@ -9,7 +9,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kHeadKey = "/fairfetch/head";
+constexpr const char* kHead = "/fairfetch/head";
 
 class SavedCluster : public DeploymentTest, public testing::WithParamInterface<int> {};
 
@@ -41,7 +41,7 @@ using Formats = DeploymentTest;
 TEST_F(Formats, EarlierControllersCannotReadTheHead) {
   up();
   std::string head;
-  ASSERT_TRUE(absl::Base64Unescape(back_up().at(kHeadKey).get<std::string>(), &head));
+  ASSERT_TRUE(absl::Base64Unescape(back_up().at(kHead).get<std::string>(), &head));
   using EarlierHead = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
   EXPECT_THROW(unpack<EarlierHead>(head), Error);
 }
@@ -50,7 +50,7 @@ TEST_F(Formats, RecordsOfALaterOneAreRefusedAndLeftAlone) {
   up();
   forget_mark();
   Json records = back_up();
-  records[kHeadKey] = absl::Base64Escape(pack(std::tuple(Head{1, 1, 1}, kRecordsFormat + 1)));
+  records[kHead] = absl::Base64Escape(pack(std::tuple(Head{1, 1, 1}, kRecordsFormat + 1)));
   restore(records);
   cluster->start(Role::kController, 0);
   EXPECT_TRUE(has_problem(*cluster, "this release reads formats up to"));

@@ -1,9 +1,7 @@
 // Parts of a cluster that come back from a backup, while others have gone on.
-#include <numeric>
-
 #include "control/deployment_fixture.h"
 #include "known_issue.h"
-#include "runtime/agent/write_notes.h"
+#include "runtime/agent/term_record.h"
 #include "runtime/control/forget_call.h"
 
 namespace ff {
@@ -70,6 +68,11 @@ class OldState : public DeploymentTest {
     own = std::make_unique<fairfetch::Region>(program->create(name, region));
     write(*own, 0, 1);
   }
+  void empty_shared_memory() {
+    const std::vector<fs::path> files = TermRecord::files_of(directory);
+    EXPECT_EQ(std::ranges::count_if(files, [](const fs::path& file) { return fs::remove(file); }),
+              2);
+  }
   fairfetch::Region open_in_worker() {
     return fairfetch::Job::join(program->token()).reopen(own->id(), "");
   }
@@ -121,7 +124,7 @@ TEST_F(OldState, ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns) {
   cluster->start(Role::kServer, 2);
   EXPECT_TRUE(has_problem(*cluster, "does not know that server 2 joined"));
   cluster->stop(Role::kServer, 2);
-  EXPECT_TRUE(text_of(saved(2)) == newer);
+  EXPECT_TRUE(text_of(saved(2)).starts_with(newer));  // It has gained a postscript.
 
   // The operator gives the newer history up.
   fs::remove(saved(2));
@@ -238,26 +241,6 @@ TEST_F(OldState, AProgramThatOutlivesARestoreGetsNoOldBytesOfItsOwn) {
   }
 }
 
-TEST_F(OldState, AWorkerThatIsRefusedTakesNothingFromAProcessThatHasGoneOn) {
-  start_program();
-  std::optional<fairfetch::Region> workers;
-  back_up_and_restore_after([&] { workers.emplace(open_in_worker()); });
-  write(*own, 0, 3);
-  EXPECT_THAT([&] { read(*workers, 0); }, Fails(FF_NOT_FOUND, ""));
-  EXPECT_EQ(read(program->reopen(own->id(), ""), 0), 3);
-}
-
-TEST_F(OldState, NorIfItIsTheFirstToComeBackToTheNextAgent) {
-  start_program();
-  std::optional<fairfetch::Region> workers;
-  back_up_and_restore_after([&] { workers.emplace(open_in_worker()); });
-  write(*own, 0, 3);
-  cluster->stop(Role::kAgent, 0);
-  restart(Role::kAgent, 0);
-  EXPECT_THAT([&] { read(*workers, 0); }, Fails(FF_NOT_FOUND, ""));
-  EXPECT_EQ(read(*own, 0), 3);
-}
-
 TEST_F(OldState, NorOfWhatAWorkerHasWritten) {
   start_program();
   const auto put_back = back_up_and_restore_after([&] {
@@ -273,24 +256,27 @@ TEST_F(OldState, NorIfTheHostsSharedMemoryWasEmptied) {
   start_program();
   back_up_and_restore_after([&] {
     write(open_in_worker(), 0, 2);
-    int removed = 0;
-    const fs::path open_files = fmt::format("/proc/{}/fd", cluster->pid(Role::kAgent, 0));
-    for (const fs::directory_entry& entry : fs::directory_iterator(open_files)) {
-      std::error_code closed;
-      const fs::path file = fs::read_symlink(entry, closed);
-      if (file.extension() == ".writes") removed += fs::remove(file) ? 1 : 0;
-    }
-    EXPECT_EQ(removed, 1);
+    empty_shared_memory();
   });
-  Stamped out;
-  const Status status = ff_read(own->get(), 0, out.words.data());
-  expect_known_issue([&] { EXPECT_FALSE(status == FF_OK && out.value() == 1); });
+  expect_refused(*own);
+}
+
+TEST_F(OldState, NorIfItsAgentRanOnThroughTheBackup) {
+  start_program();
+  cluster->stop(Role::kController, 0);
+  for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
+  const auto put_back = back_up_hosts();
+  cluster->revive();
+  ASSERT_TRUE(succeeds_in_time([&] { write(*own, 0, 2); }));
+  cluster->kill(Role::kAgent, 0);
+  stop_and_start(put_back);
+  expect_refused(*own);
 }
 
 TEST_F(OldState, NorDoesANewWorkerThatIsTheFirstToAsk) {
   start_program();
   back_up_and_restore_after([&] { write(*own, 0, 2); });
-  EXPECT_THAT([&] { return open_in_worker(); }, Fails(FF_NOT_FOUND, "restore"));
+  EXPECT_THAT([&] { return open_in_worker(); }, Fails(FF_NOT_FOUND, "deleted"));
 }
 
 TEST_F(OldState, NorOfARegionThatItHasPublishedSince) {
@@ -304,73 +290,78 @@ TEST_F(OldState, NorOfARegionThatItHasPublishedSince) {
   expect_refused(*own);
 }
 
-TEST_F(OldState, WhatWasWrittenBeforeTheBackupStays) {
+TEST_F(OldState, WhatItMakesAfterwardsStaysAndTheRoomOfTheRestIsFreed) {
   start_program();
+  back_up_and_restore_after([&] { write(*own, 0, 2); });
+  const fairfetch::Region later = program->create("", {1, FF_REGION_PRIVATE});
+  write(later, 0, 3);
   stop_and_start();
+  EXPECT_EQ(read(later, 0), 3);
+  EXPECT_TRUE(status_comes_to([](const Json& status) { return status["regions"] == 1; }));
+}
+
+TEST_F(OldState, FullStopsAndABackupTakeNoPrivateRegion) {
+  start_program();
+  stop_and_start([&] { back_up_hosts()(); });
   write(*own, 0, 2);
-  back_up_and_restore_after([&] { EXPECT_EQ(read(open_in_worker(), 0), 2); });
+  cluster->down();
+  up();
   EXPECT_EQ(read(*own, 0), 2);
 }
 
-TEST_F(OldState, TheNotesOfWritesGoWithTheClusterUnlessAProgramLivesOn) {
+TEST_F(OldState, NorDoesTheLossOfSharedMemoryWithoutAFullStop) {
   start_program();
   stop_and_start();
-  write(*own, 0, 2);
+  cluster->stop(Role::kAgent, 0);
+  empty_shared_memory();
+  for (const ServerId id : {0, 1, 2}) {
+    cluster->stop(Role::kServer, id);
+    restart(Role::kServer, id);
+    cluster->wait_healthy();
+  }
+  cluster->stop(Role::kController, 0);
+  restart(Role::kController, 0);
+  restart(Role::kAgent, 0);
+  EXPECT_EQ(read(*own, 0), 1);
+}
+
+TEST_F(OldState, TheRecordsOfTermsGoWithTheClusterUnlessAProgramLivesOn) {
+  start_program();
+  stop_and_start();
   cluster->erase();
-  EXPECT_EQ(WriteNotes::files_of(directory).size(), 1);
+  EXPECT_EQ(TermRecord::files_of(directory).size(), 2);
   own.reset();
   program.reset();
   up();
   cluster->erase();
-  EXPECT_THAT(WriteNotes::files_of(directory), testing::IsEmpty());
+  EXPECT_THAT(TermRecord::files_of(directory), testing::IsEmpty());
 }
 
 TEST_F(OldState, TheyAlsoGoWithAClusterThatEndsWithItsOwner) {
-  start_program();
-  stop_and_start();
-  write(*own, 0, 2);
-  own.reset();
-  program.reset();
-  ASSERT_EQ(WriteNotes::files_of(directory).size(), 1);
+  up();
+  ASSERT_EQ(TermRecord::files_of(directory).size(), 2);
   cluster.reset();
-  EXPECT_THAT(WriteNotes::files_of(directory), testing::IsEmpty());
-}
-
-TEST_F(OldState, TheyStayWithinABoundAndKeepWhatMatters) {
-  constexpr FullRegionId kLasting = 1;
-  constexpr std::size_t kEach = 16'000;
-  const Term first{1, 11};
-  Registration start{.term = first, .terms = {first}, .hidden = {kLasting}};
-  WriteNotes(directory, start).note_write(kLasting);
-  for (int round = 0; round < 20; ++round) {
-    const FullRegionId last = start.hidden.back();
-    start.hidden.resize(1 + kEach);
-    std::iota(start.hidden.begin() + 1, start.hidden.end(), last + 1);
-    WriteNotes notes(directory, start);
-    for (std::size_t at = 1; at <= kEach; ++at) notes.note_write(start.hidden[at]);
-    EXPECT_LE(fs::file_size(WriteNotes::files_of(directory).at(0)),
-              24 * (2 * WriteNotes::kKeptNotes + kEach));
-  }
-  const FullRegionId gone = start.hidden[1] - 3 * kEach;
-  const Term other{1, 12};
-  const Registration restored{.term = other, .terms = {other}, .hidden = {kLasting, gone}};
-  const WriteNotes notes(directory, restored);
-  EXPECT_EQ(notes.verdict(kLasting), WriteNotes::Verdict::kRolledBack);
-  EXPECT_EQ(notes.verdict(gone), WriteNotes::Verdict::kRolledBack);
-  WriteNotes::erase(directory);
+  EXPECT_THAT(TermRecord::files_of(directory), testing::IsEmpty());
 }
 
 TEST_F(OldState, TheyAreTheSameThroughALinkToTheFolder) {
-  const Term first{1, 11};
-  const Registration start{.term = first, .terms = {first}, .hidden = {1}};
   fs::create_directories(directory);
   fs::create_directory_symlink(directory, directory / "link");
-  WriteNotes(directory / "link", start).note_write(1);
-  const Term other{1, 12};
-  const Registration restored{.term = other, .terms = {other}, .hidden = {1}};
-  EXPECT_EQ(WriteNotes(directory, restored).verdict(1), WriteNotes::Verdict::kRolledBack);
-  WriteNotes::erase(directory / "link");
-  WriteNotes::erase(directory);
+  TermRecord(directory / "link", 0).note({1, 11});
+  EXPECT_EQ(TermRecord(directory, 0).found().term, (Term{1, 11}));
+  TermRecord::erase(directory);
+}
+
+TEST_F(OldState, TheFirstTakesTheNewestTermFromNotesOfFormatThree) {
+  fs::create_directories(directory);
+  std::ignore = TermRecord(directory, 1);
+  std::string name = TermRecord::files_of(directory).at(0);
+  name.replace(name.rfind('-'), std::string::npos, "-0.writes");
+  // Each is a region, and the first epoch and the id of a term.
+  const std::array<std::uint64_t, 9> notes{1, 4, 11, 2, 9, 12, 3, 0, 0};
+  write_private_file(name, {reinterpret_cast<const char*>(notes.data()), sizeof notes});
+  EXPECT_EQ(TermRecord(directory, 0).found().term, (Term{9, 12}));
+  TermRecord::erase(directory);
 }
 
 class OldMarks : public OldState {

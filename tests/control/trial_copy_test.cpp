@@ -1,9 +1,12 @@
 // A copy of a running cluster, made from a backup.
 #include <csignal>
+#include <ranges>
 
 #include "control/deployment_fixture.h"
+#include "runtime/control/adoption.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/provenance.h"
+#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {
@@ -27,6 +30,8 @@ TEST_F(TrialCopy, ReachesNoLiveServer) {
     records.call("kv/put", {{"key", absl::Base64Escape(key)}, {"value", value}});
   }
   start_daemons(copy);
+  EXPECT_TRUE(has_problem(copy, "fairfetch adopt"));
+  adopt_records(copy.config());
   copy.wait_ready(Role::kAgent, 0);
 
   // Its map names the live servers.
@@ -39,10 +44,10 @@ TEST_F(TrialCopy, ReachesNoLiveServer) {
   expect_stored("a", 100);
 }
 
-// Members of etcd that start from their backed-up folders become the live ones.
+// It has all the live cluster's files as they were at a backup, and its etcd.
 class CopyOnTheLiveEtcd : public DeploymentTest {
  protected:
-  void expect_refusal(bool has_own_secret, const std::string& words) {
+  void expect_refusal(bool has_own_secret, bool is_live_stopped) {
     up();
     store("a", 100);
     const ScratchDirectory other;
@@ -63,6 +68,9 @@ class CopyOnTheLiveEtcd : public DeploymentTest {
     ClusterConfig config = copy.config();
     config.etcd = cluster->config().etcd;
     write_private_file(other.path() / "cluster.toml", config_text(config));
+    for (const auto& [role, id] : all_daemons(cluster->config()) | std::views::reverse) {
+      if (is_live_stopped && role != Role::kEtcd) cluster->stop(role, id);
+    }
     const auto agents = [&] { return back_up().at("/fairfetch/agent/0"); };
     const Json before = agents();
 
@@ -70,18 +78,98 @@ class CopyOnTheLiveEtcd : public DeploymentTest {
     for (ServerId id = 0; id < 3; ++id) {
       ASSERT_TRUE(logs(other.path() / fmt::format("logs/server-{}.log", id), "loaded"));
     }
-    EXPECT_TRUE(has_problem(LocalCluster::attach(other.path()), words));
+    EXPECT_TRUE(has_problem(LocalCluster::attach(other.path()), "with other controllers"));
     EXPECT_FALSE(wait_until(2 * kSecond, [&] { return agents() != before; }));
+    if (is_live_stopped) cluster->revive();
     EXPECT_EQ(cluster->status()["lost_shards"], 0);
     expect_stored("a", 7000);
   }
 };
 
-TEST_F(CopyOnTheLiveEtcd, ChangesNothingWithItsOwnSecret) {
-  expect_refusal(true, "etcd holds another cluster");
+TEST_F(CopyOnTheLiveEtcd, ChangesNothingWithItsOwnSecret) { expect_refusal(true, false); }
+
+TEST_F(CopyOnTheLiveEtcd, NorWithTheSameSecret) { expect_refusal(false, false); }
+
+TEST_F(CopyOnTheLiveEtcd, NorWhileTheLiveClusterIsStopped) { expect_refusal(false, true); }
+
+class Adoption : public DeploymentTest {
+ protected:
+  [[nodiscard]] ClusterConfig file() const { return load_config(directory / "cluster.toml"); }
+  ControllerConfig new_controller() {
+    const std::string address = ports.reserve();
+    return {address, ports.reserve(), address};
+  }
+
+  PortReservations ports;
+};
+
+TEST_F(Adoption, LetsAClusterMoveAndChangeItsSecret) {
+  up();
+  store("a", 100);
+  for (const auto& [role, id] : all_daemons(cluster->config()) | std::views::reverse) {
+    if (role != Role::kEtcd) cluster->stop(role, id);
+  }
+  forget_mark();
+  write_private_file(directory / "secret", random_token());
+  change_config([&](ClusterConfig& config) { config.controllers[0] = new_controller(); });
+  const Json records = back_up();
+  start_daemons(*cluster);
+  LocalCluster moved = LocalCluster::attach(directory);
+  EXPECT_TRUE(has_problem(moved, "fairfetch adopt"));
+  EXPECT_EQ(back_up(), records);
+  EXPECT_EQ(adopt_records(file()), cluster->config().controller_addresses());
+  moved.wait_ready(Role::kAgent, 0);
+  moved.wait_ready(Role::kAgent, 1);
+  expect_stored("a", 100);
 }
 
-TEST_F(CopyOnTheLiveEtcd, NorWithTheSameSecret) { expect_refusal(false, "still runs elsewhere"); }
+TEST_F(Adoption, StopsTheControllersThatRunElsewhere) {
+  up();
+  ClusterConfig elsewhere = file();
+  elsewhere.controllers[0] = new_controller();
+  adopt_records(elsewhere);
+  const Json records = back_up();
+  EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "with other controllers"));
+  EXPECT_EQ(back_up(), records);
+  adopt_records(file());
+  EXPECT_TRUE(succeeds_in_time([&] { add_tenant(); }));
+}
+
+TEST_F(Adoption, DoesNotMakeAnOldEtcdCurrent) {
+  up();
+  const Json records = back_up();
+  add_tenant();
+  cluster->kill(Role::kController, 0);
+  restore(records);
+  ClusterConfig elsewhere = file();
+  elsewhere.controllers[0] = new_controller();
+  for (int round = 0; round < 3; ++round) {
+    adopt_records(elsewhere);
+    adopt_records(file());
+  }
+  cluster->start(Role::kController, 0);
+  EXPECT_TRUE(has_problem(*cluster, "not believed"));
+}
+
+TEST_F(Adoption, IsNotNeededForAControllerThatAListedOneKnows) {
+  up();
+  const ControllerConfig added = new_controller();
+  change_config([&](ClusterConfig& config) { config.controllers.push_back(added); });
+  cluster->kill(Role::kController, 0);
+  cluster->start(Role::kController, 0);
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    std::string head;
+    absl::Base64Unescape(back_up().at("/fairfetch/head").get<std::string>(), &head);
+    return unpack_head(head).controllers == file().controller_addresses();
+  }));
+}
+
+TEST_F(Adoption, FindsNothingUnderAnotherName) {
+  up();
+  ClusterConfig named = file();
+  named.name = "other";
+  EXPECT_EQ(adopt_records(named), std::nullopt);
+}
 
 TEST_F(TrialCopy, AControllerDoesNotFollowRecordsThatPassToAnotherSecret) {
   up();

@@ -19,7 +19,7 @@ class CatalogTest : public testing::Test {
  protected:
   void SetUp() override {
     for (const char* name : {"ann", "bob"}) add_tenant({.name = name, .credential_hash = name});
-    catalog.register_agent({0, 1, 11}, edit);
+    catalog.register_agent({0, 1, 11}, {}, edit);
     commit();
   }
 
@@ -86,8 +86,8 @@ TEST_F(CatalogTest, RepeatedCallsChangeNothingMore) {
   catalog.publish(kJob, id, 9, edit);
   catalog.discard(kJob, id, edit);
   catalog.add_tenant({.name = "ann", .credential_hash = "ann"}, edit);
-  EXPECT_TRUE(catalog.register_agent({0, 1, 11}, edit));
-  EXPECT_FALSE(catalog.register_agent({0, 1, 12}, edit));
+  EXPECT_TRUE(catalog.register_agent({0, 1, 11}, {}, edit));
+  EXPECT_FALSE(catalog.register_agent({0, 1, 12}, {}, edit));
   EXPECT_TRUE(edit.empty());
 
   remove(id);
@@ -196,7 +196,7 @@ TEST_F(CatalogTest, ATenantListsItsOwnPublishedRegionsInPages) {
 }
 
 TEST_F(CatalogTest, AReplacedVersionStaysUntilItsLastHolderLetsGo) {
-  catalog.register_agent({1, 1, 12}, edit);
+  catalog.register_agent({1, 1, 12}, {}, edit);
   const RegionId old = new_version();
   grant("r", Permission::kRead);
   hold({0, 1, 1, {old}});
@@ -222,7 +222,7 @@ TEST_F(CatalogTest, HoldsOutliveARestartAndLapseOnlyForReplacedVersions) {
   hold({0, 1, 1, {old}});
   const RegionId next = new_version();
   hold({0, 1, 2, {old, next}});
-  catalog.register_agent({0, 2, 12}, edit);
+  catalog.register_agent({0, 2, 12}, {}, edit);
   commit();
   EXPECT_THAT([&] { hold({0, 1, 3, {}}); }, Fails(FF_UNAVAILABLE, "taken over"));
   catalog.lapse_holds(0, 1, edit);
@@ -255,7 +255,7 @@ TEST_F(CatalogTest, DeletingANameDeletesItsHeldVersionsToo) {
 TEST_F(CatalogTest, APrivateRegionOutlivesARestartForItsJobAlone) {
   const RegionId id = stage({"", 1, RegionKind::kPrivate});
   grant("*", Permission::kWrite);
-  catalog.register_agent({0, 2, 12}, edit);
+  catalog.register_agent({0, 2, 12}, {}, edit);
   commit();
   sweep();
   EXPECT_THAT(catalog.hidden_regions(0),

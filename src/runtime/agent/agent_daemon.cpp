@@ -8,6 +8,7 @@
 
 #include "protocol/vigil.h"
 #include "runtime/agent/job_session.h"
+#include "runtime/agent/term_record.h"
 #include "runtime/control/wait_until.h"
 #include "runtime/daemons.h"
 #include "runtime/http/admin_server.h"
@@ -95,11 +96,14 @@ class Reception {
 
 // Empty if it is told to stop first.
 std::optional<Registration> register_agent(CatalogClient& catalog, NodeId id, const LifeSign& life,
-                                           const StopSignal& stop_signal) {
+                                           TermRecord& served, const StopSignal& stop_signal) {
   while (true) {
     try {
-      Registration registration = catalog.register_agent(id, life.previous_incarnation());
+      Registration registration =
+          catalog.register_agent(id, life.previous_incarnation(), served.found());
+      served.note(registration.term);
       life.record(registration.incarnation);
+      catalog.confirm_agent();
       return registration;
     } catch (const Error& error) {
       if (error.status() != FF_UNAVAILABLE) throw;
@@ -140,18 +144,19 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   const auto catalog =
       make_catalog_client(config, [&] { return started != nullptr ? started->map() : nullptr; });
   const LifeSign life(config.directory, id);
-  const auto registration = register_agent(*catalog, id, life, stop_signal);
+  TermRecord served(config.directory, id);
+  const auto registration = register_agent(*catalog, id, life, served, stop_signal);
   if (!registration) return;
 
-  AgentRuntime runtime(config, id, registration->incarnation);
+  AgentRuntime runtime(config, id, registration->incarnation,
+                       [&](const Term& term) { served.note(term); });
   started = &runtime;
   Roll roll(config.directory, id);
   NodeClaims claims(*catalog, *registration, roll,
                     (config.reap_after_ns + kSweepPeriod - 1) / kSweepPeriod);
-  WriteNotes notes(config.directory, *registration);
   JobTable jobs(runtime, config.nodes[id], roll, {config.directory, id, registration->cluster_id});
   Warden warden(*catalog);
-  const JobServices node{runtime, *catalog, claims, jobs, roll, warden, *registration, notes};
+  const JobServices node{runtime, *catalog, claims, jobs, roll, warden, *registration};
   // These outlast the reception, which serves jobs for as long as it waits for their writes.
   const std::jthread checker([&](const std::stop_token& stop) {
     repeat(kWatchPeriodNs, stop, [&] {

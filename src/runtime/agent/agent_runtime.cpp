@@ -22,10 +22,12 @@ std::size_t most_partitions(const CpuOptions& cpu) {
 
 }  // namespace
 
-AgentRuntime::AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t incarnation)
+AgentRuntime::AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t incarnation,
+                           std::function<void(const Term&)> note_term)
     : config_(config),
       id_(id),
       incarnation_(incarnation),
+      note_term_(std::move(note_term)),
       admission_(make_admission(config.link, std::random_device()())) {
   add_partition();
 }
@@ -42,7 +44,8 @@ void AgentRuntime::add_partition() {
                              .incarnation = incarnation_,
                              .controllers = config_.controller_addresses(),
                              .timing = config_.timing,
-                             .link = config_.link};
+                             .link = config_.link,
+                             .note_term = note_term_};
   Partition* first = index == 0 ? nullptr : partitions_.front().get();
   partitions_.push_back(std::make_unique<Partition>(config_, options, admission_, first));
 }

@@ -12,7 +12,8 @@ namespace ff {
 // Thread-safe.
 class AgentRuntime {
  public:
-  AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t incarnation);
+  AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t incarnation,
+               std::function<void(const Term&)> note_term);
   ~AgentRuntime();
   AgentRuntime(const AgentRuntime&) = delete;
   AgentRuntime& operator=(const AgentRuntime&) = delete;
@@ -52,6 +53,7 @@ class AgentRuntime {
   const ClusterConfig& config_;
   const NodeId id_;
   const std::uint32_t incarnation_;
+  const std::function<void(const Term&)> note_term_;
   SharedAdmission admission_;
 
   std::mutex mutex_;

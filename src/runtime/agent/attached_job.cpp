@@ -80,10 +80,7 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
   }
   outstanding_.fetch_add(1, std::memory_order_relaxed);
   const bool is_write = changes_data(request.kind);
-  if (is_write) {
-    writes_.fetch_add(1, std::memory_order_relaxed);
-    if (const auto first = before_first_write.extract(request.key.region)) first.mapped()();
-  }
+  if (is_write) writes_.fetch_add(1, std::memory_order_relaxed);
   const std::uint64_t token = static_cast<std::uint64_t>(now) << kTimeShift |
                               (is_write ? 1U << kWriteBit : 0) | request.token;
   const Nanos timeouts = request.is_queued && !is_write ? 2 : 1;

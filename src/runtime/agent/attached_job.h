@@ -103,10 +103,9 @@ class AttachedJob final : public JobPort {
   RingSource* planner_source = nullptr;
   bool is_planned_by_lander = false;
   TenantMeter* meter = nullptr;
-  // The host's lock guards these three.
+  // The host's lock guards these two.
   Job* state = nullptr;  // Null once detached.
   std::vector<IndexLink> index_links;
-  std::map<RegionId, std::function<void()>> before_first_write;
 
   // For its planner's thread.
   alignas(kCacheLine) Planner planner;

@@ -124,7 +124,7 @@ class JobSession {
 
   [[nodiscard]] JobReply describe(RegionInfo region) const {
     region.shards.clear();
-    return {.region = std::move(region), .term = node_.registration.term};
+    return {.region = std::move(region)};
   }
 
   Handle& handle(HandleId id) {
@@ -179,9 +179,6 @@ class JobSession {
     const Reopened found =
         node_.claims.reopen(tenant_.id, name_, {call.region}, signature_.owner()).at(0);
     if (found.status != FF_OK) throw Error(found.status, found.refusal);
-    if (!admit({.region = call.region}, found.region)) {
-      fail(FF_NOT_FOUND, "the region has been deleted, since a restore undid writes to it");
-    }
     return reopened({call.handle, call.region, call.writable}, found);
   }
 
@@ -195,39 +192,16 @@ class JobSession {
       if (each.is_owner) signature_.own(each.region);
       regions.push_back(each.region);
     }
-    JobReply reply{.term = node_.registration.term};
+    JobReply reply;
     for (const Reopened& found :
          node_.claims.reopen(tenant_.id, name_, regions, signature_.owner())) {
       const Restoration& asked = wanted.at(reply.restored.size());
       Restored& restored = reply.restored.emplace_back(Restored{found.status});
       if (found.status != FF_OK) continue;
-      if (!admit(asked, found.region)) {
-        restored.status = FF_NOT_FOUND;
-        continue;
-      }
       restored.writable = reopened(asked, found).region.writable;
       handle(asked.handle).is_returning = true;
     }
     return reply;
-  }
-
-  // A restore is meant to take named regions back, but not what a running program has to itself.
-  // Gives the region back if it refuses.
-  bool admit(const Restoration& asked, const RegionInfo& region) {
-    using Verdict = WriteNotes::Verdict;
-    const bool is_hidden =
-        node_.notes.covers(asked.region) ||
-        (region.kind == RegionKind::kShared ? asked.is_owner : region.sealed_epoch == 0);
-    const bool is_of_lost_term = is_hidden && node_.registration.has_lost(asked.term);
-    const Verdict verdict = node_.notes.verdict(asked.region);
-    if (!is_of_lost_term && verdict != Verdict::kRolledBack) {
-      node_.notes.note_opening(asked.region);
-      return true;
-    }
-    node_.claims.release(tenant_.id, region.id, signature_.owner());
-    // Other processes may have gone on with one that is whole.
-    if (verdict != Verdict::kWhole) node_.claims.discard(name_, region.id, Lifetime::kJob);
-    return false;
   }
 
   JobReply reopened(const Restoration& asked, const Reopened& found) {
@@ -250,10 +224,6 @@ class JobSession {
     job_.partition->locked([&](Agent& agent, Nanos now) {
       agent.open(state_, region, now);
       if (region.writable) ++member_.entry().writers[region.id];
-      if (!node_.notes.covers(region.full_id())) return;
-      job_.before_first_write[region.id] = [&notes = node_.notes, noted = region.full_id()] {
-        notes.note_write(noted);
-      };
     });
     handles_[id] = {region.id, region.full_id(), region.writable, is_owner};
     if (region.kind != RegionKind::kShared) signature_.hold(region.id);
@@ -262,7 +232,6 @@ class JobSession {
 
   JobReply publish(Handle& own, Nanos deadline) {
     if (!own.is_owner && !own.has_published) fail(FF_INVALID, "the region is already published");
-    node_.notes.note_write(own.full_id);
     bool was_writable = false;
     const Epoch epoch = job_.partition->locked([&](Agent& agent, Nanos /*now*/) {
       was_writable = state_.regions.at(own.region).info.writable;

@@ -4,7 +4,6 @@
 #include "runtime/agent/node_claims.h"
 #include "runtime/agent/visit.h"
 #include "runtime/agent/warden.h"
-#include "runtime/agent/write_notes.h"
 
 namespace ff {
 
@@ -17,7 +16,6 @@ struct JobServices {
   Roll& roll;
   Warden& warden;
   const Registration& registration;
-  WriteNotes& notes;
 };
 
 // Answers one process's calls until it hangs up, and then frees all that it held.

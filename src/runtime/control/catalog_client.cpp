@@ -17,9 +17,10 @@ class RemoteCatalog final : public CatalogClient {
   RemoteCatalog(const ClusterConfig& config, std::function<MapPtr()> node_map)
       : config_(config), controllers_(config), node_map_(std::move(node_map)) {}
 
-  Registration register_agent(NodeId node, std::uint32_t previous) override {
+  Registration register_agent(NodeId node, std::uint32_t previous,
+                              const ServedTerm& served) override {
     // No agent is ever given 0, so the first answer only says which number is next.
-    AgentRecord agent{node, 0, random_id()};
+    AgentRecord agent{node, 0, random_id(), served};
     for (;;) {
       const Json reply = controllers_.call("/agent/register", {{"agent", pack(agent)}});
       if (reply.contains("registration")) {
@@ -27,6 +28,10 @@ class RemoteCatalog final : public CatalogClient {
       }
       agent.incarnation = std::max(reply.at("incarnation").get<std::uint32_t>(), previous) + 1;
     }
+  }
+
+  void confirm_agent() override {
+    call("/agent/confirm", {{"node", start_.node}, {"incarnation", start_.incarnation}});
   }
 
   TenantInfo authenticate(const std::string& credential) override {

@@ -31,21 +31,21 @@ const TenantRecord& named_tenant(const Json& request, const char* key, const Sta
 Json register_agent(const Json& request, const State& state, Edit& edit) {
   const auto agent = packed<AgentRecord>(request, "agent");
   const Catalog& catalog = state.catalog;
-  if (!catalog.register_agent(agent, edit))
+  if (!catalog.register_agent(agent, state.map->terms, edit))
     return {{"incarnation", catalog.incarnation(agent.node)}};
   Registration registration{agent.node, agent.incarnation};
   registration.cluster_id = state.map->cluster_id;
-  registration.terms = state.map->terms;
   registration.term = Ledger::own_term(state, edit);
   if (const auto holds = catalog.holds().find(agent.node); holds != catalog.holds().end()) {
     registration.held = holds->second.regions;
     registration.holders = holds->second.holders;
   }
-  for (const HiddenRegion& region : catalog.hidden_regions(agent.node)) {
-    registration.hidden.push_back(region.id);
-  }
-  std::ranges::sort(registration.hidden);
   return {{"registration", pack(registration)}};
+}
+
+Json confirm_agent(const Json& request, const State& state, Edit& edit) {
+  state.catalog.confirm_agent(request.at("node"), edit);
+  return {};
 }
 
 Json hold_regions(const Json& request, const State& state, Edit& edit) {
@@ -331,7 +331,8 @@ bool does_harm_if_late(Call call) {
   return std::ranges::count(kChanges, call) != 0;
 }
 
-constexpr std::array<std::pair<const char*, Call>, 23> kCalls{{
+constexpr std::array<std::pair<const char*, Call>, 24> kCalls{{
+    {"/agent/confirm", confirm_agent},
     {"/agent/hidden", hidden_regions},
     {"/agent/hold", hold_regions},
     {"/agent/register", register_agent},

@@ -8,7 +8,6 @@
 namespace ff {
 namespace {
 
-constexpr const char* kHeadKey = "head";
 // "1" or "0". It is never erased, since an erasure makes the other controllers list all records.
 constexpr const char* kAnnouncementKey = "announcement";
 // For another controller's commit to follow its announcement.
@@ -201,7 +200,7 @@ LatencyBuckets Ledger::commit_times() const {
 }
 
 void Ledger::probe(Edit& edit) {
-  if (!commit_problem_.empty()) touch(edit);
+  if (!commit_problem_.empty() || provenance_.must_list_controllers()) touch(edit);
   is_room_check_due_ = clock_now() >= next_room_check_;
 }
 
@@ -263,6 +262,12 @@ void Ledger::refresh() {
 
 bool Ledger::commit(Edit edit, bool needs_roll_call) {
   if (needs_roll_call && !provenance_.check_vouched_for(state_.map)) return false;
+  if (needs_roll_call && provenance_.must_note_full_stop(state_.map)) {
+    Edit note;
+    state_.catalog.note_full_stop(note);
+    if (commit(std::move(note), false)) provenance_.noted_full_stop();
+    return false;
+  }
   if (has_announcement()) edit.try_emplace(kAnnouncementKey, "0");
   const std::uint64_t digest = digest_after(edit, false);
   const Head head = provenance_.next_head(digest);

@@ -6,10 +6,9 @@
 #include "base/error.h"
 #include "base/files.h"
 #include "base/pack.h"
-#include "base/parallel.h"
 #include "controller/forgetting.h"
+#include "controller/ownership.h"
 #include "runtime/control/crypto.h"
-#include "runtime/net/knock.h"
 
 namespace ff {
 namespace {
@@ -45,6 +44,10 @@ std::string contradiction(const Head& head, const Provenance::Mark& mark) {
 
 }  // namespace
 
+std::string seal_of(std::uint64_t history, const std::string& secret) {
+  return sign(secret, fmt::format("owner of history\n{}", history));
+}
+
 std::string pack_head(const Head& head) { return pack(StoredHead{head}); }
 
 Head unpack_head(std::string_view bytes) {
@@ -77,7 +80,7 @@ void Provenance::heard(const Heartbeat& heartbeat) {
   roll_call_.heard(heartbeat);
   const Nanos now = clock_now();
   const std::uint64_t incarnation = heartbeat.entry.incarnation;
-  witnesses_[heartbeat.server] = {incarnation, heartbeat.cluster_id, heartbeat.resumes, now};
+  witnesses_[heartbeat.server] = {heartbeat.cluster_id, now};
   // A server of a history that has been given up is emptied, and its word must then end. That of a
   // process which is still heard stands, whoever else has its id.
   for (auto& [cluster, servers] : testimony_.clusters) {
@@ -128,62 +131,31 @@ void Provenance::check_head(const Head& head, const std::function<MapPtr()>& map
   if (head.digest.value_or(digest) != digest || (head.sequence == 0 && digest != 0)) {
     refuse("some were changed or deleted by another program");
   }
-  if (has_adopted_ && head.seal != head_.seal && head.seal != seal(head.history)) {
+  if (has_adopted_ && head.seal != head_.seal &&
+      head.seal != seal_of(head.history, config_.secret)) {
     fail(FF_UNAVAILABLE,
          "a controller with another secret has written to etcd: give each cluster its own etcd, "
          "and stop all daemons to change the secret");
   }
-  if (has_adopted_ || head.sequence == 0) return;
+  if (head.sequence == 0 || (has_adopted_ && head.controllers == head_.controllers)) return;
   const MapPtr stored = map();
-  if (!stored) refuse("it has no map");
-  check_owner(head, *stored);
+  if (!stored && (!has_adopted_ || head.controllers.empty())) refuse("it has no map");
+  check_owner(head, stored);
 }
 
-// Each sign can change in a cluster's life, and each can be copied to a second cluster by mistake.
-void Provenance::check_owner(const Head& head, const ClusterMap& map) const {
-  const bool has_secret = head.seal.empty() || head.seal == seal(head.history);
-  // No server can have the map from this controller yet. A backup's servers remember the cluster
-  // too, so under a new secret they must be those that it stopped with.
-  if (has_secret ? testimony().clusters.contains(map.cluster_id) : has_a_server_of(map)) return;
-  const bool has_mark = mark_.history == head.history;
-  const bool has_address = has_an_address_of(map);
-  if (has_secret ? has_mark || has_address : has_mark && has_address) return;
+void Provenance::check_owner(const Head& head, const MapPtr& map) const {
+  Claimant claimant{
+      .address = config_.controllers.at(controller_).address,
+      .has_secret = head.seal.empty() || head.seal == seal_of(head.history, config_.secret),
+      .has_followed = mark_.history == head.history};
+  for (const ServerConfig& server : config_.servers) claimant.servers.push_back(server.address);
+  const std::string why = why_not_owner(claimant, head.controllers, map.get());
+  if (why.empty()) return;
   fail(FF_UNAVAILABLE,
-       "etcd holds another cluster{}, with {} (its server 0 is at {}). To share this etcd, give "
-       "the new cluster its own `name` in the cluster file",
-       config_.name.empty() ? "" : fmt::format(" named '{}'", config_.name),
-       has_secret ? "other servers" : "another secret", map.servers.at(0).address);
-}
-
-bool Provenance::has_an_address_of(const ClusterMap& map) const {
-  for (std::size_t id = 0; id < std::min(map.servers.size(), config_.servers.size()); ++id) {
-    if (map.servers[id].address == config_.servers[id].address) return true;
-  }
-  return false;
-}
-
-bool Provenance::has_a_server_of(const ClusterMap& map) const {
-  const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(witnesses_, [&](const auto& each) {
-    const auto& [id, witness] = each;
-    if (id >= map.servers.size() || !map.servers[id].up) return false;
-    const std::uint64_t named = map.servers[id].incarnation;
-    return witness.incarnation == named || witness.resumes == named;
-  });
-}
-
-// With the same secret, a backup that is tried at other addresses looks like a cluster that has
-// moved and has only old saves, but for the servers that still run.
-void Provenance::check_is_no_copy(const ClusterMap& map) const {
-  constexpr std::size_t kKnocksAtOnce = 64;
-  if (has_an_address_of(map) || has_a_server_of(map)) return;
-  parallel_for(map.servers.size(), kKnocksAtOnce, [&](std::size_t id) {
-    if (!map.servers[id].up || !net::may_be_running(map.servers[id], config_.secret)) return;
-    fail(FF_UNAVAILABLE,
-         "etcd holds a cluster that still runs elsewhere (its server {} is at {}), and the servers "
-         "here have older data. To try a backup, give the copy its own etcd",
-         id, map.servers[id].address);
-  });
+       "etcd holds another cluster{}, with {}. A new cluster needs its own `name` in the cluster "
+       "file, and a copy its own etcd. If these records are meant for this one and no other "
+       "uses them, run `fairfetch adopt`",
+       config_.name.empty() ? "" : fmt::format(" named '{}'", config_.name), why);
 }
 
 void Provenance::check_testimony(const Testimony& testimony, const MapPtr& map,
@@ -224,7 +196,6 @@ void Provenance::check_testimony(const Testimony& testimony, const MapPtr& map,
 bool Provenance::check_vouched_for(const MapPtr& map) {
   if (!map || is_vouched_for_) return true;
   if (const std::string why = why_waiting(*map); !why.empty()) throw Error(FF_UNAVAILABLE, why);
-  if (testimony().clusters.contains(map->cluster_id)) check_is_no_copy(*map);
   is_vouched_for_ = true;
   return false;
 }
@@ -238,11 +209,24 @@ std::string Provenance::why_waiting(const ClusterMap& map) const {
                      name_servers(absent), advice_on(absent));
 }
 
+bool Provenance::must_note_full_stop(const MapPtr& map) {
+  const std::lock_guard lock(mutex_);
+  has_noted_full_stop_ = has_noted_full_stop_ || !map || !roll_call_.follows_a_full_stop(*map);
+  return !has_noted_full_stop_;
+}
+
 Head Provenance::next_head(std::uint64_t digest) {
   // The first commit may land though this process never hears of it, and the next must know it.
   if (mark_.sequence == 0) set_mark({.history = random_id()}, /*syncs=*/true);
-  const std::uint64_t history = mark_.history;
-  Head head{history, mark_.sequence + 1, random_id(), digest, seal(history), head_.last_commits};
+  Head head = head_;
+  head.history = mark_.history;
+  head.sequence = mark_.sequence + 1;
+  head.token = random_id();
+  head.digest = digest;
+  head.seal = seal_of(head.history, config_.secret);
+  if (must_list_controllers()) {
+    head.controllers = with_controllers(head.controllers, config_.controller_addresses());
+  }
   head.last_commits.resize(std::max(head.last_commits.size(), controller_ + 1));
   head.last_commits[controller_] = head.sequence;
   return head;
@@ -250,6 +234,9 @@ Head Provenance::next_head(std::uint64_t digest) {
 
 void Provenance::adopt(const Head& head) {
   head_ = head;
+  // Only once, so that an operator can take a controller off the list while this one runs.
+  has_listed_controllers_ |=
+      with_controllers(head.controllers, config_.controller_addresses()) == head.controllers;
   Mark mark{head.history, head.sequence, head.token};
   for (std::size_t id = 0; id < head.last_commits.size(); ++id) {
     if (head.last_commits[id] == head.sequence) mark.author = id + 1;
@@ -264,10 +251,6 @@ void Provenance::set_mark(const Mark& mark, bool syncs) {
   if (syncs) fsync(mark_file_.get());
   const std::lock_guard lock(mutex_);
   mark_ = mark;
-}
-
-std::string Provenance::seal(std::uint64_t history) const {
-  return sign(config_.secret, fmt::format("owner of history\n{}", history));
 }
 
 }  // namespace ff

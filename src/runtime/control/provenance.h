@@ -1,8 +1,8 @@
 // Decides whether what etcd holds is this cluster's, whole and current.
 //
 // A controller that acted on anything else would replace live servers, give out a region id twice,
-// or take a missing record for a deletion. The evidence is the controllers' marks, the cluster
-// file, and what the servers remember.
+// or take a missing record for a deletion. The records say whose they are, and the controllers'
+// marks and what the servers remember show whether they are current.
 #pragma once
 
 #include <atomic>
@@ -20,6 +20,8 @@ namespace ff {
 // How the complaint about a wiped or rolled-back etcd begins.
 inline constexpr std::string_view kEtcdLost = "etcd has lost this cluster's records";
 
+inline constexpr const char* kHeadKey = "head";
+
 // The record that every commit rewrites.
 struct Head {
   std::uint64_t history = 0;  // Random, from the first commit.
@@ -31,12 +33,18 @@ struct Head {
 
   // For each controller, the sequence of its last commit. Empty before format 3.
   std::vector<std::uint64_t> last_commits;
+  // The addresses of the controllers that may use the records. Empty before format 4.
+  std::vector<std::string> controllers;
+  // Keeps a head from coming back, which would let in a commit that is held up.
+  std::uint64_t adoptions = 0;
 
-  FF_FIELDS(history, sequence, token, digest, seal, last_commits)
+  FF_FIELDS(history, sequence, token, digest, seal, last_commits, controllers, adoptions)
 };
 
 // Of all the records. Raise it whenever an earlier release would misread them.
 inline constexpr std::uint32_t kRecordsFormat = 4;
+
+std::string seal_of(std::uint64_t history, const std::string& secret);
 
 // In a form that controllers of earlier formats can't read, so that they commit nothing more.
 std::string pack_head(const Head& head);
@@ -89,30 +97,32 @@ class Provenance {
   // because the last testimony may be older than the server's word.
   [[nodiscard]] bool check_vouched_for(const MapPtr& map);
 
+  // Whether the first commit after a full stop has yet to be made. Servers are admitted only later.
+  [[nodiscard]] bool must_note_full_stop(const MapPtr& map);
+  void noted_full_stop() { has_noted_full_stop_ = true; }
+
+  // Whether the records have yet to list a controller of this one's cluster file.
+  [[nodiscard]] bool must_list_controllers() const { return !has_listed_controllers_; }
+
   [[nodiscard]] Head next_head(std::uint64_t digest);
   void adopt(const Head& head);
 
  private:
   struct Witness {
-    std::uint64_t incarnation = 0;
     std::uint64_t cluster_id = 0;
-    std::uint64_t resumes = 0;  // The incarnation whose saved data it has.
     Nanos heard_at = 0;
   };
 
-  void check_owner(const Head& head, const ClusterMap& map) const;
-  [[nodiscard]] bool has_an_address_of(const ClusterMap& map) const;
-  // Whether a server has been heard that the map has up, or one with the data that it saved.
-  [[nodiscard]] bool has_a_server_of(const ClusterMap& map) const;
-  void check_is_no_copy(const ClusterMap& map) const;
+  void check_owner(const Head& head, const MapPtr& map) const;
   void set_mark(const Mark& mark, bool syncs);
-  [[nodiscard]] std::string seal(std::uint64_t history) const;
 
   const ClusterConfig& config_;
   const std::size_t controller_;
   FileDescriptor mark_file_;
   Head head_;
   bool has_adopted_ = false;
+  bool has_listed_controllers_ = false;
+  bool has_noted_full_stop_ = false;
   std::atomic<bool> is_vouched_for_ = false;
 
   mutable std::mutex mutex_;

@@ -10,7 +10,7 @@
 #include <fstream>
 
 #include "base/files.h"
-#include "runtime/agent/write_notes.h"
+#include "runtime/agent/term_record.h"
 #include "runtime/local/local_etcd.h"
 
 namespace ff {
@@ -55,7 +55,7 @@ void copy_folder(const fs::path& from, const fs::path& to) {
 }
 
 void erase_files(const fs::path& folder) {
-  WriteNotes::erase(folder);
+  TermRecord::erase(folder);
   const std::string daemon = "@(etcd|controller|server|agent)-+([0-9])";
   remove_matches(folder, daemon +
                              ".@(mark|sock|pulse|roll?(-+([0-9]))|tally|owner|data?(.partial|.@("
@@ -83,9 +83,9 @@ ClusterDirectory::ClusterDirectory(const fs::path& wanted, bool detached)
 
 ClusterDirectory::~ClusterDirectory() {
   try {
-    if (!detached_ && !has_running_daemon(path_)) WriteNotes::erase(path_);
+    if (!detached_ && !has_running_daemon(path_)) TermRecord::erase(path_);
   } catch (const std::exception& error) {
-    spdlog::warn("can't delete the agents' notes: {}", error.what());
+    spdlog::warn("can't delete the agents' records: {}", error.what());
   }
 }
 

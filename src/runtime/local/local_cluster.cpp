@@ -4,12 +4,14 @@
 
 #include "base/error.h"
 #include "base/files.h"
+#include "runtime/control/adoption.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/ledger.h"
 #include "runtime/control/operator_client.h"
 #include "runtime/local/cluster_directory.h"
 #include "runtime/local/local_config.h"
 #include "runtime/local/local_daemons.h"
+#include "runtime/local/local_etcd.h"
 #include "runtime/local/own_addresses.h"
 #include "runtime/net/socket.h"
 
@@ -58,7 +60,7 @@ class LocalCluster::Impl {
       write_private_file(config_file(), config_text(planned));
       load();
       try {
-        return start_all();
+        return start_all(/*has_own_etcd=*/true);
       } catch (const std::exception& error) {
         const std::vector<std::string> failures = daemons.stop_all();
         if (!failures.empty() && daemons.is_running()) {
@@ -126,7 +128,7 @@ class LocalCluster::Impl {
       require_no_copy(config);
       if (before.size() == first.size() && !daemons.may_be_stopping()) return started();
       try {
-        start_all();
+        start_all(config.etcd.front() == LocalEtcd::endpoint(directory_.path(), 0));
         if (std::ranges::includes(daemons.running(), before)) return started();
       } catch (const Error&) {
         if (std::ranges::includes(daemons.running(), before)) throw;
@@ -234,11 +236,13 @@ class LocalCluster::Impl {
 
   // Starts what is not running. Controllers start once the servers have loaded their data, so that
   // none is taken for dead.
-  void start_all() {
+  void start_all(bool has_own_etcd) {
     if (is_untouched()) daemons.empty_etcd();
     daemons.start_etcd();
     daemons.start_role(Role::kServer, Readiness::kStarting);
     daemons.wait_for_role(Role::kEtcd, Readiness::kReady);
+    // Each `up` takes new ports, and no other cluster uses the etcd in this folder.
+    if (has_own_etcd) adopt_records(config);
     daemons.start_role(Role::kController, Readiness::kReady);
     if (fs::exists(founding_file()) && operators->tenants().empty()) {
       make_token("credential");

@@ -1,0 +1,30 @@
+# Private regions after a restore
+
+## The problem
+
+A restore is meant to take named regions back, but a program that outlives it must not read old bytes in its private ones. The agent noted each such region's first write in `/dev/shm`, and each handle carried a term. Missing notes meant that nothing had been written, so an agent in a new container served old bytes.
+
+## The rule
+
+The burden of proof is turned round. After a full stop, a node's private and unpublished regions are deleted, unless its host shows that no restore has undone anything. The proof is one record in `/dev/shm`: the newest term under which the agent has served. A backup stops the controllers, so all that follows it is in terms that it lacks.
+
+The catalog decides in the commit that registers the agent, and deletes by raising one number, so it holds for any count of regions. The notes for each region, the hook on the path of writes and the terms in handles are gone.
+
+| question | choice | why |
+|---|---|---|
+| Where is a full stop noted? | As a count in the catalog. | The first plan was the map, but only registration reads it, and a new map goes to every daemon. |
+| What is the record keyed by? | The folder and the node. | The first plan was the cluster and the node's address. A local cluster takes new ports at each `up`, and would lose its programs' regions each time. |
+| Its name? | Partly random. | Another user could take a known name first, and so have the regions deleted at each full stop. |
+| A record from another container, some starts ago? | Each has a random id, and counts only if the last start had the same. | Its term is in the backup, though the node has served since. |
+| The first start after an upgrade? | It keeps the regions, unless the old notes name a term that the map lacks. | An upgrade is a full stop with no record. The gap of earlier releases stays for their backups alone. |
+| When is a term noted? | At registration, and before each map with a new one is used. | The second covers an agent that was left running during a backup, and keeps the term among the 32 that a map lists. |
+
+The price is that a restore now also deletes private regions that nobody wrote after the backup, and that a container without the host's `/dev/shm` loses them at each full stop.
+
+## What the model found
+
+The first version of `spec/restores.pml` failed. An agent registers after a backup, and is killed before it notes the term. The next start has another container's memory, sees no full stop since that registration, and serves. After a restore the first record comes back, with a term that the backup has. So a start now counts for a run only by a second call, made once the term is noted. That is one more commit for each node after a full stop.
+
+## Why restoring every host at once stays outside the fault model
+
+The rule works because a program and its host's memory outlive the restore, and the same is true of each other check: a mark, a running server or a newer save is a witness that was not taken back. If every disk and every memory goes back together, the cluster is bit for bit in a state that it once was in, and no rule can act differently the second time. Telling would take a counter outside all hosts, which would then have to be reachable at every start, and never be restored itself. etcd assumes the same of its members' disks. It is also exactly what an operator does to restore a backup, and must work.

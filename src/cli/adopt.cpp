@@ -1,0 +1,33 @@
+#include <fmt/ranges.h>
+
+#include "base/error.h"
+#include "cli/command.h"
+#include "cli/operator_options.h"
+#include "runtime/control/adoption.h"
+
+namespace ff {
+namespace {
+
+void adopt(const ClusterConfig& config) {
+  const auto before = adopt_records(config);
+  if (!before) {
+    fail(FF_NOT_FOUND, "etcd holds no cluster{}",
+         config.name.empty() ? " without a name" : fmt::format(" named '{}'", config.name));
+  }
+  const std::vector<std::string> own = config.controller_addresses();
+  fmt::print("The records belong to the controllers at {}, with this file's secret.\n",
+             fmt::join(own, ", "));
+  for (const std::string& address : *before) {
+    if (std::ranges::count(own, address) == 0) fmt::print("{} is no longer one.\n", address);
+  }
+}
+
+void add_adopt(CLI::App& app) {
+  add_cluster_command(app, "adopt", "Give etcd's records to this file's controllers and secret",
+                      adopt);
+}
+
+const Command kAdopt(add_adopt);
+
+}  // namespace
+}  // namespace ff

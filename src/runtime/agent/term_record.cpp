@@ -1,0 +1,99 @@
+#include "runtime/agent/term_record.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include "runtime/agent/roll.h"
+#include "runtime/control/crypto.h"
+
+namespace ff {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kSharedMemory = "/dev/shm";
+
+// A copy of the cluster in another folder has records of its own.
+std::string prefix_of(const fs::path& directory) {
+  const std::string folder = weakly_canonical(absolute(directory)) / "";
+  return fmt::format("fairfetch-{:016x}-", hash_number(folder));
+}
+
+// Any user can make a file there.
+FileDescriptor open_own(const fs::path& path) {
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  struct stat status {};
+  const bool is_own = fstat(file.get(), &status) == 0 && status.st_uid == geteuid();
+  return is_own ? std::move(file) : FileDescriptor();
+}
+
+// Releases with format 3 noted the terms in which regions that had outlived an agent were written.
+Term newest_in_old_notes(const FileDescriptor& notes, Term newest) {
+  struct {
+    std::uint64_t region;
+    Term term;
+  } note{};
+  while (read(notes.get(), &note, sizeof note) == sizeof note) {
+    if (note.term.first > newest.first) newest = note.term;
+  }
+  return newest;
+}
+
+}  // namespace
+
+std::vector<fs::path> TermRecord::files_of(const fs::path& directory) {
+  const std::string prefix = prefix_of(directory);
+  std::error_code missing;
+  std::vector<fs::path> files;
+  for (const auto& entry : fs::directory_iterator(kSharedMemory, missing)) {
+    if (entry.path().filename().string().starts_with(prefix)) files.push_back(entry);
+  }
+  return files;
+}
+
+void TermRecord::erase(const fs::path& directory) {
+  if (is_anyone_on_rolls(directory)) return;
+  for (const fs::path& file : files_of(directory)) unlink(file.c_str());
+}
+
+TermRecord::TermRecord(const fs::path& directory, NodeId node) {
+  const std::string ending = fmt::format("-{}.term", node);
+  for (const fs::path& path : files_of(directory)) {
+    if (path.string().ends_with(fmt::format("-{}.writes", node))) {
+      found_.term = newest_in_old_notes(open_own(path), found_.term);
+    }
+    if (!path.string().ends_with(ending)) continue;
+    FileDescriptor file = open_own(path);
+    if (ServedTerm kept; read(file.get(), &kept, sizeof kept) == sizeof kept) {
+      found_ = kept;
+      file_ = std::move(file);
+      return;
+    }
+  }
+  // The name is random, so that no other user can take it first.
+  found_.record = random_id();
+  const fs::path path =
+      fmt::format("{}/{}{:016x}{}", kSharedMemory, prefix_of(directory), found_.record, ending);
+  file_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (file_.get() >= 0 && write(file_.get(), &found_, sizeof found_) == sizeof found_) return;
+  spdlog::warn("can't write {}, so programs will lose their private regions at a full stop: {}",
+               path.string(), std::generic_category().message(errno));
+  unlink(path.c_str());
+  file_ = {};
+  found_.record = 0;
+}
+
+// It overwrites memory that the file already has, so it needs no room.
+void TermRecord::note(const Term& term) {
+  const std::lock_guard lock(mutex_);
+  if (term.first <= noted_ || file_.get() < 0) return;
+  const ServedTerm served{found_.record, term};
+  // An older term would pass for the newest.
+  if (pwrite(file_.get(), &served, sizeof served, 0) != sizeof served) {
+    std::ignore = ftruncate(file_.get(), 0);
+  }
+  noted_ = term.first;
+}
+
+}  // namespace ff

@@ -1,0 +1,212 @@
+// Random histories of what operators do to a cluster, played on the catalog and its rules.
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "base/pack.h"
+#include "base/random.h"
+#include "controller/catalog.h"
+#include "controller/maps.h"
+#include "controller/ownership.h"
+#include "controller/roll_call.h"
+
+namespace ff {
+namespace {
+
+constexpr std::uint64_t kSeeds = 2000;
+constexpr int kSteps = 60;
+
+// One node with a program that outlives everything, and has private regions.
+class RestoredCluster {
+ public:
+  explicit RestoredCluster(std::uint64_t seed) : random_(seed) {
+    commit([&](Edit& edit) { catalog().add_tenant({.name = "t", .credential_hash = "t"}, edit); });
+    start_controller();
+  }
+
+  void step() {
+    const std::uint64_t choice = random_.below(10);
+    if (choice < 4) return is_serving_ ? use_regions() : start_agent();
+    if (choice == 4) return start_controller();
+    if (choice == 5) return restart_server(random_.below(stored_.map.servers.size()));
+    is_serving_ = false;
+    if (choice == 6) return;
+    if (choice == 7) return lose_memory();
+    stop_fully();
+  }
+
+  std::uint64_t refusals = 0;
+  std::uint64_t reads_after_a_stop = 0;
+
+ private:
+  static constexpr JobRef kJob{0, 1, 1};
+  // Far fewer than a map lists, so that terms are often forgotten.
+  static constexpr std::size_t kListedTerms = 6;
+
+  // What a backup holds.
+  struct Stored {
+    Catalog catalog;
+    ClusterMap map = first_map(7, entries(2), 2);
+    std::map<FullRegionId, std::uint64_t> bytes;
+  };
+  struct Region {
+    std::uint64_t bytes = 0;
+    bool has_met_a_stop = false;
+    bool may_be_deleted = false;
+  };
+
+  const Catalog& catalog() const { return stored_.catalog; }
+  void commit(const std::function<void(Edit&)>& decide) {
+    Edit edit;
+    decide(edit);
+    for (const auto& [key, value] : edit) stored_.catalog.apply(key, value);
+  }
+
+  void start_controller() {
+    RollCall roll_call;
+    for (ServerId id = 0; id < running_.size(); ++id) {
+      roll_call.heard({.server = id, .entry = {.incarnation = running_[id]}});
+    }
+    if (roll_call.follows_a_full_stop(stored_.map)) {
+      commit([&](Edit& edit) { catalog().note_full_stop(edit); });
+    }
+    auto& terms = stored_.map.terms;
+    if (terms.size() == kListedTerms) {
+      terms.erase(terms.begin());
+      is_memory_useless_ |= std::ranges::count(terms, memory_[place_].term) == 0;
+    }
+    terms.push_back({++stored_.map.epoch, random_() | 1});
+    for (ServerId id = 0; id < running_.size(); ++id) {
+      stored_.map.servers[id].incarnation = running_[id];
+    }
+    if (is_serving_) memory_[place_].term = terms.back();
+  }
+
+  void restart_server(std::size_t id) {
+    stored_.map.servers[id].incarnation = running_[id] = random_() | 1;
+  }
+
+  void stop_fully() {
+    for (std::uint64_t& incarnation : running_) incarnation = random_() | 1;
+    has_stopped_ = true;
+    for (auto& [id, region] : regions_) region.has_met_a_stop = true;
+    if (random_.below(2) == 0) backups_.push_back(stored_);
+    if (!backups_.empty() && random_.below(3) == 0) {
+      stored_ = backups_[random_.below(backups_.size())];
+      was_restored_ = true;
+    }
+    start_controller();
+  }
+
+  // It is emptied, or the agent gets another container's.
+  void lose_memory() {
+    is_memory_useless_ = true;
+    if (random_.below(2) == 0) memory_[place_] = {};
+    place_ = random_.below(memory_.size());
+  }
+
+  void start_agent() {
+    ServedTerm& served = memory_[place_];
+    if (served.record == 0) served.record = random_() | 1;
+    commit([&](Edit& edit) {
+      catalog().register_agent({0, ++incarnation_, random_(), served}, stored_.map.terms, edit);
+    });
+    for (auto& [id, region] : regions_) {
+      region.may_be_deleted |= was_restored_ || (has_stopped_ && is_memory_useless_);
+    }
+    // It may be killed between any two steps.
+    if (random_.below(5) == 0) return;
+    served.term = stored_.map.terms.back();
+    if (random_.below(5) == 0) return;
+    commit([&](Edit& edit) { catalog().confirm_agent(0, edit); });
+    is_serving_ = true;
+    is_memory_useless_ = was_restored_ = has_stopped_ = false;
+  }
+
+  void use_regions() {
+    for (auto& [id, region] : regions_) {
+      try {
+        std::ignore = catalog().reopen(1, kJob, id);
+      } catch (const Error& error) {
+        ASSERT_EQ(error.status(), FF_NOT_FOUND);
+        ASSERT_TRUE(region.may_be_deleted) << "a region was deleted for nothing";
+        ++refusals;
+        continue;
+      }
+      ASSERT_EQ(stored_.bytes[id], region.bytes) << "a region has old bytes";
+      reads_after_a_stop += region.has_met_a_stop ? 1 : 0;
+      stored_.bytes[id] = region.bytes = random_();
+    }
+    commit([&](Edit& edit) {
+      const NewRegion spec{.size_bytes = 1, .kind = RegionKind::kPrivate};
+      regions_[catalog().create({{}, spec, 1, kJob, random_()}, stored_.map, edit).full_id()];
+    });
+  }
+
+  Random random_;
+  Stored stored_;
+  std::vector<Stored> backups_;
+  std::array<std::uint64_t, 2> running_{100, 101};  // The servers' incarnations.
+  std::array<ServedTerm, 2> memory_;
+  std::size_t place_ = 0;
+  std::uint32_t incarnation_ = 0;
+  bool is_serving_ = false;
+  std::map<FullRegionId, Region> regions_;  // As the program knows them.
+
+  // What excuses a deletion at the agent's next start.
+  bool was_restored_ = false;
+  bool has_stopped_ = false;
+  bool is_memory_useless_ = false;
+};
+
+TEST(Histories, APrivateRegionNeverGoesBackAndIsOnlyDeletedWhereItMayHave) {
+  std::uint64_t refusals = 0;
+  std::uint64_t reads_after_a_stop = 0;
+  for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    RestoredCluster cluster(seed);
+    for (int step = 0; step < kSteps; ++step) {
+      cluster.step();
+      ASSERT_FALSE(HasFailure()) << "seed " << seed << ", step " << step;
+    }
+    refusals += cluster.refusals;
+    reads_after_a_stop += cluster.reads_after_a_stop;
+  }
+  EXPECT_GT(std::min(refusals, reads_after_a_stop), kSeeds);
+}
+
+// A cluster that grows, and changes its secret, beside others that are given its etcd: a copy with
+// all its files, and a stranger that has the same addresses on another host.
+TEST(Histories, OnlyTheClusterThatTheRecordsListUsesThem) {
+  for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    Random random(seed);
+    ClusterMap map = first_map(7, entries(2), 2);
+    map.servers[1].address = "live:server";
+    std::vector<std::string> own{"live:0"};
+    std::vector<std::string> listed;
+    if (random.below(2) == 0) listed = own;
+    for (int step = 0; step < 8; ++step) {
+      const bool has_secret = random.below(2) == 0;
+      const Claimant copy{"copy:0", {"copy:0", "copy:server"}, has_secret, true};
+      const Claimant stranger{own[random.below(own.size())], {"", "live:server"}};
+      ASSERT_NE(why_not_owner(copy, listed, &map), "") << seed;
+      ASSERT_NE(why_not_owner(stranger, listed, &map), "") << seed;
+      const Claimant live{own[random.below(own.size())],
+                          {"", "live:server"},
+                          has_secret,
+                          !has_secret || random.below(2) == 0};
+      ASSERT_EQ(why_not_owner(live, listed, &map), "") << seed;
+      if (random.below(2) == 0) own.push_back(fmt::format("live:{}", own.size()));
+      listed = with_controllers(listed, own);
+    }
+  }
+}
+
+// The upgrade is a full stop, and the release before kept no record.
+TEST(Histories, AnUpgradeKeepsPrivateRegionsUnlessATermIsMissing) {
+  const AgentRecord last = unpack<AgentRecord>(pack(std::tuple(0, 5, 99)));
+  const std::vector<Term> terms{{1, 11}, {9, 12}};
+  EXPECT_FALSE(may_have_lost_writes(last, {.record = 3}, terms, 2));
+  EXPECT_TRUE(may_have_lost_writes(last, {3, {9, 13}}, terms, 2));
+}
+
+}  // namespace
+}  // namespace ff
