@@ -28,7 +28,7 @@ def bounds(servers: int, changes: int, writes: int, crashes: int, *options: str)
         f"SERVERS={servers} CHANGES={changes} WRITES={writes} CRASHES={crashes} "
         f"RESUMES={int(caching and crashes > 0)} CACHING={int(caching)} "
         f"PATCHES={int('patches' in options)} RECEIPTS={int('receipts' in options)} "
-        f"SEEDS={int('seeds' in options)}"
+        f"SEEDS={int('seeds' in options)}{' MOVES' if 'moves' in options else ''}"
     )
 
 
@@ -45,6 +45,8 @@ RECONFIGURATION = {
     "REPLACING_RECORDS",
     bounds(3, 2, 1, 2, "caching", "receipts"): "BACKUP_RECEIPT EPOCH_CHECK_FOR_RECEIPT",
     bounds(3, 3, 1, 1, "seeds"): "",
+    bounds(2, 3, 1, 2, "caching", "moves"): "WITHHOLDING_FOR_MERGES WITHHOLDING_SUCCESSORS",
+    bounds(3, 2, 1, 2, "caching", "moves"): "LOSS_ON_A_NEW_PRIMARY",
 }
 DEEP = {
     bounds(3, 4, 1, 1): "KEEPING_THE_MERGING_BACKUP",
@@ -52,6 +54,7 @@ DEEP = {
     bounds(3, 3, 2, 0, "patches"): "",
     bounds(3, 4, 1, 1, "caching"): "",
     bounds(3, 3, 1, 2, "caching", "receipts"): "",
+    bounds(3, 3, 1, 2, "caching", "moves"): "",
     bounds(3, 2, 2, 2, "receipts"): "",
     bounds(2, 3, 2, 1, "patches", "receipts"): "",
     bounds(2, 3, 2, 0, "patches", "seeds"): "",

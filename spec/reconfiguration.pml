@@ -19,6 +19,7 @@
  *            1: it adds BIT(w) to the block, so the value tells which writes it contains
  *   RECEIPTS 1: a write may end on its two copies' receipts
  *   SEEDS    1: a primary may seed a block. Only mending needs that, but sound blocks get it too
+ *   MOVES    defined: a crash may also be a server that is forgotten, or whose id moves to another address
  */
 #define NONE 3      /* No server. */
 #define EMPTY 4     /* No value. */
@@ -354,9 +355,42 @@ inline merge_on(n) {
   :: d_step { MAY_CHANGE && crashes < CRASHES && !map.merging && map.filling && s == map.primary -> \
        crashes++; join(s, (3 - s - map.backup)) }
 
-/* If a merge begins, it does so on n if that is a base. */
-inline join(s, n) {
-  wipe(s); orphaned = orphaned || (lessors & BIT(s)); lessors = lessors & ~BIT(s);
+#define IS_FULL(s) ((s == map.primary && !map.primary_gone) || (s == map.backup && !map.filling))
+#define HAS_BLOCKS(s) (IS_FULL(s) || s == map.backup || (map.bases & BIT(s)))
+#define IS_LAST_COPY(s) (HAS_BLOCKS(s) && !IS_FULL((s + 1) % 3) && !IS_FULL((s + 2) % 3))
+#if defined(WITHOUT_WITHHOLDING_SUCCESSORS)
+#define MAY_MOVE(s) true
+#elif defined(WITHOUT_WITHHOLDING_FOR_MERGES)
+#define MAY_MOVE(s) (!IS_LAST_COPY(s) || (s == map.primary && map.bases))
+#else
+#define MAY_MOVE(s) !IS_LAST_COPY(s)
+#endif
+
+/*
+ * A successor joins empty at another address, and the old process goes on renewing the slow agent's
+ * lease, so no wait ends that. Or an operator forgets a server that has ended: a shard that it leaves
+ * with no copy is reset on another, which may still have an old one.
+ */
+#define MOVE_STEPS(s) \
+  :: d_step { MAY_CHANGE && crashes < CRASHES && MAY_MOVE(s) -> \
+       crashes++; lose(s, NONE, map.primary) } \
+  :: d_step { MAY_CHANGE && crashes < CRASHES -> \
+       crashes++; end_process(s); lose(s, NONE, (map.primary + 1) % SERVERS) } \
+  :: d_step { MAY_CHANGE && crashes < CRASHES -> \
+       crashes++; end_process(s); lose(s, NONE, (map.primary + 2) % SERVERS) }
+
+#ifdef WITHOUT_LOSS_ON_A_NEW_PRIMARY
+#define MARKS_LOSS(heir) (heir == map.primary)
+#else
+#define MARKS_LOSS(heir) true
+#endif
+
+inline end_process(s) { orphaned = orphaned || (lessors & BIT(s)) }
+inline join(s, n) { end_process(s); lose(s, n, map.primary) }
+
+/* If a merge begins, it does so on n if that is a base. A reset makes `heir` the primary. */
+inline lose(s, n, heir) {
+  wipe(s); lessors = lessors & ~BIT(s);
   if :: map.bases & BIT(s) -> map.bases = 0 :: else fi;
   if :: s == map.backup -> map.bases = 0; map.filling = 1 :: else fi;
   if :: s == map.primary -> map.primary_gone = 1 :: else fi;
@@ -365,7 +399,8 @@ inline join(s, n) {
   :: map.primary_gone && FULL -> promote(s)
   :: map.primary_gone && !FULL && !map.bases ->
        assert(crashes > 1);
-       map.primary_gone = 0; map.solo = 0; map.reset = map.epoch + 1; set_backup((map.primary + 1) % SERVERS)
+       if :: MARKS_LOSS(heir) -> map.reset = map.epoch + 1 :: else fi;
+       map.primary = heir; map.primary_gone = 0; map.solo = 0; set_backup((map.primary + 1) % SERVERS)
   :: else ->
        if
        :: map.merging && map.backup == NONE -> set_backup((map.primary + 1) % SERVERS)
@@ -389,6 +424,9 @@ active proctype cluster() {
   STEPS(0) STEPS(1) PAIR_STEPS(0, 1) PAIR_STEPS(1, 0) BACKUP_STEPS(NONE)
 #if SERVERS > 2
   STEPS(2) PAIR_STEPS(0, 2) PAIR_STEPS(2, 0) PAIR_STEPS(1, 2) PAIR_STEPS(2, 1)
+#endif
+#ifdef MOVES
+  MOVE_STEPS(0) MOVE_STEPS(1) MOVE_STEPS((SERVERS - 1))
 #endif
   :: d_step { FILLED && !map.merging -> map.filling = 0; map.bases = 0; map.solo = 0 }
   :: d_step { MAY_CHANGE && FULL ->
