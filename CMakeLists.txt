@@ -39,6 +39,7 @@ endforeach()
 include(cmake/install.cmake)
 if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   add_subdirectory(python)
+  add_subdirectory(tools/whole_programs/native EXCLUDE_FROM_ALL)
 endif()
 
 if(FAIRFETCH_TESTS)

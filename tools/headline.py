@@ -175,13 +175,6 @@ def print_best(classes: dict[str, Contests]) -> None:
                 (row(*each) for each in classes.items()))
 
 
-def print_previous(runs: Runs, previous: Runs) -> None:
-    rows = [[job, f"{previous.get('auto', job):.2f}", f"{runs.get('auto', job):.2f}",
-             f"{runs.get('auto', job) / previous.get('auto', job):.2f}",
-             f"{runs.slowest('auto', job) / previous.get('auto', job):.2f}"] for job in runs.jobs]
-    print_table(["job", "previous s", "now s", "ratio", "slowest run's"], rows)
-
-
 def draw_chart(classes: dict[str, Contests]) -> str:
     """A bar for each class, as SVG."""
     left, top, step = 130, 40, 24
@@ -212,8 +205,6 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=Path, nargs="+", default=[], help="for table helped")
     parser.add_argument("--rows", type=Path, nargs="+", default=[],
                         help="what the program rows printed, for table best and the chart")
-    parser.add_argument("--previous", type=Path, nargs="+", default=[],
-                        help="the same runs on the previous release, for table previous")
     parser.add_argument("--svg", type=Path, help="write the chart to this file")
     arguments = parser.parse_args()
     runs = Runs(arguments.results)
@@ -223,7 +214,6 @@ def main() -> None:
 
     tables: dict[str, Callable[[Runs], None]] = {
         "best": lambda _: print_best(contests()),
-        "previous": lambda runs: print_previous(runs, Runs(arguments.previous)),
         "jobs": print_jobs, "classes": print_classes, "targets": print_targets,
         "helped": lambda runs: print_helped(runs, Runs(arguments.hints), Runs(arguments.batches),
                                             Runs(arguments.memcached))}

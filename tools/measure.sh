@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# Reproduces docs/performance.md and docs/rows.md: tools/measure.sh RESULTS-FOLDER [PART...]
-# The parts are headline, local, helped, public, rows, hinted, promises and mixed. It wants 32 idle cores.
-# For mixed, $PREVIOUS is a checkout that tools/previous_release/port.sh has built.
+# Measures single jobs for docs/performance.md and docs/rows.md: tools/measure.sh FOLDER [PART...]
+# The parts are headline, local, helped, public, rows, hinted and promises. It wants 32 idle cores.
 set -euo pipefail
 
 mkdir -p "${1:?name a folder for the results}"
@@ -25,20 +24,6 @@ part_headline() {
 at_delay() {
   (cd scenarios && sed "s/^delay_us = .*/delay_us = $1/" "${@:2}") >"$out/mixed-$1.toml"
   echo "$out/mixed-$1.toml"
-}
-
-part_mixed() {
-  local previous=${PREVIOUS:?name a checkout of the previous release} delay run scenario
-  for delay in 5 20 50; do
-    scenario=$(at_delay "$delay" mixed.toml)
-    for run in 1 2 3; do
-      "$previous/$bin/fairfetch" bench "$scenario" --json "$out/previous-$delay-$run.json" >&2
-      "$bin/fairfetch" bench "$scenario" --json "$out/mixed-$delay-$run.json" >&2
-    done
-    echo "$delay µs"
-    tools/headline.py "$out/mixed-$delay"-?.json --tables previous \
-      --previous "$out/previous-$delay"-?.json
-  done
 }
 
 # Every job must still be running, or the baseline would be a quieter cluster.

@@ -1,0 +1,88 @@
+"""What a whole program gives to the code that times it."""
+
+import abc
+import contextlib
+import dataclasses
+import time
+from typing import Any, Callable, Iterator
+
+import numpy as np
+from testbed import Testbed
+
+
+class WrongResult(Exception):
+    pass
+
+
+def require(is_right: Any, what: str) -> None:
+    if not is_right:
+        raise WrongResult(what)
+
+
+@dataclasses.dataclass(frozen=True)
+class Settings:
+    scale: float
+    seed: int
+
+    def scaled(self, count: int, least: int = 1) -> int:
+        return max(round(count * self.scale), least)
+
+    def rng(self, *purpose: int) -> np.random.Generator:
+        return np.random.default_rng([self.seed, *purpose])
+
+
+@dataclasses.dataclass
+class Report:
+    """What one process of a program leaves."""
+
+    result: Any = None
+    phase_seconds: dict[str, float] = dataclasses.field(default_factory=dict)
+    request_seconds: list[float] = dataclasses.field(default_factory=list)
+
+    @contextlib.contextmanager
+    def phase(self, name: str) -> Iterator[None]:
+        began = time.perf_counter()
+        yield
+        self.phase_seconds[name] = self.phase_seconds.get(name, 0) + time.perf_counter() - began
+
+
+Work = Callable[[Report], None]
+
+
+class Variant(abc.ABC):
+    """One program on one store. Making it starts the store's servers and loads them."""
+
+    name: str
+    server_pids: list[int] = []
+
+    def begin_run(self, run: contextlib.ExitStack) -> None:
+        """Makes what the run's processes will share, such as an empty cache, before they fork."""
+
+    @abc.abstractmethod
+    def prepare(self, process: int) -> Work:
+        """Runs in each process, and is not timed. What it returns is."""
+
+
+class Program(abc.ABC):
+    """Making one generates its data. Only its `Variant`s know where that is kept."""
+
+    name: str
+    processes = 1
+    data_bytes: int
+
+    def __init__(self, settings: Settings, testbed: Testbed) -> None:
+        self.settings, self.testbed = settings, testbed
+
+    @property
+    def local_bytes(self) -> int:
+        """For all of a variant's caches together."""
+        return self.data_bytes // 4
+
+    @staticmethod
+    @abc.abstractmethod
+    def variants() -> list[Any]:
+        """Their classes, which take the program."""
+
+    @abc.abstractmethod
+    def check(self, variant: Any, results: list[Any]) -> None:
+        """Takes each process's result, before the run's end. Raises WrongResult."""

@@ -1,0 +1,110 @@
+"""Starts each kind of server, on loopback. Programs learn every address from here."""
+
+import contextlib
+import json
+import os
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Callable, NamedTuple, Sequence
+
+import fairfetch
+from fairfetch._abi import PREFIX
+
+HOST = "127.0.0.1"
+START_SECONDS = 60
+SERVER_THREADS = 2  # As many as a fairfetch server has for reads.
+LEAST_CACHE_BYTES = 1 << 20
+
+
+class Server(NamedTuple):
+    host: str
+    port: int
+    pid: int
+    folder: Path
+
+
+def _free_ports(count: int) -> list[int]:
+    with contextlib.ExitStack() as held:
+        sockets = [held.enter_context(socket.create_server((HOST, 0))) for _ in range(count)]
+        ports = [each.getsockname()[1] for each in sockets]
+    return ports
+
+
+def _wait_for(server: Server, process: "subprocess.Popen[bytes]") -> None:
+    deadline = time.monotonic() + START_SECONDS
+    while process.poll() is None and time.monotonic() < deadline:
+        with contextlib.suppress(ConnectionRefusedError):
+            socket.create_connection((server.host, server.port)).close()
+            return
+        time.sleep(0.01)
+    raise RuntimeError(f"{process.args!r} did not start: {(server.folder / 'log').read_text()}")
+
+
+class Testbed:
+    """Every store gets the same number of servers. They all stop when `lifetime` ends."""
+
+    def __init__(self, servers: int, folder: Path, lifetime: contextlib.ExitStack) -> None:
+        self.servers, self.folder, self.lifetime = servers, folder, lifetime
+
+    def _fairfetch(self, *arguments: str) -> bytes:
+        environment = os.environ | {"FAIRFETCH_DIR": str(self.folder / "cluster")}
+        return subprocess.check_output([PREFIX / "bin/fairfetch", *arguments], env=environment)
+
+    def start_fairfetch(self) -> list[int]:
+        """Gives the ids of its processes: servers, agent, controller and etcd."""
+        self.lifetime.callback(self._fairfetch, "cluster", "down", "--erase")
+        self._fairfetch("cluster", "up", "--servers", str(self.servers), "--nodes", "1")
+        status = json.loads(self._fairfetch("status", "--json"))
+        return [process["pid"] for process in status["processes"]]
+
+    def job(self, local_bytes: int = 64 << 20) -> fairfetch.Job:
+        local_bytes = max(local_bytes, LEAST_CACHE_BYTES)
+        return fairfetch.Job(directory=self.folder / "cluster", local_bytes=local_bytes)
+
+    def _start(self, kind: str, command: Callable[[int, Path], Sequence[object]]) -> list[Server]:
+        started = []
+        for index, port in enumerate(_free_ports(self.servers)):
+            folder = self.folder / f"{kind}-{index}"
+            folder.mkdir()
+            with open(folder / "log", "wb") as log:
+                words = list(map(str, command(port, folder)))
+                process = subprocess.Popen(words, cwd=folder, stdout=log, stderr=log)
+            self.lifetime.enter_context(process)
+            self.lifetime.callback(process.terminate)
+            started.append((Server(HOST, port, process.pid, folder), process))
+        for server, process in started:
+            _wait_for(server, process)
+        return [server for server, _ in started]
+
+    def start_parameter_servers(self) -> list[Server]:
+        """Each saves its shard as the file `checkpoint` in its folder."""
+        program = PREFIX / "bin/parameter_server"
+        return self._start("parameters", lambda port, _: [program, HOST, port, "checkpoint"])
+
+    def start_valkey(self) -> list[Server]:
+        program = Path(sys.prefix, "bin/valkey-server")
+        options = ["--bind", HOST, "--save", "", "--disable-thp", "no"]
+        options += ["--io-threads", str(SERVER_THREADS)]
+        return self._start("valkey", lambda port, _: [program, "--port", port, *options])
+
+    def start_nginx(self, root: Path) -> list[Server]:
+        program = Path(sys.prefix, "sbin/nginx")
+
+        def command(port: int, folder: Path) -> list[object]:
+            kinds = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
+            (folder / "nginx.conf").write_text(f"""
+                daemon off; pid pid; worker_processes {SERVER_THREADS};
+                {"user root;" if os.geteuid() == 0 else ""}
+                events {{ worker_connections 1000; }}
+                http {{
+                    access_log off; sendfile on; keepalive_requests 1000000;
+                    open_file_cache max=500;
+                    {" ".join(f"{kind}_temp_path {kind};" for kind in kinds)}
+                    server {{ listen {HOST}:{port} reuseport; root "{root}"; }}
+                }}""")
+            return [program, "-p", folder, "-c", "nginx.conf", "-e", "stderr"]
+
+        return self._start("nginx", command)
