@@ -11,10 +11,11 @@ namespace fs = std::filesystem;
 
 constexpr const char* kHead = "/fairfetch/head";
 
-class SavedCluster : public DeploymentTest, public testing::WithParamInterface<int> {};
+class SavedCluster : public DeploymentTest, public testing::WithParamInterface<std::string> {};
 
 // The release with each format wrote these files, with `put`, `tenant add`, `region grant` and
-// `cluster down`. Never regenerate one.
+// `cluster down`. In "3-admitted" each server was last stopped just as it was admitted, which only
+// its note of owners shows. Never regenerate one.
 TEST_P(SavedCluster, OpensWhole) {
   const fs::path sample = fs::path(FIXTURES) / fmt::format("format-{}", GetParam());
   up();
@@ -33,7 +34,7 @@ TEST_P(SavedCluster, OpensWhole) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, SavedCluster, testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(Formats, SavedCluster, testing::Values("1", "2", "3", "3-admitted"));
 
 using Formats = DeploymentTest;
 
@@ -44,6 +45,32 @@ TEST_F(Formats, EarlierControllersCannotReadTheHead) {
   ASSERT_TRUE(absl::Base64Unescape(back_up().at(kHead).get<std::string>(), &head));
   using EarlierHead = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
   EXPECT_THROW(unpack<EarlierHead>(head), Error);
+}
+
+// They list no controllers.
+TEST_F(Formats, EarlierRecordsNeedNoAdoptionIfAServerIsWhereItWas) {
+  up();
+  store("a", 100);
+  forget_mark();
+  Json records = back_up();
+  std::string bytes;
+  ASSERT_TRUE(absl::Base64Unescape(records.at(kHead).get<std::string>(), &bytes));
+  Head head = unpack_head(bytes);
+  head.controllers.clear();
+  records[kHead] = absl::Base64Escape(pack(std::tuple(head, 3)));
+  restore(records);
+
+  const std::string in_place = text_of(directory / "cluster.toml");
+  change_config([](ClusterConfig& config) {
+    std::ranges::rotate(config.servers, config.servers.begin() + 1);
+  });
+  cluster->start(Role::kController, 0);
+  EXPECT_TRUE(has_problem(*cluster, "with other servers"));
+  EXPECT_EQ(back_up(), records);
+  cluster->kill(Role::kController, 0);
+  write_private_file(directory / "cluster.toml", in_place);
+  restart(Role::kController, 0);
+  expect_stored("a", 100);
 }
 
 TEST_F(Formats, RecordsOfALaterOneAreRefusedAndLeftAlone) {

@@ -63,7 +63,7 @@ class RestoredCluster {
 
   void start_controller() {
     RollCall roll_call;
-    for (ServerId id = 0; id < running_.size(); ++id) {
+    for (const ServerId id : {0, 1}) {
       roll_call.heard({.server = id, .entry = {.incarnation = running_[id]}});
     }
     if (roll_call.follows_a_full_stop(stored_.map)) {
@@ -75,7 +75,7 @@ class RestoredCluster {
       is_memory_useless_ |= std::ranges::count(terms, memory_[place_].term) == 0;
     }
     terms.push_back({++stored_.map.epoch, random_() | 1});
-    for (ServerId id = 0; id < running_.size(); ++id) {
+    for (const ServerId id : {0, 1}) {
       stored_.map.servers[id].incarnation = running_[id];
     }
     if (is_serving_) memory_[place_].term = terms.back();
@@ -202,7 +202,7 @@ TEST(Histories, OnlyTheClusterThatTheRecordsListUsesThem) {
 
 // The upgrade is a full stop, and the release before kept no record.
 TEST(Histories, AnUpgradeKeepsPrivateRegionsUnlessATermIsMissing) {
-  const AgentRecord last = unpack<AgentRecord>(pack(std::tuple(0, 5, 99)));
+  const auto last = unpack<AgentRecord>(pack(std::tuple(0, 5, 99)));
   const std::vector<Term> terms{{1, 11}, {9, 12}};
   EXPECT_FALSE(may_have_lost_writes(last, {.record = 3}, terms, 2));
   EXPECT_TRUE(may_have_lost_writes(last, {3, {9, 13}}, terms, 2));
