@@ -12,7 +12,7 @@
 namespace ff {
 namespace {
 
-constexpr std::uint64_t kSeeds = 2000;
+constexpr std::uint64_t kSeeds = 5000;
 constexpr int kSteps = 60;
 
 // One node with a program that outlives everything, and has private regions.
@@ -91,7 +91,7 @@ class RestoredCluster {
     for (auto& [id, region] : regions_) region.has_met_a_stop = true;
     if (random_.below(2) == 0) backups_.push_back(stored_);
     if (!backups_.empty() && random_.below(3) == 0) {
-      stored_ = backups_[random_.below(backups_.size())];
+      stored_ = random_.below(2) == 0 ? backups_.back() : backups_[random_.below(backups_.size())];
       was_restored_ = true;
     }
     start_controller();
@@ -114,7 +114,7 @@ class RestoredCluster {
       region.may_be_deleted |= was_restored_ || (has_stopped_ && is_memory_useless_);
     }
     // It may be killed between any two steps.
-    if (random_.below(5) == 0) return;
+    if (random_.below(3) == 0) return;
     served.term = stored_.map.terms.back();
     if (random_.below(5) == 0) return;
     commit([&](Edit& edit) { catalog().confirm_agent(0, edit); });
@@ -187,13 +187,13 @@ TEST(Histories, OnlyTheClusterThatTheRecordsListUsesThem) {
       const bool has_secret = random.below(2) == 0;
       const Claimant copy{"copy:0", {"copy:0", "copy:server"}, has_secret, true};
       const Claimant stranger{own[random.below(own.size())], {"", "live:server"}};
-      ASSERT_NE(why_not_owner(copy, listed, &map), "") << seed;
-      ASSERT_NE(why_not_owner(stranger, listed, &map), "") << seed;
+      ASSERT_NE(why_not_owner(copy, listed, &map), "") << "seed " << seed;
+      ASSERT_NE(why_not_owner(stranger, listed, &map), "") << "seed " << seed;
       const Claimant live{own[random.below(own.size())],
                           {"", "live:server"},
                           has_secret,
                           !has_secret || random.below(2) == 0};
-      ASSERT_EQ(why_not_owner(live, listed, &map), "") << seed;
+      ASSERT_EQ(why_not_owner(live, listed, &map), "") << "seed " << seed;
       if (random.below(2) == 0) own.push_back(fmt::format("live:{}", own.size()));
       listed = with_controllers(listed, own);
     }

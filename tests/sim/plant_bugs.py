@@ -30,6 +30,7 @@ class Bug(NamedTuple):
     compile: list[str] | None = None
     client_test: str = ""
     drill: bool = False
+    in_histories: bool = False
 
 
 def with_option(words: list[str], option: str, value: Path) -> list[str]:
@@ -80,6 +81,14 @@ def simulator_catches(bug: Bug, objects: list[str], folder: Path) -> bool:
     return caught
 
 
+def histories_catch(bug: Bug, objects: list[str], folder: Path) -> bool:
+    program = link("controller_tests", objects, folder)
+    run = subprocess.run([program, "--gtest_filter=Histories.*"], capture_output=True, text=True)
+    caught = run.returncode == 1 and "seed " in run.stdout
+    print(f"{bug.name}: {'caught in a history' if caught else 'NOT CAUGHT'}", flush=True)
+    return caught
+
+
 def processes_catch(bug: Bug, objects: list[str], folder: Path) -> bool:
     """A test starts its daemons from the fairfetch program in its own folder."""
     link("fairfetch", objects, folder)
@@ -104,6 +113,8 @@ def drill_catches(bug: Bug, objects: list[str], folder: Path) -> bool:
 def is_caught(bug: Bug) -> bool:
     with tempfile.TemporaryDirectory() as name:
         objects = compile_with(bug, Path(name))
+        if bug.in_histories:
+            return histories_catch(bug, objects, Path(name))
         return (
             simulator_catches(bug, objects, Path(name))
             and (not bug.client_test or processes_catch(bug, objects, Path(name)))
