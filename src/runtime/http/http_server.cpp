@@ -5,7 +5,6 @@
 // After beast.h, which configures Asio.
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <list>
 #include <optional>
 #include <thread>
@@ -33,6 +32,26 @@ HttpReply run_task(const HttpServer::Task& task) {
     return refusal(http::status::internal_server_error, "the request failed");
   }
 }
+
+// Asio's own pool never returns from its constructor if the system grants only some of the threads.
+class ThreadPool {
+ public:
+  explicit ThreadPool(std::size_t count) {
+    while (threads_.size() < count) {
+      threads_.emplace_back([this](const std::stop_token& stop) {
+        const std::stop_callback end(stop, [this] { io_.stop(); });
+        const auto keep_running = asio::make_work_guard(io_);
+        io_.run();
+      });
+    }
+  }
+
+  asio::io_context& io() { return io_; }
+
+ private:
+  asio::io_context io_;
+  std::vector<std::jthread> threads_;
+};
 
 }  // namespace
 
@@ -202,13 +221,13 @@ class HttpServer::Impl {
   void on_request(const Link& link) {
     Answer answer = router_.answer(std::exchange(link->request, {}));
     if (!answer.task.run) return send(link, answer.reply);
-    asio::thread_pool* threads = admit(link, answer.task.kind);
+    ThreadPool* threads = admit(link, answer.task.kind);
     if (threads == nullptr) {
       return send(link,
                   refusal(http::status::service_unavailable, "too many ask for this at once"));
     }
     link->deadline.expires_at(asio::steady_timer::time_point::max());
-    asio::post(*threads, [this, link = link, task = std::move(answer.task),
+    asio::post(threads->io(), [this, link = link, task = std::move(answer.task),
                           keep_running = asio::make_work_guard(io_)]() mutable {
       // The connection must end on its own thread.
       asio::post(io_, [this, link = std::move(link), reply = run_task(task)] {
@@ -220,7 +239,7 @@ class HttpServer::Impl {
   }
 
   // Null if there is no room for the task.
-  asio::thread_pool* admit(const Link& link, Task::Kind kind) {
+  ThreadPool* admit(const Link& link, Task::Kind kind) {
     if (kind == Task::Kind::kCall) {
       link->state = State::kCall;
       return &*call_threads_;
@@ -274,9 +293,9 @@ class HttpServer::Impl {
   std::list<Link> open_;  // The stalest first.
   std::array<char, kMaxHeadBytes> discarded_{};
   LogTopic accept_failures_{spdlog::level::warn};
-  std::optional<asio::thread_pool> probe_thread_;
-  std::optional<asio::thread_pool> page_thread_;
-  std::optional<asio::thread_pool> call_threads_;
+  std::optional<ThreadPool> probe_thread_;
+  std::optional<ThreadPool> page_thread_;
+  std::optional<ThreadPool> call_threads_;
   std::thread thread_;
 };
 
