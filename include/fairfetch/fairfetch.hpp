@@ -30,7 +30,12 @@ class FF_API Error : public std::runtime_error {
 };
 
 inline void check(ff_status status) {
-  if (status != FF_OK) throw Error(status, ff_last_error());
+  if (status == FF_OK) return;
+  try {
+    throw Error(status, ff_last_error());
+  } catch (const std::bad_alloc&) {
+    throw Error(status, {});  // The status may say that a write can still take effect.
+  }
 }
 
 // An open region. It keeps its job attached.

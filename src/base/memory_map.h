@@ -21,6 +21,14 @@ class MemoryMap {
       : bytes_(map(nullptr, bytes, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1)),
         reservation_(bytes_.data(), Unmap{bytes}) {}
 
+  // The same, but shared memory, which a limit on a process's data doesn't count.
+  static MemoryMap shared(std::size_t bytes) {
+    MemoryMap result(bytes, PROT_NONE);
+    map(result.data(), bytes, PROT_READ | PROT_WRITE,
+        MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1);
+    result.advise(MADV_DONTFORK);
+    return result;
+  }
   static MemoryMap of_file(int fd, std::size_t bytes, int protection, std::size_t alignment,
                            std::size_t offset = 0) {
     MemoryMap result(bytes + alignment, PROT_NONE);

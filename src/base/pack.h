@@ -68,6 +68,8 @@ T unpack(std::string_view bytes) {
     T value{};
     msgpack::unpack(bytes.data(), n, nullptr, nullptr, {n, 0, n, n, 0, kMaxDepth})->convert(value);
     return value;
+  } catch (const std::bad_alloc&) {
+    throw;
   } catch (const std::exception& error) {
     fail(FF_INVALID, "malformed message: {}", error.what());
   }

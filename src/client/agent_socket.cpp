@@ -2,7 +2,9 @@
 
 #include "base/clock.h"
 #include "base/pack.h"
+#include "base/packet.h"
 #include "base/standard_streams.h"
+#include "client/failures.h"
 #include "client/forks.h"
 
 namespace ff {
@@ -32,7 +34,7 @@ void AgentSocket::greet(const AttachCall& call) {
 
 bool AgentSocket::send(const JobCall& call, Nanos deadline) {
   for (const std::string bytes = pack(call); !socket_->send(bytes);) {
-    if (owed_ == 0 || !socket_->wait(deadline - clock_now()) || !receive()) return false;
+    if (owed_ == 0 || !socket_->wait(deadline - clock_now()) || receive().empty()) return false;
   }
   ++owed_;
   return true;
@@ -41,29 +43,33 @@ bool AgentSocket::send(const JobCall& call, Nanos deadline) {
 bool AgentSocket::await_reply(Nanos deadline) {
   while (socket_->wait(deadline - clock_now())) {
     if (owed_ <= 1) return true;
-    if (!receive()) return false;
+    if (receive().empty()) return false;
   }
   return false;
 }
 
-std::optional<LocalSocket::Packet> AgentSocket::receive() {
-  auto packet = socket_->receive(0);
-  if (packet && packet->bytes == kFarewell) {
+std::string_view AgentSocket::receive(std::vector<FileDescriptor>* files) {
+  const std::string_view bytes(
+      reply_.data(),
+      receive_packet(socket_->fd(), std::as_writable_bytes(std::span(reply_)), files));
+  if (bytes == kFarewell) {
     is_lost_ = was_dismissed_ = true;
-    return std::nullopt;
+    return {};
   }
-  if (packet) --owed_;
-  return packet;
+  if (!bytes.empty()) --owed_;
+  return bytes;
 }
 
 std::optional<JobReply> AgentSocket::take_reply(std::vector<FileDescriptor>* files) {
-  if (files != nullptr) reserve_standard_streams();
-  auto packet = receive();
-  if (!packet) return std::nullopt;
-  auto reply = unpack<JobReply>(packet->bytes);
-  if (reply.status != FF_OK) throw Error(static_cast<Status>(reply.status), reply.message);
-  if (files != nullptr) *files = std::move(packet->files);
-  return reply;
+  if (files != nullptr) {
+    reserve_standard_streams();
+    files->reserve(kMaxPacketDescriptors);  // Otherwise a failure would leave them open.
+  }
+  const std::string_view bytes = receive(files);
+  if (bytes.empty()) return std::nullopt;
+  auto reply = unpack<JobReply>(bytes);
+  if (reply.status == FF_OK) return reply;
+  fail_surely(static_cast<Status>(reply.status), [&] { return reply.message; });
 }
 
 bool AgentSocket::is_lost() const {

@@ -1,6 +1,7 @@
 // A program's end of one connection to its agent. Replies come in the order of the calls.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 
@@ -36,9 +37,11 @@ class AgentSocket {
   [[nodiscard]] bool is_known_lost() const { return is_lost_.load(std::memory_order_relaxed); }
 
  private:
-  std::optional<LocalSocket::Packet> receive();
+  // Empty if there is no reply. Without `files` it allocates nothing, so a wait for one can't fail.
+  std::string_view receive(std::vector<FileDescriptor>* files = nullptr);
 
   std::optional<LocalSocket> socket_;  // Optional, to be closed under a ForkGuard.
+  std::array<char, LocalSocket::kMaxMessageBytes> reply_;
   std::size_t owed_ = 0;
   bool was_dismissed_ = false;
   mutable std::atomic<bool> is_lost_ = false;

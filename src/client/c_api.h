@@ -5,6 +5,7 @@
 
 #include "base/no_cancellation.h"
 #include "client/client_job.h"
+#include "client/failures.h"
 
 struct ff_region {
   ff_job* job;
@@ -19,9 +20,6 @@ struct ff_job {
 };
 
 namespace ff {
-
-// Keeps the message of the exception in flight for ff_last_error, and returns its status.
-Status report_exception() noexcept;
 
 // Runs a call's body, which returns a status or nothing.
 template <typename Body>

@@ -1,7 +1,6 @@
 // The C ABI's calls on jobs and regions.
 #include "client/c_api.h"
 #include "client/forks.h"
-#include "client/thread_state.h"
 
 using ff::fail;
 using ff::guarded;
@@ -11,10 +10,13 @@ using ff::require;
 
 namespace {
 
+// Nothing may fail once the region has been made.
 ff_region* add_region(ff_job* job, const ff::JobCall& call) {
-  auto handle = job->client.link().open(call);
+  std::list<ff_region> added{{job}};
+  added.front().handle = job->client.link().open(call);
   const ff::ForkGuard guard;
-  return &job->regions.emplace_back(ff_region{job, std::move(handle)});
+  job->regions.splice(job->regions.end(), added);
+  return &job->regions.back();
 }
 
 ff_status create(ff_job* job, const char* name, const ff_region_options* options, bool hidden,
@@ -87,20 +89,6 @@ void close_by(ff_region* region, ff::Nanos deadline) {
 }
 
 }  // namespace
-
-ff::Status ff::report_exception() noexcept {
-  try {
-    throw;
-  } catch (const Error& error) {
-    ThreadState::current().last_error = error.what();
-    return error.status();
-  } catch (const std::exception& error) {
-    ThreadState::current().last_error = error.what();
-    return FF_INTERNAL;
-  }
-}
-
-const char* ff_last_error() { return ff::ThreadState::current().last_error.c_str(); }
 
 ff_status ff_attach(const ff_job_options* options, ff_job** job) {
   return guarded([&] {

@@ -1,5 +1,7 @@
 #include "client/cursor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <thread>
 
 #include "base/checksum.h"
@@ -136,6 +138,7 @@ ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, Block
                               Bytes data) {
   region->check_writable();
   const ff_ticket ticket = take_ticket({region, key, RequestKind::kWrite});
+  absl::Cleanup unsent = [&] { release(ticket); };
   // Copied first, so that the checksum fits even if another thread is changing the data.
   std::array<std::byte, kBlockBytes> block;
   std::ranges::copy(data, block.begin());
@@ -144,6 +147,7 @@ ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, Block
   const Nanos now = clock_now();
   set_deadlines(ticket, now);
   submit_write(ticket, now);
+  std::move(unsent).Cancel();
   note(EventKind::kWrite, *region, key, now);
   return ticket;
 }
@@ -152,12 +156,14 @@ ff_ticket Cursor::start_patches(const std::shared_ptr<RegionHandle>& region, Blo
                                 PatchOp op, bool is_blocks,
                                 absl::FunctionRef<std::size_t(std::span<std::byte>)> pack) {
   const ff_ticket ticket = take_ticket({region, first, RequestKind::kPatch});
+  absl::Cleanup unsent = [&] { release(ticket); };
   PatchRequest request{.op = static_cast<std::uint32_t>(op), .is_blocks = is_blocks};
   request.bytes = pack(std::span(slot(ticket).bytes).first(kMaxWriteBytes));
   tickets_[ticket].crc = std::bit_cast<std::uint32_t>(request);
   const Nanos now = clock_now();
   set_deadlines(ticket, now);
   submit_write(ticket, now);
+  std::move(unsent).Cancel();
   return ticket;
 }
 
@@ -235,6 +241,8 @@ bool Cursor::has_free_ticket() {
 Cursor::Ticket Cursor::release(ff_ticket ticket) {
   Ticket details = std::exchange(tickets_[ticket], {});
   if (details.is_loading()) --details.region->loading_writes;
+  const bool is_in_use = is_pending(channel_->tickets[ticket].load(std::memory_order_acquire));
+  (is_in_use ? abandoned_tickets_ : free_tickets_) |= std::uint64_t{1} << ticket;
   return details;
 }
 
@@ -268,7 +276,6 @@ void Cursor::submit_write(ff_ticket ticket, Nanos now) {
 void Cursor::abandon(ff_ticket ticket) {
   if (tickets_[ticket].is_write()) tickets_[ticket].region->has_unknown_write = true;
   release(ticket);
-  abandoned_tickets_ |= std::uint64_t{1} << ticket;
 }
 
 void Cursor::note(EventKind kind, const RegionHandle& region, BlockKey key, Nanos now) {

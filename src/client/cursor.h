@@ -14,7 +14,9 @@
 
 namespace ff {
 
-// Failures throw. While its thread lives, only `counts` may be called from another.
+// Failures throw. A call that starts a write throws only before it has submitted that, and `poll`
+// and `wait` only once they have ended the ticket. While its thread lives, only `counts` may be
+// called from another.
 class Cursor {
  public:
   struct Counts {
@@ -172,24 +174,31 @@ class Cursor {
   [[nodiscard]] std::optional<Nanos> look_up(BlockKey key, std::size_t offset,
                                              std::span<std::byte> out);
   ff_ticket take_ticket(Ticket details);
+  // It is free again once no agent may write to its block.
   Ticket release(ff_ticket ticket);
   void submit(ff_ticket ticket);
   // Its deadlines must be set.
   void submit_write(ff_ticket ticket, Nanos now);
   // If the agent has gone, it waits so long for the next.
   bool poll(ff_ticket ticket, Nanos patience_ns);
+  // How the ticket has ended, or FF_PENDING.
+  Status advance(ff_ticket ticket, Nanos patience_ns);
+  // The same, after `advance` has thrown. It throws that again unless a write may take effect.
+  Status recover(ff_ticket ticket);
+  // The same, for one that its agent has not answered, and that can't wait any longer.
+  Status give_up(ff_ticket ticket) noexcept;
   void set_deadlines(ff_ticket ticket, Nanos now);
   bool watch(ff_ticket ticket);
   void finish(ff_ticket ticket, Status status);
   void spin_while_pending(const std::atomic<std::uint32_t>& state, bool is_agent_elsewhere);
-  void check_agent(ff_ticket ticket, Nanos now);
+  Status check_agent(ff_ticket ticket, Nanos now);
   bool extend(ff_ticket ticket, Nanos now);
   // Whether the agent has turned it down for having come too late. See Channel::write_ends.
   bool came_late(ff_ticket ticket);
   // False unless the thread has a stall to make up for.
   bool write_again(ff_ticket ticket);
   // Tells the agent, unless it has done so. Returns Ticket::harmless_at.
-  Nanos give_up_write(ff_ticket ticket);
+  Nanos give_up_write(ff_ticket ticket) noexcept;
   // For a write that has ended as unknown. Waits that long at most, and is false if it must go on.
   bool is_harmless(ff_ticket ticket, Nanos patience_ns);
   void note(EventKind kind, const RegionHandle& region, BlockKey key, Nanos now);

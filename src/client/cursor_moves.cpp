@@ -1,6 +1,6 @@
 // The part of Cursor that carries a thread's tickets from an agent that has gone to the next.
 //
-// In between, its channel is in *limbo*: private memory that no agent reads or writes. There, a
+// In between, its channel is in *limbo*: memory that no agent reads or writes. There, a
 // ticket that has yet to be done has the state FF_UNAVAILABLE.
 #include "base/beacon.h"
 #include "client/cursor.h"
@@ -10,6 +10,13 @@ namespace {
 
 // Calls that never wait look for the agent's end this often, at the cost of a system call.
 constexpr Nanos kGlancePeriod = kMillisecond;
+
+MemoryMap map_limbo() try {
+  return MemoryMap::shared(sizeof(Channel));
+} catch (const Error& error) {
+  fail(FF_UNAVAILABLE, "the agent has stopped, and the program has no room to wait for it: {}",
+       error.what());
+}
 
 }  // namespace
 
@@ -45,7 +52,7 @@ void Cursor::change_channel(Channel& next) {
 
 void Cursor::enter_limbo() {
   if (limbo_) return;
-  MemoryMap memory(sizeof(Channel));
+  MemoryMap memory = map_limbo();
   change_channel(*reinterpret_cast<Channel*>(memory.data()));
   limbo_ = std::move(memory);
 }
@@ -79,7 +86,7 @@ bool Cursor::follow(Nanos until) {
   return true;
 }
 
-bool Cursor::awaits_agent(ff_ticket ticket, Nanos patience_ns) try {
+bool Cursor::awaits_agent(ff_ticket ticket, Nanos patience_ns) {
   Ticket& details = tickets_[ticket];
   if (details.region->is_closed || !agent_->is_lost()) return false;
   details.was_stranded = true;
@@ -90,10 +97,6 @@ bool Cursor::awaits_agent(ff_ticket ticket, Nanos patience_ns) try {
   if (now < deadline || extend(ticket, now)) return true;
   link_.note_vain_wait();
   return false;
-} catch (...) {
-  free_tickets_ |= std::uint64_t{1} << ticket;
-  release(ticket);
-  throw;
 }
 
 // Sealed blocks need no lease, so a crashed agent's cache serves them while its vigil
@@ -102,15 +105,15 @@ void Cursor::check_for_successor() {
   if (agent_->has_dropped_cache() || !agent_->is_lost()) return;
   try {
     if (AgentSocket::connect(link_.identity().socket())) agent_->drop_cache();
-  } catch (const Error&) {
-    agent_->drop_cache();  // With no descriptor to spare, it can't rule one out.
+  } catch (const std::exception&) {
+    agent_->drop_cache();  // With no descriptor or memory to spare, it can't rule one out.
   }
 }
 
 // The beacon outlives the agent, as the vigil does.
 void Cursor::check_vigil() try {
   has_vigil_ = agent_->leases().keeps_vigil(read_beacon(agent_->beacon()));
-} catch (const Error&) {
+} catch (const std::exception&) {
   has_vigil_ = false;  // The program has closed the descriptor.
 }
 

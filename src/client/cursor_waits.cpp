@@ -6,6 +6,7 @@
 #include "base/own_core.h"
 #include "base/relax_cpu.h"
 #include "client/cursor.h"
+#include "client/failures.h"
 
 namespace ff {
 namespace {
@@ -94,24 +95,48 @@ bool Cursor::poll(ff_ticket ticket, Nanos patience_ns) {
   if (ticket >= kTickets || !tickets_[ticket].region) {
     fail(FF_INVALID, "this thread has no operation pending with ticket {}", ticket);
   }
-  std::uint32_t state = FF_OK;
-  if (tickets_[ticket].watch_until != 0) {
-    if (!watch(ticket)) return false;
-  } else if (state = channel_->tickets[ticket].load(std::memory_order_acquire); is_pending(state)) {
-    check_agent(ticket, clock_now());
-    return false;
-  } else if (state == FF_UNAVAILABLE && came_late(ticket)) {
-    if (write_again(ticket)) return false;
-    state = FF_TIMEOUT;
-  } else if (state == FF_UNAVAILABLE && awaits_agent(ticket, patience_ns)) {
-    return false;
+  Status status = FF_PENDING;
+  try {
+    status = advance(ticket, patience_ns);
+  } catch (const std::exception&) {
+    status = recover(ticket);
   }
-  if (state == FF_WRITE_UNKNOWN && !is_harmless(ticket, patience_ns)) {
-    return false;
-  }
-  free_tickets_ |= std::uint64_t{1} << ticket;
-  finish(ticket, static_cast<Status>(state));
+  if (status == FF_PENDING) return false;
+  finish(ticket, status);
   return true;
+}
+
+Status Cursor::advance(ff_ticket ticket, Nanos patience_ns) {
+  if (tickets_[ticket].watch_until != 0) return watch(ticket) ? FF_OK : FF_PENDING;
+  const std::uint32_t state = channel_->tickets[ticket].load(std::memory_order_acquire);
+  if (is_pending(state)) return check_agent(ticket, clock_now());
+  if (state == FF_UNAVAILABLE && came_late(ticket)) {
+    return write_again(ticket) ? FF_PENDING : FF_TIMEOUT;
+  }
+  if (state == FF_UNAVAILABLE && awaits_agent(ticket, patience_ns)) return FF_PENDING;
+  if (state == FF_WRITE_UNKNOWN && !is_harmless(ticket, patience_ns)) return FF_PENDING;
+  return static_cast<Status>(state);
+}
+
+// A live agent would take no later request, were one withdrawn from its ring.
+Status Cursor::recover(ff_ticket ticket) {
+  const bool is_undone = !tickets_[ticket].is_write() ||
+                         channel_->tickets[ticket] == FF_UNAVAILABLE ||
+                         (agent_->is_lost() && withdraw(ticket) == FF_UNAVAILABLE);
+  if (!is_undone) return give_up(ticket);
+  release(ticket);
+  throw;
+}
+
+Status Cursor::give_up(ff_ticket ticket) noexcept {
+  const bool is_write = tickets_[ticket].is_write();
+  if (is_write) {
+    const Nanos harmless_at = give_up_write(ticket);
+    if (clock_now() < harmless_at) return FF_PENDING;
+  }
+  // The caller read the state before the clock, perhaps long before.
+  if (!is_pending(channel_->tickets[ticket].load(std::memory_order_relaxed))) return FF_PENDING;
+  return is_write ? FF_WRITE_UNKNOWN : FF_TIMEOUT;
 }
 
 void Cursor::wait(ff_ticket ticket) {
@@ -151,25 +176,23 @@ void Cursor::spin_while_pending(const std::atomic<std::uint32_t>& state, bool is
   }
 }
 
-void Cursor::check_agent(ff_ticket ticket, Nanos now) {
+Status Cursor::check_agent(ff_ticket ticket, Nanos now) {
   Ticket& details = tickets_[ticket];
   stalls_.look(now);
-  if (now < details.next_check && !agent_->socket().is_known_lost()) return;
+  if (now < details.next_check && !agent_->socket().is_known_lost()) return FF_PENDING;
   details.next_check = now + kAgentCheckPeriod;
-  if (agent_->is_lost()) return enter_limbo();
-  if (now < details.give_up_at || extend(ticket, now)) return agent_->ring_anyway();
-  if (details.is_write()) {
-    const Nanos harmless_at = give_up_write(ticket);
-    if (clock_now() < harmless_at) return;
+  if (agent_->is_lost()) {
+    enter_limbo();
+  } else if (now < details.give_up_at || extend(ticket, now)) {
+    agent_->ring_anyway();
+  } else {
+    return give_up(ticket);
   }
-  // The caller read the state before the clock, perhaps long before.
-  if (!is_pending(channel_->tickets[ticket].load(std::memory_order_relaxed))) return;
-  abandoned_tickets_ |= std::uint64_t{1} << ticket;
-  finish(ticket, details.is_write() ? FF_WRITE_UNKNOWN : FF_TIMEOUT);
+  return FF_PENDING;
 }
 
 // Were it reported as unknown any sooner, it could still replace a write that is made afterwards.
-Nanos Cursor::give_up_write(ff_ticket ticket) {
+Nanos Cursor::give_up_write(ff_ticket ticket) noexcept {
   Nanos& harmless_at = tickets_[ticket].harmless_at;
   if (harmless_at != 0) return harmless_at;
   channel_->given_up |= std::uint64_t{1} << ticket;
@@ -177,7 +200,11 @@ Nanos Cursor::give_up_write(ff_ticket ticket) {
   const Nanos now = clock_now();
   const Nanos term_ns = agent_->leases().write_term_ns;
   if (agent_->is_lost()) return harmless_at = now + term_ns;  // Its clock can't be read any more.
-  clock_.check(now);
+  try {
+    clock_.check(now);
+  } catch (const std::exception&) {
+    return harmless_at = now + term_ns;  // The program has closed the beacon.
+  }
   return harmless_at = now + std::clamp<Nanos>(end - clock_.convert(now), 0, term_ns);
 }
 
@@ -234,11 +261,14 @@ void Cursor::finish(ff_ticket ticket, Status status) {
   const bool is_cancelled = status == FF_NOT_FOUND || status == FF_UNAVAILABLE;
   if (is_cancelled && details.region->is_closed) status = FF_INVALID;
   if (status == FF_NOT_FOUND && details.region->refusal == FF_DENIED) status = FF_DENIED;
-  const std::string what =
-      details.needs_slot() ? "ranges" : fmt::format("block {}", details.key.block);
-  fail(status, "can't {} {} of region '{}': {}{}", details.is_write() ? "write" : "read", what,
-       details.region->name, explain(status),
-       status == FF_WRITE_UNKNOWN && agent_->is_lost() ? " (the agent has stopped)" : "");
+  fail_surely(status, [&] {
+    const std::string what =
+        details.needs_slot() ? "ranges" : fmt::format("block {}", details.key.block);
+    return fmt::format(
+        "can't {} {} of region '{}': {}{}", details.is_write() ? "write" : "read", what,
+        details.region->name, explain(status),
+        status == FF_WRITE_UNKNOWN && agent_->is_lost() ? " (the agent has stopped)" : "");
+  });
 }
 
 Nanos Cursor::limit(ff_ticket ticket, Nanos deadline) {

@@ -94,8 +94,12 @@ TraceRecorder::~TraceRecorder() {
 void TraceRecorder::record(bool is_write, const RegionHandle& region, std::uint32_t block,
                            Nanos think_ns, std::uint32_t stream) {
   const std::scoped_lock lock(mutex_);
-  append(fmt::format("{},{},{},{},{}\n", is_write ? 'w' : 'r', label(region), block, think_ns,
-                     stream));
+  try {
+    append(fmt::format("{},{},{},{},{}\n", is_write ? 'w' : 'r', label(region), block, think_ns,
+                       stream));
+  } catch (const std::bad_alloc&) {
+    cut_short();  // The access has been made, so its call must not fail.
+  }
 }
 
 // Private regions, and the versions of a name, may share theirs.
@@ -116,10 +120,14 @@ void TraceRecorder::append(std::string_view text) {
     if (written > 0) {
       text.remove_prefix(written);
     } else {
-      is_cut_short_ = true;
-      std::fprintf(stderr, "fairfetch: the trace %s is cut short\n", path_.c_str());
+      cut_short();
     }
   }
+}
+
+void TraceRecorder::cut_short() {
+  if (std::exchange(is_cut_short_, true)) return;
+  std::fprintf(stderr, "fairfetch: the trace %s is cut short\n", path_.c_str());
 }
 
 }  // namespace ff

@@ -29,6 +29,7 @@ class TraceRecorder {
  private:
   const std::string& label(const RegionHandle& region);
   void append(std::string_view text);
+  void cut_short();
 
   std::string path_;
   FileDescriptor file_;

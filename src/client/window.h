@@ -5,12 +5,13 @@
 
 #include "base/clock.h"
 #include "client/batch.h"
+#include "client/failures.h"
 
 namespace ff {
 
 inline bool says_none_was_written(const std::exception& thrown) {
   const auto* error = dynamic_cast<const Error*>(&thrown);
-  return error != nullptr && (error->status() == FF_TIMEOUT || error->status() == FF_UNAVAILABLE);
+  return error == nullptr || error->status() == FF_TIMEOUT || error->status() == FF_UNAVAILABLE;
 }
 
 // A batch's pending operations, oldest first. If one fails, the rest are abandoned.
@@ -81,8 +82,8 @@ class Window {
     while (oldest_ != next_) {
       try {
         finish();
-      } catch (const Error& error) {
-        has_unknown = has_unknown || error.status() == FF_WRITE_UNKNOWN;
+      } catch (const std::exception& error) {
+        has_unknown = has_unknown || status_of(error) == FF_WRITE_UNKNOWN;
         may_have_written_ = may_have_written_ || !says_none_was_written(error);
       }
     }
@@ -127,7 +128,9 @@ void write_together(Cursor& cursor, RegionHandle& region, std::size_t operation_
   } catch (const std::exception& error) {
     const bool has_unknown = window.drain();
     if (!has_unknown && !(says_none_was_written(error) && window.may_have_written())) throw;
-    fail(FF_WRITE_UNKNOWN, "{}. Other blocks of the batch may be written", error.what());
+    fail_surely(FF_WRITE_UNKNOWN, [&] {
+      return fmt::format("{}. Other blocks of the batch may be written", error.what());
+    });
   }
 }
 

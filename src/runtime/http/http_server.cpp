@@ -228,7 +228,7 @@ class HttpServer::Impl {
     }
     link->deadline.expires_at(asio::steady_timer::time_point::max());
     asio::post(threads->io(), [this, link = link, task = std::move(answer.task),
-                          keep_running = asio::make_work_guard(io_)]() mutable {
+                               keep_running = asio::make_work_guard(io_)]() mutable {
       // The connection must end on its own thread.
       asio::post(io_, [this, link = std::move(link), reply = run_task(task)] {
         if (link->state == State::kProbing) make_stranger(link);
