@@ -6,6 +6,7 @@
 #include "base/beacon.h"
 #include "base/clock.h"
 #include "client/absences.h"
+#include "client/failures.h"
 #include "client/forks.h"
 
 namespace ff {
@@ -17,6 +18,12 @@ constexpr Nanos kRetryPeriod = 5 * kMillisecond;
 // that is made twice leaves one behind, which the next agent deletes, at once if it needs the room.
 bool is_repeatable(const JobCall& call) {
   return call.verb != JobVerb::kDelete && (call.verb != JobVerb::kCreate || call.makes_hidden());
+}
+
+// Whether its caller must not be told that it failed, unless the agent has said so. A hidden region
+// is no such change, since it goes when its handle is closed.
+bool is_lasting_change(const JobCall& call) {
+  return !is_repeatable(call) || call.verb == JobVerb::kPublish || call.verb == JobVerb::kProlong;
 }
 
 // The agent's clock is read first, so that a pause in between can only shorten the call.
@@ -120,22 +127,37 @@ JobReply AgentLink::call(const JobCall& request, Nanos deadline,
   return exchange(request, limit, check);
 }
 
+// A change that has been sent, and that no agent answers, ends here whatever has thrown.
 JobReply AgentLink::exchange(const JobCall& request, CallDeadline& deadline,
                              const std::function<void()>& check) {
   check_length(request.name, "region's name");
-  const auto fail_in_doubt = [&] {
-    fail(FF_UNAVAILABLE, "the agent at {} stopped during the call, which may have taken effect",
-         identity_.socket().string());
-  };
-  // A refusal of the repeat doesn't show that the first try had no effect.
-  for (bool may_have_published = false;;) {
+  Nanos doubted_until = 0;
+  try {
+    return repeat_until_answered(request, deadline, check, doubted_until);
+  } catch (const std::exception& cause) {
+    if (doubted_until == 0) throw;
+    if (attachment_->is_lost()) outwait_last_agent(doubted_until);
+    fail_surely(FF_UNAVAILABLE, [&] {
+      return fmt::format("the call may have taken effect: {}",
+                         status_of(cause) == FF_LIMIT ? "no memory for its reply" : cause.what());
+    });
+  }
+}
+
+JobReply AgentLink::repeat_until_answered(const JobCall& request, CallDeadline& deadline,
+                                          const std::function<void()>& check,
+                                          Nanos& doubted_until) {
+  while (true) {
     AgentSocket& socket = await_agent(deadline);
     send_closes();
     const Nanos expiry = deadline.at();
+    // A refusal of this try doesn't show that an earlier one had no effect.
+    const Nanos doubted_before = doubted_until;
     bool is_sent = false;
     try {
       if (check) check();
       is_sent = socket.send(with_deadline(request, expiry, *attachment_), expiry);
+      if (is_sent && is_lasting_change(request)) doubted_until = expiry;
       if (auto reply = is_sent ? await_reply(socket, deadline) : std::nullopt)
         return std::move(*reply);
       if (!socket.is_lost()) fail_silent();
@@ -143,16 +165,15 @@ JobReply AgentLink::exchange(const JobCall& request, CallDeadline& deadline,
       // It may have expired only because this thread was stopped.
       const bool has_more_time = deadline.at() > std::max(expiry, clock_now());
       if (error.status() != FF_UNAVAILABLE || !has_more_time || !is_repeatable(request)) {
-        if (may_have_published) fail_in_doubt();
+        doubted_until = doubted_before;
         throw;
       }
     }
-    is_sent &= !socket.was_dismissed();
-    if (is_sent && !is_repeatable(request)) {
-      outwait_last_agent(expiry);
-      fail_in_doubt();
+    if (socket.was_dismissed()) {
+      doubted_until = doubted_before;
+    } else if (is_sent && !is_repeatable(request)) {
+      fail(FF_UNAVAILABLE, "the agent at {} stopped during it", identity_.socket().string());
     }
-    may_have_published |= is_sent && request.verb == JobVerb::kPublish;
   }
 }
 
@@ -165,8 +186,17 @@ AgentSocket& AgentLink::await_agent(CallDeadline& deadline) {
 }
 
 // A controller may still take up its call, until that expires or the next agent has started.
-void AgentLink::outwait_last_agent(Nanos deadline) try { restore(deadline); } catch (const Error&) {
-  return;  // The next agent is there and turns the job away, or has been waited for already.
+void AgentLink::outwait_last_agent(Nanos deadline) noexcept {
+  const auto has_successor = [&] {
+    try {
+      return AgentSocket::connect(identity_.socket()) != nullptr;
+    } catch (const std::exception&) {
+      return false;
+    }
+  };
+  while (clock_now() < deadline && !has_successor()) {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(kRetryPeriod));
+  }
 }
 
 std::shared_ptr<RegionHandle> AgentLink::open(JobCall request) {
@@ -175,6 +205,11 @@ std::shared_ptr<RegionHandle> AgentLink::open(JobCall request) {
   if (!turn) fail_silent();
   auto handle = std::make_shared<RegionHandle>();
   handle->number = request.handle = ++last_handle_;
+  handle->name = request.name;
+  {
+    const ForkGuard guard;  // Nothing may fail once the agent has it open.
+    handles_.reserve(std::bit_ceil(handles_.size() + 1));
+  }
   const auto list = [&] {
     const ForkGuard guard;
     handles_.push_back(handle);
@@ -182,16 +217,17 @@ std::shared_ptr<RegionHandle> AgentLink::open(JobCall request) {
   JobReply reply;
   try {
     reply = exchange(request, deadline, {});
-  } catch (const Error&) {
-    // A call that timed out may yet open the region.
-    if (attachment_ && !attachment_->is_lost() && attachment_->socket().is_owed_a_reply()) {
+  } catch (const std::exception& error) {
+    // Unless the agent has refused, it may have opened the region, or may yet.
+    const bool is_refusal =
+        dynamic_cast<const Error*>(&error) != nullptr && status_of(error) != FF_UNAVAILABLE;
+    if (!is_refusal && attachment_ && !attachment_->is_lost()) {
       handle->is_closed = true;
       list();
       send_closes();
     }
     throw;
   }
-  handle->name = request.name;
   handle->full_id = reply.region.full_id();
   handle->id = reply.region.id;
   handle->size_bytes = reply.region.size_bytes;
@@ -213,7 +249,7 @@ void AgentLink::declare_index(const JobCall& request) {
   declarations_.push_back(request);
 }
 
-void AgentLink::close(RegionHandle& handle, Nanos deadline) try {
+void AgentLink::close(RegionHandle& handle, Nanos deadline) noexcept try {
   {
     const ForkGuard guard;
     handle.is_closed = true;
@@ -234,8 +270,8 @@ void AgentLink::close(RegionHandle& handle, Nanos deadline) try {
   AgentSocket& socket = attachment_->socket();
   const bool is_behind = socket.is_owed_a_reply();
   if (send_closes() && socket.await_reply(is_behind ? 0 : deadline)) socket.take_reply();
-} catch (const Error&) {
-  return;  // The agent never had it open, or turns the job away.
+} catch (const std::exception&) {
+  return;  // The agent never had it open, or turns the job away, or a later call tells it.
 }
 
 // The process may never come back to the next agent, and say so there.
@@ -249,11 +285,15 @@ void AgentLink::let_go(const RegionHandle& closed) const {
   if (std::ranges::none_of(handles_, has_it)) last->let_go(static_cast<RegionId>(closed.full_id));
 }
 
-bool AgentLink::send_closes() {
+bool AgentLink::send_closes() noexcept {
   const ForkGuard guard;
   return 0 != std::erase_if(handles_, [&](const auto& handle) {
-           const JobCall call{.verb = JobVerb::kClose, .handle = handle->number};
-           return handle->is_closed && attachment_->socket().send(call);
+           try {
+             return handle->is_closed &&
+                    attachment_->socket().send({.verb = JobVerb::kClose, .handle = handle->number});
+           } catch (const std::bad_alloc&) {
+             return false;
+           }
          });
 }
 
@@ -308,7 +348,7 @@ bool AgentLink::connect() {
   const ForkGuard guard;
   std::erase_if(handles_,
                 [](const auto& handle) { return handle->is_closed && !handle->is_owner; });
-  attempt_.emplace(std::move(socket), identity_.attach, handles_, declarations_);
+  attempt_.emplace(std::move(socket), identity_.attach, handles_, declarations_, attachment_.get());
   return true;
 }
 
@@ -352,8 +392,10 @@ void AgentLink::fail_if_long_absent() const {
 }
 
 void AgentLink::fail_silent() const {
-  fail(FF_UNAVAILABLE, "the agent at {}, or the controllers, did not answer in {} ms",
-       identity_.socket().string(), identity_.call_timeout_ns() / kMillisecond);
+  fail_surely(FF_UNAVAILABLE, [&] {
+    return fmt::format("the agent at {}, or the controllers, did not answer in {} ms",
+                       identity_.socket().string(), identity_.call_timeout_ns() / kMillisecond);
+  });
 }
 
 void AgentLink::fail_lost() const {

@@ -37,7 +37,7 @@ class AgentLink {
   std::shared_ptr<RegionHandle> open(JobCall request);
   void declare_index(const JobCall& request);
   // Never fails, and does not wait for an agent that is away: that is left for later.
-  void close(RegionHandle& handle, Nanos deadline);
+  void close(RegionHandle& handle, Nanos deadline) noexcept;
 
   // ---- Attachments ----
 
@@ -62,12 +62,15 @@ class AgentLink {
   // These need the turn.
   JobReply exchange(const JobCall& request, CallDeadline& deadline,
                     const std::function<void()>& check);
+  // Sets `doubted_until` to the expiry of a change that an agent may have made unannounced.
+  JobReply repeat_until_answered(const JobCall& request, CallDeadline& deadline,
+                                 const std::function<void()>& check, Nanos& doubted_until);
   AgentSocket& await_agent(CallDeadline& deadline);
   bool restore(Nanos until);
-  void outwait_last_agent(Nanos deadline);
+  void outwait_last_agent(Nanos deadline) noexcept;
   bool connect();
   bool advance(Nanos until);
-  bool send_closes();
+  bool send_closes() noexcept;
 
   [[noreturn]] void fail_silent() const;
 

@@ -10,9 +10,21 @@
 #include "client/forks.h"
 
 namespace ff {
+namespace {
+
+// Not by mmap, which `fairfetch run` and ThreadSanitizer would take for a new allocation.
+long map_anew(const MemoryMap& memory, int flags, int file) {
+  const long result =
+      syscall(SYS_mmap, memory.data(), memory.size(), PROT_READ, flags | MAP_FIXED, file, 0L);
+  if (result != -1) memory.advise(MADV_DONTFORK);
+  return result;
+}
+
+}  // namespace
 
 Attachment::Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& call,
-                       const JobReply& greeting, std::vector<FileDescriptor> files)
+                       const JobReply& greeting, std::vector<FileDescriptor> files,
+                       Attachment* earlier)
     : socket_(std::move(socket)),
       job_name_(greeting.job),
       member_(greeting.member),
@@ -22,11 +34,20 @@ Attachment::Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& ca
       files_(std::move(files)),
       heirs_(std::make_shared<HeirsFile>(std::move(files_[kHeirsFile]))),
       leases_(map_shared(files_[kLeasesFile].get(), Sharing::kReadOnly)),
-      cache_memory_(map_shared(files_[kCacheFile].get(), Sharing::kReadOnly)),
       channels_(files_[kRingsFile].get()),
-      cache_(CacheLayout(cache_blocks_), cache_memory_.data()),
+      cache_memory_(earlier != nullptr ? earlier->cache_memory_
+                                       : std::make_shared<MemoryMap>(map_shared(
+                                             files_[kCacheFile].get(), Sharing::kReadOnly))),
+      cache_(CacheLayout(cache_blocks_), cache_memory_->data()),
       pieces_(PieceLayout(CacheLayout(cache_blocks_)),
-              {cache_memory_.data(), piece_marks(rings())}) {
+              {cache_memory_->data(), piece_marks(rings())}) {
+  if (earlier != nullptr) {
+    earlier->drop_cache();
+    check_system(map_anew(*cache_memory_, MAP_SHARED, files_[kCacheFile].get()),
+                 "can't map the job's cache", FF_FULL);
+  }
+  // Only the highest can fail, and no descriptor may stay listed once it is closed.
+  close_in_children(std::ranges::max_element(files_, {}, &FileDescriptor::get)->get());
   for (const FileDescriptor& file : files_) {
     if (file.get() >= 0) close_in_children(file.get());
   }
@@ -34,6 +55,7 @@ Attachment::Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& ca
 }
 
 Attachment::~Attachment() {
+  if (cache_memory_.use_count() > 1) drop_cache();
   for (std::uint8_t file = 0; file < kJobFiles; ++file) close(static_cast<JobFile>(file));
 }
 
@@ -57,11 +79,11 @@ void Attachment::retire() {
   is_retired_ = true;
 }
 
+// Only once, since the addresses may then pass to a later attachment.
 void Attachment::drop_cache() {
-  has_dropped_cache_ = true;
-  // Not by mmap, which `fairfetch run` and ThreadSanitizer would take for a new allocation.
-  syscall(SYS_mmap, cache_memory_.data(), cache_memory_.size(), PROT_READ,
-          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0L);
+  const ForkGuard guard;
+  if (has_dropped_cache_.exchange(true)) return;
+  map_anew(*cache_memory_, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1);
 }
 
 std::uint32_t Attachment::take_channel() {

@@ -12,9 +12,10 @@ namespace ff {
 // Thread-safe, but for calls on the socket.
 class Attachment {
  public:
-  // Make it under the ForkGuard under which the files were received.
+  // Make it under the ForkGuard under which the files were received. It takes over the addresses of
+  // the cache of `earlier`, if there is one, since a program may have no room for two.
   Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& call, const JobReply& greeting,
-             std::vector<FileDescriptor> files);
+             std::vector<FileDescriptor> files, Attachment* earlier);
   Attachment(const Attachment&) = delete;
   Attachment& operator=(const Attachment&) = delete;
   ~Attachment();
@@ -24,7 +25,8 @@ class Attachment {
   [[nodiscard]] MemberId member() const { return member_; }
   [[nodiscard]] bool is_lost() const { return socket_->is_lost(); }
 
-  // It then reads as zeros, so whoever copies from it must check has_dropped_cache afterwards.
+  // It then reads as zeros or as a later attachment's, so whoever copies from it must check
+  // has_dropped_cache afterwards.
   void drop_cache();
   [[nodiscard]] bool has_dropped_cache() const {
     return has_dropped_cache_.load(std::memory_order_relaxed);
@@ -81,8 +83,8 @@ class Attachment {
   std::vector<FileDescriptor> files_;
   std::shared_ptr<const HeirsFile> heirs_;
   MemoryMap leases_;
-  MemoryMap cache_memory_;
   ChannelTable channels_;
+  std::shared_ptr<const MemoryMap> cache_memory_;
   CacheReader cache_;
   PieceReader pieces_;
 };

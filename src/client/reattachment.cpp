@@ -5,8 +5,9 @@
 namespace ff {
 
 Reattachment::Reattachment(std::unique_ptr<AgentSocket> socket, const AttachCall& call,
-                           const Handles& handles, const std::vector<JobCall>& declarations)
-    : call_(call), socket_(std::move(socket)) {
+                           const Handles& handles, const std::vector<JobCall>& declarations,
+                           Attachment* earlier)
+    : call_(call), earlier_(earlier), socket_(std::move(socket)) {
   for (const auto& handle : handles) {
     if (steps_.empty() || steps_.back().handles.size() == kMaxRestorations) {
       steps_.push_back({{.verb = JobVerb::kRestore}});
@@ -35,7 +36,8 @@ bool Reattachment::take_greeting(Nanos until) {
   const auto reply = socket_->take_reply(&files);
   if (!reply) return false;
   if (files.size() != kJobFiles) fail(FF_LIMIT, "can't attach: too many open files");
-  attachment_ = std::make_shared<Attachment>(std::move(socket_), call_, *reply, std::move(files));
+  attachment_ =
+      std::make_shared<Attachment>(std::move(socket_), call_, *reply, std::move(files), earlier_);
   return true;
 }
 

@@ -13,8 +13,9 @@ class Reattachment {
  public:
   using Handles = std::vector<std::shared_ptr<RegionHandle>>;
 
+  // `earlier` is the attachment that this one is to replace, if there is one.
   Reattachment(std::unique_ptr<AgentSocket> socket, const AttachCall& call, const Handles& handles,
-               const std::vector<JobCall>& declarations);
+               const std::vector<JobCall>& declarations, Attachment* earlier = nullptr);
 
   // Null until it is done. Throws if the agent turns the job away, or can't reach a controller.
   std::shared_ptr<Attachment> advance(Nanos until);
@@ -32,6 +33,7 @@ class Reattachment {
   bool take(const Step& step, Nanos until);
 
   AttachCall call_;
+  Attachment* earlier_;
   std::unique_ptr<AgentSocket> socket_;  // Until the attachment has it.
   std::shared_ptr<Attachment> attachment_;
   std::deque<Step> steps_;

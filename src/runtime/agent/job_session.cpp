@@ -7,12 +7,14 @@
 #include "base/beacon.h"
 #include "base/clock.h"
 #include "base/pack.h"
+#include "runtime/control/wait_until.h"
 #include "runtime/log_topic.h"
 
 namespace ff {
 namespace {
 
 constexpr Nanos kGreetingTimeout = 5 * kSecond;
+constexpr Nanos kLastLockLimit = 50 * kMillisecond;
 constexpr std::size_t kMaxOpenHandles = 4096;
 
 // When the controllers must be done with a call, if the program is to hear of it in time.
@@ -39,15 +41,23 @@ class JobSession {
   }
   JobSession(const JobSession&) = delete;
   JobSession& operator=(const JobSession&) = delete;
+  // The end of a connection is no sign that its process has ended: it may have failed half way
+  // through a return. Only the roll tells, and a process that ends leaves that a moment later.
   ~JobSession() {
+    signature_ = Signature({}, signature_.owner());
+    if (has_hung_up_ && !handles_.empty()) {
+      std::ignore = wait_until(
+          kLastLockLimit, [&] { return !node_.roll.is_absent(tenant_.id, member_.booking()); });
+    }
     while (!handles_.empty()) {
       auto& [id, last] = *handles_.begin();
-      // A connection may fail, or be given up half way through a return, while its process lives.
-      if (last.is_owner && (!has_left_ || last.is_returning)) {
-        if (!last.is_returning) node_.claims.watch({last.full_id, name_, signature_.owner()});
+      // One that has yet to return is watched already, under the process's earlier signature.
+      last.is_owner &= !last.is_returning;
+      if (last.is_owner && !node_.roll.has_ended(signature_.owner(), last.full_id)) {
+        node_.claims.watch({last.full_id, name_, signature_.owner()});
         last.is_owner = false;
       }
-      close(id, has_left_);
+      close(id);
     }
   }
 
@@ -66,9 +76,8 @@ class JobSession {
                             .member = member_.id()};
     return socket.send(pack(greeting), files);
   }
-  // The process has hung up.
-  void note_leaving() {
-    has_left_ = true;
+  void note_hang_up() {
+    has_hung_up_ = true;
     member_.abandon_channels();
   }
 
@@ -94,7 +103,7 @@ class JobSession {
         node_.claims.prolong(name_, handle(call.handle).region, call.lifetime);
         return {};
       case JobVerb::kClose:
-        return close(call.handle, true);
+        return close(call.handle);
       case JobVerb::kDelete:
         node_.catalog.remove(tenant_.id, call.name, deadline_of(call));
         return {};
@@ -278,8 +287,7 @@ class JobSession {
     return {};
   }
 
-  // Unless the process is done with it, it stays on the roll.
-  JobReply close(HandleId id, bool is_done) {
+  JobReply close(HandleId id) {
     const Handle closed = handle(id);
     handles_.erase(id);
     job_.partition->locked([&](Agent& agent, Nanos now) {
@@ -291,7 +299,7 @@ class JobSession {
       agent.close(state_, closed.region, now);
     });
     const auto has_it = [&](const auto& other) { return other.second.region == closed.region; };
-    if (is_done && std::ranges::none_of(handles_, has_it)) signature_.let_go(closed.region);
+    if (std::ranges::none_of(handles_, has_it)) signature_.let_go(closed.region);
     node_.claims.release(tenant_.id, closed.region, signature_.owner());
     if (closed.is_owner) {
       signature_.disown(closed.full_id);
@@ -308,10 +316,10 @@ class JobSession {
   AttachedJob& job_;
   Job& state_;
   const JobRef name_;
-  const Signature signature_;
+  Signature signature_;
   const Warden::Ward ward_;
   std::map<HandleId, Handle> handles_;
-  bool has_left_ = false;
+  bool has_hung_up_ = false;
 };
 
 JobReply refusal(const Error& error) {
@@ -358,7 +366,7 @@ void converse(Visit& visit, const JobServices& node, bool& is_greeted) {
     if (!socket.send_patiently(pack(reply))) break;
     visit.end_call();
   }
-  if (visit.has_left()) session.note_leaving();
+  if (visit.has_left()) session.note_hang_up();
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ class Visit {
     is_dismissed_ = true;
     if (!is_in_call_) say_farewell();
   }
-  // The process has closed its end, as it does only to detach or to end.
+  // The process has closed its end.
   [[nodiscard]] bool has_left() {
     const std::lock_guard lock(mutex_);
     return !is_dismissed_ && socket_.has_hung_up();
