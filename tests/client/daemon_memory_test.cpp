@@ -1,11 +1,13 @@
 // Daemons that get no more memory, threads or descriptors.
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
 #include "base/scratch_directory.h"
+#include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "runtime/control/wait_until.h"
 #include "runtime/http/http_client.h"
@@ -77,6 +79,17 @@ class DaemonMemory : public testing::Test {
   void scrape(const std::string& address) {
     const HttpReply page = HttpClient(address).send({.path = "/metrics"}, 1 << 20, 10 * kSecond);
     EXPECT_THAT(page.body, HasSubstr("fairfetch_"));
+  }
+  bool answers(Role role) {
+    const ClusterConfig& config = cluster->config();
+    HttpClient client(role == Role::kServer  ? config.servers[0].admin
+                      : role == Role::kAgent ? config.nodes[0].admin
+                                             : config.controllers[0].admin);
+    try {
+      return client.send({.path = "/metrics"}, 1 << 20, kSecond).status == 200;
+    } catch (const Error&) {
+      return false;
+    }
   }
   void scrape_all() {
     for (const auto& server : cluster->config().servers) scrape(server.admin);
@@ -157,6 +170,40 @@ TEST_P(AtALimit, DaemonsServeWhatNeedsNoMoreAndSave) {
     job.remove("sealed");
   }
   expect_saved(3, "shared");
+}
+
+TEST_P(AtALimit, ADaemonThatStartsWithTooLittleEndsWithTheCause) {
+  capacity_blocks = kBlocks;
+  start(1);
+  const std::string program =
+      std::filesystem::canonical("/proc/self/exe").replace_filename("fairfetch");
+  const std::string config = cluster->directory() / "cluster.toml";
+  const std::string errors = folder.path() / "errors";
+  for (const Role role : {Role::kAgent, Role::kServer, Role::kController}) {
+    cluster->kill(role, 0);
+    const std::string name(role_name(role));
+    // It stops at the first limit that is enough.
+    for (rlim_t mebibytes = 60; !HasFailure(); mebibytes += 20) {
+      SCOPED_TRACE(testing::Message() << name << " with " << mebibytes << " MiB");
+      const Child daemon([&] {
+        const rlimit most{mebibytes << 20, RLIM_INFINITY};
+        setrlimit(GetParam(), &most);
+        dup2(open("/dev/null", O_WRONLY), STDOUT_FILENO);
+        dup2(open(errors.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0600), STDERR_FILENO);
+        execl(program.c_str(), "fairfetch", name.c_str(), "--config", config.c_str(), "--id", "0",
+              nullptr);
+      });
+      siginfo_t end{};
+      const auto has_ended = [&] {
+        return waitid(P_PID, daemon.pid(), &end, WEXITED | WNOHANG | WNOWAIT) == 0 &&
+               end.si_pid != 0;
+      };
+      ASSERT_TRUE(wait_until(30 * kSecond, [&] { return has_ended() || answers(role); }));
+      if (!has_ended()) break;
+      EXPECT_EQ(std::pair(end.si_code, end.si_status), std::pair(int{CLD_EXITED}, 1));
+      EXPECT_THAT(read_lines(errors), testing::ContainsRegex("raise the limit|allocate memory"));
+    }
+  }
 }
 
 TEST_P(AtALimit, AServerThatIsShortRefusesCallsUntilThereIsMore) {

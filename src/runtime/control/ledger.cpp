@@ -4,6 +4,7 @@
 #include "runtime/control/crypto.h"
 #include "runtime/control/wait_until.h"
 #include "runtime/http/admin_client.h"
+#include "runtime/net/memory_reserve.h"
 
 namespace ff {
 namespace {
@@ -81,6 +82,8 @@ std::size_t Ledger::serve(const Calls& calls) {
   std::string* at_stake = &read_problem_;
   const bool needs_roll_call = calls.front()->needs_roll_call;
   try {
+    // The records would grow, and a controller that hangs up on the servers can't judge them.
+    if (net::is_short_of_memory()) fail(FF_UNAVAILABLE, "the controller is short of memory");
     const Nanos deadline = clock_now() + timeout_ns_;
     bool has_announced = false;
     do {
