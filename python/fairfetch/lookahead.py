@@ -7,15 +7,17 @@ batches depend on what the loop does. Nothing in a batch shows that, so the iter
 import collections
 import contextlib
 import copy as copying
+import functools
 import sys
 import warnings
-from typing import Any, Generic, Iterable, Iterator, Mapping, Protocol, TypeVar, Union
+from typing import Any, Callable, Generic, Iterable, Iterator, Mapping, Protocol, TypeVar, Union
 
 import numpy as np
 
 from ._abi import Error, unsigned
 
 Batch = TypeVar("Batch")
+Item = TypeVar("Item")
 
 _DICT_VIEWS: tuple[type, ...] = type({}.keys()), type({}.values()), type({}.items())
 
@@ -36,28 +38,6 @@ def _container_type(batches: object) -> Any:
     return next((kind for kind in kinds if _iterates_as(batches, kind)), None)
 
 
-def _is_stock_loader(batches: Any) -> bool:
-    data = sys.modules.get("torch.utils.data")
-    if data is None or not _iterates_as(batches, data.DataLoader):
-        return False
-    return type(batches)._get_iterator is data.DataLoader._get_iterator
-
-
-def _makes_new_tensors(loader: Any) -> bool:
-    return loader.collate_fn is sys.modules["torch.utils.data"].default_collate
-
-
-def _has_fixed_order(loader: Any) -> bool:
-    """An iterable dataset, or a sampler of the program's own, may follow what the loop does."""
-    data = sys.modules["torch.utils.data"]
-    if isinstance(loader.dataset, data.IterableDataset):
-        return False
-    sampler = loader.batch_sampler
-    while type(sampler) is data.BatchSampler:
-        sampler = sampler.sampler
-    return type(sampler).__module__.startswith("torch.")
-
-
 def _deep_copy(batch: Batch) -> Batch:
     if "torch" not in sys.modules:
         return copying.deepcopy(batch)
@@ -73,11 +53,11 @@ class Lookahead(Generic[Batch]):
     `targets` is a table, or anything else with `hint`, if each batch is its ids. Otherwise it maps
     each target to where its ids are in a batch: an index, a key or a function.
 
-    A list, tuple, array, tensor or the like is looped over as usual, and may change meanwhile. A
-    DataLoader is read ahead if it has workers, or PyTorch's own collator and sampler. Anything else
-    gets a plain loop and a warning, unless the caller vouches that its batches don't depend on what
-    the loop does: with `reuses_memory=False` if it never changes a batch that it has given, or else
-    with `copy=True`, which gives deep copies.
+    A list, tuple, array, tensor or the like is looped over as usual, and may change meanwhile. So
+    is a DataLoader whose dataset, sampler and collator run none of the program's code. One with
+    workers is read ahead. Anything else gets a plain loop and a warning, unless the caller vouches
+    that its batches don't depend on what the loop does: with `reuses_memory=False` if it never
+    changes a batch that it has given, or else with `copy=True`, which gives deep copies.
     """
 
     def __init__(
@@ -92,6 +72,7 @@ class Lookahead(Generic[Batch]):
         self.batches = batches
         self._targets = dict(targets) if isinstance(targets, Mapping) else {targets: lambda b: b}
         self._depth, self._copies = unsigned("depth", depth, 31), copy
+        self._peeks = False
         for target in self._targets:
             if not hasattr(target, "hint"):
                 raise TypeError(f"a {type(target).__name__} takes no hints")
@@ -100,11 +81,15 @@ class Lookahead(Generic[Batch]):
             self._judge(batches)
 
     def _judge(self, loader: Any) -> None:
-        if _is_stock_loader(loader):
-            if loader.num_workers > 0:  # They run ahead as it is, but share their tensors' memory.
-                self._copies = not _makes_new_tensors(loader)
+        if "torch" in sys.modules:
+            from ._data_loaders import is_foreseeable, is_stock, makes_new_tensors
+
+            # Workers run ahead as it is, but share their tensors' memory.
+            if is_stock(loader) and loader.num_workers > 0:
+                self._copies = not makes_new_tensors(loader)
                 return
-            if _makes_new_tensors(loader) and _has_fixed_order(loader):
+            if is_stock(loader) and is_foreseeable(loader):
+                self._peeks = True
                 return
         self._depth = 0
         warnings.warn(
@@ -118,6 +103,8 @@ class Lookahead(Generic[Batch]):
         return len(self.batches)  # type: ignore[arg-type]
 
     def __iter__(self) -> Iterator[Batch]:
+        if self._peeks:
+            return self._peek_into(self.batches)
         kind = _container_type(self.batches)
         if kind is None:
             return self._read_ahead(self._copied(self.batches))
@@ -134,12 +121,20 @@ class Lookahead(Generic[Batch]):
             later, kind = tuple(later), tuple
         for place, batch in enumerate(self.batches):
             while hinted < min(place + self._depth + 1, kind.__len__(later)):
-                self._hint(kind.__getitem__(later, hinted), is_first=hinted == 0)
+                self._hint(lambda: kind.__getitem__(later, hinted), is_first=hinted == 0)
                 hinted += 1
             yield batch
 
-    def _read_ahead(self, source: Iterator[Batch]) -> Iterator[Batch]:
-        waiting: collections.deque[Batch] = collections.deque()
+    def _peek_into(self, loader: Any) -> Iterator[Batch]:
+        from ._data_loaders import in_step, peek
+
+        batch_of = functools.partial(peek, loader.dataset)
+        return in_step(loader, lambda order: self._read_ahead(order, batch_of))
+
+    def _read_ahead(
+        self, source: Iterator[Item], batch_of: Callable[[Item], Any] = lambda batch: batch
+    ) -> Iterator[Item]:
+        waiting: collections.deque[Item] = collections.deque()
         failures: list[Exception] = []  # A variable would make a cycle with the traceback.
         is_first = True
         while not failures:
@@ -148,7 +143,7 @@ class Lookahead(Generic[Batch]):
             except Exception as error:  # It comes in its turn, after the batches before it.
                 failures.append(error)
             else:
-                self._hint(waiting[-1], is_first)
+                self._hint(lambda: batch_of(waiting[-1]), is_first)
                 is_first = False
             while len(waiting) > (0 if failures else self._depth):
                 yield waiting.popleft()
@@ -156,10 +151,13 @@ class Lookahead(Generic[Batch]):
             raise failures.pop()
         failures.clear()
 
-    def _hint(self, batch: Any, is_first: bool) -> None:
+    def _hint(self, get_batch: Callable[[], Any], is_first: bool) -> None:
         """The first batch shows a mistake in `targets`. The loop may yet fill or skip any other."""
-        for target, place in self._targets.items():
-            with contextlib.suppress(*(() if is_first else [Exception])):
-                ids = place(batch) if callable(place) else batch[place]
-                with contextlib.suppress(IndexError, Error):  # The lookup reports these.
-                    target.hint(ids)
+        lenient = contextlib.suppress(*(() if is_first else [Exception]))
+        with lenient:
+            batch = get_batch()
+            for target, place in self._targets.items():
+                with lenient:
+                    ids = place(batch) if callable(place) else batch[place]
+                    with contextlib.suppress(IndexError, Error):  # The lookup reports these.
+                        target.hint(ids)

@@ -33,6 +33,59 @@ def test_what_is_hinted_ahead_with_no_keyword(batches):
     assert seen == [([2 * n, 2 * n + 1], min(n + 3, 6)) for n in range(6)]
 
 
+def relabelled(loader_of, wrap):
+    """What a loop gets that edits its data, draws random numbers, and leaves a pass early."""
+    torch.manual_seed(0)
+    ids, own, seen = torch.arange(12), torch.Generator().manual_seed(1), []
+    batches = wrap(loader_of(ids, own))
+    for steps in 9, 4, 9:
+        for _, batch in zip(range(steps), batches):
+            seen += [batch[0].tolist(), float(torch.rand(())), float(torch.rand((), generator=own))]
+            ids += 100
+    return seen
+
+
+def pairs(ids):
+    return data.TensorDataset(ids, ids)
+
+
+@pytest.mark.parametrize(
+    "loader_of",
+    [
+        lambda ids, own: data.DataLoader(pairs(ids), 2, shuffle=True),
+        lambda ids, own: data.DataLoader(pairs(ids), 2, shuffle=True, generator=own),
+        lambda ids, own: data.DataLoader(data.Subset(pairs(ids), [7, 5, 3, 1, 0]), 2),
+        lambda ids, own: data.DataLoader([(ids[n],) for n in range(12)], 2, drop_last=True),
+        lambda ids, own: data.DataLoader(
+            pairs(ids) + pairs(ids), 2, sampler=data.WeightedRandomSampler([1] * 24, 12, True, own)
+        ),
+    ],
+)
+def test_a_loader_with_no_workers_stays_in_step_with_the_loop(loader_of):
+    target = Recorder()
+    seen = relabelled(loader_of, lambda loader: fairfetch.Lookahead(loader, {target: 0}))
+    assert seen == relabelled(loader_of, lambda loader: loader)
+    first_pass = seen[::3][:len(loader_of(IDS, None))]
+    assert [[int(n) % 100 for n in ids] for ids in target.hints[:len(first_pass)]] == [
+        [n % 100 for n in ids] for ids in first_pass
+    ]
+
+
+class Noisy(data.TensorDataset):
+    def __getitem__(self, index):
+        return (self.tensors[0][index] + torch.rand(()),)
+
+
+@pytest.mark.parametrize("whole", [lambda part: part, lambda part: data.Subset(part + part, IDS)])
+def test_a_dataset_of_the_programs_own_may_follow_the_loop(whole):
+    def loader_of(ids, own):
+        return data.DataLoader(whole(Noisy(ids)), 2)
+
+    with pytest.warns(UserWarning, match="doesn't read ahead"):
+        seen = relabelled(loader_of, lambda loader: fairfetch.Lookahead(loader, {Recorder(): 0}))
+    assert seen == relabelled(loader_of, lambda loader: loader)
+
+
 class Popped(data.IterableDataset):
     def __init__(self, work):
         self.work = work
