@@ -104,7 +104,11 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         _shared_jobs.jobs.clear()
 
     def invalidate_cache(self, path: Optional[str] = None) -> None:
-        """Lets one name, or all, mean a newer version. Make datasets and queries again after it."""
+        """Lets one name, or all, mean a newer version. Make datasets and queries again after it.
+
+        It is the caller's word that no unfinished query will go on. DuckDB would apply its old
+        footer to the new version, as it does with a local file, and its calls don't show that.
+        """
         if name := self._strip_protocol(path or ""):
             self._versions.pop(name, None)
         else:
@@ -132,7 +136,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         if self._versions.setdefault(name, version) != version:
             region.close()
             raise _replaced(name)
-        if versions_of_caller("open_input_file").setdefault(name, version) != version:
+        if versions_of_caller().setdefault(name, version) != version:
             region.close()
             advice = "make the dataset again, and any FSSpecHandler of your own"
             raise OSError(errno.ESTALE, f"it was replaced after pyarrow read it: {advice}", name)
@@ -179,7 +183,6 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             return {"name": "", "size": 0, "type": "directory"}
         region = self._known_version(path)
         self._linger(region)
-        versions_of_caller("get_file_info").pop(region.name, None)  # It is making a new dataset.
         return self._details(region.name, region.size_bytes)
 
     def _linger(self, region: Region) -> None:
@@ -211,7 +214,6 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     ) -> Union[dict[str, Details], list[str]]:
         """With `withdirs`, names begin with `path`, even "/". pyarrow cuts that much off each."""
         root = stringify_path(path) if withdirs and not self._strip_protocol(path) else ""
-        versions_of_caller("get_file_info_selector").clear()  # It is making a new dataset.
         found = super().find(path, maxdepth, withdirs, detail=True, **options)
         named = {root + name: {**each, "name": root + name} for name, each in found.items()}
         return named if detail else list(named)

@@ -36,6 +36,11 @@ def _names_edges(key: Key) -> bool:
     return isinstance(group, tuple) or name.startswith("edge_") or name == "e_id"
 
 
+def _names_nodes(key: Key) -> bool:
+    group, name = key
+    return isinstance(group, str) or name.startswith("node_") or name == "y"
+
+
 class _Listed(data.TensorAttr):  # type: ignore[misc]
     """From `get_all_tensor_attrs`. PyG's loaders read all of those by the same ids of nodes."""
 
@@ -184,17 +189,22 @@ class _GraphFeatures:
         self._keys(of_edges=True)  # Refuses a store that doesn't fit.
 
     def _is_of_edges(self, key: Key) -> bool:
-        """By its length and, where that leaves a doubt, by its name, as in PyG's Data."""
+        """By its type or name, or else by its length, if only one of the two counts fits."""
         nodes, edges = self._graph.vertex_count, self._graph.edge_count
         count, is_named = self.store._count(key), _names_edges(key)
         if key[1] == "edge_index":
             raise ValueError("the graph gives a batch its edge_index: leave that out of the store")
         if not is_named and key[1] in N_KEYS and count >= nodes:
             return False
-        if count == edges and (is_named or count != nodes or "edge" in key[1]):
-            return True
+        if count == nodes == edges and not is_named and not _names_nodes(key):
+            raise ValueError(
+                f"the graph has as many edges as nodes, so {_label(key)} could be of either: begin "
+                "its name with 'node_' or 'edge_', or give each feature its node or edge type"
+            )
         if count == nodes and not is_named:
             return False
+        if count == edges and (is_named or key[1] not in N_KEYS):
+            return True
         wanted = f"{edges} edges" if is_named else f"{nodes} nodes and {edges} edges"
         raise ValueError(f"{_label(key)} has {count} rows, but the graph has {wanted}")
 

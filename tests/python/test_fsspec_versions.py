@@ -92,14 +92,23 @@ def test_a_dataset_gives_no_rows_by_an_old_footer(job):
         dataset.to_table()
 
 
-def test_a_handler_of_the_programs_own_may_serve_a_new_dataset(job):
+@pytest.mark.parametrize("source", ["rows.parquet", ["rows.parquet"], "/"])
+def test_a_handler_of_the_programs_own_keeps_its_versions(job, source):
+    def dataset_of(filesystem):
+        options = {"filesystem": filesystem, "exclude_invalid_files": source == "/"}
+        return pyarrow.dataset.dataset(source, **options)
+
     files = FileSystem(job=job)
     wrapped = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(files))
-    for rows, source in (1, "rows.parquet"), (2, "rows.parquet"), (3, "/"):
-        publish_parquet(job, [0] * rows)
-        files.invalidate_cache()
-        options = {"filesystem": wrapped, "exclude_invalid_files": source == "/"}
-        assert pyarrow.dataset.dataset(source, **options).count_rows() == rows
+    publish_parquet(job, [0] * 100_000)
+    old = dataset_of(wrapped)
+    assert len(old.to_table()) == 100_000
+    publish_parquet(job, [1] * 200_000)
+    files.invalidate_cache()
+    for use in lambda: dataset_of(wrapped).to_table(), old.to_table:
+        with pytest.raises(OSError, match="FSSpecHandler"):
+            use()
+    assert len(dataset_of(files).to_table()) == 200_000
 
 
 def test_a_query_is_right_or_fails_when_its_file_is_replaced(job):

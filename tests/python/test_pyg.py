@@ -129,6 +129,12 @@ def test_names_decide_where_there_are_as_many_edges_as_nodes():
     (batch,) = NeighborLoader(store, ring, [1], [2])
     assert batch.x.tolist() == batch.y.tolist() == [2, 0]
     assert batch.edge_time.tolist() == batch.edge_label.tolist() == [2]
+    for name in "weight", "knowledge":
+        with pytest.raises(ValueError, match="as many edges as nodes"):
+            NeighborLoader(FeatureStore({name: rows}), ring, [1], [2])
+    typed = FeatureStore({("paper", "knowledge"): rows, (CITES, "weight"): rows})
+    (batch,) = NeighborLoader(typed, ring, [1], [2])
+    assert (batch.knowledge.tolist(), batch.weight.tolist()) == ([2, 0], [2])
 
 
 @pytest.mark.parametrize(
