@@ -31,7 +31,10 @@ def _alias(plain: torch.Tensor) -> torch.Tensor:
             return plain.clone()
         memory = plain.new_empty(0).set_(plain.untyped_storage())
         whole = torch.from_numpy(memory.view(torch.uint8).numpy()).view(plain.dtype)
-        return whole.as_strided(plain.shape, plain.stride(), plain.storage_offset())
+        alias = whole.as_strided(plain.shape, plain.stride(), plain.storage_offset())
+        torch._C._set_conj(alias, plain.is_conj())  # PyTorch applies these two marks lazily.
+        torch._C._set_neg(alias, plain.is_neg())
+        return alias
 
 
 def _guarded_in(values: Any) -> list["GuardedTensor"]:

@@ -75,6 +75,10 @@ def take_steps(gradients: Iterable[Gradient]) -> None:
     if reason := why_not_to_step(sums):
         raise RuntimeError(reason)
     for each in sums:
+        for table in each.rule.table, each.rule.adagrad:
+            if table is not None:
+                table._require_whole_rows()
+    for each in sums:
         _step(*each)
 
 

@@ -68,8 +68,7 @@ def _is_tracing() -> bool:
 
 
 def _can_learn(table: Table) -> bool:
-    dtype = dtype_of(table)
-    return table.region.kind != "sealed" and (dtype.is_floating_point or dtype.is_complex)
+    return table.region.kind != "sealed" and bool(dtype_of(table).is_floating_point)
 
 
 def _check_training(table: Table, lr: Optional[float], adagrad: Optional[Table]) -> None:

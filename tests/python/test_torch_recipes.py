@@ -7,6 +7,7 @@ import pickle
 import pytest
 import torch
 from test_torch_passes import ROWS, WIDTH, checkpointed, job, plainly, reentrant, store  # noqa
+from torch.distributed.fsdp.sharded_grad_scaler import ShardedGradScaler
 
 from fairfetch.torch import Embedding, EmbeddingBag
 
@@ -97,6 +98,24 @@ def test_a_scaled_loss_is_refused(model, call):
     assert steps_of(model) == 1
 
 
+def test_though_a_subclass_scales_it(model):
+    class Later(torch.amp.GradScaler):
+        def scale(self, outputs):
+            return outputs * self.get_scale()
+
+    for scaler in ShardedGradScaler("cpu"), Later("cpu"):
+        with pytest.raises(RuntimeError, match="GradScaler"):
+            scaler.scale(loss_of(model)).backward()
+
+
+@pytest.mark.parametrize("call", [plainly, checkpointed, reentrant])
+def test_though_another_lookup_comes_between(model, call):
+    (scaled,) = torch.amp.GradScaler("cpu").scale([loss_of(model, call)])
+    model(IDS)
+    with pytest.raises(RuntimeError, match="GradScaler"):
+        scaled.backward()
+
+
 def test_though_its_pass_is_split(model):
     rows = model(IDS)
     cut = rows.detach().requires_grad_()
@@ -132,6 +151,14 @@ def test_a_gradient_that_is_not_finite_changes_no_table(model, job, factor):  # 
     assert steps_of(model) == 0 and not other.table[:].any()
     (loss_of(model) * 3e38).backward()
     assert steps_of(model) == pytest.approx(3e38)
+
+
+def test_nor_does_a_pass_that_reaches_rows_which_span_blocks(model, job):  # noqa: F811
+    sums = store(job, torch.zeros(ROWS, 1), "sums")
+    wide = Embedding(store(job, torch.zeros(ROWS, 2000), "wide"), lr=1, adagrad=sums)
+    with pytest.raises(ValueError, match="torn_rows"):
+        (wide(IDS).sum() + loss_of(model)).backward()
+    assert steps_of(model) == 0 and not sums[:].any()
 
 
 def test_an_optimizer_does_not_leave_a_table_untrained(model):

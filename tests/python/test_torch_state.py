@@ -58,6 +58,29 @@ def test_writes_are_stored(far, mode):
         assert torch.equal(states[1]["w"], near.weight), statement
 
 
+def test_a_conjugate_is_read_and_written_as_one(job):  # noqa: F811
+    plain = torch.randn(ROWS, WIDTH, dtype=torch.complex64)
+    module = Embedding(store(job, plain))
+    state = module.state_dict()["weight"]
+    for view in torch.conj, lambda each: each.conj().imag:
+        assert torch.equal(view(state) + 1, view(plain) + 1)
+        assert torch.equal(pickle.loads(pickle.dumps(view(state))), view(plain))
+        for each in state, plain:
+            view(each).add_(view(each).clone().abs()).mul_(1j if view is torch.conj else 2)
+        assert torch.equal(rows_of(module), plain)
+
+
+def test_a_forked_worker_has_a_state_of_its_own(far):
+    state, before = far.state_dict()["weight"], rows_of(far)
+    if (worker := os.fork()) == 0:
+        try:
+            state.zero_()
+        finally:
+            os._exit(0)
+    os.waitpid(worker, 0)
+    assert torch.equal(state, before) and not rows_of(far).any()
+
+
 def test_a_state_may_be_changed_again_after_it_is_loaded(far):
     state = far.state_dict()
     state["weight"].fill_(1)
