@@ -1,4 +1,4 @@
-"""The first cluster of docs/operations.md, made from its text, outlasts the loss of any host."""
+"""The first cluster of docs/operations.md, made from its text, outlasts a host and a restore."""
 
 import os
 import re
@@ -31,7 +31,10 @@ class Site:
         """The manual's first indented block that starts so, as it would read on this host."""
         found = re.search(rf"(?m)^    {re.escape(start)}.*\n(?:    .*\n)*", MANUAL)[0]
         text = textwrap.dedent(found).replace("10.0.0.", self.network).replace("48GiB", "64MiB")
-        return re.sub("/etc/etcd|/var/lib/fairfetch", str(self.folder / str(host)), text)
+        home = self.folder / str(host)
+        text = text.replace("/etc/default/etcd", f"{home}/settings")
+        text = text.replace("/var/lib/etcd/default", f"{home}/etcd")
+        return re.sub("/etc/etcd|/var/lib/fairfetch", str(home), text)
 
     def start(self, host, *command, **variables):
         with open(self.folder / f"{host}.log", "a") as log:
@@ -43,17 +46,33 @@ class Site:
         keys = self.folder / "keys"
         keys.mkdir()
         output("sh", "-ec", self.block("fairfetch secret"), cwd=keys, env=self.environment)
-        for host, units in zip(HOSTS, self.block("systemctl enable").splitlines()):
+        for host in HOSTS:
             home = shutil.copytree(keys, self.folder / str(host))
             slow = "timing = {lease_ms = 2000, heartbeat_ms = 200, suspect_ms = 1200}\n"
             (home / "cluster.toml").write_text(self.block("secret_file", host) + slow)
             settings = self.block("ETCD_NAME", host).replace("NAME=e1", f"NAME=e{host}")
-            settings = re.sub(r"(URLS=\S+\.)1:", rf"\g<1>{host}:", settings)
-            variables = dict(line.split("=", 1) for line in settings.splitlines())
+            (home / "settings").write_text(re.sub(r"(URLS=\S+\.)1:", rf"\g<1>{host}:", settings))
+        self.start_etcd()
+        self.start_daemons()
+
+    def start_etcd(self):
+        for host in HOSTS:
+            home = self.folder / str(host)
+            variables = dict(line.split("=", 1) for line in (home / "settings").read_text().split())
             self.start(host, "etcd", ETCD_DATA_DIR=str(home / "etcd"), **variables)
+
+    def start_daemons(self):
+        for host, units in zip(HOSTS, self.block("systemctl enable").splitlines()):
             for role, number in re.findall(r"fairfetch-(\w+)@(\d)", units):
-                config = home / "cluster.toml"
+                config = self.folder / str(host) / "cluster.toml"
                 self.start(host, "fairfetch", role, "--config", config, "--id", number)
+
+    def stop_daemons(self):
+        for role in "agent", "controller", "server":
+            for process in (each for host in HOSTS for each in self.processes[host]):
+                if role in process.args:
+                    process.terminate()
+                    process.wait()
 
     def until_done(self, line):
         """On the compute node."""
@@ -90,3 +109,25 @@ def test_a_server_host_is_lost_with_its_disk(site, host):
     site.kill(host)
     shutil.rmtree(site.folder / str(host))
     assert site.until_done("fairfetch get numbers -") == output("seq", 100000)
+
+
+def test_a_backup_is_restored(site):
+    site.environment["FAIRFETCH_CREDENTIAL"] = site.until_done("fairfetch tenant add acme").strip()
+    site.until_done("echo old | fairfetch put word -")
+    site.stop_daemons()
+    for host in HOSTS:
+        left_out = shutil.ignore_patterns("etcd", "*.sock")
+        shutil.copytree(site.folder / str(host), site.folder / f"{host}.backup", ignore=left_out)
+    start = f"cd {site.folder}\n" + site.block("export ETCDCTL", 3)
+    site.until_done(start + site.block("ETCDCTL_ENDPOINTS"))
+    site.start_daemons()
+    site.until_done("echo new | fairfetch put word -")
+    for host in HOSTS:
+        site.kill(host)
+    for host in HOSTS:
+        shutil.rmtree(site.folder / str(host))
+        (site.folder / f"{host}.backup").rename(site.folder / str(host))
+        site.until_done(start + site.block(". /etc/default/etcd", host))
+    site.start_etcd()
+    site.start_daemons()
+    assert site.until_done("fairfetch get word -") == "old\n"
