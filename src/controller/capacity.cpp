@@ -117,6 +117,7 @@ bool can_add_second_copies(const ClusterMap& map, std::uint64_t reserved_blocks)
 }
 
 void require_room_to_drain(const ClusterMap& map, ServerId server, std::uint64_t reserved_blocks) {
+  if (map.servers[server].forgotten) fail(FF_NOT_FOUND, "server {} has been forgotten", server);
   if (map.copies == 1 && !map.shards.front().has_role(server)) return;
   if (std::ranges::count_if(map.servers, stays) < 2) {
     fail(FF_FULL, "draining server {} needs two other servers, to keep two copies", server);
