@@ -5,6 +5,8 @@
 #include <csignal>
 
 #include "control/deployment_fixture.h"
+#include "runtime/control/adoption.h"
+#include "runtime/control/forget_call.h"
 
 namespace ff {
 namespace {
@@ -137,10 +139,69 @@ TEST_F(Forget, AServerThatWakesAfterAllUndoesNoWriteAndKeepsItsBlocks) {
   EXPECT_GT(count_lost_blocks("b", 200), 0);
   EXPECT_FALSE(cluster->status()["servers"][2]["up"]);
 
-  cluster->stop(Role::kServer, 2);
-  restart(Role::kServer, 2);
-  ASSERT_TRUE(succeeds_in_time([&] { expect_stored("b", 200); }));
+  EXPECT_EQ(cluster->revive(), 2);
+  expect_stored("b", 200);
   expect_stored("a", 5000);
+}
+
+TEST_F(Forget, EveryServerMayBeForgotten) {
+  up_with(2);
+  store("a", 100);
+  for (const ServerId id : {0, 1}) cluster->kill(Role::kServer, id);
+  ASSERT_TRUE(has_problem(*cluster, "`fairfetch forget 0 1`"));
+  EXPECT_EQ(cluster->status()["unavailable_shards"], cluster->status()["shards"]);
+  forget_servers(cluster->config(), {0, 1});
+  cluster->revive();
+  EXPECT_EQ(count_lost_blocks("a", 100), kBlocks);
+  store("b", 200);
+}
+
+// The copy has the live secret, and its map has the live servers' addresses.
+TEST_F(Forget, ABackupThatIsTriedWithoutOneServerLeavesTheLiveClusterAlone) {
+  up();
+  store("a", 100);
+  const ScratchDirectory other;
+  const auto copy_file = [&](const char* name) {
+    write_private_file(other.path() / name, text_of(directory / name));
+  };
+  for (const char* name : {"secret", "credential"}) copy_file(name);
+  LocalCluster copy(options(other.path()));
+  kill_daemons(copy);
+  for (const NodeId id : {0, 1}) cluster->stop(Role::kAgent, id);
+  cluster->stop(Role::kController, 0);
+  for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
+  for (const char* name : {"controller-0.mark", "server-0.data", "server-1.data"}) copy_file(name);
+  EtcdClient records(copy.config());
+  records.call("kv/deleterange", every_key);
+  const Json backup = back_up();
+  for (const auto& [key, value] : backup.items()) {
+    records.call("kv/put", {{"key", absl::Base64Escape(key)}, {"value", value}});
+  }
+  cluster->revive();
+  load(attach().open("a"), 5000);
+
+  adopt_records(copy.config());
+  for (const Role role : {Role::kController, Role::kServer, Role::kAgent}) copy.start(role, 0);
+  copy.start(Role::kServer, 1);
+  ASSERT_TRUE(has_problem(copy, "waiting for server 2 "));
+  forget_servers(copy.config(), {2});
+  const int live_epoch = cluster->status()["epoch"];
+  for (int starts = 0; starts < 5 || copy.status()["epoch"] <= live_epoch; ++starts) {
+    copy.wait_ready(Role::kServer, 1);
+    copy.stop(Role::kServer, 1);
+    copy.start(Role::kServer, 1);
+  }
+  copy.wait_ready(Role::kAgent, 0);
+  const fairfetch::Job job({.directory = other.path().c_str(), .timeout_ms = 30'000});
+  const fairfetch::Region tried = job.open("a");
+  for (std::uint64_t block = 0; block < kBlocks; ++block)
+    ASSERT_EQ(read(tried, block), 100 + block);
+  load(tried, 9000);
+  kill_daemons(copy);
+
+  expect_stored("a", 5000);
+  store("b", 200);
+  EXPECT_THAT(cluster->status()["problems"], testing::IsEmpty());
 }
 
 TEST_F(Forget, RefusesAllIfOneIsUpOrUnknown) {

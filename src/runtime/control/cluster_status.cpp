@@ -146,8 +146,9 @@ std::string describe_cut(std::size_t controller, const ClusterMap& map,
                        controller, heard, up);
   }
   if (heard > 0) return "";
-  return fmt::format("controller {} hears no server: it is cut off, or none is running",
-                     controller);
+  const std::vector<ServerId> awaited = awaited_servers(expected_map(map, reports));
+  return fmt::format("controller {} hears no server: it is cut off, or none is running{}",
+                     controller, awaited.empty() ? "" : ". " + advice_on(awaited));
 }
 
 std::string describe_outage(const ClusterMap& map, const std::vector<ServerReport>& reports) {
@@ -194,8 +195,11 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
       ++moving;
     }
   }
-  const auto unavailable = std::ranges::count_if(
-      map.shards, [&](const ShardConfig& shard) { return is_unavailable(map, shard); });
+  const auto unavailable = std::ranges::count_if(map.shards, [&](const ShardConfig& shard) {
+    return is_unavailable(map, shard) ||
+           !(reports[shard.primary].heard ||
+             (shard.backup != kNoServer && reports[shard.backup].heard));
+  });
   Holdings holdings;
   for (const ServerReport& report : reports) holdings.push_back(report.holdings);
   const bool is_arriving = std::ranges::any_of(map.servers, &ServerEntry::unconfirmed_since);
@@ -208,7 +212,7 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
           {"copies", map.copies},
           {"shards", map.shards.size()},
           {"degraded_shards", is_cut_off ? Json() : Json(degraded + on_one_host)},
-          {"unavailable_shards", is_cut_off ? Json() : Json(unavailable)},
+          {"unavailable_shards", unavailable},
           {"shards_on_one_host", on_one_host},
           {"shards_without_room", count_without_room(*state.map, holdings)},
           {"moving_shards", moving},

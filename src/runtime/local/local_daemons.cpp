@@ -192,7 +192,17 @@ void LocalDaemons::require_room_to_save() const {
   }
 }
 
+// One that was only paused runs on, and joins again only after a restart.
+void LocalDaemons::stop_forgotten_servers() const {
+  if (std::ranges::count(running(), Role::kController, &std::pair<Role, std::size_t>::first) == 0)
+    return;
+  for (const Json& server : operators_->status().value("servers", Json::array())) {
+    if (server["forgotten"] && server["id"] < config_.servers.size()) stop_server(server["id"]);
+  }
+}
+
 void LocalDaemons::start_role(Role role, Readiness wanted) {
+  if (role == Role::kServer) stop_forgotten_servers();
   for (std::size_t id = 0; id < process_count(config_, role); ++id) {
     if (!process(role, id).is_running()) start(role, id);
   }

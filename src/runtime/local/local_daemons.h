@@ -59,6 +59,7 @@ class LocalDaemons {
   void stop_server(std::size_t id) const;
   void require_etcd_intact() const;
   void forget_predecessors() const;
+  void stop_forgotten_servers() const;
   [[nodiscard]] bool is_healthy(const Json& status) const;
 
   const ClusterConfig& config_;
