@@ -20,3 +20,9 @@ A file that may not be written is saved whole, as before a first join. A failed 
 The note lost its three members for this. A note of format 3 is still read, and its lists are carried along, since the saves that they describe don't have them. The next stop before joining copies them into the save.
 
 The protocol did not change: the simulator's saves have always carried this list, and only the daemon's did not.
+
+## Checks
+
+With nothing appended, four of the `SavedFiles` tests failed, among them `TheSaveSaysSoInAnotherFolder`. With the list left empty, the simulator lost a shard at seed 79.
+
+`SavedCluster.OpensWhole/"3-admitted"` was expected to fail when a start ignored the old note, and did not: the servers joined empty, and gave their blocks back by the same note. It failed once neither read it. `ANoteOfFormatThreeStillTellsWhoHeldItsSave` failed at the first step.

@@ -25,6 +25,14 @@ The price is that a restore now also deletes private regions that nobody wrote a
 
 The first version of `spec/restores.pml` failed. An agent registers after a backup, and is killed before it notes the term. The next start has another container's memory, sees no full stop since that registration, and serves. After a restore the first record comes back, with a term that the backup has. So a start now counts for a run only by a second call, made once the term is noted. That is one more commit for each node after a full stop.
 
+## Checks
+
+With a missing record taken for no writes, and terms noted only at registration, `OldState.NorIfTheHostsSharedMemoryWasEmptied` and `NorIfItsAgentRanOnThroughTheBackup` failed.
+
+The fault simulator has no catalog, so tests/controller/histories_test.cpp plays random histories on the real one, and three planted bugs are caught there. At first it missed the model's counterexample, in 2,000 histories. It finds it in 5,000 that kill the agent more often in that window, and mostly restore the latest backup.
+
+A program of 6823144 was also run across the upgrade, once. It kept its private region through the upgrade and a further full stop, and got `FF_NOT_FOUND` after the restore of a backup from before the upgrade.
+
 ## Why restoring every host at once stays outside the fault model
 
 The rule works because a program and its host's memory outlive the restore, and the same is true of each other check: a mark, a running server or a newer save is a witness that was not taken back. If every disk and every memory goes back together, the cluster is bit for bit in a state that it once was in, and no rule can act differently the second time. Telling would take a counter outside all hosts, which would then have to be reachable at every start, and never be restored itself. etcd assumes the same of its members' disks. It is also exactly what an operator does to restore a backup, and must work.

@@ -26,6 +26,8 @@ So the records are its own if a server remembers their cluster id, or if two of 
 which counts as a match until the first commit. The order matters: the machine is not given the map until this has passed, since
 an empty server adopts any map, and would then vouch for it. These options were weighed by their counterexamples, and only the chosen one was built.
 
+This vote was later replaced by [a list of controllers](whose-records.md).
+
 Sharing is by an optional `name`, which picks the prefix. Choosing a prefix automatically would let a mistyped secret found a new cluster silently.
 
 ## Current and whole

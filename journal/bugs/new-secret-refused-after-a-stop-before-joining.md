@@ -6,4 +6,4 @@
 
 **Cause.** `Provenance::has_a_server_of` compares the save's incarnation with the one that the map names, which never joined.
 
-**Open.** No fix has been tried, and it has no test. It shares its root with [this bug](save-without-its-note-is-not-given-back.md).
+**Fix.** [The records list their controllers](../whose-records.md), and the servers' saves no longer decide whose they are.

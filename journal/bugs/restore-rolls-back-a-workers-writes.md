@@ -29,3 +29,5 @@ The tests are `OldState.TheNotesOfWritesGoWithTheClusterUnlessAProgramLivesOn` a
 | Refusing every hidden region after a restore | Nothing shows an idle process or its agent that there was one. |
 
 **Left.** If `/dev/shm` is emptied too, only the handles' terms remain: the expected failure `OldState.NorIfTheHostsSharedMemoryWasEmptied`. The writer has ended and all else has gone back, so nothing that the agent can reach knows of the write.
+
+That was ended later, by [turning the burden of proof round](../restores-and-programs.md).

@@ -6,4 +6,4 @@
 
 **Cause.** The era names the incarnation that never joined, and only the old folder's `server-N.owner` ties the save to it (`origin_of` in saved_file.cpp).
 
-**Open.** No fix has been tried, and it has no test. The era could also name the incarnation whose data that one resumed.
+**Fix.** [The save names that incarnation itself](../postscripts.md).

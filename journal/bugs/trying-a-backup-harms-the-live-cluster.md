@@ -54,3 +54,5 @@ A cluster that has moved, and whose first servers to speak have older saves, wai
 
 **Left.** fairfetch can't keep members of etcd that share a key from joining. A copy that does reach the live etcd is still taken for the cluster itself, moved, if the live servers have not been started since the backup.
 With the same secret that also holds while they are all stopped, or if the copy's servers are all empty.
+
+Both were ended later, by [listing the controllers in the records](../whose-records.md) and restoring etcd under a new token.
