@@ -59,3 +59,12 @@ The package declared PyTorch 1.13, where every lookup already raised `AttributeE
 
 With the package of 6823144 these fail: `test_a_write_that_numpy_would_make_through_a_view_is_refused` and `test_so_is_one_to_a_record` in tests/python/test_updates.py, three tests of test_torch_ties.py, and all of
 test_torch_state.py but the test of batches and one case of the refusals. `test_no_pointer_changes_a_state` was not run there.
+
+## What testing found
+
+53 writes to rows and 51 to states were compared with what NumPy and PyTorch do to their own arrays.
+
+- A guarded tensor lost PyTorch's lazy marks for conjugation and negation, so `state.conj() + 0` had wrong numbers, and a write through such a view stored wrong ones. `test_a_conjugate_is_read_and_written_as_one` failed before.
+- `np.add.at`, `torch.as_tensor` and `torch.from_dlpack` ignore a row's read-only flag, and changed only the copy. `np.require(table, requirements="W")` copies, as it does any read-only array.
+- Three writes to a state's raw storage, and `batch_norm` with its rows as running statistics, ended the process with `SIGSEGV`. No operator declares those, so the read-only mapping stops them.
+- All the others gave the same rows, or raised.

@@ -23,3 +23,7 @@
 **Tests.** `test_a_program_may_end_while_pyarrow_reads_ahead`, in tests/python/test_fsspec.py, hung with the earlier package in 5 runs of 6: pyarrow's threads race for the file, and one order leaves nothing to read ahead.
 Its first two forms passed there, and so tested nothing. pyarrow had merged the small file's reads into one, and then, with row groups of a single batch, `head` returned only after the last read.
 `test_a_subclass_needs_no_hash`, in test_file.py, failed with `TypeError`.
+
+## What testing found
+
+Thirteen more programs ended while something still read, five times each on a link of 2 Gb/s: CSV streams, CSV and IPC datasets, unfinished readers, a closed job, a thread, a fork, and DuckDB on a dataset and on a URL. All 65 runs ended with 0.

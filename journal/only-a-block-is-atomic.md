@@ -51,3 +51,16 @@ sealed table. No test had such a checkpoint: it was found by listing every write
 ## Tests
 
 `test_a_put_that_is_killed_leaves_the_old_file` and `test_rows_that_span_blocks_are_written_only_on_request` fail at 6823144.
+
+## What testing found
+
+Nothing was torn or mixed.
+
+- **`put`.** Three writers replaced one name, sealed and not, through two nodes, beside two readers. In five runs of a minute, 496 of 1,321 `put`s were killed and others paused, and in four of the runs servers, agents and the controller were killed or paused 54 times.
+  Each of 7,389 `get`s that succeeded gave one whole version, and none gave one that an acknowledged `put` had replaced. Another 203 failed, because their unsealed version was replaced meanwhile.
+- **Room.** In three runs the servers then held two copies of the last version and nothing else. In the two others they held more at first. In one, that was a replaced sealed version, and the run ended after 24 s. The other was watched for longer, and its room came back after 30 to 40 s,
+  which fits the `reap_after_ms` for which a restarted agent keeps its node's versions.
+- **Rows.** Tables of 14 widths and 3 lengths were made in up to seven ways, copied, pickled and checkpointed, and each was written in six ways. Of 6,048 writes, exactly the 990 to tables with a row that spans blocks were refused.
+  With two writers and the loss of a server, none of 2,637,600 rows from `put --row-bytes 1000` was torn.
+
+One fault: a backward pass that reached such a table raised only after it had changed Adagrad's sums and other tables. It now raises first. `test_nor_does_a_pass_that_reaches_rows_which_span_blocks` failed before.

@@ -57,3 +57,14 @@ With the package of 6823144, 47 of the 65 cases in tests/python/test_torch_recip
 `test_a_table_takes_pytorchs_steps` in test_torch_ranks.py, which compares three ranks with PyTorch's own weights after each step. The rest of that file was not run there.
 
 `torch.distributed.checkpoint`'s `get_model_state_dict` asks each module for the attribute that a key names, and raises `AttributeError` for `weight`, as it did before. Such an attribute would mislead the many loops that initialise whatever has one, so it is an expected failure.
+
+## What testing found
+
+Fourteen more recipes were run. Two gave a step that was 65,536 times too large, and are now refused:
+
+- `ShardedGradScaler` has a `scale` of its own. Every subclass's is counted now, whenever it is defined.
+- A reentrant checkpoint repeats its lookup with the count of the module's last one, which hid a scaling if another lookup came before `backward`. The start of a scaled loss's pass now counts too.
+
+Two others multiply the loss by a scale that the program took beforehand. To a table that is a loss like any other, so they get that loss's step. A writable complex table had a switch, which made its lookups raise, since PyTorch's have no complex gradient. It has none now.
+
+`test_though_a_subclass_scales_it` and the reentrant cases of `test_though_another_lookup_comes_between` failed before.

@@ -42,3 +42,10 @@ A flip and the loss of the other copy within one pass are two faults, and give `
 
 `SecondLoss.IsSafeOnceNothingIsDegradedAfterDamageThatNobodyReads` was an expected failure. `Scrubbing.MendsEveryBlockOfEitherCopyInEveryPass` damages every block of one server twice, and
 then loses the other.
+
+## What testing found
+
+Three real servers held a shared, a sealed and a private region of 12,000 blocks each, while two threads wrote and one read a quarter of the first. In each of 12 rounds, a bit was flipped in 0.2%, 5% or 90% of one server's blocks, 204,388 in all.
+In half of the rounds that server was also paused. Five seconds later another server lost its memory. Of 1,483,008 reads, which went over every block in each third round, none failed, was wrong or was stale, and none of 466,672 writes failed.
+
+A flip in both copies of one block gave `FF_CORRUPT` until the block was written whole. `status` doesn't show such a block, though the scrubber has found it.
