@@ -205,8 +205,10 @@ std::string Provenance::why_waiting(const ClusterMap& map) const {
   const std::lock_guard lock(mutex_);
   const std::vector<ServerId> absent = roll_call_.absent(map);
   if (absent.empty()) return "";
-  return fmt::format("waiting for {} to confirm that etcd is current after a full stop. {}",
-                     name_servers(absent), advice_on(absent));
+  return fmt::format(
+      "waiting for {} to confirm that etcd is current after a full stop. {}, and accepts etcd as "
+      "it is",
+      name_servers(absent), advice_on(absent));
 }
 
 bool Provenance::must_note_full_stop(const MapPtr& map) {

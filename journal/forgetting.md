@@ -1,0 +1,86 @@
+# Waiting for a server, and giving it up
+
+## The problem
+
+Three faults had one cause: the cluster guessed that it could do without a server that it did not hear.
+
+| fault | the guess | how it showed |
+|---|---|---|
+| etcd and two servers' hosts are restored from a backup, and the third server stays off | Saved data on two hosts proves that etcd is current | The region gave the bytes from before its last write. |
+| A shard's last copy is started empty at another address, while the old process runs cut off with a node | An address that can't be reached has no process | The shard was reset and written, and that node read the old block from its cache for as long as the cut lasted. |
+| The site loses power, and one of six hosts doesn't boot | None: here the cluster did wait | It waited for ever. `drain` needs a commit, and no other command gave a server up. |
+
+The first two were expected failures among the tests. The third shows why the guesses were made: a wait with no way out is an outage. So the
+rules became strict, and `fairfetch forget` became the way out of all of them.
+
+## After a full stop
+
+A controller that has just started commits nothing until it has heard every server that holds a copy (`src/controller/roll_call.h`). One holder that still runs as the
+incarnation that the map names is enough, so a controller's own restart waits for one heartbeat.
+
+These options were weighed by their counterexamples, and only the last was built.
+
+| option | why not |
+|---|---|
+| Saved data on two hosts, or on a majority | Any number of hosts can be restored. The one that wasn't is the only witness. |
+| Every server in the map | A drained server that has been switched off would stop every later start. |
+| Primaries and backups, as before | With two servers and one down, that one is only a base. It can come back, take writes, and be the only witness after a restore of the other. |
+| Primaries, backups and bases | Chosen. |
+
+A process with another cluster's data used to count as an answer. It knows nothing of this cluster's disk, and no longer does.
+
+The rule is a class that both the real store and the simulator's hold. It is not in the controller's state machine, because changes to the catalog don't pass through that,
+and they too could take an old etcd past the evidence against it.
+
+## What forgetting does
+
+The command only sets a flag in the map. The controller's next map takes the server for gone, exactly as if its id had joined again empty.
+
+- Making the whole transition in the operator's commit was the other choice. That commit must be possible during the wait, and `forget 2` while server 3 is still missing would then
+  move shards on an etcd that may be old. It also has no reports of room to place copies by. A flag does no such harm: server 3 can still disprove the etcd, since the map doesn't know of its last join.
+- The map then names incarnation 0 for the id. Keeping the incarnation would let a process that was only paused come back as a member, and a member wipes a shard that has been reset: the only copy of the lost blocks.
+  As no member it keeps them, and gives them back after a restart, by the code that already does so for late disks.
+- That needed two corrections, since 0 also means "resumes nothing". An empty successor would have counted as resuming incarnation 0, and a woken process that had started empty would have counted as not replaced.
+- A reset used to keep its primary, because the primary's successor had just joined. A forgotten one has no successor, so the least loaded server that is heard takes its place. With none heard, the flag waits.
+
+## Which successors wait
+
+The first plan was to hold back only a join that would reset a shard. Working through the leases showed two gaps.
+
+1. A shard that has been without a backup merges once its primary is gone, after waiting out one lease. That wait is as useless as a reset's if the old primary still renews the lease.
+   Spin finds the stale read with two servers and three changes (`WITHOUT_WITHHOLDING_FOR_MERGES`).
+2. The reset can come later, when a base goes, and by then the map has forgotten where the primary's successor came from.
+
+Every configuration that an agent can still be using has the present primary in it. So the rule is about the server and not the transition: a successor that comes empty at another address waits while its
+predecessor has part of a shard with no other full copy. The predecessor is suspected meanwhile, since the successor's heartbeats would otherwise keep it up and its other shards from failing over.
+If a merge can finish, it does, and the successor is then admitted with no operator.
+
+`cluster up` takes new ports each time, so after a reboot all its servers look moved. It gives the word itself, because each new process holds the lock that its predecessor held for life.
+
+## What went wrong on the way
+
+- `cluster up` waited 60 s for a server that had been forgotten while paused and had woken, and then failed. No test had covered it. It now restarts such a server.
+- With every server dead, `status` gave no count of unavailable shards and did not name the command, since a controller that hears nobody claims nothing. It now gives both, by its own hearing.
+- A test that faked a partition by a new secret for the controller and two of three servers stopped working: to the controller that is a full stop, with one server missing.
+- The first rule to be taken out of the model, the wipe at a reset, gave no violation in 23 million states with one write. A stale block on the new primary should take two. The loss mark on a new primary took its place.
+
+The wait after a full stop is not in the Spin model. There it would be a guard that is false by construction. The simulator restores real saves under load instead.
+
+## Evidence
+
+| taken out | caught by |
+|---|---|
+| The wait for every holder: two are enough | Seed 3, not linearizable |
+| The wait of a successor | Seed 6, not linearizable; and Spin |
+| A forgotten server counts as gone | Seed 9, an invariant |
+| A new primary at a reset | Seed 6, an invariant; and Spin, for its loss mark |
+| A woken process counts as replaced | `Forget.AServerThatWakesAfterAllUndoesNoWriteAndKeepsItsBlocks`: its blocks never come back |
+| `cluster up` gives the word | `Forget.ALocalClusterStartsAfterAPowerCutWithoutIt` times out |
+
+None of seeds 1 to 40,000 fails. They forget 42,118 servers among the other faults, 7,482 of them alive, and end in 8,773 disasters.
+
+## What remains
+
+- Forgetting the only server that was not restored accepts the backup. So does emptying it, and so does a restore that misses only servers which held no copy at the backup. If such a server returns with its data, the controllers refuse etcd until it is emptied.
+- A successor at the same address is taken as proof that the old process has ended. An address that is moved to another machine during a partition defeats that.
+- A paused process can be forgotten. If it had a shard's last copy and wakes cut off with an agent, the word was false, and that agent can read stale blocks.
