@@ -22,7 +22,8 @@ It is no longer an ancestor, so `wait` can't tell it.
 | Wait a second more | A guess, and it holds the job's room and the caller's stderr meanwhile. |
 | **The first, and then look in `/proc` for a filtered process that has the pager's name in its environment** | Chosen. Only such a process could still connect. If the look misses one, that stays local, and its result is the same. |
 
-Only the last was built. `--json` is now written after the command has ended, so the pager holds a lock on the file until then.
+Only the last was built. With 620 processes on the host, `run -- true` closed its stderr after 34 ms, where it had taken 20. The program's status doesn't wait for that.
+`--json` is now written after the command has ended, so the pager holds a lock on the file until then.
 
 ## Tests
 

@@ -26,16 +26,34 @@ to be someone else's. It searched `/proc` for signs of a device's hold. The page
 | Stop turning `O_DIRECT` into ordinary I/O | Planned, and not done. `UFFDIO_MOVE` refuses only pinned pages, and the NFS client's source takes them by `iov_iter_get_pages_alloc2`, which doesn't pin. It was read, not run. |
 
 The filter allows every call of the i386 and aarch32 ABIs, whose addresses can't reach a zone, and treats x32 calls and tagged addresses as plain ones. The test makes an x32 call and a tagged one.
+For aarch64 the file was only compiled, and its assembly read.
+
+## Cost
+
+On a busy host of 32 cores, a filtered process takes about 35 ns more for any system call (`getppid`: 155 to 190 ns), and 65 ns more for an `madvise` that runs all the rules. Medians of five, before and after, with a quarter local:
+`sort` 0.67 and 0.71 s, SQLite 0.88 and 0.94 s. The ranges overlap, and these include the [pager's end](detached-pager.md).
+
+## A change that overtakes a fork
+
+Linux reports a fork after it has copied the memory, so another thread's later drop can be reported first, and the child then read zeros. Ten runs of a stress test on one core never showed it. A second userfaultfd
+that holds the fork's report back shows it every time. The pager's own second userfaultfd, which hears only of forks, gives `EAGAIN` from the copy on. So during the library's `fork` the pager reads one report at a time, and asks that first.
+An unmapping is reported after it is made, so for that it asks the child's userfaultfd whether the page is still watched.
 
 ## What stays outside
 
 A library call can install a filter only with `CAP_SYS_ADMIN` or `no_new_privs`, and setting the latter would silently take `sudo` from the program and all its descendants, for good. Linux offers no other way to hear of a guard,
 a splice or advice about forks. So an unprivileged program must not make those calls on a mapping, or must set `no_new_privs` first. A move is reported, so that ends the process with the cause.
 
+Two gaps are open, each with an expected failure:
+
+- A drop can still overtake a *direct* fork. The pager gets no warning of one, and would have to ask before every read of a fault. A fork that had just ended would also look like one that had begun.
+- `IORING_OP_MADVISE` passes no seccomp filter, so a guard that is installed through a ring keeps old bytes. I built a refusal by io_uring's own filters for a task, but Linux 7.3 here gave `EINVAL` for every form of that
+  request, so I took it out. Refusing io_uring altogether would end the gap, and break far more programs than it could help.
+
 ## Tests
 
 These failed against the release before, and pass now: `refusals` under `run` and on both kinds of mapping, `bare_child_after_advice`, `moved_and_changed_unseen`, `buffer_of_hidden_ring`, `writes_beside_replacement`,
 `unreported_forks_of_both_kinds`, `fork_waits_for_a_drop`, `secret_locked_growth`, and the refusals of an old kernel. So did `fork_waits_for_a_wipe`, which is new: a direct `MADV_WIPEONFORK` that came after the library had read
-the list of mappings left the child old bytes. The child now reads that list itself if its parent had threads.
+the list of mappings left the child old bytes. The child now reads that list itself if its parent had threads. `drop_overtakes_a_fork` failed until its own fix.
 
 My first new form of `reads_beside_replacement` mapped a file over the pages, and passed on the old code too, since a file's pages are found again. It now also tries the direct move that the old form made.

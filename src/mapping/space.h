@@ -39,7 +39,7 @@ class Space final : private Residency {
   void freeze() { ++freezes_; }
   void thaw(const PageTable* child);
   // The table is that of a child that the library is about to make, and lasts until `thaw`.
-  void await_fork(PageTable& child) { fork_ = {.table = &child}; }
+  void await_fork(PageTable& child);
   [[nodiscard]] bool frozen() const {
     return freezes_ > 0 || is_gathered_ || exchange().evictor_thread == 0;
   }
@@ -67,8 +67,11 @@ class Space final : private Residency {
   // One that the preloaded library is making.
   struct Fork {
     PageTable* table = nullptr;
+    bool trusts_brake = false;  // No earlier fork was still at it.
     bool is_reported = false;
-    FileDescriptor child;  // Of that report, which may yet turn out to be another thread's.
+    FileDescriptor child;  // Of that report, which may turn out to be another thread's.
+    // Pages that were dropped or unmapped once the child's memory had been copied, or just before.
+    std::vector<std::pair<PageIndex, PageIndex>> changed_late;
   };
 
   [[nodiscard]] bool contains(BlockKey key) const override;
@@ -77,7 +80,8 @@ class Space final : private Residency {
   [[nodiscard]] FillTask blank_fill();
 
   bool read_news();
-  void apply(const Change& change);
+  void apply(const Change& change, bool is_late);
+  bool read_before_report(std::vector<Change>& changes);
   void on_fork(FileDescriptor child);
   void provide_for(FileDescriptor child, PageTable& table);
 

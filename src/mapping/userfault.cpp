@@ -114,12 +114,17 @@ void Userfault::unwatch(Place first, std::size_t pages) const {
 
 // To the end, since faults come first, and none can be served while a change is unread.
 void Userfault::read(std::vector<Fault>& faults, std::vector<Change>& changes) const {
-  while (read_some(faults, changes)) continue;
+  while (read_some(kMostMessages, faults, changes)) continue;
 }
 
-bool Userfault::read_some(std::vector<Fault>& faults, std::vector<Change>& changes) const {
+void Userfault::read_one(std::vector<Fault>& faults, std::vector<Change>& changes) const {
+  read_some(1, faults, changes);
+}
+
+bool Userfault::read_some(std::size_t count, std::vector<Fault>& faults,
+                          std::vector<Change>& changes) const {
   std::array<uffd_msg, kMostMessages> messages;
-  const ssize_t bytes = ::read(descriptor(), messages.data(), sizeof messages);
+  const ssize_t bytes = ::read(descriptor(), messages.data(), count * sizeof(uffd_msg));
   if (bytes < 0 && errno == EMFILE) fail(FF_LIMIT, "the pager has run out of file descriptors");
   if (bytes <= 0) return false;
   for (const uffd_msg& message : std::span(messages).first(bytes / sizeof(uffd_msg))) {
@@ -142,7 +147,7 @@ bool Userfault::read_some(std::vector<Fault>& faults, std::vector<Change>& chang
                          place(message.arg.remove.start), place(message.arg.remove.end)});
     }
   }
-  return std::cmp_equal(bytes, sizeof messages);
+  return std::cmp_equal(bytes, count * sizeof(uffd_msg));
 }
 
 Filled Userfault::copy(Place first, std::span<const std::byte> data, Then then) const {

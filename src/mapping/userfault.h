@@ -91,6 +91,8 @@ class Userfault {
   void unwatch(Place first, std::size_t pages) const;
   // Appends the faults and changes that are new. Never waits. Throws if pages have been moved.
   void read(std::vector<Fault>& faults, std::vector<Change>& changes) const;
+  // Only the oldest fault or, if there is none, the oldest change.
+  void read_one(std::vector<Fault>& faults, std::vector<Change>& changes) const;
 
   // These wake the threads that wait for the pages. They fill nothing while a change is unread, or
   // if the pages or the process have gone, and throw on any other failure.
@@ -111,12 +113,13 @@ class Userfault {
   [[nodiscard]] std::size_t move(Place first, std::size_t pages, Place to) const;
 
   [[nodiscard]] int descriptor() const { return descriptor_.get(); }
+  FileDescriptor take_descriptor() && { return std::move(descriptor_); }
   [[nodiscard]] std::uintptr_t address(Place page) const;
   [[nodiscard]] Place place(std::uintptr_t address) const;
 
  private:
-  // Returns whether there may be more.
-  bool read_some(std::vector<Fault>& faults, std::vector<Change>& changes) const;
+  // Returns whether there were so many.
+  bool read_some(std::size_t count, std::vector<Fault>& faults, std::vector<Change>& changes) const;
 
   FileDescriptor descriptor_;
   std::uintptr_t base_;

@@ -13,6 +13,9 @@ from test_run import FAR_PROGRAM, needs_ptrace, needs_root, read_counts, run_far
 UNSEEN_BESIDE_FORKS = [
     "forks_beside_direct_dropping",
     "forks_of_both_kinds",
+    "forks_beside_replacements",
+    "drop_overtakes_a_fork",
+    "replacement_overtakes_a_fork",
 ]
 SMALL_RUN = [FAIRFETCH, "run", "--local", "2M", "--"]
 # A process may have a seccomp filter with the first, and may not with the second.
@@ -141,6 +144,17 @@ def test_growth_leaves_unused_pages_alone(tmp_path: Path) -> None:
 )
 def test_changes_may_overlap(case: str, tmp_path: Path) -> None:
     expect_the_same(case, "2M", tmp_path)
+
+
+@needs_ptrace
+@pytest.mark.xfail(strict=True, reason="nothing tells the pager that such a fork has begun")
+def test_a_drop_may_overlap_a_direct_fork(tmp_path: Path) -> None:
+    expect_the_same("drop_overtakes_a_direct_fork", "2M", tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="no filter sees it, and Linux doesn't report it")
+def test_a_guard_by_io_uring_is_followed_or_refused(tmp_path: Path) -> None:
+    expect_the_same("guard_by_ring", "4M", tmp_path)
 
 
 @pytest.mark.parametrize("paged_by", ["mapping", "run"])

@@ -11,7 +11,7 @@
 #include <cstring>
 #include <thread>
 
-#include "calls.h"
+#include "refusals.h"
 
 namespace {
 
@@ -45,6 +45,34 @@ void put_in_own_memory(io_uring_params& layout, const std::uint64_t* entries,
   std::memcpy(reinterpret_cast<char*>(&layout.cq_off + 1) - 8, static_cast<const void*>(&rings), 8);
 }
 
+// Its queues of one entry.
+std::pair<std::uint64_t*, std::uint64_t*> map_queues(long ring) {
+  const auto map = [&](off_t part) {
+    return words(::mmap(nullptr, kPage, kReadWrite, MAP_SHARED, int(ring), part), kPage).data();
+  };
+  return {map(IORING_OFF_SQES), map(IORING_OFF_SQ_RING)};
+}
+
+// No seccomp filter sees it. The pages are zeros afterwards, unless it was refused.
+void guard_by_ring() {
+  const Words memory = filled(1);
+  evict_everything();
+  io_uring_params layout{};
+  const long ring = ::syscall(SYS_io_uring_setup, 1, &layout);
+  if (ring < 0 || direct(SYS_madvise, 0, 0, kInstallGuard) != 0) ::_exit(77);
+  const auto [entries, rings] = map_queues(ring);
+  *reinterpret_cast<io_uring_sqe*>(entries) = {
+      .opcode = IORING_OP_MADVISE,
+      .addr = reinterpret_cast<std::uintptr_t>(memory.data()),
+      .len = kBytes,
+      .fadvise_advice = kInstallGuard};
+  reinterpret_cast<std::uint32_t*>(rings)[layout.sq_off.tail / 4] = 1;
+  expect(::syscall(SYS_io_uring_enter, ring, 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0) == 1);
+  const int result = reinterpret_cast<io_uring_cqe*>(&rings[layout.cq_off.cqes / 8])->res;
+  Library::advise(memory, kRemoveGuard);
+  expect(result == 0 ? is_zero(memory) : holds(memory, 1));
+}
+
 // io_uring keeps hold of a registered buffer's frames, and writes to those.
 template <Words (*kMeanwhile)(Words), bool kClosesRing = false, bool kMapsRing = true>
 void registered_buffer() {
@@ -62,16 +90,12 @@ void registered_buffer() {
   if (ring < 0) ::_exit(77);  // This machine forbids it.
   const iovec range{buffer.data(), buffer.size_bytes()};
   expect(::syscall(SYS_io_uring_register, ring, IORING_REGISTER_BUFFERS, &range, 1) == 0);
-  const auto map = [&](off_t part) {
-    return words(::mmap(nullptr, kPage, kReadWrite, MAP_SHARED, int(ring), part), kPage).data();
-  };
-  const auto map_queues = [&] { return std::pair(map(IORING_OFF_SQES), map(IORING_OFF_SQ_RING)); };
   if (kClosesRing) {
-    if (kMapsRing) queues = map_queues();
+    if (kMapsRing) queues = map_queues(ring);
     ring = register_and_close(ring);
   }
   const Words now = kMeanwhile(memory).first(buffer.size());
-  if (!kClosesRing) queues = map_queues();
+  if (!kClosesRing) queues = map_queues(ring);
 
   io_uring_sqe& read = *reinterpret_cast<io_uring_sqe*>(queues.first);
   read.opcode = IORING_OP_READ_FIXED;
@@ -169,6 +193,7 @@ Cases kernel_cases() {
           {"read_only_registered_buffer", registered_buffer<evict_read_only>},
           {"read_only_buffer_of_closed_ring", registered_buffer<evict_read_only, true>},
           {"buffer_of_hidden_ring", registered_buffer<evict_read_only, true, false>},
+          {"guard_by_ring", guard_by_ring},
           {"spliced_pages", spliced_pages<kByName>},
           {"numbered_spliced_pages", spliced_pages<kByNumber>},
           {"robust_mutex", robust_mutex<0>},

@@ -1,4 +1,8 @@
 // Threads that change their own pages while others change theirs, or fork.
+#include <linux/userfaultfd.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+
 #include <atomic>
 #include <barrier>
 #include <csignal>
@@ -64,6 +68,34 @@ void forks_beside_dropping() {
       expect(is_zero(memory.first(dropped).last(std::min(dropped.load(), 64 * kWordsInPage))));
     }));
   }
+}
+
+// The child's memory has been copied, and the fork waits for the program's own userfaultfd. Only
+// then does another thread drop or replace the pages.
+template <bool kReplaces, bool kForksDirectly = false>
+void change_overtakes_a_fork() {
+  const Words memory = filled(1);
+  evict_everything();
+  void* low = Direct::map(reinterpret_cast<void*>(1UL << 32), kPage, kReadWrite, kAnonymous);
+  const auto own = static_cast<int>(::syscall(SYS_userfaultfd, O_NONBLOCK));
+  uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_EVENT_FORK};
+  uffdio_register watch{.range = {reinterpret_cast<std::uintptr_t>(low), kPage},
+                        .mode = UFFDIO_REGISTER_MODE_MISSING};
+  if (::ioctl(own, UFFDIO_API, &api) != 0) ::_exit(77);
+  expect(::ioctl(own, UFFDIO_REGISTER, &watch) == 0);
+  const std::jthread changer([&] {
+    pollfd reported{own, POLLIN};
+    expect(::poll(&reported, 1, -1) == 1);
+    if (kReplaces) Direct::map(memory.data(), kBytes, kReadWrite, kAnonymous | MAP_FIXED);
+    if (!kReplaces) Direct::advise(memory, MADV_DONTNEED);
+    uffd_msg report{};
+    expect(::read(own, &report, sizeof report) == sizeof report);
+    ::close(static_cast<int>(report.arg.fork.ufd));
+  });
+  const long child = kForksDirectly ? direct(SYS_clone, SIGCHLD, 0, 0, 0, 0) : ::fork();
+  if (child == 0) ::_exit(holds(memory, 1) ? 0 : 1);
+  join(static_cast<pid_t>(child));
+  expect(is_zero(memory));
 }
 
 // One thread forks by the C library, and another past it. Where Linux reports no fork, the second's
@@ -152,6 +184,9 @@ Cases overlap_cases() {
           {"forks_beside_numbered_dropping", forks_beside_dropping<Numbered>},
           {"forks_beside_looked_up_dropping", forks_beside_dropping<LookedUp>},
           {"forks_beside_direct_dropping", forks_beside_dropping<Direct>},
+          {"drop_overtakes_a_fork", change_overtakes_a_fork<false>},
+          {"replacement_overtakes_a_fork", change_overtakes_a_fork<true>},
+          {"drop_overtakes_a_direct_fork", change_overtakes_a_fork<false, true>},
           {"forks_of_both_kinds", forks_of_both_kinds<false>},
           {"unreported_forks_of_both_kinds", forks_of_both_kinds<true>},
           {"forks_beside_moves", forks_beside_moves},

@@ -187,6 +187,27 @@ void fork_waits_for_advice() {
   join(in_child([&] { expect(is_zero(memory)); }));
 }
 
+// Each child has the new pages of the calls that had returned, and the old of those yet to begin.
+void forks_beside_replacements() {
+  const Words memory = filled(1);
+  evict_everything();
+  std::atomic<std::size_t> replaced = 0;
+  const std::jthread replacer([&] {
+    for (; replaced < memory.size(); replaced += kWordsInPage, ::usleep(20)) {
+      words(Direct::map(&memory[replaced], kPage, kReadWrite, kAnonymous | MAP_FIXED), kPage)[1] =
+          2;
+    }
+  });
+  for (int i = 0; i < 100 && replaced + 2 * kWordsInPage < memory.size(); ++i) {
+    join(in_child([&] {
+      const std::size_t next = replaced + kWordsInPage;
+      expect(next >= memory.size() || memory[next] == (1ULL << 32 | next));
+      expect(replaced == 0 ||
+             (memory[replaced - 1] == 0 && memory[replaced - kWordsInPage + 1] == 2));
+    }));
+  }
+}
+
 // There are more than the C library has room for. Its list of them is evicted at the last moment,
 // as the child's link to the pager is made.
 void many_fork_handlers() {
@@ -222,6 +243,7 @@ Cases race_cases() {
           {"writes_beside_replacement", writes_beside_replacement},
           {"fork_waits_for_a_drop", fork_waits_for_advice<MADV_DONTNEED>},
           {"fork_waits_for_a_wipe", fork_waits_for_advice<MADV_WIPEONFORK>},
+          {"forks_beside_replacements", forks_beside_replacements},
           {"many_fork_handlers", many_fork_handlers},
           {"locks_at_eviction", locks_at_eviction}};
 }
