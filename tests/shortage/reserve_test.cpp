@@ -43,7 +43,7 @@ TEST_F(ReserveTest, ServesOnWhileItIsShortAndRecoversWithWhatComesBack) {
   EXPECT_TRUE(return_to_reserve(drawn.back()));
   drawn.pop_back();
   EXPECT_FALSE(is_short());
-  EXPECT_FALSE(return_to_reserve(&more));
+  EXPECT_FALSE(return_to_reserve(&drawn));
 }
 
 TEST_F(ReserveTest, IsWholeAgainOnceThereIsMoreThoughNothingComesBack) {
