@@ -35,7 +35,8 @@ What is drawn may live on, such as a store's extents. So a shortage ends when en
 a limit on addresses forbids: it is grown at the start. `parallel_for` threw if a thread could not start: the caller now does the work.
 
 **Tests.** `DaemonMemory.EveryAllocationOfEveryDaemonMayFail` preloads an allocator that fails every call, and takes a cluster through loading, scrapes, a server's loss and fill, a save and a restart.
-`DaemonMemory/AtALimit.*` lower real limits of both kinds, or set them before the start. OLDRESULT They are skipped under a sanitizer, whose own allocator ends the process. `ReserveTest` runs there too.
+`DaemonMemory/AtALimit.*` lower real limits of both kinds, or set them before the start. `Starved.*` use up the heap and the reserve of each kind of daemon.
+On the code before, the first test failed, and so did six of the eight at a limit. The other two are the first fix's test. `DaemonsWithNoDescriptorLeftGoOn` passed there too, and `Starved.*` were not run on it.
+The first preloaded library of `Starved.*` took `ENOMEM` after a successful `malloc` for a draw on the reserve, and so never made an agent short. All of these are skipped under a sanitizer, whose own allocator ends the process. `ReserveTest` runs there too.
 
 **Left.** The kernel ends a daemon when the host or its control group runs out. A step that needs more than the reserve has waits with the daemon's lock held, so that a save then waits for the limit to be raised too.
-No test makes an agent or a controller short.

@@ -16,6 +16,7 @@ namespace ff {
 namespace {
 
 using testing::HasSubstr;
+using testing::Not;
 
 constexpr std::uint64_t kBlocks = 1024;
 // Each extent that is read takes over 1 KB of a server's heap, and none of its capacity.
@@ -147,6 +148,77 @@ TEST_F(DaemonMemory, DaemonsWithNoDescriptorLeftGoOn) {
     expect_whole(sealed);
   }
   expect_saved(2, "sealed");
+}
+
+// A daemon in which something else has used up the heap and a part of the reserve.
+class Starved : public DaemonMemory {
+ protected:
+  Starved() {
+    setenv("LD_PRELOAD", HOG, 1);
+    setenv("HOG_FOLDER", folder.path().c_str(), 1);
+  }
+  ~Starved() override { unsetenv("LD_PRELOAD"); }
+
+  void starve(Role role, std::size_t mebibytes, const std::string& line) {
+    limit(role, 0, RLIMIT_DATA, kBlockBytes);
+    write_private_file(order(role), std::string(mebibytes, '.'));
+    const auto log = cluster->directory() / fmt::format("logs/{}-0.log", role_name(role));
+    ASSERT_TRUE(
+        wait_until(30 * kSecond, [&] { return read_lines(log).find(line) != std::string::npos; }));
+  }
+  void relieve(Role role) {
+    std::filesystem::remove(order(role));
+    limit(role, 0, RLIMIT_DATA, RLIM_INFINITY);
+  }
+  static bool succeeds_soon(const std::function<void()>& call) {
+    return wait_until(30 * kSecond,
+                      [&] { return testing::Value(call, Not(testing::Throws<Error>())); });
+  }
+
+ private:
+  std::filesystem::path order(Role role) {
+    return folder.path() / std::to_string(cluster->pid(role, 0));
+  }
+};
+
+TEST_F(Starved, AnAgentRefusesNewJobsAndKeepsItsOwn) {
+  start(2);
+  const fairfetch::Job job = attach();
+  const auto own = store(job, "own", FF_REGION_PRIVATE);
+  starve(Role::kAgent, 24, "hanging up");
+  EXPECT_THAT([&] { attach(); }, Fails(FF_LIMIT, "memory"));
+  scrape_all();
+  relieve(Role::kAgent);
+  EXPECT_TRUE(succeeds_soon([&] { expect_whole(own); }));
+  EXPECT_NO_THROW(attach());
+}
+
+TEST_F(Starved, AControllerRefusesChangesWhileReadsGoOn) {
+  start(2);
+  const fairfetch::Job job = attach();
+  const auto shared = store(job, "shared", FF_REGION_SHARED);
+  starve(Role::kController, 24, "hanging up");
+  EXPECT_THAT([&] { cluster->call(Role::kController, 0, "/settle", {}); },
+              Fails(FF_UNAVAILABLE, "short of memory"));
+  EXPECT_EQ(ff_delete(job.get(), "shared"), FF_UNAVAILABLE);
+  expect_whole(shared);
+  relieve(Role::kController);
+  EXPECT_TRUE(succeeds_soon([&] { expect_whole(job.open("shared")); }));
+}
+
+TEST_F(Starved, DaemonsWithNoReserveLeftWait) {
+  start(1);
+  {
+    const fairfetch::Job job = attach();
+    const auto shared = store(job, "shared", FF_REGION_SHARED);
+    const std::array roles{Role::kServer, Role::kAgent, Role::kController};
+    for (const Role role : roles) starve(role, 1024, "waiting until there is more");
+    const Stamped same(100);
+    EXPECT_NE(ff_write(shared.get(), 0, &same), FF_OK);
+    for (const Role role : roles) relieve(role);
+    EXPECT_TRUE(succeeds_soon([&] { expect_whole(shared); }));
+  }
+  expect_saved(1, "shared");
 }
 
 class AtALimit : public DaemonMemory, public testing::WithParamInterface<__rlimit_resource> {};
