@@ -1,82 +1,51 @@
-// The loops of sampling and of embedding updates that NumPy has no fast form of. _kernels.py calls
-// them through ctypes, without the GIL. They work on arrays alone, and Python fetches the rows.
+// Loops that NumPy has no fast form of. _kernels.py calls them through ctypes, without the GIL.
+// They work on arrays alone, and Python fetches the rows.
 #include <fairfetch/fairfetch.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <numeric>
 #include <span>
 
-#include "base/random.h"
+#include "base/types.h"
 
 namespace {
 
 using Id = std::int64_t;
 
-// A vertex's edges, as two neighbouring entries of a CSR graph's indptr.
-struct Edges {
-  [[nodiscard]] Id count() const { return end - begin; }
-
-  Id begin;
-  Id end;
-};
-
-// Floyd's algorithm, which costs nothing for the edges that it leaves. It keeps them sorted.
-void choose_few(Edges edges, std::span<Id> chosen, ff::Random& random) {
-  Id highest = edges.end - std::ssize(chosen);
-  for (auto end = chosen.begin(); end != chosen.end(); ++end, ++highest) {
-    const auto drawn = static_cast<Id>(random.between(edges.begin, highest));
-    if (std::find(chosen.begin(), end, drawn) != end) {
-      *end = highest;
-      continue;
-    }
-    auto place = end;
-    for (; place != chosen.begin() && place[-1] > drawn; --place) *place = place[-1];
-    *place = drawn;
+// A stable radix sort by each record's first word, which skips the bits that all of those share.
+template <std::size_t kWords>
+void sort_by_first_word(void* data, void* spare, std::size_t count) {
+  constexpr int kDigitBits = 11;
+  constexpr std::uint64_t kDigits = 1 << kDigitBits;
+  using Record = std::array<std::uint64_t, kWords>;
+  std::span from(static_cast<Record*>(data), count);
+  std::span to(static_cast<Record*>(spare), count);
+  std::uint64_t varying = 0;
+  for (const Record& record : from) varying |= record[0] ^ from[0][0];
+  while (varying != 0) {
+    const int shift = std::countr_zero(varying);
+    varying &= ~((kDigits - 1) << shift);
+    std::array<std::size_t, kDigits> places{};
+    for (const Record& record : from) ++places[(record[0] >> shift) % kDigits];
+    std::exclusive_scan(places.begin(), places.end(), places.begin(), std::size_t{0});
+    for (const Record& record : from) to[places[(record[0] >> shift) % kDigits]++] = record;
+    std::swap(from, to);
   }
-}
-
-// Knuth's selection sampling, which takes a step for each edge.
-void choose_many(Edges edges, std::span<Id> chosen, ff::Random& random) {
-  for (Id edge = edges.begin; !chosen.empty(); ++edge) {
-    if (random.below(edges.end - edge) >= chosen.size()) continue;
-    chosen.front() = edge;
-    chosen = chosen.subspan(1);
-  }
-}
-
-void choose(Edges edges, bool replace, std::span<Id> chosen, ff::Random& random) {
-  constexpr Id kMovesPerDraw = 8;
-  const Id count = std::ssize(chosen);
-  if (replace) {
-    for (Id& edge : chosen) edge = static_cast<Id>(random.between(edges.begin, edges.end - 1));
-  } else if (count == edges.count()) {
-    std::iota(chosen.begin(), chosen.end(), edges.begin);
-  } else if (count / kMovesPerDraw < edges.count() / count) {
-    choose_few(edges, chosen, random);
-  } else {
-    choose_many(edges, chosen, random);
-  }
+  if (from.data() != data) std::ranges::copy(from, to.begin());
 }
 
 }  // namespace
 
 extern "C" {
 
-// Draws counts[i] of each vertex's edges, uniformly, into `chosen` back to back. The vertex has
-// that many or, with `replace`, any.
-FF_API void choose_edges(const Edges* edges, const Id* counts, std::size_t vertices, bool replace,
-                         std::uint64_t seed, Id* chosen) {
-  ff::Random random(seed);
-  for (std::size_t i = 0; i < vertices; chosen += counts[i++]) {
-    if (counts[i] > 0) choose(edges[i], replace, {chosen, chosen + counts[i]}, random);
-  }
-}
-
 // `distinct` starts with `known` ids, and has room for `count` more. Appends those of `ids` that it
 // lacks, gives each one's first place in it, and returns its new length. `cells` is zeroed, and is
 // a power of two that exceeds known + count.
 FF_API std::size_t number_ids(const Id* ids, std::size_t count, Id* distinct, std::size_t known,
                               Id* places, std::uint32_t* cells, std::size_t cell_count) {
+  constexpr std::size_t kLookAhead = 16;
   const auto cell_of = [&](Id id) -> std::uint32_t& {
     std::size_t at = ff::mix(id) & (cell_count - 1);
     while (cells[at] != 0 && distinct[cells[at] - 1] != id) at = (at + 1) & (cell_count - 1);
@@ -84,6 +53,8 @@ FF_API std::size_t number_ids(const Id* ids, std::size_t count, Id* distinct, st
   };
   for (std::size_t i = known; i > 0; --i) cell_of(distinct[i - 1]) = i;
   for (std::size_t i = 0; i < count; ++i) {
+    __builtin_prefetch(
+        &cells[ff::mix(ids[std::min(i + kLookAhead, count - 1)]) & (cell_count - 1)]);
     std::uint32_t& cell = cell_of(ids[i]);
     if (cell == 0) {
       distinct[known] = ids[i];
@@ -92,6 +63,11 @@ FF_API std::size_t number_ids(const Id* ids, std::size_t count, Id* distinct, st
     places[i] = cell - 1;
   }
   return known;
+}
+
+// Sorts records of one or two 64-bit words by the first. `spare` is as large as `records`.
+FF_API void sort_records(void* records, void* spare, std::size_t count, std::size_t words) {
+  (words == 1 ? sort_by_first_word<1> : sort_by_first_word<2>)(records, spare, count);
 }
 
 }  // extern "C"

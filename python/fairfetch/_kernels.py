@@ -18,9 +18,10 @@ _MOST_IDS = 1 << 30
 _LEAST_CHUNK_BYTES = 16  # In a Parquet footer.
 _NO_IDS: Ids = np.empty(0, np.int64)
 
-_lib = ctypes.CDLL(str(PREFIX / "lib/fairfetch/_kernels.so"))
-_lib.choose_edges.restype = None
-_lib.choose_edges.argtypes = [c_void_p, c_void_p, c_size_t, c_bool, c_uint64, c_void_p]
+LIBRARY = str(PREFIX / "lib/fairfetch/_kernels.so")
+_lib = ctypes.CDLL(LIBRARY)
+_lib.sort_records.restype = None
+_lib.sort_records.argtypes = [c_void_p, c_void_p, c_size_t, c_size_t]
 _lib.number_ids.restype = c_size_t
 _lib.number_ids.argtypes = [c_void_p, c_size_t, c_void_p, c_size_t, c_void_p, c_void_p, c_size_t]
 _lib.parquet_chunks.restype = c_size_t
@@ -39,15 +40,6 @@ def checked_ids(ids: ArrayLike, end: int, what: str) -> Ids:
     return array
 
 
-def choose_edges(bounds: Ids, counts: Ids, replace: bool, seed: int) -> Ids:
-    """counts[i] numbers from bounds[i, 0] up to bounds[i, 1], for each i. Both are contiguous."""
-    chosen = np.empty(counts.sum(), np.int64)
-    _lib.choose_edges(
-        bounds.ctypes.data, counts.ctypes.data, counts.size, replace, seed, chosen.ctypes.data
-    )
-    return chosen
-
-
 def number_ids(ids: Ids, known: Ids = _NO_IDS) -> tuple[Ids, Ids]:
     """`known` and then the other distinct ids as they come, and each id's first place in those."""
     most = known.size + ids.size
@@ -61,6 +53,12 @@ def number_ids(ids: Ids, known: Ids = _NO_IDS) -> tuple[Ids, Ids]:
         cells.ctypes.data, cells.size,
     )
     return distinct[:count], places
+
+
+def sort_records(records: NDArray[np.uint64]) -> None:
+    """Sorts contiguous rows of one or two words by the first, and keeps the order of equal ones."""
+    spare = np.empty_like(records)
+    _lib.sort_records(records.ctypes.data, spare.ctypes.data, *records.shape)
 
 
 def parquet_chunks(footer: bytes) -> tuple[Ids, int]:

@@ -30,6 +30,7 @@ if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(listing test_listing.py)
   python_test(file test_file.py)
   python_test(graph test_graph.py)
+  python_test(graph_build test_graph_build.py)
   python_test(lookahead test_lookahead.py)
   python_test(lifetimes test_lifetimes.py)
   python_test(store test_store.py)

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import tempfile
@@ -54,3 +55,8 @@ def kill_all(role: str) -> None:
     for process in json.loads(output(FAIRFETCH, "status", "--json"))["processes"]:
         if process["role"] == role:
             os.kill(process["pid"], signal.SIGKILL)
+
+
+def python_blocks(page: str) -> list[str]:
+    """The code in a page of docs/."""
+    return re.findall(r"(?s)```python\n(.*?)```", (SOURCE / "docs" / page).read_text())

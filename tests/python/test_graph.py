@@ -1,9 +1,17 @@
-"""Samples and walks follow the graph's edges, evenly, and the same wherever the graph lies."""
+"""Samples and walks have their exact distributions, and are the same wherever the graph lies."""
 
+import collections
+import itertools
+import os
+import pickle
+import signal
+import sys
+import threading
 from typing import Any, Iterator
 
 import numpy as np
 import pytest
+from harness import output
 from scipy import sparse, stats
 
 import fairfetch
@@ -12,7 +20,37 @@ RANDOM = np.random.default_rng(1)
 DEGREES = np.minimum(RANDOM.pareto(1, 20_000) * 3, 3000).astype(int)  # A quarter have no edge.
 INDPTR = np.concatenate([[0], np.cumsum(DEGREES)])
 INDICES = RANDOM.integers(len(DEGREES), size=INDPTR[-1])
+WEIGHTS = RANDOM.integers(0, 4, len(INDICES)) ** 3
 LOCAL = fairfetch.Graph(INDPTR, INDICES)
+
+
+@pytest.fixture
+def job():
+    with fairfetch.Job(local_bytes=256 << 10) as job:
+        yield job
+
+
+def from_lists(lists, weights=None, **keywords):
+    indptr = np.cumsum([0, *map(len, lists)])
+    joined = None if weights is None else np.concatenate(weights)
+    return fairfetch.Graph(indptr, np.concatenate(lists).astype(int), joined, **keywords)
+
+
+def star(weights):
+    """Vertex 1 has these weights, from edge 5 on, so that it shares a group with vertex 0."""
+    return from_lists([[0] * 5, np.zeros(len(weights))], [[1e30] * 5, weights])
+
+
+def assert_distribution(outcomes, chances):
+    """Outcomes that are due fewer than 10 times are judged together."""
+    counts, total = collections.Counter(outcomes), sum(chances.values())
+    assert all(chances.get(outcome, 0) > 0 for outcome in counts)
+    due = np.array([chance / total * len(outcomes) for chance in chances.values()])
+    seen = np.array([counts[outcome] for outcome in chances])
+    rare = due < 10
+    assert stats.poisson.sf(seen[rare].sum() - 1, due[rare].sum() + 1e-12) > 1e-4
+    spread = np.sum((seen[~rare] - due[~rare]) ** 2 / due[~rare])
+    assert stats.chi2.sf(spread, max(np.sum(~rare) - 1, 1)) > 1e-4
 
 
 @pytest.fixture(scope="module", params=["<i4", "<u8", ">u4"])
@@ -92,7 +130,226 @@ def test_bad_graphs_and_arguments() -> None:
         (lambda: LOCAL.sample([[1]], [1]), ValueError, "one axis"),
         (lambda: LOCAL.sample([1], [-2]), ValueError, "fanout"),
         (lambda: LOCAL.walk([1], -1), ValueError, "steps"),
+        (lambda: graph([0, -1, 1], [0]).neighbors([1]), IndexError, "indptr's entry -1"),
+        (lambda: graph([0, 1], [1]).neighbors([0]), IndexError, "indices' entry 1"),
+        (lambda: graph([0, 2], [1, 0]).walk([0], 2, q=2), IndexError, "indices' entry 1"),
+        (lambda: LOCAL.neighbors([len(DEGREES)]), IndexError, "vertex 20000"),
+        (lambda: LOCAL.walk([1], 1, p=0), ValueError, "p must be from"),
+        (lambda: LOCAL.walk([1], 1, q=np.nan), ValueError, "q must be from"),
+        (lambda: LOCAL.walk([1], 1, q="2"), TypeError, "q must be a number"),
+        (lambda: fairfetch.Graph([0], []), TypeError, "table or an ndarray, not a list"),
+        (lambda: fairfetch.Graph(INDPTR, INDICES, threads=0), ValueError, "threads"),
+        (lambda: fairfetch.Graph(INDPTR, INDICES, WEIGHTS[1:]), ValueError, "weights for"),
+        (lambda: fairfetch.Graph(INDPTR, INDICES, WEIGHTS * 1j), TypeError, "real numbers"),
+        (lambda: star([1, -1]), ValueError, "edge 6, of vertex 1, has the weight -1"),
+        (lambda: star([np.nan]), ValueError, "edge 5, of vertex 1, has the weight nan"),
+        (lambda: star([1e308, 1e308]), ValueError, "edge 6, .* finite sum"),
+        (lambda: fairfetch.Graph(np.array([0, 2, 1, 2]), *np.zeros((2, 2), int)), ValueError, "falls"),
     ]
     for refused, error, message in cases:
         with pytest.raises(error, match=message):
             refused()
+
+
+SKEWED = np.random.default_rng(2).pareto(0.7, 300) * (np.arange(300) // 40 % 3 > 0)
+
+
+@pytest.mark.parametrize("weights", [[3, 0, 1, 2], SKEWED, [1e-300] * 40 + [0] * 70])
+def test_single_draws_follow_the_weights(weights):
+    graph, chances = star(weights), dict(enumerate(weights, 5))
+    for fanout, replace in (1, False), (3, True):
+        edges = graph.sample(np.ones(40_000, int), [fanout], replace=replace, rng=1).edges
+        assert len(edges) == 40_000 * fanout
+        assert_distribution(edges.tolist(), chances)
+
+
+@pytest.mark.parametrize("spacing", [1, 50])  # All weights are read, or only a few groups.
+@pytest.mark.parametrize(
+    "weights", [[1, 2, 3, 4, 5, 9, 1, 1], [1e6, 1, 2, 3, 1e3, 4], [1, 1e40, 2, 3, 4]]
+)
+def test_draws_without_replacement_are_successive(weights, spacing):
+    spaced = np.zeros(len(weights) * spacing)
+    spaced[::spacing] = weights
+    chances = collections.defaultdict(float)
+    for order in itertools.permutations(range(len(weights)), 3):
+        left = [sum(w for i, w in enumerate(weights) if i not in order[:n]) for n in range(3)]
+        chances[tuple(sorted(order))] += np.prod([weights[i] for i in order] / np.array(left, float))
+    edges = star(spaced).sample(np.ones(30_000, int), [3], rng=1).edges
+    assert_distribution(list(map(tuple, (edges.reshape(-1, 3) - 5) // spacing)), chances)
+
+
+@pytest.mark.parametrize("length", [4, 400])
+def test_edges_without_weight_are_never_drawn(length):
+    some = np.zeros(length)
+    some[[1, -2]] = 1
+    graph = from_lists([[1] * length, [2] * length, [0] * length], [some, some * 0, some])
+    sample = graph.sample([0, 1, 2], [3], rng=1)
+    assert sample.edges.tolist() == [1, length - 2, 2 * length + 1, 3 * length - 2]
+    assert sample.origins.tolist() == [0, 0, 2, 2] and sample.neighbors.tolist() == [1, 1, 0, 0]
+    assert graph.sample([1, 0], [3], replace=True, rng=1).origins.tolist() == [1, 1, 1]
+    assert graph.sample([1], [-1]).edge_counts == [length]
+    for p in 1, 2:
+        assert graph.walk([2], 4, p, p).tolist() == [[2, 0, 1, 1, 1]]
+
+
+@pytest.mark.parametrize("is_weighted", [False, True])
+@pytest.mark.parametrize("is_sorted", [False, True])
+@pytest.mark.parametrize(
+    "p, q", [(1, 1), (0.25, 4), (2, 0.5), (3, 1), (1, 3), (0.01, 0.5), (1e4, 1e3), (1e-9, 1e-8)]
+)
+def test_walks_have_node2vecs_distribution(p, q, is_sorted, is_weighted):
+    """The graph is directed, and has loops, repeated edges, a dead end and a long list."""
+    random = np.random.default_rng(3)
+    lists = [random.integers(8, size=degree) for degree in (6, 3, 90, 1, 4, 0, 2, 5)]
+    lists = [np.sort(each) for each in lists] if is_sorted else lists
+    weights = [random.integers(1, 9, len(each)) if is_weighted else each * 0 + 1 for each in lists]
+    weights[2][::3] *= not is_weighted
+
+    def step(before, here):
+        chances = collections.defaultdict(float)
+        for to, weight in zip(lists[here], weights[here]):
+            is_plain = before is None or (to != before and to in lists[before])
+            chances[to] += weight / (1 if is_plain else p if to == before else q)
+        return {to: chance / sum(chances.values()) for to, chance in chances.items()} or {here: 1}
+
+    paths = {(None, 0): 1}
+    for _ in range(4):
+        paths = {(*path, to): chance * more for path, chance in paths.items()
+                 for to, more in step(*path[-2:]).items()}
+    graph = from_lists(lists, weights if is_weighted else None)
+    walks = graph.walk(np.zeros(60_000, int), 4, p, q, 1)
+    assert_distribution([(None, *walk) for walk in walks.tolist()], paths)
+
+
+def results(graph):
+    starts = [*range(700), *[DEGREES.argmax()] * 30]
+    return [
+        *graph.sample(starts, [10, 3], rng=1)[:4],
+        *graph.sample(starts, [4, 2], replace=True, rng=2)[:4],
+        graph.walk(starts, 5, rng=3),
+        graph.walk(starts, 5, 0.25, 4, rng=4),
+        *graph.neighbors(starts),
+    ]
+
+
+def assert_same(found, wanted):
+    assert len(found) == len(wanted) and all(map(np.array_equal, found, wanted))
+
+
+class Indexed:
+    """Neither a table nor an ndarray."""
+
+    def __init__(self, array):
+        self.array, self.shape, self.dtype = array, array.shape, array.dtype
+
+    def __getitem__(self, ids):
+        return self.array[ids]
+
+
+@pytest.mark.parametrize(
+    "places, dtypes, threads",
+    [
+        ("local local local", "<i8 <i8 <f8", 5),
+        ("far far far", "<i8 <i4 <f4", 1),
+        ("far far far", ">u8 <u2 <f2", 3),
+        ("local far local", "<u4 >i2 >f8", 2),
+        ("far local writable", "<i4 <u8 i1", 1),
+        ("reversed reversed reversed", "<i8 <i4 >f4", 2),
+        ("indexed indexed indexed", "<i8 <i4 <f4", 2),
+    ],
+)
+def test_a_seed_fixes_the_result(job, places, dtypes, threads):
+    put = {
+        "local": lambda name, array: array,
+        "far": lambda name, array: job.store(name, array, replace=True),
+        "writable": lambda name, array: job.store(name, array, replace=True, writable=True),
+        "reversed": lambda name, array: array[::-1].copy()[::-1],
+        "indexed": lambda name, array: Indexed(array),
+    }
+    given = zip(places.split(), "abc", (INDPTR, INDICES, WEIGHTS), dtypes.split())
+    arrays = [put[place](name, array.astype(dtype)) for place, name, array, dtype in given]
+    wanted = results(fairfetch.Graph(INDPTR, INDICES, WEIGHTS))
+    assert_same(results(fairfetch.Graph(*arrays, threads=threads)), wanted)
+    assert_same(results(fairfetch.Graph(*arrays[:2], threads=threads)), results(LOCAL))
+
+
+def test_neighbors(far):
+    matrix = sparse.csr_matrix((np.ones(len(INDICES)), INDICES, INDPTR), (len(DEGREES),) * 2)
+    for vertices in np.arange(len(DEGREES)), RANDOM.integers(len(DEGREES), size=900), [19_999] * 3:
+        assert_same(far.neighbors(vertices), (matrix[vertices].indices, matrix[vertices].indptr))
+    assert_same(far.neighbors([]), ([], [0]))
+
+
+def test_bare_tables_shorter_than_a_line(job):
+    for name, values in ("bare-indptr", [0, 1, 3]), ("bare-indices", [1, 0, 1]):
+        job.create(name, 3).scatter(0, bytes(values))
+    graph = fairfetch.Graph(job.table("bare-indptr", "u1"), job.table("bare-indices", "u1"))
+    assert_same(graph.neighbors([1, 0]), ([0, 1, 1], [0, 2, 3]))
+
+
+def test_a_hub_is_not_read_whole(job):
+    """One edge has nearly all of its weight, which defeats drawing until an edge is new."""
+    leaves = 1 << 20
+    indptr = np.append(0, np.arange(leaves, 2 * leaves + 1))
+    indices = np.append(np.arange(1, leaves + 1), np.zeros(leaves)).astype(np.int32)
+    weights = np.ones(2 * leaves, np.float32)
+    weights[777] = 1e10
+    tables = [job.store(f"hub-{i}", array) for i, array in enumerate((indptr, indices, weights))]
+    graph = fairfetch.Graph(*tables)
+    graph.walk([0], 1, q=2)
+    before = job.stats().fetched_blocks
+    assert graph.sample([0] * 20, [10], rng=1).edge_counts == [200]
+    assert graph.walk(np.arange(20), 10, 2, 0.5, rng=1)[1:, 1::2].max() == 0
+    assert job.stats().fetched_blocks - before < leaves * 4 // fairfetch.BLOCK_SIZE // 4
+    assert_same(graph.neighbors([5, 0]), (np.arange(leaves + 1), [0, 1, leaves + 1]))
+
+
+def test_a_graph_works_after_pickle_and_fork(far):
+    wanted = results(far)
+    assert_same(results(pickle.loads(pickle.dumps(far))), wanted)
+    if (child := os.fork()) == 0:
+        try:
+            far.threads = 2
+            assert_same(results(far), wanted)
+            os._exit(0)
+        finally:
+            os._exit(1)
+    assert os.waitpid(child, 0)[1] == 0
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+def test_a_tables_errors_reach_the_caller(job, threads):
+    indices = job.store("doomed", INDICES)
+    graph = fairfetch.Graph(INDPTR, indices, threads=threads)
+    job.delete("doomed")
+    with pytest.raises(fairfetch.Error, match="doomed") as raised:
+        graph.walk(np.arange(5000), 3)
+    assert raised.value.status == fairfetch.Status.NOT_FOUND
+    indices.region.close()
+    with pytest.raises(ValueError, match="closed"):
+        graph.neighbors([0])
+    graph.indices = Indexed(INDICES)
+    graph.indices.array = {}
+    with pytest.raises(TypeError, match="unhashable"):
+        graph.walk(np.arange(5000), 3)
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+def test_ctrl_c_ends_a_long_call(threads):
+    """Every step goes through a whole list, so it would take hours. The timer needs the GIL."""
+    graph = from_lists([np.zeros(100_000)], threads=threads)
+    threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
+    with pytest.raises(KeyboardInterrupt):
+        graph.walk(np.zeros(1000, int), 10_000, p=1e20)
+
+
+def test_python_may_end_during_a_call():
+    program = """if True:
+        import threading, time, numpy as np, fairfetch
+        graph = fairfetch.Graph(np.array([0, 1]), np.array([0]), threads=2)
+        def walk():
+            while True: graph.walk([0] * 1000, 10)
+        for _ in range(2): threading.Thread(target=walk, daemon=True).start()
+        time.sleep(0.1)
+        print("done")"""
+    assert output(sys.executable, "-c", program) == "done\n"

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import torch
 import torch_geometric
-from harness import SOURCE, output
+from harness import SOURCE, output, python_blocks
 
 import fairfetch
 from fairfetch.pyg import FeatureStore, NeighborLoader, NeighborSampler
@@ -239,3 +239,8 @@ def test_a_loader_may_reuse_a_graph() -> None:
         ahead = fairfetch.Lookahead(batches(), {table: 0}, copy=True)
         found = [(int(one.x), int(two["user"].x), two["user"].num_nodes) for _, one, two in ahead]
     assert found == [(step, step, 1) for step in range(6)]
+
+
+def test_the_guides_code(tmp_path: Any) -> None:
+    program = "".join(python_blocks("graphs.md")) + "print(batch.batch_size, *scores.shape[1:])"
+    assert output(sys.executable, "-c", program, cwd=tmp_path).endswith("\n488 2\n")

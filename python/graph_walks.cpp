@@ -1,0 +1,283 @@
+// Random walks: uniform, weighted and node2vec's.
+//
+// A thread moves thousands of walkers together, so each read is a batch. A step is a series of
+// trials. Each proposes an edge by weight and accepts it by node2vec's bias, as in KnightKing (SOSP
+// 2019), so its cost doesn't grow with the degree. A walker that has failed as many times as it has
+// edges goes through them all instead, which bounds the cost of an extreme p or q. Both ways are
+// exact. A trial's dice depend only on its walker, step and number, and the first success counts,
+// so it makes no difference how many trials a round holds.
+#include <utility>
+
+#include "csr.h"
+
+namespace {
+
+// Enough to hide the wait for memory, and few enough to stay in the core's cache.
+constexpr Id kLocalWalkers = 1024;
+// Enough to hide a round trip.
+constexpr Id kFarWalkers = 16384;
+constexpr Id kLeastWalkersPerThread = 64;
+constexpr Id kMostTrialsPerRound = 1 << 16;
+constexpr Id kLeastProposals = 8;
+
+struct Walks {
+  const Id* starts;
+  Id count;
+  Id steps;
+  double p;
+  double q;
+  std::uint64_t seed;
+  Id* rows;
+};
+
+struct Walker {
+  // Before it goes through its edges one by one.
+  [[nodiscard]] Id proposals() const { return std::max(kLeastProposals, edges.count()); }
+
+  std::uint64_t seed;
+  Id* place;  // Of its vertex, in its row.
+  Id steps_left;
+  Id vertex;
+  Id previous = -1;
+  Range edges{};
+  Range previous_edges{};
+  Id trials = 0;  // In this step.
+  // Of the edges that it has gone through: their weight, and where a draw among them leads.
+  double weight_seen = 0;
+  Id favourite = -1;
+};
+
+struct Trial {
+  Id walker;
+  Id number;
+  double luck;        // From 0 to 1, and lower is better.
+  double weight = 1;  // Only of an edge that is gone through.
+  double bias = 1;
+};
+
+class Crowd {
+ public:
+  Crowd(const Graph& graph, LongCall& call, const Walks& walks)
+      : csr_(graph, call), walks_(walks), is_biased_(walks.p != 1 || walks.q != 1) {
+    const double most = std::max({1 / walks.p, 1.0, 1 / walks.q});
+    back_ = 1 / walks.p / most;
+    near_ = 1 / most;
+    away_ = 1 / walks.q / most;
+  }
+
+  // Takes walkers from `next` as its own finish, until there are none.
+  void run(std::atomic<Id>& next, Id share) {
+    const Id room = std::min(share, csr_.is_local() ? kLocalWalkers : kFarWalkers);
+    for (;;) {
+      const Id wanted = room - std::ssize(walkers_);
+      const Id first = wanted > 0 ? next.fetch_add(wanted) : 0;
+      for (Id i = first; i < std::min(first + wanted, walks_.count); ++i) admit(i);
+      if (walkers_.empty()) return;
+      find_edges();
+      is_biased_ ? try_steps() : take_steps();
+      std::erase_if(walkers_, [](const Walker& walker) { return walker.steps_left == 0; });
+    }
+  }
+
+ private:
+  void admit(Id i) {
+    Id* row = walks_.rows + i * (1 + walks_.steps);
+    *row = walks_.starts[i];
+    walkers_.push_back({Dice(walks_.seed, i).next(), row, walks_.steps, *row});
+  }
+
+  static void move(Walker& walker, Id target) {
+    walker.previous = std::exchange(walker.vertex, target);
+    walker.previous_edges = walker.edges;
+    walker.trials = 0;
+    walker.weight_seen = 0;
+    *++walker.place = target;
+    --walker.steps_left;
+  }
+
+  static void stay(Walker& walker) {
+    std::fill_n(walker.place + 1, std::exchange(walker.steps_left, 0), walker.vertex);
+  }
+
+  static Dice dice_of(const Walker& walker, Id trial) {
+    return {walker.seed + ff::mix(walker.steps_left), static_cast<std::uint64_t>(trial)};
+  }
+
+  // Of those that have just arrived.
+  void find_edges() {
+    ids_.clear();
+    for (const Walker& walker : walkers_) {
+      if (walker.trials == 0) ids_.push_back(walker.vertex);
+    }
+    edges_.resize(ids_.size());
+    csr_.find_edges(ids_, edges_.data());
+    for (auto found = edges_.begin(); Walker & walker : walkers_) {
+      if (walker.trials == 0) walker.edges = *found++;
+    }
+    edges_.clear();
+    draws_.clear();
+    drawn_for_.clear();
+  }
+
+  // Adds one edge to `edges_`, or an empty range at a dead end. `follow` completes it.
+  void propose(Range among, Dice& dice) {
+    if (among.count() == 0) return edges_.push_back(among);
+    if (!csr_.is_weighted()) {
+      const Id edge = among.begin + dice.below(among.count());
+      return edges_.push_back({edge, edge + 1});
+    }
+    drawn_for_.push_back(edges_.size());
+    draws_.push_back({among, dice.unit()});
+    edges_.push_back({});
+  }
+
+  // Puts the target of each of `edges_` that isn't empty in `ids_`.
+  void follow() {
+    if (!draws_.empty()) csr_.draw_by_weight(draws_);
+    for (std::size_t i = 0; i < draws_.size(); ++i) {
+      const Id edge = draws_[i].edge;
+      if (edge != kNoEdge) edges_[drawn_for_[i]] = {edge, edge + 1};
+    }
+    ids_.resize(edges_.size());
+    csr_.follow(edges_, ids_.data());
+  }
+
+  // With no bias, the first trial always succeeds.
+  void take_steps() {
+    for (const Walker& walker : walkers_) {
+      Dice dice = dice_of(walker, 0);
+      propose(walker.edges, dice);
+    }
+    follow();
+    auto target = ids_.begin();
+    for (std::size_t i = 0; i < walkers_.size(); ++i) {
+      edges_[i].count() == 0 ? stay(walkers_[i]) : move(walkers_[i], *target++);
+    }
+  }
+
+  void try_steps() {
+    plan_trials();
+    follow();
+    weigh_trials();
+    find_biases();
+    auto target = ids_.begin();
+    for (std::size_t i = 0; i < trials_.size(); ++i) {
+      Walker& walker = walkers_[trials_[i].walker];
+      if (edges_[i].count() == 0) {
+        stay(walker);
+      } else if (const Id to = *target++; walker.trials > 0) {  // Or else it has moved.
+        judge(walker, trials_[i], to);
+      }
+    }
+  }
+
+  // The more a walker has failed, the more it tries at once, so that few rounds are needed.
+  void plan_trials() {
+    trials_.clear();
+    const Id most = kMostTrialsPerRound / std::ssize(walkers_);
+    for (Id i = 0; i < std::ssize(walkers_); ++i) {
+      Walker& walker = walkers_[i];
+      const Id proposals = walker.proposals();
+      const Id end = std::min(walker.trials + std::min(1 + walker.trials / 2, most),
+                              proposals + walker.edges.count());
+      for (; walker.trials < end; ++walker.trials) {
+        Dice dice = dice_of(walker, walker.trials);
+        if (walker.trials < proposals) {
+          propose(walker.edges, dice);
+        } else {
+          const Id edge = walker.edges.begin + walker.trials - proposals;
+          edges_.push_back({edge, edge + 1});
+        }
+        trials_.push_back({i, walker.trials, dice.unit()});
+      }
+    }
+  }
+
+  [[nodiscard]] bool is_proposal(const Trial& trial) const {
+    return trial.number < walkers_[trial.walker].proposals();
+  }
+
+  void weigh_trials() {
+    if (!csr_.is_weighted()) return;
+    weighed_.clear();
+    asked_.clear();
+    for (std::size_t i = 0; i < trials_.size(); ++i) {
+      if (is_proposal(trials_[i])) continue;
+      weighed_.push_back(edges_[i]);
+      asked_.push_back(&trials_[i]);
+    }
+    csr_.weights.read<double>(weighed_,
+                              [&](std::size_t i, Id /*edge*/, std::span<const double> weight) {
+                                asked_[i]->weight = weight[0];
+                              });
+  }
+
+  // A proposal whose luck is below or above both `near_` and `away_` needs no search.
+  void find_biases() {
+    searches_.clear();
+    asked_.clear();
+    auto target = ids_.begin();
+    for (std::size_t i = 0; i < trials_.size(); ++i) {
+      if (edges_[i].count() == 0) continue;
+      Trial& trial = trials_[i];
+      const Walker& walker = walkers_[trial.walker];
+      const Id to = *target++;
+      if (walker.previous < 0 || walker.edges.count() == 1) continue;
+      trial.bias = to == walker.previous ? back_ : away_;
+      const bool is_open =
+          is_proposal(trial) ? (trial.luck < near_) != (trial.luck < away_) : near_ != away_;
+      if (to == walker.previous || !is_open) continue;
+      searches_.push_back(csr_.search_for(to, walker.previous_edges));
+      asked_.push_back(&trial);
+    }
+    csr_.look_up(searches_);
+    for (std::size_t i = 0; i < searches_.size(); ++i) {
+      if (Csr::has_found(searches_[i])) asked_[i]->bias = near_;
+    }
+  }
+
+  static void judge(Walker& walker, const Trial& trial, Id target) {
+    const Id seen = trial.number + 1 - walker.proposals();
+    if (seen <= 0) {
+      if (trial.luck < trial.bias) move(walker, target);
+      return;
+    }
+    const double weight = trial.weight * trial.bias;
+    walker.weight_seen += weight;
+    if (weight > 0 && trial.luck * walker.weight_seen <= weight) walker.favourite = target;
+    if (seen < walker.edges.count()) return;
+    walker.weight_seen > 0 ? move(walker, walker.favourite) : stay(walker);
+  }
+
+  Csr csr_;
+  const Walks walks_;
+  const bool is_biased_;
+  // The chances of accepting a step to the previous vertex, to a neighbour of it, and elsewhere.
+  double back_;
+  double near_;
+  double away_;
+  std::vector<Walker> walkers_;
+  // The rest last for one round.
+  std::vector<Trial> trials_;
+  std::vector<Range> edges_;
+  std::vector<Id> ids_;
+  std::vector<Draw> draws_;
+  std::vector<std::size_t> drawn_for_;
+  std::vector<Range> weighed_;
+  std::vector<Search> searches_;
+  std::vector<Trial*> asked_;
+};
+
+}  // namespace
+
+// There is at least one step.
+extern "C" FF_API void graph_walk(const Graph* graph, const Id* starts, Id count, Id steps,
+                                  double p, double q, std::uint64_t seed, Id* rows) {
+  const Walks walks{starts, count, steps, p, q, seed, rows};
+  LongCall::run(graph->options, [&](LongCall& call) {
+    const Id share = std::max(count / call.threads() + 1, kLeastWalkersPerThread);
+    std::atomic<Id> next = 0;
+    call.on_threads((count + share - 1) / share,
+                    [&] { Crowd(*graph, call, walks).run(next, share); });
+  });
+}
