@@ -26,6 +26,7 @@ to be someone else's. It searched `/proc` for signs of a device's hold. The page
 | Stop turning `O_DIRECT` into ordinary I/O | Planned, and not done. `UFFDIO_MOVE` refuses only pinned pages, and the NFS client's source takes them by `iov_iter_get_pages_alloc2`, which doesn't pin. It was read, not run. |
 
 The filter allows every call of the i386 and aarch32 ABIs, whose addresses can't reach a zone, and treats x32 calls and tagged addresses as plain ones. The test makes an x32 call and a tagged one.
+My first assembly read its arguments from an array. ThreadSanitizer put a call before each load, which changed the registers, and `forked_children` failed there.
 For aarch64 the file was only compiled, and its assembly read.
 
 ## Cost

@@ -26,17 +26,18 @@ constexpr std::uint64_t kOwnMark = kMappingsMark;
 #endif
 
 // The mark's register is cleared at once, or a later call with fewer arguments would have it too.
+// The words are plain values: a sanitizer calls a function for each load, which changes registers.
 #if defined(__x86_64__)
 constexpr std::uint32_t kArchitecture = AUDIT_ARCH_X86_64;
 constexpr std::uint32_t kCallBits = ~0x4000'0000U;  // An x32 call takes the same addresses.
 
-long enter_kernel(long call, const std::array<long, 5>& words, std::uint64_t mark) {
-  register long fourth asm("r10") = words[3];
-  register long fifth asm("r8") = words[4];
+long enter_kernel(long call, long a, long b, long c, long d, long e, std::uint64_t mark) {
+  register long fourth asm("r10") = d;
+  register long fifth asm("r8") = e;
   register std::uint64_t sixth asm("r9") = mark;
   asm volatile("syscall; xor %%r9d, %%r9d"
                : "+a"(call), "+r"(sixth)
-               : "D"(words[0]), "S"(words[1]), "d"(words[2]), "r"(fourth), "r"(fifth)
+               : "D"(a), "S"(b), "d"(c), "r"(fourth), "r"(fifth)
                : "rcx", "r11", "memory", "cc");
   return call;
 }
@@ -44,8 +45,7 @@ long enter_kernel(long call, const std::array<long, 5>& words, std::uint64_t mar
 constexpr std::uint32_t kArchitecture = AUDIT_ARCH_AARCH64;
 constexpr std::uint32_t kCallBits = ~0U;
 
-long enter_kernel(long call, const std::array<long, 5>& words, std::uint64_t mark) {
-  const auto [a, b, c, d, e] = words;
+long enter_kernel(long call, long a, long b, long c, long d, long e, std::uint64_t mark) {
   register long number asm("x8") = call;
   register long first asm("x0") = a;
   register long second asm("x1") = b;
@@ -209,12 +209,13 @@ bool fence(const Zone& zone) {
 
 // Advice for no pages does nothing.
 bool is_fenced(const Zone& zone) {
-  return enter_kernel(SYS_madvise, {long{zone.first_tib} << 40, 0, MADV_DOFORK}, 0) == -EINVAL;
+  return enter_kernel(SYS_madvise, long{zone.first_tib} << 40, 0, MADV_DOFORK, 0, 0, 0) == -EINVAL;
 }
 
 long own_call_with(long call, const std::array<long, 5>& words) noexcept {
   constexpr long kLastError = -4095;
-  const long result = enter_kernel(call, words, kOwnMark);
+  const auto [a, b, c, d, e] = words;
+  const long result = enter_kernel(call, a, b, c, d, e, kOwnMark);
   if (result >= 0 || result < kLastError) return result;
   errno = static_cast<int>(-result);
   return -1;
