@@ -1,8 +1,11 @@
 """Makes large arrays: random values, ids of uneven popularity, and memory that forks share."""
 
+import contextlib
+import ctypes
 import mmap
 import os
 from concurrent.futures import ThreadPoolExecutor
+from ctypes import c_int, c_long, c_size_t, c_void_p
 from typing import Any, Callable, Iterable, TypeVar
 
 import numpy as np
@@ -13,6 +16,11 @@ Found = TypeVar("Found")
 
 ZIPF_EXPONENT = 0.9
 _SCATTER = 2_654_435_761  # A prime above any count, so that multiplying by it permutes the ids.
+_HUGE_PAGE = 2 << 20
+_MAP_FIXED, _MADV_COLLAPSE = 0x10, 25  # Python has neither.
+
+_mmap = ctypes.CDLL(None).mmap
+_mmap.restype, _mmap.argtypes = c_void_p, [c_void_p, c_size_t, c_int, c_int, c_int, c_long]
 
 
 def in_threads(work: Callable[[Any], Found], items: Iterable[Any]) -> list[Found]:
@@ -53,9 +61,22 @@ def popular_ids(
 
 
 def shared_zeros(shape: Any, dtype: Any) -> Array:
+    """In huge pages if the kernel will, as NumPy's own large arrays are.
+
+    Shared memory gets them only on request, and only if its mapping starts on one.
+    """
     size = int(np.prod(shape))
-    memory = mmap.mmap(-1, max(size * np.dtype(dtype).itemsize, 1))
-    return np.frombuffer(memory, dtype, size).reshape(shape)
+    length = (size * np.dtype(dtype).itemsize // _HUGE_PAGE + 1) * _HUGE_PAGE
+    room = mmap.mmap(-1, length + _HUGE_PAGE, mmap.MAP_PRIVATE)
+    content = np.frombuffer(room, np.uint8)
+    offset = -content.ctypes.data % _HUGE_PAGE
+    start, flags = content.ctypes.data + offset, mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _MAP_FIXED
+    if _mmap(start, length, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0) != start:
+        raise MemoryError(f"can't map {length} bytes")
+    content[offset:offset + length:_HUGE_PAGE] = 0
+    with contextlib.suppress(OSError):
+        room.madvise(_MADV_COLLAPSE, offset, length)
+    return np.frombuffer(room, dtype, size, offset).reshape(shape)
 
 
 def touch(shared: Array) -> None:

@@ -23,7 +23,7 @@ class Files(NamedTuple):
 
     addresses: Callable[[str], list[str]]  # Paths or URLs.
     filesystem: Any = None  # fsspec's, for engines that can't read those addresses themselves.
-    is_http: bool = False  # DuckDB and Polars can.
+    is_http: bool = False  # DuckDB then uses its own client.
     glob: Optional[Callable[[str], str]] = None  # DuckDB can hang on a list of fsspec's files.
 
     def dataset(self, pattern: str) -> Any:
@@ -88,12 +88,12 @@ class DuckDb(Engine):
 
 
 class Polars(Engine):
-    """It has no way to fsspec but through a pyarrow dataset."""
+    """It reaches fsspec through a pyarrow dataset, which is faster than its own HTTP client too."""
 
     name = "polars"
 
     def _scan(self, pattern: str) -> Any:
-        if self.files.filesystem is None or self.files.is_http:
+        if self.files.filesystem is None:
             return polars.scan_parquet(self.files.addresses(pattern))
         return polars.scan_pyarrow_dataset(self.files.dataset(pattern))
 

@@ -1,4 +1,4 @@
-"""Files by HTTP range requests, for pyarrow, which has no client of its own.
+"""Files by HTTP range requests, for pyarrow, which has no client of its own, and so for Polars.
 
 fsspec's client goes through asyncio, and http.client parses each header in Python. This does
 neither, and so suits only nginx's plain answers.

@@ -88,11 +88,25 @@ class Connection:
 
     def __getitem__(self, ids: Array) -> Array:
         """The rows last until the next read, which spares each the faults of a new buffer."""
+        out = self._room_for(len(ids))
+        self._read(ids, out)
+        return out
+
+    def _room_for(self, rows: int) -> Array:
+        if rows > len(self._buffer):
+            self._buffer = np.empty((2 * rows, *self.table.shape[1:]), self.table.dtype)
+        return self._buffer[:rows]
+
+    def _read(self, ids: Array, out: Array) -> None:
         ids = np.ascontiguousarray(ids, np.int64)
-        if len(ids) > len(self._buffer):
-            self._buffer = np.empty((2 * len(ids), *self.table.shape[1:]), self.table.dtype)
-        _check(lib.rows_read(self._client, ids.ctypes.data, len(ids), self._buffer.ctypes.data))
-        return self._buffer[:len(ids)]
+        _check(lib.rows_read(self._client, ids.ctypes.data, len(ids), out.ctypes.data))
+
+    def read_with(self, others: list["Connection"], ids: Array) -> Array:
+        """Like `self[ids]`, but each connection reads a part, in a thread of its own."""
+        out, readers = self._room_for(len(ids)), [self, *others]
+        parts = zip(readers, np.array_split(ids, len(readers)), np.array_split(out, len(readers)))
+        in_threads(lambda part: Connection._read(*part), parts)
+        return out
 
     def send(self, operation: Operation, ids: Array, rows: Any, learning_rate: float = 0) -> None:
         """Takes contiguous arrays, with ids of int64."""
