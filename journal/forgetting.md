@@ -79,6 +79,9 @@ The wait after a full stop is not in the Spin model. There it would be a guard t
 
 None of seeds 1 to 40,000 fails. They forget 42,118 servers among the other faults, 7,482 of them alive, and end in 8,773 disasters.
 
+On real processes, with five servers, three controllers and two nodes that read and wrote throughout, one to three servers at a time were killed, stopped or paused, then forgotten, and then started again.
+In three runs of 70 s, all 69 calls of `forget` succeeded, and none of 5.3 million reads was older than an acknowledged write. Another 37,436 reads gave `FF_DATA_LOST`.
+
 ## What remains
 
 - Forgetting the only server that was not restored accepts the backup. So does emptying it, and so does a restore that misses only servers which held no copy at the backup. If such a server returns with its data, the controllers refuse etcd until it is emptied.
