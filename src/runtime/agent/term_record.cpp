@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <bit>
+
 #include "runtime/agent/roll.h"
 #include "runtime/control/crypto.h"
 
@@ -26,6 +28,11 @@ FileDescriptor open_own(const fs::path& path) {
   struct stat status {};
   const bool is_own = fstat(file.get(), &status) == 0 && status.st_uid == geteuid();
   return is_own ? std::move(file) : FileDescriptor();
+}
+
+bool store(const FileDescriptor& file, const ServedTerm& served) {
+  const auto bytes = std::bit_cast<std::array<char, sizeof served>>(served);
+  return file.get() >= 0 && pwrite(file.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes);
 }
 
 // Releases with format 3 noted the terms in which regions that had outlived an agent were written.
@@ -76,7 +83,7 @@ TermRecord::TermRecord(const fs::path& directory, NodeId node) {
   const fs::path path =
       fmt::format("{}/{}{:016x}{}", kSharedMemory, prefix_of(directory), found_.record, ending);
   file_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (file_.get() >= 0 && write(file_.get(), &found_, sizeof found_) == sizeof found_) return;
+  if (store(file_, found_)) return;
   spdlog::warn("can't write {}, so programs will lose their private regions at a full stop: {}",
                path.string(), std::generic_category().message(errno));
   unlink(path.c_str());
@@ -88,11 +95,8 @@ TermRecord::TermRecord(const fs::path& directory, NodeId node) {
 void TermRecord::note(const Term& term) {
   const std::lock_guard lock(mutex_);
   if (term.first <= noted_ || file_.get() < 0) return;
-  const ServedTerm served{found_.record, term};
   // An older term would pass for the newest.
-  if (pwrite(file_.get(), &served, sizeof served, 0) != sizeof served) {
-    std::ignore = ftruncate(file_.get(), 0);
-  }
+  if (!store(file_, {found_.record, term})) std::ignore = ftruncate(file_.get(), 0);
   noted_ = term.first;
 }
 
