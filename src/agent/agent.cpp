@@ -2,6 +2,7 @@
 #include "agent/agent.h"
 
 #include "base/overloaded.h"
+#include "protocol/permit.h"
 
 namespace ff {
 
@@ -38,6 +39,9 @@ void Agent::on_message(LinkId link, Lane lane, const Message& message, Nanos now
                  },
                  [&](const Grant& grant) {
                    if (server) on_grant(*server, link, grant, now);
+                 },
+                 [&](const Permit& permit) {
+                   if (node_.servers.on_permit(permit, now)) retry_blocked(now);
                  },
                  [&](const MapQuery& query) { node_.maps.answer(link, query); },
                  [&](const MapUpdate& update) { on_map(update.map, now); },
@@ -118,6 +122,9 @@ void Agent::on_map(const MapPtr& map, Nanos now) {
     drop_changed_shards(*old, now);
   }
   drop_deleted_regions(*old, now);
+  if (map->tenant_horizon != old->tenant_horizon || map->losses != old->losses) {
+    for (auto& [id, job] : node_.jobs) apply_losses(job, now);
+  }
   if (node_.servers.may_hold_leases(now)) confirm_map(*old, now);
   retry_blocked(now);
 }
@@ -212,12 +219,19 @@ void Agent::advance(Lane lane, Nanos now) {
   node_.servers.advance(now);
   fetches_.advance(now);
   writes_.advance(now);
-  if (now >= next_heartbeat_) {
-    const Timing& timing = node_.options.timing;
-    next_heartbeat_ =
-        now + (node_.maps.epoch() == 0 ? timing.brisk_heartbeat_ns() : timing.lease_ns);
-    node_.maps.tell_controllers(MapQuery{node_.maps.epoch(), node_.options.id});
-  }
+  confirm_rights(now);
+  if (now >= next_heartbeat_) send_heartbeat(now);
+}
+
+void Agent::send_heartbeat(Nanos now) {
+  const Timing& timing = node_.options.timing;
+  next_heartbeat_ = now + (node_.maps.epoch() == 0 ? timing.brisk_heartbeat_ns()
+                                                   : std::min(timing.lease_ns, kPermitRenewalNs));
+  node_.maps.tell_controllers(MapQuery{.map_epoch = node_.maps.epoch(),
+                                       .node = node_of(node_.options.id),
+                                       .enforced = node_.word->note(node_.options.id, enforced_),
+                                       .term = node_.map().term(),
+                                       .sent_at = now});
 }
 
 Nanos Agent::next_due(Lane lane) const {

@@ -10,6 +10,15 @@
 
 namespace ff {
 
+// A job's hold on another tenant's region, which waits for the catalog to say if it is still
+// granted.
+struct Suspension {
+  JobId job = 0;
+  TenantId tenant = 0;
+  FullRegionId region = 0;
+  std::uint64_t lost_grants = 0;  // As in the GrantSeen that is out of date.
+};
+
 class Agent final : public Machine {
  public:
   // `leases` starts as zeros.
@@ -39,25 +48,20 @@ class Agent final : public Machine {
   static void forbid_writes(Job& job, RegionId region) {
     job.regions.at(region).info.writable = false;
   }
-  // Takes away the right to write to an open region, or to read it too, unless an opening at
-  // `since` or later has given that right anew.
-  void revoke(Job& job, RegionId region, bool reading_too, Nanos since, Nanos now);
-  // Every region that the job has open, or opens later, gives FF_DENIED.
-  void expel(Job& job, Nanos now);
-  // Call it a few times a second. It keeps the vigil, and has the servers say if there is a new
-  // map. The jobs' rights have been checked as of this many revocations.
-  void keep_watch(std::uint64_t revocations, Nanos now) {
-    node_.servers.keep_watch(revocations, now);
-  }
-  // Start no operation while this is false. Any thread may call it.
-  [[nodiscard]] bool keeps_vigil(Nanos now) const {
-    return node_.servers.leases().keeps_vigil(now);
-  }
   // Stops writes to a region that is being loaded, and returns a map epoch under which both copies
   // had them all. Throws if one is pending or ended unknown.
   Epoch end_loading(Job& job, RegionId region) const;
   // The catalog has published an open region.
   void update(Job& job, const RegionInfo& region, Nanos now);
+
+  // A process of the job has shown the credential that followed so many others of its tenant.
+  void note_credential(Job& job, std::uint64_t lost_credentials, Nanos now);
+  // Every region that such a job has open, or opens later, gives FF_DENIED.
+  [[nodiscard]] bool is_expelled(const Job& job) const;
+  [[nodiscard]] bool has_permit(Nanos now) const { return node_.servers.leases().has_permit(now); }
+  std::vector<Suspension> suspensions();
+  // With what the catalog has answered since to an opening of that region by that tenant.
+  void end_suspension(const Suspension& asked, Status status, const RegionInfo& region, Nanos now);
 
   // Each is answered once on the job's port, perhaps before it returns. A job may have
   // kMaxJobOperations outstanding.
@@ -111,6 +115,13 @@ class Agent final : public Machine {
   void cancel(Job& job, RegionId region, Nanos now);
   // From now on its calls on the region fail, also for blocks that it has cached.
   void cut_off(Job& job, RegionId region, Status refusal, Nanos now);
+  // Asks again for what is on its way, and begins to drop what may no longer be cached.
+  void restart_reads(Job& job, RegionId region, Nanos now);
+  void apply_losses(Job& job, Nanos now);
+  void apply_losses(Job& job, OpenRegion& open, Nanos now);
+  void take_grant(Job& job, OpenRegion& open, const GrantSeen& grant);
+  void confirm_rights(Nanos now);
+  void send_heartbeat(Nanos now);
   void update_needs(Nanos now);
   void on_grant(ServerId server, LinkId link, const Grant& grant, Nanos now);
   void on_map(const MapPtr& map, Nanos now);
@@ -132,6 +143,8 @@ class Agent final : public Machine {
   JobId last_job_ = 0;
   std::uint32_t term_changes_ = 0;
   Nanos next_heartbeat_ = 0;
+  Epoch enforced_ = 0;
+  bool may_have_suspended_ = false;
 };
 
 }  // namespace ff

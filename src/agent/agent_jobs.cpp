@@ -26,9 +26,7 @@ void Agent::open(Job& job, const RegionInfo& region, Nanos now) {
   const auto [open, is_new] = job.regions.try_emplace(region.id, OpenRegion{region});
   ++open->second.handles;
   open->second.info.writable |= region.writable;
-  open->second.refusal = FF_OK;
-  open->second.opened_at = now;
-  if (region.writable) open->second.opened_writable_at = now;
+  if (region.grant) take_grant(job, open->second, *region.grant);
   if (is_new) {
     reclaimer_.on_opened(job, region.id);
     ++open_regions_;
@@ -37,28 +35,15 @@ void Agent::open(Job& job, const RegionInfo& region, Nanos now) {
   } else {
     update(job, region, now);
   }
-  if (job.is_expelled) cut_off(job, region.id, FF_DENIED, now);
+  apply_losses(job, open->second, now);
   if (node_.map().is_deleted(region.id)) cut_off(job, region.id, FF_NOT_FOUND, now);
-}
-
-void Agent::revoke(Job& job, RegionId region, bool reading_too, Nanos since, Nanos now) {
-  const auto open = job.regions.find(region);
-  if (open == job.regions.end()) return;
-  if (reading_too && open->second.opened_at < since) cut_off(job, region, FF_DENIED, now);
-  if (open->second.opened_writable_at >= since) return;
-  open->second.info.writable = false;
-  writes_.forbid(job, region, FF_READ_ONLY);
-}
-
-void Agent::expel(Job& job, Nanos now) {
-  job.is_expelled = true;
-  for (const auto& [region, open] : job.regions) cut_off(job, region, FF_DENIED, now);
 }
 
 void Agent::cut_off(Job& job, RegionId region, Status refusal, Nanos now) {
   Status& current = job.regions.at(region).refusal;
   if (current == refusal || current == FF_NOT_FOUND) return;
   current = refusal;
+  job.regions.at(region).is_suspended = false;
   job.cache.bar(region);
   fetches_.cancel(job, region, now);
   pieces_.cancel(job, region, now);
@@ -111,15 +96,17 @@ void Agent::update(Job& job, const RegionInfo& region, Nanos now) {
   if (open == job.regions.end() || open->second.is_sealed() || region.sealed_epoch == 0) return;
   open->second.info = region;
   // What it cached or asked for while loading needs leases, which now end.
-  fetches_.restart_if(
-      [&](const Fetches::Fetch& fetch) {
-        return fetch.job == &job && fetch.key.region == region.id;
-      },
-      now);
-  pieces_.restart(job, region.id, now);
-  reclaimer_.review(job, now);
+  restart_reads(job, region.id, now);
   --leased_regions_;
   update_needs(now);
+}
+
+void Agent::restart_reads(Job& job, RegionId region, Nanos now) {
+  fetches_.restart_if(
+      [&](const Fetches::Fetch& fetch) { return fetch.job == &job && fetch.key.region == region; },
+      now);
+  pieces_.restart(job, region, now);
+  reclaimer_.review(job, now);
 }
 
 Status Agent::check(Job& job, BlockKey key) {

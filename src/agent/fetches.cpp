@@ -21,7 +21,8 @@ constexpr Nanos kSmoothing = 16;
 void Fetches::read(Job& job, const Operation& operation, Nanos now) {
   EntryId entry = job.cache.reader().find(operation.key);
   if (entry != kNoEntry && job.cache.is_filled(entry)) {
-    if (node_.servers.leases().covers(job.cache.lessors(entry), now)) {
+    if (node_.servers.leases().covers(job.cache.lessors(entry), now) &&
+        node_.may_serve(*job.region_of(operation.key), now)) {
       return groups_.answer(job, operation, FF_OK, job.cache.data(entry));
     }
     caches_.drop(job, std::exchange(entry, kNoEntry), now);
@@ -197,6 +198,7 @@ bool Fetches::ask(FetchIndex index, ReadKind kind, Nanos now) {
   Fetch& fetch = table_[index];
   const OpenRegion& region = *fetch.job->region_of(fetch.key);
   if (node_.maps.epoch() < std::max<Epoch>(region.info.sealed_epoch, 1)) return false;
+  if (!node_.may_serve(region, now)) return false;
   fetch.sealed_epoch = region.info.sealed_epoch;
   fetch.shard = region.info.shard_of(fetch.key.block, node_.map().shards.size());
   auto server = choose_relay(fetch, kind == ReadKind::kPrefetch ? Lane::kBulk : fetch.lane, now);
@@ -295,7 +297,8 @@ void Fetches::on_data(Lane lane, const Data& data, Page* spare, Nanos now) {
   // On the demand lane, a reply that follows an invalidation was read after the write.
   const bool is_void = fetch.voided && lane == Lane::kBulk;
   const auto lessors = lessors_of(node_, fetch.shard, fetch.sealed_epoch, now);
-  const bool is_good = is_intact && !is_void && lessors;
+  const bool is_good =
+      is_intact && !is_void && lessors && node_.may_take_answer(job, fetch.key.region, now);
 
   // A group looks for the block in the cache, so it is answered once that is filled.
   if (is_good && !slot.kept) answer(*index, FF_OK, data.data);

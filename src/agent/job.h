@@ -39,10 +39,9 @@ struct OpenRegion {
   bool has_unknown_write = false;
   bool has_pieces = false;    // Some may be cached or on their way.
   ff_status refusal = FF_OK;  // Why the job has been cut off from it.
-  // The job's latest openings of it: of any kind, and for writing.
-  Nanos opened_at = 0;
-  Nanos opened_writable_at = 0;
+  bool is_suspended = false;  // Its grant may have ended. Calls wait.
 
+  [[nodiscard]] bool is_in_use() const { return refusal == FF_OK && !is_suspended; }
   [[nodiscard]] bool is_sealed() const { return info.sealed_epoch != 0; }
 };
 
@@ -117,7 +116,7 @@ struct Job {
 
   [[nodiscard]] bool may_cache(BlockKey key) {
     const OpenRegion* region = region_of(key);
-    return region != nullptr && region->refusal == FF_OK;
+    return region != nullptr && region->is_in_use();
   }
 
   [[nodiscard]] bool has_leased_region() const {
@@ -132,7 +131,9 @@ struct Job {
   JobPieces pieces;
   std::vector<Slot> slots;  // By EntryId.
   absl::btree_map<RegionId, OpenRegion> regions;
-  bool is_expelled = false;  // Its credential no longer counts.
+  // The tenant's count when its processes' oldest credential was checked. They share their memory,
+  // so one credential that has ended expels them all.
+  std::uint64_t lost_credentials = std::numeric_limits<std::uint64_t>::max();
 
   std::size_t fetches = 0;  // Entries with no frame.
   std::size_t prefetches_in_flight = 0;

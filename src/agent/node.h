@@ -7,6 +7,7 @@
 
 #include "agent/crowds.h"
 #include "agent/job.h"
+#include "agent/node_word.h"
 #include "agent/prefetchers.h"
 #include "agent/request_batcher.h"
 #include "link/admission/admission.h"
@@ -28,6 +29,7 @@ struct AgentOptions {
   std::shared_ptr<Admission> admission;  // Null: it has the link to itself, and makes its own.
   // Is given each new term before anything is served under it. See controller/restores.h.
   std::function<void(const Term&)> note_term = [](const Term&) {};
+  std::shared_ptr<NodeWord> word;  // Null: it is the whole node.
 };
 
 // Why a tenant's prefetches were never answered.
@@ -75,9 +77,27 @@ struct Node {
         maps(network, options.controllers, options.timing.retry_ns),
         servers(options.id, network, maps, leases, options.timing),
         admission(options.admission ? options.admission
-                                    : make_admission(options.link, options.seed)) {}
+                                    : make_admission(options.link, options.seed)),
+        word(options.word ? options.word : std::make_shared<NodeWord>()) {
+    word->note(options.id, 0);
+  }
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
+  ~Node() { word->leave(options.id); }
 
   [[nodiscard]] const ClusterMap& map() const { return maps.map(); }
+  // Until when the node may serve the region. See protocol/permit.h.
+  [[nodiscard]] Nanos permit_end(const OpenRegion& region) const {
+    return region.info.kind == RegionKind::kPrivate ? kNever : servers.leases().permit_end();
+  }
+  // While it may not, the region's calls wait.
+  [[nodiscard]] bool may_serve(const OpenRegion& region, Nanos now) const {
+    return !region.is_suspended && now < permit_end(region);
+  }
+  // The same for an answer that arrives, with no lookup as a rule. A suspension ends its requests.
+  [[nodiscard]] bool may_take_answer(const Job& job, RegionId region, Nanos now) const {
+    return servers.leases().has_permit(now) || may_serve(job.regions.at(region), now);
+  }
   // For the read that was counted last. On the bulk lane, reads would follow other tenants'
   // prefetches through the sockets at both ends. But a flood of them must leave the other free.
   [[nodiscard]] Lane choose_lane(Job& job, Nanos now) const {
@@ -101,6 +121,7 @@ struct Node {
   Crowds crowds{options.timing.lease_ns};
   RequestBatcher batcher{network, servers};
   std::shared_ptr<Admission> admission;
+  std::shared_ptr<NodeWord> word;
   Prefetchers prefetchers;
   std::map<TenantId, TenantLoad> loads;
   std::map<JobId, Job> jobs;

@@ -86,6 +86,7 @@ std::uint64_t PieceFetches::check(Request& request, const PieceData& data, Nanos
     sum += piece_sum({request.region, piece.block}, piece.offset,
                      data.data.subspan(request.starts[index], piece.length));
   });
+  if (!node_.may_take_answer(*request.job, request.region, now)) request.good = 0;
   request.good = bits_where(request.good, [&](int index) {
     auto lessors = lessors_of(node_, request.pieces.shard(index), request.sealed_epoch, now);
     request.lessors[index] = lessors.value_or(Lessors{});

@@ -110,6 +110,7 @@ std::uint32_t PieceFetches::ask_for_batch(Batch& batch, std::uint32_t most_bytes
   const std::vector<Piece>& pieces = batch.read.pieces;
   std::vector<Index>& unasked = batch.unasked;
   std::vector<std::pair<Request*, Index>> on_their_way;
+  const bool may_hit = batch.looks_again && node_.may_serve(asking.region, now);
   const auto ask_for = [&](Index index) {
     if (!add(asking, pieces[index], index)) batch.blocked.push_back(index);
   };
@@ -119,7 +120,7 @@ std::uint32_t PieceFetches::ask_for_batch(Batch& batch, std::uint32_t most_bytes
     }
     const Index index = unasked.back();
     unasked.pop_back();
-    if (batch.looks_again && serve_from_cache(batch, view, index, now)) continue;
+    if (may_hit && serve_from_cache(batch, view, index, now)) continue;
     if (Request* other = batch.looks_again ? request_for(job, {region, pieces[index]}) : nullptr) {
       ++other->wanted;
       on_their_way.emplace_back(other, index);
@@ -269,6 +270,7 @@ ServerId PieceFetches::route(const Asking& asking, ShardId shard) {
   if (shard >= routes_.size()) routes_.resize(node_.map().shards.size());
   auto& [round, server] = routes_[shard];
   if (std::exchange(round, round_) == round_) return server;
+  if (!node_.may_serve(asking.region, asking.now)) return server = kNoServer;
   server = choose_copy(node_, shard, asking.region.info.sealed_epoch, shard, asking.now)
                .value_or(kNoServer);
   if (server == kNoServer || node_.servers.link(server, asking.now) == kNoLink) {

@@ -81,7 +81,7 @@ void Reclaimer::step(Sweep& sweep, Nanos now) {
 
 bool Reclaimer::is_dead(Job& job, EntryId entry) const {
   const OpenRegion* region = job.region_of(job.cache.key(entry));
-  if (region == nullptr || region->refusal != FF_OK) return true;
+  if (region == nullptr || !region->is_in_use()) return true;
   // What a job cached while it loaded a region needs leases, which sealing lets run out.
   const Lessors lessors = job.cache.lessors(entry);
   return lessors.any() && (region->is_sealed() || !node_.servers.leases().is_current(lessors));

@@ -1,7 +1,6 @@
 #include "agent/server_links.h"
 
 #include "base/invariant.h"
-#include "protocol/vigil.h"
 
 namespace ff {
 namespace {
@@ -65,6 +64,7 @@ std::optional<ServerId> ServerLinks::on_closed(LinkId link, Nanos now) {
 
 void ServerLinks::on_map() {
   servers_.resize(maps_.map().servers.size());
+  permit_.on_map();
   shortest_lease_ns_ = timing_.lease_ns;
   for (const ServerEntry& server : maps_.map().servers) {
     if (!server.up || server.lease_ns == 0) continue;
@@ -93,26 +93,11 @@ void ServerLinks::renew(ServerId server, Nanos now) {
                 Renew{static_cast<std::uint64_t>(now), maps_.epoch(), node_, vouched_until});
 }
 
-void ServerLinks::keep_watch(std::uint64_t revocations, Nanos now) {
-  if (std::exchange(watched_at_, now) + kVigilTermNs <= now) waking_ = {.since = now};
-  const bool has_lapsed = !leases_.keeps_vigil(now);
-  if (has_lapsed && !has_caught_up(revocations)) return ask_around(now);
-  leases_.keep_vigil_until(now + kVigilTermNs);
-  // Answers to sealed reads name no map, so a node that has lost the controllers must ask.
-  if (wants_links_ && (has_lapsed || (!wants_leases_ && now >= next_ask_around_))) ask_around(now);
-}
-
-// Deletions and revocations have returned without this agent's word while it did not run. But it
-// can't wait for ever, since open regions outlast an outage.
-bool ServerLinks::has_caught_up(std::uint64_t revocations) {
-  return !wants_links_ || ++waking_.watches > kWatchesToCatchUp ||
-         (waking_.is_map_current && revocations >= maps_.map().revocations);
-}
-
+// A server that the controllers take for dead may still vote. One that does not may have a newer
+// map.
 void ServerLinks::ask_around(Nanos now) {
-  next_ask_around_ = now + Timing{}.lease_ns;
   for (std::size_t id = 0; id < servers_.size(); ++id) {
-    if (maps_.map().servers[id].up) renew(static_cast<ServerId>(id), now);
+    if (maps_.map().servers[id].incarnation != 0) renew(static_cast<ServerId>(id), now);
   }
 }
 
@@ -128,13 +113,19 @@ void ServerLinks::tell_all(const Message& message) {
   }
 }
 
+bool ServerLinks::on_permit(const Permit& permit, Nanos now) {
+  const bool had_permit = leases_.has_permit(now);
+  permit_.on_permit(permit);
+  return !had_permit && leases_.has_permit(now);
+}
+
 bool ServerLinks::on_grant(ServerId server, const Grant& grant, Nanos now) {
   if (grant.id != 0) watch_.answered(server);
   if (grant.lease_ns == 0 || grant.incarnation != maps_.map().servers[server].incarnation) {
     return false;
   }
-  waking_.is_map_current |= static_cast<Nanos>(grant.id) >= waking_.since;
-  if (!leases_.keeps_vigil(now)) return false;
+  const bool had_permit = leases_.has_permit(now);
+  permit_.on_lease(grant.incarnation, static_cast<Nanos>(grant.id), now);
   const Nanos until =
       static_cast<Nanos>(grant.id) + grant.lease_ns - grant.lease_ns / kDriftMarginDivisor;
   Server& state = servers_[server];
@@ -143,7 +134,8 @@ bool ServerLinks::on_grant(ServerId server, const Grant& grant, Nanos now) {
     state.clock = grant.clock;
     state.clock_read_at = now;
   }
-  return leases_.until[server].exchange(until, std::memory_order_release) <= now;
+  return leases_.until[server].exchange(until, std::memory_order_release) <= now ||
+         (!had_permit && leases_.has_permit(now));
 }
 
 std::optional<Lessors> ServerLinks::lessors(ShardId shard, Nanos now) const {
@@ -194,6 +186,7 @@ void ServerLinks::report_usage(Server& server, Nanos now) {
 
 void ServerLinks::advance(Nanos now) {
   watch_.advance(now);
+  if (wants_links_ && permit_.needs_votes(now)) ask_around(now);
   if (now >= next_round_) {
     const std::size_t count = std::min(kServersPerStep, servers_.size());
     visit(count, now);

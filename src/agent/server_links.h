@@ -6,6 +6,7 @@
 
 #include <optional>
 
+#include "agent/permit_keeper.h"
 #include "cache/cache_layout.h"
 #include "protocol/peer_watch.h"
 
@@ -53,8 +54,8 @@ class ServerLinks {
   [[nodiscard]] bool may_hold_leases(Nanos now) const {
     return wants_leases_ || now < leased_until_;
   }
-  void keep_watch(std::uint64_t revocations, Nanos now);
-  // True if this revives a lease that had run out.
+  // Both are true if this revives a lease or a permit that had run out.
+  bool on_permit(const Permit& permit, Nanos now);
   bool on_grant(ServerId server, const Grant& grant, Nanos now);
   // Empty unless the shard is served and both leases are live.
   [[nodiscard]] std::optional<Lessors> lessors(ShardId shard, Nanos now) const;
@@ -81,18 +82,11 @@ class ServerLinks {
 
   void advance(Nanos now);
   [[nodiscard]] Nanos next_due() const {
-    return std::min({next_round_, next_report_, watch_.next_due()});
+    return std::min(
+        {next_round_, next_report_, watch_.next_due(), wants_links_ ? permit_.next_due() : kNever});
   }
 
  private:
-  // Since the vigil was found to have lapsed.
-  struct Waking {
-    Nanos since = 0;
-    int watches = 0;
-    bool is_map_current = false;
-  };
-
-  bool has_caught_up(std::uint64_t revocations);
   void ask_around(Nanos now);
   void visit(std::size_t count, Nanos now);
   void report_overdue_usage(Nanos now);
@@ -104,6 +98,7 @@ class ServerLinks {
   LeaseTable& leases_;
   Timing timing_;
   PeerWatch watch_;
+  PermitKeeper permit_{node_of(node_), maps_, leases_};
   std::vector<Server> servers_;
   absl::flat_hash_map<LinkId, ServerId> ids_;
   bool wants_links_ = false;
@@ -112,9 +107,6 @@ class ServerLinks {
   std::size_t cursor_ = 0;
   Nanos shortest_lease_ns_ = timing_.lease_ns;  // A server's may differ from this agent's.
   Nanos next_round_ = kNever;
-  Nanos next_ask_around_ = 0;
-  Nanos watched_at_ = 0;
-  Waking waking_;
   Nanos next_report_ = kNever;
 };
 

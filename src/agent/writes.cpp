@@ -76,25 +76,25 @@ void Writes::start(Pending write, Bytes patches, Nanos now) {
 }
 
 // Without both leases a write would seldom be acknowledged. Unsent, it can end as not written.
-ServerId Writes::address(const RegionInfo& region, BlockHead& head, Nanos now) const {
+ServerId Writes::address(const OpenRegion& open, BlockHead& head, Nanos now) const {
   const ClusterMap& map = node_.map();
   if (map.epoch == 0) return kNoServer;
-  head.shard = region.shard_of(head.block, map.shards.size());
+  head.shard = open.info.shard_of(head.block, map.shards.size());
   const ShardConfig& config = map.shards[head.shard];
   head.epoch = config.epoch;
-  const bool is_served =
-      node_.servers.lessors(head.shard, now) && (config.backup != kNoServer || map.copies == 1);
+  const bool is_served = node_.may_serve(open, now) && node_.servers.lessors(head.shard, now) &&
+                         (config.backup != kNoServer || map.copies == 1);
   return is_served ? config.primary : kNoServer;
 }
 
 ff_status Writes::route(Pending& write, Bytes patches, bool is_retry, Nanos now) {
-  const RegionInfo& region = write.job->region_of(write.operation.key)->info;
+  const OpenRegion& region = *write.job->region_of(write.operation.key);
   const std::size_t servers = node_.map().servers.size();
   node_.counters.routed_write_bytes += patches.size();
   routed_.clear();
   PatchReader reader(patches);
   while (auto block = reader.next()) {
-    if (block->head.block >= region.blocks()) return FF_OUT_OF_RANGE;
+    if (block->head.block >= region.info.blocks()) return FF_OUT_OF_RANGE;
     const ServerId server = address(region, block->head, now);
     routed_.emplace_back(std::min<std::size_t>(server, servers), *block);
   }
@@ -130,7 +130,7 @@ void Writes::take_turn(const WriteWindows::Key& window, std::uint64_t id, Nanos 
     return each.sent_on == kNoLink && each.server == window.server;
   });
   if (part == write.parts.end()) return;
-  const RegionInfo& region = write.job->region_of(write.operation.key)->info;
+  const OpenRegion& region = *write.job->region_of(write.operation.key);
   for (PatchReader reader(part->patches); const auto block = reader.next();) {
     BlockHead head = block->head;
     if (address(region, head, now) == window.server && head.epoch == block->head.epoch) continue;
@@ -144,7 +144,9 @@ void Writes::take_turn(const WriteWindows::Key& window, std::uint64_t id, Nanos 
 void Writes::send(Pending& write, Part& part) {
   const ServerId server = part.server;
   const ServerLinks& servers = node_.servers;
-  const RegionInfo& region = write.job->region_of(write.operation.key)->info;
+  const OpenRegion& open = *write.job->region_of(write.operation.key);
+  const RegionInfo& region = open.info;
+  const Nanos expires_at = std::min(write.operation.deadline, node_.permit_end(open));
   windows_.take(write.window(server), part.patches.size());
   if (part.is_retry) ++node_.counters.write_retries;
   FF_ASSERT(part.sent_on == kNoLink && !part.patches.empty());
@@ -158,7 +160,7 @@ void Writes::send(Pending& write, Part& part) {
             .tenant = write.job->tenant,
             .region = write.operation.key.region,
             .shape = {region.size_bytes, region.block_bytes, region.first_block_bytes},
-            .term = {servers.by_clock_of(server, write.operation.deadline),
+            .term = {servers.by_clock_of(server, expires_at),
                      servers.by_clock_of(server, servers.leases().writes_end)},
             .op = write.op,
             .is_retry = part.is_retry,
@@ -294,6 +296,14 @@ void Writes::forbid(Job& job, RegionId region, ff_status status) {
     const bool matches = each.job == &job && each.operation.key.region == region;
     write = matches && !each.parts.empty() ? wind_up(write, status) : std::next(write);
   }
+}
+
+bool Writes::has_forbidden() const {
+  return std::ranges::any_of(pending_, [](const auto& entry) {
+    const Pending& write = entry.second;
+    const OpenRegion& region = *write.job->region_of(write.operation.key);
+    return !region.is_in_use() || !region.info.writable;
+  });
 }
 
 void Writes::cancel(Job& job, RegionId region) {

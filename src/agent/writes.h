@@ -28,6 +28,8 @@ class Writes {
   // The job has lost its right to write the region, which others go on using.
   void forbid(Job& job, RegionId region, ff_status status);
   void cancel(Job& job, RegionId region);
+  // Whether any write has yet to end whose job may not make it now.
+  [[nodiscard]] bool has_forbidden() const;
 
   // After a new lease or map.
   void retry_blocked(Nanos now);
@@ -86,7 +88,7 @@ class Writes {
   void start(Pending write, Bytes patches, Nanos now);
   // Adds the blocks to the write's parts, and sends those that can be. Fails if they are malformed.
   ff_status route(Pending& write, Bytes patches, bool is_retry, Nanos now);
-  [[nodiscard]] ServerId address(const RegionInfo& region, BlockHead& head, Nanos now) const;
+  [[nodiscard]] ServerId address(const OpenRegion& open, BlockHead& head, Nanos now) const;
   // Sends a part whose turn has come, unless its blocks' server has changed or can't be used.
   void take_turn(const WriteWindows::Key& window, std::uint64_t id, Nanos now);
   void send(Pending& write, Part& part);

@@ -118,6 +118,7 @@ void Writes::on_receipt(LinkId link, const Receipt& receipt, Nanos now) {
 void Writes::cache_blocks(const Pending& write, const Part& part, const Written& answer,
                           Nanos now) {
   Job& job = *write.job;
+  if (!job.may_cache(write.operation.key)) return;
   auto cacheable = answer.cacheable.begin();
   for (PatchReader reader(part.patches); const auto block = reader.next();) {
     if (cacheable == answer.cacheable.end() || *cacheable != block->head.block) continue;

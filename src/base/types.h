@@ -29,6 +29,9 @@ using Epoch = std::uint32_t;     // Numbers the cluster maps, from 1.
 
 inline constexpr ServerId kNoServer = 0xffff;
 inline constexpr std::size_t kMaxServers = 1024;
+inline constexpr std::size_t kMaxNodes = 4096;
+// To the servers, each partition of a node's agent is a node, whose id lies above those.
+constexpr NodeId node_of(NodeId partition) { return partition % kMaxNodes; }
 inline constexpr std::size_t kBlockBytes = FF_BLOCK_SIZE;
 // Consecutive blocks that share a shard.
 inline constexpr std::uint32_t kExtentBlocks = 32;

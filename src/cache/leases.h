@@ -52,12 +52,10 @@ class LeaseTable {
            now < until[term.backup].load(std::memory_order_acquire) && is_current(held);
   }
 
-  // See protocol/vigil.h. An agent of release 0.2.0 sets none.
-  [[nodiscard]] bool keeps_vigil(Nanos now) const {
-    const Nanos end = vigil_until_.load(std::memory_order_acquire);
-    return end == 0 || now < end;
-  }
-  void keep_vigil_until(Nanos end) { vigil_until_.store(end, std::memory_order_release); }
+  // See protocol/permit.h.
+  [[nodiscard]] Nanos permit_end() const { return permit_end_.load(std::memory_order_acquire); }
+  [[nodiscard]] bool has_permit(Nanos now) const { return now < permit_end(); }
+  void set_permit_end(Nanos end) { permit_end_.store(end, std::memory_order_release); }
 
  private:
   struct alignas(8) Term {
@@ -67,7 +65,7 @@ class LeaseTable {
   };
 
   std::array<std::atomic<Term>, ClusterMap::kMaxShards> terms_;
-  std::atomic<Nanos> vigil_until_;  // Last, since job protocol 3 began without it.
+  std::atomic<Nanos> permit_end_;
 };
 
 }  // namespace ff

@@ -81,7 +81,7 @@ void BlockReads::collect_groups() {
     cursor_.expect(std::span(group.places).first(group.count));
     for (std::size_t at = 0; at < group.count; ++at) {
       const auto& [key, offset, size] = group.places[at];
-      if (cursor_.collect(key, offset, {group.outs[at], size})) continue;
+      if (cursor_.collect(*region_, key, offset, {group.outs[at], size})) continue;
       window_.make_room();
       cursor_.set_next_queued(window_.exceeds_timeout(1));
       window_.add(cursor_.read_again(region_, key, offset, {group.outs[at], size}), key);

@@ -119,8 +119,9 @@ ff_ticket Cursor::start_group(const std::shared_ptr<RegionHandle>& region,
   return ticket;
 }
 
-bool Cursor::collect(BlockKey key, std::size_t offset, std::span<std::byte> out) {
-  const bool is_there = look_up(key, offset, out).has_value();
+bool Cursor::collect(const RegionHandle& region, BlockKey key, std::size_t offset,
+                     std::span<std::byte> out) {
+  const bool is_there = may_hit(region) && look_up(key, offset, out).has_value();
   push_event(EventKind::kPass, key, 0);
   agent_->recall_planner();
   return is_there;

@@ -44,9 +44,9 @@ class Cursor {
   // The call has a deadline if it has already had to wait.
   void prepare(std::optional<std::uint32_t> stream, Nanos call_deadline) {
     if (const Nanos period = read_clock(CLOCK_MONOTONIC_COARSE) / kAgentCheckPeriod;
-        std::exchange(checked_period_, period) != period || !has_vigil_) {
+        std::exchange(checked_period_, period) != period || !has_permit_) {
       check_for_successor();
-      check_vigil();
+      check_permit();
     }
     call_deadline_ = call_deadline;
     stream_ = stream ? *stream ^ (agent_->member() - 1) << kMemberShift : kThreadStreams + number_;
@@ -96,7 +96,8 @@ class Cursor {
   // None of these three counts an access.
   ff_ticket start_group(const std::shared_ptr<RegionHandle>& region,
                         std::span<const CacheReader::Place> places);
-  bool collect(BlockKey key, std::size_t offset, std::span<std::byte> out);
+  bool collect(const RegionHandle& region, BlockKey key, std::size_t offset,
+               std::span<std::byte> out);
   ff_ticket read_again(const std::shared_ptr<RegionHandle>& region, BlockKey key,
                        std::size_t offset, std::span<std::byte> out);
 
@@ -107,9 +108,9 @@ class Cursor {
   [[nodiscard]] std::uint32_t moves() const { return moves_; }
   // For LeaseTable::covers.
   [[nodiscard]] Nanos lease_time() { return clock_.lease_time(clock_now()); }
-  // Whether the region may be read from the cache, by the last look at the agent's vigil.
+  // Whether the region may be read from the cache, by the last look at the agent's permit.
   [[nodiscard]] bool may_hit(const RegionHandle& region) const {
-    return has_vigil_ || region.kind != RegionKind::kSealed;
+    return has_permit_ || region.kind == RegionKind::kPrivate;
   }
   [[nodiscard]] Density& density();
   [[nodiscard]] bool has_free_slot() {
@@ -208,7 +209,7 @@ class Cursor {
 
   // cursor_moves.cpp
   void check_for_successor();
-  void check_vigil();
+  void check_permit();
   // For calls that never wait. False if the agent has gone, and the next is not ready.
   bool has_agent(Nanos now);
   // Whether a ticket that no agent has done may yet be.
@@ -235,7 +236,7 @@ class Cursor {
   bool more_follow_ = false;
   bool is_next_queued_ = false;
   bool is_gathering_ = false;
-  bool has_vigil_ = false;
+  bool has_permit_ = false;
   std::size_t missed_parts_ = 0;
   std::uint32_t requests_sent_ = 0;
   std::uint32_t events_taken_ = 0;  // As last seen.

@@ -63,7 +63,7 @@ void Cursor::move_to(std::shared_ptr<Attachment> next) {
   limbo_.reset();
   agent_ = std::move(next);
   clock_ = AgentClock(*agent_);
-  check_vigil();
+  check_permit();
   for (ff_ticket ticket = 0; ticket < kTickets; ++ticket) {
     // If this agent refused the region, its id may be another's by now.
     if (tickets_[ticket].region) tickets_[ticket].key.region = tickets_[ticket].region->id;
@@ -99,7 +99,7 @@ bool Cursor::awaits_agent(ff_ticket ticket, Nanos patience_ns) {
   return false;
 }
 
-// Sealed blocks need no lease, so a crashed agent's cache serves them while its vigil
+// Sealed blocks need no lease, so a crashed agent's cache serves them while its permit
 // lasts. But only the next agent knows whether the job may still read them.
 void Cursor::check_for_successor() {
   if (agent_->has_dropped_cache() || !agent_->is_lost()) return;
@@ -110,11 +110,11 @@ void Cursor::check_for_successor() {
   }
 }
 
-// The beacon outlives the agent, as the vigil does.
-void Cursor::check_vigil() try {
-  has_vigil_ = agent_->leases().keeps_vigil(read_beacon(agent_->beacon()));
+// The beacon outlives the agent, as the permit does.
+void Cursor::check_permit() try {
+  has_permit_ = agent_->leases().has_permit(read_beacon(agent_->beacon()));
 } catch (const std::exception&) {
-  has_vigil_ = false;  // The program has closed the descriptor.
+  has_permit_ = false;  // The program has closed the descriptor.
 }
 
 bool Cursor::has_agent(Nanos now) {

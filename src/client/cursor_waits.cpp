@@ -82,7 +82,7 @@ void Cursor::set_deadlines(ff_ticket ticket, Nanos now) {
 // just when it is behind.
 bool Cursor::watch(ff_ticket ticket) {
   Ticket& details = tickets_[ticket];
-  if (look_up(details.key, details.offset, details.out)) return true;
+  if (may_hit(*details.region) && look_up(details.key, details.offset, details.out)) return true;
   if (clock_now() >= details.watch_until) {
     details.watch_until = 0;
     submit(ticket);

@@ -84,16 +84,26 @@ std::vector<TenantWeight> Catalog::weights() const {
   return listed;
 }
 
+bool Catalog::are_losses_in(const ClusterMap& map) const {
+  const std::size_t removed = counters_.next_tenant - 1 - tenants_.size();
+  const std::size_t known = std::max<TenantId>(map.tenant_horizon, 1) - 1 - map.losses.size();
+  return removed == known && std::ranges::all_of(tenants_, [&](const auto& tenant) {
+           return map.losses_of(tenant.first) == tenant.second.losses();
+         });
+}
+
 bool Catalog::is_reflected_in(const ClusterMap& map) const {
   // Ids start at 1 and regions never come back, so it is enough to count the deleted ones.
   const std::size_t deleted = counters_.next_region - 1 - regions_.size();
   const std::size_t known = std::max<RegionId>(map.region_horizon, 1) - 1 - map.live_regions.size();
-  return deleted == known && map.revocations == counters_.revocations && map.weights == weights();
+  return deleted == known && are_losses_in(map) && map.weights == weights();
 }
 
 void Catalog::reflect_in(ClusterMap& map) const {
   map.weights = weights();
-  map.revocations = counters_.revocations;
+  map.tenant_horizon = counters_.next_tenant;
+  map.losses.clear();
+  for (const auto& [id, tenant] : tenants_) map.losses.push_back(tenant.losses());
   map.region_horizon = counters_.next_region;
   map.live_regions.clear();
   for (const auto& [id, region] : regions_) map.live_regions.push_back(id);

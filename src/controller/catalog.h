@@ -103,8 +103,11 @@ struct TenantRecord {
   double weight = 1;
   std::uint64_t quota_bytes = 0;    // 0: no limit.
   std::vector<RegionGrant> grants;  // To others, on this tenant's regions.
+  std::uint64_t lost_credentials = 0;
+  std::uint64_t lost_grants = 0;
 
-  FF_FIELDS(id, name, credential_hash, weight, quota_bytes, grants)
+  [[nodiscard]] TenantLosses losses() const { return {id, lost_credentials, lost_grants}; }
+  FF_FIELDS(id, name, credential_hash, weight, quota_bytes, grants, lost_credentials, lost_grants)
 };
 
 // Whether the grant may leave its grantee with less. If so, then so may a repeat of it.
@@ -183,17 +186,14 @@ class Catalog {
   // Its regions become orphans.
   static void remove_tenant(TenantId tenant, Edit& edit);
   void grant(const TenantRecord& owner, const RegionGrant& grant, Edit& edit) const;
-  // For an edit that may take a right away: has the agents check their jobs' rights again.
-  void note_revocation(Edit& edit) const;
-  // What the credential allows on each of the regions. Nothing if no tenant has it.
-  [[nodiscard]] std::optional<std::vector<Permission>> rights(
-      const std::string& credential_hash, const std::vector<RegionId>& regions) const;
 
   // ---- Regions ----
 
   [[nodiscard]] const std::map<RegionId, RegionRecord>& regions() const { return regions_; }
   // One of the owner's published regions.
   [[nodiscard]] const RegionRecord& region(TenantId owner, const std::string& name) const;
+  // The same, or null.
+  [[nodiscard]] const RegionRecord* named(TenantId owner, const std::string& name) const;
   // `name` is one of the tenant's own, or "OWNER/NAME".
   [[nodiscard]] RegionInfo open(TenantId tenant, const std::string& name) const;
   // For a job that had the region open: it may be the job's own and unpublished, or replaced.
@@ -226,6 +226,7 @@ class Catalog {
   // ---- Agents ----
 
   [[nodiscard]] const std::map<NodeId, AgentRecord>& agents() const { return agents_; }
+  [[nodiscard]] std::vector<NodeId> nodes() const;
   [[nodiscard]] std::uint32_t incarnation(NodeId node) const;
   // Takes `agent` only if its incarnation is higher. Returns whether it is the current one. Makes
   // orphans of the node's hidden regions if a restore may have undone writes to them.
@@ -260,10 +261,10 @@ class Catalog {
   struct Counters {
     TenantId next_tenant = 1;
     RegionId next_region = 1;
-    std::uint64_t revocations = 0;
-    std::uint64_t run = 1;  // See AgentRecord.
+    std::uint64_t unused = 0;  // As in the map.
+    std::uint64_t run = 1;     // See AgentRecord.
 
-    FF_FIELDS(next_tenant, next_region, revocations, run)
+    FF_FIELDS(next_tenant, next_region, unused, run)
   };
   struct Holdings {
     std::uint64_t blocks = 0;
@@ -275,6 +276,8 @@ class Catalog {
   void apply_holds(NodeId node, const std::optional<std::string>& value);
   [[nodiscard]] Permission permission(TenantId tenant, TenantId owner,
                                       const std::string& name) const;
+  // For a tenant that may read the region.
+  [[nodiscard]] RegionInfo as_seen_by(TenantId tenant, const RegionRecord& region) const;
   // The version that has the name. Null once the lineage is deleted.
   [[nodiscard]] const RegionRecord* latest(const Lineage& lineage) const;
   // It was deleted with its tenant or its lineage, or after a restore, and only has yet to be
@@ -286,6 +289,7 @@ class Catalog {
   void require_free_name(const RegionRecord& region) const;
   [[nodiscard]] Holdings holdings(TenantId tenant) const;
   [[nodiscard]] std::vector<TenantWeight> weights() const;
+  [[nodiscard]] bool are_losses_in(const ClusterMap& map) const;
 
   Counters counters_;
   std::map<TenantId, TenantRecord> tenants_;

@@ -9,6 +9,13 @@ constexpr std::uint32_t kMaxIncarnation = (1 << 24) - 1;
 
 }  // namespace
 
+std::vector<NodeId> Catalog::nodes() const {
+  std::vector<NodeId> all;
+  all.reserve(agents_.size());
+  for (const auto& [node, agent] : agents_) all.push_back(node);
+  return all;
+}
+
 std::uint32_t Catalog::incarnation(NodeId node) const {
   const auto found = agents_.find(node);
   return found == agents_.end() ? 0 : found->second.incarnation;

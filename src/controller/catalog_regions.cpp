@@ -26,9 +26,14 @@ std::vector<ShardId> shards_led_by(ServerId server, const ClusterMap& map) {
 
 const RegionRecord& Catalog::region(TenantId owner, const std::string& name) const {
   check_region_name(name);
+  const RegionRecord* found = named(owner, name);
+  if (found == nullptr) fail(FF_NOT_FOUND, "there is no region '{}'", name);
+  return *found;
+}
+
+const RegionRecord* Catalog::named(TenantId owner, const std::string& name) const {
   const auto found = region_names_.find({owner, name});
-  if (found == region_names_.end()) fail(FF_NOT_FOUND, "there is no region '{}'", name);
-  return regions_.at(found->second);
+  return found == region_names_.end() ? nullptr : &regions_.at(found->second);
 }
 
 RegionInfo Catalog::open(TenantId tenant_id, const std::string& name) const {
@@ -48,9 +53,7 @@ RegionInfo Catalog::open(TenantId tenant_id, const std::string& name) const {
   if (allowed == Permission::kNone) {
     fail(FF_DENIED, "tenant '{}' has no grant for region '{}'", own_name, name);
   }
-  RegionInfo info = region(owner->second, region_name).info;
-  info.writable &= allowed == Permission::kWrite;
-  return info;
+  return as_seen_by(tenant_id, region(owner->second, region_name));
 }
 
 Permission Catalog::permission(TenantId tenant_id, TenantId owner, const std::string& name) const {
@@ -75,9 +78,7 @@ RegionInfo Catalog::reopen(TenantId tenant_id, const JobRef& job, FullRegionId i
   if (region.published ? allowed == Permission::kNone : !is_own) {
     fail(FF_DENIED, "tenant '{}' has no grant for the region", own_name);
   }
-  RegionInfo info = region.info;
-  info.writable &= allowed == Permission::kWrite;
-  return info;
+  return as_seen_by(tenant_id, region);
 }
 
 std::vector<ListedRegion> Catalog::list(TenantId owner, const std::string& after,
@@ -103,10 +104,8 @@ Lineage Catalog::resolve_own(TenantId tenant_id, const std::string& name) const 
 }
 
 const RegionRecord* Catalog::latest(const Lineage& lineage) const {
-  const auto named = region_names_.find({lineage.owner, lineage.name});
-  if (named == region_names_.end()) return nullptr;
-  const RegionRecord& region = regions_.at(named->second);
-  return region.lineage == lineage.first ? &region : nullptr;
+  const RegionRecord* region = named(lineage.owner, lineage.name);
+  return region != nullptr && region->lineage == lineage.first ? region : nullptr;
 }
 
 bool Catalog::is_orphan(const RegionRecord& region) const {
@@ -205,9 +204,8 @@ RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edi
   }
   require_free_name(region);
   region.lineage = id;
-  if (const auto named = region_names_.find({region.tenant, region.spec.name});
-      named != region_names_.end()) {
-    RegionRecord old = regions_.at(named->second);
+  if (const RegionRecord* present = named(region.tenant, region.spec.name)) {
+    RegionRecord old = *present;
     old.replaced = true;
     region.lineage = old.lineage;
     edit[region_key(old.info.id)] =

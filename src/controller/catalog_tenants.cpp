@@ -96,29 +96,20 @@ void Catalog::grant(const TenantRecord& owner, const RegionGrant& grant, Edit& e
          kMaxGrantsPerTenant, std::ranges::count_if(changed.grants, has_outlasted));
   }
   update_tenant(changed, edit);
-  if (may_take_a_right(owner, grant)) note_revocation(edit);
+  if (!may_take_a_right(owner, grant)) return;
+  TenantRecord grantee = tenant(grant.grantee);
+  ++grantee.lost_grants;
+  update_tenant(grantee, edit);
 }
 
-void Catalog::note_revocation(Edit& edit) const {
-  Counters counters = counters_;
-  ++counters.revocations;
-  edit[std::string(kCountersKey)] = pack(counters);
-}
-
-std::optional<std::vector<Permission>> Catalog::rights(const std::string& credential_hash,
-                                                       const std::vector<RegionId>& regions) const {
-  if (!credentials_.contains(credential_hash)) return std::nullopt;
-  const TenantId asker = credentials_.at(credential_hash);
-  std::vector<Permission> allowed;
-  for (const RegionId id : regions) {
-    // A deletion reaches the job with the map, and gives another error.
-    const auto found = regions_.find(id);
-    const bool is_deleted = found == regions_.end() || is_orphan(found->second);
-    allowed.push_back(is_deleted
-                          ? Permission::kWrite
-                          : permission(asker, found->second.tenant, found->second.spec.name));
-  }
-  return allowed;
+RegionInfo Catalog::as_seen_by(TenantId tenant_id, const RegionRecord& region) const {
+  RegionInfo info = region.info;
+  if (tenant_id == region.tenant) return info;
+  const bool may_write =
+      permission(tenant_id, region.tenant, region.spec.name) == Permission::kWrite;
+  info.writable &= may_write;
+  info.grant = GrantSeen{tenant(tenant_id).lost_grants, may_write};
+  return info;
 }
 
 }  // namespace ff

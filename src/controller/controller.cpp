@@ -1,6 +1,5 @@
 #include "controller/controller.h"
 
-#include <bitset>
 #include <map>
 #include <optional>
 
@@ -25,7 +24,8 @@ class ControllerMachine final : public Controller {
         network_(network),
         store_(store),
         detector_(options.timing),
-        complaints_(options.timing) {}
+        complaints_(options.timing),
+        enforcement_(options.timing) {}
 
   void on_message(LinkId link, Lane /*lane*/, const Message& message, Nanos now) override {
     detector_.tick(now);
@@ -36,9 +36,11 @@ class ControllerMachine final : public Controller {
       if (peer.node && peer.confirmed < epoch() && query->map_epoch == epoch())
         spread_ns_ = now - stored_at_;
       peer.node = query->node;
-      peer.heard_at = now;
       peer.confirmed = query->map_epoch;
       update(link, peer, query->map_epoch);
+      if (const auto permit = enforcement_.heard(*query, *store_.reading(), now)) {
+        network_.send(link, Lane::kDemand, *permit);
+      }
     } else if (const auto* complaint = std::get_if<Complaint>(&message)) {
       if (!is_foreign(complaint->cluster_id)) complaints_.add(link, *complaint, now);
     } else if (std::holds_alternative<Ping>(message)) {
@@ -75,6 +77,7 @@ class ControllerMachine final : public Controller {
       propose_at_ = kNever;
     }
     map_ = std::move(map);
+    enforcement_.on_map(map_);
     stored_at_ = now;
     repaired_ = balanced_ = false;
     // Servers first, since agents that learn of the map will ask them to act on it.
@@ -91,7 +94,8 @@ class ControllerMachine final : public Controller {
     if (now < due_) return;
     due_ = now + (map_ ? options_.timing.heartbeat_ns : options_.timing.brisk_heartbeat_ns());
     if (!store_is_read_ || is_behind()) return;
-    MapPtr next = map_ ? next_map(now) : found_cluster();
+    MapPtr next =
+        enforcement_.amend(map_ ? next_map(now) : found_cluster(), *store_.reading(), now);
     if (!next) {
       propose_at_ = kNever;
       return;
@@ -126,39 +130,14 @@ class ControllerMachine final : public Controller {
   }
 
   [[nodiscard]] bool servers_have(Epoch epoch) const override {
-    return all_that_are_up([&](const Heartbeat& last) { return last.map_epoch >= epoch; });
+    for (std::size_t id = 0; map_ && id < map_->servers.size(); ++id) {
+      if (map_->servers[id].up && servers_[id].last.map_epoch < epoch) return false;
+    }
+    return true;
   }
 
-  [[nodiscard]] bool agents_have(Epoch epoch, Nanos now) const override {
-    // An agent speaks once a lease, so such a one is still heard.
-    const auto is_awaited = [&](const auto& entry) {
-      const Peer& peer = entry.second;
-      return peer.node && peer.confirmed < epoch &&
-             now - peer.heard_at < 2 * options_.timing.lease_ns;
-    };
-    const Nodes confirmed = nodes_that_have(epoch);
-    return std::ranges::none_of(peers_, is_awaited) &&
-           all_that_are_up([&](const Heartbeat& last) { return enforces(last, epoch, confirmed); });
-  }
-
-  [[nodiscard]] std::vector<NodeId> unconfirmed(std::vector<NodeId> nodes,
-                                                Epoch epoch) const override {
-    const Nodes confirmed = nodes_that_have(epoch);
-    std::erase_if(nodes, [&](NodeId node) { return confirmed.test(node); });
-    return nodes;
-  }
-
-  // A backup that is filling may be unknown to an agent with an older map.
-  [[nodiscard]] std::vector<NodeId> out_of_reach(std::vector<NodeId> nodes,
-                                                 Epoch epoch) const override {
-    const Nodes confirmed = nodes_that_have(epoch);
-    const auto is_fenced = [&](const ShardConfig& shard) {
-      return enforces(servers_[shard.primary].last, epoch, confirmed) ||
-             (shard.backup != kNoServer && !shard.filling &&
-              enforces(servers_[shard.backup].last, epoch, confirmed));
-    };
-    if (map_ && std::ranges::all_of(map_->shards, is_fenced)) return {};
-    return unconfirmed(std::move(nodes), epoch);
+  [[nodiscard]] Reach reach(Epoch epoch, std::span<const NodeId> nodes, Nanos now) const override {
+    return enforcement_.reach(epoch, nodes, now);
   }
 
   [[nodiscard]] Nanos spread_ns() const override { return spread_ns_; }
@@ -173,7 +152,6 @@ class ControllerMachine final : public Controller {
   struct Peer {
     ServerId server = kNoServer;
     std::optional<NodeId> node;
-    Nanos heard_at = 0;
     Epoch confirmed = 0;
     Epoch has = 0;  // The newest map that it reported or was sent.
   };
@@ -202,30 +180,6 @@ class ControllerMachine final : public Controller {
     return map_ && cluster_id != 0 && cluster_id != map_->cluster_id;
   }
 
-  using Nodes = std::bitset<std::size_t{1} << std::numeric_limits<NodeId>::digits>;
-
-  [[nodiscard]] Nodes nodes_that_have(Epoch epoch) const {
-    Nodes confirmed;
-    for (const auto& [link, peer] : peers_) {
-      if (peer.node && peer.confirmed >= epoch) confirmed.set(*peer.node);
-    }
-    return confirmed;
-  }
-
-  // Whether nobody has a lease from this server under an older map.
-  static bool enforces(const Heartbeat& last, Epoch epoch, const Nodes& confirmed) {
-    return last.map_epoch >= epoch &&
-           std::ranges::all_of(last.laggards, [&](NodeId node) { return confirmed.test(node); });
-  }
-
-  template <typename Test>
-  [[nodiscard]] bool all_that_are_up(const Test& passes) const {
-    for (std::size_t id = 0; map_ && id < map_->servers.size(); ++id) {
-      if (map_->servers[id].up && !passes(servers_[id].last)) return false;
-    }
-    return true;
-  }
-
   void update(LinkId link, Peer& peer, Epoch reported) {
     peer.has = std::max(peer.has, reported);
     if (peer.has >= epoch()) return;
@@ -252,6 +206,7 @@ class ControllerMachine final : public Controller {
     if (id >= kMaxServers || heartbeat.entry.incarnation == 0) return;
     store_.heard(heartbeat);
     if (is_foreign(heartbeat.cluster_id)) return;
+    enforcement_.heard(heartbeat, now);
     Peer& peer = peers_[link];
     peer.server = id;
     update(link, peer, heartbeat.map_epoch);
@@ -417,6 +372,7 @@ class ControllerMachine final : public Controller {
   MapStore& store_;
   FailureDetector detector_;
   Complaints complaints_;
+  Enforcement enforcement_;
   std::map<LinkId, Peer> peers_;
   std::vector<Server> servers_{kMaxServers};
   Holdings holdings_{kMaxServers};

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "controller/enforcement.h"
 #include "protocol/machine.h"
 
 namespace ff {
@@ -26,6 +27,10 @@ class MapStore {
   [[nodiscard]] virtual std::uint64_t reserved_blocks() const { return 0; }
   // Of the commit that gave on_stored its map. Does not block.
   [[nodiscard]] virtual CommitMark mark() const { return {}; }
+  // The latest, of a map that on_stored has been given. Does not block.
+  [[nodiscard]] virtual std::shared_ptr<const StoreReading> reading() const {
+    return std::make_shared<StoreReading>();
+  }
   // Every heartbeat, of whichever cluster.
   virtual void heard(const Heartbeat& /*heartbeat*/) {}
 };
@@ -66,16 +71,9 @@ class Controller : public Machine {
   [[nodiscard]] virtual bool is_linked(NodeId node) const = 0;
   // Whether every server that is up has said that it has a map this new.
   [[nodiscard]] virtual bool servers_have(Epoch epoch) const = 0;
-  // Whether no job is served under an older map. An agent that this controller does
-  // not hear counts once it has no lease under one, though it may still serve sealed blocks.
-  [[nodiscard]] virtual bool agents_have(Epoch epoch, Nanos now) const = 0;
-  // Those of the nodes that have not said that they have a map this new.
-  [[nodiscard]] virtual std::vector<NodeId> unconfirmed(std::vector<NodeId> nodes,
-                                                        Epoch epoch) const = 0;
-  // Those of the nodes that may go on under an older map for any time: they have not said that they
-  // have this one, and no server can end their leases for some shard.
-  [[nodiscard]] virtual std::vector<NodeId> out_of_reach(std::vector<NodeId> nodes,
-                                                         Epoch epoch) const = 0;
+  // `nodes` are all that the catalog listed when that map was stored, or later.
+  [[nodiscard]] virtual Reach reach(Epoch epoch, std::span<const NodeId> nodes,
+                                    Nanos now) const = 0;
   // From when the map was stored until the latest agent said that it had it. Servers are sent it
   // first.
   [[nodiscard]] virtual Nanos spread_ns() const = 0;

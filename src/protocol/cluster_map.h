@@ -135,8 +135,17 @@ struct TenantLosses {
   auto operator<=>(const TenantLosses&) const = default;
 };
 
-// The incarnations whose grants renew an agent's permit. See protocol/permit.h.
+// The incarnations whose grants renew an agent's permit, sorted. See protocol/permit.h.
 using Voters = std::vector<std::uint64_t>;
+
+// A node that nobody has heard for long. It renews no permit. See controller/enforcement.h.
+struct Absence {
+  NodeId node = 0;
+  Epoch since = 0;  // Tells it from an earlier absence.
+
+  FF_FIELDS(node, since)
+  auto operator<=>(const Absence&) const = default;
+};
 
 // The maps from one controller process's first until the next one's. A cluster that is restored
 // from a backup gives out epochs and ids again, but in a new term.
@@ -162,15 +171,15 @@ struct ClusterMap {
   std::vector<TenantWeight> weights;   // A tenant that is not listed has weight 1.
   // No lease that may still be running is longer, whichever incarnation granted it.
   Nanos longest_lease_ns = 0;
-  // How often a tenant may have lost a right. When it changes, agents check their jobs' again.
-  std::uint64_t revocations = 0;
-  std::vector<Term> terms;  // The latest ones, in order.
+  std::uint64_t unused = 0;  // Maps of formats 2 and 3 have a number here.
+  std::vector<Term> terms;   // The latest ones, in order.
   // A tenant below the horizon that is not listed was removed, so adding one changes no map.
   TenantId tenant_horizon = 0;
   std::vector<TenantLosses> losses;  // Sorted.
   Voters voters;
   // Earlier sets, by which an agent with an older map may still be renewing its permit.
   std::vector<Voters> past_voters;
+  std::vector<Absence> absences;  // Sorted.
 
   // 0 if an earlier release made it.
   [[nodiscard]] std::uint64_t term() const { return terms.empty() ? 0 : terms.back().id; }
@@ -180,13 +189,16 @@ struct ClusterMap {
   [[nodiscard]] bool is_deleted(RegionId region) const {
     return region < region_horizon && !std::ranges::binary_search(live_regions, region);
   }
+  [[nodiscard]] bool is_absent(NodeId node) const {
+    return std::ranges::binary_search(absences, node, {}, &Absence::node);
+  }
   // A tenant that was removed has lost every credential.
   [[nodiscard]] TenantLosses losses_of(TenantId tenant) const;
   // Whether every shard names only servers that the map lists. Decoders refuse any other map.
   [[nodiscard]] bool is_well_formed() const;
 
   FF_FIELDS(cluster_id, epoch, copies, servers, shards, region_horizon, live_regions, weights,
-            longest_lease_ns, revocations, terms, tenant_horizon, losses, voters, past_voters)
+            longest_lease_ns, unused, terms, tenant_horizon, losses, voters, past_voters, absences)
   bool operator==(const ClusterMap&) const = default;
 };
 

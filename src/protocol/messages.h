@@ -469,9 +469,8 @@ struct Heartbeat {
   std::uint64_t used_blocks = 0;
   std::vector<ShardEpoch> filled;  // Finished fills that its map still lists as filling.
   std::vector<Holding> holdings;
-  RegionId last_region = 0;  // The highest that it has blocks of. The catalog must know it.
-  std::vector<NodeId>
-      laggards;  // Agents with a lease from it, and an older map as far as it knows.
+  RegionId last_region = 0;          // The highest that it has blocks of. The catalog must know it.
+  std::vector<NodeId> leaseholders;  // A controller may not hear these agents itself.
   std::vector<ShardRegion> rewrites;
   std::vector<Recovery> recoveries;
   CommitMark mark;
@@ -480,7 +479,7 @@ struct Heartbeat {
   std::optional<Nanos> scrub_age_ns;  // See Scrubber::age.
 
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,
-            last_region, laggards, rewrites, recoveries, mark, given_up, goes_on, scrub_age_ns)
+            last_region, leaseholders, rewrites, recoveries, mark, given_up, goes_on, scrub_age_ns)
 };
 
 // ---- Broken paths ----

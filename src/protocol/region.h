@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,14 @@ inline constexpr std::uint64_t kMaxRegionBlocks = (std::uint64_t{1} << 32) - kEx
 // again by a cluster that is restored from a backup.
 using FullRegionId = std::uint64_t;
 
+// What a tenant was allowed on another's region, and when.
+struct GrantSeen {
+  std::uint64_t lost_grants = 0;  // As in its TenantLosses then.
+  bool may_write = false;
+
+  FF_FIELDS(lost_grants, may_write)
+};
+
 // What an agent needs to serve a region to one tenant.
 struct RegionInfo {
   RegionId id = 0;
@@ -33,6 +42,7 @@ struct RegionInfo {
   std::uint32_t key = 0;        // Random, and known only to those who have opened it.
   std::uint32_t block_bytes = kBlockBytes;
   std::uint32_t first_block_bytes = kBlockBytes;
+  std::optional<GrantSeen> grant;  // Empty for its owner.
 
   [[nodiscard]] ByteLayout layout() const { return {block_bytes, first_block_bytes}; }
   [[nodiscard]] FullRegionId full_id() const { return FullRegionId{key} << 32 | id; }
@@ -42,7 +52,7 @@ struct RegionInfo {
     return shards.empty() ? static_cast<ShardId>(hash % shard_count) : shards[hash % shards.size()];
   }
   FF_FIELDS(id, size_bytes, kind, writable, sealed_epoch, shards, key, block_bytes,
-            first_block_bytes)
+            first_block_bytes, grant)
 };
 
 // One of a tenant's published regions.

@@ -14,6 +14,7 @@ namespace ff {
 struct TenantInfo {
   TenantId id = 0;
   std::string name;
+  std::uint64_t lost_credentials = 0;  // Before the one that it has shown.
 };
 
 // A start of a node's agent, and what its earlier starts have left in the catalog.
@@ -67,9 +68,6 @@ class CatalogClient {
   // What `open` or `create` gave the job before, with the rights that the tenant has now.
   virtual std::vector<Reopened> reopen(TenantId tenant, const JobRef& job,
                                        const std::vector<FullRegionId>& regions) = 0;
-  // What the credential allows now on each of the regions. Nothing if it no longer counts.
-  virtual std::optional<std::vector<Permission>> rights(const std::string& credential,
-                                                        const std::vector<RegionId>& regions) = 0;
   // The tenant's next published regions by name, as many as fit in one reply to a job.
   virtual std::vector<ListedRegion> list(TenantId tenant, const std::string& after) = 0;
   // Gives a hidden region its name. A sealed one gets a sealed_epoch of at least map_epoch.

@@ -59,7 +59,6 @@ struct EtcdTls {
   std::string key;
 };
 
-inline constexpr std::size_t kMaxNodes = 4096;
 inline constexpr double kMinGbps = 0.001;
 inline constexpr double kMaxGbps = 10000;
 inline constexpr double kMaxDelayUs = 1e6;

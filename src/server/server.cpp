@@ -209,7 +209,7 @@ void Server::send_heartbeat(Nanos now) {
                       .filled = backup_.finished(now),
                       .holdings = replica_.store.holdings(),
                       .last_region = replica_.store.last_region(),
-                      .laggards = replica_.sessions.laggards(replica_.maps.epoch(), now),
+                      .leaseholders = replica_.sessions.leaseholders(now),
                       .mark = mark_,
                       .goes_on = !is_saving_};
   heartbeat.scrub_age_ns = scrubber_.age(now);
@@ -297,7 +297,7 @@ void Server::on_map(const MapPtr& map, Nanos now) {
   // The controller admits and confirms a server only once it has seen the current map.
   if (!replica_.is_member() || !map->servers[replica_.options.id].takes_copies())
     next_heartbeat_ = now;
-  // A deletion returns once the servers have it.
+  // A new region waits until the servers have made room.
   if (map->region_horizon != old->region_horizon || map->live_regions != old->live_regions)
     next_heartbeat_ = now;
   replica_.store.drop_deleted_regions(*map);

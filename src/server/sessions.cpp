@@ -58,10 +58,10 @@ void Sessions::tell_leaseholders(const Message& message, Nanos now) {
   }
 }
 
-std::vector<NodeId> Sessions::laggards(Epoch map_epoch, Nanos now) const {
+std::vector<NodeId> Sessions::leaseholders(Nanos now) const {
   std::vector<NodeId> nodes;
   for (const Session& session : sessions_) {
-    if (session.lease_until > now && session.map_epoch < map_epoch) nodes.push_back(session.node);
+    if (session.lease_until > now) nodes.push_back(session.node);
   }
   return nodes;
 }

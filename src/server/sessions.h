@@ -35,8 +35,7 @@ class Sessions {
 
   // No agent with a live lease has a map older than this.
   [[nodiscard]] Epoch fenced_epoch() const { return fenced_epoch_; }
-  // The agents with a live lease and a map older than this.
-  [[nodiscard]] std::vector<NodeId> laggards(Epoch map_epoch, Nanos now) const;
+  [[nodiscard]] std::vector<NodeId> leaseholders(Nanos now) const;
   void raise_fence(Epoch map_epoch, Nanos now);
 
   // The session may cache the block from now on.

@@ -49,13 +49,16 @@ Cluster::Cluster(ClusterOptions cluster_options)
                                     .seed = random(),
                                     .single_reads = options.single_reads,
                                     .reclaim_gap_ns = options.reclaim_gap_ns});
+    control.register_node(static_cast<NodeId>(id));
     nodes.back().start();
   }
 
   const auto is_founded = [&] {
     return control.map() &&
-           std::ranges::all_of(
-               nodes, [](const NodeHost& node) { return node.agent()->map()->epoch != 0; }) &&
+           std::ranges::all_of(nodes,
+                               [](const NodeHost& node) {
+                                 return node.agent()->has_permit(node.host().clock());
+                               }) &&
            std::ranges::all_of(servers, [](const ServerHost& host) {
              return host.server() == nullptr || host.server()->is_member();
            });

@@ -25,6 +25,7 @@ class ControlPlane::Daemon final : public MapStore, public Occupant {
     poll_now();
   }
 
+  void set_cut(bool is_cut) { is_cut_ = is_cut; }
   void poll_now() { next_poll_ = host_.now(); }
 
   void drop_requests() { steps_.clear(); }
@@ -38,10 +39,12 @@ class ControlPlane::Daemon final : public MapStore, public Occupant {
     roll_call_.reset();
     later([this, next = std::move(next)] {
       const Epoch stored = plane_.map_ ? plane_.map_->epoch : 0;
-      if (!plane_.store_down_ && next->epoch == stored + 1) plane_.commit(*next, host_.now());
+      if (reaches_store() && next->epoch == stored + 1) plane_.commit(*next, host_.now());
       read();
     });
   }
+
+  [[nodiscard]] std::shared_ptr<const StoreReading> reading() const override { return reading_; }
 
   [[nodiscard]] Nanos next_due() const override {
     return std::min(next_poll_, steps_.empty() ? kNever : steps_.begin()->first);
@@ -57,15 +60,21 @@ class ControlPlane::Daemon final : public MapStore, public Occupant {
   }
 
  private:
+  [[nodiscard]] bool reaches_store() const { return !plane_.store_down_ && !is_cut_; }
+
   void later(std::function<void()> step) {
     steps_.emplace(host_.now() + random_.between(store_delay_ns_ / 2, store_delay_ns_),
                    std::move(step));
   }
 
   void read() {
-    if (plane_.store_down_) return;
-    later([this, map = plane_.map_, life = host_.life()] {
-      if (host_.is_running() && host_.life() == life) controller_->on_stored(map, host_.clock());
+    if (!reaches_store()) return;
+    const auto reading = std::make_shared<StoreReading>(
+        StoreReading{host_.clock(), plane_.map_ ? plane_.map_->epoch : 0, plane_.nodes_});
+    later([this, map = plane_.map_, reading, life = host_.life()] {
+      if (!host_.is_running() || host_.life() != life) return;
+      controller_->on_stored(map, host_.clock());
+      reading_ = reading;
     });
   }
 
@@ -78,6 +87,8 @@ class ControlPlane::Daemon final : public MapStore, public Occupant {
   std::optional<RollCall> roll_call_;  // Until its first proposal.
   std::multimap<Nanos, std::function<void()>> steps_;
   Nanos next_poll_ = kNever;
+  std::shared_ptr<const StoreReading> reading_ = MapStore::reading();
+  bool is_cut_ = false;
 };
 
 ControlPlane::ControlPlane(World& world, std::size_t controllers, const ControllerOptions& options,
@@ -105,6 +116,15 @@ void ControlPlane::start(std::size_t controller) { daemons_[controller]->start()
 
 ServerReport ControlPlane::report(ServerId server) const {
   return daemons_.front()->controller().report(server);
+}
+
+Reach ControlPlane::reach(Epoch epoch) const {
+  Daemon& first = *daemons_.front();
+  return first.controller().reach(epoch, nodes_, first.host().clock());
+}
+
+void ControlPlane::cut_from_store(std::size_t controller, bool is_cut) {
+  daemons_[controller]->set_cut(is_cut);
 }
 
 void ControlPlane::edit(const std::function<void(ClusterMap&)>& change) {

@@ -25,12 +25,17 @@ class ControlPlane {
   [[nodiscard]] const MapPtr& map() const { return map_; }
   // What the first controller has heard.
   [[nodiscard]] ServerReport report(ServerId server) const;
+  // How far the first controller knows this map to have come.
+  [[nodiscard]] Reach reach(Epoch epoch) const;
   // Commits a change as the catalog or an operator would.
   void edit(const std::function<void(ClusterMap&)>& change);
   // Puts the store back to this map, while the controllers are stopped.
   void restore(MapPtr map);
   // While the store is down, requests to it are lost.
   void set_store_down(bool down) { store_down_ = down; }
+  // The same for one controller.
+  void cut_from_store(std::size_t controller, bool is_cut);
+  void register_node(NodeId node) { nodes_.push_back(node); }
 
   // Sees each map before it is stored, and may add to it.
   std::function<void(ClusterMap& next, Nanos now)> before_commit;
@@ -43,6 +48,7 @@ class ControlPlane {
   World& world_;
   std::vector<std::unique_ptr<Daemon>> daemons_;
   MapPtr map_;
+  std::vector<NodeId> nodes_;
   bool store_down_ = false;
 };
 

@@ -14,7 +14,6 @@
 namespace ff {
 namespace {
 
-constexpr std::size_t kMaxNodes = 4096;
 constexpr std::size_t kMaxJobs = 16384;
 constexpr std::size_t kMaxNameBytes = 200;
 constexpr std::uint64_t kMaxAccesses = 500'000'000;

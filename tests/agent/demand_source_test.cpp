@@ -27,7 +27,8 @@ class PausedAgent : public testing::Test, public StubHost {
         std::make_shared<ClusterMap>(ClusterMap{.epoch = 1,
                                                 .copies = 1,
                                                 .servers = {{.incarnation = 5, .up = true}},
-                                                .shards = {{.epoch = 1, .primary = 0}}})});
+                                                .shards = {{.epoch = 1, .primary = 0}},
+                                                .voters = {5}})});
     agent_.open(*job_->state, {.id = kKey.region, .size_bytes = kBlockBytes}, locked_at_);
     receive(Grant{static_cast<std::uint64_t>(locked_at_), 5, kPauseNs / 2, 1});
   }

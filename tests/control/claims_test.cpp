@@ -51,8 +51,6 @@ class MockCatalog : public CatalogClient {
   MOCK_METHOD(std::vector<HiddenRegion>, hidden_regions, (bool), (override));
   MOCK_METHOD(std::vector<RegionId>, hold, (const HoldRecord&), (override));
   MOCK_METHOD(void, try_hold, (const HoldRecord&), (override));
-  MOCK_METHOD(std::optional<std::vector<Permission>>, rights,
-              (const std::string&, const std::vector<RegionId>&), (override));
   MOCK_METHOD(void, settle, (), (override));
 };
 

@@ -1,14 +1,10 @@
 // What becomes of open handles when their regions, grants or credentials end.
-#include <arpa/inet.h>
-#include <ifaddrs.h>
-#include <net/if.h>
-
 #include <csignal>
 
 #include "control/deployment_fixture.h"
-#include "known_issue.h"
-#include "protocol/vigil.h"
+#include "protocol/permit.h"
 #include "runtime/control/crypto.h"
+#include "runtime/control/forget_call.h"
 #include "runtime/control/operator_client.h"
 #include "runtime/local/ports.h"
 
@@ -65,10 +61,6 @@ class CutOffTest : public DeploymentTest {
       EXPECT_EQ(try_write(region), status);
     }
   }
-  static void expect_denied_soon(const fairfetch::Region& region) {
-    ASSERT_TRUE(wait_until(kPatience / 3, [&] { return try_read(region) == FF_DENIED; }));
-    expect_refused(region, FF_DENIED);
-  }
   // For a job that gives up soon, and so may have to try again on a busy machine.
   static fairfetch::Region warm_patiently(fairfetch::Region region) {
     EXPECT_TRUE(wait_until(kPatience, [&] {
@@ -77,17 +69,18 @@ class CutOffTest : public DeploymentTest {
     }));
     return region;
   }
-  static void outwait_vigil() { std::this_thread::sleep_for(std::chrono::nanoseconds(kVigilNs)); }
+  static void outwait_permit() { std::this_thread::sleep_for(std::chrono::nanoseconds(kPermitNs)); }
   static void expect_nothing_served(const fairfetch::Region& region) {
     EXPECT_NE(ff_peek(region.get(), 0, nullptr), FF_OK);
-    EXPECT_NE(try_gather(region), FF_OK);
-    EXPECT_NE(try_read(region), FF_OK);
+    const std::jthread gather([&] { EXPECT_NE(try_gather(region), FF_OK); });
+    const std::jthread cached([&] { EXPECT_NE(try_read(region), FF_OK); });
     EXPECT_NE(ff_read(region.get(), 9, Stamped().words.data()), FF_OK);
   }
-  static void expect_cache_still_served(const fairfetch::Region& region) {
-    expect_known_issue([&] { EXPECT_NE(ff_peek(region.get(), 0, nullptr), FF_OK); });
-    expect_known_issue([&] { EXPECT_NE(try_gather(region), FF_OK); });
-    expect_known_issue([&] { EXPECT_NE(try_read(region), FF_OK); });
+  // One try, which leaves out the caller's wait.
+  void revoke_at_controller_0(const char* region) {
+    cluster->call(
+        Role::kController, 0, "/region/grant",
+        {{"owner", "default"}, {"region", region}, {"grantee", "guest"}, {"permission", 0}});
   }
   // A new secret for the controller and these servers cuts the others off, as a partition would.
   ClusterConfig cut_off_all_but(const std::vector<ServerId>& rest) {
@@ -165,8 +158,8 @@ TEST_F(CutOffTest, ARevocationEndsTheHandlesOfEveryVersionAndNoOthers) {
   const auto other = warm(job.open("default/data"));
 
   operators().grant("default", "table", "guest", Permission::kNone);
-  expect_denied_soon(old);
-  expect_denied_soon(latest);
+  expect_refused(old, FF_DENIED);
+  expect_refused(latest, FF_DENIED);
   EXPECT_EQ(read(owners, 0), 200);
   EXPECT_EQ(try_write(other), FF_OK);
 
@@ -180,10 +173,9 @@ TEST_F(CutOffTest, AGrantThatIsNarrowedEndsWritesHoweverOftenTheRegionIsOpened) 
   const fairfetch::Job job = attach_as(guest);
   const auto region = warm(job.open("default/data"));
   cluster->grant("default", "data", "guest", false);
-  EXPECT_TRUE(wait_until(kPatience / 3, [&] {
-    std::ignore = job.open("default/data");
-    return try_write(region) == FF_READ_ONLY;
-  }));
+  EXPECT_EQ(try_write(region), FF_READ_ONLY);
+  std::ignore = job.open("default/data");
+  EXPECT_EQ(try_write(region), FF_READ_ONLY);
   EXPECT_EQ(read(region, 0), 100);
 }
 
@@ -195,12 +187,12 @@ TEST_F(CutOffTest, ANewCredentialEndsTheJobsOfTheOldOneAlsoOnAPausedNode) {
   cluster->signal(Role::kAgent, 1, SIGSTOP);
   operators().set_tenant("guest", {.credential = next});
   cluster->signal(Role::kAgent, 1, SIGCONT);
+  EXPECT_EQ(ff_delete(job.get(), "table"), FF_DENIED);
   const fairfetch::Job successor = attach_as(next);
   const auto again = warm(successor.open("table"));
 
-  expect_denied_soon(table);
+  expect_refused(table, FF_DENIED);
   EXPECT_THAT([&] { return job.open("table"); }, Fails(FF_DENIED, "credential"));
-  EXPECT_EQ(ff_delete(job.get(), "table"), FF_DENIED);
   EXPECT_EQ(read(again, 0), 100);
 }
 
@@ -232,15 +224,15 @@ TEST_F(CutOffTest, RevocationsAndDeletionsEndCachedBlocksWhileTheirAgentIsDead) 
   expect_nothing_served(revoked);
 }
 
-TEST_F(CutOffTest, CachedSealedBlocksOutlastEveryDaemonButTheirAgent) {
+TEST_F(CutOffTest, ReadsGoOnWithNoControllerWhileHalfOfTheServersRun) {
   seal(attach(), 100);
-  const auto table = warm_patiently(attach(1).open("table"));
-  operators().grant("default", "*", "guest", Permission::kNone);
+  cluster->grant("default", "table", "guest", false);
+  const auto table = warm(attach_as(guest).open("default/table"));
   cluster->kill(Role::kController, 0);
-  for (const ServerId id : {0, 1, 2}) cluster->kill(Role::kServer, id);
-  outwait_vigil();
+  cluster->kill(Role::kServer, 0);
+  outwait_permit();
   EXPECT_EQ(read(table, 0), 100);
-  EXPECT_EQ(try_gather(table), FF_OK);
+  EXPECT_EQ(read(table, 9), 109);
 }
 
 // Stopping controller 1 cuts some daemons off from the controllers.
@@ -260,22 +252,31 @@ class PartitionTest : public CutOffTest {
 TEST_F(PartitionTest, ARevocationReachesANodeThatHearsOnlyTheServers) {
   show_only_controller_1_to({{Role::kAgent, 1}});
   store("data", 100);
-  cluster->grant("default", "data", "guest", true);
-  const auto region = warm(attach_as(guest).open("default/data"));
+  seal(attach(), 200);
+  cluster->grant("default", "*", "guest", true);
+  const fairfetch::Job job = attach_as(guest);
+  const auto own = warm(job.create("own", {.size_bytes = 16 * kBlockBytes}));
+  const auto region = warm(job.open("default/data"));
+  const auto table = warm(job.open("default/table"));
   cluster->stop(Role::kController, 1);
   ASSERT_EQ(try_write(region), FF_OK);
   operators().grant("default", "data", "guest", Permission::kNone);
-  expect_denied_soon(region);
+  EXPECT_NE(ff_peek(region.get(), 0, nullptr), FF_OK);
+  EXPECT_EQ(try_write(own), FF_OK);
+  // Only a controller can say which of the grants has ended.
+  std::jthread writer([&] { EXPECT_EQ(try_write(region), FF_DENIED); });
+  std::jthread reader([&] { EXPECT_EQ(read(table, 0), 200); });
+  restart(Role::kController, 1);
 }
 
-TEST_F(PartitionTest, ARevocationReachesANodeThatHasOnlySealedRegionsOpen) {
+TEST_F(PartitionTest, ANewCredentialReachesANodeThatHearsOnlyTheServers) {
   show_only_controller_1_to({{Role::kAgent, 1}});
-  seal(attach(), 100);
-  cluster->grant("default", "table", "guest", false);
-  const auto table = warm(attach_as(guest).open("default/table"));
+  const fairfetch::Job job = attach_as(guest);
+  seal(job, 100);
+  const auto table = warm(job.open("table"));
   cluster->stop(Role::kController, 1);
-  operators().grant("default", "table", "guest", Permission::kNone);
-  expect_denied_soon(table);
+  operators().set_tenant("guest", {.credential = random_token()});
+  expect_refused(table, FF_DENIED);
 }
 
 TEST_F(CutOffTest, ADeletionWaitsForANodeThatANewControllerHasNotHeardYet) {
@@ -301,117 +302,114 @@ TEST_F(CutOffTest, ADeletionWaitsForARunningNodeThatHasYetToDialANewController) 
   }
 }
 
-TEST_F(PartitionTest, ADeletionDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt) {
+TEST_F(PartitionTest, NoCommandSucceedsWhileANodeAndItsServersCanGoOnWithoutIt) {
   store("data", 100);
+  store("other", 200);
+  cluster->grant("default", "*", "guest", true);
   show_only_controller_1_to(
       {{Role::kAgent, 1}, {Role::kServer, 0}, {Role::kServer, 1}, {Role::kServer, 2}});
-  const auto region = warm(attach(1).open("data"));
+  const auto revoked = warm(attach_as(guest).open("default/data"));
+  const auto deleted = warm(attach(1).open("other"));
   cluster->stop(Role::kController, 1);
-  const Json request{{"id", static_cast<RegionId>(region.id())}};
-  EXPECT_THAT([&] { cluster->call(Role::kController, 0, "/region/remove", request); },
-              Fails(FF_UNAVAILABLE, "until they hear"));
+  const auto is_in_doubt = Fails(FF_UNAVAILABLE, "the change is made, but node 1 ");
+  EXPECT_THAT([&] { revoke_at_controller_0("data"); }, is_in_doubt);
+  const Json request{{"id", static_cast<RegionId>(deleted.id())}};
+  EXPECT_THAT([&] { cluster->call(Role::kController, 0, "/region/remove", request); }, is_in_doubt);
   restart(Role::kController, 1);
-  EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(region) == FF_NOT_FOUND; }));
+  EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(revoked) == FF_DENIED; }));
+  EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(deleted) == FF_NOT_FOUND; }));
 }
 
 TEST_F(CutOffTest, ANodeThatIsCutOffWithAServerStopsServingARevokedJob) {
   seal(attach(), 100);
-  cluster->grant("default", "table", "guest", false);
-  const auto table = warm_patiently(attach_as(guest).open("default/table"));
   attach().create("wide", {kBlocks * kBlockBytes, FF_REGION_SEALED}).seal();
-  cluster->grant("default", "wide", "guest", false);
-  const auto uncached = attach_as(guest, kImpatientMs).open("default/wide");
+  cluster->grant("default", "*", "guest", false);
+  const fairfetch::Job job = attach_as(guest, kImpatientMs);
+  const auto table = warm_patiently(job.open("default/table"));
+  const auto uncached = job.open("default/wide");
   const ClusterConfig config = cut_off_all_but({1, 2});
+  // All that the controller hears have restarted, so it would wait for the other.
+  ASSERT_TRUE(succeeds_in_time([&] { forget_servers(config, {0}); }));
   const OperatorClient operators(config);
-  ASSERT_TRUE(succeeds_in_time([&] { operators.set_tenant("guest", {.weight = 2}); }));
-  EXPECT_THAT([&] { operators.grant("default", "*", "guest", Permission::kNone); },
-              Fails(FF_UNAVAILABLE, "the change is made, but node 1 and server"));
-  outwait_vigil();
-  expect_cache_still_served(table);
+  ASSERT_TRUE(
+      succeeds_in_time([&] { operators.grant("default", "*", "guest", Permission::kNone); }));
+  const std::jthread cached([&] { expect_nothing_served(table); });
   // Server 0 has some of these.
-  const auto reads_any = [&] {
-    std::array<ff_ticket, kBlocks / kExtentBlocks> tickets{};
-    std::array<Status, tickets.size()> statuses{};
-    std::array<Stamped, tickets.size()> out;
-    for (std::size_t at = 0; at < tickets.size(); ++at)
-      statuses[at] = ff_read_start(uncached.get(), at * kExtentBlocks, &out[at], &tickets[at]);
-    for (std::size_t at = 0; at < tickets.size(); ++at) {
-      if (statuses[at] == FF_PENDING) statuses[at] = ff_wait(uncached.get()->job, tickets[at]);
-    }
-    return std::ranges::count(statuses, FF_OK) > 0;
-  };
-  expect_known_issue([&] { EXPECT_FALSE(wait_until(kPatience, reads_any)); });
+  std::array<ff_ticket, kBlocks / kExtentBlocks> tickets{};
+  std::array<Stamped, tickets.size()> out;
+  for (std::size_t at = 0; at < tickets.size(); ++at)
+    ASSERT_EQ(ff_read_start(uncached.get(), at * kExtentBlocks, &out[at], &tickets[at]),
+              FF_PENDING);
+  for (const ff_ticket ticket : tickets) EXPECT_EQ(ff_wait(job.get(), ticket), FF_TIMEOUT);
 }
 
 TEST_F(CutOffTest, NoCommandSucceedsWhileANodeThatIsCutOffAloneMayServe) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
-  const auto table = warm_patiently(attach_as(guest).open("default/table"));
-  store("other", 200);
+  const auto revoked = warm_patiently(attach_as(guest, kImpatientMs).open("default/table"));
+  const fairfetch::Job owner = attach_as(cluster->add_tenant("owner"), kImpatientMs);
+  seal(owner, 200);
+  const auto deleted = warm_patiently(owner.open("table"));
   const ClusterConfig config = cut_off_all_but({0, 1, 2});
   const OperatorClient operators(config);
-  // One that takes nothing from that node needs no word from it.
+  const std::jthread revoker([&] {
+    ASSERT_TRUE(succeeds_in_time([&] { operators.set_tenant("guest", {.weight = 2}); }));
+    operators.grant("default", "*", "guest", Permission::kNone);
+    expect_nothing_served(revoked);
+  });
+  const Json request{{"id", static_cast<RegionId>(deleted.id())}};
   ASSERT_TRUE(
-      succeeds_in_time([&] { operators.grant("default", "other", "guest", Permission::kNone); }));
-  const auto is_in_doubt = Fails(FF_UNAVAILABLE, "the change is made, but node 1 ");
-  EXPECT_THAT([&] { operators.grant("default", "table", "guest", Permission::kNone); },
-              is_in_doubt);
-  outwait_vigil();
-  expect_cache_still_served(table);
-  EXPECT_THAT([&] { operators.set_tenant("guest", {.credential = random_token()}); }, is_in_doubt);
-  EXPECT_THAT([&] { operators.remove_region("default", "table"); }, is_in_doubt);
+      succeeds_in_time([&] { ControllerClient(config).change("/region/remove", request); }));
+  expect_nothing_served(deleted);
 }
 
 TEST_F(CutOffTest, NorIfItIsPausedJustThen) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
-  const auto table = warm_patiently(attach_as(guest).open("default/table"));
+  const auto table = warm_patiently(attach_as(guest, kImpatientMs).open("default/table"));
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
   const ClusterConfig config = cut_off_all_but({0, 1, 2});
   const OperatorClient operators(config);
-  cluster->signal(Role::kAgent, 1, SIGSTOP);
-  const bool has_succeeded =
-      succeeds_in_time([&] { operators.grant("default", "table", "guest", Permission::kNone); });
-  outwait_vigil();
+  ASSERT_TRUE(
+      succeeds_in_time([&] { operators.grant("default", "table", "guest", Permission::kNone); }));
   cluster->signal(Role::kAgent, 1, SIGCONT);
-  const auto is_served = [&] { return ff_peek(table.get(), 0, nullptr) == FF_OK; };
-  expect_known_issue([&] { EXPECT_FALSE(has_succeeded && wait_until(kPatience, is_served)); });
+  expect_nothing_served(table);
 }
 
 // As on another host, if the cluster file gives that node's admin port with no host.
 TEST_F(CutOffTest, NorIfItsAdminPortIsTakenForOneOfThisHost) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
-  const auto table = warm_patiently(attach_as(guest).open("default/table"));
+  const auto table = warm_patiently(attach_as(guest, kImpatientMs).open("default/table"));
   ClusterConfig config = cut_off_all_but({0, 1, 2});
   PortReservations closed;
   config.nodes[1].admin = closed.reserve();
   const OperatorClient operators(config);
-  const bool has_succeeded =
-      succeeds_in_time([&] { operators.grant("default", "table", "guest", Permission::kNone); });
-  outwait_vigil();
-  expect_known_issue([&] { EXPECT_FALSE(has_succeeded && try_read(table) == FF_OK); });
+  ASSERT_TRUE(
+      succeeds_in_time([&] { operators.grant("default", "table", "guest", Permission::kNone); }));
+  expect_nothing_served(table);
 }
 
 TEST_F(CutOffTest, NorIfItsHoldOnAReplacedVersionHasLapsed) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
-  const auto table = warm_patiently(attach_as(guest).open("default/table"));
+  const auto table = warm_patiently(attach_as(guest, kImpatientMs).open("default/table"));
   seal(attach(), 200);
   change_config([](ClusterConfig& config) { config.reap_after_ns = 3 * kSecond; });
   fs::remove(directory / "run" / "agent-1.life");  // As from another host.
   const ClusterConfig config = cut_off_all_but({0, 1, 2});
   const OperatorClient operators(config);
   ASSERT_TRUE(wait_until(kPatience, [&] { return operators.status().value("regions", 0) == 1; }));
-  const bool has_succeeded =
-      succeeds_in_time([&] { operators.grant("default", "table", "guest", Permission::kNone); });
-  outwait_vigil();
-  expect_known_issue([&] { EXPECT_FALSE(has_succeeded && try_read(table) == FF_OK); });
+  ASSERT_TRUE(
+      succeeds_in_time([&] { operators.grant("default", "table", "guest", Permission::kNone); }));
+  expect_nothing_served(table);
 }
 
 // Node 1 gets maps, but can ask nobody whose right has ended.
 class UnaskedTest : public PartitionTest {
  protected:
-  fairfetch::Region open_table(bool hears_a_controller) {
+  // Opens the sealed "table" and the shared "data" there, before it loses the catalog.
+  void open_regions(bool hears_a_controller) {
     change_config([&](ClusterConfig& config) {
       for (ServerConfig& server : config.servers) server.admin = closed.reserve();
       for (const int id : {0, 2}) config.controllers[id].admin = closed.reserve();
@@ -421,188 +419,86 @@ class UnaskedTest : public PartitionTest {
     restart(Role::kAgent, 1);
     write_private_file(directory / "cluster.toml", config_text(cluster->config()));
     seal(attach(), 100);
-    cluster->grant("default", "table", "guest", false);
-    auto table = warm(attach_as(guest).open("default/table"));
+    store("data", 100);
+    cluster->grant("default", "*", "guest", true);
+    const fairfetch::Job job = attach_as(guest, kImpatientMs);
+    table = warm_patiently(job.open("default/table"));
+    data = warm_patiently(job.open("default/data"));
     cluster->stop(Role::kController, 1);
-    return table;
   }
-  void revoke() { operators().grant("default", "table", "guest", Permission::kNone); }
+  void revoke() { operators().grant("default", "*", "guest", Permission::kNone); }
 
   PortReservations closed;
+  std::optional<fairfetch::Region> table;
+  std::optional<fairfetch::Region> data;
 };
 
-TEST_F(UnaskedTest, ARevocationDoesNotSucceedBecauseAServerHasPassedOnTheMap) {
-  const auto table = open_table(false);
-  EXPECT_THAT([&] { revoke(); }, Fails(FF_UNAVAILABLE, "the change is made, but node 1 "));
+TEST_F(UnaskedTest, ARevocationHoldsIfOnlyAServerHasPassedOnTheMap) {
+  open_regions(false);
+  revoke();
+  expect_nothing_served(table.value());
   restart(Role::kController, 1);
-  expect_denied_soon(table);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(table.value()) == FF_DENIED; }));
 }
 
-TEST_F(UnaskedTest, NorBecauseTheNodeHasConfirmedIt) {
-  const auto table = open_table(true);
-  const bool has_succeeded = succeeds_in_time([&] { revoke(); });
-  outwait_vigil();
-  expect_known_issue([&] { EXPECT_FALSE(has_succeeded && try_read(table) == FF_OK); });
+TEST_F(UnaskedTest, AndOnceTheNodeHasConfirmedIt) {
+  open_regions(true);
+  revoke();
+  expect_nothing_served(table.value());
 }
 
-// Nothing holds back leases under a map whose revocations have yet to be looked into.
 TEST_F(UnaskedTest, ARevokedJobWritesNothingUnderANewerMap) {
-  const auto table = open_table(true);
+  open_regions(true);
+  revoke();
+  EXPECT_NE(try_write(data.value()), FF_OK);
   restart(Role::kController, 1);
-  store("data", 100);
-  cluster->grant("default", "data", "guest", true);
-  const auto region = warm(attach_as(guest).open("default/data"));
-  cluster->stop(Role::kController, 1);
-  ASSERT_TRUE(
-      succeeds_in_time([&] { operators().grant("default", "data", "guest", Permission::kNone); }));
-  outwait_vigil();
-  expect_known_issue([&] { EXPECT_NE(try_write(region), FF_OK); });
+  expect_stored("data", 100);
 }
-
-// An address of this host that is not loopback's.
-std::optional<sockaddr_in> outer_address() {
-  ifaddrs* all = nullptr;
-  check_system(getifaddrs(&all), "getifaddrs");
-  std::optional<sockaddr_in> found;
-  for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
-    if (each->ifa_addr != nullptr && each->ifa_addr->sa_family == AF_INET &&
-        (each->ifa_flags & (IFF_UP | IFF_LOOPBACK)) == IFF_UP) {
-      found = *reinterpret_cast<const sockaddr_in*>(each->ifa_addr);
-    }
-  }
-  freeifaddrs(all);
-  return found;
-}
-
-class FirewallTest : public CutOffTest {
- protected:
-  // To the controller, and with `walled`, the admin ports of node 1 and of the servers refuse.
-  void SetUp() override {
-    const auto host = outer_address();
-    if (!host) GTEST_SKIP() << "it needs an address besides loopback's";
-    CutOffTest::SetUp();
-    store("data", 100);
-    cluster->stop(Role::kController, 0);
-    change_config([&](ClusterConfig& config) {
-      config.nodes[1].admin = closed_port(*host);
-      for (ServerConfig& server : config.servers) server.admin = closed_port(*host);
-      walled = config;
-    });
-    restart(Role::kController, 0);
-    cluster->wait_healthy();
-  }
-  std::string closed_port(sockaddr_in host) {
-    const int holder = holders.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)).get();
-    socklen_t size = sizeof host;
-    check_system(bind(holder, reinterpret_cast<sockaddr*>(&host), size), "bind");
-    check_system(getsockname(holder, reinterpret_cast<sockaddr*>(&host), &size), "getsockname");
-    std::array<char, INET_ADDRSTRLEN> text{};
-    return fmt::format("{}:{}", inet_ntop(AF_INET, &host.sin_addr, text.data(), text.size()),
-                       ntohs(host.sin_port));
-  }
-
-  std::vector<FileDescriptor> holders;
-  ClusterConfig walled;
-};
 
 // To the controller, daemons that are paused might be cut off together.
-TEST_F(FirewallTest, ARefusalIsNoSignThatANodeAndItsServersHaveStopped) {
-  const Json request{{"id", operators().regions()[0]["id"]}};
-  cluster->signal(Role::kAgent, 1, SIGSTOP);
-  for (const ServerId id : {0, 1, 2}) cluster->signal(Role::kServer, id, SIGSTOP);
-  EXPECT_THAT([&] { cluster->call(Role::kController, 0, "/region/remove", request); },
-              Fails(FF_UNAVAILABLE, "node 1 and servers 0, 1, 2 can't be reached"));
-  for (const ServerId id : {0, 1, 2}) cluster->signal(Role::kServer, id, SIGCONT);
-  cluster->signal(Role::kAgent, 1, SIGCONT);
-}
-
-TEST_F(FirewallTest, NorThatANodeWithACacheHas) {
-  seal(attach(), 100);
-  cluster->grant("default", "table", "guest", false);
-  const auto table = warm(attach_as(guest).open("default/table"));
-  cluster->signal(Role::kAgent, 1, SIGSTOP);
-  EXPECT_THAT([&] { OperatorClient(walled).grant("default", "table", "guest", Permission::kNone); },
-              Fails(FF_UNAVAILABLE, "the change is made, but node 1 "));
-  cluster->signal(Role::kAgent, 1, SIGCONT);
-}
-
-TEST_F(FirewallTest, ItIsForServersThatSaidTheyWouldStop) {
-  cluster->signal(Role::kAgent, 1, SIGSTOP);
-  for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
-  EXPECT_NO_THROW(operators().remove_region("default", "data"));
-  cluster->signal(Role::kAgent, 1, SIGCONT);
-}
-
-TEST_F(PartitionTest, ARevocationDoesNotSucceedWhileANodeAndItsServersCanGoOnWithoutIt) {
-  store("data", 100);
-  cluster->grant("default", "data", "guest", true);
-  show_only_controller_1_to(
-      {{Role::kAgent, 1}, {Role::kServer, 0}, {Role::kServer, 1}, {Role::kServer, 2}});
-  const auto region = warm(attach_as(guest).open("default/data"));
-  cluster->stop(Role::kController, 1);
-  EXPECT_THAT([&] { operators().grant("default", "data", "guest", Permission::kNone); },
-              testing::ThrowsMessage<Error>(testing::StartsWith(
-                  "the change is made, but node 1 and servers 0, 1, 2 can't be reached")));
-  restart(Role::kController, 1);
-  expect_denied_soon(region);
-}
-
 class PairTest : public CutOffTest {
  protected:
   PairTest() { servers = 2; }
 };
 
-// To the controller, daemons that are paused might be cut off together.
 TEST_F(PairTest, AnAddedServerDoesNotHideThatANodeCanGoOnWithAnOldOne) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
   const auto table = warm(attach_as(guest).open("default/table"));
-  const auto signal_both = [&](int number) {
-    cluster->signal(Role::kAgent, 1, number);
-    cluster->signal(Role::kServer, 1, number);
-  };
-  const auto revoke = [&] {
-    const Json request{
-        {"owner", "default"}, {"region", "*"}, {"grantee", "guest"}, {"permission", 0}};
-    cluster->call(Role::kController, 0, "/region/grant", request);
-  };
-  const auto is_whole = [](const Json& status) {
-    return status["servers"].size() == 3 && status["degraded_shards"] == 0;
-  };
-  signal_both(SIGSTOP);
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
+  cluster->signal(Role::kServer, 1, SIGSTOP);
   cluster->add_server();
-  ASSERT_TRUE(status_comes_to(is_whole));
-  EXPECT_THAT(revoke, Fails(FF_UNAVAILABLE, "node 1 and server 1 can't be reached"));
+  ASSERT_TRUE(status_comes_to([](const Json& status) {
+    return status["servers"].size() == 3 && status["degraded_shards"] == 0;
+  }));
+  EXPECT_THAT([&] { revoke_at_controller_0("*"); },
+              Fails(FF_UNAVAILABLE, "node 1 and server 1 can't be reached"));
 
-  // Once the server has heard, the node has no way to go on but its cache, which ends with its
-  // vigil.
+  // Once that server has heard, the node can go on only until its permit ends.
   cluster->signal(Role::kServer, 1, SIGCONT);
   cluster->wait_healthy();
-  EXPECT_TRUE(succeeds_in_time(revoke));
-
-  // One server of three is enough for a node to go on with.
-  signal_both(SIGSTOP);
-  EXPECT_THAT(revoke, Fails(FF_UNAVAILABLE, "node 1 and server 1 can't be reached"));
-  signal_both(SIGCONT);
-  expect_denied_soon(table);
+  EXPECT_TRUE(succeeds_in_time([&] { revoke_at_controller_0("*"); }));
+  cluster->signal(Role::kAgent, 1, SIGCONT);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(table) == FF_DENIED; }));
 }
 
-TEST_F(CutOffTest, ADeletionNeedsNoWordFromAgentsThatHaveStopped) {
+TEST_F(CutOffTest, ACommandNeedsNoServerIfEveryNodeConfirmsIt) {
   store("data", 100);
-  for (std::size_t node = 0; node < cluster->config().nodes.size(); ++node) {
-    cluster->stop(Role::kAgent, node);
-    fs::remove(directory / "run" / fmt::format("agent-{}.life", node));  // As from another host.
-  }
   for (const ServerId id : {0, 1, 2}) cluster->signal(Role::kServer, id, SIGSTOP);
   EXPECT_NO_THROW(operators().remove_region("default", "data"));
   for (const ServerId id : {0, 1, 2}) cluster->signal(Role::kServer, id, SIGCONT);
 }
 
-TEST_F(CutOffTest, ADeletionNeedsNoWordFromServersThatHaveStopped) {
-  store("data", 100);
+// With one timeout too short to wait for the node, a call fails if it has to.
+TEST_F(CutOffTest, OnlyAPublicationThatEndsHandlesWaitsForASilentNode) {
+  const fairfetch::Job job = attach_as(guest, kImpatientMs);
   cluster->signal(Role::kAgent, 0, SIGSTOP);
-  for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
-  EXPECT_NO_THROW(operators().remove_region("default", "data"));
+  for (int version = 0; version < 2; ++version) {
+    job.create("table", {1, FF_REGION_SEALED, 1}).seal();
+  }
+  job.create("data", {.size_bytes = 1, .replace = 1}).publish();
+  EXPECT_THAT([&] { job.create("data", {.size_bytes = 1, .replace = 1}).publish(); },
+              Fails(FF_UNAVAILABLE, ""));
   cluster->signal(Role::kAgent, 0, SIGCONT);
 }
 

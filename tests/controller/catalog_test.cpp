@@ -112,6 +112,29 @@ TEST_F(CatalogTest, AStrangerLearnsNothingAndAGrantDiesWithItsRegion) {
   EXPECT_THAT([&] { return catalog.open(kBob, "ann/r"); }, Fails(FF_DENIED, "no grant"));
 }
 
+TEST_F(CatalogTest, TheMapCountsWhatEachTenantHasLost) {
+  publish(stage({"r"}));
+  grant("r", Permission::kWrite);
+  EXPECT_TRUE(catalog.is_reflected_in(map)) << "new tenants and grants take nothing away";
+  EXPECT_FALSE(catalog.open(kAnn, "r").grant);
+  const GrantSeen before = catalog.open(kBob, "ann/r").grant.value();
+  grant("r", Permission::kRead);
+  ASSERT_FALSE(catalog.is_reflected_in(map));
+  catalog.reflect_in(map);
+  EXPECT_GT(map.losses_of(kBob).grants, before.lost_grants);
+  EXPECT_EQ(map.losses_of(kBob).grants, catalog.open(kBob, "ann/r").grant.value().lost_grants);
+  EXPECT_EQ(map.losses_of(kAnn), TenantLosses{kAnn});
+
+  add_tenant({.name = "eve", .credential_hash = "eve"});
+  const TenantId eve = catalog.tenant("eve").id;
+  EXPECT_EQ(map.losses_of(eve), TenantLosses{eve});
+  Catalog::remove_tenant(eve, edit);
+  commit();
+  ASSERT_FALSE(catalog.is_reflected_in(map));
+  catalog.reflect_in(map);
+  EXPECT_GT(map.losses_of(eve).credentials, 0);
+}
+
 TEST_F(CatalogTest, RevokingOneRegionOverridesAGrantOnAll) {
   publish(stage({"r"}));
   publish(stage({"s"}));

@@ -125,38 +125,6 @@ TEST_F(ControllerTest, NorIfItHadYetToBeAdmitted) {
   EXPECT_FALSE(controller->report(0).has_crashed);
 }
 
-TEST_F(ControllerTest, AMapIsInForceOnceNoAgentCanServeUnderAnOlderOne) {
-  const auto report = [&](std::vector<NodeId> laggards) {
-    const Heartbeat last{
-        .entry = servers[0], .cluster_id = 1, .map_epoch = 1, .laggards = std::move(laggards)};
-    controller->on_message(1, Lane::kDemand, last, now);
-  };
-  EXPECT_FALSE(controller->servers_have(2));
-  EXPECT_FALSE(controller->agents_have(2, now));
-  EXPECT_TRUE(controller->agents_have(1, now));
-  controller->on_message(9, Lane::kDemand, MapQuery{0, 4}, now);
-  EXPECT_FALSE(controller->agents_have(1, now));
-  EXPECT_TRUE(controller->agents_have(1, now + 2 * kTiming.lease_ns));
-  controller->on_message(9, Lane::kDemand, MapQuery{1, 4}, now);
-  report({4, 5});
-  EXPECT_FALSE(controller->agents_have(1, now)) << "only a server hears node 5";
-  report({4});
-  EXPECT_TRUE(controller->agents_have(1, now));
-}
-
-TEST_F(ControllerTest, ANodeIsOutOfReachOnlyIfSomeShardIsToo) {
-  const auto lags_at = [&](ServerId id) {
-    const Heartbeat last{
-        .server = id, .entry = servers[id], .cluster_id = 1, .map_epoch = 1, .laggards = {5}};
-    controller->on_message(id + 1, Lane::kDemand, last, now);
-  };
-  controller->on_message(9, Lane::kDemand, MapQuery{1, 4}, now);
-  lags_at(stored->shards[0].primary);
-  EXPECT_TRUE(controller->out_of_reach({4, 5}, 1).empty());
-  lags_at(stored->shards[0].backup);
-  EXPECT_EQ(controller->out_of_reach({4, 5}, 1), std::vector<NodeId>{5});
-}
-
 TEST_F(ControllerTest, AClosedLinkIsActedOnAtOnce) {
   silent = {1};
   controller->on_closed(2, now);

@@ -6,6 +6,7 @@ usage: tests/sim/plant_bugs.py [NAME...]      after build/release is built
 
 import json
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -31,6 +32,7 @@ class Bug(NamedTuple):
     client_test: str = ""
     drill: bool = False
     in_histories: bool = False
+    in_rights: bool = False
 
 
 def with_option(words: list[str], option: str, value: Path) -> list[str]:
@@ -89,6 +91,14 @@ def histories_catch(bug: Bug, objects: list[str], folder: Path) -> bool:
     return caught
 
 
+def rights_catch(bug: Bug, objects: list[str], folder: Path) -> bool:
+    program = link("sim_tests", objects, folder)
+    run = subprocess.run([program, "--gtest_filter=Rights.*"], capture_output=True, text=True)
+    failed = re.findall(r"^\[  FAILED  \] (Rights\.\w+)$", run.stdout, re.MULTILINE)
+    print(f"{bug.name}: {', '.join(failed) or 'NOT CAUGHT'}", flush=True)
+    return bool(failed)
+
+
 def processes_catch(bug: Bug, objects: list[str], folder: Path) -> bool:
     """A test starts its daemons from the fairfetch program in its own folder."""
     link("fairfetch", objects, folder)
@@ -115,6 +125,8 @@ def is_caught(bug: Bug) -> bool:
         objects = compile_with(bug, Path(name))
         if bug.in_histories:
             return histories_catch(bug, objects, Path(name))
+        if bug.in_rights:
+            return rights_catch(bug, objects, Path(name))
         return (
             simulator_catches(bug, objects, Path(name))
             and (not bug.client_test or processes_catch(bug, objects, Path(name)))

@@ -9,14 +9,25 @@ namespace {
 // Whether reading is revoked too.
 class RevokedWrite : public testing::TestWithParam<bool> {
  protected:
+  static RegionInfo granted(RegionInfo region) {
+    region.grant = GrantSeen{0, true};
+    return region;
+  }
   void revoke() {
+    cluster.control.edit([](ClusterMap& map) {
+      map.tenant_horizon = 2;
+      map.losses = {{.tenant = 1, .grants = 1}};
+    });
+    Agent& agent = job.attachment().agent();
     const Nanos now = cluster.nodes[0].host().clock();
-    job.attachment().agent().revoke(job.attachment().job(), region.id, GetParam(), now, now);
+    agent.on_message(kNoLink, Lane::kDemand, MapUpdate{cluster.control.map()}, now);
+    agent.end_suspension(agent.suspensions().at(0), GetParam() ? FF_DENIED : FF_OK,
+                         {.grant = GrantSeen{1, false}}, now);
   }
 
   ScriptedCluster cluster{{.servers = 2, .nodes = 2, .shards = 1}};
   const RegionInfo region = ScriptedJob::shared_region(cluster, 1);
-  ScriptedJob job{cluster, 0, region};
+  ScriptedJob job{cluster, 0, granted(region)};
   ScriptedJob owner{cluster, 1, region};
 };
 

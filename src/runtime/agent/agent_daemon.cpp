@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "protocol/vigil.h"
 #include "runtime/agent/job_session.h"
+#include "runtime/agent/reopener.h"
 #include "runtime/agent/term_record.h"
 #include "runtime/control/wait_until.h"
 #include "runtime/daemons.h"
@@ -155,40 +155,18 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   NodeClaims claims(*catalog, *registration, roll,
                     (config.reap_after_ns + kSweepPeriod - 1) / kSweepPeriod);
   JobTable jobs(runtime, config.nodes[id], roll, {config.directory, id, registration->cluster_id});
-  Warden warden(*catalog);
-  const JobServices node{runtime, *catalog, claims, jobs, roll, warden, *registration};
-  // These outlast the reception, which serves jobs for as long as it waits for their writes.
-  const std::jthread checker([&](const std::stop_token& stop) {
-    repeat(kWatchPeriodNs, stop, [&] {
-      try {
-        warden.look(runtime.map()->revocations);
-      } catch (const std::exception& error) {
-        spdlog::warn("can't check the jobs' rights: {}", error.what());
-      }
-    });
-  });
-  // The vigil must not wait for a controller that hangs.
-  const std::jthread watcher([&](const std::stop_token& stop) {
-    repeat(kWatchPeriodNs, stop, [&] {
-      try {
-        for (Partition* partition : runtime.partitions()) partition->keep_watch(warden.enforced());
-      } catch (const std::exception& error) {
-        spdlog::warn("can't keep watch: {}", error.what());
-      }
-    });
+  const JobServices node{runtime, *catalog, claims, jobs, roll, *registration};
+  // It outlasts the reception, which serves jobs for as long as it waits for their writes.
+  const std::jthread reopener([&](const std::stop_token& stop) {
+    repeat(kReopeningPeriodNs, stop, [&] { reopen_suspended(runtime, *catalog); });
   });
   const Reception reception(agent_socket(config.directory, id), node);
   TallyRecorder recorder(tally_file(config, Role::kAgent, id), [&] { return runtime.tally(); });
   const auto admin = std::move(bound_admin);  // Its handlers must end before all of the above.
   recorder.serve(*admin);
-  const auto stats = [&] {
-    nlohmann::json all = runtime.stats();
-    all["enforced_revocations"] = warden.enforced();
-    return all;
-  };
-  admin->start([&] { return runtime.epoch() != 0; }, stats);
+  admin->start([&] { return runtime.epoch() != 0; }, [&] { return runtime.stats(); });
   spdlog::info("agent {} is serving", id);
-  // Tidying up may take minutes, and a revocation must not wait for it.
+  // Tidying up may take minutes, and suspended handles must not wait for it.
   const std::jthread tidier([&](const std::stop_token& stop) {
     repeat(kSweepPeriod, stop, [&] { tidy_up(node, stop); });
   });

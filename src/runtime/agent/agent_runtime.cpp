@@ -45,7 +45,8 @@ void AgentRuntime::add_partition() {
                              .controllers = config_.controller_addresses(),
                              .timing = config_.timing,
                              .link = config_.link,
-                             .note_term = note_term_};
+                             .note_term = note_term_,
+                             .word = word_};
   Partition* first = index == 0 ? nullptr : partitions_.front().get();
   partitions_.push_back(std::make_unique<Partition>(config_, options, admission_, first));
 }

@@ -55,6 +55,7 @@ class AgentRuntime {
   const std::uint32_t incarnation_;
   const std::function<void(const Term&)> note_term_;
   SharedAdmission admission_;
+  const std::shared_ptr<NodeWord> word_ = std::make_shared<NodeWord>();
 
   std::mutex mutex_;
   std::vector<std::unique_ptr<Partition>> partitions_;  // It only grows.

@@ -10,7 +10,7 @@ namespace {
 constexpr int kReadsPerTurn = 16;
 // A job that is the only one awake holds up nobody, and long turns share their sends.
 constexpr int kLoneReadsPerTurn = 128;
-// Nothing says when a job at its limit of operations has room again, or the vigil is kept again.
+// Nothing says when a job at its limit of operations has room again.
 constexpr Nanos kFullJobNap = 100 * kMicrosecond;
 
 // A longer miss hardly notices a step of bulk work.
@@ -35,11 +35,9 @@ bool DemandSource::poll(Nanos now) {
   std::optional<Host::Guard> guard;
   const std::span<Served> all = awake(now);
   const int budget = all.size() == 1 ? kLoneReadsPerTurn : kReadsPerTurn;
-  // `now` may be from before a pause.
-  const auto keeps_vigil = [&] { return agent().keeps_vigil(clock_now()); };
   for (auto& [job, has_worked] : all) {
     for (int spent = 0; spent < budget && job->can_start();) {
-      const auto request = job->rings.take_request(keeps_vigil);
+      const auto request = job->rings.take_request();
       if (!request) break;
       if (!guard) guard.emplace(host());
       if (spent == 0) started_.push_back(&job);
@@ -67,7 +65,7 @@ Nanos DemandSource::before_sleep(Nanos now) {
   Nanos until = kNever;
   for (const auto& [job, has_worked] : fall_asleep()) {
     if (!has_work(*job)) continue;
-    until = std::min(until, job->can_start() && agent().keeps_vigil(now) ? now : now + kFullJobNap);
+    until = std::min(until, job->can_start() ? now : now + kFullJobNap);
   }
   return until;
 }

@@ -30,13 +30,16 @@ class JobSession {
  public:
   JobSession(const JobServices& node, const AttachCall& call, const LocalSocket& socket)
       : node_(node),
+        credential_(call.credential),
         tenant_(node.catalog.authenticate(call.credential)),
         member_(node.jobs, tenant_, call, socket),
         job_(*member_.entry().job),
         state_(*job_.state),
         name_(member_.entry().name),
-        signature_(node.roll.sign(tenant_.id, socket.peer(), member_.booking(), call.link)),
-        ward_(node.warden, call.credential, job_) {
+        signature_(node.roll.sign(tenant_.id, socket.peer(), member_.booking(), call.link)) {
+    job_.partition->locked([&](Agent& agent, Nanos now) {
+      agent.note_credential(state_, tenant_.lost_credentials, now);
+    });
     signature_.join(name_);
   }
   JobSession(const JobSession&) = delete;
@@ -82,7 +85,6 @@ class JobSession {
   }
 
   JobReply answer(const JobCall& call) {
-    const Warden::Asking asking(node_.warden);
     if (call.verb != JobVerb::kClose && call.verb != JobVerb::kStats) check_not_expelled();
     switch (call.verb) {
       case JobVerb::kCreate:
@@ -142,11 +144,14 @@ class JobSession {
     return found->second;
   }
 
+  // Without a permit the map may be out of date, and only the catalog knows.
   void check_not_expelled() const {
-    if (job_.partition->locked(
-            [&](Agent& /*agent*/, Nanos /*now*/) { return state_.is_expelled; })) {
+    const auto [is_expelled, has_permit] = job_.partition->locked([&](Agent& agent, Nanos now) {
+      return std::pair(agent.is_expelled(state_), agent.has_permit(now));
+    });
+    if (is_expelled)
       fail(FF_DENIED, "the job's credential has been replaced, or its tenant removed");
-    }
+    if (!has_permit) node_.catalog.authenticate(credential_);
   }
 
   void check_room(HandleId id, std::size_t count = 1) const {
@@ -311,13 +316,13 @@ class JobSession {
   }
 
   const JobServices& node_;
+  const std::string credential_;
   const TenantInfo tenant_;
   JobTable::Member member_;
   AttachedJob& job_;
   Job& state_;
   const JobRef name_;
   Signature signature_;
-  const Warden::Ward ward_;
   std::map<HandleId, Handle> handles_;
   bool has_hung_up_ = false;
 };
@@ -347,9 +352,7 @@ void converse(Visit& visit, const JobServices& node, bool& is_greeted) {
     fail(FF_INVALID, "the library speaks version {} and the agent version {}: use one release",
          call.version, kJobProtocolVersion);
   }
-  auto asking = std::make_unique<Warden::Asking>(node.warden);
   JobSession session(node, call, socket);
-  asking.reset();
   is_greeted = session.greet(socket);
   if (!is_greeted) return;
   while (const auto packet = socket.receive(kNever)) {

@@ -3,7 +3,6 @@
 #include "runtime/agent/job_table.h"
 #include "runtime/agent/node_claims.h"
 #include "runtime/agent/visit.h"
-#include "runtime/agent/warden.h"
 
 namespace ff {
 
@@ -14,7 +13,6 @@ struct JobServices {
   NodeClaims& claims;
   JobTable& jobs;
   Roll& roll;
-  Warden& warden;
   const Registration& registration;
 };
 

@@ -49,7 +49,6 @@ Partition::Partition(const ClusterConfig& config, const AgentOptions& options,
     planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
   }
   host_->start(agent_);
-  keep_watch(0);
   if (first == nullptr) return;
   // So that it can serve at once, even while the controllers are away.
   const MapPtr map = first->locked([](Agent& agent, Nanos /*now*/) { return agent.map(); });

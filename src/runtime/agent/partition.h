@@ -44,10 +44,6 @@ class Partition {
     return body(agent_, guard.now());
   }
 
-  void keep_watch(std::uint64_t revocations) {
-    locked([&](Agent& agent, Nanos now) { agent.keep_watch(revocations, now); });
-  }
-
   [[nodiscard]] std::size_t index() const { return index_; }
   [[nodiscard]] int leases_file() const { return leases_.file.get(); }
   // The whole node's. Needs the lock.

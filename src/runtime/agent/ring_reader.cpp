@@ -45,9 +45,9 @@ bool RingReader::has_event() const {
   return event_round_.any([&](std::uint32_t channel) { return has_event(channel); });
 }
 
-std::optional<RingRequest> RingReader::take_request(absl::FunctionRef<bool()> may_take) {
+std::optional<RingRequest> RingReader::take_request() {
   const auto number = request_round_.next([&](std::uint32_t each) { return has_request(each); });
-  if (!number || !may_take()) return std::nullopt;
+  if (!number) return std::nullopt;
   Channel& channel = channels_[*number];
   const std::uint32_t taken = requests_taken_[*number].load(std::memory_order_relaxed);
   RequestRecord& record = channel.requests[taken % kTickets];

@@ -2,8 +2,6 @@
 // is read once and bounded before use, and the positions that matter are kept here.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <optional>
 
 #include "predict/predictor.h"
@@ -41,8 +39,8 @@ class RingReader {
   explicit RingReader(int file) : channels_(file) {}
 
   [[nodiscard]] bool has_request() const;
-  // Takes the channels in turn. It asks `may_take` only once it has seen the request.
-  std::optional<RingRequest> take_request(absl::FunctionRef<bool()> may_take = [] { return true; });
+  // Takes the channels in turn.
+  std::optional<RingRequest> take_request();
   void complete(std::uint32_t token, ff_status status, Bytes data);
   [[nodiscard]] bool is_given_up(std::uint32_t token) const {
     return (channels_[token / kTickets].given_up >> token % kTickets & 1) != 0;

@@ -15,7 +15,7 @@ RegionInfo region_in(const Json& reply) { return unpack<RegionInfo>(reply.get<st
 class RemoteCatalog final : public CatalogClient {
  public:
   RemoteCatalog(const ClusterConfig& config, std::function<MapPtr()> node_map)
-      : config_(config), controllers_(config), node_map_(std::move(node_map)) {}
+      : controllers_(config), node_map_(std::move(node_map)) {}
 
   Registration register_agent(NodeId node, std::uint32_t previous,
                               const ServedTerm& served) override {
@@ -36,7 +36,7 @@ class RemoteCatalog final : public CatalogClient {
 
   TenantInfo authenticate(const std::string& credential) override {
     const Json reply = call("/tenant/authenticate", {{"credential_hash", hash_token(credential)}});
-    return {reply.at("id"), reply.at("name")};
+    return {reply.at("id"), reply.at("name"), reply.at("lost_credentials")};
   }
 
   RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region,
@@ -68,13 +68,6 @@ class RemoteCatalog final : public CatalogClient {
     return unpack<std::vector<Reopened>>(reply.get<std::string>());
   }
 
-  std::optional<std::vector<Permission>> rights(const std::string& credential,
-                                                const std::vector<RegionId>& regions) override {
-    const Json reply =
-        ask_rights(addressed({{"credential_hash", hash_token(credential)}, {"regions", regions}}));
-    return unpack<std::optional<std::vector<Permission>>>(reply.get<std::string>());
-  }
-
   std::vector<ListedRegion> list(TenantId tenant, const std::string& after) override {
     const Json reply = call("/region/page", {{"tenant", tenant}, {"after", after}});
     return unpack<std::vector<ListedRegion>>(reply.get<std::string>());
@@ -87,7 +80,7 @@ class RemoteCatalog final : public CatalogClient {
 
   void remove(TenantId tenant, const std::string& name, Nanos deadline) override {
     const Json lineage = call("/region/resolve", {{"tenant", tenant}, {"name", name}});
-    await_silent_nodes(change("/region/remove", {{"lineage", lineage}}, deadline), deadline);
+    change("/region/remove", {{"lineage", lineage}}, deadline);
   }
 
   void discard(const JobRef& job, RegionId region, Lifetime ended) override {
@@ -130,25 +123,6 @@ class RemoteCatalog final : public CatalogClient {
     return controllers_.call(path, addressed(std::move(request)));
   }
 
-  // The servers bring news of a revocation also to a node that reaches no controller, and they pass
-  // this question on. Whichever way last worked comes first. The caller asks again after a failure.
-  Json ask_rights(const Json& request) {
-    constexpr const char* kPath = "/tenant/rights";
-    for (bool is_last = false;; is_last = true) {
-      try {
-        if (!asks_servers_) return controllers_.call(kPath, request, 0);
-        const ServerConfig& server =
-            config_.servers.at((start_.node + failed_servers_) % config_.servers.size());
-        return admin_call(server.admin, config_.secret, kPath, request,
-                          call_timeout_ns(config_.timing));
-      } catch (const Error&) {
-        if (asks_servers_) ++failed_servers_;
-        asks_servers_ = !asks_servers_ && !config_.servers.empty();
-        if (is_last) throw;
-      }
-    }
-  }
-
   // The agent's next start knows nothing of its changes, so they end with this one.
   Json change(const std::string& path, Json request, Nanos deadline) const {
     request["node"] = start_.node;
@@ -156,12 +130,9 @@ class RemoteCatalog final : public CatalogClient {
     return controllers_.change(path, addressed(std::move(request)), deadline);
   }
 
-  const ClusterConfig config_;
   ControllerClient controllers_;
   const std::function<MapPtr()> node_map_;
   Registration start_;
-  std::atomic<bool> asks_servers_ = false;
-  std::atomic<std::size_t> failed_servers_ = 0;
 };
 
 }  // namespace

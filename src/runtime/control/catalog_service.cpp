@@ -7,7 +7,6 @@
 #include "base/size.h"
 #include "controller/capacity.h"
 #include "controller/catalog_keys.h"
-#include "protocol/vigil.h"
 #include "runtime/catalog_client.h"
 
 namespace ff {
@@ -62,11 +61,7 @@ Json hidden_regions(const Json& request, const State& state, Edit& edit) {
 
 Json authenticate(const Json& request, const State& state, Edit& /*edit*/) {
   const TenantRecord& tenant = state.catalog.authenticate(request.at("credential_hash"));
-  return {{"id", tenant.id}, {"name", tenant.name}};
-}
-
-Json tenant_rights(const Json& request, const State& state, Edit& /*edit*/) {
-  return pack(state.catalog.rights(request.at("credential_hash"), request.at("regions")));
+  return {{"id", tenant.id}, {"name", tenant.name}, {"lost_credentials", tenant.lost_credentials}};
 }
 
 Json create_region(const Json& request, const State& state, Edit& edit) {
@@ -160,8 +155,10 @@ Json add_tenant(const Json& request, const State& state, Edit& edit) {
 }
 
 Json set_tenant(const Json& request, const State& state, Edit& edit) {
-  Catalog::update_tenant(with_settings(named_tenant(request, "name", state), request), edit);
-  if (request.contains("credential_hash")) state.catalog.note_revocation(edit);
+  const TenantRecord& old = named_tenant(request, "name", state);
+  TenantRecord changed = with_settings(old, request);
+  if (changed.credential_hash != old.credential_hash) ++changed.lost_credentials;
+  Catalog::update_tenant(changed, edit);
   return {};
 }
 
@@ -178,7 +175,6 @@ Json remove_tenant(const Json& request, const State& state, Edit& edit) {
          found->second.name);
   }
   Catalog::remove_tenant(found->first, edit);
-  state.catalog.note_revocation(edit);
   return {};
 }
 
@@ -259,69 +255,27 @@ void check_caller(const Json& request, const State& state) {
   }
 }
 
-// The tenant that the call may take a right from, also if it is repeated.
-std::optional<TenantId> loser_of(Call call, const Json& request, const State& state) {
-  if (call == remove_tenant) return request.at("id").get<TenantId>();
-  if (call == set_tenant && request.contains("credential_hash")) {
-    return named_tenant(request, "name", state).id;
-  }
-  if (call != grant) return std::nullopt;
-  const RegionGrant given = grant_in(request, state);
-  return may_take_a_right(named_tenant(request, "owner", state), given)
-             ? std::optional(given.grantee)
-             : std::nullopt;
+// Those who have a sealed version open keep it, so replacing one takes nothing from them.
+Audience audience_of_publication(const RegionRecord& region, const Catalog& catalog) {
+  if (!region.spec.replace) return Audience::kNobody;
+  if (region.published) return Audience::kEveryone;  // A repeat can't tell what it has replaced.
+  const RegionRecord* old = catalog.named(region.tenant, region.spec.name);
+  if (old == nullptr) return Audience::kNobody;
+  return old->info.kind == RegionKind::kSealed ? Audience::kServers : Audience::kEveryone;
 }
 
-// The nodes that have a sealed region open which the call deletes, or takes from their tenant.
-std::vector<NodeId> holders_of(Call call, const Json& request, const State& state,
-                               const Edit& edit) {
-  const auto& regions = state.catalog.regions();
-  const std::optional<TenantId> loser = loser_of(call, request, state);
-  const auto named = request.contains("lineage")
-                         ? std::optional(packed<Lineage>(request, "lineage"))
-                         : std::nullopt;
-  const auto is_deleted = [&](RegionId id) {
-    const auto found = regions.find(id);
-    // A repeated call no longer knows which regions it has deleted.
-    if (found == regions.end()) return edit.empty();
-    if (call == remove_tenant) return found->second.tenant == loser;
-    if (edit.contains(region_key(id))) return true;
-    // A name may have more versions than fit in the edit.
-    const RegionRecord& version = found->second;
-    return version.replaced && !edit.empty() && named && version.tenant == named->owner &&
-           version.spec.name == named->name;
-  };
-  const auto is_taken = [&](RegionId id) {
-    const auto found = regions.find(id);
-    if (found == regions.end()) return false;
-    if (call != grant) return true;
-    const std::string name = request.at("region");
-    return found->second.tenant == named_tenant(request, "owner", state).id &&
-           (name == kEveryRegion || name == found->second.spec.name);
-  };
-  const auto loses = [&](const Holder& holder) {
-    return holder.tenant == loser && std::ranges::any_of(holder.regions, is_taken);
-  };
-  const bool deletes = call == remove_region || call == remove_tenant;
-  std::vector<NodeId> nodes;
-  for (const auto& [node, record] : state.catalog.holds()) {
-    if ((deletes && std::ranges::any_of(record.regions, is_deleted)) ||
-        std::ranges::any_of(record.holders, loses)) {
-      nodes.push_back(node);
-    }
-  }
-  return nodes;
-}
-
-// It is the same for a repeated call, which changes nothing.
+// It is no smaller for a repeated call, which changes nothing.
 Audience audience_of(Call call, const Json& request, const State& state) {
   // A new region may need the room of deleted ones.
   if (call == create_region) return Audience::kServers;
-  const bool deletes = call == publish_region
-                           ? state.catalog.regions().at(request.at("id")).spec.replace
-                           : call == remove_region || call == remove_tenant;
-  if (!deletes && !loser_of(call, request, state)) return Audience::kNobody;
-  return request.contains("node") ? Audience::kEveryone : Audience::kEveryoneForCertain;
+  if (call == publish_region) {
+    return audience_of_publication(state.catalog.regions().at(request.at("id")), state.catalog);
+  }
+  const bool takes_away = call == remove_region || call == remove_tenant ||
+                          (call == set_tenant && request.contains("credential_hash")) ||
+                          (call == grant && may_take_a_right(named_tenant(request, "owner", state),
+                                                             grant_in(request, state)));
+  return takes_away ? Audience::kEveryone : Audience::kNobody;
 }
 
 // The other changes concern only an agent's own records, and it settles those.
@@ -331,7 +285,7 @@ bool does_harm_if_late(Call call) {
   return std::ranges::count(kChanges, call) != 0;
 }
 
-constexpr std::array<std::pair<const char*, Call>, 24> kCalls{{
+constexpr std::array<std::pair<const char*, Call>, 23> kCalls{{
     {"/agent/confirm", confirm_agent},
     {"/agent/hidden", hidden_regions},
     {"/agent/hold", hold_regions},
@@ -354,7 +308,6 @@ constexpr std::array<std::pair<const char*, Call>, 24> kCalls{{
     {"/tenant/list", list_tenants},
     {"/tenant/remove", remove_tenant},
     {"/tenant/resolve", resolve_tenant},
-    {"/tenant/rights", tenant_rights},
     {"/tenant/set", set_tenant},
 }};
 
@@ -366,13 +319,11 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
   }
   Json reply;
   Audience audience = Audience::kNobody;
-  std::vector<NodeId> holders;
   const auto decide = [&](const State& state, Edit& edit) {
     if (!state.map) fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
     check_caller(request, state);
     reply = call(request, state, edit);
     audience = audience_of(call, request, state);
-    if (audience >= Audience::kEveryone) holders = holders_of(call, request, state, edit);
     // The state was read before this. So however long the commit is held up, it takes effect only
     // if nothing has been committed since the caller's time ran out.
     if (!edit.empty() && clock_now() >= deadline) {
@@ -380,17 +331,11 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
     }
   };
   if (ledger.update(decide, does_harm_if_late(call))) keeper.catalog_changed();
-  if (audience != Audience::kNobody) {
-    keeper.reflect_catalog();
-    const Silence silence = await_map(audience, std::move(holders));
-    if (silence.nodes.empty()) return reply;
-    reply = {{"epoch", silence.epoch}, {"maybe_running", silence.maybe_running}};
-    if (call != remove_region) reply["revocations"] = silence.revocations;
-    if (call == remove_region || call == remove_tenant) {
-      reply.update({{"node", silence.nodes.front()}, {"wait_ns", kVigilNs}});
-    }
-  }
-  return reply;
+  if (audience == Audience::kNobody) return reply;
+  keeper.reflect_catalog();
+  const std::optional<Silence> silence = await_map(audience);
+  if (!silence) return reply;
+  return {{"reply", reply}, {"node", silence->node}, {"wait_ns", silence->wait_ns}};
 } catch (const Error&) {
   if (!ledger.problem().empty()) keeper.check_etcd();
   throw;

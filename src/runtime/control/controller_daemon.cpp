@@ -6,8 +6,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
-#include "base/parallel.h"
-#include "controller/transitions.h"
+#include "controller/forgetting.h"
 #include "runtime/control/catalog_service.h"
 #include "runtime/control/cluster_status.h"
 #include "runtime/control/crypto.h"
@@ -19,9 +18,7 @@
 #include "runtime/daemons.h"
 #include "runtime/host.h"
 #include "runtime/http/admin_client.h"
-#include "runtime/http/http_client.h"
 #include "runtime/http/metrics.h"
-#include "runtime/life_sign.h"
 #include "runtime/stop_signal.h"
 
 namespace ff {
@@ -52,9 +49,7 @@ class ControllerDaemon {
     admin_.emplace(
         AdminOptions{config.controllers[id].admin, config.secret, "controller", kAdminThreads});
     serve_catalog(*admin_, ledger_, keeper_,
-                  [this](Audience audience, std::vector<NodeId> holders) {
-                    return await_map(audience, std::move(holders));
-                  });
+                  [this](Audience audience) { return await_map(audience); });
     serve_forget(*admin_, ledger_, keeper_, [this] { return reports(); });
     admin_->handle("/status", [this](const Json&) { return status(); });
     admin_->handle("/agent/linked", [this](const Json&) { return linked_holders(); });
@@ -83,91 +78,47 @@ class ControllerDaemon {
     return controller_->is_linked(node);
   }
 
-  // A server that stays silent is replaced, and an agent's leases run out, within the time allowed.
-  Silence await_map(Audience audience, std::vector<NodeId> holders) {
-    const MapPtr map = stored_map();
-    if (!map) return {};
-    const Timing& timing = config_.timing;
-    // A silent server takes no writes, so a new region need not wait until it is replaced.
-    const Nanos suspect_ns = audience == Audience::kServers
-                                 ? std::min(timing.suspect_ns, timing.lease_ns)
-                                 : timing.suspect_ns;
-    std::ignore = wait_until(suspect_ns + timing.lease_ns, [&] {
-      const Host::Guard guard(*host_);
-      if (audience == Audience::kServers) return controller_->servers_have(map->epoch);
-      // One that has no link to this controller just now dials it again within a lease.
-      holders = controller_->unconfirmed(std::move(holders), map->epoch);
-      return holders.empty() && controller_->agents_have(map->epoch, guard.now());
-    });
-    if (audience == Audience::kServers) return {};
-    require_in_reach(audience, *map, holders);
-    Silence silence{map->epoch, map->revocations, holders, holders};
-    std::erase_if(silence.maybe_running, [&](NodeId node) { return has_ended_here(node); });
-    return silence;
-  }
-
-  bool has_ended_here(NodeId node) {
-    std::uint32_t incarnation = 0;
-    ledger_.peek(
-        [&](const Ledger::State& state) { incarnation = state.catalog.incarnation(node); });
-    return LifeSign::of(config_.directory, node, incarnation) == Life::kEnded;
-  }
-
-  // Reads and writes need no controller. So a node goes on under an older map for as long as its
-  // servers do: both of a shard's, or for sealed regions, any one.
-  void require_in_reach(Audience audience, const ClusterMap& map,
-                        const std::vector<NodeId>& silent_holders) {
+  std::optional<Silence> await_map(Audience audience) {
+    MapPtr map;
     std::vector<NodeId> nodes;
     ledger_.peek([&](const Ledger::State& state) {
-      for (const auto& [node, agent] : state.catalog.agents()) nodes.push_back(node);
+      map = state.map;
+      nodes = state.catalog.nodes();
     });
-    {
+    if (audience == Audience::kEveryone) return await_nodes(*map, nodes);
+    // A silent server takes no writes, so a new region need not wait until it is replaced.
+    const Timing& timing = config_.timing;
+    std::ignore = wait_until(std::min(timing.suspect_ns, timing.lease_ns) + timing.lease_ns, [&] {
       const Host::Guard guard(*host_);
-      nodes = controller_->out_of_reach(std::move(nodes), map.epoch);
-    }
-    if (nodes.empty() && silent_holders.empty()) return;
-    const bool trusts_refusals = audience != Audience::kEveryoneForCertain;
-    const std::vector<ServerId> lagging = lagging_servers(map, trusts_refusals);
-    const auto has_role = [&](ServerId id) {
-      return std::ranges::any_of(map.shards, [&](const auto& shard) { return shard.has_role(id); });
-    };
-    if (std::ranges::none_of(lagging, has_role)) nodes.clear();
-    if (!lagging.empty()) {
-      nodes.insert(nodes.end(), silent_holders.begin(), silent_holders.end());
-    }
-    for (const NodeId node : nodes) {
-      if (has_ended_here(node)) continue;
-      if (node < config_.nodes.size() && has_ended(config_.nodes[node].admin, trusts_refusals))
-        continue;
-      fail(FF_UNAVAILABLE,
-           "{}, but node {} and server{} {} can't be reached: jobs that are cut off with them may "
-           "use what it took away until they hear",
-           kChangeIsMade, node, lagging.size() == 1 ? "" : "s", fmt::join(lagging, ", "));
-    }
-  }
-
-  // Those that lack the map, and may be running.
-  std::vector<ServerId> lagging_servers(const ClusterMap& map, bool trusts_refusals) {
-    const std::vector<ServerReport> heard = reports();
-    std::vector<char> lags(map.servers.size());
-    parallel_for(lags.size(), kAdminThreads, [&](std::size_t id) {
-      const bool has_said_so =
-          heard[id].incarnation == map.servers[id].incarnation && !heard[id].goes_on;
-      lags[id] = map.servers[id].incarnation != 0 && heard[id].map_epoch < map.epoch &&
-                 (id >= config_.servers.size() ||
-                  !has_ended(config_.servers[id].admin, trusts_refusals || has_said_so));
+      return controller_->servers_have(map->epoch);
     });
-    std::vector<ServerId> ids;
-    for (std::size_t id = 0; id < lags.size(); ++id) {
-      if (lags[id]) ids.push_back(static_cast<ServerId>(id));
-    }
-    return ids;
+    return std::nullopt;
   }
 
-  // A daemon has its admin port for as long as it serves.
-  [[nodiscard]] bool has_ended(const std::string& admin, bool trusts_refusal) const {
-    const Knock knock = HttpClient::knock(admin, config_.timing.lease_ns / 4);
-    return knock == Knock::kRefusedHere || (knock == Knock::kRefused && trusts_refusal);
+  // An agent that has no link to this controller just now dials it again within a lease.
+  std::optional<Silence> await_nodes(const ClusterMap& map, const std::vector<NodeId>& nodes) {
+    Nanos in_force_at = kNever;
+    std::vector<NodeId> silent;
+    const bool is_in_force = wait_until(config_.timing.suspect_ns + config_.timing.lease_ns, [&] {
+      const Host::Guard guard(*host_);
+      Reach reach = controller_->reach(map.epoch, nodes, guard.now());
+      silent = std::move(reach.silent_nodes);
+      in_force_at = std::min(in_force_at, reach.in_force_at);
+      return in_force_at <= guard.now();
+    });
+    if (is_in_force) return std::nullopt;
+    if (in_force_at != kNever) return Silence{silent.at(0), in_force_at - clock_now()};
+    const std::vector<ServerReport> heard = reports();
+    std::vector<ServerId> lagging;
+    for (ServerId id = 0; id < map.servers.size(); ++id) {
+      if (map.servers[id].incarnation != 0 && heard[id].map_epoch < map.epoch)
+        lagging.push_back(id);
+    }
+    fail(FF_UNAVAILABLE,
+         "{}, but node {} and {} can't be reached: jobs that are cut off with them may use what it "
+         "took away until they hear",
+         kChangeIsMade, silent.at(0),
+         lagging.empty() ? "servers that have been replaced" : name_servers(lagging));
   }
 
   Json linked_holders() {

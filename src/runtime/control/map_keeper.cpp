@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "controller/capacity.h"
 #include "controller/transitions.h"
+#include "protocol/permit.h"
 
 namespace ff {
 namespace {
@@ -30,6 +31,18 @@ void MapKeeper::propose(MapPtr next) {
   const std::lock_guard lock(mutex_);
   proposal_ = std::move(next);
   wake_by(0);
+}
+
+std::shared_ptr<const StoreReading> MapKeeper::reading() const {
+  const std::lock_guard lock(mutex_);
+  return reading_;
+}
+
+void MapKeeper::note_reading(Nanos began_at, const Ledger::State& state) {
+  auto reading = std::make_shared<StoreReading>(
+      StoreReading{began_at, state.map->epoch, state.catalog.nodes()});
+  const std::lock_guard lock(mutex_);
+  reading_ = std::move(reading);
 }
 
 void MapKeeper::check_etcd() {
@@ -76,8 +89,9 @@ void MapKeeper::run(const std::stop_token& stop) {
       wakeup_.wait_for(lock, stop, std::chrono::nanoseconds(due - now), [&] { return due_ < due; });
       continue;
     }
-    // Servers say when there is a newer map, so this only has to catch what a dead controller left.
-    due_ = clock_now() + 2 * timing_.lease_ns;
+    // Servers say when there is a newer map. This catches what a dead controller left, and keeps
+    // the permits that this one gives long.
+    due_ = clock_now() + 2 * std::min(timing_.lease_ns, kPermitRenewalNs);
     const MapPtr proposal = std::exchange(proposal_, nullptr);
     lock.unlock();
     std::string problem;
@@ -95,8 +109,10 @@ void MapKeeper::run(const std::stop_token& stop) {
 
 bool MapKeeper::exchange(const MapPtr& proposal) {
   bool swept = false;
+  const Nanos began_at = clock_now();
   ledger_.update([&](const Ledger::State& state, Edit& edit) {
     reserved_blocks_ = state.catalog.reserved_blocks();
+    if (state.map) note_reading(began_at, state);
     if (proposal && still_applies(*proposal, state)) {
       Ledger::put_map(state, state.map ? renumbered(*proposal, state.map->epoch + 1) : *proposal,
                       edit);

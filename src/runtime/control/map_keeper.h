@@ -23,6 +23,7 @@ class MapKeeper final : public MapStore {
   [[nodiscard]] CommitMark mark() const override { return ledger_.provenance().mark(); }
   void seen(Epoch /*epoch*/) override { check_etcd(); }
   [[nodiscard]] std::uint64_t reserved_blocks() const override { return reserved_blocks_; }
+  [[nodiscard]] std::shared_ptr<const StoreReading> reading() const override;
   // The catalog has changed, and the map may have to follow.
   void catalog_changed();
   // Returns once the stored map has followed. Throws if etcd fails.
@@ -34,6 +35,7 @@ class MapKeeper final : public MapStore {
   void run(const std::stop_token& stop);
   // True if it has deleted regions, which the map has yet to show.
   bool exchange(const MapPtr& proposal);
+  void note_reading(Nanos began_at, const Ledger::State& state);
   void log(const std::string& problem);
   void wake_by(Nanos time);
 
@@ -44,6 +46,7 @@ class MapKeeper final : public MapStore {
   mutable std::mutex mutex_;
   std::condition_variable_any wakeup_;
   MapPtr proposal_;
+  std::shared_ptr<const StoreReading> reading_ = std::make_shared<StoreReading>();
   Nanos due_ = 0;
   bool is_failing_ = true;
   std::set<std::string> logged_;  // Since etcd last worked.

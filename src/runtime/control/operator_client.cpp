@@ -2,12 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/clock.h"
 #include "base/error.h"
-#include "base/parallel.h"
 #include "runtime/control/crypto.h"
-#include "runtime/control/wait_until.h"
-#include "runtime/http/http_client.h"
 #include "runtime/local/processes.h"
 
 namespace ff {
@@ -32,55 +28,7 @@ int count_doubts(const Json& status) {
          (servers.empty() || 2 * heard < std::ssize(servers) ? 1 : 0);
 }
 
-// The map only counts revocations: the agent has yet to ask whose they are. One of release 0.2.1
-// doesn't say whether it has.
-bool acts_on(const Json& change, const Json& stats) {
-  const Epoch has = stats.at("epoch");
-  const auto revocations = change.value("revocations", std::uint64_t{0});
-  return has == 0 || (has >= change.at("epoch").get<Epoch>() &&
-                      stats.value("enforced_revocations", revocations) >= revocations);
-}
-
-// An agent that has ended or is paused needs no telling, since its vigil lapses.
-bool may_serve_in_spite_of(const Json& change, const ClusterConfig& config, NodeId node) {
-  if (node >= config.nodes.size()) return true;
-  const std::string& admin = config.nodes[node].admin;
-  const Nanos timeout_ns = call_timeout_ns(config.timing);
-  const Knock knock = HttpClient::knock(admin, timeout_ns);
-  if (knock != Knock::kAccepted) return knock != Knock::kRefusedHere;
-  // To ask, it may first have to wait for each controller in vain.
-  const auto calls = change.contains("revocations") ? 2 + std::ssize(config.controllers) : 1;
-  return !wait_until(calls * timeout_ns, [&] {
-    const Nanos asked_at = clock_now();
-    try {
-      return acts_on(change, admin_call(admin, config.secret, "/stats", {}, timeout_ns));
-    } catch (const Stranger&) {
-      return false;
-    } catch (const Error&) {
-      return clock_now() - asked_at > timeout_ns / 2 ||
-             HttpClient::knock(admin, timeout_ns) == Knock::kRefusedHere;
-    }
-  });
-}
-
 }  // namespace
-
-// Cached sealed blocks need no server, so a node can go on alone. Asking it takes longer than a
-// controller may.
-void OperatorClient::take_away(const std::string& path, const Json& request) const {
-  constexpr std::size_t kThreads = 64;
-  const Json reply = controllers_.change(path, request);
-  const std::jthread vigils([&] { await_silent_nodes(reply); });
-  if (!reply.contains("maybe_running")) return;
-  const std::vector<NodeId> nodes = reply.at("maybe_running");
-  parallel_for(nodes.size(), kThreads, [&](std::size_t at) {
-    if (!may_serve_in_spite_of(reply, config_, nodes[at])) return;
-    fail(FF_UNAVAILABLE,
-         "{}, but node {} can't be reached: if its agent is running, its jobs may read what they "
-         "have cached until it hears",
-         kChangeIsMade, nodes[at]);
-  });
-}
 
 Json OperatorClient::status() const {
   Json status{{"degraded_shards", nullptr}, {"problems", {kNoAnswer}}};
@@ -122,12 +70,12 @@ std::string OperatorClient::add_tenant(const std::string& name, TenantSettings s
 }
 
 void OperatorClient::set_tenant(const std::string& name, const TenantSettings& settings) const {
-  take_away("/tenant/set", tenant_request(name, settings));
+  controllers_.change("/tenant/set", tenant_request(name, settings));
 }
 
 void OperatorClient::remove_tenant(const std::string& name, bool delete_regions) const {
   const Json id = controllers_.call("/tenant/resolve", {{"name", name}});
-  take_away("/tenant/remove", {{"id", id}, {"delete_regions", delete_regions}});
+  controllers_.change("/tenant/remove", {{"id", id}, {"delete_regions", delete_regions}});
 }
 
 Json OperatorClient::tenants() const { return controllers_.call("/tenant/list", {}); }
@@ -136,14 +84,16 @@ Json OperatorClient::regions() const { return controllers_.call("/region/list", 
 
 void OperatorClient::remove_region(const std::string& owner, const std::string& name) const {
   const Json lineage = controllers_.call("/region/resolve", {{"tenant", owner}, {"name", name}});
-  take_away("/region/remove", {{"lineage", lineage}});
+  controllers_.change("/region/remove", {{"lineage", lineage}});
 }
 
-void OperatorClient::remove_region(RegionId id) const { take_away("/region/remove", {{"id", id}}); }
+void OperatorClient::remove_region(RegionId id) const {
+  controllers_.change("/region/remove", {{"id", id}});
+}
 
 void OperatorClient::grant(const std::string& owner, const std::string& region,
                            const std::string& grantee, Permission permission) const {
-  take_away(
+  controllers_.change(
       "/region/grant",
       {{"owner", owner}, {"region", region}, {"grantee", grantee}, {"permission", permission}});
 }

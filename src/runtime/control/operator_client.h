@@ -1,4 +1,5 @@
-// What an operator can ask of a running cluster. Failures throw.
+// What an operator can ask of a running cluster. Failures throw. What a call takes away has ended
+// on every node when it returns.
 #pragma once
 
 #include <optional>
@@ -45,9 +46,6 @@ class OperatorClient {
   void set_draining(ServerId server, bool draining) const;
 
  private:
-  // A change that may end a right or a region. Throws unless it is in force everywhere.
-  void take_away(const std::string& path, const Json& request) const;
-
   const ClusterConfig& config_;
   ControllerClient controllers_;
 };

@@ -27,8 +27,9 @@ ClusterMap decode(std::string_view value) {
   return unpack<ClusterMap>(inflate(deflated, size));
 }
 
-std::vector<RegionId> toggle(const std::vector<RegionId>& one, const std::vector<RegionId>& other) {
-  std::vector<RegionId> result;
+template <typename T>
+std::vector<T> toggle(const std::vector<T>& one, const std::vector<T>& other) {
+  std::vector<T> result;
   std::ranges::set_symmetric_difference(one, other, std::back_inserter(result));
   return result;
 }
@@ -51,10 +52,14 @@ bool StoredMap::apply(const std::string& key, const std::optional<std::string>& 
 
 void StoredMap::put(const ClusterMap& next, Edit& edit) const {
   if (whole_) {
-    const Difference difference{next.epoch, next.region_horizon,
-                                toggle(whole_->live_regions, next.live_regions), next.revocations,
-                                next.terms};
-    if (difference.toggled_regions.size() <= kMostToggled && with(difference) == next) {
+    const Difference difference{.epoch = next.epoch,
+                                .region_horizon = next.region_horizon,
+                                .toggled_regions = toggle(whole_->live_regions, next.live_regions),
+                                .terms = next.terms,
+                                .tenant_horizon = next.tenant_horizon,
+                                .toggled_losses = toggle(whole_->losses, next.losses)};
+    const auto toggled = difference.toggled_regions.size() + difference.toggled_losses.size();
+    if (toggled <= kMostToggled && with(difference) == next) {
       edit[kDifferenceKey] = pack(difference);
       return;
     }
@@ -67,7 +72,8 @@ ClusterMap StoredMap::with(const Difference& difference) const {
   map.epoch = difference.epoch;
   map.region_horizon = difference.region_horizon;
   map.terms = difference.terms;
-  map.revocations = difference.revocations;
+  map.tenant_horizon = difference.tenant_horizon;
+  map.losses = toggle(whole_->losses, difference.toggled_losses);
   map.live_regions = toggle(whole_->live_regions, difference.toggled_regions);
   return map;
 }

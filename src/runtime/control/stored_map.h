@@ -15,7 +15,7 @@ class StoredMap {
   // Adds what makes `next` the stored map.
   void put(const ClusterMap& next, Edit& edit) const;
 
-  // Whether the map of this epoch differs from the stored one only in regions and revocations.
+  // Whether the map of this epoch differs from the stored one only in regions and tenants.
   [[nodiscard]] bool has_same_servers_as(Epoch epoch) const {
     return whole_ && whole_->epoch <= epoch && epoch <= map_->epoch;
   }
@@ -29,10 +29,12 @@ class StoredMap {
     Epoch epoch = 0;
     RegionId region_horizon = 0;
     std::vector<RegionId> toggled_regions;  // Live in one and not in the other.
-    std::uint64_t revocations = 0;
+    std::uint64_t unused = 0;               // As in the map.
     std::vector<Term> terms;
+    TenantId tenant_horizon = 0;
+    std::vector<TenantLosses> toggled_losses;
 
-    FF_FIELDS(epoch, region_horizon, toggled_regions, revocations, terms)
+    FF_FIELDS(epoch, region_horizon, toggled_regions, unused, terms, tenant_horizon, toggled_losses)
   };
 
   [[nodiscard]] ClusterMap with(const Difference& difference) const;

@@ -97,23 +97,25 @@ Json Attempt::run(const std::string& address, const std::string& secret, const s
   return std::move(reply.at("result"));
 }
 
+// Nodes that have not confirmed a change may serve until their permits end. That is longer than a
+// controller may take, so the caller waits.
+Json outwait_silent_nodes(Json reply, Nanos deadline) {
+  if (!reply.contains("wait_ns")) return reply;
+  const Nanos wait_ns = reply.at("wait_ns");
+  if (clock_now() + wait_ns > deadline) {
+    fail(FF_UNAVAILABLE,
+         "{}, but node {} can't be reached, and its jobs may use what it took away for {} s more",
+         kChangeIsMade, reply.at("node").get<NodeId>(), (wait_ns + kSecond - 1) / kSecond);
+  }
+  std::this_thread::sleep_for(std::chrono::nanoseconds(wait_ns));
+  return std::move(reply.at("reply"));
+}
+
 }  // namespace
 
 Json admin_call(const std::string& address, const std::string& secret, const std::string& path,
                 const Json& request, Nanos timeout_ns) {
   return Attempt().run(address, secret, path, request, timeout_ns);
-}
-
-void await_silent_nodes(const Json& reply, Nanos deadline) {
-  if (!reply.contains("wait_ns")) return;
-  const Nanos wait_ns = reply.at("wait_ns");
-  if (clock_now() + wait_ns > deadline) {
-    fail(FF_UNAVAILABLE,
-         "{}, but node {} can't be reached, and its jobs may read what they have cached for {} s "
-         "more",
-         kChangeIsMade, reply.at("node").get<NodeId>(), wait_ns / kSecond);
-  }
-  std::this_thread::sleep_for(std::chrono::nanoseconds(wait_ns));
 }
 
 Readiness probe(const std::string& address, Nanos timeout_ns) {
@@ -137,8 +139,9 @@ Json ControllerClient::call(const std::string& path, const Json& request, Nanos 
 
 Json ControllerClient::change(const std::string& path, const Json& request, Nanos deadline) const {
   Attempts attempts;
+  Json reply;
   try {
-    return go_round(path, request, kTimeoutsInACall * timeout_ns_, deadline, attempts);
+    reply = go_round(path, request, kTimeoutsInACall * timeout_ns_, deadline, attempts);
   } catch (const Error& error) {
     // An earlier copy may have taken effect, and what it changed been deleted since.
     if (error.status() == FF_NOT_FOUND && attempts.is_any_sent) {
@@ -152,6 +155,7 @@ Json ControllerClient::change(const std::string& path, const Json& request, Nano
     }
     throw;
   }
+  return outwait_silent_nodes(std::move(reply), deadline);
 }
 
 void ControllerClient::settle() const {

@@ -29,9 +29,6 @@ Json admin_call(const std::string& address, const std::string& secret, const std
 // How the message of an FF_UNAVAILABLE begins if the change is committed, and not known to be in
 // force everywhere.
 inline constexpr std::string_view kChangeIsMade = "the change is made";
-// A deletion's reply may say how long nodes that can't be told go on serving their caches. That is
-// longer than a controller may take, so the caller waits. Throws if the deadline comes first.
-void await_silent_nodes(const Json& reply, Nanos deadline = kNever);
 
 enum class Readiness : std::uint8_t { kSilent, kStarting, kReady };
 Readiness probe(const std::string& address, Nanos timeout_ns);
@@ -57,7 +54,8 @@ class ControllerClient {
   // Goes round them for this long. With 0, it goes round once.
   Json call(const std::string& path, const Json& request, Nanos patience_ns) const;
   // Like `call`, for one that would do harm if it took effect after its caller had gone on. No
-  // controller decides on it once this has returned, or after the deadline.
+  // controller decides on it once this has returned, or after the deadline. What it takes away has
+  // ended on every node by then.
   Json change(const std::string& path, const Json& request, Nanos deadline = kNever) const;
   // A change that has failed may have been decided on, and its commit held up. Any other commit
   // voids that one, so this asks for an empty one. Does nothing if no change is in doubt.

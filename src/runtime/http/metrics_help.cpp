@@ -17,8 +17,6 @@ struct Help {
 constexpr auto kHelp = std::to_array<Help>({
     {"agent_cache_blocks", "Blocks of cache that the attached jobs hold."},
     {"agent_corrupt_blocks_total", "Blocks that arrived with a wrong checksum."},
-    {"agent_enforced_revocations",
-     "The count of revocations as of which its jobs' rights are checked."},
     {"agent_epoch", "The number of the newest cluster map that it has."},
     {"agent_invalidations_total", "Notices from servers that a block was overwritten."},
     {"agent_partitions",

@@ -7,7 +7,6 @@
 #include "runtime/control/crypto.h"
 #include "runtime/daemons.h"
 #include "runtime/host.h"
-#include "runtime/http/admin_client.h"
 #include "runtime/http/admin_server.h"
 #include "runtime/net/knock.h"
 #include "runtime/server/page_warmer.h"
@@ -154,11 +153,6 @@ class ServerDaemon {
   void start_admin() {
     admin_->handle(kSaveStatePath, [this](const Json&) { return Json(save_state()); });
     admin_->handle("/peers", [this](const Json&) { return Json(host_->peers()); });
-    // For an agent that has heard of a revocation from a server, and reaches no controller.
-    admin_->handle("/tenant/rights", [controllers = std::make_shared<ControllerClient>(config_)](
-                                         const Json& request) {
-      return controllers->call("/tenant/rights", request, 0);
-    });
     admin_->handle("/throttle", [this](const Json& request) {
       host_->throttle(request.at("gbps").get<double>());
       return Json::object();

@@ -1,0 +1,147 @@
+/*
+ * One job's right to a region, which a command takes away while the job's node is slow, paused or cut
+ * off. Servers 0 and 1 vote at first. A map may add server 2, which stands for any change of the voters.
+ * With ABSENCES, maps instead list the node as absent, and take it off the list. Each server, the agent and a
+ * second controller learn of maps at any time, or never.
+ *
+ * Checked: once the command has returned, the job is served no more, and no write of it is applied.
+ * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ *
+ * Times are counted down, so they are all relative, and clocks do not drift.
+ */
+#define NEVER 9
+#define TERM 2
+#if defined(WITHOUT_NO_RENEWAL_WHILE_ABSENT) || defined(WITHOUT_WAITING_OUT_AN_ABSENCE)
+#define ABSENCES
+#endif
+
+/* The number of the newest map, and of those in which each thing happened. */
+byte map = 1, added = NEVER, settled = NEVER, revoked = NEVER, absent = NEVER, back = NEVER;
+byte seen[3] = 1, agent_seen = 1, confirmed;
+/* What is left of a term: since the agent asked for votes or the second controller read `read_map`, of the
+ * permit, and of a write that is on its way. One renewal is under way at a time. */
+byte asking, read_map, permit, write;
+bool vote[3];
+/* What is left of the waits for the command and for the absence to be in force. NEVER until they begin. */
+byte command_wait = NEVER, absence_wait = NEVER;
+/* The catalog's count of the tenant's lost grants when it let the job open the region. That was before
+ * the command, but the answer may come at any time. */
+bool is_open, lost_grants, has_returned;
+
+#define MAX(a, b) (a > b -> a : b)
+#define TICK(left) left = (left == 0 || left == NEVER -> left : left - 1)
+
+#ifdef WITHOUT_VOTING_ONLY_UNDER_A_CURRENT_MAP
+#define GRANTS(s) true
+#else
+#define GRANTS(s) (agent_seen >= seen[s])
+#endif
+#ifdef WITHOUT_HALF_OF_THE_VOTERS
+#define HAS_VOTES (vote[0] || vote[1] || vote[2])
+#else
+#define HAS_VOTES (vote[0] + vote[1] + vote[2] >= (agent_seen >= added -> 2 : 1))
+#endif
+#define BEGIN_RENEWAL(left, number) \
+  asking = left; read_map = number; vote[0] = false; vote[1] = false; vote[2] = false
+#ifdef WITHOUT_TERM_FROM_THE_READ
+#define GIVEN TERM
+#else
+#define GIVEN asking
+#endif
+#ifdef WITHOUT_THE_CONTROLLERS_MAP
+#define HAS_ITS_MAP true
+#else
+#define HAS_ITS_MAP (agent_seen >= read_map)
+#endif
+#ifdef WITHOUT_NO_RENEWAL_WHILE_ABSENT
+#define MAY_RENEW true
+#else
+#define MAY_RENEW (agent_seen < absent || agent_seen >= back)
+#endif
+#ifdef WITHOUT_COUNT_FROM_THE_CATALOG
+#define COUNT_AT_OPENING (agent_seen >= revoked)
+#else
+#define COUNT_AT_OPENING false
+#endif
+#define IS_SUSPENDED (agent_seen >= revoked && !lost_grants)
+#ifdef WITHOUT_PERMIT
+#define IS_SERVED (is_open && !IS_SUSPENDED)
+#else
+#define IS_SERVED (is_open && !IS_SUSPENDED && permit > 0)
+#endif
+#ifdef WITHOUT_WRITES_ENDING_WITH_THE_PERMIT
+#define WRITE_TERM NEVER
+#else
+#define WRITE_TERM permit
+#endif
+#ifdef WITHOUT_WAITING_FOR_WRITES
+#define MAY_CONFIRM true
+#else
+#define MAY_CONFIRM (!IS_SUSPENDED || write == 0)
+#endif
+
+#ifdef WITHOUT_MORE_THAN_HALF
+#define MOST_OF_TWO(number) (seen[0] >= number || seen[1] >= number)
+#else
+#define MOST_OF_TWO(number) (seen[0] >= number && seen[1] >= number)
+#endif
+#define MOST_OF_THREE(number) ((seen[0] >= number) + (seen[1] >= number) + (seen[2] >= number) >= 2)
+#ifdef WITHOUT_PAST_VOTERS
+#define IS_SETTLED (added != NEVER)
+#else
+#define IS_SETTLED (settled != NEVER)
+#endif
+#define MOST_HAVE(number) \
+  ((IS_SETTLED || MOST_OF_TWO(number)) && (added == NEVER || MOST_OF_THREE(number)))
+#ifdef WITHOUT_WAITING_FOR_THE_OLD_VOTERS
+#define MAY_SETTLE true
+#else
+#define MAY_SETTLE (MOST_OF_TWO(added) || confirmed >= added || IS_GONE)
+#endif
+#ifdef WITHOUT_WAITING_OUT_THE_PERMIT
+#define WAIT (TERM - 1)
+#else
+#define WAIT TERM
+#endif
+#ifdef WITHOUT_WAITING_OUT_AN_ABSENCE
+#define IS_GONE (absent != NEVER && back == NEVER)
+#else
+#define IS_GONE (absence_wait == 0 && back == NEVER)
+#endif
+
+#define SERVER_STEPS(s) \
+  :: d_step { seen[s] < map -> seen[s] = map } \
+  :: d_step { asking > 0 && read_map == 0 && (s < 2 || agent_seen >= added) && GRANTS(s) -> vote[s] = true }
+
+active proctype cluster() {
+end:
+  do
+  SERVER_STEPS(0) SERVER_STEPS(1)
+  :: d_step { TICK(asking); TICK(permit); TICK(write); TICK(command_wait); TICK(absence_wait);
+       if :: asking == 0 -> BEGIN_RENEWAL(0, 0) :: else fi }
+
+  :: d_step { agent_seen < map -> agent_seen++ }
+  :: d_step { asking == 0 -> BEGIN_RENEWAL(TERM, 0) }
+  :: d_step { MAY_RENEW && HAS_VOTES -> permit = MAX(permit, asking); BEGIN_RENEWAL(0, 0) }
+  :: d_step { MAY_RENEW && read_map != 0 && HAS_ITS_MAP -> permit = MAX(permit, GIVEN); BEGIN_RENEWAL(0, 0) }
+  :: d_step { MAY_CONFIRM -> confirmed = agent_seen }
+  :: d_step { !is_open -> is_open = true; lost_grants = COUNT_AT_OPENING }
+  :: d_step { IS_SERVED -> assert(!has_returned); write = WRITE_TERM }
+  :: d_step { write > 0 -> assert(!has_returned); write = 0 }
+
+  :: d_step { asking == 0 -> BEGIN_RENEWAL(TERM, map) }
+#ifdef ABSENCES
+  :: d_step { absent == NEVER -> map++; absent = map }
+  :: d_step { absent != NEVER && back == NEVER -> map++; back = map }
+  :: d_step { absence_wait == NEVER && MOST_HAVE(absent) -> absence_wait = WAIT }
+#else
+  SERVER_STEPS(2)
+  :: d_step { added == NEVER -> map++; added = map }
+  :: d_step { added != NEVER && settled == NEVER && MAY_SETTLE -> map++; settled = map }
+#endif
+  :: d_step { revoked == NEVER -> map++; revoked = map }
+  :: d_step { command_wait == NEVER && MOST_HAVE(revoked) -> command_wait = WAIT }
+  :: d_step { revoked != NEVER && (confirmed >= revoked || command_wait == 0 || IS_GONE) ->
+       has_returned = true }
+  od
+}
