@@ -34,7 +34,7 @@ TEST_P(SavedCluster, OpensWhole) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, SavedCluster, testing::Values("1", "2", "3", "3-admitted"));
+INSTANTIATE_TEST_SUITE_P(Formats, SavedCluster, testing::Values("1", "2", "3", "3-admitted", "4"));
 
 using Formats = DeploymentTest;
 

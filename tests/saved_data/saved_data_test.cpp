@@ -119,6 +119,14 @@ TEST_F(SavedData, FormatThreeStillOpens) {
   expect_sample(*load());
 }
 
+TEST_F(SavedData, FormatFourStillOpensWithItsPostscript) {
+  fs::copy_file(FIXTURES "/format-4.data", file_);
+  expect_sample(*load());
+  std::ifstream save(file_, std::ios::binary);
+  // The first is in its head.
+  EXPECT_EQ(read_origin(save, kId).unjoined, (std::vector<std::uint64_t>{78, 88}));
+}
+
 TEST_F(SavedData, AFileWithNoWholeListOfBlocksIsSetAsideAndNoneOfItIsUsed) {
   save_sample();
   const std::string whole = text_of(file_);
