@@ -43,10 +43,10 @@ class Guest : JobPort {
 
   // As the library does it, which needs no running agent.
   void hit(const RegionInfo& region, std::uint32_t block) {
+    if (region.kind != RegionKind::kPrivate && !job_.leases().has_permit(host_.clock())) return;
     ShortBlock out;
     const auto sighting = job_.copy({region.id, block}, out);
-    if (sighting && job_.confirm(*sighting, host_.clock()) &&
-        (region.kind == RegionKind::kPrivate || job_.leases().has_permit(host_.clock()))) {
+    if ((sighting && job_.confirm(*sighting, host_.clock())) || hits_piece(region.id, block)) {
       calls[begin(region.id, false)].status = FF_OK;
     }
   }
@@ -84,6 +84,15 @@ class Guest : JobPort {
   Nanos timeout_ns = 10 * kSecond;
 
  private:
+  bool hits_piece(RegionId region, std::uint32_t block) {
+    const PieceReader& cache = job_.job().pieces.cache.reader();
+    const Piece piece{block, 0, 8};
+    const Position position = cache.find(cache.view(region), PieceReader::hash(region, piece));
+    std::array<std::byte, 8> out{};
+    Lessors lessors;
+    return position != kNoPosition && cache.copy(position, region, piece, 0, out, lessors) &&
+           cache.is_current(position, {region, block}, lessors, job_.leases(), host_.clock());
+  }
   std::uint64_t begin(RegionId region, bool is_write) {
     calls.push_back({region, is_write, cluster_.world.now()});
     return calls.size() - 1;
@@ -421,6 +430,29 @@ TEST(Rights, ANodeConfirmsOnlyOnceItsWritesCanNoLongerLand) {
   primary.release(scene.node().id(), Lane::kDemand);
   scene.wait(kSecond);
   EXPECT_EQ(scene.counter(), 0);
+}
+
+// The node and both copies go on with their leases, as a minority.
+TEST(Rights, AWriteThatIsHeldUpEndsWithItsPermit) {
+  Scene scene({.servers = 5, .shards = 1});
+  ScriptedCluster& cluster = scene.cluster;
+  const ShardConfig shard = cluster.map().shards[0];
+  scene.wait(kSecond);
+  scene.set_node_cut({}, true);
+  for (ServerId id = 0; id < 5; ++id) {
+    set_cut(cluster.servers[id].host(), shard.has_role(id) ? cluster.control.host(0) : scene.node(),
+            true);
+  }
+  Host& primary = cluster.servers[shard.primary].host();
+  primary.stall(scene.node().id(), Lane::kBulk);
+  // Beside so many of the tenant's writes, the next takes the bulk lane.
+  for (int count = 0; count < 8; ++count) scene.guest.write(scene.own.id, 1);
+  scene.guest.write(scene.shared.id, 1);
+  scene.take_away(Loss::kGrant);
+  ASSERT_LT(scene.time_command(), 6 * kSecond);
+  primary.release(scene.node().id(), Lane::kBulk);
+  EXPECT_EQ(scene.outcome(scene.guest.calls[7]), FF_OK);
+  EXPECT_EQ(scene.outcome(scene.guest.calls[8]), FF_TIMEOUT);
 }
 
 TEST(Rights, ANodeThatIsGoneIsWaitedForOnlyAtFirst) {
