@@ -7,3 +7,5 @@
 **Cause.** A server waits 1.5 s for the hung controller before it asks the next. The agent gives the server the same 1.5 s (`ask_rights`), so it gives up just before the answer, and later asks another server, which has yet to learn the same.
 
 **Open.** No fix has been tried, and it has no test. The relayed question needs the time of a call to each controller, and one more.
+
+**Since then** [the map itself ends rights](../ending-rights.md), and the relayed question is gone.

@@ -41,3 +41,5 @@ So does one that is cut off alone, but [the command now says so](command-succeed
 | The same, stretched with the timing and sparing private regions (8864de5, taken out, not tested) | A node that has heard of a revocation and can't ask whose it is must still stop every tenant. That breaks the promise for outages, which is worse than the bug: a tenant could have copied what it had cached. |
 | The map names the tenants that lost a right | Not built. It would spare bystanders of a known revocation, but changes the wire, and a node that hears nothing must still stop all or none. |
 | The shards' own leases on sealed hits | Not built. Sealed readers would wait 287 ms for a paused server, and not 10. |
+
+**Since then** [counts in the map, and a permit to serve](../ending-rights.md), have replaced all of this.

@@ -12,3 +12,5 @@ That would hold every tenant of the node, as did [the clearance](revocation-leav
 **Test.** The expected failure `UnaskedTest.ARevokedJobWritesNothingUnderANewerMap`. In place of the race, its agent gets the map and can't ask.
 
 **Cost.** None.
+
+**Since then** [the map itself ends rights](../ending-rights.md), and that test passes.

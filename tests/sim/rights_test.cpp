@@ -396,6 +396,24 @@ TEST(Rights, ALostGrantHoldsUpOnlyWhatWasGrantedToItsTenant) {
   EXPECT_EQ(scene.outcome(revoked), FF_DENIED);
 }
 
+TEST(Rights, ASuspendedHandleHasNoHits) {
+  Scene scene({.shards = 1});
+  Guest& guest = scene.guest;
+  guest.read(scene.sealed.id, 0);
+  guest.hint(scene.sealed.id, 1);
+  scene.wait(kSecond);
+  const auto count_hits = [&] {
+    const std::size_t before = guest.calls.size();
+    for (const std::uint32_t block : {0, 1}) guest.hit(scene.sealed, block);
+    return guest.calls.size() - before;
+  };
+  ASSERT_EQ(count_hits(), 2);
+  scene.reaches_catalog = false;
+  scene.take_away(Loss::kGrant);
+  ASSERT_LT(scene.time_command(), kSecond);
+  EXPECT_EQ(count_hits(), 0);
+}
+
 TEST(Rights, AnOpeningThatTheMapHasOvertakenGivesNothing) {
   Scene scene({.shards = 1});
   scene.take_away(Loss::kGrant);
