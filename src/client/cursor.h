@@ -11,6 +11,7 @@
 #include "client/density.h"
 #include "client/stalls.h"
 #include "client/trace_recorder.h"
+#include "protocol/permit.h"
 
 namespace ff {
 
@@ -140,7 +141,7 @@ class Cursor {
   // job's processes chooses.
   static constexpr std::uint32_t kThreadStreams = 1U << 30;
   static constexpr int kMemberShift = 16;
-  static constexpr Nanos kAgentCheckPeriod = 50 * kMillisecond;
+  static constexpr Nanos kAgentCheckPeriod = kProgramLookNs;
 
   struct Ticket {
     std::shared_ptr<RegionHandle> region;  // Null unless the caller holds the ticket.

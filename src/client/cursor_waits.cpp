@@ -264,10 +264,13 @@ void Cursor::finish(ff_ticket ticket, Status status) {
   fail_surely(status, [&] {
     const std::string what =
         details.needs_slot() ? "ranges" : fmt::format("block {}", details.key.block);
+    const bool lacks_permit = status == FF_TIMEOUT && !may_hit(*details.region);
     return fmt::format(
-        "can't {} {} of region '{}': {}{}", details.is_write() ? "write" : "read", what,
+        "can't {} {} of region '{}': {}{}{}", details.is_write() ? "write" : "read", what,
         details.region->name, explain(status),
-        status == FF_WRITE_UNKNOWN && agent_->is_lost() ? " (the agent has stopped)" : "");
+        status == FF_WRITE_UNKNOWN && agent_->is_lost() ? " (the agent has stopped)" : "",
+        lacks_permit ? " (the node has lately heard neither a controller nor half of the servers)"
+                     : "");
   });
 }
 

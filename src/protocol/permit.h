@@ -14,6 +14,8 @@ namespace ff {
 
 // The longest that a node serves under a map after most voters have a newer one.
 inline constexpr Nanos kPermitNs = 5 * kSecond;
+// How often a busy program looks at the permit, and whether its agent has been replaced.
+inline constexpr Nanos kProgramLookNs = 50 * kMillisecond;
 // Less 2% for the drift of clocks, and the time between two looks of a program.
 inline constexpr Nanos kPermitTermNs = kPermitNs - 200 * kMillisecond;
 // However long leases are, agents ask the controllers this often, and those read etcd half as

@@ -224,6 +224,24 @@ TEST_F(CutOffTest, RevocationsAndDeletionsEndCachedBlocksWhileTheirAgentIsDead) 
   expect_nothing_served(revoked);
 }
 
+// The next agent confirms the map at once, but has no hold on the last one's caches.
+TEST_F(CutOffTest, AndWhenTheNextAgentConfirmsThem) {
+  for (int round = 0; round < 3; ++round) {
+    seal(attach(), 100);
+    const auto table = warm_patiently(attach(1).open("table"));
+    cluster->kill(Role::kAgent, 1);
+    std::atomic<bool> has_returned = false;
+    const std::jthread deleter([&] {
+      EXPECT_NO_THROW(operators().remove_region("default", "table"));
+      has_returned = true;
+    });
+    cluster->start(Role::kAgent, 1);
+    while (!has_returned) ff_peek(table.get(), 0, nullptr);
+    EXPECT_NE(ff_peek(table.get(), 0, nullptr), FF_OK);
+    cluster->wait_ready(Role::kAgent, 1);
+  }
+}
+
 TEST_F(CutOffTest, ReadsGoOnWithNoControllerWhileHalfOfTheServersRun) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);

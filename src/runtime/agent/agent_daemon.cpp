@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "protocol/permit.h"
 #include "runtime/agent/job_session.h"
 #include "runtime/agent/reopener.h"
 #include "runtime/agent/term_record.h"
@@ -34,8 +35,8 @@ std::pair<dev_t, ino_t> identity_of(const std::filesystem::path& path) {
 // Gives each program that connects a thread of its own, which mostly sleeps.
 class Reception {
  public:
-  Reception(std::filesystem::path path, const JobServices& node)
-      : node_(node), path_(std::move(path)), listener_(LocalSocket::listen(path_)), thread_([this] {
+  Reception(std::filesystem::path path, LocalSocket listener, const JobServices& node)
+      : node_(node), path_(std::move(path)), listener_(std::move(listener)), thread_([this] {
           while (auto socket = listener_.accept()) admit(std::move(*socket));
           dismiss_all();
         }) {}
@@ -94,6 +95,15 @@ class Reception {
   std::jthread thread_;
 };
 
+// Programs go on reading a crashed agent's caches until they find that the next one listens. So
+// that must have happened before this one confirms a map for the node.
+LocalSocket take_over_socket(const std::filesystem::path& path) {
+  const bool follows_a_crash = std::filesystem::exists(path);
+  LocalSocket listener = LocalSocket::listen(path);
+  if (follows_a_crash) std::this_thread::sleep_for(std::chrono::nanoseconds(2 * kProgramLookNs));
+  return listener;
+}
+
 // Empty if it is told to stop first.
 std::optional<Registration> register_agent(CatalogClient& catalog, NodeId id, const LifeSign& life,
                                            TermRecord& served, const StopSignal& stop_signal) {
@@ -148,6 +158,8 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   const auto registration = register_agent(*catalog, id, life, served, stop_signal);
   if (!registration) return;
 
+  const std::filesystem::path socket_path = agent_socket(config.directory, id);
+  LocalSocket listener = take_over_socket(socket_path);
   AgentRuntime runtime(config, id, registration->incarnation,
                        [&](const Term& term) { served.note(term); });
   started = &runtime;
@@ -160,7 +172,7 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   const std::jthread reopener([&](const std::stop_token& stop) {
     repeat(kReopeningPeriodNs, stop, [&] { reopen_suspended(runtime, *catalog); });
   });
-  const Reception reception(agent_socket(config.directory, id), node);
+  const Reception reception(socket_path, std::move(listener), node);
   TallyRecorder recorder(tally_file(config, Role::kAgent, id), [&] { return runtime.tally(); });
   const auto admin = std::move(bound_admin);  // Its handlers must end before all of the above.
   recorder.serve(*admin);
