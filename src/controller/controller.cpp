@@ -122,7 +122,8 @@ class ControllerMachine final : public Controller {
             holdings_[server],
             servers_[server].has_crashed,
             last.goes_on,
-            map_ && !is_named(last) && has_moved(*map_, server, {last.entry, last.resumes})};
+            map_ && !is_named(last) && has_moved(*map_, server, {last.entry, last.resumes}),
+            last.scrub_age_ns};
   }
 
   [[nodiscard]] bool is_linked(NodeId node) const override {

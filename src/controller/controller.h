@@ -56,6 +56,7 @@ struct ServerReport {
   bool goes_on = false;      // By its last heartbeat.
   // It asks for the id at another address than the map's, and without that process's data.
   bool has_moved = false;
+  std::optional<Nanos> scrub_age_ns;
 };
 
 // Servers send it Heartbeats and agents MapQuerys, on links that they open. It sends each new map

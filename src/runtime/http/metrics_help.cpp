@@ -62,6 +62,8 @@ constexpr auto kHelp = std::to_array<Help>({
     {"controller_servers_forgotten", "1 if an operator has given the server up for good."},
     {"controller_servers_heard", "1 if this controller hears the server."},
     {"controller_servers_map_epoch", "The newest map that the server has reported."},
+    {"controller_servers_scrub_age_seconds",
+     "The time since the server's last whole check of its blocks began."},
     {"controller_servers_shards_held", "Shards of which the server has a copy."},
     {"controller_servers_shards_led", "Shards of which the server is the primary."},
     {"controller_servers_up",
