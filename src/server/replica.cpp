@@ -18,8 +18,9 @@ Replica::Replica(ServerOptions server_options, Network& server_network)
       scheduler(make_link_scheduler(options.link)) {}
 
 bool Replica::is_member() const {
-  return options.id < map().servers.size() &&
-         map().servers[options.id].incarnation == options.entry.incarnation;
+  if (options.id >= map().servers.size()) return false;
+  const ServerEntry& named = map().servers[options.id];
+  return named.incarnation == options.entry.incarnation && !named.forgotten;
 }
 
 const ShardConfig* Replica::config(ShardId shard, Epoch epoch) const {

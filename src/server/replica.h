@@ -72,7 +72,7 @@ class Replica {
   Replica(ServerOptions server_options, Network& server_network);
 
   [[nodiscard]] const ClusterMap& map() const { return maps.map(); }
-  // Whether the map names this incarnation.
+  // Whether the map names this incarnation, and no operator has forgotten it.
   [[nodiscard]] bool is_member() const;
   // The shard's configuration, if this is a member and that is the shard's epoch.
   [[nodiscard]] const ShardConfig* config(ShardId shard, Epoch epoch) const;

@@ -156,6 +156,29 @@ TEST_F(Forget, EveryServerMayBeForgotten) {
   store("b", 200);
 }
 
+// With no other server to take their shards, the map still names these processes.
+TEST_F(Forget, ServersThatWakeWithNoOtherUpTakeNoPartEither) {
+  up_with(2);
+  store("a", 100);
+  const fairfetch::Job job({.directory = directory.c_str(), .timeout_ms = 2000});
+  const fairfetch::Region region = job.open("a");
+  cluster->signal(Role::kController, 0, SIGSTOP);
+  for (const ServerId id : {0, 1}) cluster->signal(Role::kServer, id, SIGSTOP);
+  cluster->signal(Role::kController, 0, SIGCONT);
+  ASSERT_TRUE(has_problem(*cluster, "`fairfetch forget 0 1`"));
+  forget_servers(cluster->config(), {0, 1});
+  for (const ServerId id : {0, 1}) {
+    cluster->signal(Role::kServer, id, SIGCONT);
+    ASSERT_TRUE(logs(fmt::format("logs/server-{}.log", id), "is forgotten"));
+  }
+  EXPECT_THROW(write(region, 0, 5000), Error);
+  EXPECT_TRUE(has_problem(*cluster, "hears no server"));
+
+  cluster->down();
+  up_with(2);
+  expect_stored("a", 100);
+}
+
 // The copy has the live secret, and its map has the live servers' addresses.
 TEST_F(Forget, ABackupThatIsTriedWithoutOneServerLeavesTheLiveClusterAlone) {
   up();

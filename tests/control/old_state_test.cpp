@@ -3,6 +3,7 @@
 #include "known_issue.h"
 #include "runtime/agent/term_record.h"
 #include "runtime/control/forget_call.h"
+#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {
@@ -191,6 +192,25 @@ TEST_F(OldState, TwoServersThatAreRestoredWithEtcdServeNothingOld) {
   EXPECT_EQ(back_up(), records);
   cluster->start(Role::kServer, 2);
   EXPECT_TRUE(is_refused_by(0));
+}
+
+// To the old map they look like empty successors, but they have the only current data.
+TEST_F(OldState, StatusDoesNotAdviseForgettingTheServersThatDisproveEtcd) {
+  roll_back({});
+  PortReservations ports;
+  change_config([&](ClusterConfig& config) {
+    for (ServerConfig& server : config.servers) server.address = server.listen = ports.reserve();
+  });
+  for (const ServerId id : {0, 1, 2}) cluster->start(Role::kServer, id);
+  cluster->start(Role::kController, 0);
+  ASSERT_TRUE(is_refused_by(0));
+  Json status;
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    status = cluster->status();
+    return std::ranges::all_of(status["servers"], [](const Json& row) { return row["heard"]; });
+  }));
+  EXPECT_THAT(status["problems"].dump(), testing::Not(HasSubstr("forget")));
+  for (const Json& server : status["servers"]) EXPECT_FALSE(server["awaited"]);
 }
 
 // A cold backup of all but the agents. Node 0's runs throughout.

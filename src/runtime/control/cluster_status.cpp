@@ -16,12 +16,14 @@ namespace {
 
 using Json = nlohmann::json;
 
-// With those servers up that are, or that will be without an operator's help.
-ClusterMap expected_map(ClusterMap map, const std::vector<ServerReport>& reports) {
+// The servers that shards wait for, and that will not be up without an operator's help.
+std::vector<ServerId> awaited_in_vain(ClusterMap map, const std::vector<ServerReport>& reports) {
   for (std::size_t id = 0; id < map.servers.size(); ++id) {
+    // An old map takes the servers with the current data for empty successors.
+    if (reports[id].heard && reports[id].map_epoch > map.epoch) return {};
     map.servers[id].up = reports[id].heard && !reports[id].has_moved && !map.servers[id].forgotten;
   }
-  return map;
+  return awaited_servers(map);
 }
 
 Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& reports) {
@@ -35,7 +37,7 @@ Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& re
     if (shard.backup != kNoServer) ++held[shard.backup];
     for (const ServerId base : shard.bases) held[base] += base == shard.backup ? 0 : 1;
   }
-  const std::vector<ServerId> awaited = awaited_servers(expected_map(map, reports));
+  const std::vector<ServerId> awaited = awaited_in_vain(map, reports);
   Json rows = Json::array();
   for (std::size_t id = 0; id < map.servers.size(); ++id) {
     const ServerEntry& server = map.servers[id];
@@ -146,13 +148,13 @@ std::string describe_cut(std::size_t controller, const ClusterMap& map,
                        controller, heard, up);
   }
   if (heard > 0) return "";
-  const std::vector<ServerId> awaited = awaited_servers(expected_map(map, reports));
+  const std::vector<ServerId> awaited = awaited_in_vain(map, reports);
   return fmt::format("controller {} hears no server: it is cut off, or none is running{}",
                      controller, awaited.empty() ? "" : ". " + advice_on(awaited));
 }
 
 std::string describe_outage(const ClusterMap& map, const std::vector<ServerReport>& reports) {
-  const std::vector<ServerId> awaited = awaited_servers(expected_map(map, reports));
+  const std::vector<ServerId> awaited = awaited_in_vain(map, reports);
   if (awaited.empty()) return "";
   std::vector<ServerId> moved;
   std::ranges::copy_if(awaited, std::back_inserter(moved),
