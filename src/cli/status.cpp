@@ -35,15 +35,18 @@ void print_shards(const Json& status) {
              status["regions"].dump(), format_size(status["reserved_bytes"]),
              format_size(status["room_bytes"]));
   Table table;
-  table.rows.push_back({"server", "address", "state", "leads", "holds", "used", "capacity"});
+  table.rows.push_back(
+      {"server", "address", "state", "leads", "holds", "used", "capacity", "scrubbed"});
   for (const Json& server : status["servers"]) {
     std::string state = server["up"] ? "up" : "down";
     if (is_cut_off && !server["heard"]) state = "unknown";
     if (server["forgotten"]) state = "forgotten";
-    table.rows.push_back(
-        {server["id"].dump(), server["address"], server["draining"] ? state + ", draining" : state,
-         server["shards_led"].dump(), server["shards_held"].dump(),
-         format_size(server["used_bytes"]), format_size(server["capacity_bytes"])});
+    const Json& age = server["scrub_age_seconds"];
+    table.rows.push_back({server["id"].dump(), server["address"],
+                          server["draining"] ? state + ", draining" : state,
+                          server["shards_led"].dump(), server["shards_held"].dump(),
+                          format_size(server["used_bytes"]), format_size(server["capacity_bytes"]),
+                          age.is_null() ? "-" : fmt::format("{:.0f} s ago", age.get<double>())});
   }
   fmt::print("{}\n", format_table(table));
 }

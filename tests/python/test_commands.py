@@ -119,3 +119,16 @@ def test_a_put_that_is_killed_leaves_the_old_file(tmp_path):
             time.sleep(1)
             put.kill()
         assert len(set(output(FAIRFETCH, "get", "data", "-"))) == 1
+
+
+def test_status_gives_the_age_of_each_servers_scrubbing():
+    def ages():
+        servers = json.loads(output(FAIRFETCH, "status", "--json"))["servers"]
+        return [server["scrub_age_seconds"] for server in servers]
+
+    deadline = time.monotonic() + 60
+    while None in ages():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    assert all(0 <= age < 60 for age in ages())
+    assert output(FAIRFETCH, "status").count(" s ago") == 2
