@@ -7,13 +7,13 @@ namespace {
 
 constexpr Id kBlockBytes = FF_BLOCK_SIZE;
 constexpr Id kBatchBytes = 2 << 20;
-// A block costs about as much as this many lines that move by themselves.
-constexpr Id kLinesPerBlockCost = 16;
+// A block costs about as much as this many small pieces that move by themselves.
+constexpr Id kPiecesPerBlockCost = 16;
 
 // How many aligned pieces some bytes need, if they follow those that ended at `before`.
-Id new_pieces(Range bytes, Id before, Id piece_bytes) {
-  const Id first = bytes.begin / piece_bytes;
-  return (bytes.end - 1) / piece_bytes - first + (first == (before - 1) / piece_bytes ? 0 : 1);
+Id new_pieces(Range bytes, Id before, int shift) {
+  const Id first = bytes.begin >> shift;
+  return ((bytes.end - 1) >> shift) - first + (first == (before - 1) >> shift ? 0 : 1);
 }
 
 double from_half(Id bits) {
@@ -41,37 +41,37 @@ Range Column::bytes_of(Range range) const {
 }
 
 std::span<const Column::Part> Column::fetch(std::span<const Range> ranges, Place& next) {
+  const bool is_table = array_.region != nullptr;
+  pieces_.shift = std::countr_zero<std::uint64_t>(is_table ? piece_bytes_ : array_.item_bytes);
+  blocks_.shift = std::countr_zero<std::uint64_t>(kBlockBytes);
   parts_.clear();
-  Id lines = 0;
+  Id pieces = 0;
   Id blocks = 0;
   const Id most_values = kBatchBytes / array_.item_bytes;
-  for (Id before = -kBlockBytes; next.index < ranges.size() && lines * kLineBytes < kBatchBytes;) {
+  for (Id before = -kBlockBytes;
+       next.index < ranges.size() && pieces << pieces_.shift < kBatchBytes;) {
     const Range whole = ranges[next.index];
     const Id begin = whole.begin + next.done;
     const Range range{begin, std::min(whole.end, begin + most_values)};
     if (range.count() > 0) {
       parts_.push_back({next.index, range});
       const Range bytes = bytes_of(range);
-      lines += new_pieces(bytes, before, kLineBytes);
-      blocks += new_pieces(bytes, before, kBlockBytes);
+      pieces += new_pieces(bytes, before, pieces_.shift);
+      blocks += new_pieces(bytes, before, blocks_.shift);
       before = bytes.end;
     }
     next =
         range.end == whole.end ? Place{next.index + 1} : Place{next.index, range.end - whole.begin};
   }
-  const bool is_table = array_.region != nullptr;
-  const bool is_dense = lines >= blocks * kLinesPerBlockCost;
-  lines_.shift = std::countr_zero<std::uint64_t>(is_table ? kLineBytes : array_.item_bytes);
-  blocks_.shift = std::countr_zero<std::uint64_t>(kBlockBytes);
-  lines_.offsets.clear();
+  const bool is_dense = pieces >= blocks * kPiecesPerBlockCost;
+  pieces_.offsets.clear();
   blocks_.offsets.clear();
   for (Part& part : parts_) {
     const Range bytes = bytes_of(part.range);
-    part.is_in_blocks =
-        is_table && (is_dense || bytes.count() >= 2 * kLinesPerBlockCost * kLineBytes);
-    part.at = (part.is_in_blocks ? blocks_ : lines_).add(bytes);
+    part.is_in_blocks = is_table && (is_dense || bytes.count() >= kBlockBytes / 2);
+    part.at = (part.is_in_blocks ? blocks_ : pieces_).add(bytes);
   }
-  gather(lines_);
+  gather(pieces_);
   gather(blocks_);
   return parts_;
 }

@@ -43,7 +43,11 @@ class Column {
   // The least that a table moves, or memory does.
   static constexpr Id kLineBytes = 64;
 
-  Column(const Array& array, LongCall& call) : array_(array), call_(call) {}
+  // A table's ranges move in aligned pieces of at least `piece_values`, which is a power of two.
+  Column(const Array& array, LongCall& call, Id piece_values = 1)
+      : array_(array),
+        call_(call),
+        piece_bytes_(std::max(kLineBytes, piece_values * array.item_bytes)) {}
 
   [[nodiscard]] Id length() const { return array_.length; }
   [[nodiscard]] bool is_local() const { return array_.data != nullptr; }
@@ -114,7 +118,7 @@ class Column {
     if (!is_local()) {
       for (Place next; next.index < ranges.size(); call_.check()) {
         for (const Part& part : fetch(ranges, next)) {
-          deliver(part.index, part.range, &(part.is_in_blocks ? blocks_ : lines_).bytes[part.at]);
+          deliver(part.index, part.range, &(part.is_in_blocks ? blocks_ : pieces_).bytes[part.at]);
         }
       }
       return;
@@ -145,7 +149,8 @@ class Column {
 
   const Array array_;
   LongCall& call_;
+  const Id piece_bytes_;
   std::vector<Part> parts_;
-  Cover lines_;
+  Cover pieces_;
   Cover blocks_;
 };

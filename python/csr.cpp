@@ -7,10 +7,13 @@ using std::to_string;
 // Fewer take less time than starting a thread does.
 constexpr Id kLeastItemsPerThread = 256;
 
-void check_entry(const char* what, Id entry, Id end) {
-  if (entry >= 0 && entry < end) return;
+[[noreturn]] void refuse_entry(const char* what, Id entry, Id end) {
   throw Failure(PyExc_IndexError,
                 what + (" " + to_string(entry)) + " is not from 0 to " + to_string(end - 1));
+}
+
+void check_entry(const char* what, Id entry, Id end) {
+  if (entry < 0 || entry >= end) refuse_entry(what, entry, end);
 }
 
 // Guessing from the values finds most places in one or two reads. Every other later read halves the
@@ -43,7 +46,7 @@ void settle(Draw& draw, const Search& group, Id first, std::span<const double> w
 
 Csr::Csr(const Graph& graph, LongCall& call)
     : indices(graph.indices, call),
-      weights(graph.weights, call),
+      weights(graph.weights, call, kEdgesPerMark),
       indptr_(graph.indptr, call),
       marks_(graph.marks, call),
       sorted_indices_(graph.sorted_indices, call),

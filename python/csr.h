@@ -9,6 +9,8 @@
 // lies before the group's first edge. A draw searches those, and then reads one group's weights.
 // Stored graphs hold their marks, so this number is part of their format.
 inline constexpr Id kEdgesPerMark = 32;
+// As in _csr.py. No vertex's sum can then overflow.
+inline constexpr double kMostWeight = 1e290;
 inline constexpr Id kNoEdge = -1;
 
 // As in _csr.py.

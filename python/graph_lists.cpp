@@ -1,5 +1,4 @@
 // Kernels that go through whole lists of edges: to copy them, or to prepare for drawing from them.
-#include <cmath>
 #include <cstdio>
 #include <numeric>
 
@@ -26,9 +25,8 @@ void in_lists(const Graph& graph, Range vertices,
 [[noreturn]] void refuse_weight(Id edge, Id vertex, double weight) {
   std::array<char, 200> message;
   std::snprintf(message.data(), message.size(),
-                "edge %ld, of vertex %ld, has the weight %g: weights must be at least 0, and a "
-                "vertex's must have a finite sum",
-                edge, vertex, weight);
+                "edge %ld, of vertex %ld, has the weight %g, which is not from 0 to %g", edge,
+                vertex, weight, kMostWeight);
   throw Failure(PyExc_ValueError, message.data());
 }
 
@@ -82,7 +80,7 @@ FF_API void graph_mark(const Graph* graph, Id begin, Id end, Id first, Id count,
       for (const double weight : weights) {
         if (edge % kEdgesPerMark == 0) marks[edge / kEdgesPerMark - first] = sum;
         sum += weight;
-        if (!(weight >= 0 && sum < INFINITY)) refuse_weight(edge, vertex + i, weight);
+        if (!(weight >= 0 && weight <= kMostWeight)) refuse_weight(edge, vertex + i, weight);
         ++edge;
       }
       total = sum;

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "csr.h"
 
@@ -70,6 +71,9 @@ void choose_evenly(Range edges, bool replace, std::span<Id> chosen, Dice& dice) 
     choose_many(edges, chosen, dice);
   }
 }
+
+// Weights were checked when the graph was made. If they have changed since, their sums stay finite.
+bool has_weight(double weight) { return weight > 0 && weight <= kMostWeight; }
 
 // One vertex's part of a hop.
 struct Choice {
@@ -145,6 +149,37 @@ void draw_through_marks(Csr& csr, std::vector<Choice*> open, std::vector<Choice*
   }
 }
 
+// For a list that fits in one part. It draws among all, until repeats make it worth summing anew.
+void draw_from_short(Choice& choice, std::span<const double> weights) {
+  std::array<double, Column::kPartValues> left;
+  std::array<double, Column::kPartValues> sums;
+  const std::size_t count = weights.size();
+  std::ranges::copy(weights, left.begin());
+  auto missing =
+      std::min<std::size_t>(choice.chosen.size(), std::ranges::count_if(weights, has_weight));
+  if (missing == count)
+    return std::iota(choice.chosen.begin(), choice.chosen.end(), choice.edges.begin);
+  for (double total = 0, taken = 0; missing > 0;) {
+    if (!(2 * taken < total)) {
+      total = taken = 0;
+      for (std::size_t i = 0; i < count; ++i) sums[i] = total += has_weight(left[i]) ? left[i] : 0;
+    }
+    const double point = choice.dice.unit() * total;
+    std::size_t at = 0;
+    for (std::size_t size = count; size > 1; size -= size / 2) {
+      at += sums[at + size / 2 - 1] <= point ? size / 2 : 0;
+    }
+    missing -= has_weight(left[at]) ? 1 : 0;
+    taken += std::exchange(left[at], 0);
+  }
+  auto end = choice.chosen.begin();
+  for (std::size_t i = 0; i < count && end != choice.chosen.end(); ++i) {
+    *end = choice.edges.begin + i;
+    end += static_cast<int>(has_weight(weights[i])) & static_cast<int>(left[i] == 0);
+  }
+  std::fill(end, choice.chosen.end(), kNoEdge);
+}
+
 // Efraimidis and Spirakis (2006): give each edge an exponential time over its weight, and take the
 // earliest. It reads every weight of the list, but keeps only as many times as edges are missing.
 class Race {
@@ -153,7 +188,7 @@ class Race {
     const bool takes_all = std::ssize(choice.chosen) == choice.edges.count();
     for (const double weight : weights) {
       const Id entrant = edge++;
-      if (!(weight > 0) || std::ranges::binary_search(choice.taken, entrant, {}, &Draw::edge))
+      if (!has_weight(weight) || std::ranges::binary_search(choice.taken, entrant, {}, &Draw::edge))
         continue;
       const double luck = takes_all ? 0 : choice.dice.unit();
       if (luck > limit_ * weight) continue;  // The logarithm below is at least `luck`.
@@ -197,7 +232,9 @@ void draw_without_replacement(Csr& csr, std::span<Choice> choices) {
   std::ranges::transform(racing, lists.begin(), &Choice::edges);
   Race race;
   csr.weights.read<double>(lists, [&](std::size_t i, Id first, std::span<const double> weights) {
-    race.enter(*racing[i], first, weights);
+    Choice& choice = *racing[i];
+    const bool is_whole = std::ssize(weights) == choice.edges.count() && choice.taken.empty();
+    is_whole ? draw_from_short(choice, weights) : race.enter(choice, first, weights);
   });
 }
 
@@ -221,11 +258,11 @@ void follow(Csr& csr, std::span<const Id> edges, Id* targets) {
 
 }  // namespace
 
-// Vertex i has `lists[i]`, and its draws go from offsets[i] up to offsets[i + 1] of `edges` and of
-// `targets`. Where too few of its edges have weight, the rest are kNoEdge.
+// Vertex i has `lists[i]`, and its draws go from offsets[i] up to offsets[i + 1] of the last three.
+// Their origin is `first_origin` + i. Where too few of its edges have weight, the rest are kNoEdge.
 extern "C" FF_API void graph_draw(const Graph* graph, const Range* lists, const Id* offsets,
                                   Id count, bool replace, bool by_weight, std::uint64_t seed,
-                                  Id* edges, Id* targets) {
+                                  Id first_origin, Id* origins, Id* edges, Id* targets) {
   LongCall::run(graph->options, [&](LongCall& call) {
     const Id edges_at_once = graph->indices.data != nullptr ? kLocalEdges : kFarEdges;
     const Id most = edges_at_once / (offsets[count] / (count + 1) + 1) + 1;
@@ -234,6 +271,7 @@ extern "C" FF_API void graph_draw(const Graph* graph, const Range* lists, const 
       for (Id i = slice.begin; i < slice.end; ++i) {
         const std::span chosen(edges + offsets[i], edges + offsets[i + 1]);
         if (chosen.empty()) continue;
+        std::fill_n(origins + offsets[i], chosen.size(), first_origin + i);
         Dice dice(seed, i);
         by_weight ? choices.push_back({lists[i], chosen, dice})
                   : choose_evenly(lists[i], replace, chosen, dice);

@@ -12,7 +12,7 @@ from ._abi import Error, Status
 from ._kernels import LIBRARY, Ids, Rows
 from .table import Table
 
-EDGES_PER_MARK = 32  # See csr.h.
+EDGES_PER_MARK, MOST_WEIGHT = 32, 1e290  # See csr.h.
 _AT_ONCE = 1 << 18  # Vertices or edges, in a pass over a whole graph.
 
 # These let go of the GIL themselves, and raise exceptions.
@@ -20,7 +20,9 @@ _lib = ctypes.PyDLL(LIBRARY)
 _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "graph_lists": (None, c_void_p, c_int64, c_int64, c_bool, c_void_p, c_void_p),
     "graph_follow": (None, c_void_p, c_void_p, c_int64, c_bool, c_void_p),
-    "graph_draw": (None, c_void_p, c_void_p, c_int64, c_bool, c_bool, c_uint64, c_void_p, c_void_p),
+    "graph_draw": (
+        None, c_void_p, c_void_p, c_int64, c_bool, c_bool, c_uint64, c_int64, *[c_void_p] * 3
+    ),
     "graph_walk": (None, c_void_p, c_int64, c_int64, c_double, c_double, c_uint64, c_void_p),
     "graph_mark": (None, c_int64, c_int64, c_int64, c_int64, c_void_p),
     "graph_is_sorted": (c_bool,),
@@ -138,20 +140,28 @@ class Csr:
         )
         return targets, offsets
 
-    def hop(self, vertices: Ids, fanout: int, replace: bool, seed: int) -> tuple[Ids, Ids, Ids]:
-        """For each edge that is drawn: its vertex's place in `vertices`, itself and its target."""
-        lists, offsets = self._lists(vertices, fanout, replace)
-        edges, targets = np.empty(offsets[-1], np.int64), np.empty(offsets[-1], np.int64)
+    def hop(
+        self, vertices: Ids, first: int, fanout: int, replace: bool, seed: int, earlier: Ids
+    ) -> Ids:
+        """Draws edges of vertices[first:], and gives `earlier` with a column added for each.
+
+        A column has its origin's place in `vertices`, the edge and its target. They are drawn in
+        place, since fresh memory costs about as much as drawing does.
+        """
+        lists, offsets = self._lists(vertices[first:], fanout, replace)
+        had = earlier.shape[1]
+        found = np.empty((3, had + offsets[-1]), np.int64)
+        found[:, :had] = earlier
         by_weight = self._is_weighted and fanout >= 0
+        start, stride = found.ctypes.data + 8 * had, found.strides[0]
         _lib.graph_draw(
             self._address, lists.ctypes.data, offsets.ctypes.data, len(lists),
-            replace and fanout >= 0, by_weight, seed, edges.ctypes.data, targets.ctypes.data,
+            replace and fanout >= 0, by_weight, seed, first,
+            start, start + stride, start + 2 * stride,
         )
-        origins = np.repeat(np.arange(len(lists)), offsets[1:] - offsets[:-1])
-        if by_weight and edges.min(initial=0) < 0:
-            found = edges >= 0
-            return origins[found], edges[found], targets[found]
-        return origins, edges, targets
+        if by_weight and found[1].min(initial=0) < 0:
+            return found.compress(found[1] >= 0, axis=1)
+        return found
 
     def walk(self, starts: Ids, steps: int, p: float, q: float, seed: int) -> Ids:
         walks = np.empty((len(starts), 1 + steps), np.int64)

@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import _stored_graph
 from ._abi import BLOCK_SIZE, unsigned
-from ._csr import Csr, mark_count, windows
+from ._csr import MOST_WEIGHT, Csr, mark_count, windows
 from ._kernels import sort_records
 from ._stored_graph import fill
 from ._values import plain_array
@@ -33,7 +33,6 @@ _RUN_BLOCKS = 512  # The unit of sorting and of merging. A build's memory is a f
 _BLOCK_WORDS = BLOCK_SIZE // 8
 _PADDING = np.uint64((1 << 64) - 1)  # Fills the last block, and sorts after every edge.
 _HALF = np.uint64(32)
-_MOST_WEIGHT = 1e290  # So that no vertex's sum overflows.
 
 
 class _Display:
@@ -106,7 +105,7 @@ class _EdgeList:
 
     def _check(self, part: list[NDArray[Any]], chunk: int, row: int) -> None:
         for name, column in zip(("source", "target", "weight"), part):
-            most = _MOST_WEIGHT if name == "weight" else self._end - 1
+            most = MOST_WEIGHT if name == "weight" else self._end - 1
             if not (column.min() >= 0 and float(column.max()) <= most):
                 at = int(np.argmin((column >= 0) & (column.astype(float) <= most)))
                 raise ValueError(

@@ -2,7 +2,7 @@
 
 import ctypes
 from ctypes import c_bool, c_size_t, c_uint64, c_void_p
-from typing import Any, Union
+from typing import Any, Optional, Union
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -40,12 +40,16 @@ def checked_ids(ids: ArrayLike, end: int, what: str) -> Ids:
     return array
 
 
-def number_ids(ids: Ids, known: Ids = _NO_IDS) -> tuple[Ids, Ids]:
-    """`known` and then the other distinct ids as they come, and each id's first place in those."""
+def number_ids(ids: Ids, known: Ids = _NO_IDS, out: Optional[Ids] = None) -> tuple[Ids, Ids]:
+    """`known` and then the other distinct ids as they come, and each id's first place in those.
+
+    The places go to `out`, which may be `ids`.
+    """
     most = known.size + ids.size
     if most > _MOST_IDS:
         raise ValueError(f"a batch may have {_MOST_IDS} ids, not {most}")
-    distinct, places = np.empty(most, np.int64), np.empty(ids.shape, np.int64)
+    distinct = np.empty(most, np.int64)
+    places = np.empty(ids.shape, np.int64) if out is None else out
     distinct[:known.size] = known
     cells = np.zeros(2 << most.bit_length(), np.uint32)
     count = _lib.number_ids(

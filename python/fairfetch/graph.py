@@ -133,20 +133,18 @@ class Graph:
         """
         generator, csr = np.random.default_rng(rng), self._csr()
         vertices = self._vertices(seeds)
-        none = np.empty(0, np.int64)
-        hops, vertex_counts, first = [(none, none, none)], [len(vertices)], 0
+        found = np.empty((3, 0), np.int64)
+        vertex_counts, edge_counts, first = [len(vertices)], [], 0
         for fanout in map(operator.index, fanouts):
             if not -1 <= fanout < 1 << 31:
                 raise ValueError(f"a fanout must be from -1 to {(1 << 31) - 1}, not {fanout}")
-            seed = _seed(generator)
-            origins, edges, targets = csr.hop(vertices[first:], fanout, bool(replace), seed)
-            origins += first
-            first = len(vertices)
-            vertices, neighbors = number_ids(targets, vertices)
-            hops.append((origins, neighbors, edges))
+            had = found.shape[1]
+            found = csr.hop(vertices, first, fanout, bool(replace), _seed(generator), found)
+            targets, first = found[2, had:], len(vertices)
+            vertices = number_ids(targets, vertices, out=targets)[0]
             vertex_counts.append(len(vertices) - first)
-        origins, neighbors, edges = (np.concatenate(parts) for parts in zip(*hops))
-        edge_counts = [len(hop[0]) for hop in hops[1:]]
+            edge_counts.append(len(targets))
+        origins, edges, neighbors = found
         return Sample(vertices, origins, neighbors, edges, vertex_counts, edge_counts)
 
     def walk(

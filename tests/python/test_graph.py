@@ -143,7 +143,7 @@ def test_bad_graphs_and_arguments() -> None:
         (lambda: fairfetch.Graph(INDPTR, INDICES, WEIGHTS * 1j), TypeError, "real numbers"),
         (lambda: star([1, -1]), ValueError, "edge 6, of vertex 1, has the weight -1"),
         (lambda: star([np.nan]), ValueError, "edge 5, of vertex 1, has the weight nan"),
-        (lambda: star([1e308, 1e308]), ValueError, "edge 6, .* finite sum"),
+        (lambda: star([1, 1e308]), ValueError, "edge 6, .* not from 0 to 1e.290"),
         (lambda: fairfetch.Graph(np.array([0, 2, 1, 2]), *np.zeros((2, 2), int)), ValueError, "falls"),
     ]
     for refused, error, message in cases:
@@ -163,7 +163,7 @@ def test_single_draws_follow_the_weights(weights):
         assert_distribution(edges.tolist(), chances)
 
 
-@pytest.mark.parametrize("spacing", [1, 50])  # All weights are read, or only a few groups.
+@pytest.mark.parametrize("spacing", [1, 50])  # A short list, or a long one.
 @pytest.mark.parametrize(
     "weights", [[1, 2, 3, 4, 5, 9, 1, 1], [1e6, 1, 2, 3, 1e3, 4], [1, 1e40, 2, 3, 4]]
 )
