@@ -1,5 +1,7 @@
 #include "csr.h"
 
+#include <numeric>
+
 namespace {
 
 using std::to_string;
@@ -23,6 +25,16 @@ Id next_probe(const Search& search, int round) {
   if ((round >= 3 && round % 2 == 1) || !(share >= 0 && share < 1)) share = 0.5;
   const Range range = search.range;
   return std::min(range.begin + static_cast<Id>(share * range.count()), range.end - 1);
+}
+
+// The marks that cut these edges into groups.
+Range inner_marks(Range edges) {
+  return {edges.begin / kEdgesPerMark + 1, (edges.end - 1) / kEdgesPerMark + 1};
+}
+
+Range in_group(Range edges, Id group) {
+  return {std::max(edges.begin, group * kEdgesPerMark),
+          std::min(edges.end, (group + 1) * kEdgesPerMark)};
 }
 
 void settle(Draw& draw, const Search& group, Id first, std::span<const double> weights) {
@@ -79,19 +91,68 @@ void Csr::follow(std::span<const Range> edges, Id* targets) {
 void Csr::draw_by_weight(std::span<Draw> draws) {
   searches_.resize(draws.size());
   std::ranges::transform(draws, searches_.begin(), [](const Draw& draw) {
-    const Range inner{draw.edges.begin / kEdgesPerMark + 1,
-                      (draw.edges.end - 1) / kEdgesPerMark + 1};
-    return Search{inner, draw.point, 0, 1};
+    return Search{inner_marks(draw.edges), draw.point, 0, 1};
   });
   narrow(marks_, searches_);
   ranges_.resize(draws.size());
   for (std::size_t i = 0; i < draws.size(); ++i) {
-    const Id end = searches_[i].range.begin * kEdgesPerMark;
-    ranges_[i] = {std::max(draws[i].edges.begin, end - kEdgesPerMark),
-                  std::min(draws[i].edges.end, end)};
+    ranges_[i] = in_group(draws[i].edges, searches_[i].range.begin - 1);
   }
   weights.read<double>(ranges_, [&](std::size_t i, Id first, std::span<const double> group) {
     settle(draws[i], searches_[i], first, group);
+  });
+}
+
+void Csr::find_shares(std::span<Share> shares) {
+  searches_.clear();
+  for (const Share& share : shares) {
+    searches_.push_back(search_for(share.target - 1, share.edges));
+    searches_.push_back(search_for(share.target, share.edges));
+  }
+  look_up(searches_);
+  ends_.clear();
+  for (auto end = searches_.begin(); Share & share : shares) {
+    const Range run{end[0].range.begin, end[1].range.begin};
+    end += 2;
+    share.share = static_cast<double>(run.count()) / static_cast<double>(share.edges.count());
+    if (!is_weighted() || run.count() <= 0) continue;
+    for (const Id edge : {run.begin, run.end}) ends_.push_back({share.edges, 0, edge});
+  }
+  if (ends_.empty()) return;
+  locate(ends_);
+  for (auto end = ends_.begin(); Share & share : shares) {
+    if (share.share <= 0) continue;
+    share.share = end[1].from - end[0].from;
+    end += 2;
+  }
+}
+
+void Csr::locate(std::span<Draw> draws) {
+  // The group of the edge before, if there is one, so that both ends of a run usually share it.
+  const auto group_of = [](const Draw& draw) {
+    return std::max(draw.edge - 1, draw.edges.begin) / kEdgesPerMark;
+  };
+  ranges_.clear();
+  for (Draw& draw : draws) {
+    const Range inner = inner_marks(draw.edges);
+    ranges_.push_back(
+        {std::max(group_of(draw), inner.begin), std::min(group_of(draw) + 2, inner.end)});
+    draw.from = 0;
+    draw.to = 1;
+  }
+  marks_.read<double>(ranges_, [&](std::size_t i, Id first, std::span<const double> marks) {
+    const Id group = group_of(draws[i]);
+    if (first == group) draws[i].from = marks.front();
+    if (first + std::ssize(marks) == group + 2) draws[i].to = marks.back();
+  });
+  for (std::size_t i = 0; i < draws.size(); ++i)
+    ranges_[i] = in_group(draws[i].edges, group_of(draws[i]));
+  weights.read<double>(ranges_, [&](std::size_t i, Id first, std::span<const double> group) {
+    Draw& draw = draws[i];
+    const auto split = group.begin() + (draw.edge - first);
+    const double before = std::accumulate(group.begin(), split, 0.0);
+    const double total = std::accumulate(split, group.end(), before);
+    if (total > 0) draw.from += before / total * (draw.to - draw.from);
   });
 }
 

@@ -59,6 +59,13 @@ struct Search {
   double high;
 };
 
+// How much of a vertex's weight is on its edges to `target`.
+struct Share {
+  Range edges;
+  Id target;
+  double share = 0;
+};
+
 // Each thread has its own.
 class Csr {
  public:
@@ -74,6 +81,8 @@ class Csr {
   // The vertices that these ranges of edges lead to, back to back.
   void follow(std::span<const Range> edges, Id* targets);
   void draw_by_weight(std::span<Draw> draws);
+  // With weights, `indices` itself must be sorted.
+  void find_shares(std::span<Share> shares);
 
   // Asks whether one of a vertex's edges leads to `target`. After `look_up`, `has_found` answers.
   [[nodiscard]] Search search_for(Id target, Range edges) const {
@@ -87,6 +96,8 @@ class Csr {
 
  private:
   void narrow(Column& column, std::span<Search> searches);
+  // Sets each one's `from` to where its `edge` begins. That may be the end of its edges.
+  void locate(std::span<Draw> draws);
 
   Column indptr_;
   Column marks_;
@@ -95,6 +106,7 @@ class Csr {
   std::vector<Range> ranges_;
   std::vector<Search> searches_;
   std::vector<Search*> open_;
+  std::vector<Draw> ends_;
 };
 
 // Shares `count` items among the call's threads, as use(csr, range of up to `most` items).

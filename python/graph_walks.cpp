@@ -6,6 +6,10 @@
 // edges goes through them all instead, which bounds the cost of an extreme p or q. Both ways are
 // exact. A trial's dice depend only on its walker, step and number, and the first success counts,
 // so it makes no difference how many trials a round holds.
+//
+// A small p would make every other edge unlikely to be accepted. With `folds_returns` the others
+// are accepted as if p were no lower than they need, and the rest of the chance of going back is
+// worked out for each step, and drawn directly.
 #include <utility>
 
 #include "csr.h"
@@ -26,6 +30,7 @@ struct Walks {
   Id steps;
   double p;
   double q;
+  bool folds_returns;
   std::uint64_t seed;
   Id* rows;
 };
@@ -41,7 +46,9 @@ struct Walker {
   Id previous = -1;
   Range edges{};
   Range previous_edges{};
-  Id trials = 0;  // In this step.
+  Id trials = 0;           // In this step.
+  double return_odds = 0;  // Of going back directly, against making a proposal.
+  bool returns = false;    // Unless one of this round's earlier trials succeeds.
   // Of the edges that it has gone through: their weight, and where a draw among them leads.
   double weight_seen = 0;
   Id favourite = -1;
@@ -59,7 +66,7 @@ class Crowd {
  public:
   Crowd(const Graph& graph, LongCall& call, const Walks& walks)
       : csr_(graph, call), walks_(walks), is_biased_(walks.p != 1 || walks.q != 1) {
-    const double most = std::max({1 / walks.p, 1.0, 1 / walks.q});
+    const double most = std::max({walks.folds_returns ? 0 : 1 / walks.p, 1.0, 1 / walks.q});
     back_ = 1 / walks.p / most;
     near_ = 1 / most;
     away_ = 1 / walks.q / most;
@@ -90,7 +97,8 @@ class Crowd {
     walker.previous = std::exchange(walker.vertex, target);
     walker.previous_edges = walker.edges;
     walker.trials = 0;
-    walker.weight_seen = 0;
+    walker.return_odds = walker.weight_seen = 0;
+    walker.returns = false;
     *++walker.place = target;
     --walker.steps_left;
   }
@@ -156,6 +164,7 @@ class Crowd {
   }
 
   void try_steps() {
+    if (walks_.folds_returns) find_return_odds();
     plan_trials();
     follow();
     weigh_trials();
@@ -168,6 +177,23 @@ class Crowd {
       } else if (const Id to = *target++; walker.trials > 0) {  // Or else it has moved.
         judge(walker, trials_[i], to);
       }
+    }
+    for (Walker& walker : walkers_) {
+      if (walker.returns && walker.steps_left > 0) move(walker, walker.previous);
+    }
+  }
+
+  void find_return_odds() {
+    const auto has_choice = [](const Walker& walker) {
+      return walker.trials == 0 && walker.previous >= 0 && walker.edges.count() > 1;
+    };
+    shares_.clear();
+    for (const Walker& walker : walkers_) {
+      if (has_choice(walker)) shares_.push_back({walker.edges, walker.previous});
+    }
+    csr_.find_shares(shares_);
+    for (auto found = shares_.begin(); Walker & walker : walkers_) {
+      if (has_choice(walker)) walker.return_odds = found++->share * (back_ - 1);
     }
   }
 
@@ -183,6 +209,8 @@ class Crowd {
       for (; walker.trials < end; ++walker.trials) {
         Dice dice = dice_of(walker, walker.trials);
         if (walker.trials < proposals) {
+          walker.returns = dice.unit() * (1 + walker.return_odds) > 1;
+          if (walker.returns) break;
           propose(walker.edges, dice);
         } else {
           const Id edge = walker.edges.begin + walker.trials - proposals;
@@ -258,6 +286,7 @@ class Crowd {
   double away_;
   std::vector<Walker> walkers_;
   // The rest last for one round.
+  std::vector<Share> shares_;
   std::vector<Trial> trials_;
   std::vector<Range> edges_;
   std::vector<Id> ids_;
@@ -272,8 +301,9 @@ class Crowd {
 
 // There is at least one step.
 extern "C" FF_API void graph_walk(const Graph* graph, const Id* starts, Id count, Id steps,
-                                  double p, double q, std::uint64_t seed, Id* rows) {
-  const Walks walks{starts, count, steps, p, q, seed, rows};
+                                  double p, double q, bool folds_returns, std::uint64_t seed,
+                                  Id* rows) {
+  const Walks walks{starts, count, steps, p, q, folds_returns, seed, rows};
   LongCall::run(graph->options, [&](LongCall& call) {
     const Id share = std::max(count / call.threads() + 1, kLeastWalkersPerThread);
     std::atomic<Id> next = 0;

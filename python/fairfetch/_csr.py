@@ -23,7 +23,9 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "graph_draw": (
         None, c_void_p, c_void_p, c_int64, c_bool, c_bool, c_uint64, c_int64, *[c_void_p] * 3
     ),
-    "graph_walk": (None, c_void_p, c_int64, c_int64, c_double, c_double, c_uint64, c_void_p),
+    "graph_walk": (
+        None, c_void_p, c_int64, c_int64, c_double, c_double, c_bool, c_uint64, c_void_p
+    ),
     "graph_mark": (None, c_int64, c_int64, c_int64, c_int64, c_void_p),
     "graph_is_sorted": (c_bool,),
 }
@@ -163,13 +165,15 @@ class Csr:
             return found.compress(found[1] >= 0, axis=1)
         return found
 
-    def walk(self, starts: Ids, steps: int, p: float, q: float, seed: int) -> Ids:
+    def walk(self, starts: Ids, steps: int, p: float, q: float, folds: bool, seed: int) -> Ids:
+        """graph_walks.cpp says what it means to fold returns."""
         walks = np.empty((len(starts), 1 + steps), np.int64)
         if steps == 0:
             walks[:, 0] = starts
         else:
             _lib.graph_walk(
-                self._address, starts.ctypes.data, len(starts), steps, p, q, seed, walks.ctypes.data
+                self._address, starts.ctypes.data, len(starts), steps, p, q, folds, seed,
+                walks.ctypes.data,
             )
         return walks
 

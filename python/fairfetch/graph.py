@@ -21,6 +21,9 @@ from .table import Table
 Seed = Union[int, np.random.Generator, None]
 
 _MOST_BIAS = 1e30
+# Working out a step's chance of going back costs about as much as two trials. With weights, it
+# comes from the marks, whose rounding a greater bias would show.
+_LEAST_FOLDED_BIAS, _MOST_FOLDED_BIAS = 3, 1e9
 
 
 class Sample(NamedTuple):
@@ -61,7 +64,7 @@ class Graph:
     same `rng`, which is a seed or a NumPy generator, gives the same result wherever the arrays lie,
     and for any number of threads.
 
-    A graph summarizes its weights when it is made, and its lists at the first walk whose q isn't 1.
+    A graph summarizes its weights when it is made, and its lists at the first walk that searches them.
     So after changing an array, make a new Graph.
     """
 
@@ -76,7 +79,7 @@ class Graph:
         if self.vertex_count < 0 or indptr[[0, self.vertex_count]].tolist() != [0, self.edge_count]:
             raise ValueError(f"indptr must run from 0 to the length of indices, {self.edge_count}")
         self._marks: Optional[Rows] = None
-        self._is_sorted = False  # As far as is known.
+        self._is_sorted: Optional[bool] = None
         self._sorted_copy: tuple[int, Optional[Rows]] = 0, None  # With the id of its process.
         if weights is not None:
             _require_axis("weights", weights, "fiub", "real numbers")
@@ -157,8 +160,11 @@ class Graph:
         """
         vertices, steps = self._vertices(starts), unsigned("steps", steps, 31)
         p, q, seed = _bias("p", p), _bias("q", q), _seed(np.random.default_rng(rng))
-        csr = self._csr(self._sorted_indices() if q != 1 else None)
-        return csr.walk(vertices, steps, p, q, seed)
+        folds = p * _LEAST_FOLDED_BIAS < min(1, q)
+        if folds and self.weights is not None:
+            folds = max(1, q) / p <= _MOST_FOLDED_BIAS and self._has_sorted_lists()
+        csr = self._csr(self._sorted_indices() if q != 1 or folds else None)
+        return csr.walk(vertices, steps, p, q, folds, seed)
 
     def neighbors(self, vertices: ArrayLike) -> tuple[Ids, Ids]:
         """Their lists back to back, and where each begins, with the total last."""
@@ -174,15 +180,18 @@ class Graph:
             raise ValueError(f"vertices must have one axis, not {vertices.ndim}")
         return vertices
 
+    def _has_sorted_lists(self) -> bool:
+        if self._is_sorted is None:
+            self._is_sorted = self._csr().is_sorted()
+        return self._is_sorted
+
     def _sorted_indices(self) -> Rows:
         """`indices` if each list is sorted, and else such a copy, in the same kind of memory."""
         owner, copy = self._sorted_copy
         # A private region goes with the process that made it.
         if copy is not None and (owner == os.getpid() or isinstance(copy, np.ndarray)):
             return copy
-        csr = self._csr()
-        self._is_sorted = self._is_sorted or csr.is_sorted()
-        if self._is_sorted:
+        if self._has_sorted_lists():
             return self.indices
         dtype = np.dtype(np.uint32 if self.vertex_count <= 1 << 32 else np.int64)
         layout = Layout(dtype, (self.edge_count,), 0)
@@ -193,6 +202,7 @@ class Graph:
             copy = Table._laid_out(region, layout)
         else:
             copy = np.empty(layout.shape, dtype)
+        csr = self._csr()
         for vertices, edges in windows(self.indptr):
             targets = csr.neighbors(np.arange(vertices.start, vertices.stop), sorts=True)[0]
             _stored_graph.fill(copy, edges.start, targets)

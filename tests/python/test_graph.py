@@ -178,6 +178,16 @@ def test_draws_without_replacement_are_successive(weights, spacing):
     assert_distribution(list(map(tuple, (edges.reshape(-1, 3) - 5) // spacing)), chances)
 
 
+def test_many_draws_from_a_long_list():
+    """The heavy edges are always drawn, and leave two draws for the light ones."""
+    weights = np.zeros(300)
+    weights[:280:10], weights[[5, 155, 295]] = 1e12, (1, 2, 5)
+    edges = star(weights).sample(np.ones(20_000, int), [30], rng=1).edges - 5
+    left_out = 455 - edges[edges % 10 == 5].reshape(20_000, 2).sum(axis=1)
+    chances = {5: 2 * 5 / 6 + 5 * 2 / 3, 155: 5 / 7 + 5 / 3, 295: 2 / 7 + 2 / 6}
+    assert_distribution(left_out.tolist(), chances)
+
+
 @pytest.mark.parametrize("length", [4, 400])
 def test_edges_without_weight_are_never_drawn(length):
     some = np.zeros(length)
@@ -195,7 +205,7 @@ def test_edges_without_weight_are_never_drawn(length):
 @pytest.mark.parametrize("is_weighted", [False, True])
 @pytest.mark.parametrize("is_sorted", [False, True])
 @pytest.mark.parametrize(
-    "p, q", [(1, 1), (0.25, 4), (2, 0.5), (3, 1), (1, 3), (0.01, 0.5), (1e4, 1e3), (1e-9, 1e-8)]
+    "p, q", [(1, 1), (0.25, 4), (2, 0.5), (3, 1), (0.2, 1), (0.01, 0.5), (1e4, 1e3), (1e-9, 1e-8)]
 )
 def test_walks_have_node2vecs_distribution(p, q, is_sorted, is_weighted):
     """The graph is directed, and has loops, repeated edges, a dead end and a long list."""
@@ -296,10 +306,14 @@ def test_a_hub_is_not_read_whole(job):
     weights[777] = 1e10
     tables = [job.store(f"hub-{i}", array) for i, array in enumerate((indptr, indices, weights))]
     graph = fairfetch.Graph(*tables)
-    graph.walk([0], 1, q=2)
+    plain = fairfetch.Graph(*tables[:2])
+    for each in graph, plain:
+        each.walk([0], 1, q=2)  # Reads all of `indices`, once.
     before = job.stats().fetched_blocks
     assert graph.sample([0] * 20, [10], rng=1).edge_counts == [200]
     assert graph.walk(np.arange(20), 10, 2, 0.5, rng=1)[1:, 1::2].max() == 0
+    for each in graph, plain:
+        assert each.walk([777], 10, 1e-8, 1, rng=1)[0, 1::2].max() == 0
     assert job.stats().fetched_blocks - before < leaves * 4 // fairfetch.BLOCK_SIZE // 4
     assert_same(graph.neighbors([5, 0]), (np.arange(leaves + 1), [0, 1, leaves + 1]))
 
