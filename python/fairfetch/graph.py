@@ -64,8 +64,8 @@ class Graph:
     same `rng`, which is a seed or a NumPy generator, gives the same result wherever the arrays lie,
     and for any number of threads.
 
-    A graph summarizes its weights when it is made, and its lists at the first walk that searches them.
-    So after changing an array, make a new Graph.
+    A graph summarizes its weights when it is made, and its lists at the first walk that searches
+    them. So after changing an array, make a new Graph.
     """
 
     def __init__(

@@ -115,8 +115,8 @@ def test_walks(far: fairfetch.Graph) -> None:
 
 
 def test_bad_graphs_and_arguments() -> None:
-    def graph(indptr: Any, indices: Any) -> fairfetch.Graph:
-        return fairfetch.Graph(np.array(indptr), np.array(indices))
+    def graph(*arrays: Any) -> fairfetch.Graph:
+        return fairfetch.Graph(*map(np.array, arrays))
 
     cases: list[Any] = [
         (lambda: graph([0.0, 1.0], [0]), TypeError, "indptr must be one axis of integers"),
@@ -144,7 +144,7 @@ def test_bad_graphs_and_arguments() -> None:
         (lambda: star([1, -1]), ValueError, "edge 6, of vertex 1, has the weight -1"),
         (lambda: star([np.nan]), ValueError, "edge 5, of vertex 1, has the weight nan"),
         (lambda: star([1, 1e308]), ValueError, "edge 6, .* not from 0 to 1e.290"),
-        (lambda: fairfetch.Graph(np.array([0, 2, 1, 2]), *np.zeros((2, 2), int)), ValueError, "falls"),
+        (lambda: graph([0, 2, 1, 2], [0, 0], [1, 1]), ValueError, "falls"),
     ]
     for refused, error, message in cases:
         with pytest.raises(error, match=message):
@@ -173,7 +173,7 @@ def test_draws_without_replacement_are_successive(weights, spacing):
     chances = collections.defaultdict(float)
     for order in itertools.permutations(range(len(weights)), 3):
         left = [sum(w for i, w in enumerate(weights) if i not in order[:n]) for n in range(3)]
-        chances[tuple(sorted(order))] += np.prod([weights[i] for i in order] / np.array(left, float))
+        chances[tuple(sorted(order))] += np.prod(np.take(weights, order) / left)
     edges = star(spaced).sample(np.ones(30_000, int), [3], rng=1).edges
     assert_distribution(list(map(tuple, (edges.reshape(-1, 3) - 5) // spacing)), chances)
 

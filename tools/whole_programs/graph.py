@@ -37,6 +37,8 @@ WALKS = {
     "node2vec": (Bias(is_weighted=True, p=2, q=0.5), 2),
 }
 PAGERANK_ITERATIONS = 3
+FEATURE_READERS = 4  # Threads, on the parameter server: as many as fairfetch's agent has for a job.
+THREADS = FEATURE_READERS  # Of the program at its best.
 
 
 def _edges(settings: Settings, vertices: int, count: int) -> Array:
@@ -78,9 +80,18 @@ class Graph(Program):
         self._checker = Checker(self.csr, self.features, pairs)
         self._ranks = self._checker.pagerank(PAGERANK_ITERATIONS)
 
+    @functools.cached_property
+    def fairfetch_pids(self) -> list[int]:
+        """Starts and loads one cluster for all the variants that need it."""
+        pids = self.testbed.start_fairfetch()
+        with self.testbed.job() as job:
+            for name, array in (self.csr._asdict() | {"features": self.features}).items():
+                job.store(name, array)
+        return pids
+
     @staticmethod
     def variants() -> list[Any]:
-        return [Local, AsToday, OnParameterServer]
+        return [Local, LocalAtBest, AsToday, AtBest, OnParameterServer]
 
     def check(self, variant: Any, results: list[Any]) -> None:
         found, checker = results[0], self._checker
@@ -107,7 +118,7 @@ class _Analyses(Variant):
 
     @abc.abstractmethod
     def samples(self) -> Iterator[Sample]:
-        """A thread draws them ahead, while this one reads their features."""
+        """Drawing them overlaps with reading their features."""
 
     @abc.abstractmethod
     def uniform_walks(self, starts: Array, rng: np.random.Generator) -> Array:
@@ -117,6 +128,10 @@ class _Analyses(Variant):
         if not bias.is_weighted:
             return self.uniform_walks(starts, rng)
         return graph_kernels.weighted_walks(self.csr, starts, STEPS, rng, bias.p, bias.q)
+
+    def targets(self, vertices: Array) -> Array:
+        targets: Array = self.csr.indices[graph_kernels.ranges(*self.csr.bounds(vertices))]
+        return targets
 
     def prepare(self, process: int) -> Work:
         program, rng = self.program, self.program.settings.rng(2)
@@ -129,7 +144,7 @@ class _Analyses(Variant):
         phases: dict[str, Callable[[], Any]] = {
             "sampling": lambda: list(self.samples()),
             **{kind: functools.partial(walk, kind) for kind in WALKS},
-            "bfs": lambda: graph_kernels.bfs(self.csr, program.source),
+            "bfs": lambda: graph_kernels.bfs(self.targets, len(program.features), program.source),
             "pagerank": lambda: graph_kernels.pagerank(self.csr, PAGERANK_ITERATIONS),
         }
 
@@ -166,23 +181,79 @@ class Local(_Analyses):
         return self._graph.walk(starts, STEPS, rng=rng)
 
 
+class LocalAtBest(Local):
+    """Uses fairfetch's kernels wherever there is one, on several threads."""
+
+    name = "local-best"
+
+    def connect(self) -> None:
+        self._graph = fairfetch.Graph(self.csr.indptr, self.csr.indices, threads=THREADS)
+
+    @functools.cached_property
+    def _weighted(self) -> fairfetch.Graph:
+        """Making it reads every weight, which is timed."""
+        return fairfetch.Graph(*self.csr, threads=THREADS)
+
+    def samples(self) -> Iterator[Sample]:
+        """Each thread takes whole batches, so that one computes while another waits."""
+        graph = fairfetch.Graph(self.csr.indptr, self.csr.indices)
+
+        def batch(number: int) -> Sample:
+            rng = self.program.settings.rng(3, number)
+            found = graph.sample(self.program.seeds[number], FANOUTS, rng=rng)
+            total = feature_sum(self._rows(found.vertices))
+            return Sample(found.vertices, found.origins, found.neighbors, found.edges, total)
+
+        with ThreadPoolExecutor(THREADS) as threads:
+            yield from threads.map(batch, range(len(self.program.seeds)))
+
+    def _rows(self, vertices: Array) -> Array:
+        rows: Array = self.features.take(vertices, 0)  # Faster than indexing.
+        return rows
+
+    def walks(self, bias: Bias, starts: Array, rng: np.random.Generator) -> Array:
+        graph = self._weighted if bias.is_weighted else self._graph
+        return graph.walk(starts, STEPS, bias.p, bias.q, rng)
+
+    def targets(self, vertices: Array) -> Array:
+        return self._graph.neighbors(vertices)[0]
+
+
 class AsToday(Local):
     name = "fairfetch"
 
     def __init__(self, program: Graph) -> None:
         super().__init__(program)
-        self.server_pids = program.testbed.start_fairfetch()
-        with program.testbed.job() as job:
-            for name, array in (program.csr._asdict() | {"features": program.features}).items():
-                job.store(name, array)
+        self.server_pids = program.fairfetch_pids
 
     def begin_run(self, run: contextlib.ExitStack) -> None:
         job = run.enter_context(self.program.testbed.job(self.program.local_bytes))
         self.csr, self.features = Csr(*map(job.table, Csr._fields)), job.table("features")
 
 
+class AtBest(LocalAtBest):
+    """`indptr` and `indices` are local, as beside the parameter server, and the rest is cached."""
+
+    name = "fairfetch-best"
+
+    def __init__(self, program: Graph) -> None:
+        super().__init__(program)
+        self.server_pids = program.fairfetch_pids
+
+    def begin_run(self, run: contextlib.ExitStack) -> None:
+        indptr, indices, _ = self.program.csr
+        summary_bytes = len(indices) // 4  # Of the weights, in a Graph.
+        left = self.program.local_bytes - indptr.nbytes - indices.nbytes - summary_bytes
+        job = run.enter_context(self.program.testbed.job(left))
+        self.csr, self.features = Csr(indptr, indices, job.table("weights")), job.table("features")
+
+    def _rows(self, vertices: Array) -> Array:
+        rows: Array = self.features[vertices]
+        return rows
+
+
 class OnParameterServer(_Analyses):
-    """`indptr` and `indices` fit in local memory, and the rest of that caches features."""
+    """`indptr` and `indices` fit in local memory. A cache of features in the rest is slower."""
 
     name = "parameter-server"
 
@@ -197,10 +268,7 @@ class OnParameterServer(_Analyses):
 
     def connect(self) -> None:
         indptr, indices, _ = self.program.csr
-        cache_bytes = self.program.local_bytes - indptr.nbytes - indices.nbytes
-        cache = arrays.shared_zeros(cache_bytes, np.uint8)
-        arrays.touch(cache)
-        self._rows = Connection(self._features, cache)
+        self._readers = [Connection(self._features) for _ in range(FEATURE_READERS)]
         self.csr = Csr(indptr, indices, Connection(self._weights))
 
     def samples(self) -> Iterator[Sample]:
@@ -208,7 +276,8 @@ class OnParameterServer(_Analyses):
         draw = functools.partial(graph_kernels.sample, self.csr, fanouts=FANOUTS, rng=rng)
         with ThreadPoolExecutor(1) as thread:
             for vertices, origins, neighbors, edges in thread.map(draw, self.program.seeds):
-                yield Sample(vertices, origins, neighbors, edges, feature_sum(self._rows[vertices]))
+                features = self._readers[0].read_with(self._readers[1:], vertices)
+                yield Sample(vertices, origins, neighbors, edges, feature_sum(features))
 
     def uniform_walks(self, starts: Array, rng: np.random.Generator) -> Array:
         return graph_kernels.uniform_walks(self.csr, starts, STEPS, rng)

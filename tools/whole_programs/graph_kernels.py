@@ -3,7 +3,7 @@
 They run unchanged wherever the arrays lie. Every vertex has an edge, and its neighbours are sorted.
 """
 
-from typing import Any, NamedTuple
+from typing import Any, Callable, NamedTuple
 
 import numpy as np
 from arrays import Array
@@ -134,15 +134,14 @@ def weighted_walks(
     return walks
 
 
-def bfs(graph: Csr, source: int) -> Array:
-    depths = np.full(len(graph.indptr) - 1, UNREACHED, np.int8)
+def bfs(targets_of: Callable[[Array], Array], count: int, source: int) -> Array:
+    depths = np.full(count, UNREACHED, np.int8)
     frontier, depth = np.array([source]), 0
     while len(frontier) > 0:
         depths[frontier] = depth
         is_seen = np.zeros(len(depths), bool)
         for start in range(0, len(frontier), VERTICES_AT_ONCE):
-            edges = ranges(*graph.bounds(frontier[start:start + VERTICES_AT_ONCE]))
-            is_seen[graph.indices[edges]] = True
+            is_seen[targets_of(frontier[start:start + VERTICES_AT_ONCE])] = True
         frontier, depth = np.flatnonzero(is_seen & (depths == UNREACHED)), depth + 1
     return depths
 

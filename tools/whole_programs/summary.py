@@ -7,8 +7,6 @@ from timing import Run
 
 Runs = dict[str, list[Run]]  # By variant.
 
-LOCAL = "local"
-
 
 def describe(run: Run) -> str:
     parts = [f"{run.seconds:.2f} s", f"CPU {run.cpu_seconds:.1f}"]
@@ -23,7 +21,7 @@ def _each(runs: list[Run], figure: Callable[[Run], float], digits: int) -> str:
 
 def _rows(program: str, runs: Runs) -> list[list[str]]:
     medians = {name: statistics.median(run.seconds for run in each) for name, each in runs.items()}
-    rivals = [name for name in runs if name != LOCAL and not name.startswith("fairfetch")]
+    rivals = [name for name in runs if not name.startswith(("local", "fairfetch"))]
     best = min((medians[name] for name in rivals), default=None)
     return [
         [
