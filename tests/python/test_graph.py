@@ -352,6 +352,7 @@ def test_a_tables_errors_reach_the_caller(job, threads):
 def test_ctrl_c_ends_a_long_call(threads):
     """Every step goes through a whole list, so it would take hours. The timer needs the GIL."""
     graph = from_lists([np.zeros(100_000)], threads=threads)
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job starts without it.
     threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
     with pytest.raises(KeyboardInterrupt):
         graph.walk(np.zeros(1000, int), 10_000, p=1e20)
