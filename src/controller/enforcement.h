@@ -65,7 +65,7 @@ class Enforcement {
 
   [[nodiscard]] bool most_have(const Voters& voters, Epoch epoch) const;
   [[nodiscard]] bool most_voters_have(Epoch epoch) const;
-  [[nodiscard]] bool enforces(NodeId node, Epoch epoch, Nanos now) const;
+  [[nodiscard]] bool enforces(NodeId id, Epoch epoch, Nanos now) const;
   Node& known(NodeId node);
   Node& note_life(NodeId agent);
   void listen(Nanos now);

@@ -298,9 +298,9 @@ class Trial {
     std::vector<Host*> far{&scene_.node()};
     const ShardConfig& shard = cluster.map().shards[0];
     const bool has_both_copies = one_in(random_, 2);
-    for (ServerId id = 0; id < cluster.servers.size(); ++id) {
-      const bool is_far =
-          has_both_copies ? shard.has_role(id) : id < cluster.options.servers && one_in(random_, 3);
+    for (std::size_t id = 0; id < cluster.servers.size(); ++id) {
+      const bool is_far = has_both_copies ? shard.has_role(static_cast<ServerId>(id))
+                                          : id < cluster.options.servers && one_in(random_, 3);
       if (!is_far && one_in(random_, 6)) continue;  // It reaches both sides.
       (is_far ? far : near).push_back(&cluster.servers[id].host());
     }
