@@ -41,22 +41,24 @@ Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& re
   Json rows = Json::array();
   for (std::size_t id = 0; id < map.servers.size(); ++id) {
     const ServerEntry& server = map.servers[id];
-    const auto scrub_age_ns = reports[id].heard ? reports[id].scrub_age_ns : std::nullopt;
-    rows.push_back(
-        {{"id", id},
-         {"address", server.address},
-         {"host", server.host},
-         {"up", server.up},
-         {"heard", reports[id].heard},
-         {"draining", server.draining},
-         {"forgotten", server.forgotten},
-         {"awaited", std::ranges::binary_search(awaited, id)},
-         {"map_epoch", reports[id].map_epoch},
-         {"shards_led", led[id]},
-         {"shards_held", held[id]},
-         {"used_bytes", reports[id].used_blocks * kBlockBytes},
-         {"capacity_bytes", server.capacity_blocks * kBlockBytes},
-         {"scrub_age_seconds", scrub_age_ns ? Json(to_seconds(*scrub_age_ns)) : Json()}});
+    Json scrub_age;
+    if (const auto& age_ns = reports[id].scrub_age_ns; age_ns && reports[id].heard) {
+      scrub_age = static_cast<double>(*age_ns) / kSecond;
+    }
+    rows.push_back({{"id", id},
+                    {"address", server.address},
+                    {"host", server.host},
+                    {"up", server.up},
+                    {"heard", reports[id].heard},
+                    {"draining", server.draining},
+                    {"forgotten", server.forgotten},
+                    {"awaited", std::ranges::binary_search(awaited, id)},
+                    {"map_epoch", reports[id].map_epoch},
+                    {"shards_led", led[id]},
+                    {"shards_held", held[id]},
+                    {"used_bytes", reports[id].used_blocks * kBlockBytes},
+                    {"capacity_bytes", server.capacity_blocks * kBlockBytes},
+                    {"scrub_age_seconds", scrub_age}});
   }
   return rows;
 }
