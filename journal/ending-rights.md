@@ -27,7 +27,7 @@ Leaving a call alone because it began before the command was not enough for writ
 - The simulated cluster counted as founded once its agents had a map, a round trip before their permits. Two tests of the link lost their first hints.
 - The library had two ways to a cached block that never looked at the old limit: collecting a group, and watching for a prefetch. Both do now.
 - The first Spin model had a timer for each vote, and took 15 million states and 57 s. With one renewal at a time it has 0.9 million, and all 16 runs take 5 s on four cores.
-- A new agent confirmed the map at once, though programs read a crashed one's cache for up to 50 ms after its successor listens. It now listens first, and waits that out.
+- A new agent confirmed the map at once, though programs read a crashed one's cache for up to 50 ms after its successor listens. `CutOffTest.AndWhenTheNextAgentConfirmsThem` failed in all three of its rounds. The agent now listens first, and waits that out.
 
 ## Checks
 
@@ -38,5 +38,6 @@ The expected failures of `CutOffTest` and `UnaskedTest` are plain tests now. Tes
 ## Costs
 
 A hit does what it did: one flag, refreshed every 50 ms. It was not timed again. A controller answers each agent's heartbeat, twice a second, and the map has a few bytes for each tenant and server.
-While an agent is stopped or paused, and for its first 35 s, each deletion and revocation takes 5 s. Before, that was so only if the node had the sealed region open.
+While an agent is stopped or paused, and for its first 35 s, each deletion and revocation takes 5 s. On a loaded machine with 3 servers and 2 nodes, one run each, `region delete` took 68 ms, then 5,044 ms with an agent paused, and 37 ms after 38 s of that pause. The continued agent served a `get` in 44 ms.
+Before, the wait came only if the node had the sealed region open.
 Each lost grant drops its tenant's cached rows of other granted regions, and the blocks that a sweep reaches before they are opened again.
