@@ -111,6 +111,11 @@ class Rules {
     add(BPF_JMP | BPF_JSET, flag, 1, 0);
     allow();
   }
+  void allow_with_flag(unsigned argument, std::uint32_t flag) {
+    load(low(argument));
+    add(BPF_JMP | BPF_JSET, flag, 0, 1);
+    allow();
+  }
   // By the high halves of two arguments. Linux ignores a tag in an address's top byte.
   void refuse_in_zone(unsigned start, unsigned length, std::uint32_t error) {
     load_high_address(start);
@@ -180,6 +185,14 @@ Rules rules_for(const Zone& zone) {
     rules.refuse(EINVAL);
   });
   rules.for_call(SYS_vmsplice, [&] { rules.refuse(ENOSYS); });
+  // A mapping has no preloaded library to set up a safe ring in its place. Only that library gives
+  // parameters an odd address.
+  if (zone.first_tib == kArenaZone.first_tib) {
+    rules.for_call(SYS_io_uring_setup, [&] {
+      rules.allow_with_flag(1, 1);
+      rules.refuse(ENOSYS);
+    });
+  }
   // Sealed pages are evicted by dropping them, which would also drop whatever has replaced them.
   if (zone.is_sealed) {
     rules.for_call(SYS_munmap, [&] { rules.refuse_in_zone(0, 1, ENOMEM); });

@@ -6,6 +6,7 @@
 //   madvise with advice that isn't followed, and shmat with SHM_REMAP     EINVAL
 //   process_madvise with such advice, anywhere     EINVAL
 //   vmsplice, anywhere     ENOSYS
+//   io_uring_setup, under `fairfetch run`     ENOSYS
 //   munmap and MAP_FIXED, in the sealed zone     ENOMEM
 //
 // It guards against mistakes, not against a program that means to get past it.

@@ -15,6 +15,7 @@
 #include "preload/replace_fork.h"
 #include "preload/replace_mmap.h"
 #include "preload/replace_open.h"
+#include "preload/replace_rings.h"
 
 namespace ff::paging {
 namespace {
@@ -93,6 +94,9 @@ Arguments arguments_in(va_list rest) noexcept {
 
 // Gives the result, if it has made the call.
 [[gnu::noinline]] std::optional<long> before_call(long call, const Arguments& words) noexcept {
+  if (call == SYS_io_uring_setup) {
+    return set_up_ring(words[0], reinterpret_cast<io_uring_params*>(words[1]));
+  }
   if (far_arena() != nullptr) {
     if (call == SYS_unshare || call == SYS_setns) return change_namespace(call, words[0], words[1]);
     if (copies_process(call, words[0])) return copy_process([&] { return make(call, words); });

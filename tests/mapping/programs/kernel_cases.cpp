@@ -53,13 +53,34 @@ std::pair<std::uint64_t*, std::uint64_t*> map_queues(long ring) {
   return {map(IORING_OFF_SQES), map(IORING_OFF_SQ_RING)};
 }
 
+long set_up_by_number(io_uring_params& layout) { return ::syscall(SYS_io_uring_setup, 1, &layout); }
+
+long set_up_directly(io_uring_params& layout) {
+  const long ring = direct(SYS_io_uring_setup, 1, &layout);
+  if (ring < 0) ::_exit(errno == ENOSYS ? 0 : 1);
+  return ring;
+}
+
+long set_up_by_liburing(io_uring_params& layout) {
+  if (::dlopen("liburing.so.2", RTLD_LAZY | RTLD_GLOBAL) == nullptr) ::_exit(77);
+  auto* const set_up = reinterpret_cast<int (*)(unsigned, void*, io_uring_params*)>(
+      ::dlsym(RTLD_DEFAULT, "io_uring_queue_init_params"));
+  const int next_descriptor = ::dup(STDERR_FILENO);
+  ::close(next_descriptor);
+  static std::array<std::uint64_t, 64> ring;
+  expect(set_up(1, ring.data(), &layout) == 0 && (layout.flags & IORING_SETUP_R_DISABLED) == 0);
+  return next_descriptor;
+}
+
 // No seccomp filter sees it. The pages are zeros afterwards, unless it was refused.
+template <long (*kSetUp)(io_uring_params&)>
 void guard_by_ring() {
+  io_uring_params layout{};
+  if (set_up_by_number(layout) < 0 || direct(SYS_madvise, 0, 0, kInstallGuard) != 0) ::_exit(77);
   const Words memory = filled(1);
   evict_everything();
-  io_uring_params layout{};
-  const long ring = ::syscall(SYS_io_uring_setup, 1, &layout);
-  if (ring < 0 || direct(SYS_madvise, 0, 0, kInstallGuard) != 0) ::_exit(77);
+  layout = {};
+  const long ring = kSetUp(layout);
   const auto [entries, rings] = map_queues(ring);
   *reinterpret_cast<io_uring_sqe*>(entries) = {
       .opcode = IORING_OP_MADVISE,
@@ -193,7 +214,9 @@ Cases kernel_cases() {
           {"read_only_registered_buffer", registered_buffer<evict_read_only>},
           {"read_only_buffer_of_closed_ring", registered_buffer<evict_read_only, true>},
           {"buffer_of_hidden_ring", registered_buffer<evict_read_only, true, false>},
-          {"guard_by_ring", guard_by_ring},
+          {"guard_by_ring", guard_by_ring<set_up_by_number>},
+          {"guard_by_direct_ring", guard_by_ring<set_up_directly>},
+          {"guard_by_liburing", guard_by_ring<set_up_by_liburing>},
           {"spliced_pages", spliced_pages<kByName>},
           {"numbered_spliced_pages", spliced_pages<kByNumber>},
           {"robust_mutex", robust_mutex<0>},
