@@ -13,7 +13,7 @@ from signal import SIGCONT, SIGHUP, SIGINT, SIGRTMAX, SIGSTOP, SIGTSTP, SIGUSR1
 from typing import Iterator
 
 import pytest
-from test_run import FAR_PROGRAM, RUN, pytestmark  # noqa: F401
+from test_run import FAR_PROGRAM, RUN, pager_of, pytestmark  # noqa: F401
 
 
 class Job:
@@ -62,9 +62,13 @@ def test_a_daemon_outlives_the_command_and_saves_its_data() -> None:
         daemon.pid = daemon.next()
         try:
             assert daemon.next() == 0 and process.wait(60) == 0
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, SIGHUP)  # As at a logout.
+            for number in (SIGHUP, signal.SIGTERM):  # As at a logout.
+                os.kill(pager_of(daemon), number)
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(process.pid, number)
             assert daemon.has_no_more()
+            os.kill(daemon.pid, SIGHUP)
+            assert daemon.next() == SIGHUP
         finally:
             os.kill(daemon.pid, signal.SIGTERM)
         assert process.stdout.read() == "saved\n"

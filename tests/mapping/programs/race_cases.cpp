@@ -30,15 +30,28 @@ int listen_to(std::span<sock_filter> rules) {
   return static_cast<int>(listener);
 }
 
-// An ioctl waits only if it is UFFDIO_MOVE.
-int hold_back(unsigned one_call, unsigned another) {
+// The two ways to take pages away: UFFDIO_MOVE, and an mremap that leaves the mapping. The
+// program's own mremap must not wait behind them, or it would race with nothing.
+int hold_back_takers() {
+  constexpr unsigned kArguments = offsetof(seccomp_data, args);
   auto rules = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, one_call, 1, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, another, 0, 4),
       BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_ioctl, 0, 2),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args) + 8),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, kMove, 0, 1),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kArguments + 8),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, kMove, 3, 4),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_mremap, 0, 3),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kArguments + 3 * 8),
+      BPF_JUMP(BPF_JMP | BPF_JSET, MREMAP_DONTUNMAP, 0, 1),
+      BPF_STMT(BPF_RET, SECCOMP_RET_USER_NOTIF),
+      BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+  });
+  return listen_to(rules);
+}
+
+int hold_back(unsigned call) {
+  auto rules = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, call, 0, 1),
       BPF_STMT(BPF_RET, SECCOMP_RET_USER_NOTIF),
       BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
   });
@@ -68,13 +81,13 @@ void give_signal() {
 // The pages that a call would take, by either way to move them, or zero. UFFDIO_MOVE takes no
 // read-only ones.
 std::uintptr_t taken_by(const seccomp_data& call, int protection) {
-  if (call.nr == SYS_mremap) return (call.args[3] & MREMAP_DONTUNMAP) != 0 ? call.args[0] : 0;
+  if (call.nr == SYS_mremap) return call.args[0];
   if (protection != kReadWrite) return 0;
   return reinterpret_cast<const std::uint64_t*>(call.args[2])[1];
 }
 
 void hold_back_evictions() {
-  std::thread(answer_with, hold_back(SYS_ioctl, SYS_mremap), [](const seccomp_data& call) {
+  std::thread(answer_with, hold_back_takers(), [](const seccomp_data& call) {
     const std::uintptr_t taken = taken_by(call, aimed_protection);
     if (taken == 0 || taken - aimed_at >= kLength || aimed_at.exchange(0) == 0) return;
     give_signal();
@@ -137,10 +150,10 @@ void reads_beside_replacement() {
   hold_back_evictions();
   const int file = ::memfd_create("same", 0);
   expect(::write(file, fill(map_words(kLength), 1).data(), kLength) == kLength);
-  for (int round = 0; round < 10; ++round) {
+  for (int round = 0; round < 20; ++round) {
     const Words same =
         fill(words(Direct::map(nullptr, kLength, kReadWrite, kAnonymous), kLength), 1);
-    race(round % 3 == 0 ? kReadWrite : PROT_READ, 1, [&](Words old, Words) {
+    race(round % 2 == 0 ? kReadWrite : PROT_READ, 1, [&](Words old, Words) {
       const std::jthread reader([&](const std::stop_token& stop) {
         while (!stop.stop_requested()) expect(holds(old, 1));
       });
@@ -182,7 +195,7 @@ void fork_waits_for_advice() {
     listener.wait(-1);
     answer_with(listener, [&](const seccomp_data&) { Direct::advise(memory, kAdvice); });
   }).detach();
-  listener = hold_back(SYS_clone, SYS_clone);
+  listener = hold_back(SYS_clone);
   listener.notify_one();
   join(in_child([&] { expect(is_zero(memory)); }));
 }
@@ -216,7 +229,7 @@ void many_fork_handlers() {
   const Words memory = fill(map_words(kLength), 1);
   const Words others = map_words(kBytes);
   for (int i = 0; i < kHandlers; ++i) ::pthread_atfork(nullptr, nullptr, [] { ++handlers_run; });
-  std::thread(answer_with, hold_back(SYS_connect, SYS_connect), [=](const seccomp_data&) {
+  std::thread(answer_with, hold_back(SYS_connect), [=](const seccomp_data&) {
     for (int round = 0; round < 8; ++round) fill(others, 2);
   }).detach();
   join(in_child([&] { expect(handlers_run == kHandlers && holds(memory, 1)); }));
