@@ -37,19 +37,40 @@ On a busy host of 32 cores, a filtered process takes about 35 ns more for any sy
 ## A change that overtakes a fork
 
 Linux reports a fork after it has copied the memory, so another thread's later drop can be reported first, and the child then read zeros. Ten runs of a stress test on one core never showed it. A second userfaultfd
-that holds the fork's report back shows it every time. The pager's own second userfaultfd, which hears only of forks, gives `EAGAIN` from the copy on. So during the library's `fork` the pager reads one report at a time, and asks that first.
+that holds the fork's report back shows it every time. The pager's own second userfaultfd, which hears only of forks, gives `EAGAIN` from the copy on. So the pager reads one report at a time, and asks that first.
 An unmapping is reported after it is made, so for that it asks the child's userfaultfd whether the page is still watched.
+
+At first this was done only during the library's `fork`, since the answer doesn't say which fork has begun, or whether one has just ended. For direct forks:
+
+| option | verdict |
+|---|---|
+| Ask only after a change has been read, which costs a fault nothing | Reading lets the caller go on, so it may have forked since. |
+| Ask once, read many reports, and end the job in doubt | A pager that loses its core between the two is in doubt, so a loaded host would end right programs. Not built. |
+| Mark evicted pages in the kernel's page table, by write protection, and let Linux copy and drop the marks | Every fetch would have to read `/proc/PID/pagemap`, and a page has no mark just after its move. Not built. |
+| **Stamps** | Chosen. If a fork may be unreported, the pager starts to watch one unused page before it reads a report, and keeps what that change takes away. Each child shows by its own userfaultfd which stamps it has inherited, so any number of forks may overlap. |
+
+It rests on knowing that a change was already waiting when the pager asked, and Linux says only that *something* waits. If that was a fault, and a signal withdraws it, and a whole fork's copy and then a drop all come
+before the pager's next system call, the drop is taken for an earlier one. No test has produced that.
+
+## Advice through io_uring
+
+`IORING_OP_MADVISE` passes no seccomp filter, so a guard that was installed through a ring kept old bytes.
+
+| option | verdict |
+|---|---|
+| io_uring's own filters or restrictions for a task | Linux 7.3 here gave `EINVAL` for both, and older kernels have neither. |
+| Refuse io_uring | It ends the gap, and breaks every program that has no fallback. |
+| Make a process with a ring local | Some releases of libuv set up a ring in every process. |
+| **Restrict each ring as it is set up** | Chosen. The filter refuses a direct `io_uring_setup`. The library makes the ring disabled, allows everything but that operation, and enables it. |
+
+liburing makes its system calls directly, and clears no register that could carry the mark. So the library replaces its three functions that set up a ring, and hands them the parameters at an odd address, which the filter lets pass.
 
 ## What stays outside
 
 A library call can install a filter only with `CAP_SYS_ADMIN` or `no_new_privs`, and setting the latter would silently take `sudo` from the program and all its descendants, for good. Linux offers no other way to hear of a guard,
 a splice or advice about forks. So an unprivileged program must not make those calls on a mapping, or must set `no_new_privs` first. A move is reported, so that ends the process with the cause.
 
-Two gaps are open, each with an expected failure:
-
-- A drop can still overtake a *direct* fork. The pager gets no warning of one, and would have to ask before every read of a fault. A fork that had just ended would also look like one that had begun.
-- `IORING_OP_MADVISE` passes no seccomp filter, so a guard that is installed through a ring keeps old bytes. I built a refusal by io_uring's own filters for a task, but Linux 7.3 here gave `EINVAL` for every form of that
-  request, so I took it out. Refusing io_uring altogether would end the gap, and break far more programs than it could help.
+A mapping has no preloaded library, so its filter could only refuse io_uring to the whole process, and not even the rings that are open already. So a program must not give a mapping such advice through a ring either.
 
 ## Tests
 

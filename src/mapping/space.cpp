@@ -85,6 +85,7 @@ void Space::abandon() {
   has_news_ = false;
   exchange().gate.open();
   heirs_.abandon();
+  forget_late_changes();
   waiting_.clear();
   late_zeros_ = {};
   arrivals_.abandon();

@@ -10,6 +10,7 @@
 #include "mapping/heirs.h"
 #include "mapping/prefetcher.h"
 #include "mapping/process_view.h"
+#include "mapping/stamps.h"
 #include "mapping/waker.h"
 #include "mapping/write_back.h"
 
@@ -64,14 +65,21 @@ class Space final : private Residency {
     PageContent content;
   };
 
+  // A drop or an unmapping that was reported while a fork may have been unreported.
+  struct LateChange {
+    Place stamp = 0;
+    PageIndex first = 0;
+    PageIndex end = 0;
+    OwedPages lost;                // What the process had there.
+    bool awaits_own_fork = false;  // It is not yet applied to `fork_.table`.
+  };
+
   // One that the preloaded library is making.
   struct Fork {
     PageTable* table = nullptr;
-    bool trusts_brake = false;  // No earlier fork was still at it.
     bool is_reported = false;
-    FileDescriptor child;  // Of that report, which may turn out to be another thread's.
-    // Pages that were dropped or unmapped once the child's memory had been copied, or just before.
-    std::vector<std::pair<PageIndex, PageIndex>> changed_late;
+    FileDescriptor child;       // Of that report, which may turn out to be another thread's.
+    std::size_t inherited = 0;  // How many of the late changes reached that child.
   };
 
   [[nodiscard]] bool contains(BlockKey key) const override;
@@ -80,10 +88,13 @@ class Space final : private Residency {
   [[nodiscard]] FillTask blank_fill();
 
   bool read_news();
-  void apply(const Change& change, bool is_late);
-  bool read_before_report(std::vector<Change>& changes);
-  void on_fork(FileDescriptor child);
-  void provide_for(FileDescriptor child, PageTable& table);
+  void read_in_order();
+  void apply(const Change& change, std::optional<Place> stamp = {});
+  void forget_late_changes();
+  void on_fork(FileDescriptor descriptor);
+  void settle_own_fork(const Userfault& child, std::size_t inherited);
+  void provide_for(FileDescriptor child, PageTable& table, std::size_t inherited);
+  void list_absent(PageTable& table, PageIndex first, PageIndex end, OwedPages& owed);
 
   // These return false if the fault must wait.
   bool serve(const Fault& fault, bool has_waited, Nanos now);
@@ -107,6 +118,8 @@ class Space final : private Residency {
   PageIndex pages_;
   Userfault userfault_;
   Userfault brake_;
+  bool reports_forks_ = brake_.protect(Place{pages_} + 1, 1, false);  // Only then is it watched.
+  Stamps stamps_{userfault_, Place{pages_} + 2};
   Waker waker_{userfault_};
   MemoryMap exchange_;
   FileDescriptor lifeline_;
@@ -127,8 +140,9 @@ class Space final : private Residency {
   FreshRuns fresh_runs_;
   FreshRuns::Run late_zeros_;  // Those that wait for room.
   Fork fork_;
-  std::vector<Fault> faults_;   // New ones.
-  std::vector<Fault> waiting_;  // With those, one a thread, but for signals.
+  std::vector<LateChange> late_changes_;  // The oldest first.
+  std::vector<Fault> faults_;             // New ones.
+  std::vector<Fault> waiting_;            // With those, one a thread, but for signals.
   std::list<Read> reads_;
 };
 

@@ -7,13 +7,12 @@ namespace ff::paging {
 // False if it must be called again.
 bool Space::read_news() {
   if (!exchange().gate.close()) return false;
-  std::vector<Change> changes;
-  const bool awaits_report = fork_.trusts_brake && !fork_.is_reported;
-  const bool is_late = awaits_report && read_before_report(changes);
-  if (!awaits_report) userfault_.read(faults_, changes);
-  for (Change& change : changes) {
-    change.kind == Change::Kind::kForked ? on_fork(std::move(change.child))
-                                         : apply(change, is_late);
+  if (reports_forks_) {
+    read_in_order();
+  } else {
+    std::vector<Change> changes;
+    userfault_.read(faults_, changes);
+    for (const Change& change : changes) apply(change);
   }
   has_news_ = false;
   exchange().gate.open();
@@ -22,12 +21,15 @@ bool Space::read_news() {
 
 // Dropped pages are still there for a moment or, after MADV_FREE, perhaps for good. Since they are
 // forgotten, they are never evicted with their old bytes.
-void Space::apply(const Change& change, bool is_late) {
+void Space::apply(const Change& change, std::optional<Place> stamp) {
   const auto first = static_cast<PageIndex>(std::clamp<Place>(change.first, 0, pages_));
   const auto end = static_cast<PageIndex>(std::clamp<Place>(change.end, 0, pages_));
-  if (is_late) {
-    fork_.changed_late.emplace_back(first, end);
-  } else if (fork_.table != nullptr && !fork_.is_reported) {  // A call that the library didn't see.
+  // By a call that the library didn't see.
+  const bool is_beside_own_fork = fork_.table != nullptr && !fork_.is_reported;
+  if (stamp) {
+    late_changes_.push_back({*stamp, first, end, {paging_, userfault_}, is_beside_own_fork});
+    list_absent(table_, first, end, late_changes_.back().lost);
+  } else if (is_beside_own_fork) {
     fork_.table->forget(first, end, paging_.swap);
   }
   if (change.kind != Change::Kind::kDropped) late_zeros_ = {};  // A new mapping starts empty.

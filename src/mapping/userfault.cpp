@@ -117,8 +117,8 @@ void Userfault::read(std::vector<Fault>& faults, std::vector<Change>& changes) c
   while (read_some(kMostMessages, faults, changes)) continue;
 }
 
-void Userfault::read_one(std::vector<Fault>& faults, std::vector<Change>& changes) const {
-  read_some(1, faults, changes);
+bool Userfault::read_one(std::vector<Fault>& faults, std::vector<Change>& changes) const {
+  return read_some(1, faults, changes);
 }
 
 bool Userfault::read_some(std::size_t count, std::vector<Fault>& faults,

@@ -91,8 +91,8 @@ class Userfault {
   void unwatch(Place first, std::size_t pages) const;
   // Appends the faults and changes that are new. Never waits. Throws if pages have been moved.
   void read(std::vector<Fault>& faults, std::vector<Change>& changes) const;
-  // Only the oldest fault or, if there is none, the oldest change.
-  void read_one(std::vector<Fault>& faults, std::vector<Change>& changes) const;
+  // Only the oldest fault or, if there is none, the oldest change. False if there is neither.
+  bool read_one(std::vector<Fault>& faults, std::vector<Change>& changes) const;
 
   // These wake the threads that wait for the pages. They fill nothing while a change is unread, or
   // if the pages or the process have gone, and throw on any other failure.

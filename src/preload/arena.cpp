@@ -8,6 +8,7 @@
 #include "mapping/page_map.h"
 #include "mapping/pager_socket.h"
 #include "mapping/secluded.h"
+#include "mapping/stamps.h"
 #include "preload/next.h"
 
 namespace ff::paging {
@@ -17,9 +18,12 @@ constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 constexpr int kRemoveGuard = 103;  // MADV_GUARD_REMOVE, of Linux 6.13.
 constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
+// The doorbell, the brake and the stamps follow the memory.
+constexpr std::size_t kStampsOffset = Arena::kBytes + 2 * kBlockBytes;
+constexpr std::size_t kStampsBytes = Stamps::kPages * kBlockBytes;
+
 std::byte* reserve_addresses() {
-  // With the doorbell and the brake.
-  std::byte* base = reserve_in(kArenaZone, Arena::kBytes + 2 * kBlockBytes).data();
+  std::byte* base = reserve_in(kArenaZone, kStampsOffset + kStampsBytes).data();
   check_system(next().mprotect(base + Arena::kBytes, kBlockBytes, PROT_READ), "mprotect");
   return base;
 }
@@ -37,7 +41,7 @@ Arena::Arena(std::string pager_name)
     evictor_->watch(whole());
   } catch (const std::exception&) {
     delete evictor_;
-    unmap_directly({base_, whole().size() + kBlockBytes});
+    unmap_directly({base_, kStampsOffset + kStampsBytes});
     throw;
   }
   is_far_ = true;
@@ -293,6 +297,7 @@ void Arena::become_local() {
   is_far_ = false;
   for (const auto& [start, end] : free_.ranges()) unmap_directly({address(start), end - start});
   free_ = holes_ = {};
+  if (std::exchange(has_stamps_, false)) unmap_directly({address(kStampsOffset), kStampsBytes});
 }
 
 }  // namespace ff::paging

@@ -161,6 +161,7 @@ class Arena {
   MemoryMap wiped_in_children_{kBlockBytes};  // Also in those that run no handler.
   std::atomic<bool>& is_far_ = *new (wiped_in_children_.data()) std::atomic<bool>(false);
   pid_t process_ = 0;
+  bool has_stamps_ = true;
   Extents free_{kBytes};  // Reserved and watched.
   Extents ours_{kBytes};  // Those, and what has been handed out.
   Extents holes_;         // Unmapped when last seen.

@@ -16,6 +16,10 @@ UNSEEN_BESIDE_FORKS = [
     "forks_beside_replacements",
     "drop_overtakes_a_fork",
     "replacement_overtakes_a_fork",
+    "drop_overtakes_a_direct_fork",
+    "replacement_overtakes_a_direct_fork",
+    "drop_between_two_forks",
+    "direct_forks_beside_dropping",
 ]
 SMALL_RUN = [FAIRFETCH, "run", "--local", "2M", "--"]
 # A process may have a seccomp filter with the first, and may not with the second.
@@ -146,15 +150,9 @@ def test_changes_may_overlap(case: str, tmp_path: Path) -> None:
     expect_the_same(case, "2M", tmp_path)
 
 
-@needs_ptrace
-@pytest.mark.xfail(strict=True, reason="nothing tells the pager that such a fork has begun")
-def test_a_drop_may_overlap_a_direct_fork(tmp_path: Path) -> None:
-    expect_the_same("drop_overtakes_a_direct_fork", "2M", tmp_path)
-
-
-@pytest.mark.xfail(strict=True, reason="no filter sees it, and Linux doesn't report it")
-def test_a_guard_by_io_uring_is_followed_or_refused(tmp_path: Path) -> None:
-    expect_the_same("guard_by_ring", "4M", tmp_path)
+@pytest.mark.parametrize("case", ["guard_by_ring", "guard_by_direct_ring", "guard_by_liburing"])
+def test_a_guard_by_io_uring_is_followed_or_refused(case: str, tmp_path: Path) -> None:
+    expect_the_same(case, "4M", tmp_path)
 
 
 @pytest.mark.parametrize("paged_by", ["mapping", "run"])

@@ -70,12 +70,8 @@ void forks_beside_dropping() {
   }
 }
 
-// The child's memory has been copied, and the fork waits for the program's own userfaultfd. Only
-// then does another thread drop or replace the pages.
-template <bool kReplaces, bool kForksDirectly = false>
-void change_overtakes_a_fork() {
-  const Words memory = filled(1);
-  evict_everything();
+// Once a fork has copied the memory, it waits for this userfaultfd, and only then tells the pager.
+int hold_back_forks() {
   void* low = Direct::map(reinterpret_cast<void*>(1UL << 32), kPage, kReadWrite, kAnonymous);
   const auto own = static_cast<int>(::syscall(SYS_userfaultfd, O_NONBLOCK));
   uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_EVENT_FORK};
@@ -83,19 +79,81 @@ void change_overtakes_a_fork() {
                         .mode = UFFDIO_REGISTER_MODE_MISSING};
   if (::ioctl(own, UFFDIO_API, &api) != 0) ::_exit(77);
   expect(::ioctl(own, UFFDIO_REGISTER, &watch) == 0);
+  return own;
+}
+
+void await_fork(int own) {
+  pollfd reported{own, POLLIN};
+  expect(::poll(&reported, 1, -1) == 1);
+}
+
+void let_fork_go(int own) {
+  await_fork(own);
+  uffd_msg report{};
+  expect(::read(own, &report, sizeof report) == sizeof report);
+  ::close(static_cast<int>(report.arg.fork.ufd));
+}
+
+// The child's memory has been copied. Only then does another thread drop or replace the pages.
+template <bool kReplaces, bool kForksDirectly = false>
+void change_overtakes_a_fork() {
+  const Words memory = filled(1);
+  evict_everything();
+  const int own = hold_back_forks();
   const std::jthread changer([&] {
-    pollfd reported{own, POLLIN};
-    expect(::poll(&reported, 1, -1) == 1);
+    await_fork(own);
     if (kReplaces) Direct::map(memory.data(), kBytes, kReadWrite, kAnonymous | MAP_FIXED);
     if (!kReplaces) Direct::advise(memory, MADV_DONTNEED);
-    uffd_msg report{};
-    expect(::read(own, &report, sizeof report) == sizeof report);
-    ::close(static_cast<int>(report.arg.fork.ufd));
+    let_fork_go(own);
   });
   const long child = kForksDirectly ? direct(SYS_clone, SIGCHLD, 0, 0, 0, 0) : ::fork();
   if (child == 0) ::_exit(holds(memory, 1) ? 0 : 1);
   join(static_cast<pid_t>(child));
   expect(is_zero(memory));
+}
+
+// Two threads fork past the C library while a third drops the pages in order. A child has zeros
+// where the call had returned, and the old bytes where it had not begun.
+void direct_forks_beside_dropping() {
+  const Words memory = fill(map_words(4 * kStep), 1);
+  evict_everything();
+  std::atomic<std::size_t> dropped = 0;
+  const auto is_right = [&] {
+    for (std::size_t at = 0; at < memory.size(); at += kWordsInPage) {
+      if (at != dropped && memory[at] != (at < dropped ? 0 : 1ULL << 32 | at)) return false;
+    }
+    return true;
+  };
+  const auto fork_often = [&] {
+    while (dropped < memory.size()) {
+      const long child = direct(SYS_clone, SIGCHLD, 0, 0, 0, 0);
+      if (child == 0) ::_exit(is_right() ? 0 : 1);
+      join(static_cast<pid_t>(child));
+    }
+  };
+  const std::array forkers{std::jthread(fork_often), std::jthread(fork_often)};
+  for (; dropped < memory.size(); dropped += kWordsInPage) {
+    Direct::advise(memory.subspan(dropped, kWordsInPage), MADV_DONTNEED);
+  }
+}
+
+// The first fork waits for the program's own userfaultfd. Another thread drops the pages, and then
+// forks too. Only the second child may see the drop.
+void drop_between_two_forks() {
+  const Words memory = filled(1);
+  evict_everything();
+  const int own = hold_back_forks();
+  const auto fork_and_check = [&](bool is_dropped) {
+    const long child = direct(SYS_clone, SIGCHLD, 0, 0, 0, 0);
+    if (child == 0) ::_exit((is_dropped ? is_zero(memory) : holds(memory, 1)) ? 0 : 1);
+    join(static_cast<pid_t>(child));
+  };
+  const std::jthread first(fork_and_check, false);
+  await_fork(own);
+  Direct::advise(memory, MADV_DONTNEED);
+  const std::jthread second(fork_and_check, true);
+  ::usleep(100'000);  // So that both are usually waiting.
+  for (int i = 0; i < 2; ++i) let_fork_go(own);
 }
 
 // One thread forks by the C library, and another past it. Where Linux reports no fork, the second's
@@ -187,6 +245,9 @@ Cases overlap_cases() {
           {"drop_overtakes_a_fork", change_overtakes_a_fork<false>},
           {"replacement_overtakes_a_fork", change_overtakes_a_fork<true>},
           {"drop_overtakes_a_direct_fork", change_overtakes_a_fork<false, true>},
+          {"replacement_overtakes_a_direct_fork", change_overtakes_a_fork<true, true>},
+          {"drop_between_two_forks", drop_between_two_forks},
+          {"direct_forks_beside_dropping", direct_forks_beside_dropping},
           {"forks_of_both_kinds", forks_of_both_kinds<false>},
           {"unreported_forks_of_both_kinds", forks_of_both_kinds<true>},
           {"forks_beside_moves", forks_beside_moves},
