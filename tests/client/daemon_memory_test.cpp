@@ -254,8 +254,9 @@ TEST_P(AtALimit, ADaemonThatStartsWithTooLittleEndsWithTheCause) {
   for (const Role role : {Role::kAgent, Role::kServer, Role::kController}) {
     cluster->kill(role, 0);
     const std::string name(role_name(role));
-    // It stops at the first limit that is enough.
-    for (rlim_t mebibytes = 60; !HasFailure(); mebibytes += 20) {
+    // A step is a thread's stack, so that each thread is once the one that can't start. It stops at
+    // the first limit that is enough.
+    for (rlim_t mebibytes = 60; !HasFailure(); mebibytes += 8) {
       SCOPED_TRACE(testing::Message() << name << " with " << mebibytes << " MiB");
       const Child daemon([&] {
         const rlimit most{mebibytes << 20, RLIM_INFINITY};

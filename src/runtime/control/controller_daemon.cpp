@@ -54,6 +54,10 @@ class ControllerDaemon {
     admin_->handle("/status", [this](const Json&) { return status(); });
     admin_->handle("/agent/linked", [this](const Json&) { return linked_holders(); });
     marks_.serve(*admin_);
+  }
+
+  // Not in the constructor: if a thread can't start, the destructor must stop those that did.
+  void start() {
     host_->start(*controller_);
     admin_->start([this] { return founded_ && ledger_.problem().empty(); },
                   [this] { return stats(); });
@@ -272,6 +276,7 @@ void run_controller(const ClusterConfig& config, std::size_t id,
                     const std::filesystem::path& file) {
   const StopSignal stop;
   ControllerDaemon daemon(config, id, file);
+  daemon.start();
   while (!stop.wait_for(config.timing.lease_ns)) daemon.look_around();
 }
 
