@@ -1,5 +1,6 @@
 // A server is known by its incarnation, whoever has its address now.
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <nlohmann/json.hpp>
 
@@ -53,6 +54,16 @@ TEST_F(Incarnations, AKnockFindsOnlyTheOneThatIsWanted) {
   AdminServer web({address_, kSecret, "agent"});
   web.start([] { return true; }, [] { return Json(); });
   EXPECT_TRUE(is_ruled_out(7));
+}
+
+TEST_F(Incarnations, AKnockWithoutADescriptorRulesNobodyOut) {
+  rlimit before{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &before), 0);
+  const rlimit none{0, before.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  const bool may_be_running = net::may_be_running({7, address_}, kSecret);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &before), 0);
+  EXPECT_TRUE(may_be_running);
 }
 
 }  // namespace

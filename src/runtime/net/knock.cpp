@@ -37,8 +37,8 @@ bool may_listen_at(const SocketAddress& address, const ServerEntry& server,
     send(socket.get(), &answer, sizeof answer, MSG_NOSIGNAL);
     Proof proof{};
     return !becomes(socket, POLLIN) || recv(socket.get(), &proof, sizeof proof, 0) > 0;
-  } catch (const Error&) {
-    return false;
+  } catch (const Error& error) {
+    return error.status() == FF_INTERNAL;  // No socket could be had, so nobody was asked.
   }
 }
 

@@ -58,8 +58,9 @@ void avoid_bbr(int socket) {
 
 // Accepted sockets inherit these options from their listener.
 FileDescriptor open_socket(const SocketAddress& address) {
-  FileDescriptor result(check_system(
-      socket(native(address)->sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+  FileDescriptor result(
+      socket(native(address)->sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  check_system(result.get(), "socket", errno == EAFNOSUPPORT ? FF_UNAVAILABLE : FF_INTERNAL);
   // On dialling sockets too, or one that borrowed a stopped daemon's port would block its restart.
   set_option(result.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(result.get(), IPPROTO_TCP, TCP_NODELAY, 1);
