@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <span>
+#include <system_error>
 
 #include "base/standard_streams.h"
 
@@ -42,6 +43,18 @@ void finish_output() {
     throw std::runtime_error("the command ran, but its output could not be written");
 }
 
+// The standard library's own words for these name neither the cause nor the cure.
+const char* describe(const std::exception& error) {
+  const auto* system = dynamic_cast<const std::system_error*>(&error);
+  if (system != nullptr && system->code() == std::errc::resource_unavailable_try_again) {
+    return "can't start a thread: raise the limit on threads, data or addresses";
+  }
+  if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr) {
+    return "out of memory: raise the limit on data or addresses";
+  }
+  return error.what();
+}
+
 }  // namespace
 
 // Errors go through stdio, since fmt throws once the reader of a pipe has gone.
@@ -67,7 +80,7 @@ int Command::run(int argc, char** argv) {
       return 2;
     }
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "fairfetch: %s\n", error.what());
+    std::fprintf(stderr, "fairfetch: %s\n", describe(error));
     return 1;
   }
 }

@@ -47,12 +47,8 @@ void add_daemon(CLI::App& app, Role role, const std::string& description) {
     try {
       const DaemonLog log(STDOUT_FILENO);
       run(role, config, *id, file);
-    } catch (const std::exception& error) {
+    } catch (const std::exception&) {
       silence_stalled_errors();
-      const auto* cause = dynamic_cast<const std::system_error*>(&error);
-      if (cause != nullptr && cause->code() == std::errc::resource_unavailable_try_again) {
-        fail(FF_LIMIT, "can't start a thread: raise the limit on threads, data or addresses");
-      }
       throw;
     }
   };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <exception>
 #include <utility>
 #include <vector>
 
@@ -39,6 +40,9 @@ std::optional<pthread_key_t> ThreadState::make_key() {
 
 // Also arms the key again for a state that exists.
 ThreadState& ThreadState::begin() {
+  // Where the C++ library was loaded by dlopen, as in Python, a thread's first exception allocates
+  // its thread_locals, and the process ends if that fails. So they are used while there is memory.
+  [[maybe_unused]] const volatile int exceptions = std::uncaught_exceptions();
   if (current_ == nullptr) current_ = new ThreadState;
   const ForkGuard guard;
   static const std::optional<pthread_key_t> key = make_key();

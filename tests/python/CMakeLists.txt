@@ -38,6 +38,7 @@ if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(copying test_copying.py)
   python_test(recipe test_recipe.py)
   python_test(commands test_commands.py)
+  python_test(limits test_limits.py)
   python_test(local_folders test_local_folders.py -k "not minutes")
   python_test(slow_fill test_local_folders.py -k minutes)
   python_test(paused_agent test_paused_agent.py)

@@ -39,19 +39,6 @@ std::optional<pid_t> find_holder(const FileDescriptor& file) {
   return lock.l_type == F_UNLCK ? std::nullopt : std::optional(lock.l_pid);
 }
 
-// A handle on the running process that a reuse of its pid can't confuse. Empty if there is none.
-FileDescriptor open_handle(const Process& process) {
-  const pid_t pid = process.pid();
-  if (pid == 0) {
-    if (!process.is_running() || process.pid() != 0) return {};
-    fail(FF_DENIED, "{} runs in another PID namespace: stop it from there", process.name());
-  }
-  FileDescriptor handle(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
-  if (process.pid() != pid) return {};
-  check_system(handle.get(), "can't reach " + process.name());
-  return handle;
-}
-
 bool send_signal(const FileDescriptor& handle, int signal_number) {
   return syscall(SYS_pidfd_send_signal, handle.get(), signal_number, nullptr, 0) == 0;
 }
@@ -207,8 +194,18 @@ void Process::require_stopped() const {
   if (is_running()) fail(FF_EXISTS, "{} is already running, as pid {}", name_, pid());
 }
 
+FileDescriptor Process::open_handle() const {
+  const std::optional<pid_t> pid = find();
+  if (!pid) return {};
+  if (pid == 0) fail(FF_DENIED, "{} runs in another PID namespace: stop it from there", name_);
+  FileDescriptor handle(static_cast<int>(syscall(SYS_pidfd_open, *pid, 0)));
+  if (find() != pid) return {};
+  check_system(handle.get(), "can't reach " + name_);
+  return handle;
+}
+
 bool Process::signal(int signal_number) const {
-  if (!send_signal(open_handle(*this), signal_number)) return false;
+  if (!send_signal(open_handle(), signal_number)) return false;
   // The other threads run on until the one that takes the signal has had a turn on a core.
   while (signal_number == SIGSTOP && !is_paused(pid())) {
     std::this_thread::sleep_for(std::chrono::microseconds(200));
@@ -217,7 +214,7 @@ bool Process::signal(int signal_number) const {
 }
 
 bool Process::end(int signal_number, Nanos timeout_ns) const {
-  const FileDescriptor handle = open_handle(*this);
+  const FileDescriptor handle = open_handle();
   if (handle.get() < 0) return true;
   if (signal_number != 0) {
     send_signal(handle, signal_number);

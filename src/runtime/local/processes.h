@@ -16,6 +16,7 @@
 #include <string_view>
 #include <thread>
 
+#include "base/file_descriptor.h"
 #include "runtime/config.h"
 
 namespace ff {
@@ -61,6 +62,8 @@ class Process {
   // Empty if it is not running.
   [[nodiscard]] std::optional<pid_t> find() const;
   [[nodiscard]] std::optional<pid_t> find_without_lock_file() const;
+  // One that a reuse of its pid can't confuse. Empty only if it is known not to be running.
+  [[nodiscard]] FileDescriptor open_handle() const;
 
   std::string name_;
   std::filesystem::path directory_;

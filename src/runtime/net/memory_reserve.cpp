@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/sysinfo.h>
 #include <unistd.h>
 
@@ -95,7 +96,8 @@ void keep_memory_reserve() {
     fail(FF_FULL, "can't keep {} MiB of memory in reserve: raise the limit on data or addresses",
          kPartBytes >> 20);
   }
-  grow_stack();
+  rlimit stack{};
+  if (getrlimit(RLIMIT_STACK, &stack) == 0 && stack.rlim_cur >= 2 * kStackBytes) grow_stack();
 }
 
 void note_serving() { is_serving = true; }

@@ -1,0 +1,53 @@
+"""Commands and Python programs at a limit on their memory or descriptors."""
+
+import json
+import sys
+
+import pytest
+from harness import FAIRFETCH, attempt, local_cluster, output
+
+
+def running():
+    result = attempt(FAIRFETCH, "status", "--json")
+    return json.loads(result.stdout)["processes"] if result.returncode == 0 else []
+
+
+def test_a_stop_that_lacks_descriptors_does_not_pass_for_done():
+    with local_cluster():
+        for most in range(4, 32):
+            result = attempt("prlimit", f"--nofile={most}", FAIRFETCH, "cluster", "down")
+            if result.returncode == 0:
+                break
+        assert result.returncode == 0 and running() == []
+
+
+def test_a_command_that_can_start_no_thread_names_the_limits():
+    limits = f"--stack={1 << 30}", f"--data={1 << 29}"
+    result = attempt("prlimit", *limits, FAIRFETCH, "cluster", "start", "server", 0)
+    assert result.returncode == 1 and "raise the limit on threads" in result.stderr
+
+
+@pytest.mark.parametrize("role", ["server", "agent", "controller"])
+def test_a_daemon_starts_with_a_small_stack(role):
+    output(FAIRFETCH, "cluster", "stop", role, 0)
+    try:
+        output("prlimit", f"--stack={256 << 10}", FAIRFETCH, "cluster", "start", role, 0)
+    finally:
+        attempt(FAIRFETCH, "cluster", "start", role, 0)
+
+
+def test_a_threads_first_failure_may_come_when_the_heap_is_used_up():
+    program = """if True:
+    import ctypes, os, resource, fairfetch
+    from fairfetch._abi import Status, lib
+    job = fairfetch.Job()
+    region = job.create("own", 4096, "private")
+    region.read(0)
+    malloc, remove, handle = ctypes.CDLL(None).malloc, lib.ff_delete, job._handle
+    malloc.restype = ctypes.c_void_p
+    resource.setrlimit(resource.RLIMIT_DATA, (4096, resource.RLIM_INFINITY))
+    for size in range(2048, 0, -8):
+        while malloc(size):
+            pass
+    os._exit(remove(handle, b"a name that needs the heap") != Status.LIMIT)"""
+    output(sys.executable, "-c", program)
