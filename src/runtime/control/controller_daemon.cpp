@@ -114,9 +114,9 @@ class ControllerDaemon {
     if (in_force_at != kNever) return Silence{silent.at(0), in_force_at - clock_now()};
     const std::vector<ServerReport> heard = reports();
     std::vector<ServerId> lagging;
-    for (ServerId id = 0; id < map.servers.size(); ++id) {
+    for (std::size_t id = 0; id < map.servers.size(); ++id) {
       if (map.servers[id].incarnation != 0 && heard[id].map_epoch < map.epoch)
-        lagging.push_back(id);
+        lagging.push_back(static_cast<ServerId>(id));
     }
     fail(FF_UNAVAILABLE,
          "{}, but node {} and {} can't be reached: jobs that are cut off with them may use what it "
