@@ -21,6 +21,13 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [bound-handshake](bound-handshake.md): Binding the handshake to its ends
 - [hot-writes](hot-writes.md): Reads of a block that many write
 - [agent-clock](agent-clock.md): A program's clock is not its agent's
+- [ending-rights](ending-rights.md): Ending rights without asking
+- [forgetting](forgetting.md): Waiting for a server, and giving it up
+- [whose-records](whose-records.md): Records that list their controllers
+- [postscripts](postscripts.md): A save that names who held it
+- [restores-and-programs](restores-and-programs.md): Private regions after a restore
+- [scrubbing](scrubbing.md): Checking copies that nobody reads
+- [only-a-block-is-atomic](only-a-block-is-atomic.md): Only a block is atomic
 
 ## Sharing a link
 
@@ -68,9 +75,17 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [reattaching](reattaching.md): Workers in one job, and handles that outlive the agent
 - [python](python.md): The Python package
 - [python-glue](python-glue.md): PyTorch, PyG and DuckDB on tables
+- [copies-and-views](copies-and-views.md): Copies that passed for views
+- [pytorch-recipes](pytorch-recipes.md): PyTorch's recipes changed a table wrongly
+- [lookahead-by-type](lookahead-by-type.md): Lookahead decides by the iterable's type
+- [one-version-for-each-name](one-version-for-each-name.md): Connectors that read the wrong thing
+- [ending-beside-pyarrow](ending-beside-pyarrow.md): Ending a program while pyarrow still reads
 - [paging](paging.md): Paging through userfaultfd
 - [paging-prefetch](paging-prefetch.md): Prefetching for pages whose reads can't be seen
 - [same-result](same-result.md): The same result as a plain run
+- [fence](fence.md): Refusing what the pager can't follow
+- [detached-pager](detached-pager.md): `run` becomes its program
+- [evictors-rights](evictors-rights.md): The evictor gives up its capabilities
 
 ## Measuring
 
