@@ -129,6 +129,7 @@ class Column {
     for (std::size_t i = 0; i < ranges.size(); ++i) {
       const Range coming = ranges[std::min(i + kLookAhead, ranges.size() - 1)];
       __builtin_prefetch(address(coming.begin));
+      __builtin_prefetch(address(coming.begin + coming.count() / 2));  // A group may span three.
       __builtin_prefetch(address(coming.end - 1));
       deliver(i, ranges[i], address(ranges[i].begin));
     }
