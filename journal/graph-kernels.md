@@ -1,0 +1,58 @@
+# Graph kernels that read in batches
+
+## The problem
+
+`Graph` drew edges only evenly, and each step of a walk went through NumPy with the GIL. Users wrote weighted walks and node2vec themselves. The kernels had to run on tables and on ndarrays,
+on a read path that is going to change, and give one result for a seed.
+
+All figures here are rough: real processes over loopback, on a 32-core VM whose load was 40 to 110. Local times varied by a third between runs, and far ones by more than twice.
+
+## Choices
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| How do kernels read? | One call, `Column::read`, for ranges of any lengths. It covers them with aligned 64-byte pieces, or with blocks where they are long or dense, in two `ff_gather`s. | A call each for single values, pairs and lists. The cache finds a piece only by its start and length, so they wouldn't share what is cached. |
+| How do they wait? | A thread moves 16,384 walkers of a far graph together, or 1,024 of a local one, and takes new ones as others finish. `ff_gather` copies hits while its misses travel. Computing overlaps waiting only across threads. | Hinting one half of the walkers while the other computes. Not built: an agent caches hinted pieces at 2 to 3 million a second ([rows](../docs/rows.md#with-the-next-batch-hinted)), which is less than it serves on demand. |
+| Where do random numbers come from? | SplitMix64, named by the seed and the vertex's place, or by the walker, the step and the trial. | One stream for a call, as before. Its result would depend on the threads and the batches. |
+| How does Ctrl-C get in? | The calling thread takes the GIL every 100 ms and checks for signals. | Short calls from a Python loop. One step at a hub can be long. |
+| What about other stores' arrays? | A callback, on one thread. `tools/python_programs` gives `Graph` a client of Redis. | Refusing them, which would have ended that comparison. |
+
+## What each change gained
+
+On 2.5 million vertices and 64 million edges, with one thread. Each figure is the median of a run, and runs alternated.
+
+| change | case | before, ms | after, ms |
+|---|---|---|---|
+| Draw and number a hop in place, and inline the check of an id. Page faults had been 30% of the profile. | 1,024 seeds, fanouts of 15, 10 and 5, local | 83, 86 | 49, 63 |
+| Inline that check | 32,768 walks of 20 steps, local | 42, 44 | 32, 37 |
+| Move a group of weights as one piece, not as lines | the same by weight, with far edges | 1,248, 1,275 | 1,165, 1,240 |
+
+The last is within the noise, but it cut the reads from 1.76 to 1.31 million.
+
+## Old against new
+
+Milliseconds, as the median of three alternating runs on one thread. Neither graph was used for the changes above. A far graph has a quarter of its bytes cached. The old samples and uniform walks are the
+earlier `Graph`'s, and the rest are NumPy's, from `tools/whole_programs/graph_kernels.py`. Those are told that no weight is above 1 and that the lists are sorted.
+
+| graph | call | local, old | local, new | far, old | far, new |
+|---|---|---|---|---|---|
+| 400,000 edges; 8 seeds, 256 walkers | sample | 0.29 | 0.26 | 7.3 | 5.1 |
+| | uniform walks | 0.67 | 0.25 | 18 | 11 |
+| | weighted walks | 1.9 | 0.61 | 46 | 36 |
+| | node2vec, p = 2, q = 0.5 | 9.3 | 0.97 | 352 | 39 |
+| | neighbours | 0.037 | 0.042 | 0.86 | 0.47 |
+| 50 million edges; 512 seeds, 16,384 walkers | sample | 45 | 35 | 218 | 171 |
+| | uniform walks | 22 | 18 | 470 | 297 |
+| | weighted walks | 39 | **83** | 864 | 500 |
+| | node2vec | 108 | 85 | 2,270 | 917 |
+| | neighbours | 10 | 2.5 | 59 | 44 |
+
+The bold figure was the worst gap. Its profile was 28% in loading groups of weights, which can span three cache lines, of which two were prefetched. Prefetching the middle too took 32,768 walks on that
+graph from 110, 139 and 147 ms to 94, 103 and 113, and cost uniform walks about 2 ms of 31. Looking 32 ranges ahead, into the second-level cache, was worse: 116 to 121. NumPy's rejection still wins that case.
+
+I expected the kernels to close more of the gap between far and local. They don't, because it is misses: a uniform walk missed on 96% of its reads of `indices`, and on a tenth to a third of `indptr`'s, at 0.6 to 1 µs each on that
+machine. Keeping `indptr` local took 32,768 walks from 714 to 501 ms. A far call is 5 to 18 times a local one on the large graph, where 1.5 is wanted, and only a cheaper miss can change that.
+
+## Tests
+
+`tests/python/test_graph.py` compares one seed's results across places, dtypes, strides and thread counts. Its test of Ctrl-C once ran for ten minutes: a shell starts a background job with SIGINT ignored, so Python had no handler. It now installs one.
