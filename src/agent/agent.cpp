@@ -111,7 +111,7 @@ void Agent::on_closed(LinkId link, Nanos now) {
 void Agent::on_map(const MapPtr& map, Nanos now) {
   const MapPtr old = node_.maps.adopt(map);
   if (!old) return;
-  if (map->term() != old->term() && !map->terms.empty()) node_.options.note_term(map->terms.back());
+  node_.options.note_map(*map);
   next_heartbeat_ = now;  // Controllers time how long a map takes to spread.
   node_.servers.on_map();
   node_.relays.on_map(*map);

@@ -27,8 +27,8 @@ struct AgentOptions {
   // Between the steps that free dead blocks, of a few microseconds each. 32 GiB take 3 to 13 s.
   Nanos reclaim_gap_ns = 50 * kMicrosecond;
   std::shared_ptr<Admission> admission;  // Null: it has the link to itself, and makes its own.
-  // Is given each new term before anything is served under it. See controller/restores.h.
-  std::function<void(const Term&)> note_term = [](const Term&) {};
+  // Is given each new map before anything is served under it. See controller/restores.h.
+  std::function<void(const ClusterMap&)> note_map = [](const ClusterMap&) {};
   std::shared_ptr<NodeWord> word;  // Null: it is the whole node.
 };
 

@@ -230,7 +230,7 @@ class Catalog {
   [[nodiscard]] std::uint32_t incarnation(NodeId node) const;
   // Takes `agent` only if its incarnation is higher. Returns whether it is the current one. Makes
   // orphans of the node's hidden regions if a restore may have undone writes to them.
-  bool register_agent(AgentRecord agent, const std::vector<Term>& terms, Edit& edit) const;
+  bool register_agent(AgentRecord agent, const ClusterMap& map, Edit& edit) const;
   // The latest start has noted its term, and is about to serve.
   void confirm_agent(NodeId node, Edit& edit) const;
   // Comes before any other change after the cluster has stopped.

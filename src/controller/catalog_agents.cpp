@@ -21,7 +21,7 @@ std::uint32_t Catalog::incarnation(NodeId node) const {
   return found == agents_.end() ? 0 : found->second.incarnation;
 }
 
-bool Catalog::register_agent(AgentRecord agent, const std::vector<Term>& terms, Edit& edit) const {
+bool Catalog::register_agent(AgentRecord agent, const ClusterMap& map, Edit& edit) const {
   if (agent.incarnation <= incarnation(agent.node)) {
     return agents_.contains(agent.node) && agents_.at(agent.node).request == agent.request;
   }
@@ -30,7 +30,7 @@ bool Catalog::register_agent(AgentRecord agent, const std::vector<Term>& terms, 
   }
   const AgentRecord last = agents_.contains(agent.node) ? agents_.at(agent.node) : AgentRecord{};
   agent.run = last.run;
-  agent.deleted_below = may_have_lost_writes(last, agent.served, terms, counters_.run)
+  agent.deleted_below = may_have_lost_writes(last, agent.served, map, counters_.run)
                             ? counters_.next_region
                             : last.deleted_below;
   edit[agent_key(agent.node)] = pack(agent);

@@ -9,12 +9,21 @@
 
 namespace ff {
 
+// A restored cluster gives out epochs again, but in a new term.
+struct ServedMap {
+  Epoch epoch = 0;
+  std::uint64_t term = 0;
+
+  FF_FIELDS(epoch, term)
+  bool operator==(const ServedMap&) const = default;
+};
+
 // What a node's host keeps in memory from one start of its agent to the next.
 struct ServedTerm {
   std::uint64_t record = 0;  // Random, from when it was first kept. 0 if it can't be kept.
-  Term term;                 // The newest under which an agent that had this record has served.
+  ServedMap map;             // The newest under which an agent that had this record has served.
 
-  FF_FIELDS(record, term)
+  FF_FIELDS(record, map)
 };
 
 struct AgentRecord {
@@ -34,7 +43,7 @@ struct AgentRecord {
 
 // `last` is the node's latest start that the catalog knows, and `served` is what the next has
 // found.
-bool may_have_lost_writes(const AgentRecord& last, const ServedTerm& served,
-                          const std::vector<Term>& terms, std::uint64_t run);
+bool may_have_lost_writes(const AgentRecord& last, const ServedTerm& served, const ClusterMap& map,
+                          std::uint64_t run);
 
 }  // namespace ff

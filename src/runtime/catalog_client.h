@@ -24,11 +24,10 @@ struct Registration {
   std::vector<RegionId> held;
   std::uint64_t cluster_id = 0;  // No other cluster takes this start's calls.
   std::vector<Holder> holders;
-  // That of the controller which took it. A backup stops every daemon, so none that is older than
-  // this start has that term.
-  Term term;
+  // The newest, and never one of a backup that the cluster has been restored from.
+  ServedMap map;
 
-  FF_FIELDS(node, incarnation, held, cluster_id, holders, term)
+  FF_FIELDS(node, incarnation, held, cluster_id, holders, map)
 };
 
 struct Opened {

@@ -1,4 +1,6 @@
 // Parts of a cluster that come back from a backup, while others have gone on.
+#include <csignal>
+
 #include "control/deployment_fixture.h"
 #include "known_issue.h"
 #include "runtime/agent/term_record.h"
@@ -293,6 +295,20 @@ TEST_F(OldState, NorIfItsAgentRanOnThroughTheBackup) {
   expect_refused(*own);
 }
 
+// No new term begins after such a backup.
+TEST_F(OldState, NorIfTheControllerRanOnThroughTheBackup) {
+  start_program();
+  for (const NodeId id : {0, 1}) cluster->stop(Role::kAgent, id);
+  cluster->signal(Role::kController, 0, SIGSTOP);
+  for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
+  const auto put_back = back_up_hosts();
+  cluster->signal(Role::kController, 0, SIGCONT);
+  cluster->revive();
+  write(*own, 0, 2);
+  stop_and_start(put_back);
+  expect_refused(*own);
+}
+
 TEST_F(OldState, NorDoesANewWorkerThatIsTheFirstToAsk) {
   start_program();
   back_up_and_restore_after([&] { write(*own, 0, 2); });
@@ -368,7 +384,7 @@ TEST_F(OldState, TheyAreTheSameThroughALinkToTheFolder) {
   fs::create_directories(directory);
   fs::create_directory_symlink(directory, directory / "link");
   TermRecord(directory / "link", 0).note({1, 11});
-  EXPECT_EQ(TermRecord(directory, 0).found().term, (Term{1, 11}));
+  EXPECT_EQ(TermRecord(directory, 0).found().map, (ServedMap{1, 11}));
   TermRecord::erase(directory);
 }
 
@@ -380,7 +396,7 @@ TEST_F(OldState, TheFirstTakesTheNewestTermFromNotesOfFormatThree) {
   // Each is a region, and the first epoch and the id of a term.
   const std::array<std::uint64_t, 9> notes{1, 4, 11, 2, 9, 12, 3, 0, 0};
   write_private_file(name, {reinterpret_cast<const char*>(notes.data()), sizeof notes});
-  EXPECT_EQ(TermRecord(directory, 0).found().term, (Term{9, 12}));
+  EXPECT_EQ(TermRecord(directory, 0).found().map, (ServedMap{9, 12}));
   TermRecord::erase(directory);
 }
 

@@ -18,7 +18,10 @@ constexpr int kSteps = 60;
 // One node with a program that outlives everything, and has private regions.
 class RestoredCluster {
  public:
-  explicit RestoredCluster(std::uint64_t seed) : random_(seed) {
+  // A controller that is left running during a backup counts no full stop. That is safe only if
+  // the agent never goes back to shared memory that it has had before.
+  RestoredCluster(std::uint64_t seed, bool leaves_controllers_running)
+      : random_(seed), leaves_controllers_running_(leaves_controllers_running) {
     commit([&](Edit& edit) { catalog().add_tenant({.name = "t", .credential_hash = "t"}, edit); });
     start_controller();
   }
@@ -72,17 +75,22 @@ class RestoredCluster {
     auto& terms = stored_.map.terms;
     if (terms.size() == kListedTerms) {
       terms.erase(terms.begin());
-      is_memory_useless_ |= std::ranges::count(terms, memory_[place_].term) == 0;
+      is_memory_useless_ |= std::ranges::count(terms, memory_[place_].map.term, &Term::id) == 0;
     }
-    terms.push_back({++stored_.map.epoch, random_() | 1});
-    for (const ServerId id : {0, 1}) {
-      stored_.map.servers[id].incarnation = running_[id];
-    }
-    if (is_serving_) memory_[place_].term = terms.back();
+    terms.push_back({stored_.map.epoch + 1, random_() | 1});
+    admit_servers();
   }
 
+  void admit_servers() {
+    ++stored_.map.epoch;
+    for (const ServerId id : {0, 1}) stored_.map.servers[id].incarnation = running_[id];
+    if (is_serving_) note_map();
+  }
+  void note_map() { memory_[place_].map = {stored_.map.epoch, stored_.map.term()}; }
+
   void restart_server(std::size_t id) {
-    stored_.map.servers[id].incarnation = running_[id] = random_() | 1;
+    running_[id] = random_() | 1;
+    admit_servers();
   }
 
   void stop_fully() {
@@ -93,6 +101,8 @@ class RestoredCluster {
     if (!backups_.empty() && random_.below(3) == 0) {
       stored_ = random_.below(2) == 0 ? backups_.back() : backups_[random_.below(backups_.size())];
       was_restored_ = true;
+    } else if (leaves_controllers_running_ && random_.below(2) == 0) {
+      return admit_servers();
     }
     start_controller();
   }
@@ -100,7 +110,7 @@ class RestoredCluster {
   // It is emptied, or the agent gets another container's.
   void lose_memory() {
     is_memory_useless_ = true;
-    if (random_.below(2) == 0) memory_[place_] = {};
+    if (random_.below(2) == 0 || leaves_controllers_running_) memory_[place_] = {};
     place_ = random_.below(memory_.size());
   }
 
@@ -108,14 +118,14 @@ class RestoredCluster {
     ServedTerm& served = memory_[place_];
     if (served.record == 0) served.record = random_() | 1;
     commit([&](Edit& edit) {
-      catalog().register_agent({0, ++incarnation_, random_(), served}, stored_.map.terms, edit);
+      catalog().register_agent({0, ++incarnation_, random_(), served}, stored_.map, edit);
     });
     for (auto& [id, region] : regions_) {
       region.may_be_deleted |= was_restored_ || (has_stopped_ && is_memory_useless_);
     }
     // It may be killed between any two steps.
     if (random_.below(3) == 0) return;
-    served.term = stored_.map.terms.back();
+    note_map();
     if (random_.below(5) == 0) return;
     commit([&](Edit& edit) { catalog().confirm_agent(0, edit); });
     is_serving_ = true;
@@ -143,6 +153,7 @@ class RestoredCluster {
   }
 
   Random random_;
+  bool leaves_controllers_running_;
   Stored stored_;
   std::vector<Stored> backups_;
   std::array<std::uint64_t, 2> running_{100, 101};  // The servers' incarnations.
@@ -161,8 +172,8 @@ class RestoredCluster {
 TEST(Histories, APrivateRegionNeverGoesBackAndIsOnlyDeletedWhereItMayHave) {
   std::uint64_t refusals = 0;
   std::uint64_t reads_after_a_stop = 0;
-  for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
-    RestoredCluster cluster(seed);
+  for (std::uint64_t seed = 1; seed <= 2 * kSeeds; ++seed) {
+    RestoredCluster cluster(seed, /*leaves_controllers_running=*/seed > kSeeds);
     for (int step = 0; step < kSteps; ++step) {
       cluster.step();
       ASSERT_FALSE(HasFailure()) << "seed " << seed << ", step " << step;
@@ -170,7 +181,7 @@ TEST(Histories, APrivateRegionNeverGoesBackAndIsOnlyDeletedWhereItMayHave) {
     refusals += cluster.refusals;
     reads_after_a_stop += cluster.reads_after_a_stop;
   }
-  EXPECT_GT(std::min(refusals, reads_after_a_stop), kSeeds);
+  EXPECT_GT(std::min(refusals, reads_after_a_stop), 2 * kSeeds);
 }
 
 // A cluster that grows, and changes its secret, beside others that are given its etcd: a copy with
@@ -203,9 +214,9 @@ TEST(Histories, OnlyTheClusterThatTheRecordsListUsesThem) {
 // The upgrade is a full stop, and the release before kept no record.
 TEST(Histories, AnUpgradeKeepsPrivateRegionsUnlessATermIsMissing) {
   const auto last = unpack<AgentRecord>(pack(std::tuple(0, 5, 99)));
-  const std::vector<Term> terms{{1, 11}, {9, 12}};
-  EXPECT_FALSE(may_have_lost_writes(last, {.record = 3}, terms, 2));
-  EXPECT_TRUE(may_have_lost_writes(last, {3, {9, 13}}, terms, 2));
+  const ClusterMap map{.epoch = 10, .terms = {{1, 11}, {9, 12}}};
+  EXPECT_FALSE(may_have_lost_writes(last, {.record = 3}, map, 2));
+  EXPECT_TRUE(may_have_lost_writes(last, {3, {9, 13}}, map, 2));
 }
 
 }  // namespace

@@ -111,7 +111,7 @@ std::optional<Registration> register_agent(CatalogClient& catalog, NodeId id, co
     try {
       Registration registration =
           catalog.register_agent(id, life.previous_incarnation(), served.found());
-      served.note(registration.term);
+      served.note(registration.map);
       life.record(registration.incarnation);
       catalog.confirm_agent();
       return registration;
@@ -160,8 +160,9 @@ void run_agent(const ClusterConfig& config, NodeId id) {
 
   const std::filesystem::path socket_path = agent_socket(config.directory, id);
   LocalSocket listener = take_over_socket(socket_path);
-  AgentRuntime runtime(config, id, registration->incarnation,
-                       [&](const Term& term) { served.note(term); });
+  AgentRuntime runtime(config, id, registration->incarnation, [&](const ClusterMap& map) {
+    served.note({map.epoch, map.term()});
+  });
   started = &runtime;
   Roll roll(config.directory, id);
   NodeClaims claims(*catalog, *registration, roll,

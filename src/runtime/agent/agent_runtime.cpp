@@ -23,11 +23,11 @@ std::size_t most_partitions(const CpuOptions& cpu) {
 }  // namespace
 
 AgentRuntime::AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t incarnation,
-                           std::function<void(const Term&)> note_term)
+                           std::function<void(const ClusterMap&)> note_map)
     : config_(config),
       id_(id),
       incarnation_(incarnation),
-      note_term_(std::move(note_term)),
+      note_map_(std::move(note_map)),
       admission_(make_admission(config.link, std::random_device()())) {
   add_partition();
 }
@@ -45,7 +45,7 @@ void AgentRuntime::add_partition() {
                              .controllers = config_.controller_addresses(),
                              .timing = config_.timing,
                              .link = config_.link,
-                             .note_term = note_term_,
+                             .note_map = note_map_,
                              .word = word_};
   Partition* first = index == 0 ? nullptr : partitions_.front().get();
   partitions_.push_back(std::make_unique<Partition>(config_, options, admission_, first));

@@ -13,7 +13,7 @@ namespace ff {
 class AgentRuntime {
  public:
   AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t incarnation,
-               std::function<void(const Term&)> note_term);
+               std::function<void(const ClusterMap&)> note_map);
   ~AgentRuntime();
   AgentRuntime(const AgentRuntime&) = delete;
   AgentRuntime& operator=(const AgentRuntime&) = delete;
@@ -53,7 +53,7 @@ class AgentRuntime {
   const ClusterConfig& config_;
   const NodeId id_;
   const std::uint32_t incarnation_;
-  const std::function<void(const Term&)> note_term_;
+  const std::function<void(const ClusterMap&)> note_map_;
   SharedAdmission admission_;
   const std::shared_ptr<NodeWord> word_ = std::make_shared<NodeWord>();
 

@@ -36,13 +36,13 @@ bool store(const FileDescriptor& file, const ServedTerm& served) {
 }
 
 // Releases with format 3 noted the terms in which regions that had outlived an agent were written.
-Term newest_in_old_notes(const FileDescriptor& notes, Term newest) {
+ServedMap newest_in_old_notes(const FileDescriptor& notes, ServedMap newest) {
   struct {
     std::uint64_t region;
     Term term;
   } note{};
   while (read(notes.get(), &note, sizeof note) == sizeof note) {
-    if (note.term.first > newest.first) newest = note.term;
+    if (note.term.first > newest.epoch) newest = {note.term.first, note.term.id};
   }
   return newest;
 }
@@ -68,7 +68,7 @@ TermRecord::TermRecord(const fs::path& directory, NodeId node) {
   const std::string ending = fmt::format("-{}.term", node);
   for (const fs::path& path : files_of(directory)) {
     if (path.string().ends_with(fmt::format("-{}.writes", node))) {
-      found_.term = newest_in_old_notes(open_own(path), found_.term);
+      found_.map = newest_in_old_notes(open_own(path), found_.map);
     }
     if (!path.string().ends_with(ending)) continue;
     FileDescriptor file = open_own(path);
@@ -92,12 +92,12 @@ TermRecord::TermRecord(const fs::path& directory, NodeId node) {
 }
 
 // It overwrites memory that the file already has, so it needs no room.
-void TermRecord::note(const Term& term) {
+void TermRecord::note(const ServedMap& map) {
   const std::lock_guard lock(mutex_);
-  if (term.first <= noted_ || file_.get() < 0) return;
-  // An older term would pass for the newest.
-  if (!store(file_, {found_.record, term})) std::ignore = ftruncate(file_.get(), 0);
-  noted_ = term.first;
+  if (map.epoch <= noted_ || file_.get() < 0) return;
+  // An older map would pass for the newest.
+  if (!store(file_, {found_.record, map})) std::ignore = ftruncate(file_.get(), 0);
+  noted_ = map.epoch;
 }
 
 }  // namespace ff

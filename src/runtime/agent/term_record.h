@@ -1,4 +1,5 @@
-// Keeps the newest term under which a node's agent has served, as controller/restores.h needs it.
+// Keeps the term and epoch of the newest map that a node's agent has had: see
+// controller/restores.h.
 //
 // It is in the host's shared memory, which no backup has, and which lasts as long as any program.
 #pragma once
@@ -23,8 +24,8 @@ class TermRecord {
   TermRecord(const std::filesystem::path& directory, NodeId node);
 
   [[nodiscard]] const ServedTerm& found() const { return found_; }
-  // For the term in which the agent has registered, and then for each map's, before it is used.
-  void note(const Term& term);
+  // For the map under which the agent has registered, and then for each one before it is used.
+  void note(const ServedMap& map);
 
  private:
   ServedTerm found_;

@@ -30,11 +30,11 @@ const TenantRecord& named_tenant(const Json& request, const char* key, const Sta
 Json register_agent(const Json& request, const State& state, Edit& edit) {
   const auto agent = packed<AgentRecord>(request, "agent");
   const Catalog& catalog = state.catalog;
-  if (!catalog.register_agent(agent, state.map->terms, edit))
+  if (!catalog.register_agent(agent, *state.map, edit))
     return {{"incarnation", catalog.incarnation(agent.node)}};
   Registration registration{agent.node, agent.incarnation};
   registration.cluster_id = state.map->cluster_id;
-  registration.term = Ledger::own_term(state, edit);
+  registration.map = Ledger::map_since_own_term(state, edit);
   if (const auto holds = catalog.holds().find(agent.node); holds != catalog.holds().end()) {
     registration.held = holds->second.regions;
     registration.holders = holds->second.holders;

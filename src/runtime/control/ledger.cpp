@@ -177,9 +177,9 @@ void Ledger::put_map(const State& state, ClusterMap map, Edit& edit) {
   state.stored_map.put(map, edit);
 }
 
-Term Ledger::own_term(const State& state, Edit& edit) {
-  const auto own = std::ranges::find(state.map->terms, own_term_id(), &Term::id);
-  if (own != state.map->terms.end()) return *own;
+ServedMap Ledger::map_since_own_term(const State& state, Edit& edit) {
+  if (std::ranges::count(state.map->terms, own_term_id(), &Term::id) != 0)
+    return {state.map->epoch, state.map->term()};
   put_map(state, *state.map, edit);
   return {state.map->epoch + 1, own_term_id()};
 }

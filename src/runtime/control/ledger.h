@@ -47,8 +47,9 @@ class Ledger {
   // For a Decision: stores `map` as the next one, with the catalog's part brought up to date.
   static void put_map(const State& state, ClusterMap map, Edit& edit);
 
-  // For a Decision that adds no other map: gives this process's term, which it begins if need be.
-  static Term own_term(const State& state, Edit& edit);
+  // For a Decision that adds no other map: begins this process's term if need be, and gives the
+  // newest map.
+  static ServedMap map_since_own_term(const State& state, Edit& edit);
 
   // For a Decision: commits even if nothing changes, which voids every commit that is on its way.
   static void touch(Edit& edit);
