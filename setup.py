@@ -15,16 +15,19 @@ TREE = os.environ.get("FAIRFETCH_BUILD", str(SOURCE / "build" / "wheel"))
 
 
 class BuildWithCMake(build_py):  # type: ignore[misc]
-    """$FAIRFETCH_BUILD may name a build tree to take the programs from."""
+    """$FAIRFETCH_BUILD may name a configured build tree to take the programs from."""
 
     def run(self) -> None:
         super().run()
         jobs = os.environ.get("JOBS", str(len(os.sched_getaffinity(0))))
         prefix = str(Path(self.build_lib).resolve() / "fairfetch" / "prefix")
+        shutil.rmtree(prefix, ignore_errors=True)  # An earlier build's files would stay in it.
+        if "FAIRFETCH_BUILD" not in os.environ:
+            subprocess.run(["cmake", "-S", str(SOURCE), "-B", TREE], check=True)
         for arguments in (
-            ["-S", str(SOURCE), "-B", TREE],
             ["--build", TREE, "-j", jobs, "--target", "fairfetch", "fairfetch_shared"],
             ["--install", TREE, "--component", "runtime", "--strip", "--prefix", prefix],
+            ["--install", TREE, "--component", "wheel", "--prefix", prefix],
         ):
             subprocess.run(["cmake", *arguments], check=True)
 

@@ -12,6 +12,7 @@ target_link_options(fairfetch_shared PRIVATE
 target_include_directories(fairfetch_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 set_target_properties(fairfetch_shared PROPERTIES OUTPUT_NAME fairfetch EXPORT_NAME fairfetch
   LINKER_LANGUAGE CXX VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
+include(cmake/standalone.cmake)
 
 install(TARGETS fairfetch fairfetch_lab DESTINATION bin COMPONENT runtime)
 install(TARGETS fairfetch_preload DESTINATION lib/fairfetch COMPONENT runtime)

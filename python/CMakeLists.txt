@@ -13,6 +13,12 @@ target_link_libraries(fairfetch_kernels PRIVATE fairfetch::fairfetch)
 set_target_properties(fairfetch_kernels PROPERTIES PREFIX "" OUTPUT_NAME _kernels
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/fairfetch INSTALL_RPATH $ORIGIN/..)
 
+# Hidden visibility leaves the standard library's templates exported.
+foreach(module fairfetch_rows fairfetch_kernels)
+  target_link_options(${module} PRIVATE
+    LINKER:--version-script=${PROJECT_SOURCE_DIR}/src/preload/exports.map)
+endforeach()
+
 # Only the wheel has it.
 add_executable(fairfetch_launcher launcher.cpp)
 set_target_properties(fairfetch_launcher PROPERTIES OUTPUT_NAME launcher

@@ -4,27 +4,29 @@ import os
 import signal
 import sys
 from pathlib import Path
-from typing import Mapping
 
 from ._abi import PREFIX
 
 
-def _first_environment() -> Mapping[bytes, bytes]:
-    """In the C locale Python adds LC_CTYPE to its own, which would change `run`'s program."""
-    try:
-        entries = Path("/proc/self/environ").read_bytes().split(b"\0")
+def _callers_state() -> list[bytes]:
+    """The numbers of the signals that the caller ignored, and then its variables."""
+    if "FAIRFETCH_CALLER" in os.environ:  # From launcher.cpp.
+        with open(int(os.environ["FAIRFETCH_CALLER"]), "rb") as file:
+            return file.read().split(b"\0")
+    try:  # In the C locale Python adds LC_CTYPE to its own, which would change `run`'s program.
+        return [b"", *Path("/proc/self/environ").read_bytes().split(b"\0")]
     except PermissionError:  # The interpreter has a capability.
-        return os.environb
-    pairs = (entry.partition(b"=") for entry in entries)
-    return {name: value for name, equals, value in pairs if name and equals}
+        return [b"", *map(b"=".join, os.environb.items())]
 
 
 def main() -> None:
-    variables = dict(_first_environment())
-    ignored = variables.pop(b"FAIRFETCH_IGNORED_SIGNALS", b"").split()  # From launcher.cpp.
+    ignored, *entries = _callers_state()
+    pairs = (entry.partition(b"=") for entry in entries)
+    variables = {name: value for name, equals, value in pairs if name and equals}
     for number in signal.SIGPIPE, signal.SIGXFSZ:  # Python ignores them, and exec would keep that.
-        if b"%d" % number not in ignored:
-            signal.signal(number, signal.SIG_DFL)
+        signal.signal(number, signal.SIG_DFL)
+    for digits in ignored.split():
+        signal.signal(int(digits), signal.SIG_IGN)
     program = PREFIX / "bin" / "fairfetch"
     os.execve(program, [str(program), *sys.argv[1:]], variables)
 

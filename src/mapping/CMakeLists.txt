@@ -1,1 +1,1 @@
-fairfetch_module(mapping ff_client ff_predict absl::flat_hash_map absl::strings)
+fairfetch_module(mapping ff_client ff_predict absl::flat_hash_map)

@@ -1,6 +1,5 @@
 #include "mapping/launch.h"
 
-#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -119,7 +118,7 @@ FileDescriptor watch_any_process_with(std::string_view entry) {
   std::error_code ignored;
   for (const auto& folder : fs::directory_iterator("/proc", ignored)) {
     pid_t process = 0;
-    if (absl::SimpleAtoi(folder.path().filename().native(), &process) &&
+    if (std::istringstream(folder.path().filename()) >> process &&
         is_fenced_with(folder.path(), entry, own_filters)) {
       if (FileDescriptor found = watch_process(process); found.get() >= 0) return found;
     }

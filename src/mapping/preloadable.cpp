@@ -1,6 +1,5 @@
 #include "mapping/preloadable.h"
 
-#include <absl/strings/str_split.h>
 #include <elf.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -11,6 +10,7 @@
 #include <filesystem>
 #include <fstream>
 #include <optional>
+#include <sstream>
 
 #include "base/error.h"
 
@@ -23,8 +23,9 @@ fs::path find_program(const std::string& program) {
   const char* variable = std::getenv("PATH");
   std::string folders = variable == nullptr ? "/bin:/usr/bin" : variable;
   if (program.find('/') != std::string::npos) folders.clear();
-  for (const auto folder : absl::StrSplit(folders, ':')) {
-    fs::path path = fs::path(std::string(folder)) / program;
+  std::istringstream list(folders + ':');  // An empty last entry counts too.
+  for (std::string folder; std::getline(list, folder, ':');) {
+    fs::path path = fs::path(folder) / program;
     if (::access(path.c_str(), X_OK) == 0 && fs::is_regular_file(path)) return path;
   }
   fail(FF_NOT_FOUND, "can't run {}: no such program, or it is not executable", program);

@@ -1,13 +1,12 @@
 #include "mapping/waker.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sched.h>
 
 #include <atomic>
 #include <fstream>
+#include <sstream>
 
 #include "base/clock.h"
 #include "base/relax_cpu.h"
@@ -33,12 +32,11 @@ std::optional<int> core_of(std::uint32_t thread) {
   constexpr std::size_t kFieldAfterName = 37;
   std::string line;
   std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread)), line, '\0');
-  const std::vector<absl::string_view> fields =
-      absl::StrSplit(absl::string_view(line).substr(line.rfind(')') + 1), ' ');
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string skipped;
+  for (std::size_t field = 1; field < kFieldAfterName; ++field) fields >> skipped;
   int core = 0;
-  if (fields.size() <= kFieldAfterName || !absl::SimpleAtoi(fields[kFieldAfterName], &core)) {
-    return std::nullopt;
-  }
+  if (!(fields >> core)) return std::nullopt;
   return core;
 }
 

@@ -1,37 +1,111 @@
 #!/usr/bin/env bash
-# Installs the release build in each of its three forms, outside the checkout, and uses it there.
+# Installs the release build in each of its forms, outside the checkout, and uses it there.
+# pip takes the programs for its clone from that build too, unless the argument is --compile.
 set -euo pipefail
 
 source=$PWD
 work=$(mktemp -d)
 export FAIRFETCH_DIR=$work/cluster
-trap '"$source/build/release/bin/fairfetch" cluster down; rm -rf "$work"' EXIT
+unset PYTHONPATH FAIRFETCH_PREFIX FAIRFETCH_BUILD
+trap '"$source/build/release/bin/fairfetch" cluster down --erase >/dev/null; rm -rf "$work"' EXIT
+
+# expect WANTED FOUND [WHAT]
+expect() {
+  [[ $2 == "$1" ]] || { echo "${3:+$3: }expected '$1', got '$2'" >&2 && exit 1; }
+}
 
 ./dev package
 cmake --install build/release --prefix "$work/prefix" >/dev/null
 dpkg-deb --extract dist/fairfetch_*.deb "$work/deb"
-/usr/bin/python3 -m pip install --quiet --no-index --no-deps --root-user-action=ignore \
-  --target "$work/wheel" dist/fairfetch-*.whl
-cd "$work"
+install=(-m pip install --quiet --no-index --no-deps --root-user-action=ignore)
+/usr/bin/python3 "${install[@]}" --target "$work/wheel" dist/fairfetch-*.whl
 
-expect() {
-  [[ $2 == "$1" ]] || { echo "expected '$1', got '$2'" >&2 && exit 1; }
-}
+# The repository is a new one, so that it has what is not yet committed.
+git=(git --git-dir "$work/repository" -c user.name=check -c user.email=check)
+"${git[@]}" init --quiet --bare --initial-branch=main
+"${git[@]}" --work-tree . add --all
+"${git[@]}" --work-tree . commit --quiet --message check
+venv="$work/a space"
+/usr/bin/python3 -m venv --without-pip --system-site-packages "$venv"
+[[ ${1:-} == --compile ]] || export FAIRFETCH_BUILD=$source/build/release
+"$venv/bin/python" "${install[@]}" --no-build-isolation "git+file://$work/repository"
+cd "$work"
 
 version=$(sed -n 's/^## //p' "$source/CHANGELOG.md" | head -n 1)
 expect "$version" "$(deb/usr/bin/fairfetch --version)"
 expect "$version" "$(dpkg-deb --field "$source"/dist/fairfetch_*.deb Version)"
 test -d "wheel/fairfetch-$version.dist-info"
 
-PYTHONPATH=$work/wheel wheel/bin/fairfetch cluster up --servers 2 --nodes 1 --slowdown 4
-if ((EUID == 0)); then
-  expect survived "$(PYTHONPATH=$work/wheel env --ignore-signal=PIPE wheel/bin/fairfetch \
-    run --local 4M -- sh -c 'kill -PIPE $$; echo survived')"
-fi
-/usr/bin/python3 -c 'import numpy; numpy.arange(10000).tofile("column")'
-deb/usr/bin/fairfetch put column column --seal
+elf_files() {
+  find "$@" -type f -exec file --mime-type --print0 --print0 {} + | xargs -0 -n 2 printf '%s\t%s\n' |
+    sed -En 's/\tapplication\/x-(sharedlib|(pie-)?executable)$//p'
+}
 
+# The loader must find in the wheel all that is not a runtime. A library that programs load may
+# bring no other with it, and may export no C++ symbol, which could clash with theirs.
+runtimes='(ld-linux-x86-64|libc|libm|libgcc_s|libstdc\+\+)\.so'
+for wheel in "$work/wheel" "$venv"; do
+  mapfile -t files < <(elf_files "$wheel")
+  ((${#files[@]} >= 7)) || expect "7 or more" "${#files[@]}" "ELF files in $wheel"
+  carried=$(find "$wheel" -name bundled)
+  for file in "${files[@]}"; do
+    needed=$(readelf --dynamic "$file" | sed -n 's/.*(NEEDED).*\[\(.*\)\]/\1/p' |
+      sed -E "/^($runtimes|libfairfetch\.so)/d")
+    case $file in
+      */bundled/*)
+        for name in $needed; do test -f "$carried/$name"; done
+        package=$(dpkg-query --search "*/x86_64-linux-gnu/${file##*/}" | cut -d: -f1)
+        sha256sum "$carried"/../../../share/fairfetch/licenses/* |
+          grep -c "$(sha256sum <"/usr/share/doc/$package/copyright" | cut -c-64)" >/dev/null ||
+          expect "the license of $package" none "$file"
+        continue
+        ;;
+      */prefix/bin/*) ;;
+      */libfairfetch.so*) expect "" "$needed$(nm -Dj --defined-only "$file" | sed /^ff_/d)" "$file" ;;
+      *.so) expect "" "$needed$(nm -Dj --defined-only "$file" | sed '/^_Z/!d')" "$file" ;;
+    esac
+    expect "" "$(ldd "$file" 2>&1 | sed -E "/$runtimes|linux-vdso/d; \|=> $wheel/|d")" "$file"
+  done
+done
+for runtime in GLIBC GLIBCXX; do
+  newest=$(objdump -p "${files[@]}" | grep -oE "${runtime}_[0-9.]+" | sort -V | tail -n 1)
+  expect "$newest" "$(grep -oE "${runtime}_[0-9.]+" "$source/docs/install.md")" docs/install.md
+done
+test ! -e deb/usr/lib/fairfetch/bundled # It uses Debian's, and so gets their updates.
+
+/usr/bin/python3 -c 'import numpy as np
+np.arange(10000).tofile("column")
+random = np.random.default_rng(1)
+vectors, bags = random.random((5000, 32)), random.integers(5000, size=(64, 8))
+np.save("vectors", vectors), np.save("bags", bags), np.save("expected", vectors[bags].mean(axis=1))'
+printf 'op,region,block,think_ns\nr,a,0,0\n' >trace.csv
 examples=prefix/share/doc/fairfetch/examples
+
+# use COMMAND PYTHON starts a cluster with one installation, and runs a job on it.
+use() {
+  "$1" cluster up --servers 2 --nodes 1 --slowdown 4 >/dev/null
+  "$2" -c 'import fairfetch, numpy; fairfetch.Job().store("vectors", numpy.load("vectors.npy"))'
+  "$2" $examples/embedding_lookup.py vectors bags.npy pooled.npy
+  cmp expected.npy pooled.npy
+  rm pooled.npy
+  expect fairfetch.fsspec:FileSystem "$("$2" -c 'import importlib.metadata as m
+print(m.entry_points(group="fsspec.specs")["fairfetch"].value)')"
+  "$2" -m fairfetch sim trace.csv >/dev/null
+  if ((EUID == 0)); then
+    expect kept "$(env --ignore-signal=PIPE a.b=kept "$1" run --local 4M -- \
+      bash -c 'kill -PIPE $$; printenv a.b')" "$1"
+  fi
+}
+
+PYTHONPATH=$work/wheel use wheel/bin/fairfetch /usr/bin/python3
+deb/usr/bin/fairfetch cluster down --erase >/dev/null
+use "$venv/bin/fairfetch" "$venv/bin/python"
+for prefix in deb/usr prefix; do
+  $prefix/bin/fairfetch cluster down --erase >/dev/null
+  PYTHONPATH=$work/$prefix/lib/python3/dist-packages use $prefix/bin/fairfetch /usr/bin/python3
+done
+
+deb/usr/bin/fairfetch put column column --seal
 cmake -S $examples -B examples -G Ninja -DCMAKE_PREFIX_PATH="$work/prefix" >/dev/null
 cmake --build examples >/dev/null
 expect "10 rows, sum 55" "$(examples/column_scan column column 1 10)"
@@ -40,21 +114,10 @@ read -ra flags < <(PKG_CONFIG_PATH=$work/deb/usr/lib/pkgconfig pkg-config --cfla
 cc -o column_scan $examples/column_scan.c "${flags[@]}"
 expect "10 rows, sum 55" "$(./column_scan column column 1 10)"
 
-printf 'op,region,block,think_ns\nr,a,0,0\n' >trace.csv
-for packages in prefix/lib/python3/dist-packages deb/usr/lib/python3/dist-packages wheel; do
-  export PYTHONPATH=$work/$packages
-  expect "[7]" "$(/usr/bin/python3 -c 'import fairfetch as f; print(f.Job().table("column", int)[[7]])')"
-  expect fairfetch.fsspec:FileSystem "$(/usr/bin/python3 -c 'import importlib.metadata as m
-print(m.entry_points(group="fsspec.specs")["fairfetch"].value)')"
-  /usr/bin/python3 -m fairfetch sim trace.csv >/dev/null
-  if ((EUID == 0)); then
-    expect far "$(/usr/bin/python3 -m fairfetch run --local 4M -- echo far)"
-  fi
-done
 grep -q '^ExecStart=/usr/bin/fairfetch agent ' deb/usr/lib/systemd/system/fairfetch-agent@.service
 grep -qx 'LimitNICE=-20' deb/usr/lib/systemd/system/fairfetch-agent@.service
 grep -qx 'TimeoutStopSec=infinity' deb/usr/lib/systemd/system/fairfetch-server@.service
 for target in reboot poweroff; do
   grep -qx 'JobTimeoutSec=infinity' deb/usr/lib/systemd/system/$target.target.d/fairfetch.conf
 done
-echo "The installation, the .deb and the wheel all work."
+echo "The installation, the .deb, the wheel and pip from git all work."

@@ -27,16 +27,37 @@ def test_the_program_has_the_callers_locale(locale: dict[str, str]) -> None:
     assert wheels == native == locale.get("LC_CTYPE", "none").encode() + b" a=\xff\n\n"
 
 
-@pytest.mark.parametrize("ignored", ["HUP", "PIPE", "XFSZ", "PIPE,XFSZ,INT,CHLD"])
-def test_the_program_ignores_the_signals_that_the_caller_did(tmp_path: Path, ignored: str) -> None:
-    launcher = shutil.copy(BIN.parent / "lib/fairfetch/launcher", tmp_path / "fairfetch")
+@pytest.fixture(params=["by Python", "by a shell"])
+def launcher(request, tmp_path: Path) -> str:
+    """As pip installs it: at a path with a space, the script starts in a shell."""
+    first = f"#!{sys.executable}"
+    if request.param == "by a shell":
+        first = f"#!/bin/sh\n'''exec' '{sys.executable}' \"$0\" \"$@\"\n' '''"
     script = tmp_path / "fairfetch-python"
-    script.write_text(f"#!{sys.executable}\nfrom fairfetch.__main__ import main\nmain()\n")
+    script.write_text(f"{first}\nfrom fairfetch.__main__ import main\nmain()\n")
     script.chmod(0o755)
-    wanted = r"SigIgn:\t.{9}\K.*|FAIRFETCH_IGN"  # The C library has signals of its own.
+    return shutil.copy(BIN.parent / "lib/fairfetch/launcher", tmp_path / "fairfetch")
+
+
+@pytest.mark.parametrize("shown", [["printenv", "a.b", "BASH_FUNC_f%%", "PWD"], ["ls", "/dev/fd"]])
+def test_the_program_has_the_callers_variables_and_files(launcher: str, shown: list[str]) -> None:
+    given = os.environ | {"a.b": "1", "BASH_FUNC_f%%": "() { :; }", "PWD": "elsewhere"}
+    native, wheels = (
+        subprocess.run(
+            [command, "run", "--local", "4M", "--", *shown], env=given, stdout=subprocess.PIPE
+        )
+        for command in (FAIRFETCH, launcher)
+    )
+    assert (wheels.returncode, wheels.stdout) == (0, native.stdout)
+
+
+@pytest.mark.parametrize("ignored", ["HUP", "PIPE", "XFSZ", "PIPE,XFSZ,INT,CHLD"])
+def test_the_program_ignores_the_signals_that_the_caller_did(launcher: str, ignored: str) -> None:
+    wanted = r"Sig(Ign|Blk):\t.{9}\K.*|FAIRFETCH_CALLER"  # The C library has signals of its own.
     shown = ["grep", "-ahoP", wanted, "/proc/self/status", "/proc/self/environ"]
+    caller = ["env", f"--ignore-signal={ignored}", "--block-signal=USR1,CHLD"]
     plain, wheels = (
-        subprocess.check_output(["env", f"--ignore-signal={ignored}", *prefix, *shown])
+        subprocess.check_output([*caller, *prefix, *shown])
         for prefix in ([], [launcher, "run", "--local", "4M", "--"])
     )
     assert wheels == plain

@@ -1,0 +1,1 @@
+fairfetch_tests(packaging ff_standalone absl::flat_hash_map)
