@@ -6,4 +6,6 @@
 
 **Cause.** For such a path pip writes `fairfetch-python` as a script of `/bin/sh`, and dash drops those.
 
-**Open.** No fix has been tried, and it has no test.
+**Fix.** The compiled launcher, which runs before the shell, writes the caller's environment and all its ignored signals to an anonymous file, and Python restores both from there. So it no longer matters what runs in between.
+
+**Test.** Two cases "by a shell" in `tests/python/test_entry_point.py` failed before the change. `tests/packaging/check.sh` installs at such a path.
