@@ -82,6 +82,25 @@ None of seeds 1 to 40,000 fails. They forget 42,118 servers among the other faul
 On real processes, with five servers, three controllers and two nodes that read and wrote throughout, one to three servers at a time were killed, stopped or paused, then forgotten, and then started again.
 In three runs of 70 s, all 69 calls of `forget` succeeded, and none of 5.3 million reads was older than an acknowledged write. Another 37,436 reads gave `FF_DATA_LOST`.
 
+## What testing found
+
+Two bugs showed on real processes, and each has a test that failed before its fix.
+
+- When every server was paused and forgotten, none was left to take the shards, so the map went on naming the processes. They woke, and acknowledged writes to shards that the next server to join would reset.
+  `status` listed no problem meanwhile. The mark alone now ends a process's membership (`Forget.ServersThatWakeWithNoOtherUpTakeNoPartEither`).
+- With an old etcd and servers at new addresses, `status` said that the servers with the only current data had "started empty", and advised forgetting them. The command itself was refused.
+  No advice is now drawn from a map that a server has passed (`OldState.StatusDoesNotAdviseForgettingTheServersThatDisproveEtcd`).
+
+The manual also said that any forgotten server joins empty, which is untrue of one with a history that etcd lacks. It now says what to do then.
+
+| trial | result |
+|---|---|
+| All 70 mixes of a current or restored etcd with three servers that are current, restored, emptied, or dead with either save. About a third of the servers moved, and the dead ones were forgotten and then started again. | Old bytes were read only with etcd restored and no current server running, and never in a private region. In 45 the cluster went on. In the other 25 a newer server disproved etcd. |
+| 17 runs under a recorded load, with 26 million events. They had 188 faults of these kinds: one, several or all servers forgotten after a kill, a save or a pause, during drains, fills and a controller's restart; a full stop with one server missing; servers that came back empty elsewhere. | Every block was linearizable. No single loss gave `FF_DATA_LOST`, and no single move needed an operator. The checker's only complaint was lost blocks that came back from a save, which it does not know of. Later runs with such saves only counted those. |
+| `cluster up` killed at a random moment, 326 times, each followed by `down` | No block and no private region was lost, and no step needed an operator. |
+| Ten clusters saved by release 0.2.2, with tenants, grants and sealed regions, some with lost shards, a killed or drained server, a new secret or new addresses | Eight read block for block as before. The two that had lost power read as lost, and took new regions. |
+| The manual's steps for trying a backup, four times beside a live writer, and for moving, retiring and adding controllers, changing the secret and restoring | Each worked. The live cluster made no new map during the trials. |
+
 ## What remains
 
 - Forgetting the only server that was not restored accepts the backup. So does emptying it, and so does a restore that misses only servers which held no copy at the backup. If such a server returns with its data, the controllers refuse etcd until it is emptied.

@@ -33,6 +33,16 @@ The fault simulator has no catalog, so tests/controller/histories_test.cpp plays
 
 A program of 6823144 was also run across the upgrade, once. It kept its private region through the upgrade and a further full stop, and got `FF_NOT_FOUND` after the restore of a backup from before the upgrade.
 
+## What testing found
+
+The term was not enough if a controller was left running during a backup, against the manual. No new term followed that backup, so after its restore a program kept a private region that had been written since
+(`OldState.NorIfTheControllerRanOnThroughTheBackup`). The record now holds the epoch of the agent's newest map with its term. Servers that have saved take no write until a later map admits them, and a restored
+cluster gives that epoch to a new term, so the rule no longer rests on the controllers' stop. It costs one write to shared memory for each map.
+
+With such backups added, the random histories then failed at seed 2,982. A running controller counts no full stop, so an agent can serve from a second container's memory unchecked, and go back to the first after the restore.
+That is not mended. Counting a full stop whenever all servers have restarted would take such containers' private regions after every rolling restart. It takes both departures from the manual, so the first 5,000 histories are as they were,
+and 5,000 more leave controllers running, and empty the shared memory but never bring an earlier one back. A planted bug that goes by the term alone is caught there.
+
 ## Why restoring every host at once stays outside the fault model
 
 The rule works because a program and its host's memory outlive the restore, and the same is true of each other check: a mark, a running server or a newer save is a witness that was not taken back. If every disk and every memory goes back together, the cluster is bit for bit in a state that it once was in, and no rule can act differently the second time. Telling would take a counter outside all hosts, which would then have to be reachable at every start, and never be restored itself. etcd assumes the same of its members' disks. It is also exactly what an operator does to restore a backup, and must work.
