@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "client/thread_state.h"
 #include "mapping/last_thread.h"
 
 namespace ff::paging {
@@ -64,6 +65,7 @@ class Backlog {
   void work() try {
     const Uncounted uncounted;
     ::pthread_setname_np(::pthread_self(), name_);
+    ThreadState::current();  // Its first task may come when there is no memory for this.
     for (std::uint32_t started = 0, finished = 0;;) {
       const std::uint32_t published = published_;
       if (is_halting_) return;

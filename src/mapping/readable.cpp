@@ -1,19 +1,20 @@
 #include "mapping/readable.h"
 
+#include <absl/container/inlined_vector.h>
 #include <sys/select.h>
 
 #include <algorithm>
-#include <vector>
 
 #include "base/error.h"
 
 namespace ff::paging {
 
-// An fd_set holds only the lowest descriptors, so it takes as many as are needed.
+// An fd_set holds only the lowest descriptors, so it takes as many as are needed. The first few
+// need no heap, which the program may have used up.
 bool await_readable(std::span<pollfd> descriptors, const timespec* timeout) {
   int end = 0;
   for (const pollfd& each : descriptors) end = std::max(end, each.fd + 1);
-  std::vector<fd_set> sets(end / FD_SETSIZE + 1);
+  absl::InlinedVector<fd_set, 4> sets(end / FD_SETSIZE + 1);
   for (const pollfd& each : descriptors) {
     if (each.fd >= 0) FD_SET(each.fd % FD_SETSIZE, &sets[each.fd / FD_SETSIZE]);
   }

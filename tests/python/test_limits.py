@@ -51,3 +51,14 @@ def test_a_threads_first_failure_may_come_when_the_heap_is_used_up():
             pass
     os._exit(remove(handle, b"a name that needs the heap") != Status.LIMIT)"""
     output(sys.executable, "-c", program)
+
+
+def test_a_mapping_pages_on_with_the_memory_that_it_has():
+    program = """if True:
+    import os, resource, fairfetch
+    array = fairfetch.map_private(1 << 20, "i8", local_bytes=2 << 20).array
+    array[:] = 1
+    resource.setrlimit(resource.RLIMIT_DATA, (4096, resource.RLIM_INFINITY))
+    array += 1
+    os._exit(not array.min() == array.max() == 2)"""
+    output(sys.executable, "-c", program)
