@@ -38,6 +38,7 @@ libstdc++. `--gc-sections` drops it and leaves the same exports, and the wheel n
 
 - `tests/packaging/check.sh` reads every ELF file of the wheel and of an installation from a git URL, and each of the four forms starts its own cluster and runs
   the embedding example. It took 41 s on a busy machine. So that it stays short, pip takes the clone's programs from the release build unless `--compile` is given.
+- One installation from a git URL was compiled from nothing, which took 29 minutes of processor time. Its library needed only the runtimes, and it started a cluster and read a table.
 - With Debian's libraries covered by `/dev/null` in a mount namespace, the earlier library failed to load. There the wheel, under conda-forge's Python 3.13,
   started a cluster, trained the PyTorch example, read Parquet through pyarrow with either order of imports, and ran PyTorch under `run`. No other distribution was tried.
 - `standalone_test.cpp` failed with the third lane of the CRC left out, and hung when the table's cloned control bytes were not copied.
