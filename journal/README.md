@@ -80,6 +80,9 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [lookahead-by-type](lookahead-by-type.md): Lookahead decides by the iterable's type
 - [one-version-for-each-name](one-version-for-each-name.md): Connectors that read the wrong thing
 - [ending-beside-pyarrow](ending-beside-pyarrow.md): Ending a program while pyarrow still reads
+- [graph-kernels](graph-kernels.md): Graph kernels that read in batches
+- [drawing-by-weight](drawing-by-weight.md): Drawing by weight, and node2vec, at a hub
+- [building-a-graph](building-a-graph.md): Building a graph that doesn't fit
 - [paging](paging.md): Paging through userfaultfd
 - [paging-prefetch](paging-prefetch.md): Prefetching for pages whose reads can't be seen
 - [same-result](same-result.md): The same result as a plain run
@@ -107,5 +110,6 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [independent-check](independent-check.md): An independent check of the promises
 - [checks](checks.md): Keeping the checks affordable
 - [first-use](first-use.md): Following the manual on a fresh system
+- [standalone-wheel](standalone-wheel.md): A wheel that needs only the C and C++ runtimes
 - [local-ports](local-ports.md): Ports for clusters that share a machine
 - [daemon-logs](daemon-logs.md): What daemons log
