@@ -60,8 +60,8 @@ class ServerDaemon {
   ServerDaemon& operator=(const ServerDaemon&) = delete;
 
   void run(const StopSignal& stop_signal) {
+    start_admin();  // First: a server that may have taken writes must not end for want of a thread.
     host_->start(*server_);
-    start_admin();
     do {
       serve_until(stop_signal);
     } while (!try_to_save());
