@@ -40,3 +40,33 @@ On the code before, the first test failed, and so did six of the eight at a limi
 The first preloaded library of `Starved.*` took `ENOMEM` after a successful `malloc` for a draw on the reserve, and so never made an agent short. All of these are skipped under a sanitizer, whose own allocator ends the process. `ReserveTest` runs there too.
 
 **Left.** The kernel ends a daemon when the host or its control group runs out. A step that needs more than the reserve has waits with the daemon's lock held, so that a save then waits for the limit to be raised too.
+
+## What testing found
+
+**Under a recorded load.** Nine runs of 40 to 90 s recorded 13.7 million events. Their faults lowered a limit on data, addresses or descriptors 462 times, on one daemon, all daemons or a program, among kills, drains, restarts and full stops.
+A preloaded hog took up to all of the reserve, so that daemons logged 125 shortages and 19 waits. In three runs every allocation came from the reserve. No write was lost, no refused one landed, and no read was wrong.
+The checker objected to four runs, and the logs explain each:
+
+| what it saw | cause |
+|---|---|
+| A program got `FF_LIMIT`. | It was at its limit. The checker knows no such fault. |
+| An agent ended with status 0. | It was paused when the shell that had started the run ended, and got `SIGHUP`. A paused `sleep` does too. |
+| Replaced versions vanished from their readers. | A full stop took 12 s while an agent was short, so two nodes were unheard for longer than that run's `reap_after_ms` of 8 s. The guarantee excludes this. |
+| An agent ended with status 1, and named the limit. | The limit came 44 ms after its start, before it served. |
+
+With all five daemons at each of four limits, threads among them, a trial ran `put`, `drain`, `forget`, a server's restart, `cluster down` and `up`. Both regions were whole each time.
+A server with no descriptor for its save says so and keeps its blocks. If it can't even accept a call, `cluster stop` waits until the limit is raised.
+
+**Sweeps of the limits on starts and commands** found more:
+
+| fault | cure | test, which failed before |
+|---|---|---|
+| A controller died of `SIGSEGV` if one of its last threads could not start. Its constructor started them, so no destructor stopped the others. Steps of 20 MiB had passed over this. | It starts them afterwards. | `ADaemonThatStartsWithTooLittleEndsWithTheCause`, in steps of 8 MiB |
+| Every daemon crashed under `ulimit -s 512` or less, while it grew its stack. Before the reserve, 64 KiB were enough. | It grows the stack only where the limit allows. | `test_a_daemon_starts_with_a_small_stack` |
+| `cluster down` with 5 descriptors succeeded and stopped nothing. A lock file that could not be opened passed for a daemon that had ended. | The error is passed on. | `test_a_stop_that_lacks_descriptors_does_not_pass_for_done` |
+| Commands said only "Resource temporarily unavailable" or "std::bad_alloc". | They name the limits. | `test_a_command_that_can_start_no_thread_names_the_limits` |
+| By reading: a server that could open no socket took its predecessor for ended. | It asks again. | `AKnockWithoutADescriptorRulesNobodyOut` |
+| By reading: a server started its admin threads after it had begun to serve, and ended without a save if that failed. | They start first. | None: the gap is a fraction of a millisecond. |
+
+**The wrapper** is linked into `fairfetch` alone, and not into the libraries or `fairfetch-lab`. Reading found no fault in its alignment, or in moving an allocation between the heap and the reserve.
+An agent and two servers together call `malloc` 1.65 times for a block that is written, 0.8 times for one that is read in a batch, and 0.04 times for a row. At 5.4 ns each, that is 9 ns of the 19 µs that a written block took on a busy machine.

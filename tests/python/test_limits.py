@@ -5,6 +5,8 @@ import sys
 
 import pytest
 from harness import FAIRFETCH, attempt, local_cluster, output
+from test_run import RUN
+from test_run import pytestmark as needs_run
 
 
 def running():
@@ -62,3 +64,20 @@ def test_a_mapping_pages_on_with_the_memory_that_it_has():
     array += 1
     os._exit(not array.min() == array.max() == 2)"""
     output(sys.executable, "-c", program)
+
+
+@needs_run
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its handler for forks allocates")
+def test_a_program_under_run_may_try_to_fork_when_its_heap_is_used_up():
+    program = """if True:
+    import ctypes, os, resource
+    libc = ctypes.CDLL(None)
+    malloc, fork = libc.malloc, libc.fork
+    malloc.restype = ctypes.c_void_p
+    resource.setrlimit(resource.RLIMIT_DATA, (4096, resource.RLIM_INFINITY))
+    for size in range(2048, 0, -8):
+        while malloc(size):
+            pass
+    fork()
+    os._exit(0)"""
+    output(*RUN, "--", sys.executable, "-c", program)
