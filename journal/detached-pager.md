@@ -29,3 +29,14 @@ Only the last was built. With 620 processes on the host, `run -- true` closed it
 
 The three expected failures in tests/python/test_run_signals.py still fail against the release before, and are now plain tests. So does the test that the program is the caller's child.
 A daemon used to get the signals that were sent to `run`. Now `run` has ended by then, as the program would have, so the test signals the daemon itself, and checks that it still saves its far memory.
+It also sends the signals of a logout to the pager.
+
+## What testing found
+
+Fifteen ways to end were tried, such as a killed group, a killed or paused pager, a paused agent and a lost server. The status was the program's each time, or `SIGBUS` with the cause. Stops, `fg`, interrupts and a hang-up at an interactive shell were as in a plain run.
+
+- **The pager could outlive its program for good.** A cluster with one server takes no write, and the pager waited for the writes of a process that had been killed. It kept its regions, the lock on `--json` and the caller's stderr, so a pipeline never ended.
+  It now ends when no process is alive, after the one wait that it is in. `test_the_pager_does_not_wait_for_a_server_once_its_program_has_gone` failed before.
+- **`unshare --pid` without `--fork`** made `run` exit with 1 and no word: the process in between was the namespace's first, and took the pager with it. That is now refused with the cause.
+
+With the agent paused, the pager of a killed program waits out its calls: 21 s in one trial, and over 25 s in another.

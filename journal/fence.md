@@ -79,3 +79,17 @@ These failed against the release before, and pass now: `refusals` under `run` an
 the list of mappings left the child old bytes. The child now reads that list itself if its parent had threads. `drop_overtakes_a_fork` failed until its own fix.
 
 My first new form of `reads_beside_replacement` mapped a file over the pages, and passed on the old code too, since a file's pages are found again. It now also tries the direct move that the old form made.
+
+## What testing found
+
+The two gaps above were closed after the rest. These failed before that: `drop_overtakes_a_direct_fork`, `replacement_overtakes_a_direct_fork`, `drop_between_two_forks`, and the guard through each of three kinds of ring.
+`direct_forks_beside_dropping` passed before too, since only a held fork shows the race. Reading in order adds two `pselect` and one `ioctl` to a fault where forks are reported: 1.4 µs of CPU time, measured alone on a busy host.
+In a whole program that host's noise hid it.
+
+- **A test that raced with nothing.** The new `reads_beside_replacement` failed in 0 of 16 runs against the release before, and the old one in 15. Its filter held every `mremap`, so the program's own waited behind the evictor's.
+  With only the evictor's held, it fails in 14 of 16 there, and in none of 16 now. `changes_at_eviction` had the same filter.
+- **A fork past the limit on data** aborted the program, since the library's own memory counted against that limit. That memory is now mapped as a stack when it must be, and a child that could have no evictor stays local. `limits` failed before.
+- **Seven programs under load.** In each, three threads wrote, read and dropped pages against a record, under a stream of signals, while up to three more forked, directly or not, and each child checked every page. Meanwhile two servers,
+  the agent and the controller were killed, and a server and the agent paused. None of 283,000 operations and 1,120 children was wrong, and no region was left.
+- **Real programs.** NumPy with threads and a pool, Node with and without io_uring, Java, Rust, Go, SQLite and a pipeline printed the same under `run`, under two of them, as a container's first process and without `CAP_SYS_PTRACE`.
+  Four of those 32 runs first found the cluster full, said so, and passed alone. Rings that poll, have one issuer, start disabled or have no descriptor work as in a plain run.

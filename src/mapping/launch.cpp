@@ -85,6 +85,9 @@ bool detach() {
     if (!stays) TEMP_FAILURE_RETRY(::waitpid(between, nullptr, __WALL));
     return false;
   }
+  if (::getpid() == 1) {  // The namespace would end with this process.
+    fail(FF_INVALID, "the pager can't start in an empty PID namespace: give unshare --fork");
+  }
   sigset_t all;
   sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, nullptr);

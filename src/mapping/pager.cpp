@@ -63,15 +63,20 @@ void Pager::add(FileDescriptor socket) {
   }
 }
 
+bool Pager::has_process() const {
+  return std::ranges::any_of(links_,
+                             [](const auto& each) { return each.second.socket.get() >= 0; });
+}
+
 int Pager::serve_until(std::span<const int> descriptors) {
   bool progress = true;
   while (true) {
-    const bool had_any = !links_.empty();
+    const bool had_any = has_process();
     const int ready = wait(descriptors, progress ? 0 : pause());
     const Nanos now = clock_now();
     progress = advance(now);
     if (progress) last_work_ = now;
-    if (ready >= 0 || (had_any && links_.empty())) return ready;
+    if (ready >= 0 || (had_any && !has_process())) return ready;
   }
 }
 

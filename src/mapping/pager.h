@@ -32,7 +32,9 @@ class Pager {
   // Ends every process, and any that comes later.
   void give_up();
 
-  [[nodiscard]] std::size_t processes() const { return links_.size(); }
+  // One that has gone may still have a link, for as long as the cluster takes none of its writes.
+  [[nodiscard]] bool has_process() const;
+  [[nodiscard]] std::size_t links() const { return links_.size(); }
   // Without the job's.
   [[nodiscard]] const ff_mapping_stats& stats() const { return paging_.stats; }
   // Any thread may use it.

@@ -49,7 +49,7 @@ void admit(const FileDescriptor& listener, Pager& pager, std::size_t most) {
   check_system(socket.get(), "the pager can't take another process", FF_LIMIT);
   ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
   if (peer.uid != ::geteuid()) return;
-  if (pager.processes() < most) return pager.add(std::move(socket));
+  if (pager.links() < most) return pager.add(std::move(socket));
   static bool has_said = false;
   if (std::exchange(has_said, true)) return;
   ::dprintf(STDERR_FILENO,
@@ -61,7 +61,7 @@ void admit(const FileDescriptor& listener, Pager& pager, std::size_t most) {
 void serve(Pager& pager, const FileDescriptor& listener, FileDescriptor awaited,
            const std::string& name) {
   const std::size_t most = most_processes();
-  for (bool has_failed = false; awaited.get() >= 0 || pager.processes() != 0;) {
+  for (bool has_failed = false; awaited.get() >= 0 || pager.has_process();) {
     try {
       const int ready = pager.serve_until(std::array{listener.get(), awaited.get()});
       if (ready == listener.get()) admit(listener, pager, most);
@@ -71,7 +71,7 @@ void serve(Pager& pager, const FileDescriptor& listener, FileDescriptor awaited,
       ::dprintf(STDERR_FILENO, "%s: %s\n", std::string(kLostMemory).c_str(), error.what());
       pager.give_up();
     }
-    if (awaited.get() < 0 && pager.processes() == 0) {
+    if (awaited.get() < 0 && !pager.has_process()) {
       awaited = watch_any_process_with(fmt::format("{}={}", kPagerVariable, name));
     }
   }

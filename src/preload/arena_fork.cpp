@@ -76,6 +76,7 @@ void Arena::prepare_far_child(void (*bring_back)()) try {
   while (spare.size() < Evictor::kDescriptors) {
     spare.push_back(Userfault::open(Userfault::Scope::kSystemCalls));
   }
+  const MemoryMap staging(kBatchPages * kBlockBytes);  // A limit on data may forbid it.
   evictor_->prepare_fork(link, bring_back);
   fork_->child_link = std::move(link);
   fork_->spare = std::move(spare);

@@ -64,11 +64,18 @@ std::uintptr_t next_address(std::size_t size) {
   return kZone + at % kZoneBytes / kChunkBytes * kChunkBytes;
 }
 
+long map(std::size_t bytes, int flags) {
+  return ::syscall(SYS_mmap, next_address(bytes), bytes, long{PROT_READ | PROT_WRITE},
+                   long{MAP_PRIVATE | MAP_ANONYMOUS | flags}, -1L, 0L);
+}
+
 Block* take(std::size_t size) {
   if (Block* block = size < kChunkBytes ? list_for(size).pop() : nullptr) return block;
   const std::size_t bytes = std::max(size, kChunkBytes);
-  const long chunk = ::syscall(SYS_mmap, next_address(bytes), bytes, long{PROT_READ | PROT_WRITE},
-                               long{MAP_PRIVATE | MAP_ANONYMOUS}, -1L, 0L);
+  long chunk = map(bytes, 0);
+  // A call such as fork must work when the program has used up its limit on data, which counts no
+  // stack.
+  if (chunk == -1) chunk = map(bytes, MAP_GROWSDOWN);
   if (chunk == -1) return nullptr;
   auto* start = reinterpret_cast<std::byte*>(chunk);
   for (std::size_t at = size; at < kChunkBytes; at += size) {

@@ -8,7 +8,7 @@ import time
 from typing import Iterator
 
 from harness import BIN, FAIRFETCH, attempt, first, local_cluster, output
-from test_run import FAR_PROGRAM, RUN
+from test_run import FAR_PROGRAM, RUN, start_waiting
 from test_run import pytestmark as needs_privilege
 
 
@@ -32,6 +32,17 @@ def test_the_loss_of_one_of_two_servers_only_delays_it() -> None:
         os.kill(first("server"), signal.SIGKILL)
         assert b"waits until the cluster takes writes again" in program.stderr.readline()
         output(FAIRFETCH, "cluster", "start", "server", 0)
+
+
+@needs_privilege
+def test_the_pager_does_not_wait_for_a_server_once_its_program_has_gone() -> None:
+    with local_cluster(slowdown=1), start_waiting() as program:
+        os.kill(first("server"), signal.SIGKILL)
+        program.stdin.write(b"\n")
+        program.stdin.flush()
+        time.sleep(1)  # It evicts, and the writes wait.
+        program.kill()
+        program.communicate(timeout=100)  # The pager has the other end of its stderr.
 
 
 def test_an_agents_crash_only_delays_it() -> None:

@@ -261,6 +261,8 @@ def test_the_first_process_of_a_container_does_not_wait_for_its_pager() -> None:
     if attempt(*first, "true").returncode != 0:
         pytest.skip("it may have no namespace")
     output(*first, *RUN, "--", FAR_PROGRAM, "idle_children")
+    result = attempt("unshare", "--pid", *RUN, "--", "echo")
+    assert (result.returncode, result.stdout) == (1, "") and "--fork" in result.stderr
 
 
 def test_the_pager_outlasts_a_signal_to_every_process_of_a_service() -> None:

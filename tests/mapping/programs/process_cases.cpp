@@ -200,6 +200,9 @@ void limits() {
     limit(RLIMIT_DATA, 200 << 20);
     take_every_size(1024, 200'000);
   });
+  const Words memory = filled(1);
+  limit(RLIMIT_DATA, kPage);  // It is past that already, and a fork needs nothing more.
+  join(in_child([&] { expect(holds(memory, 1)); }));
 }
 
 // These need root.
