@@ -46,4 +46,4 @@ None got a wrong byte or a wrong outcome. Some were ended where they need not ha
 | Python loads the C++ library by `dlopen`, so a thread's first exception allocates its `thread_local`s. With the heap used up, a failed call ended the process with status 127. | A thread uses them when the library first makes its state. | `test_a_threads_first_failure_may_come_when_the_heap_is_used_up` |
 | A mapping's worker made its state at its first task, and the evictor took memory for each wait. With only the first mended, one run in three still failed. | Workers make it when they start, and a wait needs no heap. A mapping then pages on at a limit far below what the program has. | `test_a_mapping_pages_on_with_the_memory_that_it_has` |
 
-Two remain. Under `run`, `fork` aborts if the heap is used up, since its handler allocates. A mapping that lacks the addresses or descriptors to follow a restarted agent ends its program with `SIGBUS`, and says why.
+One remains. A mapping that lacks the addresses or descriptors to follow a restarted agent ends its program with `SIGBUS`, and says why.

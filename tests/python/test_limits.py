@@ -67,7 +67,6 @@ def test_a_mapping_pages_on_with_the_memory_that_it_has():
 
 
 @needs_run
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its handler for forks allocates")
 def test_a_program_under_run_may_try_to_fork_when_its_heap_is_used_up():
     program = """if True:
     import ctypes, os, resource
