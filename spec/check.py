@@ -33,7 +33,7 @@ def bounds(servers: int, changes: int, writes: int, crashes: int, *options: str)
 
 
 # These have their bounds in their files.
-FIXED = ["coherence", "unknown_write", "regions", "restores", "ownership", "permits"]
+FIXED = ["coherence", "unknown_write", "regions", "restores", "roll_call", "ownership", "permits"]
 # Each set of bounds, with the rules whose absence it exposes.
 RECONFIGURATION = {
     bounds(3, 3, 1, 2, "caching"): "BACKUP_LEASE BASES DOUBT EPOCH_CHECK FENCE WAITING_FOR_BACKUP "
@@ -76,7 +76,7 @@ def plan(deep: bool) -> list[Run]:
         for each, rules in (DEEP | RECONFIGURATION if deep else RECONFIGURATION).items()
         for rule in ["", *rules.split()]
     ]
-    runs += [Run("coherence", "THROUGH_AGENT"), Run("permits", "ABSENCES")]
+    runs += [Run("coherence", "THROUGH_AGENT"), Run("permits", "ABSENCES"), Run("permits", "ENDS")]
     return runs + [Run(model, "", rule) for model in FIXED for rule in ["", *rules_of(model)]]
 
 
