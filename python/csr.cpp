@@ -43,7 +43,7 @@ void settle(Draw& draw, const Search& group, Id first, std::span<const double> w
   for (std::size_t i = 0; i < weights.size(); ++i) before[i + 1] = total += weights[i];
   if (!(total > 0)) return;
   const double width = group.high - group.low;
-  const double point = (draw.point - group.low) / width * total;
+  const double point = part_of(total, (draw.point - group.low) / width);
   // The second condition keeps a point that was rounded up from landing past the last weight.
   std::size_t passed = 0;
   for (std::size_t i = 1; i < weights.size(); ++i) {

@@ -2,6 +2,9 @@
 // is checked before it is used as a place, so a damaged graph gives an error.
 #pragma once
 
+#include <cmath>
+#include <limits>
+
 #include "base/types.h"
 #include "column.h"
 
@@ -26,6 +29,8 @@ struct Graph {
 // A stream of random numbers that is named by counters, so no thread or batch can change it.
 class Dice {
  public:
+  static constexpr std::uint64_t kStep = 0x9e3779b97f4a7c15;  // SplitMix64's.
+
   Dice(std::uint64_t seed, std::uint64_t counter) : state_(ff::mix(seed + counter * kStep)) {}
 
   std::uint64_t next() { return ff::mix(state_ += kStep); }
@@ -35,10 +40,15 @@ class Dice {
   double unit() { return static_cast<double>(static_cast<Id>(next() >> 11)) * 0x1p-53; }
 
  private:
-  static constexpr std::uint64_t kStep = 0x9e3779b97f4a7c15;  // SplitMix64's.
-
   std::uint64_t state_;
 };
+
+// Subnormal numbers are too coarse to be rounded to the nearest, so such a part is rounded down.
+inline double part_of(double total, double share) {
+  const double part = share * total;
+  const bool is_rounded_up = part < std::numeric_limits<double>::min() && part / total > share;
+  return is_rounded_up ? std::nextafter(part, 0.0) : part;
+}
 
 // Lay a vertex's edges along [0, 1), each as long as its share of the weight.
 struct Draw {

@@ -164,7 +164,7 @@ void draw_from_short(Choice& choice, std::span<const double> weights) {
       total = taken = 0;
       for (std::size_t i = 0; i < count; ++i) sums[i] = total += has_weight(left[i]) ? left[i] : 0;
     }
-    const double point = choice.dice.unit() * total;
+    const double point = part_of(total, choice.dice.unit());
     std::size_t at = 0;
     for (std::size_t size = count; size > 1; size -= size / 2) {
       at += sums[at + size / 2 - 1] <= point ? size / 2 : 0;
@@ -192,13 +192,15 @@ class Race {
         continue;
       const double luck = takes_all ? 0 : choice.dice.unit();
       if (luck > limit_ * weight) continue;  // The logarithm below is at least `luck`.
-      times_.emplace_back(takes_all ? 0 : -std::log(1 - luck) / weight, entrant);
+      times_.emplace_back(takes_all ? 0 : -std::log(1 - luck) / Time{weight}, entrant);
       if (times_.size() > 2 * choice.missing()) keep_earliest(choice.missing());
     }
     if (edge == choice.edges.end) finish(choice);
   }
 
  private:
+  using Time = long double;  // That of a tiny weight is beyond a double.
+
   void keep_earliest(std::size_t count) {
     if (times_.size() <= count) return;
     std::ranges::nth_element(times_, times_.begin() + count);
@@ -216,8 +218,8 @@ class Race {
     limit_ = INFINITY;
   }
 
-  std::vector<std::pair<double, Id>> times_;
-  double limit_ = INFINITY;
+  std::vector<std::pair<Time, Id>> times_;
+  Time limit_ = INFINITY;
 };
 
 void draw_without_replacement(Csr& csr, std::span<Choice> choices) {

@@ -50,7 +50,7 @@ struct Walker {
   double return_odds = 0;  // Of going back directly, against making a proposal.
   bool returns = false;    // Unless one of this round's earlier trials succeeds.
   // Of the edges that it has gone through: their weight, and where a draw among them leads.
-  double weight_seen = 0;
+  long double weight_seen = 0;  // A weight times a bias may be beyond a double.
   Id favourite = -1;
 };
 
@@ -97,7 +97,7 @@ class Crowd {
     walker.previous = std::exchange(walker.vertex, target);
     walker.previous_edges = walker.edges;
     walker.trials = 0;
-    walker.return_odds = walker.weight_seen = 0;
+    walker.weight_seen = walker.return_odds = 0;
     walker.returns = false;
     *++walker.place = target;
     --walker.steps_left;
@@ -270,7 +270,7 @@ class Crowd {
       if (trial.luck < trial.bias) move(walker, target);
       return;
     }
-    const double weight = trial.weight * trial.bias;
+    const auto weight = static_cast<long double>(trial.weight) * trial.bias;
     walker.weight_seen += weight;
     if (weight > 0 && trial.luck * walker.weight_seen <= weight) walker.favourite = target;
     if (seen < walker.edges.count()) return;
