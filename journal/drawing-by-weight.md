@@ -45,3 +45,38 @@ Each distribution is compared with the exact one by a chi-squared test, with fix
 | Going through all edges ignores their weights | 6 |
 | The race uses uniform times | 2 |
 | Draws aren't moved past the taken edges | 2 |
+
+## What testing found
+
+**Summaries went stale.** The marks, the note that the lists are sorted, and the sorted copy were each made once. After a write to an ndarray or a writable table, draws silently followed a mixture of old and new values,
+although a graph had always read the present ones. Setting `graph.weights` to a shorter array let the kernels index past its end.
+
+| option | result |
+|---|---|
+| Trust an ndarray's read-only flag | Not built. A read-only view changes with its base, and the flag can be cleared and set again. |
+| Always take a copy | Not built. It doubles the memory, and a write would still be ignored silently. |
+| Summarize only the lists that a call visits, at each call | Not built. It would sort each hub again in every call, and fetch sealed weights again whenever `indptr` is local. |
+| **Keep a summary with its arrays' versions: a sealed table's id, or else a 64-bit digest that each call works out** | Chosen. It is right for anything that can be indexed, and costs a graph from `from_edges` nothing. |
+
+The digest is a pass over the array. With 32 million local edges and float32 weights, these are the least CPU times of five calls, on a busy machine:
+
+| | a sample of 1,024 seeds, fanouts 10 and 5 | 1,024 node2vec walks of 20 steps |
+|---|---|---|
+| Two mixes for each value | 89 ms | 165 ms |
+| One mix for each 8 bytes (kept) | 43 ms | 69 ms |
+| `copy=True`, which needs no pass | 6 ms | 5 ms |
+
+So small calls on a large local graph want `copy=True`. It isn't the default, because it doubles the memory and ends the link to the caller's arrays.
+
+**Tiny weights were drawn wrongly.** Below about 10⁻³⁰⁸ the race's times overflowed and tied. Among subnormal sums, a point was rounded to the nearest one, which moved chances between edges.
+And a weight of 10⁻³⁰⁰ with q = 10³⁰ underflowed to 0, so the walker stopped as if at a dead end. Times and those products are now long doubles, and such a point is rounded down. A mask on the weights was ignored, and is now refused.
+
+These tests failed before: `test_a_call_reads_the_present_values` (3 cases), `test_an_array_may_be_swapped_for_another`, `test_only_the_weights_ratios_matter` (4 cases) and `test_a_small_weight_and_a_small_bias_leave_a_way_on`.
+
+These held, after the fixes:
+
+- 817 random distributions matched exact fractions, with a least p-value of 0.004. They had weights from 5·10⁻³²⁴ to 10²⁸⁸, zeros, loops, repeated edges, unsorted lists, and p and q from 10⁻³⁰ to 10³⁰.
+- 6,000 small graphs had random dtypes, byte orders, strides and alignments, and nearly half had one entry overwritten. None crashed, and each intact one gave the plain graph's results.
+- 32 odd kinds of chunk each gave a graph or a refusal. A chunk is always read as columns, so one that holds exactly two or three pairs is misread, where any other number is refused.
+- Weighted node2vec on unsorted tables gave the same walks after fork, spawn and copying. So did 208 calls while a server was paused, an agent killed and restarted, and a server killed.
+  Of 28 builds beside them, 27 were right, and the one that the agent's death cut off raised `WRITE_UNKNOWN`.

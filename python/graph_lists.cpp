@@ -1,4 +1,5 @@
 // Kernels that go through whole lists of edges: to copy them, or to prepare for drawing from them.
+#include <bit>
 #include <cstdio>
 #include <numeric>
 
@@ -7,6 +8,7 @@
 namespace {
 
 constexpr Id kVerticesAtOnce = 1 << 14;
+constexpr Id kValuesAtOnce = 1 << 19;
 
 // Calls use(csr, first vertex, their lists) for slices of these vertices.
 void in_lists(const Graph& graph, Range vertices,
@@ -106,6 +108,25 @@ FF_API bool graph_is_sorted(const Graph* graph) {
              });
            });
   return is_sorted;
+}
+
+// Changes when the values of `indices` or their order do, but for a chance of one in 2^64.
+FF_API std::uint64_t graph_digest(const Graph* graph) {
+  std::atomic<std::uint64_t> digest = 0;
+  LongCall::run(graph->options, [&](LongCall& call) {
+    in_slices(*graph, call, graph->indices.length, kValuesAtOnce, [&](Csr& csr, Range slice) {
+      std::uint64_t total = 0;
+      csr.indices.read<double>({&slice, 1}, [&](std::size_t /*index*/, Id place, auto values) {
+        std::uint64_t sum = 0;
+        for (const double value : values) {
+          sum += ff::mix(std::bit_cast<std::uint64_t>(value) + ++place * Dice::kStep);
+        }
+        total += sum;
+      });
+      digest += total;
+    });
+  });
+  return digest;
 }
 
 }  // extern "C"

@@ -28,6 +28,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     ),
     "graph_mark": (None, c_int64, c_int64, c_int64, c_int64, c_void_p),
     "graph_is_sorted": (c_bool,),
+    "graph_digest": (c_uint64,),
 }
 for _name, (_result, *_arguments) in _SIGNATURES.items():
     getattr(_lib, _name).restype = _result
@@ -188,3 +189,7 @@ class Csr:
 
     def is_sorted(self) -> bool:
         return bool(_lib.graph_is_sorted(self._address))
+
+    def digest(self) -> int:
+        """Of `indices`, which for this may have any real dtype."""
+        return int(_lib.graph_digest(self._address))

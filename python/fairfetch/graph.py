@@ -3,7 +3,7 @@
 import numbers
 import operator
 import os
-from typing import Any, Iterable, NamedTuple, Optional, Sequence, Union
+from typing import Any, Callable, Iterable, NamedTuple, Optional, Sequence, TypeVar, Union
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -14,11 +14,13 @@ from ._csr import Csr, windows
 from ._graph_build import Progress, build
 from ._kernels import Ids, Rows, checked_ids, number_ids
 from ._layout import Layout
+from ._summaries import Summaries
 from .job import Job
 from .region import Region, create
 from .table import Table
 
 Seed = Union[int, np.random.Generator, None]
+T = TypeVar("T")
 
 _MOST_BIAS = 1e30
 # Working out a step's chance of going back costs about as much as two trials. With weights, it
@@ -42,6 +44,8 @@ def _require_axis(name: str, rows: Rows, kinds: str, what: str) -> None:
         raise TypeError(f"{name} must be a table or an ndarray, not a {type(rows).__name__}")
     if len(rows.shape) != 1 or rows.dtype.kind not in kinds or rows.dtype.itemsize > 8:
         raise TypeError(f"{name} must be one axis of {what}, not {rows.dtype}{list(rows.shape)}")
+    if isinstance(rows, np.ma.MaskedArray) and rows.mask.any():
+        raise TypeError(f"{name} has masked values, which a graph can't leave out: fill them first")
 
 
 def _bias(name: str, value: float) -> float:
@@ -64,31 +68,33 @@ class Graph:
     same `rng`, which is a seed or a NumPy generator, gives the same result wherever the arrays lie,
     and for any number of threads.
 
-    A graph summarizes its weights when it is made, and its lists at the first walk that searches
-    them. So after changing an array, make a new Graph.
+    Each call goes by the arrays' present values. So one with weights, p or q first reads through
+    those that could have changed, which is all but sealed tables. With `copy` the graph takes
+    read-only copies of its ndarrays, and so saves that pass over them.
     """
 
     def __init__(
-        self, indptr: Rows, indices: Rows, weights: Optional[Rows] = None, *, threads: int = 1
+        self,
+        indptr: Rows,
+        indices: Rows,
+        weights: Optional[Rows] = None,
+        *,
+        threads: int = 1,
+        copy: bool = False,
     ) -> None:
-        _require_axis("indptr", indptr, "iu", "integers")
-        _require_axis("indices", indices, "iu", "integers")
+        self._summaries, self.threads = Summaries(), threads
+        if copy:
+            indptr, indices = map(self._summaries.frozen, (indptr, indices))
+            weights = None if weights is None else self._summaries.frozen(weights)
         self.indptr, self.indices, self.weights = indptr, indices, weights
-        self.threads = unsigned("threads", threads, 10, 1)
+        self._check()
         self.vertex_count, self.edge_count = indptr.shape[0] - 1, indices.shape[0]
         if self.vertex_count < 0 or indptr[[0, self.vertex_count]].tolist() != [0, self.edge_count]:
             raise ValueError(f"indptr must run from 0 to the length of indices, {self.edge_count}")
-        self._marks: Optional[Rows] = None
-        self._is_sorted: Optional[bool] = None
-        self._sorted_copy: tuple[int, Optional[Rows]] = 0, None  # With the id of its process.
-        if weights is not None:
-            _require_axis("weights", weights, "fiub", "real numbers")
-            if weights.shape[0] != self.edge_count:
-                raise ValueError(f"got {weights.shape[0]} weights for {self.edge_count} edges")
-            self._marks = self._csr().marks(range(self.vertex_count), range(self.edge_count))
+        self._marks()
 
     def __getstate__(self) -> dict[str, Any]:
-        return self.__dict__ | {"_sorted_copy": (0, None)}
+        return self.__dict__ | {"_summaries": self._summaries.without("sorted copy")}
 
     @classmethod
     def from_edges(
@@ -120,10 +126,12 @@ class Graph:
     def _stored(cls, region: Region, threads: int) -> "Graph":
         tables = _stored_graph.tables(region, _stored_graph.read_header(region))
         graph = cls(tables["indptr"], tables["indices"], threads=threads)
-        graph.weights, graph._is_sorted = tables.get("weights"), True
+        graph._summary("is sorted", graph.indices, lambda: True)
         if (marks := tables.get("marks")) is not None:
             # A local copy saves each draw a read, but must stay in proportion to the vertices.
-            graph._marks = marks[:] if len(marks) <= 2 * graph.vertex_count else marks
+            kept = marks[:] if len(marks) <= 2 * graph.vertex_count else marks
+            graph.weights = tables["weights"]
+            graph._summary("marks", graph.weights, lambda: kept)
         return graph
 
     def sample(
@@ -134,8 +142,8 @@ class Graph:
         With `replace`, an edge may be drawn more than once. One whose weight is 0 is never drawn,
         but a fanout of -1 takes every edge.
         """
-        generator, csr = np.random.default_rng(rng), self._csr()
-        vertices = self._vertices(seeds)
+        generator, vertices = np.random.default_rng(rng), self._vertices(seeds)
+        csr = self._csr(self._marks())
         found = np.empty((3, 0), np.int64)
         vertex_counts, edge_counts, first = [len(vertices)], [], 0
         for fanout in map(operator.index, fanouts):
@@ -163,16 +171,26 @@ class Graph:
         folds = p * _LEAST_FOLDED_BIAS < min(1, q)
         if folds and self.weights is not None:
             folds = max(1, q) / p <= _MOST_FOLDED_BIAS and self._has_sorted_lists()
-        csr = self._csr(self._sorted_indices() if q != 1 or folds else None)
+        csr = self._csr(self._marks(), self._sorted_indices() if q != 1 or folds else None)
         return csr.walk(vertices, steps, p, q, folds, seed)
 
     def neighbors(self, vertices: ArrayLike) -> tuple[Ids, Ids]:
         """Their lists back to back, and where each begins, with the total last."""
         return self._csr().neighbors(self._vertices(vertices))
 
-    def _csr(self, sorted_indices: Optional[Rows] = None) -> Csr:
-        arrays = self.indptr, self.indices, self.weights, self._marks, sorted_indices
-        return Csr(unsigned("threads", self.threads, 10, 1), *arrays)
+    def _check(self) -> None:
+        """At each call too, since an attribute or an ndarray's shape can be set."""
+        _require_axis("indptr", self.indptr, "iu", "integers")
+        _require_axis("indices", self.indices, "iu", "integers")
+        unsigned("threads", self.threads, 10, 1)
+        if self.weights is not None:
+            _require_axis("weights", self.weights, "fiub", "real numbers")
+            if (count := self.weights.shape[0]) != self.indices.shape[0]:
+                raise ValueError(f"got {count} weights for {self.indices.shape[0]} edges")
+
+    def _csr(self, marks: Optional[Rows] = None, sorted_indices: Optional[Rows] = None) -> Csr:
+        self._check()
+        return Csr(self.threads, self.indptr, self.indices, self.weights, marks, sorted_indices)
 
     def _vertices(self, given: ArrayLike) -> Ids:
         vertices = checked_ids(given, self.vertex_count, "vertex")
@@ -180,21 +198,33 @@ class Graph:
             raise ValueError(f"vertices must have one axis, not {vertices.ndim}")
         return vertices
 
+    def _summary(self, name: str, rows: Rows, make: Callable[[], T], owner: int = 0) -> T:
+        """Of the lists that `indptr` cuts `rows` into."""
+        self._check()
+        return self._summaries.get(name, (self.indptr, rows), make, self.threads, owner)
+
+    def _marks(self) -> Optional[Rows]:
+        if self.weights is None:
+            return None
+        vertices, edges = range(self.indptr.shape[0] - 1), range(self.indices.shape[0])
+        return self._summary("marks", self.weights, lambda: self._csr().marks(vertices, edges))
+
     def _has_sorted_lists(self) -> bool:
-        if self._is_sorted is None:
-            self._is_sorted = self._csr().is_sorted()
-        return self._is_sorted
+        return self._summary("is sorted", self.indices, self._csr().is_sorted)
 
     def _sorted_indices(self) -> Rows:
         """`indices` if each list is sorted, and else such a copy, in the same kind of memory."""
-        owner, copy = self._sorted_copy
         # A private region goes with the process that made it.
-        if copy is not None and (owner == os.getpid() or isinstance(copy, np.ndarray)):
-            return copy
+        owner = os.getpid() if isinstance(self.indices, Table) else 0
+        copy = self._summary("sorted copy", self.indices, self._sorted_copy, owner)
+        return self.indices if copy is None else copy
+
+    def _sorted_copy(self) -> Optional[Rows]:
         if self._has_sorted_lists():
-            return self.indices
-        dtype = np.dtype(np.uint32 if self.vertex_count <= 1 << 32 else np.int64)
-        layout = Layout(dtype, (self.edge_count,), 0)
+            return None
+        dtype = np.dtype(np.uint32 if self.indptr.shape[0] <= 1 << 32 else np.int64)
+        layout = Layout(dtype, self.indices.shape, 0)
+        copy: Rows
         if isinstance(self.indices, Table):
             job, name = self.indices.region._job, "sorted-indices"
             region = create(job, name, layout.size_bytes, "private")
@@ -206,5 +236,4 @@ class Graph:
         for vertices, edges in windows(self.indptr):
             targets = csr.neighbors(np.arange(vertices.start, vertices.stop), sorts=True)[0]
             _stored_graph.fill(copy, edges.start, targets)
-        self._sorted_copy = os.getpid(), copy
         return copy

@@ -141,6 +141,8 @@ def test_bad_graphs_and_arguments() -> None:
         (lambda: fairfetch.Graph(INDPTR, INDICES, threads=0), ValueError, "threads"),
         (lambda: fairfetch.Graph(INDPTR, INDICES, WEIGHTS[1:]), ValueError, "weights for"),
         (lambda: fairfetch.Graph(INDPTR, INDICES, WEIGHTS * 1j), TypeError, "real numbers"),
+        (lambda: fairfetch.Graph(INDPTR, INDICES, np.ma.masked_equal(WEIGHTS, 8)),
+         TypeError, "weights has masked values"),
         (lambda: star([1, -1]), ValueError, "edge 6, of vertex 1, has the weight -1"),
         (lambda: star([np.nan]), ValueError, "edge 5, of vertex 1, has the weight nan"),
         (lambda: star([1, 1e308]), ValueError, "edge 6, .* not from 0 to 1e.290"),
@@ -283,6 +285,77 @@ def test_a_seed_fixes_the_result(job, places, dtypes, threads):
     assert_same(results(fairfetch.Graph(*arrays[:2], threads=threads)), results(LOCAL))
 
 
+@pytest.mark.parametrize("place", ["local", "read-only view", "writable"])
+def test_a_call_reads_the_present_values(job, place):
+    """Each change outdates a summary: of the weights, of the lists' order, or the sorted copy."""
+    sources = np.repeat(np.arange(len(DEGREES)), DEGREES)
+    values = [INDPTR, INDICES[np.lexsort((INDICES, sources))], WEIGHTS]
+    arrays = given = [each.copy() for each in values]
+    if place == "writable":
+        stored = zip("abc", values)
+        arrays = given = [job.store(*each, replace=True, writable=True) for each in stored]
+    elif place == "read-only view":
+        given = [np.broadcast_to(each, each.shape) for each in arrays]
+    graph = fairfetch.Graph(*given)
+    results(graph)
+    turned = INDPTR[-1] - INDPTR[::-1]
+    for which, new in (2, WEIGHTS[::-1]), (1, INDICES), (1, INDICES[::-1]), (0, turned):
+        arrays[which][:] = values[which] = new
+        assert_same(results(graph), results(fairfetch.Graph(*values)))
+    arrays[2][9] = -1
+    for _ in range(2):
+        with pytest.raises(ValueError, match="edge 9, .* the weight -1"):
+            graph.walk([0], 1)
+
+
+@pytest.mark.parametrize("dtype, step", [("u1", 1), ("<f4", 1), (">f8", 1), ("<i2", 2)])
+def test_a_change_to_any_one_weight_is_seen(dtype, step):
+    weights = np.zeros(99 * step, dtype)[::step]
+    graph = fairfetch.Graph(np.array([0, 99]), np.zeros(99, int), weights)
+    for edge in range(99):
+        assert graph.sample([0], [1], replace=True).edge_counts == [0]
+        weights[edge] = 1
+        assert graph.sample([0], [1], replace=True).edges.tolist() == [edge]
+        weights[edge] = 0
+
+
+def test_an_array_may_be_swapped_for_another(job):
+    graph = fairfetch.Graph.from_edges(job, "swapped", [([0] * 99, [1] * 99, [1] * 99)])
+    graph.weights = job.store("last", np.arange(99) // 98)
+    assert graph.sample([0] * 50, [1]).edges.tolist() == [98] * 50
+    graph.weights = np.ones(3)
+    with pytest.raises(ValueError, match="3 weights for 99 edges"):
+        graph.walk([0], 1)
+
+
+def test_a_graph_with_its_own_copies_never_reads_them_through_again(monkeypatch):
+    arrays = [each.copy() for each in (INDPTR, INDICES, WEIGHTS)]
+    wanted, graph = results(fairfetch.Graph(*arrays)), fairfetch.Graph(*arrays, copy=True)
+    for array in arrays:
+        array[:] = 0
+    monkeypatch.delattr(fairfetch._csr.Csr, "digest")
+    for each in graph, pickle.loads(pickle.dumps(graph)):
+        assert_same(results(each), wanted)
+        with pytest.raises(ValueError, match="read-only"):
+            each.weights[0] = 1
+
+
+@pytest.mark.parametrize("unit", [5e-324, 1e-310, 1e274])
+@pytest.mark.parametrize("length, fanout", [(4, 1), (300, 1), (300, 20)])
+def test_only_the_weights_ratios_matter(unit, length, fanout):
+    """The heavy edges are always drawn, and leave one draw for the light ones."""
+    weights = np.zeros(length)
+    weights[:fanout - 1], weights[-3:] = unit * 1e15, np.array([1, 2, 1]) * unit
+    edges = star(weights).sample(np.ones(20_000, int), [fanout], rng=1).edges - 5 - length
+    assert_distribution(edges[edges >= -3].tolist(), {-3: 1, -2: 2, -1: 1})
+
+
+def test_a_small_weight_and_a_small_bias_leave_a_way_on():
+    graph = from_lists([[1], [2, 3], [], []], [[1], [1e-300, 3e-300], [], []])
+    ends = graph.walk(np.zeros(20_000, int), 2, q=1e30, rng=1)[:, 2]
+    assert_distribution(ends.tolist(), {2: 1, 3: 3})
+
+
 def test_neighbors(far):
     matrix = sparse.csr_matrix((np.ones(len(INDICES)), INDICES, INDPTR), (len(DEGREES),) * 2)
     for vertices in np.arange(len(DEGREES)), RANDOM.integers(len(DEGREES), size=900), [19_999] * 3:
@@ -349,10 +422,12 @@ def test_a_tables_errors_reach_the_caller(job, threads):
 
 
 @pytest.mark.parametrize("threads", [1, 3])
-def test_ctrl_c_ends_a_long_call(threads):
+def test_ctrl_c_ends_a_long_call(request, threads):
     """Every step goes through a whole list, so it would take hours. The timer needs the GIL."""
     graph = from_lists([np.zeros(100_000)], threads=threads)
-    signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job starts without it.
+    # A background job starts without this handler.
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    request.addfinalizer(lambda: signal.signal(signal.SIGINT, before))
     threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
     with pytest.raises(KeyboardInterrupt):
         graph.walk(np.zeros(1000, int), 10_000, p=1e20)
