@@ -71,6 +71,12 @@ std::optional<LocalSocket> LocalSocket::connect(const std::filesystem::path& pat
   return result;
 }
 
+LocalSocket::FileId LocalSocket::file_at(const std::filesystem::path& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) return {};
+  return {status.st_dev, status.st_ino, status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
+}
+
 std::optional<LocalSocket> LocalSocket::accept() const {
   while (true) {
     const int fd = accept4(fd_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK);

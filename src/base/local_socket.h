@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -25,6 +26,10 @@ class LocalSocket {
   static LocalSocket listen(const std::filesystem::path& path);
   // Empty, with errno set, if nobody listens.
   static std::optional<LocalSocket> connect(const std::filesystem::path& path);
+  // Tells the file at the path from those that had its place before, also with the same inode. All
+  // zeros if there is none.
+  using FileId = std::tuple<dev_t, ino_t, std::time_t, long>;
+  static FileId file_at(const std::filesystem::path& path);
   // Empty once it has been shut down.
   [[nodiscard]] std::optional<LocalSocket> accept() const;
 

@@ -12,11 +12,13 @@ namespace ff {
 std::unique_ptr<AgentSocket> AgentSocket::connect(const std::filesystem::path& path) {
   const ForkGuard guard;
   reserve_standard_streams();
+  const LocalSocket::FileId file = LocalSocket::file_at(path);  // First, so that it is no later one.
   auto socket = LocalSocket::connect(path);
-  return socket ? std::make_unique<AgentSocket>(std::move(*socket)) : nullptr;
+  return socket ? std::make_unique<AgentSocket>(std::move(*socket), path, file) : nullptr;
 }
 
-AgentSocket::AgentSocket(LocalSocket socket) : socket_(std::move(socket)) {
+AgentSocket::AgentSocket(LocalSocket socket, std::filesystem::path path, LocalSocket::FileId file)
+    : socket_(std::move(socket)), path_(std::move(path)), file_(std::move(file)) {
   close_in_children(socket_->fd());
 }
 
@@ -70,6 +72,10 @@ std::optional<JobReply> AgentSocket::take_reply(std::vector<FileDescriptor>* fil
   auto reply = unpack<JobReply>(bytes);
   if (reply.status == FF_OK) return reply;
   fail_surely(static_cast<Status>(reply.status), [&] { return reply.message; });
+}
+
+bool AgentSocket::is_unlinked() const {
+  return file_ == LocalSocket::FileId() || LocalSocket::file_at(path_) != file_;
 }
 
 bool AgentSocket::is_lost() const {

@@ -10,12 +10,12 @@
 
 namespace ff {
 
-// One thread at a time, but for is_lost. No forked child keeps it open.
+// One thread at a time, but for is_lost and is_unlinked. No forked child keeps it open.
 class AgentSocket {
  public:
   // Null, with errno set, if nobody listens.
   static std::unique_ptr<AgentSocket> connect(const std::filesystem::path& path);
-  explicit AgentSocket(LocalSocket socket);
+  AgentSocket(LocalSocket socket, std::filesystem::path path, LocalSocket::FileId file);
   AgentSocket(const AgentSocket&) = delete;
   AgentSocket& operator=(const AgentSocket&) = delete;
   ~AgentSocket();
@@ -31,6 +31,8 @@ class AgentSocket {
 
   [[nodiscard]] bool is_owed_a_reply() const { return owed_ != 0; }
   [[nodiscard]] bool is_lost() const;
+  // The agent has removed its socket's file, as in a clean stop, or a later one has replaced it.
+  [[nodiscard]] bool is_unlinked() const;
   // The agent has stopped, and has said that it took up none of the calls that are owed a reply.
   [[nodiscard]] bool was_dismissed() const { return was_dismissed_; }
   // Whether is_lost has been true. It makes no system call.
@@ -41,6 +43,8 @@ class AgentSocket {
   std::string_view receive(std::vector<FileDescriptor>* files = nullptr);
 
   std::optional<LocalSocket> socket_;  // Optional, to be closed under a ForkGuard.
+  const std::filesystem::path path_;
+  const LocalSocket::FileId file_;
   std::array<char, LocalSocket::kMaxMessageBytes> reply_;
   std::size_t owed_ = 0;
   bool was_dismissed_ = false;

@@ -99,14 +99,11 @@ bool Cursor::awaits_agent(ff_ticket ticket, Nanos patience_ns) {
   return false;
 }
 
-// Sealed blocks need no lease, so a crashed agent's cache serves them while its permit
-// lasts. But only the next agent knows whether the job may still read them.
+// Sealed blocks need no lease, so a crashed agent's cache serves them while its permit lasts. But a
+// later agent confirms maps for the node, and may have come and gone while the program was idle.
 void Cursor::check_for_successor() {
-  if (agent_->has_dropped_cache() || !agent_->is_lost()) return;
-  try {
-    if (AgentSocket::connect(link_.identity().socket())) agent_->drop_cache();
-  } catch (const std::exception&) {
-    agent_->drop_cache();  // With no descriptor or memory to spare, it can't rule one out.
+  if (!agent_->has_dropped_cache() && agent_->is_lost() && agent_->socket().is_unlinked()) {
+    agent_->drop_cache();
   }
 }
 

@@ -242,6 +242,16 @@ TEST_F(CutOffTest, AndWhenTheNextAgentConfirmsThem) {
   }
 }
 
+TEST_F(CutOffTest, AndWhenThatAgentHasGoneTooBeforeTheProgramLooks) {
+  seal(attach(), 100);
+  const auto table = warm(attach(1).open("table"));
+  cluster->kill(Role::kAgent, 1);
+  restart(Role::kAgent, 1);
+  operators().remove_region("default", "table");
+  cluster->kill(Role::kAgent, 1);
+  EXPECT_NE(ff_peek(table.get(), 0, nullptr), FF_OK);
+}
+
 TEST_F(CutOffTest, ReadsGoOnWithNoControllerWhileHalfOfTheServersRun) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
