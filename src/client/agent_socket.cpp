@@ -12,7 +12,8 @@ namespace ff {
 std::unique_ptr<AgentSocket> AgentSocket::connect(const std::filesystem::path& path) {
   const ForkGuard guard;
   reserve_standard_streams();
-  const LocalSocket::FileId file = LocalSocket::file_at(path);  // First, so that it is no later one.
+  const LocalSocket::FileId file =
+      LocalSocket::file_at(path);  // First, so that it is no later one.
   auto socket = LocalSocket::connect(path);
   return socket ? std::make_unique<AgentSocket>(std::move(*socket), path, file) : nullptr;
 }

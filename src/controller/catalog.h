@@ -226,6 +226,7 @@ class Catalog {
   // ---- Agents ----
 
   [[nodiscard]] const std::map<NodeId, AgentRecord>& agents() const { return agents_; }
+  // Those that may be serving. A later start asks the catalog for all its jobs' rights.
   [[nodiscard]] std::vector<NodeId> nodes() const;
   [[nodiscard]] std::uint32_t incarnation(NodeId node) const;
   // Takes `agent` only if its incarnation is higher. Returns whether it is the current one. Makes
@@ -233,6 +234,9 @@ class Catalog {
   bool register_agent(AgentRecord agent, const ClusterMap& map, Edit& edit) const;
   // The latest start has noted its term, and is about to serve.
   void confirm_agent(NodeId node, Edit& edit) const;
+  // No cache of this start is read any more, and none of its writes is on its way. Does nothing if
+  // there has been a later one.
+  void end_agent(NodeId node, std::uint32_t incarnation, Edit& edit) const;
   // Comes before any other change after the cluster has stopped.
   void note_full_stop(Edit& edit) const;
   // Throws unless this is the node's latest start.

@@ -12,7 +12,9 @@ constexpr std::uint32_t kMaxIncarnation = (1 << 24) - 1;
 std::vector<NodeId> Catalog::nodes() const {
   std::vector<NodeId> all;
   all.reserve(agents_.size());
-  for (const auto& [node, agent] : agents_) all.push_back(node);
+  for (const auto& [node, agent] : agents_) {
+    if (!agent.has_ended) all.push_back(node);
+  }
   return all;
 }
 
@@ -40,6 +42,12 @@ bool Catalog::register_agent(AgentRecord agent, const ClusterMap& map, Edit& edi
 void Catalog::confirm_agent(NodeId node, Edit& edit) const {
   AgentRecord agent = agents_.at(node);
   if (std::exchange(agent.run, counters_.run) != counters_.run) edit[agent_key(node)] = pack(agent);
+}
+
+void Catalog::end_agent(NodeId node, std::uint32_t incarnation, Edit& edit) const {
+  if (incarnation != this->incarnation(node)) return;
+  AgentRecord agent = agents_.at(node);
+  if (!std::exchange(agent.has_ended, true)) edit[agent_key(node)] = pack(agent);
 }
 
 void Catalog::note_full_stop(Edit& edit) const {

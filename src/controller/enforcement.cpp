@@ -152,6 +152,10 @@ std::vector<Absence> Enforcement::absences(const StoreReading& reading, Nanos no
     }
     if (!node.is_back) absent.push_back(absence);
   }
+  for (auto& [id, node] : nodes_) {
+    // The silence of an agent that has ended does not count against the next one.
+    if (!std::ranges::binary_search(reading.nodes, id)) node.silent_since = listened_ns_;
+  }
   for (const NodeId id : reading.nodes) {
     if (!map_->is_absent(id) && listened_ns_ - known(id).silent_since > kAbsentAfterNs) {
       absent.push_back({id, map_->epoch});

@@ -21,7 +21,7 @@ namespace ff {
 struct StoreReading {
   Nanos began_at = std::numeric_limits<Nanos>::min() / 2;
   Epoch epoch = 0;
-  std::vector<NodeId> nodes;  // All whose agent has ever started.
+  std::vector<NodeId> nodes;  // Sorted: all whose agent has started, and may not have ended.
 };
 
 // How far a map has come.

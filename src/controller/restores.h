@@ -37,8 +37,9 @@ struct AgentRecord {
   // a run. 0 before format 4.
   std::uint64_t run = 0;
   RegionId deleted_below = 0;  // For the node's private and unpublished regions.
+  bool has_ended = false;      // And so has all that it served. No command waits for its word.
 
-  FF_FIELDS(node, incarnation, request, served, run, deleted_below)
+  FF_FIELDS(node, incarnation, request, served, run, deleted_below, has_ended)
 };
 
 // `last` is the node's latest start that the catalog knows, and `served` is what the next has

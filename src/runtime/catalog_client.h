@@ -57,6 +57,8 @@ class CatalogClient {
                                       const ServedTerm& served) = 0;
   // Comes once the host has noted the registration's term, and before any job is served.
   virtual void confirm_agent() = 0;
+  // See Catalog::end_agent. Tries each controller once.
+  virtual void end_agent() = 0;
   virtual TenantInfo authenticate(const std::string& credential) = 0;
   virtual RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region,
                             Nanos deadline) = 0;

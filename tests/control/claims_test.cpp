@@ -36,6 +36,7 @@ TEST(LifeSign, OnlyAFreeLockOnThatStartsOwnFileProvesItsEnd) {
 class MockCatalog : public CatalogClient {
  public:
   MOCK_METHOD(void, confirm_agent, (), (override));
+  MOCK_METHOD(void, end_agent, (), (override));
   MOCK_METHOD(Registration, register_agent, (NodeId, std::uint32_t, const ServedTerm&), (override));
   MOCK_METHOD(TenantInfo, authenticate, (const std::string&), (override));
   MOCK_METHOD(RegionInfo, create, (TenantId, const JobRef&, const NewRegion&, Nanos), (override));

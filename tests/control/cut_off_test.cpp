@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "control/deployment_fixture.h"
+#include "controller/enforcement.h"
 #include "protocol/permit.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/forget_call.h"
@@ -81,6 +82,12 @@ class CutOffTest : public DeploymentTest {
     cluster->call(
         Role::kController, 0, "/region/grant",
         {{"owner", "default"}, {"region", region}, {"grantee", "guest"}, {"permission", 0}});
+  }
+  // Whether a revocation is answered with no time for its caller to wait out.
+  bool waits_for_no_node() {
+    const Json request{
+        {"owner", "default"}, {"region", "*"}, {"grantee", "guest"}, {"permission", 0}};
+    return !cluster->call(Role::kController, 0, "/region/grant", request).contains("wait_ns");
   }
   // A new secret for the controller and these servers cuts the others off, as a partition would.
   ClusterConfig cut_off_all_but(const std::vector<ServerId>& rest) {
@@ -528,6 +535,33 @@ TEST_F(CutOffTest, OnlyAPublicationThatEndsHandlesWaitsForASilentNode) {
   EXPECT_THAT([&] { job.create("data", {.size_bytes = 1, .replace = 1}).publish(); },
               Fails(FF_UNAVAILABLE, ""));
   cluster->signal(Role::kAgent, 0, SIGCONT);
+}
+
+TEST_F(CutOffTest, NoCallWaitsForAnAgentThatHasStoppedUntilItRunsAgain) {
+  const fairfetch::Job job = attach_as(guest, kImpatientMs);
+  seal(job, 100);
+  const auto table = warm(
+      fairfetch::Job({.directory = directory.c_str(), .credential = guest.c_str()}).open("table"));
+  cluster->stop(Role::kAgent, 0);
+  EXPECT_NE(ff_peek(table.get(), 0, nullptr), FF_OK);
+  cluster->stop(Role::kController, 0);
+  restart(Role::kController, 0);
+  EXPECT_TRUE(waits_for_no_node());
+
+  restart(Role::kAgent, 0);
+  cluster->signal(Role::kAgent, 0, SIGSTOP);
+  EXPECT_THAT([&] { job.remove("table"); }, Fails(FF_UNAVAILABLE, ""));
+  cluster->signal(Role::kAgent, 0, SIGCONT);
+}
+
+TEST_F(CutOffTest, NorForOneThatItsHostKnowsToBeDeadOnceItsPermitHasEnded) {
+  seal(attach(), 100);
+  const auto table = warm(attach(1).open("table"));
+  cluster->kill(Role::kAgent, 1);
+  // Before a silent node would be listed as absent.
+  EXPECT_TRUE(
+      wait_until(Enforcement::kAbsentAfterNs - kPermitNs, [&] { return waits_for_no_node(); }));
+  EXPECT_NE(ff_peek(table.get(), 0, nullptr), FF_OK);
 }
 
 TEST_F(CutOffTest, AHandleNeverReachesTheRegionThatHasItsIdAfterARestore) {

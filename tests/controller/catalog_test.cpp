@@ -434,5 +434,16 @@ TEST_F(CatalogTest, OrphansAreSweptAndTheMapFollows) {
   EXPECT_EQ(map.shards[0].lost_below, scratch + 1);
 }
 
+TEST_F(CatalogTest, ALateWordOfAnAgentsEndDoesNotHideItsSuccessor) {
+  catalog.end_agent(0, 1, edit);
+  commit();
+  EXPECT_TRUE(catalog.nodes().empty());
+  catalog.register_agent({0, 2, 12}, {}, edit);
+  commit();
+  catalog.end_agent(0, 1, edit);
+  commit();
+  EXPECT_EQ(catalog.nodes(), std::vector<NodeId>{0});
+}
+
 }  // namespace
 }  // namespace ff

@@ -44,7 +44,7 @@ class EnforcementTest : public testing::Test {
   }
 
   static constexpr std::uint64_t kTerm = 77;
-  const std::vector<NodeId> nodes{4, 5};
+  std::vector<NodeId> nodes{4, 5};
   Nanos now = 100 * kSecond;
   ClusterMap map;
   Enforcement enforcement{Timing{}};
@@ -114,6 +114,18 @@ TEST_F(EnforcementTest, AControllerThatHearsFewServersTakesNoNodeForAbsent) {
     hear_servers({0});
     ASSERT_FALSE(amends());
   }
+}
+
+TEST_F(EnforcementTest, AnAgentThatStartsLongAfterTheLastOneEndedIsNotAbsent) {
+  hear_node(5);
+  nodes = {4};
+  for (const Nanos end = now + 2 * Enforcement::kAbsentAfterNs; now < end; now += kSecond / 10) {
+    hear_servers({0, 1});
+    hear_node(4);
+    ASSERT_FALSE(amends());
+  }
+  nodes = {4, 5};
+  EXPECT_FALSE(amends());
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include <condition_variable>
 #include <list>
@@ -26,10 +25,17 @@ constexpr std::size_t kMaxStrangers = 256;
 constexpr Nanos kLastCallLimit = 20 * kSecond;
 constexpr Nanos kSweepPeriod = kSecond;
 
-std::pair<dev_t, ino_t> identity_of(const std::filesystem::path& path) {
-  struct stat status {};
-  lstat(path.c_str(), &status);
-  return {status.st_dev, status.st_ino};
+// Programs read an agent's caches until they find that it has gone, and its socket's file too. That
+// must have happened before the controllers hear that the node enforces a map, or serves nothing.
+void let_programs_look() {
+  std::this_thread::sleep_for(std::chrono::nanoseconds(2 * kProgramLookNs));
+}
+
+void say_farewell(CatalogClient& catalog) try {
+  let_programs_look();
+  catalog.end_agent();
+} catch (const std::exception& error) {
+  spdlog::warn("deletions and revocations will wait for this node for a while: {}", error.what());
 }
 
 // Gives each program that connects a thread of its own, which mostly sleeps.
@@ -43,11 +49,13 @@ class Reception {
   Reception(const Reception&) = delete;
   Reception& operator=(const Reception&) = delete;
   ~Reception() {
-    node_.jobs.wind_down();
+    const bool has_no_writes = node_.jobs.wind_down();
     node_.claims.freeze();
     // The folder may have been deleted, and given to another cluster.
-    if (identity_of(path_) == identity_) unlink(path_.c_str());
+    const bool is_unlinked = LocalSocket::file_at(path_) != file_ || unlink(path_.c_str()) == 0;
     listener_.shut_down();
+    thread_.join();
+    if (has_no_writes && is_unlinked) say_farewell(node_.catalog);
   }
 
  private:
@@ -90,17 +98,15 @@ class Reception {
   const JobServices& node_;
   const std::filesystem::path path_;
   const LocalSocket listener_;
-  const std::pair<dev_t, ino_t> identity_ = identity_of(path_);
+  const LocalSocket::FileId file_ = LocalSocket::file_at(path_);
   std::list<Guest> guests_;
   std::jthread thread_;
 };
 
-// Programs go on reading a crashed agent's caches until they find that the next one listens. So
-// that must have happened before this one confirms a map for the node.
 LocalSocket take_over_socket(const std::filesystem::path& path) {
   const bool follows_a_crash = std::filesystem::exists(path);
   LocalSocket listener = LocalSocket::listen(path);
-  if (follows_a_crash) std::this_thread::sleep_for(std::chrono::nanoseconds(2 * kProgramLookNs));
+  if (follows_a_crash) let_programs_look();
   return listener;
 }
 

@@ -229,7 +229,7 @@ void JobTable::Member::vacate_channels(std::unique_lock<std::mutex>& lock) const
 }
 
 // A write may have to wait for a server. The jobs that have no such write work on meanwhile.
-void JobTable::wind_down() {
+bool JobTable::wind_down() {
   const Nanos deadline = clock_now() + kWindDownLimit;
   std::unique_lock lock(mutex_);
   is_winding_down_ = true;
@@ -249,7 +249,8 @@ void JobTable::wind_down() {
   while (true) {
     for (auto& [key, entry] : entries_) entry.job->partition->stop_starting(entry.job);
     wait_while(is_busy, clock_now() + kQuietingLimit);
-    if (std::ranges::none_of(entries_, is_writing) || clock_now() >= deadline) return;
+    if (std::ranges::none_of(entries_, is_writing)) return true;
+    if (clock_now() >= deadline) return false;
     for (const auto& each : entries_) {
       if (is_writing(each)) held_up.insert(each.first);
       if (!held_up.contains(each.first)) each.second.job->resume_starting();

@@ -65,8 +65,8 @@ class JobTable {
   // Frees the room of absent processes that have ended or come back.
   void forget_ended();
   // Before the agent stops: starts no more reads and writes, and lets those under way end, so that
-  // no write is left in doubt.
-  void wind_down();
+  // no write is left in doubt. False if some have not ended in time.
+  bool wind_down();
 
  private:
   // A name counts only within its tenant.

@@ -34,6 +34,11 @@ class RemoteCatalog final : public CatalogClient {
     call("/agent/confirm", {{"node", start_.node}, {"incarnation", start_.incarnation}});
   }
 
+  void end_agent() override {
+    const Json request{{"node", start_.node}, {"incarnation", start_.incarnation}};
+    controllers_.call("/agent/end", addressed(request), 0);
+  }
+
   TenantInfo authenticate(const std::string& credential) override {
     const Json reply = call("/tenant/authenticate", {{"credential_hash", hash_token(credential)}});
     return {reply.at("id"), reply.at("name"), reply.at("lost_credentials")};

@@ -47,6 +47,11 @@ Json confirm_agent(const Json& request, const State& state, Edit& edit) {
   return {};
 }
 
+Json end_agent(const Json& request, const State& state, Edit& edit) {
+  state.catalog.end_agent(request.at("node"), request.at("incarnation"), edit);
+  return {};
+}
+
 Json hold_regions(const Json& request, const State& state, Edit& edit) {
   auto record = packed<HoldRecord>(request, "record");
   state.catalog.hold(record, edit);
@@ -285,8 +290,9 @@ bool does_harm_if_late(Call call) {
   return std::ranges::count(kChanges, call) != 0;
 }
 
-constexpr std::array<std::pair<const char*, Call>, 23> kCalls{{
+constexpr std::array<std::pair<const char*, Call>, 24> kCalls{{
     {"/agent/confirm", confirm_agent},
+    {"/agent/end", end_agent},
     {"/agent/hidden", hidden_regions},
     {"/agent/hold", hold_regions},
     {"/agent/register", register_agent},

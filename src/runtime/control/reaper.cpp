@@ -5,8 +5,10 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "base/clock.h"
 #include "base/error.h"
 #include "base/parallel.h"
+#include "protocol/permit.h"
 #include "runtime/agent/roll.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/life_sign.h"
@@ -48,6 +50,7 @@ bool Reaper::look(Nanos now) {
     if (!std::exchange(has_asked, true)) elsewhere = linked_elsewhere();
     return !elsewhere || elsewhere->contains(node);
   };
+  note_deaths(now);
   bool changed = reap_unreadable(step);
   for (const auto& [agent, stake] : stakes()) {
     const auto& [node, incarnation] = agent;
@@ -61,6 +64,28 @@ bool Reaper::look(Nanos now) {
     }
   }
   return changed;
+}
+
+void Reaper::note_deaths(Nanos now) {
+  std::vector<Start> agents;
+  ledger_.peek([&](const Ledger::State& state) {
+    for (const NodeId node : state.catalog.nodes()) {
+      agents.emplace_back(node, state.catalog.incarnation(node));
+    }
+  });
+  const Times before = std::exchange(dead_since_, {});
+  for (const Start& agent : agents) {
+    if (hearing_.is_linked(agent.first) ||
+        LifeSign::of(config_.directory, agent.first, agent.second) != Life::kEnded) {
+      continue;
+    }
+    dead_since_[agent] = before.contains(agent) ? before.at(agent) : clock_now();
+    if (now - dead_since_[agent] < kPermitNs) continue;
+    reap(fmt::format("agent {} is dead: no command waits for it", agent.first),
+         [&](const Catalog& catalog, Edit& edit) {
+           catalog.end_agent(agent.first, agent.second, edit);
+         });
+  }
 }
 
 // Not at once: their readers are first to be told that they are denied.

@@ -4,6 +4,8 @@
 // and that of their owners.
 // A replaced version has a successor, and goes too when no controller or server has a link to its
 // holders, or none of them has been allowed to read it for as long.
+//
+// It also records a proved death once the agent's permit has run out, so that no command waits.
 #pragma once
 
 #include "runtime/control/ledger.h"
@@ -45,6 +47,7 @@ class Reaper {
   // Empty if too few servers answer to tell.
   [[nodiscard]] std::optional<std::set<NodeId>> linked_elsewhere() const;
   [[nodiscard]] std::optional<std::set<NodeId>> linked_to_servers() const;
+  void note_deaths(Nanos now);
   bool reap_unreadable(Nanos step);
   bool reap_dead(const Start& agent, const Stake& stake);
   bool lapse_holds(const Start& agent, const std::set<RegionId>& spared = {});
@@ -56,6 +59,7 @@ class Reaper {
   Ledger& ledger_;
   const Hearing hearing_;
   Nanos last_look_ = 0;
+  Times dead_since_;
   Times ended_for_;
   Times unlinked_for_;
   std::map<RegionId, Nanos> unreadable_for_;
