@@ -38,6 +38,30 @@ The expected failures of `CutOffTest` and `UnaskedTest` are plain tests now. Tes
 ## Costs
 
 A hit does what it did: one flag, refreshed every 50 ms. It was not timed again. A controller answers each agent's heartbeat, twice a second, and the map has a few bytes for each tenant and server.
-While an agent is stopped or paused, and for its first 35 s, each deletion and revocation takes 5 s. On a loaded machine with 3 servers and 2 nodes, one run each, `region delete` took 68 ms, then 5,044 ms with an agent paused, and 37 ms after 38 s of that pause. The continued agent served a `get` in 44 ms.
+While an agent is paused or has crashed, and for its first 35 s, each deletion and revocation takes 5 s. On a loaded machine with 3 servers and 2 nodes, one run each, `region delete` took 68 ms, then 5,044 ms with an agent paused, and 37 ms after 38 s of that pause. The continued agent served a `get` in 44 ms.
 Before, the wait came only if the node had the sealed region open.
 Each lost grant drops its tenant's cached rows of other granted regions, and the blocks that a sweep reaches before they are opened again.
+
+## What testing found
+
+Each trial had real daemons in their own network namespaces: two agents, three controllers with etcd, and two to five servers. Eight programs on one node read cached blocks, cached rows, prefetched blocks and replaced versions, and wrote blocks and rows.
+Eight commands then ran at once: a revocation, a narrowed grant, a removed tenant, a new credential, two deletions, a replacing `put` and `ff_delete`. No call that began after its command had returned was allowed to succeed. A bystander ran on each node.
+
+In the first 26 trials the agent was paused, killed, stopped, restarted, silent for 38 s, or cut off: alone, with a server, with a controller and its etcd member, or from the controllers while one hung.
+Others restarted the controllers during the commands, drained, forgot or added servers, or revoked and deleted in a loop. 25 held.
+Bystanders lost no call in a minute without controllers, nor in a minute without etcd and one of three servers. With no controller and one of two servers, they read their sealed region.
+
+**A successor that came and went.** The programs were paused, and their agent was killed. The next one confirmed the commands in 0.4 s, and was killed too. The programs then read revoked and deleted sealed blocks for 2.8 s, since they looked only for an agent that was listening just then.
+They now compare the socket's file with the one to which they connected. `CutOffTest.AndWhenThatAgentHasGoneTooBeforeTheProgramLooks` failed without that.
+
+**A stopped agent cost each deletion 5 s.** Seconds for `region delete` on a local cluster with three nodes. A replacing `put` and `ff_delete` were much the same.
+
+| one agent is | before permits | with the list of absences alone | now |
+|---|---|---|---|
+| stopped cleanly | 0.07 | 5.05 | 0.07 |
+| killed over 5 s ago | 0.07 | 5.05 | 0.04 |
+
+With one of two servers gone as well, no node is ever listed as absent, so the commands failed until that server was forgotten. So the catalog records an agent's end. The agent says so itself as it stops, which makes a stop 0.1 s longer, and a controller does for a crash that its host's lock file proves.
+A word in the heartbeat was the other choice, but a controller's restart would have lost it. A crash on another host still costs 5 s for 35 s, since it can't be told from a partition.
+
+**Left as it is.** A node that reaches servers but no controller confirms nothing and is never absent, so commands take 5 s for as long as that lasts. An agent that was paused for 38 s, and continued with every controller down, served no shared or sealed region until one was back.

@@ -1,8 +1,8 @@
 /*
  * One job's right to a region, which a command takes away while the job's node is slow, paused or cut
  * off. Servers 0 and 1 vote at first. A map may add server 2, which stands for any change of the voters.
- * With ABSENCES, maps instead list the node as absent, and take it off the list. Each server, the agent and a
- * second controller learn of maps at any time, or never.
+ * With ABSENCES, maps instead list the node as absent, and take it off the list. With ENDS, its agent stops
+ * or crashes. Each server, the agent and a second controller learn of maps at any time, or never.
  *
  * Checked: once the command has returned, the job is served no more, and no write of it is applied.
  * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
@@ -13,6 +13,8 @@
 #define TERM 2
 #if defined(WITHOUT_NO_RENEWAL_WHILE_ABSENT) || defined(WITHOUT_WAITING_OUT_AN_ABSENCE)
 #define ABSENCES
+#elif defined(WITHOUT_DROPPING_BEFORE_THE_FAREWELL) || defined(WITHOUT_WAITING_OUT_A_CRASH)
+#define ENDS
 #endif
 
 /* The number of the newest map, and of those in which each thing happened. */
@@ -27,6 +29,9 @@ byte command_wait = NEVER, absence_wait = NEVER;
 /* The catalog's count of the tenant's lost grants when it let the job open the region. That was before
  * the command, but the answer may come at any time. */
 bool is_open, lost_grants, has_returned;
+/* The agent has stopped or crashed, the program has dropped its cache, and the catalog has recorded the end. */
+bool is_dead, has_dropped, has_ended;
+byte crash_wait = NEVER;
 
 #define MAX(a, b) (a > b -> a : b)
 #define TICK(left) left = (left == 0 || left == NEVER -> left : left - 1)
@@ -109,6 +114,17 @@ bool is_open, lost_grants, has_returned;
 #define IS_GONE (absence_wait == 0 && back == NEVER)
 #endif
 
+#ifdef WITHOUT_DROPPING_BEFORE_THE_FAREWELL
+#define MAY_SAY_FAREWELL (is_dead && write == 0)
+#else
+#define MAY_SAY_FAREWELL (has_dropped && write == 0)
+#endif
+#ifdef WITHOUT_WAITING_OUT_A_CRASH
+#define CRASH_WAIT (TERM - 1)
+#else
+#define CRASH_WAIT TERM
+#endif
+
 #define SERVER_STEPS(s) \
   :: d_step { seen[s] < map -> seen[s] = map } \
   :: d_step { asking > 0 && read_map == 0 && (s < 2 || agent_seen >= added) && GRANTS(s) -> vote[s] = true }
@@ -118,15 +134,17 @@ end:
   do
   SERVER_STEPS(0) SERVER_STEPS(1)
   :: d_step { TICK(asking); TICK(permit); TICK(write); TICK(command_wait); TICK(absence_wait);
+       TICK(crash_wait);
        if :: asking == 0 -> BEGIN_RENEWAL(0, 0) :: else fi }
 
   :: d_step { agent_seen < map -> agent_seen++ }
   :: d_step { asking == 0 -> BEGIN_RENEWAL(TERM, 0) }
-  :: d_step { MAY_RENEW && HAS_VOTES -> permit = MAX(permit, asking); BEGIN_RENEWAL(0, 0) }
-  :: d_step { MAY_RENEW && read_map != 0 && HAS_ITS_MAP -> permit = MAX(permit, GIVEN); BEGIN_RENEWAL(0, 0) }
+  :: d_step { !is_dead && MAY_RENEW && HAS_VOTES -> permit = MAX(permit, asking); BEGIN_RENEWAL(0, 0) }
+  :: d_step { !is_dead && MAY_RENEW && read_map != 0 && HAS_ITS_MAP ->
+       permit = MAX(permit, GIVEN); BEGIN_RENEWAL(0, 0) }
   :: d_step { MAY_CONFIRM -> confirmed = agent_seen }
   :: d_step { !is_open -> is_open = true; lost_grants = COUNT_AT_OPENING }
-  :: d_step { IS_SERVED -> assert(!has_returned); write = WRITE_TERM }
+  :: d_step { IS_SERVED && !has_dropped -> assert(!has_returned); write = (is_dead -> write : WRITE_TERM) }
   :: d_step { write > 0 -> assert(!has_returned); write = 0 }
 
   :: d_step { asking == 0 -> BEGIN_RENEWAL(TERM, map) }
@@ -134,6 +152,11 @@ end:
   :: d_step { absent == NEVER -> map++; absent = map }
   :: d_step { absent != NEVER && back == NEVER -> map++; back = map }
   :: d_step { absence_wait == NEVER && MOST_HAVE(absent) -> absence_wait = WAIT }
+#elif defined(ENDS)
+  :: d_step { !is_dead -> is_dead = true }
+  :: d_step { is_dead -> has_dropped = true }
+  :: d_step { is_dead && crash_wait == NEVER -> crash_wait = CRASH_WAIT }
+  :: d_step { MAY_SAY_FAREWELL || crash_wait == 0 -> has_ended = true }
 #else
   SERVER_STEPS(2)
   :: d_step { added == NEVER -> map++; added = map }
@@ -141,7 +164,7 @@ end:
 #endif
   :: d_step { revoked == NEVER -> map++; revoked = map }
   :: d_step { command_wait == NEVER && MOST_HAVE(revoked) -> command_wait = WAIT }
-  :: d_step { revoked != NEVER && (confirmed >= revoked || command_wait == 0 || IS_GONE) ->
+  :: d_step { revoked != NEVER && (confirmed >= revoked || command_wait == 0 || IS_GONE || has_ended) ->
        has_returned = true }
   od
 }

@@ -546,6 +546,7 @@ TEST_F(CutOffTest, NoCallWaitsForAnAgentThatHasStoppedUntilItRunsAgain) {
   EXPECT_NE(ff_peek(table.get(), 0, nullptr), FF_OK);
   cluster->stop(Role::kController, 0);
   restart(Role::kController, 0);
+  operators().set_tenant("guest", {.weight = 2});  // It waits until the controller takes changes.
   EXPECT_TRUE(waits_for_no_node());
 
   restart(Role::kAgent, 0);
