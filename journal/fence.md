@@ -89,6 +89,8 @@ In a whole program that host's noise hid it.
 - **A test that raced with nothing.** The new `reads_beside_replacement` failed in 0 of 16 runs against the release before, and the old one in 15. Its filter held every `mremap`, so the program's own waited behind the evictor's.
   With only the evictor's held, it fails in 14 of 16 there, and in none of 16 now. `changes_at_eviction` had the same filter.
 - **A fork past the limit on data** aborted the program, since the library's own memory counted against that limit. That memory is now mapped as a stack when it must be, and a child that could have no evictor stays local. `limits` failed before.
+- **No program built with ThreadSanitizer could start** below a process that had mapped a sealed region. It reserves tens of TiB with `MAP_FIXED`, across the sealed zone, and the inherited filter refused that.
+  It showed when all of `mapping_tests` ran in one process. The filter now goes by where such a range begins. `sealed_refusals` failed before.
 - **Seven programs under load.** In each, three threads wrote, read and dropped pages against a record, under a stream of signals, while up to three more forked, directly or not, and each child checked every page. Meanwhile two servers,
   the agent and the controller were killed, and a server and the agent paused. None of 283,000 operations and 1,120 children was wrong, and no region was left.
 - **Real programs.** NumPy with threads and a pool, Node with and without io_uring, Java, Rust, Go, SQLite and a pipeline printed the same under `run`, under two of them, as a container's first process and without `CAP_SYS_PTRACE`.

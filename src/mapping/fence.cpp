@@ -127,11 +127,11 @@ class Rules {
     add(BPF_JMP | BPF_JGE, zone_.first_tib << 8, 0, 1);
     refuse(error);
   }
-  // For a call whose arguments don't give its length, which is taken to be 16 TiB at most.
-  void refuse_near_zone(unsigned start, std::uint32_t error) {
+  // By the start alone, if that is in the zone or so many TiB below it.
+  void refuse_near_zone(unsigned start, std::uint32_t below_tib, std::uint32_t error) {
     load_high_address(start);
     add(BPF_JMP | BPF_JGE, zone_.end_tib << 8, 2, 0);
-    add(BPF_JMP | BPF_JGE, (zone_.first_tib - 16) << 8, 0, 1);
+    add(BPF_JMP | BPF_JGE, (zone_.first_tib - below_tib) << 8, 0, 1);
     refuse(error);
   }
   void refuse(std::uint32_t error) { add(BPF_RET, SECCOMP_RET_ERRNO | error); }
@@ -177,7 +177,7 @@ Rules rules_for(const Zone& zone) {
   });
   rules.for_call(SYS_shmat, [&] {
     rules.allow_without_flag(2, SHM_REMAP);
-    rules.refuse_near_zone(1, EINVAL);
+    rules.refuse_near_zone(1, 16, EINVAL);  // Its arguments don't give its length.
   });
   // A filter can't read the lists of addresses that these two take.
   rules.for_call(SYS_process_madvise, [&] {
@@ -194,11 +194,13 @@ Rules rules_for(const Zone& zone) {
     });
   }
   // Sealed pages are evicted by dropping them, which would also drop whatever has replaced them.
+  // A range that begins below the zone takes in addresses that no mapping's user owns. It is a
+  // descendant's reservation, such as ThreadSanitizer's.
   if (zone.is_sealed) {
-    rules.for_call(SYS_munmap, [&] { rules.refuse_in_zone(0, 1, ENOMEM); });
+    rules.for_call(SYS_munmap, [&] { rules.refuse_near_zone(0, 0, ENOMEM); });
     rules.for_call(SYS_mmap, [&] {
       rules.allow_without_flag(3, MAP_FIXED);
-      rules.refuse_in_zone(0, 1, ENOMEM);
+      rules.refuse_near_zone(0, 0, ENOMEM);
     });
   }
   rules.allow();

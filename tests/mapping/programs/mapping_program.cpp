@@ -103,6 +103,12 @@ void sealed_refusals() {
   expect(Library::map(memory.data(), kPage, kReadWrite, kAnonymous | MAP_FIXED) == MAP_FAILED);
   expect_error(::munmap(memory.data(), kPage), ENOMEM);
   expect_refusals(memory);
+  join(
+      in_child([] {  // As ThreadSanitizer does when it starts, in a descendant that has the filter.
+        void* const start = reinterpret_cast<void*>(std::uintptr_t{100} << 40);
+        constexpr int kFlags = kAnonymous | MAP_FIXED | MAP_NORESERVE;
+        expect(Direct::map(start, std::size_t{11} << 40, PROT_NONE, kFlags) == start);
+      }));
 }
 
 // Also where it is locked, and Linux touches the new pages before it reports the move.
