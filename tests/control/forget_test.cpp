@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "control/deployment_fixture.h"
+#include "known_issue.h"
 #include "runtime/control/adoption.h"
 #include "runtime/control/forget_call.h"
 
@@ -93,6 +94,19 @@ TEST_F(Forget, TheClusterGoesOnWithoutBothCopiesOfSomeShards) {
   expect_stored("b", 200);
   load(attach().open("a"), 300);
   expect_stored("a", 300);
+}
+
+TEST_F(Forget, IsNotNeededToLoadANewRegionBesideTwoDeadServers) {
+  up_with(5);
+  cluster->signal(Role::kController, 0, SIGSTOP);
+  for (const ServerId id : {1, 3}) cluster->kill(Role::kServer, id);
+  cluster->signal(Role::kController, 0, SIGCONT);
+  ASSERT_TRUE(has_problem(*cluster, "`fairfetch forget 1 3`"));
+
+  std::ignore = attach().create("a", {.size_bytes = kBlocks * kBlockBytes});
+  fairfetch::Job job({.directory = directory.c_str(), .cache_blocks = 256, .timeout_ms = 2000});
+  const fairfetch::Region opened = job.open("a");
+  expect_known_issue([&] { EXPECT_NO_THROW(load(opened, 100)); });
 }
 
 TEST_F(Forget, EndsTheWaitAfterAFullStopOneServerAtATime) {

@@ -137,6 +137,19 @@ def test_no_pointer_changes_a_state(far):
     assert os.WTERMSIG(os.waitpid(worker, 0)[1]) == signal.SIGSEGV
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its memory is mapped read-only")
+def test_a_write_to_raw_storage_is_stored_or_refused(job):  # noqa: F811
+    module = Embedding(store(job, torch.ones(ROWS, WIDTH)))
+    if (worker := os.fork()) == 0:
+        signal.signal(signal.SIGSEGV, signal.SIG_DFL)
+        try:
+            module.state_dict()["weight"].untyped_storage().fill_(0)
+            os._exit(int(rows_of(module).any()))
+        finally:
+            os._exit(0)
+    assert os.waitstatus_to_exitcode(os.waitpid(worker, 0)[1]) == 0
+
+
 def test_a_sealed_tables_state_is_not_changed(job):  # noqa: F811
     far = Embedding(store(job, torch.zeros(ROWS, WIDTH), writable=False))
     with pytest.raises(RuntimeError, match="is sealed"):
