@@ -64,4 +64,8 @@ They now compare the socket's file with the one to which they connected. `CutOff
 With one of two servers gone as well, no node is ever listed as absent, so the commands failed until that server was forgotten. So the catalog records an agent's end. The agent says so itself as it stops, which makes a stop 0.1 s longer, and a controller does for a crash that its host's lock file proves.
 A word in the heartbeat was the other choice, but a controller's restart would have lost it. A crash on another host still costs 5 s for 35 s, since it can't be told from a partition.
 
+After both changes, 20 more trials of these kinds held, four of them with two partitions for each agent.
+
+**A dying agent was taken for its successor.** The agent now opens its listener earlier, and a killed one can hang up on its programs before that closes. `ff_delete` then gave up while a controller might still have had the call: 6 times in 40, against none before permits.
+
 **Left as it is.** A node that reaches servers but no controller confirms nothing and is never absent, so commands take 5 s for as long as that lasts. An agent that was paused for 38 s, and continued with every controller down, served no shared or sealed region until one was back.
