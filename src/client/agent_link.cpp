@@ -187,14 +187,7 @@ AgentSocket& AgentLink::await_agent(CallDeadline& deadline) {
 
 // A controller may still take up its call, until that expires or the next agent has started.
 void AgentLink::outwait_last_agent(Nanos deadline) noexcept {
-  const auto has_successor = [&] {
-    try {
-      return AgentSocket::connect(identity_.socket()) != nullptr;
-    } catch (const std::exception&) {
-      return false;
-    }
-  };
-  while (clock_now() < deadline && !has_successor()) {
+  while (clock_now() < deadline && !attachment_->socket().has_successor()) {
     std::this_thread::sleep_for(std::chrono::nanoseconds(kRetryPeriod));
   }
 }

@@ -12,10 +12,11 @@ namespace ff {
 std::unique_ptr<AgentSocket> AgentSocket::connect(const std::filesystem::path& path) {
   const ForkGuard guard;
   reserve_standard_streams();
-  const LocalSocket::FileId file =
-      LocalSocket::file_at(path);  // First, so that it is no later one.
+  LocalSocket::FileId file = LocalSocket::file_at(path);
   auto socket = LocalSocket::connect(path);
-  return socket ? std::make_unique<AgentSocket>(std::move(*socket), path, file) : nullptr;
+  if (!socket) return nullptr;
+  if (LocalSocket::file_at(path) != file) file = {};  // Either of two agents may have answered.
+  return std::make_unique<AgentSocket>(std::move(*socket), path, file);
 }
 
 AgentSocket::AgentSocket(LocalSocket socket, std::filesystem::path path, LocalSocket::FileId file)
@@ -77,6 +78,13 @@ std::optional<JobReply> AgentSocket::take_reply(std::vector<FileDescriptor>* fil
 
 bool AgentSocket::is_unlinked() const {
   return file_ == LocalSocket::FileId() || LocalSocket::file_at(path_) != file_;
+}
+
+// That something listens is no evidence: a dying agent may close its listener last.
+bool AgentSocket::has_successor() const {
+  const LocalSocket::FileId none;
+  const LocalSocket::FileId present = LocalSocket::file_at(path_);
+  return file_ != none && present != none && present != file_;
 }
 
 bool AgentSocket::is_lost() const {

@@ -33,6 +33,8 @@ class AgentSocket {
   [[nodiscard]] bool is_lost() const;
   // The agent has removed its socket's file, as in a clean stop, or a later one has replaced it.
   [[nodiscard]] bool is_unlinked() const;
+  // Another start of the agent has made its socket, which it does once it has registered.
+  [[nodiscard]] bool has_successor() const;
   // The agent has stopped, and has said that it took up none of the calls that are owed a reply.
   [[nodiscard]] bool was_dismissed() const { return was_dismissed_; }
   // Whether is_lost has been true. It makes no system call.

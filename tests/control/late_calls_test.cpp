@@ -1,9 +1,14 @@
 // Calls that are held up until their callers have gone on.
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
 #include <csignal>
 #include <latch>
 
+#include "base/local_socket.h"
 #include "control/deployment_fixture.h"
 #include "known_issue.h"
+#include "protocol/job_control.h"
 #include "runtime/address.h"
 #include "runtime/catalog_client.h"
 #include "runtime/control/crypto.h"
@@ -22,6 +27,16 @@ class LateCallTest : public DeploymentTest {
  protected:
   fairfetch::Job impatient_job() {
     return fairfetch::Job({.directory = directory.c_str(), .cache_blocks = 16, .timeout_ms = 4000});
+  }
+  // The agent must be paused.
+  void expect_delete_to_outwait_a_killed_agent(const fairfetch::Job& job) {
+    const Nanos deadline = clock_now() + 4 * kSecond;
+    const std::jthread killer([&] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      cluster->kill(Role::kAgent, 0);
+    });
+    EXPECT_EQ(ff_delete(job.get(), "data"), FF_UNAVAILABLE);
+    EXPECT_GE(clock_now(), deadline);
   }
   // The agent takes a process's calls in turn.
   void resume_agent(const fairfetch::Job& job) {
@@ -114,13 +129,27 @@ TEST_F(LateCallTest, ADeleteWhoseAgentIsKilledDoesNotReturnWhileAControllerMayHa
   up();
   const fairfetch::Job job = impatient_job();
   cluster->signal(Role::kAgent, 0, SIGSTOP);
-  const Nanos deadline = clock_now() + 4 * kSecond;
-  const std::jthread killer([&] {
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    cluster->kill(Role::kAgent, 0);
-  });
-  EXPECT_EQ(ff_delete(job.get(), "data"), FF_UNAVAILABLE);
-  EXPECT_GE(clock_now(), deadline);
+  expect_delete_to_outwait_a_killed_agent(job);
+}
+
+// The kernel closes a killed agent's descriptors in turn. Here its listener stays open for good.
+TEST_F(LateCallTest, NorDoesItTakeTheDyingAgentsListenerForASuccessor) {
+  up();
+  const fairfetch::Job job = impatient_job();
+  const pid_t agent = LocalSocket::connect(agent_socket(directory, 0))->peer();
+  cluster->signal(Role::kAgent, 0, SIGSTOP);
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, agent, 0)));
+  std::vector<FileDescriptor> listeners;
+  for (const auto& entry : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", agent))) {
+    const int number = std::stoi(entry.path().filename());
+    FileDescriptor copy(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), number, 0)));
+    int listens = 0;
+    socklen_t size = sizeof listens;
+    getsockopt(copy.get(), SOL_SOCKET, SO_ACCEPTCONN, &listens, &size);
+    if (listens != 0) listeners.push_back(std::move(copy));
+  }
+  if (listeners.empty()) GTEST_SKIP() << "this user may not take another process's descriptors";
+  expect_delete_to_outwait_a_killed_agent(job);
 }
 
 TEST_F(LateCallTest, AControllerChangesNothingForACallThatHasExpired) {
