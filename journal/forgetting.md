@@ -64,13 +64,25 @@ If a merge can finish, it does, and the successor is then admitted with no opera
 - A test that faked a partition by a new secret for the controller and two of three servers stopped working: to the controller that is a full stop, with one server missing.
 - The first rule to be taken out of the model, the wipe at a reset, gave no violation in 23 million states with one write. A stale block on the new primary should take two. The loss mark on a new primary took its place.
 
-The wait after a full stop is not in the Spin model. There it would be a guard that is false by construction. The simulator restores real saves under load instead.
+## The model of the wait
+
+The wait did not fit `spec/reconfiguration.pml`, which has no restores, so it has a model of its own: `spec/roll_call.pml`. That holds with three maps (330,000 states), and did once with four (3 million).
+It fails if a majority is enough, if bases are not waited for, if another cluster's data counts as an answer, if etcd is not read again after the last answer,
+and if only epochs are compared, since `forget` raises those.
+
+It also made the assumption more exact, in two ways.
+
+- A witness must have joined since the backup. A server that stayed off has the same disk as one that was restored.
+- Every server must stop for the backup, as the manual says. One that runs on, and hears nothing until after the restore, is still the incarnation that the map names, and ends the wait alone.
+  The controller sees the same when it has merely restarted while another server is dead, and waiting there would turn one fault into an outage. So the code stays as it is.
+
+The first version had over 6 million states, and Spin's search ran out of depth. Most came from restarts of the controller and emptied disks before the restore, and from what the controller heard after the last map. None of those can matter to the check.
 
 ## Evidence
 
 | taken out | caught by |
 |---|---|
-| The wait for every holder: two are enough | Seed 3, not linearizable |
+| The wait for every holder: two are enough | Seed 3, not linearizable; and Spin |
 | The wait of a successor | Seed 6, not linearizable; and Spin |
 | A forgotten server counts as gone | Seed 9, an invariant |
 | A new primary at a reset | Seed 6, an invariant; and Spin, for its loss mark |

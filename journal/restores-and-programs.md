@@ -43,6 +43,14 @@ With such backups added, the random histories then failed at seed 2,982. A runni
 That is not mended. Counting a full stop whenever all servers have restarted would take such containers' private regions after every rolling restart. It takes both departures from the manual, so the first 5,000 histories are as they were,
 and 5,000 more leave controllers running, and empty the shared memory but never bring an earlier one back. A planted bug that goes by the term alone is caught there.
 
+## What the larger model found
+
+`spec/restores.pml` then got epochs, and a controller and an agent that can run on through a backup. It catches a record with the term alone, an agent that notes only its first map, and the pair of departures above.
+
+It also failed as the code stood. An agent registers and notes a map, and its second call is held up while the cluster stops for a backup. That call then counted the start for the new run, of which its host had noted nothing.
+If the agent is killed at once, the next start can serve from another container's memory unchecked, and after the restore the first record passes. The random histories never put a full stop between the two calls.
+The second call now confirms the run in which the start registered, which the catalog keeps with it. `Histories.AStartThatIsConfirmedOnlyAfterAFullStopDoesNotCountAsFollowingIt` failed before that. A third 5,000 histories hold agents up in that way, and catch the old rule as a planted bug.
+
 ## Why restoring every host at once stays outside the fault model
 
 The rule works because a program and its host's memory outlive the restore, and the same is true of each other check: a mark, a running server or a newer save is a witness that was not taken back. If every disk and every memory goes back together, the cluster is bit for bit in a state that it once was in, and no rule can act differently the second time. Telling would take a counter outside all hosts, which would then have to be reachable at every start, and never be restored itself. etcd assumes the same of its members' disks. It is also exactly what an operator does to restore a backup, and must work.

@@ -32,6 +32,7 @@ bool Catalog::register_agent(AgentRecord agent, const ClusterMap& map, Edit& edi
   }
   const AgentRecord last = agents_.contains(agent.node) ? agents_.at(agent.node) : AgentRecord{};
   agent.run = last.run;
+  agent.registered_in = counters_.run;
   agent.deleted_below = may_have_lost_writes(last, agent.served, map, counters_.run)
                             ? counters_.next_region
                             : last.deleted_below;
@@ -41,7 +42,9 @@ bool Catalog::register_agent(AgentRecord agent, const ClusterMap& map, Edit& edi
 
 void Catalog::confirm_agent(NodeId node, Edit& edit) const {
   AgentRecord agent = agents_.at(node);
-  if (std::exchange(agent.run, counters_.run) != counters_.run) edit[agent_key(node)] = pack(agent);
+  if (agent.run == agent.registered_in) return;
+  agent.run = agent.registered_in;
+  edit[agent_key(node)] = pack(agent);
 }
 
 void Catalog::end_agent(NodeId node, std::uint32_t incarnation, Edit& edit) const {

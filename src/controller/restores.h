@@ -38,8 +38,10 @@ struct AgentRecord {
   std::uint64_t run = 0;
   RegionId deleted_below = 0;  // For the node's private and unpublished regions.
   bool has_ended = false;      // And so has all that it served. No command waits for its word.
+  // The run that gave this start its first map. It becomes `run` once that map is noted.
+  std::uint64_t registered_in = 0;
 
-  FF_FIELDS(node, incarnation, request, served, run, deleted_below, has_ended)
+  FF_FIELDS(node, incarnation, request, served, run, deleted_below, has_ended, registered_in)
 };
 
 // `last` is the node's latest start that the catalog knows, and `served` is what the next has

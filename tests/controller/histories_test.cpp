@@ -20,8 +20,10 @@ class RestoredCluster {
  public:
   // A controller that is left running during a backup counts no full stop. That is safe only if
   // the agent never goes back to shared memory that it has had before.
-  RestoredCluster(std::uint64_t seed, bool leaves_controllers_running)
-      : random_(seed), leaves_controllers_running_(leaves_controllers_running) {
+  RestoredCluster(std::uint64_t seed, bool leaves_controllers_running, bool holds_agents_up)
+      : random_(seed),
+        leaves_controllers_running_(leaves_controllers_running),
+        holds_agents_up_(holds_agents_up) {
     commit([&](Edit& edit) { catalog().add_tenant({.name = "t", .credential_hash = "t"}, edit); });
     start_controller();
   }
@@ -93,10 +95,14 @@ class RestoredCluster {
     admit_servers();
   }
 
-  void stop_fully() {
+  void stop_servers() {
     for (std::uint64_t& incarnation : running_) incarnation = random_() | 1;
     has_stopped_ = true;
     for (auto& [id, region] : regions_) region.has_met_a_stop = true;
+  }
+
+  void stop_fully() {
+    stop_servers();
     if (random_.below(2) == 0) backups_.push_back(stored_);
     if (!backups_.empty() && random_.below(3) == 0) {
       stored_ = random_.below(2) == 0 ? backups_.back() : backups_[random_.below(backups_.size())];
@@ -127,7 +133,15 @@ class RestoredCluster {
     if (random_.below(3) == 0) return;
     note_map();
     if (random_.below(5) == 0) return;
+    // Its second call may outlast a backup, and it may then be killed before it has a new map.
+    const bool is_held_up = holds_agents_up_ && random_.below(2) == 0;
+    if (is_held_up) {
+      stop_servers();
+      backups_.push_back(stored_);
+      start_controller();
+    }
     commit([&](Edit& edit) { catalog().confirm_agent(0, edit); });
+    if (is_held_up) return;
     is_serving_ = true;
     is_memory_useless_ = was_restored_ = has_stopped_ = false;
   }
@@ -154,6 +168,7 @@ class RestoredCluster {
 
   Random random_;
   bool leaves_controllers_running_;
+  bool holds_agents_up_;
   Stored stored_;
   std::vector<Stored> backups_;
   std::array<std::uint64_t, 2> running_{100, 101};  // The servers' incarnations.
@@ -172,8 +187,10 @@ class RestoredCluster {
 TEST(Histories, APrivateRegionNeverGoesBackAndIsOnlyDeletedWhereItMayHave) {
   std::uint64_t refusals = 0;
   std::uint64_t reads_after_a_stop = 0;
-  for (std::uint64_t seed = 1; seed <= 2 * kSeeds; ++seed) {
-    RestoredCluster cluster(seed, /*leaves_controllers_running=*/seed > kSeeds);
+  for (std::uint64_t seed = 1; seed <= 3 * kSeeds; ++seed) {
+    const std::uint64_t third = (seed - 1) / kSeeds;
+    RestoredCluster cluster(seed, /*leaves_controllers_running=*/third == 1,
+                            /*holds_agents_up=*/third == 2);
     for (int step = 0; step < kSteps; ++step) {
       cluster.step();
       ASSERT_FALSE(HasFailure()) << "seed " << seed << ", step " << step;
@@ -182,6 +199,33 @@ TEST(Histories, APrivateRegionNeverGoesBackAndIsOnlyDeletedWhereItMayHave) {
     reads_after_a_stop += cluster.reads_after_a_stop;
   }
   EXPECT_GT(std::min(refusals, reads_after_a_stop), 2 * kSeeds);
+}
+
+// Its host has noted no map of the new run, so that host's record proves nothing about it.
+TEST(Histories, AStartThatIsConfirmedOnlyAfterAFullStopDoesNotCountAsFollowingIt) {
+  const ClusterMap map{.epoch = 10, .terms = {{1, 11}}};
+  Catalog catalog;
+  Edit edit;
+  const auto commit = [&] {
+    for (const auto& [key, value] : std::exchange(edit, {})) catalog.apply(key, value);
+  };
+  const auto start = [&](std::uint32_t incarnation, std::uint64_t record) {
+    catalog.register_agent({0, incarnation, incarnation, {record, {10, 11}}}, map, edit);
+    const auto agent = unpack<AgentRecord>(edit.begin()->second.value());
+    commit();
+    return agent;
+  };
+  catalog.note_full_stop(edit);
+  commit();
+  ASSERT_EQ(start(1, 5).deleted_below, 0);
+  catalog.confirm_agent(0, edit);
+  commit();
+  ASSERT_EQ(start(2, 5).deleted_below, 0);
+  catalog.note_full_stop(edit);
+  commit();
+  catalog.confirm_agent(0, edit);
+  commit();
+  EXPECT_EQ(start(3, 6).deleted_below, catalog.next_region());
 }
 
 // A cluster that grows, and changes its secret, beside others that are given its etcd: a copy with
