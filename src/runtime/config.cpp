@@ -1,14 +1,14 @@
+// Reads and writes the cluster file: its daemons, their addresses, its etcd and its secret.
 #include "runtime/config.h"
 
-#include <cmath>
 #include <set>
 #include <sstream>
 
 #include "base/files.h"
-#include "base/parallel.h"
 #include "base/size.h"
 #include "base/toml_table.h"
 #include "runtime/address.h"
+#include "runtime/config_tuning.h"
 
 namespace ff {
 namespace {
@@ -19,8 +19,6 @@ constexpr std::size_t kMinSecretBytes = 32;
 constexpr std::size_t kMaxClusterNameBytes = 64;
 constexpr std::size_t kMaxControllers = 7;
 constexpr std::uint64_t kMinMemoryBytes = 1 << 20;
-constexpr Nanos kMaxTimeoutMs = 3'600'000;
-constexpr int kMaxThreads = 16;
 
 // Gives a parser's complaint the key's file and line.
 template <typename Parser>
@@ -58,13 +56,7 @@ class Loader {
     if (root_.has("name")) config_.name = parse_key(root_, "name", check_name);
     read_daemons();
     read_etcd();
-    read_timing();
-    read_link();
-    if (!root_.has("server_cpu") && servers_have_cores_to_spare()) {
-      config_.server_cpu = kFullRateServer;
-    }
-    read_cpu("server_cpu", kMaxThreads, config_.server_cpu);
-    read_cpu("agent_cpu", 1, config_.agent_cpu);
+    read_tuning(root_, config_);
     config_.secret = parse_key(
         root_, "secret_file", [&](const std::string& name) { return read_secret(folder_ / name); });
     config_.secret_file = root_.text("secret_file");
@@ -154,74 +146,12 @@ class Loader {
                         folder_ / tls.text("key")};
   }
 
-  void read_timing() {
-    if (!root_.has("timing")) return;
-    const TomlTable table = root_.table(
-        "timing", {"lease_ms", "heartbeat_ms", "suspect_ms", "retry_ms", "reap_after_ms"});
-    const auto read = [&](std::string_view key, Nanos& value_ns) {
-      value_ns = table.number<Nanos>(key, 1, kMaxTimeoutMs, value_ns / kMillisecond) * kMillisecond;
-    };
-    Timing& timing = config_.timing;
-    read("lease_ms", timing.lease_ns);
-    read("heartbeat_ms", timing.heartbeat_ns);
-    read("suspect_ms", timing.suspect_ns);
-    read("retry_ms", timing.retry_ns);
-    read("reap_after_ms", config_.reap_after_ns);
-    if (timing.suspect_ns < 4 * timing.heartbeat_ns) {
-      table.reject("suspect_ms", "suspect_ms must be four heartbeats or more");
-    }
-  }
-
-  void read_link() {
-    if (!root_.has("link")) return;
-    const TomlTable table =
-        root_.table("link", {"gbps", "emulate", "delay_us", "jitter_us", "unprotected"});
-    config_.link.gbps = table.number<double>("gbps", kMinGbps, kMaxGbps, config_.link.gbps);
-    config_.link.protect = !table.flag("unprotected");
-    config_.emulate = table.flag("emulate");
-    const auto emulated_ns = [&](const char* key) {
-      const Nanos ns = std::llround(table.number<double>(key, 0, kMaxDelayUs, 0) * kMicrosecond);
-      if (ns != 0 && !config_.emulate) table.reject(key, "{} needs emulate = true", key);
-      return ns;
-    };
-    config_.delay_ns = emulated_ns("delay_us");
-    config_.jitter_ns = emulated_ns("jitter_us");
-  }
-
-  // Each daemon loads the file on its own host, so these are that host's cores.
-  [[nodiscard]] bool servers_have_cores_to_spare() const {
-    constexpr std::size_t kCoresForEach = 8;
-    return std::ranges::all_of(config_.servers, [&](const ServerConfig& server) {
-      const auto beside = std::ranges::count(config_.servers, server.host, &ServerConfig::host);
-      return usable_cores() >= kCoresForEach * static_cast<std::size_t>(beside);
-    });
-  }
-
-  void read_cpu(std::string_view key, int most_demand_threads, CpuOptions& cpu) const {
-    if (!root_.has(key)) return;
-    const TomlTable table = root_.table(
-        key, {"demand_threads", "bulk_threads", "planner_threads", "partitions", "spin"});
-    cpu.demand_threads = table.number("demand_threads", 1, most_demand_threads, cpu.demand_threads);
-    cpu.bulk_threads = table.number("bulk_threads", 0, kMaxThreads, cpu.bulk_threads);
-    cpu.planner_threads = table.number("planner_threads", 0, kMaxThreads, cpu.planner_threads);
-    cpu.partitions = table.number("partitions", 0, kMaxPartitions, cpu.partitions);
-    if (table.has("spin")) cpu.spin = table.flag("spin");
-  }
-
   fs::path folder_;
   toml::table document_;
   TomlTable root_;
   ClusterConfig config_;
   std::set<std::string> taken_;
 };
-
-toml::table cpu_table(const CpuOptions& cpu) {
-  return toml::table{{"partitions", cpu.partitions},
-                     {"demand_threads", cpu.demand_threads},
-                     {"bulk_threads", cpu.bulk_threads},
-                     {"planner_threads", cpu.planner_threads},
-                     {"spin", cpu.spin}};
-}
 
 template <typename Daemon>
 toml::table listener_table(const Daemon& daemon) {
@@ -239,20 +169,8 @@ std::string size_text(std::uint64_t blocks) {
 ClusterConfig load_config(const fs::path& file) { return Loader(file).load(); }
 
 std::string config_text(const ClusterConfig& config) {
-  toml::table root{
-      {"secret_file", config.secret_file},
-      {"timing", toml::table{{"lease_ms", config.timing.lease_ns / kMillisecond},
-                             {"heartbeat_ms", config.timing.heartbeat_ns / kMillisecond},
-                             {"suspect_ms", config.timing.suspect_ns / kMillisecond},
-                             {"retry_ms", config.timing.retry_ns / kMillisecond},
-                             {"reap_after_ms", config.reap_after_ns / kMillisecond}}},
-      {"link", toml::table{{"gbps", config.link.gbps},
-                           {"emulate", config.emulate},
-                           {"delay_us", static_cast<double>(config.delay_ns) / kMicrosecond},
-                           {"jitter_us", static_cast<double>(config.jitter_ns) / kMicrosecond},
-                           {"unprotected", !config.link.protect}}},
-      {"server_cpu", cpu_table(config.server_cpu)},
-      {"agent_cpu", cpu_table(config.agent_cpu)}};
+  toml::table root = tuning_tables(config);
+  root.insert("secret_file", config.secret_file);
   if (!config.name.empty()) root.insert("name", config.name);
   if (config.shards != 0) root.insert("shards", static_cast<std::int64_t>(config.shards));
   const auto add = [&](std::string_view key, toml::table table) {

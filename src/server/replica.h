@@ -7,65 +7,12 @@
 #include "link/scheduler/link_scheduler.h"
 #include "protocol/peer_watch.h"
 #include "server/block_store.h"
+#include "server/counters.h"
+#include "server/options.h"
 #include "server/sector_sums.h"
 #include "server/sessions.h"
 
 namespace ff {
-
-// Only the fault simulator changes these, since its few nodes make no crowd.
-struct RelayOptions {
-  std::size_t cache_stripes = 512;  // 16 MiB.
-  bool is_always_crowded = false;
-};
-
-struct ServerOptions {
-  ServerId id = 0;
-  ServerEntry entry;  // With a fresh incarnation.
-  std::vector<std::string> controllers;
-  Timing timing;
-  LinkOptions link;
-  std::size_t block_bytes = kBlockBytes;  // The longest.
-  RelayOptions relay;
-  // For the simulator, which shortens the blocks of some regions and not those of others.
-  std::function<std::size_t(RegionId)> region_block_bytes;
-
-  [[nodiscard]] std::size_t block_bytes_of(RegionId region) const {
-    return region_block_bytes ? region_block_bytes(region) : block_bytes;
-  }
-};
-
-// In blocks, unless the name says otherwise.
-struct TenantTraffic {
-  std::uint64_t demand = 0;
-  std::uint64_t prefetch = 0;
-  std::uint64_t writes = 0;
-  std::uint64_t pieces = 0;
-  std::uint64_t prefetches_offered = 0;
-  std::uint64_t prefetches_promoted = 0;
-  std::uint64_t dropped_queue_full = 0;
-  std::uint64_t dropped_late = 0;
-  std::uint64_t dropped_busy = 0;  // The block was being written.
-  // On the link, whether as blocks or as rows.
-  std::uint64_t demand_bytes = 0;
-  std::uint64_t prefetch_bytes = 0;
-  Usage usage;  // As reported.
-};
-
-struct ServerCounters {
-  absl::flat_hash_map<TenantId, TenantTraffic> tenants;
-  std::uint64_t fills_sent = 0;
-  std::uint64_t fills_received = 0;
-  std::uint64_t merges = 0;
-  std::uint64_t shards_given_up = 0;
-  std::uint64_t retries_recognised = 0;
-  std::uint64_t doubts_settled = 0;
-  std::uint64_t whole_blocks_replicated = 0;
-  std::uint64_t corrupt_blocks = 0;
-  std::uint64_t sent_to_relays = 0;  // Reads of its own crowded extents.
-  std::uint64_t relay_fetches = 0;   // Blocks that it took in as a relay,
-  std::uint64_t relay_answers = 0;   // and that it passed on.
-  std::uint64_t relay_refusals = 0;  // Reads whose block it could not get.
-};
 
 class Replica {
  public:

@@ -1,0 +1,113 @@
+// The messages by which an agent writes blocks, and learns what became of each.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "base/byte_layout.h"
+#include "base/fields.h"
+#include "protocol/patches.h"
+#include "protocol/reason.h"
+
+namespace ff {
+
+// Names a write across its retries. Ids rise for each node, across restarts of its agent. A node
+// has one write at a time in each slot, so a later one there says that it has finished with this
+// one.
+struct WriteId {
+  std::uint64_t id = 0;
+  std::uint32_t slot = 0;
+  NodeId node = 0;
+
+  FF_FIELDS(id, slot, node)
+  auto operator<=>(const WriteId&) const = default;
+};
+
+// ---- Agent to server ----
+
+// As in RegionInfo.
+struct RegionShape {
+  std::uint64_t size_bytes = 0;
+  std::uint32_t block_bytes = kBlockBytes;
+  std::uint32_t first_block_bytes = kBlockBytes;
+
+  // The rest of the block is padding.
+  [[nodiscard]] std::uint64_t bytes_in(std::uint32_t block) const {
+    const ByteLayout layout(block_bytes, first_block_bytes);
+    return std::min(layout.start_of(std::uint64_t{block} + 1), size_bytes) - layout.start_of(block);
+  }
+};
+
+// A write is not applied after either time, by the server's clock.
+struct WriteTerm {
+  Nanos expires_at = 0;
+  Nanos vouched_until = 0;  // A Renew may put this off.
+};
+
+// Some of a write's blocks. Any of them may come again in a later part.
+struct Write {
+  WriteId write;
+  std::uint32_t part = 0;
+  Epoch map_epoch = 0;
+  TenantId tenant = 0;
+  RegionId region = 0;
+  RegionShape shape;
+  WriteTerm term;
+  PatchOp op = PatchOp::kSet;
+  bool is_retry = false;     // An earlier part with these blocks may have been applied.
+  bool wants_cache = false;  // It sets whole blocks, which the agent would keep.
+  bool wants_receipts = false;
+  Payload patches;
+};
+
+// Demand lane: the node waits for none of these writes any more.
+struct WritesEnded {
+  std::uint64_t below = 0;  // All with a lower id.
+  Epoch map_epoch = 0;
+  NodeId node = 0;
+  std::vector<WriteId> abandoned;
+};
+
+// ---- Server to agent ----
+
+struct BlockRefusal {
+  std::uint32_t block = 0;
+  Reason reason = Reason::kRetry;  // Only with kInDoubt has this message been applied to it.
+};
+
+// Acknowledges all the blocks of a Write but those that it lists.
+struct Written {
+  std::uint64_t id = 0;
+  std::uint32_t part = 0;
+  Epoch map_epoch = 0;
+  std::vector<BlockRefusal> refusals;  // In rising order.
+  // Blocks that hold what was written, and of which the agent is noted as a sharer. Also rising.
+  std::vector<std::uint32_t> cacheable;
+  std::uint64_t invalidations = 0;  // The sequence of the last Invalidate before this answer.
+};
+
+// Demand lane: one copy has applied a Write of one block. Both copies' receipts together stand for
+// the Written that follows, one hop sooner. The primary gives one only if no other agent is a
+// sharer and no earlier write is unfinished. With `wants_cache`, it has noted this one as a sharer.
+struct Receipt {
+  std::uint64_t id = 0;
+  std::uint32_t part = 0;
+  bool is_from_primary = false;
+  std::uint64_t invalidations = 0;  // As in Written.
+};
+
+// None of it was applied.
+struct WriteRefused {
+  std::uint64_t id = 0;
+  std::uint32_t part = 0;
+  Epoch map_epoch = 0;
+  Reason reason = Reason::kRetry;
+};
+
+// Demand lane: a Write has arrived, and waits for something other than room on a link.
+struct WriteHeld {
+  std::uint64_t id = 0;
+  std::uint32_t part = 0;
+};
+
+}  // namespace ff

@@ -1,0 +1,69 @@
+// How a server asks the controllers for its place, and keeps it: its heartbeats, and which process
+// it may take over from.
+#include "server/server.h"
+
+namespace ff {
+
+void Server::report_soon(Nanos now) {
+  next_heartbeat_ = std::min(next_heartbeat_, now + replica_.options.timing.retry_ns);
+}
+
+void Server::send_heartbeat(Nanos now) {
+  const Timing& timing = replica_.options.timing;
+  next_heartbeat_ =
+      now + (replica_.maps.epoch() == 0 ? timing.brisk_heartbeat_ns() : timing.heartbeat_ns);
+  if (has_joined_ && !replica_.is_member()) return;  // Another process has taken this id.
+  if (rival() != nullptr) return;
+  ServerEntry entry = replica_.options.entry;
+  entry.joined = joined_;
+  entry.lease_ns = timing.lease_ns;
+  Heartbeat heartbeat{.server = replica_.options.id,
+                      .entry = std::move(entry),
+                      .resumes = incarnation_to_resume(),
+                      .cluster_id = replica_.map().cluster_id,
+                      .map_epoch = replica_.maps.epoch(),
+                      .used_blocks = replica_.store.size(),
+                      .filled = backup_.finished(now),
+                      .holdings = replica_.store.holdings(),
+                      .last_region = replica_.store.last_region(),
+                      .leaseholders = replica_.sessions.leaseholders(now),
+                      .mark = mark_,
+                      .goes_on = !is_saving_};
+  heartbeat.scrub_age_ns = scrubber_.age(now);
+  mender_.add_to(heartbeat);
+  salvaging_.add_to(heartbeat);
+  replica_.maps.tell_controllers(std::move(heartbeat));
+}
+
+std::uint64_t Server::incarnation_to_resume() const {
+  const auto& servers = replica_.map().servers;
+  if (replica_.options.id >= servers.size()) return resumes_;
+  const ServerEntry& named = servers[replica_.options.id];
+  const bool had_this_data = std::ranges::count(unjoined_, named.incarnation) != 0;
+  return had_this_data && !named.came_empty ? named.incarnation : resumes_;
+}
+
+bool Server::is_replaced() const {
+  const auto& servers = replica_.map().servers;
+  return replica_.options.id < servers.size() && !replica_.is_member() &&
+         (servers[replica_.options.id].forgotten ||
+          servers[replica_.options.id].incarnation != incarnation_to_resume());
+}
+
+const ServerEntry* Server::rival() const {
+  const auto& servers = replica_.map().servers;
+  if (has_joined_ || replica_.options.id >= servers.size()) return nullptr;
+  const ServerEntry& named = servers[replica_.options.id];
+  const bool has_ended = named.incarnation == 0 || named.forgotten ||
+                         named.incarnation == ruled_out_ ||
+                         named.incarnation == incarnation_to_resume() ||
+                         named.address == replica_.options.entry.address;
+  return has_ended ? nullptr : &named;
+}
+
+void Server::rule_out(std::uint64_t incarnation, Nanos now) {
+  ruled_out_ = incarnation;
+  report_soon(now);
+}
+
+}  // namespace ff

@@ -1,0 +1,94 @@
+// How a server takes up the roles that a new map gives it, and passes the map on.
+#include "base/invariant.h"
+#include "server/server.h"
+
+namespace ff {
+
+// The first server with a new map is asked for it by hundreds of peers, and their copies would hold
+// up its reads. Those that get none have the controller's in a moment, or ask again.
+void Server::on_map_query(LinkId link, const MapQuery& query, Nanos now) {
+  constexpr double kLinkParts = 8;
+  constexpr std::size_t kBurstBytes = std::size_t{32} << 10;
+  const auto price_ns = [&](std::size_t bytes) {
+    return static_cast<Nanos>(kLinkParts * 8 * static_cast<double>(bytes) /
+                              replica_.options.link.gbps);
+  };
+  if (maps_paid_at_ > now + price_ns(kBurstBytes)) return;
+  maps_paid_at_ = std::max(maps_paid_at_, now) + price_ns(replica_.maps.answer(link, query));
+}
+
+void Server::on_map(const MapPtr& map, Nanos now) {
+  const MapPtr old = replica_.maps.adopt(map, /*follows_a_restore=*/true);
+  if (!old) return;
+  replica_.peers.resize(map->servers.size(), kNoLink);
+  replica_.sessions.raise_fence(map->epoch, now);
+  replica_.scheduler->set_weights(map->weights);
+  replica_.relays.on_map(*map);
+  writes_.on_map(*old, now);
+  backup_.on_map(now);
+  close_replaced_peers(*old, now);
+  relay_.link_to_sources();
+  // The controller admits and confirms a server only once it has seen the current map.
+  if (!replica_.is_member() || !map->servers[replica_.options.id].takes_copies())
+    next_heartbeat_ = now;
+  // A new region waits until the servers have made room.
+  if (map->region_horizon != old->region_horizon || map->live_regions != old->live_regions)
+    next_heartbeat_ = now;
+  replica_.store.drop_deleted_regions(*map);
+  // What it has loaded may be from before a restore, and outrank what a fill brings.
+  if (!has_joined_ && replica_.is_member() && map->servers[replica_.options.id].came_empty) {
+    for (std::size_t shard = 0; shard < map->shards.size(); ++shard) {
+      replica_.store.drop_shard(static_cast<ShardId>(shard));
+    }
+    mender_.set_coverage({});
+  }
+  mender_.on_map(*old, is_replaced());
+  if (take_roles(*old, now)) {
+    // Refused one by one in their turns, they would leave the link idle for as long as their
+    // blocks.
+    replica_.scheduler->expire_if(
+        [&](const Transfer& transfer) { return replica_.is_outdated(transfer.read); });
+    replica_.sessions.tell_leaseholders(
+        Grant{.incarnation = replica_.options.entry.incarnation, .map_epoch = map->epoch}, now);
+  }
+}
+
+bool Server::take_roles(const ClusterMap& old, Nanos now) {
+  const ServerId self = replica_.options.id;
+  const bool is_member = replica_.is_member();
+  const bool is_joining = is_member && !std::exchange(has_joined_, true);
+  const bool is_resuming = is_joining && resumes_ != 0;
+  if (is_joining) {
+    joined_ = replica_.map().servers[self].joined;
+    has_resumed_ = is_resuming && !replica_.map().servers[self].came_empty;
+  }
+  const ShardConfig unknown;
+  bool changed = false;
+  for (std::size_t index = 0; index < replica_.map().shards.size(); ++index) {
+    const auto shard = static_cast<ShardId>(index);
+    const ShardConfig& config = replica_.map().shards[shard];
+    const ShardConfig& before = old.shards.empty() ? unknown : old.shards[shard];
+    const bool has_role = config.has_role(self);
+    FF_ASSERT(config.epoch >= before.epoch && config.reset_epoch >= before.reset_epoch);
+    const bool was_reset = config.reset_epoch > before.reset_epoch;
+    if (before.primary == self && config.primary != self) ++replica_.counters.shards_given_up;
+    // In any other merge, each agent's leases include one from the backup or from a base.
+    const bool began_solo_merge = config.merging && config.solo && config.epoch != before.epoch;
+    if (has_role && (was_reset || is_resuming || began_solo_merge)) replica_.hold(shard, now);
+    changed = changed || (has_role && config.epoch != before.epoch);
+  }
+  return changed;
+}
+
+void Server::close_replaced_peers(const ClusterMap& old, Nanos now) {
+  for (std::size_t server = 0; server < old.servers.size(); ++server) {
+    const LinkId link = replica_.peers[server];
+    if (link != kNoLink &&
+        old.servers[server].incarnation != replica_.map().servers[server].incarnation) {
+      replica_.network.close(link);
+      on_closed(link, now);
+    }
+  }
+}
+
+}  // namespace ff
