@@ -137,7 +137,7 @@ struct Heartbeat {
   std::vector<Recovery> recoveries;
   CommitMark mark;
   std::vector<ShardEpoch> given_up;   // Epochs that it asks to have ended, as their primary.
-  bool goes_on = false;               // It takes this back before it saves. 0.2.0 never says it.
+  bool goes_on = false;               // It takes this back before it saves.
   std::optional<Nanos> scrub_age_ns;  // See Scrubber::age.
 
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,

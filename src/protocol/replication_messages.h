@@ -47,7 +47,6 @@ struct Replicate {
   std::uint64_t id = 0;
   Epoch epoch = 0;
   ShardId shard = 0;
-  bool is_damaged = false;  // It fails its checksum at the primary too. Only 0.2.0 sends such.
   BlockCopy block;
 };
 

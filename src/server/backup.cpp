@@ -71,7 +71,7 @@ bool Backup::take_patches(Block& block, const BlockPatches& patches, PatchOp op,
 void Backup::on_replicate(LinkId link, const Replicate& message, Nanos now) {
   replica_.maps.notice(link, message.epoch, now);
   const bool is_backup = backs(message.shard, message.epoch);
-  if (is_backup && take_copy(message.shard, message.block, message.is_damaged)) {
+  if (is_backup && take_copy(message.shard, message.block)) {
     return answer(link, Lane::kDemand, {.id = message.id});
   }
   Replicated refusal{.id = message.id, .missed = {0}};
@@ -83,10 +83,7 @@ void Backup::on_replicate(LinkId link, const Replicate& message, Nanos now) {
   answer(link, Lane::kDemand, std::move(refusal));
 }
 
-// One that is damaged at its source reads as an error here too, where refusing it would keep the
-// whole shard from ever having two copies.
-bool Backup::take_copy(ShardId shard, const BlockCopy& copy, bool is_damaged_at_source) {
-  if (is_damaged_at_source) return mender_.receive_damaged(shard, copy);
+bool Backup::take_copy(ShardId shard, const BlockCopy& copy) {
   return replica_.is_intact(copy.key, copy.crc, copy.data) && mender_.receive_sound(shard, copy);
 }
 
@@ -141,7 +138,11 @@ void Backup::on_fill(LinkId link, const Fill& message) {
   Filling* filling = find(link, message.shard, message.epoch);
   if (filling == nullptr) return;
   ++replica_.counters.fills_received;
-  if (!take_copy(message.shard, message.block, message.is_damaged)) filling->missed_block = true;
+  // One that is damaged at its source reads as an error here too, where refusing it would keep the
+  // whole shard from ever having two copies.
+  const bool is_taken = message.is_damaged ? mender_.receive_damaged(message.shard, message.block)
+                                           : take_copy(message.shard, message.block);
+  if (!is_taken) filling->missed_block = true;
 }
 
 bool Backup::on_pulled(LinkId link, const Pulled& reply, Nanos now) {

@@ -49,7 +49,7 @@ class Backup {
   void answer(LinkId link, Lane lane, Replicated reply);
   Filling* find(LinkId link, ShardId shard, Epoch epoch);
   // False if it was damaged on the way, or finds no room.
-  bool take_copy(ShardId shard, const BlockCopy& copy, bool is_damaged_at_source);
+  bool take_copy(ShardId shard, const BlockCopy& copy);
   // Gives the places of those for which it has no sound block of that very version.
   std::vector<std::uint32_t> take_bare_seeds(const ReplicatePatches& message);
   void pull(ShardId shard, Filling& filling, Nanos now);

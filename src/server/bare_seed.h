@@ -1,6 +1,5 @@
 // Seeds of written blocks that go without their bytes: a list of these is the patches of a
-// ReplicatePatches, whose bases are the blocks' versions. Releases before 0.2.2 find no block in
-// it, and answer that they missed them all.
+// ReplicatePatches, whose bases are the blocks' versions.
 #pragma once
 
 #include "protocol/patches.h"

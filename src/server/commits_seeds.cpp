@@ -121,7 +121,7 @@ void Commits::on_seeded(ServerId backup, Sowing sowing, bool is_taken, bool is_u
     }
     return end_seed(seed);
   }
-  // After a bare one, the backup may only lack the bytes, or be of a release that needs them.
+  // After a bare one, the backup may only lack the bytes.
   if (!std::exchange(sowing.is_bare, false) && block.epoch != seed.epoch) {
     block.is_refused = true;
     sowing.is_urgent = false;
