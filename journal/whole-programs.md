@@ -17,7 +17,7 @@ That became the check: the processes first take eight steps in turn, which have 
 that a row's first step has a known length. A lost update to a row that several timed steps use would still pass.
 
 `tests/whole_programs` plants bugs that the checks must catch. A review found three that they missed at first: a sampler that always takes a list's first edges, feature rows in
-another order, and missing batches.
+another order, and missing batches. The figures were taken before those checks were added, and before the sum of the features, which is timed, read each row's first word again.
 
 ## Making the alternatives fast
 

@@ -66,6 +66,28 @@ def test_graph_sees_one_wrong_feature(expect_wrong):
     expect_wrong(graph.Graph, plant, "features differ")
 
 
+def test_graph_sees_features_in_another_order(expect_wrong, monkeypatch):
+    right = graph.feature_sum
+    monkeypatch.setattr(graph, "feature_sum", lambda features: right(features[::-1]))
+    expect_wrong(graph.Graph, lambda made, variant: None, "features differ")
+
+
+def test_graph_sees_a_sampler_that_takes_the_first_edges(expect_wrong, monkeypatch):
+    def first_edges(low, high, fanout, rng):
+        return low + np.arange(fanout)[:, None]
+
+    def plant(made, variant):
+        def samples():
+            for seeds in made.seeds:
+                found = graph_kernels.sample(made.csr, seeds, graph.FANOUTS, None)
+                yield graph.Sample(*found, graph.feature_sum(made.features[found[0]]))
+
+        variant.samples = samples
+
+    monkeypatch.setattr(graph_kernels, "_distinct_edges", first_edges)
+    expect_wrong(graph.Graph, plant, "leans")
+
+
 def test_graph_sees_walks_that_ignore_weights(expect_wrong):
     def plant(made, variant):
         variant.csr = made.csr._replace(weights=np.ones_like(made.csr.weights))

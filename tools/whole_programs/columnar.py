@@ -36,7 +36,8 @@ class Columnar(Program):
 
     def check(self, variant: "_Queries", results: list[Any]) -> None:
         for engine, answers in results[0].items():
-            for query, found, expected in zip(self.sales.queries, answers, self.sales.answers):
+            cases = zip(self.sales.queries, answers, self.sales.answers, strict=True)
+            for query, found, expected in cases:
                 if query.kind == "write":
                     file = pyarrow.parquet.ParquetFile(pyarrow.py_buffer(variant.take(found)))
                     found = rows_of(file.read(use_threads=False))  # The next run forks.

@@ -100,7 +100,7 @@ class Graph(Program):
         for sample, seeds in zip(found["sampling"], self.seeds):
             checks.append(functools.partial(checker.sample, sample, seeds, FANOUTS))
         for kind, (bias, _) in WALKS.items():
-            for walks, starts in zip(found[kind], self.starts[kind]):
+            for walks, starts in zip(found[kind], self.starts[kind], strict=True):
                 checks.append(functools.partial(checker.walks, walks, starts, STEPS, bias))
         arrays.in_threads(operator.call, checks)
         require(np.allclose(found["pagerank"], self._ranks, 1e-3, 0), "a rank differs")

@@ -29,8 +29,9 @@ class Bias(NamedTuple):
 
 
 def feature_sum(features: Array) -> int:
-    """Of all their bits, and it stands in for a model: it reads each byte once."""
-    return int(features.view(np.uint64).sum())
+    """Stands in for a model: it reads each byte, and depends on the order of the rows."""
+    words = features.view(np.uint64)
+    return int(words.sum()) + int(words[:, 0] @ np.arange(len(words), dtype=np.uint64))
 
 
 class Checker:
@@ -59,6 +60,10 @@ class Checker:
             require(np.array_equal(drawn[first:end], due), "a vertex has the wrong number of edges")
             first, end = end, max(end, sample.neighbors[sample.origins < end].max() + 1)
         require(end == len(vertices), "a sample has a vertex that no edge reached")
+        low, high = self._graph.bounds(vertices[sample.origins])
+        lean = np.mean((sample.edges - low + 0.5) / (high - low)) - 0.5
+        is_even = abs(lean) <= SIGMAS / np.sqrt(12 * len(low))
+        require(is_even, "a sample leans to one end of the lists")
         require(feature_sum(self._features[vertices]) == sample.feature_sum, "features differ")
 
     def walks(self, walks: Array, starts: Array, steps: int, bias: Bias) -> None:

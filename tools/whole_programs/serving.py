@@ -51,7 +51,7 @@ class Serving(Recommender):
         return [Local, AsToday, OnParameterServer, OnValkey]
 
     def check(self, variant: Any, results: list[Any]) -> None:
-        for scores, expected in zip(results, self._expected):
+        for scores, expected in zip(results, self._expected, strict=True):
             require(np.allclose(np.concatenate(scores), expected, 0, 1e-5), "a score differs")
 
 
