@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
-#include <ranges>
 
 #include "base/types.h"
 
@@ -19,7 +18,7 @@ class NodeWord {
   Epoch note(NodeId agent, Epoch enforced) {
     const std::lock_guard lock(mutex_);
     enforced_[agent] = enforced;
-    return std::ranges::min(enforced_ | std::views::values);
+    return std::ranges::min_element(enforced_, {}, &std::pair<const NodeId, Epoch>::second)->second;
   }
   void leave(NodeId agent) {
     const std::lock_guard lock(mutex_);

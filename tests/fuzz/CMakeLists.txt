@@ -9,7 +9,7 @@ endfunction()
 # Single files, because the whole runtime is slow to compile a fourth time.
 set(runtime ${PROJECT_SOURCE_DIR}/src/runtime)
 fairfetch_fuzzer(wire ${runtime}/net/inbox.cpp)
-fairfetch_fuzzer(saved_data ${runtime}/server/saved_data.cpp)
+fairfetch_fuzzer(saved_data ${runtime}/server/saved_data.cpp ${runtime}/server/postscripts.cpp)
 target_link_libraries(saved_data_fuzzer PRIVATE ff_server spdlog::spdlog)
 fairfetch_fuzzer(rings ${runtime}/agent/ring_reader.cpp)
 set(agent_parts runtime/agent/attached_job runtime/agent/landing_ring runtime/agent/ring_reader

@@ -57,6 +57,9 @@ TEST_F(Incarnations, AKnockFindsOnlyTheOneThatIsWanted) {
 }
 
 TEST_F(Incarnations, AKnockWithoutADescriptorRulesNobodyOut) {
+#if defined(__SANITIZE_ADDRESS__)
+  GTEST_SKIP() << "UBSan needs descriptors of its own to check an exception's type";
+#endif
   rlimit before{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &before), 0);
   const rlimit none{0, before.rlim_max};
