@@ -92,6 +92,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 
 ## Measuring
 
+- [whole-programs](whole-programs.md): Whole programs as the yardstick
 - [first-working](first-working.md): The baseline for speed work
 - [workloads](workloads.md): Workloads: what the predictors are judged on
 - [replay](replay.md): The replay harness
