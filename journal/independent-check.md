@@ -268,6 +268,38 @@ Every removed or altered line of the tests, the models, the fault trials and the
 | `scenarios/tarnwell.toml` has jitter, and other lengths and think times | In part: it counted wasted blocks. | Its figures can't be compared with earlier ones. |
 | `hints` judges the clients that write the shared region | No. | The same clients as before. The new tenant gives no hints. |
 
+## The runs at 0f0be0d
+
+These followed the last fixes of 0.3.0, on a 32-core virtual machine with a load average of 50 to 180. The reproductions, and the recorded load with its checker, are kept outside the tree.
+No run lost an acknowledged write within the promises, or read wrongly.
+
+| what ran, once each | outcome |
+|---|---|
+| The recorded load for 30 s under its default faults, seeds 101 to 108 | 10.3 million events under 626 faults of 48 kinds. Every check held. |
+| At bea655f, for 40 s: two seeds that also lose two servers at once, and one with full stops, drains, old saves and a new server | 3.3 million events under 158 faults. Every check held, and only the first two saw `FF_DATA_LOST`. |
+| 201 reproductions of earlier bugs | 189 passed, among them all 36 of the bugs that this release ends. So did those 36 without their triggers. |
+| The README's first use, and the four Python examples of 6823144, unchanged | All were right. |
+
+The checker covers linearizable blocks and rows, writes that take effect at most once, second copies, lost blocks, sealed and deleted regions, deadlines and recovery. It does not cover speed, shares,
+revoked grants, damaged memory, full servers or restores. No seed drew the loss of a host or of all servers.
+
+| the twelve that did not pass | cause |
+|---|---|
+| 6 | Known bugs that this release leaves: ended threads' buffers, jagged ids, `np.take`, small files, a slow server, and two dead servers. |
+| 2 | They need a build of bdab308, and were not tried. |
+| 3 | They expect what the release changes on purpose: a query after a replacement, a copy that starts without `adopt`, and `run` waiting for a daemon. |
+| 1 | It attached before its agent listened, since it waits only for the servers. The socket came that late in 1 of 12 further starts, by 4 ms, and in none of 12 at 6823144. A copy that waits for it passed. |
+
+**A mistake of mine.** I first started seeds 101 to 105 under `nohup`, and all five failed: seven daemons did not stop when told to. The faults stop a daemon by `SIGTERM`, `SIGINT` or `SIGHUP`, and a daemon
+that starts with `SIGHUP` ignored goes on ignoring it. Nothing else was wrong in their 8.6 million events. The table has the same seeds with default signals. Four reproductions that send such signals were also run both ways, and passed both.
+
+**A replaced test.** `test_a_daemon_outlives_the_command_and_saves_its_data` signals the pager itself and checks every word, and it fails if the pager is killed. But it ended within milliseconds of the signals,
+where the reproduction waited a second. It now waits too, and it passed with a wait of 6 s.
+
+**Four objections under limits** were [put down to other causes](bugs/failed-allocation-ends-a-daemon.md#what-testing-found). I agree with each, from the checker's output and the code, as the records were not kept.
+A paused `sleep` got its `SIGHUP` again. Replaced versions go only after a running controller has missed the node for `reap_after_ms`, which fits agents that stopped long before their controller.
+It is not shown that the agent which could not start a thread had yet to serve, since its last threads start after it accepts programs. It then stops as at a signal, so nothing is lost.
+
 ## The run at e5ab364
 
 At e5ab364, the README's four commands for one machine, once each with a crowd on 20 cores and, beside that, without one on 12. The machine is a 32-core virtual one,

@@ -66,6 +66,7 @@ def test_a_daemon_outlives_the_command_and_saves_its_data() -> None:
                 os.kill(pager_of(daemon), number)
                 with contextlib.suppress(ProcessLookupError):
                     os.killpg(process.pid, number)
+            time.sleep(1)  # A pager that ended a little later would go unseen.
             assert daemon.has_no_more()
             os.kill(daemon.pid, SIGHUP)
             assert daemon.next() == SIGHUP
