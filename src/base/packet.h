@@ -8,7 +8,7 @@
 
 namespace ff {
 
-inline constexpr std::size_t kMaxPacketDescriptors = 8;
+inline constexpr std::size_t kMaxPacketDescriptors = 32;
 
 // False if the peer has gone, or if a non-blocking socket is full. Raises no SIGPIPE.
 bool send_packet(int socket, std::span<const std::byte> packet,

@@ -4,7 +4,7 @@
 #include <array>
 #include <atomic>
 
-#include "protocol/cluster_map.h"
+#include "protocol/route_table.h"
 
 namespace ff {
 
@@ -31,6 +31,7 @@ class LeaseTable {
   // writes that it then finds not given up, so a program that gives one up need wait no longer.
   std::atomic<Nanos> writes_end;
   std::atomic<Nanos> write_term_ns;  // How far ahead it is put.
+  RouteTable routes;
 
   // Drops every block of the shard from every cache, however many there are.
   void begin_term(ShardId shard, ServerId primary, ServerId backup) {
@@ -50,6 +51,19 @@ class LeaseTable {
     const Term term = terms_[held.shard].load(std::memory_order_acquire);
     return now < until[term.primary].load(std::memory_order_acquire) &&
            now < until[term.backup].load(std::memory_order_acquire) && is_current(held);
+  }
+
+  struct Route {
+    ServerId server = kNoServer;  // kNoServer: wait for a lease.
+    Lessors lessors;
+  };
+  // Whom to ask for a writable region's blocks. The answer counts only if `covers` holds of these
+  // lessors once it has come. They must hold now too: a link that closes ends its server's terms
+  // only if it had brought a lease.
+  [[nodiscard]] Route route(ShardId shard, Nanos now) const {
+    const Term term = terms_[shard].load(std::memory_order_acquire);
+    const Lessors held{shard, term.number};
+    return held.any() && covers(held, now) ? Route{term.primary, held} : Route{};
   }
 
   // See protocol/permit.h.

@@ -35,6 +35,9 @@ Attachment::Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& ca
       heirs_(std::make_shared<HeirsFile>(std::move(files_[kHeirsFile]))),
       leases_(map_shared(files_[kLeasesFile].get(), Sharing::kReadOnly)),
       channels_(files_[kRingsFile].get()),
+      desks_(
+          files_[kDesksFile].get(), greeting.staff,
+          [this](std::uint32_t courier) { eventfd_write(files_[kJobFiles + courier].get(), 1); }),
       cache_memory_(earlier != nullptr ? earlier->cache_memory_
                                        : std::make_shared<MemoryMap>(map_shared(
                                              files_[kCacheFile].get(), Sharing::kReadOnly))),
@@ -56,7 +59,7 @@ Attachment::Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& ca
 
 Attachment::~Attachment() {
   if (cache_memory_.use_count() > 1) drop_cache();
-  for (std::uint8_t file = 0; file < kJobFiles; ++file) close(static_cast<JobFile>(file));
+  for (std::size_t file = 0; file < files_.size(); ++file) close(static_cast<JobFile>(file));
 }
 
 void Attachment::close(JobFile file) {
@@ -105,6 +108,13 @@ std::uint32_t Attachment::take_channel() {
     return number;
   }
   fail(FF_LIMIT, "more than {} threads use one job", kMaxChannels);
+}
+
+std::uint32_t Attachment::take_desk(std::uint32_t usual) {
+  return desks_.take(member_, usual, [](const std::function<void()>& map) {
+    const ForkGuard guard;
+    map();
+  });
 }
 
 void Attachment::give_back_channel(std::uint32_t number, std::uint32_t requests_sent) const {

@@ -6,6 +6,7 @@
 #include "client/agent_socket.h"
 #include "client/heirs_file.h"
 #include "protocol/channel_table.h"
+#include "protocol/desks.h"
 
 namespace ff {
 
@@ -55,6 +56,10 @@ class Attachment {
   // Waits until the agent has counted the job's accesses so far, or has gone.
   void await_events(Nanos deadline) const;
 
+  [[nodiscard]] const Desks& desks() const { return desks_; }
+  // See Desks::take.
+  std::uint32_t take_desk(std::uint32_t usual = 0);
+
   // Each makes a system call only if that thread of the agent is not polling the job.
   void wake_demand() const { ring(rings().demand_listener, kDemandBell); }
   void wake_planner() const { ring(rings().planner_listener, kPlannerBell); }
@@ -84,6 +89,7 @@ class Attachment {
   std::shared_ptr<const HeirsFile> heirs_;
   MemoryMap leases_;
   ChannelTable channels_;
+  Desks desks_;
   std::shared_ptr<const MemoryMap> cache_memory_;
   CacheReader cache_;
   PieceReader pieces_;

@@ -35,7 +35,9 @@ bool Reattachment::take_greeting(Nanos until) {
   std::vector<FileDescriptor> files;
   const auto reply = socket_->take_reply(&files);
   if (!reply) return false;
-  if (files.size() != kJobFiles) fail(FF_LIMIT, "can't attach: too many open files");
+  if (files.size() != kJobFiles + reply->staff.size()) {
+    fail(FF_LIMIT, "can't attach: too many open files");
+  }
   attachment_ =
       std::make_shared<Attachment>(std::move(socket_), call_, *reply, std::move(files), earlier_);
   return true;

@@ -5,12 +5,13 @@
 #include <string>
 
 #include "protocol/cluster_map.h"
+#include "protocol/parcels.h"
 #include "protocol/region.h"
 
 namespace ff {
 
 // Covers these messages and the layout of all shared memory.
-inline constexpr std::uint32_t kJobProtocolVersion = 3;
+inline constexpr std::uint32_t kJobProtocolVersion = 4;
 inline constexpr std::size_t kMaxTextBytes = 1024;  // Of a name or a credential.
 inline constexpr std::uint32_t kDefaultTimeoutMs = 10'000;
 inline constexpr std::uint32_t kMaxTimeoutMs = 600'000;
@@ -43,7 +44,7 @@ struct AttachCall {
   FF_FIELDS(version, credential, name, cache_blocks, prefetch, timeout_ms, job, link)
 };
 
-// The descriptors that come with its reply, in order.
+// The descriptors that come with its reply, in order. A doorbell for each courier follows them.
 enum JobFile : std::uint8_t {
   kLeasesFile,
   kCacheFile,
@@ -53,10 +54,12 @@ enum JobFile : std::uint8_t {
   kBeaconFile,
   kRollFile,
   kHeirsFile,
+  kDesksFile,
   kJobFiles
 };
 
-// The byte of those last two that is locked by whoever has the sealed or private region open.
+// The byte of the roll and the heirs' file that is locked by whoever has the sealed or private
+// region open.
 constexpr std::int64_t hold_byte(RegionId region) { return (std::int64_t{1} << 59) + region; }
 
 enum class JobVerb : std::uint8_t {
@@ -142,15 +145,16 @@ struct JobReply {
   JobName job;
   std::uint32_t member = 0;
   std::uint32_t start = 0;  // Of the agent, since which it has counted the stats.
-  RegionInfo region;        // Without its shards.
+  Staff staff;
+  RegionInfo region;
   FetchStats stats;
   std::uint64_t predictor_ns = 0;
   std::uint64_t predictor_bytes = 0;
   std::vector<ListedRegion> listed;
   std::vector<Restored> restored;
 
-  FF_FIELDS(status, message, spin, job, member, start, region, stats, predictor_ns, predictor_bytes,
-            listed, restored)
+  FF_FIELDS(status, message, spin, job, member, start, staff, region, stats, predictor_ns,
+            predictor_bytes, listed, restored)
 };
 
 // What a stopping agent sends last. It has answered each call that it took up.

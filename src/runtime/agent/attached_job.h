@@ -10,6 +10,7 @@
 #include "base/latency_buckets.h"
 #include "base/shared_memory.h"
 #include "base/warmer.h"
+#include "protocol/desks.h"
 #include "runtime/agent/landing_ring.h"
 #include "runtime/agent/memory_charge.h"
 
@@ -91,6 +92,7 @@ class AttachedJob final : public JobPort {
   const SharedMemory cache_memory;
   const FileDescriptor ring_file;
   RingReader rings;
+  const FileDescriptor desks_file = Desks::make_file();
   // The pages have their own, which must keep ahead of a scan from its start.
   Warmer page_warmer;
   Warmer warmer;

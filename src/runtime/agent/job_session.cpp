@@ -66,14 +66,16 @@ class JobSession {
 
   [[nodiscard]] bool greet(const LocalSocket& socket) const {
     const FileDescriptor beacon = make_beacon();
-    const std::array<int, kJobFiles> files{job_.partition->leases_file(),
-                                           job_.cache_memory.file.get(),
-                                           job_.ring_file.get(),
-                                           job_.demand_bell.file.get(),
-                                           job_.planner_bell.file.get(),
-                                           beacon.get(),
-                                           signature_.fd(),
-                                           node_.roll.heirs_file(tenant_.id)};
+    std::vector<int> files{job_.partition->leases_file(),
+                           job_.cache_memory.file.get(),
+                           job_.ring_file.get(),
+                           job_.demand_bell.file.get(),
+                           job_.planner_bell.file.get(),
+                           beacon.get(),
+                           signature_.fd(),
+                           node_.roll.heirs_file(tenant_.id),
+                           job_.desks_file.get()};
+    files.resize(kJobFiles + Staff().size(), job_.demand_bell.file.get());
     const JobReply greeting{.spin = node_.runtime.spins(),
                             .job = {name_.incarnation, name_.job, name_.key},
                             .member = member_.id()};
@@ -133,10 +135,7 @@ class JobSession {
     bool has_published = false;  // Its process may not have heard of that, and ask again.
   };
 
-  [[nodiscard]] JobReply describe(RegionInfo region) const {
-    region.shards.clear();
-    return {.region = std::move(region)};
-  }
+  [[nodiscard]] JobReply describe(RegionInfo region) const { return {.region = std::move(region)}; }
 
   Handle& handle(HandleId id) {
     const auto found = handles_.find(id);
