@@ -43,6 +43,7 @@ auto members_of(T& value) {
   FF_TIE_IF(10, a, b, c, d, e, f, g, h, i, j)
   FF_TIE_IF(11, a, b, c, d, e, f, g, h, i, j, k)
   FF_TIE_IF(12, a, b, c, d, e, f, g, h, i, j, k, l)
+  FF_TIE_IF(13, a, b, c, d, e, f, g, h, i, j, k, l, m)
 #undef FF_TIE_IF
 }
 

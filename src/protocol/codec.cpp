@@ -65,7 +65,8 @@ std::size_t fixed_body_bytes(const T& message) {
 
 constexpr bool last_value(bool /*unused*/) { return true; }
 constexpr ReadKind last_value(ReadKind /*unused*/) { return ReadKind::kPromote; }
-constexpr Reason last_value(Reason /*unused*/) { return Reason::kInDoubt; }
+constexpr Reason last_value(Reason /*unused*/) { return Reason::kInvalid; }
+constexpr Urgency last_value(Urgency /*unused*/) { return Urgency::kPrefetch; }
 constexpr PatchOp last_value(PatchOp /*unused*/) { return PatchOp::kAddFloat64; }
 constexpr PullOutcome last_value(PullOutcome /*unused*/) { return PullOutcome::kRetry; }
 

@@ -26,6 +26,8 @@ struct Grant {
   Nanos lease_ns = 0;  // 0: not granted.
   Epoch map_epoch = 0;
   Nanos clock = 0;  // The server's, if it is granted.
+  // In an answer to Renew: names the link's session, for reads that come on other connections.
+  std::uint64_t session = 0;
 };
 
 struct Invalidate {

@@ -11,6 +11,12 @@ namespace ff {
 // Each delivers a prefix of what was sent, and they fail together.
 enum class Lane : std::uint8_t { kDemand, kBulk };
 
+// A line is a link of one connection that carries only reads, so that they need none of the threads
+// and locks that serve other traffic. This is its lane.
+constexpr Lane lane_of(Urgency urgency) {
+  return urgency == Urgency::kSingle ? Lane::kDemand : Lane::kBulk;
+}
+
 // Never reused within a process.
 using LinkId = std::uint64_t;
 inline constexpr LinkId kNoLink = 0;
@@ -29,6 +35,10 @@ class Network {
   virtual LinkId connect(const std::string& address) = 0;
   // The same, but only to this incarnation. Addresses are reused, and a backup's map has them too.
   virtual LinkId connect_to(const ServerEntry& server) { return connect(server.address); }
+  // The same, for a line. Its urgency chooses the server's threads.
+  virtual LinkId connect_line(const ServerEntry& server, Urgency /*urgency*/) {
+    return connect_to(server);
+  }
   // Nothing more arrives from the link, not even on_closed.
   virtual void close(LinkId link) = 0;
   // Copies the message and its block. Does nothing on a closed link.

@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "protocol/control_messages.h"
+#include "protocol/gather.h"
 #include "protocol/read_messages.h"
 #include "protocol/replication_messages.h"
 #include "protocol/write_messages.h"
@@ -19,6 +20,7 @@ using Message =
                  Grant, Invalidate, Replicate, Replicated, Pull, Fill, Pulled, MapQuery, MapUpdate,
                  Heartbeat, Ping, Complaint, Echo, RoomNotice, ReadPieces, PromotePieces, PieceData,
                  PiecesRefused, ReplicatePatches, Receipt, WritesEnded, WriteHeld, Wanted, Mend,
-                 Offer, Damaged, Salvage, Salvaged, CommitMark, Permit>;
+                 Offer, Damaged, Salvage, Salvaged, CommitMark, Permit, Gather, Fragment, Gap,
+                 Expedite>;
 
 }  // namespace ff

@@ -15,6 +15,7 @@ enum class Reason : std::uint8_t {
   kCrowded,    // Ask the relay at the place that is given.
   kUnwritten,  // The block reads as zeros, but the asker is no sharer.
   kInDoubt,    // The block's shard changed after the write was applied to it.
+  kInvalid,    // The pieces that were asked for make no sense.
 };
 
 }  // namespace ff

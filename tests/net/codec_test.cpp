@@ -38,6 +38,10 @@ std::vector<Message> samples() {
           Receipt{.id = 1, .part = 2, .is_from_primary = true, .invalidations = 3},
           Data{.id = 1, .data = kBlock},
           ReadRefused{.id = 1, .reason = Reason::kCorrupt},
+          Gather{.id = 1, .urgency = Urgency::kPrefetch, .parts = {{2, 3, 4, 5}}},
+          Fragment{.id = 1, .range = {2, 3, 4, 5}, .sum = 6},
+          Gap{.id = 1, .reason = Reason::kInvalid},
+          Expedite{.id = 1, .cancels = true},
           Damaged{.key = {1, 2}, .shard = 3},
           Replicated{.id = 1, .missed = {0}, .is_unseen = true},
           Grant{.id = 1, .lease_ns = kSecond},
@@ -68,6 +72,7 @@ TEST(Codec, LayoutHasNoPadding) {
   EXPECT_EQ(frame,
             "\x20\0\0\x0a\x04\0\0\0\x05\0\0\0\x01\0\0\0\0\0\0\0\x02\0\0\0\x01\0\0\0\x03\0\0\0"s);
   EXPECT_EQ(wire_bytes(Data{}), kFrameHeaderBytes + 29 + kBlockBytes);
+  EXPECT_EQ(wire_bytes(Fragment{}), kFragmentHeadBytes);
 }
 
 TEST(Codec, APayloadIsTheRestOfItsFrame) {

@@ -65,9 +65,10 @@ void Connector::stop() {
   accepted_.clear();
 }
 
-void Connector::request(LinkId link, std::string address, std::uint64_t incarnation) {
+void Connector::request(LinkId link, std::string address, std::uint64_t incarnation,
+                        std::optional<Urgency> line) {
   const std::lock_guard lock(mutex_);
-  requests_.push_back({link, std::move(address), incarnation});
+  requests_.push_back({link, std::move(address), incarnation, line});
 }
 
 void Connector::run() {
@@ -122,12 +123,14 @@ Nanos Connector::dial_requested() {
 void Connector::dial_lanes(const Request& request, const SocketAddress& peer) {
   const Nonce nonce = random_nonce();
   for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
+    if (request.line && lane != lane_of(*request.line)) continue;
     Handshake& handshake = begin(dialled_);
     handshake.link = request.link;
     handshake.address = request.address;
     handshake.dialled = peer;
     handshake.hello =
         make_hello(nonce, lane, name_, request.address, request.incarnation, controllers_);
+    if (request.line) handshake.hello.line = static_cast<std::uint8_t>(*request.line) + 1;
     dial_peer(handshake);
   }
 }
@@ -200,6 +203,11 @@ void Connector::step(Handshake& handshake) {
 
 void Connector::pair_up(Handshake& handshake) {
   poller_.remove(handshake.socket.get());
+  if (const auto urgency = handshake.hello.urgency()) {
+    handshake.awaiting = Awaiting::kNothing;
+    callbacks_.on_linked(handshake.link, {std::move(handshake.socket)}, urgency);
+    return;
+  }
   const auto [entry, is_first] =
       unpaired_.try_emplace({handshake.link, handshake.hello.link}, &handshake);
   if (is_first) {
@@ -214,7 +222,7 @@ void Connector::pair_up(Handshake& handshake) {
     sockets[static_cast<std::size_t>(half->hello.lane)] = std::move(half->socket);
     half->awaiting = Awaiting::kNothing;
   }
-  const LinkId link = callbacks_.on_linked(handshake.link, std::move(sockets));
+  const LinkId link = callbacks_.on_linked(handshake.link, std::move(sockets), std::nullopt);
   if (link == kNoLink) return;
   log_.on_linked(link, handshake.link == kNoLink ? caller_of(handshake.hello) : handshake.address,
                  clock_now());

@@ -121,7 +121,9 @@ Proof answer_hello(std::string_view secret, std::string_view address, const Gree
     fail(FF_DENIED, "{} has none of this cluster's controllers: it may belong to a copy of it",
          caller_of(hello));
   }
-  if (hello.lane > Lane::kBulk) fail(FF_DENIED, "the peer asked for an unknown lane");
+  if (hello.lane > Lane::kBulk || hello.urgency() > Urgency::kPrefetch) {
+    fail(FF_DENIED, "the peer asked for an unknown lane");
+  }
   return sign(secret, Signer::kAcceptor, greeting, hello);
 }
 

@@ -83,9 +83,13 @@ void Switchboard::lose(LinkId link) {
   if (machine_ != nullptr) machine_->on_closed(link, now_);
 }
 
-Switchboard::Lanes Switchboard::find_or_add(LinkId link) {
+Switchboard::Lanes Switchboard::find_or_add(LinkId link, std::optional<Urgency> line) {
   if (link == kNoLink) {
     link = ++last_link_;
+    if (line) {
+      const auto only = std::make_shared<Connection>(link, lane_of(*line));
+      return links_[link] = {only, only};
+    }
     return links_[link] = {std::make_shared<Connection>(link, Lane::kDemand),
                            std::make_shared<Connection>(link, Lane::kBulk)};
   }
@@ -132,9 +136,10 @@ bool Switchboard::is_hanging_up() {
   return true;
 }
 
-LinkId Switchboard::connect(const std::string& address, std::uint64_t incarnation) {
-  const LinkId link = find_or_add(kNoLink)[0]->link;
-  connector_.request(link, address, incarnation);
+LinkId Switchboard::connect(const std::string& address, std::uint64_t incarnation,
+                            std::optional<Urgency> line) {
+  const LinkId link = find_or_add(kNoLink, line)[0]->link;
+  connector_.request(link, address, incarnation, line);
   errands_.wake_connector = true;
   return link;
 }
@@ -144,7 +149,7 @@ void Switchboard::close(LinkId link) {
   if (entry.empty()) return;
   connector_.log().on_closed(link);
   for (const ConnectionPtr& connection : entry.mapped()) {
-    if (connection->is_lending) {
+    if (std::exchange(connection->is_lending, false)) {
       connection->outbox.recall();
       std::erase(lenders_, connection.get());
     }

@@ -44,14 +44,16 @@ class Switchboard {
   // Closes the link and tells the machine, unless it is closed already.
   void lose(LinkId link);
   // The link's connections: those of a new link for kNoLink, and null if it is closed.
-  Lanes find_or_add(LinkId link);
+  // A line has one connection for both.
+  Lanes find_or_add(LinkId link, std::optional<Urgency> line);
   void close_all();
   // Closes every link, and makes no call to the machine until resume.
   void pause();
   void resume(Machine& machine);
 
   // As in Network.
-  LinkId connect(const std::string& address, std::uint64_t incarnation);
+  LinkId connect(const std::string& address, std::uint64_t incarnation,
+                 std::optional<Urgency> line = {});
   void close(LinkId link);
   void queue(LinkId link, Lane lane, const Message& message, Custody custody);
   void recall();

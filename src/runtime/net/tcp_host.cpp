@@ -16,9 +16,7 @@ class TcpHost final : public Host {
       : wire_(options, options.shares_wire_with != nullptr
                            ? &dynamic_cast<TcpHost&>(*options.shares_wire_with).wire_
                            : nullptr),
-        connector_(options, {[this](LinkId link, LaneSockets sockets) {
-                               return attach(link, std::move(sockets));
-                             },
+        connector_(options, {std::bind_front(&TcpHost::attach, this),
                              [this](LinkId link) {
                                const Guard guard(*this);
                                board_.lose(link);
@@ -99,6 +97,9 @@ class TcpHost final : public Host {
   LinkId connect_to(const ServerEntry& server) override {
     return board_.connect(server.address, server.incarnation);
   }
+  LinkId connect_line(const ServerEntry& server, Urgency urgency) override {
+    return board_.connect(server.address, server.incarnation, urgency);
+  }
   void close(LinkId link) override { board_.close(link); }
   void send(LinkId link, Lane lane, const Message& message) override {
     board_.queue(link, lane, message, Custody::kCopied);
@@ -145,19 +146,23 @@ class TcpHost final : public Host {
     for (const auto& worker : workers_) worker->wake_if_work_is_due_sooner();
   }
 
-  LinkId attach(LinkId link, LaneSockets sockets) {
+  LinkId attach(LinkId link, LaneSockets sockets, std::optional<Urgency> line) {
     const auto [demand, bulk] = [&] {
       const Guard guard(*this);
-      return board_.has_machine() ? board_.find_or_add(link) : Switchboard::Lanes{};
+      return board_.has_machine() ? board_.find_or_add(link, line) : Switchboard::Lanes{};
     }();
     if (!demand) return kNoLink;
-    const std::size_t turn = attached_links_++;
-    demand_readers_[turn % demand_readers_.size()]->adopt(demand, std::move(sockets[0]));
-    bulk_readers_[turn % bulk_readers_.size()]->adopt(bulk, std::move(sockets[1]));
+    const std::size_t turn = attached_[line]++;
+    const auto adopt = [&](const ConnectionPtr& connection, FileDescriptor& socket) {
+      const auto& readers = connection->lane == Lane::kDemand ? demand_readers_ : bulk_readers_;
+      readers[turn % readers.size()]->adopt(connection, std::move(socket));
+    };
+    adopt(demand, sockets[0]);
+    if (!line) adopt(bulk, sockets[1]);
     return demand->link;
   }
 
-  std::size_t attached_links_ = 0;
+  std::map<std::optional<Urgency>, std::size_t> attached_;  // Links, and lines of each urgency.
   Wire wire_;
   Connector connector_;
   Switchboard board_;
