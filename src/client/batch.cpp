@@ -8,10 +8,10 @@ namespace {
 
 // Ranges of one length, into one buffer. Those that follow each other within a block are one read,
 // which is staged and then cut up: each would otherwise take a lookup, and on a miss a request.
-class Gather {
+class BlockGather {
  public:
-  Gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, std::size_t length,
-         Nanos deadline)
+  BlockGather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, std::size_t length,
+              Nanos deadline)
       : reads_(cursor, region, deadline), length_(length) {}
 
   void run(Numbers offsets, std::byte* out) {
@@ -111,7 +111,7 @@ void write_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Nu
 
 void gather_blocks(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
                    std::size_t length, std::byte* out, Nanos deadline) {
-  Gather(cursor, region, length, deadline).run(offsets, out);
+  BlockGather(cursor, region, length, deadline).run(offsets, out);
 }
 
 }  // namespace ff

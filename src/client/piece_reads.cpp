@@ -158,20 +158,20 @@ bool has_block(const Cursor& cursor, BlockKey key) {
   return !blocks.is_empty() && blocks.find(key) != kNoEntry;
 }
 
-// The cursor has left the cache and the slots that a Gather was using.
+// The cursor has left the cache and the slots that a PieceGather was using.
 struct Moved : std::exception {
   explicit Moved(Nanos call_deadline) : deadline(call_deadline) {}
   Nanos deadline;
 };
 
-class Gather {
+class PieceGather {
  public:
-  Gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, std::size_t length,
-         std::byte* out, Scratch& scratch)
+  PieceGather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, std::size_t length,
+              std::byte* out, Scratch& scratch)
       : cursor_(cursor), region_(region), length_(length), out_(out), scratch_(scratch) {}
-  Gather(const Gather&) = delete;
-  Gather& operator=(const Gather&) = delete;
-  ~Gather() {
+  PieceGather(const PieceGather&) = delete;
+  PieceGather& operator=(const PieceGather&) = delete;
+  ~PieceGather() {
     while (oldest_ != next_) cursor_.abandon(leg(oldest_++).ticket);
   }
 
@@ -368,7 +368,7 @@ Leftover gather_pieces(Cursor& cursor, const std::shared_ptr<RegionHandle>& regi
   Scratch& scratch = kept.has_value() ? std::any_cast<Scratch&>(kept) : kept.emplace<Scratch>();
   for (Nanos deadline = kNever;;) {
     try {
-      return Gather(cursor, region, length, out, scratch).run(offsets, fetching, deadline);
+      return PieceGather(cursor, region, length, out, scratch).run(offsets, fetching, deadline);
     } catch (const Moved& moved) {
       deadline = moved.deadline;
     }
