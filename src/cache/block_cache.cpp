@@ -46,10 +46,8 @@ EntryId BlockCache::reserve(BlockKey key) {
 std::span<const EntryId> BlockCache::make_room(Origin incoming,
                                                const std::function<bool(EntryId)>& wanted) {
   if (!free_frames_.empty()) return {};
-  if (holders_.size() < layout_.capacity()) {
-    free_frames_.push_back(static_cast<Frame>(holders_.size()));
-    pages_.push_back(free_frames_.back());
-    holders_.push_back(kNoEntry);
+  if (untouched_pages() != 0) {
+    add_frame(static_cast<Page>(holders_.size()));
     return {};
   }
   // Erasing a victim is a chain of three cache misses. Those of several victims can overlap.
@@ -90,7 +88,18 @@ Page BlockCache::lend_page() {
   return pages_[lent_frames_.back()];
 }
 
+void BlockCache::add_frame(Page page) {
+  free_frames_.push_back(static_cast<Frame>(holders_.size()));
+  pages_.push_back(page);
+  holders_.push_back(kNoEntry);
+}
+
 void BlockCache::take_back(Page page) {
+  FF_ASSERT(lent_pages() != 0);
+  if (lent_frames_.empty()) {
+    --lent_untouched_;
+    return add_frame(page);
+  }
   free_frames_.push_back(lent_frames_.back());
   lent_frames_.pop_back();
   pages_[free_frames_.back()] = page;

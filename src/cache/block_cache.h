@@ -21,6 +21,7 @@ class BlockCache {
   BlockCache(const CacheLayout& layout, std::byte* memory, std::unique_ptr<Eviction> eviction);
 
   [[nodiscard]] const CacheLayout& layout() const { return layout_; }
+  [[nodiscard]] std::byte* memory() const { return memory_; }
   [[nodiscard]] const CacheReader& reader() const { return reader_; }
   [[nodiscard]] std::size_t probation_blocks() const { return eviction_->probation_blocks(); }
   [[nodiscard]] std::size_t most_wanted_blocks() const { return eviction_->most_wanted_blocks(); }
@@ -44,11 +45,13 @@ class BlockCache {
   // Takes a free frame out of use, and its page with it, until some page is given back.
   Page lend_page();
   void take_back(Page page);
-  [[nodiscard]] std::size_t lent_pages() const { return lent_frames_.size(); }
-  // With those that were never used.
-  [[nodiscard]] std::size_t free_frames() const {
-    return free_frames_.size() + layout_.capacity() - holders_.size();
+  [[nodiscard]] std::size_t lent_pages() const { return lent_frames_.size() + lent_untouched_; }
+  // The last so many pages below the capacity were never used or lent.
+  [[nodiscard]] std::size_t untouched_pages() const {
+    return layout_.capacity() - holders_.size() - lent_untouched_;
   }
+  void lend_untouched() { lent_untouched_ += untouched_pages(); }
+  [[nodiscard]] std::size_t free_frames() const { return free_frames_.size() + untouched_pages(); }
   void take_due(std::vector<BlockKey>& keys) { eviction_->take_due(keys); }
   void touch(EntryId id) { eviction_->touch(frames_[id]); }
 
@@ -69,6 +72,7 @@ class BlockCache {
   [[nodiscard]] Page page(EntryId id) const {
     return entries_[id].page.load(std::memory_order_relaxed);
   }
+  void add_frame(Page page);
   void release(EntryId id);
   void unindex(EntryId id);
 
@@ -84,6 +88,7 @@ class BlockCache {
   std::vector<Frame> frames_;  // By entry, while it is filled.
   std::vector<Frame> free_frames_;
   std::vector<Frame> lent_frames_;
+  std::size_t lent_untouched_ = 0;  // These have no frames yet.
   std::vector<EntryId> free_entries_;
   std::vector<EntryId> victims_;
 };

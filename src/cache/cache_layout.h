@@ -1,4 +1,4 @@
-// A job's cache as it lies in memory that the agent writes and the program only reads.
+// A job's cache as it lies in the memory that it shares with the agent.
 #pragma once
 
 #include <algorithm>
@@ -6,16 +6,17 @@
 #include <atomic>
 #include <bit>
 
+#include "base/shared_memory.h"
 #include "cache/eviction.h"
 #include "cache/leases.h"
+#include "cache/row_layout.h"
+#include "cache/stamps.h"
 
 namespace ff {
 
 using EntryId = std::uint32_t;
 inline constexpr EntryId kNoEntry = 0xffffffff;
 
-// Where a block's bytes lie, in blocks from the start of the memory.
-using Page = std::uint32_t;
 inline constexpr Page kNoPage = 0xffffffff;
 // No page yet, but the block has been asked for and no queue is known to hold it up.
 inline constexpr Page kPageDue = kNoPage - 1;
@@ -47,7 +48,10 @@ struct CacheFlags {
 class CacheLayout {
  public:
   explicit CacheLayout(std::size_t capacity, std::size_t block_bytes = kBlockBytes)
-      : capacity_(capacity), block_bytes_(block_bytes), cells_(std::bit_ceil(2 * entries())) {}
+      : capacity_(capacity),
+        block_bytes_(block_bytes),
+        cells_(std::bit_ceil(2 * entries())),
+        rows_(capacity, capacity + spare_pages(), block_bytes) {}
 
   [[nodiscard]] std::size_t capacity() const { return capacity_; }
   [[nodiscard]] std::size_t block_bytes() const { return block_bytes_; }
@@ -67,25 +71,35 @@ class CacheLayout {
     return std::clamp<std::size_t>(std::bit_floor(capacity_ / 8), 1, 128);
   }
 
-  // A page for each frame comes first, then the index, the entries, the flags and the spare pages.
-  [[nodiscard]] std::size_t index_offset() const { return capacity_ * block_bytes_; }
+  [[nodiscard]] const RowLayout& rows() const { return rows_; }
+
+  // First comes what programs can write: a page for each frame, the spare pages and the rows'
+  // tables. So the agent gives a cached block's bytes to nobody but the job itself.
+  [[nodiscard]] std::size_t first_spare_page() const { return capacity_; }
+  [[nodiscard]] std::size_t rows_offset() const {
+    return whole_lines(rows_.page_limit() * block_bytes_);
+  }
+  [[nodiscard]] std::size_t writable_bytes() const {
+    return shared_file_bytes(rows_offset() + rows_.bytes());
+  }
+  // They can only read the rest: the blocks' index, entries and flags, and the stamps.
+  [[nodiscard]] std::size_t index_offset() const { return writable_bytes(); }
   [[nodiscard]] std::size_t entries_offset() const {
     return index_offset() + cells_ * sizeof(IndexCell);
   }
   [[nodiscard]] std::size_t flag_offset() const {
     return entries_offset() + entries() * sizeof(CacheEntry);
   }
-  [[nodiscard]] std::size_t first_spare_page() const {
-    return (flag_offset() + sizeof(CacheFlags) - 1) / block_bytes_ + 1;
+  [[nodiscard]] std::size_t stamps_offset() const {
+    return whole_lines(flag_offset() + sizeof(CacheFlags));
   }
-  [[nodiscard]] std::size_t bytes() const {
-    return (first_spare_page() + spare_pages()) * block_bytes_;
-  }
+  [[nodiscard]] std::size_t bytes() const { return stamps_offset() + Stamps::bytes(capacity_); }
 
  private:
   std::size_t capacity_;
   std::size_t block_bytes_;
   std::size_t cells_;
+  RowLayout rows_;
 };
 
 }  // namespace ff

@@ -1,0 +1,49 @@
+// One process's way into a job's cached rows. Any process of the job can write anything there, so
+// whoever follows a number that it finds bounds it first.
+#pragma once
+
+#include "cache/cache_layout.h"
+
+namespace ff {
+
+struct RowCache {
+  RowCache(const CacheLayout& whole, std::byte* memory);
+
+  // What the rows have, or can take without asking.
+  [[nodiscard]] std::size_t room_bytes() const;
+  // Hinted rows stay until they are read, if no more than this waits at once.
+  [[nodiscard]] std::size_t hint_window_bytes() const {
+    return std::max(room_bytes(), layout.capacity() / 32 * layout.page_bytes()) / 4;
+  }
+  // Of hinted rows that were dropped unread, since any of the job's threads last asked.
+  [[nodiscard]] std::uint64_t take_wasted_bytes() const {
+    return state->wasted_bytes == 0 ? 0 : state->wasted_bytes.exchange(0);
+  }
+
+  [[nodiscard]] std::size_t count(SegmentKind kind) const;
+  [[nodiscard]] Page bounded(Page page) const {
+    return std::min(page, static_cast<Page>(layout.page_limit() - 1));
+  }
+  [[nodiscard]] std::byte* start_of(Page page) const {
+    return bytes + (std::size_t{bounded(page)} << layout.page_shift());
+  }
+  // Empty unless the region is pinned. It holds for as long as RowState::unpins stays the same.
+  [[nodiscard]] std::span<PinnedBlock> pinned(RegionId region) const;
+
+  RowLayout layout;
+  Stamps stamps;
+  std::byte* bytes;
+  RowState* state;
+  std::span<RowSegment> segments;
+  std::span<std::atomic<Page>> segment_pages;
+  std::span<std::atomic<std::uint64_t>> sets;  // For each kind, a bit for each segment.
+  std::span<RowPage> pages;
+  RowIndex index;
+  std::span<PinnedBlock> pinned_blocks;
+  std::span<RowSeat> seats;
+};
+
+// Writes bytes that others may be reading. They find that out afterwards, and discard their copy.
+void overwrite(std::byte* to, Bytes from);
+
+}  // namespace ff

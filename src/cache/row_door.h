@@ -1,0 +1,46 @@
+// Decides which missed rows a full cache takes in.
+//
+// Most misses of a skewed or uniform reader are never read again while they would be cached. So a
+// row gets in only if it was refused lately. That keeps more of the popular ones, and saves most of
+// the writing. If many come back, the job has a new working set, and all get in.
+//
+// A refusal is noted in the row's bucket of the index, which its lookup has just loaded, as a tag
+// and a time. Time is counted in the bytes that have been judged.
+#pragma once
+
+#include <optional>
+
+#include "cache/row_cache.h"
+
+namespace ff {
+
+// It serves one batch, and then adds what it has learnt to the job's state.
+class RowDoor {
+ public:
+  explicit RowDoor(const RowCache& cache);
+  RowDoor(const RowDoor&) = delete;
+  RowDoor& operator=(const RowDoor&) = delete;
+  ~RowDoor();
+
+  // Ask once for each miss.
+  bool admits(std::uint64_t hash, std::size_t record_bytes);
+  // For a row whose last copy was written over before anybody read it. It gets in once it misses
+  // twice with no write between, since the second would have been a hit.
+  bool admits_rewritten(std::uint64_t hash, Stamp written);
+
+ private:
+  // How many ticks ago the tag was last noted, if it is still there. Notes it anew.
+  std::optional<unsigned> note(std::uint64_t hash, std::uint64_t tag_source);
+
+  const RowCache& cache_;
+  const bool is_full_;
+  const std::size_t tick_bytes_;
+  const std::size_t room_bytes_;
+  const unsigned now_;
+  std::uint32_t returning_;
+  std::uint32_t usual_bytes_;
+  std::size_t judged_bytes_ = 0;
+  std::size_t regret_bytes_ = 0;
+};
+
+}  // namespace ff

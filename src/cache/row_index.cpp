@@ -1,0 +1,57 @@
+#include "cache/row_index.h"
+
+namespace ff {
+namespace {
+
+bool points_to(RowCell cell, std::size_t address) {
+  return !cell.is_empty() && cell.address() == address;
+}
+
+}  // namespace
+
+RowSlot* RowIndex::find(std::uint64_t hash, std::size_t address) const {
+  if (RowSlot* likely = find(hash); likely != nullptr && points_to({*likely}, address)) {
+    return likely;
+  }
+  for (RowBucket& bucket : std::span(&home(hash), kReach)) {
+    for (RowSlot& slot : bucket.slots) {
+      if (points_to({slot}, address)) return &slot;
+    }
+  }
+  return nullptr;
+}
+
+RowCell RowIndex::put(std::uint64_t hash, RowCell cell) const {
+  if (RowSlot* same = find(hash)) {
+    RowCell old{*same};
+    if (old.has_tag_of(hash) && same->compare_exchange_strong(old.bits, cell.bits)) return old;
+  }
+  RowBucket* const first = &home(hash);
+  for (RowBucket& bucket : std::span(first, kReach)) {
+    for (unsigned empty = matches<RowCell::kInUse>(bucket, 0) % (1U << bucket.slots.size());
+         empty != 0; empty &= empty - 1) {
+      RowSlot& slot = bucket.slots[std::countr_zero(empty)];
+      RowCell old{slot};
+      if (!old.is_empty() || !slot.compare_exchange_strong(old.bits, cell.bits)) continue;
+      for (RowBucket& full : std::span(first, &bucket)) ++full.passed;
+      return {};
+    }
+  }
+  return cell;
+}
+
+void RowIndex::erase(std::uint64_t hash, RowSlot& slot, std::size_t address) const {
+  // Only a new mark makes the exchange fail for a cell that must go. A second try could fail too,
+  // so the cell is then emptied whatever it holds, which at worst loses another row.
+  RowCell cell{slot};
+  if (!points_to(cell, address)) return;
+  if (!slot.compare_exchange_strong(cell.bits, 0)) {
+    if (!points_to(cell, address)) return;
+    slot = 0;
+  }
+  for (RowBucket* full = &home(hash); &slot > &full->slots.back(); ++full) {
+    if (full->passed != 0) --full->passed;
+  }
+}
+
+}  // namespace ff

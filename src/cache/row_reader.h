@@ -1,0 +1,149 @@
+// Looks a batch of one region's rows up, with no lock, no system call and no locked instruction.
+//
+// It takes three steps, so that the caller can send for the misses before it copies the hits, and
+// read the clock once: `find`, `read` and `confirm`. The bytes that `read` hands out may be torn
+// or stale, and mean nothing until `confirm` has passed them.
+#pragma once
+
+#include "cache/row_cache.h"
+
+namespace ff {
+
+// What `find` says of one piece.
+class RowPlace {
+ public:
+  RowPlace() {}  // NOLINT(modernize-use-equals-default): arrays of them are left as they are.
+
+  [[nodiscard]] bool is_found() const { return (where_ & kFound) != 0; }
+  // A hint brought it, and nobody had read it.
+  [[nodiscard]] bool is_unread() const { return (where_ & kUnread) != 0; }
+  void forget() { where_ = 0; }
+
+ private:
+  friend class RowLookup;
+
+  static constexpr std::uint64_t kFound = 1, kUnread = 2, kSplit = 4;
+  static constexpr int kAddressShift = 8;
+
+  RowPlace(std::size_t address, std::uint64_t flags, Stamp asked)
+      : where_(address << kAddressShift | flags), asked_(asked) {}
+  [[nodiscard]] std::size_t address() const { return where_ >> kAddressShift; }
+
+  std::uint64_t where_;
+  Stamp asked_;
+};
+
+// It serves one batch, and is cheap to make. One that is kept for longer loses more rows.
+class RowLookup {
+ public:
+  enum class Purpose : std::uint8_t {
+    kRead,  // Counts as a use.
+    kHint,  // Keeps what it finds until that is read.
+    kPeek,  // Changes nothing.
+  };
+
+  // A region is leased unless it is sealed.
+  RowLookup(const RowCache& cache, RegionId region, bool is_leased)
+      : cache_(&cache),
+        region_(region),
+        is_leased_(is_leased),
+        reuses_(cache.state->reuses),
+        unpins_(cache.state->unpins),
+        pinned_(cache.pinned(region)),
+        refills_(pinned_.empty() ? 0 : cache.state->refills.load()) {}
+
+  // If so, only whole blocks are cached, so a miss should fetch its whole block.
+  [[nodiscard]] bool is_pinned() const { return !pinned_.empty(); }
+
+  // Sets a place for each piece. Returns the bytes of those that are unread.
+  std::size_t find(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);
+
+  // Calls sink(index, bytes) for each piece that was found, in order.
+  template <typename Sink>
+  void read(std::span<const Piece> pieces, const RowPlace* places, Sink&& sink) const {
+    if (pieces.empty()) return;
+    const std::byte* const bytes = cache_->bytes;
+    const auto expect = [&](std::size_t at) {
+      if (places[at].is_found()) expect_bytes({bytes + places[at].address(), pieces[at].length});
+    };
+    const std::size_t ahead =
+        kLookAheadBytes / std::clamp<std::size_t>(pieces[0].length, 128, kLookAheadBytes / 4);
+    for (std::size_t at = 0; at < std::min(ahead, pieces.size()); ++at) expect(at);
+    std::array<std::byte, kBlockBytes> joined;
+    for (std::size_t at = 0; at < pieces.size(); ++at) {
+      if (at + ahead < pieces.size()) expect(at + ahead);
+      const RowPlace place = places[at];
+      if (!place.is_found()) continue;
+      const std::byte* row = bytes + place.address();
+      if ((place.where_ & RowPlace::kSplit) != 0) [[unlikely]] {
+        row = join(place, std::span(joined).first(pieces[at].length));
+      }
+      sink(at, row);
+    }
+  }
+
+  // Forgets each piece that was found but is no good, and calls lost(index). `now` must be read
+  // after the rows were. shard_of(block) is called only while a lease or a term is in doubt.
+  template <typename ShardOf, typename Lost>
+  void confirm(std::span<const Piece> pieces, RowPlace* places, const LeaseTable& leases, Nanos now,
+               ShardOf&& shard_of, Lost&& lost) const {
+    std::atomic_thread_fence(std::memory_order_acquire);
+    // Stamps are read after leases, so a lease that came after a row's end can't vouch for it.
+    const Stamps& stamps = cache_->stamps;
+    const bool are_covered =
+        !is_leased_ || (now < leases.all_until && stamps.any_term_ended() <= oldest_);
+    if (are_covered && is_all_unchanged()) return;
+    const auto is_covered = [&](std::size_t at) {
+      const ShardId shard = shard_of(pieces[at].block);
+      return leases.covers(leases.lessors(shard), now) &&
+             stamps.term_ended(shard) <= places[at].asked_;
+    };
+    for (std::size_t at = 0; at < pieces.size(); ++at) {
+      if (!places[at].is_found()) continue;
+      if ((are_covered || is_covered(at)) && is_unchanged(pieces[at], places[at])) continue;
+      places[at].forget();
+      lost(at);
+    }
+  }
+
+ private:
+  static constexpr std::size_t kLookAheadBytes = 4096;
+
+  template <Purpose kPurpose>
+  std::size_t find_indexed(std::span<const Piece> pieces, RowPlace* places);
+  std::size_t find_indexed(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);
+  std::size_t find_pinned(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);
+  [[nodiscard]] const std::byte* join(RowPlace place, std::span<std::byte> out) const;
+  [[nodiscard]] const RowPage& page_of(RowPlace place) const {
+    return cache_->pages[(place.address() - sizeof(RowHeader)) >> cache_->layout.page_shift()];
+  }
+
+  [[nodiscard]] bool is_all_unchanged() const {
+    const RowState& state = *cache_->state;
+    return (!has_indexed_ || state.reuses == reuses_) &&
+           (pinned_.empty() || (state.refills == refills_ && state.unpins == unpins_)) &&
+           (!is_leased_ || cache_->stamps.any_written(region_) <= oldest_) &&
+           cache_->stamps.dropped(region_) <= oldest_;
+  }
+  [[nodiscard]] bool is_unchanged(Piece piece, RowPlace place) const {
+    const bool is_whole =
+        piece.block < pinned_.size()
+            ? pinned_[piece.block].state == place.asked_ + 1 && cache_->state->unpins == unpins_
+            : page_of(place).reused <= reuses_;
+    return is_whole &&
+           (is_leased_ ? cache_->stamps.is_unchanged_since({region_, piece.block}, place.asked_)
+                       : cache_->stamps.dropped(region_) <= place.asked_);
+  }
+
+  const RowCache* cache_;
+  RegionId region_;
+  bool is_leased_;
+  bool has_indexed_ = false;
+  std::uint64_t reuses_;
+  std::uint64_t unpins_;
+  std::span<PinnedBlock> pinned_;
+  std::uint64_t refills_;
+  Stamp oldest_ = ~Stamp{0};  // Of the rows that were found.
+};
+
+}  // namespace ff

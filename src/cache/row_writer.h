@@ -1,0 +1,73 @@
+// Adds rows to a job's cache, and chooses what they replace. It never waits for another thread: a
+// row that finds no segment free to hold is not cached.
+//
+// Segments are cleared in turn. A row that has been used since its last turn is written again, with
+// one use less. That is CLOCK, for records of any length. Hinted rows that the door would refuse go
+// into segments of their own, which are used again as soon as they have been read, so that rows
+// that are read once push nothing out.
+#pragma once
+
+#include "cache/row_door.h"
+#include "cache/row_segment.h"
+
+namespace ff {
+
+// For one thread, and cheap to make.
+class RowWriter {
+  struct Row {
+    RowHeader header;
+    const std::byte* bytes = nullptr;
+    std::uint64_t hash = 0;
+    RowMarks marks;
+  };
+
+ public:
+  enum class Arrival : std::uint8_t { kDemanded, kHinted };
+
+  // A thread keeps these arrays from one writer to the next.
+  class Scratch {
+    friend RowWriter;
+    std::vector<Row> lasting_, passing_, survivors_;
+    std::vector<RowRecord> records_;
+    std::vector<RowCell> cells_;
+    std::vector<std::byte> survivors_bytes_;
+  };
+
+  // If the seat's last thread was killed while it wrote, this frees what that held.
+  RowWriter(const RowCache& cache, Seat seat, Scratch& scratch);
+
+  // `rows` has the pieces' bytes, back to back. They come from a server that will invalidate them,
+  // and `asked` was noted before they were asked for. Each piece lies within a block.
+  void add(RegionId region, Stamp asked, std::span<const Piece> pieces, const std::byte* rows,
+           Arrival arrival);
+
+ private:
+  void recover();
+  void fill_pinned(PinnedBlock& block, BlockKey key, Stamp asked, const std::byte* bytes,
+                   std::uint64_t unpins);
+  bool is_worth_keeping(Row& row, RowDoor& door) const;
+
+  void store(std::span<const Row> rows, SegmentKind kind, std::uint32_t era);
+  // Returns those that did not fit.
+  std::span<const Row> append(HeldSegment& segment, std::span<const Row> rows);
+  [[nodiscard]] std::optional<HeldSegment> hold(std::optional<SegmentId> id,
+                                                SegmentKind kind) const;
+  [[nodiscard]] std::optional<HeldSegment> hold_next(SegmentKind kind) const;
+  [[nodiscard]] std::optional<HeldSegment> hold_head(SegmentKind kind, std::uint32_t era,
+                                                     std::size_t bytes) const;
+  void offer_as_head(const HeldSegment& segment) const;
+
+  std::optional<HeldSegment> open_empty(SegmentKind kind, std::uint32_t era);
+  // Clears one segment. False if there is none to hold.
+  bool evict(std::uint32_t era, bool may_rescue);
+  [[nodiscard]] std::optional<HeldSegment> hold_victim() const;
+  [[nodiscard]] bool is_overdue(const HeldSegment& passing) const;
+  void choose_survivors(const HeldSegment& victim, bool may_rescue);
+
+  const RowCache& cache_;
+  Seat seat_;
+  Scratch& scratch_;
+  std::size_t wasted_bytes_ = 0;
+};
+
+}  // namespace ff
