@@ -36,7 +36,7 @@ class HeldGuesses {
   }
 
  private:
-  static constexpr std::size_t kLifeAccesses = 320;  // No predictor looks further ahead.
+  static constexpr std::size_t kLifeAccesses = 1088;  // No predictor looks further ahead.
 
   struct Guess {
     BlockKey key;

@@ -15,12 +15,19 @@ class Planner final : private Residency {
   std::span<const BlockKey> plan(std::span<const Access> accesses, const Conditions& conditions) {
     proposals_.clear();
     if (!predictor_) return {};
-    for (Access access : accesses) {
-      if (access.region_blocks == 0) continue;
-      const std::size_t first = proposals_.size();
-      access.outcome = held_.on_access(access);
-      predictor_->observe(access, conditions, *this, proposals_);
-      held_.on_proposals(access, proposals_, first);
+    while (!accesses.empty()) {
+      const std::span<const Access> run = first_run(accesses);
+      accesses = accesses.subspan(run.size());
+      if (run.front().region_blocks == 0) continue;
+      const bool is_passed = run.size() > 2 && predictor_->pass(run.first(run.size() - 1));
+      for (const Access& each : run) {
+        Access access = each;
+        access.outcome = held_.on_access(access);
+        if (is_passed && &each != &run.back()) continue;
+        const std::size_t first = proposals_.size();
+        predictor_->observe(access, conditions, *this, proposals_);
+        held_.on_proposals(access, proposals_, first);
+      }
     }
     std::erase_if(proposals_, [&](BlockKey key) { return contains(key); });
     return proposals_;
@@ -44,6 +51,16 @@ class Planner final : private Residency {
   }
 
  private:
+  // The first access, and the reads of the next blocks that follow it.
+  static std::span<const Access> first_run(std::span<const Access> accesses) {
+    const auto last =
+        std::ranges::adjacent_find(accesses, [](const Access& one, const Access& next) {
+          return next.key.bits() != one.key.bits() + 1 || one.write || next.write ||
+                 next.region_blocks != one.region_blocks;
+        });
+    return {accesses.begin(), last == accesses.end() ? last : last + 1};
+  }
+
   [[nodiscard]] bool contains(BlockKey key) const override { return cache_.find(key) != kNoEntry; }
 
   CacheReader cache_;

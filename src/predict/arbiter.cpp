@@ -9,6 +9,7 @@ constexpr float kBasePrice = 0.15F;
 constexpr float kWaitingPrice = 0.33F;
 constexpr float kPressureFactor = 5;
 constexpr Nanos kLeastRoundTripNs = 30 * kMicrosecond;
+constexpr Nanos kLeastCopyNs = 400;  // Of a block that another core has received.
 
 // Less notice than this saves next to nothing of a miss, and this much saves most of one.
 constexpr std::uint16_t kLeastNoticeUs = 12;
@@ -41,6 +42,8 @@ Arbiter::Arbiter(const AddressSpace& space, std::size_t cache_blocks, std::size_
       gate_(gate),
       max_depth_(static_cast<float>(std::clamp<std::size_t>(cache_blocks / 5, 2, kMaxDepth))),
       depth_limit_(max_depth_),
+      scan_depths_(std::clamp(static_cast<float>(cache_blocks) / 8 / max_depth_, 1.0F,
+                              float{kMaxScanDepth} / kMaxDepth)),
       horizon_(std::clamp<std::size_t>(cache_blocks / 16, 2 * static_cast<std::size_t>(max_depth_),
                                        2048)),
       rates_(max_bytes * 3 / 8),
@@ -145,6 +148,19 @@ std::uint32_t Arbiter::depth(Nanos step_ns) const {
   // No link delivers blocks faster than about one a microsecond.
   const Nanos steps = round_trip_ns_ * 5 / 2 / std::max(step_ns, kMicrosecond) + 2;
   return static_cast<std::uint32_t>(std::min(steps, static_cast<Nanos>(depth_limit_)));
+}
+
+std::uint32_t Arbiter::scan_depth(Nanos step_ns) const {
+  const Nanos steps = round_trip_ns_ * 5 / 2 / std::max(step_ns, kLeastCopyNs) + 2;
+  return static_cast<std::uint32_t>(
+      std::min(steps, static_cast<Nanos>(depth_limit_ * scan_depths_)));
+}
+
+void Arbiter::pass(Context step, std::uint32_t steps, std::uint32_t fetches) {
+  rates_.add_successes(step, steps);
+  now_.fetches += fetches;
+  waiting_ *= 256 / static_cast<float>(256 + fetches);
+  depth_limit_ = std::min(depth_limit_ + kDepthGrowth * static_cast<float>(fetches), max_depth_);
 }
 
 // A guess that was held back, and whose block came in time all the same, says nothing about what

@@ -25,6 +25,7 @@ inline constexpr float kStretchDiscount = 0.5F;
 class Arbiter {
  public:
   static constexpr std::uint32_t kMaxDepth = 256;
+  static constexpr std::uint32_t kMaxScanDepth = 1024;
 
   Arbiter(const AddressSpace& space, std::size_t cache_blocks, std::size_t max_bytes, Gate gate);
 
@@ -65,6 +66,8 @@ class Arbiter {
   // each step as its path reaches it, and reports those that were taken.
   void attempt(Context step) { rates_.attempt(step); }
   void succeed(Context step) { rates_.succeed(step); }
+  // So many steps were taken with no event of their own, and so many of them needed a fetch.
+  void pass(Context step, std::uint32_t steps, std::uint32_t fetches);
 
   // Whether to fetch the block that is `depth` steps down a path, and is reached with this chance.
   // Waiting would cost about 1/depth of a round trip, and would show whether the path goes on.
@@ -73,6 +76,8 @@ class Arbiter {
   }
   // How many steps ahead a path must be fetched in order never to wait, at this time for a step.
   [[nodiscard]] std::uint32_t depth(Nanos step_ns) const;
+  // The same for a scan, whose blocks come much faster, since they come as whole extents.
+  [[nodiscard]] std::uint32_t scan_depth(Nanos step_ns) const;
   // What a wasted fetch costs, in misses.
   [[nodiscard]] float price() const { return price_; }
   // The part of recent fetches that were misses.
@@ -144,6 +149,7 @@ class Arbiter {
   Gate gate_;
   float max_depth_;
   float depth_limit_;
+  float scan_depths_;      // A scan may go so many times as deep.
   std::uint32_t horizon_;  // A guess that isn't used within this many fetches was wasted.
   Rates rates_;
   HashedTable<Fate> fates_;

@@ -62,6 +62,10 @@ class Ensemble::Model {
     if (runs_ != nullptr) runs_->skip(next, blocks, event);
   }
 
+  bool pass(Address next, std::uint32_t blocks, std::uint32_t fetches, const Event& event) {
+    return runs_ != nullptr && runs_->pass(next, blocks, fetches, event, arbiter_);
+  }
+
   void observe(Event event, const Conditions& conditions, const Residency& residency,
                std::vector<BlockKey>& proposals) {
     event.lane %= lanes_;
@@ -141,7 +145,7 @@ Ensemble::~Ensemble() = default;
 
 void Ensemble::observe(const Access& access, const Conditions& conditions,
                        const Residency& residency, std::vector<BlockKey>& proposals) {
-  keep_time(access);
+  clock_.keep_time(access);
   // A write fetches nothing, so foreseeing one is of no use.
   if (access.write || access.key.block >= access.region_blocks) return;
   const BatchRun before = batch_run_;
@@ -155,7 +159,7 @@ void Ensemble::observe(const Access& access, const Conditions& conditions,
   if (before.length > kSeenOfBatchRun && before.next.region == access.key.region) {
     const std::uint32_t unseen = before.length - kSeenOfBatchRun;
     model_->skip(area->begin + before.next.block - unseen, unseen,
-                 {.tick = tick_, .busy_ns = busy_ns_});
+                 {.tick = tick_, .busy_ns = clock_.busy_ns});
   }
   if (is_repeat(address, access.outcome)) return;
 
@@ -165,10 +169,33 @@ void Ensemble::observe(const Access& access, const Conditions& conditions,
                    .outcome = access.outcome,
                    .tick = ++tick_,
                    .time = access.time,
-                   .busy_ns = busy_ns_,
+                   .busy_ns = clock_.busy_ns,
                    .follows_read = sightings_[hash_of(address - 1)].address == address - 1},
                   conditions, residency, proposals);
   reconsider_due_blocks();
+}
+
+// A miss outside a batch may show that the scan goes too deep, so the arbiter must see it.
+bool Ensemble::pass(std::span<const Access> run) {
+  const Access& first = run.front();
+  const std::optional<Area> area = model_->space().place(first.key.region, first.region_blocks);
+  if (!area) return false;
+  BusyClock clock = clock_;
+  std::uint32_t fetches = 0;
+  for (const Access& access : run) {
+    if (access.outcome == Outcome::kMiss && !access.more_follow) return false;
+    clock.keep_time(access);
+    fetches += access.outcome != Outcome::kHit ? 1 : 0;
+  }
+  const auto blocks = static_cast<std::uint32_t>(run.size());
+  if (!model_->pass(area->begin + first.key.block, blocks, fetches,
+                    {.tick = tick_ + blocks, .busy_ns = clock.busy_ns})) {
+    return false;
+  }
+  tick_ += blocks;
+  clock_ = clock;
+  batch_run_ = {};
+  return true;
 }
 
 // A batch asks for its own blocks, so the middle of a long run in it is not worth the time to see.
@@ -179,19 +206,19 @@ bool Ensemble::skips(const Access& access) {
 }
 
 // Depth must suit the pace that the job will have once it stops waiting, not the one it has now.
-void Ensemble::keep_time(const Access& access) {
+void Ensemble::BusyClock::keep_time(const Access& access) {
   // The tenant reports the time, so the difference may overflow.
-  const auto difference = static_cast<Nanos>(static_cast<std::uint64_t>(access.time) - last_time_);
+  const auto difference = static_cast<Nanos>(static_cast<std::uint64_t>(access.time) - last_time);
   Nanos elapsed_ns = std::clamp(difference, Nanos{0}, kMillisecond);
-  if (last_waited_) {
-    elapsed_ns = std::min(elapsed_ns, think_ns_);
+  if (last_waited) {
+    elapsed_ns = std::min(elapsed_ns, think_ns);
   } else {
-    elapsed_ns = std::min(elapsed_ns, 16 * think_ns_ + kMicrosecond);
-    think_ns_ += (elapsed_ns - think_ns_) / 16;
+    elapsed_ns = std::min(elapsed_ns, 16 * think_ns + kMicrosecond);
+    think_ns += (elapsed_ns - think_ns) / 16;
   }
-  busy_ns_ += elapsed_ns;
-  last_time_ = access.time;
-  last_waited_ =
+  busy_ns += elapsed_ns;
+  last_time = access.time;
+  last_waited =
       access.write || access.outcome == Outcome::kMiss || access.outcome == Outcome::kPrefetchLate;
 }
 

@@ -29,6 +29,7 @@ class Ensemble final : public Predictor {
 
   void observe(const Access& access, const Conditions& conditions, const Residency& residency,
                std::vector<BlockKey>& proposals) override;
+  bool pass(std::span<const Access> run) override;
   [[nodiscard]] bool wants_due_blocks() const override { return wants_due_blocks_; }
   [[nodiscard]] std::size_t memory_bytes() const override;
 
@@ -39,6 +40,15 @@ class Ensemble final : public Predictor {
     std::uint32_t tick = 0;
   };
 
+  // The job's running time so far, had it never waited for a block.
+  struct BusyClock {
+    Nanos busy_ns = 0;
+    Nanos think_ns = kMicrosecond;  // The recent time between accesses that don't wait.
+    Nanos last_time = 0;
+    bool last_waited = true;
+
+    void keep_time(const Access& access);
+  };
   // Consecutive blocks within one batch.
   struct BatchRun {
     BlockKey next;
@@ -46,7 +56,6 @@ class Ensemble final : public Predictor {
   };
 
   bool skips(const Access& access);
-  void keep_time(const Access& access);
   void reconsider_due_blocks();
   bool is_repeat(Address address, Outcome outcome);
 
@@ -57,11 +66,7 @@ class Ensemble final : public Predictor {
   std::uint32_t tick_ = 0;
   BatchRun batch_run_;
   bool wants_due_blocks_ = false;
-
-  Nanos busy_ns_ = 0;
-  Nanos think_ns_ = kMicrosecond;  // The recent time between accesses that don't wait.
-  Nanos last_time_ = 0;
-  bool last_waited_ = true;
+  BusyClock clock_;
 };
 
 }  // namespace ff

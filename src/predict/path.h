@@ -46,11 +46,11 @@ struct Path {
     return ahead > 0 && filled * kShallow < depth ? 0 : std::min(depth, ahead + kMaxRefill);
   }
 
-  // Takes one more step ahead, if that is worth the risk.
-  bool extend(const Arbiter& arbiter, float step_chance) {
-    if (!arbiter.worth(chance * step_chance, ahead + 1)) return false;
-    chance *= step_chance;
-    filled = ++ahead;
+  // Goes further ahead, if that is worth the risk.
+  bool extend(const Arbiter& arbiter, float steps_chance, std::uint32_t steps = 1) {
+    if (!arbiter.worth(chance * steps_chance, ahead + steps)) return false;
+    chance *= steps_chance;
+    filled = ahead += steps;
     return true;
   }
 

@@ -45,6 +45,9 @@ class Predictor {
   // those that are resident or out of range, and may drop any.
   virtual void observe(const Access& access, const Conditions& conditions,
                        const Residency& residency, std::vector<BlockKey>& proposals) = 0;
+  // In place of `observe`, for reads of consecutive blocks, where a read of the next one follows.
+  // False, with nothing done, if it must see each of them.
+  virtual bool pass(std::span<const Access> /*run*/) { return false; }
   // Whether the agent should also fetch the blocks that the eviction rule holds to be due.
   [[nodiscard]] virtual bool wants_due_blocks() const { return false; }
   [[nodiscard]] virtual std::size_t memory_bytes() const = 0;

@@ -50,6 +50,13 @@ class Rates {
     if (Entry* entry = find(context)) entry->successes += 1;
   }
 
+  void add_successes(Context context, std::uint32_t trials) {
+    attempt(context);
+    Entry& entry = *find(context);
+    entry.trials += static_cast<float>(trials - 1);
+    entry.successes += static_cast<float>(trials);
+  }
+
   [[nodiscard]] std::size_t memory_bytes() const { return table_.memory_bytes(); }
 
  private:

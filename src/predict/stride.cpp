@@ -1,5 +1,7 @@
 #include "predict/stride.h"
 
+#include <cmath>
+
 namespace ff {
 namespace {
 
@@ -10,6 +12,9 @@ constexpr std::uint32_t kYoungRun = 4;
 constexpr std::uint32_t kLongRun = 16;
 constexpr std::uint32_t kRoutineRun = 64;
 constexpr std::uint32_t kMaxRunOffered = 24;
+constexpr std::uint32_t kMaxScanRefill = 8 * kExtentBlocks;
+// With less, the steps of whole extents make blocks late, or push others out.
+constexpr std::uint32_t kLeastScanDepth = 4 * kExtentBlocks;
 
 }  // namespace
 
@@ -57,14 +62,34 @@ void StrideSource::observe(Event& event, Arbiter& arbiter) {
   last_in_lane_[hash_of(event.lane, event.area.begin)] = event.address;
 }
 
-void StrideSource::skip(Address next, std::uint32_t blocks, const Event& event) {
+StrideSource::Run* StrideSource::forward_run_at(Address next) {
   for (Run& filed : runs_[hash_of(next)]) {
-    if (filed.next != next || filed.stride != 1) continue;
-    Run run = std::exchange(filed, {});
-    run.next += blocks;
-    run.path.advance(event, blocks, 1);
-    return file(run, event.tick);
+    if (filed.next == next && filed.stride == 1) return &filed;
   }
+  return nullptr;
+}
+
+void StrideSource::skip(Address next, std::uint32_t blocks, const Event& event) {
+  Run* filed = forward_run_at(next);
+  if (filed == nullptr) return;
+  Run run = std::exchange(*filed, {});
+  run.next += blocks;
+  run.tick = event.tick;
+  run.path.length += blocks - 1;
+  run.path.advance(event, blocks, 1);
+  file(run, event.tick);
+}
+
+bool StrideSource::pass(Address next, std::uint32_t blocks, std::uint32_t fetches,
+                        const Event& event, Arbiter& arbiter) {
+  const Run* run = forward_run_at(next);
+  if (run == nullptr || !run->is_scan()) return false;
+  arbiter.pass(run->step, blocks, fetches);
+  for (Address address = next; address != next + blocks; ++address) {
+    set_mark(address, kScanBlocks, Mark::kContinued);
+  }
+  skip(next, blocks, event);
+  return true;
 }
 
 void StrideSource::offer_run(Address start, const Area& area, Guess guess, Arbiter& arbiter) {
@@ -116,13 +141,21 @@ void StrideSource::start_wide_runs(const Event& event, Arbiter& arbiter) {
 void StrideSource::follow(Run run, const Event& event, Arbiter& arbiter) {
   run.next = event.address + run.stride;
   if (!event.area.contains(run.next)) return;
-  Path& path = run.path;
+  const Path& path = run.path;
   const Guess first = step_to(run, event.area, run.next, path.length);
   run.step = first.context;
   run.step_chance = arbiter.chance(first);
   run.tick = event.tick;
-  arbiter.attempt(run.step);
+  // An attempt counts as a failure until it succeeds, which would outweigh a scan's real risk.
+  if (!run.is_scan()) arbiter.attempt(run.step);
+  if (!run.is_scan() || !fetch_extents(run, event.area, arbiter)) fetch_blocks(run, event, arbiter);
+  if (run.is_scan()) arbiter.attempt(run.step);
+  if (run.stride == 1) set_mark(run.next, path.length, Mark::kStopped);
+  file(run, event.tick);
+}
 
+void StrideSource::fetch_blocks(Run& run, const Event& event, Arbiter& arbiter) {
+  Path& path = run.path;
   for (const std::uint32_t depth = path.refill_to(arbiter); path.ahead < depth;) {
     const Address address = run.next + path.ahead * run.stride;
     if (!event.area.contains(address)) break;
@@ -143,8 +176,33 @@ void StrideSource::follow(Run run, const Event& event, Arbiter& arbiter) {
       break;
     }
   }
-  if (run.stride == 1) set_mark(run.next, path.length, Mark::kStopped);
-  file(run, event.tick);
+}
+
+bool StrideSource::fetch_extents(Run& run, const Area& area, Arbiter& arbiter) {
+  Path& path = run.path;
+  const std::uint32_t depth = arbiter.scan_depth(path.step_ns);
+  if (depth < kLeastScanDepth) return false;
+  const std::uint32_t before = path.ahead;
+  while (path.ahead + kExtentBlocks / 2 < std::min(depth, before + kMaxScanRefill)) {
+    const Address first = run.next + path.ahead;
+    const std::uint32_t length = path.length + path.ahead;
+    const std::uint32_t blocks = kExtentBlocks - (first - area.begin) % kExtentBlocks;
+    const auto chance_of = [&](Address address) {
+      return arbiter.chance(step_to(run, area, address, length));
+    };
+    // Where a run has stopped before, each block has a chance of its own.
+    const Marks& marks = marks_[hash_of(first / kZoneBlocks)];
+    const bool has_stop =
+        marks.zone == first / kZoneBlocks && (marks.known[1] & ~marks.continued[1]) != 0;
+    if (has_stop || !area.contains(first + blocks - 1)) return path.ahead != before;
+    const float chance =
+        chance_of(first) * std::pow(chance_of(first + 1), static_cast<float>(blocks - 1));
+    if (!path.extend(arbiter, chance, blocks)) return path.ahead >= 2 * kExtentBlocks;
+    for (Address address = first; address != first + blocks; ++address) {
+      arbiter.send(address, path.chance);
+    }
+  }
+  return true;
 }
 
 // A long run outlasts the many that never take a step, unless it has been idle for long.

@@ -17,6 +17,9 @@ class StrideSource final : public Source {
   void observe(Event& event, Arbiter& arbiter) override;
   // The forward run that expects `next` has read so many blocks unseen, up to this event.
   void skip(Address next, std::uint32_t blocks, const Event& event);
+  // The same, but only if that run is a scan, which also learns that it went on through them.
+  bool pass(Address next, std::uint32_t blocks, std::uint32_t fetches, const Event& event,
+            Arbiter& arbiter);
   [[nodiscard]] std::size_t memory_bytes() const override;
   // Offers the blocks that usually follow `start`, which another source expects.
   void offer_run(Address start, const Area& area, Guess guess, Arbiter& arbiter);
@@ -27,6 +30,8 @@ class StrideSource final : public Source {
   // Whether a forward run went on to a block, the last time that one reached the block before.
   enum class Mark : std::uint8_t { kUnknown, kStopped, kContinued };
 
+  static constexpr std::uint32_t kScanBlocks = 256;
+
   struct Run {
     Path path;
     Context step = 0;  // The attempt at `next`.
@@ -35,6 +40,8 @@ class StrideSource final : public Source {
     std::uint32_t stride = 0;  // Two's complement.
     std::uint32_t tick = 0;
     Kind kind = Kind::kForward;
+
+    [[nodiscard]] bool is_scan() const { return stride == 1 && path.length >= kScanBlocks; }
   };
   struct Marks {
     std::uint32_t zone = 0;
@@ -42,12 +49,17 @@ class StrideSource final : public Source {
     std::array<std::uint32_t, 2> known{};
     std::array<std::uint32_t, 2> continued{};
   };
-  static constexpr std::uint32_t kZoneBlocks = 32;
+  static constexpr std::uint32_t kZoneBlocks = kExtentBlocks;
+  static_assert(kZoneBlocks == 32, "Marks has a bit for each");
 
   void stay_awake_for(const Run& run, const Event& event);
   void start_runs(const Event& event, bool in_forward_run, bool in_any_run, Arbiter& arbiter);
   void start_wide_runs(const Event& event, Arbiter& arbiter);
   void follow(Run run, const Event& event, Arbiter& arbiter);
+  void fetch_blocks(Run& run, const Event& event, Arbiter& arbiter);
+  // False if the next blocks must be judged one by one.
+  bool fetch_extents(Run& run, const Area& area, Arbiter& arbiter);
+  Run* forward_run_at(Address next);
   void file(const Run& run, std::uint32_t tick);
   Guess step_to(const Run& run, const Area& area, Address address, std::uint32_t length);
   [[nodiscard]] std::uint32_t stride_from_nearest(Address address) const;
