@@ -1,0 +1,1 @@
+fairfetch_module(reading ff_cache)

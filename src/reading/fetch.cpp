@@ -1,0 +1,83 @@
+#include "reading/fetch.h"
+
+namespace ff {
+namespace {
+
+// A full desk gets room as parcels end, but another Fetch may take them in after this one's turn.
+constexpr Nanos kFullDeskPause = kMillisecond;
+
+}  // namespace
+
+void Fetch::reset(HeldDesk& desk, Urgency urgency, Need need) {
+  desk_ = &desk;
+  urgency_ = urgency;
+  need_ = need;
+  has_begun_ = is_cancelled_ = false;
+  room_at_.reset();
+  bytes_ = unasked_bytes_ = servers_ = 0;
+  failure_ = {};
+  regions_.clear();
+  entries_.clear();
+  spans_.clear();
+}
+
+Nanos Fetch::advance(LeaseClock clock, Recipient recipient) {
+  if (!has_begun_ && !begin()) return clock() + kFullDeskPause;
+  // Backwards, since a step takes out its own span, and appends any that follow from it.
+  for (std::size_t at = spans_.size(); at-- > 0;) {
+    const std::uint32_t parcel = spans_[at].parcel;
+    if (parcel == kNoParcel || !desk_->desk_->parcels[parcel].has_ended()) continue;
+    const Span span = std::exchange(spans_[at], spans_.back());
+    spans_.pop_back();
+    take(span, clock, recipient);
+  }
+  Nanos due = kNever;
+  std::optional<Nanos> now;
+  for (std::size_t at = spans_.size(); at-- > 0;) {
+    if (spans_[at].parcel != kNoParcel) continue;
+    if (!now) now = clock();
+    if (!is_cancelled_ && (spans_[at].time > *now || !desk_->has_free_parcel())) continue;
+    const Span span = std::exchange(spans_[at], spans_.back());
+    spans_.pop_back();
+    if (!is_cancelled_) ask(span, *now);
+  }
+  for (const Span& span : spans_) {
+    if (span.parcel != kNoParcel || !now) continue;
+    due = std::min(due, span.time > *now ? span.time : *now + kFullDeskPause);
+  }
+  if (spans_.empty() && room_at_) {
+    desk_->free_room(*room_at_);
+    room_at_.reset();
+  }
+  return due;
+}
+
+std::size_t Fetch::promote() {
+  if (urgency_ != Urgency::kPrefetch) return 0;
+  urgency_ = Urgency::kBatch;
+  std::size_t late_bytes = 0;
+  for (Span& span : spans_) {
+    if (span.parcel == kNoParcel) {
+      span.time = 0;
+    } else if (!desk_->desk_->parcels[span.parcel].has_ended() &&
+               !desk_->agent().desks->promote(desk_->number_, span.parcel)) {
+      late_bytes += span.bytes;
+    }
+  }
+  return late_bytes;
+}
+
+void Fetch::cancel() {
+  has_begun_ = true;
+  if (std::exchange(is_cancelled_, true)) return;
+  for (const Span& span : spans_) {
+    if (span.parcel != kNoParcel) desk_->agent().desks->cancel(desk_->number_, span.parcel);
+  }
+}
+
+ReadFailure Fetch::lacking(ff_status status) const {
+  const Entry& entry = entries_[spans_.empty() ? 0 : spans_.front().begin];
+  return {status, entry.tag, entry.piece.block};
+}
+
+}  // namespace ff

@@ -1,0 +1,150 @@
+// The part of Fetch that checks what a parcel has brought, and decides what becomes of the rest.
+#include "reading/fetch.h"
+
+namespace ff {
+namespace {
+
+constexpr int kMostReroutes = 8;
+// A server says when it has no sound copy. This ends a read whose answers are damaged on the way.
+constexpr int kMostDamagedAnswers = 8;
+
+}  // namespace
+
+void Fetch::take(Span span, LeaseClock clock, Recipient recipient) {
+  const AgentView& agent = desk_->agent();
+  const Parcel& parcel = desk_->desk_->parcels[span.parcel];
+  const ParcelEnd end = parcel.end;
+  const bool was_prefetched = parcel.head.urgency == Urgency::kPrefetch;
+  const std::byte* const gaps = end.has_gaps ? room(parcel.head.gaps_at) : nullptr;
+  desk_->free_parcel(span.parcel);
+  if (is_cancelled_) return;
+  const std::span<Entry> entries = entries_of(span);
+  Troubles& troubles = span.troubles;
+
+  if (end.status == FF_UNAVAILABLE) {
+    const Nanos now = clock();
+    // Only a server that was waited for may have been slow, and not gone.
+    if (now - span.time >= agent.leases->routes.retry_ns()) {
+      troubles.reroutes = std::min(troubles.reroutes + 1, kMostReroutes);
+    }
+    return ask_later(span, now);
+  }
+  if (end.status != FF_OK) {
+    const auto refused = std::ranges::find(
+        entries, end.region, [&](const Entry& entry) { return regions_[entry.region]->id; });
+    return fail_at(refused != entries.end() ? *refused : entries.front(), end.status);
+  }
+  if (!matches_sum(span, gaps, end.sum)) {
+    ++agent.desks->counts().corrupt_answers;
+    if (++troubles.damaged_answers == kMostDamagedAnswers) return fail_at(entries[0], FF_CORRUPT);
+    troubles.shunned = entries.front().server;
+    return ask_later(span, clock());
+  }
+  // The server read these after the call began, so an invalidation that came first takes nothing
+  // from them. But only leases show that the server was still the primary.
+  if (!has_leases(span, clock)) return ask_later(span, clock());
+  if (gaps == nullptr) return deliver(entries, span.answer_at, span.asked, was_prefetched, recipient);
+
+  Span rest = span;
+  rest.end = rest.begin;
+  rest.bytes = 0;
+  for (std::size_t first = 0, next = 0; first < entries.size(); first = next) {
+    std::uint32_t bytes = 0;
+    while (next < entries.size() && gaps[next] == gaps[first]) bytes += entries[next++].piece.length;
+    const std::span<Entry> run = entries.subspan(first, next - first);
+    const std::uint32_t answer_at = std::exchange(span.answer_at, span.answer_at + bytes);
+    if (gaps[first] == std::byte{0}) {
+      deliver(run, answer_at, span.asked, was_prefetched, recipient);
+    } else if (reason_of(gaps[first]) == Reason::kUnwritten) {
+      std::fill_n(room(answer_at), bytes, std::byte{0});
+      deliver(run, answer_at, std::nullopt, false, recipient);
+    } else {
+      for (const Entry& entry : run) {
+        if (!meet_refusal(entry, reason_of(gaps[first]), troubles, rest.troubles)) continue;
+        rest.bytes += entry.piece.length;
+        entries_[rest.end++] = entry;
+      }
+      if (is_cancelled_) return;
+    }
+  }
+  if (rest.end != rest.begin) ask_later(rest, clock());
+}
+
+bool Fetch::matches_sum(const Span& span, const std::byte* gaps, std::uint32_t sum) {
+  const std::size_t block_bytes = desk_->agent().block_bytes();
+  const std::byte* bytes = room(span.answer_at);
+  for (const Entry& entry : entries_of(span)) {
+    const Piece piece = entry.piece;
+    if (gaps == nullptr || *gaps++ == std::byte{0}) {
+      sum -= answer_sum({regions_[entry.region]->id, piece.block}, piece.offset,
+                        {bytes, piece.length}, block_bytes);
+    }
+    bytes += piece.length;
+  }
+  return sum == 0;
+}
+
+bool Fetch::has_leases(const Span& span, LeaseClock clock) {
+  if (std::ranges::all_of(regions_, &RegionInfo::sealed_epoch)) return true;
+  const Nanos now = clock();
+  const std::uint64_t round = ++desk_->round_;
+  return std::ranges::all_of(entries_of(span), [&](const Entry& entry) {
+    HeldDesk::ShardNote& note = desk_->shards_[entry.lessors.shard];
+    if (note.round == round && note.lessors.term == entry.lessors.term) return true;
+    note = {round, entry.lessors};
+    return desk_->agent().leases->covers(entry.lessors, now);
+  });
+}
+
+void Fetch::deliver(std::span<const Entry> entries, std::uint32_t answer_at,
+                    std::optional<Stamp> asked, bool was_prefetched, Recipient recipient) {
+  if (desk_->arrived_tags_.size() < entries.size()) {
+    desk_->arrived_pieces_.resize(entries.size());
+    desk_->arrived_tags_.resize(entries.size());
+  }
+  Piece* const pieces = desk_->arrived_pieces_.data();
+  std::uint32_t* const tags = desk_->arrived_tags_.data();
+  while (!entries.empty()) {
+    const std::uint16_t region = entries.front().region;
+    const std::byte* const bytes = room(answer_at);
+    std::size_t count = 0;
+    for (; count < entries.size() && entries[count].region == region; ++count) {
+      pieces[count] = entries[count].piece;
+      tags[count] = entries[count].tag;
+      answer_at += entries[count].piece.length;
+    }
+    recipient({*regions_[region], {pieces, count}, {tags, count}, bytes, static_cast<std::size_t>(room(answer_at) - bytes), asked, was_prefetched});
+    entries = entries.subspan(count);
+  }
+}
+
+bool Fetch::meet_refusal(const Entry& entry, Reason reason, const Troubles& before,
+                         Troubles& after) {
+  switch (reason) {
+    case Reason::kDropped:
+      return need_ == Need::kRequired;
+    case Reason::kRetry:
+    case Reason::kCrowded:
+      after.shunned = entry.server;  // It may have restarted, or be mending the block.
+      return true;
+    case Reason::kLost:
+    case Reason::kCorrupt:
+      if (regions_[entry.region]->sealed_epoch != 0 && !before.was_refused) {
+        after.was_refused = true;
+        after.shunned = entry.server;
+        return true;
+      }
+      fail_at(entry, reason == Reason::kLost ? FF_DATA_LOST : FF_CORRUPT);
+      return false;
+    default:
+      fail_at(entry, reason == Reason::kDeleted ? FF_NOT_FOUND : FF_INTERNAL);
+      return false;
+  }
+}
+
+void Fetch::fail_at(const Entry& entry, ff_status status) {
+  if (!is_cancelled_) failure_ = {status, entry.tag, entry.piece.block};
+  cancel();
+}
+
+}  // namespace ff

@@ -1,0 +1,203 @@
+// The part of Fetch that gives each piece its server, and writes the parcels.
+#include "reading/fetch.h"
+
+namespace ff {
+namespace {
+
+// Before the answers, each piece has room for its entry, its gap's mark, and a part of its own.
+constexpr std::uint32_t kRequestBytes = 20;
+static_assert(kRequestBytes >= sizeof(RoutedPiece) + 1 + sizeof(ParcelPart) &&
+              kRequestBytes % alignof(ParcelPart) == 0);
+
+// Each try doubles it, up to RouteTable::retry_ns.
+constexpr Nanos kFirstPause = 50 * kMicrosecond;
+constexpr int kMostDoublings = 16;
+// About 3 ms, in which a node that has just opened a region gets its leases.
+constexpr int kMostOptionalTries = 6;
+
+std::size_t note_of(ServerId server) { return static_cast<ServerId>(server + 1); }
+
+}  // namespace
+
+bool Fetch::begin() {
+  if (entries_.empty()) return has_begun_ = true;
+  const std::size_t request_bytes =
+      (entries_.size() * kRequestBytes + kCacheLine - 1) / kCacheLine * kCacheLine;
+  room_at_ = desk_->reserve(request_bytes + bytes_);
+  if (!room_at_) return false;
+  spans_.push_back({.end = static_cast<std::uint32_t>(entries_.size()),
+                    .answer_at = static_cast<std::uint32_t>(*room_at_ + request_bytes),
+                    .bytes = static_cast<std::uint32_t>(bytes_),
+                    .time = std::numeric_limits<Nanos>::min()});
+  return has_begun_ = true;
+}
+
+void Fetch::ask(Span span, Nanos now) {
+  // Before the routes are read, so that a term that ends meanwhile counts against the answer.
+  span.asked = desk_->agent().rows->stamps.now();
+  span.time = now;
+  route(entries_of(span), span.troubles, now);
+  sort_by_server(span);
+  servers_ = std::max(servers_, desk_->asked_.size());
+  const std::uint32_t first = span.begin;
+  const std::uint32_t end = span.end;
+  for (const ServerId server : desk_->asked_) {
+    span.end = first + desk_->servers_[note_of(server)].count;
+    if (server == kNoServer) {
+      Span unrouted = span;
+      unrouted.bytes = 0;
+      for (const Entry& entry : entries_of(span)) unrouted.bytes += entry.piece.length;
+      span.begin = span.end;
+      span.answer_at += unrouted.bytes;
+      span.bytes -= unrouted.bytes;
+      ask_later(unrouted, now);
+    }
+    while (span.begin != span.end) {
+      if (!desk_->has_free_parcel()) {
+        span.end = end;
+        return spans_.push_back(span);
+      }
+      span = post(span, desk_->take_parcel());
+    }
+  }
+}
+
+void Fetch::route(std::span<Entry> entries, const Troubles& troubles, Nanos now) {
+  HeldDesk& notes = *desk_;
+  const std::uint32_t shard_count = notes.agent().leases->routes.shard_count();
+  const std::uint64_t round = ++notes.round_;
+  notes.asked_.clear();
+  notes.shards_.resize(std::max<std::size_t>(notes.shards_.size(), shard_count + 1));
+  // Regions that were sealed at different times may have a shard's blocks on different copies.
+  std::uint64_t seal_round = round;
+  Epoch sealed_epoch = 0;
+  for (Entry& entry : entries) {
+    const RegionInfo& region = *regions_[entry.region];
+    if (std::exchange(sealed_epoch, region.sealed_epoch) != region.sealed_epoch) {
+      seal_round = ++notes.round_;
+    }
+    // The last note stands for all shards that the agent has yet to hear of.
+    const ShardId shard =
+        shard_count == 0
+            ? 0
+            : std::min<ShardId>(region.shard_of(entry.piece.block, shard_count), shard_count);
+    HeldDesk::ShardNote& note = notes.shards_[shard];
+    if (note.round != seal_round) {
+      const auto [server, lessors] = shard == shard_count
+                                         ? LeaseTable::Route{}
+                                         : choose_server(region, shard, troubles, round, now);
+      note = {seal_round, lessors, server};
+      notes.servers_.resize(std::max(notes.servers_.size(), note_of(server) + 1));
+      if (HeldDesk::ServerNote& asked = notes.servers_[note_of(server)]; asked.round != round) {
+        asked = {round, 0};
+        notes.asked_.push_back(server);
+      }
+    }
+    entry.server = note.server;
+    entry.lessors = note.lessors;
+    ++notes.servers_[note_of(note.server)].count;
+  }
+}
+
+LeaseTable::Route Fetch::choose_server(const RegionInfo& region, ShardId shard,
+                                       const Troubles& troubles, std::uint64_t round,
+                                       Nanos now) const {
+  const LeaseTable& leases = *desk_->agent().leases;
+  if (region.sealed_epoch == 0) return leases.route(shard, now);
+  const auto [best, other, are_alike] =
+      leases.routes.sealed_copies(shard, region.sealed_epoch, now);
+  const auto is_asked = [&](ServerId server) {
+    return note_of(server) < desk_->servers_.size() &&
+           desk_->servers_[note_of(server)].round == round;
+  };
+  bool takes_other = false;
+  if (troubles.shunned != kNoServer) {
+    takes_other =
+        best == troubles.shunned && other != kNoServer && !leases.routes.servers[other].is_silent;
+  } else if (urgency_ == Urgency::kSingle) {
+    // A few pieces are quickest from few servers. Many are quickest from all at once.
+    takes_other = are_alike && !is_asked(best) && is_asked(other);
+  }
+  return {takes_other ? other : best, {.shard = shard}};
+}
+
+// Each server's count becomes the end of its entries.
+void Fetch::sort_by_server(const Span& span) {
+  if (desk_->asked_.size() == 1) return;
+  HeldDesk::ServerNote* const servers = desk_->servers_.data();
+  for (std::uint32_t start = 0; const ServerId server : desk_->asked_) {
+    start += std::exchange(servers[note_of(server)].count, start);
+  }
+  const std::span<Entry> entries = entries_of(span);
+  sorted_.resize(entries.size());
+  Entry* const sorted = sorted_.data();
+  for (const Entry& entry : entries) sorted[servers[note_of(entry.server)].count++] = entry;
+  entries.size() == entries_.size() ? entries_.swap(sorted_)
+                                    : void(std::ranges::copy(sorted_, entries.begin()));
+}
+
+Fetch::Span Fetch::post(Span span, std::uint32_t parcel) {
+  const AgentView& agent = desk_->agent();
+  const std::uint32_t most_bytes =
+      std::min(most_answer_bytes(urgency_), agent.leases->routes.advised_bytes(urgency_));
+  const std::uint32_t pieces_at = room_at_.value_or(0) + span.begin * kRequestBytes;
+  auto* const routed = reinterpret_cast<RoutedPiece*>(room(pieces_at));
+  auto& starts = desk_->part_starts_;
+  std::uint32_t parts = 0;
+  std::uint32_t count = 0;
+  std::uint32_t bytes = 0;
+  const std::span<Entry> entries = entries_of(span);
+  for (int region = -1; const Entry& entry : entries.first(std::min(entries.size(), kMostGatherPieces))) {
+    if (bytes + entry.piece.length > most_bytes && count != 0) break;
+    if (entry.region != region) {
+      if (parts == kMostGatherParts) break;
+      region = entry.region;
+      starts[parts++] = {entry.region, count};
+    }
+    std::memcpy(static_cast<void*>(&routed[count]), &entry.piece, sizeof entry.piece);
+    routed[count++].shard = entry.lessors.shard;
+    bytes += entry.piece.length;
+  }
+  starts[parts].piece = count;
+  const std::uint32_t gaps_at = pieces_at + count * sizeof(RoutedPiece);
+  const std::uint32_t parts_at = (gaps_at + count + 3) / 4 * 4;
+  for (std::uint32_t part = 0; part < parts; ++part) {
+    reinterpret_cast<ParcelPart*>(room(parts_at))[part] = {
+        regions_[starts[part].region]->id,
+        static_cast<std::uint32_t>(starts[part + 1].piece - starts[part].piece)};
+  }
+  desk_->desk_->parcels[parcel].head = {.server = entries.front().server,
+                                        .urgency = urgency_,
+                                        .reroutes = span.troubles.reroutes,
+                                        .checks = span.troubles.damaged_answers != 0,
+                                        .parts = parts,
+                                        .parts_at = parts_at,
+                                        .pieces = count,
+                                        .pieces_at = pieces_at,
+                                        .answer_bytes = bytes,
+                                        .answer_at = span.answer_at,
+                                        .gaps_at = gaps_at};
+  Span& posted = spans_.emplace_back(span);
+  posted.end = span.begin += count;
+  posted.bytes = bytes;
+  posted.parcel = parcel;
+  agent.desks->post(desk_->number_, parcel);
+  span.answer_at += bytes;
+  span.bytes -= bytes;
+  return span;
+}
+
+void Fetch::ask_later(Span span, Nanos now) {
+  std::uint8_t& tries = span.troubles.tries;
+  if (need_ == Need::kOptional && (tries == kMostOptionalTries || urgency_ != Urgency::kPrefetch)) {
+    unasked_bytes_ += span.bytes;
+    return;
+  }
+  const Nanos longest = std::max(desk_->agent().leases->routes.retry_ns(), kFirstPause);
+  span.time = now + std::min(kFirstPause << tries, longest);
+  span.parcel = kNoParcel;
+  tries = std::min(tries + 1, kMostDoublings);
+  spans_.push_back(span);
+}
+
+}  // namespace ff

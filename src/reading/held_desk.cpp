@@ -1,0 +1,97 @@
+#include "reading/held_desk.h"
+
+namespace ff {
+namespace {
+
+// Desk n has 1/(n + 1) of this part of the cache, so sixteen together have a tenth of it.
+constexpr std::size_t kCachePerWindow = 32;
+// One extent, and enough to fill 25 Gb/s at a round trip of 0.6 ms.
+constexpr std::size_t kLeastWindowBytes = kExtentBlocks * kBlockBytes;
+constexpr std::size_t kMostWindowBytes = std::size_t{2} << 20;
+// A shorter answer costs its two ends more in system calls than in bytes.
+constexpr std::size_t kLegBytesPerServer = 8 * kBlockBytes;
+constexpr std::size_t kLeastLegServers = 4;
+// So many desks keep their pages between calls, or more beside a large cache.
+constexpr std::size_t kLeastKeptDesks = 16;
+// Giving back fewer pages would cost a small read more than its round trip.
+constexpr std::size_t kAlwaysKeptBytes = 4 * kBlockBytes;
+
+}  // namespace
+
+std::uint32_t HeldDesk::number() {
+  if (desk_ != nullptr) return number_;
+  // A thread that once met many others must not stay at a desk with a small window.
+  number_ = agent_->take_desk(number_ < kLeastKeptDesks / 2 ? number_ : 0);
+  desk_ = &(*agent_->desks)[number_];
+  return number_;
+}
+
+Desk& HeldDesk::desk() {
+  number();
+  return *desk_;
+}
+
+RowWriter& HeldDesk::writer() {
+  if (!is_seated_) writer_.sit(*agent_->rows, number());
+  is_seated_ = true;
+  return writer_;
+}
+
+void HeldDesk::release() noexcept {
+  Desk* const held = std::exchange(desk_, nullptr);
+  if (held == nullptr) return;
+  reserved_.clear();
+  is_seated_ = false;
+  const std::size_t touched = std::exchange(touched_bytes_, 0);
+  if (std::exchange(parcel_count_, 0) != 0) {
+    taken_parcels_ = {};
+    return agent_->desks->desert(number_, agent_->member);
+  }
+  const std::size_t kept =
+      std::max(kLeastKeptDesks, agent_->cache_bytes() / kCachePerWindow / kLeastWindowBytes);
+  if (number_ >= kept && touched > kAlwaysKeptBytes && agent_->discard) agent_->discard(held->room);
+  agent_->desks->give_back(number_, agent_->member);
+}
+
+std::size_t HeldDesk::window_bytes() {
+  return std::clamp(agent_->cache_bytes() / kCachePerWindow / (number() + 1), kLeastWindowBytes,
+                    kMostWindowBytes);
+}
+
+std::size_t HeldDesk::leg_bytes(std::size_t servers) {
+  const std::size_t worthwhile = std::max(servers, kLeastLegServers) * kLegBytesPerServer;
+  return std::min({worthwhile, window_bytes() / 2, kMostWindowBytes / 4});
+}
+
+std::optional<std::uint32_t> HeldDesk::reserve(std::size_t bytes) {
+  number();
+  bytes = (bytes + kCacheLine - 1) / kCacheLine * kCacheLine;
+  std::uint32_t begin = 0;
+  auto next = reserved_.begin();
+  for (; next != reserved_.end() && next->begin - begin < bytes; ++next) begin = next->end;
+  if (begin + bytes > kDeskRoomBytes) return std::nullopt;
+  const auto end = static_cast<std::uint32_t>(begin + bytes);
+  reserved_.insert(next, {begin, end});
+  touched_bytes_ = std::max(touched_bytes_, end);
+  return begin;
+}
+
+void HeldDesk::free_room(std::uint32_t offset) {
+  reserved_.erase(std::ranges::find(reserved_, offset, &Stretch::begin));
+}
+
+std::uint32_t HeldDesk::take_parcel() {
+  std::uint32_t word = 0;
+  while (~taken_parcels_[word] == 0) ++word;
+  const int bit = std::countr_one(taken_parcels_[word]);
+  taken_parcels_[word] |= std::uint64_t{1} << bit;
+  ++parcel_count_;
+  return word * 64 + bit;
+}
+
+void HeldDesk::free_parcel(std::uint32_t parcel) {
+  taken_parcels_[parcel / 64] &= ~(std::uint64_t{1} << parcel % 64);
+  --parcel_count_;
+}
+
+}  // namespace ff

@@ -1,0 +1,88 @@
+// The desk that a reader holds while it has pieces under way, and what is free of its parcels and
+// its room. The lowest are given out first, so small reads touch little of its memory.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cache/row_writer.h"
+#include "reading/agent_view.h"
+
+namespace ff {
+
+// For one thread at a time. It can be kept from one call to the next, and then allocates nothing.
+class HeldDesk {
+ public:
+  HeldDesk() = default;
+  HeldDesk(const HeldDesk&) = delete;
+  HeldDesk& operator=(const HeldDesk&) = delete;
+  ~HeldDesk() { release(); }
+
+  // It takes a desk only once one is needed. The view must last until `release`.
+  void bind(const AgentView& agent) { agent_ = &agent; }
+  // Parcels that are under way are cancelled, and not waited for. Their Fetches must be reset.
+  void release() noexcept;
+
+  [[nodiscard]] const AgentView& agent() const { return *agent_; }
+  [[nodiscard]] bool is_held() const { return desk_ != nullptr; }
+  // These three take one if none is held.
+  std::uint32_t number();
+  Desk& desk();
+  // The desk's number is its seat, so the cache too has as many writers as there are reads.
+  RowWriter& writer();
+
+  // How many bytes of answers its reads should have under way. The higher a desk's number, the more
+  // reads the job has at once, and the less each gets.
+  std::size_t window_bytes();
+  // How many to ask for at once, if they will go to about so many servers.
+  std::size_t leg_bytes(std::size_t servers);
+
+  // An offset in the room. Empty if no stretch is free that is so long.
+  std::optional<std::uint32_t> reserve(std::size_t bytes);
+  void free_room(std::uint32_t offset);
+  [[nodiscard]] bool has_free_parcel() const { return parcel_count_ != kDeskParcels; }
+  std::uint32_t take_parcel();
+  void free_parcel(std::uint32_t parcel);
+
+ private:
+  friend class Fetch;
+
+  struct Stretch {
+    std::uint32_t begin;
+    std::uint32_t end;
+  };
+  // What a Fetch has found out about a shard or a server, in the round that is named.
+  struct ShardNote {
+    std::uint64_t round = 0;
+    Lessors lessors;
+    ServerId server = kNoServer;
+  };
+  struct ServerNote {
+    std::uint64_t round = 0;
+    std::uint32_t count = 0;
+  };
+  struct PartStart {
+    std::uint32_t region;
+    std::uint32_t piece;
+  };
+
+  const AgentView* agent_ = nullptr;
+  Desk* desk_ = nullptr;
+  std::uint32_t number_ = 0;
+  std::array<std::uint64_t, kDeskParcels / 64> taken_parcels_{};
+  std::uint32_t parcel_count_ = 0;
+  std::vector<Stretch> reserved_;  // In order.
+  std::uint32_t touched_bytes_ = 0;
+  RowWriter writer_;
+  bool is_seated_ = false;
+
+  std::uint64_t round_ = 0;
+  std::vector<ShardNote> shards_;
+  std::vector<ServerNote> servers_;  // By the id plus one, so that kNoServer is the first.
+  std::vector<ServerId> asked_;
+  std::array<PartStart, kMostGatherParts + 1> part_starts_;
+  std::vector<Piece> arrived_pieces_;
+  std::vector<std::uint32_t> arrived_tags_;
+};
+
+}  // namespace ff

@@ -1,0 +1,253 @@
+#include "reading/row_reading.h"
+
+namespace ff {
+namespace {
+
+// So many pieces are looked up before their hits are copied, and so many in one run.
+constexpr std::size_t kPiecesAtOnce = 4096;
+constexpr std::size_t kRunPieces = 512;
+// A miss that is remembered takes 48 bytes, so they take up to a fortieth of the cache's size.
+constexpr std::size_t kCacheBytesPerMiss = 2048;
+constexpr std::size_t kMostMisses = 65536;
+constexpr std::size_t kReadsPerReport = 4096;
+
+}  // namespace
+
+void RowReading::start(HeldDesk& desk, std::span<const RowPart> parts, bool is_awaited) {
+  desk_ = &desk;
+  parts_ = parts;
+  is_awaited_ = is_awaited;
+  failure_ = {};
+  runs_.clear();
+  flying_.clear();
+  sent_ = 0;
+  missed_pieces_ = missed_bytes_ = unsent_bytes_ = flying_bytes_ = 0;
+  arrived_bytes_ = prefetched_bytes_ = 0;
+
+  std::size_t most_pieces = 0;
+  for (const RowPart& part : parts) {
+    most_pieces += part.ids.size() * (2 + part.row_bytes / kBlockBytes);
+    if (part.stops != nullptr) most_pieces += kPiecesAtOnce;
+  }
+  const std::size_t remembered = desk.agent().cache_bytes() / kCacheBytesPerMiss;
+  misses_.reset(std::clamp(std::bit_floor(remembered), 2 * kPiecesAtOnce, kMostMisses), most_pieces);
+  if (const std::size_t size = std::min(most_pieces + 2, kPiecesAtOnce); pieces_.size() < size) {
+    excerpts_.resize(size);
+    places_.resize(size);
+    missed_.resize(std::min(size, kRunPieces));
+    pieces_.resize(size);
+  }
+  part_ = 0;
+  if (!parts.empty()) cutter_ = Cutter(parts.front(), desk.agent().block_bytes());
+  pass_finished_parts();
+}
+
+Nanos RowReading::advance(ReadingDriver& driver, RowSink& sink) {
+  if (!runs_.empty()) {
+    confirm_hits(driver, sink);
+  } else if (may_look_up()) {
+    look_up_more(driver, sink);
+  }
+  send_legs(driver, sink, !may_look_up());
+  for (const Run& run : runs_) {
+    sink.take_hits(run.lookup, pieces_of(run), &places_[run.begin], &excerpts_[run.begin]);
+  }
+  // Answers wait until the hits are confirmed, since caching them could push those out.
+  if (!runs_.empty()) return 0;
+  const Nanos due = advance_legs(driver, sink);
+  if (is_done()) report_counts();
+  return may_look_up() ? 0 : due;
+}
+
+void RowReading::promote() {
+  if (std::exchange(is_awaited_, true)) return;
+  std::size_t late_bytes = 0;
+  for (const auto& leg : flying_) late_bytes += leg->fetch.promote();
+  if (late_bytes != 0) desk_->agent().desks->counts().late_prefetch_bytes += late_bytes;
+}
+
+ReadFailure RowReading::lacking(ff_status status) {
+  if (flying_.empty()) return {status};
+  const ReadFailure piece = flying_.front()->fetch.lacking(status);
+  return {status, misses_[piece.tag].part, piece.block};
+}
+
+Urgency RowReading::urgency() const {
+  if (!is_awaited_) return Urgency::kPrefetch;
+  const bool is_small = is_all_looked_up() && missed_bytes_ <= most_answer_bytes(Urgency::kSingle);
+  return is_small ? Urgency::kSingle : Urgency::kBatch;
+}
+
+void RowReading::report_counts() {
+  ReadCounts& counts = desk_->agent().desks->counts();
+  if (used_hint_bytes_ != 0) counts.used_prefetch_bytes += std::exchange(used_hint_bytes_, 0);
+  if (missed_pieces_ == 0 && unreported_reads_ < kReadsPerReport) return;
+  counts.reads += std::exchange(unreported_reads_, 0);
+  counts.misses += missed_pieces_;
+}
+
+// ---- Lookups ----
+
+bool RowReading::may_look_up() const {
+  return !is_all_looked_up() &&
+         misses_.has_room(kPiecesAtOnce, flying_.empty() ? sent_ : flying_.front()->first_miss);
+}
+
+void RowReading::pass_finished_parts() {
+  while (!is_all_looked_up() && cutter_.is_done() && ++part_ != parts_.size()) {
+    cutter_ = Cutter(parts_[part_], desk_->agent().block_bytes());
+  }
+}
+
+void RowReading::look_up_more(ReadingDriver& driver, RowSink& sink) {
+  is_second_look_ = false;
+  for (std::uint32_t begin = 0; begin + 2 <= pieces_.size() && !is_all_looked_up();) {
+    const RegionInfo& region = *parts_[part_].region;
+    const auto room = std::span(pieces_).subspan(begin);
+    const std::uint32_t count =
+        cutter_.cut(room.first(std::min(room.size(), kRunPieces)), &excerpts_[begin]);
+    Run run{static_cast<std::uint32_t>(part_), begin, begin + count,
+            RowLookup(*desk_->agent().rows, region.id, region.sealed_epoch == 0)};
+    pass_finished_parts();
+    const std::size_t missed = find(run);
+    const LookedUp looked_up{run.part, pieces_of(run), &excerpts_[begin], &places_[begin]};
+    add_misses(run, driver.screen(looked_up, std::span(missed_).first(missed)), sink);
+    if (missed != count) runs_.push_back(run);
+    unreported_reads_ += count;
+    begin += count;
+    send_legs(driver, sink, false);
+  }
+}
+
+std::size_t RowReading::find(Run& run) {
+  RowPlace* const places = &places_[run.begin];
+  used_hint_bytes_ += run.lookup.find(pieces_of(run), places, RowLookup::Purpose::kRead);
+  std::uint16_t* const missed = missed_.data();
+  std::size_t count = 0;
+  for (std::uint32_t index = 0, size = run.end - run.begin; index < size; ++index) {
+    missed[count] = index;
+    count += places[index].is_found() ? 0 : 1;
+  }
+  return count;
+}
+
+void RowReading::add_misses(const Run& run, std::size_t count, RowSink& sink) {
+  if (count == 0) return;
+  misses_.make_room(count);
+  missed_pieces_ += count;
+  const RegionId region = parts_[run.part].region->id;
+  std::size_t bytes = 0;
+  for (const std::uint16_t index : std::span(missed_).first(count)) {
+    Piece piece = pieces_[run.begin + index];
+    Excerpt excerpt = excerpts_[run.begin + index];
+    if (run.lookup.is_pinned()) {
+      excerpt.skip += piece.offset;
+      piece = desk_->agent().whole_block(piece.block);
+    }
+    if (Misses::Miss* earlier = misses_.find(region, piece)) {
+      if (earlier->repeats != Misses::kDelivered) {
+        misses_.add_repeat(*earlier, excerpt);
+        continue;
+      }
+      if (earlier->skip == excerpt.skip && earlier->size == excerpt.size &&
+          sink.repeat(earlier->at, excerpt.at, excerpt.size)) {
+        continue;
+      }
+    }
+    misses_.add(region, piece, excerpt, run.part);
+    bytes += piece.length;
+  }
+  missed_bytes_ += bytes;
+  unsent_bytes_ += bytes;
+}
+
+// The cache moves the rows that are read most, so one that has gone is looked for once more.
+void RowReading::confirm_hits(ReadingDriver& driver, RowSink& sink) {
+  const AgentView& agent = desk_->agent();
+  const bool is_last_look = std::exchange(is_second_look_, true);
+  std::optional<Nanos> now;
+  for (Run& run : runs_) {
+    const RegionInfo& region = *parts_[run.part].region;
+    if (region.sealed_epoch == 0 && !now) now = driver.now();
+    std::size_t lost = 0;
+    const auto lose = [&](std::size_t index) { missed_[lost++] = index; };
+    const auto shard_of = [&](std::uint32_t block) {
+      return region.shard_of(block, std::max(agent.leases->routes.shard_count(), 1U));
+    };
+    run.lookup.confirm(pieces_of(run), &places_[run.begin], *agent.leases, now.value_or(0), shard_of,
+                       lose);
+    const bool may_hit = driver.may_hit(region);
+    for (std::uint32_t at = run.begin; !may_hit && at < run.end; ++at) {
+      if (places_[at].is_found()) lose(at - run.begin);
+    }
+    if (is_last_look || !may_hit) add_misses(run, std::exchange(lost, 0), sink);
+    run.end = run.begin + lost;
+    if (lost == 0) continue;
+    for (std::size_t at = 0; at < lost; ++at) {
+      pieces_[run.begin + at] = pieces_[run.begin + missed_[at]];
+      excerpts_[run.begin + at] = excerpts_[run.begin + missed_[at]];
+    }
+    run.lookup = RowLookup(*agent.rows, region.id, region.sealed_epoch == 0);
+    const std::size_t missed = find(run);
+    add_misses(run, missed, sink);
+    if (missed == lost) run.end = run.begin;
+  }
+  std::erase_if(runs_, [](const Run& run) { return run.begin == run.end; });
+}
+
+// ---- Legs ----
+
+void RowReading::send_legs(ReadingDriver& driver, RowSink& sink, bool sends_all) {
+  while (unsent_bytes_ != 0 && failure_.status == FF_OK) {
+    const std::size_t usual_bytes = desk_->leg_bytes(servers_);
+    if (!sends_all && unsent_bytes_ < usual_bytes) return;
+    // A small rest is not worth messages of its own.
+    const std::size_t bytes = unsent_bytes_ < usual_bytes * 3 / 2 ? unsent_bytes_ : usual_bytes;
+    if (flying_bytes_ + usual_bytes > desk_->window_bytes()) return;
+    if (spare_legs_.empty()) spare_legs_.push_back(std::make_unique<Leg>());
+    Leg& leg = *flying_.emplace_back(std::move(spare_legs_.back()));
+    spare_legs_.pop_back();
+    leg.first_miss = sent_;
+    leg.fetch.reset(*desk_, urgency());
+    for (; leg.fetch.bytes() < bytes && leg.fetch.size() < Fetch::kMostPieces; ++sent_) {
+      leg.fetch.add(*parts_[misses_[sent_].part].region, misses_[sent_].piece, sent_);
+    }
+    unsent_bytes_ -= leg.fetch.bytes();
+    flying_bytes_ += leg.fetch.bytes();
+    advance(leg, driver, sink);
+    servers_ = leg.fetch.servers();
+  }
+}
+
+Nanos RowReading::advance(Leg& leg, ReadingDriver& driver, RowSink& sink) {
+  const Nanos due = leg.fetch.advance([&] { return driver.now(); }, [&](const Delivery& delivery) {
+    sink.take_answers(delivery, misses_);
+    arrived_bytes_ += delivery.size;
+    if (delivery.was_prefetched) prefetched_bytes_ += delivery.size;
+    if (!delivery.asked) return;
+    desk_->writer().add(delivery.region.id, *delivery.asked, delivery.pieces, delivery.bytes,
+                        RowWriter::Arrival::kDemanded);
+  });
+  if (const ReadFailure& piece = leg.fetch.failure(); piece.status != FF_OK) {
+    failure_ = {piece.status, misses_[piece.tag].part, piece.block};
+  }
+  return due;
+}
+
+Nanos RowReading::advance_legs(ReadingDriver& driver, RowSink& sink) {
+  Nanos due = kNever;
+  for (auto leg = flying_.begin(); leg != flying_.end() && failure_.status == FF_OK;) {
+    due = std::min(due, advance(**leg, driver, sink));
+    if (!(*leg)->fetch.is_done()) {
+      ++leg;
+      continue;
+    }
+    flying_bytes_ -= (*leg)->fetch.bytes();
+    spare_legs_.push_back(std::move(*leg));
+    leg = flying_.erase(leg);
+    if (unsent_bytes_ != 0) return 0;  // The next leg leaves before more answers are copied.
+  }
+  return due;
+}
+
+}  // namespace ff
