@@ -1,8 +1,10 @@
-// Times row updates beside Redis with one replica and WAIT, in turns, and then checks every row.
-// Redis can't add to a row, so adds are compared with its plain writes too.
+// Times row updates and loads beside the floor of floor.h, in turns, and then checks every row.
+// Updates can also be timed beside Redis with one replica and WAIT. Adds are compared with the
+// other side's plain writes.
 #include <CLI/CLI.hpp>
 
 #include "base/parallel.h"
+#include "floor.h"
 #include "redis.h"
 #include "runtime/local/local_cluster.h"
 #include "workload/generators/popularity.h"
@@ -13,12 +15,14 @@ namespace {
 struct Settings {
   std::size_t servers = 4;
   std::size_t writers = 1;
-  std::uint32_t rows = 1 << 20;
-  std::vector<std::size_t> row_bytes{64, 256, 1024};
-  std::vector<std::size_t> batches{1, 16, 256, 4096, 100'000};
-  std::vector<double> skews{0, 0.9};
+  std::uint32_t rows = 1 << 21;
+  std::vector<std::size_t> row_bytes{128, 512};
+  std::vector<std::size_t> batches{1, 16, 256, 4096, 65'536};
+  std::vector<double> skews{0};
+  std::size_t load_mib = 1024;
+  bool redis = false;
   std::size_t turns = 3;
-  double seconds = 0.2;
+  double seconds = 0.1;
   std::uint64_t seed = 1;
 };
 
@@ -38,6 +42,21 @@ struct Table {
   std::vector<Row> expected;
 };
 
+// The links are set faster than loopback, so that they hold back no more than the floor's do.
+LocalOptions cluster_options(const Settings& settings) {
+  return {.servers = settings.servers,
+          .nodes = 1,
+          .link = {.gbps = 200},
+          .job_threads = settings.writers};
+}
+
+// Of sorted rates: the median, its ratio to the other side's, and the worst case of that.
+void print_beside(const std::vector<double>& own, const std::vector<double>& other) {
+  const double median = own[own.size() / 2];
+  fmt::print(" {:>9.3f} {:>6.2f} {:>6.2f}", median, median / other[other.size() / 2],
+             own.front() / other.back());
+}
+
 class Comparison {
  public:
   Comparison(const Settings& settings, std::size_t row_bytes)
@@ -45,8 +64,7 @@ class Comparison {
         row_bytes_(row_bytes),
         words_(row_bytes / sizeof(std::uint32_t)),
         pool_rows_(std::max<std::size_t>(std::ranges::max(settings.batches), kStepRows)),
-        redis_(settings.servers),
-        cluster_({.servers = settings.servers, .nodes = 1, .job_threads = settings.writers}),
+        cluster_(cluster_options(settings)),
         job_({.directory = cluster_.directory().c_str()}),
         offsets_(settings.writers),
         random_(settings.seed) {
@@ -55,8 +73,7 @@ class Comparison {
       for (std::uint32_t word = 0; word < words_; ++word)
         pool_.push_back(row.first + word * row.step);
     }
-    while (clients_.size() < settings.writers) clients_.emplace_back(redis_, row_bytes);
-    tables_ = {redis_table(), own_table("sets", false), own_table("adds", true)};
+    tables_ = {settings.redis ? redis_table() : floor_table(), own_table("sets", false), own_table("adds", true)};
     for (Table& table : tables_) load(table);
   }
 
@@ -77,7 +94,21 @@ class Comparison {
     return reinterpret_cast<const std::byte*>(&pool_[index * words_]);
   }
 
+  Table floor_table() {
+    floor_.emplace(settings_.servers, settings_.rows * row_bytes_);
+    while (floor_clients_.size() < settings_.writers) floor_clients_.emplace_back(*floor_);
+    const auto update = [this](std::size_t writer, Batch ids, const std::byte* rows) {
+      floor_clients_[writer].set(ids, row_bytes_, rows);
+    };
+    const auto read = [this](std::uint32_t first, std::uint32_t count, std::byte* rows) {
+      std::copy_n(floor_->backup_bytes() + first * row_bytes_, count * row_bytes_, rows);
+    };
+    return {false, update, read};
+  }
+
   Table redis_table() {
+    redis_.emplace(settings_.servers);
+    while (clients_.size() < settings_.writers) clients_.emplace_back(*redis_, row_bytes_);
     return {false, [this](auto writer, Batch ids, auto* rows) { clients_[writer].set(ids, rows); },
             std::bind_front(&RedisClient::get, clients_.data())};
   }
@@ -130,7 +161,7 @@ class Comparison {
     }
   }
 
-  // In rows a second.
+  // In millions of rows a second.
   double time_turn(Table& table, std::size_t batch, std::size_t first_call) {
     const auto ids_of = [&](std::size_t writer, std::size_t call) {
       return Batch(ids_[writer]).subspan((first_call + call) % (kIds / batch) * batch, batch);
@@ -151,7 +182,7 @@ class Comparison {
         note(table, ids_of(writer, call), pool_index(call));
       }
     }
-    return static_cast<double>(std::reduce(calls.begin(), calls.end()) * batch) / seconds;
+    return static_cast<double>(std::reduce(calls.begin(), calls.end()) * batch) / seconds / 1e6;
   }
 
   void compare(double skew, std::size_t batch) {
@@ -163,13 +194,8 @@ class Comparison {
       }
     }
     for (std::vector<double>& each : rates) std::ranges::sort(each);
-    const double redis = rates[0][settings_.turns / 2];
-    fmt::print("{:>5} {:>5} {:>7} {:>9.0f}", row_bytes_, skew, batch, redis / 1000);
-    for (const std::vector<double>& own : {rates[1], rates[2]}) {
-      const double median = own[settings_.turns / 2];
-      fmt::print(" {:>9.0f} {:>6.2f} {:>6.2f}", median / 1000, median / redis,
-                 own.front() / rates[0].back());
-    }
+    fmt::print("{:>5} {:>5} {:>7} {:>9.3f}", row_bytes_, skew, batch, rates[0][settings_.turns / 2]);
+    for (const std::vector<double>& own : {rates[1], rates[2]}) print_beside(own, rates[0]);
     fmt::print("\n");
     std::fflush(stdout);
   }
@@ -192,10 +218,12 @@ class Comparison {
   const std::size_t row_bytes_;
   const std::uint32_t words_;
   const std::size_t pool_rows_;
-  Redis redis_;
+  std::optional<Redis> redis_;
+  std::optional<Floor> floor_;
   LocalCluster cluster_;
   fairfetch::Job job_;
   std::vector<RedisClient> clients_;
+  std::deque<FloorClient> floor_clients_;
   std::vector<std::vector<std::uint64_t>> offsets_;
   std::vector<Table> tables_;
   Random random_;
@@ -203,28 +231,71 @@ class Comparison {
   std::vector<Ids> ids_;             // By writer.
 };
 
+// Each turn loads a new region. The first also waits for the servers' memory, as the floor never
+// does, and so is the worst.
+void compare_loads(const Settings& settings) {
+  const MemoryMap data(settings.load_mib << 20);
+  data.advise(MADV_HUGEPAGE);
+  auto* const words = reinterpret_cast<std::uint32_t*>(data.data());
+  std::iota(words, words + data.size() / sizeof *words, 0U);
+  std::vector<std::uint64_t> blocks(data.size() / kBlockBytes);
+  std::iota(blocks.begin(), blocks.end(), 0);
+  const Floor floor(settings.servers, data.size());
+  FloorClient client(floor);
+  const LocalCluster cluster(cluster_options(settings));
+  const fairfetch::Job job({.directory = cluster.directory().c_str()});
+  std::array<std::vector<double>, 2> gbps;
+  const auto time = [&](std::vector<double>& rates, const auto& load) {
+    const Nanos start = clock_now();
+    load();
+    rates.push_back(static_cast<double>(8 * data.size()) / static_cast<double>(clock_now() - start));
+    std::ranges::sort(rates);
+  };
+  for (std::size_t turn = 0; turn < settings.turns; ++turn) {
+    time(gbps[0], [&] { client.load(data.bytes()); });
+    const fairfetch::Region region = job.create("loaded", {.size_bytes = data.size()});
+    time(gbps[1], [&] { region.write(blocks, data.bytes()); });
+    std::vector<std::byte> read(1 << 20);
+    for (std::size_t at = 0; turn == 0 && at < data.size(); at += read.size()) {
+      region.gather(std::array{at}, read.size(), read);
+      if (std::memcmp(read.data(), data.data() + at, read.size()) != 0) {
+        fail(FF_CORRUPT, "the load is wrong after byte {}", at);
+      }
+    }
+    job.remove("loaded");
+  }
+  fmt::print("{:<19} {:>9.3f}", "a load, in Gb/s", gbps[0][settings.turns / 2]);
+  print_beside(gbps[1], gbps[0]);
+  fmt::print("\n");
+}
+
 }  // namespace
 }  // namespace ff
 
 int main(int argc, char** argv) try {
   ff::Settings settings;
-  CLI::App app("Times row updates beside Redis, and checks every row");
+  CLI::App app("Times row updates and loads beside their floor, and checks every row");
   app.option_defaults()->always_capture_default();
-  app.add_option("--servers", settings.servers, "Redis gets as many primaries, and replicas");
+  app.add_option("--servers", settings.servers, "The other side has as many pairs of copies");
   app.add_option("--writers", settings.writers, "Threads")->check(CLI::Range(1, 64));
-  app.add_option("--rows", settings.rows, "In the table")->check(CLI::Range(64, 1 << 30));
+  app.add_option("--rows", settings.rows, "In the table. 0: no updates")->check(CLI::Range(64, 1 << 30) | CLI::Range(0, 0));
   app.add_option("--row-bytes", settings.row_bytes, "Multiples of 4")->check(CLI::Range(4, 65536));
   app.add_option("--batches", settings.batches, "Rows in a call")->check(CLI::Range(1, 1 << 20));
   app.add_option("--skews", settings.skews, "Of Zipf's law, other than 1");
+  app.add_option("--load-mib", settings.load_mib, "0: no loads");
+  app.add_flag("--redis", settings.redis, "Compare the updates with Redis instead");
   app.add_option("--turns", settings.turns, "For each side")->check(CLI::PositiveNumber);
   app.add_option("--seconds", settings.seconds, "Of each turn");
   app.add_option("--seed", settings.seed);
   CLI11_PARSE(app, argc, argv);
 
   fmt::print(
-      "Thousands of rows a second, as medians. Worst: the slowest turn over Redis's best.\n");
-  fmt::print("bytes  skew   batch     Redis      sets  ratio  worst      adds  ratio  worst\n");
-  for (const std::size_t row_bytes : settings.row_bytes) ff::Comparison(settings, row_bytes).run();
+      "Millions of rows a second, as medians. Worst: the slowest turn over the other's best.\n");
+  fmt::print("bytes  skew   batch     {}      sets  ratio  worst      adds  ratio  worst\n", settings.redis ? "Redis" : "floor");
+  for (const std::size_t row_bytes : settings.row_bytes) {
+ if (settings.rows != 0) ff::Comparison(settings, row_bytes).run();
+}
+  if (settings.load_mib != 0) ff::compare_loads(settings);
 } catch (const std::exception& error) {
   fmt::print(stderr, "row_updates: {}\n", error.what());
   return 1;
