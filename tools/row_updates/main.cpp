@@ -1,6 +1,8 @@
 // Times row updates and loads beside the floor of floor.h, in turns, and then checks every row.
 // Updates can also be timed beside Redis with one replica and WAIT. Adds are compared with the
 // other side's plain writes.
+#include <absl/cleanup/cleanup.h>
+
 #include <CLI/CLI.hpp>
 
 #include "base/parallel.h"
@@ -50,6 +52,44 @@ LocalOptions cluster_options(const Settings& settings) {
           .job_threads = settings.writers};
 }
 
+// The servers of both sides get one half of the cores, and the writers and the agent the other, as
+// if they were two machines. Else a rate depends on which of them happen to share a cache.
+enum class Side : std::uint8_t { kNode, kServers, kBoth };
+
+void confine(pid_t thread, Side side) {
+  static const cpu_set_t all = [] {
+    cpu_set_t cores;
+    sched_getaffinity(0, sizeof cores, &cores);
+    return cores;
+  }();
+  cpu_set_t chosen = all;
+  for (int core = 0, seen = 0; core < CPU_SETSIZE && side != Side::kBoth; ++core) {
+    if (CPU_ISSET(core, &all) && (2 * seen++ < CPU_COUNT(&all)) != (side == Side::kNode)) {
+      CPU_CLR(core, &chosen);
+    }
+  }
+  sched_setaffinity(thread, sizeof chosen, &chosen);
+}
+
+// Starts the floor's servers beside the cluster's, and leaves this thread beside the agent.
+Floor take_sides(const LocalCluster& cluster, std::size_t floor_bytes) {
+  const auto move = [&](Role role, std::size_t id, Side side) {
+    const std::string threads = fmt::format("/proc/{}/task", cluster.pid(role, id));
+    for (const auto& thread : std::filesystem::directory_iterator(threads)) {
+      confine(std::stoi(thread.path().filename()), side);
+    }
+  };
+  const std::size_t servers = cluster.config().servers.size();
+  for (std::size_t id = 0; id < servers; ++id) move(Role::kServer, id, Side::kServers);
+  move(Role::kAgent, 0, Side::kNode);
+  confine(0, Side::kServers);
+  const absl::Cleanup come_back = [] { confine(0, Side::kNode); };
+  return {servers, floor_bytes};
+}
+
+// The last turn's threads would keep their cores from this one's.
+void let_spinning_end() { std::this_thread::sleep_for(std::chrono::milliseconds(10)); }
+
 // Of sorted rates: the median, its ratio to the other side's, and the worst case of that.
 void print_beside(const std::vector<double>& own, const std::vector<double>& other) {
   const double median = own[own.size() / 2];
@@ -65,6 +105,7 @@ class Comparison {
         words_(row_bytes / sizeof(std::uint32_t)),
         pool_rows_(std::max<std::size_t>(std::ranges::max(settings.batches), kStepRows)),
         cluster_(cluster_options(settings)),
+        floor_(take_sides(cluster_, settings.rows * row_bytes)),
         job_({.directory = cluster_.directory().c_str()}),
         offsets_(settings.writers),
         random_(settings.seed) {
@@ -83,6 +124,7 @@ class Comparison {
       for (const std::size_t batch : settings_.batches) compare(skew, batch);
     }
     for (const Table& table : tables_) check(table);
+    confine(0, Side::kBoth);
   }
 
  private:
@@ -95,19 +137,20 @@ class Comparison {
   }
 
   Table floor_table() {
-    floor_.emplace(settings_.servers, settings_.rows * row_bytes_);
-    while (floor_clients_.size() < settings_.writers) floor_clients_.emplace_back(*floor_);
+    while (floor_clients_.size() < settings_.writers) floor_clients_.emplace_back(floor_);
     const auto update = [this](std::size_t writer, Batch ids, const std::byte* rows) {
       floor_clients_[writer].set(ids, row_bytes_, rows);
     };
     const auto read = [this](std::uint32_t first, std::uint32_t count, std::byte* rows) {
-      std::copy_n(floor_->backup_bytes() + first * row_bytes_, count * row_bytes_, rows);
+      std::copy_n(floor_.backup_bytes() + first * row_bytes_, count * row_bytes_, rows);
     };
     return {false, update, read};
   }
 
   Table redis_table() {
+    confine(0, Side::kServers);
     redis_.emplace(settings_.servers);
+    confine(0, Side::kNode);
     while (clients_.size() < settings_.writers) clients_.emplace_back(*redis_, row_bytes_);
     return {false, [this](auto writer, Batch ids, auto* rows) { clients_[writer].set(ids, rows); },
             std::bind_front(&RedisClient::get, clients_.data())};
@@ -168,6 +211,7 @@ class Comparison {
     };
     const auto pool_index = [&](std::size_t call) { return call % (pool_rows_ / batch) * batch; };
     std::vector<std::size_t> calls(settings_.writers);
+    let_spinning_end();
     const Nanos start = clock_now();
     parallel_for(settings_.writers, settings_.writers, [&](std::size_t writer) {
       std::size_t call = 0;
@@ -219,8 +263,8 @@ class Comparison {
   const std::uint32_t words_;
   const std::size_t pool_rows_;
   std::optional<Redis> redis_;
-  std::optional<Floor> floor_;
   LocalCluster cluster_;
+  Floor floor_;
   fairfetch::Job job_;
   std::vector<RedisClient> clients_;
   std::deque<FloorClient> floor_clients_;
@@ -240,12 +284,13 @@ void compare_loads(const Settings& settings) {
   std::iota(words, words + data.size() / sizeof *words, 0U);
   std::vector<std::uint64_t> blocks(data.size() / kBlockBytes);
   std::iota(blocks.begin(), blocks.end(), 0);
-  const Floor floor(settings.servers, data.size());
-  FloorClient client(floor);
   const LocalCluster cluster(cluster_options(settings));
+  const Floor floor = take_sides(cluster, data.size());
+  FloorClient client(floor);
   const fairfetch::Job job({.directory = cluster.directory().c_str()});
   std::array<std::vector<double>, 2> gbps;
   const auto time = [&](std::vector<double>& rates, const auto& load) {
+    let_spinning_end();
     const Nanos start = clock_now();
     load();
     rates.push_back(static_cast<double>(8 * data.size()) / static_cast<double>(clock_now() - start));
