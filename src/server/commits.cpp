@@ -61,20 +61,23 @@ ServerId Commits::add(Block& block, const BlockHead& head, Version base, bool ne
 Commits::Outlet& Commits::outlet_to(ServerId backup) {
   if (backup >= outlets_.size()) outlets_.resize(backup + 1);
   Outlet& outlet = outlets_[backup];
-  if (outlet.shipment.commit == kNoCommit) {
-    outlet.shipment = {making_, commits_[making_].serial, backup};
-    backups_.push_back(backup);
-  }
+  if (!std::exchange(outlet.is_listed, true)) backups_.push_back(backup);
   return outlet;
 }
 
-void Commits::add_patched(Block& block, const BlockPatches& patches, Version base) {
+void Commits::add_patched(Block& block, const BlockPatches& patches, Version base, Lane lane) {
+  if (block.commit != kNoCommit) {
+    const Entry& last = entry_of(commits_[block.commit], patches.head.block);
+    if (!last.is_copied) lane = last.lane;
+  }
   const ServerId backup = add(block, patches.head, base, true);
   if (backup == kNoServer) return;
-  Outlet& outlet = outlet_to(backup);
-  outlet.shipment.entries.push_back(commits_[making_].entries.size() - 1);
-  outlet.bases.push_back(base);
-  patches.append_to(outlet.patches);
+  std::vector<Entry>& entries = commits_[making_].entries;
+  entries.back().lane = lane;
+  Draft& draft = outlet_to(backup).drafts[static_cast<std::size_t>(lane)];
+  draft.entries.push_back(entries.size() - 1);
+  draft.bases.push_back(base);
+  patches.append_to(draft.patches);
 }
 
 // Under the present epoch it outranks any unfinished write that another copy holds. An earlier
@@ -86,18 +89,18 @@ void Commits::add_unchanged(Block& block, const BlockHead& head) {
   }
   const ServerId backup = add(block, head, block.version(), needs_copying);
   if (backup == kNoServer) return;
-  queue_whole(outlet_to(backup).shipment, commits_[making_].entries.size() - 1);
+  outlet_to(backup);
+  queue_whole({making_, commits_[making_].serial, backup}, commits_[making_].entries.size() - 1);
 }
 
 Block* Commits::lone_block() const {
   const Commit& commit = commits_[making_];
-  const bool is_patched = backups_.size() == 1 && !outlets_[backups_.front()].bases.empty();
-  if (commit.entries.size() != 1 || !is_patched) return nullptr;
+  if (commit.entries.size() != 1 || backups_.size() != 1) return nullptr;
   const Entry& entry = commit.entries.front();
-  return entry.follows ? nullptr : entry.block;
+  return entry.follows || entry.base.sequence == entry.sequence ? nullptr : entry.block;
 }
 
-void Commits::launch(const Write& write, std::vector<std::byte> patches, Lane lane, Nanos now) {
+void Commits::launch(const Write& write, std::vector<std::byte> patches, Nanos now) {
   Commit& commit = commits_[making_];
   commit.op = write.op;
   commit.patches = std::move(patches);
@@ -105,25 +108,34 @@ void Commits::launch(const Write& write, std::vector<std::byte> patches, Lane la
     unseen_.erase({commit.entries.front().shard, {commit.region, commit.entries.front().number}});
   }
   for (const ServerId backup : backups_) {
-    Outlet& outlet = outlets_[backup];
-    Shipment shipment = std::exchange(outlet.shipment, {});
-    if (!shipment.entries.empty()) {
-      const LinkId link = replica_.peer(backup, now);
-      shipment.patch_bytes = outlet.patches.size();
-      outlet.patch_bytes_in_flight += shipment.patch_bytes;
-      replica_.network.send(
-          link, lane,
-          ReplicatePatches{dispatch(std::move(shipment), link), write.write, write.map_epoch,
-                           write.region, write.op, write.wants_receipts ? write.part : 0,
-                           outlet.bases, Payload{outlet.patches}});
-      outlet.bases.clear();
-      outlet.patches.clear();
-    }
+    outlets_[backup].is_listed = false;
+    for (const Lane lane : {Lane::kDemand, Lane::kBulk}) send_draft(backup, lane, write, now);
     send_wholes(backup, now);
   }
   backups_.clear();
   commit.waits += replica_.sessions.invalidate(commit.region, making_, now);
   release(std::exchange(making_, kNoCommit));
+}
+
+void Commits::send_draft(ServerId backup, Lane lane, const Write& write, Nanos now) {
+  Outlet& outlet = outlets_[backup];
+  auto& [entries, bases, patches] = outlet.drafts[static_cast<std::size_t>(lane)];
+  if (entries.empty()) return;
+  const LinkId link = replica_.peer(backup, now);
+  outlet.patch_bytes_in_flight += patches.size();
+  const std::uint64_t id = dispatch({.commit = making_,
+                                     .serial = commits_[making_].serial,
+                                     .backup = backup,
+                                     .entries = entries,
+                                     .patch_bytes = patches.size()},
+                                    link);
+  replica_.network.send(link, lane,
+                        ReplicatePatches{id, write.write, write.map_epoch, write.region, write.op,
+                                         write.wants_receipts ? write.part : 0, bases,
+                                         Payload{patches}});
+  entries.clear();
+  bases.clear();
+  patches.clear();
 }
 
 void Commits::bring_up_to_date(BlockCopy& copy, const Block& block,

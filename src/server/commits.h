@@ -23,6 +23,7 @@ class Commits {
     bool is_copied = false;
     bool follows = false;        // The block has yet to leave an earlier commit.
     bool is_done = false;        // It has left this one.
+    Lane lane = Lane::kDemand;   // To its backup.
     CommitId next = kNoCommit;   // The block's next commit.
     Version base;                // The block's version before this commit,
     std::uint64_t sequence = 0;  // and after it.
@@ -68,15 +69,16 @@ class Commits {
   void seed(ShardId shard, BlockKey key, SeedFor purpose, Nanos now);
   // Blocks are then added, each once and in rising order, with no other call before `launch`.
   void begin(RegionId region, std::uint64_t task);
-  // A block that these patches have just changed from version `base`.
-  void add_patched(Block& block, const BlockPatches& patches, Version base);
+  // A block that these patches have just changed from version `base`. They take this lane, unless
+  // the block's last patches are still on the other: one that overtook them would miss its base.
+  void add_patched(Block& block, const BlockPatches& patches, Version base, Lane lane);
   // One that must be settled as it stands. If it is doubtful, the commit seeds it too.
   void add_unchanged(Block& block, const BlockHead& head);
   // The commit's block, if it has one only, was patched, and waits for no earlier commit. Else
   // null.
   [[nodiscard]] Block* lone_block() const;
   // `write` is the one that the patches came from, and `patches` has them all.
-  void launch(const Write& write, std::vector<std::byte> patches, Lane lane, Nanos now);
+  void launch(const Write& write, std::vector<std::byte> patches, Nanos now);
   // Applies the block's unfinished patches to a copy that lacks only those, in `buffer`. Any other
   // copy is left alone.
   void bring_up_to_date(BlockCopy& copy, const Block& block, std::vector<std::byte>& buffer) const;
@@ -120,11 +122,16 @@ class Commits {
     std::size_t patch_bytes = 0;
     std::vector<Sowing> seeds;  // Only one while it is in line.
   };
-  // What is due to one backup.
-  struct Outlet {
-    Shipment shipment;  // These three are for the commit that is being made.
+  // What the commit that is being made has for one backup, on one lane.
+  struct Draft {
+    std::vector<std::uint32_t> entries;
     std::vector<Version> bases;
     std::vector<std::byte> patches;
+  };
+  // What is due to one backup.
+  struct Outlet {
+    std::array<Draft, 2> drafts;  // By lane.
+    bool is_listed = false;       // In `backups_`.
     std::deque<Shipment> wholes;  // Not sent yet.
     std::size_t wholes_in_flight = 0;
     std::size_t patch_bytes_in_flight = 0;
@@ -134,6 +141,7 @@ class Commits {
   // Returns the backup that needs the block, or kNoServer.
   ServerId add(Block& block, const BlockHead& head, Version base, bool needs_copying);
   Outlet& outlet_to(ServerId backup);
+  void send_draft(ServerId backup, Lane lane, const Write& write, Nanos now);
   void send_wholes(ServerId backup, Nanos now);
   void send_whole(const Shipment& shipment, Replicate message, Nanos now);
   void queue_seed(ServerId backup, const Sowing& sowing);

@@ -110,20 +110,19 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
   ++staged.commits;
   commits_.begin(region, task);
   std::vector<std::byte> patches = set_left(staged, {});
-  // Patches keep to one lane, since one that overtook another would miss its base.
-  const bool is_whole = apply_blocks(task, staged, patches, now);
-  launch(staged, std::move(patches), is_whole ? staged.lane : Lane::kDemand, now);
+  apply_blocks(task, staged, patches, now);
+  launch(staged, std::move(patches), now);
 }
 
 // The writer need not confirm its own invalidation first, since that is ahead of the receipt on one
 // lane. The commit goes on as any other, so the block is read by nobody else until it has ended.
-void PrimaryWrites::launch(Staged& staged, std::vector<std::byte> patches, Lane lane, Nanos now) {
+void PrimaryWrites::launch(Staged& staged, std::vector<std::byte> patches, Nanos now) {
   Write& write = staged.write;
   Sessions& sessions = replica_.sessions;
   const SessionSlot* writer = write.wants_receipts ? sessions.find(staged.link) : nullptr;
   Block* block = writer != nullptr ? commits_.lone_block() : nullptr;
   write.wants_receipts = block != nullptr && !sessions.would_wait_for_others(*writer, now);
-  commits_.launch(write, std::move(patches), lane, now);
+  commits_.launch(write, std::move(patches), now);
   if (!write.wants_receipts) return;
   if (write.wants_cache) sessions.add_sharer(*writer, write.region, *block);
   replica_.network.send(
@@ -158,12 +157,11 @@ void PrimaryWrites::line_up(std::uint64_t task, BlockKey key, Block& block) {
   waiting_[key].push_back({Lane::kDemand, {.task = task}});
 }
 
-bool PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, Nanos now) {
+void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, Nanos now) {
   const Write& write = staged.write;
   WriteLog::Record& record = replica_.open_record(write.write, write.region, write.map_epoch);
   record.was_retried |= write.is_retry;  // The first try may yet come after this one.
   std::vector<std::byte> deferred;
-  bool is_whole = true;
   // Seeds end in order, and each waking walks all the blocks that are left. So it awaits the last.
   std::pair<BlockKey, Block*> awaited{};
   const auto purpose =
@@ -185,8 +183,6 @@ bool PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
     if (is_open && defer(task, staged, *block, patches, deferred.empty())) {
       return patches.append_to(deferred);
     }
-    is_whole =
-        is_whole && patches.replaces_block(write.op, replica_.options.block_bytes_of(write.region));
     const auto refusal = is_open ? apply_block(staged, record, *block, patches) : Reason::kRetry;
     if (refusal) staged.answer.refusals.push_back({patches.head.block, *refusal});
   };
@@ -195,7 +191,6 @@ bool PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
   if (awaited.second != nullptr) line_up(task, awaited.first, *awaited.second);
   replica_.counters.tenants[write.tenant].writes += record.blocks.size() - noted;
   set_left(staged, std::move(deferred));
-  return is_whole;
 }
 
 std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Record& record,
@@ -242,7 +237,7 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
     commits_.add_unchanged(block, head);
     mender_.note_passed_on(head.shard, key);
   } else {
-    commits_.add_patched(block, effective, base);
+    commits_.add_patched(block, effective, base, staged.lane);
   }
   return std::nullopt;
 }
@@ -269,7 +264,7 @@ bool PrimaryWrites::commit_again(BlockKey key, ShardId shard, Block& block, Nano
   ++replica_.counters.doubts_settled;
   commits_.begin(key.region, 0);
   commits_.add_unchanged(block, {key.block, epoch, shard});
-  commits_.launch({}, {}, Lane::kDemand, now);
+  commits_.launch({}, {}, now);
   return true;
 }
 

@@ -78,9 +78,9 @@ class PrimaryWrites {
   [[nodiscard]] bool is_wanted(const Staged& staged, Nanos now) const;
   // Does nothing for a write that has no patches left.
   void apply(std::uint64_t task, Nanos now);
-  void launch(Staged& staged, std::vector<std::byte> patches, Lane lane, Nanos now);
-  // True if they were all replaced whole. Those that must wait become the write's `left`.
-  bool apply_blocks(std::uint64_t task, Staged& staged, Bytes all, Nanos now);
+  void launch(Staged& staged, std::vector<std::byte> patches, Nanos now);
+  // Those that must wait become the write's `left`.
+  void apply_blocks(std::uint64_t task, Staged& staged, Bytes all, Nanos now);
   // False if the block can be patched now. Else the write lines up, if it is its first such block.
   bool defer(std::uint64_t task, Staged& staged, Block& block, const BlockPatches& patches,
              bool is_first);
