@@ -6,7 +6,7 @@
 #include <cstring>
 
 #if defined(__x86_64__)
-#include <nmmintrin.h>
+#include <immintrin.h>
 #endif
 
 namespace ff {
@@ -53,10 +53,20 @@ constexpr std::size_t kShortBytes = 256;
     data = data.subspan(sizeof word);
     return word;
   };
+  while (data.size() >= 64) {
+#pragma GCC unroll 8
+    for (int word = 0; word < 8; ++word) crc = _mm_crc32_u64(crc, take(std::uint64_t{}));
+  }
   while (data.size() >= 8) crc = _mm_crc32_u64(crc, take(std::uint64_t{}));
   if (data.size() >= 4) crc = _mm_crc32_u32(crc, take(std::uint32_t{}));
   while (!data.empty()) crc = _mm_crc32_u8(crc, take(std::uint8_t{}));
   return crc;
+}
+
+[[gnu::target("sse4.2,pclmul")]] std::uint32_t multiply(std::uint32_t left, std::uint32_t right) {
+  const __m128i wide = _mm_clmulepi64_si128(_mm_cvtsi64_si128(left), _mm_cvtsi64_si128(right), 0);
+  const std::uint64_t product = static_cast<std::uint64_t>(_mm_cvtsi128_si64(wide)) << 1;
+  return _mm_crc32_u32(0, product) ^ product >> 32;
 }
 #endif
 
@@ -72,6 +82,9 @@ std::uint32_t extend_checksum(std::uint32_t crc, Bytes data) {
 }
 
 std::uint32_t shift_checksum(std::uint32_t crc, std::size_t zeros) {
+#if defined(__x86_64__)
+  if (__builtin_cpu_supports("pclmul")) return multiply(crc, kShifts[zeros]);
+#endif
   const std::uint64_t product = carryless_product(crc, kShifts[zeros]) << 1;
   const auto high_terms = static_cast<std::uint32_t>(product);
   return extend_checksum(0, std::as_bytes(std::span(&high_terms, 1))) ^ product >> 32;

@@ -1,5 +1,6 @@
 #include "server/commits.h"
 
+#include "base/expect.h"
 #include "base/invariant.h"
 #include "server/patching.h"
 
@@ -42,15 +43,20 @@ void Commits::begin(RegionId region, std::uint64_t task) {
 ServerId Commits::add(Block& block, const BlockHead& head, Version base, bool needs_copying) {
   FF_ASSERT(block.commit != making_);
   const ServerId backup = needs_copying ? replica_.map().shards[head.shard].backup : kNoServer;
-  Entry entry{&block, head.block, head.epoch, head.shard, backup == kNoServer};
+  Commit& commit = commits_[making_];
+  Entry& entry = commit.entries.emplace_back();  // A copy would wait for each of these stores.
+  entry.block = &block;
+  entry.number = head.block;
+  entry.epoch = head.epoch;
+  entry.shard = head.shard;
+  entry.is_copied = backup == kNoServer;
   entry.base = base;
   entry.sequence = block.sequence;
   if (block.commit != kNoCommit) {
     entry_of(commits_[block.commit], head.block).next = making_;
     entry.follows = true;
   }
-  commits_[making_].entries.push_back(entry);
-  ++commits_[making_].undone;
+  ++commit.undone;
   block.commit = making_;
   block.doubtful = true;
   replica_.sessions.note_changed(std::exchange(block.sharers, {}),
@@ -254,6 +260,9 @@ void Commits::on_replicated(const Replicated& reply, Nanos now) {
               !std::ranges::binary_search(reply.missed, place), reply.is_unseen);
   }
 
+  for (const std::uint32_t index : shipment.entries) {
+    if (const Entry* entry = uncopied(shipment, index)) expect_write(entry->block);
+  }
   auto missed = reply.missed.begin();
   for (std::uint32_t position = 0; position < shipment.entries.size(); ++position) {
     const std::uint32_t index = shipment.entries[position];

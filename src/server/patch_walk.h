@@ -13,26 +13,42 @@ class PatchWalk {
   template <typename Admits, typename Visit>
   void run(Replica& replica, RegionId region, Bytes write, Admits admits, Visit visit) {
     targets_.clear();
-    for (PatchReader reader(write); const auto patches = reader.next();) {
-      const BlockHead& head = patches->head;
-      Block* block = admits(head) ? &replica.store.at(head.shard, {region, head.block}) : nullptr;
-      expect_write(block);
-      targets_.push_back({*patches, block});
+    for (PatchReader reader(write); auto patches = reader.next();) {
+      replica.store.expect(patches->head.shard, {region, patches->head.block});
+      targets_.emplace_back().patches = *patches;
     }
+    for (auto& [patches, block] : targets_) {
+      const BlockHead& head = patches.head;
+      if (admits(head)) block = &replica.store.at(head.shard, {region, head.block});
+    }
+    for (const Target& target : targets_) expect_write(target.block);
     for (std::size_t at = 0; at < targets_.size() + kAhead; ++at) {
+      if (at % kGroup == 0) expect_pages(replica, at);
       if (at < targets_.size()) expect(replica, targets_[at]);
       if (at >= kAhead) visit(targets_[at - kAhead].patches, targets_[at - kAhead].block);
     }
   }
 
  private:
-  static constexpr std::size_t kAhead = 8;
+  static constexpr std::size_t kGroup = 32;
+  static constexpr std::size_t kAhead = 4;
   static constexpr int kExpectedPatches = 16;  // Of one block.
 
   struct Target {
     BlockPatches patches;
-    Block* block;
+    Block* block = nullptr;
   };
+
+  // A prefetch holds the processor up until its page has been looked up, and only those that are a
+  // few instructions apart share that wait.
+  void expect_pages(const Replica& replica, std::size_t first) const {
+    for (std::size_t at = first; at < std::min(first + kGroup, targets_.size()); ++at) {
+      const auto& [patches, block] = targets_[at];
+      if (block == nullptr) continue;
+      expect_read(replica.store.frames().at(block->frame).data() +
+                  read_head<PatchHead>(patches.patches).offset);
+    }
+  }
 
   // The patches have not been checked yet.
   static void expect(const Replica& replica, const Target& target) {

@@ -51,16 +51,25 @@ struct AddNarrow {
   }
 };
 
+template <typename Element, typename Add, std::size_t kCount>
+void add_some(std::byte* to, const std::byte* from) {
+  std::array<Element, kCount> sums;
+  std::array<Element, kCount> addends;
+  std::memcpy(sums.data(), to, sizeof sums);
+  std::memcpy(addends.data(), from, sizeof addends);
+  std::ranges::transform(sums, addends, sums.begin(), Add{});
+  std::memcpy(to, sums.data(), sizeof sums);
+}
+
+// The compiler uses vector instructions only for a fixed count.
 template <typename Element, typename Add = std::plus<>>
-void add_as(std::byte* __restrict to, Bytes from) {
-  for (std::size_t at = 0; at < from.size(); at += sizeof(Element)) {
-    Element sum;
-    Element addend;
-    std::memcpy(&sum, to + at, sizeof sum);
-    std::memcpy(&addend, from.data() + at, sizeof addend);
-    sum = static_cast<Element>(Add{}(sum, addend));
-    std::memcpy(to + at, &sum, sizeof sum);
+void add_as(std::byte* to, Bytes from) {
+  constexpr std::size_t kVectorBytes = 16;
+  std::size_t at = 0;
+  for (; at + kVectorBytes <= from.size(); at += kVectorBytes) {
+    add_some<Element, Add, kVectorBytes / sizeof(Element)>(to + at, &from[at]);
   }
+  for (; at < from.size(); at += sizeof(Element)) add_some<Element, Add, 1>(to + at, &from[at]);
 }
 
 void apply(PatchOp op, std::byte* to, Bytes from) {
