@@ -135,10 +135,10 @@ void Commits::send_draft(ServerId backup, Lane lane, const Write& write, Nanos n
                                      .entries = entries,
                                      .patch_bytes = patches.size()},
                                     link);
-  replica_.network.send(link, lane,
-                        ReplicatePatches{id, write.write, write.map_epoch, write.region, write.op,
-                                         write.wants_receipts ? write.part : 0, bases,
-                                         Payload{patches}});
+  replica_.network.send(
+      link, lane,
+      ReplicatePatches{id, write.write, write.map_epoch, write.region, write.op,
+                       write.wants_receipts ? write.part : 0, bases, Payload{patches}});
   entries.clear();
   bases.clear();
   patches.clear();

@@ -85,11 +85,12 @@ TEST_F(WriteFlow, APrimarySendsASlowBackupOnlySoMuch) {
   for (TenantId tenant = 1; tenant <= 6; ++tenant) {
     jobs.emplace_back(cluster_, tenant % 2, region_, tenant);
   }
-  backup_.host().stall(primary_.host().id(), Lane::kDemand);
+  constexpr std::array kLanes{Lane::kDemand, Lane::kBulk};
+  for (const Lane lane : kLanes) backup_.host().stall(primary_.host().id(), lane);
   for (ScriptedJob& job : jobs) start_adds(job, blocks_, 60);
   cluster_.wait(50 * kMillisecond);
   EXPECT_LT(sent_bytes(primary_.host(), ReplicatePatches{}), 52 << 20);  // With their versions.
-  backup_.host().release(primary_.host().id(), Lane::kDemand);
+  for (const Lane lane : kLanes) backup_.host().release(primary_.host().id(), lane);
   for (ScriptedJob& job : jobs) EXPECT_EQ(job.await(60).status, FF_OK);
   EXPECT_EQ(job_.read(0).row[0], 360);
 }

@@ -143,7 +143,8 @@ Floor::Floor(std::size_t servers, std::size_t bytes) : copies_{MemoryMap(bytes),
     threads_.emplace_back(serve, std::move(listener), copy.data(), backup);
     return address;
   };
-  while (primaries_.size() < servers) primaries_.push_back(start(copies_[0], start(copies_[1], "")));
+  while (primaries_.size() < servers)
+    primaries_.push_back(start(copies_[0], start(copies_[1], "")));
 }
 
 std::vector<FileDescriptor> Floor::connect() const {

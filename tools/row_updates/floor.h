@@ -37,7 +37,7 @@ class FloorClient {
   void await_oldest();
 
   std::vector<FileDescriptor> sockets_;
-  std::vector<std::vector<std::uint32_t>> places_;            // In the batch, for each server.
+  std::vector<std::vector<std::uint32_t>> places_;             // In the batch, for each server.
   std::deque<std::pair<std::size_t, std::uint32_t>> awaited_;  // Servers, and the sums they owe.
   std::vector<std::uint32_t> ids_;
   std::vector<std::byte> rows_;

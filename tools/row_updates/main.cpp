@@ -114,7 +114,8 @@ class Comparison {
       for (std::uint32_t word = 0; word < words_; ++word)
         pool_.push_back(row.first + word * row.step);
     }
-    tables_ = {settings.redis ? redis_table() : floor_table(), own_table("sets", false), own_table("adds", true)};
+    tables_ = {settings.redis ? redis_table() : floor_table(), own_table("sets", false),
+               own_table("adds", true)};
     for (Table& table : tables_) load(table);
   }
 
@@ -238,7 +239,8 @@ class Comparison {
       }
     }
     for (std::vector<double>& each : rates) std::ranges::sort(each);
-    fmt::print("{:>5} {:>5} {:>7} {:>9.3f}", row_bytes_, skew, batch, rates[0][settings_.turns / 2]);
+    fmt::print("{:>5} {:>5} {:>7} {:>9.3f}", row_bytes_, skew, batch,
+               rates[0][settings_.turns / 2]);
     for (const std::vector<double>& own : {rates[1], rates[2]}) print_beside(own, rates[0]);
     fmt::print("\n");
     std::fflush(stdout);
@@ -293,7 +295,8 @@ void compare_loads(const Settings& settings) {
     let_spinning_end();
     const Nanos start = clock_now();
     load();
-    rates.push_back(static_cast<double>(8 * data.size()) / static_cast<double>(clock_now() - start));
+    rates.push_back(static_cast<double>(8 * data.size()) /
+                    static_cast<double>(clock_now() - start));
     std::ranges::sort(rates);
   };
   for (std::size_t turn = 0; turn < settings.turns; ++turn) {
@@ -323,7 +326,8 @@ int main(int argc, char** argv) try {
   app.option_defaults()->always_capture_default();
   app.add_option("--servers", settings.servers, "The other side has as many pairs of copies");
   app.add_option("--writers", settings.writers, "Threads")->check(CLI::Range(1, 64));
-  app.add_option("--rows", settings.rows, "In the table. 0: no updates")->check(CLI::Range(64, 1 << 30) | CLI::Range(0, 0));
+  app.add_option("--rows", settings.rows, "In the table. 0: no updates")
+      ->check(CLI::Range(64, 1 << 30) | CLI::Range(0, 0));
   app.add_option("--row-bytes", settings.row_bytes, "Multiples of 4")->check(CLI::Range(4, 65536));
   app.add_option("--batches", settings.batches, "Rows in a call")->check(CLI::Range(1, 1 << 20));
   app.add_option("--skews", settings.skews, "Of Zipf's law, other than 1");
@@ -336,10 +340,11 @@ int main(int argc, char** argv) try {
 
   fmt::print(
       "Millions of rows a second, as medians. Worst: the slowest turn over the other's best.\n");
-  fmt::print("bytes  skew   batch     {}      sets  ratio  worst      adds  ratio  worst\n", settings.redis ? "Redis" : "floor");
+  fmt::print("bytes  skew   batch     {}      sets  ratio  worst      adds  ratio  worst\n",
+             settings.redis ? "Redis" : "floor");
   for (const std::size_t row_bytes : settings.row_bytes) {
- if (settings.rows != 0) ff::Comparison(settings, row_bytes).run();
-}
+    if (settings.rows != 0) ff::Comparison(settings, row_bytes).run();
+  }
   if (settings.load_mib != 0) ff::compare_loads(settings);
 } catch (const std::exception& error) {
   fmt::print(stderr, "row_updates: {}\n", error.what());
