@@ -123,4 +123,10 @@ inline HostOptions data_host_options(const ClusterConfig& config, const CpuOptio
 // Binds the listening address at once, and throws if it is in use.
 std::unique_ptr<Host> make_host(const HostOptions& options);
 
+namespace net {
+class Wire;
+}
+// For threads with sockets of their own, whose traffic shares this host's wire.
+net::Wire& wire_of(Host& host);
+
 }  // namespace ff

@@ -30,7 +30,7 @@ struct Greeting {
 struct Hello {
   Nonce link{};  // The same on both connections of a link, which pairs them.
   Lane lane = Lane::kDemand;
-  std::uint8_t line = 0;  // For a line: one more than its urgency.
+  std::uint8_t line = 0;          // For a line: one more than its urgency.
   std::array<char, 14> caller{};  // Such as "agent 7", padded with zeros.
   Proof callee{};                 // A hash of the address that was dialled.
   std::uint64_t incarnation = 0;  // The server's that is wanted. 0: whoever has the address.

@@ -113,6 +113,7 @@ class TcpHost final : public Host {
   void recall() override { board_.recall(); }
   [[nodiscard]] bool is_demand_waiting() const override { return board_.is_wanted(); }
   WireLoad wire(Nanos /*now*/) override { return wire_.load(); }
+  Wire& own_wire() { return wire_; }
 
  private:
   Worker* add_worker(const Worker::Options& options) {
@@ -180,6 +181,8 @@ void grow_heaps_in_large_steps() {
 
 }  // namespace
 }  // namespace net
+
+net::Wire& wire_of(Host& host) { return dynamic_cast<net::TcpHost&>(host).own_wire(); }
 
 std::unique_ptr<Host> make_host(const HostOptions& options) {
   net::raise_descriptor_limit();
