@@ -3,7 +3,7 @@
 #include "bench/loader.h"
 #include "bench/row_replay.h"
 #include "client/c_api.h"
-#include "client/piece_reads.h"
+#include "client/row_reads.h"
 #include "workload/content.h"
 
 namespace ff {
@@ -22,11 +22,10 @@ RowFlooder::RowFlooder(const ReaderSpec& spec, const RegionSpec& table, double a
 
 // ff_peek knows only whole blocks, which the library fetches where they pay.
 bool RowFlooder::is_cached(std::uint32_t row) const {
-  const PieceReader& cache = job_.get()->client.cursor().agent().pieces();
-  const PieceReader::View view = cache.view(table_.get()->handle->id);
+  const AgentView& agent = job_.get()->client.cursor().rows().agent();
   bool has_all = true;
   for_each_piece(covering(row * row_bytes_, row_bytes_), [&](Piece piece) {
-    has_all = has_all && (cache.holds(view, piece, true) ||
+    has_all = has_all && (agent.peek(table_.get()->handle->info(), piece).is_found() ||
                           ff_peek(table_.get(), piece.block, nullptr) == FF_OK);
   });
   return has_all;

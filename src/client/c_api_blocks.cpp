@@ -1,6 +1,6 @@
 // The C ABI's reads, writes and hints.
+#include "client/batch.h"
 #include "client/c_api.h"
-#include "client/ranges.h"
 #include "client/scatter.h"
 
 using ff::guarded;
@@ -105,14 +105,6 @@ ff_status ff_write_batch(ff_region* region, const uint64_t* blocks, size_t count
   });
 }
 
-ff_status ff_gather(ff_region* region, const uint64_t* offsets, size_t count, size_t length,
-                    void* out) {
-  return guarded([&] {
-    const auto list = numbers(region, offsets, length == 0 ? 0 : count, out);
-    gather(cursor_of(region), region->handle, list, length, static_cast<std::byte*>(out));
-  });
-}
-
 ff_status ff_scatter(ff_region* region, const uint64_t* offsets, size_t count, size_t length,
                      const void* data) {
   return guarded([&] { update(region, offsets, count, length, data, ff::PatchOp::kSet); });
@@ -127,13 +119,6 @@ ff_status ff_hint(ff_region* region, const uint64_t* blocks, size_t count) {
   return guarded([&] {
     const auto list = numbers(region, blocks, count, blocks);
     cursor_of(region).hint(*region->handle, list);
-  });
-}
-
-ff_status ff_hint_ranges(ff_region* region, const uint64_t* offsets, size_t count, size_t length) {
-  return guarded([&] {
-    const auto list = numbers(region, offsets, length == 0 ? 0 : count, offsets);
-    hint_ranges(cursor_of(region), region->handle, list, length);
   });
 }
 

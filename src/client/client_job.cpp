@@ -28,14 +28,14 @@ void add_counts(Cursor::Counts& sum, const Cursor::Counts& more) {
 }  // namespace
 
 struct ClientJob::Local {
-  explicit Local(std::unique_ptr<AgentLink> agent_link) : link(std::move(agent_link)) {}
+  explicit Local(std::unique_ptr<AgentLink> agent_link, const IndexHints& declared = {}) : link(std::move(agent_link)), indexes(declared) {}
 
   Cursor& add_cursor(std::uint32_t thread) {
     auto agent = link->attachment();
     const std::scoped_lock lock(mutex);
     start_trace();
     const ForkGuard guard;
-    return *(by_thread[thread] = &cursors.emplace_back(*link, std::move(agent), trace.get()));
+    return *(by_thread[thread] = &cursors.emplace_back(*link, prefetcher, indexes, std::move(agent), trace.get()));
   }
   // These two need a ForkGuard.
   void end_thread(std::uint32_t thread) {
@@ -54,6 +54,8 @@ struct ClientJob::Local {
   }
 
   const std::unique_ptr<AgentLink> link;
+  RowPrefetcher prefetcher{*link};
+  IndexHints indexes;
   ZeroedArray<Cursor*> by_thread{kMaxThreads};
 
   std::mutex mutex;
@@ -88,7 +90,7 @@ ClientJob::~ClientJob() {
 
 void ClientJob::inherit() {
   if (forks_ == fork_count()) return;
-  auto own = std::make_unique<Local>(AgentLink::inherit(*local_->link));
+  auto own = std::make_unique<Local>(AgentLink::inherit(*local_->link), local_->indexes);
   const ForkGuard guard;
   std::ignore = std::exchange(local_, std::move(own)).release();
   forks_ = fork_count();
@@ -104,6 +106,8 @@ ClientJob::Local& ClientJob::local() {
 Nanos ClientJob::call_deadline() const { return local_->link->call_deadline(); }
 
 AgentLink& ClientJob::link() { return *local().link; }
+
+IndexHints& ClientJob::indexes() { return local().indexes; }
 
 Cursor& ClientJob::cursor() {
   Local& own = local();
@@ -153,7 +157,7 @@ ff_job_stats ClientJob::stats() {
   for (const Cursor& cursor : own.cursors) add_counts(sum, cursor.counts());
   stats.reads = sum.reads;
   stats.writes = sum.writes;
-  stats.demand_reads = sum.misses;
+  stats.demand_reads = sum.misses + own.prefetcher.misses();
   stats.dropped_prefetches += sum.dropped_hint_bytes / kBlockBytes;
   return stats;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/cursor.h"
+#include "client/index_hints.h"
 
 namespace ff {
 
@@ -21,6 +22,7 @@ class ClientJob {
   [[nodiscard]] const std::string& token() const { return token_; }
   [[nodiscard]] Nanos call_deadline() const;
   AgentLink& link();
+  IndexHints& indexes();
   // The calling thread's, which goes with it.
   Cursor& cursor();
   // Brings the handles up to date on the writes that ended threads did not wait for.

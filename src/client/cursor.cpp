@@ -6,6 +6,8 @@
 
 #include "base/checksum.h"
 #include "base/clock.h"
+#include "client/index_hints.h"
+#include "client/row_reads.h"
 
 namespace ff {
 namespace {
@@ -22,8 +24,8 @@ void bump(std::atomic<std::uint64_t>& count, std::size_t by = 1) {
 
 }  // namespace
 
-Cursor::Cursor(AgentLink& link, std::shared_ptr<Attachment> agent, TraceRecorder* trace)
-    : link_(link),
+Cursor::Cursor(AgentLink& link, RowPrefetcher& prefetcher, IndexHints& indexes, std::shared_ptr<Attachment> agent, TraceRecorder* trace)
+    : link_(link), prefetcher_(prefetcher), indexes_(indexes),
       trace_(trace),
       clock_(*agent),
       stalls_(clock_now(), 2 * kAgentCheckPeriod, agent->timeout_ns()) {
@@ -173,50 +175,13 @@ void Cursor::count_write(const RegionHandle& region, std::uint32_t block) {
   if (trace_ != nullptr) trace_->record(true, region, block, 0, stream_);
 }
 
-ff_ticket Cursor::start_pieces(const std::shared_ptr<RegionHandle>& region,
-                               std::span<const Piece> pieces) {
-  const BlockKey count{region->id, static_cast<std::uint32_t>(pieces.size())};
-  const ff_ticket ticket = take_ticket({region, count, RequestKind::kReadPieces});
-  std::ranges::copy(pieces, slot(ticket).pieces.begin());
-  std::fill_n(slot(ticket).skipped.begin(), pieces.size(), 0);
-  submit(ticket);
-  set_deadlines(ticket, clock_now());
-  return ticket;
-}
-
-void Cursor::hint_pieces(const std::shared_ptr<RegionHandle>& region,
-                         std::span<const Piece> pieces) {
-  const Nanos now = clock_now();
-  const auto drop_rest = [&] {
-    std::size_t bytes = 0;
-    for (const Piece piece : pieces) bytes += piece.length;
-    bump(counts_.dropped_hint_bytes, bytes);
-  };
-  if (!has_agent(now)) return drop_rest();
-  while (!pieces.empty()) {
-    // It leaves the tickets that have slots to the reads that follow.
-    while (!has_free_ticket() || std::countr_zero(free_tickets_) >= int{kFirstSlotTicket}) {
-      if (abandoned_tickets_ == 0 || clock_now() > now + kHintPatience) return drop_rest();
-      std::this_thread::yield();
-    }
-    const auto part = pieces.first(std::min(pieces.size(), kBlockBytes / sizeof(Piece)));
-    const BlockKey count{region->id, static_cast<std::uint32_t>(part.size())};
-    const ff_ticket ticket = take_ticket({region, count, RequestKind::kHintPieces});
-    std::ranges::copy(std::as_bytes(part), channel_->blocks[ticket].begin());
-    submit(ticket);
-    abandon(ticket);
-    pieces = pieces.subspan(part.size());
-  }
-}
+RowReads& Cursor::make_rows() { return *(rows_ = std::make_unique<RowReads>(*this)); }
 
 Density& Cursor::density() {
   return density_ ? *density_ : density_.emplace(agent_->cache_blocks());
 }
 
-void Cursor::count_reads(std::size_t reads, std::size_t misses) {
-  tally(reads, misses);
-  unseen_reads_ += reads;
-}
+void Cursor::count_dropped_hints(std::size_t bytes) { bump(counts_.dropped_hint_bytes, bytes); }
 
 void Cursor::tally(std::size_t reads, std::size_t misses) {
   if (is_gathering_) return void(missed_parts_ += misses);
@@ -255,7 +220,6 @@ void Cursor::submit(ff_ticket ticket) {
   request.ticket.store(ticket, std::memory_order_relaxed);
   request.key.store(details.key.bits(), std::memory_order_relaxed);
   request.kind.store(details.kind, std::memory_order_relaxed);
-  request.unseen_reads.store(std::exchange(unseen_reads_, 0), std::memory_order_relaxed);
   request.is_queued.store(details.is_queued ? 1 : 0, std::memory_order_relaxed);
   request.crc.store(details.crc, std::memory_order_relaxed);
   request.position.store(details.position = ++requests_sent_, std::memory_order_release);
@@ -283,6 +247,9 @@ void Cursor::note(EventKind kind, const RegionHandle& region, BlockKey key, Nano
   push_event(kind, key, now);
   agent_->recall_planner();
   kind == EventKind::kWrite ? bump(counts_.writes) : tally(1, kind == EventKind::kMiss ? 1 : 0);
+  if (region.is_index.load(std::memory_order_relaxed) && kind != EventKind::kWrite) {
+    indexes_.note_read(region, key.block, agent_, prefetcher_);
+  }
   if (trace_ == nullptr) return;
   const Nanos think_ns = now - std::min(now, thinking_since_);
   trace_->record(kind == EventKind::kWrite, region, key.block, think_ns, stream_);
@@ -315,7 +282,7 @@ void Cursor::wake_planner() {
 void Cursor::hint(const RegionHandle& region, std::span<const std::uint64_t> blocks) {
   region.check(blocks);
   const Nanos now = clock_now();
-  const auto drop_rest = [&] { bump(counts_.dropped_hint_bytes, blocks.size() * kBlockBytes); };
+  const auto drop_rest = [&] { count_dropped_hints(blocks.size() * kBlockBytes); };
   if (!has_agent(now)) return drop_rest();
   for (; !blocks.empty(); blocks = blocks.subspan(1)) {
     while (!push_event(EventKind::kHint, region.key(blocks.front()), now)) {

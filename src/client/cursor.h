@@ -15,6 +15,10 @@
 
 namespace ff {
 
+class IndexHints;
+class RowPrefetcher;
+class RowReads;
+
 // Failures throw. A call that starts a write throws only before it has submitted that, and `poll`
 // and `wait` only once they have ended the ticket. While its thread lives, only `counts` may be
 // called from another.
@@ -27,7 +31,7 @@ class Cursor {
     std::atomic<std::uint64_t> dropped_hint_bytes = 0;  // The agent never heard of them.
   };
 
-  Cursor(AgentLink& link, std::shared_ptr<Attachment> agent, TraceRecorder* trace);
+  Cursor(AgentLink& link, RowPrefetcher& prefetcher, IndexHints& indexes, std::shared_ptr<Attachment> agent, TraceRecorder* trace);
   Cursor(const Cursor&) = delete;
   Cursor& operator=(const Cursor&) = delete;
   ~Cursor();
@@ -102,11 +106,18 @@ class Cursor {
   ff_ticket read_again(const std::shared_ptr<RegionHandle>& region, BlockKey key,
                        std::size_t offset, std::span<std::byte> out);
 
-  // ---- Pieces. See client/piece_reads.h. ----
+  // ---- Pieces. See client/row_reads.h. ----
 
   [[nodiscard]] const Attachment& agent() const { return *agent_; }
-  // Rises when a wait changes the agent or the channel. Positions and slots then mean nothing.
-  [[nodiscard]] std::uint32_t moves() const { return moves_; }
+  [[nodiscard]] const std::shared_ptr<Attachment>& attachment() const { return agent_; }
+  [[nodiscard]] AgentLink& link() const { return link_; }
+  [[nodiscard]] RowPrefetcher& prefetcher() const { return prefetcher_; }
+  [[nodiscard]] RowReads& rows() { return rows_ ? *rows_ : make_rows(); }
+  // For calls that never wait. False if the agent has gone, and the next is not ready.
+  bool has_agent(Nanos now);
+  // kNever, unless the call has already had to wait.
+  [[nodiscard]] Nanos call_deadline() const { return call_deadline_; }
+  [[nodiscard]] bool has_permit() const { return has_permit_; }
   // For LeaseTable::covers.
   [[nodiscard]] Nanos lease_time() { return clock_.lease_time(clock_now()); }
   // Whether the region may be read from the cache, by the last look at the agent's permit.
@@ -117,18 +128,15 @@ class Cursor {
   [[nodiscard]] bool has_free_slot() {
     return has_free_ticket() && free_tickets_ >> kFirstSlotTicket != 0;
   }
-  // Needs a free slot, which they fit. It holds the answer until the next such call.
-  ff_ticket start_pieces(const std::shared_ptr<RegionHandle>& region,
-                         std::span<const Piece> pieces);
   [[nodiscard]] PieceSlot& slot(ff_ticket ticket) const {
     return channel_->slots[ticket - kFirstSlotTicket];
   }
-  void hint_pieces(const std::shared_ptr<RegionHandle>& region, std::span<const Piece> pieces);
   // A read of a piece is either shown to the predictors and the trace, or only counted.
   void observe(EventKind kind, const RegionHandle& region, BlockKey key) {
     note(kind, region, key, clock_now());
   }
-  void count_reads(std::size_t reads, std::size_t misses);
+  void count_misses(std::size_t misses) { tally(0, misses); }
+  void count_dropped_hints(std::size_t bytes);
   // In between, reads count as a gather's ranges, however those are cut, joined or read again.
   void begin_gather() { is_gathering_ = true; }
   void end_gather(std::size_t ranges);
@@ -167,9 +175,7 @@ class Cursor {
       return is_write() && region->kind == RegionKind::kSealed;
     }
     [[nodiscard]] bool is_write() const { return changes_data(kind); }
-    [[nodiscard]] bool needs_slot() const {
-      return kind == RequestKind::kReadPieces || kind == RequestKind::kPatch;
-    }
+    [[nodiscard]] bool needs_slot() const { return kind == RequestKind::kPatch; }
   };
 
   // The time of the hit, or empty.
@@ -207,12 +213,11 @@ class Cursor {
   void tally(std::size_t reads, std::size_t misses);
   bool push_event(EventKind kind, BlockKey key, Nanos now);
   void wake_planner();
+  RowReads& make_rows();
 
   // cursor_moves.cpp
   void check_for_successor();
   void check_permit();
-  // For calls that never wait. False if the agent has gone, and the next is not ready.
-  bool has_agent(Nanos now);
   // Whether a ticket that no agent has done may yet be.
   bool awaits_agent(ff_ticket ticket, Nanos patience_ns);
   // Leaves an agent that has gone. False if no other is ready by then.
@@ -224,11 +229,12 @@ class Cursor {
   Status withdraw(ff_ticket ticket);
 
   AgentLink& link_;
+  RowPrefetcher& prefetcher_;
+  IndexHints& indexes_;
   std::shared_ptr<Attachment> agent_;
   std::uint32_t number_ = 0;  // Of its channel.
   Channel* channel_ = nullptr;
   std::optional<MemoryMap> limbo_;
-  std::uint32_t moves_ = 0;
   TraceRecorder* trace_;
   AgentClock clock_;
   Stalls stalls_;
@@ -246,7 +252,7 @@ class Cursor {
   Nanos thinking_since_ = kNever;        // Kept only while tracing.
   Nanos last_glance_ = 0;
   Nanos checked_period_ = 0;
-  std::uint32_t unseen_reads_ = 0;
+  std::unique_ptr<RowReads> rows_;
   std::optional<Density> density_;
   Crowding crowding_;
   Counts counts_;

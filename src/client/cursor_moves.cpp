@@ -47,7 +47,6 @@ void Cursor::change_channel(Channel& next) {
   requests_sent_ = next.requests_taken;
   events_taken_ = next.events_taken;
   free_tickets_ |= std::exchange(abandoned_tickets_, 0);
-  ++moves_;
 }
 
 void Cursor::enter_limbo() {
@@ -68,9 +67,7 @@ void Cursor::move_to(std::shared_ptr<Attachment> next) {
     // If this agent refused the region, its id may be another's by now.
     if (tickets_[ticket].region) tickets_[ticket].key.region = tickets_[ticket].region->id;
     if (!tickets_[ticket].is_submitted() || channel_->tickets[ticket] != FF_UNAVAILABLE) continue;
-    if (tickets_[ticket].kind == RequestKind::kReadPieces) {
-      channel_->tickets[ticket] = FF_OK;  // Its reader starts over.
-    } else if (tickets_[ticket].is_write()) {
+    if (tickets_[ticket].is_write()) {
       submit_write(ticket, clock_now());
     } else {
       submit(ticket);

@@ -6,7 +6,7 @@
 #include "base/own_core.h"
 #include "base/relax_cpu.h"
 #include "client/cursor.h"
-#include "client/failures.h"
+#include "client/refusals.h"
 
 namespace ff {
 namespace {
@@ -14,36 +14,6 @@ namespace {
 constexpr Nanos kSpinLimit = 500 * kMicrosecond;
 // The agent enforces the deadline. This is for when it is paused.
 constexpr Nanos kDeadlineGrace = 250 * kMillisecond;
-
-std::string_view explain(Status status) {
-  switch (status) {
-    case FF_NOT_FOUND:
-      return "the region was deleted";
-    case FF_INVALID:
-      return "the region was closed meanwhile";
-    case FF_UNAVAILABLE:
-      return "the agent has stopped, and is not back yet";
-    case FF_DENIED:
-      return "its grant or the job's credential has ended";
-    case FF_READ_ONLY:
-      return "the region is read-only";
-    case FF_FULL:
-      return "its server is full";
-    case FF_LIMIT:
-      return "the node has too many reads outstanding, or its cache_limit leaves the tenant no "
-             "room for more threads' buffers";
-    case FF_TIMEOUT:
-      return "its servers or the agent did not answer in time";
-    case FF_WRITE_UNKNOWN:
-      return "no answer came, so the write may or may not take effect";
-    case FF_DATA_LOST:
-      return "every copy of it was lost";
-    case FF_CORRUPT:
-      return "it does not match its checksum";
-    default:
-      return "the agent refused it";
-  }
-}
 
 }  // namespace
 
@@ -258,20 +228,12 @@ void Cursor::finish(ff_ticket ticket, Status status) {
   }
   if (trace_ != nullptr) thinking_since_ = clock_now();
   if (status == FF_OK) return;
-  const bool is_cancelled = status == FF_NOT_FOUND || status == FF_UNAVAILABLE;
-  if (is_cancelled && details.region->is_closed) status = FF_INVALID;
-  if (status == FF_NOT_FOUND && details.region->refusal == FF_DENIED) status = FF_DENIED;
-  fail_surely(status, [&] {
-    const std::string what =
-        details.needs_slot() ? "ranges" : fmt::format("block {}", details.key.block);
-    const bool lacks_permit = status == FF_TIMEOUT && !may_hit(*details.region);
-    return fmt::format(
-        "can't {} {} of region '{}': {}{}{}", details.is_write() ? "write" : "read", what,
-        details.region->name, explain(status),
-        status == FF_WRITE_UNKNOWN && agent_->is_lost() ? " (the agent has stopped)" : "",
-        lacks_permit ? " (the node has lately heard neither a controller nor half of the servers)"
-                     : "");
-  });
+  fail_operation({.region = *details.region,
+                  .block = details.needs_slot() ? std::nullopt : std::optional(details.key.block),
+                  .is_write = details.is_write(),
+                  .lacks_permit = !may_hit(*details.region),
+                  .has_lost_agent = agent_->is_lost()},
+                 status);
 }
 
 Nanos Cursor::limit(ff_ticket ticket, Nanos deadline) {

@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/block_reads.h"
-#include "client/piece_reads.h"
+#include "client/row_prefetcher.h"
 
 namespace ff {
 namespace {
@@ -14,13 +14,15 @@ constexpr std::size_t kLeastCacheBlocks = 8;
 // pays. A longer batch gets a row for a sixteenth of a block's cost, and is judged by itself alone.
 constexpr std::size_t kFewRanges = 64;
 
-// Whether the ranges, in their order, use most of each block that they visit.
-bool is_dense(Numbers offsets, std::size_t length) {
+// Whether the ranges, in their order, use so much of each block that they visit. Padding is too little
+// to matter.
+bool is_dense(const RowPart& part, int sixteenths) {
   std::uint64_t visits = 0;
   std::uint64_t bytes = 0;
   Span before{kBlockBytes * kMaxRegionBlocks, kBlockBytes * kMaxRegionBlocks + 1};
-  for (const std::uint64_t offset : offsets) {
-    const Span span = covering(offset, length);
+  for (std::size_t index = 0; index < part.ids.size(); ++index) {
+    if (part.length(index) == 0) continue;
+    const Span span = covering(part.offset(index), part.length(index));
     const std::uint64_t last_block = (span.end - 1) / kBlockBytes;
     visits += last_block - span.begin / kBlockBytes;
     visits += span.begin / kBlockBytes != (before.end - 1) / kBlockBytes ? 1 : 0;
@@ -28,105 +30,122 @@ bool is_dense(Numbers offsets, std::size_t length) {
                                         : span.end - std::min(span.end, before.end);
     before = span;
   }
-  return bytes * 16 >= visits * kBlockBytes * kDenseSixteenths;
+  return bytes * 16 >= visits * kBlockBytes * sixteenths;
 }
 
-bool needs_blocks(const Cursor& cursor, Numbers offsets, std::size_t length) {
-  return length >= kBlockBytes || cursor.agent().cache_blocks() < kLeastCacheBlocks ||
-         is_dense(offsets, length);
+bool may_use_blocks(const Cursor& cursor, const RowParts& rows) {
+  return rows.parts.size() == 1 && cursor.agent().rows().pinned(rows.parts[0].region->id).empty();
 }
 
-bool has_been_dense(Cursor& cursor, const RegionHandle& region, Numbers offsets) {
-  return offsets.size() <= kFewRanges && cursor.density().is_dense(region.id);
+// The first few of scattered rows are enough to show that they are.
+bool needs_blocks(const Cursor& cursor, const RowPart& part) {
+  return part.row_bytes >= kBlockBytes || cursor.agent().cache_blocks() < kLeastCacheBlocks ||
+         ((part.ids.size() <= kFewRanges || is_dense(part.slice(0, kFewRanges), kDenseSixteenths / 4)) &&
+          is_dense(part, kDenseSixteenths));
 }
 
-// The offsets with the padding before them counted in, as the readers below take them. Nothing if a
+bool has_been_dense(Cursor& cursor, const RowPart& part) {
+  return part.ids.size() <= kFewRanges && cursor.density().is_dense(part.region->id);
+}
+
+// Calls use(block, offset within it, size), in the order of the ranges.
+void for_each_block_part(const RowPart& part, const auto& use) {
+  const ByteLayout layout = part.region->layout();
+  for (std::size_t index = 0; index < part.ids.size();) {
+    const std::uint64_t start = part.offset(index);
+    std::uint64_t end = start;
+    while (index < part.ids.size() && part.offset(index) == end) end += part.length(index++);
+    layout.for_each_part(start, end - start, use);
+  }
+}
+
+// The offsets with the padding before them counted in, as gather_blocks takes them. Nothing if a
 // range has padding within it.
-std::optional<std::vector<std::uint64_t>> with_padding(ByteLayout layout, Numbers offsets,
-                                                       std::size_t length) {
-  std::vector<std::uint64_t> placed;
-  placed.reserve(offsets.size());
-  for (const std::uint64_t offset : offsets) {
+std::optional<std::vector<std::uint64_t>> with_padding(const RowPart& part) {
+  const ByteLayout layout = part.region->layout();
+  std::vector<std::uint64_t> placed(part.ids.size());
+  for (std::size_t index = 0; index < placed.size(); ++index) {
+    const std::uint64_t offset = part.offset(index);
     const std::uint64_t block = layout.block_of(offset);
-    if (offset + length > layout.start_of(block + 1)) return std::nullopt;
-    placed.push_back(block * kBlockBytes + offset - layout.start_of(block));
+    if (layout.is_padded() && offset + part.row_bytes > layout.start_of(block + 1)) {
+      return std::nullopt;
+    }
+    placed[index] = block * kBlockBytes + offset - layout.start_of(block);
   }
   return placed;
 }
 
-void gather_placed(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
-                   std::size_t length, std::byte* out) {
-  if (offsets.size() <= kFewRanges && length < kBlockBytes) {
-    for (const std::uint64_t offset : offsets) {
-      for_each_piece({offset, offset + length},
-                     [&](Piece piece) { cursor.density().note(region->id, piece); });
-    }
+void read_from_blocks(Cursor& cursor, const std::shared_ptr<RegionHandle>& region,
+                      const RowPart& part) {
+  std::byte* out = CopyRows::address_of(part.at);
+  if (const auto placed = part.stops == nullptr ? with_padding(part) : std::nullopt) {
+    return gather_blocks(cursor, region, *placed, part.row_bytes, out);
   }
-  if (needs_blocks(cursor, offsets, length)) {
-    return gather_blocks(cursor, region, offsets, length, out);
-  }
-  const Fetching fetching =
-      has_been_dense(cursor, *region, offsets) ? Fetching::kNone : Fetching::kPieces;
-  const auto [left, deadline] = gather_pieces(cursor, region, offsets, length, out, fetching);
-  if (left.empty()) return;
-  if (left.size() == offsets.size()) {
-    return gather_blocks(cursor, region, offsets, length, out, deadline);
-  }
-  std::vector<std::uint64_t> starts(left.size());
-  std::ranges::transform(left, starts.begin(), [&](std::size_t at) { return offsets[at]; });
-  const auto bytes = std::make_unique_for_overwrite<std::byte[]>(left.size() * length);
-  gather_blocks(cursor, region, starts, length, bytes.get(), deadline);
-  for (std::size_t i = 0; i < left.size(); ++i) {
-    std::memcpy(out + left[i] * length, &bytes[i * length], length);
-  }
+  BlockReads reads(cursor, region);
+  for_each_block_part(part, [&](auto block, auto within, auto size) {
+    reads.add(block, within, size, std::exchange(out, out + size));
+  });
+  reads.finish();
 }
 
-bool hints_as_pieces(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers placed,
-                     std::size_t length) {
-  if (needs_blocks(cursor, placed, length) || has_been_dense(cursor, *region, placed)) return false;
-  hint_pieces(cursor, region, placed, length);
-  return true;
+void hint_blocks(Cursor& cursor, const RegionHandle& region, const RowPart& part) {
+  std::vector<std::uint64_t> blocks;
+  for_each_block_part(part, [&](auto block, auto /*within*/, auto /*size*/) {
+    if (blocks.empty() || blocks.back() != block) blocks.push_back(block);
+  });
+  cursor.hint(region, blocks);
 }
 
 }  // namespace
 
-void gather(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
-            std::size_t length, std::byte* out) {
-  if (offsets.empty()) return;
-  region->check(offsets, length);
+void read_ranges(Cursor& cursor) {
+  const RowParts& rows = cursor.rows().parts();
   cursor.begin_gather();
-  const absl::Cleanup count = [&] { cursor.end_gather(offsets.size()); };
-  const ByteLayout layout = region->layout;
-  if (!layout.is_padded()) return gather_placed(cursor, region, offsets, length, out);
-  if (const auto placed = with_padding(layout, offsets, length)) {
-    return gather_placed(cursor, region, *placed, length, out);
+  const absl::Cleanup count = [&] { cursor.end_gather(rows.ranges); };
+  if (!may_use_blocks(cursor, rows)) return cursor.rows().read(RowReads::Fetching::kPieces);
+  const RowPart& part = rows.parts.front();
+  if (part.ids.size() <= kFewRanges && part.row_bytes < kBlockBytes) {
+    Density& density = cursor.density();
+    for (std::size_t index = 0; index < part.ids.size(); ++index) {
+      if (part.length(index) >= kBlockBytes) continue;
+      for_each_piece({part.offset(index), part.offset(index) + part.length(index)},
+                     [&](Piece piece) { density.note(part.region->id, piece); });
+    }
   }
-  BlockReads reads(cursor, region);
-  for (const std::uint64_t offset : offsets) {
-    layout.for_each_part(offset, length, [&](auto block, auto within, auto size) {
-      reads.add(block, within, size, std::exchange(out, out + size));
-    });
-  }
-  reads.finish();
+  if (needs_blocks(cursor, part)) return read_from_blocks(cursor, *rows.regions.front(), part);
+  cursor.rows().read(has_been_dense(cursor, part) ? RowReads::Fetching::kBlocks
+                                                  : RowReads::Fetching::kPieces);
 }
 
-void hint_ranges(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
-                 std::size_t length) {
-  if (offsets.empty()) return cursor.hint(*region, {});
-  region->check(offsets, length);
-  const ByteLayout layout = region->layout;
-  if (!layout.is_padded()) {
-    if (hints_as_pieces(cursor, region, offsets, length)) return;
-  } else if (const auto placed = with_padding(layout, offsets, length)) {
-    if (hints_as_pieces(cursor, region, *placed, length)) return;
+std::shared_ptr<StartedReading> start_ranges(Cursor& cursor) {
+  const RowParts& rows = cursor.rows().parts();
+  if (rows.parts.empty()) return nullptr;
+  RowPrefetcher& prefetcher = cursor.prefetcher();
+  auto reading =
+      std::make_shared<StartedReading>(cursor.link(), cursor.attachment(), prefetcher.misses());
+  for (std::size_t part = 0; part < rows.parts.size(); ++part) {
+    reading->add(rows.parts[part], *rows.regions[part]);
   }
-  std::vector<std::uint64_t> blocks;
-  for (const std::uint64_t offset : offsets) {
-    layout.for_each_part(offset, length, [&](auto block, auto /*within*/, auto /*size*/) {
-      if (blocks.empty() || blocks.back() != block) blocks.push_back(block);
-    });
+  prefetcher.start(reading);
+  prefetcher.wake();
+  cursor.end_gather(rows.ranges);
+  return reading;
+}
+
+void hint_ranges(Cursor& cursor) {
+  const RowParts& rows = cursor.rows().parts();
+  if (may_use_blocks(cursor, rows) &&
+      (needs_blocks(cursor, rows.parts.front()) || has_been_dense(cursor, rows.parts.front()))) {
+    return hint_blocks(cursor, *rows.handles.front(), rows.parts.front());
   }
-  cursor.hint(*region, blocks);
+  if (!cursor.has_agent(clock_now())) {
+    for (const RowPart& part : rows.parts) cursor.count_dropped_hints(part.bytes());
+    return;
+  }
+  for (std::size_t part = 0; part < rows.parts.size(); ++part) {
+    cursor.prefetcher().hint(cursor.attachment(), rows.parts[part], *rows.regions[part]);
+  }
+  if (!rows.parts.empty()) cursor.prefetcher().wake();
 }
 
 }  // namespace ff

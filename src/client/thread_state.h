@@ -7,7 +7,6 @@
 
 #include <pthread.h>
 
-#include <any>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -25,7 +24,6 @@ class ThreadState {
   std::uint32_t number() { return number_ ? *number_ : take_number(); }
 
   std::string last_error;
-  std::any gather_scratch;
 
  private:
   ThreadState() = default;

@@ -1,6 +1,8 @@
 // What one process can see of one start of its agent.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "cache/cache_reader.h"
 #include "cache/row_reader.h"
 #include "protocol/desks.h"
@@ -14,15 +16,25 @@ struct AgentView {
   const RowCache* rows = nullptr;
   const CacheReader* blocks = nullptr;
   MemberId member = 0;
-  std::function<std::uint32_t(std::uint32_t usual)> take_desk;  // See Desks::take.
-  // Gives the pages of a desk's room back to the system. May be empty.
-  std::function<void(std::span<std::byte>)> discard;
+
+  // See Desks::take.
+  [[nodiscard]] virtual std::uint32_t take_desk(std::uint32_t usual) const = 0;
+  // Gives the pages of a desk's room back to the system.
+  virtual void discard(std::span<std::byte> room) const = 0;
+  // Calls `write`, unless the cache has gone with its agent.
+  virtual void write_cache(absl::FunctionRef<void()> write) const = 0;
+  // See RowWriter::take_request.
+  virtual void ask_for_pages() const = 0;
 
   // Only the simulator has blocks that are shorter than kBlockBytes.
   [[nodiscard]] std::size_t block_bytes() const { return rows->layout.page_bytes(); }
   [[nodiscard]] std::size_t cache_bytes() const { return rows->layout.capacity() * kBlockBytes; }
   [[nodiscard]] Piece whole_block(std::uint32_t block) const {
     return {block, 0, static_cast<std::uint16_t>(block_bytes())};
+  }
+  // Whether the node's permit lets the region be read from the cache.
+  [[nodiscard]] bool is_permitted(const RegionInfo& region, Nanos now) const {
+    return region.kind == RegionKind::kPrivate || leases->has_permit(now);
   }
   // What a read would probably find. It changes nothing.
   [[nodiscard]] RowPlace peek(RegionId region, bool is_leased, Piece piece) const {
@@ -37,6 +49,9 @@ struct AgentView {
   [[nodiscard]] bool has_block(BlockKey key) const {
     return !blocks->is_empty() && blocks->find(key) != kNoEntry;
   }
+
+ protected:
+  ~AgentView() = default;
 };
 
 }  // namespace ff

@@ -14,7 +14,7 @@ void Fetch::reset(HeldDesk& desk, Urgency urgency, Need need) {
   need_ = need;
   has_begun_ = is_cancelled_ = false;
   room_at_.reset();
-  bytes_ = unasked_bytes_ = servers_ = 0;
+  bytes_ = unasked_bytes_ = retried_pieces_ = servers_ = 0;
   failure_ = {};
   regions_.clear();
   entries_.clear();

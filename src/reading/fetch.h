@@ -66,6 +66,7 @@ class Fetch {
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
   // Of optional pieces that no server was asked for.
   [[nodiscard]] std::size_t unasked_bytes() const { return unasked_bytes_; }
+  [[nodiscard]] std::size_t retried_pieces() const { return retried_pieces_; }
   // How many servers its pieces went to at first.
   [[nodiscard]] std::size_t servers() const { return servers_; }
   // A piece that it still lacks.
@@ -137,6 +138,7 @@ class Fetch {
   std::optional<std::uint32_t> room_at_;
   std::size_t bytes_ = 0;
   std::size_t unasked_bytes_ = 0;
+  std::size_t retried_pieces_ = 0;
   std::size_t servers_ = 0;
   ReadFailure failure_;
   std::vector<const RegionInfo*> regions_;

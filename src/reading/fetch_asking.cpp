@@ -195,7 +195,7 @@ void Fetch::ask_later(Span span, Nanos now) {
   }
   const Nanos longest = std::max(desk_->agent().leases->routes.retry_ns(), kFirstPause);
   span.time = now + std::min(kFirstPause << tries, longest);
-  span.parcel = kNoParcel;
+  if (std::exchange(span.parcel, kNoParcel) != kNoParcel) retried_pieces_ += span.end - span.begin;
   tries = std::min(tries + 1, kMostDoublings);
   spans_.push_back(span);
 }

@@ -1,5 +1,7 @@
 #include "reading/held_desk.h"
 
+#include "reading/fetch.h"
+
 namespace ff {
 namespace {
 
@@ -31,10 +33,14 @@ Desk& HeldDesk::desk() {
   return *desk_;
 }
 
-RowWriter& HeldDesk::writer() {
-  if (!is_seated_) writer_.sit(*agent_->rows, number());
-  is_seated_ = true;
-  return writer_;
+void HeldDesk::cache(const Delivery& delivery, RowWriter::Arrival arrival) {
+  agent_->write_cache([&] {
+    if (!delivery.asked) return;
+    if (!is_seated_) writer_.sit(*agent_->rows, number());
+    is_seated_ = true;
+    writer_.add(delivery.region.id, *delivery.asked, delivery.pieces, delivery.bytes, arrival);
+  });
+  if (writer_.take_request()) agent_->ask_for_pages();
 }
 
 void HeldDesk::release() noexcept {

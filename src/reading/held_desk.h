@@ -10,16 +10,16 @@
 
 namespace ff {
 
+struct Delivery;
+
 // For one thread at a time. It can be kept from one call to the next, and then allocates nothing.
 class HeldDesk {
  public:
-  HeldDesk() = default;
+  // It takes a desk only once one is needed. The view may change only while none is held.
+  explicit HeldDesk(const AgentView& agent) : agent_(&agent) {}
   HeldDesk(const HeldDesk&) = delete;
   HeldDesk& operator=(const HeldDesk&) = delete;
-  ~HeldDesk() { release(); }
 
-  // It takes a desk only once one is needed. The view must last until `release`.
-  void bind(const AgentView& agent) { agent_ = &agent; }
   // Parcels that are under way are cancelled, and not waited for. Their Fetches must be reset.
   void release() noexcept;
 
@@ -28,8 +28,8 @@ class HeldDesk {
   // These three take one if none is held.
   std::uint32_t number();
   Desk& desk();
-  // The desk's number is its seat, so the cache too has as many writers as there are reads.
-  RowWriter& writer();
+  // Adds the rows to the row cache. The desk's number is its seat, so the cache too has as many writers as there are reads.
+  void cache(const Delivery& delivery, RowWriter::Arrival arrival);
 
   // How many bytes of answers its reads should have under way. The higher a desk's number, the more
   // reads the job has at once, and the less each gets.

@@ -8,7 +8,6 @@
 #include <memory>
 #include <mutex>
 
-#include "base/zeroed_array.h"
 #include "reading/held_desk.h"
 #include "reading/row_parts.h"
 
@@ -74,7 +73,7 @@ class HintInbox {
   std::atomic<std::uint64_t> begun_ = 0;
   std::atomic<std::uint64_t> finished_ = 0;
   // For a sample of the ranges, a part of a hash above a position. They may displace each other.
-  ZeroedArray<std::atomic<std::uint64_t>> marks_{kMarks};
+  std::array<std::atomic<std::uint64_t>, kMarks> marks_{};
 };
 
 }  // namespace ff

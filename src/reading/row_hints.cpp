@@ -75,8 +75,7 @@ Nanos RowHints::advance_legs(LeaseClock clock) {
 void RowHints::keep(const Delivery& delivery, LeaseClock clock) {
   if (!delivery.asked) return;
   const RegionInfo& region = delivery.region;
-  desk_.writer().add(region.id, *delivery.asked, delivery.pieces, delivery.bytes,
-                     RowWriter::Arrival::kHinted);
+  desk_.cache(delivery, RowWriter::Arrival::kHinted);
   const std::size_t sample_bytes = desk_.agent().rows->hint_window_bytes() / kWindowSamples;
   for (const Piece piece : delivery.pieces) {
     if ((unsampled_bytes_ += piece.length) < sample_bytes) continue;

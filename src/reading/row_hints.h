@@ -13,6 +13,10 @@
 
 namespace ff {
 
+// How long a read waits for the hints that it has overtaken. Only a read of its own goes on to the
+// other copy, or notices that the agent has gone.
+inline constexpr Nanos kMostOvertakingNs = 50 * kMillisecond;
+
 // For one thread at a time.
 class RowHints {
  public:

@@ -22,7 +22,7 @@ void RowReading::start(HeldDesk& desk, std::span<const RowPart> parts, bool is_a
   flying_.clear();
   sent_ = 0;
   missed_pieces_ = missed_bytes_ = unsent_bytes_ = flying_bytes_ = 0;
-  arrived_bytes_ = prefetched_bytes_ = 0;
+  arrived_bytes_ = prefetched_bytes_ = refused_hits_ = retried_pieces_ = 0;
 
   std::size_t most_pieces = 0;
   for (const RowPart& part : parts) {
@@ -180,6 +180,7 @@ void RowReading::confirm_hits(ReadingDriver& driver, RowSink& sink) {
     for (std::uint32_t at = run.begin; !may_hit && at < run.end; ++at) {
       if (places_[at].is_found()) lose(at - run.begin);
     }
+    refused_hits_ += lost;
     if (is_last_look || !may_hit) add_misses(run, std::exchange(lost, 0), sink);
     run.end = run.begin + lost;
     if (lost == 0) continue;
@@ -224,9 +225,7 @@ Nanos RowReading::advance(Leg& leg, ReadingDriver& driver, RowSink& sink) {
     sink.take_answers(delivery, misses_);
     arrived_bytes_ += delivery.size;
     if (delivery.was_prefetched) prefetched_bytes_ += delivery.size;
-    if (!delivery.asked) return;
-    desk_->writer().add(delivery.region.id, *delivery.asked, delivery.pieces, delivery.bytes,
-                        RowWriter::Arrival::kDemanded);
+    desk_->cache(delivery, RowWriter::Arrival::kDemanded);
   });
   if (const ReadFailure& piece = leg.fetch.failure(); piece.status != FF_OK) {
     failure_ = {piece.status, misses_[piece.tag].part, piece.block};
@@ -242,6 +241,7 @@ Nanos RowReading::advance_legs(ReadingDriver& driver, RowSink& sink) {
       ++leg;
       continue;
     }
+    retried_pieces_ += (*leg)->fetch.retried_pieces();
     flying_bytes_ -= (*leg)->fetch.bytes();
     spare_legs_.push_back(std::move(*leg));
     leg = flying_.erase(leg);

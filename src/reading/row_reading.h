@@ -58,9 +58,13 @@ class RowReading {
   [[nodiscard]] const ReadFailure& failure() const { return failure_; }
   [[nodiscard]] ReadFailure lacking(ff_status status);
 
+  [[nodiscard]] bool is_awaited() const { return is_awaited_; }
   // Of the parcels that it would now post.
   [[nodiscard]] Urgency urgency() const;
   [[nodiscard]] std::size_t missed_pieces() const { return missed_pieces_; }
+  [[nodiscard]] bool has_unconfirmed_hits() const { return !runs_.empty(); }
+  [[nodiscard]] std::size_t refused_hits() const { return refused_hits_; }
+  [[nodiscard]] std::size_t retried_pieces() const { return retried_pieces_; }
   [[nodiscard]] std::size_t arrived_bytes() const { return arrived_bytes_; }
 
  private:
@@ -115,6 +119,8 @@ class RowReading {
   std::size_t servers_ = 1;  // That the last leg went to.
 
   std::size_t missed_pieces_ = 0;
+  std::size_t refused_hits_ = 0;
+  std::size_t retried_pieces_ = 0;
   std::size_t missed_bytes_ = 0;
   std::size_t unsent_bytes_ = 0;
   std::size_t flying_bytes_ = 0;

@@ -190,7 +190,7 @@ Nanos Host::thread_due(Lane lane) const {
 
 Nanos Host::find_next_due() const {
   Nanos due = inbox_.next_arrival();
-  if (occupant_ != nullptr) due = std::min(due, occupant_->next_due());
+  for (const Occupant* occupant : occupants_) due = std::min(due, occupant->next_due());
   if (!paused_ && !on_wire_.empty()) due = std::min(due, on_wire_.front().arrival);
   return std::max(std::min({due, thread_due(Lane::kDemand), thread_due(Lane::kBulk)}), now_);
 }
@@ -214,7 +214,10 @@ void Host::step() {
   for (; !paused_ && !on_wire_.empty() && on_wire_.front().arrival <= now_; on_wire_.pop_front()) {
     give_to_daemon(on_wire_.front());
   }
-  if (occupant_ != nullptr && occupant_->next_due() <= now_) occupant_->advance(now_);
+  // NOLINTNEXTLINE(modernize-loop-convert): they come and go. One that is passed over is still due.
+  for (std::size_t at = 0; at < occupants_.size(); ++at) {
+    if (occupants_[at]->next_due() <= now_) occupants_[at]->advance(now_);
+  }
   for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
     if (thread_due(lane) <= now_) run_threads(working_ = lane);
   }

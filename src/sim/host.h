@@ -54,7 +54,8 @@ class Host final : public Network {
   void start(Machine& machine);
   // Ends the daemon. Its peers hear that their links closed only if the host `stays_up`.
   void stop(bool stays_up);
-  void occupy(Occupant& occupant) { occupant_ = &occupant; }
+  void occupy(Occupant& occupant) { occupants_.push_back(&occupant); }
+  void vacate(Occupant& occupant) { std::erase(occupants_, &occupant); }
   void set_paused(bool paused) { paused_ = paused; }
   // While a lane is stalled more often than released, what `from` sends here on it waits.
   void stall(HostId from, Lane lane);
@@ -117,7 +118,7 @@ class Host final : public Network {
   std::optional<Processors> processors_;
   Lane working_ = Lane::kDemand;  // A thread sends what its own work gave, on either lane.
   Machine* machine_ = nullptr;
-  Occupant* occupant_ = nullptr;
+  std::vector<Occupant*> occupants_;
   bool paused_ = false;
   std::uint32_t life_ = 0;
 

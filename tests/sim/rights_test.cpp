@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/permit.h"
+#include "sim/library.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -29,7 +30,6 @@ class Guest : JobPort {
     Nanos began_at = 0;
     ff_status status = FF_PENDING;
     ShortBlock bytes{};
-    std::array<std::uint8_t, 1> skipped{};
   };
 
   explicit Guest(Cluster& cluster)
@@ -43,10 +43,11 @@ class Guest : JobPort {
 
   // As the library does it, which needs no running agent.
   void hit(const RegionInfo& region, std::uint32_t block) {
+    if (library_.peek(region, {block, 0, 8}).is_found()) read_piece(region, block, 0);
     if (region.kind != RegionKind::kPrivate && !job_.leases().has_permit(host_.clock())) return;
     ShortBlock out;
     const auto sighting = job_.copy({region.id, block}, out);
-    if ((sighting && job_.confirm(*sighting, host_.clock())) || hits_piece(region.id, block)) {
+    if (sighting && job_.confirm(*sighting, host_.clock())) {
       calls[begin(region.id, false)].status = FF_OK;
     }
   }
@@ -54,17 +55,16 @@ class Guest : JobPort {
     job_.read(begin(region, false), {region, block}, timeout_ns);
     return calls.back();
   }
-  void read_piece(RegionId region, std::uint32_t block) {
-    const std::uint64_t token = begin(region, false);
-    Call& call = calls.back();
-    job_.agent().read(
-        job_.job(),
-        {token, region, host_.clock() + timeout_ns, {{block, 0, 8}}, call.bytes, call.skipped},
-        host_.clock());
+  void read_piece(const RegionInfo& region, std::uint64_t block, Nanos patience_ns) {
+    Call& call = calls[begin(region.id, false)];
+    const std::uint64_t place = CopyRows::place_of(call.bytes.data());
+    library_.read({{{&region, 0, kBlockBytes, 8, {&block, 1}, nullptr, place}},
+                   patience_ns,
+                   [&call](ff_status status, const RowReading& /*reading*/) { call.status = status; }});
   }
-  void hint(RegionId region, std::uint32_t block) {
-    job_.prefetch(std::array{BlockKey{region, block}}, PrefetchKind::kHint);
-    job_.agent().hint(job_.job(), region, std::array{Piece{block, 0, 8}}, host_.clock());
+  void hint(const RegionInfo& region, std::uint32_t block) {
+    job_.prefetch(std::array{BlockKey{region.id, block}}, PrefetchKind::kHint);
+    library_.hint({&region, 0, kBlockBytes, 8, std::array<std::uint64_t, 1>{block}});
   }
   // Adds 1 to the first counter of block 0.
   const Call& add(RegionId region) {
@@ -84,15 +84,6 @@ class Guest : JobPort {
   Nanos timeout_ns = 10 * kSecond;
 
  private:
-  bool hits_piece(RegionId region, std::uint32_t block) {
-    const PieceReader& cache = job_.job().pieces.cache.reader();
-    const Piece piece{block, 0, 8};
-    const Position position = cache.find(cache.view(region), PieceReader::hash(region, piece));
-    std::array<std::byte, 8> out{};
-    Lessors lessors;
-    return position != kNoPosition && cache.copy(position, region, piece, 0, out, lessors) &&
-           cache.is_current(position, {region, block}, lessors, job_.leases(), host_.clock());
-  }
   std::uint64_t begin(RegionId region, bool is_write) {
     calls.push_back({region, is_write, cluster_.world.now()});
     return calls.size() - 1;
@@ -104,6 +95,7 @@ class Guest : JobPort {
   Cluster& cluster_;
   Host& host_;
   Attachment job_;
+  Library library_{cluster_.nodes[0], job_};
 };
 
 // The catalog and the daemons' threads, around a guest that has been granted three regions.
@@ -280,8 +272,8 @@ class Trial {
       if (scene_.node().is_running()) {
         guest.timeout_ns = one_of(random_, {kSecond / 10, kSecond, 10 * kSecond});
         if (one_in(random_, 2)) guest.read(region.id, block);
-        if (one_in(random_, 3)) guest.read_piece(region.id, block);
-        if (one_in(random_, 3)) guest.hint(region.id, block);
+        if (one_in(random_, 3)) guest.read_piece(region, block, guest.timeout_ns);
+        if (one_in(random_, 3)) guest.hint(region, block);
         if (one_in(random_, 3)) guest.add(scene_.shared.id);
         if (one_in(random_, 3) && block != 0) guest.write(scene_.shared.id, block);
       }

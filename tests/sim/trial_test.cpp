@@ -51,7 +51,7 @@ TEST(Trials, ReachTheRareBranches) {
                                "unknown writes",
                                "updates of lost rows",
                                "hits of pieces refused after the copy",
-                               "pieces skipped",
+                               "pieces asked for again",
                                "packed writes",
                                "fault: strand writes",
                                "seals",

@@ -35,22 +35,13 @@ bool RowProgram::is_idle() const {
 }
 
 void RowProgram::step(Thread& thread, Nanos now) {
-  switch (thread.state) {
-    case Thread::State::kThinking:
-      think(thread);
-      return choose(thread, now);
-    case Thread::State::kCopied:
-      thread.clock = node_.host().clock();
-      thread.state = Thread::State::kTimed;
-      thread.due = now + stage_.preemption(random_);
-      return;
-    case Thread::State::kTimed:
-      return confirm_hit(thread);
-    default:
-      thread.due = now + kPollNs;
-      if (thread.job->attachment.agent_is_alive()) return;
-      complete(&thread - threads_.data(), FF_WRITE_UNKNOWN, {});
+  if (thread.state == Thread::State::kThinking) {
+    think(thread);
+    return choose(thread, now);
   }
+  thread.due = now + kPollNs;
+  if (thread.state == Thread::State::kPieces || thread.job->attachment.agent_is_alive()) return;
+  complete(&thread - threads_.data(), FF_WRITE_UNKNOWN, {});
 }
 
 void RowProgram::think(Thread& thread) {
@@ -86,17 +77,7 @@ void RowProgram::choose(Thread& thread, Nanos now) {
   }
   if (can_ask && one_in(random_, stage_.habits.write_odds)) return update(thread);
   if (can_ask && one_in(random_, 8)) return read_block(thread, pick_row());
-  pick_pieces(thread);
-  if (copy_hit(thread, now) || !can_ask) return;
-  const RegionId region = thread.operation.key.region;
-  if (one_in(random_, stage_.habits.hint_odds)) {
-    return attachment.agent().hint(attachment.job(), region, thread.pieces, node_.host().clock());
-  }
-  const Operation operation = operation_of(thread, Thread::State::kPieces);
-  attachment.agent().read(
-      attachment.job(),
-      {operation.token, region, operation.deadline, thread.pieces, thread.bytes, thread.skipped},
-      node_.host().clock());
+  read_pieces(thread);
 }
 
 Operation RowProgram::operation_of(Thread& thread, Thread::State state) {
@@ -114,58 +95,54 @@ std::uint32_t RowProgram::pick_row() {
   return used - 1 - random_.below(one_in(random_, 4) ? used : std::min(used, 6U));
 }
 
-// Halves of rows, or else blocks that other programs write whole, and perhaps have sealed.
-void RowProgram::pick_pieces(Thread& thread) {
+// Mostly the rows, or else blocks that other programs write whole, and perhaps have sealed.
+const RegionInfo& RowProgram::pick_region(Attachment& attachment) {
+  if (!attachment.agent_is_running() || !one_in(random_, 4)) return stage_.row_region;
+  const RegionInfo& region = stage_.regions[random_.below(stage_.regions.size())];
+  if (!attachment.job().regions.contains(region.id)) attachment.open(region);
+  return region;
+}
+
+// Halves of blocks, of several regions and with repeats, by a call of any kind.
+void RowProgram::read_pieces(Thread& thread) {
   constexpr std::uint16_t kHalf = kShortBlockBytes / 2;
-  Attachment& attachment = thread.job->attachment;
-  const bool is_of_rows = !attachment.agent_is_running() || !one_in(random_, 4);
-  const RegionInfo& region =
-      is_of_rows ? stage_.row_region : stage_.regions[random_.below(stage_.regions.size())];
-  if (!is_of_rows && !attachment.job().regions.contains(region.id)) attachment.open(region);
-  thread.operation.key.region = region.id;
-  thread.skipped = {};
+  Job& job = *thread.job;
+  std::array<std::uint64_t, kBatch> offsets{};
+  Library::Read read;
   thread.pieces.clear();
-  for (auto count = random_.between(1, kBatch); count > 0; --count) {
+  for (std::size_t at = 0, count = random_.between(1, kBatch); at < count; ++at) {
+    const RegionInfo& region = pick_region(job.attachment);
+    const bool is_of_rows = &region == &stage_.row_region;
     const std::uint32_t index = is_of_rows ? pick_row() : random_.below(stage_.habits.keys);
     const auto offset = static_cast<std::uint16_t>(is_of_rows ? random_.below(2) * kHalf : 0);
     const Piece piece{stage_.key(region, index).block, offset, kHalf};
-    if (std::ranges::count(thread.pieces, piece) == 0) thread.pieces.push_back(piece);
+    thread.pieces.push_back({region.id, piece});
+    offsets[at] = piece.block * kBlockBytes + offset;
+    read.parts.push_back({.region = &region,
+                          .row_bytes = kHalf,
+                          .ids = {&offsets[at], 1},
+                          .at = CopyRows::place_of(&thread.bytes[at * kHalf])});
   }
-}
-
-// The steps of client/piece_reads.cpp, for the first piece alone.
-bool RowProgram::copy_hit(Thread& thread, Nanos now) {
-  const PieceReader& cache = thread.job->pieces;
-  const RegionId region = thread.operation.key.region;
-  const Piece piece = thread.pieces.front();
-  thread.position = cache.find(cache.view(region), PieceReader::hash(region, piece));
-  if (thread.position == kNoPosition ||
-      cache.is_invalidated(thread.position, {region, piece.block}) ||
-      !cache.copy(thread.position, region, piece, 0, std::span(thread.bytes).first(piece.length),
-                  thread.lessors)) {
-    return false;
+  if (one_in(random_, stage_.habits.hint_odds)) {
+    for (const RowPart& part : read.parts) job.library.hint(part);
+    if (!one_in(random_, 4)) return;
   }
-  // A lapsed copy is often not even tried, or nothing would ever replace it.
-  const bool is_lapsed = !cache.is_current(thread.position, {region, piece.block}, thread.lessors,
-                                           *thread.job->leases, node_.host().clock());
-  if (is_lapsed && !one_in(random_, 4)) return false;
-  cache.note_use(thread.position);
-  thread.pieces.resize(1);
-  thread.state = Thread::State::kCopied;
-  thread.due =
-      now + (is_lapsed ? spread(random_, kMillisecond, kSecond) : stage_.preemption(random_));
-  return true;
-}
-
-void RowProgram::confirm_hit(Thread& thread) {
-  const PieceReader& cache = thread.job->pieces;
-  const BlockKey key{thread.operation.key.region, thread.pieces.front().block};
-  const bool holds =
-      thread.position >= cache.floor(key.region) &&
-      cache.is_current(thread.position, key, thread.lessors, *thread.job->leases, thread.clock);
-  ++stage_.marks[holds ? "hits of pieces" : "hits of pieces refused after the copy"];
-  if (holds) note_pieces(thread);
-  think(thread);
+  const Operation operation = operation_of(thread, Thread::State::kPieces);
+  read.timeout_ns = operation.deadline - node_.host().clock();
+  if (one_in(random_, 4)) read.unawaited_ns = spread(random_, kMicrosecond, kPollNs);
+  // A copy that is made without a lease is confirmed only much later, when there may be a new one.
+  const bool is_lapsed = node_.host().clock() >= job.attachment.leases().all_until;
+  read.preemption = [this, is_long = is_lapsed && one_in(random_, 4)]() mutable {
+    return std::exchange(is_long, false) ? spread(random_, kMillisecond, kSecond)
+                                         : stage_.preemption(random_);
+  };
+  read.on_end = [this, token = operation.token](ff_status status, const RowReading& reading) {
+    stage_.marks["hits of pieces"] += threads_[token].pieces.size() - reading.missed_pieces();
+    stage_.marks["hits of pieces refused after the copy"] += reading.refused_hits();
+    stage_.marks["pieces asked for again"] += reading.retried_pieces();
+    complete(token, status, {});
+  };
+  job.library.read(std::move(read));
 }
 
 void RowProgram::update(Thread& thread) {
@@ -185,8 +162,7 @@ void RowProgram::update(Thread& thread) {
 
 void RowProgram::read_block(Thread& thread, std::uint32_t row) {
   thread.operation.key = stage_.key(stage_.row_region, row);
-  thread.pieces = {{thread.operation.key.block, 0, kShortBlockBytes}};
-  thread.skipped = {};
+  thread.pieces = {{stage_.row_region.id, {thread.operation.key.block, 0, kShortBlockBytes}}};
   Attachment& attachment = thread.job->attachment;
   attachment.agent().read(attachment.job(), operation_of(thread, Thread::State::kBlock),
                           node_.host().clock());
@@ -196,12 +172,11 @@ void RowProgram::note_pieces(Thread& thread) {
   HistoryEntry read = thread.operation;
   read.end = node_.host().now();
   Bytes rest = thread.bytes;
-  for (std::size_t index = 0; index < thread.pieces.size(); ++index) {
-    const Piece piece = thread.pieces[index];
+  for (const auto& [region, piece] : thread.pieces) {
     const Bytes bytes = std::exchange(rest, rest.subspan(piece.length)).first(piece.length);
-    ++stage_.marks[thread.skipped[index] != 0 ? "pieces skipped" : "pieces read"];
-    if (thread.skipped[index] != 0) continue;
-    if (read.key.region == stage_.row_region.id) {
+    ++stage_.marks["pieces read"];
+    read.key.region = region;
+    if (region == stage_.row_region.id) {
       stage_.rows->note_read(read, piece.block / stage_.habits.stride, piece.offset, bytes,
                              stage_.history);
     } else {

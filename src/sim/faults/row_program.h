@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/faults/stage.h"
+#include "sim/library.h"
 
 namespace ff::sim {
 
@@ -20,42 +21,36 @@ class RowProgram final : public JobPort {
   [[nodiscard]] bool is_idle() const;
 
  private:
-  static constexpr std::size_t kBatch = 3;
+  static constexpr std::size_t kBatch = 4;
 
   struct Job {
     Job(NodeHost& node, std::size_t cache_blocks, JobPort& port)
-        : attachment(node, 1, cache_blocks, FF_PREFETCH_OFF, port),
-          pieces(attachment.job().pieces.cache.reader()),
-          leases(node.leases()) {}
+        : attachment(node, 1, cache_blocks, FF_PREFETCH_OFF, port), library(node, attachment) {}
 
     Attachment attachment;
-    // These two outlive the agent, as a program's mappings do.
-    PieceReader pieces;
-    std::shared_ptr<const LeaseTable> leases;
+    Library library;
+  };
+  struct Wanted {
+    RegionId region;
+    Piece piece;
   };
   struct Thread {
-    // A hit is copied, then timed, and then confirmed.
-    enum class State : std::uint8_t { kThinking, kCopied, kTimed, kPieces, kBlock, kUpdate };
+    enum class State : std::uint8_t { kThinking, kPieces, kBlock, kUpdate };
 
     RowWriter writer;
     State state = State::kThinking;
     Nanos due = 0;
     std::shared_ptr<Job> job;
     HistoryEntry operation;  // With the key of the first block.
-    std::vector<Piece> pieces;
+    std::vector<Wanted> pieces;
     std::array<std::byte, kBatch * kShortBlockBytes> bytes{};
-    std::array<std::uint8_t, kBatch> skipped{};
-    Position position = kNoPosition;
-    Lessors lessors;
-    Nanos clock = 0;
   };
 
   void step(Thread& thread, Nanos now);
   void choose(Thread& thread, Nanos now);
   bool reattach();
-  void pick_pieces(Thread& thread);
-  bool copy_hit(Thread& thread, Nanos now);
-  void confirm_hit(Thread& thread);
+  const RegionInfo& pick_region(Attachment& attachment);
+  void read_pieces(Thread& thread);
   void update(Thread& thread);
   void read_block(Thread& thread, std::uint32_t row);
   void note_pieces(Thread& thread);

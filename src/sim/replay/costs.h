@@ -31,10 +31,12 @@ inline constexpr Nanos kStackJitterNs = 4 * kMicrosecond;
 inline constexpr Nanos kHitNs = 900;
 // A miss or a write, through the rings to the agent and back.
 inline constexpr Nanos kRingsNs = 2 * kMicrosecond;
-// For each row of a batch: finding it, copying it if it hit, and the agent's work if it missed or
-// is written.
+// For each row of a batch: finding it, copying it if it hit, checking and copying it if it missed,
+// hinting it, and writing it.
 inline constexpr Nanos kRowLookupNs = 20;
 inline constexpr Nanos kRowCopyNs = 30;
-inline constexpr Nanos kRowMissNs = 100;
+inline constexpr Nanos kRowMissNs = 30;
+inline constexpr Nanos kRowHintNs = 2;
+inline constexpr Nanos kRowWriteNs = 100;
 
 }  // namespace ff::sim

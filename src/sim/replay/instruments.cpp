@@ -50,29 +50,31 @@ RowFlooder::RowFlooder(Setting& setting, NodeHost& node, const FlooderSpec& spec
     : Flooder(setting, node, spec.tenant,
               CacheLayout(row_cache_blocks(setting.scenario.regions[spec.region])),
               FF_PREFETCH_OFF),
-      region_(setting.regions[spec.region].id),
-      cache_(attachment_, setting.regions[spec.region],
-             setting.scenario.regions[spec.region].row_bytes),
+      region_(setting.regions[spec.region]),
+      library_(node, attachment_),
       flood_(setting.scenario.regions[spec.region], attachment_.job().cache.layout().capacity(),
              spec.accuracy),
       row_(setting.scenario.regions[spec.region].row_bytes) {
   attachment_.open(setting.regions[spec.region]);
 }
 
+RowPart RowFlooder::part_of(std::span<const std::uint32_t> rows) {
+  ids_.assign(rows.begin(), rows.end());
+  return {&region_, 0, row_.size(), row_.size(), ids_, nullptr, CopyRows::place_of(row_.data())};
+}
+
 void RowFlooder::advance(Nanos now) {
   due_ = now + kFlooderPeriodNs;
   flood_.step(
-      now, [this](std::uint32_t row) { return cache_.holds(row); }, reads_, hints_);
+      now, [this](std::uint32_t row) { return library_.holds(part_of({&row, 1})); }, reads_, hints_);
   for (const std::uint32_t row : reads_) {
-    const ReadChecker::Version floor = setting_.checker.begin_read({region_, row});
-    bool is_hit = true;
-    std::byte* out = row_.data();
-    cache_.for_each_piece(row, [&](Piece piece) {
-      is_hit = is_hit && cache_.read(piece, std::exchange(out, out + piece.length), host_.clock());
-    });
-    if (is_hit) check({region_, row}, floor, FF_OK, row_);
+    const ReadChecker::Version floor = setting_.checker.begin_read({region_.id, row});
+    // With no time to wait, it ends at once.
+    library_.read({{part_of({&row, 1})}, 0, [&](ff_status status, const RowReading& /*reading*/) {
+      if (status == FF_OK) check({region_.id, row}, floor, FF_OK, row_);
+    }});
   }
-  cache_.hint(hints_, host_.clock());
+  if (!hints_.empty()) library_.hint(part_of(hints_));
 }
 
 Probe::Probe(Setting& setting, NodeHost& node, std::size_t tenant, std::size_t region,

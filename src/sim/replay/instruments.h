@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/histogram.h"
+#include "sim/library.h"
 #include "sim/replay/program.h"
-#include "sim/replay/table_cache.h"
 #include "workload/row_flood.h"
 
 namespace ff::sim {
@@ -39,8 +39,12 @@ class RowFlooder final : public Flooder {
   void advance(Nanos now) override;
 
  private:
-  RegionId region_;
-  TableCache cache_;
+  // It lasts until the next.
+  RowPart part_of(std::span<const std::uint32_t> rows);
+
+  const RegionInfo& region_;
+  Library library_;
+  std::vector<std::uint64_t> ids_;
   RowFlood flood_;
   std::vector<std::byte> row_;
   Rows reads_;

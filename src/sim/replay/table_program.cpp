@@ -5,9 +5,6 @@
 namespace ff::sim {
 namespace {
 
-// A whole block is asked for with the number of the piece that it stands in for.
-constexpr std::uint64_t kBatchToken = std::numeric_limits<std::uint64_t>::max();
-
 Nanos cost_of(std::size_t rows, Nanos each_ns) { return static_cast<Nanos>(rows) * each_ns; }
 
 }  // namespace
@@ -18,7 +15,7 @@ TableProgram::TableProgram(Setting& setting, NodeHost& node, const JobSpec& spec
       plan_(*spec.rows),
       table_(setting.regions[plan_.region]),
       hints_(plan_.hints_under(policy)),
-      cache_(attachment_, table_, result_.row_bytes) {
+      library_(node, attachment_) {
   attachment_.open(table_);
 }
 
@@ -28,7 +25,7 @@ void TableProgram::advance(Nanos now) {
     case Next::kLookUp:
       return look_up(now);
     case Next::kAsk:
-      return ask(now);
+      return ask();
     case Next::kHint:
       return hint(now);
     case Next::kUpdate:
@@ -38,104 +35,48 @@ void TableProgram::advance(Nanos now) {
   }
 }
 
-void TableProgram::complete(std::uint64_t token, ff_status status, Bytes data) {
+void TableProgram::complete(std::uint64_t /*token*/, ff_status status, Bytes /*data*/) {
   if (status_ == FF_OK) status_ = status;
-  if (token != kBatchToken && status == FF_OK) {
-    std::ranges::copy(data.subspan(asked_[token].offset, asked_[token].length),
-                      &answers_[starts_[token]]);
-  }
   if (--unanswered_ == 0) due_ = host_.now() + kRingsNs;
+}
+
+RowPart TableProgram::part_of(const Rows& rows) {
+  ids_.assign(rows.begin(), rows.end());
+  return {&table_, 0, result_.row_bytes, result_.row_bytes, ids_, nullptr, CopyRows::place_of(rows_.data())};
 }
 
 void TableProgram::look_up(Nanos now) {
   const Rows& rows = batch().read;
   began_ = now;
-  status_ = FF_OK;
   rows_.resize(rows.size() * result_.row_bytes);
   versions_.clear();
-  misses_.clear();
-  asked_.clear();
-  starts_.assign(1, 0);
-  absl::flat_hash_map<std::uint64_t, std::size_t> numbers;
-  std::size_t at = 0;
   for (const std::uint32_t row : rows) {
     versions_.push_back(setting_.checker.begin_read(plan_.key(row)));
-    cache_.for_each_piece(row, [&](Piece piece) {
-      const std::size_t place = std::exchange(at, at + piece.length);
-      if (cache_.read(piece, &rows_[place], host_.clock())) return;
-      const auto [number, is_new] = numbers.try_emplace(piece.bits(), asked_.size());
-      misses_.push_back({place, number->second});
-      if (!is_new) return;
-      asked_.push_back(piece);
-      starts_.push_back(starts_.back() + piece.length);
-    });
   }
-  answers_.resize(starts_.back());
-  skipped_.assign(asked_.size(), 0);
-  pieces_sent_ = pieces_looked_over_ = 0;
   next_ = Next::kAsk;
   due_ = now + cost_of(rows.size(), kRowLookupNs);
 }
 
-// As much at a time as a thread of the library has in flight.
-void TableProgram::ask(Nanos now) {
-  if (status_ == FF_OK && pieces_sent_ < asked_.size()) return ask_for_pieces();
-  while (pieces_looked_over_ < asked_.size() && skipped_[pieces_looked_over_] == 0) {
-    ++pieces_looked_over_;
-  }
-  if (status_ == FF_OK && pieces_looked_over_ < asked_.size()) return ask_for_skipped_blocks();
-  end_read(now);
-}
-
-void TableProgram::ask_for_pieces() {
-  ++unanswered_;
-  for (std::size_t slot = 0; slot < kSlots && pieces_sent_ < asked_.size(); ++slot) {
-    const std::size_t first = pieces_sent_;
-    while (pieces_sent_ < std::min(asked_.size(), first + kSlotPieces) &&
-           starts_[pieces_sent_ + 1] - starts_[first] <= kSlotBytes) {
-      ++pieces_sent_;
-    }
-    const auto pieces = std::span(asked_).subspan(first, pieces_sent_ - first);
-    ++unanswered_;
-    attachment_.agent().read(attachment_.job(),
-                             PieceRead{.token = kBatchToken,
-                                       .region = table_.id,
-                                       .deadline = host_.clock() + setting_.timeout_ns,
-                                       .pieces = {pieces.begin(), pieces.end()},
-                                       .out = std::span(answers_).subspan(starts_[first]),
-                                       .skipped = std::span(skipped_).subspan(first)},
-                             host_.clock());
-  }
-  complete(kBatchToken, FF_OK, {});
-}
-
-void TableProgram::ask_for_skipped_blocks() {
-  ++unanswered_;
-  for (; unanswered_ <= FF_MAX_PENDING && pieces_looked_over_ < asked_.size();
-       ++pieces_looked_over_) {
-    if (skipped_[pieces_looked_over_] == 0) continue;
-    ++unanswered_;
-    attachment_.read(pieces_looked_over_, {table_.id, asked_[pieces_looked_over_].block},
-                     setting_.timeout_ns);
-  }
-  complete(kBatchToken, FF_OK, {});
+void TableProgram::ask() {
+  library_.read({{part_of(batch().read)},
+                 setting_.timeout_ns,
+                 [this](ff_status status, const RowReading& reading) {
+                   end_read(status, reading.missed_pieces());
+                 }});
 }
 
 // Hits are copied while the misses travel.
-void TableProgram::end_read(Nanos now) {
+void TableProgram::end_read(ff_status status, std::size_t misses) {
   const Rows& rows = batch().read;
-  for (const Miss& miss : misses_) {
-    std::memcpy(&rows_[miss.at], &answers_[starts_[miss.piece]], asked_[miss.piece].length);
-  }
   for (std::size_t i = 0; i < rows.size(); ++i) {
-    check(plan_.key(rows[i]), versions_[i], status_, row_at(i));
+    check(plan_.key(rows[i]), versions_[i], status, row_at(i));
   }
   const Nanos end = std::max(began_ + cost_of(rows.size(), kRowLookupNs + kRowCopyNs),
-                             now + cost_of(asked_.size(), kRowMissNs));
+                             host_.now() + (misses == 0 ? 0 : kRingsNs) + cost_of(misses, kRowMissNs));
   result_.reads += rows.size();
-  result_.missed_rows += misses_.size();
+  result_.missed_rows += misses;
   result_.stall_ns += end - began_;
-  if (!misses_.empty()) result_.note_waiting_batch(rows.size(), end - began_);
+  if (misses != 0) result_.note_waiting_batch(rows.size(), end - began_);
   next_ = Next::kHint;
   due_ = end;
 }
@@ -144,8 +85,8 @@ void TableProgram::hint(Nanos now) {
   Nanos took_ns = 0;
   if (hints_ && position_ + 1 < plan_.batches.size()) {
     const Rows& next = plan_.batches[position_ + 1].read;
-    cache_.hint(next, host_.clock());
-    took_ns = cost_of(next.size(), kRowLookupNs);
+    library_.hint(part_of(next));
+    took_ns = cost_of(next.size(), kRowHintNs);
   }
   result_.stall_ns += took_ns;
   result_.think_ns += plan_.think_ns_for(batch());
@@ -163,7 +104,7 @@ void TableProgram::update(Nanos now) {
   }
   rows_sent_ = 0;
   next_ = Next::kWrite;
-  due_ = now + cost_of(updated_.size(), kRowMissNs);
+  due_ = now + cost_of(updated_.size(), kRowWriteNs);
 }
 
 void TableProgram::write(Nanos now) {
@@ -204,10 +145,10 @@ void TableProgram::write(Nanos now) {
     }
     ++unanswered_;
     attachment_.agent().patch(attachment_.job(),
-                              {kBatchToken, first, host_.clock() + setting_.timeout_ns},
+                              {0, first, host_.clock() + setting_.timeout_ns},
                               PatchOp::kSet, patches, host_.clock());
   }
-  complete(kBatchToken, FF_OK, {});
+  complete(0, FF_OK, {});
 }
 
 }  // namespace ff::sim

@@ -1,0 +1,154 @@
+// The C ABI's reads and hints of rows and of byte ranges.
+#include "client/c_api.h"
+#include "client/forks.h"
+#include "client/ranges.h"
+
+using ff::fail;
+using ff::guarded;
+using ff::require;
+
+struct ff_reading {
+  std::uint32_t forks = ff::fork_count();
+  std::shared_ptr<ff::StartedReading> started;  // Null if it has nothing to read.
+};
+
+namespace {
+
+// How many of the first rows hold all that are wanted.
+std::uint64_t rows_needed(const ff_rows& rows) {
+  const ff::Numbers ids(rows.ids, rows.count);
+  if (rows.stops == nullptr) return std::min(std::ranges::max(ids), UINT64_MAX - 1) + 1;
+  for (std::size_t at = 0; at < ids.size(); ++at) {
+    if (rows.stops[at] >= ids[at]) continue;
+    fail(FF_INVALID, "range {} stops at row {}, before its start at {}", at, rows.stops[at], ids[at]);
+  }
+  return std::ranges::max(ff::Numbers(rows.stops, rows.count));
+}
+
+void check_range(const ff_rows& rows) {
+  const ff::RegionHandle& region = *rows.region->handle;
+  const std::uint64_t needed = rows_needed(rows);
+  std::uint64_t end = 0;
+  if (__builtin_mul_overflow(needed, rows.row_bytes, &end) ||
+      __builtin_add_overflow(end, rows.first_byte, &end)) {
+    fail(FF_OUT_OF_RANGE, "row {} is out of range for region '{}'", needed - 1, region.name);
+  }
+  const std::uint64_t length = needed == 0 ? 0 : rows.row_bytes;
+  region.check(std::array{end - length}, length);
+}
+
+ff::Cursor& begin_call(const ff_region* region) {
+  require(region);
+  ff::Cursor& cursor = region->job->client.cursor();
+  cursor.follow_if_replaced();
+  cursor.rows().parts().clear();
+  return cursor;
+}
+
+// Checks the parts, and gives them to the thread's cursor. Null if there are none.
+ff::Cursor* take_parts(std::span<const ff_rows> parts, bool needs_data) {
+  if (parts.empty()) return nullptr;
+  require(parts.data());
+  ff::Cursor& cursor = begin_call(parts.front().region);
+  for (const ff_rows& rows : parts) {
+    require(rows.region);
+    if (rows.region->job != parts.front().region->job) {
+      fail(FF_INVALID, "the regions of one call belong to different jobs");
+    }
+    if (rows.count == 0 || rows.row_bytes == 0) continue;
+    require(rows.ids);
+    check_range(rows);
+    const ff::RowPart part{.region = &rows.region->handle->info(),
+                           .first_byte = rows.first_byte,
+                           .stride = rows.row_bytes,
+                           .row_bytes = rows.row_bytes,
+                           .ids = {rows.ids, rows.count},
+                           .stops = rows.stops,
+                           .at = ff::CopyRows::place_of(rows.data)};
+    if (needs_data && rows.data == nullptr && part.bytes() != 0) require(rows.data);
+    cursor.rows().parts().add(part, rows.region->handle);
+  }
+  return &cursor;
+}
+
+ff::Cursor& take_ranges(const ff_region* region, ff::Numbers offsets, size_t length, void* out) {
+  ff::Cursor& cursor = begin_call(region);
+  if (offsets.empty() || length == 0) return cursor;
+  require(offsets.data());
+  region->handle->check(offsets, length);
+  cursor.rows().parts().add({.region = &region->handle->info(),
+                             .row_bytes = length,
+                             .ids = offsets,
+                             .at = ff::CopyRows::place_of(out)},
+                            region->handle);
+  return cursor;
+}
+
+ff::StartedReading* started(const ff_reading* reading) {
+  require(reading);
+  if (reading->forks != ff::fork_count()) fail(FF_INVALID, "this reading was started before a fork");
+  return reading->started.get();
+}
+
+}  // namespace
+
+ff_status ff_gather(ff_region* region, const uint64_t* offsets, size_t count, size_t length,
+                    void* out) {
+  return guarded([&] {
+    if (count != 0 && length != 0) require(out);
+    read_ranges(take_ranges(region, {offsets, count}, length, out));
+  });
+}
+
+ff_status ff_hint_ranges(ff_region* region, const uint64_t* offsets, size_t count, size_t length) {
+  return guarded([&] { hint_ranges(take_ranges(region, {offsets, count}, length, nullptr)); });
+}
+
+ff_status ff_read_rows(const ff_rows* parts, size_t count) {
+  return guarded([&] {
+    if (ff::Cursor* cursor = take_parts({parts, count}, true)) read_ranges(*cursor);
+  });
+}
+
+ff_status ff_hint_rows(const ff_rows* parts, size_t count) {
+  return guarded([&] {
+    if (ff::Cursor* cursor = take_parts({parts, count}, false)) hint_ranges(*cursor);
+  });
+}
+
+ff_status ff_read_rows_start(const ff_rows* parts, size_t count, ff_reading** reading) {
+  return guarded([&] {
+    require(reading);
+    auto made = std::make_unique<ff_reading>();
+    if (ff::Cursor* cursor = take_parts({parts, count}, true)) made->started = start_ranges(*cursor);
+    *reading = made.release();
+  });
+}
+
+ff_status ff_reading_await(ff_reading* reading, uint32_t timeout_ms) {
+  return guarded([&] {
+    ff::StartedReading* const own = started(reading);
+    return own == nullptr || own->await(ff::clock_now() + timeout_ms * ff::kMillisecond) ? FF_OK : FF_PENDING;
+  });
+}
+
+void ff_reading_hurry(ff_reading* reading) {
+  if (reading == nullptr || reading->forks != ff::fork_count()) return;
+  const ff::NoCancellation uncancelled;
+  if (reading->started) reading->started->hurry();
+}
+
+ff_status ff_reading_wait(ff_reading* reading) {
+  ff_reading_hurry(reading);
+  return guarded([&] {
+    if (ff::StartedReading* own = started(reading)) own->await(ff::kNever);
+  });
+}
+
+// A child leaves its copy of the parent's alone. See forks.h.
+void ff_reading_free(ff_reading* reading) {
+  if (reading == nullptr || reading->forks != ff::fork_count()) return;
+  const ff::NoCancellation uncancelled;
+  if (reading->started) reading->started->cancel("the reading was freed");
+  delete reading;
+}

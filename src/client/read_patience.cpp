@@ -1,0 +1,43 @@
+#include "client/read_patience.h"
+
+#include "client/batch.h"
+
+namespace ff {
+namespace {
+
+// Looking for the agent takes a system call, so it is done ever less often.
+constexpr Nanos kFirstLookPeriod = 4 * kMillisecond;
+constexpr Nanos kLastLookPeriod = kProgramLookNs / 2;
+// Other threads may want the site meanwhile.
+constexpr Nanos kFollowingNs = 5 * kMillisecond;
+
+}  // namespace
+
+ReadPatience::Verdict ReadPatience::judge(ReadSite& site, std::size_t arrived_bytes) {
+  const Nanos now = clock_now();
+  const Nanos timeout_ns = site.agent()->timeout_ns();
+  if (!deadline_) {
+    deadline_.emplace(std::min(first_deadline_, now + timeout_ns), timeout_ns);
+    look_period_ = kFirstLookPeriod;
+    next_look_ = now + look_period_;
+  }
+  const std::size_t earned = arrived_bytes / kBytesPerTimeout;
+  if (earned > std::exchange(timeouts_earned_, earned)) {
+    deadline_.emplace(now + timeout_ns, timeout_ns);
+  }
+  const Nanos end = deadline();
+  if (now >= next_look_ || now >= end || site.agent()->socket().is_known_lost()) {
+    look_period_ = std::min(2 * look_period_, kLastLookPeriod);
+    next_look_ = now + look_period_;
+    if (site.agent()->is_lost()) {
+      if (site.follow(std::min(now + kFollowingNs, end))) return Verdict::kMoved;
+      if (now >= end) site.link().note_vain_wait();
+      next_ns_ = kMillisecond;
+      return now >= end ? Verdict::kNoAgent : Verdict::kWait;
+    }
+  }
+  next_ns_ = std::min(end, next_look_) - now;
+  return now >= end ? Verdict::kTimedOut : Verdict::kWait;
+}
+
+}  // namespace ff

@@ -1,0 +1,60 @@
+#include "client/read_site.h"
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include "client/parcel_waits.h"
+
+namespace ff {
+
+void ReadSite::Pause::take(Urgency urgency, Nanos patience_ns) const {
+  await_ending(*agent, *desk, seen, urgency, std::min(most_ns, patience_ns));
+}
+
+ReadSite::ReadSite(AgentLink& link, std::shared_ptr<Attachment> agent)
+    : link_(link), agent_(std::move(agent)), clock_(*agent_) {
+  look_at_agent();
+}
+
+void ReadSite::look_at_agent() {
+  desks = &agent_->desks();
+  leases = &agent_->leases();
+  rows = &agent_->rows();
+  blocks = &agent_->cache();
+  member = agent_->member();
+}
+
+// Not by madvise, which `fairfetch run` replaces.
+void ReadSite::discard(std::span<std::byte> room) const {
+  syscall(SYS_madvise, room.data(), room.size(), MADV_REMOVE);
+}
+
+// An agent that has gone has no time, and pauses are added to this one.
+Nanos ReadSite::now() { return std::min(clock_.lease_time(clock_now()), kNever / 2); }
+
+void ReadSite::move_to(std::shared_ptr<Attachment> next) {
+  desk_.release();
+  agent_ = std::move(next);
+  clock_ = AgentClock(*agent_);
+  look_at_agent();
+}
+
+bool ReadSite::follow(Nanos until) {
+  auto next = link_.replace(agent_.get(), until);
+  if (!next) return false;
+  move_to(std::move(next));
+  return true;
+}
+
+std::optional<std::uint32_t> ReadSite::endings() {
+  return desk_.is_held() ? std::optional(endings_of(desk_.desk())) : std::nullopt;
+}
+
+std::optional<ReadSite::Pause> ReadSite::pause_until(Nanos due, std::optional<std::uint32_t> seen) {
+  if (due == 0) return std::nullopt;
+  Desk& desk = desk_.desk();
+  if (!seen) return std::nullopt;
+  return Pause{agent_.get(), &desk, *seen, due == kNever ? kNever : due - now()};
+}
+
+}  // namespace ff

@@ -1,0 +1,101 @@
+#include "client/row_reads.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "client/block_reads.h"
+#include "client/row_prefetcher.h"
+
+namespace ff {
+namespace {
+
+// The predictors see the ranges of a call this short. A longer one is its own prediction.
+constexpr std::size_t kMostObservedRanges = 8;
+constexpr std::size_t kMostKeptFromBlocks = 4096;
+
+}  // namespace
+
+const AgentView& RowReads::agent() {
+  ReadSite& site = call_.site();
+  if (site.agent() != cursor_.attachment()) site.move_to(cursor_.attachment());
+  return site.desk().agent();
+}
+
+void RowReads::read(Fetching fetching) {
+  fetching_ = fetching;
+  is_observed_ = parts_.ranges <= kMostObservedRanges || cursor_.is_tracing();
+  from_blocks_.clear();
+  for (const auto* region : parts_.regions) {
+    if (!(*region)->has_pieces.load(std::memory_order_relaxed)) (*region)->has_pieces = true;
+  }
+  cursor_.prefetcher().overtake(parts_.parts, agent());
+  ReadPatience patience(cursor_.call_deadline());
+  read_pieces(patience);
+  if (!is_observed_) cursor_.count_misses(call_.reading().missed_pieces());
+  if (!from_blocks_.empty()) read_blocks(patience.deadline());
+}
+
+void RowReads::read_pieces(ReadPatience& patience) {
+  const absl::Cleanup release = [&] { call_.site().desk().release(); };
+  call_.start(parts_.parts, parts_.handles.data(), true);
+  SinkOf<CopyRows> sink;
+  while (const auto pause = call_.advance(*this, sink)) {
+    if (call_.may_wait(patience)) {
+      pause->take(call_.reading().urgency(), patience.next_ns());
+    } else {
+      from_blocks_.clear();
+      cursor_.follow_if_replaced();
+    }
+  }
+}
+
+void RowReads::read_blocks(Nanos deadline) {
+  for (auto next = from_blocks_.begin(); next != from_blocks_.end();) {
+    const std::uint32_t part = next->part;
+    BlockReads reads(cursor_, *parts_.regions[part], deadline);
+    for (; next != from_blocks_.end() && next->part == part; ++next) {
+      reads.add(next->bytes.block, next->bytes.offset, next->bytes.length,
+                CopyRows::address_of(next->at));
+    }
+    reads.finish();
+  }
+  if (from_blocks_.size() > kMostKeptFromBlocks) from_blocks_ = std::vector<FromBlock>();
+}
+
+bool RowReads::may_hit(const RegionInfo& region) {
+  return (cursor_.has_permit() || region.kind == RegionKind::kPrivate) &&
+         !call_.site().agent()->has_dropped_cache();
+}
+
+std::size_t RowReads::screen(const LookedUp& looked_up, std::span<std::uint16_t> missed) {
+  const AgentView& agent = call_.site().desk().agent();
+  const RegionHandle& region = *parts_.handles[looked_up.part];
+  const RegionId id = parts_.parts[looked_up.part].region->id;
+  const auto key = [&](std::size_t index) { return BlockKey{id, looked_up.pieces[index].block}; };
+  if (fetching_ == Fetching::kBlocks || !agent.blocks->is_empty()) {
+    for (const std::uint16_t index : missed) agent.blocks->expect(key(index));
+    std::size_t left = 0;
+    for (const std::uint16_t index : missed) {
+      if (fetching_ == Fetching::kPieces && !agent.has_block(key(index))) {
+        missed[left++] = index;
+        continue;
+      }
+      Piece bytes = looked_up.pieces[index];
+      const Excerpt excerpt = looked_up.excerpts[index];
+      bytes.offset += excerpt.skip;
+      bytes.length = excerpt.size;
+      from_blocks_.push_back({static_cast<std::uint32_t>(looked_up.part), bytes, excerpt.at});
+    }
+    missed = missed.first(left);
+  }
+  if (!is_observed_) return missed.size();
+  for (std::size_t index = 0, next_miss = 0; index < looked_up.pieces.size(); ++index) {
+    if (looked_up.places[index].is_found()) {
+      cursor_.observe(EventKind::kHit, region, key(index));
+    } else if (next_miss < missed.size() && missed[next_miss] == index) {
+      cursor_.observe(EventKind::kMiss, region, key(missed[next_miss++]));
+    }
+  }
+  return missed.size();
+}
+
+}  // namespace ff

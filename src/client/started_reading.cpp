@@ -1,0 +1,127 @@
+#include "client/started_reading.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace ff {
+
+void StartedReading::add(const RowPart& part, const std::shared_ptr<RegionHandle>& region) {
+  parts_.push_back(owned_.emplace_back(part, region).part());
+  handles_.push_back(region.get());
+  ranges_ += part.ids.size();
+}
+
+void StartedReading::hurry() noexcept {
+  ++waiters_;
+  const std::scoped_lock lock(mutex_);
+  --waiters_;
+  if (is_hurried_.exchange(true)) return;
+  patience_ = ReadPatience();
+  if (call_) call_->reading().promote();
+}
+
+bool StartedReading::await(Nanos until) {
+  ++waiters_;
+  const absl::Cleanup leave = [&] { --waiters_; };
+  std::unique_lock lock(mutex_);
+  try {
+    if (!drive(lock, until)) return false;
+  } catch (const std::exception&) {
+    end(std::current_exception());
+  }
+  if (cancelled_because_ != nullptr) fail(FF_INVALID, "{}", cancelled_because_);
+  if (error_) std::rethrow_exception(error_);
+  settle(true);
+  return true;
+}
+
+bool StartedReading::drive(std::unique_lock<std::mutex>& lock, Nanos until) {
+  while (!has_ended_) {
+    const auto pause = call().step(*this, sink_);
+    if (call_->reading().is_awaited()) settle(true);
+    if (call_->reading().is_done()) {
+      end(nullptr);
+      break;
+    }
+    const bool waits = pause && call_->may_wait(patience_);
+    const Nanos left_ns = until - clock_now();
+    if (left_ns <= 0) return false;
+    if (!waits) continue;
+    const std::shared_ptr<Attachment> agent = call_->site().agent();
+    const Urgency urgency = call_->reading().urgency();
+    const Nanos patience_ns = std::min(patience_.next_ns(), left_ns);
+    lock.unlock();
+    pause->take(urgency, patience_ns);
+    lock.lock();
+  }
+  return true;
+}
+
+std::optional<ReadSite::Pause> StartedReading::step(std::shared_ptr<Attachment>& agent) noexcept {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || has_ended_) return std::nullopt;
+  try {
+    // Only the program's threads attach again, since others may have to wait for that.
+    if (ReadSite& site = call().site(); site.agent()->is_retired() && site.follow(0)) {
+      call_->restart();
+    }
+    agent = call_->site().agent();
+    auto pause = call_->step(*this, sink_);
+    if (call_->reading().is_done()) end(nullptr);
+    return pause;
+  } catch (const std::exception&) {
+    end(std::current_exception());
+    return std::nullopt;
+  }
+}
+
+void StartedReading::cancel(const char* reason) noexcept {
+  ++waiters_;  // So that the prefetch thread lets go of it.
+  const std::scoped_lock lock(mutex_);
+  if (!has_ended_) {
+    cancelled_because_ = reason;
+    end(nullptr);
+  }
+  settle(false);
+}
+
+Nanos StartedReading::now() { return call_->site().now(); }
+
+bool StartedReading::may_hit(const RegionInfo& region) {
+  ReadSite& site = call_->site();
+  return site.desk().agent().is_permitted(region, now()) && !site.agent()->has_dropped_cache();
+}
+
+RowCall& StartedReading::call() {
+  if (!call_) {
+    call_ = std::make_unique<RowCall>(link_, std::move(first_agent_));
+    call_->start(parts_, handles_.data(), is_hurried_);
+  }
+  return *call_;
+}
+
+void StartedReading::end(std::exception_ptr error) noexcept {
+  error_ = std::move(error);
+  if (call_ && is_hurried_) misses_ += std::min(ranges_, call_->reading().missed_pieces());
+  note_prefetched();
+  call_.reset();
+  first_agent_.reset();
+  owned_.clear();
+  has_ended_ = true;
+}
+
+void StartedReading::note_prefetched() noexcept {
+  if (!call_) return;
+  prefetched_bytes_ += call_->reading().take_prefetched_bytes();
+  prefetched_at_ = call_->site().agent();
+}
+
+void StartedReading::settle(bool is_used) noexcept {
+  note_prefetched();
+  const std::size_t bytes = std::exchange(prefetched_bytes_, 0);
+  const std::shared_ptr<Attachment> agent = bytes == 0 ? nullptr : prefetched_at_.lock();
+  if (!agent) return;
+  ReadCounts& counts = agent->desks().counts();
+  (is_used ? counts.used_prefetch_bytes : counts.wasted_prefetch_bytes) += bytes;
+}
+
+}  // namespace ff

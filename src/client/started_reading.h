@@ -1,0 +1,66 @@
+// A read of rows that goes on after its call has returned. The process's prefetch thread drives it,
+// until a thread of the program comes to wait for it.
+#pragma once
+
+#include <exception>
+
+#include "client/row_call.h"
+
+namespace ff {
+
+// Thread-safe.
+class StartedReading final : private ReadingDriver {
+ public:
+  // Its misses are added to the count if it is waited for. That and the link must last to its end.
+  StartedReading(AgentLink& link, std::shared_ptr<Attachment> agent, std::atomic<std::uint64_t>& misses)
+      : link_(link), misses_(misses), first_agent_(std::move(agent)) {}
+  // Before anything else. The ids are copied.
+  void add(const RowPart& part, const std::shared_ptr<RegionHandle>& region);
+
+  // Makes it demand.
+  void hurry() noexcept;
+  // False if it has not ended by then. Throws its error, if it has failed.
+  bool await(Nanos until);
+  // Its output is not touched after this. Those that ask later are told the reason.
+  void cancel(const char* reason) noexcept;
+
+  // For the prefetch thread. It does nothing while another thread waits.
+  std::optional<ReadSite::Pause> step(std::shared_ptr<Attachment>& agent) noexcept;
+  [[nodiscard]] bool has_waiters() const { return waiters_ != 0; }
+  [[nodiscard]] bool is_hurried() const { return is_hurried_; }
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
+
+ private:
+  Nanos now() override;
+  bool may_hit(const RegionInfo& region) override;
+
+  // These need the mutex.
+  RowCall& call();
+  bool drive(std::unique_lock<std::mutex>& lock, Nanos until);
+  void end(std::exception_ptr error) noexcept;
+  void note_prefetched() noexcept;
+  void settle(bool is_used) noexcept;
+
+  AgentLink& link_;
+  std::atomic<std::uint64_t>& misses_;
+  std::atomic<std::uint32_t> waiters_ = 0;
+  std::atomic<bool> is_hurried_ = false;
+  std::atomic<bool> has_ended_ = false;
+
+  std::mutex mutex_;
+  std::shared_ptr<Attachment> first_agent_;
+  std::vector<OwnedPart> owned_;
+  std::vector<RowPart> parts_;
+  std::vector<const RegionHandle*> handles_;
+  std::size_t ranges_ = 0;
+  ReadPatience patience_;
+  std::unique_ptr<RowCall> call_;  // From its first step to its end.
+  SinkOf<CopyRows> sink_;
+  std::exception_ptr error_;
+  const char* cancelled_because_ = nullptr;
+  // What came as a prefetch, until it is known whether anybody wanted it.
+  std::weak_ptr<Attachment> prefetched_at_;
+  std::size_t prefetched_bytes_ = 0;
+};
+
+}  // namespace ff
