@@ -1,0 +1,48 @@
+/* Rows of many regions in one call. What fairfetch.h says of all calls holds here too. */
+#ifndef FAIRFETCH_ROWS_H
+#define FAIRFETCH_ROWS_H
+
+/* NOLINTBEGIN(modernize-*): this header is C. */
+#include "fairfetch/fairfetch.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* One region's part of a call. Row i is the `row_bytes` bytes at `first_byte + i * row_bytes`. */
+typedef struct ff_rows {
+  ff_region* region;
+  uint64_t first_byte;
+  uint64_t row_bytes;
+  const uint64_t* ids;
+  /* NULL: each id is one row. Else it begins the rows up to its stop, which may be none. */
+  const uint64_t* stops;
+  size_t count; /* Of ids. */
+  void* data;   /* All those rows, back to back. */
+} ff_rows;
+
+/* Reads all the parts together, each as ff_gather would. Their regions must be open in one ff_job.
+ * A row past its region's end gives FF_OUT_OF_RANGE. After an error the data is undefined. */
+FF_API ff_status ff_read_rows(const ff_rows* parts, size_t count);
+/* Says that they will be read soon, as ff_hint_ranges does. `data` is not used. */
+FF_API ff_status ff_hint_rows(const ff_rows* parts, size_t count);
+
+/* A read that goes on while the program does other work. It moves as a prefetch until someone calls
+ * ff_reading_wait. Any of the process's threads may use it, and a forked child may only free it. */
+typedef struct ff_reading ff_reading;
+
+/* The parts and their ids are copied. Regions and `data` must last until ff_reading_free. */
+FF_API ff_status ff_read_rows_start(const ff_rows* parts, size_t count, ff_reading** reading);
+/* Returns the read's status once it has ended, as often as it is called. */
+FF_API ff_status ff_reading_wait(ff_reading* reading);
+/* The same, but it doesn't hurry the read, and gives FF_PENDING after the timeout. 0 only looks. */
+FF_API ff_status ff_reading_await(ff_reading* reading, uint32_t timeout_ms);
+/* Gives the read up if it has not ended. Its data is left alone afterwards. */
+FF_API void ff_reading_free(ff_reading* reading);
+
+#ifdef __cplusplus
+}
+#endif
+/* NOLINTEND(modernize-*) */
+
+#endif
