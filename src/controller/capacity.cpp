@@ -2,66 +2,54 @@
 
 #include <bit>
 #include <cmath>
-#include <map>
 #include <numeric>
+#include <set>
 
 #include "base/error.h"
 #include "base/size.h"
+#include "controller/domains.h"
 
 namespace ff {
 namespace {
 
-std::string format_blocks(std::uint64_t blocks) { return format_size(blocks * kBlockBytes); }
+using Members = std::vector<std::size_t>;
 
-// The servers that stay, by host.
-class Hosts {
- public:
-  explicit Hosts(const std::vector<ServerEntry>& servers) {
-    std::map<std::string_view, std::size_t> named;
-    for (const ServerEntry& server : servers) {
-      if (!stays(server)) continue;
-      const std::size_t host =
-          server.host.empty() ? count_ : named.try_emplace(server.host, count_).first->second;
-      count_ = std::max(count_, host + 1);
-      members_.emplace_back(host, usable_blocks(server));
-    }
+Members staying(const std::vector<ServerEntry>& servers) {
+  Members members;
+  for (std::size_t id = 0; id < servers.size(); ++id) {
+    if (stays(servers[id])) members.push_back(id);
   }
+  return members;
+}
 
-  [[nodiscard]] std::size_t count() const { return count_; }
-  [[nodiscard]] std::size_t servers() const { return members_.size(); }
-
-  // Without the server in this place, if there is one.
-  [[nodiscard]] std::uint64_t room_for_two_copies(std::size_t dead = SIZE_MAX) const {
-    std::vector<std::uint64_t> by_host(count_);
-    std::uint64_t total = 0;
-    std::uint64_t largest = 0;
-    for (std::size_t place = 0; place < members_.size(); ++place) {
-      if (place == dead) continue;
-      const auto [host, blocks] = members_[place];
-      by_host[host] += blocks;
-      total += blocks;
-      largest = std::max(largest, blocks);
-    }
-    if (std::ranges::count(by_host, total) == 0) largest = std::ranges::max(by_host);
-    // No host holds both copies of a block, or on a lone host, no server.
-    return std::min(total / 2, total - largest);
+// No rack holds both copies of a block. In a lone rack no host does, and on a lone host no server.
+std::uint64_t room_apart(const std::vector<ServerEntry>& servers, const Domains& domains,
+                         const Members& members) {
+  std::vector<std::uint64_t> by_rack(servers.size());
+  std::vector<std::uint64_t> by_host(servers.size());
+  std::uint64_t total = 0;
+  std::uint64_t rack = 0;
+  std::uint64_t host = 0;
+  std::uint64_t largest = 0;
+  for (const std::size_t id : members) {
+    const std::uint64_t blocks = usable_blocks(servers[id]);
+    total += blocks;
+    rack = std::max(rack, by_rack[domains.rack(id)] += blocks);
+    host = std::max(host, by_host[domains.host(id)] += blocks);
+    largest = std::max(largest, blocks);
   }
-
- private:
-  std::vector<std::pair<std::size_t, std::uint64_t>> members_;  // Host and usable blocks.
-  std::size_t count_ = 0;
-};
+  if (host < total) largest = host;
+  if (rack < total) largest = rack;
+  return std::min(total / 2, total - largest);
+}
 
 // A server holds whole shards, so with few of them it has room that none fits in. Rounding may use
 // half of the part that is kept back.
-std::uint64_t room_in_whole_shards(const ClusterMap& map) {
+std::uint64_t room_in_whole_shards(const ClusterMap& map, const Members& members) {
   std::vector<std::uint64_t> sizes;
-  for (const ServerEntry& server : map.servers) {
-    if (stays(server))
-      sizes.push_back(std::midpoint(usable_blocks(server), server.capacity_blocks));
+  for (const std::size_t id : members) {
+    sizes.push_back(std::midpoint(usable_blocks(map.servers[id]), map.servers[id].capacity_blocks));
   }
-  std::ranges::sort(sizes);
-  if (sizes.size() > 2) sizes.pop_back();
   const std::uint64_t shards = map.shards.size();
   const auto all_fit = [&](std::uint64_t shard_blocks) {
     std::uint64_t copies = 0;
@@ -69,7 +57,7 @@ std::uint64_t room_in_whole_shards(const ClusterMap& map) {
     return copies >= 2 * shards;
   };
   std::uint64_t largest = 0;
-  for (std::uint64_t step = std::bit_floor(sizes.back()); step > 0; step /= 2) {
+  for (std::uint64_t step = std::bit_floor(std::ranges::max(sizes)); step > 0; step /= 2) {
     if (all_fit(largest + step)) largest += step;
   }
   // Shards differ by a block where the room doesn't divide evenly.
@@ -86,11 +74,17 @@ std::uint64_t unevenness(std::uint64_t share, std::uint64_t blocks) {
 
 }  // namespace
 
-bool spans_hosts(const ClusterMap& map) { return Hosts(map.servers).count() > 1; }
+std::string format_room(std::uint64_t blocks) { return format_size(blocks * kBlockBytes); }
+
+bool spans_hosts(const ClusterMap& map) {
+  const Domains domains(map.servers);
+  const Members members = staying(map.servers);
+  return std::ranges::any_of(
+      members, [&](std::size_t id) { return domains.host(id) != domains.host(members.front()); });
+}
 
 std::uint64_t room_for_two_copies(const std::vector<ServerEntry>& servers) {
-  const Hosts hosts(servers);
-  return hosts.servers() < 2 ? 0 : hosts.room_for_two_copies();
+  return room_apart(servers, Domains(servers), staying(servers));
 }
 
 std::uint64_t room_blocks(const ClusterMap& map) {
@@ -99,14 +93,25 @@ std::uint64_t room_blocks(const ClusterMap& map) {
     const ServerEntry& founder = map.servers[map.shards.front().primary];
     return stays(founder) ? usable_blocks(founder) : 0;
   }
-  const Hosts hosts(map.servers);
-  if (hosts.servers() < 2) {
-    const auto last = std::ranges::find_if(map.servers, stays);
-    return last == map.servers.end() ? 0 : usable_blocks(*last);
-  }
-  std::uint64_t room = std::min(hosts.room_for_two_copies(), room_in_whole_shards(map));
-  for (std::size_t dead = 0; hosts.servers() > 2 && dead < hosts.servers(); ++dead) {
-    room = std::min(room, hosts.room_for_two_copies(dead));
+  const Members members = staying(map.servers);
+  if (members.size() < 2) return members.empty() ? 0 : usable_blocks(map.servers[members.front()]);
+  const Domains domains(map.servers);
+  std::uint64_t room =
+      std::min(room_apart(map.servers, domains, members), room_in_whole_shards(map, members));
+  const std::size_t largest = std::ranges::max(
+      members, {}, [&](std::size_t id) { return map.servers[id].capacity_blocks; });
+  std::set<std::size_t> racks;
+  for (const std::size_t dead : members) {
+    Members rest = members;
+    std::erase(rest, dead);
+    if (rest.size() < 2) break;
+    room = std::min(room, room_apart(map.servers, domains, rest));
+    if (dead == largest) room = std::min(room, room_in_whole_shards(map, rest));
+    if (map.servers[dead].rack.empty() || !racks.insert(domains.rack(dead)).second) continue;
+    std::erase_if(rest, [&](std::size_t id) { return domains.rack(id) == domains.rack(dead); });
+    if (rest.size() < 2) continue;
+    room =
+        std::min({room, room_apart(map.servers, domains, rest), room_in_whole_shards(map, rest)});
   }
   return room;
 }
@@ -123,57 +128,91 @@ void require_room_to_drain(const ClusterMap& map, ServerId server, std::uint64_t
     fail(FF_FULL, "draining server {} needs two other servers, to keep two copies", server);
   }
   if (const std::uint64_t room = room_for_two_copies(map.servers); room < reserved_blocks) {
-    fail(FF_FULL, "the other servers have room for {}, and the regions need {}",
-         format_blocks(room), format_blocks(reserved_blocks));
+    fail(FF_FULL, "the other servers have room for {}, and the regions need {}", format_room(room),
+         format_room(reserved_blocks));
   }
 }
 
 std::vector<std::uint64_t> ServerShares::spread(std::uint64_t blocks,
                                                 const std::vector<ShardId>& shards) const {
   std::vector<std::uint64_t> shares(map_.servers.size());
-  const std::size_t count = shards.empty() ? map_.shards.size() : shards.size();
-  for (std::size_t index = 0; index < count; ++index) {
-    const ShardConfig& shard = map_.shards[shards.empty() ? index : shards[index]];
+  for (const ShardId id : shards) {
+    const ShardConfig& shard = map_.shards[id];
     shares[shard.primary] += blocks;
     if (shard.backup != kNoServer) shares[shard.backup] += blocks;
   }
   for (std::uint64_t& share : shares) {
-    share /= std::max<std::size_t>(count, 1);
+    share /= std::max<std::size_t>(shards.size(), 1);
     share = std::min(share + unevenness(share, blocks), blocks);
   }
   return shares;
 }
 
-void ServerShares::add(const RegionInfo& region) {
-  if (region.shards.empty()) {
-    unpinned_ += region.blocks();
-  } else {
-    std::ranges::transform(pinned_, spread(region.blocks(), region.shards), pinned_.begin(),
-                           std::plus());
+ServerShares::ServerShares(const ClusterMap& map, const std::vector<double>& blocks_by_band)
+    : map_(map), pinned_(map.servers.size()) {
+  std::vector<double> shares(map.servers.size());
+  for (std::size_t id = 0; id < map.shards.size(); ++id) {
+    const std::size_t in_band =
+        std::min<std::size_t>(kBandShards, map.shards.size() - id / kBandShards * kBandShards);
+    for (const ServerId server : {map.shards[id].primary, map.shards[id].backup}) {
+      if (server != kNoServer)
+        shares[server] += blocks_by_band[band_of(id)] / static_cast<double>(in_band);
+    }
+  }
+  const auto total =
+      static_cast<std::uint64_t>(std::reduce(blocks_by_band.begin(), blocks_by_band.end()));
+  for (const double exact : shares) {
+    const auto share = static_cast<std::uint64_t>(exact);
+    unpinned_.push_back(std::min(share + unevenness(share, total), total));
   }
 }
 
+void ServerShares::add(std::uint64_t blocks, const std::vector<ShardId>& shards) {
+  std::ranges::transform(pinned_, spread(blocks, shards), pinned_.begin(), std::plus());
+}
+
 std::optional<ServerShares::Shortage> ServerShares::find_shortage(
-    std::uint64_t blocks, const std::vector<ShardId>& shards) const {
+    std::uint64_t blocks, const std::vector<ShardId>& shards, bool is_pinned) const {
   const std::vector<std::uint64_t> needed = spread(blocks, shards);
-  const std::vector<std::uint64_t> unpinned = spread(unpinned_, {});
   for (std::size_t id = 0; id < map_.servers.size(); ++id) {
     // Shards are shared out by capacity, so elsewhere the cluster's room decides.
-    if (pinned_[id] == 0 && shards.empty()) continue;
+    if (pinned_[id] == 0 && !is_pinned) continue;
     const std::uint64_t room = usable_blocks(map_.servers[id]);
-    const std::uint64_t free = room - std::min(room, pinned_[id] + unpinned[id]);
+    const std::uint64_t free = room - std::min(room, pinned_[id] + unpinned_[id]);
     if (needed[id] > free) return Shortage{static_cast<ServerId>(id), needed[id], free};
   }
   return std::nullopt;
 }
 
-void ServerShares::place(RegionInfo& region) const {
-  const std::optional<Shortage> first = find_shortage(region.blocks(), region.shards);
-  if (!first) return;
-  std::vector<ShardId> shards(region.shards.empty() ? map_.shards.size() : 0);
-  std::iota(shards.begin(), shards.end(), 0);
+void ServerShares::add(const RegionInfo& region) {
+  if (!region.shards.empty()) return add(region.blocks(), region.shards);
+  hashed_ += region.blocks();
+}
+
+void ServerShares::place(RegionInfo& region) {
+  std::vector<ShardId> all(map_.shards.size());
+  std::iota(all.begin(), all.end(), 0);
+  unpinned_ = spread(hashed_, all);
+  if (!region.shards.empty()) return require_room(region.blocks(), region.shards);
+  if (!has_room(region.blocks(), all)) region.shards = spare_full_servers(region.blocks(), all);
+}
+
+void ServerShares::refuse(const Shortage& shortage) const {
+  fail(FF_FULL, "server {} is full: the region needs {} of it, and {} is free{}", shortage.server,
+       format_room(shortage.needed), format_room(shortage.free),
+       pinned_[shortage.server] == 0 ? "" : " beside pinned regions");
+}
+
+void ServerShares::require_room(std::uint64_t blocks, const std::vector<ShardId>& shards) const {
+  if (const auto shortage = find_shortage(blocks, shards, true)) refuse(*shortage);
+}
+
+std::vector<ShardId> ServerShares::spare_full_servers(std::uint64_t blocks,
+                                                      std::vector<ShardId> shards) const {
+  const std::optional<Shortage> first = find_shortage(blocks, shards, false);
+  if (!first) return shards;
   for (std::optional<Shortage> shortage = first; shortage;
-       shortage = find_shortage(region.blocks(), shards)) {
+       shortage = find_shortage(blocks, shards, true)) {
     const auto is_its = [&](ShardId id) {
       return map_.shards[id].primary == shortage->server ||
              map_.shards[id].backup == shortage->server;
@@ -185,12 +224,9 @@ void ServerShares::place(RegionInfo& region) const {
         std::min(had * shortage->free / shortage->needed, had - had / kLeastStep);
     std::uint64_t seen = 0;
     std::erase_if(shards, [&](ShardId id) { return is_its(id) && ++seen > kept; });
-    if (!shards.empty()) continue;
-    fail(FF_FULL, "server {} is full: the region needs {} of it, and {} is free{}", first->server,
-         format_blocks(first->needed), format_blocks(first->free),
-         pinned_[first->server] == 0 ? "" : " beside pinned regions");
+    if (shards.empty()) refuse(*first);
   }
-  region.shards = std::move(shards);
+  return shards;
 }
 
 }  // namespace ff

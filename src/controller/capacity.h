@@ -1,4 +1,4 @@
-// How much regions may be promised. It counts as Placement places: by hosts, and by pinned shards.
+// How much regions may be promised. It counts as Placement places: by racks, hosts and shards.
 #pragma once
 
 #include <optional>
@@ -14,6 +14,8 @@ constexpr std::uint64_t usable_blocks(const ServerEntry& server) {
   return server.capacity_blocks / 10 * kUsableTenths;
 }
 
+std::string format_room(std::uint64_t blocks);
+
 // Whether the server may be counted on to hold copies.
 constexpr bool stays(const ServerEntry& server) { return server.up && !server.draining; }
 // A server that names no host has one of its own.
@@ -22,10 +24,10 @@ inline bool share_host(const ServerEntry& one, const ServerEntry& other) {
 }
 bool spans_hosts(const ClusterMap& map);
 
-// How many blocks of regions the servers that stay can hold twice, on two hosts if they have two.
+// How many blocks of regions the servers that stay can hold twice, as far apart as they can be.
 std::uint64_t room_for_two_copies(const std::vector<ServerEntry>& servers);
-// How many they can hold with all their copies, both now and after any one has died. A death that
-// would leave too few servers for the copies doesn't count, since there is then nowhere to rebuild.
+// How many they can hold with all their copies, both now and after any one server or named rack
+// has died. A loss that would leave one server doesn't count, since there is nowhere to rebuild.
 std::uint64_t room_blocks(const ClusterMap& map);
 
 // Whether a cluster with one copy of each shard has the servers to keep two.
@@ -38,11 +40,22 @@ void require_room_to_drain(const ClusterMap& map, ServerId server, std::uint64_t
 class ServerShares {
  public:
   explicit ServerShares(const ClusterMap& map) : map_(map), pinned_(map.servers.size()) {}
-
   void add(const RegionInfo& region);
-  // Throws FF_FULL unless this one fits too. If it is not pinned, and must spare the servers
-  // that pinned ones fill, it is given fewer of their shards.
-  void place(RegionInfo& region) const;
+  void place(RegionInfo& region);
+  // Starts with the regions that are not pinned.
+  ServerShares(const ClusterMap& map, const std::vector<double>& blocks_by_band);
+
+  void add(std::uint64_t blocks, const std::vector<ShardId>& shards);
+  // Throws FF_FULL unless a region that is pinned to these shards fits too.
+  void require_room(std::uint64_t blocks, const std::vector<ShardId>& shards) const;
+  // Whether one that is not pinned fits beside those that are.
+  [[nodiscard]] bool has_room(std::uint64_t blocks, const std::vector<ShardId>& shards) const {
+    return !find_shortage(blocks, shards, false);
+  }
+  // Leaves out shards of the servers that pinned regions fill, until it fits. Throws FF_FULL if it
+  // never does.
+  [[nodiscard]] std::vector<ShardId> spare_full_servers(std::uint64_t blocks,
+                                                        std::vector<ShardId> shards) const;
 
  private:
   struct Shortage {
@@ -52,15 +65,17 @@ class ServerShares {
   };
 
   [[nodiscard]] std::optional<Shortage> find_shortage(std::uint64_t blocks,
-                                                      const std::vector<ShardId>& shards) const;
-  // By server, of this many blocks that are spread over these shards, or over all if none is given.
-  // It allows for uneven hashing.
+                                                      const std::vector<ShardId>& shards,
+                                                      bool is_pinned) const;
+  [[noreturn]] void refuse(const Shortage& shortage) const;
+  // By server, of this many blocks that are spread over these shards. It allows for uneven hashing.
   [[nodiscard]] std::vector<std::uint64_t> spread(std::uint64_t blocks,
                                                   const std::vector<ShardId>& shards) const;
 
   const ClusterMap& map_;
   std::vector<std::uint64_t> pinned_;  // By server.
-  std::uint64_t unpinned_ = 0;
+  std::vector<std::uint64_t> unpinned_;
+  std::uint64_t hashed_ = 0;
 };
 
 }  // namespace ff

@@ -26,6 +26,13 @@ TenantLosses ClusterMap::losses_of(TenantId tenant) const {
   return {tenant, std::numeric_limits<std::uint64_t>::max()};
 }
 
+std::size_t ClusterMap::group_count() const {
+  GroupId last = homes.empty() ? 0 : std::ranges::max(homes);
+  for (const ServerEntry& server : servers) last = std::max(last, server.group);
+  for (const ShardConfig& shard : shards) last = std::max(last, shard.group);
+  return std::size_t{last} + 1;
+}
+
 bool ClusterMap::is_well_formed() const {
   const auto listed = [&](ServerId server) { return server < servers.size(); };
   const auto sound = [&](const ShardConfig& shard) {
@@ -33,8 +40,8 @@ bool ClusterMap::is_well_formed() const {
            shard.primary != shard.backup && std::ranges::all_of(shard.bases, listed);
   };
   return servers.size() <= kMaxServers && !shards.empty() && shards.size() <= kMaxShards &&
-         std::ranges::all_of(shards, sound) && std::ranges::is_sorted(live_regions) &&
-         std::ranges::is_sorted(losses) &&
+         added_shards < shards.size() && group_size >= 2 && std::ranges::all_of(shards, sound) &&
+         std::ranges::is_sorted(live_regions) && std::ranges::is_sorted(losses) &&
          std::ranges::all_of(weights, [](const TenantWeight& entry) { return entry.weight > 0; });
 }
 

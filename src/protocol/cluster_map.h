@@ -9,6 +9,7 @@
 
 #include "base/fields.h"
 #include "base/types.h"
+#include "protocol/bands.h"
 
 namespace ff {
 
@@ -30,10 +31,12 @@ struct ServerEntry {
   // An operator has said that it is gone for good. Its incarnation becomes 0 in the map that takes
   // its copies away.
   bool forgotten = false;
+  std::string rack;  // Empty: unnamed.
+  GroupId group = 0;
 
   [[nodiscard]] bool takes_copies() const { return up && unconfirmed_since == 0; }
   FF_FIELDS(incarnation, address, host, capacity_blocks, up, draining, unconfirmed_since, joined,
-            came_empty, lease_ns, forgotten)
+            came_empty, lease_ns, forgotten, rack, group)
   bool operator==(const ServerEntry&) const = default;
 };
 
@@ -79,6 +82,8 @@ struct ShardConfig {
   Epoch base_epoch = 0;
   // Those whose blocks are missing, oldest first, and then the present one. Usually empty.
   std::vector<Era> eras;
+  // Where its copies belong. That is its band's home, unless it was moved for its load.
+  GroupId group = 0;
 
   // Whether a missing block of the region is an error, not zeros.
   [[nodiscard]] bool is_lost(RegionId region) const {
@@ -112,7 +117,7 @@ struct ShardConfig {
     return has_all ? bases.front() : kNoServer;
   }
   FF_FIELDS(epoch, primary, backup, filling, merging, bases, reset_epoch, lost_below, primary_gone,
-            solo, base_epoch, eras)
+            solo, base_epoch, eras, group)
   bool operator==(const ShardConfig&) const = default;
 };
 
@@ -159,12 +164,15 @@ struct Term {
 
 struct ClusterMap {
   static constexpr std::size_t kMaxShards = 16384;
+  // Wider groups rebuild sooner and are less often hot, but a batch asks more servers, and more
+  // pairs of deaths lose data: journal/groups.md.
+  static constexpr std::uint16_t kGroupSize = 8;
 
   std::uint64_t cluster_id = 0;
   Epoch epoch = 0;
   std::uint8_t copies = 2;           // 1 only in a cluster founded with a single server.
   std::vector<ServerEntry> servers;  // Indexed by ServerId.
-  std::vector<ShardConfig> shards;   // Their number is fixed when the cluster is founded.
+  std::vector<ShardConfig> shards;   // More are added as the cluster grows, and none is removed.
   // A region below the horizon that is not listed was deleted, so creating one changes no map.
   RegionId region_horizon = 0;
   std::vector<RegionId> live_regions;  // Sorted.
@@ -179,8 +187,17 @@ struct ClusterMap {
   Voters voters;
   // Earlier sets, by which an agent with an older map may still be renewing its permit.
   std::vector<Voters> past_voters;
-  std::vector<Absence> absences;  // Sorted.
+  std::vector<Absence> absences;          // Sorted.
+  std::uint16_t group_size = kGroupSize;  // A group has from half as many servers to half more.
+  std::vector<GroupId> homes;             // By BandId. A band that is not listed is in group 0.
+  std::uint32_t added_shards = 0;         // Since the cluster was founded.
 
+  [[nodiscard]] GroupId home_of(BandId band) const { return band < homes.size() ? homes[band] : 0; }
+  // Every group's id is lower. Some ids may be unused.
+  [[nodiscard]] std::size_t group_count() const;
+  [[nodiscard]] std::uint32_t founding_shards() const {
+    return static_cast<std::uint32_t>(shards.size()) - added_shards;
+  }
   // 0 if an earlier release made it.
   [[nodiscard]] std::uint64_t term() const { return terms.empty() ? 0 : terms.back().id; }
   // Whether a map of that epoch and term is known not to be this one or an ancestor. False of a
@@ -198,7 +215,8 @@ struct ClusterMap {
   [[nodiscard]] bool is_well_formed() const;
 
   FF_FIELDS(cluster_id, epoch, copies, servers, shards, region_horizon, live_regions, weights,
-            longest_lease_ns, unused, terms, tenant_horizon, losses, voters, past_voters, absences)
+            longest_lease_ns, unused, terms, tenant_horizon, losses, voters, past_voters, absences,
+            group_size, homes, added_shards)
   bool operator==(const ClusterMap&) const = default;
 };
 

@@ -7,6 +7,7 @@
 #include "base/byte_layout.h"
 #include "base/fields.h"
 #include "base/types.h"
+#include "protocol/bands.h"
 
 namespace ff {
 
@@ -38,21 +39,34 @@ struct RegionInfo {
   bool writable = false;
   // Nonzero once sealed: any full copy under a map at least this new has every block.
   Epoch sealed_epoch = 0;
-  std::vector<ShardId> shards;  // The shards that it is pinned to. Empty: all.
+  std::vector<ShardId> shards;  // The shards that it is pinned to, if any.
   std::uint32_t key = 0;        // Random, and known only to those who have opened it.
   std::uint32_t block_bytes = kBlockBytes;
   std::uint32_t first_block_bytes = kBlockBytes;
   std::optional<GrantSeen> grant;  // Empty for its owner.
+  std::vector<Stretch> stretches;
+  // What is neither pinned nor in a slice is hashed over this many shards: all that the cluster had
+  // when it was one group. 0: all that it has.
+  std::uint32_t hashed_shards = 0;
+  std::uint32_t min_servers = 0;  // What its creator asked for, which holds as it grows.
 
   [[nodiscard]] ByteLayout layout() const { return {block_bytes, first_block_bytes}; }
   [[nodiscard]] FullRegionId full_id() const { return FullRegionId{key} << 32 | id; }
   [[nodiscard]] std::uint64_t blocks() const { return layout().blocks_for(size_bytes); }
   [[nodiscard]] ShardId shard_of(std::uint32_t block, std::size_t shard_count) const {
     const std::uint64_t hash = mix(BlockKey{id, block / kExtentBlocks}.bits());
-    return shards.empty() ? static_cast<ShardId>(hash % shard_count) : shards[hash % shards.size()];
+    if (!shards.empty()) return shards[hash % shards.size()];
+    if (!stretches.empty()) {
+      // The last one has half of the blocks or more.
+      const Stretch* stretch = &stretches.back();
+      const std::uint32_t first = block / kExtentBlocks * kExtentBlocks;
+      while (stretch != stretches.data() && first < stretch[-1].end) --stretch;
+      if (!stretch->slices.empty()) return stretch->shard_for(hash);
+    }
+    return static_cast<ShardId>(hash % (hashed_shards != 0 ? hashed_shards : shard_count));
   }
   FF_FIELDS(id, size_bytes, kind, writable, sealed_epoch, shards, key, block_bytes,
-            first_block_bytes, grant)
+            first_block_bytes, grant, stretches, hashed_shards, min_servers)
 };
 
 // One of a tenant's published regions.

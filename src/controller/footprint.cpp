@@ -1,0 +1,73 @@
+#include "controller/footprint.h"
+
+#include <numeric>
+#include <set>
+
+namespace ff {
+namespace {
+
+bool is_lost(const RegionInfo& region, const ClusterMap& map, const ShardConfig& shard) {
+  const auto up = [&](ServerId id) { return id != kNoServer && map.servers[id].up; };
+  const auto serves = [&](ServerId id) { return up(id) && shard.is_full_copy(id); };
+  const bool will_merge = shard.merging && up(shard.backup) && std::ranges::all_of(shard.bases, up);
+  return shard.is_lost(region.id) || !(serves(shard.primary) || serves(shard.backup) ||
+                                       up(shard.base_with(region.sealed_epoch)) || will_merge);
+}
+
+// Gives `visit` each extent's shard and number of blocks, for as long as it returns true.
+template <typename Visit>
+void for_each_extent(RegionInfo region, const ClusterMap& map, Visit visit) {
+  if (region.hashed_shards == 0) region.hashed_shards = map.founding_shards();
+  const std::uint64_t blocks = region.blocks();
+  for (std::uint64_t block = 0; block < blocks; block += kExtentBlocks) {
+    if (!visit(region.shard_of(static_cast<std::uint32_t>(block), map.shards.size()),
+               std::min<std::uint64_t>(kExtentBlocks, blocks - block))) {
+      return;
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<ShardId> shards_of(const RegionInfo& region, const ClusterMap& map) {
+  if (!region.shards.empty()) return region.shards;
+  const bool is_old = region.hashed_shards == 0 && region.stretches.empty();
+  std::vector<ShardId> shards(is_old ? map.founding_shards() : region.hashed_shards);
+  std::iota(shards.begin(), shards.end(), 0);
+  for (const Stretch& stretch : region.stretches) {
+    for (const Slice& slice : stretch.slices) {
+      for (std::uint32_t i = 0; i < slice.shard_count(); ++i) shards.push_back(slice.shard(i));
+    }
+  }
+  std::ranges::sort(shards);
+  shards.erase(std::unique(shards.begin(), shards.end()), shards.end());
+  return shards;
+}
+
+std::vector<ServerId> servers_of(const RegionInfo& region, const ClusterMap& map) {
+  std::set<ServerId> servers;
+  std::vector<bool> seen(map.shards.size());
+  std::size_t unseen = shards_of(region, map).size();
+  for_each_extent(region, map, [&](ShardId id, std::uint64_t /*blocks*/) {
+    if (seen[id]) return true;
+    seen[id] = true;
+    servers.insert({map.shards[id].primary, map.shards[id].backup});
+    return --unseen > 0;
+  });
+  servers.erase(kNoServer);
+  return {servers.begin(), servers.end()};
+}
+
+std::uint64_t lost_blocks(const RegionInfo& region, const ClusterMap& map) {
+  std::vector<ShardId> lost = shards_of(region, map);
+  std::erase_if(lost, [&](ShardId id) { return !is_lost(region, map, map.shards[id]); });
+  if (lost.empty()) return 0;
+  std::uint64_t count = 0;
+  for_each_extent(region, map, [&](ShardId id, std::uint64_t blocks) {
+    if (std::ranges::binary_search(lost, id)) count += blocks;
+    return true;
+  });
+  return count;
+}
+
+}  // namespace ff

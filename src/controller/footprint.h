@@ -1,0 +1,17 @@
+// Which shards and servers a region depends on, and how much of it is out of reach.
+#pragma once
+
+#include "protocol/cluster_map.h"
+#include "protocol/region.h"
+
+namespace ff {
+
+// Those that its blocks are hashed over, sorted.
+std::vector<ShardId> shards_of(const RegionInfo& region, const ClusterMap& map);
+// Those that have a copy of any of its blocks, or will when it is written. Sorted.
+std::vector<ServerId> servers_of(const RegionInfo& region, const ClusterMap& map);
+// Its blocks in shards whose every copy is on dead servers, or was lost since the region was made.
+// Controllers don't see writes, so a lost block counts even after it has been written again.
+std::uint64_t lost_blocks(const RegionInfo& region, const ClusterMap& map);
+
+}  // namespace ff

@@ -1,0 +1,20 @@
+// Which groups and bands take a stretch of a region.
+#pragma once
+
+#include "controller/survey.h"
+
+namespace ff {
+
+struct SliceRequest {
+  std::uint64_t blocks = 0;
+  std::size_t min_servers = 0;
+  std::vector<double> taken;      // The blocks that each band has been promised.
+  std::vector<std::int64_t> own;  // Those of the region's tenant, by group.
+};
+
+// Takes as few groups as the size and the wish allow. The tenant's own come first while they have
+// room to spare, since one call reads many of its regions, and then the emptiest. Throws
+// FF_UNAVAILABLE if no shard is served.
+std::vector<Slice> choose_slices(const Survey& survey, SliceRequest request);
+
+}  // namespace ff
