@@ -2,6 +2,7 @@
 #include "client/c_api.h"
 #include "client/forks.h"
 #include "client/ranges.h"
+#include "fairfetch/rows.h"
 
 using ff::fail;
 using ff::guarded;
@@ -20,7 +21,7 @@ std::uint64_t rows_needed(const ff_rows& rows) {
   if (rows.stops == nullptr) return std::min(std::ranges::max(ids), UINT64_MAX - 1) + 1;
   for (std::size_t at = 0; at < ids.size(); ++at) {
     if (rows.stops[at] >= ids[at]) continue;
-    fail(FF_INVALID, "range {} stops at row {}, before its start at {}", at, rows.stops[at], ids[at]);
+    fail(FF_INVALID, "range {} stops before it starts", at);
   }
   return std::ranges::max(ff::Numbers(rows.stops, rows.count));
 }
@@ -28,13 +29,14 @@ std::uint64_t rows_needed(const ff_rows& rows) {
 void check_range(const ff_rows& rows) {
   const ff::RegionHandle& region = *rows.region->handle;
   const std::uint64_t needed = rows_needed(rows);
-  std::uint64_t end = 0;
-  if (__builtin_mul_overflow(needed, rows.row_bytes, &end) ||
-      __builtin_add_overflow(end, rows.first_byte, &end)) {
-    fail(FF_OUT_OF_RANGE, "row {} is out of range for region '{}'", needed - 1, region.name);
-  }
-  const std::uint64_t length = needed == 0 ? 0 : rows.row_bytes;
-  region.check(std::array{end - length}, length);
+  const auto rows_there = [&] {
+    const std::uint64_t size = region.size_bytes;
+    return (size - std::min(size, rows.first_byte)) / rows.row_bytes;
+  };
+  if (needed <= rows_there()) return;
+  fail(FF_OUT_OF_RANGE, "row {} is out of range: region '{}' has {} rows",
+       rows.stops == nullptr ? std::ranges::max(ff::Numbers(rows.ids, rows.count)) : needed - 1,
+       region.name, rows_there());
 }
 
 ff::Cursor& begin_call(const ff_region* region) {
@@ -53,7 +55,7 @@ ff::Cursor* take_parts(std::span<const ff_rows> parts, bool needs_data) {
   for (const ff_rows& rows : parts) {
     require(rows.region);
     if (rows.region->job != parts.front().region->job) {
-      fail(FF_INVALID, "the regions of one call belong to different jobs");
+      fail(FF_INVALID, "the regions of one call must be open in one job");
     }
     if (rows.count == 0 || rows.row_bytes == 0) continue;
     require(rows.ids);
