@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Measures single jobs for docs/performance.md and docs/rows.md: tools/measure.sh FOLDER [PART...]
-# The parts are headline, local, helped, public, rows, hinted and promises. It wants 32 idle cores.
+# Measures single jobs for docs/performance.md: tools/measure.sh FOLDER [PART...]
+# The parts are headline, local, helped, public and promises. It wants 32 idle cores.
 set -euo pipefail
 
 mkdir -p "${1:?name a folder for the results}"
@@ -35,34 +35,6 @@ part_promises() {
       --repeats 4 --stop-after 1.6 || broken=1
   done
   return "$broken"
-}
-
-# rows NAME OPTIONS... runs the program once for each set of options, on a fresh cluster.
-rows() (
-  cmake --build build/release --target rows >&2
-  FAIRFETCH_DIR=$(mktemp -d)
-  export FAIRFETCH_DIR
-  trap '"$bin/fairfetch" cluster down --erase >&2; rm -rf "$FAIRFETCH_DIR"' EXIT
-  "$bin/fairfetch" cluster up --servers 4 --nodes 1 >&2
-  for options in "${@:2}"; do xargs "$bin/rows" <<<"$options"; done | tee "$out/$1.txt"
-)
-
-part_rows() {
-  local peers="--stores fairfetch,memcached,redis,tcp"
-  local small="$peers --rows 1000000 --reads 1000000 --seed 12"
-  local other="$peers --rows 2000000 --reads 2000000 --seed 11"
-  rows rows-tuned "$peers --batches 1,16,256,2048,100000 --most-batches 16000"
-  rows rows "$other --programs serve,train --row-bytes 384 --skews 1.1 --batches 512,4096" \
-    "$other --programs sample,walk --row-bytes 96 --skews 0.8 --batches 1000,6400"
-  rows rows-edges "$small --row-bytes 64 --skews 0 --local 5 --batches 1024" \
-    "$small --row-bytes 1024 --skews 0,0.9 --local 5 --batches 1024" \
-    "$small --shared --batches 256,2048"
-}
-
-part_hinted() {
-  local hinted="--stores fairfetch,local --hints --compute-ns 200 --skews 1.1,0.9,0 --seed 13"
-  hinted+=" --rows 1000000 --reads 2000000"
-  rows hinted "$hinted --row-bytes 128" "$hinted --row-bytes 256"
 }
 
 part_local() {

@@ -12,9 +12,8 @@ constexpr const char* kName = "rows";
 
 class JobReader final : public Reader {
  public:
-  JobReader(std::size_t row_bytes, std::size_t cache_bytes)
-      : row_bytes_(row_bytes),
-        region_(fairfetch::Job({.cache_blocks = cache_bytes / kBlockBytes}).open(kName)) {}
+  JobReader(std::size_t row_bytes, std::shared_ptr<fairfetch::Job> job)
+      : row_bytes_(row_bytes), job_(std::move(job)), region_(job_->open(kName)) {}
 
   void read(Ids ids, std::byte* out) override {
     region_.gather(offsets_of(ids), row_bytes_, {out, ids.size() * row_bytes_});
@@ -29,13 +28,14 @@ class JobReader final : public Reader {
   }
 
   std::size_t row_bytes_;
+  std::shared_ptr<fairfetch::Job> job_;
   fairfetch::Region region_;
   std::vector<std::uint64_t> offsets_;
 };
 
 class Cluster final : public Store {
  public:
-  explicit Cluster(const Shape& shape) : row_bytes_(shape.row_bytes) {
+  explicit Cluster(const Shape& shape) : row_bytes_(shape.row_bytes), daemons_(shape.daemons) {
     const fairfetch::Region region =
         loader_.create(kName, {.size_bytes = shape.rows * row_bytes_,
                                .kind = shape.is_shared ? FF_REGION_SHARED : FF_REGION_SEALED,
@@ -56,11 +56,17 @@ class Cluster final : public Store {
   Cluster& operator=(const Cluster&) = delete;
 
   std::unique_ptr<Reader> open(std::size_t cache_bytes) override {
-    return std::make_unique<JobReader>(row_bytes_, cache_bytes);
+    auto job = job_.lock();
+    const ff_job_options options{.cache_blocks = cache_bytes / kBlockBytes};
+    if (!job) job_ = job = std::make_shared<fairfetch::Job>(options);
+    return std::make_unique<JobReader>(row_bytes_, job);
   }
+  [[nodiscard]] std::vector<pid_t> processes() const override { return daemons_; }
 
  private:
   std::size_t row_bytes_;
+  std::vector<pid_t> daemons_;
+  std::weak_ptr<fairfetch::Job> job_;
   fairfetch::Job loader_{{.cache_blocks = 256}};
 };
 

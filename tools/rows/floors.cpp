@@ -51,20 +51,21 @@ class Local final : public Store {
   Table table_;
 };
 
-// A request is a count and that many ids. Each connection has a spinning thread while it is open.
+// A request is a count and that many ids. Each server is a thread that spins while it has readers.
 class BareTcp final : public Store, Dialect {
  public:
-  explicit BareTcp(const Shape& shape) : shape_(shape), table_(shape) {}
+  explicit BareTcp(const Shape& shape) : shape_(shape), table_(shape), callers_(shape.servers) {}
 
   std::unique_ptr<Reader> open(std::size_t cache_bytes) override {
     threads_.clear();
     const FileDescriptor listener = net::listen_on("127.0.0.1:0");
-    std::vector<FileDescriptor> sockets(shape_.servers);
-    for (FileDescriptor& socket : sockets) {
-      socket = net::dial(net::local_address(listener.get()));
+    std::vector<FileDescriptor> sockets;
+    for (std::vector<FileDescriptor>& callers : callers_) {
+      sockets.push_back(net::dial(net::local_address(listener.get())));
       pollfd waiting{listener.get(), POLLIN};
       poll(&waiting, 1, -1);
-      threads_.emplace_back([this, peer = net::accept_from(listener.get())] { serve(peer); });
+      callers.push_back(net::accept_from(listener.get()));
+      threads_.emplace_back([&](const std::stop_token& stop) { serve(callers, stop); });
     }
     return make_peer_reader(shape_, cache_bytes, *this, std::move(sockets));
   }
@@ -79,21 +80,27 @@ class BareTcp final : public Store, Dialect {
     return {};
   }
 
-  void serve(const FileDescriptor& socket) const {
+  void serve(std::vector<FileDescriptor>& callers, const std::stop_token& stop) const {
     std::vector<std::uint64_t> ids;
     std::string reply;
-    Count count = 0;
-    while (data_path::receive_all(socket, {reinterpret_cast<char*>(&count), sizeof count})) {
+    const auto has_left = [&](const FileDescriptor& socket) {
+      Count count = 0;
+      const std::span head(reinterpret_cast<char*>(&count), sizeof count);
+      const ssize_t received = recv(socket.get(), head.data(), head.size(), 0);
+      if (received <= 0) return received == 0 || errno != EAGAIN;
+      data_path::receive_all(socket, head.subspan(received));
       ids.resize(count);
       data_path::receive_all(socket, {reinterpret_cast<char*>(ids.data()), count * sizeof ids[0]});
       reply.resize(std::max(reply.size(), count * shape_.row_bytes));
       table_.read(ids, reinterpret_cast<std::byte*>(reply.data()));
-      data_path::send_all(socket, {reply.data(), count * shape_.row_bytes});
-    }
+      return !data_path::send_all(socket, {reply.data(), count * shape_.row_bytes});
+    };
+    while (!callers.empty() && !stop.stop_requested()) std::erase_if(callers, has_left);
   }
 
   Shape shape_;
   Table table_;
+  std::vector<std::vector<FileDescriptor>> callers_;  // By server.
   std::vector<std::jthread> threads_;
 };
 

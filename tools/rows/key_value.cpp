@@ -39,12 +39,13 @@ void load_all(const Shape& shape, const std::vector<FileDescriptor>& sockets, Lo
   });
 }
 
+// It gets two threads for each server, since a fairfetch server has at least as many.
 class Memcached final : public Store, Dialect {
  public:
   explicit Memcached(const Shape& shape)
       : shape_(shape),
         head_bytes_(kKeyBytes + fmt::formatted_size("VALUE  0 {}\r\n", shape.row_bytes)),
-        process_(shape.servers, 2 * shape.rows * (shape.row_bytes + 64)) {
+        process_(2 * shape.servers, 2 * shape.rows * (shape.row_bytes + 64)) {
     const std::string head = fmt::format(" 0 0 {} noreply\r\n", shape.row_bytes);
     load_all(shape, connect(), [&](const FileDescriptor& socket, Ids ids) {
       std::string request;
@@ -60,6 +61,7 @@ class Memcached final : public Store, Dialect {
   std::unique_ptr<Reader> open(std::size_t cache_bytes) override {
     return make_peer_reader(shape_, cache_bytes, *this, connect());
   }
+  [[nodiscard]] std::vector<pid_t> processes() const override { return {process_.pid()}; }
 
  private:
   // It gives each connection to the next thread.
@@ -100,6 +102,11 @@ class Redis final : public Store, Dialect {
 
   std::unique_ptr<Reader> open(std::size_t cache_bytes) override {
     return make_peer_reader(shape_, cache_bytes, *this, connect());
+  }
+  [[nodiscard]] std::vector<pid_t> processes() const override {
+    std::vector<pid_t> ids(processes_.size());
+    std::ranges::transform(processes_, ids.begin(), &data_path::Redis::pid);
+    return ids;
   }
 
  private:

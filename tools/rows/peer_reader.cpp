@@ -43,6 +43,8 @@ class ClockCache {
   }
   void use(std::uint32_t slot) { used_[slot] = 1; }
   void add(std::uint64_t id, const std::byte* data) {
+    slot_of(id) = 0;
+    if (holders_.size() == 1) return;
     do {
       hand_ = hand_ + 1 < holders_.size() ? hand_ + 1 : 1;
     } while (std::exchange(used_[hand_], 0) != 0);

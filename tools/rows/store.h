@@ -1,9 +1,12 @@
 // The places that a table of rows can be read from.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstring>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/types.h"
 
@@ -13,20 +16,23 @@ using Ids = std::span<const std::uint64_t>;
 
 struct Shape {
   std::uint64_t rows = 0;
-  std::size_t row_bytes = 0;  // A multiple of 4.
-  std::size_t servers = 0;    // Threads or processes that a peer gets.
-  bool is_shared = false;     // In fairfetch, writable rather than sealed.
+  std::size_t row_bytes = 0;   // A multiple of 4.
+  std::size_t servers = 0;     // Threads or processes that a peer gets.
+  bool is_shared = false;      // In fairfetch, writable rather than sealed.
+  std::vector<pid_t> daemons;  // The cluster's agent and servers.
 
+  static std::uint32_t word(std::uint64_t id, std::uint32_t offset) {
+    return static_cast<std::uint32_t>(mix(id)) + offset * 0x9e3779b1;
+  }
   void fill(std::uint64_t id, std::byte* row) const {
-    const auto first = static_cast<std::uint32_t>(mix(id));
-    for (std::uint32_t at = 0; at < row_bytes; at += sizeof first) {
-      const std::uint32_t word = first + at * 0x9e3779b1;
-      std::memcpy(row + at, &word, sizeof word);
+    for (std::uint32_t at = 0; at < row_bytes; at += sizeof at) {
+      const std::uint32_t value = word(id, at);
+      std::memcpy(row + at, &value, sizeof value);
     }
   }
 };
 
-// One run's connection and cache.
+// One thread's way to the rows.
 class Reader {
  public:
   virtual ~Reader() = default;
@@ -39,7 +45,10 @@ class Reader {
 class Store {
  public:
   virtual ~Store() = default;
+  // fairfetch's readers share one such cache while they are open. A peer's have one each.
   virtual std::unique_ptr<Reader> open(std::size_t cache_bytes) = 0;
+  // Those that work for it, beside this one.
+  [[nodiscard]] virtual std::vector<pid_t> processes() const { return {}; }
 };
 
 std::unique_ptr<Store> make_local(const Shape& shape);
