@@ -14,11 +14,6 @@ void Agent::on_message(LinkId link, Lane lane, const Message& message, Nanos now
                    node_.maps.notice(link, refusal.map_epoch, now);
                    fetches_.on_refused(lane, refusal, now);
                  },
-                 [&](const PieceData& data) { pieces_.on_data(lane, data, now); },
-                 [&](const PiecesRefused& refusal) {
-                   node_.maps.notice(link, refusal.map_epoch, now);
-                   pieces_.on_refused(refusal, now);
-                 },
                  [&](const Written& answer) {
                    node_.maps.notice(link, answer.map_epoch, now);
                    writes_.on_written(link, answer, now);
@@ -56,29 +51,28 @@ void Agent::on_landed(LinkId link, const Data& data, Page& spare, Nanos now) {
 
 void Agent::invalidate(BlockKey key, Nanos now) {
   fetches_.invalidate(key, now);
-  pieces_.invalidate(key);
+  const auto readers = node_.readers.find(key.region);
+  if (readers == node_.readers.end()) return;
+  for (Job* job : readers->second) job->stamps.invalidate(key);
 }
 
 void Agent::retry_blocked(Nanos now) {
   fetches_.retry_blocked(now);
-  pieces_.retry_blocked(now);
   writes_.retry_blocked(now);
 }
 
-// Within a job, pieces go first: they were named by the program, and are small.
 void Agent::dispatch(std::size_t most_bytes, Nanos now) {
   for (std::size_t total = 0; total < most_bytes;) {
     const auto turn = node_.admission->next(now);
     if (!turn) return;
     Job& job = node_.jobs.at(turn->job);
-    std::uint32_t asked = pieces_.ask(job, turn->traffic, turn->bytes, now);
-    bool has_more = pieces_.has_waiting(job, turn->traffic);
-    if (turn->traffic == TrafficClass::kPrefetch && asked < turn->bytes) {
-      const bool is_skipping = fetches_.skip_abandoned_hints(job, now);
-      if (!is_skipping) asked += fetches_.ask_ahead(job, turn->bytes - asked, now);
-      has_more |= is_skipping;
-    } else if (asked < turn->bytes) {
-      asked += fetches_.ask_batched(job, turn->bytes - asked, now);
+    std::uint32_t asked = 0;
+    bool has_more = false;
+    if (turn->traffic == TrafficClass::kPrefetch) {
+      has_more = fetches_.skip_abandoned_hints(job, now);
+      if (!has_more) asked = fetches_.ask_ahead(job, turn->bytes, now);
+    } else {
+      asked = fetches_.ask_batched(job, turn->bytes, now);
     }
     if (turn->traffic == TrafficClass::kPrefetch && asked != 0)
       node_.prefetchers.note_asked(job, asked, now);
@@ -89,7 +83,6 @@ void Agent::dispatch(std::size_t most_bytes, Nanos now) {
 }
 
 void Agent::advance(Lane lane, Nanos now) {
-  pieces_.advance(lane, now);
   if (lane == Lane::kBulk) {
     caches_.advance(now);
     reclaimer_.advance(now);
@@ -110,10 +103,10 @@ void Agent::advance(Lane lane, Nanos now) {
 Nanos Agent::next_due(Lane lane) const {
   if (lane == Lane::kBulk) {
     return std::min({caches_.next_due(), reclaimer_.next_due(), node_.admission->next_due(),
-                     node_.batcher.next_due(), pieces_.next_due(lane)});
+                     node_.batcher.next_due()});
   }
-  return std::min({node_.servers.next_due(), fetches_.next_due(), pieces_.next_due(lane),
-                   writes_.next_due(), next_heartbeat_});
+  return std::min(
+      {node_.servers.next_due(), fetches_.next_due(), writes_.next_due(), next_heartbeat_});
 }
 
 }  // namespace ff

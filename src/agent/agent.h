@@ -3,7 +3,6 @@
 
 #include "agent/fetches.h"
 #include "agent/index_follower.h"
-#include "agent/piece_fetches.h"
 #include "agent/reclaimer.h"
 #include "agent/writes.h"
 #include "base/error.h"
@@ -35,7 +34,7 @@ class Agent final : public Machine {
   void on_landed(LinkId link, const Data& data, Page& spare, Nanos now);
 
   // The job lasts until detach, as must `port` and the cache's memory. Ids are never reused.
-  Job& attach(TenantId tenant, BlockCache cache, JobPort& port, const PieceMemory& pieces);
+  Job& attach(TenantId tenant, BlockCache cache, JobPort& port);
   // One short step towards detach, which then has little left to do. True if more remain.
   bool shed(Job& job, Nanos now) { return caches_.drop_some_unsettled(job, now); }
   // The program is served nothing more from its cache. Returns what is left of the job, which takes
@@ -54,6 +53,10 @@ class Agent final : public Machine {
   // The catalog has published an open region.
   void update(Job& job, const RegionInfo& region, Nanos now);
 
+  // Each is one short step: see JobPages. A pin ends when the region is closed or cut off.
+  void lend_to_rows(Job& job, Nanos now);
+  bool pin_some(Job& job, RegionId region, Nanos now);
+
   // A process of the job has shown the credential that followed so many others of its tenant.
   void note_credential(Job& job, std::uint64_t lost_credentials, Nanos now);
   // Every region that such a job has open, or opens later, gives FF_DENIED.
@@ -70,7 +73,6 @@ class Agent final : public Machine {
   // Some may be missing all the same: see ReadGroups.
   void read_group(Job& job, const Operation& operation, std::span<const std::uint32_t> blocks,
                   Nanos now);
-  void read(Job& job, PieceRead read, Nanos now);
   void write(Job& job, const Operation& operation, Bytes data, std::uint32_t crc, Nanos now);
   // The key is of the first block. `patches` is laid out as in protocol/patches.h, and is read
   // once.
@@ -92,9 +94,6 @@ class Agent final : public Machine {
   void prefetch(Job& job, std::span<const BlockKey> keys, PrefetchKind kind, Nanos now) {
     fetches_.queue(job, keys, kind, now);
   }
-  // Ignored if any piece lies outside the region.
-  void hint(Job& job, RegionId region, std::span<const Piece> pieces, Nanos now);
-  // Rows come as pieces if that is how the job reads their region.
   void hint(Job& job, std::span<const IndexedBlock> blocks, Nanos now);
   // Guesses the blocks that the eviction rule holds to be due.
   void fetch_due(Job& job, Nanos now);
@@ -106,8 +105,6 @@ class Agent final : public Machine {
  private:
   [[nodiscard]] static Status check(Job& job, BlockKey key);
   [[nodiscard]] static Status check_write(Job& job, BlockKey key);
-  // Also notes that the job uses pieces of that region.
-  [[nodiscard]] static Status admit(Job& job, RegionId region, std::span<const Piece> pieces);
   void invalidate(BlockKey key, Nanos now);
   // Asks for as many waiting batches and prefetches as admission allows.
   void dispatch(std::size_t most_bytes, Nanos now);
@@ -134,14 +131,12 @@ class Agent final : public Machine {
   Node node_;
   Caches caches_{node_};
   Fetches fetches_{node_, caches_};
-  PieceFetches pieces_{node_, caches_};
   Writes writes_{node_, caches_};
   Reclaimer reclaimer_{node_, caches_};
   // Counted once for each job that has them open.
   std::size_t open_regions_ = 0;
   std::size_t leased_regions_ = 0;
   JobId last_job_ = 0;
-  std::uint32_t term_changes_ = 0;
   Nanos next_heartbeat_ = 0;
   Epoch enforced_ = 0;
   bool may_have_suspended_ = false;

@@ -17,19 +17,19 @@ void Agent::on_grant(ServerId server, LinkId link, const Grant& grant, Nanos now
 
 template <typename Predicate>
 void Agent::drop_shards_if(Predicate doomed, Nanos now) {
+  std::vector<Job*> jobs;
+  for (auto& [id, job] : node_.jobs) {
+    if (job.has_leased_region()) jobs.push_back(&job);
+  }
   for (std::size_t index = 0; index < node_.map().shards.size(); ++index) {
     if (const auto shard = static_cast<ShardId>(index); doomed(shard)) {
+      for (Job* job : jobs) job->stamps.end_term(shard);
       node_.servers.begin_term(shard);
     }
   }
-  // Nothing sweeps pieces, so all are dropped before a term's number can come round again.
-  const bool drops_pieces = ++term_changes_ % (1U << (Lessors::kTermBits - 1)) == 0;
-  for (auto& [id, job] : node_.jobs) {
-    if (job.has_leased_region()) reclaimer_.review(job, now);
-    if (!drops_pieces) continue;
-    for (const auto& [region, open] : job.regions) {
-      if (open.has_pieces) job.pieces.cache.drop_region(region);
-    }
+  for (Job* job : jobs) {
+    job->stamps.count_event();
+    reclaimer_.review(*job, now);
   }
 }
 
@@ -45,7 +45,6 @@ void Agent::on_closed(LinkId link, Nanos now) {
   writes_.on_closed(link);
   if (node_.servers[*server].fetches == 0) return;
   fetches_.restart_if([&](const Fetches::Fetch& fetch) { return fetch.server == *server; }, now);
-  pieces_.on_closed(*server, now);
 }
 
 void Agent::on_map(const MapPtr& map, Nanos now) {
@@ -100,7 +99,6 @@ void Agent::drop_changed_shards(const ClusterMap& old, Nanos now) {
   }
   if (!has_changes) return;
   fetches_.restart_if([&](const Fetches::Fetch& fetch) { return changed(fetch.shard); }, now);
-  pieces_.on_map(now);
   writes_.on_map(old);
 }
 

@@ -23,9 +23,6 @@ Usage outcome(const Job& job, bool used) {
   return {job.tenant, 0, used ? kWireBlockBytes : 0, used ? 0 : kWireBlockBytes};
 }
 
-// So that prefetched blocks don't push each other out.
-std::size_t blocks_need(const Job& job) { return 2 * job.cache.probation_blocks(); }
-
 }  // namespace
 
 void Caches::make_room(Job& job, Origin incoming, Nanos now) {
@@ -38,28 +35,13 @@ void Caches::make_room(Job& job, Origin incoming, Nanos now) {
   }
   for (const EntryId victim : job.cache.make_room(incoming, is_ahead)) {
     settle_waiting(job, job.slots[victim], false, now);
-    if (job.cache.lent_pages() != 0) job.pieces.share.note_block_evicted(job.cache.key(victim));
+    job.pages.note_block_evicted(job.cache.key(victim));
   }
-}
-
-std::optional<Page> Caches::lend_page(Job& job, Nanos now) {
-  const std::size_t lent = job.cache.lent_pages();
-  if (job.cache.free_frames() == 0 && !job.pieces.share.pieces_take_one(lent, blocks_need(job))) {
-    return std::nullopt;
-  }
-  make_room(job, Origin::kDemand, now);
-  return job.cache.lend_page();
 }
 
 void Caches::fill(Job& job, EntryId entry, Content content, Lessors lessors, Origin origin,
                   Nanos now) {
-  if (const std::size_t lent = job.cache.lent_pages(); lent != 0) {
-    PageShare& share = job.pieces.share;
-    share.note_block_fetched(job.cache.key(entry));
-    if (job.cache.free_frames() == 0 && share.blocks_take_one(lent, blocks_need(job))) {
-      job.cache.take_back(job.pieces.cache.give_up_page());
-    }
-  }
+  job.pages.before_block(job.cache.key(entry));
   Slot& slot = job.slots[entry];
   const Origin standing = slot.kept ? Origin::kPrefetch : origin;
   make_room(job, standing, now);

@@ -11,8 +11,8 @@ class Caches {
   explicit Caches(Node& node) : node_(node) {}
 
   void fill(Job& job, EntryId entry, Content content, Lessors lessors, Origin origin, Nanos now);
-  // A page for the job's pieces, if its blocks can spare one.
-  std::optional<Page> lend_page(Job& job, Nanos now);
+  // Evicts, unless a frame is free.
+  void make_room(Job& job, Origin incoming, Nanos now);
   // The entry must be filled.
   void drop(Job& job, EntryId entry, Nanos now);
   // For a job that is leaving: its prefetches that are still unread count as waste.
@@ -35,7 +35,6 @@ class Caches {
   [[nodiscard]] Nanos next_due() const { return next_expiry_; }
 
  private:
-  void make_room(Job& job, Origin incoming, Nanos now);
   // Counts the blocks that the program has left behind: up to this one, or any if it is null.
   void count_passed(Job& job, const Slot* last, Nanos now);
   void conclude(Job& job, Slot& slot, bool used, Nanos now);

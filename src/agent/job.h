@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "agent/hint_window.h"
-#include "agent/job_pieces.h"
+#include "agent/job_pages.h"
 #include "cache/block_cache.h"
 #include "protocol/job_control.h"
 #include "protocol/machine.h"
@@ -37,7 +37,6 @@ struct OpenRegion {
   std::uint32_t handles = 0;
   std::uint32_t writes_pending = 0;
   bool has_unknown_write = false;
-  bool has_pieces = false;    // Some may be cached or on their way.
   ff_status refusal = FF_OK;  // Why the job has been cut off from it.
   bool is_suspended = false;  // Its grant may have ended. Calls wait.
 
@@ -75,27 +74,25 @@ struct Slot {
 // What a tenant's jobs on one node have in common.
 struct TenantLoad {
   std::size_t awaited = 0;  // Fetches that have readers.
-  std::size_t awaited_piece_bytes = 0;
-  std::size_t writes = 0;  // Pending.
+  std::size_t writes = 0;   // Pending.
   // For Prefetchers: how far its reads are ahead of the others' prefetches, and as of which.
   std::uint64_t lead_bytes = 0;
   std::uint64_t prefetch_bytes_seen = 0;
 
   // For the read that was counted last. See AgentOptions::single_reads.
   [[nodiscard]] Lane lane(std::size_t single_reads) const {
-    return awaited + awaited_piece_bytes / kBlockBytes > single_reads ? Lane::kBulk : Lane::kDemand;
+    return awaited > single_reads ? Lane::kBulk : Lane::kDemand;
   }
 };
 
 struct Job {
   Job(JobId job_id, TenantId tenant_id, TenantLoad& tenant_load, JobPort& job_port,
-      BlockCache job_cache, const PieceMemory& piece_memory)
+      BlockCache job_cache)
       : id(job_id),
         tenant(tenant_id),
         load(tenant_load),
         port(job_port),
-        cache(std::move(job_cache)),
-        pieces(cache.layout(), piece_memory) {
+        cache(std::move(job_cache)) {
     slots.reserve(cache.layout().entries());
   }
 
@@ -128,7 +125,8 @@ struct Job {
   TenantLoad& load;
   JobPort& port;
   BlockCache cache;
-  JobPieces pieces;
+  JobPages pages{cache};
+  StampWriter stamps{cache.layout().capacity(), cache.memory() + cache.layout().stamps_offset()};
   std::vector<Slot> slots;  // By EntryId.
   absl::btree_map<RegionId, OpenRegion> regions;
   // The tenant's count when its processes' oldest credential was checked. They share their memory,

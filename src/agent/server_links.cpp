@@ -58,6 +58,7 @@ std::optional<ServerId> ServerLinks::on_closed(LinkId link, Nanos now) {
   state.link = kNoLink;
   state.silent = true;
   state.reconnect_at = now + timing_.retry_ns;
+  leases_.all_until = 0;
   leases_.until[closed.mapped()].store(0, std::memory_order_release);
   return closed.mapped();
 }
@@ -134,8 +135,17 @@ bool ServerLinks::on_grant(ServerId server, const Grant& grant, Nanos now) {
     state.clock = grant.clock;
     state.clock_read_at = now;
   }
-  return leases_.until[server].exchange(until, std::memory_order_release) <= now ||
-         (!had_permit && leases_.has_permit(now));
+  const Nanos before = leases_.until[server].exchange(until, std::memory_order_release);
+  publish_earliest_lease();
+  return before <= now || (!had_permit && leases_.has_permit(now));
+}
+
+void ServerLinks::publish_earliest_lease() {
+  Nanos earliest = kNever;
+  for (std::size_t server = 0; server < servers_.size(); ++server) {
+    if (terms_of_[server] != 0) earliest = std::min(earliest, leases_.until[server].load());
+  }
+  leases_.all_until = earliest == kNever ? 0 : earliest;
 }
 
 std::optional<Lessors> ServerLinks::lessors(ShardId shard, Nanos now) const {
@@ -147,8 +157,13 @@ std::optional<Lessors> ServerLinks::lessors(ShardId shard, Nanos now) const {
 
 void ServerLinks::begin_term(ShardId shard) {
   const ShardConfig& config = maps_.map().shards[shard];
+  leases_.all_until = 0;  // Until the next grant.
+  if (leases_.lessors(shard).any()) {
+    for (const ServerId server : leases_.servers_of(shard)) --terms_of_[server];
+  }
   leases_.begin_term(shard, config.primary,
                      config.backup == kNoServer ? config.primary : config.backup);
+  for (const ServerId server : leases_.servers_of(shard)) ++terms_of_[server];
 }
 
 void ServerLinks::visit(std::size_t count, Nanos now) {

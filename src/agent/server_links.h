@@ -88,6 +88,7 @@ class ServerLinks {
 
  private:
   void ask_around(Nanos now);
+  void publish_earliest_lease();
   void visit(std::size_t count, Nanos now);
   void report_overdue_usage(Nanos now);
   void report_usage(Server& server, Nanos now);
@@ -101,6 +102,7 @@ class ServerLinks {
   PermitKeeper permit_{node_of(node_), maps_, leases_};
   std::vector<Server> servers_;
   absl::flat_hash_map<LinkId, ServerId> ids_;
+  std::vector<int> terms_of_ = std::vector<int>(kMaxServers);  // How often each is named.
   bool wants_links_ = false;
   bool wants_leases_ = false;
   Nanos leased_until_ = 0;  // The end of the last lease that it asked for.

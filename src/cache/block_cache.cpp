@@ -46,8 +46,8 @@ EntryId BlockCache::reserve(BlockKey key) {
 std::span<const EntryId> BlockCache::make_room(Origin incoming,
                                                const std::function<bool(EntryId)>& wanted) {
   if (!free_frames_.empty()) return {};
-  if (untouched_pages() != 0) {
-    add_frame(static_cast<Page>(holders_.size()));
+  if (untouched_ != untouched_end_) {
+    add_frame(untouched_++);
     return {};
   }
   // Erasing a victim is a chain of three cache misses. Those of several victims can overlap.
@@ -86,6 +86,12 @@ Page BlockCache::lend_page() {
   lent_frames_.push_back(free_frames_.back());
   free_frames_.pop_back();
   return pages_[lent_frames_.back()];
+}
+
+void BlockCache::lend_untouched(std::size_t count) {
+  FF_ASSERT(count <= untouched_end_ - untouched_);
+  untouched_end_ -= count;
+  lent_untouched_ += count;
 }
 
 void BlockCache::add_frame(Page page) {

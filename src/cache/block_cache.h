@@ -46,12 +46,12 @@ class BlockCache {
   Page lend_page();
   void take_back(Page page);
   [[nodiscard]] std::size_t lent_pages() const { return lent_frames_.size() + lent_untouched_; }
-  // The last so many pages below the capacity were never used or lent.
-  [[nodiscard]] std::size_t untouched_pages() const {
-    return layout_.capacity() - holders_.size() - lent_untouched_;
+  // Lends the highest of the pages that were never used. The others are used from the lowest up.
+  void lend_untouched(std::size_t count);
+  // With those that were never used.
+  [[nodiscard]] std::size_t free_frames() const {
+    return free_frames_.size() + untouched_end_ - untouched_;
   }
-  void lend_untouched() { lent_untouched_ += untouched_pages(); }
-  [[nodiscard]] std::size_t free_frames() const { return free_frames_.size() + untouched_pages(); }
   void take_due(std::vector<BlockKey>& keys) { eviction_->take_due(keys); }
   void touch(EntryId id) { eviction_->touch(frames_[id]); }
 
@@ -88,6 +88,8 @@ class BlockCache {
   std::vector<Frame> frames_;  // By entry, while it is filled.
   std::vector<Frame> free_frames_;
   std::vector<Frame> lent_frames_;
+  Page untouched_ = 0;
+  Page untouched_end_ = static_cast<Page>(layout_.capacity());
   std::size_t lent_untouched_ = 0;  // These have no frames yet.
   std::vector<EntryId> free_entries_;
   std::vector<EntryId> victims_;

@@ -27,6 +27,8 @@ class LeaseTable {
  public:
   // When the lease from each server ends.
   std::array<std::atomic<Nanos>, kMaxServers> until;
+  // No later than any of those whose server a shard's present term names.
+  std::atomic<Nanos> all_until;
   // No server applies a write of this agent's after this time. The agent puts it off only for the
   // writes that it then finds not given up, so a program that gives one up need wait no longer.
   std::atomic<Nanos> writes_end;
@@ -37,6 +39,11 @@ class LeaseTable {
   void begin_term(ShardId shard, ServerId primary, ServerId backup) {
     const std::uint32_t number = lessors(shard).term % ((1U << Lessors::kTermBits) - 1) + 1;
     terms_[shard].store({number, primary, backup}, std::memory_order_release);
+  }
+  // Whom its present term names, if it has one.
+  [[nodiscard]] std::array<ServerId, 2> servers_of(ShardId shard) const {
+    const Term term = terms_[shard].load(std::memory_order_acquire);
+    return {term.primary, term.backup};
   }
   // For a block that is read now.
   [[nodiscard]] Lessors lessors(ShardId shard) const {

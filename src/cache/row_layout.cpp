@@ -14,11 +14,6 @@ std::size_t pages_per_segment(std::size_t capacity) {
   return std::clamp<std::size_t>(std::bit_floor(balanced), 2, RowLayout::kMostSegmentPages);
 }
 
-// Blocks keep the others whatever the program does, since the agent needs some to answer at all.
-std::size_t most_row_pages(std::size_t capacity) {
-  return capacity - std::min(capacity, std::max<std::size_t>(capacity / 64, 2));
-}
-
 }  // namespace
 
 RowLayout::RowLayout(std::size_t capacity, std::size_t page_limit, std::size_t page_bytes)
@@ -26,7 +21,7 @@ RowLayout::RowLayout(std::size_t capacity, std::size_t page_limit, std::size_t p
       page_limit_(page_limit),
       page_shift_(std::countr_zero(page_bytes)),
       segment_pages_(pages_per_segment(capacity)),
-      segments_(static_cast<SegmentId>(most_row_pages(capacity) / segment_pages_)),
+      segments_(static_cast<SegmentId>((capacity - least_block_pages(capacity)) / segment_pages_)),
       homes_(capacity * page_bytes / std::min(kBytesPerBucket, 2 * page_bytes) + 1),
       set_words_(segments_ / 64 + 1) {
   const auto place = [&](std::size_t size) {

@@ -99,7 +99,7 @@ struct RowState {
   std::atomic<std::uint64_t> wasted_bytes;
   // For the agent, which divides the job's pages between rows and blocks.
   std::atomic<std::uint64_t> regret_bytes;
-  std::atomic<std::uint32_t> wants_pages;
+  alignas(kCacheLine) std::atomic<std::uint32_t> wants_pages;
 
   alignas(kCacheLine) std::array<RowPin, kMaxPins> pins;
 };
@@ -114,6 +114,11 @@ class RowLayout {
 
   // The job may cache `capacity` pages, whose numbers are below `page_limit`.
   RowLayout(std::size_t capacity, std::size_t page_limit, std::size_t page_bytes);
+
+  // Blocks keep so many whatever the program does, since the agent needs some to answer at all.
+  static std::size_t least_block_pages(std::size_t capacity) {
+    return std::min(capacity, std::max<std::size_t>(capacity / 64, 2));
+  }
 
   [[nodiscard]] std::size_t capacity() const { return capacity_; }
   [[nodiscard]] std::size_t page_limit() const { return page_limit_; }

@@ -25,43 +25,49 @@ std::size_t empty_segments(const RowCache& cache) {
 
 }  // namespace
 
-RowWriter::RowWriter(const RowCache& cache, Seat seat, Scratch& scratch)
-    : cache_(cache), seat_(seat), scratch_(scratch) {
+void RowWriter::sit(const RowCache& cache, Seat seat) {
+  cache_ = &cache;
+  seat_ = seat;
   if (cache.seats[seat].is_writing != 0) recover();
 }
 
 void RowWriter::recover() {
-  RowSeat& seat = cache_.seats[seat_];
+  RowSeat& seat = cache_->seats[seat_];
   std::uint64_t filling = PinnedBlock::kFilling + seat_;
-  cache_.pinned_blocks[seat.pinned_block % cache_.pinned_blocks.size()]
+  cache_->pinned_blocks[seat.pinned_block % cache_->pinned_blocks.size()]
       .state.compare_exchange_strong(filling, 0);
-  for (SegmentId id = 0; id < cache_.segments.size(); ++id) {
-    if (cache_.segments[id].holder != seat_ + 1) continue;
-    HeldSegment segment(cache_, id);
-    segment.list(scratch_.records_);
-    segment.erase(scratch_.records_);
+  for (SegmentId id = 0; id < cache_->segments.size(); ++id) {
+    if (cache_->segments[id].holder != seat_ + 1) continue;
+    HeldSegment segment(*cache_, id);
+    segment.list(records_);
+    segment.erase(records_);
     segment.set_free();
   }
   seat.is_writing = 0;
 }
 
+void RowWriter::ask_for_pages() {
+  std::atomic<std::uint32_t>& wants_pages = cache_->state->wants_pages;
+  has_asked_ |= wants_pages == 0 && wants_pages.exchange(1) == 0;
+}
+
 void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
                     const std::byte* rows, Arrival arrival) {
   constexpr std::size_t kLead = 16;
-  std::atomic<std::uint32_t>& is_writing = cache_.seats[seat_].is_writing;
+  std::atomic<std::uint32_t>& is_writing = cache_->seats[seat_].is_writing;
   is_writing.store(1, kRelaxed);
   const bool is_hinted = arrival == Arrival::kHinted;
-  const std::uint64_t unpins = cache_.state->unpins;
-  const std::span<PinnedBlock> pinned = cache_.pinned(region);
-  scratch_.lasting_.clear();
-  scratch_.passing_.clear();
-  RowDoor door(cache_);
+  const std::uint64_t unpins = cache_->state->unpins;
+  const std::span<PinnedBlock> pinned = cache_->pinned(region);
+  lasting_.clear();
+  passing_.clear();
+  RowDoor door(*cache_);
   for (std::size_t at = 0, expected = 0; at < pieces.size(); rows += pieces[at++].length) {
     for (; expected < std::min(at + kLead, pieces.size()); ++expected) {
-      expect_write(&cache_.index.home(RowIndex::hash(region, pieces[expected])));
+      expect_write(&cache_->index.home(RowIndex::hash(region, pieces[expected])));
     }
     const Piece piece = pieces[at];
-    if (!cache_.stamps.is_unchanged_since({region, piece.block}, asked)) {
+    if (!cache_->stamps.is_unchanged_since({region, piece.block}, asked)) {
       wasted_bytes_ += is_hinted ? piece.length : 0;
     } else if (piece.block >= pinned.size()) {
       Row row{{piece, region, static_cast<std::uint32_t>(asked)},
@@ -69,17 +75,17 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
               RowIndex::hash(region, piece),
               {0, is_hinted ? RowMarks::kUnread : RowMarks::kNone}};
       if (is_worth_keeping(row, door)) {
-        scratch_.lasting_.push_back(row);
+        lasting_.push_back(row);
       } else if (is_hinted) {
-        scratch_.passing_.push_back(row);
+        passing_.push_back(row);
       }
-    } else if (piece.length == cache_.layout.page_bytes()) {
+    } else if (piece.length == cache_->layout.page_bytes()) {
       fill_pinned(pinned[piece.block], {region, piece.block}, asked, rows, unpins);
     }
   }
-  store(scratch_.lasting_, kLasting, asked >> 32);
-  store(scratch_.passing_, kPassing, asked >> 32);
-  if (wasted_bytes_ != 0) cache_.state->wasted_bytes += std::exchange(wasted_bytes_, 0);
+  store(lasting_, kLasting, asked >> 32);
+  store(passing_, kPassing, asked >> 32);
+  if (wasted_bytes_ != 0) cache_->state->wasted_bytes += std::exchange(wasted_bytes_, 0);
   is_writing.store(0, std::memory_order_release);
 }
 
@@ -88,33 +94,33 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
 void RowWriter::fill_pinned(PinnedBlock& block, BlockKey key, Stamp asked, const std::byte* bytes,
                             std::uint64_t unpins) {
   std::uint64_t old = block.state;
-  const bool is_good = old != 0 && cache_.stamps.is_unchanged_since(key, old - 1) &&
-                       cache_.stamps.any_term_ended() < old;
+  const bool is_good = old != 0 && cache_->stamps.is_unchanged_since(key, old - 1) &&
+                       cache_->stamps.any_term_ended() < old;
   if (old > asked || is_good) return;
-  cache_.seats[seat_].pinned_block = &block - cache_.pinned_blocks.data();
+  cache_->seats[seat_].pinned_block = &block - cache_->pinned_blocks.data();
   std::uint64_t filling = PinnedBlock::kFilling + seat_;
   if (!block.state.compare_exchange_strong(old, filling)) return;
-  ++cache_.state->refills;
-  const bool is_pinned = cache_.state->unpins == unpins;
-  if (is_pinned) overwrite(cache_.start_of(block.page), {bytes, cache_.layout.page_bytes()});
+  ++cache_->state->refills;
+  const bool is_pinned = cache_->state->unpins == unpins;
+  if (is_pinned) overwrite(cache_->start_of(block.page), {bytes, cache_->layout.page_bytes()});
   block.state.compare_exchange_strong(filling, is_pinned ? asked + 1 : 0);
 }
 
 // A row that missed although it has a cell was written over. If that copy was read, so will this
 // be.
 bool RowWriter::is_worth_keeping(Row& row, RowDoor& door) const {
-  const RowSlot* slot = cache_.index.find(row.hash);
+  const RowSlot* slot = cache_->index.find(row.hash);
   if (slot == nullptr) return door.admits(row.hash, row_record_bytes(row.header.piece.length));
   if (RowCell{*slot}.marks().uses != 0) return true;
-  const Stamp written = cache_.stamps.written({row.header.region, row.header.piece.block});
-  return written <= cache_.stamps.dropped(row.header.region) ||
+  const Stamp written = cache_->stamps.written({row.header.region, row.header.piece.block});
+  return written <= cache_->stamps.dropped(row.header.region) ||
          door.admits_rewritten(row.hash, written);
 }
 
 void RowWriter::store(std::span<const Row> rows, SegmentKind kind, std::uint32_t era) {
   for (int evictions = 0; !rows.empty() && evictions <= 2 * kMostRescues;) {
     auto head = hold_head(kind, era, row_record_bytes(rows[0].header.piece.length));
-    if (!head && empty_segments(cache_) > reserve_of(cache_)) head = open_empty(kind, era);
+    if (!head && empty_segments(*cache_) > reserve_of(*cache_)) head = open_empty(kind, era);
     if (!head && !evict(era, evictions < kMostRescues)) {
       head = open_empty(kind, era);
       if (!head) break;
@@ -128,32 +134,32 @@ void RowWriter::store(std::span<const Row> rows, SegmentKind kind, std::uint32_t
 
 // The index comes in a pass of its own, since a locked instruction waits for all earlier stores.
 std::span<const RowWriter::Row> RowWriter::append(HeldSegment& segment, std::span<const Row> rows) {
-  scratch_.cells_.clear();
+  cells_.clear();
   std::size_t end = segment.filled_bytes();
   std::size_t last = 0;
   for (const Row& row : rows) {
     const std::size_t size = row_record_bytes(row.header.piece.length);
-    if (end + size > cache_.layout.segment_bytes()) break;
-    scratch_.cells_.push_back(segment.write(end, row.header, row.bytes, row.hash, row.marks));
+    if (end + size > cache_->layout.segment_bytes()) break;
+    cells_.push_back(segment.write(end, row.header, row.bytes, row.hash, row.marks));
     last = std::exchange(end, end + size);
   }
-  if (!scratch_.cells_.empty()) segment.set_filled(last, end);
-  for (std::size_t at = 0; at < scratch_.cells_.size(); ++at) {
-    const RowCell lost = cache_.index.put(rows[at].hash, scratch_.cells_[at]);
+  if (!cells_.empty()) segment.set_filled(last, end);
+  for (std::size_t at = 0; at < cells_.size(); ++at) {
+    const RowCell lost = cache_->index.put(rows[at].hash, cells_[at]);
     if (lost.marks().is_unread()) wasted_bytes_ += rows[at].header.piece.length;
   }
-  return rows.subspan(scratch_.cells_.size());
+  return rows.subspan(cells_.size());
 }
 
 std::optional<HeldSegment> RowWriter::hold(std::optional<SegmentId> id, SegmentKind kind) const {
-  auto segment = id ? HeldSegment::hold(cache_, *id, seat_ + 1) : std::nullopt;
+  auto segment = id ? HeldSegment::hold(*cache_, *id, seat_ + 1) : std::nullopt;
   if (segment && segment->kind() != kind) return std::nullopt;
   return segment;
 }
 
 std::optional<HeldSegment> RowWriter::hold_next(SegmentKind kind) const {
   for (int tries = 0; tries < kMostTries; ++tries) {
-    const std::optional<SegmentId> id = next_segment(cache_, kind);
+    const std::optional<SegmentId> id = next_segment(*cache_, kind);
     if (!id) break;
     if (auto segment = hold(id, kind)) return segment;
   }
@@ -163,23 +169,23 @@ std::optional<HeldSegment> RowWriter::hold_next(SegmentKind kind) const {
 // All threads try the heads in one order, so only as many are open as have been needed at once.
 std::optional<HeldSegment> RowWriter::hold_head(SegmentKind kind, std::uint32_t era,
                                                 std::size_t bytes) const {
-  for (std::atomic<SegmentId>& head : cache_.state->heads[static_cast<std::size_t>(kind)]) {
+  for (std::atomic<SegmentId>& head : cache_->state->heads[static_cast<std::size_t>(kind)]) {
     SegmentId named = head.load(kRelaxed);
     if (named == 0) continue;
-    auto segment = HeldSegment::hold(cache_, named - 1, seat_ + 1);
+    auto segment = HeldSegment::hold(*cache_, named - 1, seat_ + 1);
     if (segment && segment->kind() == kind && segment->era() == era &&
         segment->spare_bytes() >= bytes) {
       return segment;
     }
-    const bool is_busy = !segment && named <= cache_.segments.size() &&
-                         cache_.segments[named - 1].holder != RowSegment::kAgent;
+    const bool is_busy = !segment && named <= cache_->segments.size() &&
+                         cache_->segments[named - 1].holder != RowSegment::kAgent;
     if (!is_busy) head.compare_exchange_strong(named, 0);
   }
   return std::nullopt;
 }
 
 void RowWriter::offer_as_head(const HeldSegment& segment) const {
-  auto& heads = cache_.state->heads[static_cast<std::size_t>(segment.kind()) % kSegmentKinds];
+  auto& heads = cache_->state->heads[static_cast<std::size_t>(segment.kind()) % kSegmentKinds];
   for (std::atomic<SegmentId>& head : heads) {
     SegmentId named = 0;
     if (head.compare_exchange_strong(named, segment.id() + 1) || named == segment.id() + 1) return;
@@ -191,6 +197,8 @@ std::optional<HeldSegment> RowWriter::open_empty(SegmentKind kind, std::uint32_t
   auto segment = hold_next(kFree);
   if (!segment) segment = hold_next(kUntouched);
   if (segment) {
+    // The first request makes the agent put the index on huge pages.
+    if (cache_->state->reuses == 0) ask_for_pages();
     segment->open(kind, era);
     offer_as_head(*segment);
   }
@@ -198,21 +206,23 @@ std::optional<HeldSegment> RowWriter::open_empty(SegmentKind kind, std::uint32_t
 }
 
 bool RowWriter::evict(std::uint32_t era, bool may_rescue) {
-  cache_.state->wants_pages.store(1, kRelaxed);
+  if (cache_->room_bytes() < cache_->segments.size() * cache_->layout.segment_bytes()) {
+    ask_for_pages();
+  }
   std::optional<HeldSegment> victim = hold_victim();
   if (!victim) return false;
-  victim->list(scratch_.records_);
+  victim->list(records_);
   choose_survivors(*victim, may_rescue && victim->era() == era);
   // A survivor's new cell replaces its old one, which is no waste.
   const std::size_t wasted_bytes = wasted_bytes_;
-  std::span<const Row> rest = scratch_.survivors_;
+  std::span<const Row> rest = survivors_;
   for (int tries = 0; !rest.empty() && tries < kMostTries; ++tries) {
     auto head = hold_head(kLasting, era, row_record_bytes(rest[0].header.piece.length));
     if (!head) head = open_empty(kLasting, era);
     if (!head) break;
     rest = append(*head, rest);
   }
-  victim->erase(scratch_.records_);
+  victim->erase(records_);
   if (rest.empty()) {
     victim->set_free();
   } else {
@@ -226,11 +236,11 @@ bool RowWriter::evict(std::uint32_t era, bool may_rescue) {
 
 std::optional<HeldSegment> RowWriter::hold_victim() const {
   const auto is_head = [&](SegmentId id) {
-    const auto& heads = cache_.state->heads[static_cast<std::size_t>(kPassing)];
+    const auto& heads = cache_->state->heads[static_cast<std::size_t>(kPassing)];
     return std::find(heads.begin(), heads.end(), id + 1) != heads.end();
   };
-  for (std::size_t left = std::min(cache_.count(kPassing), kMostSamples); left > 0; --left) {
-    auto segment = hold(next_segment(cache_, kPassing), kPassing);
+  for (std::size_t left = std::min(cache_->count(kPassing), kMostSamples); left > 0; --left) {
+    auto segment = hold(next_segment(*cache_, kPassing), kPassing);
     if (!segment) continue;
     const auto [first, last] = segment->sample();
     const bool is_read = !first.is_unread() && !last.is_unread() && !is_head(segment->id());
@@ -242,24 +252,24 @@ std::optional<HeldSegment> RowWriter::hold_victim() const {
 
 // Twice the hints' window has come in since it was opened.
 bool RowWriter::is_overdue(const HeldSegment& passing) const {
-  return passing.age() > 2 * cache_.hint_window_bytes() / cache_.layout.segment_bytes() + 1;
+  return passing.age() > 2 * cache_->hint_window_bytes() / cache_->layout.segment_bytes() + 1;
 }
 
 void RowWriter::choose_survivors(const HeldSegment& victim, bool may_rescue) {
-  scratch_.survivors_.clear();
-  scratch_.survivors_bytes_.resize(cache_.layout.segment_bytes());
-  std::byte* bytes = scratch_.survivors_bytes_.data();
+  survivors_.clear();
+  survivors_bytes_.resize(cache_->layout.segment_bytes());
+  std::byte* bytes = survivors_bytes_.data();
   const bool is_passing = victim.kind() == kPassing;
   const bool spares_unread = !is_passing || !is_overdue(victim);
   const Stamp era = Stamp{victim.era()} << 32;
-  const std::size_t usual_bytes = cache_.state->usual_bytes.load(kRelaxed);
-  const std::uint64_t turn = cache_.state->reuses;
+  const std::size_t usual_bytes = cache_->state->usual_bytes.load(kRelaxed);
+  const std::uint64_t turn = cache_->state->reuses;
   std::size_t live_bytes = 0;
-  for (const RowRecord& record : scratch_.records_) {
+  for (const RowRecord& record : records_) {
     const auto& [piece, region, asked] = record.header;
     const std::size_t size = row_record_bytes(piece.length);
     RowMarks marks = RowCell{*record.slot}.marks();
-    const bool is_live = cache_.stamps.is_unchanged_since({region, piece.block}, era | asked);
+    const bool is_live = cache_->stamps.is_unchanged_since({region, piece.block}, era | asked);
     live_bytes += is_live ? size : 0;
     const bool is_awaited =
         marks.hint == RowMarks::kKept || (marks.hint == RowMarks::kUnread && spares_unread);
@@ -271,10 +281,10 @@ void RowWriter::choose_survivors(const HeldSegment& victim, bool may_rescue) {
     if (marks.uses != 0 && (mix(record.hash + turn) >> 48) * usual_bytes >> 16 < size) --marks.uses;
     marks.hint = marks.is_unread() ? RowMarks::kSpared : RowMarks::kNone;
     victim.copy_row(record, bytes);
-    scratch_.survivors_.push_back(
+    survivors_.push_back(
         {record.header, std::exchange(bytes, bytes + piece.length), record.hash, marks});
   }
-  if (!is_passing) cache_.state->is_full.store(2 * live_bytes > victim.filled_bytes(), kRelaxed);
+  if (!is_passing) cache_->state->is_full.store(2 * live_bytes > victim.filled_bytes(), kRelaxed);
 }
 
 }  // namespace ff

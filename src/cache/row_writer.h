@@ -12,8 +12,23 @@
 
 namespace ff {
 
-// For one thread, and cheap to make.
+// Each thread has its own.
 class RowWriter {
+ public:
+  enum class Arrival : std::uint8_t { kDemanded, kHinted };
+
+  // Comes first, and again whenever the cache or the seat may have changed. If the seat's last
+  // thread was killed while it wrote, this frees what that held.
+  void sit(const RowCache& cache, Seat seat);
+
+  // `rows` has the pieces' bytes, back to back. They come from a server that will invalidate them,
+  // and `asked` was noted before they were asked for. Each piece lies within a block.
+  void add(RegionId region, Stamp asked, std::span<const Piece> pieces, const std::byte* rows,
+           Arrival arrival);
+  // Whether it has set RowState::wants_pages since the last call. The agent must then be woken.
+  [[nodiscard]] bool take_request() { return std::exchange(has_asked_, false); }
+
+ private:
   struct Row {
     RowHeader header;
     const std::byte* bytes = nullptr;
@@ -21,28 +36,8 @@ class RowWriter {
     RowMarks marks;
   };
 
- public:
-  enum class Arrival : std::uint8_t { kDemanded, kHinted };
-
-  // A thread keeps these arrays from one writer to the next.
-  class Scratch {
-    friend RowWriter;
-    std::vector<Row> lasting_, passing_, survivors_;
-    std::vector<RowRecord> records_;
-    std::vector<RowCell> cells_;
-    std::vector<std::byte> survivors_bytes_;
-  };
-
-  // If the seat's last thread was killed while it wrote, this frees what that held.
-  RowWriter(const RowCache& cache, Seat seat, Scratch& scratch);
-
-  // `rows` has the pieces' bytes, back to back. They come from a server that will invalidate them,
-  // and `asked` was noted before they were asked for. Each piece lies within a block.
-  void add(RegionId region, Stamp asked, std::span<const Piece> pieces, const std::byte* rows,
-           Arrival arrival);
-
- private:
   void recover();
+  void ask_for_pages();
   void fill_pinned(PinnedBlock& block, BlockKey key, Stamp asked, const std::byte* bytes,
                    std::uint64_t unpins);
   bool is_worth_keeping(Row& row, RowDoor& door) const;
@@ -64,10 +59,15 @@ class RowWriter {
   [[nodiscard]] bool is_overdue(const HeldSegment& passing) const;
   void choose_survivors(const HeldSegment& victim, bool may_rescue);
 
-  const RowCache& cache_;
-  Seat seat_;
-  Scratch& scratch_;
+  const RowCache* cache_ = nullptr;
+  Seat seat_ = 0;
+  bool has_asked_ = false;
   std::size_t wasted_bytes_ = 0;
+  // Kept for their capacity.
+  std::vector<Row> lasting_, passing_, survivors_;
+  std::vector<RowRecord> records_;
+  std::vector<RowCell> cells_;
+  std::vector<std::byte> survivors_bytes_;
 };
 
 }  // namespace ff

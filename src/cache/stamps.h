@@ -88,15 +88,16 @@ class StampWriter : public Stamps {
   void invalidate(BlockKey key) { raise(of(key), of(key.region).written); }
   // Comes after the last moment at which a request could start under the rights that have ended.
   void drop_region(RegionId region) { raise(of(region).dropped); }
-  // Comes after the last moment at which a request could start in the old term, and before the
-  // lease table names the new one.
-  void end_term(ShardId shard) { raise(head_->shards[shard], head_->any_shard); }
+  // A shard's term changes between these two. So a row from before is dead by the time that the
+  // new term's leases could vouch for it, and whoever notes the new count asks in the new term.
+  void end_term(ShardId shard) { stamp(head_->shards[shard], head_->any_shard); }
+  void count_event() { head_->count = now() + 1; }
 
  private:
+  void stamp(auto&... stamps) { (stamps.store(now() + 1, std::memory_order_release), ...); }
   void raise(auto&... stamps) {
-    const Stamp next = now() + 1;
-    (stamps.store(next, std::memory_order_release), ...);
-    head_->count.store(next, std::memory_order_seq_cst);
+    stamp(stamps...);
+    count_event();
   }
 };
 

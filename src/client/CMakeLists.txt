@@ -1,1 +1,1 @@
-fairfetch_module(client ff_protocol)
+fairfetch_module(client ff_reading)

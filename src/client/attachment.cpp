@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/eventfd.h>
-#include <sys/syscall.h>
 
 #include <thread>
 
@@ -10,17 +9,6 @@
 #include "client/forks.h"
 
 namespace ff {
-namespace {
-
-// Not by mmap, which `fairfetch run` and ThreadSanitizer would take for a new allocation.
-long map_anew(const MemoryMap& memory, int flags, int file) {
-  const long result =
-      syscall(SYS_mmap, memory.data(), memory.size(), PROT_READ, flags | MAP_FIXED, file, 0L);
-  if (result != -1) memory.advise(MADV_DONTFORK);
-  return result;
-}
-
-}  // namespace
 
 Attachment::Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& call,
                        const JobReply& greeting, std::vector<FileDescriptor> files,
@@ -38,23 +26,32 @@ Attachment::Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& ca
       desks_(
           files_[kDesksFile].get(), greeting.staff,
           [this](std::uint32_t courier) { eventfd_write(files_[kJobFiles + courier].get(), 1); }),
-      cache_memory_(earlier != nullptr ? earlier->cache_memory_
-                                       : std::make_shared<MemoryMap>(map_shared(
-                                             files_[kCacheFile].get(), Sharing::kReadOnly))),
+      cache_memory_(map_cache(earlier)),
       cache_(CacheLayout(cache_blocks_), cache_memory_->data()),
-      pieces_(PieceLayout(CacheLayout(cache_blocks_)),
-              {cache_memory_->data(), piece_marks(rings())}) {
-  if (earlier != nullptr) {
-    earlier->drop_cache();
-    check_system(map_anew(*cache_memory_, MAP_SHARED, files_[kCacheFile].get()),
-                 "can't map the job's cache", FF_FULL);
-  }
+      rows_(CacheLayout(cache_blocks_), cache_memory_->data()) {
   // Only the highest can fail, and no descriptor may stay listed once it is closed.
   close_in_children(std::ranges::max_element(files_, {}, &FileDescriptor::get)->get());
   for (const FileDescriptor& file : files_) {
     if (file.get() >= 0) close_in_children(file.get());
   }
   for (const JobFile mapped : {kLeasesFile, kCacheFile}) close(mapped);
+}
+
+std::shared_ptr<const MemoryMap> Attachment::map_cache(Attachment* earlier) const {
+  const CacheLayout layout(cache_blocks_);
+  const std::size_t split = layout.writable_bytes();
+  const int writable = files_[kCacheFile].get();
+  if (earlier != nullptr) earlier->drop_cache();
+  auto memory = earlier != nullptr && earlier->writers_ == 0
+                    ? earlier->cache_memory_
+                    : std::make_shared<const MemoryMap>(
+                          map_shared(writable, Sharing::kReadWrite, 0,
+                                     split + shared_file_bytes(layout.bytes() - split)));
+  if (!map_over(memory->bytes().first(split), writable, Sharing::kReadWrite) ||
+      !map_over(memory->bytes().subspan(split), files_[kStampsFile].get(), Sharing::kReadOnly)) {
+    check_system(-1, "can't map the job's cache", FF_FULL);
+  }
+  return memory;
 }
 
 Attachment::~Attachment() {
@@ -86,7 +83,7 @@ void Attachment::retire() {
 void Attachment::drop_cache() {
   const ForkGuard guard;
   if (has_dropped_cache_.exchange(true)) return;
-  map_anew(*cache_memory_, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1);
+  map_over(cache_memory_->bytes(), -1, Sharing::kReadWrite);
 }
 
 std::uint32_t Attachment::take_channel() {

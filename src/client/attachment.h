@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cache/cache_reader.h"
-#include "cache/piece_reader.h"
+#include "cache/row_cache.h"
 #include "client/agent_socket.h"
 #include "client/heirs_file.h"
 #include "protocol/channel_table.h"
@@ -32,6 +32,15 @@ class Attachment {
   [[nodiscard]] bool has_dropped_cache() const {
     return has_dropped_cache_.load(std::memory_order_relaxed);
   }
+  // Calls `write`, which may write to the cache, unless that has been dropped. No later attachment
+  // takes the addresses over meanwhile.
+  template <typename Write>
+  void write_cache(Write&& write) const {
+    ++writers_;
+    const auto leave = [](std::atomic<int>* writers) { --*writers; };
+    const std::unique_ptr<std::atomic<int>, decltype(leave)> writing(&writers_, leave);
+    if (!has_dropped_cache_) write();
+  }
   // For a region that was closed when the agent had gone: tells the next one.
   void let_go(RegionId region) const;
   // Once another has taken its place: drops the cache, which idle threads would otherwise keep.
@@ -39,7 +48,7 @@ class Attachment {
   [[nodiscard]] bool is_retired() const { return is_retired_.load(std::memory_order_relaxed); }
 
   [[nodiscard]] const CacheReader& cache() const { return cache_; }
-  [[nodiscard]] const PieceReader& pieces() const { return pieces_; }
+  [[nodiscard]] const RowCache& rows() const { return rows_; }
   [[nodiscard]] std::size_t cache_blocks() const { return cache_blocks_; }
   [[nodiscard]] const LeaseTable& leases() const {
     return *reinterpret_cast<const LeaseTable*>(leases_.data());
@@ -76,6 +85,7 @@ class Attachment {
  private:
   void ring(std::atomic<Listener>& listener, JobFile bell) const;
   void close(JobFile file);
+  [[nodiscard]] std::shared_ptr<const MemoryMap> map_cache(Attachment* earlier) const;
 
   std::unique_ptr<AgentSocket> socket_;
   JobName job_name_;
@@ -92,7 +102,8 @@ class Attachment {
   Desks desks_;
   std::shared_ptr<const MemoryMap> cache_memory_;
   CacheReader cache_;
-  PieceReader pieces_;
+  RowCache rows_;
+  alignas(kCacheLine) mutable std::atomic<int> writers_ = 0;
 };
 
 }  // namespace ff

@@ -1,4 +1,4 @@
-// A job's rings file: its channels, then a JobRings, then the marks of its cached pieces.
+// A job's rings file: its channels, and then a JobRings.
 //
 // All the channels would take tens of GiB of address space, so they are mapped in three steps.
 #pragma once
@@ -14,8 +14,8 @@ namespace ff {
 // Thread-safe.
 class ChannelTable {
  public:
-  static FileDescriptor make_file(std::size_t marks) {
-    return make_shared_file("fairfetch-rings", kRingsOffset + sizeof(JobRings) + marks);
+  static FileDescriptor make_file() {
+    return make_shared_file("fairfetch-rings", kRingsOffset + sizeof(JobRings));
   }
 
   // The descriptor must stay open.
@@ -25,7 +25,6 @@ class ChannelTable {
   }
 
   [[nodiscard]] JobRings& rings() const { return *reinterpret_cast<JobRings*>(rest_.data()); }
-  [[nodiscard]] const MemoryMap& rings_and_marks() const { return rest_; }
   // How many of the first channels can be used.
   [[nodiscard]] std::uint32_t size() const { return size_.load(std::memory_order_acquire); }
   // Throws if there is no address space for so many.

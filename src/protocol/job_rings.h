@@ -164,9 +164,4 @@ struct JobRings {
   std::array<std::atomic<MemberId>, kMaxChannels> owners;
 };
 
-// The marks of the job's cached pieces follow the rings.
-inline std::atomic<std::uint8_t>* piece_marks(JobRings& rings) {
-  return reinterpret_cast<std::atomic<std::uint8_t>*>(&rings + 1);
-}
-
 }  // namespace ff

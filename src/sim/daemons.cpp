@@ -60,14 +60,13 @@ Attachment::Attachment(NodeHost& node, TenantId tenant, const CacheLayout& layou
       life_(node.host().life()),
       leases_(node.leases()),
       layout_(layout),
-      memory_(PieceLayout(layout_).cache_bytes()),
-      marks_(PieceLayout(layout_).marks()),
+      memory_(layout_.bytes()),
       reader_(layout_, memory_.data()),
       planner_(policy, layout_, memory_.data()),
       job_(agent().attach(
           tenant,
           {layout_, memory_.data(), make_eviction(layout.capacity(), node.options().link.protect)},
-          port, {memory_.data(), marks_.data()})) {}
+          port)) {}
 
 void Attachment::read(std::uint64_t token, BlockKey key, Nanos timeout_ns) {
   agent().read(job_, {token, key, clock() + timeout_ns}, clock());

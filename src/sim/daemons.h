@@ -90,6 +90,7 @@ class Attachment {
   }
 
   [[nodiscard]] const LeaseTable& leases() const { return *leases_; }
+  [[nodiscard]] const RowCache& rows() const { return rows_; }
 
   // ---- These need a running agent. ----
 
@@ -100,6 +101,10 @@ class Attachment {
   void write(std::uint64_t token, BlockKey key, const ShortBlock& data, Nanos timeout_ns);
   void prefetch(std::span<const BlockKey> keys, PrefetchKind kind) {
     agent().prefetch(job_, keys, kind, clock());
+  }
+  // For when RowWriter::take_request is true.
+  void lend_to_rows() {
+    while (rows_.state->wants_pages != 0) agent().lend_to_rows(job_, clock());
   }
   // Shows accesses to the predictor, and queues what it proposes.
   void observe(std::span<Access> accesses);
@@ -113,8 +118,8 @@ class Attachment {
   std::shared_ptr<const LeaseTable> leases_;
   CacheLayout layout_;
   MemoryMap memory_;
-  std::vector<PieceMark> marks_;
   CacheReader reader_;
+  RowCache rows_{layout_, memory_.data()};
   Planner planner_;
   Job& job_;
 };

@@ -20,7 +20,7 @@ class PausedAgent : public testing::Test, public StubHost {
   PausedAgent() {
     job_->meter = &meter_;
     job_->planner_source = &planner_;
-    job_->state = &agent_.attach(1, job_->make_cache(true), *job_, job_->piece_memory());
+    job_->state = &agent_.attach(1, job_->make_cache(true), *job_);
     channels_.rings().channels_used = 1;
     demand_.add(job_);
     receive(MapUpdate{

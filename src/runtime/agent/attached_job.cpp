@@ -27,16 +27,17 @@ Bell::Bell(std::atomic<Listener>& shared_flag)
 AttachedJob::AttachedJob(const AttachCall& call, std::unique_ptr<MemoryCharge> memory_charge)
     : charge(std::move(memory_charge)),
       layout(call.cache_blocks),
-      cache_memory("fairfetch-cache", PieceLayout(layout).cache_bytes(), Sharing::kReadOnly),
-      ring_file(ChannelTable::make_file(PieceLayout(layout).marks())),
+      cache_memory("fairfetch-cache", layout.writable_bytes(), layout.bytes()),
+      ring_file(ChannelTable::make_file()),
       rings(ring_file.get()),
       demand_bell(rings.rings().demand_listener),
       planner_bell(rings.rings().planner_listener),
       landings(layout, cache_memory.memory.data()),
       planner(make_planner(call, layout, cache_memory.memory.data(), warmer)),
       timeout_ns_(call.timeout_ms * kMillisecond) {
-  warmer.add(cache_memory.memory, layout.index_offset(), layout.bytes());
-  page_warmer.add(cache_memory.memory, 0, layout.index_offset());
+  warmer.add(cache_memory.memory, layout.index_offset(), layout.stamps_offset());
+  warmer.add(cache_memory.memory, layout.first_spare_page() * kBlockBytes, layout.rows_offset());
+  page_warmer.add(cache_memory.memory, 0, layout.capacity() * kBlockBytes);
 }
 
 BlockCache AttachedJob::make_cache(bool protect) {
@@ -48,17 +49,15 @@ BlockCache AttachedJob::make_cache(bool protect) {
   return cache;
 }
 
-// Only a job that reads pieces pays for their tables, and only for as much as its pieces need.
-void AttachedJob::warm_piece_tables() {
-  const PieceLayout pieces(layout);
-  const std::uint32_t buckets = PieceReader(pieces, piece_memory()).view(0).buckets;
-  if (warm_buckets_ == buckets) return;
-  warmer.add(cache_memory.memory, pieces.tables_offset(),
-             pieces.index_offset() + buckets * sizeof(PieceBucket));
-  if (std::exchange(warm_buckets_, buckets) != 0 || pieces.marks() < kHugePage) return;
-  warmer.add(rings.rings_and_marks(), 0, pieces.marks());
+void AttachedJob::lend_to_rows(Agent& agent, Nanos now) {
+  if (state == nullptr) return;
+  agent.lend_to_rows(*state, now);
+  // Only a job that reads rows pays for their tables.
+  if (std::exchange(are_rows_warm_, true)) return;
+  warmer.add(cache_memory.memory, layout.rows_offset(),
+             layout.rows_offset() + layout.rows().busy_bytes());
   if (state->has_leased_region()) {
-    warmer.add(cache_memory.memory, pieces.stamps_offset(), pieces.cache_bytes());
+    warmer.add(cache_memory.memory, layout.stamps_offset(), layout.bytes());
   }
 }
 
@@ -70,13 +69,6 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
   if (!charge->admit(request)) {
     ++meter->errors;
     return rings.complete(request.token, FF_LIMIT, {});
-  }
-  if (request.kind == RequestKind::kHintPieces || request.kind == RequestKind::kReadPieces) {
-    warm_piece_tables();
-  }
-  if (request.kind == RequestKind::kHintPieces) {
-    agent.hint(*state, request.key.region, request.pieces(), now);
-    return rings.complete(request.token, FF_OK, {});
   }
   outstanding_.fetch_add(1, std::memory_order_relaxed);
   const bool is_write = changes_data(request.kind);
@@ -102,12 +94,6 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
     std::memcpy(group.blocks.data(), request.data.data(), sizeof group.blocks);
     group.count = std::min<std::size_t>(request.crc, kGroupBlocks);
     has_groups_.store(true, std::memory_order_relaxed);
-  } else if (request.kind == RequestKind::kReadPieces && request.slot != nullptr) {
-    meter->misses += std::min(request.key.block, request.unseen_reads);
-    agent.read(*state,
-               {token, request.key.region, operation.deadline, request.pieces(),
-                request.slot->bytes, request.slot->skipped},
-               now);
   } else {
     agent.read(*state, operation, now);
   }

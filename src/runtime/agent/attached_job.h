@@ -57,14 +57,12 @@ class AttachedJob final : public JobPort {
   AttachedJob(const AttachCall& call, std::unique_ptr<MemoryCharge> memory_charge);
 
   [[nodiscard]] BlockCache make_cache(bool protect);
-  [[nodiscard]] PieceMemory piece_memory() const {
-    return {cache_memory.memory.data(), piece_marks(rings.rings())};
-  }
 
-  // These three need the host's lock.
+  // These need the host's lock.
   void start(Agent& agent, const RingRequest& request, Nanos now);
   // A group is left to the planner, whose core has the job's tables.
   void start_group(Agent& agent, Nanos now);
+  void lend_to_rows(Agent& agent, Nanos now);
   void complete(std::uint64_t token, ff_status status, Bytes data) override;
   [[nodiscard]] bool is_given_up(std::uint64_t token) const override;
   void cut_short(std::uint64_t token) override;
@@ -83,13 +81,17 @@ class AttachedJob final : public JobPort {
     return outstanding_.load(std::memory_order_relaxed) > 1;
   }
 
+  [[nodiscard]] bool wants_pages() const {
+    const std::byte* rows = cache_memory.memory.data() + layout.rows_offset();
+    return reinterpret_cast<const RowState*>(rows)->wants_pages != 0;
+  }
   [[nodiscard]] bool has_groups() const { return has_groups_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_planned() const { return !guesses.empty() || !indexed.empty(); }
 
   // First, so that it is given back only once the memory has been.
   const std::unique_ptr<MemoryCharge> charge;
   const CacheLayout layout;
-  const SharedMemory cache_memory;
+  const PartlyWritableMemory cache_memory;
   const FileDescriptor ring_file;
   RingReader rings;
   const FileDescriptor desks_file = Desks::make_file();
@@ -124,11 +126,9 @@ class AttachedJob final : public JobPort {
     std::size_t count = 0;
   };
 
-  void warm_piece_tables();
-
   alignas(kCacheLine) const Nanos timeout_ns_;
   std::atomic<std::size_t> most_operations_ = kMaxJobOperations;
-  std::uint32_t warm_buckets_ = 0;
+  bool are_rows_warm_ = false;
   std::atomic<std::size_t> outstanding_ = 0;
   std::atomic<std::size_t> writes_ = 0;  // Among those.
   std::deque<Group> groups_;

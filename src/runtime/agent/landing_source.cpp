@@ -6,13 +6,7 @@ bool LandingSource::take(LinkId link, const Message& message) {
   // A reader may be waiting for the first of them.
   constexpr std::size_t kMostUnpublished = 4;
   const auto* data = std::get_if<Data>(&message);
-  if (data == nullptr) {
-    if (hinted_.take(link, message)) return true;
-    if (std::holds_alternative<PieceData>(message) && !std::exchange(has_batch_, true)) {
-      hinted_.make_way(true);
-    }
-    return false;
-  }
+  if (data == nullptr) return false;
   const auto job = jobs_.find(data->job);
   if (job == jobs_.end()) return false;
   LandingRing& landings = job->second->landings;
@@ -39,7 +33,6 @@ void LandingSource::after_taking() {
 }
 
 bool LandingSource::poll(Nanos /*now*/) {
-  if (std::exchange(has_batch_, false)) hinted_.make_way(false);
   const bool has_landed = !landed_.empty();
   if (has_landed) std::atomic_thread_fence(std::memory_order_seq_cst);
   for (const JobPtr* job : landed_) (*job)->planner_source->wake_for(*job);

@@ -35,12 +35,11 @@ Partition::Partition(const ClusterConfig& config, const AgentOptions& options,
           host_options(config, options.id, first != nullptr ? first->host_.get() : nullptr))),
       agent_(with(options, admission.join(index_, *host_, asking_thread(config.agent_cpu))), *host_,
              *reinterpret_cast<LeaseTable*>(leases_.memory.data())),
-      hinted_(*host_, agent_, asking_thread(config.agent_cpu)),
       demand_(*host_, agent_) {
   const CpuOptions& cpu = config.agent_cpu;
   for (int thread = 1; thread <= cpu.bulk_threads + cpu.planner_threads; ++thread) {
     if (thread <= cpu.bulk_threads) {
-      landers_.push_back(std::make_unique<LandingSource>(*host_, thread, hinted_));
+      landers_.push_back(std::make_unique<LandingSource>(*host_, thread));
     } else {
       planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
     }
@@ -60,7 +59,7 @@ Partition::Partition(const ClusterConfig& config, const AgentOptions& options,
 void Partition::attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job, BlockCache cache) {
   locked([&](Agent& agent, Nanos /*now*/) {
     job->meter = &meters_[tenant];
-    job->state = &agent.attach(tenant, std::move(cache), *job, job->piece_memory());
+    job->state = &agent.attach(tenant, std::move(cache), *job);
   });
   job->id = job->state->id;
   job->partition = this;

@@ -59,7 +59,6 @@ class Partition {
   const SharedMemory leases_;
   const std::unique_ptr<Host> host_;
   Agent agent_;
-  HintedSource hinted_;
   Planners planners_;
   std::vector<std::unique_ptr<LandingSource>> landers_;
   DemandSource demand_;

@@ -51,9 +51,14 @@ bool PlannerSource::take_turn(AttachedJob& job, Nanos now) {
     const Host::Guard guard(host());
     job.start_group(agent(), guard.now());
   }
+  const bool wants_pages = job.wants_pages();
+  if (wants_pages) {
+    const Host::Guard guard(host());
+    job.lend_to_rows(agent(), guard.now());
+  }
   const bool has_landed = take_landings(job);
   const bool has_planned = !job.has_planned() && plan(job, now);
-  return request_planned(job) || has_planned || has_landed || has_group;
+  return request_planned(job) || has_planned || has_landed || has_group || wants_pages;
 }
 
 // A job that has many reads waiting gets their answers on the bulk lane. They are demand, so they
@@ -130,7 +135,7 @@ bool PlannerSource::request_planned(AttachedJob& job) {
 }
 
 bool PlannerSource::has_work(AttachedJob& job) const {
-  return job.has_groups() || job.has_planned() || job.rings.has_event() ||
+  return job.has_groups() || job.wants_pages() || job.has_planned() || job.rings.has_event() ||
          job.landings.front() != nullptr;
 }
 

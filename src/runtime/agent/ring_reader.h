@@ -63,7 +63,6 @@ class RingReader {
   bool vacate(MemberId member);
 
   [[nodiscard]] JobRings& rings() const { return channels_.rings(); }
-  [[nodiscard]] const MemoryMap& rings_and_marks() const { return channels_.rings_and_marks(); }
 
  private:
   using Positions = std::array<std::atomic<std::uint32_t>, kMaxChannels>;

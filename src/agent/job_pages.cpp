@@ -1,0 +1,85 @@
+#include "agent/job_pages.h"
+
+#include "base/error.h"
+
+namespace ff {
+
+using enum SegmentKind;
+
+// Blocks need twice their probation, so that prefetched ones don't push each other out.
+PageShare::Sides JobPages::sides() const {
+  return {.rows = loans_.pages(),
+          .blocks = rows_.layout.capacity() - blocks_.lent_pages(),
+          .blocks_need = 2 * blocks_.probation_blocks()};
+}
+
+bool JobPages::take_from_rows() {
+  return std::ranges::any_of(std::array{kUntouched, kFree, kLasting, kPassing},
+                             [&](SegmentKind kind) { return loans_.take_back(kind); });
+}
+
+Page JobPages::take_from_blocks(MakeRoom make_room) {
+  make_room();
+  return blocks_.lend_page();
+}
+
+void JobPages::before_block(BlockKey key) {
+  loans_.claim_untouched();
+  if (blocks_.lent_pages() == 0) return;
+  share_.note_block_fetched(key);
+  if (blocks_.free_frames() != 0 || pins_.release_some() || loans_.take_back(kUntouched)) return;
+  share_.note_row_regrets(rows_.state->regret_bytes.exchange(0));
+  if (share_.blocks_take(sides())) take_from_rows();
+}
+
+void JobPages::lend_to_rows(MakeRoom make_room) {
+  rows_.state->wants_pages = 0;
+  if (rows_.count(kUntouched) != 0 || !loans_.can_lend()) return;
+  loans_.yield_untouched();
+  const std::size_t count = rows_.layout.segment_pages();
+  if (blocks_.free_frames() < count + share_.least()) pins_.release_some();
+  share_.note_row_regrets(rows_.state->regret_bytes.exchange(0));
+  const bool are_free = blocks_.free_frames() >= count && sides().blocks >= share_.least() + count;
+  if (!are_free && !share_.rows_take(sides())) return;
+  std::vector<Page> pages(count);
+  for (Page& page : pages) page = take_from_blocks(make_room);
+  std::ranges::sort(pages);  // A row that runs on into the next page in memory is faster to read.
+  loans_.lend(std::move(pages));
+  rows_.state->is_full = are_free ? 0 : rows_.state->is_full.load();
+  rows_.state->wants_pages = 1;
+}
+
+bool JobPages::pin_some(RegionId region, std::uint64_t blocks, MakeRoom make_room) {
+  constexpr std::size_t kPagesPerStep = 64;
+  if (blocks == 0) return true;
+  if (pins_.release_some()) return false;
+  const std::size_t capacity = rows_.layout.capacity();
+  const std::size_t page_bytes = rows_.layout.page_bytes();
+  if (!pins_.has(region)) {
+    const std::size_t most = capacity - std::min(capacity, 2 * share_.least());
+    if (blocks > most - pins_.promised_pages()) {
+      fail(FF_FULL,
+           "can't pin {} bytes: with a local_bytes of {} the job can pin {}, and has pinned {}",
+           blocks * page_bytes, capacity * page_bytes, most * page_bytes,
+           pins_.promised_pages() * page_bytes);
+    }
+    pins_.begin(region, blocks);
+  }
+  for (std::size_t left = std::min(pins_.missing_pages(region), kPagesPerStep); left > 0; --left) {
+    loans_.claim_untouched();
+    const PageShare::Sides before = sides();
+    const bool is_rows_turn = blocks_.free_frames() == 0 && before.rows > before.blocks;
+    if (blocks_.free_frames() != 0 || !loans_.take_back(kUntouched)) {
+      if (is_rows_turn || before.blocks <= share_.least()) take_from_rows();
+    }
+    if (sides().blocks <= RowLayout::least_block_pages(capacity)) {
+      pins_.end(region);
+      fail(FF_FULL, "can't pin {} bytes: stopped processes of the job hold too much of its cache",
+           blocks * page_bytes);
+    }
+    pins_.add(region, take_from_blocks(make_room));
+  }
+  return pins_.missing_pages(region) == 0;
+}
+
+}  // namespace ff

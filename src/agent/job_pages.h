@@ -1,0 +1,48 @@
+// Moves a job's pages between its three uses: cached blocks, cached rows and pinned regions.
+//
+// Each call is one short step, however large the cache is.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "agent/page_share.h"
+#include "agent/pins.h"
+#include "agent/row_loans.h"
+
+namespace ff {
+
+class JobPages {
+ public:
+  // Evicts a block, unless the block cache has a free frame.
+  using MakeRoom = absl::FunctionRef<void()>;
+
+  explicit JobPages(BlockCache& blocks)
+      : blocks_(blocks), rows_(blocks.layout(), blocks.memory()), share_(rows_.layout) {}
+  JobPages(const JobPages&) = delete;
+  JobPages& operator=(const JobPages&) = delete;
+
+  // Comes before the block cache makes room for each block.
+  void before_block(BlockKey key);
+  void note_block_evicted(BlockKey key) {
+    if (loans_.pages() != 0) share_.note_block_evicted(key);
+  }
+  // For when RowState::wants_pages is set. It sets that again if it has more to give.
+  void lend_to_rows(MakeRoom make_room);
+
+  // True once the region is pinned. Throws FF_FULL if it can't be.
+  bool pin_some(RegionId region, std::uint64_t blocks, MakeRoom make_room);
+  void unpin(RegionId region) { pins_.end(region); }
+
+ private:
+  [[nodiscard]] PageShare::Sides sides() const;
+  bool take_from_rows();
+  Page take_from_blocks(MakeRoom make_room);
+
+  BlockCache& blocks_;
+  const RowCache rows_;
+  PageShare share_;
+  RowLoans loans_{blocks_, rows_};
+  Pins pins_{blocks_, rows_};
+};
+
+}  // namespace ff

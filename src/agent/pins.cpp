@@ -1,0 +1,81 @@
+#include "agent/pins.h"
+
+#include "base/error.h"
+
+namespace ff {
+
+std::uint32_t Pins::find_run(std::size_t blocks) const {
+  std::uint32_t first = 0;
+  for (const auto& [begin, end] : runs_) {
+    if (begin - first >= blocks) break;
+    first = end;
+  }
+  if (first + blocks > rows_.pinned_blocks.size()) {
+    fail(FF_FULL, "the room for pins is in pieces: unpin the others, and pin the largest first");
+  }
+  return first;
+}
+
+void Pins::begin(RegionId region, std::size_t blocks) {
+  if (runs_.size() == kMaxPins) fail(FF_LIMIT, "a job may pin {} regions at once", kMaxPins);
+  Pin pin{.first = find_run(blocks), .blocks = static_cast<std::uint32_t>(blocks)};
+  pin.pages.reserve(blocks);
+  for (pin.place = region % kMaxPins; places_[pin.place];) pin.place = (pin.place + 1) % kMaxPins;
+  places_[pin.place] = true;
+  runs_[pin.first] = pin.first + pin.blocks;
+  promised_pages_ += blocks;
+  pins_[region] = std::move(pin);
+}
+
+std::size_t Pins::missing_pages(RegionId region) const {
+  const Pin& pin = pins_.at(region);
+  return pin.blocks - pin.pages.size();
+}
+
+void Pins::add(RegionId region, Page page) {
+  Pin& pin = pins_.at(region);
+  const auto block = static_cast<std::uint32_t>(pin.first + pin.pages.size());
+  pin.pages.push_back({block, page});
+  ++pages_;
+  rows_.pinned_blocks[block].page.store(page, std::memory_order_relaxed);
+  rows_.pinned_blocks[block].state.store(0, std::memory_order_relaxed);
+  if (pin.pages.size() < pin.blocks) return;
+  RowPin& shown = rows_.state->pins[pin.place];
+  shown.first = pin.first;
+  shown.blocks = pin.blocks;
+  shown.region = region;
+  std::atomic<std::uint32_t>& reach = rows_.state->pins[region % kMaxPins].reach;
+  reach = std::max<std::uint32_t>(reach, (pin.place - region) % kMaxPins + 1);
+}
+
+void Pins::end(RegionId region) {
+  auto found = pins_.extract(region);
+  if (!found) return;
+  Pin& pin = found.mapped();
+  rows_.state->pins[pin.place].region = 0;
+  ++rows_.state->unpins;
+  places_[pin.place] = false;
+  promised_pages_ -= pin.blocks;
+  ended_.push_back(std::move(pin));
+}
+
+// A thread that is filling a block may be stopped, and write the page whenever it goes on. So that
+// page stays here until then.
+bool Pins::release_some() {
+  constexpr std::size_t kMostLooks = 256;
+  const std::size_t before = pages_;
+  std::size_t looks = 0;
+  for (auto pin = ended_.begin(); pin != ended_.end() && looks < kMostLooks;) {
+    for (std::size_t at = pin->pages.size(); at-- > 0 && looks++ < kMostLooks;) {
+      if (rows_.pinned_blocks[pin->pages[at].block].state >= PinnedBlock::kFilling) continue;
+      blocks_.take_back(std::exchange(pin->pages[at], pin->pages.back()).page);
+      pin->pages.pop_back();
+      --pages_;
+    }
+    if (pin->pages.empty()) runs_.erase(pin->first);
+    pin = pin->pages.empty() ? ended_.erase(pin) : std::next(pin);
+  }
+  return pages_ != before;
+}
+
+}  // namespace ff
