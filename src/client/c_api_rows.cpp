@@ -1,4 +1,5 @@
 // The C ABI's reads and hints of rows and of byte ranges.
+#include "client/batch.h"
 #include "client/c_api.h"
 #include "client/forks.h"
 #include "client/ranges.h"
@@ -88,7 +89,8 @@ ff::Cursor& take_ranges(const ff_region* region, ff::Numbers offsets, size_t len
 
 ff::StartedReading* started(const ff_reading* reading) {
   require(reading);
-  if (reading->forks != ff::fork_count()) fail(FF_INVALID, "this reading was started before a fork");
+  if (reading->forks != ff::fork_count())
+    fail(FF_INVALID, "this reading was started before a fork");
   return reading->started.get();
 }
 
@@ -122,7 +124,8 @@ ff_status ff_read_rows_start(const ff_rows* parts, size_t count, ff_reading** re
   return guarded([&] {
     require(reading);
     auto made = std::make_unique<ff_reading>();
-    if (ff::Cursor* cursor = take_parts({parts, count}, true)) made->started = start_ranges(*cursor);
+    if (ff::Cursor* cursor = take_parts({parts, count}, true))
+      made->started = start_ranges(*cursor);
     *reading = made.release();
   });
 }
@@ -130,7 +133,9 @@ ff_status ff_read_rows_start(const ff_rows* parts, size_t count, ff_reading** re
 ff_status ff_reading_await(ff_reading* reading, uint32_t timeout_ms) {
   return guarded([&] {
     ff::StartedReading* const own = started(reading);
-    return own == nullptr || own->await(ff::clock_now() + timeout_ms * ff::kMillisecond) ? FF_OK : FF_PENDING;
+    return own == nullptr || own->await(ff::clock_now() + timeout_ms * ff::kMillisecond)
+               ? FF_OK
+               : FF_PENDING;
   });
 }
 

@@ -28,14 +28,16 @@ void add_counts(Cursor::Counts& sum, const Cursor::Counts& more) {
 }  // namespace
 
 struct ClientJob::Local {
-  explicit Local(std::unique_ptr<AgentLink> agent_link, const IndexHints& declared = {}) : link(std::move(agent_link)), indexes(declared) {}
+  explicit Local(std::unique_ptr<AgentLink> agent_link, const IndexHints& declared = {})
+      : link(std::move(agent_link)), indexes(declared) {}
 
   Cursor& add_cursor(std::uint32_t thread) {
     auto agent = link->attachment();
     const std::scoped_lock lock(mutex);
     start_trace();
     const ForkGuard guard;
-    return *(by_thread[thread] = &cursors.emplace_back(*link, prefetcher, indexes, std::move(agent), trace.get()));
+    return *(by_thread[thread] =
+                 &cursors.emplace_back(*link, prefetcher, indexes, std::move(agent), trace.get()));
   }
   // These two need a ForkGuard.
   void end_thread(std::uint32_t thread) {

@@ -24,8 +24,11 @@ void bump(std::atomic<std::uint64_t>& count, std::size_t by = 1) {
 
 }  // namespace
 
-Cursor::Cursor(AgentLink& link, RowPrefetcher& prefetcher, IndexHints& indexes, std::shared_ptr<Attachment> agent, TraceRecorder* trace)
-    : link_(link), prefetcher_(prefetcher), indexes_(indexes),
+Cursor::Cursor(AgentLink& link, RowPrefetcher& prefetcher, IndexHints& indexes,
+               std::shared_ptr<Attachment> agent, TraceRecorder* trace)
+    : link_(link),
+      prefetcher_(prefetcher),
+      indexes_(indexes),
       trace_(trace),
       clock_(*agent),
       stalls_(clock_now(), 2 * kAgentCheckPeriod, agent->timeout_ns()) {

@@ -31,7 +31,8 @@ class Cursor {
     std::atomic<std::uint64_t> dropped_hint_bytes = 0;  // The agent never heard of them.
   };
 
-  Cursor(AgentLink& link, RowPrefetcher& prefetcher, IndexHints& indexes, std::shared_ptr<Attachment> agent, TraceRecorder* trace);
+  Cursor(AgentLink& link, RowPrefetcher& prefetcher, IndexHints& indexes,
+         std::shared_ptr<Attachment> agent, TraceRecorder* trace);
   Cursor(const Cursor&) = delete;
   Cursor& operator=(const Cursor&) = delete;
   ~Cursor();

@@ -16,7 +16,8 @@ void IndexHints::declare(Declaration declaration) {
 }
 
 void IndexHints::note_read(const RegionHandle& index, std::uint32_t block,
-                           const std::shared_ptr<Attachment>& agent, RowPrefetcher& prefetcher) try {
+                           const std::shared_ptr<Attachment>& agent,
+                           RowPrefetcher& prefetcher) try {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return;
   for (Declaration& each : declarations_) {
@@ -29,7 +30,8 @@ void IndexHints::note_read(const RegionHandle& index, std::uint32_t block,
       if (id < rows) ids.push_back(id);
     });
     if (ids.empty()) continue;
-    prefetcher.hint(agent, {&each.target->info(), 0, each.row_bytes, each.row_bytes, ids}, each.target);
+    prefetcher.hint(agent, {&each.target->info(), 0, each.row_bytes, each.row_bytes, ids},
+                    each.target);
     prefetcher.wake();
   }
 } catch (const std::bad_alloc&) {

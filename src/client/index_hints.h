@@ -2,8 +2,8 @@
 // reads them as blocks, the agent does so: see agent/index_follower.h.
 #pragma once
 
-#include "client/row_prefetcher.h"
 #include "cache/index_progress.h"
+#include "client/row_prefetcher.h"
 
 namespace ff {
 

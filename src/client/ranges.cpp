@@ -14,8 +14,8 @@ constexpr std::size_t kLeastCacheBlocks = 8;
 // pays. A longer batch gets a row for a sixteenth of a block's cost, and is judged by itself alone.
 constexpr std::size_t kFewRanges = 64;
 
-// Whether the ranges, in their order, use so much of each block that they visit. Padding is too little
-// to matter.
+// Whether the ranges, in their order, use so much of each block that they visit. Padding is too
+// little to matter.
 bool is_dense(const RowPart& part, int sixteenths) {
   std::uint64_t visits = 0;
   std::uint64_t bytes = 0;
@@ -40,7 +40,8 @@ bool may_use_blocks(const Cursor& cursor, const RowParts& rows) {
 // The first few of scattered rows are enough to show that they are.
 bool needs_blocks(const Cursor& cursor, const RowPart& part) {
   return part.row_bytes >= kBlockBytes || cursor.agent().cache_blocks() < kLeastCacheBlocks ||
-         ((part.ids.size() <= kFewRanges || is_dense(part.slice(0, kFewRanges), kDenseSixteenths / 4)) &&
+         ((part.ids.size() <= kFewRanges ||
+           is_dense(part.slice(0, kFewRanges), kDenseSixteenths / 4)) &&
           is_dense(part, kDenseSixteenths));
 }
 

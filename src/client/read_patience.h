@@ -9,10 +9,10 @@ namespace ff {
 class ReadPatience {
  public:
   enum class Verdict : std::uint8_t {
-    kWait,      // For `next_ns` at most.
-    kMoved,     // The site has another agent, so the reads must start again.
+    kWait,   // For `next_ns` at most.
+    kMoved,  // The site has another agent, so the reads must start again.
     kTimedOut,
-    kNoAgent,   // The time is up, and no agent has come back.
+    kNoAgent,  // The time is up, and no agent has come back.
   };
 
   // The call has the job's timeout, which starts again as bytes arrive, and which a stall of the

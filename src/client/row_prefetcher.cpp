@@ -59,7 +59,8 @@ bool RowPrefetcher::work() {
     const auto reading = next++;
     if ((*reading)->has_ended()) {
       readings_.erase(reading);
-    } else if (!(*reading)->has_waiters() && (driven < kMostReadingsAtOnce || (*reading)->is_hurried())) {
+    } else if (!(*reading)->has_waiters() &&
+               (driven < kMostReadingsAtOnce || (*reading)->is_hurried())) {
       step(**reading);
       ++driven;
     }

@@ -12,7 +12,8 @@ namespace ff {
 class StartedReading final : private ReadingDriver {
  public:
   // Its misses are added to the count if it is waited for. That and the link must last to its end.
-  StartedReading(AgentLink& link, std::shared_ptr<Attachment> agent, std::atomic<std::uint64_t>& misses)
+  StartedReading(AgentLink& link, std::shared_ptr<Attachment> agent,
+                 std::atomic<std::uint64_t>& misses)
       : link_(link), misses_(misses), first_agent_(std::move(agent)) {}
   // Before anything else. The ids are copied.
   void add(const RowPart& part, const std::shared_ptr<RegionHandle>& region);

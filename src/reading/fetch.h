@@ -48,7 +48,8 @@ class Fetch {
   // Before the first `advance`. The region must last until it is done.
   void add(const RegionInfo& region, Piece piece, std::uint32_t tag) {
     if (regions_.empty() || regions_.back() != &region) regions_.push_back(&region);
-    entries_.push_back({piece, tag, {}, kNoServer, static_cast<std::uint16_t>(regions_.size() - 1)});
+    entries_.push_back(
+        {piece, tag, {}, kNoServer, static_cast<std::uint16_t>(regions_.size() - 1)});
     bytes_ += piece.length;
   }
 
@@ -87,7 +88,7 @@ class Fetch {
     std::uint8_t tries = 0;
     std::uint8_t reroutes = 0;
     std::uint8_t damaged_answers = 0;
-    bool was_refused = false;      // One copy of a sealed region has said that it is lost or damaged.
+    bool was_refused = false;  // One copy of a sealed region has said that it is lost or damaged.
     ServerId shunned = kNoServer;  // A sealed region's other copy is asked instead.
   };
   // Consecutive entries. Their part of the room follows from their place, so a span that is sent
@@ -106,7 +107,9 @@ class Fetch {
   std::span<Entry> entries_of(const Span& span) {
     return std::span(entries_).subspan(span.begin, span.end - span.begin);
   }
-  [[nodiscard]] std::byte* room(std::uint32_t offset) const { return desk_->desk_->room.data() + offset; }
+  [[nodiscard]] std::byte* room(std::uint32_t offset) const {
+    return desk_->desk_->room.data() + offset;
+  }
 
   // fetch_asking.cpp
   bool begin();

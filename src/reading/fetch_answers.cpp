@@ -43,14 +43,16 @@ void Fetch::take(Span span, LeaseClock clock, Recipient recipient) {
   // The server read these after the call began, so an invalidation that came first takes nothing
   // from them. But only leases show that the server was still the primary.
   if (!has_leases(span, clock)) return ask_later(span, clock());
-  if (gaps == nullptr) return deliver(entries, span.answer_at, span.asked, was_prefetched, recipient);
+  if (gaps == nullptr)
+    return deliver(entries, span.answer_at, span.asked, was_prefetched, recipient);
 
   Span rest = span;
   rest.end = rest.begin;
   rest.bytes = 0;
   for (std::size_t first = 0, next = 0; first < entries.size(); first = next) {
     std::uint32_t bytes = 0;
-    while (next < entries.size() && gaps[next] == gaps[first]) bytes += entries[next++].piece.length;
+    while (next < entries.size() && gaps[next] == gaps[first])
+      bytes += entries[next++].piece.length;
     const std::span<Entry> run = entries.subspan(first, next - first);
     const std::uint32_t answer_at = std::exchange(span.answer_at, span.answer_at + bytes);
     if (gaps[first] == std::byte{0}) {
@@ -113,7 +115,13 @@ void Fetch::deliver(std::span<const Entry> entries, std::uint32_t answer_at,
       tags[count] = entries[count].tag;
       answer_at += entries[count].piece.length;
     }
-    recipient({*regions_[region], {pieces, count}, {tags, count}, bytes, static_cast<std::size_t>(room(answer_at) - bytes), asked, was_prefetched});
+    recipient({*regions_[region],
+               {pieces, count},
+               {tags, count},
+               bytes,
+               static_cast<std::size_t>(room(answer_at) - bytes),
+               asked,
+               was_prefetched});
     entries = entries.subspan(count);
   }
 }

@@ -147,7 +147,8 @@ Fetch::Span Fetch::post(Span span, std::uint32_t parcel) {
   std::uint32_t count = 0;
   std::uint32_t bytes = 0;
   const std::span<Entry> entries = entries_of(span);
-  for (int region = -1; const Entry& entry : entries.first(std::min(entries.size(), kMostGatherPieces))) {
+  for (int region = -1;
+       const Entry& entry : entries.first(std::min(entries.size(), kMostGatherPieces))) {
     if (bytes + entry.piece.length > most_bytes && count != 0) break;
     if (entry.region != region) {
       if (parts == kMostGatherParts) break;

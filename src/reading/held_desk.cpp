@@ -55,7 +55,7 @@ void HeldDesk::release() noexcept {
   }
   const std::size_t kept =
       std::max(kLeastKeptDesks, agent_->cache_bytes() / kCachePerWindow / kLeastWindowBytes);
-  if (number_ >= kept && touched > kAlwaysKeptBytes && agent_->discard) agent_->discard(held->room);
+  if (number_ >= kept && touched > kAlwaysKeptBytes) agent_->discard(held->room);
   agent_->desks->give_back(number_, agent_->member);
 }
 

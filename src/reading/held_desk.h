@@ -28,7 +28,8 @@ class HeldDesk {
   // These three take one if none is held.
   std::uint32_t number();
   Desk& desk();
-  // Adds the rows to the row cache. The desk's number is its seat, so the cache too has as many writers as there are reads.
+  // Adds the rows to the row cache. The desk's number is its seat, so the cache too has as many
+  // writers as there are reads.
   void cache(const Delivery& delivery, RowWriter::Arrival arrival);
 
   // How many bytes of answers its reads should have under way. The higher a desk's number, the more

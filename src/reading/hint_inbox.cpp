@@ -60,7 +60,8 @@ std::optional<std::uint64_t> HintInbox::end_of(const RowPart& part, std::size_t 
     if (!position) continue;
     const std::uint64_t end = *position + part.ids.size() - index;
     latest[found++ % latest.size()] = end;
-    if (std::cmp_equal(std::ranges::count(latest, end), std::min(count, kAgreeingRanges))) return end;
+    if (std::cmp_equal(std::ranges::count(latest, end), std::min(count, kAgreeingRanges)))
+      return end;
   }
   return std::nullopt;
 }

@@ -40,7 +40,9 @@ class HintInbox {
   // `owner` keeps the part's region alive. Returns the bytes of the ranges that found no room.
   std::uint64_t add(const RowPart& part, std::shared_ptr<const void> owner);
   [[nodiscard]] bool has_unfinished() const { return finished_ != added_; }
-  [[nodiscard]] std::size_t waiting() const { return added_ - std::min(begun_.load(), added_.load()); }
+  [[nodiscard]] std::size_t waiting() const {
+    return added_ - std::min(begun_.load(), added_.load());
+  }
   // It finds only reads that keep the order of their hints. Others may fetch a row a second time.
   [[nodiscard]] std::optional<Overtaking> compare(std::span<const RowPart> read,
                                                   const AgentView& agent) const;

@@ -41,7 +41,8 @@ class Misses {
     for (int probes = 0; probes < kMostProbes; ++probes, ++at) {
       const std::uint32_t number = table_[at] - base_;
       if (count_ - 1 - number >= std::min(count_, mask_ + 1)) break;
-      if (Miss& miss = (*this)[number]; miss.piece.bits() == piece.bits() && miss.region == region) {
+      if (Miss& miss = (*this)[number];
+          miss.piece.bits() == piece.bits() && miss.region == region) {
         free_cell_ = at;
         return &miss;
       }

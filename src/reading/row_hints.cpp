@@ -34,9 +34,9 @@ Nanos RowHints::advance(LeaseClock clock) {
     if (is_far_ahead()) follow_reader(clock());
     if (is_far_ahead()) {
       due = std::min(due, next_look_);
-    } else if (flying_.empty() || (flying_bytes_ + bytes <= desk_.window_bytes() &&
-                                   desk_.has_free_parcel() &&
-                                   misses_.has_room(kRememberedMisses / 4, flying_.front().first_miss))) {
+    } else if (flying_.empty() ||
+               (flying_bytes_ + bytes <= desk_.window_bytes() && desk_.has_free_parcel() &&
+                misses_.has_room(kRememberedMisses / 4, flying_.front().first_miss))) {
       start_leg(bytes, clock);
       due = 0;
     }
@@ -95,7 +95,8 @@ void RowHints::follow_reader(Nanos now) {
     const RowPlace place = desk_.agent().peek(sample.region, sample.is_leased, sample.piece);
     if (!place.is_unread()) {
       used_at_ = now;
-      if (place.is_found()) passed = std::max(passed, at - std::min(at, kWindowSamples / kWindowLegs));
+      if (place.is_found())
+        passed = std::max(passed, at - std::min(at, kWindowSamples / kWindowLegs));
     } else if (now - sample.arrived >= kUseWindow) {
       has_expired = true;
     } else if (at >= passed) {
@@ -186,8 +187,7 @@ void RowHints::overtake(const Overtaking& read) {
 }
 
 bool RowHints::is_bringing(const Overtaking& read) const {
-  return std::ranges::any_of(
-      flying_, [&](const Leg& leg) { return leg.meets(read); });
+  return std::ranges::any_of(flying_, [&](const Leg& leg) { return leg.meets(read); });
 }
 
 void RowHints::drop_all() {

@@ -82,7 +82,8 @@ std::size_t Cutter::cut_short_rows(std::span<Piece> pieces, Excerpt* excerpts) {
     const std::uint64_t block = layout.block_of(offset);
     const std::uint64_t size = std::min(part.row_bytes, layout.start_of(block + 1) - offset);
     if (size != part.row_bytes && count + 1 == pieces.size()) break;
-    fill_in(pieces[count], excerpts[count], block, offset - layout.start_of(block), size, spare, at);
+    fill_in(pieces[count], excerpts[count], block, offset - layout.start_of(block), size, spare,
+            at);
     ++count;
     if (size == part.row_bytes) continue;
     fill_in(pieces[count], excerpts[count], block + 1, 0, part.row_bytes - size, spare, at + size);

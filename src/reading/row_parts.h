@@ -27,8 +27,12 @@ struct RowPart {
   [[nodiscard]] std::uint64_t bytes() const;
   // The same with only these of its ranges. They have no place.
   [[nodiscard]] RowPart slice(std::size_t first, std::size_t count) const {
-    return {region,    first_byte, stride,
-            row_bytes, ids.subspan(first, count), stops == nullptr ? nullptr : stops + first};
+    return {region,
+            first_byte,
+            stride,
+            row_bytes,
+            ids.subspan(first, count),
+            stops == nullptr ? nullptr : stops + first};
   }
 };
 
@@ -64,7 +68,8 @@ class Cutter {
   [[nodiscard]] bool is_done() const { return range_ == part_.ids.size(); }
   [[nodiscard]] std::size_t ranges_done() const { return range_; }
   void skip_to(std::size_t range);
-  // Returns how many it has filled in, which is 0 only if it is done. There is room for two or more.
+  // Returns how many it has filled in, which is 0 only if it is done. There is room for two or
+  // more.
   std::size_t cut(std::span<Piece> pieces, Excerpt* excerpts);
 
   // The first piece of one range that is not empty.

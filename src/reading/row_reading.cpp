@@ -30,7 +30,8 @@ void RowReading::start(HeldDesk& desk, std::span<const RowPart> parts, bool is_a
     if (part.stops != nullptr) most_pieces += kPiecesAtOnce;
   }
   const std::size_t remembered = desk.agent().cache_bytes() / kCacheBytesPerMiss;
-  misses_.reset(std::clamp(std::bit_floor(remembered), 2 * kPiecesAtOnce, kMostMisses), most_pieces);
+  misses_.reset(std::clamp(std::bit_floor(remembered), 2 * kPiecesAtOnce, kMostMisses),
+                most_pieces);
   if (const std::size_t size = std::min(most_pieces + 2, kPiecesAtOnce); pieces_.size() < size) {
     excerpts_.resize(size);
     places_.resize(size);
@@ -174,8 +175,8 @@ void RowReading::confirm_hits(ReadingDriver& driver, RowSink& sink) {
     const auto shard_of = [&](std::uint32_t block) {
       return region.shard_of(block, std::max(agent.leases->routes.shard_count(), 1U));
     };
-    run.lookup.confirm(pieces_of(run), &places_[run.begin], *agent.leases, now.value_or(0), shard_of,
-                       lose);
+    run.lookup.confirm(pieces_of(run), &places_[run.begin], *agent.leases, now.value_or(0),
+                       shard_of, lose);
     const bool may_hit = driver.may_hit(region);
     for (std::uint32_t at = run.begin; !may_hit && at < run.end; ++at) {
       if (places_[at].is_found()) lose(at - run.begin);
@@ -221,12 +222,14 @@ void RowReading::send_legs(ReadingDriver& driver, RowSink& sink, bool sends_all)
 }
 
 Nanos RowReading::advance(Leg& leg, ReadingDriver& driver, RowSink& sink) {
-  const Nanos due = leg.fetch.advance([&] { return driver.now(); }, [&](const Delivery& delivery) {
-    sink.take_answers(delivery, misses_);
-    arrived_bytes_ += delivery.size;
-    if (delivery.was_prefetched) prefetched_bytes_ += delivery.size;
-    desk_->cache(delivery, RowWriter::Arrival::kDemanded);
-  });
+  const Nanos due = leg.fetch.advance([&] { return driver.now(); },
+                                      [&](const Delivery& delivery) {
+                                        sink.take_answers(delivery, misses_);
+                                        arrived_bytes_ += delivery.size;
+                                        if (delivery.was_prefetched)
+                                          prefetched_bytes_ += delivery.size;
+                                        desk_->cache(delivery, RowWriter::Arrival::kDemanded);
+                                      });
   if (const ReadFailure& piece = leg.fetch.failure(); piece.status != FF_OK) {
     failure_ = {piece.status, misses_[piece.tag].part, piece.block};
   }

@@ -113,7 +113,7 @@ class RowReading {
   bool is_second_look_ = false;
 
   Misses misses_;
-  std::uint32_t sent_ = 0;  // The misses before this one have been given to legs.
+  std::uint32_t sent_ = 0;                    // The misses before this one have been given to legs.
   std::vector<std::unique_ptr<Leg>> flying_;  // The oldest is first.
   std::vector<std::unique_ptr<Leg>> spare_legs_;
   std::size_t servers_ = 1;  // That the last leg went to.

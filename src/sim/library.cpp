@@ -147,7 +147,8 @@ ff_status Library::step(Call& call) {
   if (!attachment_.agent_is_alive()) return FF_UNAVAILABLE;
   if (now >= deadline) return FF_TIMEOUT;
   call.sleep(host_, due);
-  call.until = std::min({call.until, now + kLookNs, now < call.awaited_at ? call.awaited_at : deadline});
+  call.until =
+      std::min({call.until, now + kLookNs, now < call.awaited_at ? call.awaited_at : deadline});
   return FF_PENDING;
 }
 

@@ -1,5 +1,5 @@
-// The client library's half of a job's reads and hints, on a simulated node. It runs the same engine
-// as real programs do, and stands in only for their threads, clocks and waits.
+// The client library's half of a job's reads and hints, on a simulated node. It runs the same
+// engine as real programs do, and stands in only for their threads, clocks and waits.
 #pragma once
 
 #include <list>
@@ -19,7 +19,8 @@ class Library final : public AgentView, private Occupant {
     // It may come before `read` returns.
     std::function<void(ff_status, const RowReading&)> on_end;
     Nanos unawaited_ns = 0;  // It is a prefetch for so long.
-    // How long the thread loses its processor for, before and after it reads the clock for its hits.
+    // How long the thread loses its processor for, before and after it reads the clock for its
+    // hits.
     std::function<Nanos()> preemption;
   };
 

@@ -58,9 +58,10 @@ class Guest : JobPort {
   void read_piece(const RegionInfo& region, std::uint64_t block, Nanos patience_ns) {
     Call& call = calls[begin(region.id, false)];
     const std::uint64_t place = CopyRows::place_of(call.bytes.data());
-    library_.read({{{&region, 0, kBlockBytes, 8, {&block, 1}, nullptr, place}},
-                   patience_ns,
-                   [&call](ff_status status, const RowReading& /*reading*/) { call.status = status; }});
+    library_.read(
+        {{{&region, 0, kBlockBytes, 8, {&block, 1}, nullptr, place}},
+         patience_ns,
+         [&call](ff_status status, const RowReading& /*reading*/) { call.status = status; }});
   }
   void hint(const RegionInfo& region, std::uint32_t block) {
     job_.prefetch(std::array{BlockKey{region.id, block}}, PrefetchKind::kHint);

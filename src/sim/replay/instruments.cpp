@@ -66,13 +66,17 @@ RowPart RowFlooder::part_of(std::span<const std::uint32_t> rows) {
 void RowFlooder::advance(Nanos now) {
   due_ = now + kFlooderPeriodNs;
   flood_.step(
-      now, [this](std::uint32_t row) { return library_.holds(part_of({&row, 1})); }, reads_, hints_);
+      now,
+      [this](std::uint32_t row) {
+        return library_.holds(part_of({&row, 1}));
+      },
+      reads_, hints_);
   for (const std::uint32_t row : reads_) {
     const ReadChecker::Version floor = setting_.checker.begin_read({region_.id, row});
     // With no time to wait, it ends at once.
     library_.read({{part_of({&row, 1})}, 0, [&](ff_status status, const RowReading& /*reading*/) {
-      if (status == FF_OK) check({region_.id, row}, floor, FF_OK, row_);
-    }});
+                     if (status == FF_OK) check({region_.id, row}, floor, FF_OK, row_);
+                   }});
   }
   if (!hints_.empty()) library_.hint(part_of(hints_));
 }

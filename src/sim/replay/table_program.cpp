@@ -42,7 +42,13 @@ void TableProgram::complete(std::uint64_t /*token*/, ff_status status, Bytes /*d
 
 RowPart TableProgram::part_of(const Rows& rows) {
   ids_.assign(rows.begin(), rows.end());
-  return {&table_, 0, result_.row_bytes, result_.row_bytes, ids_, nullptr, CopyRows::place_of(rows_.data())};
+  return {&table_,
+          0,
+          result_.row_bytes,
+          result_.row_bytes,
+          ids_,
+          nullptr,
+          CopyRows::place_of(rows_.data())};
 }
 
 void TableProgram::look_up(Nanos now) {
@@ -71,8 +77,9 @@ void TableProgram::end_read(ff_status status, std::size_t misses) {
   for (std::size_t i = 0; i < rows.size(); ++i) {
     check(plan_.key(rows[i]), versions_[i], status, row_at(i));
   }
-  const Nanos end = std::max(began_ + cost_of(rows.size(), kRowLookupNs + kRowCopyNs),
-                             host_.now() + (misses == 0 ? 0 : kRingsNs) + cost_of(misses, kRowMissNs));
+  const Nanos end =
+      std::max(began_ + cost_of(rows.size(), kRowLookupNs + kRowCopyNs),
+               host_.now() + (misses == 0 ? 0 : kRingsNs) + cost_of(misses, kRowMissNs));
   result_.reads += rows.size();
   result_.missed_rows += misses;
   result_.stall_ns += end - began_;
@@ -144,8 +151,7 @@ void TableProgram::write(Nanos now) {
           .append_to(patches);
     }
     ++unanswered_;
-    attachment_.agent().patch(attachment_.job(),
-                              {0, first, host_.clock() + setting_.timeout_ns},
+    attachment_.agent().patch(attachment_.job(), {0, first, host_.clock() + setting_.timeout_ns},
                               PatchOp::kSet, patches, host_.clock());
   }
   complete(0, FF_OK, {});
