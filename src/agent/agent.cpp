@@ -84,6 +84,7 @@ void Agent::dispatch(std::size_t most_bytes, Nanos now) {
 
 void Agent::advance(Lane lane, Nanos now) {
   if (lane == Lane::kBulk) {
+    take_reports(now);
     caches_.advance(now);
     reclaimer_.advance(now);
     constexpr std::size_t kBytesAtOnce = 16 * kWireBlockBytes;  // Bounds one hold of the lock.
@@ -102,6 +103,7 @@ void Agent::advance(Lane lane, Nanos now) {
 
 Nanos Agent::next_due(Lane lane) const {
   if (lane == Lane::kBulk) {
+    if (node_.couriers.has_reports()) return 0;
     return std::min({caches_.next_due(), reclaimer_.next_due(), node_.admission->next_due(),
                      node_.batcher.next_due()});
   }

@@ -35,6 +35,8 @@ class Agent final : public Machine {
 
   // The job lasts until detach, as must `port` and the cache's memory. Ids are never reused.
   Job& attach(TenantId tenant, BlockCache cache, JobPort& port);
+  // Before it opens a region. The couriers let go of them soon after it is detached.
+  void serve_desks(const Job& job, std::shared_ptr<JobDesks> desks);
   // One short step towards detach, which then has little left to do. True if more remain.
   bool shed(Job& job, Nanos now) { return caches_.drop_some_unsettled(job, now); }
   // The program is served nothing more from its cache. Returns what is left of the job, which takes
@@ -100,6 +102,7 @@ class Agent final : public Machine {
 
   [[nodiscard]] const MapPtr& map() const { return node_.maps.shared(); }
   [[nodiscard]] const Admission& admission() const { return *node_.admission; }
+  [[nodiscard]] Couriers& couriers() { return node_.couriers; }
   [[nodiscard]] const AgentCounters& counters() const { return node_.counters; }
 
  private:
@@ -108,6 +111,9 @@ class Agent final : public Machine {
   void invalidate(BlockKey key, Nanos now);
   // Asks for as many waiting batches and prefetches as admission allows.
   void dispatch(std::size_t most_bytes, Nanos now);
+  // Tells the couriers what the job may now do with the region, before the job can learn of it.
+  void entitle(const Job& job, RegionId region);
+  void take_reports(Nanos now);
   void retry_blocked(Nanos now);
   void cancel(Job& job, RegionId region, Nanos now);
   // From now on its calls on the region fail, also for blocks that it has cached.

@@ -52,6 +52,7 @@ void Agent::on_map(const MapPtr& map, Nanos now) {
   if (!old) return;
   node_.options.note_map(*map);
   next_heartbeat_ = now;  // Controllers time how long a map takes to spread.
+  node_.couriers.on_map(*old, map);
   node_.servers.on_map();
   node_.relays.on_map(*map);
   node_.admission->set_weights(map->weights);

@@ -29,6 +29,7 @@ void Agent::apply_losses(Job& job, OpenRegion& open, Nanos now) {
   const bool is_in_doubt = open.refusal == FF_OK && grant &&
                            grant->lost_grants < node_.map().losses_of(job.tenant).grants;
   if (std::exchange(open.is_suspended, is_in_doubt) == is_in_doubt) return;
+  entitle(job, region);
   if (!is_in_doubt) return retry_blocked(now);
   may_have_suspended_ = true;
   job.cache.bar(region);

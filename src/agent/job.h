@@ -37,6 +37,7 @@ struct OpenRegion {
   std::uint32_t handles = 0;
   std::uint32_t writes_pending = 0;
   bool has_unknown_write = false;
+  bool is_read_as_rows = false;
   ff_status refusal = FF_OK;  // Why the job has been cut off from it.
   bool is_suspended = false;  // Its grant may have ended. Calls wait.
 

@@ -5,12 +5,13 @@
 
 #include <map>
 
+#include "agent/couriers.h"
 #include "agent/crowds.h"
 #include "agent/job.h"
 #include "agent/node_word.h"
 #include "agent/prefetchers.h"
 #include "agent/request_batcher.h"
-#include "link/admission/admission.h"
+#include "link/admission/shared_admission.h"
 
 namespace ff {
 
@@ -26,7 +27,9 @@ struct AgentOptions {
   std::size_t single_reads = 8;
   // Between the steps that free dead blocks, of a few microseconds each. 32 GiB take 3 to 13 s.
   Nanos reclaim_gap_ns = 50 * kMicrosecond;
-  std::shared_ptr<Admission> admission;  // Null: it has the link to itself, and makes its own.
+  Couriers::Options couriers;
+  std::shared_ptr<SharedAdmission>
+      admission;  // Null: it has the link to itself, and makes its own.
   // Is given each new map before anything is served under it. See controller/restores.h.
   std::function<void(const ClusterMap&)> note_map = [](const ClusterMap&) {};
   std::shared_ptr<NodeWord> word;  // Null: it is the whole node.
@@ -75,9 +78,10 @@ struct Node {
       : options(std::move(agent_options)),
         network(agent_network),
         maps(network, options.controllers, options.timing.retry_ns),
-        servers(options.id, network, maps, leases, options.timing),
-        admission(options.admission ? options.admission
-                                    : make_admission(options.link, options.seed)),
+        servers(options.id, network, maps, leases, couriers, options.timing),
+        shared_admission(options.admission
+                             ? options.admission
+                             : std::make_shared<SharedAdmission>(options.link, options.seed)),
         word(options.word ? options.word : std::make_shared<NodeWord>()) {
     word->note(options.id, 0);
   }
@@ -116,11 +120,14 @@ struct Node {
   AgentOptions options;
   Network& network;
   MapFollower maps;
+  Couriers couriers{options.couriers};
   ServerLinks servers;
   RelayTree relays;
   Crowds crowds{options.timing.lease_ns};
   RequestBatcher batcher{network, servers};
-  std::shared_ptr<Admission> admission;
+  std::shared_ptr<SharedAdmission> shared_admission;
+  std::unique_ptr<Admission> admission = shared_admission->join(
+      TrafficClass::kPrefetch, options.id / kMaxNodes, options.couriers.wake_agent);
   std::shared_ptr<NodeWord> word;
   Prefetchers prefetchers;
   std::map<TenantId, TenantLoad> loads;

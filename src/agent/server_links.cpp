@@ -19,18 +19,15 @@ constexpr Nanos kUsageUrgent = 4 * kMillisecond;
 constexpr std::size_t kReportsPerStep = 2;
 constexpr Nanos kReportStepGap = 250 * kMicrosecond;
 
-bool is_holding_requests(const ServerLinks::Server& server, Nanos now) {
-  return server.fetches != 0 && server.queueing_until > now;
-}
-
 }  // namespace
 
 ServerLinks::ServerLinks(NodeId node, Network& network, MapFollower& maps, LeaseTable& leases,
-                         const Timing& timing)
+                         Couriers& couriers, const Timing& timing)
     : node_(node),
       network_(network),
       maps_(maps),
       leases_(leases),
+      couriers_(couriers),
       timing_(timing),
       watch_(maps, timing, kNoServer, [this](ServerId server, Nanos now) { renew(server, now); }) {}
 
@@ -48,6 +45,7 @@ std::optional<ServerId> ServerLinks::heard(LinkId link, Nanos now) {
   if (found == ids_.end()) return std::nullopt;
   servers_[found->second].last_heard = now;
   servers_[found->second].silent = false;
+  leases_.routes.set_silent(found->second, false);
   return found->second;
 }
 
@@ -57,13 +55,21 @@ std::optional<ServerId> ServerLinks::on_closed(LinkId link, Nanos now) {
   Server& state = servers_[closed.mapped()];
   state.link = kNoLink;
   state.silent = true;
+  leases_.routes.set_silent(closed.mapped(), true);
+  set_session(closed.mapped(), 0);
   state.reconnect_at = now + timing_.retry_ns;
   leases_.all_until = 0;
   leases_.until[closed.mapped()].store(0, std::memory_order_release);
   return closed.mapped();
 }
 
+void ServerLinks::set_session(ServerId server, std::uint64_t session) {
+  if (std::exchange(servers_[server].session, session) == session) return;
+  couriers_.tell_all(notice::Session{server, session});
+}
+
 void ServerLinks::on_map() {
+  leases_.routes.publish(maps_.map(), node_, timing_.retry_ns);
   servers_.resize(maps_.map().servers.size());
   permit_.on_map();
   shortest_lease_ns_ = timing_.lease_ns;
@@ -122,6 +128,7 @@ bool ServerLinks::on_permit(const Permit& permit, Nanos now) {
 
 bool ServerLinks::on_grant(ServerId server, const Grant& grant, Nanos now) {
   if (grant.id != 0) watch_.answered(server);
+  if (grant.session != 0) set_session(server, grant.session);
   if (grant.lease_ns == 0 || grant.incarnation != maps_.map().servers[server].incarnation) {
     return false;
   }
@@ -172,7 +179,8 @@ void ServerLinks::visit(std::size_t count, Nanos now) {
     const auto server = static_cast<ServerId>(cursor_);
     // A server that is marked down may still be a shard's only hope.
     if (maps_.map().servers[server].incarnation == 0) continue;
-    if (wants_leases_ || servers_[server].silent) {
+    if (wants_leases_ || servers_[server].session == 0 || servers_[server].silent ||
+        leases_.routes.servers[server].is_silent) {
       renew(server, now);
     } else {
       link(server, now);
@@ -180,11 +188,16 @@ void ServerLinks::visit(std::size_t count, Nanos now) {
   }
 }
 
+bool ServerLinks::is_holding_requests(ServerId server, Nanos now) const {
+  return (servers_[server].fetches != 0 && servers_[server].queueing_until > now) ||
+         leases_.routes.servers[server].queueing_until > now;
+}
+
 void ServerLinks::note_usage(ServerId server, const Usage& usage, Nanos now) {
   Usage& total = servers_[server].usage[usage.tenant];
   total.tenant = usage.tenant;
   total.add(usage);
-  const bool is_urgent = is_holding_requests(servers_[server], now);
+  const bool is_urgent = is_holding_requests(server, now);
   next_report_ = std::min(next_report_, now + (is_urgent ? kUsageUrgent : kUsageOverdue));
 }
 
@@ -218,7 +231,8 @@ void ServerLinks::report_overdue_usage(Nanos now) {
   std::size_t sends = 0;
   for (Server& server : servers_) {
     if (server.link == kNoLink || server.usage.empty()) continue;
-    const bool is_urgent = is_holding_requests(server, now);
+    const bool is_urgent =
+        is_holding_requests(static_cast<ServerId>(&server - servers_.data()), now);
     // A server that holds no request of this node will hear with the next one.
     const Nanos overdue_ns = server.fetches != 0 ? kUsageOverdue : timing_.heartbeat_ns;
     if (now - server.usage_sent < (is_urgent ? kUsageStale : overdue_ns)) {

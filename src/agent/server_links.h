@@ -6,6 +6,7 @@
 
 #include <optional>
 
+#include "agent/couriers.h"
 #include "agent/permit_keeper.h"
 #include "cache/cache_layout.h"
 #include "protocol/peer_watch.h"
@@ -16,6 +17,7 @@ class ServerLinks {
  public:
   struct Server {
     LinkId link = kNoLink;
+    std::uint64_t session = 0;  // The link's, once the server has named it.
     Nanos reconnect_at = 0;
     Nanos last_heard = 0;
     bool silent = false;       // It has failed to answer, and has said nothing since.
@@ -36,7 +38,7 @@ class ServerLinks {
   };
 
   ServerLinks(NodeId node, Network& network, MapFollower& maps, LeaseTable& leases,
-              const Timing& timing);
+              Couriers& couriers, const Timing& timing);
 
   Server& operator[](ServerId server) { return servers_[server]; }
   // Connects if need be. kNoLink while it waits to try again.
@@ -90,6 +92,8 @@ class ServerLinks {
   void ask_around(Nanos now);
   void publish_earliest_lease();
   void visit(std::size_t count, Nanos now);
+  [[nodiscard]] bool is_holding_requests(ServerId server, Nanos now) const;
+  void set_session(ServerId server, std::uint64_t session);
   void report_overdue_usage(Nanos now);
   void report_usage(Server& server, Nanos now);
 
@@ -97,6 +101,7 @@ class ServerLinks {
   Network& network_;
   const MapFollower& maps_;
   LeaseTable& leases_;
+  Couriers& couriers_;
   Timing timing_;
   PeerWatch watch_;
   PermitKeeper permit_{node_of(node_), maps_, leases_};

@@ -50,9 +50,13 @@ void Desks::desert(std::uint32_t desk, MemberId member) const {
 
 void Desks::post(std::uint32_t desk, std::uint32_t parcel) const {
   Parcel& posted = desks_[desk].parcels[parcel];
-  posted.head.order = desks_[desk].posts++;
-  const std::uint32_t courier = staff_.courier_for(posted.head.urgency, posted.head.server);
-  posted.state.store(kParcelPosted | courier, std::memory_order_release);
+  posted.order.store(desks_[desk].posts.fetch_add(1, std::memory_order_relaxed),
+                     std::memory_order_relaxed);
+  hand_to(staff_.courier_for(posted.head.urgency, posted.head.server), desk, parcel);
+}
+
+void Desks::hand_to(std::uint32_t courier, std::uint32_t desk, std::uint32_t parcel) const {
+  desks_[desk].parcels[parcel].state.store(kParcelPosted | courier, std::memory_order_release);
   notify(courier, desk, parcel);
 }
 

@@ -44,6 +44,8 @@ class Desks {
 
   // Its head, parts and pieces have been written.
   void post(std::uint32_t desk, std::uint32_t parcel) const;
+  // The same for a courier that passes on a parcel which it has taken.
+  void hand_to(std::uint32_t courier, std::uint32_t desk, std::uint32_t parcel) const;
   // Somebody now waits for this prefetch. Harmless for any other parcel, and when repeated. True if
   // it had not been sent, and goes as a batch instead, which its head then says.
   bool promote(std::uint32_t desk, std::uint32_t parcel) const;

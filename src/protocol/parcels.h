@@ -45,7 +45,6 @@ struct ParcelHead {
   std::uint32_t answer_bytes = 0;
   std::uint32_t answer_at = 0;
   std::uint32_t gaps_at = 0;  // A byte for each piece. See ParcelEnd::has_gaps.
-  std::uint32_t order = 0;    // Set by Desks::post.
 };
 
 // What the courier says of a parcel that has ended.
@@ -78,6 +77,7 @@ inline constexpr std::uint32_t kParcelUnwanted = 1 << 11;
 
 struct alignas(kCacheLine) Parcel {
   std::atomic<std::uint32_t> state;
+  std::atomic<std::uint32_t> order;  // Among its desk's posts.
   ParcelHead head;
   ParcelEnd end;
 
@@ -101,7 +101,7 @@ struct alignas(kBlockBytes) Desk {
   };
 
   alignas(kCacheLine) std::atomic<std::uint32_t> endings;  // Rises after a parcel has ended.
-  alignas(kCacheLine) std::uint32_t posts;                 // For its owners.
+  alignas(kCacheLine) std::atomic<std::uint32_t> posts;
   std::array<Tray, kMaxCouriers> trays;
   std::array<Parcel, kDeskParcels> parcels;
   alignas(kBlockBytes) std::array<std::byte, kDeskRoomBytes> room;  // The program divides it.

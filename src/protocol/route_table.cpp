@@ -14,7 +14,9 @@ constexpr std::uint32_t kAdvisedBatchBytes = 128 << 10;
 std::uint32_t RouteTable::advised_bytes(Urgency urgency) const {
   if (urgency == Urgency::kSingle) return most_answer_bytes(urgency);
   if (urgency == Urgency::kBatch) return kAdvisedBatchBytes;
-  return std::clamp<std::uint32_t>(prefetch_bytes_, kSliceBytes, most_answer_bytes(urgency));
+  const std::uint32_t turn = prefetch_bytes_ / kSliceBytes * kSliceBytes;
+  if (prefetch_bytes_ == 0) return kMostFragmentBytes;
+  return std::clamp<std::uint32_t>(turn, kSliceBytes, most_answer_bytes(urgency));
 }
 
 void RouteTable::publish(const ClusterMap& map, NodeId node, Nanos retry_ns) {

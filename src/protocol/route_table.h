@@ -34,7 +34,7 @@ class RouteTable {
   std::array<Server, kMaxServers> servers;
 
   [[nodiscard]] Epoch epoch() const { return epoch_; }
-  // For RegionInfo::shard_of. 0 until the agent has a map, and then fixed.
+  // For RegionInfo::shard_of. 0 until the agent has a map.
   [[nodiscard]] std::uint32_t shard_count() const { return shard_count_; }
   // How long to pause before a server is asked again for what it could not give.
   [[nodiscard]] Nanos retry_ns() const { return retry_ns_; }
@@ -44,6 +44,10 @@ class RouteTable {
   [[nodiscard]] Copies sealed_copies(ShardId shard, Epoch sealed_epoch, Nanos now) const;
 
   void publish(const ClusterMap& map, NodeId node, Nanos retry_ns);
+  // Programs read these at each miss, so they are written only if they change.
+  void set_silent(ServerId server, bool is_silent) {
+    if (servers[server].is_silent != is_silent) servers[server].is_silent = is_silent;
+  }
   void advise_prefetch_bytes(std::uint32_t bytes) {
     if (prefetch_bytes_ != bytes) prefetch_bytes_ = bytes;
   }

@@ -42,8 +42,12 @@ struct CpuOptions {
   int demand_threads = 1;  // Servers only. They divide the demand connections between them.
   // Agents only: the most that a node starts, each with the threads above. 0: as its cores allow.
   int partitions = 0;
+  // Agents only: the threads that carry single reads. As many carry batches, and half as many
+  // prefetches. 0: as its cores allow.
+  int couriers = 0;
 };
 
+inline constexpr int kMostCouriersOfAKind = 4;
 inline constexpr int kMaxPartitions = 8;
 
 // What a server needs to fill 25 Gb/s towards many nodes, and keep its demand reads from queueing.

@@ -45,13 +45,13 @@ ServerHost ServerHost::move_to(Host& host) {
 void NodeHost::start() {
   ++options_.incarnation;
   leases_ = std::make_shared<LeaseTable>();
-  agent_ = std::make_unique<Agent>(options_, host_, *leases_);
-  host_.start(*agent_);
+  machine_ = std::make_unique<NodeMachine>(options_, host_, *leases_);
+  host_.start(*machine_);
 }
 
 void NodeHost::stop(bool host_stays_up) {
   host_.stop(host_stays_up);
-  agent_.reset();
+  machine_.reset();
 }
 
 Attachment::Attachment(NodeHost& node, TenantId tenant, const CacheLayout& layout,
@@ -66,7 +66,14 @@ Attachment::Attachment(NodeHost& node, TenantId tenant, const CacheLayout& layou
       job_(agent().attach(
           tenant,
           {layout_, memory_.data(), make_eviction(layout.capacity(), node.options().link.protect)},
-          port)) {}
+          port)) {
+  const auto ring = [&node, life = life_, job = job_.id](std::uint32_t courier) {
+    if (node.host().life() == life) node.agent()->couriers().tell(courier, notice::Rouse{job});
+  };
+  desks_ = std::make_shared<JobDesks>(
+      kNoFile, agent().couriers().staff(), ring, [] { return true; }, layout.block_bytes());
+  agent().serve_desks(job_, desks_);
+}
 
 void Attachment::read(std::uint64_t token, BlockKey key, Nanos timeout_ns) {
   agent().read(job_, {token, key, clock() + timeout_ns}, clock());

@@ -5,6 +5,7 @@
 #include "agent/planner.h"
 #include "server/server.h"
 #include "sim/host.h"
+#include "sim/node_machine.h"
 
 namespace ff::sim {
 
@@ -56,7 +57,7 @@ class NodeHost {
 
   [[nodiscard]] Host& host() const { return host_; }
   // Null while it is stopped.
-  [[nodiscard]] Agent* agent() const { return agent_.get(); }
+  [[nodiscard]] Agent* agent() const { return machine_ ? &machine_->agent() : nullptr; }
   [[nodiscard]] const std::shared_ptr<LeaseTable>& leases() const { return leases_; }
   [[nodiscard]] const AgentOptions& options() const { return options_; }
 
@@ -64,7 +65,7 @@ class NodeHost {
   Host& host_;
   AgentOptions options_;
   std::shared_ptr<LeaseTable> leases_;
-  std::unique_ptr<Agent> agent_;
+  std::unique_ptr<NodeMachine> machine_;
 };
 
 // A job's hold on its node's present agent. Its cache can still be read after that agent has died.
@@ -90,12 +91,15 @@ class Attachment {
   }
 
   [[nodiscard]] const LeaseTable& leases() const { return *leases_; }
+  [[nodiscard]] Desks& desks() const { return desks_->desks; }
+  [[nodiscard]] const CacheReader& blocks() const { return reader_; }
   [[nodiscard]] const RowCache& rows() const { return rows_; }
 
   // ---- These need a running agent. ----
 
   [[nodiscard]] Agent& agent() const { return *node_.agent(); }
   [[nodiscard]] Job& job() const { return job_; }
+  [[nodiscard]] FetchStats stats() const { return desks_->added_to(job_.stats); }
   void open(const RegionInfo& region) { agent().open(job_, region, clock()); }
   void read(std::uint64_t token, BlockKey key, Nanos timeout_ns);
   void write(std::uint64_t token, BlockKey key, const ShortBlock& data, Nanos timeout_ns);
@@ -122,6 +126,7 @@ class Attachment {
   RowCache rows_{layout_, memory_.data()};
   Planner planner_;
   Job& job_;
+  std::shared_ptr<JobDesks> desks_;
 };
 
 }  // namespace ff::sim

@@ -42,8 +42,9 @@ class FairAdmission final : public Admission {
   void add_job(JobId id, TenantId tenant) override {
     const Flow flow = shares_.flow_of(tenant);
     for (Line& line : lines_) line.ready.resize(shares_.flows());
-    jobs_[id] = {.flow = flow};
+    jobs_[id] = {.flow = flow, .program = id};
   }
+  void set_program(JobId id, std::uint64_t program) override { jobs_.at(id).program = program; }
 
   void remove_job(JobId id) override {
     const Job* job = find(id);
@@ -81,12 +82,18 @@ class FairAdmission final : public Admission {
     asker.place = Place::kNowhere;
     asker.has_more |= bytes >= turn.bytes;
     if (turn.traffic == TrafficClass::kPrefetch) job->window.asked(bytes, now_ - asker.since);
-    jobs_asking_.note(turn.job, now_);
+    jobs_asking_.note(job->program, now_);
     if (turn.traffic == TrafficClass::kBatch) tenants_.note(job->flow, now_);
     Line& line = lines_[index_of(turn.traffic)];
     enqueue(turn.job, *job, turn.traffic);
     wake(job->flow, turn.traffic);
     line.order.served(job->flow, bytes, !line.ready[job->flow].empty());
+  }
+
+  void expect(std::uint32_t bytes, Nanos now) override {
+    now_ = std::max(now_, now);
+    pacer_.advance(now_);
+    pacer_.spend(Lane::kBulk, bytes);
   }
 
   void answered(const Answer& answer, Nanos now) override {
@@ -150,6 +157,7 @@ class FairAdmission final : public Admission {
   };
   struct Job {
     Flow flow = 0;
+    std::uint64_t program = 0;
     std::array<Asker, 2> askers;
     // Only prefetches have these. A job's batches are bounded by its readers.
     Nanos paused_until = 0;  // Nonzero while it is in pauses_.
@@ -222,13 +230,12 @@ class FairAdmission final : public Admission {
       asker.place = Place::kInTurn;
       asker.has_more = false;
       const std::uint32_t most = jobs_asking_.is_shared(now_) ? kSharedTurnBytes : kLoneTurnBytes;
-      const std::uint32_t room =
-          traffic == TrafficClass::kBatch
-              ? most
-              : std::min({most, job.room(traffic), pacer_.longest_turn_bytes()});
+      const std::uint32_t longest =
+          traffic == TrafficClass::kBatch ? most : std::min(most, pacer_.longest_turn_bytes());
+      const std::uint32_t room = std::min(longest, job.room(traffic));
       const std::uint32_t bytes = pacer_.turn_bytes(line.order.share(flow), room);
       pacer_.spend(Lane::kBulk, bytes);
-      return Turn{id, traffic, bytes};
+      return Turn{id, traffic, bytes, longest};
     }
     return std::nullopt;
   }

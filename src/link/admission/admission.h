@@ -14,7 +14,8 @@ namespace ff {
 struct Turn {
   JobId job = 0;
   TrafficClass traffic = TrafficClass::kPrefetch;
-  std::uint32_t bytes = 0;  // The turn's last request may overdraw this.
+  std::uint32_t bytes = 0;          // The turn's last request may overdraw this.
+  std::uint32_t longest_bytes = 0;  // Of any job's turn at present.
 };
 
 // Each of an agent's partitions has its own link to a server.
@@ -43,6 +44,8 @@ class Admission {
   virtual ~Admission() = default;
 
   virtual void add_job(JobId job, TenantId tenant) = 0;
+  // Jobs with the same number here are one program, which asks through several threads.
+  virtual void set_program(JobId /*job*/, std::uint64_t /*program*/) {}
   // Also forgets the job's requests in flight.
   virtual void remove_job(JobId job) = 0;
   // The job has requests of this class waiting. Harmless if that is already known.
@@ -51,6 +54,8 @@ class Admission {
   virtual std::optional<Turn> next(Nanos now) = 0;
   // Fewer bytes than the turn allowed means that the job has no more of that class waiting.
   virtual void asked(const Turn& turn, std::uint32_t bytes, Nanos now) = 0;
+  // A batch that had its turn from another Admission will take this much of the link.
+  virtual void expect(std::uint32_t /*bytes*/, Nanos /*now*/) {}
   virtual void answered(const Answer& answer, Nanos now) = 0;
   [[nodiscard]] virtual Nanos next_due() const = 0;
 

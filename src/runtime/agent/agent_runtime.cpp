@@ -28,7 +28,8 @@ AgentRuntime::AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t
       id_(id),
       incarnation_(incarnation),
       note_map_(std::move(note_map)),
-      admission_(make_admission(config.link, std::random_device()())) {
+      staff_(staff_for(config.agent_cpu)),
+      admission_(std::make_shared<SharedAdmission>(config.link, std::random_device()())) {
   add_partition();
 }
 
@@ -45,10 +46,12 @@ void AgentRuntime::add_partition() {
                              .controllers = config_.controller_addresses(),
                              .timing = config_.timing,
                              .link = config_.link,
+                             .couriers = {staff_},
+                             .admission = admission_,
                              .note_map = note_map_,
                              .word = word_};
   Partition* first = index == 0 ? nullptr : partitions_.front().get();
-  partitions_.push_back(std::make_unique<Partition>(config_, options, admission_, first));
+  partitions_.push_back(std::make_unique<Partition>(config_, options, first));
 }
 
 Partition& AgentRuntime::choose_partition() {
@@ -116,7 +119,7 @@ std::shared_ptr<AttachedJob> AgentRuntime::attach(const TenantInfo& tenant, cons
   reserve_cache(tenant.id, call.cache_blocks);
   try {
     std::optional<net::Refusable> refusable(std::in_place);  // The job's tables are large.
-    auto job = std::make_shared<AttachedJob>(call, std::move(charge));
+    auto job = std::make_shared<AttachedJob>(call, staff_, std::move(charge));
     BlockCache cache = job->make_cache(config_.link.protect);
     refusable.reset();
     choose_partition().attach(tenant.id, job, std::move(cache));

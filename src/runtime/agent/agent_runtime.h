@@ -24,12 +24,15 @@ class AgentRuntime {
   // Frees the job's memory on the calling thread.
   void detach(std::shared_ptr<AttachedJob> job);
 
+  // Each partition numbers its own jobs.
   [[nodiscard]] JobRef name_of(const AttachedJob& job) const {
-    return {id_, incarnation_, node_wide_id(job.id, job.partition->index())};
+    return {id_, incarnation_,
+            static_cast<JobId>(job.id * kMaxPartitions + job.partition->index())};
   }
   [[nodiscard]] NodeId node() const { return id_; }
   [[nodiscard]] std::uint32_t incarnation() const { return incarnation_; }
   [[nodiscard]] bool spins() const { return config_.agent_cpu.spin; }
+  [[nodiscard]] const Staff& staff() const { return staff_; }
   [[nodiscard]] Epoch epoch();
   // The newest that any partition has.
   [[nodiscard]] MapPtr map();
@@ -54,7 +57,8 @@ class AgentRuntime {
   const NodeId id_;
   const std::uint32_t incarnation_;
   const std::function<void(const ClusterMap&)> note_map_;
-  SharedAdmission admission_;
+  const Staff staff_;
+  const std::shared_ptr<SharedAdmission> admission_;
   const std::shared_ptr<NodeWord> word_ = std::make_shared<NodeWord>();
 
   std::mutex mutex_;

@@ -52,32 +52,37 @@ nlohmann::json AgentRuntime::stats() {
 
   auto use = use_by_tenant(counters);
   auto tenants = nlohmann::json::array();
+  std::uint64_t rerouted_reads = counters.rerouted_reads;
+  std::uint64_t corrupt_blocks = counters.corrupt_blocks;
   for (const auto& [id, tenant] : meters) {
+    rerouted_reads += tenant.rerouted_reads;
+    corrupt_blocks += tenant.corrupt_answers;
     const TenantSkips skips = counters.skips.contains(id) ? counters.skips.at(id) : TenantSkips{};
-    tenants.push_back({{"tenant", std::to_string(id)},
-                       {"jobs", holdings[id].jobs},
-                       {"cache_blocks", holdings[id].cache_blocks},
-                       {"reads_total", tenant.reads},
-                       {"misses_total", tenant.misses},
-                       {"writes_total", tenant.writes},
-                       {"errors_total", tenant.errors},
-                       {"used_prefetches_total", use[id].used_bytes / kWireBlockBytes},
-                       {"wasted_prefetches_total", use[id].wasted_bytes / kWireBlockBytes},
-                       {"skipped_queue_full_total", skips.queue_full},
-                       {"skipped_stale_total", skips.stale},
-                       {"skipped_unavailable_total", skips.unavailable},
-                       {"dropped_by_server_total", skips.dropped_by_server},
-                       {"miss_seconds", histogram_json(tenant.miss_times)},
-                       {"write_seconds", histogram_json(tenant.write_times)},
-                       {"demand_p99_us", demand_p99_us_[id]}});
+    tenants.push_back(
+        {{"tenant", std::to_string(id)},
+         {"jobs", holdings[id].jobs},
+         {"cache_blocks", holdings[id].cache_blocks},
+         {"reads_total", tenant.reads},
+         {"misses_total", tenant.misses},
+         {"writes_total", tenant.writes},
+         {"errors_total", tenant.errors},
+         {"used_prefetches_total", use[id].used_bytes / kWireBlockBytes},
+         {"wasted_prefetches_total", use[id].wasted_bytes / kWireBlockBytes},
+         {"skipped_queue_full_total", skips.queue_full},
+         {"skipped_stale_total", skips.stale + tenant.skipped_hints},
+         {"skipped_unavailable_total", skips.unavailable + tenant.skipped_unavailable},
+         {"dropped_by_server_total", skips.dropped_by_server + tenant.dropped_by_server},
+         {"miss_seconds", histogram_json(tenant.miss_times)},
+         {"write_seconds", histogram_json(tenant.write_times)},
+         {"demand_p99_us", demand_p99_us_[id]}});
   }
   result.update({{"wire_bytes_total", wire.offered_bytes},
                  {"path_limit_bytes_per_second", limit_bytes_per_ns * kSecond},
                  {"invalidations_total", counters.invalidations},
                  {"voided_prefetches_total", counters.voided_prefetches},
                  {"write_retries_total", counters.write_retries},
-                 {"rerouted_reads_total", counters.rerouted_reads},
-                 {"corrupt_blocks_total", counters.corrupt_blocks},
+                 {"rerouted_reads_total", rerouted_reads},
+                 {"corrupt_blocks_total", corrupt_blocks},
                  {"tenants", std::move(tenants)}});
   return result;
 }

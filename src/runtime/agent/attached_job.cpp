@@ -24,12 +24,15 @@ Bell::Bell(std::atomic<Listener>& shared_flag)
     : file(check_system(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       listener(shared_flag) {}
 
-AttachedJob::AttachedJob(const AttachCall& call, std::unique_ptr<MemoryCharge> memory_charge)
+AttachedJob::AttachedJob(const AttachCall& call, Staff staff,
+                         std::unique_ptr<MemoryCharge> memory_charge)
     : charge(std::move(memory_charge)),
       layout(call.cache_blocks),
       cache_memory("fairfetch-cache", layout.writable_bytes(), layout.bytes()),
       ring_file(ChannelTable::make_file()),
       rings(ring_file.get()),
+      desk_keeper(staff, charge->for_desks(),
+                  [this](std::uint32_t courier) { couriers->tell(courier, notice::Rouse{id}); }),
       demand_bell(rings.rings().demand_listener),
       planner_bell(rings.rings().planner_listener),
       landings(layout, cache_memory.memory.data()),

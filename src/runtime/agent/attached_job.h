@@ -6,37 +6,13 @@
 
 #include "agent/agent.h"
 #include "agent/planner.h"
-#include "base/histogram.h"
-#include "base/latency_buckets.h"
 #include "base/shared_memory.h"
 #include "base/warmer.h"
-#include "protocol/desks.h"
+#include "runtime/agent/desk_keeper.h"
 #include "runtime/agent/landing_ring.h"
 #include "runtime/agent/memory_charge.h"
 
 namespace ff {
-
-// What operators see of a tenant's work in one partition. It outlives the tenant's jobs, and the
-// host's lock guards it.
-struct TenantMeter {
-  std::uint64_t reads = 0;
-  std::uint64_t misses = 0;
-  std::uint64_t writes = 0;
-  std::uint64_t errors = 0;
-  Histogram demand_ns;  // From the ring and back, since the last percentile was taken.
-  LatencyBuckets miss_times;
-  LatencyBuckets write_times;
-
-  void add(const TenantMeter& other) {
-    reads += other.reads;
-    misses += other.misses;
-    writes += other.writes;
-    errors += other.errors;
-    demand_ns.merge(other.demand_ns);
-    miss_times.merge(other.miss_times);
-    write_times.merge(other.write_times);
-  }
-};
 
 // How a job gets the attention of one of the agent's threads.
 struct Bell {
@@ -54,7 +30,7 @@ class RingSource;
 class AttachedJob final : public JobPort {
  public:
   // The call has been checked against the limits.
-  AttachedJob(const AttachCall& call, std::unique_ptr<MemoryCharge> memory_charge);
+  AttachedJob(const AttachCall& call, Staff staff, std::unique_ptr<MemoryCharge> memory_charge);
 
   [[nodiscard]] BlockCache make_cache(bool protect);
 
@@ -94,16 +70,18 @@ class AttachedJob final : public JobPort {
   const PartlyWritableMemory cache_memory;
   const FileDescriptor ring_file;
   RingReader rings;
-  const FileDescriptor desks_file = Desks::make_file();
+  DeskKeeper desk_keeper;
   // The pages have their own, which must keep ahead of a scan from its start.
   Warmer page_warmer;
   Warmer warmer;
   Bell demand_bell;
   Bell planner_bell;
   LandingRing landings;
-  // These four are set before any thread serves it.
+  // These are set before any thread serves it.
   JobId id = 0;
+  TenantId tenant = 0;
   Partition* partition = nullptr;
+  Couriers* couriers = nullptr;
   RingSource* planner_source = nullptr;
   bool is_planned_by_lander = false;
   TenantMeter* meter = nullptr;

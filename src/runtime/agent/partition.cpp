@@ -19,22 +19,22 @@ Host::Thread asking_thread(const CpuOptions& cpu) {
   return cpu.planner_threads == 0 ? 0 : cpu.bulk_threads + 1;
 }
 
-AgentOptions with(AgentOptions options, std::unique_ptr<Admission> admission) {
-  options.admission = std::move(admission);
-  return options;
+LeaseTable& table_in(const SharedMemory& leases) {
+  return *reinterpret_cast<LeaseTable*>(leases.memory.data());
 }
 
 }  // namespace
 
-Partition::Partition(const ClusterConfig& config, const AgentOptions& options,
-                     SharedAdmission& admission, Partition* first)
+Partition::Partition(const ClusterConfig& config, const AgentOptions& options, Partition* first)
     : index_(options.id / kMaxNodes),
       has_planner_threads_(config.agent_cpu.planner_threads != 0),
       leases_("fairfetch-leases", sizeof(LeaseTable), Sharing::kReadOnly),
       host_(make_host(
           host_options(config, options.id, first != nullptr ? first->host_.get() : nullptr))),
-      agent_(with(options, admission.join(index_, *host_, asking_thread(config.agent_cpu))), *host_,
-             *reinterpret_cast<LeaseTable*>(leases_.memory.data())),
+      summons_(*host_, asking_thread(config.agent_cpu)),
+      agent_(with_wakers(options), *host_, table_in(leases_)),
+      crew_(config, host_options(config, options.id, nullptr), wire_of(*host_), agent_.couriers(),
+            table_in(leases_), *options.admission, index_),
       demand_(*host_, agent_) {
   const CpuOptions& cpu = config.agent_cpu;
   for (int thread = 1; thread <= cpu.bulk_threads + cpu.planner_threads; ++thread) {
@@ -47,6 +47,7 @@ Partition::Partition(const ClusterConfig& config, const AgentOptions& options,
   for (int thread = 0; cpu.planner_threads == 0 && thread <= cpu.bulk_threads; ++thread) {
     planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
   }
+  crew_.start();
   host_->start(agent_);
   if (first == nullptr) return;
   // So that it can serve at once, even while the controllers are away.
@@ -56,12 +57,21 @@ Partition::Partition(const ClusterConfig& config, const AgentOptions& options,
   });
 }
 
+AgentOptions Partition::with_wakers(AgentOptions options) {
+  options.couriers.wake_courier = [this](std::uint32_t courier) { crew_[courier].wake(); };
+  options.couriers.wake_agent = [this] { summons_.issue(); };
+  return options;
+}
+
 void Partition::attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job, BlockCache cache) {
+  job->couriers = &agent_.couriers();
   locked([&](Agent& agent, Nanos /*now*/) {
     job->meter = &meters_[tenant];
     job->state = &agent.attach(tenant, std::move(cache), *job);
+    job->id = job->state->id;
+    agent.serve_desks(*job->state, {job, &job->desk_keeper.desks()});
   });
-  job->id = job->state->id;
+  job->tenant = tenant;
   job->partition = this;
   job->planner_source = &choose_planner();
   job->is_planned_by_lander =
@@ -69,6 +79,27 @@ void Partition::attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job,
   job->planner_source->add(job);
   demand_.add(job);
   for (const auto& lander : landers_) lander->add(job);
+  crew_.watch(job->desk_keeper.bells(), job->id);
+  const std::scoped_lock lock(jobs_mutex_);
+  jobs_.insert(job);
+}
+
+// It may have been killed between posting a parcel and ringing for it. Its desk's next owner would
+// then take the doorbell to have been rung.
+void Partition::desert_desks(AttachedJob& job, MemberId member) {
+  job.desk_keeper.desks().desert_all_of(member);
+  for (std::uint32_t courier = 0; courier < job.couriers->staff().size(); ++courier) {
+    job.couriers->tell(courier, notice::Rouse{job.id});
+  }
+}
+
+void Partition::sweep_desks() {
+  std::unique_lock lock(jobs_mutex_);
+  const std::vector<std::weak_ptr<AttachedJob>> jobs(jobs_.begin(), jobs_.end());
+  lock.unlock();
+  for (const auto& each : jobs) {
+    if (const auto job = each.lock()) job->desk_keeper.sweep();
+  }
 }
 
 // A few jobs are planned fastest on the demand thread. A crowd would fill it, and their misses
@@ -95,23 +126,21 @@ void Partition::detach(std::shared_ptr<AttachedJob> job) {
   demand_.remove(job);
   for (const auto& lander : landers_) lander->remove(job);
   job->planner_source->remove(job);
+  crew_.unwatch(job->desk_keeper.bells());
+  {
+    const std::scoped_lock lock(jobs_mutex_);
+    jobs_.erase(job);
+    job->desk_keeper.add_counts(counts_of_leavers_[job->tenant]);
+  }
   while (job.use_count() > 1) std::this_thread::sleep_for(std::chrono::microseconds(200));
 }
 
-// One tenant for each hold of the lock, since a histogram is large.
 void Partition::add_meters(std::map<TenantId, TenantMeter>& totals, bool takes_latencies) {
-  for (TenantId next = 0;; ++next) {
-    TenantMeter meter;
-    {
-      const Host::Guard guard(*host_);
-      const auto found = meters_.lower_bound(next);
-      if (found == meters_.end()) return;
-      next = found->first;
-      meter = found->second;
-      if (takes_latencies) found->second.demand_ns = {};
-    }
-    totals[next].add(meter);
-  }
+  add_each_meter(meters_, totals, takes_latencies, [&] { return Host::Guard(*host_); });
+  for (CourierThread& courier : crew_) courier.add_meters(totals, takes_latencies);
+  const std::scoped_lock lock(jobs_mutex_);
+  for (const auto& [tenant, counts] : counts_of_leavers_) totals[tenant].add(counts);
+  for (const auto& job : jobs_) job->desk_keeper.add_counts(totals[job->tenant]);
 }
 
 }  // namespace ff

@@ -5,9 +5,10 @@
 
 #include <map>
 
+#include "runtime/agent/courier_crew.h"
 #include "runtime/agent/demand_source.h"
 #include "runtime/agent/landing_source.h"
-#include "runtime/agent/shared_admission.h"
+#include "runtime/agent/summons.h"
 
 namespace ff {
 
@@ -15,13 +16,15 @@ namespace ff {
 class Partition {
  public:
   // `first` is the node's first partition, unless this is it.
-  Partition(const ClusterConfig& config, const AgentOptions& options, SharedAdmission& admission,
-            Partition* first);
+  Partition(const ClusterConfig& config, const AgentOptions& options, Partition* first);
   ~Partition() { stop(); }
   Partition(const Partition&) = delete;
   Partition& operator=(const Partition&) = delete;
   // Stop all of a node's partitions before any is destroyed.
-  void stop() { host_->stop(); }
+  void stop() {
+    host_->stop();
+    crew_.stop();
+  }
 
   void attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job, BlockCache cache);
   // Frees the job's memory on the calling thread.
@@ -36,6 +39,11 @@ class Partition {
     demand_.wake_for(job);
     job->planner_source->wake_for(job);
   }
+
+  // Cancels the reads of a process that has gone.
+  static void desert_desks(AttachedJob& job, MemberId member);
+  // See DeskKeeper::sweep.
+  void sweep_desks();
 
   // Calls body(agent, now) under the host's lock.
   template <typename Body>
@@ -52,17 +60,24 @@ class Partition {
   void add_meters(std::map<TenantId, TenantMeter>& totals, bool takes_latencies);
 
  private:
+  AgentOptions with_wakers(AgentOptions options);
   PlannerSource& choose_planner();
 
   const std::size_t index_;
   const bool has_planner_threads_;
   const SharedMemory leases_;
   const std::unique_ptr<Host> host_;
+  Summons summons_;
   Agent agent_;
+  CourierCrew crew_;
   Planners planners_;
   std::vector<std::unique_ptr<LandingSource>> landers_;
   DemandSource demand_;
   std::map<TenantId, TenantMeter> meters_;  // The host's lock guards it.
+
+  std::mutex jobs_mutex_;
+  std::set<std::shared_ptr<AttachedJob>> jobs_;
+  std::map<TenantId, TenantMeter> counts_of_leavers_;  // See DeskKeeper::add_counts.
 };
 
 }  // namespace ff

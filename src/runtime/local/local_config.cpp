@@ -83,11 +83,16 @@ CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options) {
       chosen.agent.partitions = static_cast<int>(
           std::min<std::size_t>(1 + spare / threads(chosen.agent), kMaxPartitions));
     }
+    if (chosen.agent.couriers == 0) {
+      chosen.agent.couriers = static_cast<int>(
+          std::min<std::size_t>(threads(chosen.agent) + spare, kMostCouriersOfAKind));
+    }
     return chosen;
   }
   constexpr CpuOptions kSleeping{.bulk_threads = 0, .spin = false};
   CpuPlan crowded{options.server_cpu.value_or(kSleeping), options.agent_cpu.value_or(kSleeping)};
   crowded.agent.partitions = std::max(crowded.agent.partitions, 1);
+  crowded.agent.couriers = std::max(crowded.agent.couriers, 1);
   return crowded;
 }
 

@@ -1,0 +1,223 @@
+// The part of Courier that sends messages, takes their answers, and gives up on them.
+#include "agent/courier.h"
+
+namespace ff {
+namespace {
+
+constexpr Nanos kRetriesBeforeReroute = 2;
+constexpr int kMostDoublings = 8;
+// A server that makes an answer wait 100 us, at the default timing, counts as busy.
+constexpr Nanos kBusyWaitsPerRetry = 50;
+constexpr Nanos kRetriesToForgetQueueing = 4;
+
+}  // namespace
+
+bool Courier::launch(std::uint64_t id, Flight& flight, Message& message, Nanos now) {
+  const ServerId server = flight.head.server;
+  const ServerEntry& entry = map_.map->servers[server];
+  Peer& peer = peers_[server];
+  auto& gather = std::get<Gather>(message);
+  gather.id = id;
+  gather.session = peer.session;
+  gather.map_epoch = map_.map->epoch;
+  gather.epoch = (*map_.servers)[server].epoch;
+  for (const GatherPart& part : gather.parts) {
+    if (part.sealed_epoch == 0 && peer.session == 0) return false;
+    gather.epoch = std::max(gather.epoch, part.sealed_epoch);
+  }
+  if (gather.epoch > gather.map_epoch) return false;
+  gather.urgency = urgency_;
+  const Nanos patience_ns = urgency_ == Urgency::kPrefetch ? kUseWindow : timing_.lease_ns / 2;
+  gather.patience_us = static_cast<std::uint32_t>(patience_ns / kMicrosecond);
+
+  if (peer.line == kNoLink && entry.incarnation != 0 && now >= peer.reconnect_at) {
+    peer.line = host_.connect(entry);
+    servers_[peer.line] = server;
+  }
+  if (peer.line == kNoLink || host_.is_clogged(peer.line)) return false;
+  host_.send(peer.line, message);
+  ++launches_;
+  flight.left_bytes = gather.answer_bytes;
+  flight.sent_at = now;
+  if (urgency_ != Urgency::kPrefetch) flight.awaited_since = now;
+  if (flights_.empty()) next_check_ = now + timing_.retry_ns;
+  flights_.try_emplace(id, std::move(flight));
+  return true;
+}
+
+Courier::Flights::iterator Courier::find(LinkId line, std::uint64_t id, const AnswerRange& range) {
+  const auto found = flights_.find(id);
+  if (found == flights_.end()) return found;
+  const Flight& flight = found->second;
+  const bool fits = peers_[flight.head.server].line == line && range.bytes <= flight.left_bytes &&
+                    std::uint64_t{range.offset} + range.bytes <= flight.head.answer_bytes &&
+                    std::uint64_t{range.first_piece} + range.pieces <= flight.head.pieces;
+  return fits ? found : flights_.end();
+}
+
+Room Courier::room_for(LinkId line, const Fragment& fragment, bool is_first, Nanos now) {
+  read_notices(now);
+  const auto found = find(line, fragment.id, fragment.range);
+  if (found == flights_.end()) return {};
+  const Flight& flight = found->second;
+  if (flight.job != nullptr) {
+    return {std::span(flight.desk->room)
+                .subspan(flight.head.answer_at + fragment.range.offset, fragment.range.bytes)};
+  }
+  Room& room = peers_[flight.head.server].sink_room;
+  if (is_first) room = flight.sink->room_for(fragment.range);
+  return room;
+}
+
+void Courier::on_landed(LinkId line, const Fragment& fragment, Nanos now) {
+  read_notices(now);
+  const auto from = servers_.find(line);
+  if (from == servers_.end()) return;
+  peers_[from->second].last_heard = now;
+  leases_.routes.set_silent(from->second, false);
+  const auto found = find(line, fragment.id, fragment.range);
+  if (found == flights_.end()) return;
+  Flight& flight = found->second;
+  // The later ones have waited for the first, which says nothing of other traffic.
+  if (flight.arrived_bytes == 0) note_wait(from->second, fragment.waited_us, now);
+  flight.end.sum += fragment.sum;
+  flight.arrived_bytes += fragment.range.bytes;
+  flight.waited_us = fragment.waited_us;
+  if (flight.sink) flight.sink->on_fragment(fragment, now);
+  cover(found, fragment.range, now);
+}
+
+void Courier::on_message(LinkId line, const Message& message, Nanos now) {
+  if (const auto* gap = std::get_if<Gap>(&message)) return on_gap(line, *gap, now);
+  const auto* whole = std::get_if<Fragment>(&message);
+  if (whole == nullptr || whole->data.size() != whole->range.bytes) return;
+  Fragment fragment = *whole;
+  Bytes rest = std::exchange(fragment.data, {});
+  for (const std::span<std::byte> part : room_for(line, fragment, true, now)) {
+    std::ranges::copy(rest.first(part.size()), part.begin());
+    rest = rest.subspan(part.size());
+  }
+  on_landed(line, fragment, now);
+}
+
+void Courier::on_gap(LinkId line, const Gap& gap, Nanos now) {
+  read_notices(now);
+  const auto found = find(line, gap.id, gap.range);
+  if (found == flights_.end()) return;
+  Flight& flight = found->second;
+  const ServerId server = flight.head.server;
+  peers_[server].last_heard = now;
+  if (gap.map_epoch > map_.map->epoch && now >= next_map_report_) {
+    next_map_report_ = now + timing_.retry_ns;
+    couriers_.report(report::NewerMap{server, gap.map_epoch});
+  }
+  // It may have restarted, or lack the map: try the other copy.
+  if (gap.reason == Reason::kRetry && flight.is_sealed) leases_.routes.set_silent(server, true);
+  if (flight.sink) {
+    flight.sink->on_gap(gap, now);
+  } else {
+    const auto marks =
+        std::span(flight.desk->room).subspan(flight.head.gaps_at, flight.head.pieces);
+    if (!std::exchange(flight.end.has_gaps, true)) std::ranges::fill(marks, std::byte{0});
+    std::ranges::fill(marks.subspan(gap.range.first_piece, gap.range.pieces), gap_mark(gap.reason));
+  }
+  if (gap.reason == Reason::kCrowded) {
+    flight.end.place = gap.place;
+    flight.end.offers_spot = gap.offers_spot;
+  }
+  cover(found, gap.range, now);
+}
+
+// The time by which the parcel was sent may be from before a pause, and before its program posted
+// it.
+void Courier::cover(Flights::iterator entry, const AnswerRange& range, Nanos now) {
+  Flight& flight = entry->second;
+  if ((flight.left_bytes -= range.bytes) != 0) return;
+  land(entry, flight.needs_permit && !leases_.has_permit(now) ? FF_UNAVAILABLE : FF_OK, now);
+}
+
+// Programs read these at each miss, so they are written seldom.
+void Courier::note_wait(ServerId server, std::uint32_t waited_us, Nanos now) {
+  if (waited_us * kMicrosecond <= timing_.retry_ns / kBusyWaitsPerRetry) return;
+  const auto put_off = [&](std::atomic<Nanos>& until) {
+    const Nanos end = now + kRetriesToForgetQueueing * timing_.retry_ns;
+    if (until < end - timing_.retry_ns) until = end;
+  };
+  put_off(leases_.routes.servers[server].queueing_until);
+  if (urgency_ == Urgency::kSingle) put_off(leases_.routes.servers[server].demand_queueing_until);
+}
+
+Courier::Flights::iterator Courier::land(Flights::iterator entry, ff_status status, Nanos now) {
+  Flight& flight = entry->second;
+  const ServerId server = flight.head.server;
+  const bool is_cut_short = urgency_ == Urgency::kPrefetch && flight.left_bytes != 0;
+  if (is_cut_short && peers_[server].line != kNoLink) {
+    host_.send(peers_[server].line, Expedite{entry->first, true});
+  }
+  if (flight.sink) {
+    flight.sink->on_end(status == FF_OK, now);
+    return flights_.erase(entry);
+  }
+  flight.end.status = status;
+  end_parcel(flight, now);
+
+  Job& job = *flight.job;
+  const std::uint32_t bytes = job.shared->wire_bytes(flight.head.answer_bytes);
+  for (Load* load : {&job.load, job.tenant_load}) *load = {load->parcels - 1, load->bytes - bytes};
+  const bool is_dropped = flight.left_bytes != 0 || flight.arrived_bytes == 0;
+  admission_->answered({job.id, class_of(urgency_), bytes, is_dropped, now - flight.sent_at,
+                        flight.waited_us * kMicrosecond, server},
+                       now);
+  if (urgency_ != Urgency::kSingle && !job.waiting.empty()) {
+    admission_->offer(job.id, now, class_of(urgency_));
+  }
+  if (urgency_ == Urgency::kPrefetch) {
+    job.prefetches.erase(flight.parcel);
+    // The link may carry the rest all the same, so closing a region is no way to hide waste.
+    const std::uint32_t carried =
+        flight.arrived_bytes + (flight.end.region != 0 ? flight.left_bytes : 0);
+    if (carried != 0 && job.ledger.empty()) with_ledgers_.push_back(&job);
+    job.ledger.arrived(server, carried, job.shared->wire_bytes(carried), now);
+  }
+  return flights_.erase(entry);
+}
+
+void Courier::land_if(absl::FunctionRef<bool(Flight&)> matches, ff_status status, Nanos now) {
+  for (auto entry = flights_.begin(); entry != flights_.end();) {
+    entry = matches(entry->second) ? land(entry, status, now) : std::next(entry);
+  }
+}
+
+void Courier::hang_up(ServerId server, Nanos now) {
+  const LinkId line = std::exchange(peers_[server].line, kNoLink);
+  if (line == kNoLink) return;
+  servers_.erase(line);
+  host_.close(line);
+  land_if([&](Flight& flight) { return flight.head.server == server; }, FF_UNAVAILABLE, now);
+}
+
+void Courier::on_closed(LinkId line, Nanos now) {
+  const auto found = servers_.find(line);
+  if (found == servers_.end()) return;
+  const ServerId server = found->second;
+  leases_.routes.set_silent(server, true);
+  peers_[server].reconnect_at = now + timing_.retry_ns;
+  hang_up(server, now);
+}
+
+// Only a sealed block has a second server to ask. The others are given up in the end as well, since
+// their desks are of no use until then.
+bool Courier::is_overdue(Flight& flight, Nanos now) {
+  const bool is_awaited = flight.awaited_since != kNever;
+  const bool may_reroute = is_awaited && flight.is_sealed;
+  const Nanos patience_ns = may_reroute ? kRetriesBeforeReroute * timing_.retry_ns
+                                              << std::min<int>(flight.head.reroutes, kMostDoublings)
+                                        : timing_.lease_ns + kUseWindow;
+  const Nanos since = is_awaited ? flight.awaited_since : flight.sent_at;
+  if (now - std::max(since, peers_[flight.head.server].last_heard) < patience_ns) return false;
+  leases_.routes.set_silent(flight.head.server, true);
+  flight.was_rerouted = may_reroute;
+  return true;
+}
+
+}  // namespace ff

@@ -1,0 +1,52 @@
+#include "agent/couriers.h"
+
+namespace ff {
+namespace {
+
+// So that a courier with no work neither hoards notices nor has many to read before a parcel.
+constexpr std::uint32_t kMostUnread = 128;
+
+}  // namespace
+
+void Couriers::on_map(const ClusterMap& old, const MapPtr& map) {
+  servers_.resize(map->servers.size());
+  const auto for_each_role = [](const ShardConfig& config, const auto& visit) {
+    for (const ServerId server : {config.primary, config.backup}) {
+      if (server != kNoServer) visit(server);
+    }
+    std::ranges::for_each(config.bases, visit);
+  };
+  for (std::size_t shard = 0; shard < map->shards.size(); ++shard) {
+    const ShardConfig& config = map->shards[shard];
+    const auto raise = [&](Epoch& epoch) { epoch = std::max(epoch, config.epoch); };
+    for_each_role(config, [&](ServerId server) { raise(servers_[server].epoch); });
+    if (shard >= old.shards.size() || old.shards[shard].epoch == config.epoch) continue;
+    for_each_role(old.shards[shard], [&](ServerId server) {
+      raise(servers_[server].epoch);
+      if (server != config.primary && server != config.backup) raise(servers_[server].demoted);
+    });
+  }
+  tell_all(notice::Map{map, std::make_shared<std::vector<notice::Map::Server>>(servers_)});
+}
+
+void Couriers::tell_all(const Notice& notice) {
+  const auto* session = std::get_if<notice::Session>(&notice);
+  const bool wakes = ++unread_ == kMostUnread || std::holds_alternative<notice::Map>(notice) ||
+                     std::holds_alternative<notice::Detached>(notice) ||
+                     (session != nullptr && session->id == 0);
+  if (wakes) unread_ = 0;
+  for (std::uint32_t courier = 0; courier < notices_.size(); ++courier) {
+    notices_[courier].push(notice);
+    if (wakes) wake(courier);
+  }
+}
+
+std::uint64_t Couriers::order(ServerId server, Gather gather, std::shared_ptr<AnswerSink> sink) {
+  const std::span<const RoutedPiece> pieces = pieces_in(std::exchange(gather.pieces, {}));
+  gather.id = next_order_;
+  tell(staff().courier_for(Urgency::kPrefetch, server),
+       notice::Order{server, std::move(gather), {pieces.begin(), pieces.end()}, std::move(sink)});
+  return next_order_++;
+}
+
+}  // namespace ff

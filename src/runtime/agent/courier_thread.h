@@ -1,0 +1,90 @@
+// Runs one Courier on a thread and sockets of its own.
+#pragma once
+
+#include <map>
+
+#include "base/crowding.h"
+#include "runtime/agent/line.h"
+#include "runtime/agent/tenant_meter.h"
+#include "runtime/net/connector.h"
+#include "runtime/net/poll_window.h"
+
+namespace ff {
+
+class CourierThread final : private CourierHost {
+ public:
+  // What all of an Agent's couriers use. It outlives them.
+  struct Shared {
+    const ClusterConfig& config;
+    Couriers& couriers;
+    LeaseTable& leases;
+    net::Wire& wire;
+    net::Connector& connector;
+  };
+
+  static std::uint32_t courier_of(LinkId line) { return line % kMaxCouriers; }
+
+  CourierThread(std::uint32_t number, const Shared& shared, std::unique_ptr<Admission> admission);
+  ~CourierThread() override { stop(); }
+
+  void start();
+  void stop();
+
+  // These are thread-safe.
+  void wake();
+  // Wakes it for the job whenever this eventfd is written, without ever reading it.
+  void watch(int bell, JobId job);
+  void unwatch(int bell) { poller_.remove(bell); }
+  // With no socket if the line could not be made.
+  void adopt(LinkId line, FileDescriptor socket);
+  // Adds what each tenant has done here, and starts its latencies afresh if asked to.
+  void add_meters(std::map<TenantId, TenantMeter>& totals, bool takes_latencies);
+
+ private:
+  LinkId connect(const ServerEntry& server) override;
+  void close(LinkId line) override;
+  void send(LinkId line, const Message& message) override;
+  [[nodiscard]] bool is_clogged(LinkId line) const override;
+  void on_ended(JobDesks& job, Desk& desk, std::uint32_t flags,
+                const ParcelOutcome& outcome) override;
+
+  void run();
+  void open(LinkId id, FileDescriptor socket);
+  void flush();
+  void handle(std::span<const epoll_event> events);
+  void receive(Line& line);
+  void deliver(Line& line);
+  void release_held(Nanos now);
+  [[nodiscard]] bool should_poll(Nanos now) const;
+  [[nodiscard]] Nanos timer_margin_ns(Nanos now) const;
+  void poll(Nanos now);
+  void sleep(Nanos now);
+
+  const std::uint32_t number_;
+  const Shared shared_;
+  Courier courier_;
+  const bool spins_;  // It polls on a core that it claims, and keeps that when programs crowd it.
+  const Nanos delay_ns_;
+  const bool has_dated_delay_;  // See DelayLine.
+  net::Poller poller_;
+  net::DelayLine delay_line_;
+  net::PollWindow window_;
+  Crowding crowding_;
+  absl::flat_hash_map<LinkId, std::unique_ptr<Line>> lines_;
+  std::vector<std::unique_ptr<Line>> ended_;  // Kept while events or held frames may point at them.
+  std::vector<Line*> unflushed_;
+  LinkId last_line_;
+  std::string head_;
+  const MemoryMap scratch_{kMostFragmentBytes};
+
+  std::mutex meters_mutex_;
+  std::map<TenantId, TenantMeter> meters_;
+
+  Chute<std::pair<LinkId, FileDescriptor>> adopted_;
+  alignas(kCacheLine) std::atomic<bool> is_asleep_ = false;
+  std::atomic<bool> is_woken_ = false;
+  std::atomic<bool> is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace ff
