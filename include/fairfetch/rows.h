@@ -39,8 +39,6 @@ FF_API ff_status ff_reading_wait(ff_reading* reading);
 /* The same, but it doesn't hurry the read, and gives FF_PENDING after the timeout. 0 only looks.
  * A read that has stood still for the job's timeout since it was first looked at becomes demand. */
 FF_API ff_status ff_reading_await(ff_reading* reading, uint32_t timeout_ms);
-/* Makes it demand, as ff_reading_wait does, but returns at once. */
-FF_API void ff_reading_hurry(ff_reading* reading);
 /* Gives the read up if it has not ended. Its data is left alone afterwards. No other call on it
  * may be under way. */
 FF_API void ff_reading_free(ff_reading* reading);

@@ -139,16 +139,12 @@ ff_status ff_reading_await(ff_reading* reading, uint32_t timeout_ms) {
   });
 }
 
-void ff_reading_hurry(ff_reading* reading) {
-  if (reading == nullptr || reading->forks != ff::fork_count()) return;
-  const ff::NoCancellation uncancelled;
-  if (reading->started) reading->started->hurry();
-}
-
 ff_status ff_reading_wait(ff_reading* reading) {
-  ff_reading_hurry(reading);
   return guarded([&] {
-    if (ff::StartedReading* own = started(reading)) own->await(ff::kNever);
+    ff::StartedReading* const own = started(reading);
+    if (own == nullptr) return;
+    own->hurry();
+    own->await(ff::kNever);
   });
 }
 

@@ -71,7 +71,7 @@ std::size_t RowReads::screen(const LookedUp& looked_up, std::span<std::uint16_t>
   const RegionHandle& region = *parts_.handles[looked_up.part];
   const RegionId id = parts_.parts[looked_up.part].region->id;
   const auto key = [&](std::size_t index) { return BlockKey{id, looked_up.pieces[index].block}; };
-  if (fetching_ == Fetching::kBlocks || !agent.blocks->is_empty()) {
+  if (fetching_ == Fetching::kBlocks || (!agent.blocks->is_empty() && !looked_up.is_pinned)) {
     for (const std::uint16_t index : missed) agent.blocks->expect(key(index));
     std::size_t left = 0;
     for (const std::uint16_t index : missed) {

@@ -147,7 +147,8 @@ void RowHints::look_up(Leg& leg, std::size_t bytes) {
   lookup.find(pieces, places.data(), RowLookup::Purpose::kHint);
   misses_.make_room(pieces.size());
   for (const RowPlace* place = places.data(); Piece piece : pieces) {
-    if (place++->is_found() || agent.has_block({region.id, piece.block})) continue;
+    if (place++->is_found()) continue;
+    if (!lookup.is_pinned() && agent.has_block({region.id, piece.block})) continue;
     if (lookup.is_pinned()) piece = agent.whole_block(piece.block);
     const Misses::Miss* const earlier = misses_.find(region.id, piece);
     if (earlier != nullptr && earlier->repeats != Misses::kDelivered) continue;

@@ -111,7 +111,7 @@ void RowReading::look_up_more(ReadingDriver& driver, RowSink& sink) {
             RowLookup(*desk_->agent().rows, region.id, region.sealed_epoch == 0)};
     pass_finished_parts();
     const std::size_t missed = find(run);
-    const LookedUp looked_up{run.part, pieces_of(run), &excerpts_[begin], &places_[begin]};
+    const LookedUp looked_up{run.part, pieces_of(run), &excerpts_[begin], &places_[begin], run.lookup.is_pinned()};
     add_misses(run, driver.screen(looked_up, std::span(missed_).first(missed)), sink);
     if (missed != count) runs_.push_back(run);
     unreported_reads_ += count;

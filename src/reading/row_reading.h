@@ -17,6 +17,7 @@ struct LookedUp {
   std::span<const Piece> pieces;
   const Excerpt* excerpts;
   const RowPlace* places;
+  bool is_pinned;
 };
 
 // What a reading asks of whoever drives it.
