@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "cache/cache_reader.h"
+#include "cache/index_progress.h"
 #include "predict/predictor.h"
 #include "protocol/pieces.h"
 
@@ -22,8 +22,6 @@ struct IndexedBlock {
   Piece piece;  // The part that is a row. Its length is 0 if the whole block is wanted.
 };
 
-// The agent sees only which block was read, not which of its ids. So it follows an index only
-// while the program reads that in order, when all of them are about to be used.
 class IndexFollower {
  public:
   static constexpr std::size_t kMaxLinks = 16;
@@ -34,17 +32,7 @@ class IndexFollower {
               const CacheReader& cache, std::vector<IndexedBlock>& hints);
 
  private:
-  struct Progress {
-    std::uint32_t reading = 0;   // The block that was read last.
-    std::uint32_t run = 0;       // How many were read in order, up to it.
-    std::uint32_t followed = 0;  // The first block whose ids have not been hinted.
-  };
-
-  static void note(Progress& progress, BlockKey key, std::vector<IndexedBlock>& hints);
-  static bool hint_rows(const IndexLink& link, std::uint32_t block, const CacheReader& cache,
-                        std::vector<IndexedBlock>& hints);
-
-  std::array<Progress, kMaxLinks> progress_{};
+  std::array<IndexProgress, kMaxLinks> progress_{};
 };
 
 }  // namespace ff

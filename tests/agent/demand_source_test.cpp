@@ -62,7 +62,7 @@ class PausedAgent : public testing::Test, public StubHost {
   Allowance allowance_{1 << 20, 1};
   TenantMeter meter_;
   const std::shared_ptr<AttachedJob> job_ = std::make_shared<AttachedJob>(
-      AttachCall{.cache_blocks = 16, .timeout_ms = kPauseNs / 2 / kMillisecond},
+      AttachCall{.cache_blocks = 16, .timeout_ms = kPauseNs / 2 / kMillisecond}, Staff{},
       std::make_unique<MemoryCharge>(allowance_, allowance_, 1));
   ChannelTable channels_{job_->ring_file.get()};
   Channel& channel_ = channels_[0];

@@ -3,7 +3,7 @@
 // any contents, which a real job takes to an agent in a simulated cluster.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "base/invariant.h"
+#include "fuzz/require.h"
 #include "protocol/job_control.h"
 #include "runtime/agent/attached_job.h"
 #include "sim/cluster.h"
@@ -20,38 +20,28 @@ constexpr RegionId kReadOnly = 3;
 constexpr RegionId kSealed = 4;
 constexpr RegionId kLargest = 5;
 
-void require(bool condition, int line = __builtin_LINE()) {
-  if (!condition) report_broken_invariant("require", __FILE__, line);
-}
-
 // The program's end of one channel. Most of what it writes is nearly right, or the agent would look
 // no further than its first check.
 class Program {
  public:
-  Program(FuzzedDataProvider& script, int ring_file, std::size_t marks)
-      : script_(script), channels_(ring_file), marks_(marks) {
+  Program(FuzzedDataProvider& script, int ring_file) : script_(script), channels_(ring_file) {
     channels_.cover(1);
     channels_.rings().channels_used = 1;
   }
 
   void act() {
-    switch (script_.ConsumeIntegralInRange(0, 8)) {
+    switch (script_.ConsumeIntegralInRange(0, 6)) {
       case 0:
         return ask(RequestKind::kRead, ticket(), key());
       case 1:
         return write();
       case 2:
-        return ask_for_pieces();
+        return read_group();
       case 3:
         return patch();
       case 4:
         return ask(static_cast<RequestKind>(any<std::uint8_t>() % 8), ticket(), key(),
                    any<std::uint32_t>());
-      case 5:
-        return piece_marks(channels_.rings())[any<std::uint16_t>() % marks_].store(
-            any<std::uint8_t>());
-      case 6:
-        return read_group();
       default:
         return walk();
     }
@@ -79,7 +69,6 @@ class Program {
     record.key = what.bits();
     record.kind = kind;
     record.crc = crc;
-    record.unseen_reads = block();
     channel().write_ends[number % kTickets] = rarely() ? any<Nanos>() : kNever;
     record.position = ++requests_;
   }
@@ -100,24 +89,6 @@ class Program {
     for (std::uint32_t& each : blocks) each = block();
     std::memcpy(channel().blocks[number].data(), blocks.data(), sizeof blocks);
     ask(RequestKind::kReadGroup, number, key(), block() % (kGroupBlocks + 2));
-  }
-
-  void ask_for_pieces() {
-    const std::uint32_t number = ticket();
-    const std::uint32_t count = rarely() ? kSlotPieces : any<std::uint8_t>();
-    const std::uint32_t step = block();
-    Piece piece{block(), 0, static_cast<std::uint16_t>(1U << any<std::uint8_t>() % 13)};
-    for (Piece& each : std::span(slot(number).pieces).first(count)) {
-      each = piece;
-      piece.block = (piece.block + step) % kBlocks;
-      piece.offset = (piece.offset + piece.length) % kBlockBytes;
-    }
-    if (any<std::uint8_t>() >= 224) {
-      slot(number).pieces[0] = {block(), any<std::uint16_t>(), any<std::uint16_t>()};
-    }
-    std::memcpy(channel().blocks[number].data(), slot(number).pieces.data(), kBlockBytes);
-    ask(script_.ConsumeBool() ? RequestKind::kReadPieces : RequestKind::kHintPieces, number,
-        {region(), rarely() ? any<std::uint32_t>() : count});
   }
 
   void patch() {
@@ -159,7 +130,6 @@ class Program {
 
   FuzzedDataProvider& script_;
   ChannelTable channels_;
-  std::size_t marks_;
   std::uint32_t requests_ = 0;
   std::uint32_t events_ = 0;
   std::uint64_t time_ = 0;
@@ -205,7 +175,7 @@ class Neighbour final : JobPort {
 class Rig {
  public:
   explicit Rig(const AttachCall& call)
-      : job_(call, std::make_unique<MemoryCharge>(room_, room_, 2)) {
+      : job_(call, Staff{}, std::make_unique<MemoryCharge>(room_, room_, 2)) {
     for (RegionId id = kForeign; id <= kLargest; ++id) require(cluster_.create_region() == id);
     neighbour_.emplace(cluster_).write(0);
     job_.meter = &meter_;
@@ -215,7 +185,6 @@ class Rig {
   }
 
   [[nodiscard]] int ring_file() const { return job_.ring_file.get(); }
-  [[nodiscard]] std::size_t marks() const { return PieceLayout(job_.layout).marks(); }
 
   void serve(Nanos duration_ns) {
     while (job_.can_start()) {
@@ -301,7 +270,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       AttachCall{.cache_blocks = script.PickValueInArray({256U, 1U, 2U, 17U}),
                  .prefetch = script.ConsumeIntegralInRange<std::uint32_t>(0, FF_PREFETCH_LEAP64),
                  .timeout_ms = kTimeoutMs});
-  Program program(script, rig->ring_file(), rig->marks());
+  Program program(script, rig->ring_file());
   while (script.remaining_bytes() > 0) {
     program.act();
     const auto step = script.ConsumeIntegral<std::uint8_t>();

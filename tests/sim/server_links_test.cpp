@@ -35,7 +35,8 @@ class UsageReports : public testing::Test, public Network {
   const Timing timing_ = Timing{}.slowed(100);
   MapFollower maps_{*this, {}, timing_.retry_ns};
   LeaseTable leases_{};
-  ServerLinks links_{0, *this, maps_, leases_, timing_};
+  Couriers couriers_{Couriers::Options{}};
+  ServerLinks links_{0, *this, maps_, leases_, couriers_, timing_};
   Nanos now_ = kSecond;
   std::size_t reports_ = 0;
   std::size_t renewals_ = 0;

@@ -41,14 +41,7 @@ class ChannelRound {
   static constexpr std::uint8_t kMostEmptyLooks = 64;
 
   [[nodiscard]] std::uint32_t channels() const {
-    const std::uint32_t used =
-        std::min(table_.rings().channels_used.load(std::memory_order_acquire), kMaxChannels);
-    try {
-      if (used > table_.size()) table_.cover(used);
-    } catch (const Error&) {  // The threads beyond those time out.
-      return table_.size();
-    }
-    return used;
+    return table_.try_to_cover(table_.rings().channels_used.load(std::memory_order_acquire));
   }
 
   template <typename Test>
