@@ -111,7 +111,12 @@ typedef struct ff_job_stats {
  * are this process's, and the rest the whole job's. */
 FF_API ff_status ff_stats(ff_job* job, ff_job_stats* stats);
 
-/* ---- Regions: named arrays of blocks, zero until written ---- */
+/* ---- Regions: named arrays of blocks, zero until written ----
+ * A name is a path of up to 800 bytes, such as "sales/2020/part.parquet". A folder exists while any
+ * name begins with it, and a name that ends with '/' keeps one that is empty.
+ *
+ * Another tenant's region is named "TENANT/NAME", and needs a grant. If the job's own tenant has a
+ * folder TENANT, the name means that instead. So does any name that is given a leading '/'. */
 
 typedef struct ff_region ff_region;
 
@@ -146,7 +151,6 @@ FF_API ff_status ff_create(ff_job* job, const char* name, const ff_region_option
  * spans two: see ff_block_bytes. Such a region can't be sealed. */
 FF_API ff_status ff_create_hidden(ff_job* job, const char* name, const ff_region_options* options,
                                   size_t row_bytes, ff_region** region);
-/* Another tenant's region is named "TENANT/NAME", and needs a grant. */
 FF_API ff_status ff_open(ff_job* job, const char* name, ff_region** region);
 /* Names one version of a region. Keep all 64 bits: `region list` shows only the lower 32. */
 FF_API uint64_t ff_region_id(const ff_region* region);
@@ -165,6 +169,16 @@ FF_API ff_status ff_publish(ff_region* region);
 FF_API ff_status ff_prolong(ff_region* region, int to_end_of_job);
 /* Deletes the region and its replaced versions. Calls on any of them then give FF_NOT_FOUND. */
 FF_API ff_status ff_delete(ff_job* job, const char* name);
+/* Gives one of the tenant's regions another name, in one step. Its handles go on working. A region
+ * that has the new name is replaced as by ff_seal or ff_publish, or without `replace` gives
+ * FF_EXISTS. Grants belong to names, so those on the old one end. */
+FF_API ff_status ff_rename(ff_job* job, const char* from, const char* to, int replace);
+/* Makes one of the tenant's regions at least this large, unless it has been sealed. The new bytes
+ * are zero, but for any that a write of the whole last block has set. Every handle, on any node,
+ * can use them at once: it asks for the size when it is given an offset past the end. */
+FF_API ff_status ff_grow(ff_region* region, uint64_t size_bytes);
+/* Brings the size that ff_describe gives up to date, after others have made the region grow. */
+FF_API ff_status ff_refresh(ff_region* region);
 FF_API void ff_close(ff_region* region);
 FF_API void ff_describe(const ff_region* region, ff_region_info* info);
 /* How many of the region's bytes its first block holds, and each of the others: FF_BLOCK_SIZE,
@@ -183,6 +197,40 @@ typedef struct ff_region_entry {
  * made or deleted during the call may or may not be listed. Free the array with ff_free_list. */
 FF_API ff_status ff_list(ff_job* job, ff_region_entry** entries, size_t* count);
 FF_API void ff_free_list(ff_region_entry* entries);
+
+typedef struct ff_entry {
+  const char* name; /* Whole, with no leading '/'. A folder's ends with '/'. */
+  uint64_t id;      /* As from ff_region_id. */
+  uint64_t size_bytes;
+  ff_region_kind kind;
+  int is_folder; /* If so, only its name is set. */
+} ff_entry;
+
+typedef struct ff_page {
+  const ff_entry* entries;
+  size_t count;
+  int has_more;
+} ff_page;
+
+/* One page of the tenant's own names that begin with `prefix`, in the order of their bytes, all as
+ * of one moment. `after` is NULL, or the last name of the page before. With `by_folder`, names that
+ * have a '/' beyond the prefix are listed once, as their folder. Free it with ff_free_page. */
+FF_API ff_status ff_list_page(ff_job* job, const char* prefix, const char* after, int by_folder,
+                              ff_page** page);
+FF_API void ff_free_page(ff_page* page);
+
+/* These do for any number of regions what ff_open, ff_create_hidden, ff_seal or ff_publish, and
+ * ff_delete do for one, and a hundred take about as long as one. Each region succeeds or fails by
+ * itself. `statuses`, unless it is NULL, gets the outcome of each, and a region that has failed
+ * gets a NULL handle. The call returns the first failure. All of `regions` are of one job. */
+FF_API ff_status ff_open_many(ff_job* job, const char* const* names, size_t count,
+                              ff_region** regions, ff_status* statuses);
+FF_API ff_status ff_create_many(ff_job* job, const char* const* names,
+                                const ff_region_options* options, size_t count, ff_region** regions,
+                                ff_status* statuses);
+FF_API ff_status ff_publish_many(ff_region* const* regions, size_t count, ff_status* statuses);
+FF_API ff_status ff_delete_many(ff_job* job, const char* const* names, size_t count,
+                                ff_status* statuses);
 
 /* ---- Reads and writes: each block is a linearizable register ---- */
 

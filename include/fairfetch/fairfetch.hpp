@@ -92,6 +92,8 @@ class Region {
   }
   void seal() const { check(ff_seal(get())); }
   void publish() const { check(ff_publish(get())); }
+  void grow(std::uint64_t size_bytes) const { check(ff_grow(get(), size_bytes)); }
+  void refresh() const { check(ff_refresh(get())); }
   [[nodiscard]] ff_region* get() const { return region_.get(); }
 
  private:
@@ -149,6 +151,21 @@ class Job {
     return {job_, region};
   }
   void remove(const std::string& name) const { check(ff_delete(get(), name.c_str())); }
+  void rename(const std::string& from, const std::string& to, bool replace = false) const {
+    check(ff_rename(get(), from.c_str(), to.c_str(), replace ? 1 : 0));
+  }
+  // Calls visit(const ff_entry&) for the entries of every page: see ff_list_page.
+  template <typename Visit>
+  void list(const std::string& prefix, bool by_folder, Visit visit) const {
+    for (std::string after;;) {
+      ff_page* page = nullptr;
+      check(ff_list_page(get(), prefix.c_str(), after.c_str(), by_folder ? 1 : 0, &page));
+      const std::unique_ptr<ff_page, void (*)(ff_page*)> owner(page, ff_free_page);
+      for (const ff_entry& entry : std::span(page->entries, page->count)) visit(entry);
+      if (page->has_more == 0) return;
+      after = page->entries[page->count - 1].name;
+    }
+  }
   [[nodiscard]] std::vector<ff_region_entry> regions() const {
     ff_region_entry* entries = nullptr;
     std::size_t count = 0;

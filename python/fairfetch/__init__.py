@@ -10,7 +10,7 @@ fairfetch.torch, fairfetch.pyg and fairfetch.fsspec each need the library that t
 from ._abi import BLOCK_SIZE, Error, JobStats, MappingStats, Prefetch, Status
 from .file import File
 from .graph import Graph, Sample
-from .job import Job, RegionEntry
+from .job import Entry, Job, RegionEntry
 from .lookahead import Lookahead
 from .mapping import Mapping, map_private, map_sealed
 from .region import Kind, Region, set_stream
@@ -18,6 +18,7 @@ from .table import Table
 
 __all__ = [
     "BLOCK_SIZE",
+    "Entry",
     "Error",
     "File",
     "Graph",

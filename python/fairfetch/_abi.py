@@ -104,6 +104,20 @@ class RegionEntry(ctypes.Structure):
     _fields_ = [("name", ctypes.c_char * 256), ("size_bytes", c_uint64), ("kind", c_int)]
 
 
+class Entry(ctypes.Structure):
+    _fields_ = [
+        ("name", c_char_p),
+        ("id", c_uint64),
+        ("size_bytes", c_uint64),
+        ("kind", c_int),
+        ("is_folder", c_int),
+    ]
+
+
+class Page(ctypes.Structure):
+    _fields_ = [("entries", ctypes.POINTER(Entry)), ("count", c_size_t), ("has_more", c_int)]
+
+
 _LIBRARY = "lib/libfairfetch.so.0"
 
 
@@ -182,6 +196,15 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_delete": (c_int, c_void_p, c_char_p),
     "ff_list": (c_int, c_void_p, c_void_p, c_void_p),
     "ff_free_list": (None, c_void_p),
+    "ff_list_page": (c_int, c_void_p, c_char_p, c_char_p, c_int, c_void_p),
+    "ff_free_page": (None, c_void_p),
+    "ff_rename": (c_int, c_void_p, c_char_p, c_char_p, c_int),
+    "ff_grow": (c_int, c_void_p, c_uint64),
+    "ff_refresh": (c_int, c_void_p),
+    "ff_open_many": (c_int, c_void_p, c_void_p, c_size_t, c_void_p, c_void_p),
+    "ff_create_many": (c_int, c_void_p, c_void_p, c_void_p, c_size_t, c_void_p, c_void_p),
+    "ff_publish_many": (c_int, c_void_p, c_size_t, c_void_p),
+    "ff_delete_many": (c_int, c_void_p, c_void_p, c_size_t, c_void_p),
     "ff_close": (None, c_void_p),
     "ff_describe": (None, c_void_p, c_void_p),
     "ff_read_batch": (c_int, c_void_p, c_char_p, c_size_t, c_void_p),

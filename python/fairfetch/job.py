@@ -4,7 +4,8 @@ import contextlib
 import ctypes
 import math
 import os
-from typing import TYPE_CHECKING, Iterator, NamedTuple, Optional, get_args
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import TYPE_CHECKING, Any, NamedTuple, Optional, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -15,7 +16,7 @@ from ._layout import Shape
 from ._membership import Membership
 from ._values import exact_array, whole_blocks
 from ._weak import WeakSet
-from .region import STEP_BYTES, Kind, Region, create
+from .region import STEP_BYTES, Kind, Region, create, region_options
 from .table import Table
 
 if TYPE_CHECKING:
@@ -28,6 +29,22 @@ class RegionEntry(NamedTuple):
     name: str
     size_bytes: int
     kind: Kind
+
+
+class Entry(NamedTuple):
+    """A region, or a folder. A folder's name ends with "/", and it has no kind."""
+
+    name: str
+    size_bytes: int
+    kind: Optional[Kind]
+    version: int  # Differs for each region that has had the name.
+
+
+def _texts(names: Iterable[str]) -> "ctypes.Array[ctypes.c_char_p]":
+    if isinstance(names, (str, bytes)):
+        raise TypeError("give a list of names, not one")
+    encoded = [text(name) for name in names]
+    return (ctypes.c_char_p * len(encoded))(*encoded)
 
 
 @contextlib.contextmanager
@@ -110,14 +127,72 @@ class Job:
 
     def regions(self) -> list[RegionEntry]:
         """The tenant's own regions that `open` would find, sorted by name."""
-        found, count = Handle(lib.ff_free_list), ctypes.c_size_t()
-        check(lib.ff_list(self._handle, found.out(), ctypes.byref(count)))
-        entries = (_abi.RegionEntry * count.value).from_address(found.address or 0)
-        kinds = get_args(Kind)
-        return [RegionEntry(os.fsdecode(e.name), e.size_bytes, kinds[e.kind]) for e in entries]
+        return [RegionEntry(name, size, kind) for name, size, kind, _ in self.entries() if kind]
+
+    def entries(self, prefix: str = "", *, by_folder: bool = False) -> Iterator[Entry]:
+        """The tenant's own names that begin with `prefix`, in order, fetched a page at a time.
+
+        With `by_folder`, names that have a "/" beyond the prefix come once, as their folder.
+        """
+        after, kinds = None, get_args(Kind)
+        while True:
+            found = Handle(lib.ff_free_page)
+            check(lib.ff_list_page(self._handle, text(prefix), after, by_folder, found.out()))
+            page = _abi.Page.from_address(found.address or 0)
+            for each in page.entries[:page.count]:
+                after = each.name
+                kind = None if each.is_folder else kinds[each.kind]
+                yield Entry(os.fsdecode(after), each.size_bytes, kind, each.id)
+            if not page.has_more:
+                return
+
+    def rename(self, name: str, new_name: str, *, replace: bool = False) -> None:
+        """In one step. Whoever has the region open keeps it."""
+        check(lib.ff_rename(self._handle, text(name), text(new_name), replace))
 
     def delete(self, name: str) -> None:
         check(lib.ff_delete(self._handle, text(name)))
+
+    def open_many(self, names: Iterable[str]) -> list[Region]:
+        """A hundred take about as long as one. If any fails, none stays open."""
+        return self._open_many(lib.ff_open_many, _texts(names))
+
+    def create_many(
+        self, sizes: Mapping[str, int], kind: Kind = "sealed", *, replace: bool = False
+    ) -> list[Region]:
+        """A region of so many bytes for each name. All stay hidden until they are published."""
+        options = [region_options(size, kind, replace) for size in sizes.values()]
+        listed = (_abi.RegionOptions * len(options))(*options)
+        return self._open_many(lib.ff_create_many, _texts(sizes), listed)
+
+    def _open_many(self, call: Callable[..., int], names: Any, *options: object) -> list[Region]:
+        job, opened = self._handle, (ctypes.c_void_p * len(names))()
+        handles = [Handle(lib.ff_close, job) for _ in names]
+        try:
+            check(call(job, names, *options, len(names), opened, None))
+        finally:
+            for handle, address in zip(handles, opened):
+                ctypes.cast(handle.out(), ctypes.POINTER(ctypes.c_void_p))[0] = address
+            if not all(opened):  # They close now, though the exception refers to this frame.
+                del handles[:], handle
+        return [
+            self._adopt(Region(os.fsdecode(name), handle, is_published=not options))
+            for name, handle in zip(names, handles)
+        ]
+
+    def publish_many(self, regions: Iterable[Region]) -> None:
+        """Seals or publishes each, by its kind. It raises the first failure after doing the rest."""
+        listed = list(regions)
+        handles = [region._handle for region in listed]
+        addresses = (ctypes.c_void_p * len(handles))(*(handle.address for handle in handles))
+        check(lib.ff_publish_many(addresses, len(handles), None))
+        for region in listed:
+            region._is_frozen = region.kind == "sealed"
+
+    def delete_many(self, names: Iterable[str]) -> None:
+        """It raises the first failure after deleting the rest."""
+        texts = _texts(names)
+        check(lib.ff_delete_many(self._handle, texts, len(texts), None))
 
     def store(
         self,

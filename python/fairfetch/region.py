@@ -51,6 +51,13 @@ def _reopen(job: Membership, number: int, name: str, is_sealed: bool = False) ->
     return region
 
 
+def region_options(size_bytes: int, kind: Kind, replace: bool) -> RegionOptions:
+    if kind not in get_args(Kind):
+        raise ValueError(f"kind must be one of {', '.join(get_args(Kind))}")
+    size = unsigned("size_bytes", size_bytes, 64)
+    return RegionOptions(size, get_args(Kind).index(kind), bool(replace))
+
+
 def create(
     job: Membership,
     name: str,
@@ -60,10 +67,7 @@ def create(
     row_bytes: Optional[int] = None,
 ) -> "Region":
     """With `row_bytes`, even 0, it is ff_create_hidden's."""
-    if kind not in get_args(Kind):
-        raise ValueError(f"kind must be one of {', '.join(get_args(Kind))}")
-    size = unsigned("size_bytes", size_bytes, 64)
-    options = ctypes.byref(RegionOptions(size, get_args(Kind).index(kind), bool(replace)))
+    options = ctypes.byref(region_options(size_bytes, kind, replace))
     handle = Handle(lib.ff_close, job)
     if row_bytes is None:
         check(lib.ff_create(job, text(name), options, handle.out()))
@@ -86,17 +90,21 @@ class Region:
 
     def __init__(self, name: str, handle: Handle, is_published: bool = False) -> None:
         self._open_handle: Optional[Handle] = handle
-        info = RegionInfo()
-        lib.ff_describe(handle, ctypes.byref(info))
         self.name = name
-        self.size_bytes: int = info.size_bytes
-        self.blocks: int = info.blocks
+        info = self._describe()
         self.block_bytes: int = lib.ff_block_bytes(handle)  # See fairfetch.h.
         self.first_block_bytes: int = lib.ff_first_block_bytes(handle)
         self.kind: Kind = get_args(Kind)[info.kind]
         # Known to be sealed. That this process can't write it is no proof: another may load it.
         self._is_frozen = is_published and self.kind == "sealed"
         self._is_unsent_copy = False
+
+    def _describe(self) -> RegionInfo:
+        info = RegionInfo()
+        lib.ff_describe(self._handle, ctypes.byref(info))
+        self.size_bytes: int = info.size_bytes
+        self.blocks: int = info.blocks
+        return info
 
     def __reduce__(self) -> tuple[Any, ...]:
         if self._is_unsent_copy:  # Whoever sends one may drop it, or end, before it arrives.
@@ -183,6 +191,16 @@ class Region:
         """
         width, row = unsigned("id_bytes", id_bytes, 32), unsigned("row_bytes", row_bytes, 32)
         check(lib.ff_declare_index(self._handle, width, target._handle, row))
+
+    def grow(self, size_bytes: int) -> None:
+        """Makes it at least this large. Whoever has it open can use the new bytes at once."""
+        check(lib.ff_grow(self._handle, unsigned("size_bytes", size_bytes, 64)))
+        self._describe()
+
+    def refresh(self) -> None:
+        """Brings `size_bytes` and `blocks` up to date, after others have made the region grow."""
+        check(lib.ff_refresh(self._handle))
+        self._describe()
 
     def seal(self) -> None:
         """Ends the loading of a sealed region, and lets others open it."""

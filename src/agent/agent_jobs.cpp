@@ -3,6 +3,16 @@
 #include "base/invariant.h"
 
 namespace ff {
+namespace {
+
+void take_growth(RegionInfo& known, const RegionInfo& region) {
+  if (region.size_bytes <= known.size_bytes) return;
+  const RegionInfo before = std::exchange(known, region);
+  known.writable = before.writable;
+  known.grant = before.grant;
+}
+
+}  // namespace
 
 Job& Agent::attach(TenantId tenant, BlockCache cache, JobPort& port, const PieceMemory& pieces) {
   const JobId id = ++last_job_;
@@ -93,7 +103,8 @@ Epoch Agent::end_loading(Job& job, RegionId region) const {
 
 void Agent::update(Job& job, const RegionInfo& region, Nanos now) {
   const auto open = job.regions.find(region.id);
-  if (open == job.regions.end() || open->second.is_sealed() || region.sealed_epoch == 0) return;
+  if (open == job.regions.end() || open->second.is_sealed()) return;
+  if (region.sealed_epoch == 0) return take_growth(open->second.info, region);
   open->second.info = region;
   // What it cached or asked for while loading needs leases, which now end.
   restart_reads(job, region.id, now);

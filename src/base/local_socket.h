@@ -15,7 +15,7 @@ namespace ff {
 
 class LocalSocket {
  public:
-  static constexpr std::size_t kMaxMessageBytes = 16384;
+  static constexpr std::size_t kMaxMessageBytes = 65536;
 
   struct Packet {
     std::string bytes;

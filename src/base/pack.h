@@ -62,7 +62,7 @@ std::string pack(const T& value) {
 // Throws FF_INVALID on malformed input. No length in it can claim more than the input's size.
 template <typename T>
 T unpack(std::string_view bytes) {
-  constexpr std::size_t kMaxDepth = 8;
+  constexpr std::size_t kMaxDepth = 10;
   const std::size_t n = bytes.size();
   try {
     T value{};

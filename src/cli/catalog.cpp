@@ -65,13 +65,6 @@ void list_tenants(const OperatorClient& cluster, const CatalogArguments& argumen
   fmt::print("{}", format_table(table));
 }
 
-// The owner and the region of "TENANT/NAME", or of the default tenant's "NAME".
-std::pair<std::string, std::string> split_name(const std::string& name) {
-  const std::size_t slash = name.rfind('/');
-  return {slash == std::string::npos ? kDefaultTenant : name.substr(0, slash),
-          name.substr(slash + 1)};
-}
-
 void list_regions(const OperatorClient& cluster, const CatalogArguments& arguments) {
   const Json regions = cluster.regions();
   if (arguments.json) return print_json(regions);
@@ -90,24 +83,24 @@ void list_regions(const OperatorClient& cluster, const CatalogArguments& argumen
 void delete_region(const OperatorClient& cluster, const CatalogArguments& arguments) {
   if (arguments.region_id) {
     const auto is_it = [&](const Json& region) { return region["id"] == *arguments.region_id; };
-    if (std::ranges::none_of(cluster.regions(), is_it)) {
+    if (std::ranges::none_of(cluster.regions_after(*arguments.region_id - 1), is_it)) {
       fail(FF_NOT_FOUND, "no region has id {}", *arguments.region_id);
     }
     return cluster.remove_region(*arguments.region_id);
   }
   if (arguments.region.empty()) fail(FF_INVALID, "name a region, or give its --id");
-  const auto [owner, name] = split_name(arguments.region);
+  const auto [owner, name] = cluster.locate(kDefaultTenant, arguments.region);
   cluster.remove_region(owner, name);
 }
 
 void grant(const OperatorClient& cluster, const CatalogArguments& arguments) {
-  const auto [owner, name] = split_name(arguments.region);
+  const auto [owner, name] = cluster.locate(kDefaultTenant, arguments.region);
   cluster.grant(owner, name, arguments.tenant,
                 arguments.write ? Permission::kWrite : Permission::kRead);
 }
 
 void revoke(const OperatorClient& cluster, const CatalogArguments& arguments) {
-  const auto [owner, name] = split_name(arguments.region);
+  const auto [owner, name] = cluster.locate(kDefaultTenant, arguments.region);
   cluster.grant(owner, name, arguments.tenant, Permission::kNone);
 }
 

@@ -17,13 +17,17 @@ constexpr Nanos kRetryPeriod = 5 * kMillisecond;
 // Whether it may be sent again, when the last agent may or may not have done it. A hidden region
 // that is made twice leaves one behind, which the next agent deletes, at once if it needs the room.
 bool is_repeatable(const JobCall& call) {
-  return call.verb != JobVerb::kDelete && (call.verb != JobVerb::kCreate || call.makes_hidden());
+  if (!call.parts.empty()) return is_repeatable(call.parts.front());
+  return call.verb != JobVerb::kDelete && call.verb != JobVerb::kRename &&
+         (call.verb != JobVerb::kCreate || call.makes_hidden());
 }
 
 // Whether its caller must not be told that it failed, unless the agent has said so. A hidden region
 // is no such change, since it goes when its handle is closed.
 bool is_lasting_change(const JobCall& call) {
-  return !is_repeatable(call) || call.verb == JobVerb::kPublish || call.verb == JobVerb::kProlong;
+  if (!call.parts.empty()) return is_lasting_change(call.parts.front());
+  return !is_repeatable(call) || call.verb == JobVerb::kPublish || call.verb == JobVerb::kProlong ||
+         call.verb == JobVerb::kGrow;
 }
 
 // The agent's clock is read first, so that a pause in between can only shorten the call.
@@ -131,6 +135,7 @@ JobReply AgentLink::call(const JobCall& request, Nanos deadline,
 JobReply AgentLink::exchange(const JobCall& request, CallDeadline& deadline,
                              const std::function<void()>& check) {
   check_length(request.name, "region's name");
+  for (const JobCall& part : request.parts) check_length(part.name, "region's name");
   Nanos doubted_until = 0;
   try {
     return repeat_until_answered(request, deadline, check, doubted_until);
@@ -193,44 +198,77 @@ void AgentLink::outwait_last_agent(Nanos deadline) noexcept {
 }
 
 std::shared_ptr<RegionHandle> AgentLink::open(JobCall request) {
+  Opening only = std::move(open_each({std::move(request)}).front());
+  if (only.handle) return only.handle;
+  fail_surely(static_cast<Status>(only.reply.status), [&] { return only.reply.message; });
+}
+
+std::vector<AgentLink::Opening> AgentLink::open_each(std::vector<JobCall> requests) {
   CallDeadline deadline(call_deadline(), identity_.call_timeout_ns());
   const Turn turn(*this, deadline);
   if (!turn) fail_silent();
-  auto handle = std::make_shared<RegionHandle>();
-  handle->number = request.handle = ++last_handle_;
-  handle->name = request.name;
+  std::vector<Opening> all;
+  for (JobCall& request : requests) {
+    RegionHandle& handle = *all.emplace_back(Opening{std::make_shared<RegionHandle>()}).handle;
+    handle.number = request.handle = ++last_handle_;
+    handle.name = request.name;
+  }
+  const JobCall call{.verb = JobVerb::kEach, .parts = std::move(requests)};
   {
-    const ForkGuard guard;  // Nothing may fail once the agent has it open.
-    handles_.reserve(std::bit_ceil(handles_.size() + 1));
+    const ForkGuard guard;  // Nothing may fail once the agent has them open.
+    handles_.reserve(std::bit_ceil(handles_.size() + all.size()));
   }
   const auto list = [&] {
     const ForkGuard guard;
-    handles_.push_back(handle);
+    for (const Opening& each : all) {
+      if (each.handle) handles_.push_back(each.handle);
+    }
   };
   JobReply reply;
   try {
-    reply = exchange(request, deadline, {});
+    reply = exchange(call, deadline, {});
   } catch (const std::exception& error) {
-    // Unless the agent has refused, it may have opened the region, or may yet.
+    // Unless the agent has refused, it may have opened the regions, or may yet.
     const bool is_refusal =
         dynamic_cast<const Error*>(&error) != nullptr && status_of(error) != FF_UNAVAILABLE;
     if (!is_refusal && attachment_ && !attachment_->is_lost()) {
-      handle->is_closed = true;
+      for (const Opening& each : all) each.handle->is_closed = true;
       list();
       send_closes();
     }
     throw;
   }
-  handle->full_id = reply.region.full_id();
-  handle->id = reply.region.id;
-  handle->size_bytes = reply.region.size_bytes;
-  handle->blocks = reply.region.blocks();
-  handle->layout = reply.region.layout();
-  handle->kind = reply.region.kind;
-  handle->writable = reply.region.writable;
-  handle->is_owner = request.makes_hidden();
+  for (std::size_t at = 0; at < all.size(); ++at) {
+    auto& [handle, own_reply] = all[at];
+    own_reply = std::move(reply.parts.at(at));
+    if (own_reply.status != FF_OK) {
+      handle.reset();
+      continue;
+    }
+    handle->describe(std::move(own_reply.region));
+    const RegionInfo& region = handle->info();
+    handle->full_id = region.full_id();
+    handle->id = region.id;
+    handle->layout = region.layout();
+    handle->kind = region.kind;
+    handle->writable = region.writable;
+    handle->is_owner = call.parts[at].makes_hidden();
+  }
   list();
-  return handle;
+  return all;
+}
+
+void AgentLink::resize(RegionHandle& handle, const JobCall& request) {
+  CallDeadline deadline(call_deadline(), identity_.call_timeout_ns());
+  const Turn turn(*this, deadline);
+  if (!turn) fail_silent();
+  const auto check = [&] {
+    if (handle.refusal != FF_OK)
+      fail(handle.refusal, "region '{}' was deleted, or is granted no more", handle.name);
+  };
+  JobReply reply = exchange(request, deadline, check);
+  const ForkGuard guard;
+  handle.describe(std::move(reply.region));
 }
 
 void AgentLink::declare_index(const JobCall& request) {

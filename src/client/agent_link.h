@@ -35,6 +35,14 @@ class AgentLink {
   JobReply call(const JobCall& request, Nanos deadline, const std::function<void()>& check = {});
   // For kCreate, kOpen and kReopen.
   std::shared_ptr<RegionHandle> open(JobCall request);
+  // The same for as many as fit in one call, of one verb. Each has a handle or a refusal.
+  struct Opening {
+    std::shared_ptr<RegionHandle> handle;
+    JobReply reply;
+  };
+  std::vector<Opening> open_each(std::vector<JobCall> requests);
+  // For kGrow and kRefresh.
+  void resize(RegionHandle& handle, const JobCall& request);
   void declare_index(const JobCall& request);
   // Never fails, and does not wait for an agent that is away: that is left for later.
   void close(RegionHandle& handle, Nanos deadline) noexcept;

@@ -1,6 +1,7 @@
 // The C ABI's calls on jobs and regions.
 #include "client/c_api.h"
 #include "client/forks.h"
+#include "client/many_calls.h"
 
 using ff::fail;
 using ff::guarded;
@@ -10,75 +11,145 @@ using ff::require;
 
 namespace {
 
-// Nothing may fail once the region has been made.
-ff_region* add_region(ff_job* job, const ff::JobCall& call) {
-  std::list<ff_region> added{{job}};
-  added.front().handle = job->client.link().open(call);
+void refresh_size(const ff_region& region) {
+  ff::RegionHandle& handle = *region.handle;
+  if (handle.info().sealed_epoch != 0) return;
+  region.job->client.link().resize(handle, {.verb = JobVerb::kRefresh, .handle = handle.number});
+}
+
+// Nothing may fail once the region has been made, so it takes the first of the `spares`.
+ff_region* enlist(std::list<ff_region>& spares, std::shared_ptr<ff::RegionHandle> handle) {
+  ff_region* region = &spares.front();
+  region->handle = std::move(handle);
   const ff::ForkGuard guard;
-  job->regions.splice(job->regions.end(), added);
-  return &job->regions.back();
+  region->handle->refresh_size = [region] { refresh_size(*region); };
+  region->job->regions.splice(region->job->regions.end(), spares, spares.begin());
+  return region;
+}
+
+ff_region* add_region(ff_job* job, const ff::JobCall& call) {
+  std::list<ff_region> spare{{job}};
+  return enlist(spare, job->client.link().open(call));
+}
+
+ff::JobCall creation(const char* name, const ff_region_options* options, bool hidden,
+                     std::size_t row_bytes) {
+  require(name, options);
+  if (options->kind > FF_REGION_PRIVATE) fail(FF_INVALID, "unknown kind of region");
+  if (options->kind == FF_REGION_SEALED && row_bytes != 0) {
+    fail(FF_INVALID, "a region that is to be sealed takes no size of rows");
+  }
+  const bool pinned = options->pinned != 0;
+  if (pinned && options->server >= ff::kMaxServers) {
+    fail(FF_INVALID, "there is no server {}", options->server);
+  }
+  const auto layout = ff::ByteLayout::for_rows(row_bytes, options->size_bytes);
+  return {.verb = JobVerb::kCreate,
+          .name = name,
+          .size_bytes = options->size_bytes,
+          .kind = static_cast<RegionKind>(options->kind),
+          .replace = options->replace != 0,
+          .pinned_server = pinned ? static_cast<ff::ServerId>(options->server) : ff::kNoServer,
+          .hidden = hidden,
+          .block_bytes = static_cast<std::uint32_t>(layout.block_bytes()),
+          .first_block_bytes = static_cast<std::uint32_t>(layout.first_block_bytes())};
 }
 
 ff_status create(ff_job* job, const char* name, const ff_region_options* options, bool hidden,
                  std::size_t row_bytes, ff_region** region) {
   return guarded([&] {
-    require(job, name, options, region);
-    if (options->kind > FF_REGION_PRIVATE) fail(FF_INVALID, "unknown kind of region");
-    if (options->kind == FF_REGION_SEALED && row_bytes != 0) {
-      fail(FF_INVALID, "a region that is to be sealed takes no size of rows");
-    }
-    const bool pinned = options->pinned != 0;
-    if (pinned && options->server >= ff::kMaxServers) {
-      fail(FF_INVALID, "there is no server {}", options->server);
-    }
-    const auto layout = ff::ByteLayout::for_rows(row_bytes, options->size_bytes);
-    *region = add_region(
-        job, {.verb = JobVerb::kCreate,
-              .name = name,
-              .size_bytes = options->size_bytes,
-              .kind = static_cast<RegionKind>(options->kind),
-              .replace = options->replace != 0,
-              .pinned_server = pinned ? static_cast<ff::ServerId>(options->server) : ff::kNoServer,
-              .hidden = hidden,
-              .block_bytes = static_cast<std::uint32_t>(layout.block_bytes()),
-              .first_block_bytes = static_cast<std::uint32_t>(layout.first_block_bytes())});
+    require(job, region);
+    *region = add_region(job, creation(name, options, hidden, row_bytes));
   });
 }
 
-void publish(ff_region* region, RegionKind kind, std::string_view otherwise) {
-  require(region);
-  ff::RegionHandle& handle = *region->handle;
-  if (handle.kind != kind) fail(FF_INVALID, "region '{}' {}", handle.name, otherwise);
-  ff::AgentLink& link = region->job->client.link();
+ff::JobCall call_on(JobVerb verb, const char* name) {
+  require(name);
+  return {.verb = verb, .name = name};
+}
+
+// An agent knows of no write that is still in a ring, or that went to the agent before it. So these
+// checks come after each reopening too.
+void check_publishable(const ff_region& region) {
+  const ff::RegionHandle& handle = *region.handle;
   if (!handle.is_owner) {
     fail(FF_INVALID, "region '{}' is already published, or is another process's to publish",
          handle.name);
   }
+  if (handle.refusal != FF_OK) fail(handle.refusal, "region '{}' was deleted", handle.name);
+  if (handle.kind != RegionKind::kSealed) return;
+  region.job->client.settle_ended_threads();
+  if (handle.loading_writes != 0) {
+    fail(FF_INVALID, "can't seal region '{}' while writes to it are pending", handle.name);
+  }
+  if (handle.has_unknown_write) {
+    fail(FF_WRITE_UNKNOWN, "can't seal region '{}' after a write with an unknown outcome",
+         handle.name);
+  }
+}
+
+ff::JobCall publication(const ff_region& region) {
+  std::ignore = region.job->client.link();  // It refuses a forked child.
+  check_publishable(region);
+  return {.verb = JobVerb::kPublish, .handle = region.handle->number};
+}
+
+std::vector<ff::JobReply> publish_each(std::span<ff_region* const> regions,
+                                       std::vector<ff::JobCall> calls) {
+  ff::AgentLink& link = regions.front()->job->client.link();
+  // It may be sealed by now, so no agent must let it be written.
+  const auto doubt = [](const ff_region* region) {
+    if (region->handle->kind == RegionKind::kSealed) region->handle->writable = false;
+  };
   bool was_sealing = false;
-  // An agent knows of no write that is still in a ring, or that went to the agent before it. So the
-  // checks come after each reopening.
   const auto check = [&] {
-    if (handle.refusal != FF_OK) fail(handle.refusal, "region '{}' was deleted", handle.name);
-    if (kind != RegionKind::kSealed) return;
-    region->job->client.settle_ended_threads();
-    if (handle.loading_writes != 0) {
-      fail(FF_INVALID, "can't seal region '{}' while writes to it are pending", handle.name);
-    }
-    if (handle.has_unknown_write) {
-      fail(FF_WRITE_UNKNOWN, "can't seal region '{}' after a write with an unknown outcome",
-           handle.name);
-    }
+    for (const ff_region* region : regions) check_publishable(*region);
     was_sealing = true;
   };
+  std::vector<ff::JobReply> replies;
   try {
-    const ff::JobCall call{.verb = JobVerb::kPublish, .handle = handle.number};
-    handle.writable = link.call(call, link.call_deadline(), check).region.writable;
+    const ff::JobCall call{.verb = JobVerb::kEach, .parts = std::move(calls)};
+    replies = link.call(call, link.call_deadline(), check).parts;
   } catch (const ff::Error& error) {
-    // It may be sealed by now, so no agent must let it be written.
-    if (was_sealing && error.status() == FF_UNAVAILABLE) handle.writable = false;
+    if (was_sealing && error.status() == FF_UNAVAILABLE) std::ranges::for_each(regions, doubt);
     throw;
   }
-  handle.is_owner = false;
+  for (std::size_t at = 0; at < regions.size(); ++at) {
+    if (replies.at(at).status == FF_UNAVAILABLE) doubt(regions[at]);
+    if (replies[at].status != FF_OK) continue;
+    regions[at]->handle->writable = replies[at].region.writable;
+    regions[at]->handle->is_owner = false;
+    const ff::ForkGuard guard;
+    regions[at]->handle->describe(std::move(replies[at].region));
+  }
+  return replies;
+}
+
+void publish(ff_region* region, RegionKind kind, std::string_view otherwise) {
+  require(region);
+  if (region->handle->kind != kind)
+    fail(FF_INVALID, "region '{}' {}", region->handle->name, otherwise);
+  const ff::JobReply reply = std::move(publish_each({&region, 1}, {publication(*region)}).front());
+  if (reply.status != FF_OK)
+    ff::fail_surely(static_cast<ff_status>(reply.status), [&] { return reply.message; });
+}
+
+ff_status open_many(ff_job* job, const char* const* names, std::size_t count, ff_region** regions,
+                    ff_status* statuses, const ff::ManyCalls::Make& make) {
+  if (regions != nullptr) std::fill_n(regions, count, nullptr);
+  return ff::ManyCalls(count, statuses).run([&](ff::ManyCalls& many) {
+    require(job, names, regions);
+    many.send(make, [&](std::span<const std::size_t> places, std::vector<ff::JobCall> calls) {
+      std::list<ff_region> spares(calls.size(), {job});
+      std::vector<ff::JobReply> replies;
+      replies.reserve(calls.size());
+      for (auto& [handle, reply] : job->client.link().open_each(std::move(calls))) {
+        if (handle) regions[places[replies.size()]] = enlist(spares, std::move(handle));
+        replies.push_back(std::move(reply));
+      }
+      return replies;
+    });
+  });
 }
 
 void close_by(ff_region* region, ff::Nanos deadline) {
@@ -183,6 +254,66 @@ ff_status ff_delete(ff_job* job, const char* name) {
   return guarded([&] {
     require(job, name);
     job->client.link().call({.verb = JobVerb::kDelete, .name = name}, job->client.call_deadline());
+  });
+}
+
+ff_status ff_grow(ff_region* region, uint64_t size_bytes) {
+  return guarded([&] {
+    require(region);
+    ff::RegionHandle& handle = *region->handle;
+    handle.check_writable();
+    region->job->client.link().resize(
+        handle, {.verb = JobVerb::kGrow, .handle = handle.number, .size_bytes = size_bytes});
+  });
+}
+
+ff_status ff_refresh(ff_region* region) {
+  return guarded([&] {
+    require(region);
+    refresh_size(*region);
+  });
+}
+
+ff_status ff_open_many(ff_job* job, const char* const* names, size_t count, ff_region** regions,
+                       ff_status* statuses) {
+  return open_many(job, names, count, regions, statuses,
+                   [names](std::size_t at) { return call_on(JobVerb::kOpen, names[at]); });
+}
+
+ff_status ff_create_many(ff_job* job, const char* const* names, const ff_region_options* options,
+                         size_t count, ff_region** regions, ff_status* statuses) {
+  return open_many(job, names, count, regions, statuses, [names, options](std::size_t at) {
+    require(options);
+    return creation(names[at], options + at, /*hidden=*/true, /*row_bytes=*/0);
+  });
+}
+
+ff_status ff_publish_many(ff_region* const* regions, size_t count, ff_status* statuses) {
+  return ff::ManyCalls(count, statuses).run([&](ff::ManyCalls& many) {
+    require(regions);
+    const ff_job* job = nullptr;
+    const auto make = [&](std::size_t at) {
+      require(regions[at]);
+      if (job == nullptr) job = regions[at]->job;
+      if (regions[at]->job != job) fail(FF_INVALID, "the regions belong to different jobs");
+      return publication(*regions[at]);
+    };
+    many.send(make, [&](std::span<const std::size_t> places, std::vector<ff::JobCall> calls) {
+      std::vector<ff_region*> chosen;
+      for (const std::size_t at : places) chosen.push_back(regions[at]);
+      return publish_each(chosen, std::move(calls));
+    });
+  });
+}
+
+ff_status ff_delete_many(ff_job* job, const char* const* names, size_t count, ff_status* statuses) {
+  return ff::ManyCalls(count, statuses).run([&](ff::ManyCalls& many) {
+    require(job, names);
+    many.send([&](std::size_t at) { return call_on(JobVerb::kDelete, names[at]); },
+              [&](std::span<const std::size_t> /*places*/, std::vector<ff::JobCall> calls) {
+                const ff::JobCall call{.verb = JobVerb::kEach, .parts = std::move(calls)};
+                return job->client.link().call(call, job->client.call_deadline()).parts;
+              });
   });
 }
 

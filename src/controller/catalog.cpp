@@ -8,12 +8,19 @@ namespace {
 
 // Records arrive in any order, so a key may already belong to a newer one.
 template <typename Index>
-void unindex(Index& index, const typename Index::key_type& key, std::uint32_t id) {
+void erase_entry(Index& index, const typename Index::key_type& key,
+                 typename Index::mapped_type record) {
   const auto entry = index.find(key);
-  if (entry != index.end() && entry->second == id) index.erase(entry);
+  if (entry != index.end() && entry->second == record) index.erase(entry);
 }
 
 }  // namespace
+
+Catalog::Catalog(const Catalog& other) : counters_(other.counters_), agents_(other.agents_) {
+  for (const auto& [id, tenant] : other.tenants_) apply_tenant(id, pack(tenant));
+  for (const auto& [id, region] : other.regions_) apply_region(id, pack(region));
+  for (const auto& [node, holds] : other.holds_) apply_holds(node, pack(holds));
+}
 
 void Catalog::apply(const std::string& key, const std::optional<std::string>& value) {
   const auto id = [&] {
@@ -34,8 +41,8 @@ void Catalog::apply(const std::string& key, const std::optional<std::string>& va
 
 void Catalog::apply_tenant(TenantId id, const std::optional<std::string>& value) {
   if (const auto old = tenants_.extract(id)) {
-    unindex(tenant_names_, old.mapped().name, id);
-    unindex(credentials_, old.mapped().credential_hash, id);
+    erase_entry(tenant_names_, old.mapped().name, id);
+    erase_entry(credentials_, old.mapped().credential_hash, id);
   }
   if (!value) return;
   const TenantRecord& added = tenants_[id] = unpack<TenantRecord>(*value);
@@ -44,34 +51,81 @@ void Catalog::apply_tenant(TenantId id, const std::optional<std::string>& value)
 }
 
 void Catalog::apply_region(RegionId id, const std::optional<std::string>& value) {
-  if (const auto old = regions_.extract(id)) {
-    const RegionRecord& region = old.mapped();
-    unindex(region_names_, {region.tenant, region.spec.name}, id);
-    unindex(requests_, region.request, id);
-    reserved_blocks_ -= region.info.blocks();
-    Holdings& held = holdings_[region.tenant];
-    held.blocks -= region.info.blocks();
-    if (--held.regions == 0) holdings_.erase(region.tenant);
-  }
+  if (const auto old = regions_.extract(id)) unindex(old.mapped());
   if (!value) return;
   RegionRecord& region = regions_[id] = unpack<RegionRecord>(*value);
   region.info.key = key_of(region);
-  if (region.published && !region.replaced) region_names_[{region.tenant, region.spec.name}] = id;
+  index(region);
+}
+
+void Catalog::index(const RegionRecord& region) {
+  const RegionId id = region.info.id;
+  const std::string& name = region.spec.name;
+  if (!region.published) {
+    hidden_[region.creator.node].insert(id);
+  } else if (region.replaced) {
+    versions_.emplace(region.tenant, name, id);
+    review_version(id);
+  } else {
+    region_names_.erase({region.tenant, name});  // Its key would point into another record.
+    region_names_[{region.tenant, name}] = &region;
+    for (const RegionId version : earlier_versions(region.tenant, name)) review_version(version);
+  }
   requests_[region.request] = id;
-  reserved_blocks_ += region.info.blocks();
-  holdings_[region.tenant].blocks += region.info.blocks();
-  ++holdings_[region.tenant].regions;
+  sites_.add(region.tenant, region.info);
+  places_ += region.places();
+  Holdings& held = holdings_[region.tenant];
+  held.blocks += region.info.blocks();
+  held.places += region.places();
+  held.regions.insert(id);
+}
+
+void Catalog::unindex(const RegionRecord& region) {
+  const RegionId id = region.info.id;
+  const std::string& name = region.spec.name;
+  if (!region.published) {
+    std::set<RegionId>& of_node = hidden_.at(region.creator.node);
+    of_node.erase(id);
+    if (of_node.empty()) hidden_.erase(region.creator.node);
+  } else if (region.replaced) {
+    versions_.erase({region.tenant, name, id});
+    loose_versions_.erase(id);
+  } else {
+    erase_entry(region_names_, {region.tenant, name}, &region);
+    for (const RegionId version : earlier_versions(region.tenant, name)) review_version(version);
+  }
+  erase_entry(requests_, region.request, id);
+  sites_.remove(region.tenant, region.info);
+  places_ -= region.places();
+  Holdings& held = holdings_.at(region.tenant);
+  held.blocks -= region.info.blocks();
+  held.places -= region.places();
+  held.regions.erase(id);
+  if (held.regions.empty()) holdings_.erase(region.tenant);
+}
+
+void Catalog::review_version(RegionId id) {
+  if (is_replaced(id) &&
+      (!holders_.contains(id) || latest(regions_.at(id).as_lineage()) == nullptr)) {
+    loose_versions_.insert(id);
+  } else {
+    loose_versions_.erase(id);
+  }
 }
 
 void Catalog::apply_holds(NodeId node, const std::optional<std::string>& value) {
   if (const auto old = holds_.extract(node)) {
     for (const RegionId id : old.mapped().regions) {
       if (--holders_[id] == 0) holders_.erase(id);
+      review_version(id);
     }
   }
   if (!value) return;
   const HoldRecord& record = holds_[node] = unpack<HoldRecord>(*value);
-  for (const RegionId id : record.regions) ++holders_[id];
+  for (const RegionId id : record.regions) {
+    ++holders_[id];
+    review_version(id);
+  }
 }
 
 // ---- The catalog's part of the map ----

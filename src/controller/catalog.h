@@ -12,14 +12,19 @@
 #include <string_view>
 
 #include "controller/restores.h"
-#include "protocol/region.h"
+#include "controller/sites.h"
+#include "protocol/listing.h"
 
 namespace ff {
 
-inline constexpr std::size_t kMaxNameBytes = 200;
+inline constexpr std::size_t kMaxNameBytes = 200;  // Of a tenant's.
+inline constexpr std::size_t kMaxPathBytes = 800;  // Of a region's.
 inline constexpr std::size_t kMaxTenants = 4096;
-inline constexpr std::size_t kMaxRegions = 16384;
-inline constexpr std::size_t kMaxRegionsPerTenant = 4096;
+// These bound a controller's memory, and count RegionRecord::places. A tenant that has fewer than
+// its own few is never refused for the cluster's limit, so no other can leave it without names.
+inline constexpr std::size_t kMaxRegionsPerTenant = 1 << 18;
+inline constexpr std::size_t kMaxRegions = 6 * kMaxRegionsPerTenant;
+inline constexpr std::size_t kOwnRegionsPerTenant = 4096;
 inline constexpr std::size_t kMaxGrantsPerTenant = 4096;
 inline constexpr double kMinWeight = 0.001;
 inline constexpr double kMaxWeight = 1000;
@@ -81,9 +86,10 @@ struct NewRegion {
   std::uint32_t block_bytes = kBlockBytes;
   Owner owner;
   std::uint32_t first_block_bytes = kBlockBytes;
+  std::uint32_t min_servers = 0;
 
   FF_FIELDS(name, size_bytes, kind, replace, pinned_server, hidden, block_bytes, owner,
-            first_block_bytes)
+            first_block_bytes, min_servers)
 };
 
 enum class Permission : std::uint8_t { kNone, kRead, kWrite };
@@ -113,6 +119,30 @@ struct TenantRecord {
 // Whether the grant may leave its grantee with less. If so, then so may a repeat of it.
 bool may_take_a_right(const TenantRecord& owner, const RegionGrant& grant);
 
+// A region's name, as its owner spells it.
+struct Path {
+  TenantId owner = 0;
+  std::string name;
+};
+
+// A name from its first version until it is deleted, or its region is renamed.
+struct Lineage {
+  TenantId owner = 0;
+  std::string name;
+  RegionId first = 0;
+
+  FF_FIELDS(owner, name, first)
+};
+
+struct Renaming {
+  Lineage from;
+  std::string to;
+  bool replace = false;
+  std::uint64_t request = 0;  // Random. Tells a repeat from a new call.
+
+  FF_FIELDS(from, to, replace, request)
+};
+
 struct RegionRecord {
   RegionInfo info;
   NewRegion spec;
@@ -125,20 +155,16 @@ struct RegionRecord {
   // 0.1 published that one.
   RegionId lineage = 0;
   Lifetime lifetime = Lifetime::kCreator;
+  std::uint64_t renamed_by = 0;  // The request of its last Renaming.
 
-  FF_FIELDS(info, spec, tenant, creator, request, published, replaced, lineage, lifetime)
+  FF_FIELDS(info, spec, tenant, creator, request, published, replaced, lineage, lifetime,
+            renamed_by)
+  // What it counts for towards the limits on regions. A long name takes as much memory as the rest.
+  [[nodiscard]] std::size_t places() const { return 1 + spec.name.size() / 256; }
+  [[nodiscard]] Lineage as_lineage() const { return {tenant, spec.name, lineage}; }
   [[nodiscard]] HiddenRegion as_hidden() const {
     return {info.full_id(), creator, spec.owner, tenant, lifetime};
   }
-};
-
-// A name from its first version until it is deleted.
-struct Lineage {
-  TenantId owner = 0;
-  std::string name;
-  RegionId first = 0;
-
-  FF_FIELDS(owner, name, first)
 };
 
 // The sealed regions that one process has open. With no process: that some of the tenant's have.
@@ -170,6 +196,13 @@ class Catalog {
   // Keys that one Edit may touch.
   static constexpr std::size_t kMaxEdit = 50;
 
+  Catalog() = default;
+  // Its indexes point into its records, so a copy makes its own.
+  Catalog(const Catalog& other);
+  Catalog& operator=(const Catalog& other) { return *this = Catalog(other); }
+  Catalog(Catalog&&) = default;
+  Catalog& operator=(Catalog&&) = default;
+
   void apply(const std::string& key, const std::optional<std::string>& value);
 
   // ---- Tenants ----
@@ -180,6 +213,7 @@ class Catalog {
   [[nodiscard]] const TenantRecord& authenticate(const std::string& credential_hash) const;
   // Bytes of the tenant's regions, in whole blocks.
   [[nodiscard]] std::uint64_t used_bytes(TenantId tenant) const;
+  [[nodiscard]] bool has_regions(TenantId tenant) const { return holdings_.contains(tenant); }
 
   void add_tenant(TenantRecord tenant, Edit& edit) const;
   static void update_tenant(const TenantRecord& tenant, Edit& edit);
@@ -194,14 +228,15 @@ class Catalog {
   [[nodiscard]] const RegionRecord& region(TenantId owner, const std::string& name) const;
   // The same, or null.
   [[nodiscard]] const RegionRecord* named(TenantId owner, const std::string& name) const;
-  // `name` is one of the tenant's own, or "OWNER/NAME".
+  // What a tenant means by a name. "OWNER/NAME" is that tenant's region, unless the asker has a
+  // folder OWNER. A leading '/' says that the rest is the asker's own name in any case.
+  [[nodiscard]] Path locate(TenantId asker, const std::string& name) const;
   [[nodiscard]] RegionInfo open(TenantId tenant, const std::string& name) const;
   // For a job that had the region open: it may be the job's own and unpublished, or replaced.
   [[nodiscard]] RegionInfo reopen(TenantId tenant, const JobRef& job, FullRegionId id) const;
-  // The owner's first published regions whose names follow `after`, as many as fit in `bytes`.
-  [[nodiscard]] std::vector<ListedRegion> list(TenantId owner, const std::string& after,
-                                               std::size_t bytes) const;
-  // What to remove. Only its owner may.
+  // The owner's first such names, as many as fit in `bytes`.
+  [[nodiscard]] ListPage list(TenantId owner, const ListQuery& query, std::size_t bytes) const;
+  // What to remove or rename. Only its owner may.
   [[nodiscard]] Lineage resolve_own(TenantId tenant, const std::string& name) const;
   [[nodiscard]] bool is_replaced(RegionId id) const {
     return regions_.contains(id) && regions_.at(id).replaced;
@@ -209,19 +244,25 @@ class Catalog {
   // Every region that there has ever been has a lower id.
   [[nodiscard]] RegionId next_region() const { return counters_.next_region; }
   // What the regions take of the servers' room, which is what their tenants' quotas count.
-  [[nodiscard]] std::uint64_t reserved_blocks() const { return reserved_blocks_; }
+  [[nodiscard]] std::uint64_t reserved_blocks() const { return sites_.reserved_blocks(); }
 
   // `draft` has all but its info. Its name may begin with its own "TENANT/". It starts unpublished.
   RegionInfo create(RegionRecord draft, const ClusterMap& map, Edit& edit) const;
   RegionInfo publish(const JobRef& job, RegionId id, Epoch map_epoch, Edit& edit) const;
+  // The region takes the new name as a publication would, and loses the old as in a deletion.
+  // Returns whether that may take a right from a grantee.
+  bool rename(const Renaming& renaming, Edit& edit) const;
+  // Does nothing to a region that has that size, or more.
+  RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId id, std::uint64_t size_bytes,
+                  const ClusterMap& map, Edit& edit) const;
   HiddenRegion prolong(const JobRef& job, RegionId id, Lifetime lifetime, Edit& edit) const;
   // Does nothing to a region whose lifetime is longer than the one that has `ended`.
   void discard(const JobRef& job, RegionId id, Edit& edit,
                Lifetime ended = Lifetime::kCreator) const;
   // With a name go the versions that it had before, held or not.
   void remove(RegionId id, Edit& edit) const;
-  // Removes whichever of its versions has the name by now.
-  void remove(const Lineage& lineage, Edit& edit) const;
+  // Removes whichever of its versions has the name by now. False if none has.
+  bool remove(const Lineage& lineage, Edit& edit) const;
 
   // ---- Agents ----
 
@@ -242,6 +283,7 @@ class Catalog {
   // Throws unless this is the node's latest start.
   void require_current(NodeId node, std::uint32_t incarnation) const;
   [[nodiscard]] std::vector<HiddenRegion> hidden_regions(NodeId node) const;
+  [[nodiscard]] bool has_hidden_regions(NodeId node) const { return hidden_.contains(node); }
   [[nodiscard]] const std::map<NodeId, HoldRecord>& holds() const { return holds_; }
   // Replaces the node's holds. Deletes the replaced regions that lose their last holder.
   void hold(const HoldRecord& record, Edit& edit) const;
@@ -272,16 +314,29 @@ class Catalog {
   };
   struct Holdings {
     std::uint64_t blocks = 0;
-    std::size_t regions = 0;
+    std::size_t places = 0;
+    std::set<RegionId> regions;
   };
 
   void apply_tenant(TenantId id, const std::optional<std::string>& value);
   void apply_region(RegionId id, const std::optional<std::string>& value);
+  void index(const RegionRecord& region);
+  void unindex(const RegionRecord& region);
+  void review_version(RegionId id);
   void apply_holds(NodeId node, const std::optional<std::string>& value);
   [[nodiscard]] Permission permission(TenantId tenant, TenantId owner,
                                       const std::string& name) const;
   // For a tenant that may read the region.
   [[nodiscard]] RegionInfo as_seen_by(TenantId tenant, const RegionRecord& region) const;
+  // `folder` ends with '/'.
+  [[nodiscard]] bool has_folder(TenantId owner, std::string_view folder) const;
+  // The name that a region gets if its owner asks for this one. Throws if none may have it.
+  [[nodiscard]] std::string new_name(TenantId owner, const std::string& name) const;
+  // Those that were replaced under this name.
+  [[nodiscard]] std::vector<RegionId> earlier_versions(TenantId owner,
+                                                       const std::string& name) const;
+  // Replaces the version that has the region's name, if any, and continues its lineage.
+  void take_name(RegionRecord& region, Edit& edit) const;
   // The version that has the name. Null once the lineage is deleted.
   [[nodiscard]] const RegionRecord* latest(const Lineage& lineage) const;
   // It was deleted with its tenant or its lineage, or after a restore, and only has yet to be
@@ -289,9 +344,11 @@ class Catalog {
   [[nodiscard]] bool is_orphan(const RegionRecord& region) const;
   void end_grants(const RegionRecord& region, Edit& edit) const;
   void store_holds(const HoldRecord& record, Edit& edit) const;
-  void admit(const RegionRecord& region, const ClusterMap& map) const;
+  void count_lost_grant(TenantId grantee, Edit& edit) const;
+  void require_places(TenantId owner, std::size_t places) const;
+  void require_quota(TenantId owner, std::uint64_t blocks) const;
   void require_free_name(const RegionRecord& region) const;
-  [[nodiscard]] Holdings holdings(TenantId tenant) const;
+  [[nodiscard]] const Holdings& holdings(TenantId tenant) const;
   [[nodiscard]] std::vector<TenantWeight> weights() const;
   [[nodiscard]] bool are_losses_in(const ClusterMap& map) const;
 
@@ -304,11 +361,15 @@ class Catalog {
   // Derived from the above.
   std::map<std::string, TenantId> tenant_names_;
   std::map<std::string, TenantId> credentials_;
-  std::map<std::pair<TenantId, std::string>, RegionId> region_names_;
+  std::map<std::pair<TenantId, std::string_view>, const RegionRecord*> region_names_;
+  std::set<std::tuple<TenantId, std::string_view, RegionId>> versions_;  // The replaced ones.
+  std::set<RegionId> loose_versions_;  // Those that no node holds, or whose lineage is deleted.
+  std::map<NodeId, std::set<RegionId>> hidden_;
   std::map<std::uint64_t, RegionId> requests_;
   std::map<TenantId, Holdings> holdings_;
   std::map<RegionId, std::size_t> holders_;  // How many nodes, if any.
-  std::uint64_t reserved_blocks_ = 0;
+  Sites sites_;
+  std::size_t places_ = 0;
 };
 
 }  // namespace ff

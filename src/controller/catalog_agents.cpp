@@ -67,10 +67,8 @@ void Catalog::require_current(NodeId node, std::uint32_t incarnation) const {
 
 std::vector<HiddenRegion> Catalog::hidden_regions(NodeId node) const {
   std::vector<HiddenRegion> found;
-  for (const auto& [id, region] : regions_) {
-    if (region.published || region.creator.node != node) continue;
-    found.push_back(region.as_hidden());
-  }
+  if (!has_hidden_regions(node)) return found;
+  for (const RegionId id : hidden_.at(node)) found.push_back(regions_.at(id).as_hidden());
   return found;
 }
 
@@ -128,9 +126,17 @@ std::set<RegionId> Catalog::unreadable_versions() const {
 }
 
 void Catalog::sweep_orphans(Edit& edit) const {
-  for (const auto& [id, region] : regions_) {
-    const bool is_doomed = is_orphan(region) || (region.replaced && !holders_.contains(id));
-    if (is_doomed && edit.size() < kMaxEdit) remove(id, edit);
+  const auto sweep = [&](const std::set<RegionId>& ids, RegionId below) {
+    for (auto id = ids.begin(); id != ids.end() && *id < below && edit.size() < kMaxEdit; ++id) {
+      remove(*id, edit);
+    }
+  };
+  sweep(loose_versions_, next_region());
+  for (const auto& [node, ids] : hidden_) {
+    if (agents_.contains(node)) sweep(ids, agents_.at(node).deleted_below);
+  }
+  for (const auto& [owner, held] : holdings_) {
+    if (!tenants_.contains(owner)) sweep(held.regions, next_region());
   }
 }
 

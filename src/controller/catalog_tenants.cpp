@@ -32,9 +32,10 @@ const TenantRecord& Catalog::authenticate(const std::string& credential_hash) co
   return tenant(found->second);
 }
 
-Catalog::Holdings Catalog::holdings(TenantId tenant) const {
+const Catalog::Holdings& Catalog::holdings(TenantId tenant) const {
+  static const Holdings none;
   const auto found = holdings_.find(tenant);
-  return found == holdings_.end() ? Holdings{} : found->second;
+  return found == holdings_.end() ? none : found->second;
 }
 
 std::uint64_t Catalog::used_bytes(TenantId tenant) const {
@@ -96,10 +97,13 @@ void Catalog::grant(const TenantRecord& owner, const RegionGrant& grant, Edit& e
          kMaxGrantsPerTenant, std::ranges::count_if(changed.grants, has_outlasted));
   }
   update_tenant(changed, edit);
-  if (!may_take_a_right(owner, grant)) return;
-  TenantRecord grantee = tenant(grant.grantee);
-  ++grantee.lost_grants;
-  update_tenant(grantee, edit);
+  if (may_take_a_right(owner, grant)) count_lost_grant(grant.grantee, edit);
+}
+
+void Catalog::count_lost_grant(TenantId grantee, Edit& edit) const {
+  TenantRecord loser = tenant(grantee);
+  ++loser.lost_grants;
+  update_tenant(loser, edit);
 }
 
 RegionInfo Catalog::as_seen_by(TenantId tenant_id, const RegionRecord& region) const {

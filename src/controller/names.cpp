@@ -8,9 +8,9 @@
 namespace ff {
 namespace {
 
-void check_name(std::string_view what, const std::string& name) {
-  if (name.empty() || name.size() > kMaxNameBytes) {
-    fail(FF_INVALID, "a {} name must be 1 to {} bytes long", what, kMaxNameBytes);
+void check_name(std::string_view what, const std::string& name, std::size_t most_bytes) {
+  if (name.empty() || name.size() > most_bytes) {
+    fail(FF_INVALID, "a {} name must be 1 to {} bytes long", what, most_bytes);
   }
   if (std::ranges::any_of(name, [](unsigned char byte) { return byte < ' ' || byte == 0x7f; })) {
     fail(FF_INVALID, "a {} name can't hold a control character", what);
@@ -24,15 +24,16 @@ void check_name(std::string_view what, const std::string& name) {
 
 }  // namespace
 
-void check_tenant_name(const std::string& name) { check_name("tenant", name); }
+void check_tenant_name(const std::string& name) { check_name("tenant", name, kMaxNameBytes); }
 
 void check_region_name(const std::string& name) {
-  check_name("region", name);
-  if (name == kEveryRegion || name.find('/') != std::string::npos) {
-    fail(FF_INVALID,
-         "'{}' can't name a region: a name has no '/', and is not '*'. Only its owner can create "
-         "or replace TENANT/NAME",
-         name);
+  check_name("region", name, kMaxPathBytes);
+  if (name == kEveryRegion) fail(FF_INVALID, "'*' can't name a region: in a grant it means all");
+  if (name.find('/') == std::string::npos) return;
+  const std::string enclosed = '/' + name + (name.ends_with('/') ? "" : "/");
+  for (const char* part : {"//", "/./", "/../"}) {
+    if (enclosed.find(part) == std::string::npos) continue;
+    fail(FF_INVALID, "'{}' can't name a region: no part of a path is empty, '.' or '..'", name);
   }
 }
 

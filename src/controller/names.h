@@ -7,8 +7,8 @@
 
 namespace ff {
 
-// These throw FF_INVALID unless the name is 1 to kMaxNameBytes of UTF-8 with no ASCII control.
-// A region's name also has no '/', and is not "*".
+// These throw FF_INVALID unless the name is UTF-8 with no ASCII control, and neither empty nor too
+// long. A region's name is not "*". It is a path, which may end with '/' to stand for a folder.
 void check_tenant_name(const std::string& name);
 void check_region_name(const std::string& name);
 // A new name has no other control character either. Release 0.1 took those, and its names still

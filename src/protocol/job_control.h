@@ -5,12 +5,13 @@
 #include <string>
 
 #include "protocol/cluster_map.h"
+#include "protocol/listing.h"
 #include "protocol/region.h"
 
 namespace ff {
 
 // Covers these messages and the layout of all shared memory.
-inline constexpr std::uint32_t kJobProtocolVersion = 3;
+inline constexpr std::uint32_t kJobProtocolVersion = 4;
 inline constexpr std::size_t kMaxTextBytes = 1024;  // Of a name or a credential.
 inline constexpr std::uint32_t kDefaultTimeoutMs = 10'000;
 inline constexpr std::uint32_t kMaxTimeoutMs = 600'000;
@@ -67,11 +68,15 @@ enum class JobVerb : std::uint8_t {
   kClose,
   kDelete,
   kStats,
-  kList,  // The next regions after `name`.
+  kList,
   kDeclareIndex,
   kRestore,   // Opens again what the process had open with an earlier agent, or inherited.
   kReturned,  // It has restored all. From now on, what it owns goes when it hangs up.
-  kProlong
+  kProlong,
+  kRename,
+  kGrow,
+  kRefresh,  // Gives the region's present size.
+  kEach      // Its parts all create, open, reopen, publish or delete, and each has its own reply.
 };
 
 // Names one opening of a region, with the rights that it was given then. The program chooses it.
@@ -79,6 +84,7 @@ using HandleId = std::uint64_t;
 
 // As many fit in a call, and in its reply.
 inline constexpr std::size_t kMaxRestorations = 256;
+inline constexpr std::size_t kMaxParts = 128;
 
 struct Restoration {
   HandleId handle = 0;
@@ -115,13 +121,16 @@ struct JobCall {
   Nanos deadline = kNever;  // By the agent's clock. Nobody waits for the answer after that.
   std::uint32_t first_block_bytes = kBlockBytes;
   Lifetime lifetime = Lifetime::kCreator;
+  ListQuery query;
+  std::string new_name;
+  std::vector<JobCall> parts;
 
   [[nodiscard]] bool makes_hidden() const {
     return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace || hidden);
   }
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
             row_bytes, region, writable, hidden, restorations, block_bytes, deadline,
-            first_block_bytes, lifetime)
+            first_block_bytes, lifetime, query, new_name, parts)
 };
 
 // The part of ff_job_stats that the agent counts.
@@ -146,11 +155,12 @@ struct JobReply {
   FetchStats stats;
   std::uint64_t predictor_ns = 0;
   std::uint64_t predictor_bytes = 0;
-  std::vector<ListedRegion> listed;
+  ListPage listed;
   std::vector<Restored> restored;
+  std::vector<JobReply> parts;
 
   FF_FIELDS(status, message, spin, job, member, start, region, stats, predictor_ns, predictor_bytes,
-            listed, restored)
+            listed, restored, parts)
 };
 
 // What a stopping agent sends last. It has answered each call that it took up.

@@ -69,13 +69,4 @@ struct RegionInfo {
             first_block_bytes, grant, stretches, hashed_shards, min_servers)
 };
 
-// One of a tenant's published regions.
-struct ListedRegion {
-  std::string name;
-  std::uint64_t size_bytes = 0;
-  RegionKind kind = RegionKind::kShared;
-
-  FF_FIELDS(name, size_bytes, kind)
-};
-
 }  // namespace ff

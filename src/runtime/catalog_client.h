@@ -37,13 +37,35 @@ struct Opened {
   FF_FIELDS(region, is_held)
 };
 
-struct Reopened {
-  Status status = FF_OK;  // Or FF_NOT_FOUND, or FF_DENIED.
+// What a call on several regions gives for one of them.
+struct RegionAnswer {
+  Status status = FF_OK;
   std::string refusal;
   RegionInfo region;
 
   FF_FIELDS(status, refusal, region)
+  // Throws its refusal.
+  void check() const {
+    if (status != FF_OK) throw Error(status, refusal);
+  }
 };
+using RegionAnswers = std::vector<RegionAnswer>;
+
+// Replaces the answers that are `open` by what `ask` gives for the questions in their places.
+template <typename Question>
+void fill_in(RegionAnswers& answers, const auto& is_open, const std::vector<Question>& questions,
+             const auto& ask) {
+  std::vector<Question> open;
+  for (std::size_t at = 0; at < answers.size(); ++at) {
+    if (is_open(answers[at])) open.push_back(questions[at]);
+  }
+  if (open.empty()) return;
+  RegionAnswers given = ask(std::move(open));
+  std::size_t next = 0;
+  for (RegionAnswer& answer : answers) {
+    if (is_open(answer)) answer = std::move(given.at(next++));
+  }
+}
 
 // Thread-safe. A call tries every controller until its deadline, takes effect at most once, sees
 // every call that returned before it began, and throws an Error that a tenant may be shown. One
@@ -60,21 +82,29 @@ class CatalogClient {
   // See Catalog::end_agent. Tries each controller once.
   virtual void end_agent() = 0;
   virtual TenantInfo authenticate(const std::string& credential) = 0;
-  virtual RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region,
-                            Nanos deadline) = 0;
+  // They start hidden. Naming one is a second step, so that a late copy of the first can't bring
+  // back a deleted name.
+  virtual RegionAnswers create(TenantId tenant, const JobRef& job,
+                               const std::vector<NewRegion>& regions, Nanos deadline) = 0;
   // A sealed region that the tenant lacks in `holds` is added to the last holder there, and held
   // in the same step.
   virtual Opened open(TenantId tenant, const std::string& name,
                       const std::optional<HoldRecord>& holds) = 0;
   // What `open` or `create` gave the job before, with the rights that the tenant has now.
-  virtual std::vector<Reopened> reopen(TenantId tenant, const JobRef& job,
-                                       const std::vector<FullRegionId>& regions) = 0;
-  // The tenant's next published regions by name, as many as fit in one reply to a job.
-  virtual std::vector<ListedRegion> list(TenantId tenant, const std::string& after) = 0;
-  // Gives a hidden region its name. A sealed one gets a sealed_epoch of at least map_epoch.
-  virtual RegionInfo publish(const JobRef& job, RegionId region, Epoch map_epoch,
-                             Nanos deadline) = 0;
-  virtual void remove(TenantId tenant, const std::string& name, Nanos deadline) = 0;
+  virtual RegionAnswers reopen(TenantId tenant, const JobRef& job,
+                               const std::vector<FullRegionId>& regions) = 0;
+  // As many as fit in one reply to a job.
+  virtual ListPage list(TenantId tenant, const ListQuery& query) = 0;
+  // Gives hidden regions their names. A sealed one gets a sealed_epoch of at least map_epoch.
+  virtual RegionAnswers publish(const JobRef& job, const std::vector<RegionId>& regions,
+                                Epoch map_epoch, Nanos deadline) = 0;
+  // The answers have no region.
+  virtual RegionAnswers remove(TenantId tenant, const std::vector<std::string>& names,
+                               Nanos deadline) = 0;
+  virtual void rename(TenantId tenant, const std::string& from, const std::string& to, bool replace,
+                      Nanos deadline) = 0;
+  virtual RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId region,
+                          std::uint64_t size_bytes, Nanos deadline) = 0;
   // Deletes one of the job's private or unpublished regions. Does nothing to any other region.
   // Nor to one whose lifetime is longer than the one that has `ended`.
   virtual void discard(const JobRef& job, RegionId region, Lifetime ended) = 0;

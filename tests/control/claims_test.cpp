@@ -39,14 +39,21 @@ class MockCatalog : public CatalogClient {
   MOCK_METHOD(void, end_agent, (), (override));
   MOCK_METHOD(Registration, register_agent, (NodeId, std::uint32_t, const ServedTerm&), (override));
   MOCK_METHOD(TenantInfo, authenticate, (const std::string&), (override));
-  MOCK_METHOD(RegionInfo, create, (TenantId, const JobRef&, const NewRegion&, Nanos), (override));
+  MOCK_METHOD(RegionAnswers, create,
+              (TenantId, const JobRef&, const std::vector<NewRegion>&, Nanos), (override));
   MOCK_METHOD(Opened, open, (TenantId, const std::string&, const std::optional<HoldRecord>&),
               (override));
-  MOCK_METHOD(std::vector<Reopened>, reopen,
-              (TenantId, const JobRef&, const std::vector<FullRegionId>&), (override));
-  MOCK_METHOD(std::vector<ListedRegion>, list, (TenantId, const std::string&), (override));
-  MOCK_METHOD(RegionInfo, publish, (const JobRef&, RegionId, Epoch, Nanos), (override));
-  MOCK_METHOD(void, remove, (TenantId, const std::string&, Nanos), (override));
+  MOCK_METHOD(RegionAnswers, reopen, (TenantId, const JobRef&, const std::vector<FullRegionId>&),
+              (override));
+  MOCK_METHOD(ListPage, list, (TenantId, const ListQuery&), (override));
+  MOCK_METHOD(RegionAnswers, publish, (const JobRef&, const std::vector<RegionId>&, Epoch, Nanos),
+              (override));
+  MOCK_METHOD(RegionAnswers, remove, (TenantId, const std::vector<std::string>&, Nanos),
+              (override));
+  MOCK_METHOD(void, rename, (TenantId, const std::string&, const std::string&, bool, Nanos),
+              (override));
+  MOCK_METHOD(RegionInfo, grow, (TenantId, const JobRef&, FullRegionId, std::uint64_t, Nanos),
+              (override));
   MOCK_METHOD(void, discard, (const JobRef&, RegionId, Lifetime), (override));
   MOCK_METHOD(HiddenRegion, prolong, (const JobRef&, RegionId, Lifetime), (override));
   MOCK_METHOD(std::vector<HiddenRegion>, hidden_regions, (bool), (override));
@@ -72,7 +79,7 @@ TEST(NodeClaims, WhatACreateWithNoAnswerLeftGoesAndNothingElseOfItsJob) {
   EXPECT_CALL(catalog, create).WillOnce([&] {
     claims.sweep();
     claims.retry();
-    return RegionInfo{8, 1, RegionKind::kPrivate};
+    return RegionAnswers{{.region = {8, 1, RegionKind::kPrivate}}};
   });
   claims.create(1, kJob, {}, kNever, process);
   EXPECT_CALL(catalog, discard(kJob, 7, Lifetime::kCreator));
@@ -95,7 +102,7 @@ TEST(NodeClaims, OnlyWhatNoReturningJobWantsIsGivenUp) {
   const Signature back = roll.sign(1, getpid(), 1);
   back.own(9);
   EXPECT_CALL(catalog, reopen)
-      .WillOnce(testing::Return(std::vector<Reopened>{{.region = {7, 1, RegionKind::kSealed}}}));
+      .WillOnce(testing::Return(RegionAnswers{{.region = {7, 1, RegionKind::kSealed}}}));
   EXPECT_CALL(catalog, try_hold(testing::Field(&HoldRecord::regions, testing::ElementsAre(7, 8))))
       .Times(2);
   claims.reopen(1, kBack, {7}, back.owner());
@@ -214,7 +221,7 @@ TEST_F(ClaimsTest, ATenantListsAllItsRegionsHoweverManyMessagesThatTakes) {
   up();
   const fairfetch::Job job = attach();
   EXPECT_THAT(job.regions(), testing::IsEmpty());
-  constexpr std::size_t kNames = 80;
+  constexpr std::size_t kNames = 320;
   const auto name = [](std::size_t index) { return fmt::format("{:0200}", index); };
   for (std::size_t index = 0; index < kNames; ++index) {
     std::ignore = job.create(name(index), {.size_bytes = index});
@@ -432,7 +439,7 @@ TEST_F(ClaimsTest, ARepeatedCreateGetsTheRoomOfItsOwnFirstTryAndOfNothingElse) {
   first.owner.link = call.link;
   const auto catalog = make_catalog_client(cluster->config());
   catalog->register_agent(9, 0, {});
-  catalog->create(1, {1, call.job.incarnation, call.job.number, call.job.key}, first, kNever);
+  catalog->create(1, {1, call.job.incarnation, call.job.number, call.job.key}, {first}, kNever);
   restart(Role::kAgent, 1);
 
   const auto repeat = [&] { return job.create("", {kFew * kBlockBytes, FF_REGION_PRIVATE}); };

@@ -198,8 +198,9 @@ TEST_F(EtcdTest, JobsThatComeAndGoLeaveNoHistoryAndRewriteNoMap) {
   // Of a node that is heard. One that is silent for long is listed in the map, as absent.
   const JobRef job{1, catalog->register_agent(1, 0, {}).incarnation, 1};
   for (int round = 0; round < 650; ++round) {
-    catalog->discard(job, catalog->create(1, job, {"", 1, RegionKind::kPrivate}, kNever).id,
-                     Lifetime::kCreator);
+    catalog->discard(
+        job, catalog->create(1, job, {{"", 1, RegionKind::kPrivate}}, kNever).at(0).region.id,
+        Lifetime::kCreator);
   }
   EXPECT_EQ(map_writes(), writes_before);
   Json first_revision = every_key;

@@ -175,11 +175,12 @@ TEST_F(LateCallTest, AnAgentThatHasBeenReplacedSealsAndDeletesNothing) {
   store("data", 100);
   const auto earlier = make_catalog_client(cluster->config());
   const JobRef job{9, earlier->register_agent(9, 0, {}).incarnation, 1};
-  const RegionId id = earlier->create(1, job, {"table", 1, RegionKind::kSealed}, kNever).id;
+  const RegionId id =
+      earlier->create(1, job, {{"table", 1, RegionKind::kSealed}}, kNever).at(0).region.id;
   make_catalog_client(cluster->config())->register_agent(9, 0, {});
-  EXPECT_THAT([&] { earlier->publish(job, id, 0, clock_now() + kSecond); },
+  EXPECT_THAT([&] { earlier->publish(job, {id}, 0, clock_now() + kSecond); },
               Fails(FF_UNAVAILABLE, ""));
-  EXPECT_THAT([&] { earlier->remove(1, "data", clock_now() + kSecond); },
+  EXPECT_THAT([&] { earlier->remove(1, {"data"}, clock_now() + kSecond); },
               Fails(FF_UNAVAILABLE, ""));
   EXPECT_THAT([&] { return attach().open("table"); }, Fails(FF_NOT_FOUND, "no region"));
   expect_stored("data", 100);

@@ -99,7 +99,7 @@ TEST_F(CatalogTest, RepeatedCallsChangeNothingMore) {
 
 TEST_F(CatalogTest, AStrangerLearnsNothingAndAGrantDiesWithItsRegion) {
   const RegionId id = publish(stage({"r"}));
-  for (const char* name : {"ann/r", "ann/none", "nobody/r"}) {
+  for (const char* name : {"ann/r", "ann/none"}) {
     EXPECT_THAT([&] { return catalog.open(kBob, name); }, Fails(FF_DENIED, "no grant"));
   }
   grant("r", Permission::kRead);
@@ -183,7 +183,8 @@ TEST_F(CatalogTest, APinnedRegionMustFitItsServer) {
 
 TEST_F(CatalogTest, BadNamesAndWeightsAreRefused) {
   for (const std::string& name :
-       std::vector<std::string>{"", "a/b", "*", "a\nb", "\xff", std::string(201, 'x')}) {
+       std::vector<std::string>{"", "/", "a//b", "//a", "a/../b", "a/.", "*", "a\nb", "\xff",
+                                std::string(kMaxPathBytes + 1, 'x')}) {
     EXPECT_THAT([&] { stage({name}); }, Fails(FF_INVALID, "name"));
   }
   for (const double weight : {0.0, -1.0, 1e9, std::nan("")}) {
@@ -208,14 +209,15 @@ TEST_F(CatalogTest, ATenantListsItsOwnPublishedRegionsInPages) {
   publish(stage({"his"}, kBob));
   const auto names = [&](const std::string& after, std::size_t bytes) {
     std::string all;
-    for (const ListedRegion& region : catalog.list(kAnn, after, bytes)) all += region.name;
+    for (const ListedName& region : catalog.list(kAnn, {.after = after}, bytes).names)
+      all += region.name;
     return all;
   };
   EXPECT_EQ(names("", 1000), "abc");
-  EXPECT_EQ(names("", 40), "ab");
-  EXPECT_EQ(names("b", 40), "c");
-  EXPECT_EQ(names("c", 40), "");
-  EXPECT_EQ(catalog.list(kAnn, "", 40).at(0).size_bytes, 7);
+  EXPECT_EQ(names("", 50), "ab");
+  EXPECT_EQ(names("b", 50), "c");
+  EXPECT_EQ(names("c", 50), "");
+  EXPECT_EQ(catalog.list(kAnn, {}, 50).names.at(0).size_bytes, 7);
 }
 
 TEST_F(CatalogTest, AReplacedVersionStaysUntilItsLastHolderLetsGo) {
@@ -228,7 +230,7 @@ TEST_F(CatalogTest, AReplacedVersionStaysUntilItsLastHolderLetsGo) {
   publish(old);  // A late copy.
   sweep();
   EXPECT_EQ(catalog.open(kAnn, "r").id, next);
-  EXPECT_EQ(catalog.list(kAnn, "", 1000).size(), 1);
+  EXPECT_EQ(catalog.list(kAnn, {}, 1000).names.size(), 1);
   EXPECT_EQ(catalog.reopen(kBob, {1, 1, 1}, old).id, old);
   EXPECT_EQ(catalog.used_bytes(kAnn), 2 * kBlockBytes);
 
@@ -410,7 +412,58 @@ TEST_F(CatalogTest, ANewRegionsNameMayBeginWithItsOwnTenant) {
   const RegionId id = publish(stage({"ann/r"}));
   EXPECT_EQ(catalog.open(kAnn, "r").id, id);
   EXPECT_THAT([&] { stage({"ann/r"}); }, Fails(FF_EXISTS, "'r'"));
-  EXPECT_THAT([&] { stage({"bob/r"}); }, Fails(FF_INVALID, "can't name a region"));
+  const RegionId inner = publish(stage({"/ann/r"}));
+  EXPECT_EQ(catalog.open(kAnn, "ann/r").id, inner);
+}
+
+TEST_F(CatalogTest, ATenantsOwnFolderWinsOverAnotherTenant) {
+  const RegionId hers = publish(stage({"x/r"}));
+  grant("x/r", Permission::kRead);
+  EXPECT_EQ(catalog.open(kBob, "ann/x/r").id, hers);
+  for (const char* name : {"/ann/x/r", "nobody/r"}) {
+    EXPECT_THAT([&] { return catalog.open(kBob, name); }, Fails(FF_NOT_FOUND, "no region"));
+  }
+  const RegionId folder = publish(stage({"ann/"}, kBob));
+  EXPECT_THAT([&] { return catalog.open(kBob, "ann/x/r"); }, Fails(FF_NOT_FOUND, "no region"));
+  remove(folder);
+  EXPECT_EQ(catalog.open(kBob, "ann/x/r").id, hers);
+}
+
+TEST_F(CatalogTest, AListingByFolderGivesEachFolderOnceWhateverThePagesSize) {
+  for (const char* name : {"a", "a.b", "a/", "a/x", "a/y/1", "a/y/2", "a/y0", "a/z/", "b/x"})
+    publish(stage({name}));
+  for (const std::size_t bytes : {30, 1000}) {
+    const auto names = [&](ListQuery query) {
+      std::string all;
+      for (ListPage page{.has_more = true}; page.has_more;) {
+        page = catalog.list(kAnn, query, bytes);
+        for (const ListedName& listed : page.names) all += (query.after = listed.name) + ' ';
+      }
+      return all;
+    };
+    EXPECT_EQ(names({"", "", true}), "a a.b a/ b/ ");
+    EXPECT_EQ(names({"/a/", "", true}), "a/ a/x a/y/ a/y0 a/z/ ");
+    EXPECT_EQ(names({"a/y"}), "a/y/1 a/y/2 a/y0 ");
+    EXPECT_EQ(names({"c"}), "");
+  }
+}
+
+TEST_F(CatalogTest, ARenamingTakesHeldVersionsAlongAndItsRepeatChangesNothing) {
+  const RegionId old = new_version();
+  hold({0, 1, 1, {old}});
+  const RegionId moved = new_version();
+  const Renaming renaming{catalog.resolve_own(kAnn, "r"), "s", false, 7};
+  catalog.rename(renaming, edit);
+  commit();
+  const RegionId successor = new_version();
+  catalog.rename(renaming, edit);
+  EXPECT_TRUE(edit.empty());
+  sweep();
+  EXPECT_EQ(catalog.open(kAnn, "s").id, moved);
+  remove(successor);
+  EXPECT_EQ(catalog.reopen(kAnn, kJob, old).id, old);
+  remove(moved);
+  EXPECT_THAT(catalog.regions(), testing::IsEmpty());
 }
 
 TEST_F(CatalogTest, OrphansAreSweptAndTheMapFollows) {

@@ -26,6 +26,15 @@ Nanos deadline_of(const JobCall& call) {
   return call.deadline - kTimeToReply;
 }
 
+using Calls = std::span<const JobCall>;
+using Replies = std::vector<JobReply>;
+
+std::vector<std::string> names_in(Calls calls) {
+  std::vector<std::string> names;
+  for (const JobCall& call : calls) names.push_back(call.name);
+  return names;
+}
+
 class JobSession {
  public:
   JobSession(const JobServices& node, const AttachCall& call, const LocalSocket& socket)
@@ -88,29 +97,31 @@ class JobSession {
     if (call.verb != JobVerb::kClose && call.verb != JobVerb::kStats) check_not_expelled();
     switch (call.verb) {
       case JobVerb::kCreate:
-        return create(call);
       case JobVerb::kOpen:
-        check_room(call.handle);
-        return opened(call.handle, node_.claims.open(tenant_.id, call.name, signature_.owner()),
-                      false);
       case JobVerb::kReopen:
-        return reopen(call);
+      case JobVerb::kPublish:
+      case JobVerb::kDelete:
+        return replies_to({&call, 1}, call).front();
+      case JobVerb::kEach:
+        return {.parts = replies_to(call.parts, call)};
       case JobVerb::kRestore:
         return restore(call.restorations);
       case JobVerb::kReturned:
         return note_return();
-      case JobVerb::kPublish:
-        return publish(handle(call.handle), deadline_of(call));
       case JobVerb::kProlong:
         node_.claims.prolong(name_, handle(call.handle).region, call.lifetime);
         return {};
       case JobVerb::kClose:
         return close(call.handle);
-      case JobVerb::kDelete:
-        node_.catalog.remove(tenant_.id, call.name, deadline_of(call));
+      case JobVerb::kRename:
+        node_.catalog.rename(tenant_.id, call.name, call.new_name, call.replace, deadline_of(call));
         return {};
+      case JobVerb::kGrow:
+        return grow(call);
+      case JobVerb::kRefresh:
+        return refresh(handle(call.handle));
       case JobVerb::kList:
-        return {.listed = node_.catalog.list(tenant_.id, call.name)};
+        return {.listed = node_.catalog.list(tenant_.id, call.query)};
       case JobVerb::kDeclareIndex:
         return declare_index(call);
       case JobVerb::kStats:
@@ -168,61 +179,136 @@ class JobSession {
     return node_.claims.discard_leftovers(name_, signature_.owner(), known);
   }
 
-  JobReply create(const JobCall& call) {
-    check_room(call.handle);
-    if (call.kind > RegionKind::kPrivate) fail(FF_INVALID, "unknown kind of region");
-    const NewRegion spec{
-        call.name,   call.size_bytes,  call.kind, call.replace,          call.pinned_server,
-        call.hidden, call.block_bytes, Owner{},   call.first_block_bytes};
-    const auto attempt = [&] {
-      return node_.claims.create(tenant_.id, name_, spec, deadline_of(call), signature_);
-    };
-    RegionInfo region;
-    try {
-      region = attempt();
-    } catch (const Error& error) {
-      if ((error.status() != FF_FULL && error.status() != FF_LIMIT) || !discard_leftovers()) throw;
-      region = attempt();
+  Replies replies_to(Calls calls, const JobCall& whole) {
+    // A refusal may quote a name, and all must fit in one message.
+    const std::size_t most_bytes =
+        std::min(2 * kMaxTextBytes, LocalSocket::kMaxMessageBytes / 2 / (calls.size() + 1));
+    Replies replies;
+    for (auto& [status, refusal, region] : answer_each(calls, whole)) {
+      replies.push_back(status == FF_OK ? describe(std::move(region))
+                                        : JobReply{status, refusal.substr(0, most_bytes)});
     }
-    if (!call.makes_hidden()) signature_.disown(region.full_id());
-    return opened(call.handle, region, call.makes_hidden());
+    return replies;
   }
 
-  JobReply reopen(const JobCall& call) {
-    check_room(call.handle);
-    const Reopened found =
-        node_.claims.reopen(tenant_.id, name_, {call.region}, signature_.owner()).at(0);
-    if (found.status != FF_OK) throw Error(found.status, found.refusal);
-    return reopened({call.handle, call.region, call.writable}, found);
+  RegionAnswers answer_each(Calls calls, const JobCall& whole) {
+    if (calls.empty() || calls.size() > kMaxParts ||
+        std::ranges::count(calls, calls[0].verb, &JobCall::verb) != std::ssize(calls)) {
+      fail(FF_INVALID, "a call has from 1 to {} parts, all of one kind", kMaxParts);
+    }
+    std::set<HandleId> seen;
+    for (const JobCall& call : calls) {
+      if (call.verb == JobVerb::kDelete) break;
+      if (!seen.insert(call.handle).second) fail(FF_INVALID, "a region is named twice");
+      if (call.verb != JobVerb::kPublish) check_room(call.handle, calls.size());
+    }
+    switch (calls[0].verb) {
+      case JobVerb::kCreate:
+        return create(calls, whole);
+      case JobVerb::kOpen:
+        return open(calls);
+      case JobVerb::kReopen:
+        return reopen(calls);
+      case JobVerb::kPublish:
+        return publish(calls, deadline_of(whole));
+      case JobVerb::kDelete:
+        return node_.catalog.remove(tenant_.id, names_in(calls), deadline_of(whole));
+      default:
+        fail(FF_INVALID, "such calls can't be made together");
+    }
+  }
+
+  RegionAnswers create(Calls calls, const JobCall& whole) {
+    std::vector<NewRegion> specs;
+    for (const JobCall& call : calls) {
+      if (call.kind > RegionKind::kPrivate) fail(FF_INVALID, "unknown kind of region");
+      if (calls.size() > 1 && !call.makes_hidden())
+        fail(FF_INVALID, "regions that are made together start hidden");
+      specs.push_back({call.name, call.size_bytes, call.kind, call.replace, call.pinned_server,
+                       call.hidden, call.block_bytes, Owner{}, call.first_block_bytes});
+    }
+    RegionAnswers made(calls.size(), {FF_FULL});
+    const auto lacks_room = [](const RegionAnswer& answer) {
+      return answer.status == FF_FULL || answer.status == FF_LIMIT;
+    };
+    const auto attempt = [&] {
+      fill_in(made, lacks_room, specs, [&](std::vector<NewRegion> wanted) {
+        return node_.claims.create(tenant_.id, name_, std::move(wanted), deadline_of(whole),
+                                   signature_);
+      });
+      for (std::size_t at = 0; at < calls.size(); ++at) {
+        if (made[at].status == FF_OK && !handles_.contains(calls[at].handle))
+          opened(calls[at].handle, made[at].region, /*is_owner=*/true);
+      }
+    };
+    try {
+      attempt();
+      if (std::ranges::any_of(made, lacks_room) && discard_leftovers()) attempt();
+      if (!calls[0].makes_hidden() && made[0].status == FF_OK)
+        publish(calls, deadline_of(whole)).front().check();
+    } catch (const Error& error) {
+      for (const JobCall& call : calls) {
+        if (!handles_.contains(call.handle)) continue;
+        if (error.status() == FF_UNAVAILABLE) leave_to_sweep(handle(call.handle));
+        close(call.handle);
+      }
+      throw;
+    }
+    return made;
+  }
+
+  RegionAnswers open(Calls calls) {
+    RegionAnswers all;
+    for (const JobCall& call : calls) {
+      try {
+        all.push_back({.region = node_.claims.open(tenant_.id, call.name, signature_.owner())});
+        opened(call.handle, all.back().region, /*is_owner=*/false);
+      } catch (const Error& error) {
+        if (error.status() == FF_UNAVAILABLE) throw;
+        all.push_back({error.status(), error.what()});
+      }
+    }
+    return all;
+  }
+
+  RegionAnswers reopen(Calls calls) {
+    std::vector<Restoration> wanted;
+    for (const JobCall& call : calls) wanted.push_back({call.handle, call.region, call.writable});
+    return reopen(wanted);
+  }
+
+  RegionAnswers reopen(const std::vector<Restoration>& wanted) {
+    std::vector<FullRegionId> regions(wanted.size());
+    std::ranges::transform(wanted, regions.begin(), &Restoration::region);
+    RegionAnswers all = node_.claims.reopen(tenant_.id, name_, regions, signature_.owner());
+    for (std::size_t at = 0; at < wanted.size(); ++at) {
+      if (all.at(at).status != FF_OK) continue;
+      const Restoration& asked = wanted[at];
+      RegionInfo& region = all[at].region;
+      // Whoever seals a region must know of every write to it, also after a restart.
+      region.writable &= asked.writable && (asked.is_owner || region.kind != RegionKind::kSealed);
+      opened(asked.handle, region, asked.is_owner);
+    }
+    return all;
   }
 
   JobReply restore(const std::vector<Restoration>& wanted) {
     if (wanted.size() > kMaxRestorations) fail(FF_INVALID, "too many handles for one call");
-    std::vector<FullRegionId> regions;
     std::set<HandleId> seen;
     for (const Restoration& each : wanted) {
       check_room(each.handle, wanted.size());
       if (!seen.insert(each.handle).second) fail(FF_INVALID, "the handle is in use");
       if (each.is_owner) signature_.own(each.region);
-      regions.push_back(each.region);
     }
     JobReply reply;
-    for (const Reopened& found :
-         node_.claims.reopen(tenant_.id, name_, regions, signature_.owner())) {
+    for (const RegionAnswer& found : reopen(wanted)) {
       const Restoration& asked = wanted.at(reply.restored.size());
       Restored& restored = reply.restored.emplace_back(Restored{found.status});
       if (found.status != FF_OK) continue;
-      restored.writable = reopened(asked, found).region.writable;
+      restored.writable = found.region.writable;
       handle(asked.handle).is_returning = true;
     }
     return reply;
-  }
-
-  JobReply reopened(const Restoration& asked, const Reopened& found) {
-    RegionInfo region = found.region;
-    // Whoever seals a region must know of every write to it, also after a restart.
-    region.writable &= asked.writable && (asked.is_owner || region.kind != RegionKind::kSealed);
-    return opened(asked.handle, region, asked.is_owner);
   }
 
   JobReply note_return() {
@@ -234,40 +320,79 @@ class JobSession {
     return {};
   }
 
-  JobReply opened(HandleId id, const RegionInfo& region, bool is_owner) {
+  void opened(HandleId id, const RegionInfo& region, bool is_owner) {
     job_.partition->locked([&](Agent& agent, Nanos now) {
       agent.open(state_, region, now);
       if (region.writable) ++member_.entry().writers[region.id];
     });
     handles_[id] = {region.id, region.full_id(), region.writable, is_owner};
     if (region.kind != RegionKind::kShared) signature_.hold(region.id);
+  }
+
+  RegionAnswers publish(Calls calls, Nanos deadline) {
+    RegionAnswers all(calls.size());
+    std::vector<RegionId> regions;
+    std::vector<bool> was_writable(calls.size());
+    Epoch epoch = 0;
+    for (const JobCall& call : calls) regions.push_back(handle(call.handle).region);
+    for (std::size_t at = 0; at < calls.size(); ++at) {
+      try {
+        const Handle& own = handle(calls[at].handle);
+        if (!own.is_owner && !own.has_published)
+          fail(FF_INVALID, "the region is already published");
+        job_.partition->locked([&](Agent& agent, Nanos /*now*/) {
+          const bool is_writable = state_.regions.at(own.region).info.writable;
+          epoch = agent.end_loading(state_, own.region);
+          was_writable[at] = is_writable;
+        });
+      } catch (const Error& error) {
+        all[at] = {error.status(), error.what()};
+      }
+    }
+    const auto is_ready = [](const RegionAnswer& answer) { return answer.status == FF_OK; };
+    fill_in(all, is_ready, regions, [&](const std::vector<RegionId>& ready) {
+      try {
+        return node_.catalog.publish(name_, ready, epoch, deadline);
+      } catch (const Error& error) {
+        return RegionAnswers(ready.size(), {error.status(), error.what()});
+      }
+    });
+    for (std::size_t at = 0; at < calls.size(); ++at) {
+      note_publication(handle(calls[at].handle), all[at], was_writable[at]);
+    }
+    return all;
+  }
+
+  void note_publication(Handle& own, const RegionAnswer& answer, bool was_writable) {
+    if (answer.status == FF_OK) {
+      signature_.disown(own.full_id);
+      own.is_owner = false;
+      own.has_published = true;
+      update(answer.region);
+    } else if (was_writable && answer.status != FF_UNAVAILABLE) {
+      // Loading goes on, unless this seal or an earlier one may have taken effect.
+      job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
+        state_.regions.at(own.region).info.writable = true;
+      });
+    }
+  }
+
+  JobReply update(const RegionInfo& region) {
+    job_.partition->locked([&](Agent& agent, Nanos now) { agent.update(state_, region, now); });
     return describe(region);
   }
 
-  JobReply publish(Handle& own, Nanos deadline) {
-    if (!own.is_owner && !own.has_published) fail(FF_INVALID, "the region is already published");
-    bool was_writable = false;
-    const Epoch epoch = job_.partition->locked([&](Agent& agent, Nanos /*now*/) {
-      was_writable = state_.regions.at(own.region).info.writable;
-      return agent.end_loading(state_, own.region);
-    });
-    RegionInfo region;
-    try {
-      region = node_.catalog.publish(name_, own.region, epoch, deadline);
-    } catch (const Error& error) {
-      // Loading goes on, unless this seal or an earlier one may have taken effect.
-      if (was_writable && error.status() != FF_UNAVAILABLE) {
-        job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
-          state_.regions.at(own.region).info.writable = true;
-        });
-      }
-      throw;
-    }
-    signature_.disown(own.full_id);
-    own.is_owner = false;
-    own.has_published = true;
-    job_.partition->locked([&](Agent& agent, Nanos now) { agent.update(state_, region, now); });
-    return describe(region);
+  JobReply grow(const JobCall& call) {
+    const Handle& own = handle(call.handle);
+    if (!own.writable) fail(FF_READ_ONLY, "the region is not open for writing");
+    return update(
+        node_.catalog.grow(tenant_.id, name_, own.full_id, call.size_bytes, deadline_of(call)));
+  }
+
+  JobReply refresh(const Handle& own) {
+    const RegionAnswer found = node_.catalog.reopen(tenant_.id, name_, {own.full_id}).at(0);
+    found.check();
+    return update(found.region);
   }
 
   JobReply declare_index(const JobCall& call) {
@@ -290,6 +415,14 @@ class JobSession {
                        static_cast<std::uint32_t>(call.row_bytes)});
     });
     return {};
+  }
+
+  // For a region whose creation has failed half way. The controllers may be away, and its caller
+  // must not wait for them again, so the next sweep deletes it.
+  void leave_to_sweep(Handle& made) {
+    signature_.disown(made.full_id);
+    node_.claims.watch({made.full_id, name_, signature_.owner()});
+    made.is_owner = false;
   }
 
   JobReply close(HandleId id) {

@@ -42,27 +42,32 @@ NodeClaims::NodeClaims(CatalogClient& catalog, const Registration& registration,
   }
 }
 
-RegionInfo NodeClaims::create(TenantId tenant, const JobRef& job, NewRegion region, Nanos deadline,
-                              const Signature& process) {
-  region.owner = process.owner();
+RegionAnswers NodeClaims::create(TenantId tenant, const JobRef& job, std::vector<NewRegion> regions,
+                                 Nanos deadline, const Signature& process) {
+  for (NewRegion& region : regions) region.owner = process.owner();
   std::unique_lock lock(mutex_);
   const auto creating = creating_.insert(job);
   lock.unlock();
-  RegionInfo info;
+  RegionAnswers made;
   const auto give_up = [&](bool is_in_doubt) {
     lock.lock();
     creating_.erase(creating);
     is_unsure_ |= is_in_doubt;
-    if (info.id == 0) return;
-    process.disown(info.full_id());
-    discards_.emplace_back(job, info.id, Lifetime::kCreator);
+    for (const auto& [status, refusal, info] : made) {
+      if (status != FF_OK) continue;
+      process.disown(info.full_id());
+      discards_.emplace_back(job, info.id, Lifetime::kCreator);
+    }
   };
   try {
-    info = catalog_.create(tenant, job, region, deadline);
-    process.own(info.full_id());
-    if (!hold(tenant, info, process.owner())) fail(FF_NOT_FOUND, "the region has been deleted");
+    made = catalog_.create(tenant, job, regions, deadline);
+    for (const auto& [status, refusal, info] : made) {
+      if (status != FF_OK) continue;
+      process.own(info.full_id());
+      if (!hold(tenant, info, process.owner())) fail(FF_NOT_FOUND, "the region has been deleted");
+    }
   } catch (const Error& error) {
-    give_up(info.id == 0 && error.status() == FF_UNAVAILABLE);
+    give_up(made.empty() && error.status() == FF_UNAVAILABLE);
     throw;
   } catch (...) {
     give_up(true);
@@ -70,7 +75,7 @@ RegionInfo NodeClaims::create(TenantId tenant, const JobRef& job, NewRegion regi
   }
   lock.lock();
   creating_.erase(creating);
-  return info;
+  return made;
 }
 
 RegionInfo NodeClaims::open(TenantId tenant, const std::string& name, const Owner& process) {
@@ -110,13 +115,12 @@ std::optional<RegionInfo> NodeClaims::try_open(TenantId tenant, const std::strin
   return hold(tenant, opened.region, process) ? std::optional(opened.region) : std::nullopt;
 }
 
-std::vector<Reopened> NodeClaims::reopen(TenantId tenant, const JobRef& job,
-                                         const std::vector<FullRegionId>& regions,
-                                         const Owner& process) {
-  std::vector<Reopened> all = catalog_.reopen(tenant, job, regions);
+RegionAnswers NodeClaims::reopen(TenantId tenant, const JobRef& job,
+                                 const std::vector<FullRegionId>& regions, const Owner& process) {
+  RegionAnswers all = catalog_.reopen(tenant, job, regions);
   std::vector<RegionId> held;
   try {
-    for (Reopened& each : all) {
+    for (RegionAnswer& each : all) {
       if (each.status != FF_OK) continue;
       if (hold(tenant, each.region, process)) {
         held.push_back(each.region.id);

@@ -22,11 +22,11 @@ class NodeClaims {
 
   // Each of these three holds a sealed region's version, until one `release`.
   // The process owns the new region on the roll.
-  RegionInfo create(TenantId tenant, const JobRef& job, NewRegion region, Nanos deadline,
-                    const Signature& process);
+  RegionAnswers create(TenantId tenant, const JobRef& job, std::vector<NewRegion> regions,
+                       Nanos deadline, const Signature& process);
   RegionInfo open(TenantId tenant, const std::string& name, const Owner& process);
-  std::vector<Reopened> reopen(TenantId tenant, const JobRef& job,
-                               const std::vector<FullRegionId>& regions, const Owner& process);
+  RegionAnswers reopen(TenantId tenant, const JobRef& job, const std::vector<FullRegionId>& regions,
+                       const Owner& process);
   // The version stays for as long as the roll shows it. Does nothing to a region of another kind.
   void release(TenantId tenant, RegionId region, const Owner& process);
   // It has opened again all that it had open at earlier starts.

@@ -20,9 +20,9 @@ void reopen(TenantId tenant, const std::vector<Waiting>& all, CatalogClient& cat
     }
   }
   // Only published regions can be granted, and those belong to no job.
-  const std::vector<Reopened> answers = catalog.reopen(tenant, JobRef{}, regions);
+  const RegionAnswers answers = catalog.reopen(tenant, JobRef{}, regions);
   for (const Waiting& each : all) {
-    const Reopened& answer = answers.at(places.at(each.suspension.region));
+    const RegionAnswer& answer = answers.at(places.at(each.suspension.region));
     each.partition->locked([&](Agent& agent, Nanos now) {
       agent.end_suspension(each.suspension, answer.status, answer.region, now);
     });

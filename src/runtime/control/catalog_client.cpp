@@ -12,6 +12,25 @@ namespace {
 
 RegionInfo region_in(const Json& reply) { return unpack<RegionInfo>(reply.get<std::string>()); }
 
+// One call for each of the values.
+template <typename Values, typename Encode = std::identity>
+Json each_with(const char* key, const Values& values, Encode encode = {}) {
+  Json calls = Json::array();
+  for (const auto& value : values) calls.push_back(Json::object({{key, encode(value)}}));
+  return calls;
+}
+
+RegionAnswer answer_in(const Json& reply) {
+  if (reply.is_object()) return {reply.at("status"), reply.at("error")};
+  return {.region = region_in(reply)};
+}
+
+RegionAnswers answers_in(const Json& replies) {
+  RegionAnswers answers(replies.size());
+  std::ranges::transform(replies, answers.begin(), answer_in);
+  return answers;
+}
+
 class RemoteCatalog final : public CatalogClient {
  public:
   RemoteCatalog(const ClusterConfig& config, std::function<MapPtr()> node_map)
@@ -44,19 +63,14 @@ class RemoteCatalog final : public CatalogClient {
     return {reply.at("id"), reply.at("name"), reply.at("lost_credentials")};
   }
 
-  RegionInfo create(TenantId tenant, const JobRef& job, const NewRegion& region,
-                    Nanos deadline) override {
-    const RegionRecord draft{
-        .spec = region, .tenant = tenant, .creator = job, .request = random_id()};
-    RegionInfo info = region_in(change("/region/create", {{"draft", pack(draft)}}, deadline));
-    if (region.kind != RegionKind::kShared || region.replace || region.hidden) return info;
-    // Naming it is a second step, so a late copy of the first can't bring back a deleted name.
-    try {
-      return publish(job, info.id, 0, deadline);
-    } catch (const Error& error) {
-      if (error.status() == FF_EXISTS) discard(job, info.id, Lifetime::kCreator);
-      throw;
-    }
+  RegionAnswers create(TenantId tenant, const JobRef& job, const std::vector<NewRegion>& regions,
+                       Nanos deadline) override {
+    const auto draft = [&](const NewRegion& region) {
+      return pack(
+          RegionRecord{.spec = region, .tenant = tenant, .creator = job, .request = random_id()});
+    };
+    return answers_in(
+        change("/region/create", {{"each", each_with("draft", regions, draft)}}, deadline));
   }
 
   Opened open(TenantId tenant, const std::string& name,
@@ -66,26 +80,65 @@ class RemoteCatalog final : public CatalogClient {
     return unpack<Opened>(call("/region/open", request).get<std::string>());
   }
 
-  std::vector<Reopened> reopen(TenantId tenant, const JobRef& job,
-                               const std::vector<FullRegionId>& regions) override {
+  RegionAnswers reopen(TenantId tenant, const JobRef& job,
+                       const std::vector<FullRegionId>& regions) override {
     const Json reply =
         call("/region/reopen", {{"tenant", tenant}, {"job", pack(job)}, {"ids", regions}});
-    return unpack<std::vector<Reopened>>(reply.get<std::string>());
+    return unpack<RegionAnswers>(reply.get<std::string>());
   }
 
-  std::vector<ListedRegion> list(TenantId tenant, const std::string& after) override {
-    const Json reply = call("/region/page", {{"tenant", tenant}, {"after", after}});
-    return unpack<std::vector<ListedRegion>>(reply.get<std::string>());
+  ListPage list(TenantId tenant, const ListQuery& query) override {
+    const Json reply = call("/region/page", {{"tenant", tenant}, {"query", pack(query)}});
+    return unpack<ListPage>(reply.get<std::string>());
   }
 
-  RegionInfo publish(const JobRef& job, RegionId region, Epoch map_epoch, Nanos deadline) override {
-    return region_in(change("/region/publish",
-                            {{"job", pack(job)}, {"id", region}, {"epoch", map_epoch}}, deadline));
+  RegionAnswers publish(const JobRef& job, const std::vector<RegionId>& regions, Epoch map_epoch,
+                        Nanos deadline) override {
+    const Json request{
+        {"job", pack(job)}, {"epoch", map_epoch}, {"each", each_with("id", regions)}};
+    bool was_repeated = false;
+    RegionAnswers answers = answers_in(change("/region/publish", request, deadline, &was_repeated));
+    for (RegionAnswer& answer : answers) {
+      if (was_repeated && answer.status == FF_NOT_FOUND)
+        answer = {FF_UNAVAILABLE, doubt_after_repeat(answer.refusal)};
+    }
+    return answers;
   }
 
-  void remove(TenantId tenant, const std::string& name, Nanos deadline) override {
-    const Json lineage = call("/region/resolve", {{"tenant", tenant}, {"name", name}});
-    change("/region/remove", {{"lineage", lineage}}, deadline);
+  RegionAnswers remove(TenantId tenant, const std::vector<std::string>& names,
+                       Nanos deadline) override {
+    const Json resolved =
+        call("/region/resolve", {{"tenant", tenant}, {"each", each_with("name", names)}});
+    std::vector<Json> lineages = resolved;
+    std::erase_if(lineages, std::mem_fn(&Json::is_object));
+    bool was_repeated = false;
+    const Json found = lineages.empty()
+                           ? Json()
+                           : change("/region/remove", {{"each", each_with("lineage", lineages)}},
+                                    deadline, &was_repeated);
+    RegionAnswers answers(names.size());
+    for (std::size_t at = 0, next = 0; at < names.size(); ++at) {
+      if (resolved.at(at).is_object()) {
+        answers[at] = answer_in(resolved[at]);
+      } else if (found.at(next++) == false && !was_repeated) {
+        answers[at] = {FF_NOT_FOUND, fmt::format("there is no region '{}'", names[at])};
+      }
+    }
+    return answers;
+  }
+
+  void rename(TenantId tenant, const std::string& from, const std::string& to, bool replace,
+              Nanos deadline) override {
+    const std::string lineage = call("/region/resolve", {{"tenant", tenant}, {"name", from}});
+    const Renaming renaming{unpack<Lineage>(lineage), to, replace, random_id()};
+    change("/region/rename", {{"renaming", pack(renaming)}}, deadline);
+  }
+
+  RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId region, std::uint64_t size_bytes,
+                  Nanos deadline) override {
+    const Json request{
+        {"tenant", tenant}, {"job", pack(job)}, {"id", region}, {"size_bytes", size_bytes}};
+    return region_in(change("/region/grow", request, deadline));
   }
 
   void discard(const JobRef& job, RegionId region, Lifetime ended) override {
@@ -129,10 +182,11 @@ class RemoteCatalog final : public CatalogClient {
   }
 
   // The agent's next start knows nothing of its changes, so they end with this one.
-  Json change(const std::string& path, Json request, Nanos deadline) const {
+  Json change(const std::string& path, Json request, Nanos deadline,
+              bool* was_repeated = nullptr) const {
     request["node"] = start_.node;
     request["incarnation"] = start_.incarnation;
-    return controllers_.change(path, addressed(std::move(request)), deadline);
+    return controllers_.change(path, addressed(std::move(request)), deadline, was_repeated);
   }
 
   ControllerClient controllers_;

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/clock.h"
+#include "base/local_socket.h"
 #include "base/pack.h"
 #include "base/size.h"
 #include "controller/capacity.h"
@@ -23,6 +24,11 @@ T packed(const Json& request, const char* key) {
 
 const TenantRecord& named_tenant(const Json& request, const char* key, const State& state) {
   return state.catalog.tenant(request.at(key).get<std::string>());
+}
+
+RegionInfo completed(RegionInfo region, const State& state) {
+  complete(region, *state.map);
+  return region;
 }
 
 // ---- For agents ----
@@ -70,11 +76,13 @@ Json authenticate(const Json& request, const State& state, Edit& /*edit*/) {
 }
 
 Json create_region(const Json& request, const State& state, Edit& edit) {
-  return pack(state.catalog.create(packed<RegionRecord>(request, "draft"), *state.map, edit));
+  return pack(completed(
+      state.catalog.create(packed<RegionRecord>(request, "draft"), *state.map, edit), state));
 }
 
 Json open_region(const Json& request, const State& state, Edit& edit) {
-  const RegionInfo region = state.catalog.open(request.at("tenant"), request.at("name"));
+  const RegionInfo region =
+      completed(state.catalog.open(request.at("tenant"), request.at("name")), state);
   if (region.kind == RegionKind::kSealed && request.contains("holds")) {
     auto record = packed<HoldRecord>(request, "holds");
     const auto has_it = [&](const Holder& holder) {
@@ -92,10 +100,11 @@ Json open_region(const Json& request, const State& state, Edit& edit) {
 
 Json reopen_regions(const Json& request, const State& state, Edit& /*edit*/) {
   const auto job = packed<JobRef>(request, "job");
-  std::vector<Reopened> all;
+  std::vector<RegionAnswer> all;
   for (const FullRegionId id : request.at("ids")) {
     try {
-      all.push_back({.region = state.catalog.reopen(request.at("tenant"), job, id)});
+      all.push_back(
+          {.region = completed(state.catalog.reopen(request.at("tenant"), job, id), state)});
     } catch (const Error& error) {
       all.push_back({error.status(), error.what()});
     }
@@ -104,13 +113,15 @@ Json reopen_regions(const Json& request, const State& state, Edit& /*edit*/) {
 }
 
 Json page_of_regions(const Json& request, const State& state, Edit& /*edit*/) {
-  constexpr std::size_t kPageBytes = 7168;  // Libraries before release 0.2.2 take replies of 8 KiB.
-  return pack(state.catalog.list(request.at("tenant"), request.at("after"), kPageBytes));
+  constexpr std::size_t kPageBytes = LocalSocket::kMaxMessageBytes - 1024;  // It goes on to a job.
+  return pack(
+      state.catalog.list(request.at("tenant"), packed<ListQuery>(request, "query"), kPageBytes));
 }
 
 Json publish_region(const Json& request, const State& state, Edit& edit) {
   const Epoch epoch = std::max(request.at("epoch").get<Epoch>(), state.map->epoch);
-  return pack(state.catalog.publish(packed<JobRef>(request, "job"), request.at("id"), epoch, edit));
+  return pack(completed(
+      state.catalog.publish(packed<JobRef>(request, "job"), request.at("id"), epoch, edit), state));
 }
 
 Json resolve_region(const Json& request, const State& state, Edit& /*edit*/) {
@@ -122,11 +133,21 @@ Json resolve_region(const Json& request, const State& state, Edit& /*edit*/) {
 
 Json remove_region(const Json& request, const State& state, Edit& edit) {
   if (request.contains("lineage")) {
-    state.catalog.remove(packed<Lineage>(request, "lineage"), edit);
-  } else {
-    state.catalog.remove(request.at("id").get<RegionId>(), edit);
+    return state.catalog.remove(packed<Lineage>(request, "lineage"), edit);
   }
-  return {};
+  state.catalog.remove(request.at("id").get<RegionId>(), edit);
+  return !edit.empty();
+}
+
+Json rename_region(const Json& request, const State& state, Edit& edit) {
+  return state.catalog.rename(packed<Renaming>(request, "renaming"), edit);
+}
+
+Json grow_region(const Json& request, const State& state, Edit& edit) {
+  return pack(
+      completed(state.catalog.grow(request.at("tenant"), packed<JobRef>(request, "job"),
+                                   request.at("id"), request.at("size_bytes"), *state.map, edit),
+                state));
 }
 
 Json discard_region(const Json& request, const State& state, Edit& edit) {
@@ -174,8 +195,7 @@ Json resolve_tenant(const Json& request, const State& state, Edit& /*edit*/) {
 Json remove_tenant(const Json& request, const State& state, Edit& edit) {
   const auto found = state.catalog.tenants().find(request.at("id"));
   if (found == state.catalog.tenants().end()) return {};
-  const auto is_its = [&](const auto& region) { return region.second.tenant == found->first; };
-  if (!request.at("delete_regions") && std::ranges::any_of(state.catalog.regions(), is_its)) {
+  if (!request.at("delete_regions") && state.catalog.has_regions(found->first)) {
     fail(FF_INVALID, "tenant '{}' has regions: --delete-regions deletes them too",
          found->second.name);
   }
@@ -214,10 +234,26 @@ Json list_tenants(const Json& /*request*/, const State& state, Edit& /*edit*/) {
   return rows;
 }
 
-Json list_regions(const Json& /*request*/, const State& state, Edit& /*edit*/) {
+// An operator names regions as the default tenant does.
+Json locate_region(const Json& request, const State& state, Edit& /*edit*/) {
+  const auto& tenants = state.catalog.tenants();
+  const auto asker = std::ranges::find_if(
+      tenants, [&](const auto& tenant) { return tenant.second.name == request.at("tenant"); });
+  const Path path =
+      state.catalog.locate(asker == tenants.end() ? 0 : asker->first, request.at("name"));
+  return {{"owner", path.owner == 0 ? request.at("tenant") : Json(tenants.at(path.owner).name)},
+          {"name", path.name}};
+}
+
+// A page of them, by id.
+Json list_regions(const Json& request, const State& state, Edit& /*edit*/) {
   constexpr std::array kKinds{"shared", "sealed", "private"};
   Json rows = Json::array();
-  for (const auto& [id, region] : state.catalog.regions()) {
+  constexpr std::size_t kPageRows = 2048;
+  const auto& regions = state.catalog.regions();
+  for (auto next = regions.upper_bound(request.value("after", RegionId{0}));
+       next != regions.end() && rows.size() < kPageRows; ++next) {
+    const auto& [id, region] = *next;
     if (!state.catalog.tenants().contains(region.tenant)) continue;
     rows.push_back({{"id", id},
                     {"tenant", state.catalog.tenant(region.tenant).name},
@@ -276,7 +312,7 @@ Audience audience_of(Call call, const Json& request, const State& state) {
   if (call == publish_region) {
     return audience_of_publication(state.catalog.regions().at(request.at("id")), state.catalog);
   }
-  const bool takes_away = call == remove_region || call == remove_tenant ||
+  const bool takes_away = call == remove_region || call == rename_region || call == remove_tenant ||
                           (call == set_tenant && request.contains("credential_hash")) ||
                           (call == grant && may_take_a_right(named_tenant(request, "owner", state),
                                                              grant_in(request, state)));
@@ -285,12 +321,12 @@ Audience audience_of(Call call, const Json& request, const State& state) {
 
 // The other changes concern only an agent's own records, and it settles those.
 bool does_harm_if_late(Call call) {
-  constexpr std::array kChanges{add_tenant, set_tenant,     remove_tenant, grant,
-                                drain,      publish_region, remove_region};
+  constexpr std::array kChanges{add_tenant,     set_tenant,    remove_tenant, grant,      drain,
+                                publish_region, remove_region, rename_region, grow_region};
   return std::ranges::count(kChanges, call) != 0;
 }
 
-constexpr std::array<std::pair<const char*, Call>, 24> kCalls{{
+constexpr std::array<std::pair<const char*, Call>, 27> kCalls{{
     {"/agent/confirm", confirm_agent},
     {"/agent/end", end_agent},
     {"/agent/hidden", hidden_regions},
@@ -299,12 +335,15 @@ constexpr std::array<std::pair<const char*, Call>, 24> kCalls{{
     {"/region/create", create_region},
     {"/region/discard", discard_region},
     {"/region/grant", grant},
+    {"/region/grow", grow_region},
     {"/region/list", list_regions},
+    {"/region/locate", locate_region},
     {"/region/open", open_region},
     {"/region/page", page_of_regions},
     {"/region/prolong", prolong_region},
     {"/region/publish", publish_region},
     {"/region/remove", remove_region},
+    {"/region/rename", rename_region},
     {"/region/reopen", reopen_regions},
     {"/region/resolve", resolve_region},
     {"/server/drain", drain},
@@ -317,26 +356,57 @@ constexpr std::array<std::pair<const char*, Call>, 24> kCalls{{
     {"/tenant/set", set_tenant},
 }};
 
+// A request with a list "each" stands for one call for each entry, which adds to the other fields.
+std::vector<Json> calls_in(Json request) {
+  if (!request.contains("each")) return std::vector<Json>(1, request);
+  std::vector<Json> calls = request.at("each");
+  request.erase("each");
+  for (Json& call : calls) call.update(request);
+  return calls;
+}
+
+// If one of them must be tried elsewhere, all are.
+Json answer_each(std::vector<Json> replies, std::span<const Ledger::Outcome> outcomes) {
+  for (std::size_t at = 0; at < replies.size(); ++at) {
+    try {
+      if (outcomes[at].error) std::rethrow_exception(outcomes[at].error);
+    } catch (const Error& error) {
+      if (error.status() == FF_UNAVAILABLE) throw;
+      replies[at] = {{"status", error.status()}, {"error", error.what()}};
+    }
+  }
+  return replies;
+}
+
 Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKeeper& keeper,
            const AwaitMap& await_map) try {
   // A caller that waited for a failing etcd would give up first, and never learn the cause.
   if (const std::string problem = ledger.read_problem(); !problem.empty()) {
     throw Error(FF_UNAVAILABLE, problem);
   }
-  Json reply;
+  const std::vector<Json> calls = calls_in(request);
+  std::vector<Json> replies(calls.size());
   Audience audience = Audience::kNobody;
-  const auto decide = [&](const State& state, Edit& edit) {
+  const auto decide = [&](std::size_t at, const State& state, Edit& edit) {
     if (!state.map) fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
     check_caller(request, state);
-    reply = call(request, state, edit);
-    audience = audience_of(call, request, state);
+    replies[at] = call(calls[at], state, edit);
+    audience = std::max(audience, audience_of(call, calls[at], state));
     // The state was read before this. So however long the commit is held up, it takes effect only
     // if nothing has been committed since the caller's time ran out.
     if (!edit.empty() && clock_now() >= deadline) {
       fail(FF_UNAVAILABLE, "the call expired while it waited for etcd");
     }
   };
-  if (ledger.update(decide, does_harm_if_late(call))) keeper.catalog_changed();
+  std::vector<Ledger::Decision> decisions;
+  decisions.reserve(calls.size());
+  for (std::size_t at = 0; at < calls.size(); ++at)
+    decisions.emplace_back(std::bind_front(decide, at));
+  const auto outcomes = ledger.update_each(decisions, does_harm_if_late(call));
+  if (std::ranges::any_of(outcomes, &Ledger::Outcome::changed)) keeper.catalog_changed();
+  const bool is_single = !request.contains("each");
+  if (is_single && outcomes[0].error) std::rethrow_exception(outcomes[0].error);
+  Json reply = is_single ? std::move(replies[0]) : answer_each(std::move(replies), outcomes);
   if (audience == Audience::kNobody) return reply;
   keeper.reflect_catalog();
   const std::optional<Silence> silence = await_map(audience);

@@ -52,12 +52,31 @@ void Ledger::update_before_roll_call(const Decision& decide) {
   submit({.decide = decide, .is_announced = true, .needs_roll_call = false});
 }
 
+std::vector<Ledger::Outcome> Ledger::update_each(std::span<const Decision> decisions,
+                                                 bool is_announced) {
+  std::vector<Call> calls;
+  std::vector<Outcome> outcomes;
+  calls.reserve(decisions.size());
+  outcomes.reserve(decisions.size());
+  for (const Decision& decide : decisions) calls.push_back({decide, is_announced});
+  if (!calls.empty()) await(calls);
+  for (const Call& call : calls) outcomes.push_back({call.changed, call.error});
+  return outcomes;
+}
+
 bool Ledger::submit(Call call) {
+  await({&call, 1});
+  if (call.error) std::rethrow_exception(call.error);
+  return call.changed;
+}
+
+void Ledger::await(std::span<Call> own) {
   std::unique_lock lock(queue_mutex_);
-  waiting_.push_back(&call);
+  waiting_.reserve(waiting_.size() + own.size());
+  for (Call& call : own) waiting_.push_back(&call);
   while (true) {
-    served_.wait(lock, [&] { return call.done || !serving_; });
-    if (call.done) break;
+    served_.wait(lock, [&] { return own.back().done || !serving_; });
+    if (own.back().done) break;
     serving_ = true;
     const auto differs = [&](const Call* other) {
       return other->needs_roll_call != waiting_.front()->needs_roll_call;
@@ -71,8 +90,6 @@ bool Ledger::submit(Call call) {
     serving_ = false;
     served_.notify_all();
   }
-  if (call.error) std::rethrow_exception(call.error);
-  return call.changed;
 }
 
 // Settles the first calls, and returns how many. Even a refusal waits for the commit, if it may

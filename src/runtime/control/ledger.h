@@ -31,6 +31,11 @@ class Ledger {
   // Adds what should change to the edit, or throws. It may be run several times.
   using Decision = std::function<void(const State& state, Edit& edit)>;
 
+  struct Outcome {
+    bool changed = false;
+    std::exception_ptr error;
+  };
+
   // `on_map` is told the stored map after each exchange with etcd.
   Ledger(const ClusterConfig& config, std::size_t controller, std::function<void(MapPtr)> on_map);
 
@@ -38,6 +43,8 @@ class Ledger {
   // wait together share one exchange with etcd.
   // If it `is_announced`, it can't take effect after any later call has been answered without it.
   bool update(const Decision& decide, bool is_announced = false);
+  // The same for several, in order. Each takes effect, or fails, by itself.
+  std::vector<Outcome> update_each(std::span<const Decision> decisions, bool is_announced);
   // An announced update that does not wait for the servers that must answer after a full stop. It
   // is for the operator's word that some never will.
   void update_before_roll_call(const Decision& decide);
@@ -80,6 +87,7 @@ class Ledger {
   using Calls = std::vector<Call*>;
 
   bool submit(Call call);
+  void await(std::span<Call> own);
   std::size_t serve(const Calls& calls);
   std::size_t decide_all(const Calls& calls, Edit& merged);
   void refresh();

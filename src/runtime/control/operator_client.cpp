@@ -80,10 +80,27 @@ void OperatorClient::remove_tenant(const std::string& name, bool delete_regions)
 
 Json OperatorClient::tenants() const { return controllers_.call("/tenant/list", {}); }
 
-Json OperatorClient::regions() const { return controllers_.call("/region/list", {}); }
+Json OperatorClient::regions() const {
+  Json all = Json::array();
+  for (Json page = regions_after(0); !page.empty(); page = regions_after(all.back().at("id"))) {
+    for (Json& row : page) all.push_back(std::move(row));
+  }
+  return all;
+}
+
+Json OperatorClient::regions_after(RegionId id) const {
+  return controllers_.call("/region/list", {{"after", id}});
+}
+
+std::pair<std::string, std::string> OperatorClient::locate(const std::string& tenant,
+                                                           const std::string& name) const {
+  const Json path = controllers_.call("/region/locate", {{"tenant", tenant}, {"name", name}});
+  return {path.at("owner"), path.at("name")};
+}
 
 void OperatorClient::remove_region(const std::string& owner, const std::string& name) const {
-  const Json lineage = controllers_.call("/region/resolve", {{"tenant", owner}, {"name", name}});
+  const Json lineage =
+      controllers_.call("/region/resolve", {{"tenant", owner}, {"name", "/" + name}});
   controllers_.change("/region/remove", {{"lineage", lineage}});
 }
 

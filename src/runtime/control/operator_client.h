@@ -37,6 +37,11 @@ class OperatorClient {
   [[nodiscard]] Json tenants() const;
 
   [[nodiscard]] Json regions() const;
+  // The next few of them, by id.
+  [[nodiscard]] Json regions_after(RegionId id) const;
+  // The owner of what that tenant means by `name`, and the name that the owner gives it.
+  [[nodiscard]] std::pair<std::string, std::string> locate(const std::string& tenant,
+                                                           const std::string& name) const;
   void remove_region(const std::string& owner, const std::string& name) const;
   void remove_region(RegionId id) const;
   void grant(const std::string& owner, const std::string& region, const std::string& grantee,

@@ -118,6 +118,11 @@ Json admin_call(const std::string& address, const std::string& secret, const std
   return Attempt().run(address, secret, path, request, timeout_ns);
 }
 
+std::string doubt_after_repeat(std::string_view refusal) {
+  return fmt::format(
+      "a controller failed during the call, which may have taken effect, and by now {}", refusal);
+}
+
 Readiness probe(const std::string& address, Nanos timeout_ns) {
   try {
     const HttpReply reply =
@@ -137,24 +142,22 @@ Json ControllerClient::call(const std::string& path, const Json& request, Nanos 
   return go_round(path, request, patience_ns, std::nullopt, attempts);
 }
 
-Json ControllerClient::change(const std::string& path, const Json& request, Nanos deadline) const {
+Json ControllerClient::change(const std::string& path, const Json& request, Nanos deadline,
+                              bool* was_repeated) const {
   Attempts attempts;
   Json reply;
   try {
     reply = go_round(path, request, kTimeoutsInACall * timeout_ns_, deadline, attempts);
   } catch (const Error& error) {
-    // An earlier copy may have taken effect, and what it changed been deleted since.
-    if (error.status() == FF_NOT_FOUND && attempts.is_any_sent) {
-      fail(FF_UNAVAILABLE,
-           "a controller failed during the call, which may have taken effect, and by now {}",
-           error.what());
-    }
+    if (error.status() == FF_NOT_FOUND && attempts.is_any_sent)
+      throw Error(FF_UNAVAILABLE, doubt_after_repeat(error.what()));
     if (error.status() == FF_UNAVAILABLE && attempts.is_any_sent) {
       is_in_doubt_ = true;
       if (attempts.causes.size() < controllers_.size()) settle();
     }
     throw;
   }
+  if (was_repeated != nullptr) *was_repeated = attempts.is_any_sent;
   return outwait_silent_nodes(std::move(reply), deadline);
 }
 

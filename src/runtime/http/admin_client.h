@@ -30,6 +30,10 @@ Json admin_call(const std::string& address, const std::string& secret, const std
 // force everywhere.
 inline constexpr std::string_view kChangeIsMade = "the change is made";
 
+// What to say if a repeated change is refused with FF_NOT_FOUND. An earlier copy may have taken
+// effect, and what it changed been deleted since.
+std::string doubt_after_repeat(std::string_view refusal);
+
 enum class Readiness : std::uint8_t { kSilent, kStarting, kReady };
 Readiness probe(const std::string& address, Nanos timeout_ns);
 
@@ -55,8 +59,9 @@ class ControllerClient {
   Json call(const std::string& path, const Json& request, Nanos patience_ns) const;
   // Like `call`, for one that would do harm if it took effect after its caller had gone on. No
   // controller decides on it once this has returned, or after the deadline. What it takes away has
-  // ended on every node by then.
-  Json change(const std::string& path, const Json& request, Nanos deadline = kNever) const;
+  // ended on every node by then. `was_repeated` is told whether an earlier copy may have arrived.
+  Json change(const std::string& path, const Json& request, Nanos deadline = kNever,
+              bool* was_repeated = nullptr) const;
   // A change that has failed may have been decided on, and its commit held up. Any other commit
   // voids that one, so this asks for an empty one. Does nothing if no change is in doubt.
   void settle() const;

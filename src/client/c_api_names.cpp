@@ -1,0 +1,75 @@
+// The C ABI's calls on names: listing and renaming.
+#include <cstring>
+
+#include "client/c_api.h"
+
+namespace {
+
+ff::ListPage list_page(ff_job* job, const ff::ListQuery& query, ff::Nanos deadline) {
+  ff::check_length(query.prefix, "prefix");
+  ff::check_length(query.after, "name to list after");
+  return job->client.link().call({.verb = ff::JobVerb::kList, .query = query}, deadline).listed;
+}
+
+}  // namespace
+
+ff_status ff_list(ff_job* job, ff_region_entry** entries, size_t* count) {
+  return ff::guarded([&] {
+    ff::require(job, entries, count);
+    const ff::Nanos deadline = job->client.link().call_deadline();
+    std::vector<ff_region_entry> all;
+    ff::ListPage page;
+    do {
+      page = list_page(job, {.after = all.empty() ? "" : all.back().name}, deadline);
+      for (const ff::ListedName& region : page.names) {
+        ff_region_entry& entry = all.emplace_back(ff_region_entry{
+            .size_bytes = region.size_bytes, .kind = static_cast<ff_region_kind>(region.kind)});
+        if (region.name.copy(entry.name, sizeof entry.name - 1) < region.name.size())
+          ff::fail(FF_LIMIT, "'{}' is too long for ff_list: use ff_list_page", region.name);
+      }
+    } while (page.has_more);
+    *entries = new ff_region_entry[all.size()];
+    *count = all.size();
+    std::ranges::copy(all, *entries);
+  });
+}
+
+void ff_free_list(ff_region_entry* entries) { delete[] entries; }
+
+namespace {
+
+struct OwnedPage : ff_page {
+  std::vector<ff::ListedName> names;
+  std::vector<ff_entry> views;
+};
+
+}  // namespace
+
+ff_status ff_list_page(ff_job* job, const char* prefix, const char* after, int by_folder,
+                       ff_page** page) {
+  return ff::guarded([&] {
+    ff::require(job, prefix, page);
+    ff::ListPage listed = list_page(job, {prefix, after != nullptr ? after : "", by_folder != 0},
+                                    job->client.call_deadline());
+    auto own = std::make_unique<OwnedPage>();
+    own->names = std::move(listed.names);
+    for (const auto& [name, size_bytes, kind, id] : own->names) {
+      own->views.push_back(
+          {name.c_str(), id, size_bytes, static_cast<ff_region_kind>(kind), id == 0 ? 1 : 0});
+    }
+    static_cast<ff_page&>(*own) = {own->views.data(), own->views.size(), listed.has_more ? 1 : 0};
+    *page = own.release();
+  });
+}
+
+void ff_free_page(ff_page* page) { delete static_cast<OwnedPage*>(page); }
+
+ff_status ff_rename(ff_job* job, const char* from, const char* to, int replace) {
+  return ff::guarded([&] {
+    ff::require(job, from, to);
+    ff::check_length(to, "region's name");
+    job->client.link().call(
+        {.verb = ff::JobVerb::kRename, .name = from, .replace = replace != 0, .new_name = to},
+        job->client.call_deadline());
+  });
+}

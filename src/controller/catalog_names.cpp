@@ -1,0 +1,178 @@
+// The catalog's rules for names: what each means, and how they are listed and changed.
+#include "base/pack.h"
+#include "controller/catalog_keys.h"
+#include "controller/names.h"
+
+namespace ff {
+namespace {
+
+// Names are UTF-8, so this follows all that begin with the prefix, and precedes all later ones.
+std::string past(const std::string& prefix) { return prefix + '\xff'; }
+
+std::string without_root(const std::string& name) {
+  return name.substr(name.starts_with('/') ? 1 : 0);
+}
+
+}  // namespace
+
+const RegionRecord& Catalog::region(TenantId owner, const std::string& name) const {
+  check_region_name(name);
+  const RegionRecord* found = named(owner, name);
+  if (found == nullptr) fail(FF_NOT_FOUND, "there is no region '{}'", name);
+  return *found;
+}
+
+const RegionRecord* Catalog::named(TenantId owner, const std::string& name) const {
+  const auto found = region_names_.find({owner, name});
+  return found == region_names_.end() ? nullptr : found->second;
+}
+
+bool Catalog::has_folder(TenantId owner, std::string_view folder) const {
+  const auto first = region_names_.lower_bound({owner, folder});
+  return first != region_names_.end() && first->first.first == owner &&
+         first->first.second.starts_with(folder);
+}
+
+// A tenant's name may have slashes too. Only an operator can add one.
+Path Catalog::locate(TenantId asker, const std::string& name) const {
+  const std::size_t first = name.find('/');
+  if (first == 0 || first == std::string::npos ||
+      has_folder(asker, std::string_view(name).substr(0, first + 1))) {
+    return {asker, without_root(name)};
+  }
+  for (std::size_t slash = name.rfind('/', kMaxNameBytes); slash != std::string::npos;
+       slash = name.rfind('/', slash - 1)) {
+    const auto owner = tenant_names_.find(name.substr(0, slash));
+    if (owner != tenant_names_.end() && slash + 1 < name.size())
+      return {owner->second, name.substr(slash + 1)};
+  }
+  return {asker, name};
+}
+
+std::string Catalog::new_name(TenantId owner, const std::string& name) const {
+  const Path path = locate(owner, name);
+  const std::string& own = path.owner == owner ? path.name : name;
+  check_region_name(own);
+  if (named(owner, own) == nullptr) check_new_name("region", own);
+  return own;
+}
+
+RegionInfo Catalog::open(TenantId tenant_id, const std::string& name) const {
+  const std::string& own_name = tenant(tenant_id).name;
+  const Path path = locate(tenant_id, name);
+  // The answer is the same whether or not the region exists.
+  if (permission(tenant_id, path.owner, path.name) == Permission::kNone) {
+    check_region_name(path.name);
+    fail(FF_DENIED, "tenant '{}' has no grant for region '{}'", own_name, name);
+  }
+  const RegionRecord* found = named(path.owner, path.name);
+  return as_seen_by(tenant_id, found != nullptr ? *found : region(path.owner, path.name));
+}
+
+ListPage Catalog::list(TenantId owner, const ListQuery& query, std::size_t bytes) const {
+  constexpr std::size_t kBytesBesideName = 24;
+  std::ignore = tenant(owner);
+  const std::string prefix = without_root(query.prefix);
+  const auto folder_of = [&](const std::string& name) {
+    const bool may_have_one = query.by_folder && name.starts_with(prefix);
+    return name.substr(0, may_have_one ? name.find('/', prefix.size()) + 1 : 0);
+  };
+  const auto next_after = [&](const std::string& name) {
+    const std::string folder = folder_of(name);
+    const std::string last = folder.empty() ? name : past(folder);
+    return region_names_.upper_bound({owner, last});
+  };
+  ListPage page;
+  auto entry =
+      query.after < prefix ? region_names_.lower_bound({owner, prefix}) : next_after(query.after);
+  while (entry != region_names_.end() && entry->first.first == owner &&
+         entry->first.second.starts_with(prefix)) {
+    const RegionRecord& region = *entry->second;
+    ListedName listed{folder_of(region.spec.name)};
+    entry = listed.name.empty() ? std::next(entry) : next_after(listed.name);
+    if (listed.name.empty())
+      listed = {region.spec.name, region.info.size_bytes, region.info.kind, region.info.full_id()};
+    const std::size_t needed = listed.name.size() + kBytesBesideName;
+    page.has_more = needed > bytes;
+    if (page.has_more) break;
+    bytes -= needed;
+    page.names.push_back(std::move(listed));
+  }
+  return page;
+}
+
+Lineage Catalog::resolve_own(TenantId tenant_id, const std::string& name) const {
+  const RegionRecord& region = regions_.at(open(tenant_id, name).id);
+  if (region.tenant != tenant_id) fail(FF_DENIED, "only its owner can delete or rename '{}'", name);
+  return region.as_lineage();
+}
+
+const RegionRecord* Catalog::latest(const Lineage& lineage) const {
+  const RegionRecord* region = named(lineage.owner, lineage.name);
+  return region != nullptr && region->lineage == lineage.first ? region : nullptr;
+}
+
+std::vector<RegionId> Catalog::earlier_versions(TenantId owner, const std::string& name) const {
+  std::vector<RegionId> found;
+  const auto end = versions_.upper_bound({owner, name, std::numeric_limits<RegionId>::max()});
+  for (auto version = versions_.lower_bound({owner, name, 0}); version != end; ++version) {
+    found.push_back(std::get<2>(*version));
+  }
+  return found;
+}
+
+void Catalog::take_name(RegionRecord& region, Edit& edit) const {
+  region.lineage = region.info.id;
+  const RegionRecord* present = named(region.tenant, region.spec.name);
+  if (present == nullptr) return;
+  RegionRecord old = *present;
+  old.replaced = true;
+  region.lineage = old.lineage;
+  edit[region_key(old.info.id)] =
+      holders_.contains(old.info.id) ? std::optional(pack(old)) : std::nullopt;
+}
+
+bool Catalog::rename(const Renaming& renaming, Edit& edit) const {
+  const TenantId owner = renaming.from.owner;
+  const std::string name = new_name(owner, renaming.to);
+  const RegionRecord* present = named(owner, name);
+  if (present != nullptr && present->renamed_by == renaming.request)
+    return !tenant(owner).grants.empty();
+  const RegionRecord* source = latest(renaming.from);
+  if (source == nullptr) fail(FF_NOT_FOUND, "there is no region '{}'", renaming.from.name);
+  if (source == present) return false;
+  if (present != nullptr && !renaming.replace) fail(FF_EXISTS, "region '{}' exists", name);
+
+  RegionRecord moved = *source;
+  moved.spec.name = name;
+  moved.renamed_by = renaming.request;
+  if (moved.places() > source->places()) require_places(owner, moved.places() - source->places());
+  take_name(moved, edit);
+  edit[region_key(moved.info.id)] = pack(moved);
+  // Whoever has an earlier version open keeps it, until the new name is deleted.
+  for (const RegionId id : earlier_versions(owner, source->spec.name)) {
+    RegionRecord version = regions_.at(id);
+    if (version.lineage != source->lineage) continue;
+    version.spec.name = name;
+    version.lineage = moved.lineage;
+    edit[region_key(id)] = pack(version);
+  }
+  end_grants(*source, edit);
+  bool takes_a_right = false;
+  for (const auto& [region_name, grantee, given] : tenant(owner).grants) {
+    const bool concerns_it = region_name == name || region_name == source->spec.name;
+    if (!concerns_it || !tenants_.contains(grantee) ||
+        permission(grantee, owner, name) >= permission(grantee, owner, source->spec.name)) {
+      continue;
+    }
+    count_lost_grant(grantee, edit);
+    takes_a_right = true;
+  }
+  if (edit.size() > kMaxEdit) {
+    fail(FF_LIMIT, "'{}' has too many grants, or earlier versions that are open, to be renamed",
+         source->spec.name);
+  }
+  return takes_a_right;
+}
+
+}  // namespace ff

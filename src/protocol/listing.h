@@ -1,0 +1,33 @@
+// A page of a tenant's names.
+#pragma once
+
+#include "protocol/region.h"
+
+namespace ff {
+
+struct ListQuery {
+  std::string prefix;
+  std::string after;       // The last name of the page before.
+  bool by_folder = false;  // Names with a '/' beyond the prefix are listed once, as their folder.
+
+  FF_FIELDS(prefix, after, by_folder)
+};
+
+// A published region, or a folder.
+struct ListedName {
+  std::string name;
+  std::uint64_t size_bytes = 0;
+  RegionKind kind = RegionKind::kShared;
+  FullRegionId id = 0;  // 0 for a folder.
+
+  FF_FIELDS(name, size_bytes, kind, id)
+};
+
+struct ListPage {
+  std::vector<ListedName> names;
+  bool has_more = false;
+
+  FF_FIELDS(names, has_more)
+};
+
+}  // namespace ff
