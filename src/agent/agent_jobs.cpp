@@ -14,10 +14,10 @@ void take_growth(RegionInfo& known, const RegionInfo& region) {
 
 }  // namespace
 
-Job& Agent::attach(TenantId tenant, BlockCache cache, JobPort& port, const PieceMemory& pieces) {
+Job& Agent::attach(TenantId tenant, BlockCache cache, JobPort& port) {
   const JobId id = ++last_job_;
   node_.admission->add_job(id, tenant);
-  return node_.jobs.try_emplace(id, id, tenant, node_.loads[tenant], port, std::move(cache), pieces)
+  return node_.jobs.try_emplace(id, id, tenant, node_.loads[tenant], port, std::move(cache))
       .first->second;
 }
 
@@ -26,8 +26,8 @@ std::map<JobId, Job>::node_type Agent::detach(Job& job, Nanos now) {
   while (!job.regions.empty()) close(job, job.regions.begin()->first, now);
   FF_ASSERT(job.fetches == 0 && job.prefetches_in_flight == 0);
   caches_.drop_unsettled(job, now);
-  pieces_.detach(job, now);
   reclaimer_.on_detached(job);
+  node_.couriers.tell_all(notice::Detached{job.id});
   node_.admission->remove_job(job.id);
   return node_.jobs.extract(job.id);
 }
@@ -46,6 +46,7 @@ void Agent::open(Job& job, const RegionInfo& region, Nanos now) {
     update(job, region, now);
   }
   apply_losses(job, open->second, now);
+  entitle(job, region.id);
   if (node_.map().is_deleted(region.id)) cut_off(job, region.id, FF_NOT_FOUND, now);
 }
 
@@ -54,9 +55,11 @@ void Agent::cut_off(Job& job, RegionId region, Status refusal, Nanos now) {
   if (current == refusal || current == FF_NOT_FOUND) return;
   current = refusal;
   job.regions.at(region).is_suspended = false;
+  entitle(job, region);
   job.cache.bar(region);
   fetches_.cancel(job, region, now);
-  pieces_.cancel(job, region, now);
+  job.stamps.drop_region(region);
+  job.pages.unpin(region);
   refusal == FF_DENIED ? writes_.forbid(job, region, refusal) : writes_.cancel(job, region);
   reclaimer_.review(job, now);
 }
@@ -64,6 +67,7 @@ void Agent::cut_off(Job& job, RegionId region, Status refusal, Nanos now) {
 void Agent::close(Job& job, RegionId region, Nanos now) {
   const auto open = job.regions.find(region);
   if (open == job.regions.end() || --open->second.handles != 0) return;
+  entitle(job, region);
   cancel(job, region, now);
   --open_regions_;
   leased_regions_ -= open->second.is_sealed() ? 0 : 1;
@@ -74,7 +78,8 @@ void Agent::close(Job& job, RegionId region, Nanos now) {
 
 void Agent::cancel(Job& job, RegionId region, Nanos now) {
   fetches_.cancel(job, region, now);
-  pieces_.cancel(job, region, now);
+  job.stamps.drop_region(region);
+  job.pages.unpin(region);
   writes_.cancel(job, region);
 }
 
@@ -104,8 +109,12 @@ Epoch Agent::end_loading(Job& job, RegionId region) const {
 void Agent::update(Job& job, const RegionInfo& region, Nanos now) {
   const auto open = job.regions.find(region.id);
   if (open == job.regions.end() || open->second.is_sealed()) return;
-  if (region.sealed_epoch == 0) return take_growth(open->second.info, region);
+  if (region.sealed_epoch == 0) {
+    take_growth(open->second.info, region);
+    return entitle(job, region.id);
+  }
   open->second.info = region;
+  entitle(job, region.id);
   // What it cached or asked for while loading needs leases, which now end.
   restart_reads(job, region.id, now);
   --leased_regions_;
@@ -116,7 +125,7 @@ void Agent::restart_reads(Job& job, RegionId region, Nanos now) {
   fetches_.restart_if(
       [&](const Fetches::Fetch& fetch) { return fetch.job == &job && fetch.key.region == region; },
       now);
-  pieces_.restart(job, region, now);
+  job.stamps.drop_region(region);
   reclaimer_.review(job, now);
 }
 
@@ -140,45 +149,26 @@ void Agent::read_group(Job& job, const Operation& operation, std::span<const std
   fetches_.read_group(job, operation, blocks, now);
 }
 
-Status Agent::admit(Job& job, RegionId region, std::span<const Piece> pieces) {
-  std::uint32_t last_block = 0;
-  for (const Piece piece : pieces) {
-    if (!piece.fits(job.cache.layout().block_bytes())) return FF_INVALID;
-    last_block = std::max(last_block, piece.block);
-  }
-  const Status status = check(job, {region, last_block});
-  if (status == FF_OK) job.regions.at(region).has_pieces = true;
-  return status;
+void Agent::lend_to_rows(Job& job, Nanos now) {
+  job.pages.lend_to_rows([&] { caches_.make_room(job, Origin::kDemand, now); });
 }
 
-void Agent::read(Job& job, PieceRead read, Nanos now) {
-  std::size_t bytes = 0;
-  for (const Piece piece : read.pieces) bytes += piece.length;
-  const bool fits = bytes <= read.out.size() && read.pieces.size() <= read.skipped.size();
-  const Status status = fits ? admit(job, read.region, read.pieces) : FF_INVALID;
-  if (status != FF_OK) return job.port.complete(read.token, status, {});
-  pieces_.read(job, std::move(read), now);
-  // Beside hints it goes out with the bulk lane's work, whose thread has the job's tables.
-  if (!job.pieces.batches.empty() && !job.pieces.is_hinting()) dispatch(bytes, now);
+bool Agent::pin_some(Job& job, RegionId region, Nanos now) {
+  const OpenRegion& open = job.regions.at(region);
+  if (open.refusal != FF_OK) fail(open.refusal, "the job can no longer read the region");
+  return job.pages.pin_some(region, open.info.blocks(),
+                            [&] { caches_.make_room(job, Origin::kDemand, now); });
 }
 
 void Agent::hint(Job& job, std::span<const IndexedBlock> blocks, Nanos now) {
-  std::vector<BlockKey> whole;
-  std::map<RegionId, std::vector<Piece>> pieces;
-  for (const auto& [id, piece] : blocks) {
-    const OpenRegion* region = job.region_of({id, piece.block});
-    if (region != nullptr && region->has_pieces && piece.length != 0) {
-      pieces[id].push_back(piece);
-    } else {
-      whole.push_back({id, piece.block});
-    }
+  std::vector<BlockKey> keys;
+  for (const auto& [region, piece] : blocks) {
+    const OpenRegion* open = job.region_of({region, piece.block});
+    // The library follows the index for the rows that it reads.
+    if (open != nullptr && open->is_read_as_rows && piece.length != 0) continue;
+    keys.push_back({region, piece.block});
   }
-  if (!whole.empty()) prefetch(job, whole, PrefetchKind::kHint, now);
-  for (const auto& [region, list] : pieces) hint(job, region, list, now);
-}
-
-void Agent::hint(Job& job, RegionId region, std::span<const Piece> pieces, Nanos now) {
-  if (admit(job, region, pieces) == FF_OK) pieces_.hint(job, region, pieces, now);
+  prefetch(job, keys, PrefetchKind::kHint, now);
 }
 
 Status Agent::check_write(Job& job, BlockKey key) {

@@ -48,7 +48,8 @@ struct AttachCall {
 // The descriptors that come with its reply, in order. A doorbell for each courier follows them.
 enum JobFile : std::uint8_t {
   kLeasesFile,
-  kCacheFile,
+  kCacheFile,   // CacheLayout::writable_bytes.
+  kStampsFile,  // The rest of that layout.
   kRingsFile,
   kDemandBell,
   kPlannerBell,
@@ -76,6 +77,8 @@ enum class JobVerb : std::uint8_t {
   kRestore,   // Opens again what the process had open with an earlier agent, or inherited.
   kReturned,  // It has restored all. From now on, what it owns goes when it hangs up.
   kProlong,
+  kPin,
+  kUnpin,
   kRename,
   kGrow,
   kRefresh,  // Gives the region's present size.

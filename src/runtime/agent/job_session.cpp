@@ -76,18 +76,20 @@ class JobSession {
   [[nodiscard]] bool greet(const LocalSocket& socket) const {
     const FileDescriptor beacon = make_beacon();
     std::vector<int> files{job_.partition->leases_file(),
-                           job_.cache_memory.file.get(),
+                           job_.cache_memory.writable_file.get(),
+                           job_.cache_memory.read_only_file.get(),
                            job_.ring_file.get(),
                            job_.demand_bell.file.get(),
                            job_.planner_bell.file.get(),
                            beacon.get(),
                            signature_.fd(),
                            node_.roll.heirs_file(tenant_.id),
-                           job_.desks_file.get()};
-    files.resize(kJobFiles + Staff().size(), job_.demand_bell.file.get());
+                           job_.desk_keeper.file()};
+    for (const FileDescriptor& bell : job_.desk_keeper.bells()) files.push_back(bell.get());
     const JobReply greeting{.spin = node_.runtime.spins(),
                             .job = {name_.incarnation, name_.job, name_.key},
-                            .member = member_.id()};
+                            .member = member_.id(),
+                            .staff = node_.runtime.staff()};
     return socket.send(pack(greeting), files);
   }
   void note_hang_up() {
@@ -126,10 +128,15 @@ class JobSession {
         return {.listed = node_.catalog.list(tenant_.id, call.query)};
       case JobVerb::kDeclareIndex:
         return declare_index(call);
+      case JobVerb::kPin:
+        return pin(handle(call.handle).region);
+      case JobVerb::kUnpin:
+        return unpin(handle(call.handle).region);
       case JobVerb::kStats:
         return {.start = node_.runtime.incarnation(),
-                .stats = job_.partition->locked(
-                    [&](Agent& /*agent*/, Nanos /*now*/) { return state_.stats; }),
+                .stats = job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
+                  return job_.desk_keeper.desks().added_to(state_.stats);
+                }),
                 .predictor_ns = job_.predictor_ns,
                 .predictor_bytes = job_.predictor_bytes};
     }
@@ -422,6 +429,17 @@ class JobSession {
     signature_.disown(made.full_id);
     node_.claims.watch({made.full_id, name_, signature_.owner()});
     made.is_owner = false;
+  }
+
+  JobReply pin(RegionId region) {
+    const auto step = [&](Agent& agent, Nanos now) { return agent.pin_some(state_, region, now); };
+    while (!job_.partition->locked(step)) std::this_thread::yield();
+    return {};
+  }
+
+  JobReply unpin(RegionId region) {
+    job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) { state_.pages.unpin(region); });
+    return {};
   }
 
   JobReply close(HandleId id) {
