@@ -61,7 +61,7 @@ class Courier {
 
   // Where the bytes of this fragment belong. Empty if nowhere. It holds only until the next call,
   // so a fragment that comes in parts asks again with `is_first` false.
-  Room room_for(LinkId line, const Fragment& fragment, bool is_first, Nanos now);
+  FragmentRoom room_for(LinkId line, const Fragment& fragment, bool is_first, Nanos now);
   // The fragment's bytes are in that room, and have crossed the wire. `now` was read after they
   // came.
   void on_landed(LinkId line, const Fragment& fragment, Nanos now);
@@ -125,7 +125,7 @@ class Courier {
     std::uint64_t session = 0;
     Nanos reconnect_at = 0;
     Nanos last_heard = 0;
-    Room sink_room;  // Of the fragment that is arriving, if it is an order's.
+    FragmentRoom sink_room;  // Of the fragment that is arriving, if it is an order's.
   };
 
   // courier.cpp

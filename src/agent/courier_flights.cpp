@@ -55,7 +55,7 @@ Courier::Flights::iterator Courier::find(LinkId line, std::uint64_t id, const An
   return fits ? found : flights_.end();
 }
 
-Room Courier::room_for(LinkId line, const Fragment& fragment, bool is_first, Nanos now) {
+FragmentRoom Courier::room_for(LinkId line, const Fragment& fragment, bool is_first, Nanos now) {
   read_notices(now);
   const auto found = find(line, fragment.id, fragment.range);
   if (found == flights_.end()) return {};
@@ -64,7 +64,7 @@ Room Courier::room_for(LinkId line, const Fragment& fragment, bool is_first, Nan
     return {std::span(flight.desk->room)
                 .subspan(flight.head.answer_at + fragment.range.offset, fragment.range.bytes)};
   }
-  Room& room = peers_[flight.head.server].sink_room;
+  FragmentRoom& room = peers_[flight.head.server].sink_room;
   if (is_first) room = flight.sink->room_for(fragment.range);
   return room;
 }

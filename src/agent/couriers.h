@@ -17,7 +17,7 @@
 namespace ff {
 
 // The memory that a fragment fills, in order.
-using Room = absl::InlinedVector<std::span<std::byte>, kMostFragmentBytes / kBlockBytes>;
+using FragmentRoom = absl::InlinedVector<std::span<std::byte>, kMostFragmentBytes / kBlockBytes>;
 
 // Takes the answer to a prefetch of the Agent's own. It is called on a courier's thread.
 class AnswerSink {
@@ -25,7 +25,7 @@ class AnswerSink {
   virtual ~AnswerSink() = default;
   // Once for each fragment, whose range lies within the answer. Empty: throw its bytes away. An
   // emulated wire may ask for the rooms of several before the first has arrived.
-  virtual Room room_for(const AnswerRange& range) = 0;
+  virtual FragmentRoom room_for(const AnswerRange& range) = 0;
   // Its room has been filled, and `data` is empty.
   virtual void on_fragment(const Fragment& fragment, Nanos now) = 0;
   virtual void on_gap(const Gap& gap, Nanos now) = 0;

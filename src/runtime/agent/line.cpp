@@ -26,9 +26,9 @@ Fragment decode_fragment_head(Bytes head) {
 }  // namespace
 
 // The courier may have given the answer up since the last call, and the room is then another's.
-Room Line::rest_of_room(Nanos now) {
+FragmentRoom Line::rest_of_room(Nanos now) {
   std::size_t passed = fragment_.range.bytes - missing_bytes_;
-  Room rest;
+  FragmentRoom rest;
   for (const auto part :
        courier_.room_for(link, fragment_, !std::exchange(has_asked_for_room_, true), now)) {
     if (passed < part.size()) rest.push_back(part.subspan(passed));

@@ -29,7 +29,7 @@ class Line final : public net::Connection {
  private:
   static constexpr std::size_t kLongestHead = 128;
 
-  Room rest_of_room(Nanos now);
+  FragmentRoom rest_of_room(Nanos now);
   Bytes take_head(Bytes bytes, Nanos now);
   Bytes take_data(Bytes bytes, Nanos now);
   void note_landed(std::size_t bytes, Nanos now);
