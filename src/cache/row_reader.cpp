@@ -34,6 +34,7 @@ std::size_t RowLookup::find_indexed(std::span<const Piece> pieces, RowPlace* pla
   const Stamp dropped = stamps.dropped(region);
   const Stamp written = is_leased_ ? stamps.any_written(region) : 0;
   const bool has_eras = cache_->state->has_eras != 0;
+  const std::size_t most_expected = pieces.size() <= 64 ? 1024 : 144;
   Stamp oldest = oldest_;
   std::size_t unread_bytes = 0;
 
@@ -51,7 +52,7 @@ std::size_t RowLookup::find_indexed(std::span<const Piece> pieces, RowPlace* pla
       probe.slot = nullptr;
       return;
     }
-    expect_read(bytes + cell.address());
+    expect_bytes({bytes + cell.address(), std::min(reach, most_expected)});
     if (written > dropped) stamps.expect({region, pieces[at].block});
   };
   const auto check = [&](std::size_t at) {

@@ -1,4 +1,5 @@
-// The cache, a plain gather and one that prefetches take turns on the same ids.
+// The cache, a plain gather and one that prefetches take turns. Each turn has new ids, or the
+// second gather would find its rows in the processor's cache.
 #include <fmt/format.h>
 
 #include <barrier>
@@ -76,8 +77,8 @@ Times run_turns(const Table& table, Seat seat, bool is_zipf, std::size_t batch,
   };
   Times times;
   for (int turn = 0; turn < kTurns; ++turn) {
-    for (std::uint32_t& id : ids) id = is_zipf ? zipf_row(random, rows) : random.below(rows);
     for (std::size_t who = 0; who < times.size(); ++who) {
+    for (std::uint32_t& id : ids) id = is_zipf ? zipf_row(random, rows) : random.below(rows);
       together.arrive_and_wait();
       const Nanos start = clock_now();
       for (auto rest = std::span(ids); !rest.empty(); rest = rest.subspan(batch)) {
