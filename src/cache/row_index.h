@@ -111,10 +111,10 @@ class RowIndex {
   void erase(std::uint64_t hash, RowSlot& slot, std::size_t address) const;
 
   // A locked instruction would double the cost of a hit, so this stores the cell's top byte. If
-  // the slot has changed hands since `seen`, that spoils another row's tag, but not its address.
-  static void mark(RowSlot& slot, RowCell seen, RowMarks marks) {
+  // the slot has changed hands meanwhile, that spoils another row's tag, but not its address.
+  static void mark(RowSlot& slot, RowCell marked) {
     static_assert(std::endian::native == std::endian::little);
-    __atomic_store_n(reinterpret_cast<std::uint8_t*>(&slot) + 7, seen.with(marks).bits >> 56,
+    __atomic_store_n(reinterpret_cast<std::uint8_t*>(&slot) + 7, marked.bits >> 56,
                      __ATOMIC_RELAXED);
   }
 

@@ -1,101 +1,120 @@
 #include "cache/row_reader.h"
 
 namespace ff {
+namespace {
+
+// So many lookups wait for memory together.
+constexpr std::size_t kLead = 16;
+
+RowMarks after(RowLookup::Purpose purpose, RowMarks marks) {
+  if (purpose == RowLookup::Purpose::kRead) {
+    // A hinted row's first use counts for no more than a miss does.
+    const bool counts = !marks.is_unread() && marks.uses < RowMarks::kMostUses;
+    return {static_cast<std::uint8_t>(marks.uses + (counts ? 1 : 0))};
+  }
+  const bool keeps =
+      purpose == RowLookup::Purpose::kHint && marks.uses == 0 && marks.hint == RowMarks::kNone;
+  return keeps ? RowMarks{0, RowMarks::kKept} : marks;
+}
+
+}  // namespace
+
+struct RowLookup::Group {
+  std::array<std::uint64_t, kLead> hashes;
+  std::array<RowSlot*, kLead> slots;
+  std::array<std::uint64_t, kLead> cells;  // 0 for a miss.
+};
 
 std::size_t RowLookup::find(std::span<const Piece> pieces, RowPlace* places, Purpose purpose) {
   return is_pinned() ? find_pinned(pieces, places, purpose) : find_indexed(pieces, places, purpose);
 }
 
+// A lookup waits for memory twice, for a bucket and for a header. So pieces go through three stages
+// in groups, and each stage starts the loads that the next needs.
 std::size_t RowLookup::find_indexed(std::span<const Piece> pieces, RowPlace* places,
                                     Purpose purpose) {
   has_indexed_ = true;
-  if (purpose == Purpose::kRead) return find_indexed<Purpose::kRead>(pieces, places);
-  if (purpose == Purpose::kHint) return find_indexed<Purpose::kHint>(pieces, places);
-  return find_indexed<Purpose::kPeek>(pieces, places);
+  std::array<Group, 4> groups;
+  const std::size_t count = (pieces.size() + kLead - 1) / kLead;
+  const auto part = [&](std::size_t number) {
+    return pieces.subspan(number * kLead, std::min(kLead, pieces.size() - number * kLead));
+  };
+  std::size_t unread_bytes = 0;
+  for (std::size_t step = 0; step < count + 2; ++step) {
+    if (step < count) start(part(step), groups[step % groups.size()]);
+    if (const std::size_t at = step - 1; at < count) {
+      search(part(at), groups[at % groups.size()], pieces.size() <= kShortBatch);
+    }
+    if (const std::size_t at = step - 2; at < count) {
+      unread_bytes += check(part(at), groups[at % groups.size()], places + at * kLead, purpose);
+    }
+  }
+  return unread_bytes;
 }
 
-// A lookup waits for memory twice, for a bucket and for a header. So each piece goes through three
-// stages, kLead pieces apart, and each stage starts the load that the next needs.
-template <RowLookup::Purpose kPurpose>
-std::size_t RowLookup::find_indexed(std::span<const Piece> pieces, RowPlace* places) {
-  constexpr std::size_t kLead = 16;
-  struct Probe {
-    std::uint64_t hash;
-    RowSlot* slot;
-    std::uint64_t cell;
-  };
-  std::array<Probe, 4 * kLead> probes;
-  // Copies, which stay in registers across stores.
+// The stages work on copies of the members, which stay in registers across stores.
+void RowLookup::start(std::span<const Piece> pieces, Group& group) const {
   const RowIndex index = cache_->index;
-  const Stamps stamps = cache_->stamps;
-  const std::byte* const bytes = cache_->bytes;
-  const std::size_t limit = cache_->layout.page_limit() << cache_->layout.page_shift();
   const RegionId region = region_;
-  const Stamp dropped = stamps.dropped(region);
-  const Stamp written = is_leased_ ? stamps.any_written(region) : 0;
+  for (std::size_t at = 0; at < pieces.size(); ++at) {
+    expect_read(&index.home(group.hashes[at] = RowIndex::hash(region, pieces[at])));
+  }
+  if (written_ <= dropped_) return;
+  const Stamps::OfBlocks writes = cache_->stamps.of_blocks(region);
+  for (const Piece piece : pieces) expect_read(&writes[piece.block]);
+}
+
+void RowLookup::search(std::span<const Piece> pieces, Group& group, bool expects_rows) const {
+  const RowIndex index = cache_->index;
+  const std::byte* const bytes = cache_->bytes;
+  // A row that starts below this may run on into the tables, which is harmless.
+  const std::size_t limit = cache_->layout.page_limit() << cache_->layout.page_shift();
+  for (std::size_t at = 0; at < pieces.size(); ++at) {
+    RowSlot* const slot = group.slots[at] = index.find(group.hashes[at]);
+    const RowCell cell{slot != nullptr ? slot->load(std::memory_order_acquire) : 0};
+    const bool is_found = !cell.is_empty() && cell.address() < limit;
+    group.cells[at] = is_found ? cell.bits : 0;
+    if (!is_found) continue;
+    expect_read(bytes + cell.address());
+    if (expects_rows) expect_bytes({bytes + cell.address() + sizeof(RowHeader), pieces[at].length});
+  }
+}
+
+std::size_t RowLookup::check(std::span<const Piece> pieces, const Group& group, RowPlace* places,
+                             Purpose purpose) {
+  const std::byte* const bytes = cache_->bytes;
+  const RegionId region = region_;
+  const Stamp changed = std::max(dropped_, written_);
+  const Stamps::OfBlocks writes = cache_->stamps.of_blocks(region);
   const bool has_eras = cache_->state->has_eras != 0;
-  const std::size_t most_expected = pieces.size() <= 64 ? 1024 : 144;
   Stamp oldest = oldest_;
   std::size_t unread_bytes = 0;
-
-  const auto start = [&](std::size_t at) {
-    const std::uint64_t hash = probes[at % probes.size()].hash = RowIndex::hash(region, pieces[at]);
-    expect_read(&index.home(hash));
-  };
-  const auto search = [&](std::size_t at) {
-    Probe& probe = probes[at % probes.size()];
-    probe.slot = index.find(probe.hash);
-    if (probe.slot == nullptr) return;
-    const RowCell cell{probe.cell = probe.slot->load(std::memory_order_acquire)};
-    const std::size_t reach = sizeof(RowHeader) + (cell.is_split() ? 0 : pieces[at].length);
-    if (cell.is_empty() || cell.address() + reach > limit) [[unlikely]] {
-      probe.slot = nullptr;
-      return;
-    }
-    expect_bytes({bytes + cell.address(), std::min(reach, most_expected)});
-    if (written > dropped) stamps.expect({region, pieces[at].block});
-  };
-  const auto check = [&](std::size_t at) {
-    const Probe& probe = probes[at % probes.size()];
+  for (std::size_t at = 0; at < pieces.size(); ++at) {
+    const RowCell cell{group.cells[at]};
     places[at].forget();
-    if (probe.slot == nullptr) return;
-    const RowCell cell{probe.cell};
-    const Piece piece = pieces[at];
-    RowHeader header;
-    std::memcpy(static_cast<void*>(&header), bytes + cell.address(), sizeof header);
+    if (cell.bits == 0) continue;
+    const auto& header = *reinterpret_cast<const RowHeader*>(bytes + cell.address());
     RowPlace place(cell.address() + sizeof header,
                    RowPlace::kFound | (cell.is_split() ? RowPlace::kSplit : 0), header.asked);
     if (has_eras) [[unlikely]] {
       place.asked_ |= Stamp{page_of(place).era} << 32;
     }
-    if (header.piece.bits() != piece.bits() || header.region != region || place.asked_ < dropped ||
-        (place.asked_ < written && place.asked_ < stamps.written({region, piece.block}))) {
-      return;
+    if (header.piece.bits() != pieces[at].bits() || header.region != region) continue;
+    if (place.asked_ < changed &&
+        (place.asked_ < dropped_ || place.asked_ < writes[pieces[at].block])) {
+      continue;
     }
     oldest = std::min(oldest, place.asked_);
+    // Rows that are read all the time write nothing, so threads can share their buckets.
     if (cell.bits >> RowCell::kMarksShift != RowMarks::kMostUses) {
-      RowMarks marks = cell.marks();
-      if (marks.is_unread()) {
-        unread_bytes += piece.length;
+      if (cell.marks().is_unread()) {
+        unread_bytes += pieces[at].length;
         place.where_ |= RowPlace::kUnread;
-      } else if (kPurpose == Purpose::kRead && marks.uses < RowMarks::kMostUses) {
-        ++marks.uses;  // A hinted row's first use counts for no more than a miss does.
       }
-      if (kPurpose == Purpose::kRead) RowIndex::mark(*probe.slot, cell, {marks.uses});
-      if (kPurpose == Purpose::kHint && marks.uses == 0 && marks.hint == RowMarks::kNone) {
-        RowIndex::mark(*probe.slot, cell, {0, RowMarks::kKept});
-      }
+      const RowCell marked = cell.with(after(purpose, cell.marks()));
+      if (marked.bits != cell.bits) RowIndex::mark(*group.slots[at], marked);
     }
     places[at] = place;
-  };
-
-  const std::size_t count = pieces.size();
-  for (std::size_t first = 0; first < count + 2 * kLead; first += kLead) {
-    for (std::size_t at = first; at < std::min(first + kLead, count); ++at) start(at);
-    if (first < kLead) continue;
-    for (std::size_t at = first - kLead; at < std::min(first, count); ++at) search(at);
-    if (first < 2 * kLead) continue;
-    for (std::size_t at = first - 2 * kLead; at < std::min(first - kLead, count); ++at) check(at);
   }
   oldest_ = oldest;
   return unread_bytes;
@@ -103,11 +122,10 @@ std::size_t RowLookup::find_indexed(std::span<const Piece> pieces, RowPlace* pla
 
 std::size_t RowLookup::find_pinned(std::span<const Piece> pieces, RowPlace* places,
                                    Purpose purpose) {
-  constexpr std::size_t kLead = 16;
   const std::span<PinnedBlock> blocks = pinned_;
-  const Stamps stamps = cache_->stamps;
-  const Stamp dropped = stamps.dropped(region_);
-  const Stamp written = is_leased_ ? stamps.any_written(region_) : 0;
+  const Stamps::OfBlocks writes = cache_->stamps.of_blocks(region_);
+  const Stamp dropped = dropped_;
+  const Stamp written = written_;
   const std::size_t last_page = cache_->layout.page_limit() - 1;
   const int page_shift = cache_->layout.page_shift();
   Stamp oldest = oldest_;
@@ -122,13 +140,16 @@ std::size_t RowLookup::find_pinned(std::span<const Piece> pieces, RowPlace* plac
     const PinnedBlock& block = blocks[piece.block];
     const Stamp asked = block.state.load(std::memory_order_acquire) - 1;
     if (asked >= PinnedBlock::kFilling - 1 || asked < dropped ||
-        (asked < written && asked < stamps.written({region_, piece.block}))) [[unlikely]] {
+        (asked < written && asked < writes[piece.block])) [[unlikely]] {
       places[at].forget();
       continue;
     }
     const std::size_t page =
         std::min<std::size_t>(block.page.load(std::memory_order_relaxed), last_page);
     places[at] = {(page << page_shift) + piece.offset, RowPlace::kFound, asked};
+    if (pieces.size() <= kShortBatch) {
+      expect_bytes({cache_->bytes + places[at].address(), piece.length});
+    }
     oldest = std::min(oldest, asked);
   }
   oldest_ = std::min(oldest_, oldest);

@@ -47,6 +47,8 @@ class RowLookup {
       : cache_(&cache),
         region_(region),
         is_leased_(is_leased),
+        dropped_(cache.stamps.dropped(region)),
+        written_(is_leased ? cache.stamps.any_written(region) : 0),
         reuses_(cache.state->reuses),
         unpins_(cache.state->unpins),
         pinned_(cache.pinned(region)),
@@ -68,10 +70,11 @@ class RowLookup {
     };
     const std::size_t ahead =
         kLookAheadBytes / std::clamp<std::size_t>(pieces[0].length, 128, kLookAheadBytes / 4);
-    for (std::size_t at = 0; at < std::min(ahead, pieces.size()); ++at) expect(at);
+    const std::size_t unexpected = pieces.size() > kShortBatch ? pieces.size() : 0;
+    for (std::size_t at = 0; at < std::min(ahead, unexpected); ++at) expect(at);
     std::array<std::byte, kBlockBytes> joined;
     for (std::size_t at = 0; at < pieces.size(); ++at) {
-      if (at + ahead < pieces.size()) expect(at + ahead);
+      if (at + ahead < unexpected) expect(at + ahead);
       const RowPlace place = places[at];
       if (!place.is_found()) continue;
       const std::byte* row = bytes + place.address();
@@ -92,7 +95,10 @@ class RowLookup {
     const Stamps& stamps = cache_->stamps;
     const bool are_covered =
         !is_leased_ || (now < leases.all_until && stamps.any_term_ended() <= oldest_);
-    if (are_covered && is_all_unchanged()) return;
+    const bool are_whole = are_all_whole();
+    const bool are_unwritten = !is_leased_ || stamps.any_written(region_) == written_;
+    if (are_covered && are_whole && are_unwritten && stamps.dropped(region_) == dropped_) return;
+    const Stamps::OfBlocks writes = stamps.of_blocks(region_);
     const auto is_covered = [&](std::size_t at) {
       const ShardId shard = shard_of(pieces[at].block);
       return leases.covers(leases.lessors(shard), now) &&
@@ -100,7 +106,11 @@ class RowLookup {
     };
     for (std::size_t at = 0; at < pieces.size(); ++at) {
       if (!places[at].is_found()) continue;
-      if ((are_covered || is_covered(at)) && is_unchanged(pieces[at], places[at])) continue;
+      if ((are_covered || is_covered(at)) && (are_whole || is_whole(pieces[at], places[at])) &&
+          (!is_leased_ || writes[pieces[at].block] <= places[at].asked_) &&
+          stamps.dropped(region_) == dropped_) {
+        continue;
+      }
       places[at].forget();
       lost(at);
     }
@@ -108,9 +118,14 @@ class RowLookup {
 
  private:
   static constexpr std::size_t kLookAheadBytes = 4096;
+  // For so few rows `find` starts all the loads, which saves one wait for memory in three.
+  static constexpr std::size_t kShortBatch = 32;
 
-  template <Purpose kPurpose>
-  std::size_t find_indexed(std::span<const Piece> pieces, RowPlace* places);
+  struct Group;
+  void start(std::span<const Piece> pieces, Group& group) const;
+  void search(std::span<const Piece> pieces, Group& group, bool expects_rows) const;
+  std::size_t check(std::span<const Piece> pieces, const Group& group, RowPlace* places,
+                    Purpose purpose);
   std::size_t find_indexed(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);
   std::size_t find_pinned(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);
   [[nodiscard]] const std::byte* join(RowPlace place, std::span<std::byte> out) const;
@@ -118,27 +133,24 @@ class RowLookup {
     return cache_->pages[(place.address() - sizeof(RowHeader)) >> cache_->layout.page_shift()];
   }
 
-  [[nodiscard]] bool is_all_unchanged() const {
+  [[nodiscard]] bool are_all_whole() const {
     const RowState& state = *cache_->state;
     return (!has_indexed_ || state.reuses == reuses_) &&
-           (pinned_.empty() || (state.refills == refills_ && state.unpins == unpins_)) &&
-           (!is_leased_ || cache_->stamps.any_written(region_) <= oldest_) &&
-           cache_->stamps.dropped(region_) <= oldest_;
+           (pinned_.empty() || (state.refills == refills_ && state.unpins == unpins_));
   }
-  [[nodiscard]] bool is_unchanged(Piece piece, RowPlace place) const {
-    const bool is_whole =
-        piece.block < pinned_.size()
-            ? pinned_[piece.block].state == place.asked_ + 1 && cache_->state->unpins == unpins_
-            : page_of(place).reused <= reuses_;
-    return is_whole &&
-           (is_leased_ ? cache_->stamps.is_unchanged_since({region_, piece.block}, place.asked_)
-                       : cache_->stamps.dropped(region_) <= place.asked_);
+  [[nodiscard]] bool is_whole(Piece piece, RowPlace place) const {
+    return piece.block < pinned_.size()
+               ? pinned_[piece.block].state == place.asked_ + 1 && cache_->state->unpins == unpins_
+               : page_of(place).reused <= reuses_;
   }
 
   const RowCache* cache_;
   RegionId region_;
   bool is_leased_;
   bool has_indexed_ = false;
+  // As these stood before the first lookup. `find` has allowed for every event up to them.
+  Stamp dropped_;
+  Stamp written_;
   std::uint64_t reuses_;
   std::uint64_t unpins_;
   std::span<PinnedBlock> pinned_;

@@ -10,7 +10,7 @@
 #include <atomic>
 #include <bit>
 
-#include "base/expect.h"
+#include "base/block_copy.h"
 #include "protocol/cluster_map.h"
 
 namespace ff {
@@ -28,6 +28,18 @@ class Stamps {
         blocks_(reinterpret_cast<std::atomic<Stamp>*>(memory + sizeof(Head))),
         mask_(block_stamps(capacity) - 1) {}
 
+  // One region's blocks' stamps. They lie side by side, so they share none while there are enough.
+  struct OfBlocks {
+    std::atomic<Stamp>* all;
+    std::size_t first;
+    std::size_t mask;
+
+    std::atomic<Stamp>& operator[](std::uint32_t block) const {
+      return all[(first + block) & mask];
+    }
+  };
+  [[nodiscard]] OfBlocks of_blocks(RegionId region) const { return {blocks_, mix(region), mask_}; }
+
   // To be noted before a request is routed.
   [[nodiscard]] Stamp now() const { return load(head_->count); }
 
@@ -43,7 +55,6 @@ class Stamps {
     return (any_written(key.region) <= asked || written(key) <= asked) &&
            dropped(key.region) <= asked;
   }
-  void expect(BlockKey key) const { expect_read(&of(key)); }
 
  private:
   friend class StampWriter;
@@ -66,9 +77,8 @@ class Stamps {
   [[nodiscard]] RegionStamps& of(RegionId region) const {
     return head_->regions[region % head_->regions.size()];
   }
-  // A region's blocks have stamps side by side, so they share none while there are enough.
   [[nodiscard]] std::atomic<Stamp>& of(BlockKey key) const {
-    return blocks_[(mix(key.region) + key.block) & mask_];
+    return of_blocks(key.region)[key.block];
   }
 
   Head* head_;

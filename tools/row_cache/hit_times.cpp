@@ -13,8 +13,8 @@ namespace ff {
 namespace {
 
 constexpr RegionId kRegion = 1;
-constexpr std::size_t kIdsPerTurn = 1 << 19;
-constexpr int kTurns = 5;
+constexpr std::size_t kIdsPerTurn = 1 << 17;
+constexpr int kTurns = 11;
 
 enum class Kind : std::uint8_t { kSealed, kWritten, kPinned };
 constexpr std::array kKindNames{"sealed", "written", "pinned"};
@@ -78,7 +78,7 @@ Times run_turns(const Table& table, Seat seat, bool is_zipf, std::size_t batch,
   Times times;
   for (int turn = 0; turn < kTurns; ++turn) {
     for (std::size_t who = 0; who < times.size(); ++who) {
-    for (std::uint32_t& id : ids) id = is_zipf ? zipf_row(random, rows) : random.below(rows);
+      for (std::uint32_t& id : ids) id = is_zipf ? zipf_row(random, rows) : random.below(rows);
       together.arrive_and_wait();
       const Nanos start = clock_now();
       for (auto rest = std::span(ids); !rest.empty(); rest = rest.subspan(batch)) {
