@@ -1,11 +1,6 @@
 #include "cache/row_door.h"
 
-#include <cstdlib>
 namespace ff {
-double T(const char* n, double d) {
-  const char* v = getenv(n);
-  return v ? atof(v) : d;
-}
 namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
@@ -14,73 +9,101 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr unsigned kTimes = 64;
 constexpr std::size_t kTicksPerCache = 16;
 // "Lately" is within this part of the rows' room.
-const double kLately = T("W", 0.25);
-// One in so many of those that come back later gets in too, or a new set that is read in a loop
-// never would.
-const unsigned kLatePart = T("LP", 8);
+constexpr std::size_t kLatelyPart = 4;
+// One in so many of those that come back later gets in too.
+constexpr unsigned kLatePart = 4;
 // One row in so many is never let in at once, so these always show how many would come back.
 constexpr std::uint64_t kSampledPart = 16;
-const std::uint32_t kSamples = T("S", 32);
-constexpr std::uint32_t kAll = 1 << 16;
+constexpr float kSamples = 32;
 // A working set that just fits gives 0.2.
-const std::uint32_t kManyReturning = kAll * T("M", 0.15);
+constexpr float kManySoon = 0.15F;
+// A share that rises by so much shows a new working set, for which the door opens for a while.
+// That is only for hinted rows, which must be written anyway. It costs a loop that is a little too
+// long most of its hits.
+constexpr float kJumpSoon = 0.15F;
+constexpr float kJumpLater = 0.4F;
 
 }  // namespace
 
-RowDoor::RowDoor(const RowCache& cache)
+RowDoor::RowDoor(const RowCache& cache, RegionId region, bool is_hinted)
     : cache_(cache),
+      trend_(cache.state->trends[region % cache.state->trends.size()]),
+      is_hinted_(is_hinted),
       is_full_(cache.state->is_full.load(kRelaxed) != 0),
       tick_bytes_(cache.layout.capacity() * cache.layout.page_bytes() / kTicksPerCache + 1),
       room_bytes_(cache.room_bytes()),
       now_(cache.state->judged_bytes.load(kRelaxed) / tick_bytes_ % kTimes),
-      returning_(cache.state->returning.load(kRelaxed)),
+      soon_{trend_.shares[0], trend_.shares[1]},
+      later_{trend_.shares[2], trend_.shares[3]},
+      open_bytes_(trend_.open_bytes),
       usual_bytes_(cache.state->usual_bytes.load(kRelaxed)) {}
 
 RowDoor::~RowDoor() {
   if (judged_bytes_ == 0) return;
+  for (int at = 0; const float share : {soon_.now, soon_.usual, later_.now, later_.usual}) {
+    trend_.shares[at++].store(share, kRelaxed);
+  }
+  trend_.open_bytes.store(open_bytes_, kRelaxed);
   RowState& state = *cache_.state;
   state.judged_bytes.fetch_add(judged_bytes_, kRelaxed);
-  state.returning.store(returning_, kRelaxed);
   state.usual_bytes.store(usual_bytes_, kRelaxed);
   if (regret_bytes_ != 0) state.regret_bytes.fetch_add(regret_bytes_, kRelaxed);
 }
 
 std::optional<unsigned> RowDoor::note(std::uint64_t hash, std::uint64_t tag_source) {
   const unsigned tag = std::max<unsigned>(tag_source >> 54, 1);
-  std::atomic<std::uint16_t>* oldest = nullptr;
+  auto& notes = cache_.index.home(hash).refused;
+  std::atomic<std::uint16_t>* oldest = notes.data();
   unsigned most_age = 0;
-  for (std::atomic<std::uint16_t>& each : cache_.index.home(hash).refused) {
+  for (std::atomic<std::uint16_t>& each : notes) {
     const unsigned noted = each.load(kRelaxed);
     const unsigned age = noted == 0 ? kTimes : (now_ - noted) % kTimes;
     if (noted / kTimes == tag) {
       each.store(tag * kTimes + now_, kRelaxed);
       return age;
     }
-    if (age >= most_age) oldest = &each;
+    oldest = age >= most_age ? &each : oldest;
     most_age = std::max(most_age, age);
   }
   oldest->store(tag * kTimes + now_, kRelaxed);
   return std::nullopt;
 }
 
+// What is usual is the mean over a cache's worth of misses.
+void RowDoor::sample(bool is_soon, bool is_later, std::size_t record_bytes) {
+  const float slowly =
+      static_cast<float>(kSampledPart * record_bytes) / static_cast<float>(room_bytes_ + 1);
+  const auto jump = [&](Share& share, bool holds) {
+    share.now += ((holds ? 1.0F : 0.0F) - share.now) / kSamples;
+    share.usual += ((holds ? 1.0F : 0.0F) - share.usual) * std::min(slowly, 1 / kSamples);
+    return share.now - share.usual;
+  };
+  const float soon = jump(soon_, is_soon);
+  const float later = jump(later_, is_later);
+  if (is_hinted_ && open_bytes_ <= 0 && (soon > kJumpSoon || later > kJumpLater)) {
+    open_bytes_ = static_cast<std::int64_t>(room_bytes_);
+  }
+}
+
 bool RowDoor::admits(std::uint64_t hash, std::size_t record_bytes) {
   if (!is_full_) return true;
   judged_bytes_ += record_bytes;
-  // It settles at the size below which half of the bytes lie.
+  // Each row pulls the usual size towards its own, and a longer one does so more often.
   const std::uint64_t luck = mix(hash + now_);
-  if (luck % (usual_bytes_ + 1ULL) < record_bytes) {
+  if ((luck >> 48) * usual_bytes_ >> 16 < record_bytes) {
     usual_bytes_ = (7 * std::size_t{usual_bytes_} + record_bytes) / 8;
   }
-  const std::optional<unsigned> age = note(hash, hash);
+  const std::optional<unsigned> ticks = note(hash, hash);
+  const std::size_t age = ticks.value_or(kTimes) * tick_bytes_;
   // A hit is worth the same for a row of any size, so a short one may take longer to come back.
-  const bool came_back =
-      age && double(*age * tick_bytes_ * record_bytes) <=
-                 kLately * room_bytes_ * std::max<std::size_t>(usual_bytes_, record_bytes);
+  const bool is_soon = ticks && kLatelyPart * age * record_bytes <=
+                                    room_bytes_ * std::max<std::size_t>(usual_bytes_, record_bytes);
+  if (age <= kTicksPerCache / 4 * tick_bytes_) regret_bytes_ += record_bytes;
   const bool is_sampled = (hash >> 40) % kSampledPart == 0;
-  if (is_sampled) returning_ += (came_back ? kAll / kSamples : 0) - returning_ / kSamples;
-  if (age && *age <= kTicksPerCache / 4) regret_bytes_ += record_bytes;
-  return came_back || (age && (luck >> 32) % kLatePart == 0) ||
-         (returning_ > kManyReturning && !is_sampled);
+  if (is_sampled) sample(is_soon, age < room_bytes_, record_bytes);
+  const bool is_open = open_bytes_ > 0 || soon_.now > kManySoon;
+  if (open_bytes_ > 0) open_bytes_ -= static_cast<std::int64_t>(record_bytes);
+  return is_soon || (ticks && luck % kLatePart == 0) || (is_open && !is_sampled);
 }
 
 bool RowDoor::admits_rewritten(std::uint64_t hash, Stamp written) {

@@ -2,7 +2,8 @@
 //
 // Most misses of a skewed or uniform reader are never read again while they would be cached. So a
 // row gets in only if it was refused lately. That keeps more of the popular ones, and saves most of
-// the writing. If many come back, the job has a new working set, and all get in.
+// the writing. If many of a region's come back, it has a new working set, and all of its rows get
+// in.
 //
 // A refusal is noted in the row's bucket of the index, which its lookup has just loaded, as a tag
 // and a time. Time is counted in the bytes that have been judged.
@@ -17,7 +18,7 @@ namespace ff {
 // It serves one batch, and then adds what it has learnt to the job's state.
 class RowDoor {
  public:
-  explicit RowDoor(const RowCache& cache);
+  RowDoor(const RowCache& cache, RegionId region, bool is_hinted);
   RowDoor(const RowDoor&) = delete;
   RowDoor& operator=(const RowDoor&) = delete;
   ~RowDoor();
@@ -29,15 +30,25 @@ class RowDoor {
   bool admits_rewritten(std::uint64_t hash, Stamp written);
 
  private:
+  struct Share {
+    float now;
+    float usual;
+  };
+
+  void sample(bool is_soon, bool is_later, std::size_t record_bytes);
   // How many ticks ago the tag was last noted, if it is still there. Notes it anew.
   std::optional<unsigned> note(std::uint64_t hash, std::uint64_t tag_source);
 
   const RowCache& cache_;
+  RowTrend& trend_;
+  const bool is_hinted_;
   const bool is_full_;
   const std::size_t tick_bytes_;
   const std::size_t room_bytes_;
   const unsigned now_;
-  std::uint32_t returning_;
+  Share soon_;               // Of the sampled rows, those that came back lately.
+  Share later_;              // Those that came back while they would still have been cached.
+  std::int64_t open_bytes_;  // So many more get in whatever they are.
   std::uint32_t usual_bytes_;
   std::size_t judged_bytes_ = 0;
   std::size_t regret_bytes_ = 0;

@@ -10,7 +10,7 @@ constexpr std::size_t kBytesPerBucket = 5 * row_record_bytes(kLeastPieceBytes);
 
 // Long segments waste less at their ends, and short ones less while they are being filled.
 std::size_t pages_per_segment(std::size_t capacity) {
-  const auto balanced = static_cast<std::size_t>(std::sqrt(static_cast<double>(capacity)) / 4);
+  const auto balanced = static_cast<std::size_t>(std::sqrt(static_cast<double>(capacity)) / 2);
   return std::clamp<std::size_t>(std::bit_floor(balanced), 2, RowLayout::kMostSegmentPages);
 }
 

@@ -80,6 +80,12 @@ struct RowPin {
 };
 inline constexpr std::size_t kMaxPins = 1024;
 
+// How many of a region's refused rows come back: see row_door.h.
+struct alignas(kCacheLine) RowTrend {
+  std::array<std::atomic<float>, 4> shares;
+  std::atomic<std::int64_t> open_bytes;
+};
+
 struct RowState {
   // Readers note these before they look, and need check no row if they are the same afterwards.
   alignas(kCacheLine) std::atomic<std::uint64_t> reuses;   // Of segments.
@@ -94,14 +100,14 @@ struct RowState {
   // For each kind, segments that have room, each plus one.
   alignas(kCacheLine) std::array<std::array<std::atomic<SegmentId>, 16>, kSegmentKinds> heads;
   alignas(kCacheLine) std::atomic<std::uint64_t> judged_bytes;  // See row_door.h.
-  std::atomic<std::uint32_t> returning;
   std::atomic<std::uint32_t> usual_bytes;
   std::atomic<std::uint64_t> wasted_bytes;
   // For the agent, which divides the job's pages between rows and blocks.
   std::atomic<std::uint64_t> regret_bytes;
   alignas(kCacheLine) std::atomic<std::uint32_t> wants_pages;
 
-  alignas(kCacheLine) std::array<RowPin, kMaxPins> pins;
+  std::array<RowTrend, 256> trends;  // By the low bits of a region's id.
+  std::array<RowPin, kMaxPins> pins;
 };
 
 constexpr std::size_t whole_lines(std::size_t bytes) {
@@ -117,7 +123,7 @@ class RowLayout {
 
   // Blocks keep so many whatever the program does, since the agent needs some to answer at all.
   static std::size_t least_block_pages(std::size_t capacity) {
-    return std::min(capacity, std::max<std::size_t>(capacity / 64, 2));
+    return std::min(capacity, std::max<std::size_t>(capacity / 256, 2));
   }
 
   [[nodiscard]] std::size_t capacity() const { return capacity_; }

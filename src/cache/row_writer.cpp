@@ -61,7 +61,7 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
   const std::span<PinnedBlock> pinned = cache_->pinned(region);
   lasting_.clear();
   passing_.clear();
-  RowDoor door(*cache_);
+  RowDoor door(*cache_, region, is_hinted);
   for (std::size_t at = 0, expected = 0; at < pieces.size(); rows += pieces[at++].length) {
     for (; expected < std::min(at + kLead, pieces.size()); ++expected) {
       expect_write(&cache_->index.home(RowIndex::hash(region, pieces[expected])));
