@@ -25,7 +25,9 @@ class CourierTest : public testing::Test, public CourierRig {
     });
     return total;
   }
-  int byte_at(std::uint32_t offset) { return static_cast<int>(job_.desks[0].room[offset]); }
+  [[nodiscard]] int byte_at(std::uint32_t offset) const {
+    return static_cast<int>(job_.desks[0].room[offset]);
+  }
 
   JobDesks& job_ = attach(5);
 };

@@ -1,0 +1,97 @@
+#include "runtime/agent/line.h"
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+
+#include "agent/courier_rig.h"
+#include "base/clock.h"
+
+namespace ff {
+namespace {
+
+class LineTest : public testing::Test, public CourierRig {
+ protected:
+  static constexpr std::uint32_t kPieces = 400;
+
+  LineTest() {
+    std::array<int, 2> ends{};
+    check_system(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), "socketpair");
+    line_.socket = FileDescriptor(ends[0]);
+    server_ = FileDescriptor(ends[1]);
+  }
+
+  // Each piece is filled with its number.
+  [[nodiscard]] std::string fragment(std::uint32_t first, std::uint32_t count) const {
+    std::string data;
+    for (std::uint32_t at = first; at < first + count; ++at)
+      data.append(128, static_cast<char>(at));
+    const AnswerRange range{first, count, first * 128, count * 128};
+    return frame(Fragment{asked_.gather.id, range, 0, 0, {std::as_bytes(std::span(data))}}) + data;
+  }
+  static std::string frame(const Message& message) {
+    std::string head;
+    encode(message, head);
+    return head;
+  }
+  void arrive(std::string_view bytes) {
+    ASSERT_EQ(send(server_.get(), bytes.data(), bytes.size(), 0), bytes.size());
+    while (line_.receive(scratch_) != Line::Received::kNothing) continue;
+    now = clock_now();  // The line has used that clock.
+    while (const auto message = line_.take()) {
+      const auto* landed = std::get_if<Fragment>(&*message);
+      landed != nullptr ? asked_.courier->on_landed(asked_.line, *landed, now)
+                        : asked_.courier->on_message(asked_.line, *message, now);
+    }
+  }
+  [[nodiscard]] std::span<std::byte> room() const {
+    return std::span(job_.desks[0].room).subspan(parcel_.head.answer_at, parcel_.head.answer_bytes);
+  }
+
+  JobDesks& job_ = attach(1);
+  Parcel& parcel_ = post(job_, 0, kSealed, Urgency::kBatch, kPieces);
+  Sent asked_ = take_sent();
+  net::Wire wire_{HostOptions{}};
+  net::DelayLine delay_line_{wire_, 0};
+  Line line_{asked_.line, *asked_.courier, delay_line_};
+  FileDescriptor server_;
+  std::vector<std::byte> scratch_ = std::vector<std::byte>(kMostFragmentBytes);
+};
+
+TEST_F(LineTest, PutsAnAnswerTogetherWhereverTheStreamIsCut) {
+  for (const std::size_t step : {1, 11, 45, 129, 5000, 19244, 60000}) {
+    const std::string stream = fragment(250, 150) + frame(Echo{}) + fragment(2, 248) +
+                               fragment(1, 1) + frame(Gap{asked_.gather.id, {0, 1, 0, 128}});
+    for (std::size_t at = 0; at < stream.size(); at += step) {
+      ASSERT_FALSE(parcel_.has_ended());
+      arrive(stream.substr(at, step));
+    }
+    ASSERT_TRUE(parcel_.has_ended());
+    for (std::size_t at = 0; at < room().size(); ++at) {
+      ASSERT_EQ(std::exchange(room()[at], {}), std::byte(at / 128)) << step;
+    }
+    post(job_, 0, kSealed, Urgency::kBatch, kPieces);
+    asked_ = take_sent();
+  }
+}
+
+TEST_F(LineTest, StopsWritingInTheMiddleOfAFragmentWhoseParcelHasEnded) {
+  const std::string first = fragment(1, 300);
+  arrive(first.substr(0, 1000));
+  couriers.tell_all(notice::Entitled{1, kSealed, {FF_DENIED}});
+  arrive(first.substr(1000));
+  EXPECT_EQ(parcel_.end.status, FF_DENIED);
+  EXPECT_EQ(room().size() - std::ranges::count(room(), std::byte{0}), 1000 - kFragmentHeadBytes);
+
+  post(job_, 0, kWritable, Urgency::kBatch, kPieces);
+  asked_ = take_sent();
+  arrive(fragment(0, kPieces));
+  EXPECT_TRUE(parcel_.has_ended() && parcel_.end.status == FF_OK);
+}
+
+TEST_F(LineTest, FailsOnAFragmentThatIsLongerThanItsRange) {
+  const std::array<std::byte, 200> data{};
+  EXPECT_THROW(arrive(frame(Fragment{asked_.gather.id, {0, 1, 0, 128}, 0, 0, {data}})), Error);
+}
+
+}  // namespace
+}  // namespace ff
