@@ -36,12 +36,12 @@ class LineTest : public testing::Test, public CourierRig {
   void arrive(std::string_view bytes) {
     ASSERT_EQ(send(server_.get(), bytes.data(), bytes.size(), 0), bytes.size());
     while (line_.receive(scratch_) != Line::Received::kNothing) continue;
-    now = clock_now();  // The line has used that clock.
     while (const auto message = line_.take()) {
       const auto* landed = std::get_if<Fragment>(&*message);
       landed != nullptr ? asked_.courier->on_landed(asked_.line, *landed, now)
                         : asked_.courier->on_message(asked_.line, *message, now);
     }
+    deliver(asked_, Echo{});  // Gives the courier its turn.
   }
   [[nodiscard]] std::span<std::byte> room() const {
     return std::span(job_.desks[0].room).subspan(parcel_.head.answer_at, parcel_.head.answer_bytes);
@@ -82,6 +82,7 @@ TEST_F(LineTest, StopsWritingInTheMiddleOfAFragmentWhoseParcelHasEnded) {
   EXPECT_EQ(parcel_.end.status, FF_DENIED);
   EXPECT_EQ(room().size() - std::ranges::count(room(), std::byte{0}), 1000 - kFragmentHeadBytes);
 
+  now = clock_now();  // By which the line ended that parcel.
   post(job_, 0, kWritable, Urgency::kBatch, kPieces);
   asked_ = take_sent();
   arrive(fragment(0, kPieces));
