@@ -35,7 +35,7 @@ typedef enum ff_status {
   FF_DENIED = 5,         /* A wrong credential, or no grant. */
   FF_OUT_OF_RANGE = 6,   /* Past the end of the region. */
   FF_READ_ONLY = 7,      /* The region is sealed, or granted for reading only. */
-  FF_FULL = 8,           /* The cluster or the tenant's quota has no room. */
+  FF_FULL = 8,           /* The cluster, the tenant's quota or the cache has no room. */
   FF_LIMIT = 9,          /* Past a stated limit. */
   FF_UNAVAILABLE = 10,   /* No agent or no controller answers. */
   FF_TIMEOUT = 11,       /* The deadline passed. Nothing was written. */
@@ -301,6 +301,13 @@ FF_API ff_status ff_hint_ranges(ff_region* region, const uint64_t* offsets, size
  * then fetched as if hinted. A job may have 16 such declarations. */
 FF_API ff_status ff_declare_index(ff_region* index, size_t id_bytes, ff_region* target,
                                   size_t row_bytes);
+
+/* Reads the whole region into the job's cache, and keeps it there for all of the job's processes
+ * until each handle that pinned it is unpinned or closed. Reads of its rows and ranges then miss
+ * only where it has been written since. Pins count within local_bytes, and give FF_FULL if together
+ * they would take more than 15/16 of it. Pin a region again to keep what it has grown by. */
+FF_API ff_status ff_pin(ff_region* region);
+FF_API ff_status ff_unpin(ff_region* region);
 
 /* For programs that keep blocks elsewhere too, as a pager does. ff_peek returns FF_OK and a copy
  * (unless `out` is NULL) if a read would hit, and FF_PENDING if not. It fetches nothing and counts

@@ -90,6 +90,8 @@ class Region {
   void declare_index(std::size_t id_bytes, const Region& target, std::size_t row_bytes) const {
     check(ff_declare_index(get(), id_bytes, target.get(), row_bytes));
   }
+  void pin() const { check(ff_pin(get())); }
+  void unpin() const { check(ff_unpin(get())); }
   void seal() const { check(ff_seal(get())); }
   void publish() const { check(ff_publish(get())); }
   void grow(std::uint64_t size_bytes) const { check(ff_grow(get(), size_bytes)); }

@@ -55,14 +55,15 @@ bool JobPages::pin_some(RegionId region, std::uint64_t blocks, MakeRoom make_roo
   if (pins_.release_some()) return false;
   const std::size_t capacity = rows_.layout.capacity();
   const std::size_t page_bytes = rows_.layout.page_bytes();
-  if (!pins_.has(region)) {
+  if (blocks > pins_.promised_pages(region)) {
+    const std::size_t others = pins_.promised_pages() - pins_.promised_pages(region);
     const std::size_t most = capacity - std::min(capacity, 2 * share_.least());
-    if (blocks > most - pins_.promised_pages()) {
+    if (blocks > most - others) {
       fail(FF_FULL,
            "can't pin {} bytes: with a local_bytes of {} the job can pin {}, and has pinned {}",
-           blocks * page_bytes, capacity * page_bytes, most * page_bytes,
-           pins_.promised_pages() * page_bytes);
+           blocks * page_bytes, capacity * page_bytes, most * page_bytes, others * page_bytes);
     }
+    pins_.end(region);  // It has grown.
     pins_.begin(region, blocks);
   }
   for (std::size_t left = std::min(pins_.missing_pages(region), kPagesPerStep); left > 0; --left) {

@@ -36,7 +36,6 @@ void Pins::add(RegionId region, Page page) {
   Pin& pin = pins_.at(region);
   const auto block = static_cast<std::uint32_t>(pin.first + pin.pages.size());
   pin.pages.push_back({block, page});
-  ++pages_;
   rows_.pinned_blocks[block].page.store(page, std::memory_order_relaxed);
   rows_.pinned_blocks[block].state.store(0, std::memory_order_relaxed);
   if (pin.pages.size() < pin.blocks) return;
@@ -63,19 +62,19 @@ void Pins::end(RegionId region) {
 // page stays here until then.
 bool Pins::release_some() {
   constexpr std::size_t kMostLooks = 256;
-  const std::size_t before = pages_;
+  bool has_released = false;
   std::size_t looks = 0;
   for (auto pin = ended_.begin(); pin != ended_.end() && looks < kMostLooks;) {
     for (std::size_t at = pin->pages.size(); at-- > 0 && looks++ < kMostLooks;) {
       if (rows_.pinned_blocks[pin->pages[at].block].state >= PinnedBlock::kFilling) continue;
       blocks_.take_back(std::exchange(pin->pages[at], pin->pages.back()).page);
       pin->pages.pop_back();
-      --pages_;
+      has_released = true;
     }
     if (pin->pages.empty()) runs_.erase(pin->first);
     pin = pin->pages.empty() ? ended_.erase(pin) : std::next(pin);
   }
-  return pages_ != before;
+  return has_released;
 }
 
 }  // namespace ff

@@ -15,10 +15,11 @@ class Pins {
  public:
   Pins(BlockCache& blocks, const RowCache& rows) : blocks_(blocks), rows_(rows) {}
 
-  // Those that it has, and those that pins that have not ended will have once they are complete.
-  [[nodiscard]] std::size_t pages() const { return pages_; }
+  // What those that have not ended will have once they are complete: all of them, and one.
   [[nodiscard]] std::size_t promised_pages() const { return promised_pages_; }
-  [[nodiscard]] bool has(RegionId region) const { return pins_.contains(region); }
+  [[nodiscard]] std::size_t promised_pages(RegionId region) const {
+    return pins_.contains(region) ? pins_.at(region).blocks : 0;
+  }
 
   // Throws if the tables have no room for another.
   void begin(RegionId region, std::size_t blocks);
@@ -51,7 +52,6 @@ class Pins {
   std::list<Pin> ended_;
   std::map<std::uint32_t, std::uint32_t> runs_;  // The first and the end of each of those.
   std::bitset<kMaxPins> places_;
-  std::size_t pages_ = 0;
   std::size_t promised_pages_ = 0;
 };
 

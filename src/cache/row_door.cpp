@@ -52,20 +52,12 @@ RowDoor::~RowDoor() {
 
 std::optional<unsigned> RowDoor::note(std::uint64_t hash, std::uint64_t tag_source) {
   const unsigned tag = std::max<unsigned>(tag_source >> 54, 1);
-  auto& notes = cache_.index.home(hash).refused;
-  std::atomic<std::uint16_t>* oldest = notes.data();
-  unsigned most_age = 0;
-  for (std::atomic<std::uint16_t>& each : notes) {
+  unsigned moving = tag * kTimes + now_;
+  for (std::atomic<std::uint16_t>& each : cache_.index.home(hash).refused) {
     const unsigned noted = each.load(kRelaxed);
-    const unsigned age = noted == 0 ? kTimes : (now_ - noted) % kTimes;
-    if (noted / kTimes == tag) {
-      each.store(tag * kTimes + now_, kRelaxed);
-      return age;
-    }
-    oldest = age >= most_age ? &each : oldest;
-    most_age = std::max(most_age, age);
+    each.store(std::exchange(moving, noted), kRelaxed);
+    if (noted / kTimes == tag) return (now_ - noted) % kTimes;
   }
-  oldest->store(tag * kTimes + now_, kRelaxed);
   return std::nullopt;
 }
 

@@ -24,7 +24,7 @@ struct RowMarks {
     kNone,
     kKept,    // It was already cached when a hint named it.
     kUnread,  // A hint brought it.
-    kSpared,  // The same, and it has been passed over for eviction once.
+    kSpared,  // The same, and it has waited long.
   };
 
   std::uint8_t uses = 0;

@@ -55,7 +55,7 @@ struct alignas(kCacheLine) RowSegment {
   std::atomic<SegmentKind> kind;
   std::atomic<std::uint32_t> filled_bytes;
   std::atomic<std::uint32_t> last_record;  // Where that starts.
-  std::atomic<std::uint64_t> opened;       // RowState::reuses at that time.
+  std::atomic<std::uint64_t> opened;       // RowState::added_bytes at that time.
 };
 
 struct alignas(kCacheLine) RowSeat {
@@ -101,6 +101,7 @@ struct RowState {
   alignas(kCacheLine) std::array<std::array<std::atomic<SegmentId>, 16>, kSegmentKinds> heads;
   alignas(kCacheLine) std::atomic<std::uint64_t> judged_bytes;  // See row_door.h.
   std::atomic<std::uint32_t> usual_bytes;
+  std::atomic<std::uint64_t> added_bytes;  // Of new rows. Hints age by it.
   std::atomic<std::uint64_t> wasted_bytes;
   // For the agent, which divides the job's pages between rows and blocks.
   std::atomic<std::uint64_t> regret_bytes;

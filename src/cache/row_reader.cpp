@@ -13,8 +13,8 @@ RowMarks after(RowLookup::Purpose purpose, RowMarks marks) {
     return {static_cast<std::uint8_t>(marks.uses + (counts ? 1 : 0))};
   }
   const bool keeps =
-      purpose == RowLookup::Purpose::kHint && marks.uses == 0 && marks.hint == RowMarks::kNone;
-  return keeps ? RowMarks{0, RowMarks::kKept} : marks;
+      purpose == RowLookup::Purpose::kHint && marks.uses <= 1 && marks.hint == RowMarks::kNone;
+  return keeps ? RowMarks{marks.uses, RowMarks::kKept} : marks;
 }
 
 }  // namespace

@@ -54,8 +54,8 @@ class RowLookup {
         pinned_(cache.pinned(region)),
         refills_(pinned_.empty() ? 0 : cache.state->refills.load()) {}
 
-  // If so, only whole blocks are cached, so a miss should fetch its whole block.
-  [[nodiscard]] bool is_pinned() const { return !pinned_.empty(); }
+  // If so, it is only cached whole, so a miss should fetch all of it.
+  [[nodiscard]] bool is_pinned(std::uint32_t block = 0) const { return block < pinned_.size(); }
 
   // Sets a place for each piece. Returns the bytes of those that are unread.
   std::size_t find(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);

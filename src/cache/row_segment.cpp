@@ -36,11 +36,10 @@ std::optional<SegmentId> next_segment(const RowCache& cache, SegmentKind kind) {
   return std::nullopt;
 }
 
-std::uint64_t announce_reuse(const RowCache& cache, std::span<const Page> pages) {
+void announce_reuse(const RowCache& cache, std::span<const Page> pages) {
   const std::uint64_t number = ++cache.state->reuses;
   for (const Page page : pages) cache.pages[page].reused.store(number, kRelaxed);
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  return number;
 }
 
 std::optional<HeldSegment> HeldSegment::hold(const RowCache& cache, SegmentId id,
@@ -106,7 +105,8 @@ void HeldSegment::open(SegmentKind kind, std::uint32_t era) {
   const std::size_t count = cache_->layout.segment_pages();
   std::array<Page, RowLayout::kMostSegmentPages + 1> pages{};
   for (std::size_t at = 0; at < count; ++at) pages[at] = page(at);
-  shared().opened = announce_reuse(*cache_, std::span(pages).first(count));
+  shared().opened = cache_->state->added_bytes.load();
+  announce_reuse(*cache_, std::span(pages).first(count));
   if (era != 0) cache_->state->has_eras = 1;
   for (std::size_t at = 0; at < count; ++at) {
     cache_->pages[pages[at]].next.store(pages[at + 1], kRelaxed);

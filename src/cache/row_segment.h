@@ -25,7 +25,7 @@ struct RowRecord {
 std::optional<SegmentId> next_segment(const RowCache& cache, SegmentKind kind);
 
 // Makes readers discard what they have copied from these pages. Comes before any new use of them.
-std::uint64_t announce_reuse(const RowCache& cache, std::span<const Page> pages);
+void announce_reuse(const RowCache& cache, std::span<const Page> pages);
 
 class HeldSegment {
  public:
@@ -50,8 +50,7 @@ class HeldSegment {
   [[nodiscard]] std::size_t spare_bytes() const {
     return cache_->layout.segment_bytes() - filled_bytes();
   }
-  // How many segments have been opened since it was.
-  [[nodiscard]] std::uint64_t age() const { return cache_->state->reuses - shared().opened; }
+  [[nodiscard]] std::uint64_t opened() const { return shared().opened; }
   [[nodiscard]] std::uint32_t era() const { return cache_->pages[page(0)].era; }
 
   // These four need a segment that the index does not point into.

@@ -19,6 +19,8 @@ std::size_t reserve_of(const RowCache& cache) {
   return std::min<std::size_t>((cache.count(kLasting) + 224) / 256, 4);
 }
 
+std::size_t hint_life_bytes(const RowCache& cache) { return 3 * cache.hint_window_bytes() / 2 + 1; }
+
 std::size_t empty_segments(const RowCache& cache) {
   return cache.count(kFree) + cache.count(kUntouched);
 }
@@ -125,9 +127,12 @@ void RowWriter::store(std::span<const Row> rows, SegmentKind kind, std::uint32_t
       head = open_empty(kind, era);
       if (!head) break;
     }
-    const std::size_t before = rows.size();
-    if (head) rows = append(*head, rows);
-    evictions = rows.size() == before ? evictions + 1 : 0;
+    const std::span<const Row> rest = head ? append(*head, rows) : rows;
+    std::size_t bytes = 0;
+    for (const Row& row : rows.first(rows.size() - rest.size())) bytes += row.header.piece.length;
+    cache_->state->added_bytes.fetch_add(bytes, kRelaxed);
+    evictions = bytes == 0 ? evictions + 1 : 0;
+    rows = rest;
   }
   for (const Row& row : rows) wasted_bytes_ += row.marks.is_unread() ? row.header.piece.length : 0;
 }
@@ -250,9 +255,8 @@ std::optional<HeldSegment> RowWriter::hold_victim() const {
   return segment ? std::move(segment) : hold_next(kPassing);
 }
 
-// Twice the hints' window has come in since it was opened.
 bool RowWriter::is_overdue(const HeldSegment& passing) const {
-  return passing.age() > 2 * cache_->hint_window_bytes() / cache_->layout.segment_bytes() + 1;
+  return cache_->state->added_bytes - passing.opened() > hint_life_bytes(*cache_);
 }
 
 void RowWriter::choose_survivors(const HeldSegment& victim, bool may_rescue) {
@@ -261,6 +265,9 @@ void RowWriter::choose_survivors(const HeldSegment& victim, bool may_rescue) {
   std::byte* bytes = survivors_bytes_.data();
   const bool is_passing = victim.kind() == kPassing;
   const bool spares_unread = !is_passing || !is_overdue(victim);
+  // A turn of all segments may take few new rows, so hints don't age at each.
+  const std::size_t life = hint_life_bytes(*cache_);
+  const bool ages_hints = cache_->state->added_bytes / life != victim.opened() / life;
   const Stamp era = Stamp{victim.era()} << 32;
   const std::size_t usual_bytes = cache_->state->usual_bytes.load(kRelaxed);
   const std::uint64_t turn = cache_->state->reuses;
@@ -272,14 +279,15 @@ void RowWriter::choose_survivors(const HeldSegment& victim, bool may_rescue) {
     const bool is_live = cache_->stamps.is_unchanged_since({region, piece.block}, era | asked);
     live_bytes += is_live ? size : 0;
     const bool is_awaited =
-        marks.hint == RowMarks::kKept || (marks.hint == RowMarks::kUnread && spares_unread);
+        marks.hint == RowMarks::kKept ||
+        (marks.is_unread() && spares_unread && (marks.hint == RowMarks::kUnread || !ages_hints));
     if (!is_live || !may_rescue || (marks.uses == 0 && !is_awaited)) {
       wasted_bytes_ += marks.is_unread() ? piece.length : 0;
       continue;
     }
     // A row that is shorter than those that want its place loses its uses that much more slowly.
     if (marks.uses != 0 && (mix(record.hash + turn) >> 48) * usual_bytes >> 16 < size) --marks.uses;
-    marks.hint = marks.is_unread() ? RowMarks::kSpared : RowMarks::kNone;
+    if (ages_hints) marks.hint = marks.is_unread() ? RowMarks::kSpared : RowMarks::kNone;
     victim.copy_row(record, bytes);
     survivors_.push_back(
         {record.header, std::exchange(bytes, bytes + piece.length), record.hash, marks});

@@ -271,7 +271,7 @@ void AgentLink::resize(RegionHandle& handle, const JobCall& request) {
   handle.describe(std::move(reply.region));
 }
 
-void AgentLink::declare_index(const JobCall& request) {
+void AgentLink::declare(const JobCall& request) {
   call(request, call_deadline());
   const ForkGuard guard;
   std::erase_if(declarations_, [&](const JobCall& earlier) {

@@ -43,7 +43,8 @@ class AgentLink {
   std::vector<Opening> open_each(std::vector<JobCall> requests);
   // For kGrow and kRefresh.
   void resize(RegionHandle& handle, const JobCall& request);
-  void declare_index(const JobCall& request);
+  // For kDeclareIndex, kPin and kUnpin. Each later agent is told too.
+  void declare(const JobCall& request);
   // Never fails, and does not wait for an agent that is away: that is left for later.
   void close(RegionHandle& handle, Nanos deadline) noexcept;
 

@@ -321,11 +321,11 @@ ff_status ff_declare_index(ff_region* index, size_t id_bytes, ff_region* target,
   return guarded([&] {
     require(index, target);
     if (index->job != target->job) fail(FF_INVALID, "the two regions belong to different jobs");
-    index->job->client.link().declare_index({.verb = JobVerb::kDeclareIndex,
-                                             .handle = index->handle->number,
-                                             .target = target->handle->number,
-                                             .id_bytes = id_bytes,
-                                             .row_bytes = row_bytes});
+    index->job->client.link().declare({.verb = JobVerb::kDeclareIndex,
+                                       .handle = index->handle->number,
+                                       .target = target->handle->number,
+                                       .id_bytes = id_bytes,
+                                       .row_bytes = row_bytes});
   });
 }
 

@@ -51,7 +51,8 @@ bool Reattachment::take(const Step& step, Nanos until) {
   try {
     reply = socket().take_reply();
   } catch (const Error& error) {
-    if (step.call.verb != JobVerb::kDeclareIndex || error.status() == FF_UNAVAILABLE) throw;
+    const bool is_declaration = step.call.handle != 0;
+    if (!is_declaration || error.status() == FF_UNAVAILABLE) throw;
     return true;
   }
   if (!reply) return false;

@@ -1,1 +1,1 @@
-fairfetch_tests(cache ff_cache)
+fairfetch_tests(cache ff_agent)

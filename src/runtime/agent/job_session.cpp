@@ -129,9 +129,9 @@ class JobSession {
       case JobVerb::kDeclareIndex:
         return declare_index(call);
       case JobVerb::kPin:
-        return pin(handle(call.handle).region);
+        return pin(handle(call.handle));
       case JobVerb::kUnpin:
-        return unpin(handle(call.handle).region);
+        return unpin(handle(call.handle));
       case JobVerb::kStats:
         return {.start = node_.runtime.incarnation(),
                 .stats = job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
@@ -149,6 +149,7 @@ class JobSession {
     FullRegionId full_id = 0;
     bool writable = false;
     bool is_owner = false;
+    bool has_pinned = false;
     bool is_returning = false;   // Its process has yet to rely on this connection.
     bool has_published = false;  // Its process may not have heard of that, and ask again.
   };
@@ -431,18 +432,34 @@ class JobSession {
     made.is_owner = false;
   }
 
-  JobReply pin(RegionId region) {
-    const auto step = [&](Agent& agent, Nanos now) { return agent.pin_some(state_, region, now); };
-    while (!job_.partition->locked(step)) std::this_thread::yield();
+  JobReply pin(Handle& own) {
+    const bool had_pinned = own.has_pinned;
+    const auto step = [&](Agent& agent, Nanos now) {
+      if (!std::exchange(own.has_pinned, true)) ++member_.entry().pinners[own.region];
+      return agent.pin_some(state_, own.region, now);
+    };
+    try {
+      while (!job_.partition->locked(step)) std::this_thread::yield();
+    } catch (const Error&) {
+      if (!had_pinned) unpin(own);
+      throw;
+    }
     return {};
   }
 
-  JobReply unpin(RegionId region) {
-    job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) { state_.pages.unpin(region); });
+  JobReply unpin(Handle& own) {
+    if (!std::exchange(own.has_pinned, false)) return {};
+    job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
+      auto& pinners = member_.entry().pinners;
+      if (--pinners[own.region] != 0) return;
+      pinners.erase(own.region);
+      state_.pages.unpin(own.region);
+    });
     return {};
   }
 
   JobReply close(HandleId id) {
+    unpin(handle(id));
     const Handle closed = handle(id);
     handles_.erase(id);
     job_.partition->locked([&](Agent& agent, Nanos now) {

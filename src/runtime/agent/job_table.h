@@ -19,7 +19,9 @@ class JobTable {
     JobRef name;
     Allowance::Part cache;
     std::shared_ptr<AttachedJob> job;
-    std::map<RegionId, std::uint32_t> writers;  // Handles. The host's lock guards it.
+    // Counts of handles. The host's lock guards them.
+    std::map<RegionId, std::uint32_t> writers;
+    std::map<RegionId, std::uint32_t> pinners;
     // The table's lock guards these.
     std::uint32_t members = 0;
     MemberId last_member = 0;

@@ -1,0 +1,35 @@
+// The C ABI's pins. The agent sets pages aside for a pinned region, and reading it fills them.
+#include "client/c_api.h"
+
+namespace {
+
+void declare(const ff_region* region, ff::JobVerb verb) {
+  ff::require(region);
+  region->job->client.link().declare({.verb = verb, .handle = region->handle->number});
+}
+
+// A miss in a pinned region brings its whole block.
+ff_status read_a_byte_of_each_block(ff_region* region) {
+  constexpr std::size_t kAtOnce = 1024;
+  const ff::RegionHandle& handle = *region->handle;
+  std::array<std::uint64_t, kAtOnce> offsets;
+  std::array<std::byte, kAtOnce> bytes;
+  ff_status status = FF_OK;
+  for (std::uint64_t block = 0, end = handle.blocks; block < end && status == FF_OK;) {
+    std::size_t count = 0;
+    while (count < kAtOnce && block < end) offsets[count++] = handle.layout.start_of(block++);
+    status = ff_gather(region, offsets.data(), count, 1, bytes.data());
+  }
+  return status;
+}
+
+}  // namespace
+
+ff_status ff_pin(ff_region* region) {
+  const ff_status status = ff::guarded([&] { declare(region, ff::JobVerb::kPin); });
+  return status == FF_OK ? read_a_byte_of_each_block(region) : status;
+}
+
+ff_status ff_unpin(ff_region* region) {
+  return ff::guarded([&] { declare(region, ff::JobVerb::kUnpin); });
+}
