@@ -25,6 +25,8 @@ class Pacer {
   void advance(Nanos now, double other_bytes = 0);
   // Counts bytes that will reach the wire, now or a round trip later. Negative: they won't.
   void spend(Lane lane, double bytes);
+  // For a wire that it shares with another pacer: how long that stays busy. Call it after advance.
+  void set_wire_busy(double duration_ns) { wire_level_ = std::max(duration_ns, 0.0) * ceiling_; }
   // Bulk traffic crawls once it has spent this much more.
   void set_window(double bytes) {
     window_bytes_ = bytes;
@@ -54,6 +56,7 @@ class Pacer {
   [[nodiscard]] Nanos wire_time_for(double bytes) const {
     return static_cast<Nanos>(bytes / ceiling_);
   }
+  [[nodiscard]] double ceiling_bytes_per_ns() const { return ceiling_; }
   [[nodiscard]] double all_bytes() const { return all_bytes_; }  // Ever.
   [[nodiscard]] RateControl& control() { return control_; }
   [[nodiscard]] const RateControl& control() const { return control_; }

@@ -195,6 +195,13 @@ Bytes encode(const Message& message, std::string& head) {
   return block;
 }
 
+void stamp_payload(std::string& head, std::size_t bytes) {
+  std::uint32_t word = 0;
+  std::memcpy(&word, head.data(), sizeof word);
+  word += bytes;
+  std::memcpy(head.data(), &word, sizeof word);
+}
+
 void stamp_times(std::string& head, Nanos sent_at, Nanos wait_ns) {
   const auto ticks = static_cast<std::uint32_t>(
       std::clamp<Nanos>(wait_ns / kWaitTickNs, 0, std::numeric_limits<std::uint32_t>::max()));

@@ -28,6 +28,8 @@ struct FrameHeader {
 // Replaces `head` with the frame up to its block or payload, and returns that, which may be empty.
 // Throws FF_LIMIT past kMaxFrameBytes.
 Bytes encode(const Message& message, std::string& head);
+// Lengthens a frame that was encoded without its payload.
+void stamp_payload(std::string& head, std::size_t bytes);
 void stamp_times(std::string& head, Nanos sent_at, Nanos wait_ns);
 // Marks the frame that starts here, which has a block, as joined to the next.
 void stamp_joined(char* head);

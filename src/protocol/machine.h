@@ -1,9 +1,10 @@
 // The boundary between a state machine and whatever runs it: a daemon or the simulator.
 #pragma once
 
+#include <memory>
 #include <string>
 
-#include "protocol/messages.h"
+#include "protocol/outlet.h"
 
 namespace ff {
 
@@ -51,6 +52,12 @@ class Network {
     lend(link, lane, message);
   }
   virtual void recall() {}
+  // Has the chore done, by a daemon only once the thread has let go of the machine's lock. What it
+  // sends has no order with other messages.
+  virtual void hand_out(LinkId link, Lane lane, std::unique_ptr<Chore> chore) {
+    CopyingOutlet outlet([&](const Message& message) { send(link, lane, message); });
+    chore->run(outlet);
+  }
   virtual WireLoad wire(Nanos now) = 0;
   // Whether demand is waiting for the machine. Bulk work should then stop, and leave the rest due.
   [[nodiscard]] virtual bool is_demand_waiting() const { return false; }

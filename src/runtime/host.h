@@ -57,6 +57,9 @@ struct HostOptions {
   // Bulk threads then only read and write their sockets. The lane's due work goes to the first
   // planner thread, or else the demand thread.
   bool bulk_threads_only_carry = false;
+  // Another of this process, which gets the lines of demand that peers open. It must start first.
+  Host* demand_lines_to = nullptr;
+  std::array<std::string, 2> thread_names{"ff-demand", "ff-bulk"};  // By lane.
   Nanos lease_ns = 0;  // The cluster's, which sets how long a peer may be silent.
 };
 

@@ -64,7 +64,7 @@ bool Backup::take_patches(Block& block, const BlockPatches& patches, PatchOp op,
       replica_.is_intact(record.region, op, patches)) {
     replica_.patch(block, patches, op, record);
   }
-  if (block.version() == made) block.doubtful = false;
+  if (block.version() == made) block.settle();
   return block.version() >= made;
 }
 
@@ -98,7 +98,7 @@ std::vector<std::uint32_t> Backup::take_bare_seeds(const ReplicatePatches& messa
       return false;
     }
     block.epoch = head.epoch;
-    block.doubtful = false;
+    block.settle();
     return true;
   };
   std::vector<std::uint32_t> missed;

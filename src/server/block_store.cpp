@@ -9,23 +9,56 @@ namespace {
 
 constexpr int kSweepExtents = 16;
 
-BlockKey extent_start(BlockKey key) { return {key.region, key.block - key.block % kExtentBlocks}; }
+constexpr SectorSums::Sectors kAllSectors = ~SectorSums::Sectors{0};
 
 }  // namespace
 
 BlockStore::BlockStore(std::uint64_t capacity, std::size_t block_bytes,
-                       std::function<void()> recall)
-    : capacity_(capacity), frames_(capacity + 1, block_bytes, std::move(recall)) {}
+                       std::function<void()> recall, Inherit inherit)
+    : frames_(capacity + 1, block_bytes, std::move(recall)),
+      sums_(frames_.capacity(), block_bytes),
+      inherit_(std::move(inherit)),
+      capacity_(capacity) {}
+
+BlockStore::Shard& BlockStore::open(ShardId shard) {
+  if (shard >= shards_.size()) shards_.resize(shard + 1);
+  if (!shards_[shard].extents) shards_[shard].extents = std::make_shared<ExtentIndex>();
+  return shards_[shard];
+}
+
+Block* BlockStore::find(ShardId shard, BlockKey key) const {
+  Extent* extent = has_index(shard) ? shards_[shard].extents->find(extent_of(key)) : nullptr;
+  return extent != nullptr ? &(*extent)[key.block % kExtentBlocks] : nullptr;
+}
 
 Block& BlockStore::at(ShardId shard, BlockKey key) {
-  if (shard >= shards_.size()) shards_.resize(shard + 1);
-  auto& extent = shards_[shard].extents[extent_start(key)];
-  if (!extent) {
-    extent = std::make_unique<Extent>();
-    shards_[shard].starts.insert(extent_start(key));
-    regions_.insert(key.region);
+  if (Block* block = find(shard, key)) return *block;
+  const BlockKey start = extent_of(key);
+  Extent& extent = open(shard).extents->add(start, grace_);
+  if (inherit_) inherit_(sharers_of_missing(start), key.region, extent);
+  shards_[shard].starts.insert(start);
+  auto& shards = regions_[key.region];
+  auto* const place = std::ranges::lower_bound(shards, shard);
+  if (place == shards.end() || *place != shard) shards.insert(place, shard);
+  return extent[key.block % kExtentBlocks];
+}
+
+std::span<const ShardId> BlockStore::shards_of(RegionId region) const {
+  const auto found = regions_.find(region);
+  return found == regions_.end() ? std::span<const ShardId>() : found->second;
+}
+
+// A writer touches only sums that the block has, and nobody else can give it any meanwhile.
+void BlockStore::offer_sums(BlockKey key, Block& block, BlockState seen, Bytes bytes) {
+  const FramePool::Id frame = block.frame;
+  if (seen.has_sums != 0 || !sums_.claim(frame)) return;
+  if (BlockState now = block.state; now.changes == seen.changes && now.has_sums == 0) {
+    sums_.derive(frame, key, bytes);
+    BlockState next = now;
+    next.has_sums = 1;
+    block.state.compare_exchange_strong(now, next);
   }
-  return (*extent)[key.block % kExtentBlocks];
+  sums_.unclaim(frame);
 }
 
 BlockCopy BlockStore::copy_of(BlockKey key, const Block& block) const {
@@ -33,7 +66,7 @@ BlockCopy BlockStore::copy_of(BlockKey key, const Block& block) const {
   if (!block.is_lent) block.is_lent = true;  // A write would move its cache line.
   return {.key = key,
           .version = block.version(),
-          .crc = block.written() ? block.crc : checksum(key, data),
+          .crc = block.written() ? block.crc.load() : checksum(key, data),
           .doubtful = block.doubtful,
           .data = data};
 }
@@ -47,20 +80,19 @@ BlockCopy BlockStore::copy_with_writes(ShardId shard, BlockKey key, const Block&
 std::optional<BlockCopy> BlockStore::next(ShardId shard, BlockKey from) const {
   const auto key = next_key(shard, from);
   if (!key) return std::nullopt;
-  const Extent& extent = *shards_[shard].extents.at(extent_start(*key));
-  return copy_with_writes(shard, *key, extent[key->block % kExtentBlocks]);
+  return copy_with_writes(shard, *key, *find(shard, *key));
 }
 
 std::optional<BlockKey> BlockStore::next_key(ShardId shard, BlockKey from) const {
   if (shard >= shards_.size()) return std::nullopt;
   const auto& [extents, starts, blocks] = shards_[shard];
-  auto start = starts.lower_bound(extent_start(from));
+  auto start = starts.lower_bound(extent_of(from));
   while (start != starts.end()) {
     if (!regions_.contains(start->region)) {  // Deleted, and not swept yet.
       start = starts.lower_bound({start->region + 1, 0});
       continue;
     }
-    const Extent& extent = *extents.at(*start);
+    const Extent& extent = *extents->find(*start);
     for (std::uint32_t i = 0; i < kExtentBlocks; ++i) {
       const BlockKey key{start->region, start->block + i};
       if (key >= from && extent[i].written()) return key;
@@ -70,22 +102,52 @@ std::optional<BlockKey> BlockStore::next_key(ShardId shard, BlockKey from) const
   return std::nullopt;
 }
 
-bool BlockStore::renew_frame(ShardId shard, Block& block) {
+template <typename Write>
+bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t bytes,
+                        std::optional<SectorSums::Sectors> touched, const Write& write) {
   if (!block.written() && room() == 0) {
     if (!is_sweeping()) short_.insert(shard);
     return false;
   }
-  block.has_sums = false;
-  if (block.written() && !block.is_lent) return true;
-  const auto frame = frames_.take();
+  const FramePool::Id old = block.frame;
+  const auto frame = block.written() && !block.is_lent ? old : frames_.take();
   if (!frame) return false;
   if (!block.written()) {
     ++size_;
     ++shards_[shard].blocks;
   }
-  frames_.release(std::exchange(block.frame, *frame));
+  BlockState state = block.state;
+  // A row that is updated is soon read again, which would otherwise check and sum its whole block.
+  const bool keeps_sums = state.has_sums != 0 && frame == old && touched &&
+                          sums_.match(old, key, frames_.at(old), *touched);
+  state.is_changing = 1;
+  ++state.changes;
+  block.state.store(state, std::memory_order_relaxed);
+  std::atomic_thread_fence(std::memory_order_release);
+
+  const Bytes before = frames_.at(old);
+  const std::span<std::byte> after = frames_.resize(*frame, bytes);
+  block.frame.store(*frame, std::memory_order_relaxed);
+  block.crc.store(write(before, after), std::memory_order_relaxed);
+  if (keeps_sums) sums_.derive(old, key, after, *touched);
+
+  state.is_changing = 0;
+  state.has_sums = keeps_sums ? 1 : 0;
+  state.is_suspect = block.is_damaged ? 1 : 0;
+  state.unsettled |= touched.value_or(kAllSectors);
+  block.state.store(state, std::memory_order_release);
   block.is_lent = false;
+  if (frame != old) release_replaced(old);
   return true;
+}
+
+// A reader that copies from the frame will notice the change. One that has frozen it may have
+// looked already, and has yet to hand its page to the kernel.
+void BlockStore::release_replaced(FramePool::Id frame) {
+  if (frame == FramePool::kZeros) return;
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (!frames_.is_frozen(frame)) return frames_.release(frame);
+  grace_.retire([this, frame] { frames_.release(frame); });
 }
 
 bool BlockStore::patch(Block& block, const BlockPatches& patches, PatchOp op,
@@ -93,29 +155,50 @@ bool BlockStore::patch(Block& block, const BlockPatches& patches, PatchOp op,
   const BlockHead& head = patches.head;
   FF_ASSERT(head.epoch >= block.epoch);
   const BlockKey key{record.region, head.block};
-  const Bytes old = frames_.at(block.frame);  // It is not reused before the next frame is taken.
-  if (!renew_frame(head.shard, block)) return false;
-  const std::span<std::byte> bytes = frames_.resize(block.frame, old.size());
-  if (bytes.data() != old.data() && !patches.replaces_block(op, bytes.size())) {
-    if (block.written()) {
-      std::ranges::copy(old, bytes.begin());
-    } else {
-      std::ranges::fill(bytes, std::byte{});
-      block.crc = checksum(key, bytes);
+  const std::size_t size = frames_.at(block.frame).size();
+  const bool is_whole = patches.replaces_block(op, size);
+  SectorSums::Sectors touched = 0;
+  patches.for_each([&](const PatchHead& patch, Bytes /*bytes*/) {
+    touched |= SectorSums::covering(patch.offset, patch.length);
+  });
+  const auto write = [&](Bytes old, std::span<std::byte> bytes) {
+    std::uint32_t crc = block.crc;
+    if (bytes.data() != old.data() && !is_whole) {
+      if (block.written()) {
+        std::ranges::copy(old, bytes.begin());
+      } else {
+        std::ranges::fill(bytes, std::byte{});
+        crc = checksum(key, bytes);
+      }
     }
-  }
-  block.crc = apply_patches(key, patches, op, bytes, block.crc);
-  if (block.is_damaged) block.is_damaged = checksum(key, bytes) != block.crc;
+    crc = apply_patches(key, patches, op, bytes, crc);
+    if (block.is_damaged) block.is_damaged = checksum(key, bytes) != crc;
+    return crc;
+  };
+  if (!change(head.shard, key, block, size, is_whole ? std::nullopt : std::optional(touched),
+              write))
+    return false;
   block.epoch = head.epoch;
   ++block.sequence;
   log_.note(record, head.shard, head.block);
   return true;
 }
 
+bool BlockStore::overwrite(ShardId shard, Block& block, const BlockCopy& copy) {
+  const auto write = [&](Bytes /*old*/, std::span<std::byte> bytes) {
+    std::ranges::copy(copy.data, bytes.begin());
+    block.is_damaged = false;
+    return copy.crc;
+  };
+  // A sealed block may be sent again whole, while the kernel has its page.
+  if (frames_.is_frozen(block.frame)) block.is_lent = true;
+  return change(shard, copy.key, block, copy.data.size(), std::nullopt, write);
+}
+
 bool BlockStore::apply(ShardId shard, const BlockCopy& copy) {
   Block& block = at(shard, copy.key);
   if (copy.version == block.version()) {
-    block.doubtful = block.doubtful && copy.doubtful;
+    if (!copy.doubtful) block.settle();
     mend(shard, copy);
   }
   return copy.version <= block.version() || replace(shard, copy);
@@ -124,13 +207,11 @@ bool BlockStore::apply(ShardId shard, const BlockCopy& copy) {
 bool BlockStore::replace(ShardId shard, const BlockCopy& copy) {
   Block& block = at(shard, copy.key);
   FF_ASSERT(block.commit == kNoCommit);
-  if (!renew_frame(shard, block)) return false;
-  std::ranges::copy(copy.data, frames_.resize(block.frame, copy.data.size()).begin());
+  if (!overwrite(shard, block, copy)) return false;
   block.epoch = copy.version.epoch;
   block.sequence = copy.version.sequence;
-  block.crc = copy.crc;
   block.doubtful = copy.doubtful;
-  block.is_damaged = false;
+  if (!block.doubtful) block.settle();
   log_.replace(shard, copy.key, copy.writes);
   return true;
 }
@@ -143,54 +224,72 @@ void BlockStore::mend(ShardId shard, const BlockCopy& copy) {
       checksum(copy.key, copy.data) != copy.crc) {
     return;
   }
-  if (!renew_frame(shard, block)) return;
-  std::ranges::copy(copy.data, frames_.resize(block.frame, copy.data.size()).begin());
-  block.crc = copy.crc;
-  block.is_damaged = false;
+  if (overwrite(shard, block, copy) && !block.doubtful) block.settle();
 }
 
 void BlockStore::drop_shard(ShardId shard) {
   short_.erase(shard);
   if (shard >= shards_.size() || shards_[shard].starts.empty()) return;
+  shards_[shard].extents->close();
   dropped_.push_back(std::exchange(shards_[shard], {}));
   log_.drop_shard(shard);
 }
 
+void BlockStore::drop_regions(std::span<const RegionId> regions) {
+  for (const RegionId region : regions) {
+    for (const ShardId shard : shards_of(region)) deleted_.emplace_back(shard, region);
+    regions_.erase(region);
+  }
+}
+
 void BlockStore::drop_deleted_regions(const ClusterMap& map) {
-  absl::erase_if(regions_, [&](RegionId region) {
-    if (!map.is_deleted(region)) return false;
-    for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
-      if (!shards_[shard].starts.empty()) deleted_.emplace_back(shard, region);
-    }
-    return true;
-  });
+  std::vector<RegionId> deleted;
+  for (const auto& [region, shards] : regions_) {
+    if (map.is_deleted(region)) deleted.push_back(region);
+  }
+  drop_regions(deleted);
 }
 
 void BlockStore::sweep() {
+  grace_.collect();
+  if (awaits_readers_) return;
+  const auto taken = std::make_shared<std::vector<std::unique_ptr<Extent>>>();
   for (int step = 0; step < kSweepExtents && is_sweeping(); ++step) {
+    std::unique_ptr<Extent> extent;
     if (!deleted_.empty()) {
       const auto [shard, region] = deleted_.back();
-      if (!free_extent(shards_[shard], region, region)) deleted_.pop_back();
-    } else if (!free_extent(dropped_.back(), 0, std::numeric_limits<RegionId>::max())) {
-      dropped_.pop_back();
+      extent = take_extent(shards_[shard], region, region);
+      if (!extent) deleted_.pop_back();
+    } else {
+      extent = take_extent(dropped_.back(), 0, std::numeric_limits<RegionId>::max());
+      if (!extent) dropped_.pop_back();
     }
+    if (extent) taken->push_back(std::move(extent));
   }
+  awaits_readers_ = true;
+  grace_.retire([this, taken] {
+    for (const auto& extent : *taken) free_frames(*extent);
+    awaits_readers_ = false;
+  });
 }
 
-bool BlockStore::free_extent(Shard& shard, RegionId first, RegionId last) {
+std::unique_ptr<Extent> BlockStore::take_extent(Shard& shard, RegionId first, RegionId last) {
   const auto start = shard.starts.lower_bound({first, 0});
-  if (start == shard.starts.end() || start->region > last) return false;
-  const auto extent = shard.extents.extract(*start);
-  for (const Block& block : *extent.mapped()) {
+  if (start == shard.starts.end() || start->region > last) return nullptr;
+  std::unique_ptr<Extent> extent = shard.extents->extract(*start);
+  shard.blocks -= std::ranges::count_if(*extent, &Block::written);
+  shard.starts.erase(start);
+  FF_ASSERT(!shard.starts.empty() || shard.blocks == 0);
+  return extent;
+}
+
+void BlockStore::free_frames(const Extent& extent) {
+  for (const Block& block : extent) {
     if (!block.written()) continue;
     frames_.release(block.frame);
-    --shard.blocks;
     --size_;
     short_.clear();
   }
-  shard.starts.erase(start);
-  FF_ASSERT(!shard.starts.empty() || shard.blocks == 0);
-  return true;
 }
 
 std::vector<Holding> BlockStore::holdings() const {
@@ -207,8 +306,8 @@ std::size_t BlockStore::bookkeeping_bytes() const {
   constexpr std::size_t kTreeBytesPerKey = 2 * sizeof(BlockKey);  // Nodes are at least half full.
   std::size_t bytes = 0;
   for (const auto& [extents, starts, blocks] : shards_) {
-    bytes += extents.size() * (sizeof(Extent) + kTreeBytesPerKey) +
-             extents.capacity() * (sizeof(*extents.begin()) + 1);
+    if (extents)
+      bytes += starts.size() * (sizeof(Extent) + kTreeBytesPerKey) + extents->table_bytes();
   }
   return bytes;
 }

@@ -1,53 +1,50 @@
 // A server's blocks, found by key and walked by shard.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
-#include <array>
-
-#include "protocol/messages.h"
-#include "server/frame_pool.h"
-#include "server/sharers.h"
+#include "server/extent_index.h"
 #include "server/write_log.h"
 
 namespace ff {
 
-using CommitId = std::uint16_t;
-inline constexpr CommitId kNoCommit = 0;
-
-struct Block {
-  std::uint64_t sequence = 0;
-  Sharers sharers;
-  Epoch epoch = 0;
-  FramePool::Id frame = FramePool::kZeros;
-  std::uint32_t crc = 0;
-  CommitId commit = kNoCommit;  // The last that it is in.
-  bool doubtful : 1 = false;
-  bool is_awaited : 1 = false;       // Reads or writes wait for it to be settled.
-  mutable bool is_lent : 1 = false;  // The network may have its frame.
-  bool is_damaged : 1 = false;       // It is known to fail its checksum.
-  bool is_refused : 1 = false;       // The backup has turned down its unfinished write.
-  bool has_sums : 1 = false;         // SectorSums has those of its frame's present bytes.
-  bool was_unseen : 1 = false;       // This backup has said so: see Replicated.
-
-  [[nodiscard]] Version version() const { return {epoch, sequence}; }
-  [[nodiscard]] bool written() const { return epoch != 0; }
-};
-static_assert(sizeof(Block) * 100 < kBlockBytes, "bookkeeping stays under 1% of the data");
-
+// Only the calls that say so may be made without the machine's lock.
 class BlockStore {
  public:
-  // It never holds more than `capacity` blocks. `recall` is as in FramePool.
-  BlockStore(std::uint64_t capacity, std::size_t block_bytes, std::function<void()> recall);
+  // Given a new extent, and those who may have read it as zeros.
+  using Inherit = std::function<void(Sharers, RegionId, Extent&)>;
 
+  // It never holds more than `capacity` blocks. `recall` is as in FramePool.
+  BlockStore(std::uint64_t capacity, std::size_t block_bytes, std::function<void()> recall,
+             Inherit inherit = {});
+
+  // ---- For readers without the lock ----
+
+  Grace& grace() { return grace_; }
+  SectorSums& sums() { return sums_; }
+  // A read must not make the store grow, so those of missing extents are noted by a hash. The
+  // reader then looks for the extent again.
+  void add_sharer_of_missing(BlockKey start, SessionSlot slot) {
+    add_sharer(sharers_of_missing(start), slot);
+  }
+  // Gives the block its sums, unless it has left this state. `bytes` are a checked copy of it.
+  void offer_sums(BlockKey key, Block& block, BlockState seen, Bytes bytes);
+
+  // ---- The rest ----
+
+  // For those readers, until the shard is dropped.
+  std::shared_ptr<const ExtentIndex> index_of(ShardId shard) { return open(shard).extents; }
   // The reference lasts until the block's shard or region is dropped.
   Block& at(ShardId shard, BlockKey key);
-  // The bytes may be lent to the network. Reading `frames` instead keeps the next patch cheap.
+  // Null if nothing in its extent has been written.
+  [[nodiscard]] Block* find(ShardId shard, BlockKey key) const;
   // Starts loading what `at` will need.
   void expect(ShardId shard, BlockKey key) const {
-    if (shard < shards_.size()) shards_[shard].extents.prefetch(extent_of(key));
+    if (has_index(shard)) shards_[shard].extents->expect(extent_of(key));
   }
+  // The bytes may be lent to the network. Reading `frames` instead keeps the next patch cheap.
   [[nodiscard]] BlockCopy copy_of(BlockKey key, const Block& block) const;
   // For another copy of the shard, as is `next`.
   [[nodiscard]] BlockCopy copy_with_writes(ShardId shard, BlockKey key, const Block& block) const;
@@ -64,11 +61,15 @@ class BlockStore {
   // Takes the copy only in place of a damaged one of the same version.
   void mend(ShardId shard, const BlockCopy& copy);
 
-  // Both leave the freeing to `sweep`, since a full server's blocks take seconds to free. A deleted
-  // region must not be asked for again.
+  // These leave the freeing to `sweep`, since a full server's blocks take seconds to free. A
+  // deleted region must not be asked for again.
   void drop_shard(ShardId shard);
+  void drop_regions(std::span<const RegionId> regions);
+  // It looks at every region.
   void drop_deleted_regions(const ClusterMap& map);
-  [[nodiscard]] bool is_sweeping() const { return !dropped_.empty() || !deleted_.empty(); }
+  [[nodiscard]] bool is_sweeping() const {
+    return !dropped_.empty() || !deleted_.empty() || awaits_readers_;
+  }
   // Frees a few hundred blocks.
   void sweep();
 
@@ -79,7 +80,11 @@ class BlockStore {
     return shard < shards_.size() && shards_[shard].blocks != 0;
   }
   [[nodiscard]] std::vector<Holding> holdings() const;
-  [[nodiscard]] RegionId last_region() const { return regions_.empty() ? 0 : *regions_.rbegin(); }
+  [[nodiscard]] RegionId last_region() const {
+    return regions_.empty() ? 0 : regions_.rbegin()->first;
+  }
+  // Those in which it has, or once had, blocks.
+  [[nodiscard]] std::span<const ShardId> shards_of(RegionId region) const;
 
   WriteLog& log() { return log_; }
   FramePool& frames() { return frames_; }
@@ -87,27 +92,45 @@ class BlockStore {
   [[nodiscard]] std::size_t bookkeeping_bytes() const;
 
  private:
-  using Extent = std::array<Block, kExtentBlocks>;
   // Each has its own table, so that growing one is a short pause.
   struct Shard {
-    absl::flat_hash_map<BlockKey, std::unique_ptr<Extent>> extents;  // By first block.
+    std::shared_ptr<ExtentIndex> extents;  // Null until it is needed.
     absl::btree_set<BlockKey> starts;
     std::uint32_t blocks = 0;
   };
 
-  // Gives the block a frame of any bytes that it may change. False if there is no room for it.
-  bool renew_frame(ShardId shard, Block& block);
-  // Frees the shard's first extent in this range of regions. False if it has none.
-  bool free_extent(Shard& shard, RegionId first, RegionId last);
+  Shard& open(ShardId shard);
+  [[nodiscard]] bool has_index(ShardId shard) const {
+    return shard < shards_.size() && shards_[shard].extents;
+  }
+  std::atomic<Sharers>& sharers_of_missing(BlockKey start) {
+    return sharers_of_missing_[mix(start.bits()) % sharers_of_missing_.size()];
+  }
+  // The one place where a block's bytes change. `write` is given the old bytes and the place for
+  // the new, which may be the same, and returns their checksum. Without
+  // `touched`, all is replaced. False if there is no room.
+  template <typename Write>
+  bool change(ShardId shard, BlockKey key, Block& block, std::size_t bytes,
+              std::optional<SectorSums::Sectors> touched, const Write& write);
+  bool overwrite(ShardId shard, Block& block, const BlockCopy& copy);
+  void release_replaced(FramePool::Id frame);
+  // Unlinks the shard's first extent in this range of regions. Null if it has none.
+  static std::unique_ptr<Extent> take_extent(Shard& shard, RegionId first, RegionId last);
+  void free_frames(const Extent& extent);
 
+  Grace grace_;
+  FramePool frames_;
+  SectorSums sums_;
+  std::array<std::atomic<Sharers>, 1024> sharers_of_missing_;
+  Inherit inherit_;
   std::uint64_t capacity_;
   std::uint64_t size_ = 0;
   absl::btree_set<ShardId> short_;  // As in Holding.
-  FramePool frames_;
-  std::vector<Shard> shards_;  // By id.
+  std::vector<Shard> shards_;       // By id.
   std::vector<Shard> dropped_;
   std::vector<std::pair<ShardId, RegionId>> deleted_;
-  absl::btree_set<RegionId> regions_;
+  bool awaits_readers_ = false;  // They may still be in the last sweep's extents.
+  absl::btree_map<RegionId, absl::InlinedVector<ShardId, 8>> regions_;  // The shards are sorted.
   mutable WriteLog log_;  // It makes its index when it is first asked.
 };
 

@@ -59,8 +59,7 @@ ServerId Commits::add(Block& block, const BlockHead& head, Version base, bool ne
   ++commit.undone;
   block.commit = making_;
   block.doubtful = true;
-  replica_.sessions.note_changed(std::exchange(block.sharers, {}),
-                                 {commits_[making_].region, head.block});
+  replica_.sessions.note_changed(block, {commits_[making_].region, head.block});
   return backup;
 }
 
@@ -360,7 +359,7 @@ void Commits::settle(CommitId id, Entry& first) {
       block->is_refused = false;
       if (entry->next == kNoCommit) {
         block->commit = kNoCommit;
-        block->doubtful = false;
+        block->settle();
         if (block->is_awaited) wake_(key, *block);
       }
     }

@@ -24,8 +24,10 @@ struct TenantTraffic {
   Usage usage;  // As reported.
 };
 
+using TrafficCounts = absl::flat_hash_map<TenantId, TenantTraffic>;
+
 struct ServerCounters {
-  absl::flat_hash_map<TenantId, TenantTraffic> tenants;
+  TrafficCounts tenants;
   std::uint64_t fills_sent = 0;
   std::uint64_t fills_received = 0;
   std::uint64_t merges = 0;

@@ -9,7 +9,7 @@ constexpr std::uint32_t kBlocksPerPull = 64;
 
 void FillSource::on_pull(LinkId link, const Pull& pull, Nanos now) {
   replica_.maps.notice(link, pull.epoch, now);
-  const Transfer transfer{.link = link, .task = next_task_++};
+  const Transfer transfer{.link = link, .kind = TransferKind::kFill, .task = next_task_++};
   tasks_[transfer.task] = {pull, kBlocksPerPull};
   queue(transfer, now);
 }

@@ -18,12 +18,12 @@ FramePool::FramePool(std::uint64_t frames, std::size_t frame_bytes, std::functio
       frames_(std::min<std::uint64_t>(frames + kRecallBatch + 1, std::numeric_limits<Id>::max())),
       is_paged_(frame_bytes % MemoryMap::page_bytes() == 0),
       memory_(frames_ * frame_bytes),
+      frozen_(frames_),
       recall_(std::move(recall)) {
   if (frame_bytes == kBlockBytes) memory_.advise(MADV_HUGEPAGE);
   // Untouched, this costs no memory. Growing them would stall a large server.
   free_.reserve(frames_);
   released_.reserve(frames_);
-  frozen_.reserve(frames_);
 }
 
 Bytes FramePool::zeros() const {
@@ -35,16 +35,15 @@ Bytes FramePool::zeros() const {
 }
 
 std::optional<FramePool::Id> FramePool::take() {
-  if (free_.empty() && released_.size() >= kRecallBatch) {
+  if (free_.empty() && (released_.size() >= kRecallBatch || next_ == frames_)) {
     recall_();
     free_.swap(released_);
   }
   if (free_.empty()) {
     if (next_ == frames_) return std::nullopt;
     free_.push_back(next_++);
-    frozen_.push_back(false);
   }
-  if (frozen_[free_.back()]) thaw_last_free();
+  if (is_frozen(free_.back())) thaw_last_free();
   const Id frame = free_.back();
   free_.pop_back();
   return frame;
@@ -56,7 +55,7 @@ void FramePool::thaw_last_free() {
   std::ranges::sort(batch);
   for (std::size_t first = 0, end = 0; first < batch.size(); first = end) {
     do {
-      frozen_[batch[end++]] = false;
+      frozen(batch[end++]).store(false, std::memory_order_relaxed);
     } while (end < batch.size() && batch[end] == batch[end - 1] + 1);
     memory_.discard(batch[first] * frame_bytes_, (end - first) * frame_bytes_);
   }

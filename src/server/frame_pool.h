@@ -1,6 +1,7 @@
 // The memory that holds a server's blocks.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -26,11 +27,13 @@ class FramePool {
   std::optional<Id> take();
   void release(Id frame);
   // For Network::lend_frozen: the frame gets fresh pages before it is used again.
-  // False, and nothing is done, unless frames are whole pages.
+  // False, and nothing is done, unless frames are whole pages. It needs no lock.
   bool freeze(Id frame) {
-    if (is_paged_ && !frozen_[frame]) frozen_[frame] = true;  // A write would move its cache line.
+    if (is_paged_ && !is_frozen(frame)) frozen(frame) = true;  // A write would move its cache line.
     return is_paged_;
   }
+  [[nodiscard]] bool is_frozen(Id frame) const { return frozen(frame); }
+  [[nodiscard]] bool is_paged() const { return is_paged_; }
   // Says how long a block the frame is to hold, and returns the place for it. Only the simulator
   // has any shorter than a frame, all of one length. Those are packed apart, and touch no frame.
   std::span<std::byte> resize(Id frame, std::size_t bytes) {
@@ -52,6 +55,9 @@ class FramePool {
   [[nodiscard]] std::uint64_t used() const { return next_ - 1 - free_.size() - released_.size(); }
 
  private:
+  [[nodiscard]] std::atomic_ref<bool> frozen(Id frame) const {
+    return std::atomic_ref(reinterpret_cast<bool*>(frozen_.data())[frame]);
+  }
   void thaw_last_free();
   void set_short(Id frame, std::size_t bytes);
 
@@ -59,12 +65,13 @@ class FramePool {
   std::uint64_t frames_;
   bool is_paged_;
   MemoryMap memory_;
-  std::function<void()> recall_;
+  MemoryMap frozen_;
+  std::vector<std::uint8_t> is_short_;
+  // Readers use only the members above, which seldom change.
+  alignas(64) std::function<void()> recall_;
   Id next_ = kZeros + 1;
   std::vector<Id> free_;
   std::vector<Id> released_;
-  std::vector<bool> frozen_{false};  // Of the frames below next_.
-  std::vector<std::uint8_t> is_short_;
   std::size_t short_bytes_ = 0;
   MemoryMap short_memory_;
 };

@@ -21,7 +21,7 @@ class Heat {
   }
 
  private:
-  std::vector<std::atomic<std::uint64_t>> bytes_{ClusterMap::kMaxShards};
+  std::vector<std::atomic<std::uint64_t>> bytes_ = decltype(bytes_)(ClusterMap::kMaxShards);
 };
 
 }  // namespace ff

@@ -8,7 +8,7 @@ void MendSource::on_wanted(LinkId link, const Wanted& wanted, Nanos now) {
   if (wanted.keys.empty()) return mender_.on_released(wanted.shard);
   const std::pair request{wanted.epoch, wanted.cursor};
   if (wanted.cursor != 0 && std::exchange(taken_[{link, wanted.shard}], request) == request) return;
-  const Transfer transfer{.link = link, .task = next_task_++};
+  const Transfer transfer{.link = link, .kind = TransferKind::kMend, .task = next_task_++};
   tasks_[transfer.task] = wanted;
   queue(transfer, now);
 }

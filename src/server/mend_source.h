@@ -12,13 +12,10 @@ class MendSource {
 
   void on_wanted(LinkId link, const Wanted& wanted, Nanos now);
   void on_closed(LinkId link);
-  static bool owns(const Transfer& transfer) { return transfer.task / kFirstTask == 1; }
   // It is this request's turn on the link.
   void serve(const Transfer& transfer, Nanos now);
 
  private:
-  static constexpr std::uint64_t kFirstTask = std::uint64_t{1} << 61;
-
   void queue(const Transfer& transfer, Nanos now);
 
   Replica& replica_;
@@ -26,7 +23,7 @@ class MendSource {
   absl::flat_hash_map<std::uint64_t, Wanted> tasks_;  // With the keys that are left.
   // The epoch and the cursor of each asker's last request, which it repeats until it is answered.
   absl::flat_hash_map<std::pair<LinkId, ShardId>, std::pair<Epoch, std::uint64_t>> taken_;
-  std::uint64_t next_task_ = kFirstTask;
+  std::uint64_t next_task_ = 1;
 };
 
 }  // namespace ff

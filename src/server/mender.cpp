@@ -32,7 +32,7 @@ bool Mender::is_sound(ShardId shard, BlockKey key, Block& block) {
       replica_.is_intact(key, block.crc, replica_.store.frames().at(block.frame))) {
     return true;
   }
-  block.is_damaged = true;
+  block.mark_damaged();
   if (!is_mending(shard)) next_round_ = 0;
   if (damage_[shard].blocks.empty()) note_down_servers(damage_[shard]);
   ask_again(shard, key);
@@ -287,7 +287,8 @@ bool Mender::is_passing_on(ShardId shard) {
   int unconfirmed = 0;
   for (auto key = keys.begin(); key != keys.end() && unconfirmed < kPassedOnAtOnce;) {
     const bool is_live = !replica_.map().is_deleted(key->region);
-    const Block block = is_live ? replica_.store.at(shard, *key) : Block{};
+    static const Block kNone;
+    const Block& block = is_live ? replica_.store.at(shard, *key) : kNone;
     const bool is_stalled =
         block.commit == kNoCommit && block.epoch != replica_.map().shards[shard].epoch;
     if (!is_live || block.is_damaged || (!is_stalled && block.commit == kNoCommit)) {

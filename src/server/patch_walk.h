@@ -59,7 +59,7 @@ class PatchWalk {
       const auto [offset, length, crc] = read_head<PatchHead>(rest);
       if (std::size_t{offset} + length > frame.size()) return;
       expect_bytes(frame.subspan(offset, length));
-      if (target.block->has_sums) replica.sums.expect(target.block->frame, {.offset = offset});
+      if (target.block->has_sums()) replica.sums.expect(target.block->frame, {.offset = offset});
       rest = rest.subspan(std::min(sizeof(PatchHead) + length, rest.size()));
     }
   }

@@ -33,20 +33,20 @@ void PieceServer::on_read(LinkId link, Lane lane, const ReadPieces& read, Nanos 
   Request& request = requests_[free_tasks_.back() - kFirstTask];
   Transfer& transfer = request.transfer = {
       .link = link,
+      .kind = TransferKind::kPieces,
+      .tenant = read.tenant,
+      .deadline = now + kUseWindow,
+      .task = free_tasks_.back(),
       .read = {.id = read.id,
-               .epoch = std::numeric_limits<Epoch>::max(),  // It is no one shard's.
                .tenant = read.tenant,
                .patience_us = kUseWindow / kMicrosecond,
-               .kind = read.is_prefetch ? ReadKind::kPrefetch : ReadKind::kDemand},
-      .deadline = now + kUseWindow,
-      .task = free_tasks_.back()};
+               .kind = read.is_prefetch ? ReadKind::kPrefetch : ReadKind::kDemand}};
   free_tasks_.pop_back();
   request.read = read;
   if (!request.pieces.assign(read.pieces, replica_.options.block_bytes)) {
     return refuse(lane, transfer, Reason::kCorrupt);
   }
   if (const auto reason = objection_to(request)) return refuse(lane, transfer, *reason);
-  if (regions_.insert(read.region).second) unprepared_.push_back({0, {read.region, 0}});
   const std::size_t least = read.is_prefetch ? 0 : request.pieces.size() * kLeastDemandBytes;
   transfer.bytes = wire_piece_bytes(std::max(request.pieces.bytes(), least));
   if (read.is_prefetch) {
@@ -60,7 +60,7 @@ void PieceServer::on_promote(LinkId link, const PromotePieces& promotion, Nanos 
   const auto found = prefetches_.extract({link, promotion.id});
   if (found.empty()) return;
   Transfer& transfer = found.mapped()->transfer;
-  if (!replica_.scheduler->withdraw(link, transfer.read, true)) return;
+  if (!replica_.scheduler->withdraw(transfer)) return;
   transfer.read.kind = ReadKind::kPromote;
   ++replica_.counters.tenants[transfer.read.tenant].prefetches_promoted;
   enqueue(Lane::kBulk, transfer, now);
@@ -108,29 +108,12 @@ Block* PieceServer::find(const Request& request, std::size_t index, Nanos now) {
 }
 
 bool PieceServer::prepare(BlockKey key, Block& block) {
-  if (block.has_sums) return true;
+  if (block.has_sums()) return true;
   const Bytes data = replica_.store.frames().at(block.frame);
-  replica_.sums.derive(block.frame, key, data);
-  return block.has_sums = replica_.is_intact(key, block.crc, data);
-}
-
-void PieceServer::work_ahead(Nanos now) {
-  // A step takes a few microseconds, and a third of the time.
-  constexpr int kBlocksPerStep = 8;
-  constexpr Nanos kStepPeriodNs = 15 * kMicrosecond;
-  if (now < next_due()) return;
-  next_step_ = now + kStepPeriodNs;
-  auto& [shard, from] = unprepared_.front();
-  for (int left = kBlocksPerStep; left > 0 && !replica_.network.is_demand_waiting(); --left) {
-    const auto key = replica_.store.next_key(shard, from);
-    if (key && key->region == from.region) {
-      prepare(*key, replica_.store.at(shard, *key));
-      from.block = key->block + 1;
-    } else if (from.block = 0; ++shard >= replica_.map().shards.size()) {
-      absl::erase_if(regions_, [&](RegionId region) { return replica_.map().is_deleted(region); });
-      return unprepared_.pop_front();
-    }
-  }
+  if (replica_.is_intact(key, block.crc, data))
+    replica_.store.offer_sums(key, block, block.state, data);
+  replica_.reads.unsummed_regions[key.region % replica_.reads.unsummed_regions.size()] = key.region;
+  return block.has_sums();
 }
 
 std::optional<std::uint32_t> PieceServer::sum_of(BlockKey key, Block& block, Piece piece) {

@@ -15,15 +15,9 @@ class PieceServer {
   void on_read(LinkId link, Lane lane, const ReadPieces& read, Nanos now);
   void on_promote(LinkId link, const PromotePieces& promotion, Nanos now);
 
-  [[nodiscard]] static bool owns(const Transfer& transfer) { return transfer.task >= kFirstTask; }
   // These take its transfers, in their turn or when they are dropped.
   void serve(Lane lane, const Transfer& transfer, Nanos now);
   void refuse(Lane lane, const Transfer& transfer, Reason reason);
-
-  // Derives the sums of a few blocks of a region whose pieces are being read. Otherwise each
-  // block's first reader waits for that, and a batch has hundreds of first readers.
-  void work_ahead(Nanos now);
-  [[nodiscard]] Nanos next_due() const { return unprepared_.empty() ? kNever : next_step_; }
 
  private:
   static constexpr std::uint64_t kFirstTask = std::uint64_t{1} << 63;
@@ -54,14 +48,6 @@ class PieceServer {
   std::vector<std::uint64_t> free_tasks_;
   absl::flat_hash_map<std::pair<LinkId, std::uint64_t>, Request*> prefetches_;  // By id.
   std::vector<std::byte> answer_;
-
-  struct Place {
-    ShardId shard = 0;
-    BlockKey key;
-  };
-  absl::flat_hash_set<RegionId> regions_;  // Those whose pieces have been asked for.
-  std::deque<Place> unprepared_;           // How far work_ahead has come in each.
-  Nanos next_step_ = 0;
 };
 
 }  // namespace ff

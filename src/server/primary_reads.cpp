@@ -5,7 +5,11 @@ namespace ff {
 
 void Primary::on_read(LinkId link, Lane lane, const Read& read, Nanos now) {
   replica_.maps.notice(link, read.epoch, now);
-  Transfer transfer{.link = link, .read = read, .deadline = now + read.patience_us * kMicrosecond};
+  Transfer transfer{.link = link,
+                    .tenant = read.tenant,
+                    .deadline = now + read.patience_us * kMicrosecond,
+                    .task = read.id,
+                    .read = read};
   if (read.kind == ReadKind::kPrefetch) {
     ++replica_.counters.tenants[read.tenant].prefetches_offered;
     if (!replica_.sessions.note_prefetch(link, read.id, now)) return;
@@ -42,7 +46,7 @@ bool Primary::take_promotion(Transfer& transfer, Nanos now) {
   Read& read = transfer.read;
   const bool is_unanswered = replica_.sessions.note_promotion(transfer.link, read.id, now) ||
                              (read.place != kRootPlace && relay_.withdraw(transfer.link, read)) ||
-                             replica_.scheduler->withdraw(transfer.link, read);
+                             replica_.scheduler->withdraw(transfer);
   if (!is_unanswered) return read.insists;
   read.kind = ReadKind::kPromote;
   read.insists = false;
@@ -103,6 +107,7 @@ void Primary::send_block(Lane lane, const Transfer& transfer, const Block& block
   const Read& read = transfer.read;
   FF_ASSERT(read.is_sealed() || (!block.doubtful && replica_.leads(read.shard, read.epoch, now)));
   FF_ASSERT(block.epoch <= replica_.map().shards[read.shard].epoch);
+  replica_.heat.note(read.shard, kBlockBytes);
   const BlockCopy copy = replica_.store.copy_of(read.key, block);
   const Data data = note_answer(transfer, copy.crc, copy.data, now);
   // Freezing makes the next write of the frame dear, and a sealed block has none.

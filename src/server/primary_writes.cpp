@@ -42,7 +42,8 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
       unshortened_bytes(write.patches, replica_.options.block_bytes_of(write.region));
   const Transfer transfer{
       .link = link,
-      .read = {.tenant = write.tenant},
+      .kind = TransferKind::kWrite,
+      .tenant = write.tenant,
       .task = next_task_++,
       .bytes = static_cast<std::uint32_t>(wire_bytes(ReplicatePatches{}) + bytes)};
   const auto traffic = lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch;
@@ -154,7 +155,7 @@ bool PrimaryWrites::defer(std::uint64_t task, Staged& staged, Block& block,
 
 void PrimaryWrites::line_up(std::uint64_t task, BlockKey key, Block& block) {
   block.is_awaited = true;
-  waiting_[key].push_back({Lane::kDemand, {.task = task}});
+  waiting_[key].push_back({Lane::kDemand, {.kind = TransferKind::kWrite, .task = task}});
 }
 
 void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, Nanos now) {
@@ -329,8 +330,6 @@ void PrimaryWrites::on_released(std::span<const CommitId> commits, Nanos now) {
 }
 
 void PrimaryWrites::on_map(const ClusterMap& old, Nanos now) {
-  if (replica_.map().live_regions != old.live_regions)
-    replica_.sessions.forget_deleted_regions(replica_.map());
   for (const auto& [backup, tasks] : std::exchange(backed_up_, {})) {
     woken_writes_.insert(woken_writes_.end(), tasks.begin(), tasks.end());
   }

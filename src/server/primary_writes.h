@@ -22,7 +22,6 @@ class PrimaryWrites {
         commits_(replica, mender, std::bind_front(&PrimaryWrites::wake, this)) {}
 
   void on_write(LinkId link, Lane lane, const Write& write, Nanos now);
-  static bool is_write(const Transfer& transfer) { return transfer.task / kFirstTask == 1; }
   // It is this write's turn on the link.
   void serve(const Transfer& transfer, Nanos now);
   // While they are held, writes from the bulk lane wait after their turn.
@@ -48,7 +47,7 @@ class PrimaryWrites {
   [[nodiscard]] Nanos next_due() const { return std::min(commits_.next_due(), next_review_); }
 
  private:
-  static constexpr std::uint64_t kFirstTask = std::uint64_t{1} << 62;
+  static bool is_write(const Transfer& transfer) { return transfer.kind == TransferKind::kWrite; }
 
   enum class Stage : std::uint8_t {
     kQueued,   // For this server's link, or for its backup's.
@@ -122,7 +121,7 @@ class PrimaryWrites {
   std::vector<Transfer> held_;
   bool holds_batches_ = false;
   bool is_concluding_ = false;
-  std::uint64_t next_task_ = kFirstTask;
+  std::uint64_t next_task_ = 1;
   Nanos next_review_ = kNever;
   PatchWalk walk_;
   std::vector<std::byte> buffer_;

@@ -1,6 +1,7 @@
 #include "server/replica.h"
 
 #include "base/checksum.h"
+#include "protocol/codec.h"
 
 namespace ff {
 
@@ -12,10 +13,13 @@ Replica::Replica(ServerOptions server_options, Network& server_network)
             [this](ServerId server, Nanos now) {
               network.send(peer(server, now), Lane::kDemand, Ping{});
             }),
-      store(options.entry.capacity_blocks, options.block_bytes, [this] { network.recall(); }),
-      sums(store.frames().capacity(), options.block_bytes),
-      sessions(network),
-      scheduler(make_link_scheduler(options.link)) {}
+      store(
+          options.entry.capacity_blocks, options.block_bytes, [this] { network.recall(); },
+          std::bind_front(&Sessions::add_sharers, &sessions)),
+      sessions(network, maps, options.entry.incarnation),
+      scheduler(make_link_scheduler(options.link, {&wire, SharedWire::Side::kRest,
+                                                   std::bind_front(&Lines::link_of, &lines)})),
+      demand_reads(std::make_unique<DemandReads>(reads, network, wire, counters.tenants, false)) {}
 
 bool Replica::is_member() const {
   if (options.id >= map().servers.size()) return false;
@@ -50,6 +54,31 @@ void Replica::hold(ShardId shard, Nanos now) {
   held_until_[shard] = now + std::max(options.timing.lease_ns, map().longest_lease_ns);
 }
 
+void Replica::publish_map() {
+  if (reads.view().map->epoch == map().epoch) {
+    return reads.publish({maps.shared(), reads.view().shards});
+  }
+  auto shards =
+      std::make_shared<std::vector<ReadView::Shard>>(is_member() ? map().shards.size() : 0);
+  for (std::size_t index = 0; index < shards->size(); ++index) {
+    const auto id = static_cast<ShardId>(index);
+    const ShardConfig& current = map().shards[id];
+    if (!current.has_role(options.id)) continue;
+    ReadView::Shard& shard = (*shards)[id] = {
+        .extents = store.index_of(id), .epoch = current.epoch, .has_bases = !current.bases.empty()};
+    if (current.primary == options.id && !current.merging) {
+      const auto held = held_until_.find(id);
+      shard.leads_from = held == held_until_.end() ? 0 : held->second;
+    }
+    if (current.is_full_copy(options.id)) {
+      shard.sealed_through = std::numeric_limits<Epoch>::max();
+    } else if (current.base_with(current.base_epoch) == options.id) {
+      shard.sealed_through = current.base_epoch;
+    }
+  }
+  reads.publish({maps.shared(), std::move(shards)});
+}
+
 bool Replica::is_intact(BlockKey key, std::uint32_t crc, Bytes data) {
   const bool intact =
       data.size() == options.block_bytes_of(key.region) && checksum(key, data) == crc;
@@ -67,25 +96,6 @@ WriteLog::Record& Replica::open_record(const WriteId& write, RegionId region,
                                        Epoch writer_map_epoch) {
   if (maps.epoch() >= writer_map_epoch) store.log().retire_before(write);
   return store.log().open(write, region);
-}
-
-// A row that is updated is soon read again, which would otherwise check and sum its whole block.
-bool Replica::patch(Block& block, const BlockPatches& patches, PatchOp op,
-                    WriteLog::Record& record) {
-  if (!block.has_sums || block.is_lent || patches.replaces_block(op, options.block_bytes)) {
-    return store.patch(block, patches, op, record);
-  }
-  SectorSums::Sectors touched = 0;
-  patches.for_each([&](const PatchHead& patch, Bytes /*bytes*/) {
-    touched |= SectorSums::covering(patch.offset, patch.length);
-  });
-  const BlockKey key{record.region, patches.head.block};
-  const Bytes bytes = store.frames().at(block.frame);
-  const bool were_sound = sums.match(block.frame, key, bytes, touched);
-  store.patch(block, patches, op, record);  // In place, so it needs no room.
-  if (were_sound) sums.derive(block.frame, key, bytes, touched);
-  block.has_sums = were_sound;
-  return true;
 }
 
 BlockCopy Replica::blank(BlockKey key, Epoch epoch) const {
@@ -121,7 +131,17 @@ void Replica::queue_read(Lane lane, const Transfer& transfer, Nanos now) {
 }
 
 void Replica::refuse_read(Lane lane, const Transfer& transfer, Reason reason) {
+  if (transfer.kind == TransferKind::kReferral) return;  // Referrals has a timer of its own.
   network.send(transfer.link, lane, ReadRefused{transfer.read.id, maps.epoch(), reason});
+}
+
+void Replica::reply(Asker asker, const Message& message) {
+  if (!asker.is_apart) return network.send(asker.link, asker.lane, message);
+  DemandReads::Reply reply{asker, message};
+  if (const Payload* payload = payload_of(reply.message)) {
+    reply.payload.assign(payload->begin(), payload->end());
+  }
+  demand_reads->replies().post(std::move(reply));
 }
 
 LinkId Replica::peer(ServerId server, Nanos now) {

@@ -8,9 +8,8 @@
 #include "protocol/peer_watch.h"
 #include "server/block_store.h"
 #include "server/counters.h"
-#include "server/options.h"
-#include "server/sector_sums.h"
-#include "server/sessions.h"
+#include "server/demand_reads.h"
+#include "server/lines.h"
 
 namespace ff {
 
@@ -38,13 +37,16 @@ class Replica {
   [[nodiscard]] bool leads(ShardId shard, Epoch epoch, Nanos now) const;
   // Waits out leases that some other incarnation may have granted.
   void hold(ShardId shard, Nanos now);
+  // Lets readers go by the present map. No block of a region that it deletes may be swept before.
+  void publish_map();
 
   [[nodiscard]] bool is_intact(BlockKey key, std::uint32_t crc, Bytes data);
   [[nodiscard]] bool is_intact(RegionId region, PatchOp op, const BlockPatches& patches);
   // For a write that was sent under this map. See WriteLog::open.
   WriteLog::Record& open_record(const WriteId& write, RegionId region, Epoch writer_map_epoch);
-  // As BlockStore::patch, and keeps the block's sums if it has any.
-  bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record);
+  bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record) {
+    return store.patch(block, patches, op, record);
+  }
   // The zeros that stand for an unwritten block, under a version that no write makes.
   [[nodiscard]] BlockCopy blank(BlockKey key, Epoch epoch = 1) const;
   // Takes a block from another copy. False if it has the wrong size or finds no room.
@@ -64,6 +66,9 @@ class Replica {
   void queue_read(Lane lane, const Transfer& transfer, Nanos now);
   void refuse_read(Lane lane, const Transfer& transfer, Reason reason);
 
+  // For what has had its turn on the link, or needs none.
+  void reply(Asker asker, const Message& message);
+
   // The link on which this server asks things of a peer. Connects if there is none.
   LinkId peer(ServerId server, Nanos now);
   // The same, with no answer expected.
@@ -77,10 +82,15 @@ class Replica {
   PeerWatch watch;
   RelayTree relays;
   BlockStore store;
-  SectorSums sums;
+  SectorSums& sums = store.sums();
   Sessions sessions;
+  ReadAccess reads{options, store, sessions};
+  Heat& heat = reads.heat;
+  SharedWire wire;
+  Lines lines;
   std::unique_ptr<LinkScheduler> scheduler;
   ServerCounters counters;
+  std::unique_ptr<DemandReads> demand_reads;
   std::vector<LinkId> peers;  // By ServerId.
   absl::flat_hash_set<LinkId> nearly_full_peers;
 

@@ -25,6 +25,14 @@ class SectorSums {
   }
   [[nodiscard]] bool match(FramePool::Id frame, BlockKey key, Bytes block, Sectors sectors) const;
 
+  // Readers derive sums too, so only the holder of a frame's claim may. Nobody waits for one.
+  [[nodiscard]] bool claim(FramePool::Id frame) {
+    return !claims_[frame % claims_.size()].exchange(true, std::memory_order_acquire);
+  }
+  void unclaim(FramePool::Id frame) {
+    claims_[frame % claims_.size()].store(false, std::memory_order_release);
+  }
+
   void expect(FramePool::Id frame, Piece piece) const {
     expect_read(of(frame) + piece.offset / kSectorBytes);
   }
@@ -40,6 +48,7 @@ class SectorSums {
 
   std::size_t sectors_;  // Of a block.
   MemoryMap memory_;
+  alignas(64) std::array<std::atomic<bool>, 4096> claims_{};
 };
 
 }  // namespace ff

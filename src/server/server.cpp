@@ -9,6 +9,8 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
   std::visit(
       Overloaded{
           [&](const Read& read) { primary_.on_read(link, lane, read, now); },
+          [&](const Gather& /*gather*/) { on_gather(link, lane, message, now); },
+          [&](const Expedite& expedite) { reads_.on_expedite(link, expedite, now); },
           [&](const ReadPieces& read) { pieces_.on_read(link, lane, read, now); },
           [&](const PromotePieces& promotion) { pieces_.on_promote(link, promotion, now); },
           [&](const Write& write) { writes_.on_write(link, lane, write, now); },
@@ -67,13 +69,43 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
             replica_.note_answer(link);
             replica_.maps.on_ping_answered(link);
           },
-          [&](const Echo& echo) { replica_.scheduler->answered(link, echo, now); },
+          [&](const Echo& echo) {
+            replica_.scheduler->answered(link, echo, now);
+            if (own_demand_ != nullptr) own_demand_->on_message(link, lane, message, now);
+          },
           [&](const MapQuery& query) { on_map_query(link, query, now); },
           [&](const CommitMark& mark) { witness(mark); },
           [&](const MapUpdate& update) { on_map(update.map, now); },
           [](const auto& /*not for a server*/) {},
       },
       message);
+}
+
+void Server::on_gather(LinkId link, Lane lane, const Message& message, Nanos now) {
+  const auto& gather = std::get<Gather>(message);
+  if (gather.urgency != Urgency::kPrefetch) {
+    if (own_demand_ != nullptr) return own_demand_->on_message(link, lane, message, now);
+  } else if (const SessionCard* card = replica_.sessions.cards().find(gather.session)) {
+    replica_.lines.pair(card->link, link);
+  }
+  if (const OrderPtr order = reads_.check({link, lane}, gather, now)) reads_.push(order, now);
+}
+
+DemandReads& Server::set_demand_apart(Network& network) {
+  own_demand_ = nullptr;
+  replica_.demand_reads =
+      std::make_unique<DemandReads>(replica_.reads, network, replica_.wire, counts_apart_, true);
+  return *replica_.demand_reads;
+}
+
+void Server::collect_counts() {
+  demand_limit_ = replica_.demand_reads->scheduler().limit_bytes_per_ns();
+  for (const auto& [tenant, more] : std::exchange(counts_apart_, {})) {
+    TenantTraffic& traffic = replica_.counters.tenants[tenant];
+    traffic.demand += more.demand;
+    traffic.pieces += more.pieces;
+    traffic.demand_bytes += more.demand_bytes;
+  }
 }
 
 void Server::on_renew(LinkId link, const Renew& renew, Nanos now) {
@@ -83,7 +115,8 @@ void Server::on_renew(LinkId link, const Renew& renew, Nanos now) {
   replica_.sessions.renew(link, renew, lease_ns, now);
   replica_.sessions.raise_fence(epoch, now);
   replica_.network.send(link, Lane::kDemand,
-                        Grant{renew.id, replica_.options.entry.incarnation, lease_ns, epoch, now});
+                        Grant{renew.id, replica_.options.entry.incarnation, lease_ns, epoch, now,
+                              session_of(link, now)});
   replica_.maps.notice(link, renew.map_epoch, now);
 }
 
@@ -92,6 +125,8 @@ void Server::on_closed(LinkId link, Nanos now) {
   replica_.sessions.on_closed(link);
   replica_.forget_peer(link);
   replica_.scheduler->closed(link);
+  replica_.lines.on_closed(link);
+  if (own_demand_ != nullptr) own_demand_->on_closed(link, now);
   writes_.on_closed(link, now);
   backup_.on_closed(link, now);
   mend_source_.on_closed(link);
@@ -99,6 +134,7 @@ void Server::on_closed(LinkId link, Nanos now) {
 }
 
 void Server::advance(Lane lane, Nanos now) {
+  if (own_demand_ != nullptr && own_demand_->next_due(lane) <= now) own_demand_->advance(lane, now);
   if (lane == Lane::kBulk) return advance_bulk(now);
   run_timers(now);
   serve_demand(now);
@@ -113,24 +149,29 @@ void Server::run_timers(Nanos now) {
     writes_.on_released(released_, now);
   }
   writes_.advance(now);
+  referrals_.advance(now);
   backup_.advance(now);
   mender_.advance(now);
   relay_.advance(now);
   replica_.watch.advance(now);
   if (salvaging_.take_news()) report_soon(now);
-  if (now >= next_heartbeat_) send_heartbeat(now);
+  if (now < next_heartbeat_) return;
+  send_heartbeat(now);
+  replica_.store.grace().collect();
+  sums_ahead_.look_for_work();
 }
 
 Nanos Server::next_due(Lane lane) const {
   if (lane == Lane::kBulk && served_ < batch_.size()) return 0;
-  const Nanos link_due = replica_.scheduler->next_due(lane);
+  const Nanos link_due = std::min(replica_.scheduler->next_due(lane),
+                                  own_demand_ != nullptr ? own_demand_->next_due(lane) : kNever);
   if (lane == Lane::kBulk)
-    return std::min({link_due, replica_.scheduler->demand_overdue_at(), pieces_.next_due(),
+    return std::min({link_due, replica_.scheduler->demand_overdue_at(), sums_ahead_.next_due(),
                      replica_.store.is_sweeping() ? next_sweep_ : kNever, scrubber_.next_due()});
   if (salvaging_.has_news()) return 0;
   return std::min({link_due, next_heartbeat_, replica_.sessions.next_due(), writes_.next_due(),
                    backup_.next_due(), mender_.next_due(), relay_.next_due(),
-                   replica_.watch.next_due()});
+                   replica_.watch.next_due(), referrals_.next_due()});
 }
 
 }  // namespace ff

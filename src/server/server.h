@@ -8,7 +8,9 @@
 #include "server/mend_source.h"
 #include "server/piece_server.h"
 #include "server/primary.h"
+#include "server/referrals.h"
 #include "server/scrubber.h"
+#include "server/sums_ahead.h"
 
 namespace ff {
 
@@ -27,6 +29,18 @@ class Server final : public Machine {
     backup_.pause_fills(paused, now);
     writes_.hold_batches(paused, now);
   }
+
+  // ---- Reads on threads of their own ----
+
+  // Before any message. The caller runs the machine that it returns, on that network and under
+  // another lock. Otherwise this one does.
+  DemandReads& set_demand_apart(Network& network);
+  // What those threads leave to this machine, which is then due. It needs no lock.
+  Mailbox<Referral>& referrals() { return replica_.reads.referrals; }
+  // As in Grant.
+  std::uint64_t session_of(LinkId link, Nanos now) { return replica_.sessions.name_of(link, now); }
+  // Brings `counters` and `limit_bytes_per_ns` up to date. It needs both locks.
+  void collect_counts();
 
   // ---- Joining ----
 
@@ -81,6 +95,8 @@ class Server final : public Machine {
   [[nodiscard]] bool is_member() const { return replica_.is_member(); }
   [[nodiscard]] const ServerCounters& counters() const { return replica_.counters; }
   [[nodiscard]] const LinkScheduler& scheduler() const { return *replica_.scheduler; }
+  // What its path has been found to carry. 0: at least the configured rate.
+  [[nodiscard]] double limit_bytes_per_ns() const;
   [[nodiscard]] const Scrubber& scrubber() const { return scrubber_; }
   [[nodiscard]] const MemoryMap& relay_memory() const { return relay_.memory(); }
   [[nodiscard]] const BlockStore& store() const { return replica_.store; }
@@ -88,6 +104,7 @@ class Server final : public Machine {
 
  private:
   void on_renew(LinkId link, const Renew& renew, Nanos now);
+  void on_gather(LinkId link, Lane lane, const Message& message, Nanos now);
   void on_usage(LinkId link, const Usage& usage, Nanos now);
   void on_map(const MapPtr& map, Nanos now);
   // True if this server has a part in a shard whose epoch changed.
@@ -98,6 +115,7 @@ class Server final : public Machine {
   void serve_demand(Nanos now);
   void advance_bulk(Nanos now);
   void pick_batch(Nanos now);
+  void drop(const Transfer& transfer);
   void sweep(Nanos now);
   void run_timers(Nanos now);
   void report_soon(Nanos now);
@@ -114,6 +132,13 @@ class Server final : public Machine {
   PrimaryWrites writes_{replica_, mender_, salvaging_, std::bind_front(&Server::serve, this)};
   Primary primary_{replica_, mender_, relay_, writes_};
   PieceServer pieces_{replica_};
+  ReadQueue reads_{replica_.reads, replica_.network, *replica_.scheduler,
+                   replica_.counters.tenants};
+  Referrals referrals_{replica_, mender_, writes_};
+  SumsAhead sums_ahead_{replica_};
+  DemandReads* own_demand_ = replica_.demand_reads.get();  // Null once it is set apart.
+  TrafficCounts counts_apart_;
+  double demand_limit_ = 0;
   Backup backup_{replica_, mender_};
   FillSource fill_source_{replica_, mender_};
   MendSource mend_source_{replica_, mender_};

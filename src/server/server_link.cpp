@@ -8,14 +8,27 @@ void Server::serve_demand(Nanos now) {
   picked_.clear();
   replica_.scheduler->pick(Lane::kDemand, now, replica_.network.wire(now), picked_, dropped_);
   for (const Transfer& transfer : picked_) serve(Lane::kDemand, transfer, now);
+  reads_.flush();
 }
 
 void Server::serve(Lane lane, const Transfer& transfer, Nanos now) {
-  if (PieceServer::owns(transfer)) return pieces_.serve(lane, transfer, now);
-  if (PrimaryWrites::is_write(transfer)) return writes_.serve(transfer, now);
-  if (MendSource::owns(transfer)) return mend_source_.serve(transfer, now);
-  if (transfer.task != 0) return fill_source_.serve(transfer, now);
-  primary_.serve(lane, transfer, now);
+  switch (transfer.kind) {
+    case TransferKind::kBlock:
+      return primary_.serve(lane, transfer, now);
+    case TransferKind::kPieces:
+      return pieces_.serve(lane, transfer, now);
+    case TransferKind::kDemandSlice:
+    case TransferKind::kPrefetchSlice:
+      return reads_.serve(transfer, now);
+    case TransferKind::kReferral:
+      return referrals_.resume(transfer, now);
+    case TransferKind::kWrite:
+      return writes_.serve(transfer, now);
+    case TransferKind::kFill:
+      return fill_source_.serve(transfer, now);
+    case TransferKind::kMend:
+      return mend_source_.serve(transfer, now);
+  }
 }
 
 // A batch takes several microseconds to look up, which a demand read does not wait for.
@@ -26,9 +39,10 @@ void Server::advance_bulk(Nanos now) {
   if (served_ == batch_.size()) pick_batch(now);
   while (served_ < batch_.size()) {
     serve(Lane::kBulk, batch_[served_++], now);
-    if (replica_.network.is_demand_waiting()) return;
+    if (replica_.network.is_demand_waiting()) return reads_.flush();
   }
-  if (batch_.empty()) pieces_.work_ahead(now);
+  reads_.flush();
+  if (batch_.empty()) sums_ahead_.advance(now);
   scrubber_.advance(now);
 }
 
@@ -39,13 +53,22 @@ void Server::pick_batch(Nanos now) {
   const auto question =
       replica_.scheduler->pick(Lane::kBulk, now, replica_.network.wire(now), batch_, dropped_);
   if (question) replica_.network.send(question->link, question->lane, question->echo);
-  for (const Transfer& transfer : dropped_) {
-    const bool is_outdated = replica_.is_outdated(transfer.read);
-    if (!is_outdated) ++replica_.counters.tenants[transfer.read.tenant].dropped_late;
-    const Reason reason = is_outdated ? Reason::kRetry : Reason::kDropped;
-    PieceServer::owns(transfer) ? pieces_.refuse(Lane::kBulk, transfer, reason)
-                                : replica_.refuse_read(Lane::kBulk, transfer, reason);
-  }
+  for (const Transfer& transfer : dropped_) drop(transfer);
+}
+
+void Server::drop(const Transfer& transfer) {
+  const bool is_outdated =
+      transfer.kind == TransferKind::kBlock && replica_.is_outdated(transfer.read);
+  if (!is_outdated) ++replica_.counters.tenants[transfer.tenant].dropped_late;
+  const Reason reason = is_outdated ? Reason::kRetry : Reason::kDropped;
+  if (transfer.kind == TransferKind::kPrefetchSlice) return reads_.refuse(transfer, reason);
+  transfer.kind == TransferKind::kPieces ? pieces_.refuse(Lane::kBulk, transfer, reason)
+                                         : replica_.refuse_read(Lane::kBulk, transfer, reason);
+}
+
+double Server::limit_bytes_per_ns() const {
+  const auto [less, more] = std::minmax({replica_.scheduler->limit_bytes_per_ns(), demand_limit_});
+  return less > 0 ? less : more;
 }
 
 void Server::sweep(Nanos now) {
@@ -56,7 +79,9 @@ void Server::sweep(Nanos now) {
 }
 
 void Server::on_usage(LinkId link, const Usage& usage, Nanos now) {
-  replica_.scheduler->allow(link, usage.allowed_bytes_per_second, now);
+  for (const LinkId paced : {link, replica_.lines.line_of(link)}) {
+    replica_.scheduler->allow(paced, usage.allowed_bytes_per_second, now);
+  }
   replica_.scheduler->settle(usage, now);
   replica_.counters.tenants[usage.tenant].usage.add(usage);
 }

@@ -43,11 +43,14 @@ void Server::on_map(const MapPtr& map, Nanos now) {
     mender_.set_coverage({});
   }
   mender_.on_map(*old, is_replaced());
-  if (take_roles(*old, now)) {
+  const bool has_changed_roles = take_roles(*old, now);
+  replica_.publish_map();
+  if (has_changed_roles) {
     // Refused one by one in their turns, they would leave the link idle for as long as their
     // blocks.
-    replica_.scheduler->expire_if(
-        [&](const Transfer& transfer) { return replica_.is_outdated(transfer.read); });
+    replica_.scheduler->expire_if([&](const Transfer& transfer) {
+      return transfer.kind == TransferKind::kBlock && replica_.is_outdated(transfer.read);
+    });
     replica_.sessions.tell_leaseholders(
         Grant{.incarnation = replica_.options.entry.incarnation, .map_epoch = map->epoch}, now);
   }

@@ -17,6 +17,10 @@ SessionSlot Sessions::open(LinkId link, Nanos now) {
   if (slot == Sharers::kMaxSlots) fail(FF_LIMIT, "more than {} agent sessions", slot);
   if (slot == sessions_.size()) sessions_.emplace_back();
   sessions_[slot] = {.link = link};
+  SessionCard& card = cards_[slot];
+  card.forget_uses();
+  card.link = link;
+  card.name = ++opened_ * (Sharers::kMaxSlots + 1) + slot;
   return slots_[link] = static_cast<SessionSlot>(slot);
 }
 
@@ -26,7 +30,10 @@ const SessionSlot* Sessions::find(LinkId link) const {
 }
 
 void Sessions::on_closed(LinkId link) {
-  if (const auto closed = slots_.extract(link)) sessions_[closed.mapped()].link = kNoLink;
+  const auto closed = slots_.extract(link);
+  if (!closed) return;
+  cards_[closed.mapped()].name = 0;
+  sessions_[closed.mapped()].link = kNoLink;
 }
 
 void Sessions::renew(LinkId link, const Renew& request, Nanos lease_ns, Nanos now) {
@@ -69,27 +76,28 @@ std::vector<NodeId> Sessions::leaseholders(Nanos now) const {
 void Sessions::raise_fence(Epoch map_epoch, Nanos now) {
   if (fenced_epoch_ == map_epoch) return;
   FF_ASSERT(fenced_epoch_ < map_epoch);
-  fenced_epoch_ = map_epoch;
+  Epoch fenced = map_epoch;
   next_fence_ = kNever;
   for (const Session& session : sessions_) {
     if (session.lease_until > now && session.map_epoch < map_epoch) {
-      fenced_epoch_ = std::min(fenced_epoch_, session.map_epoch);
+      fenced = std::min(fenced, session.map_epoch);
       next_fence_ = std::min(next_fence_, session.lease_until);
     }
   }
+  fenced_epoch_ = fenced;
 }
 
-void Sessions::forget_deleted_regions(const ClusterMap& map) {
-  for (Session& session : sessions_) {
-    absl::erase_if(session.regions, [&](RegionId region) { return map.is_deleted(region); });
-    session.last_region.reset();
-  }
+void Sessions::add_sharers(Sharers readers, RegionId region, Extent& extent) {
+  readers.for_each(sessions_.size(), [&](SessionSlot slot) {
+    if (!cards_[slot].may_have_used(region)) return;
+    for (Block& block : extent) ff::add_sharer(block.sharers, slot);
+  });
 }
 
-void Sessions::note_changed(Sharers sharers, BlockKey key) {
-  sharers.for_each(sessions_.size(), [&](SessionSlot slot) {
+void Sessions::note_changed(Block& block, BlockKey key) {
+  block.sharers.exchange({}).for_each(sessions_.size(), [&](SessionSlot slot) {
     Session& session = sessions_[slot];
-    if (!session.regions.contains(key.region)) return;
+    if (!cards_[slot].may_have_used(key.region)) return;
     if (session.changed.empty()) untold_.push_back(slot);
     session.changed.push_back(key.block);
   });

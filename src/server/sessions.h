@@ -5,23 +5,28 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
-#include <optional>
 #include <utility>
 #include <vector>
 
-#include "protocol/machine.h"
+#include "protocol/map_follower.h"
 #include "server/block_store.h"
+#include "server/session_cards.h"
 
 namespace ff {
 
 class Sessions {
  public:
-  explicit Sessions(Network& network) : network_(network) {}
+  // Names count up from the incarnation, so that one which an earlier process gave means nothing.
+  Sessions(Network& network, const MapFollower& maps, std::uint64_t incarnation)
+      : network_(network), maps_(maps), opened_(mix(incarnation) >> 17) {}
 
   // Starts a session if the link has none.
   SessionSlot open(LinkId link, Nanos now);
   // Null once the link has closed.
   [[nodiscard]] const SessionSlot* find(LinkId link) const;
+  // As in Grant::session.
+  std::uint64_t name_of(LinkId link, Nanos now) { return cards_[open(link, now)].name; }
+  [[nodiscard]] const SessionCards& cards() const { return cards_; }
   // The session keeps its slot until its lease has run out.
   void on_closed(LinkId link);
 
@@ -33,19 +38,20 @@ class Sessions {
   [[nodiscard]] LinkId link_of(NodeId node) const;
   void tell_leaseholders(const Message& message, Nanos now);
 
-  // No agent with a live lease has a map older than this.
+  // No agent with a live lease has a map older than this. It needs no lock.
   [[nodiscard]] Epoch fenced_epoch() const { return fenced_epoch_; }
   [[nodiscard]] std::vector<NodeId> leaseholders(Nanos now) const;
   void raise_fence(Epoch map_epoch, Nanos now);
 
   // The session may cache the block from now on.
   void add_sharer(SessionSlot slot, RegionId region, Block& block) {
-    Session& session = sessions_[slot];
-    if (std::exchange(session.last_region, region) != region) session.regions.insert(region);
-    block.sharers.add(slot);
+    cards_[slot].note_use(region, maps_.map());
+    ff::add_sharer(block.sharers, slot);
   }
-  void forget_deleted_regions(const ClusterMap& map);
-  void note_changed(Sharers sharers, BlockKey key);
+  // The extent is new, and these sessions may have read it as zeros.
+  void add_sharers(Sharers readers, RegionId region, Extent& extent);
+  // Takes the block's sharers, after its bytes have changed.
+  void note_changed(Block& block, BlockKey key);
   // Whether `invalidate` would now wait for any session but this one.
   [[nodiscard]] bool would_wait_for_others(SessionSlot slot, Nanos now) const;
   // Tells each sharer of the blocks noted since the last call, which are of this region. Returns
@@ -78,10 +84,6 @@ class Sessions {
     Nanos vouched_until = 0;
     Epoch map_epoch = 0;
     std::uint64_t invalidations = 0;
-    // Where it has been a sharer. Sharers names several times too many in a large cluster, and
-    // those have mostly never touched the region.
-    absl::flat_hash_set<RegionId> regions;
-    std::optional<RegionId> last_region;  // Saves a look-up.
     std::deque<Wait> waits;
     std::vector<std::uint32_t> changed;  // Blocks that it has yet to be told of.
     std::uint64_t last_prefetch = 0;
@@ -89,11 +91,14 @@ class Sessions {
   };
 
   Network& network_;
+  const MapFollower& maps_;
+  std::atomic<Epoch> fenced_epoch_ = 0;
+  SessionCards cards_;
   std::vector<Session> sessions_;
   absl::flat_hash_map<LinkId, SessionSlot> slots_;
   absl::flat_hash_map<NodeId, LinkId> links_;
   std::vector<SessionSlot> untold_;
-  Epoch fenced_epoch_ = 0;
+  std::uint64_t opened_;
   Nanos next_expiry_ = kNever;
   Nanos next_fence_ = kNever;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -44,6 +45,8 @@ class Sharers {
     }
   }
 
+  bool operator==(const Sharers&) const = default;
+
  private:
   static constexpr int kSlotBits = 16;
   static constexpr int kExactBits = 3 * kSlotBits;
@@ -54,5 +57,15 @@ class Sharers {
 
   std::uint64_t word_ = 0;
 };
+
+// It writes nothing if the slot is named already, so a hot block's line stays in every core's
+// cache.
+inline void add_sharer(std::atomic<Sharers>& sharers, SessionSlot slot) {
+  for (Sharers old = sharers;;) {
+    Sharers next = old;
+    next.add(slot);
+    if (next == old || sharers.compare_exchange_weak(old, next)) return;
+  }
+}
 
 }  // namespace ff

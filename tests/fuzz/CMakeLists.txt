@@ -11,6 +11,8 @@ set(runtime ${PROJECT_SOURCE_DIR}/src/runtime)
 fairfetch_fuzzer(wire ${runtime}/net/inbox.cpp)
 fairfetch_fuzzer(saved_data ${runtime}/server/saved_data.cpp ${runtime}/server/postscripts.cpp)
 target_link_libraries(saved_data_fuzzer PRIVATE ff_server spdlog::spdlog)
+fairfetch_fuzzer(gather)
+target_link_libraries(gather_fuzzer PRIVATE ff_server)
 fairfetch_fuzzer(rings ${runtime}/agent/ring_reader.cpp)
 set(agent_parts runtime/agent/attached_job runtime/agent/landing_ring runtime/agent/ring_reader
                 sim/cluster sim/control_plane sim/daemons sim/host sim/processors sim/world)

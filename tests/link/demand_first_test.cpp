@@ -12,7 +12,7 @@ class DemandFirst : public testing::TestWithParam<TrafficClass> {
   static constexpr Nanos kBlockNs = kWireBlockBytes * 80 / 3;  // At 0.3 Gb/s.
 
   void push(TrafficClass traffic, TenantId tenant, std::size_t count) {
-    while (count-- > 0) scheduler_->push(traffic, {.link = 1, .read = {.tenant = tenant}}, now_);
+    while (count-- > 0) scheduler_->push(traffic, {.link = 1, .tenant = tenant}, now_);
   }
   // Returns how many blocks it sent.
   std::size_t pick(Lane lane) {

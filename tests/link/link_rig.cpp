@@ -57,7 +57,8 @@ void LinkRig::start_probe(std::size_t node, Nanos mean_gap_ns) {
 
 void LinkRig::keep_waiting(TrafficClass traffic, TenantId tenant, std::size_t blocks) {
   const Transfer transfer{.link = link_of(kProbeJob),
-                          .read = {.tenant = tenant},
+                          .kind = TransferKind::kFill,
+                          .tenant = tenant,
                           .task = 1 + static_cast<unsigned>(traffic)};
   for (std::size_t i = 0; i < blocks; ++i) servers_[0].scheduler->push(traffic, transfer, now_);
 }
@@ -144,12 +145,11 @@ void LinkRig::handle(const Event& event) {
 // The transfer's link holds the job, and its id the time at which it was asked for.
 void LinkRig::request(const Event& event) {
   const bool probe = event.job == kProbeJob;
-  const Transfer transfer{
-      .link = link_of(event.job),
-      .read = {.id = static_cast<std::uint64_t>(event.asked_at),
-               .tenant = probe ? kProbeTenant : jobs_[event.job].spec.tenant,
-               .patience_us = static_cast<std::uint32_t>(options_.patience_ns / kMicrosecond)},
-      .deadline = now_ + options_.patience_ns};
+  const Transfer transfer{.link = link_of(event.job),
+                          .kind = TransferKind::kPrefetchSlice,
+                          .tenant = probe ? kProbeTenant : jobs_[event.job].spec.tenant,
+                          .deadline = now_ + options_.patience_ns,
+                          .task = static_cast<std::uint64_t>(event.asked_at)};
   for (std::uint32_t i = 0; i < event.blocks; ++i) {
     const TrafficClass traffic = probe ? TrafficClass::kDemand : jobs_[event.job].spec.traffic;
     if (servers_[event.server].scheduler->push(traffic, transfer, now_)) continue;
@@ -202,26 +202,25 @@ void LinkRig::advance(Server& server, Lane lane) {
   for (const Transfer& transfer : send_) transmit(server, transfer);
   for (const Transfer& transfer : dropped_) {
     schedule({now_ + options_.delay_ns, 0, Kind::kDrop, job_of(transfer.link),
-              static_cast<Nanos>(transfer.read.id)});
+              static_cast<Nanos>(transfer.task)});
   }
 }
 
 void LinkRig::transmit(Server& server, const Transfer& transfer) {
   const Nanos carried = server.hop.carry(kFrameBytes, server.wire.carry(kFrameBytes, now_));
   tally_.wire_bytes += kFrameBytes;
-  if (transfer.task != 0) {
+  if (transfer.kind == TransferKind::kFill) {
     const auto traffic = static_cast<TrafficClass>(transfer.task - 1);
     (traffic == TrafficClass::kRebuild ? tally_.rebuild_bytes
-                                       : tally_of(transfer.read.tenant).demand_bytes) +=
-        kFrameBytes;
+                                       : tally_of(transfer.tenant).demand_bytes) += kFrameBytes;
     server.scheduler->push(traffic, transfer, now_);
     return;
   }
   const auto job = job_of(transfer.link);
-  if (job != kProbeJob) tally_of(transfer.read.tenant).prefetch_bytes += kFrameBytes;
-  schedule({carried, 0, Kind::kReachNode, job, static_cast<Nanos>(transfer.read.id),
+  if (job != kProbeJob) tally_of(transfer.tenant).prefetch_bytes += kFrameBytes;
+  schedule({carried, 0, Kind::kReachNode, job, static_cast<Nanos>(transfer.task),
             static_cast<std::uint32_t>(&server - servers_.data()), 0, now_,
-            transfer.waited_us(now_) * kMicrosecond});
+            options_.patience_ns - (transfer.deadline - now_) / kMicrosecond * kMicrosecond});
 }
 
 void LinkRig::advance(Node& node) {

@@ -134,13 +134,14 @@ class SchedulerTest : public testing::Test {
  protected:
   bool push(TrafficClass traffic, TenantId tenant, LinkId link, std::uint64_t id,
             Nanos deadline = kNever) {
-    return scheduler_->push(traffic, {link, {.id = id, .tenant = tenant}, deadline}, kSecond);
+    return scheduler_->push(
+        traffic, {.link = link, .tenant = tenant, .deadline = deadline, .task = id}, kSecond);
   }
   std::vector<std::uint64_t> pick(Lane lane, WireLoad wire = {}) {
     std::vector<Transfer> send;
     scheduler_->pick(lane, kSecond, wire, send, dropped_);
     std::vector<std::uint64_t> ids(send.size());
-    std::ranges::transform(send, ids.begin(), [](const Transfer& sent) { return sent.read.id; });
+    std::ranges::transform(send, ids.begin(), [](const Transfer& sent) { return sent.task; });
     return ids;
   }
 
@@ -216,7 +217,7 @@ TEST(Scheduler, SharesBytesWhateverTheSizeOfTheItems) {
     const auto scheduler = make_link_scheduler({.gbps = 1});
     const std::array<std::uint32_t, 3> sizes{100, kWireBlockBytes, 65'000};
     for (TenantId i = 0; i < 3000; ++i) {
-      scheduler->push(traffic, {.read = {.tenant = i % 3}, .task = 1, .bytes = sizes.at(i % 3)}, 0);
+      scheduler->push(traffic, {.tenant = i % 3, .task = 1, .bytes = sizes.at(i % 3)}, 0);
     }
     const Lane lane = traffic == TrafficClass::kDemand ? Lane::kDemand : Lane::kBulk;
     WireLoad wire;
@@ -228,7 +229,7 @@ TEST(Scheduler, SharesBytesWhateverTheSizeOfTheItems) {
       }
       for (const Transfer& sent : send) {
         wire.offered_bytes += sent.bytes;
-        got.at(sent.read.tenant) += sent.bytes;
+        got.at(sent.tenant) += sent.bytes;
         scheduler->push(traffic, sent, now);
       }
     }
@@ -242,11 +243,12 @@ TEST_F(SchedulerTest, WithdrawsOnlyTheNamedPrefetch) {
   push(TrafficClass::kPrefetch, 7, 1, 5);
   push(TrafficClass::kPrefetch, 7, 2, 3);
   push(TrafficClass::kPrefetch, 7, 2, 5);
-  EXPECT_FALSE(scheduler_->withdraw(2, {.id = 4, .tenant = 7}));
-  EXPECT_FALSE(scheduler_->withdraw(2, {.id = 5, .tenant = 8}));
-  EXPECT_FALSE(scheduler_->withdraw(2, {.id = 5, .tenant = 7}, true));
-  EXPECT_TRUE(scheduler_->withdraw(2, {.id = 5, .tenant = 7}));
-  EXPECT_FALSE(scheduler_->withdraw(2, {.id = 5, .tenant = 7}));
+  EXPECT_FALSE(scheduler_->withdraw({.link = 2, .tenant = 7, .task = 4}));
+  EXPECT_FALSE(scheduler_->withdraw({.link = 2, .tenant = 8, .task = 5}));
+  EXPECT_FALSE(
+      scheduler_->withdraw({.link = 2, .kind = TransferKind::kFill, .tenant = 7, .task = 5}));
+  EXPECT_TRUE(scheduler_->withdraw({.link = 2, .tenant = 7, .task = 5}));
+  EXPECT_FALSE(scheduler_->withdraw({.link = 2, .tenant = 7, .task = 5}));
   EXPECT_EQ(pick(Lane::kBulk), (Ids{5, 3}));
 }
 
@@ -264,7 +266,7 @@ TEST_F(SchedulerTest, DropsPrefetchesPastTheirDeadline) {
   push(TrafficClass::kPrefetch, 7, 1, 2, kSecond);
   EXPECT_EQ(pick(Lane::kBulk), Ids{2});
   ASSERT_EQ(dropped_.size(), 1);
-  EXPECT_EQ(dropped_[0].read.id, 1);
+  EXPECT_EQ(dropped_[0].task, 1);
 }
 
 TEST_F(SchedulerTest, ExpiredPrefetchesTakeNoTimeOnTheLink) {

@@ -1,1 +1,1 @@
-fairfetch_tests(server ff_server)
+fairfetch_tests(server ff_runtime)

@@ -23,12 +23,9 @@ class Patching : public testing::Test {
   }
   std::span<std::byte> frame() { return replica_.store.frames().writable(block_.frame); }
   bool is_intact() { return checksum(kKey, frame()) == block_.crc; }
-  void derive_sums() {
-    replica_.sums.derive(block_.frame, kKey, frame());
-    block_.has_sums = true;
-  }
+  void derive_sums() { replica_.store.offer_sums(kKey, block_, block_.state, frame()); }
   bool has_sound_sums() {
-    return block_.has_sums &&
+    return block_.has_sums() &&
            replica_.sums.match(block_.frame, kKey, frame(), SectorSums::covering(0, kBlockBytes));
   }
 

@@ -41,7 +41,7 @@ void cost_and_wait(TenantId tenants) {
   weights.push_back({tenants, 16});
   scheduler->set_weights(weights);
   for (TenantId i = 0; i < 32 * tenants; ++i) {
-    scheduler->push(TrafficClass::kPrefetch, {.read = {.tenant = i % tenants}}, 0);
+    scheduler->push(TrafficClass::kPrefetch, {.tenant = i % tenants}, 0);
   }
   std::vector<Transfer> send;
   WireLoad wire;
@@ -51,17 +51,17 @@ void cost_and_wait(TenantId tenants) {
   const Nanos began = clock_now();
   for (Nanos now = 0; now < 10 * kSecond; now += 10 * kMicrosecond) {
     if (now % kMillisecond == 0) {
-      const Read read{.id = static_cast<std::uint64_t>(now), .tenant = tenants};
-      scheduler->push(TrafficClass::kPrefetch, {.read = read}, now);
+      const Transfer rare{.tenant = tenants, .task = static_cast<std::uint64_t>(now)};
+      scheduler->push(TrafficClass::kPrefetch, rare, now);
     }
     send.clear();
     if (const auto question = scheduler->pick(Lane::kBulk, now, wire, send, send)) {
       scheduler->answered(question->link, question->echo, now + 1);
     }
     for (std::size_t i = 0; i < send.size(); ++i) {
-      turns += i == 0 || send[i].read.tenant != send[i - 1].read.tenant ? 1 : 0;
-      if (send[i].read.tenant == tenants) {
-        waits.record(now - static_cast<Nanos>(send[i].read.id));
+      turns += i == 0 || send[i].tenant != send[i - 1].tenant ? 1 : 0;
+      if (send[i].tenant == tenants) {
+        waits.record(now - static_cast<Nanos>(send[i].task));
       } else {
         scheduler->push(TrafficClass::kPrefetch, send[i], now);
       }

@@ -31,8 +31,9 @@ std::optional<Question> Echoes::ask(LinkId link, double bytes, Pacer& pacer, Nan
     next_witness_at_ = now + kWitnessGapNs;
     if (acknowledged_bytes_ == marked_bytes_) acknowledged_bytes_ = marked_bytes_ = before;
   }
-  const bool wants_witness =
-      now >= next_witness_at_ && (!is_clear || before - witnessed_bytes_ >= kClearWitnessBytes);
+  const bool wants_witness = now >= next_witness_at_ &&
+                             (!is_clear || before - witnessed_bytes_ >= kClearWitnessBytes) &&
+                             witness_for_(link) != kNoLink;
   Question question{link, wants_witness ? Lane::kDemand : Lane::kBulk, {++last_id_}};
   if (question.lane == Lane::kDemand) {
     witnessed_bytes_ = before;
@@ -48,6 +49,7 @@ std::optional<Question> Echoes::ask(LinkId link, double bytes, Pacer& pacer, Nan
     const LinkId other = last_id_ % 8 != 0 ? prompt_[0] : link == prompt_[0] ? prompt_[1] : link;
     if (other != kNoLink) question.link = other;
   }
+  if (question.lane == Lane::kDemand) question.link = witness_for_(question.link);
   sent_[last_id_ % sent_.size()] = {question.link, question.lane, now, pacer.all_bytes() - bytes,
                                     before};
   return question;

@@ -17,6 +17,11 @@ namespace ff {
 // it, and a slow or dead peer holds up nobody else.
 class Echoes {
  public:
+  // Both sides may time one link, so their ids lie far apart.
+  explicit Echoes(WireSharing sharing = {})
+      : witness_for_(std::move(sharing.witness_for)),
+        last_id_(static_cast<std::uint64_t>(sharing.side) << 62) {}
+
   // Bulk traffic is about to go on this link. The pacer has counted those bytes.
   std::optional<Question> ask(LinkId link, double bytes, Pacer& pacer, Nanos now);
   void answered(LinkId link, const Echo& echo, Pacer& pacer, Nanos now);
@@ -40,7 +45,8 @@ class Echoes {
   void set_window(Pacer& pacer) const;
 
   std::array<Sent, 1024> sent_;  // By id. An older answer is ignored.
-  std::uint64_t last_id_ = 0;
+  std::function<LinkId(LinkId)> witness_for_;
+  std::uint64_t last_id_;
   Nanos next_at_ = 0;
   Nanos next_witness_at_ = 0;
   double bulk_bytes_ = 0;

@@ -4,6 +4,7 @@
 #include "link/scheduler/absences.h"
 #include "link/scheduler/echoes.h"
 #include "link/scheduler/link_paces.h"
+#include "link/scheduler/neighbour.h"
 #include "link/scheduler/tenant_queues.h"
 #include "link/scheduler/unprotected.h"
 #include "link/shares.h"
@@ -43,12 +44,14 @@ constexpr std::size_t kSearchedPrefetches = 64;
 
 class FairScheduler final : public LinkScheduler {
  public:
-  explicit FairScheduler(double gbps) : pacer_(gbps) {}
+  FairScheduler(double gbps, const WireSharing& sharing) : pacer_(gbps), echoes_(sharing) {
+    if (sharing.wire != nullptr) neighbour_.emplace(*sharing.wire, sharing.side);
+  }
 
   bool push(TrafficClass traffic, const Transfer& transfer, Nanos now) override {
     FF_ASSERT(transfer.bytes > 0);
     if (traffic == TrafficClass::kRebuild) return push_rebuild(transfer, now);
-    const Flow flow = shares_.flow_of(transfer.read.tenant);
+    const Flow flow = shares_.flow_of(transfer.tenant);
     if (traffic == TrafficClass::kPrefetch) return push_prefetch(flow, transfer, now);
     TenantQueues& queues = traffic == TrafficClass::kDemand ? demand_ : batch_;
     TransferQueue& queue = queues.of(flow);
@@ -60,16 +63,17 @@ class FairScheduler final : public LinkScheduler {
     return true;
   }
 
-  bool withdraw(LinkId link, const Read& read, bool is_task) override {
-    TransferQueue& queue = prefetch_.of(shares_.flow_of(read.tenant));
-    // Ids rise on each link, so the search for one that has been sent ends early. But a relay
+  bool withdraw(const Transfer& prefetch) override {
+    TransferQueue& queue = prefetch_.of(shares_.flow_of(prefetch.tenant));
+    // Tasks rise on each link, so the search for one that has been sent ends early. But a relay
     // queues its reads in the order in which their blocks come.
-    const bool is_in_order = read.place == kRootPlace;
+    const bool is_in_order =
+        prefetch.read.place == kRootPlace && prefetch.kind != TransferKind::kPieces;
     const auto found = std::ranges::find_if(queue, [&](const Transfer& transfer) {
-      return transfer.link == link && (transfer.task != 0) == is_task &&
-             (is_in_order ? transfer.read.id >= read.id : transfer.read.id == read.id);
+      return transfer.link == prefetch.link && transfer.kind == prefetch.kind &&
+             (is_in_order ? transfer.task >= prefetch.task : transfer.task == prefetch.task);
     });
-    if (found == queue.end() || found->read.id != read.id) return false;
+    if (found == queue.end() || found->task != prefetch.task) return false;
     queue.erase(found);
     return true;
   }
@@ -91,17 +95,16 @@ class FairScheduler final : public LinkScheduler {
         static_cast<double>(wire.offered_bytes - std::exchange(offered_bytes_, wire.offered_bytes));
     pacer_.advance(now, std::max(unspent_bytes_, 0.0));
     unspent_bytes_ = std::clamp(unspent_bytes_, -kUnsentBytes, 0.0);
-    if (lane == Lane::kDemand) {
-      pick_demand(send);
-      FF_ASSERT((all_demand_ == 0) == demand_.order.empty() && light_demand_ <= all_demand_);
-      return std::nullopt;
-    }
+    const std::uint32_t others_singles =
+        neighbour_ ? neighbour_->before_pick(pacer_, wire, now) : 0;
+    if (had_batches_) singles_since_batch_ += others_singles;
     const std::size_t first = send.size();
-    const double bytes_before = pacer_.all_bytes();
-    pick_bulk(now, send, dropped);
-    if (send.size() == first) return std::nullopt;
-    const auto question =
-        echoes_.ask(send[first].link, pacer_.all_bytes() - bytes_before, pacer_, now);
+    picked_ = {};
+    lane == Lane::kDemand ? pick_demand(send) : pick_bulk(now, send, dropped);
+    FF_ASSERT((all_demand_ == 0) == demand_.order.empty() && light_demand_ <= all_demand_);
+    tell_neighbour(now);
+    if (lane == Lane::kDemand || send.size() == first) return std::nullopt;
+    const auto question = echoes_.ask(send[first].link, picked_.bytes, pacer_, now);
     if (question) absences_.asked(question->link, now);
     return question;
   }
@@ -132,7 +135,9 @@ class FairScheduler final : public LinkScheduler {
   }
   [[nodiscard]] Nanos bulk_due() const override {
     if (is_batch_overdue()) return 0;
-    const Nanos due = std::min(pacer_.bulk_due(), batch_floor_due());
+    const Nanos due =
+        std::max(std::min(pacer_.bulk_due(), batch_floor_due()),
+                 batch_.order.empty() ? prefetches_wait_until() : batches_wait_until());
     if (!rebuild_.empty()) return std::min(due, rebuild_floor_at_);
     if (!batch_.order.empty()) return due;
     if (!prefetch_.order.empty()) return std::max(due, absences_.idle_until());
@@ -153,6 +158,22 @@ class FairScheduler final : public LinkScheduler {
   [[nodiscard]] double accuracy(TenantId tenant) const override { return shares_.accuracy(tenant); }
 
  private:
+  void tell_neighbour(Nanos now) {
+    if (!neighbour_) return;
+    had_batches_ = !batch_.order.empty();
+    if (had_batches_) picked_.batch_weight = batch_.order.waiting_weight();
+    if (is_demand_in_line() || had_batches_) {
+      picked_.next_turn = std::max(is_demand_in_line() ? next_due(Lane::kDemand) : bulk_due(), now);
+    }
+    neighbour_->after_pick(pacer_, picked_, now);
+  }
+  [[nodiscard]] Nanos prefetches_wait_until() const {
+    return neighbour_ ? neighbour_->prefetches_wait_until() : 0;
+  }
+  [[nodiscard]] Nanos batches_wait_until() const {
+    return neighbour_ ? neighbour_->batches_wait_until() : 0;
+  }
+
   bool push_prefetch(Flow flow, const Transfer& transfer, Nanos now) {
     TransferQueue& queue = prefetch_.of(flow);
     if (!queue.push(transfer, kPrefetchQueueBytes)) return false;
@@ -196,6 +217,7 @@ class FairScheduler final : public LinkScheduler {
       TransferQueue& queue = demand_.waiting[flow];
       const std::uint32_t bytes = send_front(queue, send, Lane::kDemand);
       --all_demand_;
+      ++picked_.singles;
       if (!batch_.order.empty()) ++singles_since_batch_;
       demand_.order.served(flow, bytes, !queue.empty());
     }
@@ -217,9 +239,11 @@ class FairScheduler final : public LinkScheduler {
     LinkId link = kNoLink;  // Of the last prefetch.
     for (auto& rests = prefetch_.resting; !rests.empty() && rests.begin()->first <= now;)
       wake_prefetcher(rests.extract(rests.begin()).value().second);
+    if (!batch_.order.empty() && now < batches_wait_until()) return;
     while (!batch_.order.empty() && pacer_.bulk_room() > 0)
       batch_turn(pacer_.bulk_room(), now, send);
     if (batch_floor_due() <= now) batch_turn(kWireBlockBytes, now, send);
+    if (now < prefetches_wait_until()) return;
     while (pacer_.bulk_room() > 0 && dropped.size() < drop_limit) {
       const bool is_rebuilds_turn = now >= rebuild_cap_at_ && rebuild_lead_ <= 0;
       const bool may_prefetch =
@@ -264,6 +288,7 @@ class FairScheduler final : public LinkScheduler {
     TransferQueue& queue = batch_.waiting[flow];
     std::uint32_t sent = 0;
     while (sent < room && !queue.empty()) sent += send_front(queue, send);
+    picked_.batch_bytes_per_weight += sent / batch_.order.waiting_weight();
     batch_.order.served(flow, sent, !queue.empty());
     singles_since_batch_ = 0;
     batch_floor_at_ = now + pacer_.wire_time_for(sent / kBatchFloor);
@@ -335,6 +360,7 @@ class FairScheduler final : public LinkScheduler {
     const std::uint32_t bytes = send.emplace_back(queue.pop()).bytes;
     pacer_.spend(lane, bytes);
     unspent_bytes_ -= bytes;
+    picked_.bytes += bytes;
     return bytes;
   }
 
@@ -343,6 +369,9 @@ class FairScheduler final : public LinkScheduler {
   Echoes echoes_;
   LinkPaces paces_;
   Absences absences_;
+  std::optional<Neighbour> neighbour_;
+  Neighbour::Pick picked_;
+  bool had_batches_ = false;  // After the last pick.
   std::uint64_t offered_bytes_ = 0;
   // On the wire, though never picked. Negative while what was picked has yet to be sent.
   double unspent_bytes_ = 0;
@@ -363,9 +392,10 @@ class FairScheduler final : public LinkScheduler {
 
 }  // namespace
 
-std::unique_ptr<LinkScheduler> make_link_scheduler(const LinkOptions& options) {
+std::unique_ptr<LinkScheduler> make_link_scheduler(const LinkOptions& options,
+                                                   const WireSharing& sharing) {
   if (!options.protect) return make_unprotected_scheduler(options.gbps);
-  return std::make_unique<FairScheduler>(options.gbps);
+  return std::make_unique<FairScheduler>(options.gbps, sharing);
 }
 
 }  // namespace ff

@@ -8,18 +8,31 @@
 #include <vector>
 
 #include "link/link.h"
+#include "link/scheduler/shared_wire.h"
 #include "protocol/machine.h"
 
 namespace ff {
 
-// A request that will put a block, or a message of rows, on the wire.
+enum class TransferKind : std::uint8_t {
+  kBlock,
+  kPieces,
+  kDemandSlice,  // Of a Gather.
+  kPrefetchSlice,
+  kReferral,  // It has had its turn, and waits for a write.
+  kWrite,
+  kFill,
+  kMend,
+};
+
+// A request that will put bytes on the wire.
 struct Transfer {
   LinkId link = kNoLink;
-  Read read;
+  TransferKind kind = TransferKind::kBlock;
+  TenantId tenant = 0;
   Nanos deadline = kNever;
-  // Nonzero for a write, a pull or rows: the server's own handle.
-  std::uint64_t task = 0;
+  std::uint64_t task = 0;                 // Names it among those of its kind.
   std::uint32_t bytes = kWireBlockBytes;  // Its cost on the link. Above 0.
+  Read read;                              // Only for kBlock and kPieces.
 
   // For a read, whose deadline is its patience after it came. Only a prefetch is dropped at it.
   [[nodiscard]] std::uint32_t waited_us(Nanos now) const {
@@ -41,9 +54,9 @@ class LinkScheduler {
 
   // False if the tenant's queue for this class is full.
   virtual bool push(TrafficClass traffic, const Transfer& transfer, Nanos now) = 0;
-  // Takes the waiting prefetch that this read promotes out of its queue. False if it is not there.
-  // On each link, ids must rise among a tenant's tasks, and among its other prefetches.
-  virtual bool withdraw(LinkId link, const Read& read, bool is_task = false) = 0;
+  // Takes a waiting prefetch out of its queue. False if it is not there. On each link, a tenant's
+  // tasks of one kind must rise.
+  virtual bool withdraw(const Transfer& prefetch) = 0;
   // Ends the patience of the waiting prefetches that match. Their tenants pay nothing for them.
   virtual void expire_if(const std::function<bool(const Transfer&)>& /*matches*/) {}
   // How many single reads and writes wait.
@@ -73,6 +86,15 @@ class LinkScheduler {
   [[nodiscard]] virtual double accuracy(TenantId tenant) const = 0;
 };
 
-std::unique_ptr<LinkScheduler> make_link_scheduler(const LinkOptions& options);
+// For one of a server's two schedulers.
+struct WireSharing {
+  SharedWire* wire = nullptr;
+  SharedWire::Side side = SharedWire::Side::kRest;
+  // A line has one lane. This gives a link whose demand lane has the same path, or kNoLink.
+  std::function<LinkId(LinkId)> witness_for = std::identity();
+};
+
+std::unique_ptr<LinkScheduler> make_link_scheduler(const LinkOptions& options,
+                                                   const WireSharing& sharing = {});
 
 }  // namespace ff

@@ -23,7 +23,7 @@ class UnprotectedScheduler final : public LinkScheduler {
   }
 
   // A prefetch keeps its place, even when a read is waiting for it.
-  bool withdraw(LinkId /*link*/, const Read& /*read*/, bool /*is_task*/) override { return false; }
+  bool withdraw(const Transfer& /*prefetch*/) override { return false; }
 
   std::optional<Question> pick(Lane lane, Nanos now, WireLoad /*wire*/, std::vector<Transfer>& send,
                                std::vector<Transfer>& /*dropped*/) override {

@@ -15,7 +15,8 @@ class Worker;
 // Whoever wants it gone closes its outbox. That shuts the socket down, and the worker that reads
 // it then sees the stream end.
 struct Connection : std::enable_shared_from_this<Connection> {
-  Connection(LinkId link_id, Lane link_lane) : link(link_id), lane(link_lane) {}
+  Connection(LinkId link_id, Lane link_lane, bool is_only_lane = false)
+      : link(link_id), lane(link_lane), is_line(is_only_lane) {}
 
   // Writes once. Returns whether the caller should call again.
   bool flush() {
@@ -28,6 +29,7 @@ struct Connection : std::enable_shared_from_this<Connection> {
 
   const LinkId link;
   const Lane lane;
+  const bool is_line;
   Outbox outbox;
 
   // Set before the outbox opens.

@@ -8,9 +8,17 @@
 #include "protocol/codec.h"
 #include "runtime/net/memory_reserve.h"
 #include "runtime/net/pool.h"
-#include "runtime/net/splicer.h"
 
 namespace ff::net {
+namespace {
+
+ssize_t write_parts(int socket, std::span<const iovec> parts, Splicer* splicer) {
+  if (splicer != nullptr) return splicer->send(socket, parts);
+  const msghdr header{.msg_iov = const_cast<iovec*>(parts.data()), .msg_iovlen = parts.size()};
+  return sendmsg(socket, &header, MSG_NOSIGNAL);
+}
+
+}  // namespace
 
 // A run of frames, as pieces that are either copied here or lent.
 class Outbox::Batch {
@@ -43,7 +51,7 @@ class Outbox::Batch {
   }
 
   ssize_t write_to(int socket) const {
-    const bool suits_splicing = frozen_blocks_ >= kMinSplicedBlocks && lent_blocks_ == 0 &&
+    const bool suits_splicing = frozen_blocks_ >= Splicer::kLeastBlocks && lent_blocks_ == 0 &&
                                 copied_.size() <= Splicer::kMaxKeptBytes;
     Splicer* splicer = suits_splicing ? Splicer::of_this_thread() : nullptr;
     const char* copied = splicer != nullptr ? splicer->keep(copied_) : copied_.data();
@@ -54,9 +62,7 @@ class Outbox::Batch {
       const char* base = piece.lent != nullptr ? piece.lent : copied;
       return iovec{const_cast<char*>(base) + piece.begin, piece.end - piece.begin};
     });
-    if (splicer != nullptr) return splicer->send(socket, std::span(vectors).first(count));
-    const msghdr header{.msg_iov = vectors.data(), .msg_iovlen = count};
-    return sendmsg(socket, &header, MSG_NOSIGNAL);
+    return write_parts(socket, std::span(vectors).first(count), splicer);
   }
   // Returns true, and is as new, once all is sent.
   bool consume(std::size_t bytes) {
@@ -76,9 +82,6 @@ class Outbox::Batch {
   [[nodiscard]] std::size_t capacity() const { return copied_.capacity(); }
 
  private:
-  // Splicing takes two system calls, which fewer blocks don't pay for.
-  static constexpr std::size_t kMinSplicedBlocks = 3;
-
   struct Piece {
     const char* lent;  // Null: the range is in copied_.
     std::size_t begin;
@@ -129,6 +132,35 @@ void Outbox::push(std::string_view head, Bytes block, Custody custody) {
     waiting_bytes_ += head.size() + block.size();
     queued_->add(head, {reinterpret_cast<const char*>(block.data()), block.size()},
                  block.empty() ? Custody::kCopied : custody);
+  });
+}
+
+void Outbox::write_through(std::span<const iovec> parts, Splicer* splicer) {
+  std::unique_lock lock(mutex_);
+  closed_ |= waiting_bytes_ > kMaxBytes;
+  if (closed_) return;
+  const bool is_idle = socket_ >= 0 && !writing_ && !blocked_ && waiting_bytes_ == 0;
+  std::size_t written = 0;
+  if (is_idle) {
+    writing_.store(true, std::memory_order_relaxed);
+    lock.unlock();
+    // The flush will meet any error again.
+    written = std::max<ssize_t>(write_parts(socket_, parts, splicer), 0);
+    lock.lock();
+    writing_.store(false, std::memory_order_relaxed);
+  }
+  // What is left of a write goes ahead of what others have queued meanwhile.
+  std::unique_ptr<Batch>& batch = is_idle ? sending_ : queued_;
+  grow(batch, [&] {
+    for (const iovec& part : parts) {
+      const std::size_t done = std::min(written, part.iov_len);
+      written -= done;
+      if (done == part.iov_len) continue;
+      if (!batch) batch = Pool<Batch>::take();
+      waiting_bytes_ += part.iov_len - done;
+      batch->add({static_cast<const char*>(part.iov_base) + done, part.iov_len - done}, {},
+                 Custody::kCopied);
+    }
   });
 }
 

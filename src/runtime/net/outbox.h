@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "runtime/net/locks.h"
+#include "runtime/net/splicer.h"
 
 namespace ff::net {
 
@@ -28,6 +29,9 @@ class Outbox {
   ~Outbox();
 
   void push(std::string_view head, Bytes block, Custody custody);
+  // Writes whole frames at once if nothing is ahead of them, by the splicer if there is one. It
+  // copies what is left, so a flush must follow.
+  void write_through(std::span<const iovec> parts, Splicer* splicer);
   // Copies the lent blocks that are still unsent. May wait for a write.
   void recall();
   // Takes nothing more. The next flush shuts the socket down.

@@ -17,6 +17,8 @@ namespace ff::net {
 // overwritten.
 class Splicer {
  public:
+  // Splicing takes two system calls, which fewer blocks don't pay for.
+  static constexpr std::size_t kLeastBlocks = 3;
   static constexpr std::size_t kMaxPieces = 64;
   static constexpr std::size_t kMaxKeptBytes = kBlockBytes;
 

@@ -39,6 +39,8 @@ void Switchboard::unlock(Errands& errands) {
     if (after != before) due_[static_cast<std::size_t>(lane)] = after;
     errands.wake_workers |= after < before;
   }
+  std::ranges::move(errands_.chores, std::back_inserter(errands.chores));
+  errands_.chores.clear();
   std::ranges::move(errands_.flushes, std::back_inserter(errands.flushes));
   errands_.flushes.clear();
   std::ranges::move(errands_.idle_flushes, std::back_inserter(errands.idle_flushes));
@@ -87,7 +89,7 @@ Switchboard::Lanes Switchboard::find_or_add(LinkId link, std::optional<Urgency> 
   if (link == kNoLink) {
     link = ++last_link_;
     if (line) {
-      const auto only = std::make_shared<Connection>(link, lane_of(*line));
+      const auto only = std::make_shared<Connection>(link, lane_of(*line), true);
       return links_[link] = {only, only};
     }
     return links_[link] = {std::make_shared<Connection>(link, Lane::kDemand),
@@ -180,12 +182,26 @@ void Switchboard::queue(LinkId link, Lane lane, const Message& message, Custody 
   list_for_flush(connection);
 }
 
+void Switchboard::hand_out(LinkId link, Lane lane, std::unique_ptr<Chore> chore) {
+  const auto found = links_.find(link);
+  if (found == links_.end()) return;
+  errands_.chores.push_back({found->second[static_cast<std::size_t>(lane)], std::move(chore)});
+  errands_.moved_data = true;
+}
+
+void Switchboard::do_chores(Errands& errands) {
+  if (errands.chores.empty()) return;
+  net::do_chores(errands.chores, wire_);
+  for (AssignedChore& each : errands.chores) {
+    if (each.connection->flush()) errands.flushes.push_back(std::move(each.connection));
+  }
+  errands.chores.clear();
+}
+
 void Switchboard::push(Connection& connection, const Message& message, Custody custody) {
   connector_.log().on_sent(connection.link, message, now_);
   const Bytes block = encode(message, head_);
-  const Nanos carried_at =
-      wire_.counts_sending() ? wire_.carry(head_.size() + block.size(), now_) : now_;
-  if (wire_.is_emulated()) stamp_times(head_, now_, carried_at - now_);
+  wire_.send(head_, block.size(), now_);
   connection.outbox.push(head_, block, custody);
   if (custody != Custody::kCopied && !std::exchange(connection.is_lending, true)) {
     lenders_.push_back(&connection);

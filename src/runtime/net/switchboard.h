@@ -4,12 +4,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "runtime/net/connector.h"
-#include "runtime/net/wire.h"
+#include "runtime/net/socket_outlet.h"
 
 namespace ff::net {
 
 // What a thread has to do once it has let go of the lock.
 struct Errands {
+  std::vector<AssignedChore> chores;
   std::vector<ConnectionPtr> flushes;
   std::vector<ConnectionPtr> idle_flushes;  // These can wait while there is more to read.
   std::vector<std::array<ConnectionPtr, 2>>
@@ -20,7 +21,8 @@ struct Errands {
   bool still_busy = false;    // Set every half millisecond while any thread moves data.
 };
 
-// Makes no system call unless memory is short. Every call but lock() and due() needs the lock.
+// Makes no system call unless memory is short. Every call but lock(), do_chores() and due() needs
+// the lock.
 class Switchboard {
  public:
   using Lanes = std::array<ConnectionPtr, 2>;
@@ -29,6 +31,8 @@ class Switchboard {
 
   Nanos lock(bool urgently);
   void unlock(Errands& errands);
+  // Turns the chores into flushes.
+  void do_chores(Errands& errands);
   // A turn of the lock is worth a few microseconds even then: with less, demand that never lets up
   // would leave requests unread in the bulk lane's sockets.
   [[nodiscard]] bool is_wanted() const {
@@ -56,6 +60,7 @@ class Switchboard {
                  std::optional<Urgency> line = {});
   void close(LinkId link);
   void queue(LinkId link, Lane lane, const Message& message, Custody custody);
+  void hand_out(LinkId link, Lane lane, std::unique_ptr<Chore> chore);
   void recall();
 
  private:

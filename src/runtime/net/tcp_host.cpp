@@ -13,7 +13,8 @@ namespace {
 class TcpHost final : public Host {
  public:
   explicit TcpHost(const HostOptions& options)
-      : wire_(options, options.shares_wire_with != nullptr
+      : demand_lines_to_(dynamic_cast<TcpHost*>(options.demand_lines_to)),
+        wire_(options, options.shares_wire_with != nullptr
                            ? &dynamic_cast<TcpHost&>(*options.shares_wire_with).wire_
                            : nullptr),
         connector_(options, {std::bind_front(&TcpHost::attach, this),
@@ -27,7 +28,7 @@ class TcpHost final : public Host {
     const Worker::Options carrier{
         .spin = cpu.spin, .delay_ns = options.delay_ns, .lease_ns = options.lease_ns};
     Worker::Options demand = carrier;
-    demand.name = "ff-demand";
+    demand.name = options.thread_names[0];
     demand.lanes = {Lane::kDemand};
     demand.is_urgent = true;
     demand.hands_over_bulk = cpu.bulk_threads > 0;
@@ -35,7 +36,7 @@ class TcpHost final : public Host {
     demand_readers_.push_back(add_worker(demand));
 
     Worker::Options bulk = carrier;
-    bulk.name = "ff-bulk";
+    bulk.name = options.thread_names[1];
     if (bulk_threads_work) bulk.lanes = {Lane::kBulk};
     for (int i = 0; i < cpu.bulk_threads; ++i) bulk_readers_.push_back(add_worker(bulk));
 
@@ -110,6 +111,9 @@ class TcpHost final : public Host {
   void lend_frozen(LinkId link, Lane lane, const Message& message) override {
     board_.queue(link, lane, message, Custody::kFrozen);
   }
+  void hand_out(LinkId link, Lane lane, std::unique_ptr<Chore> chore) override {
+    board_.hand_out(link, lane, std::move(chore));
+  }
   void recall() override { board_.recall(); }
   [[nodiscard]] bool is_demand_waiting() const override { return board_.is_wanted(); }
   WireLoad wire(Nanos /*now*/) override { return wire_.load(); }
@@ -130,6 +134,7 @@ class TcpHost final : public Host {
     Errands errands;
     board_.unlock(errands);
     wake_others(errands);
+    board_.do_chores(errands);
     for (const auto& lanes : errands.batch_flushes) errands.flushes.push_back(lanes[0]);
     for (const ConnectionPtr& connection : errands.flushes) {
       while (connection->flush()) {
@@ -148,6 +153,9 @@ class TcpHost final : public Host {
   }
 
   LinkId attach(LinkId link, LaneSockets sockets, std::optional<Urgency> line) {
+    if (link == kNoLink && line && line != Urgency::kPrefetch && demand_lines_to_ != nullptr) {
+      return demand_lines_to_->attach(link, std::move(sockets), line);
+    }
     const auto [demand, bulk] = [&] {
       const Guard guard(*this);
       return board_.has_machine() ? board_.find_or_add(link, line) : Switchboard::Lanes{};
@@ -164,6 +172,7 @@ class TcpHost final : public Host {
   }
 
   std::map<std::optional<Urgency>, std::size_t> attached_;  // Links, and lines of each urgency.
+  TcpHost* const demand_lines_to_;
   Wire wire_;
   Connector connector_;
   Switchboard board_;

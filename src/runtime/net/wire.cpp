@@ -19,14 +19,17 @@ Wire::Wire(const HostOptions& options, const Wire* other)
 Nanos Wire::carry(std::size_t bytes, Nanos now, Nanos late_ns) {
   shared_->offered_bytes.fetch_add(bytes, std::memory_order_relaxed);
   if (!is_emulated()) return now;
-  const std::lock_guard lock(shared_->mutex);
   return shared_->emulator->carry(bytes, now, late_ns);
+}
+
+void Wire::send(std::string& head, std::size_t payload_bytes, Nanos now) {
+  const Nanos carried_at = counts_sending() ? carry(head.size() + payload_bytes, now) : now;
+  if (is_emulated()) stamp_times(head, now, carried_at - now);
 }
 
 void Wire::throttle(double gbps, Nanos now) {
   if (!is_emulated()) fail(FF_INVALID, "only an emulated link can be throttled");
   if (!(gbps > 0)) fail(FF_INVALID, "a link's rate must be above 0 Gb/s");
-  const std::lock_guard lock(shared_->mutex);
   shared_->emulator->throttle(gbps, now);
 }
 

@@ -22,6 +22,9 @@ class Wire {
 
   // Returns when the frame will have been carried: `now`, unless the wire is emulated and busy.
   Nanos carry(std::size_t bytes, Nanos now, Nanos late_ns = 0);
+  // Counts a frame that this host sends, and stamps its head with the times that the emulator
+  // needs.
+  void send(std::string& head, std::size_t payload_bytes, Nanos now);
   // How much later the emulator delivers a frame that is due on this link.
   [[nodiscard]] Nanos jitter_ns(LinkId link, Nanos due) const {
     return jitter_at(due, jitter_ns_, seed_ + link);
@@ -36,7 +39,6 @@ class Wire {
   using Contended = HostOptions::Contended;
 
   struct alignas(64) Shared {
-    SpinMutex mutex;
     std::optional<WireEmulator> emulator;
     std::atomic<std::uint64_t> offered_bytes = 0;
   };

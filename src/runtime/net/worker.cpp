@@ -62,7 +62,9 @@ void Worker::stop() {
 void Worker::adopt(ConnectionPtr connection, FileDescriptor socket) {
   const bool remote = is_remote(socket.get());
   // A peer on this host can't vanish. The lanes fail together, so probing one is enough.
-  if (remote) limit_silence(socket.get(), options_.lease_ns, connection->lane == Lane::kDemand);
+  if (remote)
+    limit_silence(socket.get(), options_.lease_ns,
+                  connection->lane == Lane::kDemand || connection->is_line);
   if (remote && connection->lane == Lane::kBulk) mark_as_bulk(socket.get());
   connection->socket = std::move(socket);
   connection->poller = &poller_;
@@ -368,6 +370,7 @@ void Worker::do_errands() {
   if (std::exchange(errands_.moved_data, false)) window_.note_work(clock_now());
   std::erase_if(flushes, [&](const ConnectionPtr& connection) { return !connection->flush(); });
   wake_others_(errands_);
+  board_.do_chores(errands_);
 }
 
 void Worker::end(Connection& connection) {

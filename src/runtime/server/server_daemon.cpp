@@ -13,6 +13,7 @@
 #include "runtime/server/salvager.h"
 #include "runtime/server/save_state.h"
 #include "runtime/server/saved_file.h"
+#include "runtime/server/server_hosts.h"
 #include "runtime/server/server_stats.h"
 #include "runtime/stop_signal.h"
 #include "runtime/tally_recorder.h"
@@ -44,7 +45,7 @@ class ServerDaemon {
       : config_(config),
         id_(id),
         file_(config.directory, server_options(config, id, incarnation_)),
-        host_(make_host(host_options(config, id, incarnation_))),
+        hosts_(host_options(config, id, incarnation_)),
         admin_(std::make_unique<AdminServer>(
             AdminOptions{config.servers[id].admin, config.secret, "server"})),
         server_(file_.load(*host_)),
@@ -61,7 +62,7 @@ class ServerDaemon {
 
   void run(const StopSignal& stop_signal) {
     start_admin();  // First: a server that may have taken writes must not end for want of a thread.
-    host_->start(*server_);
+    hosts_.start(*server_);
     do {
       serve_until(stop_signal);
     } while (!try_to_save());
@@ -107,7 +108,7 @@ class ServerDaemon {
     change_state([](SaveState& state) { state.is_saving = true; });
     announce_saving(true);
     while (!may_hang_up()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    host_->pause();
+    hosts_.pause();
     if (server_->saved_incarnation() == 0) return true;
     const std::uint64_t blocks = server_->store().frames().used();
     spdlog::info("saving {} blocks to {}", blocks, file_.path().string());
@@ -120,7 +121,7 @@ class ServerDaemon {
       if (error.status() == FF_WRITE_UNKNOWN) is_frozen_ = true;
       spdlog::error("{}. The server keeps its blocks{}: stop it again once that is mended",
                     error.what(), is_frozen_ ? "" : " and serves them");
-      if (!is_frozen_) host_->resume(*server_);
+      if (!is_frozen_) hosts_.resume(*server_);
       announce_saving(false);
       change_state([&](SaveState& state) {
         state = {.failures = state.failures + 1, .last_failure = error.what()};
@@ -183,12 +184,18 @@ class ServerDaemon {
     const Host::Guard guard(*host_);
     return server_->is_member() && !save_state_.is_saving && !is_frozen_;
   }
+  void collect_counts() {
+    const Host::Guard guard(hosts_.demand());
+    server_->collect_counts();
+  }
   ServerStats stats() {
     const Host::Guard guard(*host_);
+    collect_counts();
     return {*server_, host_->wire(guard.now())};
   }
   Tally tally() {
     std::optional<Host::Guard> guard(std::in_place, *host_);
+    collect_counts();
     Tally tally = take_tally(*server_, host_->wire(guard->now()), guard->now());
     guard.reset();
     std::ranges::sort(tally.tenants, {}, &TenantTally::tenant);
@@ -196,7 +203,7 @@ class ServerDaemon {
   }
   void stop() {
     salvager_.stop();
-    host_->stop();
+    hosts_.stop();
     admin_.reset();
   }
 
@@ -204,7 +211,8 @@ class ServerDaemon {
   const ServerId id_;
   const std::uint64_t incarnation_ = random_id();
   SavedFile file_;
-  const std::unique_ptr<Host> host_;
+  ServerHosts hosts_;
+  Host* const host_ = &hosts_.main();
   std::unique_ptr<AdminServer> admin_;
   const std::unique_ptr<Server> server_;
   TallyRecorder recorder_;

@@ -6,7 +6,7 @@ namespace ff {
 
 ServerStats::ServerStats(const Server& server, WireLoad wire)
     : wire_(wire),
-      limit_bytes_per_ns_(server.scheduler().limit_bytes_per_ns()),
+      limit_bytes_per_ns_(server.limit_bytes_per_ns()),
       epoch_(server.map()->epoch),
       is_member_(server.is_member()),
       sessions_(server.sessions()),

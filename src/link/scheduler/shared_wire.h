@@ -1,0 +1,52 @@
+// What a server's two schedulers tell each other. One has the reads that programs wait for, and the
+// other has writes, rebuilding and prefetches. They share no lock, so that a read never waits for a
+// thread that has lost its core in the middle of other work.
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "link/link.h"
+
+namespace ff {
+
+class SharedWire {
+ public:
+  enum class Side : std::uint8_t { kRest, kDemandReads };
+
+  // The demand that one side has waiting.
+  struct Backlog {
+    std::atomic<Nanos> next_turn =
+        0;  // When the link will have room for more of it. 0: it has none.
+    std::atomic<double> batch_weight = 0;
+  };
+
+  // When all that has been picked will have left.
+  [[nodiscard]] double idle_at() const { return idle_at_.load(std::memory_order_relaxed); }
+  // Bytes that were handed to the wire no earlier than `from`, and hold it for so long.
+  void hold(Nanos from, double duration_ns) {
+    double old = idle_at();
+    while (!idle_at_.compare_exchange_weak(
+        old, std::max(old, static_cast<double>(from)) + duration_ns, std::memory_order_relaxed)) {
+    }
+  }
+
+  Backlog& backlog_of(Side side) { return backlogs_[static_cast<std::size_t>(side)]; }
+  Backlog& backlog_beside(Side side) { return backlogs_[1 - static_cast<std::size_t>(side)]; }
+  // How many single reads or writes a side has sent. It wraps.
+  std::atomic<std::uint32_t>& singles_of(Side side) {
+    return singles_[static_cast<std::size_t>(side)];
+  }
+  std::uint32_t singles_beside(Side side) { return singles_[1 - static_cast<std::size_t>(side)]; }
+
+  // By how many bytes for each weight batches of reads are ahead of the other side's.
+  std::atomic<double> reads_lead = 0;
+  std::atomic<std::uint64_t> picked_bytes = 0;
+
+ private:
+  std::atomic<double> idle_at_ = 0;
+  std::array<std::atomic<std::uint32_t>, 2> singles_{};
+  alignas(64) std::array<Backlog, 2> backlogs_;
+};
+
+}  // namespace ff

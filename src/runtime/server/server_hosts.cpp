@@ -1,0 +1,50 @@
+#include "runtime/server/server_hosts.h"
+
+namespace ff {
+namespace {
+
+// Batches may use all the cores that the server is given. Their threads cost nothing while idle.
+HostOptions for_demand(HostOptions options) {
+  options.listen.clear();
+  options.thread_names = {"ff-demand", "ff-batch"};
+  if (options.cpu.bulk_threads > 0) options.cpu.bulk_threads += options.cpu.demand_threads;
+  return options;
+}
+
+HostOptions beside(Host& demand, HostOptions options) {
+  options.shares_wire_with = options.demand_lines_to = &demand;
+  return options;
+}
+
+}  // namespace
+
+ServerHosts::ServerHosts(const HostOptions& options)
+    : demand_(make_host(for_demand(options))), main_(make_host(beside(*demand_, options))) {}
+
+void ServerHosts::start(Server& server) {
+  {
+    const Host::Guard guard(*main_);
+    reads_ = &server.set_demand_apart(*demand_);
+  }
+  referrals_.emplace(server.referrals(), *main_, server);
+  replies_.emplace(reads_->replies(), *demand_, *reads_);
+  demand_->start(*reads_);
+  main_->start(server);
+}
+
+void ServerHosts::stop() {
+  main_->stop();
+  demand_->stop();
+}
+
+void ServerHosts::pause() {
+  main_->pause();
+  demand_->pause();
+}
+
+void ServerHosts::resume(Server& server) {
+  demand_->resume(*reads_);
+  main_->resume(server);
+}
+
+}  // namespace ff

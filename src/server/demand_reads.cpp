@@ -1,0 +1,58 @@
+#include "server/demand_reads.h"
+
+#include "protocol/codec.h"
+
+namespace ff {
+
+DemandReads::DemandReads(ReadAccess& access, Network& network, SharedWire& wire,
+                         TrafficCounts& counts, bool is_apart)
+    : network_(network),
+      scheduler_(make_link_scheduler(access.options.link,
+                                     {&wire, SharedWire::Side::kDemandReads,
+                                      [this](LinkId /*link*/) { return last_single_; }})),
+      queue_(access, network, *scheduler_, counts),
+      is_apart_(is_apart) {}
+
+void DemandReads::on_message(LinkId link, Lane lane, const Message& message, Nanos now) {
+  if (const auto* gather = std::get_if<Gather>(&message)) {
+    on_gather({link, lane, is_apart_}, *gather, now);
+  } else if (const auto* echo = std::get_if<Echo>(&message)) {
+    scheduler_->answered(link, *echo, now);
+  } else if (std::holds_alternative<Ping>(message)) {
+    network_.send(link, lane, Ping{.is_answer = true});
+  }
+}
+
+void DemandReads::on_gather(Asker asker, const Gather& gather, Nanos now) {
+  if (gather.urgency == Urgency::kPrefetch) {
+    return network_.send(asker.link, asker.lane,
+                         Gap{gather.id, whole_range(gather), 0, Reason::kInvalid});
+  }
+  if (asker.lane == Lane::kDemand) last_single_ = asker.link;
+  if (const OrderPtr order = queue_.check(asker, gather, now)) queue_.push(order, now);
+}
+
+void DemandReads::on_closed(LinkId link, Nanos /*now*/) {
+  scheduler_->closed(link);
+  if (last_single_ == link) last_single_ = kNoLink;
+}
+
+void DemandReads::advance(Lane lane, Nanos now) {
+  // They have had their turn on the link.
+  for (Reply& reply : replies_.take_all()) {
+    if (Payload* payload = payload_of(reply.message)) *payload = {reply.payload};
+    network_.send(reply.asker.link, reply.asker.lane, reply.message);
+  }
+  picked_.clear();
+  if (const auto question = scheduler_->pick(lane, now, network_.wire(now), picked_, picked_)) {
+    network_.send(question->link, question->lane, question->echo);
+  }
+  for (const Transfer& transfer : picked_) queue_.serve(transfer, now);
+  queue_.flush();
+}
+
+Nanos DemandReads::next_due(Lane lane) const {
+  return lane == Lane::kDemand && !replies_.empty() ? 0 : scheduler_->next_due(lane);
+}
+
+}  // namespace ff

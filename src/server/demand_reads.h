@@ -1,0 +1,43 @@
+// The part of a server that takes the reads which programs wait for. It is a machine of its own, so
+// that a daemon can give it its own lock, threads and connections: then no read waits for a thread
+// that serves prefetches, applies writes or rebuilds, even if that thread loses its core.
+#pragma once
+
+#include "server/read_queue.h"
+
+namespace ff {
+
+class DemandReads final : public Machine {
+ public:
+  // What the server's machine has to say to an asker.
+  struct Reply {
+    Asker asker;
+    Message message;
+    std::vector<std::byte> payload;
+  };
+
+  DemandReads(ReadAccess& access, Network& network, SharedWire& wire, TrafficCounts& counts,
+              bool is_apart);
+
+  void on_message(LinkId link, Lane lane, const Message& message, Nanos now) override;
+  void on_closed(LinkId link, Nanos now) override;
+  void advance(Lane lane, Nanos now) override;
+  [[nodiscard]] Nanos next_due(Lane lane) const override;
+
+  // It needs no lock.
+  Mailbox<Reply>& replies() { return replies_; }
+  [[nodiscard]] const LinkScheduler& scheduler() const { return *scheduler_; }
+
+ private:
+  void on_gather(Asker asker, const Gather& gather, Nanos now);
+
+  Mailbox<Reply> replies_;
+  Network& network_;
+  const std::unique_ptr<LinkScheduler> scheduler_;
+  ReadQueue queue_;
+  std::vector<Transfer> picked_;
+  LinkId last_single_ = kNoLink;  // Where a single read last came from.
+  const bool is_apart_;
+};
+
+}  // namespace ff

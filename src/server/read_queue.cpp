@@ -1,0 +1,179 @@
+#include "server/read_queue.h"
+
+#include "server/range_reader.h"
+
+namespace ff {
+namespace {
+
+// Finding a piece takes about as long as sending this many bytes at 25 Gb/s, so a tenant's demand
+// for shorter ones is charged as much.
+constexpr std::uint32_t kLeastDemandBytes = 64;
+
+TrafficClass traffic_for(Urgency urgency) {
+  if (urgency == Urgency::kPrefetch) return TrafficClass::kPrefetch;
+  return urgency == Urgency::kSingle ? TrafficClass::kDemand : TrafficClass::kBatch;
+}
+
+// A transfer's task is its order's serial, and then its slice's index.
+Transfer transfer_of(std::uint64_t serial, const ReadOrder& order, std::size_t index,
+                     Urgency urgency) {
+  const ReadOrder::Slice& slice = order.slices[index];
+  const bool is_prefetch = urgency == Urgency::kPrefetch;
+  return {.link = order.asker.link,
+          .kind = is_prefetch ? TransferKind::kPrefetchSlice : TransferKind::kDemandSlice,
+          .tenant = order.head.tenant,
+          .deadline = order.deadline(),
+          .task = serial * kMostGatherPieces + index,
+          .bytes =
+              std::max(slice.link_bytes, is_prefetch ? 0 : slice.range.pieces * kLeastDemandBytes)};
+}
+
+class ReadChore final : public Chore {
+ public:
+  ReadChore(ReadAccess& access, OrderPtr order, AnswerRange range, bool is_prefetch,
+            std::uint32_t waited_us)
+      : access_(access),
+        order_(std::move(order)),
+        range_(range),
+        is_prefetch_(is_prefetch),
+        waited_us_(waited_us) {}
+
+  void run(Outlet& outlet) override {
+    visit_ = access_.store.grace().visit();
+    auto referred = read_range(access_, *order_, range_, waited_us_, outlet);
+    // One piece at random stands for all.
+    const std::size_t sample = range_.first_piece + mix(order_->came_at) % range_.pieces;
+    access_.heat.note(order_->pieces[sample].shard, range_.bytes);
+    if (!referred.empty()) access_.referrals.post({order_, is_prefetch_, std::move(referred)});
+  }
+
+ private:
+  ReadAccess& access_;
+  const OrderPtr order_;
+  const AnswerRange range_;
+  const bool is_prefetch_;
+  const std::uint32_t waited_us_;
+  Grace::Visit visit_;  // The outlet may have frames until the chore is destroyed.
+};
+
+}  // namespace
+
+OrderPtr ReadQueue::check(Asker asker, const Gather& gather, Nanos now) {
+  const Grace::Visit visit = access_.store.grace().visit();
+  const ClusterMap& map = *access_.view().map;
+  const bool is_behind = map.epoch < gather.epoch;
+  OrderPtr order = ReadOrder::from(gather, asker, access_.options,
+                                   is_behind ? SIZE_MAX : map.shards.size(), now);
+  if (order && !is_behind) return order;
+  send_gap(asker, gather.id, whole_range(gather), order ? Reason::kRetry : Reason::kInvalid);
+  if (order) access_.referrals.post({std::move(order)});
+  return nullptr;
+}
+
+void ReadQueue::push(const OrderPtr& order, Nanos now) {
+  const std::uint64_t serial = ++last_serial_;
+  queued_[serial] = {order, order->slices.size()};
+  if (order->head.urgency == Urgency::kPrefetch) {
+    counts_[order->head.tenant].prefetches_offered += order->slices.size();
+    prefetches_[{order->asker.link, order->head.id}] = serial;
+  }
+  for (std::size_t slice = 0; slice < order->slices.size(); ++slice) {
+    push_slice(serial, *order, slice, order->head.urgency, now);
+  }
+  flush();
+}
+
+void ReadQueue::push_slice(std::uint64_t serial, const ReadOrder& order, std::size_t slice,
+                           Urgency urgency, Nanos now) {
+  const Transfer transfer = transfer_of(serial, order, slice, urgency);
+  if (scheduler_.push(traffic_for(urgency), transfer, now)) return;
+  if (urgency != Urgency::kPrefetch) return refuse(transfer, Reason::kRetry);
+  ++counts_[transfer.tenant].dropped_queue_full;
+  refuse(transfer, Reason::kDropped);
+}
+
+// A slice is cancelled only if all of it is named, and promoted if any of it is.
+void ReadQueue::on_expedite(LinkId link, const Expedite& expedite, Nanos now) {
+  const auto found = prefetches_.find({link, expedite.id});
+  if (found == prefetches_.end()) return;
+  const std::uint64_t serial = found->second;
+  const OrderPtr order = queued_.at(serial).order;
+  const std::uint64_t first = expedite.first_piece;
+  const std::uint64_t end = expedite.pieces == 0 ? order->pieces.size() : first + expedite.pieces;
+  for (std::size_t slice = 0; slice < order->slices.size(); ++slice) {
+    const std::uint64_t from = order->slices[slice].range.first_piece;
+    const std::uint64_t to = from + order->slices[slice].range.pieces;
+    if (expedite.cancels ? from < first || to > end : to <= first || from >= end) continue;
+    const Transfer transfer = transfer_of(serial, *order, slice, Urgency::kPrefetch);
+    if (!scheduler_.withdraw(transfer)) continue;
+    if (expedite.cancels) {
+      refuse(transfer, Reason::kDropped);
+    } else {
+      ++counts_[transfer.tenant].prefetches_promoted;
+      push_slice(serial, *order, slice, Urgency::kBatch, now);
+    }
+  }
+  flush();
+}
+
+void ReadQueue::serve(const Transfer& transfer, Nanos now) {
+  add_to_run(transfer, std::nullopt);
+  run_.waited_us = static_cast<std::uint32_t>((now - run_.order->came_at) / kMicrosecond);
+}
+
+void ReadQueue::refuse(const Transfer& transfer, Reason reason) { add_to_run(transfer, reason); }
+
+void ReadQueue::add_to_run(const Transfer& transfer, std::optional<Reason> refusal) {
+  const std::uint64_t serial = transfer.task / kMostGatherPieces;
+  const bool is_prefetch = transfer.kind == TransferKind::kPrefetchSlice;
+  const ReadOrder& order = serial == run_.serial ? *run_.order : *queued_.at(serial).order;
+  const ReadOrder::Slice& slice = order.slices[transfer.task % kMostGatherPieces];
+  ReadOrder::Slice& total = run_.total;
+  if (serial != run_.serial || refusal != run_.refusal || is_prefetch != run_.is_prefetch ||
+      slice.range.offset != total.range.offset + total.range.bytes ||
+      total.range.bytes + slice.range.bytes > kMostFragmentBytes ||
+      total.whole_blocks + slice.whole_blocks > kMostFragmentBytes / kBlockBytes) {
+    flush();
+    run_ = {serial, queued_.at(serial).order, 1, slice, is_prefetch, refusal};
+    return;
+  }
+  ++run_.slices;
+  total.range.pieces += slice.range.pieces;
+  total.range.bytes += slice.range.bytes;
+  total.link_bytes += slice.link_bytes;
+  total.whole_blocks += slice.whole_blocks;
+}
+
+void ReadQueue::flush() {
+  if (!run_.order) return;
+  Run run = std::exchange(run_, {});
+  const ReadOrder& order = *run.order;
+  const auto queued = queued_.find(run.serial);
+  if ((queued->second.slices_left -= run.slices) == 0) {
+    queued_.erase(queued);
+    if (order.head.urgency == Urgency::kPrefetch) {
+      prefetches_.erase({order.asker.link, order.head.id});
+    }
+  }
+  if (run.refusal) return send_gap(order.asker, order.head.id, run.total.range, *run.refusal);
+  hand_out(std::move(run));
+}
+
+void ReadQueue::hand_out(Run run) {
+  const auto& [range, link_bytes, whole_blocks] = run.total;
+  TenantTraffic& traffic = counts_[run.order->head.tenant];
+  traffic.pieces += range.pieces - whole_blocks;
+  (run.is_prefetch ? traffic.prefetch : traffic.demand) += whole_blocks;
+  (run.is_prefetch ? traffic.prefetch_bytes : traffic.demand_bytes) += link_bytes;
+  const Asker asker = run.order->asker;
+  network_.hand_out(asker.link, asker.lane,
+                    std::make_unique<ReadChore>(access_, std::move(run.order), range,
+                                                run.is_prefetch, run.waited_us));
+}
+
+void ReadQueue::send_gap(Asker asker, std::uint64_t id, AnswerRange range, Reason reason) {
+  const Grace::Visit visit = access_.store.grace().visit();
+  network_.send(asker.link, asker.lane, Gap{id, range, access_.view().map->epoch, reason});
+}
+
+}  // namespace ff

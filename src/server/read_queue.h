@@ -1,0 +1,61 @@
+// Lines Gathers up in a scheduler, and hands out the slices that it picks. That is all that happens
+// under a lock: the thread that picked them reads and sends them once it has let go of it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "link/scheduler/link_scheduler.h"
+#include "server/counters.h"
+#include "server/read_access.h"
+
+namespace ff {
+
+class ReadQueue {
+ public:
+  ReadQueue(ReadAccess& access, Network& network, LinkScheduler& scheduler, TrafficCounts& counts)
+      : access_(access), network_(network), scheduler_(scheduler), counts_(counts) {}
+
+  // Null, and it has been refused, if it is malformed or needs a newer map.
+  OrderPtr check(Asker asker, const Gather& gather, Nanos now);
+  void push(const OrderPtr& order, Nanos now);
+  void on_expedite(LinkId link, const Expedite& expedite, Nanos now);
+
+  // For its transfers, in their turn or when they are dropped. Neighbours are joined, so `flush`
+  // must follow.
+  void serve(const Transfer& transfer, Nanos now);
+  void refuse(const Transfer& transfer, Reason reason);
+  void flush();
+
+ private:
+  struct Queued {
+    OrderPtr order;
+    std::size_t slices_left = 0;
+  };
+  // Slices that go together.
+  struct Run {
+    std::uint64_t serial = 0;
+    OrderPtr order;
+    std::size_t slices = 0;
+    ReadOrder::Slice total;
+    bool is_prefetch = false;
+    std::optional<Reason> refusal;
+    std::uint32_t waited_us = 0;
+  };
+
+  void push_slice(std::uint64_t serial, const ReadOrder& order, std::size_t slice, Urgency urgency,
+                  Nanos now);
+  void add_to_run(const Transfer& transfer, std::optional<Reason> refusal);
+  void hand_out(Run run);
+  void send_gap(Asker asker, std::uint64_t id, AnswerRange range, Reason reason);
+
+  ReadAccess& access_;
+  Network& network_;
+  LinkScheduler& scheduler_;
+  TrafficCounts& counts_;
+  absl::flat_hash_map<std::uint64_t, Queued> queued_;                                // By serial.
+  absl::flat_hash_map<std::pair<LinkId, std::uint64_t>, std::uint64_t> prefetches_;  // By id.
+  std::uint64_t last_serial_ = 0;
+  Run run_;
+};
+
+}  // namespace ff

@@ -1,0 +1,22 @@
+// What a server's map lets it serve, as the machine publishes it to readers without its lock.
+#pragma once
+
+#include "server/extent_index.h"
+
+namespace ff {
+
+// It never changes. A reader keeps what it has read only if its view is still the current one.
+struct ReadView {
+  struct Shard {
+    std::shared_ptr<const ExtentIndex> extents;  // Null if it serves nothing.
+    Nanos leads_from = kNever;  // It serves writable regions from then on, once it is fenced.
+    Epoch epoch = 0;
+    Epoch sealed_through = 0;  // It has all of each region that was sealed under such a map.
+    bool has_bases = false;    // They may mend a block, but only if its damage is found in time.
+  };
+
+  MapPtr map = std::make_shared<ClusterMap>();
+  std::shared_ptr<const std::vector<Shard>> shards = std::make_shared<std::vector<Shard>>();
+};
+
+}  // namespace ff

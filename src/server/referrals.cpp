@@ -1,0 +1,89 @@
+#include "server/referrals.h"
+
+#include "server/range_reader.h"
+
+namespace ff {
+
+void Referrals::advance(Nanos now) {
+  for (const Referral& referral : replica_.reads.referrals.take_all()) take(referral, now);
+  if (now < next_review_) return;
+  // No longer than PrimaryWrites keeps their places in line.
+  const Nanos longest_ns = replica_.options.timing.lease_ns / 4;
+  absl::erase_if(waiting_, [&](const auto& entry) {
+    const ReadOrder& order = *entry.second.order;
+    if (now < std::min(order.deadline(), order.came_at + longest_ns)) return false;
+    refuse(entry.second, Reason::kRetry);
+    return true;
+  });
+  next_review_ = waiting_.empty() ? kNever : now + replica_.options.timing.retry_ns;
+}
+
+void Referrals::take(const Referral& referral, Nanos now) {
+  const ReadOrder& order = *referral.order;
+  if (const SessionCard* card = replica_.sessions.cards().find(order.head.session)) {
+    replica_.maps.notice(card->link, order.head.epoch, now);
+  } else if (!order.asker.is_apart) {
+    replica_.maps.notice(order.asker.link, order.head.epoch, now);
+  }
+  for (const Referral::Item& item : referral.items) {
+    decide({referral.order, item, referral.is_prefetch}, now);
+  }
+}
+
+void Referrals::resume(const Transfer& transfer, Nanos now) {
+  if (const auto waiter = waiting_.extract(transfer.task)) decide(waiter.mapped(), now);
+}
+
+void Referrals::decide(const Case& each, Nanos now) {
+  const ReadOrder& order = *each.order;
+  const std::size_t index = each.item.range.first_piece;
+  // A new map ends waits before it has been published.
+  if (replica_.reads.view().map != replica_.maps.shared()) return refuse(each, Reason::kRetry);
+  if (const auto reason = objection_to_piece(replica_.reads, order, index)) {
+    return refuse(each, *reason);
+  }
+  const GatherPart& part = order.head.parts[order.part_of(index)];
+  const ShardId shard = order.pieces[index].shard;
+  const BlockKey key{part.region, order.pieces[index].block};
+  if (Block* block = replica_.store.find(shard, key)) {
+    const bool is_doubtful = part.sealed_epoch == 0 && block->doubtful;
+    // A base may have a sound copy, which settling this one would outrank.
+    if (each.item.looks_damaged || block->is_damaged ||
+        (is_doubtful && block->commit == kNoCommit)) {
+      if (const auto reason = mender_.objection_to(shard, key, *block))
+        return refuse(each, *reason);
+    }
+    if (is_doubtful) return await_write(each, shard, key, *block, now);
+    if (!block->doubtful) block->settle();
+  }
+  CopyingOutlet outlet([&](const Message& message) { replica_.reply(order.asker, message); });
+  if (!read_range(replica_.reads, order, each.item.range, 0, outlet).empty()) {
+    refuse(each, Reason::kRetry);
+  }
+}
+
+void Referrals::await_write(const Case& each, ShardId shard, BlockKey key, const Block& block,
+                            Nanos now) {
+  if (each.is_prefetch) {
+    ++replica_.counters.tenants[each.order->head.tenant].dropped_busy;
+    return refuse(each, Reason::kDropped);
+  }
+  const bool is_unseen = writes_.is_unseen(shard, key);
+  if (!is_unseen || !block.is_refused) {
+    const Transfer transfer{.kind = TransferKind::kReferral, .task = ++last_task_};
+    waiting_[transfer.task] = each;
+    next_review_ = std::min(next_review_, now + replica_.options.timing.retry_ns);
+    if (writes_.await_commit(Lane::kDemand, transfer, key, shard, now)) return;
+    waiting_.erase(transfer.task);
+  }
+  // A first write that can't be finished now has not taken effect.
+  const bool is_lost = replica_.map().shards[shard].is_lost(key.region);
+  refuse(each, !is_unseen ? Reason::kRetry : is_lost ? Reason::kLost : Reason::kUnwritten);
+}
+
+void Referrals::refuse(const Case& each, Reason reason) {
+  replica_.reply(each.order->asker,
+                 Gap{each.order->head.id, each.item.range, replica_.maps.epoch(), reason});
+}
+
+}  // namespace ff

@@ -1,0 +1,41 @@
+// Answers, under the machine's lock, for the pieces that readers could not: it has damaged blocks
+// mended, and lets demand wait for the writes that it met.
+#pragma once
+
+#include "server/primary_writes.h"
+
+namespace ff {
+
+class Referrals {
+ public:
+  Referrals(Replica& replica, Mender& mender, PrimaryWrites& writes)
+      : replica_(replica), mender_(mender), writes_(writes) {}
+
+  // The block that it waited for is settled, or its shard has changed.
+  void resume(const Transfer& transfer, Nanos now);
+  void advance(Nanos now);
+  [[nodiscard]] Nanos next_due() const {
+    return replica_.reads.referrals.empty() ? next_review_ : 0;
+  }
+
+ private:
+  struct Case {
+    OrderPtr order;
+    Referral::Item item;
+    bool is_prefetch = false;
+  };
+
+  void take(const Referral& referral, Nanos now);
+  void decide(const Case& each, Nanos now);
+  void await_write(const Case& each, ShardId shard, BlockKey key, const Block& block, Nanos now);
+  void refuse(const Case& each, Reason reason);
+
+  Replica& replica_;
+  Mender& mender_;
+  PrimaryWrites& writes_;
+  absl::btree_map<std::uint64_t, Case> waiting_;  // By Transfer::task.
+  std::uint64_t last_task_ = 0;
+  Nanos next_review_ = kNever;
+};
+
+}  // namespace ff

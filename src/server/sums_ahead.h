@@ -1,0 +1,31 @@
+// Derives the sums of the regions whose rows are being read, in the background. Otherwise each
+// block's first reader pays for that, and a batch has hundreds of first readers.
+#pragma once
+
+#include "server/replica.h"
+
+namespace ff {
+
+class SumsAhead {
+ public:
+  explicit SumsAhead(Replica& replica) : replica_(replica) {}
+
+  // Takes up the regions that readers have named since the last call.
+  void look_for_work();
+  void advance(Nanos now);
+  [[nodiscard]] Nanos next_due() const { return cursors_.empty() ? kNever : next_step_; }
+
+ private:
+  struct Cursor {
+    std::size_t shard_index = 0;  // Among its region's.
+    BlockKey key;
+  };
+
+  Replica& replica_;
+  absl::flat_hash_set<RegionId> begun_;
+  std::size_t prune_at_ = 0;  // A size of that set.
+  std::deque<Cursor> cursors_;
+  Nanos next_step_ = 0;
+};
+
+}  // namespace ff
