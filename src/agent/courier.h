@@ -108,6 +108,7 @@ class Courier {
     Parcel* parcel = nullptr;
     std::shared_ptr<AnswerSink> sink;
     absl::InlinedVector<RegionId, 4> regions;
+    Epoch epoch = 0;  // As in its Gather.
     std::uint32_t left_bytes = 0;
     std::uint32_t arrived_bytes = 0;
     std::uint32_t waited_us = 0;

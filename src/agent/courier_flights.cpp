@@ -38,6 +38,7 @@ bool Courier::launch(std::uint64_t id, Flight& flight, Message& message, Nanos n
   host_.send(peer.line, message);
   ++launches_;
   flight.left_bytes = gather.answer_bytes;
+  flight.epoch = gather.epoch;
   flight.sent_at = now;
   if (urgency_ != Urgency::kPrefetch) flight.awaited_since = now;
   if (flights_.empty()) next_check_ = now + timing_.retry_ns;
@@ -111,8 +112,11 @@ void Courier::on_gap(LinkId line, const Gap& gap, Nanos now) {
     next_map_report_ = now + timing_.retry_ns;
     couriers_.report(report::NewerMap{server, gap.map_epoch});
   }
-  // It may have restarted, or lack the map: try the other copy.
-  if (gap.reason == Reason::kRetry && flight.is_sealed) leases_.routes.set_silent(server, true);
+  // It may have restarted, or lack the map. A program can earn any gap by naming the wrong shard,
+  // so the reason alone must not turn other jobs away from the server.
+  if (gap.map_epoch < flight.epoch || (flight.sink && gap.reason == Reason::kRetry)) {
+    leases_.routes.set_silent(server, true);
+  }
   if (flight.sink) {
     flight.sink->on_gap(gap, now);
   } else {
@@ -164,9 +168,18 @@ Courier::Flights::iterator Courier::land(Flights::iterator entry, ff_status stat
   Job& job = *flight.job;
   const std::uint32_t bytes = job.shared->wire_bytes(flight.head.answer_bytes);
   for (Load* load : {&job.load, job.tenant_load}) *load = {load->parcels - 1, load->bytes - bytes};
-  const bool is_dropped = flight.left_bytes != 0 || flight.arrived_bytes == 0;
-  admission_->answered({job.id, class_of(urgency_), bytes, is_dropped, now - flight.sent_at,
-                        flight.waited_us * kMicrosecond, server},
+  // Demand that ends in gaps must not keep other tenants' prefetches from a link that is free.
+  const std::uint32_t arrived = job.shared->wire_bytes(flight.arrived_bytes);
+  if (urgency_ == Urgency::kBatch && flight.left_bytes == 0 && arrived != bytes) {
+    admission_->expect(std::int64_t{arrived} - bytes, now);
+  }
+  admission_->answered({.job = job.id,
+                        .traffic = class_of(urgency_),
+                        .bytes = urgency_ == Urgency::kSingle ? arrived : bytes,
+                        .dropped = flight.left_bytes != 0 || arrived == 0,
+                        .round_trip_ns = now - flight.sent_at,
+                        .waited_ns = flight.waited_us * kMicrosecond,
+                        .server = server},
                        now);
   if (urgency_ != Urgency::kSingle && !job.waiting.empty()) {
     admission_->offer(job.id, now, class_of(urgency_));

@@ -191,6 +191,17 @@ TEST_F(CourierTest, PrefetchesWaitForTheLinkThatABatchTakesUntilSomebodyWaitsFor
   EXPECT_TRUE(expedites[1].id == sent[3].gather.id && expedites[1].cancels);
 }
 
+TEST_F(CourierTest, PiecesThatAServerRefusesCostOtherTenantsNeitherThatServerNorTheLink) {
+  post(job_, 0, kSealed, Urgency::kBatch, 4096);
+  const Sent garbage = take_sent();
+  deliver(garbage, Gap{garbage.gather.id, garbage.whole(), 1, Reason::kRetry});
+  EXPECT_FALSE(leases->routes.servers[0].is_silent);
+  post(attach(6), 0, kSealed, Urgency::kPrefetch);
+  const Sent sound = take_sent();
+  deliver(sound, Gap{sound.gather.id, sound.whole(), 0, Reason::kRetry});
+  EXPECT_TRUE(leases->routes.servers[0].is_silent) << "it lacks the map";
+}
+
 TEST_F(CourierTest, AProgramCanUseNoMoreThanHasArrived) {
   job_.desks.counts().used_prefetch_bytes = 1 << 30;
   post(job_, 0, kSealed, Urgency::kPrefetch, 100);

@@ -90,10 +90,10 @@ class FairAdmission final : public Admission {
     line.order.served(job->flow, bytes, !line.ready[job->flow].empty());
   }
 
-  void expect(std::uint32_t bytes, Nanos now) override {
+  void expect(std::int64_t bytes, Nanos now) override {
     now_ = std::max(now_, now);
     pacer_.advance(now_);
-    pacer_.spend(Lane::kBulk, bytes);
+    pacer_.spend(Lane::kBulk, static_cast<double>(bytes));
   }
 
   void answered(const Answer& answer, Nanos now) override {

@@ -55,7 +55,8 @@ class Admission {
   // Fewer bytes than the turn allowed means that the job has no more of that class waiting.
   virtual void asked(const Turn& turn, std::uint32_t bytes, Nanos now) = 0;
   // A batch that had its turn from another Admission will take this much of the link.
-  virtual void expect(std::uint32_t /*bytes*/, Nanos /*now*/) {}
+  // Negative: it won't after all.
+  virtual void expect(std::int64_t /*bytes*/, Nanos /*now*/) {}
   virtual void answered(const Answer& answer, Nanos now) = 0;
   [[nodiscard]] virtual Nanos next_due() const = 0;
 

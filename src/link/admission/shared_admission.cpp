@@ -21,7 +21,7 @@ constexpr int kTriesBeforeSleep = 500;
 // A batch that was asked for, or an answer to demand.
 struct DemandNote {
   Nanos time = 0;
-  std::uint32_t asked_bytes = 0;
+  std::int64_t asked_bytes = 0;
   Answer answer;
 };
 
@@ -139,8 +139,11 @@ class SharedAdmission::Seat final : public Admission {
     save(widen(Offer{job, traffic}), now, true);
   }
   void asked(const Turn& turn, std::uint32_t bytes, Nanos now) override {
-    if (ring_ && bytes != 0) ring_->push({now, bytes});
+    expect(bytes, now);
     save(Asked{widen(turn), bytes}, now, true);
+  }
+  void expect(std::int64_t bytes, Nanos now) override {
+    if (ring_ && bytes != 0) ring_->push({now, bytes});
   }
   void answered(const Answer& answer, Nanos now) override {
     if (ring_ && !answer.dropped) ring_->push({now, 0, without_job(answer)});
