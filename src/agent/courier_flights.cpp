@@ -114,7 +114,7 @@ void Courier::on_gap(LinkId line, const Gap& gap, Nanos now) {
   }
   // It may have restarted, or lack the map. A program can earn any gap by naming the wrong shard,
   // so the reason alone must not turn other jobs away from the server.
-  if (gap.map_epoch < flight.epoch || (flight.sink && gap.reason == Reason::kRetry)) {
+  if (gap.reason == Reason::kRetry && (flight.sink || gap.map_epoch < flight.epoch)) {
     leases_.routes.set_silent(server, true);
   }
   if (flight.sink) {
