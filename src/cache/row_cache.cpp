@@ -28,8 +28,7 @@ RowCache::RowCache(const CacheLayout& whole, std::byte* memory)
 // All start as untouched, so that count runs down from 0.
 std::size_t RowCache::count(SegmentKind kind) const {
   const std::int64_t all = layout.segments();
-  const std::int64_t counted =
-      state->counts[static_cast<std::size_t>(kind)].load(std::memory_order_relaxed);
+  const auto counted = static_cast<std::int32_t>(state->counts[static_cast<std::size_t>(kind)]);
   return std::clamp<std::int64_t>(counted + (kind == SegmentKind::kUntouched ? all : 0), 0, all);
 }
 

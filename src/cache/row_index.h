@@ -79,7 +79,7 @@ static_assert(sizeof(RowBucket) == kCacheLine);
 class RowIndex {
  public:
   // A row lies in one of so many buckets, from its own on.
-  static constexpr std::size_t kReach = 8;
+  static constexpr std::size_t kReach = 24;
 
   // There are kReach more buckets than `homes`.
   RowIndex(RowBucket* buckets, std::size_t homes) : buckets_(buckets), homes_(homes) {}

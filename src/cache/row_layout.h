@@ -53,6 +53,7 @@ struct alignas(kCacheLine) RowSegment {
 
   std::atomic<std::uint32_t> holder;  // A seat plus one, or 0.
   std::atomic<SegmentKind> kind;
+  std::atomic<std::uint8_t> is_changing_kind;  // The counts and the sets may disagree.
   std::atomic<std::uint32_t> filled_bytes;
   std::atomic<std::uint32_t> last_record;  // Where that starts.
   std::atomic<std::uint64_t> opened;       // RowState::added_bytes at that time.
@@ -94,7 +95,9 @@ struct RowState {
   std::atomic<std::uint32_t> has_eras;  // Some page's era is not 0.
 
   // The rest only guides the policy.
-  alignas(kCacheLine) std::array<std::atomic<std::int32_t>, kSegmentKinds> counts;
+  // Of each kind's segments, in the low half. The high half counts its changes.
+  alignas(kCacheLine) std::array<std::atomic<std::uint64_t>, kSegmentKinds> counts;
+  std::atomic<std::uint32_t> needs_recount;
   std::array<std::atomic<SegmentId>, kSegmentKinds> hands;  // Where each search goes on.
   std::atomic<std::uint32_t> is_full;                       // New rows push live ones out.
   // For each kind, segments that have room, each plus one.

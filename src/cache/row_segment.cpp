@@ -6,6 +6,7 @@ namespace ff {
 namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
+constexpr std::uint64_t kOneChange = 1ULL << 32;
 
 std::size_t number_of(SegmentKind kind) { return static_cast<std::size_t>(kind) % kSegmentKinds; }
 
@@ -36,6 +37,24 @@ std::optional<SegmentId> next_segment(const RowCache& cache, SegmentKind kind) {
   return std::nullopt;
 }
 
+void recount_segments(const RowCache& cache) {
+  cache.state->needs_recount = 0;
+  for (std::size_t number = 0; number < kSegmentKinds; ++number) {
+    const auto kind = static_cast<SegmentKind>(number);
+    std::uint64_t seen = cache.state->counts[number];
+    const bool is_calm = std::ranges::none_of(
+        cache.segments, [](const RowSegment& each) { return each.is_changing_kind != 0; });
+    std::uint32_t bits = 0;
+    for (const auto& word : set_of(cache, kind)) bits += std::popcount(word.load());
+    const std::uint64_t right =
+        (seen / kOneChange + 1) * kOneChange + (is_inverted(kind) ? -bits : bits);
+    if (!is_calm || !cache.state->counts[number].compare_exchange_strong(seen, right)) {
+      cache.state->needs_recount = 1;
+      return;
+    }
+  }
+}
+
 void announce_reuse(const RowCache& cache, std::span<const Page> pages) {
   const std::uint64_t number = ++cache.state->reuses;
   for (const Page page : pages) cache.pages[page].reused.store(number, kRelaxed);
@@ -56,22 +75,24 @@ std::size_t HeldSegment::filled_bytes() const {
                                cache_->layout.segment_bytes());
 }
 
-// A count rises before its set does and falls after it, so a death leaves it too high, if anything.
-void HeldSegment::enrol(SegmentKind kind, bool is_member) {
-  std::atomic<std::uint64_t>& word = set_of(*cache_, kind)[id_ / 64];
-  std::atomic<std::int32_t>& count = cache_->state->counts[number_of(kind)];
+// Each count changes before its set, so a recount that sees the new set fails to store its result.
+void HeldSegment::enrol(std::optional<SegmentKind> kind) {
+  shared().is_changing_kind = 1;
   const std::uint64_t bit = 1ULL << id_ % 64;
-  if ((((word & bit) != 0) != is_inverted(kind)) == is_member) return;
-  if (is_member) ++count;
-  word ^= bit;
-  if (!is_member) --count;
+  for (std::size_t number = 0; number < kSegmentKinds; ++number) {
+    const auto each = static_cast<SegmentKind>(number);
+    std::atomic<std::uint64_t>& word = set_of(*cache_, each)[id_ / 64];
+    const bool was_member = ((word & bit) != 0) != is_inverted(each);
+    if (was_member == (each == kind)) continue;
+    cache_->state->counts[number] += was_member ? kOneChange - 1 : kOneChange + 1;
+    word ^= bit;
+  }
+  shared().is_changing_kind = 0;
 }
 
 void HeldSegment::set_kind(SegmentKind kind) {
   shared().kind = kind;
-  for (std::size_t each = 0; each < kSegmentKinds; ++each) {
-    enrol(static_cast<SegmentKind>(each), each == number_of(kind));
-  }
+  enrol(kind);
 }
 
 void HeldSegment::set_free() {
@@ -93,9 +114,7 @@ void HeldSegment::set_pages(std::span<const Page> pages) {
 }
 
 void HeldSegment::retire() && {
-  for (std::size_t each = 0; each < kSegmentKinds; ++each) {
-    enrol(static_cast<SegmentKind>(each), false);
-  }
+  enrol(std::nullopt);
   cache_ = nullptr;
 }
 

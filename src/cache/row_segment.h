@@ -24,6 +24,9 @@ struct RowRecord {
 // The next segment of a kind, in turn. It may be held, and may have changed by the time it is.
 std::optional<SegmentId> next_segment(const RowCache& cache, SegmentKind kind);
 
+// Mends the counts after a holder's death. It leaves that for later if a segment is changing kind.
+void recount_segments(const RowCache& cache);
+
 // Makes readers discard what they have copied from these pages. Comes before any new use of them.
 void announce_reuse(const RowCache& cache, std::span<const Page> pages);
 
@@ -85,7 +88,7 @@ class HeldSegment {
   [[nodiscard]] std::size_t first_part(std::size_t offset, std::size_t length) const {
     return std::min(length, -(offset + sizeof(RowHeader)) & (cache_->layout.page_bytes() - 1));
   }
-  void enrol(SegmentKind kind, bool is_member);
+  void enrol(std::optional<SegmentKind> kind);
   void set_kind(SegmentKind kind);
 
   const RowCache* cache_;

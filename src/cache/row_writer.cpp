@@ -45,6 +45,7 @@ void RowWriter::recover() {
     segment.erase(records_);
     segment.set_free();
   }
+  recount_segments(*cache_);
   seat.is_writing = 0;
 }
 
@@ -211,6 +212,7 @@ std::optional<HeldSegment> RowWriter::open_empty(SegmentKind kind, std::uint32_t
 }
 
 bool RowWriter::evict(std::uint32_t era, bool may_rescue) {
+  if (cache_->state->needs_recount != 0) recount_segments(*cache_);
   if (cache_->room_bytes() < cache_->segments.size() * cache_->layout.segment_bytes()) {
     ask_for_pages();
   }

@@ -19,3 +19,5 @@ set(agent_parts runtime/agent/attached_job runtime/agent/landing_ring runtime/ag
 list(TRANSFORM agent_parts REPLACE "(.+)" "${PROJECT_SOURCE_DIR}/src/\\1.cpp")
 fairfetch_fuzzer(agent ${agent_parts})
 target_link_libraries(agent_fuzzer PRIVATE ff_agent ff_server ff_controller)
+fairfetch_fuzzer(row_cache)
+target_link_libraries(row_cache_fuzzer PRIVATE ff_agent)
