@@ -6,7 +6,6 @@
 #include <numeric>
 
 #include "base/expect.h"
-#include "base/own_core.h"
 
 namespace ff {
 namespace {
@@ -100,8 +99,19 @@ struct Connection {
   }
 };
 
+// One of those that the thread may use. Two that spin on one core would each wait for milliseconds.
+void keep_to_core(std::size_t number) {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
+  number %= CPU_COUNT(&cores);
+  for (std::size_t core = 0, seen = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores) && seen++ != number) CPU_CLR(core, &cores);
+  }
+  sched_setaffinity(0, sizeof cores, &cores);
+}
+
 void serve(const std::stop_token& stop, const FileDescriptor& listener, std::byte* store,
-           const std::string& backup) {
+           const std::string& backup, std::size_t number) {
   const FileDescriptor poller(epoll_create1(EPOLL_CLOEXEC));
   const auto watch = [&](const FileDescriptor& socket, Connection* connection) {
     epoll_event event{EPOLLIN, {.ptr = connection}};
@@ -109,10 +119,9 @@ void serve(const std::stop_token& stop, const FileDescriptor& listener, std::byt
   };
   watch(listener, nullptr);
   std::list<Connection> connections;
-  OwnCore core;
+  keep_to_core(number);
   for (Nanos worked_at = 0; !stop.stop_requested();) {
     const bool spins = clock_now() < worked_at + kSpinNs;
-    core.want(spins);
     epoll_event event{};
     if (epoll_wait(poller.get(), &event, 1, spins ? 0 : 100) != 1) continue;
     if (auto* connection = static_cast<Connection*>(event.data.ptr)) {
@@ -140,7 +149,7 @@ Floor::Floor(std::size_t servers, std::size_t bytes) : copies_{MemoryMap(bytes),
   const auto start = [&](const MemoryMap& copy, const std::string& backup) {
     FileDescriptor listener = net::listen_on("127.0.0.1:0");
     std::string address = net::local_address(listener.get());
-    threads_.emplace_back(serve, std::move(listener), copy.data(), backup);
+    threads_.emplace_back(serve, std::move(listener), copy.data(), backup, threads_.size());
     return address;
   };
   while (primaries_.size() < servers)
