@@ -28,6 +28,14 @@ FF_API ff_status ff_read_rows(const ff_rows* parts, size_t count);
 /* Says that they will be read soon, as ff_hint_ranges does. `data` is not used. */
 FF_API ff_status ff_hint_rows(const ff_rows* parts, size_t count);
 
+/* Writes all the parts together, each as ff_scatter would, and only reads their `data`. All are
+ * checked before any is written. They are not one atomic operation: errors mean what they do for
+ * ff_write_batch, of the whole call. Parts that name the same rows take effect in their order, at
+ * the cost of another round trip. */
+FF_API ff_status ff_write_rows(const ff_rows* parts, size_t count);
+/* The same, each as ff_scatter_add would. There is one of `elements` for each part. */
+FF_API ff_status ff_add_rows(const ff_rows* parts, size_t count, const ff_element* elements);
+
 /* A read that goes on while the program does other work. It moves as a prefetch until someone calls
  * ff_reading_wait. Any of the process's threads may use it, and a forked child may only free it. */
 typedef struct ff_reading ff_reading;

@@ -14,6 +14,15 @@ inline void hint_rows(std::span<const ff_rows> parts) {
   check(ff_hint_rows(parts.data(), parts.size()));
 }
 
+inline void write_rows(std::span<const ff_rows> parts) {
+  check(ff_write_rows(parts.data(), parts.size()));
+}
+
+inline void add_rows(std::span<const ff_rows> parts, std::span<const ff_element> elements) {
+  if (elements.size() != parts.size()) throw Error(FF_INVALID, "each part needs one element type");
+  check(ff_add_rows(parts.data(), parts.size(), elements.data()));
+}
+
 // A read that has been started. The parts' regions and data must outlast it.
 class Reading {
  public:

@@ -182,10 +182,16 @@ void Agent::write(Job& job, const Operation& operation, Bytes data, std::uint32_
   writes_.start_block(job, operation, data, crc, now);
 }
 
-void Agent::patch(Job& job, const Operation& operation, PatchOp op, Bytes patches, Nanos now) {
-  const Status status = check_write(job, operation.key);
-  if (status != FF_OK) return job.port.complete(operation.token, status, {});
-  writes_.start_patches(job, operation, op, patches, now);
+void Agent::patch(Job& job, const Operation& operation, PatchOp /*op*/, Bytes patches, Nanos now) {
+  const std::vector<Section> sections = read_sections(patches);
+  if (sections.empty()) return job.port.complete(operation.token, FF_INVALID, {});
+  for (const Section& section : sections) {
+    const OpenRegion* open = job.region_of({section.region(), 0});
+    const bool is_open = open != nullptr && open->info.full_id() == section.head.region;
+    const Status status = is_open ? check_write(job, {section.region(), 0}) : FF_NOT_FOUND;
+    if (status != FF_OK) return Writes::complete(job, operation, section.region(), status);
+  }
+  writes_.start_sections(job, operation, sections, now);
 }
 
 void Agent::write_blocks(Job& job, const Operation& operation, Bytes patches, Nanos now) {

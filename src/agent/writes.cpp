@@ -1,5 +1,6 @@
 #include "agent/writes.h"
 
+#include "base/expect.h"
 #include "base/invariant.h"
 
 namespace ff {
@@ -13,11 +14,7 @@ constexpr Nanos kStepsPerLease = 4;
 constexpr Nanos kLeastTimeoutsPerLease = 50;
 // A server takes under a millisecond to index so many.
 constexpr std::size_t kReportedBlocks = 4096;
-
-// After FF_UNAVAILABLE the library even sends the write again, to the next agent.
-bool says_nothing_was_written(ff_status status) {
-  return status == FF_TIMEOUT || status == FF_UNAVAILABLE;
-}
+constexpr std::size_t kExpectedHeads = 16;
 
 }  // namespace
 
@@ -27,25 +24,49 @@ void Writes::start_block(Job& job, const Operation& operation, Bytes data, std::
   append_patch(block_, operation.key.block, 0, data, crc);
   // A write costs the servers two reads' work.
   const Lane lane = 2 * job.load.writes < node_.options.single_reads ? Lane::kDemand : Lane::kBulk;
-  start({.job = &job, .operation = operation, .lane = lane, .wants_cache = true}, block_, now);
+  start({.job = &job, .operation = operation, .lane = lane, .wants_cache = true}, block_,
+        /*may_borrow=*/false, now);
 }
 
 void Writes::start_blocks(Job& job, const Operation& operation, Bytes patches, Nanos now) {
   start({.job = &job, .operation = operation, .lane = Lane::kBulk, .wants_cache = true}, patches,
-        now);
+        /*may_borrow=*/false, now);
 }
 
-void Writes::start_patches(Job& job, const Operation& operation, PatchOp op, Bytes patches,
-                           Nanos now) {
-  const Lane lane = patches.size() > kDemandLaneBytes ? Lane::kBulk : Lane::kDemand;
-  start({.job = &job, .operation = operation, .op = op, .lane = lane}, patches, now);
+void Writes::start_sections(Job& job, const Operation& operation, std::span<const Section> sections,
+                            Nanos now) {
+  std::size_t bytes = 0;
+  for (const Section& section : sections) bytes += section.patches.size();
+  const auto outcome =
+      sections.size() > 1 ? std::make_shared<WriteOutcome>(sections.size()) : nullptr;
+  for (const Section& section : sections) {
+    const bool wants_cache = section.head.wants_cache != 0;
+    const Lane lane = wants_cache || bytes > kDemandLaneBytes ? Lane::kBulk : Lane::kDemand;
+    start({.job = &job,
+           .operation = {operation.token, {section.region(), 0}, operation.deadline},
+           .outcome = outcome,
+           .op = section.head.op,
+           .lane = lane,
+           .wants_cache = wants_cache},
+          section.patches, /*may_borrow=*/lane == Lane::kBulk, now);
+  }
 }
 
-void Writes::start(Pending write, Bytes patches, Nanos now) {
+void Writes::complete(Job& job, const Operation& operation, RegionId region, ff_status status) {
+  job.port.complete(operation.token, status,
+                    status == FF_OK ? Bytes{} : std::as_bytes(std::span(&region, 1)));
+}
+
+void Writes::report(const Pending& write, ff_status status) {
+  const RegionId region = write.operation.key.region;
+  if (!write.outcome) return complete(*write.job, write.operation, region, status);
+  if (!write.outcome->note_end(region, status)) return;
+  complete(*write.job, write.operation, write.outcome->region(), write.outcome->status());
+}
+
+void Writes::start(Pending write, Bytes patches, bool may_borrow, Nanos now) {
   vouch(now);
-  JobPort& port = write.job->port;
-  if (port.is_given_up(write.operation.token))
-    return port.complete(write.operation.token, FF_TIMEOUT, {});
+  if (write.job->port.is_given_up(write.operation.token)) return report(write, FF_TIMEOUT);
   write.operation.deadline = std::max(write.operation.deadline,
                                       now + node_.options.timing.lease_ns / kLeastTimeoutsPerLease);
   if (free_slots_.empty()) free_slots_.push_back(pending_.size());
@@ -54,12 +75,12 @@ void Writes::start(Pending write, Bytes patches, Nanos now) {
   // Receipts cost each copy a send, which pays only if the tenant waits for this block alone.
   PatchReader reader(patches);
   write.wants_receipts = ++write.job->load.writes == 1 && write.lane == Lane::kDemand &&
-                         reader.next() && !reader.next();
+                         !write.outcome && reader.next() && !reader.next();
   ++write.job->region_of(write.operation.key)->writes_pending;
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
   const auto entry = pending_.emplace_hint(pending_.end(), last_id_, std::move(write));
   Pending& started = entry->second;
-  started.status = route(started, patches, false, now);
+  started.status = route(started, PatchReader(patches), may_borrow, false, now);
   if ((unreported_blocks_ += routed_.size()) >= kReportedBlocks) {
     unreported_blocks_ = 0;
     reports_through_ = last_id_;
@@ -80,6 +101,7 @@ ServerId Writes::address(const OpenRegion& open, BlockHead& head, Nanos now) con
   const ClusterMap& map = node_.map();
   if (map.epoch == 0) return kNoServer;
   head.shard = open.info.shard_of(head.block, map.shards.size());
+  if (head.shard >= map.shards.size()) return kNoServer;  // The region is newer than the map.
   const ShardConfig& config = map.shards[head.shard];
   head.epoch = config.epoch;
   const bool is_served = node_.may_serve(open, now) && node_.servers.lessors(head.shard, now) &&
@@ -87,39 +109,49 @@ ServerId Writes::address(const OpenRegion& open, BlockHead& head, Nanos now) con
   return is_served ? config.primary : kNoServer;
 }
 
-ff_status Writes::route(Pending& write, Bytes patches, bool is_retry, Nanos now) {
+ff_status Writes::route(Pending& write, PatchReader reader, bool may_borrow, bool is_retry,
+                        Nanos now) {
   const OpenRegion& region = *write.job->region_of(write.operation.key);
+  const std::uint64_t blocks = region.info.blocks();
   const std::size_t servers = node_.map().servers.size();
+  const Bytes patches = reader.rest();
   node_.counters.routed_write_bytes += patches.size();
   routed_.clear();
-  PatchReader reader(patches);
-  while (auto block = reader.next()) {
-    if (block->head.block >= region.info.blocks()) return FF_OUT_OF_RANGE;
-    const ServerId server = address(region, block->head, now);
-    routed_.emplace_back(std::min<std::size_t>(server, servers), *block);
+  while (const auto block = reader.next()) {
+    // The heads are in another core's cache, and as a rule evenly spaced.
+    expect_read(reader.rest().data() + kExpectedHeads * (sizeof(BlockHead) + block->head.bytes));
+    if (block->head.block >= blocks) return FF_OUT_OF_RANGE;
+    auto& [server, routed] = routed_.emplace_back(kNoServer, *block);
+    server = std::min<std::size_t>(address(region, routed.head, now), servers);
   }
   if (!reader.has_read_all()) return FF_INVALID;
 
-  // First each server's bytes, and then the place of its part.
-  shares_.assign(servers + 1, 0);
-  for (const auto& [server, block] : routed_)
-    shares_[server] += sizeof block.head + block.head.bytes;
-  const std::size_t first_part = write.parts.size();
-  for (std::size_t& share : shares_) {
-    if (share == 0) continue;
-    write.parts.emplace_back(Part{.is_retry = is_retry, .resend_at = kNever})
-        .patches.reserve(share);
-    share = write.parts.size() - first_part;
-  }
-  Part* const parts = write.parts.data() + first_part;
-  for (const auto& [server, block] : routed_) block.append_to(parts[shares_[server] - 1].patches);
+  divide(write, may_borrow ? patches : Bytes{}, is_retry);
   for (std::size_t server = 0; server < servers; ++server) {
     if (shares_[server] == 0) continue;
-    Part& part = parts[shares_[server] - 1];
+    Part& part = write.parts[shares_[server] - 1];
     part.server = static_cast<ServerId>(server);
     if (windows_.admit(write.window(part.server), write.id.id)) send(write, part);
   }
   return FF_OK;
+}
+
+void Writes::divide(Pending& write, Bytes borrowable, bool is_retry) {
+  // First each server's bytes, and then one more than the place of its part.
+  shares_.assign(node_.map().servers.size() + 1, 0);
+  for (const auto& [server, block] : routed_)
+    shares_[server] += sizeof block.head + block.head.bytes;
+  for (std::size_t& share : shares_) {
+    if (share == 0) continue;
+    Part& part = write.parts.emplace_back(Part{.is_retry = is_retry, .resend_at = kNever});
+    if (share == borrowable.size()) part.borrowed = borrowable;
+    part.borrowed.empty() ? part.copied.reserve(share) : part.heads.reserve(routed_.size());
+    share = write.parts.size();
+  }
+  for (const auto& [server, block] : routed_) {
+    Part& part = write.parts[shares_[server] - 1];
+    part.borrowed.empty() ? block.append_to(part.copied) : part.heads.push_back(block.head);
+  }
 }
 
 void Writes::take_turn(const WriteWindows::Key& window, std::uint64_t id, Nanos now) {
@@ -131,7 +163,7 @@ void Writes::take_turn(const WriteWindows::Key& window, std::uint64_t id, Nanos 
   });
   if (part == write.parts.end()) return;
   const OpenRegion& region = *write.job->region_of(write.operation.key);
-  for (PatchReader reader(part->patches); const auto block = reader.next();) {
+  for (PatchReader reader = part->reader(); const auto block = reader.next();) {
     BlockHead head = block->head;
     if (address(region, head, now) == window.server && head.epoch == block->head.epoch) continue;
     part->server = kNoServer;
@@ -147,13 +179,12 @@ void Writes::send(Pending& write, Part& part) {
   const OpenRegion& open = *write.job->region_of(write.operation.key);
   const RegionInfo& region = open.info;
   const Nanos expires_at = std::min(write.operation.deadline, node_.permit_end(open));
-  windows_.take(write.window(server), part.patches.size());
+  windows_.take(write.window(server), part.patches().size());
   if (part.is_retry) ++node_.counters.write_retries;
-  FF_ASSERT(part.sent_on == kNoLink && !part.patches.empty());
+  FF_ASSERT(part.sent_on == kNoLink && !part.patches().empty());
   part.number = ++write.last_part;
   part.sent_on = node_.servers[server].link;
-  node_.network.send(
-      part.sent_on, write.lane,
+  const Message message =
       Write{.write = write.id,
             .part = part.number,
             .map_epoch = node_.maps.epoch(),
@@ -166,13 +197,17 @@ void Writes::send(Pending& write, Part& part) {
             .is_retry = part.is_retry,
             .wants_cache = write.wants_cache && !part.is_retry,
             .wants_receipts = write.wants_receipts && !part.is_retry,
-            .patches = Payload{part.patches}});
+            .heads = part.heads,
+            .patches = Payload{part.patches()}};
+  if (part.borrowed.empty()) return node_.network.send(part.sent_on, write.lane, message);
+  ++write.loans;
+  node_.network.lend(part.sent_on, write.lane, message);
 }
 
 void Writes::leave_window(const Pending& write, Part& part) {
   const ServerId server = std::exchange(part.server, kNoServer);
   if (server != kNoServer && part.sent_on != kNoLink)
-    windows_.give_back(write.window(server), part.patches.size());
+    windows_.give_back(write.window(server), part.patches().size());
 }
 
 void Writes::take_back(Pending& write, Part& part) {
@@ -198,7 +233,8 @@ Writes::Table::iterator Writes::finish(Table::iterator write) {
   }
   if (ended.status == FF_WRITE_UNKNOWN) region.has_unknown_write = true;
   free_slots_.push_back(ended.id.slot);
-  ended.job->port.complete(ended.operation.token, ended.status, {});
+  if (ended.loans != 0) node_.network.recall();  // The program will use that memory again.
+  report(ended, ended.status);
   return pending_.erase(write);
 }
 
@@ -278,7 +314,7 @@ void Writes::on_map(const ClusterMap& old) {
     bool was_reset = false;
     for (Part& part : entry->second.parts) {
       if (!part.may_take_effect()) continue;
-      for (PatchReader reader(part.patches); const auto block = reader.next();) {
+      for (PatchReader reader = part.reader(); const auto block = reader.next();) {
         const ShardConfig& before = old.shards[block->head.shard];
         const ShardConfig& after = node_.map().shards[block->head.shard];
         was_reset = was_reset || after.reset_epoch != before.reset_epoch;
@@ -341,8 +377,8 @@ void Writes::resend_due(Nanos now) {
       }
       const Part part = std::move(write.parts[index]);
       write.parts.erase(write.parts.begin() + index);
-      bytes += part.patches.size();
-      route(write, part.patches, part.is_retry, now);
+      bytes += part.patches().size();
+      route(write, part.reader(), !part.borrowed.empty(), part.is_retry, now);
     }
   }
 }

@@ -4,7 +4,9 @@
 #pragma once
 
 #include "agent/caches.h"
+#include "agent/write_outcome.h"
 #include "agent/write_windows.h"
+#include "protocol/sections.h"
 
 namespace ff {
 
@@ -13,10 +15,14 @@ class Writes {
   Writes(Node& node, Caches& caches)
       : node_(node), caches_(caches), last_id_(std::uint64_t{node.options.incarnation} << 40) {}
 
-  // For each, the operation's region is one that the job may write. They read the bytes once.
+  // For both, the regions are ones that the job may write.
   void start_block(Job& job, const Operation& operation, Bytes data, std::uint32_t crc, Nanos now);
   void start_blocks(Job& job, const Operation& operation, Bytes patches, Nanos now);
-  void start_patches(Job& job, const Operation& operation, PatchOp op, Bytes patches, Nanos now);
+  // Each section is a write. Their bytes must last until the operation ends, and may change.
+  void start_sections(Job& job, const Operation& operation, std::span<const Section> sections,
+                      Nanos now);
+  // The program is told which region a failure concerns.
+  static void complete(Job& job, const Operation& operation, RegionId region, ff_status status);
 
   void on_written(LinkId link, const Written& answer, Nanos now);
   void on_receipt(LinkId link, const Receipt& receipt, Nanos now);
@@ -39,12 +45,12 @@ class Writes {
   }
 
  private:
-  // A longer write takes the bulk lane, so that it holds up nobody's reads.
-  static constexpr std::size_t kDemandLaneBytes = 4 * kBlockBytes;
-
   // Blocks of a write that share their fate so far.
   struct Part {
-    std::vector<std::byte> patches;
+    std::vector<std::byte> copied;
+    // In place of a copy: the program's own bytes, with the heads as they were checked.
+    Bytes borrowed;
+    std::vector<BlockHead> heads;
     std::uint32_t number = 0;  // Of the message that they were last sent in.
     LinkId sent_on = kNoLink;  // kNoLink if they must be sent.
     bool is_retry = false;     // An earlier message may have been applied.
@@ -55,12 +61,15 @@ class Writes {
     bool backup_has_it = false;
     std::optional<std::uint64_t> primary_invalidations;
 
+    [[nodiscard]] Bytes patches() const { return borrowed.empty() ? Bytes(copied) : borrowed; }
+    [[nodiscard]] PatchReader reader() const { return PatchReader(patches(), heads); }
     [[nodiscard]] bool may_take_effect() const { return is_retry || sent_on != kNoLink; }
     [[nodiscard]] bool is_blocked() const { return sent_on == kNoLink && server == kNoServer; }
   };
   struct Pending {
     Job* job = nullptr;
     Operation operation;
+    std::shared_ptr<WriteOutcome> outcome;  // Null if it is its operation's only write.
     WriteId id;
     PatchOp op = PatchOp::kSet;
     Lane lane = Lane::kDemand;
@@ -71,6 +80,7 @@ class Writes {
     std::uint8_t refusals = 0;
     ff_status status = FF_OK;  // Of the blocks that have failed.
     std::uint32_t last_part = 0;
+    std::uint32_t loans = 0;           // Unanswered messages whose bytes are the program's.
     Nanos awaits_room_until = kNever;  // Set when a server first has none.
     absl::InlinedVector<Part, 1> parts;
     absl::InlinedVector<std::uint32_t, 1> watched;  // Its blocks in `watches_`.
@@ -85,9 +95,11 @@ class Writes {
   };
   using Table = std::map<std::uint64_t, Pending>;
 
-  void start(Pending write, Bytes patches, Nanos now);
+  void start(Pending write, Bytes patches, bool may_borrow, Nanos now);
   // Adds the blocks to the write's parts, and sends those that can be. Fails if they are malformed.
-  ff_status route(Pending& write, Bytes patches, bool is_retry, Nanos now);
+  ff_status route(Pending& write, PatchReader reader, bool may_borrow, bool is_retry, Nanos now);
+  // Makes a part for each server in `routed_`, and leaves their places in `shares_`.
+  void divide(Pending& write, Bytes borrowable, bool is_retry);
   [[nodiscard]] ServerId address(const OpenRegion& open, BlockHead& head, Nanos now) const;
   // Sends a part whose turn has come, unless its blocks' server has changed or can't be used.
   void take_turn(const WriteWindows::Key& window, std::uint64_t id, Nanos now);
@@ -104,6 +116,7 @@ class Writes {
   std::optional<Part> take_part(Pending& write, std::uint32_t number);
   static void note_failure(Pending& write, const Part& part, Reason reason);
   void cache_blocks(const Pending& write, const Part& part, const Written& answer, Nanos now);
+  static void report(const Pending& write, ff_status status);
   Table::iterator finish(Table::iterator write);
   // Fails the write with `status` if no more of it can take effect, and as unknown otherwise.
   Table::iterator give_up(Table::iterator write, ff_status status);

@@ -25,7 +25,7 @@ ff_status status_of(Reason reason) {
 
 // A long part costs both ends so much that it waits longer each time.
 void Writes::resend_later(Pending& write, Part part, Nanos now) const {
-  if (part.patches.size() > kDemandLaneBytes) {
+  if (part.patches().size() > kDemandLaneBytes) {
     part.resend_at = now + write.refusals * node_.options.timing.retry_ns;
     write.refusals = std::min<std::uint8_t>(write.refusals + 1, kMostRetriesApart);
   }
@@ -49,6 +49,7 @@ std::optional<Writes::Part> Writes::take_part(Pending& write, std::uint32_t numb
   auto* found = std::ranges::find(write.parts, number, &Part::number);
   if (found == write.parts.end()) return std::nullopt;
   leave_window(write, *found);
+  if (!found->borrowed.empty()) --write.loans;
   Part part = std::move(*found);
   write.parts.erase(found);
   return part;
@@ -72,23 +73,23 @@ void Writes::on_written(LinkId link, const Written& answer, Nanos now) {
   Part put_off{.is_retry = part->is_retry};
   Part without_room{.is_retry = part->is_retry};
   auto refusal = answer.refusals.begin();
-  for (PatchReader reader(part->patches); const auto block = reader.next();) {
+  for (PatchReader reader = part->reader(); const auto block = reader.next();) {
     if (refusal == answer.refusals.end() || refusal->block != block->head.block) {
       write.has_effect = true;
       if (refusal == answer.refusals.end()) break;
     } else if (const Reason reason = refusal++->reason; reason == Reason::kRetry) {
-      block->append_to(put_off.patches);
+      block->append_to(put_off.copied);
     } else if (reason == Reason::kInDoubt) {
-      block->append_to(in_doubt.patches);
+      block->append_to(in_doubt.copied);
     } else if (reason == Reason::kFull && awaits_room(write, now)) {
-      block->append_to(without_room.patches);
+      block->append_to(without_room.copied);
     } else {
       note_failure(write, *part, reason);
     }
   }
-  if (!in_doubt.patches.empty()) resend_later(write, std::move(in_doubt), now);
-  if (!put_off.patches.empty()) resend_later(write, std::move(put_off), now);
-  if (!without_room.patches.empty()) {
+  if (!in_doubt.copied.empty()) resend_later(write, std::move(in_doubt), now);
+  if (!put_off.copied.empty()) resend_later(write, std::move(put_off), now);
+  if (!without_room.copied.empty()) {
     without_room.resend_at =
         std::min(now + node_.options.timing.heartbeat_ns, write.awaits_room_until);
     write.parts.push_back(std::move(without_room));
@@ -110,7 +111,7 @@ void Writes::on_receipt(LinkId link, const Receipt& receipt, Nanos now) {
   on_written(part->sent_on,
              {.id = receipt.id,
               .part = receipt.part,
-              .cacheable = {PatchReader(part->patches).next()->head.block},
+              .cacheable = {part->reader().next()->head.block},
               .invalidations = *part->primary_invalidations},
              now);
 }
@@ -120,7 +121,7 @@ void Writes::cache_blocks(const Pending& write, const Part& part, const Written&
   Job& job = *write.job;
   if (!job.may_cache(write.operation.key)) return;
   auto cacheable = answer.cacheable.begin();
-  for (PatchReader reader(part.patches); const auto block = reader.next();) {
+  for (PatchReader reader = part.reader(); const auto block = reader.next();) {
     if (cacheable == answer.cacheable.end() || *cacheable != block->head.block) continue;
     const BlockKey key{write.operation.key.region, *cacheable++};
     const auto watch = watches_.find(key);
@@ -148,7 +149,12 @@ void Writes::on_refused(const WriteRefused& refusal, Nanos now) {
   auto part = take_part(write, refusal.part);
   if (!part) return;
   if (refusal.reason == Reason::kRetry) {
-    resend_later(write, {.patches = std::move(part->patches), .is_retry = part->is_retry}, now);
+    resend_later(write,
+                 {.copied = std::move(part->copied),
+                  .borrowed = part->borrowed,
+                  .heads = std::move(part->heads),
+                  .is_retry = part->is_retry},
+                 now);
   } else {
     note_failure(write, *part, refusal.reason);
   }

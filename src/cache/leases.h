@@ -45,6 +45,11 @@ class LeaseTable {
     const Term term = terms_[shard].load(std::memory_order_acquire);
     return {term.primary, term.backup};
   }
+  // The shard's primary and its backup, as last heard.
+  [[nodiscard]] std::pair<ServerId, ServerId> copies(ShardId shard) const {
+    const Term term = terms_[shard].load(std::memory_order_relaxed);
+    return {term.primary, term.backup};
+  }
   // For a block that is read now.
   [[nodiscard]] Lessors lessors(ShardId shard) const {
     return {shard, terms_[shard].load(std::memory_order_acquire).number};

@@ -98,7 +98,7 @@ void write_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Nu
   if (blocks.size() > kFewBlocks && cursor.has_free_slot()) {
     return scatter_blocks(cursor, region, blocks, data);
   }
-  write_together(cursor, *region, kBlockBytes, [&](Window& window) {
+  write_together(cursor, {&region, 1}, [&](Window& window) {
     for (const std::uint64_t block : blocks) {
       const BlockKey key = region->key(block);
       window.wait_for(key);  // Writes in flight together have no order.

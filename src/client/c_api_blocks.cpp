@@ -1,7 +1,6 @@
 // The C ABI's reads, writes and hints.
 #include "client/batch.h"
 #include "client/c_api.h"
-#include "client/scatter.h"
 
 using ff::guarded;
 using ff::kBlockBytes;
@@ -25,22 +24,6 @@ ff::Numbers numbers(ff_region* region, const uint64_t* values, size_t count, Buf
   require(region);
   if (count != 0) require(values, buffer);
   return {values, count};
-}
-
-ff::PatchOp addition_of(int element) {
-  using enum ff::PatchOp;
-  constexpr std::array kOps{kAddInt8,    kAddInt8,     kAddInt16,   kAddInt16,
-                            kAddInt32,   kAddInt32,    kAddInt64,   kAddInt64,
-                            kAddFloat16, kAddBfloat16, kAddFloat32, kAddFloat64};
-  if (element < FF_INT8 || element > FF_FLOAT64)
-    ff::fail(FF_INVALID, "unknown element type {}", element);
-  return kOps[element - FF_INT8];
-}
-
-void update(ff_region* region, const uint64_t* offsets, size_t count, size_t length,
-            const void* data, ff::PatchOp op) {
-  const auto list = numbers(region, offsets, length == 0 ? 0 : count, data);
-  scatter(cursor_of(region), region->handle, list, length, static_cast<const std::byte*>(data), op);
 }
 
 }  // namespace
@@ -103,16 +86,6 @@ ff_status ff_write_batch(ff_region* region, const uint64_t* blocks, size_t count
     const auto list = numbers(region, blocks, count, data);
     write_batch(cursor_of(region), region->handle, list, static_cast<const std::byte*>(data));
   });
-}
-
-ff_status ff_scatter(ff_region* region, const uint64_t* offsets, size_t count, size_t length,
-                     const void* data) {
-  return guarded([&] { update(region, offsets, count, length, data, ff::PatchOp::kSet); });
-}
-
-ff_status ff_scatter_add(ff_region* region, const uint64_t* offsets, size_t count, size_t length,
-                         const void* data, ff_element element) {
-  return guarded([&] { update(region, offsets, count, length, data, addition_of(element)); });
 }
 
 ff_status ff_hint(ff_region* region, const uint64_t* blocks, size_t count) {

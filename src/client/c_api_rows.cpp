@@ -1,9 +1,9 @@
 // The C ABI's reads and hints of rows and of byte ranges.
+#include "client/c_api_rows.h"
+
 #include "client/batch.h"
-#include "client/c_api.h"
 #include "client/forks.h"
 #include "client/ranges.h"
-#include "fairfetch/rows.h"
 
 using ff::fail;
 using ff::guarded;
@@ -56,22 +56,8 @@ ff::Cursor* take_parts(std::span<const ff_rows> parts, bool needs_data) {
   require(parts.data());
   ff::Cursor& cursor = begin_call(parts.front().region);
   for (const ff_rows& rows : parts) {
-    require(rows.region);
-    if (rows.region->job != parts.front().region->job) {
-      fail(FF_INVALID, "the regions of one call must be open in one job");
-    }
-    if (rows.count == 0 || rows.row_bytes == 0) continue;
-    require(rows.ids);
-    check_range(rows);
-    const ff::RowPart part{.region = &rows.region->handle->info(),
-                           .first_byte = rows.first_byte,
-                           .stride = rows.row_bytes,
-                           .row_bytes = rows.row_bytes,
-                           .ids = {rows.ids, rows.count},
-                           .stops = rows.stops,
-                           .at = ff::CopyRows::place_of(rows.data)};
-    if (needs_data && rows.data == nullptr && part.bytes() != 0) require(rows.data);
-    cursor.rows().parts().add(part, rows.region->handle);
+    const ff::RowPart part = ff::checked_part(rows, parts.front(), needs_data);
+    if (!part.ids.empty()) cursor.rows().parts().add(part, rows.region->handle);
   }
   return &cursor;
 }
@@ -97,6 +83,25 @@ ff::StartedReading* started(const ff_reading* reading) {
 }
 
 }  // namespace
+
+ff::RowPart ff::checked_part(const ff_rows& rows, const ff_rows& first, bool needs_data) {
+  require(rows.region);
+  if (rows.region->job != first.region->job) {
+    fail(FF_INVALID, "the regions of one call must be open in one job");
+  }
+  if (rows.count == 0 || rows.row_bytes == 0) return {.region = &rows.region->handle->info()};
+  require(rows.ids);
+  check_range(rows);
+  const RowPart part{.region = &rows.region->handle->info(),
+                     .first_byte = rows.first_byte,
+                     .stride = rows.row_bytes,
+                     .row_bytes = rows.row_bytes,
+                     .ids = {rows.ids, rows.count},
+                     .stops = rows.stops,
+                     .at = CopyRows::place_of(rows.data)};
+  if (needs_data && rows.data == nullptr && part.bytes() != 0) require(rows.data);
+  return part;
+}
 
 ff_status ff_gather(ff_region* region, const uint64_t* offsets, size_t count, size_t length,
                     void* out) {

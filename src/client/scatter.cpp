@@ -1,207 +1,161 @@
 #include "client/scatter.h"
 
-#include <numeric>
-
-#include "base/expect.h"
 #include "client/window.h"
+#include "client/write_plan.h"
 
 namespace ff {
 namespace {
 
-// So many pieces are sorted at a time.
-constexpr std::size_t kSegmentPieces = 1 << 17;
+// Bounds a call's memory.
+constexpr std::size_t kRoundCuts = 1 << 17;
+// A server passes a section on as one message for each backup. Where a region has this much to
+// write, sections are long enough even if each has only one.
+constexpr std::size_t kBytesForPairs = std::size_t{256} << 10;
 
-// The part of one range that lies in one block.
-struct Cut {
-  std::uint32_t range;
-  std::uint32_t block;
+struct Reach {
+  std::uint64_t begin = UINT64_MAX;
+  std::uint64_t end = 0;
+
+  explicit Reach(const RowPart& ranges) {
+    for (std::size_t index = 0; index < ranges.ids.size(); ++index) {
+      begin = std::min(begin, ranges.offset(index));
+      end = std::max(end, ranges.offset(index) + ranges.length(index));
+    }
+  }
 };
-using Cuts = std::span<Cut>;
 
-// Keeps the order within a block. A comparison sort would take longer than all the rest.
-void sort_by_block(std::vector<Cut>& cuts, std::uint64_t blocks) {
-  constexpr std::size_t kFew = 48;
-  if (cuts.size() <= kFew) {
-    std::ranges::sort(cuts, {}, [](Cut cut) { return std::pair(cut.block, cut.range); });
-    return;
-  }
-  if (std::ranges::is_sorted(cuts, {}, &Cut::block)) return;
-  constexpr int kMostBits = 11;
-  const int key_bits = std::bit_width(blocks - 1);
-  const int most_bits = std::min<int>(kMostBits, std::bit_width(cuts.size()));
-  const int passes = (key_bits + most_bits - 1) / most_bits;
-  const int bits = (key_bits + passes - 1) / passes;
-  std::vector<Cut> sorted(cuts.size());
-  std::array<std::uint32_t, 1 << kMostBits> all_starts;
-  const auto starts = std::span(all_starts).first(std::size_t{1} << bits);
-  for (int shift = 0; shift < key_bits; shift += bits) {
-    const auto digit = [&](Cut cut) { return cut.block >> shift & (starts.size() - 1); };
-    std::ranges::fill(starts, 0);
-    for (const Cut cut : cuts) ++starts[digit(cut)];
-    std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
-    for (const Cut cut : cuts) sorted[starts[digit(cut)]++] = cut;
-    cuts.swap(sorted);
-  }
+bool may_overlap(const RowWrite& left, const RowWrite& right) {
+  if (left.region->full_id != right.region->full_id) return false;
+  const Reach first(left.ranges);
+  const Reach second(right.ranges);
+  return first.begin < second.end && second.begin < first.end;
 }
 
-// Writes that are in flight together have no order. So all that a batch does to one block goes in
-// one write, and whatever doesn't fit there waits for the next round.
+// Ranges are counted in the region's bytes, or else in its whole blocks, padding included.
+enum class Unit : std::uint8_t { kBytes, kBlocks, kCachedBlocks };
+
+std::vector<SectionHead> heads_of(std::span<const RowWrite> writes, Unit unit) {
+  std::vector<SectionHead> heads;
+  heads.reserve(writes.size());
+  for (const RowWrite& write : writes) {
+    heads.push_back({.region = write.region->full_id,
+                     .op = write.op,
+                     .wants_cache = static_cast<std::uint8_t>(unit == Unit::kCachedBlocks)});
+  }
+  return heads;
+}
+
 class Scatter {
  public:
-  Scatter(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Window& window,
-          std::size_t length, PatchOp op, bool is_blocks = false)
-      : cursor_(cursor),
-        region_(region),
-        window_(window),
-        layout_(is_blocks ? ByteLayout() : region->layout),
-        length_(length),
-        op_(op),
-        is_blocks_(is_blocks) {}
+  Scatter(Cursor& cursor, std::span<const RowWrite> writes, Unit unit)
+      : cursor_(cursor), writes_(writes), unit_(unit), plan_(heads_of(writes, unit)) {
+    regions_.reserve(writes.size());
+    for (const RowWrite& write : writes) {
+      regions_.push_back(write.region);
+      bytes_ +=
+          write.ranges.bytes() + write.ranges.ids.size() * (sizeof(BlockHead) + sizeof(PatchHead));
+    }
+  }
 
-  void run(Numbers offsets, const std::byte* data) {
-    offsets_ = offsets;
-    data_ = data;
-    std::vector<Cut> cuts;
-    cuts.reserve(offsets.size());
-    for (std::uint32_t range = 0; range < offsets.size(); ++range) {
-      const std::uint64_t last = layout_.block_of(offsets[range] + length_ - 1);
-      for (std::uint64_t block = layout_.block_of(offsets[range]); block <= last; ++block) {
-        cuts.push_back({range, static_cast<std::uint32_t>(block)});
+  void run() {
+    write_together(cursor_, regions_, [&](Window& window) {
+      for (std::uint32_t source = 0, first_in_round = 0; source < writes_.size(); ++source) {
+        const auto round = writes_.subspan(first_in_round, source - first_in_round);
+        const auto overlaps = [&](const RowWrite& each) {
+          return may_overlap(each, writes_[source]);
+        };
+        if (std::ranges::any_of(round, overlaps)) {
+          send_all(window);
+          first_in_round = source;
+        }
+        cut(source, window);
       }
-    }
-    sort_by_block(cuts, region_->blocks);
-    if (op_ == PatchOp::kSet) drop_overwritten(cuts);
-    for (; !cuts.empty(); cuts = std::exchange(next_round_, {})) {
-      for (Cuts rest = cuts; !rest.empty();) send_some(rest);
-      window_.finish();
-    }
+      send_all(window);
+    });
   }
 
  private:
-  // Where a cut lies in its block, and in the caller's data.
-  struct Place {
-    std::size_t offset;
-    Bytes bytes;
-  };
-
-  [[nodiscard]] Place place_of(Cut cut) const {
-    const std::uint64_t start = offsets_[cut.range];
-    const std::uint64_t block_start = layout_.start_of(cut.block);
-    const std::uint64_t from = std::max(start, block_start);
-    const std::uint64_t to =
-        std::min(start + length_, layout_.start_of(cut.block + std::uint64_t{1}));
-    return {from - block_start, {data_ + cut.range * length_ + (from - start), to - from}};
-  }
-
-  static Cuts first_block(Cuts cuts) {
-    std::size_t count = 1;
-    while (count < cuts.size() && cuts[count].block == cuts[0].block) ++count;
-    return cuts.first(count);
-  }
-
-  void drop_overwritten(std::vector<Cut>& cuts) const {
-    std::array<std::uint32_t, kBlockBytes> last_range_at;
-    auto kept = cuts.begin();
-    for (Cuts rest = cuts; !rest.empty();) {
-      const Cuts block = first_block(rest);
-      rest = rest.subspan(block.size());
-      if (block.size() == 1) {
-        *kept++ = block[0];
-        continue;
-      }
-      for (const Cut cut : block)
-        last_range_at[layout_.within_block(offsets_[cut.range])] = cut.range;
-      for (const Cut cut : block) {
-        const std::uint32_t last = last_range_at[layout_.within_block(offsets_[cut.range])];
-        if (last == cut.range || offsets_[last] != offsets_[cut.range]) *kept++ = cut;
-      }
+  void cut(std::uint32_t source, Window& window) {
+    const RowWrite& write = writes_[source];
+    const RowPart ranges = write.ranges;
+    const ByteLayout layout = unit_ == Unit::kBytes ? write.region->layout : ByteLayout();
+    const std::byte* data = write.data;
+    for (std::size_t index = 0; index < ranges.ids.size(); ++index) {
+      layout.for_each_part(
+          ranges.offset(index), ranges.length(index),
+          [&](std::uint32_t block, std::uint16_t offset, std::uint16_t length) {
+            pile_for(*ranges.region, block).add(source, {data, block, offset, length});
+            data += length;
+            if (++cuts_ == kRoundCuts) send_all(window);
+          });
     }
-    cuts.erase(kept, cuts.end());
   }
 
-  void send_some(Cuts& cuts) {
-    window_.keep_within_timeout();
-    window_.make_room_in_slots();
-    const BlockKey first = region_->key(cuts[0].block);
-    const ff_ticket ticket =
-        cursor_.start_patches(region_, first, op_, is_blocks_,
-                              [&](std::span<std::byte> room) { return pack(cuts, room); });
-    window_.add(ticket, first);
-  }
-
-  // Takes whole blocks from the front of `cuts`, and returns the bytes used.
-  std::size_t pack(Cuts& cuts, std::span<std::byte> room) {
-    const std::size_t most_cut_bytes = sizeof(PatchHead) + std::min(length_, kBlockBytes);
-    const std::size_t most_cuts = kMaxBlockPatchBytes / most_cut_bytes;
-    const Cut* const end = cuts.data() + cuts.size();
-    std::size_t used = 0;
-    while (!cuts.empty()) {
-      const Cuts block = first_block(cuts);
-      const Cuts now = block.first(std::min(block.size(), most_cuts));
-      if (used + sizeof(BlockHead) + now.size() * most_cut_bytes > room.size()) break;
-      used += pack_block(now, end, &room[used]);
-      is_blocks_ ? cursor_.observe(EventKind::kWrite, *region_, region_->key(now[0].block))
-                 : cursor_.count_write(*region_, now[0].block);
-      next_round_.insert(next_round_.end(), block.begin() + now.size(), block.end());
-      cuts = cuts.subspan(block.size());
+  // The routes only save work. The agent sends each block where it belongs, whatever its pile.
+  WritePlan::Pile& pile_for(const RegionInfo& region, std::uint32_t block) {
+    const LeaseTable& leases = cursor_.agent().leases();
+    if (piles_.empty()) {
+      piles_.resize(bytes_ > kDemandLaneBytes ? std::max(leases.routes.shard_count(), 1U) : 1);
     }
-    return used;
-  }
-
-  // Ranges that follow each other become one patch. Checksums are of the copy, so that they fit
-  // even if another thread is changing the data.
-  std::size_t pack_block(Cuts cuts, const Cut* end_of_all, std::byte* out) const {
-    const BlockKey key{region_->id, cuts[0].block};
-    std::byte* next = out + sizeof(BlockHead);
-    for (const Cut *cut = cuts.data(), *end = cut + cuts.size(); cut != end;) {
-      Place place = place_of(*cut);
-      const std::size_t offset = place.offset;
-      std::byte* const bytes = next + sizeof(PatchHead);
-      std::size_t length = 0;
-      do {
-        expect(cut, end_of_all);
-        std::memcpy(bytes + length, place.bytes.data(), place.bytes.size());
-        length += place.bytes.size();
-      } while (++cut != end && (place = place_of(*cut)).offset == offset + length);
-      const PatchHead head{static_cast<std::uint16_t>(offset), static_cast<std::uint16_t>(length),
-                           patch_checksum(key, op_, offset, {bytes, length})};
-      std::memcpy(std::exchange(next, bytes + length), &head, sizeof head);
+    const ShardId shard = piles_.size() == 1 ? 0 : region.shard_of(block, piles_.size());
+    WritePlan::Pile*& pile = piles_[shard < piles_.size() ? shard : 0];
+    if (pile == nullptr) {
+      const auto [primary, backup] = leases.copies(shard);
+      // In this order both the primaries and the backups take turns.
+      const auto apart = static_cast<std::uint16_t>(
+          bytes_ > writes_.size() * kBytesForPairs ? backup - primary : 0);
+      pile = &plan_.pile(std::uint32_t{apart} << 16 | primary);
     }
-    const auto bytes = static_cast<std::uint16_t>(next - out - sizeof(BlockHead));
-    const BlockHead head{.block = key.block, .bytes = bytes};
-    std::memcpy(out, &head, sizeof head);
-    return next - out;
+    return *pile;
   }
 
-  // Sorted, the rows lie all over the caller's data.
-  void expect(const Cut* cut, const Cut* end) const {
-    constexpr std::ptrdiff_t kAhead = 8;
-    if (end - cut <= kAhead) return;
-    const std::uint32_t range = cut[kAhead].range;
-    __builtin_prefetch(&offsets_[range]);
-    expect_bytes({data_ + range * length_, length_});
+  void send_all(Window& window) {
+    for (; plan_.has_batch(); plan_.begin_next_round()) {
+      while (plan_.has_batch()) send_batch(window);
+      window.finish();
+    }
+    piles_.clear();
+    cuts_ = 0;
+  }
+
+  void send_batch(Window& window) {
+    while (window.exceeds_timeout(WritePlan::kBatchBytes / kBlockBytes)) {
+      window.wait_until(window.ended() + 1);
+    }
+    window.make_room_in_slots();
+    const auto count = [&](std::uint32_t source, std::uint32_t block) {
+      const RegionHandle& region = *regions_[source];
+      unit_ == Unit::kCachedBlocks ? cursor_.observe(EventKind::kWrite, region, region.key(block))
+                                   : cursor_.count_write(region, block);
+    };
+    std::size_t bytes = 0;
+    const ff_ticket ticket = cursor_.start_patches(
+        regions_[plan_.next_source()], {}, PatchOp::kSet, false,
+        [&](std::span<std::byte> room) { return bytes = plan_.pack(room, count); });
+    window.add(ticket, {}, std::max<std::size_t>(bytes / kBlockBytes, 1));
   }
 
   Cursor& cursor_;
-  const std::shared_ptr<RegionHandle>& region_;
-  Window& window_;
-  ByteLayout layout_;
-  std::size_t length_;
-  PatchOp op_;
-  bool is_blocks_;
-  Numbers offsets_;
-  const std::byte* data_ = nullptr;
-  std::vector<Cut> next_round_;
+  std::span<const RowWrite> writes_;
+  Unit unit_;
+  WritePlan plan_;
+  std::vector<std::shared_ptr<RegionHandle>> regions_;  // Of each write.
+  std::size_t bytes_ = 0;                               // About what they take when packed.
+  // These two are of the round.
+  std::vector<WritePlan::Pile*> piles_;  // By shard.
+  std::size_t cuts_ = 0;
 };
 
 // Each block is changed by itself, so no server could carry from one to the next.
-void check_elements(ByteLayout layout, Numbers offsets, std::size_t length, std::size_t size) {
-  if (length % size != 0) {
-    fail(FF_INVALID, "{} bytes are no whole number of {}-byte elements", length, size);
+void check_elements(ByteLayout layout, const RowPart& ranges, std::size_t size) {
+  const auto is_whole = [&](std::uint64_t bytes) { return (bytes & (size - 1)) == 0; };
+  if (!is_whole(ranges.row_bytes)) {
+    fail(FF_INVALID, "{} bytes are no whole number of {}-byte elements", ranges.row_bytes, size);
   }
-  for (const std::uint64_t offset : offsets) {
+  for (std::size_t index = 0; index < ranges.ids.size(); ++index) {
+    const std::uint64_t offset = ranges.offset(index);
     const std::size_t first = layout.start_of(layout.block_of(offset) + 1) - offset;
-    const auto splits = [&](std::size_t at) { return at < length && (at & (size - 1)) != 0; };
+    const auto splits = [&](std::size_t at) { return !is_whole(at) && at < ranges.length(index); };
     if (splits(first) || splits(first + layout.block_bytes())) {
       fail(FF_INVALID, "can't add at offset {}: an element of {} bytes would lie in two blocks",
            offset, size);
@@ -211,33 +165,25 @@ void check_elements(ByteLayout layout, Numbers offsets, std::size_t length, std:
 
 }  // namespace
 
-void scatter(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
-             std::size_t length, const std::byte* data, PatchOp op) {
-  region->check_writable();
-  region->check(offsets, length);
-  if (op != PatchOp::kSet) check_elements(region->layout, offsets, length, element_bytes(op));
-  const std::size_t step = std::max<std::size_t>(kSegmentPieces / (length / kBlockBytes + 1), 1);
-  write_together(cursor, *region, kMaxWriteBytes, [&](Window& window) {
-    Scatter scatter(cursor, region, window, length, op);
-    for (std::size_t done = 0; done < offsets.size(); done += step) {
-      scatter.run(offsets.subspan(done, std::min(step, offsets.size() - done)),
-                  data + done * length);
-    }
-  });
+void scatter(Cursor& cursor, std::span<const RowWrite> writes) {
+  for (const auto& [region, ranges, data, op] : writes) {
+    region->check_writable();
+    if (op != PatchOp::kSet) check_elements(region->layout, ranges, element_bytes(op));
+  }
+  Scatter(cursor, writes, Unit::kBytes).run();
 }
 
 void scatter_blocks(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers blocks,
                     const std::byte* data) {
   region->check_writable();
-  write_together(cursor, *region, kMaxWriteBytes, [&](Window& window) {
-    Scatter scatter(cursor, region, window, kBlockBytes, PatchOp::kSet, /*is_blocks=*/true);
-    for (std::size_t done = 0; done < blocks.size(); done += kSegmentPieces) {
-      const Numbers some = blocks.subspan(done, std::min(kSegmentPieces, blocks.size() - done));
-      std::vector<std::uint64_t> offsets(some.begin(), some.end());
-      for (std::uint64_t& offset : offsets) offset *= kBlockBytes;
-      scatter.run(offsets, data + done * kBlockBytes);
-    }
-  });
+  // Caching a load would cost the agent more than sending it, and push out all that is in use.
+  const bool is_load = blocks.size() > cursor.agent().cache_blocks() ||
+                       (region->is_owner && region->kind != RegionKind::kPrivate);
+  const RowWrite write{
+      region,
+      {.region = &region->info(), .stride = kBlockBytes, .row_bytes = kBlockBytes, .ids = blocks},
+      data};
+  Scatter(cursor, {&write, 1}, is_load ? Unit::kBlocks : Unit::kCachedBlocks).run();
 }
 
 }  // namespace ff

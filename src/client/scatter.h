@@ -1,15 +1,23 @@
-// Writes to byte ranges, or adds to them, with as few requests as their bytes need.
+// Writes to byte ranges of any regions, or adds to them, with as few requests as their bytes need.
 #pragma once
 
 #include "client/batch.h"
 #include "protocol/patches.h"
+#include "reading/row_parts.h"
 
 namespace ff {
 
-// Arguments are checked before anything is written.
-void scatter(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers offsets,
-             std::size_t length, const std::byte* data, PatchOp op);
-// Sets whole blocks in the same way, and leaves them in the job's cache. Needs a free slot.
+struct RowWrite {
+  std::shared_ptr<RegionHandle> region;
+  RowPart ranges;  // They lie in the region.
+  const std::byte* data = nullptr;
+  PatchOp op = PatchOp::kSet;
+};
+
+// Arguments are checked before anything is written. Where ranges overlap, they take effect in
+// order.
+void scatter(Cursor& cursor, std::span<const RowWrite> writes);
+// Sets whole blocks in the same way. Needs a free slot.
 void scatter_blocks(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers blocks,
                     const std::byte* data);
 

@@ -36,11 +36,7 @@ class Window {
     if (!cursor_.has_free_slot()) wait_until(std::min(oldest_ + 1, next_));
   }
   // Each operation's own timeout runs from its start, so none may queue behind more than that
-  // allows.
-  void keep_within_timeout() {
-    if (next_ - oldest_ >= operations_per_timeout_) wait_until(oldest_ + 1);
-  }
-  // Whether so many more would be more than that.
+  // allows. This says whether so many more would.
   [[nodiscard]] bool exceeds_timeout(std::size_t operations) const {
     return flying_ + operations > operations_per_timeout_;
   }
@@ -115,18 +111,25 @@ class Window {
 // Calls start(window), and waits for the writes that it has added. An error never says that nothing
 // was written, or that nothing more will be, unless that is so of them all.
 template <typename Start>
-void write_together(Cursor& cursor, RegionHandle& region, std::size_t operation_bytes,
+void write_together(Cursor& cursor, std::span<const std::shared_ptr<RegionHandle>> regions,
                     Start start) {
   // A seal must not come between two of them.
-  const std::uint32_t loading = region.kind == RegionKind::kSealed ? 1 : 0;
-  region.loading_writes += loading;
-  const absl::Cleanup uncount = [&] { region.loading_writes -= loading; };
-  Window window(cursor, operation_bytes);
+  const auto count_loading = [&](int change) {
+    for (const auto& region : regions) {
+      if (region->kind == RegionKind::kSealed) region->loading_writes += change;
+    }
+  };
+  count_loading(1);
+  const absl::Cleanup uncount = [&] { count_loading(-1); };
+  Window window(cursor);
   try {
     start(window);
     window.finish();
   } catch (const std::exception& error) {
     const bool has_unknown = window.drain();
+    if (has_unknown || status_of(error) == FF_WRITE_UNKNOWN) {
+      for (const auto& region : regions) region->has_unknown_write = true;
+    }
     if (!has_unknown && !(says_none_was_written(error) && window.may_have_written())) throw;
     fail_surely(FF_WRITE_UNKNOWN, [&] {
       return fmt::format("{}. Other blocks of the batch may be written", error.what());

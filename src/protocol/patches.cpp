@@ -17,6 +17,16 @@ bool BlockPatches::is_intact(RegionId region, PatchOp op, std::size_t block_byte
   return true;
 }
 
+std::size_t put_heads(std::span<std::byte> write, std::span<const BlockHead> heads) {
+  PatchReader reader(write, heads);
+  std::size_t blocks = 0;
+  for (std::size_t at = 0; const auto block = reader.next(); ++blocks) {
+    std::memcpy(&write[at], &block->head, sizeof(BlockHead));
+    at += sizeof(BlockHead) + block->head.bytes;
+  }
+  return reader.has_read_all() ? blocks : 0;
+}
+
 void append_patch(std::vector<std::byte>& write, std::uint32_t block, std::size_t offset,
                   Bytes bytes, std::uint32_t crc) {
   const auto length = static_cast<std::uint16_t>(bytes.size());

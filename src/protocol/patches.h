@@ -96,27 +96,37 @@ struct BlockPatches {
 // Walks a write's blocks. It reads each head once, so the bytes may be a program's.
 class PatchReader {
  public:
-  explicit PatchReader(Bytes write) : rest_(write) {}
+  // With `heads`, it takes those in place of the ones in the bytes.
+  explicit PatchReader(Bytes write, std::span<const BlockHead> heads = {})
+      : rest_(write), heads_(heads), has_heads_(!heads.empty()) {}
 
   // Empty at the end, and where the write is malformed.
   std::optional<BlockPatches> next() {
-    if (rest_.size() < sizeof(BlockHead)) return std::nullopt;
-    const auto head = read_head<BlockHead>(rest_);
+    if (rest_.size() < sizeof(BlockHead) || (has_heads_ && heads_.empty())) return std::nullopt;
+    const BlockHead head = has_heads_ ? heads_.front() : read_head<BlockHead>(rest_);
     if (head.bytes <= sizeof(PatchHead) || head.bytes > rest_.size() - sizeof head ||
         head.block < lowest_) {
       return std::nullopt;
     }
     const BlockPatches block{head, rest_.subspan(sizeof head, head.bytes)};
     rest_ = rest_.subspan(sizeof head + head.bytes);
+    if (has_heads_) heads_ = heads_.subspan(1);
     lowest_ = std::uint64_t{head.block} + 1;
     return block;
   }
   [[nodiscard]] bool has_read_all() const { return rest_.empty(); }
+  [[nodiscard]] Bytes rest() const { return rest_; }
 
  private:
   Bytes rest_;
+  std::span<const BlockHead> heads_;
+  bool has_heads_;
   std::uint64_t lowest_ = 0;
 };
+
+// Puts these heads, if there are any, in place of the write's own. Returns how many blocks it has,
+// or 0 if it is malformed.
+std::size_t put_heads(std::span<std::byte> write, std::span<const BlockHead> heads);
 
 // Appends a block with one patch.
 void append_patch(std::vector<std::byte>& write, std::uint32_t block, std::size_t offset,

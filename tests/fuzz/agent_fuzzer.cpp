@@ -102,6 +102,12 @@ class Program {
     for (int left = 1 + any<std::uint8_t>() % 16; left > 0; --left, next.block += block()) {
       append_patch(write, next.block, offset, bytes, patch_checksum(next, op, offset, bytes));
     }
+    const std::vector<std::byte> patches = std::exchange(write, {});
+    for (int left = 1 + any<std::uint8_t>() % 3; left > 0; --left) {
+      append_section(write, {left == 1 ? first.region : region(), 0, op, script_.ConsumeBool()},
+                     patches);
+    }
+    write.resize(std::min(write.size(), kMaxWriteBytes));
     if (rarely()) script_.ConsumeData(&write[any<std::uint16_t>() % (write.size() - 4)], 4);
     std::ranges::copy(write, slot(number).bytes.begin());
     const auto size = static_cast<std::uint32_t>(rarely() ? any<std::uint32_t>() : write.size());

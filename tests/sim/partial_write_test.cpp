@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
+#include "sim/batches.h"
 #include "sim/cluster.h"
 
 namespace ff::sim {
@@ -16,6 +17,7 @@ class PartialWrite : public testing::Test, public JobPort {
 
   Cluster cluster_{{.servers = 3, .nodes = 1}};
   Attachment job_{cluster_.nodes[0], 1, 8, FF_PREFETCH_OFF, *this};
+  Batches batches_;
   ff_status status_ = FF_PENDING;
 };
 
@@ -30,7 +32,8 @@ TEST_F(PartialWrite, IsUnknownWhenItsJobLeaves) {
   for (std::uint32_t block = 0; block < kBlocks; block += kExtentBlocks) {
     append_patch(patches, block, 0, data, checksum({region, block}, data));
   }
-  job_.agent().write_blocks(job_.job(), {0, {region, 0}}, patches, cluster_.world.now());
+  batches_.write(job_, {}, std::array{Section{{.region = region, .wants_cache = 1}, patches}},
+                 cluster_.world.now());
   wait();
   ASSERT_EQ(status_, FF_PENDING);
   job_.agent().close(job_.job(), region, cluster_.world.now());

@@ -1,6 +1,7 @@
 // Single writes that end on their two copies' receipts.
 #include <gtest/gtest.h>
 
+#include "sim/batches.h"
 #include "sim/cluster.h"
 #include "workload/content.h"
 
@@ -26,7 +27,7 @@ class Program : JobPort {
     const std::array<std::byte, 4> bytes{};
     std::vector<std::byte> patches;
     append_patch(patches, kKey.block, 0, bytes, patch_checksum(kKey, PatchOp::kSet, 0, bytes));
-    job_.agent().patch(job_.job(), {0, kKey}, PatchOp::kSet, patches, cluster_.world.now());
+    batches_.write(job_, {0, kKey}, PatchOp::kSet, patches, cluster_.world.now());
   }
   Nanos hops_to_write(std::uint64_t value) {
     const Nanos start = cluster_.world.now();
@@ -57,6 +58,7 @@ class Program : JobPort {
 
   Cluster& cluster_;
   Attachment job_;
+  Batches batches_;
   bool is_done_ = false;
   std::uint64_t value_ = 0;
 };

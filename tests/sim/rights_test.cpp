@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/permit.h"
+#include "sim/batches.h"
 #include "sim/library.h"
 #include "sim/scripted_job.h"
 
@@ -73,8 +74,8 @@ class Guest : JobPort {
     const Bytes bytes = std::as_bytes(std::span(&one, 1));
     std::vector<std::byte> patches;
     append_patch(patches, 0, 0, bytes, patch_checksum({region, 0}, PatchOp::kAddInt64, 0, bytes));
-    job_.agent().patch(job_.job(), {begin(region, true), {region, 0}, host_.clock() + timeout_ns},
-                       PatchOp::kAddInt64, patches, host_.clock());
+    batches_.write(job_, {begin(region, true), {region, 0}, host_.clock() + timeout_ns},
+                   PatchOp::kAddInt64, patches, host_.clock());
     return calls.back();
   }
   void write(RegionId region, std::uint32_t block) {
@@ -96,6 +97,7 @@ class Guest : JobPort {
   Cluster& cluster_;
   Host& host_;
   Attachment job_;
+  Batches batches_;
   Library library_{cluster_.nodes[0], job_};
 };
 

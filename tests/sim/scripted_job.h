@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "sim/batches.h"
 #include "sim/scripted_cluster.h"
 
 namespace ff::sim {
@@ -57,7 +58,7 @@ class ScriptedJob : JobPort {
   }
   Ticket start_packed(PatchOp op, std::uint32_t first_block, Bytes patches) {
     const Operation operation{++last_, {region_, first_block}, host_.clock() + timeout_ns};
-    job_.agent().patch(job_.job(), operation, op, patches, host_.clock());
+    batches_.write(job_, operation, op, patches, host_.clock());
     return last_;
   }
 
@@ -81,7 +82,8 @@ class ScriptedJob : JobPort {
  private:
   void complete(std::uint64_t token, ff_status status, Bytes data) override {
     Answer& answer = answers_[token] = {status};
-    std::ranges::copy(data, std::as_writable_bytes(std::span(answer.row)).begin());
+    if (status == FF_OK)
+      std::ranges::copy(data, std::as_writable_bytes(std::span(answer.row)).begin());
   }
   [[nodiscard]] bool is_given_up(std::uint64_t token) const override {
     return given_up_.contains(token);
@@ -91,6 +93,7 @@ class ScriptedJob : JobPort {
   Host& host_;
   RegionId region_;
   Attachment job_;
+  Batches batches_;
   Ticket last_ = 0;
   std::map<Ticket, Answer> answers_;
   std::set<Ticket> given_up_;

@@ -149,15 +149,20 @@ void RowProgram::update(Thread& thread) {
   const auto update = thread.writer.next();
   if (!update) return;
   const Bytes operand = std::as_bytes(std::span(&update->operand, 1));
-  std::vector<std::byte> patches;
+  // As the library does for the regions of a call, and for the servers of a long one.
+  std::vector<std::vector<std::byte>> piles(random_.between(1, 3));
   for (std::uint32_t row = 0; row < stage_.rows->band_rows(); ++row) {
     const BlockKey key = stage_.key(stage_.row_region, update->first_row + row);
-    append_patch(patches, key.block, update->offset, operand,
+    append_patch(piles[row % piles.size()], key.block, update->offset, operand,
                  patch_checksum(key, update->op, update->offset, operand));
   }
-  Attachment& attachment = thread.job->attachment;
-  attachment.agent().patch(attachment.job(), operation_of(thread, Thread::State::kUpdate),
-                           update->op, patches, node_.host().clock());
+  std::vector<Section> sections;
+  for (const Bytes pile : piles) {
+    if (!pile.empty())
+      sections.push_back({{.region = stage_.row_region.id, .op = update->op}, pile});
+  }
+  thread.batches.write(thread.job->attachment, operation_of(thread, Thread::State::kUpdate),
+                       sections, node_.host().clock());
 }
 
 void RowProgram::read_block(Thread& thread, std::uint32_t row) {

@@ -1,6 +1,7 @@
 // A program that updates and reads rows, in batches. A row is a whole block here, with cells.
 #pragma once
 
+#include "sim/batches.h"
 #include "sim/faults/stage.h"
 #include "sim/library.h"
 
@@ -38,6 +39,7 @@ class RowProgram final : public JobPort {
     enum class State : std::uint8_t { kThinking, kPieces, kBlock, kUpdate };
 
     RowWriter writer;
+    Batches batches;
     State state = State::kThinking;
     Nanos due = 0;
     std::shared_ptr<Job> job;

@@ -151,8 +151,8 @@ void TableProgram::write(Nanos now) {
           .append_to(patches);
     }
     ++unanswered_;
-    attachment_.agent().patch(attachment_.job(), {0, first, host_.clock() + setting_.timeout_ns},
-                              PatchOp::kSet, patches, host_.clock());
+    batches_.write(attachment_, {0, first, host_.clock() + setting_.timeout_ns}, PatchOp::kSet,
+                   patches, host_.clock());
   }
   complete(0, FF_OK, {});
 }

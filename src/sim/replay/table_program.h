@@ -1,6 +1,7 @@
 // Runs a job's batches of rows, as `fairfetch bench` does through the client library.
 #pragma once
 
+#include "sim/batches.h"
 #include "sim/library.h"
 #include "sim/replay/job_program.h"
 
@@ -46,6 +47,7 @@ class TableProgram final : public JobProgram {
 
   Rows updated_;  // In rising order.
   std::size_t rows_sent_ = 0;
+  Batches batches_;
 };
 
 }  // namespace ff::sim

@@ -1,0 +1,13 @@
+// What the C ABI's reads and writes of rows share.
+#pragma once
+
+#include "client/c_api.h"
+#include "fairfetch/rows.h"
+#include "reading/row_parts.h"
+
+namespace ff {
+
+// One part of a call that begins with `first`. It has no ids if its rows have no bytes.
+RowPart checked_part(const ff_rows& rows, const ff_rows& first, bool needs_data);
+
+}  // namespace ff
