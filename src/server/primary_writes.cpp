@@ -11,14 +11,6 @@ namespace {
 constexpr std::size_t kStagedBytes = std::size_t{64} << 20;
 constexpr Nanos kReviewsPerLease = 4;
 
-// Returns 0 if it is malformed.
-std::size_t count_blocks(Bytes write) {
-  PatchReader reader(write);
-  std::size_t blocks = 0;
-  while (reader.next()) ++blocks;
-  return reader.has_read_all() ? blocks : 0;
-}
-
 // A copy went while the primary was silent. The map takes that one's save for current until the
 // primary is heard again.
 bool counts_on_a_save(const ShardConfig& shard) {
@@ -34,12 +26,13 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
     replica_.network.send(link, Lane::kDemand,
                           WriteRefused{write.write.id, write.part, replica_.maps.epoch(), reason});
   };
-  const std::size_t blocks =
-      write.patches.size() > kMaxWriteBytes ? 0 : count_blocks(write.patches);
+  if (write.patches.size() > kMaxWriteBytes) return turn_away(Reason::kCorrupt);
+  std::vector patches(write.patches.begin(), write.patches.end());
+  const std::size_t blocks = put_heads(patches, write.heads);
   if (blocks == 0 || (blocks > 1 && write.wants_receipts)) return turn_away(Reason::kCorrupt);
   // It is charged for what the backups will be sent.
   const std::size_t bytes =
-      unshortened_bytes(write.patches, replica_.options.block_bytes_of(write.region));
+      unshortened_bytes(patches, replica_.options.block_bytes_of(write.region));
   const Transfer transfer{
       .link = link,
       .kind = TransferKind::kWrite,
@@ -53,7 +46,8 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
   }
   Staged& staged = staged_[transfer.task] = {.link = link, .lane = lane, .write = write};
   staged.write.patches = {};
-  set_left(staged, {write.patches.begin(), write.patches.end()});
+  staged.write.heads = {};
+  set_left(staged, std::move(patches));
   review_soon(now);
 }
 
