@@ -27,9 +27,13 @@ void JobPages::before_block(BlockKey key) {
   loans_.claim_untouched();
   if (blocks_.lent_pages() == 0) return;
   share_.note_block_fetched(key);
-  if (blocks_.free_frames() != 0 || pins_.release_some() || loans_.take_back(kUntouched)) return;
+  blocks_until_taking_ -= std::min<std::size_t>(blocks_until_taking_, 1);
+  if (blocks_.free_frames() != 0 || pins_.release_some() || blocks_until_taking_ != 0) return;
   share_.note_row_regrets(rows_.state->regret_bytes.exchange(0));
-  if (share_.blocks_take(sides())) take_from_rows();
+  if (rows_.count(kUntouched) == 0 && !share_.blocks_take(sides())) return;
+  // Clearing a segment is the longest step here, so a program can't have it done for each block.
+  blocks_until_taking_ = rows_.layout.segment_pages();
+  take_from_rows();
 }
 
 void JobPages::lend_to_rows(MakeRoom make_room) {
@@ -66,14 +70,14 @@ bool JobPages::pin_some(RegionId region, std::uint64_t blocks, MakeRoom make_roo
     pins_.end(region);  // It has grown.
     pins_.begin(region, blocks);
   }
+  const std::size_t floor = RowLayout::least_block_pages(capacity);
   for (std::size_t left = std::min(pins_.missing_pages(region), kPagesPerStep); left > 0; --left) {
     loans_.claim_untouched();
     const PageShare::Sides before = sides();
-    const bool is_rows_turn = blocks_.free_frames() == 0 && before.rows > before.blocks;
-    if (blocks_.free_frames() != 0 || !loans_.take_back(kUntouched)) {
-      if (is_rows_turn || before.blocks <= share_.least()) take_from_rows();
-    }
-    if (sides().blocks <= RowLayout::least_block_pages(capacity)) {
+    const bool is_rows_turn = rows_.count(kUntouched) != 0 || before.rows > before.blocks ||
+                              before.blocks <= share_.least();
+    if (is_rows_turn && (blocks_.free_frames() == 0 || before.blocks <= floor)) take_from_rows();
+    if (sides().blocks <= floor) {
       pins_.end(region);
       fail(FF_FULL, "can't pin {} bytes: stopped processes of the job hold too much of its cache",
            blocks * page_bytes);

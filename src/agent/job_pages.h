@@ -41,6 +41,7 @@ class JobPages {
   BlockCache& blocks_;
   const RowCache rows_;
   PageShare share_;
+  std::size_t blocks_until_taking_ = 0;
   RowLoans loans_{blocks_, rows_};
   Pins pins_{blocks_, rows_};
 };

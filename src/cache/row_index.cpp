@@ -7,13 +7,23 @@ bool points_to(RowCell cell, std::size_t address) {
   return !cell.is_empty() && cell.address() == address;
 }
 
+void extend_to(RowBucket& home, const RowSlot& slot) {
+  const auto distance = static_cast<std::uint8_t>(
+      (reinterpret_cast<const std::byte*>(&slot) - reinterpret_cast<std::byte*>(&home)) /
+      sizeof home);
+  std::uint8_t furthest = home.furthest;
+  while (furthest < distance && !home.furthest.compare_exchange_weak(furthest, distance)) {
+  }
+}
+
 }  // namespace
 
 RowSlot* RowIndex::find(std::uint64_t hash, std::size_t address) const {
   if (RowSlot* likely = find(hash); likely != nullptr && points_to({*likely}, address)) {
     return likely;
   }
-  for (RowBucket& bucket : std::span(&home(hash), kReach)) {
+  const std::size_t reach = std::min<std::size_t>(home(hash).furthest + 1, kReach);
+  for (RowBucket& bucket : std::span(&home(hash), reach)) {
     for (RowSlot& slot : bucket.slots) {
       if (points_to({slot}, address)) return &slot;
     }
@@ -23,6 +33,7 @@ RowSlot* RowIndex::find(std::uint64_t hash, std::size_t address) const {
 
 RowCell RowIndex::put(std::uint64_t hash, RowCell cell) const {
   if (RowSlot* same = find(hash)) {
+    extend_to(home(hash), *same);
     RowCell old{*same};
     if (old.has_tag_of(hash) && same->compare_exchange_strong(old.bits, cell.bits)) return old;
   }
@@ -31,6 +42,7 @@ RowCell RowIndex::put(std::uint64_t hash, RowCell cell) const {
     for (unsigned empty = matches<RowCell::kInUse>(bucket, 0) % (1U << bucket.slots.size());
          empty != 0; empty &= empty - 1) {
       RowSlot& slot = bucket.slots[std::countr_zero(empty)];
+      extend_to(*first, slot);
       RowCell old{slot};
       if (!old.is_empty() || !slot.compare_exchange_strong(old.bits, cell.bits)) continue;
       for (RowBucket& full : std::span(first, &bucket)) ++full.passed;

@@ -72,7 +72,9 @@ using RowSlot = std::atomic<std::uint64_t>;  // Holds a RowCell.
 struct alignas(kCacheLine) RowBucket {
   std::array<RowSlot, 7> slots;
   std::array<std::atomic<std::uint16_t>, 3> refused;  // See row_door.h.
-  std::atomic<std::uint16_t> passed;  // Rows that found it full, and lie in a later one.
+  std::atomic<std::uint8_t> passed;  // Rows that found it full, and lie in a later one.
+  // No row whose home it is has ever lain more buckets further on. This is no hint.
+  std::atomic<std::uint8_t> furthest;
 };
 static_assert(sizeof(RowBucket) == kCacheLine);
 

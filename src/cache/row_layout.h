@@ -136,6 +136,10 @@ class RowLayout {
   [[nodiscard]] std::size_t page_bytes() const { return std::size_t{1} << page_shift_; }
   [[nodiscard]] std::size_t segment_pages() const { return segment_pages_; }
   [[nodiscard]] std::size_t segment_bytes() const { return segment_pages_ << page_shift_; }
+  // A segment has at most 2,048 records, which bounds the time that it takes to clear.
+  [[nodiscard]] std::size_t record_bytes(std::size_t length) const {
+    return std::max(row_record_bytes(length), segment_bytes() / 2048);
+  }
   [[nodiscard]] SegmentId segments() const { return segments_; }
   // Segments start with the pages that blocks come to last, so that rows can take those without
   // asking the agent.

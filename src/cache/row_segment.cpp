@@ -164,7 +164,7 @@ std::optional<RowRecord> HeldSegment::record_at(std::size_t offset, std::size_t 
               sizeof record.header);
   asm volatile("" : : : "memory");  // The length that is checked must be the one that is used.
   const std::size_t length = record.header.piece.length;
-  if (length > cache_->layout.page_bytes() || offset + row_record_bytes(length) > end) {
+  if (length > cache_->layout.page_bytes() || offset + cache_->layout.record_bytes(length) > end) {
     return std::nullopt;
   }
   record.hash = RowIndex::hash(record.header.region, record.header.piece);
@@ -178,7 +178,7 @@ void HeldSegment::list(std::vector<RowRecord>& records) const {
   records.clear();
   const std::size_t end = filled_bytes();
   for (std::size_t offset = 0; const auto record = record_at(offset, end);) {
-    const std::size_t size = row_record_bytes(record->header.piece.length);
+    const std::size_t size = cache_->layout.record_bytes(record->header.piece.length);
     if (offset + kLead * size < end) expect_read(cache_->bytes + address(offset + kLead * size));
     expect_write(&cache_->index.home(record->hash));
     records.push_back(*record);

@@ -113,7 +113,8 @@ void RowWriter::fill_pinned(PinnedBlock& block, BlockKey key, Stamp asked, const
 // be.
 bool RowWriter::is_worth_keeping(Row& row, RowDoor& door) const {
   const RowSlot* slot = cache_->index.find(row.hash);
-  if (slot == nullptr) return door.admits(row.hash, row_record_bytes(row.header.piece.length));
+  if (slot == nullptr)
+    return door.admits(row.hash, cache_->layout.record_bytes(row.header.piece.length));
   if (RowCell{*slot}.marks().uses != 0) return true;
   const Stamp written = cache_->stamps.written({row.header.region, row.header.piece.block});
   return written <= cache_->stamps.dropped(row.header.region) ||
@@ -122,7 +123,7 @@ bool RowWriter::is_worth_keeping(Row& row, RowDoor& door) const {
 
 void RowWriter::store(std::span<const Row> rows, SegmentKind kind, std::uint32_t era) {
   for (int evictions = 0; !rows.empty() && evictions <= 2 * kMostRescues;) {
-    auto head = hold_head(kind, era, row_record_bytes(rows[0].header.piece.length));
+    auto head = hold_head(kind, era, cache_->layout.record_bytes(rows[0].header.piece.length));
     if (!head && empty_segments(*cache_) > reserve_of(*cache_)) head = open_empty(kind, era);
     if (!head && !evict(era, evictions < kMostRescues)) {
       head = open_empty(kind, era);
@@ -144,7 +145,7 @@ std::span<const RowWriter::Row> RowWriter::append(HeldSegment& segment, std::spa
   std::size_t end = segment.filled_bytes();
   std::size_t last = 0;
   for (const Row& row : rows) {
-    const std::size_t size = row_record_bytes(row.header.piece.length);
+    const std::size_t size = cache_->layout.record_bytes(row.header.piece.length);
     if (end + size > cache_->layout.segment_bytes()) break;
     cells_.push_back(segment.write(end, row.header, row.bytes, row.hash, row.marks));
     last = std::exchange(end, end + size);
@@ -224,7 +225,7 @@ bool RowWriter::evict(std::uint32_t era, bool may_rescue) {
   const std::size_t wasted_bytes = wasted_bytes_;
   std::span<const Row> rest = survivors_;
   for (int tries = 0; !rest.empty() && tries < kMostTries; ++tries) {
-    auto head = hold_head(kLasting, era, row_record_bytes(rest[0].header.piece.length));
+    auto head = hold_head(kLasting, era, cache_->layout.record_bytes(rest[0].header.piece.length));
     if (!head) head = open_empty(kLasting, era);
     if (!head) break;
     rest = append(*head, rest);
@@ -276,7 +277,7 @@ void RowWriter::choose_survivors(const HeldSegment& victim, bool may_rescue) {
   std::size_t live_bytes = 0;
   for (const RowRecord& record : records_) {
     const auto& [piece, region, asked] = record.header;
-    const std::size_t size = row_record_bytes(piece.length);
+    const std::size_t size = cache_->layout.record_bytes(piece.length);
     RowMarks marks = RowCell{*record.slot}.marks();
     const bool is_live = cache_->stamps.is_unchanged_since({region, piece.block}, era | asked);
     live_bytes += is_live ? size : 0;

@@ -1,0 +1,130 @@
+#include "base/random.h"
+#include "child.h"
+#include "cluster_fixture.h"
+#include "runtime/control/wait_until.h"
+
+namespace ff {
+namespace {
+
+constexpr std::uint64_t kBlocks = 600;  // Two such regions don't fit in a job's cache.
+
+// One of each block.
+std::vector<std::uint64_t> gather_words(const fairfetch::Region& region, std::uint64_t within) {
+  std::vector<std::uint64_t> offsets = first_blocks(region.info().blocks);
+  for (std::uint64_t& offset : offsets) offset = offset * kBlockBytes + within;
+  std::vector<std::uint64_t> words(offsets.size());
+  region.gather(offsets, sizeof(std::uint64_t), std::as_writable_bytes(std::span(words)));
+  return words;
+}
+
+class PinsTest : public ClusterTest {
+ protected:
+  fairfetch::Region store(const std::string& name, ff_region_kind kind = FF_REGION_SHARED) const {
+    fairfetch::Region region = create(writer, name, kBlocks, kind);
+    load(region, 0);
+    if (kind == FF_REGION_SEALED) region.seal();
+    return region;
+  }
+  // A lease may lapse on a busy machine, and then everything misses for a moment.
+  bool hits_anywhere(const fairfetch::Region& region) {
+    return wait_until(10 * kSecond, [&] {
+      const std::uint64_t before = job.stats().misses;
+      gather_words(region, within = (within + 64) % kBlockBytes);
+      return job.stats().misses == before;
+    });
+  }
+  bool is_pinned(const fairfetch::Region& region) const {
+    return !attachment_of(job).rows().pinned(region.get()->handle->id).empty();
+  }
+
+  fairfetch::Job writer = attach(1);
+  fairfetch::Job job = attach(0);
+  std::uint64_t within = 0;
+};
+
+TEST_F(PinsTest, APinnedRegionNeedsNoServerWhateverElseIsRead) {
+  const auto stored = store("table", FF_REGION_SEALED);
+  const auto table = job.open("table");
+  table.pin();
+  const auto other = create(job, "other", 4096);
+  load(other, 0);
+  for (std::uint64_t at = 0; at < kBlockBytes; at += 128) gather_words(other, at);
+  const std::uint64_t misses = job.stats().misses;
+  EXPECT_EQ(gather_words(table, 1000), first_blocks(kBlocks));
+  EXPECT_EQ(job.stats().misses, misses);
+}
+
+TEST_F(PinsTest, APinnedRegionShowsEveryAcknowledgedWrite) {
+  const auto stored = store("table");
+  const auto table = job.open("table");
+  table.pin();
+  std::vector<std::uint64_t> expected = first_blocks(kBlocks);
+  Random random(1);
+  for (int step = 0; step < 200; ++step) {
+    const std::uint64_t block = random.below(20);
+    write(step % 2 == 0 ? stored : table, block, expected[block] = random());
+    ASSERT_EQ(gather_words(table, 8 * random.below(512)), expected);
+  }
+  EXPECT_TRUE(hits_anywhere(table));
+}
+
+TEST_F(PinsTest, APinLastsUntilEachHandleThatMadeItHasLetGo) {
+  const auto stored = std::pair(store("one"), store("two"));
+  const auto first = job.open("one");
+  std::optional second = job.open("one");
+  const auto other = job.open("two");
+  first.pin();
+  first.pin();
+  second->pin();
+  first.unpin();
+  EXPECT_THAT([&] { other.pin(); }, Fails(FF_FULL, "local_bytes of 4194304"));
+  second.reset();
+  other.pin();
+  EXPECT_FALSE(is_pinned(first));
+  EXPECT_EQ(gather_words(first, 8), first_blocks(kBlocks));
+}
+
+TEST_F(PinsTest, AWorkersPinServesTheJobAndEndsWithTheWorker) {
+  const auto stored = store("table", FF_REGION_SEALED);
+  const auto table = job.open("table");
+  const Signpost pinned;
+  std::optional<Child> worker(std::in_place, [&] {
+    table.pin();
+    pinned.reach();
+    pause();
+  });
+  pinned.await();
+  const std::uint64_t misses = job.stats().misses;
+  EXPECT_EQ(gather_words(table, 1000), first_blocks(kBlocks));
+  EXPECT_EQ(job.stats().misses, misses);
+  worker.reset();
+  EXPECT_TRUE(wait_until(30 * kSecond, [&] { return !is_pinned(table); }));
+}
+
+TEST_F(PinsTest, APinOutlastsItsAgent) {
+  const auto stored = store("table");
+  const auto table = job.open("table");
+  table.pin();
+  cluster.kill(Role::kAgent, 0);
+  write(stored, 0, 77);
+  cluster.start(Role::kAgent, 0);
+  cluster.wait_ready(Role::kAgent, 0);
+  EXPECT_EQ(gather_words(table, 8)[0], 77);
+  EXPECT_TRUE(is_pinned(table));
+  EXPECT_TRUE(hits_anywhere(table));
+}
+
+TEST_F(PinsTest, WhatAPinnedRegionGrowsByCanBeReadAndPinned) {
+  const auto stored = store("table");
+  const auto table = job.open("table");
+  table.pin();
+  table.grow((kBlocks + 300) * kBlockBytes);
+  load(table, 0);
+  EXPECT_EQ(gather_words(table, 8), first_blocks(kBlocks + 300));
+  table.pin();
+  EXPECT_EQ(attachment_of(job).rows().pinned(table.get()->handle->id).size(), kBlocks + 300);
+  EXPECT_EQ(gather_words(table, 800), first_blocks(kBlocks + 300));
+}
+
+}  // namespace
+}  // namespace ff
