@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "set_cache.h"
+#include "lone_cache.h"
 #include "traffic.h"
 
 namespace ff {
@@ -112,7 +112,7 @@ void print_case(const Table& table, bool is_zipf, std::size_t batch, int threads
 void print_hit_times(int threads) {
   fmt::print(" row region  ids     batch  ns/row   worst   plain   ahead  /plain  /ahead\n");
   for (const std::size_t length : {128, 512}) {
-    for (const Kind kind : {Kind::kSealed}) {
+    for (const Kind kind : {Kind::kSealed, Kind::kWritten, Kind::kPinned}) {
       const Table table(length, kind);
       for (const bool is_zipf : {true, false}) {
         for (const std::size_t batch : {16, 4096}) print_case(table, is_zipf, batch, threads);

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "set_cache.h"
+#include "lone_cache.h"
 #include "traffic.h"
 
 namespace ff {
