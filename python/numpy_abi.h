@@ -20,6 +20,7 @@ class Numpy {
   };
   struct Array {
     [[nodiscard]] bool is_contiguous() const { return (flags & 1) != 0; }
+    [[nodiscard]] bool is_writable() const { return (flags & kWritable) != 0; }
 
     PyObject head;
     void* data;
@@ -57,6 +58,12 @@ class Numpy {
         kNewFromDescr)(table_[kArrayType], dtype, static_cast<int>(shape.size()), shape.data(),
                        nullptr, nullptr, 0, nullptr);
   }
+  [[nodiscard]] PyObject* empty_integers(Py_ssize_t count) const {
+    PyObject* dtype = entry<PyObject*(int)>(kDescrFromType)(kLong);
+    PyObject* array = empty({&count, 1}, dtype);
+    Py_DecRef(dtype);
+    return array;
+  }
   static void make_read_only(PyObject* array) {
     reinterpret_cast<Array*>(array)->flags &= ~kWritable;
   }
@@ -67,10 +74,12 @@ class Numpy {
 
  private:
   static constexpr int kWritable = 0x400;
+  static constexpr int kLong = 7;
   enum Entry : std::uint8_t {
     kVersion = 0,
     kArrayType = 2,
     kIntegerType = 12,
+    kDescrFromType = 45,
     kReturn = 76,
     kNewFromDescr = 94
   };

@@ -4,11 +4,12 @@ import contextlib
 import ctypes
 import math
 import os
+from concurrent.futures import Future
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple, Optional, get_args
 
 import numpy as np
-from numpy.typing import ArrayLike, DTypeLike
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _abi, _npy
 from ._abi import BLOCK_SIZE, Handle, JobKeywords, JobStats, check, lib, text
@@ -17,7 +18,7 @@ from ._membership import Membership
 from ._values import exact_array, whole_blocks
 from ._weak import WeakSet
 from .region import STEP_BYTES, Kind, Region, create, region_options
-from .table import Table
+from .table import Lookups, Table, gather, gather_async
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -181,7 +182,7 @@ class Job:
         ]
 
     def publish_many(self, regions: Iterable[Region]) -> None:
-        """Seals or publishes each, by its kind. It raises the first failure after doing the rest."""
+        """Seals or publishes each, by its kind. Raises the first failure after doing the rest."""
         listed = list(regions)
         handles = [region._handle for region in listed]
         addresses = (ctypes.c_void_p * len(handles))(*(handle.address for handle in handles))
@@ -240,6 +241,14 @@ class Job:
     ) -> Table:
         """Opens a region that holds a .npy file or, if `dtype` is given, bare rows."""
         return Table(self.open(name), dtype, row_shape, torn_rows=torn_rows)
+
+    def gather(self, lookups: Lookups) -> list[NDArray[Any]]:
+        """`table[ids]` for each (table, ids) of this job, all in one round trip."""
+        return gather(lookups)
+
+    def gather_async(self, lookups: Lookups) -> "Future[list[NDArray[Any]]]":
+        """Starts such a read. It moves as a prefetch until someone waits for it."""
+        return gather_async(lookups, list)
 
     def stats(self) -> JobStats:
         counters = (ctypes.c_uint64 * len(JobStats._fields))()

@@ -2,7 +2,9 @@
 
 import copy
 import math
-from typing import Any, Callable, Optional, Union
+import operator
+from concurrent.futures import Future
+from typing import Any, Callable, Iterable, Optional, Union
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
@@ -10,6 +12,8 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 from ._abi import BLOCK_SIZE, NUMPY_API, Rows, check
 from ._elements import as_rows, element_of
 from ._layout import Layout, Shape, find_layout
+from ._numpy_take import take_as_numpy
+from ._reading import Reading
 from .region import Region, as_integers
 
 _REPLACE = 0  # In place of an ff_element.
@@ -123,6 +127,54 @@ class Table(Rows):
         rows.flags.writeable = False
         return rows
 
+    def take(
+        self, ids: Union[ArrayLike, slice], out: Optional[NDArray[Any]] = None, **as_numpy: Any
+    ) -> NDArray[Any]:
+        """`table[ids]`, into `out` if given. With `axis` or `mode` it is numpy.take."""
+        if as_numpy:
+            return take_as_numpy(self, ids, out, **as_numpy)
+        if out is None:
+            return self[ids]
+        if not self._take(ids, out):
+            self._take_slowly(ids, out)
+        return out
+
+    def _take_slowly(self, ids: Union[ArrayLike, slice], out: NDArray[Any]) -> None:
+        numbers = self._row_numbers(ids)
+        shape = (*numbers.shape, *self._row_shape)
+        if not isinstance(out, np.ndarray):
+            raise TypeError(f"out must be an ndarray, not {type(out).__name__}")
+        if out.dtype != self.dtype:
+            raise TypeError(f"out holds {out.dtype}, not {self.dtype}")
+        if out.shape != shape:
+            raise ValueError(f"out has the shape {out.shape}, not {shape}")
+        if not self._take(numbers, out):
+            out[...] = self[numbers]
+
+    def take_async(self, ids: Union[ArrayLike, slice]) -> "Future[NDArray[Any]]":
+        """Starts `table[ids]`. It moves as a prefetch until someone waits for it."""
+        return gather_async([(self, ids)], operator.itemgetter(0))
+
+    def ranges(self, starts: ArrayLike, stops: ArrayLike) -> tuple[NDArray[Any], NDArray[np.int64]]:
+        """Those rows back to back, and where each range begins among them, with the total last."""
+        return self._ranges(starts, stops) or self._ranges_slowly(starts, stops)
+
+    def _ranges_slowly(
+        self, starts: ArrayLike, stops: ArrayLike
+    ) -> tuple[NDArray[Any], NDArray[np.int64]]:
+        self.region._handle
+        first, last = as_integers(starts), as_integers(stops)
+        if first.ndim != 1 or first.shape != last.shape:
+            raise ValueError(
+                f"starts and stops must have one axis of one length: {first.shape} and {last.shape}"
+            )
+        for at in np.flatnonzero((first < 0) | (last > self._rows) | (first > last))[:1]:
+            named = f"range {at}, from {first[at]} to {last[at]},"
+            if first[at] > last[at]:
+                raise ValueError(f"{named} stops before it starts")
+            raise IndexError(f"{named} is outside a table of {self._rows} rows")
+        return self.ranges(np.array(first), np.array(last))
+
     def __setitem__(self, ids: Union[ArrayLike, slice], rows: ArrayLike) -> None:
         """Replaces rows, in one batch. Of repeated ids the later wins."""
         if self._refuses_writes or not self._update(ids, rows, _REPLACE):
@@ -205,3 +257,29 @@ class Table(Rows):
         if outside.size > 0:
             raise IndexError(f"row {outside[0]} is outside a table of {self._rows} rows")
         return np.asarray(rows % max(self._rows, 1), order="C")
+
+
+Lookups = Iterable[tuple[Table, Union[ArrayLike, slice]]]
+
+
+def gather(lookups: Lookups, reading: int = 0) -> list[NDArray[Any]]:
+    """Given the place for an ff_reading, it only starts to fill the arrays."""
+    pairs = tuple(lookups)
+    rows = Rows._gather(pairs, reading)
+    if rows is not None:
+        return rows if reading else [each if each.ndim else each[()] for each in rows]
+    _handles_of(pairs)
+    return gather([(table, table._row_numbers(ids)) for table, ids in pairs], reading)
+
+
+def gather_async(lookups: Lookups, result: Callable[[list[NDArray[Any]]], Any]) -> "Future[Any]":
+    pairs = tuple(lookups)
+    return Reading(_handles_of(pairs), lambda place: gather(pairs, place), result)
+
+
+def _handles_of(lookups: Lookups) -> list[object]:
+    """Raises unless they are all open tables."""
+    for table, _ in lookups:
+        if not isinstance(table, Table):
+            raise TypeError(f"each lookup must begin with a Table, not {type(table).__name__}")
+    return [table.region._handle for table, _ in lookups]
