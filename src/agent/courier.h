@@ -91,7 +91,7 @@ class Courier {
     Load* tenant_load = nullptr;  // In flight, as is the next.
     Load load;
     absl::flat_hash_map<RegionId, notice::Right> rights;
-    std::vector<std::uint16_t> unseen_desks;  // Taken from the mailbox.
+    std::vector<std::uint16_t> unseen_desks;  // Taken from the pigeonhole.
     std::deque<Waiting> waiting;
     absl::flat_hash_map<const Parcel*, std::uint64_t> prefetches;  // Their flights.
     PrefetchLedger ledger;
@@ -145,8 +145,8 @@ class Courier {
   void report_usage(Nanos now);
 
   // courier_desks.cpp
-  [[nodiscard]] Mailbox& mailbox(const Job& job) const {
-    return job.shared->desks.index().mailboxes[number_];
+  [[nodiscard]] Pigeonhole& pigeonhole(const Job& job) const {
+    return job.shared->desks.index().pigeonholes[number_];
   }
   void start_polling(Job& job);
   bool stop_polling(Job& job);

@@ -52,24 +52,25 @@ void take_bits(std::span<std::atomic<std::uint64_t>> words, Visit visit) {
 void Courier::start_polling(Job& job) {
   job.has_worked = true;
   if (std::exchange(job.is_polled, true)) return;
-  mailbox(job).is_polled.store(1, std::memory_order_relaxed);
+  pigeonhole(job).is_polled.store(1, std::memory_order_relaxed);
   polled_.push_back(&job);
 }
 
 // A program posts and then reads the flag, so one of the two sees the other.
 bool Courier::stop_polling(Job& job) {
-  mailbox(job).is_polled = 0;
+  pigeonhole(job).is_polled = 0;
   job.is_polled = take_mail(job) || (urgency_ == Urgency::kSingle && !job.waiting.empty());
-  if (job.is_polled) mailbox(job).is_polled.store(1, std::memory_order_relaxed);
+  if (job.is_polled) pigeonhole(job).is_polled.store(1, std::memory_order_relaxed);
   return !job.is_polled;
 }
 
 bool Courier::take_mail(Job& job) const {
   if (!job.unseen_desks.empty()) return true;
   Desks& desks = job.shared->desks;
-  take_bits(std::span(mailbox(job).desks).first((desks.used() + 63) / 64), [&](std::uint16_t desk) {
-    if (desk < desks.used()) job.unseen_desks.push_back(desk);
-  });
+  take_bits(std::span(pigeonhole(job).desks).first((desks.used() + 63) / 64),
+            [&](std::uint16_t desk) {
+              if (desk < desks.used()) job.unseen_desks.push_back(desk);
+            });
   return !job.unseen_desks.empty();
 }
 

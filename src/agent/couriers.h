@@ -69,7 +69,7 @@ struct Entitled {
   RegionId region = 0;
   Right right;
 };
-// Look at the job's mailbox, as if it had rung.
+// Look at the job's pigeonhole, as if it had rung.
 struct Rouse {
   JobId job = 0;
 };

@@ -63,9 +63,9 @@ void Desks::hand_to(std::uint32_t courier, std::uint32_t desk, std::uint32_t par
 // A courier says that it is leaving and then looks for parcels, so one of the two sees the other.
 // Each desk rings for itself, so nobody counts on a process that may stop before it has rung.
 void Desks::notify(std::uint32_t courier, std::uint32_t desk, std::uint32_t parcel) const {
-  Mailbox& mailbox = index().mailboxes[courier];
+  Pigeonhole& pigeonhole = index().pigeonholes[courier];
   set_bit(desks_[desk].trays[courier].parcels, parcel);
-  if (set_bit(mailbox.desks, desk) && mailbox.is_polled == 0) ring_(courier);
+  if (set_bit(pigeonhole.desks, desk) && pigeonhole.is_polled == 0) ring_(courier);
 }
 
 bool Desks::take_back_or_flag(std::uint32_t desk, std::uint32_t parcel, std::uint32_t flag) const {

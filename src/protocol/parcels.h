@@ -108,7 +108,7 @@ struct alignas(kBlockBytes) Desk {
 };
 
 // What one courier and one job have to say to each other.
-struct alignas(kCacheLine) Mailbox {
+struct alignas(kCacheLine) Pigeonhole {
   std::atomic<std::uint32_t> is_polled;  // If not, the program rings the courier's doorbell.
   AtomicBits<kMaxDesks> desks;  // Those with something in its tray. The courier clears them.
 };
@@ -135,7 +135,7 @@ struct DeskIndex {
   // One more than the core that each courier had claimed at its last parcel. Else zero.
   std::array<std::atomic<std::int32_t>, kMaxCouriers> cores;
   ReadCounts counts;
-  std::array<Mailbox, kMaxCouriers> mailboxes;
+  std::array<Pigeonhole, kMaxCouriers> pigeonholes;
   std::array<std::atomic<MemberId>, kMaxDesks> owners;
 };
 

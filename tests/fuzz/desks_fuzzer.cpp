@@ -83,7 +83,7 @@ class Script : CourierRig {
                             bytes_of(desk.room).first(kParcels * sizeof(ParcelPart)),
                             bytes_of(index.desks_used),
                             bytes_of(index.counts),
-                            bytes_of(index.mailboxes[below(3)])};
+                            bytes_of(index.pigeonholes[below(3)])};
     std::span<std::byte> place = places[below(places.size())];
     place = place.subspan(below(place.size()));
     input_.ConsumeData(place.data(), std::min<std::size_t>(1 + below(4), place.size()));
