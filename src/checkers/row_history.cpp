@@ -12,7 +12,7 @@ void RowTable::note_read(HistoryEntry read, std::uint32_t row, std::size_t offse
   }
 }
 
-std::optional<RowWriter::Update> RowWriter::next() {
+std::optional<BandWriter::Update> BandWriter::next() {
   if (!column_) {
     column_ = table_.taken_++;
     count_ = 0;
@@ -24,7 +24,7 @@ std::optional<RowWriter::Update> RowWriter::next() {
                 static_cast<Cell>(sets ? count_ + 1 : 1)};
 }
 
-void RowWriter::note(HistoryEntry write, ff_status status, std::vector<HistoryEntry>& history) {
+void BandWriter::note(HistoryEntry write, ff_status status, std::vector<HistoryEntry>& history) {
   // These say that nothing was written. Otherwise the column is one ahead from now on.
   if (status == FF_TIMEOUT || status == FF_UNAVAILABLE) return;
   write.kind = status == FF_OK ? OperationKind::kWrite : OperationKind::kUnknownWrite;

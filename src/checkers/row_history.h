@@ -33,7 +33,7 @@ class RowTable {
                  std::vector<HistoryEntry>& history) const;
 
  private:
-  friend class RowWriter;
+  friend class BandWriter;
 
   const RegionId region_;
   const std::uint32_t columns_;
@@ -42,7 +42,7 @@ class RowTable {
 };
 
 // Makes one update at a time. Writers may be on different threads.
-class RowWriter {
+class BandWriter {
  public:
   // The same bytes go to the same offset in each row of a band.
   struct Update {
@@ -52,7 +52,7 @@ class RowWriter {
     Cell operand;
   };
 
-  explicit RowWriter(RowTable& table) : table_(table) {}
+  explicit BandWriter(RowTable& table) : table_(table) {}
 
   // Empty once the table has no columns left.
   std::optional<Update> next();

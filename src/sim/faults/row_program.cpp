@@ -14,7 +14,7 @@ RowProgram::RowProgram(Stage& stage, NodeHost& node, std::uint64_t seed)
     : stage_(stage), node_(node), random_(seed) {
   if (!stage.rows) stage.create_rows();
   for (auto count = random_.between(1, 2); count > 0; --count) {
-    threads_.push_back({RowWriter(*stage.rows)});
+    threads_.push_back({BandWriter(*stage.rows)});
   }
 }
 

@@ -38,7 +38,7 @@ class RowProgram final : public JobPort {
   struct Thread {
     enum class State : std::uint8_t { kThinking, kPieces, kBlock, kUpdate };
 
-    RowWriter writer;
+    BandWriter writer;
     Batches batches;
     State state = State::kThinking;
     Nanos due = 0;

@@ -37,7 +37,7 @@ class RowWitness {
   WitnessSpec spec_;
   Random random_;
   RowTable& table_;
-  RowWriter writer_;
+  BandWriter writer_;
   std::optional<fairfetch::Region> region_;
   std::vector<HistoryEntry> history_;
   std::uint64_t updates_ = 0;
