@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "controller/catalog.h"
 
 namespace ff {
@@ -13,6 +15,14 @@ inline std::string tenant_key(TenantId id) { return fmt::format("tenant/{}", id)
 inline std::string region_key(RegionId id) { return fmt::format("region/{}", id); }
 inline std::string agent_key(NodeId id) { return fmt::format("agent/{}", id); }
 inline std::string holds_key(NodeId id) { return fmt::format("holds/{}", id); }
+
+// 0 unless it is a region's.
+inline RegionId region_in_key(std::string_view key) {
+  constexpr std::string_view kPrefix = "region/";
+  RegionId id = 0;
+  if (key.starts_with(kPrefix)) std::from_chars(key.begin() + kPrefix.size(), key.end(), id);
+  return id;
+}
 
 // The request's id is random, and every release has stored it.
 inline std::uint32_t key_of(const RegionRecord& region) {

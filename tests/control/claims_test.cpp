@@ -120,7 +120,7 @@ TEST(NodeClaims, OnlyWhatNoReturningJobWantsIsGivenUp) {
 
 TEST(NodeClaims, ManyProcessesWithManyRegionsKeepNobodyFromOpeningOne) {
   Registration start{0, 2};
-  for (RegionId id = 0; id < kMaxRegionsPerTenant; ++id) start.held.push_back(100'000 + id);
+  for (RegionId id = 0; id < kOwnRegionsPerTenant; ++id) start.held.push_back(100'000 + id);
   for (pid_t pid = 1; pid <= 64; ++pid) start.holders.push_back({1, {.pid = pid}, start.held});
   testing::StrictMock<MockCatalog> catalog;
   const ScratchDirectory host;

@@ -43,7 +43,7 @@ class EtcdNeighbourTest : public ControlTest {
 
 TEST_F(EtcdNeighbourTest, ARecordThatIsDeletedIsNoticedWithNoRestart) {
   store("data", 100);
-  call("kv/deleterange", key("/fairfetch/region/1"));
+  call("kv/deleterange", key("/fairfetch/regions/0"));
   EXPECT_TRUE(comes_to_say("by another program"));
   EXPECT_THAT(
       [&] {
@@ -55,8 +55,8 @@ TEST_F(EtcdNeighbourTest, ARecordThatIsDeletedIsNoticedWithNoRestart) {
 TEST_F(EtcdNeighbourTest, ARecordThatIsChangedIsNoticedUntilItIsPutBack) {
   store("data", 100);
   put("/other");
-  const Json record = call("kv/range", key("/fairfetch/region/1"))["kvs"][0];
-  put("/fairfetch/region/1");
+  const Json record = call("kv/range", key("/fairfetch/regions/0"))["kvs"][0];
+  put("/fairfetch/regions/0");
   EXPECT_TRUE(comes_to_say("by another program"));
   call("kv/put", {{"key", record["key"]}, {"value", record["value"]}});
   EXPECT_TRUE(comes_to_say("[]"));
@@ -80,7 +80,7 @@ TEST_F(EtcdNeighbourTest, LargeRecordsLeaveNoLongHistory) {
   put("/fairfetch-second/head");
   EXPECT_TRUE(wait_until(kPatience / 3, [&] {
     const bool is_kept = has_first_revision();
-    compactor.on_commit(1, 1 << 20, 0);
+    compactor.on_commit(1, 1 << 20, 0, 0);
     return !is_kept;
   }));
 }
@@ -90,7 +90,7 @@ TEST_F(EtcdNeighbourTest, HistoryIsDroppedOnlyWhileNoOtherProgramUsesEtcd) {
   // Others have written whenever the revision has gained on the sequence.
   const auto commit = [&](std::uint64_t sequence, Nanos now) {
     EXPECT_TRUE(wait_until(kPatience, [&] { return call("kv/range", key("/other")).is_object(); }));
-    compactor.on_commit(sequence, 0, now);
+    compactor.on_commit(sequence, 0, 0, now);
   };
   commit(1, 0);
   for (int count = 0; count < 1010; ++count) put("/other");

@@ -145,7 +145,7 @@ TEST_F(EtcdTest, AMissingRecordIsNotTakenForADeletion) {
   store("a", 100);
   forget_mark();
   const Json whole = back_up();
-  for (const char* key : {"/fairfetch/region/1", "/fairfetch/tenant/1", "/fairfetch/head"}) {
+  for (const char* key : {"/fairfetch/regions/0", "/fairfetch/tenant/1", "/fairfetch/head"}) {
     forget_mark();
     Json altered = whole;
     ASSERT_EQ(altered.erase(key), 1);

@@ -199,7 +199,7 @@ TEST_F(LateCallTest, SettlingVoidsACommitThatWasHeldUp) {
   patient = cluster->config();
   patient.timing = patient.timing.slowed(20);
   EtcdClient etcd(patient);
-  const std::string head = etcd.list_unless({"head", ""}, 0).value().values.at("head");
+  const std::string head = etcd.read({{"head"}}).at("head");
   cluster->call(Role::kController, 0, "/settle", {});
   EXPECT_FALSE(etcd.commit_if({"head", head}, {{"held-up", ""}}));
 }

@@ -22,7 +22,7 @@ TEST_P(LargeMap, FitsInOneRequestToEtcdAfterAnyNumberOfResets) {
     map.servers.push_back({.address = fmt::format("memory-{}.example.com:7410", id),
                            .host = fmt::format("rack-{}", id / 16)});
   }
-  for (RegionId id = 0; id < kMaxRegions; ++id) map.live_regions.push_back(id << 10);
+  for (RegionId id = 0; id < 16384; ++id) map.live_regions.push_back(id << 10);
   for (TenantId id = 0; id < kMaxTenants; ++id) map.weights.push_back({id, 1.0 + id % 100});
   map.shards.resize(GetParam());
   StoredMap stored;

@@ -28,7 +28,7 @@ if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(entry_point test_entry_point.py)
   python_test(workers test_workers.py)
   python_test(fork_order test_fork_order.py)
-  python_test(listing test_listing.py)
+  python_test(listing paths test_listing.py)
   python_test(file test_file.py)
   python_test(graph test_graph.py)
   python_test(graph_build test_graph_build.py)

@@ -20,9 +20,9 @@ std::optional<std::vector<std::string>> adopt_records(const ClusterConfig& confi
   std::string problem;
   const bool is_done = wait_until(kPatience, [&] {
     try {
-      const auto records = etcd.list_unless({kHeadKey, ""}, 0);
-      if (!records || !records->values.contains(kHeadKey)) return true;
-      const std::string& stored = records->values.at(kHeadKey);
+      const auto records = etcd.read({{kHeadKey}});
+      if (records.empty()) return true;
+      const std::string& stored = records.at(kHeadKey);
       Head head = unpack_head(stored);
       if (!before) before = head.controllers;
       const std::string seal = seal_of(head.history, config.secret);
@@ -31,7 +31,7 @@ std::optional<std::vector<std::string>> adopt_records(const ClusterConfig& confi
       head.controllers = config.controller_addresses();
       ++head.adoptions;
       problem = "controllers keep committing first: stop them";
-      return etcd.commit_if({kHeadKey, stored}, {{kHeadKey, pack_head(head)}}).has_value();
+      return etcd.commit_if({kHeadKey, stored}, {{kHeadKey, pack_head(head)}});
     } catch (const Error& error) {
       problem = error.what();
       return false;

@@ -11,12 +11,14 @@ constexpr std::uint64_t kCommitsBetweenCompactions = 256;
 constexpr std::int64_t kRevisionsKept = 1000;
 // One record can be large, such as a tenant's with all its grants. Then no history is kept.
 constexpr std::size_t kBytesBetweenCompactions = 4 << 20;
+// etcd goes through all keys in each compaction, and pauses for 10 ms after each 1,000.
+constexpr Nanos kGapForEachKey = 50 * kMicrosecond;
 // A program that has deleted its last key is taken to have left after this long.
 constexpr Nanos kRecent = 3600 * kSecond;
 
 }  // namespace
 
-void Compactor::on_commit(std::uint64_t sequence, std::size_t bytes, Nanos now) {
+void Compactor::on_commit(std::uint64_t sequence, std::size_t bytes, std::size_t keys, Nanos now) {
   const std::int64_t revision = etcd_.revision();
   const std::int64_t others = revision - static_cast<std::int64_t>(sequence);
   if (others > std::exchange(others_writes_, others).value_or(others))
@@ -25,6 +27,8 @@ void Compactor::on_commit(std::uint64_t sequence, std::size_t bytes, Nanos now) 
   const bool is_bulky = bytes_since_compaction_ >= kBytesBetweenCompactions;
   if (!is_bulky && (sequence % kCommitsBetweenCompactions != 0 || revision <= kRevisionsKept))
     return;
+  if (now < not_before_) return;
+  not_before_ = now + static_cast<Nanos>(keys) * kGapForEachKey;
   bytes_since_compaction_ = 0;
   try {
     if (!is_shared(now)) etcd_.compact(is_bulky ? revision : revision - kRevisionsKept);

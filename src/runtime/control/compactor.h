@@ -13,8 +13,8 @@ class Compactor {
   explicit Compactor(EtcdClient& etcd) : etcd_(etcd) {}
 
   // Straight after each of this controller's commits, with its number among the cluster's and
-  // the bytes that it wrote.
-  void on_commit(std::uint64_t sequence, std::size_t bytes, Nanos now);
+  // the bytes that it wrote. The cluster has so many keys.
+  void on_commit(std::uint64_t sequence, std::size_t bytes, std::size_t keys, Nanos now);
 
  private:
   bool is_shared(Nanos now);
@@ -23,6 +23,7 @@ class Compactor {
   std::optional<std::int64_t> others_writes_;  // Ever, as of the last commit.
   Nanos recent_until_ = 0;                     // The last of them counts as recent until then.
   std::size_t bytes_since_compaction_ = 0;
+  Nanos not_before_ = 0;
   bool was_shared_ = false;
 };
 

@@ -41,6 +41,9 @@ Json keys_under(const std::string& prefix) {
   return {{"key", encode(prefix)}, {"range_end", encode(past)}};
 }
 
+// No key has an empty value.
+EtcdClient::Expectation never() { return {"room", ""}; }
+
 Json count_of(Json keys) {
   keys["count_only"] = true;
   return {{"request_range", std::move(keys)}};
@@ -199,7 +202,7 @@ Json EtcdClient::comparison(const Expectation& expected) const {
 // etcd checks its quota before the condition, which never holds.
 std::string EtcdClient::check_room() {
   try {
-    commit_if({"room", ""}, {{"room", ""}});
+    commit_if(never(), {{"room", ""}});
   } catch (const Error& error) {
     if (std::string_view(error.what()).find(kNoSpace) != std::string::npos) return error.what();
   }
@@ -224,37 +227,43 @@ void EtcdClient::compact(std::int64_t revision) {
   }
 }
 
-std::optional<EtcdClient::Listing> EtcdClient::list_unless(const Expectation& expected,
-                                                           std::int64_t after_revision) {
-  Json changed = keys_under(prefix_);
-  changed["min_mod_revision"] = after_revision + 1;
-  const Json reply =
-      call("kv/txn", {{"compare", comparison(expected)},
-                      {"failure", {{{"request_range", changed}}, count_of(keys_under(prefix_))}}});
-  if (reply.value("succeeded", false)) return std::nullopt;
-
-  Listing listing;
-  listing.revision = revision_;
-  listing.count = static_cast<std::size_t>(count_in(reply, 1));
-  for (const Json& entry :
-       reply.at("responses").at(0).at("response_range").value("kvs", Json::array())) {
-    listing.values[decode(entry.at("key")).substr(prefix_.size())] =
-        decode(entry.value("value", ""));
-  }
-  return listing;
+Json EtcdClient::keys_in(const Range& range) const {
+  Json keys{{"key", encode(prefix_ + range.first)}};
+  if (!range.end.empty()) keys["range_end"] = encode(prefix_ + range.end);
+  if (range.limit != 0) keys["limit"] = range.limit;
+  return keys;
 }
 
-std::optional<std::int64_t> EtcdClient::commit_if(
-    const Expectation& expected, const std::map<std::string, std::optional<std::string>>& edit) {
+std::optional<EtcdClient::Values> EtcdClient::read_unless(
+    const std::optional<Expectation>& expected, const std::vector<Range>& ranges) {
+  Json reads = Json::array();
+  for (const Range& range : ranges) reads.push_back({{"request_range", keys_in(range)}});
+  const Json reply =
+      call("kv/txn", {{"compare", comparison(expected.value_or(never()))}, {"failure", reads}});
+  if (reply.value("succeeded", false)) return std::nullopt;
+  Values values;
+  for (const Json& response : reply.at("responses")) {
+    const Json& range = response.at("response_range");
+    if (!range.contains("kvs")) continue;
+    for (const Json& entry : range["kvs"]) {
+      values[decode(entry.at("key")).substr(prefix_.size())] = decode(entry.value("value", ""));
+    }
+  }
+  return values;
+}
+
+bool EtcdClient::commit_if(const Expectation& expected,
+                           const std::map<std::string, std::optional<std::string>>& edit,
+                           const std::optional<Range>& erased) {
   Json writes = Json::array();
+  if (erased) writes.push_back({{"request_delete_range", keys_in(*erased)}});
   for (const auto& [key, value] : edit) {
     Json write{{"key", encode(prefix_ + key)}};
     if (value) write["value"] = encode(*value);
     writes.push_back({{value ? "request_put" : "request_delete_range", write}});
   }
   const Json reply = call("kv/txn", {{"compare", comparison(expected)}, {"success", writes}});
-  if (!reply.value("succeeded", false)) return std::nullopt;
-  return revision_;
+  return reply.value("succeeded", false);
 }
 
 }  // namespace ff

@@ -23,11 +23,12 @@ class EtcdClient {
     std::string key;
     std::optional<std::string> value;
   };
-  struct Listing {
-    std::map<std::string, std::string> values;
-    std::size_t count = 0;  // Of all keys, listed or not.
-    std::int64_t revision = 0;
+  struct Range {
+    std::string first;
+    std::string end;        // Empty: only the first.
+    std::size_t limit = 0;  // 0: none.
   };
+  using Values = std::map<std::string, std::string>;
 
   explicit EtcdClient(const ClusterConfig& config);
   ~EtcdClient();
@@ -36,11 +37,14 @@ class EtcdClient {
 
   // Keys are all under the cluster's prefix, which callers don't see. Reads are linearizable.
 
-  // Nothing if the expectation holds. Otherwise the keys written after the given revision.
-  std::optional<Listing> list_unless(const Expectation& expected, std::int64_t after_revision);
-  // Sets the keys, and erases those with no value, if the expectation holds. Returns the revision.
-  std::optional<std::int64_t> commit_if(
-      const Expectation& expected, const std::map<std::string, std::optional<std::string>>& edit);
+  // Nothing if there is an expectation, and it holds. Otherwise the ranges' keys, at one moment.
+  std::optional<Values> read_unless(const std::optional<Expectation>& expected,
+                                    const std::vector<Range>& ranges);
+  Values read(const std::vector<Range>& ranges) { return read_unless({}, ranges).value(); }
+  // If the expectation holds: sets the keys, and erases those with no value, and the range.
+  bool commit_if(const Expectation& expected,
+                 const std::map<std::string, std::optional<std::string>>& edit,
+                 const std::optional<Range>& erased = {});
   // Why etcd would refuse a commit for lack of room, or empty. It changes nothing, and never
   // throws.
   std::string check_room();
@@ -61,6 +65,7 @@ class EtcdClient {
 
  private:
   [[nodiscard]] nlohmann::json comparison(const Expectation& expected) const;
+  [[nodiscard]] nlohmann::json keys_in(const Range& range) const;
 
   std::string prefix_;
   std::vector<std::string> endpoints_;

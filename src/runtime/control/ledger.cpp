@@ -9,16 +9,24 @@
 namespace ff {
 namespace {
 
-// "1" or "0". It is never erased, since an erasure makes the other controllers list all records.
+// "1" or "0".
 constexpr const char* kAnnouncementKey = "announcement";
 // For another controller's commit to follow its announcement.
 constexpr Nanos kAnnouncementPatience = 100 * kMillisecond;
 // A batch ends once it is this large. One more edit still fits in etcd's 128 keys and 1.5 MiB.
-constexpr std::size_t kBatchKeys = 120 - Catalog::kMaxEdit;
-constexpr std::size_t kBatchBytes = 128 << 10;
+// A record may leave one of etcd's keys for another.
+constexpr std::size_t kBatchKeys = 124 - 2 * Catalog::kMaxEdit;
+constexpr std::size_t kBatchBytes = 160 << 10;
+constexpr std::size_t kKeysInARead = 256;
 
-std::uint64_t digest_of(const std::string& key, const std::string& value) {
-  return key == kHeadKey ? 0 : hash_number(key + '\n' + value);
+// The next few records' keys, and the head. Moves `from` past them, or empties it at the end.
+EtcdClient::Values read_on(EtcdClient& etcd, std::string& from, std::optional<std::string>& head) {
+  EtcdClient::Values values = etcd.read({{kHeadKey}, {from, kLogPrefix, kKeysInARead + 1}});
+  const auto found = values.extract(kHeadKey);
+  head = found ? std::optional(found.mapped()) : std::nullopt;
+  if (values.size() > kKeysInARead) values.erase(std::prev(values.end()));
+  from = values.size() < kKeysInARead ? "" : values.rbegin()->first + '\0';
+  return values;
 }
 
 std::uint64_t own_term_id() {
@@ -133,10 +141,7 @@ std::size_t Ledger::serve(const Calls& calls) {
   }
 }
 
-bool Ledger::has_announcement() const {
-  const auto found = values_.find(kAnnouncementKey);
-  return found != values_.end() && found->second == "1";
-}
+bool Ledger::has_announcement() const { return records_.find(kAnnouncementKey) == "1"; }
 
 // False if the commit that it announces may still take effect.
 bool Ledger::outwait_announcement() {
@@ -153,9 +158,10 @@ bool Ledger::outwait_announcement() {
 std::size_t Ledger::decide_all(const Calls& calls, Edit& merged) {
   const std::lock_guard lock(peek_);
   const StoredMap stored_map = state_.stored_map;
+  std::set<std::string> keys;
   std::size_t count = 0;
   for (std::size_t bytes = 0;
-       count < calls.size() && merged.size() < kBatchKeys && bytes < kBatchBytes; ++count) {
+       count < calls.size() && keys.size() < kBatchKeys && bytes < kBatchBytes; ++count) {
     Call& call = *calls[count];
     Edit edit;
     call.error = nullptr;
@@ -167,17 +173,15 @@ std::size_t Ledger::decide_all(const Calls& calls, Edit& merged) {
     }
     call.changed = !edit.empty();
     for (auto& [key, value] : edit) {
-      apply(key, value);
-      bytes += value ? value->size() : 0;
+      state_.apply(key, value);
+      bytes += records_.note_keys(key, value, keys);
+      bytes += value ? 2 * value->size() : key.size();  // It is logged too.
       merged[key] = std::move(value);
     }
   }
   state_.stored_map = stored_map;
   state_.map = stored_map.get();
-  for (const auto& [key, value] : merged) {
-    const auto old = values_.find(key);
-    state_.catalog.apply(key, old == values_.end() ? std::nullopt : std::optional(old->second));
-  }
+  for (const auto& [key, value] : merged) state_.catalog.apply(key, records_.find(key));
   return count;
 }
 
@@ -234,48 +238,80 @@ void Ledger::note_problem(std::string& problem, const char* text) {
   problem = text;
 }
 
-// Nothing if the records are as they were.
-std::optional<EtcdClient::Listing> Ledger::list_changes() {
-  if (auto listing = etcd_.list_unless({kHeadKey, head_}, revision_)) return listing;
-  // With no head, there must be no other record either.
-  if (!head_) return etcd_.list_unless({kHeadKey, ""}, 0);
-  // Another program's write leaves the head alone. One that is busy in its own keys must not cost
-  // every call a listing.
-  if (etcd_.revision() == revision_ || clock_now() < next_audit_) return std::nullopt;
-  auto listing = etcd_.list_unless({kHeadKey, ""}, revision_);
-  const auto is_known = [&](const auto& entry) {
-    return values_.contains(entry.first) && values_.at(entry.first) == entry.second;
-  };
-  if (!listing || listing->count != values_.size() ||
-      !std::ranges::all_of(listing->values, is_known))
-    return listing;
-  revision_ = listing->revision;
+// False if the log does not lead to its head.
+bool Ledger::follow(const LogReader& log) {
+  if (!log.is_whole()) return false;
+  Edit all;
+  for (const Edit& edit : log.edits()) {
+    for (const auto& [key, value] : edit) all[key] = value;
+  }
+  const Head head = unpack_head(log.head().value());
+  const std::uint64_t digest = records_.digest_after(all);
+  if (head.digest != digest) return false;
+  provenance_.check_head(
+      head, [&] { return state_.map; }, digest);
+  adopt(log.edits());
+  adopt_head(log.head().value());
+  return true;
+}
+
+// Another program's write leaves the head alone. One that is busy in its own keys must not cost
+// every call a listing, so a few keys are compared now and then. False if they differ.
+bool Ledger::audit() {
+  const std::int64_t writes = etcd_.revision() - static_cast<std::int64_t>(state_.sequence);
+  if (writes == audited_writes_ || clock_now() < next_audit_) return true;
+  if (audit_from_.empty()) auditing_writes_ = writes;
+  std::string next = audit_from_;
+  std::optional<std::string> head;
+  const EtcdClient::Values values = read_on(etcd_, next, head);
+  if (head != head_) return true;
+  if (values != records_.stored_from(audit_from_, kKeysInARead)) return false;
+  audit_from_ = next;
+  if (next.empty()) audited_writes_ = auditing_writes_;
   next_audit_ = clock_now() + check_period_ns_;
-  return std::nullopt;
+  return true;
+}
+
+// Others commit meanwhile, and their edits are applied to whichever values were read.
+void Ledger::load() {
+  Records records;
+  std::optional<LogReader> log;
+  std::optional<std::string> head;
+  std::string from;
+  do {
+    for (const auto& [key, value] : read_on(etcd_, from, head)) records.load(key, value);
+    if (!log) {
+      log.emplace(etcd_, head ? unpack_head(*head).sequence : 0);
+    } else if (head != log->head()) {
+      log->read_unless({});
+      if (!log->is_whole()) fail(FF_UNAVAILABLE, "etcd changes faster than it can be read");
+      head = log->head();
+    }
+  } while (!from.empty());
+  for (const Edit& edit : log->edits()) records.apply(edit);
+  std::optional<State> state;
+  const auto build = [&] {
+    if (state) return state->map;
+    state.emplace();
+    records.for_each([&](const auto& key, const auto& value) { state->apply(key, value); });
+    return state->map;
+  };
+  provenance_.check_head(head ? unpack_head(*head) : Head{}, build, records.digest());
+  if (!head) return;
+  build();
+  state.value().sequence = unpack_head(*head).sequence;
+  audited_writes_ = etcd_.revision() - static_cast<std::int64_t>(state->sequence);
+  audit_from_.clear();
+  records_ = std::move(records);
+  adopt_head(*head);
+  const std::lock_guard lock(peek_);
+  std::swap(state_, *state);
 }
 
 void Ledger::refresh() {
   const Provenance::Testimony testimony = provenance_.testimony();
-  auto listing = list_changes();
-  if (listing) {
-    // A listing shows no deletions. If there were any, start afresh.
-    const auto is_new = [&](const auto& entry) { return !values_.contains(entry.first); };
-    const auto added = static_cast<std::size_t>(std::ranges::count_if(listing->values, is_new));
-    const bool from_scratch =
-        !listing->values.contains(kHeadKey) || values_.size() + added != listing->count;
-    if (from_scratch) listing = etcd_.list_unless({kHeadKey, ""}, 0);
-    const Edit edit(listing.value().values.begin(), listing->values.end());
-    const std::uint64_t digest = digest_after(edit, from_scratch);
-    const auto listed_map = [&] {
-      StoredMap map;
-      for (const auto& [key, value] : edit) map.apply(key, value);
-      return map.get();
-    };
-    const bool has_head = edit.contains(kHeadKey);
-    provenance_.check_head(has_head ? unpack_head(edit.at(kHeadKey).value()) : Head{}, listed_map,
-                           digest);
-    if (has_head) adopt(edit, digest, listing->revision, from_scratch);
-  }
+  LogReader log(etcd_, state_.sequence);
+  if (!head_ || (log.read_unless({{kHeadKey, head_}}) && !follow(log)) || !audit()) load();
   on_map_(state_.map);
   provenance_.check_testimony(testimony, state_.map, state_.catalog.next_region());
 }
@@ -289,64 +325,50 @@ bool Ledger::commit(Edit edit, bool needs_roll_call) {
     return false;
   }
   if (has_announcement()) edit.try_emplace(kAnnouncementKey, "0");
-  const std::uint64_t digest = digest_after(edit, false);
-  const Head head = provenance_.next_head(digest);
-  edit[kHeadKey] = pack_head(head);
+  edit.erase(kHeadKey);
+  const Head head = provenance_.next_head(records_.digest_after(edit));
+  Edit writes = records_.lay_out(edit);
+  const EtcdClient::Range old_entries = log_.append(head.sequence, edit, writes);
+  writes[kHeadKey] = pack_head(head);
   const Nanos sent = clock_now();
-  const auto revision = etcd_.commit_if({kHeadKey, head_}, edit);
+  const bool is_committed = etcd_.commit_if({kHeadKey, head_}, writes, old_entries);
   {
     const std::lock_guard lock(peek_);
     commit_problem_.clear();
     room_problem_.clear();
     commit_times_.record(clock_now() - sent);
   }
-  if (!revision) return false;
-  adopt(edit, digest, *revision == revision_ + 1 ? *revision : revision_, false);
+  if (!is_committed) return false;
+  adopt({&edit, 1});
+  adopt_head(writes[kHeadKey].value());
   on_map_(state_.map);
   std::size_t bytes = 0;
-  for (const auto& [key, value] : edit) bytes += value ? value->size() : 0;
-  compactor_.on_commit(head.sequence, bytes, clock_now());
+  for (const auto& [key, value] : writes) bytes += value ? value->size() : 0;
+  compactor_.on_commit(head.sequence, bytes, records_.keys(), clock_now());
   return true;
 }
 
-// A sum, so that it does not depend on the order of the changes.
-std::uint64_t Ledger::digest_after(const Edit& edit, bool from_scratch) const {
-  std::uint64_t digest = from_scratch ? 0 : digest_;
-  for (const auto& [key, value] : edit) {
-    if (const auto old = values_.find(key); old != values_.end() && !from_scratch) {
-      digest -= digest_of(key, old->second);
-    }
-    if (value) digest += digest_of(key, *value);
-  }
-  return digest;
-}
-
-void Ledger::apply(const std::string& key, const std::optional<std::string>& value) {
-  if (state_.stored_map.apply(key, value)) {
-    state_.map = state_.stored_map.get();
+void Ledger::State::apply(const std::string& key, const std::optional<std::string>& value) {
+  if (stored_map.apply(key, value)) {
+    map = stored_map.get();
   } else {
-    state_.catalog.apply(key, value);
+    catalog.apply(key, value);
   }
 }
 
-void Ledger::adopt(const Edit& edit, std::uint64_t digest, std::int64_t revision,
-                   bool from_scratch) {
-  head_ = edit.at(kHeadKey);
-  provenance_.adopt(unpack_head(head_.value()));
-  digest_ = digest;
-  revision_ = revision;
+void Ledger::adopt_head(const std::string& head) {
+  head_ = head;
+  provenance_.adopt(unpack_head(head));
+}
+
+// Nobody may peek in between, since a large record changes only with the last.
+void Ledger::adopt(std::span<const Edit> commits) {
   const std::lock_guard lock(peek_);
-  if (from_scratch) {
-    state_ = {};
-    values_.clear();
-  }
-  for (const auto& [key, value] : edit) {
-    apply(key, value);
-    if (value) {
-      values_[key] = *value;
-    } else {
-      values_.erase(key);
-    }
+  for (const Edit& edit : commits) {
+    records_.apply(edit);
+    log_.note(edit);
+    ++state_.sequence;
+    for (const auto& [key, value] : edit) state_.apply(key, value);
   }
 }
 

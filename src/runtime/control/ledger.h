@@ -14,8 +14,10 @@
 
 #include "base/latency_buckets.h"
 #include "controller/catalog.h"
+#include "runtime/control/commit_log.h"
 #include "runtime/control/compactor.h"
 #include "runtime/control/provenance.h"
+#include "runtime/control/records.h"
 #include "runtime/control/stored_map.h"
 
 namespace ff {
@@ -27,6 +29,9 @@ class Ledger {
     Catalog catalog;
     MapPtr map;  // Null until the cluster is founded.
     StoredMap stored_map;
+    std::uint64_t sequence = 0;  // Of the last commit.
+
+    void apply(const std::string& key, const std::optional<std::string>& value);
   };
   // Adds what should change to the edit, or throws. It may be run several times.
   using Decision = std::function<void(const State& state, Edit& edit)>;
@@ -93,13 +98,14 @@ class Ledger {
   void refresh();
   [[nodiscard]] bool has_announcement() const;
   bool outwait_announcement();
-  std::optional<EtcdClient::Listing> list_changes();
+  bool follow(const LogReader& log);
+  bool audit();
+  void load();
   void check_room();
   bool commit(Edit edit, bool needs_roll_call);
-  [[nodiscard]] std::uint64_t digest_after(const Edit& edit, bool from_scratch) const;
-  void adopt(const Edit& edit, std::uint64_t digest, std::int64_t revision, bool from_scratch);
+  void adopt_head(const std::string& head);
+  void adopt(std::span<const Edit> commits);
   void note_problem(std::string& problem, const char* text);
-  void apply(const std::string& key, const std::optional<std::string>& value);
 
   const Nanos timeout_ns_;
   const Nanos check_period_ns_;
@@ -108,19 +114,22 @@ class Ledger {
 
   std::mutex queue_mutex_;
   std::condition_variable served_;
-  Calls waiting_;  // One for each calling thread at most.
+  Calls waiting_;
   bool serving_ = false;
 
   // These belong to the one caller that is serving.
   EtcdClient etcd_;
   Compactor compactor_{etcd_};
   std::optional<std::string> head_;
-  std::int64_t revision_ = 0;  // Every write to the records is known up to here, whoever made it.
+  // How often other programs had written to etcd when the last whole audit began, and the present.
+  std::int64_t audited_writes_ = 0;
+  std::int64_t auditing_writes_ = 0;
+  std::string audit_from_;
   Nanos next_audit_ = 0;
   Nanos next_room_check_ = 0;
   bool is_room_check_due_ = false;
-  std::map<std::string, std::string> values_;
-  std::uint64_t digest_ = 0;
+  Records records_;
+  CommitLog log_;
 
   mutable std::mutex peek_;  // Held while the state changes.
   State state_;

@@ -122,7 +122,7 @@ bool MapKeeper::exchange(const MapPtr& proposal) {
     Edit orphans;
     state.catalog.sweep_orphans(orphans);
     swept = !orphans.empty();
-    edit.merge(orphans);
+    if (edit.empty()) edit = std::move(orphans);  // Both may not fit in one commit.
     if (state.map) ledger_.probe(edit);
   });
   return swept;

@@ -130,8 +130,7 @@ void LocalEtcd::erase(std::size_t id) const { fs::remove_all(folder() / member_n
 
 bool LocalEtcd::answers(std::size_t id) const {
   try {
-    EtcdClient({.etcd = {endpoint(config_.directory, id)}})
-        .list_unless({"nothing", std::nullopt}, 0);
+    EtcdClient({.etcd = {endpoint(config_.directory, id)}}).read({{"head"}});
     return true;
   } catch (const Error&) {
     return false;
