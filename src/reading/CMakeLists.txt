@@ -1,1 +1,1 @@
-fairfetch_module(reading ff_cache)
+fairfetch_module(reading ff_cache ff_protocol)
