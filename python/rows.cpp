@@ -51,7 +51,7 @@ std::array<PyMethodDef, 6> methods{{
     {"_take", table_methods::take, METH_VARARGS},
     {"_ranges", table_methods::ranges, METH_VARARGS},
     {"_gather", table_methods::gather, METH_VARARGS | METH_STATIC},
-    {"_update", table_methods::update, METH_VARARGS},
+    {"_update", table_methods::update, METH_VARARGS | METH_STATIC},
 }};
 std::array<PyType_Slot, 6> slots{
     {{Py_tp_methods, methods.data()},

@@ -202,6 +202,6 @@ PyObject* ranges(PyObject* self, PyObject* arguments);
 PyObject* gather(PyObject* nothing, PyObject* arguments);
 
 // table_writes.cpp
-PyObject* update(PyObject* self, PyObject* arguments);
+PyObject* update(PyObject* nothing, PyObject* arguments);
 
 }  // namespace table_methods

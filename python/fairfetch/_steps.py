@@ -1,16 +1,19 @@
 """Turns the gradients of looked-up rows into steps of SGD or Adagrad on their tables."""
 
-from typing import Iterable, NamedTuple, Optional
+from typing import Any, Iterable, NamedTuple, Optional, TypeVar
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from ._kernels import Ids, number_ids
 from ._state import identity
 from ._tensors import as_array, as_tensor, dtype_of
-from .table import Table
+from .table import Table, gather, update
 
 _ADAGRAD_EPSILON = 1e-10
+
+_Part = TypeVar("_Part", bound=tuple[Any, ...])
 
 
 class Rule(NamedTuple):
@@ -78,17 +81,44 @@ def take_steps(gradients: Iterable[Gradient]) -> None:
         for table in each.rule.table, each.rule.adagrad:
             if table is not None:
                 table._require_whole_rows()
-    for each in sums:
-        _step(*each)
+    while sums:
+        sums = _step_together(sums)
 
 
-def _step(rule: Rule, ids: Ids, change: torch.Tensor) -> None:
-    table, adagrad, lr = rule
-    if adagrad is not None:
-        squares = change.float().square()
-        if adagrad.shape[1] == 1:
-            squares = squares.mean(1, keepdim=True)
-        sums = as_tensor(adagrad[ids]).add_(squares)
-        adagrad.add(ids, as_array(squares))
-        change = change / sums.sqrt_().add_(_ADAGRAD_EPSILON)
-    table.add(ids, as_array((change * -lr).to(dtype_of(table))))
+def _by_job(parts: list[_Part]) -> Iterable[list[_Part]]:
+    """Each begins with a table. One call takes the tables of one job."""
+    groups: dict[int, list[_Part]] = {}
+    for part in parts:
+        groups.setdefault(id(part[0].region._handle.owner), []).append(part)
+    return groups.values()
+
+
+def _step_together(gradients: list[Gradient]) -> list[Gradient]:
+    """One write for all the tables, after one read if any uses Adagrad.
+
+    Gives those that must wait, because an earlier one adds to the same sums of squares.
+    """
+    adds, waiting = [], []
+    by_squares: dict[object, tuple[Table, Gradient]] = {}
+    for each in gradients:
+        if each.rule.adagrad is None:
+            adds.append(_descent(*each))
+        elif identity(each.rule.adagrad) in by_squares:
+            waiting.append(each)
+        else:
+            by_squares[identity(each.rule.adagrad)] = each.rule.adagrad, each
+    for group in _by_job(list(by_squares.values())):
+        so_far = gather((adagrad, each.ids) for adagrad, each in group)
+        for (adagrad, (rule, ids, change)), sums in zip(group, so_far):
+            squares = change.float().square()
+            if adagrad.shape[1] == 1:
+                squares = squares.mean(1, keepdim=True)
+            roots = as_tensor(sums).add_(squares).sqrt_().add_(_ADAGRAD_EPSILON)
+            adds += [(adagrad, ids, as_array(squares)), _descent(rule, ids, change / roots)]
+    for together in _by_job(adds):
+        update(together, adds=True)
+    return waiting
+
+
+def _descent(rule: Rule, ids: Ids, change: torch.Tensor) -> tuple[Table, Ids, NDArray[Any]]:
+    return rule.table, ids, as_array((change * -rule.lr).to(dtype_of(rule.table)))

@@ -18,7 +18,7 @@ from ._membership import Membership
 from ._values import exact_array, whole_blocks
 from ._weak import WeakSet
 from .region import STEP_BYTES, Kind, Region, create, region_options
-from .table import Lookups, Table, gather, gather_async
+from .table import Lookups, Table, Updates, gather, gather_async, update
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -249,6 +249,17 @@ class Job:
     def gather_async(self, lookups: Lookups) -> "Future[list[NDArray[Any]]]":
         """Starts such a read. It moves as a prefetch until someone waits for it."""
         return gather_async(lookups, list)
+
+    def scatter(self, updates: Updates) -> None:
+        """`table[ids] = rows` for each (table, ids, rows) of this job, all in one round trip.
+
+        All are checked before any is written, but they don't take effect as one.
+        """
+        update(updates, adds=False)
+
+    def add(self, updates: Updates) -> None:
+        """`table.add(ids, rows)` for each, in the same way."""
+        update(updates, adds=True)
 
     def stats(self) -> JobStats:
         counters = (ctypes.c_uint64 * len(JobStats._fields))()

@@ -177,8 +177,8 @@ class Table(Rows):
 
     def __setitem__(self, ids: Union[ArrayLike, slice], rows: ArrayLike) -> None:
         """Replaces rows, in one batch. Of repeated ids the later wins."""
-        if self._refuses_writes or not self._update(ids, rows, _REPLACE):
-            self._update_slowly(ids, rows, _REPLACE)
+        if self._refuses_writes or not self._update((self, ids, rows, _REPLACE)):
+            update([(self, ids, rows)], adds=False)
 
     def add(self, ids: Union[ArrayLike, slice], rows: ArrayLike) -> None:
         """Adds to rows at their servers, as numpy.add.at does: repeated ids accumulate.
@@ -186,17 +186,16 @@ class Table(Rows):
         `rows` are first converted to the table's dtype. Unlike `table[ids] += rows`, this loses
         nothing to another writer.
         """
-        if self._element is None:
-            raise TypeError(f"add needs little-endian integers or floats, not {self.dtype}")
-        if self._refuses_writes or not self._update(ids, rows, self._element):
-            self._update_slowly(ids, rows, self._element)
+        if not self._update((self, ids, rows, self._element_to_write(adds=True))):
+            update([(self, ids, rows)], adds=True)
 
-    def _update_slowly(self, ids: Union[ArrayLike, slice], rows: ArrayLike, element: int) -> None:
+    def _element_to_write(self, adds: bool) -> int:
+        """Raises if the table can't take such a write."""
+        element = self._element if adds else _REPLACE
+        if element is None:
+            raise TypeError(f"add needs little-endian integers or floats, not {self.dtype}")
         self._require_whole_rows()
-        numbers = self._row_numbers(ids)
-        values = as_rows(rows, self.dtype, (*numbers.shape, *self._row_shape), element != _REPLACE)
-        if not self._update(numbers, values, element):
-            raise ValueError(f"region '{self.region.name}' is closed")
+        return element
 
     def _require_whole_rows(self) -> None:
         if not self._refuses_writes:
@@ -260,6 +259,7 @@ class Table(Rows):
 
 
 Lookups = Iterable[tuple[Table, Union[ArrayLike, slice]]]
+Updates = Iterable[tuple["Table", Union[ArrayLike, slice], ArrayLike]]
 
 
 def gather(lookups: Lookups, reading: int = 0) -> list[NDArray[Any]]:
@@ -277,9 +277,24 @@ def gather_async(lookups: Lookups, result: Callable[[list[NDArray[Any]]], Any]) 
     return Reading(_handles_of(pairs), lambda place: gather(pairs, place), result)
 
 
+def update(updates: Updates, adds: bool) -> None:
+    """All are checked before any is written."""
+    given = list(updates)
+    _handles_of([(table, ids) for table, ids, _ in given])
+    parts = [(table, ids, rows, table._element_to_write(adds)) for table, ids, rows in given]
+    if Rows._update(*parts):
+        return
+    for place, (table, ids, rows, element) in enumerate(parts):
+        numbers = table._row_numbers(ids)
+        values = as_rows(rows, table.dtype, (*numbers.shape, *table._row_shape), adds)
+        parts[place] = table, numbers, values, element
+    if not Rows._update(*parts):
+        raise ValueError("a table's region was closed meanwhile")
+
+
 def _handles_of(lookups: Lookups) -> list[object]:
     """Raises unless they are all open tables."""
     for table, _ in lookups:
         if not isinstance(table, Table):
-            raise TypeError(f"each lookup must begin with a Table, not {type(table).__name__}")
+            raise TypeError(f"each part must begin with a Table, not {type(table).__name__}")
     return [table.region._handle for table, _ in lookups]

@@ -206,3 +206,40 @@ def test_what_numpy_would_copy_can_be_changed(job: fairfetch.Job, statement: str
     assert_array_equal(far["table"][:], near["table"])
     assert_array_equal(far["other"], near["other"])
     assert type(far["table"][3]) is np.ndarray
+
+
+def test_one_call_updates_many_tables(job: fairfetch.Job) -> None:
+    arrays = [np.zeros((900, 1 + place), dtype) for place, dtype in enumerate(NUMBERS)]
+    tables = [job.store(str(each.dtype), each, replace=True, writable=True) for each in arrays]
+    ids = RANDOM.integers(-900, 900, 700)
+    rows = [RANDOM.integers(0, 5, each[ids].shape).astype(each.dtype) for each in arrays]
+    job.scatter((table, ids, each) for table, each in zip(tables, rows))
+    job.add([(table, ids, each) for table, each in zip(tables, rows)])
+    job.add([(tables[0], slice(5), 1), (tables[1], [3, 3], [1, 2]), (tables[0], 4, 1)])
+    job.scatter([])
+    for array, each in zip(arrays, rows):
+        array[ids] = each
+        np.add.at(array, ids, each)
+    arrays[0][:5, 0] += np.array([1, 1, 1, 1, 2], "i1")
+    arrays[1][3] += np.array([2, 4], "u1")
+    for table, array in zip(tables, arrays):
+        assert_array_equal(table, array)
+        job.delete(str(array.dtype))
+
+
+def test_a_bad_update_leaves_the_other_tables_alone(job: fairfetch.Job) -> None:
+    table = writable(job, np.zeros((4, 2)))
+    sealed = job.store("not updated", np.zeros((4, 2)), replace=True)
+    closed = job.table("updated")
+    closed.region.close()
+    for bad, error, words in [
+        ((table, [4], 1), IndexError, "row 4"),
+        ((table, [0], np.ones(3)), ValueError, "shape"),
+        ((np.zeros(4), [0], 1), TypeError, "Table"),
+        ((closed, [0], 1), ValueError, "closed"),
+        ((sealed, [0], 1), OSError, "'not updated'.*sealed"),
+    ]:
+        with pytest.raises(error, match=words):
+            job.add([(table, [0], np.ones((1, 2))), bad])
+    assert not np.any(table[:])
+    job.delete("not updated")
