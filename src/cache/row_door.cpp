@@ -67,7 +67,7 @@ void RowDoor::sample(bool is_soon, bool is_later, std::size_t record_bytes) {
       static_cast<float>(kSampledPart * record_bytes) / static_cast<float>(room_bytes_ + 1);
   const auto jump = [&](Share& share, bool holds) {
     share.now += ((holds ? 1.0F : 0.0F) - share.now) / kSamples;
-    share.usual += ((holds ? 1.0F : 0.0F) - share.usual) * std::min(slowly, 1 / kSamples);
+    share.usual += ((holds ? 1.0F : 0.0F) - share.usual) * std::min(slowly, 1 / (64 * kSamples));
     return share.now - share.usual;
   };
   const float soon = jump(soon_, is_soon);

@@ -56,7 +56,8 @@ struct alignas(kCacheLine) RowSegment {
   std::atomic<std::uint8_t> is_changing_kind;  // The counts and the sets may disagree.
   std::atomic<std::uint32_t> filled_bytes;
   std::atomic<std::uint32_t> last_record;  // Where that starts.
-  std::atomic<std::uint64_t> opened;       // RowState::added_bytes at that time.
+  // RowState::added_bytes at that time or, for a passing one, when it was last added to.
+  std::atomic<std::uint64_t> opened;
 };
 
 struct alignas(kCacheLine) RowSeat {

@@ -12,9 +12,10 @@ RowMarks after(RowLookup::Purpose purpose, RowMarks marks) {
     const bool counts = !marks.is_unread() && marks.uses < RowMarks::kMostUses;
     return {static_cast<std::uint8_t>(marks.uses + (counts ? 1 : 0))};
   }
-  const bool keeps =
-      purpose == RowLookup::Purpose::kHint && marks.uses <= 1 && marks.hint == RowMarks::kNone;
-  return keeps ? RowMarks{marks.uses, RowMarks::kKept} : marks;
+  if (purpose == RowLookup::Purpose::kPeek || marks.uses > 1) return marks;
+  // The first of two reads ends the hint, so a use must keep the row for the second.
+  return marks.hint == RowMarks::kNone ? RowMarks{marks.uses, RowMarks::kKept}
+                                       : RowMarks{1, marks.hint};
 }
 
 }  // namespace

@@ -153,6 +153,7 @@ RowCell HeldSegment::write(std::size_t offset, const RowHeader& header, const st
 }
 
 void HeldSegment::set_filled(std::size_t last_record, std::size_t bytes) {
+  if (kind() == SegmentKind::kPassing) shared().opened = cache_->state->added_bytes.load();
   shared().last_record.store(last_record, kRelaxed);
   shared().filled_bytes.store(bytes, std::memory_order_release);
 }
