@@ -326,6 +326,7 @@ ff_status ff_declare_index(ff_region* index, size_t id_bytes, ff_region* target,
                                        .target = target->handle->number,
                                        .id_bytes = id_bytes,
                                        .row_bytes = row_bytes});
+    index->job->client.indexes().declare({index->handle, target->handle, id_bytes, row_bytes});
   });
 }
 

@@ -52,9 +52,13 @@ void RowReads::read_blocks(Nanos deadline) {
   for (auto next = from_blocks_.begin(); next != from_blocks_.end();) {
     const std::uint32_t part = next->part;
     BlockReads reads(cursor_, *parts_.regions[part], deadline);
-    for (; next != from_blocks_.end() && next->part == part; ++next) {
-      reads.add(next->bytes.block, next->bytes.offset, next->bytes.length,
-                CopyRows::address_of(next->at));
+    while (next != from_blocks_.end() && next->part == part) {
+      FromBlock joined = *next++;
+      for (; next != from_blocks_.end() && next->follows(joined); ++next) {
+        joined.bytes.length += next->bytes.length;
+      }
+      reads.add(joined.bytes.block, joined.bytes.offset, joined.bytes.length,
+                CopyRows::address_of(joined.at));
     }
     reads.finish();
   }

@@ -46,6 +46,12 @@ class RowReads final : private ReadingDriver {
     std::uint32_t part;
     Piece bytes;
     std::uint64_t at;
+
+    [[nodiscard]] bool follows(const FromBlock& other) const {
+      return part == other.part && bytes.block == other.bytes.block &&
+             bytes.offset == other.bytes.offset + other.bytes.length &&
+             at == other.at + other.bytes.length;
+    }
   };
 
   Nanos now() override { return call_.site().now(); }

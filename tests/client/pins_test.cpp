@@ -28,9 +28,9 @@ class PinsTest : public ClusterTest {
   // A lease may lapse on a busy machine, and then everything misses for a moment.
   bool hits_anywhere(const fairfetch::Region& region) {
     return wait_until(10 * kSecond, [&] {
-      const std::uint64_t before = job.stats().misses;
+      const std::uint64_t before = job.stats().demand_reads;
       gather_words(region, within = (within + 64) % kBlockBytes);
-      return job.stats().misses == before;
+      return job.stats().demand_reads == before;
     });
   }
   bool is_pinned(const fairfetch::Region& region) const {
@@ -49,9 +49,9 @@ TEST_F(PinsTest, APinnedRegionNeedsNoServerWhateverElseIsRead) {
   const auto other = create(job, "other", 4096);
   load(other, 0);
   for (std::uint64_t at = 0; at < kBlockBytes; at += 128) gather_words(other, at);
-  const std::uint64_t misses = job.stats().misses;
+  const std::uint64_t misses = job.stats().demand_reads;
   EXPECT_EQ(gather_words(table, 1000), first_blocks(kBlocks));
-  EXPECT_EQ(job.stats().misses, misses);
+  EXPECT_EQ(job.stats().demand_reads, misses);
 }
 
 TEST_F(PinsTest, APinnedRegionShowsEveryAcknowledgedWrite) {
@@ -94,9 +94,9 @@ TEST_F(PinsTest, AWorkersPinServesTheJobAndEndsWithTheWorker) {
     pause();
   });
   pinned.await();
-  const std::uint64_t misses = job.stats().misses;
+  const std::uint64_t misses = job.stats().demand_reads;
   EXPECT_EQ(gather_words(table, 1000), first_blocks(kBlocks));
-  EXPECT_EQ(job.stats().misses, misses);
+  EXPECT_EQ(job.stats().demand_reads, misses);
   worker.reset();
   EXPECT_TRUE(wait_until(30 * kSecond, [&] { return !is_pinned(table); }));
 }
