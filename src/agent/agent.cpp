@@ -6,14 +6,9 @@
 
 namespace ff {
 
-void Agent::on_message(LinkId link, Lane lane, const Message& message, Nanos now) {
+void Agent::on_message(LinkId link, Lane /*lane*/, const Message& message, Nanos now) {
   const auto server = node_.servers.heard(link, now);
   std::visit(Overloaded{
-                 [&](const Data& data) { fetches_.on_data(lane, data, nullptr, now); },
-                 [&](const ReadRefused& refusal) {
-                   node_.maps.notice(link, refusal.map_epoch, now);
-                   fetches_.on_refused(lane, refusal, now);
-                 },
                  [&](const Written& answer) {
                    node_.maps.notice(link, answer.map_epoch, now);
                    writes_.on_written(link, answer, now);
@@ -45,37 +40,22 @@ void Agent::on_message(LinkId link, Lane lane, const Message& message, Nanos now
              message);
 }
 
-void Agent::on_landed(LinkId link, const Data& data, Page& spare, Nanos now) {
-  if (node_.servers.heard(link, now)) fetches_.on_data(Lane::kBulk, data, &spare, now);
-}
-
 void Agent::invalidate(BlockKey key, Nanos now) {
-  fetches_.invalidate(key, now);
+  prefetches_.invalidate(key, now);
   const auto readers = node_.readers.find(key.region);
   if (readers == node_.readers.end()) return;
   for (Job* job : readers->second) job->stamps.invalidate(key);
 }
 
-void Agent::retry_blocked(Nanos now) {
-  fetches_.retry_blocked(now);
-  writes_.retry_blocked(now);
-}
+void Agent::retry_blocked(Nanos now) { writes_.retry_blocked(now); }
 
 void Agent::dispatch(std::size_t most_bytes, Nanos now) {
   for (std::size_t total = 0; total < most_bytes;) {
     const auto turn = node_.admission->next(now);
     if (!turn) return;
     Job& job = node_.jobs.at(turn->job);
-    std::uint32_t asked = 0;
-    bool has_more = false;
-    if (turn->traffic == TrafficClass::kPrefetch) {
-      has_more = fetches_.skip_abandoned_hints(job, now);
-      if (!has_more) asked = fetches_.ask_ahead(job, turn->bytes, now);
-    } else {
-      asked = fetches_.ask_batched(job, turn->bytes, now);
-    }
-    if (turn->traffic == TrafficClass::kPrefetch && asked != 0)
-      node_.prefetchers.note_asked(job, asked, now);
+    const bool has_more = prefetches_.skip_abandoned_hints(job, now);
+    const std::uint32_t asked = has_more ? 0 : prefetches_.ask_ahead(job, turn->bytes, now);
     node_.admission->asked(*turn, asked, now);
     if (has_more) node_.admission->offer(job.id, now, turn->traffic);
     total += std::max(asked, kWireBlockBytes);
@@ -85,17 +65,15 @@ void Agent::dispatch(std::size_t most_bytes, Nanos now) {
 void Agent::advance(Lane lane, Nanos now) {
   if (lane == Lane::kBulk) {
     take_reports(now);
+    prefetches_.take_landings(now);
     caches_.advance(now);
     reclaimer_.advance(now);
-    constexpr std::size_t kBytesAtOnce = 16 * kWireBlockBytes;  // Bounds one hold of the lock.
+    constexpr std::size_t kBytesAtOnce =
+        std::size_t{kExtentBlocks} * kWireBlockBytes;  // Bounds one hold of the lock.
     dispatch(kBytesAtOnce, now);
-    return node_.batcher.advance(now);
+    return prefetches_.advance(now);
   }
-  // Reads that were taken in together go out together.
-  constexpr std::size_t kBatchBytesAtOnce = 64 * kWireBlockBytes;
-  if (fetches_.take_new_batch()) dispatch(kBatchBytesAtOnce, now);
   node_.servers.advance(now);
-  fetches_.advance(now);
   writes_.advance(now);
   confirm_rights(now);
   if (now >= next_heartbeat_) send_heartbeat(now);
@@ -105,10 +83,9 @@ Nanos Agent::next_due(Lane lane) const {
   if (lane == Lane::kBulk) {
     if (node_.couriers.has_reports()) return 0;
     return std::min({caches_.next_due(), reclaimer_.next_due(), node_.admission->next_due(),
-                     node_.batcher.next_due()});
+                     prefetches_.next_due()});
   }
-  return std::min(
-      {node_.servers.next_due(), fetches_.next_due(), writes_.next_due(), next_heartbeat_});
+  return std::min({node_.servers.next_due(), writes_.next_due(), next_heartbeat_});
 }
 
 }  // namespace ff

@@ -1,8 +1,8 @@
 // A compute node's state machine. It trusts its caller with jobs and regions, and checks every key.
 #pragma once
 
-#include "agent/fetches.h"
 #include "agent/index_follower.h"
+#include "agent/prefetches.h"
 #include "agent/reclaimer.h"
 #include "agent/writes.h"
 #include "base/error.h"
@@ -29,14 +29,11 @@ class Agent final : public Machine {
   void advance(Lane lane, Nanos now) override;
   [[nodiscard]] Nanos next_due(Lane lane) const override;
 
-  // In place of on_message, for a block from the bulk lane that has been checked against its key
-  // and stored in a spare page of its job. The link may have closed since. See Content.
-  void on_landed(LinkId link, const Data& data, Page& spare, Nanos now);
-
   // The job lasts until detach, as must `port` and the cache's memory. Ids are never reused.
   Job& attach(TenantId tenant, BlockCache cache, JobPort& port);
-  // Before it opens a region. The couriers let go of them soon after it is detached.
-  void serve_desks(const Job& job, std::shared_ptr<JobDesks> desks);
+  // Before it opens a region. The couriers let go of them soon after it is detached, and until then
+  // they may write to the cache's memory too.
+  void serve_desks(Job& job, std::shared_ptr<JobDesks> desks);
   // One short step towards detach, which then has little left to do. True if more remain.
   bool shed(Job& job, Nanos now) { return caches_.drop_some_unsettled(job, now); }
   // The program is served nothing more from its cache. Returns what is left of the job, which takes
@@ -70,11 +67,6 @@ class Agent final : public Machine {
 
   // Each is answered once on the job's port, perhaps before it returns. A job may have
   // kMaxJobOperations outstanding.
-  void read(Job& job, const Operation& operation, Nanos now);
-  // Brings blocks of the operation's region into the cache, as demand, and keeps them until `pass`.
-  // Some may be missing all the same: see ReadGroups.
-  void read_group(Job& job, const Operation& operation, std::span<const std::uint32_t> blocks,
-                  Nanos now);
   void write(Job& job, const Operation& operation, Bytes data, std::uint32_t crc, Nanos now);
   // The key is of the first block. `patches` is laid out as in protocol/patches.h, and is read
   // once.
@@ -87,14 +79,15 @@ class Agent final : public Machine {
   Conditions observe(Job& job, std::span<Access> accesses, Nanos now);
   // The job no longer needs these blocks kept for it, so its hints may run on beyond them.
   void pass(Job& job, std::span<const BlockKey> keys, Nanos now);
-  // The recent round trip of a demand read.
-  [[nodiscard]] Nanos miss_ns() const { return fetches_.miss_ns(); }
-  [[nodiscard]] bool is_beside_prefetches(const Job& job, Nanos now) const {
-    return node_.prefetchers.has_other_than(job.tenant, now);
+  // A program has stopped waiting for these prefetches, and fetches their blocks itself.
+  void withdraw(Job& job, std::span<const BlockKey> keys, Nanos now) {
+    prefetches_.withdraw(job, keys, now);
   }
+  // Caches some of the blocks that the job's programs have fetched. See cache/intake.h.
+  void take_offers(Job& job, Nanos now) { prefetches_.take_offers(job, now); }
   // advance(Lane::kBulk) sends them.
   void prefetch(Job& job, std::span<const BlockKey> keys, PrefetchKind kind, Nanos now) {
-    fetches_.queue(job, keys, kind, now);
+    prefetches_.queue(job, keys, kind, now);
   }
   void hint(Job& job, std::span<const IndexedBlock> blocks, Nanos now);
   // Guesses the blocks that the eviction rule holds to be due.
@@ -109,7 +102,7 @@ class Agent final : public Machine {
   [[nodiscard]] static Status check(Job& job, BlockKey key);
   [[nodiscard]] static Status check_write(Job& job, BlockKey key);
   void invalidate(BlockKey key, Nanos now);
-  // Asks for as many waiting batches and prefetches as admission allows.
+  // Asks for as many waiting prefetches as admission allows.
   void dispatch(std::size_t most_bytes, Nanos now);
   // Tells the couriers what the job may now do with the region, before the job can learn of it.
   void entitle(const Job& job, RegionId region);
@@ -118,7 +111,7 @@ class Agent final : public Machine {
   void cancel(Job& job, RegionId region, Nanos now);
   // From now on its calls on the region fail, also for blocks that it has cached.
   void cut_off(Job& job, RegionId region, Status refusal, Nanos now);
-  // Asks again for what is on its way, and begins to drop what may no longer be cached.
+  // Ends its prefetches, and begins to drop what may no longer be cached.
   void restart_reads(Job& job, RegionId region, Nanos now);
   void apply_losses(Job& job, Nanos now);
   void apply_losses(Job& job, OpenRegion& open, Nanos now);
@@ -136,7 +129,7 @@ class Agent final : public Machine {
 
   Node node_;
   Caches caches_{node_};
-  Fetches fetches_{node_, caches_};
+  Prefetches prefetches_{node_, caches_};
   Writes writes_{node_, caches_};
   Reclaimer reclaimer_{node_, caches_};
   // Counted once for each job that has them open.

@@ -4,7 +4,8 @@
 
 namespace ff {
 
-void Agent::serve_desks(const Job& job, std::shared_ptr<JobDesks> desks) {
+void Agent::serve_desks(Job& job, std::shared_ptr<JobDesks> desks) {
+  job.spare_pages = std::make_shared<SparePages>(job.cache.layout(), job.cache.memory(), desks);
   node_.couriers.tell_all(notice::Attached{job.id, job.tenant, std::move(desks)});
 }
 

@@ -24,7 +24,7 @@ Job& Agent::attach(TenantId tenant, BlockCache cache, JobPort& port) {
 std::map<JobId, Job>::node_type Agent::detach(Job& job, Nanos now) {
   job.cache.end();
   while (!job.regions.empty()) close(job, job.regions.begin()->first, now);
-  FF_ASSERT(job.fetches == 0 && job.prefetches_in_flight == 0);
+  FF_ASSERT(job.prefetches == 0 && job.prefetches_in_flight == 0);
   caches_.drop_unsettled(job, now);
   reclaimer_.on_detached(job);
   node_.couriers.tell_all(notice::Detached{job.id});
@@ -57,7 +57,7 @@ void Agent::cut_off(Job& job, RegionId region, Status refusal, Nanos now) {
   job.regions.at(region).is_suspended = false;
   entitle(job, region);
   job.cache.bar(region);
-  fetches_.cancel(job, region, now);
+  prefetches_.cancel(job, region, now);
   job.stamps.drop_region(region);
   job.pages.unpin(region);
   refusal == FF_DENIED ? writes_.forbid(job, region, refusal) : writes_.cancel(job, region);
@@ -77,7 +77,7 @@ void Agent::close(Job& job, RegionId region, Nanos now) {
 }
 
 void Agent::cancel(Job& job, RegionId region, Nanos now) {
-  fetches_.cancel(job, region, now);
+  prefetches_.cancel(job, region, now);
   job.stamps.drop_region(region);
   job.pages.unpin(region);
   writes_.cancel(job, region);
@@ -122,9 +122,7 @@ void Agent::update(Job& job, const RegionInfo& region, Nanos now) {
 }
 
 void Agent::restart_reads(Job& job, RegionId region, Nanos now) {
-  fetches_.restart_if(
-      [&](const Fetches::Fetch& fetch) { return fetch.job == &job && fetch.key.region == region; },
-      now);
+  prefetches_.cancel(job, region, now);
   job.stamps.drop_region(region);
   reclaimer_.review(job, now);
 }
@@ -133,20 +131,6 @@ Status Agent::check(Job& job, BlockKey key) {
   const auto open = job.regions.find(key.region);
   if (open == job.regions.end()) return FF_NOT_FOUND;
   return key.block < open->second.info.blocks() ? open->second.refusal : FF_OUT_OF_RANGE;
-}
-
-void Agent::read(Job& job, const Operation& operation, Nanos now) {
-  const Status status = check(job, operation.key);
-  if (status != FF_OK) return job.port.complete(operation.token, status, {});
-  fetches_.read(job, operation, now);
-}
-
-void Agent::read_group(Job& job, const Operation& operation, std::span<const std::uint32_t> blocks,
-                       Nanos now) {
-  const Status status =
-      blocks.empty() ? FF_INVALID : check(job, {operation.key.region, std::ranges::max(blocks)});
-  if (status != FF_OK) return job.port.complete(operation.token, status, {});
-  fetches_.read_group(job, operation, blocks, now);
 }
 
 void Agent::lend_to_rows(Job& job, Nanos now) {
@@ -219,6 +203,7 @@ Conditions Agent::observe(Job& job, std::span<Access> accesses, Nanos now) {
     const OpenRegion* region = job.region_of(access.key);
     if (region == nullptr) continue;
     access.region_blocks = static_cast<std::uint32_t>(region->info.blocks());
+    if (access.outcome == Outcome::kMiss && !access.write) prefetches_.note_miss(job, access, now);
     access.outcome = caches_.note_access(job, access, now);
   }
   return {job.round_trip_ns, node_.admission->pressure(job.id)};

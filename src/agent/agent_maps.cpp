@@ -1,5 +1,5 @@
 // How an agent follows the cluster. A new map or a closed link ends the leases that vouched for
-// some cached blocks, so those are dropped, and what was on its way is asked for again.
+// some cached blocks, so those are dropped.
 #include "agent/agent.h"
 #include "protocol/permit.h"
 
@@ -43,8 +43,6 @@ void Agent::on_closed(LinkId link, Nanos now) {
                    now);
   }
   writes_.on_closed(link);
-  if (node_.servers[*server].fetches == 0) return;
-  fetches_.restart_if([&](const Fetches::Fetch& fetch) { return fetch.server == *server; }, now);
 }
 
 void Agent::on_map(const MapPtr& map, Nanos now) {
@@ -54,7 +52,6 @@ void Agent::on_map(const MapPtr& map, Nanos now) {
   next_heartbeat_ = now;  // Controllers time how long a map takes to spread.
   node_.couriers.on_map(*old, map);
   node_.servers.on_map();
-  node_.relays.on_map(*map);
   node_.admission->set_weights(map->weights);
   if (old->shards.empty()) {
     drop_shards_if([](ShardId /*shard*/) { return true; }, now);
@@ -99,7 +96,6 @@ void Agent::drop_changed_shards(const ClusterMap& old, Nanos now) {
     }
   }
   if (!has_changes) return;
-  fetches_.restart_if([&](const Fetches::Fetch& fetch) { return changed(fetch.shard); }, now);
   writes_.on_map(old);
 }
 

@@ -1,7 +1,5 @@
 #include "agent/caches.h"
 
-#include "base/invariant.h"
-
 namespace ff {
 namespace {
 
@@ -28,10 +26,8 @@ Usage outcome(const Job& job, bool used) {
 void Caches::make_room(Job& job, Origin incoming, Nanos now) {
   // Servers answer out of order, so the hint that came first may be the last that is needed.
   std::function<bool(EntryId)> is_ahead;
-  if (job.hint_window.has_any_ahead() || job.kept_blocks != 0) {
-    is_ahead = [&](EntryId other) {
-      return job.slots[other].kept || job.hint_window.is_ahead(job.slots[other].hint);
-    };
+  if (job.hint_window.has_any_ahead()) {
+    is_ahead = [&](EntryId other) { return job.hint_window.is_ahead(job.slots[other].hint); };
   }
   for (const EntryId victim : job.cache.make_room(incoming, is_ahead)) {
     settle_waiting(job, job.slots[victim], false, now);
@@ -43,14 +39,12 @@ void Caches::fill(Job& job, EntryId entry, Content content, Lessors lessors, Ori
                   Nanos now) {
   job.pages.before_block(job.cache.key(entry));
   Slot& slot = job.slots[entry];
-  const Origin standing = slot.kept ? Origin::kPrefetch : origin;
-  make_room(job, standing, now);
-  job.cache.fill(entry, content, lessors, standing);
-  job.kept_blocks += slot.kept ? 1 : 0;
+  make_room(job, origin, now);
+  job.cache.fill(entry, content, lessors, origin);
   if (origin != Origin::kPrefetch) return;
 
   slot.unused = slot.unsettled = slot.uncounted = true;
-  slot.arrived = now;
+  slot.since = now;
   if (job.oldest_uncounted == kNoEntry) job.oldest_uncounted = entry;
   slot.newer = kNoEntry;
   slot.older = std::exchange(job.newest_unsettled, entry);
@@ -118,37 +112,39 @@ void Caches::conclude(Job& job, Slot& slot, bool used, Nanos now) {
 }
 
 void Caches::settle_waiting(Job& job, Slot& slot, bool used, Nanos now) {
-  FF_ASSERT(!slot.kept || job.kept_blocks != 0);
-  if (std::exchange(slot.kept, false)) --job.kept_blocks;
   if (slot.unsettled) conclude(job, slot, used, now);
   pass_hint(job, slot, now);
 }
 
 void Caches::pass(Job& job, EntryId entry, Nanos now) {
   Slot& slot = job.slots[entry];
-  if (slot.kept) {
-    job.cache.touch(entry);
-    return settle_waiting(job, slot, true, now);
-  }
   job.hint_window.note_heeded(now);
   count_passed(job, &slot, now);
   pass_hint(job, slot, now);
 }
 
-void Caches::settle(Job& job, Slot& slot, bool used, Nanos now) {
+void Caches::settle(Job& job, ServerId source, bool used, Nanos now) {
   if (used) count_passed(job, nullptr, now);
   Usage usage = outcome(job, used);
   usage.arrived_bytes = kWireBlockBytes;
-  report(slot.server, usage, now);
-  pass_hint(job, slot, now);
+  report(source, usage, now);
 }
 
 void Caches::report(ServerId source, const Usage& usage, Nanos now) {
+  if (source != untold_source_ || usage.tenant != untold_.tenant) tell_usage(now);
+  untold_source_ = source;
+  untold_.tenant = usage.tenant;
+  untold_.add(usage);
+}
+
+void Caches::tell_usage(Nanos now) {
+  const ServerId source = std::exchange(untold_source_, kNoServer);
+  if (source == kNoServer) return;
+  Usage usage = std::exchange(untold_, {});
   node_.admission->settle(usage, now);
-  Usage told = usage;
-  told.allowed_bytes_per_second = node_.admission->allowed_bytes_per_second({source});
-  node_.servers.note_usage(source, told, now);
   node_.counters.use[{usage.tenant, source}].add(usage);
+  usage.allowed_bytes_per_second = node_.admission->allowed_bytes_per_second({source});
+  node_.servers.note_usage(source, usage, now);
 }
 
 void Caches::pass_hint(Job& job, Slot& slot, Nanos now) const {
@@ -156,6 +152,11 @@ void Caches::pass_hint(Job& job, Slot& slot, Nanos now) const {
 }
 
 void Caches::advance(Nanos now) {
+  expire(now);
+  tell_usage(now);
+}
+
+void Caches::expire(Nanos now) {
   if (now < next_expiry_) return;
   next_expiry_ = kNever;
   int budget = kExpiryBatch;
@@ -167,9 +168,8 @@ void Caches::advance(Nanos now) {
     Job& job = *expiring;
     while (job.oldest_unsettled != kNoEntry) {
       Slot& slot = job.slots[job.oldest_unsettled];
-      if (slot.arrived + kUseWindow > now) {
-        next_expiry_ =
-            std::min(next_expiry_, std::max(slot.arrived + kUseWindow, now + kExpiryStep));
+      if (slot.since + kUseWindow > now) {
+        next_expiry_ = std::min(next_expiry_, std::max(slot.since + kUseWindow, now + kExpiryStep));
         break;
       }
       if (budget-- == 0) {

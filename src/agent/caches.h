@@ -25,24 +25,29 @@ class Caches {
   // Tells the node and the server that sent them what became of prefetched bytes.
   void report(ServerId source, const Usage& usage, Nanos now);
   // Reports a prefetched block that crossed the link and is not left to wait in the cache.
-  void settle(Job& job, Slot& slot, bool used, Nanos now);
+  void settle(Job& job, ServerId source, bool used, Nanos now);
   // The job no longer needs this filled entry kept for it.
   void pass(Job& job, EntryId entry, Nanos now);
   // Lets later hints go ahead.
   void pass_hint(Job& job, Slot& slot, Nanos now) const;
 
   void advance(Nanos now);
-  [[nodiscard]] Nanos next_due() const { return next_expiry_; }
+  [[nodiscard]] Nanos next_due() const { return untold_source_ != kNoServer ? 0 : next_expiry_; }
 
  private:
   // Counts the blocks that the program has left behind: up to this one, or any if it is null.
   void count_passed(Job& job, const Slot* last, Nanos now);
   void conclude(Job& job, Slot& slot, bool used, Nanos now);
   void settle_waiting(Job& job, Slot& slot, bool used, Nanos now);
+  void tell_usage(Nanos now);
+  void expire(Nanos now);
 
   Node& node_;
   std::vector<Job*> expiring_;  // The jobs that may have unsettled prefetches.
   Nanos next_expiry_ = kNever;
+  // The blocks of a run are reported together.
+  Usage untold_;
+  ServerId untold_source_ = kNoServer;
 };
 
 }  // namespace ff

@@ -150,6 +150,10 @@ void Courier::apply(const Expedite& expedite, Nanos now) {
   const auto found = flights_.find(expedite.id);
   if (found == flights_.end() || urgency_ != Urgency::kPrefetch) return;
   Flight& flight = found->second;
+  if (flight.sink) {  // The Agent names a few blocks at a time, and a read has come to each.
+    flight.awaited_since = std::min(flight.awaited_since, now);
+    return host_.send(peers_[flight.head.server].line, expedite);
+  }
   if (flight.is_cancelled || flight.awaited_since != kNever) return;
   flight.is_cancelled = expedite.cancels;
   if (!expedite.cancels) flight.awaited_since = now;

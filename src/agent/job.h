@@ -13,12 +13,16 @@
 
 namespace ff {
 
-// Where a job's reads and writes are answered. It must not call back into the agent.
+class SparePages;
+
+// Where a job's writes are answered. It must not call back into the agent.
 class JobPort {
  public:
   virtual ~JobPort() = default;
-  // `data` is the block, for a read that succeeded.
+  // `data` is the block, for a simulated read that succeeded.
   virtual void complete(std::uint64_t token, ff_status status, Bytes data) = 0;
+  // Some of the job's threads sleep on this word.
+  virtual void wake(std::atomic<std::uint32_t>& /*word*/) {}
   // Whether the program has stopped waiting for this write. See LeaseTable::writes_end.
   [[nodiscard]] virtual bool is_given_up(std::uint64_t /*token*/) const { return false; }
   // The write is about to end, though servers may apply it until LeaseTable::writes_end.
@@ -29,7 +33,6 @@ struct Operation {
   std::uint64_t token = 0;
   BlockKey key;
   Nanos deadline = kNever;
-  bool is_grouped = false;  // See ReadGroups.
 };
 
 struct OpenRegion {
@@ -45,45 +48,41 @@ struct OpenRegion {
   [[nodiscard]] bool is_sealed() const { return info.sealed_epoch != 0; }
 };
 
-using FetchIndex = std::uint32_t;
+using FlightIndex = std::uint32_t;
+inline constexpr FlightIndex kNoFlight = 0xffffffff;
 
-// A fetch's place in a queue. It is stale once the fetch has left its queued state.
-struct QueuedFetch {
-  FetchIndex fetch;
-  std::uint32_t generation;
+// A prefetch's place in a queue. It is stale once its slot has another turn.
+struct QueuedBlock {
+  EntryId entry;
+  std::uint64_t turn;
 };
 
 // What the program must not see of a cache entry.
 struct Slot {
-  FetchIndex fetch = 0;         // While the entry has no frame.
+  std::uint64_t turn = 0;          // 0 unless it is queued.
+  std::uint64_t queued_hint = 0;   // Its number among the hints that were queued, or 0.
+  std::uint64_t hint = 0;          // The same among those that were asked for.
+  Nanos since = 0;                 // When it was queued, and later when it arrived.
+  FlightIndex flight = kNoFlight;  // The message that asks for it,
+  std::uint8_t piece = 0;          // and its place there.
+  std::uint8_t requeues = 0;
+  std::uint8_t relays_left = 0;
+  bool voided = false;          // An invalidation came while it was on its way.
   ServerId server = kNoServer;  // Where its prefetch was asked for.
-  std::uint64_t hint = 0;       // Its number among the hints that were asked for, or 0.
   bool unobserved = false;      // Prefetched, and the predictor has seen no access to it.
   bool wanted = false;          // Read before it arrived.
   bool unused = false;          // Prefetched, arrived, and not read yet.
-  // A group asked for it, and the program has not copied it yet. It waits on probation.
-  bool kept = false;
   // Unused and within kUseWindow. Such slots form a list, in order of arrival.
   bool unsettled = false;
-  bool uncounted =
-      false;  // Unsettled, and no part of its tenant's accuracy yet. These are the newest.
+  // Unsettled, and no part of its tenant's accuracy yet. These are the newest.
+  bool uncounted = false;
   EntryId older = kNoEntry;
   EntryId newer = kNoEntry;
-  Nanos arrived = 0;
 };
 
 // What a tenant's jobs on one node have in common.
 struct TenantLoad {
-  std::size_t awaited = 0;  // Fetches that have readers.
-  std::size_t writes = 0;   // Pending.
-  // For Prefetchers: how far its reads are ahead of the others' prefetches, and as of which.
-  std::uint64_t lead_bytes = 0;
-  std::uint64_t prefetch_bytes_seen = 0;
-
-  // For the read that was counted last. See AgentOptions::single_reads.
-  [[nodiscard]] Lane lane(std::size_t single_reads) const {
-    return awaited > single_reads ? Lane::kBulk : Lane::kDemand;
-  }
+  std::size_t writes = 0;  // Pending.
 };
 
 struct Job {
@@ -128,26 +127,26 @@ struct Job {
   BlockCache cache;
   JobPages pages{cache};
   StampWriter stamps{cache.layout().capacity(), cache.memory() + cache.layout().stamps_offset()};
+  IntakeKeeper intake{cache.reader().intake(), cache.layout().first_intake_page()};
+  std::shared_ptr<SparePages> spare_pages;
   std::vector<Slot> slots;  // By EntryId.
   absl::btree_map<RegionId, OpenRegion> regions;
   // The tenant's count when its processes' oldest credential was checked. They share their memory,
   // so one credential that has ended expels them all.
   std::uint64_t lost_credentials = std::numeric_limits<std::uint64_t>::max();
 
-  std::size_t fetches = 0;  // Entries with no frame.
+  std::size_t prefetches = 0;  // Entries with no frame.
   std::size_t prefetches_in_flight = 0;
-  std::size_t kept_blocks = 0;  // Those that are cached.
-  std::deque<QueuedFetch> batched;
-  std::deque<QueuedFetch> guesses;
-  std::deque<QueuedFetch> hints;
+  std::uint64_t turns = 0;
+  std::deque<QueuedBlock> guesses;
+  std::deque<QueuedBlock> hints;
   HintWindow hint_window;
   EntryId oldest_unsettled = kNoEntry;
   EntryId oldest_uncounted = kNoEntry;
   EntryId newest_unsettled = kNoEntry;
-  bool is_expiring = false;  // It is in the list of jobs that may have such entries.
-  Nanos queueing_until = 0;  // Its prefetches are taken to be waiting at a server.
-  Nanos round_trip_ns = 60 * kMicrosecond;
-  Nanos transit_ns = 0;  // What the bulk lane's round trip takes, apart from the servers' queues.
+  bool is_expiring = false;                 // It is in the list of jobs that may have such entries.
+  Nanos round_trip_ns = 60 * kMicrosecond;  // Of its prefetches.
+  Nanos least_round_trip_ns = kNever;
 
   FetchStats stats;
 };

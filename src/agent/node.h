@@ -6,12 +6,11 @@
 #include <map>
 
 #include "agent/couriers.h"
-#include "agent/crowds.h"
 #include "agent/job.h"
 #include "agent/node_word.h"
-#include "agent/prefetchers.h"
-#include "agent/request_batcher.h"
+#include "agent/server_links.h"
 #include "link/admission/shared_admission.h"
+#include "protocol/crowds.h"
 
 namespace ff {
 
@@ -90,6 +89,7 @@ struct Node {
   ~Node() { word->leave(options.id); }
 
   [[nodiscard]] const ClusterMap& map() const { return maps.map(); }
+  [[nodiscard]] const RouteTable& routes() const { return servers.leases().routes; }
   // Until when the node may serve the region. See protocol/permit.h.
   [[nodiscard]] Nanos permit_end(const OpenRegion& region) const {
     return region.info.kind == RegionKind::kPrivate ? kNever : servers.leases().permit_end();
@@ -102,15 +102,6 @@ struct Node {
   [[nodiscard]] bool may_take_answer(const Job& job, RegionId region, Nanos now) const {
     return servers.leases().has_permit(now) || may_serve(job.regions.at(region), now);
   }
-  // For the read that was counted last. On the bulk lane, reads would follow other tenants'
-  // prefetches through the sockets at both ends. But a flood of them must leave the other free.
-  [[nodiscard]] Lane choose_lane(Job& job, Nanos now) const {
-    constexpr std::size_t kTimesBesidePrefetches = 8;
-    if (job.load.lane(options.single_reads) == Lane::kDemand) return Lane::kDemand;
-    if (!prefetchers.has_other_than(job.tenant, now) || prefetchers.is_flooding(job.load))
-      return Lane::kBulk;
-    return job.load.lane(kTimesBesidePrefetches * options.single_reads);
-  }
   // What a job is told of an operation that ends because its region or the job is going away.
   [[nodiscard]] static ff_status why_cancelled(const Job& job, RegionId region) {
     const ff_status refusal = job.regions.at(region).refusal;
@@ -122,14 +113,11 @@ struct Node {
   MapFollower maps;
   Couriers couriers{options.couriers};
   ServerLinks servers;
-  RelayTree relays;
-  Crowds crowds{options.timing.lease_ns};
-  RequestBatcher batcher{network, servers};
+  Crowds crowds;
   std::shared_ptr<SharedAdmission> shared_admission;
   std::unique_ptr<Admission> admission = shared_admission->join(
       TrafficClass::kPrefetch, options.id / kMaxNodes, options.couriers.wake_agent);
   std::shared_ptr<NodeWord> word;
-  Prefetchers prefetchers;
   std::map<TenantId, TenantLoad> loads;
   std::map<JobId, Job> jobs;
   absl::flat_hash_map<RegionId, absl::InlinedVector<Job*, 2>> readers;  // See Reclaimer.

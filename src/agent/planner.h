@@ -8,7 +8,7 @@ namespace ff {
 
 class Planner final : private Residency {
  public:
-  Planner(ff_prefetch policy, const CacheLayout& layout, const std::byte* cache_memory)
+  Planner(ff_prefetch policy, const CacheLayout& layout, std::byte* cache_memory)
       : cache_(layout, cache_memory), predictor_(make_predictor(policy, layout.capacity())) {}
 
   // Takes accesses from Agent::observe. The result lasts until the next call.

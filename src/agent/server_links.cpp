@@ -189,8 +189,7 @@ void ServerLinks::visit(std::size_t count, Nanos now) {
 }
 
 bool ServerLinks::is_holding_requests(ServerId server, Nanos now) const {
-  return (servers_[server].fetches != 0 && servers_[server].queueing_until > now) ||
-         leases_.routes.servers[server].queueing_until > now;
+  return leases_.routes.servers[server].queueing_until > now;
 }
 
 void ServerLinks::note_usage(ServerId server, const Usage& usage, Nanos now) {

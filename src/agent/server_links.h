@@ -20,21 +20,13 @@ class ServerLinks {
     std::uint64_t session = 0;  // The link's, once the server has named it.
     Nanos reconnect_at = 0;
     Nanos last_heard = 0;
-    bool silent = false;       // It has failed to answer, and has said nothing since.
-    bool has_granted = false;  // On this link.
-    Nanos clock = 0;           // Its clock showed at least this,
-    Nanos clock_read_at = 0;   // at this time.
-    std::uint32_t fetches = 0;
-    Nanos demanded_at = 0;            // When it was last sent a read that has readers.
-    Nanos queueing_until = 0;         // One of its answers lately waited long for its link.
-    Nanos demand_queueing_until = 0;  // The same, on the demand lane.
+    bool silent = false;        // It has failed to answer, and has said nothing since.
+    bool has_granted = false;   // On this link.
+    Nanos clock = 0;            // Its clock showed at least this,
+    Nanos clock_read_at = 0;    // at this time.
+    std::uint32_t fetches = 0;  // Messages of prefetched blocks that it has yet to answer.
     absl::btree_map<TenantId, Usage> usage;
     Nanos usage_sent = 0;
-
-    // 0: its link has room. 1: prefetches wait for it. 2: even demand does.
-    [[nodiscard]] int fullness(Nanos now) const {
-      return (queueing_until > now ? 1 : 0) + (demand_queueing_until > now ? 1 : 0);
-    }
   };
 
   ServerLinks(NodeId node, Network& network, MapFollower& maps, LeaseTable& leases,

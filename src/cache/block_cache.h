@@ -11,7 +11,8 @@ namespace ff {
 // A block on its way into a cache.
 struct Content {
   Bytes data;
-  // Set if `data` is that spare page. The cache then keeps the page, and leaves a free one here.
+  // Set if the block is in that spare page. The cache then keeps the page, and leaves a free one
+  // here.
   Page* spare = nullptr;
 };
 
@@ -29,7 +30,10 @@ class BlockCache {
   // Adds an absent key, with no frame. The caller keeps within the layout's number of entries.
   EntryId reserve(BlockKey key);
   void expect(BlockKey key) const { eviction_->expect(key); }
-  void mark_due(EntryId id) { entries_[id].page.store(kPageDue, std::memory_order_relaxed); }
+  void mark_due(EntryId id, Nanos due) {
+    entries_[id].lessors.store(DueTime::at(due).micros, std::memory_order_relaxed);
+    entries_[id].page.store(kPageDue, std::memory_order_release);
+  }
   // Frees a frame if none is free. Returns the entries that were erased, until the next call.
   // It tries to keep the prefetched entries that are `wanted`.
   std::span<const EntryId> make_room(Origin incoming,

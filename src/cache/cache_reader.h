@@ -15,11 +15,11 @@ class CacheReader {
  public:
   // What was copied out, until it is confirmed.
   struct Sighting {
-    const CacheEntry* entry;
-    std::uint64_t generation;
+    const CacheEntry* entry;   // Null if the block is still in the intake,
+    std::uint64_t generation;  // and this is then its stamp.
     // g++ would copy bit-fields through the stack, and that waits for all the block's stores.
     std::uint32_t lessor_bits;
-    RegionId region;
+    BlockKey key;
 
     [[nodiscard]] Lessors lessors() const { return std::bit_cast<Lessors>(lessor_bits); }
   };
@@ -31,13 +31,18 @@ class CacheReader {
     std::size_t size;
   };
 
-  CacheReader(const CacheLayout& layout, const std::byte* memory)
+  CacheReader(const CacheLayout& layout, std::byte* memory)
       : pages_(memory),
         index_(reinterpret_cast<const IndexCell*>(memory + layout.index_offset())),
         entries_(reinterpret_cast<const CacheEntry*>(memory + layout.entries_offset())),
         flags_(reinterpret_cast<const CacheFlags*>(memory + layout.flag_offset())),
         block_bytes_(layout.block_bytes()),
-        mask_(layout.cells() - 1) {}
+        mask_(layout.cells() - 1),
+        intake_(layout.intake_cells(), memory + layout.intake_offset(), memory, block_bytes_),
+        stamps_(layout.capacity(), memory + layout.stamps_offset()) {}
+
+  [[nodiscard]] std::size_t block_bytes() const { return block_bytes_; }
+  [[nodiscard]] const Intake& intake() const { return intake_; }
 
   // Neighbouring blocks get neighbouring cells, so a scan touches few of the index's cache lines.
   static std::uint32_t hash(BlockKey key) {
@@ -46,7 +51,9 @@ class CacheReader {
   }
 
   // Whether no block is cached or on its way.
-  [[nodiscard]] bool is_empty() const { return !flags_->has_any.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool is_empty() const {
+    return !intake_.has_offers() && !flags_->has_any.load(std::memory_order_relaxed);
+  }
 
   // Finds blocks that are on their way too.
   [[nodiscard]] EntryId find(BlockKey key) const {
@@ -61,10 +68,12 @@ class CacheReader {
     }
   }
 
-  // Whether waiting a moment is likely to be quicker than asking for the block.
-  [[nodiscard]] bool is_due(BlockKey key) const {
+  // Empty unless the block has been asked for as a prefetch, and has yet to arrive.
+  [[nodiscard]] std::optional<DueTime> due_time(BlockKey key) const {
     const EntryId id = find(key);
-    return id != kNoEntry && entries_[id].page.load(std::memory_order_relaxed) == kPageDue;
+    if (id == kNoEntry) return std::nullopt;
+    if (entries_[id].page.load(std::memory_order_acquire) != kPageDue) return std::nullopt;
+    return DueTime{entries_[id].lessors.load(std::memory_order_relaxed)};
   }
 
   // Starts loading the part of the index that a lookup of this key will need.
@@ -93,6 +102,26 @@ class CacheReader {
   // Copies the block's bytes from `offset` on. They mean nothing unless `confirm` then agrees.
   [[nodiscard]] std::optional<Sighting> copy(BlockKey key, std::size_t offset,
                                              std::span<std::byte> out) const {
+    if (auto sighting = copy_entry(key, offset, out)) return sighting;
+    return copy_newcomer(key, offset, out);
+  }
+
+  // `now` must be read after the copy. The entry is checked last, so a lease that was granted, or
+  // a bar that was lifted, after the block was dropped can't vouch for it.
+  [[nodiscard]] bool confirm(const Sighting& sighting, const LeaseTable& leases, Nanos now) const {
+    return leases.covers(sighting.lessors(), now) &&
+           (flags_->barred.load(std::memory_order_acquire) &
+            CacheFlags::bit_of(sighting.key.region)) == 0 &&
+           (sighting.entry != nullptr
+                ? sighting.entry->generation.load(std::memory_order_acquire) == sighting.generation
+                : stamps_.is_unchanged_since(sighting.key, sighting.generation));
+  }
+
+ private:
+  static constexpr std::size_t kMostExpectedBytes = 256;  // The processor follows from there.
+
+  [[nodiscard]] std::optional<Sighting> copy_entry(BlockKey key, std::size_t offset,
+                                                   std::span<std::byte> out) const {
     const EntryId id = find(key);
     if (id == kNoEntry) return std::nullopt;
     const CacheEntry& entry = entries_[id];
@@ -104,20 +133,16 @@ class CacheReader {
     const std::uint32_t lessors = entry.lessors.load(std::memory_order_relaxed);
     std::memcpy(out.data(), pages_ + page * block_bytes_ + offset, out.size());
     std::atomic_thread_fence(std::memory_order_acquire);
-    return Sighting{&entry, generation, lessors, key.region};
+    return Sighting{&entry, generation, lessors, key};
   }
 
-  // `now` must be read after the copy. The entry is checked last, so a lease that was granted, or
-  // a bar that was lifted, after the block was dropped can't vouch for it.
-  [[nodiscard]] bool confirm(const Sighting& sighting, const LeaseTable& leases, Nanos now) const {
-    return leases.covers(sighting.lessors(), now) &&
-           (flags_->barred.load(std::memory_order_acquire) & CacheFlags::bit_of(sighting.region)) ==
-               0 &&
-           sighting.entry->generation.load(std::memory_order_acquire) == sighting.generation;
+  // It may have moved on from the intake since the cache was searched.
+  [[nodiscard, gnu::noinline]] std::optional<Sighting> copy_newcomer(
+      BlockKey key, std::size_t offset, std::span<std::byte> out) const {
+    const auto offer = intake_.copy(key, offset, out);
+    if (!offer) return copy_entry(key, offset, out);
+    return Sighting{nullptr, offer->asked, std::bit_cast<std::uint32_t>(offer->lessors), key};
   }
-
- private:
-  static constexpr std::size_t kMostExpectedBytes = 256;  // The processor follows from there.
 
   const std::byte* pages_;
   const IndexCell* index_;
@@ -125,6 +150,8 @@ class CacheReader {
   const CacheFlags* flags_;
   std::size_t block_bytes_;
   std::size_t mask_;
+  Intake intake_;
+  Stamps stamps_;
 };
 
 }  // namespace ff

@@ -10,8 +10,6 @@ using Numbers = std::span<const std::uint64_t>;
 // A batch has one timeout, which starts again each time so many bytes have crossed the network. So
 // a small one ends on time however often it stalls, and a large one may take any time.
 inline constexpr std::size_t kBytesPerTimeout = 256 * kBlockBytes;
-// Reads may be under way for two timeouts' worth, to fill a link with a long round trip.
-inline constexpr std::size_t kMostReadBytesAhead = 2 * kBytesPerTimeout;
 
 void read_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers blocks,
                 std::byte* out);

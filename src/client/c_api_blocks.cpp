@@ -31,8 +31,8 @@ ff::Numbers numbers(ff_region* region, const uint64_t* values, size_t count, Buf
 ff_status ff_read_start(ff_region* region, uint64_t block, void* out, ff_ticket* ticket) {
   return guarded([&] {
     require(region, out, ticket);
-    const auto pending =
-        cursor_of(region).start_read(region->handle, region->handle->key(block), 0, block_at(out));
+    const auto pending = cursor_of(region).start_read(region->handle, region->handle->key(block),
+                                                      block_at(out).data());
     if (pending) *ticket = *pending;
     return pending ? FF_PENDING : FF_OK;
   });

@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "base/clock.h"
 #include "client/index_hints.h"
+#include "client/pending_reads.h"
 #include "client/row_reads.h"
 
 namespace ff {
@@ -82,68 +83,43 @@ void Cursor::pass(BlockKey key) {
 void Cursor::touch(const RegionHandle& region, BlockKey key) {
   if (!has_agent(clock_now())) return;
   std::byte unused{};
-  if (const auto now = look_up(key, 0, {&unused, 0})) note(EventKind::kHit, region, key, *now);
+  if (const auto now = look_up(key, 0, {&unused, 0})) note(region, {EventKind::kHit, key, 1}, *now);
 }
 
 // Loading an optional back from the stack would wait for all the stores of the copy. So the lookup
 // is inlined, and no optional is const, which keeps g++ from holding it in registers.
-[[gnu::flatten]] bool Cursor::try_hit(const RegionHandle& region, BlockKey key, std::size_t offset,
-                                      std::span<std::byte> out) {
+[[gnu::flatten]] bool Cursor::try_hit(const RegionHandle& region, BlockKey key, std::byte* out) {
   if (!may_hit(region)) return false;
-  auto now = look_up(key, offset, out);
-  if (now) note(EventKind::kHit, region, key, *now);
+  auto now = look_up(key, 0, {out, agent_->cache().block_bytes()});
+  if (now) note(region, {EventKind::kHit, key, 1}, *now);
   return now.has_value();
 }
 
 std::optional<ff_ticket> Cursor::start_read(const std::shared_ptr<RegionHandle>& region,
-                                            BlockKey key, std::size_t offset,
-                                            std::span<std::byte> out, bool may_watch) {
-  if (try_hit(*region, key, offset, out)) return std::nullopt;
-  const ff_ticket ticket = take_ticket({region, key, RequestKind::kRead, offset, out});
-  const bool watches = may_watch && agent_->may_spin() && agent_->cache().is_due(key);
-  if (!watches) submit(ticket);
-  const Nanos now = clock_now();
-  if (watches) tickets_[ticket].watch_until = now + kWatchLimit;
-  clock_.check(now);
-  note(EventKind::kMiss, *region, key, now);
-  set_deadlines(ticket, now);
-  return ticket;
-}
-
-ff_ticket Cursor::start_group(const std::shared_ptr<RegionHandle>& region,
-                              std::span<const CacheReader::Place> places) {
-  const ff_ticket ticket = take_ticket({region, places.front().key, RequestKind::kReadGroup});
-  GroupBlocks blocks{};
-  std::ranges::transform(places, blocks.begin(), [](const auto& place) { return place.key.block; });
-  std::memcpy(channel_->blocks[ticket].data(), blocks.data(), sizeof blocks);
-  tickets_[ticket].crc = static_cast<std::uint32_t>(places.size());
-  submit(ticket);
+                                            BlockKey key, std::byte* out) {
+  if (try_hit(*region, key, out)) return std::nullopt;
+  const ff_ticket ticket = take_ticket({});
+  absl::Cleanup unstarted = [&] { release(ticket); };
+  Ticket& details = tickets_[ticket];
+  details.read = &pending_reads().begin(region, /*is_batch=*/false, details.latest);
+  details.region = region;
   const Nanos now = clock_now();
   clock_.check(now);
-  set_deadlines(ticket, now);
+  details.read->reading.add({key, 0, kBlockBytes}, out);
+  details.read->reading.flush();
+  reads_->advance(*details.read);
+  note(*region, {EventKind::kMiss, key, 1}, now);
+  wake_planner();
+  std::move(unstarted).Cancel();
   return ticket;
 }
 
-bool Cursor::collect(const RegionHandle& region, BlockKey key, std::size_t offset,
-                     std::span<std::byte> out) {
-  const bool is_there = may_hit(region) && look_up(key, offset, out).has_value();
-  push_event(EventKind::kPass, key, 0);
-  agent_->recall_planner();
-  return is_there;
-}
-
-ff_ticket Cursor::read_again(const std::shared_ptr<RegionHandle>& region, BlockKey key,
-                             std::size_t offset, std::span<std::byte> out) {
-  const ff_ticket ticket = take_ticket({region, key, RequestKind::kRead, offset, out});
-  submit(ticket);
-  set_deadlines(ticket, clock_now());
-  return ticket;
-}
+PendingReads& Cursor::make_reads() { return *(reads_ = std::make_unique<PendingReads>(*this)); }
 
 ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, BlockKey key,
                               Bytes data) {
   region->check_writable();
-  const ff_ticket ticket = take_ticket({region, key, RequestKind::kWrite});
+  const ff_ticket ticket = take_ticket({region, key});
   absl::Cleanup unsent = [&] { release(ticket); };
   // Copied first, so that the checksum fits even if another thread is changing the data.
   std::array<std::byte, kBlockBytes> block;
@@ -154,7 +130,7 @@ ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, Block
   set_deadlines(ticket, now);
   submit_write(ticket, now);
   std::move(unsent).Cancel();
-  note(EventKind::kWrite, *region, key, now);
+  note(*region, {EventKind::kWrite, key, 1}, now);
   return ticket;
 }
 
@@ -209,6 +185,7 @@ bool Cursor::has_free_ticket() {
 
 Cursor::Ticket Cursor::release(ff_ticket ticket) {
   Ticket details = std::exchange(tickets_[ticket], {});
+  if (details.read != nullptr) reads_->end(*details.read);
   if (details.is_loading()) --details.region->loading_writes;
   const bool is_in_use = is_pending(channel_->tickets[ticket].load(std::memory_order_acquire));
   (is_in_use ? abandoned_tickets_ : free_tickets_) |= std::uint64_t{1} << ticket;
@@ -223,7 +200,6 @@ void Cursor::submit(ff_ticket ticket) {
   request.ticket.store(ticket, std::memory_order_relaxed);
   request.key.store(details.key.bits(), std::memory_order_relaxed);
   request.kind.store(details.kind, std::memory_order_relaxed);
-  request.is_queued.store(details.is_queued ? 1 : 0, std::memory_order_relaxed);
   request.crc.store(details.crc, std::memory_order_relaxed);
   request.position.store(details.position = ++requests_sent_, std::memory_order_release);
   agent_->rings().requests.add_surely(number_);
@@ -246,20 +222,23 @@ void Cursor::abandon(ff_ticket ticket) {
   release(ticket);
 }
 
-void Cursor::note(EventKind kind, const RegionHandle& region, BlockKey key, Nanos now) {
-  push_event(kind, key, now);
+void Cursor::note(const RegionHandle& region, const Run& run, Nanos now) {
+  const auto [kind, first, blocks, more_follow] = run;
+  push_event(kind, first, now, {more_follow, static_cast<std::uint8_t>(blocks - 1)});
   agent_->recall_planner();
-  kind == EventKind::kWrite ? bump(counts_.writes) : tally(1, kind == EventKind::kMiss ? 1 : 0);
-  if (region.is_index.load(std::memory_order_relaxed) && kind != EventKind::kWrite) {
-    indexes_.note_read(region, key.block, agent_, prefetcher_);
+  const bool is_write = kind == EventKind::kWrite;
+  is_write ? bump(counts_.writes) : tally(blocks, kind == EventKind::kMiss ? blocks : 0);
+  const bool is_index = region.is_index.load(std::memory_order_relaxed) && !is_write;
+  if (!is_index && trace_ == nullptr) return;
+  for (std::uint32_t block = first.block; block != first.block + blocks; ++block) {
+    if (is_index) indexes_.note_read(region, block, agent_, prefetcher_);
+    if (trace_ == nullptr) continue;
+    trace_->record(is_write, region, block, now - std::min(now, thinking_since_), stream_);
+    thinking_since_ = clock_now();
   }
-  if (trace_ == nullptr) return;
-  const Nanos think_ns = now - std::min(now, thinking_since_);
-  trace_->record(kind == EventKind::kWrite, region, key.block, think_ns, stream_);
-  thinking_since_ = clock_now();
 }
 
-bool Cursor::push_event(EventKind kind, BlockKey key, Nanos now) {
+bool Cursor::push_event(EventKind kind, BlockKey key, Nanos now, EventRun run) {
   const std::uint32_t sent = channel_->events_sent.load(std::memory_order_relaxed);
   if (sent - events_taken_ >= kEventRing) {
     events_taken_ = channel_->events_taken.load(std::memory_order_acquire);
@@ -267,7 +246,7 @@ bool Cursor::push_event(EventKind kind, BlockKey key, Nanos now) {
   }
   EventRecord& event = channel_->events[sent % kEventRing];
   event.kind.store(kind, std::memory_order_relaxed);
-  event.more_follow.store(more_follow_ ? 1 : 0, std::memory_order_relaxed);
+  event.run.store(run, std::memory_order_relaxed);
   event.stream.store(stream_, std::memory_order_relaxed);
   event.key.store(key.bits(), std::memory_order_relaxed);
   event.time.store(clock_.convert(now), std::memory_order_relaxed);

@@ -16,6 +16,8 @@
 namespace ff {
 
 class IndexHints;
+struct PendingRead;
+class PendingReads;
 class RowPrefetcher;
 class RowReads;
 
@@ -58,11 +60,9 @@ class Cursor {
     stream_ = stream ? *stream ^ (agent_->member() - 1) << kMemberShift : kThreadStreams + number_;
   }
 
-  // Reads the block's bytes from `offset` on. Empty on a hit. If it may watch for a prefetch that
-  // is due, the agent hears of the read only once the ticket is polled.
+  // Empty on a hit.
   std::optional<ff_ticket> start_read(const std::shared_ptr<RegionHandle>& region, BlockKey key,
-                                      std::size_t offset, std::span<std::byte> out,
-                                      bool may_watch = true);
+                                      std::byte* out);
   ff_ticket start_write(const std::shared_ptr<RegionHandle>& region, BlockKey key, Bytes data);
   // Takes a slot. `pack` fills it as protocol/patches.h says, and returns the bytes used.
   ff_ticket start_patches(const std::shared_ptr<RegionHandle>& region, BlockKey first, PatchOp op,
@@ -93,19 +93,24 @@ class Cursor {
 
   // ---- Batches. See client/block_reads.h. ----
 
-  // Tells the predictor that the accesses from now on are not the last of their batch.
-  void set_more_follow(bool more_follow) { more_follow_ = more_follow; }
-  // The next read queues behind its batch's others. See RequestRecord::is_queued.
-  void set_next_queued(bool is_queued) { is_next_queued_ = is_queued; }
-  bool try_hit(const RegionHandle& region, BlockKey key, std::size_t offset,
-               std::span<std::byte> out);
-  // None of these three counts an access.
-  ff_ticket start_group(const std::shared_ptr<RegionHandle>& region,
-                        std::span<const CacheReader::Place> places);
-  bool collect(const RegionHandle& region, BlockKey key, std::size_t offset,
-               std::span<std::byte> out);
-  ff_ticket read_again(const std::shared_ptr<RegionHandle>& region, BlockKey key,
-                       std::size_t offset, std::span<std::byte> out);
+  // Reads of consecutive blocks, an extent's worth at most.
+  struct Run {
+    EventKind kind = EventKind::kHit;
+    BlockKey first;
+    std::uint32_t blocks = 0;
+    bool more_follow = false;  // See Access.
+  };
+  void observe(const RegionHandle& region, const Run& run) {
+    if (run.blocks != 0) note(region, run, clock_now());
+  }
+  // The time of the hit, or empty. It counts no access.
+  [[nodiscard]] std::optional<Nanos> look_up(BlockKey key, std::size_t offset,
+                                             std::span<std::byte> out);
+  [[nodiscard]] PendingReads& pending_reads() { return reads_ ? *reads_ : make_reads(); }
+  void withdraw_prefetch(BlockKey key) { push_event(EventKind::kWithdraw, key, 0); }
+  void wake_planner();
+  // For times that only inform.
+  [[nodiscard]] Nanos agent_time() const { return clock_.convert(clock_now()); }
 
   // ---- Pieces. See client/row_reads.h. ----
 
@@ -134,7 +139,7 @@ class Cursor {
   }
   // A read of a piece is either shown to the predictors and the trace, or only counted.
   void observe(EventKind kind, const RegionHandle& region, BlockKey key) {
-    note(kind, region, key, clock_now());
+    note(region, {kind, key, 1}, clock_now());
   }
   void count_misses(std::size_t misses) { tally(0, misses); }
   void count_dropped_hints(std::size_t bytes);
@@ -155,33 +160,26 @@ class Cursor {
   struct Ticket {
     std::shared_ptr<RegionHandle> region;  // Null unless the caller holds the ticket.
     BlockKey key;
-    RequestKind kind = RequestKind::kRead;
-    std::size_t offset = 0;
-    std::span<std::byte> out;
+    RequestKind kind = RequestKind::kWrite;
+    PendingRead* read = nullptr;  // A read needs nothing else of its ticket.
     Nanos latest = kNever;  // The deadline of its call, if that has waited for something else.
     Nanos deadline = kNever;
     Nanos give_up_at = 0;  // If the agent has said nothing by then.
     Nanos next_check = 0;
     Nanos harmless_at = 0;  // Of a write that is given up: no server applies it after that.
-    // Until then the thread watches the cache for a prefetch that is due. 0 once it asks the agent.
-    Nanos watch_until = 0;
     std::uint32_t crc = 0;
     std::uint32_t position = 0;  // Of its request.
     bool was_stranded = false;   // Its agent went without doing it.
     bool was_extended = false;
-    bool is_queued = false;
 
-    [[nodiscard]] bool is_submitted() const { return region && watch_until == 0; }
+    [[nodiscard]] bool is_submitted() const { return region && is_write(); }
     [[nodiscard]] bool is_loading() const {
-      return is_write() && region->kind == RegionKind::kSealed;
+      return is_submitted() && region->kind == RegionKind::kSealed;
     }
-    [[nodiscard]] bool is_write() const { return changes_data(kind); }
+    [[nodiscard]] bool is_write() const { return read == nullptr; }
     [[nodiscard]] bool needs_slot() const { return kind == RequestKind::kPatch; }
   };
 
-  // The time of the hit, or empty.
-  [[nodiscard]] std::optional<Nanos> look_up(BlockKey key, std::size_t offset,
-                                             std::span<std::byte> out);
   ff_ticket take_ticket(Ticket details);
   // It is free again once no agent may write to its block.
   Ticket release(ff_ticket ticket);
@@ -197,7 +195,7 @@ class Cursor {
   // The same, for one that its agent has not answered, and that can't wait any longer.
   Status give_up(ff_ticket ticket) noexcept;
   void set_deadlines(ff_ticket ticket, Nanos now);
-  bool watch(ff_ticket ticket);
+  bool poll_read(ff_ticket ticket, bool waits);
   void finish(ff_ticket ticket, Status status);
   void spin_while_pending(const std::atomic<std::uint32_t>& state, bool is_agent_elsewhere);
   Status check_agent(ff_ticket ticket, Nanos now);
@@ -210,10 +208,11 @@ class Cursor {
   Nanos give_up_write(ff_ticket ticket) noexcept;
   // For a write that has ended as unknown. Waits that long at most, and is false if it must go on.
   bool is_harmless(ff_ticket ticket, Nanos patience_ns);
-  void note(EventKind kind, const RegionHandle& region, BlockKey key, Nanos now);
+  bool try_hit(const RegionHandle& region, BlockKey key, std::byte* out);
+  void note(const RegionHandle& region, const Run& run, Nanos now);
   void tally(std::size_t reads, std::size_t misses);
-  bool push_event(EventKind kind, BlockKey key, Nanos now);
-  void wake_planner();
+  bool push_event(EventKind kind, BlockKey key, Nanos now, EventRun run = {});
+  PendingReads& make_reads();
   RowReads& make_rows();
 
   // cursor_moves.cpp
@@ -241,8 +240,6 @@ class Cursor {
   Stalls stalls_;
   Nanos call_deadline_ = kNever;
   std::uint32_t stream_ = 0;
-  bool more_follow_ = false;
-  bool is_next_queued_ = false;
   bool is_gathering_ = false;
   bool has_permit_ = false;
   std::size_t missed_parts_ = 0;
@@ -254,6 +251,7 @@ class Cursor {
   Nanos last_glance_ = 0;
   Nanos checked_period_ = 0;
   std::unique_ptr<RowReads> rows_;
+  std::unique_ptr<PendingReads> reads_;
   std::optional<Density> density_;
   Crowding crowding_;
   Counts counts_;

@@ -25,7 +25,6 @@ Status Cursor::withdraw(ff_ticket ticket) {
   const Ticket& details = tickets_[ticket];
   const std::uint32_t state = channel_->tickets[ticket].load(std::memory_order_acquire);
   if (!is_pending(state)) return static_cast<Status>(state);
-  if (!details.is_write()) return FF_UNAVAILABLE;
   std::uint32_t position = details.position;
   const bool is_untaken =
       channel_->requests[(position - 1) % kTickets].position.compare_exchange_strong(position,
@@ -67,11 +66,7 @@ void Cursor::move_to(std::shared_ptr<Attachment> next) {
     // If this agent refused the region, its id may be another's by now.
     if (tickets_[ticket].region) tickets_[ticket].key.region = tickets_[ticket].region->id;
     if (!tickets_[ticket].is_submitted() || channel_->tickets[ticket] != FF_UNAVAILABLE) continue;
-    if (tickets_[ticket].is_write()) {
-      submit_write(ticket, clock_now());
-    } else {
-      submit(ticket);
-    }
+    submit_write(ticket, clock_now());
   }
 }
 

@@ -1,4 +1,6 @@
 // The part of Cursor that waits for tickets, keeps their deadlines and reports how they end.
+#include <absl/cleanup/cleanup.h>
+
 #include <thread>
 
 #include "base/clock.h"
@@ -6,6 +8,7 @@
 #include "base/own_core.h"
 #include "base/relax_cpu.h"
 #include "client/cursor.h"
+#include "client/pending_reads.h"
 #include "client/refusals.h"
 
 namespace ff {
@@ -19,7 +22,6 @@ constexpr Nanos kDeadlineGrace = 250 * kMillisecond;
 
 ff_ticket Cursor::take_ticket(Ticket details) {
   details.latest = std::exchange(call_deadline_, kNever);
-  details.is_queued = std::exchange(is_next_queued_, false);
   // Abandoned tickets come back as the agent ends their operations. The wait counts as this one's.
   while (details.needs_slot() ? !has_free_slot() : !has_free_ticket()) {
     if (abandoned_tickets_ == 0) {
@@ -43,21 +45,20 @@ ff_ticket Cursor::take_ticket(Ticket details) {
 void Cursor::set_deadlines(ff_ticket ticket, Nanos now) {
   Ticket& details = tickets_[ticket];
   stalls_.look(now);
-  details.deadline = std::min(details.latest, now + (details.is_queued ? 2 : 1) * timeout_ns());
+  details.deadline = std::min(details.latest, now + timeout_ns());
   details.give_up_at = details.deadline + kDeadlineGrace;
   details.next_check = now + kAgentCheckPeriod;
 }
 
-// True once the block is there. Asking the agent would cost it a send, and often a second copy,
-// just when it is behind.
-bool Cursor::watch(ff_ticket ticket) {
-  Ticket& details = tickets_[ticket];
-  if (may_hit(*details.region) && look_up(details.key, details.offset, details.out)) return true;
-  if (clock_now() >= details.watch_until) {
-    details.watch_until = 0;
-    submit(ticket);
-    set_deadlines(ticket, clock_now());
-  }
+bool Cursor::poll_read(ff_ticket ticket, bool waits) {
+  PendingRead& read = *tickets_[ticket].read;
+  absl::Cleanup end = [&] {
+    release(ticket);
+    if (trace_ != nullptr) thinking_since_ = clock_now();
+  };
+  if (waits) reads_->wait(read);
+  if (waits || reads_->poll(read)) return true;
+  std::move(end).Cancel();
   return false;
 }
 
@@ -65,6 +66,7 @@ bool Cursor::poll(ff_ticket ticket, Nanos patience_ns) {
   if (ticket >= kTickets || !tickets_[ticket].region) {
     fail(FF_INVALID, "this thread has no operation pending with ticket {}", ticket);
   }
+  if (tickets_[ticket].read != nullptr) return poll_read(ticket, /*waits=*/false);
   Status status = FF_PENDING;
   try {
     status = advance(ticket, patience_ns);
@@ -77,7 +79,6 @@ bool Cursor::poll(ff_ticket ticket, Nanos patience_ns) {
 }
 
 Status Cursor::advance(ff_ticket ticket, Nanos patience_ns) {
-  if (tickets_[ticket].watch_until != 0) return watch(ticket) ? FF_OK : FF_PENDING;
   const std::uint32_t state = channel_->tickets[ticket].load(std::memory_order_acquire);
   if (is_pending(state)) return check_agent(ticket, clock_now());
   if (state == FF_UNAVAILABLE && came_late(ticket)) {
@@ -90,8 +91,7 @@ Status Cursor::advance(ff_ticket ticket, Nanos patience_ns) {
 
 // A live agent would take no later request, were one withdrawn from its ring.
 Status Cursor::recover(ff_ticket ticket) {
-  const bool is_undone = !tickets_[ticket].is_write() ||
-                         channel_->tickets[ticket] == FF_UNAVAILABLE ||
+  const bool is_undone = channel_->tickets[ticket] == FF_UNAVAILABLE ||
                          (agent_->is_lost() && withdraw(ticket) == FF_UNAVAILABLE);
   if (!is_undone) return give_up(ticket);
   release(ticket);
@@ -99,21 +99,16 @@ Status Cursor::recover(ff_ticket ticket) {
 }
 
 Status Cursor::give_up(ff_ticket ticket) noexcept {
-  const bool is_write = tickets_[ticket].is_write();
-  if (is_write) {
-    const Nanos harmless_at = give_up_write(ticket);
-    if (clock_now() < harmless_at) return FF_PENDING;
-  }
+  if (const Nanos harmless_at = give_up_write(ticket); clock_now() < harmless_at) return FF_PENDING;
   // The caller read the state before the clock, perhaps long before.
   if (!is_pending(channel_->tickets[ticket].load(std::memory_order_relaxed))) return FF_PENDING;
-  return is_write ? FF_WRITE_UNKNOWN : FF_TIMEOUT;
+  return FF_WRITE_UNKNOWN;
 }
 
 void Cursor::wait(ff_ticket ticket) {
-  do {
-    if (poll(ticket)) return;
-    relax_cpu();
-  } while (tickets_[ticket].watch_until != 0);
+  if (ticket < kTickets && tickets_[ticket].read != nullptr)
+    return void(poll_read(ticket, /*waits=*/true));
+  if (poll(ticket)) return;
   const int agent_core = agent_->rings().demand_core.load(std::memory_order_relaxed) - 1;
   const bool is_in_the_way = agent_core != kNoCore && agent_core == sched_getcpu();
   const Waiter waiter(link_.waiters());
@@ -206,7 +201,7 @@ bool Cursor::extend(ff_ticket ticket, Nanos now) {
 
 bool Cursor::came_late(ff_ticket ticket) {
   const Ticket& details = tickets_[ticket];
-  return details.is_write() && !details.region->is_closed && !agent_->is_lost() &&
+  return !details.region->is_closed && !agent_->is_lost() &&
          lease_time() >= channel_->write_ends[ticket];
 }
 
@@ -223,14 +218,11 @@ bool Cursor::write_again(ff_ticket ticket) {
 void Cursor::finish(ff_ticket ticket, Status status) {
   if (status == FF_WRITE_UNKNOWN) tickets_[ticket].region->has_unknown_write = true;
   const Ticket details = release(ticket);
-  if (status == FF_OK && details.kind == RequestKind::kRead && details.watch_until == 0) {
-    std::memcpy(details.out.data(), &channel_->blocks[ticket][details.offset], details.out.size());
-  }
   if (trace_ != nullptr) thinking_since_ = clock_now();
   if (status == FF_OK) return;
   fail_operation({.region = *details.region,
                   .block = details.needs_slot() ? std::nullopt : std::optional(details.key.block),
-                  .is_write = details.is_write(),
+                  .is_write = true,
                   .lacks_permit = !may_hit(*details.region),
                   .has_lost_agent = agent_->is_lost()},
                  status);

@@ -14,7 +14,10 @@ inline std::uint32_t endings_of(const Desk& desk) {
 // at first, where that pays. Any number of threads may wait on one desk.
 void await_ending(const Attachment& agent, Desk& desk, std::uint32_t seen, Urgency urgency,
                   Nanos patience_ns);
-// Ends those waits, as if a parcel had ended.
+// The same for a prefetched block, until `is_over` holds or the bell rings. See Intake::bell.
+void await_bell(const Attachment& agent, std::atomic<std::uint32_t>& bell, Nanos patience_ns,
+                absl::FunctionRef<bool()> is_over);
+// Ends the waits for a desk, as if a parcel had ended.
 void interrupt_waits(Desk& desk);
 
 }  // namespace ff

@@ -19,13 +19,18 @@ class ReadPatience {
   // thread puts off. One that has already waited for something else has a deadline.
   explicit ReadPatience(Nanos deadline = kNever) : first_deadline_(deadline) {}
 
-  // Comes before each wait.
-  Verdict judge(ReadSite& site, std::size_t arrived_bytes);
+  // Comes before each wait. A call that is only polling does not wait for the next agent either.
+  enum class Manner : std::uint8_t { kWaiting, kPolling };
+  Verdict judge(ReadSite& site, std::size_t arrived_bytes, Manner manner = Manner::kWaiting);
+  // The thread is waiting for another read, and that time counts for this one too.
+  void note_wait(Nanos timeout_ns);
   [[nodiscard]] Nanos next_ns() const { return next_ns_; }
   // For what the call does next.
   [[nodiscard]] Nanos deadline() { return deadline_ ? deadline_->at() : first_deadline_; }
 
  private:
+  void begin(Nanos now, Nanos timeout_ns);
+
   Nanos first_deadline_;
   std::optional<CallDeadline> deadline_;
   std::size_t timeouts_earned_ = 0;

@@ -85,7 +85,6 @@ class Window {
     }
     return has_unknown;
   }
-  [[nodiscard]] bool has_filled() const { return next_ >= kTickets; }
   // Once drained. An operation that is refused may have changed some of its blocks first.
   [[nodiscard]] bool may_have_written() const { return may_have_written_; }
 

@@ -29,14 +29,9 @@ constexpr bool is_pending(std::uint32_t state) {
   return state == FF_PENDING || state == kTicketAsleep || state == kTicketMakingWay;
 }
 
-// For pieces, a request's key is their region and their number.
 enum class RequestKind : std::uint32_t {
-  kRead,
-  kWrite,
-  kReadGroup,   // Its ticket's block starts with GroupBlocks, and its `crc` is how many count.
-  kReadPieces,  // They are in its ticket's slot.
-  kHintPieces,  // They are in its ticket's block.
-  kPatch,       // The patches are in its ticket's slot. Its `crc` is a PatchRequest.
+  kWrite,  // The block is in its ticket's block.
+  kPatch,  // The patches are in its ticket's slot. Its `crc` is a PatchRequest.
 };
 
 struct PatchRequest {
@@ -45,52 +40,46 @@ struct PatchRequest {
   std::uint32_t is_blocks : 1;  // Whole ones, which the job caches, and counts by their events.
 };
 
-constexpr bool changes_data(RequestKind kind) {
-  return kind == RequestKind::kWrite || kind == RequestKind::kPatch;
-}
-
-// The agent takes one that changes data by exchanging its position for the one before. A program
-// that does so first has withdrawn it.
-inline constexpr std::size_t kGroupBlocks = 16;
-using GroupBlocks = std::array<std::uint32_t, kGroupBlocks>;
-
+// The agent takes one by exchanging its position for the one before. A program that does so first
+// has withdrawn it.
 struct alignas(32) RequestRecord {
   std::atomic<std::uint32_t> position;
   std::atomic<std::uint32_t> ticket;
   std::atomic<std::uint64_t> key;
   std::atomic<RequestKind> kind;
   std::atomic<std::uint32_t> crc;
-  std::atomic<std::uint32_t> unseen_reads;  // Since the last request, of pieces that had no event.
-  // A read that queues behind as much of its batch as one timeout allows, and so gets two.
-  std::atomic<std::uint32_t> is_queued;
 };
 
 // The last tickets each have a slot. Together they fill 25 Gb/s at a round trip of 2 ms.
 inline constexpr std::uint32_t kSlots = 24;
 inline constexpr std::uint32_t kFirstSlotTicket = kTickets - kSlots;
-inline constexpr std::size_t kSlotPieces = 4096;
-inline constexpr std::size_t kSlotBytes = std::size_t{256} << 10;
-static_assert(kMaxWriteBytes <= kSlotBytes);
 
 struct alignas(kBlockBytes) PieceSlot {
-  std::array<std::byte, kSlotBytes> bytes;        // The agent puts the pieces here, back to back,
-  std::array<std::uint8_t, kSlotPieces> skipped;  // and a 1 here for each that it leaves out.
-  std::array<Piece, kSlotPieces> pieces;
+  std::array<std::byte, kMaxWriteBytes> bytes;
 };
 
-enum class EventKind : std::uint8_t { kHit, kMiss, kWrite, kHint, kPass };
+// kWithdraw: the program has stopped waiting for the block's prefetch, and fetches it itself.
+enum class EventKind : std::uint8_t { kHit, kMiss, kWrite, kHint, kPass, kWithdraw };
+
+// A batch's consecutive hits or misses are one event.
+struct EventRun {
+  std::uint8_t more_follow : 1 = 0;  // After the last of them. See Access.
+  std::uint8_t further_blocks : 5 = 0;
+  std::uint8_t unused : 2 = 0;
+};
+static_assert(kExtentBlocks <= 32);
 
 struct EventRecord {
   std::atomic<std::uint16_t> position;  // Its low bits.
   std::atomic<EventKind> kind;
-  std::atomic<std::uint8_t> more_follow;  // See Access.
+  std::atomic<EventRun> run;
   std::atomic<std::uint32_t> stream;
   std::atomic<std::uint64_t> key;
   std::atomic<Nanos> time;
 };
 
 struct alignas(kBlockBytes) Channel {
-  // Reads and writes. It can't overflow, since each holds a ticket.
+  // Writes. It can't overflow, since each holds a ticket.
   std::array<RequestRecord, kTickets> requests;
   alignas(kCacheLine) std::array<std::atomic<std::uint32_t>, kTickets> tickets;
   std::atomic<std::uint32_t> requests_taken;  // When it last lost its owner.

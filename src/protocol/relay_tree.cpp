@@ -14,14 +14,14 @@ std::size_t ring_start(BlockKey key, std::size_t size) {
 
 }  // namespace
 
-ServerId RelayTree::server_at(BlockKey key, Place place, const ShardConfig& shard) const {
+ServerId RelayTree::server_at(BlockKey key, Place place, ServerId primary) const {
   if (places() == 0) return kNoServer;
   const bool is_spot = place == kSpotPlace;
   const std::uint64_t hash = mix((is_spot ? extent_of(key) : stripe_of(key)).bits());
   const std::size_t at =
       is_spot ? hash % places() + key.block % kExtentBlocks : ring_start(key, places()) + place;
   ServerId server = ring_[at % places()];
-  if (server == shard.primary && spares_primary()) server = ring_.back();
+  if (server == primary && spares_primary()) server = ring_.back();
   return server != kNoServer ? server : servers_[mix(hash) % servers_.size()];
 }
 

@@ -28,15 +28,18 @@ constexpr BlockKey extent_of(BlockKey key) {
 class RelayTree {
  public:
   void on_map(const ClusterMap& map) {
+    assign(map.servers.size(), [&](ServerId id) { return map.servers[id].up; });
+  }
+  void assign(std::size_t count, const auto& is_up) {
     servers_.clear();
-    for (std::size_t id = 0; id < map.servers.size(); ++id) {
-      if (map.servers[id].up) servers_.push_back(static_cast<ServerId>(id));
+    for (std::size_t id = 0; id < count; ++id) {
+      if (is_up(static_cast<ServerId>(id))) servers_.push_back(static_cast<ServerId>(id));
     }
     // A few deaths leave the others in their places, with the blocks that they have fetched.
-    if (map.servers.size() - servers_.size() > servers_.size() / kServersPerGap) {
+    if (count - servers_.size() > servers_.size() / kServersPerGap) {
       ring_ = servers_;
     } else {
-      ring_.assign(map.servers.size(), kNoServer);
+      ring_.assign(count, kNoServer);
       for (const ServerId id : servers_) ring_[id] = id;
     }
   }
@@ -46,7 +49,7 @@ class RelayTree {
     return servers_.size() <= 2 ? 0 : ring_.size() - (spares_primary() ? 1 : 0);
   }
   // kNoServer if there are no places.
-  [[nodiscard]] ServerId server_at(BlockKey key, Place place, const ShardConfig& shard) const;
+  [[nodiscard]] ServerId server_at(BlockKey key, Place place, ServerId primary) const;
 
   static Place parent_of(Place place) {
     if (place <= kRootChildren || place == kSpotPlace) return kRootPlace;

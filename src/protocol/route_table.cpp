@@ -36,9 +36,11 @@ void RouteTable::publish(const ClusterMap& map, NodeId node, Nanos retry_ns) {
       shard = {config.primary_gone ? kNoServer : config.primary, config.bases.front(),
                config.base_epoch};
     }
+    primaries_[id].store(config.primary, std::memory_order_relaxed);
     shards_[id].store(shard, std::memory_order_release);
   }
   shard_count_ = static_cast<std::uint32_t>(map.shards.size());
+  server_count_ = static_cast<std::uint32_t>(map.servers.size());
   epoch_ = map.epoch;
 }
 

@@ -36,6 +36,9 @@ class RouteTable {
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   // For RegionInfo::shard_of. 0 until the agent has a map.
   [[nodiscard]] std::uint32_t shard_count() const { return shard_count_; }
+  // For RelayTree.
+  [[nodiscard]] std::uint32_t server_count() const { return server_count_; }
+  [[nodiscard]] ServerId primary(ShardId shard) const { return primaries_[shard]; }
   // How long to pause before a server is asked again for what it could not give.
   [[nodiscard]] Nanos retry_ns() const { return retry_ns_; }
   // How long an answer should be at most. A longer prefetch would hold up reads on a slow link.
@@ -62,9 +65,11 @@ class RouteTable {
   alignas(64) std::atomic<Epoch> epoch_;
   std::atomic<std::uint32_t> shard_count_;
   std::atomic<std::uint32_t> prefetch_bytes_;
+  std::atomic<std::uint32_t> server_count_;
   std::atomic<NodeId> node_;
   std::atomic<Nanos> retry_ns_;
   std::array<std::atomic<Shard>, ClusterMap::kMaxShards> shards_;
+  std::array<std::atomic<ServerId>, ClusterMap::kMaxShards> primaries_;
 };
 
 }  // namespace ff

@@ -47,7 +47,8 @@ struct AgentView {
   }
   // Whether the whole block is cached, or on its way.
   [[nodiscard]] bool has_block(BlockKey key) const {
-    return !blocks->is_empty() && blocks->find(key) != kNoEntry;
+    return !blocks->is_empty() &&
+           (blocks->intake().is_marked(key) || blocks->find(key) != kNoEntry);
   }
 
  protected:

@@ -12,7 +12,7 @@ void Fetch::reset(HeldDesk& desk, Urgency urgency, Need need) {
   desk_ = &desk;
   urgency_ = urgency;
   need_ = need;
-  has_begun_ = is_cancelled_ = false;
+  has_begun_ = is_cancelled_ = takes_relays_ = false;
   room_at_.reset();
   bytes_ = unasked_bytes_ = retried_pieces_ = servers_ = 0;
   failure_ = {};

@@ -25,6 +25,7 @@ struct Delivery {
   // What the stamps said before they were asked for. Empty if they must not be cached.
   std::optional<Stamp> asked;
   bool was_prefetched;
+  absl::FunctionRef<Lessors(std::size_t piece)> lessors;
 };
 using Recipient = absl::FunctionRef<void(const Delivery&)>;
 
@@ -52,6 +53,9 @@ class Fetch {
         {piece, tag, {}, kNoServer, static_cast<std::uint16_t>(regions_.size() - 1)});
     bytes_ += piece.length;
   }
+
+  // Lets a crowded server send it to relays. All its pieces must be whole sealed blocks.
+  void take_relays() { takes_relays_ = true; }
 
   // Does all that can be done now. Returns when it is next due, if no parcel ends before that.
   Nanos advance(LeaseClock clock, Recipient recipient);
@@ -82,12 +86,15 @@ class Fetch {
     Lessors lessors;  // They name its shard even if it is sealed.
     ServerId server;
     std::uint16_t region;  // In regions_.
+    Place place = kRootPlace;
+    bool takes_relay = false;
   };
   // What pieces have met so far.
   struct Troubles {
     std::uint8_t tries = 0;
     std::uint8_t reroutes = 0;
     std::uint8_t damaged_answers = 0;
+    std::uint8_t relays_left = 0;
     bool was_refused = false;  // One copy of a sealed region has said that it is lost or damaged.
     ServerId shunned = kNoServer;  // A sealed region's other copy is asked instead.
   };
@@ -118,6 +125,8 @@ class Fetch {
   [[nodiscard]] LeaseTable::Route choose_server(const RegionInfo& region, ShardId shard,
                                                 const Troubles& troubles, std::uint64_t round,
                                                 Nanos now) const;
+  void count_for(ServerId server, std::uint64_t round);
+  void route_to_relay(Entry& entry, const Troubles& troubles, Nanos now);
   void sort_by_server(const Span& span);
   // Posts as many of the span's first entries as one parcel takes, and returns the rest.
   Span post(Span span, std::uint32_t parcel);
@@ -131,6 +140,9 @@ class Fetch {
                bool was_prefetched, Recipient recipient);
   // False if the piece is not to be asked for again.
   bool meet_refusal(const Entry& entry, Reason reason, const Troubles& before, Troubles& after);
+  // True if the piece may be asked for elsewhere at once.
+  bool meet_crowd(const Entry& entry, Reason reason, const ParcelEnd& end, const Troubles& before,
+                  Troubles& after, Nanos now);
   void fail_at(const Entry& entry, ff_status status);
 
   HeldDesk* desk_ = nullptr;
@@ -138,6 +150,7 @@ class Fetch {
   Need need_ = Need::kRequired;
   bool has_begun_ = true;
   bool is_cancelled_ = false;
+  bool takes_relays_ = false;
   std::optional<std::uint32_t> room_at_;
   std::size_t bytes_ = 0;
   std::size_t unasked_bytes_ = 0;

@@ -27,6 +27,9 @@ void Fetch::take(Span span, LeaseClock clock, Recipient recipient) {
     if (now - span.time >= agent.leases->routes.retry_ns()) {
       troubles.reroutes = std::min(troubles.reroutes + 1, kMostReroutes);
     }
+    const Troubles before = troubles;
+    for (const Entry& entry : entries)
+      meet_crowd(entry, Reason::kRetry, end, before, troubles, now);
     return ask_later(span, now);
   }
   if (end.status != FF_OK) {
@@ -49,6 +52,8 @@ void Fetch::take(Span span, LeaseClock clock, Recipient recipient) {
   Span rest = span;
   rest.end = rest.begin;
   rest.bytes = 0;
+  const Nanos now = clock();
+  bool needs_pause = false;
   for (std::size_t first = 0, next = 0; first < entries.size(); first = next) {
     std::uint32_t bytes = 0;
     while (next < entries.size() && gaps[next] == gaps[first])
@@ -62,14 +67,33 @@ void Fetch::take(Span span, LeaseClock clock, Recipient recipient) {
       deliver(run, answer_at, std::nullopt, false, recipient);
     } else {
       for (const Entry& entry : run) {
-        if (!meet_refusal(entry, reason_of(gaps[first]), troubles, rest.troubles)) continue;
+        if (!meet_crowd(entry, reason_of(gaps[first]), end, troubles, rest.troubles, now)) {
+          if (!meet_refusal(entry, reason_of(gaps[first]), troubles, rest.troubles)) continue;
+          needs_pause = true;
+        }
         rest.bytes += entry.piece.length;
         entries_[rest.end++] = entry;
       }
       if (is_cancelled_) return;
     }
   }
-  if (rest.end != rest.begin) ask_later(rest, clock());
+  if (rest.end == rest.begin) return;
+  if (needs_pause) return ask_later(rest, now);
+  rest.parcel = kNoParcel;
+  spans_.push_back(rest);
+}
+
+bool Fetch::meet_crowd(const Entry& entry, Reason reason, const ParcelEnd& end,
+                       const Troubles& before, Troubles& after, Nanos now) {
+  const BlockKey key{regions_[entry.region]->id, entry.piece.block};
+  if (reason == Reason::kCrowded) {
+    desk_->crowds_.on_crowded(key, entry.place, {end.place, end.offers_spot}, urgency_, now);
+    return true;
+  }
+  if (entry.place == kRootPlace) return false;
+  desk_->crowds_.leave(key);
+  after.relays_left = before.relays_left + 1;
+  return true;
 }
 
 bool Fetch::matches_sum(const Span& span, const std::byte* gaps, std::uint32_t sum) {
@@ -121,7 +145,8 @@ void Fetch::deliver(std::span<const Entry> entries, std::uint32_t answer_at,
                bytes,
                static_cast<std::size_t>(room(answer_at) - bytes),
                asked,
-               was_prefetched});
+               was_prefetched,
+               [&](std::size_t piece) { return entries[piece].lessors; }});
     entries = entries.subspan(count);
   }
 }
@@ -132,7 +157,6 @@ bool Fetch::meet_refusal(const Entry& entry, Reason reason, const Troubles& befo
     case Reason::kDropped:
       return need_ == Need::kRequired;
     case Reason::kRetry:
-    case Reason::kCrowded:
       after.shunned = entry.server;  // It may have restarted, or be mending the block.
       return true;
     case Reason::kLost:

@@ -87,16 +87,35 @@ void Fetch::route(std::span<Entry> entries, const Troubles& troubles, Nanos now)
                                          ? LeaseTable::Route{}
                                          : choose_server(region, shard, troubles, round, now);
       note = {seal_round, lessors, server};
-      notes.servers_.resize(std::max(notes.servers_.size(), note_of(server) + 1));
-      if (HeldDesk::ServerNote& asked = notes.servers_[note_of(server)]; asked.round != round) {
-        asked = {round, 0};
-        notes.asked_.push_back(server);
-      }
     }
     entry.server = note.server;
     entry.lessors = note.lessors;
-    ++notes.servers_[note_of(note.server)].count;
+    if (takes_relays_ && entry.server != kNoServer) route_to_relay(entry, troubles, now);
+    count_for(entry.server, round);
   }
+}
+
+inline void Fetch::count_for(ServerId server, std::uint64_t round) {
+  std::vector<HeldDesk::ServerNote>& servers = desk_->servers_;
+  if (note_of(server) >= servers.size()) servers.resize(note_of(server) + 1);
+  HeldDesk::ServerNote& asked = servers[note_of(server)];
+  if (asked.round != round) {
+    asked = {round, 0};
+    desk_->asked_.push_back(server);
+  }
+  ++asked.count;
+}
+
+void Fetch::route_to_relay(Entry& entry, const Troubles& troubles, Nanos now) {
+  const bool needs_copy = troubles.damaged_answers != 0 || troubles.was_refused;
+  const Crowds::Way way =
+      needs_copy ? Crowds::Way{}
+                 : desk_->crowds_.way_to(desk_->agent().leases->routes,
+                                         {regions_[entry.region]->id, entry.piece.block},
+                                         entry.lessors.shard, urgency_, troubles.relays_left, now);
+  if (way.relay != kNoServer) entry.server = way.relay;
+  entry.place = way.place;
+  entry.takes_relay = way.takes_relay;
 }
 
 LeaseTable::Route Fetch::choose_server(const RegionInfo& region, ShardId shard,
@@ -150,6 +169,7 @@ Fetch::Span Fetch::post(Span span, std::uint32_t parcel) {
   for (int region = -1;
        const Entry& entry : entries.first(std::min(entries.size(), kMostGatherPieces))) {
     if (bytes + entry.piece.length > most_bytes && count != 0) break;
+    if (entry.place != entries[0].place || entry.takes_relay != entries[0].takes_relay) break;
     if (entry.region != region) {
       if (parts == kMostGatherParts) break;
       region = entry.region;
@@ -171,6 +191,8 @@ Fetch::Span Fetch::post(Span span, std::uint32_t parcel) {
                                         .urgency = urgency_,
                                         .reroutes = span.troubles.reroutes,
                                         .checks = span.troubles.damaged_answers != 0,
+                                        .takes_relay = entries.front().takes_relay,
+                                        .place = entries.front().place,
                                         .parts = parts,
                                         .parts_at = parts_at,
                                         .pieces = count,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cache/row_writer.h"
+#include "protocol/crowds.h"
 #include "reading/agent_view.h"
 
 namespace ff {
@@ -77,6 +78,7 @@ class HeldDesk {
   RowWriter writer_;
   bool is_seated_ = false;
 
+  Crowds crowds_;
   std::uint64_t round_ = 0;
   std::vector<ShardNote> shards_;
   std::vector<ServerNote> servers_;  // By the id plus one, so that kNoServer is the first.

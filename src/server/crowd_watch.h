@@ -5,24 +5,28 @@
 #include <optional>
 #include <vector>
 
-#include "server/replica.h"
+#include "link/scheduler/link_scheduler.h"
+#include "server/read_order.h"
 
 namespace ff {
 
 class CrowdWatch {
  public:
-  explicit CrowdWatch(const Replica& replica);
+  // For one of a server's two queues, each of which has its own.
+  CrowdWatch(const ServerOptions& options, const LinkScheduler& scheduler);
 
-  // Counts a read of one of this server's copies. Returns where to send it, or kRootPlace to serve
-  // it.
-  Place place_for(Lane lane, const Transfer& transfer, Nanos now);
-  // Whether the extent's readers want many different blocks at once.
-  [[nodiscard]] bool is_scattered(BlockKey key) const;
-  // Counts a single read that is sent to its block's spot, or has come to it. False, with nothing
-  // counted, if it would have to wait there for the link.
-  bool fits_spot(BlockKey key, Nanos now);
+  // Counts the order's reads, and returns a gap for each run of them that is sent away. The order
+  // takes relays, and all its pieces are whole sealed blocks.
+  std::vector<Gap> judge(const ReadOrder& order, const ClusterMap& map, Nanos now);
 
  private:
+  // Consecutive pieces of an order that lie in one extent.
+  struct Reads {
+    BlockKey first;
+    std::uint32_t count = 0;
+    LinkId asker = kNoLink;
+    bool are_single = false;
+  };
   // What is known of an extent since it was last quiet.
   struct Heat {
     BlockKey extent;
@@ -35,14 +39,24 @@ class CrowdWatch {
     bool is_scattered = false;  // By the last full sample.
   };
 
+  // Where to send them, or kRootPlace to serve them.
+  Place place_for(const Reads& reads, Nanos now);
+  // Whether the extent's readers want many different blocks at once.
+  [[nodiscard]] bool is_scattered(BlockKey key) const;
+  // Counts a single read that is sent to its block's spot, or has come to it. False, with nothing
+  // counted, if it would have to wait there for the link.
+  bool fits_spot(BlockKey key, Nanos now);
   // The number of the asker's group. Groups fill in turn, so a crowd has as many as it needs.
-  std::optional<std::uint64_t> group_for(Lane lane, const Transfer& transfer, Nanos now);
+  std::optional<std::uint64_t> group_for(const Reads& reads, Nanos now);
   // Null if a warmer extent has its entry.
-  Heat* warm(BlockKey key, LinkId asker, Nanos now);
+  Heat* warm(const Reads& reads, Nanos now);
   [[nodiscard]] bool is_line_long() const;
   [[nodiscard]] bool is_link_full(Nanos now) const;
 
-  const Replica& replica_;
+  const LinkScheduler& scheduler_;
+  const bool is_always_crowded_;
+  RelayTree tree_;
+  Epoch tree_epoch_ = 0;
   Nanos block_ns_;                    // On the link.
   std::vector<Heat> heats_;           // By a hash of the extent.
   std::vector<Nanos> spots_free_at_;  // By a hash of the block.

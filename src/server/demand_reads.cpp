@@ -29,7 +29,7 @@ void DemandReads::on_gather(Asker asker, const Gather& gather, Nanos now) {
                          Gap{gather.id, whole_range(gather), 0, Reason::kInvalid});
   }
   if (asker.lane == Lane::kDemand) last_single_ = asker.link;
-  if (const OrderPtr order = queue_.check(asker, gather, now)) queue_.push(order, now);
+  queue_.take(asker, gather, /*is_machines=*/false, now);
 }
 
 void DemandReads::on_closed(LinkId link, Nanos /*now*/) {
@@ -43,6 +43,7 @@ void DemandReads::advance(Lane lane, Nanos now) {
     if (Payload* payload = payload_of(reply.message)) *payload = {reply.payload};
     network_.send(reply.asker.link, reply.asker.lane, reply.message);
   }
+  for (const OrderPtr& order : relayed_.take_all()) queue_.push(order, now);
   picked_.clear();
   if (const auto question = scheduler_->pick(lane, now, network_.wire(now), picked_, picked_)) {
     network_.send(question->link, question->lane, question->echo);
@@ -52,7 +53,9 @@ void DemandReads::advance(Lane lane, Nanos now) {
 }
 
 Nanos DemandReads::next_due(Lane lane) const {
-  return lane == Lane::kDemand && !replies_.empty() ? 0 : scheduler_->next_due(lane);
+  return lane == Lane::kDemand && !(replies_.empty() && relayed_.empty())
+             ? 0
+             : scheduler_->next_due(lane);
 }
 
 }  // namespace ff

@@ -24,7 +24,8 @@ class DemandReads final : public Machine {
   void advance(Lane lane, Nanos now) override;
   [[nodiscard]] Nanos next_due(Lane lane) const override;
 
-  // It needs no lock.
+  // These need no lock.
+  Mailbox<OrderPtr>& relayed() { return relayed_; }
   Mailbox<Reply>& replies() { return replies_; }
   [[nodiscard]] const LinkScheduler& scheduler() const { return *scheduler_; }
 
@@ -32,6 +33,7 @@ class DemandReads final : public Machine {
   void on_gather(Asker asker, const Gather& gather, Nanos now);
 
   Mailbox<Reply> replies_;
+  Mailbox<OrderPtr> relayed_;
   Network& network_;
   const std::unique_ptr<LinkScheduler> scheduler_;
   ReadQueue queue_;

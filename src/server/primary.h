@@ -1,16 +1,14 @@
 // Serves reads of blocks.
 #pragma once
 
-#include "server/crowd_watch.h"
 #include "server/primary_writes.h"
-#include "server/relay.h"
 
 namespace ff {
 
 class Primary {
  public:
-  Primary(Replica& replica, Mender& mender, Relay& relay, PrimaryWrites& writes)
-      : replica_(replica), mender_(mender), relay_(relay), writes_(writes), crowds_(replica) {}
+  Primary(Replica& replica, Mender& mender, PrimaryWrites& writes)
+      : replica_(replica), mender_(mender), writes_(writes) {}
 
   void on_read(LinkId link, Lane lane, const Read& read, Nanos now);
   // It is this read's turn on the link.
@@ -30,9 +28,7 @@ class Primary {
 
   Replica& replica_;
   Mender& mender_;
-  Relay& relay_;
   PrimaryWrites& writes_;
-  CrowdWatch crowds_;
 };
 
 }  // namespace ff

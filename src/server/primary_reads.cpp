@@ -19,33 +19,12 @@ void Primary::on_read(LinkId link, Lane lane, const Read& read, Nanos now) {
   } else if (!take_promotion(transfer, now)) {
     return;
   }
-  if (send_away(lane, transfer, now)) return;
-  if (relay_.answers(read)) return relay_.admit(lane, transfer, now);
   replica_.queue_read(lane, transfer, now);
-}
-
-// The answer is small, so it does not wait for a turn, and the link stays free for others.
-bool Primary::send_away(Lane lane, const Transfer& transfer, Nanos now) {
-  const Read& read = transfer.read;
-  if (!read.takes_relay) return false;
-  ReadRefused refusal{read.id, replica_.maps.epoch(), Reason::kCrowded};
-  if (read.place == kSpotPlace) {
-    if (crowds_.fits_spot(read.key, now)) return false;
-  } else {
-    refusal.place = crowds_.place_for(lane, transfer, now);
-    if (refusal.place == kRootPlace) return false;
-    refusal.offers_spot = lane == Lane::kDemand && read.kind == ReadKind::kDemand &&
-                          crowds_.is_scattered(read.key) && crowds_.fits_spot(read.key, now);
-  }
-  ++replica_.counters.sent_to_relays;
-  replica_.network.send(transfer.link, lane, refusal);
-  return true;
 }
 
 bool Primary::take_promotion(Transfer& transfer, Nanos now) {
   Read& read = transfer.read;
   const bool is_unanswered = replica_.sessions.note_promotion(transfer.link, read.id, now) ||
-                             (read.place != kRootPlace && relay_.withdraw(transfer.link, read)) ||
                              replica_.scheduler->withdraw(transfer);
   if (!is_unanswered) return read.insists;
   read.kind = ReadKind::kPromote;
@@ -59,7 +38,6 @@ void Primary::serve(Lane lane, const Transfer& transfer, Nanos now) {
   const SessionSlot* session = replica_.sessions.find(transfer.link);
   if (session == nullptr) return;
   if (replica_.map().is_deleted(read.key.region)) return refuse(lane, transfer, Reason::kDeleted);
-  if (relay_.answers(read)) return serve_relayed(lane, transfer, now);
   const bool allowed = read.is_sealed() ? replica_.has_sealed_copy(read)
                                         : replica_.leads(read.shard, read.epoch, now);
   if (!allowed) return refuse(lane, transfer, Reason::kRetry);
@@ -93,14 +71,6 @@ void Primary::serve(Lane lane, const Transfer& transfer, Nanos now) {
   // A first write that can't be finished now has not taken effect.
   const Reason as_before = is_lost_if_unwritten ? Reason::kLost : Reason::kUnwritten;
   refuse(lane, transfer, is_unseen ? as_before : Reason::kRetry);
-}
-
-// The block is copied, since its place in the cache may be reused at any time.
-void Primary::serve_relayed(Lane lane, const Transfer& transfer, Nanos now) {
-  const auto cached = relay_.find(transfer.read);
-  if (!cached) return refuse(lane, transfer, Reason::kRetry);
-  ++replica_.counters.relay_answers;
-  replica_.network.send(transfer.link, lane, note_answer(transfer, cached->crc, cached->data, now));
 }
 
 void Primary::send_block(Lane lane, const Transfer& transfer, const Block& block, Nanos now) {

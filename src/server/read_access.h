@@ -31,6 +31,8 @@ class ReadAccess {
   const Sessions& sessions;
   Heat heat;
   Mailbox<Referral> referrals;
+  Mailbox<RelayedOrder> relayed;
+  std::atomic<std::uint64_t> sent_to_relays = 0;  // Blocks.
   // Regions in which a reader has found a block without sums, by a hash. 0: none.
   std::array<std::atomic<RegionId>, 64> unsummed_regions{};
 

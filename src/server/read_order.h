@@ -14,6 +14,11 @@ struct Asker {
   bool is_apart = false;  // The link is DemandReads' own, which the machine can't send on.
 };
 
+struct RelayedBlock {
+  std::uint32_t crc = 0;
+  std::vector<std::byte> data;
+};
+
 // It never changes, so any thread may use it.
 struct ReadOrder {
   struct Slice {
@@ -32,6 +37,9 @@ struct ReadOrder {
   [[nodiscard]] std::size_t part_of(std::size_t piece) const {
     return std::ranges::upper_bound(part_ends, piece) - part_ends.begin();
   }
+  [[nodiscard]] BlockKey key_of(std::size_t piece) const {
+    return {head.parts[part_of(piece)].region, pieces[piece].block};
+  }
   [[nodiscard]] Nanos deadline() const { return came_at + head.patience_us * kMicrosecond; }
 
   Gather head;  // Without its payload.
@@ -41,8 +49,16 @@ struct ReadOrder {
   absl::InlinedVector<RoutedPiece, 4> pieces;
   absl::InlinedVector<std::uint32_t, 4> part_ends;
   absl::InlinedVector<Slice, 4> slices;
+  // For each piece, if this server passes them on. See server/relay.h.
+  std::vector<std::shared_ptr<const RelayedBlock>> relayed;
 };
 using OrderPtr = std::shared_ptr<const ReadOrder>;
+
+// An order for blocks that the server must first fetch.
+struct RelayedOrder {
+  OrderPtr order;
+  bool is_machines = false;  // Else it came to DemandReads.
+};
 
 // All that a Gather asks for, by its own account.
 AnswerRange whole_range(const Gather& gather);

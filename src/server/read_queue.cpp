@@ -39,6 +39,7 @@ class ReadChore final : public Chore {
         waited_us_(waited_us) {}
 
   void run(Outlet& outlet) override {
+    if (!order_->relayed.empty()) return pass_on(outlet);
     visit_ = access_.store.grace().visit();
     auto referred = read_range(access_, *order_, range_, waited_us_, outlet);
     // One piece at random stands for all.
@@ -48,6 +49,18 @@ class ReadChore final : public Chore {
   }
 
  private:
+  void pass_on(Outlet& outlet) const {
+    const std::span<std::byte> room = outlet.room(range_.bytes);
+    Fragment fragment{order_->head.id, range_, 0, waited_us_, {room}};
+    for (std::byte* to = room.data();
+         const auto& block :
+         std::span(order_->relayed).subspan(range_.first_piece, range_.pieces)) {
+      to = std::ranges::copy(block->data, to).out;
+      fragment.sum += block->crc;
+    }
+    outlet.send(fragment);
+  }
+
   ReadAccess& access_;
   const OrderPtr order_;
   const AnswerRange range_;
@@ -58,8 +71,45 @@ class ReadChore final : public Chore {
 
 }  // namespace
 
-OrderPtr ReadQueue::check(Asker asker, const Gather& gather, Nanos now) {
+void ReadQueue::take(Asker asker, const Gather& gather, bool is_machines, Nanos now) {
   const Grace::Visit visit = access_.store.grace().visit();
+  OrderPtr order = check(asker, gather, now);
+  if (order && order->is_sealed_blocks && gather.takes_relay) order = send_away(order, now);
+  if (!order) return;
+  needs_relay(*order) ? access_.relayed.post({order, is_machines}) : push(order, now);
+}
+
+// The answer is small, so it does not wait for a turn, and the link stays free for others.
+OrderPtr ReadQueue::send_away(OrderPtr order, Nanos now) {
+  if (order->slices.size() != order->pieces.size()) return order;
+  const std::vector<Gap> gaps = crowds_.judge(*order, *access_.view().map, now);
+  if (gaps.empty()) return order;
+  auto rest = std::make_shared<ReadOrder>(*order);
+  for (std::uint32_t erased = 0; const Gap& gap : gaps) {
+    network_.send(order->asker.link, order->asker.lane, gap);
+    const auto* first = rest->slices.begin() + gap.range.first_piece - erased;
+    rest->slices.erase(first, first + gap.range.pieces);
+    erased += gap.range.pieces;
+    access_.sent_to_relays += gap.range.pieces;
+  }
+  return rest->slices.empty() ? nullptr : rest;
+}
+
+bool ReadQueue::needs_relay(const ReadOrder& order) {
+  const auto is_deleted = [&](const GatherPart& part) {
+    return access_.view().map->is_deleted(part.region);
+  };
+  if (order.head.place == kRootPlace || !order.is_sealed_blocks ||
+      std::ranges::any_of(order.head.parts, is_deleted)) {
+    return false;
+  }
+  for (std::size_t piece = 0; piece < order.pieces.size(); ++piece) {
+    if (objection_to_piece(access_, order, piece)) return true;
+  }
+  return false;
+}
+
+OrderPtr ReadQueue::check(Asker asker, const Gather& gather, Nanos now) {
   const ClusterMap& map = *access_.view().map;
   const bool is_behind = map.epoch < gather.epoch;
   OrderPtr order = ReadOrder::from(gather, asker, access_.options,

@@ -6,6 +6,7 @@
 
 #include "link/scheduler/link_scheduler.h"
 #include "server/counters.h"
+#include "server/crowd_watch.h"
 #include "server/read_access.h"
 
 namespace ff {
@@ -15,8 +16,8 @@ class ReadQueue {
   ReadQueue(ReadAccess& access, Network& network, LinkScheduler& scheduler, TrafficCounts& counts)
       : access_(access), network_(network), scheduler_(scheduler), counts_(counts) {}
 
-  // Null, and it has been refused, if it is malformed or needs a newer map.
-  OrderPtr check(Asker asker, const Gather& gather, Nanos now);
+  // Refuses it, sends a crowd's part of it away, leaves it to the relay, or pushes it.
+  void take(Asker asker, const Gather& gather, bool is_machines, Nanos now);
   void push(const OrderPtr& order, Nanos now);
   void on_expedite(LinkId link, const Expedite& expedite, Nanos now);
 
@@ -42,6 +43,11 @@ class ReadQueue {
     std::uint32_t waited_us = 0;
   };
 
+  // Null, and it has been refused, if it is malformed or needs a newer map.
+  OrderPtr check(Asker asker, const Gather& gather, Nanos now);
+  // Returns what is left of it, which may be null.
+  OrderPtr send_away(OrderPtr order, Nanos now);
+  [[nodiscard]] bool needs_relay(const ReadOrder& order);
   void push_slice(std::uint64_t serial, const ReadOrder& order, std::size_t slice, Urgency urgency,
                   Nanos now);
   void add_to_run(const Transfer& transfer, std::optional<Reason> refusal);
@@ -52,6 +58,7 @@ class ReadQueue {
   Network& network_;
   LinkScheduler& scheduler_;
   TrafficCounts& counts_;
+  CrowdWatch crowds_{access_.options, scheduler_};
   absl::flat_hash_map<std::uint64_t, Queued> queued_;                                // By serial.
   absl::flat_hash_map<std::pair<LinkId, std::uint64_t>, std::uint64_t> prefetches_;  // By id.
   std::uint64_t last_serial_ = 0;

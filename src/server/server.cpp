@@ -10,7 +10,10 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
       Overloaded{
           [&](const Read& read) { primary_.on_read(link, lane, read, now); },
           [&](const Gather& /*gather*/) { on_gather(link, lane, message, now); },
-          [&](const Expedite& expedite) { reads_.on_expedite(link, expedite, now); },
+          [&](const Expedite& expedite) {
+            reads_.on_expedite(link, expedite, now);
+            relay_.on_expedite(link, expedite);
+          },
           [&](const ReadPieces& read) { pieces_.on_read(link, lane, read, now); },
           [&](const PromotePieces& promotion) { pieces_.on_promote(link, promotion, now); },
           [&](const Write& write) { writes_.on_write(link, lane, write, now); },
@@ -54,14 +57,14 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
             replica_.network.send(link, Lane::kBulk, Salvaged{salvage.id});
           },
           [&](const Salvaged& answer) { salvaging_.on_salvaged(answer.id); },
-          [&](const Data& data) {
+          [&](const Fragment& fragment) {
             replica_.note_answer(link);
-            relay_.on_data(data, now);
+            relay_.on_fragment(fragment, now);
           },
-          [&](const ReadRefused& refusal) {
+          [&](const Gap& gap) {
             replica_.note_answer(link);
-            replica_.maps.notice(link, refusal.map_epoch, now);
-            relay_.on_refused(refusal);
+            replica_.maps.notice(link, gap.map_epoch, now);
+            relay_.on_gap(gap);
           },
           [&](const Ping& ping) {
             if (!ping.is_answer)
@@ -88,7 +91,8 @@ void Server::on_gather(LinkId link, Lane lane, const Message& message, Nanos now
   } else if (const SessionCard* card = replica_.sessions.cards().find(gather.session)) {
     replica_.lines.pair(card->link, link);
   }
-  if (const OrderPtr order = reads_.check({link, lane}, gather, now)) reads_.push(order, now);
+  reads_.take({link, lane}, gather, /*is_machines=*/true, now);
+  relay_.take_orders(now);
 }
 
 DemandReads& Server::set_demand_apart(Network& network) {
@@ -99,6 +103,7 @@ DemandReads& Server::set_demand_apart(Network& network) {
 }
 
 void Server::collect_counts() {
+  replica_.counters.sent_to_relays = replica_.reads.sent_to_relays;
   demand_limit_ = replica_.demand_reads->scheduler().limit_bytes_per_ns();
   for (const auto& [tenant, more] : std::exchange(counts_apart_, {})) {
     TenantTraffic& traffic = replica_.counters.tenants[tenant];

@@ -9,6 +9,7 @@
 #include "server/piece_server.h"
 #include "server/primary.h"
 #include "server/referrals.h"
+#include "server/relay.h"
 #include "server/scrubber.h"
 #include "server/sums_ahead.h"
 
@@ -37,6 +38,7 @@ class Server final : public Machine {
   DemandReads& set_demand_apart(Network& network);
   // What those threads leave to this machine, which is then due. It needs no lock.
   Mailbox<Referral>& referrals() { return replica_.reads.referrals; }
+  Mailbox<RelayedOrder>& relayed() { return replica_.reads.relayed; }
   // As in Grant.
   std::uint64_t session_of(LinkId link, Nanos now) { return replica_.sessions.name_of(link, now); }
   // Brings `counters` and `limit_bytes_per_ns` up to date. It needs both locks.
@@ -98,7 +100,6 @@ class Server final : public Machine {
   // What its path has been found to carry. 0: at least the configured rate.
   [[nodiscard]] double limit_bytes_per_ns() const;
   [[nodiscard]] const Scrubber& scrubber() const { return scrubber_; }
-  [[nodiscard]] const MemoryMap& relay_memory() const { return relay_.memory(); }
   [[nodiscard]] const BlockStore& store() const { return replica_.store; }
   [[nodiscard]] std::size_t sessions() const { return replica_.sessions.count(); }
 
@@ -127,13 +128,13 @@ class Server final : public Machine {
   Replica replica_;
   Mender mender_{replica_};
   Scrubber scrubber_{replica_, mender_};
-  Relay relay_{replica_};
   Salvaging salvaging_{replica_};
   PrimaryWrites writes_{replica_, mender_, salvaging_, std::bind_front(&Server::serve, this)};
-  Primary primary_{replica_, mender_, relay_, writes_};
+  Primary primary_{replica_, mender_, writes_};
   PieceServer pieces_{replica_};
   ReadQueue reads_{replica_.reads, replica_.network, *replica_.scheduler,
                    replica_.counters.tenants};
+  Relay relay_{replica_, reads_};
   Referrals referrals_{replica_, mender_, writes_};
   SumsAhead sums_ahead_{replica_};
   DemandReads* own_demand_ = replica_.demand_reads.get();  // Null once it is set apart.

@@ -1,6 +1,7 @@
 #include "sim/daemons.h"
 
 #include "base/checksum.h"
+#include "sim/block_calls.h"
 
 namespace ff::sim {
 
@@ -75,8 +76,15 @@ Attachment::Attachment(NodeHost& node, TenantId tenant, const CacheLayout& layou
   agent().serve_desks(job_, desks_);
 }
 
+Attachment::~Attachment() = default;
+
+BlockCalls& Attachment::block_calls() {
+  if (!block_calls_) block_calls_ = std::make_unique<BlockCalls>(node_, *this, job_.port);
+  return *block_calls_;
+}
+
 void Attachment::read(std::uint64_t token, BlockKey key, Nanos timeout_ns) {
-  agent().read(job_, {token, key, clock() + timeout_ns}, clock());
+  block_calls().read(std::array{BlockRead{token, key}}, timeout_ns);
 }
 
 void Attachment::write(std::uint64_t token, BlockKey key, const ShortBlock& data,

@@ -68,6 +68,13 @@ class NodeHost {
   std::unique_ptr<NodeMachine> machine_;
 };
 
+class BlockCalls;
+
+struct BlockRead {
+  std::uint64_t token = 0;
+  BlockKey key;
+};
+
 // A job's hold on its node's present agent. Its cache can still be read after that agent has died.
 class Attachment {
  public:
@@ -76,6 +83,7 @@ class Attachment {
       : Attachment(node, tenant, CacheLayout(cache_blocks, kShortBlockBytes), policy, port) {}
   Attachment(NodeHost& node, TenantId tenant, const CacheLayout& layout, ff_prefetch policy,
              JobPort& port);
+  ~Attachment();
 
   [[nodiscard]] bool agent_is_alive() const { return node_.host().life() == life_; }
   [[nodiscard]] bool agent_is_running() const {
@@ -102,6 +110,7 @@ class Attachment {
   [[nodiscard]] FetchStats stats() const { return desks_->added_to(job_.stats); }
   void open(const RegionInfo& region) { agent().open(job_, region, clock()); }
   void read(std::uint64_t token, BlockKey key, Nanos timeout_ns);
+  [[nodiscard]] BlockCalls& block_calls();
   void write(std::uint64_t token, BlockKey key, const ShortBlock& data, Nanos timeout_ns);
   void prefetch(std::span<const BlockKey> keys, PrefetchKind kind) {
     agent().prefetch(job_, keys, kind, clock());
@@ -127,6 +136,7 @@ class Attachment {
   Planner planner_;
   Job& job_;
   std::shared_ptr<JobDesks> desks_;
+  std::unique_ptr<BlockCalls> block_calls_;
 };
 
 }  // namespace ff::sim

@@ -25,6 +25,11 @@ Bytes* block_of(Message& message) {
 }
 
 std::size_t carried_bytes(const Message& message) {
+  // No row is as short as a shortened block.
+  if (const auto* fragment = std::get_if<Fragment>(&message);
+      fragment != nullptr && fragment->range.bytes == fragment->range.pieces * kShortBlockBytes) {
+    return kFragmentHeadBytes + fragment->range.pieces * kBlockBytes;
+  }
   Bytes patches;
   if (const auto* write = std::get_if<Write>(&message)) patches = write->patches;
   if (const auto* copy = std::get_if<ReplicatePatches>(&message)) patches = copy->patches;

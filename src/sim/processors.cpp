@@ -34,8 +34,8 @@ void Processors::receive(Lane lane, const Message& message, std::size_t bytes, b
                          Nanos now) {
   Nanos cost_ns = (needs_call ? costs_.receive_ns : 0) + costs_.message_ns +
                   cost_of_bytes(bytes, costs_.received_block_ns);
-  if (const auto* read = std::get_if<ReadPieces>(&message)) {
-    cost_ns += static_cast<Nanos>(read->pieces.size() / PieceList::kEntryBytes) * costs_.piece_ns;
+  if (const auto* read = std::get_if<Gather>(&message)) {
+    cost_ns += static_cast<Nanos>(pieces_in(read->pieces).size()) * costs_.piece_ns;
   }
   work(lane, cost_ns, now);
 

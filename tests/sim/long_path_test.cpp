@@ -25,11 +25,16 @@ class LongPath : public testing::Test, public JobPort {
   Attachment job_{cluster_.nodes[0], 1, 256, FF_PREFETCH_OFF, *this};
 };
 
-// The planner's naps follow it.
-TEST_F(LongPath, OneMissShowsHowLongMissesTake) {
-  job_.read(0, {1, 0}, kSecond);
-  wait(10 * kDelayNs);
-  EXPECT_GE(job_.agent().miss_ns(), 2 * kDelayNs);
+TEST_F(LongPath, AFewMissesShowThatALatePrefetchIsWorthItsWait) {
+  constexpr std::uint32_t kMisses = 3;
+  for (std::uint32_t block = 0; block < kExtentBlocks; ++block) {
+    if (block >= kMisses) job_.prefetch(std::array{BlockKey{1, block}}, PrefetchKind::kHint);
+    wait(kDelayNs);
+    job_.read(0, {1, block}, kSecond);
+    wait(10 * kDelayNs);
+  }
+  // The first prefetch has to open its line.
+  EXPECT_LE(job_.stats().fetched_blocks, kExtentBlocks + 2);
 }
 
 }  // namespace

@@ -125,7 +125,7 @@ class Relays : public testing::Test {
     for (std::uint32_t block = from_block;; block += kStripeBlocks) {
       const ShardId shard = region_.shard_of(block, cluster_->map().shards.size());
       const ShardConfig& config = cluster_->map().shards[shard];
-      const ServerId relay = tree.server_at({kRegion, block}, 1, config);
+      const ServerId relay = tree.server_at({kRegion, block}, 1, config.primary);
       if (!config.is_full_copy(relay)) return relay;
     }
   }
@@ -324,8 +324,8 @@ TEST(RelayTree, ADeathMovesOnlyTheDeadServersPlaces) {
     after.on_map(map);
     for (std::uint32_t block = 0; block < kBlocks; ++block) {
       for (const Place place : {Place{1}, Place{20}, kSpotPlace}) {
-        const ServerId was = before.server_at({kRegion, block}, place, shard);
-        const ServerId is = after.server_at({kRegion, block}, place, shard);
+        const ServerId was = before.server_at({kRegion, block}, place, shard.primary);
+        const ServerId is = after.server_at({kRegion, block}, place, shard.primary);
         EXPECT_TRUE(map.servers[was].up ? is == was : map.servers.at(is).up);
       }
     }
@@ -343,7 +343,7 @@ TEST(RelayTree, AnyRunOfStripesLoadsTheServersEvenly) {
     std::vector<std::uint32_t> load(map.servers.size());
     for (std::uint32_t stripe = first; stripe < first + kStripes; ++stripe) {
       for (Place place = 1; place <= kPlaces; ++place)
-        ++load.at(tree.server_at({kRegion, stripe * kStripeBlocks}, place, {.primary = 0}));
+        ++load.at(tree.server_at({kRegion, stripe * kStripeBlocks}, place, 0));
     }
     EXPECT_LE(std::ranges::max(load), kStripes * kPlaces / tree.places() + 2) << first;
   }

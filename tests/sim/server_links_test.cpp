@@ -56,7 +56,7 @@ TEST_F(Renewals, KeepUpWithAServerWhoseLeaseIsShorterThanTheAgents) {
 
 TEST_F(UsageReports, GoAtOnceToAServerThatKeepsRequestsWaiting) {
   links_[0].fetches = 1;
-  links_[0].queueing_until = kNever;
+  leases_.routes.servers[0].queueing_until = kNever;
   EXPECT_LT(delay_ns(), 5 * kMillisecond);
 }
 

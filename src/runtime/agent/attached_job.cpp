@@ -3,16 +3,16 @@
 #include <sys/eventfd.h>
 
 #include "base/clock.h"
+#include "base/futex.h"
 
 namespace ff {
 namespace {
 
-// An operation's token is its ring token, a write's mark, and the low bits of its start time.
-constexpr int kWriteBit = 19;
+// An operation's token is its ring token, and the low bits of its start time.
 constexpr int kTimeShift = 20;
-static_assert(kMaxChannels * kTickets <= 1U << kWriteBit);
+static_assert(kMaxChannels * kTickets <= 1U << kTimeShift);
 
-Planner make_planner(const AttachCall& call, const CacheLayout& layout, const std::byte* memory,
+Planner make_planner(const AttachCall& call, const CacheLayout& layout, std::byte* memory,
                      Warmer& warmer) {
   const Warmer::Scope scope(warmer);
   return {static_cast<ff_prefetch>(call.prefetch), layout, memory};
@@ -35,7 +35,7 @@ AttachedJob::AttachedJob(const AttachCall& call, Staff staff,
                   [this](std::uint32_t courier) { couriers->tell(courier, notice::Rouse{id}); }),
       demand_bell(rings.rings().demand_listener),
       planner_bell(rings.rings().planner_listener),
-      landings(layout, cache_memory.memory.data()),
+      intake(CacheReader(layout, cache_memory.memory.data()).intake()),
       planner(make_planner(call, layout, cache_memory.memory.data(), warmer)),
       timeout_ns_(call.timeout_ms * kMillisecond) {
   warmer.add(cache_memory.memory, layout.index_offset(), layout.stamps_offset());
@@ -65,7 +65,6 @@ void AttachedJob::lend_to_rows(Agent& agent, Nanos now) {
 }
 
 void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
-  meter->reads += request.unseen_reads;
   if (request.is_abandoned || request.end <= now) {
     return rings.complete(request.token, FF_UNAVAILABLE, {});
   }
@@ -74,13 +73,8 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
     return rings.complete(request.token, FF_LIMIT, {});
   }
   outstanding_.fetch_add(1, std::memory_order_relaxed);
-  const bool is_write = changes_data(request.kind);
-  if (is_write) writes_.fetch_add(1, std::memory_order_relaxed);
-  const std::uint64_t token = static_cast<std::uint64_t>(now) << kTimeShift |
-                              (is_write ? 1U << kWriteBit : 0) | request.token;
-  const Nanos timeouts = request.is_queued && !is_write ? 2 : 1;
-  const Operation operation{token, request.key,
-                            std::min(now + timeouts * timeout_ns_, request.end)};
+  const std::uint64_t token = static_cast<std::uint64_t>(now) << kTimeShift | request.token;
+  const Operation operation{token, request.key, std::min(now + timeout_ns_, request.end)};
   if (request.kind == RequestKind::kPatch) {
     const auto [bytes, op, is_blocks] = std::bit_cast<PatchRequest>(request.crc);
     if (request.slot == nullptr || bytes > kMaxWriteBytes || PatchOp(op) > PatchOp::kAddFloat64) {
@@ -90,44 +84,27 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
     if (is_blocks != 0) return agent.write_blocks(*state, operation, patches, now);
     ++meter->writes;  // The planner counts the others, by their events.
     agent.patch(*state, operation, PatchOp(op), patches, now);
-  } else if (is_write) {
-    agent.write(*state, operation, request.data, request.crc, now);
-  } else if (request.kind == RequestKind::kReadGroup) {
-    Group& group = groups_.emplace_back(Group{operation});
-    std::memcpy(group.blocks.data(), request.data.data(), sizeof group.blocks);
-    group.count = std::min<std::size_t>(request.crc, kGroupBlocks);
-    has_groups_.store(true, std::memory_order_relaxed);
   } else {
-    agent.read(*state, operation, now);
+    agent.write(*state, operation, request.data, request.crc, now);
   }
 }
 
-void AttachedJob::start_group(Agent& agent, Nanos now) {
-  const auto [operation, blocks, count] = groups_.front();
-  groups_.pop_front();
-  has_groups_.store(!groups_.empty(), std::memory_order_relaxed);
-  if (state != nullptr) agent.read_group(*state, operation, std::span(blocks).first(count), now);
-}
+void AttachedJob::wake(std::atomic<std::uint32_t>& word) { futex_wake_all(word); }
 
 bool AttachedJob::is_given_up(std::uint64_t token) const {
-  return rings.is_given_up(token % (1U << kWriteBit));
+  return rings.is_given_up(token % (1U << kTimeShift));
 }
 
-void AttachedJob::cut_short(std::uint64_t token) { rings.give_up(token % (1U << kWriteBit)); }
+void AttachedJob::cut_short(std::uint64_t token) { rings.give_up(token % (1U << kTimeShift)); }
 
 void AttachedJob::complete(std::uint64_t token, ff_status status, Bytes data) {
-  rings.complete(token % (1U << kWriteBit), status, data);
+  rings.complete(token % (1U << kTimeShift), status, data);
   outstanding_.fetch_sub(1, std::memory_order_relaxed);
   if (status != FF_OK) ++meter->errors;
   const auto elapsed =
       static_cast<std::uint64_t>(clock_now() - static_cast<Nanos>(token >> kTimeShift));
   const auto elapsed_ns = static_cast<Nanos>(elapsed << kTimeShift >> kTimeShift);
-  if ((token >> kWriteBit & 1) != 0) {
-    writes_.fetch_sub(1, std::memory_order_release);
-    return meter->write_times.record(elapsed_ns);
-  }
-  meter->miss_times.record(elapsed_ns);
-  meter->demand_ns.record(elapsed_ns);
+  meter->write_times.record(elapsed_ns);
 }
 
 }  // namespace ff

@@ -9,7 +9,6 @@
 #include "base/shared_memory.h"
 #include "base/warmer.h"
 #include "runtime/agent/desk_keeper.h"
-#include "runtime/agent/landing_ring.h"
 #include "runtime/agent/memory_charge.h"
 
 namespace ff {
@@ -36,11 +35,10 @@ class AttachedJob final : public JobPort {
 
   // These need the host's lock.
   void start(Agent& agent, const RingRequest& request, Nanos now);
-  // A group is left to the planner, whose core has the job's tables.
-  void start_group(Agent& agent, Nanos now);
   void lend_to_rows(Agent& agent, Nanos now);
   void complete(std::uint64_t token, ff_status status, Bytes data) override;
   [[nodiscard]] bool is_given_up(std::uint64_t token) const override;
+  void wake(std::atomic<std::uint32_t>& word) override;
   void cut_short(std::uint64_t token) override;
 
   [[nodiscard]] bool can_start() const {
@@ -51,17 +49,12 @@ class AttachedJob final : public JobPort {
   void stop_starting() { most_operations_ = 0; }
   void resume_starting() { most_operations_ = kMaxJobOperations; }
   [[nodiscard]] bool is_idle() const { return outstanding_ == 0; }
-  [[nodiscard]] bool has_writes() const { return writes_ != 0; }
   [[nodiscard]] Nanos timeout_ns() const { return timeout_ns_; }
-  [[nodiscard]] bool awaits_several() const {
-    return outstanding_.load(std::memory_order_relaxed) > 1;
-  }
 
   [[nodiscard]] bool wants_pages() const {
     const std::byte* rows = cache_memory.memory.data() + layout.rows_offset();
     return reinterpret_cast<const RowState*>(rows)->wants_pages != 0;
   }
-  [[nodiscard]] bool has_groups() const { return has_groups_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_planned() const { return !guesses.empty() || !indexed.empty(); }
 
   // First, so that it is given back only once the memory has been.
@@ -76,14 +69,13 @@ class AttachedJob final : public JobPort {
   Warmer warmer;
   Bell demand_bell;
   Bell planner_bell;
-  LandingRing landings;
+  const Intake intake;
   // These are set before any thread serves it.
   JobId id = 0;
   TenantId tenant = 0;
   Partition* partition = nullptr;
   Couriers* couriers = nullptr;
   RingSource* planner_source = nullptr;
-  bool is_planned_by_lander = false;
   TenantMeter* meter = nullptr;
   // The host's lock guards these two.
   Job* state = nullptr;  // Null once detached.
@@ -98,19 +90,10 @@ class AttachedJob final : public JobPort {
   std::atomic<std::uint64_t> predictor_bytes = 0;
 
  private:
-  struct Group {
-    Operation operation;
-    GroupBlocks blocks{};
-    std::size_t count = 0;
-  };
-
   alignas(kCacheLine) const Nanos timeout_ns_;
   std::atomic<std::size_t> most_operations_ = kMaxJobOperations;
   bool are_rows_warm_ = false;
   std::atomic<std::size_t> outstanding_ = 0;
-  std::atomic<std::size_t> writes_ = 0;  // Among those.
-  std::deque<Group> groups_;
-  alignas(kCacheLine) std::atomic<bool> has_groups_ = false;
 };
 
 }  // namespace ff

@@ -7,23 +7,16 @@ namespace ff {
 namespace {
 
 // For each job, so that a busy one can't hold up the others: about 5 us.
-constexpr int kReadsPerTurn = 16;
+constexpr int kWritesPerTurn = 2;
 // A job that is the only one awake holds up nobody, and long turns share their sends.
-constexpr int kLoneReadsPerTurn = 128;
+constexpr int kLoneWritesPerTurn = 16;
 // Nothing says when a job at its limit of operations has room again.
 constexpr Nanos kFullJobNap = 100 * kMicrosecond;
 
-// A longer miss hardly notices a step of bulk work.
-constexpr Nanos kLongestRightOfWayNs = 200 * kMicrosecond;
+// In writes of one block.
+int cost_of(RequestKind kind) { return kind == RequestKind::kPatch ? kWritesPerTurn : 1; }
 
-// In reads of one block.
-int cost_of(RequestKind kind) {
-  if (kind == RequestKind::kRead || kind == RequestKind::kReadGroup) return 1;
-  if (kind == RequestKind::kReadPieces) return kLoneReadsPerTurn;  // Its servers can start.
-  return kind == RequestKind::kWrite ? kReadsPerTurn / 2 : kReadsPerTurn;
-}
-
-// The program reads that cache line at each miss, so it is written only if it has changed.
+// The program reads that cache line at each write, so it is written only if it has changed.
 void tell_core(JobRings& rings) {
   if (rings.demand_core.load(std::memory_order_relaxed) == claimed_core + 1) return;
   rings.demand_core.store(claimed_core + 1, std::memory_order_relaxed);
@@ -34,7 +27,7 @@ void tell_core(JobRings& rings) {
 bool DemandSource::poll(Nanos now) {
   std::optional<Host::Guard> guard;
   const std::span<Served> all = awake(now);
-  const int budget = all.size() == 1 ? kLoneReadsPerTurn : kReadsPerTurn;
+  const int budget = all.size() == 1 ? kLoneWritesPerTurn : kWritesPerTurn;
   for (auto& [job, has_worked] : all) {
     for (int spent = 0; spent < budget && job->can_start();) {
       const auto request = job->rings.take_request();
@@ -49,11 +42,6 @@ bool DemandSource::poll(Nanos now) {
     }
   }
   if (!guard) return false;
-  const bool is_beside_prefetches = std::ranges::any_of(started_, [&](const JobPtr* job) {
-    return (*job)->state != nullptr && agent().is_beside_prefetches(*(*job)->state, now);
-  });
-  const Nanos read_ns = agent().miss_ns() * 5 / 4;
-  right_of_way_ns_ = is_beside_prefetches && read_ns <= kLongestRightOfWayNs ? read_ns : 0;
   guard.reset();  // Sends the requests first: waking a planner takes several microseconds.
   std::atomic_thread_fence(std::memory_order_seq_cst);
   for (const JobPtr* job : started_) (*job)->planner_source->wake_for(*job);

@@ -1,4 +1,4 @@
-// Starts the jobs' reads and writes, on the demand thread.
+// Starts the jobs' writes, on the demand thread.
 #pragma once
 
 #include "runtime/agent/planner_source.h"
@@ -11,13 +11,11 @@ class DemandSource final : public RingSource {
 
   bool poll(Nanos now) override;
   Nanos before_sleep(Nanos now) override;
-  [[nodiscard]] Nanos right_of_way_ns() const override { return right_of_way_ns_; }
 
  private:
   [[nodiscard]] bool has_work(AttachedJob& job) const override { return job.rings.has_request(); }
 
   std::vector<const JobPtr*> started_;  // The jobs that had requests in this poll.
-  Nanos right_of_way_ns_ = 0;
 };
 
 }  // namespace ff

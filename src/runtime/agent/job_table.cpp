@@ -208,6 +208,7 @@ JobTable::Member::~Member() {
 void JobTable::Member::abandon_channels() {
   has_abandoned_channels_ = true;
   entry_->job->rings.abandon(id_);
+  entry_->job->intake.forget(id_);
   Partition::desert_desks(*entry_->job, id_);
 }
 
@@ -235,8 +236,7 @@ bool JobTable::wind_down() {
   std::unique_lock lock(mutex_);
   is_winding_down_ = true;
   std::set<Key> held_up;
-  const auto is_busy = [](const auto& each) { return !each.second.job->is_idle(); };
-  const auto is_writing = [](const auto& each) { return each.second.job->has_writes(); };
+  const auto is_writing = [](const auto& each) { return !each.second.job->is_idle(); };
   const auto is_held_up = [&](const auto& each) {
     return held_up.contains(each.first) && is_writing(each);
   };
@@ -249,7 +249,7 @@ bool JobTable::wind_down() {
   };
   while (true) {
     for (auto& [key, entry] : entries_) entry.job->partition->stop_starting(entry.job);
-    wait_while(is_busy, clock_now() + kQuietingLimit);
+    wait_while(is_writing, clock_now() + kQuietingLimit);
     if (std::ranges::none_of(entries_, is_writing)) return true;
     if (clock_now() >= deadline) return false;
     for (const auto& each : entries_) {

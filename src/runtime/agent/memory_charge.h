@@ -21,8 +21,7 @@ class MemoryCharge {
   [[nodiscard]] Charge& for_desks() { return desks_; }
   // False if its buffer is new, and the tenant has no room for it. From one thread at a time.
   bool admit(const RingRequest& request) {
-    const bool uses_slot = request.slot != nullptr && (request.kind == RequestKind::kReadPieces ||
-                                                       request.kind == RequestKind::kPatch);
+    const bool uses_slot = request.slot != nullptr && request.kind == RequestKind::kPatch;
     auto is_paid = (uses_slot ? paid_slots_ : paid_blocks_)[request.token];
     if (is_paid) return true;
     const std::uint64_t cost = uses_slot ? sizeof(PieceSlot) / kBlockBytes : 1;

@@ -37,12 +37,9 @@ Partition::Partition(const ClusterConfig& config, const AgentOptions& options, P
             table_in(leases_), *options.admission, index_),
       demand_(*host_, agent_) {
   const CpuOptions& cpu = config.agent_cpu;
-  for (int thread = 1; thread <= cpu.bulk_threads + cpu.planner_threads; ++thread) {
-    if (thread <= cpu.bulk_threads) {
-      landers_.push_back(std::make_unique<LandingSource>(*host_, thread));
-    } else {
-      planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
-    }
+  for (int planner = 1; planner <= cpu.planner_threads; ++planner) {
+    planners_.push_back(
+        std::make_unique<PlannerSource>(*host_, agent_, cpu.bulk_threads + planner));
   }
   for (int thread = 0; cpu.planner_threads == 0 && thread <= cpu.bulk_threads; ++thread) {
     planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
@@ -74,11 +71,8 @@ void Partition::attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job,
   job->tenant = tenant;
   job->partition = this;
   job->planner_source = &choose_planner();
-  job->is_planned_by_lander =
-      !has_planner_threads_ && job->planner_source != planners_.front().get();
   job->planner_source->add(job);
   demand_.add(job);
-  for (const auto& lander : landers_) lander->add(job);
   crew_.watch(job->desk_keeper.bells(), job->id);
   const std::scoped_lock lock(jobs_mutex_);
   jobs_.insert(job);
@@ -124,7 +118,6 @@ void Partition::detach(std::shared_ptr<AttachedJob> job) {
     return agent.detach(*std::exchange(job->state, nullptr), now);
   });
   demand_.remove(job);
-  for (const auto& lander : landers_) lander->remove(job);
   job->planner_source->remove(job);
   crew_.unwatch(job->desk_keeper.bells());
   {

@@ -7,7 +7,6 @@
 
 #include "runtime/agent/courier_crew.h"
 #include "runtime/agent/demand_source.h"
-#include "runtime/agent/landing_source.h"
 #include "runtime/agent/summons.h"
 
 namespace ff {
@@ -71,7 +70,6 @@ class Partition {
   Agent agent_;
   CourierCrew crew_;
   Planners planners_;
-  std::vector<std::unique_ptr<LandingSource>> landers_;
   DemandSource demand_;
   std::map<TenantId, TenantMeter> meters_;  // The host's lock guards it.
 

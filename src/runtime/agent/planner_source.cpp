@@ -6,10 +6,9 @@ namespace ff {
 namespace {
 
 // What one job gets in one turn of a thread. Each is a few microseconds' work, which is how long a
-// demand read may have to wait for the thread or the lock.
-constexpr std::size_t kLandingsPerTurn = 8;
+// write may have to wait for the thread or the lock.
 constexpr std::size_t kEventsPerTurn = 28;
-constexpr std::size_t kKeysPerTurn = 16;
+constexpr std::size_t kKeysPerTurn = kExtentBlocks;
 constexpr std::size_t kIndexedPerTurn = 64;
 // Looking at every job's requests between turns takes time too, so many jobs get several turns.
 constexpr Nanos kPlanningPerJob = 150;
@@ -19,7 +18,8 @@ constexpr Nanos kPlanningPerJob = 150;
 constexpr Nanos kShortestNap = 100 * kMicrosecond;
 constexpr Nanos kNapsPerQuiet = 4;
 // Guesses run several round trips ahead, so looking more often than this gains nothing.
-constexpr Nanos kNapsPerMiss = 2;
+constexpr Nanos kNapsPerRoundTrip = 2;
+constexpr float kMostNappingPressure = 0.25F;  // With more, a round trip is mostly a queue.
 
 template <typename T>
 std::span<T> take_first(std::span<T>& from, std::size_t most) {
@@ -32,7 +32,6 @@ std::span<T> take_first(std::span<T>& from, std::size_t most) {
 
 bool PlannerSource::poll(Nanos now) {
   const std::span<Served> all = awake(now);
-  if (!std::exchange(served_batch_, false) && serve_batch(all, now)) return served_batch_ = true;
   const Nanos until = now + static_cast<Nanos>(all.size()) * kPlanningPerJob;
   bool found = false;
   for (std::size_t left = all.size(); left > 0; --left) {
@@ -46,49 +45,19 @@ bool PlannerSource::poll(Nanos now) {
 }
 
 bool PlannerSource::take_turn(AttachedJob& job, Nanos now) {
-  const bool has_group = job.has_groups();
-  if (has_group) {
-    const Host::Guard guard(host());
-    job.start_group(agent(), guard.now());
-  }
   const bool wants_pages = job.wants_pages();
   if (wants_pages) {
     const Host::Guard guard(host());
     job.lend_to_rows(agent(), guard.now());
   }
-  const bool has_landed = take_landings(job);
+  // These come first, since later events may be hits on their blocks.
+  const bool has_offers = job.intake.has_offers();
+  if (has_offers) {
+    const Host::Guard guard(host());
+    if (job.state != nullptr) agent().take_offers(*job.state, guard.now());
+  }
   const bool has_planned = !job.has_planned() && plan(job, now);
-  return request_planned(job) || has_planned || has_landed || has_group || wants_pages;
-}
-
-// A job that has many reads waiting gets their answers on the bulk lane. They are demand, so they
-// have every other step, and don't wait for a round of all jobs' planning.
-bool PlannerSource::serve_batch(std::span<Served> all, Nanos now) {
-  for (std::size_t left = all.size(); left > 0; --left) {
-    if (++batch_turn_ >= all.size()) batch_turn_ = 0;
-    AttachedJob& job = *all[batch_turn_].job;
-    if (job.has_groups() || (job.landings.front() != nullptr && job.awaits_several())) {
-      last_event_ = now;
-      return all[batch_turn_].has_worked = take_turn(job, now);
-    }
-  }
-  return false;
-}
-
-bool PlannerSource::take_landings(AttachedJob& job) {
-  std::size_t count = 0;
-  while (count < kLandingsPerTurn && job.landings.peek(count) != nullptr) ++count;
-  if (count == 0) return false;
-  const Host::Guard guard(host());
-  for (std::size_t at = 0; at < count && job.state != nullptr; ++at) {
-    job.state->cache.expect(job.landings.peek(at)->key);
-  }
-  for (; count > 0; --count) {
-    LandingRing::Cell& cell = *job.landings.front();
-    agent().on_landed(cell.link, job.landings.data(cell), cell.page, guard.now());
-    job.landings.pop();
-  }
-  return true;
+  return request_planned(job) || has_planned || has_offers || wants_pages;
 }
 
 bool PlannerSource::plan(AttachedJob& job, Nanos now) {
@@ -105,12 +74,13 @@ bool PlannerSource::plan(AttachedJob& job, Nanos now) {
       }
     }
     agent().pass(*job.state, events_.passed, guard.now());
+    agent().withdraw(*job.state, events_.withdrawn, guard.now());
     if (!events_.hints.empty()) {
       agent().prefetch(*job.state, events_.hints, PrefetchKind::kHint, guard.now());
     }
     if (job.planner.wants_due_blocks()) agent().fetch_due(*job.state, guard.now());
     links_ = job.index_links;
-    miss_ns_ = agent().miss_ns();
+    round_trip_ns_ = conditions.pressure < kMostNappingPressure ? conditions.round_trip_ns : 0;
   }
 
   const Nanos start = clock_now();
@@ -135,15 +105,15 @@ bool PlannerSource::request_planned(AttachedJob& job) {
 }
 
 bool PlannerSource::has_work(AttachedJob& job) const {
-  return job.has_groups() || job.wants_pages() || job.has_planned() || job.rings.has_event() ||
-         job.landings.front() != nullptr;
+  return job.wants_pages() || job.has_planned() || job.rings.has_event() || job.intake.has_offers();
 }
 
 Nanos PlannerSource::before_sleep(Nanos now) {
   const std::span<Served> all = fall_asleep();
   if (all.empty()) return kNever;
   if (std::ranges::any_of(all, [&](const Served& each) { return has_work(*each.job); })) return now;
-  const Nanos nap_ns = std::max((now - last_event_) / kNapsPerQuiet, miss_ns_ / kNapsPerMiss);
+  const Nanos nap_ns =
+      std::max((now - last_event_) / kNapsPerQuiet, round_trip_ns_ / kNapsPerRoundTrip);
   return now + std::max(nap_ns, kShortestNap);
 }
 

@@ -1,5 +1,5 @@
-// Takes in the blocks that have landed, feeds accesses to eviction and the predictors, and queues
-// guesses and hints.
+// Takes in the blocks that programs have fetched, feeds accesses to eviction and the predictors,
+// and queues guesses and hints.
 #pragma once
 
 #include "runtime/agent/job_source.h"
@@ -18,18 +18,14 @@ class PlannerSource final : public RingSource {
   [[nodiscard]] bool has_work(AttachedJob& job) const override;
   // Each takes one short step, and returns false if it had nothing to do.
   bool take_turn(AttachedJob& job, Nanos now);
-  bool serve_batch(std::span<Served> all, Nanos now);
-  bool take_landings(AttachedJob& job);
   bool plan(AttachedJob& job, Nanos now);
   bool request_planned(AttachedJob& job);
 
   alignas(kCacheLine) RingEvents events_;
   std::vector<IndexLink> links_;
   std::size_t turn_ = 0;  // The job that was looked at last.
-  std::size_t batch_turn_ = 0;
-  bool served_batch_ = false;  // In the last step.
   Nanos last_event_ = 0;
-  Nanos miss_ns_ = 0;
+  Nanos round_trip_ns_ = 0;
 };
 
 using Planners = std::vector<std::unique_ptr<PlannerSource>>;

@@ -7,16 +7,6 @@
 
 namespace ff {
 
-std::vector<Piece> RingRequest::pieces() const {
-  const Bytes shared = kind == RequestKind::kReadPieces && slot != nullptr
-                           ? std::as_bytes(std::span(slot->pieces))
-                           : data;
-  std::vector<Piece> copy(std::min<std::size_t>(key.block, shared.size() / sizeof(Piece)));
-  std::ranges::copy(shared.first(copy.size() * sizeof(Piece)),
-                    std::as_writable_bytes(std::span(copy)).begin());
-  return copy;
-}
-
 const RequestRecord* RingReader::request_after(std::uint32_t channel, std::uint32_t taken) const {
   const RequestRecord& record = channels_[channel].requests[taken % kTickets];
   return record.position.load(std::memory_order_acquire) == taken + 1 ? &record : nullptr;
@@ -55,7 +45,7 @@ std::optional<RingRequest> RingReader::take_request() {
   // Counted first, so that the channel never seems quiet in between.
   requests_taken_[*number].store(taken + 1, std::memory_order_relaxed);
   if (std::uint32_t position = taken + 1;
-      changes_data(kind) && !record.position.compare_exchange_strong(position, taken)) {
+      !record.position.compare_exchange_strong(position, taken)) {
     requests_taken_[*number].store(taken, std::memory_order_relaxed);
     return std::nullopt;
   }
@@ -65,11 +55,8 @@ std::optional<RingRequest> RingReader::take_request() {
       .key = BlockKey::from_bits(record.key.load(std::memory_order_relaxed)),
       .kind = kind,
       .crc = record.crc.load(std::memory_order_relaxed),
-      .unseen_reads = record.unseen_reads.load(std::memory_order_relaxed),
-      .is_queued = record.is_queued.load(std::memory_order_relaxed) != 0,
       .is_abandoned = is_abandoned_[*number].load(std::memory_order_relaxed),
-      .end =
-          changes_data(kind) ? channel.write_ends[ticket].load(std::memory_order_relaxed) : kNever,
+      .end = channel.write_ends[ticket].load(std::memory_order_relaxed),
       .data = channel.blocks[ticket],
       .slot = ticket < kFirstSlotTicket ? nullptr : &channel.slots[ticket - kFirstSlotTicket]};
 }
@@ -92,25 +79,36 @@ bool RingReader::take_events(std::size_t limit, Nanos now, RingEvents& events) {
   events.accesses.clear();
   events.hints.clear();
   events.passed.clear();
-  for (const EventRecord* record = nullptr;
-       limit-- > 0 &&
-       (record = event_after(event_channel_, events_taken_[event_channel_])) != nullptr;
-       ++events_taken_[event_channel_]) {
+  events.withdrawn.clear();
+  constexpr std::size_t kQuarters = 4;
+  std::uint32_t& taken = events_taken_[event_channel_];
+  for (std::size_t cost = 0; cost < limit * kQuarters; ++taken) {
+    const EventRecord* record = event_after(event_channel_, taken);
+    if (record == nullptr) break;
     const EventKind kind = record->kind.load(std::memory_order_relaxed);
     const auto key = BlockKey::from_bits(record->key.load(std::memory_order_relaxed));
-    if (kind == EventKind::kHint || kind == EventKind::kPass) {
-      (kind == EventKind::kHint ? events.hints : events.passed).push_back(key);
+    if (kind >= EventKind::kHint) {
+      (kind == EventKind::kHint   ? events.hints
+       : kind == EventKind::kPass ? events.passed
+                                  : events.withdrawn)
+          .push_back(key);
+      cost += kQuarters;
       continue;
     }
+    const EventRun run = record->run.load(std::memory_order_relaxed);
+    const bool continues =
+        !events.accesses.empty() && events.accesses.back().key.bits() + 1 == key.bits();
+    cost += (continues ? 1 : 2 * kQuarters) + run.further_blocks;
     const Nanos time = record->time.load(std::memory_order_relaxed);
-    events.accesses.push_back(
-        {.key = key,
-         .stream = record->stream.load(std::memory_order_relaxed),
-         .time = std::clamp<Nanos>(time, 0, now + kMillisecond),
-         .outcome = kind == EventKind::kMiss ? Outcome::kMiss : Outcome::kHit,
-         .write = kind == EventKind::kWrite,
-         .more_follow = record->more_follow.load(std::memory_order_relaxed) != 0});
-    limit -= std::min<std::size_t>(limit, 1);
+    Access access{.key = key,
+                  .stream = record->stream.load(std::memory_order_relaxed),
+                  .time = std::clamp<Nanos>(time, 0, now + kMillisecond),
+                  .outcome = kind == EventKind::kMiss ? Outcome::kMiss : Outcome::kHit,
+                  .write = kind == EventKind::kWrite};
+    for (int left = run.further_blocks; left >= 0; --left, ++access.key.block) {
+      access.more_follow = left > 0 || run.more_follow != 0;
+      events.accesses.push_back(access);
+    }
   }
   return true;
 }

@@ -12,24 +12,20 @@ namespace ff {
 struct RingRequest {
   std::uint32_t token = 0;  // Below kMaxChannels * kTickets.
   BlockKey key;
-  RequestKind kind = RequestKind::kRead;
+  RequestKind kind = RequestKind::kWrite;
   std::uint32_t crc = 0;
-  std::uint32_t unseen_reads = 0;
-  bool is_queued = false;
   bool is_abandoned = false;  // Its process has gone.
   Nanos end = kNever;         // See Channel::write_ends.
   // These two are still shared: copy from them once, and trust only the copy.
   Bytes data;
   PieceSlot* slot = nullptr;  // Null if the ticket has none.
-
-  // A copy of those that it names, as far as they fit their place.
-  [[nodiscard]] std::vector<Piece> pieces() const;
 };
 
 struct RingEvents {
   std::vector<Access> accesses;
   std::vector<BlockKey> hints;
   std::vector<BlockKey> passed;
+  std::vector<BlockKey> withdrawn;
 };
 
 // Requests, events and completions may each be handled on a different thread.
@@ -51,7 +47,7 @@ class RingReader {
 
   [[nodiscard]] bool has_event() const;
   // Replaces `events` with up to `limit` of one channel's. An access counts twice, since it goes to
-  // the predictor too. False if there are none.
+  // the predictor too, but one that continues a run counts a quarter. False if there are none.
   bool take_events(std::size_t limit, Nanos now, RingEvents& events);
   // Gives back the room of the events last taken, which also tells the program that they count.
   void release_events();

@@ -49,13 +49,7 @@ class ServerDaemon {
         admin_(std::make_unique<AdminServer>(
             AdminOptions{config.servers[id].admin, config.secret, "server"})),
         server_(file_.load(*host_)),
-        recorder_(tally_file(config, Role::kServer, id), [this] { return tally(); }) {
-    // A crowd's first blocks would otherwise each wait for a page, under the lock.
-    if (config.servers.size() > 2) {
-      server_->relay_memory().advise(MADV_HUGEPAGE);
-      server_->relay_memory().advise(MADV_POPULATE_WRITE);
-    }
-  }
+        recorder_(tally_file(config, Role::kServer, id), [this] { return tally(); }) {}
   ~ServerDaemon() { stop(); }
   ServerDaemon(const ServerDaemon&) = delete;
   ServerDaemon& operator=(const ServerDaemon&) = delete;

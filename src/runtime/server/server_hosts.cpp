@@ -28,6 +28,8 @@ void ServerHosts::start(Server& server) {
   }
   referrals_.emplace(server.referrals(), *main_, server);
   replies_.emplace(reads_->replies(), *demand_, *reads_);
+  to_relay_.emplace(server.relayed(), *main_, server);
+  from_relay_.emplace(reads_->relayed(), *demand_, *reads_);
   demand_->start(*reads_);
   main_->start(server);
 }

@@ -29,6 +29,8 @@ class ServerHosts {
   DemandReads* reads_ = nullptr;
   std::optional<MailSource<Referral>> referrals_;
   std::optional<MailSource<DemandReads::Reply>> replies_;
+  std::optional<MailSource<RelayedOrder>> to_relay_;
+  std::optional<MailSource<OrderPtr>> from_relay_;
 };
 
 }  // namespace ff

@@ -1,12 +1,13 @@
 #include "sim/faults/programs.h"
 
 #include "base/checksum.h"
+#include "sim/block_calls.h"
 #include "workload/content.h"
 
 namespace ff::sim {
 namespace {
 
-constexpr std::uint64_t kGroupToken = ~std::uint64_t{0};
+constexpr std::uint64_t kBatchToken = ~std::uint64_t{0};
 // How often a thread looks at an agent that is paused, and may have died.
 constexpr Nanos kPollNs = 20 * kMillisecond;
 constexpr Nanos kPatientNs = 10 * kSecond;
@@ -146,6 +147,9 @@ bool Programs::reattach(Job& job) {
     const auto cache_blocks = one_of<std::size_t>(random_, {2, 8, 64, 512});
     const auto policy = one_of(random_, {FF_PREFETCH_AUTO, FF_PREFETCH_OFF, FF_PREFETCH_LEAP});
     job = {std::make_shared<Attachment>(node_, random_.between(1, 3), cache_blocks, policy, *this)};
+    job.attachment->block_calls().offer_delay = [this] {
+      return one_in(random_, 2) ? 0 : spread(random_, kMicrosecond, kSecond);
+    };
   }
   return job.attachment != nullptr;
 }
@@ -162,13 +166,12 @@ void Programs::hint(Job& job, const RegionInfo& region) {
   if (!job.attachment->agent_is_running()) return;
   const std::array keys{pick_key(region), pick_key(region), pick_key(region)};
   if (one_in(random_, 3)) {
-    // Nobody waits for it, but other reads join its fetches, and hit what it brings.
-    const Nanos now = node_.host().clock();
-    const std::array blocks{keys[0].block, keys[1].block, keys[2].block};
-    Agent& agent = job.attachment->agent();
-    agent.pass(job.attachment->job(), std::span(keys).first(1), now);
-    return agent.read_group(job.attachment->job(), {kGroupToken, keys[0], now + kSecond}, blocks,
-                            now);
+    // Nobody checks what this batch gives, but other reads hit what it brings.
+    std::vector<BlockRead> reads(random_.between(2, 2 * kMostBatchBlocks));
+    for (BlockRead& read : reads) read = {kBatchToken, pick_key(region)};
+    job.attachment->agent().pass(job.attachment->job(), std::span(keys).first(1),
+                                 node_.host().clock());
+    return job.attachment->block_calls().read(reads, kSecond);
   }
   job.attachment->prefetch(keys, one_of(random_, {PrefetchKind::kGuess, PrefetchKind::kHint}));
 }
@@ -274,7 +277,7 @@ void Programs::observe(Thread& thread, Outcome outcome) {
 }
 
 void Programs::complete(std::uint64_t token, ff_status status, Bytes data) {
-  if (token == kGroupToken) return;
+  if (token == kBatchToken) return;
   Thread& thread = threads_.at(token);
   if (thread.state != Thread::State::kWaiting) fail(FF_INTERNAL, "an operation was answered twice");
   std::ranges::copy(data, thread.block.begin());

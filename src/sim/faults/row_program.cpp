@@ -169,8 +169,8 @@ void RowProgram::read_block(Thread& thread, std::uint32_t row) {
   thread.operation.key = stage_.key(stage_.row_region, row);
   thread.pieces = {{stage_.row_region.id, {thread.operation.key.block, 0, kShortBlockBytes}}};
   Attachment& attachment = thread.job->attachment;
-  attachment.agent().read(attachment.job(), operation_of(thread, Thread::State::kBlock),
-                          node_.host().clock());
+  const Operation read = operation_of(thread, Thread::State::kBlock);
+  attachment.read(read.token, read.key, read.deadline - node_.host().clock());
 }
 
 void RowProgram::note_pieces(Thread& thread) {

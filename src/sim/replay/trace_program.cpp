@@ -1,5 +1,6 @@
 #include "sim/replay/trace_program.h"
 
+#include "sim/block_calls.h"
 #include "sim/replay/costs.h"
 
 namespace ff::sim {
@@ -47,18 +48,22 @@ void TraceProgram::read(Nanos now) {
   hits_ = 0;
   unanswered_ = 1;  // Holds the batch open until all of it has been asked for.
   accesses_.clear();
+  absl::btree_map<RegionId, std::vector<BlockRead>> misses;
   for (std::size_t i = 0; i < steps_; ++i) {
     const Step& step = trace_[position_ + i];
     const bool hit = try_hit(step.key());
     note(step, hit ? Outcome::kHit : Outcome::kMiss);
+    accesses_.back().more_follow = is_long_batch(steps_) && i + 1 < steps_;
     if (hit) {
       ++hits_;
       continue;
     }
     ++unanswered_;
     versions_[i] = setting_.checker.begin_read(step.key());
-    attachment_.read(i, step.key(), setting_.timeout_ns);
+    misses[step.key().region].push_back({i, step.key()});
   }
+  for (const auto& [region, reads] : misses)
+    attachment_.block_calls().read(reads, setting_.timeout_ns);
   attachment_.observe(accesses_);
   finish_operation();
 }

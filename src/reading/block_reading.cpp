@@ -1,0 +1,193 @@
+#include "reading/block_reading.h"
+
+namespace ff {
+namespace {
+
+constexpr std::size_t kMostLegBlocks = 4 * kExtentBlocks;
+constexpr std::size_t kLegsAhead = 4;
+// A prefetch that is about due gets this long at least. A second copy would cost the agent more,
+// just when it is behind.
+constexpr Nanos kLeastWatchNs = 12 * kMicrosecond;
+// A batch's late prefetches have become demand at their servers. It fetches them again only if none
+// has come for so many misses.
+constexpr Nanos kBatchPatienceMisses = 8;
+
+}  // namespace
+
+void BlockReading::reset(BlockReader& reader, HeldDesk& desk, const RegionInfo& region,
+                         bool is_batch) {
+  reader_ = &reader;
+  desk_ = &desk;
+  region_ = &region;
+  is_batch_ = is_batch;
+  is_flushed_ = false;
+  leg_blocks_ = kExtentBlocks;
+  most_blocks_ = kLegsAhead * leg_blocks_;
+  blocks_ = blocks_come_ = legs_under_way_ = 0;
+  failure_ = {};
+  unasked_.clear();
+  repeated_.clear();
+  watched_.clear();
+}
+
+void BlockReading::add(const CacheReader::Place& place, std::byte* out) {
+  if (failure_.status != FF_OK) return;
+  is_flushed_ = false;
+  ++blocks_;
+  if (const auto due = cache().due_time(place.key)) {
+    const Nanos now = reader_->now();
+    if (const Nanos patience_ns = patience_for(due->from(now)); patience_ns != 0) {
+      if (watched_.empty()) watch_until_ = now + patience_ns;
+      return watched_.push_back({place, out});
+    }
+    reader_->withdraw(place.key);
+  }
+  if (blocks_ > 1 && cache().intake().is_marked(place.key))
+    return repeated_.push_back({place, out});
+  cache().intake().mark(place.key);
+  unasked_.push_back({place, out});
+}
+
+// A prefetch that is far from its time, early or late, stands in some queue, which a miss passes.
+Nanos BlockReading::patience_for(Nanos due_in_ns) const {
+  const Nanos miss_ns = reader_->miss_time.ns();
+  if (is_batch_) return kBatchPatienceMisses * miss_ns;
+  if (std::abs(due_in_ns) > miss_ns) return 0;
+  return std::max(std::min(due_in_ns + miss_ns / 2, miss_ns), kLeastWatchNs);
+}
+
+void BlockReading::watch(Nanos now) {
+  for (; !watched_.empty(); watched_.pop_front()) {
+    const Miss& miss = watched_.front();
+    // In this order, so that one which arrives in between is not taken for dropped.
+    const bool is_coming = cache().due_time(miss.place.key).has_value();
+    if (reader_->look_up(*region_, miss.place, miss.out)) {
+      note_come();
+      watch_until_ = std::max(watch_until_, now + patience_for(0));
+      continue;
+    }
+    if (is_coming && now < watch_until_) return;
+    if (is_coming) reader_->withdraw(miss.place.key);
+    cache().intake().mark(miss.place.key);
+    unasked_.push_back(miss);
+  }
+}
+
+Nanos BlockReading::advance(LeaseClock clock) {
+  const Nanos now = watched_.empty() && unasked_.empty() ? 0 : reader_->now();
+  watch(now);
+  while (unasked_.size() >= (is_flushed_ || (is_full() && !has_parcels()) ? 1 : leg_blocks_))
+    start_leg(now);
+
+  Nanos due = kNever;
+  for (std::size_t at = 0; at < legs_under_way_;) {
+    Leg& leg = *legs_[at];
+    due = std::min(due, leg.fetch.advance(clock, [&](const Delivery& each) { take(leg, each); }));
+    if (leg.fetch.failure().status != FF_OK && failure_.status == FF_OK) {
+      failure_ = leg.fetch.failure();
+      cancel();
+    }
+    if (!leg.fetch.is_done()) {
+      ++at;
+      continue;
+    }
+    // The others keep their order, so one that waits for this one's room has yet to be advanced.
+    std::rotate(legs_.begin() + at, legs_.begin() + at + 1, legs_.begin() + legs_under_way_--);
+  }
+  if (!repeated_.empty() && blocks_ == repeated_.size()) {
+    watched_.assign(repeated_.begin(), repeated_.end());
+    repeated_.clear();
+    return advance(clock);
+  }
+  return watched_.empty() ? due : std::min(due, clock() + watch_until_ - now);
+}
+
+// The first legs are short, so that the servers start early.
+void BlockReading::start_leg(Nanos now) {
+  if (legs_under_way_ == legs_.size()) legs_.push_back(std::make_unique<Leg>());
+  Leg& leg = *legs_[legs_under_way_];
+  const auto end = unasked_.begin() + std::min(unasked_.size(), leg_blocks_);
+  leg.misses.assign(unasked_.begin(), end);
+  leg.begun_at = now;
+  const bool is_single = !has_parcels() && is_flushed_ && !is_long_batch(leg.misses.size());
+  leg.fetch.reset(*desk_, is_single ? Urgency::kSingle : Urgency::kBatch);
+  if (region_->sealed_epoch != 0) leg.fetch.take_relays();
+  for (std::uint32_t tag = 0; const Miss& miss : leg.misses) {
+    leg.fetch.add(*region_, desk_->agent().whole_block(miss.place.key.block), tag++);
+  }
+  unasked_.erase(unasked_.begin(), end);
+  ++legs_under_way_;
+  if (is_single) return;
+  most_blocks_ = std::max(desk_->window_bytes() / kBlockBytes, most_blocks_);
+  leg_blocks_ = std::clamp<std::size_t>(most_blocks_ / kLegsAhead / kExtentBlocks * kExtentBlocks,
+                                        kExtentBlocks, std::min(2 * leg_blocks_, kMostLegBlocks));
+}
+
+void BlockReading::take(Leg& leg, const Delivery& delivery) {
+  const AgentView& agent = desk_->agent();
+  std::size_t at = 0;
+  const auto copy_out = [&](std::optional<Stamp> asked) {
+    for (; at < delivery.tags.size(); ++at) {
+      auto& [place, out] = leg.misses[delivery.tags[at]];
+      const Bytes block(delivery.bytes + at * agent.block_bytes(), agent.block_bytes());
+      std::memcpy(std::exchange(out, nullptr), &block[place.offset], place.size);
+      if (!asked ||
+          !cache().intake().offer({place.key, *asked, delivery.lessors(at)}, block, agent.member)) {
+        cache().intake().unmark(place.key);
+      }
+      note_come();
+    }
+  };
+  agent.write_cache([&] { copy_out(delivery.asked); });
+  copy_out(std::nullopt);
+  if (leg.misses.size() == 1) reader_->miss_time.add(reader_->now() - leg.begun_at);
+}
+
+void BlockReading::note_come() {
+  --blocks_;
+  ++blocks_come_;
+}
+
+void BlockReading::cancel() {
+  const auto unmark = [&](std::vector<Miss>& misses) {
+    for (Miss& miss : misses) {
+      if (std::exchange(miss.out, nullptr) != nullptr) cache().intake().unmark(miss.place.key);
+    }
+  };
+  for (const auto& leg : std::span(legs_).first(legs_under_way_)) {
+    leg->fetch.cancel();
+    unmark(leg->misses);
+  }
+  unmark(unasked_);
+  unasked_.clear();
+  repeated_.clear();
+  watched_.clear();
+  blocks_ = 0;
+}
+
+void BlockReading::fail(ff_status status) {
+  failure_ = is_done() ? ReadFailure{status} : lacking(status);
+  cancel();
+}
+
+void BlockReading::start_over(const RegionInfo& region) {
+  region_ = &region;
+  unasked_.insert(unasked_.end(), repeated_.begin(), repeated_.end());
+  unasked_.insert(unasked_.end(), watched_.begin(), watched_.end());
+  for (const auto& leg : std::span(legs_).first(std::exchange(legs_under_way_, 0))) {
+    std::ranges::copy_if(leg->misses, std::back_inserter(unasked_), &Miss::out);
+  }
+  repeated_.clear();
+  watched_.clear();
+  for (Miss& miss : unasked_) miss.place.key.region = region_->id;
+}
+
+ReadFailure BlockReading::lacking(ff_status status) const {
+  if (has_parcels()) return legs_.front()->fetch.lacking(status);
+  const Miss& miss = !watched_.empty()   ? watched_.front()
+                     : !unasked_.empty() ? unasked_.front()
+                                         : repeated_.at(0);
+  return {.status = status, .block = miss.place.key.block};
+}
+
+}  // namespace ff

@@ -1,0 +1,118 @@
+// Gets the blocks of one region that a read has not found in its job's cache.
+//
+// A block that is being prefetched, and is expected soon, is waited for. Any other is fetched as
+// demand, copied out, and offered to the cache. So no read depends on a thread that prefetches.
+#pragma once
+
+#include <deque>
+
+#include "reading/fetch.h"
+
+namespace ff {
+
+// A call for more blocks than one single read takes is after throughput.
+constexpr bool is_long_batch(std::size_t blocks) {
+  return blocks * kBlockBytes > most_answer_bytes(Urgency::kSingle);
+}
+
+// The recent time of a miss.
+class MissTime {
+ public:
+  void add(Nanos sample_ns) {
+    mean_ns_ += (std::min(sample_ns, 2 * mean_ns_) - mean_ns_) / 16;
+    least_ns_ = least_ns_ == 0 ? sample_ns : std::min(least_ns_, sample_ns);
+    ++samples_;
+  }
+  // On a long path the mean takes many misses to climb, but one slow miss may be chance.
+  [[nodiscard]] Nanos ns() const { return samples_ < 3 ? mean_ns_ : std::max(mean_ns_, least_ns_); }
+
+ private:
+  Nanos mean_ns_ = 50 * kMicrosecond;
+  Nanos least_ns_ = 0;
+  std::uint64_t samples_ = 0;
+};
+
+// What the block readings of one thread have in common.
+class BlockReader {
+ public:
+  virtual ~BlockReader() = default;
+
+  // Copies the bytes if their block is cached and good. It counts no access.
+  virtual bool look_up(const RegionInfo& region, const CacheReader::Place& place,
+                       std::byte* out) = 0;
+  // Tells the agent that a block which it is prefetching is being fetched as demand.
+  virtual void withdraw(BlockKey key) = 0;
+  // About the agent's time.
+  virtual Nanos now() = 0;
+
+  MissTime miss_time;
+};
+
+class BlockReading {
+ public:
+  // All three must last until it is done, or the desk has been released.
+  void reset(BlockReader& reader, HeldDesk& desk, const RegionInfo& region, bool is_batch);
+  void add(const CacheReader::Place& place, std::byte* out);
+  // No more are added for now, so the last need not wait for company.
+  void flush() { is_flushed_ = true; }
+
+  // Does all that can be done now. Returns when it is next due by `clock`, if no parcel ends and no
+  // prefetch arrives before that.
+  Nanos advance(LeaseClock clock);
+  // Nothing more is written. It is done once `advance` has seen its parcels end.
+  void cancel();
+  // Its desk has been released, and now belongs to another start of the agent.
+  void start_over(const RegionInfo& region);
+  void fail(ff_status status);
+
+  [[nodiscard]] bool is_done() const { return blocks_ == 0 && legs_under_way_ == 0; }
+  // Whether more should be added only once some have come.
+  [[nodiscard]] bool is_full() const { return blocks_ >= most_blocks_; }
+  [[nodiscard]] bool has_parcels() const { return legs_under_way_ != 0; }
+  // Whether the prefetch that it needs next is still on its way.
+  [[nodiscard]] bool awaits_prefetch() const {
+    return !watched_.empty() && cache().due_time(watched_.front().place.key);
+  }
+  [[nodiscard]] std::size_t blocks_come() const { return blocks_come_; }
+  // After a failure it cancels itself.
+  [[nodiscard]] const ReadFailure& failure() const { return failure_; }
+  [[nodiscard]] ReadFailure lacking(ff_status status) const;
+
+ private:
+  struct Miss {
+    CacheReader::Place place;
+    std::byte* out = nullptr;  // Null once it has come.
+  };
+  struct Leg {
+    Fetch fetch;
+    std::vector<Miss> misses;
+    Nanos begun_at = 0;
+  };
+
+  [[nodiscard]] const CacheReader& cache() const { return *desk_->agent().blocks; }
+  [[nodiscard]] Nanos patience_for(Nanos due_in_ns) const;
+  void watch(Nanos now);
+  void start_leg(Nanos now);
+  void take(Leg& leg, const Delivery& delivery);
+  void note_come();
+
+  BlockReader* reader_ = nullptr;
+  HeldDesk* desk_ = nullptr;
+  const RegionInfo* region_ = nullptr;
+  bool is_batch_ = false;
+  bool is_flushed_ = false;
+  std::size_t leg_blocks_ = 0;
+  std::size_t most_blocks_ = 0;
+  std::size_t blocks_ = 0;  // That have not come.
+  std::size_t blocks_come_ = 0;
+  ReadFailure failure_;
+
+  std::vector<Miss> unasked_;
+  std::vector<Miss> repeated_;  // They were being fetched already, most likely for this batch.
+  std::deque<Miss> watched_;    // They are being prefetched.
+  Nanos watch_until_ = 0;
+  std::vector<std::unique_ptr<Leg>> legs_;  // The rest are kept for their memory.
+  std::size_t legs_under_way_ = 0;
+};
+
+}  // namespace ff
