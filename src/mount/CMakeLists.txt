@@ -1,0 +1,1 @@
+fairfetch_module(mount ff_client PkgConfig::fuse)

@@ -1,0 +1,114 @@
+#include "mount/draft.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+
+#include <filesystem>
+
+namespace ff::mount {
+namespace {
+
+constexpr std::size_t kCopyBytes = 1 << 20;
+
+template <typename Result>
+Result checked(Result result) {
+  if (result < 0) refuse(errno);
+  return result;
+}
+
+FileDescriptor nameless_file() {
+  const std::filesystem::path folder = std::filesystem::temp_directory_path();
+  return FileDescriptor(checked(open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)));
+}
+
+void read_at(const FileDescriptor& file, std::uint64_t offset, std::span<std::byte> out) {
+  while (!out.empty()) {
+    const ssize_t got = pread(file.get(), out.data(), out.size(), static_cast<off_t>(offset));
+    if (checked(got) == 0) refuse(EIO);
+    offset += got;
+    out = out.subspan(got);
+  }
+}
+
+// Moves `offset` past the bytes.
+void write_at(const FileDescriptor& file, std::uint64_t& offset, Bytes bytes) {
+  while (!bytes.empty()) {
+    const ssize_t put = pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    offset += checked(put);
+    bytes = bytes.subspan(put);
+  }
+}
+
+}  // namespace
+
+void refuse(int error) { throw std::system_error(error, std::generic_category()); }
+
+Draft::Draft(const Store& store, std::string path, Version base)
+    : store_(store),
+      size_bytes_(base ? base->info().size_bytes : 0),
+      state_(base ? State::kPublished : State::kChanged),
+      path_(std::move(path)),
+      version_id_(base ? base->id() : 0),
+      base_(std::move(base)) {}
+
+bool Draft::is_current() {
+  const std::scoped_lock lock(mutex_);
+  if (path_.empty()) return false;
+  if (state_ != State::kPublished) return has_changes();
+  const Version latest = store_.open(path_);
+  return latest && latest->id() == version_id_;
+}
+
+void Draft::take_base(std::uint64_t kept_bytes) {
+  if (file_.get() >= 0) return;
+  FileDescriptor copy = nameless_file();
+  kept_bytes = std::min(kept_bytes, size_bytes());
+  std::vector<std::byte> bytes(std::min(kCopyBytes, kept_bytes));
+  for (std::uint64_t offset = 0; offset < kept_bytes;) {
+    write_at(copy, offset, std::span(bytes).first(read_version(*base_, offset, bytes)));
+  }
+  file_ = std::move(copy);
+  base_.reset();
+}
+
+std::size_t Draft::read(std::uint64_t offset, std::span<std::byte> out) {
+  const std::scoped_lock lock(mutex_);
+  if (base_) return read_version(*base_, offset, out);
+  out = out.first(std::min(out.size(), size_bytes() - std::min(size_bytes(), offset)));
+  read_at(file_, offset, out);
+  return out.size();
+}
+
+void Draft::write(std::uint64_t offset, Bytes bytes) {
+  const std::scoped_lock lock(mutex_);
+  take_base(size_bytes());
+  state_ = State::kChanged;
+  write_at(file_, offset, bytes);
+  size_bytes_ = std::max(size_bytes(), offset);
+}
+
+void Draft::resize(std::uint64_t size_bytes) {
+  const std::scoped_lock lock(mutex_);
+  take_base(size_bytes);
+  checked(ftruncate(file_.get(), static_cast<off_t>(size_bytes)));
+  state_ = State::kChanged;
+  size_bytes_ = size_bytes;
+}
+
+void Draft::publish() {
+  const std::scoped_lock lock(mutex_);
+  if (state_ == State::kPublished || path_.empty()) return;
+  absl::Cleanup refusal = [&] { state_ = State::kRefused; };
+  version_id_ = store_.publish(path_, /*replaces=*/true, size_bytes(),
+                               std::bind_front(read_at, std::cref(file_)));
+  std::move(refusal).Cancel();
+  state_ = State::kPublished;
+}
+
+void Draft::move(std::string path, const std::function<void()>& change) {
+  const std::scoped_lock lock(mutex_);
+  change();
+  path_ = std::move(path);
+}
+
+}  // namespace ff::mount

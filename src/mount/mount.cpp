@@ -1,0 +1,116 @@
+#include "mount/mount.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "base/error.h"
+#include "mount/requests.h"
+#include "runtime/stop_signal.h"
+
+namespace ff::mount {
+namespace {
+
+constexpr std::uint64_t kLeastLocalBytes = 1 << 20;
+// Mapped pages get this part of the local bytes, and the job's cache the rest.
+constexpr std::uint64_t kMappedShare = 8;
+// How long a lookup keeps its file at least. An open that comes later looks it up again.
+constexpr Nanos kKeepingNs = 500 * kMillisecond;
+// Each request in flight needs a thread, which has up to 2 MiB of buffers.
+constexpr unsigned kMostThreads = 32;
+
+void check_place(const std::string& folder) {
+  if (access("/dev/fuse", R_OK | W_OK) != 0) {
+    fail(FF_UNAVAILABLE,
+         "can't use /dev/fuse: run `modprobe fuse`, or start the container with "
+         "`--device /dev/fuse --cap-add SYS_ADMIN`");
+  }
+  std::error_code error;
+  const std::filesystem::directory_iterator first(folder, error);
+  if (error) fail(FF_INVALID, "can't mount on {}: {}", folder, error.message());
+  if (first != end(first)) fail(FF_INVALID, "can't mount on {}: it is not empty", folder);
+}
+
+// Files that pass the kernel's cache by can be mapped shared only if the first reply says so, with
+// FUSE_DIRECT_IO_ALLOW_MMAP. libfuse has no way to set that before 3.16.
+ssize_t send_to_kernel(int device, iovec* parts, int count, void* /*served*/) {
+  static std::once_flag first;
+  std::call_once(first, [&] {
+    if (count != 2 || parts[1].iov_len != sizeof(fuse_init_out)) return;
+    auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
+    reply.flags |= FUSE_INIT_EXT;
+    reply.flags2 |= 1U << (36 - 32);
+  });
+  return writev(device, parts, count);
+}
+
+ssize_t receive_from_kernel(int device, void* buffer, std::size_t size, void* /*served*/) {
+  return read(device, buffer, size);
+}
+
+// SIGUSR1 is to interrupt a wait, and no more.
+void prepare_signals() {
+  struct sigaction interruption {};
+  interruption.sa_handler = [](int) {};
+  sigaction(SIGUSR1, &interruption, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+}
+
+}  // namespace
+
+void serve(const Options& options) {
+  if (options.local_bytes < kLeastLocalBytes) fail(FF_INVALID, "--local must be 1 MiB or more");
+  check_place(options.folder);
+  const StopSignal ending;
+  prepare_signals();
+  const std::uint64_t mapped_bytes = options.local_bytes / kMappedShare;
+  Tree tree({.node = options.node,
+             .name = "mount",
+             .cache_blocks = (options.local_bytes - mapped_bytes) / kBlockBytes,
+             .prefetch = options.prefetch});
+
+  fuse_args words{};
+  fuse_opt_add_arg(&words, "fairfetch");
+  fuse_opt_add_arg(&words, "-ofsname=fairfetch,subtype=fairfetch,auto_unmount");
+  if (options.allows_others) fuse_opt_add_arg(&words, "-oallow_other,default_permissions");
+  Served served{tree};
+  const fuse_lowlevel_ops handlers = operations();
+  const std::unique_ptr<fuse_session, void (*)(fuse_session*)> owner(
+      fuse_session_new(&words, &handlers, sizeof handlers, &served), fuse_session_destroy);
+  fuse_opt_free_args(&words);
+  fuse_session* session = owner.get();
+  MappedPages pages(mapped_bytes, [&](const MappedPages::Range& range) {
+    fuse_lowlevel_notify_inval_inode(session, range.inode, static_cast<off_t>(range.offset),
+                                     static_cast<off_t>(range.bytes));
+  });
+  served.pages = &pages;
+
+  if (session == nullptr || fuse_session_mount(session, options.folder.c_str()) != 0) {
+    fail(FF_UNAVAILABLE, "can't mount on {}: it needs fusermount3, and the right to write there",
+         options.folder);
+  }
+  const absl::Cleanup unmount = [&] { fuse_session_unmount(session); };
+  const std::jthread keeper([&, loop = pthread_self()](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      if (ending.wait_for(kKeepingNs)) {
+        pages.stop();
+        fuse_session_exit(session);
+      }
+      if (fuse_session_exited(session) != 0) pthread_kill(loop, SIGUSR1);
+      tree.let_go();
+    }
+  });
+  const fuse_custom_io calls{.writev = send_to_kernel, .read = receive_from_kernel};
+  fuse_session_custom_io(session, &calls, fuse_session_fd(session));
+  const std::unique_ptr<fuse_loop_config, void (*)(fuse_loop_config*)> threads(
+      fuse_loop_cfg_create(), fuse_loop_cfg_destroy);
+  fuse_loop_cfg_set_max_threads(threads.get(), kMostThreads);
+  if (const int result = fuse_session_loop_mt(session, threads.get()); result < 0) {
+    fail(FF_INTERNAL, "the mount failed: {}", std::generic_category().message(-result));
+  }
+}
+
+}  // namespace ff::mount

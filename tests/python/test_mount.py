@@ -1,0 +1,222 @@
+"""`fairfetch mount`, on two nodes."""
+
+import concurrent.futures
+import errno
+import mmap
+import os
+import random
+import shutil
+
+import fairfetch
+import numpy as np
+import pytest
+from harness import FAIRFETCH, attempt, kill_all, local_cluster
+from mounts import mounted, wait_until
+
+
+@pytest.fixture(scope="module")
+def roots():
+    with mounted(0) as (first, _), mounted(1) as (second, _):
+        yield first, second
+
+
+@pytest.fixture
+def here(roots, tmp_path):
+    (roots[0] / tmp_path.name).mkdir()
+    return roots[0] / tmp_path.name
+
+
+@pytest.fixture
+def there(roots, here):
+    return roots[1] / here.name
+
+
+def error_of(call, *arguments):
+    with pytest.raises(OSError) as caught:
+        call(*arguments)
+    return caught.value.errno
+
+
+def contents(folder):
+    return {p.relative_to(folder): p.is_dir() or p.read_bytes() for p in folder.rglob("*")}
+
+
+@pytest.mark.parametrize("size", [0, 1, 4096, 5_000_001])
+def test_a_closed_file_is_a_sealed_region(here, there, size):
+    content = random.randbytes(size)
+    (here / "a b é").write_bytes(content)
+    assert (there / "a b é").stat().st_size == size
+    assert (there / "a b é").read_bytes() == content
+    with fairfetch.Job() as job:
+        assert job.open(f"{here.name}/a b é").kind == "sealed"
+
+
+def test_random_changes_match_a_local_disk(here, there, tmp_path):
+    def patch(path, _, number):
+        with open(path, "r+b") as file:
+            file.seek(number)
+            file.write(b"patch")
+            file.seek(0)
+            return file.read()
+
+    def append(path, _, number):
+        with open(path, "ab") as file:
+            file.write(b"%d" % number)
+
+    def outcome(change, root, first, second, number):
+        try:
+            return change(root / first, root / second, number)
+        except OSError as error:
+            return error.errno
+
+    changes = [
+        patch,
+        append,
+        lambda path, _, number: path.write_bytes(b"%d" % number * 999),
+        lambda path, _, number: os.truncate(path, number),
+        lambda path, *_: path.touch(exist_ok=False),
+        lambda path, *_: path.unlink(),
+        lambda path, *_: path.mkdir(),
+        lambda path, *_: path.rmdir(),
+        lambda path, other, _: path.is_file() and os.rename(path, other),
+    ]
+    rng = random.Random(1)
+    for turn in range(1, 301):
+        paths = ["/".join(rng.choices("abc", k=rng.randint(1, 2))) for _ in range(2)]
+        change, step = rng.choice(changes), (*paths, rng.randrange(9000))
+        changer, reader = rng.sample([here, there], 2)
+        assert outcome(change, changer, *step) == outcome(change, tmp_path, *step)
+        assert turn % 15 or contents(reader) == contents(tmp_path)
+
+
+@pytest.mark.parametrize("is_replaced_there", [False, True])
+def test_an_open_file_keeps_its_version(here, there, is_replaced_there):
+    path = (there if is_replaced_there else here) / "file"
+    path.write_bytes(b"old" * 5000)
+    with open(here / "file", "rb", 0) as old, mmap.mmap(old.fileno(), 0, mmap.MAP_PRIVATE) as view:
+        path.write_bytes(b"new")
+        assert (here / "file").read_bytes() == b"new"
+        assert os.fstat(old.fileno()).st_size == 15000
+        assert old.read() == view[:] == b"old" * 5000
+
+
+def test_readers_meet_whole_versions_while_writers_race(here, there):
+    def write(path, byte):
+        for _ in range(30):
+            path.write_bytes(bytes([byte]) * 10_000 * byte)
+
+    write(here / "file", 1)
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        writers = [threads.submit(write, at / "file", byte) for at, byte in [(here, 2), (there, 3)]]
+        while not all(writer.done() for writer in writers):
+            content = (here / "file").read_bytes()
+            assert content == content[:1] * 10_000 * content[0]
+    for writer in writers:
+        writer.result()
+
+
+def test_each_close_and_fsync_publishes_and_the_handle_stays_writable(here, there):
+    with open(here / "log", "wb", 0) as file:
+        file.write(b"a")
+        assert (os.listdir(here), os.listdir(there)) == (["log"], [])
+        os.close(os.dup(file.fileno()))
+        assert (there / "log").read_bytes() == b"a"
+        file.write(b"b")
+        os.fsync(file)
+        assert (there / "log").read_bytes() == b"ab"
+        os.rename(here / "log", here / "moved")
+        file.write(b"c")
+    assert (os.listdir(there), (there / "moved").read_bytes()) == (["moved"], b"abc")
+
+
+def test_a_file_that_loses_its_name_while_written_stays_gone(here, there):
+    with open(here / "gone", "w+b", 0) as gone, open(here / "target", "wb", 0) as replaced:
+        os.unlink(here / "gone")
+        (here / "source").write_bytes(b"kept")
+        os.rename(here / "source", here / "target")
+        for file in gone, replaced:
+            file.write(b"late")
+        assert os.pread(gone.fileno(), 9, 0) == b"late"
+    assert (os.listdir(there), (there / "target").read_bytes()) == (["target"], b"kept")
+
+
+def test_folders_that_only_names_imply(here, there):
+    with fairfetch.Job() as job:
+        for name in "a/b/one", "a/b/two":
+            job.store(f"{here.name}/{name}", np.arange(5))
+    assert np.load(there / "a/b/two").tolist() == [0, 1, 2, 3, 4]
+    assert error_of(os.rename, here / "a", here / "c") == errno.EXDEV
+    shutil.move(here / "a", here / "c")
+    assert sorted(map(str, contents(there))) == ["c", "c/b", "c/b/one", "c/b/two"]
+
+
+def test_a_writable_region_is_read_as_it_is_now_and_not_written(here):
+    with fairfetch.Job() as job:
+        table = job.store(f"{here.name}/table", np.zeros(3), writable=True)
+        for value in 1, 2:
+            table[0] = value
+            assert np.load(here / "table").tolist() == [value, 0, 0]
+        assert error_of(open, here / "table", "wb") == errno.EACCES
+        assert error_of(os.truncate, here / "table", 0) == errno.EACCES
+
+
+def test_mapped_pages_stay_within_the_local_bytes(here):
+    np.save(here / "array.npy", np.arange(2_000_000))
+    array = np.load(here / "array.npy", mmap_mode="c")
+    assert array.sum() == 1_999_999_000_000
+
+    def resident_kib():
+        with open("/proc/self/smaps") as maps:
+            return int(maps.read().partition("array.npy")[2].partition("Rss:")[2].split()[0])
+
+    wait_until(lambda: resident_kib() <= 2048)
+
+
+@pytest.mark.skipif(
+    list(map(int, os.uname().release.split(".")[:2])) < [6, 6], reason="it needs Linux 6.6"
+)
+def test_shared_mappings(here, there):
+    array = np.lib.format.open_memmap(here / "array.npy", "w+", np.int64, (1_000_000,))
+    array[:] = np.arange(1_000_000)
+    array.flush()
+    assert np.array_equal(np.load(there / "array.npy", mmap_mode="r"), np.arange(1_000_000))
+
+
+def test_close_reports_a_failure_and_the_old_version_stays():
+    with local_cluster("--capacity", "16M"), mounted() as (folder, _):
+        (folder / "file").write_bytes(b"old")
+        assert error_of((folder / "file").write_bytes, bytes(64 << 20)) == errno.ENOSPC
+        assert (folder / "file").read_bytes() == b"old"
+        with open(folder / "file", "ab") as file:
+            file.write(b"er")
+        assert (folder / "file").read_bytes() == b"older"
+
+
+def test_it_outlasts_its_agent_and_lost_data_is_an_error():
+    def restart(*daemon):
+        wait_until(lambda: attempt(FAIRFETCH, "cluster", "start", *daemon).returncode == 0)
+
+    content = random.randbytes(20 << 20)
+    with local_cluster(slowdown=2), mounted(local="2M") as (folder, _):
+        (folder / "file").write_bytes(content)
+        with open(folder / "file", "rb", 0) as file:
+            kill_all("agent")
+            restart("agent", 0)
+            assert file.read(1 << 20) == content[:1 << 20]
+            assert os.listdir(folder) == ["file"]
+            kill_all("server")
+            for server in 0, 1:
+                restart("server", server)
+            assert error_of(os.pread, file.fileno(), 100, 19 << 20) == errno.EIO
+
+
+def test_its_ends(tmp_path):
+    with mounted() as (folder, process):
+        stranger = attempt("ls", folder, user=65534) if os.getuid() == 0 else None
+        assert stranger is None or "Permission denied" in stranger.stderr
+    assert process.returncode == 0
+    with mounted() as (folder, process):
+        process.kill()
+    (tmp_path / "file").touch()
+    for place, words in (tmp_path, "it is not empty"), (tmp_path / "none", "No such file"):
+        assert words in attempt(FAIRFETCH, "mount", place, "--local", "8M").stderr
