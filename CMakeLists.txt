@@ -31,8 +31,8 @@ include(cmake/module.cmake)
 include(cmake/precompiled.cmake)
 
 # Each folder depends only on those before it.
-foreach(folder base workload report protocol predict cache link reading server agent controller runtime
-    client mapping preload checkers bench sim cli lab)
+foreach(folder base workload report protocol predict cache link reading server agent controller
+    runtime client mapping mount preload checkers bench sim cli lab)
   add_subdirectory(src/${folder})
 endforeach()
 

@@ -395,7 +395,7 @@ TEST(Rights, ASuspendedHandleHasNoHits) {
   Scene scene({.shards = 1});
   Guest& guest = scene.guest;
   guest.read(scene.sealed.id, 0);
-  guest.hint(scene.sealed.id, 1);
+  guest.hint(scene.sealed, 1);
   scene.wait(kSecond);
   const auto count_hits = [&] {
     const std::size_t before = guest.calls.size();
