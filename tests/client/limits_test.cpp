@@ -34,7 +34,10 @@ TEST(Allowance, LeavesSomeForTheNextAndTakesBackAllThatFittedInAnyOrder) {
 class Node {
  public:
   explicit Node(std::uint64_t cache_limit_blocks)
-      : cluster_({.servers = 1, .nodes = 1, .cache_limit_blocks = cache_limit_blocks}) {}
+      : cluster_({.servers = 1,
+                  .nodes = 1,
+                  .cache_limit_blocks = cache_limit_blocks,
+                  .agent_cpu = CpuOptions{.couriers = 1}}) {}
 
   // Attaches until it is refused.
   std::vector<fairfetch::Job> hoard(std::uint64_t cache_blocks, ff_status refusal) {
@@ -149,7 +152,7 @@ TEST(Limits, AJobThatTakesAllOfItsTenantsCacheStillHasBuffersUpToALimit) {
 // The agent has as many places as its limit on open files allows.
 TEST(Limits, LeakedJobsLeavePlacesForOthers) {
   Child child([] {
-    constexpr rlimit kFew{384, 384};
+    constexpr rlimit kFew{480, 480};  // 15 for each place, with three couriers.
     ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &kFew), 0);
     Node node(4096);
     auto jobs = node.hoard(1, FF_LIMIT);

@@ -9,7 +9,7 @@ Staff staff_for(const CpuOptions& cpu) {
   const auto fitting = static_cast<int>(usable_cores() / 4);
   const auto each = static_cast<std::uint32_t>(
       cpu.couriers != 0 ? cpu.couriers : std::clamp(fitting, 1, kMostCouriersOfAKind));
-  return {each, each, (each + 1) / 2};
+  return {each, (each + 1) / 2, (each + 1) / 2};
 }
 
 CourierCrew::CourierCrew(const ClusterConfig& config, const HostOptions& options, net::Wire& wire,

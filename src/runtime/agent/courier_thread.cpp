@@ -18,7 +18,10 @@ constexpr Nanos kTimerErrorNs = 40 * kMicrosecond;
 // A delay this long is dated. Real transit is too small a part of it to be missed.
 constexpr Nanos kLongDelayNs = 200 * kMicrosecond;
 constexpr Nanos kCoreCheckNs = 100 * kMillisecond;  // An idle thread wakes to give its core up.
-constexpr int kReceivesPerTurn = 4;                 // Of one line.
+// Without it a courier of long answers would sleep between their fragments. Beyond it, only single
+// reads notice the time that a thread takes to wake.
+constexpr Nanos kLingerNs = 100 * kMicrosecond;
+constexpr int kReceivesPerTurn = 4;  // Of one line.
 constexpr std::size_t kMostUnsentBytes = std::size_t{4} << 20;
 
 constexpr std::array kThreadNames{"ff-demand", "ff-batch", "ff-bulk"};
@@ -138,7 +141,7 @@ void CourierThread::run() {
     adopted_.drain([&](auto& adopted) { open(adopted.first, std::move(adopted.second)); });
     release_held(clock_now());
     const Nanos now = clock_now();
-    if (courier_.advance(now)) window_.note_work(now);
+    if (courier_.advance(now)) window_.note_work(worked_at_ = now);
     flush();
     const bool is_crowded = crowding_.is_crowded(now);
     core.want(window_.needs_core(now));
@@ -215,7 +218,7 @@ void CourierThread::deliver(Line& line) {
     if (line.has_ended) return;
     if (const auto* fragment = std::get_if<Fragment>(&*message)) {
       courier_.on_landed(line.link, *fragment, now);
-      window_.note_work(now);
+      window_.note_work(worked_at_ = now);
     } else if (const auto answer = answer_to_echo(*message, now)) {
       send(line.link, *answer);
     } else {
@@ -239,7 +242,8 @@ bool CourierThread::should_poll(Nanos now) const {
   if (owes_its_core || has_dated_delay_) return false;
   if (crowding_.is_crowded(now)) return spins_ && window_.is_fresh(now);
   if (delay_line_.next_due() - now < timer_margin_ns(now)) return true;
-  return courier_.urgency() == Urgency::kSingle && window_.is_open(now);
+  return window_.is_open(now) &&
+         (courier_.urgency() == Urgency::kSingle || now - worked_at_ < kLingerNs);
 }
 
 // On a shared core, polling through the end of a delay isn't worth it if a late timer hardly shows.

@@ -69,6 +69,7 @@ class CourierThread final : private CourierHost {
   net::Poller poller_;
   net::DelayLine delay_line_;
   net::PollWindow window_;
+  Nanos worked_at_ = 0;
   Crowding crowding_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Line>> lines_;
   std::vector<std::unique_ptr<Line>> ended_;  // Kept while events or held frames may point at them.
