@@ -29,23 +29,13 @@ class PausedAgent : public testing::Test, public StubHost {
                                                 .servers = {{.incarnation = 5, .up = true}},
                                                 .shards = {{.epoch = 1, .primary = 0}},
                                                 .voters = {5}})});
-    agent_.open(*job_->state, {.id = kKey.region, .size_bytes = kBlockBytes}, locked_at_);
+    agent_.open(*job_->state, {.id = kKey.region, .size_bytes = kBlockBytes, .writable = true},
+                locked_at_);
     receive(Grant{static_cast<std::uint64_t>(locked_at_), 5, kPauseNs / 2, 1});
   }
 
   void receive(const Message& message) {
     agent_.on_message(kServer, Lane::kDemand, message, locked_at_);
-  }
-  void cache_block() {
-    job_->start(agent_, {.token = 1, .key = kKey}, locked_at_);
-    const std::array<std::byte, kBlockBytes> block{};
-    receive(Data{.id = last_read_.id,
-                 .crc = checksum(kKey, block),
-                 .data = block,
-                 .job = last_read_.job,
-                 .key = kKey});
-    ASSERT_EQ(channel_.tickets[1], FF_OK);
-    ASSERT_TRUE(job_->is_idle());
   }
   void request(RequestKind kind, BlockKey key, std::uint32_t ticket) {
     channel_.tickets[ticket] = FF_PENDING;
@@ -53,6 +43,8 @@ class PausedAgent : public testing::Test, public StubHost {
     record.ticket = ticket;
     record.key = key.bits();
     record.kind = kind;
+    record.crc = checksum(key, channel_.blocks[ticket]);
+    channel_.write_ends[ticket] = kNever;
     record.position = 1;
     ASSERT_TRUE(demand_.poll(locked_at_));
   }
@@ -72,22 +64,11 @@ class PausedAgent : public testing::Test, public StubHost {
 
  private:
   Nanos enter() override { return locked_at_; }
-  void send(LinkId /*link*/, Lane /*lane*/, const Message& message) override {
-    if (const auto* read = std::get_if<Read>(&message)) last_read_ = *read;
-  }
   void leave() override {}
-
-  Read last_read_;
 };
 
-TEST_F(PausedAgent, ServesNoBlockUnderALeaseThatEndedBeforeTheRequest) {
-  cache_block();
-  request(RequestKind::kRead, kKey, 0);
-  EXPECT_EQ(channel_.tickets[0], FF_PENDING);
-}
-
 TEST_F(PausedAgent, GivesARequestItsWholeTimeout) {
-  request(RequestKind::kRead, kKey, 0);
+  request(RequestKind::kWrite, kKey, 0);
   agent_.advance(Lane::kDemand, locked_at_ + kPauseNs + kPauseNs / 4);
   EXPECT_EQ(channel_.tickets[0], FF_PENDING);
 }

@@ -254,7 +254,7 @@ TEST_F(JobLivesTest, ACleanStopWaitsForAWriteThatAServerHoldsUp) {
   ASSERT_EQ(ff_write_start(region.get(), 1, Stamped(7).words.data(), &ticket), FF_PENDING);
   const auto& requests = attachment_of(job).channel(0).requests;
   const auto is_untaken_write = [&](const RequestRecord& request) {
-    return changes_data(request.kind) && &requests[request.position % kTickets] != &request;
+    return request.key != 0 && &requests[request.position % kTickets] != &request;
   };
   ASSERT_TRUE(
       wait_until(kPatience, [&] { return std::ranges::none_of(requests, is_untaken_write); }));

@@ -1,4 +1,4 @@
-// Batches that are long enough to be read in groups.
+// Batches that are long enough to be read in several messages.
 #include <thread>
 
 #include "base/random.h"
@@ -52,7 +52,7 @@ TEST_F(LongBatchTest, FetchesEachBlockOnceAndGuessesOnlyBeyondItsEnd) {
     const ff_job_stats stats = job.stats();
     EXPECT_EQ(stats.demand_reads, kRead);
     EXPECT_EQ(stats.fetched_blocks - stats.prefetched_blocks, kRead);
-    EXPECT_LE(stats.prefetched_blocks, 256 + kGroupBlocks);
+    EXPECT_LE(stats.prefetched_blocks, 2400 / 8 + kExtentBlocks);
   }
 }
 

@@ -77,7 +77,7 @@ TEST_F(RestartTest, AWriteIsUnknownOnlyIfTheOldAgentHadTakenIt) {
   ASSERT_EQ(ff_read_start(cold.get(), 0, &out, &reading), FF_PENDING);
   const auto& requests = attachment_of(job).channel(0).requests;
   const auto is_untaken_write = [&](const RequestRecord& request) {
-    return changes_data(request.kind) && &requests[request.position % kTickets] != &request;
+    return request.key != 0 && &requests[request.position % kTickets] != &request;
   };
   ASSERT_TRUE(
       wait_until(kPatience, [&] { return std::ranges::none_of(requests, is_untaken_write); }));

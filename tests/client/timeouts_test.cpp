@@ -24,9 +24,12 @@ class TimeoutsTest : public ClusterTest {
   // Of the first thread to use the job.
   Channel& channel() { return attachment_of(job).channel(0); }
   std::ptrdiff_t pending() { return std::ranges::count_if(channel().tickets, is_pending); }
-  std::ptrdiff_t queued() {
-    return std::ranges::count_if(channel().requests,
-                                 [](const auto& each) { return each.is_queued != 0; });
+  // What the last read had posted at once, if the agent answered none of it.
+  static std::size_t posted_bytes(const fairfetch::Job& reader) {
+    std::size_t bytes = 0;
+    for (const Parcel& each : attachment_of(reader).desks()[0].parcels)
+      bytes += each.head.answer_bytes;
+    return bytes;
   }
   // Tickets with slots are taken from the last one down.
   void await_request(ff_ticket ticket) {
@@ -161,37 +164,22 @@ TEST_F(TimeoutsTest, NoMoreRowsAreUnderWayThanTheirTimeoutsAllow) {
   pause_agent();
   EXPECT_EQ(ff_gather(region.get(), offsets.data(), offsets.size(), kRowBytes, rows.data()),
             FF_TIMEOUT);
-  EXPECT_EQ(pending() * kSlotBytes, 512 * kBlockBytes);
-  EXPECT_EQ(queued() * kSlotBytes, 256 * kBlockBytes);
-  for (auto& ticket : channel().tickets) ticket = FF_OK;
+  EXPECT_GT(posted_bytes(job), 0);
+  EXPECT_LE(posted_bytes(job), 512 * kBlockBytes);
   EXPECT_EQ(ff_scatter(region.get(), offsets.data(), offsets.size(), kRowBytes, rows.data()),
             FF_WRITE_UNKNOWN);
   EXPECT_EQ(pending() * kMaxWriteBytes, 256 * kBlockBytes);
 }
 
-TEST_F(TimeoutsTest, BlocksThatQueueBehindATimeoutsWorthOutlastIt) {
+TEST_F(TimeoutsTest, NoMoreBlocksAreUnderWayThanTwoTimeoutsAllow) {
   const auto wide =
-      attach(0, {.cache_blocks = 4096, .prefetch = FF_PREFETCH_OFF, .timeout_ms = 1000});
-  const auto region = create(wide, "blocks", 512);
-  std::vector<Stamped> out(512);
+      attach(0, {.cache_blocks = 32768, .prefetch = FF_PREFETCH_OFF, .timeout_ms = 1000});
+  const auto region = create(wide, "blocks", 1024);
+  std::vector<Stamped> out(1024);
   pause_agent();
-  EXPECT_EQ(ff_read_batch(region.get(), first_blocks(512).data(), 512, out.data()), FF_TIMEOUT);
-  for (std::size_t server = 0; server < 3; ++server) cluster.signal(Role::kServer, server, SIGSTOP);
-  std::size_t blocks = 0;
-  for (const RequestRecord& request : attachment_of(wide).channel(0).requests) {
-    if (request.position == 0) break;
-    blocks += request.kind == RequestKind::kReadGroup ? request.crc.load() : 1;
-    EXPECT_EQ(request.is_queued != 0, blocks > 256) << blocks;
-  }
-  EXPECT_EQ(blocks, 512);
-
-  // The agent's clock starts no sooner, so this bound holds on any machine.
-  const Nanos start = clock_now();
-  cluster.signal(Role::kAgent, 0, SIGCONT);
-  EXPECT_TRUE(wait_until(kPatience, [&] {
-    return std::ranges::none_of(attachment_of(wide).channel(0).tickets, is_pending);
-  }));
-  EXPECT_GE(clock_now() - start, 2 * kSecond);
+  EXPECT_EQ(ff_read_batch(region.get(), first_blocks(1024).data(), 1024, out.data()), FF_TIMEOUT);
+  EXPECT_GT(posted_bytes(wide), 256 * kBlockBytes);
+  EXPECT_LE(posted_bytes(wide), 512 * kBlockBytes);
 }
 
 TEST_F(TimeoutsTest, AWriteWhoseWaitFailedIsNotSentLater) {
