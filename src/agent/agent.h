@@ -68,11 +68,9 @@ class Agent final : public Machine {
   // Each is answered once on the job's port, perhaps before it returns. A job may have
   // kMaxJobOperations outstanding.
   void write(Job& job, const Operation& operation, Bytes data, std::uint32_t crc, Nanos now);
-  // The key is of the first block. `patches` is laid out as in protocol/patches.h, and is read
-  // once.
-  void patch(Job& job, const Operation& operation, PatchOp op, Bytes patches, Nanos now);
-  // The same for patches that each set a whole block. The job caches them, as after `write`.
-  void write_blocks(Job& job, const Operation& operation, Bytes patches, Nanos now);
+  // `batch` is laid out as in protocol/sections.h. Its bytes must last until the operation ends,
+  // and may change meanwhile. A failure's data is the RegionId that it concerns.
+  void write_sections(Job& job, const Operation& operation, Bytes batch, Nanos now);
 
   // Takes accesses marked kHit or kMiss, and completes their outcome and region_blocks, which stays
   // zero for one outside the job's regions. Then they are ready for the job's Planner.

@@ -166,8 +166,8 @@ void Agent::write(Job& job, const Operation& operation, Bytes data, std::uint32_
   writes_.start_block(job, operation, data, crc, now);
 }
 
-void Agent::patch(Job& job, const Operation& operation, PatchOp /*op*/, Bytes patches, Nanos now) {
-  const std::vector<Section> sections = read_sections(patches);
+void Agent::write_sections(Job& job, const Operation& operation, Bytes batch, Nanos now) {
+  const std::vector<Section> sections = read_sections(batch);
   if (sections.empty()) return job.port.complete(operation.token, FF_INVALID, {});
   for (const Section& section : sections) {
     const OpenRegion* open = job.region_of({section.region(), 0});
@@ -176,12 +176,6 @@ void Agent::patch(Job& job, const Operation& operation, PatchOp /*op*/, Bytes pa
     if (status != FF_OK) return Writes::complete(job, operation, section.region(), status);
   }
   writes_.start_sections(job, operation, sections, now);
-}
-
-void Agent::write_blocks(Job& job, const Operation& operation, Bytes patches, Nanos now) {
-  const Status status = check_write(job, operation.key);
-  if (status != FF_OK) return job.port.complete(operation.token, status, {});
-  writes_.start_blocks(job, operation, patches, now);
 }
 
 void Agent::pass(Job& job, std::span<const BlockKey> keys, Nanos now) {

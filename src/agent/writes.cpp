@@ -28,11 +28,6 @@ void Writes::start_block(Job& job, const Operation& operation, Bytes data, std::
         /*may_borrow=*/false, now);
 }
 
-void Writes::start_blocks(Job& job, const Operation& operation, Bytes patches, Nanos now) {
-  start({.job = &job, .operation = operation, .lane = Lane::kBulk, .wants_cache = true}, patches,
-        /*may_borrow=*/false, now);
-}
-
 void Writes::start_sections(Job& job, const Operation& operation, std::span<const Section> sections,
                             Nanos now) {
   std::size_t bytes = 0;

@@ -17,7 +17,6 @@ class Writes {
 
   // For both, the regions are ones that the job may write.
   void start_block(Job& job, const Operation& operation, Bytes data, std::uint32_t crc, Nanos now);
-  void start_blocks(Job& job, const Operation& operation, Bytes patches, Nanos now);
   // Each section is a write. Their bytes must last until the operation ends, and may change.
   void start_sections(Job& job, const Operation& operation, std::span<const Section> sections,
                       Nanos now);

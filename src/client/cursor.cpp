@@ -134,12 +134,14 @@ ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, Block
   return ticket;
 }
 
-ff_ticket Cursor::start_patches(const std::shared_ptr<RegionHandle>& region, BlockKey first,
-                                PatchOp op, bool is_blocks,
+ff_ticket Cursor::start_patches(Regions regions, std::size_t first, bool is_blocks,
                                 absl::FunctionRef<std::size_t(std::span<std::byte>)> pack) {
-  const ff_ticket ticket = take_ticket({region, first, RequestKind::kPatch});
+  const ff_ticket ticket =
+      take_ticket({.region = regions[first], .kind = RequestKind::kPatch, .regions = regions});
   absl::Cleanup unsent = [&] { release(ticket); };
-  PatchRequest request{.op = static_cast<std::uint32_t>(op), .is_blocks = is_blocks};
+  // The agent puts the id of a region that fails there.
+  if (regions.size() > 1) std::memset(channel_->blocks[ticket].data(), 0, sizeof(RegionId));
+  PatchRequest request{.is_blocks = is_blocks};
   request.bytes = pack(std::span(slot(ticket).bytes).first(kMaxWriteBytes));
   tickets_[ticket].crc = std::bit_cast<std::uint32_t>(request);
   const Nanos now = clock_now();

@@ -64,9 +64,10 @@ class Cursor {
   std::optional<ff_ticket> start_read(const std::shared_ptr<RegionHandle>& region, BlockKey key,
                                       std::byte* out);
   ff_ticket start_write(const std::shared_ptr<RegionHandle>& region, BlockKey key, Bytes data);
-  // Takes a slot. `pack` fills it as protocol/patches.h says, and returns the bytes used.
-  ff_ticket start_patches(const std::shared_ptr<RegionHandle>& region, BlockKey first, PatchOp op,
-                          bool is_blocks,
+  // Takes a slot. `pack` fills it as protocol/sections.h says, and returns the bytes used. The
+  // sections are of these regions, which must outlast the ticket, and begin with the `first`.
+  using Regions = std::span<const std::shared_ptr<RegionHandle>>;
+  ff_ticket start_patches(Regions regions, std::size_t first, bool is_blocks,
                           absl::FunctionRef<std::size_t(std::span<std::byte>)> pack);
   // For each block that a write of patches changes.
   void count_write(const RegionHandle& region, std::uint32_t block);
@@ -162,6 +163,7 @@ class Cursor {
     BlockKey key;
     RequestKind kind = RequestKind::kWrite;
     PendingRead* read = nullptr;  // A read needs nothing else of its ticket.
+    Regions regions;              // All that its patches may be for.
     Nanos latest = kNever;  // The deadline of its call, if that has waited for something else.
     Nanos deadline = kNever;
     Nanos give_up_at = 0;  // If the agent has said nothing by then.

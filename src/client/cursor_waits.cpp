@@ -217,9 +217,13 @@ bool Cursor::write_again(ff_ticket ticket) {
 
 void Cursor::finish(ff_ticket ticket, Status status) {
   if (status == FF_WRITE_UNKNOWN) tickets_[ticket].region->has_unknown_write = true;
-  const Ticket details = release(ticket);
+  Ticket details = release(ticket);
   if (trace_ != nullptr) thinking_since_ = clock_now();
   if (status == FF_OK) return;
+  for (const auto& region : details.regions) {
+    const auto blamed = read_head<RegionId>(channel_->blocks[ticket]);
+    if (static_cast<RegionId>(region->full_id) == blamed) details.region = region;
+  }
   fail_operation({.region = *details.region,
                   .block = details.needs_slot() ? std::nullopt : std::optional(details.key.block),
                   .is_write = true,

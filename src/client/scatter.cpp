@@ -130,7 +130,7 @@ class Scatter {
     };
     std::size_t bytes = 0;
     const ff_ticket ticket = cursor_.start_patches(
-        regions_[plan_.next_source()], {}, PatchOp::kSet, false,
+        regions_, plan_.next_source(), unit_ == Unit::kCachedBlocks,
         [&](std::span<std::byte> room) { return bytes = plan_.pack(room, count); });
     window.add(ticket, {}, std::max<std::size_t>(bytes / kBlockBytes, 1));
   }

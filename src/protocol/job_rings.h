@@ -35,8 +35,7 @@ enum class RequestKind : std::uint32_t {
 };
 
 struct PatchRequest {
-  std::uint32_t bytes : 24;
-  std::uint32_t op : 7;
+  std::uint32_t bytes : 31;
   std::uint32_t is_blocks : 1;  // Whole ones, which the job caches, and counts by their events.
 };
 

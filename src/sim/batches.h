@@ -23,7 +23,7 @@ class Batches {
       append_section(batch, section.head, section.patches);
     }
     const std::span bytes(batch);
-    attachment.agent().patch(job, operation, PatchOp::kSet, bytes, clock);
+    attachment.agent().write_sections(job, operation, bytes, clock);
     return bytes;
   }
   // To the operation's region.

@@ -112,7 +112,7 @@ class Program {
     std::ranges::copy(write, slot(number).bytes.begin());
     const auto size = static_cast<std::uint32_t>(rarely() ? any<std::uint32_t>() : write.size());
     ask(RequestKind::kPatch, number, first,
-        std::bit_cast<std::uint32_t>(PatchRequest{size & 0xffffff, static_cast<std::uint8_t>(op)}));
+        std::bit_cast<std::uint32_t>(PatchRequest{size & 0xffffff, script_.ConsumeBool()}));
   }
 
   // Events in a pattern, which is what the predictors act on.

@@ -237,7 +237,7 @@ def test_a_bad_update_leaves_the_other_tables_alone(job: fairfetch.Job) -> None:
         ((table, [0], np.ones(3)), ValueError, "shape"),
         ((np.zeros(4), [0], 1), TypeError, "Table"),
         ((closed, [0], 1), ValueError, "closed"),
-        ((sealed, [0], 1), OSError, "'not updated'.*sealed"),
+        ((sealed, [0], 1), fairfetch.Error, "'not updated'.*sealed"),
     ]:
         with pytest.raises(error, match=words):
             job.add([(table, [0], np.ones((1, 2))), bad])

@@ -76,14 +76,10 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
   const std::uint64_t token = static_cast<std::uint64_t>(now) << kTimeShift | request.token;
   const Operation operation{token, request.key, std::min(now + timeout_ns_, request.end)};
   if (request.kind == RequestKind::kPatch) {
-    const auto [bytes, op, is_blocks] = std::bit_cast<PatchRequest>(request.crc);
-    if (request.slot == nullptr || bytes > kMaxWriteBytes || PatchOp(op) > PatchOp::kAddFloat64) {
-      return complete(token, FF_INVALID, {});
-    }
-    const Bytes patches = Bytes(request.slot->bytes).first(bytes);
-    if (is_blocks != 0) return agent.write_blocks(*state, operation, patches, now);
-    ++meter->writes;  // The planner counts the others, by their events.
-    agent.patch(*state, operation, PatchOp(op), patches, now);
+    const auto [bytes, is_blocks] = std::bit_cast<PatchRequest>(request.crc);
+    if (request.slot == nullptr || bytes > kMaxWriteBytes) return complete(token, FF_INVALID, {});
+    if (is_blocks == 0) ++meter->writes;  // The planner counts the others, by their events.
+    agent.write_sections(*state, operation, Bytes(request.slot->bytes).first(bytes), now);
   } else {
     agent.write(*state, operation, request.data, request.crc, now);
   }

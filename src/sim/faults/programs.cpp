@@ -259,9 +259,10 @@ void Programs::submit(Thread& thread, Nanos now) {
   const Nanos timeout_ns = thread.must_succeed ? kPatientNs : spread(random_, most / 8, most);
   if (!thread.batch.empty()) {
     const Nanos clock = node_.host().clock();
-    attachment.agent().write_blocks(attachment.job(),
-                                    {token, thread.operation.key, clock + timeout_ns},
-                                    pack_writes(thread.batch), clock);
+    const std::vector<std::byte> patches = pack_writes(thread.batch);
+    const Section section{{.region = thread.operation.key.region, .wants_cache = 1}, patches};
+    thread.slots.write(attachment, {.token = token, .deadline = clock + timeout_ns}, {&section, 1},
+                       clock);
   } else if (thread.operation.kind == OperationKind::kWrite) {
     attachment.write(token, thread.operation.key, thread.block, timeout_ns);
   } else {

@@ -1,6 +1,7 @@
 // The tenants' programs on one node, which read, write, hint and load regions at random.
 #pragma once
 
+#include "sim/batches.h"
 #include "sim/faults/row_program.h"
 
 namespace ff::sim {
@@ -45,6 +46,7 @@ class Programs final : public Occupant, public JobPort {
     Nanos due = 0;
     HistoryEntry operation;
     std::vector<HistoryEntry> batch;  // If it is a packed write: each of its blocks' operations.
+    Batches slots;
     bool must_succeed = false;
     std::shared_ptr<Attachment> attachment;  // That the operation began on.
     ShortBlock block{};
