@@ -1,1 +1,1 @@
-fairfetch_module(mount ff_client PkgConfig::fuse)
+fairfetch_module(mount ff_files PkgConfig::fuse)

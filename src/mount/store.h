@@ -2,21 +2,13 @@
 // and the root's is empty.
 #pragma once
 
-#include <functional>
-
-#include "fairfetch/fairfetch.hpp"
+#include "files/listing.h"
+#include "files/whole_regions.h"
 
 namespace ff::mount {
 
 // One version of a file, which stays readable while it is open.
 using Version = std::shared_ptr<const fairfetch::Region>;
-
-struct Entry {
-  std::string path;
-
-  [[nodiscard]] bool is_folder() const { return path.ends_with('/'); }
-  auto operator<=>(const Entry&) const = default;
-};
 
 // Fills as much of `out` as the file has, and returns how much.
 std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
@@ -25,8 +17,6 @@ std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
 // Thread-safe. Failures throw.
 class Store {
  public:
-  using Source = std::function<void(std::uint64_t offset, std::span<std::byte> out)>;
-
   explicit Store(const ff_job_options& options);
 
   // The latest version. Null if there is none.
@@ -38,14 +28,11 @@ class Store {
 
   // Returns the new version's id.
   std::uint64_t publish(const std::string& path, bool replaces, std::uint64_t size_bytes = 0,
-                        const Source& source = {}) const;
+                        const ByteSource& source = {}) const;
   void rename(const std::string& from, const std::string& to, bool replaces) const;
   void remove(const std::string& path) const;
 
  private:
-  using Page = std::unique_ptr<ff_page, void (*)(ff_page*)>;
-  [[nodiscard]] Page page(const std::string& folder, const char* after, bool by_folder) const;
-
   // Two ways into one job. Each makes one call at a time, and no lookup should wait for a commit.
   fairfetch::Job reads_;
   fairfetch::Job changes_;

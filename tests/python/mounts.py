@@ -18,6 +18,10 @@ def wait_until(condition):
         time.sleep(0.01)
 
 
+def contents(folder):
+    return {p.relative_to(folder): p.is_dir() or p.read_bytes() for p in folder.rglob("*")}
+
+
 @contextlib.contextmanager
 def mounted(node=0, local="16M", **environment):
     """Gives the folder and the process."""

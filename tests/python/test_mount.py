@@ -11,7 +11,7 @@ import fairfetch
 import numpy as np
 import pytest
 from harness import FAIRFETCH, attempt, kill_all, local_cluster
-from mounts import mounted, wait_until
+from mounts import contents, mounted, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -35,10 +35,6 @@ def error_of(call, *arguments):
     with pytest.raises(OSError) as caught:
         call(*arguments)
     return caught.value.errno
-
-
-def contents(folder):
-    return {p.relative_to(folder): p.is_dir() or p.read_bytes() for p in folder.rglob("*")}
 
 
 @pytest.mark.parametrize("size", [0, 1, 4096, 5_000_001])

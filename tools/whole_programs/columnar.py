@@ -32,7 +32,7 @@ class Columnar(Program):
 
     @staticmethod
     def variants() -> list[Any]:
-        return [Local, AsToday, ThroughFsspec, OnNginx]
+        return [Local, AsToday, Mounted, ThroughFsspec, OnNginx]
 
     def check(self, variant: "_Queries", results: list[Any]) -> None:
         for engine, answers in results[0].items():
@@ -49,6 +49,7 @@ class _Queries(Variant):
 
     def __init__(self, program: Columnar) -> None:
         self.program, self.sales = program, program.sales
+        self.folder = self.sales.folder
 
     @abc.abstractmethod
     def files(self) -> Files:
@@ -72,7 +73,7 @@ class _Queries(Variant):
                 for query in self.sales.queries:
                     with report.phase(engine.name), report.phase(query.kind):
                         if query.kind == "write":
-                            answer: Any = self.sales.folder / f"result-{engine.name}.parquet"
+                            answer: Any = self.folder / f"result-{engine.name}.parquet"
                             engine.write(query, answer)
                             self.publish(answer)
                         else:
@@ -88,7 +89,7 @@ class Local(_Queries):
     name = "local"
 
     def paths(self, pattern: str) -> list[str]:
-        return [str(self.sales.folder / name) for name in self.sales.matching(pattern)]
+        return [str(self.folder / name) for name in self.sales.matching(pattern)]
 
     def files(self) -> Files:
         return Files(self.paths)
@@ -178,3 +179,20 @@ class AsToday(_Queries):
             content = region.gather(0, region.size_bytes).tobytes()
         self._job.delete(path.name)
         return content
+
+
+class Mounted(Local):
+    """Each engine's own reader, through `fairfetch mount`."""
+
+    name = "fairfetch-best"
+
+    def __init__(self, program: Columnar) -> None:
+        super().__init__(program)
+        self._cluster_pids = program.testbed.start_fairfetch()
+        program.testbed.put("sales", self.sales.folder)
+        self.folder = program.testbed.folder / "mount/sales"
+        self.folder.parent.mkdir()
+
+    def begin_run(self, run: contextlib.ExitStack) -> None:
+        mount = self.program.testbed.mount(self.folder.parent, self.program.local_bytes, run)
+        self.server_pids = [*self._cluster_pids, mount]

@@ -13,6 +13,7 @@ from typing import Callable, NamedTuple, Sequence
 import fairfetch
 from fairfetch._abi import PREFIX
 
+COMMAND = str(PREFIX / "bin/fairfetch")
 HOST = "127.0.0.1"
 START_SECONDS = 60
 SERVER_THREADS = 2  # As many as a fairfetch server has for reads.
@@ -48,21 +49,38 @@ class Testbed:
 
     def __init__(self, servers: int, folder: Path, lifetime: contextlib.ExitStack) -> None:
         self.servers, self.folder, self.lifetime = servers, folder, lifetime
+        self._environment = os.environ | {"FAIRFETCH_DIR": str(folder / "cluster")}
+        self._has_cluster = False
 
     def _fairfetch(self, *arguments: str) -> bytes:
-        environment = os.environ | {"FAIRFETCH_DIR": str(self.folder / "cluster")}
-        return subprocess.check_output([PREFIX / "bin/fairfetch", *arguments], env=environment)
+        return subprocess.check_output([COMMAND, *arguments], env=self._environment)
 
     def start_fairfetch(self) -> list[int]:
         """Gives the ids of its processes: servers, agent, controller and etcd."""
-        self.lifetime.callback(self._fairfetch, "cluster", "down", "--erase")
-        self._fairfetch("cluster", "up", "--servers", str(self.servers), "--nodes", "1")
+        if not self._has_cluster:
+            self._has_cluster = True
+            self.lifetime.callback(self._fairfetch, "cluster", "down", "--erase")
+            self._fairfetch("cluster", "up", "--servers", str(self.servers), "--nodes", "1")
         status = json.loads(self._fairfetch("status", "--json"))
         return [process["pid"] for process in status["processes"]]
 
     def job(self, local_bytes: int = 64 << 20) -> fairfetch.Job:
         local_bytes = max(local_bytes, LEAST_CACHE_BYTES)
         return fairfetch.Job(directory=self.folder / "cluster", local_bytes=local_bytes)
+
+    def put(self, name: str, path: Path) -> None:
+        self._fairfetch("put", name, str(path), "--seal")
+
+    def mount(self, folder: Path, local_bytes: int, run: contextlib.ExitStack) -> int:
+        """Gives the id of its process."""
+        words = [COMMAND, "mount", str(folder), "--local", str(max(local_bytes, LEAST_CACHE_BYTES))]
+        process = run.enter_context(subprocess.Popen(words, env=self._environment))
+        run.callback(process.terminate)
+        while not folder.is_mount():
+            if process.poll() is not None:
+                raise RuntimeError("the mount did not start")
+            time.sleep(0.01)
+        return process.pid
 
     def _start(self, kind: str, command: Callable[[int, Path], Sequence[object]]) -> list[Server]:
         started = []

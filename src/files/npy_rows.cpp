@@ -1,4 +1,4 @@
-#include "cli/npy_rows.h"
+#include "files/npy_rows.h"
 
 #include <algorithm>
 #include <charconv>

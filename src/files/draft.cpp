@@ -1,4 +1,4 @@
-#include "cli/draft.h"
+#include "files/draft.h"
 
 #include <endian.h>
 #include <fcntl.h>

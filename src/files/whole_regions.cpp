@@ -1,0 +1,67 @@
+#include "files/whole_regions.h"
+
+#include <cstring>
+#include <numeric>
+
+#include "base/byte_layout.h"
+#include "base/interrupt.h"
+#include "base/parallel.h"
+
+namespace ff {
+namespace {
+
+constexpr std::size_t kBatchBlocks = 256;
+constexpr std::size_t kBatchBytes = kBatchBlocks * kBlockBytes;
+constexpr std::uint64_t kHintedBytes = 4 * kBatchBytes;  // Ahead of the batch that is being read.
+// One thread has too few writes in flight, and none while it reads the file.
+constexpr std::size_t kMaxWriters = 4;
+constexpr std::size_t kCoresPerWriter = 4;
+
+std::span<std::byte> batch_buffer() {
+  thread_local std::vector<std::byte> buffer(kBatchBytes);
+  return buffer;
+}
+
+}  // namespace
+
+void load_region(const fairfetch::Region& region, const ByteSource& source) {
+  const ff_region_info info = region.info();
+  const ByteLayout layout(region.block_bytes(), region.first_block_bytes());
+  const auto load_batch = [&](std::size_t number) {
+    const std::uint64_t first = number * kBatchBlocks;
+    std::vector<std::uint64_t> blocks(std::min(kBatchBlocks, info.blocks - first));
+    std::iota(blocks.begin(), blocks.end(), first);
+    // Where the bytes of the batch's i-th block begin, while they have no padding.
+    const auto place = [&](std::size_t i) {
+      return std::min(layout.start_of(first + i), info.size_bytes) - layout.start_of(first);
+    };
+    const std::span buffer = batch_buffer().first(blocks.size() * kBlockBytes);
+    source(layout.start_of(first), buffer.first(place(blocks.size())));
+    for (std::size_t i = blocks.size(); i-- > 0;) {
+      const std::span block = buffer.subspan(i * kBlockBytes, kBlockBytes);
+      const std::size_t length = place(i + 1) - place(i);
+      if (layout.is_padded()) std::memmove(block.data(), &buffer[place(i)], length);
+      std::ranges::fill(block.subspan(length), std::byte{0});
+    }
+    region.write(blocks, buffer);
+  };
+  const std::size_t batches = (info.blocks + kBatchBlocks - 1) / kBatchBlocks;
+  if (batches == 1) return load_batch(0);
+  parallel_for(batches, std::clamp<std::size_t>(usable_cores() / kCoresPerWriter, 1, kMaxWriters),
+               load_batch);
+}
+
+void unload_region(const fairfetch::Region& region, const std::function<void(Bytes)>& append) {
+  const std::uint64_t size = region.info().size_bytes;
+  for (std::uint64_t offset = 0, hinted = kBatchBytes; offset < size; offset += kBatchBytes) {
+    throw_if_interrupted();
+    for (; hinted < size && hinted <= offset + kHintedBytes; hinted += kBatchBytes) {
+      region.hint({&hinted, 1}, std::min(kBatchBytes, size - hinted));
+    }
+    const std::span bytes = batch_buffer().first(std::min(kBatchBytes, size - offset));
+    region.gather({&offset, 1}, bytes.size(), bytes);
+    append(bytes);
+  }
+}
+
+}  // namespace ff

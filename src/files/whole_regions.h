@@ -1,0 +1,18 @@
+// Copies all of a region's bytes in or out. Failures throw.
+#pragma once
+
+#include <functional>
+
+#include "base/types.h"
+#include "fairfetch/fairfetch.hpp"
+
+namespace ff {
+
+// Several threads may call it at once.
+using ByteSource = std::function<void(std::uint64_t offset, std::span<std::byte> out)>;
+
+void load_region(const fairfetch::Region& region, const ByteSource& source);
+// In order. It ends early on an interrupt: see catch_interrupts.
+void unload_region(const fairfetch::Region& region, const std::function<void(Bytes)>& append);
+
+}  // namespace ff
