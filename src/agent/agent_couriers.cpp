@@ -30,6 +30,7 @@ void Agent::take_reports(Nanos now) {
                      const LinkId link = node_.servers.link(news.server, now);
                      if (link != kNoLink) node_.maps.notice(link, news.epoch, now);
                    },
+                   [&](report::Rerouted /*read*/) { ++node_.counters.rerouted_reads; },
                    [&](const report::ReadsRows& reader) {
                      const auto job = node_.jobs.find(reader.job);
                      if (job == node_.jobs.end()) return;

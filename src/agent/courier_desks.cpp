@@ -15,7 +15,7 @@ constexpr std::uint64_t kMostJobBytes = 32 << 20;
 // A tenant that waits for more than this at once is after throughput. As single reads, which need
 // no turn, it would take more than its share of the node's link and hold up others at both ends.
 constexpr std::uint32_t kMostSingles = 16;
-constexpr std::uint64_t kMostSingleBytes = std::uint64_t{16} * kWireBlockBytes;
+constexpr std::uint64_t kMostSingleBytes = std::uint64_t{8} * kWireBlockBytes;
 constexpr std::uint32_t kMostSinglePieces = most_answer_bytes(Urgency::kSingle) / kLeastPieceBytes;
 
 // The compiler must not read the original again in place of the copy.
@@ -229,7 +229,8 @@ ParcelEnd Courier::vouch_for(Flight& flight, Gather& gather, Nanos now) const {
 void Courier::end_parcel(const Flight& flight, Nanos now) {
   Job& job = *flight.job;
   JobDesks& shared = *job.shared;
-  ParcelOutcome outcome{job.tenant, flight.end.status, now - flight.seen_at, flight.was_rerouted};
+  if (flight.was_rerouted) couriers_.report(report::Rerouted{});
+  ParcelOutcome outcome{job.tenant, flight.end.status, now - flight.seen_at};
   shared.fetched_bytes.fetch_add(flight.arrived_bytes, std::memory_order_relaxed);
   if (urgency_ == Urgency::kPrefetch) {
     const std::uint32_t dropped_bytes = flight.head.answer_bytes - flight.arrived_bytes;

@@ -98,10 +98,13 @@ struct ReadsRows {
   JobId job = 0;
   RegionId region = 0;
 };
+// A read has given up on a quiet server, and goes to the other copy.
+struct Rerouted {};
 
 }  // namespace report
 
-using CourierReport = std::variant<report::Usages, report::NewerMap, report::ReadsRows>;
+using CourierReport =
+    std::variant<report::Usages, report::NewerMap, report::ReadsRows, report::Rerouted>;
 
 class Couriers {
  public:

@@ -78,7 +78,7 @@ void BlockCalls::step(Call& call) {
   if (call.reading.is_done() || call.reading.failure().status != FF_OK) {
     end(call, call.reading.failure().status);
   } else if (!attachment_.agent_is_alive() || now >= call.deadline) {
-    end(call, attachment_.agent_is_alive() ? FF_TIMEOUT : FF_UNAVAILABLE);
+    end(call, FF_TIMEOUT);
   }
   call.awaits_prefetch = call.reading.awaits_prefetch();
 }
@@ -88,6 +88,7 @@ void BlockCalls::end(Call& call, ff_status status) {
   call.reading.cancel();
   call.deadline = kNever;
   call.due = 0;
+  if (!attachment_.agent_is_alive()) return;  // Its program looks for that by itself.
   for (Bytes rest = call.bytes; const BlockRead& each : call.reads) {
     port_.complete(each.token, status, rest.first(status == FF_OK ? view_.block_bytes() : 0));
     rest = rest.subspan(view_.block_bytes());

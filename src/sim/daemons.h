@@ -57,6 +57,7 @@ class NodeHost {
 
   [[nodiscard]] Host& host() const { return host_; }
   // Null while it is stopped.
+  [[nodiscard]] NodeMachine* machine() const { return machine_.get(); }
   [[nodiscard]] Agent* agent() const { return machine_ ? &machine_->agent() : nullptr; }
   [[nodiscard]] const std::shared_ptr<LeaseTable>& leases() const { return leases_; }
   [[nodiscard]] const AgentOptions& options() const { return options_; }

@@ -20,6 +20,7 @@ AgentOptions NodeMachine::complete(AgentOptions options) {
 void NodeMachine::on_message(LinkId link, Lane lane, const Message& message, Nanos now) {
   const auto line = lines_.find(link);
   if (line == lines_.end()) return agent_.on_message(link, lane, message, now);
+  if (are_prefetches_stalled_ && line->second->courier.urgency() == Urgency::kPrefetch) return;
   line->second->due = 0;
   line->second->courier.on_message(link, message, now);
 }

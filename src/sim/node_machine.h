@@ -17,6 +17,8 @@ class NodeMachine final : public Machine {
   [[nodiscard]] Nanos next_due(Lane lane) const override;
 
   [[nodiscard]] Agent& agent() { return agent_; }
+  // From now on nothing arrives on the lines of its prefetches.
+  void stall_prefetches() { are_prefetches_stalled_ = true; }
 
  private:
   class Runner final : public CourierHost {
@@ -44,6 +46,7 @@ class NodeMachine final : public Machine {
   Agent agent_;
   std::deque<Runner> runners_;
   absl::flat_hash_map<LinkId, Runner*> lines_;
+  bool are_prefetches_stalled_ = false;
 };
 
 }  // namespace ff::sim

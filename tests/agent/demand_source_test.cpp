@@ -64,6 +64,7 @@ class PausedAgent : public testing::Test, public StubHost {
 
  private:
   Nanos enter() override { return locked_at_; }
+  void send(LinkId /*link*/, Lane /*lane*/, const Message& /*message*/) override {}
   void leave() override {}
 };
 

@@ -1,7 +1,6 @@
 // What batches get of a node's link while single reads fill it.
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "sim/replay/data.h"
 
 namespace ff::sim {
@@ -67,10 +66,7 @@ TEST(BatchFloor, OneTenantsBatchesKeepAFifthOfANodesLink) {
   EXPECT_GT(part_of_batches(1, 1), 0.18);
 }
 
-TEST(BatchFloor, SoDoThoseOfTwoTenants) {
-  const double part = part_of_batches(1, 2);
-  expect_known_issue([&] { EXPECT_GT(part, 0.18); });
-}
+TEST(BatchFloor, SoDoThoseOfTwoTenants) { EXPECT_GT(part_of_batches(1, 2), 0.18); }
 
 }  // namespace
 }  // namespace ff::sim

@@ -286,7 +286,7 @@ TEST_F(Delays, AReadOfABlockThatManyWriteWaitsForOneOfThem) {
   wait(10 * kMicrosecond);
   jobs_[kWriters].read(kWriters, kShared, kTimeoutNs);
   wait(3 * miss_ns);
-  EXPECT_EQ(jobs_[kWriters].job().stats.fetched_blocks, 2);
+  EXPECT_EQ(jobs_[kWriters].stats().fetched_blocks, 2);
 }
 
 TEST_F(Delays, AWriteToABlockThat400NodesCacheTakesUnderAMillisecond) {

@@ -49,9 +49,9 @@ class LatePrefetch : public testing::Test, public JobPort {
 
 TEST_F(LatePrefetch, CostsNoMoreThanAMissWhileTheBulkLaneIsSlow) {
   for (int round = 0; round < kRounds; ++round) fetch(kHoldUpNs, false);
-  const std::uint64_t before = job_.job().stats.fetched_blocks;
+  const std::uint64_t before = job_.stats().fetched_blocks;
   EXPECT_LT(fetch(kHoldUpNs, true), 2.2 * kDelayNs);
-  EXPECT_EQ(job_.job().stats.fetched_blocks, before + 2);
+  EXPECT_EQ(job_.stats().fetched_blocks, before + 2);
 }
 
 TEST_F(LatePrefetch, IsPromotedAtOnceEvenIfItsServerKeepsBeingStopped) {
@@ -72,7 +72,7 @@ TEST_F(LatePrefetch, IsPromotedAtOnceEvenIfItsServerKeepsBeingStopped) {
 
 TEST_F(LatePrefetch, IsSentOnceWhileTheBulkLaneIsPrompt) {
   for (int round = 0; round < kRounds; ++round) EXPECT_LT(fetch(0, true), 1.2 * kDelayNs);
-  EXPECT_EQ(job_.job().stats.fetched_blocks, kRounds);
+  EXPECT_EQ(job_.stats().fetched_blocks, kRounds);
 }
 
 }  // namespace

@@ -213,10 +213,13 @@ class ManyReadsAtOnce : public testing::Test, public JobPort {
     EXPECT_EQ(status, FF_OK);
     ++answers_;
   }
-  // How many of these reads are answered while the bulk lane stands still.
-  int answered_of(std::uint32_t reads) {
+  // How many of these reads are answered while prefetches stand still, and perhaps batches too.
+  int answered_of(std::uint32_t reads, Urgency stalled = Urgency::kPrefetch) {
     cluster_.run_for(10 * kMillisecond);
-    cluster_.nodes[0].host().stall(cluster_.servers[0].host().id(), Lane::kBulk);
+    cluster_.nodes[0].machine()->stall_prefetches();
+    if (stalled == Urgency::kBatch) {
+      cluster_.nodes[0].host().stall(cluster_.servers[0].host().id(), Lane::kBulk);
+    }
     for (std::uint32_t block = 0; block < reads; ++block) reader_.read(block, {1, block}, kSecond);
     cluster_.run_for(10 * kMillisecond);
     return answers_;
@@ -261,7 +264,7 @@ TEST_F(ManyReadsAtOnce, FloodNoDemandLaneBesideATrickleOfPrefetches) {
   Attachment neighbour(cluster_.nodes[0], 2, 1024, FF_PREFETCH_OFF, *this);
   prefetch_a_little(neighbour);
   keep_reading();
-  EXPECT_EQ(answered_of(64), 8);
+  EXPECT_EQ(answered_of(64, Urgency::kBatch), 8);
 }
 
 TEST_F(ManyReadsAtOnce, ButABacklogIsNoFlood) {
@@ -272,7 +275,7 @@ TEST_F(ManyReadsAtOnce, ButABacklogIsNoFlood) {
 }
 
 TEST_F(ManyReadsAtOnce, LeaveTheDemandLaneToOthersWhileTheBulkLaneIsClear) {
-  EXPECT_EQ(answered_of(64), 8);
+  EXPECT_EQ(answered_of(64, Urgency::kBatch), 8);
 }
 
 }  // namespace

@@ -134,9 +134,8 @@ TEST(Simulation, JobsThatMakeAnIncastKeepTheirP99WithWorkCharged) {
   EXPECT_LT(incast_and_nothing_else(true).ratio(), 1.5);
 }
 
-// The first reads queue for the copies' threads, and are these jobs' p99. See docs/scale.md.
 TEST(Simulation, SoDoThreeHundredOfThem) {
-  expect_known_issue([] { EXPECT_LT(incast_and_nothing_else(true, 300).ratio(), 1.5); });
+  EXPECT_LT(incast_and_nothing_else(true, 300).ratio(), 1.5);
 }
 
 TEST(Simulation, AScanOnALongPathFillsItsLink) {

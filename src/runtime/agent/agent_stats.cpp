@@ -52,10 +52,8 @@ nlohmann::json AgentRuntime::stats() {
 
   auto use = use_by_tenant(counters);
   auto tenants = nlohmann::json::array();
-  std::uint64_t rerouted_reads = counters.rerouted_reads;
   std::uint64_t corrupt_blocks = counters.corrupt_blocks;
   for (const auto& [id, tenant] : meters) {
-    rerouted_reads += tenant.rerouted_reads;
     corrupt_blocks += tenant.corrupt_answers;
     const TenantSkips skips = counters.skips.contains(id) ? counters.skips.at(id) : TenantSkips{};
     tenants.push_back(
@@ -81,7 +79,7 @@ nlohmann::json AgentRuntime::stats() {
                  {"invalidations_total", counters.invalidations},
                  {"voided_prefetches_total", counters.voided_prefetches},
                  {"write_retries_total", counters.write_retries},
-                 {"rerouted_reads_total", rerouted_reads},
+                 {"rerouted_reads_total", counters.rerouted_reads},
                  {"corrupt_blocks_total", corrupt_blocks},
                  {"tenants", std::move(tenants)}});
   return result;

@@ -26,7 +26,7 @@ class Program : public Occupant, public JobPort {
         attachment_(node, tenant_id(tenant), cache, policy, *this) {}
 
   [[nodiscard]] Nanos next_due() const final { return due_; }
-  [[nodiscard]] const FetchStats& stats() const { return attachment_.job().stats; }
+  [[nodiscard]] FetchStats stats() const { return attachment_.stats(); }
   [[nodiscard]] std::uint64_t wrong_reads() const { return wrong_reads_; }
   [[nodiscard]] std::uint64_t errors() const { return errors_; }
 
