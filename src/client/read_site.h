@@ -46,6 +46,7 @@ class ReadSite final : private AgentView {
   std::uint32_t take_desk(std::uint32_t usual) const override { return agent_->take_desk(usual); }
   void discard(std::span<std::byte> room) const override;
   void write_cache(absl::FunctionRef<void()> write) const override { agent_->write_cache(write); }
+  bool has_hung_up() const override { return agent_->is_lost(); }
   void ask_for_pages() const override { agent_->wake_planner(); }
 
   void look_at_agent();

@@ -23,6 +23,8 @@ struct AgentView {
   virtual void discard(std::span<std::byte> room) const = 0;
   // Calls `write`, unless the cache has gone with its agent.
   virtual void write_cache(absl::FunctionRef<void()> write) const = 0;
+  // Whether it has stopped, or has sent this process away. It may make a system call.
+  [[nodiscard]] virtual bool has_hung_up() const = 0;
   // See RowWriter::take_request.
   virtual void ask_for_pages() const = 0;
 

@@ -21,7 +21,8 @@ void Fetch::take(Span span, LeaseClock clock, Recipient recipient) {
   const std::span<Entry> entries = entries_of(span);
   Troubles& troubles = span.troubles;
 
-  if (end.status == FF_UNAVAILABLE) {
+  // An agent that stops closes its jobs' regions, and the next one opens them again.
+  if (end.status == FF_UNAVAILABLE || (end.status == FF_NOT_FOUND && agent.has_hung_up())) {
     const Nanos now = clock();
     // Only a server that was waited for may have been slow, and not gone.
     if (now - span.time >= agent.leases->routes.retry_ns()) {

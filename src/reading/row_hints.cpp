@@ -149,7 +149,7 @@ void RowHints::look_up(Leg& leg, std::size_t bytes) {
   for (const RowPlace* place = places.data(); Piece piece : pieces) {
     if (place++->is_found()) continue;
     if (!lookup.is_pinned() && agent.has_block({region.id, piece.block})) continue;
-    if (lookup.is_pinned()) piece = agent.whole_block(piece.block);
+    if (lookup.is_pinned(piece.block)) piece = agent.whole_block(piece.block);
     const Misses::Miss* const earlier = misses_.find(region.id, piece);
     if (earlier != nullptr && earlier->repeats != Misses::kDelivered) continue;
     misses_.add(region.id, piece, {}, 0);

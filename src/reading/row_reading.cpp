@@ -141,7 +141,7 @@ void RowReading::add_misses(const Run& run, std::size_t count, RowSink& sink) {
   for (const std::uint16_t index : std::span(missed_).first(count)) {
     Piece piece = pieces_[run.begin + index];
     Excerpt excerpt = excerpts_[run.begin + index];
-    if (run.lookup.is_pinned()) {
+    if (run.lookup.is_pinned(piece.block)) {
       excerpt.skip += piece.offset;
       piece = desk_->agent().whole_block(piece.block);
     }

@@ -55,6 +55,8 @@ std::uint32_t Library::take_desk(std::uint32_t usual) const {
   return attachment_.desks().take(member, usual);
 }
 
+bool Library::has_hung_up() const { return !attachment_.agent_is_alive(); }
+
 void Library::read(Read read) {
   Call& call = calls_.emplace_back(*this, std::move(read));
   if (hints_ && call.read.unawaited_ns == 0) {

@@ -72,6 +72,7 @@ class Library final : public AgentView, private Occupant {
   [[nodiscard]] std::uint32_t take_desk(std::uint32_t usual) const override;
   void discard(std::span<std::byte> /*room*/) const override {}
   void write_cache(absl::FunctionRef<void()> write) const override { write(); }
+  [[nodiscard]] bool has_hung_up() const override;
   void ask_for_pages() const override { wants_pages_ = true; }
   [[nodiscard]] Nanos next_due() const override;
   void advance(Nanos now) override;

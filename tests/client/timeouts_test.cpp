@@ -199,22 +199,33 @@ TEST_F(TimeoutsTest, AWriteWhoseWaitFailedIsNotSentLater) {
   EXPECT_EQ(read(region, 1), 1001);
 }
 
+// Its second row lies in a block that is on its way.
 TEST_F(TimeoutsTest, AGatherHasOneTimeoutAcrossItsFallbackToBlocks) {
-  const auto region = create(job, "rows", 2);
+  const auto region = create(job, "rows", 3, FF_REGION_SEALED);
+  region.seal();
   const auto offsets = row_offsets(2);
+  EXPECT_EQ(read(region, 2), 0);
   pause_agent();
-  const auto timed = [&] {
-    for (auto& ticket : channel().tickets) ticket = FF_OK;
-    for (RequestRecord& request : channel().requests) request.position = 0;
-    const std::jthread agent([&] {
-      await_request(kTickets - 1);
+  const auto answer_the_first_row = [&] {
+    const Desks& desks = attachment_of(job).desks();
+    for (std::uint32_t desk = 0; desk < desks.index().desks_used; ++desk) {
+      Parcel& parcel = desks[desk].parcels[0];
+      if (parcel.has_ended() || parcel.head.answer_bytes != kLeastPieceBytes) continue;
       sleep(kTimeout * 8 / 10);
-      channel().slots.back().skipped.fill(1);
-      channel().tickets.back() = FF_OK;
-    });
+      desks[desk].room[parcel.head.gaps_at] = gap_mark(Reason::kUnwritten);
+      parcel.end = {.has_gaps = true};
+      parcel.state = kParcelEnded;
+      return true;
+    }
+    return false;
+  };
+  const auto timed = [&] {
+    attachment_of(job).cache().intake().mark(region.get()->handle->key(1));
+    const std::jthread agent([&] { EXPECT_TRUE(wait_until(kPatience, answer_the_first_row)); });
     std::array<std::uint64_t, 2> words{};
     const Nanos start = clock_now();
     EXPECT_EQ(ff_gather(region.get(), offsets.data(), 2, 8, words.data()), FF_TIMEOUT);
+    EXPECT_THAT(ff_last_error(), testing::HasSubstr("block 1"));
     return clock_now() - start;
   };
   EXPECT_TRUE(ever_takes_less(kTimeout * 17 / 10, timed));
