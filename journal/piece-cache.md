@@ -1,5 +1,7 @@
 # Caching pieces
 
+This is the cache that the agent filled. [row-cache.md](row-cache.md) has the one that replaced it.
+
 ## The problem
 
 The block cache costs the agent about a microsecond a block: an entry, a learned eviction score, a ghost, and an event for each

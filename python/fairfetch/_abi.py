@@ -217,6 +217,8 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_gather": (c_int, c_void_p, c_char_p, c_size_t, c_size_t, c_void_p),
     "ff_scatter": (c_int, c_void_p, c_char_p, c_size_t, c_size_t, c_void_p),
     "ff_hint": (c_int, c_void_p, c_char_p, c_size_t),
+    "ff_pin": (c_int, c_void_p),
+    "ff_unpin": (c_int, c_void_p),
     "ff_declare_index": (c_int, c_void_p, c_size_t, c_void_p, c_size_t),
     "ff_reading_wait": (c_int, c_void_p),
     "ff_reading_await": (c_int, c_void_p, c_uint32),

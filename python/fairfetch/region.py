@@ -192,6 +192,14 @@ class Region:
         width, row = unsigned("id_bytes", id_bytes, 32), unsigned("row_bytes", row_bytes, 32)
         check(lib.ff_declare_index(self._handle, width, target._handle, row))
 
+    def pin(self) -> None:
+        """Keeps all of it in the job's cache, within `local_bytes`. Raises if it can't fit."""
+        check(lib.ff_pin(self._handle))
+
+    def unpin(self) -> None:
+        """Ends this handle's pin, as closing it does."""
+        check(lib.ff_unpin(self._handle))
+
     def grow(self, size_bytes: int) -> None:
         """Makes it at least this large. Whoever has it open can use the new bytes at once."""
         check(lib.ff_grow(self._handle, unsigned("size_bytes", size_bytes, 64)))

@@ -214,6 +214,14 @@ class Table(Rows):
         """Says that these rows will be read soon, in this order."""
         self._hint(ids)
 
+    def pin(self) -> None:
+        """Keeps the table in the job's cache, within `local_bytes`. Raises if it can't fit."""
+        self.region.pin()
+
+    def unpin(self) -> None:
+        """Lets the cache drop the table's rows again."""
+        self.region.unpin()
+
     def _hint_slowly(self, ids: Union[ArrayLike, slice]) -> None:
         self.region._handle
         self._hint(self._converted(ids))

@@ -167,6 +167,7 @@ class RowHits {
  private:
   [[nodiscard]] std::vector<std::uint64_t> versions() const {
     std::vector<std::uint64_t> all;
+    all.reserve(pieces_.size());
     for (const Piece piece : pieces_) all.push_back(rig_.state_of({region_, piece.block}) / 2);
     return all;
   }
