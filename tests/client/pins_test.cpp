@@ -89,6 +89,7 @@ TEST_F(PinsTest, AWorkersPinServesTheJobAndEndsWithTheWorker) {
   const auto table = job.open("table");
   const Signpost pinned;
   std::optional<Child> worker(std::in_place, [&] {
+    job.inherit();
     table.pin();
     pinned.reach();
     pause();
