@@ -121,8 +121,8 @@ void Agent::send_heartbeat(Nanos now) {
   next_heartbeat_ = now + (node_.maps.epoch() == 0 ? timing.brisk_heartbeat_ns()
                                                    : std::min(timing.lease_ns, kPermitRenewalNs));
   node_.maps.tell_controllers(MapQuery{.map_epoch = node_.maps.epoch(),
-                                       .node = node_of(node_.options.id),
-                                       .enforced = node_.word->note(node_.options.id, enforced_),
+                                       .node = node_.options.id,
+                                       .enforced = enforced_,
                                        .term = node_.map().term(),
                                        .sent_at = now});
 }

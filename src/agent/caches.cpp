@@ -143,7 +143,7 @@ void Caches::tell_usage(Nanos now) {
   Usage usage = std::exchange(untold_, {});
   node_.admission->settle(usage, now);
   node_.counters.use[{usage.tenant, source}].add(usage);
-  usage.allowed_bytes_per_second = node_.admission->allowed_bytes_per_second({source});
+  usage.allowed_bytes_per_second = node_.admission->allowed_bytes_per_second(source);
   node_.servers.note_usage(source, usage, now);
 }
 

@@ -21,8 +21,7 @@ namespace ff {
 struct ParcelOutcome {
   TenantId tenant = 0;
   ff_status status = FF_OK;
-  Nanos elapsed_ns = 0;  // From when it was first seen.
-  bool was_rerouted = false;
+  Nanos elapsed_ns = 0;              // From when it was first seen.
   std::uint64_t dropped_blocks = 0;  // Of a prefetch.
 };
 

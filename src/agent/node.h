@@ -7,7 +7,6 @@
 
 #include "agent/couriers.h"
 #include "agent/job.h"
-#include "agent/node_word.h"
 #include "agent/server_links.h"
 #include "link/admission/shared_admission.h"
 #include "protocol/crowds.h"
@@ -27,11 +26,9 @@ struct AgentOptions {
   // Between the steps that free dead blocks, of a few microseconds each. 32 GiB take 3 to 13 s.
   Nanos reclaim_gap_ns = 50 * kMicrosecond;
   Couriers::Options couriers;
-  std::shared_ptr<SharedAdmission>
-      admission;  // Null: it has the link to itself, and makes its own.
+  std::shared_ptr<SharedAdmission> admission;  // Also its couriers'. Null: it makes one.
   // Is given each new map before anything is served under it. See controller/restores.h.
   std::function<void(const ClusterMap&)> note_map = [](const ClusterMap&) {};
-  std::shared_ptr<NodeWord> word;  // Null: it is the whole node.
 };
 
 // Why a tenant's prefetches were never answered.
@@ -54,22 +51,6 @@ struct AgentCounters {
   std::uint64_t relays_given_up = 0;  // Reads that went to a copy after all.
   std::uint64_t corrupt_blocks = 0;
   absl::flat_hash_map<TenantId, TenantSkips> skips;
-
-  void add(const AgentCounters& other) {
-    for (const auto& [of, usage] : other.use) use[of].add(usage);
-    for (const auto& [tenant, more] : other.skips) {
-      for (const auto count : {&TenantSkips::queue_full, &TenantSkips::stale,
-                               &TenantSkips::unavailable, &TenantSkips::dropped_by_server}) {
-        skips[tenant].*count += more.*count;
-      }
-    }
-    for (const auto count : {&AgentCounters::invalidations, &AgentCounters::voided_prefetches,
-                             &AgentCounters::write_retries, &AgentCounters::routed_write_bytes,
-                             &AgentCounters::writes_by_receipts, &AgentCounters::rerouted_reads,
-                             &AgentCounters::relays_given_up, &AgentCounters::corrupt_blocks}) {
-      this->*count += other.*count;
-    }
-  }
 };
 
 struct Node {
@@ -80,13 +61,9 @@ struct Node {
         servers(options.id, network, maps, leases, couriers, options.timing),
         shared_admission(options.admission
                              ? options.admission
-                             : std::make_shared<SharedAdmission>(options.link, options.seed)),
-        word(options.word ? options.word : std::make_shared<NodeWord>()) {
-    word->note(options.id, 0);
-  }
+                             : std::make_shared<SharedAdmission>(options.link, options.seed)) {}
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
-  ~Node() { word->leave(options.id); }
 
   [[nodiscard]] const ClusterMap& map() const { return maps.map(); }
   [[nodiscard]] const RouteTable& routes() const { return servers.leases().routes; }
@@ -115,9 +92,8 @@ struct Node {
   ServerLinks servers;
   Crowds crowds;
   std::shared_ptr<SharedAdmission> shared_admission;
-  std::unique_ptr<Admission> admission = shared_admission->join(
-      TrafficClass::kPrefetch, options.id / kMaxNodes, options.couriers.wake_agent);
-  std::shared_ptr<NodeWord> word;
+  std::unique_ptr<Admission> admission =
+      shared_admission->join(TrafficClass::kPrefetch, options.couriers.wake_agent);
   std::map<TenantId, TenantLoad> loads;
   std::map<JobId, Job> jobs;
   absl::flat_hash_map<RegionId, absl::InlinedVector<Job*, 2>> readers;  // See Reclaimer.

@@ -96,7 +96,7 @@ class ServerLinks {
   Couriers& couriers_;
   Timing timing_;
   PeerWatch watch_;
-  PermitKeeper permit_{node_of(node_), maps_, leases_};
+  PermitKeeper permit_{node_, maps_, leases_};
   std::vector<Server> servers_;
   absl::flat_hash_map<LinkId, ServerId> ids_;
   std::vector<int> terms_of_ = std::vector<int>(kMaxServers);  // How often each is named.

@@ -67,7 +67,7 @@ Enforcement::Node& Enforcement::known(NodeId node) {
 }
 
 Enforcement::Node& Enforcement::note_life(NodeId agent) {
-  Node& node = known(node_of(agent));
+  Node& node = known(agent);
   node.silent_since = listened_ns_;
   node.is_back = true;
   return node;

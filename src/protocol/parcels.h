@@ -17,7 +17,7 @@ namespace ff {
 inline constexpr std::uint32_t kMaxDesks = 5120;
 inline constexpr std::uint32_t kDeskParcels = 256;
 inline constexpr std::uint32_t kDeskRoomBytes = 4 << 20;
-inline constexpr std::uint32_t kMaxCouriers = 12;
+inline constexpr std::uint32_t kMaxCouriers = 16;
 
 // The longest answer that a courier takes. See also RouteTable::advised_bytes.
 constexpr std::uint32_t most_answer_bytes(Urgency urgency) {

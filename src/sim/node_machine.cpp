@@ -54,7 +54,7 @@ Nanos NodeMachine::next_due(Lane lane) const {
 NodeMachine::Runner::Runner(NodeMachine& node, std::uint32_t number, LeaseTable& leases,
                             const Timing& timing)
     : courier(number, node.agent_.couriers(), leases,
-              node.admission_->join(class_of(node.agent_.couriers().staff().urgency_of(number)), 0,
+              node.admission_->join(class_of(node.agent_.couriers().staff().urgency_of(number)),
                                     [this] { due = 0; }),
               timing, *this),
       node_(node) {}

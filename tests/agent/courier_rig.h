@@ -121,7 +121,7 @@ class CourierRig {
     Runner(CourierRig& owner, std::uint32_t number)
         : rig(owner),
           courier(number, rig.couriers, *rig.leases,
-                  rig.admission_.join(class_of(Staff().urgency_of(number)), 0, [this] { due = 0; }),
+                  rig.admission_.join(class_of(Staff().urgency_of(number)), [this] { due = 0; }),
                   Timing{}, *this) {}
 
     LinkId connect(const ServerEntry& /*server*/) override { return ++rig.last_line_; }

@@ -51,20 +51,12 @@ TEST_F(PermitTest, CountsOnlyFromAControllerWhoseMapLeadsToTheAgents) {
   EXPECT_EQ(leases->permit_end(), 2 * kSecond);
 }
 
-TEST_F(PermitTest, ANodeConfirmsOnlyTheMapThatAllItsPartitionsHave) {
-  const auto word = std::make_shared<NodeWord>();
-  const auto other_leases = std::make_unique<LeaseTable>();
-  Agent first({.id = 2, .controllers = {"c"}, .word = word}, *this, *leases);
-  Agent second({.id = 2 + kMaxNodes, .controllers = {"c"}, .word = word}, *this, *other_leases);
-  const auto confirms = [&](Agent& agent, Epoch epoch) {
-    agent.on_message(kOnlyLink, Lane::kDemand, MapUpdate{map_of(epoch)}, kSecond);
-    agent.advance(Lane::kDemand, kSecond);
-    return heartbeat.enforced;
-  };
-  EXPECT_EQ(confirms(first, 5), 0);
-  EXPECT_EQ(confirms(second, 6), 5);
+TEST_F(PermitTest, ANodeConfirmsTheMapThatItHas) {
+  Agent agent({.id = 2, .controllers = {"c"}}, *this, *leases);
+  agent.on_message(kOnlyLink, Lane::kDemand, MapUpdate{map_of(6)}, kSecond);
+  agent.advance(Lane::kDemand, kSecond);
   EXPECT_EQ(heartbeat.node, 2);
-  EXPECT_EQ(confirms(first, 6), 6);
+  EXPECT_EQ(heartbeat.enforced, 6);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// A node whose jobs are parked, or spread over partitions, or have much to reclaim.
+// A node whose jobs are parked, or have much to reclaim.
 #include <nlohmann/json.hpp>
 
 #include "cluster_fixture.h"
@@ -47,7 +47,7 @@ TEST_F(ManyJobsTest, AParkedJobIsHeardWhenItMissesHintsOrOnlyHits) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return is_cached(region, 4); }));
 }
 
-TEST_F(ManyJobsTest, JobsInEveryPartitionSeeEachOthersWritesAcrossAFailover) {
+TEST_F(ManyJobsTest, JobsOfOneNodeSeeEachOthersWritesAcrossAFailover) {
   std::vector<fairfetch::Region> regions;
   while (regions.size() < 11) {
     regions.push_back(attach(0, {.timeout_ms = 60'000}).open("data"));
@@ -66,7 +66,6 @@ TEST_F(ManyJobsTest, JobsInEveryPartitionSeeEachOthersWritesAcrossAFailover) {
     }
   };
   pass_round();
-  EXPECT_EQ(cluster.stats(Role::kAgent, 0)["partitions"], 3);
   cluster.kill(Role::kServer, 0);
   pass_round();
 }

@@ -187,7 +187,7 @@ void LinkRig::answer(const Event& event) {
   for (const Server& server : servers_) server.scheduler->settle(usage, now_);
   // Each job has a link of its own here, so this binds only a node's one job at that server.
   servers_[event.server].scheduler->allow(
-      link_of(event.job), admission.allowed_bytes_per_second({static_cast<ServerId>(event.server)}),
+      link_of(event.job), admission.allowed_bytes_per_second(static_cast<ServerId>(event.server)),
       now_);
 }
 

@@ -141,7 +141,7 @@ class FairAdmission final : public Admission {
     const auto found = jobs_.find(id);
     return found == jobs_.end() ? 0 : found->second.window.pressure(now_);
   }
-  [[nodiscard]] std::uint64_t allowed_bytes_per_second(Source source) const override {
+  [[nodiscard]] std::uint64_t allowed_bytes_per_second(ServerId source) const override {
     return static_cast<std::uint64_t>(allowances_.of(source, now_) * kSecond);
   }
   [[nodiscard]] double limit_bytes_per_ns() const override { return pacer_.control().limit(); }

@@ -18,14 +18,6 @@ struct Turn {
   std::uint32_t longest_bytes = 0;  // Of any job's turn at present.
 };
 
-// Each of an agent's partitions has its own link to a server.
-struct Source {
-  ServerId server = kNoServer;
-  std::size_t partition = 0;
-
-  auto operator<=>(const Source&) const = default;
-};
-
 // The end of a request that was asked for in a turn, or of a single read (kDemand), which needs
 // none.
 struct Answer {
@@ -36,7 +28,6 @@ struct Answer {
   Nanos round_trip_ns = 0;
   Nanos waited_ns = 0;          // The part of that which it spent in its server's scheduler.
   ServerId server = kNoServer;  // Who answered, if these times are those of the request's own lane.
-  std::size_t partition = 0;
 };
 
 class Admission {
@@ -65,7 +56,7 @@ class Admission {
   // From 0, idle links, to 1, the job's prefetches being held back or dropped.
   [[nodiscard]] virtual float pressure(JobId job) const = 0;
   // How fast a server may send the prefetches that it holds. 0: there is no limit.
-  [[nodiscard]] virtual std::uint64_t allowed_bytes_per_second(Source /*source*/) const {
+  [[nodiscard]] virtual std::uint64_t allowed_bytes_per_second(ServerId /*source*/) const {
     return 0;
   }
   // What the node's path has been found to carry. 0: at least the configured rate.

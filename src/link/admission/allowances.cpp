@@ -39,7 +39,7 @@ void Allowances::add(const Answer& answer, double link_bytes_per_ns, Nanos now) 
     }
   }
   if (answer.server != kNoServer && answer.traffic == TrafficClass::kPrefetch) {
-    const Source source{answer.server, answer.partition};
+    const ServerId source = answer.server;
     if (static_cast<double>(answer.waited_ns) > std::max(kHeldNs, kHeldBytes / link_bytes_per_ns))
       holders_[source].holds_until = now + kAllowanceLifeNs;
     if (const auto holder = holders_.find(source); holder != holders_.end()) {
@@ -70,7 +70,7 @@ void Allowances::end_round(double link_bytes_per_ns, Nanos now) {
   binding_until_ = holders_.empty() || now >= has_several_until_ ? 0 : now + kAllowanceLifeNs;
 }
 
-double Allowances::of(Source source, Nanos now) const {
+double Allowances::of(ServerId source, Nanos now) const {
   if (now >= binding_until_) return 0;
   const auto holder = holders_.find(source);
   return holder == holders_.end() ? 0 : holder->second.allowed;

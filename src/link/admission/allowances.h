@@ -16,7 +16,7 @@ class Allowances {
   // `link_bytes_per_ns` is what the node's link carries.
   void add(const Answer& answer, double link_bytes_per_ns, Nanos now);
   // In bytes a nanosecond. 0: there is no limit.
-  [[nodiscard]] double of(Source source, Nanos now) const;
+  [[nodiscard]] double of(ServerId source, Nanos now) const;
   // What a byte that the node asks for ahead costs of its link.
   [[nodiscard]] double price(Nanos now) const;
 
@@ -30,7 +30,7 @@ class Allowances {
 
   void end_round(double link_bytes_per_ns, Nanos now);
 
-  absl::btree_map<Source, Sender> holders_;
+  absl::btree_map<ServerId, Sender> holders_;
   double bytes_ = 0;  // Of all answers, in this round.
   Nanos round_from_ = 0;
   ServerId last_server_ = kNoServer;

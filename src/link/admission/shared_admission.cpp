@@ -92,12 +92,10 @@ struct SharedAdmission::Table {
 // is taken once for several requests. Whoever looks also gives out the others' turns.
 class SharedAdmission::Seat final : public Admission {
  public:
-  Seat(const SharedAdmission& shared, TrafficClass traffic, std::size_t partition,
-       std::function<void()> wake)
+  Seat(const SharedAdmission& shared, TrafficClass traffic, std::function<void()> wake)
       : table_(traffic == TrafficClass::kPrefetch ? *shared.prefetches_ : *shared.batches_),
         prefetches_(*shared.prefetches_),
         takes_turns_(traffic != TrafficClass::kDemand),
-        partition_(partition),
         wake_(std::move(wake)) {
     if (traffic == TrafficClass::kPrefetch) return;
     ring_ = std::make_unique<DemandRing>();
@@ -116,7 +114,7 @@ class SharedAdmission::Seat final : public Admission {
     }
     jobs_[job] = {table_.last_asker};
     inner().add_job(table_.last_asker, tenant);
-    inner().set_program(table_.last_asker, std::uint64_t{partition_} << 32 | job);
+    inner().set_program(table_.last_asker, job);
   }
   void remove_job(JobId job) override {
     if (!takes_turns_) return;
@@ -148,9 +146,8 @@ class SharedAdmission::Seat final : public Admission {
   void answered(const Answer& answer, Nanos now) override {
     if (ring_ && !answer.dropped) ring_->push({now, 0, without_job(answer)});
     if (!takes_turns_) return;
-    Answer wide = widen(answer);
-    wide.partition = partition_;
-    save(wide, now, answer.traffic != TrafficClass::kDemand || saved_.size() >= kMostSaved);
+    save(widen(answer), now,
+         answer.traffic != TrafficClass::kDemand || saved_.size() >= kMostSaved);
   }
   void settle(const Usage& usage, Nanos now) override {
     save(usage, now, saved_.size() >= kMostSaved);
@@ -194,10 +191,8 @@ class SharedAdmission::Seat final : public Admission {
     const Job& known = jobs_.at(job);
     return refresh(known.pressure, [&] { return inner().pressure(known.asker); });
   }
-  [[nodiscard]] std::uint64_t allowed_bytes_per_second(Source source) const override {
-    return refresh(allowances_[source.server], [&] {
-      return inner().allowed_bytes_per_second({source.server, partition_});
-    });
+  [[nodiscard]] std::uint64_t allowed_bytes_per_second(ServerId source) const override {
+    return refresh(allowances_[source], [&] { return inner().allowed_bytes_per_second(source); });
   }
   [[nodiscard]] double limit_bytes_per_ns() const override {
     const auto lock = table_.lock();
@@ -272,7 +267,6 @@ class SharedAdmission::Seat final : public Admission {
   Table& table_;
   Table& prefetches_;
   const bool takes_turns_;
-  const std::size_t partition_;
   const std::function<void()> wake_;
   std::unique_ptr<DemandRing> ring_;  // Null unless it is for demand.
   std::vector<Report> saved_;
@@ -292,9 +286,8 @@ SharedAdmission::SharedAdmission(const LinkOptions& options, std::uint64_t seed)
 
 SharedAdmission::~SharedAdmission() = default;
 
-std::unique_ptr<Admission> SharedAdmission::join(TrafficClass traffic, std::size_t partition,
-                                                 std::function<void()> wake) {
-  return std::make_unique<Seat>(*this, traffic, partition, std::move(wake));
+std::unique_ptr<Admission> SharedAdmission::join(TrafficClass traffic, std::function<void()> wake) {
+  return std::make_unique<Seat>(*this, traffic, std::move(wake));
 }
 
 }  // namespace ff

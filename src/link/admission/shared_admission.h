@@ -19,10 +19,9 @@ class SharedAdmission {
   ~SharedAdmission();
 
   // A seat for one thread at a time, which asks for this traffic, or for anything but single reads
-  // if that is kPrefetch. Its partition numbers its jobs. `wake` is called on another thread when
+  // if that is kPrefetch. `wake` is called on another thread when
   // the seat's next_due has come sooner.
-  std::unique_ptr<Admission> join(TrafficClass traffic, std::size_t partition,
-                                  std::function<void()> wake);
+  std::unique_ptr<Admission> join(TrafficClass traffic, std::function<void()> wake);
 
  private:
   class DemandRing;

@@ -138,7 +138,7 @@ void repeat(Nanos period_ns, const std::stop_token& stop, const std::function<vo
 }
 
 void tidy_up(const JobServices& node, const std::stop_token& stop) try {
-  for (Partition* partition : node.runtime.partitions()) partition->sweep_desks();
+  node.runtime.threads().sweep_desks();
   node.catalog.settle();
   node.claims.sweep();
   if (!node.claims.is_in_grace()) node.jobs.end_grace();

@@ -17,37 +17,34 @@ std::map<TenantId, Usage> use_by_tenant(const AgentCounters& counters) {
   return result;
 }
 
-std::pair<Nanos, WireLoad> look_at_wire(Partition& any) {
-  return any.locked([&](Agent& /*agent*/, Nanos now) { return std::pair(now, any.wire(now)); });
+std::pair<Nanos, WireLoad> look_at_wire(AgentThreads& threads) {
+  return threads.locked(
+      [&](Agent& /*agent*/, Nanos now) { return std::pair(now, threads.wire(now)); });
 }
 
 }  // namespace
 
 AgentCounters AgentRuntime::counters() {
-  AgentCounters total;
-  for (Partition* partition : partitions()) {
-    total.add(partition->locked([](Agent& agent, Nanos /*now*/) { return agent.counters(); }));
-  }
-  return total;
+  return threads_.locked([](Agent& agent, Nanos /*now*/) { return agent.counters(); });
 }
 
 nlohmann::json AgentRuntime::stats() {
   const std::scoped_lock one_at_a_time(stats_mutex_);
   const bool takes_latencies = clock_now() - latencies_taken_at_ >= kShortestLatencyPeriod;
   std::map<TenantId, TenantMeter> meters;
-  for (Partition* partition : partitions()) partition->add_meters(meters, takes_latencies);
+  threads_.add_meters(meters, takes_latencies);
   if (takes_latencies) {
     latencies_taken_at_ = clock_now();
     for (const auto& [id, meter] : meters) demand_p99_us_[id] = meter.demand_ns.quantile_us(0.99);
   }
   const AgentCounters counters = this->counters();
-  const WireLoad wire = look_at_wire(*partitions().front()).second;
-  const double limit_bytes_per_ns = partitions().front()->locked(
+  const WireLoad wire = look_at_wire(threads_).second;
+  const double limit_bytes_per_ns = threads_.locked(
       [](Agent& agent, Nanos /*now*/) { return agent.admission().limit_bytes_per_ns(); });
   nlohmann::json result{{"epoch", epoch()}};
   std::unique_lock lock(mutex_);
   auto holdings = holdings_;
-  result.update({{"cache_blocks", cache_blocks_}, {"partitions", partitions_.size()}});
+  result["cache_blocks"] = cache_blocks_;
   lock.unlock();
 
   auto use = use_by_tenant(counters);
@@ -86,7 +83,7 @@ nlohmann::json AgentRuntime::stats() {
 }
 
 Tally AgentRuntime::tally() {
-  const auto [now, wire] = look_at_wire(*partitions().front());
+  const auto [now, wire] = look_at_wire(threads_);
   Tally tally{now, wire.offered_bytes};
   for (const auto& [of, use] : counters().use) {
     tally.tenants.push_back({.tenant = of.first,

@@ -23,7 +23,7 @@ struct Bell {
   std::atomic<bool> is_parked = false;  // For the agent's other threads.
 };
 
-class Partition;
+class AgentThreads;
 class RingSource;
 
 class AttachedJob final : public JobPort {
@@ -73,7 +73,7 @@ class AttachedJob final : public JobPort {
   // These are set before any thread serves it.
   JobId id = 0;
   TenantId tenant = 0;
-  Partition* partition = nullptr;
+  AgentThreads* threads = nullptr;
   Couriers* couriers = nullptr;
   RingSource* planner_source = nullptr;
   TenantMeter* meter = nullptr;

@@ -13,8 +13,7 @@ Staff staff_for(const CpuOptions& cpu) {
 }
 
 CourierCrew::CourierCrew(const ClusterConfig& config, const HostOptions& options, net::Wire& wire,
-                         Couriers& couriers, LeaseTable& leases, SharedAdmission& admission,
-                         std::size_t partition)
+                         Couriers& couriers, LeaseTable& leases, SharedAdmission& admission)
     : connector_(options, {[this](LinkId line, net::LaneSockets sockets, auto /*urgency*/) {
                              adopt(line, std::move(sockets[0]));
                              return line;
@@ -23,7 +22,7 @@ CourierCrew::CourierCrew(const ClusterConfig& config, const HostOptions& options
   const CourierThread::Shared shared{config, couriers, leases, wire, connector_};
   for (std::uint32_t number = 0; number < couriers.staff().size(); ++number) {
     threads_.emplace_back(number, shared,
-                          admission.join(class_of(couriers.staff().urgency_of(number)), partition,
+                          admission.join(class_of(couriers.staff().urgency_of(number)),
                                          [this, number] { threads_[number].wake(); }));
   }
 }

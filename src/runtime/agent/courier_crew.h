@@ -14,8 +14,7 @@ class CourierCrew {
  public:
   // `options` and `wire` are those of the Agent's own host.
   CourierCrew(const ClusterConfig& config, const HostOptions& options, net::Wire& wire,
-              Couriers& couriers, LeaseTable& leases, SharedAdmission& admission,
-              std::size_t partition);
+              Couriers& couriers, LeaseTable& leases, SharedAdmission& admission);
   ~CourierCrew() { stop(); }
   CourierCrew(const CourierCrew&) = delete;
   CourierCrew& operator=(const CourierCrew&) = delete;

@@ -37,7 +37,7 @@ CourierThread::CourierThread(std::uint32_t number, const Shared& shared,
       shared_(shared),
       courier_(number, shared.couriers, shared.leases, std::move(admission), shared.config.timing,
                *this),
-      spins_(shared.config.agent_cpu.spin && courier_.urgency() == Urgency::kSingle),
+      spins_(shared.config.agent_cpu.spin),
       delay_ns_(shared.config.emulate ? shared.config.delay_ns : 0),
       has_dated_delay_(!shared.config.agent_cpu.spin && delay_ns_ >= kLongDelayNs),
       delay_line_(shared.wire, delay_ns_, has_dated_delay_),
@@ -114,11 +114,10 @@ void CourierThread::on_ended(JobDesks& job, Desk& desk, std::uint32_t flags,
   if ((flags & Desk::kMakingWay) != 0) owes_its_core = true;
   // The program reads that cache line at each miss, so it is written only if it has changed.
   std::atomic<std::int32_t>& core = job.desks.index().cores[number_];
-  if (spins_ && core != claimed_core + 1) core = claimed_core + 1;
+  if (core != claimed_core + 1) core = claimed_core + 1;
 
   const std::scoped_lock lock(meters_mutex_);
   TenantMeter& meter = meters_[outcome.tenant];
-  meter.rerouted_reads += outcome.was_rerouted ? 1 : 0;
   if (courier_.urgency() == Urgency::kPrefetch) {
     (outcome.status == FF_OK ? meter.dropped_by_server : meter.skipped_unavailable) +=
         outcome.dropped_blocks;
@@ -144,9 +143,9 @@ void CourierThread::run() {
     if (courier_.advance(now)) window_.note_work(worked_at_ = now);
     flush();
     const bool is_crowded = crowding_.is_crowded(now);
-    core.want(window_.needs_core(now));
+    core.want(window_.needs_core(now) && (!is_crowded || stands_ground()));
     if (crowding_.take_rival()) core.move_on();
-    precedence.want(is_crowded && spins_);
+    precedence.want(is_crowded && stands_ground());
     should_poll(now) ? poll(now) : sleep(now);
     std::erase_if(ended_, [](const auto& line) { return line->held_frames == 0; });
   }
@@ -240,15 +239,17 @@ void CourierThread::release_held(Nanos now) {
 bool CourierThread::should_poll(Nanos now) const {
   if (!unflushed_.empty()) return true;
   if (owes_its_core || has_dated_delay_) return false;
-  if (crowding_.is_crowded(now)) return spins_ && window_.is_fresh(now);
+  if (crowding_.is_crowded(now)) return stands_ground() && window_.is_fresh(now);
   if (delay_line_.next_due() - now < timer_margin_ns(now)) return true;
+  // With no core left to claim it would poll on another's, and then wait out that one's time slice.
+  if (spins_ && claimed_core == kNoCore) return false;
   return window_.is_open(now) &&
          (courier_.urgency() == Urgency::kSingle || now - worked_at_ < kLingerNs);
 }
 
 // On a shared core, polling through the end of a delay isn't worth it if a late timer hardly shows.
 Nanos CourierThread::timer_margin_ns(Nanos now) const {
-  const bool matters = shared_.config.agent_cpu.spin || delay_ns_ < 2 * kTimerErrorNs;
+  const bool matters = spins_ || delay_ns_ < 2 * kTimerErrorNs;
   return matters && !crowding_.is_crowded(now) ? kTimerErrorNs : 0;
 }
 
@@ -256,7 +257,8 @@ void CourierThread::poll(Nanos now) {
   const auto events = poller_.wait(0);
   if (events.empty()) window_.note_idle();
   // With a high priority, it would otherwise starve a program on its core and never notice.
-  if (events.empty() && !(spins_ && window_.is_fresh(now))) std::this_thread::yield();
+  if (events.empty() && (!spins_ || (stands_ground() && !window_.is_fresh(now))))
+    std::this_thread::yield();
   handle(events);
   crowding_.note_step(now, clock_now());
 }

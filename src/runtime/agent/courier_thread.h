@@ -55,6 +55,10 @@ class CourierThread final : private CourierHost {
   void receive(Line& line);
   void deliver(Line& line);
   void release_held(Nanos now);
+  // When programs crowd it, it keeps its core, takes precedence, and still polls for a moment.
+  [[nodiscard]] bool stands_ground() const {
+    return spins_ && courier_.urgency() == Urgency::kSingle;
+  }
   [[nodiscard]] bool should_poll(Nanos now) const;
   [[nodiscard]] Nanos timer_margin_ns(Nanos now) const;
   void poll(Nanos now);
@@ -63,7 +67,7 @@ class CourierThread final : private CourierHost {
   const std::uint32_t number_;
   const Shared shared_;
   Courier courier_;
-  const bool spins_;  // It polls on a core that it claims, and keeps that when programs crowd it.
+  const bool spins_;  // While it is busy, it polls on a core that it claims.
   const Nanos delay_ns_;
   const bool has_dated_delay_;  // See DelayLine.
   net::Poller poller_;

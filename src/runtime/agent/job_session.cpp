@@ -46,7 +46,7 @@ class JobSession {
         state_(*job_.state),
         name_(member_.entry().name),
         signature_(node.roll.sign(tenant_.id, socket.peer(), member_.booking(), call.link)) {
-    job_.partition->locked([&](Agent& agent, Nanos now) {
+    job_.threads->locked([&](Agent& agent, Nanos now) {
       agent.note_credential(state_, tenant_.lost_credentials, now);
     });
     signature_.join(name_);
@@ -75,7 +75,7 @@ class JobSession {
 
   [[nodiscard]] bool greet(const LocalSocket& socket) const {
     const FileDescriptor beacon = make_beacon();
-    std::vector<int> files{job_.partition->leases_file(),
+    std::vector<int> files{job_.threads->leases_file(),
                            job_.cache_memory.writable_file.get(),
                            job_.cache_memory.read_only_file.get(),
                            job_.ring_file.get(),
@@ -134,7 +134,7 @@ class JobSession {
         return unpin(handle(call.handle));
       case JobVerb::kStats:
         return {.start = node_.runtime.incarnation(),
-                .stats = job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
+                .stats = job_.threads->locked([&](Agent& /*agent*/, Nanos /*now*/) {
                   return job_.desk_keeper.desks().added_to(state_.stats);
                 }),
                 .predictor_ns = job_.predictor_ns,
@@ -164,7 +164,7 @@ class JobSession {
 
   // Without a permit the map may be out of date, and only the catalog knows.
   void check_not_expelled() const {
-    const auto [is_expelled, has_permit] = job_.partition->locked([&](Agent& agent, Nanos now) {
+    const auto [is_expelled, has_permit] = job_.threads->locked([&](Agent& agent, Nanos now) {
       return std::pair(agent.is_expelled(state_), agent.has_permit(now));
     });
     if (is_expelled)
@@ -328,7 +328,7 @@ class JobSession {
   }
 
   void opened(HandleId id, const RegionInfo& region, bool is_owner) {
-    job_.partition->locked([&](Agent& agent, Nanos now) {
+    job_.threads->locked([&](Agent& agent, Nanos now) {
       agent.open(state_, region, now);
       if (region.writable) ++member_.entry().writers[region.id];
     });
@@ -347,7 +347,7 @@ class JobSession {
         const Handle& own = handle(calls[at].handle);
         if (!own.is_owner && !own.has_published)
           fail(FF_INVALID, "the region is already published");
-        job_.partition->locked([&](Agent& agent, Nanos /*now*/) {
+        job_.threads->locked([&](Agent& agent, Nanos /*now*/) {
           const bool is_writable = state_.regions.at(own.region).info.writable;
           epoch = agent.end_loading(state_, own.region);
           was_writable[at] = is_writable;
@@ -378,14 +378,14 @@ class JobSession {
       update(answer.region);
     } else if (was_writable && answer.status != FF_UNAVAILABLE) {
       // Loading goes on, unless this seal or an earlier one may have taken effect.
-      job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
+      job_.threads->locked([&](Agent& /*agent*/, Nanos /*now*/) {
         state_.regions.at(own.region).info.writable = true;
       });
     }
   }
 
   JobReply update(const RegionInfo& region) {
-    job_.partition->locked([&](Agent& agent, Nanos now) { agent.update(state_, region, now); });
+    job_.threads->locked([&](Agent& agent, Nanos now) { agent.update(state_, region, now); });
     return describe(region);
   }
 
@@ -409,7 +409,7 @@ class JobSession {
     }
     const RegionId index = handle(call.handle).region;
     const RegionId target = handle(call.target).region;
-    job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
+    job_.threads->locked([&](Agent& /*agent*/, Nanos /*now*/) {
       auto& links = job_.index_links;
       std::erase_if(links, [&](const IndexLink& link) {
         return !state_.regions.contains(link.index) || !state_.regions.contains(link.target) ||
@@ -439,7 +439,7 @@ class JobSession {
       return agent.pin_some(state_, own.region, now);
     };
     try {
-      while (!job_.partition->locked(step)) std::this_thread::yield();
+      while (!job_.threads->locked(step)) std::this_thread::yield();
     } catch (const Error&) {
       if (!had_pinned) unpin(own);
       throw;
@@ -449,7 +449,7 @@ class JobSession {
 
   JobReply unpin(Handle& own) {
     if (!std::exchange(own.has_pinned, false)) return {};
-    job_.partition->locked([&](Agent& /*agent*/, Nanos /*now*/) {
+    job_.threads->locked([&](Agent& /*agent*/, Nanos /*now*/) {
       auto& pinners = member_.entry().pinners;
       if (--pinners[own.region] != 0) return;
       pinners.erase(own.region);
@@ -462,7 +462,7 @@ class JobSession {
     unpin(handle(id));
     const Handle closed = handle(id);
     handles_.erase(id);
-    job_.partition->locked([&](Agent& agent, Nanos now) {
+    job_.threads->locked([&](Agent& agent, Nanos now) {
       auto& writers = member_.entry().writers;
       if (closed.writable && --writers[closed.region] == 0) {
         writers.erase(closed.region);

@@ -209,7 +209,7 @@ void JobTable::Member::abandon_channels() {
   has_abandoned_channels_ = true;
   entry_->job->rings.abandon(id_);
   entry_->job->intake.forget(id_);
-  Partition::desert_desks(*entry_->job, id_);
+  AgentThreads::desert_desks(*entry_->job, id_);
 }
 
 // The process may have been killed anywhere: between a request and its announcement, or between
@@ -223,7 +223,7 @@ void JobTable::Member::vacate_channels(std::unique_lock<std::mutex>& lock) const
        left > 0 && entry_->members > 1 && !table_.is_winding_down_; left -= kMillisecond) {
     lock.unlock();
     const bool is_done = job.rings.vacate(id_);
-    job.partition->rouse(entry_->job);
+    job.threads->rouse(entry_->job);
     if (!is_done) nap();
     lock.lock();
     if (is_done) return;
@@ -248,7 +248,7 @@ bool JobTable::wind_down() {
     }
   };
   while (true) {
-    for (auto& [key, entry] : entries_) entry.job->partition->stop_starting(entry.job);
+    for (auto& [key, entry] : entries_) entry.job->threads->stop_starting(entry.job);
     wait_while(is_writing, clock_now() + kQuietingLimit);
     if (std::ranges::none_of(entries_, is_writing)) return true;
     if (clock_now() >= deadline) return false;

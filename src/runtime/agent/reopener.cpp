@@ -6,25 +6,21 @@
 namespace ff {
 namespace {
 
-struct Waiting {
-  Partition* partition = nullptr;
-  Suspension suspension;
-};
-
-void reopen(TenantId tenant, const std::vector<Waiting>& all, CatalogClient& catalog) try {
+void reopen(TenantId tenant, const std::vector<Suspension>& all, AgentThreads& threads,
+            CatalogClient& catalog) try {
   std::map<FullRegionId, std::size_t> places;
   std::vector<FullRegionId> regions;
-  for (const Waiting& each : all) {
-    if (places.try_emplace(each.suspension.region, regions.size()).second) {
-      regions.push_back(each.suspension.region);
+  for (const Suspension& each : all) {
+    if (places.try_emplace(each.region, regions.size()).second) {
+      regions.push_back(each.region);
     }
   }
   // Only published regions can be granted, and those belong to no job.
   const RegionAnswers answers = catalog.reopen(tenant, JobRef{}, regions);
-  for (const Waiting& each : all) {
-    const RegionAnswer& answer = answers.at(places.at(each.suspension.region));
-    each.partition->locked([&](Agent& agent, Nanos now) {
-      agent.end_suspension(each.suspension, answer.status, answer.region, now);
+  for (const Suspension& each : all) {
+    const RegionAnswer& answer = answers.at(places.at(each.region));
+    threads.locked([&](Agent& agent, Nanos now) {
+      agent.end_suspension(each, answer.status, answer.region, now);
     });
   }
 } catch (const std::exception& error) {
@@ -38,14 +34,12 @@ void reopen(TenantId tenant, const std::vector<Waiting>& all, CatalogClient& cat
 }  // namespace
 
 void reopen_suspended(AgentRuntime& runtime, CatalogClient& catalog) {
-  std::map<TenantId, std::vector<Waiting>> by_tenant;
-  for (Partition* partition : runtime.partitions()) {
-    for (const Suspension& each :
-         partition->locked([](Agent&agent, Nanos /*now*/) { return agent.suspensions(); })) {
-      by_tenant[each.tenant].push_back({partition, each});
-    }
-  }
-  for (const auto& [tenant, waiting] : by_tenant) reopen(tenant, waiting, catalog);
+  std::map<TenantId, std::vector<Suspension>> by_tenant;
+  const auto list = [](Agent& agent, Nanos /*now*/) { return agent.suspensions(); };
+  for (const Suspension& each : runtime.threads().locked(list))
+    by_tenant[each.tenant].push_back(each);
+  for (const auto& [tenant, waiting] : by_tenant)
+    reopen(tenant, waiting, runtime.threads(), catalog);
 }
 
 }  // namespace ff

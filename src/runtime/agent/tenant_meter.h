@@ -14,7 +14,6 @@ struct TenantMeter {
   std::uint64_t writes = 0;
   std::uint64_t errors = 0;
   // Of parcels. The last three are in blocks.
-  std::uint64_t rerouted_reads = 0;
   std::uint64_t corrupt_answers = 0;
   std::uint64_t skipped_hints = 0;
   std::uint64_t skipped_unavailable = 0;
@@ -25,9 +24,9 @@ struct TenantMeter {
 
   void add(const TenantMeter& other) {
     using Meter = TenantMeter;
-    for (const auto count : {&Meter::reads, &Meter::misses, &Meter::writes, &Meter::errors,
-                             &Meter::rerouted_reads, &Meter::corrupt_answers, &Meter::skipped_hints,
-                             &Meter::skipped_unavailable, &Meter::dropped_by_server}) {
+    for (const auto count :
+         {&Meter::reads, &Meter::misses, &Meter::writes, &Meter::errors, &Meter::corrupt_answers,
+          &Meter::skipped_hints, &Meter::skipped_unavailable, &Meter::dropped_by_server}) {
       this->*count += other.*count;
     }
     demand_ns.merge(other.demand_ns);

@@ -20,7 +20,7 @@ namespace {
 constexpr std::size_t kAskers = 8;
 constexpr Nanos kLongestStepInLeases = 4;
 
-// An agent's partitions call themselves "agent 3", "agent 3.1" and so on.
+// An agent calls itself "agent 3".
 std::optional<NodeId> node_named(std::string_view peer) {
   constexpr std::string_view kAgent = "agent ";
   if (!peer.starts_with(kAgent)) return std::nullopt;

@@ -19,8 +19,6 @@ constexpr auto kHelp = std::to_array<Help>({
     {"agent_corrupt_blocks_total", "Blocks that arrived with a wrong checksum."},
     {"agent_epoch", "The number of the newest cluster map that it has."},
     {"agent_invalidations_total", "Notices from servers that a block was overwritten."},
-    {"agent_partitions",
-     "Parts into which its jobs are divided, each with its own lock and threads."},
     {"agent_path_limit_bytes_per_second",
      "The rate that the network in has been found to bear, or 0."},
     {"agent_rerouted_reads_total", "Sealed reads moved from a silent server to the other copy."},

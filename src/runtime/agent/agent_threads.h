@@ -1,6 +1,4 @@
-// An Agent running on a Host of its own, with the jobs attached to it. A node has one partition, or
-// a few if it has many jobs. Each has its own threads, lock, links and leases, and to the servers
-// it is a node by itself. They share only the node's link.
+// An Agent, the threads that run it and its couriers, and which of them serve each job.
 #pragma once
 
 #include <map>
@@ -12,18 +10,12 @@
 namespace ff {
 
 // Thread-safe.
-class Partition {
+class AgentThreads {
  public:
-  // `first` is the node's first partition, unless this is it.
-  Partition(const ClusterConfig& config, const AgentOptions& options, Partition* first);
-  ~Partition() { stop(); }
-  Partition(const Partition&) = delete;
-  Partition& operator=(const Partition&) = delete;
-  // Stop all of a node's partitions before any is destroyed.
-  void stop() {
-    host_->stop();
-    crew_.stop();
-  }
+  AgentThreads(const ClusterConfig& config, const AgentOptions& options);
+  ~AgentThreads();
+  AgentThreads(const AgentThreads&) = delete;
+  AgentThreads& operator=(const AgentThreads&) = delete;
 
   void attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job, BlockCache cache);
   // Frees the job's memory on the calling thread.
@@ -51,9 +43,8 @@ class Partition {
     return body(agent_, guard.now());
   }
 
-  [[nodiscard]] std::size_t index() const { return index_; }
   [[nodiscard]] int leases_file() const { return leases_.file.get(); }
-  // The whole node's. Needs the lock.
+  // Needs the lock.
   [[nodiscard]] WireLoad wire(Nanos now) const { return host_->wire(now); }
   // Adds what each tenant has done here, and starts its latencies afresh if asked to.
   void add_meters(std::map<TenantId, TenantMeter>& totals, bool takes_latencies);
@@ -62,7 +53,6 @@ class Partition {
   AgentOptions with_wakers(AgentOptions options);
   PlannerSource& choose_planner();
 
-  const std::size_t index_;
   const bool has_planner_threads_;
   const SharedMemory leases_;
   const std::unique_ptr<Host> host_;

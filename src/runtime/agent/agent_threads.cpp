@@ -1,16 +1,14 @@
-#include "runtime/agent/partition.h"
+#include "runtime/agent/agent_threads.h"
 
 #include <thread>
 
 namespace ff {
 namespace {
 
-HostOptions host_options(const ClusterConfig& config, NodeId id, Host* first) {
-  std::string name = fmt::format("agent {}", id % kMaxNodes);
-  if (first != nullptr) name += fmt::format(".{}", id / kMaxNodes);
-  HostOptions options =
-      data_host_options(config, config.agent_cpu, HostOptions::Contended::kReceiving, name);
-  options.shares_wire_with = first;
+HostOptions host_options(const ClusterConfig& config, NodeId id) {
+  HostOptions options = data_host_options(
+      config, config.agent_cpu, HostOptions::Contended::kReceiving, fmt::format("agent {}", id));
+  options.thread_names[0] = "ff-agent";
   return options;
 }
 
@@ -25,16 +23,14 @@ LeaseTable& table_in(const SharedMemory& leases) {
 
 }  // namespace
 
-Partition::Partition(const ClusterConfig& config, const AgentOptions& options, Partition* first)
-    : index_(options.id / kMaxNodes),
-      has_planner_threads_(config.agent_cpu.planner_threads != 0),
+AgentThreads::AgentThreads(const ClusterConfig& config, const AgentOptions& options)
+    : has_planner_threads_(config.agent_cpu.planner_threads != 0),
       leases_("fairfetch-leases", sizeof(LeaseTable), Sharing::kReadOnly),
-      host_(make_host(
-          host_options(config, options.id, first != nullptr ? first->host_.get() : nullptr))),
+      host_(make_host(host_options(config, options.id))),
       summons_(*host_, asking_thread(config.agent_cpu)),
       agent_(with_wakers(options), *host_, table_in(leases_)),
-      crew_(config, host_options(config, options.id, nullptr), wire_of(*host_), agent_.couriers(),
-            table_in(leases_), *options.admission, index_),
+      crew_(config, host_options(config, options.id), wire_of(*host_), agent_.couriers(),
+            table_in(leases_), *options.admission),
       demand_(*host_, agent_) {
   const CpuOptions& cpu = config.agent_cpu;
   for (int planner = 1; planner <= cpu.planner_threads; ++planner) {
@@ -46,21 +42,21 @@ Partition::Partition(const ClusterConfig& config, const AgentOptions& options, P
   }
   crew_.start();
   host_->start(agent_);
-  if (first == nullptr) return;
-  // So that it can serve at once, even while the controllers are away.
-  const MapPtr map = first->locked([](Agent& agent, Nanos /*now*/) { return agent.map(); });
-  locked([&](Agent& agent, Nanos now) {
-    agent.on_message(kNoLink, Lane::kDemand, MapUpdate{map}, now);
-  });
 }
 
-AgentOptions Partition::with_wakers(AgentOptions options) {
+AgentThreads::~AgentThreads() {
+  host_->stop();
+  crew_.stop();
+}
+
+AgentOptions AgentThreads::with_wakers(AgentOptions options) {
   options.couriers.wake_courier = [this](std::uint32_t courier) { crew_[courier].wake(); };
   options.couriers.wake_agent = [this] { summons_.issue(); };
   return options;
 }
 
-void Partition::attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job, BlockCache cache) {
+void AgentThreads::attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job,
+                          BlockCache cache) {
   job->couriers = &agent_.couriers();
   locked([&](Agent& agent, Nanos /*now*/) {
     job->meter = &meters_[tenant];
@@ -69,7 +65,7 @@ void Partition::attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job,
     agent.serve_desks(*job->state, {job, &job->desk_keeper.desks()});
   });
   job->tenant = tenant;
-  job->partition = this;
+  job->threads = this;
   job->planner_source = &choose_planner();
   job->planner_source->add(job);
   demand_.add(job);
@@ -80,14 +76,14 @@ void Partition::attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job,
 
 // It may have been killed between posting a parcel and ringing for it. Its desk's next owner would
 // then take the doorbell to have been rung.
-void Partition::desert_desks(AttachedJob& job, MemberId member) {
+void AgentThreads::desert_desks(AttachedJob& job, MemberId member) {
   job.desk_keeper.desks().desert_all_of(member);
   for (std::uint32_t courier = 0; courier < job.couriers->staff().size(); ++courier) {
     job.couriers->tell(courier, notice::Rouse{job.id});
   }
 }
 
-void Partition::sweep_desks() {
+void AgentThreads::sweep_desks() {
   std::unique_lock lock(jobs_mutex_);
   const std::vector<std::weak_ptr<AttachedJob>> jobs(jobs_.begin(), jobs_.end());
   lock.unlock();
@@ -99,7 +95,7 @@ void Partition::sweep_desks() {
 // A few jobs are planned fastest on the demand thread. A crowd would fill it, and their misses
 // would then keep out the very prefetches that prevent them, so the bulk threads take most of a
 // crowd.
-PlannerSource& Partition::choose_planner() {
+PlannerSource& AgentThreads::choose_planner() {
   constexpr std::size_t kFewJobs = 8;
   constexpr std::size_t kDemandThreadCost = 3;
   return **std::ranges::min_element(planners_, {}, [&](const auto& planner) {
@@ -109,7 +105,7 @@ PlannerSource& Partition::choose_planner() {
   });
 }
 
-void Partition::detach(std::shared_ptr<AttachedJob> job) {
+void AgentThreads::detach(std::shared_ptr<AttachedJob> job) {
   while (locked([&](Agent& agent, Nanos now) { return agent.shed(*job->state, now); })) {
   }
   // Freeing a cache's tables and unmapping it take milliseconds. That is for this thread, and
@@ -128,7 +124,7 @@ void Partition::detach(std::shared_ptr<AttachedJob> job) {
   while (job.use_count() > 1) std::this_thread::sleep_for(std::chrono::microseconds(200));
 }
 
-void Partition::add_meters(std::map<TenantId, TenantMeter>& totals, bool takes_latencies) {
+void AgentThreads::add_meters(std::map<TenantId, TenantMeter>& totals, bool takes_latencies) {
   add_each_meter(meters_, totals, takes_latencies, [&] { return Host::Guard(*host_); });
   for (CourierThread& courier : crew_) courier.add_meters(totals, takes_latencies);
   const std::scoped_lock lock(jobs_mutex_);
