@@ -49,7 +49,7 @@ class LostCoreTest : public testing::Test {
     // Nobody is taken for dead, and no lease ends, while the threads that renew them are stopped.
     return {.servers = 2,
             .nodes = 1,
-            .timing = Timing().slowed(20),
+            .slowdown = 20,
             .server_cpu = cpu,
             .agent_cpu = cpu};
   }
