@@ -49,8 +49,11 @@ class Fetch {
   // Before the first `advance`. The region must last until it is done.
   void add(const RegionInfo& region, Piece piece, std::uint32_t tag) {
     if (regions_.empty() || regions_.back() != &region) regions_.push_back(&region);
-    entries_.push_back(
-        {piece, tag, {}, kNoServer, static_cast<std::uint16_t>(regions_.size() - 1)});
+    // In place, since a copy would read these narrow stores back as one wide load, which is slow.
+    Entry& entry = entries_.emplace_back();
+    entry.piece = piece;
+    entry.tag = tag;
+    entry.region = regions_.size() - 1;
     bytes_ += piece.length;
   }
 
@@ -122,9 +125,10 @@ class Fetch {
   bool begin();
   void ask(Span span, Nanos now);
   void route(std::span<Entry> entries, const Troubles& troubles, Nanos now);
-  [[nodiscard]] LeaseTable::Route choose_server(const RegionInfo& region, ShardId shard,
+  [[nodiscard]] LeaseTable::Route choose_server(ShardId shard, Epoch sealed_epoch,
                                                 const Troubles& troubles, std::uint64_t round,
                                                 Nanos now) const;
+  void renew_notes(Nanos now);
   void count_for(ServerId server, std::uint64_t round);
   void route_to_relay(Entry& entry, const Troubles& troubles, Nanos now);
   void sort_by_server(const Span& span);

@@ -7,6 +7,8 @@ namespace {
 constexpr int kMostReroutes = 8;
 // A server says when it has no sound copy. This ends a read whose answers are damaged on the way.
 constexpr int kMostDamagedAnswers = 8;
+// An answer lies in the cache of its courier's core.
+constexpr std::size_t kLookAheadBytes = 2048;
 
 }  // namespace
 
@@ -100,8 +102,13 @@ bool Fetch::meet_crowd(const Entry& entry, Reason reason, const ParcelEnd& end,
 bool Fetch::matches_sum(const Span& span, const std::byte* gaps, std::uint32_t sum) {
   const std::size_t block_bytes = desk_->agent().block_bytes();
   const std::byte* bytes = room(span.answer_at);
-  for (const Entry& entry : entries_of(span)) {
+  const std::byte* const end = bytes + span.bytes;
+  for (const std::byte* expected = bytes; const Entry& entry : entries_of(span)) {
     const Piece piece = entry.piece;
+    expected = std::max(expected, bytes);
+    for (; expected < std::min(bytes + kLookAheadBytes, end); expected += kCacheLine) {
+      expect_read(expected);
+    }
     if (gaps == nullptr || *gaps++ == std::byte{0}) {
       sum -= answer_sum({regions_[entry.region]->id, piece.block}, piece.offset,
                         {bytes, piece.length}, block_bytes);
@@ -114,12 +121,9 @@ bool Fetch::matches_sum(const Span& span, const std::byte* gaps, std::uint32_t s
 bool Fetch::has_leases(const Span& span, LeaseClock clock) {
   if (std::ranges::all_of(regions_, &RegionInfo::sealed_epoch)) return true;
   const Nanos now = clock();
-  const std::uint64_t round = ++desk_->round_;
+  const AgentView& agent = desk_->agent();
   return std::ranges::all_of(entries_of(span), [&](const Entry& entry) {
-    HeldDesk::ShardNote& note = desk_->shards_[entry.lessors.shard];
-    if (note.round == round && note.lessors.term == entry.lessors.term) return true;
-    note = {round, entry.lessors};
-    return desk_->agent().leases->covers(entry.lessors, now);
+    return agent.leases->covers(entry.lessors, now);
   });
 }
 

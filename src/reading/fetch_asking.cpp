@@ -14,6 +14,9 @@ constexpr Nanos kFirstPause = 50 * kMicrosecond;
 constexpr int kMostDoublings = 16;
 // About 3 ms, in which a node that has just opened a region gets its leases.
 constexpr int kMostOptionalTries = 6;
+// More pieces than this take their first routes from notes, which a desk keeps for so long.
+constexpr std::size_t kFewPieces = 32;
+constexpr Nanos kNotesLifeNs = kMillisecond;
 
 std::size_t note_of(ServerId server) { return static_cast<ServerId>(server + 1); }
 
@@ -62,34 +65,45 @@ void Fetch::ask(Span span, Nanos now) {
   }
 }
 
+void Fetch::renew_notes(Nanos now) {
+  const Stamp stamp = desk_->agent().rows->stamps.now();
+  const Epoch sealed_epoch =
+      std::ranges::max(regions_, {}, &RegionInfo::sealed_epoch)->sealed_epoch;
+  HeldDesk::Noted& noted = desk_->noted_;
+  if (noted.round == 0 || now < noted.time || now >= noted.time + kNotesLifeNs ||
+      sealed_epoch > noted.sealed_epoch ||
+      desk_->agent().rows->stamps.any_term_ended() > noted.stamp) {
+    noted = {++desk_->round_, now, stamp, sealed_epoch};
+  }
+}
+
 void Fetch::route(std::span<Entry> entries, const Troubles& troubles, Nanos now) {
-  HeldDesk& notes = *desk_;
-  const std::uint32_t shard_count = notes.agent().leases->routes.shard_count();
-  const std::uint64_t round = ++notes.round_;
-  notes.asked_.clear();
-  notes.shards_.resize(std::max<std::size_t>(notes.shards_.size(), shard_count + 1));
-  // Regions that were sealed at different times may have a shard's blocks on different copies.
-  std::uint64_t seal_round = round;
-  Epoch sealed_epoch = 0;
+  const std::uint32_t shard_count = desk_->agent().leases->routes.shard_count();
+  const std::uint64_t round = ++desk_->round_;
+  desk_->asked_.clear();
+  const bool uses_notes = troubles.tries == 0 && entries.size() > kFewPieces;
+  if (uses_notes) {
+    desk_->shards_.resize(std::max<std::size_t>(desk_->shards_.size(), shard_count));
+    renew_notes(now);
+  }
+  const HeldDesk::Noted noted = desk_->noted_;
   for (Entry& entry : entries) {
     const RegionInfo& region = *regions_[entry.region];
-    if (std::exchange(sealed_epoch, region.sealed_epoch) != region.sealed_epoch) {
-      seal_round = ++notes.round_;
+    const ShardId shard = region.shard_of(entry.piece.block, std::max(shard_count, 1U));
+    LeaseTable::Route way;  // The agent may have yet to hear of the shard.
+    if (shard < shard_count && uses_notes) {
+      const bool is_sealed = region.sealed_epoch != 0;
+      HeldDesk::ShardNote& note = desk_->shards_[shard][is_sealed ? 1 : 0];
+      if (note.round != noted.round) {
+        note = {noted.round,
+                choose_server(shard, is_sealed ? noted.sealed_epoch : 0, {}, noted.round, now)};
+      }
+      way = note.route;
+    } else if (shard < shard_count) {
+      way = choose_server(shard, region.sealed_epoch, troubles, round, now);
     }
-    // The last note stands for all shards that the agent has yet to hear of.
-    const ShardId shard =
-        shard_count == 0
-            ? 0
-            : std::min<ShardId>(region.shard_of(entry.piece.block, shard_count), shard_count);
-    HeldDesk::ShardNote& note = notes.shards_[shard];
-    if (note.round != seal_round) {
-      const auto [server, lessors] = shard == shard_count
-                                         ? LeaseTable::Route{}
-                                         : choose_server(region, shard, troubles, round, now);
-      note = {seal_round, lessors, server};
-    }
-    entry.server = note.server;
-    entry.lessors = note.lessors;
+    entry.server = way.server;
+    entry.lessors = way.lessors;
     if (takes_relays_ && entry.server != kNoServer) route_to_relay(entry, troubles, now);
     count_for(entry.server, round);
   }
@@ -118,13 +132,11 @@ void Fetch::route_to_relay(Entry& entry, const Troubles& troubles, Nanos now) {
   entry.takes_relay = way.takes_relay;
 }
 
-LeaseTable::Route Fetch::choose_server(const RegionInfo& region, ShardId shard,
-                                       const Troubles& troubles, std::uint64_t round,
-                                       Nanos now) const {
+LeaseTable::Route Fetch::choose_server(ShardId shard, Epoch sealed_epoch, const Troubles& troubles,
+                                       std::uint64_t round, Nanos now) const {
   const LeaseTable& leases = *desk_->agent().leases;
-  if (region.sealed_epoch == 0) return leases.route(shard, now);
-  const auto [best, other, are_alike] =
-      leases.routes.sealed_copies(shard, region.sealed_epoch, now);
+  if (sealed_epoch == 0) return leases.route(shard, now);
+  const auto [best, other, are_alike] = leases.routes.sealed_copies(shard, sealed_epoch, now);
   const auto is_asked = [&](ServerId server) {
     return note_of(server) < desk_->servers_.size() &&
            desk_->servers_[note_of(server)].round == round;

@@ -56,8 +56,14 @@ class HeldDesk {
   // What a Fetch has found out about a shard or a server, in the round that is named.
   struct ShardNote {
     std::uint64_t round = 0;
-    Lessors lessors;
-    ServerId server = kNoServer;
+    LeaseTable::Route route;
+  };
+  // What held when the notes of shards that still count were begun.
+  struct Noted {
+    std::uint64_t round = 0;
+    Nanos time = 0;
+    Stamp stamp = 0;
+    Epoch sealed_epoch = 0;  // They do for all regions that were sealed by then.
   };
   struct ServerNote {
     std::uint64_t round = 0;
@@ -80,7 +86,8 @@ class HeldDesk {
 
   Crowds crowds_;
   std::uint64_t round_ = 0;
-  std::vector<ShardNote> shards_;
+  Noted noted_;
+  std::vector<std::array<ShardNote, 2>> shards_;  // For writable regions, and for sealed ones.
   std::vector<ServerNote> servers_;  // By the id plus one, so that kNoServer is the first.
   std::vector<ServerId> asked_;
   std::array<PartStart, kMostGatherParts + 1> part_starts_;

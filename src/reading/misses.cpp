@@ -5,7 +5,8 @@ namespace ff {
 void Misses::reset(std::uint32_t most, std::size_t expected) {
   mask_ = most - 1;
   base_ += std::exchange(count_, 0);
-  table_mask_ = 4 * std::bit_ceil(std::min<std::size_t>(expected, most)) - 1;
+  table_mask_ = 2 * std::bit_ceil(std::min(expected, std::size_t{2} * most)) - 1;
+  table_shift_ = std::countl_zero(table_mask_);
   repeats_.clear();
   free_repeat_ = kNoRepeat;
   live_repeats_ = 0;

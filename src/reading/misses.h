@@ -25,7 +25,7 @@ class Misses {
   static constexpr std::uint32_t kNoRepeat = ~0U;
   static constexpr std::uint32_t kDelivered = kNoRepeat - 1;
 
-  // `most`, a power of two, are remembered. About `expected` may come.
+  // `most`, a power of two, are remembered. Seldom more than half of `expected` come.
   void reset(std::uint32_t most, std::size_t expected);
   [[nodiscard]] std::uint32_t count() const { return count_; }
   // Whether so many more can be added while this one, and those after it, are undelivered.
@@ -85,7 +85,8 @@ class Misses {
   };
 
   [[nodiscard]] std::size_t home_of(RegionId region, Piece piece) const {
-    return mix(piece.bits() + region * 0x9e3779b97f4a7c15) & table_mask_;
+    return (piece.bits() + std::rotl(std::uint64_t{region}, 44)) * 0x9e3779b97f4a7c15 >>
+           table_shift_;
   }
 
   std::vector<Miss> misses_;
@@ -94,6 +95,7 @@ class Misses {
   // A cell holds a number plus the base, which rises from call to call, so none need be cleared.
   std::vector<std::uint32_t> table_;
   std::size_t table_mask_ = 0;
+  int table_shift_ = 0;
   std::uint32_t base_ = 1;
   std::size_t free_cell_ = 0;
   std::vector<Repeat> repeats_;

@@ -111,7 +111,8 @@ void RowReading::look_up_more(ReadingDriver& driver, RowSink& sink) {
             RowLookup(*desk_->agent().rows, region.id, region.sealed_epoch == 0)};
     pass_finished_parts();
     const std::size_t missed = find(run);
-    const LookedUp looked_up{run.part, pieces_of(run), &excerpts_[begin], &places_[begin], run.lookup.is_pinned()};
+    const LookedUp looked_up{run.part, pieces_of(run), &excerpts_[begin], &places_[begin],
+                             run.lookup.is_pinned()};
     add_misses(run, driver.screen(looked_up, std::span(missed_).first(missed)), sink);
     if (missed != count) runs_.push_back(run);
     unreported_reads_ += count;
@@ -137,6 +138,9 @@ void RowReading::add_misses(const Run& run, std::size_t count, RowSink& sink) {
   misses_.make_room(count);
   missed_pieces_ += count;
   const RegionId region = parts_[run.part].region->id;
+  for (const std::uint16_t index : std::span(missed_).first(count)) {
+    misses_.expect(region, pieces_[run.begin + index]);
+  }
   std::size_t bytes = 0;
   for (const std::uint16_t index : std::span(missed_).first(count)) {
     Piece piece = pieces_[run.begin + index];
