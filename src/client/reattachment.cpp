@@ -51,7 +51,8 @@ bool Reattachment::take(const Step& step, Nanos until) {
   try {
     reply = socket().take_reply();
   } catch (const Error& error) {
-    const bool is_declaration = step.call.handle != 0;
+    const bool is_declaration =
+        step.call.verb != JobVerb::kRestore && step.call.verb != JobVerb::kReturned;
     if (!is_declaration || error.status() == FF_UNAVAILABLE) throw;
     return true;
   }

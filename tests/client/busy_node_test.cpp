@@ -70,16 +70,15 @@ TEST_F(BusyNodeTest, AReaderOnTheAgentsCoreMakesWayAndIsWoken) {
   load(create(attach(0), "data", 4), 1);
   const auto job = attach(1);
   const auto region = job.open("data");
-  JobRings& rings = attachment_of(job).rings();
+  const Desks& desks = attachment_of(job).desks();
   const int core = sched_getcpu();
   cluster.signal(Role::kAgent, 1, SIGSTOP);
-  rings.demand_core = core + 1;
+  desks.index().cores[0] = core + 1;
   const std::jthread reader([&] {
     pin(0, core);
     EXPECT_EQ(read(region, 2), 3);
   });
-  EXPECT_TRUE(wait_until(
-      5 * kSecond, [&] { return attachment_of(job).channel(0).tickets[0] == kTicketMakingWay; }));
+  EXPECT_TRUE(wait_until(5 * kSecond, [&] { return (desks[0].endings & Desk::kMakingWay) != 0; }));
   cluster.signal(Role::kAgent, 1, SIGCONT);
 }
 
