@@ -174,7 +174,7 @@ void Writes::send(Pending& write, Part& part) {
   const OpenRegion& open = *write.job->region_of(write.operation.key);
   const RegionInfo& region = open.info;
   const Nanos expires_at = std::min(write.operation.deadline, node_.permit_end(open));
-  windows_.take(write.window(server), part.patches().size());
+  windows_.take(write.window(server), part.sent_bytes());
   if (part.is_retry) ++node_.counters.write_retries;
   FF_ASSERT(part.sent_on == kNoLink && !part.patches().empty());
   part.number = ++write.last_part;
@@ -202,7 +202,7 @@ void Writes::send(Pending& write, Part& part) {
 void Writes::leave_window(const Pending& write, Part& part) {
   const ServerId server = std::exchange(part.server, kNoServer);
   if (server != kNoServer && part.sent_on != kNoLink)
-    windows_.give_back(write.window(server), part.patches().size());
+    windows_.give_back(write.window(server), part.sent_bytes());
 }
 
 void Writes::take_back(Pending& write, Part& part) {

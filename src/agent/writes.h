@@ -61,6 +61,9 @@ class Writes {
     std::optional<std::uint64_t> primary_invalidations;
 
     [[nodiscard]] Bytes patches() const { return borrowed.empty() ? Bytes(copied) : borrowed; }
+    [[nodiscard]] std::size_t sent_bytes() const {
+      return patches().size() + heads.size() * sizeof(BlockHead);
+    }
     [[nodiscard]] PatchReader reader() const { return PatchReader(patches(), heads); }
     [[nodiscard]] bool may_take_effect() const { return is_retry || sent_on != kNoLink; }
     [[nodiscard]] bool is_blocked() const { return sent_on == kNoLink && server == kNoServer; }

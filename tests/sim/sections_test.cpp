@@ -10,7 +10,7 @@ class Sections : public testing::Test, public JobPort {
  protected:
   static constexpr std::uint32_t kBlocks = 1000;  // An add to each takes the bulk lane.
 
-  Sections() {
+  void open() {
     for (const RegionInfo& region : regions_) job_.open(region);
     cluster_.wait(10 * kMillisecond);
   }
@@ -67,6 +67,7 @@ class Sections : public testing::Test, public JobPort {
 };
 
 TEST_F(Sections, ABatchEndsOnlyWithItsLastSection) {
+  open();
   Host& slow = cluster_.servers[kLast].host();
   slow.stall(cluster_.nodes[0].host().id(), Lane::kBulk);
   start();
@@ -78,6 +79,7 @@ TEST_F(Sections, ABatchEndsOnlyWithItsLastSection) {
 }
 
 TEST_F(Sections, NoneIsWrittenIfOneIsRefused) {
+  open();
   job_.agent().close(job_.job(), regions_[1].id, cluster_.nodes[0].host().clock());
   start();
   EXPECT_EQ(await(), FF_NOT_FOUND);
@@ -88,7 +90,7 @@ TEST_F(Sections, NoneIsWrittenIfOneIsRefused) {
 // Else the program would take it that nothing was written, and add again.
 TEST_F(Sections, OneThatIsNeverSentLeavesTheBatchUnknown) {
   cluster_.nodes[0].host().stall(cluster_.servers[kLast].host().id(), Lane::kDemand);
-  cluster_.wait(600 * kMillisecond);  // Until its lease has ended.
+  open();  // With no lease from that server.
   start();
   cluster_.wait(10 * kMillisecond);
   job_.agent().close(job_.job(), regions_[1].id, cluster_.nodes[0].host().clock());
@@ -99,6 +101,7 @@ TEST_F(Sections, OneThatIsNeverSentLeavesTheBatchUnknown) {
 
 // It could otherwise store blocks that count towards no quota.
 TEST_F(Sections, AProgramCannotRedirectWhatTheAgentHasChecked) {
+  open();
   cluster_.servers[kLast].host().stall(cluster_.nodes[0].host().id(), Lane::kBulk);
   const std::span<std::byte> batch = start();
   const std::vector<std::byte> beyond = adds(regions_[1].id, kBlocks);
