@@ -8,8 +8,8 @@ import contextlib
 import datetime
 import errno
 import io
-import threading
-from typing import TYPE_CHECKING, Any, Optional, Union
+import os
+from typing import TYPE_CHECKING, Any, Iterator, Optional, Union
 
 from fsspec import AbstractFileSystem
 from fsspec.utils import stringify_path, tokenize
@@ -17,6 +17,8 @@ from fsspec.utils import stringify_path, tokenize
 from . import _shared_jobs
 from ._abi import Error, JobKeywords, Status
 from ._arrow_readers import versions_of_caller
+from ._byte_ranges import read_ranges
+from ._new_file import NewFile, publish
 from ._weak import WeakSet
 from .file import File
 from .job import Job
@@ -28,12 +30,27 @@ if TYPE_CHECKING:
 Details = dict[str, Any]
 
 _URL = "fairfetch://"
-_LINGER_SECONDS = 0.5
 _ERRNOS = {
     Status.NOT_FOUND: errno.ENOENT,
     Status.INVALID: errno.ENOENT,  # No region can have that name.
     Status.DENIED: errno.EACCES,
+    Status.EXISTS: errno.EEXIST,
+    Status.FULL: errno.ENOSPC,
 }
+
+
+@contextlib.contextmanager
+def _as_os_errors(name: str) -> Iterator[None]:
+    try:
+        yield
+    except Error as error:
+        if error.status not in _ERRNOS:
+            raise
+        raise OSError(_ERRNOS[error.status], str(error), name) from None
+
+
+def _refusal(number: int, name: str) -> OSError:
+    return OSError(number, os.strerror(number), name)
 
 
 def _replaced(name: str) -> OSError:
@@ -62,11 +79,11 @@ class _SharingJobs(type(AbstractFileSystem)):  # type: ignore[misc]
 
 
 class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[misc]
-    """One read-only folder, which lists the tenant's regions. Another's is "TENANT/NAME".
+    """The tenant's regions, in folders. Another tenant's is "TENANT/NAME".
 
     It reads through `job`, or else through one that takes the other keywords. Filesystems with the
     same keywords, cluster and credential share that. Once a name that it has opened or described
-    is replaced, those calls raise ESTALE, until `invalidate_cache`.
+    is replaced, those calls raise ESTALE, until `invalidate_cache`. Its own changes count as that.
     """
 
     protocol = "fairfetch"
@@ -84,7 +101,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Keeps the job and the versions, whatever the environment is where it is loaded."""
-        state = {**vars(self), "_versions": self._versions.copy(), "_files": None, "_closer": None}
+        state = {**vars(self), "_versions": self._versions.copy(), "_files": None}
         return object.__new__, (type(self),), state
 
     def __setstate__(self, state: dict[str, Any]) -> None:
@@ -92,7 +109,6 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         self.job: Job = state["job"]
         self._versions: dict[str, int] = state["_versions"]
         self._files: WeakSet[_OpenFile] = WeakSet()
-        self._closer: Optional[threading.Timer] = None
 
     @property
     def _fs_token(self) -> str:
@@ -123,15 +139,10 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     def _region(self, path: str) -> Region:
         name = self._strip_protocol(path)
-        try:
+        with _as_os_errors(name):
             return self.job.open(name)
-        except Error as error:
-            if error.status not in _ERRNOS:
-                raise
-            raise OSError(_ERRNOS[error.status], str(error), name) from None
 
-    def _known_version(self, path: str) -> Region:
-        region = self._region(path)
+    def _known_version(self, region: Region) -> Region:
         name, version = region.name, region._id
         if self._versions.setdefault(name, version) != version:
             region.close()
@@ -146,13 +157,61 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         options.setdefault("by_url", str(path).startswith(_URL))  # The base class drops that.
         return super().open(path, *arguments, **options)
 
-    def _open(self, path: str, mode: str = "rb", by_url: bool = False, **options: object) -> File:
+    def _open(
+        self,
+        path: str,
+        mode: str = "rb",
+        autocommit: bool = True,
+        by_url: bool = False,
+        **options: object,
+    ) -> Union[File, NewFile]:
         """DuckDB opens by URL, and asks for the size by it, so such a file must stay the name's."""
         if mode != "rb":
-            raise io.UnsupportedOperation(f"regions open for reading only, not with mode {mode!r}")
-        file = _OpenFile(self._known_version(path), self._versions if by_url else None)
+            return self._new_file(self._strip_protocol(path), mode, autocommit)
+        region = self._known_version(self._region(path))
+        file = _OpenFile(region, self._versions if by_url else None)
         self._files.add(file)
         return file
+
+    def _new_file(self, name: str, mode: str, autocommit: bool) -> NewFile:
+        if mode.replace("+", "") not in ("wb", "xb"):
+            raise io.UnsupportedOperation(f"a file is written whole, not with mode {mode!r}")
+        if self.isdir(name):
+            raise _refusal(errno.EISDIR, name)
+        if "x" in mode and self.exists(name):
+            raise _refusal(errno.EEXIST, name)
+        return NewFile(name, lambda source: self._publish(name, source, "w" in mode), autocommit)
+
+    def _publish(self, name: str, source: Any, replace: bool = True) -> None:
+        with _as_os_errors(name):
+            publish(self.job, f"/{name}", source, replace)
+        self._versions.pop(name, None)
+
+    def cat_ranges(
+        self,
+        paths: list[str],
+        starts: Any,
+        ends: Any,
+        max_gap: Optional[int] = None,
+        on_error: str = "return",
+        **options: Any,
+    ) -> list[Any]:
+        """Opens all the files in one call, and reads all the ranges in another."""
+        if not isinstance(paths, list):
+            raise TypeError(f"paths must be a list, not {type(paths).__name__}")
+        starts, ends = (e if hasattr(e, "__len__") else [e] * len(paths) for e in (starts, ends))
+        if not len(paths) == len(starts) == len(ends):
+            raise ValueError("there must be one start and one end for each path")
+        names = self._strip_protocol(paths)
+        try:
+            opened = map(self._known_version, self.job.open_many(set(names)))
+            regions = {region.name: region for region in opened}
+            return read_ranges([(regions[n], slice(a, b)) for n, a, b in zip(names, starts, ends)])
+        except (Error, OSError) as error:
+            if isinstance(error, Error) and error.status not in _ERRNOS:
+                raise
+        # One at a time, so that each gets its own error.
+        return list(super().cat_ranges(paths, starts, ends, on_error=on_error, **options))
 
     def cat_file(
         self, path: str, start: Optional[int] = None, end: Optional[int] = None, **options: Any
@@ -171,37 +230,35 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         size = next(sizes, None)
         return int(self.info(path)["size"]) if size is None else size
 
-    def _details(self, name: str, size_bytes: int) -> Details:
-        return {"name": name, "size": size_bytes, "type": "file", "mtime": self.modified(name)}
+    def _details(self, name: str, size_bytes: int = 0) -> Details:
+        kind = "directory" if name.endswith("/") else "file"
+        return dict(name=name.rstrip("/"), size=size_bytes, type=kind, mtime=self.modified(name))
 
     def modified(self, path: str) -> datetime.datetime:
         """Now. Regions keep no times, and any other answer would let callers keep stale copies."""
         return datetime.datetime.now(datetime.timezone.utc)
 
     def info(self, path: str, **options: object) -> Details:
-        if not self._strip_protocol(path):
-            return {"name": "", "size": 0, "type": "directory"}
-        region = self._known_version(path)
-        self._linger(region)
-        return self._details(region.name, region.size_bytes)
+        name = self._strip_protocol(path)
+        try:
+            with self._known_version(self._region(name)) as region:
+                return self._details(name, region.size_bytes)
+        except FileNotFoundError:
+            if not self._is_folder(name):
+                raise
+        return self._details(f"{name}/")
 
-    def _linger(self, region: Region) -> None:
-        """Keeps it open for a moment. A node's first open and last close each write to etcd."""
-        closer = threading.Timer(_LINGER_SECONDS, region.close)
-        closer.daemon = True
-        with contextlib.suppress(RuntimeError):  # With no thread, it closes at the next call.
-            closer.start()
-        earlier, self._closer = self._closer, closer
-        if earlier is not None:
-            earlier.cancel()  # Its region closes with its last reference.
+    def _is_folder(self, name: str) -> bool:
+        return not name or any(self.job.entries(f"{name}/", by_folder=True))
 
     def ls(
         self, path: str, detail: bool = True, **options: object
     ) -> Union[list[Details], list[str]]:
-        if self._strip_protocol(path):
+        prefix = f"{self._strip_protocol(path)}/".lstrip("/")
+        entries = list(self.job.entries(prefix, by_folder=True))
+        found = [self._details(e.name, e.size_bytes) for e in entries if e.name != prefix]
+        if prefix and not entries:
             found = [self.info(path)]
-        else:
-            found = [self._details(entry.name, entry.size_bytes) for entry in self.job.regions()]
         return found if detail else [details["name"] for details in found]
 
     def find(
@@ -220,15 +277,78 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     # The base class would answer False to any error, and so hide its cause.
     def exists(self, path: str, **options: object) -> bool:
+        return self.isfile(path) or self._is_folder(self._strip_protocol(path))
+
+    def isdir(self, path: str) -> bool:
+        return not self.isfile(path) and self._is_folder(self._strip_protocol(path))
+
+    def isfile(self, path: str) -> bool:
         try:
-            if not self.isdir(path):
-                self._linger(self._region(path))
+            self._region(path).close()
         except FileNotFoundError:
             return False
         return True
 
-    def isdir(self, path: str) -> bool:
-        return not self._strip_protocol(path)
+    def makedirs(self, path: str, exist_ok: bool = False) -> None:
+        name = self._strip_protocol(path)
+        if exist_ok and self.isdir(name):
+            return
+        if self.isfile(name) or not exist_ok and self._is_folder(name):
+            raise _refusal(errno.EEXIST, name)
+        self._publish(f"{name}/", io.BytesIO())
 
-    def isfile(self, path: str) -> bool:
-        return not self.isdir(path) and self.exists(path)
+    def mkdir(self, path: str, create_parents: bool = True, **options: object) -> None:
+        if not create_parents and not self.isdir(self._parent(path)):
+            raise _refusal(errno.ENOENT, self._parent(path))
+        self.makedirs(path)
+
+    def rmdir(self, path: str) -> None:
+        if self.ls(path):
+            raise _refusal(errno.ENOTDIR if self.isfile(path) else errno.ENOTEMPTY, path)
+        self._delete([f"{self._strip_protocol(path)}/"])
+
+    def _delete(self, names: list[str]) -> None:
+        with _as_os_errors(os.path.commonprefix(names)):
+            self.job.delete_many(f"/{name}" for name in names)
+        for name in names:
+            self._versions.pop(name, None)
+
+    def rm_file(self, path: str) -> None:
+        self._delete([self._strip_protocol(path)])
+
+    def rm(self, path: Any, recursive: bool = False, maxdepth: Optional[int] = None) -> None:
+        """A pattern that is also a file's name means that file alone."""
+        if isinstance(path, str) and self.isfile(path):
+            return self.rm_file(path)
+        names = self._strip_protocol(self.expand_path(path, recursive, maxdepth))
+        files = list(filter(self.isfile, names))
+        folders = sorted(set(names) - set(files), reverse=True)
+        for name in folders:
+            if not recursive:
+                raise _refusal(errno.EISDIR if self._is_folder(name) else errno.ENOENT, name)
+        self._delete(files)
+        for name in filter(None, folders):
+            if self._is_folder(name) and not self.ls(name):
+                self.rmdir(name)
+
+    def cp_file(self, path1: str, path2: str, **options: object) -> None:
+        if self.isdir(path1):
+            return self.makedirs(path2, exist_ok=True)
+        with self.open(path1) as source:
+            self._publish(self._strip_protocol(path2), source)
+
+    def mv(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
+        """One file is renamed in one step. Anything else is copied, and then deleted."""
+        old, new = self._strip_protocol(path1), self._strip_protocol(path2)
+        if isinstance(old, str) and self.isfile(old):
+            if stringify_path(path2).endswith("/") or self.isdir(new):
+                new = f"{new}/{old.rpartition('/')[2]}".lstrip("/")
+            with _as_os_errors(old):
+                self.job.rename(f"/{old}", f"/{new}", replace=True)
+            for name in old, new:
+                self._versions.pop(name, None)
+            return
+        for source in self.expand_path(path1) if isinstance(new, str) else ():
+            if f"{new}/".startswith(f"{source}/".lstrip("/")) or self._parent(source) == new:
+                raise OSError(errno.EINVAL, f"'{source}' would be moved onto or into itself", new)
+        super().mv(path1, path2, *arguments, **options)

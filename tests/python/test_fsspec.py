@@ -154,8 +154,8 @@ def test_errors_name_their_cause(job: fairfetch.Job, files: Any) -> None:
     assert not files.exists("absent") and not files.exists("x" * 300)
     with pytest.raises(FileNotFoundError, match="absent"):
         fsspec.open("fairfetch://absent").open()
-    with pytest.raises(io.UnsupportedOperation, match="reading only"):
-        files.open(put(job, b"kept"), "wb")
+    with pytest.raises(io.UnsupportedOperation, match="written whole"):
+        files.open(put(job, b"kept"), "ab")
     assert files.cat("file") == b"kept"
     with fairfetch.Job() as ended:
         through_it = fsspec.filesystem("fairfetch", job=ended)

@@ -1,0 +1,76 @@
+"""A file that is being written, and becomes a sealed region when it is closed."""
+
+import io
+import os
+import tempfile
+from typing import IO, Any, Callable, Optional
+
+import numpy as np
+
+from ._abi import BLOCK_SIZE
+from .job import Job
+from .region import STEP_BYTES
+
+
+def publish(job: Job, name: str, source: IO[bytes], replace: bool) -> None:
+    """Makes a sealed region of a whole file."""
+    with job.create(name, source.seek(0, os.SEEK_END), "sealed", replace=replace) as region:
+        source.seek(0)
+        for first in range(0, region.blocks, STEP_BYTES // BLOCK_SIZE):
+            part = source.read(STEP_BYTES)
+            part += bytes(-len(part) % BLOCK_SIZE)
+            region.write(first + np.arange(len(part) // BLOCK_SIZE), part)
+        region.seal()
+
+
+class NewFile(io.RawIOBase):
+    """Its bytes gather in $TMPDIR. If a write fails, or its `with` block does, it never appears."""
+
+    mode = "wb"
+
+    def __init__(self, name: str, store: Callable[[IO[bytes]], None], autocommit: bool) -> None:
+        """Without `autocommit`, as in fsspec's transactions, it waits for `commit`."""
+        self.name, self._store, self._autocommit = name, store, False
+        self._spool = tempfile.TemporaryFile(buffering=0)
+        self._process, self._autocommit = os.getpid(), autocommit
+
+    def writable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        return self._spool.seek(offset, whence)
+
+    def truncate(self, size: Optional[int] = None) -> int:
+        return self._spool.truncate(size)
+
+    def write(self, data: Any) -> int:
+        if self.closed or os.getpid() != self._process:
+            raise ValueError(f"the file '{self.name}' is closed, or is another process's")
+        whole = rest = memoryview(data).cast("B")
+        try:
+            while rest:
+                rest = rest[self._spool.write(rest):]
+        except BaseException:
+            self.discard()
+            raise
+        return len(whole)
+
+    def commit(self) -> None:
+        with self._spool:
+            self._store(self._spool)
+
+    def discard(self) -> None:
+        super().close()
+        self._spool.close()
+
+    def close(self) -> None:
+        was_open = not self.closed
+        super().close()
+        if was_open and self._autocommit and os.getpid() == self._process:
+            self.commit()
+
+    def __exit__(self, kind: object, *exception: object) -> None:
+        self.close() if kind is None else self.discard()

@@ -1,0 +1,118 @@
+"""Folders and writing through fsspec, with its own suite for filesystems."""
+
+import os
+
+import duckdb
+import fsspec
+import pyarrow
+import pyarrow.dataset
+import pytest
+from fsspec.tests import abstract
+
+
+@pytest.fixture
+def files():
+    filesystem = fsspec.filesystem("fairfetch")
+    yield filesystem
+    filesystem.job.delete_many(f"/{entry.name}" for entry in filesystem.job.entries())
+
+
+class Fixtures(abstract.AbstractFixtures):
+    @pytest.fixture
+    def fs(self, files):
+        return files
+
+    @pytest.fixture
+    def fs_path(self):
+        return "suite"
+
+
+class TestSuite(
+    abstract.AbstractCopyTests,
+    abstract.AbstractGetTests,
+    abstract.AbstractPutTests,
+    abstract.AbstractPipeTests,
+    abstract.AbstractOpenTests,
+    Fixtures,
+):
+    pass
+
+
+def test_a_file_appears_only_once_it_is_closed(files):
+    files.pipe("a/file", b"old")
+    with files.open("a/file", "wb") as file:
+        file.write(b"?ew")
+        file.seek(0)
+        file.write(b"n")
+        file.flush()
+        if os.fork() == 0:
+            file.close()
+            os._exit(0)
+        os.wait()
+        assert files.cat("a/file") == b"old"
+    with pytest.raises(KeyError), files.open("a/file", "wb") as file:
+        file.write(b"half")
+        raise KeyError
+    with pytest.raises(KeyError), files.transaction:
+        files.pipe("a/file", b"undone")
+        raise KeyError
+    assert files.cat("a/file") == b"new"
+    with files.transaction:
+        files.write_text("a/text", "é", "utf-8")
+        assert not files.exists("a/text")
+    assert files.cat("a/text") == "é".encode()
+
+
+def test_moves_and_removals(files):
+    files.pipe({"a/b/one": b"1", "a/two": b"2", "a/t*": b"3", "ab": b"4"})
+    files.mkdir("a/empty")
+    assert sorted(files.ls("a", detail=False)) == ["a/b", "a/empty", "a/t*", "a/two"]
+    files.rm("a/t*")
+    files.mv("a/two", "a/b")
+    files.mv("a", "c", recursive=True)
+    for call, words in [
+        (lambda: files.rm("c"), "Is a directory"),
+        (lambda: files.rm("none"), "No such file"),
+        (lambda: files.rmdir("c"), "not empty"),
+        (lambda: files.mkdir("ab"), "File exists"),
+        (lambda: files.open("c", "wb"), "Is a directory"),
+        (lambda: files.open("ab", "ab"), "written whole"),
+        (lambda: files.mv("c", "c/b/d", recursive=True), "into itself"),
+        (lambda: files.mv("c/b/*", "c/b"), "onto or into itself"),
+    ]:
+        with pytest.raises(OSError, match=words):
+            call()
+    assert files.find("") == ["ab", "c/b/one", "c/b/two"] and files.isdir("c/empty")
+    files.rm("c", recursive=True)
+    assert files.ls("", detail=False) == ["ab"]
+
+
+def test_ranges_of_many_files(files):
+    contents = {f"d/{n}": os.urandom(n * 3000) for n in range(5)}
+    files.pipe(contents)
+    ends = [(0, 7), (None, None), (-9, None), (4000, 99_999), (8, 2)]
+    cases = [(name, start, end) for name in contents for start, end in ends]
+    assert files.cat_ranges(*map(list, zip(*cases))) == [contents[n][a:b] for n, a, b in cases]
+    found, missing = files.cat_ranges(["d/1", "none"], 0, 3)
+    assert found == contents["d/1"][:3] and isinstance(missing, FileNotFoundError)
+
+
+@pytest.mark.parametrize("writer", ["pyarrow", "duckdb"])
+def test_a_partitioned_dataset_reads_back_on_another_node(files, writer):
+    table = pyarrow.table({"id": range(900), "part": [n % 3 for n in range(900)]})
+    layout = {"format": "parquet", "partitioning": ["part"], "partitioning_flavor": "hive"}
+    if writer == "pyarrow":
+        pyarrow.dataset.write_dataset(table, "set", filesystem=files, **layout)
+    else:
+        with duckdb.connect() as database:
+            database.register_filesystem(files)
+            database.execute(
+                "copy (from \"table\") to 'fairfetch://set' (format parquet, partition_by part)"
+            )
+    there = fsspec.filesystem("fairfetch", node=1)
+    read = pyarrow.dataset.dataset("set", filesystem=there, partitioning="hive").to_table()
+    assert read.sort_by("id").to_pydict() == table.to_pydict()
+    with duckdb.connect() as database:
+        database.register_filesystem(there)
+        rows = database.sql("select id, part from 'fairfetch://set/*/*.parquet' order by id")
+        assert rows.fetchall() == [(n, n % 3) for n in range(900)]
