@@ -56,20 +56,21 @@ bool servers_have_cores_to_spare(const ClusterConfig& config) {
 void read_cpu(const TomlTable& root, std::string_view key, int most_demand_threads,
               CpuOptions& cpu) {
   if (!root.has(key)) return;
-  const TomlTable table = root.table(
-      key, {"demand_threads", "bulk_threads", "planner_threads", "partitions", "couriers", "spin"});
+  const TomlTable table =
+      root.table(key, {"demand_threads", "bulk_threads", "planner_threads", "partitions", "spin"});
   cpu.demand_threads = table.number("demand_threads", 1, most_demand_threads, cpu.demand_threads);
   cpu.bulk_threads = table.number("bulk_threads", 0, kMaxThreads, cpu.bulk_threads);
   cpu.planner_threads = table.number("planner_threads", 0, kMaxThreads, cpu.planner_threads);
   cpu.partitions = table.number("partitions", 0, kMaxPartitions, cpu.partitions);
-  cpu.couriers = table.number("couriers", 0, kMostCouriersOfAKind, cpu.couriers);
   if (table.has("spin")) cpu.spin = table.flag("spin");
 }
 
 toml::table cpu_table(const CpuOptions& cpu) {
-  return toml::table{{"partitions", cpu.partitions},           {"couriers", cpu.couriers},
-                     {"demand_threads", cpu.demand_threads},   {"bulk_threads", cpu.bulk_threads},
-                     {"planner_threads", cpu.planner_threads}, {"spin", cpu.spin}};
+  return toml::table{{"partitions", cpu.partitions},
+                     {"demand_threads", cpu.demand_threads},
+                     {"bulk_threads", cpu.bulk_threads},
+                     {"planner_threads", cpu.planner_threads},
+                     {"spin", cpu.spin}};
 }
 
 }  // namespace

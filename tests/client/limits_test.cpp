@@ -37,7 +37,7 @@ class Node {
       : cluster_({.servers = 1,
                   .nodes = 1,
                   .cache_limit_blocks = cache_limit_blocks,
-                  .agent_cpu = CpuOptions{.couriers = 1}}) {}
+                  .agent_cpu = CpuOptions{.partitions = 1}}) {}
 
   // Attaches until it is refused.
   std::vector<fairfetch::Job> hoard(std::uint64_t cache_blocks, ff_status refusal) {

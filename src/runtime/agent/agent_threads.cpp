@@ -5,16 +5,23 @@
 namespace ff {
 namespace {
 
+// The host's own bulk thread only sends long writes, and helps to plan a crowd of jobs.
+CpuOptions host_cpu(CpuOptions cpu) {
+  cpu.bulk_threads = std::min(cpu.bulk_threads, 1);
+  return cpu;
+}
+
 HostOptions host_options(const ClusterConfig& config, NodeId id) {
-  HostOptions options = data_host_options(
-      config, config.agent_cpu, HostOptions::Contended::kReceiving, fmt::format("agent {}", id));
+  HostOptions options =
+      data_host_options(config, host_cpu(config.agent_cpu), HostOptions::Contended::kReceiving,
+                        fmt::format("agent {}", id));
   options.thread_names[0] = "ff-agent";
   return options;
 }
 
 // The one that does the bulk lane's due work.
 Host::Thread asking_thread(const CpuOptions& cpu) {
-  return cpu.planner_threads == 0 ? 0 : cpu.bulk_threads + 1;
+  return cpu.planner_threads == 0 ? 0 : host_cpu(cpu).bulk_threads + 1;
 }
 
 LeaseTable& table_in(const SharedMemory& leases) {
@@ -32,7 +39,7 @@ AgentThreads::AgentThreads(const ClusterConfig& config, const AgentOptions& opti
       crew_(config, host_options(config, options.id), wire_of(*host_), agent_.couriers(),
             table_in(leases_), *options.admission),
       demand_(*host_, agent_) {
-  const CpuOptions& cpu = config.agent_cpu;
+  const CpuOptions cpu = host_cpu(config.agent_cpu);
   for (int planner = 1; planner <= cpu.planner_threads; ++planner) {
     planners_.push_back(
         std::make_unique<PlannerSource>(*host_, agent_, cpu.bulk_threads + planner));
@@ -40,7 +47,7 @@ AgentThreads::AgentThreads(const ClusterConfig& config, const AgentOptions& opti
   for (int thread = 0; cpu.planner_threads == 0 && thread <= cpu.bulk_threads; ++thread) {
     planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
   }
-  crew_.start();
+  crew_.start(cpu, *host_, asking_thread(cpu));
   host_->start(agent_);
 }
 

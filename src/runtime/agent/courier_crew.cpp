@@ -4,12 +4,15 @@
 
 namespace ff {
 
+// By default, single reads may take a quarter of the node's cores. Four threads keep up with four
+// of a program's, and one courier of batches takes in about 20 Gb/s.
 Staff staff_for(const CpuOptions& cpu) {
-  static_assert(3 * kMostCouriersOfAKind <= kMaxCouriers);
-  const auto fitting = static_cast<int>(usable_cores() / 4);
-  const auto each = static_cast<std::uint32_t>(
-      cpu.couriers != 0 ? cpu.couriers : std::clamp(fitting, 1, kMostCouriersOfAKind));
-  return {each, (each + 1) / 2, (each + 1) / 2};
+  constexpr int kMostBulk = 4;
+  static_assert(kMaxPartitions + kMaxPartitions / 2 + kMostBulk <= kMaxCouriers);
+  const int fitting = std::clamp(static_cast<int>(usable_cores() / 4), 1, 4);
+  const auto single = static_cast<std::uint32_t>(cpu.partitions != 0 ? cpu.partitions : fitting);
+  return {single, (single + 1) / 2,
+          static_cast<std::uint32_t>(std::clamp(cpu.bulk_threads, 1, kMostBulk))};
 }
 
 CourierCrew::CourierCrew(const ClusterConfig& config, const HostOptions& options, net::Wire& wire,
@@ -27,8 +30,11 @@ CourierCrew::CourierCrew(const ClusterConfig& config, const HostOptions& options
   }
 }
 
-void CourierCrew::start() {
-  for (CourierThread& thread : threads_) thread.start();
+void CourierCrew::start(const CpuOptions& cpu, Host& host, Host::Thread asking_thread) {
+  for (CourierThread& thread : threads_) {
+    const bool is_guest = cpu.bulk_threads == 0 && &thread == &threads_.back();
+    is_guest ? thread.lodge_with(host, asking_thread) : thread.start();
+  }
   connector_.start();
 }
 

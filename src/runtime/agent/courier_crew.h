@@ -19,7 +19,8 @@ class CourierCrew {
   CourierCrew(const CourierCrew&) = delete;
   CourierCrew& operator=(const CourierCrew&) = delete;
 
-  void start();
+  // With no bulk threads, this thread of the host carries the prefetches.
+  void start(const CpuOptions& cpu, Host& host, Host::Thread asking_thread);
   void stop();
   // Of a job's doorbells, one for each courier.
   void watch(std::span<const FileDescriptor> bells, JobId job);

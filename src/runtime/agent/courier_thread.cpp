@@ -137,18 +137,36 @@ void CourierThread::run() {
   OwnCore core;
   Precedence precedence;
   while (!is_stopping_) {
-    adopted_.drain([&](auto& adopted) { open(adopted.first, std::move(adopted.second)); });
-    release_held(clock_now());
-    const Nanos now = clock_now();
-    if (courier_.advance(now)) window_.note_work(worked_at_ = now);
-    flush();
+    const Nanos now = do_due_work();
     const bool is_crowded = crowding_.is_crowded(now);
     core.want(window_.needs_core(now) && (!is_crowded || stands_ground()));
     if (crowding_.take_rival()) core.move_on();
     precedence.want(is_crowded && stands_ground());
-    should_poll(now) ? poll(now) : sleep(now);
-    std::erase_if(ended_, [](const auto& line) { return line->held_frames == 0; });
+    should_poll(now) ? spin(now) : sleep(now);
   }
+}
+
+Nanos CourierThread::do_due_work() {
+  std::erase_if(ended_, [](const auto& line) { return line->held_frames == 0; });
+  adopted_.drain([&](auto& adopted) { open(adopted.first, std::move(adopted.second)); });
+  release_held(clock_now());
+  const Nanos now = clock_now();
+  if (courier_.advance(now)) window_.note_work(worked_at_ = now);
+  flush();
+  return now;
+}
+
+void CourierThread::lodge_with(Host& host, Host::Thread thread) {
+  host.add_source(thread, *this);
+  host.watch(thread, poller_.descriptor());
+}
+
+bool CourierThread::poll(Nanos now) {
+  const auto events = has_unread_ ? poller_.wait(0) : std::span<const epoll_event>();
+  has_unread_ = !events.empty();
+  handle(events);
+  do_due_work();
+  return worked_at_ >= now;
 }
 
 void CourierThread::open(LinkId id, FileDescriptor socket) {
@@ -253,7 +271,7 @@ Nanos CourierThread::timer_margin_ns(Nanos now) const {
   return matters && !crowding_.is_crowded(now) ? kTimerErrorNs : 0;
 }
 
-void CourierThread::poll(Nanos now) {
+void CourierThread::spin(Nanos now) {
   const auto events = poller_.wait(0);
   if (events.empty()) window_.note_idle();
   // With a high priority, it would otherwise starve a program on its core and never notice.
@@ -263,18 +281,22 @@ void CourierThread::poll(Nanos now) {
   crowding_.note_step(now, clock_now());
 }
 
-void CourierThread::sleep(Nanos now) {
-  window_.note_idle();
-  owes_its_core = false;
+Nanos CourierThread::before_sleep(Nanos now) {
   is_asleep_ = true;
   Nanos until = courier_.rest(now);
   if (const Nanos due = delay_line_.next_due(); due != kNever) {
     until = std::min(until, due - timer_margin_ns(now));
   }
-  if (window_.needs_core(now)) until = std::min(until, now + kCoreCheckNs);
-  if (is_woken_.exchange(false)) until = now;
+  return is_woken_.exchange(false) || has_unread_ || !unflushed_.empty() ? now : until;
+}
+
+void CourierThread::sleep(Nanos now) {
+  window_.note_idle();
+  owes_its_core = false;
+  const Nanos until =
+      std::min(before_sleep(now), window_.needs_core(now) ? now + kCoreCheckNs : kNever);
   const auto events = poller_.wait(until == kNever ? kNever : until - now);
-  is_asleep_ = false;
+  after_sleep();
   handle(events);
 }
 

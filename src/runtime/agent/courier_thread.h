@@ -1,4 +1,4 @@
-// Runs one Courier on a thread and sockets of its own.
+// Runs one Courier on sockets of its own, and on a thread of its own or as a guest of a host's.
 #pragma once
 
 #include <map>
@@ -11,7 +11,7 @@
 
 namespace ff {
 
-class CourierThread final : private CourierHost {
+class CourierThread final : private CourierHost, private WorkSource {
  public:
   // What all of an Agent's couriers use. It outlives them.
   struct Shared {
@@ -27,7 +27,9 @@ class CourierThread final : private CourierHost {
   CourierThread(std::uint32_t number, const Shared& shared, std::unique_ptr<Admission> admission);
   ~CourierThread() override { stop(); }
 
+  // One of these two, the second before the host starts.
   void start();
+  void lodge_with(Host& host, Host::Thread thread);
   void stop();
 
   // These are thread-safe.
@@ -48,7 +50,13 @@ class CourierThread final : private CourierHost {
   void on_ended(JobDesks& job, Desk& desk, std::uint32_t flags,
                 const ParcelOutcome& outcome) override;
 
+  bool poll(Nanos now) override;
+  Nanos before_sleep(Nanos now) override;
+  void after_sleep() override { is_asleep_ = false; }
+  void on_bell(int fd) override { has_unread_ |= fd == poller_.descriptor(); }
+
   void run();
+  Nanos do_due_work();
   void open(LinkId id, FileDescriptor socket);
   void flush();
   void handle(std::span<const epoll_event> events);
@@ -61,7 +69,7 @@ class CourierThread final : private CourierHost {
   }
   [[nodiscard]] bool should_poll(Nanos now) const;
   [[nodiscard]] Nanos timer_margin_ns(Nanos now) const;
-  void poll(Nanos now);
+  void spin(Nanos now);
   void sleep(Nanos now);
 
   const std::uint32_t number_;
@@ -74,6 +82,7 @@ class CourierThread final : private CourierHost {
   net::DelayLine delay_line_;
   net::PollWindow window_;
   Nanos worked_at_ = 0;
+  bool has_unread_ = false;  // Only a guest's: its poller may have events.
   Crowding crowding_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Line>> lines_;
   std::vector<std::unique_ptr<Line>> ended_;  // Kept while events or held frames may point at them.

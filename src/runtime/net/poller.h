@@ -26,6 +26,8 @@ class Poller {
   static std::optional<int> bell_of(const epoll_event& event);
   void change(int fd, std::uint32_t events, void* tag);
   void remove(int fd);
+  // It turns readable with each event, so another set can watch it as a bell.
+  [[nodiscard]] int descriptor() const { return epoll_.get(); }
   // Ends the current wait, or else the next.
   void interrupt();
   // The result is valid until the next call. `timeout_ns` may be 0 or kNever.
