@@ -83,10 +83,13 @@ void Courier::apply(const notice::Map& notice, Nanos now) {
   if (!old.map || old.map->weights != map_.map->weights) admission_->set_weights(map_.map->weights);
 }
 
-// Only links are probed for a peer that has vanished, so a line goes with its server's link.
+// Only links are probed for a peer that has vanished, so a line goes with its server's link. Those
+// for demand also come with it, so that no read waits for a handshake, or needs a descriptor.
 void Courier::apply(const notice::Session& notice, Nanos now) {
   peers_[notice.server].session = notice.id;
-  if (notice.id == 0) hang_up(notice.server, now);
+  if (notice.id == 0) return hang_up(notice.server, now);
+  const bool is_its_own = couriers_.staff().courier_for(urgency_, notice.server) == number_;
+  if (is_its_own && urgency_ != Urgency::kPrefetch) dial(notice.server, now);
 }
 
 void Courier::apply(const notice::Attached& notice, Nanos /*now*/) {

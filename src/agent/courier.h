@@ -165,6 +165,7 @@ class Courier {
   void end_parcel(const Flight& flight, Nanos now);
 
   // courier_flights.cpp
+  void dial(ServerId server, Nanos now);
   // False if the server can't be asked now.
   bool launch(std::uint64_t id, Flight& flight, Message& message, Nanos now);
   Flights::iterator find(LinkId line, std::uint64_t id, const AnswerRange& range);

@@ -12,9 +12,16 @@ constexpr Nanos kRetriesToForgetQueueing = 4;
 
 }  // namespace
 
+void Courier::dial(ServerId server, Nanos now) {
+  const ServerEntry& entry = map_.map->servers[server];
+  Peer& peer = peers_[server];
+  if (peer.line != kNoLink || entry.incarnation == 0 || now < peer.reconnect_at) return;
+  peer.line = host_.connect(entry);
+  servers_[peer.line] = server;
+}
+
 bool Courier::launch(std::uint64_t id, Flight& flight, Message& message, Nanos now) {
   const ServerId server = flight.head.server;
-  const ServerEntry& entry = map_.map->servers[server];
   Peer& peer = peers_[server];
   auto& gather = std::get<Gather>(message);
   gather.id = id;
@@ -30,10 +37,7 @@ bool Courier::launch(std::uint64_t id, Flight& flight, Message& message, Nanos n
   const Nanos patience_ns = urgency_ == Urgency::kPrefetch ? kUseWindow : timing_.lease_ns / 2;
   gather.patience_us = static_cast<std::uint32_t>(patience_ns / kMicrosecond);
 
-  if (peer.line == kNoLink && entry.incarnation != 0 && now >= peer.reconnect_at) {
-    peer.line = host_.connect(entry);
-    servers_[peer.line] = server;
-  }
+  dial(server, now);
   if (peer.line == kNoLink || host_.is_clogged(peer.line)) return false;
   host_.send(peer.line, message);
   ++launches_;

@@ -32,12 +32,13 @@ void Couriers::on_map(const ClusterMap& old, const MapPtr& map) {
 void Couriers::tell_all(const Notice& notice) {
   const auto* session = std::get_if<notice::Session>(&notice);
   const bool wakes = ++unread_ == kMostUnread || std::holds_alternative<notice::Map>(notice) ||
-                     std::holds_alternative<notice::Detached>(notice) ||
-                     (session != nullptr && session->id == 0);
+                     std::holds_alternative<notice::Detached>(notice);
   if (wakes) unread_ = 0;
   for (std::uint32_t courier = 0; courier < notices_.size(); ++courier) {
     notices_[courier].push(notice);
-    if (wakes) wake(courier);
+    const bool is_concerned = session != nullptr && staff().courier_for(staff().urgency_of(courier),
+                                                                        session->server) == courier;
+    if (wakes || is_concerned) wake(courier);
   }
 }
 

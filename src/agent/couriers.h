@@ -123,7 +123,7 @@ class Couriers {
   // ---- For the Agent. ----
 
   void on_map(const ClusterMap& old, const MapPtr& map);
-  // Those that are asleep read it when they next wake, unless it frees something.
+  // Those that are asleep read it when they next wake, unless it gives them something to do.
   void tell_all(const Notice& notice);
   // Sends a prefetch that has had its turn. The courier fills in the id, which this returns, the
   // session and the epochs.

@@ -81,7 +81,8 @@ LocalOptions cluster_options(const DrillOptions& options, const StagePlan& plan,
   if (slowdown >= kSleepingSlowdown) {
     local.server_cpu = local.agent_cpu = {.bulk_threads = 0, .spin = false};
   } else if (usable_cores() >= 20) {
-    local.agent_cpu = {.bulk_threads = 1};
+    // A node that takes in the whole link needs threads for that.
+    local.agent_cpu = {.bulk_threads = plan.nodes == 1 ? 2 : 0};
     // Two bulk threads fill 80% of 25 Gb/s towards many nodes.
     if (usable_cores() >= 12 + 8 * plan.servers) local.server_cpu = {.bulk_threads = 3};
     if (usable_cores() >= 20 + 5 * plan.servers) local.server_cpu = kFullRateServer;
