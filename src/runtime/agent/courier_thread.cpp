@@ -17,7 +17,7 @@ namespace {
 constexpr Nanos kTimerErrorNs = 40 * kMicrosecond;
 // A delay this long is dated. Real transit is too small a part of it to be missed.
 constexpr Nanos kLongDelayNs = 200 * kMicrosecond;
-constexpr Nanos kCoreCheckNs = 100 * kMillisecond;  // An idle thread wakes to give its core up.
+constexpr Nanos kCoreCheckNs = 100 * kMillisecond;  // To give up its core and its precedence.
 // Without it a courier of long answers would sleep between their fragments. Beyond it, only single
 // reads notice the time that a thread takes to wake.
 constexpr Nanos kLingerNs = 100 * kMicrosecond;
@@ -293,8 +293,8 @@ Nanos CourierThread::before_sleep(Nanos now) {
 void CourierThread::sleep(Nanos now) {
   window_.note_idle();
   owes_its_core = false;
-  const Nanos until =
-      std::min(before_sleep(now), window_.needs_core(now) ? now + kCoreCheckNs : kNever);
+  const bool holds_any = window_.needs_core(now) || crowding_.is_crowded(now);
+  const Nanos until = std::min(before_sleep(now), holds_any ? now + kCoreCheckNs : kNever);
   const auto events = poller_.wait(until == kNever ? kNever : until - now);
   after_sleep();
   handle(events);
