@@ -90,6 +90,14 @@ fill its last page with whole 4 KB pieces: a table of those that takes 96% of th
 | Averaging over 128 samples, not 32 | It missed the short burst at the start of a phase: Zipf in phases 40.1. |
 | Letting in one in 2, 4 or 8 of those that come back late | The long loop 29.0, 21.5 and 21.2, and new loops 39, 49 and 64. We took 4. |
 
+## The index's size
+
+The figures above are from an index of one size, 16% of the cache. With the blocks' tables, a job of 256 MiB then had 1.24 times that in shared memory, for any row. Now the index is fitted
+to the rows: 1.11 for 512 B, 1.19 for 128 B, and still 1.24 for 64 B. Each segment notes the size under which it was indexed, so that its cells can always be erased.
+
+Fitting it to the very first row failed, because Python reads a table's header first. Growing it lost the hints that were waiting, so lookups try both sizes for a while.
+A smaller index remembers fewer refusals. New loops of 128 B rows rose from 51 to 63%, or from 20 to 34% if hinted, and Zipf at 5% by up to a point.
+
 ## Pages
 
 A separate file for rows would move memory by punching holes, which the seal on the blocks' file forbids. So both caches use the same pages, which programs can now

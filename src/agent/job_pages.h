@@ -29,6 +29,12 @@ class JobPages {
   // For when RowState::wants_pages is set. It sets that again if it has more to give.
   void lend_to_rows(MakeRoom make_room);
 
+  // How much of the rows' tables to put on huge pages, or 0 if that is little more than before.
+  std::size_t take_busy_bytes() {
+    const std::size_t bytes = rows_.busy_bytes();
+    return bytes > busy_bytes_ + busy_bytes_ / 8 ? busy_bytes_ = bytes : 0;
+  }
+
   // True once the region is pinned. Throws FF_FULL if it can't be.
   bool pin_some(RegionId region, std::uint64_t blocks, MakeRoom make_room);
   void unpin(RegionId region) { pins_.end(region); }
@@ -41,6 +47,7 @@ class JobPages {
   BlockCache& blocks_;
   const RowCache rows_;
   PageShare share_;
+  std::size_t busy_bytes_ = 0;
   std::size_t blocks_until_taking_ = 0;
   RowLoans loans_{blocks_, rows_};
   Pins pins_{blocks_, rows_};

@@ -21,7 +21,7 @@ RowCache::RowCache(const CacheLayout& whole, std::byte* memory)
       sets(array_at<std::atomic<std::uint64_t>>(state, layout.sets_at_,
                                                 kSegmentKinds * layout.set_words_)),
       pages(array_at<RowPage>(state, layout.pages_at_, layout.page_limit_)),
-      index(array_at<RowBucket>(state, layout.index_at_, layout.homes_).data(), layout.homes_),
+      homes(array_at<RowBucket>(state, layout.index_at_, layout.homes_)),
       pinned_blocks(array_at<PinnedBlock>(state, layout.pinned_at_, layout.pinned_blocks())),
       seats(array_at<RowSeat>(state, layout.seats_at_, kSeats)) {}
 

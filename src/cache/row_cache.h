@@ -20,6 +20,21 @@ struct RowCache {
     return state->wasted_bytes == 0 ? 0 : state->wasted_bytes.exchange(0);
   }
 
+  [[nodiscard]] std::size_t homes_in_use(IndexSize size) const {
+    constexpr std::size_t kSmallHomes = 1024;
+    if (size == IndexSize::kWhole) return homes.size();
+    return std::min(size == IndexSize::kSmall ? kSmallHomes : state->fitted_homes.load(),
+                    homes.size());
+  }
+  [[nodiscard]] RowIndex index(IndexSize size) const {
+    return {homes.data(), homes_in_use(size), size == IndexSize::kFitted};
+  }
+  [[nodiscard]] RowIndex index() const { return index(state->index_size); }
+  // So many of the tables' first bytes are read at random, and should be on huge pages.
+  [[nodiscard]] std::size_t busy_bytes() const {
+    return layout.index_at_ + homes_in_use(state->index_size) * sizeof(RowBucket);
+  }
+
   [[nodiscard]] std::size_t count(SegmentKind kind) const;
   [[nodiscard]] Page bounded(Page page) const {
     return std::min(page, static_cast<Page>(layout.page_limit() - 1));
@@ -38,7 +53,7 @@ struct RowCache {
   std::span<std::atomic<Page>> segment_pages;
   std::span<std::atomic<std::uint64_t>> sets;  // For each kind, a bit for each segment.
   std::span<RowPage> pages;
-  RowIndex index;
+  std::span<RowBucket> homes;
   std::span<PinnedBlock> pinned_blocks;
   std::span<RowSeat> seats;
 };

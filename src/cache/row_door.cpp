@@ -53,7 +53,7 @@ RowDoor::~RowDoor() {
 std::optional<unsigned> RowDoor::note(std::uint64_t hash, std::uint64_t tag_source) {
   const unsigned tag = std::max<unsigned>(tag_source >> 54, 1);
   unsigned moving = tag * kTimes + now_;
-  for (std::atomic<std::uint16_t>& each : cache_.index.home(hash).refused) {
+  for (std::atomic<std::uint16_t>& each : cache_.index().home(hash).refused) {
     const unsigned noted = each.load(kRelaxed);
     each.store(std::exchange(moving, noted), kRelaxed);
     if (noted / kTimes == tag) return (now_ - noted) % kTimes;

@@ -32,19 +32,26 @@ RowSlot* RowIndex::find(std::uint64_t hash, std::size_t address) const {
 }
 
 RowCell RowIndex::put(std::uint64_t hash, RowCell cell) const {
+  constexpr std::uint64_t kTaken = RowCell::kInUse | RowCell::kOddSize;
+  cell.bits = tagged(cell.bits);
   if (RowSlot* same = find(hash)) {
     extend_to(home(hash), *same);
     RowCell old{*same};
-    if (old.has_tag_of(hash) && same->compare_exchange_strong(old.bits, cell.bits)) return old;
+    if (old.has_tag_of(cell.bits) && same->compare_exchange_strong(old.bits, cell.bits)) return old;
   }
   RowBucket* const first = &home(hash);
   for (RowBucket& bucket : std::span(first, kReach)) {
-    for (unsigned empty = matches<RowCell::kInUse>(bucket, 0) % (1U << bucket.slots.size());
-         empty != 0; empty &= empty - 1) {
+    const unsigned all = (1U << bucket.slots.size()) - 1;
+    unsigned empty = matches<RowCell::kInUse>(bucket, 0) & all;
+    if (empty == 0) empty = ~matches<kTaken>(bucket, cell.bits) & all;
+    for (; empty != 0; empty &= empty - 1) {
       RowSlot& slot = bucket.slots[std::countr_zero(empty)];
       extend_to(*first, slot);
       RowCell old{slot};
-      if (!old.is_empty() || !slot.compare_exchange_strong(old.bits, cell.bits)) continue;
+      if (!old.is_empty() && old.marks().hint != RowMarks::kNone) continue;
+      if (((old.bits ^ cell.bits) & kTaken) == 0 ||
+          !slot.compare_exchange_strong(old.bits, cell.bits))
+        continue;
       for (RowBucket& full : std::span(first, &bucket)) ++full.passed;
       return {};
     }

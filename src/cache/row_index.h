@@ -40,6 +40,7 @@ struct RowCell {
   static constexpr int kTagShift = 37;
   static constexpr int kMarksShift = 60;
   static constexpr std::uint64_t kInUse = 1ULL << kTagShift;
+  static constexpr std::uint64_t kOddSize = 2 * kInUse;  // Part of the tag: see RowIndex.
   static constexpr std::uint64_t kTagMask = (1ULL << kMarksShift) - kInUse;
 
   std::uint64_t bits = 0;
@@ -83,8 +84,10 @@ class RowIndex {
   // A row lies in one of so many buckets, from its own on.
   static constexpr std::size_t kReach = 24;
 
-  // There are kReach more buckets than `homes`.
-  RowIndex(RowBucket* buckets, std::size_t homes) : buckets_(buckets), homes_(homes) {}
+  // There are kReach more buckets than `homes`. An index that has grown finds none of the cells
+  // from before, and takes their slots where it finds no empty one.
+  RowIndex(RowBucket* buckets, std::size_t homes, bool is_odd_size)
+      : buckets_(buckets), homes_(homes), size_bit_(is_odd_size ? RowCell::kOddSize : 0) {}
 
   static std::uint64_t hash(RegionId region, Piece piece) {
     return mix(piece.bits() + region * 0x9e3779b97f4a7c15) | RowCell::kInUse;
@@ -97,7 +100,7 @@ class RowIndex {
   [[nodiscard]] RowSlot* find(std::uint64_t hash) const {
     RowBucket* bucket = &home(hash);
     for (const RowBucket* last = bucket + kReach - 1;; ++bucket) {
-      if (const unsigned found = matches(*bucket, hash); found != 0) [[likely]] {
+      if (const unsigned found = matches(*bucket, tagged(hash)); found != 0) [[likely]] {
         return &bucket->slots[std::countr_zero(found)];
       }
       if (bucket->passed.load(std::memory_order_relaxed) == 0 || bucket == last) return nullptr;
@@ -121,6 +124,9 @@ class RowIndex {
   }
 
  private:
+  [[nodiscard]] std::uint64_t tagged(std::uint64_t bits) const {
+    return (bits & ~RowCell::kOddSize) | size_bit_;
+  }
   // A bit for each slot that agrees with `hash` in `kBits`. They are read loosely, to be compared
   // four at a time.
   template <std::uint64_t kBits = RowCell::kTagMask>
@@ -147,6 +153,7 @@ class RowIndex {
 
   RowBucket* buckets_;
   std::uint64_t homes_;
+  std::uint64_t size_bit_;
 };
 
 }  // namespace ff

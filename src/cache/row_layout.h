@@ -47,12 +47,20 @@ enum class SegmentKind : std::uint8_t {
 };
 inline constexpr std::size_t kSegmentKinds = 4;
 
+// The index only grows, and takes memory only for the part that is in use.
+enum class IndexSize : std::uint8_t {
+  kSmall,   // For the first few rows, which are often tables' headers.
+  kFitted,  // For a cache full of rows like those that came next.
+  kWhole,   // Shorter ones have crowded that.
+};
+
 // Only its holder changes it.
 struct alignas(kCacheLine) RowSegment {
   static constexpr std::uint32_t kAgent = ~0U;  // Holds those that have no pages.
 
   std::atomic<std::uint32_t> holder;  // A seat plus one, or 0.
   std::atomic<SegmentKind> kind;
+  std::atomic<IndexSize> index_size;
   std::atomic<std::uint8_t> is_changing_kind;  // The counts and the sets may disagree.
   std::atomic<std::uint32_t> filled_bytes;
   std::atomic<std::uint32_t> last_record;  // Where that starts.
@@ -93,7 +101,10 @@ struct RowState {
   alignas(kCacheLine) std::atomic<std::uint64_t> reuses;   // Of segments.
   alignas(kCacheLine) std::atomic<std::uint64_t> refills;  // Of pinned blocks.
   alignas(kCacheLine) std::atomic<std::uint64_t> unpins;
-  std::atomic<std::uint32_t> has_eras;  // Some page's era is not 0.
+  std::atomic<std::uint32_t> fitted_homes;
+  std::atomic<IndexSize> index_size;
+  std::atomic<std::int64_t> overlap_bytes;  // Until so many are added, lookups try both sizes.
+  std::atomic<std::uint32_t> has_eras;      // Some page's era is not 0.
 
   // The rest only guides the policy.
   // Of each kind's segments, in the low half. The high half counts its changes.
@@ -106,6 +117,7 @@ struct RowState {
   alignas(kCacheLine) std::atomic<std::uint64_t> judged_bytes;  // See row_door.h.
   std::atomic<std::uint32_t> usual_bytes;
   std::atomic<std::uint64_t> added_bytes;  // Of new rows. Hints age by it.
+  std::atomic<std::int64_t> cells;         // Roughly.
   std::atomic<std::uint64_t> wasted_bytes;
   // For the agent, which divides the job's pages between rows and blocks.
   std::atomic<std::uint64_t> regret_bytes;
@@ -152,8 +164,6 @@ class RowLayout {
 
   // Of the tables. A job that reads no rows touches few of them.
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
-  // The first so many are read at random, and should be on huge pages.
-  [[nodiscard]] std::size_t busy_bytes() const { return pinned_at_; }
 
  private:
   friend struct RowCache;

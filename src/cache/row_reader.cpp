@@ -55,7 +55,7 @@ std::size_t RowLookup::find_indexed(std::span<const Piece> pieces, RowPlace* pla
 
 // The stages work on copies of the members, which stay in registers across stores.
 void RowLookup::start(std::span<const Piece> pieces, Group& group) const {
-  const RowIndex index = cache_->index;
+  const RowIndex index = cache_->index();
   const RegionId region = region_;
   for (std::size_t at = 0; at < pieces.size(); ++at) {
     expect_read(&index.home(group.hashes[at] = RowIndex::hash(region, pieces[at])));
@@ -66,12 +66,23 @@ void RowLookup::start(std::span<const Piece> pieces, Group& group) const {
 }
 
 void RowLookup::search(std::span<const Piece> pieces, Group& group, bool expects_rows) const {
-  const RowIndex index = cache_->index;
+  const RowIndex index = cache_->index();
   const std::byte* const bytes = cache_->bytes;
+  const bool has_just_grown = cache_->state->overlap_bytes > 0;
   // A row that starts below this may run on into the tables, which is harmless.
   const std::size_t limit = cache_->layout.page_limit() << cache_->layout.page_shift();
   for (std::size_t at = 0; at < pieces.size(); ++at) {
-    RowSlot* const slot = group.slots[at] = index.find(group.hashes[at]);
+    RowSlot* slot = index.find(group.hashes[at]);
+    if (slot == nullptr && has_just_grown) [[unlikely]] {
+      const bool is_whole = cache_->state->index_size == IndexSize::kWhole;
+      slot =
+          cache_->index(is_whole ? IndexSize::kFitted : IndexSize::kSmall).find(group.hashes[at]);
+      // New cells will replace most of the others, each of which would then cost a round trip.
+      if (is_whole && slot != nullptr && RowCell{*slot}.marks().hint == RowMarks::kNone) {
+        slot = nullptr;
+      }
+    }
+    group.slots[at] = slot;
     const RowCell cell{slot != nullptr ? slot->load(std::memory_order_acquire) : 0};
     const bool is_found = !cell.is_empty() && cell.address() < limit;
     group.cells[at] = is_found ? cell.bits : 0;

@@ -126,6 +126,7 @@ void HeldSegment::open(SegmentKind kind, std::uint32_t era) {
   for (std::size_t at = 0; at < count; ++at) pages[at] = page(at);
   shared().opened = cache_->state->added_bytes.load();
   announce_reuse(*cache_, std::span(pages).first(count));
+  shared().index_size = cache_->state->index_size.load();
   if (era != 0) cache_->state->has_eras = 1;
   for (std::size_t at = 0; at < count; ++at) {
     cache_->pages[pages[at]].next.store(pages[at + 1], kRelaxed);
@@ -181,18 +182,18 @@ void HeldSegment::list(std::vector<RowRecord>& records) const {
   for (std::size_t offset = 0; const auto record = record_at(offset, end);) {
     const std::size_t size = cache_->layout.record_bytes(record->header.piece.length);
     if (offset + kLead * size < end) expect_read(cache_->bytes + address(offset + kLead * size));
-    expect_write(&cache_->index.home(record->hash));
+    expect_write(&index().home(record->hash));
     records.push_back(*record);
     offset += size;
   }
-  for (RowRecord& record : records) record.slot = cache_->index.find(record.hash, record.address);
+  for (RowRecord& record : records) record.slot = index().find(record.hash, record.address);
   std::erase_if(records, [](const RowRecord& record) { return record.slot == nullptr; });
 }
 
 std::array<RowMarks, 2> HeldSegment::sample() const {
   const auto marks_at = [&](std::size_t offset) {
     const auto record = record_at(offset, filled_bytes());
-    const RowSlot* slot = record ? cache_->index.find(record->hash, record->address) : nullptr;
+    const RowSlot* slot = record ? index().find(record->hash, record->address) : nullptr;
     return slot != nullptr ? RowCell{*slot}.marks() : RowMarks{};
   };
   return {marks_at(0), marks_at(shared().last_record)};
@@ -208,7 +209,8 @@ void HeldSegment::copy_row(const RowRecord& record, std::byte* out) const {
 }
 
 void HeldSegment::erase(std::span<const RowRecord> records) {
-  for (const RowRecord& each : records) cache_->index.erase(each.hash, *each.slot, each.address);
+  cache_->state->cells -= std::ssize(records);
+  for (const RowRecord& each : records) index().erase(each.hash, *each.slot, each.address);
 }
 
 }  // namespace ff

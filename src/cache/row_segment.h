@@ -54,6 +54,10 @@ class HeldSegment {
     return cache_->layout.segment_bytes() - filled_bytes();
   }
   [[nodiscard]] std::uint64_t opened() const { return shared().opened; }
+  [[nodiscard]] RowIndex index() const { return cache_->index(shared().index_size); }
+  [[nodiscard]] bool can_be_found() const {
+    return shared().index_size == cache_->state->index_size;
+  }
   [[nodiscard]] std::uint32_t era() const { return cache_->pages[page(0)].era; }
 
   // These four need a segment that the index does not point into.

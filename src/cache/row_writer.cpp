@@ -54,6 +54,36 @@ void RowWriter::ask_for_pages() {
   has_asked_ |= wants_pages == 0 && wants_pages.exchange(1) == 0;
 }
 
+// A request for pages also makes the agent put the index on huge ones.
+void RowWriter::fit_index(std::span<const Piece> pieces) {
+  constexpr std::size_t kRowsPerBucket = 4;
+  constexpr std::size_t kCrowded = 5;
+  constexpr std::size_t kFirstRows = 200;
+  RowState& state = *cache_->state;
+  IndexSize size = state.index_size;
+  const bool is_small = size == IndexSize::kSmall;
+  const std::size_t homes = cache_->homes_in_use(size);
+  const std::size_t cells = std::max<std::int64_t>(state.cells, 0);
+  const std::size_t coming = state.is_full == 0 ? pieces.size() : 0;
+  if (homes == cache_->homes.size() ||
+      cells + coming <= (is_small ? kFirstRows : kCrowded * homes)) {
+    return;
+  }
+  if (std::uint32_t none = 0; is_small) {
+    const RowLayout& layout = cache_->layout;
+    std::size_t bytes = state.added_bytes;
+    for (const Piece piece : pieces) bytes += piece.length;
+    const std::size_t mean = std::min(bytes / (cells + pieces.size()), layout.page_bytes());
+    const std::size_t rows = layout.capacity() * layout.page_bytes() / layout.record_bytes(mean);
+    state.fitted_homes.compare_exchange_strong(
+        none, std::clamp(rows / kRowsPerBucket, homes, cache_->homes.size()));
+  }
+  state.overlap_bytes = cells == 0 ? 0 : static_cast<std::int64_t>(hint_life_bytes(*cache_));
+  state.index_size.compare_exchange_strong(size, is_small ? IndexSize::kFitted : IndexSize::kWhole);
+  state.is_full = 0;
+  ask_for_pages();
+}
+
 void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
                     const std::byte* rows, Arrival arrival) {
   constexpr std::size_t kLead = 16;
@@ -62,12 +92,15 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
   const bool is_hinted = arrival == Arrival::kHinted;
   const std::uint64_t unpins = cache_->state->unpins;
   const std::span<PinnedBlock> pinned = cache_->pinned(region);
+  const auto is_indexed = [&](Piece piece) { return piece.block >= pinned.size(); };
+  if (std::ranges::any_of(pieces, is_indexed)) fit_index(pieces);
+  const RowIndex index = cache_->index();
   lasting_.clear();
   passing_.clear();
   RowDoor door(*cache_, region, is_hinted);
   for (std::size_t at = 0, expected = 0; at < pieces.size(); rows += pieces[at++].length) {
-    for (; expected < std::min(at + kLead, pieces.size()); ++expected) {
-      expect_write(&cache_->index.home(RowIndex::hash(region, pieces[expected])));
+    for (; pinned.empty() && expected < std::min(at + kLead, pieces.size()); ++expected) {
+      expect_write(&index.home(RowIndex::hash(region, pieces[expected])));
     }
     const Piece piece = pieces[at];
     if (!cache_->stamps.is_unchanged_since({region, piece.block}, asked)) {
@@ -112,7 +145,7 @@ void RowWriter::fill_pinned(PinnedBlock& block, BlockKey key, Stamp asked, const
 // A row that missed although it has a cell was written over. If that copy was read, so will this
 // be.
 bool RowWriter::is_worth_keeping(Row& row, RowDoor& door) const {
-  const RowSlot* slot = cache_->index.find(row.hash);
+  const RowSlot* slot = cache_->index().find(row.hash);
   if (slot == nullptr)
     return door.admits(row.hash, cache_->layout.record_bytes(row.header.piece.length));
   if (RowCell{*slot}.marks().uses != 0) return true;
@@ -133,6 +166,7 @@ void RowWriter::store(std::span<const Row> rows, SegmentKind kind, std::uint32_t
     std::size_t bytes = 0;
     for (const Row& row : rows.first(rows.size() - rest.size())) bytes += row.header.piece.length;
     cache_->state->added_bytes.fetch_add(bytes, kRelaxed);
+    if (cache_->state->overlap_bytes > 0) cache_->state->overlap_bytes -= std::int64_t(bytes);
     evictions = bytes == 0 ? evictions + 1 : 0;
     rows = rest;
   }
@@ -151,10 +185,14 @@ std::span<const RowWriter::Row> RowWriter::append(HeldSegment& segment, std::spa
     last = std::exchange(end, end + size);
   }
   if (!cells_.empty()) segment.set_filled(last, end);
+  const RowIndex index = segment.index();
+  std::int64_t new_cells = 0;
   for (std::size_t at = 0; at < cells_.size(); ++at) {
-    const RowCell lost = cache_->index.put(rows[at].hash, cells_[at]);
+    const RowCell lost = index.put(rows[at].hash, cells_[at]);
+    new_cells += lost.is_empty() ? 1 : 0;
     if (lost.marks().is_unread()) wasted_bytes_ += rows[at].header.piece.length;
   }
+  cache_->state->cells += new_cells;
   return rows.subspan(cells_.size());
 }
 
@@ -180,7 +218,7 @@ std::optional<HeldSegment> RowWriter::hold_head(SegmentKind kind, std::uint32_t 
     SegmentId named = head.load(kRelaxed);
     if (named == 0) continue;
     auto segment = HeldSegment::hold(*cache_, named - 1, seat_ + 1);
-    if (segment && segment->kind() == kind && segment->era() == era &&
+    if (segment && segment->kind() == kind && segment->era() == era && segment->can_be_found() &&
         segment->spare_bytes() >= bytes) {
       return segment;
     }
@@ -204,8 +242,6 @@ std::optional<HeldSegment> RowWriter::open_empty(SegmentKind kind, std::uint32_t
   auto segment = hold_next(kFree);
   if (!segment) segment = hold_next(kUntouched);
   if (segment) {
-    // The first request makes the agent put the index on huge pages.
-    if (cache_->state->reuses == 0) ask_for_pages();
     segment->open(kind, era);
     offer_as_head(*segment);
   }
@@ -274,13 +310,14 @@ void RowWriter::choose_survivors(const HeldSegment& victim, bool may_rescue) {
   const Stamp era = Stamp{victim.era()} << 32;
   const std::size_t usual_bytes = cache_->state->usual_bytes.load(kRelaxed);
   const std::uint64_t turn = cache_->state->reuses;
+  const bool can_be_found = victim.can_be_found() || cache_->state->overlap_bytes > 0;
   std::size_t live_bytes = 0;
   for (const RowRecord& record : records_) {
     const auto& [piece, region, asked] = record.header;
     const std::size_t size = cache_->layout.record_bytes(piece.length);
     RowMarks marks = RowCell{*record.slot}.marks();
     const bool is_live = cache_->stamps.is_unchanged_since({region, piece.block}, era | asked);
-    live_bytes += is_live ? size : 0;
+    live_bytes += is_live && can_be_found ? size : 0;
     const bool is_awaited =
         marks.hint == RowMarks::kKept ||
         (marks.is_unread() && spares_unread && (marks.hint == RowMarks::kUnread || !ages_hints));

@@ -38,6 +38,7 @@ class RowWriter {
 
   void recover();
   void ask_for_pages();
+  void fit_index(std::span<const Piece> pieces);
   void fill_pinned(PinnedBlock& block, BlockKey key, Stamp asked, const std::byte* bytes,
                    std::uint64_t unpins);
   bool is_worth_keeping(Row& row, RowDoor& door) const;

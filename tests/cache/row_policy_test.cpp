@@ -58,6 +58,27 @@ TEST_F(RowPolicyTest, FillsItsPagesWithShortRowsAfterALongOne) {
   EXPECT_GT(count_cached(rows(0, 3 * kFit, 64)), kFit * 9 / 10);
 }
 
+TEST_F(RowPolicyTest, TheIndexGrowsOnlyForShortRowsAndLosesNoHint) {
+  const RowRig large(10 * kPages);
+  RowReader own(large, 0);
+  const auto index_part = [&] {
+    return 10 * kPages * kBlockBytes / sizeof(RowBucket) /
+           large.rows.homes_in_use(large.rows.state->index_size);
+  };
+  own.hint(kOther, rows(0, 1, 64));
+  own.hint(kRegion, rows(0, 1000, 512));
+  EXPECT_GT(index_part(), 25);
+  EXPECT_EQ(own.read(kOther, rows(0, 1, 64)), 0);
+  for (std::uint32_t first = 0; first < 15'000; first += 100)
+    own.read(kOther, rows(first, 100, 64));
+  EXPECT_LT(index_part(), 7);
+  EXPECT_EQ(own.read(kRegion, rows(0, 1000, 512)), 0);
+  const auto table = rows(0, 6 * kFit, 64);
+  for (int pass = 0; pass < 3; ++pass) own.read(kOther, table);
+  EXPECT_EQ(own.read(kOther, table), 0);
+  EXPECT_EQ(own.wrong, 0);
+}
+
 TEST_F(RowPolicyTest, FindsAllOfATableThatFits) {
   const auto table = rows(0, kFit * 95 / 100, 64);
   reader.read(kRegion, table);

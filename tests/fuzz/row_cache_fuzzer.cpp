@@ -88,14 +88,14 @@ class Run {
         rig_.memory.bytes().first(rig_.layout.rows_offset()),
         std::as_writable_bytes(std::span(rows.state, 1)).first(offsetof(RowState, trends) + 256),
         std::as_writable_bytes(std::span(rows.state->pins.data(), 4)),
-        std::as_writable_bytes(std::span(&rows.index.home(mix(below(256))), 1)),
+        std::as_writable_bytes(std::span(&rows.index().home(mix(below(256))), 1)),
         std::as_writable_bytes(rows.segments),
         std::as_writable_bytes(rows.segment_pages),
         std::as_writable_bytes(rows.sets),
         std::as_writable_bytes(rows.pages),
         std::as_writable_bytes(rows.pinned_blocks),
         std::as_writable_bytes(rows.seats.first(2)),
-        rig_.memory.bytes().first(rig_.layout.rows_offset() + rows.layout.busy_bytes())};
+        rig_.memory.bytes().first(rig_.layout.rows_offset() + rows.busy_bytes())};
     const std::span<std::byte> part = parts[below(parts.size())];
     const auto rest = part.subspan(below(part.size() + 1));
     const std::size_t size = std::min(rest.size(), std::size_t{1} << 2 * below(8));

@@ -33,6 +33,7 @@ if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(listing test_listing.py)
   python_test(paths test_paths.py)
   python_test(file test_file.py)
+  python_test(row_cache test_row_cache.py)
   python_test(graph test_graph.py)
   python_test(graph_build test_graph_build.py)
   python_test(lookahead test_lookahead.py)

@@ -56,10 +56,10 @@ void AttachedJob::lend_to_rows(Agent& agent, Nanos now) {
   if (state == nullptr) return;
   agent.lend_to_rows(*state, now);
   // Only a job that reads rows pays for their tables.
-  if (std::exchange(are_rows_warm_, true)) return;
-  warmer.add(cache_memory.memory, layout.rows_offset(),
-             layout.rows_offset() + layout.rows().busy_bytes());
-  if (state->has_leased_region()) {
+  if (const std::size_t bytes = state->pages.take_busy_bytes(); bytes != 0) {
+    warmer.add(cache_memory.memory, layout.rows_offset(), layout.rows_offset() + bytes);
+  }
+  if (!std::exchange(are_rows_warm_, true) && state->has_leased_region()) {
     warmer.add(cache_memory.memory, layout.stamps_offset(), layout.bytes());
   }
 }
