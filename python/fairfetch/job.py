@@ -4,7 +4,6 @@ import contextlib
 import ctypes
 import math
 import os
-from concurrent.futures import Future
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple, Optional, get_args
 
@@ -21,6 +20,8 @@ from .region import STEP_BYTES, Kind, Region, create, region_options
 from .table import Lookups, Table, gather, gather_async
 
 if TYPE_CHECKING:
+    from concurrent.futures import Future
+
     from typing_extensions import Unpack
 
 _MOST_READ_AHEAD_BYTES = 128 << 20

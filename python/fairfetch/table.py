@@ -3,8 +3,7 @@
 import copy
 import math
 import operator
-from concurrent.futures import Future
-from typing import Any, Callable, Iterable, Optional, Union
+from typing import TYPE_CHECKING, Any, Callable, Iterable, Optional, Union
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
@@ -13,8 +12,10 @@ from ._abi import BLOCK_SIZE, NUMPY_API, Rows, check
 from ._elements import as_rows, element_of
 from ._layout import Layout, Shape, find_layout
 from ._numpy_take import take_as_numpy
-from ._reading import Reading
 from .region import Region, as_integers
+
+if TYPE_CHECKING:
+    from concurrent.futures import Future
 
 _REPLACE = 0  # In place of an ff_element.
 
@@ -273,6 +274,8 @@ def gather(lookups: Lookups, reading: int = 0) -> list[NDArray[Any]]:
 
 
 def gather_async(lookups: Lookups, result: Callable[[list[NDArray[Any]]], Any]) -> "Future[Any]":
+    from ._reading import Reading  # It brings in `logging`, whose fork hooks can swallow Ctrl-C.
+
     pairs = tuple(lookups)
     return Reading(_handles_of(pairs), lambda place: gather(pairs, place), result)
 
