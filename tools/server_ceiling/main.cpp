@@ -58,7 +58,7 @@ class Client {
 
   std::size_t run(std::size_t depth, Nanos end) {
     std::size_t asked = 0;
-    for (std::size_t answered = 0; answered < asked || asked == 0; answered += receive()) {
+    for (std::size_t answered = 0; answered < asked || clock_now() < end; answered += receive()) {
       std::string requests;
       for (; asked < answered + depth && clock_now() < end; ++asked) add_request(requests);
       data_path::send_all(socket_, requests);
