@@ -13,7 +13,6 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "the wire format is little-endian");
 
 constexpr int kTypeShift = 24;
-constexpr std::uint32_t kJoinedBit = 0x80;  // Of the type's byte.
 constexpr Nanos kWaitTickNs = 16;
 
 // A message that lists its fields travels as MessagePack. Any other is its members back to back,
@@ -64,7 +63,6 @@ std::size_t fixed_body_bytes(const T& message) {
 }
 
 constexpr bool last_value(bool /*unused*/) { return true; }
-constexpr ReadKind last_value(ReadKind /*unused*/) { return ReadKind::kPromote; }
 constexpr Reason last_value(Reason /*unused*/) { return Reason::kInvalid; }
 constexpr Urgency last_value(Urgency /*unused*/) { return Urgency::kPrefetch; }
 constexpr PatchOp last_value(PatchOp /*unused*/) { return PatchOp::kAddFloat64; }
@@ -121,23 +119,22 @@ void require_bytes(Bytes rest, std::size_t bytes) {
   if (rest.size() < bytes) fail(FF_INVALID, "malformed message: it is cut short");
 }
 
-// Takes the leaves from `rest`, and a block from its end unless there is a detached one.
+// Takes the leaves from `rest`, and a block from its end.
 template <typename T>
-void read_leaves(T& value, Bytes& rest, Bytes& detached_block) {
+void read_leaves(T& value, Bytes& rest) {
   visit_leaves(value, [&]<typename Leaf>(Leaf& leaf) {
     if constexpr (std::same_as<Leaf, Payload>) {
       leaf = {std::exchange(rest, {})};
     } else if constexpr (std::same_as<Leaf, Bytes>) {
-      Bytes& source = detached_block.empty() ? rest : detached_block;
-      require_bytes(source, kBlockBytes);
-      leaf = source.last(kBlockBytes);
-      source = source.first(source.size() - kBlockBytes);
+      require_bytes(rest, kBlockBytes);
+      leaf = rest.last(kBlockBytes);
+      rest = rest.first(rest.size() - kBlockBytes);
     } else if constexpr (Vector<Leaf>) {
       Count count = 0;
-      read_leaves(count, rest, detached_block);
+      read_leaves(count, rest);
       require_bytes(rest, count * head_bytes(typename Leaf::value_type{}));
       leaf.resize(count);
-      for (auto& element : leaf) read_leaves(element, rest, detached_block);
+      for (auto& element : leaf) read_leaves(element, rest);
     } else {
       require_bytes(rest, sizeof leaf);
       if constexpr (std::is_enum_v<Leaf> || std::same_as<Leaf, bool>) {
@@ -152,15 +149,15 @@ void read_leaves(T& value, Bytes& rest, Bytes& detached_block) {
 }
 
 template <typename T>
-T decode_fixed(Bytes body, Bytes detached_block) {
+T decode_fixed(Bytes body) {
   T message;
-  read_leaves(message, body, detached_block);
-  if (!body.empty() || !detached_block.empty()) fail(FF_INVALID, "malformed message: it runs on");
+  read_leaves(message, body);
+  if (!body.empty()) fail(FF_INVALID, "malformed message: it runs on");
   return message;
 }
 
 template <typename T>
-Message decode_body(Bytes body, Bytes detached_block) {
+Message decode_body(Bytes body) {
   const std::string_view text(reinterpret_cast<const char*>(body.data()), body.size());
   if constexpr (std::same_as<T, MapUpdate>) {
     auto map = std::make_shared<ClusterMap>(unpack<ClusterMap>(text));
@@ -173,7 +170,7 @@ Message decode_body(Bytes body, Bytes detached_block) {
     }
     return message;
   } else {
-    return decode_fixed<T>(body, detached_block);
+    return decode_fixed<T>(body);
   }
 }
 
@@ -209,26 +206,22 @@ void stamp_times(std::string& head, Nanos sent_at, Nanos wait_ns) {
   std::memcpy(head.data() + sizeof(std::uint32_t), words.data(), sizeof words);
 }
 
-void stamp_joined(char* head) { head[kTypeShift / 8] |= static_cast<char>(kJoinedBit); }
-
 FrameHeader read_header(Bytes bytes) {
   std::array<std::uint32_t, 3> words{};
   std::memcpy(words.data(), bytes.data(), kFrameHeaderBytes);
   const std::uint32_t type = words[0] >> kTypeShift;
-  return {words[0] & kMaxFrameBytes, type & ~kJoinedBit, words[1] * kWaitTickNs,
-          (type & kJoinedBit) != 0, words[2]};
+  return {words[0] & kMaxFrameBytes, type, words[1] * kWaitTickNs, words[2]};
 }
 
-Message decode(Bytes frame, Bytes detached_block) {
+Message decode(Bytes frame) {
   static constexpr auto kDecoders = make_decoders(std::type_identity<Message>{});
   if (frame.size() < kFrameHeaderBytes) fail(FF_INVALID, "malformed message: no header");
   const FrameHeader header = read_header(frame);
-  if (header.frame_bytes != frame.size() + detached_block.size())
-    fail(FF_INVALID, "malformed message: a wrong length");
+  if (header.frame_bytes != frame.size()) fail(FF_INVALID, "malformed message: a wrong length");
   if (header.type >= kDecoders.size()) {
     fail(FF_INVALID, "malformed message: unknown type {}", header.type);
   }
-  return kDecoders[header.type](frame.subspan(kFrameHeaderBytes), detached_block);
+  return kDecoders[header.type](frame.subspan(kFrameHeaderBytes));
 }
 
 std::size_t wire_bytes(const Message& message) {

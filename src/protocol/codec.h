@@ -11,17 +11,12 @@ namespace ff {
 inline constexpr std::uint16_t kWireVersion = 6;
 
 inline constexpr std::size_t kFrameHeaderBytes = 12;
-// A run's heads and blocks then fit the 17 fragments of one kernel buffer, and its 64 KiB.
-inline constexpr std::size_t kMaxRunFrames = 15;
 inline constexpr std::size_t kMaxFrameBytes = (std::size_t{1} << 24) - 1;
 
 struct FrameHeader {
   std::size_t frame_bytes = 0;  // With the header. Unchecked.
   std::size_t type = 0;
-  Nanos wait_ns = 0;  // How long the sender's emulated wire would have kept the frame.
-  // It is in a run: the next frame's head follows its own, and the run's blocks follow the last
-  // head.
-  bool is_joined = false;
+  Nanos wait_ns = 0;          // How long the sender's emulated wire would have kept the frame.
   std::uint32_t sent_us = 0;  // When it was handed to that wire, on the sender's clock. It wraps.
 };
 
@@ -31,14 +26,11 @@ Bytes encode(const Message& message, std::string& head);
 // Lengthens a frame that was encoded without its payload.
 void stamp_payload(std::string& head, std::size_t bytes);
 void stamp_times(std::string& head, Nanos sent_at, Nanos wait_ns);
-// Marks the frame that starts here, which has a block, as joined to the next.
-void stamp_joined(char* head);
 
 // `bytes` holds at least kFrameHeaderBytes.
 FrameHeader read_header(Bytes bytes);
 // Takes exactly one frame, and throws FF_INVALID on anything else. Blocks point into it.
-// The block of a frame from a run is passed apart.
-Message decode(Bytes frame, Bytes detached_block = {});
+Message decode(Bytes frame);
 
 // The length of the message's frame. A shortened block counts as a whole one.
 std::size_t wire_bytes(const Message& message);

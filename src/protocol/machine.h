@@ -46,11 +46,6 @@ class Network {
   virtual void send(LinkId link, Lane lane, const Message& message) = 0;
   // Like send, but may keep reading the block's memory until recall() returns.
   virtual void lend(LinkId link, Lane lane, const Message& message) { send(link, lane, message); }
-  // Like lend, but the kernel may keep the block's pages for ever. After a recall they can be
-  // unmapped, and never overwritten.
-  virtual void lend_frozen(LinkId link, Lane lane, const Message& message) {
-    lend(link, lane, message);
-  }
   virtual void recall() {}
   // Has the chore done, by a daemon only once the thread has let go of the machine's lock. What it
   // sends has no order with other messages.

@@ -15,12 +15,10 @@
 namespace ff {
 
 // A message's index here is its type on the wire: only append.
-using Message =
-    std::variant<Read, Write, Renew, Invalidated, Usage, Data, ReadRefused, Written, WriteRefused,
-                 Grant, Invalidate, Replicate, Replicated, Pull, Fill, Pulled, MapQuery, MapUpdate,
-                 Heartbeat, Ping, Complaint, Echo, RoomNotice, ReadPieces, PromotePieces, PieceData,
-                 PiecesRefused, ReplicatePatches, Receipt, WritesEnded, WriteHeld, Wanted, Mend,
-                 Offer, Damaged, Salvage, Salvaged, CommitMark, Permit, Gather, Fragment, Gap,
-                 Expedite>;
+using Message = std::variant<Gather, Write, Renew, Invalidated, Usage, Fragment, Gap, Written,
+                             WriteRefused, Grant, Invalidate, Replicate, Replicated, Pull, Fill,
+                             Pulled, MapQuery, MapUpdate, Heartbeat, Ping, Complaint, Echo,
+                             RoomNotice, ReplicatePatches, Receipt, WritesEnded, WriteHeld, Wanted,
+                             Mend, Offer, Salvage, Salvaged, CommitMark, Permit, Expedite>;
 
 }  // namespace ff

@@ -6,19 +6,6 @@
 #include <algorithm>
 
 namespace ff {
-
-bool PieceList::assign(Bytes encoded, std::size_t block_bytes) {
-  if (encoded.size() > encoded_.size() || encoded.size() % kEntryBytes != 0) return false;
-  std::ranges::copy(encoded, encoded_.begin());
-  count_ = encoded.size() / kEntryBytes;
-  bytes_ = 0;
-  for (std::size_t index = 0; index < count_; ++index) {
-    if (!(*this)[index].fits(block_bytes)) return false;
-    bytes_ += (*this)[index].length;
-  }
-  return bytes_ <= kMessagePieceBytes;
-}
-
 namespace {
 
 // Its length is known, which leaves no branch.

@@ -53,56 +53,6 @@ void for_each_piece(Span span, Visit visit) {
   }
 }
 
-// What one message may ask for. An answer of that size holds a link for 5 µs at 25 Gb/s.
-inline constexpr std::size_t kMessagePieces = 64;
-inline constexpr std::size_t kMessagePieceBytes = 4 * kBlockBytes;
-
-// What an answer with so many bytes of pieces takes on a link.
-constexpr std::uint32_t wire_piece_bytes(std::size_t bytes) {
-  constexpr std::uint32_t kHeadBytes = 36;
-  return kHeadBytes + static_cast<std::uint32_t>(bytes);
-}
-
-// The pieces that one message asks for, each with its shard, as they travel.
-class PieceList {
- public:
-  static constexpr std::size_t kEntryBytes = sizeof(Piece) + sizeof(ShardId);
-
-  // False unless `encoded` is a list within the limits, of pieces that fit such blocks.
-  bool assign(Bytes encoded, std::size_t block_bytes);
-  void clear() { count_ = bytes_ = 0; }
-  [[nodiscard]] bool has_room_for(Piece piece) const {
-    return count_ < kMessagePieces && bytes_ + piece.length <= kMessagePieceBytes;
-  }
-  void push(Piece piece, ShardId shard) {
-    std::byte* entry = &encoded_[count_++ * kEntryBytes];
-    std::memcpy(entry, &piece, sizeof piece);
-    std::memcpy(entry + sizeof piece, &shard, sizeof shard);
-    bytes_ += piece.length;
-  }
-
-  [[nodiscard]] std::size_t size() const { return count_; }
-  // Of the pieces themselves.
-  [[nodiscard]] std::size_t bytes() const { return bytes_; }
-  [[nodiscard]] Piece operator[](std::size_t index) const { return field<Piece>(index, 0); }
-  [[nodiscard]] ShardId shard(std::size_t index) const {
-    return field<ShardId>(index, sizeof(Piece));
-  }
-  [[nodiscard]] Bytes encoded() const { return std::span(encoded_).first(count_ * kEntryBytes); }
-
- private:
-  template <typename T>
-  [[nodiscard]] T field(std::size_t index, std::size_t offset) const {
-    std::array<std::byte, sizeof(T)> raw;
-    std::memcpy(raw.data(), &encoded_[index * kEntryBytes + offset], sizeof raw);
-    return std::bit_cast<T>(raw);
-  }
-
-  std::uint32_t count_ = 0;
-  std::uint32_t bytes_ = 0;
-  std::array<std::byte, kMessagePieces * kEntryBytes> encoded_;
-};
-
 // Pieces are checked by sectors. A server keeps a sum for each sector of a block that it has
 // checked against the writer's checksum. Sums add up, so one number covers all the pieces of a
 // message.

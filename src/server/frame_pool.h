@@ -26,7 +26,7 @@ class FramePool {
   // Its bytes may be anything. Empty if no frame is left.
   std::optional<Id> take();
   void release(Id frame);
-  // For Network::lend_frozen: the frame gets fresh pages before it is used again.
+  // For Outlet::send_frozen: the frame gets fresh pages before it is used again.
   // False, and nothing is done, unless frames are whole pages. It needs no lock.
   bool freeze(Id frame) {
     if (is_paged_ && !is_frozen(frame)) frozen(frame) = true;  // A write would move its cache line.

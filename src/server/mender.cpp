@@ -214,11 +214,6 @@ Wanted Mender::next_wanted(ShardId shard, Damage& damage, ServerId server) {
   return wanted;
 }
 
-void Mender::on_damaged(const Damaged& report) {
-  if (replica_.store.next_key(report.shard, report.key) != report.key) return;
-  is_sound(report.shard, report.key, replica_.store.at(report.shard, report.key));
-}
-
 std::optional<Mend> Mender::sound_copy(ShardId shard, BlockKey key) {
   const ShardConfig& config = replica_.map().shards[shard];
   if (replica_.map().is_deleted(key.region)) return std::nullopt;

@@ -41,7 +41,6 @@ class Mender {
   // epoch until the backup has them, so that the servers that could mend the block still can.
   [[nodiscard]] Version provisional_version(Version damaged) const;
 
-  void on_damaged(const Damaged& report);
   void on_offer(LinkId link, const Offer& offer, Nanos now);
   // The damaged block that a sound copy is for, or null.
   Block* target_of(const Mend& mend);

@@ -444,7 +444,7 @@ void PrimaryWrites::review_writes(Nanos now) {
   }
 }
 
-// A read that is still wanted is asked for again.
+// Referrals has given up on a read before its place goes.
 void PrimaryWrites::review_lines() {
   const auto has_ended = [&](std::uint64_t task) { return !staged_.contains(task); };
   for (auto& [key, line] : waiting_) {
@@ -452,9 +452,7 @@ void PrimaryWrites::review_lines() {
     for (const Waiter& waiter : line) {
       if (is_write(waiter.transfer)) {
         if (!has_ended(waiter.transfer.task)) rest.push_back(waiter);
-      } else if (waiter.is_old) {
-        replica_.refuse_read(waiter.lane, waiter.transfer, Reason::kRetry);
-      } else {
+      } else if (!waiter.is_old) {
         rest.push_back({waiter.lane, waiter.transfer, true});
       }
     }

@@ -173,6 +173,14 @@ void ReadQueue::serve(const Transfer& transfer, Nanos now) {
 
 void ReadQueue::refuse(const Transfer& transfer, Reason reason) { add_to_run(transfer, reason); }
 
+bool ReadQueue::is_outdated(const Transfer& transfer, const ClusterMap& map) const {
+  const ReadOrder& order = *queued_.at(transfer.task / kMostGatherPieces).order;
+  const AnswerRange range = order.slices[transfer.task % kMostGatherPieces].range;
+  return std::ranges::all_of(
+      std::span(order.pieces).subspan(range.first_piece, range.pieces),
+      [&](RoutedPiece piece) { return map.shards[piece.shard].epoch > order.head.map_epoch; });
+}
+
 void ReadQueue::add_to_run(const Transfer& transfer, std::optional<Reason> refusal) {
   const std::uint64_t serial = transfer.task / kMostGatherPieces;
   const bool is_prefetch = transfer.kind == TransferKind::kPrefetchSlice;

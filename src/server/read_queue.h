@@ -26,6 +26,8 @@ class ReadQueue {
   void serve(const Transfer& transfer, Nanos now);
   void refuse(const Transfer& transfer, Reason reason);
   void flush();
+  // Whether each of its pieces' shards has changed since it was routed.
+  [[nodiscard]] bool is_outdated(const Transfer& transfer, const ClusterMap& map) const;
 
  private:
   struct Queued {

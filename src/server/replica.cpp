@@ -32,12 +32,6 @@ const ShardConfig* Replica::config(ShardId shard, Epoch epoch) const {
   return map().shards[shard].epoch == epoch ? &map().shards[shard] : nullptr;
 }
 
-bool Replica::has_sealed_copy(ShardId shard, Epoch epoch, Epoch sealed_epoch) const {
-  const ShardConfig* current = config(shard, epoch);
-  return current != nullptr &&
-         (current->is_full_copy(options.id) || current->base_with(sealed_epoch) == options.id);
-}
-
 bool Replica::is_fenced(ShardId shard, Nanos now) const {
   const auto held = held_until_.find(shard);
   return sessions.fenced_epoch() >= map().shards[shard].epoch &&
@@ -113,26 +107,6 @@ std::optional<Reason> Replica::refusal_of_new_block(ShardId shard) const {
   const ServerId backup = map().shards[shard].backup;
   if (backup != kNoServer && nearly_full_peers.contains(peers[backup])) return Reason::kFull;
   return std::nullopt;
-}
-
-std::optional<Reason> Replica::queue(Lane lane, const Transfer& transfer, Nanos now) {
-  const bool is_prefetch = transfer.read.kind == ReadKind::kPrefetch;
-  const auto demand = lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch;
-  if (scheduler->push(is_prefetch ? TrafficClass::kPrefetch : demand, transfer, now))
-    return std::nullopt;
-  if (!is_prefetch) return Reason::kRetry;
-  ++counters.tenants[transfer.read.tenant].dropped_queue_full;
-  return Reason::kDropped;
-}
-
-void Replica::queue_read(Lane lane, const Transfer& transfer, Nanos now) {
-  const auto reason = queue(lane, transfer, now);
-  if (reason) refuse_read(reason == Reason::kDropped ? Lane::kBulk : lane, transfer, *reason);
-}
-
-void Replica::refuse_read(Lane lane, const Transfer& transfer, Reason reason) {
-  if (transfer.kind == TransferKind::kReferral) return;  // Referrals has a timer of its own.
-  network.send(transfer.link, lane, ReadRefused{transfer.read.id, maps.epoch(), reason});
 }
 
 void Replica::reply(Asker asker, const Message& message) {

@@ -22,15 +22,6 @@ class Replica {
   [[nodiscard]] bool is_member() const;
   // The shard's configuration, if this is a member and that is the shard's epoch.
   [[nodiscard]] const ShardConfig* config(ShardId shard, Epoch epoch) const;
-  // Whether the read names a configuration that has been replaced.
-  [[nodiscard]] bool is_outdated(const Read& read) const {
-    return read.shard < map().shards.size() && read.epoch < map().shards[read.shard].epoch;
-  }
-  // Whether it may serve this read of a sealed block from its store.
-  [[nodiscard]] bool has_sealed_copy(const Read& read) const {
-    return has_sealed_copy(read.shard, read.epoch, read.sealed_epoch);
-  }
-  [[nodiscard]] bool has_sealed_copy(ShardId shard, Epoch epoch, Epoch sealed_epoch) const;
   // Whether no agent can still use the shard's blocks under an earlier configuration.
   [[nodiscard]] bool is_fenced(ShardId shard, Nanos now) const;
   // Whether it may serve leased reads and writes of the shard.
@@ -59,12 +50,6 @@ class Replica {
   }
   // Empty if both copies have room for a block that has never been written.
   [[nodiscard]] std::optional<Reason> refusal_of_new_block(ShardId shard) const;
-
-  // Lines a read up for the link. Empty unless its tenant's queue is full.
-  std::optional<Reason> queue(Lane lane, const Transfer& transfer, Nanos now);
-  // The same for a block, and refuses it then.
-  void queue_read(Lane lane, const Transfer& transfer, Nanos now);
-  void refuse_read(Lane lane, const Transfer& transfer, Reason reason);
 
   // For what has had its turn on the link, or needs none.
   void reply(Asker asker, const Message& message);

@@ -8,19 +8,15 @@ namespace ff {
 void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos now) {
   std::visit(
       Overloaded{
-          [&](const Read& read) { primary_.on_read(link, lane, read, now); },
           [&](const Gather& /*gather*/) { on_gather(link, lane, message, now); },
           [&](const Expedite& expedite) {
             reads_.on_expedite(link, expedite, now);
             relay_.on_expedite(link, expedite);
           },
-          [&](const ReadPieces& read) { pieces_.on_read(link, lane, read, now); },
-          [&](const PromotePieces& promotion) { pieces_.on_promote(link, promotion, now); },
           [&](const Write& write) { writes_.on_write(link, lane, write, now); },
           [&](const WritesEnded& ended) {
             replica_.store.log().end(ended, replica_.maps.epoch() >= ended.map_epoch);
           },
-          [&](const Damaged& report) { mender_.on_damaged(report); },
           [&](const Renew& renew) { on_renew(link, renew, now); },
           [&](const Usage& usage) { on_usage(link, usage, now); },
           [&](const Invalidated& confirmation) {

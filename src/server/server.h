@@ -6,8 +6,6 @@
 #include "server/backup.h"
 #include "server/fill_source.h"
 #include "server/mend_source.h"
-#include "server/piece_server.h"
-#include "server/primary.h"
 #include "server/referrals.h"
 #include "server/relay.h"
 #include "server/scrubber.h"
@@ -130,8 +128,6 @@ class Server final : public Machine {
   Scrubber scrubber_{replica_, mender_};
   Salvaging salvaging_{replica_};
   PrimaryWrites writes_{replica_, mender_, salvaging_, std::bind_front(&Server::serve, this)};
-  Primary primary_{replica_, mender_, writes_};
-  PieceServer pieces_{replica_};
   ReadQueue reads_{replica_.reads, replica_.network, *replica_.scheduler,
                    replica_.counters.tenants};
   Relay relay_{replica_, reads_};

@@ -13,10 +13,6 @@ void Server::serve_demand(Nanos now) {
 
 void Server::serve(Lane lane, const Transfer& transfer, Nanos now) {
   switch (transfer.kind) {
-    case TransferKind::kBlock:
-      return primary_.serve(lane, transfer, now);
-    case TransferKind::kPieces:
-      return pieces_.serve(lane, transfer, now);
     case TransferKind::kDemandSlice:
     case TransferKind::kPrefetchSlice:
       return reads_.serve(transfer, now);
@@ -57,13 +53,9 @@ void Server::pick_batch(Nanos now) {
 }
 
 void Server::drop(const Transfer& transfer) {
-  const bool is_outdated =
-      transfer.kind == TransferKind::kBlock && replica_.is_outdated(transfer.read);
-  if (!is_outdated) ++replica_.counters.tenants[transfer.tenant].dropped_late;
-  const Reason reason = is_outdated ? Reason::kRetry : Reason::kDropped;
-  if (transfer.kind == TransferKind::kPrefetchSlice) return reads_.refuse(transfer, reason);
-  transfer.kind == TransferKind::kPieces ? pieces_.refuse(Lane::kBulk, transfer, reason)
-                                         : replica_.refuse_read(Lane::kBulk, transfer, reason);
+  if (reads_.is_outdated(transfer, replica_.map())) return reads_.refuse(transfer, Reason::kRetry);
+  ++replica_.counters.tenants[transfer.tenant].dropped_late;
+  reads_.refuse(transfer, Reason::kDropped);
 }
 
 double Server::limit_bytes_per_ns() const {

@@ -48,9 +48,8 @@ void Server::on_map(const MapPtr& map, Nanos now) {
   if (has_changed_roles) {
     // Refused one by one in their turns, they would leave the link idle for as long as their
     // blocks.
-    replica_.scheduler->expire_if([&](const Transfer& transfer) {
-      return transfer.kind == TransferKind::kBlock && replica_.is_outdated(transfer.read);
-    });
+    replica_.scheduler->expire_if(
+        [&](const Transfer& transfer) { return reads_.is_outdated(transfer, *map); });
     replica_.sessions.tell_leaseholders(
         Grant{.incarnation = replica_.options.entry.incarnation, .map_epoch = map->epoch}, now);
   }

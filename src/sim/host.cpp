@@ -16,7 +16,6 @@ constexpr int kSerialBits = 44;
 constexpr Nanos kAdvanceNs = 100;
 
 Bytes* block_of(Message& message) {
-  if (auto* data = std::get_if<Data>(&message)) return &data->data;
   if (auto* replicate = std::get_if<Replicate>(&message)) return &replicate->block.data;
   if (auto* fill = std::get_if<Fill>(&message)) return &fill->block.data;
   if (auto* mend = std::get_if<Mend>(&message)) return &mend->block.data;

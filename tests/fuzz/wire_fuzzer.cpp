@@ -29,9 +29,9 @@ void receive(Bytes stream) {
     stream = stream.subspan(piece);
     while (inbox.scan()) {
       // A copy of its own, so that the sanitizer sees any read past the frame.
-      const auto [frame, block] = inbox.take();
+      const Bytes frame = inbox.take();
       const std::vector<std::byte> alone(frame.begin(), frame.end());
-      check_round_trip(decode(alone, block));
+      check_round_trip(decode(alone));
     }
     inbox.trim();
   }

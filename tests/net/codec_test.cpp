@@ -29,20 +29,16 @@ std::vector<Message> samples() {
                        .doubtful = true,
                        .writes = {{6, 7, 8}},
                        .data = kBlock};
-  return {Read{.id = 1, .key = {2, 3}, .sealed_epoch = 4, .kind = ReadKind::kPromote},
-          Write{.write = {1, 2, 3}, .op = PatchOp::kAddInt8},
+  return {Write{.write = {1, 2, 3}, .op = PatchOp::kAddInt8},
           Written{.id = 1,
                   .refusals = {{2, Reason::kLost}, {3, Reason::kFull}, {4, Reason::kInDoubt}},
                   .cacheable = {4, 5},
                   .invalidations = 6},
           Receipt{.id = 1, .part = 2, .is_from_primary = true, .invalidations = 3},
-          Data{.id = 1, .data = kBlock},
-          ReadRefused{.id = 1, .reason = Reason::kCorrupt},
           Gather{.id = 1, .urgency = Urgency::kPrefetch, .parts = {{2, 3, 4, 5}}},
           Fragment{.id = 1, .range = {2, 3, 4, 5}, .sum = 6},
           Gap{.id = 1, .reason = Reason::kInvalid},
           Expedite{.id = 1, .cancels = true},
-          Damaged{.key = {1, 2}, .shard = 3},
           Replicated{.id = 1, .missed = {0}, .is_unseen = true},
           Grant{.id = 1, .lease_ns = kSecond},
           Replicate{.epoch = 8, .block = copy},
@@ -71,7 +67,6 @@ TEST(Codec, LayoutHasNoPadding) {
   stamp_times(frame, 5 * kMicrosecond, 64);
   EXPECT_EQ(frame,
             "\x20\0\0\x0a\x04\0\0\0\x05\0\0\0\x01\0\0\0\0\0\0\0\x02\0\0\0\x01\0\0\0\x03\0\0\0"s);
-  EXPECT_EQ(wire_bytes(Data{}), kFrameHeaderBytes + 29 + kBlockBytes);
   EXPECT_EQ(wire_bytes(Fragment{}), kFragmentHeadBytes);
 }
 
@@ -104,7 +99,7 @@ TEST(Codec, RefusesUnknownTypesChoicesAndServers) {
   std::string unknown_type = frame_of(Renew{});
   unknown_type[3] = std::variant_size_v<Message>;
   EXPECT_THROW(parse(unknown_type), Error);
-  EXPECT_THROW(parse(frame_of(Read{.kind = ReadKind{200}})), Error);
+  EXPECT_THROW(parse(frame_of(Gather{.urgency = Urgency{200}})), Error);
   EXPECT_THROW(parse(frame_of(Pulled{.outcome = PullOutcome{200}})), Error);
   EXPECT_THROW(parse(frame_of(map_with_primary(1))), Error);
 }

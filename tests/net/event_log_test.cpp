@@ -79,7 +79,7 @@ TEST_F(EventLogTest, AServerNamesTheAgentWhoseLeaseAWriteWaitedOut) {
 }
 
 TEST_F(EventLogTest, RefusalsAreCountedAndWrittenOnceASecond) {
-  log.on_sent(1, ReadRefused{.reason = Reason::kRetry}, 0);
+  log.on_sent(1, Gap{.reason = Reason::kRetry}, 0);
   EXPECT_FALSE(log.take_news());
   log.on_sent(1, WriteRefused{.reason = Reason::kFull}, 0);
   EXPECT_TRUE(log.take_news());

@@ -52,7 +52,7 @@ TEST_P(HostTest, EachLaneDeliversEverythingInOrderAndLentBlocksAreIntact) {
   std::array<std::uint64_t, 2> next{0, 1};
   client.locked([&] {
     client.react = [&](const Peer::Received& got) {
-      const Data& data = std::get<Data>(got.message);
+      const auto& data = std::get<Fragment>(got.message);
       EXPECT_EQ(data.id, std::exchange(next[static_cast<int>(got.lane)], data.id + 2));
       EXPECT_EQ(std::memcmp(data.data.data(), block_of(data.id).data(), kBlockBytes), 0);
     };
@@ -65,7 +65,8 @@ TEST_P(HostTest, EachLaneDeliversEverythingInOrderAndLentBlocksAreIntact) {
       server.locked([&] {
         server.host->recall();
         lent = block_of(id);
-        server.host->lend(server.received[0].link, static_cast<Lane>(id % 2), Data{id, 0, lent});
+        server.host->lend(server.received[0].link, static_cast<Lane>(id % 2),
+                          Fragment{.id = id, .data = {lent}});
       });
     }
   };
@@ -73,6 +74,23 @@ TEST_P(HostTest, EachLaneDeliversEverythingInOrderAndLentBlocksAreIntact) {
   send_blocks(kBlocks / 2, kBlocks);
   EXPECT_TRUE(client.eventually([&] { return client.received.size() == kBlocks; }));
 }
+
+class SendFrozen final : public Chore {
+ public:
+  SendFrozen(std::uint64_t id, FramePool& frames, FramePool::Id frame)
+      : id_(id), frames_(frames), frame_(frame) {}
+  ~SendFrozen() override { frames_.release(frame_); }
+
+  void run(Outlet& outlet) override {
+    const Bytes page = frames_.at(frame_);
+    outlet.send_frozen({id_, {.bytes = kBlockBytes}}, {&page, 1});
+  }
+
+ private:
+  std::uint64_t id_;
+  FramePool& frames_;
+  FramePool::Id frame_;
+};
 
 // The client reads nothing meanwhile, so spliced pages stay in the sockets while their frames are
 // used again, and the sockets fill up in the middle of a splice.
@@ -86,7 +104,7 @@ TEST_P(HostTest, FrozenBlocksOutliveTheReuseOfTheirFrames) {
   std::uint64_t next = 0;
   client.locked([&] {
     client.react = [&](const Peer::Received& got) {
-      const Data& data = std::get<Data>(got.message);
+      const auto& data = std::get<Fragment>(got.message);
       EXPECT_EQ(data.id, next++);
       EXPECT_EQ(std::memcmp(data.data.data(), block_of(data.id).data(), kBlockBytes), 0);
     };
@@ -96,9 +114,8 @@ TEST_P(HostTest, FrozenBlocksOutliveTheReuseOfTheirFrames) {
         const FramePool::Id frame = frames.take().value();
         std::ranges::copy(block_of(id), frames.writable(frame).begin());
         frames.freeze(frame);
-        server.host->lend_frozen(server.received[0].link, Lane::kBulk,
-                                 Data{id, 0, frames.at(frame)});
-        frames.release(frame);
+        server.host->hand_out(server.received[0].link, Lane::kBulk,
+                              std::make_unique<SendFrozen>(id, frames, frame));
       }
     }
   });
@@ -196,8 +213,8 @@ TEST_P(HostTest, TheEmulatedWireIsOneSlowQueueForBothLanes) {
   const Nanos start = clock_now();
   server.locked([&] {
     const LinkId link = server.received[0].link;
-    for (int i = 0; i < 64; ++i) server.host->send(link, Lane::kBulk, Data{0, 0, block});
-    EXPECT_EQ(server.host->wire(start).offered_bytes, 64 * wire_bytes(Data{}));
+    for (int i = 0; i < 64; ++i) server.host->send(link, Lane::kBulk, Fragment{.data = {block}});
+    EXPECT_EQ(server.host->wire(start).offered_bytes, 64 * wire_answer_bytes(kBlockBytes));
     server.host->send(link, Lane::kDemand, Grant{});
   });
   ASSERT_TRUE(client.eventually([&] { return client.received.size() == 65; }));
@@ -248,7 +265,7 @@ TEST_P(HostTest, ANodesWireLimitsAllSendersTogether) {
   const Nanos start = clock_now();
   sender.locked([&] {
     for (int i = 0; i < 64; ++i) {
-      sender.host->send(sender.host->connect(address_), Lane::kBulk, Data{0, 0, block});
+      sender.host->send(sender.host->connect(address_), Lane::kBulk, Fragment{.data = {block}});
     }
   });
   ASSERT_TRUE(node.eventually([&] { return node.received.size() == 64; }));

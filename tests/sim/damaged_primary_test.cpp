@@ -118,9 +118,7 @@ TEST_F(DamagedSealedRead, GoesToTheBackupWhileThePrimaryCantBeMended) {
   ASSERT_EQ(ScriptedJob(cluster_, kNode, region_).read(0), (Answer{FF_OK, {0, 77}}));
   ScriptedJob busy(cluster_, kNode, ScriptedJob::shared_region(cluster_, 4096));
   ScriptedJob second(cluster_, kNode, region_);
-  const auto refusals = [&] {
-    return primary.host().traffic().messages[Message(ReadRefused{}).index()];
-  };
+  const auto refusals = [&] { return primary.host().traffic().messages[Message(Gap{}).index()]; };
   ASSERT_EQ(refusals(), 0);
   const auto read = second.start_read(0);
   ASSERT_TRUE(cluster_.run_until([&] { return refusals() != 0; }, kMicrosecond, kSecond));

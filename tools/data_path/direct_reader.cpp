@@ -46,21 +46,25 @@ DirectReader::DirectReader(const ClusterConfig& config, const std::string& crede
 void DirectReader::read(std::uint32_t block, std::span<std::byte> out) {
   const ShardId shard = region_.shard_of(block, map_->shards.size());
   const ShardConfig& config = map_->shards[shard];
-  const Read request{.id = ++requests_,
-                     .key = {region_.id, block},
-                     .epoch = config.epoch,
-                     .tenant = tenant_,
-                     .sealed_epoch = region_.sealed_epoch,
-                     .shard = shard};
-  const Data data = std::get<Data>(call(config.primary, request));
-  if (checksum(request.key, data.data) != data.crc) fail(FF_CORRUPT, "block {} is damaged", block);
+  const RoutedPiece piece{block, 0, kBlockBytes, shard};
+  const Gather request{.id = ++requests_,
+                       .tenant = tenant_,
+                       .map_epoch = map_->epoch,
+                       .answer_bytes = kBlockBytes,
+                       .parts = {{region_.id, region_.sealed_epoch, block + 1, 1}},
+                       .pieces = as_payload({&piece, 1})};
+  const auto data = std::get<Fragment>(call(config.primary, request));
+  if (checksum({region_.id, block}, data.data) != data.sum) {
+    fail(FF_CORRUPT, "block {} is damaged", block);
+  }
   std::ranges::copy(data.data, out.begin());
 }
 
 Message DirectReader::call(ServerId server, const Message& request) {
   const FileDescriptor& socket = links_[server][0];
   inbox_.trim();
-  encode(request, head_);
+  const Bytes payload = encode(request, head_);
+  head_.append(reinterpret_cast<const char*>(payload.data()), payload.size());
   exchange(socket, head_, {});
   while (!inbox_.scan()) {
     const std::span<std::byte> room = inbox_.room();
@@ -68,8 +72,7 @@ Message DirectReader::call(ServerId server, const Message& request) {
     if (bytes == 0 || (bytes < 0 && errno != EAGAIN)) fail(FF_UNAVAILABLE, "the server hung up");
     inbox_.received(std::max<ssize_t>(bytes, 0));
   }
-  const net::Inbox::Frame frame = inbox_.take();
-  return decode(frame.bytes, frame.detached_block);
+  return decode(inbox_.take());
 }
 
 }  // namespace ff::data_path

@@ -18,6 +18,18 @@ class Reactor : public Machine {
   [[nodiscard]] Nanos next_due(Lane /*lane*/) const override { return kNever; }
 };
 
+class Loan final : public Chore {
+ public:
+  Loan(std::uint64_t id, Bytes page) : id_(id), page_(page) {}
+  void run(Outlet& outlet) override {
+    outlet.send_frozen({id_, {.bytes = kBlockBytes}}, {&page_, 1});
+  }
+
+ private:
+  std::uint64_t id_;
+  Bytes page_;
+};
+
 // Demand reads get one warm block, like the bare ping-pong. Bulk reads get cold ones.
 class Lender : public Reactor {
  public:
@@ -27,10 +39,11 @@ class Lender : public Reactor {
   }
 
   void on_message(LinkId link, Lane lane, const Message& message, Nanos /*now*/) override {
-    const std::uint64_t id = std::get<Read>(message).id;
+    const std::uint64_t id = std::get<Gather>(message).id;
     const std::size_t block = lane == Lane::kDemand ? 0 : mix(id) % kRegionBlocks;
-    network_.lend_frozen(link, lane,
-                         Data{id, 0, memory_.bytes().subspan(block * kBlockBytes, kBlockBytes)});
+    network_.hand_out(
+        link, lane,
+        std::make_unique<Loan>(id, memory_.bytes().subspan(block * kBlockBytes, kBlockBytes)));
   }
 
  private:
@@ -44,11 +57,11 @@ class Asker : public Reactor {
   explicit Asker(Network& network) : network_(network) {}
 
   void ask(LinkId link, Lane lane) {
-    network_.send(link, lane, Read{.id = static_cast<std::uint64_t>(clock_now())});
+    network_.send(link, lane, Gather{.id = static_cast<std::uint64_t>(clock_now())});
   }
   void on_message(LinkId link, Lane lane, const Message& message, Nanos now) override {
     if (lane == Lane::kDemand) {
-      round_trips.push_back(now - static_cast<Nanos>(std::get<Data>(message).id));
+      round_trips.push_back(now - static_cast<Nanos>(std::get<Fragment>(message).id));
     } else {
       ++bulk_blocks;
     }

@@ -65,13 +65,10 @@ class FairScheduler final : public LinkScheduler {
 
   bool withdraw(const Transfer& prefetch) override {
     TransferQueue& queue = prefetch_.of(shares_.flow_of(prefetch.tenant));
-    // Tasks rise on each link, so the search for one that has been sent ends early. But a relay
-    // queues its reads in the order in which their blocks come.
-    const bool is_in_order =
-        prefetch.read.place == kRootPlace && prefetch.kind != TransferKind::kPieces;
+    // Tasks rise on each link, so the search for one that has been sent ends early.
     const auto found = std::ranges::find_if(queue, [&](const Transfer& transfer) {
       return transfer.link == prefetch.link && transfer.kind == prefetch.kind &&
-             (is_in_order ? transfer.task >= prefetch.task : transfer.task == prefetch.task);
+             transfer.task >= prefetch.task;
     });
     if (found == queue.end() || found->task != prefetch.task) return false;
     queue.erase(found);

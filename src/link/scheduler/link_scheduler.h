@@ -14,8 +14,6 @@
 namespace ff {
 
 enum class TransferKind : std::uint8_t {
-  kBlock,
-  kPieces,
   kDemandSlice,  // Of a Gather.
   kPrefetchSlice,
   kReferral,  // It has had its turn, and waits for a write.
@@ -27,18 +25,11 @@ enum class TransferKind : std::uint8_t {
 // A request that will put bytes on the wire.
 struct Transfer {
   LinkId link = kNoLink;
-  TransferKind kind = TransferKind::kBlock;
+  TransferKind kind = TransferKind::kDemandSlice;
   TenantId tenant = 0;
-  Nanos deadline = kNever;
+  Nanos deadline = kNever;                // Only a prefetch is dropped at it.
   std::uint64_t task = 0;                 // Names it among those of its kind.
   std::uint32_t bytes = kWireBlockBytes;  // Its cost on the link. Above 0.
-  Read read;                              // Only for kBlock and kPieces.
-
-  // For a read, whose deadline is its patience after it came. Only a prefetch is dropped at it.
-  [[nodiscard]] std::uint32_t waited_us(Nanos now) const {
-    if (deadline == kNever) return 0;
-    return static_cast<std::uint32_t>(read.patience_us - (deadline - now) / kMicrosecond);
-  }
 };
 
 // An echo for the server to send, ahead of what was picked with it.

@@ -29,7 +29,7 @@ std::string_view cause_of(Reason reason) {
 }  // namespace
 
 void EventLog::watch(LinkId link, const Message& message, bool is_sent, Nanos now) {
-  if (const auto* read = std::get_if<ReadRefused>(&message)) {
+  if (const auto* read = std::get_if<Gap>(&message)) {
     on_refusal(read->reason, is_sent);
   } else if (const auto* write = std::get_if<WriteRefused>(&message)) {
     on_refusal(write->reason, is_sent);

@@ -18,12 +18,8 @@ class Inbox {
   void received(std::size_t bytes) { received_ += bytes; }
   // Passes over the next frame, if it is whole. Throws FF_INVALID on an impossible length.
   std::optional<FrameHeader> scan();
-  struct Frame {
-    Bytes bytes;
-    Bytes detached_block;
-  };
   // The oldest frame that was scanned and not yet taken.
-  Frame take();
+  Bytes take();
   // Gives up the buffer if all is taken. Invalidates frames taken earlier.
   void trim();
 
@@ -37,20 +33,13 @@ class Inbox {
     [[nodiscard]] std::size_t capacity() const { return size; }
   };
 
-  struct Mark {
-    std::size_t at = 0;        // The next head.
-    std::size_t to_block = 0;  // Within a run, the distance from there to its block. Else 0.
-  };
-
   [[nodiscard]] Bytes from(std::size_t at) const {
     return {buffer_->bytes.get() + at, received_ - at};
   }
-  // Moves the mark past a frame, unless it or its run is not whole.
-  std::optional<Frame> pass(Mark& mark) const;
 
   std::unique_ptr<Buffer> buffer_;
-  Mark taken_;
-  Mark scanned_;
+  std::size_t taken_ = 0;
+  std::size_t scanned_ = 0;
   std::size_t received_ = 0;
 };
 

@@ -24,24 +24,12 @@ ssize_t write_parts(int socket, std::span<const iovec> parts, Splicer* splicer) 
 class Outbox::Batch {
  public:
   void add(std::string_view head, std::string_view block, Custody custody) {
-    const bool is_frozen = custody == Custody::kFrozen;
-    const std::size_t head_at = copied_.size();
-    if (is_frozen && run_frames_ > 0 && run_frames_ < kMaxRunFrames) {
-      stamp_joined(&copied_[last_head_at_]);
-      copied_ += head;
-      pieces_[pieces_.size() - 1 - run_frames_++].end = copied_.size();
-    } else {
-      copy(head);
-      run_frames_ = is_frozen ? 1 : 0;
-    }
-    last_head_at_ = head_at;
+    copy(head);
     if (custody == Custody::kCopied) return copy(block);
     pieces_.push_back({block.data(), 0, block.size()});
-    ++(is_frozen ? frozen_blocks_ : lent_blocks_);
   }
 
   void copy_loans() {
-    run_frames_ = 0;
     for (Piece& piece : std::span(pieces_).subspan(next_)) {
       if (piece.lent == nullptr) continue;
       const std::size_t begin = copied_.size();
@@ -51,18 +39,13 @@ class Outbox::Batch {
   }
 
   ssize_t write_to(int socket) const {
-    const bool suits_splicing = frozen_blocks_ >= Splicer::kLeastBlocks && lent_blocks_ == 0 &&
-                                copied_.size() <= Splicer::kMaxKeptBytes;
-    Splicer* splicer = suits_splicing ? Splicer::of_this_thread() : nullptr;
-    const char* copied = splicer != nullptr ? splicer->keep(copied_) : copied_.data();
-
     std::array<iovec, Splicer::kMaxPieces> vectors;
     const std::size_t count = std::min(unsent().size(), vectors.size());
     std::ranges::transform(unsent().first(count), vectors.begin(), [&](const Piece& piece) {
-      const char* base = piece.lent != nullptr ? piece.lent : copied;
+      const char* base = piece.lent != nullptr ? piece.lent : copied_.data();
       return iovec{const_cast<char*>(base) + piece.begin, piece.end - piece.begin};
     });
-    return write_parts(socket, std::span(vectors).first(count), splicer);
+    return write_parts(socket, std::span(vectors).first(count), nullptr);
   }
   // Returns true, and is as new, once all is sent.
   bool consume(std::size_t bytes) {
@@ -76,7 +59,7 @@ class Outbox::Batch {
     }
     copied_.clear();
     pieces_.clear();
-    next_ = run_frames_ = frozen_blocks_ = lent_blocks_ = 0;
+    next_ = 0;
     return true;
   }
   [[nodiscard]] std::size_t capacity() const { return copied_.capacity(); }
@@ -101,12 +84,6 @@ class Outbox::Batch {
   std::string copied_;
   std::vector<Piece> pieces_;
   std::size_t next_ = 0;
-  std::size_t frozen_blocks_ = 0;
-  std::size_t lent_blocks_ = 0;
-  // The last frames, if they are frozen, form a run: their heads then take one fragment, not one
-  // each.
-  std::size_t run_frames_ = 0;
-  std::size_t last_head_at_ = 0;
 };
 
 Outbox::Outbox() = default;

@@ -10,8 +10,8 @@
 
 namespace ff::net {
 
-// How a queued block is held: as Network's send, lend and lend_frozen.
-enum class Custody : std::uint8_t { kCopied, kLent, kFrozen };
+// How a queued block is held: as Network's send and lend.
+enum class Custody : std::uint8_t { kCopied, kLent };
 
 // Thread-safe. Any thread may flush, and one at a time gets to write.
 class Outbox {

@@ -25,6 +25,8 @@ class SocketOutlet final : public Outlet {
     const Bytes payload = encode(message, head_);
     add_frame({&payload, 1}, payload.size());
     has_copies_ |= !payload.empty();
+    const auto* gap = std::get_if<Gap>(&message);
+    if (gap != nullptr && gap->reason != Reason::kRetry) refusals.push_back(gap->reason);
   }
   void send_frozen(Fragment fragment, std::span<const Bytes> pages) override {
     encode(fragment, head_);
@@ -32,6 +34,8 @@ class SocketOutlet final : public Outlet {
     add_frame(pages, fragment.range.bytes);
     frozen_pages_ += pages.size();
   }
+
+  std::vector<Reason> refusals;
 
  private:
   void add_frame(std::span<const Bytes> payload, std::size_t payload_bytes) {
@@ -79,13 +83,14 @@ class SocketOutlet final : public Outlet {
 
 }  // namespace
 
-void do_chores(std::span<const AssignedChore> chores, Wire& wire) {
+void do_chores(std::span<const AssignedChore> chores, Wire& wire, std::vector<Reason>& refusals) {
   thread_local const auto outlet = std::make_unique_for_overwrite<SocketOutlet>();
   for (const auto& [connection, chore] : chores) {
     outlet->aim(*connection, wire);
     chore->run(*outlet);
   }
   outlet->flush_all();
+  std::ranges::copy(std::exchange(outlet->refusals, {}), std::back_inserter(refusals));
 }
 
 }  // namespace ff::net

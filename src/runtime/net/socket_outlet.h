@@ -11,6 +11,7 @@ struct AssignedChore {
 };
 
 // Neighbours for one connection share a system call. Each connection must be flushed afterwards.
-void do_chores(std::span<const AssignedChore> chores, Wire& wire);
+// It appends the reasons of the gaps that are final.
+void do_chores(std::span<const AssignedChore> chores, Wire& wire, std::vector<Reason>& refusals);
 
 }  // namespace ff::net

@@ -45,8 +45,10 @@ void Switchboard::unlock(Errands& errands) {
   errands_.flushes.clear();
   std::ranges::move(errands_.idle_flushes, std::back_inserter(errands.idle_flushes));
   errands_.idle_flushes.clear();
-  std::ranges::move(errands_.batch_flushes, std::back_inserter(errands.batch_flushes));
-  errands_.batch_flushes.clear();
+  for (const Reason reason : errands.refusals) {
+    connector_.log().on_sent(kNoLink, Gap{.reason = reason}, now_);
+  }
+  errands.refusals.clear();
   errands.wake_connector |= std::exchange(errands_.wake_connector, false);
   errands.wake_connector |= connector_.log().take_news();
   if (errands_.moved_data && now_ - said_busy_at_ > kBusyGapNs) {
@@ -175,10 +177,6 @@ void Switchboard::queue(LinkId link, Lane lane, const Message& message, Custody 
   const ConnectionPtr& connection = found->second[static_cast<std::size_t>(lane)];
   if (is_hanging_up()) connection->outbox.close();
   push(*connection, message, custody);
-  const auto* pieces = std::get_if<ReadPieces>(&message);
-  if (pieces != nullptr && pieces->is_batch && lane == Lane::kDemand) {
-    return errands_.batch_flushes.push_back(found->second);
-  }
   list_for_flush(connection);
 }
 
@@ -191,7 +189,7 @@ void Switchboard::hand_out(LinkId link, Lane lane, std::unique_ptr<Chore> chore)
 
 void Switchboard::do_chores(Errands& errands) {
   if (errands.chores.empty()) return;
-  net::do_chores(errands.chores, wire_);
+  net::do_chores(errands.chores, wire_, errands.refusals);
   for (AssignedChore& each : errands.chores) {
     if (each.connection->flush()) errands.flushes.push_back(std::move(each.connection));
   }

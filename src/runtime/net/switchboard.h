@@ -13,8 +13,7 @@ struct Errands {
   std::vector<AssignedChore> chores;
   std::vector<ConnectionPtr> flushes;
   std::vector<ConnectionPtr> idle_flushes;  // These can wait while there is more to read.
-  std::vector<std::array<ConnectionPtr, 2>>
-      batch_flushes;  // Links with a batch on the demand lane.
+  std::vector<Reason> refusals;  // That chores have sent. They are logged under the lock.
   bool wake_connector = false;
   bool wake_workers = false;  // Some work is due sooner than it was.
   bool moved_data = false;    // Something other than leases, heartbeats and maps.

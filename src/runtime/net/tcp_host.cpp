@@ -108,9 +108,6 @@ class TcpHost final : public Host {
   void lend(LinkId link, Lane lane, const Message& message) override {
     board_.queue(link, lane, message, Custody::kLent);
   }
-  void lend_frozen(LinkId link, Lane lane, const Message& message) override {
-    board_.queue(link, lane, message, Custody::kFrozen);
-  }
   void hand_out(LinkId link, Lane lane, std::unique_ptr<Chore> chore) override {
     board_.hand_out(link, lane, std::move(chore));
   }
@@ -135,7 +132,6 @@ class TcpHost final : public Host {
     board_.unlock(errands);
     wake_others(errands);
     board_.do_chores(errands);
-    for (const auto& lanes : errands.batch_flushes) errands.flushes.push_back(lanes[0]);
     for (const ConnectionPtr& connection : errands.flushes) {
       while (connection->flush()) {
       }

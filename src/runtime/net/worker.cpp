@@ -297,8 +297,7 @@ void Worker::deliver(Connection& connection, std::size_t frames, bool more_follo
     messages_.clear();
     try {
       for (; frames > 0 && messages_.size() < std::min(kMessagesPerHold, step_frames()); --frames) {
-        const Inbox::Frame frame = connection.inbox.take();
-        Message message = decode(frame.bytes, frame.detached_block);
+        Message message = decode(connection.inbox.take());
         if (!is_taken(connection, message)) messages_.push_back(std::move(message));
       }
     } catch (const Error& error) {
@@ -350,14 +349,6 @@ void Worker::advance_and_leave() {
 void Worker::do_errands() {
   taking_since_ = kNever;
   auto& flushes = errands_.flushes;
-  for (const auto& [demand, bulk] : errands_.batch_flushes) {
-    if (Worker* helper = options_.hands_over_bulk ? bulk->reader.load() : nullptr) {
-      helper->flush_soon(demand);
-    } else if (std::ranges::find(flushes, demand) == flushes.end()) {
-      flushes.push_back(demand);
-    }
-  }
-  errands_.batch_flushes.clear();
   if (options_.hands_over_bulk) {
     std::erase_if(flushes, [](const ConnectionPtr& connection) {
       Worker* reader = connection->lane == Lane::kBulk ? connection->reader.load() : nullptr;
@@ -371,6 +362,10 @@ void Worker::do_errands() {
   std::erase_if(flushes, [&](const ConnectionPtr& connection) { return !connection->flush(); });
   wake_others_(errands_);
   board_.do_chores(errands_);
+  if (errands_.refusals.empty()) return;
+  enter();
+  board_.unlock(errands_);
+  wake_others_(errands_);
 }
 
 void Worker::end(Connection& connection) {
