@@ -97,9 +97,9 @@ class FairScheduler final : public LinkScheduler {
     if (had_batches_) singles_since_batch_ += others_singles;
     const std::size_t first = send.size();
     picked_ = {};
-    lane == Lane::kDemand ? pick_demand(send) : pick_bulk(now, send, dropped);
+    lane == Lane::kDemand ? pick_demand(now, send) : pick_bulk(now, send, dropped);
     FF_ASSERT((all_demand_ == 0) == demand_.order.empty() && light_demand_ <= all_demand_);
-    tell_neighbour(now);
+    tell_neighbour(lane, now);
     if (lane == Lane::kDemand || send.size() == first) return std::nullopt;
     const auto question = echoes_.ask(send[first].link, picked_.bytes, pacer_, now);
     if (question) absences_.asked(question->link, now);
@@ -122,8 +122,11 @@ class FairScheduler final : public LinkScheduler {
   [[nodiscard]] double limit_bytes_per_ns() const override { return pacer_.control().limit(); }
 
   [[nodiscard]] Nanos next_due(Lane lane) const override {
-    if (lane == Lane::kDemand)
-      return demand_.order.empty() ? kNever : pacer_.demand_due(demand_batch_bytes());
+    if (lane == Lane::kDemand) {
+      if (demand_.order.empty()) return kNever;
+      return std::max(pacer_.demand_due(demand_batch_bytes()),
+                      light_demand_ > 0 ? 0 : demand_waits_until(lane));
+    }
     if (!is_demand_in_line() || is_batch_overdue()) return bulk_due();
     return rebuild_.empty() ? kNever : rebuild_floor_at_;
   }
@@ -134,7 +137,7 @@ class FairScheduler final : public LinkScheduler {
     if (is_batch_overdue()) return 0;
     const Nanos due =
         std::max(std::min(pacer_.bulk_due(), batch_floor_due()),
-                 batch_.order.empty() ? prefetches_wait_until() : batches_wait_until());
+                 batch_.order.empty() ? prefetches_wait_until() : demand_waits_until(Lane::kBulk));
     if (!rebuild_.empty()) return std::min(due, rebuild_floor_at_);
     if (!batch_.order.empty()) return due;
     if (!prefetch_.order.empty()) return std::max(due, absences_.idle_until());
@@ -155,20 +158,21 @@ class FairScheduler final : public LinkScheduler {
   [[nodiscard]] double accuracy(TenantId tenant) const override { return shares_.accuracy(tenant); }
 
  private:
-  void tell_neighbour(Nanos now) {
+  void tell_neighbour(Lane lane, Nanos now) {
     if (!neighbour_) return;
     had_batches_ = !batch_.order.empty();
-    if (had_batches_) picked_.batch_weight = batch_.order.waiting_weight();
+    if (is_demand_in_line()) picked_.weights[0] = demand_.order.waiting_weight();
+    if (had_batches_) picked_.weights[1] = batch_.order.waiting_weight();
     if (is_demand_in_line() || had_batches_) {
       picked_.next_turn = std::max(is_demand_in_line() ? next_due(Lane::kDemand) : bulk_due(), now);
     }
-    neighbour_->after_pick(pacer_, picked_, now);
+    neighbour_->after_pick(pacer_, lane, picked_, now);
   }
   [[nodiscard]] Nanos prefetches_wait_until() const {
     return neighbour_ ? neighbour_->prefetches_wait_until() : 0;
   }
-  [[nodiscard]] Nanos batches_wait_until() const {
-    return neighbour_ ? neighbour_->batches_wait_until() : 0;
+  [[nodiscard]] Nanos demand_waits_until(Lane lane) const {
+    return neighbour_ ? neighbour_->demand_waits_until(lane) : 0;
   }
 
   bool push_prefetch(Flow flow, const Transfer& transfer, Nanos now) {
@@ -204,9 +208,10 @@ class FairScheduler final : public LinkScheduler {
 
   // On a full link, a long queue of demand waits for room for a batch. Sent block by block, it
   // would keep the demand thread so busy that other tenants' reads queued for that instead.
-  void pick_demand(std::vector<Transfer>& send) {
-    const bool fits_batch = pacer_.demand_room() + kWireBlockBytes >
-                            std::min(all_demand_, kDemandBatchBlocks) * kWireBlockBytes;
+  void pick_demand(Nanos now, std::vector<Transfer>& send) {
+    const bool fits_batch = now >= demand_waits_until(Lane::kDemand) &&
+                            pacer_.demand_room() + kWireBlockBytes >
+                                std::min(all_demand_, kDemandBatchBlocks) * kWireBlockBytes;
     while (!demand_.order.empty() && pacer_.demand_room() > 0 &&
            (fits_batch || light_demand_ > 0)) {
       light_demand_ -= std::min(light_demand_, 1U);
@@ -215,6 +220,7 @@ class FairScheduler final : public LinkScheduler {
       const std::uint32_t bytes = send_front(queue, send, Lane::kDemand);
       --all_demand_;
       ++picked_.singles;
+      picked_.demand_bytes_per_weight += bytes / demand_.order.waiting_weight();
       if (!batch_.order.empty()) ++singles_since_batch_;
       demand_.order.served(flow, bytes, !queue.empty());
     }
@@ -236,7 +242,7 @@ class FairScheduler final : public LinkScheduler {
     LinkId link = kNoLink;  // Of the last prefetch.
     for (auto& rests = prefetch_.resting; !rests.empty() && rests.begin()->first <= now;)
       wake_prefetcher(rests.extract(rests.begin()).value().second);
-    if (!batch_.order.empty() && now < batches_wait_until()) return;
+    if (!batch_.order.empty() && now < demand_waits_until(Lane::kBulk)) return;
     while (!batch_.order.empty() && pacer_.bulk_room() > 0)
       batch_turn(pacer_.bulk_room(), now, send);
     if (batch_floor_due() <= now) batch_turn(kWireBlockBytes, now, send);
@@ -285,7 +291,7 @@ class FairScheduler final : public LinkScheduler {
     TransferQueue& queue = batch_.waiting[flow];
     std::uint32_t sent = 0;
     while (sent < room && !queue.empty()) sent += send_front(queue, send);
-    picked_.batch_bytes_per_weight += sent / batch_.order.waiting_weight();
+    picked_.demand_bytes_per_weight += sent / batch_.order.waiting_weight();
     batch_.order.served(flow, sent, !queue.empty());
     singles_since_batch_ = 0;
     batch_floor_at_ = now + pacer_.wire_time_for(sent / kBatchFloor);

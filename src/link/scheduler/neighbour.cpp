@@ -29,10 +29,12 @@ std::uint32_t Neighbour::before_pick(Pacer& pacer, WireLoad load, Nanos now) {
   const Nanos next_turn = other.next_turn;
   const bool is_waiting = next_turn != 0 && now < next_turn + kLateNs;
   prefetches_wait_until_ = is_waiting ? std::max(next_turn, now) + kLookAgainNs : 0;
-  // Batches give way only while the other side keeps the wire busy, so none waits for a thread.
-  rival_weight_ = is_waiting ? other.batch_weight.load() : 0;
-  const double lead = is_reads() ? wire_.reads_lead.load() : -wire_.reads_lead;
-  batches_wait_until_ = rival_weight_ > 0 && lead > 0 ? pacer.wire_idle_at() : 0;
+  // Demand gives way only while the other side keeps the wire busy, so it never waits for a thread.
+  for (std::size_t lane = 0; lane < rival_weights_.size(); ++lane) {
+    rival_weights_[lane] = is_waiting ? other.weights[lane].load() : 0;
+    const bool is_ahead = rival_weights_[lane] > 0 && lead_sign() * wire_.reads_leads[lane] > 0;
+    demand_waits_until_[lane] = is_ahead ? pacer.wire_idle_at() : 0;
+  }
 
   const std::uint32_t singles = wire_.singles_beside(side_);
   return singles - std::exchange(seen_singles_, singles);
@@ -52,20 +54,22 @@ void Neighbour::count_strays(const Pacer& pacer, WireLoad load, Nanos now) {
   stray_bytes_ = std::clamp(stray_bytes_, -kUnsentBytes, 0.0);
 }
 
-void Neighbour::after_pick(const Pacer& pacer, const Pick& pick, Nanos now) {
+void Neighbour::after_pick(const Pacer& pacer, Lane lane, const Pick& pick, Nanos now) {
   if (pick.bytes > 0) {
     wire_.hold(now, pick.bytes / pacer.ceiling_bytes_per_ns());
     wire_.picked_bytes += static_cast<std::uint64_t>(pick.bytes);
     publish(wire_.singles_of(side_), wire_.singles_of(side_) + pick.singles);
   }
-  if (pick.batch_bytes_per_weight > 0 && rival_weight_ > 0) {
-    const double sign = is_reads() ? 1 : -1;
-    publish(wire_.reads_lead,
-            sign * std::min(sign * wire_.reads_lead + pick.batch_bytes_per_weight,
-                            pick.batch_bytes_per_weight + kLongestLeadBytes / rival_weight_));
+  const auto index = static_cast<std::size_t>(lane);
+  if (pick.demand_bytes_per_weight > 0 && rival_weights_[index] > 0) {
+    std::atomic<double>& lead = wire_.reads_leads[index];
+    const double kept = std::min(lead_sign() * lead, kLongestLeadBytes / rival_weights_[index]);
+    publish(lead, lead_sign() * (kept + pick.demand_bytes_per_weight));
   }
-  publish(wire_.backlog_of(side_).next_turn, pick.next_turn);
-  publish(wire_.backlog_of(side_).batch_weight, pick.batch_weight);
+  SharedWire::Backlog& own = wire_.backlog_of(side_);
+  publish(own.next_turn, pick.next_turn);
+  publish(own.weights[0], pick.weights[0]);
+  publish(own.weights[1], pick.weights[1]);
 }
 
 }  // namespace ff

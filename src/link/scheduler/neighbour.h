@@ -11,10 +11,10 @@ class Neighbour {
   // What a scheduler has just picked, and what it is left with.
   struct Pick {
     double bytes = 0;
-    double batch_bytes_per_weight = 0;
+    double demand_bytes_per_weight = 0;
     std::uint32_t singles = 0;
     Nanos next_turn = 0;  // As in SharedWire::Backlog.
-    double batch_weight = 0;
+    std::array<double, 2> weights{};
   };
 
   Neighbour(SharedWire& wire, SharedWire::Side own_side) : wire_(wire), side_(own_side) {}
@@ -22,21 +22,24 @@ class Neighbour {
   // Gives the pacer the wire's true level. Returns how many single reads or writes the other side
   // has sent since the last call.
   std::uint32_t before_pick(Pacer& pacer, WireLoad load, Nanos now);
-  void after_pick(const Pacer& pacer, const Pick& pick, Nanos now);
+  void after_pick(const Pacer& pacer, Lane lane, const Pick& pick, Nanos now);
 
   // Until when this side's traffic of each kind gives way, as of the last pick.
   [[nodiscard]] Nanos prefetches_wait_until() const { return prefetches_wait_until_; }
-  [[nodiscard]] Nanos batches_wait_until() const { return batches_wait_until_; }
+  [[nodiscard]] Nanos demand_waits_until(Lane lane) const {
+    return demand_waits_until_[static_cast<std::size_t>(lane)];
+  }
 
  private:
   [[nodiscard]] bool is_reads() const { return side_ == SharedWire::Side::kDemandReads; }
+  [[nodiscard]] double lead_sign() const { return is_reads() ? 1 : -1; }
   void count_strays(const Pacer& pacer, WireLoad load, Nanos now);
 
   SharedWire& wire_;
   const SharedWire::Side side_;
   Nanos prefetches_wait_until_ = 0;
-  Nanos batches_wait_until_ = 0;
-  double rival_weight_ = 0;  // Of the other side's waiting batches.
+  std::array<Nanos, 2> demand_waits_until_{};
+  std::array<double, 2> rival_weights_{};  // Of the other side's backlog.
   std::uint32_t seen_singles_ = 0;
   Nanos looked_at_ = 0;
   std::uint64_t seen_strays_ = 0;

@@ -18,7 +18,7 @@ class SharedWire {
   struct Backlog {
     std::atomic<Nanos> next_turn =
         0;  // When the link will have room for more of it. 0: it has none.
-    std::atomic<double> batch_weight = 0;
+    std::array<std::atomic<double>, 2> weights{};  // Of the tenants that wait, on each lane.
   };
 
   // When all that has been picked will have left.
@@ -39,8 +39,8 @@ class SharedWire {
   }
   std::uint32_t singles_beside(Side side) { return singles_[1 - static_cast<std::size_t>(side)]; }
 
-  // By how many bytes for each weight batches of reads are ahead of the other side's.
-  std::atomic<double> reads_lead = 0;
+  // By how many bytes for each weight reads are ahead of the other side's demand, on each lane.
+  std::array<std::atomic<double>, 2> reads_leads{};
   std::atomic<std::uint64_t> picked_bytes = 0;
 
  private:
