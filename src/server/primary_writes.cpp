@@ -149,7 +149,7 @@ bool PrimaryWrites::defer(std::uint64_t task, Staged& staged, Block& block,
 
 void PrimaryWrites::line_up(std::uint64_t task, BlockKey key, Block& block) {
   block.is_awaited = true;
-  waiting_[key].push_back({Lane::kDemand, {.kind = TransferKind::kWrite, .task = task}});
+  waiting_[key].push_back({{.kind = TransferKind::kWrite, .task = task}});
 }
 
 void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, Nanos now) {
@@ -263,16 +263,15 @@ bool PrimaryWrites::commit_again(BlockKey key, ShardId shard, Block& block, Nano
   return true;
 }
 
-bool PrimaryWrites::await_commit(Lane lane, const Transfer& read, BlockKey key, ShardId shard,
-                                 Nanos now) {
+bool PrimaryWrites::await_commit(const Transfer& read, BlockKey key, ShardId shard, Nanos now) {
   Block& block = replica_.store.at(shard, key);
   if (block.commit == kNoCommit && !commit_again(key, shard, block, now)) return false;
   if (block.doubtful) {
     block.is_awaited = true;
-    waiting_[key].push_back({lane, read});
+    waiting_[key].push_back({read});
     review_soon(now);
   } else {
-    woken_reads_.push_back({lane, read});
+    woken_reads_.push_back({read});
   }
   conclude(now);
   return true;
@@ -374,7 +373,7 @@ void PrimaryWrites::conclude(Nanos now) {
     if (!woken_reads_.empty()) {
       const Waiter waiter = woken_reads_.front();
       woken_reads_.pop_front();
-      resume_(waiter.lane, waiter.transfer, now);
+      resume_(waiter.transfer, now);
     } else if (const Commits::Commit* commit = commits_.take_ended()) {
       finish(*commit);
     } else if (!woken_writes_.empty()) {
@@ -453,7 +452,7 @@ void PrimaryWrites::review_lines() {
       if (is_write(waiter.transfer)) {
         if (!has_ended(waiter.transfer.task)) rest.push_back(waiter);
       } else if (!waiter.is_old) {
-        rest.push_back({waiter.lane, waiter.transfer, true});
+        rest.push_back({waiter.transfer, true});
       }
     }
     line = std::move(rest);

@@ -12,7 +12,7 @@ namespace ff {
 class PrimaryWrites {
  public:
   // Serves a read again that has waited for a block.
-  using Resume = std::function<void(Lane, const Transfer&, Nanos)>;
+  using Resume = std::function<void(const Transfer&, Nanos)>;
 
   PrimaryWrites(Replica& replica, Mender& mender, Salvaging& salvaging, Resume resume)
       : replica_(replica),
@@ -29,7 +29,7 @@ class PrimaryWrites {
 
   // Resumes the read once the doubtful block is settled, or its shard has changed. That may be
   // before it returns. False if the block can't be settled now.
-  bool await_commit(Lane lane, const Transfer& read, BlockKey key, ShardId shard, Nanos now);
+  bool await_commit(const Transfer& read, BlockKey key, ShardId shard, Nanos now);
 
   [[nodiscard]] bool is_unseen(ShardId shard, BlockKey key) const {
     return commits_.is_unseen(shard, key);
@@ -66,7 +66,6 @@ class PrimaryWrites {
     Written answer;
   };
   struct Waiter {
-    Lane lane;
     Transfer transfer;
     bool is_old = false;  // It has waited since before the last review.
   };

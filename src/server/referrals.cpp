@@ -73,7 +73,7 @@ void Referrals::await_write(const Case& each, ShardId shard, BlockKey key, const
     const Transfer transfer{.kind = TransferKind::kReferral, .task = ++last_task_};
     waiting_[transfer.task] = each;
     next_review_ = std::min(next_review_, now + replica_.options.timing.retry_ns);
-    if (writes_.await_commit(Lane::kDemand, transfer, key, shard, now)) return;
+    if (writes_.await_commit(transfer, key, shard, now)) return;
     waiting_.erase(transfer.task);
   }
   // A first write that can't be finished now has not taken effect.

@@ -110,7 +110,7 @@ class Server final : public Machine {
   bool take_roles(const ClusterMap& old, Nanos now);
   void on_map_query(LinkId link, const MapQuery& query, Nanos now);
   void close_replaced_peers(const ClusterMap& old, Nanos now);
-  void serve(Lane lane, const Transfer& transfer, Nanos now);
+  void serve(const Transfer& transfer, Nanos now);
   void serve_demand(Nanos now);
   void advance_bulk(Nanos now);
   void pick_batch(Nanos now);

@@ -7,11 +7,11 @@ namespace ff {
 void Server::serve_demand(Nanos now) {
   picked_.clear();
   replica_.scheduler->pick(Lane::kDemand, now, replica_.network.wire(now), picked_, dropped_);
-  for (const Transfer& transfer : picked_) serve(Lane::kDemand, transfer, now);
+  for (const Transfer& transfer : picked_) serve(transfer, now);
   reads_.flush();
 }
 
-void Server::serve(Lane lane, const Transfer& transfer, Nanos now) {
+void Server::serve(const Transfer& transfer, Nanos now) {
   switch (transfer.kind) {
     case TransferKind::kDemandSlice:
     case TransferKind::kPrefetchSlice:
@@ -34,7 +34,7 @@ void Server::advance_bulk(Nanos now) {
   sweep(now);
   if (served_ == batch_.size()) pick_batch(now);
   while (served_ < batch_.size()) {
-    serve(Lane::kBulk, batch_[served_++], now);
+    serve(batch_[served_++], now);
     if (replica_.network.is_demand_waiting()) return reads_.flush();
   }
   reads_.flush();

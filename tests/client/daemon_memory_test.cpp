@@ -19,7 +19,7 @@ using testing::HasSubstr;
 using testing::Not;
 
 constexpr std::uint64_t kBlocks = 1024;
-// Each extent that is read takes over 1 KB of a server's heap, and none of its capacity.
+// Each extent that is written takes over 1 KB of a server's heap. Its frames are mapped already.
 constexpr std::uint64_t kExtents = 400'000;
 constexpr std::uint64_t kExtentBytes = kExtentBlocks * kBlockBytes;
 
@@ -105,6 +105,7 @@ class DaemonMemory : public testing::Test {
     ff_status status = FF_OK;
     for (std::uint64_t extent = 0; extent < kExtents && status == FF_OK;) {
       for (std::uint64_t& offset : offsets) offset = extent++ * kExtentBytes;
+      ff_scatter(sparse.get(), offsets.data(), offsets.size(), sizeof out[0], out.data());
       status = ff_gather(sparse.get(), offsets.data(), offsets.size(), sizeof out[0], out.data());
     }
     EXPECT_EQ(status, FF_TIMEOUT);
