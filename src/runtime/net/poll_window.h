@@ -28,6 +28,7 @@ class PollWindow {
     return !has_one_core_ && success_ > kLeastSuccess && now - worked_at_ < kSharedCoreNs;
   }
 
+  [[nodiscard]] Nanos idle_ns(Nanos now) const { return now - worked_at_; }
   // Whether the answer to its last work, or a reader's next miss, may be a moment away.
   [[nodiscard]] bool is_fresh(Nanos now) const { return now - worked_at_ < kFreshNs; }
 

@@ -37,6 +37,7 @@ class TcpHost final : public Host {
 
     Worker::Options bulk = carrier;
     bulk.name = options.thread_names[1];
+    bulk.naps = bulk_threads_work && cpu.spin;
     if (bulk_threads_work) bulk.lanes = {Lane::kBulk};
     for (int i = 0; i < cpu.bulk_threads; ++i) bulk_readers_.push_back(add_worker(bulk));
 
@@ -140,8 +141,8 @@ class TcpHost final : public Host {
 
   void wake_others(Errands& errands) {
     if (std::exchange(errands.wake_connector, false)) connector_.wake();
-    // Good prefetching makes misses rare, and each would then find the demand thread asleep.
-    if (std::exchange(errands.still_busy, false)) {
+    // Good prefetching makes misses rare, and each would then find an agent's demand thread asleep.
+    if (std::exchange(errands.still_busy, false) && wire_.counts_receiving()) {
       for (Worker* worker : demand_readers_) worker->keep_spinning();
     }
     if (!std::exchange(errands.wake_workers, false)) return;

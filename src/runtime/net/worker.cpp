@@ -16,6 +16,7 @@ namespace {
 
 // Timers fire up to this late, so a thread polls through the last part of an emulated delay.
 constexpr Nanos kTimerErrorNs = 40 * kMicrosecond;
+constexpr Nanos kLingerNs = 20 * kMicrosecond;  // About what it costs to sleep and be woken.
 constexpr std::size_t kMessagesPerHold = 32;
 constexpr std::size_t kShortStepFrames = 4;
 // A delay this long is dated. Real transit is too small a part of it to be missed.
@@ -135,7 +136,7 @@ void Worker::run() {
     Nanos now = clock_now();
     if (expects_work_ && expects_work_.exchange(false)) window_.note_work(now);
     const bool is_crowded = crowding_.is_crowded(now);
-    core.want(window_.needs_core(now) && (!is_crowded || stands_ground_));
+    core.want(!options_.naps && window_.needs_core(now) && (!is_crowded || stands_ground_));
     if (crowding_.take_rival()) core.move_on();
     precedence.want(is_crowded && stands_ground_);
     spin_limit_ns = core.is_held() && !is_crowded ? kOwnCoreSpinNs : kSharedCoreSpinNs;
@@ -199,7 +200,8 @@ void Worker::poll(Nanos now) {
   flush_idly(events.empty(), now);
   if (events.empty()) window_.note_idle();
   // With a high priority, it would otherwise starve a program on its core and never notice.
-  const bool is_polite = !options_.spin || (stands_ground_ && !window_.is_fresh(now));
+  const bool is_polite =
+      !options_.spin || options_.naps || (stands_ground_ && !window_.is_fresh(now));
   if (events.empty() && is_polite) std::this_thread::yield();
   handle(events);
   crowding_.note_step(now, clock_now());
@@ -349,7 +351,7 @@ void Worker::advance_and_leave() {
 void Worker::do_errands() {
   taking_since_ = kNever;
   auto& flushes = errands_.flushes;
-  if (options_.hands_over_bulk) {
+  if (options_.hands_over_bulk && errands_.moved_data) {
     std::erase_if(flushes, [](const ConnectionPtr& connection) {
       Worker* reader = connection->lane == Lane::kBulk ? connection->reader.load() : nullptr;
       if (reader != nullptr) reader->flush_soon(connection);
@@ -361,7 +363,9 @@ void Worker::do_errands() {
   if (std::exchange(errands_.moved_data, false)) window_.note_work(clock_now());
   std::erase_if(flushes, [&](const ConnectionPtr& connection) { return !connection->flush(); });
   wake_others_(errands_);
+  if (errands_.chores.empty()) return;
   board_.do_chores(errands_);
+  window_.note_work(clock_now());
   if (errands_.refusals.empty()) return;
   enter();
   board_.unlock(errands_);
@@ -396,6 +400,10 @@ bool Worker::should_poll(Nanos now) const {
   if (!errands_.flushes.empty() || gives_way()) return true;
   if (owes_its_core || may_doze_) return false;
   if (crowding_.is_crowded(now)) return stands_ground_ && window_.is_fresh(now);
+  if (options_.naps) {
+    return window_.idle_ns(now) < kLingerNs ||
+           std::min(machine_due(), delay_line_.next_due()) - now < kTimerErrorNs;
+  }
   return window_.is_open(now) || delay_line_.next_due() - now < timer_margin_ns(now);
 }
 

@@ -13,6 +13,8 @@ HostOptions for_demand(HostOptions options) {
 
 HostOptions beside(Host& demand, HostOptions options) {
   options.shares_wire_with = options.demand_lines_to = &demand;
+  options.thread_names = {"ff-server", "ff-bulk"};
+  options.cpu.demand_threads = 1;  // Writes need the lock, so more would only wait for it.
   return options;
 }
 
