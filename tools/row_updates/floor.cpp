@@ -200,9 +200,10 @@ void FloorClient::load(Bytes data) {
     if (awaited_.size() == kExtentsInFlight) await_oldest();
     const std::size_t offset = std::size_t{extent} * kExtentBytes;
     const Bytes bytes = data.subspan(offset, kExtentBytes);
-    const auto* words = reinterpret_cast<const std::uint32_t*>(bytes.data());
+    const std::span words(reinterpret_cast<const std::uint32_t*>(bytes.data()),
+                          bytes.size() / sizeof(std::uint32_t));
     const std::size_t server = server_of(offset, sockets_.size());
-    awaited_.emplace_back(server, std::reduce(words, words + kExtentBytes / sizeof *words));
+    awaited_.emplace_back(server, std::reduce(words.begin(), words.end()));
     const std::array head{1U, kExtentBytes, extent};
     send_parts(sockets_[server], {std::as_bytes(std::span(head)), bytes});
   }

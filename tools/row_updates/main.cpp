@@ -282,8 +282,9 @@ class Comparison {
 void compare_loads(const Settings& settings) {
   const MemoryMap data(settings.load_mib << 20);
   data.advise(MADV_HUGEPAGE);
-  auto* const words = reinterpret_cast<std::uint32_t*>(data.data());
-  std::iota(words, words + data.size() / sizeof *words, 0U);
+  const std::span words(reinterpret_cast<std::uint32_t*>(data.data()),
+                        data.size() / sizeof(std::uint32_t));
+  std::iota(words.begin(), words.end(), 0U);
   std::vector<std::uint64_t> blocks(data.size() / kBlockBytes);
   std::iota(blocks.begin(), blocks.end(), 0);
   const LocalCluster cluster(cluster_options(settings));
