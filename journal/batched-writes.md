@@ -17,7 +17,7 @@ The mender did not appear, so its rules were left alone. Turning the scheduler o
 | One tight loop prefetches the first line of 32 rows. With it came vector adds and a carry-less shift of checksums, which were not timed apart. | A prefetch had stalled 36 ns on its page's lookup. That line fell from 10% of the bulk thread to 1%, part of which moved to its callers. From 3.5 to between 3.6 and 4.1 million rows a second. |
 | The library claims the slot's lines before it packs | Its packing takes 11% of its time, against 24%. The checksum had waited for lines that the agent read last. |
 | The library piles rows by server, the agent sends a pile straight from the slot, and loads are not cached | Loads from 15 to between 20 and 23 Gb/s, though 17 in the last run. Batches of 65,536 from 5.8 to 7.5 million rows of 128 bytes, and from 2.7 to 3.5 million of 512. These three were not timed apart. |
-| Batches of 124 KiB and not 64; sections of 124 KiB and not 32 | 3.7 to 4.9 million rows a second against 3.8 to 4.2: not kept, since a long section fills the link's burst ahead of reads. |
+| Batches of 124 KiB and not 64; sections of 124 KiB and not 32 | 3.7 to 4.9 million rows a second against 3.8 to 4.2. So a batch simply fills its slot. Long sections were not kept, since one fills the link's burst ahead of reads. The other figures here are for batches of 64 KiB. |
 | Making each cut in place | Nothing: not kept. |
 
 My wrong guess was that the servers' many short sends were the main loss. Piling by pairs of servers cut them, but batches of 4,096 rose only from 3.9 to about 4.4 million rows a second.

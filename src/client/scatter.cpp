@@ -119,7 +119,7 @@ class Scatter {
   }
 
   void send_batch(Window& window) {
-    while (window.exceeds_timeout(WritePlan::kBatchBytes / kBlockBytes)) {
+    while (window.exceeds_timeout(kMaxWriteBytes / kBlockBytes)) {
       window.wait_until(window.ended() + 1);
     }
     window.make_room_in_slots();
@@ -132,7 +132,7 @@ class Scatter {
     const ff_ticket ticket = cursor_.start_patches(
         regions_, plan_.next_source(), unit_ == Unit::kCachedBlocks,
         [&](std::span<std::byte> room) { return bytes = plan_.pack(room, count); });
-    window.add(ticket, {}, std::max<std::size_t>(bytes / kBlockBytes, 1));
+    window.add(ticket, {}, (bytes + kBlockBytes - 1) / kBlockBytes);
   }
 
   Cursor& cursor_;

@@ -99,7 +99,7 @@ WritePlan::Piles::iterator WritePlan::next_pile() {
 std::size_t WritePlan::pack(std::span<std::byte> room, OnBlock on_block) {
   auto pile = next_pile();
   std::size_t used = 0;
-  for (std::size_t sections = 1; sections <= kMostSections && used < kBatchBytes; ++sections) {
+  for (std::size_t sections = 1; sections <= kMostSections; ++sections) {
     last_route_ = pile->first;
     const std::size_t bytes = pack_section(pile, room.subspan(used), on_block);
     if (bytes == 0) break;

@@ -47,9 +47,6 @@ class WritePlan {
     std::vector<Run> runs_;
   };
 
-  // A batch is ended once it has so many bytes.
-  static constexpr std::size_t kBatchBytes = 16 * kBlockBytes;
-
   // A head for each source of cuts, without its length.
   explicit WritePlan(std::vector<SectionHead> sources) : sources_(std::move(sources)) {}
 
