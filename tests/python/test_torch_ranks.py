@@ -182,7 +182,7 @@ def fail_together(rank):
     assert far.table[:3][:, 0].tolist() == pytest.approx([0, -1, 0])
     far.adagrad = shared(torch.zeros(ROWS, 1))
     if rank == 1:
-        far.adagrad.add = None
+        far.adagrad._element_to_write = None
     with pytest.raises(TypeError) if rank == 1 else pytest.raises(RuntimeError, match="rank 1"):
         step(model)
 
