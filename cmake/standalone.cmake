@@ -43,8 +43,10 @@ endfunction()
 install_licenses(WITH COMPONENT runtime PACKAGES libabsl-dev libcli11-dev libcpp-httplib-dev
   libfccp-dev libfmt-dev libmsgpack-cxx-dev libspdlog-dev libtomlplusplus-dev libxxhash-dev
   nlohmann-json3-dev)
-install_licenses(WITH COMPONENT wheel EXCLUDE_FROM_ALL PACKAGES libbrotli-dev libisal-dev
-  libssl-dev zlib1g-dev)
+install_licenses(WITH COMPONENT wheel EXCLUDE_FROM_ALL PACKAGES libbrotli-dev libfuse3-dev
+  libisal-dev libssl-dev zlib1g-dev)
 # The notices of Abseil and OpenSSL only name it.
 install(FILES /usr/share/common-licenses/Apache-2.0 DESTINATION share/fairfetch/licenses OPTIONAL
   COMPONENT runtime)
+install(FILES /usr/share/common-licenses/LGPL-2.1 DESTINATION share/fairfetch/licenses OPTIONAL
+  COMPONENT wheel EXCLUDE_FROM_ALL)  # libfuse's.
