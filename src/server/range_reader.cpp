@@ -61,7 +61,8 @@ class PartReader {
     const ReadView::Shard& shard = shards_[piece.shard];
     const bool has_role = is_leased()
                               ? shard.leads_from <= order_.came_at && shard.epoch <= fenced_epoch_
-                              : part_.sealed_epoch <= shard.sealed_through;
+                              : shard.is_full_copy || map_.shards[piece.shard].base_with(
+                                                          part_.sealed_epoch) == access_.options.id;
     return has_role && shard.epoch <= order_.head.map_epoch ? shard.extents.get() : nullptr;
   }
   [[nodiscard]] Reason objection() const { return objection_.value_or(Reason::kRetry); }

@@ -11,8 +11,8 @@ struct ReadView {
     std::shared_ptr<const ExtentIndex> extents;  // Null if it serves nothing.
     Nanos leads_from = kNever;  // It serves writable regions from then on, once it is fenced.
     Epoch epoch = 0;
-    Epoch sealed_through = 0;  // It has all of each region that was sealed under such a map.
-    bool has_bases = false;    // They may mend a block, but only if its damage is found in time.
+    bool is_full_copy = false;
+    bool has_bases = false;  // They may mend a block, but only if its damage is found in time.
   };
 
   MapPtr map = std::make_shared<ClusterMap>();

@@ -64,11 +64,7 @@ void Replica::publish_map() {
       const auto held = held_until_.find(id);
       shard.leads_from = held == held_until_.end() ? 0 : held->second;
     }
-    if (current.is_full_copy(options.id)) {
-      shard.sealed_through = std::numeric_limits<Epoch>::max();
-    } else if (current.base_with(current.base_epoch) == options.id) {
-      shard.sealed_through = current.base_epoch;
-    }
+    shard.is_full_copy = current.is_full_copy(options.id);
   }
   reads.publish({maps.shared(), std::move(shards)});
 }

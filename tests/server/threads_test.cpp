@@ -50,7 +50,7 @@ class Caller {
     return peer_.locked([&] { return *std::exchange(answer_, std::nullopt); });
   }
   // For `on_message`.
-  void send(const Message& message) { peer_.host->send(link_, Lane::kDemand, message); }
+  void send(const Message& message) const { peer_.host->send(link_, Lane::kDemand, message); }
 
   std::function<void(const Message&)> on_message = [](const Message& /*message*/) {};
 
