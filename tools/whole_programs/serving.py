@@ -48,7 +48,7 @@ class Serving(Recommender):
 
     @staticmethod
     def variants() -> list[Any]:
-        return [Local, AsToday, OnParameterServer, OnValkey]
+        return [Local, AsToday, AtItsBest, OnParameterServer, OnValkey]
 
     def check(self, variant: Any, results: list[Any]) -> None:
         for scores, expected in zip(results, self._expected, strict=True):
@@ -100,14 +100,27 @@ class AsToday(_Serves):
         self.server_pids = program.testbed.start_fairfetch()
         with program.testbed.job() as job:
             tables = enumerate(program.tables(program.rows))
-            self._names = [job.store(f"table-{index}", rows).region.name for index, rows in tables]
+            self._names = [job.store(f"{self.name}-{at}", rows).region.name for at, rows in tables]
 
     def begin_run(self, run: contextlib.ExitStack) -> None:
-        job = run.enter_context(self.program.testbed.job(self.program.local_bytes))
-        self._tables = [job.table(name) for name in self._names]
+        self._job = run.enter_context(self.program.testbed.job(self.program.local_bytes))
+        self._tables = [self._job.table(name) for name in self._names]
 
-    def bags(self) -> Bags:
+    def bags(self) -> Callable[[Any], torch.Tensor]:
         return Bags([fairfetch.torch.EmbeddingBag(table, "sum") for table in self._tables])
+
+
+class AtItsBest(AsToday):
+    """All the tables in one call."""
+
+    name = "fairfetch-best"
+
+    def bags(self) -> Callable[[Any], torch.Tensor]:
+        def pool(ids: list[torch.Tensor]) -> torch.Tensor:
+            found = self._job.gather(zip(self._tables, [each.numpy() for each in ids]))
+            return torch.cat([torch.from_numpy(rows).sum(1) for rows in found], 1)
+
+        return pool
 
 
 class _Fused(_Serves):
