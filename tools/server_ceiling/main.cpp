@@ -139,7 +139,7 @@ class LineClient final : public Client {
   std::size_t receive() override {
     inbox_.received(receive_into(inbox_.room()));
     while (inbox_.scan()) {
-      const Message message = decode(inbox_.take().bytes);
+      const Message message = decode(inbox_.take());
       if (const auto echo = answer_to_echo(message, clock_now())) {
         encode(*echo, head_);
         data_path::send_all(socket_, head_);
