@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "client/c_api.h"
 #include "client/cluster_fixture.h"
+#include "client/stand_in_courier.h"
 
 namespace ff {
 namespace {
@@ -27,6 +28,7 @@ class DeadlineTest : public ClusterTest {
       for (int left = times; left > 0 && !stop.stop_requested(); --left) {
         sleep(period_ns);
         for (auto& ticket : attachment_of(job).channel(0).tickets) ticket = FF_OK;
+        answer_parcels(attachment_of(job), kTickets * kBlockBytes);
       }
     });
   }

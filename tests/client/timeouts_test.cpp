@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
+#include "client/stand_in_courier.h"
 #include "protocol/agent_pulse.h"
 #include "runtime/control/wait_until.h"
 
@@ -84,7 +85,7 @@ TEST_F(TimeoutsTest, AThreadThatComesBackLateLooksAgainBeforeItGivesUp) {
   ASSERT_EQ(ff_read_start(region.get(), 1, &out, &ticket), FF_PENDING);
   sleep(kTimeout + kSecond / 2);
   EXPECT_EQ(ff_poll(job.get(), ticket), FF_PENDING);
-  channel().tickets[ticket] = FF_OK;
+  answer_parcels(attachment_of(job), kBlockBytes);
   EXPECT_EQ(ff_poll(job.get(), ticket), FF_OK);
 }
 
