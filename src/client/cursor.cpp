@@ -103,6 +103,8 @@ std::optional<ff_ticket> Cursor::start_read(const std::shared_ptr<RegionHandle>&
   Ticket& details = tickets_[ticket];
   details.read = &pending_reads().begin(region, /*is_batch=*/false, details.latest);
   details.region = region;
+  // A deadline that is running already must allow for a stall before the first poll.
+  if (details.latest != kNever) details.read->patience.note_wait(timeout_ns());
   const Nanos now = clock_now();
   clock_.check(now);
   details.read->reading.add({key, 0, kBlockBytes}, out);

@@ -43,7 +43,8 @@ void Fetch::take(Span span, LeaseClock clock, Recipient recipient) {
   if (!matches_sum(span, gaps, end.sum)) {
     ++agent.desks->counts().corrupt_answers;
     if (++troubles.damaged_answers == kMostDamagedAnswers) return fail_at(entries[0], FF_CORRUPT);
-    troubles.shunned = entries.front().server;
+    // The first time it asks the same copy, which thereby finds its damage and has it mended.
+    if (troubles.damaged_answers > 1) troubles.shunned = entries.front().server;
     return ask_later(span, clock());
   }
   // The server read these after the call began, so an invalidation that came first takes nothing

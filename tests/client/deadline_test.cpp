@@ -94,7 +94,10 @@ TEST_F(DeadlineTest, ASmallBatchThatStallsTwiceEndsAfterOneTimeout) {
 }
 
 TEST_F(DeadlineTest, ALargeBatchOnASlowLinkOutlastsItsTimeout) {
-  const auto region = create(job, "data", std::uint64_t{20} * kTickets);
+  // Sealed, since the paused agent renews no lease.
+  auto region =
+      job.create("data", {.size_bytes = 20 * kBlockBytes * kTickets, .kind = FF_REGION_SEALED});
+  region.seal();
   pause_agent();
   const std::jthread agent = answer_every(kTimeout / 12, 1000);
   EXPECT_GT(time_of([&] { read_all(region); }), kTimeout * 3 / 2);

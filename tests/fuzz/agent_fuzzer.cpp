@@ -24,7 +24,11 @@ constexpr RegionId kLargest = 5;
 // no further than its first check.
 class Program {
  public:
-  Program(FuzzedDataProvider& script, int ring_file) : script_(script), channels_(ring_file) {
+  Program(FuzzedDataProvider& script, const AttachedJob& job)
+      : script_(script),
+        channels_(job.ring_file.get()),
+        intake_(job.intake),
+        intake_bytes_(job.cache_memory.memory.data() + job.layout.intake_offset()) {
     channels_.cover(1);
     channels_.rings().channels_used = 1;
   }
@@ -32,11 +36,11 @@ class Program {
   void act() {
     switch (script_.ConsumeIntegralInRange(0, 6)) {
       case 0:
-        return ask(RequestKind::kRead, ticket(), key());
+        return intake_.mark(key());
       case 1:
         return write();
       case 2:
-        return read_group();
+        return offer();
       case 3:
         return patch();
       case 4:
@@ -83,12 +87,16 @@ class Program {
     ask(RequestKind::kWrite, number, target, checksum(target, data) + (rarely() ? 1 : 0));
   }
 
-  void read_group() {
-    const std::uint32_t number = ticket();
-    GroupBlocks blocks;
-    for (std::uint32_t& each : blocks) each = block();
-    std::memcpy(channel().blocks[number].data(), blocks.data(), sizeof blocks);
-    ask(RequestKind::kReadGroup, number, key(), block() % (kGroupBlocks + 2));
+  // As if it had fetched the block, or garbage anywhere in the intake.
+  void offer() {
+    if (rarely()) {
+      script_.ConsumeData(&intake_bytes_[any<std::uint16_t>() % 2048], 8);
+      has_scribbled_ = true;
+    }
+    if (has_scribbled_) return;  // A program that has done so may harm itself.
+    const Lessors lessors{any<std::uint8_t>() % 9U,
+                          rarely() ? any<std::uint16_t>() : any<std::uint8_t>() % 3U};
+    intake_.offer({key(), any<std::uint8_t>(), lessors}, channel().blocks[0], 1);
   }
 
   void patch() {
@@ -126,7 +134,7 @@ class Program {
     for (int left = any<std::uint8_t>() % 64; left > 0; --left, at.block += steps[left % 2]) {
       EventRecord& record = channel().events[events_ % kEventRing];
       record.kind = kind;
-      record.more_follow = static_cast<std::uint8_t>(left % batch);
+      record.run = std::bit_cast<EventRun>(static_cast<std::uint8_t>(left % batch));
       record.stream = stream;
       record.key = at.bits();
       record.time = static_cast<Nanos>(time_ += static_cast<std::uint64_t>(pace));
@@ -136,6 +144,9 @@ class Program {
 
   FuzzedDataProvider& script_;
   ChannelTable channels_;
+  Intake intake_;
+  std::byte* intake_bytes_;
+  bool has_scribbled_ = false;
   std::uint32_t requests_ = 0;
   std::uint32_t events_ = 0;
   std::uint64_t time_ = 0;
@@ -185,12 +196,13 @@ class Rig {
     for (RegionId id = kForeign; id <= kLargest; ++id) require(cluster_.create_region() == id);
     neighbour_.emplace(cluster_).write(0);
     job_.meter = &meter_;
-    job_.state = &agent().attach(2, job_.make_cache(true), job_, job_.piece_memory());
+    job_.state = &agent().attach(2, job_.make_cache(true), job_);
+    agent().serve_desks(*job_.state, {alive_, &job_.desk_keeper.desks()});
     for (RegionId id = kShared; id <= kLargest; ++id) open(id);
     job_.index_links = {{kShared, kLargest, 8, 100}, {kLargest, kSealed, 4, 3 * kBlockBytes}};
   }
 
-  [[nodiscard]] int ring_file() const { return job_.ring_file.get(); }
+  [[nodiscard]] const AttachedJob& job() const { return job_; }
 
   void serve(Nanos duration_ns) {
     while (job_.can_start()) {
@@ -198,7 +210,7 @@ class Rig {
       if (!request) break;
       job_.start(agent(), *request, now());
     }
-    while (job_.has_groups()) job_.start_group(agent(), now());
+    agent().take_offers(*job_.state, now());
     for (RingEvents events; job_.rings.take_events(8, now(), events);) plan(events);
     wait(duration_ns);
   }
@@ -246,6 +258,7 @@ class Rig {
     Job& job = *job_.state;
     const Conditions conditions = agent().observe(job, events.accesses, now());
     agent().pass(job, events.passed, now());
+    agent().withdraw(job, events.withdrawn, now());
     if (!events.hints.empty()) agent().prefetch(job, events.hints, PrefetchKind::kHint, now());
     if (job_.planner.wants_due_blocks()) agent().fetch_due(job, now());
     const auto guesses = job_.planner.plan(events.accesses, conditions);
@@ -255,6 +268,7 @@ class Rig {
     job_.rings.release_events();
   }
 
+  std::shared_ptr<int> alive_ = std::make_shared<int>();
   TenantMeter meter_;
   Allowance room_{1024, 1};  // Enough for some of its buffers, and not for all.
   AttachedJob job_;
@@ -276,7 +290,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       AttachCall{.cache_blocks = script.PickValueInArray({256U, 1U, 2U, 17U}),
                  .prefetch = script.ConsumeIntegralInRange<std::uint32_t>(0, FF_PREFETCH_LEAP64),
                  .timeout_ms = kTimeoutMs});
-  Program program(script, rig->ring_file());
+  Program program(script, rig->job());
   while (script.remaining_bytes() > 0) {
     program.act();
     const auto step = script.ConsumeIntegral<std::uint8_t>();

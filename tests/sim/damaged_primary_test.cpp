@@ -119,9 +119,10 @@ TEST_F(DamagedSealedRead, GoesToTheBackupWhileThePrimaryCantBeMended) {
   ScriptedJob busy(cluster_, kNode, ScriptedJob::shared_region(cluster_, 4096));
   ScriptedJob second(cluster_, kNode, region_);
   const auto refusals = [&] { return primary.host().traffic().messages[Message(Gap{}).index()]; };
-  ASSERT_EQ(refusals(), 0);
+  cluster_.wait(cluster_.options.timing.lease_ns / 2);  // A refusal silences it until it is heard.
+  const auto before = refusals();
   const auto read = second.start_read(0);
-  ASSERT_TRUE(cluster_.run_until([&] { return refusals() != 0; }, kMicrosecond, kSecond));
+  ASSERT_TRUE(cluster_.run_until([&] { return refusals() != before; }, kMicrosecond, kSecond));
   for (std::uint32_t block = 0; block < 4096 && !second.is_done(read); ++block) {
     busy.start_read(block);
     cluster_.wait(7 * kMicrosecond);
