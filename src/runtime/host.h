@@ -28,13 +28,6 @@ class WorkSource {
   virtual void on_bell(int /*fd*/) {}
   // Whether programs on this host wait for it, and compete with it for cores.
   [[nodiscard]] virtual bool serves_programs() const { return false; }
-  // After a poll that found work: for how long that should have the thread to itself.
-  [[nodiscard]] virtual Nanos right_of_way_ns() const { return 0; }
-  // Offered each message that the thread receives, without the lock. If it takes one, the machine
-  // doesn't get it.
-  virtual bool take(LinkId /*link*/, const Message& /*message*/) { return false; }
-  // No more messages are at hand.
-  virtual void after_taking() {}
 };
 
 class Host;

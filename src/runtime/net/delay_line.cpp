@@ -37,16 +37,14 @@ Nanos DelayLine::lateness(Connection& connection, const FrameHeader& header, Nan
   return connection.idle_path.lag_of(change_us * kMicrosecond, now);
 }
 
-DelayLine::Release DelayLine::release(Nanos now, std::size_t most_frames) {
+DelayLine::Release DelayLine::release(Nanos now) {
   for (; !travelling_.empty() && travelling_.top().due <= now; travelling_.pop()) {
     Frame& frame = arrived_.emplace_back(travelling_.top());
     frame.due = cross_own_wire(frame);
   }
   Release run;
   for (; !arrived_.empty() && arrived_.front().due <= now; arrived_.pop_front()) {
-    if (run.frames == most_frames ||
-        (run.frames > 0 && run.connection != arrived_.front().connection))
-      break;
+    if (run.frames > 0 && run.connection != arrived_.front().connection) break;
     run.connection = arrived_.front().connection;
     --run.connection->held_frames;
     ++run.frames;

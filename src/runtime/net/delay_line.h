@@ -32,7 +32,7 @@ class DelayLine {
     std::size_t frames = 0;
   };
   // The next run of one connection's frames that are due. None if `frames` is 0.
-  Release release(Nanos now, std::size_t most_frames = SIZE_MAX);
+  Release release(Nanos now);
   [[nodiscard]] Nanos next_due() const;
 
  private:

@@ -18,7 +18,6 @@ namespace {
 constexpr Nanos kTimerErrorNs = 40 * kMicrosecond;
 constexpr Nanos kLingerNs = 20 * kMicrosecond;  // About what it costs to sleep and be woken.
 constexpr std::size_t kMessagesPerHold = 32;
-constexpr std::size_t kShortStepFrames = 4;
 // A delay this long is dated. Real transit is too small a part of it to be missed.
 constexpr Nanos kLongDelayNs = 200 * kMicrosecond;
 // A thread with no connections has only doorbells to look for, which jobs ring after a rest.
@@ -154,38 +153,13 @@ void Worker::run() {
 }
 
 void Worker::poll_sources(Nanos& now) {
-  if (!right_of_way_.is_expected(now)) reads_ = nullptr;
   for (WorkSource* source : sources_) {
-    if (source == reads_ || !gives_way()) poll_source(*source, now);
+    if (source->poll(now)) window_.note_work(now = clock_now());
   }
-  look_for_reads();
 }
-
-void Worker::poll_source(WorkSource& source, Nanos& now) {
-  if (!source.poll(now)) return;
-  window_.note_work(now = clock_now());
-  if (!options_.spin || options_.hands_over_bulk || source.right_of_way_ns() == 0) return;
-  right_of_way_.give(source.right_of_way_ns(), now);
-  reads_ = &source;
-}
-
-// Between steps of bulk work.
-void Worker::look_for_reads() {
-  if (reads_ == nullptr) return;
-  Nanos now = clock_now();
-  poll_source(*reads_, now);
-}
-
-bool Worker::gives_way() const { return reads_ != nullptr && right_of_way_.is_given(clock_now()); }
-
-bool Worker::takes_short_steps(const Connection& connection) const {
-  return reads_ != nullptr && connection.lane == Lane::kBulk;
-}
-
-std::size_t Worker::step_frames() const { return reads_ != nullptr ? kShortStepFrames : SIZE_MAX; }
 
 void Worker::send_due(Nanos now) {
-  if ((gives_way() ? board_.due(Lane::kDemand) : machine_due()) <= now) {
+  if (machine_due() <= now) {
     enter();
     advance_and_leave();
   } else if (!errands_.flushes.empty() || taking_since_ != kNever) {
@@ -258,8 +232,6 @@ void Worker::handle(std::span<const epoll_event> events) {
 void Worker::receive(Connection& connection, bool more_follow) {
   // The kernel would put this thread to sleep until that write ends. The next poll comes back.
   if (options_.spin && connection.outbox.is_writing() && !crowding_.is_crowded(clock_now())) return;
-  if (connection.lane == Lane::kBulk) look_for_reads();
-  if (connection.lane == Lane::kBulk && gives_way()) return;
   Inbox& inbox = connection.inbox;
   std::size_t ready = 0;
   try {
@@ -284,7 +256,7 @@ void Worker::receive(Connection& connection, bool more_follow) {
 
 void Worker::release_held(Nanos now) {
   while (delay_line_.next_due() <= now) {
-    const DelayLine::Release run = delay_line_.release(now, step_frames());
+    const DelayLine::Release run = delay_line_.release(now);
     if (run.frames > 0) deliver(*run.connection, run.frames, delay_line_.next_due() <= now);
     take_flushes();
   }
@@ -294,19 +266,17 @@ void Worker::release_held(Nanos now) {
 // many sends as there are prefetch requests in front of it, though the scheduler would put it
 // first.
 void Worker::deliver(Connection& connection, std::size_t frames, bool more_follow) {
-  const bool may_put_off = !options_.is_urgent || takes_short_steps(connection);
+  const bool may_put_off = !options_.is_urgent;
   while (frames > 0 && !connection.has_ended) {
     messages_.clear();
     try {
-      for (; frames > 0 && messages_.size() < std::min(kMessagesPerHold, step_frames()); --frames) {
-        Message message = decode(connection.inbox.take());
-        if (!is_taken(connection, message)) messages_.push_back(std::move(message));
+      for (; frames > 0 && messages_.size() < kMessagesPerHold; --frames) {
+        messages_.push_back(decode(connection.inbox.take()));
       }
     } catch (const Error& error) {
       messages_.clear();
       end(connection, error);
     }
-    for (WorkSource* source : sources_) source->after_taking();
     if (messages_.empty()) continue;
     const Nanos now = enter();
     taking_since_ = std::min(taking_since_, now);
@@ -322,20 +292,14 @@ void Worker::deliver(Connection& connection, std::size_t frames, bool more_follo
     } else {
       advance_and_leave();
     }
-    look_for_reads();
   }
   connection.inbox.trim();
-}
-
-bool Worker::is_taken(const Connection& connection, const Message& message) {
-  return std::ranges::any_of(
-      sources_, [&](WorkSource* source) { return source->take(connection.link, message); });
 }
 
 void Worker::advance_and_leave() {
   const auto advance = [&] {
     for (const Lane lane : options_.lanes) {
-      if (lane == Lane::kDemand || !gives_way()) board_.advance_if_due(lane);
+      board_.advance_if_due(lane);
     }
   };
   advance();
@@ -397,7 +361,7 @@ Nanos Worker::machine_due() const {
 }
 
 bool Worker::should_poll(Nanos now) const {
-  if (!errands_.flushes.empty() || gives_way()) return true;
+  if (!errands_.flushes.empty()) return true;
   if (owes_its_core || may_doze_) return false;
   if (crowding_.is_crowded(now)) return stands_ground_ && window_.is_fresh(now);
   if (options_.naps) {

@@ -7,7 +7,6 @@
 #include "base/crowding.h"
 #include "runtime/net/delay_line.h"
 #include "runtime/net/poll_window.h"
-#include "runtime/net/right_of_way.h"
 #include "runtime/net/switchboard.h"
 
 namespace ff::net {
@@ -55,8 +54,6 @@ class Worker {
  private:
   void run();
   void poll_sources(Nanos& now);
-  void poll_source(WorkSource& source, Nanos& now);
-  void look_for_reads();
   void send_due(Nanos now);
   void poll(Nanos now);
   void flush_idly(bool is_idle, Nanos now);
@@ -66,16 +63,12 @@ class Worker {
   void receive(Connection& connection, bool more_follow);
   void release_held(Nanos now);
   void deliver(Connection& connection, std::size_t frames, bool more_follow);
-  bool is_taken(const Connection& connection, const Message& message);
   void advance_and_leave();
   void do_errands();
   void end(Connection& connection);
   void end(Connection& connection, const std::exception& error);
   void forget_ended();
 
-  [[nodiscard]] bool gives_way() const;
-  [[nodiscard]] bool takes_short_steps(const Connection& connection) const;
-  [[nodiscard]] std::size_t step_frames() const;
   [[nodiscard]] Nanos machine_due() const;
   [[nodiscard]] bool should_poll(Nanos now) const;
   [[nodiscard]] Nanos timer_margin_ns(Nanos now) const;
@@ -98,8 +91,6 @@ class Worker {
   Errands errands_;
   PollWindow window_;
   Crowding crowding_;
-  RightOfWay right_of_way_;
-  WorkSource* reads_ = nullptr;  // The source that asks for that, while it is expected to.
   // When programs crowd it, it keeps its core, takes precedence, and still polls for a moment.
   bool stands_ground_ = false;
 
