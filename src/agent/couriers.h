@@ -139,11 +139,11 @@ class Couriers {
   [[nodiscard]] const Staff& staff() const { return options_.staff; }
   Chute<Notice>& notices(std::uint32_t courier) { return notices_[courier]; }
   void wake(std::uint32_t courier) const { options_.wake_courier(courier); }
-  void tell(std::uint32_t courier, Notice notice) {
+  void tell(std::uint32_t courier, std::convertible_to<Notice> auto notice) {
     notices_[courier].push(std::move(notice));
     wake(courier);
   }
-  void report(CourierReport report) {
+  void report(std::convertible_to<CourierReport> auto report) {
     reports_.push(std::move(report));
     options_.wake_agent();
   }

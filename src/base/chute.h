@@ -18,8 +18,9 @@ class alignas(64) Chute {
     drain([](Item& /*item*/) {});
   }
 
-  void push(Item item) {
-    auto* node = new Node{std::move(item), newest_.load(std::memory_order_relaxed)};
+  template <typename From = Item>
+  void push(From&& item) {
+    auto* node = new Node{std::forward<From>(item), newest_.load(std::memory_order_relaxed)};
     while (!newest_.compare_exchange_weak(node->next, node)) {
     }
   }

@@ -47,11 +47,7 @@ class LostCoreTest : public testing::Test {
   static LocalOptions options() {
     const CpuOptions cpu{.bulk_threads = 1, .spin = false};
     // Nobody is taken for dead, and no lease ends, while the threads that renew them are stopped.
-    return {.servers = 2,
-            .nodes = 1,
-            .slowdown = 20,
-            .server_cpu = cpu,
-            .agent_cpu = cpu};
+    return {.servers = 2, .nodes = 1, .slowdown = 20, .server_cpu = cpu, .agent_cpu = cpu};
   }
   fairfetch::Job attach() {
     return fairfetch::Job({.directory = cluster_.directory().c_str(),
