@@ -69,13 +69,15 @@ void list_regions(const OperatorClient& cluster, const CatalogArguments& argumen
   const Json regions = cluster.regions();
   if (arguments.json) return print_json(regions);
   Table table;
-  table.rows.push_back({"region", "id", "kind", "size", "hidden on node"});
+  table.rows.push_back(
+      {"region", "id", "kind", "size", "servers", "lost blocks", "hidden on node"});
   for (const Json& region : regions) {
     table.rows.push_back(
         {region["tenant"].get<std::string>() + "/" + region["name"].get<std::string>(),
          region["id"].dump(),
          region["kind"].get<std::string>() + (region["replaced"] ? ", replaced" : ""),
-         format_size(region["size_bytes"]), region["published"] ? "" : region["node"].dump()});
+         format_size(region["size_bytes"]), std::to_string(region["servers"].size()),
+         region["lost_blocks"].dump(), region["published"] ? "" : region["node"].dump()});
   }
   fmt::print("{}", format_table(table));
 }

@@ -1,5 +1,6 @@
 // fairfetch cluster: a whole cluster on this machine.
 #include <cmath>
+#include <set>
 
 #include "base/directory.h"
 #include "base/error.h"
@@ -14,6 +15,7 @@ namespace {
 // What is left out stays as it was in the directory's last cluster.
 struct UpArguments {
   std::optional<std::size_t> servers;
+  std::optional<std::size_t> racks;
   std::optional<std::size_t> nodes;
   std::optional<std::size_t> controllers;
   std::optional<double> link_gbps;
@@ -50,6 +52,13 @@ auto shape(const LocalOptions& options) {
                     options.emulate, options.delay_ns, options.slowdown, options.capacity_blocks);
 }
 
+bool keeps_racks(const LocalOptions& options) {
+  std::set<std::string> racks{""};
+  const ClusterConfig last = load_config(local_cluster_file());
+  for (const ServerConfig& server : last.servers) racks.insert(server.rack);
+  return !options.racks || options.racks == racks.size() - 1;
+}
+
 // Whether the cluster was partly running, and is now whole again.
 bool revive() {
   const std::size_t started = attach().revive();
@@ -74,6 +83,7 @@ void up(const UpArguments& arguments) {
   const LocalOptions last = last_options();
   LocalOptions options = last;
   options.servers = arguments.servers.value_or(options.servers);
+  options.racks = arguments.racks;
   options.nodes = arguments.nodes.value_or(options.nodes);
   options.controllers = arguments.controllers.value_or(options.controllers);
   options.slowdown = arguments.slowdown.value_or(options.slowdown);
@@ -89,7 +99,7 @@ void up(const UpArguments& arguments) {
   if (arguments.capacity_bytes) {
     options.capacity_blocks = std::max<std::uint64_t>(*arguments.capacity_bytes / kBlockBytes, 1);
   }
-  if (has_cluster() && shape(options) == shape(last) && revive()) return;
+  if (has_cluster() && shape(options) == shape(last) && keeps_racks(options) && revive()) return;
   const LocalCluster cluster(options);
   fmt::print("Ready: {}, {} and {} in {}\n", counted(options.servers, "server"),
              counted(options.nodes, "node"), counted(options.controllers, "controller"),
@@ -103,6 +113,7 @@ void add_up(CLI::App& cluster) {
   auto arguments = std::make_shared<UpArguments>();
   CLI::App* command = cluster.add_subcommand("up", "Start it, with the regions that it last had");
   command->add_option("--servers", arguments->servers, "Memory servers. Default: 3");
+  command->add_option("--racks", arguments->racks, "Put the servers in so many racks, in turn");
   command->add_option("--nodes", arguments->nodes, "Compute nodes. Default: 2");
   command->add_option("--controllers", arguments->controllers,
                       "Controllers, and as many etcd members: 1 or 3. Default: 1");

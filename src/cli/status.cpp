@@ -27,6 +27,12 @@ void print_shards(const Json& status) {
   }
   if (status["shards_on_one_host"] != 0)
     fmt::print("{} shards have both copies on one host\n", status["shards_on_one_host"].dump());
+  if (status["shards_in_one_rack"] != 0)
+    fmt::print("{} shards have both copies in one rack\n", status["shards_in_one_rack"].dump());
+  if (status["shards_away"] != 0) {
+    fmt::print("{} shards have a copy outside their own group, for room or for load\n",
+               status["shards_away"].dump());
+  }
   if (status["lost_shards"] != 0) {
     fmt::print("{} shards lost every copy: older regions' blocks in them read as errors\n",
                status["lost_shards"].dump());
@@ -35,14 +41,15 @@ void print_shards(const Json& status) {
              status["regions"].dump(), format_size(status["reserved_bytes"]),
              format_size(status["room_bytes"]));
   Table table;
-  table.rows.push_back(
-      {"server", "address", "state", "leads", "holds", "used", "capacity", "scrubbed"});
+  table.rows.push_back({"server", "address", "rack", "group", "state", "leads", "holds", "used",
+                        "capacity", "scrubbed"});
   for (const Json& server : status["servers"]) {
     std::string state = server["up"] ? "up" : "down";
     if (is_cut_off && !server["heard"]) state = "unknown";
     if (server["forgotten"]) state = "forgotten";
     const Json& age = server["scrub_age_seconds"];
     table.rows.push_back({server["id"].dump(), server["address"],
+                          server["rack"] == "" ? "-" : server["rack"], server["group"].dump(),
                           server["draining"] ? state + ", draining" : state,
                           server["shards_led"].dump(), server["shards_held"].dump(),
                           format_size(server["used_bytes"]), format_size(server["capacity_bytes"]),

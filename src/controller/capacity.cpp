@@ -22,6 +22,14 @@ Members staying(const std::vector<ServerEntry>& servers) {
   return members;
 }
 
+bool spans(std::size_t (Domains::*place)(std::size_t) const, const ClusterMap& map) {
+  const Domains domains(map.servers);
+  const Members members = staying(map.servers);
+  return std::ranges::any_of(members, [&](std::size_t id) {
+    return (domains.*place)(id) != (domains.*place)(members.front());
+  });
+}
+
 // No rack holds both copies of a block. In a lone rack no host does, and on a lone host no server.
 std::uint64_t room_apart(const std::vector<ServerEntry>& servers, const Domains& domains,
                          const Members& members) {
@@ -76,12 +84,9 @@ std::uint64_t unevenness(std::uint64_t share, std::uint64_t blocks) {
 
 std::string format_room(std::uint64_t blocks) { return format_size(blocks * kBlockBytes); }
 
-bool spans_hosts(const ClusterMap& map) {
-  const Domains domains(map.servers);
-  const Members members = staying(map.servers);
-  return std::ranges::any_of(
-      members, [&](std::size_t id) { return domains.host(id) != domains.host(members.front()); });
-}
+bool spans_hosts(const ClusterMap& map) { return spans(&Domains::host, map); }
+
+bool spans_racks(const ClusterMap& map) { return spans(&Domains::rack, map); }
 
 std::uint64_t room_for_two_copies(const std::vector<ServerEntry>& servers) {
   return room_apart(servers, Domains(servers), staying(servers));
@@ -182,19 +187,6 @@ std::optional<ServerShares::Shortage> ServerShares::find_shortage(
     if (needed[id] > free) return Shortage{static_cast<ServerId>(id), needed[id], free};
   }
   return std::nullopt;
-}
-
-void ServerShares::add(const RegionInfo& region) {
-  if (!region.shards.empty()) return add(region.blocks(), region.shards);
-  hashed_ += region.blocks();
-}
-
-void ServerShares::place(RegionInfo& region) {
-  std::vector<ShardId> all(map_.shards.size());
-  std::iota(all.begin(), all.end(), 0);
-  unpinned_ = spread(hashed_, all);
-  if (!region.shards.empty()) return require_room(region.blocks(), region.shards);
-  if (!has_room(region.blocks(), all)) region.shards = spare_full_servers(region.blocks(), all);
 }
 
 void ServerShares::refuse(const Shortage& shortage) const {

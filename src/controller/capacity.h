@@ -18,11 +18,9 @@ std::string format_room(std::uint64_t blocks);
 
 // Whether the server may be counted on to hold copies.
 constexpr bool stays(const ServerEntry& server) { return server.up && !server.draining; }
-// A server that names no host has one of its own.
-inline bool share_host(const ServerEntry& one, const ServerEntry& other) {
-  return !one.host.empty() && one.host == other.host;
-}
+// Whether those that stay are on several.
 bool spans_hosts(const ClusterMap& map);
+bool spans_racks(const ClusterMap& map);
 
 // How many blocks of regions the servers that stay can hold twice, as far apart as they can be.
 std::uint64_t room_for_two_copies(const std::vector<ServerEntry>& servers);
@@ -39,9 +37,6 @@ void require_room_to_drain(const ClusterMap& map, ServerId server, std::uint64_t
 // What regions take of single servers, where pinned ones make that uneven.
 class ServerShares {
  public:
-  explicit ServerShares(const ClusterMap& map) : map_(map), pinned_(map.servers.size()) {}
-  void add(const RegionInfo& region);
-  void place(RegionInfo& region);
   // Starts with the regions that are not pinned.
   ServerShares(const ClusterMap& map, const std::vector<double>& blocks_by_band);
 
@@ -75,7 +70,6 @@ class ServerShares {
   const ClusterMap& map_;
   std::vector<std::uint64_t> pinned_;  // By server.
   std::vector<std::uint64_t> unpinned_;
-  std::uint64_t hashed_ = 0;
 };
 
 }  // namespace ff

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "controller/complaints.h"
+#include "controller/cooling.h"
 #include "controller/failure_detector.h"
 #include "controller/forgetting.h"
 #include "protocol/last_word.h"
@@ -11,9 +12,10 @@
 namespace ff {
 namespace {
 
-// Being confirmed is no change.
+// Being confirmed or regrouped is no change.
 bool is_as_before(ServerEntry old, const ServerEntry& next) {
   if (next.unconfirmed_since == 0) old.unconfirmed_since = 0;
+  old.group = next.group;
   return old == next;
 }
 
@@ -25,7 +27,8 @@ class ControllerMachine final : public Controller {
         store_(store),
         detector_(options.timing),
         complaints_(options.timing),
-        enforcement_(options.timing) {}
+        enforcement_(options.timing),
+        thermometer_(options.timing.suspect_ns) {}
 
   void on_message(LinkId link, Lane /*lane*/, const Message& message, Nanos now) override {
     detector_.tick(now);
@@ -225,6 +228,7 @@ class ControllerMachine final : public Controller {
     const bool named = is_named(heartbeat);
     if (!named && (heartbeat.map_epoch < server.settled || is_stray(heartbeat))) return;
     server.last = heartbeat;
+    thermometer_.note(heartbeat);
     note_holdings(id, named ? heartbeat.holdings : std::vector<Holding>{}, now);
     server.link = link;
     server.heard_at = now;
@@ -284,7 +288,7 @@ class ControllerMachine final : public Controller {
       entries.push_back(servers_[id].last.entry);
     }
     return std::make_shared<ClusterMap>(
-        first_map(options_.cluster_id, std::move(entries), options_.shards));
+        first_map(options_.cluster_id, std::move(entries), options_.shards, options_.group_size));
   }
 
   // Whether the server is heard, and is up or has seen the map that marks it down.
@@ -341,6 +345,7 @@ class ControllerMachine final : public Controller {
 
   // Null if the map needs no change. Remembers that, so that an idle cluster costs nothing.
   MapPtr next_map(Nanos now) {
+    thermometer_.tick(map_->shards.size(), now);
     News news = gather_news(now);
     withhold_successors(*map_, news);
     const std::uint64_t reserved = store_.reserved_blocks();
@@ -359,6 +364,11 @@ class ControllerMachine final : public Controller {
       balanced_ = rebalance(*map_).epoch == epoch();
       if (!balanced_) balance_at_ = now + 2 * options_.timing.suspect_ns;
     }
+    if (now >= cool_at_ && !map_->homes.empty()) {
+      auto next = std::make_shared<ClusterMap>(cool(*map_, holdings_, thermometer_.heats()));
+      if (next->epoch != epoch()) return next;
+      cool_at_ = now + options_.timing.suspect_ns / 2;
+    }
     if (now < old_leases_end_at_) return nullptr;
     const Nanos lease_ns = longest_lease_in_use(*map_);
     if (lease_ns == 0 || lease_ns >= map_->longest_lease_ns) return nullptr;
@@ -374,6 +384,7 @@ class ControllerMachine final : public Controller {
   FailureDetector detector_;
   Complaints complaints_;
   Enforcement enforcement_;
+  Thermometer thermometer_;
   std::map<LinkId, Peer> peers_;
   std::vector<Server> servers_{kMaxServers};
   Holdings holdings_{kMaxServers};
@@ -390,6 +401,7 @@ class ControllerMachine final : public Controller {
   Nanos due_ = 0;
   Nanos propose_at_ = kNever;
   Nanos balance_at_ = 0;
+  Nanos cool_at_ = 0;
   Nanos old_leases_end_at_ = 0;
 };
 

@@ -43,6 +43,7 @@ struct ControllerOptions {
   std::size_t shards = 0;        // For the first map. 0: chosen from the number of servers.
   // Controllers of a higher rank give the others time to act first.
   std::size_t rank = 0;
+  std::uint16_t group_size = ClusterMap::kGroupSize;  // For the first map.
 };
 
 // What a controller has heard from one server.

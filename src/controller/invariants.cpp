@@ -95,7 +95,8 @@ class Step {
 void check_step(const ClusterMap& map, const News& news, const ClusterMap& next) {
   if (!checks_invariants()) return;
   FF_ASSERT(next.is_well_formed() && next.cluster_id == map.cluster_id);
-  FF_ASSERT(next.shards.size() == map.shards.size() && next.servers.size() >= map.servers.size());
+  FF_ASSERT(next.shards.size() >= map.shards.size() && next.servers.size() >= map.servers.size());
+  FF_ASSERT(next.founding_shards() == map.founding_shards());
   const Step step(map, news, next);
   for (std::size_t id = 0; id < map.shards.size(); ++id) step.check(static_cast<ShardId>(id));
 }

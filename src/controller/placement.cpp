@@ -7,6 +7,7 @@ namespace ff {
 Placement::Placement(const std::vector<ServerEntry>& servers,
                      const std::vector<ShardConfig>& shards, const Holdings& holdings)
     : servers_(servers),
+      domains_(servers),
       room_(servers, shards, holdings),
       copies_(servers.size()),
       primaries_(servers.size()),
@@ -19,6 +20,8 @@ Placement::Placement(const std::vector<ServerEntry>& servers,
   for (const ServerEntry& server : servers) {
     scale_.push_back(total / static_cast<double>(servers.size()) / capacity(server));
   }
+  if (std::ranges::adjacent_find(shards, std::not_equal_to(), &ShardConfig::group) != shards.end())
+    in_band_.resize(bands_for(shards.size()) * servers.size());
   for (std::size_t id = 0; id < shards.size(); ++id) {
     if (shards[id].primary != kNoServer) add(static_cast<ShardId>(id), shards[id]);
   }
@@ -28,15 +31,21 @@ void Placement::count(ShardId id, const ShardConfig& shard, int change) {
   room_.count(id, shard, change);
   primaries_[shard.primary] += change;
   copies_[shard.primary] += change;
+  if (!in_band_.empty()) {
+    in_band_[place(id, shard.primary)].primaries += change;
+    for (const ServerId server : {shard.primary, shard.backup}) {
+      if (server != kNoServer) in_band_[place(id, server)].copies += change;
+    }
+  }
   if (shard.backup == kNoServer) return;
   copies_[shard.backup] += change;
   shared_[shard.primary * servers_.size() + shard.backup] += change;
   shared_[shard.backup * servers_.size() + shard.primary] += change;
 }
 
-ServerId Placement::partner_for(ShardId id, ServerId keeper) const {
+ServerId Placement::partner_for(ShardId id, GroupId group, ServerId keeper) const {
   ServerId best = kNoServer;
-  std::tuple<bool, bool, double, double> best_cost;
+  std::tuple<bool, int, double, bool, double, double, double> best_cost;
   // Measured against the usual number in common, sharing can't outweigh load by more than a copy or
   // two.
   const double usual = std::max(1.0, copies_[keeper] / static_cast<double>(servers_.size()));
@@ -44,8 +53,13 @@ ServerId Placement::partner_for(ShardId id, ServerId keeper) const {
   for (std::size_t step = 1; step < servers_.size(); ++step) {
     const auto server = static_cast<ServerId>((keeper + step) % servers_.size());
     if (!servers_[server].takes_copies() || !room_.fits(id, server)) continue;
-    const std::tuple cost{servers_[server].draining, share_host(keeper, server),
-                          std::max(room_.fullness_with(id, server), Room::kCrowded),
+    const double fullness = room_.fullness_with(id, server);
+    const std::tuple cost{servers_[server].draining,
+                          domains_.closeness(keeper, server),
+                          std::max(fullness, Room::kFull),
+                          servers_[server].group != group,
+                          std::max(fullness, Room::kCrowded),
+                          band_load(id, server),
                           load(server, 1) + shared_[keeper * servers_.size() + server] / usual};
     if (best == kNoServer || cost < best_cost) {
       best = server;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "controller/capacity.h"
+#include "controller/domains.h"
 #include "controller/room.h"
 
 namespace ff {
@@ -20,10 +21,11 @@ class Placement {
   void remove(ShardId id, const ShardConfig& shard) { count(id, shard, -1); }
 
   // The best server for the other copy of a shard that `keeper` holds, or kNoServer if no other is
-  // up and has room. It prefers one that is not draining, then one on another host, then one that
-  // is least crowded, then one that is lightly loaded and shares few shards with `keeper`, so that
-  // a dead server's load spreads over all.
-  [[nodiscard]] ServerId partner_for(ShardId id, ServerId keeper) const;
+  // up and has room. It prefers one that is not draining, then one in another rack and on another
+  // host, then one that is not full, and only then one of the shard's group, which thus borrows
+  // room when it must. Among those it takes the least crowded, then one that is lightly loaded and
+  // shares few shards with `keeper`, so that a dead server's load spreads over its whole group.
+  [[nodiscard]] ServerId partner_for(ShardId id, GroupId group, ServerId keeper) const;
   [[nodiscard]] const Room& room() const { return room_; }
 
   // The server's copies, plus `more`, scaled to a server of average capacity.
@@ -32,15 +34,31 @@ class Placement {
   }
   [[nodiscard]] int copies(ServerId server) const { return copies_[server]; }
   [[nodiscard]] int primaries(ServerId server) const { return primaries_[server]; }
-  [[nodiscard]] bool share_host(ServerId one, ServerId other) const {
-    return ff::share_host(servers_[one], servers_[other]);
+  // The same within the shard's band, since a region may have no other. All are 0 in a cluster of
+  // one group, whose regions have every band.
+  [[nodiscard]] double band_load(ShardId id, ServerId server) const {
+    return in_band_.empty() ? 0 : (in_band_[place(id, server)].copies + 1) * scale_[server];
   }
+  [[nodiscard]] int band_primaries(ShardId id, ServerId server) const {
+    return in_band_.empty() ? 0 : in_band_[place(id, server)].primaries;
+  }
+  [[nodiscard]] const Domains& domains() const { return domains_; }
 
  private:
+  struct InBand {
+    int copies = 0;
+    int primaries = 0;
+  };
+
+  [[nodiscard]] std::size_t place(ShardId id, ServerId server) const {
+    return band_of(id) * servers_.size() + server;
+  }
   void count(ShardId id, const ShardConfig& shard, int change);
 
   const std::vector<ServerEntry>& servers_;
+  Domains domains_;
   Room room_;
+  std::vector<InBand> in_band_;  // For each band and server.
   std::vector<double> scale_;
   std::vector<int> copies_;
   std::vector<int> primaries_;

@@ -1,8 +1,17 @@
 #include "controller/room.h"
 
-#include "controller/capacity.h"
-
 namespace ff {
+namespace {
+
+bool is_in_one(std::string ServerEntry::*place, const ClusterMap& map, const ShardConfig& shard) {
+  const std::string& name = map.servers[shard.primary].*place;
+  const auto is_beside_primary = [&](ServerId other) {
+    return other != kNoServer && !name.empty() && map.servers[other].*place == name;
+  };
+  return is_beside_primary(shard.backup) || std::ranges::any_of(shard.bases, is_beside_primary);
+}
+
+}  // namespace
 
 Room::Room(const std::vector<ServerEntry>& servers, const std::vector<ShardConfig>& shards,
            const Holdings& holdings)
@@ -75,11 +84,19 @@ std::size_t count_without_room(const ClusterMap& map, const Holdings& holdings) 
   return count;
 }
 
-bool is_on_one_host(const ClusterMap& map, const ShardConfig& shard) {
-  const auto is_beside_primary = [&](ServerId other) {
-    return other != kNoServer && share_host(map.servers[shard.primary], map.servers[other]);
+bool is_away(const ClusterMap& map, ShardId id) {
+  const auto is_outside = [&](ServerId server) {
+    return server != kNoServer && map.servers[server].group != map.home_of(band_of(id));
   };
-  return is_beside_primary(shard.backup) || std::ranges::any_of(shard.bases, is_beside_primary);
+  return is_outside(map.shards[id].primary) || is_outside(map.shards[id].backup);
+}
+
+bool is_on_one_host(const ClusterMap& map, const ShardConfig& shard) {
+  return is_in_one(&ServerEntry::host, map, shard);
+}
+
+bool is_in_one_rack(const ClusterMap& map, const ShardConfig& shard) {
+  return is_in_one(&ServerEntry::rack, map, shard);
 }
 
 }  // namespace ff

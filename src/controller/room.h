@@ -17,6 +17,9 @@ class Room {
   // Up to this fullness copies are shared out by number, and beyond it by size: hashing is uneven,
   // and a server must not fill up while others have room.
   static constexpr double kCrowded = 0.75;
+  // Beyond this a group borrows room from others. It is a little more than regions are promised, so
+  // that uneven hashing alone scatters no copies.
+  static constexpr double kFull = 0.92;
 
   // Starts with no shard counted. `servers` must outlive it. Reports count only for those who have
   // a part in the shard as `shards` has it, since the others delete what they have.
@@ -30,6 +33,7 @@ class Room {
   [[nodiscard]] double fullness_with(ShardId id, ServerId server) const;
   // The same, once the copies that are leaving the server have gone.
   [[nodiscard]] double lasting_fullness_with(ShardId id, ServerId server) const;
+  [[nodiscard]] std::int64_t blocks(ShardId id) const { return shards_[id].blocks; }
   [[nodiscard]] bool is_empty(ShardId id) const { return shards_[id].blocks == 0; }
   [[nodiscard]] std::uint32_t blocks_on(ShardId id, ServerId server) const {
     return holding(id, server).blocks;
@@ -59,7 +63,12 @@ class Room {
 // The shards that lack a second copy, or can't complete one, only because no server has room.
 std::size_t count_without_room(const ClusterMap& map, const Holdings& holdings);
 
+// Whether a copy is outside the home group of the shard's band.
+bool is_away(const ClusterMap& map, ShardId id);
+
 // Whether the primary's host has a part of the second copy, which is the backup and the bases.
 bool is_on_one_host(const ClusterMap& map, const ShardConfig& shard);
+// The same for a named rack.
+bool is_in_one_rack(const ClusterMap& map, const ShardConfig& shard);
 
 }  // namespace ff

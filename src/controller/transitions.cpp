@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "controller/eras.h"
+#include "controller/groups.h"
 #include "controller/invariants.h"
 #include "controller/placement.h"
 
@@ -117,7 +118,7 @@ class Repairer {
     // A gone primary's place is only a name, and its empty successor may be the one with room.
     const ServerId keeper = shard.primary_gone ? shard.backup : shard.primary;
     const bool must_stay = shard.merging || !shard.filling;
-    if (must_stay && placement_.partner_for(id, keeper) == kNoServer) return;
+    if (must_stay && placement_.partner_for(id, shard.group, keeper) == kNoServer) return;
     drop_backup(shard);
     shard.primary = keeper;
     add_backup(id, shard);
@@ -144,7 +145,8 @@ class Repairer {
   }
 
   void add_backup(ShardId id, ShardConfig& shard) const {
-    shard.backup = next_.copies > 1 ? placement_.partner_for(id, shard.primary) : kNoServer;
+    shard.backup =
+        next_.copies > 1 ? placement_.partner_for(id, shard.group, shard.primary) : kNoServer;
     // Only a backup can merge, so one is named even if it has to be waited for.
     if (shard.backup == kNoServer && shard.primary_gone) shard.backup = shard.bases.front();
     shard.filling = shard.backup != kNoServer;
@@ -155,7 +157,8 @@ class Repairer {
   ServerId primary_after_reset(const ShardConfig& shard) const {
     if (!next_.servers[shard.primary].forgotten) return shard.primary;
     return std::ranges::min(present_, {}, [&](ServerId id) {
-      return std::pair(next_.servers[id].draining, next_.copies > 1 ? placement_.load(id, 1) : 0);
+      return std::tuple(next_.servers[id].draining, next_.servers[id].group != shard.group,
+                        next_.copies > 1 ? placement_.load(id, 1) : 0);
     });
   }
 
@@ -164,7 +167,8 @@ class Repairer {
              .primary = primary_after_reset(shard),
              .reset_epoch = next_.epoch,
              .lost_below = std::numeric_limits<RegionId>::max(),
-             .eras = eras_after_reset(shard, next_)};
+             .eras = eras_after_reset(shard, next_),
+             .group = shard.group};
   }
 
   const ClusterMap& map_;
@@ -188,7 +192,9 @@ std::vector<Return> admit(ClusterMap& map, const News& news) {
     ServerEntry& server = map.servers[id];
     const bool resumes = join.resumes == server.incarnation && !server.forgotten;
     returns[id] = resumes ? Return::kResumed : Return::kGone;
+    const GroupId group = server.incarnation != 0 ? server.group : group_for(join.entry, map);
     server = join.entry;
+    server.group = group;
     server.up = true;
     server.draining = server.forgotten = false;
     server.unconfirmed_since = map.epoch;

@@ -34,17 +34,19 @@ bool is_news(const ShardRegion& rewrite, const ClusterMap& map);
 bool is_news(const Recovery& recovery, const ClusterMap& map);
 
 // The first map, with both copies of each shard full. `shards` may be 0 for a number that suits.
-ClusterMap first_map(std::uint64_t cluster_id, std::vector<ServerEntry> servers,
-                     std::size_t shards);
+// Several groups get as many more as they need.
+ClusterMap first_map(std::uint64_t cluster_id, std::vector<ServerEntry> servers, std::size_t shards,
+                     std::uint16_t group_size = ClusterMap::kGroupSize);
 
 // The map with the news applied, and every shard repaired as far as it can be. Its epoch is one
 // higher, unless nothing changed. Second copies begin once there is room for all that is reserved.
 ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdings = {},
                   std::uint64_t reserved_blocks = 0);
 
-// The map with one round of moves that empty draining servers, part copies that share a host, and
-// even out the load and the crowding. Its epoch is one higher, unless there is nothing to do or a
-// shard is being repaired or moved.
+// The map with its servers regrouped, or else with one round of moves that empty draining servers,
+// part copies that share a rack or host, bring copies into their shard's group, and even out the
+// load and the crowding. Its epoch is one higher, unless there is nothing to do but in groups where
+// a shard is being repaired or moved.
 ClusterMap rebalance(const ClusterMap& map, const Holdings& holdings = {},
                      std::uint64_t reserved_blocks = 0);
 

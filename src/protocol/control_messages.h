@@ -87,6 +87,13 @@ struct Holding {
   bool operator==(const Holding&) const = default;
 };
 
+struct ShardTraffic {
+  ShardId shard = 0;
+  std::uint64_t bytes = 0;
+
+  FF_FIELDS(shard, bytes)
+};
+
 // A region that a primary has been asked to write, and may not yet.
 struct ShardRegion {
   ShardId shard = 0;
@@ -141,9 +148,12 @@ struct Heartbeat {
   std::vector<ShardEpoch> given_up;   // Epochs that it asks to have ended, as their primary.
   bool goes_on = false;               // It takes this back before it saves.
   std::optional<Nanos> scrub_age_ns;  // See Scrubber::age.
+  std::vector<ShardTraffic> served;   // Since the last heartbeat.
+  double link_gbps = 0;
 
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,
-            last_region, leaseholders, rewrites, recoveries, mark, given_up, goes_on, scrub_age_ns)
+            last_region, leaseholders, rewrites, recoveries, mark, given_up, goes_on, scrub_age_ns,
+            served, link_gbps)
 };
 
 // ---- Broken paths ----

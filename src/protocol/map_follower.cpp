@@ -15,10 +15,16 @@ MapFollower::MapFollower(Network& network, std::vector<std::string> controllers,
 MapPtr MapFollower::adopt(const MapPtr& map, bool follows_a_restore) {
   const bool same_cluster =
       epoch() == 0 ||
-      (map->cluster_id == map_->cluster_id && map->shards.size() == map_->shards.size() &&
+      (map->cluster_id == map_->cluster_id && map->shards.size() >= map_->shards.size() &&
        map->servers.size() >= map_->servers.size() &&
        (follows_a_restore || !map->disowns(epoch(), map_->term())));
-  return same_cluster && map->epoch > epoch() ? std::exchange(map_, map) : nullptr;
+  if (!same_cluster || map->epoch <= epoch()) return nullptr;
+  MapPtr old = std::exchange(map_, map);
+  if (old->shards.empty() || old->shards.size() == map->shards.size()) return old;
+  // To those who compare the two, a new shard is one that had no servers and now has.
+  auto padded = std::make_shared<ClusterMap>(*old);
+  padded->shards.resize(map->shards.size());
+  return padded;
 }
 
 // Every peer may mention the new epoch at once, and one copy of the map is enough.

@@ -110,11 +110,12 @@ class Loader {
           {address(table, "address"), address(table, "admin"), listen(table)});
     }
     for (const TomlTable& table :
-         daemons("server", {"address", "admin", "host", "capacity", "listen"}, 1, kMaxServers)) {
+         daemons("server", {"address", "admin", "host", "rack", "capacity", "listen"}, 1,
+                 kMaxServers)) {
       const std::string link = address(table, "address");
       config_.servers.push_back({link, address(table, "admin"),
                                  table.text("host", Address::parse(link).host),
-                                 blocks(table, "capacity"), listen(table)});
+                                 blocks(table, "capacity"), listen(table), table.text("rack", "")});
     }
     for (const TomlTable& table :
          daemons("node", {"admin", "cache_limit", "tenant_share"}, 0, kMaxNodes)) {
@@ -184,6 +185,7 @@ std::string config_text(const ClusterConfig& config) {
     toml::table table = listener_table(server);
     table.insert("capacity", size_text(server.capacity_blocks));
     if (!server.host.empty()) table.insert("host", server.host);
+    if (!server.rack.empty()) table.insert("rack", server.rack);
     add("server", std::move(table));
   }
   for (const NodeConfig& node : config.nodes) {

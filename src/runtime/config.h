@@ -23,6 +23,7 @@ struct ServerConfig {
   std::string host;
   std::uint64_t capacity_blocks = 0;
   std::string listen;  // What to bind for links. Usually the address.
+  std::string rack;    // Empty: unnamed.
 };
 
 struct NodeConfig {

@@ -30,6 +30,11 @@ void Server::send_heartbeat(Nanos now) {
                       .mark = mark_,
                       .goes_on = !is_saving_};
   heartbeat.scrub_age_ns = scrubber_.age(now);
+  heartbeat.link_gbps = replica_.options.link.gbps;
+  for (std::size_t index = 0; index < replica_.map().shards.size(); ++index) {
+    const auto shard = static_cast<ShardId>(index);
+    if (const auto bytes = replica_.heat.take(shard)) heartbeat.served.push_back({shard, bytes});
+  }
   mender_.add_to(heartbeat);
   salvaging_.add_to(heartbeat);
   replica_.maps.tell_controllers(std::move(heartbeat));

@@ -7,10 +7,12 @@ namespace ff::sim {
 Cluster::Cluster(ClusterOptions cluster_options)
     : options(std::move(cluster_options)),
       world(options.world),
-      control(
-          world, options.controllers,
-          {.timing = options.timing, .founding_servers = options.servers, .shards = options.shards},
-          options.store_delay_ns) {
+      control(world, options.controllers,
+              {.timing = options.timing,
+               .founding_servers = options.servers,
+               .shards = options.shards,
+               .group_size = options.group_size},
+              options.store_delay_ns) {
   control.before_commit = [this](ClusterMap& next, Nanos now) {
     for (ShardConfig& shard : next.shards)
       shard.lost_below = std::min(shard.lost_below, next_region_);
@@ -26,7 +28,10 @@ Cluster::Cluster(ClusterOptions cluster_options)
             random),
         ServerOptions{
             .id = id,
-            .entry = {.address = address, .capacity_blocks = options.capacity_blocks, .up = true},
+            .entry = {.address = address,
+                      .capacity_blocks = options.capacity_blocks,
+                      .up = true,
+                      .rack = options.racks == 0 ? "" : std::to_string(id % options.racks)},
             .controllers = control.addresses(),
             .timing = options.timing,
             .link = options.link,

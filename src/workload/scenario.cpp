@@ -142,17 +142,18 @@ class ScenarioReader {
                          {"cluster", "region", "job", "flooder", "fault"});
     read_cluster(root.table(
         "cluster", {"servers", "nodes", "link_gbps", "delay_us", "jitter_us", "slowdown"}));
-    for (const TomlTable& region :
-         root.tables("region", {"name", "blocks", "sealed", "server", "row_bytes"})) {
+    for (const TomlTable& region : root.tables(
+             "region", {"name", "blocks", "sealed", "server", "row_bytes", "min_servers"})) {
       read_region(region);
     }
     declared_regions_ = scenario_.regions.size();
     for (const TomlTable& job : root.tables(
-             "job", {"name",          "tenant", "weight",   "node",     "cache_blocks", "trace",
-                     "start_ms",      "class",  "count",    "local",    "barrier",      "generator",
-                     "data",          "blocks", "accesses", "seed",     "think_scale",  "help",
-                     "label_streams", "file",   "server",   "incast",   "program",      "rows",
-                     "row_bytes",     "batch",  "skew",     "think_ns", "updates"})) {
+             "job",
+             {"name",          "tenant", "weight",   "node",     "cache_blocks", "trace",
+              "start_ms",      "class",  "count",    "local",    "barrier",      "generator",
+              "data",          "blocks", "accesses", "seed",     "think_scale",  "help",
+              "label_streams", "file",   "server",   "incast",   "program",      "rows",
+              "row_bytes",     "batch",  "skew",     "think_ns", "updates",      "min_servers"})) {
       read_jobs(job);
     }
     for (const std::string& name : overrides_.only) {
@@ -187,6 +188,10 @@ class ScenarioReader {
 
   [[nodiscard]] ServerId read_server(const TomlTable& table) const {
     return table.has("server") ? read_index(table, "server", scenario_.cluster.servers) : kNoServer;
+  }
+
+  [[nodiscard]] std::uint32_t read_min_servers(const TomlTable& table) const {
+    return read_count(table, "min_servers", kMaxServers, 1, overrides_.size);
   }
 
   [[nodiscard]] Nanos read_ms(const TomlTable& table, std::string_view key) const {
@@ -232,6 +237,7 @@ class ScenarioReader {
       table.reject("data", "region '{}' already has another size, server or row size", region.name);
     }
     known.sealed = known.sealed && region.sealed;
+    known.min_servers = std::max(known.min_servers, read_min_servers(table));
     return entry->second;
   }
 

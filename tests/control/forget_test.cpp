@@ -5,7 +5,6 @@
 #include <csignal>
 
 #include "control/deployment_fixture.h"
-#include "known_issue.h"
 #include "runtime/control/adoption.h"
 #include "runtime/control/forget_call.h"
 
@@ -106,7 +105,8 @@ TEST_F(Forget, IsNotNeededToLoadANewRegionBesideTwoDeadServers) {
   std::ignore = attach().create("a", {.size_bytes = kBlocks * kBlockBytes});
   fairfetch::Job job({.directory = directory.c_str(), .cache_blocks = 256, .timeout_ms = 2000});
   const fairfetch::Region opened = job.open("a");
-  expect_known_issue([&] { EXPECT_NO_THROW(load(opened, 100)); });
+  load(opened, 100);
+  expect_stored("a", 100);
 }
 
 TEST_F(Forget, EndsTheWaitAfterAFullStopOneServerAtATime) {

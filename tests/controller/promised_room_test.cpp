@@ -16,44 +16,9 @@ ClusterMap on_hosts(std::string_view hosts) {
   return first_map(7, servers, 0);
 }
 
-// As the servers would report shards of these sizes.
-Holdings holdings_of(const ClusterMap& map, const std::vector<std::uint32_t>& sizes) {
-  Holdings holdings(map.servers.size());
-  for (std::size_t id = 0; id < map.shards.size(); ++id) {
-    for (std::size_t server = 0; server < holdings.size(); ++server) {
-      if (!map.shards[id].is_full_copy(static_cast<ServerId>(server))) continue;
-      holdings[server].push_back({.shard = static_cast<ShardId>(id), .blocks = sizes[id]});
-    }
-  }
-  return holdings;
-}
-
-ClusterMap settle(ClusterMap map, const News& news, const std::vector<std::uint32_t>& sizes,
-                  std::uint64_t reserved) {
-  map = repair(map, news, holdings_of(map, sizes), reserved);
-  for (int round = 0; round < 1000; ++round) {
-    const Epoch before = map.epoch;
-    map = repair(map, every_fill_done(map), holdings_of(map, sizes), reserved);
-    map = rebalance(map, holdings_of(map, sizes), reserved);
-    if (map.epoch == before) return map;
-  }
-  ADD_FAILURE() << "the moves never end";
-  return map;
-}
-
 std::vector<std::uint32_t> evenly(const ClusterMap& map, std::uint64_t blocks) {
   std::vector<std::uint32_t> sizes(map.shards.size(), blocks / map.shards.size());
   return sizes;
-}
-
-std::uint64_t most_held(const ClusterMap& map, const std::vector<std::uint32_t>& sizes) {
-  std::uint64_t most = 0;
-  for (const std::vector<Holding>& held : holdings_of(map, sizes)) {
-    std::uint64_t blocks = 0;
-    for (const Holding& holding : held) blocks += holding.blocks;
-    most = std::max(most, blocks);
-  }
-  return most;
 }
 
 std::ptrdiff_t count_on_one_host(const ClusterMap& map) {

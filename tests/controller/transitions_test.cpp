@@ -328,10 +328,12 @@ TEST(Placement, TheFirstMapIsEvenAndSpreadsEachServersCopies) {
   for (const std::size_t servers : {2, 3, 7, 13, 120}) {
     const ClusterMap map = first_map(7, entries(servers), 0);
     const double each = static_cast<double>(map.shards.size()) / static_cast<double>(servers);
-    for (const Share& server : shares(map)) {
+    for (ServerId id = 0; const Share& server : shares(map)) {
+      const auto members =
+          std::ranges::count(map.servers, map.servers[id++].group, &ServerEntry::group);
       EXPECT_NEAR(server.led, each, 2);
       EXPECT_NEAR(server.held, 2 * each, 3);
-      EXPECT_GE(server.partners.size(), std::min<std::size_t>(servers - 1, 56));
+      EXPECT_EQ(server.partners.size(), members - 1);
     }
     EXPECT_EQ(rebalance(map), map);
   }
@@ -348,7 +350,8 @@ TEST(Placement, CopiesAreOnDifferentHostsAndFollowCapacity) {
 }
 
 TEST(Placement, ADeadServersRebuildIsSharedByMany) {
-  const ClusterMap map = repair(first_map(7, entries(120), 0), {.up = {{5, false}}});
+  const ClusterMap map =
+      repair(first_map(7, entries(120), 0, /*group_size=*/120), {.up = {{5, false}}});
   std::map<ServerId, int> work;
   for (const ShardConfig& shard : map.shards) {
     if (!shard.filling) continue;

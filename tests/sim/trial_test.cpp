@@ -20,6 +20,18 @@ TEST_P(TrialsFrom, Hold) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, TrialsFrom, testing::Range<std::uint64_t>(1, 301, kSeedsPerTest));
 
+TEST(Trials, HoldOnGroupsAndRacks) {
+  Marks marks;
+  for (std::uint64_t seed = kFirstGroupedSeed; seed < kFirstGroupedSeed + kSeedsPerTest; ++seed) {
+    const TrialResult result = run_trial(seed);
+    EXPECT_EQ(result.failure, "") << "replay it with: sim_seeds " << seed;
+    for (const auto& [name, times] : result.marks) marks[name] += times;
+  }
+  for (const char* name : {"fault: crash rack", "fault: lend shards", "shards added"}) {
+    EXPECT_GT(marks[name], 0) << name;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(DamagingSeed, TrialsFrom,
                          testing::Values(kFirstDamagingSeed, kFirstDamagingSeed + kSeedsPerTest));
 

@@ -8,6 +8,7 @@
 #include "base/size.h"
 #include "controller/capacity.h"
 #include "controller/catalog_keys.h"
+#include "controller/footprint.h"
 #include "runtime/catalog_client.h"
 
 namespace ff {
@@ -262,7 +263,9 @@ Json list_regions(const Json& request, const State& state, Edit& /*edit*/) {
                     {"kind", kKinds.at(static_cast<std::size_t>(region.info.kind))},
                     {"published", region.published},
                     {"replaced", region.replaced},
-                    {"node", region.creator.node}});
+                    {"node", region.creator.node},
+                    {"servers", servers_of(region.info, *state.map)},
+                    {"lost_blocks", lost_blocks(region.info, *state.map)}});
   }
   return rows;
 }

@@ -48,6 +48,8 @@ Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& re
     rows.push_back({{"id", id},
                     {"address", server.address},
                     {"host", server.host},
+                    {"rack", server.rack},
+                    {"group", server.group},
                     {"up", server.up},
                     {"heard", reports[id].heard},
                     {"draining", server.draining},
@@ -77,13 +79,15 @@ bool hears_one_host(const ClusterMap& map, const std::vector<ServerReport>& repo
 
 // What only more room would mend.
 Json describe_want_of_room(const ClusterMap& map, std::uint64_t reserved_blocks,
-                           std::ptrdiff_t stuck_on_one_host) {
+                           std::ptrdiff_t stuck_on_one_host, std::ptrdiff_t stuck_in_one_rack) {
   Json problems = Json::array();
-  if (stuck_on_one_host > 0) {
-    problems.push_back(fmt::format(
-        "{} shards have both copies on one host, since no other has room: start or add a server "
-        "elsewhere, or delete regions",
-        stuck_on_one_host));
+  for (const auto& [count, where] :
+       {std::pair(stuck_on_one_host, "on one host"), std::pair(stuck_in_one_rack, "in one rack")}) {
+    if (count == 0) continue;
+    problems.push_back(
+        fmt::format("{} shards have both copies {}, since no other has room: start or add a server "
+                    "elsewhere, or delete regions",
+                    count, where));
   }
   if (map.copies == 1 && std::ranges::count_if(map.servers, stays) > 1 &&
       !can_add_second_copies(map, reserved_blocks)) {
@@ -188,16 +192,22 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
                        [&](const auto& region) { return shard.is_lost(region.first); });
   };
   const bool has_two_hosts = spans_hosts(map);
+  const bool has_two_racks = spans_racks(map);
   std::ptrdiff_t degraded = 0;
+  std::ptrdiff_t in_one_rack = 0;
+  std::ptrdiff_t away = 0;
   std::ptrdiff_t on_one_host = 0;
   std::ptrdiff_t moving = 0;
   const std::vector<bool> is_damaged = damaged_shards(map, reports);
   for (std::size_t id = 0; id < map.shards.size(); ++id) {
     const ShardConfig& shard = map.shards[id];
+    away += is_away(map, static_cast<ShardId>(id)) ? 1 : 0;
     if (is_degraded(map, shard) || is_damaged[id]) {
       ++degraded;
     } else if (has_two_hosts && is_on_one_host(map, shard)) {
       ++on_one_host;
+    } else if (has_two_racks && is_in_one_rack(map, shard)) {
+      ++in_one_rack;
     } else if (shard.filling) {
       ++moving;
     }
@@ -214,17 +224,20 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
   const bool is_at_rest = !is_cut_off && degraded == 0 && !is_arriving &&
                           std::ranges::none_of(map.shards, &ShardConfig::filling) &&
                           rebalance(map, holdings, reserved).epoch == map.epoch;
-  return {{"problems", describe_want_of_room(map, reserved, is_at_rest ? on_one_host : 0)},
+  return {{"problems", describe_want_of_room(map, reserved, is_at_rest ? on_one_host : 0,
+                                             is_at_rest ? in_one_rack : 0)},
           {"epoch", map.epoch},
           {"copies", map.copies},
           {"shards", map.shards.size()},
-          {"degraded_shards", is_cut_off ? Json() : Json(degraded + on_one_host)},
+          {"degraded_shards", is_cut_off ? Json() : Json(degraded + on_one_host + in_one_rack)},
           {"unavailable_shards", unavailable},
           {"shards_on_one_host", on_one_host},
+          {"shards_in_one_rack", in_one_rack},
+          {"shards_away", away},
           {"shards_without_room", count_without_room(*state.map, holdings)},
           {"moving_shards", moving},
           {"lost_shards", std::ranges::count_if(map.shards, is_lost)},
-          {"balanced", is_at_rest && on_one_host == 0},
+          {"balanced", is_at_rest && on_one_host + in_one_rack == 0},
           {"room_bytes", room_blocks(*state.map) * kBlockBytes},
           {"reserved_bytes", reserved * kBlockBytes},
           {"regions", regions.size()},

@@ -146,8 +146,8 @@ class LocalCluster::Impl {
     require_own_addresses(config);
     ports_.adopt(config);
     const std::string listen = ports_.reserve();
-    config.servers.push_back(
-        {listen, ports_.reserve(), "", config.servers.back().capacity_blocks, listen});
+    config.servers.push_back({listen, ports_.reserve(), "", config.servers.back().capacity_blocks,
+                              listen, smallest_rack(config)});
     write_private_file(config_file(), config_text(config));
     load();
     daemons.start(Role::kServer, id);

@@ -41,6 +41,8 @@ struct LocalOptions {
   std::function<std::string(Role role, std::size_t id, const std::string& listen)> front;
   // The daemons outlive this object and this process. Otherwise they die with either.
   bool detached = false;
+  // The servers take so many racks in turn. 0: they name none. Empty: as in the last cluster here.
+  std::optional<std::size_t> racks;
 };
 
 // Thread-safe, but for calls that start or stop the same process. Failures throw.

@@ -1,6 +1,7 @@
 #include "runtime/local/local_config.h"
 
 #include <fstream>
+#include <map>
 
 #include "base/error.h"
 #include "base/parallel.h"
@@ -33,6 +34,7 @@ void check(const LocalOptions& options) {
   if (options.servers < 1 || options.servers > kMaxServers) {
     fail(FF_INVALID, "a cluster has 1 to {} servers", kMaxServers);
   }
+  if (options.racks > options.servers) fail(FF_INVALID, "there can't be more racks than servers");
   if (options.nodes < 1 || options.nodes > kMaxNodes) {
     fail(FF_INVALID, "a cluster has 1 to {} nodes", kMaxNodes);
   }
@@ -125,6 +127,8 @@ ClusterConfig plan_cluster(const LocalOptions& options, const std::filesystem::p
     const std::string listen = ports.reserve();
     config.servers.push_back(
         {front(Role::kServer, id, listen), ports.reserve(), "", capacity, listen});
+    if (const std::size_t racks = options.racks.value_or(0); racks != 0)
+      config.servers.back().rack = fmt::format("rack-{}", id % racks);
   }
   for (std::size_t id = 0; id < options.nodes; ++id) {
     config.nodes.push_back({ports.reserve(), cache_limit});
@@ -142,8 +146,12 @@ void keep_settings(const ClusterConfig& last, const LocalOptions& options, Clust
   for (std::size_t id = 0; id < std::min(last.servers.size(), planned.servers.size()); ++id) {
     ServerConfig& server = planned.servers[id];
     server.host = last.servers[id].host;
+    if (!options.racks) server.rack = last.servers[id].rack;
     server.capacity_blocks =
         std::max(last.servers[id].capacity_blocks, is_resized ? server.capacity_blocks : 0);
+  }
+  for (std::size_t id = last.servers.size(); !options.racks && id < planned.servers.size(); ++id) {
+    planned.servers[id].rack = smallest_rack(planned);
   }
   for (std::size_t id = 0; id < std::min(last.nodes.size(), planned.nodes.size()); ++id) {
     NodeConfig& node = planned.nodes[id];
@@ -151,6 +159,14 @@ void keep_settings(const ClusterConfig& last, const LocalOptions& options, Clust
     if (options.cache_limit_blocks == 0)
       node.cache_limit_blocks = last.nodes[id].cache_limit_blocks;
   }
+}
+
+std::string smallest_rack(const ClusterConfig& config) {
+  std::map<std::string, int> sizes;
+  for (const ServerConfig& server : config.servers) ++sizes[server.rack];
+  sizes.erase("");
+  const auto size = [](const auto& rack) { return rack.second; };
+  return sizes.empty() ? "" : std::ranges::min_element(sizes, {}, size)->first;
 }
 
 Nanos slowdown_of(const Timing& timing) {

@@ -24,4 +24,7 @@ void keep_settings(const ClusterConfig& last, const LocalOptions& options, Clust
 // What `--slowdown` would have given this timing.
 Nanos slowdown_of(const Timing& timing);
 
+// For one more server. Empty if none names a rack.
+std::string smallest_rack(const ClusterConfig& config);
+
 }  // namespace ff

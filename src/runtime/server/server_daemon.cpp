@@ -24,7 +24,11 @@ namespace {
 ServerOptions server_options(const ClusterConfig& config, ServerId id, std::uint64_t incarnation) {
   const ServerConfig& own = config.servers[id];
   return {.id = id,
-          .entry = {incarnation, own.address, own.host, own.capacity_blocks},
+          .entry = {.incarnation = incarnation,
+                    .address = own.address,
+                    .host = own.host,
+                    .capacity_blocks = own.capacity_blocks,
+                    .rack = own.rack},
           .controllers = config.controller_addresses(),
           .timing = config.timing,
           .link = config.link};

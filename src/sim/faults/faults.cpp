@@ -58,6 +58,10 @@ Faults::Faults(Stage& stage, std::uint64_t seed)
   }
   if (seed % 4 == 0) mix_.push_back(&Faults::strand_writes);
   if (seed % 5 == 0) mix_.push_back(&Faults::forget_server);
+  if (stage_.has_groups()) {
+    mix_.insert(mix_.end(), {&Faults::crash_rack, &Faults::lend_shards, &Faults::start_spare,
+                             &Faults::replace_region});
+  }
 }
 
 void Faults::run_for(Nanos duration_ns) {
@@ -135,8 +139,25 @@ bool Faults::may_lose_data() {
 
 void Faults::crash_server() {
   const ServerId id = any_server();
+  if (cluster_.servers[id].server() != nullptr && may_lose_data()) crash(id);
+}
+
+// Copies share a rack only if no other was up when they were made, which the trial checks.
+void Faults::crash_rack() {
+  const ClusterMap& map = cluster_.map();
+  if (std::ranges::any_of(map.shards, std::bind_front(is_in_one_rack, std::cref(map))) ||
+      !cluster_.can_take_a_loss() || !may_lose_data()) {
+    return;
+  }
+  const std::size_t racks = cluster_.options.racks;
+  note("crash rack");
+  for (std::size_t id = random_.below(racks); id < started_servers_; id += racks) {
+    if (cluster_.servers[id].server() != nullptr) crash(static_cast<ServerId>(id));
+  }
+}
+
+void Faults::crash(ServerId id) {
   ServerHost& server = cluster_.servers[id];
-  if (server.server() == nullptr || !may_lose_data()) return;
   note("crash server", server.host().options().address);
   stop(server, one_in(random_, 2));
   mend_after(duration(), [this, &server, &disk = disks_[id]] {
@@ -379,6 +400,22 @@ void Faults::swap_copies() {
       std::swap(shard.primary, shard.backup);
       shard.epoch = next.epoch;
     }
+  });
+}
+
+// What heat does.
+void Faults::lend_shards() {
+  note("lend shards");
+  cluster_.control.edit([&](ClusterMap& next) {
+    const GroupId group = next.servers[random_.below(next.servers.size())].group;
+    for (ShardConfig& shard : next.shards) {
+      if (one_in(random_, 2)) shard.group = group;
+    }
+    // Sooner than a controller would, which waits for the servers to settle.
+    ClusterMap planned = next;
+    --planned.epoch;
+    planned = rebalance(planned);
+    if (planned.epoch == next.epoch) next = std::move(planned);
   });
 }
 

@@ -24,6 +24,8 @@ class Faults {
   void pause_daemon();
   void pause_server();
   void crash_server();
+  void crash_rack();
+  void lend_shards();
   void restart_server_cleanly();
   void forget_server();
   void crash_agent();
@@ -47,6 +49,7 @@ class Faults {
   void pause(Host& host, Nanos duration_ns = 0);  // 0: as long as any fault lasts.
   void suspect(ServerId id);
   void cut(Host& from, Host& to, std::initializer_list<Lane> lanes, Nanos duration_ns);
+  void crash(ServerId id);
   void stop(ServerHost& server, bool host_stays_up);
   void mend_after(Nanos duration_ns, std::function<void()> mend);
   void note(const std::string& fault, const std::string& subject = "");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "checkers/row_history.h"
+#include "controller/sites.h"
 #include "sim/cluster.h"
 #include "sim/faults/trial.h"
 
@@ -33,17 +34,26 @@ struct Stage {
       *log << now << ' ' << fmt::format(format, std::forward<Args>(args)...) << '\n';
   }
 
-  RegionInfo create_region(RegionKind kind) {
-    return {.id = cluster.create_region(),
-            .size_bytes = std::uint64_t{habits.keys} * habits.stride * kBlockBytes,
-            .kind = kind,
-            .writable = true};
+  [[nodiscard]] bool has_groups() const { return cluster.options.racks != 0; }
+  RegionInfo create_region(RegionKind kind) { return create_region(kind, habits.keys); }
+  RegionInfo create_region(RegionKind kind, std::uint32_t keys) {
+    RegionInfo region{.id = cluster.create_region(),
+                      .size_bytes = std::uint64_t{keys} * habits.stride * kBlockBytes,
+                      .kind = kind,
+                      .writable = true};
+    if (!has_groups()) return region;
+    try {
+      sites.place(region.id, region, {.min_servers = region.id % 3 * 3}, cluster.map());
+    } catch (const Error&) {  // Every server is down.
+      complete(region, cluster.map());
+    }
+    sites.add(region.id, region);
+    return region;
   }
   void create_rows() {
     constexpr std::uint32_t kBands = 16;
     constexpr std::uint32_t kBandRows = 3;
-    row_region = create_region(RegionKind::kShared);
-    row_region.size_bytes = std::uint64_t{kBands} * kBandRows * habits.stride * kBlockBytes;
+    row_region = create_region(RegionKind::kShared, kBands * kBandRows);
     rows.emplace(row_region.id, kBands, kBandRows);
   }
   [[nodiscard]] BlockKey key(const RegionInfo& region, std::uint32_t index) const {
@@ -70,6 +80,7 @@ struct Stage {
   }
 
   Cluster cluster;
+  Sites sites;
   std::ostream* log;
   Habits habits;
   // Whether a server may lose its data before the last such loss has been repaired.

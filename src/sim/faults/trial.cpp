@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/invariant.h"
+#include "controller/room.h"
 #include "sim/faults/disasters.h"
 #include "sim/faults/faults.h"
 #include "sim/faults/programs.h"
@@ -19,7 +20,7 @@ constexpr Nanos kUnbackedNs = 20 * kSecond;
 constexpr Nanos kLookNs = 20 * kMillisecond;
 constexpr std::int64_t kMaxDriftPpm = 10'000;
 
-ClusterOptions draw_cluster(Random& random) {
+ClusterOptions draw_cluster(Random& random, std::uint64_t seed) {
   ClusterOptions options;
   const Nanos delay_ns = one_of<Nanos>(random, {10, 200, 2000}) * kMicrosecond;
   options.world = {.seed = random(),
@@ -48,6 +49,13 @@ ClusterOptions draw_cluster(Random& random) {
   options.timing.suspect_ns /= haste;
   options.store_delay_ns = one_of<Nanos>(random, {1, 20}) * kMillisecond;
   options.max_drift_ppm = kMaxDriftPpm;
+  if (seed >= kFirstGroupedSeed && seed < kFirstDamagingSeed) {
+    options.servers = random.between(4, 8);
+    options.spare_servers = random.below(4);
+    options.capacity_blocks = ClusterOptions{}.capacity_blocks;
+    options.racks = random.between(2, 4);
+    options.group_size = 3;
+  }
   return options;
 }
 
@@ -68,10 +76,18 @@ std::string describe(const ShardConfig& shard) {
                      shard.primary_gone ? " gone" : "", shard.bases, shard.reset_epoch);
 }
 
+// Whether a server of another rack takes copies.
+bool has_partner(const ClusterMap& map, ServerId id, std::optional<GroupId> group = {}) {
+  return std::ranges::any_of(map.servers, [&](const ServerEntry& other) {
+    return other.takes_copies() && !other.draining && other.rack != map.servers[id].rack &&
+           other.group == group.value_or(other.group);
+  });
+}
+
 class Trial {
  public:
   Trial(Random& random, std::uint64_t seed, std::ostream* log)
-      : stage_(draw_cluster(random), log), faults_(stage_, random()), seed_(seed) {
+      : stage_(draw_cluster(random, seed), log), faults_(stage_, random()), seed_(seed) {
     stage_.habits = draw_habits(random);
     stage_.habits.packs_writes = seed % 3 == 1;
     stage_.flips_bits = seed >= kFirstDamagingSeed;
@@ -107,6 +123,7 @@ class Trial {
     faults_.mend_all();
     end_load();
     if (stage_.is_mendable) await_offers();
+    if (stage_.has_groups()) await([&] { return is_in_order(); }, "copies stay out of place");
     stage_.must_be_mended = stage_.is_mendable;
     demand_of_every_block(OperationKind::kAudit);
     stage_.must_be_mended = false;  // Damage that nothing has found may outlive the next loss.
@@ -193,6 +210,18 @@ class Trial {
     return false;
   }
 
+  [[nodiscard]] bool is_in_order() const {
+    const ClusterMap& map = cluster_.map();
+    const auto is_in_place = [&](const ShardConfig& shard) {
+      const auto is_astray = [&](ServerId id, ServerId other) {
+        return map.servers[id].group != shard.group && has_partner(map, other, shard.group);
+      };
+      return !is_in_one_rack(map, shard) && !is_astray(shard.primary, shard.backup) &&
+             !is_astray(shard.backup, shard.primary);
+    };
+    return cluster_.is_whole() && std::ranges::all_of(map.shards, is_in_place);
+  }
+
   void await_programs() {
     await([&] { return std::ranges::all_of(programs_, &Programs::is_idle); }, "an operation hangs");
   }
@@ -231,14 +260,21 @@ class Trial {
 
   void watch_map(const ClusterMap& old, const ClusterMap& next, Nanos now) {
     ++stage_.marks["maps"];
+    stage_.marks["shards added"] += next.shards.size() - old.shards.size();
+    const ShardConfig unborn;
     for (std::size_t id = 0; id < next.shards.size(); ++id) {
-      const ShardConfig& before = old.shards[id];
+      const ShardConfig& before = id < old.shards.size() ? old.shards[id] : unborn;
       const ShardConfig& shard = next.shards[id];
       if (shard == before) continue;
       stage_.note(now, "map {} shard {}: {}", next.epoch, id, describe(shard));
       if (before.merging && shard.primary == before.backup) ++stage_.marks["merges completed"];
       if (before.merging && shard.merging && shard.backup != before.backup)
         ++stage_.marks["merges moved for want of room"];
+      if (shard.backup != kNoServer && !before.has_role(shard.backup) &&
+          next.servers[shard.backup].rack == next.servers[shard.primary].rack && !shard.merging &&
+          has_partner(next, shard.primary)) {
+        fail(FF_INTERNAL, "shard {} was given two copies in one rack", id);
+      }
       if (shard.backup == kNoServer) ++stage_.marks["shards with no backup"];
       if (shard.reset_epoch == before.reset_epoch) continue;
       ++stage_.marks["resets"];

@@ -16,6 +16,9 @@ struct TrialResult {
   Marks marks;
 };
 
+// From this seed until the next kind, servers are in racks and in several small groups, regions are
+// placed as the catalog places them, and a whole rack counts as one loss.
+inline constexpr std::uint64_t kFirstGroupedSeed = 500'000'000;
 // From this seed on, bits also flip in the servers' blocks. Any operation may then fail for that.
 inline constexpr std::uint64_t kFirstDamagingSeed = 1'000'000'000;
 // From this one on, no server loses its memory, and a block has one damaged copy at a time. Every

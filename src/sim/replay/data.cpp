@@ -1,6 +1,7 @@
 #include "sim/replay/data.h"
 
 #include "base/checksum.h"
+#include "controller/sites.h"
 #include "workload/content.h"
 
 namespace ff::sim {
@@ -26,6 +27,8 @@ void load(Cluster& cluster, const RegionSpec& spec, const RegionInfo& region) {
 std::vector<RegionInfo> load_regions(Cluster& cluster, const std::vector<RegionSpec>& specs) {
   const ClusterMap& map = cluster.map();
   std::vector<RegionInfo> regions;
+  Sites sites;
+  std::map<std::string, TenantId> owners;
   for (const RegionSpec& spec : specs) {
     RegionInfo& region = regions.emplace_back(
         RegionInfo{.id = cluster.create_region(),
@@ -33,10 +36,11 @@ std::vector<RegionInfo> load_regions(Cluster& cluster, const std::vector<RegionS
                    .kind = spec.sealed ? RegionKind::kSealed : RegionKind::kShared,
                    .writable = !spec.sealed,
                    .sealed_epoch = spec.sealed ? map.epoch : 0});
-    for (std::size_t shard = 0; shard < map.shards.size(); ++shard) {
-      if (map.shards[shard].primary == spec.server)
-        region.shards.push_back(static_cast<ShardId>(shard));
-    }
+    // The regions of one set of data have one owner, whoever reads them.
+    const std::string data = spec.name.substr(0, spec.name.find('.'));
+    const TenantId owner = owners.try_emplace(data, owners.size()).first->second;
+    sites.place(owner, region, {spec.min_servers, spec.server}, map);
+    sites.add(owner, region);
   }
   // Tables go first, so that their whole blocks lie together in each server's memory.
   for (const bool loads_tables : {true, false}) {

@@ -38,7 +38,7 @@ ClusterOptions cluster_options(const Scenario& scenario, const SimulationOptions
                     .threads = options.threads},
           .servers = spec.servers,
           .nodes = spec.nodes,
-          .capacity_blocks = blocks,
+          .capacity_blocks = 2 * blocks + kExtentBlocks,
           .timing = Timing{}.slowed(slowdown_of(scenario)),
           .link = {.gbps = spec.link_gbps, .protect = options.protect},
           .server_costs = options.charges_work ? kServerCosts : DaemonCosts{},
