@@ -20,7 +20,11 @@ bool is_dense(const RowPart& part, int sixteenths) {
   std::uint64_t visits = 0;
   std::uint64_t bytes = 0;
   Span before{kBlockBytes * kMaxRegionBlocks, kBlockBytes * kMaxRegionBlocks + 1};
+  const std::uint64_t most_bytes =
+      part.stops == nullptr ? part.ids.size() * std::max(part.row_bytes, 2 * kLeastPieceBytes)
+                            : ~std::uint64_t{0};
   for (std::size_t index = 0; index < part.ids.size(); ++index) {
+    if (visits * (kBlockBytes / 16) * sixteenths > most_bytes) return false;
     if (part.length(index) == 0) continue;
     const Span span = covering(part.offset(index), part.length(index));
     const std::uint64_t last_block = (span.end - 1) / kBlockBytes;
@@ -105,17 +109,17 @@ void read_ranges(Cursor& cursor) {
   const absl::Cleanup count = [&] { cursor.end_gather(rows.ranges); };
   if (!may_use_blocks(cursor, rows)) return cursor.rows().read(RowReads::Fetching::kPieces);
   const RowPart& part = rows.parts.front();
-  if (part.ids.size() <= kFewRanges && part.row_bytes < kBlockBytes) {
-    Density& density = cursor.density();
-    for (std::size_t index = 0; index < part.ids.size(); ++index) {
-      if (part.length(index) >= kBlockBytes) continue;
-      for_each_piece({part.offset(index), part.offset(index) + part.length(index)},
-                     [&](Piece piece) { density.note(part.region->id, piece); });
-    }
+  const bool is_few = part.ids.size() <= kFewRanges && part.row_bytes < kBlockBytes;
+  if (!needs_blocks(cursor, part)) {
+    return cursor.rows().read(is_few ? RowReads::Fetching::kByDensity
+                                     : RowReads::Fetching::kPieces);
   }
-  if (needs_blocks(cursor, part)) return read_from_blocks(cursor, *rows.regions.front(), part);
-  cursor.rows().read(has_been_dense(cursor, part) ? RowReads::Fetching::kBlocks
-                                                  : RowReads::Fetching::kPieces);
+  if (is_few && part.stops == nullptr) {
+    for_each_block_part(part, [&](std::uint32_t block, std::uint16_t within, std::uint16_t size) {
+      cursor.density().note(part.region->id, {block, within, size});
+    });
+  }
+  read_from_blocks(cursor, *rows.regions.front(), part);
 }
 
 std::shared_ptr<StartedReading> start_ranges(Cursor& cursor) {

@@ -75,11 +75,16 @@ std::size_t RowReads::screen(const LookedUp& looked_up, std::span<std::uint16_t>
   const RegionHandle& region = *parts_.handles[looked_up.part];
   const RegionId id = parts_.parts[looked_up.part].region->id;
   const auto key = [&](std::size_t index) { return BlockKey{id, looked_up.pieces[index].block}; };
-  if (fetching_ == Fetching::kBlocks || (!agent.blocks->is_empty() && !looked_up.is_pinned)) {
+  bool takes_blocks = false;
+  if (fetching_ == Fetching::kByDensity && !missed.empty()) {
+    for (const std::uint16_t index : missed) cursor_.density().note(id, looked_up.pieces[index]);
+    takes_blocks = cursor_.density().is_dense(id);
+  }
+  if (takes_blocks || (!agent.blocks->is_empty() && !looked_up.is_pinned)) {
     for (const std::uint16_t index : missed) agent.blocks->expect(key(index));
     std::size_t left = 0;
     for (const std::uint16_t index : missed) {
-      if (fetching_ == Fetching::kPieces && !agent.has_block(key(index))) {
+      if (!takes_blocks && !agent.has_block(key(index))) {
         missed[left++] = index;
         continue;
       }

@@ -30,8 +30,9 @@ struct RowParts {
 // A cursor keeps one, so that its calls allocate nothing.
 class RowReads final : private ReadingDriver {
  public:
-  // What a read does about pieces that are not cached.
-  enum class Fetching : std::uint8_t { kPieces, kBlocks };
+  // What a read does about pieces that are not cached. By density, it fetches their whole blocks if
+  // the thread's recent misses have used most of theirs.
+  enum class Fetching : std::uint8_t { kPieces, kByDensity };
 
   explicit RowReads(Cursor& cursor) : cursor_(cursor), call_(cursor.link(), cursor.attachment()) {}
 

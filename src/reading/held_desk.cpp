@@ -5,7 +5,7 @@
 namespace ff {
 namespace {
 
-// Desk n has 1/(n + 1) of this part of the cache, so sixteen together have a tenth of it.
+// Desk n has 1/(n + 1) of this part of the cache, so sixteen have a tenth of it at most.
 constexpr std::size_t kCachePerWindow = 32;
 // One extent, and enough to fill 25 Gb/s at a round trip of 0.6 ms.
 constexpr std::size_t kLeastWindowBytes = kExtentBlocks * kBlockBytes;
@@ -13,6 +13,8 @@ constexpr std::size_t kMostWindowBytes = std::size_t{2} << 20;
 // A shorter answer costs its two ends more in system calls than in bytes.
 constexpr std::size_t kLegBytesPerServer = 8 * kBlockBytes;
 constexpr std::size_t kLeastLegServers = 4;
+// Enough for a short round trip. Above it, windows shrink with the square of the number.
+constexpr std::size_t kAmpleWindowBytes = 3 * kLeastWindowBytes;
 // So many desks keep their pages between calls, or more beside a large cache.
 constexpr std::size_t kLeastKeptDesks = 16;
 // Giving back fewer pages would cost a small read more than its round trip.
@@ -60,7 +62,9 @@ void HeldDesk::release() noexcept {
 }
 
 std::size_t HeldDesk::window_bytes() {
-  return std::clamp(agent_->cache_bytes() / kCachePerWindow / (number() + 1), kLeastWindowBytes,
+  const std::size_t rank = number() + 1;
+  const std::size_t share = agent_->cache_bytes() / kCachePerWindow / rank;
+  return std::clamp(std::max(share / rank, std::min(share, kAmpleWindowBytes)), kLeastWindowBytes,
                     kMostWindowBytes);
 }
 

@@ -16,9 +16,7 @@ constexpr Nanos kMostLookPeriod = 2 * kMillisecond;
 
 }  // namespace
 
-RowHints::RowHints(HintInbox& inbox, HeldDesk& desk) : inbox_(inbox), desk_(desk) {
-  misses_.reset(kRememberedMisses, kRememberedMisses);
-}
+RowHints::RowHints(HintInbox& inbox, HeldDesk& desk) : inbox_(inbox), desk_(desk) {}
 
 Nanos RowHints::advance(LeaseClock clock) {
   if (inbox_.has_new()) {
@@ -110,6 +108,7 @@ void RowHints::follow_reader(Nanos now) {
 }
 
 void RowHints::start_leg(std::size_t bytes, LeaseClock clock) {
+  if (flying_.empty()) misses_.reset(kRememberedMisses, kRememberedMisses);
   if (spare_legs_.empty()) spare_legs_.emplace_back();
   flying_.splice(flying_.end(), spare_legs_, spare_legs_.begin());
   Leg& leg = flying_.back();
@@ -144,8 +143,9 @@ void RowHints::look_up(Leg& leg, std::size_t bytes) {
   std::array<RowPlace, kPiecesAtOnce> places;
   auto pieces = std::span(room).first(std::min(bytes / piece_bytes + 2, room.size()));
   pieces = pieces.first(cutter.cut(pieces, excerpts.data()));
-  lookup.find(pieces, places.data(), RowLookup::Purpose::kHint);
   misses_.make_room(pieces.size());
+  for (const Piece piece : pieces) misses_.expect(region.id, piece);
+  lookup.find(pieces, places.data(), RowLookup::Purpose::kHint);
   for (const RowPlace* place = places.data(); Piece piece : pieces) {
     if (place++->is_found()) continue;
     if (!lookup.is_pinned() && agent.has_block({region.id, piece.block})) continue;
@@ -202,7 +202,6 @@ void RowHints::forget_legs() {
   unread_.clear();
   flying_bytes_ = unread_bytes_ = 0;
   next_look_ = used_at_ = 0;
-  misses_.reset(kRememberedMisses, kRememberedMisses);
   publish_progress();
 }
 

@@ -118,6 +118,8 @@ void RowReading::look_up_more(ReadingDriver& driver, RowSink& sink) {
     unreported_reads_ += count;
     begin += count;
     send_legs(driver, sink, false);
+    // The window is full, so the network is idle from when its answers come until they are taken.
+    if (!flying_.empty() && unsent_bytes_ >= desk_->leg_bytes(servers_)) return;
   }
 }
 

@@ -21,7 +21,8 @@ class RowSink {
 
 // `Use` is called as use(place, bytes, size), in no order. A hit may prove to be torn or stale, and
 // is then given again, so the last call for a place is the one that counts. Its
-// repeat(from, to, size) gives one place what another was given, or returns false if it can't.
+// repeat(from, to, size) gives one place what another was given, or returns false if it can't. Its
+// expect(place, size) says what comes soon.
 template <typename Use>
 class SinkOf final : public RowSink {
  public:
@@ -37,6 +38,10 @@ class SinkOf final : public RowSink {
   void take_answers(const Delivery& delivery, Misses& misses) override {
     const std::byte* bytes = delivery.bytes;
     for (std::size_t index = 0; index < delivery.tags.size(); ++index) {
+      if (index + kLookAhead < delivery.tags.size()) {
+        const Misses::Miss& soon = misses[delivery.tags[index + kLookAhead]];
+        use_.expect(soon.at, soon.size);
+      }
       misses.deliver(delivery.tags[index], bytes, use_);
       bytes += delivery.pieces[index].length;
     }
@@ -46,6 +51,8 @@ class SinkOf final : public RowSink {
   }
 
  private:
+  static constexpr std::size_t kLookAhead = 8;
+
   Use use_;
 };
 
@@ -56,6 +63,9 @@ struct CopyRows {
 
   void operator()(std::uint64_t place, const std::byte* bytes, std::size_t size) const {
     std::memcpy(address_of(place), bytes, size);
+  }
+  static void expect(std::uint64_t place, std::size_t size) {
+    expect_bytes({address_of(place), size});
   }
   static bool repeat(std::uint64_t from, std::uint64_t to, std::size_t size) {
     std::memmove(address_of(to), address_of(from), size);
