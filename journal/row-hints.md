@@ -34,3 +34,19 @@ with rows that are never read, and then stall. So the thread keeps 128 samples o
 
 It is a prefetch, so other tenants' demand can hold it up for any time. Failing it at the job's timeout would give an error where a plain read would have worked.
 Never ending it would hang a program that only polls. So a read that has stood still for one timeout since it was first polled becomes demand, and gets one more.
+
+## Measured
+
+A job hinted its next 4,096 rows, read the present ones, and computed for 200 ns a row. At first it took 1,080 ns a row with uniform ids, against 213 in local memory.
+Each of four servers kept four threads spinning, on 16 cores, so the job waited out time slices. With the servers' bulk threads asleep, and the table of repeats
+started afresh whenever nothing is under way, one run on a busy machine gave these multiples of the time in local memory. The target of 1.25 is **missed** in all cases but one.
+
+| row, ids | 5% cached | 25% cached |
+|---|---|---|
+| 128 B, uniform | 1.85 | 1.56 |
+| 512 B, uniform | 1.95 | 1.61 |
+| 512 B, Zipf 0.9 | 1.42 | 1.22 |
+
+We suspect the round trip, since every thread on a prefetch's way sleeps. We tried three times the window, and then also a thread that polls for 100 µs. For 128-byte rows
+with 5% cached, two turns each gave 318 and 417 ns as it is, 281 and 510 with the window, and 397 and 260 with both. The machine was too noisy to decide, and each
+costs memory or CPU, so neither was kept. They are worth a run on an idle machine.
