@@ -80,3 +80,9 @@ One program thread, uniform batches of 4,096 rows, four servers, one run each. C
 | also sleep at once | 210, and 231 to 235 in later runs | 771 to 889 |
 
 They now sleep after 20 µs, which is about what a wake-up costs, unless work is due within a timer's error. The other modes of polling are unchanged.
+
+## What the drills showed
+
+With the whole new read path, on 16 cores of a busy machine, `drill flood --case plain` broke its promises in three runs of three: p99 ratios of 2.3 to 2.5, with the link 41 to 48% full.
+The old path gave 1.24 and 94% in one run. I suspected the sleeping bulk threads, but with them spinning it gave 85 and 61%. No daemon had found a limit on its path, and no bulk thread was over a quarter busy.
+I did not find the cause. With a bulk thread's core taken for 3 ms in every 15, a bystander's p99 rose 1.17 times if only the server's were chosen, 1.30 if only the agent's, and 2.71 if both, in one run each.
