@@ -151,6 +151,10 @@ FF_API ff_status ff_create(ff_job* job, const char* name, const ff_region_option
  * spans two: see ff_block_bytes. Such a region can't be sealed. */
 FF_API ff_status ff_create_hidden(ff_job* job, const char* name, const ff_region_options* options,
                                   size_t row_bytes, ff_region** region);
+/* ff_create_hidden, for a region that needs the bandwidth of at least `min_servers` servers, or of
+ * all if there are fewer. Any other takes one group of about 8, and more only for its size. */
+FF_API ff_status ff_create_wide(ff_job* job, const char* name, const ff_region_options* options,
+                                size_t row_bytes, uint32_t min_servers, ff_region** region);
 FF_API ff_status ff_open(ff_job* job, const char* name, ff_region** region);
 /* Names one version of a region. Keep all 64 bits: `region list` shows only the lower 32. */
 FF_API uint64_t ff_region_id(const ff_region* region);

@@ -137,9 +137,9 @@ class Job {
     return {job_, region};
   }
   [[nodiscard]] Region create_hidden(const std::string& name, const ff_region_options& options,
-                                     std::size_t row_bytes) const {
+                                     std::size_t row_bytes, std::uint32_t min_servers = 0) const {
     ff_region* region = nullptr;
-    check(ff_create_hidden(get(), name.c_str(), &options, row_bytes, &region));
+    check(ff_create_wide(get(), name.c_str(), &options, row_bytes, min_servers, &region));
     return {job_, region};
   }
   [[nodiscard]] Region open(const std::string& name) const {

@@ -189,7 +189,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_detach": (None, c_void_p),
     "ff_stats": (c_int, c_void_p, c_void_p),
     "ff_create": (c_int, c_void_p, c_char_p, c_void_p, c_void_p),
-    "ff_create_hidden": (c_int, c_void_p, c_char_p, c_void_p, c_size_t, c_void_p),
+    "ff_create_wide": (c_int, c_void_p, c_char_p, c_void_p, c_size_t, ctypes.c_uint32, c_void_p),
     "ff_first_block_bytes": (c_size_t, c_void_p),
     "ff_block_bytes": (c_size_t, c_void_p),
     "ff_open": (c_int, c_void_p, c_char_p, c_void_p),

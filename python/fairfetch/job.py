@@ -100,17 +100,23 @@ class Job:
         *,
         replace: bool = False,
         row_bytes: Optional[int] = None,
+        min_servers: int = 0,
     ) -> Region:
         """With `replace` it stays hidden until published or sealed, and then takes the name.
 
         With `row_bytes` it holds bare rows of that size, and is padded so that none spans blocks.
+        It is spread over at least `min_servers` servers, for their bandwidth.
         """
         if row_bytes is not None and not 0 < row_bytes <= BLOCK_SIZE:
             raise ValueError(f"row_bytes must be from 1 to {BLOCK_SIZE}, not {row_bytes}")
         if row_bytes is not None and size_bytes % row_bytes != 0:
             raise ValueError(f"{size_bytes} bytes are not whole rows of {row_bytes}")
         padded_for = None if kind == "sealed" else row_bytes
-        region = self._adopt(create(self._handle, name, size_bytes, kind, replace, padded_for))
+        if min_servers != 0:
+            padded_for = padded_for or 0
+        region = self._adopt(
+            create(self._handle, name, size_bytes, kind, replace, padded_for, min_servers)
+        )
         if padded_for is not None and kind == "shared" and not replace:
             with _closing_on_error(region):
                 region.publish()
@@ -204,11 +210,13 @@ class Job:
         replace: bool = False,
         writable: bool = False,
         torn_rows: bool = False,
+        min_servers: int = 0,
     ) -> Table:
         """Copies an array into a new region, as a .npy file in C order.
 
         The region is shared if `writable`, and else sealed. Raises TypeError if it can't keep all
-        that the array means. The name changes hands last. `torn_rows` is as in Table.
+        that the array means. The name changes hands last. `torn_rows` is as in Table, and
+        `min_servers` as in `create`.
         """
         values = exact_array(array)
         if values.ndim == 0:
@@ -220,7 +228,9 @@ class Job:
         header = _npy.compose(values.dtype, values.shape, block_bytes)
         kind: Kind = "shared" if writable else "sealed"
         size_bytes = len(header) + values.nbytes
-        region = self._adopt(create(self._handle, name, size_bytes, kind, replace, row_bytes))
+        region = self._adopt(
+            create(self._handle, name, size_bytes, kind, replace, row_bytes, min_servers)
+        )
         with _closing_on_error(region):
             region.write(0, header[:BLOCK_SIZE])
             block = 1

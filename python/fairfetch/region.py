@@ -65,14 +65,16 @@ def create(
     kind: Kind,
     replace: bool = False,
     row_bytes: Optional[int] = None,
+    min_servers: int = 0,
 ) -> "Region":
-    """With `row_bytes`, even 0, it is ff_create_hidden's."""
+    """With `row_bytes`, even 0, it is ff_create_wide's, which alone takes `min_servers`."""
     options = ctypes.byref(region_options(size_bytes, kind, replace))
     handle = Handle(lib.ff_close, job)
     if row_bytes is None:
         check(lib.ff_create(job, text(name), options, handle.out()))
     else:
-        check(lib.ff_create_hidden(job, text(name), options, row_bytes, handle.out()))
+        servers = unsigned("min_servers", min_servers, 32)
+        check(lib.ff_create_wide(job, text(name), options, row_bytes, servers, handle.out()))
     return Region(name, handle)
 
 

@@ -56,10 +56,12 @@ ff::JobCall creation(const char* name, const ff_region_options* options, bool hi
 }
 
 ff_status create(ff_job* job, const char* name, const ff_region_options* options, bool hidden,
-                 std::size_t row_bytes, ff_region** region) {
+                 std::size_t row_bytes, std::uint32_t min_servers, ff_region** region) {
   return guarded([&] {
     require(job, region);
-    *region = add_region(job, creation(name, options, hidden, row_bytes));
+    ff::JobCall call = creation(name, options, hidden, row_bytes);
+    call.min_servers = min_servers;
+    *region = add_region(job, call);
   });
 }
 
@@ -203,12 +205,17 @@ ff_status ff_stats(ff_job* job, ff_job_stats* stats) {
 
 ff_status ff_create(ff_job* job, const char* name, const ff_region_options* options,
                     ff_region** region) {
-  return create(job, name, options, /*hidden=*/false, /*row_bytes=*/0, region);
+  return create(job, name, options, /*hidden=*/false, /*row_bytes=*/0, /*min_servers=*/0, region);
 }
 
 ff_status ff_create_hidden(ff_job* job, const char* name, const ff_region_options* options,
                            size_t row_bytes, ff_region** region) {
-  return create(job, name, options, /*hidden=*/true, row_bytes, region);
+  return ff_create_wide(job, name, options, row_bytes, /*min_servers=*/0, region);
+}
+
+ff_status ff_create_wide(ff_job* job, const char* name, const ff_region_options* options,
+                         size_t row_bytes, uint32_t min_servers, ff_region** region) {
+  return create(job, name, options, /*hidden=*/true, row_bytes, min_servers, region);
 }
 
 ff_status ff_open(ff_job* job, const char* name, ff_region** region) {

@@ -116,6 +116,7 @@ struct JobCall {
   RegionKind kind = RegionKind::kShared;
   bool replace = false;
   ServerId pinned_server = kNoServer;
+  std::uint32_t min_servers = 0;
   HandleId target = 0;
   std::uint64_t id_bytes = 0;
   std::uint64_t row_bytes = 0;
@@ -136,7 +137,7 @@ struct JobCall {
   }
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
             row_bytes, region, writable, hidden, restorations, block_bytes, deadline,
-            first_block_bytes, lifetime, query, new_name, parts)
+            first_block_bytes, lifetime, query, new_name, parts, min_servers)
 };
 
 // The part of ff_job_stats that the agent counts.

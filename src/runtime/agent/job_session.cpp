@@ -232,7 +232,8 @@ class JobSession {
       if (calls.size() > 1 && !call.makes_hidden())
         fail(FF_INVALID, "regions that are made together start hidden");
       specs.push_back({call.name, call.size_bytes, call.kind, call.replace, call.pinned_server,
-                       call.hidden, call.block_bytes, Owner{}, call.first_block_bytes});
+                       call.hidden, call.block_bytes, Owner{}, call.first_block_bytes,
+                       call.min_servers});
     }
     RegionAnswers made(calls.size(), {FF_FULL});
     const auto lacks_room = [](const RegionAnswer& answer) {
