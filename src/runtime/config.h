@@ -35,20 +35,17 @@ struct NodeConfig {
 
 // How a daemon uses the processor.
 struct CpuOptions {
-  // Threads besides the demand thread. With none, that thread does everything.
+  // Threads that carry prefetches. With none, the daemon's main thread does.
   int bulk_threads = 1;
-  int planner_threads = 0;  // Agents only. With none, the demand thread runs the predictors.
+  int planner_threads = 0;  // Agents only. With none, the main thread runs the predictors.
   // Busy threads poll instead of sleeping, each on a core that it claims.
   bool spin = true;
   int demand_threads = 1;  // Servers only. They divide the demand connections between them.
-  // Agents only: the most that a node starts, each with the threads above. 0: as its cores allow.
+  // Agents only: into how many parts their threads for single reads divide the servers. Batches
+  // have half as many threads. 0: as the cores allow.
   int partitions = 0;
-  // Agents only: the threads that carry single reads. As many carry batches, and half as many
-  // prefetches. 0: as its cores allow.
-  int couriers = 0;
 };
 
-inline constexpr int kMostCouriersOfAKind = 4;
 inline constexpr int kMaxPartitions = 8;
 
 // What a server needs to fill 25 Gb/s towards many nodes, and keep its demand reads from queueing.

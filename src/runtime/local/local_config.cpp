@@ -77,24 +77,21 @@ CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options) {
     if (plan.server.bulk_threads > 1 && options.nodes <= options.servers) continue;
     CpuPlan chosen{options.server_cpu.value_or(plan.server),
                    options.agent_cpu.value_or(plan.agent)};
+    // An agent has a thread for single reads besides those.
     const std::size_t needed = options.servers * threads(chosen.server) +
-                               options.nodes * threads(chosen.agent) + options.job_threads;
+                               options.nodes * (threads(chosen.agent) + 1) + options.job_threads;
     if (needed > cores) continue;
     const std::size_t spare = (cores - needed) / std::max<std::size_t>(options.nodes, 1);
     if (chosen.agent.partitions == 0) {
-      chosen.agent.partitions = static_cast<int>(
-          std::min<std::size_t>(1 + spare / threads(chosen.agent), kMaxPartitions));
-    }
-    if (chosen.agent.couriers == 0) {
-      chosen.agent.couriers = static_cast<int>(
-          std::min<std::size_t>(threads(chosen.agent) + spare, kMostCouriersOfAKind));
+      // Where single reads are many, prefetches are few.
+      const std::size_t most = std::max(chosen.agent.bulk_threads, 1) + spare;
+      chosen.agent.partitions = static_cast<int>(std::bit_floor(std::min<std::size_t>(most, 4)));
     }
     return chosen;
   }
   constexpr CpuOptions kSleeping{.bulk_threads = 0, .spin = false};
   CpuPlan crowded{options.server_cpu.value_or(kSleeping), options.agent_cpu.value_or(kSleeping)};
   crowded.agent.partitions = std::max(crowded.agent.partitions, 1);
-  crowded.agent.couriers = std::max(crowded.agent.couriers, 1);
   return crowded;
 }
 
