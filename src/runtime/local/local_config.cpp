@@ -83,8 +83,10 @@ CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options) {
     if (needed > cores) continue;
     const std::size_t spare = (cores - needed) / std::max<std::size_t>(options.nodes, 1);
     if (chosen.agent.partitions == 0) {
-      // Where single reads are many, prefetches are few.
-      const std::size_t most = std::max(chosen.agent.bulk_threads, 1) + spare;
+      // Where single reads are many, the bulk threads' cores are free at both ends.
+      const std::size_t most =
+          std::max(chosen.agent.bulk_threads, 1) + spare +
+          options.servers * chosen.server.bulk_threads / std::max<std::size_t>(options.nodes, 1);
       chosen.agent.partitions = static_cast<int>(std::bit_floor(std::min<std::size_t>(most, 4)));
     }
     return chosen;
