@@ -5,6 +5,7 @@ So that no answer is made of two versions, a filesystem knows only one for each 
 """
 
 import contextlib
+import copy
 import datetime
 import errno
 import io
@@ -32,7 +33,7 @@ Details = dict[str, Any]
 _URL = "fairfetch://"
 _ERRNOS = {
     Status.NOT_FOUND: errno.ENOENT,
-    Status.INVALID: errno.ENOENT,  # No region can have that name.
+    Status.INVALID: errno.EINVAL,
     Status.DENIED: errno.EACCES,
     Status.EXISTS: errno.EEXIST,
     Status.FULL: errno.ENOSPC,
@@ -40,13 +41,15 @@ _ERRNOS = {
 
 
 @contextlib.contextmanager
-def _as_os_errors(name: str) -> Iterator[None]:
+def _as_os_errors(name: str, invalid: int = errno.ENOENT) -> Iterator[None]:
+    """A name that no region can have is merely missing, unless it is to be made."""
     try:
         yield
     except Error as error:
         if error.status not in _ERRNOS:
             raise
-        raise OSError(_ERRNOS[error.status], str(error), name) from None
+        number = invalid if error.status == Status.INVALID else _ERRNOS[error.status]
+        raise OSError(number, str(error), name) from None
 
 
 def _refusal(number: int, name: str) -> OSError:
@@ -183,7 +186,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         return NewFile(name, lambda source: self._publish(name, source, "w" in mode), autocommit)
 
     def _publish(self, name: str, source: Any, replace: bool = True) -> None:
-        with _as_os_errors(name):
+        with _as_os_errors(name, invalid=errno.EINVAL):
             publish(self.job, f"/{name}", source, replace)
         self._versions.pop(name, None)
 
@@ -327,9 +330,12 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             if not recursive:
                 raise _refusal(errno.EISDIR if self._is_folder(name) else errno.ENOENT, name)
         self._delete(files)
-        for name in filter(None, folders):
-            if self._is_folder(name) and not self.ls(name):
-                self.rmdir(name)
+        for name in folders:
+            self._remove_if_empty(name)
+
+    def _remove_if_empty(self, folder: str) -> None:
+        if folder and self._is_folder(folder) and not self.ls(folder):
+            self.rmdir(folder)
 
     def cp_file(self, path1: str, path2: str, **options: object) -> None:
         if self.isdir(path1):
@@ -337,18 +343,52 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         with self.open(path1) as source:
             self._publish(self._strip_protocol(path2), source)
 
-    def mv(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
-        """One file is renamed in one step. Anything else is copied, and then deleted."""
-        old, new = self._strip_protocol(path1), self._strip_protocol(path2)
-        if isinstance(old, str) and self.isfile(old):
-            if stringify_path(path2).endswith("/") or self.isdir(new):
-                new = f"{new}/{old.rpartition('/')[2]}".lstrip("/")
-            with _as_os_errors(old):
+    def mv(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: Optional[int] = None,
+        **options: object,
+    ) -> None:
+        """Renames each file in one step. The base class deletes even what it has not copied."""
+        moves = self._moves(path1, path2, recursive, maxdepth)
+        files = {old: new for old, new in moves.items() if not self.isdir(old)}
+        if len(set(files.values()) - set(files)) < len(files):
+            raise OSError(errno.EINVAL, "one of the files that are moved would replace another")
+        for old, new in files.items():
+            if self.isdir(new):
+                raise _refusal(errno.EISDIR, new)
+            with _as_os_errors(old, invalid=errno.EINVAL):
                 self.job.rename(f"/{old}", f"/{new}", replace=True)
             for name in old, new:
                 self._versions.pop(name, None)
-            return
-        for source in self.expand_path(path1) if isinstance(new, str) else ():
+        for folder in sorted(set(moves) - set(files), reverse=True):
+            self.makedirs(moves[folder], exist_ok=True)
+            self._remove_if_empty(folder)
+
+    def _moves(
+        self, path1: Any, path2: Any, recursive: bool, maxdepth: Optional[int]
+    ) -> dict[str, str]:
+        """The new name of each file and folder, by the rules of `copy`."""
+        moves: dict[str, str] = {}
+        old, new = self._strip_protocol(path1), self._strip_protocol(path2)
+        if isinstance(old, list) and isinstance(new, list):
+            if len(old) != len(new):
+                raise ValueError("there must be one new path for each old one")
+            for source, target in zip(path1, path2):
+                moves.update(self._moves(source, target, recursive, maxdepth))
+            return moves
+        if isinstance(old, str) and self.isfile(old):
+            if stringify_path(path2).endswith("/") or self.isdir(new):
+                new = f"{new}/{old.rpartition('/')[2]}".lstrip("/")
+            return {} if old == new else {old: new}
+        for source in self.expand_path(path1):
             if f"{new}/".startswith(f"{source}/".lstrip("/")) or self._parent(source) == new:
                 raise OSError(errno.EINVAL, f"'{source}' would be moved onto or into itself", new)
-        super().mv(path1, path2, *arguments, **options)
+            if not recursive and self.isdir(source):
+                raise _refusal(errno.EISDIR, source)
+        dry_run: Any = copy.copy(self)
+        dry_run.cp_file = lambda *pair, **_: moves.update([self._strip_protocol([*pair])])
+        dry_run.copy(path1, path2, recursive=recursive, maxdepth=maxdepth)
+        return moves

@@ -63,6 +63,41 @@ def test_a_file_appears_only_once_it_is_closed(files):
     assert files.cat("a/text") == "é".encode()
 
 
+@pytest.mark.parametrize(
+    "arguments, names",
+    [
+        (("d", "n/", True, 1), ["n/a", "d/s/b"]),
+        ((["d/s"], ["n"], True), ["d/a", "n/b"]),
+        ((["d/a"], ["/d/a"]), ["d/a", "d/s/b"]),
+        (("d/*", "n/", True), ["n/a", "n/s/b"]),
+    ],
+)
+def test_a_move_loses_no_file(files, arguments, names):
+    files.pipe({"d/a": b"1", "d/s/b": b"2"})
+    files.mv(*arguments)
+    assert files.cat(files.find("")) == dict(zip(names, [b"1", b"2"]))
+
+
+def test_moves_and_copies_that_cannot_be_done_say_so(files):
+    before = {"d/a": b"1", "d/s/a": b"2"}
+    files.pipe(before)
+    for targets in ["d/s/a", "d/a"], "n/":
+        with pytest.raises(OSError, match="would replace another"):
+            files.mv(list(before), targets)
+    for call in files.cp, files.mv:
+        with pytest.raises(OSError, match="can't name a region"):
+            call("d", "./n", recursive=True)
+    assert files.cat(files.find("")) == before
+
+
+@pytest.mark.xfail(strict=True, reason="fsspec's OpenFile closes its file without saying why")
+def test_a_block_of_fsspec_open_that_raises_leaves_no_file(files):
+    with pytest.raises(KeyError), fsspec.core.OpenFile(files, "part", "wb") as file:
+        file.write(b"part")
+        raise KeyError
+    assert not files.exists("part")
+
+
 def test_moves_and_removals(files):
     files.pipe({"a/b/one": b"1", "a/two": b"2", "a/t*": b"3", "ab": b"4"})
     files.mkdir("a/empty")
