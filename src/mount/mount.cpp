@@ -2,7 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <linux/fuse.h>
+#include <spawn.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <filesystem>
@@ -22,12 +25,24 @@ constexpr Nanos kKeepingNs = 500 * kMillisecond;
 // Each request in flight needs a thread, which has up to 2 MiB of buffers.
 constexpr unsigned kMostThreads = 32;
 
-void check_place(const std::string& folder) {
+// fusermount3 is to remove a mount that is killed, but misses one that is still dying as it looks.
+void remove_dead_mount(const std::string& folder) {
+  struct statvfs unused {};
+  if (statvfs(folder.c_str(), &unused) == 0 || errno != ENOTCONN) return;
+  std::array<const char*, 5> words{"fusermount3", "-uz", "--", folder.c_str()};
+  pid_t child = 0;
+  if (posix_spawnp(&child, words[0], {}, {}, const_cast<char**>(words.data()), environ) == 0) {
+    waitpid(child, nullptr, 0);
+  }
+}
+
+void prepare_place(const std::string& folder) {
   if (access("/dev/fuse", R_OK | W_OK) != 0) {
     fail(FF_UNAVAILABLE,
          "can't use /dev/fuse: run `modprobe fuse`, or start the container with "
          "`--device /dev/fuse --cap-add SYS_ADMIN`");
   }
+  remove_dead_mount(folder);
   std::error_code error;
   const std::filesystem::directory_iterator first(folder, error);
   if (error) fail(FF_INVALID, "can't mount on {}: {}", folder, error.message());
@@ -63,7 +78,7 @@ void prepare_signals() {
 
 void serve(const Options& options) {
   if (options.local_bytes < kLeastLocalBytes) fail(FF_INVALID, "--local must be 1 MiB or more");
-  check_place(options.folder);
+  prepare_place(options.folder);
   const StopSignal ending;
   prepare_signals();
   const std::uint64_t mapped_bytes = options.local_bytes / kMappedShare;

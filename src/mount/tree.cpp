@@ -7,10 +7,11 @@
 namespace ff::mount {
 namespace {
 
-// Calls `change`, and gives the draft its new path, if there is a draft.
-void move_draft(const std::shared_ptr<Draft>& draft, const std::string& path,
-                const std::function<void()>& change) {
-  draft ? draft->move(path, change) : change();
+// Calls `change` while none of the drafts is being published, and gives them their new path.
+void move_drafts(std::span<const std::shared_ptr<Draft>> drafts, const std::string& path,
+                 const std::function<void()>& change) {
+  if (drafts.empty()) return change();
+  drafts.front()->move(path, [&] { move_drafts(drafts.subspan(1), path, change); });
 }
 
 }  // namespace
@@ -97,15 +98,16 @@ Facts Tree::look_up(InodeNumber parent, const std::string& name, pid_t caller) {
   lock.unlock();
 
   if (writer) {
-    const Facts facts = refer(path, {.draft = draft_for(path)});
+    const Facts facts = refer(path, {.draft = draft_for(path, /*creates=*/false)});
     lock.lock();
     coming_writers_.insert(std::move(writer));  // A changed name is looked up twice.
     return facts;
   }
   if (was_folder && is_folder(folder)) return refer(folder, {});
   if (const Version version = store_.open(path)) return refer(path, {version});
-  const auto draft = find_draft(path);
-  if (draft && draft->has_changes()) return refer(path, {.draft = draft});
+  for (const auto& draft : drafts_of(path)) {
+    if (draft->has_changes()) return refer(path, {.draft = draft});
+  }
   if (was_folder || !is_folder(folder)) refuse(ENOENT);
   return refer(folder, {});
 }
@@ -120,26 +122,29 @@ Facts Tree::facts(InodeNumber number) {
   return inode.facts;
 }
 
-std::shared_ptr<Draft> Tree::find_draft(const std::string& path) {
+std::vector<std::shared_ptr<Draft>> Tree::drafts_of(const std::string& path) {
+  std::vector<std::shared_ptr<Draft>> drafts;
   const std::scoped_lock lock(mutex_);
-  const auto found = drafts_.find(path);
-  return found == drafts_.end() ? nullptr : found->second.lock();
+  for (auto [at, end] = drafts_.equal_range(path); at != end; ++at) {
+    if (auto draft = at->second.lock()) drafts.push_back(std::move(draft));
+  }
+  return drafts;
 }
 
 // Writers share a draft, unless all that it has is an old version.
-std::shared_ptr<Draft> Tree::draft_for(const std::string& path) {
-  while (true) {
-    auto known = find_draft(path);
-    if (known && known->is_current()) return known;
-    Version base = store_.open(path);
-    // A copy would take the name from under those who write the region itself.
-    if (base && base->info().kind != FF_REGION_SEALED) refuse(EACCES);
-    auto draft = std::make_shared<Draft>(store_, path, std::move(base));
-    const std::scoped_lock lock(mutex_);
-    if (drafts_[path].lock() != known) continue;
-    drafts_[path] = draft;
-    return draft;
+std::shared_ptr<Draft> Tree::draft_for(const std::string& path, bool creates) {
+  const std::scoped_lock naming(naming_);
+  for (const auto& known : drafts_of(path)) {
+    if (known->is_current()) return known;
   }
+  Version base = store_.open(path);
+  if (!base && !creates) refuse(ENOENT);
+  // A copy would take the name from under those who write the region itself.
+  if (base && base->info().kind != FF_REGION_SEALED) refuse(EACCES);
+  auto draft = std::make_shared<Draft>(store_, path, std::move(base));
+  const std::scoped_lock lock(mutex_);
+  drafts_.emplace(path, draft);
+  return draft;
 }
 
 std::vector<std::string> Tree::drafts_within(const std::string& folder) {
@@ -161,8 +166,8 @@ OpenFile Tree::open(InodeNumber number, int flags, pid_t caller) {
   if (writes && inode.facts.kind == Facts::kShared) refuse(EACCES);
   if (writes) {
     const std::scoped_lock lock(mutex_);
-    coming_writers_.erase({caller, inode.path});
-    if (!file.draft) coming_writers_.emplace(caller, inode.path);
+    const bool is_last_try = coming_writers_.erase({caller, inode.path}) != 0;
+    if (!file.draft && !is_last_try) coming_writers_.emplace(caller, inode.path);
   }
   if (!file.draft && (writes || !file.version)) refuse(ESTALE);
   if ((flags & O_TRUNC) != 0) file.draft->resize(0);
@@ -172,14 +177,22 @@ OpenFile Tree::open(InodeNumber number, int flags, pid_t caller) {
 std::pair<Facts, OpenFile> Tree::create(InodeNumber parent, const std::string& name, int flags) {
   const std::string path = find(parent).path + name;
   if ((flags & O_EXCL) != 0) store_.publish(path, /*replaces=*/false);
-  const OpenFile file{.draft = draft_for(path)};
+  const OpenFile file{.draft = draft_for(path, /*creates=*/true)};
   if ((flags & O_TRUNC) != 0) file.draft->resize(0);
   return {refer(path, file), file};
 }
 
 // By name, it is published at once, since no close may follow.
 void Tree::resize(InodeNumber number, std::uint64_t size_bytes) {
-  const auto draft = draft_for(find(number).path);
+  const Inode inode = find(number);
+  auto draft = inode.draft.lock();
+  if (!draft) {
+    // A name in /proc can lead to a version that no longer has its path.
+    const Version meant = inode.version.lock();
+    const Version latest = store_.open(inode.path);
+    if (!meant || !latest || meant->id() != latest->id()) refuse(ESTALE);
+    draft = draft_for(inode.path, /*creates=*/false);
+  }
   draft->resize(size_bytes);
   draft->publish();
 }
@@ -229,10 +242,10 @@ void Tree::unlink(InodeNumber parent, const std::string& name) {
   const std::string folder = find(parent).path;
   const std::string path = folder + name;
   keep_folder(folder);
-  const std::scoped_lock renaming(renaming_);
-  const auto draft = find_draft(path);
-  move_draft(draft, "", [&] {
-    if (!draft || store_.open(path)) store_.remove(path);
+  const std::scoped_lock naming(naming_);
+  const auto drafts = drafts_of(path);
+  move_drafts(drafts, "", [&] {
+    if (drafts.empty() || store_.open(path)) store_.remove(path);
   });
   const std::scoped_lock lock(mutex_);
   drafts_.erase(path);
@@ -243,16 +256,18 @@ void Tree::rename(InodeNumber parent, const std::string& name, InodeNumber new_p
   const std::string folder = find(parent).path;
   const std::string from = folder + name;
   const std::string to = find(new_parent).path + new_name;
-  const auto draft = find_draft(from);
-  if (draft) draft->publish();
+  if (from == to) return;  // The kernel misses that if its two lookups meet two versions.
+  if (const auto drafts = drafts_of(from); !drafts.empty()) drafts.back()->publish();
   if (!store_.open(from)) refuse(is_folder(from + '/') ? EXDEV : ENOENT);
   if (parent != new_parent) keep_folder(folder);
-  const std::scoped_lock renaming(renaming_);
-  move_draft(find_draft(to), "",
-             [&] { move_draft(draft, to, [&] { store_.rename(from, to, replaces); }); });
+  const std::scoped_lock naming(naming_);
+  const auto drafts = drafts_of(from);
+  move_drafts(drafts_of(to), "",
+              [&] { move_drafts(drafts, to, [&] { store_.rename(from, to, replaces); }); });
   const std::scoped_lock lock(mutex_);
   drafts_.erase(from);
-  drafts_[to] = draft;
+  drafts_.erase(to);
+  for (const auto& draft : drafts) drafts_.emplace(to, draft);
 }
 
 }  // namespace ff::mount

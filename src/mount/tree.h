@@ -76,19 +76,20 @@ class Tree {
   bool is_folder(const std::string& path);
   // A folder lasts until it is removed, even if it began with its first file.
   void keep_folder(const std::string& path);
-  std::shared_ptr<Draft> find_draft(const std::string& path);
-  std::shared_ptr<Draft> draft_for(const std::string& path);
+  // The newest is last. There are several if another node has replaced the file under a writer.
+  std::vector<std::shared_ptr<Draft>> drafts_of(const std::string& path);
+  std::shared_ptr<Draft> draft_for(const std::string& path, bool creates);
   // The paths of drafts with changes, in this folder or below it.
   std::vector<std::string> drafts_within(const std::string& folder);
 
   Store store_;
-  std::mutex renaming_;  // Held through each unlink and rename, which may lock two drafts.
+  std::mutex naming_;  // Held while a draft gets, changes or loses its path.
 
   std::mutex mutex_;  // Never held through a call to the store or to a draft.
   std::map<InodeNumber, std::pair<Identity, Inode>> inodes_;
   std::map<Identity, InodeNumber> numbers_;
   InodeNumber last_number_ = 0;
-  std::map<std::string, std::weak_ptr<Draft>> drafts_;
+  std::multimap<std::string, std::weak_ptr<Draft>> drafts_;
   // Threads that are opening a path to write it, and so must find its draft.
   std::set<std::pair<pid_t, std::string>> coming_writers_;
   std::array<std::map<InodeNumber, OpenFile>, 2> kept_;  // Since the last let_go, and before it.

@@ -6,6 +6,8 @@ import mmap
 import os
 import random
 import shutil
+import signal
+import subprocess
 
 import fairfetch
 import numpy as np
@@ -136,6 +138,37 @@ def test_a_file_that_loses_its_name_while_written_stays_gone(here, there):
     assert (os.listdir(there), (there / "target").read_bytes()) == (["target"], b"kept")
 
 
+@pytest.mark.xfail(raises=FileNotFoundError, reason="unlink deletes the version that is open")
+def test_every_writer_of_a_file_loses_its_name(here, there):
+    (there / "file").write_bytes(b"first")
+    with open(here / "file", "ab") as early:
+        (there / "file").write_bytes(b"second")
+        (here / "file").write_bytes(b"third")
+        (here / "file").unlink()
+        early.write(b"late")
+    assert os.listdir(there) == []
+
+
+def test_a_descriptors_name_never_leads_to_another_file(here, there):
+    (there / "file").write_bytes(b"old")
+    with open(here / "file", "rb") as old:
+        alias = f"/proc/self/fd/{old.fileno()}"
+        (there / "file").write_bytes(b"new")
+        assert error_of(os.truncate, alias, 0) == error_of(open, alias, "wb") == errno.ESTALE
+    assert (there / "file").read_bytes() == b"new"
+    (there / "file").unlink()
+    assert not (here / "file").exists()
+
+
+def test_renaming_a_file_to_itself_while_it_is_replaced(here, there):
+    (here / "file").touch()
+    with open(here / "file", "ab"), concurrent.futures.ThreadPoolExecutor() as threads:
+        writer = threads.submit(lambda: [(there / "file").write_bytes(b"new") for _ in range(50)])
+        while not writer.done():
+            os.rename(here / "file", here / "file")
+    assert (here / "file").read_bytes() == b"new"
+
+
 def test_folders_that_only_names_imply(here, there):
     with fairfetch.Job() as job:
         for name in "a/b/one", "a/b/two":
@@ -204,6 +237,19 @@ def test_it_outlasts_its_agent_and_lost_data_is_an_error():
             for server in 0, 1:
                 restart("server", server)
             assert error_of(os.pread, file.fileno(), 100, 19 << 20) == errno.EIO
+
+
+def test_it_takes_the_place_of_a_killed_mount_that_has_stayed():
+    with mounted() as (folder, process):
+        with open(f"/proc/{process.pid}/task/{process.pid}/children") as children:
+            os.kill(int(children.read()), signal.SIGKILL)  # fusermount3, which would remove it.
+        process.kill()
+        process.wait()
+        assert error_of(os.listdir, folder) == errno.ENOTCONN
+        with subprocess.Popen(process.args) as second:
+            wait_until(lambda: os.path.ismount(folder) or second.poll() is not None)
+            second.terminate()
+        assert second.returncode == 0
 
 
 def test_its_ends(tmp_path):
