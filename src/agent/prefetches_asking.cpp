@@ -7,6 +7,8 @@ namespace ff {
 namespace {
 
 constexpr std::size_t kEnoughBlocks = 12;
+// A sealed block is asked of the other copy when the usual one has more than so many more messages.
+constexpr std::uint32_t kSpillMessages = 1;
 // The prefetches that a job has under way keep it busy for a while, so the more there are, the
 // longer the next may wait for company.
 constexpr std::size_t kLeastAhead = 8;
@@ -74,7 +76,9 @@ Prefetches::Route Prefetches::choose_route(Job& job, BlockKey key, const Slot& s
     // A block that joins others saves a system call at each of four ends.
     const bool joins_other =
         are_alike && slot.requeues == 0 && is_gathering(other) && !is_gathering(best);
-    server = has_failed || joins_other ? other : best;
+    const bool spills = are_alike && slot.requeues == 0 && !is_gathering(best) &&
+                        node_.servers[best].fetches > node_.servers[other].fetches + kSpillMessages;
+    server = has_failed || joins_other || spills ? other : best;
   }
   return {{&job, server, way.place, way.takes_relay}, {.shard = shard}};
 }
