@@ -138,6 +138,8 @@ class Fetch {
 
   // fetch_answers.cpp
   void take(Span span, LeaseClock clock, Recipient recipient);
+  void take_around_gaps(Span span, const ParcelEnd& end, const std::byte* gaps, bool was_prefetched,
+                        Nanos now, Recipient recipient);
   bool matches_sum(const Span& span, const std::byte* gaps, std::uint32_t sum);
   bool has_leases(const Span& span, LeaseClock clock);
   void deliver(std::span<const Entry> entries, std::uint32_t answer_at, std::optional<Stamp> asked,

@@ -52,12 +52,24 @@ void Fetch::take(Span span, LeaseClock clock, Recipient recipient) {
   if (!has_leases(span, clock)) return ask_later(span, clock());
   if (gaps == nullptr)
     return deliver(entries, span.answer_at, span.asked, was_prefetched, recipient);
+  take_around_gaps(span, end, gaps, was_prefetched, clock(), recipient);
+}
 
+void Fetch::take_around_gaps(Span span, const ParcelEnd& end, const std::byte* gaps,
+                             bool was_prefetched, Nanos now, Recipient recipient) {
+  const std::span<Entry> entries = entries_of(span);
   Span rest = span;
   rest.end = rest.begin;
   rest.bytes = 0;
-  const Nanos now = clock();
   bool needs_pause = false;
+  const auto meet_gap = [&](const Entry& entry, Reason reason) {
+    if (!meet_crowd(entry, reason, end, span.troubles, rest.troubles, now)) {
+      if (!meet_refusal(entry, reason, span.troubles, rest.troubles)) return;
+      needs_pause = true;
+    }
+    rest.bytes += entry.piece.length;
+    entries_[rest.end++] = entry;
+  };
   for (std::size_t first = 0, next = 0; first < entries.size(); first = next) {
     std::uint32_t bytes = 0;
     while (next < entries.size() && gaps[next] == gaps[first])
@@ -70,14 +82,7 @@ void Fetch::take(Span span, LeaseClock clock, Recipient recipient) {
       std::fill_n(room(answer_at), bytes, std::byte{0});
       deliver(run, answer_at, std::nullopt, false, recipient);
     } else {
-      for (const Entry& entry : run) {
-        if (!meet_crowd(entry, reason_of(gaps[first]), end, troubles, rest.troubles, now)) {
-          if (!meet_refusal(entry, reason_of(gaps[first]), troubles, rest.troubles)) continue;
-          needs_pause = true;
-        }
-        rest.bytes += entry.piece.length;
-        entries_[rest.end++] = entry;
-      }
+      for (const Entry& entry : run) meet_gap(entry, reason_of(gaps[first]));
       if (is_cancelled_) return;
     }
   }

@@ -1,0 +1,74 @@
+// What the library makes of answers that are damaged or have gaps. The test plays the courier.
+#include <gtest/gtest.h>
+
+#include "sim/library.h"
+#include "sim/scripted_job.h"
+
+namespace ff::sim {
+namespace {
+
+class Answers : public testing::Test {
+ protected:
+  static constexpr std::array<std::uint64_t, 3> kBlocks{1, 2, 3};
+
+  Answers() {
+    cluster.nodes[0].host().set_paused(true);
+    library.read({{{&region, 0, kBlockBytes, 8, kBlocks, nullptr, CopyRows::place_of(out.data())}},
+                  kSecond,
+                  [this](ff_status ended, const RowReading& /*reading*/) { status = ended; }});
+  }
+
+  // Each piece holds its block's number.
+  void answer(std::uint32_t refused_block, std::uint64_t damage) {
+    Desk& desk = (*library.desks)[0];
+    Parcel& parcel = desk.parcels[0];
+    ASSERT_FALSE(parcel.has_ended());
+    const ParcelHead head = parcel.head;
+    parcel.end = {.has_gaps = true};
+    const auto pieces = pieces_in(std::span(desk.room).subspan(head.pieces_at));
+    for (std::size_t at = 0; at < head.pieces; ++at) {
+      const BlockKey key{region.id, pieces[at].block};
+      const bool is_refused = key.block == refused_block;
+      desk.room[head.gaps_at + at] = is_refused ? gap_mark(Reason::kRetry) : std::byte{0};
+      if (is_refused) continue;
+      std::uint64_t word = key.block;
+      parcel.end.sum += answer_sum(key, 0, std::as_bytes(std::span(&word, 1)));
+      word ^= damage;
+      std::memcpy(&desk.room[head.answer_at + at * sizeof word], &word, sizeof word);
+    }
+    parcel.state = kParcelEnded;
+    desk.endings += Desk::kEnding;
+    cluster.wait(10 * kMillisecond);
+  }
+
+  ScriptedCluster cluster{{.servers = 2, .shards = 1}};
+  RegionInfo region = ScriptedJob::shared_region(cluster, 4);
+  ScriptedJob program{cluster, 0, region};
+  Library library{cluster.nodes[0], program.attachment()};
+  std::array<std::uint64_t, 3> out{};
+  ff_status status = FF_PENDING;
+};
+
+TEST_F(Answers, ThePieceOfAGapIsAskedForAgain) {
+  answer(2, 0);
+  EXPECT_EQ(status, FF_PENDING);
+  answer(0, 0);
+  EXPECT_EQ(status, FF_OK);
+  EXPECT_EQ(out, kBlocks);
+}
+
+TEST_F(Answers, ADamagedOneIsAskedForAgain) {
+  answer(0, 0x100);
+  ASSERT_EQ(status, FF_PENDING);
+  answer(0, 0);
+  EXPECT_EQ(status, FF_OK);
+  EXPECT_EQ(out, kBlocks);
+}
+
+TEST_F(Answers, EightDamagedOnesEndTheRead) {
+  for (int count = 0; count < 8; ++count) answer(0, 0x100);
+  EXPECT_EQ(status, FF_CORRUPT);
+}
+
+}  // namespace
+}  // namespace ff::sim
