@@ -12,7 +12,6 @@ static_assert(kRequestBytes >= sizeof(RoutedPiece) + 1 + sizeof(ParcelPart) &&
 // Each try doubles it, up to RouteTable::retry_ns.
 constexpr Nanos kFirstPause = 50 * kMicrosecond;
 constexpr int kMostDoublings = 16;
-constexpr int kLongestStretch = 10;
 // About 3 ms, in which a node that has just opened a region gets its leases.
 constexpr int kMostOptionalTries = 6;
 // More pieces than this take their first routes from notes, which a desk keeps for so long.
@@ -229,13 +228,9 @@ void Fetch::ask_later(Span span, Nanos now) {
     return;
   }
   const Nanos longest = std::max(desk_->agent().leases->routes.retry_ns(), kFirstPause);
-  // A server that keeps refusing is busy with a map's changes, which retries would only slow.
-  const bool was_refused = span.parcel != kNoParcel;
-  const int stretch = was_refused ? std::max(tries - kMostDoublings, 1) : 1;
-  span.time =
-      now + std::min(kFirstPause << std::min<int>(tries, kMostDoublings), longest) * stretch;
+  span.time = now + std::min(kFirstPause << tries, longest);
   if (std::exchange(span.parcel, kNoParcel) != kNoParcel) retried_pieces_ += span.end - span.begin;
-  if (tries < kMostDoublings + (was_refused ? kLongestStretch : 0)) ++tries;
+  tries = std::min(tries + 1, kMostDoublings);
   spans_.push_back(span);
 }
 
