@@ -33,6 +33,7 @@ class Bug(NamedTuple):
     drill: bool = False
     in_histories: bool = False
     in_rights: bool = False
+    in_answers: bool = False
 
 
 def with_option(words: list[str], option: str, value: Path) -> list[str]:
@@ -91,10 +92,10 @@ def histories_catch(bug: Bug, objects: list[str], folder: Path) -> bool:
     return caught
 
 
-def rights_catch(bug: Bug, objects: list[str], folder: Path) -> bool:
+def suite_catches(suite: str, bug: Bug, objects: list[str], folder: Path) -> bool:
     program = link("sim_tests", objects, folder)
-    run = subprocess.run([program, "--gtest_filter=Rights.*"], capture_output=True, text=True)
-    failed = re.findall(r"^\[  FAILED  \] (Rights\.\w+)$", run.stdout, re.MULTILINE)
+    run = subprocess.run([program, f"--gtest_filter={suite}.*"], capture_output=True, text=True)
+    failed = re.findall(rf"^\[  FAILED  \] ({suite}\.\w+)$", run.stdout, re.MULTILINE)
     print(f"{bug.name}: {', '.join(failed) or 'NOT CAUGHT'}", flush=True)
     return bool(failed)
 
@@ -126,7 +127,9 @@ def is_caught(bug: Bug) -> bool:
         if bug.in_histories:
             return histories_catch(bug, objects, Path(name))
         if bug.in_rights:
-            return rights_catch(bug, objects, Path(name))
+            return suite_catches("Rights", bug, objects, Path(name))
+        if bug.in_answers:
+            return suite_catches("Answers", bug, objects, Path(name))
         return (
             simulator_catches(bug, objects, Path(name))
             and (not bug.client_test or processes_catch(bug, objects, Path(name)))
