@@ -56,5 +56,6 @@ A batch of 16 hits took 82 ns a row, beside 39 from local memory. Measuring dens
   found it. `Fetch` now asks whether the agent has hung up before it believes that.
 - Rows that fell back to their block were read one by one, and each counted as a miss. `AScanByRowsReadsWholeBlocks` had 2,618 misses where it allows 1,000.
   Neighbours are now joined.
-- Fault trials caught hits that are not confirmed at seed 1, and a repeat that gets no row at seed 10. They did not catch a retry of the wrong pieces in 20,000 seeds,
-  or a sum that is not checked in the minutes that we gave it. `tests/sim/fetch_test.cpp` now plays the courier for those two.
+- Fault trials caught hits that are not confirmed at seed 1, and a repeat that gets no row at seed 10. They did not catch a sum that is not checked in the
+  minutes that we gave it. `tests/sim/fetch_test.cpp` now plays the courier for that, and for a refused piece that is not asked for again. A planted retry of the wrong
+  pieces was reported as not caught by both. It delivers a row twice, which by our reading crashes the run, and the script counts only failed checks.
