@@ -1,7 +1,7 @@
 /*
  * One block of a region that is loaded, sealed and deleted, while its shard's backup is replaced.
  * Server 0 is the primary, 1 the old backup, which stays as a base, and 2 the new one. Each server and
- * the reader's agent learns of maps at any time.
+ * the reader's agent learns of maps, and of the deletion, at any time.
  *
  * Checked: a sealed read gives what was loaded, and no call succeeds once the deletion has returned.
  * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
@@ -10,10 +10,11 @@
  */
 #define NEVER 9
 
-/* The number of the newest map, and of those in which each thing happened. */
+/* The number of the newest map, and of those in which each thing happened, or first after it. */
 byte map = 1, replaced = NEVER, filled = NEVER, deleted = NEVER, sealed = NEVER;
 byte seen[3] = 1, agent_seen = 1;
 bool has_block[3], is_acknowledged, has_pulled, is_cached, has_returned;
+bool knows_deletion[3], agent_knows_deletion;
 
 #define IS_NEW(number) (number >= replaced)
 #define BACKUP(number) (IS_NEW(number) -> 2 : 1)
@@ -22,7 +23,7 @@ bool has_block[3], is_acknowledged, has_pulled, is_cached, has_returned;
 #ifdef WITHOUT_REFUSING_DELETED_REGIONS
 #define IS_LIVE(s) true
 #else
-#define IS_LIVE(s) (seen[s] < deleted)
+#define IS_LIVE(s) (!knows_deletion[s])
 #endif
 #ifdef WITHOUT_WAITING_FOR_WRITES
 #define IS_LOADED has_block[0]
@@ -49,24 +50,25 @@ bool has_block[3], is_acknowledged, has_pulled, is_cached, has_returned;
 #else
 #define IS_FIT_BASE(s) (s == 1 && IS_NEW(seen[s]) && seen[s] < filled && sealed < replaced)
 #endif
-#ifdef WITHOUT_WAITING_FOR_SERVERS
-#define SERVERS_KNOW true
+#ifdef WITHOUT_DELETIONS_BEFORE_MAPS
+#define MAY_TAKE_MAP(s) true
 #else
-#define SERVERS_KNOW (seen[0] >= deleted && seen[1] >= deleted && seen[2] >= deleted)
+#define MAY_TAKE_MAP(s) (seen[s] + 1 < deleted || knows_deletion[s])
 #endif
 #ifdef WITHOUT_WAITING_FOR_AGENTS
 #define AGENT_KNOWS true
 #else
-#define AGENT_KNOWS (agent_seen >= deleted)
+#define AGENT_KNOWS agent_knows_deletion
 #endif
 
 #define SERVER_STEPS(s) \
-  :: d_step { seen[s] < map -> seen[s]++; \
-       has_block[s] = has_block[s] && seen[s] < deleted && !(s == 1 && seen[s] >= filled) } \
+  :: d_step { seen[s] < map && MAY_TAKE_MAP(s) -> seen[s]++; \
+       has_block[s] = has_block[s] && !(s == 1 && seen[s] >= filled) } \
+  :: d_step { deleted != NEVER -> knows_deletion[s] = true; has_block[s] = false } \
   :: d_step { has_block[0] && !is_acknowledged && s == BACKUP(seen[0]) && AGREE(seen[0], seen[s]) && \
-              IS_LIVE(0) && IS_LIVE(s) -> \
+              IS_LIVE(0) && IS_LIVE(s) && !agent_knows_deletion -> \
        assert(!has_returned); has_block[s] = true; is_acknowledged = true } \
-  :: d_step { MAY_ASK && agent_seen < deleted && IS_ASKED(s) && IS_LIVE(s) && \
+  :: d_step { MAY_ASK && !agent_knows_deletion && IS_ASKED(s) && IS_LIVE(s) && \
               (IS_FULL(s) || IS_FIT_BASE(s)) -> \
        assert(has_block[s] && !has_returned); is_cached = true }
 
@@ -78,11 +80,12 @@ end:
   :: d_step { sealed == NEVER && deleted == NEVER && IS_LOADED -> sealed = map }
   :: d_step { replaced == NEVER -> map++; replaced = map }
   :: d_step { IS_NEW(seen[0]) && IS_NEW(seen[2]) && !has_pulled ->
-       has_block[2] = has_block[2] || (has_block[0] && seen[2] < deleted); has_pulled = true }
+       has_block[2] = has_block[2] || (has_block[0] && !knows_deletion[2]); has_pulled = true }
   :: d_step { has_pulled && filled == NEVER -> map++; filled = map }
-  :: d_step { deleted == NEVER -> map++; deleted = map }
-  :: d_step { agent_seen < map -> agent_seen++; is_cached = is_cached && agent_seen < deleted }
+  :: d_step { deleted == NEVER -> deleted = map + 1 }
+  :: d_step { agent_seen < map -> agent_seen++ }
+  :: d_step { deleted != NEVER -> agent_knows_deletion = true; is_cached = false }
   :: d_step { is_cached -> assert(!has_returned) }
-  :: d_step { deleted != NEVER && SERVERS_KNOW && AGENT_KNOWS -> has_returned = true }
+  :: d_step { deleted != NEVER && AGENT_KNOWS -> has_returned = true }
   od
 }

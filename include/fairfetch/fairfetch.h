@@ -173,6 +173,9 @@ FF_API ff_status ff_publish(ff_region* region);
 FF_API ff_status ff_prolong(ff_region* region, int to_end_of_job);
 /* Deletes the region and its replaced versions. Calls on any of them then give FF_NOT_FOUND. */
 FF_API ff_status ff_delete(ff_job* job, const char* name);
+/* The same, but whoever has a sealed version open keeps reading it, as after a replacement. A
+ * grantee keeps it only under a grant on all regions. */
+FF_API ff_status ff_unlink(ff_job* job, const char* name);
 /* Gives one of the tenant's regions another name, in one step. Its handles go on working. A region
  * that has the new name is replaced as by ff_seal or ff_publish, or without `replace` gives
  * FF_EXISTS. Grants belong to names, so those on the old one end. */

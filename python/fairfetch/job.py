@@ -161,6 +161,10 @@ class Job:
     def delete(self, name: str) -> None:
         check(lib.ff_delete(self._handle, text(name)))
 
+    def unlink(self, name: str) -> None:
+        """Like `delete`, but whoever has a sealed version open keeps reading it."""
+        check(lib.ff_unlink(self._handle, text(name)))
+
     def open_many(self, names: Iterable[str]) -> list[Region]:
         """A hundred take about as long as one. If any fails, none stays open."""
         return self._open_many(lib.ff_open_many, _texts(names))

@@ -33,6 +33,7 @@ void Agent::on_message(LinkId link, Lane /*lane*/, const Message& message, Nanos
                  [&](const Permit& permit) {
                    if (node_.servers.on_permit(permit, now)) retry_blocked(now);
                  },
+                 [&](const CatalogNews& news) { on_news(news, now); },
                  [&](const MapQuery& query) { node_.maps.answer(link, query); },
                  [&](const MapUpdate& update) { on_map(update.map, now); },
                  [](const auto& /*not for an agent*/) {},

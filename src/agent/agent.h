@@ -56,6 +56,12 @@ class Agent final : public Machine {
   void lend_to_rows(Job& job, Nanos now);
   bool pin_some(Job& job, RegionId region, Nanos now);
 
+  // For what was heard while a region was being opened. A change may come any number of times.
+  void apply(std::span<const RegionChange> changes, Nanos now);
+  [[nodiscard]] std::vector<RegionId> open_regions() const;
+  // With what the catalog has said of those since that commit.
+  void catch_up(std::span<const RegionChange> changes, Sequence sequence, Nanos now);
+
   // A process of the job has shown the credential that followed so many others of its tenant.
   void note_credential(Job& job, std::uint64_t lost_credentials, Nanos now);
   // Every region that such a job has open, or opens later, gives FF_DENIED.
@@ -119,7 +125,9 @@ class Agent final : public Machine {
   void update_needs(Nanos now);
   void on_grant(ServerId server, LinkId link, const Grant& grant, Nanos now);
   void on_map(const MapPtr& map, Nanos now);
-  void drop_deleted_regions(const ClusterMap& old, Nanos now);
+  void on_news(const CatalogNews& news, Nanos now);
+  void note_heard(Sequence sequence);
+  void take_recalls(const ClusterMap& old, Nanos now);
   void drop_changed_shards(const ClusterMap& old, Nanos now);
   void confirm_map(const ClusterMap& old, Nanos now);
   template <typename Predicate>
@@ -136,6 +144,7 @@ class Agent final : public Machine {
   JobId last_job_ = 0;
   Nanos next_heartbeat_ = 0;
   Epoch enforced_ = 0;
+  Sequence heard_ = node_.catalog->heard();
   bool may_have_suspended_ = false;
 };
 

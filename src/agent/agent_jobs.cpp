@@ -47,7 +47,6 @@ void Agent::open(Job& job, const RegionInfo& region, Nanos now) {
   }
   apply_losses(job, open->second, now);
   entitle(job, region.id);
-  if (node_.map().is_deleted(region.id)) cut_off(job, region.id, FF_NOT_FOUND, now);
 }
 
 void Agent::cut_off(Job& job, RegionId region, Status refusal, Nanos now) {

@@ -58,26 +58,12 @@ void Agent::on_map(const MapPtr& map, Nanos now) {
   } else {
     drop_changed_shards(*old, now);
   }
-  drop_deleted_regions(*old, now);
+  take_recalls(*old, now);
   if (map->tenant_horizon != old->tenant_horizon || map->losses != old->losses) {
     for (auto& [id, job] : node_.jobs) apply_losses(job, now);
   }
   if (node_.servers.may_hold_leases(now)) confirm_map(*old, now);
   retry_blocked(now);
-}
-
-void Agent::drop_deleted_regions(const ClusterMap& old, Nanos now) {
-  std::vector<RegionId> deleted;
-  for (const auto& [region, readers] : node_.readers) {
-    if (node_.map().is_deleted(region) && !old.is_deleted(region)) deleted.push_back(region);
-  }
-  std::ranges::sort(deleted);  // So that a simulation can be replayed.
-  for (const RegionId region : deleted) {
-    for (Job* job : node_.readers.at(region)) {
-      if (!job->regions.contains(region)) continue;  // Closed, and being reclaimed already.
-      cut_off(*job, region, FF_NOT_FOUND, now);
-    }
-  }
 }
 
 void Agent::drop_changed_shards(const ClusterMap& old, Nanos now) {
@@ -124,7 +110,9 @@ void Agent::send_heartbeat(Nanos now) {
                                        .node = node_.options.id,
                                        .enforced = enforced_,
                                        .term = node_.map().term(),
-                                       .sent_at = now});
+                                       .sent_at = now,
+                                       .heard = heard_,
+                                       .settled = node_.catalog->settled()});
 }
 
 }  // namespace ff

@@ -79,6 +79,7 @@ void Agent::end_suspension(const Suspension& asked, Status status, const RegionI
 // A write that a server may yet apply would outlast the right under which it was sent.
 void Agent::confirm_rights(Nanos now) {
   if (enforced_ == node_.maps.epoch() || writes_.has_forbidden()) return;
+  if (heard_ < node_.map().catalog_floor) return;
   enforced_ = node_.maps.epoch();
   next_heartbeat_ = now;
 }

@@ -41,8 +41,9 @@ struct OpenRegion {
   std::uint32_t writes_pending = 0;
   bool has_unknown_write = false;
   bool is_read_as_rows = false;
-  ff_status refusal = FF_OK;  // Why the job has been cut off from it.
-  bool is_suspended = false;  // Its grant may have ended. Calls wait.
+  ff_status refusal = FF_OK;   // Why the job has been cut off from it.
+  bool is_suspended = false;   // Its grant may have ended. Calls wait.
+  std::uint64_t grown_to = 0;  // Its size by the news, if that is above the one in `info`.
 
   [[nodiscard]] bool is_in_use() const { return refusal == FF_OK && !is_suspended; }
   [[nodiscard]] bool is_sealed() const { return info.sealed_epoch != 0; }

@@ -7,6 +7,7 @@
 
 #include "agent/couriers.h"
 #include "agent/job.h"
+#include "agent/node_leases.h"
 #include "agent/server_links.h"
 #include "link/admission/shared_admission.h"
 #include "protocol/crowds.h"
@@ -29,6 +30,7 @@ struct AgentOptions {
   std::shared_ptr<SharedAdmission> admission;  // Also its couriers'. Null: it makes one.
   // Is given each new map before anything is served under it. See controller/restores.h.
   std::function<void(const ClusterMap&)> note_map = [](const ClusterMap&) {};
+  std::shared_ptr<NodeLeases> catalog;  // Also its sessions'. Null: it makes one.
 };
 
 // Why a tenant's prefetches were never answered.
@@ -90,6 +92,8 @@ struct Node {
   MapFollower maps;
   Couriers couriers{options.couriers};
   ServerLinks servers;
+  std::shared_ptr<NodeLeases> catalog =
+      options.catalog ? options.catalog : std::make_shared<NodeLeases>();
   Crowds crowds;
   std::shared_ptr<SharedAdmission> shared_admission;
   std::unique_ptr<Admission> admission =

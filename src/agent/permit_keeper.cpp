@@ -61,6 +61,7 @@ void PermitKeeper::count_votes() {
 
 void PermitKeeper::put_off(Nanos until) {
   if (maps_.map().is_absent(node_)) return;
+  if (heard_ < maps_.map().catalog_floor) return;
   if (until > leases_.permit_end()) leases_.set_permit_end(until);
 }
 

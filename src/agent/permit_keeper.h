@@ -17,6 +17,8 @@ class PermitKeeper {
   // The server has granted a lease that was asked for at this time.
   void on_lease(std::uint64_t incarnation, Nanos asked_at, Nanos now);
   void on_map();
+  // Of the catalog. Below the map's floor, the permit is not renewed.
+  void note_heard(Sequence heard) { heard_ = heard; }
 
   // Whether to ask every server for a lease, since the permit has not been renewed lately.
   bool needs_votes(Nanos now);
@@ -33,6 +35,7 @@ class PermitKeeper {
   // For each of the map's voters that has granted a lease, when the latest one was asked for.
   absl::flat_hash_map<std::uint64_t, Nanos> votes_;
   Nanos next_asking_ = 0;
+  Sequence heard_ = 0;
 };
 
 }  // namespace ff

@@ -50,6 +50,7 @@ class ServerLinks {
   }
   // Both are true if this revives a lease or a permit that had run out.
   bool on_permit(const Permit& permit, Nanos now);
+  void note_heard(Sequence heard) { permit_.note_heard(heard); }
   bool on_grant(ServerId server, const Grant& grant, Nanos now);
   // Empty unless the shard is served and both leases are live.
   [[nodiscard]] std::optional<Lessors> lessors(ShardId shard, Nanos now) const;

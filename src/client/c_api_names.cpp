@@ -1,4 +1,4 @@
-// The C ABI's calls on names: listing and renaming.
+// The C ABI's calls on names: listing, renaming and unlinking.
 #include <cstring>
 
 #include "client/c_api.h"
@@ -71,5 +71,13 @@ ff_status ff_rename(ff_job* job, const char* from, const char* to, int replace) 
     job->client.link().call(
         {.verb = ff::JobVerb::kRename, .name = from, .replace = replace != 0, .new_name = to},
         job->client.call_deadline());
+  });
+}
+
+ff_status ff_unlink(ff_job* job, const char* name) {
+  return ff::guarded([&] {
+    ff::require(job, name);
+    job->client.link().call({.verb = ff::JobVerb::kDelete, .name = name, .unlinks = true},
+                            job->client.call_deadline());
   });
 }

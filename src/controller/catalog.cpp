@@ -105,8 +105,10 @@ void Catalog::unindex(const RegionRecord& region) {
 }
 
 void Catalog::review_version(RegionId id) {
-  if (is_replaced(id) &&
-      (!holders_.contains(id) || latest(regions_.at(id).as_lineage()) == nullptr)) {
+  const auto is_deleted = [&](const RegionRecord& version) {
+    return !version.is_unlinked && latest(version.as_lineage()) == nullptr;
+  };
+  if (is_replaced(id) && (!holders_.contains(id) || is_deleted(regions_.at(id)))) {
     loose_versions_.insert(id);
   } else {
     loose_versions_.erase(id);
@@ -147,10 +149,7 @@ bool Catalog::are_losses_in(const ClusterMap& map) const {
 }
 
 bool Catalog::is_reflected_in(const ClusterMap& map) const {
-  // Ids start at 1 and regions never come back, so it is enough to count the deleted ones.
-  const std::size_t deleted = counters_.next_region - 1 - regions_.size();
-  const std::size_t known = std::max<RegionId>(map.region_horizon, 1) - 1 - map.live_regions.size();
-  return deleted == known && are_losses_in(map) && map.weights == weights();
+  return are_losses_in(map) && map.weights == weights();
 }
 
 void Catalog::reflect_in(ClusterMap& map) const {
@@ -158,9 +157,9 @@ void Catalog::reflect_in(ClusterMap& map) const {
   map.tenant_horizon = counters_.next_tenant;
   map.losses.clear();
   for (const auto& [id, tenant] : tenants_) map.losses.push_back(tenant.losses());
-  map.region_horizon = counters_.next_region;
-  map.live_regions.clear();
-  for (const auto& [id, region] : regions_) map.live_regions.push_back(id);
+  map.old_region_horizon = 0;
+  map.old_regions.clear();
+  map.deletions = counters_.next_region - 1 - regions_.size();  // Ids start at 1.
   for (ShardConfig& shard : map.shards) {
     if (shard.reset_epoch == map.epoch) shard.lost_below = counters_.next_region;
   }

@@ -5,12 +5,14 @@
 // lets a client try another controller. A late copy could undo a later operation, so calls expire.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <string_view>
 
+#include "controller/lease_book.h"
 #include "controller/restores.h"
 #include "controller/sites.h"
 #include "protocol/listing.h"
@@ -130,8 +132,9 @@ struct Lineage {
   TenantId owner = 0;
   std::string name;
   RegionId first = 0;
+  bool has_grants = false;  // On that very name, when it was resolved.
 
-  FF_FIELDS(owner, name, first)
+  FF_FIELDS(owner, name, first, has_grants)
 };
 
 struct Renaming {
@@ -156,9 +159,10 @@ struct RegionRecord {
   RegionId lineage = 0;
   Lifetime lifetime = Lifetime::kCreator;
   std::uint64_t renamed_by = 0;  // The request of its last Renaming.
+  bool is_unlinked = false;      // It counts as replaced, though by nothing, and has no lineage.
 
   FF_FIELDS(info, spec, tenant, creator, request, published, replaced, lineage, lifetime,
-            renamed_by)
+            renamed_by, is_unlinked)
   // What it counts for towards the limits on regions. A long name takes as much memory as the rest.
   [[nodiscard]] std::size_t places() const { return 1 + spec.name.size() / 256; }
   [[nodiscard]] Lineage as_lineage() const { return {tenant, spec.name, lineage}; }
@@ -176,7 +180,7 @@ struct Holder {
   FF_FIELDS(tenant, process, regions)
 };
 
-// The sealed regions that are open on a node. A new version does not delete these.
+// The replaced versions that are open on a node. Earlier releases listed all sealed regions.
 struct HoldRecord {
   NodeId node = 0;
   // Of two records, the one with the higher pair counts, whichever arrives first.
@@ -205,6 +209,14 @@ class Catalog {
 
   void apply(const std::string& key, const std::optional<std::string>& value);
 
+  // What the daemons must be told of an edit that has been committed, and is about to be applied.
+  [[nodiscard]] std::vector<CatalogChange> changes_in(const Edit& edit) const;
+  // What a node that has these regions open, and has missed changes, must know.
+  [[nodiscard]] std::vector<RegionChange> states_of(std::span<const RegionId> regions) const;
+  [[nodiscard]] DeletedRegions deleted_regions() const;
+  // As in CatalogChange. A new folder of the tenant goes by the name "/".
+  static std::uint64_t hash_name(TenantId owner, std::string_view name);
+
   // ---- Tenants ----
 
   [[nodiscard]] const std::map<TenantId, TenantRecord>& tenants() const { return tenants_; }
@@ -231,6 +243,8 @@ class Catalog {
   // What a tenant means by a name. "OWNER/NAME" is that tenant's region, unless the asker has a
   // folder OWNER. A leading '/' says that the rest is the asker's own name in any case.
   [[nodiscard]] Path locate(TenantId asker, const std::string& name) const;
+  // The name that a region gets if its owner asks for this one. Throws if none may have it.
+  [[nodiscard]] std::string new_name(TenantId owner, const std::string& name) const;
   [[nodiscard]] RegionInfo open(TenantId tenant, const std::string& name) const;
   // For a job that had the region open: it may be the job's own and unpublished, or replaced.
   [[nodiscard]] RegionInfo reopen(TenantId tenant, const JobRef& job, FullRegionId id) const;
@@ -241,6 +255,7 @@ class Catalog {
   [[nodiscard]] bool is_replaced(RegionId id) const {
     return regions_.contains(id) && regions_.at(id).replaced;
   }
+  [[nodiscard]] std::vector<RegionId> replaced_versions() const;
   // Every region that there has ever been has a lower id.
   [[nodiscard]] RegionId next_region() const { return counters_.next_region; }
   // What the regions take of the servers' room, which is what their tenants' quotas count.
@@ -263,6 +278,8 @@ class Catalog {
   void remove(RegionId id, Edit& edit) const;
   // Removes whichever of its versions has the name by now. False if none has.
   bool remove(const Lineage& lineage, Edit& edit) const;
+  // The same, but sealed versions stay for as long as a node holds them.
+  bool unlink(const Lineage& lineage, Edit& edit) const;
 
   // ---- Agents ----
 
@@ -277,7 +294,11 @@ class Catalog {
   void confirm_agent(NodeId node, Edit& edit) const;
   // No cache of this start is read any more, and none of its writes is on its way. Does nothing if
   // there has been a later one.
-  void end_agent(NodeId node, std::uint32_t incarnation, Edit& edit) const;
+  void end_agent(NodeId node, std::uint32_t incarnation, Edit& edit,
+                 bool holds_nothing = false) const;
+  [[nodiscard]] NodeStandings standings() const;
+  [[nodiscard]] std::uint64_t lease_token(NodeId node) const;
+  void set_lease_token(NodeId node, std::uint64_t token, Edit& edit) const;
   // Comes before any other change after the cluster has stopped.
   void note_full_stop(Edit& edit) const;
   // Throws unless this is the node's latest start.
@@ -285,8 +306,11 @@ class Catalog {
   [[nodiscard]] std::vector<HiddenRegion> hidden_regions(NodeId node) const;
   [[nodiscard]] bool has_hidden_regions(NodeId node) const { return hidden_.contains(node); }
   [[nodiscard]] const std::map<NodeId, HoldRecord>& holds() const { return holds_; }
-  // Replaces the node's holds. Deletes the replaced regions that lose their last holder.
+  // Replaces the node's holds.
   void hold(const HoldRecord& record, Edit& edit) const;
+  // Adds to them for an agent that is dead, unless it has started again.
+  void add_holds(NodeId node, std::uint32_t incarnation, const std::vector<Holder>& holders,
+                 Edit& edit) const;
   // Gives up the node's holds on replaced regions, unless its agent has started again.
   void lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit,
                    const std::set<RegionId>& spared = {}) const;
@@ -294,8 +318,9 @@ class Catalog {
   [[nodiscard]] std::set<RegionId> unreadable_versions() const;
 
   // Removes regions of removed tenants, and replaced ones that no node holds or whose lineage is
-  // deleted, as many as fit in an edit: repeat it until that stays empty.
-  void sweep_orphans(Edit& edit) const;
+  // deleted, as many as fit in an edit: repeat it until that stays empty. A node may hold a
+  // version that its record does not list yet.
+  void sweep_orphans(Edit& edit, const LeaseBook& leases) const;
 
   // ---- The catalog's part of the map ----
 
@@ -330,8 +355,6 @@ class Catalog {
   [[nodiscard]] RegionInfo as_seen_by(TenantId tenant, const RegionRecord& region) const;
   // `folder` ends with '/'.
   [[nodiscard]] bool has_folder(TenantId owner, std::string_view folder) const;
-  // The name that a region gets if its owner asks for this one. Throws if none may have it.
-  [[nodiscard]] std::string new_name(TenantId owner, const std::string& name) const;
   // Those that were replaced under this name.
   [[nodiscard]] std::vector<RegionId> earlier_versions(TenantId owner,
                                                        const std::string& name) const;
@@ -343,7 +366,9 @@ class Catalog {
   // swept.
   [[nodiscard]] bool is_orphan(const RegionRecord& region) const;
   void end_grants(const RegionRecord& region, Edit& edit) const;
-  void store_holds(const HoldRecord& record, Edit& edit) const;
+  [[nodiscard]] bool hides_a_tenant(const RegionRecord& named) const;
+  // For a region that leaves its name for another, or with null for none. True if a grantee loses.
+  bool move_grants(const RegionRecord& region, const std::string* name, Edit& edit) const;
   void count_lost_grant(TenantId grantee, Edit& edit) const;
   void require_places(TenantId owner, std::size_t places) const;
   void require_quota(TenantId owner, std::uint64_t blocks) const;

@@ -47,10 +47,32 @@ void Catalog::confirm_agent(NodeId node, Edit& edit) const {
   edit[agent_key(node)] = pack(agent);
 }
 
-void Catalog::end_agent(NodeId node, std::uint32_t incarnation, Edit& edit) const {
+void Catalog::end_agent(NodeId node, std::uint32_t incarnation, Edit& edit,
+                        bool holds_nothing) const {
   if (incarnation != this->incarnation(node)) return;
   AgentRecord agent = agents_.at(node);
+  agent.holds_nothing = holds_nothing;
   if (!std::exchange(agent.has_ended, true)) edit[agent_key(node)] = pack(agent);
+}
+
+NodeStandings Catalog::standings() const {
+  NodeStandings all;
+  for (const auto& [node, agent] : agents_) {
+    all.try_emplace(all.end(), node,
+                    NodeStanding{agent.lease_token, !agent.has_ended, !agent.holds_nothing});
+  }
+  return all;
+}
+
+std::uint64_t Catalog::lease_token(NodeId node) const {
+  const auto found = agents_.find(node);
+  return found == agents_.end() ? 0 : found->second.lease_token;
+}
+
+void Catalog::set_lease_token(NodeId node, std::uint64_t token, Edit& edit) const {
+  AgentRecord agent = agents_.at(node);
+  agent.lease_token = token;
+  edit[agent_key(node)] = pack(agent);
 }
 
 void Catalog::note_full_stop(Edit& edit) const {
@@ -77,7 +99,7 @@ void Catalog::hold(const HoldRecord& record, Edit& edit) const {
   const auto old = holds_.find(record.node);
   if (old == holds_.end() || std::tie(old->second.incarnation, old->second.sequence) <
                                  std::tie(record.incarnation, record.sequence)) {
-    store_holds(record, edit);
+    edit[holds_key(record.node)] = pack(record);
   }
 }
 
@@ -87,19 +109,22 @@ void Catalog::lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit,
   HoldRecord record = holds_.at(node);
   const auto lapses = [&](RegionId id) { return is_replaced(id) && !spared.contains(id); };
   for (Holder& holder : record.holders) std::erase_if(holder.regions, lapses);
-  if (std::erase_if(record.regions, lapses) > 0) store_holds(record, edit);
+  if (std::erase_if(record.regions, lapses) > 0) edit[holds_key(record.node)] = pack(record);
 }
 
-void Catalog::store_holds(const HoldRecord& record, Edit& edit) const {
-  edit[holds_key(record.node)] = pack(record);
-  if (!holds_.contains(record.node)) return;
-  const std::set kept(record.regions.begin(), record.regions.end());
-  for (const RegionId id : holds_.at(record.node).regions) {
-    const bool was_last = !kept.contains(id) && holders_.at(id) == 1;
-    if (was_last && is_replaced(id) && edit.size() < kMaxEdit) {
-      remove(id, edit);
-    }
+void Catalog::add_holds(NodeId node, std::uint32_t incarnation, const std::vector<Holder>& holders,
+                        Edit& edit) const {
+  require_current(node, incarnation);
+  if (holders.empty()) return;
+  HoldRecord record = holds_.contains(node) ? holds_.at(node) : HoldRecord{node};
+  record.incarnation = incarnation;
+  record.sequence = UINT64_MAX;  // A record that the agent sent may still be on its way.
+  for (const Holder& holder : holders) {
+    record.holders.push_back(holder);
+    record.regions.insert(record.regions.end(), holder.regions.begin(), holder.regions.end());
   }
+  record.regions = ids_in(runs_of(record.regions));
+  edit[holds_key(node)] = pack(record);
 }
 
 std::set<RegionId> Catalog::unreadable_versions() const {
@@ -125,13 +150,16 @@ std::set<RegionId> Catalog::unreadable_versions() const {
   return unreadable;
 }
 
-void Catalog::sweep_orphans(Edit& edit) const {
+void Catalog::sweep_orphans(Edit& edit, const LeaseBook& leases) const {
   const auto sweep = [&](const std::set<RegionId>& ids, RegionId below) {
     for (auto id = ids.begin(); id != ids.end() && *id < below && edit.size() < kMaxEdit; ++id) {
       remove(*id, edit);
     }
   };
-  sweep(loose_versions_, next_region());
+  for (auto id = loose_versions_.begin(); id != loose_versions_.end() && edit.size() < kMaxEdit;
+       ++id) {
+    if (!leases.may_be_held(*id) || is_orphan(regions_.at(*id))) remove(*id, edit);
+  }
   for (const auto& [node, ids] : hidden_) {
     if (agents_.contains(node)) sweep(ids, agents_.at(node).deleted_below);
   }

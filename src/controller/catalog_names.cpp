@@ -104,7 +104,10 @@ ListPage Catalog::list(TenantId owner, const ListQuery& query, std::size_t bytes
 Lineage Catalog::resolve_own(TenantId tenant_id, const std::string& name) const {
   const RegionRecord& region = regions_.at(open(tenant_id, name).id);
   if (region.tenant != tenant_id) fail(FF_DENIED, "only its owner can delete or rename '{}'", name);
-  return region.as_lineage();
+  Lineage lineage = region.as_lineage();
+  lineage.has_grants =
+      std::ranges::count(tenant(tenant_id).grants, lineage.name, &RegionGrant::region) != 0;
+  return lineage;
 }
 
 const RegionRecord* Catalog::latest(const Lineage& lineage) const {
@@ -129,7 +132,7 @@ void Catalog::take_name(RegionRecord& region, Edit& edit) const {
   old.replaced = true;
   region.lineage = old.lineage;
   edit[region_key(old.info.id)] =
-      holders_.contains(old.info.id) ? std::optional(pack(old)) : std::nullopt;
+      old.info.kind == RegionKind::kSealed ? std::optional(pack(old)) : std::nullopt;
 }
 
 bool Catalog::rename(const Renaming& renaming, Edit& edit) const {
@@ -137,7 +140,7 @@ bool Catalog::rename(const Renaming& renaming, Edit& edit) const {
   const std::string name = new_name(owner, renaming.to);
   const RegionRecord* present = named(owner, name);
   if (present != nullptr && present->renamed_by == renaming.request)
-    return !tenant(owner).grants.empty();
+    return renaming.from.has_grants || !tenant(owner).grants.empty();
   const RegionRecord* source = latest(renaming.from);
   if (source == nullptr) fail(FF_NOT_FOUND, "there is no region '{}'", renaming.from.name);
   if (source == present) return false;
@@ -152,25 +155,47 @@ bool Catalog::rename(const Renaming& renaming, Edit& edit) const {
   // Whoever has an earlier version open keeps it, until the new name is deleted.
   for (const RegionId id : earlier_versions(owner, source->spec.name)) {
     RegionRecord version = regions_.at(id);
-    if (version.lineage != source->lineage) continue;
+    if (version.lineage != source->lineage || version.is_unlinked) continue;
     version.spec.name = name;
     version.lineage = moved.lineage;
     edit[region_key(id)] = pack(version);
   }
-  end_grants(*source, edit);
+  return move_grants(*source, &name, edit);
+}
+
+bool Catalog::unlink(const Lineage& lineage, Edit& edit) const {
+  const RegionRecord* source = latest(lineage);
+  if (source == nullptr) return false;
+  std::vector<RegionId> versions = earlier_versions(lineage.owner, lineage.name);
+  versions.push_back(source->info.id);
+  for (const RegionId id : versions) {
+    RegionRecord version = regions_.at(id);
+    if (version.lineage != lineage.first) continue;
+    version.replaced = version.is_unlinked = true;
+    edit[region_key(id)] =
+        version.info.kind == RegionKind::kSealed ? std::optional(pack(version)) : std::nullopt;
+  }
+  move_grants(*source, nullptr, edit);
+  return true;
+}
+
+bool Catalog::move_grants(const RegionRecord& region, const std::string* name, Edit& edit) const {
+  const TenantId owner = region.tenant;
+  const std::string& old_name = region.spec.name;
+  const std::string new_name = name != nullptr ? *name : std::string(kEveryRegion);
+  end_grants(region, edit);
   bool takes_a_right = false;
-  for (const auto& [region_name, grantee, given] : tenant(owner).grants) {
-    const bool concerns_it = region_name == name || region_name == source->spec.name;
-    if (!concerns_it || !tenants_.contains(grantee) ||
-        permission(grantee, owner, name) >= permission(grantee, owner, source->spec.name)) {
+  for (const auto& [granted, grantee, given] : tenant(owner).grants) {
+    if ((granted != new_name && granted != old_name) || !tenants_.contains(grantee) ||
+        permission(grantee, owner, new_name) >= permission(grantee, owner, old_name)) {
       continue;
     }
     count_lost_grant(grantee, edit);
     takes_a_right = true;
   }
   if (edit.size() > kMaxEdit) {
-    fail(FF_LIMIT, "'{}' has too many grants, or earlier versions that are open, to be renamed",
-         source->spec.name);
+    fail(FF_LIMIT, "'{}' has too many grants, or open versions, to give up its name in one step",
+         old_name);
   }
   return takes_a_right;
 }

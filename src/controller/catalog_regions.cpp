@@ -46,7 +46,7 @@ bool Catalog::is_orphan(const RegionRecord& region) const {
   const bool is_rolled_back =
       !region.published && agent != agents_.end() && region.info.id < agent->second.deleted_below;
   return is_rolled_back || !tenants_.contains(region.tenant) ||
-         (region.replaced && latest(region.as_lineage()) == nullptr);
+         (region.replaced && !region.is_unlinked && latest(region.as_lineage()) == nullptr);
 }
 
 RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit) const {
@@ -176,7 +176,8 @@ void Catalog::remove(RegionId id, Edit& edit) const {
   edit[region_key(id)].reset();
   if (!region.published || region.replaced || !tenants_.contains(region.tenant)) return;
   for (const RegionId version : earlier_versions(region.tenant, region.spec.name)) {
-    if (edit.size() < kMaxEdit - 1) edit[region_key(version)].reset();
+    if (edit.size() < kMaxEdit - 1 && !regions_.at(version).is_unlinked)
+      edit[region_key(version)].reset();
   }
   end_grants(region, edit);
 }

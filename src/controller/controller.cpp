@@ -41,6 +41,7 @@ class ControllerMachine final : public Controller {
       peer.node = query->node;
       peer.confirmed = query->map_epoch;
       update(link, peer, query->map_epoch);
+      answer_with_news(link, peer, *query, now);
       if (const auto permit = enforcement_.heard(*query, *store_.reading(), now)) {
         network_.send(link, Lane::kDemand, *permit);
       }
@@ -72,6 +73,7 @@ class ControllerMachine final : public Controller {
     store_is_read_ = true;
     due_ = now;
     if (map) tell_witnesses();
+    if (map && map->epoch == epoch()) tell_lessees();
     if (!map || map->epoch <= epoch()) return;
     note_server_changes(*map, now);
     // A map that only lists other regions or weights must not put off this controller's turn.
@@ -126,18 +128,43 @@ class ControllerMachine final : public Controller {
             servers_[server].has_crashed,
             last.goes_on,
             map_ && !is_named(last) && has_moved(*map_, server, {last.entry, last.resumes}),
-            last.scrub_age_ns};
+            last.scrub_age_ns,
+            last.deletions};
   }
 
   [[nodiscard]] bool is_linked(NodeId node) const override {
     return std::ranges::any_of(peers_, [&](const auto& peer) { return peer.second.node == node; });
   }
 
-  [[nodiscard]] bool servers_have(Epoch epoch) const override {
+  bool urge_deletions(std::uint64_t count) override {
+    constexpr std::uint64_t kSparedPart = 256;  // A tenth is kept back from regions.
+    bool is_known = true;
     for (std::size_t id = 0; map_ && id < map_->servers.size(); ++id) {
-      if (map_->servers[id].up && servers_[id].last.map_epoch < epoch) return false;
+      const Server& server = servers_[id];
+      if (!map_->servers[id].up || feed_.deletions.blocks_between(server.last.deletions, count) <=
+                                       map_->servers[id].capacity_blocks / kSparedPart) {
+        continue;
+      }
+      is_known = false;
+      const auto peer = peers_.find(server.link);
+      if (peer != peers_.end()) tell_deletions(peer->first, peer->second, /*is_awaited=*/true);
     }
-    return true;
+    return is_known;
+  }
+
+  Debts pursue(const Concerns& concerns, Nanos now) override {
+    Debts debts = feed_.leases.pursue(concerns, now);
+    const auto is_out = [&](NodeId node) { return enforcement_.is_out(node, now); };
+    std::erase_if(debts.handles, is_out);
+    std::erase_if(debts.names, [&](const auto& debt) { return is_out(debt.first); });
+    for (auto& [link, peer] : peers_) {
+      if (peer.node && peer.told < concerns.up_to &&
+          (debts.names.contains(*peer.node) ||
+           std::ranges::binary_search(debts.handles, *peer.node))) {
+        tell(link, peer, news_for(*peer.node, peer.told));
+      }
+    }
+    return debts;
   }
 
   [[nodiscard]] Reach reach(Epoch epoch, std::span<const NodeId> nodes, Nanos now) const override {
@@ -157,7 +184,10 @@ class ControllerMachine final : public Controller {
     ServerId server = kNoServer;
     std::optional<NodeId> node;
     Epoch confirmed = 0;
-    Epoch has = 0;  // The newest map that it reported or was sent.
+    Epoch has = 0;                // The newest map that it reported or was sent.
+    Sequence told = 0;            // The same, of the catalog's news for an agent.
+    std::uint64_t deletions = 0;  // The same, for a server.
+    bool was_restored = false;    // The cluster has been, since the server's map.
   };
 
   struct Server {
@@ -188,7 +218,54 @@ class ControllerMachine final : public Controller {
     peer.has = std::max(peer.has, reported);
     if (peer.has >= epoch()) return;
     peer.has = epoch();
+    if (peer.server != kNoServer) tell_deletions(link, peer, /*is_awaited=*/false);
     network_.send(link, Lane::kDemand, MapUpdate{map_});
+  }
+
+  void tell_deletions(LinkId link, Peer& peer, bool is_awaited) {
+    const std::uint64_t count = feed_.deletions.size();
+    if (!map_ || (peer.deletions >= count && !peer.was_restored)) return;
+    Deletions message = feed_.deletions.after(peer.was_restored ? 0 : peer.deletions);
+    message.map = SendersMap::of(*map_);
+    message.follows_a_restore = std::exchange(peer.was_restored, false);
+    message.is_awaited = is_awaited;
+    peer.deletions = count;
+    network_.send(link, Lane::kDemand, std::move(message));
+  }
+
+  [[nodiscard]] CatalogNews news_for(NodeId node, Sequence heard) const {
+    CatalogNews news = feed_.leases.news(node, heard, map_->catalog_floor);
+    news.map = SendersMap::of(*map_);
+    news.controller = static_cast<std::uint32_t>(options_.rank);
+    return news;
+  }
+
+  void tell(LinkId link, Peer& peer, CatalogNews news) {
+    if (news.is_needed) peer.told = news.to;
+    network_.send(link, Lane::kDemand, std::move(news));
+  }
+
+  void tell_lessees() {
+    const Sequence sequence = feed_.leases.sequence();
+    if (std::exchange(told_lessees_, sequence) == sequence) return;
+    for (auto& [link, peer] : peers_) {
+      if (!peer.node) continue;
+      CatalogNews news = news_for(*peer.node, peer.told);
+      if (!news.changes.empty()) tell(link, peer, std::move(news));
+    }
+  }
+
+  // An agent from before a restore speaks of other commits with the same numbers.
+  void answer_with_news(LinkId link, Peer& peer, const MapQuery& heartbeat, Nanos now) {
+    if (!map_ || heartbeat.map_epoch == 0 || heartbeat.term != map_->term()) return;
+    feed_.leases.heard(heartbeat.node, heartbeat.heard, heartbeat.settled);
+    peer.told = std::max(peer.told, heartbeat.heard);
+    // Less 2% for the drift of clocks. The news is no older than the reading.
+    const Nanos lasts_ns = kNameLeaseNs - kNameLeaseNs / 50 - (now - store_.reading()->began_at);
+    if (lasts_ns <= 0) return;
+    CatalogNews news = news_for(heartbeat.node, heartbeat.heard);
+    news.names_until = heartbeat.sent_at + lasts_ns;
+    tell(link, peer, std::move(news));
   }
 
   // A few servers hear of a commit before its caller does, and the rest at their next heartbeats.
@@ -213,7 +290,14 @@ class ControllerMachine final : public Controller {
     enforcement_.heard(heartbeat, now);
     Peer& peer = peers_[link];
     peer.server = id;
+    if (map_ && heartbeat.map_epoch != 0 && map_->disowns(heartbeat.map_epoch, heartbeat.term)) {
+      peer.was_restored = true;
+      peer.has = 0;
+    } else {
+      peer.deletions = std::max(peer.deletions, heartbeat.deletions);
+    }
     update(link, peer, heartbeat.map_epoch);
+    if (!peer.was_restored) tell_deletions(link, peer, /*is_awaited=*/false);
     if (mark_.replaces(heartbeat.mark)) network_.send(link, Lane::kDemand, mark_);
     Server& server = servers_[id];
     server.has_crashed = false;
@@ -352,7 +436,9 @@ class ControllerMachine final : public Controller {
     if (std::exchange(reserved_, reserved) > reserved) repaired_ = balanced_ = false;
     if (std::exchange(silent_, news.silent) != news.silent) repaired_ = false;
     if (!repaired_ || !news.empty()) {
-      auto next = std::make_shared<ClusterMap>(repair(*map_, news, holdings_, reserved));
+      ClusterMap known = *map_;
+      known.deleted = feed_.deletions.all();
+      auto next = std::make_shared<ClusterMap>(repair(known, news, holdings_, reserved));
       if (next->epoch != epoch()) return next;
       repaired_ = true;
       awaits_room_ = count_without_room(*map_, holdings_) != 0;
@@ -379,6 +465,7 @@ class ControllerMachine final : public Controller {
   }
 
   ControllerOptions options_;
+  CatalogFeed& feed_ = *options_.feed;
   Network& network_;
   MapStore& store_;
   FailureDetector detector_;
@@ -389,6 +476,7 @@ class ControllerMachine final : public Controller {
   std::vector<Server> servers_{kMaxServers};
   Holdings holdings_{kMaxServers};
   MapPtr map_;
+  Sequence told_lessees_ = 0;
   CommitMark mark_;
   std::set<ServerId> silent_;
   std::uint64_t reserved_ = 0;

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "controller/catalog_feed.h"
 #include "controller/enforcement.h"
 #include "protocol/machine.h"
 
@@ -44,6 +45,8 @@ struct ControllerOptions {
   // Controllers of a higher rank give the others time to act first.
   std::size_t rank = 0;
   std::uint16_t group_size = ClusterMap::kGroupSize;  // For the first map.
+  // Whoever commits the maps keeps it at least as new as those that on_stored is given.
+  std::shared_ptr<CatalogFeed> feed = std::make_shared<CatalogFeed>();
 };
 
 // What a controller has heard from one server.
@@ -58,6 +61,7 @@ struct ServerReport {
   // It asks for the id at another address than the map's, and without that process's data.
   bool has_moved = false;
   std::optional<Nanos> scrub_age_ns;
+  std::uint64_t deletions = 0;
 };
 
 // Servers send it Heartbeats and agents MapQuerys, on links that they open. It sends each new map
@@ -71,8 +75,11 @@ class Controller : public Machine {
   [[nodiscard]] virtual ServerReport report(ServerId server) const = 0;
   // Whether this node's agent has a link open, however silent.
   [[nodiscard]] virtual bool is_linked(NodeId node) const = 0;
-  // Whether every server that is up has said that it has a map this new.
-  [[nodiscard]] virtual bool servers_have(Epoch epoch) const = 0;
+  // Whether every server that is up knows of so many deletions, but for some whose room it can
+  // spare. The others are told, and asked to confirm.
+  virtual bool urge_deletions(std::uint64_t count) = 0;
+  // Tells the nodes that have yet to confirm these changes, and returns them.
+  virtual Debts pursue(const Concerns& concerns, Nanos now) = 0;
   // `nodes` are all that the catalog listed when that map was stored, or later.
   [[nodiscard]] virtual Reach reach(Epoch epoch, std::span<const NodeId> nodes,
                                     Nanos now) const = 0;

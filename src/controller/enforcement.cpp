@@ -119,7 +119,11 @@ bool Enforcement::enforces(NodeId id, Epoch epoch, Nanos now) const {
   if (found == nodes_.end()) return false;
   const Node& node = found->second;
   return (node.term == map_->term() && node.enforced >= epoch) ||
-         (map_->epoch >= epoch && map_->is_absent(id) && now >= node.absent_from);
+         (map_->epoch >= epoch && is_out(id, now));
+}
+
+bool Enforcement::is_out(NodeId id, Nanos now) const {
+  return map_->is_absent(id) && now >= nodes_.at(id).absent_from;
 }
 
 // A controller that was paused or cut off has learnt nothing about the nodes meanwhile.

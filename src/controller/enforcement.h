@@ -44,6 +44,8 @@ class Enforcement {
 
   // `nodes` were read with that map, or later.
   [[nodiscard]] Reach reach(Epoch epoch, std::span<const NodeId> nodes, Nanos now) const;
+  // It is absent, and has no permit left.
+  [[nodiscard]] bool is_out(NodeId id, Nanos now) const;
 
   // Call it in each round. Adds to the next map, or makes one if it is null and a change is due.
   MapPtr amend(MapPtr next, const StoreReading& reading, Nanos now);

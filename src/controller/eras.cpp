@@ -27,9 +27,10 @@ void absorb(Era& era, const Era& earlier) {
 void drop_eras_of_deleted_regions(std::vector<Era>& eras, RegionId lost_below,
                                   const ClusterMap& map) {
   std::erase_if(eras, [&](const Era& era) {
-    const auto is_covered = [&](RegionId region) { return era.covers(region, lost_below); };
-    return era.end != 0 && lost_below <= map.region_horizon &&
-           std::ranges::none_of(map.live_regions, is_covered);
+    const auto is_deleted = [&](RegionId region) { return map.is_deleted(region); };
+    const RegionId first = std::max<RegionId>(std::min(era.from, lost_below), 1);
+    return era.end != 0 && map.deleted.contains_all(first, std::min(era.below, lost_below)) &&
+           std::ranges::all_of(era.also, is_deleted);
   });
 }
 

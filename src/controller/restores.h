@@ -40,8 +40,11 @@ struct AgentRecord {
   bool has_ended = false;      // And so has all that it served. No command waits for its word.
   // The run that gave this start its first map. It becomes `run` once that map is noted.
   std::uint64_t registered_in = 0;
+  std::uint64_t lease_token = 0;  // See controller/lease_book.h.
+  bool holds_nothing = false;     // It has ended, and no program had a sealed region open.
 
-  FF_FIELDS(node, incarnation, request, served, run, deleted_below, has_ended, registered_in)
+  FF_FIELDS(node, incarnation, request, served, run, deleted_below, has_ended, registered_in,
+            lease_token, holds_nothing)
 };
 
 // `last` is the node's latest start that the catalog knows, and `served` is what the next has

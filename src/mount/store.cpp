@@ -53,6 +53,8 @@ void Store::rename(const std::string& from, const std::string& to, bool replaces
   fairfetch::check(ff_rename(changes_.get(), own(from).c_str(), own(to).c_str(), replaces ? 1 : 0));
 }
 
-void Store::remove(const std::string& path) const { changes_.remove(own(path)); }
+void Store::remove(const std::string& path) const {
+  fairfetch::check(ff_unlink(changes_.get(), own(path).c_str()));
+}
 
 }  // namespace ff::mount

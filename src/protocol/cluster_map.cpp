@@ -41,7 +41,7 @@ bool ClusterMap::is_well_formed() const {
   };
   return servers.size() <= kMaxServers && !shards.empty() && shards.size() <= kMaxShards &&
          added_shards < shards.size() && group_size >= 2 && std::ranges::all_of(shards, sound) &&
-         std::ranges::is_sorted(live_regions) && std::ranges::is_sorted(losses) &&
+         std::ranges::is_sorted(recalls) && std::ranges::is_sorted(losses) &&
          std::ranges::all_of(weights, [](const TenantWeight& entry) { return entry.weight > 0; });
 }
 

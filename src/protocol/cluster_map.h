@@ -10,6 +10,8 @@
 #include "base/fields.h"
 #include "base/types.h"
 #include "protocol/bands.h"
+#include "protocol/deleted_regions.h"
+#include "protocol/region_change.h"
 
 namespace ff {
 
@@ -173,10 +175,10 @@ struct ClusterMap {
   std::uint8_t copies = 2;           // 1 only in a cluster founded with a single server.
   std::vector<ServerEntry> servers;  // Indexed by ServerId.
   std::vector<ShardConfig> shards;   // More are added as the cluster grows, and none is removed.
-  // A region below the horizon that is not listed was deleted, so creating one changes no map.
-  RegionId region_horizon = 0;
-  std::vector<RegionId> live_regions;  // Sorted.
-  std::vector<TenantWeight> weights;   // A tenant that is not listed has weight 1.
+  // Stored maps of earlier releases list the live regions here.
+  RegionId old_region_horizon = 0;
+  std::vector<RegionId> old_regions;
+  std::vector<TenantWeight> weights;  // A tenant that is not listed has weight 1.
   // No lease that may still be running is longer, whichever incarnation granted it.
   Nanos longest_lease_ns = 0;
   std::uint64_t unused = 0;  // Maps of formats 2 and 3 have a number here.
@@ -191,6 +193,15 @@ struct ClusterMap {
   std::uint16_t group_size = kGroupSize;  // A group has from half as many servers to half more.
   std::vector<GroupId> homes;             // By BandId. A band that is not listed is in group 0.
   std::uint32_t added_shards = 0;         // Since the cluster was founded.
+  // How many regions had been deleted. A server takes no map before it knows them, so it never
+  // takes a block that another copy had freed for an unwritten one.
+  std::uint64_t deletions = 0;
+  // For silent nodes: see controller/pursuit.h. The recalls are sorted, and follow the floor. A
+  // node that has not heard the catalog up to that renews no permit.
+  Sequence catalog_floor = 0;
+  std::vector<RegionChange> recalls;
+  // Neither sent nor stored. A server or a controller puts what it knows into its own copy.
+  DeletedRegions deleted;
 
   [[nodiscard]] GroupId home_of(BandId band) const { return band < homes.size() ? homes[band] : 0; }
   // Every group's id is lower. Some ids may be unused.
@@ -203,9 +214,7 @@ struct ClusterMap {
   // Whether a map of that epoch and term is known not to be this one or an ancestor. False of a
   // later epoch.
   [[nodiscard]] bool disowns(Epoch other_epoch, std::uint64_t other_term) const;
-  [[nodiscard]] bool is_deleted(RegionId region) const {
-    return region < region_horizon && !std::ranges::binary_search(live_regions, region);
-  }
+  [[nodiscard]] bool is_deleted(RegionId region) const { return deleted.contains(region); }
   [[nodiscard]] bool is_absent(NodeId node) const {
     return std::ranges::binary_search(absences, node, {}, &Absence::node);
   }
@@ -214,9 +223,9 @@ struct ClusterMap {
   // Whether every shard names only servers that the map lists. Decoders refuse any other map.
   [[nodiscard]] bool is_well_formed() const;
 
-  FF_FIELDS(cluster_id, epoch, copies, servers, shards, region_horizon, live_regions, weights,
+  FF_FIELDS(cluster_id, epoch, copies, servers, shards, old_region_horizon, old_regions, weights,
             longest_lease_ns, unused, terms, tenant_horizon, losses, voters, past_voters, absences,
-            group_size, homes, added_shards)
+            group_size, homes, added_shards, deletions, catalog_floor, recalls)
   bool operator==(const ClusterMap&) const = default;
 };
 

@@ -52,6 +52,9 @@ struct MapQuery {
   Epoch enforced = 0;      // The node serves no job what this map has taken away.
   std::uint64_t term = 0;  // Of the sender's map.
   Nanos sent_at = 0;       // By the sender's clock.
+  // Of the catalog: see LeaseBook::heard.
+  Sequence heard = 0;
+  Sequence settled = 0;
 };
 
 // A controller's answer to an agent's heartbeat: under this map or a later one, the agent may serve
@@ -150,10 +153,12 @@ struct Heartbeat {
   std::optional<Nanos> scrub_age_ns;  // See Scrubber::age.
   std::vector<ShardTraffic> served;   // Since the last heartbeat.
   double link_gbps = 0;
+  std::uint64_t term = 0;       // Of its map.
+  std::uint64_t deletions = 0;  // That it knows of.
 
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,
             last_region, leaseholders, rewrites, recoveries, mark, given_up, goes_on, scrub_age_ns,
-            served, link_gbps)
+            served, link_gbps, term, deletions)
 };
 
 // ---- Broken paths ----

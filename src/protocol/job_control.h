@@ -131,13 +131,14 @@ struct JobCall {
   ListQuery query;
   std::string new_name;
   std::vector<JobCall> parts;
+  bool unlinks = false;  // A deletion leaves sealed versions to those who have them open.
 
   [[nodiscard]] bool makes_hidden() const {
     return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace || hidden);
   }
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
             row_bytes, region, writable, hidden, restorations, block_bytes, deadline,
-            first_block_bytes, lifetime, query, new_name, parts, min_servers)
+            first_block_bytes, lifetime, query, new_name, parts, min_servers, unlinks)
 };
 
 // The part of ff_job_stats that the agent counts.

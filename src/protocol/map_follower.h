@@ -21,6 +21,8 @@ class MapFollower {
   // Only a server may follow a cluster that has been restored: it is not named there, or is
   // emptied.
   MapPtr adopt(const MapPtr& map, bool follows_a_restore = false);
+  // For a copy of the map that differs only in its `deleted`.
+  MapPtr exchange(MapPtr same) { return std::exchange(map_, std::move(same)); }
   // A peer has a map at least this new.
   void notice(LinkId link, Epoch epoch, Nanos now) {
     if (epoch > map_->epoch) ask(link, now);

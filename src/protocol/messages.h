@@ -6,6 +6,7 @@
 
 #include <variant>
 
+#include "protocol/catalog_messages.h"
 #include "protocol/control_messages.h"
 #include "protocol/gather.h"
 #include "protocol/read_messages.h"
@@ -15,10 +16,11 @@
 namespace ff {
 
 // A message's index here is its type on the wire: only append.
-using Message = std::variant<Gather, Write, Renew, Invalidated, Usage, Fragment, Gap, Written,
-                             WriteRefused, Grant, Invalidate, Replicate, Replicated, Pull, Fill,
-                             Pulled, MapQuery, MapUpdate, Heartbeat, Ping, Complaint, Echo,
-                             RoomNotice, ReplicatePatches, Receipt, WritesEnded, WriteHeld, Wanted,
-                             Mend, Offer, Salvage, Salvaged, CommitMark, Permit, Expedite>;
+using Message =
+    std::variant<Gather, Write, Renew, Invalidated, Usage, Fragment, Gap, Written, WriteRefused,
+                 Grant, Invalidate, Replicate, Replicated, Pull, Fill, Pulled, MapQuery, MapUpdate,
+                 Heartbeat, Ping, Complaint, Echo, RoomNotice, ReplicatePatches, Receipt,
+                 WritesEnded, WriteHeld, Wanted, Mend, Offer, Salvage, Salvaged, CommitMark, Permit,
+                 Expedite, CatalogNews, Deletions>;
 
 }  // namespace ff

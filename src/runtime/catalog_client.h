@@ -26,15 +26,17 @@ struct Registration {
   std::vector<Holder> holders;
   // The newest, and never one of a backup that the cluster has been restored from.
   ServedMap map;
+  Sequence sequence = 0;
 
-  FF_FIELDS(node, incarnation, held, cluster_id, holders, map)
+  FF_FIELDS(node, incarnation, held, cluster_id, holders, map, sequence)
 };
 
-struct Opened {
-  RegionInfo region;
-  bool is_held = false;  // The record has been stored, with this region added.
+// See controller/lease_book.h.
+struct Collection {
+  std::uint64_t token = 0;
+  Sequence sequence = 0;  // The node's leases cover all later commits.
 
-  FF_FIELDS(region, is_held)
+  FF_FIELDS(token, sequence)
 };
 
 // What a call on several regions gives for one of them.
@@ -42,8 +44,9 @@ struct RegionAnswer {
   Status status = FF_OK;
   std::string refusal;
   RegionInfo region;
+  bool is_replaced = false;
 
-  FF_FIELDS(status, refusal, region)
+  FF_FIELDS(status, refusal, region, is_replaced)
   // Throws its refusal.
   void check() const {
     if (status != FF_OK) throw Error(status, refusal);
@@ -80,16 +83,13 @@ class CatalogClient {
   // Comes once the host has noted the registration's term, and before any job is served.
   virtual void confirm_agent() = 0;
   // See Catalog::end_agent. Tries each controller once.
-  virtual void end_agent() = 0;
+  virtual void end_agent(bool holds_nothing) = 0;
   virtual TenantInfo authenticate(const std::string& credential) = 0;
   // They start hidden. Naming one is a second step, so that a late copy of the first can't bring
   // back a deleted name.
   virtual RegionAnswers create(TenantId tenant, const JobRef& job,
                                const std::vector<NewRegion>& regions, Nanos deadline) = 0;
-  // A sealed region that the tenant lacks in `holds` is added to the last holder there, and held
-  // in the same step.
-  virtual Opened open(TenantId tenant, const std::string& name,
-                      const std::optional<HoldRecord>& holds) = 0;
+  virtual RegionAnswers open(TenantId tenant, const std::vector<std::string>& names) = 0;
   // What `open` or `create` gave the job before, with the rights that the tenant has now.
   virtual RegionAnswers reopen(TenantId tenant, const JobRef& job,
                                const std::vector<FullRegionId>& regions) = 0;
@@ -98,8 +98,8 @@ class CatalogClient {
   // Gives hidden regions their names. A sealed one gets a sealed_epoch of at least map_epoch.
   virtual RegionAnswers publish(const JobRef& job, const std::vector<RegionId>& regions,
                                 Epoch map_epoch, Nanos deadline) = 0;
-  // The answers have no region.
-  virtual RegionAnswers remove(TenantId tenant, const std::vector<std::string>& names,
+  // The answers have no region. If it `unlinks`, sealed versions stay while they are open.
+  virtual RegionAnswers remove(TenantId tenant, const std::vector<std::string>& names, bool unlinks,
                                Nanos deadline) = 0;
   virtual void rename(TenantId tenant, const std::string& from, const std::string& to, bool replace,
                       Nanos deadline) = 0;
@@ -111,10 +111,15 @@ class CatalogClient {
   virtual HiddenRegion prolong(const JobRef& job, RegionId region, Lifetime lifetime) = 0;
   // All that the node's jobs have. If it `settles`, no create that has failed takes effect later.
   virtual std::vector<HiddenRegion> hidden_regions(bool settles) = 0;
-  // Returns those of the regions that have been deleted.
-  virtual std::vector<RegionId> hold(const HoldRecord& record) = 0;
-  // The same, but it asks each controller only once.
-  virtual void try_hold(const HoldRecord& record) = 0;
+  // Stores the record, if any, and says that it is `settled` as in LeaseBook::heard. Returns those
+  // of its regions that have been deleted. This and the next two ask each controller only once.
+  virtual std::vector<RegionId> hold(const std::optional<HoldRecord>& record, Sequence settled) = 0;
+  virtual Collection begin_collection() = 0;
+  // Gives all that the node has open, and returns what it must know of that.
+  virtual std::vector<RegionChange> collect(const Collection& collection,
+                                            const std::vector<RegionId>& regions) = 0;
+  // Calls go to this controller first, until it fails.
+  virtual void prefer(std::size_t controller) = 0;
   // Makes sure that no call that has failed takes effect later, if a controller can be reached.
   virtual void settle() = 0;
 };

@@ -74,6 +74,7 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
           },
           [&](const MapQuery& query) { on_map_query(link, query, now); },
           [&](const CommitMark& mark) { witness(mark); },
+          [&](const Deletions& deletions) { on_deletions(deletions, now); },
           [&](const MapUpdate& update) { on_map(update.map, now); },
           [](const auto& /*not for a server*/) {},
       },

@@ -105,7 +105,8 @@ class Server final : public Machine {
   void on_renew(LinkId link, const Renew& renew, Nanos now);
   void on_gather(LinkId link, Lane lane, const Message& message, Nanos now);
   void on_usage(LinkId link, const Usage& usage, Nanos now);
-  void on_map(const MapPtr& map, Nanos now);
+  void on_map(const MapPtr& sent, Nanos now);
+  void on_deletions(const Deletions& message, Nanos now);
   // True if this server has a part in a shard whose epoch changed.
   bool take_roles(const ClusterMap& old, Nanos now);
   void on_map_query(LinkId link, const MapQuery& query, Nanos now);
@@ -143,6 +144,7 @@ class Server final : public Machine {
   std::uint64_t resumes_ = 0;
   std::vector<std::uint64_t> unjoined_;
   CommitMark mark_;
+  Epoch deletions_epoch_ = 0;  // The last map for which it has dropped the deletions that it knew.
   std::uint64_t ruled_out_ = 0;
   Epoch joined_ = 0;  // Of the incarnation whose data it has.
   bool has_joined_ = false;

@@ -35,6 +35,8 @@ void Server::send_heartbeat(Nanos now) {
     const auto shard = static_cast<ShardId>(index);
     if (const auto bytes = replica_.heat.take(shard)) heartbeat.served.push_back({shard, bytes});
   }
+  heartbeat.term = replica_.map().term();
+  heartbeat.deletions = replica_.map().deleted.size();
   mender_.add_to(heartbeat);
   salvaging_.add_to(heartbeat);
   replica_.maps.tell_controllers(std::move(heartbeat));

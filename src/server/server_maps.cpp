@@ -17,7 +17,34 @@ void Server::on_map_query(LinkId link, const MapQuery& query, Nanos now) {
   maps_paid_at_ = std::max(maps_paid_at_, now) + price_ns(replica_.maps.answer(link, query));
 }
 
-void Server::on_map(const MapPtr& map, Nanos now) {
+void Server::on_deletions(const Deletions& message, Nanos now) {
+  const ClusterMap& own = replica_.map();
+  if (!message.map.fits(own) || message.after > own.deleted.size()) return;
+  if (message.is_awaited) next_heartbeat_ = now;
+  const bool starts_anew =
+      message.follows_a_restore && message.map.epoch > std::max(own.epoch, deletions_epoch_);
+  DeletedRegions deleted = starts_anew ? DeletedRegions() : own.deleted;
+  if (starts_anew) deletions_epoch_ = message.map.epoch;
+  deleted.add(message.runs);
+  if (deleted.size() == own.deleted.size() && !starts_anew) return;
+  auto map = std::make_shared<ClusterMap>(own);
+  map->deleted = std::move(deleted);
+  const MapPtr old = replica_.maps.exchange(map);
+  replica_.publish_map();
+  writes_.on_map(*old, now);
+  if (message.after == 0) {
+    replica_.store.drop_deleted_regions(*map);
+  } else {
+    replica_.store.drop_regions(ids_in(message.runs));
+  }
+  mender_.on_map(*old, is_replaced());
+}
+
+void Server::on_map(const MapPtr& sent, Nanos now) {
+  if (sent->epoch <= replica_.maps.epoch()) return;
+  if (sent->deletions > replica_.map().deleted.size()) return;  // A controller sends those first.
+  auto map = std::make_shared<ClusterMap>(*sent);
+  map->deleted = replica_.map().deleted;
   const MapPtr old = replica_.maps.adopt(map, /*follows_a_restore=*/true);
   if (!old) return;
   replica_.peers.resize(map->servers.size(), kNoLink);
@@ -31,10 +58,6 @@ void Server::on_map(const MapPtr& map, Nanos now) {
   // The controller admits and confirms a server only once it has seen the current map.
   if (!replica_.is_member() || !map->servers[replica_.options.id].takes_copies())
     next_heartbeat_ = now;
-  // A new region waits until the servers have made room.
-  if (map->region_horizon != old->region_horizon || map->live_regions != old->live_regions)
-    next_heartbeat_ = now;
-  replica_.store.drop_deleted_regions(*map);
   // What it has loaded may be from before a restore, and outrank what a fill brings.
   if (!has_joined_ && replica_.is_member() && map->servers[replica_.options.id].came_empty) {
     for (std::size_t shard = 0; shard < map->shards.size(); ++shard) {

@@ -55,8 +55,11 @@ Cluster::Cluster(ClusterOptions cluster_options)
                                     .single_reads = options.single_reads,
                                     .reclaim_gap_ns = options.reclaim_gap_ns});
     control.register_node(static_cast<NodeId>(id));
+    nodes.back().register_agent = [this] { return control.catalog.sequence(); };
+    nodes.back().lease = std::bind_front(&Cluster::lease, this, static_cast<NodeId>(id));
     nodes.back().start();
   }
+  control.on_poll = [this] { collect_due_leases(); };
 
   const auto is_founded = [&] {
     return control.map() &&
@@ -114,13 +117,49 @@ ServerHost Cluster::move_server(ServerId id) {
 RegionId Cluster::create_region() { return next_region_++; }
 
 void Cluster::delete_region(RegionId region) {
-  control.edit([&](ClusterMap& next) {
-    for (RegionId id = std::max<RegionId>(next.region_horizon, 1); id < next_region_; ++id) {
-      next.live_regions.push_back(id);
-    }
-    next.region_horizon = next_region_;
-    std::erase(next.live_regions, region);
-  });
+  control.catalog.commit({{{0, region, ChangeKind::kDeleted}}});
+  for (std::size_t id = 0; id < control.size(); ++id) {
+    const Concerns concerns{.subjects = {region}, .ends_handles = true};
+    ControlPlane::Command(control, id, concerns).has_returned();
+  }
+}
+
+// Programs here open a region without asking, so it may have been deleted.
+void Cluster::lease(NodeId node, RegionId region) {
+  if (control.catalog.sequence() == 0) return;
+  std::optional<std::size_t> first;
+  for (std::size_t id = 0; id < control.size() && !first; ++id) {
+    if (control.host(id).is_running()) first = id;
+  }
+  control.lease(node, region, first);
+  nodes[node].agent()->apply(control.catalog.states_of({&region, 1}), nodes[node].host().clock());
+}
+
+std::uint64_t Cluster::begin_collection(NodeId node, std::size_t controller) {
+  const std::uint64_t token = control.catalog.sequence() + 1;
+  control.take_call(controller).begin(node, token);
+  control.catalog.set_lease_token(node, token);
+  nodes[node].options().catalog->begin_collection();
+  return token;
+}
+
+void Cluster::end_collection(NodeId node, std::size_t controller, std::uint64_t token) {
+  Agent& agent = *nodes[node].agent();
+  const std::vector<RegionId> regions = ids_in(runs_of(agent.open_regions()));
+  if (control.catalog.lease_token(node) == token)
+    std::ignore = control.take_call(controller).collect(node, token, regions, /*is_last=*/true);
+  const std::vector<RegionChange> states = control.catalog.states_of(regions);
+  nodes[node].options().catalog->end_collection(states, token - 1, regions.size());
+  agent.catch_up(states, token - 1, nodes[node].host().clock());
+}
+
+void Cluster::collect_due_leases() {
+  for (const NodeHost& node : nodes) {
+    if (!collects_by_itself || !node.host().is_running()) continue;
+    const auto lessor = node.options().catalog->next_lessor(node.host().clock());
+    if (!lessor || !control.host(*lessor).is_running()) continue;
+    end_collection(node.options().id, *lessor, begin_collection(node.options().id, *lessor));
+  }
 }
 
 }  // namespace ff::sim

@@ -52,6 +52,11 @@ class Cluster {
 
   RegionId create_region();
   void delete_region(RegionId region);
+  // The two steps by which a running node gives its leases to a running controller. Unless it
+  // `collects_by_itself`, a node takes neither.
+  std::uint64_t begin_collection(NodeId node, std::size_t controller);
+  void end_collection(NodeId node, std::size_t controller, std::uint64_t token);
+  bool collects_by_itself = true;
 
   const ClusterOptions options;
   World world;
@@ -63,6 +68,8 @@ class Cluster {
 
  private:
   Host& add_host(HostOptions host, Random& random);
+  void lease(NodeId node, RegionId region);
+  void collect_due_leases();
 
   RegionId next_region_ = 1;
 };

@@ -16,13 +16,21 @@ class ControlPlane::Daemon final : public MapStore, public Occupant {
   }
 
   Host& host() { return host_; }
-  [[nodiscard]] const Controller& controller() const { return *controller_; }
+  [[nodiscard]] Controller& controller() const { return *controller_; }
 
   void start() {
     roll_call_.emplace();
+    options_.feed = std::make_shared<CatalogFeed>();
+    plane_.catalog.restart(*options_.feed, host_.clock());
     controller_ = make_controller(options_, host_, *this);
     host_.start(*controller_);
     poll_now();
+  }
+
+  LeaseBook& take_call() {
+    plane_.catalog.pass_on(plane_.catalog.sequence(), *options_.feed, host_.clock());
+    controller_->on_stored(plane_.map_, host_.clock());
+    return options_.feed->leases;
   }
 
   void set_cut(bool is_cut) { is_cut_ = is_cut; }
@@ -54,6 +62,7 @@ class ControlPlane::Daemon final : public MapStore, public Occupant {
     if (now >= next_poll_) {
       next_poll_ = now + options_.timing.heartbeat_ns;
       read();
+      if (plane_.catalog.sequence() != 0 && reaches_store()) plane_.on_poll();
     }
     while (!steps_.empty() && steps_.begin()->first <= now)
       steps_.extract(steps_.begin()).mapped()();
@@ -71,8 +80,10 @@ class ControlPlane::Daemon final : public MapStore, public Occupant {
     if (!reaches_store()) return;
     const auto reading = std::make_shared<StoreReading>(
         StoreReading{host_.clock(), plane_.map_ ? plane_.map_->epoch : 0, plane_.nodes_});
-    later([this, map = plane_.map_, reading, life = host_.life()] {
+    later([this, map = plane_.map_, sequence = plane_.catalog.sequence(), reading,
+           life = host_.life()] {
       if (!host_.is_running() || host_.life() != life) return;
+      plane_.catalog.pass_on(sequence, *options_.feed, host_.clock());
       controller_->on_stored(map, host_.clock());
       reading_ = reading;
     });
@@ -135,6 +146,40 @@ void ControlPlane::edit(const std::function<void(ClusterMap&)>& change) {
   for (const auto& daemon : daemons_) daemon->poll_now();
 }
 
+LeaseBook& ControlPlane::take_call(std::size_t controller) {
+  return daemons_[controller]->take_call();
+}
+
+void ControlPlane::lease(NodeId node, RegionId region, std::optional<std::size_t> controller) {
+  const std::uint64_t token = catalog.lease_token(node);
+  if (token != 0 && (!controller || !take_call(*controller).lease(node, token, region)))
+    catalog.set_lease_token(node, 0);
+}
+
+ControlPlane::Command::Command(ControlPlane& plane, std::size_t controller, Concerns concerns)
+    : plane_(plane), controller_(controller), concerns_(std::move(concerns)) {}
+
+bool ControlPlane::Command::has_returned() {
+  const Host& host = plane_.host(controller_);
+  if (!host.is_running()) return false;
+  if (std::exchange(life_, host.life()) != host.life() || !pursuit_) {
+    concerns_.up_to = plane_.take_call(controller_).sequence();
+    pursuit_.emplace(concerns_, 0, std::vector<NodeId>());
+    began_at_ = host.clock();
+  }
+  const Nanos now = host.clock();
+  const Reach reach = pursuit_->look(plane_.daemons_[controller_]->controller(), now);
+  if (!pursuit_->unreached().empty() && now - began_at_ > Pursuit::patience_ns({})) {
+    ClusterMap map = *plane_.map_;
+    if (plane_.take_call(controller_).recall(concerns_, pursuit_->unreached(), map)) {
+      ++map.epoch;
+      plane_.edit([&](ClusterMap& next) { next = map; });
+    }
+    pursuit_->note_recall(map.epoch);
+  }
+  return reach.in_force_at <= now;
+}
+
 void ControlPlane::restore(MapPtr map) {
   for (const auto& daemon : daemons_) daemon->drop_requests();
   map_ = std::move(map);
@@ -142,6 +187,7 @@ void ControlPlane::restore(MapPtr map) {
 
 void ControlPlane::commit(ClusterMap next, Nanos now) {
   if (!next.is_well_formed()) fail(FF_INTERNAL, "map {} is not well formed", next.epoch);
+  if (map_) catalog.reflect_in(*map_, next);
   if (before_commit) before_commit(next, now);
   map_ = std::make_shared<const ClusterMap>(std::move(next));
 }

@@ -3,7 +3,8 @@
 
 #include <functional>
 
-#include "controller/controller.h"
+#include "controller/pursuit.h"
+#include "sim/catalog_store.h"
 #include "sim/world.h"
 
 namespace ff::sim {
@@ -35,7 +36,35 @@ class ControlPlane {
   void set_store_down(bool down) { store_down_ = down; }
   // The same for one controller.
   void cut_from_store(std::size_t controller, bool is_cut);
-  void register_node(NodeId node) { nodes_.push_back(node); }
+  void register_node(NodeId node) {
+    nodes_.push_back(node);
+    catalog.add_node(node);
+  }
+
+  // A running controller reads the store, as it does for each call. Returns its book.
+  LeaseBook& take_call(std::size_t controller);
+  // The node opens the region by way of that controller. Or by way of one that has since stopped.
+  void lease(NodeId node, RegionId region, std::optional<std::size_t> controller);
+
+  // A call that has changed the catalog, and waits at a controller.
+  class Command {
+   public:
+    Command(ControlPlane& plane, std::size_t controller, Concerns concerns);
+    // Ask it often. After a restart of the controller, the call is repeated.
+    bool has_returned();
+
+   private:
+    ControlPlane& plane_;
+    const std::size_t controller_;
+    Concerns concerns_;
+    std::optional<Pursuit> pursuit_;
+    std::uint64_t life_ = 0;
+    Nanos began_at_ = 0;
+  };
+
+  CatalogStore catalog;
+  // Each time that a controller reads the store, once the catalog has changed.
+  std::function<void()> on_poll = [] {};
 
   // Sees each map before it is stored, and may add to it.
   std::function<void(ClusterMap& next, Nanos now)> before_commit;

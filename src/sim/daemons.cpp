@@ -45,6 +45,7 @@ ServerHost ServerHost::move_to(Host& host) {
 
 void NodeHost::start() {
   ++options_.incarnation;
+  options_.catalog = std::make_shared<NodeLeases>(register_agent());
   leases_ = std::make_shared<LeaseTable>();
   machine_ = std::make_unique<NodeMachine>(options_, host_, *leases_);
   host_.start(*machine_);

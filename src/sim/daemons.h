@@ -62,6 +62,10 @@ class NodeHost {
   [[nodiscard]] const std::shared_ptr<LeaseTable>& leases() const { return leases_; }
   [[nodiscard]] const AgentOptions& options() const { return options_; }
 
+  // These stand for the agent's calls to the catalog.
+  std::function<Sequence()> register_agent = [] { return Sequence{0}; };
+  std::function<void(RegionId)> lease = [](RegionId /*region*/) {};
+
  private:
   Host& host_;
   AgentOptions options_;
@@ -109,7 +113,10 @@ class Attachment {
   [[nodiscard]] Agent& agent() const { return *node_.agent(); }
   [[nodiscard]] Job& job() const { return job_; }
   [[nodiscard]] FetchStats stats() const { return desks_->added_to(job_.stats); }
-  void open(const RegionInfo& region) { agent().open(job_, region, clock()); }
+  void open(const RegionInfo& region) {
+    agent().open(job_, region, clock());
+    node_.lease(region.id);
+  }
   void read(std::uint64_t token, BlockKey key, Nanos timeout_ns);
   [[nodiscard]] BlockCalls& block_calls();
   void write(std::uint64_t token, BlockKey key, const ShortBlock& data, Nanos timeout_ns);

@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "control/control_fixture.h"
 #include "runtime/agent/node_claims.h"
+#include "runtime/agent/node_holds.h"
 #include "runtime/control/operator_client.h"
 #include "runtime/http/message.h"
 #include "runtime/life_sign.h"
@@ -36,19 +37,18 @@ TEST(LifeSign, OnlyAFreeLockOnThatStartsOwnFileProvesItsEnd) {
 class MockCatalog : public CatalogClient {
  public:
   MOCK_METHOD(void, confirm_agent, (), (override));
-  MOCK_METHOD(void, end_agent, (), (override));
+  MOCK_METHOD(void, end_agent, (bool), (override));
   MOCK_METHOD(Registration, register_agent, (NodeId, std::uint32_t, const ServedTerm&), (override));
   MOCK_METHOD(TenantInfo, authenticate, (const std::string&), (override));
   MOCK_METHOD(RegionAnswers, create,
               (TenantId, const JobRef&, const std::vector<NewRegion>&, Nanos), (override));
-  MOCK_METHOD(Opened, open, (TenantId, const std::string&, const std::optional<HoldRecord>&),
-              (override));
+  MOCK_METHOD(RegionAnswers, open, (TenantId, const std::vector<std::string>&), (override));
   MOCK_METHOD(RegionAnswers, reopen, (TenantId, const JobRef&, const std::vector<FullRegionId>&),
               (override));
   MOCK_METHOD(ListPage, list, (TenantId, const ListQuery&), (override));
   MOCK_METHOD(RegionAnswers, publish, (const JobRef&, const std::vector<RegionId>&, Epoch, Nanos),
               (override));
-  MOCK_METHOD(RegionAnswers, remove, (TenantId, const std::vector<std::string>&, Nanos),
+  MOCK_METHOD(RegionAnswers, remove, (TenantId, const std::vector<std::string>&, bool, Nanos),
               (override));
   MOCK_METHOD(void, rename, (TenantId, const std::string&, const std::string&, bool, Nanos),
               (override));
@@ -57,10 +57,18 @@ class MockCatalog : public CatalogClient {
   MOCK_METHOD(void, discard, (const JobRef&, RegionId, Lifetime), (override));
   MOCK_METHOD(HiddenRegion, prolong, (const JobRef&, RegionId, Lifetime), (override));
   MOCK_METHOD(std::vector<HiddenRegion>, hidden_regions, (bool), (override));
-  MOCK_METHOD(std::vector<RegionId>, hold, (const HoldRecord&), (override));
-  MOCK_METHOD(void, try_hold, (const HoldRecord&), (override));
+  MOCK_METHOD(std::vector<RegionId>, hold, (const std::optional<HoldRecord>&, Sequence),
+              (override));
+  MOCK_METHOD(Collection, begin_collection, (), (override));
+  MOCK_METHOD(std::vector<RegionChange>, collect, (const Collection&, const std::vector<RegionId>&),
+              (override));
+  MOCK_METHOD(void, prefer, (std::size_t), (override));
   MOCK_METHOD(void, settle, (), (override));
 };
+
+auto lists(const std::vector<RegionId>& ids) {
+  return testing::Optional(testing::Field(&HoldRecord::regions, ids));
+}
 
 TEST(NodeClaims, WhatACreateWithNoAnswerLeftGoesAndNothingElseOfItsJob) {
   constexpr JobRef kJob{0, 1, 5};
@@ -97,23 +105,26 @@ TEST(NodeClaims, OnlyWhatNoReturningJobWantsIsGivenUp) {
   absentee->own(10);
   absentee->hold(8);
   Roll roll(host.path(), 0);
-  NodeClaims claims(catalog, {0, 2, {7, 8}, 0, {{1, {}, {7}}, {1, absentee->owner(), {8}}}}, roll,
-                    1);
+  const Registration start{0, 2, {7, 8}, 0, {{1, {}, {7}}, {1, absentee->owner(), {8}}}};
+  NodeLeases leases;
+  NodeClaims claims(catalog, start, roll, 1);
+  NodeHolds holds(catalog, start, roll, leases, {host.path(), 0, 0});
   const Signature back = roll.sign(1, getpid(), 1);
   back.own(9);
-  EXPECT_CALL(catalog, reopen)
-      .WillOnce(testing::Return(RegionAnswers{{.region = {7, 1, RegionKind::kSealed}}}));
-  EXPECT_CALL(catalog, try_hold(testing::Field(&HoldRecord::regions, testing::ElementsAre(7, 8))))
-      .Times(2);
-  claims.reopen(1, kBack, {7}, back.owner());
+  holds.hold(1, 7, back.owner());
+  EXPECT_CALL(catalog, hold(lists({7, 8}), 0));
+  holds.sweep(/*is_in_grace=*/false);
+  holds.retry();
   EXPECT_CALL(catalog, hidden_regions(false))
       .WillOnce(testing::Return(
           std::vector<HiddenRegion>{{9, kBack, back.owner()}, {10, kGone, absentee->owner()}}));
   claims.sweep();
   claims.retry();
   EXPECT_CALL(catalog, discard(kGone, 10, Lifetime::kCreator));
-  EXPECT_CALL(catalog, try_hold(testing::Field(&HoldRecord::regions, testing::ElementsAre(7))));
+  EXPECT_CALL(catalog, hold(lists({7}), 0));
   absentee.reset();
+  holds.sweep(/*is_in_grace=*/false);
+  holds.retry();
   claims.sweep();
   claims.retry();
 }
@@ -125,14 +136,16 @@ TEST(NodeClaims, ManyProcessesWithManyRegionsKeepNobodyFromOpeningOne) {
   testing::StrictMock<MockCatalog> catalog;
   const ScratchDirectory host;
   const Roll roll(host.path(), 0);
-  NodeClaims claims(catalog, start, roll, 1);
-  EXPECT_CALL(catalog, open).WillOnce([&](TenantId, const std::string&, const auto& record) {
+  NodeLeases leases;
+  NodeHolds holds(catalog, start, roll, leases, {host.path(), 0, 0});
+  EXPECT_CALL(catalog, hold).WillOnce([&](const auto& record, Sequence) {
     EXPECT_LT(pack(*record).size(), kMaxRequestBytes);
     EXPECT_TRUE(record->regions == start.held);
     EXPECT_TRUE(record->holders.at(0).tenant == 1 && record->holders.at(0).regions == start.held);
-    return Opened{};
+    return std::vector<RegionId>();
   });
-  claims.open(2, "another tenant's", {});
+  holds.hold(2, start.held[0], {});
+  holds.secure({start.held[0]});
 }
 
 TEST(NodeClaims, JobsTimeToComeBackPassesOnlyWhileAControllerAnswers) {
@@ -148,10 +161,15 @@ TEST(NodeClaims, JobsTimeToComeBackPassesOnlyWhileAControllerAnswers) {
     claims.sweep();
     claims.retry();
   }
+  NodeLeases leases;
+  NodeHolds holds(catalog, {0, 2, {7}}, roll, leases, {host.path(), 0, 0});
+  holds.sweep(claims.is_in_grace());
+  holds.retry();
   EXPECT_CALL(catalog, hidden_regions);
-  EXPECT_CALL(catalog, try_hold);
+  EXPECT_CALL(catalog, hold(lists({}), 0));
   claims.sweep();
-  claims.retry();
+  holds.sweep(claims.is_in_grace());
+  holds.retry();
 }
 
 TEST(NodeClaims, AStopDoesNotWaitForTheRestOfABacklog) {
@@ -171,25 +189,29 @@ TEST(NodeClaims, AStopDoesNotWaitForTheRestOfABacklog) {
   claims.retry();
 }
 
-TEST(NodeClaims, AnOpenHoldsInOneCallUnlessAnotherRecordOvertakesIt) {
+TEST(NodeHolds, AVersionIsStoredOnlyOnceItIsReplacedEvenIfThatOvertakesItsOpening) {
   testing::StrictMock<MockCatalog> catalog;
   const ScratchDirectory host;
   const Roll roll(host.path(), 0);
-  NodeClaims claims(catalog, {0, 1}, roll, 1);
-  const auto held = [](RegionId id) { return Opened{{id, 1, RegionKind::kSealed}, true}; };
-  const auto lists = [](const std::vector<RegionId>& ids) {
-    return testing::Field(&HoldRecord::regions, ids);
-  };
-  EXPECT_CALL(catalog, open(1, "first", testing::_)).WillOnce(testing::Return(held(7)));
-  EXPECT_EQ(claims.open(1, "first", {}).id, 7);
-
-  EXPECT_CALL(catalog, open(1, "second", testing::Optional(lists({7})))).WillOnce([&] {
-    claims.release(1, 7, {});
-    return held(8);
-  });
-  EXPECT_CALL(catalog, try_hold(lists({})));
-  EXPECT_CALL(catalog, hold(lists({8})));
-  EXPECT_EQ(claims.open(1, "second", {}).id, 8);
+  NodeLeases leases;
+  leases.end_collection({}, 4, 0);
+  NodeHolds holds(catalog, {0, 1}, roll, leases, {host.path(), 0, 0});
+  {
+    const NodeLeases::Opening opening(leases);
+    holds.hold(1, 7, {});
+    leases.on_news({.to = 5, .changes = {{5, 8, ChangeKind::kReplaced}}}, 0);
+    holds.settle();
+    holds.hold(1, 8, {});
+  }
+  EXPECT_EQ(leases.settled(), 4);
+  EXPECT_CALL(catalog, hold(lists({8}), 5));
+  holds.settle();
+  EXPECT_EQ(leases.settled(), 5);
+  holds.release(1, 7, {});
+  holds.settle();
+  EXPECT_CALL(catalog, hold(lists({}), 0));
+  holds.release(1, 8, {});
+  holds.settle();
 }
 
 class ClaimsTest : public ControlTest {

@@ -17,8 +17,8 @@ class SlowDeleter {
   explicit SlowDeleter(const ClusterConfig& config)
       : controller_(config), server_({address, config.secret, "controller", 8}) {
     for (const std::string path :
-         {"/agent/register", "/agent/confirm", "/agent/hidden", "/agent/hold",
-          "/tenant/authenticate", "/region/open", "/region/reopen", "/settle"}) {
+         {"/agent/register", "/agent/confirm", "/agent/hidden", "/agent/hold", "/leases/begin",
+          "/leases/collect", "/tenant/authenticate", "/region/open", "/region/reopen", "/settle"}) {
       server_.handle(path,
                      [this, path](const Json& request) { return controller_.call(path, request); });
     }

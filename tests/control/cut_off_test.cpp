@@ -135,10 +135,11 @@ TEST_F(CutOffTest, ADeletedRegionsBlocksDoNotWaitForASweepOfTheCache) {
 TEST_F(CutOffTest, ANewRegionWaitsUntilTheServersKnowOfEarlierDeletions) {
   const fairfetch::Job job = attach();
   for (int round = 0; round < 5; ++round) {
-    const Epoch before = cluster->status()["epoch"];
-    std::ignore = job.create("", {1, FF_REGION_PRIVATE});
+    const std::uint64_t room = cluster->status()["servers"][0]["capacity_bytes"];
+    write(job.create("", {room / 2, FF_REGION_PRIVATE}), 0, 1);
     std::ignore = job.create(std::to_string(round), {1});
-    EXPECT_GT(cluster->status()["epoch"], before);
+    const Json status = cluster->status();
+    for (const Json& server : status["servers"]) EXPECT_EQ(server["deletions_known"], round + 1);
   }
 }
 
@@ -527,11 +528,13 @@ TEST_F(CutOffTest, ACommandNeedsNoServerIfEveryNodeConfirmsIt) {
 // With one timeout too short to wait for the node, a call fails if it has to.
 TEST_F(CutOffTest, OnlyAPublicationThatEndsHandlesWaitsForASilentNode) {
   const fairfetch::Job job = attach_as(guest, kImpatientMs);
+  const auto open = fairfetch::Job({.directory = directory.c_str(), .credential = guest.c_str()})
+                        .create("data", {1});
   cluster->signal(Role::kAgent, 0, SIGSTOP);
   for (int version = 0; version < 2; ++version) {
     job.create("table", {1, FF_REGION_SEALED, 1}).seal();
   }
-  job.create("data", {.size_bytes = 1, .replace = 1}).publish();
+  job.create("other", {.size_bytes = 1, .replace = 1}).publish();
   EXPECT_THAT([&] { job.create("data", {.size_bytes = 1, .replace = 1}).publish(); },
               Fails(FF_UNAVAILABLE, ""));
   cluster->signal(Role::kAgent, 0, SIGCONT);

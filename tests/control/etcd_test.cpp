@@ -123,6 +123,7 @@ TEST_F(EtcdTest, AnOldBackupDoesNotMoveOnBeforeTheSavedServersHaveSpoken) {
   const Json backup = back_up();
   const Json epoch = cluster->status()["epoch"];
   attach().remove("a");
+  cluster->set_weight("default", 2);
   ASSERT_TRUE(memory_is_freed());
   ASSERT_TRUE(status_comes_to([&](const Json& status) {
     const auto is_past = [&](const Json& server) { return server["map_epoch"] > epoch; };

@@ -180,7 +180,7 @@ TEST_F(LateCallTest, AnAgentThatHasBeenReplacedSealsAndDeletesNothing) {
   make_catalog_client(cluster->config())->register_agent(9, 0, {});
   EXPECT_THAT([&] { earlier->publish(job, {id}, 0, clock_now() + kSecond); },
               Fails(FF_UNAVAILABLE, ""));
-  EXPECT_THAT([&] { earlier->remove(1, {"data"}, clock_now() + kSecond); },
+  EXPECT_THAT([&] { earlier->remove(1, {"data"}, false, clock_now() + kSecond); },
               Fails(FF_UNAVAILABLE, ""));
   EXPECT_THAT([&] { return attach().open("table"); }, Fails(FF_NOT_FOUND, "no region"));
   expect_stored("data", 100);

@@ -29,7 +29,7 @@ TEST(Renumbering, GivesWhatALaterProposalWouldHaveBeen) {
 
 using MapKeeperTest = ControlTest;
 
-TEST_F(MapKeeperTest, DeletionsDoNotVoidAProposalAndAChangeOfServersDoes) {
+TEST_F(MapKeeperTest, RevocationsDoNotVoidAProposalAndAChangeOfServersDoes) {
   up();
   store("first", 100);
   ASSERT_EQ(ff_delete(attach().get(), "first"), FF_OK);
@@ -57,6 +57,9 @@ TEST_F(MapKeeperTest, DeletionsDoNotVoidAProposalAndAChangeOfServersDoes) {
   MapKeeper keeper(ledger, config.timing);
   ledger.update([](const Ledger::State& state, Edit& edit) {
     state.catalog.remove(state.catalog.resolve_own(1, "data"), edit);
+    TenantRecord tenant = state.catalog.tenant(1);
+    ++tenant.lost_grants;
+    Catalog::update_tenant(tenant, edit);
   });
   keeper.reflect_catalog();
   ASSERT_GT(stored()->epoch, base->epoch);
@@ -64,7 +67,7 @@ TEST_F(MapKeeperTest, DeletionsDoNotVoidAProposalAndAChangeOfServersDoes) {
   keeper.propose(set_draining(*base, 1));
   keeper.start();
   EXPECT_TRUE(wait_until(kPatience / 3, [&] { return stored()->servers[1].draining; }));
-  EXPECT_TRUE(stored()->live_regions.empty());
+  EXPECT_EQ(stored()->deletions, 2);
   ledger.peek([&](const Ledger::State& state) {
     EXPECT_FALSE(state.stored_map.has_same_servers_as(base->epoch));
   });

@@ -1,5 +1,8 @@
 // Paths, listings, renaming, growth and calls on many regions, through the library on two nodes.
+#include <csignal>
+
 #include "control/control_fixture.h"
+#include "runtime/control/etcd_client.h"
 #include "runtime/control/operator_client.h"
 
 namespace ff {
@@ -45,6 +48,66 @@ TEST_F(NamesTest, ARenamedRegionKeepsItsHandlesAndSoDoesTheSealedOneThatItReplac
   EXPECT_EQ(read(old, 0), 1);
   EXPECT_EQ(read(draft, 0), 2);
   EXPECT_THAT(list(other, "", false), ElementsAre("sales/2020/part"));
+}
+
+TEST_F(NamesTest, AnUnlinkedRegionLastsUntilItIsClosedWhateverBecomesOfItsName) {
+  const fairfetch::Job job = attach();
+  seal(job, "file", 1);
+  std::optional open = attach(1).open("file");
+  ASSERT_EQ(ff_unlink(job.get(), "file"), FF_OK);
+  EXPECT_THAT([&] { return attach(1).open("file"); }, Fails(FF_NOT_FOUND, "no region"));
+  seal(job, "file", 2);
+  job.remove("file");
+  EXPECT_EQ(read(*open, 0), 1);
+  open.reset();
+  EXPECT_EQ(cluster->status()["regions"], 0);
+}
+
+TEST_F(NamesTest, OpeningCommitsNothingAndNoChangeOfARegionMakesAMap) {
+  const fairfetch::Job job = attach();
+  const Json epoch = cluster->status()["epoch"];
+  seal(job, "file", 1);
+  ClusterConfig patient = cluster->config();
+  patient.timing = patient.timing.slowed(20);
+  const auto head = EtcdClient(patient).read({{"head"}});
+  EXPECT_EQ(read(attach(1).open("file"), 0), 1);
+  EXPECT_EQ(EtcdClient(patient).read({{"head"}}), head);
+
+  cluster->signal(Role::kAgent, 1, SIGSTOP);  // It has none of these, and is not waited for.
+  std::ignore = job.create("", {1, FF_REGION_PRIVATE});
+  for (const std::uint64_t version : {1, 2}) seal(job, "other", version);
+  EXPECT_EQ(cluster->status()["epoch"], epoch);
+  EXPECT_EQ(cluster->status()["regions"], 2);
+  cluster->signal(Role::kAgent, 1, SIGCONT);
+}
+
+TEST_F(NamesTest, ANodeThatWasPausedOpensTheLatestVersion) {
+  const fairfetch::Job job = attach();
+  const fairfetch::Job other = attach(1);
+  seal(job, "file", 1);
+  std::ignore = other.open("file");
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
+  seal(job, "file", 2);
+  cluster->signal(Role::kAgent, 1, SIGCONT);
+  EXPECT_EQ(read(other.open("file"), 0), 2);
+}
+
+TEST_F(NamesTest, ManyVersionsThatAreReplacedWhileTheAgentIsDeadStayOpen) {
+  const fairfetch::Job job = attach();
+  const fairfetch::Job other = attach(1);
+  std::vector<fairfetch::Region> open;
+  while (open.size() < 40) {
+    seal(job, std::to_string(open.size()), open.size());
+    open.push_back(other.open(std::to_string(open.size())));
+  }
+  open.pop_back();
+  cluster->kill(Role::kAgent, 1);
+  for (const char* name : {"38", "39"}) seal(job, name, 100);
+  ASSERT_TRUE(status_comes_to([](const Json& status) { return status["regions"] == 41; }));
+  restart(Role::kAgent, 1);
+  seal(job, "37", 100);
+  EXPECT_EQ(read(open[37], 0), 37);
+  EXPECT_EQ(read(open[38], 0), 38);
 }
 
 TEST_F(NamesTest, AGranteeLosesARegionThatIsRenamedAndItsOwnFolderWins) {

@@ -17,12 +17,12 @@ class LargeMap : public testing::TestWithParam<std::size_t> {};
 // An old cluster at every limit loses all its memory again and again.
 TEST_P(LargeMap, FitsInOneRequestToEtcdAfterAnyNumberOfResets) {
   std::mt19937_64 random(1);
-  ClusterMap map{.epoch = 1 << 20, .region_horizon = 1 << 24};
+  ClusterMap map{.epoch = 1 << 20, .old_region_horizon = 1 << 24};
   for (std::size_t id = 0; id < kMaxServers; ++id) {
     map.servers.push_back({.address = fmt::format("memory-{}.example.com:7410", id),
                            .host = fmt::format("rack-{}", id / 16)});
   }
-  for (RegionId id = 0; id < 16384; ++id) map.live_regions.push_back(id << 10);
+  for (RegionId id = 0; id < 16384; ++id) map.old_regions.push_back(id << 10);
   for (TenantId id = 0; id < kMaxTenants; ++id) map.weights.push_back({id, 1.0 + id % 100});
   map.shards.resize(GetParam());
   StoredMap stored;
@@ -33,7 +33,7 @@ TEST_P(LargeMap, FitsInOneRequestToEtcdAfterAnyNumberOfResets) {
       shard.eras = eras_after_reset(shard, map);
       shard.epoch = map.epoch - random() % 1000;
       shard.reset_epoch = map.epoch;
-      shard.lost_below = map.region_horizon;
+      shard.lost_below = map.old_region_horizon;
       for (int written = 0; written < 8; ++written) allow_writes(shard, written << 10);
       for (ServerId* copy : {&shard.primary, &shard.backup}) {
         *copy = random() % kMaxServers;

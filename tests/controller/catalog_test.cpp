@@ -38,6 +38,7 @@ class CatalogTest : public testing::Test {
   RegionId publish(RegionId id) {
     catalog.publish(kJob, id, 5, edit);
     commit();
+    sweep();
     return id;
   }
   void grant(const std::string& region, Permission permission) {
@@ -54,7 +55,7 @@ class CatalogTest : public testing::Test {
     commit();
   }
   void sweep() {
-    catalog.sweep_orphans(edit);
+    catalog.sweep_orphans(edit, LeaseBook());
     commit();
   }
   RegionId new_version() { return publish(stage({"r", 1, RegionKind::kSealed, true})); }
@@ -236,8 +237,10 @@ TEST_F(CatalogTest, AReplacedVersionStaysUntilItsLastHolderLetsGo) {
 
   hold({0, 1, 3, {}});
   hold({0, 1, 2, {old}});  // Overtaken.
+  sweep();
   EXPECT_TRUE(exists(old));
   hold({1, 1, 2, {}});
+  sweep();
   EXPECT_FALSE(exists(old));
   EXPECT_EQ(catalog.open(kBob, "ann/r").id, next) << "the grant stays with the name";
 }
@@ -255,6 +258,7 @@ TEST_F(CatalogTest, HoldsOutliveARestartAndLapseOnlyForReplacedVersions) {
   EXPECT_TRUE(exists(old));
   catalog.lapse_holds(0, 2, edit);
   commit();
+  sweep();
   EXPECT_FALSE(exists(old));
   EXPECT_THAT(catalog.holds().at(0).regions, testing::ElementsAre(next));
 }
@@ -267,6 +271,8 @@ TEST_F(CatalogTest, MoreVersionsThanFitInOneEditAreSweptLater) {
     hold(record);
   }
   hold({0, 1, record.sequence + 1, {}});
+  sweep();
+  EXPECT_EQ(catalog.regions().size(), 10);
   sweep();
   EXPECT_EQ(catalog.regions().size(), 1);
 }
@@ -314,7 +320,9 @@ TEST_F(CatalogTest, NoVersionOfADeletedNameOutlivesItBesideALaterRegion) {
     hold(holds);
   }
   remove(holds.regions.back());
-  const RegionId later = new_version();
+  const RegionId later = stage({"r", 1, RegionKind::kSealed, true});
+  catalog.publish(kJob, later, 5, edit);
+  commit();
   for (const RegionId id : holds.regions) {
     EXPECT_THAT([&] { return catalog.reopen(kAnn, kJob, id); }, Fails(FF_NOT_FOUND, "deleted"));
   }
@@ -475,12 +483,14 @@ TEST_F(CatalogTest, OrphansAreSweptAndTheMapFollows) {
   catalog.discard(kJob, scratch, edit);
   Catalog::remove_tenant(kBob, edit);
   commit();
-  catalog.sweep_orphans(edit);
+  catalog.sweep_orphans(edit, LeaseBook());
   commit();
   EXPECT_FALSE(catalog.is_reflected_in(map));
   map.shards[0].reset_epoch = map.epoch;
   catalog.reflect_in(map);
   EXPECT_TRUE(catalog.is_reflected_in(map));
+  EXPECT_EQ(map.deletions, 2);
+  map.deleted = catalog.deleted_regions();
   EXPECT_FALSE(map.is_deleted(kept));
   EXPECT_TRUE(map.is_deleted(of_bob));
   EXPECT_TRUE(map.is_deleted(scratch));

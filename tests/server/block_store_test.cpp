@@ -31,7 +31,9 @@ class Sweeping : public testing::Test {
 };
 
 TEST_F(Sweeping, ADeletedRegionVanishesAtOnceAndIsFreedInSteps) {
-  store_.drop_deleted_regions({.region_horizon = 3, .live_regions = {2}});
+  ClusterMap map;
+  map.deleted.add({1, 2});
+  store_.drop_deleted_regions(map);
   EXPECT_EQ(store_.next(0, {})->key, (BlockKey{2, 0}));
   EXPECT_GT(sweep_all(), 4);
   EXPECT_EQ(store_.frames().used(), kBlocks);

@@ -148,7 +148,8 @@ TEST_F(Gathering, AChangedShardIsServedOnlyByItsMapAndOnceFenced) {
 
 TEST_F(Gathering, DeletedAndLostBlocksAreNotZeros) {
   write({3, 0}, 1);
-  ClusterMap map = lone_map(2, 1, /*first_live=*/2);
+  tell(kWriter, Deletions{.runs = {1, 2}});
+  ClusterMap map = lone_map(2);
   for (ShardConfig& shard : map.shards) shard.lost_below = 4;
   tell(kWriter, update_to(map));
   const Pieces pieces{piece_at(0), piece_at(1), piece_at(100)};

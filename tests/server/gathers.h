@@ -20,13 +20,12 @@ inline RoutedPiece piece_at(std::uint32_t block, std::size_t offset = 0,
           shard_of(block)};
 }
 
-// Server 0 has every shard, with no backup. Regions below `first_live` have been deleted.
-inline ClusterMap lone_map(Epoch epoch, Epoch shard_epoch = 1, RegionId first_live = 1) {
+// Server 0 has every shard, with no backup.
+inline ClusterMap lone_map(Epoch epoch, Epoch shard_epoch = 1) {
   ClusterMap map{.epoch = epoch,
                  .servers = {{.incarnation = kIncarnation, .up = true}, {.incarnation = 8}},
                  .shards = std::vector(kShards, ShardConfig{.epoch = shard_epoch, .primary = 0})};
   map.copies = 1;
-  map.region_horizon = first_live;
   return map;
 }
 inline MapUpdate update_to(ClusterMap map) {

@@ -15,13 +15,6 @@ constexpr Nanos kStepNs = 25 * kMillisecond;
 
 enum class Loss : std::uint8_t { kGrant, kWriting, kCredential, kTenant, kRegions };
 
-void set_cut(Host& one, Host& other, bool is_cut) {
-  for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
-    is_cut ? one.stall(other.id(), lane) : one.release(other.id(), lane);
-    is_cut ? other.stall(one.id(), lane) : other.release(one.id(), lane);
-  }
-}
-
 // A job on node 0, which tries every way to read and write.
 class Guest : JobPort {
  public:
@@ -120,14 +113,16 @@ class Scene {
     if (loss == Loss::kRegions) {
       cluster.delete_region(shared.id);
       cluster.delete_region(sealed.id);
+      deletion_.emplace(cluster.control, 0,
+                        Concerns{.subjects = {shared.id, sealed.id}, .ends_handles = true});
     } else {
       cluster.control.edit([&](ClusterMap& map) {
         map.tenant_horizon = kGuest + 1;
         map.losses = {{1}, {kGuest, loss == Loss::kCredential, loss <= Loss::kWriting}};
         if (loss == Loss::kTenant) map.losses.pop_back();
       });
+      epoch_ = cluster.map().epoch;
     }
-    epoch_ = cluster.map().epoch;
   }
   [[nodiscard]] bool is_taken(RegionId region, bool is_write) const {
     if (loss_ == Loss::kCredential || loss_ == Loss::kTenant) return region != own.id;
@@ -187,12 +182,15 @@ class Scene {
   std::uint64_t counter_at_return = 0;
 
  private:
-  void await_command() {
-    if (epoch_ == 0) return;
+  bool is_map_in_force() {
     const Host& host = cluster.control.host(0);
-    if (!host.is_running()) return;
+    if (epoch_ == 0 || !host.is_running()) return false;
     in_force_at_ = std::min(in_force_at_, cluster.control.reach(epoch_).in_force_at);
-    if (host.clock() < in_force_at_) return;
+    return host.clock() >= in_force_at_;
+  }
+  void await_command() {
+    if (!(deletion_ ? deletion_->has_returned() : is_map_in_force())) return;
+    deletion_.reset();
     returned_at = cluster.world.now();
     counter_at_return = counter();
     epoch_ = 0;
@@ -209,6 +207,7 @@ class Scene {
 
   Loss loss_ = Loss::kGrant;
   Epoch epoch_ = 0;
+  std::optional<ControlPlane::Command> deletion_;
   Nanos in_force_at_ = kNever;
 };
 

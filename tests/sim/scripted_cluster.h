@@ -6,6 +6,13 @@
 
 namespace ff::sim {
 
+inline void set_cut(Host& one, Host& other, bool is_cut) {
+  for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
+    is_cut ? one.stall(other.id(), lane) : one.release(other.id(), lane);
+    is_cut ? other.stall(one.id(), lane) : other.release(one.id(), lane);
+  }
+}
+
 class ScriptedCluster : public Cluster, JobPort {
  public:
   struct Answer {

@@ -34,7 +34,9 @@ DirectReader::DirectReader(const ClusterConfig& config, const std::string& crede
                            const std::string& region) {
   const auto catalog = make_catalog_client(config);
   tenant_ = catalog->authenticate(credential).id;
-  region_ = catalog->open(tenant_, region, std::nullopt).region;
+  const RegionAnswer found = catalog->open(tenant_, {region}).at(0);
+  found.check();
+  region_ = found.region;
   for (const ServerConfig& server : config.servers) {
     const net::Nonce link = net::random_nonce();
     links_.push_back({open_lane(server.address, config.secret, link, Lane::kDemand),

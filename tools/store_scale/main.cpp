@@ -63,7 +63,8 @@ void measure(std::uint32_t blocks) {
   fmt::print("longest pause while filling: {:.1f} ms\n", filling.ms());
   fmt::print("  dropping a shard: {:.1f} ms\n",
              longest_while_dropping(store, [&] { store.drop_shard(0); }));
-  const ClusterMap without_region{.region_horizon = region.id + 1};
+  ClusterMap without_region;
+  without_region.deleted.add({1, region.id + 1});
   fmt::print("  deleting all the rest: {:.1f} ms\n",
              longest_while_dropping(store, [&] { store.drop_deleted_regions(without_region); }));
 }

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "protocol/permit.h"
+#include "runtime/agent/collector.h"
 #include "runtime/agent/job_session.h"
 #include "runtime/agent/reopener.h"
 #include "runtime/agent/term_record.h"
@@ -31,9 +32,9 @@ void let_programs_look() {
   std::this_thread::sleep_for(std::chrono::nanoseconds(2 * kProgramLookNs));
 }
 
-void say_farewell(CatalogClient& catalog) try {
+void say_farewell(const JobServices& node) try {
   let_programs_look();
-  catalog.end_agent();
+  node.catalog.end_agent(node.holds.is_empty());
 } catch (const std::exception& error) {
   spdlog::warn("deletions and revocations will wait for this node for a while: {}", error.what());
 }
@@ -51,11 +52,12 @@ class Reception {
   ~Reception() {
     const bool has_no_writes = node_.jobs.wind_down();
     node_.claims.freeze();
+    node_.holds.freeze();
     // The folder may have been deleted, and given to another cluster.
     const bool is_unlinked = LocalSocket::file_at(path_) != file_ || unlink(path_.c_str()) == 0;
     listener_.shut_down();
     thread_.join();
-    if (has_no_writes && is_unlinked) say_farewell(node_.catalog);
+    if (has_no_writes && is_unlinked) say_farewell(node_);
   }
 
  private:
@@ -137,10 +139,20 @@ void repeat(Nanos period_ns, const std::stop_token& stop, const std::function<vo
   while (!pause.wait_for(lock, stop, gap, [&] { return stop.stop_requested(); })) step();
 }
 
+void follow_catalog(const JobServices& node, const std::stop_token& stop) {
+  if (const auto controller = node.runtime.leases().next_lessor(clock_now())) {
+    node.catalog.prefer(*controller);
+    collect_leases(node.runtime, node.catalog, stop);
+  }
+  node.holds.settle();
+}
+
 void tidy_up(const JobServices& node, const std::stop_token& stop) try {
   node.runtime.threads().sweep_desks();
   node.catalog.settle();
   node.claims.sweep();
+  node.holds.sweep(node.claims.is_in_grace());
+  node.holds.retry();
   if (!node.claims.is_in_grace()) node.jobs.end_grace();
   node.jobs.forget_ended();
   node.claims.retry(stop);
@@ -167,18 +179,24 @@ void run_agent(const ClusterConfig& config, NodeId id) {
 
   const std::filesystem::path socket_path = agent_socket(config.directory, id);
   LocalSocket listener = take_over_socket(socket_path);
-  AgentRuntime runtime(config, id, registration->incarnation, [&](const ClusterMap& map) {
+  AgentRuntime runtime(config, *registration, [&](const ClusterMap& map) {
     served.note({map.epoch, map.term()});
   });
   started = &runtime;
   Roll roll(config.directory, id);
   NodeClaims claims(*catalog, *registration, roll,
                     (config.reap_after_ns + kSweepPeriod - 1) / kSweepPeriod);
+  NodeHolds holds(*catalog, *registration, roll, runtime.leases(),
+                  {config.directory, id, registration->cluster_id});
+  collect_leases(runtime, *catalog);
   JobTable jobs(runtime, config.nodes[id], roll, {config.directory, id, registration->cluster_id});
-  const JobServices node{runtime, *catalog, claims, jobs, roll, *registration};
+  const JobServices node{runtime, *catalog, claims, holds, jobs, roll, *registration};
   // It outlasts the reception, which serves jobs for as long as it waits for their writes.
   const std::jthread reopener([&](const std::stop_token& stop) {
     repeat(kReopeningPeriodNs, stop, [&] { reopen_suspended(runtime, *catalog); });
+  });
+  const std::jthread follower([&](const std::stop_token& stop) {
+    repeat(kReopeningPeriodNs, stop, [&] { follow_catalog(node, stop); });
   });
   const Reception reception(socket_path, std::move(listener), node);
   TallyRecorder recorder(tally_file(config, Role::kAgent, id), [&] { return runtime.tally(); });

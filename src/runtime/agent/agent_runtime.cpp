@@ -6,21 +6,23 @@
 
 namespace ff {
 
-AgentRuntime::AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t incarnation,
+AgentRuntime::AgentRuntime(const ClusterConfig& config, const Registration& start,
                            std::function<void(const ClusterMap&)> note_map)
     : config_(config),
-      id_(id),
-      incarnation_(incarnation),
+      id_(start.node),
+      incarnation_(start.incarnation),
       staff_(staff_for(config.agent_cpu)),
+      leases_(std::make_shared<NodeLeases>(start.sequence)),
       threads_(config,
-               {.id = id,
-                .incarnation = incarnation,
+               {.id = id_,
+                .incarnation = incarnation_,
                 .controllers = config.controller_addresses(),
                 .timing = config.timing,
                 .link = config.link,
                 .couriers = {staff_},
                 .admission = std::make_shared<SharedAdmission>(config.link, std::random_device()()),
-                .note_map = std::move(note_map)}) {}
+                .note_map = std::move(note_map),
+                .catalog = leases_}) {}
 
 MapPtr AgentRuntime::map() {
   return threads_.locked([](Agent& agent, Nanos /*now*/) { return agent.map(); });

@@ -12,7 +12,7 @@ namespace ff {
 // Thread-safe.
 class AgentRuntime {
  public:
-  AgentRuntime(const ClusterConfig& config, NodeId id, std::uint32_t incarnation,
+  AgentRuntime(const ClusterConfig& config, const Registration& start,
                std::function<void(const ClusterMap&)> note_map);
   AgentRuntime(const AgentRuntime&) = delete;
   AgentRuntime& operator=(const AgentRuntime&) = delete;
@@ -28,6 +28,7 @@ class AgentRuntime {
   [[nodiscard]] std::uint32_t incarnation() const { return incarnation_; }
   [[nodiscard]] bool spins() const { return config_.agent_cpu.spin; }
   [[nodiscard]] const Staff& staff() const { return staff_; }
+  [[nodiscard]] NodeLeases& leases() const { return *leases_; }
   [[nodiscard]] Epoch epoch() { return map()->epoch; }
   [[nodiscard]] MapPtr map();
   AgentThreads& threads() { return threads_; }
@@ -48,6 +49,7 @@ class AgentRuntime {
   const NodeId id_;
   const std::uint32_t incarnation_;
   const Staff staff_;
+  const std::shared_ptr<NodeLeases> leases_;
   AgentThreads threads_;
 
   std::mutex mutex_;

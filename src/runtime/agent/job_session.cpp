@@ -16,6 +16,7 @@ namespace {
 constexpr Nanos kGreetingTimeout = 5 * kSecond;
 constexpr Nanos kLastLockLimit = 50 * kMillisecond;
 constexpr std::size_t kMaxOpenHandles = 4096;
+constexpr std::size_t kRegionsOnRoll = 16;  // See Signature::hold_more.
 
 // When the controllers must be done with a call, if the program is to hear of it in time.
 Nanos deadline_of(const JobCall& call) {
@@ -61,6 +62,7 @@ class JobSession {
       std::ignore = wait_until(
           kLastLockLimit, [&] { return !node_.roll.is_absent(tenant_.id, member_.booking()); });
     }
+    may_return_ = holds_more_ && node_.roll.is_absent(tenant_.id, member_.booking());
     while (!handles_.empty()) {
       auto& [id, last] = *handles_.begin();
       // One that has yet to return is watched already, under the process's earlier signature.
@@ -191,10 +193,11 @@ class JobSession {
     const std::size_t most_bytes =
         std::min(2 * kMaxTextBytes, LocalSocket::kMaxMessageBytes / 2 / (calls.size() + 1));
     Replies replies;
-    for (auto& [status, refusal, region] : answer_each(calls, whole)) {
+    for (auto& [status, refusal, region, is_replaced] : answer_each(calls, whole)) {
       replies.push_back(status == FF_OK ? describe(std::move(region))
                                         : JobReply{status, refusal.substr(0, most_bytes)});
     }
+    node_.holds.settle();
     return replies;
   }
 
@@ -219,7 +222,7 @@ class JobSession {
       case JobVerb::kPublish:
         return publish(calls, deadline_of(whole));
       case JobVerb::kDelete:
-        return node_.catalog.remove(tenant_.id, names_in(calls), deadline_of(whole));
+        return node_.catalog.remove(tenant_.id, names_in(calls), whole.unlinks, deadline_of(whole));
       default:
         fail(FF_INVALID, "such calls can't be made together");
     }
@@ -240,13 +243,14 @@ class JobSession {
       return answer.status == FF_FULL || answer.status == FF_LIMIT;
     };
     const auto attempt = [&] {
+      const NodeLeases::Opening opening(node_.runtime.leases());
       fill_in(made, lacks_room, specs, [&](std::vector<NewRegion> wanted) {
         return node_.claims.create(tenant_.id, name_, std::move(wanted), deadline_of(whole),
                                    signature_);
       });
       for (std::size_t at = 0; at < calls.size(); ++at) {
         if (made[at].status == FF_OK && !handles_.contains(calls[at].handle))
-          opened(calls[at].handle, made[at].region, /*is_owner=*/true);
+          opened(calls[at].handle, made[at].region, /*is_owner=*/true, opening);
       }
     };
     try {
@@ -266,15 +270,27 @@ class JobSession {
   }
 
   RegionAnswers open(Calls calls) {
-    RegionAnswers all;
-    for (const JobCall& call : calls) {
-      try {
-        all.push_back({.region = node_.claims.open(tenant_.id, call.name, signature_.owner())});
-        opened(call.handle, all.back().region, /*is_owner=*/false);
-      } catch (const Error& error) {
-        if (error.status() == FF_UNAVAILABLE) throw;
-        all.push_back({error.status(), error.what()});
+    const NodeLeases::Opening opening(node_.runtime.leases());
+    const auto losses = job_.threads->locked([&](Agent& agent, Nanos now) {
+      return agent.has_permit(now) ? std::optional(agent.map()->losses_of(tenant_.id))
+                                   : std::nullopt;
+    });
+    RegionAnswers all(calls.size(), {FF_PENDING});
+    for (std::size_t at = 0; losses && at < calls.size(); ++at) {
+      if (auto known = opening.look_up(*losses, calls[at].name, clock_now()))
+        all[at] = {.region = std::move(*known)};
+    }
+    const auto is_unknown = [](const RegionAnswer& answer) { return answer.status == FF_PENDING; };
+    fill_in(all, is_unknown, names_in(calls), [&](const std::vector<std::string>& names) {
+      RegionAnswers found = node_.catalog.open(tenant_.id, names);
+      for (std::size_t at = 0; at < names.size(); ++at) {
+        if (found.at(at).status == FF_OK) opening.remember(tenant_.id, names[at], found[at].region);
       }
+      return found;
+    });
+    for (std::size_t at = 0; at < calls.size(); ++at) {
+      if (all[at].status == FF_OK)
+        opened(calls[at].handle, all[at].region, /*is_owner=*/false, opening);
     }
     return all;
   }
@@ -288,16 +304,42 @@ class JobSession {
   RegionAnswers reopen(const std::vector<Restoration>& wanted) {
     std::vector<FullRegionId> regions(wanted.size());
     std::ranges::transform(wanted, regions.begin(), &Restoration::region);
-    RegionAnswers all = node_.claims.reopen(tenant_.id, name_, regions, signature_.owner());
+    const NodeLeases::Opening opening(node_.runtime.leases());
+    RegionAnswers all = node_.catalog.reopen(tenant_.id, name_, regions);
     for (std::size_t at = 0; at < wanted.size(); ++at) {
       if (all.at(at).status != FF_OK) continue;
       const Restoration& asked = wanted[at];
       RegionInfo& region = all[at].region;
       // Whoever seals a region must know of every write to it, also after a restart.
       region.writable &= asked.writable && (asked.is_owner || region.kind != RegionKind::kSealed);
-      opened(asked.handle, region, asked.is_owner);
+      opened(asked.handle, region, asked.is_owner, opening);
     }
+    secure_replaced(wanted, all);
     return all;
+  }
+
+  // Their last other holder may let go at any moment.
+  void secure_replaced(const std::vector<Restoration>& wanted, RegionAnswers& all) {
+    std::vector<RegionId> replaced;
+    for (const RegionAnswer& each : all) {
+      if (each.is_replaced) replaced.push_back(each.region.id);
+    }
+    std::vector<RegionId> deleted;
+    try {
+      deleted = node_.holds.secure(replaced);
+    } catch (const Error&) {
+      for (const Restoration& each : wanted) {
+        if (!handles_.contains(each.handle)) continue;
+        handle(each.handle).is_owner = false;  // The process keeps it, and will try again.
+        close(each.handle);
+      }
+      throw;
+    }
+    for (std::size_t at = 0; at < all.size(); ++at) {
+      if (!all[at].is_replaced || std::ranges::count(deleted, all[at].region.id) == 0) continue;
+      close(wanted[at].handle);
+      all[at] = {FF_NOT_FOUND, "the region has been deleted"};
+    }
   }
 
   JobReply restore(const std::vector<Restoration>& wanted) {
@@ -320,7 +362,7 @@ class JobSession {
   }
 
   JobReply note_return() {
-    node_.claims.note_return(tenant_.id, signature_.owner());
+    node_.holds.note_return(tenant_.id, signature_.owner());
     for (auto& [id, each] : handles_) {
       each.is_returning = false;
       if (each.is_owner) node_.claims.stop_watching(each.full_id);
@@ -328,13 +370,24 @@ class JobSession {
     return {};
   }
 
-  void opened(HandleId id, const RegionInfo& region, bool is_owner) {
+  void opened(HandleId id, const RegionInfo& region, bool is_owner,
+              const NodeLeases::Opening& opening) {
     job_.threads->locked([&](Agent& agent, Nanos now) {
       agent.open(state_, region, now);
+      agent.apply(opening.changes_to(region.id), now);
       if (region.writable) ++member_.entry().writers[region.id];
     });
     handles_[id] = {region.id, region.full_id(), region.writable, is_owner};
-    if (region.kind != RegionKind::kShared) signature_.hold(region.id);
+    if (region.kind == RegionKind::kShared) return;
+    const bool is_sealed = region.kind == RegionKind::kSealed;
+    if (is_sealed) node_.holds.hold(tenant_.id, region.id, signature_.owner());
+    if (!is_sealed || on_roll_.size() < kRegionsOnRoll) {
+      signature_.hold(region.id);
+      on_roll_.emplace(region.id, id);
+    } else if (!holds_more_) {
+      signature_.hold_more();
+      holds_more_ = true;
+    }
   }
 
   RegionAnswers publish(Calls calls, Nanos deadline) {
@@ -397,7 +450,15 @@ class JobSession {
         node_.catalog.grow(tenant_.id, name_, own.full_id, call.size_bytes, deadline_of(call)));
   }
 
+  // Growth is enforced as a deletion is, so a node with a permit has heard of it.
   JobReply refresh(const Handle& own) {
+    const auto known = job_.threads->locked([&](Agent& agent, Nanos now) {
+      const OpenRegion& open = state_.regions.at(own.region);
+      const bool is_sure = agent.has_permit(now) || open.info.kind == RegionKind::kPrivate;
+      return is_sure && open.grown_to <= open.info.size_bytes ? std::optional(open.info)
+                                                              : std::nullopt;
+    });
+    if (known) return describe(*known);
     const RegionAnswer found = node_.catalog.reopen(tenant_.id, name_, {own.full_id}).at(0);
     found.check();
     return update(found.region);
@@ -471,9 +532,13 @@ class JobSession {
       }
       agent.close(state_, closed.region, now);
     });
-    const auto has_it = [&](const auto& other) { return other.second.region == closed.region; };
-    if (std::ranges::none_of(handles_, has_it)) signature_.let_go(closed.region);
-    node_.claims.release(tenant_.id, closed.region, signature_.owner());
+    if (on_roll_.erase({closed.region, id}) != 0) {
+      const auto other = on_roll_.lower_bound({closed.region, 0});
+      if (other == on_roll_.end() || other->first != closed.region)
+        signature_.let_go(closed.region);
+    }
+    node_.holds.release(tenant_.id, closed.region, signature_.owner(), may_return_);
+    node_.holds.settle();
     if (closed.is_owner) {
       signature_.disown(closed.full_id);
       std::set<Owner> unknown;
@@ -492,6 +557,9 @@ class JobSession {
   const JobRef name_;
   Signature signature_;
   std::map<HandleId, Handle> handles_;
+  std::set<std::pair<RegionId, HandleId>> on_roll_;  // Those whose region has a lock of its own.
+  bool holds_more_ = false;
+  bool may_return_ = false;
   bool has_hung_up_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include "runtime/agent/job_table.h"
 #include "runtime/agent/node_claims.h"
+#include "runtime/agent/node_holds.h"
 #include "runtime/agent/visit.h"
 
 namespace ff {
@@ -11,6 +12,7 @@ struct JobServices {
   AgentRuntime& runtime;
   CatalogClient& catalog;
   NodeClaims& claims;
+  NodeHolds& holds;
   JobTable& jobs;
   Roll& roll;
   const Registration& registration;

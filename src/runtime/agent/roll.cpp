@@ -21,6 +21,11 @@ constexpr off_t kJobs = off_t{1} << 62;
 off_t byte_of(FullRegionId region) { return kRegions + static_cast<off_t>(region % kRegions); }
 off_t byte_of(const JobRef& job) { return kJobs + static_cast<off_t>(job.key % kRegions); }
 
+off_t byte_for_more(const Owner& process) {
+  constexpr off_t kLinks = kBookings / 2;
+  return kBookings + kLinks + static_cast<off_t>(process.link % kLinks);
+}
+
 constexpr off_t kAnyByte = -1;
 
 flock range(short type, off_t byte) {
@@ -80,6 +85,7 @@ void Signature::disown(FullRegionId region) const { unlock_byte(file_, byte_of(r
 void Signature::join(const JobRef& job) const { lock_byte(file_, byte_of(job)); }
 void Signature::hold(RegionId region) const { lock_byte(file_, hold_byte(region)); }
 void Signature::let_go(RegionId region) const { unlock_byte(file_, hold_byte(region)); }
+void Signature::hold_more() const { lock_byte(file_, byte_for_more(owner_)); }
 
 bool is_anyone_on_rolls(const std::filesystem::path& directory) {
   const auto has_lock = [](const std::filesystem::path& folder, const char* pattern) {
@@ -207,7 +213,8 @@ bool Roll::is_held(TenantId tenant, RegionId region, std::set<Owner>& processes)
   std::erase_if(processes, [&](const Owner& process) {
     if (own != heirs_files_.end() && own->second.contains(process.roll)) return true;  // See below.
     const FileDescriptor file = file_of(process);
-    return is_gone(process) || (file.get() >= 0 && !is_locked(file, byte));
+    return is_gone(process) ||
+           (file.get() >= 0 && !is_locked(file, byte) && !is_locked(file, byte_for_more(process)));
   });
   if (const auto heirs = find_heirs(tenant, byte)) processes.insert(*heirs);
   return is_open || !processes.empty();

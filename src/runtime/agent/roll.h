@@ -28,6 +28,9 @@ class Signature {
   // For a sealed or private region that the process has open.
   void hold(RegionId region) const;
   void let_go(RegionId region) const;
+  // The kernel goes through all of a file's locks for each. So beyond its first few sealed regions,
+  // a process has this one lock for all, and the HoldsFile says which they are.
+  void hold_more() const;
 
  private:
   FileDescriptor file_;

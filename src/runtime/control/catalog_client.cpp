@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/pack.h"
+#include "runtime/control/combiner.h"
 #include "runtime/control/crypto.h"
 #include "runtime/http/admin_client.h"
 
@@ -53,9 +54,8 @@ class RemoteCatalog final : public CatalogClient {
     call("/agent/confirm", {{"node", start_.node}, {"incarnation", start_.incarnation}});
   }
 
-  void end_agent() override {
-    const Json request{{"node", start_.node}, {"incarnation", start_.incarnation}};
-    controllers_.call("/agent/end", addressed(request), 0);
+  void end_agent(bool holds_nothing) override {
+    call_once("/agent/end", {{"holds_nothing", holds_nothing}});
   }
 
   TenantInfo authenticate(const std::string& credential) override {
@@ -65,6 +65,9 @@ class RemoteCatalog final : public CatalogClient {
 
   RegionAnswers create(TenantId tenant, const JobRef& job, const std::vector<NewRegion>& regions,
                        Nanos deadline) override {
+    // Batches wait here, where they have their callers' time. At a controller they would expire.
+    std::unique_lock turn(creating_, std::defer_lock);
+    if (regions.size() > 1) turn.lock();
     const auto draft = [&](const NewRegion& region) {
       return pack(
           RegionRecord{.spec = region, .tenant = tenant, .creator = job, .request = random_id()});
@@ -73,11 +76,10 @@ class RemoteCatalog final : public CatalogClient {
         change("/region/create", {{"each", each_with("draft", regions, draft)}}, deadline));
   }
 
-  Opened open(TenantId tenant, const std::string& name,
-              const std::optional<HoldRecord>& holds) override {
-    Json request{{"tenant", tenant}, {"name", name}};
-    if (holds) request["holds"] = pack(*holds);
-    return unpack<Opened>(call("/region/open", request).get<std::string>());
+  RegionAnswers open(TenantId tenant, const std::vector<std::string>& names) override {
+    Json calls = each_with("name", names);
+    for (Json& one : calls) one["tenant"] = tenant;
+    return answers_in(openings_.call(std::move(calls)));
   }
 
   RegionAnswers reopen(TenantId tenant, const JobRef& job,
@@ -105,17 +107,18 @@ class RemoteCatalog final : public CatalogClient {
     return answers;
   }
 
-  RegionAnswers remove(TenantId tenant, const std::vector<std::string>& names,
+  RegionAnswers remove(TenantId tenant, const std::vector<std::string>& names, bool unlinks,
                        Nanos deadline) override {
     const Json resolved =
         call("/region/resolve", {{"tenant", tenant}, {"each", each_with("name", names)}});
     std::vector<Json> lineages = resolved;
     std::erase_if(lineages, std::mem_fn(&Json::is_object));
     bool was_repeated = false;
-    const Json found = lineages.empty()
-                           ? Json()
-                           : change("/region/remove", {{"each", each_with("lineage", lineages)}},
-                                    deadline, &was_repeated);
+    const Json found =
+        lineages.empty() ? Json()
+                         : change("/region/remove",
+                                  {{"unlinks", unlinks}, {"each", each_with("lineage", lineages)}},
+                                  deadline, &was_repeated);
     RegionAnswers answers(names.size());
     for (std::size_t at = 0, next = 0; at < names.size(); ++at) {
       if (resolved.at(at).is_object()) {
@@ -157,13 +160,38 @@ class RemoteCatalog final : public CatalogClient {
     return unpack<std::vector<HiddenRegion>>(reply.get<std::string>());
   }
 
-  std::vector<RegionId> hold(const HoldRecord& record) override {
-    return call("/agent/hold", {{"record", pack(record)}});
+  std::vector<RegionId> hold(const std::optional<HoldRecord>& record, Sequence settled) override {
+    Json request{{"settled", settled}};
+    if (record) request["record"] = pack(*record);
+    return call_once("/agent/hold", std::move(request));
   }
 
-  void try_hold(const HoldRecord& record) override {
-    controllers_.call("/agent/hold", addressed({{"record", pack(record)}}), 0);
+  Collection begin_collection() override {
+    return unpack<Collection>(call_once("/leases/begin", Json::object()).get<std::string>());
   }
+
+  std::vector<RegionChange> collect(const Collection& collection,
+                                    const std::vector<RegionId>& regions) override {
+    constexpr std::ptrdiff_t kRegionsInACall = 1 << 15;
+    std::vector<RegionChange> all;
+    bool is_whole = true;  // A part may go to another controller.
+    auto first = regions.begin();
+    do {
+      const auto end = first + std::min(kRegionsInACall, regions.end() - first);
+      const Json reply =
+          call_once("/leases/collect", {{"token", collection.token},
+                                        {"regions", pack(std::vector(first, end))},
+                                        {"is_last", is_whole && end == regions.end()}});
+      const auto [is_taken, states] =
+          unpack<std::pair<bool, std::vector<RegionChange>>>(reply.get<std::string>());
+      is_whole &= is_taken;
+      all.insert(all.end(), states.begin(), states.end());
+      first = end;
+    } while (first != regions.end());
+    return all;
+  }
+
+  void prefer(std::size_t controller) override { controllers_.prefer(controller); }
 
   void settle() override { controllers_.settle(); }
 
@@ -171,7 +199,8 @@ class RemoteCatalog final : public CatalogClient {
   // A cluster that is founded anew with the same file, or restored, gives the same ids to other
   // things.
   [[nodiscard]] Json addressed(Json request) const {
-    if (start_.cluster_id != 0) request["cluster"] = start_.cluster_id;  // A tool has joined none.
+    if (start_.cluster_id != 0)  // A tool has joined none.
+      request.update({{"cluster", start_.cluster_id}, {"node", start_.node}});
     if (const MapPtr map = node_map_())
       request.update({{"map_epoch", map->epoch}, {"term", map->term()}});
     return request;
@@ -181,10 +210,14 @@ class RemoteCatalog final : public CatalogClient {
     return controllers_.call(path, addressed(std::move(request)));
   }
 
+  Json call_once(const std::string& path, Json request) const {
+    request["incarnation"] = start_.incarnation;
+    return controllers_.call(path, addressed(std::move(request)), 0);
+  }
+
   // The agent's next start knows nothing of its changes, so they end with this one.
   Json change(const std::string& path, Json request, Nanos deadline,
               bool* was_repeated = nullptr) const {
-    request["node"] = start_.node;
     request["incarnation"] = start_.incarnation;
     return controllers_.change(path, addressed(std::move(request)), deadline, was_repeated);
   }
@@ -192,6 +225,10 @@ class RemoteCatalog final : public CatalogClient {
   ControllerClient controllers_;
   const std::function<MapPtr()> node_map_;
   Registration start_;
+  std::mutex creating_;
+  Combiner openings_{[this](Json calls) {
+    return call("/region/open", {{"each", std::move(calls)}});
+  }};
 };
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "controller/catalog_keys.h"
 #include "controller/footprint.h"
 #include "runtime/catalog_client.h"
+#include "runtime/control/crypto.h"
 
 namespace ff {
 namespace {
@@ -32,6 +33,16 @@ RegionInfo completed(RegionInfo region, const State& state) {
   return region;
 }
 
+// For a region that the asking node is about to have open. A tool is no node.
+RegionInfo leased(RegionInfo region, const Json& request, const State& state, Edit& edit) {
+  if (request.contains("node")) {
+    const NodeId node = request.at("node");
+    if (!state.leases->lease(node, state.catalog.lease_token(node), region.id))
+      state.catalog.set_lease_token(node, 0, edit);
+  }
+  return completed(std::move(region), state);
+}
+
 // ---- For agents ----
 
 Json register_agent(const Json& request, const State& state, Edit& edit) {
@@ -41,6 +52,7 @@ Json register_agent(const Json& request, const State& state, Edit& edit) {
     return {{"incarnation", catalog.incarnation(agent.node)}};
   Registration registration{agent.node, agent.incarnation};
   registration.cluster_id = state.map->cluster_id;
+  registration.sequence = state.sequence;
   registration.map = Ledger::map_since_own_term(state, edit);
   if (const auto holds = catalog.holds().find(agent.node); holds != catalog.holds().end()) {
     registration.held = holds->second.regions;
@@ -55,11 +67,31 @@ Json confirm_agent(const Json& request, const State& state, Edit& edit) {
 }
 
 Json end_agent(const Json& request, const State& state, Edit& edit) {
-  state.catalog.end_agent(request.at("node"), request.at("incarnation"), edit);
+  state.catalog.end_agent(request.at("node"), request.at("incarnation"), edit,
+                          request.at("holds_nothing"));
   return {};
 }
 
+// Each copy of the call makes another token, so a late one can't revive an outdated list.
+Json begin_collection(const Json& request, const State& state, Edit& edit) {
+  const Collection collection{random_id() | 1, state.sequence};
+  state.catalog.set_lease_token(request.at("node"), collection.token, edit);
+  state.leases->begin(request.at("node"), collection.token);
+  return pack(collection);
+}
+
+// Even if the leases are not taken, the node learns what it has missed.
+Json collect_leases(const Json& request, const State& state, Edit& /*edit*/) {
+  const NodeId node = request.at("node");
+  const auto regions = packed<std::vector<RegionId>>(request, "regions");
+  const std::uint64_t token = request.at("token");
+  const bool is_taken = token == state.catalog.lease_token(node) &&
+                        state.leases->collect(node, token, regions, request.at("is_last"));
+  return pack(std::pair(is_taken, state.catalog.states_of(regions)));
+}
+
 Json hold_regions(const Json& request, const State& state, Edit& edit) {
+  if (!request.contains("record")) return Json::array();
   auto record = packed<HoldRecord>(request, "record");
   state.catalog.hold(record, edit);
   std::erase_if(record.regions, [&](RegionId id) { return state.catalog.regions().contains(id); });
@@ -77,35 +109,24 @@ Json authenticate(const Json& request, const State& state, Edit& /*edit*/) {
 }
 
 Json create_region(const Json& request, const State& state, Edit& edit) {
-  return pack(completed(
-      state.catalog.create(packed<RegionRecord>(request, "draft"), *state.map, edit), state));
+  RegionInfo region =
+      state.catalog.create(packed<RegionRecord>(request, "draft"), *state.map, edit);
+  return pack(leased(std::move(region), request, state, edit));
 }
 
 Json open_region(const Json& request, const State& state, Edit& edit) {
-  const RegionInfo region =
-      completed(state.catalog.open(request.at("tenant"), request.at("name")), state);
-  if (region.kind == RegionKind::kSealed && request.contains("holds")) {
-    auto record = packed<HoldRecord>(request, "holds");
-    const auto has_it = [&](const Holder& holder) {
-      return holder.tenant == request.at("tenant") &&
-             std::ranges::count(holder.regions, region.id) > 0;
-    };
-    if (std::ranges::none_of(record.holders, has_it)) {
-      if (std::ranges::count(record.regions, region.id) == 0) record.regions.push_back(region.id);
-      if (!record.holders.empty()) record.holders.back().regions.push_back(region.id);
-      state.catalog.hold(record, edit);
-    }
-  }
-  return pack(Opened{region, !edit.empty()});
+  RegionInfo region = state.catalog.open(request.at("tenant"), request.at("name"));
+  return pack(leased(std::move(region), request, state, edit));
 }
 
-Json reopen_regions(const Json& request, const State& state, Edit& /*edit*/) {
+Json reopen_regions(const Json& request, const State& state, Edit& edit) {
   const auto job = packed<JobRef>(request, "job");
   std::vector<RegionAnswer> all;
   for (const FullRegionId id : request.at("ids")) {
     try {
-      all.push_back(
-          {.region = completed(state.catalog.reopen(request.at("tenant"), job, id), state)});
+      const RegionInfo region = state.catalog.reopen(request.at("tenant"), job, id);
+      all.push_back({.region = leased(region, request, state, edit),
+                     .is_replaced = state.catalog.is_replaced(region.id)});
     } catch (const Error& error) {
       all.push_back({error.status(), error.what()});
     }
@@ -134,7 +155,9 @@ Json resolve_region(const Json& request, const State& state, Edit& /*edit*/) {
 
 Json remove_region(const Json& request, const State& state, Edit& edit) {
   if (request.contains("lineage")) {
-    return state.catalog.remove(packed<Lineage>(request, "lineage"), edit);
+    const auto lineage = packed<Lineage>(request, "lineage");
+    return request.value("unlinks", false) ? state.catalog.unlink(lineage, edit)
+                                           : state.catalog.remove(lineage, edit);
   }
   state.catalog.remove(request.at("id").get<RegionId>(), edit);
   return !edit.empty();
@@ -299,28 +322,66 @@ void check_caller(const Json& request, const State& state) {
   }
 }
 
-// Those who have a sealed version open keep it, so replacing one takes nothing from them.
-Audience audience_of_publication(const RegionRecord& region, const Catalog& catalog) {
-  if (!region.spec.replace) return Audience::kNobody;
-  if (region.published) return Audience::kEveryone;  // A repeat can't tell what it has replaced.
-  const RegionRecord* old = catalog.named(region.tenant, region.spec.name);
-  if (old == nullptr) return Audience::kNobody;
-  return old->info.kind == RegionKind::kSealed ? Audience::kServers : Audience::kEveryone;
-}
+// Who must act on what before a call may return.
+struct Audience {
+  Concerns concerns;
+  bool needs_map = false;  // It takes a right, which the map counts.
 
-// It is no smaller for a repeated call, which changes nothing.
-Audience audience_of(Call call, const Json& request, const State& state) {
-  // A new region may need the room of deleted ones.
-  if (call == create_region) return Audience::kServers;
-  if (call == publish_region) {
-    return audience_of_publication(state.catalog.regions().at(request.at("id")), state.catalog);
+  [[nodiscard]] bool has_nodes() const {
+    return needs_map || concerns.is_everything || !concerns.subjects.empty();
   }
-  const bool takes_away = call == remove_region || call == rename_region || call == remove_tenant ||
-                          (call == set_tenant && request.contains("credential_hash")) ||
-                          (call == grant && may_take_a_right(named_tenant(request, "owner", state),
-                                                             grant_in(request, state)));
-  return takes_away ? Audience::kEveryone : Audience::kNobody;
-}
+  void add_name(TenantId owner, std::string_view name) {
+    concerns.subjects.insert(Catalog::hash_name(owner, name));
+  }
+  // Those who have a sealed version open keep it, so replacing one ends no handle. A repeat can't
+  // tell what it has replaced.
+  void add_naming(TenantId owner, const std::string& name, bool replace, bool is_repeat,
+                  const Catalog& catalog) {
+    add_name(owner, name);
+    add_name(owner, "/");
+    const RegionRecord* old = catalog.named(owner, name);
+    if (!replace || (old == nullptr && !is_repeat)) return;
+    concerns.ends_handles |= is_repeat || old->info.kind != RegionKind::kSealed;
+    if (old != nullptr) concerns.subjects.insert(old->info.id);
+  }
+  void add_removal(const Json& request, const Catalog& catalog) {
+    concerns.ends_handles = true;
+    if (request.contains("lineage")) {
+      const auto lineage = packed<Lineage>(request, "lineage");
+      needs_map |= request.value("unlinks", false) && lineage.has_grants;
+      return add_name(lineage.owner, lineage.name);
+    }
+    const auto found = catalog.regions().find(request.at("id"));
+    concerns.is_everything |= found == catalog.regions().end();
+    if (!concerns.is_everything) add_name(found->second.tenant, found->second.spec.name);
+  }
+  // It is no smaller for a repeated call, which changes nothing.
+  void add(Call call, const Json& request, const Json& reply, const State& state, bool is_repeat) {
+    const Catalog& catalog = state.catalog;
+    if (call == publish_region) {
+      const RegionRecord& region = catalog.regions().at(request.at("id"));
+      add_naming(region.tenant, region.spec.name, region.spec.replace, is_repeat, catalog);
+      concerns.is_everything |= region.renamed_by != 0;
+    } else if (call == rename_region) {
+      const auto [from, to, replace, id] = packed<Renaming>(request, "renaming");
+      add_name(from.owner, from.name);
+      add_naming(from.owner, catalog.new_name(from.owner, to), replace, is_repeat, catalog);
+      needs_map |= reply.get<bool>();
+    } else if (call == remove_region) {
+      add_removal(request, catalog);
+    } else if (call == grow_region) {
+      concerns.subjects.insert(static_cast<RegionId>(request.at("id").get<FullRegionId>()));
+      concerns.ends_handles = true;
+    } else if (call == remove_tenant) {
+      needs_map = concerns.is_everything = concerns.ends_handles = true;
+    } else if (call == set_tenant) {
+      needs_map |= request.contains("credential_hash");
+    } else if (call == grant) {
+      needs_map |=
+          may_take_a_right(named_tenant(request, "owner", state), grant_in(request, state));
+    }
+  }
+};
 
 // The other changes concern only an agent's own records, and it settles those.
 bool does_harm_if_late(Call call) {
@@ -329,12 +390,14 @@ bool does_harm_if_late(Call call) {
   return std::ranges::count(kChanges, call) != 0;
 }
 
-constexpr std::array<std::pair<const char*, Call>, 27> kCalls{{
+constexpr std::array<std::pair<const char*, Call>, 29> kCalls{{
     {"/agent/confirm", confirm_agent},
     {"/agent/end", end_agent},
     {"/agent/hidden", hidden_regions},
     {"/agent/hold", hold_regions},
     {"/agent/register", register_agent},
+    {"/leases/begin", begin_collection},
+    {"/leases/collect", collect_leases},
     {"/region/create", create_region},
     {"/region/discard", discard_region},
     {"/region/grant", grant},
@@ -382,19 +445,19 @@ Json answer_each(std::vector<Json> replies, std::span<const Ledger::Outcome> out
 }
 
 Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKeeper& keeper,
-           const AwaitMap& await_map) try {
+           const Enforcer& enforcer) try {
   // A caller that waited for a failing etcd would give up first, and never learn the cause.
   if (const std::string problem = ledger.read_problem(); !problem.empty()) {
     throw Error(FF_UNAVAILABLE, problem);
   }
   const std::vector<Json> calls = calls_in(request);
   std::vector<Json> replies(calls.size());
-  Audience audience = Audience::kNobody;
+  Audience audience;
   const auto decide = [&](std::size_t at, const State& state, Edit& edit) {
     if (!state.map) fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
     check_caller(request, state);
     replies[at] = call(calls[at], state, edit);
-    audience = std::max(audience, audience_of(call, calls[at], state));
+    audience.add(call, calls[at], replies[at], state, edit.empty());
     // The state was read before this. So however long the commit is held up, it takes effect only
     // if nothing has been committed since the caller's time ran out.
     if (!edit.empty() && clock_now() >= deadline) {
@@ -410,9 +473,15 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
   const bool is_single = !request.contains("each");
   if (is_single && outcomes[0].error) std::rethrow_exception(outcomes[0].error);
   Json reply = is_single ? std::move(replies[0]) : answer_each(std::move(replies), outcomes);
-  if (audience == Audience::kNobody) return reply;
+  if (call == create_region || call == grow_region) enforcer.await_room();
+  if (call == hold_regions) {
+    ledger.feed()->leases.heard(request.at("node"), 0, request.at("settled"));
+    keeper.reflect_catalog();
+  }
+  if (!audience.has_nodes()) return reply;
   keeper.reflect_catalog();
-  const std::optional<Silence> silence = await_map(audience);
+  const auto silence = enforcer.await_nodes(std::move(audience.concerns), audience.needs_map);
+  keeper.reflect_catalog();  // The nodes have said by now whether they hold what was replaced.
   if (!silence) return reply;
   return {{"reply", reply}, {"node", silence->node}, {"wait_ns", silence->wait_ns}};
 } catch (const Error&) {
@@ -423,10 +492,10 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
 }  // namespace
 
 void serve_catalog(AdminServer& admin, Ledger& ledger, MapKeeper& keeper,
-                   const AwaitMap& await_map) {
+                   const Enforcer& enforcer) {
   for (const auto& [path, call] : kCalls) {
-    admin.handle(path, [&, await_map, call = call](const Json& request, Nanos deadline) {
-      return serve(call, request, deadline, ledger, keeper, await_map);
+    admin.handle(path, [&, call = call](const Json& request, Nanos deadline) {
+      return serve(call, request, deadline, ledger, keeper, enforcer);
     });
   }
 }

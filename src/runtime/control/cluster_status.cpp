@@ -55,6 +55,7 @@ Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& re
                     {"draining", server.draining},
                     {"forgotten", server.forgotten},
                     {"awaited", std::ranges::binary_search(awaited, id)},
+                    {"deletions_known", reports[id].deletions},
                     {"map_epoch", reports[id].map_epoch},
                     {"shards_led", led[id]},
                     {"shards_held", held[id]},
@@ -188,8 +189,13 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
   }
   const auto& regions = state.catalog.regions();
   const auto is_lost = [&](const ShardConfig& shard) {
-    return std::any_of(regions.begin(), regions.lower_bound(shard.lost_below),
-                       [&](const auto& region) { return shard.is_lost(region.first); });
+    const auto is_next_lost = [&](RegionId from) {
+      const auto next = regions.lower_bound(from);
+      return next != regions.end() && shard.is_lost(next->first);
+    };
+    return is_next_lost(0) || std::ranges::any_of(shard.eras, [&](const Era& era) {
+             return is_next_lost(era.from) || std::ranges::any_of(era.also, is_next_lost);
+           });
   };
   const bool has_two_hosts = spans_hosts(map);
   const bool has_two_racks = spans_racks(map);

@@ -1,5 +1,6 @@
 // Runs a controller: its machine on a host, its ledger on etcd, and the admin endpoint.
 #include <fmt/ranges.h>
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
@@ -14,7 +15,6 @@
 #include "runtime/control/map_keeper.h"
 #include "runtime/control/mark_exchange.h"
 #include "runtime/control/reaper.h"
-#include "runtime/control/wait_until.h"
 #include "runtime/daemons.h"
 #include "runtime/host.h"
 #include "runtime/http/admin_client.h"
@@ -25,7 +25,7 @@ namespace ff {
 namespace {
 
 // As many calls can share one commit.
-constexpr std::size_t kAdminThreads = 32;
+constexpr std::size_t kAdminThreads = 128;
 
 class ControllerDaemon {
  public:
@@ -40,19 +40,17 @@ class ControllerDaemon {
                          .lease_ns = config.timing.lease_ns})),
         ledger_(config, id, [this](MapPtr map) { on_map(std::move(map)); }),
         keeper_(ledger_, config.timing),
-        controller_(
-            make_controller({config.timing, config.servers.size(), random_id(), config.shards, id},
-                            *host_, keeper_)),
+        controller_(make_controller(options(), *host_, keeper_)),
+        enforcer_(*host_, *controller_, ledger_, config.timing),
         reaper_(config, file, id, ledger_,
                 {[this](NodeId node) { return is_linked(node); },
                  [this] { return hears_most_servers(); }}) {
     admin_.emplace(
         AdminOptions{config.controllers[id].admin, config.secret, "controller", kAdminThreads});
-    serve_catalog(*admin_, ledger_, keeper_,
-                  [this](Audience audience) { return await_map(audience); });
+    serve_catalog(*admin_, ledger_, keeper_, enforcer_);
     serve_forget(*admin_, ledger_, keeper_, [this] { return reports(); });
     admin_->handle("/status", [this](const Json&) { return status(); });
-    admin_->handle("/agent/linked", [this](const Json&) { return linked_holders(); });
+    admin_->handle("/agent/linked", [this](const Json&) { return linked_nodes(); });
     marks_.serve(*admin_);
   }
 
@@ -82,56 +80,16 @@ class ControllerDaemon {
     return controller_->is_linked(node);
   }
 
-  std::optional<Silence> await_map(Audience audience) {
-    MapPtr map;
-    std::vector<NodeId> nodes;
-    ledger_.peek([&](const Ledger::State& state) {
-      map = state.map;
-      nodes = state.catalog.nodes();
-    });
-    if (audience == Audience::kEveryone) return await_nodes(*map, nodes);
-    // A silent server takes no writes, so a new region need not wait until it is replaced.
-    const Timing& timing = config_.timing;
-    std::ignore = wait_until(std::min(timing.suspect_ns, timing.lease_ns) + timing.lease_ns, [&] {
-      const Host::Guard guard(*host_);
-      return controller_->servers_have(map->epoch);
-    });
-    return std::nullopt;
+  [[nodiscard]] ControllerOptions options() const {
+    ControllerOptions options{config_.timing, config_.servers.size(), random_id(), config_.shards,
+                              id_};
+    options.feed = ledger_.feed();
+    return options;
   }
 
-  // An agent that has no link to this controller just now dials it again within a lease.
-  std::optional<Silence> await_nodes(const ClusterMap& map, const std::vector<NodeId>& nodes) {
-    Nanos in_force_at = kNever;
-    std::vector<NodeId> silent;
-    const bool is_in_force = wait_until(config_.timing.suspect_ns + config_.timing.lease_ns, [&] {
-      const Host::Guard guard(*host_);
-      Reach reach = controller_->reach(map.epoch, nodes, guard.now());
-      silent = std::move(reach.silent_nodes);
-      in_force_at = std::min(in_force_at, reach.in_force_at);
-      return in_force_at <= guard.now();
-    });
-    if (is_in_force) return std::nullopt;
-    if (in_force_at != kNever) return Silence{silent.at(0), in_force_at - clock_now()};
-    const std::vector<ServerReport> heard = reports();
-    std::vector<ServerId> lagging;
-    for (std::size_t id = 0; id < map.servers.size(); ++id) {
-      if (map.servers[id].incarnation != 0 && heard[id].map_epoch < map.epoch)
-        lagging.push_back(static_cast<ServerId>(id));
-    }
-    fail(FF_UNAVAILABLE,
-         "{}, but node {} and {} can't be reached: jobs that are cut off with them may use what it "
-         "took away until they hear",
-         kChangeIsMade, silent.at(0),
-         lagging.empty() ? "servers that have been replaced" : name_servers(lagging));
-  }
-
-  Json linked_holders() {
+  Json linked_nodes() {
     std::vector<NodeId> nodes;
-    ledger_.peek([&](const Ledger::State& state) {
-      for (const auto& [node, record] : state.catalog.holds()) {
-        if (!record.regions.empty()) nodes.push_back(node);
-      }
-    });
+    ledger_.peek([&](const Ledger::State& state) { nodes = state.catalog.nodes(); });
     std::erase_if(nodes, [&](NodeId node) { return !is_linked(node); });
     return nodes;
   }
@@ -262,6 +220,7 @@ class ControllerDaemon {
   MarkExchange marks_{config_, id_, ledger_};
   MapKeeper keeper_;
   std::unique_ptr<Controller> controller_;
+  Enforcer enforcer_;
   Reaper reaper_;
   MapPtr logged_;
   std::string logged_cut_;
@@ -274,6 +233,8 @@ class ControllerDaemon {
 
 void run_controller(const ClusterConfig& config, std::size_t id,
                     const std::filesystem::path& file) {
+  mallopt(M_ARENA_MAX,
+          8);  // Each thread would keep the memory of the largest batch that it served.
   const StopSignal stop;
   ControllerDaemon daemon(config, id, file);
   daemon.start();

@@ -114,8 +114,8 @@ std::size_t Ledger::serve(const Calls& calls) {
     do {
       settled = 0;
       at_stake = &read_problem_;
-      refresh();
       const bool is_own = std::exchange(has_announced, false);
+      if (!is_own) refresh();  // A commit that succeeds shows the head as well as a read does.
       const bool must_commit = has_announcement() && (is_own || !outwait_announcement());
       note_problem(read_problem_, "");
       Edit edit;
@@ -172,6 +172,10 @@ std::size_t Ledger::decide_all(const Calls& calls, Edit& merged) {
       edit.clear();
     }
     call.changed = !edit.empty();
+    if (call.changed && call.is_announced && !has_announcement()) {
+      ++count;
+      break;  // All are decided again once that is committed.
+    }
     for (auto& [key, value] : edit) {
       state_.apply(key, value);
       bytes += records_.note_keys(key, value, keys);
@@ -195,6 +199,7 @@ void Ledger::put_map(const State& state, ClusterMap map, Edit& edit) {
   if (state.map) map.terms = state.map->terms;
   begin_term_if_new(map);
   state.catalog.reflect_in(map);
+  if (state.map) state.leases->reflect_in(*state.map, map);
   state.stored_map.put(map, edit);
 }
 
@@ -292,7 +297,7 @@ void Ledger::load() {
   std::optional<State> state;
   const auto build = [&] {
     if (state) return state->map;
-    state.emplace();
+    state = State{.leases = &feed_->leases};
     records.for_each([&](const auto& key, const auto& value) { state->apply(key, value); });
     return state->map;
   };
@@ -304,8 +309,11 @@ void Ledger::load() {
   audit_from_.clear();
   records_ = std::move(records);
   adopt_head(*head);
+  feed_->deletions.restart(state->catalog.deleted_regions());
   const std::lock_guard lock(peek_);
   std::swap(state_, *state);
+  feed_->leases.restart(state_.sequence, state_.catalog.standings(),
+                        state_.catalog.replaced_versions(), clock_now());
 }
 
 void Ledger::refresh() {
@@ -368,7 +376,9 @@ void Ledger::adopt(std::span<const Edit> commits) {
     records_.apply(edit);
     log_.note(edit);
     ++state_.sequence;
+    const std::vector<CatalogChange> changes = state_.catalog.changes_in(edit);
     for (const auto& [key, value] : edit) state_.apply(key, value);
+    feed_->on_commit(state_.catalog.standings(), changes, clock_now());
   }
 }
 

@@ -14,6 +14,7 @@
 
 #include "base/latency_buckets.h"
 #include "controller/catalog.h"
+#include "controller/catalog_feed.h"
 #include "runtime/control/commit_log.h"
 #include "runtime/control/compactor.h"
 #include "runtime/control/provenance.h"
@@ -29,7 +30,8 @@ class Ledger {
     Catalog catalog;
     MapPtr map;  // Null until the cluster is founded.
     StoredMap stored_map;
-    std::uint64_t sequence = 0;  // Of the last commit.
+    Sequence sequence = 0;        // Of the last commit.
+    LeaseBook* leases = nullptr;  // Only in memory, so a decision changes it at once.
 
     void apply(const std::string& key, const std::optional<std::string>& value);
   };
@@ -65,6 +67,8 @@ class Ledger {
 
   // For a Decision: commits even if nothing changes, which voids every commit that is on its way.
   static void touch(Edit& edit);
+
+  [[nodiscard]] const std::shared_ptr<CatalogFeed>& feed() const { return feed_; }
 
   // What a server remembers, etcd must know too.
   void heard(const Heartbeat& heartbeat) { provenance_.heard(heartbeat); }
@@ -111,6 +115,7 @@ class Ledger {
   const Nanos check_period_ns_;
   const std::function<void(MapPtr)> on_map_;
   Provenance provenance_;
+  const std::shared_ptr<CatalogFeed> feed_ = std::make_shared<CatalogFeed>();
 
   std::mutex queue_mutex_;
   std::condition_variable served_;
@@ -132,7 +137,7 @@ class Ledger {
   CommitLog log_;
 
   mutable std::mutex peek_;  // Held while the state changes.
-  State state_;
+  State state_{.leases = &feed_->leases};
   std::string read_problem_ = "etcd has not answered yet";
   std::string commit_problem_;
   std::string room_problem_;

@@ -61,7 +61,7 @@ void MapKeeper::reflect_catalog() {
   bool is_behind = false;
   ledger_.peek([&](const Ledger::State& state) {
     Edit orphans;
-    state.catalog.sweep_orphans(orphans);
+    state.catalog.sweep_orphans(orphans, *state.leases);
     is_behind = state.map && !(orphans.empty() && state.catalog.is_reflected_in(*state.map));
   });
   while (is_behind) is_behind = exchange(nullptr);
@@ -108,7 +108,7 @@ void MapKeeper::run(const std::stop_token& stop) {
 }
 
 bool MapKeeper::exchange(const MapPtr& proposal) {
-  bool swept = false;
+  bool has_more = false;
   const Nanos began_at = clock_now();
   ledger_.update([&](const Ledger::State& state, Edit& edit) {
     reserved_blocks_ = state.catalog.reserved_blocks();
@@ -120,12 +120,19 @@ bool MapKeeper::exchange(const MapPtr& proposal) {
       Ledger::put_map(state, *state.map, edit);
     }
     Edit orphans;
-    state.catalog.sweep_orphans(orphans);
-    swept = !orphans.empty();
+    state.catalog.sweep_orphans(orphans, *state.leases);
+    has_more = orphans.size() >= (edit.empty() ? Catalog::kMaxEdit : 1);
     if (edit.empty()) edit = std::move(orphans);  // Both may not fit in one commit.
     if (state.map) ledger_.probe(edit);
   });
-  return swept;
+  if (!has_more) return false;
+  constexpr std::size_t kEditsAtOnce = 32;  // They share commits.
+  const Ledger::Decision sweep = [](const Ledger::State& state, Edit& edit) {
+    state.catalog.sweep_orphans(edit, *state.leases);
+  };
+  const auto last = ledger_.update_each(std::vector(kEditsAtOnce, sweep), false).back();
+  if (last.error) std::rethrow_exception(last.error);
+  return last.changed;
 }
 
 }  // namespace ff

@@ -26,14 +26,14 @@ class MapKeeper final : public MapStore {
   [[nodiscard]] std::shared_ptr<const StoreReading> reading() const override;
   // The catalog has changed, and the map may have to follow.
   void catalog_changed();
-  // Returns once the stored map has followed. Throws if etcd fails.
+  // Returns once the orphans are deleted, and the stored map has followed. Throws if etcd fails.
   void reflect_catalog();
   // Asks etcd at once, unless it is failing and so is being asked often.
   void check_etcd();
 
  private:
   void run(const std::stop_token& stop);
-  // True if it has deleted regions, which the map has yet to show.
+  // True if it has found orphans, of which there may be more.
   bool exchange(const MapPtr& proposal);
   void note_reading(Nanos began_at, const Ledger::State& state);
   void log(const std::string& problem);

@@ -9,7 +9,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "protocol/permit.h"
-#include "runtime/agent/roll.h"
+#include "runtime/agent/holds_file.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/life_sign.h"
 
@@ -52,15 +52,19 @@ bool Reaper::look(Nanos now) {
   };
   note_deaths(now);
   bool changed = reap_unreadable(step);
-  for (const auto& [agent, stake] : stakes()) {
+  for (const Start& agent : unlinked_agents()) {
     const auto& [node, incarnation] = agent;
-    if (hearing_.is_linked(node)) continue;
+    const Stake stake = stake_of(node);
     const Life life = LifeSign::of(config_.directory, node, incarnation);
     if (life == Life::kEnded) {
+      if (stake.is_unsettled) changed |= settle_for(agent);
       if (has_lasted(agent, ended_before, ended_for_)) changed |= reap_dead(agent, stake);
-    } else if (life == Life::kUnknown && hears_well && stake.has_replaced && !may_be_linked(node) &&
-               has_lasted(agent, unlinked_before, unlinked_for_)) {
-      changed |= lapse_holds(agent);
+    } else if (life == Life::kAlive && stake.is_absent) {
+      if (stake.is_unsettled) changed |= settle_for(agent);
+    } else if (hears_well && (stake.has_replaced ? !may_be_linked(node) : stake.is_absent) &&
+               has_lasted(agent, unlinked_before, unlinked_for_) && stake.has_replaced) {
+      changed |=
+          life == Life::kAlive ? stake.is_unsettled && settle_for(agent) : lapse_holds(agent);
     }
   }
   return changed;
@@ -145,30 +149,75 @@ bool Reaper::reap_dead(const Start& agent, const Stake& stake) try {
   return false;
 }
 
-bool Reaper::lapse_holds(const Start& agent, const std::set<RegionId>& spared) {
-  return reap(fmt::format("agent {} is gone: letting go of replaced regions", agent.first),
-              [&](const Catalog& catalog, Edit& edit) {
-                catalog.lapse_holds(agent.first, agent.second, edit, spared);
-              });
+bool Reaper::settle_for(const Start& agent) {
+  std::uint64_t cluster_id = 0;
+  ledger_.peek([&](const Ledger::State& state) { cluster_id = state.map->cluster_id; });
+  const auto entries = HoldsFile::read(config_.directory, agent.first, cluster_id);
+  if (!entries) return false;
+  return settle(agent, [&](const Ledger::State& state, Edit& edit) {
+    std::map<std::pair<TenantId, Owner>, std::vector<RegionId>> by_process;
+    for (const auto& [slot, entry] : *entries) {
+      if (state.catalog.is_replaced(entry.region) &&
+          state.leases->may_hold(agent.first, entry.region))
+        by_process[{entry.tenant, entry.process}].push_back(entry.region);
+    }
+    std::vector<Holder> holders;
+    holders.reserve(by_process.size());
+    for (const auto& [who, regions] : by_process)
+      holders.push_back({who.first, who.second, regions});
+    state.catalog.add_holds(agent.first, agent.second, holders, edit);
+  });
 }
 
-std::map<Reaper::Start, Reaper::Stake> Reaper::stakes() const {
-  std::map<Start, Stake> found;
+bool Reaper::lapse_holds(const Start& agent, const std::set<RegionId>& spared) {
+  bool has_lapsed = false;
+  const bool is_settled = settle(agent, [&](const Ledger::State& state, Edit& edit) {
+    state.catalog.lapse_holds(agent.first, agent.second, edit, spared);
+    has_lapsed = !edit.empty();
+  });
+  if (is_settled && has_lapsed)
+    spdlog::info("agent {} is gone: letting go of replaced regions", agent.first);
+  return is_settled;
+}
+
+bool Reaper::settle(const Start& agent, const Ledger::Decision& decide) try {
+  Sequence sequence = 0;
+  ledger_.update([&](const Ledger::State& state, Edit& edit) {
+    state.catalog.require_current(agent.first, agent.second);
+    sequence = state.sequence;
+    decide(state, edit);
+  });
+  ledger_.feed()->leases.heard(agent.first, 0, sequence);
+  return true;
+} catch (const Error& error) {
+  spdlog::debug("{}", error.what());
+  return false;
+}
+
+std::vector<Reaper::Start> Reaper::unlinked_agents() const {
+  std::vector<Start> agents;
+  ledger_.peek([&](const Ledger::State& state) {
+    for (const auto& [node, agent] : state.catalog.agents())
+      agents.emplace_back(node, agent.incarnation);
+  });
+  std::erase_if(agents, [&](const Start& agent) { return hearing_.is_linked(agent.first); });
+  return agents;
+}
+
+Reaper::Stake Reaper::stake_of(NodeId node) const {
+  Stake stake;
   ledger_.peek([&](const Ledger::State& state) {
     const Catalog& catalog = state.catalog;
-    const auto stake = [&](NodeId node) -> Stake& {
-      return found[{node, catalog.incarnation(node)}];
-    };
-    for (const auto& [id, region] : catalog.regions()) {
-      if (!region.published) stake(region.creator.node).has_private = true;
-    }
-    for (const auto& [node, record] : catalog.holds()) {
-      for (const RegionId id : record.regions) {
-        stake(node).has_replaced |= catalog.is_replaced(id);
-      }
-    }
+    const auto may_hold = [&](RegionId id) { return state.leases->may_hold(node, id); };
+    const auto is_replaced = [&](RegionId id) { return catalog.is_replaced(id); };
+    stake.has_private = catalog.has_hidden_regions(node);
+    stake.is_unsettled = std::ranges::any_of(catalog.replaced_versions(), may_hold);
+    stake.has_replaced =
+        stake.is_unsettled || (catalog.holds().contains(node) &&
+                               std::ranges::any_of(catalog.holds().at(node).regions, is_replaced));
+    stake.is_absent = state.map->is_absent(node) || catalog.agents().at(node).has_ended;
   });
-  return found;
+  return stake;
 }
 
 std::vector<ServerConfig> Reaper::listed_servers(std::size_t count) const try {

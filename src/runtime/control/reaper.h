@@ -5,6 +5,9 @@
 // A replaced version has a successor, and goes too when no controller or server has a link to its
 // holders, or none of them has been allowed to read it for as long.
 //
+// A dead or long silent agent can't say which replaced versions its node holds, so its host's file
+// is read instead.
+//
 // It also records a proved death once the agent's permit has run out, so that no command waits.
 #pragma once
 
@@ -39,9 +42,12 @@ class Reaper {
   struct Stake {
     bool has_private = false;
     bool has_replaced = false;
+    bool is_unsettled = false;  // It may hold replaced versions that its record lacks.
+    bool is_absent = false;
   };
 
-  [[nodiscard]] std::map<Start, Stake> stakes() const;
+  [[nodiscard]] std::vector<Start> unlinked_agents() const;
+  [[nodiscard]] Stake stake_of(NodeId node) const;
   // With those that have been added to the file since, if that is needed to have `count`.
   [[nodiscard]] std::vector<ServerConfig> listed_servers(std::size_t count) const;
   // Empty if too few servers answer to tell.
@@ -49,8 +55,11 @@ class Reaper {
   [[nodiscard]] std::optional<std::set<NodeId>> linked_to_servers() const;
   void note_deaths(Nanos now);
   bool reap_unreadable(Nanos step);
+  bool settle_for(const Start& agent);
   bool reap_dead(const Start& agent, const Stake& stake);
   bool lapse_holds(const Start& agent, const std::set<RegionId>& spared = {});
+  // Once the decision is committed, the node's record counts as complete. False if that fails.
+  bool settle(const Start& agent, const Ledger::Decision& decide);
   bool reap(const std::string& what, const std::function<void(const Catalog&, Edit&)>& edit);
 
   const ClusterConfig& config_;

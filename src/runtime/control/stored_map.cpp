@@ -53,11 +53,14 @@ bool StoredMap::apply(const std::string& key, const std::optional<std::string>& 
 void StoredMap::put(const ClusterMap& next, Edit& edit) const {
   if (whole_) {
     const Difference difference{.epoch = next.epoch,
-                                .region_horizon = next.region_horizon,
-                                .toggled_regions = toggle(whole_->live_regions, next.live_regions),
+                                .region_horizon = next.old_region_horizon,
+                                .toggled_regions = toggle(whole_->old_regions, next.old_regions),
                                 .terms = next.terms,
                                 .tenant_horizon = next.tenant_horizon,
-                                .toggled_losses = toggle(whole_->losses, next.losses)};
+                                .toggled_losses = toggle(whole_->losses, next.losses),
+                                .deletions = next.deletions,
+                                .catalog_floor = next.catalog_floor,
+                                .recalls = next.recalls};
     const auto toggled = difference.toggled_regions.size() + difference.toggled_losses.size();
     if (toggled <= kMostToggled && with(difference) == next) {
       edit[kDifferenceKey] = pack(difference);
@@ -70,11 +73,14 @@ void StoredMap::put(const ClusterMap& next, Edit& edit) const {
 ClusterMap StoredMap::with(const Difference& difference) const {
   ClusterMap map = *whole_;
   map.epoch = difference.epoch;
-  map.region_horizon = difference.region_horizon;
+  map.old_region_horizon = difference.region_horizon;
   map.terms = difference.terms;
   map.tenant_horizon = difference.tenant_horizon;
   map.losses = toggle(whole_->losses, difference.toggled_losses);
-  map.live_regions = toggle(whole_->live_regions, difference.toggled_regions);
+  map.old_regions = toggle(whole_->old_regions, difference.toggled_regions);
+  map.deletions = difference.deletions;
+  map.catalog_floor = difference.catalog_floor;
+  map.recalls = difference.recalls;
   return map;
 }
 

@@ -1,7 +1,7 @@
 // The cluster map as etcd holds it.
 //
-// Each job that ends with a private region makes a new map, which differs from the last in a few
-// region ids. etcd keeps every write for a while, so such a map is stored as that difference.
+// A revocation makes a new map, which differs from the last in a few numbers. etcd keeps every
+// write for a while, so such a map is stored as that difference.
 #pragma once
 
 #include "controller/catalog.h"
@@ -28,13 +28,17 @@ class StoredMap {
   struct Difference {
     Epoch epoch = 0;
     RegionId region_horizon = 0;
-    std::vector<RegionId> toggled_regions;  // Live in one and not in the other.
+    std::vector<RegionId> toggled_regions;  // Of the map's old_regions.
     std::uint64_t unused = 0;               // As in the map.
     std::vector<Term> terms;
     TenantId tenant_horizon = 0;
     std::vector<TenantLosses> toggled_losses;
+    std::uint64_t deletions = 0;
+    Sequence catalog_floor = 0;
+    std::vector<RegionChange> recalls;
 
-    FF_FIELDS(epoch, region_horizon, toggled_regions, unused, terms, tenant_horizon, toggled_losses)
+    FF_FIELDS(epoch, region_horizon, toggled_regions, unused, terms, tenant_horizon, toggled_losses,
+              deletions, catalog_floor, recalls)
   };
 
   [[nodiscard]] ClusterMap with(const Difference& difference) const;

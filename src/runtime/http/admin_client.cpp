@@ -180,14 +180,14 @@ Json ControllerClient::go_round(const std::string& path, const Json& request, Na
     Attempt attempt{.deadline = deadline.value_or(kNever), .needs_same_version = true};
     try {
       Json reply = attempt.run(controllers_[next].admin, secret_, path, request, timeout_ns_);
-      preferred_ = next;
+      if (tries != 0) preferred_ = next;  // Otherwise another may have been preferred meanwhile.
       return reply;
     } catch (const Error& error) {
       if (dynamic_cast<const Stranger*>(&error) != nullptr) {
         strangers.insert(next);
         if (strangers.size() == controllers_.size()) throw;
       } else if (error.status() != FF_UNAVAILABLE) {
-        preferred_ = next;
+        if (tries != 0) preferred_ = next;
         throw;
       }
       attempts.causes[next] = error.what();

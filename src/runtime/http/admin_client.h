@@ -65,6 +65,9 @@ class ControllerClient {
   // A change that has failed may have been decided on, and its commit held up. Any other commit
   // voids that one, so this asks for an empty one. Does nothing if no change is in doubt.
   void settle() const;
+  void prefer(std::size_t controller) const {
+    if (controller < controllers_.size()) preferred_ = controller;
+  }
 
  private:
   // What became of the copies of one call.

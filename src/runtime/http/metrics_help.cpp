@@ -56,6 +56,7 @@ constexpr auto kHelp = std::to_array<Help>({
     {"controller_room_bytes", "Room that regions may reserve in all."},
     {"controller_servers_awaited", "1 if shards with no copy up wait for the server."},
     {"controller_servers_capacity_bytes", "The server's memory for blocks."},
+    {"controller_servers_deletions_known", "Deleted regions that the server has been told of."},
     {"controller_servers_draining", "1 if the server is being emptied."},
     {"controller_servers_forgotten", "1 if an operator has given the server up for good."},
     {"controller_servers_heard", "1 if this controller hears the server."},

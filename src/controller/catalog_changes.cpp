@@ -1,0 +1,85 @@
+// What the catalog's edits mean for those who have regions open, or know them by name.
+#include "base/pack.h"
+#include "controller/catalog_keys.h"
+
+namespace ff {
+
+std::uint64_t Catalog::hash_name(TenantId owner, std::string_view name) {
+  return std::hash<std::string_view>()(name) + mix(owner);
+}
+
+bool Catalog::hides_a_tenant(const RegionRecord& named) const {
+  const std::size_t slash = named.spec.name.find('/');
+  if (!named.published || named.replaced || slash == std::string::npos) return false;
+  const std::string folder = named.spec.name.substr(0, slash + 1);
+  const auto within = tenant_names_.lower_bound(folder);
+  return (tenant_names_.contains(folder.substr(0, slash)) ||
+          (within != tenant_names_.end() && within->first.starts_with(folder))) &&
+         !has_folder(named.tenant, folder);
+}
+
+std::vector<CatalogChange> Catalog::changes_in(const Edit& edit) const {
+  std::vector<CatalogChange> changes;
+  for (const auto& [key, value] : edit) {
+    const RegionId id = region_in_key(key);
+    const auto found = regions_.find(id);
+    if (found == regions_.end()) {
+      // One commit may make a region, and sweep it too.
+      if (!value && id >= next_region()) changes.push_back({{0, id, ChangeKind::kDeleted}});
+      continue;
+    }
+    const RegionRecord& old = found->second;
+    const std::uint64_t name = hash_name(old.tenant, old.spec.name);
+    if (!value) {
+      changes.push_back({{0, id, ChangeKind::kDeleted}, name, old.info.blocks()});
+      continue;
+    }
+    const auto next = unpack<RegionRecord>(*value);
+    if (next.info.size_bytes != old.info.size_bytes)
+      changes.push_back({{0, id, ChangeKind::kGrown, next.info.size_bytes}, name});
+    if (next.replaced != old.replaced) changes.push_back({{0, id, ChangeKind::kReplaced}, name});
+    if (next.renamed_by != old.renamed_by) changes.push_back({{0, id, ChangeKind::kRenamed}, name});
+    if (hides_a_tenant(next))
+      changes.push_back({{0, next.tenant, ChangeKind::kNewFolder}, hash_name(next.tenant, "/")});
+  }
+  return changes;
+}
+
+std::vector<RegionChange> Catalog::states_of(std::span<const RegionId> regions) const {
+  std::vector<RegionChange> states;
+  for (const RegionId id : regions) {
+    const auto found = regions_.find(id);
+    if (found == regions_.end()) {
+      states.push_back({0, id, ChangeKind::kDeleted});
+      continue;
+    }
+    const RegionRecord& region = found->second;
+    if (region.replaced) states.push_back({0, id, ChangeKind::kReplaced});
+    if (region.info.size_bytes != region.spec.size_bytes)
+      states.push_back({0, id, ChangeKind::kGrown, region.info.size_bytes});
+  }
+  return states;
+}
+
+DeletedRegions Catalog::deleted_regions() const {
+  IdRuns gaps;
+  RegionId first = 1;
+  const auto end_gap = [&](RegionId live) {
+    if (first < live) gaps.insert(gaps.end(), {first, live});
+    first = live + 1;
+  };
+  for (const auto& [id, region] : regions_) end_gap(id);
+  end_gap(next_region());
+  DeletedRegions deleted;
+  deleted.add(gaps);
+  return deleted;
+}
+
+std::vector<RegionId> Catalog::replaced_versions() const {
+  std::vector<RegionId> all;
+  all.reserve(versions_.size());
+  for (const auto& [owner, name, id] : versions_) all.push_back(id);
+  return all;
+}
+
+}  // namespace ff

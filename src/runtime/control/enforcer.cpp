@@ -1,0 +1,73 @@
+#include "runtime/control/enforcer.h"
+
+#include "controller/forgetting.h"
+#include "runtime/control/wait_until.h"
+#include "runtime/http/admin_client.h"
+
+namespace ff {
+
+std::optional<Silence> Enforcer::await_nodes(Concerns concerns, bool needs_map) const {
+  Epoch epoch = 0;
+  std::vector<NodeId> nodes;
+  ledger_.peek([&](const Ledger::State& state) {
+    concerns.up_to = state.sequence;
+    epoch = state.map->epoch;
+    if (needs_map) nodes = state.catalog.nodes();
+  });
+  Pursuit pursuit(std::move(concerns), epoch, std::move(nodes));
+  Reach reach;
+  const auto is_in_force = [&] {
+    const Host::Guard guard(host_);
+    reach = pursuit.look(controller_, guard.now());
+    return reach.in_force_at <= guard.now();
+  };
+  const Nanos patience_ns = Pursuit::patience_ns(timing_);
+  if (wait_until(patience_ns, is_in_force)) return std::nullopt;
+  // An agent that has no link to this controller just now dials it again within a lease.
+  const bool has_ended = wait_until(timing_.suspect_ns + timing_.lease_ns - patience_ns, [&] {
+    if (!pursuit.unreached().empty()) recall(pursuit);
+    return is_in_force();
+  });
+  if (has_ended) return std::nullopt;
+  if (reach.in_force_at == kNever) fail_in_doubt(reach.silent_nodes.at(0));
+  return Silence{reach.silent_nodes.at(0), reach.in_force_at - clock_now()};
+}
+
+void Enforcer::recall(Pursuit& pursuit) const {
+  Epoch epoch = 0;
+  ledger_.update([&](const Ledger::State& state, Edit& edit) {
+    ClusterMap next = *state.map;
+    epoch = next.epoch;
+    if (!state.leases->recall(pursuit.concerns(), pursuit.unreached(), next)) return;
+    Ledger::put_map(state, std::move(next), edit);
+    ++epoch;
+  });
+  pursuit.note_recall(epoch);
+}
+
+void Enforcer::fail_in_doubt(NodeId silent) const {
+  MapPtr map;
+  ledger_.peek([&](const Ledger::State& state) { map = state.map; });
+  std::vector<ServerId> lagging;
+  for (ServerId id = 0; id < map->servers.size(); ++id) {
+    const Host::Guard guard(host_);
+    if (map->servers[id].incarnation != 0 && controller_.report(id).map_epoch < map->epoch)
+      lagging.push_back(id);
+  }
+  fail(FF_UNAVAILABLE,
+       "{}, but node {} and {} can't be reached: jobs that are cut off with them may use what it "
+       "took away until they hear",
+       kChangeIsMade, silent,
+       lagging.empty() ? "servers that have been replaced" : name_servers(lagging));
+}
+
+// A silent server takes no writes, so a new region need not wait until it is replaced.
+void Enforcer::await_room() const {
+  const std::uint64_t deletions = ledger_.feed()->deletions.size();
+  std::ignore = wait_until(std::min(timing_.suspect_ns, timing_.lease_ns) + timing_.lease_ns, [&] {
+    const Host::Guard guard(host_);
+    return controller_.urge_deletions(deletions);
+  });
+}
+
+}  // namespace ff

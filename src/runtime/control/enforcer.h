@@ -1,0 +1,39 @@
+// Makes a call wait until the daemons act on what it has changed.
+#pragma once
+
+#include "controller/pursuit.h"
+#include "runtime/control/ledger.h"
+#include "runtime/host.h"
+
+namespace ff {
+
+// A node that has not confirmed a change, and how much longer such nodes may go on without it.
+struct Silence {
+  NodeId node = 0;
+  Nanos wait_ns = 0;
+};
+
+// Thread-safe.
+class Enforcer {
+ public:
+  Enforcer(Host& host, Controller& controller, Ledger& ledger, const Timing& timing)
+      : host_(host), controller_(controller), ledger_(ledger), timing_(timing) {}
+
+  // For the concerns among all commits so far and, if it `needs_map`, for the stored map. Returns
+  // once the nodes act on them, or have had time enough to. Throws FF_UNAVAILABLE if some node may
+  // be able to go on without them for any time.
+  [[nodiscard]] std::optional<Silence> await_nodes(Concerns concerns, bool needs_map) const;
+  // Until the servers have made the room of deleted regions, which a new one may need.
+  void await_room() const;
+
+ private:
+  void recall(Pursuit& pursuit) const;
+  [[noreturn]] void fail_in_doubt(NodeId silent) const;
+
+  Host& host_;
+  Controller& controller_;
+  Ledger& ledger_;
+  const Timing timing_;
+};
+
+}  // namespace ff
