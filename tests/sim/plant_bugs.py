@@ -33,6 +33,7 @@ class Bug(NamedTuple):
     drill: bool = False
     in_histories: bool = False
     in_rights: bool = False
+    in_leases: bool = False
     in_answers: bool = False
 
 
@@ -128,6 +129,8 @@ def is_caught(bug: Bug) -> bool:
             return histories_catch(bug, objects, Path(name))
         if bug.in_rights:
             return suite_catches("Rights", bug, objects, Path(name))
+        if bug.in_leases:
+            return suite_catches("Leases", bug, objects, Path(name))
         if bug.in_answers:
             return suite_catches("Answers", bug, objects, Path(name))
         return (
