@@ -1,0 +1,42 @@
+# A scan travels in extents
+
+**Problem.** One thread scanned at 18 to 25 Gb/s. The planner's profile was flat: no function had over 7%, and every one ran once for each block.
+
+**Decision.** A run of up to 32 blocks is one message and one record of a fetch. The predictor takes a scan's reads many at a time, a batch reports
+a run as one event, and admission and accuracy hear of a run once. Couriers receive it straight into spare pages and check it there.
+
+The cache and the eviction rule still have an entry for each block. An entry for a whole extent would have to be split at an invalidation, a small turn,
+a gap or a second use, in each of its states. By the profile the tables cost about 0.3 to 0.5 µs a block, which is near the 0.55 µs that 60 Gb/s allows,
+so it was not built.
+
+## The predictor
+
+A run never got more than about 160 blocks ahead. The cap of 256 seemed to be the cause, but raising it left 158. Each new length of a run is a
+new context, and the run's own open attempt counted there as a failure, which outweighed its real risk. A scan now counts its attempt after it has chosen
+its depth. Whole extents from a depth of 64 blocks made slow readers' blocks late (`merge_join` 5% slower in `evaluate`), so they begin at 128.
+The mean over the tuning traces went from 0.343 to 0.344 of the time without prefetching.
+
+## Measured
+
+Gb/s of one thread over 512 MiB, with a cache of 64 MiB, four servers and no emulated link, on 16 cores of a machine whose load was about 80. Each cell is the range of
+one run's passes after the first. About 9% of the reads hit.
+
+| | before | the predictor alone | all |
+|---|---|---|---|
+| `ff_read` | 24 to 25 | 25 to 36 | 29 to 53 |
+| batches of 16 | 25 to 27 | | 40 to 47 |
+| batches of 256 | 25 to 29 | 24 to 25 | 27 to 33 |
+| ranges of 4 MiB | 25 to 27 | 20 to 23 | 35 to 38 |
+| scattered batches of 256 | 15 to 17 | | 19 to 22 |
+| CPU seconds for a GB, of the first four | 3.9 to 4.6 | 3.5 to 4.9 | 1.4 to 2.1 |
+
+At a load of 170, `ff_read` gave 7 to 14. On an emulated link of 25 Gb/s it gave 3 to 20, and ranges of 16 MiB 18 to 27.
+The targets of 60 Gb/s, 95% of that link and 0.7 s of CPU are all **missed**.
+
+## What went wrong
+
+- With four servers on 16 cores, scattered batches fell to 3.5 Gb/s. Rate control was the first suspect, but had set no limit. About 22 threads were polling
+  on those cores. With one server the same code gave 27, and with servers whose bulk threads sleep, 20.
+- Traces of short runs got slower on real processes, where the target was 0.85 of their time. `btree_ranges` took 1.6 to 2.0 times as long, and `row_groups` 1.1 to 1.6.
+  `walk`, `hashed`, `sssp` and `merge_runs` were about the same. In the simulator `btree_ranges` is within 5%, so the threads are the likely cause, and not the rules.
+  Letting couriers poll for 300 µs changed nothing, and letting the servers' bulk threads do so made it three times as long as before.
