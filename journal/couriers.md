@@ -20,12 +20,15 @@ The library writes whole messages, *parcels*, in shared memory. A *courier* copi
 | Admission | One for batches and one for prefetches. Demand reports what it takes through rings. Single reads take no lock, and a tenant with more than 16 under way has the rest sent as a batch. | One for all, whose lock a prefetching thread could hold. |
 | Threads | Separate ones for single reads, batches and prefetches, each kind dividing the servers. | Dividing the jobs, which gives one job one thread. |
 
-| 128-byte sealed rows | before | first run after |
+| 128-byte sealed rows, each run | one miss, over bare TCP's | batches of 16 from 4 threads, over memcached's |
 |---|---|---|
-| one miss, over bare TCP's | 2.0 | 1.51 |
-| batches of 16 from 4 threads, over memcached's | 2.4 | 0.87 |
+| the old agent | 1.85 | 2.49 |
+| one courier for single reads | 1.42, 1.35, 1.30 | 1.58, 1.69, 1.50 |
+| four | 1.51, 1.23, 1.53 | 0.87, 0.78, 0.73 |
+| four, in one bad turn | 5.95, 6.59, 5.56 | 1.99, 2.11, 1.99 |
 
-The figures before are from an earlier survey on another machine.
+The bad turn used the build that gave 1.53 a minute later. Other clusters had probably claimed the cores, and a courier with none sleeps at once. I did not confirm that.
+Polling has its price: those batches took 1.3 to 1.6 times memcached's CPU.
 
 ## Sleeping costs more than polling
 
@@ -55,7 +58,11 @@ With a claim it waited for 5 to 7%.
 The flood drill on 16 cores filled only 35 to 40% of its link, where the old agent had filled 89%. Each node now had three polling threads in
 place of two, and the server's bulk threads waited for a core for half of the time. A prefetch courier and the agent's main thread both do prefetch work,
 so nothing forbids them one thread. With `bulk_threads = 0` they share it. With that and one demand thread fewer in the server, the link was 88% full and the
-worst p99 ratio 1.07.
+worst p99 ratio 1.07. Once the plan of cores counted the new thread, the drill held as it is: 95% and 0.90.
+
+Two drills did not hold. In the incast on one node the p99 ratio was 4.3, with a control of 3.4. Forced to full rate on these 16 cores, before the changes above, it was
+22 and 28, where the old agent held at 0.8 with half the traffic. With 900 tenants the share error was 1.5 and 0.9, and the old agent's 0.15, on a host that withheld up to 2.5 cores.
+With 2 and 30 tenants it was 0.005 and 0.010. I found the cause of neither.
 
 ## Partitions are gone
 
@@ -73,5 +80,5 @@ I first dialled every line at its first use. `DaemonsWithNoDescriptorLeftGoOn` f
 ## Checks
 
 `LostCoreTest` stops every thread that is not for demand, 40 times in a flood, and requires single reads and batches to finish meanwhile. With a bulk thread's core
-taken for 3 ms in every 15, a bystander's p99 went from 91 to 108 µs. Five bugs planted in the couriers are caught by the simulator. A sixth, a message that asks for no
+taken for 3 ms in every 15, a bystander's p99 went from 91 to 108 µs in one run, but from 65 to 176 µs in another on a busier machine. Five bugs planted in the couriers are caught by the simulator. A sixth, a message that asks for no
 epoch, survived 600 seeds, and only a unit test guards that field.
