@@ -37,6 +37,11 @@ JobCall with_deadline(JobCall call, Nanos deadline, const Attachment& agent) {
   return call;
 }
 
+void check_not_refused(const RegionHandle& handle) {
+  if (handle.refusal == FF_OK) return;
+  fail(handle.refusal, "region '{}' was deleted, or is granted no more", handle.name);
+}
+
 // Empty if the time is up, or the agent has gone. Throws its refusal.
 std::optional<JobReply> await_reply(AgentSocket& socket, CallDeadline& deadline) {
   deadline.persist([&](Nanos until) { return socket.await_reply(until) || socket.is_lost(); });
@@ -262,17 +267,18 @@ void AgentLink::resize(RegionHandle& handle, const JobCall& request) {
   CallDeadline deadline(call_deadline(), identity_.call_timeout_ns());
   const Turn turn(*this, deadline);
   if (!turn) fail_silent();
-  const auto check = [&] {
-    if (handle.refusal != FF_OK)
-      fail(handle.refusal, "region '{}' was deleted, or is granted no more", handle.name);
-  };
-  JobReply reply = exchange(request, deadline, check);
+  JobReply reply = exchange(request, deadline, [&] { check_not_refused(handle); });
   const ForkGuard guard;
   handle.describe(std::move(reply.region));
 }
 
 void AgentLink::declare(const JobCall& request) {
-  call(request, call_deadline());
+  call(request, call_deadline(), [&] {
+    const ForkGuard guard;
+    for (const auto& handle : handles_) {
+      if (handle->number == request.handle) check_not_refused(*handle);
+    }
+  });
   const ForkGuard guard;
   std::erase_if(declarations_, [&](const JobCall& earlier) {
     return earlier.handle == request.handle && earlier.target == request.target;

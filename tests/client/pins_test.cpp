@@ -115,6 +115,16 @@ TEST_F(PinsTest, APinOutlastsItsAgent) {
   EXPECT_TRUE(hits_anywhere(table));
 }
 
+TEST_F(PinsTest, ARegionThatWasDeletedWhileTheAgentWasAwayIsNotFound) {
+  const auto stored = store("table");
+  const auto table = job.open("table");
+  cluster.kill(Role::kAgent, 0);
+  ASSERT_EQ(ff_delete(writer.get(), "table"), FF_OK);
+  cluster.start(Role::kAgent, 0);
+  cluster.wait_ready(Role::kAgent, 0);
+  EXPECT_THAT([&] { table.pin(); }, Fails(FF_NOT_FOUND, "'table' was deleted"));
+}
+
 TEST_F(PinsTest, WhatAPinnedRegionGrowsByCanBeReadAndPinned) {
   const auto stored = store("table");
   const auto table = job.open("table");
