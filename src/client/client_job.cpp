@@ -159,7 +159,7 @@ ff_job_stats ClientJob::stats() {
   for (const Cursor& cursor : own.cursors) add_counts(sum, cursor.counts());
   stats.reads = sum.reads;
   stats.writes = sum.writes;
-  stats.demand_reads = sum.misses + own.prefetcher.misses();
+  stats.demand_reads = sum.misses + own.prefetcher.tally().misses;
   stats.dropped_prefetches += sum.dropped_hint_bytes / kBlockBytes;
   return stats;
 }

@@ -127,7 +127,7 @@ std::shared_ptr<StartedReading> start_ranges(Cursor& cursor) {
   if (rows.parts.empty()) return nullptr;
   RowPrefetcher& prefetcher = cursor.prefetcher();
   auto reading =
-      std::make_shared<StartedReading>(cursor.link(), cursor.attachment(), prefetcher.misses());
+      std::make_shared<StartedReading>(cursor.link(), cursor.attachment(), prefetcher.tally());
   for (std::size_t part = 0; part < rows.parts.size(); ++part) {
     reading->add(rows.parts[part], *rows.regions[part]);
   }

@@ -25,8 +25,7 @@ class RowPrefetcher {
             const std::shared_ptr<RegionHandle>& region);
   void start(std::shared_ptr<StartedReading> reading);
   void wake() noexcept { thread_.wake(); }
-  // Of started readings that had to be waited for.
-  [[nodiscard]] std::atomic<std::uint64_t>& misses() { return misses_; }
+  [[nodiscard]] ReadingTally& tally() { return tally_; }
 
   // Comes before a read. Hints that it has caught up with become demand, or are dropped.
   void overtake(std::span<const RowPart> read, const AgentView& agent) {
@@ -43,7 +42,7 @@ class RowPrefetcher {
 
   AgentLink& link_;
   std::atomic<HintDriver*> hints_ = nullptr;  // From the first hint on.
-  std::atomic<std::uint64_t> misses_ = 0;
+  ReadingTally tally_;
   std::mutex mutex_;
   Readings new_readings_;  // The mutex guards it.
 

@@ -2,7 +2,15 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <thread>
+
 namespace ff {
+namespace {
+
+// Each that has begun holds a desk, so looking at thousands must not begin them all.
+constexpr std::uint64_t kMostBegunByLooks = 64;
+
+}  // namespace
 
 void StartedReading::add(const RowPart& part, const std::shared_ptr<RegionHandle>& region) {
   parts_.push_back(owned_.emplace_back(part, region).part());
@@ -35,6 +43,13 @@ bool StartedReading::await(Nanos until) {
 }
 
 bool StartedReading::drive(std::unique_lock<std::mutex>& lock, Nanos until) {
+  while (!has_ended_ && !has_its_turn()) {
+    const Nanos left_ns = until - clock_now();
+    if (left_ns <= 0) return false;
+    lock.unlock();
+    std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(left_ns, kMillisecond)));
+    lock.lock();
+  }
   while (!has_ended_) {
     const auto pause = call().step(*this, sink_);
     if (call_->reading().is_awaited()) settle(true);
@@ -91,9 +106,18 @@ bool StartedReading::may_hit(const RegionInfo& region) {
   return site.desk().agent().is_permitted(region, now()) && !site.agent()->has_dropped_cache();
 }
 
+bool StartedReading::has_its_turn() {
+  const std::uint64_t ended = tally_.ended;
+  if (call_ || is_hurried_ || tally_.begun - ended < kMostBegunByLooks) return true;
+  const Nanos now = clock_now();
+  if (std::exchange(seen_ended_, ended) != ended) turn_by_ = now + first_agent_->timeout_ns();
+  return is_hurried_ = now >= turn_by_;
+}
+
 RowCall& StartedReading::call() {
   if (!call_) {
     call_ = std::make_unique<RowCall>(link_, std::move(first_agent_));
+    ++tally_.begun;
     call_->start(parts_, handles_.data(), is_hurried_);
   }
   return *call_;
@@ -101,8 +125,9 @@ RowCall& StartedReading::call() {
 
 void StartedReading::end(std::exception_ptr error) noexcept {
   error_ = std::move(error);
-  if (call_ && is_hurried_) misses_ += std::min(ranges_, call_->reading().missed_pieces());
+  if (call_ && is_hurried_) tally_.misses += std::min(ranges_, call_->reading().missed_pieces());
   note_prefetched();
+  if (call_) ++tally_.ended;
   call_.reset();
   first_agent_.reset();
   owned_.clear();

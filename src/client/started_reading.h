@@ -8,13 +8,19 @@
 
 namespace ff {
 
+// What one process's started readings count together.
+struct ReadingTally {
+  std::atomic<std::uint64_t> misses = 0;  // Of those that had to be waited for.
+  std::atomic<std::uint64_t> begun = 0;
+  std::atomic<std::uint64_t> ended = 0;  // Of those that had begun.
+};
+
 // Thread-safe.
 class StartedReading final : private ReadingDriver {
  public:
-  // Its misses are added to the count if it is waited for. That and the link must last to its end.
-  StartedReading(AgentLink& link, std::shared_ptr<Attachment> agent,
-                 std::atomic<std::uint64_t>& misses)
-      : link_(link), misses_(misses), first_agent_(std::move(agent)) {}
+  // The link and the tally must last to its end.
+  StartedReading(AgentLink& link, std::shared_ptr<Attachment> agent, ReadingTally& tally)
+      : link_(link), tally_(tally), first_agent_(std::move(agent)) {}
   // Before anything else. The ids are copied.
   void add(const RowPart& part, const std::shared_ptr<RegionHandle>& region);
 
@@ -36,6 +42,7 @@ class StartedReading final : private ReadingDriver {
   bool may_hit(const RegionInfo& region) override;
 
   // These need the mutex.
+  bool has_its_turn();
   RowCall& call();
   bool drive(std::unique_lock<std::mutex>& lock, Nanos until);
   void end(std::exception_ptr error) noexcept;
@@ -43,7 +50,7 @@ class StartedReading final : private ReadingDriver {
   void settle(bool is_used) noexcept;
 
   AgentLink& link_;
-  std::atomic<std::uint64_t>& misses_;
+  ReadingTally& tally_;
   std::atomic<std::uint32_t> waiters_ = 0;
   std::atomic<bool> is_hurried_ = false;
   std::atomic<bool> has_ended_ = false;
@@ -54,6 +61,9 @@ class StartedReading final : private ReadingDriver {
   std::vector<RowPart> parts_;
   std::vector<const RegionHandle*> handles_;
   std::size_t ranges_ = 0;
+  // While it waits for its turn: how many had ended at the last look, and when it stops waiting.
+  std::optional<std::uint64_t> seen_ended_;
+  Nanos turn_by_ = kNever;
   ReadPatience patience_;
   std::unique_ptr<RowCall> call_;  // From its first step to its end.
   SinkOf<CopyRows> sink_;
