@@ -75,6 +75,7 @@ void Writes::start(Pending write, Bytes patches, bool may_borrow, Nanos now) {
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
   const auto entry = pending_.emplace_hint(pending_.end(), last_id_, std::move(write));
   Pending& started = entry->second;
+  deadlines_.emplace(started.operation.deadline, last_id_);
   started.status = route(started, PatchReader(patches), may_borrow, false, now);
   if ((unreported_blocks_ += routed_.size()) >= kReportedBlocks) {
     unreported_blocks_ = 0;
@@ -138,7 +139,7 @@ void Writes::divide(Pending& write, Bytes borrowable, bool is_retry) {
     shares_[server] += sizeof block.head + block.head.bytes;
   for (std::size_t& share : shares_) {
     if (share == 0) continue;
-    Part& part = write.parts.emplace_back(Part{.is_retry = is_retry, .resend_at = kNever});
+    Part& part = write.parts.emplace_back(Part{.is_retry = is_retry});
     if (share == borrowable.size()) part.borrowed = borrowable;
     part.borrowed.empty() ? part.copied.reserve(share) : part.heads.reserve(routed_.size());
     share = write.parts.size();
@@ -162,8 +163,7 @@ void Writes::take_turn(const WriteWindows::Key& window, std::uint64_t id, Nanos 
     BlockHead head = block->head;
     if (address(region, head, now) == window.server && head.epoch == block->head.epoch) continue;
     part->server = kNoServer;
-    part->resend_at = 0;
-    return;
+    return resend_at(write, *part, 0);
   }
   send(write, *part);
 }
@@ -209,7 +209,7 @@ void Writes::take_back(Pending& write, Part& part) {
   if (part.sent_on == kNoLink) return;
   leave_window(write, part);
   part.sent_on = kNoLink;
-  part.resend_at = 0;
+  resend_at(write, part, 0);
   part.is_retry = write.has_strays = true;
 }
 
@@ -228,6 +228,8 @@ Writes::Table::iterator Writes::finish(Table::iterator write) {
   }
   if (ended.status == FF_WRITE_UNKNOWN) region.has_unknown_write = true;
   free_slots_.push_back(ended.id.slot);
+  deadlines_.erase({ended.operation.deadline, write->first});
+  to_resend_.erase(write->first);
   if (ended.loans != 0) node_.network.recall();  // The program will use that memory again.
   report(ended, ended.status);
   return pending_.erase(write);
@@ -265,7 +267,9 @@ Writes::Table::iterator Writes::wind_up(Table::iterator write, ff_status status)
   const auto end = abandon(write->second);
   if (!end) return give_up(write, status);
   Nanos& deadline = write->second.operation.deadline;
+  deadlines_.erase({deadline, write->first});
   deadline = std::min(deadline, *end);
+  deadlines_.emplace(deadline, write->first);
   return std::next(write);
 }
 
@@ -354,7 +358,9 @@ void Writes::retry_blocked(Nanos now) {
   if (pending_.empty()) return;
   vouch(now);
   for (auto& [id, write] : pending_) {
-    for (Part& part : write.parts) part.resend_at = 0;
+    for (Part& part : write.parts) {
+      if (part.is_blocked()) resend_at(write, part, 0);
+    }
   }
   resend_due(now);
 }
@@ -363,7 +369,11 @@ void Writes::retry_blocked(Nanos now) {
 void Writes::resend_due(Nanos now) {
   next_resend_ = kNever;
   std::size_t bytes = 0;
-  for (auto& [id, write] : pending_) {
+  const auto is_put_off = [](const Part& part) {
+    return part.is_blocked() && part.resend_at != kNever;
+  };
+  for (auto id = to_resend_.begin(); id != to_resend_.end();) {
+    Pending& write = pending_.at(*id);
     for (std::size_t index = write.parts.size(); index-- > 0;) {
       if (!write.parts[index].is_blocked() || write.parts[index].resend_at > now) continue;
       if (bytes >= kResentBytesAtOnce) {
@@ -375,14 +385,14 @@ void Writes::resend_due(Nanos now) {
       bytes += part.patches().size();
       route(write, part.reader(), !part.borrowed.empty(), part.is_retry, now);
     }
+    id = std::ranges::any_of(write.parts, is_put_off) ? std::next(id) : to_resend_.erase(id);
   }
 }
 
 void Writes::advance(Nanos now) {
   if (now >= next_check_) {
-    for (auto write = pending_.begin(); write != pending_.end();) {
-      write =
-          write->second.operation.deadline <= now ? give_up(write, FF_TIMEOUT) : std::next(write);
+    while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
+      give_up(pending_.find(deadlines_.begin()->second), FF_TIMEOUT);
     }
     if (!pending_.empty()) vouch(now);
     next_check_ = pending_.empty() ? kNever : now + node_.options.timing.retry_ns;

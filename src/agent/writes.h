@@ -3,6 +3,8 @@
 // unknown only once no server will apply it any more.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "agent/caches.h"
 #include "agent/write_outcome.h"
 #include "agent/write_windows.h"
@@ -55,7 +57,7 @@ class Writes {
     bool is_retry = false;     // An earlier message may have been applied.
     // Of a window that they count in or, while they are unsent, wait for. Else kNoServer.
     ServerId server = kNoServer;
-    Nanos resend_at = 0;  // If they are unsent, and wait for no window.
+    Nanos resend_at = kNever;  // If they are unsent, and wait for no window.
     // Of that message's receipts.
     bool backup_has_it = false;
     std::optional<std::uint64_t> primary_invalidations;
@@ -109,7 +111,8 @@ class Writes {
   void leave_window(const Pending& write, Part& part);
   // Stops waiting for the answer to its message.
   void take_back(Pending& write, Part& part);
-  void resend_later(Pending& write, Part part, Nanos now) const;
+  void resend_at(const Pending& write, Part& part, Nanos time);
+  void resend_later(Pending& write, Part part, Nanos now);
   // Whether a block that a full server has refused is worth sending again.
   bool awaits_room(Pending& write, Nanos now);
   // Routes some of the blocked parts again.
@@ -137,6 +140,9 @@ class Writes {
   Nanos room_due_by_ = 0;
   Caches& caches_;
   Table pending_;  // By id.
+  // With many thousands pending, a look at each would take longer than the time between checks.
+  absl::btree_set<std::pair<Nanos, std::uint64_t>> deadlines_;
+  absl::btree_set<std::uint64_t> to_resend_;  // Those that may have a part with a `resend_at`.
   // Blocks that writes want cached, if an invalidation can overtake the answer: that is on the bulk
   // lane, or a backup's receipt.
   absl::flat_hash_map<BlockKey, Watch> watches_;

@@ -23,12 +23,16 @@ ff_status status_of(Reason reason) {
 
 }  // namespace
 
+void Writes::resend_at(const Pending& write, Part& part, Nanos time) {
+  part.resend_at = time;
+  to_resend_.insert(write.id.id);
+}
+
 // A long part costs both ends so much that it waits longer each time.
-void Writes::resend_later(Pending& write, Part part, Nanos now) const {
-  if (part.patches().size() > kDemandLaneBytes) {
-    part.resend_at = now + write.refusals * node_.options.timing.retry_ns;
-    write.refusals = std::min<std::uint8_t>(write.refusals + 1, kMostRetriesApart);
-  }
+void Writes::resend_later(Pending& write, Part part, Nanos now) {
+  const bool is_long = part.patches().size() > kDemandLaneBytes;
+  resend_at(write, part, is_long ? now + write.refusals * node_.options.timing.retry_ns : 0);
+  if (is_long) write.refusals = std::min<std::uint8_t>(write.refusals + 1, kMostRetriesApart);
   write.parts.push_back(std::move(part));
 }
 
@@ -90,8 +94,8 @@ void Writes::on_written(LinkId link, const Written& answer, Nanos now) {
   if (!in_doubt.copied.empty()) resend_later(write, std::move(in_doubt), now);
   if (!put_off.copied.empty()) resend_later(write, std::move(put_off), now);
   if (!without_room.copied.empty()) {
-    without_room.resend_at =
-        std::min(now + node_.options.timing.heartbeat_ns, write.awaits_room_until);
+    resend_at(write, without_room,
+              std::min(now + node_.options.timing.heartbeat_ns, write.awaits_room_until));
     write.parts.push_back(std::move(without_room));
   }
   finish_if_answered(found);
