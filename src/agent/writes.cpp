@@ -179,21 +179,21 @@ void Writes::send(Pending& write, Part& part) {
   FF_ASSERT(part.sent_on == kNoLink && !part.patches().empty());
   part.number = ++write.last_part;
   part.sent_on = node_.servers[server].link;
-  const Message message =
-      Write{.write = write.id,
-            .part = part.number,
-            .map_epoch = node_.maps.epoch(),
-            .tenant = write.job->tenant,
-            .region = write.operation.key.region,
-            .shape = {region.size_bytes, region.block_bytes, region.first_block_bytes},
-            .term = {servers.by_clock_of(server, expires_at),
-                     servers.by_clock_of(server, servers.leases().writes_end)},
-            .op = write.op,
-            .is_retry = part.is_retry,
-            .wants_cache = write.wants_cache && !part.is_retry,
-            .wants_receipts = write.wants_receipts && !part.is_retry,
-            .heads = part.heads,
-            .patches = Payload{part.patches()}};
+  const Message message = Write{.write = write.id,
+                                .part = part.number,
+                                .map_epoch = node_.maps.epoch(),
+                                .tenant = write.job->tenant,
+                                .region = write.operation.key.region,
+                                .shape = {std::max(region.size_bytes, open.grown_to),
+                                          region.block_bytes, region.first_block_bytes},
+                                .term = {servers.by_clock_of(server, expires_at),
+                                         servers.by_clock_of(server, servers.leases().writes_end)},
+                                .op = write.op,
+                                .is_retry = part.is_retry,
+                                .wants_cache = write.wants_cache && !part.is_retry,
+                                .wants_receipts = write.wants_receipts && !part.is_retry,
+                                .heads = part.heads,
+                                .patches = Payload{part.patches()}};
   if (part.borrowed.empty()) return node_.network.send(part.sent_on, write.lane, message);
   ++write.loans;
   node_.network.lend(part.sent_on, write.lane, message);
