@@ -28,6 +28,10 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [restores-and-programs](restores-and-programs.md): Private regions after a restore
 - [scrubbing](scrubbing.md): Checking copies that nobody reads
 - [only-a-block-is-atomic](only-a-block-is-atomic.md): Only a block is atomic
+- [groups](groups.md): Groups of servers
+- [catalog-leases](catalog-leases.md): Taking the catalog out of the map
+- [catalog-records](catalog-records.md): A million records in etcd, and names as paths
+- [stamps](stamps.md): Ending the rows that programs have cached
 
 ## Sharing a link
 
@@ -60,6 +64,12 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [write-hops](write-hops.md): How many hops a write needs
 - [row-updates](row-updates.md): Row updates
 - [rows](rows.md): Reading rows: what moves, and who decides
+- [couriers](couriers.md): An agent that only carries messages
+- [library-reads](library-reads.md): The library reads its own rows
+- [server-reads](server-reads.md): A server's reads outside its lock
+- [block-misses](block-misses.md): A program fetches its own missed blocks
+- [extents](extents.md): A scan travels in extents
+- [batched-writes](batched-writes.md): Batched writes beside their floor
 
 ## Predicting and caching
 
@@ -69,6 +79,9 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [hints](hints.md): Hints that nobody reads
 - [declared-index](declared-index.md): Declaring that one region indexes another
 - [piece-cache](piece-cache.md): Caching pieces
+- [row-cache](row-cache.md): A row cache that programs fill
+- [row-hints](row-hints.md): Hints and started reads, on a thread of the library's
+- [pinning](pinning.md): Pinning a table
 
 ## Programs
 
@@ -89,6 +102,8 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [fence](fence.md): Refusing what the pager can't follow
 - [detached-pager](detached-pager.md): `run` becomes its program
 - [evictors-rights](evictors-rights.md): The evictor gives up its capabilities
+- [mount](mount.md): Regions as files
+- [python-futures](python-futures.md): A started read as a Future
 
 ## Measuring
 
