@@ -6,8 +6,10 @@ import duckdb
 import fsspec
 import pyarrow
 import pyarrow.dataset
+import pyarrow.parquet
 import pytest
 from fsspec.tests import abstract
+from mounts import mounted
 
 
 @pytest.fixture
@@ -151,3 +153,17 @@ def test_a_partitioned_dataset_reads_back_on_another_node(files, writer):
         database.register_filesystem(there)
         rows = database.sql("select id, part from 'fairfetch://set/*/*.parquet' order by id")
         assert rows.fetchall() == [(n, n % 3) for n in range(900)]
+
+
+def test_partitions_that_one_mount_writes_are_read_through_another():
+    rows = pyarrow.table({"part": [number % 4 for number in range(999)], "number": range(999)})
+    with mounted(0) as (here, _), mounted(1) as (there, _):
+        duckdb.sql(f"copy rows to '{here}/duck' (format parquet, partition_by part)")
+        pyarrow.parquet.write_to_dataset(rows, here / "arrow", ["part"])
+        paths = list(map(str, there.glob("arrow/*/*")))
+        query = duckdb.read_parquet(paths, union_by_name=True, hive_partitioning=True)
+        for found in (
+            query.df().to_dict("records"),
+            pyarrow.parquet.read_table(there / "duck").to_pylist(),
+        ):
+            assert sorted(found, key=lambda row: row["number"]) == rows.to_pylist()

@@ -138,7 +138,18 @@ def test_a_file_that_loses_its_name_while_written_stays_gone(here, there):
     assert (os.listdir(there), (there / "target").read_bytes()) == (["target"], b"kept")
 
 
-@pytest.mark.xfail(raises=FileNotFoundError, reason="unlink deletes the version that is open")
+@pytest.mark.parametrize("is_unlinked_there", [False, True])
+def test_open_files_outlive_their_name(here, there, is_unlinked_there):
+    path = (there if is_unlinked_there else here) / "file"
+    path.write_bytes(b"old")
+    with open(here / "file", "rb") as old:
+        path.write_bytes(b"new")
+        with open(here / "file", "rb") as new:
+            path.unlink()
+            assert not (here / "file").exists() and os.listdir(here) == []
+            assert (old.read(), new.read()) == (b"old", b"new")
+
+
 def test_every_writer_of_a_file_loses_its_name(here, there):
     (there / "file").write_bytes(b"first")
     with open(here / "file", "ab") as early:
