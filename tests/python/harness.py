@@ -27,13 +27,13 @@ def output(*command: object, **options: Any) -> str:
 
 
 @contextlib.contextmanager
-def local_cluster(*options: object, slowdown: int = 4) -> Iterator[None]:
+def local_cluster(*options: object, slowdown: int = 4, servers: int = 2) -> Iterator[None]:
     """Points $FAIRFETCH_DIR at a new cluster."""
     before = os.environ.copy()
     with tempfile.TemporaryDirectory() as directory:
         os.environ["FAIRFETCH_DIR"] = directory
         try:
-            sizes = ["--servers", 2, "--nodes", 2, "--slowdown", slowdown]
+            sizes = ["--servers", servers, "--nodes", 2, "--slowdown", slowdown]
             output(FAIRFETCH, "cluster", "up", *sizes, *options)
             yield
         finally:

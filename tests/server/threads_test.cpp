@@ -106,7 +106,10 @@ class ServerThreads : public testing::Test {
   // Every shard gets a new epoch, and all regions before the current one are deleted.
   void change_map() {
     const Epoch next = epoch_ + 1;
-    agent_.call(update_to(lone_map(next, next, region_)), [] { return true; });
+    const ClusterMap map = lone_map(next, next);
+    const auto at_once = [] { return true; };
+    if (region_ > 1) agent_.call(Deletions{SendersMap::of(map), 0, {1, region_}}, at_once);
+    agent_.call(update_to(map), at_once);
     agent_.call(Renew{.id = 1, .map_epoch = next}, [&] { return epoch_ == next; });
   }
 
