@@ -78,7 +78,10 @@ INSTANTIATE_TEST_SUITE_P(Each, RefusedPart,
                          testing::Values(FF_DATA_LOST, FF_FULL, FF_CORRUPT, FF_NOT_FOUND));
 
 TEST_F(TimeoutsTest, AThreadThatComesBackLateLooksAgainBeforeItGivesUp) {
-  const auto region = job.open("data");
+  // An answer for a writable region needs leases, which end while the agent is paused.
+  const auto region =
+      job.create("fixed", {.size_bytes = 8 * kBlockBytes, .kind = FF_REGION_SEALED});
+  region.seal();
   pause_agent();
   Stamped out;
   ff_ticket ticket = 0;

@@ -72,7 +72,7 @@ TEST_F(CommandTest, PutAndGetCopyAnyLengthAndAFailureChangesNothing) {
 
   expect_refusal("fairfetch get none out", "no region 'none'");
   expect_refusal("fairfetch put r missing", "missing: No such file");
-  expect_refusal("fairfetch put r .", "Is a directory");
+  expect_refusal("fairfetch put r .", "is not a file, a link to a file, or a folder");
   expect_refusal("fairfetch put r in --node 7", "no agent");
   run("fairfetch tenant set default --quota 1M; head -c 2000000 /dev/zero > big");
   expect_refusal("fairfetch put r big", "quota");
