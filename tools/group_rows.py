@@ -19,7 +19,7 @@ def main() -> None:
     min_servers = int(sys.argv[1]) if sys.argv[1:] else 0
     random = np.random.default_rng(1)
     values = random.random((ROWS, 64), np.float32)
-    with fairfetch.Job(cache_bytes=1 << 20) as job:
+    with fairfetch.Job(local_bytes=1 << 20) as job:
         tables = [job.store(f"rows-{n}", values, min_servers=min_servers) for n in range(26)]
         for count, rows in (1, 256), (26, 64):
             times = []
