@@ -98,7 +98,7 @@ class Prefetches {
   void skip(Job& job, EntryId entry, std::uint64_t& reason, Nanos now);
   void overtake(Job& job, EntryId entry, Nanos now);
   // False, with nothing done, unless it is a hint that no read has come to yet.
-  bool requeue_hint(Job& job, EntryId entry, Nanos now);
+  bool requeue_hint(Job& job, EntryId entry, Nanos now) const;
 
   // prefetches_asking.cpp
   // False if no server can be asked now.
@@ -121,7 +121,7 @@ class Prefetches {
   // Tells admission that so many blocks of the message have ended.
   enum class Ending : std::uint8_t { kArrived, kWithdrawn, kDropped };
   void tell_admission(const Flight& flight, std::uint32_t blocks, Ending ending, Nanos waited_ns,
-                      Nanos now);
+                      Nanos now) const;
   void free_if_ended(Flight& flight);
   void take_offer(Job& job, const Intake::Offer& offer, Page& page, Nanos now);
 

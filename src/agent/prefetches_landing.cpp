@@ -144,7 +144,7 @@ void Prefetches::end(Flight& flight, Passenger& passenger) {
 }
 
 void Prefetches::tell_admission(const Flight& flight, std::uint32_t blocks, Ending ending,
-                                Nanos waited_ns, Nanos now) {
+                                Nanos waited_ns, Nanos now) const {
   if (blocks == 0) return;
   // The times of a promoted block, or of one that a relay had to fetch, are not those of one path.
   const bool is_timed =

@@ -119,7 +119,7 @@ void Prefetches::skip(Job& job, EntryId entry, std::uint64_t& reason, Nanos now)
 }
 
 // Nothing tells a program that its hint was lost with a server, so the other copy is asked.
-bool Prefetches::requeue_hint(Job& job, EntryId entry, Nanos now) {
+bool Prefetches::requeue_hint(Job& job, EntryId entry, Nanos now) const {
   Slot& slot = job.slots[entry];
   if (slot.hint == 0 || slot.wanted || slot.requeues == kMaxRequeues) return false;
   ++slot.requeues;

@@ -41,7 +41,10 @@ void Sites::count(TenantId tenant, const RegionInfo& region, std::int64_t sign) 
   for (const Stretch& stretch : region.stretches) {
     const std::int64_t length = stretch.end - std::exchange(begin, stretch.end);
     const std::int64_t parts = std::ssize(stretch.slices);
-    if (parts == 0) adjust(hashed_, region.hashed_shards, sign * length);
+    if (parts == 0) {
+      adjust(hashed_, region.hashed_shards, sign * length);
+      continue;
+    }
     for (const Slice& slice : stretch.slices) {
       const std::int64_t each = sign * ((length + parts - 1) / parts);
       bands_.at(slice.band) += each;

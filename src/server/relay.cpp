@@ -228,14 +228,14 @@ void Relay::refuse(Waiter& waiter) {
                                    Reason::kRetry});
 }
 
-void Relay::give_up(std::uint64_t id) {
-  const auto request = requests_.extract(id);
-  if (!request) return;
-  const auto found = stripes_.find(request.mapped().name);
+void Relay::give_up(std::uint64_t request) {
+  const auto sent = requests_.extract(request);
+  if (!sent) return;
+  const auto found = stripes_.find(sent.mapped().name);
   if (found == stripes_.end()) return;
   Stripe& stripe = *found->second;
   Blocks lacking = 0;
-  for (const RoutedPiece& piece : request.mapped().pieces) {
+  for (const RoutedPiece& piece : sent.mapped().pieces) {
     if (!stripe.blocks[piece.block % kStripeBlocks]) lacking |= 1U << piece.block % kStripeBlocks;
   }
   stripe.asked &= ~lacking;

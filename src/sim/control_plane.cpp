@@ -10,8 +10,8 @@ namespace ff::sim {
 // One controller, and its requests to the store.
 class ControlPlane::Daemon final : public MapStore, public Occupant {
  public:
-  Daemon(ControlPlane& plane, Host& host, const ControllerOptions& options, Nanos store_delay_ns)
-      : plane_(plane), host_(host), options_(options), store_delay_ns_(store_delay_ns) {
+  Daemon(ControlPlane& plane, Host& host, ControllerOptions options, Nanos store_delay_ns)
+      : plane_(plane), host_(host), options_(std::move(options)), store_delay_ns_(store_delay_ns) {
     host.occupy(*this);
   }
 

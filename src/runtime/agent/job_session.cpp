@@ -228,7 +228,7 @@ class JobSession {
     }
   }
 
-  RegionAnswers create(Calls calls, const JobCall& whole) {
+  static std::vector<NewRegion> specs_in(Calls calls) {
     std::vector<NewRegion> specs;
     for (const JobCall& call : calls) {
       if (call.kind > RegionKind::kPrivate) fail(FF_INVALID, "unknown kind of region");
@@ -238,6 +238,11 @@ class JobSession {
                        call.hidden, call.block_bytes, Owner{}, call.first_block_bytes,
                        call.min_servers});
     }
+    return specs;
+  }
+
+  RegionAnswers create(Calls calls, const JobCall& whole) {
+    const std::vector<NewRegion> specs = specs_in(calls);
     RegionAnswers made(calls.size(), {FF_FULL});
     const auto lacks_room = [](const RegionAnswer& answer) {
       return answer.status == FF_FULL || answer.status == FF_LIMIT;

@@ -261,8 +261,9 @@ Json list_tenants(const Json& /*request*/, const State& state, Edit& /*edit*/) {
 // An operator names regions as the default tenant does.
 Json locate_region(const Json& request, const State& state, Edit& /*edit*/) {
   const auto& tenants = state.catalog.tenants();
-  const auto asker = std::ranges::find_if(
-      tenants, [&](const auto& tenant) { return tenant.second.name == request.at("tenant"); });
+  const auto asker = std::ranges::find_if(tenants, [&](const auto& tenant) {
+    return Json(tenant.second.name) == request.at("tenant");
+  });
   const Path path =
       state.catalog.locate(asker == tenants.end() ? 0 : asker->first, request.at("name"));
   return {{"owner", path.owner == 0 ? request.at("tenant") : Json(tenants.at(path.owner).name)},

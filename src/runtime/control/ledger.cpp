@@ -42,6 +42,15 @@ void begin_term_if_new(ClusterMap& map) {
   map.terms.push_back({map.epoch, own});
 }
 
+// The records would grow, and a controller that hangs up on the servers can't judge them.
+void require_memory() {
+  if (net::is_short_of_memory()) fail(FF_UNAVAILABLE, "the controller is short of memory");
+}
+
+void refuse_all(const auto& calls, const char* reason) {
+  for (auto* call : calls) call->error = std::make_exception_ptr(Error(FF_UNAVAILABLE, reason));
+}
+
 }  // namespace
 
 Ledger::Ledger(const ClusterConfig& config, std::size_t controller,
@@ -107,8 +116,7 @@ std::size_t Ledger::serve(const Calls& calls) {
   std::string* at_stake = &read_problem_;
   const bool needs_roll_call = calls.front()->needs_roll_call;
   try {
-    // The records would grow, and a controller that hangs up on the servers can't judge them.
-    if (net::is_short_of_memory()) fail(FF_UNAVAILABLE, "the controller is short of memory");
+    require_memory();
     const Nanos deadline = clock_now() + timeout_ns_;
     bool has_announced = false;
     do {
@@ -135,8 +143,7 @@ std::size_t Ledger::serve(const Calls& calls) {
     fail(FF_UNAVAILABLE, "other controllers keep committing first");
   } catch (const std::exception& error) {
     if (at_stake) note_problem(*at_stake, error.what());
-    for (Call* call : std::span(calls).subspan(settled))
-      call->error = std::make_exception_ptr(Error(FF_UNAVAILABLE, error.what()));
+    refuse_all(std::span(calls).subspan(settled), error.what());
     return calls.size();
   }
 }

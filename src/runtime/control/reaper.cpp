@@ -56,15 +56,15 @@ bool Reaper::look(Nanos now) {
     const auto& [node, incarnation] = agent;
     const Stake stake = stake_of(node);
     const Life life = LifeSign::of(config_.directory, node, incarnation);
+    const auto settle = [&] { return stake.is_unsettled && settle_for(agent); };
     if (life == Life::kEnded) {
-      if (stake.is_unsettled) changed |= settle_for(agent);
+      changed |= settle();
       if (has_lasted(agent, ended_before, ended_for_)) changed |= reap_dead(agent, stake);
     } else if (life == Life::kAlive && stake.is_absent) {
-      if (stake.is_unsettled) changed |= settle_for(agent);
+      changed |= settle();
     } else if (hears_well && (stake.has_replaced ? !may_be_linked(node) : stake.is_absent) &&
                has_lasted(agent, unlinked_before, unlinked_for_) && stake.has_replaced) {
-      changed |=
-          life == Life::kAlive ? stake.is_unsettled && settle_for(agent) : lapse_holds(agent);
+      changed |= life == Life::kAlive ? settle() : lapse_holds(agent);
     }
   }
   return changed;

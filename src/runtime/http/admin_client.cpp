@@ -111,6 +111,14 @@ Json outwait_silent_nodes(Json reply, Nanos deadline) {
   return std::move(reply.at("reply"));
 }
 
+[[noreturn]] void give_up(const std::string& made,
+                          const std::map<std::size_t, std::string>& causes) {
+  if (!made.empty()) throw Error(FF_UNAVAILABLE, made);
+  std::set<std::string> distinct;
+  for (const auto& [controller, cause] : causes) distinct.insert(cause);
+  fail(FF_UNAVAILABLE, "no controller can help: {}", absl::StrJoin(distinct, "; "));
+}
+
 }  // namespace
 
 Json admin_call(const std::string& address, const std::string& secret, const std::string& path,
@@ -176,20 +184,25 @@ Json ControllerClient::go_round(const std::string& path, const Json& request, Na
   const Nanos patient_until = clock_now() + patience_ns;
   std::set<std::size_t> strangers;
   std::string made;  // It says more than any other controller's failure.
-  for (std::size_t next = preferred_, tries = 0;;) {
+  std::size_t next = preferred_;
+  std::size_t tries = 0;
+  const auto prefer_this_one = [&] {
+    if (tries != 0) preferred_ = next;  // Otherwise another may have been preferred meanwhile.
+  };
+  for (;;) {
     Attempt attempt{.deadline = deadline.value_or(kNever), .needs_same_version = true};
     try {
       Json reply = attempt.run(controllers_[next].admin, secret_, path, request, timeout_ns_);
-      if (tries != 0) preferred_ = next;  // Otherwise another may have been preferred meanwhile.
+      prefer_this_one();
       return reply;
     } catch (const Error& error) {
       if (dynamic_cast<const Stranger*>(&error) != nullptr) {
         strangers.insert(next);
-        if (strangers.size() == controllers_.size()) throw;
       } else if (error.status() != FF_UNAVAILABLE) {
-        if (tries != 0) preferred_ = next;
+        prefer_this_one();
         throw;
       }
+      if (strangers.size() == controllers_.size()) throw;
       attempts.causes[next] = error.what();
       if (attempts.causes[next].starts_with(kChangeIsMade)) made = error.what();
     }
@@ -205,10 +218,7 @@ Json ControllerClient::go_round(const std::string& path, const Json& request, Na
     if (now >= patient_until && tries >= controllers_.size()) break;
     std::this_thread::sleep_for(std::chrono::nanoseconds(pause_ns));
   }
-  if (!made.empty()) throw Error(FF_UNAVAILABLE, made);
-  std::set<std::string> distinct;
-  for (const auto& [controller, cause] : attempts.causes) distinct.insert(cause);
-  fail(FF_UNAVAILABLE, "no controller can help: {}", absl::StrJoin(distinct, "; "));
+  give_up(made, attempts.causes);
 }
 
 }  // namespace ff
