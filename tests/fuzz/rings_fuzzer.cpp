@@ -79,7 +79,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   ff::parse<ff::AttachCall>(packet);
   ff::parse<ff::JobCall>(packet);
 
-  const ff::FileDescriptor file = ff::ChannelTable::make_file(0);
+  const ff::FileDescriptor file = ff::ChannelTable::make_file();
   ff::ChannelTable channels(file.get());
   channels.cover(ff::kMaxChannels);
   ff::RingReader reader(file.get());
