@@ -69,16 +69,20 @@ void RowWriter::fit_index(std::span<const Piece> pieces) {
       cells + coming <= (is_small ? kFirstRows : kCrowded * homes)) {
     return;
   }
+  const RowLayout& layout = cache_->layout;
+  const std::size_t cache_bytes = layout.capacity() * layout.page_bytes();
   if (std::uint32_t none = 0; is_small) {
-    const RowLayout& layout = cache_->layout;
     std::size_t bytes = state.added_bytes;
     for (const Piece piece : pieces) bytes += piece.length;
     const std::size_t mean = std::min(bytes / (cells + pieces.size()), layout.page_bytes());
-    const std::size_t rows = layout.capacity() * layout.page_bytes() / layout.record_bytes(mean);
+    const std::size_t rows = cache_bytes / layout.record_bytes(mean);
     state.fitted_homes.compare_exchange_strong(
         none, std::clamp(rows / kRowsPerBucket, homes, cache_->homes.size()));
   }
-  state.overlap_bytes = cells == 0 ? 0 : static_cast<std::int64_t>(hint_life_bytes(*cache_));
+  // The first rows move to the new index only when their segments are cleared, which needs a full
+  // cache. Until then, a miss also looks in the small one.
+  const std::size_t overlap_bytes = hint_life_bytes(*cache_) + (is_small ? cache_bytes : 0);
+  state.overlap_bytes = cells == 0 ? 0 : static_cast<std::int64_t>(overlap_bytes);
   state.index_size.compare_exchange_strong(size, is_small ? IndexSize::kFitted : IndexSize::kWhole);
   state.is_full = 0;
   ask_for_pages();
