@@ -10,6 +10,16 @@ constexpr int kPullsPerSource = 8;
 // A source that isn't ready is usually waiting out a lease, so there is no use in asking often.
 constexpr Nanos kRetriesApart = 4;
 
+// A merge's shard is out of use, and at both ends its messages share a thread with those of fills.
+// So fills slow down beside one. They don't stop, since a merge can be held up for long.
+int fill_pulls_per_source(const ClusterMap& map, ServerId self) {
+  const auto is_up = [&](ServerId id) { return map.servers[id].up; };
+  const bool has_merge = std::ranges::any_of(map.shards, [&](const ShardConfig& shard) {
+    return shard.merging && shard.has_role(self) && std::ranges::all_of(shard.bases, is_up);
+  });
+  return has_merge ? 1 : kPullsPerSource;
+}
+
 }  // namespace
 
 bool Backup::backs(ShardId shard, Epoch epoch) const {
@@ -155,7 +165,13 @@ bool Backup::on_pulled(LinkId link, const Pulled& reply, Nanos now) {
   filling->cursor = reply.cursor;
   if (!replica_.map().shards[reply.shard].merging) mender_.note_filled(reply);
   if (reply.outcome == PullOutcome::kMore) {
-    pull(reply.shard, *filling, now);
+    if (replica_.map().shards[reply.shard].merging ||
+        fill_pulls_per_source(replica_.map(), replica_.options.id) == kPullsPerSource) {
+      pull(reply.shard, *filling, now);
+    } else {
+      filling->asked_on = kNoLink;
+      next_pull_ = now;
+    }
     return false;
   }
 
@@ -207,9 +223,9 @@ void Backup::on_map(Nanos now) {
       filling = {.epoch = config.epoch,
                  .sources = config.merging ? config.bases : std::vector{config.primary}};
       std::erase(filling.sources, self);
-      next_pull_ = now;
     }
   }
+  if (!fillings_.empty()) next_pull_ = now;
 }
 
 void Backup::advance(Nanos now) {
@@ -223,11 +239,13 @@ void Backup::advance(Nanos now) {
   for (const auto& [shard, filling] : fillings_) {
     if (filling.asked_on != kNoLink) ++in_flight(shard, filling);
   }
+  const int fill_pulls = fill_pulls_per_source(replica_.map(), replica_.options.id);
   for (auto& [shard, filling] : fillings_) {
     if (filling.sources.empty() || filling.asked_on != kNoLink) continue;
+    const int most_pulls = replica_.map().shards[shard].merging ? kPullsPerSource : fill_pulls;
     if (filling.not_before > now) {
       next_pull_ = std::min(next_pull_, filling.not_before);
-    } else if (in_flight(shard, filling)++ < kPullsPerSource) {
+    } else if (in_flight(shard, filling)++ < most_pulls) {
       pull(shard, filling, now);
     }
   }
