@@ -1,6 +1,7 @@
 #include "sim/replay/data.h"
 
 #include "base/checksum.h"
+#include "controller/capacity.h"
 #include "controller/sites.h"
 #include "workload/content.h"
 
@@ -22,10 +23,18 @@ void load(Cluster& cluster, const RegionSpec& spec, const RegionInfo& region) {
   }
 }
 
+// The controller keeps a part of each server back from new regions. Loaded ones may fill it all.
+ClusterMap with_all_room_usable(ClusterMap map) {
+  for (ServerEntry& server : map.servers) {
+    server.capacity_blocks = (server.capacity_blocks + kUsableTenths - 1) / kUsableTenths * 10;
+  }
+  return map;
+}
+
 }  // namespace
 
 std::vector<RegionInfo> load_regions(Cluster& cluster, const std::vector<RegionSpec>& specs) {
-  const ClusterMap& map = cluster.map();
+  const ClusterMap map = with_all_room_usable(cluster.map());
   std::vector<RegionInfo> regions;
   Sites sites;
   std::map<std::string, TenantId> owners;
