@@ -96,6 +96,8 @@ The figures above are from an index of one size, 16% of the cache. With the bloc
 to the rows: 1.11 for 512 B, 1.19 for 128 B, and still 1.24 for 64 B. Each segment notes the size under which it was indexed, so that its cells can always be erased.
 
 Fitting it to the very first row failed, because Python reads a table's header first. Growing it lost the hints that were waiting, so lookups try both sizes for a while.
+A hint's life was too short for that: `RowJobs.FetchEachRowOnceIfTheirTableFits` fetched 118 blocks' worth against a bound of 101, because the first rows were lost. Misses now
+look in the small index until a whole cache of rows has been added. That second look has not been timed.
 A smaller index remembers fewer refusals. New loops of 128 B rows rose from 51 to 63%, or from 20 to 34% if hinted, and Zipf at 5% by up to a point.
 
 ## Pages

@@ -13,6 +13,10 @@ then loses its primary must be merged, which puts it out of use for as long as i
 
 **Test.** In `Overload.NorDoesItAfterAnotherWasSuspected`, 15 of 128 reads timed out, and now none does. The overload has not been run again on real processes.
 
+**It came back** with the couriers: 2 of 128 reads timed out. A trace of the parcels showed batches waiting up to 1.15 s for one server's bulk thread, which also takes
+a merge's pulls, and up to 512 blocks of fills from each source. A server that has a part in a merge now keeps one pull of fills under way for each source, instead of eight.
+The longest such wait is then about 0.55 s, and the last read ends about 1.5 s into its 2 s. Fills don't stop altogether, since a merge can be held up for long.
+
 **Cost.** The old copy becomes the primary, so a move that was for a drain starts again.
 
 **Left open.** Late in a move, a merge still pulls much of the shard. No read times out if the server dies up to 3 s into that test's moves, 7 do at 4 s, and 21 at 6 s: `Overload.NorDoesItLateInTheMoves` is an expected failure.
