@@ -52,3 +52,8 @@ at any width, because a group borrows what it lacks.
   agent's invariant about lessors and one on linearizability. With the check in reads alone 4 of 300 failed, and with it in writes too, none.
 - A rebuild is shared by far fewer. One server had a part in 24 of a dead server's 64 fills, where an even share is 18, and where no server had over 4 before.
 - Above 75% full, copies go to the emptiest server and not evenly over a band. A hot region that was lent to a second group in a full cluster reached 14 servers, not the 16 expected.
+
+## A region that is made just after two deaths
+
+The test of loading beside two dead servers failed in 12 runs of 16. A controller stops hearing a killed server at once, and `status` says so, but the map records it a moment later.
+A region that was placed in between got the lost shards. Placing now waits, for a bounded time, until the map has no server up that the controller doesn't hear. Then 16 runs of 16 passed.

@@ -469,12 +469,14 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
   decisions.reserve(calls.size());
   for (std::size_t at = 0; at < calls.size(); ++at)
     decisions.emplace_back(std::bind_front(decide, at));
+  const bool places = call == create_region || call == grow_region;
+  if (places) enforcer.await_suspects((deadline - clock_now()) / 2);
   const auto outcomes = ledger.update_each(decisions, does_harm_if_late(call));
   if (std::ranges::any_of(outcomes, &Ledger::Outcome::changed)) keeper.catalog_changed();
   const bool is_single = !request.contains("each");
   if (is_single && outcomes[0].error) std::rethrow_exception(outcomes[0].error);
   Json reply = is_single ? std::move(replies[0]) : answer_each(std::move(replies), outcomes);
-  if (call == create_region || call == grow_region) enforcer.await_room();
+  if (places) enforcer.await_room();
   if (call == hold_regions) {
     ledger.feed()->leases.heard(request.at("node"), 0, request.at("settled"));
     keeper.reflect_catalog();

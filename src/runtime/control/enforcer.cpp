@@ -49,10 +49,11 @@ void Enforcer::fail_in_doubt(NodeId silent) const {
   MapPtr map;
   ledger_.peek([&](const Ledger::State& state) { map = state.map; });
   std::vector<ServerId> lagging;
-  for (ServerId id = 0; id < map->servers.size(); ++id) {
+  for (std::size_t id = 0; id < map->servers.size(); ++id) {
     const Host::Guard guard(host_);
-    if (map->servers[id].incarnation != 0 && controller_.report(id).map_epoch < map->epoch)
-      lagging.push_back(id);
+    if (map->servers[id].incarnation != 0 &&
+        controller_.report(static_cast<ServerId>(id)).map_epoch < map->epoch)
+      lagging.push_back(static_cast<ServerId>(id));
   }
   fail(FF_UNAVAILABLE,
        "{}, but node {} and {} can't be reached: jobs that are cut off with them may use what it "
@@ -62,6 +63,18 @@ void Enforcer::fail_in_doubt(NodeId silent) const {
 }
 
 // A silent server takes no writes, so a new region need not wait until it is replaced.
+void Enforcer::await_suspects(Nanos most_ns) const {
+  std::ignore = wait_until(std::min(most_ns, timing_.suspect_ns + timing_.lease_ns), [&] {
+    MapPtr map;
+    ledger_.peek([&](const Ledger::State& state) { map = state.map; });
+    const Host::Guard guard(host_);
+    for (std::size_t id = 0; map && id < map->servers.size(); ++id) {
+      if (map->servers[id].up && !controller_.report(static_cast<ServerId>(id)).heard) return false;
+    }
+    return true;
+  });
+}
+
 void Enforcer::await_room() const {
   const std::uint64_t deletions = ledger_.feed()->deletions.size();
   std::ignore = wait_until(std::min(timing_.suspect_ns, timing_.lease_ns) + timing_.lease_ns, [&] {

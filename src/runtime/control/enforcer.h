@@ -25,6 +25,9 @@ class Enforcer {
   [[nodiscard]] std::optional<Silence> await_nodes(Concerns concerns, bool needs_map) const;
   // Until the servers have made the room of deleted regions, which a new one may need.
   void await_room() const;
+  // Until the map has no server up that this controller has stopped hearing, since a region that
+  // is placed meanwhile may get shards that have just lost both copies.
+  void await_suspects(Nanos most_ns) const;
 
  private:
   void recall(Pursuit& pursuit) const;
