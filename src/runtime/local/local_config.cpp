@@ -56,7 +56,7 @@ void check(const LocalOptions& options) {
 
 CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options) {
   constexpr CpuOptions kTwoOfEach{.bulk_threads = 2, .demand_threads = 2};
-  constexpr std::array<CpuPlan, 11> kSpinning{{
+  constexpr std::array<CpuPlan, 12> kSpinning{{
       {kTwoOfEach, {2, 1}},
       {kTwoOfEach, {1, 1}},
       {{2, 0}, {1, 1}},
@@ -65,6 +65,7 @@ CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options) {
       {{1, 0}, {2, 1}},
       {{1, 0}, {1, 1}},
       {{1, 0}, {1, 0}},
+      {kTwoOfEach, {0, 0}},
       {{2, 0}, {0, 0}},
       {{1, 0}, {0, 0}},
       {{0, 0}, {0, 0}},

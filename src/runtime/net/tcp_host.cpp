@@ -38,6 +38,9 @@ class TcpHost final : public Host {
     Worker::Options bulk = carrier;
     bulk.name = options.thread_names[1];
     bulk.naps = bulk_threads_work && cpu.spin;
+    // Where one thread can't fill a link with prefetches, several do so only on a core each.
+    const bool share_prefetches = demand_lines_to_ != nullptr && cpu.bulk_threads > 1;
+    bulk.roams = bulk.naps && !share_prefetches;
     if (bulk_threads_work) bulk.lanes = {Lane::kBulk};
     for (int i = 0; i < cpu.bulk_threads; ++i) bulk_readers_.push_back(add_worker(bulk));
 

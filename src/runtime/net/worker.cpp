@@ -135,7 +135,7 @@ void Worker::run() {
     Nanos now = clock_now();
     if (expects_work_ && expects_work_.exchange(false)) window_.note_work(now);
     const bool is_crowded = crowding_.is_crowded(now);
-    core.want(!options_.naps && window_.needs_core(now) && (!is_crowded || stands_ground_));
+    core.want(!options_.roams && window_.needs_core(now) && (!is_crowded || stands_ground_));
     if (crowding_.take_rival()) core.move_on();
     precedence.want(is_crowded && stands_ground_);
     spin_limit_ns = core.is_held() && !is_crowded ? kOwnCoreSpinNs : kSharedCoreSpinNs;

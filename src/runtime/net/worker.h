@@ -20,9 +20,10 @@ class Worker {
     bool hands_over_bulk = false;  // It leaves writing to a bulk connection to its reader.
     bool only_helps = false;       // Another thread has its lanes too, and wakes for their work.
     bool spin = false;
-    // Its work comes in long pieces, which a wake-up hardly adds to. So it claims no core, and
-    // sleeps as soon as it is idle.
+    // Its work comes in long pieces, which a wake-up hardly adds to. So it sleeps as soon as it is
+    // idle.
     bool naps = false;
+    bool roams = false;  // It claims no core.
     Nanos delay_ns = 0;
     Nanos lease_ns = 0;
   };
