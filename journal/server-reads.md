@@ -85,4 +85,4 @@ They now sleep after 20 µs, which is about what a wake-up costs, unless work is
 
 With the whole new read path, on 16 cores of a busy machine, `drill flood --case plain` broke its promises in three runs of three: p99 ratios of 2.3 to 2.5, with the link 41 to 48% full.
 The old path gave 1.24 and 94% in one run. I suspected the sleeping bulk threads, but with them spinning it gave 85 and 61%. No daemon had found a limit on its path, and no bulk thread was over a quarter busy.
-I did not find the cause. With a bulk thread's core taken for 3 ms in every 15, a bystander's p99 rose 1.17 times if only the server's were chosen, 1.30 if only the agent's, and 2.71 if both, in one run each.
+[threads-without-a-core.md](threads-without-a-core.md) has the cause. With a bulk thread's core taken for 3 ms in every 15, a bystander's p99 rose 1.17 times if only the server's were chosen, 1.30 if only the agent's, and 2.71 if both, in one run each.
