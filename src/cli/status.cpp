@@ -49,8 +49,8 @@ void print_shards(const Json& status) {
     if (server["forgotten"]) state = "forgotten";
     const Json& age = server["scrub_age_seconds"];
     table.rows.push_back({server["id"].dump(), server["address"],
-                          server["rack"] == "" ? "-" : server["rack"], server["group"].dump(),
-                          server["draining"] ? state + ", draining" : state,
+                          server["rack"].get<std::string>().empty() ? "-" : server["rack"],
+                          server["group"].dump(), server["draining"] ? state + ", draining" : state,
                           server["shards_led"].dump(), server["shards_held"].dump(),
                           format_size(server["used_bytes"]), format_size(server["capacity_bytes"]),
                           age.is_null() ? "-" : fmt::format("{:.0f} s ago", age.get<double>())});

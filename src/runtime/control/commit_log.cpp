@@ -35,7 +35,11 @@ std::string log_key(std::uint64_t sequence) {
 EtcdClient::Range CommitLog::append(std::uint64_t sequence, const Edit& edit, Edit& writes) const {
   Entry entry;
   for (const auto& [key, value] : edit) {
-    is_left_out(key, value) ? entry.left_out.push_back(key) : entry.changes.push_back({key, value});
+    if (is_left_out(key, value)) {
+      entry.left_out.push_back(key);
+    } else {
+      entry.changes.emplace_back(key, value);
+    }
   }
   writes[log_key(sequence)] = pack(entry);
   const std::uint64_t kept = is_full_ ? sizes_.size() : kMostEntries;
