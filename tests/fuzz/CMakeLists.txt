@@ -16,7 +16,8 @@ target_link_libraries(gather_fuzzer PRIVATE ff_server)
 fairfetch_fuzzer(rings ${runtime}/agent/ring_reader.cpp)
 set(agent_parts runtime/agent/attached_job runtime/agent/ring_reader
                 runtime/agent/desk_keeper sim/node_machine sim/block_calls sim/library
-                sim/cluster sim/control_plane sim/daemons sim/host sim/processors sim/world)
+                sim/catalog_store sim/cluster sim/control_plane sim/daemons sim/host
+                sim/processors sim/world)
 list(TRANSFORM agent_parts REPLACE "(.+)" "${PROJECT_SOURCE_DIR}/src/\\1.cpp")
 fairfetch_fuzzer(agent ${agent_parts})
 target_link_libraries(agent_fuzzer PRIVATE ff_agent ff_reading ff_server ff_controller)
