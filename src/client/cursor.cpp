@@ -99,20 +99,23 @@ std::optional<ff_ticket> Cursor::start_read(const std::shared_ptr<RegionHandle>&
                                             BlockKey key, std::byte* out) {
   if (try_hit(*region, key, out)) return std::nullopt;
   const ff_ticket ticket = take_ticket({});
-  absl::Cleanup unstarted = [&] { release(ticket); };
-  Ticket& details = tickets_[ticket];
-  details.read = &pending_reads().begin(region, /*is_batch=*/false, details.latest);
-  details.region = region;
-  // A deadline that is running already must allow for a stall before the first poll.
-  if (details.latest != kNever) details.read->patience.note_wait(timeout_ns());
-  const Nanos now = clock_now();
-  clock_.check(now);
-  details.read->reading.add({key, 0, kBlockBytes}, out);
-  details.read->reading.flush();
-  reads_->advance(*details.read);
-  note(*region, {EventKind::kMiss, key, 1}, now);
-  wake_planner();
-  std::move(unstarted).Cancel();
+  try {
+    Ticket& details = tickets_[ticket];
+    details.read = &pending_reads().begin(region, /*is_batch=*/false, details.latest);
+    details.region = region;
+    // A deadline that is running already must allow for a stall before the first poll.
+    if (details.latest != kNever) details.read->patience.note_wait(timeout_ns());
+    const Nanos now = clock_now();
+    clock_.check(now);
+    details.read->reading.add({key, 0, kBlockBytes}, out);
+    details.read->reading.flush();
+    reads_->advance(*details.read);
+    note(*region, {EventKind::kMiss, key, 1}, now);
+    wake_planner();
+  } catch (...) {
+    release(ticket);
+    throw;
+  }
   return ticket;
 }
 
