@@ -53,7 +53,7 @@ class Program : JobPort {
   void complete(std::uint64_t /*token*/, ff_status status, Bytes data) override {
     EXPECT_EQ(status, FF_OK);
     is_done_ = true;
-    if (!data.empty()) value_ = version_of(data, kKey).value_or(0);
+    if (status == FF_OK && !data.empty()) value_ = version_of(data, kKey).value_or(0);
   }
 
   Cluster& cluster_;

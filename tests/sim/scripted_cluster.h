@@ -57,7 +57,8 @@ class ScriptedCluster : public Cluster, JobPort {
     return std::exchange(answer_, std::nullopt).value_or(Answer{});
   }
   void complete(std::uint64_t token, ff_status status, Bytes data) override {
-    answer_ = {status, data.empty() ? 0 : version_of(data, BlockKey::from_bits(token)).value_or(0)};
+    const bool is_block = status == FF_OK && !data.empty();  // A failed write gives its region.
+    answer_ = {status, is_block ? version_of(data, BlockKey::from_bits(token)).value_or(0) : 0};
   }
 
   Attachment job_;
