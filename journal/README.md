@@ -108,6 +108,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 ## Measuring
 
 - [whole-programs](whole-programs.md): Whole programs as the yardstick
+- [read-path-figures](read-path-figures.md): What the new read path gained
 - [first-working](first-working.md): The baseline for speed work
 - [workloads](workloads.md): Workloads: what the predictors are judged on
 - [replay](replay.md): The replay harness
@@ -124,6 +125,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [proving](proving.md): Looking for wrong answers
 - [fault-drill](fault-drill.md): The fault drill
 - [independent-check](independent-check.md): An independent check of the promises
+- [read-path-check](read-path-check.md): What testing found in the read path
 - [checks](checks.md): Keeping the checks affordable
 - [first-use](first-use.md): Following the manual on a fresh system
 - [standalone-wheel](standalone-wheel.md): A wheel that needs only the C and C++ runtimes
