@@ -65,6 +65,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [row-updates](row-updates.md): Row updates
 - [rows](rows.md): Reading rows: what moves, and who decides
 - [couriers](couriers.md): An agent that only carries messages
+- [threads-without-a-core](threads-without-a-core.md): Why the drills lost their link
 - [library-reads](library-reads.md): The library reads its own rows
 - [server-reads](server-reads.md): A server's reads outside its lock
 - [block-misses](block-misses.md): A program fetches its own missed blocks
