@@ -335,12 +335,18 @@ class Trial {
   bool has_late_write_ = false;
 };
 
-TEST(Rights, NothingIsServedOnceItsCommandHasReturned) {
-  for (std::uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+// In parts, since each takes a minute under TSan.
+void try_25_seeds(std::uint64_t first) {
+  for (std::uint64_t seed = first; seed < first + 25 && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Trial(seed).run();
   }
 }
+
+TEST(Rights, NothingIsServedOnceItsCommandHasReturned) { try_25_seeds(1); }
+TEST(Rights, NorFromSeed26) { try_25_seeds(26); }
+TEST(Rights, NorFromSeed51) { try_25_seeds(51); }
+TEST(Rights, NorFromSeed76) { try_25_seeds(76); }
 
 TEST(Rights, ReadsAndWritesGoOnWithHalfOfTheServersAndNoController) {
   Scene scene({.servers = 4, .shards = 1});

@@ -55,6 +55,13 @@ void Enforcer::fail_in_doubt(NodeId silent) const {
         controller_.report(static_cast<ServerId>(id)).map_epoch < map->epoch)
       lagging.push_back(static_cast<ServerId>(id));
   }
+  // Beside one that is silent, the others may be only a heartbeat behind a new map.
+  std::vector<ServerId> unheard = lagging;
+  std::erase_if(unheard, [&](ServerId id) {
+    const Host::Guard guard(host_);
+    return controller_.report(id).heard;
+  });
+  if (!unheard.empty()) lagging = unheard;
   fail(FF_UNAVAILABLE,
        "{}, but node {} and {} can't be reached: jobs that are cut off with them may use what it "
        "took away until they hear",
