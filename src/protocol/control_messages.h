@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/cluster_map.h"
+#include "protocol/disk_messages.h"
 
 namespace ff {
 
@@ -155,10 +155,11 @@ struct Heartbeat {
   double link_gbps = 0;
   std::uint64_t term = 0;       // Of its map.
   std::uint64_t deletions = 0;  // That it knows of.
+  DiskReport disk;
 
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,
             last_region, leaseholders, rewrites, recoveries, mark, given_up, goes_on, scrub_age_ns,
-            served, link_gbps, term, deletions)
+            served, link_gbps, term, deletions, disk)
 };
 
 // ---- Broken paths ----

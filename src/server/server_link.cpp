@@ -24,6 +24,8 @@ void Server::serve(const Transfer& transfer, Nanos now) {
       return fill_source_.serve(transfer, now);
     case TransferKind::kMend:
       return mend_source_.serve(transfer, now);
+    case TransferKind::kSegment:
+      return;
   }
 }
 

@@ -20,6 +20,7 @@ enum class TransferKind : std::uint8_t {
   kWrite,
   kFill,
   kMend,
+  kSegment,
 };
 
 // A request that will put bytes on the wire.
