@@ -27,8 +27,8 @@ class Learner(torch.nn.Module):  # type: ignore[misc]
 
     table_switch: Optional[torch.nn.Parameter]
 
-    def _rule(self) -> Optional[Rule]:
-        """None if it has no `lr`."""
+    def _rules(self) -> list[Rule]:
+        """One for each table, or none if nothing trains them."""
         raise NotImplementedError
 
 
@@ -84,7 +84,7 @@ class Rank:
 
     def _rules(self) -> list[Rule]:
         thawed = (each for each in self.learners if each._parameters["table_switch"].requires_grad)
-        return [rule for each in thawed if (rule := each._rule()) is not None]
+        return [rule for each in thawed for rule in each._rules()]
 
     def _drop_cleared(self) -> None:
         """While rows wait, their switch's gradient is minus zero, which zero_grad undoes."""
@@ -103,7 +103,7 @@ class Rank:
         held, self._held, self.is_due, self.is_holding = self._held, [], False, False
         if (rules := self._rules()) and (wrapper := self._wrapper()) is not None:
             gradients = [  # An lr may have changed since the passes under no_sync.
-                each._replace(rule=each.rule._replace(lr=(learner._rule() or each.rule).lr))
+                each._replace(rule=each.rule._replace(lr=(learner._rules() or [each.rule])[0].lr))
                 for learner, each in held
             ]
             group, device = wrapper.process_group, next(wrapper.module.parameters()).device

@@ -1,23 +1,23 @@
 """PyTorch embeddings whose weights are a table."""
 
-import functools
 import sys
 import threading
 import types
 import weakref
-from typing import Any, Callable, Optional
+from typing import Any, Optional
 
 import numpy as np
 import torch
 from torch.nn import functional
 
-from . import _averaging, _passes, _ranks, _scaling
+from . import _averaging
 from ._calls import arguments_of
 from ._kernels import Ids, checked_ids
+from ._learning import Learn, Learner, check_training
 from ._staging import Stage
 from ._state import SavedTable, has_rows, identity, restore_rows
 from ._state_tensors import state_tensor
-from ._steps import Gradient, Rule, dense, take_steps, widened
+from ._steps import dense, widened
 from ._tensors import as_array, as_tensor, dtype_of
 from ._weak import WeakSet
 from .table import Table, stand_ins
@@ -67,52 +67,25 @@ def _is_tracing() -> bool:
     return bool(torch.jit.is_tracing()) or fx_mode() is not None
 
 
-def _can_learn(table: Table) -> bool:
-    return table.region.kind != "sealed" and bool(dtype_of(table).is_floating_point)
-
-
-def _check_training(table: Table, lr: Optional[float], adagrad: Optional[Table]) -> None:
-    if lr is not None and not lr >= 0:
-        raise ValueError(f"lr must be 0 or more, not {lr}")
-    for written in (table, adagrad) if lr is not None else ():
-        if written is not None and written.region.kind == "sealed":
-            raise ValueError(f"{written!r} is sealed: to train it, store it with writable=True")
-    if lr is not None and not _can_learn(table):
-        raise ValueError(f"{table!r} can't learn: its numbers have no gradient")
-    if adagrad is None:
-        return
-    if lr is None:
-        raise ValueError("adagrad needs an lr")
-    if adagrad.dtype != np.float32 or adagrad.shape not in (table.shape, (table.shape[0], 1)):
-        raise ValueError(f"adagrad must be float32, in the shape of {table!r} or in one column")
-
-
 class _FromSwitch(torch.autograd.Function):  # type: ignore[misc]
     """Makes rows depend on a switch, so that they get a gradient exactly when a parameter would."""
 
     @staticmethod
     def forward(
-        context: Any, switch: torch.Tensor, rows: torch.Tensor, learn: Optional[Callable[..., None]]
+        context: Any, switch: torch.Tensor, rows: torch.Tensor, ids: Ids, learn: Learn
     ) -> torch.Tensor:
         context.set_materialize_grads(False)
-        context.switch, context.learn = switch, learn
+        context.ids, context.learn = ids, learn
         return rows
 
     @staticmethod
     def backward(context: Any, gradient: Optional[torch.Tensor]) -> tuple[Any, ...]:
-        if context.learn is not None and gradient is not None and context.switch.requires_grad:
-            try:
-                torch._C._will_engine_execute_node(context.next_functions[0][0])
-            except RuntimeError:  # It does so only if the gradient is to be returned.
-                raise RuntimeError(
-                    "torch.autograd.grad can't give a table's gradient: call backward, or leave "
-                    "`table_switch` out of the inputs"
-                ) from None
-            context.learn(gradient.detach())
-        return torch.full_like(context.switch, -0.0), None, None  # Adding it keeps Rank's mark.
+        if gradient is not None and context.learn.is_wanted(context):
+            context.learn([(0, context.ids, widened(dense(gradient.detach())).cpu())])
+        return context.learn.switch_gradient(), None, None, None
 
 
-class _Lookup(_ranks.Learner):
+class _Lookup(Learner):
     def __init__(
         self,
         table: Table,
@@ -129,13 +102,17 @@ class _Lookup(_ranks.Learner):
             if not -self.num_embeddings <= padding_idx < self.num_embeddings:
                 raise ValueError(f"padding_idx {padding_idx} is outside {table!r}")
             padding_idx %= self.num_embeddings
-        _check_training(table, lr, adagrad)
+        check_training(table, lr, adagrad)
         self.padding_idx, self.lr, self.adagrad = padding_idx, lr, adagrad
-        self.persistent, self._scalings = persistent, _scaling.scalings
+        self.persistent = persistent
         self._stage = Stage(table, merges=True)
         self._dtype = dtype_of(table)
         self._fit_switch()
         _modules.add(self)
+
+    @property
+    def tables(self) -> list[Table]:
+        return [self.table]
 
     @property
     def table(self) -> Table:
@@ -145,30 +122,17 @@ class _Lookup(_ranks.Learner):
     def table(self, table: Table) -> None:
         if (table.shape[1:], table.dtype) != (self.table.shape[1:], self.table.dtype):
             raise ValueError(f"the rows of {table!r} are not like those of {self.table!r}")
-        _check_training(table, self.lr, None)
+        check_training(table, self.lr, None)
         self._stage, self.num_embeddings = Stage(table, merges=True), len(table)
         self._fit_switch()
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         state.pop("_given", None)  # These two are of release 0.2.
         learns = state.pop("_learns", True)
-        super().__setstate__({"persistent": True} | state | {"_scalings": _scaling.scalings})
+        super().__setstate__({"persistent": True} | state)
         if "table_switch" not in self._parameters:
             self._fit_switch(learns)
         _modules.add(self)
-
-    def _fit_switch(self, learns: bool = True) -> None:
-        """PyTorch's ways to freeze or to distribute a model reach a table by this parameter."""
-        if getattr(self, "table_switch", None) is None:
-            with torch.inference_mode(False):
-                switch = torch.nn.Parameter(torch.zeros(1), learns)
-            self.register_parameter("table_switch", switch if _can_learn(self.table) else None)
-
-    def _rule(self) -> Optional[Rule]:
-        return None if self.lr is None else Rule(self.table, self.adagrad, self.lr)
-
-    def _is_thawed(self) -> bool:
-        return self.table_switch is not None and bool(self.table_switch.requires_grad)
 
     def hint(self, ids: Any) -> None:
         """Says that these ids will be looked up soon."""
@@ -193,68 +157,17 @@ class _Lookup(_ranks.Learner):
             raise RuntimeError("a lookup can't be traced: the trace would keep the example's rows")
         if self.persistent and ("weight" in vars(self) or "weight" in self._parameters):
             raise RuntimeError("the weights are a table's: set `table`, and not `weight`")
-        if self.lr is not None and self.table_switch is None:  # It was set later.
-            _check_training(self.table, self.lr, self.adagrad)
-            self._fit_switch()
-        if not _passes.is_running():  # A checkpoint repeats a lookup after its loss was scaled.
-            self._scalings = _scaling.scalings
-        _passes.note_lookup()
+        learn = self._learner()
         found, distinct, places = self._stage.read(self._checked(ids))
         rows = as_tensor(found).to(ids.device)
         if widen:
             rows = widened(rows)
-        if torch.is_grad_enabled() and self._is_thawed():
-            rows = self._tracked(rows, distinct)
+        if learn is not None:
+            rows = _FromSwitch.apply(self.table_switch, rows, distinct, learn)
         padding = None
         if self.padding_idx is not None and self.padding_idx in distinct:
             padding = int(np.argmax(distinct == self.padding_idx))
         return rows, torch.from_numpy(places).to(ids.device), padding
-
-    def _tracked(self, rows: torch.Tensor, ids: Ids) -> torch.Tensor:
-        rank, learn = _ranks.rank_of(self), None
-        if self.training and self.table.region.kind != "sealed":
-            is_shared = rank is not None and (rank.is_due or rank.is_holding)
-            known = self.table, self.adagrad, ids, self._scalings, is_shared
-            learn = functools.partial(self._learn, *known)
-        elif rank is None:  # DDP waits for the gradient of every parameter that isn't frozen.
-            return rows
-        return _FromSwitch.apply(self.table_switch, rows, learn)
-
-    def _learn(
-        self,
-        table: Table,
-        adagrad: Optional[Table],
-        ids: Ids,
-        scalings: int,
-        is_shared: bool,
-        values: torch.Tensor,
-    ) -> None:
-        """The step waits for the end of the pass, which may yet find more gradient for the rows."""
-        if self.lr is None:
-            raise RuntimeError(
-                f"nothing trains {table!r}, since optimizers can't: give its module an `lr`, or "
-                "freeze it with requires_grad_(False)"
-            )
-        if scalings != _scaling.scalings:
-            raise RuntimeError(
-                f"{table!r} takes its step in backward, before GradScaler unscales or skips it: "
-                "disable the scaler, which bfloat16 doesn't need, or freeze the table"
-            )
-        if _ranks.is_averaged_otherwise(self):
-            raise RuntimeError(
-                f"{table!r} can learn under DistributedDataParallel, not under FSDP or `replicate`"
-            )
-        gradient = Gradient(Rule(table, adagrad, self.lr), ids, dense(values).cpu())
-        rank = _ranks.rank_of(self)
-        if rank is not None and (rank.is_due or rank.is_holding):
-            rank.defer((self, gradient))
-        elif is_shared:
-            raise RuntimeError(
-                "DistributedDataParallel doesn't average this second backward pass, but the ranks "
-                f"share {table!r}: add the losses up, and call backward once"
-            )
-        else:
-            _passes.defer(take_steps, take_steps, gradient)
 
     def _tables(self, prefix: str) -> dict[str, Table]:
         """By their keys in a state_dict."""
