@@ -32,6 +32,18 @@ class TimeoutsTest : public ClusterTest {
       bytes += each.head.answer_bytes;
     return bytes;
   }
+  // Its cache is too large to be what bounds a read.
+  fairfetch::Job attach_wide() {
+    return attach(0, {.cache_blocks = 32768, .prefetch = FF_PREFETCH_OFF, .timeout_ms = 1000});
+  }
+  // Reads of a writable region are posted only under leases, which end while the agent is paused.
+  // A read of this one shows that the agent has heard of the seal.
+  static fairfetch::Region create_sealed(const fairfetch::Job& owner, std::uint64_t blocks) {
+    fairfetch::Region region = create(owner, "sealed", blocks + 1, FF_REGION_SEALED);
+    region.seal();
+    EXPECT_EQ(read(region, blocks), 0);
+    return region;
+  }
   // Tickets with slots are taken from the last one down.
   void await_request(ff_ticket ticket) {
     const auto is_sent = [&](const RequestRecord& request) {
@@ -162,23 +174,24 @@ TEST_F(TimeoutsTest, NorIfTheWallClockHasStepped) {
 
 TEST_F(TimeoutsTest, NoMoreRowsAreUnderWayThanTheirTimeoutsAllow) {
   const auto region = create(job, "rows", 8192);
+  const auto wide = attach_wide();
+  const auto sealed = create_sealed(wide, 8192);
   const auto offsets = row_offsets(8192);
   constexpr std::size_t kRowBytes = 1024;
   std::vector<std::byte> rows(offsets.size() * kRowBytes);
   pause_agent();
-  EXPECT_EQ(ff_gather(region.get(), offsets.data(), offsets.size(), kRowBytes, rows.data()),
+  EXPECT_EQ(ff_gather(sealed.get(), offsets.data(), offsets.size(), kRowBytes, rows.data()),
             FF_TIMEOUT);
-  EXPECT_GT(posted_bytes(job), 0);
-  EXPECT_LE(posted_bytes(job), 512 * kBlockBytes);
+  EXPECT_GT(posted_bytes(wide), 256 * kBlockBytes);
+  EXPECT_LE(posted_bytes(wide), 512 * kBlockBytes);
   EXPECT_EQ(ff_scatter(region.get(), offsets.data(), offsets.size(), kRowBytes, rows.data()),
             FF_WRITE_UNKNOWN);
   EXPECT_EQ(pending() * kMaxWriteBytes, 256 * kBlockBytes);
 }
 
 TEST_F(TimeoutsTest, NoMoreBlocksAreUnderWayThanTwoTimeoutsAllow) {
-  const auto wide =
-      attach(0, {.cache_blocks = 32768, .prefetch = FF_PREFETCH_OFF, .timeout_ms = 1000});
-  const auto region = create(wide, "blocks", 1024);
+  const auto wide = attach_wide();
+  const auto region = create_sealed(wide, 1024);
   std::vector<Stamped> out(1024);
   pause_agent();
   EXPECT_EQ(ff_read_batch(region.get(), first_blocks(1024).data(), 1024, out.data()), FF_TIMEOUT);
