@@ -27,12 +27,18 @@ class JobPort {
   [[nodiscard]] virtual bool is_given_up(std::uint64_t /*token*/) const { return false; }
   // The write is about to end, though servers may apply it until LeaseTable::writes_end.
   virtual void cut_short(std::uint64_t /*token*/) {}
+  // Whether no more operations will come from this Operation::caller.
+  [[nodiscard]] virtual bool has_left(std::uint64_t /*caller*/) const { return false; }
 };
 
 struct Operation {
   std::uint64_t token = 0;
   BlockKey key;
   Nanos deadline = kNever;
+  // The rest is for agent/calls.h.
+  std::uint64_t caller = 0;  // One of the job's threads.
+  bool has_more = false;     // Its next operation belongs to the same call.
+  Nanos unheard_ns = 0;      // See longest_unheard_ns.
 };
 
 struct OpenRegion {

@@ -17,6 +17,8 @@ struct Renew {
   Epoch map_epoch = 0;
   NodeId node = 0;          // As in its WriteIds.
   Nanos vouched_until = 0;  // For the writes on this link.
+  // Every call of this agent's that made a write with a lower id has ended.
+  std::uint64_t ended_below = 0;
 };
 
 // Answers a Renew, and is also sent unasked, with no lease, to announce a new map.

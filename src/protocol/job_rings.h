@@ -32,6 +32,8 @@ constexpr bool is_pending(std::uint32_t state) {
 enum class RequestKind : std::uint32_t {
   kWrite,  // The block is in its ticket's block.
   kPatch,  // The patches are in its ticket's slot. Its `crc` is a PatchRequest.
+  // For a call whose last request said that more might follow.
+  kEndCall,
 };
 
 struct PatchRequest {
@@ -47,6 +49,7 @@ struct alignas(32) RequestRecord {
   std::atomic<std::uint64_t> key;
   std::atomic<RequestKind> kind;
   std::atomic<std::uint32_t> crc;
+  std::atomic<std::uint32_t> has_more;  // The channel's next request belongs to the same call.
 };
 
 // The last tickets each have a slot. Together they fill 25 Gb/s at a round trip of 2 ms.
