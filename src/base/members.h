@@ -44,6 +44,8 @@ auto members_of(T& value) {
   FF_TIE_IF(11, a, b, c, d, e, f, g, h, i, j, k)
   FF_TIE_IF(12, a, b, c, d, e, f, g, h, i, j, k, l)
   FF_TIE_IF(13, a, b, c, d, e, f, g, h, i, j, k, l, m)
+  FF_TIE_IF(14, a, b, c, d, e, f, g, h, i, j, k, l, m, n)
+  FF_TIE_IF(15, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o)
 #undef FF_TIE_IF
 }
 

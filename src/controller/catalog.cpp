@@ -71,6 +71,11 @@ void Catalog::index(const RegionRecord& region) {
     region_names_[{region.tenant, name}] = &region;
     for (const RegionId version : earlier_versions(region.tenant, name)) review_version(version);
   }
+  if (const RegionId table = region.info.state_of; table != 0) {
+    optimizer_states_.emplace(table, id);
+    if (!regions_.contains(table)) loose_states_.insert(id);
+  }
+  for (const RegionId state : optimizer_states(id)) loose_states_.erase(state);
   requests_[region.request] = id;
   sites_.add(region.tenant, region.info);
   places_ += region.places();
@@ -94,6 +99,9 @@ void Catalog::unindex(const RegionRecord& region) {
     erase_entry(region_names_, {region.tenant, name}, &region);
     for (const RegionId version : earlier_versions(region.tenant, name)) review_version(version);
   }
+  optimizer_states_.erase({region.info.state_of, id});
+  loose_states_.erase(id);
+  for (const RegionId state : optimizer_states(id)) loose_states_.insert(state);
   erase_entry(requests_, region.request, id);
   sites_.remove(region.tenant, region.info);
   places_ -= region.places();
@@ -102,6 +110,15 @@ void Catalog::unindex(const RegionRecord& region) {
   held.places -= region.places();
   held.regions.erase(id);
   if (held.regions.empty()) holdings_.erase(region.tenant);
+}
+
+std::vector<RegionId> Catalog::optimizer_states(RegionId table) const {
+  std::vector<RegionId> states;
+  for (auto each = optimizer_states_.lower_bound({table, 0});
+       each != optimizer_states_.end() && each->first == table; ++each) {
+    states.push_back(each->second);
+  }
+  return states;
 }
 
 void Catalog::review_version(RegionId id) {

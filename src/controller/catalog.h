@@ -89,9 +89,10 @@ struct NewRegion {
   Owner owner;
   std::uint32_t first_block_bytes = kBlockBytes;
   std::uint32_t min_servers = 0;
+  Likeness like;
 
   FF_FIELDS(name, size_bytes, kind, replace, pinned_server, hidden, block_bytes, owner,
-            first_block_bytes, min_servers)
+            first_block_bytes, min_servers, like)
 };
 
 enum class Permission : std::uint8_t { kNone, kRead, kWrite };
@@ -160,9 +161,10 @@ struct RegionRecord {
   Lifetime lifetime = Lifetime::kCreator;
   std::uint64_t renamed_by = 0;  // The request of its last Renaming.
   bool is_unlinked = false;      // It counts as replaced, though by nothing, and has no lineage.
+  std::uint32_t seal_count = 0;  // As in SealNumber.
 
   FF_FIELDS(info, spec, tenant, creator, request, published, replaced, lineage, lifetime,
-            renamed_by, is_unlinked)
+            renamed_by, is_unlinked, seal_count)
   // What it counts for towards the limits on regions. A long name takes as much memory as the rest.
   [[nodiscard]] std::size_t places() const { return 1 + spec.name.size() / 256; }
   [[nodiscard]] Lineage as_lineage() const { return {tenant, spec.name, lineage}; }
@@ -334,8 +336,9 @@ class Catalog {
     RegionId next_region = 1;
     std::uint64_t unused = 0;  // As in the map.
     std::uint64_t run = 1;     // See AgentRecord.
+    std::uint32_t seals = 0;
 
-    FF_FIELDS(next_tenant, next_region, unused, run)
+    FF_FIELDS(next_tenant, next_region, unused, run, seals)
   };
   struct Holdings {
     std::uint64_t blocks = 0;
@@ -348,6 +351,9 @@ class Catalog {
   void index(const RegionRecord& region);
   void unindex(const RegionRecord& region);
   void review_version(RegionId id);
+  [[nodiscard]] std::vector<RegionId> optimizer_states(RegionId table) const;
+  // Gives shards to a draft that has its size.
+  void place(RegionRecord& draft, const ClusterMap& map) const;
   void apply_holds(NodeId node, const std::optional<std::string>& value);
   [[nodiscard]] Permission permission(TenantId tenant, TenantId owner,
                                       const std::string& name) const;
@@ -362,8 +368,8 @@ class Catalog {
   void take_name(RegionRecord& region, Edit& edit) const;
   // The version that has the name. Null once the lineage is deleted.
   [[nodiscard]] const RegionRecord* latest(const Lineage& lineage) const;
-  // It was deleted with its tenant or its lineage, or after a restore, and only has yet to be
-  // swept.
+  // It was deleted with its tenant, its lineage or its table, or after a restore, and only has yet
+  // to be swept.
   [[nodiscard]] bool is_orphan(const RegionRecord& region) const;
   void end_grants(const RegionRecord& region, Edit& edit) const;
   [[nodiscard]] bool hides_a_tenant(const RegionRecord& named) const;
@@ -389,6 +395,8 @@ class Catalog {
   std::map<std::pair<TenantId, std::string_view>, const RegionRecord*> region_names_;
   std::set<std::tuple<TenantId, std::string_view, RegionId>> versions_;  // The replaced ones.
   std::set<RegionId> loose_versions_;  // Those that no node holds, or whose lineage is deleted.
+  std::set<std::pair<RegionId, RegionId>> optimizer_states_;  // Each after its table.
+  std::set<RegionId> loose_states_;                           // Those whose table is deleted.
   std::map<NodeId, std::set<RegionId>> hidden_;
   std::map<std::uint64_t, RegionId> requests_;
   std::map<TenantId, Holdings> holdings_;

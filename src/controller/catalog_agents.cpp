@@ -160,6 +160,7 @@ void Catalog::sweep_orphans(Edit& edit, const LeaseBook& leases) const {
        ++id) {
     if (!leases.may_be_held(*id) || is_orphan(regions_.at(*id))) remove(*id, edit);
   }
+  sweep(loose_states_, next_region());
   for (const auto& [node, ids] : hidden_) {
     if (agents_.contains(node)) sweep(ids, agents_.at(node).deleted_below);
   }

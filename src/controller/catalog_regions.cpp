@@ -46,6 +46,7 @@ bool Catalog::is_orphan(const RegionRecord& region) const {
   const bool is_rolled_back =
       !region.published && agent != agents_.end() && region.info.id < agent->second.deleted_below;
   return is_rolled_back || !tenants_.contains(region.tenant) ||
+         loose_states_.contains(region.info.id) ||
          (region.replaced && !region.is_unlinked && latest(region.as_lineage()) == nullptr);
 }
 
@@ -57,9 +58,9 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
   if (spec.kind > RegionKind::kPrivate) fail(FF_INVALID, "there is no such kind of region");
   if (spec.kind != RegionKind::kPrivate || !spec.name.empty())
     spec.name = new_name(draft.tenant, spec.name);
-  if (spec.block_bytes <= kBlockBytes / 2 || spec.block_bytes > kBlockBytes) {
-    fail(FF_INVALID, "a block holds from {} to {} of a region's bytes", kBlockBytes / 2 + 1,
-         kBlockBytes);
+  const std::size_t least_bytes = spec.like.region != 0 ? 1 : kBlockBytes / 2 + 1;
+  if (spec.block_bytes < least_bytes || spec.block_bytes > kBlockBytes) {
+    fail(FF_INVALID, "a block holds from {} to {} of a region's bytes", least_bytes, kBlockBytes);
   }
   if (spec.first_block_bytes == 0 || spec.first_block_bytes > kBlockBytes) {
     fail(FF_INVALID, "the first block holds from 1 to {} of a region's bytes", kBlockBytes);
@@ -77,10 +78,27 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
     fail(FF_LIMIT, "the cluster has used up its region ids");
   }
   require_quota(draft.tenant, draft.info.blocks());
-  sites_.place(draft.tenant, draft.info, {spec.min_servers, spec.pinned_server}, map);
+  place(draft, map);
   edit[region_key(draft.info.id)] = pack(draft);
   edit[std::string(kCountersKey)] = pack(counters);
   return draft.info;
+}
+
+void Catalog::place(RegionRecord& draft, const ClusterMap& map) const {
+  const NewRegion& spec = draft.spec;
+  if (spec.like.region == 0) {
+    return sites_.place(draft.tenant, draft.info, {spec.min_servers, spec.pinned_server}, map);
+  }
+  const RegionInfo model = reopen(draft.tenant, draft.creator, spec.like.region);
+  RegionInfo& info = draft.info;
+  if (spec.like.state_of != 0) {
+    info.state_of = reopen(draft.tenant, draft.creator, spec.like.state_of).id;
+  }
+  info.extents = spec.like.extents.value_or(model.extents);
+  if (!info.extents.is_sound()) {
+    fail(FF_INVALID, "an extent has from 1 to {} blocks", Extents::kMostBlocks);
+  }
+  sites_.place_like(model, info, std::exchange(info.size_bytes, 0), map);
 }
 
 void Catalog::require_free_name(const RegionRecord& region) const {
@@ -140,7 +158,13 @@ RegionInfo Catalog::grow(TenantId tenant_id, const JobRef& job, FullRegionId id,
   if (size_bytes <= info.size_bytes) return info;
   check_size(info.layout(), size_bytes);
   require_quota(tenant_id, info.layout().blocks_for(size_bytes) - info.blocks());
-  sites_.grow(tenant_id, info, size_bytes, map);
+  if (info.state_of != 0) {
+    sites_.place_like(regions_.at(info.state_of).info, info, size_bytes, map);
+  } else if (info.extents == Extents{}) {
+    sites_.grow(tenant_id, info, size_bytes, map);
+  } else {
+    fail(FF_INVALID, "an optimizer's state grows only with its table");
+  }
   edit[region_key(info.id)] = pack(region);
   return info;
 }

@@ -19,11 +19,12 @@ template <typename Visit>
 void for_each_extent(RegionInfo region, const ClusterMap& map, Visit visit) {
   if (region.hashed_shards == 0) region.hashed_shards = map.founding_shards();
   const std::uint64_t blocks = region.blocks();
-  for (std::uint64_t block = 0; block < blocks; block += kExtentBlocks) {
-    if (!visit(region.shard_of(static_cast<std::uint32_t>(block), map.shards.size()),
-               std::min<std::uint64_t>(kExtentBlocks, blocks - block))) {
-      return;
-    }
+  const auto start_of = [&](std::uint32_t extent) {
+    return std::min(region.extents.start_of(extent), blocks);
+  };
+  for (std::uint32_t extent = 0; start_of(extent) < blocks; ++extent) {
+    const ShardId shard = region.shard_of_extent(extent, map.shards.size());
+    if (!visit(shard, start_of(extent + 1) - start_of(extent))) return;
   }
 }
 

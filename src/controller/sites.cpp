@@ -26,6 +26,12 @@ std::vector<ShardId> shards_where(const ClusterMap& map, Predicate is_wanted) {
   return shards;
 }
 
+// Whether `later` is placed as `earlier` would be after it had grown.
+bool continues(const RegionInfo& later, const RegionInfo& earlier) {
+  return later.hashed_id() == earlier.hashed_id() &&
+         std::ranges::mismatch(earlier.stretches, later.stretches).in1 == earlier.stretches.end();
+}
+
 }  // namespace
 
 void Sites::count(TenantId tenant, const RegionInfo& region, std::int64_t sign) {
@@ -39,7 +45,8 @@ void Sites::count(TenantId tenant, const RegionInfo& region, std::int64_t sign) 
   // A stretch counts whole, since the region grows into it with no further choice.
   std::uint32_t begin = 0;
   for (const Stretch& stretch : region.stretches) {
-    const std::int64_t length = stretch.end - std::exchange(begin, stretch.end);
+    const std::int64_t length = std::int64_t{stretch.end - std::exchange(begin, stretch.end)} *
+                                region.extents.blocks / kExtentBlocks;
     const std::int64_t parts = std::ssize(stretch.slices);
     if (parts == 0) {
       adjust(hashed_, region.hashed_shards, sign * length);
@@ -127,6 +134,31 @@ void Sites::place(TenantId tenant, RegionInfo& region, const SiteWish& wish,
       blocks, shards_where(map, [&](const ShardConfig& shard) { return is_served(map, shard); }));
   region.stretches.clear();
   region.hashed_shards = 0;
+}
+
+void Sites::place_like(RegionInfo model, RegionInfo& region, std::uint64_t size_bytes,
+                       const ClusterMap& map) const {
+  const auto extents_in = [](const RegionInfo& each, std::uint64_t blocks) {
+    return blocks == 0 ? 0 : each.extents.of(static_cast<std::uint32_t>(blocks - 1)) + 1;
+  };
+  const std::uint64_t blocks = region.layout().blocks_for(size_bytes);
+  if (extents_in(region, blocks) > std::max(extents_in(model, model.blocks()), 1U)) {
+    fail(FF_INVALID, "a region can't be longer than the one that it is placed like");
+  }
+  complete(model, map);
+  if (region.size_bytes != 0 && !continues(model, region)) {
+    fail(FF_INVALID, "the optimizer's state is not placed like its table");
+  }
+  require_room(blocks - region.blocks(), map);
+  if (!listed_.empty()) {
+    server_shares(map).require_room(blocks - region.blocks(), shards_of(model, map));
+  }
+  region.size_bytes = size_bytes;
+  region.hashed_as = model.hashed_id();
+  region.hashed_shards = model.hashed_shards;
+  region.min_servers = model.min_servers;
+  region.shards = std::move(model.shards);
+  region.stretches = std::move(model.stretches);
 }
 
 void Sites::grow(TenantId tenant, RegionInfo& region, std::uint64_t size_bytes,

@@ -30,6 +30,10 @@ class Sites {
   // The same for a larger size of one that has been added. Its blocks stay where they are.
   void grow(TenantId tenant, RegionInfo& region, std::uint64_t size_bytes,
             const ClusterMap& map) const;
+  // Gives it this size, and the model's shard for each extent. Throws as `place` does, or
+  // FF_INVALID if that would move a block or the model has too few extents.
+  void place_like(RegionInfo model, RegionInfo& region, std::uint64_t size_bytes,
+                  const ClusterMap& map) const;
 
  private:
   void count(TenantId tenant, const RegionInfo& region, std::int64_t sign);

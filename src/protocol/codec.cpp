@@ -33,7 +33,7 @@ void visit_leaves(T& value, const Visitor& visitor) {
   if constexpr (std::is_aggregate_v<T> && !Tail<Plain>) {
     std::apply([&](auto&... member) { (visit_leaves(member, visitor), ...); }, members_of(value));
   } else {
-    static_assert(std::is_integral_v<T> || std::is_enum_v<T> || Tail<Plain> || Vector<Plain>,
+    static_assert(std::is_arithmetic_v<T> || std::is_enum_v<T> || Tail<Plain> || Vector<Plain>,
                   "a message with such a member needs FF_FIELDS");
     visitor(value);
   }
@@ -66,6 +66,7 @@ constexpr bool last_value(bool /*unused*/) { return true; }
 constexpr Reason last_value(Reason /*unused*/) { return Reason::kInvalid; }
 constexpr Urgency last_value(Urgency /*unused*/) { return Urgency::kPrefetch; }
 constexpr PatchOp last_value(PatchOp /*unused*/) { return PatchOp::kAddFloat64; }
+constexpr StepRule last_value(StepRule /*unused*/) { return StepRule::kAdam; }
 constexpr PullOutcome last_value(PullOutcome /*unused*/) { return PullOutcome::kRetry; }
 
 template <typename T>

@@ -8,6 +8,7 @@
 #include "protocol/listing.h"
 #include "protocol/parcels.h"
 #include "protocol/region.h"
+#include "protocol/snapshot_steps.h"
 
 namespace ff {
 
@@ -81,6 +82,7 @@ enum class JobVerb : std::uint8_t {
   kUnpin,
   kRename,
   kGrow,
+  kSnapshot,
   kRefresh,  // Gives the region's present size.
   kEach      // Its parts all create, open, reopen, publish or delete, and each has its own reply.
 };
@@ -132,13 +134,16 @@ struct JobCall {
   std::string new_name;
   std::vector<JobCall> parts;
   bool unlinks = false;  // A deletion leaves sealed versions to those who have them open.
+  Likeness like;
+  SnapshotCall snapshot;
 
   [[nodiscard]] bool makes_hidden() const {
     return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace || hidden);
   }
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
             row_bytes, region, writable, hidden, restorations, block_bytes, deadline,
-            first_block_bytes, lifetime, query, new_name, parts, min_servers, unlinks)
+            first_block_bytes, lifetime, query, new_name, parts, min_servers, unlinks, like,
+            snapshot)
 };
 
 // The part of ff_job_stats that the agent counts.
@@ -167,9 +172,10 @@ struct JobReply {
   ListPage listed;
   std::vector<Restored> restored;
   std::vector<JobReply> parts;
+  SnapshotProgress snapshot;
 
   FF_FIELDS(status, message, spin, job, member, start, staff, region, stats, predictor_ns,
-            predictor_bytes, listed, restored, parts)
+            predictor_bytes, listed, restored, parts, snapshot)
 };
 
 // What a stopping agent sends last. It has answered each call that it took up.

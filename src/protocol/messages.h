@@ -8,9 +8,11 @@
 
 #include "protocol/catalog_messages.h"
 #include "protocol/control_messages.h"
+#include "protocol/disk_messages.h"
 #include "protocol/gather.h"
 #include "protocol/read_messages.h"
 #include "protocol/replication_messages.h"
+#include "protocol/snapshot_messages.h"
 #include "protocol/write_messages.h"
 
 namespace ff {
@@ -21,6 +23,7 @@ using Message =
                  Grant, Invalidate, Replicate, Replicated, Pull, Fill, Pulled, MapQuery, MapUpdate,
                  Heartbeat, Ping, Complaint, Echo, RoomNotice, ReplicatePatches, Receipt,
                  WritesEnded, WriteHeld, Wanted, Mend, Offer, Salvage, Salvaged, CommitMark, Permit,
-                 Expedite, CatalogNews, Deletions>;
+                 Expedite, CatalogNews, Deletions, Paid, Seals, SegmentWanted, SegmentBytes,
+                 SegmentsKept, Cut, CutReport, Hold, CallsEnded>;
 
 }  // namespace ff

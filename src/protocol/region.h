@@ -8,6 +8,7 @@
 #include "base/fields.h"
 #include "base/types.h"
 #include "protocol/bands.h"
+#include "protocol/extents.h"
 
 namespace ff {
 
@@ -31,6 +32,16 @@ struct GrantSeen {
   FF_FIELDS(lost_grants, may_write)
 };
 
+// Asks that each extent of a new region be in the shard that has that extent of another.
+struct Likeness {
+  FullRegionId region = 0;  // 0: it is placed by itself.
+  // For an optimizer's state: its table, with which it grows and is deleted.
+  FullRegionId state_of = 0;
+  std::optional<Extents> extents;  // Empty: those of `region`.
+
+  FF_FIELDS(region, state_of, extents)
+};
+
 // What an agent needs to serve a region to one tenant.
 struct RegionInfo {
   RegionId id = 0;
@@ -49,24 +60,32 @@ struct RegionInfo {
   // when it was one group. 0: all that it has.
   std::uint32_t hashed_shards = 0;
   std::uint32_t min_servers = 0;  // What its creator asked for, which holds as it grows.
+  RegionId hashed_as = 0;         // Nonzero: the id that its extents are hashed with.
+  RegionId state_of = 0;          // As in Likeness.
+  Extents extents;
 
   [[nodiscard]] ByteLayout layout() const { return {block_bytes, first_block_bytes}; }
   [[nodiscard]] FullRegionId full_id() const { return FullRegionId{key} << 32 | id; }
   [[nodiscard]] std::uint64_t blocks() const { return layout().blocks_for(size_bytes); }
   [[nodiscard]] ShardId shard_of(std::uint32_t block, std::size_t shard_count) const {
-    const std::uint64_t hash = mix(BlockKey{id, block / kExtentBlocks}.bits());
+    return shard_of_extent(extents.of(block), shard_count);
+  }
+  [[nodiscard]] RegionId hashed_id() const { return hashed_as != 0 ? hashed_as : id; }
+  [[nodiscard]] ShardId shard_of_extent(std::uint32_t extent, std::size_t shard_count) const {
+    const std::uint64_t hash = mix(BlockKey{hashed_id(), extent}.bits());
     if (!shards.empty()) return shards[hash % shards.size()];
     if (!stretches.empty()) {
       // The last one has half of the blocks or more.
       const Stretch* stretch = &stretches.back();
-      const std::uint32_t first = block / kExtentBlocks * kExtentBlocks;
+      const std::uint32_t first = extent * kExtentBlocks;
       while (stretch != stretches.data() && first < stretch[-1].end) --stretch;
       if (!stretch->slices.empty()) return stretch->shard_for(hash);
     }
     return static_cast<ShardId>(hash % (hashed_shards != 0 ? hashed_shards : shard_count));
   }
   FF_FIELDS(id, size_bytes, kind, writable, sealed_epoch, shards, key, block_bytes,
-            first_block_bytes, grant, stretches, hashed_shards, min_servers)
+            first_block_bytes, grant, stretches, hashed_shards, min_servers, hashed_as, state_of,
+            extents)
 };
 
 }  // namespace ff

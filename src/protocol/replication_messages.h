@@ -26,6 +26,7 @@ struct BlockCopy {
   bool doubtful = false;        // Not known to have reached a second copy.
   std::vector<WriteId> writes;  // Those in it that may still be retried.
   Bytes data;
+  std::vector<std::uint8_t> debts;  // See server/debts.h.
 };
 
 // ---- Passing writes on ----
@@ -39,6 +40,7 @@ struct ReplicatePatches {
   PatchOp op = PatchOp::kSet;
   std::uint32_t receipt_part = 0;  // Nonzero: the writer is owed a Receipt for this part.
   std::vector<Version> bases;      // For each block, the version that they were applied to.
+  std::uint32_t debt_bytes = 0;    // So many of the last bytes are the debts that the patches make.
   Payload patches;
 };
 
@@ -58,6 +60,18 @@ struct Replicated {
   // For a Replicate that a full backup can't take: it has no version of the block at all, so no
   // write of it has been acknowledged or read. It will give no Receipt for one.
   bool is_unseen = false;
+};
+
+struct PaidBlock {
+  BlockHead head;
+  std::uint64_t sequence = 0;
+};
+
+// To a backup: both copies of `state` have what these blocks owed it up to their sequences.
+struct Paid {
+  RegionId region = 0;
+  RegionId state = 0;
+  std::vector<PaidBlock> blocks;
 };
 
 // From a backup to the primaries that replicate to it, when it is nearly full and when it no longer

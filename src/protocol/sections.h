@@ -2,8 +2,8 @@
 // region's patches, as in patches.h. The sections of a batch take effect in no order.
 #pragma once
 
-#include "protocol/patches.h"
 #include "protocol/region.h"
+#include "protocol/step_terms.h"
 
 namespace ff {
 
@@ -17,6 +17,8 @@ struct SectionHead {
   std::uint32_t bytes = 0;
   PatchOp op = PatchOp::kSet;
   std::uint8_t wants_cache = 0;  // Nonzero: it sets whole blocks, which the job should keep.
+  FullRegionId state = 0;        // These two are for kStep.
+  StepTerms terms;
 };
 
 struct Section {

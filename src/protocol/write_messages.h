@@ -6,8 +6,9 @@
 
 #include "base/byte_layout.h"
 #include "base/fields.h"
-#include "protocol/patches.h"
+#include "protocol/extents.h"
 #include "protocol/reason.h"
+#include "protocol/step_terms.h"
 
 namespace ff {
 
@@ -18,8 +19,10 @@ struct WriteId {
   std::uint64_t id = 0;
   std::uint32_t slot = 0;
   NodeId node = 0;
+  // Its call may go on for so long after a server last heard its agent. See server/claims.h.
+  std::uint16_t claim_seconds = 0;
 
-  FF_FIELDS(id, slot, node)
+  FF_FIELDS(id, slot, node, claim_seconds)
   auto operator<=>(const WriteId&) const = default;
 };
 
@@ -31,10 +34,11 @@ struct RegionShape {
   std::uint32_t block_bytes = kBlockBytes;
   std::uint32_t first_block_bytes = kBlockBytes;
 
+  [[nodiscard]] ByteLayout layout() const { return {block_bytes, first_block_bytes}; }
   // The rest of the block is padding.
   [[nodiscard]] std::uint64_t bytes_in(std::uint32_t block) const {
-    const ByteLayout layout(block_bytes, first_block_bytes);
-    return std::min(layout.start_of(std::uint64_t{block} + 1), size_bytes) - layout.start_of(block);
+    return std::min(layout().start_of(std::uint64_t{block} + 1), size_bytes) -
+           layout().start_of(block);
   }
 };
 
@@ -42,6 +46,14 @@ struct RegionShape {
 struct WriteTerm {
   Nanos expires_at = 0;
   Nanos vouched_until = 0;  // A Renew may put this off.
+};
+
+// What a server needs for a write whose patches are gradients.
+struct Stepping {
+  StepTerms terms;
+  RegionId state = 0;  // 0 if the rule has none.
+  RegionShape state_shape;
+  Extents state_extents;
 };
 
 // Some of a write's blocks. Any of them may come again in a later part.
@@ -57,6 +69,7 @@ struct Write {
   bool is_retry = false;     // An earlier part with these blocks may have been applied.
   bool wants_cache = false;  // It sets whole blocks, which the agent would keep.
   bool wants_receipts = false;
+  std::vector<Stepping> stepping;  // One with kStep, and else none.
   // Unless empty, these count and those in the patches don't: the patches then come straight from
   // the program's memory, where it could change them after the agent has looked.
   std::vector<BlockHead> heads;

@@ -137,7 +137,7 @@ void Commits::send_draft(ServerId backup, Lane lane, const Write& write, Nanos n
   replica_.network.send(
       link, lane,
       ReplicatePatches{id, write.write, write.map_epoch, write.region, write.op,
-                       write.wants_receipts ? write.part : 0, bases, Payload{patches}});
+                       write.wants_receipts ? write.part : 0, bases, 0, Payload{patches}});
   entries.clear();
   bases.clear();
   patches.clear();

@@ -122,6 +122,8 @@ class JobSession {
       case JobVerb::kRename:
         node_.catalog.rename(tenant_.id, call.name, call.new_name, call.replace, deadline_of(call));
         return {};
+      case JobVerb::kSnapshot:
+        break;
       case JobVerb::kGrow:
         return grow(call);
       case JobVerb::kRefresh:
@@ -236,7 +238,7 @@ class JobSession {
         fail(FF_INVALID, "regions that are made together start hidden");
       specs.push_back({call.name, call.size_bytes, call.kind, call.replace, call.pinned_server,
                        call.hidden, call.block_bytes, Owner{}, call.first_block_bytes,
-                       call.min_servers});
+                       call.min_servers, call.like});
     }
     return specs;
   }

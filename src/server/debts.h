@@ -1,0 +1,90 @@
+// What a table's blocks owe to an optimizer's state.
+//
+// A step must change a row and its state together, but they lie in two blocks, and only one block
+// changes atomically. So the step changes the row's block alone, and its new version carries the
+// row's new state as a debt. Once that version is committed, the primary pays: it sets the state's
+// own bytes. Once those are committed too, both copies drop the debt. Until then the debt, and not
+// the state's block, is what the next step builds on. Debts travel with the block, and are replaced
+// with it, so any copy that has the row's step has the state's.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "protocol/replication_messages.h"
+
+namespace ff {
+
+// Debts are kept and sent back to back, oldest first, each as this head and then its bytes.
+struct DebtHead {
+  std::uint32_t crc = 0;  // Of all that follows it.
+  std::uint32_t block = 0;
+  std::uint64_t sequence = 0;  // Of the block's version that made it.
+  RegionId state = 0;
+  std::uint32_t length = 0;
+  std::int64_t offset = 0;  // In the state's region.
+};
+
+struct Debt {
+  DebtHead head;
+  Bytes whole;  // With the head.
+
+  [[nodiscard]] Bytes bytes() const { return whole.subspan(sizeof head); }
+  [[nodiscard]] std::uint32_t checksum() const {
+    return extend_checksum(1, whole.subspan(sizeof head.crc));
+  }
+  [[nodiscard]] bool is_intact() const { return checksum() == head.crc; }
+};
+
+// Takes the first from `debts`. Empty at their end, and where they are malformed.
+inline std::optional<Debt> take_debt(Bytes& debts) {
+  if (debts.size() < sizeof(DebtHead)) return std::nullopt;
+  const auto head = read_head<DebtHead>(debts);
+  if (head.length > debts.size() - sizeof head) return std::nullopt;
+  const Debt debt{head, debts.first(sizeof head + head.length)};
+  debts = debts.subspan(debt.whole.size());
+  return debt;
+}
+
+// Takes all up to this block's from the debts of a write, and gives this block's.
+Bytes take_debts_of(std::uint32_t block, Bytes& debts);
+bool are_intact(Bytes debts);
+
+class Debts {
+ public:
+  // The bytes last until the next change.
+  [[nodiscard]] Bytes of(BlockKey key) const;
+  // Only those that no failure can undo, which may therefore be paid.
+  [[nodiscard]] Bytes due(BlockKey key) const;
+
+  void add(ShardId shard, BlockKey key, Bytes debts);
+  void replace(ShardId shard, BlockKey key, Bytes debts);
+  // The block's versions up to this one are committed.
+  void make_due(BlockKey key, std::uint64_t sequence);
+  void drop_paid(BlockKey key, RegionId state, std::uint64_t sequence);
+  // Keeps only the last debt for each row of a live state. No payment may be under way unless all
+  // are due.
+  void drop_outdated(BlockKey key, const ClusterMap& map);
+
+  template <typename Predicate>
+  void drop_blocks(Predicate is_doomed) {
+    absl::erase_if(owed_,
+                   [&](const auto& each) { return is_doomed(each.second.shard, each.first); });
+  }
+  [[nodiscard]] std::size_t blocks() const { return owed_.size(); }
+
+ private:
+  struct Owed {
+    // Row-wise Adagrad's debts for two rows need no allocation.
+    absl::InlinedVector<std::byte, 2 * (sizeof(DebtHead) + sizeof(float))> debts;
+    std::uint64_t due_through = 0;
+    ShardId shard = 0;
+  };
+
+  template <typename Predicate>
+  void drop_if(BlockKey key, Predicate is_doomed);
+
+  absl::flat_hash_map<BlockKey, Owed> owed_;
+};
+
+}  // namespace ff
