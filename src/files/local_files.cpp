@@ -3,12 +3,12 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
 
 #include "base/error.h"
 #include "base/files.h"
 #include "files/draft.h"
 #include "files/npy_rows.h"
+#include "files/whole_transfers.h"
 #include "runtime/control/crypto.h"
 
 namespace ff {
@@ -19,25 +19,6 @@ namespace fs = std::filesystem;
 constexpr std::size_t kSpoolBytes = 1 << 20;
 constexpr int kMaxLinks = 40;  // As in Linux.
 constexpr std::string_view kDraftPrefix = ".fairfetch-get-";
-
-// Stops short only at the end of the file. With no offset, it reads on from the last place.
-std::size_t read_fully(int fd, std::span<std::byte> buffer, const std::string& name,
-                       off_t offset = -1) {
-  std::size_t done = 0;
-  while (done < buffer.size()) {
-    const iovec rest{&buffer[done], buffer.size() - done};
-    const off_t from = offset < 0 ? offset : offset + static_cast<off_t>(done);
-    const ssize_t got = check_system(preadv2(fd, &rest, 1, from, 0), name);
-    if (got == 0) break;
-    done += got;
-  }
-  return done;
-}
-
-void write_fully(int fd, Bytes bytes, const std::string& name) {
-  while (!bytes.empty())
-    bytes = bytes.subspan(check_system(write(fd, bytes.data(), bytes.size()), name));
-}
 
 }  // namespace
 
@@ -70,7 +51,8 @@ Input::Input(Place place) : name_(std::move(place.name)), file_(std::move(place.
 
 std::size_t Input::row_bytes(std::size_t stated) const {
   std::string start(kMaxNpyHeaderBytes, '\0');
-  start.resize(read_fully(file_.get(), std::as_writable_bytes(std::span(start)), name_, 0));
+  start.resize(
+      check_system(read_fully(file_.get(), std::as_writable_bytes(std::span(start)), 0), name_));
   const std::size_t found = npy_row_bytes(start, size_bytes_);
   if (stated == 0 || stated == found) return found;
   if (found != 0) {
@@ -83,7 +65,8 @@ std::size_t Input::row_bytes(std::size_t stated) const {
 }
 
 void Input::read(std::uint64_t offset, std::span<std::byte> out) const {
-  if (read_fully(file_.get(), out, name_, static_cast<off_t>(offset)) != out.size()) {
+  if (check_system(read_fully(file_.get(), out, static_cast<off_t>(offset)), name_) !=
+      std::ssize(out)) {
     fail(FF_INVALID, "{} got shorter while it was being read", name_);
   }
 }
@@ -94,8 +77,8 @@ void Input::spool() {
   unlink(path.c_str());
   std::vector<std::byte> buffer(kSpoolBytes);
   size_bytes_ = 0;
-  while (const std::size_t got = read_fully(file_.get(), buffer, name_)) {
-    write_fully(copy.get(), std::span(buffer).first(got), path);
+  while (const std::size_t got = check_system(read_fully(file_.get(), buffer), name_)) {
+    check_system(write_fully(copy.get(), std::span(buffer).first(got)), path);
     size_bytes_ += got;
   }
   file_ = std::move(copy);
@@ -123,7 +106,7 @@ Output::~Output() {
   if (!draft_.empty()) unlink(draft_.c_str());
 }
 
-void Output::append(Bytes bytes) const { write_fully(file_.get(), bytes, name_); }
+void Output::append(Bytes bytes) const { check_system(write_fully(file_.get(), bytes), name_); }
 
 void Output::commit() {
   if (draft_.empty()) return;

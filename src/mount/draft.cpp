@@ -5,6 +5,8 @@
 
 #include <filesystem>
 
+#include "files/whole_transfers.h"
+
 namespace ff::mount {
 namespace {
 
@@ -22,21 +24,8 @@ FileDescriptor nameless_file() {
 }
 
 void read_at(const FileDescriptor& file, std::uint64_t offset, std::span<std::byte> out) {
-  while (!out.empty()) {
-    const ssize_t got = pread(file.get(), out.data(), out.size(), static_cast<off_t>(offset));
-    if (checked(got) == 0) refuse(EIO);
-    offset += got;
-    out = out.subspan(got);
-  }
-}
-
-// Moves `offset` past the bytes.
-void write_at(const FileDescriptor& file, std::uint64_t& offset, Bytes bytes) {
-  while (!bytes.empty()) {
-    const ssize_t put = pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-    offset += checked(put);
-    bytes = bytes.subspan(put);
-  }
+  const ssize_t got = checked(read_fully(file.get(), out, static_cast<off_t>(offset)));
+  if (got != std::ssize(out)) refuse(EIO);
 }
 
 }  // namespace
@@ -64,8 +53,8 @@ void Draft::take_base(std::uint64_t kept_bytes) {
   FileDescriptor copy = nameless_file();
   kept_bytes = std::min(kept_bytes, size_bytes());
   std::vector<std::byte> bytes(std::min(kCopyBytes, kept_bytes));
-  for (std::uint64_t offset = 0; offset < kept_bytes;) {
-    write_at(copy, offset, std::span(bytes).first(read_version(*base_, offset, bytes)));
+  for (std::uint64_t offset = 0; offset < kept_bytes; offset += bytes.size()) {
+    checked(write_fully(copy.get(), std::span(bytes).first(read_version(*base_, offset, bytes))));
   }
   file_ = std::move(copy);
   base_.reset();
@@ -79,12 +68,14 @@ std::size_t Draft::read(std::uint64_t offset, std::span<std::byte> out) {
   return out.size();
 }
 
-void Draft::write(std::uint64_t offset, Bytes bytes) {
+std::size_t Draft::write(std::uint64_t offset, Bytes bytes) {
   const std::scoped_lock lock(mutex_);
   take_base(size_bytes());
+  const std::size_t written =
+      checked(pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
   state_ = State::kChanged;
-  write_at(file_, offset, bytes);
-  size_bytes_ = std::max(size_bytes(), offset);
+  size_bytes_ = std::max(size_bytes(), offset + written);
+  return written;
 }
 
 void Draft::resize(std::uint64_t size_bytes) {

@@ -27,7 +27,8 @@ class Draft {
   bool is_current();
 
   std::size_t read(std::uint64_t offset, std::span<std::byte> out);
-  void write(std::uint64_t offset, Bytes bytes);
+  // Returns how many it has taken, which is fewer if $TMPDIR fills up. If it throws, it took none.
+  std::size_t write(std::uint64_t offset, Bytes bytes);
   void resize(std::uint64_t size_bytes);
   // Does nothing if it is published or has no name. After a failure it can be tried again.
   void publish();

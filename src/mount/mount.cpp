@@ -71,7 +71,7 @@ void prepare_signals() {
   struct sigaction interruption {};
   interruption.sa_handler = [](int) {};
   sigaction(SIGUSR1, &interruption, nullptr);
-  std::signal(SIGPIPE, SIG_IGN);
+  for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
 }
 
 }  // namespace

@@ -180,8 +180,14 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
 
 void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::size_t size,
               off_t offset, fuse_file_info* info) {
-  handle_of(info).file.draft->write(offset, std::as_bytes(std::span(bytes, size)));
-  fuse_reply_write(request, size);
+  const Bytes all = std::as_bytes(std::span(bytes, size));
+  Draft& draft = *handle_of(info).file.draft;
+  std::size_t written = draft.write(offset, all);
+  // The kernel takes a short write of mapped pages for a whole one.
+  while (info->writepage != 0 && written < size) {
+    written += draft.write(offset + written, all.subspan(written));
+  }
+  fuse_reply_write(request, written);
 }
 
 void on_flush(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) {

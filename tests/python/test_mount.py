@@ -5,6 +5,7 @@ import errno
 import mmap
 import os
 import random
+import resource
 import shutil
 import signal
 import subprocess
@@ -230,6 +231,23 @@ def test_close_reports_a_failure_and_the_old_version_stays():
         with open(folder / "file", "ab") as file:
             file.write(b"er")
         assert (folder / "file").read_bytes() == b"older"
+
+
+@pytest.mark.parametrize("before", [b"", b"o" * 20_000], ids=["new", "overwritten"])
+def test_a_write_that_runs_out_of_room_leaves_only_what_it_reports(before):
+    with mounted() as (folder, process), open(folder / "cramped", "w+b", 0) as file:
+        file.write(before)
+        usual = resource.prlimit(process.pid, resource.RLIMIT_FSIZE)
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (10_000, usual[1]))
+        written = 0
+        with pytest.raises(OSError, match="too large"):
+            while True:
+                written += os.pwrite(file.fileno(), b"n" * 20_000, written)
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, usual)
+        file.truncate(30_000)
+        os.fsync(file)
+        expected = (b"n" * written + before[written:]).ljust(30_000, b"\0")
+        assert (folder / "cramped").read_bytes() == expected
 
 
 def test_it_outlasts_its_agent_and_lost_data_is_an_error():
