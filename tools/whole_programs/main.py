@@ -12,6 +12,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
+import file_targets
 import summary
 from columnar import Columnar
 from graph import Graph
@@ -36,6 +37,7 @@ def parse_options() -> argparse.Namespace:
     add("--scale", type=float, default=1.0, help="multiplies the data and the work, up to 4")
     add("--runs", type=int, default=3, help="of each program on each store")
     add("--seed", type=int, default=1, help=f"{REPORTING_SEED} is kept for reported figures")
+    add("--files", action="store_true", help="measure the targets of docs/files.md instead")
     add("--json", type=Path, metavar="FILE", help="gets every run's figures")
     options = parser.parse_args()
     if min(options.servers, options.runs) < 1 or options.seed < 0:
@@ -73,6 +75,9 @@ def compare(name: str, options: argparse.Namespace) -> tuple[dict[str, Any], sum
 def main() -> None:
     options = parse_options()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that it stops its servers.
+    if options.files:
+        settings = Settings(options.scale, options.seed)
+        return print(file_targets.report(settings, options.servers, options.runs))
     found = {name: compare(name, options) for name in options.programs}
     if options.json:
         record = {key: vars(options)[key] for key in ("servers", "scale", "seed")}

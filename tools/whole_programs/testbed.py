@@ -47,7 +47,11 @@ def _wait_for(server: Server, process: "subprocess.Popen[bytes]") -> None:
 class Testbed:
     """Every store gets the same number of servers. They all stop when `lifetime` ends."""
 
-    def __init__(self, servers: int, folder: Path, lifetime: contextlib.ExitStack) -> None:
+    def __init__(
+        self, servers: int, folder: Path, lifetime: contextlib.ExitStack, links: Sequence[str] = ()
+    ) -> None:
+        """`links` are options of `fairfetch cluster up`. Other stores don't get them."""
+        self._links = links
         self.servers, self.folder, self.lifetime = servers, folder, lifetime
         self._environment = os.environ | {"FAIRFETCH_DIR": str(folder / "cluster")}
         self._has_cluster = False
@@ -60,7 +64,8 @@ class Testbed:
         if not self._has_cluster:
             self._has_cluster = True
             self.lifetime.callback(self._fairfetch, "cluster", "down", "--erase")
-            self._fairfetch("cluster", "up", "--servers", str(self.servers), "--nodes", "1")
+            sizes = "--servers", str(self.servers), "--nodes", "1"
+            self._fairfetch("cluster", "up", *sizes, *self._links)
         status = json.loads(self._fairfetch("status", "--json"))
         return [process["pid"] for process in status["processes"]]
 
