@@ -156,6 +156,11 @@ FF_API ff_status ff_create_hidden(ff_job* job, const char* name, const ff_region
 FF_API ff_status ff_create_wide(ff_job* job, const char* name, const ff_region_options* options,
                                 size_t row_bytes, uint32_t min_servers, ff_region** region);
 FF_API ff_status ff_open(ff_job* job, const char* name, ff_region** region);
+/* ff_open, for names that are opened often. It gives the same version. The tenant's own sealed
+ * regions stay open, with their cached blocks, until they are unused for a minute, and opening one
+ * again takes no round trip. Up to 2,048 stay, and count as the process's open regions. One that is
+ * replaced takes room for a moment longer. Openings of one region may share its pin. */
+FF_API ff_status ff_open_cached(ff_job* job, const char* name, ff_region** region);
 /* Names one version of a region. Keep all 64 bits: `region list` shows only the lower 32. */
 FF_API uint64_t ff_region_id(const ff_region* region);
 /* With the id of a region that one of the job's processes has open, opens that very region, even
@@ -166,6 +171,12 @@ FF_API ff_status ff_reopen(ff_job* job, uint64_t id, const char* name, ff_region
  * It gives FF_INVALID while a write's ticket is outstanding, and FF_WRITE_UNKNOWN if a write did.
  */
 FF_API ff_status ff_seal(ff_region* region);
+/* Waits until all that the tenant has sealed is on the servers' disks, where it outlasts a loss of
+ * power. It takes as long as they keep writing. FF_UNAVAILABLE or FF_TIMEOUT name the disk or server
+ * that is in the way, and FF_DATA_LOST a region that was lost before it was written. */
+FF_API ff_status ff_sync(ff_job* job);
+/* The same for one sealed region. */
+FF_API ff_status ff_sync_region(ff_region* region);
 /* Lets others open a shared region that was created with `replace`, or hidden. */
 FF_API ff_status ff_publish(ff_region* region);
 /* Lets a private region outlast its creator's handle: while any process has it open, or with

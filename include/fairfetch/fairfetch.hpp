@@ -93,6 +93,7 @@ class Region {
   void pin() const { check(ff_pin(get())); }
   void unpin() const { check(ff_unpin(get())); }
   void seal() const { check(ff_seal(get())); }
+  void sync() const { check(ff_sync_region(get())); }
   void publish() const { check(ff_publish(get())); }
   void grow(std::uint64_t size_bytes) const { check(ff_grow(get(), size_bytes)); }
   void refresh() const { check(ff_refresh(get())); }
@@ -156,6 +157,7 @@ class Job {
   void rename(const std::string& from, const std::string& to, bool replace = false) const {
     check(ff_rename(get(), from.c_str(), to.c_str(), replace ? 1 : 0));
   }
+  void sync() const { check(ff_sync(get())); }
   // Calls visit(const ff_entry&) for the entries of every page: see ff_list_page.
   template <typename Visit>
   void list(const std::string& prefix, bool by_folder, Visit visit) const {

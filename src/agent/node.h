@@ -63,7 +63,9 @@ struct Node {
         servers(options.id, network, maps, leases, couriers, options.timing),
         shared_admission(options.admission
                              ? options.admission
-                             : std::make_shared<SharedAdmission>(options.link, options.seed)) {}
+                             : std::make_shared<SharedAdmission>(options.link, options.seed)) {
+    catalog->show_in(leases.names);
+  }
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
 

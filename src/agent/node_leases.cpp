@@ -86,6 +86,7 @@ void NodeLeases::on_news(const CatalogNews& news, Nanos now) {
   }
   advance_to(news.to);
   names_until_ = std::max(names_until_, news.names_until);
+  if (shown_ != nullptr) shown_->set_lease_end(names_until_);
 }
 
 void NodeLeases::on_changes(std::span<const RegionChange> changes, Sequence heard) {
@@ -99,8 +100,10 @@ void NodeLeases::note(const RegionChange& change) {
   ++step_;
   if (change.kind == ChangeKind::kNewFolder) {
     new_folders_[change.subject] = step_;
+    if (shown_ != nullptr) shown_->note_all();
     return;
   }
+  if (shown_ != nullptr) shown_->note(change.subject);
   if (const auto outdated = names_.by_region.extract(change.subject)) {
     for (const Name* name : outdated.mapped()) names_.meanings.erase(names_.meanings.find(*name));
   }
@@ -174,6 +177,7 @@ void NodeLeases::begin_collection() {
   const std::lock_guard lock(mutex_);
   std::swap(dropped, names_);
   collection_step_ = ++step_;
+  if (shown_ != nullptr) shown_->note_all();
 }
 
 bool NodeLeases::has_older_openings() const {

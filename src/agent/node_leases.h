@@ -13,6 +13,7 @@
 #include <optional>
 #include <set>
 
+#include "cache/name_changes.h"
 #include "protocol/catalog_messages.h"
 #include "protocol/region.h"
 
@@ -47,6 +48,8 @@ class NodeLeases {
 
   // ---- For the agent, which passes on changes before it acts on them ----
 
+  // Programs then see there whatever makes it forget a name. Before any other call.
+  void show_in(NameChanges& shown) { shown_ = &shown; }
   [[nodiscard]] Sequence heard() const;
   void on_news(const CatalogNews& news, Nanos now);
   void on_changes(std::span<const RegionChange> changes, Sequence heard);
@@ -110,6 +113,7 @@ class NodeLeases {
 
   Names names_;
   Nanos names_until_ = 0;
+  NameChanges* shown_ = nullptr;
   absl::flat_hash_map<TenantId, std::uint64_t> new_folders_;  // The step of each tenant's last.
 
   absl::flat_hash_map<RegionId, std::uint32_t> held_;

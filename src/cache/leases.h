@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 
+#include "cache/name_changes.h"
 #include "protocol/route_table.h"
 
 namespace ff {
@@ -34,6 +35,7 @@ class LeaseTable {
   std::atomic<Nanos> writes_end;
   std::atomic<Nanos> write_term_ns;  // How far ahead it is put.
   RouteTable routes;
+  NameChanges names;
 
   // Drops every block of the shard from every cache, however many there are.
   void begin_term(ShardId shard, ServerId primary, ServerId backup) {

@@ -1,8 +1,9 @@
 // The C ABI's calls on jobs and regions.
-#include "client/c_api.h"
+#include "client/c_api_rows.h"
 #include "client/forks.h"
 #include "client/many_calls.h"
 
+using ff::add_region;
 using ff::fail;
 using ff::guarded;
 using ff::JobVerb;
@@ -22,14 +23,11 @@ ff_region* enlist(std::list<ff_region>& spares, std::shared_ptr<ff::RegionHandle
   ff_region* region = &spares.front();
   region->handle = std::move(handle);
   const ff::ForkGuard guard;
-  region->handle->refresh_size = [region] { refresh_size(*region); };
+  if (region->handle->info().sealed_epoch == 0) {  // Any other may have several users.
+    region->handle->refresh_size = [region] { refresh_size(*region); };
+  }
   region->job->regions.splice(region->job->regions.end(), spares, spares.begin());
   return region;
-}
-
-ff_region* add_region(ff_job* job, const ff::JobCall& call) {
-  std::list<ff_region> spare{{job}};
-  return enlist(spare, job->client.link().open(call));
 }
 
 ff::JobCall creation(const char* name, const ff_region_options* options, bool hidden,
@@ -163,6 +161,11 @@ void close_by(ff_region* region, ff::Nanos deadline) {
 
 }  // namespace
 
+ff_region* ff::add_region(ff_job* job, const JobCall& call) {
+  std::list<ff_region> spare{{job}};
+  return enlist(spare, job->client.link().open(call));
+}
+
 ff_status ff_attach(const ff_job_options* options, ff_job** job) {
   return guarded([&] {
     require(job);
@@ -222,6 +225,14 @@ ff_status ff_open(ff_job* job, const char* name, ff_region** region) {
   return guarded([&] {
     require(job, name, region);
     *region = add_region(job, {.verb = JobVerb::kOpen, .name = name});
+  });
+}
+
+ff_status ff_open_cached(ff_job* job, const char* name, ff_region** region) {
+  return guarded([&] {
+    require(job, name, region);
+    std::list<ff_region> spare{{job}};
+    *region = enlist(spare, job->client.open_cached(name));
   });
 }
 

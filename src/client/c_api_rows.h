@@ -10,4 +10,7 @@ namespace ff {
 // One part of a call that begins with `first`. It has no ids if its rows have no bytes.
 RowPart checked_part(const ff_rows& rows, const ff_rows& first, bool needs_data);
 
+// Opens or creates one.
+ff_region* add_region(ff_job* job, const JobCall& call);
+
 }  // namespace ff

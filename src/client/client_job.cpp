@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/zeroed_array.h"
+#include "client/cached_opens.h"
 #include "client/forks.h"
 #include "client/thread_state.h"
 
@@ -57,6 +58,7 @@ struct ClientJob::Local {
 
   const std::unique_ptr<AgentLink> link;
   RowPrefetcher prefetcher{*link};
+  CachedOpens cached_opens{*link};
   IndexHints indexes;
   ZeroedArray<Cursor*> by_thread{kMaxThreads};
 
@@ -92,6 +94,7 @@ ClientJob::~ClientJob() {
 
 void ClientJob::inherit() {
   if (forks_ == fork_count()) return;
+  local_->cached_opens.disown();
   auto own = std::make_unique<Local>(AgentLink::inherit(*local_->link), local_->indexes);
   const ForkGuard guard;
   std::ignore = std::exchange(local_, std::move(own)).release();
@@ -110,6 +113,10 @@ Nanos ClientJob::call_deadline() const { return local_->link->call_deadline(); }
 AgentLink& ClientJob::link() { return *local().link; }
 
 IndexHints& ClientJob::indexes() { return local().indexes; }
+
+std::shared_ptr<RegionHandle> ClientJob::open_cached(const std::string& name) {
+  return local().cached_opens.open(name);
+}
 
 Cursor& ClientJob::cursor() {
   Local& own = local();
@@ -130,6 +137,7 @@ void ClientJob::settle_ended_threads() {
 }
 
 void ClientJob::close(RegionHandle& handle, Nanos deadline) {
+  if (--handle.users != 0) return;
   handle.is_closed = true;
   if (forks_ == fork_count()) local_->link->close(handle, deadline);
 }

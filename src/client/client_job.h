@@ -23,6 +23,7 @@ class ClientJob {
   [[nodiscard]] Nanos call_deadline() const;
   AgentLink& link();
   IndexHints& indexes();
+  std::shared_ptr<RegionHandle> open_cached(const std::string& name);
   // The calling thread's, which goes with it.
   Cursor& cursor();
   // Brings the handles up to date on the writes that ended threads did not wait for.

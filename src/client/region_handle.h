@@ -29,6 +29,7 @@ struct RegionHandle {
   std::atomic<bool> writable = false;
   // It made a private or unpublished region, which goes when it is closed.
   std::atomic<bool> is_owner = false;
+  std::atomic<std::uint32_t> users = 1;  // The last one closes it. See cached_opens.h.
   std::atomic<bool> is_closed = false;
   // Why the present agent would not open it again, or FF_OK.
   std::atomic<Status> refusal = FF_OK;
