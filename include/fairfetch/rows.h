@@ -36,6 +36,13 @@ FF_API ff_status ff_write_rows(const ff_rows* parts, size_t count);
 /* The same, each as ff_scatter_add would. There is one of `elements` for each part. */
 FF_API ff_status ff_add_rows(const ff_rows* parts, size_t count, const ff_element* elements);
 
+/* Replaces the `length` bytes at `offset` with `desired` if they equal `expected`, in one step at
+ * their server. It succeeds either way: to learn which, put a mark of your own in `desired`, and
+ * read the bytes afterwards. Both values travel as one range, so twice `length` bytes from `offset`
+ * must lie in one block. Errors are as for ff_scatter. */
+FF_API ff_status ff_compare_swap(ff_region* region, uint64_t offset, size_t length,
+                                 const void* expected, const void* desired);
+
 /* A read that goes on while the program does other work. It moves as a prefetch until someone calls
  * ff_reading_wait. Any of the process's threads may use it, and a forked child may only free it. */
 typedef struct ff_reading ff_reading;

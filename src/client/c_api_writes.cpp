@@ -64,6 +64,23 @@ ff_status ff_scatter_add(ff_region* region, const uint64_t* offsets, size_t coun
   });
 }
 
+ff_status ff_compare_swap(ff_region* region, uint64_t offset, size_t length, const void* expected,
+                          const void* desired) {
+  return guarded([&] {
+    require(region, expected, desired);
+    const ff::ByteLayout layout = region->handle->layout;
+    region->handle->check({&offset, 1}, length);
+    if (length > (layout.start_of(layout.block_of(offset) + 1) - offset) / 2) {
+      ff::fail(FF_INVALID, "can't swap at offset {}: twice {} bytes would lie in two blocks",
+               offset, length);
+    }
+    std::array<std::byte, ff::kBlockBytes> both;
+    std::memcpy(both.data(), expected, length);
+    std::memcpy(&both[length], desired, length);
+    update_ranges(region, {&offset, 1}, 2 * length, both.data(), PatchOp::kSwap);
+  });
+}
+
 ff_status ff_write_rows(const ff_rows* parts, size_t count) {
   return guarded([&] {
     update_rows({parts, count}, [](size_t /*part*/) { return PatchOp::kSet; });

@@ -13,6 +13,7 @@ namespace ff {
 // What a patch does to its range. Elements are little-endian, and integers wrap.
 enum class PatchOp : std::uint8_t {
   kSet,
+  kSwap,  // If the range begins with the first half of the bytes, the second takes its place.
   kAddInt8,
   kAddInt16,
   kAddInt32,

@@ -72,10 +72,16 @@ void add_as(std::byte* to, Bytes from) {
   for (; at < from.size(); at += sizeof(Element)) add_some<Element, Add, 1>(to + at, &from[at]);
 }
 
+void swap_if_equal(std::byte* to, Bytes expected, Bytes desired) {
+  if (std::ranges::equal(expected, Bytes(to, expected.size()))) std::ranges::copy(desired, to);
+}
+
 void apply(PatchOp op, std::byte* to, Bytes from) {
   switch (op) {
     case PatchOp::kSet:
       return static_cast<void>(std::memcpy(to, from.data(), from.size()));
+    case PatchOp::kSwap:
+      return swap_if_equal(to, from.first(from.size() / 2), from.last(from.size() / 2));
     case PatchOp::kAddInt8:
       return add_as<std::uint8_t>(to, from);
     case PatchOp::kAddInt16:
