@@ -41,12 +41,21 @@ int initialize(PyObject* self, PyObject* arguments, PyObject* /*keywords*/) {
   return 0;
 }
 
+// _lengthen(rows) gives the most rows that it has been told of.
+PyObject* lengthen(PyObject* self, PyObject* given) {
+  auto& table = *reinterpret_cast<Rows*>(self);
+  table.rows = std::max(table.rows, PyLong_AsLongLong(given));
+  table.may_grow = true;
+  return PyErr_Occurred() != nullptr ? nullptr : PyLong_FromLongLong(table.rows);
+}
+
 void destroy(PyObject* self) {
   Py_DecRef(reinterpret_cast<Rows*>(self)->arguments);
   free_instance(self);
 }
 
-std::array<PyMethodDef, 6> methods{{
+std::array<PyMethodDef, 7> methods{{
+    {"_lengthen", lengthen, METH_O},
     {"_hint", table_methods::hint, METH_O},
     {"_take", table_methods::take, METH_VARARGS},
     {"_ranges", table_methods::ranges, METH_VARARGS},

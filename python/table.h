@@ -50,6 +50,7 @@ struct Rows {
   long long rows;
   long long row_bytes;
   long long offset;
+  bool may_grow;  // Only Table can tell then where a negative id counts from.
   Numpy numpy;
   std::size_t row_axes;
   std::array<Py_ssize_t, Numpy::kMaxAxes> row_shape;
@@ -63,7 +64,7 @@ class RowIds {
 
   explicit RowIds(const Rows& table, Kind kind = kRows)
       : table_(table),
-        least_(kind == kRows ? -table.rows : 0),
+        least_(kind == kRows && !table.may_grow ? -table.rows : 0),
         most_(kind == kRows ? table.rows - 1 : table.rows) {}
   RowIds(const RowIds&) = delete;
   RowIds& operator=(const RowIds&) = delete;

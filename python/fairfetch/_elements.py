@@ -5,7 +5,7 @@ from typing import Any, Optional
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._values import plain_array
+from ._values import plain, plain_array
 
 # NumPy has no such type. This one survives a .npy file, and can't pass for integers.
 BFLOAT16 = np.dtype([("bfloat16", "<u2")])
@@ -22,6 +22,13 @@ def element_of(dtype: "np.dtype[Any]") -> Optional[int]:
     return _ELEMENTS.get(BFLOAT16 if dtype.name == "bfloat16" else dtype)  # That of ml_dtypes.
 
 
+def as_dtype(given: Any) -> "np.dtype[Any]":
+    """Takes PyTorch's dtypes too, and "bfloat16"."""
+    if type(given).__module__ == "torch":
+        given = str(given).removeprefix("torch.")
+    return BFLOAT16 if isinstance(given, str) and given == "bfloat16" else plain(given)
+
+
 def as_rows(
     source: ArrayLike, dtype: "np.dtype[Any]", shape: tuple[int, ...], adds: bool
 ) -> NDArray[Any]:
@@ -32,5 +39,5 @@ def as_rows(
     if given.size > 0 and (loses or (given.dtype == BFLOAT16) != (dtype == BFLOAT16)):
         raise TypeError(f"a table of {dtype} can't take {given.dtype}: convert the rows first")
     rows = np.empty(shape, dtype)
-    rows[...] = given if adds else source
+    rows[...] = given if adds or hasattr(source, "__array__") else source
     return rows

@@ -7,9 +7,6 @@ target, and of its weight's bits if it has one.
 """
 
 import contextlib
-import math
-import sys
-import time
 from typing import Any, Callable, Iterable, Iterator, Optional, Sequence, Union
 
 import numpy as np
@@ -19,6 +16,7 @@ from . import _stored_graph
 from ._abi import BLOCK_SIZE, unsigned
 from ._csr import MOST_WEIGHT, Csr, mark_count, windows
 from ._kernels import sort_records
+from ._progress import Display
 from ._stored_graph import fill
 from ._values import plain_array
 from .job import Job, _closing_on_error
@@ -33,28 +31,6 @@ _RUN_BLOCKS = 512  # The unit of sorting and of merging. A build's memory is a f
 _BLOCK_WORDS = BLOCK_SIZE // 8
 _PADDING = np.uint64((1 << 64) - 1)  # Fills the last block, and sorts after every edge.
 _HALF = np.uint64(32)
-
-
-class _Display:
-    """One line that is rewritten on a terminal, and else a line now and then."""
-
-    def __init__(self, name: str, is_shown: bool) -> None:
-        is_shown = is_shown and sys.stderr is not None
-        self._name, self._due = name, time.monotonic() + 1 if is_shown else math.inf
-        self._is_terminal, self._has_line = is_shown and sys.stderr.isatty(), False
-
-    def show(self, stage: str, done: int, total: Optional[int]) -> None:
-        if time.monotonic() < self._due:
-            return
-        self._due = time.monotonic() + (0.2 if self._is_terminal else 10)
-        line = f"{self._name}: {stage}, {done:,}{'' if total is None else f' of {total:,}'} edges"
-        sys.stderr.write(f"\r{line}\033[K" if self._is_terminal else f"{line}\n")
-        sys.stderr.flush()
-        self._has_line = self._is_terminal
-
-    def close(self) -> None:
-        if self._has_line:
-            sys.stderr.write("\r\033[K")
 
 
 class _EdgeList:
@@ -220,7 +196,7 @@ def build(
     progress: Union[bool, Progress],
 ) -> Region:
     """As Graph.from_edges describes. Gives the sealed region."""
-    edge_list, display = _EdgeList(vertex_count), _Display(name, is_shown=bool(progress))
+    edge_list, display = _EdgeList(vertex_count), Display(name, "edges", is_shown=bool(progress))
     report: Progress = progress if callable(progress) else display.show
     # Refuses a name that is bad or taken before a chunk is spent.
     job.create(name, 1, "sealed", replace=replace).close()

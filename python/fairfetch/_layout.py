@@ -41,6 +41,7 @@ class Layout(NamedTuple):
     offset: int  # Of the first value, in bytes.
     by_column: bool = False
     torn_rows: bool = False  # Its user accepts that rows which span blocks are not written whole.
+    grows: bool = False  # It is all of a .npy file, whose header may come to give more rows.
 
     @property
     def row_bytes(self) -> int:

@@ -24,6 +24,7 @@ class Membership(Handle):
         self.regions: "WeakSet[Region]" = WeakSet()  # All but those that an unpickled Job opened.
         self._credential, self.read_ahead_bytes = credential, read_ahead_bytes
         self._token: bytes = lib.ff_job_token(self)
+        self._joined_by = self._token  # It differs if that job is another node's.
         _all.add(self)
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -33,8 +34,11 @@ class Membership(Handle):
 def _join(token: bytes, credential: Optional[str], read_ahead_bytes: int) -> Membership:
     secret = None if credential is None else text(credential)
     # All that is unpickled in one process shares one handle.
-    known = next((each for each in _all if each._token == token), None)
-    return known or Membership(credential, read_ahead_bytes, lib.ff_join, token, secret)
+    if known := next((each for each in _all if token in (each._token, each._joined_by)), None):
+        return known
+    joined = Membership(credential, read_ahead_bytes, lib.ff_join, token, secret)
+    joined._joined_by = token
+    return joined
 
 
 def _inherit() -> None:

@@ -17,8 +17,8 @@ def take_as_numpy(
     axis: Optional[int] = 0,
     mode: Literal["raise", "wrap", "clip"] = "raise",
 ) -> NDArray[Any]:
-    if axis not in (None, 0, -table.ndim) or table.size == 0:  # Every row has a part in it.
-        return np.asarray(table).take(indices, axis, out, mode)
+    if axis not in (None, 0, -table.ndim) or len(table) == 0 or table.size == 0:
+        return np.asarray(table).take(indices, axis, out, mode)  # Every row has a part in it.
     given = np.asarray(indices)
     places = given.astype(np.int64, casting="same_kind" if given.size else "unsafe")
     length = table.size if axis is None else len(table)

@@ -2,7 +2,8 @@
 
 import collections
 import re
-from typing import Any, Iterator
+import sys
+from typing import Any, Iterator, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
@@ -62,6 +63,10 @@ def _loss(source: Any, values: NDArray[Any]) -> str:
 
 def plain_array(source: ArrayLike) -> NDArray[Any]:
     """As numpy.asarray, but raises TypeError where that would drop a part of the meaning."""
+    if isinstance(source, getattr(sys.modules.get("torch"), "Tensor", ())):
+        from ._tensors import as_array  # The package doesn't need PyTorch.
+
+        return as_array(cast(Any, source))
     if isinstance(source, _SEQUENCES):
         for part in source:
             if type(part) not in _NUMBERS:
@@ -112,11 +117,11 @@ def bytes_of(array: NDArray[Any]) -> NDArray[np.uint8]:
     return np.ascontiguousarray(plain_array(array)).reshape(-1).view(np.uint8)
 
 
-def _pieces(array: NDArray[Any], most_bytes: int) -> Iterator[NDArray[Any]]:
+def pieces(array: NDArray[Any], most_bytes: int) -> Iterator[NDArray[Any]]:
     """Views that hold the array's values in C order."""
     if array.ndim > 1 and array.nbytes // len(array) > most_bytes:
         for row in array:
-            yield from _pieces(row, most_bytes)
+            yield from pieces(row, most_bytes)
     else:
         step = max(most_bytes * len(array) // array.nbytes, 1)
         yield from (array[start:start + step] for start in range(0, len(array), step))
@@ -131,7 +136,7 @@ def whole_blocks(
         return rows if width == BLOCK_SIZE else np.pad(rows, ((0, 0), (0, BLOCK_SIZE - width)))
 
     rest = np.empty(0, np.uint8)
-    for piece in _pieces(array, step_bytes) if array.nbytes else ():
+    for piece in pieces(array, step_bytes) if array.nbytes else ():
         part = bytes_of(piece)
         missing = -rest.size % block_bytes
         rest, part = np.concatenate([rest, part[:missing]]), part[missing:]

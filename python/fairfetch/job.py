@@ -2,21 +2,19 @@
 
 import contextlib
 import ctypes
-import math
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from typing import TYPE_CHECKING, Any, NamedTuple, Optional, get_args
+from typing import TYPE_CHECKING, Any, NamedTuple, Optional, Union, get_args
 
-import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _abi, _npy
+from . import _abi, _storing
 from ._abi import BLOCK_SIZE, Handle, JobKeywords, JobStats, check, lib, text
-from ._layout import Shape
+from ._elements import as_dtype
+from ._layout import Shape, as_shape
 from ._membership import Membership
-from ._values import exact_array, whole_blocks
 from ._weak import WeakSet
-from .region import STEP_BYTES, Kind, Region, create, region_options
+from .region import Kind, Region, create, region_options
 from .table import Lookups, Table, Updates, gather, gather_async, update
 
 if TYPE_CHECKING:
@@ -209,42 +207,63 @@ class Job:
     def store(
         self,
         name: str,
-        array: ArrayLike,
+        array: Union[ArrayLike, Iterator[ArrayLike]],
         *,
         replace: bool = False,
         writable: bool = False,
         torn_rows: bool = False,
         min_servers: int = 0,
+        progress: _storing.Progress = False,
     ) -> Table:
-        """Copies an array into a new region, as a .npy file in C order.
+        """Copies an array, or an iterator's chunks of rows, into a new region, as a .npy file.
 
         The region is shared if `writable`, and else sealed. Raises TypeError if it can't keep all
         that the array means. The name changes hands last. `torn_rows` is as in Table, and
-        `min_servers` as in `create`.
+        `min_servers` as in `create`. With `progress=True` it shows its progress on standard error.
+        A function is called as `progress(rows done, rows in all or None)`.
         """
-        values = exact_array(array)
-        if values.ndim == 0:
-            raise ValueError("a table needs rows")
-        # A row that spanned blocks could be read, or left, half written.
-        row_bytes = values.itemsize * math.prod(values.shape[1:]) if writable else 0
-        row_bytes = row_bytes if row_bytes <= BLOCK_SIZE else 0
-        block_bytes = BLOCK_SIZE - BLOCK_SIZE % (row_bytes or 1)
-        header = _npy.compose(values.dtype, values.shape, block_bytes)
         kind: Kind = "shared" if writable else "sealed"
-        size_bytes = len(header) + values.nbytes
-        region = self._adopt(
-            create(self._handle, name, size_bytes, kind, replace, row_bytes, min_servers)
-        )
-        with _closing_on_error(region):
-            region.write(0, header[:BLOCK_SIZE])
-            block = 1
-            for content in np.frombuffer(header, np.uint8)[BLOCK_SIZE:], values:
-                for part in whole_blocks(content, STEP_BYTES, block_bytes):
-                    region.write(block + np.arange(len(part)), part)
-                    block += len(part)
-            table = Table(region, torn_rows=torn_rows)
-            region.publish() if writable else region.seal()
-        return table
+        with self._new_region(name, kind, replace, min_servers) as new:
+            with _storing.reporting(name, progress) as report:
+                region = _storing.store(new, array, writable, report)
+            return Table(region, torn_rows=torn_rows)
+
+    def empty(
+        self,
+        name: str,
+        shape: Shape,
+        dtype: DTypeLike,
+        *,
+        replace: bool = False,
+        torn_rows: bool = False,
+        min_servers: int = 0,
+    ) -> Table:
+        """A writable table of zeros, which any node may fill. The keywords are as in `store`."""
+        values = as_dtype(dtype)
+        sizes = tuple(_abi.unsigned("a size", size, 63) for size in as_shape(shape))
+        with self._new_region(name, "shared", replace, min_servers) as new:
+            region = _storing.store_zeros(new, values.base, sizes + values.shape, is_padded=True)
+            return Table(region, torn_rows=torn_rows)
+
+    @contextlib.contextmanager
+    def _new_region(
+        self, name: str, kind: Kind, replace: bool, min_servers: int
+    ) -> Iterator[_storing.Create]:
+        """Gives a function that makes a hidden region, which takes the name if the block ends well.
+
+        Otherwise its room is free at once, though the exception refers to it.
+        """
+        made: list[Region] = []
+
+        def new(size_bytes: int, row_bytes: int) -> Region:
+            job = self._handle
+            made.append(create(job, name, size_bytes, kind, replace, row_bytes, min_servers))
+            closings.enter_context(_closing_on_error(made[0]))
+            return self._adopt(made[0])
+
+        with contextlib.ExitStack() as closings:
+            yield new
+            made[0].seal() if kind == "sealed" else made[0].publish()
 
     def table(
         self,

@@ -2,14 +2,14 @@
 
 import ctypes
 import math
-from typing import Any, Literal, Optional, Union, get_args
+from typing import Any, Iterator, Literal, Optional, Union, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._abi import BLOCK_SIZE, Handle, RegionInfo, RegionOptions, check, lib, text, unsigned
 from ._membership import Membership
-from ._values import bytes_of
+from ._values import bytes_of, pieces
 
 Kind = Literal["shared", "sealed", "private"]
 Data = Union[NDArray[Any], bytes, bytearray, memoryview]
@@ -174,6 +174,21 @@ class Region:
         source = content.ctypes.data
         check(lib.ff_scatter(self._handle, starts.tobytes(), starts.size, length, source))
 
+    def _fill(self, offset: int, values: NDArray[Any]) -> Iterator[int]:
+        """Writes them there in C order, a step at a time, and yields the bytes that are done."""
+        done = 0
+        for piece in pieces(values, STEP_BYTES) if values.nbytes else ():
+            self.scatter(offset + done, piece)
+            done += piece.nbytes
+            yield done
+
+    def compare_swap(self, offset: int, expected: bytes, desired: bytes) -> None:
+        """Replaces those bytes if they are as expected. See ff_compare_swap in rows.h."""
+        if len(expected) != len(desired):
+            raise ValueError(f"{len(desired)} bytes can't take the place of {len(expected)}")
+        start = unsigned("offset", offset, 64)
+        check(lib.ff_compare_swap(self._handle, start, len(expected), expected, desired))
+
     def _gather_into(self, offsets: NDArray[np.int64], length: int, out: NDArray[Any]) -> None:
         try:
             target: object = _NO_BYTES.from_buffer(out)  # type: ignore[arg-type]
@@ -211,6 +226,12 @@ class Region:
         """Brings `size_bytes` and `blocks` up to date, after others have made the region grow."""
         check(lib.ff_refresh(self._handle))
         self._describe()
+
+    def holds(self, size_bytes: int) -> bool:
+        """Whether it is so large by now."""
+        if size_bytes > self.size_bytes:
+            self.refresh()
+        return size_bytes <= self.size_bytes
 
     def seal(self) -> None:
         """Ends the loading of a sealed region, and lets others open it."""

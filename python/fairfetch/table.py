@@ -3,15 +3,18 @@
 import copy
 import math
 import operator
-from typing import TYPE_CHECKING, Any, Callable, Iterable, Optional, Union
+from typing import TYPE_CHECKING, Any, Callable, Iterable, Optional, Union, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from ._abi import BLOCK_SIZE, NUMPY_API, Rows, check
+from ._appends import Appends
 from ._elements import as_rows, element_of
-from ._layout import Layout, Shape, find_layout
+from ._layout import Layout, Shape, as_shape, find_layout
+from ._numpy_index import index_as_numpy, whole_rows
 from ._numpy_take import take_as_numpy
+from ._values import plain_array
 from .region import Region, as_integers
 
 if TYPE_CHECKING:
@@ -25,6 +28,19 @@ stand_ins: list[Callable[["Table"], Any]] = []
 
 def _blank(kind: "type[Table]") -> "Table":
     return kind.__new__(kind)
+
+
+def _present_layout(region: Region, dtype: Optional[DTypeLike], row_shape: Shape) -> Layout:
+    def read(length: int) -> bytes:
+        return region.gather(0, length).tobytes()
+
+    while True:
+        size_bytes = region.size_bytes
+        try:
+            return find_layout(region.name, size_bytes, read, dtype, row_shape)
+        except ValueError:
+            if region.kind == "sealed" or not region.holds(size_bytes + 1):  # After an append.
+                raise
 
 
 class Table(Rows):
@@ -43,13 +59,7 @@ class Table(Rows):
         *,
         torn_rows: bool = False,
     ) -> None:
-        layout = find_layout(
-            region.name,
-            region.size_bytes,
-            lambda length: region.gather(0, length).tobytes(),
-            dtype,
-            row_shape,
-        )
+        layout = _present_layout(region, dtype, row_shape)
         if not layout.shape:
             raise ValueError(f"region '{region.name}' holds one value, not rows")
         if layout.by_column:
@@ -57,35 +67,74 @@ class Table(Rows):
                 f"region '{region.name}' is stored by column: map it with map_sealed, or copy "
                 "the array with store, which lays it out by row"
             )
-        self.__setstate__((region, layout._replace(torn_rows=torn_rows)))
+        grows = dtype is None and not as_shape(row_shape) and Appends.have_room(region, layout)
+        self.__setstate__((region, layout._replace(torn_rows=torn_rows, grows=grows)))
+        len(self)  # Waits for appends that the header's length includes.
 
     def __setstate__(self, state: tuple[Region, Layout]) -> None:
         """A copy is given the layout, since the region's first bytes may suggest another by now."""
         region, layout = state
-        self.region, self._layout = region, layout
-        self.dtype = layout.dtype
-        self.shape = layout.shape
-        self.ndim = len(self.shape)
-        self.size = math.prod(self.shape)
-        self.nbytes = self.size * self.dtype.itemsize
-        self._rows = layout.shape[0]
+        self.region, self.dtype, self.ndim = region, layout.dtype, len(layout.shape)
         self._row_shape = layout.shape[1:]
         self._row_bytes = layout.row_bytes
         self._offset = layout.offset
         self._element = element_of(self.dtype)
-        # Nobody else reads a region that is to be sealed, and a write in doubt prevents its seal.
-        self._refuses_writes = (
-            not layout.torn_rows
-            and region.kind != "sealed"
-            and layout.spans_blocks(region.first_block_bytes, region.block_bytes)
-        )
+        self._take_length(layout)
         sizes = (self._rows, self._row_bytes, self._offset)
         handle = (region, "_open_handle", region._handle.address)
         row_shape = tuple(self._row_shape)
         super().__init__(NUMPY_API, check, self.dtype, row_shape, *handle, *sizes)
+        self._appends: Optional[Appends] = None
+        if layout.grows and layout.row_bytes > 0 and Appends.have_room(region, layout):
+            self._appends = Appends(region, layout)
+            self._lengthen(self._rows)
+
+    def _take_length(self, layout: Layout) -> None:
+        # Nobody else reads a region that is to be sealed, and a write in doubt prevents its seal.
+        self._refuses_writes = (
+            not layout.torn_rows
+            and self.region.kind != "sealed"
+            and layout.spans_blocks(self.region.first_block_bytes, self.region.block_bytes)
+        )
+        self._layout, self.shape, self._rows = layout, layout.shape, layout.shape[0]
+        self.size = math.prod(layout.shape)
+        self.nbytes = layout.size_bytes - layout.offset
+
+    def _grow_to(self, rows: int) -> int:
+        """Gives the length. Of several threads, the last to finish leaves the greatest."""
+        while (rows := self._lengthen(rows)) != self._rows:
+            self._take_length(self._layout._replace(shape=(rows, *self._row_shape)))
+        return rows
 
     def __len__(self) -> int:
-        return self._rows
+        """Includes all appends that have returned, on any node, and brings `shape` up to date."""
+        if self._appends is None or self.region._open_handle is None:
+            return self._rows
+        rows = self._appends.length()
+        if not self.region.holds(self._offset + rows * self._row_bytes):
+            raise ValueError(f"region '{self.region.name}' is shorter than its .npy header says")
+        return self._grow_to(rows)
+
+    def append(self, rows: ArrayLike) -> range:
+        """Adds rows at the end, and gives their ids. Any number of nodes may do so at once."""
+        if self._appends is None:
+            raise ValueError(
+                f"table '{self.region.name}' can't grow: that takes one from `empty` or "
+                "`store(writable=True)`, opened with no dtype or row_shape"
+            )
+        values = plain_array(rows)
+        if values.dtype != self.dtype:
+            shape = np.asarray(rows, self.dtype).shape if self.dtype.names else values.shape
+            values = as_rows(rows, self.dtype, shape, adds=False)
+        if values.shape[:1] == (0,):
+            return range(end := len(self), end)
+        if (values.ndim, values.shape[1:]) != (self.ndim, self._row_shape):
+            raise ValueError(
+                f"an array of shape {values.shape} doesn't hold rows of shape {self._row_shape}"
+            )
+        ids, whole = self._appends.append(values)
+        self._grow_to(whole)
+        return ids
 
     def __repr__(self) -> str:
         return f"<fairfetch.Table {self.region.name!r}: {self.dtype}{list(self.shape)}>"
@@ -93,7 +142,7 @@ class Table(Rows):
     def __array__(self, dtype: DTypeLike = None, copy: Optional[bool] = None) -> NDArray[Any]:
         if copy is False:
             raise ValueError("a table's rows must be copied: use map_sealed for a view")
-        rows = self._read_range(range(self._rows))
+        rows = self._read_range(range(len(self)))
         rows.flags.writeable = bool(copy)
         return np.asarray(rows, dtype)
 
@@ -121,10 +170,13 @@ class Table(Rows):
     def _look_up_slowly(self, ids: Union[ArrayLike, slice]) -> NDArray[Any]:
         """For the ids that the base class doesn't take as they are, or a closed region."""
         self.region._handle  # Raises if it is closed.
+        if isinstance(ids, tuple):
+            return index_as_numpy(self, ids)
+        if cast(object, ids) is ...:
+            return index_as_numpy(self, (ids,))
         if not isinstance(ids, slice):
             return self[self._converted(ids)]
-        chosen = range(*ids.indices(self._rows))
-        rows = self._read_range(chosen) if chosen.step == 1 else self[self._row_numbers(ids)]
+        rows = self._read_range(self._range(ids))
         rows.flags.writeable = False
         return rows
 
@@ -169,11 +221,12 @@ class Table(Rows):
             raise ValueError(
                 f"starts and stops must have one axis of one length: {first.shape} and {last.shape}"
             )
-        for at in np.flatnonzero((first < 0) | (last > self._rows) | (first > last))[:1]:
+        length = len(self) if last.max(initial=0) > self._rows else self._rows
+        for at in np.flatnonzero((first < 0) | (last > length) | (first > last))[:1]:
             named = f"range {at}, from {first[at]} to {last[at]},"
             if first[at] > last[at]:
                 raise ValueError(f"{named} stops before it starts")
-            raise IndexError(f"{named} is outside a table of {self._rows} rows")
+            raise IndexError(f"{named} is outside a table of {length} rows")
         return self.ranges(np.array(first), np.array(last))
 
     def __setitem__(self, ids: Union[ArrayLike, slice], rows: ArrayLike) -> None:
@@ -227,8 +280,15 @@ class Table(Rows):
         self.region._handle
         self._hint(self._converted(ids))
 
+    def _range(self, ids: slice) -> range:
+        known = self._rows
+        is_settled = ids.indices(known) == ids.indices(1 << 62)  # Whatever has been appended.
+        return range(*ids.indices(known if is_settled else len(self)))
+
     def _read_range(self, rows: range) -> NDArray[Any]:
-        """As one range of bytes, with no array of row numbers."""
+        """If it can, as one range of bytes, with no array of row numbers."""
+        if rows.step != 1:
+            return self[np.arange(rows.start, rows.stop, rows.step)]
         out = np.empty((len(rows), *self._row_shape), self.dtype)
         if out.nbytes > 0:
             start = np.array(rows.start * self._row_bytes + self._offset)
@@ -248,23 +308,22 @@ class Table(Rows):
 
     def _row_numbers(self, ids: Union[ArrayLike, slice]) -> NDArray[np.int64]:
         """Within the table, and in the form that the base class never refuses."""
-        if isinstance(ids, slice):
-            return np.arange(*ids.indices(self._rows), dtype=np.int64)
         if isinstance(ids, tuple):
-            raise TypeError(
-                "a table is indexed by row alone: take columns from `table[ids]`. To change them, "
-                "make a copy, `rows = table[ids].copy()`, and store it with `table[ids] = rows`"
-            )
+            return self._row_numbers(whole_rows(ids, self.ndim))
+        if isinstance(ids, slice):
+            chosen = self._range(ids)
+            return np.arange(chosen.start, chosen.stop, chosen.step, dtype=np.int64)
         given = np.asarray(ids)
         if given.dtype == bool and given.ndim > 0:
-            if given.shape != (self._rows,):
+            if given.shape != (self._rows,) and given.shape != (len(self),):
                 raise IndexError(f"a mask of shape {given.shape} doesn't fit {self._rows} rows")
             return np.flatnonzero(given)
-        rows = as_integers(given)
-        outside = rows[(rows < -self._rows) | (rows >= self._rows)]
-        if outside.size > 0:
-            raise IndexError(f"row {outside[0]} is outside a table of {self._rows} rows")
-        return np.asarray(rows % max(self._rows, 1), order="C")
+        rows, length = as_integers(given), self._rows
+        if rows.size > 0 and not 0 <= rows.min() <= rows.max() < length:
+            length = len(self)
+            for row in rows[(rows < -length) | (rows >= length)][:1]:
+                raise IndexError(f"row {row} is outside a table of {length} rows")
+        return np.asarray(rows % max(length, 1), order="C")
 
 
 Lookups = Iterable[tuple[Table, Union[ArrayLike, slice]]]
@@ -298,6 +357,7 @@ def update(updates: Updates, adds: bool) -> None:
     for place, (table, ids, rows, element) in enumerate(parts):
         numbers = table._row_numbers(ids)
         values = as_rows(rows, table.dtype, (*numbers.shape, *table._row_shape), adds)
+        table._require_whole_rows()  # It may have grown.
         parts[place] = table, numbers, values, element
     if not Rows._update(*parts):
         raise ValueError("a table's region was closed meanwhile")

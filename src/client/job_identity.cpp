@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <charconv>
 #include <fstream>
 #include <sstream>
 
@@ -32,6 +33,34 @@ std::string find_credential(const JobIdentity& job, const char* given) {
 // jobs and regions.
 std::uint32_t fingerprint(const std::string& credential) {
   return checksum({}, std::as_bytes(std::span(credential)));
+}
+
+// The lowest of the nodes whose agents have a socket there.
+std::optional<std::uint32_t> first_node(const std::filesystem::path& directory) {
+  std::optional<std::uint32_t> first;
+  std::error_code unknown;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, unknown)) {
+    const std::string name = entry.path().filename();
+    std::uint32_t node = 0;
+    std::from_chars(&name[name.rfind('-') + 1], name.data() + name.size(), node);
+    if (entry.path() == agent_socket(directory, node)) first = std::min(node, first.value_or(node));
+  }
+  return first;
+}
+
+// False, with the options unchanged, if this host has their agent or has no other.
+bool choose_agent_of_this_host(std::string& directory, std::uint32_t& node) {
+  if (access(agent_socket(directory, node).c_str(), F_OK) == 0) return false;
+  const char* const named = secure_getenv("FAIRFETCH_DIR");
+  for (const std::string& each : {directory, std::string(named != nullptr ? named : "")}) {
+    if (const std::optional<std::uint32_t> found = first_node(each)) {
+      if (each == directory && *found == node) return false;  // It has just started again.
+      directory = each;
+      node = *found;
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -77,12 +106,13 @@ JobIdentity JobIdentity::from_token(const std::string& token, const char* creden
   if (!std::getline(fields, directory, '\0') || mark != kTokenMark || name.incarnation == 0) {
     fail(FF_INVALID, "this is not a job's token");
   }
+  const bool is_elsewhere = choose_agent_of_this_host(directory, options.node);
   options.directory = directory.c_str();
   JobIdentity job = from_options(options);
   if (print != fingerprint(job.attach.credential)) {
     fail(FF_DENIED, "the token is of a job with another credential, or of another cluster");
   }
-  job.attach.job = name;
+  if (!is_elsewhere) job.attach.job = name;  // A job lives on one node.
   job.attach.prefetch = prefetch;
   return job;
 }

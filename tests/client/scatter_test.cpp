@@ -3,6 +3,7 @@
 
 #include "base/random.h"
 #include "cluster_fixture.h"
+#include "fairfetch/rows.h"
 
 namespace ff {
 namespace {
@@ -63,6 +64,23 @@ TEST_F(ScatterTest, RangesOfAnySizeChangeOnlyTheirBytesAndTheLaterWins) {
     ASSERT_TRUE(read_all<std::uint8_t>(region) == expected) << length;
     ASSERT_TRUE(read_all<std::uint8_t>(elsewhere) == expected) << length;
   }
+}
+
+TEST_F(ScatterTest, ASwapReplacesOnlyWhatItExpects) {
+  const auto region = create(attach(0), "turns", 2);
+  const auto elsewhere = attach(1).open("turns");
+  const auto swap = [&](std::uint64_t offset, std::uint64_t expected, std::uint64_t desired) {
+    return ff_compare_swap(region.get(), offset, sizeof desired, &expected, &desired);
+  };
+  std::vector<std::uint64_t> wanted(2 * kBlockBytes / 8);
+  for (const auto& [expected, desired, left] : {std::tuple(0, 5, 5), {0, 6, 5}, {5, 7, 7}}) {
+    ASSERT_EQ(swap(8, expected, desired), FF_OK);
+    wanted[1] = left;
+    EXPECT_EQ(read_all<std::uint64_t>(elsewhere), wanted);
+  }
+  EXPECT_EQ(swap(kBlockBytes - 15, 0, 1), FF_INVALID);
+  EXPECT_EQ(swap(2 * kBlockBytes, 0, 1), FF_OUT_OF_RANGE);
+  EXPECT_EQ(read_all<std::uint64_t>(region), wanted);
 }
 
 TEST_F(ScatterTest, WorksOnPrivateRegionsAndOnThoseThatAreLoading) {

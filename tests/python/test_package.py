@@ -87,7 +87,7 @@ def test_a_row_outside_the_table_is_refused(table: fairfetch.Table, ids: Any) ->
         table[ids]
 
 
-@pytest.mark.parametrize("ids", [1.5, [1, 2.0], "1", b"1", True, (1, 2), None, np.timedelta64(1)])
+@pytest.mark.parametrize("ids", [1.5, [1, 2.0], "1", b"1", True, (1.5, 0), None, np.timedelta64(1)])
 def test_only_integers_are_ids(table: fairfetch.Table, ids: Any) -> None:
     with pytest.raises(TypeError):
         table[ids]
