@@ -22,13 +22,14 @@ enum class PatchOp : std::uint8_t {
   kAddBfloat16,
   kAddFloat32,
   kAddFloat64,
+  kStep,  // The bytes are a gradient for the row at that offset: see step_terms.h.
 };
 
 constexpr std::size_t element_bytes(PatchOp op) {
   using enum PatchOp;
   if (op == kAddInt64 || op == kAddFloat64) return 8;
   if (op == kAddInt32 || op == kAddFloat32) return 4;
-  return op == kSet || op == kAddInt8 ? 1 : 2;
+  return op == kSet || op == kAddInt8 || op == kStep ? 1 : 2;
 }
 
 struct BlockHead {
