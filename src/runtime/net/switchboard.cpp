@@ -7,8 +7,6 @@
 namespace ff::net {
 namespace {
 
-constexpr Nanos kBusyGapNs = 500 * kMicrosecond;
-
 template <typename... Types>
 bool is_any_of(const Message& message) {
   return (std::holds_alternative<Types>(message) || ...);
@@ -51,10 +49,6 @@ void Switchboard::unlock(Errands& errands) {
   errands.refusals.clear();
   errands.wake_connector |= std::exchange(errands_.wake_connector, false);
   errands.wake_connector |= connector_.log().take_news();
-  if (errands_.moved_data && now_ - said_busy_at_ > kBusyGapNs) {
-    said_busy_at_ = now_;
-    errands.still_busy = true;
-  }
   errands.moved_data |= std::exchange(errands_.moved_data, false);
   ++turn_;
   lock_.unlock();

@@ -17,7 +17,6 @@ struct Errands {
   bool wake_connector = false;
   bool wake_workers = false;  // Some work is due sooner than it was.
   bool moved_data = false;    // Something other than leases, heartbeats and maps.
-  bool still_busy = false;    // Set every half millisecond while any thread moves data.
 };
 
 // Makes no system call unless memory is short. Every call but lock(), do_chores() and due() needs
@@ -77,7 +76,6 @@ class Switchboard {
   Machine* machine_ = nullptr;
   bool is_short_ = false;
   Nanos now_ = 0;
-  Nanos said_busy_at_ = 0;
   std::uint64_t turn_ = 1;
   Errands errands_;
   std::string head_;

@@ -31,6 +31,7 @@ class TcpHost final : public Host {
     demand.name = options.thread_names[0];
     demand.lanes = {Lane::kDemand};
     demand.is_urgent = true;
+    demand.only_writes = demand_lines_to_ != nullptr || cpu.planner_threads > 0;
     demand.hands_over_bulk = cpu.bulk_threads > 0;
     if (!bulk_threads_work && cpu.planner_threads == 0) demand.lanes.push_back(Lane::kBulk);
     demand_readers_.push_back(add_worker(demand));
@@ -144,10 +145,6 @@ class TcpHost final : public Host {
 
   void wake_others(Errands& errands) {
     if (std::exchange(errands.wake_connector, false)) connector_.wake();
-    // Good prefetching makes misses rare, and each would then find an agent's demand thread asleep.
-    if (std::exchange(errands.still_busy, false) && wire_.counts_receiving()) {
-      for (Worker* worker : demand_readers_) worker->keep_spinning();
-    }
     if (!std::exchange(errands.wake_workers, false)) return;
     for (const auto& worker : workers_) worker->wake_if_work_is_due_sooner();
   }

@@ -38,7 +38,7 @@ Worker::Worker(Options options, Switchboard& board, Wire& wire,
       may_doze_(!options_.spin && options_.delay_ns >= kLongDelayNs),
       poller_(may_doze_),
       delay_line_(wire, options_.delay_ns, may_doze_),
-      window_(options_.spin, usable_cores()) {}
+      window_(options_.spin && !options_.only_writes, usable_cores()) {}
 
 Worker* Worker::current(const Switchboard& board) {
   return this_worker != nullptr && &this_worker->board_ == &board ? this_worker : nullptr;
@@ -107,12 +107,6 @@ void Worker::wake() {
   if (asleep_until_ != kAwake && asleep_until_.exchange(kAwake) != kAwake) poller_.interrupt();
 }
 
-void Worker::keep_spinning() {
-  if (!options_.spin) return;
-  expects_work_ = true;
-  wake();
-}
-
 void Worker::wake_if_work_is_due_sooner() {
   const Nanos until = asleep_until_;
   if (until != kAwake && !options_.only_helps && machine_due() < until) wake();
@@ -133,7 +127,6 @@ void Worker::run() {
     if (has_adopted_) take_adopted();
     take_flushes();
     Nanos now = clock_now();
-    if (expects_work_ && expects_work_.exchange(false)) window_.note_work(now);
     const bool is_crowded = crowding_.is_crowded(now);
     core.want(!options_.roams && window_.needs_core(now) && (!is_crowded || stands_ground_));
     if (crowding_.take_rival()) core.move_on();
@@ -174,8 +167,8 @@ void Worker::poll(Nanos now) {
   flush_idly(events.empty(), now);
   if (events.empty()) window_.note_idle();
   // With a high priority, it would otherwise starve a program on its core and never notice.
-  const bool is_polite =
-      !options_.spin || options_.naps || (stands_ground_ && !window_.is_fresh(now));
+  const bool is_polite = !options_.spin || options_.naps || options_.only_writes ||
+                         (stands_ground_ && !window_.is_fresh(now));
   if (events.empty() && is_polite) std::this_thread::yield();
   handle(events);
   crowding_.note_step(now, clock_now());

@@ -23,6 +23,8 @@ class Worker {
     // Its work comes in long pieces, which a wake-up hardly adds to. So it sleeps as soon as it is
     // idle.
     bool naps = false;
+    // No read waits for it, so it claims no core, and polls only while that usually finds work.
+    bool only_writes = false;
     bool roams = false;  // It claims no core.
     Nanos delay_ns = 0;
     Nanos lease_ns = 0;
@@ -44,7 +46,6 @@ class Worker {
   void flush_soon(ConnectionPtr connection);
   void wake();
   // If it has a core of its own, it acts as if it had just had work.
-  void keep_spinning();
   void wake_if_work_is_due_sooner();
   Poller& poller() { return poller_; }
 
@@ -98,7 +99,6 @@ class Worker {
   static constexpr Nanos kAwake = 0;
   alignas(64) std::atomic<Nanos> asleep_until_ = kAwake;
   std::atomic<bool> woken_ = false;
-  std::atomic<bool> expects_work_ = false;
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> has_adopted_ = false;
   std::mutex adopted_mutex_;
