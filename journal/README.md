@@ -110,6 +110,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 
 - [whole-programs](whole-programs.md): Whole programs as the yardstick
 - [read-path-figures](read-path-figures.md): What the new read path gained
+- [earlier-figures](earlier-figures.md): Figures of earlier releases
 - [first-working](first-working.md): The baseline for speed work
 - [workloads](workloads.md): Workloads: what the predictors are judged on
 - [replay](replay.md): The replay harness

@@ -40,3 +40,17 @@ The targets of 60 Gb/s, 95% of that link and 0.7 s of CPU are all **missed**.
 - Traces of short runs got slower on real processes, where the target was 0.85 of their time. `btree_ranges` took 1.6 to 2.0 times as long, and `row_groups` 1.1 to 1.6.
   `walk`, `hashed`, `sssp` and `merge_runs` were about the same. In the simulator `btree_ranges` is within 5%, so the threads are the likely cause, and not the rules.
   Letting couriers poll for 300 µs changed nothing, and letting the servers' bulk threads do so made it three times as long as before.
+
+## Why `btree_ranges` was slow
+
+Each thread's time on a core showed it. The trace writes once in 95 reads, which is more often than once in 2 ms. So the main threads of the four servers and of the agent
+never stopped polling, each on a claimed core, though since the new read path no read passes through them. The threads that prefetch had no core left, and waited for one
+half as long as they ran. Seconds on 16 cores, the other 16 being busy:
+
+| | earlier read path | before | main threads poll only while it pays | one courier for single reads | both | the first, with two couriers |
+|---|---|---|---|---|---|---|
+| first turn | 1.04 | 2.75 | 1.66 | 1.74 | 1.42 | 1.32 |
+| second, disturbed towards its end | 1.00 | 2.64 | 1.81 | 1.89 | 2.41 | 4.80 |
+
+The first change stays. It left single writes as fast as before (33,000 a second, against 29,000 to 33,000), since writes that follow each other closely still find the thread polling.
+The couriers stay at four, since four reading threads need them. `row_groups` writes nothing, and did not gain.

@@ -106,7 +106,7 @@ Their shares still miss. Each one-thread agent takes in about 6 Gb/s, so the lin
 
 ## With rows, and the rebuilt link
 
-At 8063ecf, on 32 cores. [scale.md](../docs/scale.md#on-one-machine) has the figures. They are worse than the first release's 9 of 10 and 4 of 5, and I did not mend that.
+At 8063ecf, on 32 cores. [earlier-figures](earlier-figures.md#on-one-machine) has the figures. They are worse than the first release's 9 of 10 and 4 of 5, and I did not mend that.
 
 | worst p99 ratio, each run | |
 |---|---|

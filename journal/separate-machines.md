@@ -117,7 +117,7 @@ backups seem all to lie on the next, so a hot server has two links and not three
 
 ## 540 daemons on machines of eight cores
 
-At c5d378f, on 10, 30 and 60 machines. [scale.md](../docs/scale.md#separate-machines) has the figures.
+At c5d378f, on 10, 30 and 60 machines. [earlier-figures](earlier-figures.md#separate-machines) has the figures.
 
 **Layout.** Every machine runs two servers and seven agents. I rejected 15 machines of servers and 50 of agents on paper: a server's machine would
 handle 76,000 packets a second, twice as many. The price is that a tenth of the traffic stays on its machine at the smallest size, which flatters that size.
