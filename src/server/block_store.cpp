@@ -155,6 +155,7 @@ bool BlockStore::patch(Block& block, const BlockPatches& patches, PatchOp op,
   const BlockHead& head = patches.head;
   FF_ASSERT(head.epoch >= block.epoch);
   const BlockKey key{record.region, head.block};
+  if (!marks_.empty()) marks_.before_change(head.shard, key, block, frames_, room());
   const std::size_t size = frames_.at(block.frame).size();
   const bool is_whole = patches.replaces_block(op, size);
   SectorSums::Sectors touched = 0;
@@ -200,6 +201,7 @@ bool BlockStore::apply(ShardId shard, const BlockCopy& copy) {
   if (copy.version == block.version()) {
     if (!copy.doubtful) block.settle();
     mend(shard, copy);
+    for (const WriteId& write : copy.writes) log_.claims().note(write, copy.key.region);
   }
   return copy.version <= block.version() || replace(shard, copy);
 }

@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "server/extent_index.h"
+#include "server/region_marks.h"
 #include "server/write_log.h"
 
 namespace ff {
@@ -87,6 +88,7 @@ class BlockStore {
   [[nodiscard]] std::span<const ShardId> shards_of(RegionId region) const;
 
   WriteLog& log() { return log_; }
+  RegionMarks& marks() { return marks_; }
   FramePool& frames() { return frames_; }
   [[nodiscard]] const FramePool& frames() const { return frames_; }
   [[nodiscard]] std::size_t bookkeeping_bytes() const;
@@ -123,6 +125,7 @@ class BlockStore {
   SectorSums sums_;
   std::array<std::atomic<Sharers>, 1024> sharers_of_missing_;
   Inherit inherit_;
+  RegionMarks marks_;
   std::uint64_t capacity_;
   std::uint64_t size_ = 0;
   absl::btree_set<ShardId> short_;  // As in Holding.

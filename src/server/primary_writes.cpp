@@ -23,6 +23,9 @@ bool counts_on_a_save(const ShardConfig& shard) {
 void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos now) {
   replica_.maps.notice(link, write.map_epoch, now);
   const auto turn_away = [&](Reason reason) {
+    if (link == kOwnLink) {
+      return own_answers_.push_back({.id = write.write.id, .refusals = {{.reason = reason}}});
+    }
     replica_.network.send(link, Lane::kDemand,
                           WriteRefused{write.write.id, write.part, replica_.maps.epoch(), reason});
   };
@@ -67,6 +70,7 @@ void PrimaryWrites::refuse_left(std::uint64_t task, Reason reason) {
 
 // Once its program may have been told that the outcome is unknown, it could replace a later write.
 bool PrimaryWrites::is_wanted(const Staged& staged, Nanos now) const {
+  if (staged.link == kOwnLink) return true;
   return replica_.sessions.vouches_for(staged.link, staged.write, now) &&
          !replica_.store.log().is_stale(staged.write.write);
 }
@@ -361,7 +365,8 @@ void PrimaryWrites::answer_if_done(std::uint64_t task) {
   answer.part = staged.write.part;
   answer.map_epoch = replica_.maps.epoch();
   std::ranges::sort(answer.refusals, {}, &BlockRefusal::block);
-  replica_.network.send(staged.link, staged.lane, std::move(answer));
+  staged.link == kOwnLink ? own_answers_.push_back(std::move(answer))
+                          : replica_.network.send(staged.link, staged.lane, std::move(answer));
   staged_.erase(found);
 }
 

@@ -9,6 +9,9 @@
 
 namespace ff {
 
+// Stands for the link of a write that the server makes itself.
+inline constexpr LinkId kOwnLink = ~LinkId{0};
+
 class PrimaryWrites {
  public:
   // Serves a read again that has waited for a block.
@@ -22,6 +25,8 @@ class PrimaryWrites {
         commits_(replica, mender, std::bind_front(&PrimaryWrites::wake, this)) {}
 
   void on_write(LinkId link, Lane lane, const Write& write, Nanos now);
+  // To the writes that came on kOwnLink.
+  std::vector<Written>& own_answers() { return own_answers_; }
   // It is this write's turn on the link.
   void serve(const Transfer& transfer, Nanos now);
   // While they are held, writes from the bulk lane wait after their turn.
@@ -30,6 +35,10 @@ class PrimaryWrites {
   // Resumes the read once the doubtful block is settled, or its shard has changed. That may be
   // before it returns. False if the block can't be settled now.
   bool await_commit(const Transfer& read, BlockKey key, ShardId shard, Nanos now);
+  // The same, for a caller that looks again later.
+  void settle(BlockKey key, ShardId shard, Block& block, Nanos now) {
+    if (block.commit == kNoCommit && commit_again(key, shard, block, now)) conclude(now);
+  }
 
   [[nodiscard]] bool is_unseen(ShardId shard, BlockKey key) const {
     return commits_.is_unseen(shard, key);
@@ -118,6 +127,7 @@ class PrimaryWrites {
   std::deque<Waiter> woken_reads_;
   std::deque<std::uint64_t> woken_writes_;
   std::vector<Transfer> held_;
+  std::vector<Written> own_answers_;
   bool holds_batches_ = false;
   bool is_concluding_ = false;
   std::uint64_t next_task_ = 1;

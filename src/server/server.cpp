@@ -18,6 +18,8 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
             replica_.store.log().end(ended, replica_.maps.epoch() >= ended.map_epoch);
           },
           [&](const Renew& renew) { on_renew(link, renew, now); },
+          [&](const Cut& cut) { cuts_.on_cut(link, cut, now); },
+          [&](const CallsEnded& ended) { cuts_.on_calls_ended(ended, now); },
           [&](const Usage& usage) { on_usage(link, usage, now); },
           [&](const Invalidated& confirmation) {
             released_.clear();
@@ -120,6 +122,7 @@ void Server::on_renew(LinkId link, const Renew& renew, Nanos now) {
                         Grant{renew.id, replica_.options.entry.incarnation, lease_ns, epoch, now,
                               session_of(link, now)});
   replica_.maps.notice(link, renew.map_epoch, now);
+  cuts_.on_renew(renew, now);
 }
 
 void Server::on_closed(LinkId link, Nanos now) {
@@ -131,6 +134,7 @@ void Server::on_closed(LinkId link, Nanos now) {
   if (own_demand_ != nullptr) own_demand_->on_closed(link, now);
   writes_.on_closed(link, now);
   backup_.on_closed(link, now);
+  cuts_.on_closed(link, now);
   mend_source_.on_closed(link);
   relay_.on_closed(link);
 }
@@ -159,6 +163,7 @@ void Server::run_timers(Nanos now) {
   if (salvaging_.take_news()) report_soon(now);
   if (now < next_heartbeat_) return;
   send_heartbeat(now);
+  cuts_.review(now);
   replica_.store.grace().collect();
   sums_ahead_.look_for_work();
 }
@@ -169,7 +174,8 @@ Nanos Server::next_due(Lane lane) const {
                                   own_demand_ != nullptr ? own_demand_->next_due(lane) : kNever);
   if (lane == Lane::kBulk)
     return std::min({link_due, replica_.scheduler->demand_overdue_at(), sums_ahead_.next_due(),
-                     replica_.store.is_sweeping() ? next_sweep_ : kNever, scrubber_.next_due()});
+                     replica_.store.is_sweeping() ? next_sweep_ : kNever, scrubber_.next_due(),
+                     cuts_.next_due()});
   if (salvaging_.has_news()) return 0;
   return std::min({link_due, next_heartbeat_, replica_.sessions.next_due(), writes_.next_due(),
                    backup_.next_due(), mender_.next_due(), relay_.next_due(),

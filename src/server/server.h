@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "server/backup.h"
+#include "server/cuts.h"
 #include "server/fill_source.h"
 #include "server/mend_source.h"
 #include "server/referrals.h"
@@ -138,6 +139,7 @@ class Server final : public Machine {
   TrafficCounts counts_apart_;
   double demand_limit_ = 0;
   Backup backup_{replica_, mender_};
+  Cuts cuts_{replica_, mender_, writes_};
   FillSource fill_source_{replica_, mender_};
   MendSource mend_source_{replica_, mender_};
 

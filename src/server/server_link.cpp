@@ -34,6 +34,7 @@ void Server::advance_bulk(Nanos now) {
   // No prefetch may pass reads that are in line, so if their threads are behind, this one helps.
   if (replica_.scheduler->demand_overdue_at() <= now) serve_demand(now);
   sweep(now);
+  cuts_.advance(now);
   if (served_ == batch_.size()) pick_batch(now);
   while (served_ < batch_.size()) {
     serve(batch_[served_++], now);

@@ -68,6 +68,7 @@ void Server::on_map(const MapPtr& sent, Nanos now) {
   mender_.on_map(*old, is_replaced());
   const bool has_changed_roles = take_roles(*old, now);
   replica_.publish_map();
+  cuts_.on_map(now);
   if (has_changed_roles) {
     // Refused one by one in their turns, they would leave the link idle for as long as their
     // blocks.

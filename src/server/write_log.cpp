@@ -24,8 +24,10 @@ bool WriteLog::is_stale(const WriteId& write) const {
 }
 
 WriteLog::Record& WriteLog::open(const WriteId& write, RegionId region) {
+  claims_.note(write, region);
   auto& records = nodes_[write.node].slots[write.slot].records;
-  auto* found = std::ranges::find(records, write, &Record::write);
+  auto* found = std::ranges::find_if(
+      records, [&](const Record& each) { return each.write == write && each.region == region; });
   return found != records.end() ? *found : records.emplace_back(Record{write, region});
 }
 
@@ -47,6 +49,7 @@ void WriteLog::end(const WritesEnded& ended, bool has_writers_map) {
 void WriteLog::retire(SlotLog& slot, std::uint64_t below) {
   remove_from(slot.records, [&](const Record& record) {
     if (record.write.id >= below) return false;
+    if (claims_.outlives_agent(record.write, record.region, below)) return false;
     for (const Noted& noted : std::span(record.blocks).first(record.indexed)) {
       const auto contents = index_.find({record.region, noted.block});
       if (contents == index_.end()) continue;

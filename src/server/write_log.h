@@ -11,7 +11,7 @@
 
 #include <vector>
 
-#include "protocol/messages.h"
+#include "server/claims.h"
 
 namespace ff {
 
@@ -50,6 +50,9 @@ class WriteLog {
   void replace(ShardId shard, BlockKey key, std::span<const WriteId> writes);
   void drop_shard(ShardId shard);
 
+  // It notes there each write that it is told of.
+  Claims& claims() { return claims_; }
+
  private:
   using Slot = std::pair<NodeId, std::uint32_t>;
   struct SlotLog {
@@ -73,6 +76,7 @@ class WriteLog {
   void index(Record& record);
   void retire(SlotLog& slot, std::uint64_t below);
 
+  Claims claims_;
   absl::flat_hash_map<NodeId, NodeLog> nodes_;
   absl::flat_hash_map<BlockKey, Contents> index_;
   absl::flat_hash_set<Slot> unindexed_;

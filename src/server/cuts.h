@@ -1,0 +1,52 @@
+// A primary's part in snapshots: it marks regions once no call is half done in them, and then has
+// them copied as they were. Any change to one of its shards ends the cut, so a cut lives in this
+// process's memory alone. docs/snapshots.md has the rules.
+#pragma once
+
+#include "server/region_copier.h"
+
+namespace ff {
+
+class Cuts {
+ public:
+  Cuts(Replica& replica, Mender& mender, PrimaryWrites& writes)
+      : replica_(replica), copier_(replica, mender, writes) {}
+
+  void on_cut(LinkId link, const Cut& order, Nanos now);
+  void on_calls_ended(const CallsEnded& ended, Nanos now);
+  void on_renew(const Renew& renew, Nanos now);
+  void on_closed(LinkId link, Nanos now);
+  void on_map(Nanos now);
+  // With each heartbeat.
+  void review(Nanos now);
+
+  // Copies a few blocks, in the bulk lane's turn.
+  void advance(Nanos now);
+  [[nodiscard]] Nanos next_due() const { return copier_.next_due(); }
+
+ private:
+  struct State {
+    LinkId link = kNoLink;
+    Cut order;  // The last kMark or kCopy.
+    Nanos asked_at = 0;
+    std::vector<Claims::Claim> awaited;
+    bool is_marking = false;
+    bool holds_writers = false;
+  };
+  using Table = std::map<CutId, State>;
+
+  [[nodiscard]] bool leads_all(const Cut& order, Nanos now) const;
+  void begin_mark(State& cut, bool is_new_round, Nanos now);
+  void ask_claimants(const State& cut);
+  void mark_if_drained(State& cut, Nanos now);
+  void mark_drained(Nanos now);
+  void let_writers_go(State& cut, Nanos now);
+  void report_progress(const State& cut);
+  Table::iterator end(Table::iterator cut, ff_status status, Nanos now);
+
+  Replica& replica_;
+  RegionCopier copier_;
+  Table cuts_;
+};
+
+}  // namespace ff

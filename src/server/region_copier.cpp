@@ -1,0 +1,162 @@
+#include "server/region_copier.h"
+
+namespace ff {
+namespace {
+
+// The tenant's own batches wait behind these, for 0.3 ms at 25 Gb/s.
+constexpr std::size_t kFlightsPerCut = 8;
+// Most of them are other servers', and cost only a hash.
+constexpr std::size_t kBlocksPerStep = 2048;
+constexpr std::size_t kPackedBlockBytes = sizeof(BlockHead) + sizeof(PatchHead) + kBlockBytes;
+
+}  // namespace
+
+Nanos RegionCopier::Task::due() const {
+  if (status != FF_OK || (!has_more() && flights == 0)) return 0;
+  return has_more() && flights < kFlightsPerCut ? not_before : kNever;
+}
+
+void RegionCopier::start(const Cut& order) {
+  Task& task = tasks_[order.id] = {order, std::vector<bool>(replica_.map().shards.size())};
+  for (const ShardId shard : order.shards) task.is_own[shard] = true;
+}
+
+void RegionCopier::stop(CutId cut) { tasks_.erase(cut); }
+
+std::uint64_t RegionCopier::progress(CutId cut) const {
+  const auto task = tasks_.find(cut);
+  return task == tasks_.end() ? 0 : task->second.passed_blocks;
+}
+
+Nanos RegionCopier::next_due() const {
+  Nanos due = writes_.own_answers().empty() ? kNever : 0;
+  for (const auto& [cut, task] : tasks_) due = std::min(due, task.due());
+  return due;
+}
+
+std::optional<RegionCopier::Ending> RegionCopier::advance(Nanos now) {
+  for (const Written& answer : std::exchange(writes_.own_answers(), {})) take_answer(answer, now);
+  const auto is_due = [&](const auto& each) { return each.second.due() <= now; };
+  auto next = std::find_if(tasks_.upper_bound(last_turn_), tasks_.end(), is_due);
+  if (next == tasks_.end()) next = std::ranges::find_if(tasks_, is_due);
+  if (next == tasks_.end()) return std::nullopt;
+  last_turn_ = next->first;
+  Task& task = next->second;
+  if (task.status != FF_OK || !task.has_more()) return Ending{last_turn_, task.status};
+  if (task.refused.empty()) {
+    send(task, pack(task, now), now);
+  } else {
+    send(task, std::move(task.refused.back()), now);
+    task.refused.pop_back();
+  }
+  return std::nullopt;
+}
+
+void RegionCopier::take_answer(const Written& answer, Nanos now) {
+  Flight flight = std::move(flights_.extract(answer.id).mapped());
+  free_slots_.push_back(flight.slot);
+  const auto found = tasks_.find(flight.cut);
+  if (found == tasks_.end()) return;
+  Task& task = found->second;
+  --task.flights;
+  for (const BlockRefusal& refusal : answer.refusals) note_refusal(task, refusal.reason, now);
+  if (!answer.refusals.empty()) task.refused.push_back(std::move(flight.batch));
+}
+
+void RegionCopier::note_refusal(Task& task, Reason reason, Nanos now) const {
+  task.not_before = now + replica_.options.timing.retry_ns;
+  if (reason == Reason::kDeleted) task.status = FF_NOT_FOUND;
+  if (reason == Reason::kLost) task.status = FF_DATA_LOST;
+  if (reason == Reason::kFull) task.status = FF_FULL;
+  if (reason == Reason::kCorrupt) task.status = FF_CORRUPT;
+  if (reason == Reason::kInDoubt) task.status = FF_UNAVAILABLE;
+}
+
+RegionCopier::Batch RegionCopier::pack(Task& task, Nanos now) {
+  const auto& [source, target] = task.order.copies[task.copy];
+  Batch batch{target.id};
+  if (replica_.map().is_deleted(source)) {  // Its blocks would seem unwritten.
+    note_refusal(task, Reason::kDeleted, now);
+    return batch;
+  }
+  RegionMarks::Mark* mark = std::ranges::binary_search(task.order.marked, source)
+                                ? &replica_.store.marks().at(source, task.order.id)
+                                : nullptr;
+  const std::uint64_t blocks = target.blocks();
+  const std::uint64_t end = std::min(blocks, std::uint64_t{task.block} + kBlocksPerStep);
+  for (; task.block < end && batch.patches.size() + kPackedBlockBytes <= kMaxWriteBytes;
+       ++task.block, ++task.passed_blocks) {
+    const ShardId shard = target.shard_of(task.block, task.is_own.size());
+    if (shard >= task.is_own.size() || !task.is_own[shard]) continue;
+    if (const auto refusal = pack_block(task, shard, mark, batch.patches, now)) {
+      note_refusal(task, *refusal, now);
+      break;
+    }
+    if (mark != nullptr) mark->images.erase(task.block);
+  }
+  if (mark != nullptr) mark->copied_below = task.block;
+  if (mark != nullptr && mark->has_missed_one) task.status = FF_FULL;
+  if (task.block == blocks) {
+    if (mark != nullptr) mark->keeps_images = false;
+    ++task.copy;
+    task.block = 0;
+  }
+  return batch;
+}
+
+std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
+                                               RegionMarks::Mark* mark,
+                                               std::vector<std::byte>& patches, Nanos now) {
+  const RegionCopy& copy = task.order.copies[task.copy];
+  const BlockKey from{copy.source, task.block};
+  const ShardConfig& config = replica_.map().shards[shard];
+  Block* block = replica_.store.find(shard, from);
+  const RegionMarks::Image* image =
+      mark != nullptr && mark->images.contains(from.block) ? &mark->images[from.block] : nullptr;
+  if (block == nullptr || !block->written() || (image != nullptr && image->data.empty())) {
+    return config.is_lost(from.region) ? std::optional(Reason::kLost) : std::nullopt;
+  }
+  if (image == nullptr) {
+    if (const auto objection = mender_.objection_to(shard, from, *block)) return objection;
+  } else if (!replica_.is_intact(from, image->crc, image->data)) {
+    return Reason::kInDoubt;  // Only the block can be mended, for the next try.
+  }
+  // As a read does, it waits for a write that may yet be undone.
+  if (block->doubtful && (image == nullptr || image->was_doubtful)) {
+    writes_.settle(from, shard, *block, now);
+    return Reason::kRetry;
+  }
+  const Bytes data = image != nullptr ? image->data : replica_.store.frames().at(block->frame);
+  // The writer's checksum moves to the new key, so that no damage on the way can get a sound one.
+  const std::uint32_t seeds = checksum_seed(from) ^ checksum_seed({copy.target.id, from.block});
+  const std::uint32_t crc =
+      (image != nullptr ? image->crc : block->crc.load()) ^ shift_checksum(seeds, data.size());
+  const auto length = static_cast<std::uint16_t>(data.size());
+  patches.reserve(kMaxWriteBytes);
+  append_head(patches, BlockHead{from.block, config.epoch, shard,
+                                 static_cast<std::uint16_t>(sizeof(PatchHead) + length)});
+  append_head(patches, PatchHead{0, length, crc});
+  patches.insert(patches.end(), data.begin(), data.end());
+  return std::nullopt;
+}
+
+// It writes as a node whose id no agent has. A restart brings a new map, so its ids go on rising.
+void RegionCopier::send(Task& task, Batch batch, Nanos now) {
+  if (batch.patches.empty()) return;
+  const Epoch epoch = replica_.maps.epoch();
+  last_id_ = std::max(last_id_ + 1, std::uint64_t{epoch} << 32);
+  if (free_slots_.empty()) free_slots_.push_back(flights_.size());
+  const WriteId id{last_id_, free_slots_.back(), static_cast<NodeId>(~replica_.options.id)};
+  free_slots_.pop_back();
+  ++task.flights;
+  const Flight& flight = flights_[id.id] = {task.order.id, id.slot, std::move(batch)};
+  writes_.on_write(kOwnLink, Lane::kBulk,
+                   {.write = id,
+                    .map_epoch = epoch,
+                    .tenant = task.order.tenant,
+                    .region = flight.batch.target,
+                    .patches = Payload{flight.batch.patches}},
+                   now);
+}
+
+}  // namespace ff
