@@ -10,11 +10,11 @@ from typing import Callable, Optional
 import torch
 from torch.optim.swa_utils import AveragedModel
 
+from ._kernels import Rows
 from ._state import parts, restore_rows, saved_rows
 from ._tensors import as_array, as_tensor
-from .table import Table
 
-Pairs = list[tuple[Table, Table]]  # Each mean, and the table that it follows.
+Pairs = list[tuple[Rows, Rows]]  # Each mean, and the table that it follows.
 
 _update_parameters = AveragedModel.update_parameters
 

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._abi import Error
+from ._kernels import Rows
 from ._layout import Layout
 from .job import Job
 from .region import STEP_BYTES, blank_copy
@@ -21,19 +22,25 @@ RowsOf = Callable[[slice], NDArray[Any]]
 _MAP_NORESERVE = getattr(mmap, "MAP_NORESERVE", 0x4000)  # Python names it since 3.13.
 
 
-def parts(table: Table, span: slice = slice(None)) -> Iterator[slice]:
+def parts(table: Rows, span: slice = slice(None)) -> Iterator[slice]:
     """Cuts these consecutive rows into parts that fit in local memory."""
     step = max(STEP_BYTES * len(table) // max(table.nbytes, 1), 1)
     first, end, _ = span.indices(len(table))
     return (slice(start, min(start + step, end)) for start in range(first, end, step))
 
 
-def identity(table: Optional[Table]) -> object:
-    """The same for every opening of a table."""
+def is_frozen(table: Rows) -> bool:
+    return table.region._is_frozen if isinstance(table, Table) else not table.flags.writeable
+
+
+def identity(table: Optional[Rows]) -> object:
+    """The same for every opening of a table, and for every view of all of an array."""
+    if isinstance(table, np.ndarray):
+        return table.ctypes.data, table.strides, table.shape, table.dtype
     return None if table is None else (table.region._id, table.shape, table.dtype)
 
 
-def has_rows(table: Table, rows_of: RowsOf, span: slice = slice(None)) -> bool:
+def has_rows(table: Rows, rows_of: RowsOf, span: slice = slice(None)) -> bool:
     return all(table[part].tobytes() == rows_of(part).tobytes() for part in parts(table, span))
 
 
@@ -56,16 +63,16 @@ def gathered(
     return np.ndarray(shape, dtype, mapping)
 
 
-def saved_rows(table: Table) -> NDArray[Any]:
+def saved_rows(table: Rows) -> NDArray[Any]:
     """A copy."""
     return gathered((table[part] for part in parts(table)), table.dtype, table.shape)
 
 
-def restore_rows(table: Table, rows_of: RowsOf) -> None:
+def restore_rows(table: Rows, rows_of: RowsOf) -> None:
     """`rows_of(slice)` gives the saved rows. Raises ValueError if a sealed table has others."""
     for part in parts(table):
         rows = np.asarray(rows_of(part), table.dtype)
-        if not table.region._is_frozen:
+        if not is_frozen(table):
             table[part] = rows
         elif table[part].tobytes() != rows.tobytes():
             raise ValueError(f"{table!r} is sealed, and has other rows")

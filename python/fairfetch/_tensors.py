@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from ._elements import BFLOAT16
 from ._guarded import GuardedTensor
-from .table import Table
+from ._kernels import Rows
 
 
 def as_array(tensor: torch.Tensor) -> NDArray[Any]:
@@ -30,7 +30,7 @@ def as_tensor(array: NDArray[Any]) -> torch.Tensor:
     return tensor if array.flags.writeable else GuardedTensor(tensor)
 
 
-def dtype_of(table: Table) -> torch.dtype:
+def dtype_of(table: Rows) -> torch.dtype:
     return as_tensor(np.empty(0, table.dtype)).dtype
 
 

@@ -4,27 +4,26 @@ import sys
 import threading
 import types
 import weakref
-from typing import Any, Optional
+from typing import Any, Iterable, Optional, Sequence
 
 import numpy as np
 import torch
-from torch.nn import functional
 
 from . import _averaging
 from ._calls import arguments_of
-from ._kernels import Ids, checked_ids
-from ._learning import Learn, Learner, check_training
-from ._staging import Stage
-from ._state import SavedTable, has_rows, identity, restore_rows
+from ._compiling import is_tracing, outside_graphs
+from ._kernels import Rows
+from ._learning import Learner, can_learn, check_training
+from ._pooling import Learning, Pooler, Pooling, checked_table
+from ._state import SavedTable, has_rows, identity, is_frozen, restore_rows
 from ._state_tensors import state_tensor
-from ._steps import dense, widened
 from ._tensors import as_array, as_tensor, dtype_of
 from ._weak import WeakSet
 from .table import Table, stand_ins
 
-__all__ = ["Embedding", "EmbeddingBag", "as_array", "as_tensor"]
+__all__ = ["Embedding", "EmbeddingBag", "EmbeddingBagCollection", "as_array", "as_tensor"]
 
-_modules: "WeakSet[_Lookup]" = WeakSet()
+_modules: "WeakSet[_Tables]" = WeakSet()
 # A pickler holds them until it has finished, so all that share a region still do once loaded.
 _being_saved: "weakref.WeakValueDictionary[object, SavedTable]" = weakref.WeakValueDictionary()
 
@@ -33,9 +32,19 @@ _former: Any = types.SimpleNamespace(GivenCopies=tuple)
 sys.modules[f"{__package__}._given_copies"] = _former
 
 
-def _restore(table: Table, saved: torch.Tensor) -> None:
+def _described(table: Rows) -> str:
+    return repr(table) if isinstance(table, Table) else f"<array: {table.dtype}{list(table.shape)}>"
+
+
+def _checked_mode(mode: str) -> str:
+    if mode not in ("sum", "mean", "max"):
+        raise ValueError(f"mode must be sum, mean or max, not {mode!r}")
+    return mode
+
+
+def _restore(table: Rows, saved: torch.Tensor) -> None:
     if tuple(saved.shape) != table.shape:
-        raise ValueError(f"its shape {list(saved.shape)} doesn't fit {table!r}")
+        raise ValueError(f"its shape {list(saved.shape)} doesn't fit {_described(table)}")
     dtype = dtype_of(table)
     restore_rows(table, lambda part: as_array(saved[part].to(dtype)))
 
@@ -46,7 +55,8 @@ def _for_checkpoint(table: Table) -> Optional[SavedTable]:
     if save is None:
         return None
     tables = (each for module in _modules for each in module._tables("").values())
-    still_open = (each for each in tables if each.region._open_handle is not None)
+    far = (each for each in tables if isinstance(each, Table))
+    still_open = (each for each in far if each.region._open_handle is not None)
     owned = next((each for each in still_open if each.region._id == table.region._id), None)
     if owned is None:
         return None
@@ -61,124 +71,60 @@ def _for_checkpoint(table: Table) -> Optional[SavedTable]:
 stand_ins.append(_for_checkpoint)
 
 
-def _is_tracing() -> bool:
-    fx = sys.modules.get("torch.fx.experimental.proxy_tensor")
-    fx_mode = getattr(fx, "get_innermost_proxy_mode", lambda: None)  # Since PyTorch 2.0.
-    return bool(torch.jit.is_tracing()) or fx_mode() is not None
+class _Tables(Learner):
+    """What all the modules share: tables that are hinted, learn, and are saved."""
 
-
-class _FromSwitch(torch.autograd.Function):  # type: ignore[misc]
-    """Makes rows depend on a switch, so that they get a gradient exactly when a parameter would."""
-
-    @staticmethod
-    def forward(
-        context: Any, switch: torch.Tensor, rows: torch.Tensor, ids: Ids, learn: Learn
-    ) -> torch.Tensor:
-        context.set_materialize_grads(False)
-        context.ids, context.learn = ids, learn
-        return rows
-
-    @staticmethod
-    def backward(context: Any, gradient: Optional[torch.Tensor]) -> tuple[Any, ...]:
-        if gradient is not None and context.learn.is_wanted(context):
-            context.learn([(0, context.ids, widened(dense(gradient.detach())).cpu())])
-        return context.learn.switch_gradient(), None, None, None
-
-
-class _Lookup(Learner):
-    def __init__(
-        self,
-        table: Table,
-        padding_idx: Optional[int],
-        lr: Optional[float],
-        adagrad: Optional[Table],
-        persistent: bool,
-    ) -> None:
+    def __init__(self, tables: Sequence[Rows], lr: Optional[float], persistent: bool) -> None:
         super().__init__()
-        if len(table.shape) != 2:
-            raise ValueError(f"an embedding's table has two axes, not {len(table.shape)}")
-        self.num_embeddings, self.embedding_dim = table.shape
-        if padding_idx is not None:
-            if not -self.num_embeddings <= padding_idx < self.num_embeddings:
-                raise ValueError(f"padding_idx {padding_idx} is outside {table!r}")
-            padding_idx %= self.num_embeddings
-        check_training(table, lr, adagrad)
-        self.padding_idx, self.lr, self.adagrad = padding_idx, lr, adagrad
-        self.persistent = persistent
-        self._stage = Stage(table, merges=True)
-        self._dtype = dtype_of(table)
+        self._pooler, self.lr, self.persistent = Pooler(tables), lr, persistent
+        for table in self.tables:
+            check_training(table, lr)
         self._fit_switch()
         _modules.add(self)
 
     @property
-    def tables(self) -> list[Table]:
-        return [self.table]
-
-    @property
-    def table(self) -> Table:
-        return self._stage.table
-
-    @table.setter
-    def table(self, table: Table) -> None:
-        if (table.shape[1:], table.dtype) != (self.table.shape[1:], self.table.dtype):
-            raise ValueError(f"the rows of {table!r} are not like those of {self.table!r}")
-        check_training(table, self.lr, None)
-        self._stage, self.num_embeddings = Stage(table, merges=True), len(table)
-        self._fit_switch()
+    def tables(self) -> list[Rows]:
+        return list(self._pooler.tables)
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         state.pop("_given", None)  # These two are of release 0.2.
         learns = state.pop("_learns", True)
+        if "_stage" in state:  # Of releases 0.2 and 0.3.
+            state["_pooler"] = Pooler([state.pop("_stage").table])
         super().__setstate__({"persistent": True} | state)
         if "table_switch" not in self._parameters:
             self._fit_switch(learns)
         _modules.add(self)
 
-    def hint(self, ids: Any) -> None:
-        """Says that these ids will be looked up soon."""
-        rows = self._checked(ids)
-        is_updated = self.lr is not None and self.training and self._is_thawed()
-        self._stage.hint(rows, is_updated)
-        if self.adagrad is not None and is_updated:
-            self.adagrad.hint(rows)
+    def _hint(self, inputs: Sequence[Any]) -> None:
+        """A step voids the cached rows of every block that it writes, so learners take no hints."""
+        learns = self.training and self._is_thawed() and torch.is_grad_enabled()
+        far = (isinstance(each, Table) and not (learns and can_learn(each)) for each in self.tables)
+        if any(wanted := list(far)):
+            self._pooler.hint(inputs, wanted)
 
-    def extra_repr(self) -> str:
-        return f"{self.table!r}, lr={self.lr}"
-
-    def _checked(self, ids: Any) -> Ids:
-        given = as_array(ids) if isinstance(ids, torch.Tensor) else ids
-        return checked_ids(given, self.num_embeddings, "id")
-
-    def _fetch(
-        self, ids: torch.Tensor, widen: bool = False
-    ) -> tuple[torch.Tensor, torch.Tensor, Optional[int]]:
-        """The distinct rows, each id's place among them, and the padding's if it is there."""
-        if _is_tracing():
+    def _learning(self) -> Learning:
+        """Each lookup begins with it."""
+        if is_tracing():
             raise RuntimeError("a lookup can't be traced: the trace would keep the example's rows")
         if self.persistent and ("weight" in vars(self) or "weight" in self._parameters):
             raise RuntimeError("the weights are a table's: set `table`, and not `weight`")
         learn = self._learner()
-        found, distinct, places = self._stage.read(self._checked(ids))
-        rows = as_tensor(found).to(ids.device)
-        if widen:
-            rows = widened(rows)
-        if learn is not None:
-            rows = _FromSwitch.apply(self.table_switch, rows, distinct, learn)
-        padding = None
-        if self.padding_idx is not None and self.padding_idx in distinct:
-            padding = int(np.argmax(distinct == self.padding_idx))
-        return rows, torch.from_numpy(places).to(ids.device), padding
+        return None if learn is None else (self.table_switch, learn)
 
-    def _tables(self, prefix: str) -> dict[str, Table]:
+    def _named_tables(self) -> dict[str, Optional[Rows]]:
+        raise NotImplementedError
+
+    def _tables(self, prefix: str) -> dict[str, Rows]:
         """By their keys in a state_dict."""
-        tables = {"weight": self.table, "adagrad": self.adagrad} if self.persistent else {}
+        tables = self._named_tables() if self.persistent else {}
         return {prefix + name: table for name, table in tables.items() if table is not None}
 
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, *rest: Any) -> None:
         super()._save_to_state_dict(destination, prefix, *rest)
         destination.pop(prefix + "table_switch", None)
         for key, table in self._tables(prefix).items():
-            destination[key] = state_tensor(table)
+            destination[key] = state_tensor(table) if isinstance(table, Table) else as_tensor(table)
 
     def _load_from_state_dict(
         self,
@@ -205,20 +151,61 @@ class _Lookup(Learner):
                 errors.append(f"can't load {key}: {error}")
 
 
+class _OneTable(_Tables):
+    def __init__(
+        self,
+        table: Rows,
+        padding_idx: Optional[int],
+        lr: Optional[float],
+        adagrad: Optional[Table],
+        persistent: bool,
+    ) -> None:
+        self.num_embeddings, self.embedding_dim = checked_table(table).shape
+        if padding_idx is not None:
+            if not -self.num_embeddings <= padding_idx < self.num_embeddings:
+                raise ValueError(f"padding_idx {padding_idx} is outside {table!r}")
+            padding_idx %= self.num_embeddings
+        check_training(table, lr, adagrad)
+        self.padding_idx, self.adagrad = padding_idx, adagrad
+        super().__init__([table], lr, persistent)
+
+    @property
+    def table(self) -> Any:
+        return self._pooler.tables[0]
+
+    @table.setter
+    def table(self, table: Rows) -> None:
+        if (table.shape[1:], table.dtype) != (self.table.shape[1:], self.table.dtype):
+            raise ValueError(f"the rows of {table!r} are not like those of {self.table!r}")
+        check_training(table, self.lr, None)
+        self._pooler, self.num_embeddings = Pooler([table]), len(table)
+        self._fit_switch()
+
+    def hint(self, ids: Any) -> None:
+        """Says that these ids will be looked up soon."""
+        self._hint([ids])
+
+    def extra_repr(self) -> str:
+        return f"{_described(self.table)}, lr={self.lr}"
+
+    def _named_tables(self) -> dict[str, Optional[Rows]]:
+        return {"weight": self.table, "adagrad": self.adagrad}
+
+
 def _tables_to_average(averaged: Any, model: torch.nn.Module) -> Optional[_averaging.Pairs]:
     """Pairs the modules by their order, as PyTorch does parameters."""
     means, sources = (
-        [each for each in whole.modules() if isinstance(each, _Lookup)]
+        [table for each in whole.modules() if isinstance(each, _Tables) for table in each.tables]
         for whole in (averaged.module, model)
     )
-    if [each.table.shape for each in means] != [each.table.shape for each in sources]:
+    if [table.shape for table in means] != [table.shape for table in sources]:
         raise RuntimeError("the averaged model's tables don't have the shapes of this model's")
-    pairs = {identity(mean.table): (mean.table, each.table) for mean, each in zip(means, sources)}
+    pairs = {identity(mean): (mean, table) for mean, table in zip(means, sources)}
     changing = []
     for mean, table in pairs.values():
         if identity(mean) == identity(table):
             continue
-        if not mean.region._is_frozen:
+        if not is_frozen(mean):
             changing.append((mean, table))
         elif not has_rows(mean, table.__getitem__):
             raise RuntimeError(f"{mean!r} is sealed, so it can't take the average of {table!r}")
@@ -228,7 +215,7 @@ def _tables_to_average(averaged: Any, model: torch.nn.Module) -> Optional[_avera
 _averaging.include_tables(_tables_to_average)
 
 
-class Embedding(_Lookup):
+class Embedding(_OneTable):
     """Like torch.nn.Embedding. Its weights are no parameter, so optimizers leave them out.
 
     Given `lr`, each backward pass in training mode adds its step of SGD to the writable table, and
@@ -243,7 +230,7 @@ class Embedding(_Lookup):
 
     def __init__(
         self,
-        table: Table,
+        table: Rows,
         *,
         padding_idx: Optional[int] = None,
         lr: Optional[float] = None,
@@ -252,18 +239,17 @@ class Embedding(_Lookup):
     ) -> None:
         super().__init__(table, padding_idx, lr, adagrad, persistent)
 
+    @outside_graphs
     def forward(self, input: torch.Tensor) -> torch.Tensor:
-        rows, places, padding = self._fetch(input)
-        found = functional.embedding(places.view(-1), rows, padding, sparse=True)
-        return found.view(*places.shape, self.embedding_dim)
+        return self._pooler.rows([input], self.padding_idx, self._learning())[0]
 
 
-class EmbeddingBag(_Lookup):
+class EmbeddingBag(_OneTable):
     """Like torch.nn.EmbeddingBag. It trains as Embedding does."""
 
     def __init__(
         self,
-        table: Table,
+        table: Rows,
         mode: str = "mean",
         *,
         include_last_offset: bool = False,
@@ -273,24 +259,69 @@ class EmbeddingBag(_Lookup):
         persistent: bool = True,
     ) -> None:
         super().__init__(table, padding_idx, lr, adagrad, persistent)
-        if mode not in ("sum", "mean", "max"):
-            raise ValueError(f"mode must be sum, mean or max, not {mode!r}")
-        self.mode, self.include_last_offset = mode, include_last_offset
+        self.mode, self.include_last_offset = _checked_mode(mode), include_last_offset
 
+    @outside_graphs
     def forward(
         self,
         input: torch.Tensor,
         offsets: Optional[torch.Tensor] = None,
         per_sample_weights: Optional[torch.Tensor] = None,
     ) -> torch.Tensor:
-        rows, places, padding = self._fetch(input, widen=True)
-        return functional.embedding_bag(
-            places,
-            rows,
-            offsets,
-            mode=self.mode,
-            sparse=self.mode != "max",
-            per_sample_weights=None if per_sample_weights is None else widened(per_sample_weights),
-            include_last_offset=self.include_last_offset,
-            padding_idx=padding,
-        ).to(self._dtype)
+        bags = input if offsets is None else (input, offsets)
+        if per_sample_weights is not None:
+            bags = input, offsets, per_sample_weights
+        how = Pooling(self.mode, bool(self.include_last_offset), self.padding_idx)
+        return self._pooler.pool([bags], how, self._learning())[0]
+
+
+class EmbeddingBagCollection(_Tables):
+    """An EmbeddingBag for each table, all of which are read in one round trip.
+
+    A table may be an ndarray, which is used where it lies. The tables learn as Embedding's does,
+    all by one `table_switch`, and those that are sealed or read-only stay as they are.
+    """
+
+    def __init__(
+        self,
+        tables: Iterable[Rows],
+        mode: str = "sum",
+        *,
+        include_last_offset: bool = False,
+        lr: Optional[float] = None,
+        persistent: bool = True,
+    ) -> None:
+        if isinstance(tables, (Table, np.ndarray)):
+            raise TypeError("a collection takes a list of tables, not one table")
+        if not (tables := list(tables)):
+            raise ValueError("a collection needs at least one table")
+        super().__init__(tables, lr, persistent)
+        self.mode, self.include_last_offset = _checked_mode(mode), include_last_offset
+
+    @outside_graphs
+    def forward(self, inputs: Sequence[Any], concatenate: bool = False) -> Any:
+        """A list with each table's pooled rows, or with `concatenate` their `torch.cat(..., 1)`.
+
+        Each table's input is ids with two axes, a jagged nested tensor, `(ids, offsets)`, or
+        `(ids, offsets, per_sample_weights)`, as torch.nn.EmbeddingBag takes them.
+        """
+        how = Pooling(self.mode, bool(self.include_last_offset), None)
+        results = self._pooler.pool(self._checked(inputs), how, self._learning(), concatenate)
+        return results[0] if concatenate else results
+
+    def hint(self, inputs: Sequence[Any]) -> None:
+        """Says that these inputs will be looked up soon."""
+        self._hint(self._checked(inputs))
+
+    def extra_repr(self) -> str:
+        return "\n".join([*map(_described, self.tables), f"mode={self.mode!r}, lr={self.lr}"])
+
+    def _checked(self, inputs: Sequence[Any]) -> Sequence[Any]:
+        if not isinstance(inputs, (list, tuple)):
+            raise TypeError(f"give a list with each table's bags, not a {type(inputs).__name__}")
+        if len(inputs) != len(self._pooler.tables):
+            raise ValueError(f"there are {len(inputs)} inputs for {len(self.tables)} tables")
+        return inputs
+
+    def _named_tables(self) -> dict[str, Optional[Rows]]:
+        return {f"{place}.weight": table for place, table in enumerate(self.tables)}

@@ -1,10 +1,9 @@
 """The embedding modules give, and learn, what PyTorch's own do."""
 
-import functools
 import multiprocessing
 import pickle
-import queue
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Iterator
 
@@ -13,8 +12,8 @@ import torch
 from harness import FAIRFETCH, SOURCE, kill_all, output
 
 import fairfetch
-from fairfetch import _staging
-from fairfetch.torch import Embedding, EmbeddingBag, as_array, as_tensor
+from fairfetch import _pooling
+from fairfetch.torch import Embedding, EmbeddingBag, EmbeddingBagCollection, as_array, as_tensor
 
 ROWS, WIDTH = 5000, 24
 
@@ -102,43 +101,25 @@ def test_a_write_after_the_hint_is_seen(job: fairfetch.Job) -> None:
             assert torch.all(far(ids) == n)
 
 
-@pytest.mark.parametrize("waits", [False, True])
-def test_hints_stop_while_the_program_waits_for_its_rows(
-    job: fairfetch.Job, monkeypatch: pytest.MonkeyPatch, waits: bool
-) -> None:
-    weights = torch.randn(ROWS, WIDTH)
-    table = store(job, weights)
-    hints: list[Any] = []
-    monkeypatch.setattr(table, "hint", hints.append)
-
-    def start(threads: object, work: Any) -> Any:
-        """Does it at once, or only when its result is needed."""
-        result = functools.cache(work)
-        if not waits:
-            result()
-        return result
-
-    monkeypatch.setattr(_staging, "_start", start)
-    far = Embedding(table)
-    batches = torch.randint(ROWS, (10, 2000))
-    for ids in fairfetch.Lookahead(batches, far):
-        assert torch.equal(far(ids), weights[ids])
-    assert len(hints) == (4 if waits else 10)
-
-
 def test_training_hints_nothing_that_its_own_update_would_void(
     job: fairfetch.Job, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    table = store(job, torch.zeros(6000, 1024), writable=True)  # Each row starts in its own block.
-    hints: "queue.Queue[list[int]]" = queue.Queue()
-    monkeypatch.setattr(table, "hint", lambda ids: hints.put(ids.tolist()))
-    far = Embedding(table, lr=1)
-    batches = [torch.arange(first, first + 2000) for first in (0, 1500, 3400)]
-    wanted = [range(2000, 3500), range(3500, 5400)]
-    for ids in fairfetch.Lookahead(batches, far):
-        assert hints.empty()
-        far(ids)
-        assert not wanted or hints.get(timeout=60) == list(wanted.pop(0))
+    hinted: list[Any] = []
+    monkeypatch.setattr(_pooling._bags, "hint", lambda *call: hinted.extend(s[0] for s in call[2]))
+    sealed = store(job, torch.zeros(ROWS, WIDTH), "sealed")
+    trained = store(job, torch.zeros(ROWS, WIDTH), writable=True)
+    far, ids = EmbeddingBagCollection([sealed, trained]), [torch.tensor([[1]])] * 2
+    far.hint(ids)
+    assert hinted == [sealed]
+    far.eval().hint(ids)
+    assert hinted == [sealed, sealed, trained]
+
+
+def test_a_hint_fetches_the_rows(job: fairfetch.Job) -> None:
+    far, deadline = EmbeddingBag(store(job, torch.ones(ROWS, WIDTH))), time.monotonic() + 60
+    while job.stats().prefetched_blocks == 0:
+        assert time.monotonic() < deadline
+        far.hint((torch.randint(ROWS, (100,)), torch.tensor([0])))
 
 
 @pytest.mark.parametrize("bags", [False, True])

@@ -2,6 +2,7 @@
 
 import abc
 import contextlib
+import functools
 import time
 from typing import Any, Callable
 
@@ -48,7 +49,7 @@ class Serving(Recommender):
 
     @staticmethod
     def variants() -> list[Any]:
-        return [Local, AsToday, AtItsBest, OnParameterServer, OnValkey]
+        return [Local, LocalAtItsBest, AsToday, AtItsBest, OnParameterServer, OnValkey]
 
     def check(self, variant: Any, results: list[Any]) -> None:
         for scores, expected in zip(results, self._expected, strict=True):
@@ -92,6 +93,17 @@ class Local(_Serves):
         return Bags([local_bag(table, learns=False) for table in tables])
 
 
+def _collection(tables: list[Any]) -> Callable[[Any], torch.Tensor]:
+    return functools.partial(fairfetch.torch.EmbeddingBagCollection(tables), concatenate=True)
+
+
+class LocalAtItsBest(_Serves):
+    name = "local-best"
+
+    def bags(self) -> Callable[[Any], torch.Tensor]:
+        return _collection(self.program.tables(self.program.rows))
+
+
 class AsToday(_Serves):
     name = "fairfetch"
 
@@ -116,11 +128,7 @@ class AtItsBest(AsToday):
     name = "fairfetch-best"
 
     def bags(self) -> Callable[[Any], torch.Tensor]:
-        def pool(ids: list[torch.Tensor]) -> torch.Tensor:
-            found = self._job.gather(zip(self._tables, [each.numpy() for each in ids]))
-            return torch.cat([torch.from_numpy(rows).sum(1) for rows in found], 1)
-
-        return pool
+        return _collection(self._tables)
 
 
 class _Fused(_Serves):

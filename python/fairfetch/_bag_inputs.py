@@ -1,0 +1,115 @@
+"""The forms in which a program may give one table's bags, and PyTorch's errors for wrong ones."""
+
+import contextlib
+from typing import Any, NamedTuple, Optional
+
+import numpy as np
+import torch
+
+from ._kernels import Ids, Rows, checked_ids
+from ._tensors import as_array
+from .region import as_integers
+
+
+class Bags(NamedTuple):
+    ids: Ids
+    offsets: Optional[Ids]  # Exactly if the ids have one axis.
+    weights: Optional[torch.Tensor]
+    has_last_offset: bool
+    device: torch.device
+
+    def as_arrays(self) -> tuple[Any, ...]:
+        """As bag_lookups.cpp takes them."""
+        weights = None if self.weights is None else as_array(self.weights.double().contiguous())
+        return self.ids, self.offsets, weights, self.has_last_offset
+
+
+def on_host(values: Any) -> Any:
+    return as_array(values) if isinstance(values, torch.Tensor) else values
+
+
+def device_of(values: Any) -> torch.device:
+    return values.device if isinstance(values, torch.Tensor) else torch.device("cpu")
+
+
+def ids_of(given: Any) -> Any:
+    """Without their bags."""
+    ids = given[0] if _has_parts(given) else given
+    return on_host(ids.values() if getattr(ids, "is_nested", False) else ids)
+
+
+def ids_within(table: Rows, ids: Any) -> Ids:
+    with contextlib.suppress(IndexError):
+        return checked_ids(ids, table.shape[0], "id")
+    return checked_ids(ids, len(table), "id")  # It reads how many rows have been appended.
+
+
+def _has_parts(given: Any) -> bool:
+    """A DataLoader turns tuples into lists."""
+    is_short = isinstance(given, (tuple, list)) and 1 <= len(given) <= 3
+    return is_short and isinstance(given[0], (torch.Tensor, np.ndarray))
+
+
+def unchecked_arrays(given: Any, has_last_offset: bool) -> Any:
+    """The usual forms, quickly. For any other it raises, or gives what the lookup refuses."""
+    if type(given) is torch.Tensor:
+        return given.contiguous().numpy()
+    if type(given) is np.ndarray:
+        return given
+    if type(given) not in (tuple, list):
+        return None
+    ids, offsets = given
+    return ids.numpy(), offsets.numpy(), None, has_last_offset
+
+
+def _values_of(jagged: torch.Tensor) -> torch.Tensor:
+    if jagged.layout != torch.jagged or jagged.dim() != 2:
+        raise ValueError("a nested tensor of bags must have two axes, and the layout torch.jagged")
+    return jagged.values() if jagged.lengths() is None else torch.cat(jagged.unbind())
+
+
+def _unnested(ids: torch.Tensor, weights: Any) -> tuple[torch.Tensor, torch.Tensor, Any]:
+    values, offsets = _values_of(ids), ids.offsets()
+    if ids.lengths() is not None:  # It has holes.
+        offsets = torch.nn.functional.pad(ids.lengths().cumsum(0), (1, 0))
+    if weights is not None and not getattr(weights, "is_nested", False):
+        raise ValueError("if the ids are nested, per_sample_weights must be nested too")
+    return values, offsets, None if weights is None else _values_of(weights)
+
+
+def _checked_offsets(given: Any, ids: int, has_last_offset: bool) -> Ids:
+    offsets = np.array(as_integers(on_host(given)))
+    if offsets.ndim != 1:
+        raise ValueError(f"offsets must have one axis, not {offsets.ndim}")
+    if has_last_offset and offsets.size == 0:
+        raise RuntimeError("include_last_offset needs at least one offset")
+    if offsets[:1].any() or (np.diff(offsets, append=ids) < 0).any():
+        raise RuntimeError(f"offsets must start at 0, never fall, and stay within the {ids} ids")
+    return offsets
+
+
+def checked_bags(given: Any, table: Rows, mode: str, has_last_offset: bool) -> Bags:
+    """Of ids, or of (ids, offsets) or (ids, offsets, weights), where offsets may be None."""
+    ids, offsets, weights = (*given, None, None)[:3] if _has_parts(given) else (given, None, None)
+    is_nested, has_offsets = getattr(ids, "is_nested", False), offsets is not None
+    if is_nested:
+        (ids, offsets, weights), has_last_offset = _unnested(ids, weights), True
+    numbers = ids_within(table, on_host(ids))
+    if numbers.ndim not in (1, 2):
+        raise ValueError(f"bags of ids must have one axis or two, not {numbers.ndim}")
+    if has_offsets and (is_nested or numbers.ndim == 2):
+        raise ValueError("if the ids have two axes, offsets must be None")
+    if numbers.ndim == 1:
+        if offsets is None:
+            raise ValueError("ids with one axis need offsets")
+        offsets = _checked_offsets(offsets, numbers.size, has_last_offset)
+    if weights is not None:
+        weights = torch.as_tensor(weights)
+        if weights.shape != numbers.shape:
+            shapes = f"{tuple(weights.shape)}, but the ids have {numbers.shape}"
+            raise ValueError(f"per_sample_weights have the shape {shapes}")
+        if mode != "sum":
+            raise NotImplementedError(f"per_sample_weights need the mode 'sum', not {mode!r}")
+        if not weights.is_floating_point():
+            raise RuntimeError(f"per_sample_weights must be floats, not {weights.dtype}")
+    return Bags(numbers, offsets, weights, has_last_offset and numbers.ndim == 1, device_of(ids))
