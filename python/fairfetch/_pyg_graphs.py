@@ -1,0 +1,266 @@
+"""A graph store and a neighbour sampler for PyTorch Geometric."""
+
+import contextvars
+import copy
+from typing import Any, Mapping, NamedTuple, Optional, Sequence, Union
+
+import numpy as np
+import torch
+from torch_geometric import data, sampler
+from torch_geometric.data.graph_store import EdgeLayout
+from torch_geometric.sampler.neighbor_sampler import edge_sample, node_sample
+
+from ._kernels import Ids, Rows, checked_ids, number_ids
+from ._pyg_features import as_numpy
+from ._tensors import unguarded_tensor
+from .graph import Graph
+
+EdgeType = Any  # (source type, relation, destination type), or None in a graph with no types.
+Fanouts = Union[Sequence[int], Mapping[EdgeType, Sequence[int]]]
+
+_EDGES_AT_ONCE = 1 << 21
+_NO_IDS: Ids = np.empty(0, np.int64)
+
+# Of the pass over a loader that is being sampled for. Passes share their loader's sampler.
+pass_rng: contextvars.ContextVar[Optional[np.random.Generator]]
+pass_rng = contextvars.ContextVar("rng", default=None)
+
+
+def generator() -> np.random.Generator:
+    return np.random.default_rng(int(torch.randint(1 << 62, ())))
+
+
+class _Relation(NamedTuple):
+    """The edges of one type, by destination. The graph has room for the ids of both ends."""
+
+    graph: Graph
+    size: tuple[int, int]  # The sources and the destinations.
+    edge_ids: Optional[Ids] = None  # If they were given in another order.
+
+    def with_weights(self, weights: Rows) -> "_Relation":
+        weights = weights if self.edge_ids is None else weights[self.edge_ids]
+        lists = self.graph.indptr, self.graph.indices
+        return self._replace(graph=Graph(*lists, weights, threads=self.graph.threads, copy=True))
+
+    def ids_of(self, edges: Ids) -> Ids:
+        return edges if self.edge_ids is None else self.edge_ids[edges]
+
+
+def _end(ids: Rows) -> int:
+    steps = range(0, len(ids), _EDGES_AT_ONCE)
+    return max((int(ids[at:at + _EDGES_AT_ONCE].max()) + 1 for at in steps), default=0)
+
+
+def _size(row: Rows, col: Rows, attr: data.EdgeAttr) -> tuple[int, int]:
+    sources, destinations = attr.size or (None, None)
+    if sources is None:
+        sources = len(row) - 1 if attr.layout == EdgeLayout.CSR else _end(row)
+    if destinations is None:
+        destinations = len(col) - 1 if attr.layout == EdgeLayout.CSC else _end(col)
+    return sources, destinations
+
+
+def _relation(row: Rows, col: Rows, attr: data.EdgeAttr, threads: int) -> _Relation:
+    size, order = _size(row, col, attr), None
+    if attr.layout == EdgeLayout.CSR:
+        row = np.repeat(np.arange(len(row) - 1), np.diff(row[:].astype(np.int64)))
+    if attr.layout != EdgeLayout.CSC:
+        if len(row) != len(col):
+            raise ValueError(f"{attr.edge_type} has {len(row)} sources and {len(col)} destinations")
+        destinations = checked_ids(col[:], size[1], "destination")
+        order = np.argsort(destinations, kind="stable")
+        row, col = row[:][order], np.cumsum(np.bincount(destinations + 1, minlength=1))
+    if len(col) <= max(size):
+        col = np.pad(col[:], (0, max(size) + 1 - len(col)), "edge")
+    return _Relation(Graph(col, row, threads=threads), size, order)
+
+
+class GraphStore(data.GraphStore):  # type: ignore[misc]
+    """Edges by type, such as {("user", "buys", "item"): graph}, each stored by destination.
+
+    `put_edge_index` takes tables too. Those in the layout "csc" are sampled where they lie, by up
+    to `threads` threads, and any other layout is first sorted in local memory. `get_edge_index`
+    reads all the edges. Removing them deletes no region.
+    """
+
+    def __init__(
+        self, graphs: Optional[Mapping[EdgeType, Graph]] = None, *, threads: int = 1
+    ) -> None:
+        super().__init__()
+        self._threads = threads
+        self._edges: dict[tuple[EdgeType, EdgeLayout], tuple[Rows, Rows, data.EdgeAttr]] = {}
+        self._relations: dict[EdgeType, _Relation] = {}
+        for edge_type, graph in (graphs or {}).items():
+            if not isinstance(graph, Graph):
+                raise TypeError(f"{edge_type} must be a Graph, not a {type(graph).__name__}")
+            size = graph.vertex_count, graph.vertex_count
+            is_square = not isinstance(edge_type, tuple) or edge_type[0] == edge_type[-1]
+            known = size if is_square else None
+            self.put_edge_index((graph.indices, graph.indptr), edge_type, "csc", size=known)
+            self._relations[edge_type] = _Relation(graph, size)
+
+    def get_all_edge_attrs(self) -> list[data.EdgeAttr]:
+        return [copy.copy(attr) for _, _, attr in self._edges.values()]
+
+    def _put_edge_index(self, edge_index: Any, attr: data.EdgeAttr) -> bool:
+        row, col = map(as_numpy, edge_index)
+        for ids in row, col:
+            if getattr(ids, "ndim", 0) != 1 or ids.dtype.kind not in "iu":
+                raise TypeError("edges must be two tensors, ndarrays or tables of integers")
+        self._edges[attr.edge_type, attr.layout] = row, col, copy.copy(attr)
+        if self._first_put(attr.edge_type)[2].layout == attr.layout:
+            self._relations.pop(attr.edge_type, None)
+        return True
+
+    def _get_edge_index(self, attr: data.EdgeAttr) -> Optional[tuple[torch.Tensor, ...]]:
+        if (edges := self._edges.get((attr.edge_type, attr.layout))) is None:
+            return None
+        return tuple(unguarded_tensor(ids[:].astype(np.int64, copy=False)) for ids in edges[:2])
+
+    def _remove_edge_index(self, attr: data.EdgeAttr) -> bool:
+        if (attr.edge_type, attr.layout) not in self._edges:
+            return False
+        if self._first_put(attr.edge_type)[2].layout == attr.layout:
+            self._relations.pop(attr.edge_type, None)
+        del self._edges[attr.edge_type, attr.layout]
+        return True
+
+    def _first_put(self, edge_type: EdgeType) -> tuple[Rows, Rows, data.EdgeAttr]:
+        """Of a type's layouts, this one gives its edges their ids."""
+        return next(edges for (each, _), edges in self._edges.items() if each == edge_type)
+
+    def _all_relations(self) -> dict[EdgeType, _Relation]:
+        for edge_type, _ in self._edges:
+            if edge_type not in self._relations:
+                self._relations[edge_type] = _relation(*self._first_put(edge_type), self._threads)
+        return {edge_type: self._relations[edge_type] for edge_type, _ in self._edges}
+
+
+class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
+    """For PyG's NodeLoader and LinkLoader. A vertex's neighbours are those that send it messages.
+
+    `weights` has an array for each edge type that is to be drawn by weight, besides the graphs that
+    have their own. It draws from `rng` if that is set, and otherwise from PyTorch's generator.
+    """
+
+    def __init__(
+        self,
+        graph: Union[Graph, GraphStore],
+        num_neighbors: Fanouts,
+        replace: bool = False,
+        weights: Optional[Mapping[EdgeType, Any]] = None,
+    ) -> None:
+        self.graph, self.replace = graph, replace
+        self.rng: Optional[np.random.Generator] = None
+        self.store = graph if isinstance(graph, GraphStore) else GraphStore({None: graph})
+        self.relations = self.store._all_relations()
+        self.is_typed = list(self.relations) != [None]
+        are_triples = [isinstance(each, tuple) and len(each) == 3 for each in self.relations]
+        if self.is_typed and not (are_triples and all(are_triples)):
+            raise ValueError(f"edge types must be triples, or one None, not {list(self.relations)}")
+        for edge_type, values in (weights or {}).items():
+            self.relations[edge_type] = self.relations[edge_type].with_weights(as_numpy(values))
+        given: Any = num_neighbors
+        if not isinstance(given, sampler.NumNeighbors):
+            given = sampler.NumNeighbors(dict(given) if isinstance(given, Mapping) else list(given))
+        if isinstance(given.values, dict) and not self.is_typed:
+            raise ValueError("the graph has no edge types, so num_neighbors must be a list")
+        self.num_neighbors = given.get_values(list(self.relations) if self.is_typed else None)
+
+    def node_count(self, node_type: Optional[str]) -> int:
+        if node_type is None or not self.is_typed:
+            self._check_seeds(are_typed=node_type is not None)
+            return self.relations[None].graph.vertex_count
+        counts = [
+            attr.size[end]
+            for attr in self.store.get_all_edge_attrs()
+            for end in (0, -1)
+            if attr.edge_type[end] == node_type and attr.size and attr.size[end] is not None
+        ]
+        if not counts:
+            raise ValueError(f"no edges were put with a size that counts the nodes {node_type!r}")
+        return int(max(counts))
+
+    def sample_from_nodes(self, index: sampler.NodeSamplerInput) -> Any:
+        return node_sample(index, self._sample)
+
+    def sample_from_edges(
+        self,
+        index: sampler.EdgeSamplerInput,
+        neg_sampling: Optional[sampler.NegativeSampling] = None,
+    ) -> Any:
+        counts: Union[int, dict[str, int]] = 0  # Only negative samples need them.
+        if neg_sampling is not None and index.input_type is None:
+            counts = self.node_count(None)
+        elif neg_sampling is not None:
+            counts = {end: self.node_count(end) for end in index.input_type[::2]}
+        return edge_sample(index, self._sample, counts, False, None, neg_sampling)
+
+    def _check_seeds(self, are_typed: bool) -> None:
+        if are_typed and not self.is_typed:
+            raise ValueError("this graph has no node types: give a GraphStore with edge types")
+        if self.is_typed and not are_typed:
+            raise ValueError("this graph has node types: give the inputs as (type, ids)")
+
+    def _sample(self, seeds: Any, seed_time: Optional[torch.Tensor]) -> Any:
+        if seed_time is not None:
+            raise ValueError("this sampler knows no times")
+        self._check_seeds(are_typed=isinstance(seeds, dict))
+        rng = pass_rng.get() or self.rng or generator()
+        if self.is_typed:
+            return self._sample_types(seeds, rng)
+        relation, fanouts = self.relations[None], self.num_neighbors
+        found = relation.graph.sample(as_numpy(seeds), fanouts, replace=self.replace, rng=rng)
+        return sampler.SamplerOutput(
+            node=torch.from_numpy(found.vertices),
+            row=torch.from_numpy(found.neighbors),
+            col=torch.from_numpy(found.origins),
+            edge=torch.from_numpy(relation.ids_of(found.edges)),
+            num_sampled_nodes=found.vertex_counts,
+            num_sampled_edges=found.edge_counts,
+        )
+
+    def _sample_types(
+        self, seeds: dict[str, torch.Tensor], rng: np.random.Generator
+    ) -> sampler.HeteroSamplerOutput:
+        nodes = {end: _NO_IDS for edge_type in self.relations for end in edge_type[::2]}
+        for node_type, ids in seeds.items():
+            if node_type not in nodes:
+                raise ValueError(f"the graph has no nodes {node_type!r}, only {list(nodes)}")
+            nodes[node_type] = checked_ids(as_numpy(ids), 1 << 63, "node")
+        # Where the nodes that each hop reached first begin, with their total last.
+        bounds = {node_type: [0, len(ids)] for node_type, ids in nodes.items()}
+        hops: dict[EdgeType, list[Ids]] = {edge_type: [] for edge_type in self.relations}
+        for fanouts in zip(*(self.num_neighbors[edge_type] for edge_type in hops)):
+            for edge_type, fanout in zip(hops, fanouts):
+                frontier = range(*bounds[edge_type[-1]][-2:])
+                hops[edge_type].append(self._hop(edge_type, nodes, frontier, fanout, rng))
+            for node_type, ids in nodes.items():
+                bounds[node_type].append(len(ids))
+        joined = {
+            edge_type: torch.from_numpy(np.hstack([_NO_IDS.reshape(3, 0), *parts]))
+            for edge_type, parts in hops.items()
+        }
+        return sampler.HeteroSamplerOutput(
+            {node_type: torch.from_numpy(ids) for node_type, ids in nodes.items()},
+            *({edge_type: edges[at] for edge_type, edges in joined.items()} for at in range(3)),
+            num_sampled_nodes={each: np.diff(ends).tolist() for each, ends in bounds.items()},
+            num_sampled_edges={each: [part.shape[1] for part in hops[each]] for each in hops},
+        )
+
+    def _hop(
+        self,
+        edge_type: EdgeType,
+        nodes: dict[str, Ids],
+        frontier: range,
+        fanout: int,
+        rng: np.random.Generator,
+    ) -> Ids:
+        """Adds to `nodes`. Each edge has a column: its two ends' places in those, and its id."""
+        relation, (source, _, destination) = self.relations[edge_type], edge_type
+        asked = nodes[destination][frontier.start:frontier.stop]
+        places = np.flatnonzero(asked < relation.graph.vertex_count)  # Later ones have no edges.
+        found = relation.graph.sample(asked[places], [fanout], replace=self.replace, rng=rng)
+        nodes[source], rows = number_ids(found.vertices[found.neighbors], nodes[source])
+        columns = frontier.start + places[found.origins]
+        return np.stack([rows, columns, relation.ids_of(found.edges)])
