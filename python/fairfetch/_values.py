@@ -8,8 +8,6 @@ from typing import Any, Iterator, cast
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from ._abi import BLOCK_SIZE
-
 _PLAIN_ARRAYS = (np.ndarray, np.memmap, np.recarray)
 _NUMBERS = {bool, int, float, complex}
 _SEQUENCES = (list, tuple, range, collections.deque)
@@ -125,24 +123,3 @@ def pieces(array: NDArray[Any], most_bytes: int) -> Iterator[NDArray[Any]]:
     else:
         step = max(most_bytes * len(array) // array.nbytes, 1)
         yield from (array[start:start + step] for start in range(0, len(array), step))
-
-
-def whole_blocks(
-    array: NDArray[Any], step_bytes: int, block_bytes: int
-) -> Iterator[NDArray[np.uint8]]:
-    """Blocks that each hold so many of the array's bytes, in C order, a few at a time."""
-    def padded(content: NDArray[np.uint8], width: int) -> NDArray[np.uint8]:
-        rows = content.reshape(-1, width)
-        return rows if width == BLOCK_SIZE else np.pad(rows, ((0, 0), (0, BLOCK_SIZE - width)))
-
-    rest = np.empty(0, np.uint8)
-    for piece in pieces(array, step_bytes) if array.nbytes else ():
-        part = bytes_of(piece)
-        missing = -rest.size % block_bytes
-        rest, part = np.concatenate([rest, part[:missing]]), part[missing:]
-        if rest.size % block_bytes == 0:
-            end = part.size - part.size % block_bytes
-            yield from (padded(each, block_bytes) for each in (rest, part[:end]) if each.size)
-            rest = part[end:]
-    if rest.size:
-        yield padded(rest, rest.size)

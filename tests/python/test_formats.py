@@ -18,7 +18,7 @@ from numpy.testing import assert_array_equal
 from regions import put
 
 import fairfetch
-from fairfetch._values import whole_blocks
+from fairfetch._values import pieces
 
 MATRIX = np.arange(6000.0).reshape(200, 30)
 OLD = np.arange(5)
@@ -158,12 +158,11 @@ def test_store_keeps_what_an_array_means(job: fairfetch.Job, array: Any, tmp_pat
 
 
 @pytest.mark.parametrize("step_bytes", [1, 100, 4096, 10_000, 1 << 20])
-def test_any_order_is_cut_into_blocks_in_c_order(step_bytes: int) -> None:
+def test_any_order_is_cut_into_pieces_in_c_order(step_bytes: int) -> None:
     for array in (MATRIX, MATRIX.T, MATRIX.astype("S7").reshape(2, 100, 30).T[::-1], OLD):
-        parts = [part.tobytes() for part in whole_blocks(array, step_bytes, 4096)]
-        assert all(0 < len(part) <= max(step_bytes, 4096) for part in parts)
-        assert not any(len(part) % 4096 for part in parts)
-        assert b"".join(parts) == array.tobytes() + bytes(-array.nbytes % 4096)
+        parts = [part.tobytes() for part in pieces(array, step_bytes)]
+        assert all(0 < len(part) <= max(step_bytes, array.itemsize) for part in parts)
+        assert b"".join(parts) == array.tobytes()
 
 
 class Name(str, enum.Enum):

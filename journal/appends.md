@@ -1,0 +1,43 @@
+# Appending to a table from several nodes
+
+**Problem.** Users could not grow a table. Regions could grow already, but two nodes that read the length, grow and write would put their rows in the same place. Nothing that
+the servers offered could settle who is first: sets and adds give no answer, and adds commute, so reading afterwards doesn't tell either.
+
+## Who gets which rows
+
+| way | cost of a small append | why not |
+|---|---|---|
+| The controllers add to the size, and return the old one | 7 to 9 ms, which is what one `grow` takes | It puts etcd on a write path, and the rows show as zeros before they are written. Not built. |
+| A lock made of an add and a read | | A paused holder stops everyone, or writes over its successor. Not built. |
+| A compare-and-swap of the `.npy` header, at its server | 0.23 to 0.28 ms | Chosen. |
+
+The swap is one more kind of patch. Like an add, it is a function of the block's bytes and its own, so replication, retries and invalidation needed no change. It returns nothing,
+since a write's answer carries no data: the appender reads the header again and looks for its random mark. The length stays in the header's shape, so `get` and NumPy need to know nothing of appends.
+The region grows by an eighth at a time. `put` worked a row's size out from the file's size, which spare rows would spoil, so it now reads the dtype.
+
+## Who waits
+
+If B's append finishes before A's earlier one, the length must cover B's rows, and so A's. Either B waits, or readers see zeros, or readers wait. A paused process must not delay another job's writes,
+and zeros in a healthy cluster would be a wrong answer, so readers of the length wait. They give a claim up once it has stood still for 15 s. Its rows are never given to anyone else, so a wrong guess about its death loses nothing:
+it only shows zeros early. Having no such gap at all would need others to finish a dead appender's copy, and a late copier could then undo a newer write.
+
+`shape` reads nothing, because lookups use it for every batch. `len` costs 2 to 3 µs.
+
+| rows of 400 bytes, four servers, a busy machine | append, median | `table[:n] = rows` |
+|---|---|---|
+| 1 | 0.23 to 0.28 ms | 0.04 to 0.05 ms |
+| 1,000 | 1.1 ms, and 2.7 as a mean, with growth | 0.7 ms |
+| 640,000 | 240 ms | 790 ms |
+
+## Storing padded rows
+
+`store` copied each step with `np.pad`. I expected that writing byte ranges, with no copy, would be faster. It was slower: a block with 4,000 bytes set is a partial patch, for which each of its servers works out two more checksums.
+
+| 262 MB in rows of 400 bytes, median of seven | ms |
+|---|---|
+| `np.pad`, whole blocks | 176 |
+| One padded buffer that is reused | 176 |
+| Byte ranges | 204 |
+| Rows of 256 bytes, which need no padding | 139 |
+
+Chunks are joined up to 16 MiB, since each growth is a commit and a sealed region can't give spare room back. 256 MB took 0.39 s in chunks of 100 rows, 0.25 to 0.29 s in chunks of 50,000, and 0.13 to 0.21 s as one array.
