@@ -65,7 +65,7 @@ std::size_t fixed_body_bytes(const T& message) {
 constexpr bool last_value(bool /*unused*/) { return true; }
 constexpr Reason last_value(Reason /*unused*/) { return Reason::kInvalid; }
 constexpr Urgency last_value(Urgency /*unused*/) { return Urgency::kPrefetch; }
-constexpr PatchOp last_value(PatchOp /*unused*/) { return PatchOp::kAddFloat64; }
+constexpr PatchOp last_value(PatchOp /*unused*/) { return PatchOp::kStep; }
 constexpr StepRule last_value(StepRule /*unused*/) { return StepRule::kAdam; }
 constexpr PullOutcome last_value(PullOutcome /*unused*/) { return PullOutcome::kRetry; }
 

@@ -7,8 +7,9 @@ bool BlockPatches::is_intact(RegionId region, PatchOp op, std::size_t block_byte
     if (rest.size() < sizeof(PatchHead)) return false;
     const auto [offset, length, crc] = read_head<PatchHead>(rest);
     rest = rest.subspan(sizeof(PatchHead));
-    if (length > rest.size() || std::size_t{offset} + length > block_bytes ||
-        (length & (element_bytes(op) - 1)) != 0 ||
+    const std::size_t end =
+        offset + (op == PatchOp::kStep ? 1 : length);  // The terms give a row's.
+    if (length > rest.size() || end > block_bytes || (length & (element_bytes(op) - 1)) != 0 ||
         patch_checksum({region, head.block}, op, offset, rest.first(length)) != crc) {
       return false;
     }

@@ -44,13 +44,15 @@ void Backup::on_patches(LinkId link, Lane lane, const ReplicatePatches& message,
   std::vector<std::uint32_t> missed;
   std::uint32_t place = 0;
   bool gives_receipt = message.receipt_part != 0;
+  Bytes debts =
+      message.patches.last(std::min<std::size_t>(message.debt_bytes, message.patches.size()));
   walk_.run(
-      replica_, message.region, message.patches,
+      replica_, message.region, message.patches.first(message.patches.size() - debts.size()),
       [&](const BlockHead& head) { return !is_deleted && backs(head.shard, head.epoch); },
       [&](const BlockPatches& patches, Block* block) {
         if (place == message.bases.size()) return;
-        if (block == nullptr ||
-            !take_patches(*block, patches, message.op, message.bases[place], record)) {
+        if (block == nullptr || !take_patches(*block, patches, message.op, message.bases[place],
+                                              take_debts_of(patches.head.block, debts), record)) {
           missed.push_back(place);
         } else if (block->was_unseen) {
           gives_receipt = false;
@@ -67,15 +69,24 @@ void Backup::on_patches(LinkId link, Lane lane, const ReplicatePatches& message,
 
 // A filling backup may lack the block, and a former primary may hold an unfinished write of it.
 bool Backup::take_patches(Block& block, const BlockPatches& patches, PatchOp op, Version base,
-                          WriteLog::Record& record) {
+                          Bytes debts, WriteLog::Record& record) {
   const Version made{patches.head.epoch, base.sequence + 1};
   const bool is_sound = !block.is_damaged;  // Else it is sent whole, and so mended.
   if (block.version() == base && base < made && is_sound &&
-      replica_.is_intact(record.region, op, patches)) {
-    replica_.patch(block, patches, op, record);
+      replica_.is_intact(record.region, op, patches) && op != PatchOp::kStep && are_intact(debts) &&
+      replica_.patch(block, patches, op, record)) {
+    replica_.store.debts().add(patches.head.shard, {record.region, patches.head.block}, debts);
   }
   if (block.version() == made) block.settle();
   return block.version() >= made;
+}
+
+void Backup::on_paid(const Paid& paid) {
+  for (const auto& [head, sequence] : paid.blocks) {
+    if (backs(head.shard, head.epoch)) {
+      replica_.store.debts().drop_paid({paid.region, head.block}, paid.state, sequence);
+    }
+  }
 }
 
 void Backup::on_replicate(LinkId link, const Replicate& message, Nanos now) {

@@ -14,6 +14,7 @@ class Backup {
   Backup(Replica& replica, Mender& mender) : replica_(replica), mender_(mender) {}
 
   void on_patches(LinkId link, Lane lane, const ReplicatePatches& message, Nanos now);
+  void on_paid(const Paid& paid);
   void on_replicate(LinkId link, const Replicate& message, Nanos now);
   void on_fill(LinkId link, const Fill& message);
   // True if that has ended a merge, whose shard is out of use until the controller hears of it.
@@ -45,7 +46,7 @@ class Backup {
   [[nodiscard]] bool backs(ShardId shard, Epoch epoch) const;
   // False if it still lacks the version that they make.
   bool take_patches(Block& block, const BlockPatches& patches, PatchOp op, Version base,
-                    WriteLog::Record& record);
+                    Bytes debts, WriteLog::Record& record);
   void answer(LinkId link, Lane lane, Replicated reply);
   Filling* find(LinkId link, ShardId shard, Epoch epoch);
   // False if it was damaged on the way, or finds no room.

@@ -74,6 +74,8 @@ BlockCopy BlockStore::copy_of(BlockKey key, const Block& block) const {
 BlockCopy BlockStore::copy_with_writes(ShardId shard, BlockKey key, const Block& block) const {
   BlockCopy copy = copy_of(key, block);
   copy.writes = log_.writes_in(shard, key);
+  std::ranges::transform(debts_.of(key), std::back_inserter(copy.debts),
+                         std::to_integer<std::uint8_t>);
   return copy;
 }
 
@@ -215,6 +217,7 @@ bool BlockStore::replace(ShardId shard, const BlockCopy& copy) {
   block.doubtful = copy.doubtful;
   if (!block.doubtful) block.settle();
   log_.replace(shard, copy.key, copy.writes);
+  debts_.replace(shard, copy.key, std::as_bytes(std::span(copy.debts)));
   return true;
 }
 
@@ -235,6 +238,7 @@ void BlockStore::drop_shard(ShardId shard) {
   shards_[shard].extents->close();
   dropped_.push_back(std::exchange(shards_[shard], {}));
   log_.drop_shard(shard);
+  debts_.drop_blocks([&](ShardId own, BlockKey /*key*/) { return own == shard; });
 }
 
 void BlockStore::drop_regions(std::span<const RegionId> regions) {
@@ -242,6 +246,8 @@ void BlockStore::drop_regions(std::span<const RegionId> regions) {
     for (const ShardId shard : shards_of(region)) deleted_.emplace_back(shard, region);
     regions_.erase(region);
   }
+  debts_.drop_blocks(
+      [&](ShardId /*shard*/, BlockKey key) { return !regions_.contains(key.region); });
 }
 
 void BlockStore::drop_deleted_regions(const ClusterMap& map) {

@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include "server/debts.h"
 #include "server/extent_index.h"
 #include "server/region_marks.h"
 #include "server/write_log.h"
@@ -89,6 +90,7 @@ class BlockStore {
 
   WriteLog& log() { return log_; }
   RegionMarks& marks() { return marks_; }
+  BlockDebts& debts() { return debts_; }
   FramePool& frames() { return frames_; }
   [[nodiscard]] const FramePool& frames() const { return frames_; }
   [[nodiscard]] std::size_t bookkeeping_bytes() const;
@@ -134,6 +136,7 @@ class BlockStore {
   std::vector<std::pair<ShardId, RegionId>> deleted_;
   bool awaits_readers_ = false;  // They may still be in the last sweep's extents.
   absl::btree_map<RegionId, absl::InlinedVector<ShardId, 8>> regions_;  // The shards are sorted.
+  BlockDebts debts_;
   mutable WriteLog log_;  // It makes its index when it is first asked.
 };
 

@@ -70,7 +70,8 @@ Commits::Outlet& Commits::outlet_to(ServerId backup) {
   return outlet;
 }
 
-void Commits::add_patched(Block& block, const BlockPatches& patches, Version base, Lane lane) {
+void Commits::add_patched(Block& block, const BlockPatches& patches, Version base, Lane lane,
+                          Bytes debts) {
   if (block.commit != kNoCommit) {
     const Entry& last = entry_of(commits_[block.commit], patches.head.block);
     if (!last.is_copied) lane = last.lane;
@@ -83,6 +84,7 @@ void Commits::add_patched(Block& block, const BlockPatches& patches, Version bas
   draft.entries.push_back(entries.size() - 1);
   draft.bases.push_back(base);
   patches.append_to(draft.patches);
+  draft.debts.insert(draft.debts.end(), debts.begin(), debts.end());
 }
 
 // Under the present epoch it outranks any unfinished write that another copy holds. An earlier
@@ -107,7 +109,7 @@ Block* Commits::lone_block() const {
 
 void Commits::launch(const Write& write, std::vector<std::byte> patches, Nanos now) {
   Commit& commit = commits_[making_];
-  commit.op = write.op;
+  commit.op = write.op == PatchOp::kStep ? PatchOp::kSet : write.op;
   commit.patches = std::move(patches);
   if (write.wants_receipts) {
     unseen_.erase({commit.entries.front().shard, {commit.region, commit.entries.front().number}});
@@ -124,9 +126,10 @@ void Commits::launch(const Write& write, std::vector<std::byte> patches, Nanos n
 
 void Commits::send_draft(ServerId backup, Lane lane, const Write& write, Nanos now) {
   Outlet& outlet = outlets_[backup];
-  auto& [entries, bases, patches] = outlet.drafts[static_cast<std::size_t>(lane)];
+  auto& [entries, bases, patches, debts] = outlet.drafts[static_cast<std::size_t>(lane)];
   if (entries.empty()) return;
   const LinkId link = replica_.peer(backup, now);
+  patches.insert(patches.end(), debts.begin(), debts.end());
   outlet.patch_bytes_in_flight += patches.size();
   const std::uint64_t id = dispatch({.commit = making_,
                                      .serial = commits_[making_].serial,
@@ -136,11 +139,13 @@ void Commits::send_draft(ServerId backup, Lane lane, const Write& write, Nanos n
                                     link);
   replica_.network.send(
       link, lane,
-      ReplicatePatches{id, write.write, write.map_epoch, write.region, write.op,
-                       write.wants_receipts ? write.part : 0, bases, 0, Payload{patches}});
+      ReplicatePatches{id, write.write, write.map_epoch, write.region, commits_[making_].op,
+                       write.wants_receipts ? write.part : 0, bases,
+                       static_cast<std::uint32_t>(debts.size()), Payload{patches}});
   entries.clear();
   bases.clear();
   patches.clear();
+  debts.clear();
 }
 
 void Commits::bring_up_to_date(BlockCopy& copy, const Block& block,

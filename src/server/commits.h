@@ -71,7 +71,7 @@ class Commits {
   void begin(RegionId region, std::uint64_t task);
   // A block that these patches have just changed from version `base`. They take this lane, unless
   // the block's last patches are still on the other: one that overtook them would miss its base.
-  void add_patched(Block& block, const BlockPatches& patches, Version base, Lane lane);
+  void add_patched(Block& block, const BlockPatches& patches, Version base, Lane lane, Bytes debts);
   // One that must be settled as it stands. If it is doubtful, the commit seeds it too.
   void add_unchanged(Block& block, const BlockHead& head);
   // The commit's block, if it has one only, was patched, and waits for no earlier commit. Else
@@ -127,6 +127,7 @@ class Commits {
     std::vector<std::uint32_t> entries;
     std::vector<Version> bases;
     std::vector<std::byte> patches;
+    std::vector<std::byte> debts;
   };
   // What is due to one backup.
   struct Outlet {

@@ -30,12 +30,12 @@ bool are_intact(Bytes debts) {
   return first_while(debts, std::mem_fn(&Debt::is_intact)).size() == debts.size();
 }
 
-Bytes Debts::of(BlockKey key) const {
+Bytes BlockDebts::of(BlockKey key) const {
   const auto found = owed_.find(key);
   return found == owed_.end() ? Bytes{} : Bytes(found->second.debts);
 }
 
-Bytes Debts::due(BlockKey key) const {
+Bytes BlockDebts::due(BlockKey key) const {
   const auto found = owed_.find(key);
   if (found == owed_.end()) return {};
   const Owed& owed = found->second;
@@ -43,7 +43,7 @@ Bytes Debts::due(BlockKey key) const {
                      [&](const Debt& debt) { return debt.head.sequence <= owed.due_through; });
 }
 
-void Debts::add(ShardId shard, BlockKey key, Bytes debts) {
+void BlockDebts::add(ShardId shard, BlockKey key, Bytes debts) {
   if (debts.empty()) return;
   Owed& owed = owed_[key];
   owed.shard = shard;
@@ -52,19 +52,19 @@ void Debts::add(ShardId shard, BlockKey key, Bytes debts) {
   std::memcpy(&owed.debts[size], debts.data(), debts.size());
 }
 
-void Debts::replace(ShardId shard, BlockKey key, Bytes debts) {
+void BlockDebts::replace(ShardId shard, BlockKey key, Bytes debts) {
   if (!owed_.empty()) owed_.erase(key);
   add(shard, key, debts);
 }
 
-void Debts::make_due(BlockKey key, std::uint64_t sequence) {
+void BlockDebts::make_due(BlockKey key, std::uint64_t sequence) {
   const auto found = owed_.find(key);
   if (found == owed_.end()) return;
   found->second.due_through = std::max(found->second.due_through, sequence);
 }
 
 template <typename Predicate>
-void Debts::drop_if(BlockKey key, Predicate is_doomed) {
+void BlockDebts::drop_if(BlockKey key, Predicate is_doomed) {
   const auto found = owed_.find(key);
   if (found == owed_.end()) return;
   auto& debts = found->second.debts;
@@ -77,12 +77,12 @@ void Debts::drop_if(BlockKey key, Predicate is_doomed) {
   kept == 0 ? owed_.erase(found) : debts.resize(kept);
 }
 
-void Debts::drop_paid(BlockKey key, RegionId state, std::uint64_t sequence) {
+void BlockDebts::drop_paid(BlockKey key, RegionId state, std::uint64_t sequence) {
   drop_if(key,
           [&](const DebtHead& debt) { return debt.state == state && debt.sequence <= sequence; });
 }
 
-void Debts::drop_outdated(BlockKey key, const ClusterMap& map) {
+void BlockDebts::drop_outdated(BlockKey key, const ClusterMap& map) {
   absl::flat_hash_map<std::pair<RegionId, std::int64_t>, std::size_t> counts;
   for (Bytes rest = of(key); const auto debt = take_debt(rest);) {
     ++counts[{debt->head.state, debt->head.offset}];

@@ -50,7 +50,7 @@ inline std::optional<Debt> take_debt(Bytes& debts) {
 Bytes take_debts_of(std::uint32_t block, Bytes& debts);
 bool are_intact(Bytes debts);
 
-class Debts {
+class BlockDebts {
  public:
   // The bytes last until the next change.
   [[nodiscard]] Bytes of(BlockKey key) const;

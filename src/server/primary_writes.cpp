@@ -30,12 +30,14 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
                           WriteRefused{write.write.id, write.part, replica_.maps.epoch(), reason});
   };
   if (write.patches.size() > kMaxWriteBytes) return turn_away(Reason::kCorrupt);
+  if (!has_sound_stepping(write, replica_.options)) return turn_away(Reason::kInvalid);
   std::vector patches(write.patches.begin(), write.patches.end());
   const std::size_t blocks = put_heads(patches, write.heads);
   if (blocks == 0 || (blocks > 1 && write.wants_receipts)) return turn_away(Reason::kCorrupt);
   // It is charged for what the backups will be sent.
   const std::size_t bytes =
-      unshortened_bytes(patches, replica_.options.block_bytes_of(write.region));
+      unshortened_bytes(patches, replica_.options.block_bytes_of(write.region)) +
+      state_bytes_for(write, patches.size());
   const Transfer transfer{
       .link = link,
       .kind = TransferKind::kWrite,
@@ -71,6 +73,7 @@ void PrimaryWrites::refuse_left(std::uint64_t task, Reason reason) {
 // Once its program may have been told that the outcome is unknown, it could replace a later write.
 bool PrimaryWrites::is_wanted(const Staged& staged, Nanos now) const {
   if (staged.link == kOwnLink) return true;
+  if (staged.payment) return true;
   return replica_.sessions.vouches_for(staged.link, staged.write, now) &&
          !replica_.store.log().is_stale(staged.write.write);
 }
@@ -100,8 +103,9 @@ void PrimaryWrites::hold_batches(bool held, Nanos now) {
 
 void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
   const auto found = staged_.find(task);
-  if (found == staged_.end() || found->second.left.empty()) return;
+  if (found == staged_.end()) return;
   Staged& staged = found->second;
+  if (staged.payment ? !renew_payment(task, staged) : staged.left.empty()) return;
   const RegionId region = staged.write.region;
   if (replica_.map().is_deleted(region)) return refuse_left(task, Reason::kDeleted);
   if (!commits_.has_room() || !is_wanted(staged, now)) return refuse_left(task, Reason::kRetry);
@@ -109,8 +113,10 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
   ++staged.commits;
   commits_.begin(region, task);
   std::vector<std::byte> patches = set_left(staged, {});
+  const bool is_step = staged.write.op == PatchOp::kStep;
+  if (is_step) stepper_.reserve(patches.size());
   apply_blocks(task, staged, patches, now);
-  launch(staged, std::move(patches), now);
+  launch(staged, is_step ? stepper_.take_patches() : std::move(patches), now);
 }
 
 // The writer need not confirm its own invalidation first, since that is ahead of the receipt on one
@@ -134,7 +140,8 @@ bool PrimaryWrites::must_wait(const Block& block, const BlockPatches& patches,
                               const Write& write) const {
   return block.commit != kNoCommit &&
          (block.is_awaited || block.epoch != patches.head.epoch ||
-          patches.replaces_block(write.op, replica_.options.block_bytes_of(write.region)));
+          patches.replaces_block(write.op, replica_.options.block_bytes_of(write.region)) ||
+          (write.op == PatchOp::kStep && stepper_.owes_much({write.region, patches.head.block})));
 }
 
 bool PrimaryWrites::defer(std::uint64_t task, Staged& staged, Block& block,
@@ -197,13 +204,14 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
   BlockStore& store = replica_.store;
   const BlockHead& head = patches.head;
   const BlockKey key{record.region, head.block};
-  const PatchOp op = staged.write.op;
+  PatchOp op = staged.write.op;
   const bool is_repeat = record.was_retried && store.log().contains(head.shard, key, record.write);
   if (is_repeat) {
     ++replica_.counters.retries_recognised;
     staged.write.wants_cache = false;
-    // The answer must mean two copies here too.
-    if (!block.doubtful && block.epoch == head.epoch) return std::nullopt;
+    // The answer must mean two copies here too, of the state as well.
+    const bool owes = op == PatchOp::kStep && !store.debts().of(key).empty();
+    if (!block.doubtful && block.epoch == head.epoch && !owes) return std::nullopt;
     const auto objection = objection_to(key, head, block, false);
     if (!objection) commits_.add_unchanged(block, head);
     return objection;
@@ -211,7 +219,15 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
   if (!replica_.is_intact(key.region, op, patches)) return Reason::kCorrupt;
   const std::size_t block_bytes = replica_.options.block_bytes_of(key.region);
   BlockPatches effective = patches;
-  if (!patches.replaces_block(op, block_bytes)) {
+  Bytes debts;
+  if (op == PatchOp::kStep) {
+    if (const auto objection = objection_to(key, head, block, false)) return objection;
+    const Stepper::Outcome outcome = stepper_.step(staged.write, block, patches);
+    if (outcome.refusal) return outcome.refusal;
+    effective = outcome.patches;
+    debts = outcome.debts;
+    op = PatchOp::kSet;
+  } else if (!patches.replaces_block(op, block_bytes)) {
     const std::uint64_t used_bytes = staged.write.shape.bytes_in(key.block);
     const bool is_complete =
         sets_all(patches, op, std::min<std::uint64_t>(block_bytes, used_bytes));
@@ -236,7 +252,8 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
     commits_.add_unchanged(block, head);
     mender_.note_passed_on(head.shard, key);
   } else {
-    commits_.add_patched(block, effective, base, staged.lane);
+    store.debts().add(head.shard, key, debts);
+    commits_.add_patched(block, effective, base, staged.lane, debts);
   }
   return std::nullopt;
 }
@@ -360,11 +377,21 @@ void PrimaryWrites::answer_if_done(std::uint64_t task) {
   const auto found = staged_.find(task);
   Staged& staged = found->second;
   if (staged.commits != 0 || !staged.left.empty()) return;
+  if (staged.payment) {
+    const std::uint64_t step = staged.payment->step;
+    end_payment(staged);
+    staged_.erase(found);
+    return answer_if_done(step);
+  }
   Written& answer = staged.answer;
   answer.id = staged.write.write.id;
   answer.part = staged.write.part;
   answer.map_epoch = replica_.maps.epoch();
   std::ranges::sort(answer.refusals, {}, &BlockRefusal::block);
+  const auto repeats =
+      std::unique(answer.refusals.begin(), answer.refusals.end(),
+                  [](const auto& left, const auto& right) { return left.block == right.block; });
+  answer.refusals.erase(repeats, answer.refusals.end());
   staged.link == kOwnLink ? own_answers_.push_back(std::move(answer))
                           : replica_.network.send(staged.link, staged.lane, std::move(answer));
   staged_.erase(found);
@@ -393,6 +420,7 @@ void PrimaryWrites::conclude(Nanos now) {
 
 void PrimaryWrites::finish(const Commits::Commit& commit) {
   if (commit.task == 0) return;
+  stage_payment(commit);
   Staged& staged = staged_.at(commit.task);
   const SessionSlot* session = replica_.sessions.find(staged.link);
   // The blocks of a write's earlier commits may have changed again by the time of its answer.

@@ -5,7 +5,9 @@
 
 #include "server/commits.h"
 #include "server/patch_walk.h"
+#include "server/payment.h"
 #include "server/salvaging.h"
+#include "server/stepper.h"
 
 namespace ff {
 
@@ -71,8 +73,9 @@ class PrimaryWrites {
     Stage stage = Stage::kQueued;
     Write write;                  // Without its patches.
     std::vector<std::byte> left;  // Those that have been neither applied nor refused.
-    std::uint32_t commits = 0;
+    std::uint32_t commits = 0;    // And payments, that have not ended.
     Written answer;
+    std::optional<Payment> payment;  // If it is one.
   };
   struct Waiter {
     Transfer transfer;
@@ -104,6 +107,11 @@ class PrimaryWrites {
   std::vector<std::byte> set_left(Staged& staged, std::vector<std::byte> left);
   void refuse_left(std::uint64_t task, Reason reason);
   void finish(const Commits::Commit& commit);
+  // If the commit was a step's.
+  void stage_payment(const Commits::Commit& commit);
+  // Gives it the patches that are due now. False if there are none, and it may then have ended.
+  bool renew_payment(std::uint64_t task, Staged& staged);
+  void end_payment(const Staged& ended);
   void answer_if_done(std::uint64_t task);
   void wake(BlockKey key, Block& block);
   // Answers for the commits that have ended, and goes on with whatever waited for them.
@@ -120,6 +128,7 @@ class PrimaryWrites {
   Salvaging& salvaging_;
   Resume resume_;
   Commits commits_;
+  Stepper stepper_{replica_, mender_};
   absl::flat_hash_map<std::uint64_t, Staged> staged_;  // By Transfer::task.
   absl::flat_hash_map<TenantId, std::size_t> staged_bytes_;
   absl::btree_map<BlockKey, std::vector<Waiter>> waiting_;

@@ -33,6 +33,7 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
             replica_.maps.notice(link, reply.map_epoch, now);
             writes_.on_replicated(reply, now);
           },
+          [&](const Paid& paid) { backup_.on_paid(paid); },
           [&](const RoomNotice& notice) {
             replica_.nearly_full_peers.erase(link);
             if (notice.is_nearly_full) replica_.nearly_full_peers.insert(link);

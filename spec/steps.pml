@@ -1,0 +1,90 @@
+/*
+ * Steps on one row, whose weight and state lie in two blocks of one shard.
+ *
+ * Each block is what reconfiguration.pml shows it to be: when the primary fails, it keeps its
+ * committed version or any later one, whatever the other block keeps. Step n leaves n in both, so a
+ * version of the row's block is its weight, and its debts are a set of numbers.
+ *
+ * Checked: each step builds on the state that the step before it left, and a step is acknowledged
+ * only once no reader of the state can miss it.
+ * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ */
+#define STEPS 4
+#define FAILURES 2
+#define UP_TO(n) ((1 << (n)) - 1)
+#define LAST(set) ((set) >= 8 -> 4 : ((set) >= 4 -> 3 : ((set) >= 2 -> 2 : (set))))
+
+byte row, committed_row, debts, backups_debts, due;
+byte state, committed_state, acknowledged;
+byte epoch;
+
+active proctype steps() {
+end:
+  do
+  :: d_step {
+       row < STEPS ->
+#ifdef WITHOUT_BUILDING_ON_DEBTS
+       assert(state == row);
+#else
+       assert((debts -> LAST(debts) : state) == row);
+#endif
+       debts = debts | 1 << row;
+       backups_debts = backups_debts | 1 << row;
+       row++
+     }
+  :: d_step { committed_row < row -> committed_row++ }
+  :: d_step { committed_state != state -> committed_state = state; assert(state >= acknowledged) }
+  od
+}
+
+/* For a step whose commit has ended, or for its retry at a new primary. */
+active [2] proctype payment() {
+  byte step, value, begun_in;
+end:
+  do
+#ifdef WITHOUT_WAITING_FOR_THE_ROW
+  :: d_step { row > 0 -> step = row; due = step; value = step; begun_in = epoch };
+#else
+  :: d_step { committed_row > 0 -> step = committed_row; due = step; value = step; begun_in = epoch };
+#endif
+     d_step {
+#ifndef WITHOUT_FRESH_PATCHES
+       value = LAST(debts & UP_TO(due));
+#endif
+       state = (begun_in == epoch && value != 0 -> value : state)
+     };
+#ifndef WITHOUT_WAITING_FOR_THE_STATE
+     begun_in != epoch || value == 0 || committed_state == state;
+#endif
+     atomic {
+       if
+       :: begun_in == epoch ->
+          debts = debts & ~UP_TO(step);
+          if :: backups_debts = backups_debts & ~UP_TO(step) :: skip /* The notice is lost. */ fi;
+          acknowledged = (step > acknowledged -> step : acknowledged);
+          assert(committed_state >= acknowledged)
+       :: else
+       fi;
+       step = 0; value = 0; begun_in = 0
+     }
+  od
+}
+
+active proctype failures() {
+end:
+  do
+  :: atomic {
+       epoch < FAILURES ->
+       epoch++;
+       do :: row > committed_row -> row-- :: break od;
+       committed_row = row;
+       due = 0;
+#ifdef WITHOUT_DEBTS_TRAVELLING
+       backups_debts = 0;
+#endif
+       backups_debts = backups_debts & UP_TO(row);
+       debts = backups_debts;
+       if :: state = committed_state :: committed_state = state fi
+     }
+  od
+}

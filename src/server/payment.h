@@ -1,0 +1,20 @@
+// The write by which a primary pays what one commit's blocks owe. See debts.h.
+#pragma once
+
+#include "server/debts.h"
+
+namespace ff {
+
+struct Payment {
+  std::uint64_t step = 0;  // The task that made the commit, and is answered only after this.
+  Paid paid;               // By rising block.
+  bool has_begun = false;
+
+  // Patches that set all that is due now, for a state of this shape. Patches that had waited could
+  // undo a later step's payment, so they are made afresh for each try. After the first, only for
+  // the blocks that are `left`. Empty if a debt is damaged.
+  std::optional<std::vector<std::byte>> patches(const BlockDebts& debts, const RegionShape& shape,
+                                                Bytes left);
+};
+
+}  // namespace ff

@@ -1,0 +1,166 @@
+#include "server/stepper.h"
+
+#include "protocol/state_layout.h"
+#include "protocol/step_rules.h"
+
+namespace ff {
+namespace {
+
+// Each step reads all of its block's debts, and a whole copy carries them.
+constexpr std::size_t kMuchDebtBytes = std::size_t{32} << 10;
+// Far above one debt for each row and rule.
+constexpr std::size_t kMostDebtBytes = std::size_t{1} << 20;
+
+bool fits(const RegionShape& shape, std::size_t block_bytes) {
+  return shape.block_bytes != 0 && shape.block_bytes <= block_bytes &&
+         shape.first_block_bytes <= block_bytes;
+}
+
+}  // namespace
+
+bool has_sound_stepping(const Write& write, const ServerOptions& options) {
+  if (write.op != PatchOp::kStep) return write.stepping.empty();
+  if (write.stepping.size() != 1 || write.wants_cache || write.wants_receipts) return false;
+  const auto& [terms, state, shape, extents] = write.stepping.front();
+  if (!terms.is_sound() || terms.input_bytes() == 0 ||
+      !fits(write.shape, options.block_bytes_of(write.region))) {
+    return false;
+  }
+  if (terms.state_bytes() == 0) return state == 0;
+  return state != 0 && state != write.region && extents.is_sound() &&
+         fits(shape, options.block_bytes_of(state));
+}
+
+std::size_t state_bytes_for(const Write& write, std::size_t patch_bytes) {
+  if (write.stepping.empty() || write.stepping.front().state == 0) return 0;
+  const StepTerms& terms = write.stepping.front().terms;
+  const std::size_t rows = patch_bytes / (sizeof(PatchHead) + terms.input_bytes());
+  return rows * (sizeof(DebtHead) + sizeof(PatchHead) + 2 * terms.state_bytes());
+}
+
+bool Stepper::owes_much(BlockKey key) const {
+  return replica_.store.debts().of(key).size() > kMuchDebtBytes;
+}
+
+bool Stepper::trim_debts(BlockKey key, const Block& block) {
+  BlockDebts& debts = replica_.store.debts();
+  if (!block.doubtful) debts.make_due(key, block.sequence);
+  debts.drop_outdated(key, replica_.map());
+  return debts.of(key).size() <= kMostDebtBytes;
+}
+
+std::optional<Reason> Stepper::objection_to(ShardId shard, BlockKey key, Block& block,
+                                            SectorSums::Sectors sectors) {
+  if (!block.written()) {
+    if (replica_.map().shards[shard].is_lost(key.region)) return Reason::kLost;
+    return replica_.refusal_of_new_block(shard);
+  }
+  const Bytes bytes = replica_.store.frames().at(block.frame);
+  if (!block.is_damaged && block.has_sums() &&
+      replica_.sums.match(block.frame, key, bytes, sectors))
+    return std::nullopt;
+  const auto objection = mender_.objection_to(shard, key, block);
+  if (!objection) replica_.store.offer_sums(key, block, block.state, bytes);
+  return objection;
+}
+
+std::optional<Reason> Stepper::read_stored(const Stepping& stepping, ShardId shard,
+                                           std::int64_t offset) {
+  std::optional<Reason> objection;
+  std::byte* out = state_at(offset);
+  stepping.state_shape.layout().for_each_part(
+      offset, stepping.terms.state_bytes(),
+      [&](std::uint32_t number, std::size_t start, std::size_t length) {
+        const BlockKey key{stepping.state, number};
+        Block& block = replica_.store.at(shard, key);
+        if (!objection)
+          objection = objection_to(shard, key, block, SectorSums::covering(start, length));
+        out = std::ranges::copy(replica_.store.frames().at(block.frame).subspan(start, length), out)
+                  .out;
+      });
+  return objection;
+}
+
+std::optional<Reason> Stepper::read_owed(RegionId state, BlockKey key) {
+  for (Bytes rest = replica_.store.debts().of(key); const auto debt = take_debt(rest);) {
+    if (!debt->is_intact()) return Reason::kCorrupt;
+    const std::int64_t start = debt->head.offset - states_begin_;
+    if (debt->head.state == state && start >= 0 && start + debt->head.length <= std::ssize(states_))
+      std::ranges::copy(debt->bytes(), state_at(debt->head.offset));
+  }
+  return std::nullopt;
+}
+
+// A state's block may be doubtful. It is right even so for each row that is not owed to it.
+std::optional<Reason> Stepper::read_states(const Write& write, const BlockPatches& gradients) {
+  const Stepping& stepping = write.stepping.front();
+  if (replica_.map().is_deleted(stepping.state)) return Reason::kDeleted;
+  const BlockStates states(write.shape, stepping, gradients.head.block);
+  states_begin_ = states.begin();
+  states_.resize(states.end() - states_begin_);
+  offsets_.clear();
+  std::optional<Reason> objection;
+  gradients.for_each([&](const PatchHead& patch, Bytes /*gradient*/) {
+    if (objection) return;
+    const auto offset = states.find(patch.offset);
+    objection = offset ? read_stored(stepping, gradients.head.shard, offsets_.emplace_back(*offset))
+                       : Reason::kInvalid;
+  });
+  return objection ? objection : read_owed(stepping.state, {write.region, gradients.head.block});
+}
+
+void Stepper::owe(DebtHead head) {
+  const std::size_t start = debts_.size();
+  append_head(debts_, head);
+  debts_.insert(debts_.end(), state_at(head.offset), state_at(head.offset) + head.length);
+  head.crc = Debt{head, Bytes(debts_).subspan(start)}.checksum();
+  std::memcpy(&debts_[start], &head.crc, sizeof head.crc);
+}
+
+Stepper::Outcome Stepper::step(const Write& write, Block& block, const BlockPatches& gradients) {
+  const Stepping& stepping = write.stepping.front();
+  const StepTerms& terms = stepping.terms;
+  const BlockKey key{write.region, gradients.head.block};
+  // A state is set by a new version of its row's block too, which needs some patch.
+  const std::size_t length = terms.sets_state != 0 ? 1 : terms.row_bytes();
+  const std::size_t block_bytes = replica_.options.block_bytes_of(key.region);
+  SectorSums::Sectors sectors = 0;
+  std::size_t end = 0;
+  gradients.for_each([&](const PatchHead& patch, Bytes gradient) {
+    const bool is_next = patch.offset >= end && gradient.size() == terms.input_bytes();
+    end = is_next ? patch.offset + terms.row_bytes() : SIZE_MAX;
+    if (end <= block_bytes) sectors |= SectorSums::covering(patch.offset, length);
+  });
+  if (end > block_bytes) return {Reason::kInvalid};
+  if (block.commit == kNoCommit && owes_much(key) && !trim_debts(key, block))
+    return {Reason::kFull};
+  auto objection = objection_to(gradients.head.shard, key, block, sectors);
+  if (!objection && stepping.state != 0) objection = read_states(write, gradients);
+  if (objection) return {objection};
+
+  const Bytes rows = replica_.store.frames().at(block.frame);
+  const std::size_t count = gradients.patches.size() / (sizeof(PatchHead) + terms.input_bytes());
+  BlockHead head = gradients.head;
+  head.bytes = static_cast<std::uint16_t>(count * (sizeof(PatchHead) + length));
+  append_head(patches_, head);
+  debts_.clear();
+  auto offset = offsets_.begin();
+  gradients.for_each([&](const PatchHead& patch, Bytes gradient) {
+    append_head(patches_, patch);
+    const Bytes old = rows.subspan(patch.offset, length);
+    std::byte* row = &*patches_.insert(patches_.end(), old.begin(), old.end());
+    step_row(terms, gradient.data(), row, stepping.state != 0 ? state_at(*offset) : nullptr);
+    const PatchHead made{patch.offset, static_cast<std::uint16_t>(length),
+                         patch_checksum(key, PatchOp::kSet, patch.offset, {row, length})};
+    std::memcpy(row - sizeof made, &made, sizeof made);
+    if (stepping.state == 0) return;
+    owe({.block = key.block,
+         .sequence = block.sequence + 1,
+         .state = stepping.state,
+         .length = static_cast<std::uint32_t>(terms.state_bytes()),
+         .offset = *offset++});
+  });
+  return {std::nullopt, {head, Bytes(patches_).last(head.bytes)}, debts_};
+}
+
+}  // namespace ff
