@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Optional, Union, get_args
 
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _abi, _storing
+from . import _abi, _snapshots, _storing
 from ._abi import BLOCK_SIZE, Handle, JobKeywords, JobStats, check, lib, text
 from ._elements import as_dtype
 from ._layout import Shape, as_shape
@@ -294,6 +294,20 @@ class Job:
     def add(self, updates: Updates) -> None:
         """`table.add(ids, rows)` for each, in the same way."""
         update(updates, adds=True)
+
+    def snapshot(
+        self, tables: Mapping[str, Table], *, writable: bool = False, replace: bool = False
+    ) -> list[Table]:
+        """Copies each table to its new name, at the servers, and all as they were at one moment.
+
+        Writers go on meanwhile, and each call or step that succeeds is wholly in it or wholly out.
+        The copies are sealed, unless `writable`. A table's optimizers' states are copied with it.
+        """
+        return _snapshots.snapshot(self, tables, writable, replace)
+
+    def step(self) -> "contextlib.AbstractContextManager[None]":
+        """A snapshot has all that this thread writes within it, or nothing. So keep it short."""
+        return _snapshots.step_of(self._handle)
 
     def stats(self) -> JobStats:
         counters = (ctypes.c_uint64 * len(JobStats._fields))()

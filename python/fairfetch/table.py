@@ -14,6 +14,7 @@ from ._elements import as_rows, element_of
 from ._layout import Layout, Shape, as_shape, find_layout
 from ._numpy_index import index_as_numpy, whole_rows
 from ._numpy_take import take_as_numpy
+from ._snapshots import step_of
 from ._values import plain_array
 from .region import Region, as_integers
 
@@ -132,7 +133,8 @@ class Table(Rows):
             raise ValueError(
                 f"an array of shape {values.shape} doesn't hold rows of shape {self._row_shape}"
             )
-        ids, whole = self._appends.append(values)
+        with step_of(self.region._handle.owner):
+            ids, whole = self._appends.append(values)
         self._grow_to(whole)
         return ids
 

@@ -30,6 +30,10 @@ void Agent::on_message(LinkId link, Lane /*lane*/, const Message& message, Nanos
                  [&](const Grant& grant) {
                    if (server) on_grant(*server, link, grant, now);
                  },
+                 [&](const Hold& hold) { gate_.on_hold(link, hold, now); },
+                 [&](const CutReport& report) {
+                   if (server) snapshots_.on_report(*server, report, now);
+                 },
                  [&](const Permit& permit) {
                    if (node_.servers.on_permit(permit, now)) retry_blocked(now);
                  },
@@ -76,6 +80,9 @@ void Agent::advance(Lane lane, Nanos now) {
   }
   node_.servers.advance(now);
   writes_.advance(now);
+  node_.calls.advance(node_.servers, node_.map(), now);
+  gate_.advance(now);
+  snapshots_.advance(now);
   confirm_rights(now);
   if (now >= next_heartbeat_) send_heartbeat(now);
 }
@@ -86,7 +93,8 @@ Nanos Agent::next_due(Lane lane) const {
     return std::min({caches_.next_due(), reclaimer_.next_due(), node_.admission->next_due(),
                      prefetches_.next_due()});
   }
-  return std::min({node_.servers.next_due(), writes_.next_due(), next_heartbeat_});
+  return std::min({node_.servers.next_due(), writes_.next_due(), node_.calls.next_due(),
+                   gate_.next_due(), snapshots_.next_due(), next_heartbeat_});
 }
 
 }  // namespace ff

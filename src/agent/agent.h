@@ -1,9 +1,11 @@
 // A compute node's state machine. It trusts its caller with jobs and regions, and checks every key.
 #pragma once
 
+#include "agent/call_gate.h"
 #include "agent/index_follower.h"
 #include "agent/prefetches.h"
 #include "agent/reclaimer.h"
+#include "agent/snapshots.h"
 #include "agent/writes.h"
 #include "base/error.h"
 
@@ -77,6 +79,8 @@ class Agent final : public Machine {
   // `batch` is laid out as in protocol/sections.h. Its bytes must last until the operation ends,
   // and may change meanwhile. A failure's data is the RegionId that it concerns.
   void write_sections(Job& job, const Operation& operation, Bytes batch, Nanos now);
+  // For a call whose last write said that more might follow.
+  void end_call(Job& job, const Operation& operation, Nanos now);
 
   // Takes accesses marked kHit or kMiss, and completes their outcome and region_blocks, which stays
   // zero for one outside the job's regions. Then they are ready for the job's Planner.
@@ -99,7 +103,9 @@ class Agent final : public Machine {
 
   [[nodiscard]] const MapPtr& map() const { return node_.maps.shared(); }
   [[nodiscard]] const Admission& admission() const { return *node_.admission; }
+  [[nodiscard]] Snapshots& snapshots() { return snapshots_; }
   [[nodiscard]] Couriers& couriers() { return node_.couriers; }
+  [[nodiscard]] bool may_hold_calls() const { return !gate_.is_idle(); }
   [[nodiscard]] const AgentCounters& counters() const { return node_.counters; }
 
  private:
@@ -137,6 +143,8 @@ class Agent final : public Machine {
   Caches caches_{node_};
   Prefetches prefetches_{node_, caches_};
   Writes writes_{node_, caches_};
+  CallGate gate_{node_};
+  Snapshots snapshots_{node_};
   Reclaimer reclaimer_{node_, caches_};
   // Counted once for each job that has them open.
   std::size_t open_regions_ = 0;

@@ -23,10 +23,12 @@ Job& Agent::attach(TenantId tenant, BlockCache cache, JobPort& port) {
 
 std::map<JobId, Job>::node_type Agent::detach(Job& job, Nanos now) {
   job.cache.end();
+  gate_.let_go(job, now);
   while (!job.regions.empty()) close(job, job.regions.begin()->first, now);
   FF_ASSERT(job.prefetches == 0 && job.prefetches_in_flight == 0);
   caches_.drop_unsettled(job, now);
   reclaimer_.on_detached(job);
+  node_.calls.on_detached(job.id);
   node_.couriers.tell_all(notice::Detached{job.id});
   node_.admission->remove_job(job.id);
   return node_.jobs.extract(job.id);
@@ -76,6 +78,7 @@ void Agent::close(Job& job, RegionId region, Nanos now) {
 }
 
 void Agent::cancel(Job& job, RegionId region, Nanos now) {
+  gate_.let_go(job, now);
   prefetches_.cancel(job, region, now);
   job.stamps.drop_region(region);
   job.pages.unpin(region);
@@ -160,13 +163,28 @@ Status Agent::check_write(Job& job, BlockKey key) {
 }
 
 void Agent::write(Job& job, const Operation& operation, Bytes data, std::uint32_t crc, Nanos now) {
-  const Status status = check_write(job, operation.key);
+  if (!gate_.is_idle()) {
+    const auto later = [=, this, &job, copy = std::vector(data.begin(), data.end())](Nanos then) {
+      write(job, operation, copy, crc, then);
+    };
+    if (gate_.hold(job, operation, {operation.key.region}, later, now)) return;
+  }
+  const Calls::Entry entry(node_.calls, job, operation, now);
+  const Status status = entry.has_lapsed() ? FF_TIMEOUT : check_write(job, operation.key);
   if (status != FF_OK) return job.port.complete(operation.token, status, {});
-  writes_.start_block(job, operation, data, crc, now);
+  writes_.start_block(job, entry.operation(), data, crc, now);
 }
 
 void Agent::write_sections(Job& job, const Operation& operation, Bytes batch, Nanos now) {
   const std::vector<Section> sections = read_sections(batch);
+  if (!gate_.is_idle()) {
+    std::vector<RegionId> regions(sections.size());
+    std::ranges::transform(sections, regions.begin(), &Section::region);
+    const auto later = [=, this, &job](Nanos then) { write_sections(job, operation, batch, then); };
+    if (gate_.hold(job, operation, std::move(regions), later, now)) return;
+  }
+  const Calls::Entry entry(node_.calls, job, operation, now);
+  if (entry.has_lapsed()) return job.port.complete(operation.token, FF_TIMEOUT, {});
   if (sections.empty()) return job.port.complete(operation.token, FF_INVALID, {});
   for (const Section& section : sections) {
     const OpenRegion* open = job.region_of({section.region(), 0});
@@ -174,7 +192,14 @@ void Agent::write_sections(Job& job, const Operation& operation, Bytes batch, Na
     const Status status = is_open ? check_write(job, {section.region(), 0}) : FF_NOT_FOUND;
     if (status != FF_OK) return Writes::complete(job, operation, section.region(), status);
   }
-  writes_.start_sections(job, operation, sections, now);
+  writes_.start_sections(job, entry.operation(), sections, now);
+}
+
+void Agent::end_call(Job& job, const Operation& operation, Nanos now) {
+  const auto later = [=, this, &job](Nanos then) { end_call(job, operation, then); };
+  if (gate_.hold(job, operation, {}, later, now)) return;
+  const Calls::Entry entry(node_.calls, job, operation, now);
+  job.port.complete(operation.token, entry.has_lapsed() ? FF_TIMEOUT : FF_OK, {});
 }
 
 void Agent::pass(Job& job, std::span<const BlockKey> keys, Nanos now) {

@@ -43,6 +43,7 @@ void Agent::on_closed(LinkId link, Nanos now) {
                    now);
   }
   writes_.on_closed(link);
+  snapshots_.on_closed(link);
 }
 
 void Agent::on_map(const MapPtr& map, Nanos now) {
@@ -83,6 +84,7 @@ void Agent::drop_changed_shards(const ClusterMap& old, Nanos now) {
   }
   if (!has_changes) return;
   writes_.on_map(old);
+  snapshots_.on_map();
 }
 
 // The servers of a changed shard wait to hear that this node has dropped its blocks.

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "agent/calls.h"
 #include "agent/couriers.h"
 #include "agent/job.h"
 #include "agent/node_leases.h"
@@ -60,7 +61,8 @@ struct Node {
       : options(std::move(agent_options)),
         network(agent_network),
         maps(network, options.controllers, options.timing.retry_ns),
-        servers(options.id, network, maps, leases, couriers, options.timing),
+        servers(options.id, network, maps, leases, couriers, options.timing,
+                [this] { return calls.ended_below(); }),
         shared_admission(options.admission
                              ? options.admission
                              : std::make_shared<SharedAdmission>(options.link, options.seed)) {
@@ -93,6 +95,7 @@ struct Node {
   Network& network;
   MapFollower maps;
   Couriers couriers{options.couriers};
+  Calls calls{options.id, options.incarnation, options.timing};
   ServerLinks servers;
   std::shared_ptr<NodeLeases> catalog =
       options.catalog ? options.catalog : std::make_shared<NodeLeases>();

@@ -22,13 +22,15 @@ constexpr Nanos kReportStepGap = 250 * kMicrosecond;
 }  // namespace
 
 ServerLinks::ServerLinks(NodeId node, Network& network, MapFollower& maps, LeaseTable& leases,
-                         Couriers& couriers, const Timing& timing)
+                         Couriers& couriers, const Timing& timing,
+                         std::function<std::uint64_t()> ended_below)
     : node_(node),
       network_(network),
       maps_(maps),
       leases_(leases),
       couriers_(couriers),
       timing_(timing),
+      ended_below_(std::move(ended_below)),
       watch_(maps, timing, kNoServer, [this](ServerId server, Nanos now) { renew(server, now); }) {}
 
 LinkId ServerLinks::link(ServerId server, Nanos now) {
@@ -96,8 +98,9 @@ void ServerLinks::renew(ServerId server, Nanos now) {
   if (to == kNoLink) return;
   const Nanos vouched_until =
       servers_[server].has_granted ? by_clock_of(server, leases_.writes_end) : 0;
-  network_.send(to, Lane::kDemand,
-                Renew{static_cast<std::uint64_t>(now), maps_.epoch(), node_, vouched_until});
+  network_.send(
+      to, Lane::kDemand,
+      Renew{static_cast<std::uint64_t>(now), maps_.epoch(), node_, vouched_until, ended_below_()});
 }
 
 // A server that the controllers take for dead may still vote. One that does not may have a newer

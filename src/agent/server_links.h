@@ -29,8 +29,9 @@ class ServerLinks {
     Nanos usage_sent = 0;
   };
 
+  // `ended_below` gives what each Renew says of the node's calls.
   ServerLinks(NodeId node, Network& network, MapFollower& maps, LeaseTable& leases,
-              Couriers& couriers, const Timing& timing);
+              Couriers& couriers, const Timing& timing, std::function<std::uint64_t()> ended_below);
 
   Server& operator[](ServerId server) { return servers_[server]; }
   // Connects if need be. kNoLink while it waits to try again.
@@ -96,6 +97,7 @@ class ServerLinks {
   LeaseTable& leases_;
   Couriers& couriers_;
   Timing timing_;
+  std::function<std::uint64_t()> ended_below_;
   PeerWatch watch_;
   PermitKeeper permit_{node_, maps_, leases_};
   std::vector<Server> servers_;

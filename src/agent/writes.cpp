@@ -64,22 +64,23 @@ void Writes::start(Pending write, Bytes patches, bool may_borrow, Nanos now) {
   if (write.job->port.is_given_up(write.operation.token)) return report(write, FF_TIMEOUT);
   write.operation.deadline = std::max(write.operation.deadline,
                                       now + node_.options.timing.lease_ns / kLeastTimeoutsPerLease);
-  if (free_slots_.empty()) free_slots_.push_back(pending_.size());
-  write.id = {++last_id_, free_slots_.back(), node_.options.id};
-  free_slots_.pop_back();
+  OpenRegion& region = *write.job->region_of(write.operation.key);
+  const auto first = PatchReader(patches).next();
+  write.id = node_.calls.begin_write(region.info, first ? first->head.block : 0);
+  const std::uint64_t id = write.id.id;
   // Receipts cost each copy a send, which pays only if the tenant waits for this block alone.
   PatchReader reader(patches);
   write.wants_receipts = ++write.job->load.writes == 1 && write.lane == Lane::kDemand &&
                          !write.outcome && reader.next() && !reader.next();
-  ++write.job->region_of(write.operation.key)->writes_pending;
+  ++region.writes_pending;
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
-  const auto entry = pending_.emplace_hint(pending_.end(), last_id_, std::move(write));
+  const auto entry = pending_.emplace_hint(pending_.end(), id, std::move(write));
   Pending& started = entry->second;
-  deadlines_.emplace(started.operation.deadline, last_id_);
+  deadlines_.emplace(started.operation.deadline, id);
   started.status = route(started, PatchReader(patches), may_borrow, false, now);
   if ((unreported_blocks_ += routed_.size()) >= kReportedBlocks) {
     unreported_blocks_ = 0;
-    reports_through_ = last_id_;
+    reports_through_ = id;
     next_report_ = std::min(next_report_, now + node_.options.timing.lease_ns / kStepsPerLease);
   }
   if (started.parts.empty()) {
@@ -227,7 +228,7 @@ Writes::Table::iterator Writes::finish(Table::iterator write) {
     if (--watch->second.writes == 0) watches_.erase(watch);
   }
   if (ended.status == FF_WRITE_UNKNOWN) region.has_unknown_write = true;
-  free_slots_.push_back(ended.id.slot);
+  node_.calls.end_write(ended.id, region.info, ended.status == FF_OK, node_.map());
   deadlines_.erase({ended.operation.deadline, write->first});
   to_resend_.erase(write->first);
   if (ended.loans != 0) node_.network.recall();  // The program will use that memory again.
@@ -287,7 +288,7 @@ void Writes::vouch(Nanos now) {
 }
 
 WritesEnded Writes::ended() const {
-  return {.below = pending_.empty() ? last_id_ + 1 : pending_.begin()->first,
+  return {.below = node_.calls.ended_below(),
           .map_epoch = node_.maps.epoch(),
           .node = node_.options.id};
 }

@@ -14,10 +14,9 @@ namespace ff {
 
 class Writes {
  public:
-  Writes(Node& node, Caches& caches)
-      : node_(node), caches_(caches), last_id_(std::uint64_t{node.options.incarnation} << 40) {}
+  Writes(Node& node, Caches& caches) : node_(node), caches_(caches) {}
 
-  // For both, the regions are ones that the job may write.
+  // For both, the regions are ones that the job may write, and there is a Calls::Entry.
   void start_block(Job& job, const Operation& operation, Bytes data, std::uint32_t crc, Nanos now);
   // Each section is a write. Their bytes must last until the operation ends, and may change.
   void start_sections(Job& job, const Operation& operation, std::span<const Section> sections,
@@ -146,8 +145,6 @@ class Writes {
   // Blocks that writes want cached, if an invalidation can overtake the answer: that is on the bulk
   // lane, or a backup's receipt.
   absl::flat_hash_map<BlockKey, Watch> watches_;
-  std::uint64_t last_id_;
-  std::vector<std::uint32_t> free_slots_;
   WriteWindows windows_;
   Nanos next_check_ = kNever;
   Nanos next_resend_ = kNever;

@@ -99,10 +99,11 @@ void write_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Nu
     return scatter_blocks(cursor, region, blocks, data);
   }
   write_together(cursor, {&region, 1}, [&](Window& window) {
-    for (const std::uint64_t block : blocks) {
+    for (const std::uint64_t& block : blocks) {
       const BlockKey key = region->key(block);
       window.wait_for(key);  // Writes in flight together have no order.
       window.make_room();
+      if (&block == &blocks.back()) cursor.call().note_next_is_last();
       window.add(cursor.start_write(region, key, {data, kBlockBytes}), key);
       data += kBlockBytes;
     }

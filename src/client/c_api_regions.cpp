@@ -1,7 +1,8 @@
 // The C ABI's calls on jobs and regions.
+#include "client/c_api_regions.h"
+
 #include "client/c_api_rows.h"
 #include "client/forks.h"
-#include "client/many_calls.h"
 
 using ff::add_region;
 using ff::fail;
@@ -164,6 +165,12 @@ void close_by(ff_region* region, ff::Nanos deadline) {
 ff_region* ff::add_region(ff_job* job, const JobCall& call) {
   std::list<ff_region> spare{{job}};
   return enlist(spare, job->client.link().open(call));
+}
+
+ff_status ff::open_each(ff_job* job, std::size_t count, ff_region** regions,
+                        const ManyCalls::Make& make) {
+  const char* const unnamed = "";
+  return open_many(job, &unnamed, count, regions, nullptr, make);
 }
 
 ff_status ff_attach(const ff_job_options* options, ff_job** job) {

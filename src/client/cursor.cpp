@@ -41,6 +41,7 @@ Cursor::~Cursor() {
 }
 
 bool Cursor::wind_up() {
+  while (call_.is_open()) end_call(CallEnd::kFailed);
   bool is_done = true;
   for (ff_ticket ticket = 0; ticket < kTickets; ++ticket) {
     if (!tickets_[ticket].region) continue;
@@ -200,7 +201,10 @@ Cursor::Ticket Cursor::release(ff_ticket ticket) {
 }
 
 void Cursor::submit(ff_ticket ticket) {
-  if (limbo_) return channel_->tickets[ticket].store(FF_UNAVAILABLE);
+  if (limbo_) {
+    call_.note_request(/*is_repeat=*/true);  // The next agent gets these in any order.
+    return channel_->tickets[ticket].store(FF_UNAVAILABLE);
+  }
   Ticket& details = tickets_[ticket];
   channel_->tickets[ticket].store(FF_PENDING, std::memory_order_relaxed);
   RequestRecord& request = channel_->requests[requests_sent_ % kTickets];
@@ -208,6 +212,8 @@ void Cursor::submit(ff_ticket ticket) {
   request.key.store(details.key.bits(), std::memory_order_relaxed);
   request.kind.store(details.kind, std::memory_order_relaxed);
   request.crc.store(details.crc, std::memory_order_relaxed);
+  request.has_more.store(call_.note_request(details.position != 0) ? 1 : 0,
+                         std::memory_order_relaxed);
   request.position.store(details.position = ++requests_sent_, std::memory_order_release);
   agent_->rings().requests.add_surely(number_);
   agent_->wake_demand();
@@ -219,6 +225,8 @@ void Cursor::submit_write(ff_ticket ticket, Nanos now) {
     channel_->given_up &= ~(std::uint64_t{1} << ticket);
   }
   details.harmless_at = 0;
+  details.sent_at = now;
+  details.moves = moves_;
   clock_.check(now);
   channel_->write_ends[ticket].store(clock_.convert(details.give_up_at), std::memory_order_relaxed);
   submit(ticket);

@@ -9,6 +9,7 @@
 #include "client/agent_clock.h"
 #include "client/agent_link.h"
 #include "client/density.h"
+#include "client/open_call.h"
 #include "client/stalls.h"
 #include "client/trace_recorder.h"
 #include "protocol/permit.h"
@@ -20,6 +21,9 @@ struct PendingRead;
 class PendingReads;
 class RowPrefetcher;
 class RowReads;
+
+// kStep: its writes may have ended long ago, so the agent is asked if it still stood.
+enum class CallEnd : std::uint8_t { kWritten, kFailed, kStep };
 
 // Failures throw. A call that starts a write throws only before it has submitted that, and `poll`
 // and `wait` only once they have ended the ticket. While its thread lives, only `counts` may be
@@ -69,6 +73,10 @@ class Cursor {
   using Regions = std::span<const std::shared_ptr<RegionHandle>>;
   ff_ticket start_patches(Regions regions, std::size_t first, bool is_blocks,
                           absl::FunctionRef<std::size_t(std::span<std::byte>)> pack);
+  // The writes from its `begin` until `end_call` are one call. All have ended by then.
+  OpenCall& call() { return call_; }
+  // Throws only if it has not failed already.
+  void end_call(CallEnd how);
   // For each block that a write of patches changes.
   void count_write(const RegionHandle& region, std::uint32_t block);
   // Both give the ticket back when it has ended, well or not.
@@ -173,6 +181,9 @@ class Cursor {
     std::uint32_t position = 0;  // Of its request.
     bool was_stranded = false;   // Its agent went without doing it.
     bool was_extended = false;
+    // When that request was made, and after how many moves.
+    Nanos sent_at = 0;
+    std::uint32_t moves = 0;
 
     [[nodiscard]] bool is_submitted() const { return region && is_write(); }
     [[nodiscard]] bool is_loading() const {
@@ -183,6 +194,7 @@ class Cursor {
   };
 
   ff_ticket take_ticket(Ticket details);
+  ff_ticket start_end_of_call();
   // It is free again once no agent may write to its block.
   Ticket release(ff_ticket ticket);
   void submit(ff_ticket ticket);
@@ -240,6 +252,9 @@ class Cursor {
   TraceRecorder* trace_;
   AgentClock clock_;
   Stalls stalls_;
+  OpenCall call_;
+  std::uint32_t moves_ = 0;
+  std::shared_ptr<RegionHandle> no_region_;
   Nanos call_deadline_ = kNever;
   std::uint32_t stream_ = 0;
   bool is_gathering_ = false;

@@ -60,6 +60,7 @@ void Cursor::move_to(std::shared_ptr<Attachment> next) {
   change_channel(next->channel(number_));
   limbo_.reset();
   agent_ = std::move(next);
+  ++moves_;
   clock_ = AgentClock(*agent_);
   check_permit();
   for (ff_ticket ticket = 0; ticket < kTickets; ++ticket) {

@@ -219,7 +219,10 @@ void Cursor::finish(ff_ticket ticket, Status status) {
   if (status == FF_WRITE_UNKNOWN) tickets_[ticket].region->has_unknown_write = true;
   Ticket details = release(ticket);
   if (trace_ != nullptr) thinking_since_ = clock_now();
-  if (status == FF_OK) return;
+  if (status == FF_OK) {
+    if (details.region->kind == RegionKind::kSealed) return;
+    return call_.note_success(details.moves, details.sent_at + longest_unheard_ns(timeout_ns()));
+  }
   for (const auto& region : details.regions) {
     const auto blamed = read_head<RegionId>(channel_->blocks[ticket]);
     if (static_cast<RegionId>(region->full_id) == blamed) details.region = region;

@@ -70,6 +70,7 @@ class Scatter {
         }
         cut(source, window);
       }
+      has_cut_all_ = true;
       send_all(window);
     });
   }
@@ -129,9 +130,14 @@ class Scatter {
                                    : cursor_.count_write(region, block);
     };
     std::size_t bytes = 0;
-    const ff_ticket ticket = cursor_.start_patches(
-        regions_, plan_.next_source(), unit_ == Unit::kCachedBlocks,
-        [&](std::span<std::byte> room) { return bytes = plan_.pack(room, count); });
+    const ff_ticket ticket =
+        cursor_.start_patches(regions_, plan_.next_source(), unit_ == Unit::kCachedBlocks,
+                              [&](std::span<std::byte> room) {
+                                bytes = plan_.pack(room, count);
+                                if (has_cut_all_ && plan_.is_packed())
+                                  cursor_.call().note_next_is_last();
+                                return bytes;
+                              });
     window.add(ticket, {}, (bytes + kBlockBytes - 1) / kBlockBytes);
   }
 
@@ -141,6 +147,7 @@ class Scatter {
   WritePlan plan_;
   std::vector<std::shared_ptr<RegionHandle>> regions_;  // Of each write.
   std::size_t bytes_ = 0;                               // About what they take when packed.
+  bool has_cut_all_ = false;
   // These two are of the round.
   std::vector<WritePlan::Pile*> piles_;  // By shard.
   std::size_t cuts_ = 0;

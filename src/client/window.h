@@ -121,11 +121,13 @@ void write_together(Cursor& cursor, std::span<const std::shared_ptr<RegionHandle
   count_loading(1);
   const absl::Cleanup uncount = [&] { count_loading(-1); };
   Window window(cursor);
+  cursor.call().begin();
   try {
     start(window);
     window.finish();
   } catch (const std::exception& error) {
     const bool has_unknown = window.drain();
+    cursor.end_call(CallEnd::kFailed);
     if (has_unknown || status_of(error) == FF_WRITE_UNKNOWN) {
       for (const auto& region : regions) region->has_unknown_write = true;
     }
@@ -134,6 +136,7 @@ void write_together(Cursor& cursor, std::span<const std::shared_ptr<RegionHandle
       return fmt::format("{}. Other blocks of the batch may be written", error.what());
     });
   }
+  cursor.end_call(CallEnd::kWritten);
 }
 
 }  // namespace ff

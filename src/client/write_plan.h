@@ -55,6 +55,7 @@ class WritePlan {
   Pile& pile(std::uint32_t route) { return piles_[route]; }
 
   [[nodiscard]] bool has_batch() const { return !piles_.empty(); }
+  [[nodiscard]] bool is_packed() const { return piles_.empty() && later_.empty(); }
   [[nodiscard]] std::uint32_t next_source() { return next_pile()->second.runs_.back().source; }
   using OnBlock = absl::FunctionRef<void(std::uint32_t source, std::uint32_t block)>;
   // The room has kMaxWriteBytes. Returns how many are used.

@@ -15,7 +15,9 @@ class Batches {
                              std::span<const Section> sections, Nanos clock) {
     Job& job = attachment.job();
     const auto is_idle = [](const auto& open) { return open.second.writes_pending == 0; };
-    if (std::ranges::all_of(job.regions, is_idle)) kept_.clear();
+    if (std::ranges::all_of(job.regions, is_idle) && !attachment.agent().may_hold_calls()) {
+      kept_.clear();
+    }
     std::vector<std::byte>& batch = kept_.emplace_back();
     for (Section section : sections) {
       const OpenRegion* open = job.region_of({section.region(), 0});

@@ -65,17 +65,28 @@ void AttachedJob::lend_to_rows(Agent& agent, Nanos now) {
 }
 
 void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
-  if (request.is_abandoned || request.end <= now) {
+  const bool is_end = request.kind == RequestKind::kEndCall;
+  if (request.is_abandoned || (request.end <= now && !is_end)) {
+    if (request.has_more && !request.is_abandoned) out_of_order_.insert(request.caller);
     return rings.complete(request.token, FF_UNAVAILABLE, {});
   }
-  if (!charge->admit(request)) {
+  if (!is_end && !charge->admit(request)) {
     ++meter->errors;
     return rings.complete(request.token, FF_LIMIT, {});
   }
   outstanding_.fetch_add(1, std::memory_order_relaxed);
   const std::uint64_t token = static_cast<std::uint64_t>(now) << kTimeShift | request.token;
-  const Operation operation{token, request.key, std::min(now + timeout_ns_, request.end)};
-  if (request.kind == RequestKind::kPatch) {
+  const Operation operation{
+      .token = token,
+      .key = request.key,
+      .deadline = std::min(now + timeout_ns_, request.end),
+      .caller = request.caller,
+      .has_more = !is_end && (request.has_more || out_of_order_.contains(request.caller)),
+      .unheard_ns = longest_unheard_ns(timeout_ns_)};
+  if (is_end) {
+    out_of_order_.erase(request.caller);
+    agent.end_call(*state, operation, now);
+  } else if (request.kind == RequestKind::kPatch) {
     const auto [bytes, is_blocks] = std::bit_cast<PatchRequest>(request.crc);
     if (request.slot == nullptr || bytes > kMaxWriteBytes) return complete(token, FF_INVALID, {});
     if (is_blocks == 0) ++meter->writes;  // The planner counts the others, by their events.

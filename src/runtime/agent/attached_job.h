@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "agent/agent.h"
 #include "agent/planner.h"
@@ -40,6 +41,9 @@ class AttachedJob final : public JobPort {
   [[nodiscard]] bool is_given_up(std::uint64_t token) const override;
   void wake(std::atomic<std::uint32_t>& word) override;
   void cut_short(std::uint64_t token) override;
+  [[nodiscard]] bool has_left(std::uint64_t caller) const override {
+    return rings.has_left(caller);
+  }
 
   [[nodiscard]] bool can_start() const {
     return outstanding_.load(std::memory_order_relaxed) <
@@ -93,6 +97,8 @@ class AttachedJob final : public JobPort {
   alignas(kCacheLine) const Nanos timeout_ns_;
   std::atomic<std::size_t> most_operations_ = kMaxJobOperations;
   bool are_rows_warm_ = false;
+  // Callers whose call has a part that came too late. That may come again, after the last part.
+  std::set<std::uint64_t> out_of_order_;
   std::atomic<std::size_t> outstanding_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include "base/beacon.h"
 #include "base/clock.h"
 #include "base/pack.h"
+#include "runtime/agent/session_snapshots.h"
 #include "runtime/control/wait_until.h"
 #include "runtime/log_topic.h"
 
@@ -123,7 +124,7 @@ class JobSession {
         node_.catalog.rename(tenant_.id, call.name, call.new_name, call.replace, deadline_of(call));
         return {};
       case JobVerb::kSnapshot:
-        break;
+        return snapshot(call.snapshot);
       case JobVerb::kGrow:
         return grow(call);
       case JobVerb::kRefresh:
@@ -471,6 +472,17 @@ class JobSession {
     return update(found.region);
   }
 
+  JobReply snapshot(const SnapshotCall& call) {
+    std::vector<RegionId> sources;
+    std::vector<RegionId> targets;
+    for (const HandleId id : call.sources) sources.push_back(handle(id).region);
+    for (const HandleId id : call.targets) {
+      if (!handle(id).is_owner || !handle(id).writable) fail(FF_INVALID, "a copy must be new");
+      targets.push_back(handle(id).region);
+    }
+    return {.snapshot = snapshots_.answer(call, sources, targets)};
+  }
+
   JobReply declare_index(const JobCall& call) {
     if (call.id_bytes != 4 && call.id_bytes != 8) fail(FF_INVALID, "an id has 4 or 8 bytes");
     if (call.row_bytes == 0 || call.row_bytes > IndexFollower::kMaxRowBytes) {
@@ -563,6 +575,7 @@ class JobSession {
   Job& state_;
   const JobRef name_;
   Signature signature_;
+  SessionSnapshots snapshots_{job_};
   std::map<HandleId, Handle> handles_;
   std::set<std::pair<RegionId, HandleId>> on_roll_;  // Those whose region has a lock of its own.
   bool holds_more_ = false;

@@ -57,6 +57,8 @@ std::optional<RingRequest> RingReader::take_request() {
       .crc = record.crc.load(std::memory_order_relaxed),
       .is_abandoned = is_abandoned_[*number].load(std::memory_order_relaxed),
       .end = channel.write_ends[ticket].load(std::memory_order_relaxed),
+      .caller = std::uint64_t{vacancies_[*number]} * kMaxChannels + *number,
+      .has_more = record.has_more.load(std::memory_order_relaxed) != 0,
       .data = channel.blocks[ticket],
       .slot = ticket < kFirstSlotTicket ? nullptr : &channel.slots[ticket - kFirstSlotTicket]};
 }
@@ -143,6 +145,7 @@ bool RingReader::vacate(MemberId member) {
     channel.events_sent = channel.events_taken.load();
     for (auto& ticket : channel.tickets) ticket.store(FF_OK, std::memory_order_relaxed);
     is_abandoned_[number] = false;
+    ++vacancies_[number];
     rings().owners[number] = 0;
   }
   return is_done;

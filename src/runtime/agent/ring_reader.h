@@ -16,6 +16,9 @@ struct RingRequest {
   std::uint32_t crc = 0;
   bool is_abandoned = false;  // Its process has gone.
   Nanos end = kNever;         // See Channel::write_ends.
+  // These two are as in Operation.
+  std::uint64_t caller = 0;
+  bool has_more = false;
   // These two are still shared: copy from them once, and trust only the copy.
   Bytes data;
   PieceSlot* slot = nullptr;  // Null if the ticket has none.
@@ -43,6 +46,10 @@ class RingReader {
   }
   void give_up(std::uint32_t token) {
     channels_[token / kTickets].given_up |= std::uint64_t{1} << token % kTickets;
+  }
+  // Whether the process that made a request has gone, and all its requests have ended.
+  [[nodiscard]] bool has_left(std::uint64_t caller) const {
+    return vacancies_[caller % kMaxChannels] != caller / kMaxChannels;
   }
 
   [[nodiscard]] bool has_event() const;
@@ -73,6 +80,7 @@ class RingReader {
   alignas(kCacheLine) ChannelRound request_round_{channels_, rings().requests};
   Positions requests_taken_{};
   Positions requests_answered_{};
+  Positions vacancies_{};
   std::array<std::atomic<bool>, kMaxChannels> is_abandoned_{};
   alignas(kCacheLine) ChannelRound event_round_{channels_, rings().events};
   std::uint32_t event_channel_ = 0;
