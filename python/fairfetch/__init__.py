@@ -13,6 +13,7 @@ from .graph import Graph, Sample
 from .job import Entry, Job, RegionEntry
 from .lookahead import Lookahead
 from .mapping import Mapping, map_private, map_sealed
+from .ragged import RaggedTable
 from .region import Kind, Region, set_stream
 from .table import Table
 
@@ -29,6 +30,7 @@ __all__ = [
     "Mapping",
     "MappingStats",
     "Prefetch",
+    "RaggedTable",
     "Region",
     "RegionEntry",
     "Sample",

@@ -33,6 +33,7 @@ _OTHER_FORMATS = {
     "a tar archive": rb".{257}ustar[\0 ]",
 }
 _START_BYTES = 512
+RAGGED_MAGIC = b"\x93FFRAGGD"
 
 
 class Layout(NamedTuple):
@@ -110,6 +111,8 @@ def find_layout(
 
     advice = "load the array with the library that wrote it, and store that"
     if dtype is None or np.dtype(dtype) != np.uint8 or sizes:
+        if start.startswith(RAGGED_MAGIC):
+            raise ValueError(f"region '{name}' holds strings or lists: open it with job.ragged")
         for kind, pattern in _OTHER_FORMATS.items():
             if re.match(pattern, start, re.DOTALL):
                 raise ValueError(f"region '{name}' holds {kind}: {advice}")

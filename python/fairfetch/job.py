@@ -14,6 +14,7 @@ from ._elements import as_dtype
 from ._layout import Shape, as_shape
 from ._membership import Membership
 from ._weak import WeakSet
+from .ragged import RaggedTable, store_rows
 from .region import Kind, Region, create, region_options
 from .table import Lookups, Table, Updates, gather, gather_async, update
 
@@ -275,6 +276,27 @@ class Job:
     ) -> Table:
         """Opens a region that holds a .npy file or, if `dtype` is given, bare rows."""
         return Table(self.open(name), dtype, row_shape, torn_rows=torn_rows)
+
+    def store_ragged(
+        self,
+        name: str,
+        rows: Any,
+        *,
+        replace: bool = False,
+        min_servers: int = 0,
+        progress: _storing.Progress = False,
+    ) -> RaggedTable:
+        """As `store`, for strings, bytes or lists of numbers, any of which may be null.
+
+        `rows` is a sequence or a column of Arrow, or an iterator of such chunks. It is sealed.
+        """
+        with self._new_region(name, "sealed", replace, min_servers) as new:
+            with _storing.reporting(name, progress) as report:
+                return RaggedTable(store_rows(new, rows, report))
+
+    def ragged(self, name: str) -> RaggedTable:
+        """Opens what `store_ragged` made."""
+        return RaggedTable(self.open(name))
 
     def gather(self, lookups: Lookups) -> list[NDArray[Any]]:
         """`table[ids]` for each (table, ids) of this job, all in one round trip."""

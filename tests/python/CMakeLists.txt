@@ -41,6 +41,7 @@ if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(lifetimes test_lifetimes.py)
   python_test(store test_store.py)
   python_test(tables test_tables.py)
+  python_test(ragged test_ragged.py)
   python_test(staging test_staging.py)
   python_test(copying test_copying.py)
   python_test(recipe test_recipe.py)
