@@ -135,9 +135,15 @@ class Region:
         # Rows of this size get the same padding.
         row_bytes = math.gcd(self.block_bytes, self.size_bytes - self.first_block_bytes)
         twin = blank_copy(self._job, self.name, self.size_bytes, row_bytes)
-        for start in range(0, self.blocks, STEP_BYTES // BLOCK_SIZE):
-            blocks = np.arange(start, min(start + STEP_BYTES // BLOCK_SIZE, self.blocks))
+        start = 0
+        while start < twin.blocks:
+            blocks = np.arange(start, min(start + STEP_BYTES // BLOCK_SIZE, twin.blocks))
+            blocks = blocks if start > 0 else blocks[:1]
             twin.write(blocks, self.read(blocks))
+            # A table's header may count rows that others have appended.
+            if start == 0 and self.holds(twin.size_bytes + 1):
+                twin.grow(self.size_bytes)
+            start += len(blocks)
         return twin
 
     def read(self, blocks: ArrayLike) -> NDArray[np.uint8]:

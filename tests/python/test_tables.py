@@ -1,5 +1,6 @@
 """Tables are made empty or from chunks, grow, take NumPy's indexes, and travel between nodes."""
 
+import copy
 import os
 import pickle
 import signal
@@ -77,6 +78,7 @@ LOOKS = [
     len,
     np.asarray,
     list,
+    lambda rows: copy.deepcopy(rows)[:],
     lambda rows: rows[-1],
     lambda rows: rows[[-1, 3]],
     lambda rows: rows[1999],
