@@ -57,3 +57,20 @@ at any width, because a group borrows what it lacks.
 
 The test of loading beside two dead servers failed in 12 runs of 16. A controller stops hearing a killed server at once, and `status` says so, but the map records it a moment later.
 A region that was placed in between got the lost shards. Placing now waits, for a bounded time, until the map has no server up that the controller doesn't hear. Then 16 runs of 16 passed.
+
+## A hundred real servers against eight
+
+`tools/group_rows.py` on one machine, three alternating runs, in median µs a batch of uncached rows of 256 bytes. The machine's other cores were busy.
+
+| cores | servers | a region's width | 256 rows of one table | 64 rows of each of 26 |
+|---|---|---|---|---|
+| 8 | 8 | 8 | 233, 150, 231 | 1,246, 1,393, 1,135 |
+| 8 | 100 | one group | 291, 214, 197 | 1,700, 1,242, 1,292 |
+| 16 | 8 | 8 | 122, 119, 110 | 925, 708, 692 |
+| 16 | 100 | one group | 266, 118, 245 | 1,411, 1,251, 1,514 |
+| 16 | 100 | 24 or more | 617, 539, 717 | 2,877, 3,061, 3,370 |
+| 16 | 100 | 100 | 1,017, 1,009, 1,002 | 10,527, 9,810, 10,795 |
+
+A group is 4 to 7 times as fast as a region on every server. On 16 cores the large cluster still takes twice as long as the small one, because a local cluster's threads poll only
+if every daemon can have a core: the eight poll, and the hundred sleep. On 8 cores both sleep, and the medians are within 8%. The first guess was that the agent lacked threads,
+since a crowded cluster gives it one courier. With four, and a bulk and a planner thread, the hundred took 246 to 294 and 1,473 to 1,817 µs, so that was dropped.
