@@ -27,6 +27,9 @@ typedef struct ff_rows {
 FF_API ff_status ff_read_rows(const ff_rows* parts, size_t count);
 /* Says that they will be read soon, as ff_hint_ranges does. `data` is not used. */
 FF_API ff_status ff_hint_rows(const ff_rows* parts, size_t count);
+/* The `demand_reads` of ff_stats, with no call to the agent. A hint costs time too, so a program
+ * can leave hints out for as long as this stands still without them. */
+FF_API ff_status ff_demand_reads(ff_job* job, uint64_t* count);
 
 /* Writes all the parts together, each as ff_scatter would, and only reads their `data`. All are
  * checked before any is written. They are not one atomic operation: errors mean what they do for

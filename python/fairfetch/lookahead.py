@@ -15,6 +15,7 @@ from typing import Any, Callable, Generic, Iterable, Iterator, Mapping, Protocol
 import numpy as np
 
 from ._abi import Error, unsigned
+from ._hint_pauses import HintPauses
 
 Batch = TypeVar("Batch")
 Item = TypeVar("Item")
@@ -51,7 +52,8 @@ class Lookahead(Generic[Batch]):
     """Gives the same batches, each once the rows of the `depth` batches after it are hinted.
 
     `targets` is a table, or anything else with `hint`, if each batch is its ids. Otherwise it maps
-    each target to where its ids are in a batch: an index, a key or a function.
+    each target to where its ids are in a batch: an index, a key or a function. Hints to tables
+    and modules pause for as long as the process misses no row without them.
 
     A list, tuple, array, tensor or the like is looped over as usual, and may change meanwhile. So
     is a DataLoader whose dataset, sampler and collator run none of the program's code. One with
@@ -72,7 +74,7 @@ class Lookahead(Generic[Batch]):
         self.batches = batches
         self._targets = dict(targets) if isinstance(targets, Mapping) else {targets: lambda b: b}
         self._depth, self._copies = unsigned("depth", depth, 31), copy
-        self._peeks = False
+        self._peeks, self._pauses = False, HintPauses(self._targets, self._depth)
         for target in self._targets:
             if not hasattr(target, "hint"):
                 raise TypeError(f"a {type(target).__name__} takes no hints")
@@ -153,6 +155,8 @@ class Lookahead(Generic[Batch]):
 
     def _hint(self, get_batch: Callable[[], Any], is_first: bool) -> None:
         """The first batch shows a mistake in `targets`. The loop may yet fill or skip any other."""
+        if not self._pauses.allows_hint():
+            return
         lenient = contextlib.suppress(*(() if is_first else [Exception]))
         with lenient:
             batch = get_batch()

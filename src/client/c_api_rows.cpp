@@ -127,6 +127,13 @@ ff_status ff_hint_rows(const ff_rows* parts, size_t count) {
   });
 }
 
+ff_status ff_demand_reads(ff_job* job, uint64_t* count) {
+  return guarded([&] {
+    require(job, count);
+    *count = job->client.demand_reads();
+  });
+}
+
 ff_status ff_read_rows_start(const ff_rows* parts, size_t count, ff_reading** reading) {
   return guarded([&] {
     require(reading);

@@ -142,6 +142,15 @@ void ClientJob::close(RegionHandle& handle, Nanos deadline) {
   if (forks_ == fork_count()) local_->link->close(handle, deadline);
 }
 
+std::uint64_t ClientJob::demand_reads() {
+  Local& own = local();
+  const std::scoped_lock lock(own.mutex);
+  const ForkGuard guard;
+  std::uint64_t misses = own.ended.misses + own.prefetcher.tally().misses;
+  for (const Cursor& cursor : own.cursors) misses += cursor.counts().misses;
+  return misses;
+}
+
 ff_job_stats ClientJob::stats() {
   Local& own = local();
   const Nanos deadline = clock_now() + own.link->identity().timeout_ns();

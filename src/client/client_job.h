@@ -30,6 +30,7 @@ class ClientJob {
   void settle_ended_threads();
   void close(RegionHandle& handle, Nanos deadline);
   ff_job_stats stats();
+  std::uint64_t demand_reads();
 
  private:
   struct Local;

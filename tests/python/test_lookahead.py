@@ -66,6 +66,21 @@ def test_the_rows_are_fetched_before_they_are_read() -> None:
         assert job.stats().demand_reads - misses < 16
 
 
+def test_hints_pause_only_while_nothing_misses(monkeypatch) -> None:
+    with fairfetch.Job() as loader:
+        loader.store("vectors", np.zeros((50_000, 32)), replace=True)
+    with fairfetch.Job(prefetch="off") as job:
+        table, hinted = job.table("vectors"), []
+        monkeypatch.setattr(table, "hint", hinted.append)
+        for step in fairfetch.Lookahead(range(300), table, depth=1):
+            table[[40_000 if step == 100 else 9_000]]
+        assert hinted == [*range(16), *range(102, 118)]
+        hinted.clear()
+        for step in fairfetch.Lookahead(range(300), table, depth=1):
+            table[[10_000 + 64 * step]]
+        assert hinted == list(range(300))
+
+
 class Batches(list):
     def __getitem__(self, index):
         raise AssertionError("a plain loop doesn't call this")
