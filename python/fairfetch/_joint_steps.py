@@ -1,58 +1,83 @@
 """One step by the mean gradient of all the ranks of a process group, on tables that they share.
 
-Adagrad needs a row's whole gradient in one place, so each row has one rank that sums and stores it.
+A rule needs a row's whole gradient in one place, so each row has one rank that sums and stores it.
 """
 
 import pickle
-from typing import Any
+from typing import Any, Callable, Iterable, NamedTuple
 
 import numpy as np
 import torch
 from torch import distributed
 
-from ._steps import Gradient, Rule, summed, take_steps, why_not_to_step, widened
+from ._snapshots import one_step
+from ._steps import Gradient, Rule, summed, why_not_to_step
 from ._tensors import as_array, as_tensor
 
 
-def _exchange(group: Any, device: torch.device, messages: list[Any]) -> list[Any]:
-    """Sends each rank its message, and gives the one from each. PyTorch has this for tensors."""
-    pickles = list(map(pickle.dumps, messages))
-    lengths = list(map(len, pickles))
-    coming = torch.tensor(lengths, device=device)
-    distributed.all_to_all_single(coming, coming.clone(), group=group)
-    sent = torch.frombuffer(bytearray().join(pickles), dtype=torch.uint8).to(device)
-    received = sent.new_empty(int(coming.sum()))
-    distributed.all_to_all_single(received, sent, coming.tolist(), lengths, group)
-    return [pickle.loads(each.numpy().data) for each in received.cpu().split(coming.tolist())]
+class Ranks(NamedTuple):
+    """All of them must make the same calls."""
 
+    group: Any
+    device: torch.device
 
-def step_together(
-    group: Any, device: torch.device, rules: list[Rule], gradients: list[Gradient]
-) -> None:
-    """Returns once every rank has stored its rows. If one raises, all do."""
-    ranks, own = group.size(), summed(gradients)
-    by_key = {rule.key: rule for rule in rules + [each.rule for each in own]}
-    shares: list[list[Any]] = [[] for _ in range(ranks)]
-    for rule, ids, values in own:
-        owners, means = ids % ranks, as_array(widened(values) / ranks)
-        for rank, share in enumerate(shares):
-            chosen = np.flatnonzero(owners == rank)
-            share.append((rule.key, ids[chosen], means[chosen]))
-    objection = why_not_to_step(own)
-    reports = _exchange(group, device, [(set(by_key), objection, each) for each in shares])
-    for keys, objection, _ in reports:
-        if keys != set(by_key):
+    def _exchange(self, messages: list[Any]) -> list[Any]:
+        """Sends each rank its message, and gives the one from each. PyTorch needs tensors."""
+        pickles = list(map(pickle.dumps, messages))
+        lengths = list(map(len, pickles))
+        coming = torch.tensor(lengths, device=self.device)
+        distributed.all_to_all_single(coming, coming.clone(), group=self.group)
+        sent = torch.frombuffer(bytearray().join(pickles), dtype=torch.uint8).to(self.device)
+        received = sent.new_empty(int(coming.sum()))
+        distributed.all_to_all_single(received, sent, coming.tolist(), lengths, self.group)
+        return [pickle.loads(each.numpy().data) for each in received.cpu().split(coming.tolist())]
+
+    def tell_all(self, message: Any) -> list[Any]:
+        return self._exchange([message] * self.group.size())
+
+    def share_out(
+        self, rules: list[Rule], gradients: list[Gradient]
+    ) -> tuple[list[Gradient], dict[object, str]]:
+        """Gives the mean gradient of this rank's rows, and what is wrong with any rule's."""
+        ranks, own = self.group.size(), summed(gradients)
+        by_key = {rule.key: rule for rule in rules + [each.rule for each in own]}
+        if any(isinstance(rule.table, np.ndarray) for rule in by_key.values()):
             raise RuntimeError(
-                "the ranks of DistributedDataParallel must train the same tables with the same lr: "
-                "store each table once, and open it by name in every rank"
+                "the ranks of DistributedDataParallel can't share an array: store it as a table"
             )
-        if objection:
-            raise RuntimeError(objection)
-    parts = (part for _, _, share in reports for part in share)
-    try:
-        take_steps(Gradient(by_key[key], ids, as_tensor(means)) for key, ids, means in parts)
-    except Exception as error:
-        _exchange(group, device, [f"rank {group.rank()} failed to store a step: {error}"] * ranks)
-        raise
-    if failure := next(filter(None, _exchange(group, device, [None] * ranks)), None):
-        raise RuntimeError(failure)
+        shares: list[list[Any]] = [[] for _ in range(ranks)]
+        for rule, ids, values in own:
+            owners, means = ids % ranks, as_array(values / ranks)
+            for rank, share in enumerate(shares):
+                chosen = np.flatnonzero(owners == rank)
+                share.append((rule.key, ids[chosen], means[chosen]))
+        flaws = {each.rule.key: flaw for each in own if (flaw := why_not_to_step([each]))}
+        reports = self._exchange([(set(by_key), flaws, each) for each in shares])
+        require_agreement([keys for keys, _, _ in reports])
+        parts = (part for _, _, share in reports for part in share)
+        return (
+            summed(Gradient(by_key[key], ids, as_tensor(means)) for key, ids, means in parts),
+            {key: flaw for _, flaws, _ in reports for key, flaw in flaws.items()},
+        )
+
+    def store(self, tables: Iterable[Any], store_own: Callable[[], None]) -> None:
+        """Returns once every rank has stored its rows. If one raises, all do.
+
+        No rank's part ends before all are stored, so a snapshot has all of them or none.
+        """
+        with one_step(tables):
+            try:
+                store_own()
+            except Exception as error:
+                self.tell_all(f"rank {self.group.rank()} failed to store a step: {error}")
+                raise
+            if failure := next(filter(None, self.tell_all(None)), None):
+                raise RuntimeError(failure)
+
+
+def require_agreement(plans: list[Any]) -> None:
+    if any(each != plans[0] for each in plans):
+        raise RuntimeError(
+            "the ranks of DistributedDataParallel must train the same tables with the same lr: "
+            "store each table once, and open it by name in every rank"
+        )

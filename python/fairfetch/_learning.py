@@ -7,6 +7,7 @@ import torch
 
 from . import _passes, _ranks, _scaling
 from ._kernels import Ids
+from ._piles import pile_of
 from ._steps import Gradient, Rule, take_steps
 from ._tensors import dtype_of
 from .table import Table
@@ -41,7 +42,6 @@ def check_training(table: Any, lr: Optional[float], adagrad: Optional[Table] = N
 class Learner(_ranks.Learner):
     """A subclass has `tables` and `lr`, and calls `_fit_switch` once it has them."""
 
-    lr: Optional[float]
     adagrad: Optional[Table] = None  # Only beside a single table.
 
     def _fit_switch(self, learns: bool = True) -> None:
@@ -53,7 +53,7 @@ class Learner(_ranks.Learner):
             self.register_parameter("table_switch", switch if is_needed else None)
 
     def _rules(self) -> list[Rule]:
-        if self.lr is None:
+        if self.lr is None and pile_of(self) is None:
             return []
         return [Rule(table, self.adagrad, self.lr) for table in self.tables if can_learn(table)]
 
@@ -110,15 +110,18 @@ class Learn:
         The step waits for the end of the pass, which may yet find more gradient for the rows.
         """
         learner, table = self._learner, self._tables[0]
-        if learner.lr is None:
+        pile = pile_of(learner) if learner.lr is None else None
+        if pile is not None:
+            pile.begin_pass()
+        elif learner.lr is None:
             raise RuntimeError(
-                f"nothing trains {table!r}, since optimizers can't: give its module an `lr`, or "
-                "freeze it with requires_grad_(False)"
+                f"nothing trains {table!r}, since PyTorch's optimizers can't: give its module to "
+                "one of fairfetch.torch, give it an `lr`, or freeze it with requires_grad_(False)"
             )
-        if self._scalings != _scaling.scalings:
+        elif self._scalings != _scaling.scalings:
             raise RuntimeError(
                 f"{table!r} takes its step in backward, before GradScaler unscales or skips it: "
-                "disable the scaler, which bfloat16 doesn't need, or freeze the table"
+                "train it with an optimizer of fairfetch.torch, in place of its `lr`"
             )
         if _ranks.is_averaged_otherwise(learner):
             raise RuntimeError(
@@ -138,5 +141,7 @@ class Learn:
             gradient = Gradient(Rule(self._tables[place], self._adagrad, learner.lr), ids, values)
             if rank is not None:
                 rank.defer((learner, gradient))
+            elif pile is not None:
+                _passes.defer(pile, pile.add, gradient)
             else:
                 _passes.defer(take_steps, take_steps, gradient)

@@ -14,8 +14,9 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
 from . import _passes
-from ._joint_steps import step_together
-from ._steps import Gradient, Rule
+from ._joint_steps import Ranks
+from ._piles import is_marked, mark, pile_of
+from ._steps import Gradient, Rule, take_steps
 
 _by_wrapper = WeakIdKeyDictionary()  # The Rank of each DistributedDataParallel.
 _by_switch = WeakIdKeyDictionary()  # A weak reference to the Rank that last ran its module.
@@ -26,6 +27,7 @@ class Learner(torch.nn.Module):  # type: ignore[misc]
     """A module with a table. Its switch is the parameter that stands for the table, if any."""
 
     table_switch: Optional[torch.nn.Parameter]
+    lr: Optional[float]
 
     def _rules(self) -> list[Rule]:
         """One for each table, or none if nothing trains them."""
@@ -75,6 +77,7 @@ class Rank:
     def check_step(self, optimizer: torch.optim.Optimizer) -> None:
         self._drop_cleared()
         waiting = {id(learner.table_switch) for learner, _ in self._held}
+        waiting |= {id(pile.gauge) for learner, _ in self._held if (pile := pile_of(learner))}
         stepped = (each for group in optimizer.param_groups for each in group["params"])
         if waiting and not waiting.isdisjoint(map(id, stepped)):
             raise RuntimeError(
@@ -87,28 +90,39 @@ class Rank:
         return [rule for each in thawed for rule in each._rules()]
 
     def _drop_cleared(self) -> None:
-        """While rows wait, their switch's gradient is minus zero, which zero_grad undoes."""
-        def waits(learner: Learner) -> bool:
-            mark = learner._parameters["table_switch"].grad
-            return mark is not None and bool(mark.signbit())
-
-        self._held = [each for each in self._held if waits(each[0])]
+        self._held = [each for each in self._held if is_marked(each[0])]
 
     def _end_pass(self, found: list[Optional[tuple[Learner, Gradient]]]) -> None:
         self._held += filter(None, found)
         if not self.is_due:
-            for learner, _ in self._held:
-                learner._parameters["table_switch"].grad.fill_(-0.0)
+            for learner in {learner for learner, _ in self._held}:
+                mark(learner)
             return
         held, self._held, self.is_due, self.is_holding = self._held, [], False, False
         if (rules := self._rules()) and (wrapper := self._wrapper()) is not None:
             gradients = [  # An lr may have changed since the passes under no_sync.
-                each._replace(rule=each.rule._replace(lr=(learner._rules() or [each.rule])[0].lr))
-                for learner, each in held
+                each if owner.lr is None else each._replace(rule=each.rule._replace(lr=owner.lr))
+                for owner, each in held
             ]
-            group, device = wrapper.process_group, next(wrapper.module.parameters()).device
+            ranks = Ranks(wrapper.process_group, next(wrapper.module.parameters()).device)
+            for pile in filter(None, map(pile_of, self.learners)):
+                pile.begin_pass()
             # After DDP's own callback, so that their collectives can't cross.
-            _passes.at_end(lambda: step_together(group, device, rules, gradients))
+            _passes.at_end(lambda: self._take_shares(ranks, *ranks.share_out(rules, gradients)))
+
+    def _take_shares(self, ranks: Ranks, shares: list[Gradient], flaws: dict[object, str]) -> None:
+        """Those that no optimizer waits for take their step now."""
+        left = {each.rule.key: each for each in shares}
+        for learner in self.learners:
+            if learner.lr is None and (pile := pile_of(learner)) is not None:
+                keys = [rule.key for rule in learner._rules()]
+                if own := [left.pop(key) for key in keys if key in left]:
+                    pile.add_share(own, ranks, flaws.keys().isdisjoint(keys))
+        if flaw := next((flaws[key] for key in left if key in flaws), None):
+            raise RuntimeError(flaw)
+        if left:
+            tables = (each.rule.table for each in left.values())
+            ranks.store(tables, lambda: take_steps(left.values()))
 
 
 def _note_gradient(reference: "weakref.ref[Rank]", *_: object) -> None:

@@ -11,9 +11,11 @@ import torch
 
 from . import _averaging
 from ._calls import arguments_of
+from ._clipping import clip_grad_norm_
 from ._compiling import is_tracing, outside_graphs
 from ._kernels import Rows
 from ._learning import Learner, can_learn, check_training
+from ._optimizers import SGD, Adagrad, Adam, RowWiseAdagrad
 from ._pooling import Learning, Pooler, Pooling, checked_table
 from ._state import SavedTable, has_rows, identity, is_frozen, restore_rows
 from ._state_tensors import state_tensor
@@ -22,6 +24,7 @@ from ._weak import WeakSet
 from .table import Table, stand_ins
 
 __all__ = ["Embedding", "EmbeddingBag", "EmbeddingBagCollection", "as_array", "as_tensor"]
+__all__ += ["SGD", "Adagrad", "RowWiseAdagrad", "Adam", "clip_grad_norm_"]
 
 _modules: "WeakSet[_Tables]" = WeakSet()
 # A pickler holds them until it has finished, so all that share a region still do once loaded.
@@ -216,7 +219,7 @@ _averaging.include_tables(_tables_to_average)
 
 
 class Embedding(_OneTable):
-    """Like torch.nn.Embedding. Its weights are no parameter, so optimizers leave them out.
+    """Like torch.nn.Embedding. Its weights are no parameter, so only our optimizers train them.
 
     Given `lr`, each backward pass in training mode adds its step of SGD to the writable table, and
     returns once that is stored. Given `adagrad` too, a writable float32 table of the same shape or

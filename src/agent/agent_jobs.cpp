@@ -186,10 +186,17 @@ void Agent::write_sections(Job& job, const Operation& operation, Bytes batch, Na
   const Calls::Entry entry(node_.calls, job, operation, now);
   if (entry.has_lapsed()) return job.port.complete(operation.token, FF_TIMEOUT, {});
   if (sections.empty()) return job.port.complete(operation.token, FF_INVALID, {});
+  const auto check_region = [&](FullRegionId id, std::optional<RegionId> state_of) -> Status {
+    const BlockKey key{static_cast<RegionId>(id), 0};
+    const OpenRegion* open = job.region_of(key);
+    if (open == nullptr || open->info.full_id() != id) return FF_NOT_FOUND;
+    return state_of && open->info.state_of != state_of ? FF_INVALID : check_write(job, key);
+  };
   for (const Section& section : sections) {
-    const OpenRegion* open = job.region_of({section.region(), 0});
-    const bool is_open = open != nullptr && open->info.full_id() == section.head.region;
-    const Status status = is_open ? check_write(job, {section.region(), 0}) : FF_NOT_FOUND;
+    Status status = check_region(section.head.region, std::nullopt);
+    if (status == FF_OK && section.head.state != 0) {
+      status = check_region(section.head.state, section.region());
+    }
     if (status != FF_OK) return Writes::complete(job, operation, section.region(), status);
   }
   writes_.start_sections(job, entry.operation(), sections, now);

@@ -16,6 +16,18 @@ constexpr Nanos kLeastTimeoutsPerLease = 50;
 constexpr std::size_t kReportedBlocks = 4096;
 constexpr std::size_t kExpectedHeads = 16;
 
+RegionShape shape_of(const OpenRegion& open) {
+  return {std::max(open.info.size_bytes, open.grown_to), open.info.block_bytes,
+          open.info.first_block_bytes};
+}
+
+std::vector<Stepping> stepping_of(Job& job, const SectionHead& head) {
+  if (head.op != PatchOp::kStep) return {};
+  if (head.state == 0) return {{head.terms}};
+  const OpenRegion& state = *job.region_of({static_cast<RegionId>(head.state), 0});
+  return {{head.terms, state.info.id, shape_of(state), state.info.extents}};
+}
+
 }  // namespace
 
 void Writes::start_block(Job& job, const Operation& operation, Bytes data, std::uint32_t crc,
@@ -41,6 +53,7 @@ void Writes::start_sections(Job& job, const Operation& operation, std::span<cons
            .operation = {operation.token, {section.region(), 0}, operation.deadline},
            .outcome = outcome,
            .op = section.head.op,
+           .stepping = stepping_of(job, section.head),
            .lane = lane,
            .wants_cache = wants_cache},
           section.patches, /*may_borrow=*/lane == Lane::kBulk, now);
@@ -71,7 +84,8 @@ void Writes::start(Pending write, Bytes patches, bool may_borrow, Nanos now) {
   // Receipts cost each copy a send, which pays only if the tenant waits for this block alone.
   PatchReader reader(patches);
   write.wants_receipts = ++write.job->load.writes == 1 && write.lane == Lane::kDemand &&
-                         !write.outcome && reader.next() && !reader.next();
+                         !write.outcome && write.stepping.empty() && reader.next() &&
+                         !reader.next();
   ++region.writes_pending;
   next_check_ = std::min(next_check_, now + node_.options.timing.retry_ns);
   const auto entry = pending_.emplace_hint(pending_.end(), id, std::move(write));
@@ -118,6 +132,8 @@ ff_status Writes::route(Pending& write, PatchReader reader, bool may_borrow, boo
     // The heads are in another core's cache, and as a rule evenly spaced.
     expect_read(reader.rest().data() + kExpectedHeads * (sizeof(BlockHead) + block->head.bytes));
     if (block->head.block >= blocks) return FF_OUT_OF_RANGE;
+    // A debt could undo the write: see server/debts.h.
+    if (region.info.state_of != 0 && block->head.block != 0) return FF_READ_ONLY;
     auto& [server, routed] = routed_.emplace_back(kNoServer, *block);
     server = std::min<std::size_t>(address(region, routed.head, now), servers);
   }
@@ -173,7 +189,6 @@ void Writes::send(Pending& write, Part& part) {
   const ServerId server = part.server;
   const ServerLinks& servers = node_.servers;
   const OpenRegion& open = *write.job->region_of(write.operation.key);
-  const RegionInfo& region = open.info;
   const Nanos expires_at = std::min(write.operation.deadline, node_.permit_end(open));
   windows_.take(write.window(server), part.sent_bytes());
   if (part.is_retry) ++node_.counters.write_retries;
@@ -185,14 +200,14 @@ void Writes::send(Pending& write, Part& part) {
                                 .map_epoch = node_.maps.epoch(),
                                 .tenant = write.job->tenant,
                                 .region = write.operation.key.region,
-                                .shape = {std::max(region.size_bytes, open.grown_to),
-                                          region.block_bytes, region.first_block_bytes},
+                                .shape = shape_of(open),
                                 .term = {servers.by_clock_of(server, expires_at),
                                          servers.by_clock_of(server, servers.leases().writes_end)},
                                 .op = write.op,
                                 .is_retry = part.is_retry,
                                 .wants_cache = write.wants_cache && !part.is_retry,
                                 .wants_receipts = write.wants_receipts && !part.is_retry,
+                                .stepping = write.stepping,
                                 .heads = part.heads,
                                 .patches = Payload{part.patches()}};
   if (part.borrowed.empty()) return node_.network.send(part.sent_on, write.lane, message);

@@ -75,6 +75,7 @@ class Writes {
     std::shared_ptr<WriteOutcome> outcome;  // Null if it is its operation's only write.
     WriteId id;
     PatchOp op = PatchOp::kSet;
+    std::vector<Stepping> stepping;  // As in Write.
     Lane lane = Lane::kDemand;
     bool wants_cache = false;
     bool wants_receipts = false;

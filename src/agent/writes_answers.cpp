@@ -16,6 +16,8 @@ ff_status status_of(Reason reason) {
       return FF_DATA_LOST;
     case Reason::kFull:
       return FF_FULL;
+    case Reason::kInvalid:
+      return FF_INVALID;
     default:
       return FF_CORRUPT;
   }

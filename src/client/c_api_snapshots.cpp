@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "client/c_api_regions.h"
+#include "client/state_names.h"
 #include "fairfetch/snapshots.h"
 
 namespace ff {
@@ -13,7 +14,6 @@ namespace {
 constexpr std::size_t kMostRegions = 2000;
 // Copying puts the deadline off only for so many tries.
 constexpr int kMostCopies = 8;
-constexpr std::string_view kStateFolder = ".state/";
 
 struct CloseRegion {
   void operator()(ff_region* region) const { ff_close(region); }
@@ -34,10 +34,6 @@ std::vector<HandleId> handles_of(const Regions& regions) {
   std::vector<HandleId> handles;
   for (const ff_region* region : regions) handles.push_back(region->handle->number);
   return handles;
-}
-
-std::string state_prefix(const ff_region& table) {
-  return fmt::format("{}{}.", kStateFolder, table.handle->full_id);
 }
 
 class Snapshot {

@@ -40,7 +40,9 @@ std::vector<SectionHead> heads_of(std::span<const RowWrite> writes, Unit unit) {
   for (const RowWrite& write : writes) {
     heads.push_back({.region = write.region->full_id,
                      .op = write.op,
-                     .wants_cache = static_cast<std::uint8_t>(unit == Unit::kCachedBlocks)});
+                     .wants_cache = static_cast<std::uint8_t>(unit == Unit::kCachedBlocks),
+                     .state = write.state,
+                     .terms = write.terms});
   }
   return heads;
 }
@@ -81,10 +83,12 @@ class Scatter {
     const RowPart ranges = write.ranges;
     const ByteLayout layout = unit_ == Unit::kBytes ? write.region->layout : ByteLayout();
     const std::byte* data = write.data;
+    const auto input_bytes = static_cast<std::uint16_t>(write.terms.input_bytes());
     for (std::size_t index = 0; index < ranges.ids.size(); ++index) {
       layout.for_each_part(
           ranges.offset(index), ranges.length(index),
           [&](std::uint32_t block, std::uint16_t offset, std::uint16_t length) {
+            if (write.op == PatchOp::kStep) length = input_bytes;
             pile_for(*ranges.region, block).add(source, {data, block, offset, length});
             data += length;
             if (++cuts_ == kRoundCuts) send_all(window);
@@ -173,9 +177,9 @@ void check_elements(ByteLayout layout, const RowPart& ranges, std::size_t size) 
 }  // namespace
 
 void scatter(Cursor& cursor, std::span<const RowWrite> writes) {
-  for (const auto& [region, ranges, data, op] : writes) {
+  for (const auto& [region, ranges, data, op, terms, state] : writes) {
     region->check_writable();
-    if (op != PatchOp::kSet) check_elements(region->layout, ranges, element_bytes(op));
+    if (element_bytes(op) != 1) check_elements(region->layout, ranges, element_bytes(op));
   }
   Scatter(cursor, writes, Unit::kBytes).run();
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/batch.h"
-#include "protocol/patches.h"
+#include "protocol/step_terms.h"
 #include "reading/row_parts.h"
 
 namespace ff {
@@ -12,6 +12,9 @@ struct RowWrite {
   RowPart ranges;  // They lie in the region.
   const std::byte* data = nullptr;
   PatchOp op = PatchOp::kSet;
+  // These two are for kStep. Its ranges are distinct rows, each within a block.
+  StepTerms terms;
+  FullRegionId state = 0;
 };
 
 // Arguments are checked before anything is written. Where ranges overlap, they take effect in

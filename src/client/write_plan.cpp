@@ -50,6 +50,14 @@ Cuts first_block(Cuts cuts) {
   return cuts.first(count);
 }
 
+void sort_within_blocks(Cuts cuts) {
+  while (!cuts.empty()) {
+    const Cuts block = first_block(cuts);
+    if (block.size() > 1) std::ranges::sort(block, {}, &Cut::offset);
+    cuts = cuts.subspan(block.size());
+  }
+}
+
 // Returns how many are left.
 std::size_t drop_overwritten(Cuts cuts) {
   std::array<const Cut*, kBlockBytes> last_at;
@@ -77,7 +85,7 @@ std::size_t pack_block(BlockKey key, PatchOp op, Cuts cuts, std::byte* out) {
     do {
       std::memcpy(bytes + length, cut->data, cut->length);
       length += cut->length;
-    } while (++cut != cuts.end() && cut->offset == offset + length);
+    } while (++cut != cuts.end() && op != PatchOp::kStep && cut->offset == offset + length);
     const PatchHead head{offset, static_cast<std::uint16_t>(length),
                          patch_checksum(key, op, offset, {bytes, length})};
     std::memcpy(std::exchange(next, bytes + length), &head, sizeof head);
@@ -117,6 +125,7 @@ void WritePlan::sort(Pile& pile, Pile::Run& run) {
   const Cuts cuts = Cuts(pile.cuts_).subspan(run.begin, run.end - run.begin);
   sort_by_block(cuts, scratch_);
   if (sources_[run.source].op == PatchOp::kSet) run.end = run.begin + drop_overwritten(cuts);
+  if (sources_[run.source].op == PatchOp::kStep) sort_within_blocks(cuts);
   run.is_sorted = true;
 }
 

@@ -35,7 +35,8 @@ inline std::vector<Section> read_sections(Bytes batch) {
     if (batch.size() < sizeof(SectionHead) || sections.size() == kMostSections) return {};
     const auto head = read_head<SectionHead>(batch);
     batch = batch.subspan(sizeof head);
-    if (head.bytes > batch.size() || head.op > PatchOp::kAddFloat64) return {};
+    if (head.bytes > batch.size() || head.op > PatchOp::kStep) return {};
+    if (head.op == PatchOp::kStep && (head.wants_cache != 0 || !head.terms.is_sound())) return {};
     sections.push_back({head, batch.first(head.bytes)});
     batch = batch.subspan(head.bytes);
   }

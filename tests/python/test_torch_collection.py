@@ -25,7 +25,7 @@ def job():
         yield attached
 
 
-@pytest.fixture(params=["far"])
+@pytest.fixture(params=["far", "local", "mixed"])
 def place(request, job):
     """Makes tables of tensors. Mixed ones are local, in this job, and in another."""
     with fairfetch.Job(node=1) as other:

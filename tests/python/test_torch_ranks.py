@@ -120,6 +120,45 @@ def test_a_table_takes_pytorchs_steps(in_each_rank, options):
     in_each_rank(train_beside_pytorch, **options)
 
 
+def optimize_beside_pytorch(rank, idle=None, **options):
+    torch.manual_seed(1)
+    weights = torch.randn(ROWS, WIDTH)
+    near = torch.nn.Embedding.from_pretrained(weights.clone(), freeze=False)
+    far = Embedding(shared(weights))
+    models = [DistributedDataParallel(Model(each), **options) for each in (near, far)]
+    optimizers = [[torch.optim.Adagrad(each.parameters(), 0.1, 0.5)] for each in models]
+    optimizers[1].append(fairfetch.torch.Adagrad([far], 0.1, 0.5))
+    scalers = [torch.amp.GradScaler("cpu") for _ in models]
+    clips = torch.nn.utils.clip_grad_norm_, fairfetch.torch.clip_grad_norm_
+    torch.manual_seed(rank)
+    for step in range(4):
+        batches = [None if rank == idle else each for each in torch.randint(9, (3, 3 + rank))]
+        overflow = 1e38 if (step, rank) == (1, 2) else 1
+        for model, own, scaler, clip in zip(models, optimizers, scalers, clips):
+            model.zero_grad(set_to_none=step % 2 == 0)
+            with model.no_sync():
+                scaler.scale(model(batches[0]) * overflow).backward()
+            for ids in batches[1:]:
+                scaler.scale(model(ids)).backward()
+            for each in own:
+                scaler.unscale_(each)
+            clip(model.parameters(), 0.01)
+            for each in own:
+                scaler.step(each)
+            scaler.update()
+        torch.testing.assert_close(far(torch.arange(ROWS)), near.weight, rtol=1e-4, atol=1e-4)
+    assert not torch.equal(near.weight, weights) and scalers[1].get_scale() == 2**15
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"gradient_as_bucket_view": True}, {"idle": 0, "find_unused_parameters": True}],
+    ids=lambda options: "-".join(options),
+)
+def test_an_optimizer_takes_pytorchs_steps(in_each_rank, options):
+    in_each_rank(optimize_beside_pytorch, **options)
+
+
 def zeros(**options):
     return Embedding(shared(torch.zeros(ROWS, WIDTH)), **options)
 
@@ -187,6 +226,19 @@ def fail_together(rank):
         step(model)
 
 
+def refuse_optimizers_that_differ(rank):
+    model = DistributedDataParallel(far := zeros())
+    optimizer = fairfetch.torch.SGD(model, lr=1 + rank)
+    with model.no_sync():
+        step(model)
+    with pytest.raises(RuntimeError, match="under no_sync"):
+        optimizer.step()
+    step(model)
+    with pytest.raises(RuntimeError, match="same lr"):
+        optimizer.step()
+    assert not far.table[:].any()
+
+
 def refuse_what_is_not_averaged(rank):
     model = DistributedDataParallel(zeros(lr=1))
     with model.no_sync():
@@ -213,6 +265,7 @@ def refuse_what_is_not_averaged(rank):
         count_steps_while_a_server_restarts,
         keep_tables_of_their_own,
         fail_together,
+        refuse_optimizers_that_differ,
         refuse_what_is_not_averaged,
     ],
 )

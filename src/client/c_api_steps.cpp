@@ -1,0 +1,174 @@
+// The C ABI's optimizers.
+#include "client/c_api_rows.h"
+#include "client/scatter.h"
+#include "client/state_names.h"
+#include "client/step_terms_of.h"
+#include "protocol/state_layout.h"
+#include "protocol/step_rules.h"
+
+using ff::fail;
+using ff::guarded;
+using ff::JobVerb;
+using ff::require;
+
+namespace {
+
+constexpr std::array kRuleNames{"sgd", "adagrad", "row-wise-adagrad", "adam"};
+
+ff::StepTerms checked_terms(const ff_step& step) {
+  require(step.rows.region);
+  if (step.rule < FF_SGD || step.rule > FF_ADAM) fail(FF_INVALID, "unknown rule {}", step.rule);
+  const ff::RegionHandle& table = *step.rows.region->handle;
+  table.check_writable();
+  if (step.element < FF_FLOAT16 || step.element > FF_FLOAT64) {
+    fail(FF_INVALID, "region '{}' can take a step only as a table of floats", table.name);
+  }
+  const ff::StepTerms terms = ff::terms_of(step);
+  if (!terms.is_sound() || terms.row_bytes() != step.rows.row_bytes ||
+      rows_span_blocks(table.info(), step.rows.first_byte, terms.row_bytes())) {
+    fail(FF_INVALID,
+         "rows of {} bytes in region '{}' can't take a step: each must be whole numbers within one "
+         "block",
+         step.rows.row_bytes, table.name);
+  }
+  return terms;
+}
+
+ff::StateLayout layout_of(const ff_step& step, const ff::StepTerms& terms) {
+  const ff::RegionHandle& table = *step.rows.region->handle;
+  if (terms.state_bytes() == 0) fail(FF_INVALID, "SGD has no state");
+  const auto layout = ff::StateLayout::of(table.info(), step.rows.first_byte, terms);
+  if (!layout || table.kind == ff::RegionKind::kSealed) {
+    fail(FF_INVALID,
+         "region '{}' can't have a state: it is to be sealed, or its rows begin after {} blocks",
+         table.name, ff::kExtentBlocks);
+  }
+  return *layout;
+}
+
+// Others may be making it at the same time.
+ff_region* open_or_create(ff_job* job, const ff::JobCall& creation) {
+  const auto unless = [&](ff_status status, const ff::JobCall& call) -> ff_region* {
+    try {
+      return ff::add_region(job, call);
+    } catch (const ff::Error& error) {
+      if (error.status() != status) throw;
+      return nullptr;
+    }
+  };
+  if (creation.kind == ff::RegionKind::kPrivate) return ff::add_region(job, creation);
+  const ff::JobCall opening{.verb = JobVerb::kOpen, .name = creation.name};
+  ff_region* region = unless(FF_NOT_FOUND, opening);
+  if (region == nullptr) region = unless(FF_EXISTS, creation);
+  return region != nullptr ? region : ff::add_region(job, opening);
+}
+
+// Checks that it is this table's, and makes it grow if the table has.
+void fit_state(const ff_step& step, const ff::StepTerms& terms, const ff_region* state) {
+  require(state);
+  const ff::StateLayout layout = layout_of(step, terms);
+  const ff_region& table = *step.rows.region;
+  ff::RegionHandle& handle = *state->handle;
+  if (state->job != table.job || handle.info().state_of != table.handle->info().id ||
+      !layout.describes(handle.info())) {
+    fail(FF_INVALID, "region '{}' is not this job's state for that rule and those rows of '{}'",
+         handle.name, table.handle->name);
+  }
+  if (handle.size_bytes >= layout.size_bytes()) return;
+  table.job->client.link().resize(
+      handle, {.verb = JobVerb::kGrow, .handle = handle.number, .size_bytes = layout.size_bytes()});
+}
+
+void check_numbers(const ff_step& step) {
+  const auto is_within = [](double number, double end) { return number >= 0 && number < end; };
+  for (const double number : {step.learning_rate, step.epsilon, step.initial_sum}) {
+    if (!is_within(number, INFINITY)) {
+      fail(FF_INVALID, "a learning rate, an epsilon or an initial sum can't be {}", number);
+    }
+  }
+  if (step.rule == FF_ADAM &&
+      !(is_within(step.beta1, 1) && is_within(step.beta2, 1) && step.number != 0)) {
+    fail(FF_INVALID, "Adam needs betas from 0 to below 1, and a step's number from 1 on");
+  }
+}
+
+void check_distinct(ff::Numbers ids, const ff::RegionHandle& table) {
+  if (std::ranges::adjacent_find(ids, std::greater_equal()) == ids.end()) return;
+  constexpr std::uint64_t kEmpty = UINT64_MAX;
+  std::vector<std::uint64_t> seen(std::bit_ceil(2 * ids.size()), kEmpty);
+  for (const std::uint64_t id : ids) {
+    std::size_t at = ff::mix(id) & (seen.size() - 1);
+    for (; seen[at] != kEmpty; at = (at + 1) & (seen.size() - 1)) {
+      if (seen[at] == id) {
+        fail(FF_INVALID, "row {} of region '{}' has two gradients: add them up", id, table.name);
+      }
+    }
+    seen[at] = id;
+  }
+}
+
+ff::RowWrite checked_write(const ff_step& step, const ff_rows& first, bool sets_state) {
+  ff::StepTerms terms = checked_terms(step);
+  terms.sets_state = sets_state ? 1 : 0;
+  if (step.rows.stops != nullptr) fail(FF_INVALID, "a step takes single rows, and no stops");
+  ff::RowWrite write{step.rows.region->handle,
+                     ff::checked_part(step.rows, first, /*needs_data=*/true),
+                     static_cast<const std::byte*>(step.rows.data), ff::PatchOp::kStep, terms};
+  check_distinct(write.ranges.ids, *write.region);
+  if (!sets_state) {
+    check_numbers(step);
+    if (!is_finite(terms, {write.data, step.rows.count * terms.input_bytes()})) {
+      fail(FF_INVALID, "the gradient of region '{}' isn't finite, so no table has taken a step",
+           write.region->name);
+    }
+  }
+  if (sets_state || terms.state_bytes() != 0) {
+    fit_state(step, terms, step.state);
+    write.state = step.state->handle->full_id;
+  }
+  return write;
+}
+
+ff_status send(const ff_step* steps, std::size_t count, bool sets_state) {
+  return guarded([&] {
+    if (count == 0) return;
+    require(steps);
+    std::vector<ff::RowWrite> writes;
+    for (const ff_step& step : std::span(steps, count)) {
+      writes.push_back(checked_write(step, steps->rows, sets_state));
+    }
+    ff::Cursor& cursor = steps->rows.region->job->client.cursor();
+    cursor.follow_if_replaced();
+    scatter(cursor, writes);
+  });
+}
+
+}  // namespace
+
+ff_status ff_open_state(const ff_step* step, ff_rows* state) {
+  return guarded([&] {
+    require(step, state);
+    const ff::StepTerms terms = checked_terms(*step);
+    const ff::StateLayout layout = layout_of(*step, terms);
+    const ff::RegionHandle& table = *step->rows.region->handle;
+    const ff::JobCall creation{
+        .verb = JobVerb::kCreate,
+        .name = '/' + ff::state_prefix(*step->rows.region) + kRuleNames[step->rule],
+        .size_bytes = layout.size_bytes(),
+        .kind = table.kind,
+        .block_bytes = static_cast<std::uint32_t>(layout.bytes().block_bytes()),
+        .like = {table.full_id, table.full_id, layout.extents()}};
+    std::unique_ptr<ff_region, void (*)(ff_region*)> region(
+        open_or_create(step->rows.region->job, creation), ff_close);
+    fit_state(*step, terms, region.get());
+    *state = {region.release(), layout.first_byte(), terms.state_bytes()};
+  });
+}
+
+ff_status ff_step_rows(const ff_step* steps, size_t count) {
+  return send(steps, count, /*sets_state=*/false);
+}
+
+ff_status ff_set_states(const ff_step* steps, size_t count) {
+  return send(steps, count, /*sets_state=*/true);
+}

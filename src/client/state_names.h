@@ -1,0 +1,14 @@
+// How an optimizer's state is found from its table: its name is this prefix and its rule's name.
+#pragma once
+
+#include "client/c_api.h"
+
+namespace ff {
+
+inline constexpr std::string_view kStateFolder = ".state/";
+
+inline std::string state_prefix(const ff_region& table) {
+  return fmt::format("{}{}.", kStateFolder, table.handle->full_id);
+}
+
+}  // namespace ff

@@ -1,0 +1,97 @@
+#include "fairfetch/steps.h"
+
+#include <cmath>
+
+#include "cluster_fixture.h"
+#include "fairfetch/rows.hpp"
+
+namespace ff {
+namespace {
+
+using Floats = std::vector<float>;
+
+class StepsTest : public ClusterTest {
+ protected:
+  static constexpr std::size_t kRowBytes = 2 * sizeof(float);
+  static constexpr std::uint64_t kRows = 50'000;
+
+  fairfetch::Region make_table(const std::string& name) {
+    return job.create(name, {.size_bytes = kRows * kRowBytes});
+  }
+  // The job closes the state.
+  ff_step adagrad_on(const fairfetch::Region& table) {
+    ff_step step{
+        .rows = {table.get(), 0, kRowBytes, ids.data(), nullptr, ids.size(), gradient.data()},
+        .element = FF_FLOAT32,
+        .rule = FF_ADAGRAD,
+        .learning_rate = 5};
+    fairfetch::check(ff_open_state(&step, &state));
+    step.state = state.region;
+    return step;
+  }
+  Floats read(ff_rows rows) {
+    Floats found(gradient.size());
+    rows.ids = ids.data();
+    rows.count = ids.size();
+    rows.data = found.data();
+    fairfetch::read_rows({&rows, 1});
+    return found;
+  }
+
+  std::vector<std::uint64_t> ids{kRows - 1, 0};
+  Floats gradient{4, -4, 4, 4};
+  ff_rows state{};
+};
+
+TEST_F(StepsTest, AStepBuildsOnTheStateThatWasSet) {
+  const fairfetch::Region table = make_table("table");
+  const ff_step step = adagrad_on(table);
+  ff_step setting = step;
+  Floats sums{9, 9, 0, 9};
+  setting.rows.data = sums.data();
+  ASSERT_EQ(ff_set_states(&setting, 1), FF_OK);
+  EXPECT_EQ(read(step.rows), Floats(4));
+  ASSERT_EQ(ff_step_rows(&step, 1), FF_OK);
+  EXPECT_EQ(read(step.rows), (Floats{-4, 4, -5, -4}));
+  EXPECT_EQ(read(state), (Floats{25, 25, 16, 25}));
+}
+
+TEST_F(StepsTest, TheStateGrowsWithItsTable) {
+  const fairfetch::Region table = make_table("table");
+  const ff_step step = adagrad_on(table);
+  ASSERT_EQ(ff_step_rows(&step, 1), FF_OK);
+  ASSERT_EQ(ff_grow(table.get(), 9 * kRows * kRowBytes), FF_OK);
+  ids[1] = 9 * kRows - 1;
+  ASSERT_EQ(ff_step_rows(&step, 1), FF_OK);
+  EXPECT_EQ(read(state), (Floats{32, 32, 16, 16}));
+}
+
+TEST_F(StepsTest, NothingIsWrittenIfAnyPartIsWrong) {
+  const fairfetch::Region table = make_table("table");
+  const fairfetch::Region other = make_table("other");
+  const std::array<std::uint64_t, 2> repeated{7, 7};
+  const std::array<std::uint64_t, 2> outside{7, kRows};
+  Floats infinite{1, 1, 1, INFINITY};
+  const ff_step good = adagrad_on(table);
+  const auto status_if = [&](const auto& spoil) {
+    std::array steps{good, good};
+    spoil(steps[1]);
+    return ff_step_rows(steps.data(), steps.size());
+  };
+  EXPECT_EQ(status_if([&](ff_step& step) { step.rows.ids = repeated.data(); }), FF_INVALID);
+  EXPECT_EQ(status_if([&](ff_step& step) { step.rows.ids = outside.data(); }), FF_OUT_OF_RANGE);
+  EXPECT_EQ(status_if([&](ff_step& step) { step.rows.data = infinite.data(); }), FF_INVALID);
+  EXPECT_EQ(status_if([&](ff_step& step) { step.rows.region = other.get(); }), FF_INVALID);
+  EXPECT_EQ(status_if([](ff_step& step) { step.rows.first_byte = 4; }), FF_INVALID);
+  EXPECT_EQ(status_if([](ff_step& step) { step.rows.row_bytes = 0; }), FF_INVALID);
+  EXPECT_EQ(status_if([](ff_step& step) { step.state = nullptr; }), FF_INVALID);
+  EXPECT_EQ(status_if([](ff_step& step) { step.rule = FF_ROW_WISE_ADAGRAD; }), FF_INVALID);
+  EXPECT_EQ(status_if([](ff_step& step) { step.rule = FF_ADAM + 1; }), FF_INVALID);
+  EXPECT_EQ(status_if([](ff_step& step) { step.element = FF_INT32; }), FF_INVALID);
+  EXPECT_EQ(status_if([](ff_step& step) { step.learning_rate = NAN; }), FF_INVALID);
+  EXPECT_EQ(read(good.rows), Floats(4));
+  EXPECT_EQ(read(state), Floats(4));
+}
+
+}  // namespace
+}  // namespace ff

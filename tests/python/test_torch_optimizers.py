@@ -1,0 +1,360 @@
+"""Our optimizers leave a table as PyTorch's leave a parameter."""
+
+import copy
+import io
+import itertools
+import multiprocessing
+import pickle
+
+import numpy as np
+import pytest
+import torch
+from harness import python_blocks
+
+import fairfetch
+import fairfetch.torch as far
+from fairfetch.torch import as_array, as_tensor
+
+ROWS, WIDTH = 3000, 24  # Three extents.
+names = map("stepped{}".format, itertools.count())
+
+
+class RowWiseAdagrad(torch.optim.Optimizer):
+    """FBGEMM's rule."""
+
+    def __init__(self, parameters, lr):
+        super().__init__(parameters, {"lr": lr})
+
+    @torch.no_grad()
+    def step(self):
+        for group in self.param_groups:
+            for each in (each for each in group["params"] if each.grad is not None):
+                gradient, state = each.grad.to_dense(), self.state[each]
+                state["sum"] = state.get("sum", 0) + gradient.square().mean(1, keepdim=True)
+                each -= group["lr"] * gradient / (state["sum"].sqrt() + 1e-10)
+
+
+REFERENCES = {
+    far.SGD: torch.optim.SGD,
+    far.Adagrad: torch.optim.Adagrad,
+    far.RowWiseAdagrad: RowWiseAdagrad,
+    far.Adam: torch.optim.SparseAdam,
+}
+each_kind = pytest.mark.parametrize("kind", REFERENCES)
+each_with_state = pytest.mark.parametrize("kind", list(REFERENCES)[1:])
+
+
+@pytest.fixture(scope="module")
+def job():
+    torch.set_num_threads(1)
+    with fairfetch.Job() as job:
+        yield job
+
+
+def store(job, weights):
+    return job.store(next(names), as_array(weights), writable=True)
+
+
+class Pair:
+    """One embedding and its optimizer, in PyTorch and in a table."""
+
+    def __init__(self, job, kind, shape=(ROWS, WIDTH), dtype=torch.float32, **options):
+        torch.manual_seed(1)
+        weights = torch.randn(shape).to(dtype)
+        wide = weights.to(torch.promote_types(dtype, torch.float32), copy=True)
+        self.near = torch.nn.Embedding.from_pretrained(wide, freeze=False, sparse=True)
+        self.far = far.Embedding(store(job, weights))
+        self.reference = REFERENCES[kind](list(self.near.parameters()), lr=0.1, **options)
+        self.optimizer = kind([self.far], lr=0.1, **options)
+
+    def __iter__(self):
+        return iter([(self.near, self.reference), (self.far, self.optimizer)])
+
+    def backward(self, count=500, scale=lambda loss: loss):
+        """Its gradients are exact in every type, and so are their sums."""
+        rows, width = self.near.weight.shape
+        ids = torch.cat([torch.randint(rows, (count,)), torch.tensor([0, rows - 1])])
+        slopes = torch.randint(-8, 9, (len(ids), width)) / 4
+        for module, _ in self:
+            scale((module(ids) * slopes).sum()).backward()
+
+    def step(self):
+        for _, optimizer in self:
+            optimizer.step()
+
+    def train(self, steps=3):
+        for _ in range(steps):
+            for _, optimizer in self:
+                optimizer.zero_grad()
+            self.backward()
+            self.step()
+            self.check()
+
+    def check(self):
+        rows = as_tensor(np.array(self.far.table))
+        torch.testing.assert_close(rows, self.near.weight.detach().to(rows.dtype))
+        self.near.weight.data.copy_(rows)  # As rounded.
+
+
+@each_kind
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float16, torch.bfloat16, torch.float64])
+def test_steps_equal_the_references(job, kind, dtype):
+    Pair(job, kind, dtype=dtype).train()
+
+
+@each_with_state
+@pytest.mark.parametrize("shape", [(1, 1), (70000, 1), (999, 100), (200, 333), (100, 1024)])
+def test_rows_of_any_width(job, kind, shape):
+    Pair(job, kind, shape).train(2)
+
+
+@pytest.mark.parametrize(
+    "kind, options",
+    [
+        (far.Adagrad, {"lr_decay": 0.5, "initial_accumulator_value": 2, "eps": 0.1}),
+        (far.Adam, {"betas": (0.5, 0.7), "eps": 0.1}),
+    ],
+)
+def test_options(job, kind, options):
+    Pair(job, kind, **options).train()
+
+
+@each_kind
+def test_passes_accumulate_until_they_are_cleared(job, kind):
+    pair = Pair(job, kind)
+    for clear in (
+        lambda module, optimizer: optimizer.zero_grad(),
+        lambda module, optimizer: module.zero_grad(),
+        lambda module, optimizer: module.zero_grad(set_to_none=False),
+        lambda module, optimizer: None,
+    ):
+        pair.backward()
+        for module, optimizer in pair:
+            clear(module, optimizer)
+        for _ in range(7):
+            pair.backward()
+        pair.check()  # Nothing has changed yet.
+        pair.step()
+        pair.check()
+
+
+def test_a_cleared_gradient_takes_no_step(job):
+    pair = Pair(job, far.Adam)
+    pair.backward()
+    for module, _ in pair:
+        module.zero_grad()
+    pair.step()
+    pair.check()
+    pair.train()
+
+
+def test_an_optimizer_of_all_parameters_may_finish_first(job):
+    pair = Pair(job, far.Adagrad)
+    dense = torch.optim.AdamW(pair.far.parameters())
+    for _ in range(3):
+        pair.backward()
+        dense.step()
+        dense.zero_grad()
+        pair.step()
+        pair.check()
+        pair.reference.zero_grad()
+
+
+def test_a_scheduler_sets_the_rate(job):
+    pair = Pair(job, far.Adam)
+    schedulers = [torch.optim.lr_scheduler.OneCycleLR(each, 1, 10) for _, each in pair]
+    for _ in range(4):
+        pair.train(1)
+        for each in schedulers:
+            each.step()
+
+
+@each_kind
+def test_a_scaler_unscales_and_skips(job, kind):
+    pair, scaler = Pair(job, kind), torch.amp.GradScaler("cpu")
+    for overflows in False, True, False:
+        pair.optimizer.zero_grad()
+        pair.reference.zero_grad()
+        scale = scaler.get_scale()
+        pair.backward(scale=lambda loss: scaler.scale(loss * (1e38 if overflows else 1)))
+        pair.backward(scale=scaler.scale)
+        scaler.step(pair.optimizer)
+        scaler.update()
+        if not overflows:
+            pair.near.weight.grad /= scale
+            pair.reference.step()
+        pair.check()
+        assert scaler.get_scale() == scale / (2 if overflows else 1)
+
+
+@pytest.mark.parametrize("order", [1, 2, float("inf")])
+def test_clipping_counts_tables_and_parameters(job, order):
+    torch.manual_seed(1)
+    weights, head = torch.randn(50, WIDTH), torch.nn.Linear(WIDTH, 1)
+    near = torch.nn.Sequential(torch.nn.Embedding.from_pretrained(weights.clone(), False), head)
+    model = torch.nn.Sequential(far.Embedding(store(job, weights)), copy.deepcopy(head))
+    optimizers = torch.optim.SGD(model.parameters(), 1), far.SGD(model, 1)
+    ids, scaler = torch.randint(50, (99,)), torch.amp.GradScaler("cpu")
+    near(ids).square().sum().backward()
+    scaler.scale(model(ids).square().sum()).backward()
+    for each in optimizers:
+        scaler.unscale_(each)
+    expected = torch.nn.utils.clip_grad_norm_(near.parameters(), 3, order)
+    torch.testing.assert_close(far.clip_grad_norm_(model.parameters(), 3, order), expected)
+    torch.optim.SGD(near.parameters(), 1).step()
+    for each in optimizers:
+        scaler.step(each)
+    torch.testing.assert_close(model(torch.arange(50)), near(torch.arange(50)))
+
+
+def test_many_tables_take_one_call_and_a_shared_one_takes_one_step(job, monkeypatch):
+    tables = [store(job, torch.zeros(10, 1 + each)) for each in range(6)]
+    modules = [far.Embedding(each) for each in tables + tables[-1:]]
+    optimizer = far.Adagrad([{"params": modules[0], "lr": 2}, {"params": modules[1:]}], lr=1)
+    sum(each(torch.tensor([3])).sum() for each in modules).backward()
+    calls, call = [], fairfetch._abi.lib.ff_step_rows
+    monkeypatch.setattr(
+        fairfetch._abi.lib, "ff_step_rows", lambda *given: calls.append(given[1]) or call(*given)
+    )
+    optimizer.step()
+    assert calls == [6]
+    assert [each[3].max() for each in tables] == [-2, -1, -1, -1, -1, -1]
+
+
+@each_with_state
+def test_another_node_goes_on_from_the_same_state(job, kind):
+    pair = Pair(job, kind)
+    pair.train(2)
+    with fairfetch.Job(node=1) as other:
+        pair.far = far.Embedding(other.table(pair.far.table.region.name))
+        pair.optimizer = kind([pair.far], lr=0.1)
+        pair.train(2)
+
+
+@each_kind
+def test_a_checkpoint_restores_the_state(job, kind):
+    pair, file = Pair(job, kind), io.BytesIO()
+    pair.train(2)
+    torch.save([pair.far.state_dict(), pair.optimizer.state_dict()], file)
+    pair.optimizer.step()
+    file.seek(0)
+    weights, state = torch.load(file)
+    pair.far = far.Embedding(store(job, torch.zeros(ROWS, WIDTH)))
+    pair.optimizer = kind([pair.far], lr=7)
+    pair.far.load_state_dict(weights)
+    pair.optimizer.load_state_dict(state)
+    pair.train(2)
+
+
+@pytest.mark.parametrize("copied", [copy.deepcopy, lambda both: pickle.loads(pickle.dumps(both))])
+def test_a_copy_goes_on_from_the_same_state(job, copied):
+    pair = Pair(job, far.Adam)
+    pair.train(2)
+    pair.far, pair.optimizer = copied((pair.far, pair.optimizer))
+    pair.train(2)
+
+
+@each_with_state
+def test_a_restored_snapshot_goes_on_from_the_same_state(job, kind):
+    pair = Pair(job, kind)
+    pair.train(2)
+    (sealed,) = job.snapshot({next(names): pair.far.table})
+    pair.optimizer.step()
+    pair.far = far.Embedding(*job.snapshot({next(names): sealed}, writable=True))
+    pair.optimizer = kind([pair.far], lr=0.1)
+    pair.train(2)
+
+
+def take_steps(module, optimizer, steps):
+    for _ in range(steps):
+        optimizer.zero_grad()
+        module(torch.arange(0, ROWS, 7)).sum().backward()
+        optimizer.step()
+
+
+@pytest.mark.parametrize("kind", [far.Adagrad, far.RowWiseAdagrad])
+def test_concurrent_steps_equal_serial_ones(job, kind):
+    shared, alone = (far.Embedding(store(job, torch.zeros(ROWS, WIDTH))) for _ in range(2))
+    arguments = shared, kind([shared], lr=1), 25
+    fork = multiprocessing.get_context("fork")
+    trainers = [fork.Process(target=take_steps, args=arguments) for _ in range(4)]
+    for each in trainers:
+        each.start()
+    take_steps(alone, kind([alone], lr=1), 100)
+    for each in trainers:
+        each.join()
+    np.testing.assert_array_equal(shared.table[:], alone.table[:])
+
+
+def test_the_state_goes_with_its_table(job):
+    before = job.regions()
+    pair = Pair(job, far.Adam)
+    pair.train(1)
+    state, table = sorted(set(job.regions()) - set(before))
+    with pytest.raises(fairfetch.Error, match="read-only"):
+        job.open(state.name).write(1, bytes(4096))
+    job.delete(table.name)
+    assert job.regions() == before
+
+
+def test_a_new_table_of_the_same_name_starts_afresh(job):
+    for _ in range(2):
+        table = job.store("again", np.zeros((ROWS, 2), np.float32), writable=True, replace=True)
+        module = far.Embedding(table)
+        take_steps(module, far.Adagrad([module], lr=1), 1)
+        assert table[0].tolist() == [-1, -1]
+
+
+def test_a_gradient_that_is_not_finite_changes_no_table(job):
+    modules = [far.Embedding(store(job, torch.zeros(9, 70))) for _ in range(2)]
+    optimizer = far.Adam(modules)
+    slopes = torch.ones(2, 70)
+    slopes[1, 69] = torch.inf
+    sum((each(torch.tensor([1])) * own).sum() for each, own in zip(modules, slopes)).backward()
+    with pytest.raises(RuntimeError, match="isn't finite"):
+        optimizer.step()
+    assert not any(np.any(each.table) for each in modules)
+
+
+def test_mistakes_are_named(job):
+    table = store(job, torch.zeros(9, 2))
+    wide = job.store(next(names), np.zeros((3, 2000), np.float32), writable=True, torn_rows=True)
+    sealed = job.store(next(names), np.zeros((3, 2), np.float32))
+    module = far.Embedding(table)
+    for error, words, modules, options in [
+        (TypeError, "takes modules", module.parameters(), {}),
+        (ValueError, "empty", [], {}),
+        (ValueError, "has no table", [torch.nn.Linear(1, 1)], {}),
+        (ValueError, "takes its own steps", [far.Embedding(table, lr=1)], {}),
+        (ValueError, "is sealed", [far.Embedding(sealed)], {}),
+        (ValueError, "span blocks", [far.Embedding(wide)], {}),
+        (ValueError, "lr must be", [module], {"lr": -1}),
+        (ValueError, "betas must be", [module], {"betas": (1, 0)}),
+        (ValueError, "no weight_decay", [{"params": [module], "weight_decay": 1}], {}),
+    ]:
+        with pytest.raises(error, match=words):
+            far.Adam(modules, **options)
+    with pytest.raises(ValueError, match="doesn't fit"):
+        far.Adam([module]).load_state_dict(far.Adagrad([module]).state_dict())
+
+
+def test_sgd_takes_rows_that_span_blocks(job):
+    wide = job.store(next(names), np.zeros((ROWS, 1100), np.float32), writable=True, torn_rows=True)
+    module = far.Embedding(wide)
+    take_steps(module, far.SGD([module], lr=1), 2)
+    assert set(wide[7]) == {-2} and set(wide[8]) == {0}
+
+
+def test_the_manuals_program_learns():
+    (program,) = python_blocks("optimizers.md")
+    exec(program, variables := {})
+    assert np.any(variables["table"][variables["ids"]])
+
+
+@each_kind
+def test_an_array_takes_the_same_steps_as_a_table(job, kind):
+    array = np.zeros((2 * ROWS, WIDTH), np.float16)[::2]
+    modules = [far.Embedding(array), far.Embedding(store(job, torch.from_numpy(array)))]
+    for module in modules:
+        take_steps(module, kind([module], lr=0.1), 3)
+    assert array.any() and np.array_equal(array, modules[1].table)
