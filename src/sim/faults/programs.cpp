@@ -38,7 +38,8 @@ Programs::Programs(Stage& stage, NodeHost& node, std::uint64_t seed)
       node_(node),
       random_(seed),
       jobs_(random_.between(1, 2)),
-      rows_(stage, node, mix(seed)) {
+      rows_(stage, node, mix(seed)),
+      steps_(stage, node, mix(~seed)) {
   for (Job& job : jobs_) {
     for (auto count = random_.between(1, 3); count > 0; --count) threads_.push_back({.job = &job});
   }
@@ -46,11 +47,13 @@ Programs::Programs(Stage& stage, NodeHost& node, std::uint64_t seed)
 }
 
 Nanos Programs::next_due() const {
-  return std::min(std::ranges::min_element(threads_, {}, &Thread::due)->due, rows_.next_due());
+  return std::min({std::ranges::min_element(threads_, {}, &Thread::due)->due, rows_.next_due(),
+                   steps_.next_due()});
 }
 
 void Programs::advance(Nanos now) {
   rows_.advance(now);
+  steps_.advance(now);
   for (Thread& thread : threads_) {
     if (thread.due <= now) step(thread, now);
   }
@@ -61,7 +64,7 @@ void Programs::demand(const RegionInfo& region, BlockKey key, OperationKind kind
 }
 
 bool Programs::is_idle() const {
-  return demands_.empty() && rows_.is_idle() &&
+  return demands_.empty() && rows_.is_idle() && steps_.is_idle() &&
          std::ranges::all_of(threads_, [](const Thread& thread) {
            return thread.state == Thread::State::kThinking;
          });

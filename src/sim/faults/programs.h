@@ -3,6 +3,7 @@
 
 #include "sim/batches.h"
 #include "sim/faults/row_program.h"
+#include "sim/faults/step_program.h"
 
 namespace ff::sim {
 
@@ -18,12 +19,16 @@ class Programs final : public Occupant, public JobPort {
   void wind_down() {
     is_winding_down_ = true;
     rows_.wind_down();
+    steps_.wind_down();
   }
   // Operations on blocks begin again.
   void wind_up() { is_winding_down_ = false; }
   // Queues an operation that must succeed, unless the trial may lose data and it reports that.
   void demand(const RegionInfo& region, BlockKey key, OperationKind kind);
-  void audit_rows() { rows_.audit(); }
+  void audit_rows() {
+    rows_.audit();
+    steps_.audit();
+  }
   [[nodiscard]] bool is_idle() const;
 
  private:
@@ -83,6 +88,7 @@ class Programs final : public Occupant, public JobPort {
   std::vector<Thread> threads_;
   std::deque<Demand> demands_;
   RowProgram rows_;
+  StepProgram steps_;
   bool is_winding_down_ = false;
 };
 

@@ -4,6 +4,7 @@
 #include "checkers/row_history.h"
 #include "controller/sites.h"
 #include "sim/cluster.h"
+#include "sim/faults/step_ledger.h"
 #include "sim/faults/trial.h"
 
 namespace ff::sim {
@@ -22,6 +23,7 @@ struct Habits {
   Nanos preempted_ns = kMillisecond;  // Within one cache hit.
   Nanos timeout_ns = kSecond;
   bool packs_writes = false;  // Half of the writes are then batches of blocks.
+  bool takes_steps = false;
 };
 
 struct Stage {
@@ -91,6 +93,7 @@ struct Stage {
   std::vector<RegionInfo> regions;  // Those that can be opened.
   RegionInfo row_region;            // Only for RowPrograms.
   std::optional<RowTable> rows;
+  std::optional<StepLedger> steps;
   std::vector<HistoryEntry> history;
   std::uint64_t last_value = 0;
   Marks marks;

@@ -1,0 +1,39 @@
+// What the programs that take steps on one table know of it together.
+//
+// Every step is row-wise Adagrad's with a gradient of 1. So a row's state counts its steps, and its
+// weight tells that count too, but only if each step built on the state that the one before left.
+#pragma once
+
+#include <array>
+
+#include "protocol/region.h"
+#include "protocol/step_rules.h"
+
+namespace ff::sim {
+
+struct StepLedger {
+  static constexpr std::uint32_t kRows = 8;
+  static constexpr StepTerms kTerms{.rule = StepRule::kRowWiseAdagrad, .columns = 2, .rate = 1};
+  using Row = std::array<float, kTerms.columns>;
+  static constexpr Row kGradient{1, 1};
+
+  // How many steps give this weight. Empty if no number up to `most` does.
+  static std::optional<std::uint32_t> steps_to(const Row& weight, std::uint32_t most) {
+    Row row{};
+    float state = 0;
+    for (std::uint32_t steps = 0; steps <= most; ++steps) {
+      if (row == weight) return steps;
+      step_row(kTerms, std::as_bytes(std::span(kGradient)).data(),
+               std::as_writable_bytes(std::span(row)).data(),
+               std::as_writable_bytes(std::span(&state, 1)).data());
+    }
+    return std::nullopt;
+  }
+
+  RegionInfo table;
+  RegionInfo state;
+  std::array<std::uint32_t, kRows> begun{};
+  std::array<std::uint32_t, kRows> acknowledged{};
+};
+
+}  // namespace ff::sim

@@ -1,0 +1,162 @@
+#include "sim/faults/step_program.h"
+
+namespace ff::sim {
+namespace {
+
+constexpr Nanos kPollNs = 20 * kMillisecond;
+constexpr Nanos kPatientNs = 10 * kSecond;
+constexpr std::uint32_t kRows = StepLedger::kRows;
+constexpr std::uint32_t kAllRows = (1U << kRows) - 1;
+constexpr std::uint32_t kBlockRows = kShortBlockBytes / sizeof(StepLedger::Row);
+constexpr std::uint32_t kExtentRows = kExtentBlocks * kBlockRows;
+constexpr std::uint32_t kStateBlocks = kExtentRows * sizeof(float) / kShortBlockBytes;
+
+// Half of them are in each of two extents, where two blocks of rows share one of states.
+std::uint32_t id_of(std::uint32_t row) {
+  return row / (kRows / 2) * kExtentRows + row % (kRows / 2);
+}
+std::uint32_t row_offset(std::uint32_t row) { return id_of(row) * sizeof(StepLedger::Row); }
+std::uint32_t state_offset(std::uint32_t row) {
+  return kShortBlockBytes + id_of(row) * sizeof(float);
+}
+
+StepLedger create_ledger(Stage& stage) {
+  RegionInfo table = stage.create_region(RegionKind::kShared, 2 * kExtentBlocks);
+  table.block_bytes = table.first_block_bytes = kShortBlockBytes;
+  table.size_bytes = row_offset(kRows);
+  RegionInfo state = table;
+  state.id = stage.cluster.create_region();
+  state.size_bytes = state_offset(kRows);
+  state.hashed_as = state.state_of = table.id;
+  state.extents = {kStateBlocks, 1 + kStateBlocks};
+  return {table, state};
+}
+
+}  // namespace
+
+StepProgram::StepProgram(Stage& stage, NodeHost& node, std::uint64_t seed)
+    : stage_(stage), node_(node), random_(seed) {
+  if (!stage.habits.takes_steps) return;
+  if (!stage.steps) stage.steps = create_ledger(stage);
+  due_ = 0;
+}
+
+void StepProgram::audit() {
+  if (!stage_.steps) return;
+  audits_.push_back({Task::Kind::kStep, kAllRows, true});
+  for (std::uint32_t row = 0; row < kRows; ++row) {
+    audits_.push_back({Task::Kind::kReadRow, row, true});
+    audits_.push_back({Task::Kind::kReadState, row, true});
+  }
+}
+
+void StepProgram::think() {
+  const Nanos most = stage_.habits.think_ns;
+  const Nanos gap = audits_.empty() ? kPollNs : kMillisecond;
+  due_ = node_.host().now() + (is_winding_down_ ? gap : spread(random_, most / 256, most));
+}
+
+void StepProgram::advance(Nanos now) {
+  if (now < due_) return;
+  think();
+  if (doing_) due_ = now + kPollNs;
+  if (doing_ && !job_->agent_is_alive()) complete(0, FF_WRITE_UNKNOWN, {});
+  if (doing_ || !node_.host().is_running()) return;
+  if (!job_ || !job_->agent_is_alive()) {
+    job_ = std::make_unique<Attachment>(node_, 1, 8, FF_PREFETCH_OFF, *this);
+    job_->open(stage_.steps->table);
+    job_->open(stage_.steps->state);
+  }
+  if (!audits_.empty()) {
+    const Task task = audits_.front();
+    audits_.pop_front();
+    begin(task);
+  } else if (!is_winding_down_) {
+    using enum Task::Kind;
+    const Task::Kind kind = one_of(random_, {kStep, kStep, kReadRow, kReadState});
+    begin({kind, static_cast<std::uint32_t>(kind == kStep ? random_.between(1, kAllRows)
+                                                          : random_.below(kRows))});
+  }
+}
+
+void StepProgram::begin(const Task& task) {
+  doing_ = task;
+  const Nanos most = stage_.habits.timeout_ns;
+  const Nanos timeout_ns = task.is_audit ? kPatientNs : spread(random_, most / 8, most);
+  if (task.kind == Task::Kind::kStep) return step(task.rows, timeout_ns);
+  const StepLedger& ledger = *stage_.steps;
+  least_steps_ = ledger.acknowledged[task.rows];
+  const bool is_row = task.kind == Task::Kind::kReadRow;
+  const std::uint32_t block = (is_row ? row_offset : state_offset)(task.rows) / kShortBlockBytes;
+  job_->read(0, {is_row ? ledger.table.id : ledger.state.id, block}, timeout_ns);
+}
+
+void StepProgram::step(std::uint32_t rows, Nanos timeout_ns) {
+  StepLedger& ledger = *stage_.steps;
+  const Bytes gradient = std::as_bytes(std::span(StepLedger::kGradient));
+  std::vector<std::byte> patches;
+  for (std::uint32_t first = 0; first < kRows; first += kBlockRows) {
+    const BlockKey key{ledger.table.id, id_of(first) / kBlockRows};
+    std::vector<std::byte> own;
+    for (std::uint32_t row = first; row < first + kBlockRows; ++row) {
+      if ((rows >> row & 1) == 0) continue;
+      ++ledger.begun[row];
+      const std::uint16_t offset = row_offset(row) % kShortBlockBytes;
+      append_head(own, PatchHead{offset, sizeof(StepLedger::Row),
+                                 patch_checksum(key, PatchOp::kStep, offset, gradient)});
+      own.insert(own.end(), gradient.begin(), gradient.end());
+    }
+    const BlockHead head{.block = key.block, .bytes = static_cast<std::uint16_t>(own.size())};
+    if (!own.empty()) BlockPatches{head, own}.append_to(patches);
+  }
+  const Section section{{.region = ledger.table.id,
+                         .op = PatchOp::kStep,
+                         .state = ledger.state.full_id(),
+                         .terms = StepLedger::kTerms},
+                        patches};
+  const Nanos clock = node_.host().clock();
+  batches_.write(*job_, {.deadline = clock + timeout_ns}, {&section, 1}, clock);
+}
+
+void StepProgram::check(const Task& task, Bytes block) {
+  const std::uint32_t row = task.rows;
+  std::uint32_t most = stage_.steps->begun[row];
+  std::optional<std::uint32_t> steps;
+  if (task.kind == Task::Kind::kReadRow) {
+    const auto weight =
+        read_head<StepLedger::Row>(block.subspan(row_offset(row) % kShortBlockBytes));
+    steps = StepLedger::steps_to(weight, most);
+    if (task.is_audit) audited_steps_ = steps;
+  } else {
+    steps = read_head<float>(block.subspan(state_offset(row) % kShortBlockBytes));
+    if (audited_steps_) least_steps_ = most = *audited_steps_;
+  }
+  if (!steps) fail(FF_INTERNAL, "no serial order of steps gives the weight of row {}", row);
+  if (*steps < least_steps_ || *steps > most) {
+    fail(FF_INTERNAL, "the {} of row {} has had {} steps, and not from {} to {}",
+         task.kind == Task::Kind::kReadRow ? "weight" : "state", row, *steps, least_steps_, most);
+  }
+}
+
+void StepProgram::complete(std::uint64_t /*token*/, ff_status status, Bytes data) {
+  if (!doing_) fail(FF_INTERNAL, "an operation was answered twice");
+  const Task task = *std::exchange(doing_, std::nullopt);
+  if (status != FF_OK && !stage_.excuses(status, task.is_audit)) {
+    fail(status, "status {}, for steps on rows {}", static_cast<int>(status), task.rows);
+  }
+  if (task.kind == Task::Kind::kReadRow) audited_steps_.reset();
+  if (task.kind == Task::Kind::kStep) {
+    stage_.note(node_.host().now(), "node {} steps rows {:08b}: status {}", node_.options().id,
+                task.rows, static_cast<int>(status));
+    ++stage_.marks[status == FF_OK ? "steps" : "failed steps"];
+    if (status != FF_OK) audits_.clear();
+    for (std::uint32_t row = 0; row < kRows && status == FF_OK; ++row) {
+      stage_.steps->acknowledged[row] += task.rows >> row & 1;
+    }
+  } else if (status == FF_OK) {
+    check(task, data);
+  }
+  think();
+}
+
+}  // namespace ff::sim

@@ -1,0 +1,51 @@
+// A program that takes an optimizer's steps, and checks the rows and their state.
+#pragma once
+
+#include "sim/batches.h"
+#include "sim/faults/stage.h"
+
+namespace ff::sim {
+
+class StepProgram final : public JobPort {
+ public:
+  // It does nothing unless the habits say so.
+  StepProgram(Stage& stage, NodeHost& node, std::uint64_t seed);
+
+  [[nodiscard]] Nanos next_due() const { return due_; }
+  void advance(Nanos now);
+  void complete(std::uint64_t token, ff_status status, Bytes data) override;
+
+  // No more operations begin, but for audits.
+  void wind_down() { is_winding_down_ = true; }
+  // Steps every row, which pays any old debt, and then compares each with its state.
+  void audit();
+  [[nodiscard]] bool is_idle() const { return !doing_ && audits_.empty(); }
+
+ private:
+  struct Task {
+    enum class Kind : std::uint8_t { kStep, kReadRow, kReadState };
+
+    Kind kind = Kind::kStep;
+    std::uint32_t rows = 0;  // For a step, a bit for each. Else the row's number.
+    bool is_audit = false;
+  };
+
+  void begin(const Task& task);
+  void step(std::uint32_t rows, Nanos timeout_ns);
+  void check(const Task& task, Bytes block);
+  void think();
+
+  Stage& stage_;
+  NodeHost& node_;
+  Random random_;
+  std::unique_ptr<Attachment> job_;
+  Batches batches_;
+  std::optional<Task> doing_;
+  std::deque<Task> audits_;
+  std::uint32_t least_steps_ = 0;               // That the read may find.
+  std::optional<std::uint32_t> audited_steps_;  // By the last row's weight.
+  Nanos due_ = kNever;
+  bool is_winding_down_ = false;
+};
+
+}  // namespace ff::sim
