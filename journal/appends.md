@@ -40,4 +40,6 @@ it only shows zeros early. Having no such gap at all would need others to finish
 | Byte ranges | 204 |
 | Rows of 256 bytes, which need no padding | 139 |
 
+So the library now adds the zeros itself, as it packs a range that sets all of a padded block, if they are at most an eighth of it. In a second set of runs that took 148 ms, against 180 with `np.pad`, and 140 to 152 for rows that need no padding.
+
 Chunks are joined up to 16 MiB, since each growth is a commit and a sealed region can't give spare room back. 256 MB took 0.39 s in chunks of 100 rows, 0.25 to 0.29 s in chunks of 50,000, and 0.13 to 0.21 s as one array.

@@ -14,7 +14,9 @@ That is the size of Arrow's large offsets, but a row's place is one row of an or
 | Pinned | list | 4 (6) | 183 (518) | 16,950 (36,298) |
 | Pinned | Arrow | 5 (6) | 72 (68) | 4,763 (5,235) |
 
-The target is met for lists of Python strings, and for Arrow's arrays from the cache. It is missed for Arrow's arrays with a quarter local, at 3.8 times: two round trips in series take 0.5 ms.
+For 1,024 strings with a quarter local, two more runs gave 1.3 times for lists, and 3.8 and 4.5 for Arrow. One on 32 servers gave 1.6 and 8.4.
+
+The target is met for lists of Python strings, and for Arrow's arrays from the cache. It is missed for Arrow's arrays with a quarter local: two round trips in series take 0.5 ms.
 Lists gain from decoding a batch once when it is all ASCII, and then slicing it. Other text is decoded row by row, and was not timed.
 
 One round trip would need the places to be local, or slots of a fixed size with an overflow area. Neither was tried. Half of 0.5 ms would still be at the target's edge.
