@@ -53,6 +53,8 @@ class History : JobPort {
     Attachment job;
     RegionId region = 0;  // That it has open, or is opening.
     std::optional<NodeLeases::Opening> opening;
+    NameChanges::Mark opening_mark = 0;
+    std::map<RegionId, NameChanges::Mark> opened;  // Each with the mark of its last opening.
     std::size_t controller = 0;
     std::optional<std::pair<std::size_t, std::uint64_t>> collection;
     bool is_cut = false;
@@ -102,6 +104,7 @@ class History : JobPort {
       agent.apply(program.opening->changes_to(region.id), now);
       program.leases().hold(region.id);
       program.opening.reset();
+      program.opened[region.id] = program.opening_mark;
     } else if (const auto due = program.leases().begin_settlement()) {
       if (std::ranges::count(due->replaced, program.region) != 0)
         stored_[&program] = program.region;
@@ -116,6 +119,7 @@ class History : JobPort {
   }
 
   void begin_opening(Program& program, Nanos now) {
+    program.opening_mark = program.node.leases()->names.mark();
     const auto known = program.opening.emplace(program.leases()).look_up({kTenant}, "name", now);
     if (known && program.job.agent().has_permit(now)) {
       ++marks_["openings from memory"];
@@ -170,6 +174,12 @@ class History : JobPort {
   }
 
   void check(Program& program) {
+    for (const auto& [region, mark] : program.opened) {
+      const Nanos now = program.node.host().clock();
+      if (!program.node.leases()->names.is_unchanged(region, mark, now)) continue;
+      ++marks_["names that a program may keep"];
+      EXPECT_GT(region, outdated_) << "a program may keep an outdated version under its name";
+    }
     if (program.opening || !ended_.contains(program.region)) return;
     ++marks_["handles on deleted regions"];
     const bool is_served = program.job.job().regions.at(program.region).is_in_use() &&
@@ -198,7 +208,7 @@ TEST(Leases, NoNodeOpensAnOutdatedNameOrLosesAnOpenVersionOrServesADeletedOne) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     History(seed, marks).run();
   }
-  EXPECT_EQ(marks.size(), 5);
+  EXPECT_EQ(marks.size(), 6);
   for (const auto& [mark, count] : marks) EXPECT_GT(count, 0) << mark;
 }
 

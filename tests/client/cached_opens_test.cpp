@@ -1,0 +1,88 @@
+// ff_open_cached gives what ff_open would, whatever happens to the name or the agent.
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "client/child.h"
+#include "client/cluster_fixture.h"
+#include "runtime/control/wait_until.h"
+
+namespace ff {
+namespace {
+
+class CachedOpensTest : public ClusterTest {
+ protected:
+  void seal(std::uint64_t value) const {
+    const auto region = writer.create("file", {kBlockBytes, FF_REGION_SEALED, 1});
+    load(region, value);
+    region.seal();
+  }
+  [[nodiscard]] fairfetch::Region open() const {
+    ff_region* region = nullptr;
+    fairfetch::check(ff_open_cached(reader.get(), "file", &region));
+    return {nullptr, region};
+  }
+  // A node that has just started has no lease on names yet.
+  [[nodiscard]] bool becomes_cached() const {
+    return wait_until(60 * kSecond, [&] { return open().get()->handle == open().get()->handle; });
+  }
+  [[nodiscard]] bool comes_to_one_region() {
+    return wait_until(50 * kSecond, [&] { return cluster.status()["regions"] == 1; });
+  }
+
+  fairfetch::Job writer = attach(0, {.timeout_ms = 30'000});
+  fairfetch::Job reader = attach(1, {.timeout_ms = 30'000});
+};
+
+TEST_F(CachedOpensTest, NoThreadGetsAVersionWhoseReplacementHasReturned) {
+  std::atomic<std::uint64_t> latest = 1;
+  seal(latest);
+  ASSERT_TRUE(becomes_cached());
+  std::array<std::jthread, 2> threads;
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        const std::uint64_t least = latest;
+        ASSERT_GE(read(open(), 0), least);
+        std::this_thread::yield();
+      }
+    });
+  }
+  for (; latest < 20; ++latest) seal(latest + 1);
+  threads = {};
+  ASSERT_EQ(ff_rename(writer.get(), "file", "other", 0), FF_OK);
+  EXPECT_THAT([&] { return open(); }, Fails(FF_NOT_FOUND, "no region"));
+}
+
+TEST_F(CachedOpensTest, AnAgentThatHasEndedVouchesForNothing) {
+  seal(1);
+  ASSERT_TRUE(becomes_cached());
+  cluster.kill(Role::kAgent, 1);
+  cluster.start(Role::kAgent, 1);
+  seal(2);
+  EXPECT_EQ(read(open(), 0), 2);
+  EXPECT_TRUE(becomes_cached());
+}
+
+TEST_F(CachedOpensTest, NeitherAnIdleProcessNorItsChildHoldsAReplacedVersion) {
+  seal(1);
+  std::optional<fairfetch::Region> inherited = open();
+  const Signpost has_closed;
+  const Signpost may_end;
+  Child child([&] {
+    ASSERT_EQ(ff_inherit(reader.get()), FF_OK);
+    EXPECT_EQ(read(*inherited, 0), 1);
+    inherited.reset();
+    has_closed.reach();
+    may_end.await();
+  });
+  has_closed.await();
+  seal(2);
+  EXPECT_EQ(read(*inherited, 0), 1);
+  inherited.reset();
+  EXPECT_TRUE(comes_to_one_region());
+  may_end.reach();
+  EXPECT_TRUE(child.passes());
+}
+
+}  // namespace
+}  // namespace ff
