@@ -42,8 +42,7 @@ def _queries(settings: Settings, new_testbed: NewTestbed, runs: int) -> list[Fig
     program = Columnar(settings, new_testbed())
     far = copy.copy(program)
     far.testbed = new_testbed("--delay-us", str(DELAY_US))
-    kinds = Local, Mounted, AsToday, ThroughFsspec, OnNginx
-    variants = {kind.name: kind(program) for kind in kinds} | {"delayed": Mounted(far)}
+    variants = {kind.name: kind(program) for kind in program.variants()} | {"delayed": Mounted(far)}
     found: summary.Runs = {name: [] for name in variants}
     for name, variant in [*variants.items()] * runs:
         found[name].append(time_run(program, variant))
@@ -80,10 +79,11 @@ def _large_file(settings: Settings, new_testbed: NewTestbed, runs: int) -> list[
     def percent_of_link() -> float:
         with contextlib.ExitStack() as run:
             testbed.mount(folder, size // 4, run)
-            part, began = words.copy(), time.perf_counter()
+            part = np.frombuffer(buffer := bytearray(PART_BYTES), words.dtype)
+            began = time.perf_counter()
             with open(folder / "large", "rb", buffering=0) as file:
                 for first in firsts:
-                    require(file.readinto(part.data) == PART_BYTES, "the large file is short")
+                    require(file.readinto(buffer) == PART_BYTES, "the large file is short")
                     require(np.all(part[::512] == first + words[::512]), "the large file differs")
             return 100 * 8 * size / (time.perf_counter() - began) / (LINK_GBPS * 1e9)
 
