@@ -1,6 +1,7 @@
 #include "mount/mount.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <spawn.h>
 #include <sys/statvfs.h>
@@ -11,6 +12,7 @@
 #include <filesystem>
 
 #include "base/error.h"
+#include "mount/listeners.h"
 #include "mount/requests.h"
 #include "runtime/stop_signal.h"
 
@@ -50,20 +52,22 @@ void prepare_place(const std::string& folder) {
 }
 
 // Files that pass the kernel's cache by can be mapped shared only if the first reply says so, with
-// FUSE_DIRECT_IO_ALLOW_MMAP. libfuse has no way to set that before 3.16.
+// FUSE_DIRECT_IO_ALLOW_MMAP. libfuse has no way to set that before 3.16, and forgets the
+// flag that lets lookups in one folder overlap.
 ssize_t send_to_kernel(int device, iovec* parts, int count, void* /*served*/) {
   static std::once_flag first;
   std::call_once(first, [&] {
     if (count != 2 || parts[1].iov_len != sizeof(fuse_init_out)) return;
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
-    reply.flags |= FUSE_INIT_EXT;
+    reply.flags |= FUSE_INIT_EXT | FUSE_PARALLEL_DIROPS;
     reply.flags2 |= 1U << (36 - 32);
   });
   return writev(device, parts, count);
 }
 
 ssize_t receive_from_kernel(int device, void* buffer, std::size_t size, void* /*served*/) {
-  return read(device, buffer, size);
+  static Listeners listeners;
+  return listeners.receive(device, buffer, size);
 }
 
 // SIGUSR1 is to interrupt a wait, and no more.
@@ -119,6 +123,7 @@ void serve(const Options& options) {
     }
   });
   const fuse_custom_io calls{.writev = send_to_kernel, .read = receive_from_kernel};
+  check_system(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK), "/dev/fuse");
   fuse_session_custom_io(session, &calls, fuse_session_fd(session));
   const std::unique_ptr<fuse_loop_config, void (*)(fuse_loop_config*)> threads(
       fuse_loop_cfg_create(), fuse_loop_cfg_destroy);

@@ -14,6 +14,16 @@ struct Handle {
   OpenFile file;
   bool writes = false;
   std::uint32_t stream = 0;
+  std::atomic<bool> has_read = false;
+  std::atomic<bool> has_faulted = false;
+
+  // The kernel asks for several pages at once only on a program's advice. One that calls read(2),
+  // as pyarrow does, would never see them there.
+  bool is_vain_advice(bool is_for_cache, std::size_t size) {
+    if (!is_for_cache) has_read = true;
+    if (is_for_cache && std::cmp_less_equal(size, getpagesize())) has_faulted = true;
+    return is_for_cache && has_read && !has_faulted && file.version;
+  }
 };
 using Listing = std::vector<Entry>;
 
@@ -167,12 +177,19 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
   thread_local std::vector<std::byte> buffer;
   buffer.resize(std::max(buffer.size(), size));
   const std::span out = std::span(buffer).first(size);
-  const auto& [file, writes, stream] = handle_of(info);
-  ff_set_stream(stream);
+  Handle& handle = handle_of(info);
+  const OpenFile& file = handle.file;
+  ff_set_stream(handle.stream);
+  // The kernel names an owner unless it reads for its own cache.
+  const bool is_for_cache = info->lock_owner == 0;
+  if (handle.is_vain_advice(is_for_cache, size)) {
+    hint_version(*file.version, offset, size);
+    fuse_reply_err(request, EAGAIN);  // No program sees it: a fault asks for its page again.
+    return;
+  }
   const std::size_t length =
       file.draft ? file.draft->read(offset, out) : read_version(*file.version, offset, out);
-  // The kernel names an owner unless it reads for its own cache.
-  if (info->lock_owner == 0) {
+  if (is_for_cache) {
     served(request).pages->add({inode, static_cast<std::uint64_t>(offset), size});
   }
   fuse_reply_buf(request, reinterpret_cast<const char*>(out.data()), length);

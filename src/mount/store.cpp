@@ -19,16 +19,20 @@ std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
   return length;
 }
 
+void hint_version(const fairfetch::Region& version, std::uint64_t offset, std::size_t bytes) {
+  const std::uint64_t size = version.info().size_bytes;
+  version.hint({&offset, 1}, std::min(bytes, size - std::min(size, offset)));
+}
+
 Store::Store(const ff_job_options& options)
     : reads_(options), changes_(fairfetch::Job::join(reads_.token(), options.credential)) {}
 
 Version Store::open(const std::string& path) const {
-  try {
-    return std::make_shared<fairfetch::Region>(reads_.open(own(path)));
-  } catch (const fairfetch::Error& error) {
-    if (error.status() == FF_NOT_FOUND) return nullptr;
-    throw;
-  }
+  ff_region* region = nullptr;
+  const ff_status status = ff_open_cached(reads_.get(), own(path).c_str(), &region);
+  if (status == FF_NOT_FOUND) return nullptr;
+  fairfetch::check(status);
+  return std::make_shared<fairfetch::Region>(nullptr, region);
 }
 
 std::string Store::any_within(const std::string& folder) const {

@@ -14,6 +14,8 @@ using Version = std::shared_ptr<const fairfetch::Region>;
 std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
                          std::span<std::byte> out);
 
+void hint_version(const fairfetch::Region& version, std::uint64_t offset, std::size_t bytes);
+
 // Thread-safe. Failures throw.
 class Store {
  public:

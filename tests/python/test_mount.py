@@ -213,6 +213,18 @@ def test_mapped_pages_stay_within_the_local_bytes(here):
     wait_until(lambda: resident_kib() <= 2048)
 
 
+def test_advice_changes_no_read_and_no_mapping(here):
+    (here / "file").write_bytes(content := random.randbytes(1_500_001))
+    with open(here / "file", "rb", 0) as file:
+        view = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)
+        assert file.read(10) == content[:10]
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_WILLNEED)
+        assert file.readall() == content[10:]
+        with view:
+            view.madvise(mmap.MADV_WILLNEED)
+            assert view[:] == content
+
+
 @pytest.mark.skipif(
     list(map(int, os.uname().release.split(".")[:2])) < [6, 6], reason="it needs Linux 6.6"
 )
