@@ -5,6 +5,7 @@
 #include <bitset>
 
 #include "predict/arbiter.h"
+#include "predict/columns.h"
 
 namespace ff {
 
@@ -62,6 +63,7 @@ class Ensemble final : public Predictor {
   std::size_t cache_blocks_;
   EnsembleOptions options_;
   std::unique_ptr<Model> model_;
+  Columns columns_{cache_blocks_};
   HashedTable<Sighting> sightings_;
   std::uint32_t tick_ = 0;
   BatchRun batch_run_;
