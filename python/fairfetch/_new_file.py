@@ -3,11 +3,13 @@
 import io
 import os
 import tempfile
-from typing import IO, Any, Callable, Optional
+from typing import IO, Any, Callable, Optional, cast
 
 import numpy as np
+from fsspec.core import OpenFile
 
 from ._abi import BLOCK_SIZE
+from ._calls import calls_of
 from .job import Job
 from .region import STEP_BYTES
 
@@ -66,7 +68,17 @@ class NewFile(io.RawIOBase):
         super().close()
         self._spool.close()
 
+    def _ends_failed_block(self) -> bool:
+        """What `fsspec.open` gives closes its file after an exception too, and doesn't say so."""
+        return any(
+            call["args"][0] is not None and self in call["self"].fobjects
+            for call in calls_of(OpenFile.__exit__)
+            if call["args"]
+        )
+
     def close(self) -> None:
+        if not self.closed and self._ends_failed_block():
+            self.discard()
         was_open = not self.closed
         super().close()
         if was_open and self._autocommit and os.getpid() == self._process:
@@ -74,3 +86,10 @@ class NewFile(io.RawIOBase):
 
     def __exit__(self, kind: object, *exception: object) -> None:
         self.close() if kind is None else self.discard()
+
+
+class NewText(io.TextIOWrapper):
+    """A NewFile in text mode."""
+
+    def __exit__(self, kind: object, *exception: object) -> None:
+        self.close() if kind is None else cast(NewFile, self.buffer).discard()

@@ -10,17 +10,17 @@ import datetime
 import errno
 import io
 import os
+import weakref
 from typing import TYPE_CHECKING, Any, Iterator, Optional, Union
 
 from fsspec import AbstractFileSystem
 from fsspec.utils import stringify_path, tokenize
 
 from . import _shared_jobs
-from ._abi import Error, JobKeywords, Status
+from ._abi import Error, Handle, JobKeywords, Status, check, lib, text
 from ._arrow_readers import versions_of_caller
 from ._byte_ranges import read_ranges
-from ._new_file import NewFile, publish
-from ._weak import WeakSet
+from ._new_file import NewFile, NewText, publish
 from .file import File
 from .job import Job
 from .region import Region
@@ -61,11 +61,23 @@ def _replaced(name: str) -> OSError:
     return OSError(errno.ESTALE, f"it was replaced after this filesystem saw it: {advice}", name)
 
 
+class _Version:
+    """It lasts while any file of that version is open."""
+
+    def __init__(self, region: Region) -> None:
+        self.id, self.size = region._id, region.size_bytes
+
+
 class _OpenFile(File):
-    def __init__(self, region: Region, versions: Optional[dict[str, int]]) -> None:
+    def __init__(self, region: Region, version: _Version, versions: dict[str, int]) -> None:
         """It fails once `versions` has another for its name."""
         super().__init__(region)
-        self.version, self._versions = region._id, {} if versions is None else versions
+        self.version, self._versions = region._id, versions
+        self._open_version: Optional[_Version] = version
+
+    def close(self) -> None:
+        self._open_version = None
+        super().close()
 
     def _length_at(self, position: int, size: Optional[int]) -> int:
         if self._versions.get(self.name, self.version) != self.version:
@@ -104,14 +116,14 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Keeps the job and the versions, whatever the environment is where it is loaded."""
-        state = {**vars(self), "_versions": self._versions.copy(), "_files": None}
+        state = {**vars(self), "_versions": self._versions.copy(), "_open_versions": None}
         return object.__new__, (type(self),), state
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         self.__dict__.update(state)
         self.job: Job = state["job"]
         self._versions: dict[str, int] = state["_versions"]
-        self._files: WeakSet[_OpenFile] = WeakSet()
+        self._open_versions: dict[str, weakref.ref[_Version]] = {}
 
     @property
     def _fs_token(self) -> str:
@@ -140,10 +152,22 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             return [cls._strip_protocol(each) for each in path]
         return stringify_path(path).removeprefix(_URL).strip("/")
 
+    def _handle(self, name: str) -> Handle:
+        handle = Handle(lib.ff_close, job := self.job._handle)
+        if status := lib.ff_open_cached(job, text(name), handle.out()):
+            with _as_os_errors(name):
+                check(status)
+        return handle
+
     def _region(self, path: str) -> Region:
         name = self._strip_protocol(path)
-        with _as_os_errors(name):
-            return self.job.open(name)
+        return self.job._adopt(Region(name, self._handle(name), is_published=True))
+
+    def _open_version(self, name: str) -> Optional[_Version]:
+        """The known version, if it is open here."""
+        reference = self._open_versions.get(name)
+        version = reference() if reference else None
+        return version if version and version.id == self._versions.get(name) else None
 
     def _known_version(self, region: Region) -> Region:
         name, version = region.name, region._id
@@ -158,7 +182,11 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     def open(self, path: Any, *arguments: Any, **options: Any) -> Any:
         options.setdefault("by_url", str(path).startswith(_URL))  # The base class drops that.
-        return super().open(path, *arguments, **options)
+        file = super().open(path, *arguments, **options)
+        if isinstance(file, io.TextIOWrapper) and isinstance(file.buffer, NewFile):
+            coding = {key: options.get(key) for key in ("encoding", "errors", "newline")}
+            return NewText(file.detach(), **coding)
+        return file
 
     def _open(
         self,
@@ -172,9 +200,9 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         if mode != "rb":
             return self._new_file(self._strip_protocol(path), mode, autocommit)
         region = self._known_version(self._region(path))
-        file = _OpenFile(region, self._versions if by_url else None)
-        self._files.add(file)
-        return file
+        version = self._open_version(region.name) or _Version(region)
+        self._open_versions[region.name] = weakref.ref(version)
+        return _OpenFile(region, version, self._versions if by_url else {})
 
     def _new_file(self, name: str, mode: str, autocommit: bool) -> NewFile:
         if mode.replace("+", "") not in ("wb", "xb"):
@@ -228,10 +256,8 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     def size(self, path: str) -> int:
         """It asks only if the known version isn't open here. DuckDB calls it before every read."""
-        version = self._versions.get(self._strip_protocol(path))
-        sizes = (file.size for file in self._files if file.version == version and not file.closed)
-        size = next(sizes, None)
-        return int(self.info(path)["size"]) if size is None else size
+        version = self._open_version(self._strip_protocol(path))
+        return version.size if version else int(self.info(path)["size"])
 
     def _details(self, name: str, size_bytes: int = 0) -> Details:
         kind = "directory" if name.endswith("/") else "file"
@@ -287,7 +313,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     def isfile(self, path: str) -> bool:
         try:
-            self._region(path).close()
+            self._handle(self._strip_protocol(path))
         except FileNotFoundError:
             return False
         return True

@@ -92,12 +92,24 @@ def test_moves_and_copies_that_cannot_be_done_say_so(files):
     assert files.cat(files.find("")) == before
 
 
-@pytest.mark.xfail(strict=True, reason="fsspec's OpenFile closes its file without saying why")
-def test_a_block_of_fsspec_open_that_raises_leaves_no_file(files):
-    with pytest.raises(KeyError), fsspec.core.OpenFile(files, "part", "wb") as file:
-        file.write(b"part")
+@pytest.mark.parametrize("mode, content", [("wb", b"new"), ("w", "new")])
+@pytest.mark.parametrize("opener", [
+    fsspec.core.OpenFile,
+    lambda files, *rest: fsspec.core.OpenFile(files, *rest, compression="gzip"),
+    lambda files, *rest: files.open(*rest),
+])
+def test_a_block_of_fsspec_open_that_raises_leaves_no_file(files, opener, mode, content):
+    with pytest.raises(KeyError), opener(files, "part", mode) as file:
+        file.write(content)
         raise KeyError
     assert not files.exists("part")
+    try:
+        raise KeyError
+    except KeyError:  # One that is only being handled is not the block's.
+        with opener(files, "part", mode) as file:
+            file.write(content)
+    with opener(files, "part", mode.replace("w", "r")) as file:
+        assert file.read() == content
 
 
 def test_moves_and_removals(files):
