@@ -85,7 +85,8 @@ def _large_file(settings: Settings, new_testbed: NewTestbed, runs: int) -> list[
                 for first in firsts:
                     require(file.readinto(buffer) == PART_BYTES, "the large file is short")
                     require(np.all(part[::512] == first + words[::512]), "the large file differs")
-            return 100 * 8 * size / (time.perf_counter() - began) / (LINK_GBPS * 1e9)
+            seconds = time.perf_counter() - began
+        return 100 * 8 * size / seconds / (LINK_GBPS * 1e9)
 
     measure = f"one large file through the mount, in % of {LINK_GBPS} Gb/s"
     return [Figure(measure, [percent_of_link() for _ in range(runs)], 90, is_least=True)]
