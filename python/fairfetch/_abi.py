@@ -194,6 +194,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_first_block_bytes": (c_size_t, c_void_p),
     "ff_block_bytes": (c_size_t, c_void_p),
     "ff_open": (c_int, c_void_p, c_char_p, c_void_p),
+    "ff_open_cached": (c_int, c_void_p, c_char_p, c_void_p),
     "ff_region_id": (c_uint64, c_void_p),
     "ff_reopen": (c_int, c_void_p, c_uint64, c_char_p, c_void_p),
     "ff_seal": (c_int, c_void_p),
@@ -236,6 +237,9 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_mapping_size": (c_uint64, c_void_p),
     "ff_mapping_get_stats": (c_int, c_void_p, c_void_p),
 }
+# These never wait, so they keep the GIL. Getting it back from other threads would take far longer.
+for _name in "ff_describe", "ff_region_id", "ff_block_bytes", "ff_first_block_bytes":
+    setattr(lib, _name, ctypes.PYFUNCTYPE(None)((_name, lib)))
 for _name, (_result, *_arguments) in _SIGNATURES.items():
     getattr(lib, _name).restype = _result
     getattr(lib, _name).argtypes = _arguments

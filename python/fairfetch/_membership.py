@@ -16,27 +16,25 @@ _all: "WeakSet[Membership]" = WeakSet()
 class Membership(Handle):
     """Its pickle holds the credential only if the program passed one."""
 
-    def __init__(
-        self, credential: Optional[str], read_ahead_bytes: int, attach: Any, *arguments: object
-    ) -> None:
+    def __init__(self, credential: Optional[str], attach: Any, *arguments: object) -> None:
         super().__init__(lib.ff_detach)
         check(attach(*arguments, self.out()))
         self.regions: "WeakSet[Region]" = WeakSet()  # All but those that an unpickled Job opened.
-        self._credential, self.read_ahead_bytes = credential, read_ahead_bytes
+        self._credential = credential
         self._token: bytes = lib.ff_job_token(self)
         self._joined_by = self._token  # It differs if that job is another node's.
         _all.add(self)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _join, (self._token, self._credential, self.read_ahead_bytes)
+        return _join, (self._token, self._credential)
 
 
-def _join(token: bytes, credential: Optional[str], read_ahead_bytes: int) -> Membership:
+def _join(token: bytes, credential: Optional[str]) -> Membership:
     secret = None if credential is None else text(credential)
     # All that is unpickled in one process shares one handle.
     if known := next((each for each in _all if token in (each._token, each._joined_by)), None):
         return known
-    joined = Membership(credential, read_ahead_bytes, lib.ff_join, token, secret)
+    joined = Membership(credential, lib.ff_join, token, secret)
     joined._joined_by = token
     return joined
 

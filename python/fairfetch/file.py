@@ -10,8 +10,6 @@ from typing import Any, Optional
 
 from . import _exit_wait
 from ._abi import check, lib, new_bytes
-from ._parquet import Extent
-from ._read_ahead import LEAST_BYTES, ReadAhead
 from .region import Region
 
 _PEEK_BYTES = 1024
@@ -20,8 +18,8 @@ _PEEK_BYTES = 1024
 class File(io.RawIOBase):
     """A seekable, read-only binary file. Closing it closes the region.
 
-    A read is short only at the end. Each read sees the latest writes: only sealed Parquet is read
-    ahead. Threads that share a file use `read_at`.
+    A read is short only at the end. Each read sees the latest writes. Threads that share a file use
+    `read_at`.
     """
 
     mode = "rb"
@@ -31,7 +29,6 @@ class File(io.RawIOBase):
         self.name = region.name
         self.size = region.size_bytes
         self._position = 0
-        self._ahead = ReadAhead.of(region)
         _exit_wait.arrange()
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -62,7 +59,9 @@ class File(io.RawIOBase):
     def read_at(self, position: int, size: Optional[int] = -1) -> bytes:
         """Like os.pread. A negative size reads to the end."""
         length = self._length_at(position, size)
-        return self._foreseen(position, length) or self._fetch(position, length)
+        content = new_bytes(length)
+        self._fill(position, length, content)
+        return content
 
     def read(self, size: Optional[int] = -1) -> bytes:
         content = self.read_at(self._position, size)
@@ -75,11 +74,7 @@ class File(io.RawIOBase):
     def readinto(self, buffer: Any) -> int:
         target = memoryview(buffer).cast("B")
         length = self._length_at(self._position, len(target))
-        start = (ctypes.c_char * 0).from_buffer(target)
-        if content := self._foreseen(self._position, length):
-            ctypes.memmove(start, content, length)
-        else:
-            self._fill(self._position, length, start)
+        self._fill(self._position, length, (ctypes.c_char * 0).from_buffer(target))
         self._position += length
         return length
 
@@ -91,7 +86,6 @@ class File(io.RawIOBase):
         raise io.UnsupportedOperation(f"region '{self.name}' is open for reading only")
 
     def close(self) -> None:
-        self._ahead = None
         self.region.close()
         super().close()
 
@@ -111,18 +105,6 @@ class File(io.RawIOBase):
         self._check_position(position)
         left = max(self.size - operator.index(position), 0)
         return left if size is None or operator.index(size) < 0 else min(int(size), left)
-
-    def _foreseen(self, position: int, length: int) -> Optional[bytes]:
-        ahead = self._ahead
-        if ahead is None or length < LEAST_BYTES:
-            return None
-        self.region._handle  # Raises if it is closed.
-        return ahead.take(self.region, Extent(position, length), self._fetch)
-
-    def _fetch(self, position: int, length: int) -> bytes:
-        content = new_bytes(length)
-        self._fill(position, length, content)
-        return content
 
     def _fill(self, position: int, length: int, target: object) -> None:
         if length > 0:

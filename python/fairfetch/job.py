@@ -23,8 +23,6 @@ if TYPE_CHECKING:
 
     from typing_extensions import Unpack
 
-_MOST_READ_AHEAD_BYTES = 128 << 20
-
 
 class RegionEntry(NamedTuple):
     name: str
@@ -69,11 +67,8 @@ class Job:
 
     def __init__(self, **keywords: "Unpack[JobKeywords]") -> None:
         options = _abi.job_options(**keywords)
-        ahead = min(options.cache_blocks * BLOCK_SIZE // 2, _MOST_READ_AHEAD_BYTES)
-        if keywords.get("prefetch") == "off":
-            ahead = 0
         self.__setstate__(
-            Membership(keywords.get("credential"), ahead, lib.ff_attach, ctypes.byref(options))
+            Membership(keywords.get("credential"), lib.ff_attach, ctypes.byref(options))
         )
         self._regions: WeakSet[Region] = self._handle.regions  # Copies included.
 

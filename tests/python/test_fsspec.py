@@ -18,8 +18,6 @@ from harness import FAIRFETCH, SOURCE, attempt, local_cluster, output
 from regions import put
 
 import fairfetch
-from fairfetch import _read_ahead
-from fairfetch._kernels import parquet_chunks
 
 RANDOM = np.random.default_rng(1)
 ROWS = 200_000
@@ -184,24 +182,6 @@ def test_pyarrow(job: fairfetch.Job, files: Any) -> None:
         assert pyarrow.ipc.open_file(file).read_all().equals(SALES)
 
 
-@pytest.mark.parametrize("dictionary", [False, True])
-def test_column_chunks_are_found(dictionary: bool) -> None:
-    content = io.BytesIO()
-    nested = SALES.append_column("pair", [[{"a": [1.5], "b": "x"}] * ROWS])
-    pyarrow.parquet.write_table(nested, content, 10_000, use_dictionary=dictionary)
-    layout = pyarrow.parquet.read_metadata(content)
-    footer = content.getvalue()[-8 - layout.serialized_size:-8]
-    columns = [layout.row_group(group).column(at) for group in range(20) for at in range(5)]
-    chunks, row_groups = parquet_chunks(footer)
-    assert row_groups == 20 and chunks.tolist() == [
-        [each.dictionary_page_offset or each.data_page_offset, each.total_compressed_size]
-        for each in columns
-    ]
-    for place in RANDOM.integers(len(footer), size=2000):
-        assert len(parquet_chunks(footer[:place])[0]) == 0
-        parquet_chunks(footer[:place] + RANDOM.bytes(3) + footer[place + 3:])
-
-
 WIDE = pyarrow.table({name: RANDOM.integers(1 << 60, size=8 * 40_000) for name in "abc"})
 
 
@@ -212,16 +192,6 @@ def wide_parquet(table: Any = WIDE) -> bytes:
     return content.getvalue()
 
 
-@pytest.fixture
-def foreseen(monkeypatch: pytest.MonkeyPatch) -> list[None]:
-    """An entry for each read that had been started ahead."""
-    taken: list[None] = []
-    take = _read_ahead._Guess.take
-    monkeypatch.setattr(_read_ahead._Guess, "take", lambda one: taken.append(None) or take(one))
-    monkeypatch.setattr(_read_ahead, "_STALE_SECONDS", 1000)
-    return taken
-
-
 def has_groups(file: Any, groups: Iterable[int]) -> bool:
     wanted = WIDE.select(["a", "c"])
     return all(
@@ -230,20 +200,17 @@ def has_groups(file: Any, groups: Iterable[int]) -> bool:
     )
 
 
-def test_row_groups_are_read_ahead(job: fairfetch.Job, foreseen: list[None]) -> None:
+def test_row_groups_in_any_order(job: fairfetch.Job) -> None:
     files = fsspec.filesystem("fairfetch", job=job)
     file = pyarrow.parquet.ParquetFile(put(job, wide_parquet()), filesystem=files)
-    assert has_groups(file, [5, 2, 7, 0]) and not foreseen
-    for _ in range(2):
-        assert has_groups(file, range(8)) and len(foreseen) == 2 * 6
-        foreseen.clear()
+    assert has_groups(file, [5, 2, 7, 0]) and has_groups(file, 2 * [*range(8)])
     database = duckdb.connect(config={"threads": 1})
     database.register_filesystem(files)
     most = database.sql("select max(b % 1000000007) from read_parquet('fairfetch://file')")
-    assert most.fetchone() == ((WIDE["b"].to_numpy() % 1000000007).max(),) and len(foreseen) == 6
+    assert most.fetchone() == ((WIDE["b"].to_numpy() % 1000000007).max(),)
 
 
-def test_a_read_into_a_buffer_is_foreseen_too(job: fairfetch.Job, foreseen: list[None]) -> None:
+def test_column_chunks_are_read_into_a_buffer(job: fairfetch.Job) -> None:
     content = wide_parquet()
     layout = pyarrow.parquet.read_metadata(io.BytesIO(content))
     with fairfetch.File(job.open(put(job, content))) as file:
@@ -251,16 +218,12 @@ def test_a_read_into_a_buffer_is_foreseen_too(job: fairfetch.Job, foreseen: list
             start = file.seek(chunk.data_page_offset)
             buffer = bytearray(chunk.total_compressed_size)
             assert file.readinto(buffer) == len(buffer) and buffer == content[start:file.tell()]
-    assert len(foreseen) == 6
 
 
-@pytest.mark.parametrize("keywords", [{"prefetch": "off"}, {"local_bytes": 512 << 10}])
-def test_reading_ahead_keeps_to_the_jobs_wishes(
-    job: fairfetch.Job, foreseen: list[None], keywords: Any
-) -> None:
-    files = fsspec.filesystem("fairfetch", **keywords)
+def test_reading_ahead_keeps_to_the_jobs_wishes(job: fairfetch.Job) -> None:
+    files = fsspec.filesystem("fairfetch", prefetch="off")
     file = pyarrow.parquet.ParquetFile(put(job, wide_parquet()), filesystem=files)
-    assert has_groups(file, range(8)) and not foreseen
+    assert has_groups(file, range(8)) and files.job.stats().prefetched_blocks == 0
 
 
 @pytest.mark.parametrize("kind", ["shared", "sealed"])

@@ -19,8 +19,6 @@ from testbed import Testbed
 import fairfetch
 import fairfetch.fsspec
 
-MOST_READ_AHEAD_BYTES = 128 << 20  # A job takes half of its cache's size besides, up to this.
-
 
 class Columnar(Program):
     name = "columnar"
@@ -162,9 +160,7 @@ class AsToday(_Queries):
                 _put(job, self.sales.folder / name)
 
     def begin_run(self, run: contextlib.ExitStack) -> None:
-        local_bytes = self.program.local_bytes
-        cache_bytes = local_bytes - min(local_bytes // 3, MOST_READ_AHEAD_BYTES)
-        self._job = run.enter_context(self.program.testbed.job(cache_bytes))
+        self._job = run.enter_context(self.program.testbed.job(self.program.local_bytes))
 
     def files(self) -> Files:
         filesystem = fairfetch.fsspec.FileSystem(self._job)
