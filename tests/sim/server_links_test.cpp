@@ -36,7 +36,7 @@ class UsageReports : public testing::Test, public Network {
   MapFollower maps_{*this, {}, timing_.retry_ns};
   LeaseTable leases_{};
   Couriers couriers_{Couriers::Options{}};
-  ServerLinks links_{0, *this, maps_, leases_, couriers_, timing_};
+  ServerLinks links_{0, *this, maps_, leases_, couriers_, timing_, [] { return 0; }};
   Nanos now_ = kSecond;
   std::size_t reports_ = 0;
   std::size_t renewals_ = 0;

@@ -1,0 +1,216 @@
+// Snapshots beside writers, under the fault simulator's faults.
+#include <gtest/gtest.h>
+
+#include "sim/faults/faults.h"
+#include "sim/scripted_cluster.h"
+#include "sim/snapshot_programs.h"
+
+namespace ff::sim {
+namespace {
+
+class Studio {
+ public:
+  explicit Studio(const ClusterOptions& options, Nanos think_ns = kMillisecond)
+      : stage(options, nullptr), random_(options.world.seed) {
+    stage.habits = {.keys = 4, .stride = kExtentBlocks, .think_ns = think_ns};
+    stage.regions.push_back(stage.create_region(RegionKind::kShared));  // For faults to replace.
+    for (RegionInfo& source : sources) source = stage.create_region(RegionKind::kShared);
+  }
+
+  // Each rank has about one in `odds` of the blocks that the earlier ones have left.
+  void add_team(const std::vector<std::size_t>& nodes, std::uint64_t odds, Nanos longest_stop_ns) {
+    Team& team = teams.emplace_back(Team{teams.size(), nodes.size()});
+    std::vector<BlockKey> left;
+    for (std::uint32_t index = 0; index < 2 * stage.habits.keys; ++index) {
+      left.push_back(stage.key(sources[index % 2], index / 2));
+    }
+    for (const std::size_t node : nodes) {
+      Rank& rank = ranks.emplace_back(stage, stage.cluster.nodes[node], sources, random_());
+      rank.team = &team;
+      rank.longest_stop_ns = longest_stop_ns;
+      for (auto count = std::max<std::size_t>(left.size() / odds, 1); count > 0; --count) {
+        std::swap(left[random_.below(left.size())], left.back());
+        rank.blocks.push_back(team.blocks.emplace_back(left.back()));
+        left.pop_back();
+      }
+    }
+  }
+  Photographer& add_photographer(std::size_t node) {
+    return photographers.emplace_back(stage, stage.cluster.nodes[node], sources, random_());
+  }
+  void wait(Nanos duration_ns) {
+    stage.cluster.world.run_until(stage.cluster.world.now() + duration_ns);
+  }
+  bool await_picture(const Photographer& photographer, Nanos limit_ns = 60 * kSecond) {
+    const std::size_t before = photographer.pictures.size();
+    return stage.cluster.run_until([&] { return photographer.pictures.size() > before; },
+                                   10 * kMillisecond, limit_ns);
+  }
+
+  // Empty if every picture keeps every promise.
+  [[nodiscard]] std::string flaw() const {
+    for (const Photographer& photographer : photographers) {
+      for (const Picture& picture : photographer.pictures) {
+        if (std::string found = flaw_of(picture); !found.empty()) return found;
+      }
+    }
+    return {};
+  }
+
+  Stage stage;
+  std::array<RegionInfo, 2> sources;
+  std::deque<Team> teams;
+  std::deque<Rank> ranks;
+  std::deque<Photographer> photographers;
+
+ private:
+  static std::ranges::minmax_result<std::uint32_t> steps_in(const Picture& picture,
+                                                            const Team& team) {
+    std::vector<std::uint32_t> numbers;
+    for (const BlockKey key : team.blocks) numbers.push_back(picture.blocks.at(key)[team.word]);
+    return std::ranges::minmax(numbers);
+  }
+
+  [[nodiscard]] std::string flaw_of(const Picture& picture) const {
+    Nanos moment = picture.began_at;  // At the earliest.
+    for (const Team& team : teams) {
+      const std::uint32_t last = steps_in(picture, team).max;
+      if (last != 0) moment = std::max(moment, team.steps.at(last).began_at);
+    }
+    for (const Team& team : teams) {
+      const auto [whole, last] = steps_in(picture, team);
+      for (auto each = team.steps.upper_bound(whole); each != team.steps.end(); ++each) {
+        const auto& [number, step] = *each;
+        if (!team.has_succeeded(step)) continue;
+        if (number <= last) return fmt::format("step {} of team {} is divided", number, team.word);
+        if (step.ended_at >= moment) break;
+        return fmt::format("step {} of team {} is missing", number, team.word);
+      }
+    }
+    return {};
+  }
+
+  Random random_;
+};
+
+ClusterOptions draw_cluster(Random& random) {
+  const Nanos delay_ns = one_of<Nanos>(random, {200, 1000}) * kMicrosecond;
+  return {.world = {.seed = random(),
+                    .delay_ns = delay_ns,
+                    .jitter_ns = delay_ns * one_of<Nanos>(random, {0, 2}),
+                    .straggler_odds = one_of<std::uint32_t>(random, {0, 20, 200}),
+                    .straggle_ns = one_of<Nanos>(random, {5, 100}) * kMillisecond},
+          .servers = random.between(2, 4),
+          .spare_servers = random.below(2),
+          .nodes = 3,
+          .shards = 8,
+          .max_drift_ppm = 10'000};
+}
+
+void run_snapshot_trial(std::uint64_t seed, Marks& marks) {
+  SCOPED_TRACE(fmt::format("seed {}", seed));
+  Random random(seed);
+  const ClusterOptions options = draw_cluster(random);
+  Studio studio(options, one_of<Nanos>(random, {10, 100}) * kMillisecond);
+  for (int team = 0; team < 3; ++team) {
+    std::vector<std::size_t> nodes(random.between(1, 2));
+    for (std::size_t& node : nodes) node = random.below(options.nodes);
+    const auto odds = one_of<std::uint64_t>(random, {2, 8});
+    studio.add_team(nodes, odds, one_of<Nanos>(random, {1, 50, 5000}) * kMillisecond);
+  }
+  const Photographer& photographer = studio.add_photographer(0);
+  if (one_in(random, 2)) studio.add_photographer(random.below(options.nodes));
+  Faults faults(studio.stage, random());
+  faults.run_for(4 * kSecond);
+  marks["pictures among faults"] += photographer.pictures.size();
+  faults.mend_all();
+  EXPECT_TRUE(studio.await_picture(photographer));
+  EXPECT_EQ(studio.flaw(), "");
+  for (const auto& [name, times] : studio.stage.marks) marks[name] += times;
+}
+
+TEST(Snapshots, ShowOneMomentUnderRandomFaults) {
+  const char* more = std::getenv("SNAPSHOT_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  const std::uint64_t seeds = more != nullptr ? std::stoull(more) : 100;
+  Marks marks;
+  for (std::uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
+    run_snapshot_trial(seed, marks);
+  }
+  for (const char* name : {"pictures among faults", "marks failed", "copies failed"}) {
+    EXPECT_GT(marks[name], 0) << name;
+    RecordProperty(name, std::to_string(marks[name]));
+  }
+}
+
+TEST(Snapshots, FailNoWriteAndHoldNoneForLong) {
+  Studio studio({.world = {.delay_ns = 200 * kMicrosecond}, .nodes = 3, .shards = 8});
+  studio.add_team({0, 1}, 2, 20 * kMillisecond);
+  studio.add_team({1}, 1, kSecond);
+  studio.add_team({2}, 2, kMillisecond);
+  const Photographer& photographer = studio.add_photographer(2);
+  studio.wait(5 * kSecond);
+  EXPECT_GT(photographer.pictures.size(), 10);
+  EXPECT_EQ(studio.flaw(), "");
+  for (const Rank& rank : studio.ranks) EXPECT_LT(rank.longest_write_ns, 110 * kMillisecond);
+  for (const Team& team : studio.teams) {
+    for (const auto& [number, step] : team.steps) EXPECT_FALSE(step.has_failed) << number;
+  }
+}
+
+// The first team's step stays half done, since one of its ranks never comes.
+class StoppedStep : public testing::Test {
+ protected:
+  StoppedStep() {
+    studio_.add_team({0}, 2, kMillisecond);
+    ++studio_.teams[0].ranks;
+    studio_.wait(100 * kMillisecond);
+  }
+
+  Studio studio_{{.world = {.delay_ns = kMillisecond}, .shards = 8}, 20 * kMillisecond};
+  Cluster& cluster_ = studio_.stage.cluster;
+};
+
+TEST_F(StoppedStep, HoldsUpSnapshotsAndNoOtherWriter) {
+  studio_.add_team({1}, 2, kMillisecond);
+  const Photographer& photographer = studio_.add_photographer(1);
+  studio_.wait(50 * kMillisecond);
+  studio_.ranks[1].longest_write_ns = 0;
+  EXPECT_FALSE(studio_.await_picture(photographer, 10 * kSecond));
+  EXPECT_LT(studio_.ranks[1].longest_write_ns, 10 * kMillisecond);
+  --studio_.teams[0].ranks;
+  EXPECT_TRUE(studio_.await_picture(photographer, kSecond));
+  EXPECT_TRUE(studio_.teams[0].has_succeeded(studio_.teams[0].steps[1]));
+  EXPECT_EQ(studio_.flaw(), "");
+}
+
+TEST_F(StoppedStep, IsKnownAfterEveryServerHasBeenReplaced) {
+  studio_.add_team({0}, 2, kMillisecond);
+  for (ServerHost& server : cluster_.servers) {
+    server.stop(true);
+    server.start(nullptr);
+    studio_.wait(kSecond);
+    ASSERT_TRUE(cluster_.run_until([&] { return cluster_.is_whole(); }, kMillisecond, 9 * kSecond));
+  }
+  EXPECT_FALSE(studio_.await_picture(studio_.add_photographer(1), 5 * kSecond));
+}
+
+TEST_F(StoppedStep, FailsOnceItsNodeHasBeenCutOffForSoLongThatASnapshotWentAhead) {
+  const auto cut_off = [&](bool is_cut) {
+    for (ServerHost& server : cluster_.servers) {
+      set_cut(server.host(), cluster_.nodes[0].host(), is_cut);
+    }
+  };
+  cut_off(true);
+  set_cut(cluster_.control.host(0), cluster_.nodes[0].host(), true);
+  const Photographer& photographer = studio_.add_photographer(1);
+  EXPECT_FALSE(studio_.await_picture(photographer, Rank::kTimeoutNs));
+  EXPECT_TRUE(studio_.await_picture(photographer, 2 * kSecond));
+  cut_off(false);
+  studio_.wait(kSecond);
+  --studio_.teams[0].ranks;
+  studio_.wait(kSecond);
+  EXPECT_TRUE(studio_.teams[0].steps[1].has_failed);
+}
+
+}  // namespace
+}  // namespace ff::sim
