@@ -2,11 +2,13 @@
 
 import copy
 import io
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 import torch
+from harness import SOURCE, output, python_blocks
 from torch.nn.functional import embedding_bag
 
 import fairfetch
@@ -262,3 +264,13 @@ def test_a_table_that_has_gone(job):
         for module in pair:
             with pytest.raises(error):
                 module(ids)
+
+
+def test_the_guides_code():
+    assert output(sys.executable, "-c", "".join(python_blocks("recommenders.md"))) == "100% right\n"
+
+
+def test_the_example():
+    lines = output(sys.executable, SOURCE / "examples" / "train_and_serve.py").splitlines()
+    first, *_, last = (float(line.split()[1]) for line in lines)
+    assert first < 0.2 and last > 0.7

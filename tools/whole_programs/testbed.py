@@ -59,19 +59,19 @@ class Testbed:
     def _fairfetch(self, *arguments: str) -> bytes:
         return subprocess.check_output([COMMAND, *arguments], env=self._environment)
 
-    def start_fairfetch(self) -> list[int]:
+    def start_fairfetch(self, nodes: int = 1) -> list[int]:
         """Gives the ids of its processes: servers, agent, controller and etcd."""
         if not self._has_cluster:
             self._has_cluster = True
             self.lifetime.callback(self._fairfetch, "cluster", "down", "--erase")
-            sizes = "--servers", str(self.servers), "--nodes", "1"
+            sizes = "--servers", str(self.servers), "--nodes", str(nodes)
             self._fairfetch("cluster", "up", *sizes, *self._links)
         status = json.loads(self._fairfetch("status", "--json"))
         return [process["pid"] for process in status["processes"]]
 
-    def job(self, local_bytes: int = 64 << 20) -> fairfetch.Job:
+    def job(self, local_bytes: int = 64 << 20, node: int = 0) -> fairfetch.Job:
         local_bytes = max(local_bytes, LEAST_CACHE_BYTES)
-        return fairfetch.Job(directory=self.folder / "cluster", local_bytes=local_bytes)
+        return fairfetch.Job(directory=self.folder / "cluster", local_bytes=local_bytes, node=node)
 
     def put(self, name: str, path: Path) -> None:
         self._fairfetch("put", name, str(path), "--seal")

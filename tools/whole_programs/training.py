@@ -81,7 +81,7 @@ class Training(Recommender):
 
     @staticmethod
     def variants() -> list[Any]:
-        return [Local, AsToday, OnParameterServer]
+        return [Local, LocalAtItsBest, AsToday, AtItsBest, OnParameterServer]
 
     def check(self, variant: "_Trains", results: list[Any]) -> None:
         """The turns have one right answer. Of the rest it checks what holds in any order."""
@@ -138,6 +138,10 @@ class _Trains(Variant):
                 loss = loss_of(self._model(bags(ids)), labels)
             with report.phase("backward"):
                 _descend(self._optimizer, loss)
+            if isinstance(bags, _Collection):
+                with report.phase("step"):
+                    bags.optimizer.step()
+                    bags.optimizer.zero_grad()
             losses.append(loss.item())
         return losses
 
@@ -229,6 +233,19 @@ class Local(_SavesTables):
         return Bags(modules)
 
 
+def _named(kind: str, tables: Iterable[Any]) -> dict[str, Any]:
+    return {f"{kind}-{index}": table for index, table in enumerate(tables)}
+
+
+def _stored(program: Training, job: fairfetch.Job, arrays: list[Array]) -> list[fairfetch.Table]:
+    """Another job stores them, so that this one's cache starts empty."""
+    named = _named("trained", arrays)
+    with program.testbed.job() as loader:
+        for name, rows in named.items():
+            loader.store(name, rows, replace=True, writable=True)
+    return list(map(job.table, named))
+
+
 class AsToday(_SavesTables):
     name = "fairfetch"
 
@@ -240,20 +257,77 @@ class AsToday(_SavesTables):
         super().begin_run(run)
         program = self.program
         zeros = np.zeros((len(program.rows), 1), np.float32)
-        arrays = program.tables(program.rows) + program.tables(zeros)
-        names = [f"trained-{index}" for index in range(len(arrays))]
-        with program.testbed.job() as loader:
-            for name, rows in zip(names, arrays):
-                loader.store(name, rows, replace=True, writable=True)
         job = run.enter_context(program.testbed.job(program.local_bytes))
-        opened = [job.table(name) for name in names]
-        self.tables, self.sums = opened[:len(names) // 2], opened[len(names) // 2:]
+        opened = _stored(program, job, program.tables(program.rows) + program.tables(zeros))
+        self.tables, self.sums = opened[:len(opened) // 2], opened[len(opened) // 2:]
 
     def bags(self) -> Bags:
         return Bags([
             fairfetch.torch.EmbeddingBag(table, "sum", lr=LEARNING_RATE, adagrad=sums)
             for table, sums in zip(self.tables, self.sums)
         ])
+
+
+class _Collection:
+    """All the tables in one module, with their optimizer."""
+
+    def __init__(self, tables: Sequence[Any]) -> None:
+        self.module = fairfetch.torch.EmbeddingBagCollection(tables)
+        self.optimizer = fairfetch.torch.RowWiseAdagrad([self.module], LEARNING_RATE, eps=EPSILON)
+
+    def __call__(self, ids: list[torch.Tensor]) -> torch.Tensor:
+        return self.module(ids, concatenate=True)
+
+    def sums(self) -> list[Array]:
+        return [each["rows"].numpy() for each in self.optimizer.state_dict()["state"][0]["tables"]]
+
+
+class LocalAtItsBest(Local):
+    name = "local-best"
+
+    def begin_run(self, run: contextlib.ExitStack) -> None:
+        super().begin_run(run)
+        self._bags = _Collection(self.tables)  # Before the fork, so that all share its sums.
+
+    def bags(self) -> Any:
+        touch(self._rows)
+        return self._bags
+
+    def save(self, bags: _Collection, process: int) -> None:
+        self.sums = bags.sums()
+        super().save(bags, process)
+
+
+class AtItsBest(_Trains):
+    """One read and one step for all the tables. The checkpoint is a snapshot, at the servers."""
+
+    name = "fairfetch-best"
+
+    def __init__(self, program: Training) -> None:
+        super().__init__(program)
+        self.server_pids = program.testbed.start_fairfetch()
+
+    def begin_run(self, run: contextlib.ExitStack) -> None:
+        super().begin_run(run)
+        program = self.program
+        self._job = run.enter_context(program.testbed.job(program.local_bytes))
+        self._tables = _stored(program, self._job, program.tables(program.rows))
+
+    def bags(self) -> _Collection:
+        return _Collection(self._tables)
+
+    def save(self, bags: _Collection, process: int) -> None:
+        if process == 0:
+            self._job.snapshot(_named("checkpoint", self._tables))
+
+    def checkpoint(self) -> tuple[Array, Array]:
+        """Restores it, as a program would that goes on from there."""
+        names = list(_named("checkpoint", self._tables))
+        saved = _named("trained", map(self._job.table, names))
+        tables = self._job.snapshot(saved, writable=True, replace=True)
+        self._job.delete_many(names)
+        rows: list[Array] = in_threads(np.asarray, tables)
+        return np.concatenate(rows), np.concatenate(_Collection(tables).sums()).ravel()
 
 
 class OnParameterServer(_Trains):
