@@ -90,10 +90,22 @@ class Scatter {
           [&](std::uint32_t block, std::uint16_t offset, std::uint16_t length) {
             if (write.op == PatchOp::kStep) length = input_bytes;
             pile_for(*ranges.region, block).add(source, {data, block, offset, length});
+            if (write.op == PatchOp::kSet && offset == 0 && length == layout.block_bytes() &&
+                block != 0) {
+              add_padding(source, block, length);
+            }
             data += length;
             if (++cuts_ == kRoundCuts) send_all(window);
           });
     }
+  }
+
+  // A whole block saves each of its servers two checksums, which is worth a little more to send.
+  void add_padding(std::uint32_t source, std::uint32_t block, std::uint16_t used) {
+    static constexpr std::array<std::byte, kBlockBytes / 8> kZeros{};
+    const auto rest = static_cast<std::uint16_t>(kBlockBytes - used);
+    if (rest == 0 || rest > kZeros.size()) return;
+    pile_for(*writes_[source].ranges.region, block).add(source, {kZeros.data(), block, used, rest});
   }
 
   // The routes only save work. The agent sends each block where it belongs, whatever its pile.
