@@ -22,7 +22,9 @@ bool Prefetches::board(Job& job, EntryId entry, LastRoute& last, Nanos now) {
   Slot& slot = job.slots[entry];
   const bool is_usual = slot.relays_left == 0 && slot.requeues == 0;
   if (!is_usual || last.stripe != RelayTree::stripe_of(key)) {
-    last = {is_usual ? RelayTree::stripe_of(key) : BlockKey{}, choose_route(job, key, slot, now)};
+    // In an optimizer's state a stripe may span shards.
+    const bool is_shared = is_usual && job.region_of(key)->info.extents == Extents{};
+    last = {is_shared ? RelayTree::stripe_of(key) : BlockKey{}, choose_route(job, key, slot, now)};
   }
   const auto& [to, lessors] = last.route;
   if (to.server == kNoServer) return false;

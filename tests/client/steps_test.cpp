@@ -38,6 +38,7 @@ class StepsTest : public ClusterTest {
     return found;
   }
 
+  fairfetch::Job job = attach(0, {.timeout_ms = 60'000});
   std::vector<std::uint64_t> ids{kRows - 1, 0};
   Floats gradient{4, -4, 4, 4};
   ff_rows state{};

@@ -286,6 +286,19 @@ def test_concurrent_steps_equal_serial_ones(job, kind):
     np.testing.assert_array_equal(shared.table[:], alone.table[:])
 
 
+def test_a_long_state_is_read_from_the_shards_of_its_rows(job):
+    module = far.Embedding(job.empty(next(names), (100_000, 64), np.float32))
+    optimizer = far.RowWiseAdagrad([module])
+    module(torch.arange(0, 100_000, 100)).sum().backward()
+    optimizer.step()
+    (name,) = (each.name for each in job.entries(f".state/{module.table.region._id}."))
+    state = job.open(name)
+    state.hint(np.arange(state.blocks))
+    assert all(state.read(block).any() for block in range(1, state.blocks))
+    (saved,) = optimizer.state_dict()["state"][0]["tables"]
+    assert saved["rows"].sum() == saved["rows"][::100].sum() == 1000
+
+
 def test_the_state_goes_with_its_table(job):
     before = job.regions()
     pair = Pair(job, far.Adam)
