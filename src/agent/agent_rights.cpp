@@ -15,6 +15,8 @@ void Agent::note_credential(Job& job, std::uint64_t lost_credentials, Nanos now)
 }
 
 void Agent::apply_losses(Job& job, Nanos now) {
+  // Like a new folder, it makes the tenant's programs ask before they open a name again.
+  if (is_expelled(job)) node_.catalog->on_changes({{{1, job.tenant, ChangeKind::kNewFolder}}}, 0);
   for (auto& [id, open] : job.regions) apply_losses(job, open, now);
 }
 

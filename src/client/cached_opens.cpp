@@ -15,7 +15,7 @@ constexpr Nanos kMostIdleNs = 60 * kSecond;
 }  // namespace
 
 bool CachedOpens::Glance::confirms(const Opened& opened) const {
-  return opened.agent.lock() == agent &&
+  return opened.agent.lock() == agent && agent->leases().has_permit(now) &&
          agent->leases().names.is_unchanged(opened.handle->info().id, opened.since, now);
 }
 

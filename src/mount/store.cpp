@@ -21,7 +21,7 @@ std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
 
 void hint_version(const fairfetch::Region& version, std::uint64_t offset, std::size_t bytes) {
   const std::uint64_t size = version.info().size_bytes;
-  version.hint({&offset, 1}, std::min(bytes, size - std::min(size, offset)));
+  if (offset < size) version.hint({&offset, 1}, std::min(bytes, size - offset));
 }
 
 Store::Store(const ff_job_options& options)

@@ -13,7 +13,7 @@ import subprocess
 import fairfetch
 import numpy as np
 import pytest
-from harness import FAIRFETCH, attempt, kill_all, local_cluster
+from harness import FAIRFETCH, attempt, kill_all, local_cluster, output
 from mounts import contents, mounted, wait_until
 
 
@@ -260,6 +260,15 @@ def test_a_write_that_runs_out_of_room_leaves_only_what_it_reports(before):
         os.fsync(file)
         expected = (b"n" * written + before[written:]).ljust(30_000, b"\0")
         assert (folder / "cramped").read_bytes() == expected
+
+
+def test_a_replaced_credential_opens_no_file_that_it_has_opened_before():
+    credential = output(FAIRFETCH, "tenant", "add", "leaver").split()[-1]
+    with mounted(FAIRFETCH_CREDENTIAL=credential) as (folder, _):
+        (folder / "file").write_bytes(b"secret")
+        assert (folder / "file").read_bytes() == b"secret"
+        output(FAIRFETCH, "tenant", "set", "leaver", "--new-credential")
+        assert error_of(os.stat, folder / "file") == errno.EACCES
 
 
 def test_it_outlasts_its_agent_and_lost_data_is_an_error():
