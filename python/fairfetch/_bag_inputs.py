@@ -45,12 +45,13 @@ def ids_within(table: Rows, ids: Any) -> Ids:
 
 
 def _has_parts(given: Any) -> bool:
-    """A DataLoader turns tuples into lists."""
-    is_short = isinstance(given, (tuple, list)) and 1 <= len(given) <= 3
-    return is_short and isinstance(given[0], (torch.Tensor, np.ndarray))
+    if not isinstance(given, (tuple, list)) or not 1 <= len(given) <= 3:
+        return False
+    # A DataLoader turns a tuple of tensors into a list.
+    return isinstance(given, tuple) or isinstance(given[0], (torch.Tensor, np.ndarray))
 
 
-def unchecked_arrays(given: Any, has_last_offset: bool) -> Any:
+def unchecked_arrays(given: Any, mode: str, has_last_offset: bool) -> Any:
     """The usual forms, quickly. For any other it raises, or gives what the lookup refuses."""
     if type(given) is torch.Tensor:
         return given.contiguous().numpy()
@@ -58,23 +59,31 @@ def unchecked_arrays(given: Any, has_last_offset: bool) -> Any:
         return given
     if type(given) not in (tuple, list):
         return None
-    ids, offsets = given
-    return ids.numpy(), offsets.numpy(), None, has_last_offset
+    ids, offsets, weights = given if len(given) == 3 else (*given, None)
+    if weights is not None:
+        if mode != "sum" or not weights.is_floating_point():
+            return None
+        weights = weights.double().numpy()  # It raises if they need a gradient.
+    return ids.numpy(), None if offsets is None else offsets.numpy(), weights, has_last_offset
 
 
-def _values_of(jagged: torch.Tensor) -> torch.Tensor:
+def _values_and_offsets(jagged: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
     if jagged.layout != torch.jagged or jagged.dim() != 2:
         raise ValueError("a nested tensor of bags must have two axes, and the layout torch.jagged")
-    return jagged.values() if jagged.lengths() is None else torch.cat(jagged.unbind())
+    if jagged.lengths() is None:  # It has no holes.
+        return jagged.values(), jagged.offsets()
+    return torch.cat(jagged.unbind()), torch.nn.functional.pad(jagged.lengths().cumsum(0), (1, 0))
 
 
 def _unnested(ids: torch.Tensor, weights: Any) -> tuple[torch.Tensor, torch.Tensor, Any]:
-    values, offsets = _values_of(ids), ids.offsets()
-    if ids.lengths() is not None:  # It has holes.
-        offsets = torch.nn.functional.pad(ids.lengths().cumsum(0), (1, 0))
-    if weights is not None and not getattr(weights, "is_nested", False):
-        raise ValueError("if the ids are nested, per_sample_weights must be nested too")
-    return values, offsets, None if weights is None else _values_of(weights)
+    values, offsets = _values_and_offsets(ids)
+    if weights is None:
+        return values, offsets, None
+    if getattr(weights, "is_nested", False):
+        flat, own_offsets = _values_and_offsets(weights)
+        if torch.equal(offsets, own_offsets):
+            return values, offsets, flat
+    raise ValueError("if the ids are nested, per_sample_weights must be nested in the same way")
 
 
 def _checked_offsets(given: Any, ids: int, has_last_offset: bool) -> Ids:

@@ -13,7 +13,7 @@ from ._bag_inputs import (
     Bags, checked_bags, device_of, ids_of, ids_within, on_host, unchecked_arrays
 )
 from ._kernels import Ids, Rows, number_ids
-from ._learning import Learn
+from ._learning import Learn, can_learn
 from ._tensors import as_array, dtype_of, unguarded_tensor
 from .region import as_integers
 from .table import Table
@@ -69,8 +69,11 @@ class _Lookup(NamedTuple):
     def hand_over(self, gradients: Sequence[Any]) -> None:
         if len(gradients) != len(self.kept):  # The results were joined.
             gradients = gradients[0].split([table.shape[1] for table in self.pooler.tables], 1)
-        found = (each for each in enumerate(gradients) if each[1] is not None)
-        self.learn([(place, *self._summed(place, gradient)) for place, gradient in found])
+        self.learn([
+            (place, *self._summed(place, gradient.to_dense()))
+            for place, gradient in enumerate(gradients)
+            if gradient is not None and can_learn(self.pooler.tables[place])
+        ])
 
     def _summed(self, place: int, gradient: torch.Tensor) -> tuple[Ids, torch.Tensor]:
         ids, bags = self.kept[place]
@@ -158,7 +161,7 @@ class Pooler:
         mode, has_last_offset, padding = how
         if self._can_sum and mode in _POOLINGS:
             try:
-                arrays = [unchecked_arrays(each, has_last_offset) for each in inputs]
+                arrays = [unchecked_arrays(each, mode, has_last_offset) for each in inputs]
             except (AttributeError, RuntimeError, TypeError, ValueError):
                 arrays = []
             if found := self._call(self._to_sum, arrays, mode, padding, learning, joins):

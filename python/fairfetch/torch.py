@@ -282,7 +282,7 @@ class EmbeddingBagCollection(_Tables):
     """An EmbeddingBag for each table, all of which are read in one round trip.
 
     A table may be an ndarray, which is used where it lies. The tables learn as Embedding's does,
-    all by one `table_switch`, and those that are sealed or read-only stay as they are.
+    all by one `table_switch`. An optimizer leaves out those that are sealed or read-only.
     """
 
     def __init__(

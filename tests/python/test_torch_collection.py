@@ -157,6 +157,15 @@ def test_only_tables_that_the_loss_uses_learn_and_one_may_come_twice(place):
     assert one[:][:, 0].tolist() == [0, -12, 0, 0] and not other[:].any()
 
 
+def test_a_sealed_table_beside_one_that_learns(job):
+    rows = np.ones((4, 2), "f4")
+    far = EmbeddingBagCollection([job.store("t", rows, replace=True), rows])
+    optimizer = fairfetch.torch.SGD([far], lr=1)
+    far([torch.tensor([[1]])] * 2, concatenate=True).sum().backward()
+    optimizer.step()
+    assert [table[:][:, 0].tolist() for table in far.tables] == [[1, 1, 1, 1], [1, 0, 1, 1]]
+
+
 def test_the_ids_may_be_reused_before_the_backward_pass(place):
     far, ids = EmbeddingBagCollection(place([torch.zeros(4, 2)]), lr=1), torch.tensor([[1]])
     loss = far([ids])[0].sum()
@@ -210,6 +219,7 @@ def test_a_compiled_model_reads_and_trains_its_tables(job):
 def test_wrong_inputs_get_pytorchs_errors(place):
     far = EmbeddingBagCollection(place([torch.zeros(4, 2)] * 2), lr=1)
     good, flat, tensor = torch.tensor([[1, 2]]), torch.tensor([1, 2]), torch.tensor
+    ends = tensor([0, 1, 2])
     cases = [
         (tensor([[4]]), IndexError, "id 4 is not from 0 to 3"),
         (tensor([[-1]]), IndexError, "id -1"),
@@ -226,6 +236,8 @@ def test_wrong_inputs_get_pytorchs_errors(place):
         ((flat, tensor([0, 2, 1])), RuntimeError, "never fall"),
         ((flat, tensor([0, 3])), RuntimeError, "within the 2 ids"),
         ((good, None, torch.ones(2)), ValueError, "shape"),
+        (([1, 2], [1, 2]), RuntimeError, "start at 0"),
+        ((jagged(flat, ends), None, jagged(flat / 2, ends // 2 * 2)), ValueError, "same way"),
         ((good, None, good), RuntimeError, "floats"),
     ]
     for given, error, message in cases:
