@@ -27,6 +27,8 @@ void JobPages::before_block(BlockKey key) {
   loans_.claim_untouched();
   if (blocks_.lent_pages() == 0) return;
   share_.note_block_fetched(key);
+  kept_.note_block_fetched();
+  kept_.review();
   blocks_until_taking_ -= std::min<std::size_t>(blocks_until_taking_, 1);
   if (blocks_.free_frames() != 0 || pins_.release_some() || blocks_until_taking_ != 0) return;
   share_.note_row_regrets(rows_.state->regret_bytes.exchange(0));
@@ -38,6 +40,10 @@ void JobPages::before_block(BlockKey key) {
 
 void JobPages::lend_to_rows(MakeRoom make_room) {
   rows_.state->wants_pages = 0;
+  if (keep_some(make_room)) {
+    rows_.state->wants_pages = 1;
+    return;
+  }
   if (rows_.count(kUntouched) != 0 || !loans_.can_lend()) return;
   loans_.yield_untouched();
   const std::size_t count = rows_.layout.segment_pages();
@@ -53,24 +59,41 @@ void JobPages::lend_to_rows(MakeRoom make_room) {
   rows_.state->wants_pages = 1;
 }
 
+bool JobPages::keep_some(MakeRoom make_room) {
+  kept_.review();
+  if (!kept_.incomplete()) kept_.take_request();
+  const std::optional<RegionId> region = kept_.incomplete();
+  if (region && !pins_.release_some()) add_pages(*region, make_room);
+  return region.has_value();
+}
+
 bool JobPages::pin_some(RegionId region, std::uint64_t blocks, MakeRoom make_room) {
-  constexpr std::size_t kPagesPerStep = 64;
   if (blocks == 0) return true;
   if (pins_.release_some()) return false;
   const std::size_t capacity = rows_.layout.capacity();
   const std::size_t page_bytes = rows_.layout.page_bytes();
-  if (blocks > pins_.promised_pages(region)) {
-    const std::size_t others = pins_.promised_pages() - pins_.promised_pages(region);
+  if (const std::size_t had = kept_.has(region) ? 0 : pins_.promised_pages(region); blocks > had) {
+    const std::size_t others = pins_.promised_pages() - kept_.pages() - had;
     const std::size_t most = capacity - std::min(capacity, 2 * share_.least());
     if (blocks > most - others) {
       fail(FF_FULL,
            "can't pin {} bytes: with a local_bytes of {} the job can pin {}, and has pinned {}",
            blocks * page_bytes, capacity * page_bytes, most * page_bytes, others * page_bytes);
     }
-    pins_.end(region);  // It has grown.
+    if (kept_.end_all()) return false;  // Those that still fit will be asked for again.
+    pins_.end(region);                  // It has grown.
     pins_.begin(region, blocks);
   }
-  const std::size_t floor = RowLayout::least_block_pages(capacity);
+  if (!add_pages(region, make_room)) {
+    fail(FF_FULL, "can't pin {} bytes: stopped processes of the job hold too much of its cache",
+         blocks * page_bytes);
+  }
+  return pins_.missing_pages(region) == 0;
+}
+
+bool JobPages::add_pages(RegionId region, MakeRoom make_room) {
+  constexpr std::size_t kPagesPerStep = 64;
+  const std::size_t floor = RowLayout::least_block_pages(rows_.layout.capacity());
   for (std::size_t left = std::min(pins_.missing_pages(region), kPagesPerStep); left > 0; --left) {
     loans_.claim_untouched();
     const PageShare::Sides before = sides();
@@ -78,13 +101,12 @@ bool JobPages::pin_some(RegionId region, std::uint64_t blocks, MakeRoom make_roo
                               before.blocks <= share_.least();
     if (is_rows_turn && (blocks_.free_frames() == 0 || before.blocks <= floor)) take_from_rows();
     if (sides().blocks <= floor) {
-      pins_.end(region);
-      fail(FF_FULL, "can't pin {} bytes: stopped processes of the job hold too much of its cache",
-           blocks * page_bytes);
+      unpin(region);
+      return false;
     }
     pins_.add(region, take_from_blocks(make_room));
   }
-  return pins_.missing_pages(region) == 0;
+  return true;
 }
 
 }  // namespace ff

@@ -5,8 +5,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "agent/kept_tables.h"
 #include "agent/page_share.h"
-#include "agent/pins.h"
 #include "agent/row_loans.h"
 
 namespace ff {
@@ -37,12 +37,19 @@ class JobPages {
 
   // True once the region is pinned. Throws FF_FULL if it can't be.
   bool pin_some(RegionId region, std::uint64_t blocks, MakeRoom make_room);
-  void unpin(RegionId region) { pins_.end(region); }
+  void unpin(RegionId region) {
+    kept_.forget(region);
+    pins_.end(region);
+  }
 
  private:
   [[nodiscard]] PageShare::Sides sides() const;
   bool take_from_rows();
   Page take_from_blocks(MakeRoom make_room);
+  // One step of a pin that has begun. False if there are no pages to be had, and it has ended.
+  bool add_pages(RegionId region, MakeRoom make_room);
+  // False if there is nothing to do.
+  bool keep_some(MakeRoom make_room);
 
   BlockCache& blocks_;
   const RowCache rows_;
@@ -51,6 +58,7 @@ class JobPages {
   std::size_t blocks_until_taking_ = 0;
   RowLoans loans_{blocks_, rows_};
   Pins pins_{blocks_, rows_};
+  KeptTables kept_{pins_, rows_};
 };
 
 }  // namespace ff

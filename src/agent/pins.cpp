@@ -10,15 +10,16 @@ std::uint32_t Pins::find_run(std::size_t blocks) const {
     if (begin - first >= blocks) break;
     first = end;
   }
-  if (first + blocks > rows_.pinned_blocks.size()) {
-    fail(FF_FULL, "the room for pins is in pieces: unpin the others, and pin the largest first");
-  }
   return first;
 }
 
-void Pins::begin(RegionId region, std::size_t blocks) {
+void Pins::begin(RegionId region, std::size_t blocks, bool is_kept) {
   if (runs_.size() == kMaxPins) fail(FF_LIMIT, "a job may pin {} regions at once", kMaxPins);
-  Pin pin{.first = find_run(blocks), .blocks = static_cast<std::uint32_t>(blocks)};
+  if (!can_begin(blocks)) {
+    fail(FF_FULL, "the room for pins is in pieces: unpin the others, and pin the largest first");
+  }
+  Pin pin{
+      .first = find_run(blocks), .blocks = static_cast<std::uint32_t>(blocks), .is_kept = is_kept};
   pin.pages.reserve(blocks);
   for (pin.place = region % kMaxPins; places_[pin.place];) pin.place = (pin.place + 1) % kMaxPins;
   places_[pin.place] = true;
@@ -38,6 +39,8 @@ void Pins::add(RegionId region, Page page) {
   pin.pages.push_back({block, page});
   rows_.pinned_blocks[block].page.store(page, std::memory_order_relaxed);
   rows_.pinned_blocks[block].state.store(0, std::memory_order_relaxed);
+  rows_.pinned_blocks[block].is_kept.store(pin.is_kept ? 1 : 0, std::memory_order_relaxed);
+  rows_.pinned_blocks[block].is_unread.store(1, std::memory_order_relaxed);
   if (pin.pages.size() < pin.blocks) return;
   RowPin& shown = rows_.state->pins[pin.place];
   shown.first = pin.first;

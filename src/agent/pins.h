@@ -21,8 +21,15 @@ class Pins {
     return pins_.contains(region) ? pins_.at(region).blocks : 0;
   }
 
-  // Throws if the tables have no room for another.
-  void begin(RegionId region, std::size_t blocks);
+  [[nodiscard]] std::span<PinnedBlock> blocks_of(RegionId region) const {
+    return rows_.pinned_blocks.subspan(pins_.at(region).first, pins_.at(region).blocks);
+  }
+
+  // Whether the tables have room for another. If not, `begin` throws.
+  [[nodiscard]] bool can_begin(std::size_t blocks) const {
+    return runs_.size() < kMaxPins && find_run(blocks) + blocks <= rows_.pinned_blocks.size();
+  }
+  void begin(RegionId region, std::size_t blocks, bool is_kept = false);
   [[nodiscard]] std::size_t missing_pages(RegionId region) const;
   // The block cache has lent it. Programs see the pin once it has all its pages.
   void add(RegionId region, Page page);
@@ -41,6 +48,7 @@ class Pins {
     std::uint32_t first = 0;
     std::uint32_t blocks = 0;
     std::uint32_t place = 0;  // Among the RowPins.
+    bool is_kept = false;
     std::vector<Held> pages;
   };
 

@@ -79,6 +79,24 @@ struct PinnedBlock {
   // 0 if it is empty, kFilling plus a seat, or one more than the stamp of its bytes.
   std::atomic<std::uint64_t> state;
   std::atomic<Page> page;
+  // For those that the cache has pinned by itself: see agent/kept_tables.h.
+  std::atomic<std::uint8_t> is_kept;
+  std::atomic<std::uint8_t> is_unread;
+
+  void note_read() {
+    if (is_unread.load(std::memory_order_relaxed) != 0) [[unlikely]] {
+      is_unread.store(0, std::memory_order_relaxed);
+    }
+  }
+};
+
+// What one table of short rows has lately missed: see table_demand.h.
+struct TableDemand {
+  std::atomic<std::uint64_t> table;   // A hash.
+  std::atomic<std::uint64_t> blocks;  // Up to its end, from its region's start.
+  std::atomic<std::uint64_t> cost;
+  std::atomic<std::uint64_t> samples;  // A bit for each sampled block.
+  std::atomic<std::uint64_t> since;    // RowState::judged_bytes.
 };
 
 // The agent writes these. A region's is at its id's remainder, or in one of those after it.
@@ -122,6 +140,8 @@ struct RowState {
   // For the agent, which divides the job's pages between rows and blocks.
   std::atomic<std::uint64_t> regret_bytes;
   alignas(kCacheLine) std::atomic<std::uint32_t> wants_pages;
+  std::atomic<std::uint64_t> wanted_table;  // The BlockKey that it ends before, or 0.
+  alignas(kCacheLine) std::array<TableDemand, 256> demands;
 
   std::array<RowTrend, 256> trends;  // By the low bits of a region's id.
   std::array<RowPin, kMaxPins> pins;

@@ -142,11 +142,21 @@ std::size_t RowLookup::find_pinned(std::span<const Piece> pieces, RowPlace* plac
   const int page_shift = cache_->layout.page_shift();
   Stamp oldest = oldest_;
   std::size_t unread_bytes = 0;
+  // A kept table's rows from before still serve, until a miss brings their block.
+  const auto is_indexed = [&](Piece piece) {
+    if (piece.block >= blocks.size()) return true;
+    PinnedBlock& block = blocks[piece.block];
+    block.note_read();
+    return block.state.load(std::memory_order_relaxed) == 0 && block.is_kept != 0;
+  };
   for (std::size_t at = 0; at < pieces.size(); ++at) {
     if (at + kLead < pieces.size()) expect_read(blocks.data() + pieces[at + kLead].block);
     const Piece piece = pieces[at];
-    if (piece.block >= blocks.size()) [[unlikely]] {  // The region has grown since it was pinned.
-      unread_bytes += find_indexed(pieces.subspan(at, 1), places + at, purpose);
+    if (is_indexed(piece)) [[unlikely]] {
+      const auto first = pieces.begin() + at;
+      const std::span run(first, std::find_if_not(first + 1, pieces.end(), is_indexed));
+      unread_bytes += find_indexed(run, places + at, purpose);
+      at += run.size() - 1;
       continue;
     }
     const PinnedBlock& block = blocks[piece.block];
@@ -158,7 +168,7 @@ std::size_t RowLookup::find_pinned(std::span<const Piece> pieces, RowPlace* plac
     }
     const std::size_t page =
         std::min<std::size_t>(block.page.load(std::memory_order_relaxed), last_page);
-    places[at] = {(page << page_shift) + piece.offset, RowPlace::kFound, asked};
+    places[at] = {(page << page_shift) + piece.offset, RowPlace::kFound | RowPlace::kPinned, asked};
     if (pieces.size() <= kShortBatch) {
       expect_bytes({cache_->bytes + places[at].address(), piece.length});
     }

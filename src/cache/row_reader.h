@@ -22,7 +22,7 @@ class RowPlace {
  private:
   friend class RowLookup;
 
-  static constexpr std::uint64_t kFound = 1, kUnread = 2, kSplit = 4;
+  static constexpr std::uint64_t kFound = 1, kUnread = 2, kSplit = 4, kPinned = 8;
   static constexpr int kAddressShift = 8;
 
   RowPlace(std::size_t address, std::uint64_t flags, Stamp asked)
@@ -56,6 +56,15 @@ class RowLookup {
 
   // If so, it is only cached whole, so a miss should fetch all of it.
   [[nodiscard]] bool is_pinned(std::uint32_t block = 0) const { return block < pinned_.size(); }
+
+  // For reading a sealed region's pinned blocks directly. What has been copied from them is good if
+  // `is_undisturbed` then says so.
+  [[nodiscard]] std::span<PinnedBlock> pinned() const { return pinned_; }
+  [[nodiscard]] Stamp dropped() const { return dropped_; }
+  [[nodiscard]] bool is_undisturbed() const {
+    std::atomic_thread_fence(std::memory_order_acquire);
+    return are_all_whole() && dropped_ == cache_->stamps.dropped(region_);
+  }
 
   // Sets a place for each piece. Returns the bytes of those that are unread.
   std::size_t find(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);
@@ -139,7 +148,7 @@ class RowLookup {
            (pinned_.empty() || (state.refills == refills_ && state.unpins == unpins_));
   }
   [[nodiscard]] bool is_whole(Piece piece, RowPlace place) const {
-    return piece.block < pinned_.size()
+    return (place.where_ & RowPlace::kPinned) != 0
                ? pinned_[piece.block].state == place.asked_ + 1 && cache_->state->unpins == unpins_
                : page_of(place).reused <= reuses_;
   }

@@ -1,5 +1,7 @@
 #include "cache/row_writer.h"
 
+#include "cache/table_demand.h"
+
 namespace ff {
 namespace {
 
@@ -23,6 +25,15 @@ std::size_t hint_life_bytes(const RowCache& cache) { return 3 * cache.hint_windo
 
 std::size_t empty_segments(const RowCache& cache) {
   return cache.count(kFree) + cache.count(kUntouched);
+}
+
+bool lacks_pages(const RowCache& cache) {
+  return cache.room_bytes() < cache.segments.size() * cache.layout.segment_bytes();
+}
+
+// The agent looks at its kept tables when it is asked for pages, so it is asked when this changes.
+std::uint64_t review_number(const RowCache& cache) {
+  return cache.state->judged_bytes.load(kRelaxed) / review_bytes(cache.layout);
 }
 
 }  // namespace
@@ -96,12 +107,16 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
   const bool is_hinted = arrival == Arrival::kHinted;
   const std::uint64_t unpins = cache_->state->unpins;
   const std::span<PinnedBlock> pinned = cache_->pinned(region);
-  const auto is_indexed = [&](Piece piece) { return piece.block >= pinned.size(); };
+  const auto is_indexed = [&](Piece piece) {
+    return piece.block >= pinned.size() ||
+           (piece.length != cache_->layout.page_bytes() && pinned[piece.block].is_kept != 0);
+  };
   if (std::ranges::any_of(pieces, is_indexed)) fit_index(pieces);
   const RowIndex index = cache_->index();
   lasting_.clear();
   passing_.clear();
-  RowDoor door(*cache_, region, is_hinted);
+  const std::uint64_t review = review_number(*cache_);
+  std::optional<RowDoor> door(std::in_place, *cache_, region, is_hinted);
   for (std::size_t at = 0, expected = 0; at < pieces.size(); rows += pieces[at++].length) {
     for (; pinned.empty() && expected < std::min(at + kLead, pieces.size()); ++expected) {
       expect_write(&index.home(RowIndex::hash(region, pieces[expected])));
@@ -109,12 +124,12 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
     const Piece piece = pieces[at];
     if (!cache_->stamps.is_unchanged_since({region, piece.block}, asked)) {
       wasted_bytes_ += is_hinted ? piece.length : 0;
-    } else if (piece.block >= pinned.size()) {
+    } else if (is_indexed(piece)) {
       Row row{{piece, region, static_cast<std::uint32_t>(asked)},
               rows,
               RowIndex::hash(region, piece),
               {0, is_hinted ? RowMarks::kUnread : RowMarks::kNone}};
-      if (is_worth_keeping(row, door)) {
+      if (is_worth_keeping(row, *door)) {
         lasting_.push_back(row);
       } else if (is_hinted) {
         passing_.push_back(row);
@@ -123,6 +138,8 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
       fill_pinned(pinned[piece.block], {region, piece.block}, asked, rows, unpins);
     }
   }
+  door.reset();
+  if (review_number(*cache_) != review && lacks_pages(*cache_)) ask_for_pages();
   store(lasting_, kLasting, asked >> 32);
   store(passing_, kPassing, asked >> 32);
   if (wasted_bytes_ != 0) cache_->state->wasted_bytes += std::exchange(wasted_bytes_, 0);
@@ -254,9 +271,7 @@ std::optional<HeldSegment> RowWriter::open_empty(SegmentKind kind, std::uint32_t
 
 bool RowWriter::evict(std::uint32_t era, bool may_rescue) {
   if (cache_->state->needs_recount != 0) recount_segments(*cache_);
-  if (cache_->room_bytes() < cache_->segments.size() * cache_->layout.segment_bytes()) {
-    ask_for_pages();
-  }
+  if (lacks_pages(*cache_)) ask_for_pages();
   std::optional<HeldSegment> victim = hold_victim();
   if (!victim) return false;
   victim->list(records_);

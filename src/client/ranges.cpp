@@ -38,7 +38,10 @@ bool is_dense(const RowPart& part, int sixteenths) {
 }
 
 bool may_use_blocks(const Cursor& cursor, const RowParts& rows) {
-  return rows.parts.size() == 1 && cursor.agent().rows().pinned(rows.parts[0].region->id).empty();
+  if (rows.parts.size() != 1) return false;
+  const RowPart& part = rows.parts.front();
+  const std::size_t pinned = cursor.agent().rows().pinned(part.region->id).size();
+  return pinned == 0 || part.region->layout().block_of(part.offset(0)) >= pinned;
 }
 
 // The first few of scattered rows are enough to show that they are.

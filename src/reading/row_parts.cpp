@@ -84,6 +84,17 @@ std::size_t Cutter::cut_short_rows(std::span<Piece> pieces, Excerpt* excerpts) {
     if (size != part.row_bytes && count + 1 == pieces.size()) break;
     fill_in(pieces[count], excerpts[count], block, offset - layout.start_of(block), size, spare,
             at);
+    if (spare != 0 && size == part.row_bytes) {
+      // The rows that follow it in the same piece, as a list's do, need no lookup of their own.
+      std::uint64_t joined = size;
+      const std::uint64_t room = pieces[count].length - excerpts[count].skip;
+      for (; range + 1 != part.ids.size() && part.offset(range + 1) == offset + joined &&
+             joined + size <= room;
+           ++range, at += size) {
+        joined += size;
+      }
+      excerpts[count].size = joined;
+    }
     ++count;
     if (size == part.row_bytes) continue;
     fill_in(pieces[count], excerpts[count], block + 1, 0, part.row_bytes - size, spare, at + size);

@@ -68,6 +68,18 @@ class Cutter {
   [[nodiscard]] bool is_done() const { return range_ == part_.ids.size(); }
   [[nodiscard]] std::size_t ranges_done() const { return range_; }
   void skip_to(std::size_t range);
+  // Up to so many of the next ranges, with their place. None while one is partly cut.
+  [[nodiscard]] RowPart next(std::size_t most) const {
+    RowPart ranges =
+        part_.slice(range_, cut_bytes_ == 0 ? std::min(most, part_.ids.size() - range_) : 0);
+    ranges.at = part_.at;
+    return ranges;
+  }
+  // Some of those have been read without being cut.
+  void pass(std::size_t ranges, std::size_t bytes) {
+    range_ += ranges;
+    part_.at += bytes;
+  }
   // Returns how many it has filled in, which is 0 only if it is done. There is room for two or
   // more.
   std::size_t cut(std::span<Piece> pieces, Excerpt* excerpts);

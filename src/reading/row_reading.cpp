@@ -1,5 +1,8 @@
 #include "reading/row_reading.h"
 
+#include "cache/table_demand.h"
+#include "reading/pinned_rows.h"
+
 namespace ff {
 namespace {
 
@@ -10,6 +13,20 @@ constexpr std::size_t kRunPieces = 512;
 constexpr std::size_t kCacheBytesPerMiss = 2048;
 constexpr std::size_t kMostMisses = 65536;
 constexpr std::size_t kReadsPerReport = 4096;
+
+// A write would end a whole block of a kept table, so only sealed ones are.
+void note_misses(const AgentView& agent, const RowPart& part, std::span<const Piece> pieces,
+                 std::span<const std::uint16_t> missed) {
+  if (missed.empty() || part.row_bytes >= kLeastPieceBytes || part.region->sealed_epoch == 0)
+    return;
+  const auto first_block =
+      static_cast<std::uint32_t>(part.region->layout().block_of(part.first_byte));
+  bool asks = false;
+  agent.write_cache([&] {
+    asks = note_demand(*agent.rows, {part.region->id, first_block, pieces, missed});
+  });
+  if (asks) agent.ask_for_pages();
+}
 
 }  // namespace
 
@@ -102,17 +119,24 @@ void RowReading::pass_finished_parts() {
 
 void RowReading::look_up_more(ReadingDriver& driver, RowSink& sink) {
   is_second_look_ = false;
+  std::size_t pinned_runs = 0;
   for (std::uint32_t begin = 0; begin + 2 <= pieces_.size() && !is_all_looked_up();) {
     const RegionInfo& region = *parts_[part_].region;
+    const RowLookup lookup(*desk_->agent().rows, region.id, region.sealed_epoch == 0);
+    if (lookup.is_pinned() && sink.is_memory() && take_pinned(driver, lookup)) {
+      pass_finished_parts();
+      if (++pinned_runs == kPiecesAtOnce / kRunPieces) return;
+      continue;
+    }
     const auto room = std::span(pieces_).subspan(begin);
     const std::uint32_t count =
         cutter_.cut(room.first(std::min(room.size(), kRunPieces)), &excerpts_[begin]);
-    Run run{static_cast<std::uint32_t>(part_), begin, begin + count,
-            RowLookup(*desk_->agent().rows, region.id, region.sealed_epoch == 0)};
+    Run run{static_cast<std::uint32_t>(part_), begin, begin + count, lookup};
     pass_finished_parts();
     const std::size_t missed = find(run);
     const LookedUp looked_up{run.part, pieces_of(run), &excerpts_[begin], &places_[begin],
                              run.lookup.is_pinned()};
+    note_misses(desk_->agent(), parts_[run.part], pieces_of(run), std::span(missed_).first(missed));
     add_misses(run, driver.screen(looked_up, std::span(missed_).first(missed)), sink);
     if (missed != count) runs_.push_back(run);
     unreported_reads_ += count;
@@ -121,6 +145,17 @@ void RowReading::look_up_more(ReadingDriver& driver, RowSink& sink) {
     // The window is full, so the network is idle from when its answers come until they are taken.
     if (!flying_.empty() && unsent_bytes_ >= desk_->leg_bytes(servers_)) return;
   }
+}
+
+bool RowReading::take_pinned(ReadingDriver& driver, const RowLookup& lookup) {
+  const RowPart next = cutter_.next(2 * kRunPieces);
+  if (next.region->sealed_epoch == 0 || driver.watches_hits()) return false;
+  const Copied copied = copy_pinned(*desk_->agent().rows, lookup.pinned(), lookup.dropped(), next,
+                                    CopyRows::address_of(next.at));
+  if (copied.ranges == 0 || !lookup.is_undisturbed() || !driver.may_hit(*next.region)) return false;
+  cutter_.pass(copied.ranges, copied.bytes);
+  unreported_reads_ += copied.ranges;
+  return copied.ranges == next.ids.size();
 }
 
 std::size_t RowReading::find(Run& run) {

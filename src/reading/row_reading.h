@@ -33,6 +33,8 @@ class ReadingDriver {
   virtual std::size_t screen(const LookedUp& /*looked_up*/, std::span<std::uint16_t> missed) {
     return missed.size();
   }
+  // Whether `screen` must see every hit too.
+  [[nodiscard]] virtual bool watches_hits() const { return false; }
 
  protected:
   ~ReadingDriver() = default;
@@ -88,6 +90,9 @@ class RowReading {
   }
   void pass_finished_parts();
   void look_up_more(ReadingDriver& driver, RowSink& sink);
+  // Copies and confirms some of the next ranges, if they are pinned. False if it met one that
+  // isn't.
+  bool take_pinned(ReadingDriver& driver, const RowLookup& lookup);
   // Returns how many were not found, whose indexes are then in missed_.
   std::size_t find(Run& run);
   void add_misses(const Run& run, std::size_t count, RowSink& sink);

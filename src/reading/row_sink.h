@@ -14,10 +14,14 @@ class RowSink {
                          const RowPlace* places, const Excerpt* excerpts) = 0;
   virtual void take_answers(const Delivery& delivery, Misses& misses) = 0;
   virtual bool repeat(std::uint64_t from, std::uint64_t to, std::size_t size) = 0;
+  // Whether places are addresses, to which rows are simply copied.
+  [[nodiscard]] virtual bool is_memory() const { return false; }
 
  protected:
   ~RowSink() = default;
 };
+
+struct CopyRows;
 
 // `Use` is called as use(place, bytes, size), in no order. A hit may prove to be torn or stale, and
 // is then given again, so the last call for a place is the one that counts. Its
@@ -49,6 +53,7 @@ class SinkOf final : public RowSink {
   bool repeat(std::uint64_t from, std::uint64_t to, std::size_t size) override {
     return use_.repeat(from, to, size);
   }
+  [[nodiscard]] bool is_memory() const override { return std::is_same_v<Use, CopyRows>; }
 
  private:
   static constexpr std::size_t kLookAhead = 8;

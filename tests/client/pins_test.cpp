@@ -54,6 +54,24 @@ TEST_F(PinsTest, APinnedRegionNeedsNoServerWhateverElseIsRead) {
   EXPECT_EQ(job.stats().demand_reads, misses);
 }
 
+TEST_F(PinsTest, AKeptTableReturnsAfterItsAgentAndGoesWithItsRegion) {
+  const auto stored = store("table", FF_REGION_SEALED);
+  const auto table = job.open("table");
+  const auto is_kept = [&] {
+    EXPECT_EQ(gather_words(table, within = (within + 64) % kBlockBytes), first_blocks(kBlocks));
+    return is_pinned(table);
+  };
+  ASSERT_TRUE(wait_until(30 * kSecond, is_kept));
+  cluster.kill(Role::kAgent, 0);
+  cluster.start(Role::kAgent, 0);
+  cluster.wait_ready(Role::kAgent, 0);
+  write(create(job, "other", 1), 0, 1);  // It needs the new agent, as hits don't.
+  ASSERT_TRUE(wait_until(30 * kSecond, is_kept));
+  EXPECT_TRUE(hits_anywhere(table));
+  ASSERT_EQ(ff_delete(job.get(), "table"), FF_OK);
+  EXPECT_THAT([&] { gather_words(table, within); }, Fails(FF_NOT_FOUND, "table"));
+}
+
 TEST_F(PinsTest, APinnedRegionShowsEveryAcknowledgedWrite) {
   const auto stored = store("table");
   const auto table = job.open("table");

@@ -4,6 +4,7 @@ import ctypes
 import mmap
 import re
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -33,6 +34,45 @@ def test_a_pinned_table_never_misses_and_one_that_cannot_fit_raises() -> None:
         assert job.stats().demand_reads == misses
         table.unpin()
         other.pin()
+
+
+@pytest.mark.parametrize("is_pinned", [False, True])
+@pytest.mark.parametrize("row_bytes", [1, 4, 8, 12, 400])
+def test_runs_and_ranges_of_rows(row_bytes: int, is_pinned: bool) -> None:
+    random = np.random.default_rng(row_bytes)
+    rows = random.integers(256, size=(1_000_001 // row_bytes, row_bytes), dtype=np.uint8)
+    starts = np.append(random.integers(len(rows), size=1500), [0, len(rows) - 1, len(rows)])
+    stops = np.minimum(starts + random.pareto(0.8, len(starts)).clip(0, 5000), len(rows)).astype(int)
+    ids = np.concatenate([np.arange(*ends) for ends in zip(starts, stops)])
+    with fairfetch.Job(local_bytes=2 << 20) as job:
+        table = job.store("runs", rows, replace=True)
+        if is_pinned:
+            table.pin()
+        for _ in range(2):
+            assert_array_equal(table[ids], rows[ids])
+            assert_array_equal(table.take_async(ids).result(), rows[ids])
+            assert_array_equal(table.ranges(starts, stops)[0], rows[ids])
+
+
+def test_tables_of_short_rows_are_kept_in_turn_beside_features() -> None:
+    """Each would fill more than the cache as rows, so it can only stop missing if it is kept."""
+    count, size = 1_720_000, 8 << 20
+    with fairfetch.Job(local_bytes=size) as job, ThreadPoolExecutor(3) as pool:
+        features = job.store("features", np.ones((size // 200, 100), np.float32))
+        for number in range(2):
+            table = job.store(f"topology {number}", np.arange(count, dtype=np.int32) + number)
+
+            def read(seed: int) -> None:
+                ids = np.random.default_rng(seed).integers(count, size=20_000)
+                assert_array_equal(table[ids], ids + number)
+
+            deadline, quiet_rounds, seed = time.monotonic() + 100, 0, 0
+            while quiet_rounds < 3:
+                assert time.monotonic() < deadline
+                assert features[np.random.default_rng(seed).permutation(len(features))].all()
+                misses = job.stats().demand_reads
+                list(pool.map(read, range(seed, seed := seed + 3)))
+                quiet_rounds = quiet_rounds + 1 if job.stats().demand_reads == misses else 0
 
 
 def test_a_pinned_table_shows_another_jobs_writes() -> None:
