@@ -65,6 +65,23 @@ FF_API std::size_t number_ids(const Id* ids, std::size_t count, Id* distinct, st
   return known;
 }
 
+// The same for ids from 0 up to a bound that is not far above their number. `cells` is zeroed, and
+// has one for each id below the bound, so no search is needed.
+FF_API std::size_t number_dense_ids(const Id* ids, std::size_t count, Id* distinct,
+                                    std::size_t known, Id* places, std::uint32_t* cells) {
+  constexpr std::size_t kLookAhead = 32;
+  for (std::size_t i = known; i > 0; --i) cells[distinct[i - 1]] = i;
+  for (std::size_t i = 0; i < count; ++i) {
+    __builtin_prefetch(&cells[ids[std::min(i + kLookAhead, count - 1)]]);
+    // No branch could foresee which ids are new.
+    const Id id = distinct[known] = ids[i];
+    const std::uint32_t is_new = cells[id] == 0 ? 1 : 0;
+    known += is_new;
+    places[i] = (cells[id] |= known * is_new) - 1;
+  }
+  return known;
+}
+
 // Sorts records of one or two 64-bit words by the first. `spare` is as large as `records`.
 FF_API void sort_records(void* records, void* spare, std::size_t count, std::size_t words) {
   (words == 1 ? sort_by_first_word<1> : sort_by_first_word<2>)(records, spare, count);

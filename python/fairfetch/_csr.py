@@ -99,6 +99,7 @@ class Csr:
         sorted_indices: Optional[Rows] = None,
     ) -> None:
         self._graph, self._is_weighted = _Graph(), weights is not None
+        self.vertex_count = indptr.shape[0] - 1
         self._address = ctypes.addressof(self._graph)
         self._kept: list[object] = []
         options = self._graph.options

@@ -15,6 +15,7 @@ Ids = NDArray[np.int64]
 Rows = Union[Table, NDArray[Any]]
 
 _MOST_IDS = 1 << 30
+_MOST_CELLS_PER_ID = 16  # Zeroing more would take longer than hashing does.
 _LEAST_CHUNK_BYTES = 16  # In a Parquet footer.
 _NO_IDS: Ids = np.empty(0, np.int64)
 
@@ -24,6 +25,8 @@ _lib.sort_records.restype = None
 _lib.sort_records.argtypes = [c_void_p, c_void_p, c_size_t, c_size_t]
 _lib.number_ids.restype = c_size_t
 _lib.number_ids.argtypes = [c_void_p, c_size_t, c_void_p, c_size_t, c_void_p, c_void_p, c_size_t]
+_lib.number_dense_ids.restype = c_size_t
+_lib.number_dense_ids.argtypes = _lib.number_ids.argtypes[:-1]
 _lib.parquet_chunks.restype = c_size_t
 _lib.parquet_chunks.argtypes = [c_void_p, c_size_t, c_void_p, c_size_t, c_void_p]
 read_hinted = _lib.read_hinted
@@ -40,10 +43,12 @@ def checked_ids(ids: ArrayLike, end: int, what: str) -> Ids:
     return array
 
 
-def number_ids(ids: Ids, known: Ids = _NO_IDS, out: Optional[Ids] = None) -> tuple[Ids, Ids]:
+def number_ids(
+    ids: Ids, known: Ids = _NO_IDS, out: Optional[Ids] = None, end: Optional[int] = None
+) -> tuple[Ids, Ids]:
     """`known` and then the other distinct ids as they come, and each id's first place in those.
 
-    The places go to `out`, which may be `ids`.
+    The places go to `out`, which may be `ids`. Give `end` if all are known to be from 0 up to that.
     """
     most = known.size + ids.size
     if most > _MOST_IDS:
@@ -51,11 +56,13 @@ def number_ids(ids: Ids, known: Ids = _NO_IDS, out: Optional[Ids] = None) -> tup
     distinct = np.empty(most, np.int64)
     places = np.empty(ids.shape, np.int64) if out is None else out
     distinct[:known.size] = known
-    cells = np.zeros(2 << most.bit_length(), np.uint32)
-    count = _lib.number_ids(
-        ids.ctypes.data, ids.size, distinct.ctypes.data, known.size, places.ctypes.data,
-        cells.ctypes.data, cells.size,
-    )
+    arrays = ids.ctypes.data, ids.size, distinct.ctypes.data, known.size, places.ctypes.data
+    if end is not None and end <= _MOST_CELLS_PER_ID * most:
+        cells = np.zeros(end, np.uint32)
+        count = _lib.number_dense_ids(*arrays, cells.ctypes.data)
+    else:
+        cells = np.zeros(2 << most.bit_length(), np.uint32)
+        count = _lib.number_ids(*arrays, cells.ctypes.data, cells.size)
     return distinct[:count], places
 
 

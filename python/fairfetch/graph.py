@@ -152,7 +152,7 @@ class Graph:
             had = found.shape[1]
             found = csr.hop(vertices, first, fanout, bool(replace), _seed(generator), found)
             targets, first = found[2, had:], len(vertices)
-            vertices = number_ids(targets, vertices, out=targets)[0]
+            vertices = number_ids(targets, vertices, out=targets, end=csr.vertex_count)[0]
             vertex_counts.append(len(vertices) - first)
             edge_counts.append(len(targets))
         origins, edges, neighbors = found
