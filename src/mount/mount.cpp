@@ -27,15 +27,30 @@ constexpr Nanos kKeepingNs = 500 * kMillisecond;
 // Each request in flight needs a thread, which has up to 2 MiB of buffers.
 constexpr unsigned kMostThreads = 32;
 
-// fusermount3 is to remove a mount that is killed, but misses one that is still dying as it looks.
+// One that is still dying gives ECONNABORTED.
 void remove_dead_mount(const std::string& folder) {
   struct statvfs unused {};
-  if (statvfs(folder.c_str(), &unused) == 0 || errno != ENOTCONN) return;
+  if (statvfs(folder.c_str(), &unused) == 0 || (errno != ENOTCONN && errno != ECONNABORTED)) return;
   std::array<const char*, 5> words{"fusermount3", "-uz", "--", folder.c_str()};
   pid_t child = 0;
   if (posix_spawnp(&child, words[0], {}, {}, const_cast<char**>(words.data()), environ) == 0) {
     waitpid(child, nullptr, 0);
   }
+}
+
+// Starts a process that removes the mount if it is dead once the result has been closed. libfuse's
+// auto_unmount would miss one that is still dying. Call it before any thread starts.
+FileDescriptor watch_for_death(const std::string& folder) {
+  std::array<int, 2> ends{};
+  check_system(pipe2(ends.data(), O_CLOEXEC), "pipe");
+  const FileDescriptor watched(ends[0]);
+  FileDescriptor life(ends[1]);
+  if (check_system(fork(), "fork") != 0) return life;
+  life = {};
+  setsid();
+  char unused = 0;
+  if (TEMP_FAILURE_RETRY(read(watched.get(), &unused, 1)) == 0) remove_dead_mount(folder);
+  _exit(0);
 }
 
 void prepare_place(const std::string& folder) {
@@ -84,6 +99,7 @@ void serve(const Options& options) {
   if (options.local_bytes < kLeastLocalBytes) fail(FF_INVALID, "--local must be 1 MiB or more");
   prepare_place(options.folder);
   const StopSignal ending;
+  const FileDescriptor life = watch_for_death(options.folder);
   prepare_signals();
   const std::uint64_t mapped_bytes = options.local_bytes / kMappedShare;
   Tree tree({.node = options.node,
@@ -93,7 +109,7 @@ void serve(const Options& options) {
 
   fuse_args words{};
   fuse_opt_add_arg(&words, "fairfetch");
-  fuse_opt_add_arg(&words, "-ofsname=fairfetch,subtype=fairfetch,auto_unmount");
+  fuse_opt_add_arg(&words, "-ofsname=fairfetch,subtype=fairfetch");
   if (options.allows_others) fuse_opt_add_arg(&words, "-oallow_other,default_permissions");
   Served served{tree};
   const fuse_lowlevel_ops handlers = operations();

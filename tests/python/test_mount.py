@@ -292,7 +292,7 @@ def test_it_outlasts_its_agent_and_lost_data_is_an_error():
 def test_it_takes_the_place_of_a_killed_mount_that_has_stayed():
     with mounted() as (folder, process):
         with open(f"/proc/{process.pid}/task/{process.pid}/children") as children:
-            os.kill(int(children.read()), signal.SIGKILL)  # fusermount3, which would remove it.
+            os.kill(int(children.read()), signal.SIGKILL)  # The process that would remove it.
         process.kill()
         process.wait()
         assert error_of(os.listdir, folder) == errno.ENOTCONN
