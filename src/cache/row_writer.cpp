@@ -1,5 +1,6 @@
 #include "cache/row_writer.h"
 
+#include "cache/row_rewrites.h"
 #include "cache/table_demand.h"
 
 namespace ff {
@@ -35,6 +36,40 @@ bool lacks_pages(const RowCache& cache) {
 std::uint64_t review_number(const RowCache& cache) {
   return cache.state->judged_bytes.load(kRelaxed) / review_bytes(cache.layout);
 }
+
+// Runs ahead of a batch's rows, and fetches the buckets of those that will be judged.
+class Scout {
+ public:
+  Scout(RowIndex index, RegionId region, std::span<const Piece> pieces, RowRewrites& rewrites,
+        bool is_hinted)
+      : index_(index),
+        region_(region),
+        pieces_(pieces),
+        rewrites_(rewrites),
+        may_pass_over_(!is_hinted && pieces.size() >= RowRewrites::kLeastRows) {}
+
+  // Ask for each row in turn.
+  bool passes_over(std::size_t at) {
+    for (; next_ < std::min(at + kLead, pieces_.size()); ++next_) {
+      const std::uint64_t hash = RowIndex::hash(region_, pieces_[next_]);
+      const bool passes = may_pass_over_ && rewrites_.passes_over(hash, pieces_[next_].block);
+      is_passed_over_[next_ % kLead] = passes;
+      if (!passes) expect_write(&index_.home(hash));
+    }
+    return is_passed_over_[at % kLead];
+  }
+
+ private:
+  static constexpr std::size_t kLead = 16;
+
+  const RowIndex index_;
+  const RegionId region_;
+  const std::span<const Piece> pieces_;
+  RowRewrites& rewrites_;
+  const bool may_pass_over_;
+  std::size_t next_ = 0;
+  std::array<bool, kLead> is_passed_over_{};
+};
 
 }  // namespace
 
@@ -101,7 +136,6 @@ void RowWriter::fit_index(std::span<const Piece> pieces) {
 
 void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
                     const std::byte* rows, Arrival arrival) {
-  constexpr std::size_t kLead = 16;
   std::atomic<std::uint32_t>& is_writing = cache_->seats[seat_].is_writing;
   is_writing.store(1, kRelaxed);
   const bool is_hinted = arrival == Arrival::kHinted;
@@ -112,15 +146,15 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
            (piece.length != cache_->layout.page_bytes() && pinned[piece.block].is_kept != 0);
   };
   if (std::ranges::any_of(pieces, is_indexed)) fit_index(pieces);
-  const RowIndex index = cache_->index();
   lasting_.clear();
   passing_.clear();
   const std::uint64_t review = review_number(*cache_);
   std::optional<RowDoor> door(std::in_place, *cache_, region, is_hinted);
-  for (std::size_t at = 0, expected = 0; at < pieces.size(); rows += pieces[at++].length) {
-    for (; pinned.empty() && expected < std::min(at + kLead, pieces.size()); ++expected) {
-      expect_write(&index.home(RowIndex::hash(region, pieces[expected])));
-    }
+  RowRewrites rewrites(cache_->stamps, region, credits_[region % credits_.size()]);
+  Scout scout(cache_->index(), region, pinned.empty() ? pieces : pieces.first(0), rewrites,
+              is_hinted);
+  for (std::size_t at = 0; at < pieces.size(); rows += pieces[at++].length) {
+    if (scout.passes_over(at)) continue;
     const Piece piece = pieces[at];
     if (!cache_->stamps.is_unchanged_since({region, piece.block}, asked)) {
       wasted_bytes_ += is_hinted ? piece.length : 0;
@@ -129,7 +163,7 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
               rows,
               RowIndex::hash(region, piece),
               {0, is_hinted ? RowMarks::kUnread : RowMarks::kNone}};
-      if (is_worth_keeping(row, *door)) {
+      if (is_worth_keeping(row, *door, rewrites)) {
         lasting_.push_back(row);
       } else if (is_hinted) {
         passing_.push_back(row);
@@ -165,14 +199,16 @@ void RowWriter::fill_pinned(PinnedBlock& block, BlockKey key, Stamp asked, const
 
 // A row that missed although it has a cell was written over. If that copy was read, so will this
 // be.
-bool RowWriter::is_worth_keeping(Row& row, RowDoor& door) const {
+bool RowWriter::is_worth_keeping(Row& row, RowDoor& door, RowRewrites& rewrites) const {
   const RowSlot* slot = cache_->index().find(row.hash);
   if (slot == nullptr)
     return door.admits(row.hash, cache_->layout.record_bytes(row.header.piece.length));
-  if (RowCell{*slot}.marks().uses != 0) return true;
   const Stamp written = cache_->stamps.written({row.header.region, row.header.piece.block});
-  return written <= cache_->stamps.dropped(row.header.region) ||
-         door.admits_rewritten(row.hash, written);
+  if (written <= cache_->stamps.dropped(row.header.region)) return true;
+  const bool is_worth =
+      RowCell{*slot}.marks().uses != 0 || door.admits_rewritten(row.hash, written);
+  rewrites.note(row.hash, is_worth);
+  return is_worth;
 }
 
 void RowWriter::store(std::span<const Row> rows, SegmentKind kind, std::uint32_t era) {

@@ -12,6 +12,8 @@
 
 namespace ff {
 
+class RowRewrites;
+
 // Each thread has its own.
 class RowWriter {
  public:
@@ -41,7 +43,7 @@ class RowWriter {
   void fit_index(std::span<const Piece> pieces);
   void fill_pinned(PinnedBlock& block, BlockKey key, Stamp asked, const std::byte* bytes,
                    std::uint64_t unpins);
-  bool is_worth_keeping(Row& row, RowDoor& door) const;
+  bool is_worth_keeping(Row& row, RowDoor& door, RowRewrites& rewrites) const;
 
   void store(std::span<const Row> rows, SegmentKind kind, std::uint32_t era);
   // Returns those that did not fit.
@@ -64,6 +66,7 @@ class RowWriter {
   Seat seat_ = 0;
   bool has_asked_ = false;
   std::size_t wasted_bytes_ = 0;
+  std::array<std::int16_t, 256> credits_{};  // For RowRewrites, by the low bits of a region's id.
   // Kept for their capacity.
   std::vector<Row> lasting_, passing_, survivors_;
   std::vector<RowRecord> records_;

@@ -162,6 +162,53 @@ TEST_F(RowPolicyTest, RowsThatAreWrittenAfterEachReadTakeNoRoomUntilThatEnds) {
   EXPECT_EQ(count_cached(cold, kOther), cold.size());
 }
 
+class RewrittenRowsTest : public RowPolicyTest {
+ protected:
+  static constexpr std::uint32_t kBlocks = 300;  // So small a cache has 512 stamps.
+
+  // One row of each of the written blocks.
+  static std::vector<Piece> column(std::uint16_t number) {
+    std::vector<Piece> pieces = rows(0, kBlocks, 64);
+    for (Piece& piece : pieces) piece.offset = 64 * number;
+    return pieces;
+  }
+  void write_all() {
+    for (std::uint32_t block = 0; block < kBlocks; ++block) rig.write({kRegion, block});
+  }
+  void train() {
+    for (int step = 0; step < 3; ++step) {
+      reader.read(kRegion, column(0));
+      write_all();
+    }
+  }
+};
+
+TEST_F(RewrittenRowsTest, MostAreNotCachedUntilTheWritesEnd) {
+  train();
+  reader.read(kRegion, column(1));
+  EXPECT_LT(count_cached(column(1)), kBlocks / 6);
+  std::size_t misses = 0;
+  for (int pass = 0; pass < 40; ++pass) misses += reader.read(kRegion, column(1));
+  EXPECT_LE(misses, 4096 + kBlocks);
+  EXPECT_EQ(count_cached(column(1)), kBlocks);
+}
+
+TEST_F(RewrittenRowsTest, RowsOfOtherBlocksAndHintedRowsAreCachedAtOnce) {
+  train();
+  reader.read(kRegion, rows(kBlocks, 200, 64));
+  EXPECT_EQ(count_cached(rows(kBlocks, 200, 64)), 200);
+  reader.hint(kRegion, column(1));
+  EXPECT_EQ(count_cached(column(1)), kBlocks);
+}
+
+TEST_F(RewrittenRowsTest, ThoseThatAreReadBetweenTheirWritesMissOnceForEach) {
+  for (int step = 0; step < 20; ++step) {
+    ASSERT_EQ(reader.read(kRegion, column(0)), kBlocks);
+    ASSERT_EQ(reader.read(kRegion, column(0)), 0);
+    write_all();
+  }
+}
+
 TEST_F(RowPolicyTest, ARowThatIsReadBetweenItsWritesMissesOnceForEach) {
   for (int step = 0; step < 100; ++step) {
     ASSERT_FALSE(reader.hits(kRegion, {0, 0, 64}));
