@@ -28,6 +28,12 @@ constexpr Nanos kLongestIdleFlushNs = 100 * kMicrosecond;
 
 thread_local Worker* this_worker = nullptr;
 
+bool is_part_of_a_write(const Message& message) {
+  return std::holds_alternative<Write>(message) ||
+         std::holds_alternative<ReplicatePatches>(message) ||
+         std::holds_alternative<Replicated>(message);
+}
+
 }  // namespace
 
 Worker::Worker(Options options, Switchboard& board, Wire& wire,
@@ -38,7 +44,8 @@ Worker::Worker(Options options, Switchboard& board, Wire& wire,
       may_doze_(!options_.spin && options_.delay_ns >= kLongDelayNs),
       poller_(may_doze_),
       delay_line_(wire, options_.delay_ns, may_doze_),
-      window_(options_.spin && !options_.only_writes, usable_cores()) {}
+      window_(options_.spin && !options_.only_writes, usable_cores()),
+      writes_window_(false, usable_cores()) {}
 
 Worker* Worker::current(const Switchboard& board) {
   return this_worker != nullptr && &this_worker->board_ == &board ? this_worker : nullptr;
@@ -165,13 +172,18 @@ void Worker::poll(Nanos now) {
   if (looks) looked_at_ = now;
   const auto events = looks ? poller_.wait(0) : std::span<const epoll_event>();
   flush_idly(events.empty(), now);
-  if (events.empty()) window_.note_idle();
+  if (events.empty()) note_idle();
   // With a high priority, it would otherwise starve a program on its core and never notice.
   const bool is_polite = !options_.spin || options_.naps || options_.only_writes ||
                          (stands_ground_ && !window_.is_fresh(now));
   if (events.empty() && is_polite) std::this_thread::yield();
   handle(events);
   crowding_.note_step(now, clock_now());
+}
+
+void Worker::note_idle() {
+  window_.note_idle();
+  writes_window_.note_idle();
 }
 
 void Worker::flush_idly(bool is_idle, Nanos now) {
@@ -274,6 +286,7 @@ void Worker::deliver(Connection& connection, std::size_t frames, bool more_follo
     const Nanos now = enter();
     taking_since_ = std::min(taking_since_, now);
     for (const Message& message : messages_) {
+      if (options_.naps && is_part_of_a_write(message)) writes_window_.note_work(now);
       board_.deliver(connection, message);
       if (board_.is_wanted()) {
         board_.unlock(errands_);
@@ -358,7 +371,7 @@ bool Worker::should_poll(Nanos now) const {
   if (owes_its_core || may_doze_) return false;
   if (crowding_.is_crowded(now)) return stands_ground_ && window_.is_fresh(now);
   if (options_.naps) {
-    return window_.idle_ns(now) < kLingerNs ||
+    return window_.idle_ns(now) < kLingerNs || writes_window_.is_open(now) ||
            std::min(machine_due(), delay_line_.next_due()) - now < kTimerErrorNs;
   }
   return window_.is_open(now) || delay_line_.next_due() - now < timer_margin_ns(now);
@@ -371,7 +384,7 @@ Nanos Worker::timer_margin_ns(Nanos now) const {
 }
 
 std::span<const epoll_event> Worker::sleep(Nanos now) {
-  window_.note_idle();
+  note_idle();
   owes_its_core = false;
   // Until the time is settled, any sooner work must count as a reason to wake.
   asleep_until_ = kNever;

@@ -58,6 +58,7 @@ class Worker {
   void poll_sources(Nanos& now);
   void send_due(Nanos now);
   void poll(Nanos now);
+  void note_idle();
   void flush_idly(bool is_idle, Nanos now);
   void take_adopted();
   void take_flushes();
@@ -92,6 +93,9 @@ class Worker {
   std::vector<Message> messages_;
   Errands errands_;
   PollWindow window_;
+  // A write comes to a primary, a backup and the primary again, and would wake a napping thread
+  // each time.
+  PollWindow writes_window_;
   Crowding crowding_;
   // When programs crowd it, it keeps its core, takes precedence, and still polls for a moment.
   bool stands_ground_ = false;
