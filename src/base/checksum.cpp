@@ -68,13 +68,33 @@ constexpr std::size_t kShortBytes = 256;
   const std::uint64_t product = static_cast<std::uint64_t>(_mm_cvtsi128_si64(wide)) << 1;
   return _mm_crc32_u32(0, product) ^ product >> 32;
 }
+
+// Each instruction waits three cycles for the one before, so four quarters go side by side.
+[[gnu::target("sse4.2,pclmul")]] std::uint32_t extend_in_quarters(std::uint32_t crc, Bytes data) {
+  const std::size_t quarter = data.size() / 4;
+  std::array<std::uint64_t, 4> crcs{crc};
+  for (std::size_t at = 0; at < quarter; at += sizeof(std::uint64_t)) {
+#pragma GCC unroll 4
+    for (std::size_t part = 0; part < 4; ++part) {
+      std::uint64_t word = 0;
+      std::memcpy(&word, &data[part * quarter + at], sizeof word);
+      crcs[part] = _mm_crc32_u64(crcs[part], word);
+    }
+  }
+  return multiply(crcs[0], kShifts[3 * quarter]) ^ multiply(crcs[1], kShifts[2 * quarter]) ^
+         multiply(crcs[2], kShifts[quarter]) ^ crcs[3];
+}
 #endif
 
 }  // namespace
 
 std::uint32_t extend_checksum(std::uint32_t crc, Bytes data) {
 #if defined(__x86_64__)
-  if (data.size() <= kShortBytes) return extend_short(crc, data);
+  if (data.size() <= kShortBytes) {
+    const bool has_quarters = data.size() >= kShortBytes / 2 && data.size() % 32 == 0;
+    return has_quarters && __builtin_cpu_supports("pclmul") ? extend_in_quarters(crc, data)
+                                                            : extend_short(crc, data);
+  }
 #endif
   // ISA-L takes a mutable pointer, and only reads it.
   auto* bytes = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(data.data()));
