@@ -1,9 +1,7 @@
 #include "protocol/step_rules.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
-#include <numeric>
 
 #include "base/halves.h"
 
@@ -53,16 +51,21 @@ struct AsChange {
 // In lanes, since the compiler may not reorder one sum to use vector instructions.
 template <typename Real, typename Term>
 Real sum_of(const std::byte* numbers, std::size_t count, Term term) {
-  constexpr std::size_t kLanes = 64 / sizeof(Real);
-  std::array<Real, kLanes> sums{};
+  using Lanes [[gnu::vector_size(16)]] = Real;
+  constexpr std::size_t kLanes = sizeof(Lanes) / sizeof(Real);
+  const auto terms_at = [&](std::size_t first) {
+    Lanes lanes;
+    std::memcpy(&lanes, numbers + first * sizeof(Real), sizeof lanes);
+    return term(lanes);
+  };
+  Lanes sums{};
   std::size_t at = 0;
-  for (; at + kLanes <= count; at += kLanes) {
-#pragma GCC unroll 1
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      sums[lane] += term(load<Real>(numbers, at + lane));
-    }
+  for (; at + 4 * kLanes <= count; at += 4 * kLanes) {
+    sums += (terms_at(at) + terms_at(at + kLanes)) +
+            (terms_at(at + 2 * kLanes) + terms_at(at + 3 * kLanes));
   }
-  Real sum = std::reduce(sums.begin(), sums.end());
+  Real sum = 0;
+  for (std::size_t lane = 0; lane < kLanes; ++lane) sum += sums[lane];
   for (; at < count; ++at) sum += term(load<Real>(numbers, at));
   return sum;
 }
@@ -87,7 +90,7 @@ void descend(const StepTerms& terms, const std::byte* gradient, std::byte* row, 
         return rate * (slope / (std::sqrt(squares) + epsilon));
       });
     case StepRule::kRowWiseAdagrad: {
-      const Real sum = sum_of<Real>(gradient, columns, [](Real slope) { return slope * slope; });
+      const Real sum = sum_of<Real>(gradient, columns, [](auto slope) { return slope * slope; });
       const Real squares = State::add(state, 0, sum / static_cast<Real>(columns)) + initial;
       const Real factor = rate / (std::sqrt(squares) + epsilon);
       return for_each([=](std::size_t /*at*/, Real slope) { return factor * slope; });
@@ -109,7 +112,7 @@ void descend(const StepTerms& terms, const std::byte* gradient, std::byte* row, 
 template <typename Real>
 bool are_finite(Bytes numbers) {
   return sum_of<Real>(numbers.data(), numbers.size() / sizeof(Real),
-                      [](Real number) { return number * 0; }) == 0;
+                      [](auto number) { return number * 0; }) == 0;
 }
 
 }  // namespace

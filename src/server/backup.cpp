@@ -46,6 +46,9 @@ void Backup::on_patches(LinkId link, Lane lane, const ReplicatePatches& message,
   bool gives_receipt = message.receipt_part != 0;
   Bytes debts =
       message.patches.last(std::min<std::size_t>(message.debt_bytes, message.patches.size()));
+  for (Bytes rest = debts; const auto debt = take_debt(rest);) {
+    replica_.store.debts().expect(BlockKey{message.region, debt->head.block});
+  }
   walk_.run(
       replica_, message.region, message.patches.first(message.patches.size() - debts.size()),
       [&](const BlockHead& head) { return !is_deleted && backs(head.shard, head.epoch); },
@@ -82,6 +85,7 @@ bool Backup::take_patches(Block& block, const BlockPatches& patches, PatchOp op,
 }
 
 void Backup::on_paid(const Paid& paid) {
+  replica_.store.debts().expect(paid);
   for (const auto& [head, sequence] : paid.blocks) {
     if (backs(head.shard, head.epoch)) {
       replica_.store.debts().drop_paid({paid.region, head.block}, paid.state, sequence);

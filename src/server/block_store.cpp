@@ -61,6 +61,13 @@ void BlockStore::offer_sums(BlockKey key, Block& block, BlockState seen, Bytes b
   sums_.unclaim(frame);
 }
 
+bool BlockStore::match_sums(BlockKey key, const Block& block, SectorSums::Sectors sectors) {
+  if (!block.has_sums() || !sums_.match(block.frame, key, frames_.at(block.frame), sectors))
+    return false;
+  matched_ = {key, block.version(), sectors};
+  return true;
+}
+
 BlockCopy BlockStore::copy_of(BlockKey key, const Block& block) const {
   const Bytes data = block.written() ? frames_.at(block.frame) : frames_.zeros();
   if (!block.is_lent) block.is_lent = true;  // A write would move its cache line.
@@ -120,8 +127,10 @@ bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t b
   }
   BlockState state = block.state;
   // A row that is updated is soon read again, which would otherwise check and sum its whole block.
-  const bool keeps_sums = state.has_sums != 0 && frame == old && touched &&
-                          sums_.match(old, key, frames_.at(old), *touched);
+  const bool keeps_sums =
+      state.has_sums != 0 && frame == old && touched &&
+      (std::exchange(matched_, {}) == std::tuple(key, block.version(), *touched) ||
+       sums_.match(old, key, frames_.at(old), *touched));
   state.is_changing = 1;
   ++state.changes;
   block.state.store(state, std::memory_order_relaxed);

@@ -9,8 +9,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
+#include "base/block_copy.h"
 #include "protocol/replication_messages.h"
 
 namespace ff {
@@ -68,23 +68,39 @@ class BlockDebts {
 
   template <typename Predicate>
   void drop_blocks(Predicate is_doomed) {
-    absl::erase_if(owed_,
-                   [&](const auto& each) { return is_doomed(each.second.shard, each.first); });
+    for (auto each = places_.begin(); each != places_.end();) {
+      const auto place = each++;
+      if (is_doomed(owed_[place->second].shard, place->first)) drop(place);
+    }
   }
-  [[nodiscard]] std::size_t blocks() const { return owed_.size(); }
+  template <typename Visit>
+  void for_each(Visit visit) const {
+    for (const auto& [key, place] : places_) {
+      const Owed& owed = owed_[place];
+      for (Bytes rest = owed.debts; const auto debt = take_debt(rest);) visit(owed.shard, *debt);
+    }
+  }
+  // Starts loading what the other calls will need.
+  void expect(BlockKey key) const { places_.prefetch(key); }
+  void expect(const Paid& paid) const;
 
  private:
-  struct Owed {
-    // Row-wise Adagrad's debts for two rows need no allocation.
-    absl::InlinedVector<std::byte, 2 * (sizeof(DebtHead) + sizeof(float))> debts;
+  struct alignas(kCacheLine) Owed {
+    std::vector<std::byte> debts;
     std::uint64_t due_through = 0;
     ShardId shard = 0;
   };
+  using Places = absl::flat_hash_map<BlockKey, std::uint32_t>;
 
   template <typename Predicate>
   void drop_if(BlockKey key, Predicate is_doomed);
+  void drop(Places::iterator place);
 
-  absl::flat_hash_map<BlockKey, Owed> owed_;
+  // A million blocks a second come and go. The last place that was freed is the next to be used,
+  // with its memory, so that neither needs allocating.
+  Places places_;  // In `owed_`.
+  std::vector<Owed> owed_;
+  std::vector<std::uint32_t> free_;
 };
 
 }  // namespace ff

@@ -114,7 +114,7 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
   commits_.begin(region, task);
   std::vector<std::byte> patches = set_left(staged, {});
   const bool is_step = staged.write.op == PatchOp::kStep;
-  if (is_step) stepper_.reserve(patches.size());
+  if (is_step) stepper_.expect(staged.write, patches);
   apply_blocks(task, staged, patches, now);
   launch(staged, is_step ? stepper_.take_patches() : std::move(patches), now);
 }

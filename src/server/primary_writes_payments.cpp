@@ -15,10 +15,13 @@ void PrimaryWrites::stage_payment(const Commits::Commit& commit) {
       step.answer.refusals.push_back({entry.number, Reason::kInDoubt});
       continue;
     }
-    replica_.store.debts().make_due({commit.region, entry.number}, entry.sequence);
     payment.paid.blocks.push_back({{entry.number, entry.epoch, entry.shard}, entry.sequence});
   }
   if (payment.paid.blocks.empty()) return;
+  replica_.store.debts().expect(payment.paid);
+  for (const auto& [head, sequence] : payment.paid.blocks) {
+    replica_.store.debts().make_due({commit.region, head.block}, sequence);
+  }
   ++step.commits;
   Staged staged{.link = step.link,
                 .lane = step.lane,
@@ -55,6 +58,7 @@ void PrimaryWrites::end_payment(const Staged& ended) {
   const Paid& paid = ended.payment->paid;
   Staged& step = staged_.at(ended.payment->step);
   --step.commits;
+  replica_.store.debts().expect(paid);
   absl::btree_map<ServerId, std::vector<PaidBlock>> by_backup;
   for (const PaidBlock& block : paid.blocks) {
     if (!ended.answer.refusals.empty()) {

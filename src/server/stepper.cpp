@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMuchDebtBytes = std::size_t{32} << 10;
 // Far above one debt for each row and rule.
 constexpr std::size_t kMostDebtBytes = std::size_t{1} << 20;
+constexpr std::size_t kClaimedAheadBytes = 1024;
 
 bool fits(const RegionShape& shape, std::size_t block_bytes) {
   return shape.block_bytes != 0 && shape.block_bytes <= block_bytes &&
@@ -38,6 +39,27 @@ std::size_t state_bytes_for(const Write& write, std::size_t patch_bytes) {
   return rows * (sizeof(DebtHead) + sizeof(PatchHead) + 2 * terms.state_bytes());
 }
 
+void Stepper::expect(const Write& write, Bytes gradients) {
+  patches_.reserve(gradients.size());
+  const Stepping& stepping = write.stepping.front();
+  if (stepping.state == 0 || replica_.map().is_deleted(stepping.state)) return;
+  const ByteLayout layout = stepping.state_shape.layout();
+  for (PatchReader reader(gradients); const auto each = reader.next();) {
+    replica_.store.debts().expect(BlockKey{write.region, each->head.block});
+    const auto offset = BlockStates(write.shape, stepping, each->head.block)
+                            .find(read_head<PatchHead>(each->patches).offset);
+    if (!offset) continue;
+    const auto number = static_cast<std::uint32_t>(layout.block_of(*offset));
+    const Block* block = replica_.store.find(each->head.shard, {stepping.state, number});
+    if (block == nullptr) continue;
+    const std::uint16_t start = (*offset - layout.start_of(number)) / kSectorBytes * kSectorBytes;
+    const Bytes rest = replica_.store.frames().at(block->frame).subspan(start);
+    expect_bytes(
+        rest.first(std::min(rest.size(), std::max(stepping.terms.state_bytes(), kSectorBytes))));
+    replica_.sums.expect(block->frame, {.offset = start});
+  }
+}
+
 bool Stepper::owes_much(BlockKey key) const {
   return replica_.store.debts().of(key).size() > kMuchDebtBytes;
 }
@@ -55,10 +77,8 @@ std::optional<Reason> Stepper::objection_to(ShardId shard, BlockKey key, Block& 
     if (replica_.map().shards[shard].is_lost(key.region)) return Reason::kLost;
     return replica_.refusal_of_new_block(shard);
   }
+  if (!block.is_damaged && replica_.store.match_sums(key, block, sectors)) return std::nullopt;
   const Bytes bytes = replica_.store.frames().at(block.frame);
-  if (!block.is_damaged && block.has_sums() &&
-      replica_.sums.match(block.frame, key, bytes, sectors))
-    return std::nullopt;
   const auto objection = mender_.objection_to(shard, key, block);
   if (!objection) replica_.store.offer_sums(key, block, block.state, bytes);
   return objection;
@@ -134,14 +154,19 @@ Stepper::Outcome Stepper::step(const Write& write, Block& block, const BlockPatc
   if (end > block_bytes) return {Reason::kInvalid};
   if (block.commit == kNoCommit && owes_much(key) && !trim_debts(key, block))
     return {Reason::kFull};
-  auto objection = objection_to(gradients.head.shard, key, block, sectors);
-  if (!objection && stepping.state != 0) objection = read_states(write, gradients);
+  auto objection = stepping.state != 0 ? read_states(write, gradients) : std::nullopt;
+  if (!objection) objection = objection_to(gradients.head.shard, key, block, sectors);
   if (objection) return {objection};
 
   const Bytes rows = replica_.store.frames().at(block.frame);
   const std::size_t count = gradients.patches.size() / (sizeof(PatchHead) + terms.input_bytes());
   BlockHead head = gradients.head;
   head.bytes = static_cast<std::uint16_t>(count * (sizeof(PatchHead) + length));
+  // A row is read back as soon as it is copied, which would wait for memory that is not cached.
+  for (std::size_t at = 0; at < sizeof head + head.bytes; at += kCacheLine) {
+    expect_write(patches_.data() +
+                 std::min(patches_.size() + kClaimedAheadBytes + at, patches_.capacity()));
+  }
   append_head(patches_, head);
   debts_.clear();
   auto offset = offsets_.begin();

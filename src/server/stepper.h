@@ -24,11 +24,12 @@ class Stepper {
 
   // Whether the block has so many debts that a step should wait until it is settled.
   [[nodiscard]] bool owes_much(BlockKey key) const;
+  // Starts loading what these blocks' steps will need. They have not been checked yet.
+  void expect(const Write& write, Bytes gradients);
   // The gradients are intact.
   Outcome step(const Write& write, Block& block, const BlockPatches& gradients);
   // The patches of all outcomes since the last call.
   std::vector<std::byte> take_patches() { return std::exchange(patches_, {}); }
-  void reserve(std::size_t bytes) { patches_.reserve(bytes); }
 
  private:
   // Why these sectors can't be built on. What is made from damaged bytes would pass for sound.
