@@ -93,8 +93,12 @@ class _Optimizer(torch.optim.Optimizer):  # type: ignore[misc]
             if param_group.get(name):
                 raise ValueError(f"this optimizer has no {name}")
         piles = [pile_of(each) or Pile(each) for each in _learners_in(param_group["params"])]
+        taken = {key_of(table) for pile in self._members() for table in pile.module.tables}
         for pile in piles:
-            self._states_in(pile)
+            for table in filter(can_learn, pile.module.tables):
+                if key_of(table) in taken:
+                    raise ValueError(f"{named(table)} appears in more than one parameter group")
+                self._state_of(table)
         super().add_param_group({**param_group, "params": [pile.gauge for pile in piles]})
         self._piles.update((pile.gauge, pile) for pile in piles)
 

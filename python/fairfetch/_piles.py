@@ -1,7 +1,7 @@
 """Keeps a module's gradients from its backward passes until its optimizer's step.
 
 PyTorch clears and scales the gradients of parameters, so a pile follows those of two. The module's
-switch has minus zero while rows wait, which `model.zero_grad()` undoes. The pile's own gauge, which
+switch has a tiny mark while rows wait, which `model.zero_grad()` undoes. The pile's own gauge, which
 only its optimizer has, has the factor by which the rows are to be multiplied.
 """
 
@@ -16,6 +16,9 @@ from . import _scaling
 from ._joint_steps import Ranks
 from ._steps import Gradient, summed, why_not_to_step
 
+# Too small to change a norm. Unlike minus zero, it outlasts a pass that adds zero to it.
+_MARK = -(2.0**-70)
+
 _by_module: "weakref.WeakValueDictionary[int, Pile]" = weakref.WeakValueDictionary()
 
 
@@ -24,7 +27,7 @@ def mark(module: torch.nn.Module) -> None:
     switch = module._parameters["table_switch"]
     if switch.grad is None:
         switch.grad = torch.empty_like(switch)
-    switch.grad.detach().fill_(-0.0)
+    switch.grad.detach().fill_(_MARK)
 
 
 def is_marked(module: torch.nn.Module) -> bool:

@@ -65,6 +65,7 @@ def take(steps: list[Step]) -> None:
     """Returns once all are stored."""
     in_memory, at_servers, by_adding = [], [], []
     for each in steps:
+        each.terms.check()
         if not isinstance(each.table, Table):
             in_memory.append((each.table, each))
         elif each.sums is None and has_whole_rows(each.table) and each.gradient.size > 0:

@@ -13,6 +13,8 @@ from ._elements import element_of
 from ._kernels import LIBRARY, Ids, Rows
 from .table import Table
 
+_LARGEST_FLOAT32 = float(np.finfo(np.float32).max)
+
 
 class Method(enum.IntEnum):
     """ff_rule."""
@@ -33,6 +35,12 @@ class Terms(NamedTuple):
     beta1: float = 0.0
     beta2: float = 0.0
     number: int = 1
+
+    def check(self) -> None:
+        for name, value in zip(self._fields[1:-1], self[1:-1]):
+            end = 1 if name.startswith("beta") else _LARGEST_FLOAT32
+            if not 0 <= value < end:
+                raise ValueError(f"{name} must be from 0 to below {end:g}, not {value}")
 
 
 class CRows(ctypes.Structure):

@@ -82,7 +82,7 @@ void fit_state(const ff_step& step, const ff::StepTerms& terms, const ff_region*
 void check_numbers(const ff_step& step) {
   const auto is_within = [](double number, double end) { return number >= 0 && number < end; };
   for (const double number : {step.learning_rate, step.epsilon, step.initial_sum}) {
-    if (!is_within(number, INFINITY)) {
+    if (!is_within(number, std::numeric_limits<float>::max())) {
       fail(FF_INVALID, "a learning rate, an epsilon or an initial sum can't be {}", number);
     }
   }

@@ -160,6 +160,24 @@ def test_an_optimizer_of_all_parameters_may_finish_first(job):
         pair.reference.zero_grad()
 
 
+def test_a_penalty_on_all_parameters_clears_nothing(job):
+    pair = Pair(job, far.SGD)
+    pair.backward()
+    sum(each.square().sum() for each in pair.far.parameters()).backward()
+    pair.step()
+    pair.check()
+
+
+@pytest.mark.parametrize("lr", [-1, float("nan"), 1e300])
+def test_a_bad_rate_that_is_set_later_changes_nothing(job, lr):
+    for table in store(job, torch.zeros(ROWS, 1)), np.zeros((ROWS, 1), np.float32):
+        optimizer = far.SGD(module := far.Embedding(table))
+        optimizer.param_groups[0]["lr"] = lr
+        with pytest.raises(ValueError, match="lr must be"):
+            take_steps(module, optimizer, 1)
+        assert not np.any(table)
+
+
 def test_a_scheduler_sets_the_rate(job):
     pair = Pair(job, far.Adam)
     schedulers = [torch.optim.lr_scheduler.OneCycleLR(each, 1, 10) for _, each in pair]
@@ -341,6 +359,7 @@ def test_mistakes_are_named(job):
         (ValueError, "takes its own steps", [far.Embedding(table, lr=1)], {}),
         (ValueError, "is sealed", [far.Embedding(sealed)], {}),
         (ValueError, "span blocks", [far.Embedding(wide)], {}),
+        (ValueError, "more than one", [{"params": far.Embedding(table)} for _ in range(2)], {}),
         (ValueError, "lr must be", [module], {"lr": -1}),
         (ValueError, "betas must be", [module], {"betas": (1, 0)}),
         (ValueError, "no weight_decay", [{"params": [module], "weight_decay": 1}], {}),
