@@ -1,7 +1,7 @@
 """Compiled loops, which run without the GIL, and what the modules that use them read rows from."""
 
 import ctypes
-from ctypes import c_bool, c_size_t, c_uint64, c_void_p
+from ctypes import c_size_t, c_void_p
 from typing import Any, Optional, Union
 
 import numpy as np
@@ -16,7 +16,6 @@ Rows = Union[Table, NDArray[Any]]
 
 _MOST_IDS = 1 << 30
 _MOST_CELLS_PER_ID = 16  # Zeroing more would take longer than hashing does.
-_LEAST_CHUNK_BYTES = 16  # In a Parquet footer.
 _NO_IDS: Ids = np.empty(0, np.int64)
 
 LIBRARY = str(PREFIX / "lib/fairfetch/_kernels.so")
@@ -27,11 +26,6 @@ _lib.number_ids.restype = c_size_t
 _lib.number_ids.argtypes = [c_void_p, c_size_t, c_void_p, c_size_t, c_void_p, c_void_p, c_size_t]
 _lib.number_dense_ids.restype = c_size_t
 _lib.number_dense_ids.argtypes = _lib.number_ids.argtypes[:-1]
-_lib.parquet_chunks.restype = c_size_t
-_lib.parquet_chunks.argtypes = [c_void_p, c_size_t, c_void_p, c_size_t, c_void_p]
-read_hinted = _lib.read_hinted
-read_hinted.restype = c_bool
-read_hinted.argtypes = [c_void_p, c_uint64, c_uint64, c_void_p, c_void_p]
 
 
 def checked_ids(ids: ArrayLike, end: int, what: str) -> Ids:
@@ -70,12 +64,3 @@ def sort_records(records: NDArray[np.uint64]) -> None:
     """Sorts contiguous rows of one or two words by the first, and keeps the order of equal ones."""
     spare = np.empty_like(records)
     _lib.sort_records(records.ctypes.data, spare.ctypes.data, *records.shape)
-
-
-def parquet_chunks(footer: bytes) -> tuple[Ids, int]:
-    """Each column chunk's start and length, and the number of row groups. None if it is bad."""
-    chunks, row_groups = np.empty((len(footer) // _LEAST_CHUNK_BYTES, 2), np.int64), c_size_t()
-    count = _lib.parquet_chunks(
-        footer, len(footer), chunks.ctypes.data, len(chunks), ctypes.byref(row_groups)
-    )
-    return chunks[:count], row_groups.value
