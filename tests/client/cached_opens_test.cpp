@@ -2,12 +2,22 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/files.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
+
+bool has_sweeper() try {
+  return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/task"),
+                             [](const std::filesystem::path& thread) {
+                               return read_first_line(thread / "comm") == "ff-opens";
+                             });
+} catch (const std::exception&) {
+  return false;  // Some thread has just ended.
+}
 
 class CachedOpensTest : public ClusterTest {
  protected:
@@ -66,6 +76,8 @@ TEST_F(CachedOpensTest, AnAgentThatHasEndedVouchesForNothing) {
 TEST_F(CachedOpensTest, NeitherAnIdleProcessNorItsChildHoldsAReplacedVersion) {
   seal(1);
   std::optional<fairfetch::Region> inherited = open();
+  // A thread that is starting may hold a sanitizer's locks, and the child would wait for them.
+  ASSERT_TRUE(wait_until(60 * kSecond, [&] { return read(open(), 0) == 1 && has_sweeper(); }));
   const Signpost has_closed;
   const Signpost may_end;
   Child child([&] {
