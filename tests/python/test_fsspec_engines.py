@@ -11,11 +11,18 @@ import numpy as np
 import pyarrow.compute
 import pyarrow.parquet
 import pytest
-from harness import FAIRFETCH, attempt, first, output, python_blocks
+from harness import FAIRFETCH, attempt, first, local_cluster, output, python_blocks
 from mounts import mounted, wait_until
 
 NUMBERS = np.random.default_rng(1).integers(1 << 40, size=800_000)
 RIGHT = len(NUMBERS), NUMBERS.sum()
+
+
+@pytest.fixture(scope="module", autouse=True)
+def cluster():
+    """In place of the one that other files may share, since this one loses a server."""
+    with local_cluster():
+        yield
 
 
 def test_the_guide(tmp_path):
