@@ -3,6 +3,8 @@
 import abc
 import contextlib
 import functools
+import os
+import signal
 import time
 from typing import Any, Callable
 
@@ -164,3 +166,15 @@ class OnValkey(_Fused):
     def __init__(self, program: Serving) -> None:
         servers = program.testbed.start_valkey()
         super().__init__(program, RemoteTable(servers, program.rows, is_valkey=True))
+        # Its I/O threads may spin while it is idle, and would take cores from the other stores.
+        program.testbed.lifetime.callback(self._signal, signal.SIGCONT)
+        self._signal(signal.SIGSTOP)
+
+    def _signal(self, number: int) -> None:
+        for pid in self.server_pids:
+            os.kill(pid, number)
+
+    def begin_run(self, run: contextlib.ExitStack) -> None:
+        super().begin_run(run)
+        self._signal(signal.SIGCONT)
+        run.callback(self._signal, signal.SIGSTOP)
