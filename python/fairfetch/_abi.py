@@ -198,6 +198,8 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_region_id": (c_uint64, c_void_p),
     "ff_reopen": (c_int, c_void_p, c_uint64, c_char_p, c_void_p),
     "ff_seal": (c_int, c_void_p),
+    "ff_sync": (c_int, c_void_p),
+    "ff_sync_region": (c_int, c_void_p),
     "ff_publish": (c_int, c_void_p),
     "ff_prolong": (c_int, c_void_p, c_int),
     "ff_delete": (c_int, c_void_p, c_char_p),

@@ -152,6 +152,10 @@ class Job:
         """In one step. Whoever has the region open keeps it."""
         check(lib.ff_rename(self._handle, text(name), text(new_name), replace))
 
+    def sync(self) -> None:
+        """Waits until all that the tenant has sealed is on the servers' disks."""
+        check(lib.ff_sync(self._handle))
+
     def delete(self, name: str) -> None:
         check(lib.ff_delete(self._handle, text(name)))
 

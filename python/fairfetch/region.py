@@ -244,6 +244,10 @@ class Region:
         check(lib.ff_seal(self._handle))
         self._is_frozen = True
 
+    def sync(self) -> None:
+        """Waits until this sealed region is on the servers' disks."""
+        check(lib.ff_sync_region(self._handle))
+
     def publish(self) -> None:
         """Lets others open a shared region that was created with `replace`."""
         check(lib.ff_publish(self._handle))

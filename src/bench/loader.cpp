@@ -94,6 +94,7 @@ void load_regions(const LocalCluster& cluster, const std::vector<RegionSpec>& re
   parallel_for(regions.size(), threads, [&](std::size_t i) {
     if (regions[i].sealed) created[i]->seal();
   });
+  loaders.front().sync();  // Loading ends here, and what follows has the links to itself.
 }
 
 std::uint64_t audit_blocks(const LocalCluster& cluster, const std::vector<BlockKey>& keys,

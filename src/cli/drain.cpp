@@ -14,11 +14,13 @@ namespace {
 constexpr Nanos kStallTimeout = 600 * kSecond;
 
 // A server with no part in a shard may still have the only sound copy of a block. It frees such
-// blocks once their primary wants none. While it is down, their shard is degraded.
+// blocks once their primary wants none. While it is down, their shard is degraded. Its disk is
+// freed once other servers' disks have taken over.
 bool is_drained(const Json& status, const Json& server) {
   if (server["shards_held"] != 0) return false;
-  return server.value("heard", true) ? server.value("used_bytes", Json(0)) == 0
-                                     : status["degraded_shards"] == 0;
+  return server.value("heard", true)
+             ? server.value("used_bytes", Json(0)) == 0 && server.value("disk_bytes", Json(0)) == 0
+             : status["degraded_shards"] == 0;
 }
 
 void wait_drained(const OperatorClient& cluster, ServerId id) {

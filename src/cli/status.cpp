@@ -37,12 +37,24 @@ void print_shards(const Json& status) {
     fmt::print("{} shards lost every copy: older regions' blocks in them read as errors\n",
                status["lost_shards"].dump());
   }
+  if (status["lost_sealed_regions"] != 0) {
+    fmt::print("{} sealed regions have blocks that no disk has: see `fairfetch region list`\n",
+               status["lost_sealed_regions"].dump());
+  }
+  if (status["unsaved_bytes"] != 0) {
+    fmt::print("{} of the sealed regions' copies are not on disk yet\n",
+               format_size(status["unsaved_bytes"]));
+  }
+  if (status["unloaded_bytes"] != 0) {
+    fmt::print("{} of the sealed regions' copies are being loaded from disk\n",
+               format_size(status["unloaded_bytes"]));
+  }
   fmt::print("Tenants: {}. Regions: {}, taking {} of {}\n\n", status["tenants"].dump(),
              status["regions"].dump(), format_size(status["reserved_bytes"]),
              format_size(status["room_bytes"]));
   Table table;
   table.rows.push_back({"server", "address", "rack", "group", "state", "leads", "holds", "used",
-                        "capacity", "scrubbed"});
+                        "capacity", "on disk", "scrubbed"});
   for (const Json& server : status["servers"]) {
     std::string state = server["up"] ? "up" : "down";
     if (is_cut_off && !server["heard"]) state = "unknown";
@@ -53,6 +65,7 @@ void print_shards(const Json& status) {
                           server["group"].dump(), server["draining"] ? state + ", draining" : state,
                           server["shards_led"].dump(), server["shards_held"].dump(),
                           format_size(server["used_bytes"]), format_size(server["capacity_bytes"]),
+                          format_size(server["disk_bytes"]),
                           age.is_null() ? "-" : fmt::format("{:.0f} s ago", age.get<double>())});
   }
   fmt::print("{}\n", format_table(table));

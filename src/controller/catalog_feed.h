@@ -2,7 +2,9 @@
 #pragma once
 
 #include "controller/deletion_log.h"
+#include "controller/disk_book.h"
 #include "controller/lease_book.h"
+#include "controller/seal_log.h"
 
 namespace ff {
 
@@ -17,11 +19,14 @@ struct CatalogFeed {
       if (change.kind == ChangeKind::kDeleted) deleted.push_back(change.subject);
       blocks += change.blocks;
     }
+    seals.remove(deleted);
     deletions.add(std::move(deleted), blocks);
   }
 
   LeaseBook leases;
   DeletionLog deletions;
+  SealLog seals;
+  DiskBook disks;  // The other way.
 };
 
 }  // namespace ff

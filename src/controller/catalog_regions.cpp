@@ -144,6 +144,9 @@ RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edi
   if (region.info.kind == RegionKind::kSealed) {
     region.info.writable = false;
     region.info.sealed_epoch = std::max<Epoch>(map_epoch, 1);
+    Counters counters = counters_;
+    region.seal_count = ++counters.seals;
+    edit[std::string(kCountersKey)] = pack(counters);
   }
   edit[region_key(id)] = pack(region);
   return region.info;

@@ -65,6 +65,7 @@ class ControllerMachine final : public Controller {
     server.has_crashed = server.last.goes_on && is_named(server.last) &&
                          now - server.heard_at < crash_silence_ns(options_.timing);
     detector_.link_closed(id);
+    feed_.disks.forget(id);
     due_ = std::min(due_, now + detector_.reconnect_ns());
   }
 
@@ -313,6 +314,7 @@ class ControllerMachine final : public Controller {
     if (!named && (heartbeat.map_epoch < server.settled || is_stray(heartbeat))) return;
     server.last = heartbeat;
     thermometer_.note(heartbeat);
+    if (named) tell_seals(link, heartbeat, now);
     note_holdings(id, named ? heartbeat.holdings : std::vector<Holding>{}, now);
     server.link = link;
     server.heard_at = now;
@@ -322,6 +324,14 @@ class ControllerMachine final : public Controller {
         !heartbeat.rewrites.empty() || !heartbeat.recoveries.empty() ||
         !heartbeat.given_up.empty()) {
       due_ = std::min(due_, now + options_.timing.retry_ns);
+    }
+  }
+
+  void tell_seals(LinkId link, const Heartbeat& heartbeat, Nanos now) {
+    feed_.disks.heard(heartbeat, now + options_.timing.suspect_ns);
+    if (auto seals = feed_.seals.after(heartbeat.disk)) {
+      seals->map = SendersMap::of(*map_);
+      network_.send(link, Lane::kDemand, std::move(*seals));
     }
   }
 

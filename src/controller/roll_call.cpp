@@ -18,12 +18,14 @@ std::set<ServerId> holders(const ClusterMap& map) {
 }  // namespace
 
 void RollCall::heard(const Heartbeat& heartbeat) {
-  answers_[heartbeat.server] = {heartbeat.entry.incarnation, heartbeat.cluster_id};
+  answers_[heartbeat.server] = {heartbeat.entry.incarnation, heartbeat.cluster_id,
+                                heartbeat.disk.crashed};
 }
 
 std::vector<ServerId> RollCall::absent(const ClusterMap& map) const {
   std::vector<ServerId> ids;
   if (!follows_a_full_stop(map)) return ids;
+  if (follows_a_power_cut(map)) return ids;
   for (const ServerId id : holders(map)) {
     const auto found = answers_.find(id);
     // A process with another cluster's data knows nothing of this one's disk.
@@ -33,6 +35,22 @@ std::vector<ServerId> RollCall::absent(const ClusterMap& map) const {
     }
   }
   return ids;
+}
+
+// Not only holders count: while shards are being rebuilt, a few servers may hold them all.
+bool RollCall::follows_a_power_cut(const ClusterMap& map) const {
+  std::size_t servers = 0;
+  std::size_t witnesses = 0;
+  for (std::size_t id = 0; id < map.servers.size(); ++id) {
+    const ServerEntry& named = map.servers[id];
+    if (named.incarnation == 0 || named.forgotten || (named.draining && !named.up)) continue;
+    ++servers;
+    const auto found = answers_.find(static_cast<ServerId>(id));
+    if (found != answers_.end()) {
+      witnesses += std::ranges::count(found->second.crashed, named.incarnation);
+    }
+  }
+  return 2 * witnesses >= servers && witnesses >= 2;
 }
 
 bool RollCall::follows_a_full_stop(const ClusterMap& map) const {

@@ -3,6 +3,10 @@
 // The store may have come back from a backup, with the saved data of any number of servers. Nothing
 // in it shows that: only a server that was not restored can. So after a full stop every server that
 // holds a copy must answer first, unless an operator has forgotten it.
+//
+// A loss of power is no such stop. A backup is of servers that have saved, so etcd is current if
+// half of the processes that it names, and two at least, were the last to run on their disks and
+// left no save there.
 #pragma once
 
 #include <map>
@@ -25,7 +29,10 @@ class RollCall {
   struct Answer {
     std::uint64_t incarnation = 0;
     std::uint64_t cluster_id = 0;
+    std::vector<std::uint64_t> crashed;  // As in DiskReport.
   };
+
+  [[nodiscard]] bool follows_a_power_cut(const ClusterMap& map) const;
 
   std::map<ServerId, Answer> answers_;
 };

@@ -71,9 +71,12 @@ struct DiskReport {
   std::uint64_t failures = 0;
   std::uint64_t damaged_files = 0;
   std::string problem;  // What is wrong with the disk now.
+  // Until it has joined: the last incarnation that joined from this disk, if that left no save, and
+  // those that have started there since.
+  std::vector<std::uint64_t> crashed;
 
   FF_FIELDS(has_disk, bands, heard, kept_below, stranded, lost, kept_bytes, unsaved_bytes,
-            unloaded_bytes, written_bytes, failures, damaged_files, problem)
+            unloaded_bytes, written_bytes, failures, damaged_files, problem, crashed)
 };
 
 // Asks another server for a segment, from its memory or its disk. Bulk lane, as are the rest.

@@ -9,6 +9,7 @@
 #include "protocol/parcels.h"
 #include "protocol/region.h"
 #include "protocol/snapshot_steps.h"
+#include "protocol/sync.h"
 
 namespace ff {
 
@@ -83,6 +84,7 @@ enum class JobVerb : std::uint8_t {
   kRename,
   kGrow,
   kSnapshot,
+  kSync,     // Only asks: see await_sync. With no handle, about all the tenant's sealed regions.
   kRefresh,  // Gives the region's present size.
   kEach      // Its parts all create, open, reopen, publish or delete, and each has its own reply.
 };
@@ -136,6 +138,7 @@ struct JobCall {
   bool unlinks = false;  // A deletion leaves sealed versions to those who have them open.
   Likeness like;
   SnapshotCall snapshot;
+  std::uint64_t sync_up_to = 0;
 
   [[nodiscard]] bool makes_hidden() const {
     return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace || hidden);
@@ -143,7 +146,7 @@ struct JobCall {
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
             row_bytes, region, writable, hidden, restorations, block_bytes, deadline,
             first_block_bytes, lifetime, query, new_name, parts, min_servers, unlinks, like,
-            snapshot)
+            snapshot, sync_up_to)
 };
 
 // The part of ff_job_stats that the agent counts.
@@ -173,9 +176,10 @@ struct JobReply {
   std::vector<Restored> restored;
   std::vector<JobReply> parts;
   SnapshotProgress snapshot;
+  SyncState sync;
 
   FF_FIELDS(status, message, spin, job, member, start, staff, region, stats, predictor_ns,
-            predictor_bytes, listed, restored, parts, snapshot)
+            predictor_bytes, listed, restored, parts, snapshot, sync)
 };
 
 // What a stopping agent sends last. It has answered each call that it took up.

@@ -1,5 +1,6 @@
 #include "protocol/route_table.h"
 
+#include "protocol/keepers.h"
 #include "protocol/parcels.h"
 
 namespace ff {
@@ -25,7 +26,12 @@ void RouteTable::publish(const ClusterMap& map, NodeId node, Nanos retry_ns) {
   for (std::size_t id = 0; id < map.servers.size(); ++id) {
     if (servers[id].is_up != map.servers[id].up) servers[id].is_up = map.servers[id].up;
   }
+  const Keepers keepers(map);
+  bool has_stand_ins = false;
   for (std::size_t id = 0; id < map.shards.size(); ++id) {
+    const ServerId stand_in = keepers.stand_in(static_cast<ShardId>(id));
+    stand_ins_[id].store(stand_in, std::memory_order_relaxed);
+    has_stand_ins = has_stand_ins || stand_in != kNoServer;
     const ShardConfig& config = map.shards[id];
     Shard shard{config.primary, kNoServer, 0};
     if (config.backup != kNoServer && !config.filling) {
@@ -39,13 +45,23 @@ void RouteTable::publish(const ClusterMap& map, NodeId node, Nanos retry_ns) {
     primaries_[id].store(config.primary, std::memory_order_relaxed);
     shards_[id].store(shard, std::memory_order_release);
   }
+  has_stand_ins_ = has_stand_ins;
   shard_count_ = static_cast<std::uint32_t>(map.shards.size());
   server_count_ = static_cast<std::uint32_t>(map.servers.size());
   epoch_ = map.epoch;
 }
 
+// A copy that the map shows as down may still answer this node, and may have what no disk has yet.
 RouteTable::Copies RouteTable::sealed_copies(ShardId shard, Epoch sealed_epoch, Nanos now) const {
   if (epoch() < sealed_epoch) return {};
+  const Copies copies = in_memory(shard, sealed_epoch, now);
+  const ServerId stand_in = has_stand_ins_ ? stand_ins_[shard].load() : kNoServer;
+  if (stand_in == kNoServer) return copies;
+  const bool may_answer = copies.best != kNoServer && !servers[copies.best].is_silent;
+  return may_answer ? Copies{copies.best, stand_in} : Copies{stand_in, copies.best};
+}
+
+RouteTable::Copies RouteTable::in_memory(ShardId shard, Epoch sealed_epoch, Nanos now) const {
   const auto [first, second, up_to] = shards_[shard].load(std::memory_order_acquire);
   if (sealed_epoch > up_to) return {first};
   if (first == kNoServer) return {second};

@@ -62,7 +62,10 @@ class RouteTable {
     Epoch second_has_up_to;  // It has the regions that were sealed by this epoch.
   };
 
+  [[nodiscard]] Copies in_memory(ShardId shard, Epoch sealed_epoch, Nanos now) const;
+
   alignas(64) std::atomic<Epoch> epoch_;
+  std::atomic<bool> has_stand_ins_;
   std::atomic<std::uint32_t> shard_count_;
   std::atomic<std::uint32_t> prefetch_bytes_;
   std::atomic<std::uint32_t> server_count_;
@@ -70,6 +73,7 @@ class RouteTable {
   std::atomic<Nanos> retry_ns_;
   std::array<std::atomic<Shard>, ClusterMap::kMaxShards> shards_;
   std::array<std::atomic<ServerId>, ClusterMap::kMaxShards> primaries_;
+  std::array<std::atomic<ServerId>, ClusterMap::kMaxShards> stand_ins_;  // See Keepers.
 };
 
 }  // namespace ff

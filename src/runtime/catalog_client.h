@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "controller/catalog.h"
+#include "protocol/sync.h"
 #include "runtime/config.h"
 
 namespace ff {
@@ -105,6 +106,8 @@ class CatalogClient {
                       Nanos deadline) = 0;
   virtual RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId region,
                           std::uint64_t size_bytes, Nanos deadline) = 0;
+  // For await_sync: of one sealed region, or with 0 of all the tenant's.
+  virtual SyncState sync(TenantId tenant, RegionId region, std::uint64_t up_to) = 0;
   // Deletes one of the job's private or unpublished regions. Does nothing to any other region.
   // Nor to one whose lifetime is longer than the one that has `ended`.
   virtual void discard(const JobRef& job, RegionId region, Lifetime ended) = 0;

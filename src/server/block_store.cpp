@@ -311,8 +311,7 @@ void BlockStore::free_frames(const Extent& extent) {
 
 std::vector<Holding> BlockStore::holdings() const {
   std::vector<Holding> all;
-  for (std::size_t index = 0; index < shards_.size(); ++index) {
-    const auto shard = static_cast<ShardId>(index);
+  for (ShardId shard = 0; shard < shards_.size() && shard < ClusterMap::kMaxShards; ++shard) {
     const Holding holding{shard, shards_[shard].blocks, short_.contains(shard)};
     if (holding.blocks != 0 || holding.is_short) all.push_back(holding);
   }

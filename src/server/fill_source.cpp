@@ -42,7 +42,8 @@ std::optional<BlockCopy> FillSource::next_or_answer(const Transfer& transfer, Na
   const ServerId self = replica_.options.id;
   const bool is_source =
       config != nullptr && (config->is_base(self) || (config->primary == self && !config->merging));
-  if (!is_source || !replica_.is_fenced(pull.shard, now)) {
+  if (!is_source || !replica_.is_fenced(pull.shard, now) ||
+      replica_.omissions.contains(pull.shard)) {
     answer(transfer, PullOutcome::kRetry);
     return std::nullopt;
   }

@@ -10,6 +10,10 @@ namespace {
 
 // A recall may wait for a send, so it is paid for once in this many releases.
 constexpr std::size_t kRecallBatch = 256;
+// A frame is slower to use again once it has been given back, and a new version of a region often
+// follows the deletion of an old one.
+constexpr Nanos kKeptSpareNs = 10 * kSecond;
+constexpr std::size_t kKeptSpareFrames = 4 * kRecallBatch;
 
 }  // namespace
 
@@ -24,6 +28,7 @@ FramePool::FramePool(std::uint64_t frames, std::size_t frame_bytes, std::functio
   // Untouched, this costs no memory. Growing them would stall a large server.
   free_.reserve(frames_);
   released_.reserve(frames_);
+  given_back_.reserve(frames_);
 }
 
 Bytes FramePool::zeros() const {
@@ -35,22 +40,49 @@ Bytes FramePool::zeros() const {
 }
 
 std::optional<FramePool::Id> FramePool::take() {
-  if (free_.empty() && (released_.size() >= kRecallBatch || next_ == frames_)) {
+  if (free_.empty() &&
+      (released_.size() >= kRecallBatch || (next_ == frames_ && given_back_.empty()))) {
     recall_();
     free_.swap(released_);
   }
-  if (free_.empty()) {
+  if (free_.empty() && !given_back_.empty()) {
+    free_.push_back(given_back_.back());
+    given_back_.pop_back();
+  } else if (free_.empty()) {
     if (next_ == frames_) return std::nullopt;
     free_.push_back(next_++);
   }
-  if (is_frozen(free_.back())) thaw_last_free();
+  if (is_frozen(free_.back())) discard_last_free();
   const Id frame = free_.back();
   free_.pop_back();
+  unneeded_ = std::min(unneeded_, spare());
   return frame;
 }
 
+void FramePool::give_back(Nanos now) {
+  if (now < next_due()) return;
+  if (unneeded_ <= kKeptSpareFrames) {
+    unneeded_ = spare();
+    give_back_at_ = now + kKeptSpareNs;
+    return;
+  }
+  if (free_.empty()) {
+    recall_();
+    free_.swap(released_);
+  }
+  for (std::size_t count = discard_last_free(); count > 0; --count, --unneeded_) {
+    given_back_.push_back(free_.back());
+    free_.pop_back();
+  }
+  give_back_at_ = now + kMillisecond;
+}
+
+Nanos FramePool::next_due() const {
+  return is_paged_ && spare() > kKeptSpareFrames ? give_back_at_ : kNever;
+}
+
 // A batch at a time, so that neighbours share one system call.
-void FramePool::thaw_last_free() {
+std::size_t FramePool::discard_last_free() {
   const auto batch = std::span(free_).last(std::min(free_.size(), kRecallBatch));
   std::ranges::sort(batch);
   for (std::size_t first = 0, end = 0; first < batch.size(); first = end) {
@@ -59,6 +91,7 @@ void FramePool::thaw_last_free() {
     } while (end < batch.size() && batch[end] == batch[end - 1] + 1);
     memory_.discard(batch[first] * frame_bytes_, (end - first) * frame_bytes_);
   }
+  return batch.size();
 }
 
 void FramePool::set_short(Id frame, std::size_t bytes) {

@@ -52,13 +52,19 @@ class FramePool {
   }
   // Every id is below this.
   [[nodiscard]] std::uint64_t capacity() const { return frames_; }
-  [[nodiscard]] std::uint64_t used() const { return next_ - 1 - free_.size() - released_.size(); }
+  [[nodiscard]] std::uint64_t used() const { return next_ - 1 - spare() - given_back_.size(); }
+
+  // Returns to the system a few of the frames that have not been needed for seconds.
+  void give_back(Nanos now);
+  [[nodiscard]] Nanos next_due() const;
 
  private:
   [[nodiscard]] std::atomic_ref<bool> frozen(Id frame) const {
     return std::atomic_ref(reinterpret_cast<bool*>(frozen_.data())[frame]);
   }
-  void thaw_last_free();
+  [[nodiscard]] std::size_t spare() const { return free_.size() + released_.size(); }
+  // Returns how many.
+  std::size_t discard_last_free();
   void set_short(Id frame, std::size_t bytes);
 
   std::size_t frame_bytes_;
@@ -72,6 +78,9 @@ class FramePool {
   Id next_ = kZeros + 1;
   std::vector<Id> free_;
   std::vector<Id> released_;
+  std::vector<Id> given_back_;
+  std::size_t unneeded_ = 0;  // So many have been spare ever since the last count.
+  Nanos give_back_at_ = 0;
   std::size_t short_bytes_ = 0;
   MemoryMap short_memory_;
 };

@@ -10,6 +10,8 @@
 
 namespace ff {
 
+class Storage;
+
 // Only the fault simulator changes these, since its few nodes make no crowd.
 struct RelayOptions {
   std::size_t cache_stripes = 512;  // 16 MiB.
@@ -26,6 +28,9 @@ struct ServerOptions {
   RelayOptions relay;
   // For the simulator, which shortens the blocks of some regions and not those of others.
   std::function<std::size_t(RegionId)> region_block_bytes;
+  Storage* storage = nullptr;                 // For sealed regions. It must outlive the server.
+  Nanos disk_scrub_rest_ns = 3600 * kSecond;  // Between two checks of all its files.
+  std::vector<std::uint64_t> crashed;         // As in DiskReport.
 
   [[nodiscard]] std::size_t block_bytes_of(RegionId region) const {
     return region_block_bytes ? region_block_bytes(region) : block_bytes;

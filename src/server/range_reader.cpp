@@ -12,7 +12,7 @@ constexpr std::size_t kGroupPieces = 32;
 constexpr int kMostTries = 8;
 
 struct Outcome {
-  enum class Kind : std::uint8_t { kRead, kRefused, kChanged, kUnsettled, kLooksDamaged };
+  enum class Kind : std::uint8_t { kRead, kRefused, kAbsent, kChanged, kUnsettled, kLooksDamaged };
 
   Kind kind = Kind::kRead;
   Reason reason = Reason::kRetry;  // If it is refused.
@@ -125,7 +125,11 @@ class PartReader {
 
   Outcome read_unwritten(RoutedPiece piece, std::byte* out, Bytes& page, std::uint32_t& sum) const {
     static constexpr std::array<std::byte, kBlockBytes> kZeros{};
-    if (map_.shards[piece.shard].is_lost(part_.region)) return {Kind::kRefused, Reason::kLost};
+    if (shards_[piece.shard].is_partial) return {Kind::kAbsent};
+    if (map_.shards[piece.shard].is_lost(part_.region)) {
+      const bool may_be_on_disk = !is_leased() && access_.options.storage != nullptr;
+      return may_be_on_disk ? Outcome{Kind::kAbsent} : Outcome{Kind::kRefused, Reason::kLost};
+    }
     page = Bytes(kZeros).first(piece.length);
     if (out != nullptr) std::ranges::copy(page, out);
     sum = answer_sum(key_of(piece), piece.offset, page, block_bytes_);
@@ -223,7 +227,8 @@ class RangeReader {
       if (outcome.kind == Kind::kRefused) {
         outlet_.send(Gap{order_.head.id, range, access_.view().map->epoch, outcome.reason});
       } else if (outcome.kind != Kind::kRead) {
-        referred.push_back({range, outcome.kind == Kind::kLooksDamaged});
+        referred.push_back(
+            {range, outcome.kind == Kind::kLooksDamaged, outcome.kind == Kind::kAbsent});
       } else if (room_ != nullptr) {
         fragment.data = {Bytes(room_ + (range.offset - range_.offset), range.bytes)};
         outlet_.send(fragment);

@@ -63,12 +63,13 @@ struct RelayedOrder {
 // All that a Gather asks for, by its own account.
 AnswerRange whole_range(const Gather& gather);
 
-// Pieces that a reader leaves to the machine, since their blocks are being written or look damaged.
-// With none, it only says that the asker has a newer map.
+// Pieces that a reader leaves to the machine, since their blocks are being written, look damaged or
+// may be on a disk. With none, it only says that the asker has a newer map.
 struct Referral {
   struct Item {
-    AnswerRange range;  // Of one piece.
+    AnswerRange range;  // Of one piece, unless they are absent.
     bool looks_damaged = false;
+    bool is_absent = false;
   };
 
   OrderPtr order;

@@ -5,6 +5,9 @@
 
 namespace ff {
 
+// No map has this shard. It holds the sealed blocks of all those for which a server stands in.
+inline constexpr ShardId kStandInShard = ClusterMap::kMaxShards;
+
 // It never changes. A reader keeps what it has read only if its view is still the current one.
 struct ReadView {
   struct Shard {
@@ -12,7 +15,8 @@ struct ReadView {
     Nanos leads_from = kNever;  // It serves writable regions from then on, once it is fenced.
     Epoch epoch = 0;
     bool is_full_copy = false;
-    bool has_bases = false;  // They may mend a block, but only if its damage is found in time.
+    bool has_bases = false;   // They may mend a block, but only if its damage is found in time.
+    bool is_partial = false;  // A block that it lacks may be on a disk.
   };
 
   MapPtr map = std::make_shared<ClusterMap>();

@@ -1,5 +1,6 @@
 #include "server/referrals.h"
 
+#include "server/disk/archive.h"
 #include "server/range_reader.h"
 
 namespace ff {
@@ -39,19 +40,26 @@ void Referrals::decide(const Case& each, Nanos now) {
   const std::size_t index = each.item.range.first_piece;
   // A new map ends waits before it has been published.
   if (replica_.reads.view().map != replica_.maps.shared()) return refuse(each, Reason::kRetry);
+  if (each.item.is_absent) return answer_absent(each.order, each.item.range, now);
   if (const auto reason = objection_to_piece(replica_.reads, order, index)) {
     return refuse(each, *reason);
   }
   const GatherPart& part = order.head.parts[order.part_of(index)];
   const ShardId shard = order.pieces[index].shard;
   const BlockKey key{part.region, order.pieces[index].block};
+  const auto refuse_damaged = [&](Reason reason) {
+    const bool awaits_disk =
+        reason == Reason::kCorrupt && part.sealed_epoch != 0 && archive_.may_mend(shard, key, now);
+    refuse(each, awaits_disk ? Reason::kRetry : reason);
+  };
+  if (replica_.stood_in_for.contains(shard)) return refuse_damaged(Reason::kCorrupt);
   if (Block* block = replica_.store.find(shard, key)) {
     const bool is_doubtful = part.sealed_epoch == 0 && block->doubtful;
     // A base may have a sound copy, which settling this one would outrank.
     if (each.item.looks_damaged || block->is_damaged ||
         (is_doubtful && block->commit == kNoCommit)) {
       if (const auto reason = mender_.objection_to(shard, key, *block))
-        return refuse(each, *reason);
+        return refuse_damaged(*reason);
     }
     if (is_doubtful) return await_write(each, shard, key, *block, now);
     if (!block->doubtful) block->settle();
@@ -60,6 +68,25 @@ void Referrals::decide(const Case& each, Nanos now) {
   if (!read_range(replica_.reads, order, each.item.range, 0, outlet).empty()) {
     refuse(each, Reason::kRetry);
   }
+}
+
+void Referrals::answer_absent(const OrderPtr& order, AnswerRange range, Nanos now) {
+  AnswerRange run{.first_piece = range.first_piece, .offset = range.offset};
+  Reason shared = Reason::kRetry;
+  for (std::uint32_t index = range.first_piece; index < range.first_piece + range.pieces; ++index) {
+    const RoutedPiece piece = order->pieces[index];
+    const bool is_sealed = order->head.parts[order->part_of(index)].sealed_epoch != 0;
+    auto reason = objection_to_piece(replica_.reads, *order, index);
+    if (!reason) reason = archive_.why_missing(piece.shard, order->key_of(index), is_sealed, now);
+    if (run.pieces != 0 && reason != shared) {
+      refuse({order, {run}}, shared);
+      run = {.first_piece = index, .offset = run.offset + run.bytes};
+    }
+    shared = *reason;
+    ++run.pieces;
+    run.bytes += piece.length;
+  }
+  refuse({order, {run}}, shared);
 }
 
 void Referrals::await_write(const Case& each, ShardId shard, BlockKey key, const Block& block,

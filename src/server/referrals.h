@@ -1,15 +1,17 @@
 // Answers, under the machine's lock, for the pieces that readers could not: it has damaged blocks
-// mended, and lets demand wait for the writes that it met.
+// mended and missing ones loaded, and lets demand wait for the writes that it met.
 #pragma once
 
 #include "server/primary_writes.h"
 
 namespace ff {
 
+class Archive;
+
 class Referrals {
  public:
-  Referrals(Replica& replica, Mender& mender, PrimaryWrites& writes)
-      : replica_(replica), mender_(mender), writes_(writes) {}
+  Referrals(Replica& replica, Mender& mender, PrimaryWrites& writes, Archive& archive)
+      : replica_(replica), mender_(mender), writes_(writes), archive_(archive) {}
 
   // The block that it waited for is settled, or its shard has changed.
   void resume(const Transfer& transfer, Nanos now);
@@ -27,12 +29,14 @@ class Referrals {
 
   void take(const Referral& referral, Nanos now);
   void decide(const Case& each, Nanos now);
+  void answer_absent(const OrderPtr& order, AnswerRange range, Nanos now);
   void await_write(const Case& each, ShardId shard, BlockKey key, const Block& block, Nanos now);
   void refuse(const Case& each, Reason reason);
 
   Replica& replica_;
   Mender& mender_;
   PrimaryWrites& writes_;
+  Archive& archive_;
   absl::btree_map<std::uint64_t, Case> waiting_;  // By Transfer::task.
   std::uint64_t last_task_ = 0;
   Nanos next_review_ = kNever;

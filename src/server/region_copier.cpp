@@ -113,6 +113,11 @@ std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
   Block* block = replica_.store.find(shard, from);
   const RegionMarks::Image* image =
       mark != nullptr && mark->images.contains(from.block) ? &mark->images[from.block] : nullptr;
+  const bool is_sealed = mark == nullptr;
+  if (is_sealed && (block == nullptr || !block->written())) {
+    const Reason reason = replica_.why_missing(shard, from, is_sealed, now);
+    return reason == Reason::kUnwritten ? std::nullopt : std::optional(reason);
+  }
   if (block == nullptr || !block->written() || (image != nullptr && image->data.empty())) {
     return config.is_lost(from.region) ? std::optional(Reason::kLost) : std::nullopt;
   }
@@ -122,7 +127,7 @@ std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
     return Reason::kInDoubt;  // Only the block can be mended, for the next try.
   }
   // As a read does, it waits for a write that may yet be undone.
-  if (block->doubtful && (image == nullptr || image->was_doubtful)) {
+  if (!is_sealed && block->doubtful && (image == nullptr || image->was_doubtful)) {
     writes_.settle(from, shard, *block, now);
     return Reason::kRetry;
   }

@@ -49,7 +49,7 @@ void Replica::hold(ShardId shard, Nanos now) {
 }
 
 void Replica::publish_map() {
-  if (reads.view().map->epoch == map().epoch) {
+  if (!std::exchange(is_view_outdated, false) && reads.view().map->epoch == map().epoch) {
     return reads.publish({maps.shared(), reads.view().shards});
   }
   auto shards =
@@ -57,6 +57,13 @@ void Replica::publish_map() {
   for (std::size_t index = 0; index < shards->size(); ++index) {
     const auto id = static_cast<ShardId>(index);
     const ShardConfig& current = map().shards[id];
+    if (stood_in_for.contains(id)) {
+      (*shards)[id] = {.extents = store.index_of(kStandInShard),
+                       .epoch = current.epoch,
+                       .is_full_copy = true,
+                       .is_partial = true};
+      continue;
+    }
     if (!current.has_role(options.id)) continue;
     ReadView::Shard& shard = (*shards)[id] = {
         .extents = store.index_of(id), .epoch = current.epoch, .has_bases = !current.bases.empty()};
@@ -65,6 +72,7 @@ void Replica::publish_map() {
       shard.leads_from = held == held_until_.end() ? 0 : held->second;
     }
     shard.is_full_copy = current.is_full_copy(options.id);
+    shard.is_partial = omissions.contains(id);
   }
   reads.publish({maps.shared(), std::move(shards)});
 }

@@ -51,6 +51,11 @@ class Replica {
   // Empty if both copies have room for a block that has never been written.
   [[nodiscard]] std::optional<Reason> refusal_of_new_block(ShardId shard) const;
 
+  [[nodiscard]] bool is_omitted(ShardId shard, RegionId region) const {
+    const auto found = omissions.find(shard);
+    return found != omissions.end() && found->second.contains(region);
+  }
+
   // For what has had its turn on the link, or needs none.
   void reply(Asker asker, const Message& message);
 
@@ -78,6 +83,14 @@ class Replica {
   std::unique_ptr<DemandReads> demand_reads;
   std::vector<LinkId> peers;  // By ServerId.
   absl::flat_hash_set<LinkId> nearly_full_peers;
+
+  // ---- Kept by the Archive ----
+
+  std::function<Reason(ShardId, BlockKey, bool is_sealed, Nanos)> why_missing;
+  // Counts the segments that a save left out, and that are still to be loaded. It has no zeros.
+  absl::flat_hash_map<ShardId, absl::flat_hash_map<RegionId, std::size_t>> omissions;
+  absl::flat_hash_set<ShardId> stood_in_for;  // See Keepers::stand_in.
+  bool is_view_outdated = false;              // Though the map is the same.
 
  private:
   absl::flat_hash_map<ShardId, Nanos> held_until_;

@@ -2,8 +2,20 @@
 #include "server/server.h"
 
 #include "base/overloaded.h"
+#include "server/disk/archive.h"
 
 namespace ff {
+
+Server::Server(ServerOptions options, Network& network)
+    : replica_(std::move(options), network), archive_(std::make_unique<Archive>(replica_)) {}
+
+Server::~Server() = default;
+
+void Server::pause_fills(bool paused, Nanos now) {
+  backup_.pause_fills(paused, now);
+  writes_.hold_batches(paused, now);
+  archive_->pause_loads(paused);
+}
 
 void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos now) {
   std::visit(
@@ -79,7 +91,7 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
           [&](const CommitMark& mark) { witness(mark); },
           [&](const Deletions& deletions) { on_deletions(deletions, now); },
           [&](const MapUpdate& update) { on_map(update.map, now); },
-          [](const auto& /*not for a server*/) {},
+          [&](const auto& /*any other*/) { archive_->on_message(link, message, now); },
       },
       message);
 }
@@ -138,6 +150,7 @@ void Server::on_closed(LinkId link, Nanos now) {
   cuts_.on_closed(link, now);
   mend_source_.on_closed(link);
   relay_.on_closed(link);
+  archive_->on_closed(link);
 }
 
 void Server::advance(Lane lane, Nanos now) {
@@ -176,7 +189,7 @@ Nanos Server::next_due(Lane lane) const {
   if (lane == Lane::kBulk)
     return std::min({link_due, replica_.scheduler->demand_overdue_at(), sums_ahead_.next_due(),
                      replica_.store.is_sweeping() ? next_sweep_ : kNever, scrubber_.next_due(),
-                     cuts_.next_due()});
+                     cuts_.next_due(), archive_->next_due(), replica_.store.frames().next_due()});
   if (salvaging_.has_news()) return 0;
   return std::min({link_due, next_heartbeat_, replica_.sessions.next_due(), writes_.next_due(),
                    backup_.next_due(), mender_.next_due(), relay_.next_due(),

@@ -16,7 +16,8 @@ namespace ff {
 
 class Server final : public Machine {
  public:
-  Server(ServerOptions options, Network& network) : replica_(std::move(options), network) {}
+  Server(ServerOptions options, Network& network);
+  ~Server() override;
 
   void on_message(LinkId link, Lane lane, const Message& message, Nanos now) override;
   void on_closed(LinkId link, Nanos now) override;
@@ -25,10 +26,7 @@ class Server final : public Machine {
 
   // For when the kernel is slow to provide memory. Rebuilding and batches of writes can wait for
   // that, and reads can't.
-  void pause_fills(bool paused, Nanos now) {
-    backup_.pause_fills(paused, now);
-    writes_.hold_batches(paused, now);
-  }
+  void pause_fills(bool paused, Nanos now);
 
   // ---- Reads on threads of their own ----
 
@@ -69,6 +67,9 @@ class Server final : public Machine {
   [[nodiscard]] std::vector<std::uint64_t> unjoined_incarnations() const;
   [[nodiscard]] const std::vector<Coverage>& coverage() const { return mender_.coverage(); }
   void for_each_block(ShardId shard, const std::function<void(const BlockCopy&)>& visit) const;
+
+  // It says which blocks a save may leave out, and is told of them when that is loaded.
+  [[nodiscard]] Archive& archive() const { return *archive_; }
 
   // ---- Loading, before any other call, `resume` first. Discard the server if any part fails. ----
 
@@ -126,6 +127,7 @@ class Server final : public Machine {
   [[nodiscard]] bool is_replaced() const;
 
   Replica replica_;
+  const std::unique_ptr<Archive> archive_;
   Mender mender_{replica_};
   Scrubber scrubber_{replica_, mender_};
   Salvaging salvaging_{replica_};
@@ -133,7 +135,7 @@ class Server final : public Machine {
   ReadQueue reads_{replica_.reads, replica_.network, *replica_.scheduler,
                    replica_.counters.tenants};
   Relay relay_{replica_, reads_};
-  Referrals referrals_{replica_, mender_, writes_};
+  Referrals referrals_{replica_, mender_, writes_, *archive_};
   SumsAhead sums_ahead_{replica_};
   DemandReads* own_demand_ = replica_.demand_reads.get();  // Null once it is set apart.
   TrafficCounts counts_apart_;

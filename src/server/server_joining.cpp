@@ -1,5 +1,6 @@
 // How a server asks the controllers for its place, and keeps it: its heartbeats, and which process
 // it may take over from.
+#include "server/disk/archive.h"
 #include "server/server.h"
 
 namespace ff {
@@ -37,6 +38,7 @@ void Server::send_heartbeat(Nanos now) {
   }
   heartbeat.term = replica_.map().term();
   heartbeat.deletions = replica_.map().deleted.size();
+  heartbeat.disk = archive_->report(now);
   mender_.add_to(heartbeat);
   salvaging_.add_to(heartbeat);
   replica_.maps.tell_controllers(std::move(heartbeat));

@@ -1,5 +1,6 @@
 // How a server fills its link: it serves what the scheduler picks for each lane, and does its
 // background work in the bulk lane's turns.
+#include "server/disk/archive.h"
 #include "server/server.h"
 
 namespace ff {
@@ -25,7 +26,7 @@ void Server::serve(const Transfer& transfer, Nanos now) {
     case TransferKind::kMend:
       return mend_source_.serve(transfer, now);
     case TransferKind::kSegment:
-      return;
+      return archive_->serve(transfer, now);
   }
 }
 
@@ -34,7 +35,10 @@ void Server::advance_bulk(Nanos now) {
   // No prefetch may pass reads that are in line, so if their threads are behind, this one helps.
   if (replica_.scheduler->demand_overdue_at() <= now) serve_demand(now);
   sweep(now);
+  replica_.store.frames().give_back(now);
   cuts_.advance(now);
+  archive_->advance(now);
+  if (archive_->take_news()) report_soon(now);
   if (served_ == batch_.size()) pick_batch(now);
   while (served_ < batch_.size()) {
     serve(batch_[served_++], now);

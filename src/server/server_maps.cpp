@@ -1,5 +1,6 @@
 // How a server takes up the roles that a new map gives it, and passes the map on.
 #include "base/invariant.h"
+#include "server/disk/archive.h"
 #include "server/server.h"
 
 namespace ff {
@@ -30,6 +31,7 @@ void Server::on_deletions(const Deletions& message, Nanos now) {
   auto map = std::make_shared<ClusterMap>(own);
   map->deleted = std::move(deleted);
   const MapPtr old = replica_.maps.exchange(map);
+  archive_->on_deletions(message.runs);
   replica_.publish_map();
   writes_.on_map(*old, now);
   if (message.after == 0) {
@@ -67,6 +69,7 @@ void Server::on_map(const MapPtr& sent, Nanos now) {
   }
   mender_.on_map(*old, is_replaced());
   const bool has_changed_roles = take_roles(*old, now);
+  archive_->on_map(*old);
   replica_.publish_map();
   cuts_.on_map(now);
   if (has_changed_roles) {

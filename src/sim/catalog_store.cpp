@@ -13,6 +13,11 @@ void CatalogStore::commit(std::vector<CatalogChange> changes) {
   commits_.emplace_back(nodes_, std::move(changes));
 }
 
+void CatalogStore::seal(Seal seal) {
+  seals_[sequence()] = std::move(seal);
+  commit({});
+}
+
 void CatalogStore::set_lease_token(NodeId node, std::uint64_t token) {
   nodes_.at(node).lease_token = token;
   commit({});
@@ -31,10 +36,14 @@ std::vector<RegionChange> CatalogStore::states_of(std::span<const RegionId> regi
 void CatalogStore::restart(CatalogFeed& feed, Nanos now) const {
   feed.leases.restart(sequence(), nodes_, replaced_, now);
   feed.deletions.restart(deleted_);
+  for (const auto& [commit, seal] : seals_) {
+    if (!deleted_.contains(seal.region())) feed.seals.add({seal});
+  }
 }
 
 void CatalogStore::pass_on(Sequence sequence, CatalogFeed& feed, Nanos now) const {
   for (Sequence next = feed.leases.sequence(); next < sequence; ++next) {
+    if (seals_.contains(next)) feed.seals.add({seals_.at(next)});
     feed.on_commit(commits_[next].first, commits_[next].second, now);
   }
 }

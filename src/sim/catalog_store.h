@@ -13,6 +13,7 @@ class CatalogStore {
   [[nodiscard]] std::uint64_t lease_token(NodeId node) const { return nodes_.at(node).lease_token; }
 
   void commit(std::vector<CatalogChange> changes);
+  void seal(Seal seal);
   void set_lease_token(NodeId node, std::uint64_t token);
   // What a node that has these regions open must know.
   [[nodiscard]] std::vector<RegionChange> states_of(std::span<const RegionId> regions) const;
@@ -26,6 +27,7 @@ class CatalogStore {
   std::vector<std::pair<NodeStandings, std::vector<CatalogChange>>> commits_;
   NodeStandings nodes_;
   std::vector<RegionId> replaced_;
+  std::map<Sequence, Seal> seals_;  // By their commits.
   DeletedRegions deleted_;
   LeaseBook book_;  // That of whichever controller commits a map.
 };

@@ -40,6 +40,7 @@ Cluster::Cluster(ClusterOptions cluster_options)
             .region_block_bytes = [this](RegionId region) {
               return options.whole_regions.contains(region) ? kBlockBytes : kShortBlockBytes;
             }});
+    if (options.has_disks) servers.back().add_disk(options.world.seed + id);
     if (id < options.servers) servers.back().start(nullptr);
   }
   for (std::size_t id = 0; id < options.nodes; ++id) {
@@ -115,6 +116,13 @@ ServerHost Cluster::move_server(ServerId id) {
 }
 
 RegionId Cluster::create_region() { return next_region_++; }
+
+void Cluster::seal_region(const RegionInfo& region, std::uint32_t span) {
+  if (!options.has_disks) return;
+  Seal seal = make_seal(region, static_cast<std::uint32_t>(control.catalog.sequence()) + 1, map());
+  seal.span = span;
+  control.catalog.seal(std::move(seal));
+}
 
 void Cluster::delete_region(RegionId region) {
   control.catalog.commit({{{0, region, ChangeKind::kDeleted}}});

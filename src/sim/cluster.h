@@ -30,6 +30,7 @@ struct ClusterOptions {
   // Their blocks are not shortened. If there are any, every other block must be loaded before it is
   // read or written.
   std::set<RegionId> whole_regions;
+  bool has_disks = false;
 };
 
 class Cluster {
@@ -51,6 +52,8 @@ class Cluster {
   // ---- The catalog ----
 
   RegionId create_region();
+  // Its segments have so many blocks in their ranges.
+  void seal_region(const RegionInfo& region, std::uint32_t span = 4 * kExtentBlocks);
   void delete_region(RegionId region);
   // The two steps by which a running node gives its leases to a running controller. Unless it
   // `collects_by_itself`, a node takes neither.

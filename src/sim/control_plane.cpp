@@ -33,6 +33,7 @@ class ControlPlane::Daemon final : public MapStore, public Occupant {
     return options_.feed->leases;
   }
 
+  [[nodiscard]] const CatalogFeed& feed() const { return *options_.feed; }
   void set_cut(bool is_cut) { is_cut_ = is_cut; }
   void poll_now() { next_poll_ = host_.now(); }
 
@@ -132,6 +133,12 @@ ServerReport ControlPlane::report(ServerId server) const {
 Reach ControlPlane::reach(Epoch epoch) const {
   Daemon& first = *daemons_.front();
   return first.controller().reach(epoch, nodes_, first.host().clock());
+}
+
+SyncState ControlPlane::sync_state() {
+  take_call(0);
+  const CatalogFeed& feed = daemons_.front()->feed();
+  return feed.disks.judge({feed.seals.latest(~SealNumber{0})}, *map_, host(0).clock());
 }
 
 void ControlPlane::cut_from_store(std::size_t controller, bool is_cut) {

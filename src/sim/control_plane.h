@@ -28,6 +28,8 @@ class ControlPlane {
   [[nodiscard]] ServerReport report(ServerId server) const;
   // How far the first controller knows this map to have come.
   [[nodiscard]] Reach reach(Epoch epoch) const;
+  // What the first controller would tell a `sync` that began now.
+  SyncState sync_state();
   // Commits a change as the catalog or an operator would.
   void edit(const std::function<void(ClusterMap&)>& change);
   // Puts the store back to this map, while the controllers are stopped.

@@ -1,9 +1,16 @@
 #include "sim/daemons.h"
 
 #include "base/checksum.h"
+#include "server/disk/archive.h"
 #include "sim/block_calls.h"
 
 namespace ff::sim {
+
+void ServerHost::add_disk(std::uint64_t seed) {
+  disk_ = std::make_unique<Disk>(*host_, seed);
+  options_.storage = disk_.get();
+  options_.disk_scrub_rest_ns = kSecond;
+}
 
 void ServerHost::start(const SavedData* saved) {
   options_.entry.incarnation = mix(std::uint64_t{host_->id()} << 32 | host_->life()) | 1;
@@ -14,6 +21,7 @@ void ServerHost::start(const SavedData* saved) {
       copy.data = data;
       if (!server_->restore(shard, copy)) fail(FF_INTERNAL, "a saved block was refused");
     }
+    for (const Omission& omission : saved->omissions) server_->archive().add(omission);
   }
   host_->start(*server_);
 }
@@ -21,9 +29,12 @@ void ServerHost::start(const SavedData* saved) {
 SavedData ServerHost::save() const {
   SavedData saved{server_->saved_incarnation(), server_->map(), server_->unjoined_incarnations(),
                   server_->coverage()};
+  saved.omissions = server_->archive().omissions([](const Segment& /*segment*/) { return true; });
+  const OmittedBlocks omitted(saved.omissions);
   for (std::size_t index = 0; index < saved.map->shards.size(); ++index) {
     const auto shard = static_cast<ShardId>(index);
     server_->for_each_block(shard, [&](BlockCopy copy) {
+      if (omitted.contains(shard, copy.key)) return;
       const Bytes data = std::exchange(copy.data, {});
       std::ranges::copy(data,
                         saved.blocks.emplace_back(SavedData::Block{shard, copy}).data.begin());
@@ -34,13 +45,29 @@ SavedData ServerHost::save() const {
 
 void ServerHost::stop(bool host_stays_up) {
   host_->stop(host_stays_up);
+  if (server_ && server_->has_joined()) since_last_join_.clear();
+  since_last_join_.push_back(incarnation());
+  options_.crashed.clear();
   server_.reset();
+  if (disk_) disk_->drop_jobs();
+}
+
+void ServerHost::lose_power() {
+  disk_->lose_power();
+  options_.crashed = since_last_join_;
+}
+
+void ServerHost::lose_disk() {
+  disk_->replace();
+  options_.crashed = since_last_join_ = {};
 }
 
 ServerHost ServerHost::move_to(Host& host) {
   ServerOptions options = options_;
   options.entry.address = host.options().address;
-  return std::exchange(*this, ServerHost(host, std::move(options)));
+  ServerHost successor(host, std::move(options));
+  if (disk_) successor.add_disk(host.id());
+  return std::exchange(*this, std::move(successor));
 }
 
 void NodeHost::start() {

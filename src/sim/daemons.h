@@ -3,7 +3,9 @@
 
 #include "agent/agent.h"
 #include "agent/planner.h"
+#include "server/disk/omission.h"
 #include "server/server.h"
+#include "sim/disk.h"
 #include "sim/host.h"
 #include "sim/node_machine.h"
 
@@ -22,22 +24,29 @@ struct SavedData {
   std::vector<std::uint64_t> unjoined;
   std::vector<Coverage> coverage;
   std::vector<Block> blocks;
+  std::vector<Omission> omissions;
 };
 
 class ServerHost {
  public:
   ServerHost(Host& host, ServerOptions options) : host_(&host), options_(std::move(options)) {}
 
+  // Before its first start.
+  void add_disk(std::uint64_t seed);
   // As a new incarnation. `saved` may be null.
   void start(const SavedData* saved);
   [[nodiscard]] SavedData save() const;
   void stop(bool host_stays_up);
+  // These two are for one that is stopped.
+  void lose_power();
+  void lose_disk();
   // Its next start is on this host. Returns the process that it leaves behind, which runs on.
   ServerHost move_to(Host& host);
   // From its next start on.
   void set_capacity(std::uint64_t blocks) { options_.entry.capacity_blocks = blocks; }
 
   [[nodiscard]] Host& host() const { return *host_; }
+  [[nodiscard]] Disk& disk() const { return *disk_; }
   // Null while it is stopped.
   [[nodiscard]] Server* server() const { return server_.get(); }
   [[nodiscard]] std::uint64_t incarnation() const { return options_.entry.incarnation; }
@@ -45,6 +54,8 @@ class ServerHost {
  private:
   Host* host_;
   ServerOptions options_;
+  std::unique_ptr<Disk> disk_;
+  std::vector<std::uint64_t> since_last_join_;  // The incarnations.
   std::unique_ptr<Server> server_;
 };
 

@@ -32,5 +32,15 @@ TEST(FaultDrill, WithOneCopyItReportsLostWritesButNoWrongAnswer) {
   EXPECT_EQ(figure(result, "wrong_reads"), 0);
 }
 
+// With two servers destroyed, and then twice in a row.
+TEST(FaultDrill, WhatWasSyncedOutlastsPowerCuts) {
+  const CaseResult result = faults_cases()[2].run({.length = 0.25});
+  SCOPED_TRACE(format_case(result));
+  EXPECT_EQ(figure(result, "wrong_reads"), 0);
+  EXPECT_EQ(figure(result, "lost_synced_regions"), 0);
+  EXPECT_EQ(figure(result, "faults"), 2);
+  EXPECT_GE(figure(result, "synced_regions"), 12);
+}
+
 }  // namespace
 }  // namespace ff

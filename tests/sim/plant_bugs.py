@@ -35,6 +35,7 @@ class Bug(NamedTuple):
     in_rights: bool = False
     in_leases: bool = False
     in_answers: bool = False
+    in_disks: bool = False
 
 
 def with_option(words: list[str], option: str, value: Path) -> list[str]:
@@ -131,6 +132,8 @@ def is_caught(bug: Bug) -> bool:
             return suite_catches("Rights", bug, objects, Path(name))
         if bug.in_leases:
             return suite_catches("Leases", bug, objects, Path(name))
+        if bug.in_disks:
+            return suite_catches("Disks", bug, objects, Path(name))
         if bug.in_answers:
             return suite_catches("Answers", bug, objects, Path(name))
         return (

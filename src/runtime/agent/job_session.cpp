@@ -129,6 +129,10 @@ class JobSession {
         return grow(call);
       case JobVerb::kRefresh:
         return refresh(handle(call.handle));
+      case JobVerb::kSync: {
+        const RegionId region = call.handle != 0 ? handle(call.handle).region : 0;
+        return {.sync = node_.catalog.sync(tenant_.id, region, call.sync_up_to)};
+      }
       case JobVerb::kList:
         return {.listed = node_.catalog.list(tenant_.id, call.query)};
       case JobVerb::kDeclareIndex:

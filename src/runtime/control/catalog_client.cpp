@@ -94,6 +94,11 @@ class RemoteCatalog final : public CatalogClient {
     return unpack<ListPage>(reply.get<std::string>());
   }
 
+  SyncState sync(TenantId tenant, RegionId region, std::uint64_t up_to) override {
+    const Json reply = call("/sync", {{"tenant", tenant}, {"region", region}, {"up_to", up_to}});
+    return unpack<SyncState>(reply.get<std::string>());
+  }
+
   RegionAnswers publish(const JobRef& job, const std::vector<RegionId>& regions, Epoch map_epoch,
                         Nanos deadline) override {
     const Json request{

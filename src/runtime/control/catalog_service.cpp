@@ -11,6 +11,7 @@
 #include "controller/footprint.h"
 #include "runtime/catalog_client.h"
 #include "runtime/control/crypto.h"
+#include "runtime/control/disk_status.h"
 
 namespace ff {
 namespace {
@@ -276,20 +277,23 @@ Json list_regions(const Json& request, const State& state, Edit& /*edit*/) {
   Json rows = Json::array();
   constexpr std::size_t kPageRows = 2048;
   const auto& regions = state.catalog.regions();
+  const std::vector<RegionId> missing = state.feed->disks.missing(clock_now());
   for (auto next = regions.upper_bound(request.value("after", RegionId{0}));
        next != regions.end() && rows.size() < kPageRows; ++next) {
     const auto& [id, region] = *next;
     if (!state.catalog.tenants().contains(region.tenant)) continue;
-    rows.push_back({{"id", id},
-                    {"tenant", state.catalog.tenant(region.tenant).name},
-                    {"name", region.spec.name},
-                    {"size_bytes", region.info.size_bytes},
-                    {"kind", kKinds.at(static_cast<std::size_t>(region.info.kind))},
-                    {"published", region.published},
-                    {"replaced", region.replaced},
-                    {"node", region.creator.node},
-                    {"servers", servers_of(region.info, *state.map)},
-                    {"lost_blocks", lost_blocks(region.info, *state.map)}});
+    rows.push_back(
+        {{"id", id},
+         {"tenant", state.catalog.tenant(region.tenant).name},
+         {"name", region.spec.name},
+         {"size_bytes", region.info.size_bytes},
+         {"kind", kKinds.at(static_cast<std::size_t>(region.info.kind))},
+         {"published", region.published},
+         {"replaced", region.replaced},
+         {"node", region.creator.node},
+         {"servers", servers_of(region.info, *state.map)},
+         {"lost_blocks",
+          comes_back_from_disk(region.info, missing) ? 0 : lost_blocks(region.info, *state.map)}});
   }
   return rows;
 }
@@ -391,7 +395,7 @@ bool does_harm_if_late(Call call) {
   return std::ranges::count(kChanges, call) != 0;
 }
 
-constexpr std::array<std::pair<const char*, Call>, 29> kCalls{{
+constexpr std::array<std::pair<const char*, Call>, 30> kCalls{{
     {"/agent/confirm", confirm_agent},
     {"/agent/end", end_agent},
     {"/agent/hidden", hidden_regions},
@@ -415,6 +419,7 @@ constexpr std::array<std::pair<const char*, Call>, 29> kCalls{{
     {"/region/resolve", resolve_region},
     {"/server/drain", drain},
     {"/settle", settle},
+    {"/sync", sync_state},
     {"/tenant/add", add_tenant},
     {"/tenant/authenticate", authenticate},
     {"/tenant/list", list_tenants},

@@ -5,9 +5,11 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/clock.h"
 #include "base/size.h"
 #include "controller/capacity.h"
 #include "controller/forgetting.h"
+#include "runtime/control/disk_status.h"
 #include "runtime/http/http_client.h"
 #include "runtime/server/saved_file.h"
 
@@ -126,6 +128,26 @@ std::vector<bool> damaged_shards(const ClusterMap& map, const std::vector<Server
   return damaged;
 }
 
+std::ptrdiff_t count_lost_shards(const Ledger::State& state) {
+  const auto& shards = state.map->shards;
+  const RegionId below = std::ranges::max_element(shards, {}, &ShardConfig::lost_below)->lost_below;
+  const std::vector<RegionId> missing = state.feed->disks.missing(clock_now());
+  std::vector<RegionId> regions;
+  for (const auto& [id, region] : state.catalog.regions()) {
+    if (id >= below) break;
+    if (!comes_back_from_disk(region.info, missing)) regions.push_back(id);
+  }
+  return std::ranges::count_if(shards, [&](const ShardConfig& shard) {
+    const auto is_next_lost = [&](RegionId from) {
+      const auto next = std::ranges::lower_bound(regions, from);
+      return next != regions.end() && shard.is_lost(*next);
+    };
+    return is_next_lost(0) || std::ranges::any_of(shard.eras, [&](const Era& era) {
+             return is_next_lost(era.from) || std::ranges::any_of(era.also, is_next_lost);
+           });
+  });
+}
+
 }  // namespace
 
 void confirm_crashes(const ClusterConfig& config, std::vector<ServerReport>& reports) {
@@ -187,16 +209,6 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
     map.servers[id].up &=
         reports[id].heard && reports[id].incarnation == map.servers[id].incarnation;
   }
-  const auto& regions = state.catalog.regions();
-  const auto is_lost = [&](const ShardConfig& shard) {
-    const auto is_next_lost = [&](RegionId from) {
-      const auto next = regions.lower_bound(from);
-      return next != regions.end() && shard.is_lost(next->first);
-    };
-    return is_next_lost(0) || std::ranges::any_of(shard.eras, [&](const Era& era) {
-             return is_next_lost(era.from) || std::ranges::any_of(era.also, is_next_lost);
-           });
-  };
   const bool has_two_hosts = spans_hosts(map);
   const bool has_two_racks = spans_racks(map);
   std::ptrdiff_t degraded = 0;
@@ -230,25 +242,27 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
   const bool is_at_rest = !is_cut_off && degraded == 0 && !is_arriving &&
                           std::ranges::none_of(map.shards, &ShardConfig::filling) &&
                           rebalance(map, holdings, reserved).epoch == map.epoch;
-  return {{"problems", describe_want_of_room(map, reserved, is_at_rest ? on_one_host : 0,
-                                             is_at_rest ? in_one_rack : 0)},
-          {"epoch", map.epoch},
-          {"copies", map.copies},
-          {"shards", map.shards.size()},
-          {"degraded_shards", is_cut_off ? Json() : Json(degraded + on_one_host + in_one_rack)},
-          {"unavailable_shards", unavailable},
-          {"shards_on_one_host", on_one_host},
-          {"shards_in_one_rack", in_one_rack},
-          {"shards_away", away},
-          {"shards_without_room", count_without_room(*state.map, holdings)},
-          {"moving_shards", moving},
-          {"lost_shards", std::ranges::count_if(map.shards, is_lost)},
-          {"balanced", is_at_rest && on_one_host + in_one_rack == 0},
-          {"room_bytes", room_blocks(*state.map) * kBlockBytes},
-          {"reserved_bytes", reserved * kBlockBytes},
-          {"regions", regions.size()},
-          {"tenants", state.catalog.tenants().size()},
-          {"servers", describe_servers(map, reports)}};
+  Json status{{"problems", describe_want_of_room(map, reserved, is_at_rest ? on_one_host : 0,
+                                                 is_at_rest ? in_one_rack : 0)},
+              {"epoch", map.epoch},
+              {"copies", map.copies},
+              {"shards", map.shards.size()},
+              {"degraded_shards", is_cut_off ? Json() : Json(degraded + on_one_host + in_one_rack)},
+              {"unavailable_shards", unavailable},
+              {"shards_on_one_host", on_one_host},
+              {"shards_in_one_rack", in_one_rack},
+              {"shards_away", away},
+              {"shards_without_room", count_without_room(*state.map, holdings)},
+              {"moving_shards", moving},
+              {"lost_shards", count_lost_shards(state)},
+              {"balanced", is_at_rest && on_one_host + in_one_rack == 0},
+              {"room_bytes", room_blocks(*state.map) * kBlockBytes},
+              {"reserved_bytes", reserved * kBlockBytes},
+              {"regions", state.catalog.regions().size()},
+              {"tenants", state.catalog.tenants().size()},
+              {"servers", describe_servers(map, reports)}};
+  describe_disks(state, status);
+  return status;
 }
 
 }  // namespace ff

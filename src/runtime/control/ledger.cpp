@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "runtime/control/crypto.h"
+#include "runtime/control/disk_status.h"
 #include "runtime/control/wait_until.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/net/memory_reserve.h"
@@ -304,7 +305,7 @@ void Ledger::load() {
   std::optional<State> state;
   const auto build = [&] {
     if (state) return state->map;
-    state = State{.leases = &feed_->leases};
+    state = State{.leases = &feed_->leases, .feed = feed_};
     records.for_each([&](const auto& key, const auto& value) { state->apply(key, value); });
     return state->map;
   };
@@ -317,6 +318,7 @@ void Ledger::load() {
   records_ = std::move(records);
   adopt_head(*head);
   feed_->deletions.restart(state->catalog.deleted_regions());
+  feed_->seals.restart(seals_in(*state));
   const std::lock_guard lock(peek_);
   std::swap(state_, *state);
   feed_->leases.restart(state_.sequence, state_.catalog.standings(),
@@ -385,6 +387,7 @@ void Ledger::adopt(std::span<const Edit> commits) {
     ++state_.sequence;
     const std::vector<CatalogChange> changes = state_.catalog.changes_in(edit);
     for (const auto& [key, value] : edit) state_.apply(key, value);
+    feed_->seals.add(seals_in(state_, &edit));
     feed_->on_commit(state_.catalog.standings(), changes, clock_now());
   }
 }

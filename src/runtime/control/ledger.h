@@ -32,6 +32,7 @@ class Ledger {
     StoredMap stored_map;
     Sequence sequence = 0;        // Of the last commit.
     LeaseBook* leases = nullptr;  // Only in memory, so a decision changes it at once.
+    std::shared_ptr<const CatalogFeed> feed = std::make_shared<CatalogFeed>();
 
     void apply(const std::string& key, const std::optional<std::string>& value);
   };
@@ -137,7 +138,7 @@ class Ledger {
   CommitLog log_;
 
   mutable std::mutex peek_;  // Held while the state changes.
-  State state_{.leases = &feed_->leases};
+  State state_{.leases = &feed_->leases, .feed = feed_};
   std::string read_problem_ = "etcd has not answered yet";
   std::string commit_problem_;
   std::string room_problem_;

@@ -3,6 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/pack.h"
+#include "protocol/sync.h"
 #include "runtime/control/crypto.h"
 #include "runtime/local/processes.h"
 
@@ -117,6 +119,14 @@ void OperatorClient::grant(const std::string& owner, const std::string& region,
 
 void OperatorClient::set_draining(ServerId server, bool draining) const {
   controllers_.change("/server/drain", {{"server", server}, {"draining", draining}});
+}
+
+void OperatorClient::sync() const {
+  constexpr Nanos kPatienceNs = 30 * kSecond;
+  const auto ask = [&](std::uint64_t up_to) {
+    return unpack<SyncState>(controllers_.call("/sync", {{"up_to", up_to}}).get<std::string>());
+  };
+  await_sync(ask, kPatienceNs);
 }
 
 }  // namespace ff

@@ -49,6 +49,8 @@ class OperatorClient {
 
   // Starts or cancels the moving of every copy off a server. A restart cancels it too.
   void set_draining(ServerId server, bool draining) const;
+  // Returns once all that was sealed before it is on the servers' disks.
+  void sync() const;
 
  private:
   const ClusterConfig& config_;

@@ -57,10 +57,10 @@ void copy_folder(const fs::path& from, const fs::path& to) {
 void erase_files(const fs::path& folder) {
   TermRecord::erase(folder);
   const std::string daemon = "@(etcd|controller|server|agent)-+([0-9])";
-  remove_matches(folder,
-                 daemon +
-                     ".@(mark|sock|pulse|holds|roll?(-+([0-9]))|tally|owner|data?(.partial|.@("
-                     "damaged|unused|stray)?(-+([0-9]))))");
+  remove_matches(
+      folder, daemon +
+                  ".@(mark|sock|pulse|holds|roll?(-+([0-9]))|tally|owner|sealed|data?(.partial|.@("
+                  "damaged|unused|stray)?(-+([0-9]))))");
   for (const auto& [name, pattern] :
        {std::pair<const char*, std::string>{"etcd",
                                             "@(member-+([0-9])?(.stamp*)|?(peer-)+([0-9]):0)"},

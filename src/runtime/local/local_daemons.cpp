@@ -184,7 +184,10 @@ void LocalDaemons::stop_server(std::size_t id) const {
 void LocalDaemons::require_room_to_save() const {
   std::uint64_t needed = 0;
   for (const Json& server : operators_->status().value("servers", Json::array())) {
-    if (server["up"]) needed += server["used_bytes"].get<std::uint64_t>() * 102 / 100;
+    const auto used = server["used_bytes"].get<std::uint64_t>();
+    // Up to a third of what the disks have is a copy that is in no memory.
+    const auto on_disk = server.value("disk_bytes", std::uint64_t{0}) / 3 * 2;
+    if (server["up"]) needed += (used - std::min(used, on_disk)) * 102 / 100;
   }
   if (const std::uint64_t free = fs::space(config_.directory).available; free < needed) {
     fail(FF_FULL, "the regions need {} in {}, which has {} free: make room, or use --erase",

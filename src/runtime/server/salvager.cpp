@@ -204,14 +204,16 @@ void Salvager::salvage(const fs::path& path, Save& save, const std::stop_token& 
     incomplete.insert(shard);
     return false;
   };
-  for_each_saved_block(in.seekg(0), id_, is_wanted, [&](ShardId shard, const BlockCopy& block) {
-    const Recovery& recovery = wanted.at(shard);
-    if (checksum(block.key, block.data) == block.crc) {
-      courier.add({++last_id_, recovery.reset_epoch, recovery.era_end, shard, block});
-    } else {
-      incomplete.insert(shard);
-    }
-  });
+  for_each_saved_block(
+      in.seekg(0), id_, file_.sealed_folder(), is_wanted,
+      [&](ShardId shard, const BlockCopy& block) {
+        const Recovery& recovery = wanted.at(shard);
+        if (checksum(block.key, block.data) == block.crc) {
+          courier.add({++last_id_, recovery.reset_epoch, recovery.era_end, shard, block});
+        } else {
+          incomplete.insert(shard);
+        }
+      });
   courier.flush();
 
   std::erase_if(wanted, [&](const auto& each) { return courier.has_put_off(each.first); });

@@ -10,7 +10,10 @@
 #include "base/file_descriptor.h"
 #include "base/files.h"
 #include "base/pack.h"
+#include "runtime/server/omissions.h"
 #include "runtime/server/postscripts.h"
+#include "server/debts.h"
+#include "server/disk/archive.h"
 
 namespace ff {
 namespace {
@@ -28,6 +31,7 @@ enum class Kind : std::uint32_t {
   kEnd,
   kLayout,
   kIndex,
+  kOmission,
 };
 
 struct SectionHeader {
@@ -69,7 +73,7 @@ struct SavedBlock {
   BlockCopy copy;
 
   FF_FIELDS(shard, copy.key.region, copy.key.block, copy.version, copy.crc, copy.doubtful,
-            copy.writes)
+            copy.writes, copy.debts)
 };
 
 // Format 1 kept the records of writes in another form. They are skipped: the agents that could
@@ -232,7 +236,8 @@ Start read_start(SectionReader& reader, ServerId id) {
 
 void read_blocks(SectionReader& reader, const Start& start,
                  const std::function<bool(ShardId, BlockKey)>& is_wanted,
-                 const std::function<void(ShardId, const BlockCopy&)>& visit) {
+                 const std::function<void(ShardId, const BlockCopy&)>& visit,
+                 const std::function<void(Omission)>& note_omission) {
   const std::uint32_t version = start.version;
   const auto offer = [&](SavedBlock block) {
     reader.require(block.shard < start.server.map.shards.size(), "names an unknown shard");
@@ -246,22 +251,31 @@ void read_blocks(SectionReader& reader, const Start& start,
     } else if (kind == Kind::kBlock && version < 3) {
       offer(version == 1 ? reader.body<SavedBlockOfFormatOne>(kBlockBytes).block
                          : reader.body<SavedBlock>(kBlockBytes));
+    } else if (kind == Kind::kOmission) {
+      auto omission = reader.body<Omission>();
+      reader.require(omission.segment.shard < start.server.map.shards.size(),
+                     "names an unknown shard");
+      note_omission(std::move(omission));
     } else {
       reader.require(kind == Kind::kRecord && version == 1, "is of an unknown kind");
     }
   }
 }
 
-void for_each_block(const Server& server, const std::function<void(const SavedBlock&)>& visit) {
+void for_each_block(const Server& server, const std::vector<Omission>& omissions,
+                    const std::function<void(const SavedBlock&)>& visit) {
+  const OmittedBlocks omitted(omissions);
   for (std::size_t index = 0; index < server.map()->shards.size(); ++index) {
     const auto shard = static_cast<ShardId>(index);
-    server.for_each_block(shard, [&](const BlockCopy& copy) { visit({shard, copy}); });
+    server.for_each_block(shard, [&](const BlockCopy& copy) {
+      if (!omitted.contains(shard, copy.key)) visit({shard, copy});
+    });
   }
 }
 
 // Returns the number of blocks.
 std::uint64_t write_head(const Server& server, ServerId id, const Layout& layout,
-                         std::ostream& out) {
+                         const std::vector<Omission>& omissions, std::ostream& out) {
   SectionWriter writer(out);
   writer.write(Kind::kFormat, pack(kSavedDataVersion));
   writer.write(layout);
@@ -271,10 +285,11 @@ std::uint64_t write_head(const Server& server, ServerId id, const Layout& layout
   std::uint64_t blocks = 0;
   std::size_t entries = 0;
   std::vector<SavedBlock> index;
-  for_each_block(server, [&](const SavedBlock& block) {
+  for (const Omission& omission : omissions) writer.write(Kind::kOmission, pack(omission));
+  for_each_block(server, omissions, [&](const SavedBlock& block) {
     ++blocks;
     index.push_back(block);
-    entries += 1 + block.copy.writes.size();
+    entries += 1 + block.copy.writes.size() + block.copy.debts.size() / sizeof(DebtHead);
     if (entries < kIndexEntries) return;
     writer.write(Kind::kIndex, pack(std::exchange(index, {})));
     entries = 0;
@@ -286,13 +301,14 @@ std::uint64_t write_head(const Server& server, ServerId id, const Layout& layout
 
 fs::path partial_of(const fs::path& file) { return file.string() + ".partial"; }
 
-FileDescriptor write_synced(const Server& server, ServerId id, const fs::path& path) {
+FileDescriptor write_synced(const Server& server, ServerId id, const fs::path& path,
+                            const std::vector<Omission>& omissions) {
   // Tenants' data is for the daemon's user alone, from the first byte.
   unlink(path.c_str());
   FileDescriptor created(check_system(
       open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR), "open"));
   std::ofstream out(path, std::ios::binary);
-  write_saved_data(server, id, out);
+  write_saved_data(server, id, out, omissions);
   out.close();
   if (!out) check_system(-1, "write", FF_FULL);
   check_system(fsync(created.get()), "fsync");
@@ -301,12 +317,14 @@ FileDescriptor write_synced(const Server& server, ServerId id, const fs::path& p
 
 }  // namespace
 
-void write_saved_data(const Server& server, ServerId id, std::ostream& out) {
+void write_saved_data(const Server& server, ServerId id, std::ostream& out,
+                      const std::vector<Omission>& omissions) {
   Layout layout;
-  layout.blocks = write_head(server, id, layout, out);
+  layout.blocks = write_head(server, id, layout, omissions, out);
   layout.head_bytes = static_cast<std::uint64_t>(out.tellp());
-  for_each_block(server, [&](const SavedBlock& block) { write_bytes(out, block.copy.data); });
-  write_head(server, id, layout, out);
+  for_each_block(server, omissions,
+                 [&](const SavedBlock& block) { write_bytes(out, block.copy.data); });
+  write_head(server, id, layout, omissions, out);
   SectionWriter(out, kLayoutPlace).write(layout);
   // The first head was written before the layout was known.
   SectionWriter start(out.seekp(0));
@@ -325,7 +343,8 @@ void read_saved_data(std::istream& in, ServerId id, Server& server) {
       [&](ShardId shard, const BlockCopy& block) {
         if (!server.restore(shard, block))
           fail(FF_FULL, "it holds more blocks than the server's capacity");
-      });
+      },
+      [&](Omission omission) { server.archive().add(std::move(omission)); });
 }
 
 SavedOrigin read_origin(std::istream& in, ServerId id) {
@@ -342,11 +361,17 @@ SavedOrigin read_origin(std::istream& in, ServerId id) {
   return {saved.incarnation, std::move(saved.unjoined), MapName::of(saved.map), std::move(shards)};
 }
 
-void for_each_saved_block(std::istream& in, ServerId id,
+void for_each_saved_block(std::istream& in, ServerId id, const fs::path& sealed_folder,
                           const std::function<bool(ShardId, BlockKey)>& is_wanted,
                           const std::function<void(ShardId, const BlockCopy&)>& visit) {
   SectionReader reader(in);
-  read_blocks(reader, read_start(reader, id), is_wanted, visit);
+  const Start start = read_start(reader, id);
+  read_blocks(reader, start, is_wanted, visit, [&](const Omission& omission) {
+    const Segment& segment = omission.segment;
+    if (!is_wanted(segment.shard, {segment.region, segment.first})) return;
+    for_each_omitted_block(omission, start.server.map.cluster_id, sealed_folder,
+                           std::bind_front(visit, segment.shard));
+  });
 }
 
 fs::path free_name(const fs::path& file, std::string_view ending) {
@@ -363,11 +388,12 @@ fs::path set_aside(const fs::path& file, std::string_view ending) {
   return place;
 }
 
-void save_server(const Server& server, ServerId id, const fs::path& file) {
+void save_server(const Server& server, ServerId id, const fs::path& file,
+                 const std::vector<Omission>& omissions) {
   const fs::path partial = partial_of(file);
   bool may_be_in_place = false;
   try {
-    const FileDescriptor written = write_synced(server, id, partial);
+    const FileDescriptor written = write_synced(server, id, partial, omissions);
     const int renamed = rename(partial.c_str(), file.c_str());
     may_be_in_place = renamed == 0 || errno == EIO;
     check_system(renamed, "rename");

@@ -8,6 +8,8 @@
 
 #include "base/files.h"
 #include "base/pack.h"
+#include "runtime/server/file_storage.h"
+#include "runtime/server/omissions.h"
 #include "runtime/server/postscripts.h"
 
 namespace ff {
@@ -41,6 +43,13 @@ void SavedFile::Note::add_to(std::vector<std::uint64_t>& unjoined, std::uint64_t
   }
 }
 
+std::vector<std::uint64_t> SavedFile::Note::crashed() const {
+  std::vector<std::uint64_t> owners = predecessors;
+  owners.push_back(owner);
+  owners.erase(owners.begin(), unsaved == 0 ? owners.end() : std::ranges::find(owners, unsaved));
+  return owners;
+}
+
 SavedFile::SavedFile(const fs::path& directory, ServerOptions options)
     : options_(std::move(options)),
       file_(path_in(directory, options_.id)),
@@ -50,8 +59,14 @@ fs::path SavedFile::path_in(const fs::path& directory, ServerId id) {
   return directory / fmt::format("server-{}.data", id);
 }
 
+fs::path SavedFile::sealed_folder() const {
+  return FileStorage::path_in(file_.parent_path(), options_.id);
+}
+
 std::unique_ptr<Server> SavedFile::load(Network& network) {
-  std::unique_ptr<Server> server = load_server(options_, network, file_);
+  ServerOptions options = options_;
+  options.crashed = read_note().crashed();
+  std::unique_ptr<Server> server = load_server(options, network, file_);
   if (server->saved_incarnation() != 0) own_ = stamp();
   Note note = read_note();
   named_ = server->unjoined_incarnations();
@@ -81,6 +96,7 @@ void SavedFile::note_joining(MapPtr map) {
   Note note = read_note();
   if (note.owner != options_.entry.incarnation) return;
   note.joined = MapName::of(*joined_);
+  note.unsaved = note.owner;
   try_to_write(note);
 }
 
@@ -100,6 +116,9 @@ void SavedFile::settle(bool has_resumed) {
 
 fs::path SavedFile::save(const Server& server) {
   if (server.has_joined()) settle(server.has_resumed());
+  if (Note note = read_note(); std::exchange(note.unsaved, 0) == options_.entry.incarnation) {
+    try_to_write(note);
+  }
   try {
     if (has_lost_its_place()) {
       fs::path aside = free_name(file_, "stray");
@@ -112,7 +131,7 @@ fs::path SavedFile::save(const Server& server) {
       spdlog::warn("{} was put there after this server started, and is now {}", file_.string(),
                    set_aside(file_, "unused").filename().string());
     }
-    save_server(server, options_.id, file_);
+    save_server(server, options_.id, file_, omissions_of(server, sealed_folder()));
     return file_;
   } catch (const fs::filesystem_error& error) {
     fail(FF_UNAVAILABLE, "can't save {}: {}", file_.string(), error.code().message());

@@ -14,6 +14,7 @@ class SavedFile {
 
   static std::filesystem::path path_in(const std::filesystem::path& directory, ServerId id);
   [[nodiscard]] const std::filesystem::path& path() const { return file_; }
+  [[nodiscard]] std::filesystem::path sealed_folder() const;
 
   // As load_server. It comes first.
   std::unique_ptr<Server> load(Network& network);
@@ -44,9 +45,11 @@ class SavedFile {
     MapName joined;                           // Of the last owner that has joined.
     // Only ever taken over from a note of format 3, whose saves don't say this themselves.
     Unjoined of_old_saves;
+    std::uint64_t unsaved = 0;  // The last owner that has joined, until it begins to save.
 
+    [[nodiscard]] std::vector<std::uint64_t> crashed() const;  // As in DiskReport.
     void add_to(std::vector<std::uint64_t>& unjoined, std::uint64_t saved) const;
-    FF_FIELDS(owner, predecessors, joined, of_old_saves)
+    FF_FIELDS(owner, predecessors, joined, of_old_saves, unsaved)
   };
   struct NoteOfFormatThree;
 

@@ -9,6 +9,7 @@
 #include "runtime/host.h"
 #include "runtime/http/admin_server.h"
 #include "runtime/net/knock.h"
+#include "runtime/server/file_storage.h"
 #include "runtime/server/page_warmer.h"
 #include "runtime/server/salvager.h"
 #include "runtime/server/save_state.h"
@@ -21,7 +22,8 @@
 namespace ff {
 namespace {
 
-ServerOptions server_options(const ClusterConfig& config, ServerId id, std::uint64_t incarnation) {
+ServerOptions server_options(const ClusterConfig& config, ServerId id, std::uint64_t incarnation,
+                             Storage& storage) {
   const ServerConfig& own = config.servers[id];
   return {.id = id,
           .entry = {.incarnation = incarnation,
@@ -31,7 +33,8 @@ ServerOptions server_options(const ClusterConfig& config, ServerId id, std::uint
                     .rack = own.rack},
           .controllers = config.controller_addresses(),
           .timing = config.timing,
-          .link = config.link};
+          .link = config.link,
+          .storage = &storage};
 }
 
 HostOptions host_options(const ClusterConfig& config, ServerId id, std::uint64_t incarnation) {
@@ -48,7 +51,8 @@ class ServerDaemon {
   ServerDaemon(const ClusterConfig& config, ServerId id)
       : config_(config),
         id_(id),
-        file_(config.directory, server_options(config, id, incarnation_)),
+        storage_(FileStorage::path_in(config.directory, id)),
+        file_(config.directory, server_options(config, id, incarnation_, storage_)),
         hosts_(host_options(config, id, incarnation_)),
         admin_(std::make_unique<AdminServer>(
             AdminOptions{config.servers[id].admin, config.secret, "server"})),
@@ -208,6 +212,7 @@ class ServerDaemon {
   const ClusterConfig& config_;
   const ServerId id_;
   const std::uint64_t incarnation_ = random_id();
+  FileStorage storage_;
   SavedFile file_;
   ServerHosts hosts_;
   Host* const host_ = &hosts_.main();

@@ -6,6 +6,7 @@
 #include "base/interrupt.h"
 #include "base/parallel.h"
 #include "bench/drills/faults/findings.h"
+#include "bench/drills/faults/power.h"
 #include "bench/loader.h"
 #include "bench/progress.h"
 
@@ -211,7 +212,8 @@ std::vector<DrillCase> faults_cases() {
     return [deck](const DrillOptions& options) { return FaultDrill(options).run(deck); };
   };
   return {{"everything", true, with(Deck::kEveryKind)},
-          {"failover", false, with(Deck::kServerKills)}};
+          {"failover", false, with(Deck::kServerKills)},
+          {"power", false, run_power_case}};
 }
 
 }  // namespace ff

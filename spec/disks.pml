@@ -1,0 +1,83 @@
+/*
+ * One segment on the disks of four servers. Each map makes three of them its keepers, servers learn of
+ * maps late, messages are held up, and the power fails everywhere at any time.
+ *
+ * Checked: once `sync` has returned, three disks have a copy that a loss of power would leave whole.
+ * Each WITHOUT_ macro takes out one rule of docs/disks.md, and the check must then fail.
+ */
+#define EPOCHS 3
+#define ALL 15
+#define BIT(s) (1 << (s))
+#define HAS(set, s) ((set) >> (s) & 1)
+#define DROP(set, s) set = set & ~BIT(s)
+#define ADD(set, s) set = set | BIT(s)
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
+
+/* Servers 0 and 1 take turns at being left out. */
+#define KEEPERS(e) (ALL & ~BIT((e) % 2))
+
+byte epoch = 1, map_of[4] = 1;
+/* Sets of servers: whose file has its name, has that name synced, and has its bytes synced. */
+byte named, name_synced, bytes_synced;
+/* The controller: the map under which each server last said that it lacks nothing. */
+byte reported[4];
+bool has_returned;
+/* A server that wants to free its file: under which map it has asked, and who has said yes. */
+byte asked_under[2], vouched[2];
+
+#ifdef WITHOUT_SYNCING_THE_FOLDER
+#define KEPT named
+#else
+#define KEPT name_synced
+#endif
+#ifdef WITHOUT_REPORTS_UNDER_ONE_MAP
+#define HAS_REPORTED(s) (reported[s] != 0)
+#else
+#define HAS_REPORTED(s) (reported[s] == epoch)
+#endif
+#define IS_DONE(s) (!HAS(KEEPERS(epoch), s) || HAS_REPORTED(s))
+#define KEEPS(s) HAS(KEEPERS(map_of[s]), s)
+#ifdef WITHOUT_ANSWERS_UNDER_THE_SAME_MAP
+#define MAY_ANSWER(s, asker) (asked_under[asker] != 0)
+#else
+#define MAY_ANSWER(s, asker) (asked_under[asker] == map_of[s])
+#endif
+#ifdef WITHOUT_EVERY_KEEPERS_WORD
+#define MAY_FREE(s) (vouched[s] != 0)
+#else
+#define MAY_FREE(s) (asked_under[s] != 0 && vouched[s] == KEEPERS(asked_under[s]))
+#endif
+#define ANSWERS(asker) (_pid != asker && HAS(KEPT, _pid) && MAY_ANSWER(_pid, asker))
+
+active [4] proctype server() {
+end:
+  do
+  :: d_step { map_of[_pid] < epoch ->
+       map_of[_pid]++;
+       if :: _pid < 2 -> asked_under[_pid] = 0; vouched[_pid] = 0 :: else fi }
+  :: d_step { KEEPS(_pid) && !HAS(named, _pid) ->
+#ifndef WITHOUT_SYNCING_THE_FILE
+       ADD(bytes_synced, _pid);
+#endif
+       ADD(named, _pid) }
+  :: d_step { HAS(named, _pid) -> ADD(name_synced, _pid) }
+  :: d_step { !has_returned && (!KEEPS(_pid) || HAS(KEPT, _pid)) -> reported[_pid] = map_of[_pid] }
+  :: d_step { _pid < 2 && !KEEPS(_pid) && HAS(named, _pid) -> asked_under[_pid] = map_of[_pid] }
+  :: d_step { ANSWERS(0) -> ADD(vouched[0], _pid) }
+  :: d_step { ANSWERS(1) -> ADD(vouched[1], _pid) }
+  :: d_step { _pid < 2 && MAY_FREE(_pid) ->
+       DROP(named, _pid); DROP(name_synced, _pid); DROP(bytes_synced, _pid) }
+  od
+}
+
+active proctype controller() {
+end:
+  do
+  :: d_step { epoch < EPOCHS -> epoch++ }
+  :: d_step { IS_DONE(0) && IS_DONE(1) && IS_DONE(2) && IS_DONE(3) ->
+       has_returned = true; reported[0] = 0; reported[1] = 0; reported[2] = 0; reported[3] = 0 }
+  :: d_step { /* The power fails. */
+       assert(!has_returned || COUNT(name_synced & bytes_synced) >= 3);
+       named = name_synced; bytes_synced = bytes_synced & named }
+  od
+}

@@ -1,0 +1,32 @@
+// The C ABI's calls that wait for the servers' disks.
+#include "base/clock.h"
+#include "client/c_api.h"
+
+namespace {
+
+void await_disks(ff::ClientJob& job, ff::HandleId handle) {
+  const auto ask = [&](std::uint64_t up_to) {
+    const ff::JobCall call{.verb = ff::JobVerb::kSync, .handle = handle, .sync_up_to = up_to};
+    return job.link().call(call, job.call_deadline()).sync;
+  };
+  ff::await_sync(ask, job.call_deadline() - ff::clock_now());
+}
+
+}  // namespace
+
+ff_status ff_sync(ff_job* job) {
+  return ff::guarded([&] {
+    ff::require(job);
+    await_disks(job->client, 0);
+  });
+}
+
+ff_status ff_sync_region(ff_region* region) {
+  return ff::guarded([&] {
+    ff::require(region);
+    if (region->handle->info().sealed_epoch == 0) {
+      ff::fail(FF_INVALID, "only a region that has been sealed is kept on disk");
+    }
+    await_disks(region->job->client, region->handle->number);
+  });
+}

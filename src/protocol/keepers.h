@@ -1,0 +1,32 @@
+// Which servers keep a shard's sealed blocks on their disks. It follows from the map alone, so all
+// who have the same map agree, and nothing is committed for it.
+#pragma once
+
+#include "protocol/cluster_map.h"
+
+namespace ff {
+
+class Keepers {
+ public:
+  // The map must outlive it.
+  explicit Keepers(const ClusterMap& map);
+
+  // How many disks each segment belongs on.
+  [[nodiscard]] std::size_t wanted() const { return wanted_; }
+  // The shard's copies that are up, and then others. Fewer than are wanted if too few are up.
+  [[nodiscard]] std::vector<ServerId> of(ShardId shard) const;
+  [[nodiscard]] bool includes(ShardId shard, ServerId server) const;
+  // The keeper that serves the shard's sealed regions while it waits for servers that are down.
+  // Usually kNoServer.
+  [[nodiscard]] ServerId stand_in(ShardId shard) const;
+
+ private:
+  [[nodiscard]] const std::vector<ServerId>& candidates(GroupId group) const;
+
+  const ClusterMap& map_;
+  std::size_t wanted_ = 0;
+  std::vector<ServerId> all_;  // Up, and not draining.
+  std::vector<std::vector<ServerId>> by_group_;
+};
+
+}  // namespace ff

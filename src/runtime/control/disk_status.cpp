@@ -1,0 +1,90 @@
+#include "runtime/control/disk_status.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/clock.h"
+#include "base/pack.h"
+#include "controller/catalog_keys.h"
+
+namespace ff {
+namespace {
+
+std::string describe_loss(const Catalog& catalog, RegionId id) {
+  return fmt::format(
+      "part of the sealed region '{}' was lost before it was on disk, or with its disks: load it "
+      "again, or delete it (its id is {})",
+      catalog.regions().at(id).spec.name, id);
+}
+
+}  // namespace
+
+std::vector<Seal> seals_in(const Ledger::State& state, const Edit* edit) {
+  const auto& regions = state.catalog.regions();
+  std::vector<Seal> seals;
+  const auto add = [&](const RegionRecord& region) {
+    if (region.info.sealed_epoch == 0 || !state.map) return;
+    seals.push_back(make_seal(region.info, region.seal_count, *state.map));
+  };
+  if (edit == nullptr) {
+    for (const auto& [id, region] : regions) add(region);
+    return seals;
+  }
+  for (const auto& [key, value] : *edit) {
+    if (const auto found = regions.find(region_in_key(key)); found != regions.end()) {
+      add(found->second);
+    }
+  }
+  return seals;
+}
+
+Json sync_state(const Json& request, const Ledger::State& state, Edit& /*edit*/) {
+  const RegionId only = request.value("region", RegionId{0});
+  const TenantId tenant = request.value("tenant", TenantId{0});
+  const auto& regions = state.catalog.regions();
+  // Servers hear of no seal that has been deleted.
+  const SealNumber asked = request.value("up_to", SealNumber{0});
+  DiskBook::Goal goal{state.feed->seals.latest(asked != 0 ? asked : ~SealNumber{0})};
+  goal.concerns = [&](RegionId id) {
+    const auto seal = state.feed->seals.find(id);
+    if (!seal || seal->number > goal.up_to || !regions.contains(id)) return false;
+    return only != 0 ? id == only : tenant == 0 || regions.at(id).tenant == tenant;
+  };
+  if (only != 0) {
+    const auto seal = state.feed->seals.find(only);
+    if (!seal) fail(FF_NOT_FOUND, "the region has been deleted");
+    goal.up_to = seal->shards.empty() ? 0 : seal->number;
+    goal.shards = seal->shards;
+  }
+  SyncState sync = state.feed->disks.judge(goal, *state.map, clock_now());
+  if (sync.lost != 0) sync.obstacle = describe_loss(state.catalog, sync.lost);
+  return pack(sync);
+}
+
+bool comes_back_from_disk(const RegionInfo& region, const std::vector<RegionId>& missing) {
+  return region.sealed_epoch != 0 && !std::ranges::binary_search(missing, region.id);
+}
+
+void describe_disks(const Ledger::State& state, Json& status) {
+  std::uint64_t unsaved = 0;
+  std::uint64_t unloaded = 0;
+  std::set<RegionId> lost;
+  for (Json& server : status["servers"]) {
+    const DiskReport report = state.feed->disks.report(server["id"], clock_now());
+    unsaved += report.unsaved_bytes;
+    unloaded += report.unloaded_bytes;
+    lost.insert(report.lost.begin(), report.lost.end());
+    server["disk_bytes"] = report.kept_bytes;
+    server["unsaved_bytes"] = report.unsaved_bytes;
+    server["damaged_files_total"] = report.damaged_files;
+    server["disk_failing"] = !report.problem.empty();
+    if (report.problem.empty()) continue;
+    status["problems"].push_back(
+        fmt::format("server {}'s disk: {}", server["id"].dump(), report.problem));
+  }
+  std::erase_if(lost, [&](RegionId id) { return !state.catalog.regions().contains(id); });
+  status["lost_sealed_regions"] = lost.size();
+  status["unsaved_bytes"] = unsaved;
+  status["unloaded_bytes"] = unloaded;
+}
+
+}  // namespace ff

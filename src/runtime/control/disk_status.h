@@ -1,0 +1,21 @@
+// What a controller tells of the servers' disks: to `sync`, and in `status`.
+#pragma once
+
+#include "runtime/control/ledger.h"
+#include "runtime/http/admin_server.h"
+
+namespace ff {
+
+// All that the catalog has, or with an edit that has been applied, those in it.
+std::vector<Seal> seals_in(const Ledger::State& state, const Edit* edit = nullptr);
+
+// The request may name a "tenant", one "region", and the "up_to" of an earlier answer.
+Json sync_state(const Json& request, const Ledger::State& state, Edit& edit);
+
+// Whether a shard's loss has cost the region nothing. `missing` is as in DiskBook.
+bool comes_back_from_disk(const RegionInfo& region, const std::vector<RegionId>& missing);
+
+// Adds to a status that has its servers and its problems.
+void describe_disks(const Ledger::State& state, Json& status);
+
+}  // namespace ff

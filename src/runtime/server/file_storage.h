@@ -1,0 +1,39 @@
+// A server's folder of sealed data, on a real file system.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <filesystem>
+#include <thread>
+
+#include "server/disk/storage.h"
+
+namespace ff {
+
+// Throws std::system_error.
+FileBytes read_whole_file(const std::filesystem::path& path);
+
+// Its own threads make every system call, so a slow disk holds up nothing else.
+class FileStorage final : public Storage {
+ public:
+  explicit FileStorage(std::filesystem::path folder);
+
+  static std::filesystem::path path_in(const std::filesystem::path& directory, ServerId id);
+
+  void submit(std::uint64_t job, std::vector<DiskStep> steps) override;
+  std::vector<DiskResult> take_results() override;
+
+ private:
+  void work(const std::stop_token& stop);
+  // Throws std::system_error.
+  void take(const DiskStep& step, DiskResult& result) const;
+
+  const std::filesystem::path folder_;
+  std::mutex mutex_;
+  std::condition_variable_any has_jobs_;
+  std::deque<std::pair<std::uint64_t, std::vector<DiskStep>>> jobs_;
+  std::vector<DiskResult> results_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace ff

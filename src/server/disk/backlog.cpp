@@ -1,0 +1,72 @@
+#include "server/disk/backlog.h"
+
+namespace ff {
+
+void Backlog::set(const Seal& seal, const Segment& segment, bool is_waiting) {
+  const Key key{seal.number, segment};
+  const std::uint32_t bytes = likely_bytes(seal, segment);
+  if (!is_waiting) {
+    bytes_ -= due_.erase(key) * bytes;
+    aside_.erase(key);
+  } else if (!aside_.contains(key) && due_.insert({key, {bytes}}).second) {
+    bytes_ += bytes;
+    next_round_ = 0;
+  }
+}
+
+void Backlog::remove(const Seal& seal) {
+  const Key first{seal.number, {}};
+  const Key end{seal.number + 1, {}};
+  for (auto each = due_.lower_bound(first); each != due_.end() && each->first < end;) {
+    bytes_ -= each->second.bytes;
+    each = due_.erase(each);
+  }
+  aside_.erase(aside_.lower_bound(first), aside_.lower_bound(end));
+}
+
+void Backlog::note(const Seal& seal, const Segment& segment, Finding finding) {
+  if (finding != Finding::kStranded && finding != Finding::kLost) return;
+  const Key key{seal.number, segment};
+  if (!due_.contains(key) && !aside_.contains(key)) return;
+  set(seal, segment, false);
+  aside_[key] = {likely_bytes(seal, segment), finding};
+}
+
+void Backlog::retry_all() {
+  for (const auto& [key, item] : aside_) bytes_ += item.bytes;
+  due_.merge(aside_);
+}
+
+std::optional<Segment> Backlog::next(Nanos now) {
+  if (!aside_.empty() && now >= next_retry_) {
+    next_retry_ = now + rest_ns_;
+    const auto next = aside_.upper_bound(last_aside_);
+    last_aside_ = (next == aside_.end() ? aside_.begin() : next)->first;
+    return last_aside_.second;
+  }
+  if (now < next_round_) return std::nullopt;
+  const auto next = due_.upper_bound(last_due_);
+  if (next != due_.end()) return (last_due_ = next->first).second;
+  last_due_ = {};
+  next_round_ = now + rest_ns_;
+  return std::nullopt;
+}
+
+void Backlog::add_to(DiskReport& report) const {
+  constexpr std::size_t kMostExceptions = 4096;
+  if (!due_.empty()) report.kept_below = std::min(report.kept_below, due_.begin()->first.first);
+  for (auto each = aside_.begin(); each != aside_.end();) {
+    const SealNumber number = each->first.first;
+    if (report.lost.size() + report.stranded.size() == kMostExceptions) {
+      report.kept_below = std::min(report.kept_below, number);
+      break;
+    }
+    const bool is_lost = each->second.finding == Finding::kLost;
+    (is_lost ? report.lost : report.stranded).push_back(region_of(number));
+    each = aside_.lower_bound({number + 1, {}});
+  }
+  std::ranges::sort(report.lost);
+  std::ranges::sort(report.stranded);
+}
+
+}  // namespace ff

@@ -1,0 +1,109 @@
+#include "server/disk/duties.h"
+
+namespace ff {
+
+const Seal* Duties::seal_of(RegionId region) const {
+  const auto found = seals_.find(region);
+  return found == seals_.end() ? nullptr : &found->second;
+}
+
+bool Duties::on_seals(const Seals& message) {
+  const ClusterMap& map = replica_.map();
+  const auto is_ahead = [&](const Seal& seal) { return seal.epoch > map.epoch; };
+  if (message.map.epoch > map.epoch || std::ranges::any_of(message.seals, is_ahead) ||
+      !message.map.fits(map) || message.bands != bands_.size() || message.after > heard_ ||
+      message.up_to <= heard_) {
+    return false;
+  }
+  heard_ = message.up_to;
+  for (const Seal& seal : message.seals) {
+    if (map.is_deleted(seal.region()) || seal.span == 0) continue;
+    seals_[seal.region()] = seal;
+    for (const ShardId shard : seal.shards) {
+      if (shard >= map.shards.size() || !bands_.contains(band_of(shard))) continue;
+      if (regions_[shard].insert(seal.region()).second) review(seal, shard);
+    }
+  }
+  return true;
+}
+
+void Duties::on_map(const ClusterMap& old, const Keepers& keepers) {
+  const ClusterMap& map = replica_.map();
+  const ServerId self = replica_.options.id;
+  if (map.disowns(old.epoch, old.term())) {  // The cluster has been restored from a backup.
+    remove_regions(0, std::numeric_limits<RegionId>::max());
+    heard_ = 0;
+  }
+  for (std::size_t index = 0; index < map.shards.size(); ++index) {
+    const auto shard = static_cast<ShardId>(index);
+    const bool is_kept = keepers.includes(shard, self);
+    const bool has_changed = is_kept ? kept_.insert(shard).second : kept_.erase(shard) != 0;
+    if ((is_kept || map.shards[shard].has_role(self)) && bands_.insert(band_of(shard)).second) {
+      heard_ = 0;
+    }
+    if (regions_.contains(shard) && (has_changed || old.shards[shard] != map.shards[shard])) {
+      unreviewed_.insert(shard);
+    }
+  }
+  if (old.servers == map.servers) return;
+  unsaved.retry_all();
+  unloaded.retry_all();
+}
+
+void Duties::remove_regions(RegionId first, RegionId below) {
+  for (auto each = seals_.lower_bound(first); each != seals_.end() && each->first < below;) {
+    unsaved.remove(each->second);
+    unloaded.remove(each->second);
+    for (const ShardId shard : each->second.shards) {
+      if (regions_.contains(shard)) regions_[shard].erase(each->first);
+    }
+    each = seals_.erase(each);
+  }
+}
+
+void Duties::review(const Seal& seal, const Segment& segment) {
+  const ShardConfig& config = replica_.map().shards[segment.shard];
+  const ServerId self = replica_.options.id;
+  const bool belongs_in_memory =
+      residence_.place_of(segment.shard) == segment.shard &&
+      (config.is_full_copy(self) ||
+       (config.has_role(self) && residence_.omissions().contains(segment)));
+  unsaved.set(seal, segment, keeps(segment.shard) && !disk_.keeps(segment));
+  unloaded.set(seal, segment, belongs_in_memory && residence_.needs_loading(segment));
+}
+
+void Duties::review(const Seal& seal, ShardId shard) {
+  for (std::uint64_t block = 0; block < seal.blocks; block += seal.span) {
+    review(seal, seal.segment_of(static_cast<std::uint32_t>(block), shard));
+  }
+}
+
+void Duties::review(const Segment& segment) {
+  const Seal* seal = seal_of(segment.region);
+  // A file may be of another region with that id, from before a restore.
+  if (seal != nullptr && seal->segment_of(segment.first, segment.shard) == segment &&
+      std::ranges::binary_search(seal->shards, segment.shard)) {
+    review(*seal, segment);
+  }
+}
+
+void Duties::review_all() {
+  for (const auto& [shard, regions] : regions_) unreviewed_.insert(shard);
+}
+
+void Duties::advance() {
+  if (unreviewed_.empty()) return;
+  const ShardId shard = unreviewed_.extract(unreviewed_.begin()).value();
+  for (const RegionId region : regions_[shard]) review(seals_.at(region), shard);
+}
+
+void Duties::add_to(DiskReport& report) const {
+  report.bands.assign(bands_.begin(), bands_.end());
+  report.heard = heard_;
+  report.kept_below = unreviewed_.empty() ? heard_ + 1 : 0;
+  report.unsaved_bytes = unsaved.bytes();
+  report.unloaded_bytes = unloaded.bytes();
+  unsaved.add_to(report);
+}
+
+}  // namespace ff

@@ -1,0 +1,56 @@
+// What the seals and the map ask of a server: the segments that it has yet to write to its disk,
+// and those that it has yet to bring back into its memory.
+#pragma once
+
+#include "protocol/keepers.h"
+#include "server/disk/backlog.h"
+#include "server/disk/own_disk.h"
+#include "server/disk/residence.h"
+
+namespace ff {
+
+class Duties {
+ public:
+  Duties(Replica& replica, const OwnDisk& disk, const Residence& residence)
+      : unsaved(replica.options.timing.heartbeat_ns),
+        unloaded(replica.options.timing.heartbeat_ns),
+        replica_(replica),
+        disk_(disk),
+        residence_(residence) {}
+
+  // Null if it has not heard of it.
+  [[nodiscard]] const Seal* seal_of(RegionId region) const;
+  [[nodiscard]] bool keeps(ShardId shard) const { return kept_.contains(shard); }
+
+  // False if it is no news.
+  bool on_seals(const Seals& message);
+  void on_map(const ClusterMap& old, const Keepers& keepers);
+  void remove_regions(RegionId first, RegionId below);
+  // Whoever changes what the disk or the memory has calls one of these.
+  void review(const Segment& segment);
+  void review_all();
+
+  // Reviews one of the shards that have changed.
+  void advance();
+  [[nodiscard]] bool has_work() const { return !unreviewed_.empty(); }
+  void add_to(DiskReport& report) const;
+
+  Backlog unsaved;
+  Backlog unloaded;
+
+ private:
+  void review(const Seal& seal, const Segment& segment);
+  void review(const Seal& seal, ShardId shard);
+
+  Replica& replica_;
+  const OwnDisk& disk_;
+  const Residence& residence_;
+  absl::btree_set<BandId> bands_;  // In which it has ever had a part.
+  SealNumber heard_ = 0;
+  absl::btree_map<RegionId, Seal> seals_;
+  absl::btree_map<ShardId, absl::btree_set<RegionId>> regions_;
+  absl::flat_hash_set<ShardId> kept_;
+  absl::btree_set<ShardId> unreviewed_;
+};
+
+}  // namespace ff

@@ -1,0 +1,98 @@
+// Knows which segments a server's disk has, and changes that so that a loss of power at any moment
+// leaves each of them whole. A file gets its name only once its bytes are synced, and counts as
+// kept only once that name is.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <map>
+
+#include "server/disk/segment_file.h"
+#include "server/replica.h"
+
+namespace ff {
+
+class OwnDisk {
+ public:
+  explicit OwnDisk(Replica& replica) : replica_(replica) {}
+
+  // Called when `keeps` has changed for the segment, or with null for any.
+  std::function<void(const Segment*)> on_change;
+
+  // Until it is, the disk may have any segment.
+  [[nodiscard]] bool is_listed() const { return is_listed_; }
+  // Only if this process has written or checked it.
+  [[nodiscard]] bool keeps(const Segment& segment) const { return is(segment, Health::kSound); }
+  [[nodiscard]] bool is_unchecked(const Segment& segment) const {
+    return is(segment, Health::kUnchecked);
+  }
+  // In any state.
+  [[nodiscard]] bool has(const Segment& segment) const { return files_.contains(segment); }
+  // The next that it has.
+  [[nodiscard]] std::optional<Segment> after(const Segment& segment) const;
+
+  // It tries until the segment is kept, or is removed.
+  void write(const SegmentFile& file);
+  [[nodiscard]] bool is_writing(const Segment& segment) const { return writes_.contains(segment); }
+  [[nodiscard]] bool takes_writes() const;
+  void read(const Segment& segment, Nanos now, std::function<void(DiskResult&, Nanos)> then);
+  void note_check(const Segment& segment, bool is_sound);
+  void remove(const Segment& segment);
+  void remove_regions(RegionId first, RegionId below);
+  // Gives up the writes that have yet to begin, or have failed.
+  void cancel_writes_if(const std::function<bool(const Segment&)>& is_unwanted);
+
+  [[nodiscard]] bool is_slow(Nanos now) const;
+  void add_to(DiskReport& report, Nanos now) const;
+  void advance(Nanos now);
+  [[nodiscard]] Nanos next_due() const;
+
+ private:
+  // What happened to a disk while its server was away is unknown.
+  enum class Health : std::uint8_t { kUnchecked, kSound, kBad };
+  struct File {
+    std::uint64_t bytes = 0;
+    Health health = Health::kUnchecked;
+  };
+  struct Job {
+    Nanos began_at = 0;
+    std::function<void(DiskResult&, Nanos)> then;
+  };
+
+  [[nodiscard]] std::string name(const Segment& segment) const;
+  [[nodiscard]] std::string draft_name(const Segment& segment) const;
+  void submit(std::vector<DiskStep> steps, Job job);
+  // One at a time, since their order matters.
+  void change(std::vector<DiskStep> steps, Nanos now, std::function<void(DiskResult&)> then);
+  void begin_listing(Nanos now);
+  void take_listed();
+  void begin_removals(Nanos now);
+  void begin_writes(Nanos now);
+  void add(const Segment& segment, File file);
+  [[nodiscard]] bool is(const Segment& segment, Health health) const;
+  void set(const Segment& segment, Health health);
+
+  Replica& replica_;
+  absl::btree_map<Segment, File> files_;
+  std::uint64_t bytes_ = 0;
+  std::uint64_t folder_ = 0;
+  bool is_listed_ = false;
+  std::vector<std::pair<std::string, std::uint64_t>> listed_;  // Still to be looked at.
+  absl::btree_map<Segment, FileBytes> writes_;
+  absl::btree_set<std::string> removals_;
+  std::map<std::uint64_t, Job> jobs_;
+  std::uint64_t last_job_ = 0;
+  bool is_changing_ = false;
+  Nanos next_poll_ = 0;
+  Nanos next_change_ = 0;
+  Nanos next_look_ = 0;  // At whether the folder is still the same.
+  std::string change_problem_;
+  std::string read_problem_;
+  std::uint64_t written_bytes_ = 0;
+  std::uint64_t failures_ = 0;
+  std::uint64_t damaged_files_ = 0;
+};
+
+}  // namespace ff

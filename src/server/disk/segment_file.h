@@ -1,0 +1,45 @@
+// A segment as it lies on a disk, and as servers pass it on. docs/formats.md lays it out.
+#pragma once
+
+#include <optional>
+
+#include "protocol/messages.h"
+#include "server/disk/storage.h"
+
+namespace ff {
+
+std::string name_of(std::uint64_t cluster_id, const Segment& segment);
+// Empty unless it is such a name, of this cluster.
+std::optional<Segment> segment_named(std::uint64_t cluster_id, const std::string& name);
+
+class SegmentFile {
+ public:
+  // Empty unless its head is sound and is this segment's. Each block has its own checksum.
+  static std::optional<SegmentFile> open(const Segment& segment, std::size_t block_bytes,
+                                         FileBytes bytes);
+  // To be given every block and then finished. Empty if there is no memory for it.
+  static std::optional<SegmentFile> begin(const Segment& segment, std::size_t block_bytes,
+                                          std::size_t blocks);
+  void put(std::size_t place, const BlockCopy& block);
+  void finish();
+
+  [[nodiscard]] const Segment& segment() const { return segment_; }
+  [[nodiscard]] const FileBytes& bytes() const { return bytes_; }
+  [[nodiscard]] std::size_t blocks() const { return blocks_; }
+  [[nodiscard]] BlockCopy at(std::size_t place) const;
+
+ private:
+  SegmentFile(const Segment& segment, std::size_t block_bytes, std::size_t blocks)
+      : segment_(segment), block_bytes_(block_bytes), blocks_(blocks) {}
+
+  [[nodiscard]] std::size_t offset_of(std::size_t place) const;
+  // With the checksum of the entries as they are now.
+  [[nodiscard]] std::array<std::uint32_t, 10> head() const;
+
+  Segment segment_;
+  std::size_t block_bytes_;
+  std::size_t blocks_;
+  FileBytes bytes_;
+};
+
+}  // namespace ff

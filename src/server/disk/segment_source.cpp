@@ -1,0 +1,82 @@
+#include "server/disk/segment_source.h"
+
+namespace ff {
+namespace {
+
+constexpr int kTasksAtOnce = 4;  // Each holds a file in memory.
+
+}  // namespace
+
+void SegmentSource::on_wanted(LinkId link, const SegmentWanted& wanted, Nanos now) {
+  replica_.maps.notice(link, wanted.map_epoch, now);
+  if (!replica_.is_member() || replica_.maps.epoch() < wanted.map_epoch) {
+    return replica_.network.send(link, Lane::kBulk, SegmentBytes{wanted.id, 0, true});
+  }
+  const Task task{
+      link, wanted,
+      disk_.has(wanted.segment) && !residence_.is_whole(wanted.segment, wanted.sealed_epoch)};
+  line_of(task).waiting.push_back(task);
+  begin_next(line_of(task), now);
+}
+
+void SegmentSource::begin_next(Line& line, Nanos now) {
+  if (line.begun == kTasksAtOnce || line.waiting.empty()) return;
+  ++line.begun;
+  const Task& task = tasks_[++last_task_] = line.waiting.front();
+  line.waiting.pop_front();
+  const auto then = [this, id = last_task_](Finding finding, std::optional<SegmentFile> file,
+                                            Nanos later) {
+    if (finding != Finding::kFound || !file) return refuse(id, finding == Finding::kUnsure, later);
+    tasks_.at(id).bytes = file->bytes();
+    queue(id, later);
+  };
+  finder_.find(task.wanted.segment, task.wanted.sealed_epoch, Finder::Scope::kThisServer, now,
+               then);
+}
+
+void SegmentSource::queue(std::uint64_t id, Nanos now) {
+  const Task& task = tasks_.at(id);
+  const std::size_t bytes = std::min(kSliceBytes, task.bytes.size() - task.sent);
+  if (bytes == 0 || task.link == kNoLink) return end(id, now);
+  const Transfer transfer{.link = task.link,
+                          .kind = TransferKind::kSegment,
+                          .task = id,
+                          .bytes = wire_answer_bytes(bytes)};
+  if (!replica_.scheduler->push(TrafficClass::kRebuild, transfer, now)) refuse(id, true, now);
+}
+
+void SegmentSource::serve(const Transfer& transfer, Nanos now) {
+  Task& task = tasks_.at(transfer.task);
+  const Bytes rest = task.bytes.span().subspan(task.sent);
+  const SegmentBytes message{.id = task.wanted.id,
+                             .total = static_cast<std::uint32_t>(task.bytes.size()),
+                             .bytes = {rest.first(std::min(kSliceBytes, rest.size()))}};
+  replica_.network.send(transfer.link, Lane::kBulk, message);
+  task.sent += message.bytes.size();
+  queue(transfer.task, now);
+}
+
+// Under a later map the file may have gone to a server that has already been asked.
+void SegmentSource::refuse(std::uint64_t id, bool is_unsure, Nanos now) {
+  const Task& task = tasks_.at(id);
+  is_unsure = is_unsure || replica_.maps.epoch() != task.wanted.map_epoch;
+  replica_.network.send(task.link, Lane::kBulk, SegmentBytes{task.wanted.id, 0, is_unsure});
+  end(id, now);
+}
+
+void SegmentSource::end(std::uint64_t id, Nanos now) {
+  Line& line = line_of(tasks_.extract(id).mapped());
+  --line.begun;
+  begin_next(line, now);
+}
+
+void SegmentSource::on_closed(LinkId link) {
+  for (Line& line : lines_) {
+    std::erase_if(line.waiting, [&](const Task& task) { return task.link == link; });
+  }
+  for (auto& [id, task] : tasks_) {
+    if (task.link == link) task.link = kNoLink;
+  }
+}
+
+}  // namespace ff

@@ -1,0 +1,61 @@
+// A server's disk, which is slow, tears and loses what has not been synced, fills, fails and rots.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "server/disk/storage.h"
+#include "sim/host.h"
+
+namespace ff::sim {
+
+class Disk final : public Storage {
+ public:
+  Disk(const Host& host, std::uint64_t seed) : host_(host), random_(seed) {}
+
+  void submit(std::uint64_t job, std::vector<DiskStep> steps) override;
+  std::vector<DiskResult> take_results() override;
+
+  // Its process has ended. What that wrote is still in the kernel's memory.
+  void drop_jobs();
+  // Each change that was not synced is kept, lost or torn.
+  void lose_power();
+  // By an empty one.
+  void replace();
+  // Flips a bit in each file.
+  void rot();
+
+  [[nodiscard]] std::vector<std::string> names() const;
+  [[nodiscard]] std::size_t used_bytes() const;
+
+  std::size_t capacity_bytes = SIZE_MAX;
+  Nanos step_ns = 400 * kMicrosecond;  // At most.
+  bool is_failing = false;
+  bool is_hung = false;
+
+ private:
+  struct File {
+    std::vector<std::byte> bytes;
+    bool is_synced = false;
+  };
+  using Folder = std::map<std::string, std::shared_ptr<File>>;
+  struct Job {
+    DiskResult result;
+    std::vector<DiskStep> steps;
+    std::size_t taken = 0;
+    Nanos next_at = 0;
+  };
+
+  void catch_up();
+  void take(const DiskStep& step, DiskResult& result);
+
+  const Host& host_;
+  Random random_;
+  Folder folder_;
+  Folder synced_folder_;
+  std::uint64_t identity_ = 1;
+  std::list<Job> jobs_;
+  std::vector<DiskResult> results_;
+};
+
+}  // namespace ff::sim

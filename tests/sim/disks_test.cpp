@@ -1,0 +1,299 @@
+// Sealed regions on the servers' disks: each promise by itself, and then under random faults.
+#include <gmock/gmock.h>
+
+#include "base/invariant.h"
+#include "sim/chance.h"
+#include "sim/disk_site.h"
+
+namespace ff::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const DiskSite::Statuses kAllRight{FF_OK};
+constexpr std::uint32_t kBlocks = 20 * kExtentBlocks;
+
+RegionInfo store_and_sync(DiskSite& site) {
+  RegionInfo region = site.store(kBlocks);
+  EXPECT_EQ(site.sync().obstacle, "");
+  return region;
+}
+
+TEST(Disks, KeepWhatWasSyncedThroughAPowerCutAndNothingWritable) {
+  for (const std::size_t servers : {1, 2, 3, 5}) {
+    DiskSite site(servers);
+    const RegionInfo writable = site.store(kBlocks, RegionKind::kShared);
+    const RegionInfo sealed = store_and_sync(site);
+    site.cut_power();
+    site.start_all_but();
+    EXPECT_EQ(site.read(sealed), kAllRight) << servers;
+    EXPECT_THAT(site.read(writable), ElementsAre(FF_DATA_LOST)) << servers;
+  }
+}
+
+TEST(Disks, WhatWasNotOnThemReadsAsLostAndFailsSyncUntilItIsDeleted) {
+  DiskSite site(4);
+  const RegionInfo synced = store_and_sync(site);
+  const RegionInfo late = site.store(kBlocks);
+  site.cut_power();
+  site.start_all_but();
+  EXPECT_THAT(site.read(late), ElementsAre(FF_DATA_LOST));
+  EXPECT_EQ(site.read(synced), kAllRight);
+  EXPECT_EQ(site.sync().lost, late.id);
+  site.remove(late);
+  site.wait(kSecond);
+  EXPECT_EQ(site.sync().obstacle, "");
+}
+
+TEST(Disks, ServeWithoutAnOperatorAfterAnyTwoServersAreDestroyed) {
+  for (const bool cuts_power : {false, true}) {
+    for (ServerId one = 0; one < 4; ++one) {
+      for (ServerId other = 0; other < one; ++other) {
+        SCOPED_TRACE(fmt::format("{} and {}, power cut: {}", one, other, cuts_power));
+        DiskSite site(4);
+        const RegionInfo region = store_and_sync(site);
+        for (const ServerId id : {one, other}) {
+          site.servers[id].stop(false);
+          site.servers[id].lose_disk();
+        }
+        if (cuts_power) site.cut_power();
+        site.start_all_but({one, other});
+        EXPECT_EQ(site.read(region), kAllRight);
+        site.forget(one);
+        site.forget(other);
+        EXPECT_EQ(site.read(region), kAllRight);
+        EXPECT_EQ(site.sync().obstacle, "");
+        EXPECT_THAT(site.copies_on_disks(), ElementsAre(2));
+      }
+    }
+  }
+}
+
+TEST(Disks, ABlockIsNotCalledLostWhileAServerThatIsDownMayHaveIt) {
+  DiskSite site(4);
+  const RegionInfo region = store_and_sync(site);
+  const std::vector<ServerId> keepers = Keepers(site.map()).of(region.shard_of(0, 8));
+  for (const ServerId id : keepers) site.servers[id].stop(false);
+  site.servers[keepers[0]].lose_disk();
+  site.servers[keepers[1]].lose_disk();
+  site.start_all_but({keepers[2]});
+  EXPECT_THAT(site.read(region), ElementsAre(FF_OK, FF_TIMEOUT));
+  site.start_all_but();
+  EXPECT_EQ(site.read(region), kAllRight);
+}
+
+TEST(Disks, AFullFailingOrHungOneHoldsUpSyncWithItsCauseAndCostsNoRead) {
+  DiskSite site(4);
+  Disk& disk = site.servers[2].disk();
+  const auto expect_trouble = [&](const char* cause, const std::function<void()>& mend) {
+    const RegionInfo region = site.store(kBlocks);
+    EXPECT_THAT(site.sync(6 * kSecond).obstacle, HasSubstr(cause));
+    EXPECT_EQ(site.read(region), kAllRight);
+    mend();
+    EXPECT_EQ(site.sync().obstacle, "");
+    EXPECT_THAT(site.copies_on_disks(), ElementsAre(3));
+  };
+  disk.capacity_bytes = 1000;
+  expect_trouble("server 2's disk: No space", [&] { disk.capacity_bytes = SIZE_MAX; });
+  disk.is_failing = true;
+  expect_trouble("server 2's disk: Input/output", [&] { disk.is_failing = false; });
+  disk.is_hung = true;
+  expect_trouble("server 2's disk: it is slow", [&] { disk.is_hung = false; });
+}
+
+TEST(Disks, AfterAPowerCutOneSoundCopyIsEnough) {
+  DiskSite site(4);
+  const RegionInfo region = store_and_sync(site);
+  site.cut_power();
+  site.servers[0].disk().rot();
+  site.servers[1].disk().is_hung = true;
+  site.start_all_but();
+  EXPECT_EQ(site.read(region), kAllRight);
+}
+
+TEST(Disks, FilesThatRotOrVanishAreWrittenAgainUnasked) {
+  DiskSite site(2);
+  const RegionInfo region = store_and_sync(site);
+  for (const bool rots : {true, false}) {
+    rots ? site.servers[0].disk().rot() : site.servers[0].disk().replace();
+    site.wait(5 * kSecond);
+    site.cut_power();
+    site.servers[1].lose_disk();
+    site.start_all_but();
+    EXPECT_EQ(site.read(region), kAllRight);
+    EXPECT_EQ(site.sync().obstacle, "");
+  }
+}
+
+TEST(Disks, AReadDoesNotWaitForTheRestToBeLoaded) {
+  DiskSite site(1);
+  site.store(600 * kExtentBlocks);
+  const RegionInfo last = store_and_sync(site);
+  site.cut_power();
+  site.servers[0].disk().step_ns = 200 * kMillisecond;
+  site.start_all_but();
+  EXPECT_EQ(site.read(last), kAllRight);
+  const std::uint64_t loaded = site.servers[0].server()->store().size();
+  site.wait(20 * kSecond);
+  EXPECT_LT(2 * loaded, site.servers[0].server()->store().size());
+}
+
+TEST(Disks, ACleanStopSavesOnlyWhatTheyLack) {
+  DiskSite site(3);
+  const RegionInfo synced = store_and_sync(site);
+  const RegionInfo writable = site.store(kBlocks, RegionKind::kShared);
+  const RegionInfo late = site.store(kBlocks);
+  site.stop_cleanly();
+  for (const auto& [id, save] : site.saves) {
+    for (const SavedData::Block& block : save.blocks) EXPECT_NE(block.copy.key.region, synced.id);
+    site.servers[id].disk().step_ns = 2 * kSecond;
+  }
+  site.saves.erase(2);  // So that shards are filled while they are still being loaded.
+  site.start_all_but();
+  for (const RegionInfo& region : {synced, writable, late}) site.start_reading(region);
+  site.finish();
+  site.await([&] { return site.is_whole(); }, "copies were not restored");
+  for (const ServerId id : {0, 1}) {
+    for (const RegionInfo& region : {synced, writable, late})
+      EXPECT_EQ(site.read(region), kAllRight);
+    site.servers[id].stop(true);
+    site.start(id);
+    site.await([&] { return site.is_whole(); }, "copies were not restored");
+  }
+}
+
+TEST(Disks, BlocksThatASaveLeftOutNeverReadAsZeros) {
+  DiskSite site(1);
+  const RegionInfo region = store_and_sync(site);
+  site.stop_cleanly();
+  site.servers[0].disk().replace();
+  site.start_all_but();
+  EXPECT_THAT(site.read(region), ElementsAre(FF_CORRUPT));
+}
+
+TEST(Disks, ADrainedServerKeepsItsFilesUntilOthersHaveThem) {
+  DiskSite site(4);
+  store_and_sync(site);
+  site.servers[1].disk().is_failing = true;
+  site.control.edit([](ClusterMap& next) { next.servers[0].draining = true; });
+  site.wait(10 * kSecond);
+  EXPECT_GE(*site.copies_on_disks().begin(), 3);
+  site.servers[1].disk().is_failing = false;
+  site.wait(10 * kSecond);
+  EXPECT_THAT(site.servers[0].disk().names(), IsEmpty());
+  EXPECT_THAT(site.copies_on_disks(), ElementsAre(3));
+}
+
+class Trial {
+ public:
+  explicit Trial(std::uint64_t seed) : random_(seed), site_(random_.between(4, 6), seed) {}
+
+  void play() {
+    for (int round = 0; round < 2; ++round) {
+      regions_.push_back(site_.store(random_.between(1, 12 * kExtentBlocks)));
+      for (auto faults = random_.below(6); faults > 0; --faults) cause_trouble();
+      heal();
+      sync();
+      cause_disaster();
+      heal();
+      DiskSite::require(site_.sync().is_done(), "what was synced is not on three disks again");
+    }
+    site_.await(
+        [&] { return regions_.empty() || site_.copies_on_disks() == std::set<std::size_t>{3}; },
+        "needless files stay");
+    for (const RegionInfo& region : regions_) site_.remove(region);
+    site_.await([&] { return site_.copies_on_disks().empty(); }, "deleted regions' files stay");
+  }
+
+ private:
+  ServerId any_server() { return static_cast<ServerId>(random_.below(site_.servers.size())); }
+  void read_for_a_while() {
+    for (const RegionInfo& region : regions_) site_.start_reading(region);
+    site_.wait(spread(random_, kMillisecond, 2 * kSecond));
+  }
+
+  void cause_trouble() {
+    const ServerId id = any_server();
+    ServerHost& server = site_.servers[id];
+    if (server.server() == nullptr) return site_.start(id);
+    const std::array<std::function<void()>, 9> troubles{
+        [&] { server.disk().capacity_bytes = server.disk().used_bytes() + random_.below(2000); },
+        [&] { server.disk().is_failing = true; },
+        [&] { server.disk().is_hung = true; },
+        [&] { server.disk().step_ns = 30 * kMillisecond; },
+        [&] { server.host().set_paused(true); },
+        [&] { server.host().reset_a_link(); },
+        [&] { server.stop(one_in(random_, 2)); },
+        [&] { site_.stop_cleanly(id); },
+        [&] {
+          site_.cut_power();
+          site_.start_all_but();
+        }};
+    troubles[random_.below(troubles.size())]();
+    read_for_a_while();
+  }
+
+  void heal() {
+    for (ServerHost& server : site_.servers) {
+      server.host().set_paused(false);
+      server.disk().capacity_bytes = SIZE_MAX;
+      server.disk().is_failing = server.disk().is_hung = false;
+    }
+    site_.start_all_but();
+    site_.finish();
+    site_.await([&] { return site_.is_whole(); }, "copies were not restored");
+  }
+
+  // Only the last region may have been lost.
+  void sync() {
+    SyncState state = site_.sync();
+    if (state.lost == regions_.back().id) {
+      site_.remove(regions_.back());
+      regions_.pop_back();
+      site_.wait(kSecond);
+      state = site_.sync();
+    }
+    DiskSite::require(state.is_done(), "sync: " + state.obstacle);
+  }
+
+  void cause_disaster() {
+    std::set<ServerId> absent;
+    const bool cuts_power = !one_in(random_, 4);
+    if (cuts_power) site_.cut_power();
+    for (const ServerId id : std::set{any_server(), any_server()}) {
+      if (!cuts_power) site_.servers[id].stop(false);
+      one_in(random_, 3) ? site_.servers[id].disk().rot() : site_.servers[id].lose_disk();
+      if (one_in(random_, 2)) absent.insert(id);
+    }
+    site_.start_all_but(absent);
+    while (one_in(random_, 2)) {  // Again, during the recovery.
+      read_for_a_while();
+      site_.cut_power();
+      site_.start_all_but(absent);
+    }
+    read_for_a_while();
+    const DiskSite::Statuses statuses = site_.finish();
+    if (!regions_.empty() && statuses != kAllRight) {
+      fail(FF_INTERNAL, "a synced region reads as {}", static_cast<int>(*statuses.rbegin()));
+    }
+  }
+
+  Random random_;
+  DiskSite site_;
+  std::vector<RegionInfo> regions_;
+};
+
+// FAIRFETCH_DISK_SEEDS asks for more.
+TEST(Disks, KeepTheirPromisesUnderRandomFaults) {
+  invariants = Invariants::kThrow;
+  const char* asked = std::getenv("FAIRFETCH_DISK_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  const std::uint64_t seeds = asked != nullptr ? std::stoull(asked) : 20;
+  for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+    EXPECT_NO_THROW(Trial(seed).play()) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace ff::sim
