@@ -17,6 +17,19 @@ bool fits(const RegionShape& shape, std::size_t block_bytes) {
          shape.first_block_bytes <= block_bytes;
 }
 
+// A program could claim rows of another width. Debts that overlapped could never be paid, and would
+// take memory that no quota counts.
+bool are_laid_out_alike(Bytes debts, const Stepping& stepping, const BlockStates& states) {
+  const auto length = static_cast<std::int64_t>(stepping.terms.state_bytes());
+  while (const auto debt = take_debt(debts)) {
+    const DebtHead& head = debt->head;
+    const bool is_alike = head.length == length && head.offset >= states.begin() &&
+                          head.offset < states.end() && (states.end() - head.offset) % length == 0;
+    if (head.state == stepping.state && !is_alike) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 bool has_sound_stepping(const Write& write, const ServerOptions& options) {
@@ -104,9 +117,7 @@ std::optional<Reason> Stepper::read_stored(const Stepping& stepping, ShardId sha
 std::optional<Reason> Stepper::read_owed(RegionId state, BlockKey key) {
   for (Bytes rest = replica_.store.debts().of(key); const auto debt = take_debt(rest);) {
     if (!debt->is_intact()) return Reason::kCorrupt;
-    const std::int64_t start = debt->head.offset - states_begin_;
-    if (debt->head.state == state && start >= 0 && start + debt->head.length <= std::ssize(states_))
-      std::ranges::copy(debt->bytes(), state_at(debt->head.offset));
+    if (debt->head.state == state) std::ranges::copy(debt->bytes(), state_at(debt->head.offset));
   }
   return std::nullopt;
 }
@@ -126,7 +137,11 @@ std::optional<Reason> Stepper::read_states(const Write& write, const BlockPatche
     objection = offset ? read_stored(stepping, gradients.head.shard, offsets_.emplace_back(*offset))
                        : Reason::kInvalid;
   });
-  return objection ? objection : read_owed(stepping.state, {write.region, gradients.head.block});
+  const BlockKey key{write.region, gradients.head.block};
+  const Bytes owed = replica_.store.debts().of(key);
+  if (objection || owed.empty()) return objection;
+  return are_laid_out_alike(owed, stepping, states) ? read_owed(stepping.state, key)
+                                                    : Reason::kInvalid;
 }
 
 void Stepper::owe(DebtHead head) {
