@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -41,6 +42,13 @@ def local_cluster(*options: object, slowdown: int = 4, servers: int = 2) -> Iter
             attempt(FAIRFETCH, "cluster", "down", "--erase")  # Not all is in the folder.
             os.environ.clear()
             os.environ.update(before)
+
+
+def wait_for(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
 
 
 def first(role: str) -> int:

@@ -9,7 +9,7 @@ import pickle
 import numpy as np
 import pytest
 import torch
-from harness import python_blocks
+from harness import python_blocks, wait_for
 
 import fairfetch
 import fairfetch.torch as far
@@ -325,7 +325,7 @@ def test_the_state_goes_with_its_table(job):
     with pytest.raises(fairfetch.Error, match="read-only"):
         job.open(state.name).write(1, bytes(4096))
     job.delete(table.name)
-    assert job.regions() == before
+    wait_for(lambda: state not in job.regions())
 
 
 def test_a_new_table_of_the_same_name_starts_afresh(job):

@@ -9,12 +9,11 @@ import mmap
 import multiprocessing
 import os
 import signal
-import time
 
 import numpy as np
 import pytest
 import torch
-from harness import FAIRFETCH, attempt, first, local_cluster, output
+from harness import FAIRFETCH, attempt, first, local_cluster, output, wait_for
 
 import fairfetch
 from fairfetch.torch import Adagrad, Embedding, RowWiseAdagrad
@@ -70,13 +69,6 @@ def train(trainer, number, record, stop):
         most = record[:, BEGUN, table, ids].sum(0)
         steps = steps_to(rows, most.max())
         assert (least <= steps).all() and (steps < most).all()
-
-
-def wait_for(condition):
-    deadline = time.monotonic() + 100
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
 
 
 def is_whole():

@@ -5,12 +5,11 @@ import json
 import os
 import shutil
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
 
-from harness import FAIRFETCH, attempt, local_cluster, output
+from harness import FAIRFETCH, attempt, local_cluster, output, wait_for
 
 
 @contextlib.contextmanager
@@ -20,13 +19,6 @@ def running(*arguments, **options):
             yield process
         finally:
             process.kill()
-
-
-def wait_for(condition):
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
 
 
 def status(*options):
