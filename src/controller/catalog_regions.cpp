@@ -201,6 +201,9 @@ void Catalog::remove(RegionId id, Edit& edit) const {
   if (found == regions_.end()) return;
   const RegionRecord& region = found->second;
   edit[region_key(id)].reset();
+  for (const RegionId state : optimizer_states(id)) {  // Any that don't fit are swept.
+    if (edit.size() < kMaxEdit - 1) edit[region_key(state)].reset();
+  }
   if (!region.published || region.replaced || !tenants_.contains(region.tenant)) return;
   for (const RegionId version : earlier_versions(region.tenant, region.spec.name)) {
     if (edit.size() < kMaxEdit - 1 && !regions_.at(version).is_unlinked)
