@@ -1,8 +1,8 @@
 """Keeps a module's gradients from its backward passes until its optimizer's step.
 
 PyTorch clears and scales the gradients of parameters, so a pile follows those of two. The module's
-switch has a tiny mark while rows wait, which `model.zero_grad()` undoes. The pile's own gauge, which
-only its optimizer has, has the factor by which the rows are to be multiplied.
+switch has a tiny mark while rows wait, which `model.zero_grad()` undoes. The pile's own gauge,
+which only its optimizer has, has the factor by which the rows are to be multiplied.
 """
 
 import math

@@ -199,6 +199,19 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
   set_left(staged, std::move(deferred));
 }
 
+std::optional<Reason> PrimaryWrites::confirm_again(Write& write, Block& block,
+                                                   const BlockHead& head) {
+  const BlockKey key{write.region, head.block};
+  ++replica_.counters.retries_recognised;
+  write.wants_cache = false;
+  // The answer must mean two copies here too, of the state as well.
+  const bool owes = write.op == PatchOp::kStep && !replica_.store.debts().of(key).empty();
+  if (!block.doubtful && block.epoch == head.epoch && !owes) return std::nullopt;
+  const auto objection = objection_to(key, head, block, false);
+  if (!objection) commits_.add_unchanged(block, head);
+  return objection;
+}
+
 std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Record& record,
                                                  Block& block, const BlockPatches& patches) {
   BlockStore& store = replica_.store;
@@ -206,16 +219,7 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
   const BlockKey key{record.region, head.block};
   PatchOp op = staged.write.op;
   const bool is_repeat = record.was_retried && store.log().contains(head.shard, key, record.write);
-  if (is_repeat) {
-    ++replica_.counters.retries_recognised;
-    staged.write.wants_cache = false;
-    // The answer must mean two copies here too, of the state as well.
-    const bool owes = op == PatchOp::kStep && !store.debts().of(key).empty();
-    if (!block.doubtful && block.epoch == head.epoch && !owes) return std::nullopt;
-    const auto objection = objection_to(key, head, block, false);
-    if (!objection) commits_.add_unchanged(block, head);
-    return objection;
-  }
+  if (is_repeat) return confirm_again(staged.write, block, head);
   if (!replica_.is_intact(key.region, op, patches)) return Reason::kCorrupt;
   const std::size_t block_bytes = replica_.options.block_bytes_of(key.region);
   BlockPatches effective = patches;

@@ -98,6 +98,8 @@ class PrimaryWrites {
   // Empty unless it is refused.
   std::optional<Reason> apply_block(Staged& staged, WriteLog::Record& record, Block& block,
                                     const BlockPatches& patches);
+  // The same, for a retry that the block has already.
+  std::optional<Reason> confirm_again(Write& write, Block& block, const BlockHead& head);
   // Why the bytes that the block has can't be built on.
   std::optional<Reason> objection_to(BlockKey key, const BlockHead& head, Block& block,
                                      bool always_checks);
