@@ -50,6 +50,11 @@ struct Block {
   [[nodiscard]] bool written() const { return epoch != 0; }
   [[nodiscard]] bool has_sums() const { return state.load().has_sums != 0; }
 
+  // Starts loading it for a change. Half of the blocks lie in two cache lines.
+  void expect() const {
+    expect_write(&state);
+    expect_write(&commit);
+  }
   // It is doubtful no more.
   void settle() {
     doubtful = false;

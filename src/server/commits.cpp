@@ -1,6 +1,5 @@
 #include "server/commits.h"
 
-#include "base/expect.h"
 #include "base/invariant.h"
 #include "server/patching.h"
 
@@ -265,7 +264,7 @@ void Commits::on_replicated(const Replicated& reply, Nanos now) {
   }
 
   for (const std::uint32_t index : shipment.entries) {
-    if (const Entry* entry = uncopied(shipment, index)) expect_write(entry->block);
+    if (const Entry* entry = uncopied(shipment, index)) entry->block->expect();
   }
   auto missed = reply.missed.begin();
   for (std::uint32_t position = 0; position < shipment.entries.size(); ++position) {
@@ -349,6 +348,9 @@ void Commits::release(CommitId id) {
   FF_ASSERT(commit.waits != 0);
   if (--commit.waits != 0) return;
   if (commit.entries.empty()) ended_.push_back(id);
+  for (const Entry& entry : commit.entries) {
+    if (entry.is_copied && entry.block != nullptr) entry.block->expect();
+  }
   for (Entry& entry : commit.entries) settle(id, entry);
 }
 

@@ -21,7 +21,9 @@ class PatchWalk {
       const BlockHead& head = patches.head;
       if (admits(head)) block = &replica.store.at(head.shard, {region, head.block});
     }
-    for (const Target& target : targets_) expect_write(target.block);
+    for (const Target& target : targets_) {
+      if (target.block != nullptr) target.block->expect();
+    }
     for (std::size_t at = 0; at < targets_.size() + kAhead; ++at) {
       if (at % kGroup == 0) expect_pages(replica, at);
       if (at < targets_.size()) expect(replica, targets_[at]);
