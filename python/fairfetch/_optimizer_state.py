@@ -3,7 +3,7 @@
 import copy
 import ctypes
 import mmap
-from typing import Any
+from typing import Any, SupportsIndex
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,7 +14,8 @@ from ._layout import Layout
 from ._state import parts, saved_rows
 from ._step_abi import CRows, CStep, Method, Terms, real_of
 from .region import Region
-from .table import Table
+from ._tensors import as_tensor
+from .table import Table, stand_ins
 
 _COUNT = Layout(np.dtype(np.int64), (1,), 0)
 _CACHE_LINE_BYTES = 64
@@ -54,9 +55,14 @@ class State:
         self.count = Table._laid_out(region, _COUNT)
 
     def __deepcopy__(self, memo: dict[int, Any]) -> "State":
-        twin = State(copy.deepcopy(self.table, memo), self._terms.method)
-        twin.load(*self.saved())
-        return twin
+        return _filled(copy.deepcopy(self.table, memo), self._terms.method, *self.saved())
+
+    def __reduce_ex__(self, protocol: SupportsIndex) -> Any:
+        """A pickle that holds a copy of the table, as torch.save's does, has one of this too."""
+        if not isinstance(self.table, Table) or not any(each(self.table) for each in stand_ins):
+            return super().__reduce_ex__(protocol)
+        count, rows = self.saved()
+        return _filled, (self.table, self._terms.method, count, as_tensor(rows))
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -86,3 +92,9 @@ class State:
         else:
             self.rows[:] = rows
         self.count[0] = count
+
+
+def _filled(table: Rows, method: Method, count: int, rows: Any) -> State:
+    state = State(table, method)
+    state.load(count, np.asarray(rows))
+    return state

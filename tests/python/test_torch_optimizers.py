@@ -264,7 +264,17 @@ def test_a_checkpoint_restores_the_state(job, kind):
     pair.train(2)
 
 
-@pytest.mark.parametrize("copied", [copy.deepcopy, lambda both: pickle.loads(pickle.dumps(both))])
+def pickled(both):
+    return pickle.loads(pickle.dumps(both))
+
+
+def saved_whole(both):
+    torch.save(both, file := io.BytesIO())
+    both[1].step()
+    return torch.load(io.BytesIO(file.getvalue()), weights_only=False)
+
+
+@pytest.mark.parametrize("copied", [copy.deepcopy, pickled, saved_whole])
 def test_a_copy_goes_on_from_the_same_state(job, copied):
     pair = Pair(job, far.Adam)
     pair.train(2)
