@@ -40,6 +40,7 @@ whatever is touched again after a round trip has left the cache.
 | A row's checksum in four chains | From 3,400 samples to 2,400. |
 | Loading the states ahead, and checking a row's sums once and not twice | The sums fell from 8% of the thread to between 5 and 6%. These two were not timed apart. |
 | Sections of 124 KiB and not 32 | Nothing: 2.0 to 2.4 s of writing, against 2.0 to 2.4. Not kept. |
+| Two bulk threads, so that one uses the sockets while the other has the lock | Nothing: 2.0 to 2.6 s, against 1.7 to 2.4. Not kept. |
 | A heap on huge pages | Nothing: 2.0 to 2.3 s, against 2.2 to 2.3. Not kept. |
 
 The shares before the first change are from the training program. Together, writing fell from between 2.4 and 3.1 s to between 2.0 and 2.4. Plain adds of the same rows take 1.0 to 1.2 s.
@@ -51,6 +52,9 @@ For batches of 256 rows the loss was elsewhere. A server's bulk thread slept aft
 | before | 0.74 | 0.66 |
 | polling | 1.44 | 1.17 |
 | polling on a core of its own (not kept) | 1.35 | 1.17 |
+
+Half of the blocks' records lie in two cache lines, and only the first was loaded ahead. Loading both took 5% off a server's time outside the kernel for batches of 4,096, which the rate's noise hides.
+Finding the piles of 64 rows before storing to any took 12% off the library's sorting of them, and nothing off a batch. It was not kept.
 
 **Left.** The parameter server keeps one copy, has no checksums, and steps on two threads for each server. A fairfetch server applies both copies' writes on one thread, under one lock, and no function takes over 6% of that thread any more.
 Only dividing a server's shards among threads that each have their own commits would close the gap.
