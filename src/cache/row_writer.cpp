@@ -151,7 +151,8 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
   const std::uint64_t review = review_number(*cache_);
   std::optional<RowDoor> door(std::in_place, *cache_, region, is_hinted);
   RowRewrites rewrites(cache_->stamps, region, credits_[region % credits_.size()]);
-  Scout scout(cache_->index(), region, pinned.empty() ? pieces : pieces.first(0), rewrites,
+  const bool are_all_indexed = pinned.empty() || std::ranges::all_of(pieces, is_indexed);
+  Scout scout(cache_->index(), region, are_all_indexed ? pieces : pieces.first(0), rewrites,
               is_hinted);
   for (std::size_t at = 0; at < pieces.size(); rows += pieces[at++].length) {
     if (scout.passes_over(at)) continue;
