@@ -15,6 +15,8 @@ constexpr std::size_t kLegBytesPerServer = 8 * kBlockBytes;
 constexpr std::size_t kLeastLegServers = 4;
 // Enough for a short round trip. Above it, windows shrink with the square of the number.
 constexpr std::size_t kAmpleWindowBytes = 3 * kLeastWindowBytes;
+// A long read's window grows to this part of what it has brought.
+constexpr std::size_t kArrivedPerWindow = 8;
 // So many desks keep their pages between calls, or more beside a large cache.
 constexpr std::size_t kLeastKeptDesks = 16;
 // Giving back fewer pages would cost a small read more than its round trip.
@@ -51,17 +53,25 @@ void HeldDesk::release() noexcept {
   reserved_.clear();
   is_seated_ = false;
   const std::size_t touched = std::exchange(touched_bytes_, 0);
+  const bool was_widened = std::exchange(widened_bytes_, 0) != 0;
   if (std::exchange(parcel_count_, 0) != 0) {
     taken_parcels_ = {};
     return agent_->desks->desert(number_, agent_->member);
   }
   const std::size_t kept =
       std::max(kLeastKeptDesks, agent_->cache_bytes() / kCachePerWindow / kLeastWindowBytes);
-  if (number_ >= kept && touched > kAlwaysKeptBytes) agent_->discard(held->room);
+  if ((number_ >= kept || was_widened) && touched > kAlwaysKeptBytes) agent_->discard(held->room);
   agent_->desks->give_back(number_, agent_->member);
 }
 
+void HeldDesk::widen_for(std::size_t arrived_bytes) {
+  // It at least doubles, since its pages must be given back afterwards.
+  const std::size_t bytes = std::min(arrived_bytes / kArrivedPerWindow, kMostWindowBytes);
+  if (bytes >= 2 * kLeastWindowBytes && bytes >= 2 * window_bytes()) widened_bytes_ = bytes;
+}
+
 std::size_t HeldDesk::window_bytes() {
+  if (widened_bytes_ != 0) return widened_bytes_;
   const std::size_t rank = number() + 1;
   const std::size_t share = agent_->cache_bytes() / kCachePerWindow / rank;
   return std::clamp(std::max(share / rank, std::min(share, kAmpleWindowBytes)), kLeastWindowBytes,

@@ -289,6 +289,8 @@ Nanos RowReading::advance_legs(ReadingDriver& driver, RowSink& sink) {
     flying_bytes_ -= (*leg)->fetch.bytes();
     spare_legs_.push_back(std::move(*leg));
     leg = flying_.erase(leg);
+    if (is_awaited_ && !is_all_looked_up() && 2 * cutter_.ranges_done() < parts_[part_].ids.size())
+      desk_->widen_for(arrived_bytes_);
     if (unsent_bytes_ != 0) return 0;  // The next leg leaves before more answers are copied.
   }
   return due;
